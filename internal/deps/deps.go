@@ -1,0 +1,22 @@
+package deps
+import (
+ _ "github.com/cometbft/cometbft/node"
+ _ "cel.dev/cel-go/cel"
+ _ "cel.dev/cel-go/ext"
+ _ "github.com/cockroachdb/pebble/v2"
+ _ "github.com/danielgtaylor/huma/v2/adapters/humago"
+ _ "github.com/openai/openai-go/v3"
+ _ "github.com/santhosh-tekuri/jsonschema/v6"
+ _ "github.com/fxamacker/cbor/v2"
+ _ "github.com/spf13/cobra"
+ _ "go.yaml.in/yaml/v3"
+ _ "github.com/cockroachdb/datadriven"
+ _ "github.com/rogpeppe/go-internal/testscript"
+ _ "github.com/prometheus/client_golang/prometheus/promhttp"
+ _ "github.com/hashicorp/golang-lru/v2"
+ _ "golang.org/x/net/html"
+ _ "golang.org/x/sync/errgroup"
+ _ "golang.org/x/time/rate"
+ _ "github.com/klauspost/compress/zstd"
+ _ "github.com/consensys/gnark-crypto/ecc/bls12-381"
+)
