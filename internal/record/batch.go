@@ -1,0 +1,104 @@
+package record
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+)
+
+// MaxEntry bounds an encoded batch.
+const MaxEntry = 512 << 10
+
+// Why an entry is skipped. Every node skips the same ones.
+var (
+	ErrMalformed = errors.New("malformed batch")
+	ErrForged    = errors.New("batch is not signed by its sender")
+)
+
+// Records are what a validator has to say. Each is harmless to repeat, so a
+// sender in doubt sends again.
+type Records struct {
+	Requests  []Request  `cbor:"1,keyasint,omitempty"`
+	Proposals []Proposal `cbor:"2,keyasint,omitempty"`
+	Commits   []Commit   `cbor:"3,keyasint,omitempty"`
+	Reveals   []Reveal   `cbor:"4,keyasint,omitempty"`
+	Unables   []Unable   `cbor:"5,keyasint,omitempty"`
+	Shares    []Share    `cbor:"6,keyasint,omitempty"`
+	Nonces    []Nonce    `cbor:"7,keyasint,omitempty"`
+}
+
+// A Share is a validator's part of the seal of one height.
+type Share struct {
+	_         struct{} `cbor:",toarray"`
+	Height    uint64
+	Signature []byte
+}
+
+// A Nonce that comes back on the log shows its maker that it has applied
+// every block that was ordered before it made the nonce.
+type Nonce [12]byte
+
+// Len counts the records.
+func (r *Records) Len() int {
+	return len(r.Requests) + len(r.Proposals) + len(r.Commits) + len(r.Reveals) + len(r.Unables) + len(r.Shares) + len(r.Nonces)
+}
+
+// Add appends more to r.
+func (r *Records) Add(more Records) {
+	r.Requests = append(r.Requests, more.Requests...)
+	r.Proposals = append(r.Proposals, more.Proposals...)
+	r.Commits = append(r.Commits, more.Commits...)
+	r.Reveals = append(r.Reveals, more.Reveals...)
+	r.Unables = append(r.Unables, more.Unables...)
+	r.Shares = append(r.Shares, more.Shares...)
+	r.Nonces = append(r.Nonces, more.Nonces...)
+}
+
+// A Batch is one entry of the log.
+type Batch struct {
+	From   Validator `cbor:"8,keyasint"`
+	Height uint64    `cbor:"9,keyasint"` // the last block that the sender had applied
+
+	// Hello is set on the batch that carries a starting node's first nonce.
+	// From there on the hall ignores votes that the node signed at lower
+	// heights, so one that has forgotten them cannot contradict itself.
+	Hello bool `cbor:"10,keyasint,omitempty"`
+
+	Records
+}
+
+// A Verified batch is known to come from its sender. The requests in it are
+// still to be checked, since a validator may carry forged ones.
+type Verified struct{ *Batch }
+
+// Sign encodes the batch as an entry: a signature, then the bytes signed.
+func (b *Batch) Sign(network Network, key ed25519.PrivateKey) []byte {
+	body := Encode(b)
+	message := Hash("batch", network[:], body)
+	return append(ed25519.Sign(key, message[:]), body...)
+}
+
+// Peek decodes an entry without checking who signed it.
+func Peek(entry []byte) (*Batch, error) {
+	if len(entry) <= ed25519.SignatureSize || len(entry) > MaxEntry {
+		return nil, fmt.Errorf("%w: %d bytes", ErrMalformed, len(entry))
+	}
+	b := new(Batch)
+	if err := Decode(entry[ed25519.SignatureSize:], b); err != nil {
+		return nil, fmt.Errorf("%w: %v", ErrMalformed, err)
+	}
+	return b, nil
+}
+
+// Open decodes an entry and checks it against the validators' keys.
+func Open(entry []byte, network Network, keys []ed25519.PublicKey) (Verified, error) {
+	b, err := Peek(entry)
+	if err != nil {
+		return Verified{}, err
+	}
+	message := Hash("batch", network[:], entry[ed25519.SignatureSize:])
+	if int(b.From) >= len(keys) || !verify(keys[b.From], message[:], entry[:ed25519.SignatureSize]) {
+		return Verified{}, ErrForged
+	}
+	return Verified{b}, nil
+}

@@ -1,0 +1,35 @@
+package record
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+var (
+	encoder = must(cbor.CoreDetEncOptions().EncMode())
+	// The decoder checks that the input is whole before it allocates, so a
+	// claimed length cannot be larger than the bytes that came with it.
+	decoder = must(cbor.DecOptions{
+		MaxArrayElements: math.MaxInt32,
+		MaxMapPairs:      math.MaxInt32,
+		IndefLength:      cbor.IndefLengthForbidden,
+		TagsMd:           cbor.TagsForbidden,
+		UTF8:             cbor.UTF8DecodeInvalid,
+	}.DecMode())
+)
+
+// Encode returns the deterministic CBOR of one of our own types: equal values
+// give equal bytes on every node.
+func Encode(v any) []byte { return must(encoder.Marshal(v)) }
+
+// Decode is the inverse of [Encode].
+func Decode(data []byte, v any) error { return decoder.Unmarshal(data, v) }
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(fmt.Sprintf("record: our own types must encode: %v", err))
+	}
+	return v
+}

@@ -1,0 +1,87 @@
+package record
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"unicode/utf8"
+)
+
+// A Kind says what a request asks for, and so what its subject and body are.
+type Kind uint8
+
+const (
+	Ask     Kind = iota + 1 // subject: a contract's id; body: the arguments, as JSON
+	Appeal                  // subject: a question's id; body: the reason, as text
+	Publish                 // subject: empty; body: a template, as YAML
+	Create                  // subject: a template's name; body: a JSON array of [Policy]
+	Enrol                   // subject: empty; body: an [Application], as JSON
+)
+
+// The most that a request may hold.
+const (
+	MaxName     = 128
+	MaxArgs     = 8 << 10
+	MaxReason   = 1 << 10
+	MaxTemplate = 64 << 10
+	MaxPolicies = 256 << 10
+)
+
+var maxBody = map[Kind]int{Ask: MaxArgs, Appeal: MaxReason, Publish: MaxTemplate, Create: MaxPolicies, Enrol: MaxReason}
+
+// A Request is what an application signs.
+type Request struct {
+	_         struct{} `cbor:",toarray"`
+	Kind      Kind
+	App       string
+	Key       string // the idempotency key
+	Subject   string
+	Body      []byte
+	Signature []byte
+}
+
+// Digest identifies the request, whoever carried it and however often.
+func (r *Request) Digest() Digest {
+	return Hash("request", []byte{byte(r.Kind)}, []byte(r.App), []byte(r.Key), []byte(r.Subject), r.Body)
+}
+
+// Sign signs the request for one network.
+func (r *Request) Sign(network Network, key ed25519.PrivateKey) {
+	r.Signature = ed25519.Sign(key, r.message(network))
+}
+
+// SignedBy reports whether the holder of key signed the request for network.
+func (r *Request) SignedBy(network Network, key ed25519.PublicKey) bool {
+	return verify(key, r.message(network), r.Signature)
+}
+
+func (r *Request) message(network Network) []byte {
+	digest := r.Digest()
+	message := Hash("request signature", network[:], digest[:])
+	return message[:]
+}
+
+// Check reports whether the request is within the bounds of its kind.
+func (r *Request) Check() error {
+	limit, known := maxBody[r.Kind]
+	switch {
+	case !known:
+		return fmt.Errorf("unknown kind of request %d", r.Kind)
+	case len(r.Body) > limit:
+		return fmt.Errorf("the body has %d bytes; send at most %d", len(r.Body), limit)
+	case !utf8.Valid(r.Body):
+		return errors.New("the body is not UTF-8")
+	case r.Key == "" && (r.Kind == Ask || r.Kind == Appeal):
+		return errors.New("the idempotency key is empty")
+	}
+	for _, name := range []string{r.App, r.Key, r.Subject} {
+		if len(name) > MaxName || !utf8.ValidString(name) {
+			return fmt.Errorf("a name or key must be UTF-8, of at most %d bytes", MaxName)
+		}
+	}
+	return nil
+}
+
+func verify(key ed25519.PublicKey, message, signature []byte) bool {
+	return len(key) == ed25519.PublicKeySize && ed25519.Verify(key, message, signature)
+}

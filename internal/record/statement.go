@@ -1,0 +1,34 @@
+package record
+
+// A Statement is something that a seal can prove: the leaves under a sealed
+// root are encoded statements. Exactly one field is set.
+type Statement struct {
+	Receipt *Digest `cbor:"1,keyasint,omitempty"` // the hall took the request with this digest
+	Result  *Result `cbor:"2,keyasint,omitempty"`
+	Link    *Link   `cbor:"3,keyasint,omitempty"`
+	State   *Digest `cbor:"4,keyasint,omitempty"` // of the checkpoint taken at this height
+}
+
+// A Result is how a question ended.
+type Result struct {
+	_        struct{} `cbor:",toarray"`
+	Question QuestionID
+	Request  Digest // of the request that asked it
+	Contract string
+	Final    bool   // otherwise undetermined
+	Reason   string // why it is undetermined
+	Position uint64 // from 1; 0 if it was never accepted
+	Answer   []byte // canonical JSON; only if final
+	Award    int64
+	Paid     int64 // what settling paid of the award
+	Rounds   int
+	Record   Digest // of the whole vote record
+}
+
+// A Link names the sealed height before this one, so that one seal vouches
+// for all earlier history, with nothing left out.
+type Link struct {
+	_      struct{} `cbor:",toarray"`
+	Height uint64
+	Root   Digest
+}
