@@ -1,0 +1,55 @@
+package scenario
+
+import "github.com/tallyhall/tallyhall/internal/lab/dice"
+
+// A Behaviour is a way of lying.
+type Behaviour string
+
+// The behaviours are described in scenarios/README.md.
+const (
+	Honest     Behaviour = ""
+	Cheat      Behaviour = "cheat"
+	Sleeper    Behaviour = "sleeper"
+	Contrarian Behaviour = "contrarian"
+	Withhold   Behaviour = "withhold"
+	Lazy       Behaviour = "lazy"
+	Silent     Behaviour = "silent"
+	Equivocate Behaviour = "equivocate"
+	Censor     Behaviour = "censor"
+	Spam       Behaviour = "spam"
+	Deceive    Behaviour = "deceive"
+)
+
+// Behaviours lists all but Honest.
+var Behaviours = []Behaviour{Cheat, Sleeper, Contrarian, Withhold, Lazy, Silent, Equivocate, Censor, Spam, Deceive}
+
+// A Role is the part that one validator plays.
+type Role struct {
+	Liar     Behaviour
+	Family   int // of its model, from 0
+	Operator int // from 0
+}
+
+// Cast returns each validator's role. Liars, families and operators are drawn
+// independently, so that nothing public about a validator hints that it lies.
+func (s *Scenario) Cast() []Role {
+	n := s.Cluster.Validators
+	roll := dice.New(s.Seed).For("cast")
+	roles := make([]Role, n)
+	for i, v := range roll.For("families").Stream().Perm(n) {
+		roles[v].Family = i % s.Models.Families
+	}
+	operators := max(8, n/4)
+	for i, v := range roll.For("operators").Stream().Perm(n) {
+		roles[v].Operator = i % operators
+	}
+	honest := roll.For("liars").Stream().Perm(n)
+	for _, behaviour := range Behaviours {
+		count := int(s.Faults.Liars[string(behaviour)]*float64(n) + slack)
+		for _, v := range honest[:count] {
+			roles[v].Liar = behaviour
+		}
+		honest = honest[count:]
+	}
+	return roles
+}

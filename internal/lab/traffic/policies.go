@@ -1,0 +1,228 @@
+package traffic
+
+import (
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/lab/dice"
+	"github.com/tallyhall/tallyhall/internal/lab/scenario"
+	"github.com/tallyhall/tallyhall/internal/lab/world"
+)
+
+// A Policy is a contract to create before the run. Its exported fields are all that a node may see.
+type Policy struct {
+	ID       string
+	Template string // one of scenario.Kinds
+	Place    string
+	Params   []byte // JSON
+
+	terms     terms
+	dishonest bool // claims on its place's latest incident are fraudulent
+}
+
+func (p *Policy) incident(name string) world.Incident {
+	return world.Incident{Section: p.terms.section, Place: p.Place, Name: name}
+}
+
+func (t *Traffic) addPolicy(place string, terms terms, dishonest bool) {
+	t.Policies = append(t.Policies, Policy{
+		ID:       "policy-" + t.roll.For("ids").Nth(len(t.Policies)).Slug(),
+		Template: scenario.Kinds[slices.Index(world.Sections, terms.section)],
+		Place:    place, Params: terms.params(t.world.Sites(), place),
+		terms: terms, dishonest: dishonest,
+	})
+}
+
+// classShares returns the share of each class. Ambiguous questions have no true
+// answer and so belong to no other class; they crowd out the denied ones first.
+func classShares(s *scenario.Scenario, payableShare, ambiguousShare float64) []float64 {
+	shares := []float64{payable: payableShare, borderline: s.Load.Borderline, fraud: s.Load.Fraud, ambiguous: ambiguousShare}
+	sum := shares[payable] + shares[borderline] + shares[fraud]
+	if room := 1 - ambiguousShare; sum <= room {
+		shares[denied] = room - sum
+	} else {
+		for _, c := range []class{payable, borderline, fraud} {
+			shares[c] *= room / sum
+		}
+	}
+	return shares
+}
+
+// addLoadPolicies makes the policies of the ordinary load, busiest first.
+//
+// The truth of a shared page is the world's to say, so the shares of shared
+// questions are met from the other side: each policy is dealt a class, and then
+// terms under which its place's latest incident falls in that class.
+func (t *Traffic) addLoadPolicies() {
+	s, roll := t.scenario, t.roll.For("policies")
+	weights, total := make([]float64, s.Policies.Count), 0.0
+	for i := range weights {
+		weights[i] = math.Pow(float64(i+1), -s.Policies.Skew)
+		total += weights[i]
+	}
+	shares := classShares(s, s.Load.Payable, s.Models.Ambiguous)
+	kindQuota, classQuota := dice.NewQuota(s.KindWeights(), total), dice.NewQuota(shares, total)
+	dealt, pools, sizes := make([]class, len(weights)), make([]pool, len(weights)), map[pool]int{}
+	for i, weight := range weights {
+		section := world.Sections[kindQuota.Take(roll.Nth(i).For("kind"), weight)]
+		dealt[i] = class(classQuota.Choose(roll.Nth(i).For("class"), weight, impossibleIn(section)))
+		classQuota.Give(int(dealt[i]), weight)
+		pools[i] = pool{section, dealt[i] == ambiguous}
+		sizes[pools[i]]++
+	}
+
+	housed := map[pool]int{}
+	for i, pool := range pools {
+		places := max(1, int(math.Round(float64(s.Policies.Places)*float64(sizes[pool])/float64(len(pools)))))
+		latest := t.findPlace(pool, housed[pool]%places)
+		housed[pool]++
+		terms := drawTerms(pool.section, roll.Nth(i))
+		for try := 0; !pool.ambiguous && terms.classify(latest.Value, dealt[i] == fraud) != dealt[i]; try++ {
+			terms = drawTerms(pool.section, roll.Nth(i).Nth(try))
+		}
+		t.addPolicy(latest.Place, terms, dealt[i] == fraud)
+		t.sharing[dealt[i]].add(i, weights[i])
+	}
+	t.weigh(weights, total, shares)
+}
+
+// A pool is a set of places that policies are spread evenly over.
+type pool struct {
+	section   world.Section
+	ambiguous bool // whether their latest incidents are
+}
+
+// findPlace returns the latest incident at a pool's n-th place.
+func (t *Traffic) findPlace(p pool, n int) (latest world.Facts) {
+	roll := t.roll.For("places").For(string(p.section)).Nth(n)
+	if p.ambiguous {
+		roll = roll.For("ambiguous")
+	}
+	for try := range maxTries {
+		latest = t.world.Truth(world.Incident{Section: p.section, Place: world.PlaceName(roll.Nth(try)), Name: world.Latest}, 0)
+		if (latest.Status == world.Ambiguous) == p.ambiguous {
+			break
+		}
+	}
+	return latest
+}
+
+// weigh fills the urns of questions with an incident of their own. Only some
+// kinds can be borderline, so those kinds give up as much of the other classes,
+// and each policy keeps its share of the traffic.
+func (t *Traffic) weigh(weights []float64, total float64, shares []float64) {
+	for i, weight := range weights {
+		if hasTolerance(t.Policies[i].terms.section) {
+			t.tolerant.add(i, weight)
+		}
+	}
+	if t.tolerant.empty() {
+		shares[denied], shares[borderline] = shares[denied]+shares[borderline], 0
+	}
+	for i, weight := range weights {
+		if hasTolerance(t.Policies[i].terms.section) {
+			weight *= max(slack, 1-shares[borderline]*total/t.tolerant.total())
+		}
+		t.anyPolicy.add(i, weight)
+	}
+	for c, share := range shares {
+		t.classes.add(c, share)
+	}
+}
+
+const (
+	slack = 1e-9
+
+	// maxTries bounds the search for a name whose truth fits. Only a share of
+	// ambiguous incidents within a millionth of 0 or 1 could use it up.
+	maxTries = 1 << 24
+)
+
+// A version is a story's truth between two corrections.
+type version struct {
+	value world.Value
+	share float64 // of the story's claims
+}
+
+func (t *Traffic) versions(story *scenario.Story, incident world.Incident) []version {
+	end := max(story.At+1, min(story.At+story.Over, t.scenario.Duration))
+	moments := slices.Concat([]time.Duration{story.At}, t.world.Corrections(incident, story.At, math.MaxInt64), []time.Duration{math.MaxInt64})
+	var versions []version
+	for i, from := range moments[:len(moments)-1] {
+		value := t.world.Truth(incident, from).Value
+		at := slices.IndexFunc(versions, func(v version) bool { return v.value == value })
+		if at < 0 {
+			at, versions = len(versions), append(versions, version{value: value})
+		}
+		versions[at].share += float64(min(moments[i+1], end)-min(from, end)) / float64(end-story.At)
+	}
+	return versions
+}
+
+// addStoryPolicies makes the policies of the n-th story. A correction may move
+// a policy to another class, so each counts toward every class for as long as it is in it.
+func (t *Traffic) addStoryPolicies(n int) {
+	story, incidents := &t.scenario.Stories[n], t.world.StoryIncidents(n)
+	versions := make([][]version, len(incidents))
+	for i, incident := range incidents {
+		versions[i] = t.versions(story, incident)
+	}
+	quota := dice.NewQuota(classShares(t.scenario, story.Payable, 0), float64(story.Policies))
+	for i := range story.Policies {
+		roll := t.roll.For("story policies").Nth(n).Nth(i)
+		incident, versions := incidents[i%len(incidents)], versions[i%len(incidents)]
+		aim := class(quota.Choose(roll, 1, impossibleIn(incident.Section)))
+		terms := storyTerms(incident.Section, versions, aim, quota, roll)
+		for _, v := range versions {
+			quota.Give(int(terms.classify(v.value, aim == fraud)), v.share)
+		}
+		t.addPolicy(incident.Place, terms, aim == fraud)
+	}
+}
+
+// storyTerms draws terms that put a policy in the class aimed at, for some of
+// the time. Fraud must not pay at any time. A class that has had its share is avoided, if it can be.
+func storyTerms(section world.Section, versions []version, aim class, quota *dice.Quota, roll dice.Roll) terms {
+	const patience = 500
+	for try := 0; ; try++ {
+		terms := drawTerms(section, roll.Nth(try))
+		hits, strays := false, false
+		for _, v := range versions {
+			c := terms.classify(v.value, aim == fraud)
+			hits = hits || c == aim && v.share > 0
+			if c != aim && (aim == fraud || try < patience && (c == borderline || quota.Room(int(c)) < v.share)) {
+				strays = true
+			}
+		}
+		if hits && !strays {
+			return terms
+		}
+	}
+}
+
+// An urn draws indices by weight.
+type urn struct {
+	indices []int
+	sums    []float64
+}
+
+func (u *urn) add(index int, weight float64) {
+	if weight > 0 {
+		u.indices, u.sums = append(u.indices, index), append(u.sums, u.total()+weight)
+	}
+}
+
+func (u *urn) empty() bool { return len(u.sums) == 0 }
+
+func (u *urn) total() float64 {
+	if u.empty() {
+		return 0
+	}
+	return u.sums[len(u.sums)-1]
+}
+
+func (u *urn) draw(roll dice.Roll) int {
+	return u.indices[sort.SearchFloat64s(u.sums, roll.Float()*u.total())]
+}
