@@ -1,0 +1,21 @@
+package examples_test
+
+import (
+	"testing"
+
+	"github.com/tallyhall/tallyhall/examples"
+	"github.com/tallyhall/tallyhall/internal/contract"
+)
+
+func TestEveryExampleIsSound(t *testing.T) {
+	for _, name := range examples.Names {
+		template, err := contract.Parse(examples.Source(name))
+		if err != nil {
+			t.Errorf("%s: %v", name, err)
+			continue
+		}
+		if template.Name != name {
+			t.Errorf("%s.yaml is named %s", name, template.Name)
+		}
+	}
+}

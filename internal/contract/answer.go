@@ -1,0 +1,188 @@
+package contract
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+
+	"cel.dev/cel-go/common/types"
+)
+
+// maxReply bounds what ParseAnswer reads, which may include fields that it drops.
+const maxReply = 16 << 10
+
+// inconclusive is the key of the answers that every template allows.
+const inconclusive = "inconclusive"
+
+// An Answer has been checked against a template. It is immutable and cheap to
+// copy. The zero value is no answer.
+type Answer struct{ body *answerBody }
+
+type answerBody struct {
+	json         string
+	inconclusive string
+	template     *Template
+	worded       *object // as the model put it
+	checked      *object // as rules and expressions see it: see rule.view
+}
+
+// Validators can agree on these as on any other answer. They are awarded nothing.
+var (
+	TooEarly        = inconclusiveAnswer("too_early")
+	SourcesConflict = inconclusiveAnswer("sources_conflict")
+)
+
+func inconclusiveAnswer(why string) Answer {
+	return Answer{&answerBody{json: `{"` + inconclusive + `":"` + why + `"}`, inconclusive: why}}
+}
+
+// IsZero reports whether a is no answer at all.
+func (a Answer) IsZero() bool { return a.body == nil }
+
+// JSON returns the answer in canonical form, with texts in the model's own words.
+func (a Answer) JSON() []byte {
+	if a.IsZero() {
+		return nil
+	}
+	return []byte(a.body.json)
+}
+
+// String returns JSON as a string, without copying it.
+func (a Answer) String() string {
+	if a.IsZero() {
+		return ""
+	}
+	return a.body.json
+}
+
+// Inconclusive returns "too_early" or "sources_conflict", or "" for any other answer.
+func (a Answer) Inconclusive() string {
+	if a.IsZero() {
+		return ""
+	}
+	return a.body.inconclusive
+}
+
+// ParseAnswer checks a JSON object against the template's answer. It forgives
+// matters of style ("53 hours", "yes", an extra field), but never guesses.
+func (t *Template) ParseAnswer(doc []byte) (Answer, error) {
+	doc, err := checkSyntax("answer", doc, maxReply)
+	if err != nil {
+		return Answer{}, err
+	}
+	if a, err := parseInconclusive(doc); err != nil || !a.IsZero() {
+		return a, err
+	}
+	worded, bad := forgiving.object(t.answer, doc)
+	if bad != nil {
+		bad.Field = "answer" + bad.Field
+		return Answer{}, bad
+	}
+	canonical := appendJSON(make([]byte, 0, 256), worded)
+	if len(canonical) > MaxAnswer {
+		return Answer{}, tooLarge("answer", MaxAnswer)
+	}
+	checked := newObject(t.answer)
+	for i := range t.rules {
+		if checked.values[i], err = t.rules[i].view(worded.get(i)); err != nil {
+			return Answer{}, err
+		}
+	}
+	return Answer{&answerBody{json: string(canonical), template: t, worded: worded, checked: checked}}, nil
+}
+
+// parseInconclusive returns the zero Answer if doc does not claim to be inconclusive.
+func parseInconclusive(doc []byte) (Answer, error) {
+	for key, value := range members(doc) {
+		if string(key) != `"`+inconclusive+`"` {
+			continue
+		}
+		switch normalise(string(value)) {
+		case "too early":
+			return TooEarly, nil
+		case "sources conflict":
+			return SourcesConflict, nil
+		case "", "null", "false", "no":
+		default:
+			return Answer{}, &Error{Field: "answer." + inconclusive, Problem: "cannot be " + quote(string(value)), Fix: "use too_early or sources_conflict, or leave it out"}
+		}
+	}
+	return Answer{}, nil
+}
+
+// adopt makes sure that a was checked against this very template.
+func (t *Template) adopt(a Answer) (Answer, error) {
+	switch {
+	case a.IsZero():
+		return a, &Error{Field: "answer", Problem: "is missing"}
+	case a.body.template == t || a.body.inconclusive != "":
+		return a, nil
+	}
+	return t.ParseAnswer(a.JSON())
+}
+
+// AnswerSchema returns the JSON Schema of a conclusive answer, for prompts.
+func (t *Template) AnswerSchema() []byte { return slices.Clone(t.answerSchema) }
+
+func (t *Template) describeAnswer() []byte {
+	schema := t.answer.jsonSchema()
+	for _, r := range t.rules {
+		if r.kind != synonymsRule {
+			continue
+		}
+		property := schema.Properties[r.field.name]
+		property.Enum = r.names
+		property.Description = strings.TrimSpace(property.Description + " " + r.glossary)
+	}
+	out, _ := json.Marshal(schema) // Every number in it is finite.
+	return out
+}
+
+type jsonSchema struct {
+	Type        string                 `json:"type"`
+	Description string                 `json:"description,omitempty"`
+	Enum        []string               `json:"enum,omitempty"`
+	Minimum     *float64               `json:"minimum,omitempty"`
+	Maximum     *float64               `json:"maximum,omitempty"`
+	MaxLength   int                    `json:"maxLength,omitempty"`
+	MaxItems    int                    `json:"maxItems,omitempty"`
+	Items       *jsonSchema            `json:"items,omitempty"`
+	Properties  map[string]*jsonSchema `json:"properties,omitempty"`
+	Required    []string               `json:"required,omitempty"`
+}
+
+func (s *shape) jsonSchema() *jsonSchema {
+	schema := &jsonSchema{Type: string(s.kind), Description: s.about, Enum: s.choices}
+	switch {
+	case s.kind == boolKind:
+		schema.Type = "boolean"
+	case s.numeric():
+		if s.kind == intKind {
+			schema.Type = "integer"
+		}
+		if s.min > -maxMagnitude {
+			schema.Minimum = &s.min
+		}
+		if s.max < maxMagnitude {
+			schema.Maximum = &s.max
+		}
+		if s.unit != "" {
+			schema.Description = strings.TrimSpace(s.about + " In " + s.unit + ".")
+		}
+	case s.kind == choiceKind:
+		schema.Type = "string"
+	case s.celType == types.StringType:
+		schema.Type, schema.MaxLength = "string", int(s.max)
+	case s.kind == listKind:
+		schema.Type, schema.MaxItems, schema.Items = "array", int(s.max), s.item.jsonSchema()
+	default:
+		schema.Properties = make(map[string]*jsonSchema)
+		for _, f := range s.fields {
+			schema.Properties[f.name] = f.jsonSchema()
+			if f.fallback == nil {
+				schema.Required = append(schema.Required, f.name)
+			}
+		}
+	}
+	return schema
+}

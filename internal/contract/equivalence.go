@@ -1,0 +1,152 @@
+package contract
+
+import (
+	"math"
+
+	"cel.dev/cel-go/common/types"
+	"cel.dev/cel-go/common/types/ref"
+)
+
+type ruleKind string
+
+const (
+	exactRule      ruleKind = "exact"
+	normalisedRule ruleKind = "normalised"
+	synonymsRule   ruleKind = "synonyms"
+	toleranceRule  ruleKind = "within"
+	predicateRule  ruleKind = "predicate"
+	principleRule  ruleKind = "principle"
+	criteriaRule   ruleKind = "criteria"
+	uncheckedRule  ruleKind = "unchecked"
+)
+
+// A rule says when two values of one field of the answer are equivalent.
+type rule struct {
+	field *shape
+	line  int
+	kind  ruleKind
+
+	absolute, relative float64            // of a tolerance; meeting either is enough
+	predicate          *program           // over proposed and own
+	text               string             // a principle or criteria, for a model
+	canonical          map[string]ref.Val // synonyms: from normalised wording to name
+	names              []string           // synonyms: the canonical names, as declared
+	glossary           string             // synonyms: the table, in words for a model
+}
+
+// view returns a value as comparisons and expressions see it. Whatever the rule
+// overlooks is gone, so that a leader cannot steer an award or a settlement
+// through a difference that no voter would object to.
+func (r *rule) view(v ref.Val) (ref.Val, error) {
+	switch r.kind {
+	case uncheckedRule:
+		return types.NullValue, nil
+	case normalisedRule, principleRule:
+		return types.String(normalise(string(v.(types.String)))), nil
+	case synonymsRule:
+		wording := string(v.(types.String))
+		if name, ok := r.canonical[normalise(wording)]; ok {
+			return name, nil
+		}
+		bad := notOneOf(wording, r.names)
+		bad.Field = "answer." + r.field.name
+		return nil, bad
+	}
+	return v, nil
+}
+
+// A Comparison is the verdict of a template's rules on two answers. They are
+// equivalent if nothing differs and a model says yes to every judgment.
+type Comparison struct {
+	Differs   string // the first field that differs, "inconclusive" or "award"; "" if none
+	Judgments []Judgment
+}
+
+// A Judgment is a part of a comparison that only a model can make.
+type Judgment struct {
+	Field, Rule   string // Rule is the principle or the criteria
+	Proposed, Own string
+	Criteria      bool // check Proposed against Rule alone; Own is ""
+}
+
+// Compare says whether a proposal is equivalent to a validator's own answer.
+// Answers with different awards never are, however close: 47 hours and 49 are
+// within any sensible tolerance, and only one of them may pay.
+func (c *Case) Compare(proposal, own Answer) (cmp Comparison, err error) {
+	t := c.Template()
+	if proposal, err = t.adopt(proposal); err != nil {
+		return Comparison{}, err
+	}
+	if own, err = t.adopt(own); err != nil {
+		return Comparison{}, err
+	}
+	p, o := proposal.body, own.body
+	if p.inconclusive != o.inconclusive {
+		return Comparison{Differs: inconclusive}, nil
+	}
+	if p.inconclusive != "" {
+		return Comparison{}, nil
+	}
+	for i := range t.rules {
+		r := &t.rules[i]
+		agree, err := r.agrees(c, p.checked.values[i], o.checked.values[i])
+		switch {
+		case err != nil:
+			return Comparison{}, err
+		case agree:
+		case r.kind == principleRule:
+			cmp.Judgments = append(cmp.Judgments, Judgment{Field: r.field.name, Rule: r.text, Proposed: p.wording(i), Own: o.wording(i)})
+		case r.kind == criteriaRule:
+			cmp.Judgments = append(cmp.Judgments, Judgment{Field: r.field.name, Rule: r.text, Proposed: p.wording(i), Criteria: true})
+		default:
+			return Comparison{Differs: r.field.name}, nil
+		}
+	}
+	proposedAward, err := c.Award(proposal)
+	if err != nil {
+		return Comparison{}, err
+	}
+	ownAward, err := c.Award(own)
+	if err != nil {
+		return Comparison{}, err
+	}
+	if proposedAward != ownAward {
+		return Comparison{Differs: "award"}, nil
+	}
+	return cmp, nil
+}
+
+// agrees reports whether the rule is met without asking a model.
+func (r *rule) agrees(c *Case, proposed, own ref.Val) (bool, error) {
+	switch r.kind {
+	case uncheckedRule:
+		return true, nil
+	case criteriaRule:
+		return false, nil // Two models can write the same words, and both fall short.
+	case toleranceRule:
+		return r.tolerates(asFloat(proposed), asFloat(own)), nil
+	case predicateRule:
+		s := c.scope()
+		s.proposed, s.own = proposed, own
+		v, err := r.predicate.eval(s)
+		return v == types.True, err
+	}
+	return proposed.Equal(own) == types.True, nil
+}
+
+// tolerates measures a relative tolerance against the smaller value, so that it
+// is symmetric and a leader cannot widen it by proposing more.
+func (r *rule) tolerates(a, b float64) bool {
+	const slack = 1 + 1e-9 // In binary, 2.2 is a little more than 2 away from 4.2.
+	allowed := max(r.absolute, r.relative*min(math.Abs(a), math.Abs(b)))
+	return math.Abs(a-b) <= allowed*slack
+}
+
+func asFloat(v ref.Val) float64 {
+	if n, ok := v.(types.Int); ok {
+		return float64(n)
+	}
+	return float64(v.(types.Double))
+}
+
+func (b *answerBody) wording(i int) string { return string(b.worded.get(i).(types.String)) }

@@ -1,0 +1,173 @@
+package contract
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"cel.dev/cel-go/common/types"
+)
+
+const (
+	defaultRisk = 1e-9
+	maxQuiet    = 24 * time.Hour
+)
+
+// A parser builds one template.
+type parser struct {
+	*Template
+	objects     objectTypes
+	expressions int
+}
+
+// Parse reads and checks a template. Its error is an *Error, or several joined.
+func Parse(source []byte) (t *Template, err error) {
+	// Two large libraries read hostile text here. Input that trips one of them
+	// does so on every node, and must cost a template, not the network.
+	defer func() {
+		if recover() != nil {
+			t, err = nil, errUnreadable
+		}
+	}()
+	return parse(source)
+}
+
+var errUnreadable = &Error{Line: 1, Field: "template", Problem: "cannot be read", Fix: "start from one of the examples"}
+
+func parse(source []byte) (*Template, error) {
+	root, err := readYAML(source)
+	if err != nil {
+		return nil, err
+	}
+	root.only("name", "about", "params", "require", "args", "sources", "quorum", "prompt", "answer",
+		"equivalence", "award", "risk", "audit", "order", "floor", "quiet", "state", "settle")
+	p := &parser{Template: new(Template), objects: objectTypes{byName: map[string]*shape{}, hidden: map[*shape]bool{}}}
+	p.settings(root)
+	p.declarations(root)
+	if !root.failed() { // Expressions over broken declarations would only add noise.
+		p.equivalence(root.get("equivalence"))
+		p.judging(root)
+		p.settling(root.get("state"), root.get("settle"))
+	}
+	if root.failed() {
+		return nil, errors.Join(*root.errors...)
+	}
+	p.answerSchema = p.describeAnswer()
+	return p.Template, nil
+}
+
+func (p *parser) settings(root node) {
+	name := root.get("name").required("name the template, as in name: port_closure")
+	if p.Name = name.text(); name.present() && (!isSlug(p.Name) || len(p.Name) > 64) {
+		name.fail("is not a slug", "use up to 64 letters, digits, - and _")
+	}
+	p.About = strings.TrimSpace(root.get("about").text())
+	p.Risk = root.get("risk").number(defaultRisk, 1e-18, 0.5)
+	p.AuditAll = root.get("audit").oneOf("paying", "all") == "all"
+	p.InOrder = root.get("order").oneOf("acceptance", "submission") == "submission"
+	p.TwoThirds = root.get("floor").oneOf("60%", "two_thirds") == "two_thirds"
+	if quiet := root.get("quiet"); quiet.present() {
+		var err error
+		if p.Quiet, err = time.ParseDuration(quiet.text()); err != nil || p.Quiet < 0 || p.Quiet > maxQuiet {
+			quiet.fail("is not a time from 0s to 24h", "write it as 30s or 5m")
+		}
+	}
+}
+
+func (p *parser) declarations(root node) {
+	p.params = p.object(root.get("params"))
+	p.args = p.object(root.get("args"))
+	p.state = p.object(root.get("state"), "initial")
+	answer := root.get("answer")
+	p.answer = p.object(answer)
+	if len(p.answer.fields) == 0 {
+		answer.fail("has no fields", "declare what a model must report, as in closed: bool")
+	}
+	for _, reserved := range []string{inconclusive, "award"} {
+		if p.answer.index(reserved) >= 0 {
+			answer.get(reserved).fail("is a reserved name", "rename the field")
+		}
+	}
+}
+
+// judging compiles all that may not read the state, and so can run in parallel.
+func (p *parser) judging(root node) {
+	for _, n := range root.get("require").entries() {
+		p.requires = append(p.requires, requirement{n.key, p.expression(n.required("give a condition"), vars{p.params}, types.BoolType)})
+	}
+	question := vars{p.params, p.args}
+	p.sources = p.expression(root.get("sources").required("give an expression for a list of URLs"), question, types.NewListType(types.StringType))
+	if quorum := root.get("quorum"); quorum.present() && quorum.yaml.Value != "majority" {
+		p.quorum = p.expression(quorum, question, types.IntType)
+	}
+	p.prompt = p.promptParts(root.get("prompt").required("write the question that a model must answer"), question)
+	p.award = p.expression(root.get("award").required("give an expression for what an answer is worth, or 0"), vars{p.params, p.args, p.answer}, types.IntType)
+}
+
+func (p *parser) settling(state, settle node) {
+	settle.only("pay", "state")
+	amount := &shape{kind: intKind, celType: types.IntType}
+	outcome := vars{p.params, p.args, p.answer, p.state}.with("award", amount)
+	p.pay = p.expression(settle.get("pay"), outcome, types.IntType)
+
+	updates := settle.get("state")
+	updates.only(p.state.fieldNames()...)
+	for _, f := range p.state.fields {
+		initial := state.get(f.name).get("initial").required("give its first value, as in {type: int, initial: 0}")
+		p.initial = append(p.initial, p.expression(initial, vars{p.params}, f.celType))
+		p.update = append(p.update, p.expression(updates.get(f.name), outcome.with("paid", amount), f.celType))
+	}
+}
+
+// promptParts cuts a prompt at its {{ holes }}.
+func (p *parser) promptParts(n node, vs vars) []promptPart {
+	rest := n.text()
+	if rest == "" {
+		if n.is(scalar) {
+			n.fail("is empty", "write the question that a model must answer")
+		}
+		return nil
+	}
+	var parts []promptPart
+	n.line = n.textLine()
+	for {
+		text, after, found := strings.Cut(rest, "{{")
+		if !found {
+			return append(parts, promptPart{text: text})
+		}
+		n.line += strings.Count(text, "\n")
+		var hole string
+		if hole, rest, found = strings.Cut(after, "}}"); !found {
+			n.fail("has {{ with no }}", "close the expression")
+			return nil
+		}
+		parts = append(parts, promptPart{text, p.compile(n, hole, vs, types.StringType, types.IntType, types.DoubleType, types.BoolType)})
+		n.line += strings.Count(hole, "\n")
+	}
+}
+
+// expression compiles the CEL at n. It returns nil if n is left out or faulty.
+func (p *parser) expression(n node, vs vars, want *types.Type) *program {
+	text := n.text()
+	if !n.is(scalar) {
+		return nil
+	}
+	n.line = n.textLine()
+	return p.compile(n, text, vs, want)
+}
+
+func (p *parser) compile(n node, text string, vs vars, want ...*types.Type) *program {
+	if p.expressions++; p.expressions > maxExpressions {
+		n.fail("is one expression too many", fmt.Sprintf("use at most %d in a template", maxExpressions))
+		return nil
+	}
+	prog, bad := p.objects.compile(text, vs, want...)
+	if bad != nil {
+		n.line += bad.Line
+		n.fail(bad.Problem, bad.Fix)
+		return nil
+	}
+	prog.field, prog.line = n.path, n.line
+	return prog
+}

@@ -1,0 +1,119 @@
+package contract
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+
+	"cel.dev/cel-go/common/types"
+	"cel.dev/cel-go/common/types/ref"
+)
+
+const ruleHelp = "use exact, normalised or unchecked; or one of within, synonyms, predicate, principle and criteria, with a value"
+
+// equivalence gives each field of the answer its rule. There is no default: a
+// field is unchecked only if its author says so.
+func (p *parser) equivalence(n node) {
+	n.only(p.answer.fieldNames()...)
+	for _, f := range p.answer.fields {
+		r := p.rule(n.get(f.name), f)
+		p.objects.hidden[f] = r.kind == uncheckedRule
+		p.rules = append(p.rules, r)
+	}
+}
+
+func (p *parser) rule(n node, field *shape) rule {
+	r := rule{field: field, line: n.line}
+	if !n.present() {
+		n.fail("has no rule", ruleHelp)
+		return r
+	}
+	if n.is(scalar) {
+		r.kind = ruleKind(n.oneOf("exact", "normalised", "unchecked"))
+	} else if entries := n.entries(); len(entries) == 1 {
+		n, r.kind = entries[0].required("give the rule a value"), ruleKind(entries[0].key)
+		p.ruleValue(n, &r)
+	} else {
+		n.fail("is not one rule", ruleHelp)
+	}
+	switch r.kind {
+	case toleranceRule:
+		if !field.numeric() {
+			n.fail("is a rule for numbers, and the field is a "+string(field.kind), "use another rule")
+		}
+	case normalisedRule, synonymsRule, principleRule, criteriaRule:
+		if field.kind != textKind {
+			n.fail("is a rule for text, and the field is a "+string(field.kind), "use another rule")
+		}
+	}
+	return r
+}
+
+func (p *parser) ruleValue(n node, r *rule) {
+	switch r.kind {
+	case toleranceRule:
+		r.readTolerance(n)
+	case synonymsRule:
+		r.readSynonyms(n)
+	case predicateRule:
+		r.predicate = p.expression(n, vars{p.params, p.args}.with("proposed", r.field).with("own", r.field), types.BoolType)
+	case principleRule, criteriaRule:
+		if r.text = strings.TrimSpace(n.text()); r.text == "" && n.is(scalar) {
+			n.fail("is empty", "say in words what a model must check")
+		}
+	default:
+		n.fail("is not a rule that takes a value", ruleHelp)
+	}
+}
+
+// readTolerance reads 2, 5% or [2, 5%].
+func (r *rule) readTolerance(n node) {
+	bounds := []node{n}
+	if n.is(sequence) {
+		bounds = n.items()
+	}
+	for _, bound := range bounds {
+		text, relative := strings.CutSuffix(bound.text(), "%")
+		f, err := strconv.ParseFloat(text, 64)
+		switch {
+		case err != nil || math.IsNaN(f) || f < 0 || f > maxMagnitude:
+			bound.fail("is not a tolerance", "write 2 for an absolute one, 5% for a relative one, or [2, 5%] for the wider of both")
+		case relative:
+			r.relative = f / 100
+		default:
+			r.absolute = f
+		}
+	}
+}
+
+// readSynonyms reads a mapping from each canonical name to its other wordings.
+func (r *rule) readSynonyms(n node) {
+	r.canonical = make(map[string]ref.Val)
+	var glossary []string
+	for _, entry := range n.entries() {
+		wordings := []string{entry.key}
+		for _, item := range entry.items() {
+			wordings = append(wordings, item.text())
+		}
+		name := types.String(entry.key)
+		if bad := r.field.admit(name); bad != nil {
+			entry.fail(bad.Problem, bad.Fix)
+		}
+		for _, wording := range wordings {
+			plain := normalise(wording)
+			if other, taken := r.canonical[plain]; taken && other != name {
+				entry.fail(fmt.Sprintf("%s already means %s", quote(wording), other), "give each wording one meaning")
+			}
+			r.canonical[plain] = name
+		}
+		r.names = append(r.names, entry.key)
+		if len(wordings) > 1 {
+			glossary = append(glossary, fmt.Sprintf("%q covers: %s.", entry.key, strings.Join(wordings[1:], ", ")))
+		}
+	}
+	r.glossary = strings.Join(glossary, " ")
+	if len(r.names) == 0 {
+		n.fail("is empty", "list each name with its other wordings, as in none: [all clear]")
+	}
+}

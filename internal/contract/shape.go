@@ -1,0 +1,187 @@
+package contract
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"reflect"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"cel.dev/cel-go/common/types"
+	"cel.dev/cel-go/common/types/ref"
+	"cel.dev/cel-go/common/types/traits"
+)
+
+// A kind is a type as authors write it.
+type kind string
+
+const (
+	boolKind   kind = "bool"
+	intKind    kind = "int"
+	numberKind kind = "number"
+	textKind   kind = "text"
+	slugKind   kind = "slug"
+	urlKind    kind = "url"
+	choiceKind kind = "choice"
+	listKind   kind = "list"
+	objectKind kind = "object"
+)
+
+// maxMagnitude keeps every whole number exact in any JSON reader.
+const maxMagnitude = 1e15
+
+// A shape is the declared type of a value. Every shape is bounded, which is
+// what lets the cost of an expression be known before it runs.
+type shape struct {
+	name     string // of the field that has this shape
+	line     int
+	kind     kind
+	celType  *types.Type
+	about    string
+	min, max float64 // a number's value, a text's characters or a list's items
+	unit     string
+	fallback ref.Val // stands in for a missing value; nil if one is required
+
+	choices []string // of a choice
+	item    *shape   // of a list
+	fields  []*shape // of an object, as declared
+	sorted  []int    // indexes of fields, by name
+}
+
+func (s *shape) numeric() bool { return s.kind == intKind || s.kind == numberKind }
+
+// index returns the position of the named field, or -1.
+func (s *shape) index(name string) int {
+	return slices.IndexFunc(s.fields, func(f *shape) bool { return f.name == name })
+}
+
+func (s *shape) fieldNames() []string {
+	names := make([]string, len(s.fields))
+	for i, f := range s.fields {
+		names[i] = f.name
+	}
+	return names
+}
+
+// admit checks a value of the right CEL type against the shape's bounds.
+func (s *shape) admit(v ref.Val) *Error {
+	switch v := v.(type) {
+	case types.Int:
+		return s.within(float64(v), "")
+	case types.Double:
+		return s.within(float64(v), "")
+	case types.String:
+		return s.admitText(string(v))
+	case traits.Lister:
+		if bad := s.within(float64(length(v)), " items"); bad != nil {
+			return bad
+		}
+		for _, item := range items(v) {
+			if bad := s.item.admit(item); bad != nil {
+				return bad
+			}
+		}
+	}
+	return nil
+}
+
+func (s *shape) admitText(text string) *Error {
+	switch s.kind {
+	case choiceKind:
+		if !slices.Contains(s.choices, text) {
+			return notOneOf(text, s.choices)
+		}
+		return nil
+	case slugKind:
+		if !isSlug(text) {
+			return &Error{Problem: quote(text) + " is not a slug", Fix: "use only letters, digits, - and _"}
+		}
+	case urlKind:
+		if _, ok := hostOf(text); !ok {
+			return &Error{Problem: quote(text) + " is not a web address", Fix: "use an http or https URL"}
+		}
+	}
+	return s.within(float64(utf8.RuneCountInString(text)), " characters")
+}
+
+func (s *shape) within(n float64, of string) *Error {
+	if n >= s.min && n <= s.max { // Written so that NaN fails.
+		return nil
+	}
+	return &Error{
+		Problem: fmt.Sprintf("is out of range at %s%s", appendNumber(nil, n), of),
+		Fix:     fmt.Sprintf("keep it from %s to %s", appendNumber(nil, s.min), appendNumber(nil, s.max)),
+	}
+}
+
+func notOneOf(text string, choices []string) *Error {
+	return &Error{Problem: quote(text) + " is not a choice", Fix: "use one of " + strings.Join(choices, ", ")}
+}
+
+// isSlug reports whether text is safe as one segment of a URL's path.
+func isSlug(text string) bool {
+	for _, c := range []byte(text) {
+		if !isLetter(c) && !isDigit(c) && c != '-' && c != '_' {
+			return false
+		}
+	}
+	return text != ""
+}
+
+func isLetter(c byte) bool { return 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' }
+func isDigit(c byte) bool  { return '0' <= c && c <= '9' }
+
+func isWhole(f float64) bool { return f == math.Trunc(f) }
+
+func length(list traits.Lister) int { return int(list.Size().(types.Int)) }
+
+func items(list traits.Lister) []ref.Val {
+	if values, ok := list.Value().([]ref.Val); ok {
+		return values
+	}
+	values := make([]ref.Val, length(list))
+	for i := range values {
+		values[i] = list.Get(types.Int(i))
+	}
+	return values
+}
+
+func newList(values []ref.Val) ref.Val { return types.NewRefValList(types.DefaultTypeAdapter, values) }
+
+// An object is a CEL value whose fields lie in a slice. Unlike a map, it is
+// small, is read without hashing, and has no iteration order to leak.
+type object struct {
+	shape  *shape
+	values []ref.Val // nil where a field was left out
+}
+
+func newObject(s *shape) *object { return &object{shape: s, values: make([]ref.Val, len(s.fields))} }
+
+func (o *object) get(i int) ref.Val {
+	if v := o.values[i]; v != nil {
+		return v
+	}
+	return o.shape.fields[i].fallback
+}
+
+var errOpaque = errors.New("an object cannot be converted")
+
+func (o *object) Type() ref.Type                            { return o.shape.celType }
+func (o *object) Value() any                                { return o }
+func (o *object) ConvertToType(ref.Type) ref.Val            { return types.WrapErr(errOpaque) }
+func (o *object) ConvertToNative(reflect.Type) (any, error) { return nil, errOpaque }
+
+func (o *object) Equal(other ref.Val) ref.Val {
+	p, ok := other.(*object)
+	if !ok || p.shape != o.shape {
+		return types.False
+	}
+	for i := range o.values {
+		if o.get(i).Equal(p.get(i)) != types.True {
+			return types.False
+		}
+	}
+	return types.True
+}
