@@ -174,6 +174,10 @@ func (t *Traffic) addStoryPolicies(n int) {
 		roll := t.roll.For("story policies").Nth(n).Nth(i)
 		incident, versions := incidents[i%len(incidents)], versions[i%len(incidents)]
 		aim := class(quota.Choose(roll, 1, impossibleIn(incident.Section)))
+		// A policy is borderline for only part of a story, so chance alone would leave that share behind.
+		if due := t.scenario.Load.Borderline * float64(story.Policies-i); hasTolerance(incident.Section) && quota.Room(int(borderline)) > due+0.25 {
+			aim = borderline
+		}
 		terms := storyTerms(incident.Section, versions, aim, quota, roll)
 		for _, v := range versions {
 			quota.Give(int(terms.classify(v.value, aim == fraud)), v.share)
