@@ -19,7 +19,8 @@ Kinds and classes are dealt to policies by quota, weighted by traffic, because t
 | about 40,000 questions: unique, shared or skewed alike | 0.1003 | 0.0107 | 0.0104 | 0.0047 |
 
 A wrong guess: that the same quota would do for stories. A policy is borderline for only part of a story, and one with
-60 corrections came out at 0.0057 for 0.01. The borderline share is now topped up whenever it falls behind.
+60 corrections came out at 0.0057 for 0.01. The borderline share is now topped up whenever it falls behind,
+which gives 0.0070 there (21 of 3,000 claims), and 0.0101 in the default story.
 
 On one busy 32-core machine (`go test -bench .`): parsing a URL and fetching it 361 ns, a model's reading 164 ns, neither
 allocating; planning `peak` and drawing all of its questions 0.87 s.
