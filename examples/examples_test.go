@@ -14,6 +14,9 @@ func TestEveryExampleIsSound(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 			continue
 		}
+		for _, warning := range contract.Lint(template) {
+			t.Errorf("%s: %v", name, warning)
+		}
 		if template.Name != name {
 			t.Errorf("%s.yaml is named %s", name, template.Name)
 		}

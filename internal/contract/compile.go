@@ -58,22 +58,22 @@ func (vs vars) with(name string, s *shape) vars {
 
 // EstimateSize tells CEL's cost estimator the declared bounds.
 func (vs vars) EstimateSize(node cost.AstNode) *cost.SizeEstimate {
-	s := vs.lookup(node.Path())
-	switch {
-	case node.Type().Kind() == types.StructKind:
-		return &cost.SizeEstimate{Max: MaxParams}
-	case s != nil && (s.kind == listKind || s.celType == types.StringType):
+	if s := vs.lookup(node.Path()); s != nil && (s.kind == listKind || s.celType == types.StringType) {
 		return &cost.SizeEstimate{Max: uint64(s.max)}
 	}
 	return nil
 }
 
-// EstimateCallCost fills a gap in CEL's estimator: a number's text is short.
+// EstimateCallCost fills a gap in CEL's estimator: how long string(x) can be.
 func (vs vars) EstimateCallCost(function, _ string, _ *cost.AstNode, args []cost.AstNode) *cost.CallEstimate {
-	if function == "string" && len(args) == 1 && args[0].Type().Kind() != types.StringKind {
-		return cost.NewCallEstimate(cost.FixedCostEstimate(1), &cost.SizeEstimate{Max: 32})
+	if function != "string" || len(args) != 1 {
+		return nil
 	}
-	return nil
+	size := &cost.SizeEstimate{Max: 32}
+	if kind := args[0].Type().Kind(); kind == types.StringKind || kind == types.BytesKind {
+		size = args[0].ComputedSize()
+	}
+	return cost.NewCallEstimate(cost.FixedCostEstimate(1), size)
 }
 
 // lookup returns the shape at a path such as params, tiers, @items, payout; or nil.
@@ -118,7 +118,7 @@ func (o objectTypes) FindStructFieldType(name, field string) (*types.FieldType, 
 	}
 	return &types.FieldType{
 		Type:    s.fields[i].celType,
-		IsSet:   func(v any) bool { return v.(*object).values[i] != nil },
+		IsSet:   func(v any) bool { return v.(*object).has(i) },
 		GetFrom: func(v any) (any, error) { return v.(*object).get(i), nil },
 	}, true
 }
@@ -236,6 +236,9 @@ func vetTypes(tree *ast.AST) *Error {
 		if e.Kind() == ast.CallKind && !slices.Contains(functions, e.AsCall().FunctionName()) {
 			return refuse(tree, e, "calls "+e.AsCall().FunctionName()+", which contracts may not use", "see the list of functions in docs/CONTRACTS.md")
 		}
+		if comparesObjects(tree, e) {
+			return refuse(tree, e, "compares whole objects, whose cost cannot be bounded", "compare their fields")
+		}
 		if e.Kind() == ast.ComprehensionKind && tree.GetType(e.AsComprehension().IterRange().ID()).Kind() != types.ListKind {
 			return refuse(tree, e, "loops over a map, whose order differs among nodes", "loop over a list")
 		}
@@ -251,6 +254,19 @@ func vetTypes(tree *ast.AST) *Error {
 		}
 	}
 	return nil
+}
+
+// comparesObjects finds what CEL would count as one step, however large the objects.
+func comparesObjects(tree *ast.AST, e ast.Expr) bool {
+	switch call := e.AsCall(); call.FunctionName() {
+	case operators.Equals, operators.NotEquals, operators.In:
+		return holdsObject(tree.GetType(call.Args()[0].ID()))
+	}
+	return false
+}
+
+func holdsObject(t *types.Type) bool {
+	return t.Kind() == types.StructKind || slices.ContainsFunc(t.Parameters(), holdsObject)
 }
 
 func subexpressions(tree *ast.AST) []ast.NavigableExpr {

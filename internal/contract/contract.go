@@ -52,6 +52,7 @@ type Template struct {
 	update   []*program // one for each field of state; nil leaves it as it is
 
 	answerSchema []byte
+	riskLine     int
 }
 
 // A requirement is a condition on params that their shape cannot express.

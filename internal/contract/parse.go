@@ -63,7 +63,8 @@ func (p *parser) settings(root node) {
 		name.fail("is not a slug", "use up to 64 letters, digits, - and _")
 	}
 	p.About = strings.TrimSpace(root.get("about").text())
-	p.Risk = root.get("risk").number(defaultRisk, 1e-18, 0.5)
+	risk := root.get("risk")
+	p.Risk, p.riskLine = risk.number(defaultRisk, 1e-18, 0.5), risk.line
 	p.AuditAll = root.get("audit").oneOf("paying", "all") == "all"
 	p.InOrder = root.get("order").oneOf("acceptance", "submission") == "submission"
 	p.TwoThirds = root.get("floor").oneOf("60%", "two_thirds") == "two_thirds"

@@ -22,7 +22,7 @@ var fieldName = regexp.MustCompile(`^[a-z][a-z0-9_]{0,63}$`)
 // have the extra keys, which the caller reads.
 func (p *parser) object(n node, extra ...string) *shape {
 	// The angle brackets keep a type's name from being taken for a variable's.
-	s := &shape{name: n.key, line: n.line, kind: objectKind, celType: types.NewObjectType("<" + n.path + ">")}
+	s := &shape{name: n.key, kind: objectKind, celType: types.NewObjectType("<" + n.path + ">")}
 	p.objects.byName[s.celType.TypeName()] = s
 	for i, entry := range n.entries() {
 		if i == maxFields {
@@ -78,7 +78,7 @@ func (p *parser) shape(n node, extra ...string) *shape {
 	if n.is(mapping) {
 		n.only(slices.Concat([]string{"type", "about", "default"}, keys, extra)...)
 	}
-	s.name, s.line, s.about = n.key, n.line, strings.TrimSpace(n.get("about").text())
+	s.name, s.about = n.key, strings.TrimSpace(n.get("about").text())
 	if fallback := n.get("default"); fallback.present() && !n.failed() {
 		s.fallback = s.readDefault(fallback)
 	}

@@ -36,7 +36,6 @@ const maxMagnitude = 1e15
 // what lets the cost of an expression be known before it runs.
 type shape struct {
 	name     string // of the field that has this shape
-	line     int
 	kind     kind
 	celType  *types.Type
 	about    string
@@ -166,6 +165,13 @@ func (o *object) get(i int) ref.Val {
 	return o.shape.fields[i].fallback
 }
 
+// has is CEL's has(). A field that spells out its default counts as left out,
+// or has() could tell apart two values that an exact rule calls equal.
+func (o *object) has(i int) bool {
+	fallback := o.shape.fields[i].fallback
+	return fallback == nil || o.get(i).Equal(fallback) != types.True
+}
+
 var errOpaque = errors.New("an object cannot be converted")
 
 func (o *object) Type() ref.Type                            { return o.shape.celType }
@@ -179,7 +185,8 @@ func (o *object) Equal(other ref.Val) ref.Val {
 		return types.False
 	}
 	for i := range o.values {
-		if o.get(i).Equal(p.get(i)) != types.True {
+		given := o.values[i] != nil || p.values[i] != nil
+		if given && o.get(i).Equal(p.get(i)) != types.True {
 			return types.False
 		}
 	}

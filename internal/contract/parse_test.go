@@ -1,0 +1,192 @@
+package contract
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+// base has one top-level key a line, so that a test can swap any of them.
+const base = `name: test
+params: {sites: {type: list, of: url, min: 2}, ns: {type: list, of: int, max: 200, default: [1, 2]}, zero: {type: int, default: 0}}
+args: {note: {type: text, default: ""}}
+sources: params.sites
+prompt: How many?
+answer: {n: int, aside: {type: text, default: ""}}
+equivalence: {n: exact, aside: unchecked}
+award: answer.n
+`
+
+// edited returns base with the given top-level keys replaced or added.
+func edited(edits ...string) []byte {
+	lines := strings.Split(strings.TrimSpace(base), "\n")
+next:
+	for _, edit := range edits {
+		key, _, _ := strings.Cut(edit, ":")
+		for i, line := range lines {
+			if strings.HasPrefix(line, key+":") {
+				lines[i] = edit
+				continue next
+			}
+		}
+		lines = append(lines, edit)
+	}
+	return []byte(strings.Join(lines, "\n") + "\n")
+}
+
+var refusals = []struct {
+	edit           string
+	line           int
+	field, problem string
+}{
+	{"awrad: 1", 9, "awrad", "not a known key"},
+	{"name: two words", 1, "name", "not a slug"},
+	{"risk: .nan", 9, "risk", "cannot be"},
+	{"risk: NaN", 9, "risk", "cannot be"},
+	{"risk: 0", 9, "risk", "cannot be"},
+	{"audit: some", 9, "audit", "cannot be"},
+	{"quiet: -1s", 9, "quiet", "not a time"},
+	{"about: a: b", 9, "template", "mapping values"},
+	{"about: [&a [x, x], &b [*a, *a], [*b, *b]]", 9, "template", "alias"},
+	{"about: " + strings.Repeat("[", 50) + strings.Repeat("]", 50), 9, "template", "nested too deeply"},
+	{"about: " + strings.Repeat("x", MaxTemplate), 0, "template", "too large"},
+	{"about: x\n---\nname: y", 10, "template", "second document"},
+	{"about: x\nabout: y", 10, "about", "twice"},
+
+	{"args: {note: string}", 3, "args.note", "cannot be"},
+	{"args: {note: {type: text, maxx: 3}}", 3, "args.note.maxx", "not a known key"},
+	{"args: {note: {type: text, max: 1e9}}", 3, "args.note.max", "cannot be"},
+	{"args: {note: list}", 3, "args.note.of", "missing"},
+	{"args: {note: {type: int, max: 3, default: 4}}", 3, "args.note.default", "out of range"},
+	{"args: {note: {type: int, default: e}}", 3, "args.note.default", "not of type int"},
+	{"answer: {inconclusive: bool}", 6, "answer.inconclusive", "reserved"},
+
+	{"equivalence: {n: exact}", 7, "equivalence.aside", "no rule"},
+	{"equivalence: {n: normalised, aside: exact}", 7, "equivalence.n", "rule for text"},
+	{"equivalence: {n: exact, aside: {within: 2}}", 7, "equivalence.aside.within", "rule for numbers"},
+	{"equivalence: {n: {within: -1}, aside: exact}", 7, "equivalence.n.within", "not a tolerance"},
+	{"equivalence: {n: exact, aside: {synonyms: {a: [x], b: [X!]}}}", 7, "equivalence.aside.synonyms.b", "already means a"},
+	{"equivalence: {n: {predicate: proposed}, aside: exact}", 7, "equivalence.n.predicate", "has type int"},
+
+	{"award: answer.m", 8, "award", "undefined field"},
+	{"award: |\n  answer.n +\n  1.5", 9, "award", "no matching overload"},
+	{"award: answer.n > 1", 8, "award", "has type bool"},
+	{"award: state.left", 8, "award", "undeclared"},
+	{"prompt: |\n  One.\n  {{ args.nope }}", 7, "prompt", "undefined field"},
+	{"prompt: Is it {{ answer.n }}?", 5, "prompt", "undeclared"},
+	{"state: {left: int}", 9, "state.left.initial", "missing"},
+	{"settle: {state: {left: 1}}", 9, "settle.state.left", "not a known key"},
+
+	// An unchecked field is out of reach, by any route.
+	{"award: size(answer.aside)", 8, "award", "unchecked"},
+	{"award: size([answer][0].aside)", 8, "award", "unchecked"},
+	{"award: '[answer].filter(a, has(a.aside)).size()'", 8, "award", "unchecked"},
+	{"award: size(dyn(answer).aside)", 8, "award", "may not use"},
+	{"settle: {pay: size(answer.aside)}", 9, "settle.pay", "unchecked"},
+
+	// Nothing may differ among nodes.
+	{`award: "{1: 1, 2: 2}.map(k, k)[0]"`, 8, "award", "loops over a map"},
+	{`award: timestamp("2027-01-01T00:00:00Z").getHours("Local")`, 8, "award", "may not use"},
+	{`award: size("%.99f".format([1.5]))`, 8, "award", "may not use"},
+
+	// Nor take long.
+	{"award: params.ns.filter(a, params.ns.exists(b, a < b)).size()", 8, "award", "cost is not bounded"},
+	{"award: size([1]" + strings.Repeat(".map(x, x)", 5) + ")", 8, "award", "too many loops"},
+	{"award: size([params].filter(p, [p] == [p]))", 8, "award", "compares whole objects"},
+	{"award: size([1].map(x, [x, x]))", 8, "award", "nests lists"},
+	{"award: size([args.note]" + strings.Repeat(".map(x, x+x+x+x+x+x+x+x)", 4) + ")", 8, "award", "cost is not bounded"},
+	{"award: size(" + strings.Repeat("params.sites.join(", 6) + `","` + strings.Repeat(")", 7), 8, "award", "cost is not bounded"},
+	{"award: " + strings.Repeat("(", 500) + "1" + strings.Repeat(")", 500), 8, "award", "recursion"},
+}
+
+func TestParseRefusesWithLineFieldAndFix(t *testing.T) {
+	for _, r := range refusals {
+		t.Run(fmt.Sprintf("%.50s", r.edit), func(t *testing.T) {
+			_, err := Parse(edited(r.edit))
+			if err == nil {
+				t.Fatal("accepted")
+			}
+			e := Errors(err)[0]
+			if e.Line != r.line || e.Field != r.field || !strings.Contains(e.Problem, r.problem) || e.Fix == "" {
+				t.Errorf("got %v\nwant line %d: %s: …%s…, and a fix", e, r.line, r.field, r.problem)
+			}
+		})
+	}
+}
+
+func TestParseReportsSeveralFaults(t *testing.T) {
+	_, err := Parse(edited("award: nope", "sources: 1"))
+	if len(Errors(err)) != 2 {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestSettings(t *testing.T) {
+	usual := must(Parse(edited()))
+	if usual.Risk != 1e-9 || usual.AuditAll || usual.InOrder || usual.TwoThirds || usual.Quiet != 0 {
+		t.Errorf("defaults: %+v", usual)
+	}
+	chosen := must(Parse(edited("risk: 0.01", "audit: all", "order: submission", "floor: two_thirds", "quiet: 30s")))
+	if chosen.Risk != 0.01 || !chosen.AuditAll || !chosen.InOrder || !chosen.TwoThirds || chosen.Quiet != 30*time.Second {
+		t.Errorf("chosen: %+v", chosen)
+	}
+}
+
+func TestEverydayExpressionsAreWithinTheCostLimit(t *testing.T) {
+	for _, award := range []string{
+		`{"low": 1, "high": 2}[?args.note].orValue(0)`,
+		`size(params.sites.join(", "))`,
+		`size(string(answer.n) + "/" + string(args.note))`,
+		`size(args.note.lowerAscii().trim().substring(0, 1) + args.note.upperAscii())`,
+		`int(math.round(double(answer.n) * 0.8)) + math.abs(math.greatest(params.ns))`,
+		`args.note in params.sites || params.sites[0].contains(args.note) ? 1 : 0`,
+		`size(params.sites[0] + params.sites[1])`,
+		`params.sites.exists(s, s.endsWith(".org")) && has(args.note) ? params.ns.first().orValue(0) : 0`,
+		`params.sites.filter(s, s != "").map(s, s + "/x").size()`,
+	} {
+		if _, err := Parse(edited("award: >-\n  " + award)); err != nil {
+			t.Errorf("%s: %v", award, err)
+		}
+	}
+}
+
+func TestLint(t *testing.T) {
+	for _, c := range []struct {
+		want  string
+		edits []string
+	}{
+		{"", nil},
+		{"", []string{`sources: '["http://a.example"] + ["http://b.example"]'`}},
+		{"single source", []string{`sources: '["http://a.example"]'`}},
+		{"single source", []string{"params: {sites: {type: list, of: url}}"}},
+		{"single source", []string{`sources: params.sites.filter(s, s != "")`}},
+		{"single source", []string{"quorum: 1"}},
+		{"may choose the pages", []string{"sources: params.sites.map(s, s + args.note)"}},
+		{"so wide", []string{"equivalence: {n: {within: 50%}, aside: unchecked}"}},
+		{"does not compare", []string{"equivalence: {n: {predicate: proposed > 0}, aside: unchecked}"}},
+		{"too brief", []string{"equivalence: {n: exact, aside: {principle: similar}}"}},
+		{"very same text", []string{"equivalence: {n: exact, aside: exact}"}},
+		{"settle then reads", []string{"equivalence: {n: {within: 1}, aside: unchecked}", "settle: {pay: answer.n}"}},
+		{"checks no field", []string{"equivalence: {n: unchecked, aside: unchecked}", "award: 1"}},
+		{"one false payout in 100", []string{"risk: 0.01"}},
+	} {
+		got := Lint(must(Parse(edited(c.edits...))))
+		if len(got) != min(len(c.want), 1) || !strings.Contains(fmt.Sprint(got), c.want) {
+			t.Errorf("%q: got %v, want %q", c.edits, got, c.want)
+		}
+	}
+}
+
+func ExampleReport() {
+	var out strings.Builder
+	Report(&out, "typo.yaml", edited("award: answer.m"))
+	Report(&out, "lone.yaml", edited("quorum: 1"))
+	fmt.Print(out.String())
+	// Output:
+	// typo.yaml:8: error: award: undefined field 'm'
+	//     fix: here you can read params.sites, params.ns, params.zero, args.note, answer.n
+	// lone.yaml:9: warning: quorum: lets a single source decide alone
+	//     fix: use majority
+	// lone.yaml: test is sound
+}
