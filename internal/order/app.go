@@ -1,0 +1,131 @@
+package order
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	"github.com/cometbft/cometbft/types"
+)
+
+// An app is all that consensus calls: it supplies blocks' contents and hears
+// what happened. It has no state to agree on, so the app hash stays empty.
+//
+// Every method runs on consensus's goroutine, and may read its fields.
+type app struct {
+	abci.BaseApplication
+	*Comet
+}
+
+// TxsAvailable ends the wait for entries at the start of a height.
+func (a *app) TxsAvailable() <-chan struct{} { return a.work }
+
+func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+	txs := a.pool.take()
+	if a.cfg.Select != nil {
+		chosen := a.cfg.Select(entriesOf(txs))
+		txs = slices.DeleteFunc(txs, isEntry)
+		for _, entry := range chosen {
+			txs = append(txs, entryTx(entry))
+		}
+	}
+	const framing = 8
+	room := req.MaxTxBytes
+	for i, tx := range txs {
+		if room -= int64(len(tx) + framing); room < 0 {
+			txs = txs[:i]
+			break
+		}
+	}
+	return &abci.ResponsePrepareProposal{Txs: txs}, nil
+}
+
+// ProcessProposal refuses a block that breaks what Block promises to readers.
+// What the entries say is the readers' business.
+func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
+	if withinLimits(req.Txs, a.roster.size()) && a.namesItsProposer(req) {
+		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
+	}
+	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
+}
+
+func withinLimits(txs [][]byte, members int) bool {
+	size, nonces := 0, 0
+	for _, tx := range txs {
+		if size += len(tx); isNonce(tx) {
+			nonces++
+		} else if !isEntry(tx) {
+			return false
+		}
+	}
+	return size <= MaxBlockBytes && len(txs) <= maxBlockEntries && nonces <= members
+}
+
+// namesItsProposer closes a gap: CometBFT lets a block name any validator as
+// its proposer, and readers count distinct proposers to outlast censors.
+func (a *app) namesItsProposer(req *abci.RequestProcessProposal) bool {
+	cs := a.consensus
+	if bytes.Equal(req.ProposerAddress, cs.Validators.GetProposer().Address) {
+		return true
+	}
+	for round := range cs.Round + 1 {
+		if block, ok := cs.Votes.Prevotes(round).TwoThirdsMajority(); ok && bytes.Equal(block.Hash, req.Hash) {
+			return true // It is proposed again, and was checked the first time.
+		}
+	}
+	return false
+}
+
+func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	a.recent.add(a.roster.block(req.Height, req.Time, req.ProposerAddress, req.Txs))
+	a.pool.onBlock(req.Height, req.Txs)
+	if err := a.clearance.onBlock(req.Height, req.Txs); err != nil {
+		a.fail(err)
+	}
+	return &abci.ResponseFinalizeBlock{TxResults: emptyResults(len(req.Txs))}, nil
+}
+
+func emptyResults(n int) []*abci.ExecTxResult {
+	return slices.Repeat([]*abci.ExecTxResult{{}}, n)
+}
+
+func (a *app) onStep(rs cstypes.RoundState) {
+	if rs.Step == cstypes.RoundStepNewHeight {
+		select {
+		case <-a.work: // That was for the last height.
+		default:
+		}
+	}
+	// Gossip must be ready for a position before peers are told of it.
+	a.gossip.onStep(&rs)
+	a.progress.advance(position{rs.Height, rs.Round}, rs.Step, a.courier.absent)
+	if rs.Step <= cstypes.RoundStepPropose {
+		a.gossip.announce()
+		signal(a.courier.wake)
+	}
+	if rs.Step == cstypes.RoundStepNewHeight && a.pool.hasOwn() {
+		signal(a.work)
+	}
+}
+
+func (a *app) onVote(v *types.Vote) {
+	if a.roster.index[string(v.ValidatorAddress)] == a.cfg.Self {
+		a.signer.witness(v)
+	}
+	a.gossip.onVote(v)
+}
+
+// stamp returns the time for a vote. The next block's time is the median of
+// these, and must be later than this block's, whatever the clock says.
+func (a *app) stamp() time.Time {
+	now := a.cfg.Clock().Round(0).UTC()
+	for _, block := range []*types.Block{a.consensus.LockedBlock, a.consensus.ProposalBlock} {
+		if block != nil && now.Before(block.Time.Add(time.Millisecond)) {
+			now = block.Time.Add(time.Millisecond)
+		}
+	}
+	return now
+}

@@ -1,0 +1,96 @@
+package order
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+)
+
+// recentBlocks is how many blocks are served from memory.
+const recentBlocks = 16
+
+func entryTx(entry []byte) []byte {
+	return append(append(make([]byte, 0, 1+len(entry)), tagEntry), entry...)
+}
+
+func isEntry(tx []byte) bool { return len(tx) > 1 && len(tx) <= 1+MaxEntryBytes && tx[0] == tagEntry }
+
+func entriesOf(txs [][]byte) (entries [][]byte) {
+	for _, tx := range txs {
+		if isEntry(tx) {
+			entries = append(entries, tx[1:len(tx):len(tx)])
+		}
+	}
+	return entries
+}
+
+func (r *roster) block(height int64, t time.Time, proposer []byte, txs [][]byte) Block {
+	return Block{Height: uint64(height), Time: t.UTC(), Proposer: r.index[string(proposer)], Entries: entriesOf(txs)}
+}
+
+// recent holds the newest blocks, and wakes the readers who wait for the next.
+type recent struct {
+	mu     sync.Mutex
+	head   uint64
+	blocks [recentBlocks]Block
+	grown  chan struct{} // closed and replaced at each block
+}
+
+func (r *recent) add(b Block) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.head, r.blocks[b.Height%recentBlocks] = b.Height, b
+	close(r.grown)
+	r.grown = make(chan struct{})
+}
+
+// Head implements Log. After a crash it may be a little lower than before.
+func (c *Comet) Head() uint64 {
+	c.recent.mu.Lock()
+	defer c.recent.mu.Unlock()
+	return c.recent.head
+}
+
+// Block implements Log.
+func (c *Comet) Block(ctx context.Context, height uint64) (Block, error) {
+	if height == 0 {
+		return Block{}, errors.New("heights count from 1")
+	}
+	for {
+		c.recent.mu.Lock()
+		head, block, grown := c.recent.head, c.recent.blocks[height%recentBlocks], c.recent.grown
+		c.recent.mu.Unlock()
+		if block.Height == height {
+			return block, nil
+		} else if height <= head {
+			return c.readBlock(int64(height))
+		}
+		select {
+		case <-grown:
+		case <-ctx.Done():
+			return Block{}, ctx.Err()
+		case <-c.Done():
+			return Block{}, c.Err()
+		}
+	}
+}
+
+// readBlock trusts the disk's checksums: the block was verified when written.
+func (c *Comet) readBlock(height int64) (Block, error) {
+	data, err := c.disk.block(height)
+	if err != nil {
+		return Block{}, err
+	}
+	var b cmtproto.Block
+	if _, data, err = splitDecided(data); err == nil {
+		err = b.Unmarshal(data)
+	}
+	if err != nil {
+		return Block{}, fmt.Errorf("block %d is corrupt: %w", height, err)
+	}
+	return c.roster.block(height, b.Header.Time, b.Header.ProposerAddress, b.Data.Txs), nil
+}

@@ -1,0 +1,124 @@
+package order
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyhall/tallyhall/internal/order/mesh"
+)
+
+const (
+	catchUpInterval = 40 * time.Millisecond
+	// One block behind is where a node often is, and gossip soon cures it.
+	catchUpGrace = 150 * time.Millisecond
+	// A peer that serves no block for this long is passed over.
+	servePatience = 500 * time.Millisecond
+
+	maxServedBlocks = 64
+	maxServedBytes  = 8 << 20
+)
+
+// catchUp fetches decided blocks, from one peer at a time, whenever this node
+// falls behind. Consensus keeps running meanwhile, so there is no mode to
+// leave, and a peer that lies about its height holds nothing up.
+func (g *gossip) catchUp() {
+	var behindAt int64
+	var behindSince time.Time
+	for sleep(g.ctx, catchUpInterval) {
+		height := g.progress.get().height
+		source := g.peerAbove(height + 1)
+		if near := g.peerAbove(height); near != nil && behindAt != height {
+			behindAt, behindSince = height, time.Now()
+		} else if near != nil && time.Since(behindSince) > catchUpGrace {
+			source = near
+		}
+		for source != nil && g.fetch(source) {
+		}
+	}
+}
+
+// peerAbove picks one of the peers that claim to be above a height, if any does.
+func (g *gossip) peerAbove(height int64) *peer {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	ahead := slices.DeleteFunc(slices.Clone(g.peers), func(p *peer) bool { return p.at.height <= height })
+	if len(ahead) == 0 {
+		return nil
+	}
+	return ahead[rand.N(len(ahead))]
+}
+
+// fetch asks a peer for blocks, and reports whether it served all that one
+// answer can hold, so that it is worth asking again.
+func (g *gossip) fetch(p *peer) bool {
+	g.mu.Lock()
+	from := g.at.height
+	p.asking = from
+	g.mu.Unlock()
+	signal(p.wake)
+	for reached := from; ; {
+		select {
+		case <-p.link.Done():
+			return false
+		case <-p.served:
+			return g.progress.get().height >= from+maxServedBlocks
+		case <-time.After(servePatience):
+			// Demanding several blocks keeps a peer from feeding us by the drop.
+			height := g.progress.get().height
+			if height < reached+4 {
+				return false
+			}
+			reached = height
+		}
+	}
+}
+
+func (g *gossip) serveBlocks(link *mesh.Link, from int64) error {
+	head, bytes := g.disk.height(), 0
+	for height := from; height <= head && height < from+maxServedBlocks && bytes < maxServedBytes; height++ {
+		data, err := g.disk.block(height)
+		if err != nil {
+			g.fail(err)
+			return err
+		}
+		if err := link.Write(newFrame(kindDecided, position{height: height}, data)); err != nil {
+			return err
+		}
+		bytes += len(data)
+	}
+	return link.Write(newFrame(kindServed, position{}, nil))
+}
+
+// ingest gives consensus the next block, if its commit proves it.
+func (g *gossip) ingest(f frame) error {
+	if f.at().height != g.progress.get().height {
+		return nil
+	}
+	state := g.consensus.GetState()
+	if f.at().height != state.LastBlockHeight+1 {
+		return nil
+	}
+	d, err := decodeDecided(f.body())
+	if err != nil {
+		return err
+	}
+	parts := types.NewPartSetFromData(d.raw, types.BlockPartSizeBytes)
+	// Those who signed this block have checked the commit inside it.
+	candidate, err := consensus.NewIngestCandidate(d.block, parts, d.commit, nil, g.executor.ValidateBlockSkipLastCommit)
+	if err == nil {
+		err = candidate.Verify(state)
+	}
+	if err == nil {
+		err = g.consensus.IngestVerifiedBlock(candidate)
+	}
+	if err != nil && !errors.Is(err, consensus.ErrAlreadyIncluded) {
+		return fmt.Errorf("block %d: %w", f.at().height, err)
+	}
+	return nil
+}

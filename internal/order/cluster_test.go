@@ -1,0 +1,286 @@
+package order
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"io"
+	"net"
+	"reflect"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// patience is far more than anything needs: tests assert outcomes, not speed.
+const patience = 90 * time.Second
+
+// A cluster is several logs in one process, over real sockets.
+type cluster struct {
+	t       testing.TB
+	configs []Config
+	disks   []vfs.FS
+	nodes   []*Comet // nil while down
+	wires   *wires
+	serial  int
+}
+
+// newCluster founds a network whose disks are in memory. It starts nobody.
+func newCluster(t testing.TB, size int) *cluster {
+	c := &cluster{t: t, nodes: make([]*Comet, size)}
+	members, genesis := make([]Member, size), time.Now()
+	for i := range members {
+		public, private, _ := ed25519.GenerateKey(nil)
+		members[i] = Member{Key: public, Addr: freeAddr(t)}
+		cfg := Config{Dir: t.TempDir(), Network: "test", Genesis: genesis, Members: members, Self: i, Key: private, Pace: 20 * time.Millisecond}
+		if err := Found(cfg.Dir); err != nil {
+			t.Fatal(err)
+		}
+		c.configs, c.disks = append(c.configs, cfg), append(c.disks, vfs.NewCrashableMem())
+	}
+	t.Cleanup(func() { c.stop(c.all()...) })
+	return c
+}
+
+var ports struct {
+	sync.Mutex
+	next int
+}
+
+// freeAddr stays below the ephemeral ports, so that no outgoing connection can
+// take the port of a node that is down.
+func freeAddr(t testing.TB) string {
+	ports.Lock()
+	defer ports.Unlock()
+	if ports.next == 0 {
+		ports.next = time.Now().Nanosecond() / 1000
+	}
+	for range 5000 {
+		ports.next++
+		if l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", 11000+ports.next%5000)); err == nil {
+			defer l.Close()
+			return l.Addr().String()
+		}
+	}
+	t.Fatal("no free port")
+	return ""
+}
+
+func (c *cluster) all() (nodes []int) {
+	for i := range c.nodes {
+		nodes = append(nodes, i)
+	}
+	return nodes
+}
+
+func (c *cluster) start(nodes ...int) {
+	c.t.Helper()
+	for _, i := range nodes {
+		node, err := open(c.configs[i], c.disks[i])
+		if err != nil {
+			c.t.Fatal(err)
+		}
+		c.nodes[i] = node
+	}
+}
+
+// run starts every node, and waits until all of them vote.
+func (c *cluster) run() *cluster {
+	c.t.Helper()
+	c.start(c.all()...)
+	c.awaitVoting(c.all()...)
+	return c
+}
+
+func (c *cluster) stop(nodes ...int) {
+	for _, i := range nodes {
+		if c.nodes[i] != nil {
+			if err := c.nodes[i].Close(); err != nil {
+				c.t.Error(err)
+			}
+			c.nodes[i] = nil
+		}
+	}
+}
+
+// image returns what a node's disk would hold if it lost power now.
+func (c *cluster) image(node int) vfs.FS {
+	return c.disks[node].(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+}
+
+// cutPower stops nodes and discards what they had not synced. Their links end
+// first, so that nothing leaves a node after the instant of its image.
+func (c *cluster) cutPower(nodes ...int) {
+	for _, i := range nodes {
+		c.nodes[i].fail(ErrClosed)
+	}
+	time.Sleep(time.Millisecond)
+	for _, i := range nodes {
+		c.disks[i] = c.image(i)
+	}
+	c.stop(nodes...)
+}
+
+func (c *cluster) wipe(node int) {
+	c.stop(node)
+	c.disks[node], c.configs[node].Dir = vfs.NewCrashableMem(), c.t.TempDir()
+}
+
+func (c *cluster) await(what string, done func() bool) {
+	c.t.Helper()
+	for deadline := time.Now().Add(patience); !done(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			c.t.Fatalf("gave up waiting for %s\n%s", what, c)
+		}
+	}
+}
+
+func (c *cluster) awaitVoting(nodes ...int) {
+	c.t.Helper()
+	for _, i := range nodes {
+		c.await(fmt.Sprint("the vote of node ", i), c.nodes[i].Voting)
+	}
+}
+
+func (c *cluster) String() (s string) {
+	for i, node := range c.nodes {
+		if node != nil {
+			now := node.progress.get()
+			s += fmt.Sprintf("node %d: %v %v voting=%v err=%v\n", i, now.position, now.step, node.Voting(), node.Err())
+		}
+	}
+	return s
+}
+
+func (c *cluster) block(node int, height uint64) Block {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	b, err := c.nodes[node].Block(ctx, height)
+	if err != nil {
+		c.t.Fatalf("node %d, block %d: %v\n%s", node, height, err, c)
+	}
+	return b
+}
+
+func (c *cluster) append(node int) (entry string) {
+	c.t.Helper()
+	c.serial++
+	entry = fmt.Sprint("entry ", c.serial)
+	if err := c.nodes[node].Append([]byte(entry)); err != nil {
+		c.t.Fatal(err)
+	}
+	return entry
+}
+
+// find waits for an entry on a node's log, and returns its block.
+func (c *cluster) find(node int, entry string) Block {
+	c.t.Helper()
+	for height, deadline := uint64(1), time.Now().Add(patience); time.Now().Before(deadline); height++ {
+		b := c.block(node, height)
+		for _, e := range b.Entries {
+			if string(e) == entry {
+				return b
+			}
+		}
+	}
+	c.t.Fatalf("%q never reached the log of node %d\n%s", entry, node, c)
+	return Block{}
+}
+
+// order puts an entry on the log through each of the nodes in turn.
+func (c *cluster) order(nodes ...int) {
+	c.t.Helper()
+	for _, i := range nodes {
+		c.find(i, c.append(i))
+	}
+}
+
+// agree checks that the nodes hold the same log, up to the first one's head.
+func (c *cluster) agree(nodes ...int) (log []Block) {
+	c.t.Helper()
+	for height := range c.nodes[nodes[0]].Head() {
+		want := c.block(nodes[0], height+1)
+		for _, i := range nodes[1:] {
+			if got := c.block(i, height+1); !reflect.DeepEqual(got, want) {
+				c.t.Fatalf("node %d has %+v, and node %d has %+v", i, got, nodes[0], want)
+			}
+		}
+		log = append(log, want)
+	}
+	return log
+}
+
+// wires relay the traffic between each pair of nodes, and can swallow it.
+type wires struct {
+	mu  sync.Mutex
+	cut func(a, b int) bool
+}
+
+// wire routes all traffic through wires. Call it before starting any node.
+func (c *cluster) wire() {
+	c.wires = &wires{}
+	direct := c.configs[0].Members
+	for from := range c.configs {
+		members := append([]Member(nil), direct...)
+		for to := range members {
+			if to == from {
+				continue
+			}
+			l, err := net.Listen("tcp", "127.0.0.1:0")
+			if err != nil {
+				c.t.Fatal(err)
+			}
+			c.t.Cleanup(func() { l.Close() })
+			members[to].Addr = l.Addr().String()
+			go c.wires.relay(l, direct[to].Addr, from, to)
+		}
+		c.configs[from].Members = members
+	}
+}
+
+// partition silences every pair for which cut is true. Nil heals.
+func (c *cluster) partition(cut func(a, b int) bool) {
+	c.wires.mu.Lock()
+	defer c.wires.mu.Unlock()
+	c.wires.cut = cut
+}
+
+func (w *wires) relay(l net.Listener, addr string, from, to int) {
+	for {
+		in, err := l.Accept()
+		if err != nil {
+			return
+		}
+		out, err := net.Dial("tcp", addr)
+		if err != nil {
+			in.Close()
+			continue
+		}
+		go w.carry(in, out, from, to)
+		go w.carry(out, in, from, to)
+	}
+}
+
+// carry copies until the pair is cut. The connection then stays open and
+// silent for good, which is the worst that a partition can do to it.
+func (w *wires) carry(src, dst net.Conn, a, b int) {
+	defer src.Close()
+	buffer := make([]byte, 32<<10)
+	for {
+		n, err := src.Read(buffer)
+		w.mu.Lock()
+		cut := w.cut != nil && (w.cut(a, b) || w.cut(b, a))
+		w.mu.Unlock()
+		if cut {
+			io.Copy(io.Discard, src)
+			return
+		}
+		if _, lost := dst.Write(buffer[:n]); err != nil || lost != nil {
+			dst.Close()
+			return
+		}
+	}
+}

@@ -1,0 +1,209 @@
+package order
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	abciclient "github.com/cometbft/cometbft/abci/client"
+	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/proxy"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyhall/tallyhall/internal/order/mesh"
+)
+
+// Comet is a Log ordered by CometBFT's consensus state machine.
+//
+//	Append ─▶ pool ─▶ courier ─▶ the next proposers' pools
+//	                                       │
+//	peers ◀─▶ gossip ◀─▶ consensus ◀───────┘
+//	                      │      └──▶ signer, once the clearance allows
+//	                      ▼
+//	                     disk ─▶ Block
+type Comet struct {
+	cfg    Config
+	roster *roster
+	ctx    context.Context
+	fail   context.CancelCauseFunc
+	close  func() error
+
+	consensus *consensus.State
+	executor  *sm.BlockExecutor
+	events    *types.EventBus
+	work      chan struct{} // tells consensus that a block is called for
+	progress  *progress
+	signer    *signer
+	clearance *clearance
+
+	disk   *disk
+	recent recent
+	pool   *pool
+
+	mesh    *mesh.Mesh
+	gossip  *gossip
+	courier *courier
+}
+
+var _ Log = (*Comet)(nil)
+
+// Open starts this validator's part in the log. It does not wait for peers.
+func Open(cfg Config) (*Comet, error) { return open(cfg, vfs.Default) }
+
+func open(cfg Config, fs vfs.FS) (_ *Comet, err error) {
+	if err := cfg.complete(); err != nil {
+		return nil, err
+	}
+	c := &Comet{cfg: cfg, roster: newRoster(cfg), work: make(chan struct{}, 1)}
+	var members []mesh.Member
+	for _, m := range cfg.Members {
+		members = append(members, mesh.Member(m))
+	}
+	if c.mesh, err = mesh.Listen(cfg.Listen, cfg.Key, members); err != nil {
+		return nil, fmt.Errorf("listening for the log's peers: %w", err)
+	}
+	if c.disk, err = openDisk(filepath.Join(cfg.Dir, "blocks"), fs, cfg.Logger); err != nil {
+		return nil, errors.Join(fmt.Errorf("opening the log in %s: %w", cfg.Dir, err), c.mesh.Close())
+	}
+	c.ctx, c.fail = context.WithCancelCause(context.Background())
+	if err = c.assemble(); err == nil {
+		err = c.start()
+	}
+	if err != nil {
+		c.fail(err)
+		return nil, errors.Join(fmt.Errorf("starting the log in %s: %w", cfg.Dir, err), c.mesh.Close(), c.disk.close())
+	}
+	return c, nil
+}
+
+// complete checks the configuration and fills in the defaults.
+func (cfg *Config) complete() error {
+	seen := map[string]bool{}
+	for i, m := range cfg.Members {
+		if len(m.Key) != ed25519.PublicKeySize || seen[string(m.Key)] {
+			return fmt.Errorf("member %d needs an Ed25519 key of its own", i)
+		}
+		seen[string(m.Key)] = true
+	}
+	switch {
+	case cfg.Dir == "" || cfg.Network == "" || cfg.Genesis.IsZero():
+		return errors.New("the log needs a directory, a network and a genesis time")
+	case cfg.Self < 0 || cfg.Self >= len(cfg.Members):
+		return fmt.Errorf("there is no member %d among %d", cfg.Self, len(cfg.Members))
+	case len(cfg.Key) != ed25519.PrivateKeySize || !cfg.Members[cfg.Self].Key.Equal(cfg.Key.Public()):
+		return fmt.Errorf("the private key is not that of member %d", cfg.Self)
+	}
+	cfg.Listen = cmp.Or(cfg.Listen, cfg.Members[cfg.Self].Addr)
+	cfg.Peers = cmp.Or(cfg.Peers, 6)
+	cfg.Pace = cmp.Or(cfg.Pace, 100*time.Millisecond)
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	if cfg.Clock == nil {
+		cfg.Clock = time.Now
+	}
+	return nil
+}
+
+// assemble builds the parts, at the height where the disk left off.
+func (c *Comet) assemble() error {
+	state, blocks, err := resume(c.cfg, c.roster, c.disk)
+	if err != nil {
+		return err
+	}
+	notes, err := c.disk.readNotes()
+	if err != nil {
+		return err
+	}
+	app := &app{Comet: c}
+	if c.signer, err = newSigner(c.cfg.Key, c.disk, app.stamp); err != nil {
+		return err
+	}
+	head := state.LastBlockHeight
+	at := position{height: head + 1}
+	c.recent.head, c.recent.grown = uint64(head), make(chan struct{})
+	c.progress = newProgress(at, c.roster.size(), c.cfg.Pace)
+	c.pool = newPool(c.cfg.Self, c.roster.size(), at.height)
+	c.gossip, c.courier = newGossip(c, at), newCourier(c)
+	c.clearance = &clearance{key: c.cfg.Key, chainID: c.roster.chainID, signer: c.signer, pool: c.pool}
+	c.clearance.offerNonce(head)
+
+	logger := cometLogger{c.cfg.Logger, c.fail}
+	connection := proxy.NewAppConnConsensus(abciclient.NewLocalClient(nil, app), proxy.NopMetrics())
+	c.executor = sm.NewBlockExecutor(stateStore{validators: state.Validators.Copy()}, logger, connection,
+		&mempool.NopMempool{}, sm.EmptyEvidencePool{}, blocks)
+	c.consensus = consensus.NewState(c.progress.config, state, c.executor, blocks, app, sm.EmptyEvidencePool{})
+	c.consensus.SetLogger(logger)
+	c.consensus.SetPrivValidator(c.signer)
+	c.events = types.NewEventBusWithBufferCapacity(1024) // Consensus insists on one. Nobody listens.
+	c.consensus.SetEventBus(c.events)
+	c.executor.SetEventBus(types.NopEventBus{})
+	setWriteAheadLog(c.consensus, &notebook{disk: c.disk, unread: notes, resumed: head, proposed: c.gossip.onProposed})
+	app.onStep(*c.consensus.GetRoundState())
+	return errors.Join(
+		listen(c.consensus, types.EventNewRoundStep, app.onStep),
+		listen(c.consensus, types.EventVote, app.onVote))
+}
+
+func (c *Comet) start() error {
+	if err := c.events.Start(); err != nil {
+		return err
+	}
+	stopped := make(chan struct{})
+	go discardStatistics(c.consensus, stopped)
+	if err := c.consensus.Start(); err != nil {
+		close(stopped)
+		return errors.Join(err, c.events.Stop())
+	}
+	c.close = sync.OnceValue(func() error {
+		c.fail(ErrClosed)
+		err := errors.Join(c.mesh.Close(), c.consensus.Stop())
+		c.consensus.Wait()
+		close(stopped)
+		return errors.Join(err, c.events.Stop(), c.disk.close())
+	})
+
+	peers := newPeers(c)
+	go c.mesh.Serve(c.ctx,
+		mesh.Service{Name: peers.service(), Serve: peers.serve},
+		mesh.Service{Name: c.courier.service(), Serve: c.courier.serve})
+	go peers.run()
+	go c.courier.run()
+	go c.gossip.catchUp()
+	go c.reviveHaltedLog()
+	return nil
+}
+
+// Append implements Log.
+func (c *Comet) Append(entry []byte) error {
+	if err := c.Err(); err != nil {
+		return err
+	}
+	if len(entry) == 0 || len(entry) > MaxEntryBytes {
+		return ErrEntrySize
+	}
+	err := c.pool.add(c.cfg.Self, 0, entryTx(entry))
+	signal(c.courier.wake)
+	signal(c.work)
+	return err
+}
+
+// Voting reports whether this node has proved, since it started, that it can
+// sign without contradicting an earlier run.
+func (c *Comet) Voting() bool { return c.Err() == nil && c.clearance.granted() }
+
+// Done implements Log.
+func (c *Comet) Done() <-chan struct{} { return c.ctx.Done() }
+
+// Err implements Log.
+func (c *Comet) Err() error { return context.Cause(c.ctx) }
+
+// Close implements Log.
+func (c *Comet) Close() error { return c.close() }

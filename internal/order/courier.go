@@ -1,0 +1,250 @@
+package order
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+
+	"github.com/tallyhall/tallyhall/internal/order/mesh"
+)
+
+const (
+	// lookahead is how many turns before its own a proposer is asked whether it
+	// is there. The question also opens the link in good time.
+	lookahead = 3
+	// An unanswered question ends a link after this long. TCP itself would take
+	// far longer to notice that a partition has healed.
+	answerPatience = 2 * time.Second
+	// While a round stands still, offers are repeated this often.
+	reofferInterval = 500 * time.Millisecond
+)
+
+// A courier takes this node's transactions straight to the proposers of this
+// turn and the next, and again at every turn until they are in a block.
+//
+// One hop is quicker than a flood, and spares all the other nodes from
+// receiving and checking each entry twice. A proposer that is dead, or censors,
+// costs an entry one turn.
+type courier struct {
+	*Comet
+	wake   chan struct{}
+	routes []*route // by member; nil for this one
+}
+
+// A route is the way to one member. Its link is opened when first needed.
+type route struct {
+	wake chan struct{}
+
+	mu       sync.Mutex
+	outbox   [][]byte
+	bytes    int
+	asked    time.Time // of the oldest unanswered question, or zero
+	answered time.Time
+	height   int64 // in the last answer
+}
+
+func newCourier(c *Comet) *courier {
+	routes := make([]*route, c.roster.size())
+	for member := range routes {
+		if member != c.cfg.Self {
+			routes[member] = &route{wake: make(chan struct{}, 1)}
+		}
+	}
+	return &courier{Comet: c, wake: make(chan struct{}, 1), routes: routes}
+}
+
+func (c *courier) service() string { return "offers/" + c.roster.chainID }
+
+func (c *courier) run() {
+	for member, r := range c.routes {
+		if r != nil {
+			go r.run(c.ctx, func() (*mesh.Link, error) { return c.mesh.Dial(c.ctx, member, c.service()) })
+		}
+	}
+	// The share keeps a backlog on every node from drowning the proposer.
+	share := min(MaxEntryBytes, max(256<<10, 8*MaxBlockBytes/c.roster.size()))
+	var at position
+	offered := map[txID]int64{} // the latest turn whose proposer was offered each
+	again := time.NewTimer(0)
+	for {
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-c.wake:
+		case <-again.C:
+			at = position{}
+			clear(offered)
+		}
+		now := c.progress.get()
+		if now.position != at {
+			if at.round > 0 {
+				clear(offered) // Turns step back when a height ends after several rounds.
+			}
+			at = now.position
+			again.Reset(max(reofferInterval, 2*now.proposeLimit))
+			for ahead := range int64(lookahead + 1) {
+				c.routeAt(at.turn() + ahead).ask()
+			}
+		}
+		offered = c.offer(now, c.pool.own(share), offered)
+	}
+}
+
+func (c *courier) offer(now moment, txs []waiting, before map[txID]int64) (after map[txID]int64) {
+	first, last := now.turn(), now.turn()+1
+	if now.step > cstypes.RoundStepPropose {
+		first = last // This turn's block is made.
+	}
+	after = make(map[txID]int64, len(txs))
+	for _, w := range txs {
+		turn := first
+		if latest, ok := before[w.id]; ok {
+			turn = max(first, latest+1)
+		}
+		for ; turn <= last; turn++ {
+			c.routeAt(turn).send(newFrame(kindOffer, now.position, w.tx))
+		}
+		after[w.id] = last
+	}
+	return after
+}
+
+func (c *courier) routeAt(turn int64) *route { return c.routes[c.roster.proposer(turn)] }
+
+// absent reports whether a turn's proposer has left a question unanswered for
+// longer than a proposal may take.
+func (c *courier) absent(turn int64) bool {
+	r := c.routeAt(turn)
+	if r == nil {
+		return false
+	}
+	limit := c.progress.get().proposeLimit
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return !r.asked.IsZero() && time.Since(r.asked) > limit
+}
+
+// rollCall asks every member where it is, and counts those that have just said
+// that they are at the given height.
+func (c *courier) rollCall(height int64) (present int) {
+	for _, r := range c.routes {
+		if r == nil {
+			continue
+		}
+		r.mu.Lock()
+		here := r.height == height && time.Since(r.answered) < answerPatience
+		r.mu.Unlock()
+		if here {
+			present++
+		} else {
+			r.ask()
+		}
+	}
+	return present
+}
+
+// serve takes offers and questions from another member's courier.
+func (c *courier) serve(link *mesh.Link) {
+	for {
+		f, err := readFrame(link, 1+MaxEntryBytes, 0)
+		switch {
+		case err != nil:
+			return
+		case f.kind() == kindAsk:
+			if link.Write(statusFrame(c.progress.get())) != nil {
+				return
+			}
+		case f.kind() == kindOffer && link.Member != c.cfg.Self && c.admissible(f.body()):
+			_ = c.pool.add(link.Member, f.at().height, f.body()) // If full, it is offered again.
+		}
+	}
+}
+
+func (c *courier) admissible(tx []byte) bool {
+	return isNonce(tx) || isEntry(tx) && (c.cfg.Check == nil || c.cfg.Check(tx[1:]) == nil)
+}
+
+// send queues a frame, or drops it if too much is queued. The nil route leads
+// to this node itself, which needs no telling.
+func (r *route) send(f frame) {
+	if r == nil {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.bytes < maxGuestBytes {
+		r.outbox, r.bytes = append(r.outbox, f), r.bytes+len(f)
+	}
+	signal(r.wake)
+}
+
+func (r *route) ask() {
+	if r == nil {
+		return
+	}
+	r.mu.Lock()
+	if r.asked.IsZero() {
+		r.asked = time.Now()
+	}
+	r.mu.Unlock()
+	r.send(newFrame(kindAsk, position{}, nil))
+}
+
+func (r *route) takeOutbox() (frames [][]byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	frames, r.outbox, r.bytes = r.outbox, nil, 0
+	return frames
+}
+
+func (r *route) run(ctx context.Context, dial func() (*mesh.Link, error)) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.wake:
+		}
+		if link, err := dial(); err == nil {
+			go r.readAnswers(link)
+			r.deliver(link)
+			link.Close()
+		} else {
+			r.takeOutbox()
+		}
+		sleep(ctx, 50*time.Millisecond)
+	}
+}
+
+// deliver empties the outbox into link until the link fails or goes silent.
+func (r *route) deliver(link *mesh.Link) {
+	opened := time.Now()
+	for link.Write(r.takeOutbox()...) == nil {
+		select {
+		case <-link.Done():
+			return
+		case <-r.wake:
+		}
+		r.mu.Lock()
+		silent := !r.asked.IsZero() && min(time.Since(r.asked), time.Since(opened)) > answerPatience
+		r.mu.Unlock()
+		if silent {
+			signal(r.wake)
+			return
+		}
+	}
+}
+
+func (r *route) readAnswers(link *mesh.Link) {
+	defer link.Close()
+	for {
+		f, err := readFrame(link, 1, 0)
+		if err != nil {
+			return
+		}
+		r.mu.Lock()
+		r.asked, r.answered, r.height = time.Time{}, time.Now(), f.at().height
+		r.mu.Unlock()
+	}
+}

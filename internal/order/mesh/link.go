@@ -1,0 +1,97 @@
+package mesh
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+)
+
+const writeTimeout = 5 * time.Second
+
+// A Link carries frames, in order, to and from one member. One goroutine may
+// read while another writes. After any error the link is of no further use.
+type Link struct {
+	Member int
+
+	service string
+	conn    *tls.Conn
+	in      *bufio.Reader
+	ctx     context.Context
+	cancel  context.CancelFunc
+}
+
+func newLink(ctx context.Context, conn *tls.Conn, member int, service string) *Link {
+	l := &Link{Member: member, service: service, conn: conn, in: bufio.NewReader(conn)}
+	l.ctx, l.cancel = context.WithCancel(ctx)
+	// Closing the socket itself never waits for a peer that has stopped reading.
+	context.AfterFunc(l.ctx, func() { conn.NetConn().Close() })
+	return l
+}
+
+// Close ends the link. It may be called at any time, and more than once.
+func (l *Link) Close() { l.cancel() }
+
+// Done is closed once this end has closed the link.
+func (l *Link) Done() <-chan struct{} { return l.ctx.Done() }
+
+// Read returns the next frame, of at most limit bytes. It fails if nothing
+// arrives for as long as patience, unless patience is 0.
+func (l *Link) Read(limit int, patience time.Duration) ([]byte, error) {
+	var size [4]byte
+	if err := l.fill(size[:], patience); err != nil {
+		return nil, err
+	}
+	n := binary.BigEndian.Uint32(size[:])
+	if int64(n) > int64(limit) {
+		return nil, fmt.Errorf("frame of %d bytes is above the limit of %d", n, limit)
+	}
+	frame := make([]byte, n)
+	return frame, l.fill(frame, patience)
+}
+
+func (l *Link) fill(p []byte, patience time.Duration) error {
+	for len(p) > 0 {
+		if patience > 0 && l.in.Buffered() == 0 {
+			if err := l.conn.SetReadDeadline(time.Now().Add(patience)); err != nil {
+				return err
+			}
+		}
+		n, err := l.in.Read(p)
+		if err != nil {
+			return err
+		}
+		p = p[n:]
+	}
+	return nil
+}
+
+// writers are shared, since most of a member's links are idle at any moment.
+var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(io.Discard, 16<<10) }}
+
+// Write sends frames in as few packets as it can.
+func (l *Link) Write(frames ...[]byte) error {
+	out := writers.Get().(*bufio.Writer)
+	defer writers.Put(out)
+	out.Reset(patientWriter{l.conn})
+	for _, frame := range frames {
+		// A bufio.Writer keeps its first error for Flush.
+		out.Write(binary.BigEndian.AppendUint32(out.AvailableBuffer(), uint32(len(frame))))
+		out.Write(frame)
+	}
+	return out.Flush()
+}
+
+// A patientWriter gives each write a deadline of its own.
+type patientWriter struct{ conn *tls.Conn }
+
+func (w patientWriter) Write(p []byte) (int, error) {
+	if err := w.conn.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+		return 0, err
+	}
+	return w.conn.Write(p)
+}

@@ -1,0 +1,105 @@
+// Package order is the log: one sequence of opaque entries on which all
+// honest validators agree while fewer than a third of them are faulty.
+//
+// It embeds CometBFT, with every validator voting, and is the only package
+// that knows so. The log holds no application state. A reader takes blocks at
+// its own pace and may read old ones again, so consensus never waits for it.
+package order
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"log/slog"
+	"time"
+)
+
+const (
+	// MaxEntryBytes is the size of the largest entry.
+	MaxEntryBytes = 1 << 20
+	// MaxBlockBytes bounds the total size of a block's entries.
+	MaxBlockBytes = 4 << 20
+)
+
+var (
+	// ErrFull means that too many entries are waiting. Try again later.
+	ErrFull = errors.New("the log's queue is full")
+	// ErrEntrySize means that an entry is empty or above MaxEntryBytes.
+	ErrEntrySize = errors.New("entry is empty or too large")
+	// ErrClosed means that the log was closed.
+	ErrClosed = errors.New("the log is closed")
+)
+
+// A Block is one step of the log. Heights count from 1 without gaps.
+type Block struct {
+	Height uint64
+	// Time is the median of the voters' clocks at the previous block, and
+	// grows strictly. The first block carries the genesis time.
+	Time time.Time
+	// Proposer is the index of the validator that chose the entries.
+	Proposer int
+	// Entries are shared among readers, who must not modify them. A faulty
+	// proposer can put anything here, repeats of old entries included.
+	Entries [][]byte
+}
+
+// A Log is one validator's view of the log. It is safe for concurrent use.
+type Log interface {
+	// Append offers an entry and returns at once. The caller must not modify
+	// it afterwards. The log keeps offering the entry until it is in a block,
+	// but forgets it in a restart, so only Block can tell that it arrived.
+	Append(entry []byte) error
+	// Block returns the block at a height, and waits for it if need be.
+	Block(ctx context.Context, height uint64) (Block, error)
+	// Head is the height of the newest block that this node has, or 0.
+	Head() uint64
+	// Done is closed once the log has failed or was closed.
+	Done() <-chan struct{}
+	// Err says why Done is closed: ErrClosed or the failure. It is nil before.
+	Err() error
+	// Close stops the log and releases its files and sockets.
+	Close() error
+}
+
+// A Member is one validator, as all the others know it.
+type Member struct {
+	Key  ed25519.PublicKey
+	Addr string // host:port at which its peers reach it
+}
+
+// Config describes one validator's part in the log. Network, Genesis, Pace
+// and the members' keys must be the same on every validator.
+type Config struct {
+	// Dir holds everything that the log writes. It may be lost or rolled back.
+	// Call Found on it once, before the network first starts.
+	Dir     string
+	Network string
+	Genesis time.Time
+	Members []Member
+
+	// Self is this validator's index in Members. Key signs its votes and
+	// identifies it to its peers.
+	Self int
+	Key  ed25519.PrivateKey
+	// Listen is the host:port to listen at. The default is the member's Addr.
+	Listen string
+
+	// Peers is how many peers a node keeps when all is well. The default is 6.
+	Peers int
+	// Pace is the least time between blocks. The default is 100 ms. An idle
+	// log adds an empty block about once a second.
+	Pace time.Duration
+	// Logger may be nil.
+	Logger *slog.Logger
+
+	// Check, if set, decides whether to pass on and propose an entry that a
+	// peer sent. It is called concurrently, at most about once per entry, and
+	// must depend on the entry alone. It does not filter blocks.
+	Check func(entry []byte) error
+
+	// Clock, if set, stamps this validator's votes in place of time.Now.
+	Clock func() time.Time
+	// Select, if set, turns the entries that this validator is about to
+	// propose into those that it does propose.
+	Select func(entries [][]byte) [][]byte
+}

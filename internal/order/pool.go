@@ -1,0 +1,183 @@
+package order
+
+import (
+	"crypto/sha256"
+	"slices"
+	"sync"
+)
+
+// A block's transactions start with a tag. Readers see only the entries.
+const (
+	tagEntry = 1
+	tagNonce = 2
+)
+
+const (
+	maxBlockEntries = 1 << 14
+	// maxEncodedBlockBytes leaves room for framing and for the last commit.
+	maxEncodedBlockBytes = MaxBlockBytes + 512<<10
+
+	maxOwnBytes   = 16 << 20
+	maxGuestBytes = 2 << 20 // from one member
+	maxQueued     = 1 << 13 // transactions from one member, this one included
+
+	// guestHeights is how long an offer is kept. Its sender offers it again.
+	guestHeights = 3
+	// recentHeights is how long a transaction is known to be in a block.
+	recentHeights = 8
+)
+
+type txID [sha256.Size]byte
+
+// A waiting transaction is in no block yet.
+type waiting struct {
+	id     txID
+	tx     []byte
+	height int64 // at which it arrived
+}
+
+// A queue holds one member's waiting transactions, oldest first.
+type queue struct {
+	txs   []waiting
+	bytes int
+}
+
+// A pool holds the transactions that this node would propose: its own until
+// they are in a block, and others' for the few heights around its turn. Each
+// member has a queue of its own, so none can crowd out another.
+type pool struct {
+	self int
+
+	mu     sync.Mutex
+	height int64 // the open one
+	nonce  []byte
+	queues []queue
+	queued map[txID]int   // how many queues hold each
+	recent map[txID]int64 // the height of the block that holds each
+}
+
+func newPool(self, members int, height int64) *pool {
+	return &pool{
+		self: self, height: height,
+		queues: make([]queue, members), queued: map[txID]int{}, recent: map[txID]int64{},
+	}
+}
+
+// add queues a transaction from a member that was at the given height.
+func (p *pool) add(member int, height int64, tx []byte) error {
+	id := txID(sha256.Sum256(tx))
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	limit := maxOwnBytes
+	if member != p.self {
+		if height <= p.height-recentHeights {
+			return nil // It may be in a block that we have forgotten.
+		}
+		limit = maxGuestBytes
+	}
+	q := &p.queues[member]
+	if p.recent[id] > 0 || p.queued[id] > 0 && slices.ContainsFunc(q.txs, func(w waiting) bool { return w.id == id }) {
+		return nil
+	}
+	if isNonce(tx) { // Each costs every node a signature check, so keep only the newest.
+		p.drop(q, func(w waiting) bool { return isNonce(w.tx) })
+	}
+	if q.bytes+len(tx) > limit || len(q.txs) >= maxQueued {
+		return ErrFull
+	}
+	q.txs, q.bytes = append(q.txs, waiting{id, tx, p.height}), q.bytes+len(tx)
+	p.queued[id]++
+	return nil
+}
+
+// setNonce sets the one transaction that goes ahead of this node's others.
+func (p *pool) setNonce(tx []byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.nonce = tx
+}
+
+// hasOwn reports whether this node has anything to offer.
+func (p *pool) hasOwn() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.nonce != nil || len(p.queues[p.self].txs) > 0
+}
+
+// own returns this node's oldest transactions, until they pass a size.
+func (p *pool) own(bytes int) (txs []waiting) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.nonce != nil {
+		txs = append(txs, waiting{id: sha256.Sum256(p.nonce), tx: p.nonce})
+	}
+	for _, w := range p.queues[p.self].txs {
+		if bytes <= 0 {
+			break
+		}
+		txs, bytes = append(txs, w), bytes-len(w.tx)
+	}
+	return txs
+}
+
+// take fills a block with one transaction from each member in turn, and keeps
+// each member's in order.
+func (p *pool) take() (txs [][]byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.nonce != nil {
+		txs = append(txs, p.nonce)
+	}
+	var lines [][]waiting
+	for i := range p.queues {
+		lines = append(lines, p.queues[(p.self+i)%len(p.queues)].txs)
+	}
+	room, taken := MaxBlockBytes-len(p.nonce), map[txID]bool{}
+	for len(lines) > 0 {
+		rest := lines[:0]
+		for _, line := range lines {
+			if len(line) == 0 || len(line[0].tx) > room || len(txs) == maxBlockEntries {
+				continue
+			}
+			if w := line[0]; !taken[w.id] {
+				txs, room, taken[w.id] = append(txs, w.tx), room-len(w.tx), true
+			}
+			rest = append(rest, line[1:])
+		}
+		lines = rest
+	}
+	return txs
+}
+
+// onBlock drops what the block holds, and offers that have gone stale.
+func (p *pool) onBlock(height int64, txs [][]byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.height = height + 1
+	for id, at := range p.recent {
+		if at <= height-recentHeights {
+			delete(p.recent, id)
+		}
+	}
+	for _, tx := range txs {
+		p.recent[sha256.Sum256(tx)] = height
+	}
+	for member := range p.queues {
+		p.drop(&p.queues[member], func(w waiting) bool {
+			return p.recent[w.id] > 0 || member != p.self && w.height <= p.height-guestHeights
+		})
+	}
+}
+
+func (p *pool) drop(q *queue, unwanted func(waiting) bool) {
+	q.txs = slices.DeleteFunc(q.txs, func(w waiting) bool {
+		if !unwanted(w) {
+			return false
+		}
+		q.bytes -= len(w.tx)
+		if p.queued[w.id]--; p.queued[w.id] == 0 {
+			delete(p.queued, w.id)
+		}
+		return true
+	})
+}

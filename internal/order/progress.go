@@ -1,0 +1,112 @@
+package order
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/cometbft/cometbft/config"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+)
+
+// idleInterval is the time between empty blocks.
+const idleInterval = time.Second
+
+// A moment is where consensus stands.
+type moment struct {
+	position
+	step                     cstypes.RoundStepType
+	heightSince, roundSince  time.Time
+	roundLimit, proposeLimit time.Duration // how long this round, and a proposal, may take
+}
+
+// begun reports whether the round has stopped waiting for entries.
+func (m moment) begun() bool { return m.step >= cstypes.RoundStepPropose }
+
+// halted reports whether the log has stood still for longer than dead
+// proposers explain. Rounds that come and go show a quorum at work, but not
+// for ever: faulty validators can lend their votes to empty rounds alone.
+func (m moment) halted() bool {
+	return time.Since(m.roundSince) > time.Second+m.roundLimit || time.Since(m.heightSince) > 20*time.Second
+}
+
+// progress follows consensus for other goroutines, and sets its timeouts.
+//
+// Timeouts cannot affect safety. A dead proposer costs one, so they are kept
+// as short as this network allows: a proposal crosses it once and a round's
+// votes twice, and the time that recent votes took shows the size, the
+// distances and the load all at once.
+type progress struct {
+	config *config.ConsensusConfig // read and written on consensus's goroutine only
+	floor  time.Duration
+	voting time.Duration // a moving average, from prevote to commit
+	voted  time.Time
+
+	mu  sync.Mutex
+	now moment
+}
+
+func newProgress(at position, members int, pace time.Duration) *progress {
+	floor := 100*time.Millisecond + time.Duration(members)*time.Millisecond/4
+	return &progress{
+		config: &config.ConsensusConfig{TimeoutCommit: pace, CreateEmptyBlocksInterval: idleInterval},
+		floor:  floor,
+		voting: floor,
+		now:    moment{position: at, heightSince: time.Now(), roundSince: time.Now()},
+	}
+}
+
+func (p *progress) get() moment {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.now
+}
+
+// advance records a step, and sets the timeouts that follow it. The proposer
+// of a turn that absent reports is hardly waited for.
+func (p *progress) advance(at position, step cstypes.RoundStepType, absent func(turn int64) bool) moment {
+	switch step {
+	case cstypes.RoundStepNewHeight:
+		p.voted = time.Time{}
+	case cstypes.RoundStepPrevote:
+		p.voted = time.Now()
+	case cstypes.RoundStepCommit:
+		if !p.voted.IsZero() {
+			// The cap keeps one pause or partition from slowing the blocks after it.
+			p.voting += (min(time.Since(p.voted), 4*p.voting+p.floor, 3*time.Second) - p.voting) / 8
+		}
+	}
+	unit, c := p.floor+2*p.voting, p.config
+	c.TimeoutPropose, c.TimeoutProposeDelta = unit, unit/4
+	c.TimeoutPrevote, c.TimeoutPrevoteDelta = unit/2, unit/8
+	c.TimeoutPrecommit, c.TimeoutPrecommitDelta = unit/8, unit/16
+	next := at.turn()
+	if step >= cstypes.RoundStepPropose {
+		next++
+	}
+	if absent(next) {
+		c.TimeoutPropose, c.TimeoutProposeDelta = time.Millisecond, unit/16
+	}
+
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if at.height != p.now.height {
+		p.now.heightSince = time.Now()
+	}
+	if at != p.now.position {
+		p.now.roundSince = time.Now()
+	}
+	p.now.position, p.now.step = at, step
+	p.now.proposeLimit, p.now.roundLimit = unit, unit+time.Duration(at.round)*unit/2
+	return p.now
+}
+
+// sleep reports whether ctx outlasted d.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

@@ -1,0 +1,67 @@
+package order
+
+import (
+	"fmt"
+	"log/slog"
+	"reflect"
+
+	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/libs/events"
+	cmtlog "github.com/cometbft/cometbft/libs/log"
+)
+
+// CometBFT's consensus state machine runs unmodified, but with our own disk
+// and gossip (journal/ordering.md has the reasons). It exports the interfaces
+// for both and no way to plug them in, so this file reaches three of its
+// private fields. If an upgrade renames one, Open panics in every test.
+
+func private(cs *consensus.State, name string) reflect.Value {
+	field := reflect.ValueOf(cs).Elem().FieldByName(name)
+	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem()
+}
+
+func setWriteAheadLog(cs *consensus.State, wal consensus.WAL) {
+	private(cs, "wal").Set(reflect.ValueOf(wal))
+}
+
+// listen calls f for each such event, on consensus's goroutine and under its lock.
+func listen[T any](cs *consensus.State, event string, f func(T)) error {
+	source := private(cs, "evsw").Interface().(events.EventSwitch)
+	return source.AddListenerForEvent("order", event, func(data events.EventData) { f(data.(T)) })
+}
+
+// discardStatistics empties a queue that would otherwise fill and block
+// consensus, until stop is closed.
+func discardStatistics(cs *consensus.State, stop <-chan struct{}) {
+	cases := []reflect.SelectCase{
+		{Dir: reflect.SelectRecv, Chan: reflect.ValueOf(stop)},
+		{Dir: reflect.SelectRecv, Chan: private(cs, "statsMsgQueue")},
+	}
+	for {
+		if chosen, _, _ := reflect.Select(cases); chosen == 0 {
+			return
+		}
+	}
+}
+
+// A cometLogger keeps CometBFT quiet: most of what it calls an error is a
+// peer's doing. Its log is also the only place where it says why it stopped.
+type cometLogger struct {
+	logger *slog.Logger
+	fail   func(error)
+}
+
+func (cometLogger) Debug(string, ...any)        {}
+func (cometLogger) Info(string, ...any)         {}
+func (cometLogger) Warn(string, ...any)         {}
+func (l cometLogger) With(...any) cmtlog.Logger { return l }
+
+func (l cometLogger) Error(message string, fields ...any) {
+	l.logger.Debug(message, fields...)
+	switch message {
+	case "CONSENSUS FAILURE!!!":
+		l.fail(fmt.Errorf("consensus stopped: %v", fields[1]))
+	case "error on catchup replay; proceeding to start state anyway":
+		l.fail(fmt.Errorf("resuming the open height: %v", fields[1]))
+	}
+}

@@ -1,0 +1,193 @@
+package order
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/consensus"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+)
+
+// This file presents the disk as the three stores that consensus expects.
+// Methods left to an embedded nil interface serve only parts of CometBFT that
+// do not run here.
+
+// A decided block comes with the commit that proves it.
+type decided struct {
+	block  *types.Block
+	commit *types.Commit
+	raw    []byte // the proposer's own encoding of the block, which votes name
+}
+
+func encodeDecided(parts *types.PartSet, commit *types.Commit) []byte {
+	proof := encode(commit.ToProto())
+	data := make([]byte, 0, 4+len(proof)+int(parts.ByteSize()))
+	data = append(binary.BigEndian.AppendUint32(data, uint32(len(proof))), proof...)
+	for i := range int(parts.Total()) {
+		data = append(data, parts.GetPart(i).Bytes...)
+	}
+	return data
+}
+
+// splitDecided returns the encodings of the commit and of the block.
+func splitDecided(data []byte) (commit, block []byte, err error) {
+	if len(data) < 4 || int64(binary.BigEndian.Uint32(data)) > int64(len(data)-4) {
+		return nil, nil, errMalformed
+	}
+	end := 4 + binary.BigEndian.Uint32(data)
+	return data[4:end], data[end:], nil
+}
+
+func decodeDecided(data []byte) (d decided, err error) {
+	proof, raw, err := splitDecided(data)
+	if err != nil {
+		return d, err
+	}
+	var commit cmtproto.Commit
+	if err := commit.Unmarshal(proof); err != nil {
+		return d, err
+	}
+	if d.commit, err = types.CommitFromProto(&commit); err != nil {
+		return d, err
+	}
+	var block cmtproto.Block
+	if err := block.Unmarshal(raw); err != nil {
+		return d, err
+	}
+	d.raw = raw
+	d.block, err = types.BlockFromProto(&block)
+	return d, err
+}
+
+// A blockStore is asked only about the newest block.
+type blockStore struct {
+	sm.BlockStore
+	disk   *disk
+	header types.Header
+	commit *types.Commit
+}
+
+func (s *blockStore) Height() int64                      { return s.header.Height }
+func (s *blockStore) LoadSeenCommit(int64) *types.Commit { return s.commit }
+
+func (s *blockStore) LoadBlockMeta(height int64) *types.BlockMeta {
+	if height != s.header.Height {
+		return nil
+	}
+	return &types.BlockMeta{BlockID: s.commit.BlockID, Header: s.header}
+}
+
+func (s *blockStore) SaveBlock(block *types.Block, parts *types.PartSet, commit *types.Commit) {
+	if err := s.disk.appendBlock(encodeDecided(parts, commit)); err != nil {
+		panic(err) // Consensus recovers, stops and reports it.
+	}
+	s.header, s.commit = block.Header, commit
+}
+
+// A stateStore stores nothing. Validators and parameters never change, so
+// resume can derive the whole state from the newest block.
+type stateStore struct {
+	sm.Store
+	validators *types.ValidatorSet
+}
+
+func (stateStore) Save(sm.State) error { return nil }
+
+func (stateStore) SaveFinalizeBlockResponse(int64, *abci.ResponseFinalizeBlock) error { return nil }
+
+func (s stateStore) LoadValidators(int64) (*types.ValidatorSet, error) { return s.validators, nil }
+
+// resume returns the state after the newest block on the disk.
+func resume(cfg Config, r *roster, d *disk) (sm.State, *blockStore, error) {
+	params := *types.DefaultConsensusParams()
+	params.Block.MaxBytes = maxEncodedBlockBytes
+	params.Evidence.MaxBytes = 0 // Nothing here acts on evidence of double votes.
+	height := d.height()
+	state := sm.State{
+		Version:         sm.InitStateVersion,
+		ChainID:         r.chainID,
+		InitialHeight:   1,
+		ConsensusParams: params,
+		LastBlockTime:   cfg.Genesis.Round(0).UTC(),
+		LastValidators:  types.NewValidatorSet(nil),
+		Validators:      r.validators(height + 1),
+		NextValidators:  r.validators(height + 2),
+	}
+	if height == 0 {
+		return state, &blockStore{disk: d}, nil
+	}
+	data, err := d.block(height)
+	if err != nil {
+		return state, nil, err
+	}
+	last, err := decodeDecided(data)
+	if err == nil {
+		err = state.Validators.VerifyCommit(r.chainID, last.commit.BlockID, height, last.commit)
+	}
+	if err != nil {
+		return state, nil, fmt.Errorf("block %d is corrupt, or belongs to another network: %w", height, err)
+	}
+	state.LastBlockHeight = height
+	state.LastBlockID = last.commit.BlockID
+	state.LastBlockTime = last.block.Time
+	state.LastValidators = r.validators(height)
+	state.LastResultsHash = sm.TxResultsHash(emptyResults(len(last.block.Txs)))
+	return state, &blockStore{disk: d, header: last.block.Header, commit: last.commit}, nil
+}
+
+// A notebook is consensus's write-ahead log. Consensus writes each input
+// before acting on it, and uses WriteSync for its own proposals and votes,
+// which are therefore durable before anyone can hear of them.
+type notebook struct {
+	disk    *disk
+	unread  []byte // what the disk held on the open height at the start
+	resumed int64  // the height of the newest block at the start
+	// proposed receives this node's own proposal, and then its parts.
+	proposed func(*cmtcons.Message)
+}
+
+func (n *notebook) Write(message consensus.WALMessage) error { return n.write(message, false) }
+
+func (n *notebook) WriteSync(message consensus.WALMessage) error { return n.write(message, true) }
+
+func (n *notebook) write(message consensus.WALMessage, sync bool) error {
+	switch message.(type) {
+	case types.EventDataRoundState, consensus.EndHeightMessage:
+		return nil // A replay ignores steps, and a block is its own marker.
+	}
+	if err := consensus.NewWALEncoder(n.disk).Encode(&consensus.TimedWALMessage{Msg: message}); err != nil {
+		return err
+	}
+	if sync {
+		if err := n.disk.sync(); err != nil {
+			return err
+		}
+	}
+	note, err := consensus.WALToProto(message)
+	if input := note.GetMsgInfo(); input != nil && input.PeerID == "" {
+		n.proposed(&input.Msg)
+	}
+	return err
+}
+
+func (n *notebook) SearchForEndHeight(height int64, _ *consensus.WALSearchOptions) (io.ReadCloser, bool, error) {
+	if height != n.resumed {
+		return nil, false, nil
+	}
+	notes := bytes.NewReader(n.unread)
+	n.unread = nil
+	return io.NopCloser(notes), true, nil
+}
+
+// FlushAndSync is called before signing. The WriteSync that follows will do.
+func (*notebook) FlushAndSync() error { return nil }
+
+func (*notebook) Start() error { return nil }
+func (*notebook) Stop() error  { return nil }
+func (*notebook) Wait()        {}
