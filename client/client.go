@@ -1,0 +1,131 @@
+// Package client is the Go SDK for Tallyhall, and the JSON types of its API.
+//
+// A [Client] knows several nodes and relies on none of them. It asks another
+// when one fails or is slow, always with the same idempotency key. Given the
+// network's id and public key, it believes an acknowledgement or a result only
+// if the network's seal proves it.
+//
+//	q, err := c.Decide(ctx, "kessa-port", "claim-1041", nil)
+//	if err != nil {
+//		return err // includes [ErrUndetermined]
+//	}
+//	pay(q.Paid)
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// ErrUndetermined comes with a question that ended without an answer.
+var ErrUndetermined = errors.New("the question is undetermined")
+
+// Config says whom to talk to, as whom, and what to believe.
+type Config struct {
+	Nodes []string // base URLs
+
+	// Writes need App and Key, or else a Token that the nodes know. Give App
+	// with a Token too, so that receipts are held to that application.
+	App   string
+	Key   ed25519.PrivateKey
+	Token string
+
+	// Network and PublicKey are hexadecimal, as in [NodeStatus]. Signing needs
+	// Network. Without PublicKey, the client believes whichever node replies.
+	Network   string
+	PublicKey string
+
+	Patience time.Duration // with one node, before another is asked too; 3 s by default
+	HTTP     *http.Client  // by default, one that keeps many connections open
+
+	// Observe sees every request with its reply, and the caller's context. It
+	// is called from many goroutines, always before the call returns.
+	Observe func(context.Context, Exchange)
+}
+
+// A Client is safe for concurrent use.
+type Client struct {
+	cfg      Config
+	network  record.Network
+	verifier *Verifier // nil if nodes are taken at their word
+	first    int       // the node to try first, or -1 for any
+}
+
+// New checks the configuration. It sends nothing.
+func New(cfg Config) (*Client, error) {
+	if len(cfg.Nodes) == 0 {
+		return nil, errors.New("client: name at least one node")
+	}
+	nodes := make([]string, len(cfg.Nodes))
+	for i, node := range cfg.Nodes {
+		if u, err := url.Parse(node); err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
+			return nil, fmt.Errorf("client: node %q is not a URL like http://127.0.0.1:7400", node)
+		}
+		nodes[i] = strings.TrimRight(node, "/")
+	}
+	cfg.Nodes, cfg.Patience = nodes, cmp.Or(cfg.Patience, 3*time.Second)
+	if cfg.HTTP == nil {
+		cfg.HTTP = &http.Client{
+			Transport: &http.Transport{
+				Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: true,
+				MaxIdleConnsPerHost: 256, IdleConnTimeout: 30 * time.Second,
+			},
+			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		}
+	}
+
+	c := &Client{cfg: cfg, first: -1}
+	var err error
+	if cfg.Key != nil {
+		if len(cfg.Key) != ed25519.PrivateKeySize || cfg.App == "" {
+			return nil, errors.New("client: signing needs App and a 64-byte Ed25519 Key")
+		}
+		if c.network, err = parseNetwork(cfg.Network); err != nil {
+			return nil, err
+		}
+	}
+	if cfg.PublicKey != "" {
+		if c.verifier, err = NewVerifier(cfg.Network, cfg.PublicKey); err != nil {
+			return nil, err
+		}
+	}
+	return c, nil
+}
+
+// From returns a client that tries the given node first. It shares everything
+// else with c, and costs next to nothing.
+func (c *Client) From(node int) *Client {
+	from := *c
+	from.first = node
+	return &from
+}
+
+// QuestionID returns the id of the question that app asks under key. It is
+// known before any node replies.
+func QuestionID(app, key string) string { return record.QuestionFor(app, key).String() }
+
+// StatusCode returns the HTTP status of the [Problem] in err, or 0.
+func StatusCode(err error) int {
+	if problem, ok := errors.AsType[*Problem](err); ok {
+		return problem.Status
+	}
+	return 0
+}
+
+func parseNetwork(text string) (record.Network, error) {
+	raw, err := hex.DecodeString(text)
+	if err != nil || len(raw) != len(record.Network{}) {
+		return record.Network{}, errors.New("client: the network's id is 64 hexadecimal digits")
+	}
+	return record.Network(raw), nil
+}

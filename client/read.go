@@ -1,0 +1,149 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// Get returns a question as it stands, whatever its status.
+func (c *Client) Get(ctx context.Context, id string) (*Question, error) {
+	return c.read(id, Now, 0).anywhere(ctx, c)
+}
+
+// GetAt makes a single read at one node, which may wait up to timeout.
+func (c *Client) GetAt(ctx context.Context, node int, id string, until Until, timeout time.Duration) (*Question, error) {
+	if err := c.knows(node); err != nil {
+		return nil, err
+	}
+	return c.read(id, until, timeout).once(ctx, c, node)
+}
+
+// Wait returns a question once it has got as far as until. If it ends without
+// an answer, Wait returns it together with [ErrUndetermined].
+func (c *Client) Wait(ctx context.Context, id string, until Until) (*Question, error) {
+	k := c.read(id, until, c.cfg.Patience)
+	k.done = func(q *Question) bool { return q.Reached(until) }
+	// Liars must not talk a client out of a question that was acknowledged.
+	k.witnesses = len(c.cfg.Nodes)/3 + 1
+	q, err := k.anywhere(ctx, c)
+	if err == nil && q.Status == Undetermined {
+		err = fmt.Errorf("%w: %s", ErrUndetermined, q.Reason)
+	}
+	return q, err
+}
+
+func (c *Client) read(id string, until Until, timeout time.Duration) *call[Question] {
+	k := get[Question]("get", "/v1/questions/"+url.PathEscape(id))
+	k.ID, k.Until = id, until
+	if until != Now {
+		k.hold = timeout
+		k.path += "?wait=" + string(until) + "&timeout=" + url.QueryEscape(timeout.String())
+	}
+	k.check = func(q *Question) (bool, error) {
+		if q.Receipt != nil {
+			return false, fmt.Errorf("%w: a read has no receipt", ErrBadProof)
+		}
+		return c.believe(q, id)
+	}
+	return k
+}
+
+// believe checks that q is about the question that was meant, and is proved if
+// it claims to have ended.
+func (c *Client) believe(q *Question, id string) (proved bool, err error) {
+	switch {
+	case q.ID != id:
+		return false, fmt.Errorf("%w: the reply is about question %q", ErrBadProof, q.ID)
+	case q.Status == Pending || q.Status == Accepted:
+		if q.Paid != 0 || q.Proof != nil {
+			return false, fmt.Errorf("%w: a question that is %s has no payment or proof", ErrBadProof, q.Status)
+		}
+		return false, nil
+	case !q.Status.Ended():
+		return false, fmt.Errorf("%w: unknown status %q", ErrBadProof, q.Status)
+	case c.verifier == nil:
+		return false, nil
+	}
+	err = c.verifier.Result(q)
+	return err == nil, err
+}
+
+// Record returns a question's vote record, as one node reports it.
+func (c *Client) Record(ctx context.Context, id string) (*Record, error) {
+	k := get[Record]("record", "/v1/questions/"+url.PathEscape(id)+"/record")
+	k.ID = id
+	return k.anywhere(ctx, c)
+}
+
+// EncodedRecord returns the exact bytes of an ended question's vote record,
+// checked against its RecordDigest.
+func (c *Client) EncodedRecord(ctx context.Context, q *Question) ([]byte, error) {
+	if !q.Status.Ended() {
+		return nil, fmt.Errorf("question %s is still %s", q.ID, q.Status)
+	}
+	k := get[Record]("record", "/v1/questions/"+url.PathEscape(q.ID)+"/record?encoded=true")
+	k.ID = q.ID
+	k.check = func(r *Record) (bool, error) {
+		if recordDigest(r.Encoded) != q.RecordDigest {
+			return false, fmt.Errorf("%w: the record is not the one that was sealed", ErrBadProof)
+		}
+		return c.verifier != nil, nil
+	}
+	r, err := k.anywhere(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	return r.Encoded, nil
+}
+
+// Contract returns a contract with its state, as one node reports it.
+func (c *Client) Contract(ctx context.Context, id string) (*Contract, error) {
+	return get[Contract]("contract", "/v1/contracts/"+url.PathEscape(id)).anywhere(ctx, c)
+}
+
+// Template returns a published template, as one node reports it.
+func (c *Client) Template(ctx context.Context, name string) (*Template, error) {
+	return get[Template]("template", "/v1/templates/"+url.PathEscape(name)).anywhere(ctx, c)
+}
+
+// Validators returns every validator's standing, as one node reports it.
+func (c *Client) Validators(ctx context.Context) ([]Validator, error) {
+	validators, err := get[[]Validator]("validators", "/v1/validators").anywhere(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	return *validators, nil
+}
+
+// StatusAt asks one node about itself, once.
+func (c *Client) StatusAt(ctx context.Context, node int) (*NodeStatus, error) {
+	if err := c.knows(node); err != nil {
+		return nil, err
+	}
+	return get[NodeStatus]("status", "/v1/status").once(ctx, c, node)
+}
+
+// HistoryAt asks one node, once, for up to limit of the questions that ended
+// after the one numbered after. It returns the node's word, for those who audit
+// nodes; a [Verifier] checks it.
+func (c *Client) HistoryAt(ctx context.Context, node int, after uint64, limit int, detail Detail) (*Page, error) {
+	if err := c.knows(node); err != nil {
+		return nil, err
+	}
+	path := fmt.Sprintf("/v1/history?after=%d&limit=%d&detail=%s", after, limit, detail)
+	return get[Page]("history", path).once(ctx, c, node)
+}
+
+func (c *Client) knows(node int) error {
+	if node < 0 || node >= len(c.cfg.Nodes) {
+		return fmt.Errorf("client: no node %d among %d", node, len(c.cfg.Nodes))
+	}
+	return nil
+}
+
+func get[T any](op, path string) *call[T] {
+	return &call[T]{Exchange: Exchange{Op: op}, method: http.MethodGet, path: path}
+}
