@@ -1,0 +1,181 @@
+// Package desk runs a judge against real pages and a real model.
+//
+// The judge decides and the desk acts: it owns the clock, the goroutines, the
+// wording of prompts and the parsing of replies, and takes no decision of its own.
+package desk
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/judge"
+	"github.com/tallyhall/tallyhall/internal/model"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// Web is a *web.Fetcher. Each fetch must end within a time limit of its own.
+type Web interface {
+	Fetch(ctx context.Context, url string) (text string, err error)
+}
+
+// Model is a *model.Client. Each call must end within a time limit of its own.
+type Model interface {
+	Complete(ctx context.Context, instructions, material string) (string, error)
+}
+
+const (
+	maxEvents  = 4096 // beyond this, those who bring more wait
+	maxFetches = 1024 // in flight, each with a socket and a buffer; the rest wait
+)
+
+// A Desk is safe for concurrent use. Only the goroutine in Run touches its judge.
+type Desk struct {
+	judge *judge.Judge
+	web   Web
+	model Model
+	send  func(record.Records)
+
+	events   chan event
+	stopped  chan struct{}
+	fetching chan struct{}
+	errands  sync.WaitGroup
+
+	overloaded atomic.Bool
+	backlog    atomic.Int64
+
+	counting sync.Mutex
+	counts   Counts
+}
+
+// An event tells the judge of one thing that happened.
+type event func(now time.Time)
+
+// Counts are totals since the desk was made, of fetches and calls that have ended.
+type Counts struct {
+	Fetches, FetchErrors uint64
+	Calls, CallErrors    uint64
+	Busy, Malformed      uint64 // among CallErrors
+	PagesRead            uint64 // in calls that were answered
+}
+
+// New returns a desk that gives its records to send, which must not block for long.
+func New(cfg judge.Config, web Web, model Model, send func(record.Records)) *Desk {
+	return &Desk{
+		judge: judge.New(cfg), web: web, model: model, send: send,
+		events:   make(chan event, maxEvents),
+		stopped:  make(chan struct{}),
+		fetching: make(chan struct{}, maxFetches),
+	}
+}
+
+// Assign hands over a block's duties. Call it after every block, also with none.
+// It waits only if the desk is thousands of events behind.
+func (d *Desk) Assign(clock hall.Clock, duties []hall.Duty) {
+	d.post(func(now time.Time) { d.judge.OnDuties(now, clock, duties) })
+}
+
+// Overloaded reports whether new questions should be refused.
+func (d *Desk) Overloaded() bool { return d.overloaded.Load() }
+
+// Backlog returns how long new work would queue for the model.
+func (d *Desk) Backlog() time.Duration { return time.Duration(d.backlog.Load()) }
+
+// Counts returns the totals so far.
+func (d *Desk) Counts() Counts {
+	d.counting.Lock()
+	defer d.counting.Unlock()
+	return d.counts
+}
+
+// Run works until the context ends, and leaves nothing in flight. Call it once.
+func (d *Desk) Run(ctx context.Context) {
+	defer d.errands.Wait()
+	defer close(d.stopped)
+	alarm := time.NewTimer(0)
+	defer alarm.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-alarm.C:
+			d.judge.OnTick(time.Now())
+		case tell := <-d.events:
+			tell(time.Now())
+			// The judge orders its work better for having heard all that is waiting.
+			for range len(d.events) {
+				(<-d.events)(time.Now())
+			}
+		}
+		if ctx.Err() != nil {
+			return // Errands that failed because we are stopping are no news for the log.
+		}
+		work := d.judge.Ready()
+		d.begin(ctx, work)
+		if work.WakeAt.IsZero() {
+			alarm.Stop()
+		} else {
+			alarm.Reset(time.Until(work.WakeAt))
+		}
+		d.overloaded.Store(d.judge.Overloaded())
+		d.backlog.Store(int64(d.judge.Backlog()))
+	}
+}
+
+func (d *Desk) begin(ctx context.Context, work judge.Work) {
+	if r := work.Records; len(r.Proposals)+len(r.Commits)+len(r.Reveals)+len(r.Unables) > 0 {
+		d.send(r)
+	}
+	for _, f := range work.Fetches {
+		d.errands.Go(func() { d.fetch(ctx, f) })
+	}
+	for _, c := range work.Calls {
+		d.errands.Go(func() { d.call(ctx, c) })
+	}
+}
+
+func (d *Desk) fetch(ctx context.Context, f *judge.Fetch) {
+	d.fetching <- struct{}{}
+	text, err := d.web.Fetch(ctx, f.URL)
+	<-d.fetching
+
+	d.counting.Lock()
+	d.counts.Fetches++
+	if err != nil {
+		d.counts.FetchErrors++
+	}
+	d.counting.Unlock()
+	d.post(func(now time.Time) { d.judge.OnFetched(now, f, text, err) })
+}
+
+func (d *Desk) call(ctx context.Context, c *judge.Call) {
+	reply, err := Ask(ctx, d.model, c)
+	d.countCall(len(c.Pages), err)
+	d.post(func(now time.Time) { d.judge.OnAnswered(now, c, reply, err) })
+}
+
+func (d *Desk) countCall(pages int, err error) {
+	d.counting.Lock()
+	defer d.counting.Unlock()
+	d.counts.Calls++
+	if err == nil {
+		d.counts.PagesRead += uint64(pages)
+		return
+	}
+	d.counts.CallErrors++
+	if errors.Is(err, judge.ErrBusy) {
+		d.counts.Busy++
+	} else if errors.Is(err, ErrMalformed) || errors.Is(err, model.ErrCutOff) {
+		d.counts.Malformed++
+	}
+}
+
+func (d *Desk) post(e event) {
+	select {
+	case d.events <- e:
+	case <-d.stopped:
+	}
+}

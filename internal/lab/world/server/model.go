@@ -1,0 +1,164 @@
+package server
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/lab/world"
+)
+
+const maxRequest = 1 << 20
+
+type (
+	message struct {
+		Role    string `json:"role"`
+		Content string `json:"content"`
+	}
+	choice struct {
+		Index        int     `json:"index"`
+		Message      message `json:"message"`
+		FinishReason string  `json:"finish_reason"`
+	}
+	completion struct {
+		ID      string   `json:"id"`
+		Object  string   `json:"object"`
+		Created int64    `json:"created"`
+		Model   string   `json:"model"`
+		Choices []choice `json:"choices"`
+	}
+)
+
+func (s *Server) serveCompletion(w http.ResponseWriter, r *http.Request) {
+	now := time.Now()
+	p, ok := readRequest(w, r)
+	if !ok {
+		refuse(w, http.StatusBadRequest, "the stub models understand only a validator's prompts")
+		return
+	}
+	reader := s.reader(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
+	if s.world.ModelDown(reader.index, s.elapsed(now)) {
+		s.meter.count(func(stats *Stats) { stats.ModelCalls++ })
+		refuse(w, http.StatusServiceUnavailable, "the provider is down")
+		return
+	}
+	slots := int64(max(1, len(p.pages)))
+	if !reader.hold(slots, int64(s.world.Scenario().Models.Slots)) {
+		s.meter.count(func(stats *Stats) { stats.Busy++ })
+		refuse(w, http.StatusTooManyRequests, "all slots are in use")
+		return
+	}
+	s.meter.count(func(stats *Stats) {
+		stats.ModelCalls++
+		stats.PagesRead += uint64(len(p.pages))
+	})
+	nonce := reader.calls.Add(1)
+	text, flaw, latency := s.answer(reader.index, nonce, p)
+	awaited := s.waitUntil(r.Context(), now.Add(latency))
+	reader.slotsHeld.Add(-slots) // before replying, since the reply may set off the next call
+	if !awaited {
+		return
+	}
+	if flaw == world.ServerError {
+		refuse(w, http.StatusInternalServerError, "the model crashed")
+		return
+	}
+	// A reply that is cut off still says "stop": the validator has to notice for itself.
+	writeJSON(w, completion{
+		ID: "stub-" + strconv.FormatUint(nonce, 10), Object: "chat.completion", Created: now.Unix(), Model: "stub",
+		Choices: []choice{{Message: message{"assistant", flaw.Spoil(text)}, FinishReason: "stop"}},
+	})
+}
+
+func (r *reader) hold(slots, of int64) bool {
+	for {
+		held := r.slotsHeld.Load()
+		if held+slots > of {
+			return false
+		}
+		if r.slotsHeld.CompareAndSwap(held, held+slots) {
+			return true
+		}
+	}
+}
+
+func refuse(w http.ResponseWriter, status int, reason string) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	writeJSON(w, map[string]any{"error": map[string]string{"message": reason}})
+}
+
+// answer is a function of the prompt and the reader's model. It never looks at the world's pages or truth.
+func (s *Server) answer(reader int, nonce uint64, p prompt) (text string, _ world.Flaw, latency time.Duration) {
+	m := s.world.Model(reader)
+	if len(p.pages) == 0 {
+		// All that a stub knows of criteria is that an empty text meets none.
+		verdict := m.Judge(nonce, strings.TrimSpace(p.text) != "")
+		if p.compares {
+			verdict = m.SameCause(nonce, p.first, p.second)
+		}
+		return `{"answer": ` + strconv.FormatBool(verdict.Same) + `}`, verdict.Flaw, verdict.Latency
+	}
+	facts, quotes := make([]world.Facts, len(p.pages)), make([]string, len(p.pages))
+	for i, page := range p.pages {
+		facts[i], quotes[i] = page.Facts, page.quote
+	}
+	reply := m.Read(nonce, facts...)
+	s.quirks.bend(&reply, reader, m, facts[0])
+	quoted, _ := json.Marshal(quotes) // Strings always encode.
+	return `{"answer": ` + string(reply.Answer.JSON()) + `, "quotes": ` + string(quoted) + `}`, reply.Flaw, reply.Latency
+}
+
+// A prompt is what a stub model understands of a request: pages to read, two
+// texts to compare, or one to check.
+type prompt struct {
+	pages         []reading
+	compares      bool
+	first, second string
+	text          string
+}
+
+func readRequest(w http.ResponseWriter, r *http.Request) (prompt, bool) {
+	body := buffers.Get().(*bytes.Buffer)
+	defer buffers.Put(body)
+	body.Reset()
+	var request struct{ Messages []message }
+	if _, err := body.ReadFrom(http.MaxBytesReader(w, r.Body, maxRequest)); err != nil {
+		return prompt{}, false
+	}
+	if json.Unmarshal(body.Bytes(), &request) != nil || len(request.Messages) == 0 {
+		return prompt{}, false
+	}
+	return readPrompt(request.Messages[len(request.Messages)-1].Content)
+}
+
+// readPrompt takes apart material of the form <name-KEY>…</name-KEY>, a tag to a line.
+func readPrompt(material string) (p prompt, ok bool) {
+	for material != "" {
+		opening, rest, _ := strings.Cut(material, "\n")
+		tag := strings.TrimPrefix(opening, "<")
+		var inside string
+		if inside, material, ok = strings.Cut(rest, "\n</"+tag+"\n"); !ok {
+			return p, false
+		}
+		switch name, _, _ := strings.Cut(tag, "-"); name {
+		case "page":
+			url, text, _ := strings.Cut(inside, "\n")
+			page, known := world.ParseURL(url)
+			if !known {
+				return p, false
+			}
+			p.pages = append(p.pages, readPage(page.Incident, text))
+		case "first":
+			p.compares, p.first = true, inside
+		case "second":
+			p.second = inside
+		case "text":
+			p.text = inside
+		}
+	}
+	return p, ok
+}

@@ -1,0 +1,188 @@
+package web
+
+import (
+	"bytes"
+	"hash/maphash"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/net/html"
+	"golang.org/x/net/html/atom"
+)
+
+// maxDepth bounds the open elements, and so the cost of a stray end tag.
+// A page that nests deeper is read up to that point.
+const maxDepth = 256
+
+// A sifter sorts a page's text in one pass over its tokens, and builds no tree.
+//
+// Text inherits a setting from the elements around it. It is gathered a line at
+// a time, and each line is kept or dropped when it ends. Whether the page marks
+// out its article is known only at the end, so two texts grow side by side.
+type sifter struct {
+	open []element
+
+	line     []byte
+	linked   int     // bytes of the line that are in links
+	dated    int     // and in <time>
+	lineIsIn setting // all the settings of its text
+
+	all    []byte // every line kept
+	marked []byte // those in <main> or <article>
+}
+
+type element struct {
+	tag     atom.Atom
+	name    uint64 // a hash, since custom elements have no atom
+	setting setting
+}
+
+var nameSeed = maphash.MakeSeed()
+
+func article(page []byte) string {
+	s := sifter{open: make([]element, 1, 32), line: make([]byte, 0, 512)}
+	tokens := html.NewTokenizer(bytes.NewReader(page))
+	for len(s.open) <= maxDepth && len(s.marked) <= MaxText {
+		switch token := tokens.Next(); token {
+		case html.ErrorToken:
+			return s.result()
+		case html.TextToken:
+			if in := s.innermost().setting; in&(unseen|clutter) == 0 {
+				s.write(tokens.Text(), in)
+			}
+		case html.StartTagToken, html.SelfClosingTagToken:
+			s.start(tokens, token == html.SelfClosingTagToken)
+		case html.EndTagToken:
+			name, _ := tokens.TagName()
+			s.end(maphash.Bytes(nameSeed, name))
+		}
+	}
+	return s.result()
+}
+
+func (s *sifter) innermost() *element { return &s.open[len(s.open)-1] }
+
+func (s *sifter) start(tokens *html.Tokenizer, selfClosing bool) {
+	name, hasAttributes := tokens.TagName()
+	e := element{tag: atom.Lookup(name), name: maphash.Bytes(nameSeed, name)}
+	for endedBy(s.innermost().tag, e.tag) {
+		s.pop()
+	}
+	around := s.innermost().setting
+	if e.tag == atom.Td || e.tag == atom.Th {
+		if around&(unseen|clutter) == 0 && len(s.line) > 0 {
+			s.write([]byte(" | "), around)
+		}
+	} else {
+		s.breakAt(e.tag, around)
+	}
+	// As in a browser, <script/> still opens a script.
+	if isVoid(e.tag) || selfClosing && e.tag != atom.Script {
+		return
+	}
+	e.setting = around
+	if around&unseen == 0 {
+		e.setting = settingOf(e.tag, around, tokens, hasAttributes)
+	}
+	s.open = append(s.open, e)
+}
+
+// end closes the innermost element of a name, and all that were left open inside it.
+func (s *sifter) end(name uint64) {
+	for i := len(s.open) - 1; i > 0; i-- {
+		if s.open[i].name == name {
+			for len(s.open) > i {
+				s.pop()
+			}
+			return
+		}
+	}
+}
+
+func (s *sifter) pop() {
+	tag := s.innermost().tag
+	s.open = s.open[:len(s.open)-1]
+	s.breakAt(tag, s.innermost().setting)
+}
+
+// breakAt ends the line at the edge of a block. A table's row stays on one
+// line, so that each value stays beside its label.
+func (s *sifter) breakAt(tag atom.Atom, around setting) {
+	switch {
+	case !isBlock(tag) || around&(unseen|clutter) != 0:
+	case around&inRow != 0 && tag != atom.Tr:
+		s.space()
+	default:
+		s.endLine()
+	}
+}
+
+func (s *sifter) space() {
+	if n := len(s.line); n > 0 && s.line[n-1] != ' ' {
+		s.line = append(s.line, ' ')
+	}
+}
+
+// write adds text to the line, without the invisible characters in which instructions can hide.
+func (s *sifter) write(text []byte, in setting) {
+	before := len(s.line)
+	for len(text) > 0 {
+		r, size := utf8.DecodeRune(text)
+		switch {
+		case ' ' < r && r < unicode.MaxASCII:
+			s.line = append(s.line, text[0])
+		case unicode.IsSpace(r):
+			s.space()
+		case unicode.IsGraphic(r):
+			s.line = utf8.AppendRune(s.line, r)
+		}
+		text = text[size:]
+	}
+	written := len(s.line) - before
+	if written > 0 {
+		s.lineIsIn |= in
+	}
+	if in&inLink != 0 {
+		s.linked += written
+	}
+	if in&inTime != 0 {
+		s.dated += written
+	}
+}
+
+func (s *sifter) endLine() {
+	if line := bytes.TrimRight(s.line, " |"); len(line) > 0 && s.worthKeeping(line) {
+		s.all = appendLine(s.all, line)
+		if s.lineIsIn&inArticle != 0 {
+			s.marked = appendLine(s.marked, line)
+		}
+	}
+	s.line, s.linked, s.dated, s.lineIsIn = s.line[:0], 0, 0, 0
+}
+
+func (s *sifter) worthKeeping(line []byte) bool {
+	if s.lineIsIn&inRow != 0 {
+		return true // A timetable is all links and times.
+	}
+	isMenu := 4*s.linked > 3*len(line) && s.lineIsIn&inHeadline == 0
+	return !isMenu && s.dated < len(line) && !isTimestamp(line)
+}
+
+func appendLine(text, line []byte) []byte {
+	if len(text) > MaxText {
+		return text
+	}
+	if len(text) > 0 {
+		text = append(text, '\n')
+	}
+	return append(text, line...)
+}
+
+// result trusts the page's own marking, unless that holds so little that it must be on a teaser.
+func (s *sifter) result() string {
+	s.endLine()
+	if len(s.marked) >= min(200, len(s.all)/3+1) {
+		return string(s.marked)
+	}
+	return string(s.all)
+}

@@ -1,0 +1,189 @@
+package web
+
+import (
+	"bytes"
+	"strings"
+
+	"golang.org/x/net/html"
+	"golang.org/x/net/html/atom"
+)
+
+// A setting is what the elements around some text say about it.
+type setting uint8
+
+const (
+	unseen  setting = 1 << iota // never shown as prose; nothing inside can undo this
+	clutter                     // shown, but no part of the article
+	inArticle
+	inHeadline
+	inLink
+	inTime
+	inRow
+)
+
+// settingOf reads an element's attributes, and returns the setting inside it.
+func settingOf(tag atom.Atom, around setting, tokens *html.Tokenizer, hasAttributes bool) setting {
+	own, isMain := settingOfTag(tag, around), tag == atom.Main
+	for hasAttributes && own&unseen == 0 {
+		var key, value []byte
+		key, value, hasAttributes = tokens.TagAttr()
+		switch string(key) {
+		case "hidden":
+			own |= unseen
+		case "aria-hidden":
+			if string(value) == "true" {
+				own |= unseen
+			}
+		case "style":
+			if hides(value) {
+				own |= unseen
+			}
+		case "role", "itemprop":
+			isMain = isMain || string(value) == "main" || string(value) == "articleBody"
+			if clutterRoles[string(value)] {
+				own |= clutter
+			}
+		case "class", "id":
+			if tag != atom.Html && tag != atom.Body {
+				own |= settingOfNames(value)
+			}
+		}
+	}
+	if isMain {
+		// Layouts wrap the main text in things like "sidebar-layout".
+		return (around|own)&^clutter | inArticle
+	}
+	return around | own
+}
+
+func settingOfTag(tag atom.Atom, around setting) setting {
+	switch tag {
+	case atom.Title, atom.Script, atom.Style, atom.Noscript, atom.Template, atom.Iframe, atom.Noframes, atom.Noembed,
+		atom.Object, atom.Svg, atom.Canvas, atom.Audio, atom.Video, atom.Select, atom.Textarea, atom.Button, atom.Dialog,
+		atom.Del, atom.S, atom.Strike: // A figure that was struck out would read as if it still stood.
+		return unseen
+	case atom.Nav, atom.Aside, atom.Footer, atom.Menu, atom.Label:
+		return clutter
+	case atom.Header:
+		if around&inArticle == 0 {
+			return clutter
+		}
+	case atom.Article:
+		return inArticle
+	case atom.H1:
+		return inHeadline
+	case atom.A:
+		return inLink
+	case atom.Time:
+		return inTime
+	case atom.Tr:
+		return inRow
+	}
+	return 0
+}
+
+var (
+	clutterRoles = wordSet("navigation banner contentinfo complementary search menu menubar dialog comment")
+	clutterWords = wordSet(`nav navbar navigation menu breadcrumb breadcrumbs masthead footer sidebar pagination toolbar
+		ad ads advert adverts advertisement advertising adsbygoogle adslot sponsor sponsored promo promoted outbrain taboola
+		comment comments disqus replies related recommended trending popular share sharing social
+		newsletter subscribe signup cookie cookies consent popup modal timestamp byline`)
+	hiddenNames = wordSet("hidden hide invisible d-none is-hidden sr-only visually-hidden visuallyhidden screen-reader-text")
+	// Names like "has-sidebar" and "tag-social" describe an element, and do not say what it is.
+	describingWords = wordSet("has with without no is tag category")
+)
+
+// settingOfNames judges a list of class names by the whole words in them, so
+// that "top-ad" and "commentList" are clutter, and "headline" and "commentary" are not.
+func settingOfNames(names []byte) (own setting) {
+	for name := range bytes.FieldsSeq(names) {
+		if hiddenNames[string(name)] {
+			return unseen
+		}
+		var buffer [maxWord]byte
+		word, rest := nextWord(name, &buffer)
+		if describingWords[string(word)] {
+			continue
+		}
+		for ; len(word) > 0; word, rest = nextWord(rest, &buffer) {
+			if clutterWords[string(word)] {
+				own = clutter
+			}
+		}
+	}
+	return own
+}
+
+// hides reports whether an inline style takes its element out of sight.
+func hides(style []byte) bool {
+	for declaration := range strings.SplitSeq(strings.ToLower(string(style)), ";") {
+		property, value, _ := strings.Cut(declaration, ":")
+		value, _, _ = strings.Cut(value, "!")
+		value = strings.TrimSpace(value)
+		switch strings.TrimSpace(property) {
+		case "display", "visibility", "color":
+			if value == "none" || value == "hidden" || value == "collapse" || value == "transparent" {
+				return true
+			}
+		case "opacity", "font-size", "max-height":
+			if number := strings.TrimRight(value, "ptxrem%"); number != "" && strings.Trim(number, "0.") == "" {
+				return true
+			}
+		case "left", "top", "text-indent", "margin-left":
+			if strings.HasPrefix(value, "-") && len(value) >= len("-999px") {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+var (
+	stampWords = wordSet("updated published posted modified generated retrieved refreshed ago")
+	dateWords  = wordSet(`last first page at on of a an just now today yesterday t z am pm utc gmt cet cest bst est edt pst pdt st nd rd th
+		s m h d sec secs second seconds min mins minute minutes hour hours day days week weeks
+		mon tue wed thu fri sat sun monday tuesday wednesday thursday friday saturday sunday
+		jan feb mar apr may jun jul aug sep sept oct nov dec
+		january february march april june july august september october november december`)
+)
+
+// isTimestamp reports whether a line says when the page was made, and nothing
+// else. "Updated: closed for 53 hours" says more, and a date in a sentence is a fact.
+func isTimestamp(line []byte) (stamped bool) {
+	var buffer [maxWord]byte
+	for word, rest := nextWord(line, &buffer); len(word) > 0; word, rest = nextWord(rest, &buffer) {
+		if stampWords[string(word)] {
+			stamped = true
+		} else if !dateWords[string(word)] {
+			return false
+		}
+	}
+	return stamped
+}
+
+const maxWord = 16 // longer than any word in our lists
+
+// nextWord returns the next run of letters in lower case, cut to fit the buffer.
+// A capital after a small letter starts a new word.
+func nextWord(text []byte, buffer *[maxWord]byte) (word, rest []byte) {
+	word = buffer[:0]
+	for i, c := range text {
+		capital := 'A' <= c && c <= 'Z'
+		letter := capital || 'a' <= c && c <= 'z' || c >= 0x80
+		if len(word) > 0 && (!letter || capital && text[i-1] >= 'a') {
+			return word, text[i:]
+		}
+		if letter && len(word) < maxWord {
+			word = append(word, c|0x20)
+		}
+	}
+	return word, nil
+}
+
+func wordSet(words string) map[string]bool {
+	set := map[string]bool{}
+	for word := range strings.FieldsSeq(words) {
+		set[word] = true
+	}
+	return set
+}
