@@ -1,0 +1,257 @@
+package check
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tallyhall/tallyhall/client"
+)
+
+// What promise 6 says, and what it assumes.
+const (
+	auditRisk      = 1e-9
+	auditNeeds     = 51 // validators
+	honestMistakes = 0.05
+)
+
+// An examination reads one vote record.
+type examination struct {
+	*Checker
+	record *client.Record
+	found  Verdict
+}
+
+func (x *examination) fail(rule Rule, format string, args ...any) {
+	x.found.add(rule, "question "+x.record.ID, fmt.Sprintf(format, args...))
+}
+
+// outcomeOf returns the round whose answer was last accepted, or nil.
+func outcomeOf(r *client.Record) *client.Round {
+	if r.Standing < 1 || r.Standing > len(r.Rounds) || r.Rounds[r.Standing-1].Proposal == nil {
+		return nil
+	}
+	return &r.Rounds[r.Standing-1]
+}
+
+func (c *Checker) examine(r *client.Record) Verdict {
+	x := &examination{Checker: c, record: r}
+	if len(r.Rounds) > c.setup.MaxRounds {
+		x.fail(BoundedRounds, "it had %d rounds, and the bound is %d", len(r.Rounds), c.setup.MaxRounds)
+	}
+	for i := range r.Rounds {
+		round := &r.Rounds[i]
+		for j := range round.Ballots {
+			x.checkVotes(round, &round.Ballots[j])
+			if round.Ballots[j].Verdict == "passed" {
+				x.checkBar(round, &round.Ballots[j])
+			}
+		}
+		if !round.Accepted.IsZero() {
+			x.checkAcceptance(round)
+		}
+		if r.Status.Ended() {
+			x.checkAppeals(round, r.Status == client.Final && i+1 == r.Standing)
+		}
+	}
+	switch {
+	case r.Status == client.Final:
+		x.checkFinal()
+	case r.Status == client.Undetermined && r.Reason == "":
+		x.fail(Ends, "it is undetermined, and gives no reason")
+	}
+	return x.found
+}
+
+// digest restates the log's hash: each part, and first the purpose, after its length.
+func digest(purpose string, parts ...[]byte) []byte {
+	var scratch [192]byte
+	text := binary.BigEndian.AppendUint32(scratch[:0], uint32(len("tallyhall/")+len(purpose)))
+	text = append(append(text, "tallyhall/"...), purpose...)
+	for _, part := range parts {
+		text = append(binary.BigEndian.AppendUint32(text, uint32(len(part))), part...)
+	}
+	sum := sha256.Sum256(text)
+	return sum[:]
+}
+
+// unhex returns nothing for bad input, which then fails to match.
+func unhex(text string) []byte {
+	raw, _ := hex.DecodeString(text)
+	return raw
+}
+
+func commitment(ballot uint64, proposal []byte, seat *client.Seat) string {
+	vote := slices.Index([]string{"agree", "differs", "moved"}, seat.Vote) + 1
+	number := func(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
+	sum := digest("commitment", number(ballot), proposal, number(uint64(seat.Validator)), []byte{byte(vote)}, unhex(seat.Salt))
+	return hex.EncodeToString(sum[:16])
+}
+
+func (x *examination) checkVotes(round *client.Round, b *client.Ballot) {
+	var proposal []byte
+	if round.Proposal != nil {
+		proposal = digest("proposal", unhex(x.record.ID), round.Proposal.AnswerBytes)
+	}
+	for i := range b.Seats {
+		switch seat := &b.Seats[i]; {
+		case seat.Vote == "":
+		case round.Proposal == nil || seat.Committed < round.Proposal.At.Height:
+			x.fail(VotesOpen, "ballot %d: validator %d voted with no commitment made after the proposal", b.ID, seat.Validator)
+		case seat.Committed > seat.Closed || seat.Closed > seat.Revealed || seat.Committed == seat.Revealed:
+			x.fail(VotesOpen, "ballot %d: validator %d committed at height %d, was closed at %d, and revealed at %d",
+				b.ID, seat.Validator, seat.Committed, seat.Closed, seat.Revealed)
+		case commitment(b.ID, proposal, seat) != seat.Commitment:
+			x.fail(VotesOpen, "ballot %d: validator %d's vote %q with salt %s does not open %s", b.ID, seat.Validator, seat.Vote, seat.Salt, seat.Commitment)
+		}
+	}
+}
+
+// A tally counts the first seats of a ballot, as they stood at some height.
+type tally struct{ agree, liars, honestAgree int }
+
+func (x *examination) tally(seats []client.Seat, height uint64) (t tally) {
+	for i := range seats {
+		_, lies := x.setup.Liars[seats[i].Validator]
+		if lies {
+			t.liars++
+		}
+		if seats[i].Vote == "agree" && seats[i].Revealed <= height {
+			t.agree++
+			if !lies {
+				t.honestAgree++
+			}
+		}
+	}
+	return t
+}
+
+// checkBar recounts a passed ballot. The ladder in the record is the hall's own
+// claim, so the count must also clear floors that are worked out here.
+func (x *examination) checkBar(round *client.Round, b *client.Ballot) {
+	seats, everyone := b.Rung, x.setup.Validators-1
+	rung := slices.IndexFunc(b.Ladder, func(r client.Rung) bool { return r.Seats == seats && r.Pass > 0 })
+	if rung < 0 || seats < min(x.setup.Committee, everyone) {
+		x.fail(HadItsBar, "ballot %d passed at %d seats, where nothing can pass", b.ID, seats)
+		return
+	}
+	seated := make([]bool, x.setup.Validators)
+	for i := range b.Seats {
+		v := b.Seats[i].Validator
+		if v < 0 || v > everyone || v == round.Leader || seated[v] {
+			x.fail(HadItsBar, "ballot %d seats validator %d, who is its leader, is seated twice, or does not exist", b.ID, v)
+			return
+		}
+		seated[v] = true
+	}
+	t := x.tally(b.Seats[:min(seats, len(b.Seats))], b.Decided.Height)
+	bar := max(b.Ladder[rung].Pass, seats/2+1)
+	if !x.setup.Plain {
+		bar = max(bar, (3*seats+4)/5)
+	}
+	honest, honestShare := seats-t.liars, 40
+	if seats == 5 || seats == 11 {
+		honestShare = 50
+	}
+	switch {
+	case t.agree < bar:
+		x.fail(HadItsBar, "ballot %d passed with %d of %d seats agreeing, and needed %d", b.ID, t.agree, seats, bar)
+	case x.setup.Plain && b.Kind == "appeal": // it accepts nothing, and a bare majority may let an outcome stand
+	case 3*t.liars < seats && 100*t.honestAgree < honestShare*honest:
+		x.fail(HadItsBar, "ballot %d passed with %d liars among %d seats, and only %d of the %d honest ones agreeing", b.ID, t.liars, seats, t.honestAgree, honest)
+	case b.Kind == "audit" && round.Proposal != nil && round.Proposal.Award > 0 && x.setup.Validators >= auditNeeds && seats < everyone:
+		if odds := x.falsePass(seats, t.agree); odds > auditRisk {
+			x.fail(Audited, "audit %d passed with %d of %d seats, which a third of liars reach with probability %.2g", b.ID, t.agree, seats, odds)
+		}
+	}
+}
+
+// falsePass is the chance that at least agree of the seats endorse a lying
+// leader, if just under a third of all validators lie.
+func (c *Checker) falsePass(seats, agree int) float64 {
+	key := [2]int{seats, agree}
+	if odds, known := c.odds.Load(key); known {
+		return odds.(float64)
+	}
+	others, liars, odds := c.setup.Validators-1, (c.setup.Validators-1)/3-1, 0.0
+	for seated := max(0, seats-(others-liars)); seated <= min(seats, liars); seated++ {
+		drawn, honest := logChoose(liars, seated)+logChoose(others-liars, seats-seated)-logChoose(others, seats), seats-seated
+		for fooled := max(0, agree-seated); fooled <= honest; fooled++ {
+			odds += math.Exp(drawn + logChoose(honest, fooled) +
+				float64(fooled)*math.Log(honestMistakes) + float64(honest-fooled)*math.Log(1-honestMistakes))
+		}
+	}
+	c.odds.Store(key, odds)
+	return odds
+}
+
+func logChoose(n, k int) float64 {
+	factorial := func(n int) float64 { log, _ := math.Lgamma(float64(n + 1)); return log }
+	return factorial(n) - factorial(k) - factorial(n-k)
+}
+
+// checkAcceptance allows for rules that accept at a majority of the first
+// seats, and reach the bar afterwards.
+func (x *examination) checkAcceptance(round *client.Round) {
+	if len(round.Ballots) > 0 {
+		b, first := &round.Ballots[0], min(x.setup.Committee, x.setup.Validators-1)
+		if b.Verdict == "passed" && b.Decided.Height <= round.Accepted.Height ||
+			2*x.tally(b.Seats[:min(first, len(b.Seats))], round.Accepted.Height).agree > first {
+			return
+		}
+	}
+	x.fail(HadItsBar, "leader %d's answer was accepted at height %d without its committee", round.Leader, round.Accepted.Height)
+}
+
+// checkAppeals lets an appeal go undecided only if the answer that it attacked is gone.
+func (x *examination) checkAppeals(round *client.Round, stands bool) {
+	for _, appeal := range round.Appeals {
+		i := slices.IndexFunc(round.Ballots, func(b client.Ballot) bool { return b.ID == appeal.Ballot && b.Kind == "appeal" })
+		if i < 0 {
+			x.fail(AppealsHeard, "appeal %q has no ballot", appeal.Reason)
+			continue
+		}
+		switch b := &round.Ballots[i]; {
+		case b.Verdict == "open" || stands && b.Verdict != "passed" && b.Verdict != "split":
+			x.fail(AppealsHeard, "it is %s, though ballot %d on appeal %q is %s", x.record.Status, b.ID, appeal.Reason, b.Verdict)
+		case b.Decided.Height < appeal.Filed.Height:
+			x.fail(AppealsHeard, "appeal %q was filed at height %d, and its ballot was decided at %d", appeal.Reason, appeal.Filed.Height, b.Decided.Height)
+		}
+	}
+}
+
+func (x *examination) checkFinal() {
+	r, round := x.record, outcomeOf(x.record)
+	if round == nil || r.Standing != len(r.Rounds) || r.Position == 0 {
+		x.fail(HadItsBar, "it is final, but the answer of its last round was never accepted")
+		return
+	}
+	passed := map[string]bool{}
+	for i := range round.Ballots {
+		b := &round.Ballots[i]
+		passed[b.Kind] = passed[b.Kind] || b.Verdict == "passed" && b.Decided.Height <= r.Ended.Height
+		if b.Verdict == "fell" {
+			x.fail(HadItsBar, "it is final, though its answer fell in %s ballot %d", b.Kind, b.ID)
+		}
+	}
+	if !passed["committee"] {
+		x.fail(HadItsBar, "it is final, though its committee never passed it")
+	}
+	award := round.Proposal.Award
+	if award > 0 && !x.setup.Plain && !passed["audit"] {
+		x.fail(Audited, "it is final with an award of %d, and passed no audit", award)
+	}
+	if open := r.Ended.Clock - round.Accepted.Clock; len(round.Appeals) == 0 && x.setup.MaxAppeals > 0 && open < x.setup.AppealWindow {
+		x.fail(AppealsHeard, "it was final %v after its acceptance, inside a window of %v", open, x.setup.AppealWindow)
+	}
+	if policy, known := x.setup.Contracts[r.Contract]; known {
+		if due, err := policy.award(round.Proposal.AnswerBytes); err != nil {
+			x.fail(Payouts, "its answer %s cannot be valued: %v", round.Proposal.AnswerBytes, err)
+		} else if due != award {
+			x.fail(Payouts, "its answer %s is worth %d under %s, and was awarded %d", round.Proposal.AnswerBytes, due, policy.Params, award)
+		}
+	}
+}

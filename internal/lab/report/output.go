@@ -1,0 +1,135 @@
+package report
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+)
+
+// ErrMissed means that a run passed one of its scenario's limits.
+var ErrMissed = errors.New("the run passed its limits")
+
+// Files names where a report is written. An empty name is skipped.
+type Files struct{ JSON, HTML string }
+
+// Publish prints the table and writes the files. If a limit was passed, it
+// then returns an error that wraps [ErrMissed].
+func (r *Report) Publish(w io.Writer, files Files) error {
+	r.Print(w)
+	if err := errors.Join(writeFile(files.JSON, r.writeJSON), writeFile(files.HTML, r.writeHTML)); err != nil {
+		return err
+	}
+	if len(r.Missed) > 0 {
+		return fmt.Errorf("%w: %s", ErrMissed, strings.Join(r.Missed, ", "))
+	}
+	return nil
+}
+
+func writeFile(name string, write func(io.Writer) error) error {
+	if name == "" {
+		return nil
+	}
+	file, err := os.Create(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(write(file), file.Close())
+}
+
+func (r *Report) writeJSON(w io.Writer) error {
+	encoder := json.NewEncoder(w)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(r)
+}
+
+// A number is one numeric key of the report, beside its limit.
+type number struct {
+	Key          string
+	Value, Limit *float64
+}
+
+func (n number) Missed() bool { return n.Value != nil && n.Limit != nil && *n.Value > *n.Limit }
+
+// numbers lists the numeric keys in the order of the fields.
+func (r *Report) numbers() []number {
+	var numbers []number
+	for field, value := range reflect.ValueOf(*r).Fields() {
+		if !field.IsExported() {
+			continue
+		}
+		n := number{Key: field.Tag.Get("json")}
+		switch v := value.Interface().(type) {
+		case int, int64:
+			n.Value = new(float64(value.Int()))
+		case float64:
+			n.Value = &v
+		case *float64:
+			n.Value = v
+		default:
+			continue
+		}
+		if limit, ok := r.Expect[n.Key]; ok {
+			n.Limit = &limit
+		}
+		numbers = append(numbers, n)
+	}
+	return numbers
+}
+
+func (r *Report) missed() []string {
+	missed := []string{}
+	for _, n := range r.numbers() {
+		if n.Missed() {
+			missed = append(missed, n.Key)
+		}
+	}
+	return missed
+}
+
+// Print writes the report for people. The main number and the violations come last.
+func (r *Report) Print(w io.Writer) {
+	fmt.Fprintf(w, "\n%s under %s, with %s rules\n\n", r.Scenario, r.Mode, r.Rules)
+	table := tabwriter.NewWriter(w, 0, 0, 3, ' ', 0)
+	for _, n := range r.numbers() {
+		switch {
+		case n.Missed():
+			fmt.Fprintf(table, "  %s\t%s\tMISSED: the limit is %s\n", n.Key, show(n.Value), show(n.Limit))
+		case n.Limit != nil:
+			fmt.Fprintf(table, "  %s\t%s\tat most %s\n", n.Key, show(n.Value), show(n.Limit))
+		default:
+			fmt.Fprintf(table, "  %s\t%s\t\n", n.Key, show(n.Value))
+		}
+	}
+	fmt.Fprint(table, "\n  where the time goes\tmean\tslowest 1%\n")
+	for _, p := range r.Phases {
+		fmt.Fprintf(table, "  %s\t%.2f s\t%.2f s\n", p.Name, p.Mean, p.Slowest)
+	}
+	table.Flush()
+	fmt.Fprintf(w, "\nrecord_digest %s\n", r.RecordDigest)
+	for _, note := range r.Notes {
+		fmt.Fprintf(w, "note: %s\n", note)
+	}
+	r.Verdict.Print(w)
+	fmt.Fprintf(w, "wait_p99_s %s\nviolations %d\n", show(r.WaitP99), r.Violations)
+}
+
+func show(v *float64) string {
+	switch {
+	case v == nil:
+		return "null"
+	case *v >= 1000 || *v <= -1000:
+		return strconv.FormatFloat(*v, 'f', 0, 64)
+	}
+	rounded, _ := strconv.ParseFloat(strconv.FormatFloat(*v, 'g', 4, 64), 64)
+	return strconv.FormatFloat(rounded, 'f', -1, 64)
+}
+
+func sortedKeys[V any](m map[string]V) []string { return slices.Sorted(maps.Keys(m)) }

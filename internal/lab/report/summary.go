@@ -1,0 +1,80 @@
+// Package report turns what became of each question into the numbers that
+// scenarios/README.md defines, and shows them as JSON, a table or a page.
+//
+// It works from one small [Summary] a question, so the summaries of many
+// machines can simply be put together.
+package report
+
+import (
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/lab/check"
+	"github.com/tallyhall/tallyhall/internal/lab/scenario"
+	"github.com/tallyhall/tallyhall/internal/lab/traffic"
+)
+
+// A Summary is what became of one scheduled question. Times count from the
+// start of the run, and say when its client saw the step; 0 means never.
+type Summary struct {
+	Index int // in the scenario's traffic
+
+	Acked, Accepted, Ended time.Duration
+
+	Refused bool
+	Final   bool          // as the network reported it, even if the answer is inconclusive
+	Grade   traffic.Grade // if it is final
+
+	AppealsFiled, AppealsLate int // by its client
+
+	Votes Votes // zero if it has no record
+}
+
+// Votes is what a question's vote record adds to its summary.
+type Votes struct {
+	Rounds int
+	Seats  int // leaders included
+	Phases [len(phaseNames)]time.Duration
+	Digest [12]byte // of its result and votes
+}
+
+// The phases divide the time from a question's reaching the log to its end.
+const (
+	proposing = iota
+	voting
+	retrying
+	window
+	hearing
+	queueing
+)
+
+var phaseNames = [...]string{
+	proposing: "leader reads and proposes",
+	voting:    "committee votes",
+	retrying:  "rounds that were given up",
+	window:    "appeal windows",
+	hearing:   "audit and appeals, past the window",
+	queueing:  "after that, mostly behind others",
+}
+
+// A Run is all that a report is made from.
+type Run struct {
+	Scenario *scenario.Scenario // after the command line's overrides
+	Traffic  *traffic.Traffic
+	Mode     string // bench or sim
+	Rules    string
+
+	Summaries []Summary // in any order; a question without one counts as never sent
+	Verdict   check.Verdict
+
+	ModelCalls, PagesRead, Fetches uint64 // counted where they were served
+
+	Cost  *Cost    // nil in a simulation
+	Notes []string // what a reader must know to trust the numbers
+}
+
+// Cost is what the validators' processes used.
+type Cost struct {
+	LogBytes          uint64
+	CoresPerValidator float64
+	MaxRSS            uint64 // bytes
+}
