@@ -1,0 +1,182 @@
+package seal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// ErrDiverged means that more validators seem to sign false shares than can be
+// faulty. The fault is then this node's: its root is not the network's.
+var ErrDiverged = errors.New("this node's state differs from the network's")
+
+// disgrace is the number of blocks for which a validator's shares are ignored
+// once one proved false. It bounds how often liars can force a search, and yet
+// lets a validator that was repaired count again.
+const disgrace = 10_000
+
+// A Seal is the network's signature of one height.
+type Seal struct {
+	Height    uint64
+	Signature Signature
+}
+
+// A Collector turns the shares on the log into seals.
+//
+// It is deterministic: given the same calls, every node completes the same
+// seals in the same block and blames the same validators, so both may feed the
+// hall. Heights are sealed in order. A share is not checked when it arrives;
+// the first majority is combined and the result checked once, and only if that
+// fails are the shares examined.
+//
+// A Collector is not safe for concurrent use.
+type Collector struct {
+	network record.Network
+	key     bls.G2Affine
+	members []bls.G2Affine
+	state   collected
+}
+
+// collected is all that a collector remembers.
+type collected struct {
+	Waiting []*waiting                  // lowest height first
+	Blamed  map[record.Validator]uint64 // until which block
+}
+
+type waiting struct {
+	Height  uint64
+	Root    record.Digest
+	Signers []record.Validator // in log order
+	Shares  []Signature
+	False   int // how many shares were thrown out
+}
+
+// NewCollector returns a collector that awaits no height yet.
+func NewCollector(network record.Network, group Group) (*Collector, error) {
+	c := &Collector{network: network, members: make([]bls.G2Affine, len(group.Members))}
+	c.state.Blamed = map[record.Validator]uint64{}
+	var err error
+	if c.key, err = group.Key.point(); err != nil {
+		return nil, err
+	}
+	for v, key := range group.Members {
+		if c.members[v], err = key.point(); err != nil {
+			return nil, fmt.Errorf("validator %d: %w", v, err)
+		}
+	}
+	return c, nil
+}
+
+// Expect says that a height, above all earlier ones, needs a seal of this root.
+func (c *Collector) Expect(height uint64, root record.Digest) {
+	c.state.Waiting = append(c.state.Waiting, &waiting{Height: height, Root: root})
+}
+
+// Unsealed returns the heights that still await their seals, lowest first.
+func (c *Collector) Unsealed() []record.Link {
+	links := make([]record.Link, len(c.state.Waiting))
+	for i, w := range c.state.Waiting {
+		links[i] = record.Link{Height: w.Height, Root: w.Root}
+	}
+	return links
+}
+
+// Add takes a share. It ignores all but a validator's first for an awaited height.
+func (c *Collector) Add(from record.Validator, share record.Share) {
+	i, awaited := slices.BinarySearchFunc(c.state.Waiting, share.Height, func(w *waiting, height uint64) int {
+		return cmp.Compare(w.Height, height)
+	})
+	_, blamed := c.state.Blamed[from]
+	if !awaited || blamed || int(from) >= len(c.members) || slices.Contains(c.state.Waiting[i].Signers, from) {
+		return
+	}
+	var signature Signature // one of the wrong length stays zero, which is no point
+	if len(share.Signature) == len(signature) {
+		signature = Signature(share.Signature)
+	}
+	w := c.state.Waiting[i]
+	w.Signers, w.Shares = append(w.Signers, from), append(w.Shares, signature)
+}
+
+// Combine ends a block. It returns the seals that are now complete, lowest
+// first, and the validators whose shares proved false.
+func (c *Collector) Combine(block uint64) (seals []Seal, blamed []record.Validator, err error) {
+	maps.DeleteFunc(c.state.Blamed, func(_ record.Validator, until uint64) bool { return until <= block })
+	for len(c.state.Waiting) > 0 && len(c.state.Waiting[0].Signers) >= Threshold(len(c.members)) {
+		w := c.state.Waiting[0]
+		if signature, ok := c.trySeal(w); ok {
+			seals = append(seals, Seal{w.Height, signature})
+			c.state.Waiting = slices.Delete(c.state.Waiting, 0, 1)
+			continue
+		}
+		culprits := c.examine(w)
+		if len(culprits) == 0 {
+			return nil, nil, errors.New("true shares do not make a seal: the genesis lists seal keys that do not belong together")
+		}
+		if w.False += len(culprits); 3*w.False > len(c.members) {
+			return nil, nil, fmt.Errorf("%w: %d validators signed another root for height %d", ErrDiverged, w.False, w.Height)
+		}
+		for _, v := range culprits {
+			c.blame(v, block+disgrace)
+		}
+		blamed = append(blamed, culprits...)
+	}
+	return seals, blamed, nil
+}
+
+// trySeal combines the first majority of shares.
+func (c *Collector) trySeal(w *waiting) (_ Signature, ok bool) {
+	shares := make([]bls.G1Affine, Threshold(len(c.members)))
+	for i := range shares {
+		if shares[i], ok = decompress(w.Shares[i]); !ok {
+			return Signature{}, false
+		}
+	}
+	signature, signed := interpolate(w.Signers[:len(shares)], shares), message(c.network, w.Height, w.Root)
+	return signature.Bytes(), signs(&signature, &signed, &c.key)
+}
+
+// examine returns all who sent a false share of this height.
+func (c *Collector) examine(w *waiting) (culprits []record.Validator) {
+	suspects := lineup{message: message(c.network, w.Height, w.Root)}
+	for i, v := range w.Signers {
+		if share, ok := decompress(w.Shares[i]); ok && share.IsInSubGroup() {
+			suspects.add(v, share, c.members[v])
+		} else {
+			culprits = append(culprits, v)
+		}
+	}
+	return append(culprits, suspects.culprits()...)
+}
+
+func (c *Collector) blame(v record.Validator, until uint64) {
+	c.state.Blamed[v] = until
+	for _, w := range c.state.Waiting {
+		if i := slices.Index(w.Signers, v); i >= 0 {
+			w.Signers, w.Shares = slices.Delete(w.Signers, i, i+1), slices.Delete(w.Shares, i, i+1)
+		}
+	}
+}
+
+// Snapshot encodes what the collector remembers, alike on every node.
+func (c *Collector) Snapshot() []byte {
+	state := c.state
+	state.Waiting = append([]*waiting{}, state.Waiting...) // nil and empty encode differently
+	return record.Encode(state)
+}
+
+// Restore replaces what the collector remembers with a snapshot of its own.
+func (c *Collector) Restore(snapshot []byte) error {
+	var state collected
+	if err := record.Decode(snapshot, &state); err != nil {
+		return fmt.Errorf("restore the seal shares: %w", err)
+	}
+	c.state = state
+	return nil
+}

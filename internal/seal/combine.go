@@ -1,0 +1,107 @@
+package seal
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/consensys/gnark-crypto/ecc"
+	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// decompress finds the point on the curve, and leaves out the costlier check
+// that it is in the subgroup: one such check of the combined seal is enough.
+func decompress(s Signature) (point bls.G1Affine, ok bool) {
+	err := bls.NewDecoder(bytes.NewReader(s[:]), bls.NoSubgroupChecks()).Decode(&point)
+	return point, err == nil
+}
+
+// interpolate combines the signers' shares by Lagrange's formula at zero.
+func interpolate(signers []record.Validator, shares []bls.G1Affine) bls.G1Affine {
+	xs := make([]fr.Element, len(signers))
+	product := fr.One()
+	for i, v := range signers {
+		xs[i] = abscissa(v)
+		product.Mul(&product, &xs[i])
+	}
+	divisors := make([]fr.Element, len(xs))
+	for i := range xs {
+		divisors[i] = xs[i]
+		for j := range xs {
+			if j != i {
+				var gap fr.Element
+				divisors[i].Mul(&divisors[i], gap.Sub(&xs[j], &xs[i]))
+			}
+		}
+	}
+	weights := fr.BatchInvert(divisors)
+	for i := range weights {
+		weights[i].Mul(&weights[i], &product)
+	}
+	var sum bls.G1Affine
+	mustSum(sum.MultiExp(shares, weights, ecc.MultiExpConfig{}))
+	return sum
+}
+
+func mustSum[P any](_ P, err error) {
+	if err != nil {
+		panic(fmt.Sprintf("seal: every point must have a weight: %v", err))
+	}
+}
+
+// A lineup finds the false ones among shares of one message, by testing
+// weighted sums of them and halving those that fail. The weights are a hash of
+// all the shares, so every node finds the same culprits, and liars cannot make
+// their errors cancel.
+type lineup struct {
+	message bls.G1Affine
+	signers []record.Validator
+	shares  []bls.G1Affine // in the subgroup
+	keys    []bls.G2Affine
+	weights []fr.Element
+}
+
+// fewShares is the number below which halving costs more than it saves.
+const fewShares = 6
+
+func (l *lineup) add(signer record.Validator, share bls.G1Affine, key bls.G2Affine) {
+	l.signers = append(l.signers, signer)
+	l.shares = append(l.shares, share)
+	l.keys = append(l.keys, key)
+}
+
+func (l *lineup) culprits() []record.Validator {
+	transcript := l.message.Marshal()
+	for i := range l.shares {
+		transcript = append(append(transcript, record.Number(l.signers[i])...), l.shares[i].Marshal()...)
+	}
+	seed := record.Hash("lineup", transcript)
+	l.weights = make([]fr.Element, len(l.shares))
+	for i := range l.weights {
+		weight := record.Hash("weight", seed[:], record.Number(i))
+		l.weights[i].SetBytes(weight[:16])
+	}
+	return l.search(0, len(l.shares))
+}
+
+func (l *lineup) search(from, to int) (culprits []record.Validator) {
+	if to-from < fewShares {
+		for i := from; i < to; i++ {
+			if !signs(&l.shares[i], &l.message, &l.keys[i]) {
+				culprits = append(culprits, l.signers[i])
+			}
+		}
+		return culprits
+	}
+	var share bls.G1Affine
+	var key bls.G2Affine
+	mustSum(share.MultiExp(l.shares[from:to], l.weights[from:to], ecc.MultiExpConfig{}))
+	mustSum(key.MultiExp(l.keys[from:to], l.weights[from:to], ecc.MultiExpConfig{}))
+	if signs(&share, &l.message, &key) {
+		return nil
+	}
+	middle := (from + to) / 2
+	return append(l.search(from, middle), l.search(middle, to)...)
+}

@@ -1,0 +1,192 @@
+// Package store keeps on disk what a node has forgotten: ended questions, the
+// leaves and seals that prove them, and the newest checkpoint.
+//
+// All of it can be computed again from the log, so nothing is synced as it is
+// written and there is no write-ahead log. One rule makes that safe: a
+// checkpoint becomes durable only after all that was written before it. A crash
+// loses some of the newest blocks, whole, and replaying the log from the
+// checkpoint writes the same bytes again.
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// Every key starts with its table. The large values are under keys that only
+// grow, so that compactions seldom have to move them.
+const (
+	byContract = 'c' // contract, position → Ref
+	byID       = 'i' // question → Ref, request digest
+	leaves     = 'l' // height → digests
+	results    = 'r' // Ref → Result
+	seals      = 's' // height → signature
+)
+
+// A Store is safe for concurrent use, with one writer.
+type Store struct {
+	fs   vfs.FS
+	dir  string
+	db   *pebble.DB
+	fate context.Context
+	fail context.CancelCauseFunc
+}
+
+// A Block is what one height adds.
+type Block struct {
+	Height  uint64
+	Leaves  []record.Digest // none if the height is not to be sealed
+	Results []Result
+	Seals   map[uint64][]byte // of earlier heights
+}
+
+// Open opens the store in dir, or makes one. The real disk is [vfs.Default].
+func Open(fs vfs.FS, dir string) (*Store, error) {
+	s := &Store{fs: fs, dir: dir}
+	s.fate, s.fail = context.WithCancelCause(context.Background())
+	options := &pebble.Options{
+		FS: fs, DisableWAL: true, FormatMajorVersion: pebble.FormatNewest, Logger: quiet{},
+		MemTableSize: 16 << 20, CacheSize: 64 << 20,
+		EventListener: &pebble.EventListener{
+			// Pebble would retry these forever.
+			BackgroundError: func(err error) { s.failed(err) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.failed(info.Details) },
+		},
+	}
+	// Nearly every lookup by id is for a new question, and should touch no table.
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	var err error
+	if s.db, err = pebble.Open(fs.PathJoin(dir, "results"), options); err != nil {
+		return nil, s.failed(err)
+	}
+	return s, nil
+}
+
+// Done is closed once the disk has failed. The node must then stop.
+func (s *Store) Done() <-chan struct{} { return s.fate.Done() }
+
+// Err says how the disk failed, or is nil.
+func (s *Store) Err() error { return context.Cause(s.fate) }
+
+// failed records err, if there is one, as the end of the store.
+func (s *Store) failed(err error) error {
+	if err == nil {
+		return nil
+	}
+	s.fail(fmt.Errorf("the store in %s failed (if the disk is full, make room; if it is corrupt, remove that directory and the node will rebuild it): %w", s.dir, err))
+	return s.Err()
+}
+
+// Close writes out what is in memory and releases the files. A store that has
+// failed is left as it is, since Pebble would wait for the disk to recover.
+func (s *Store) Close() error {
+	if err := s.flush(); err != nil {
+		return err
+	}
+	return s.db.Close()
+}
+
+func (s *Store) flush() error {
+	if err := s.Err(); err != nil {
+		return err
+	}
+	flushed, err := s.db.AsyncFlush()
+	if err != nil {
+		return s.failed(err)
+	}
+	select {
+	case <-flushed:
+	case <-s.Done():
+	}
+	return s.Err()
+}
+
+// Write adds a block, all at once. It can be read as soon as Write returns.
+func (s *Store) Write(b Block) error {
+	if err := s.Err(); err != nil {
+		return err
+	}
+	batch := s.db.NewBatch()
+	defer batch.Close()
+	var err error
+	set := func(key, value []byte) { err = errors.Join(err, batch.Set(key, value, nil)) }
+
+	if len(b.Leaves) > 0 {
+		digests := make([]byte, 0, len(b.Leaves)*len(record.Digest{}))
+		for _, leaf := range b.Leaves {
+			digests = append(digests, leaf[:]...)
+		}
+		set(heightKey(leaves, b.Height), digests)
+	}
+	for _, r := range b.Results {
+		set(r.Ref.key(), record.Encode(r))
+		set(idKey(r.ID), append(r.Ref.key(), r.Request[:]...))
+		if r.Position > 0 {
+			set(positionKey(r.Contract, r.Position), r.Ref.key())
+		}
+	}
+	for height, signature := range b.Seals {
+		set(heightKey(seals, height), signature)
+	}
+	if err == nil {
+		err = batch.Commit(pebble.NoSync)
+	}
+	return s.failed(err)
+}
+
+// Leaves returns the leaves of a height, or nil if it has none.
+func (s *Store) Leaves(height uint64) (digests []record.Digest, err error) {
+	_, err = s.get(heightKey(leaves, height), func(value []byte) error {
+		for ; len(value) >= len(record.Digest{}); value = value[len(record.Digest{}):] {
+			digests = append(digests, record.Digest(value))
+		}
+		return nil
+	})
+	return digests, err
+}
+
+// Seal returns the seal of a height, or nil if it has none yet.
+func (s *Store) Seal(height uint64) (signature []byte, err error) {
+	_, err = s.get(heightKey(seals, height), func(value []byte) error {
+		signature = append(signature, value...)
+		return nil
+	})
+	return signature, err
+}
+
+// get lends the value of key to read.
+func (s *Store) get(key []byte, read func(value []byte) error) (found bool, err error) {
+	value, closer, err := s.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return false, nil
+	}
+	if err != nil {
+		return false, s.failed(err)
+	}
+	return true, s.failed(errors.Join(read(value), closer.Close()))
+}
+
+func heightKey(table byte, height uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{table}, height)
+}
+
+// quiet silences Pebble, whose errors reach us as events.
+type quiet struct{}
+
+func (quiet) Infof(string, ...any)  {}
+func (quiet) Errorf(string, ...any) {}
+
+// Fatalf must not return: Pebble no longer knows what is on the disk.
+func (quiet) Fatalf(format string, args ...any) {
+	fmt.Fprintf(os.Stderr, "the store's disk failed: "+format+"\n", args...)
+	os.Exit(1)
+}
