@@ -30,10 +30,6 @@ type Receipt struct {
 	Proof   Proof  `json:"proof"`
 }
 
-var kindNames = map[record.Kind]string{
-	record.Ask: "ask", record.Appeal: "appeal", record.Publish: "publish", record.Create: "create", record.Enrol: "enrol",
-}
-
 // A Verifier checks proofs offline. It is safe for concurrent use.
 type Verifier struct{ seals *seal.Verifier }
 
@@ -110,7 +106,7 @@ func (v *Verifier) Receipt(r *Receipt) error {
 		return fmt.Errorf("%w: the proof is not of this receipt", ErrBadProof)
 	}
 	for _, kind := range []record.Kind{record.Ask, record.Appeal} {
-		if r.Kind == kindNames[kind] {
+		if r.Kind == kind.String() {
 			described := record.Request{Kind: kind, App: r.App, Key: r.Key, Subject: r.Subject, Body: []byte(r.Body)}
 			if described.Digest() != *statement.Receipt {
 				return fmt.Errorf("%w: the receipt describes another request", ErrBadProof)
@@ -131,8 +127,8 @@ func (v *Verifier) Acknowledgement(q *Question) error {
 	if r == nil {
 		return fmt.Errorf("%w: the question has no receipt", ErrBadProof)
 	}
-	asks := r.Kind == kindNames[record.Ask] && q.ID == QuestionID(r.App, r.Key) && q.Contract == r.Subject && q.Request == r.Request
-	appeals := r.Kind == kindNames[record.Appeal] && q.ID == r.Subject
+	asks := r.Kind == record.Ask.String() && q.ID == QuestionID(r.App, r.Key) && q.Contract == r.Subject && q.Request == r.Request
+	appeals := r.Kind == record.Appeal.String() && q.ID == r.Subject
 	if !asks && !appeals {
 		return fmt.Errorf("%w: the receipt is for another question", ErrBadProof)
 	}

@@ -205,7 +205,7 @@ func post[T any](c *Client, r *record.Request, path string, body []byte) (*call[
 		return nil, errors.New("a write needs an application's key or a token")
 	}
 	return &call[T]{
-		Exchange: Exchange{Op: kindNames[r.Kind], Key: r.Key},
+		Exchange: Exchange{Op: r.Kind.String(), Key: r.Key},
 		method:   http.MethodPost, path: path, header: header, body: body,
 	}, nil
 }

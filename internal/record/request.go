@@ -18,6 +18,13 @@ const (
 	Enrol                   // subject: empty; body: an [Application], as JSON
 )
 
+func (k Kind) String() string {
+	if k < Ask || k > Enrol {
+		return "unknown"
+	}
+	return [...]string{Ask: "ask", Appeal: "appeal", Publish: "publish", Create: "create", Enrol: "enrol"}[k]
+}
+
 // The most that a request may hold.
 const (
 	MaxName     = 128

@@ -1,0 +1,58 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/seal"
+)
+
+// A Backend is the validator behind the API. Its methods are called from many
+// goroutines. Any error from it means "this node cannot be sure", and becomes a 503.
+type Backend interface {
+	// Submit appends a request whose signature has been checked, and returns
+	// once the hall has refused it, or has taken it and its receipt is sealed.
+	// It passes over a [hall.Unsigned] refusal, which only shows that some other
+	// carrier spoiled a copy of the request.
+	Submit(context.Context, *record.Request) (seal.Proof, *hall.Refusal, error)
+
+	// Sync returns once this node has applied every block that was ordered
+	// before the call: a nonce made after the call has come back on the log.
+	Sync(context.Context) error
+
+	// Read lends the hall, and keeps it still until read returns. A question
+	// that the hall has forgotten must already be known to Ended.
+	Read(read func(*hall.Hall))
+
+	// Ended returns a question that has ended, or nil.
+	Ended(record.QuestionID) (*Ended, error)
+
+	// Watch returns a channel that receives, without ever blocking its sender,
+	// after the question has appeared, changed or ended, and after its result
+	// has been sealed. Signals may merge, and a needless one is harmless.
+	Watch(record.QuestionID) (changed <-chan struct{}, stop func())
+
+	// History returns up to limit questions whose results are sealed, in the
+	// order that they ended, from the one whose Seq is after+1.
+	History(after uint64, limit int) ([]Ended, error)
+
+	// Health is cheap, and may be called for every request.
+	Health() Health
+}
+
+// An Ended is a question as the archive keeps it.
+type Ended struct {
+	Seq     uint64      // its place among all ended questions, from 1; only History must set it
+	Encoded []byte      // of the [hall.Question]
+	Proof   *seal.Proof // of its result; nil until that is sealed
+}
+
+// Health is how a node is doing.
+type Health struct {
+	CaughtUp   bool
+	Overloaded bool          // new questions should be refused
+	Backlog    time.Duration // how long new work would queue
+	Ended      uint64        // questions so far
+}

@@ -1,0 +1,150 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"reflect"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+const maxDocketShown = 100
+
+type publishInput struct {
+	Credentials
+	Body struct {
+		Source string `json:"source" doc:"The template, as YAML."`
+	}
+}
+
+func (s *server) publish(ctx context.Context, in *publishInput) (*client.Template, error) {
+	r := &record.Request{Kind: record.Publish, Body: []byte(in.Body.Source)}
+	if err := s.authenticate(ctx, in.Credentials, r); err != nil {
+		return nil, err
+	}
+	done, err := s.costly(ctx)
+	if err != nil {
+		return nil, err
+	}
+	parsed, err := contract.Parse(r.Body)
+	done()
+	if err != nil {
+		return nil, unsound(err)
+	}
+	receipt, err := s.submit(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	template, err := s.template(ctx, &templateInput{Name: parsed.Name})
+	if err != nil {
+		return nil, err
+	}
+	template.Receipt = receipt
+	return template, nil
+}
+
+type templateInput struct {
+	Name string `path:"name" maxLength:"128"`
+}
+
+func (s *server) template(ctx context.Context, in *templateInput) (*client.Template, error) {
+	var t *hall.Template // It never changes.
+	err := s.readSurely(ctx, func(h *hall.Hall) (sure bool) {
+		t = h.Template(in.Name)
+		return t != nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if t == nil {
+		return nil, refuse(http.StatusNotFound, "path.name", "no template is named %q; publish it first", in.Name)
+	}
+	shown := &client.Template{Name: t.Name, Owner: t.Owner, Source: string(t.Source), Risk: t.Parsed().Risk}
+	for _, warning := range contract.Lint(t.Parsed()) {
+		shown.Warnings = append(shown.Warnings, warning.String())
+	}
+	return shown, nil
+}
+
+type createOneInput struct {
+	Credentials
+	Body struct {
+		Template string `json:"template"`
+		client.Policy
+	}
+}
+
+func (s *server) createOne(ctx context.Context, in *createOneInput) (*client.Acknowledgement, error) {
+	list, err := json.Marshal([]client.Policy{in.Body.Policy})
+	if err != nil {
+		return nil, refuse(http.StatusUnprocessableEntity, "body.params", "%v", err)
+	}
+	return s.acknowledge(ctx, in.Credentials, &record.Request{Kind: record.Create, Subject: in.Body.Template, Body: list})
+}
+
+// A policyList is documented and checked as a list of policies, but keeps the
+// bytes that the application signed.
+type policyList struct{ json.RawMessage }
+
+func (policyList) Schema(registry huma.Registry) *huma.Schema {
+	return &huma.Schema{Type: huma.TypeArray, Items: registry.Schema(reflect.TypeFor[client.Policy](), true, "")}
+}
+
+type createManyInput struct {
+	Credentials
+	Template string `path:"name" maxLength:"128"`
+	Body     struct {
+		Contracts policyList `json:"contracts" doc:"Up to 256 KiB of them."`
+	}
+}
+
+func (s *server) createMany(ctx context.Context, in *createManyInput) (*client.Acknowledgement, error) {
+	list := compact(in.Body.Contracts.RawMessage)
+	if len(list) > record.MaxPolicies {
+		return nil, refuse(http.StatusRequestEntityTooLarge, "body.contracts", "they have %d bytes; send at most %d in each request", len(list), record.MaxPolicies)
+	}
+	return s.acknowledge(ctx, in.Credentials, &record.Request{Kind: record.Create, Subject: in.Template, Body: list})
+}
+
+type contractInput struct {
+	ID string `path:"id" maxLength:"128"`
+}
+
+func (s *server) contract(ctx context.Context, in *contractInput) (*client.Contract, error) {
+	if err := s.sync(ctx); err != nil {
+		return nil, err
+	}
+	var shown *client.Contract
+	s.backend.Read(func(h *hall.Hall) {
+		c := h.Contract(in.ID)
+		if c == nil {
+			return
+		}
+		shown = &client.Contract{
+			ID: c.ID, Template: c.Template, Owner: c.Owner, Params: c.Params, State: c.State,
+			Askers: c.Askers, Appellants: c.Appellants, Positions: c.Positions, Docket: []string{},
+		}
+		for _, id := range c.Docket[:min(len(c.Docket), maxDocketShown)] {
+			shown.Docket = append(shown.Docket, id.String())
+		}
+	})
+	if shown == nil {
+		return nil, refuse(http.StatusNotFound, "path.id", "no contract has the id %q; create it first", in.ID)
+	}
+	return shown, nil
+}
+
+// acknowledge makes a write whose only reply is its receipt.
+func (s *server) acknowledge(ctx context.Context, from Credentials, r *record.Request) (*client.Acknowledgement, error) {
+	if err := s.authenticate(ctx, from, r); err != nil {
+		return nil, err
+	}
+	receipt, err := s.submit(ctx, r)
+	return &client.Acknowledgement{Receipt: receipt}, err
+}

@@ -1,0 +1,150 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/api/view"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A stage is how far a question has got at this node.
+type stage int
+
+const (
+	unknown stage = iota
+	open
+	unsealed // it has ended, but that cannot be proved yet
+	sealed
+)
+
+// A sighting is a question as this node had it at one instant.
+type sighting struct {
+	stage    stage
+	question client.Question
+	record   *client.Record // if it was asked for
+	encoded  []byte         // once sealed
+}
+
+// A search says what a reader wants of a question.
+type search struct {
+	id      record.QuestionID
+	until   client.Until
+	timeout time.Duration
+	record  bool
+	fresh   bool // the node has synced since the request arrived
+}
+
+// find returns a question once it has got far enough, or the timeout ends.
+//
+// A sealed result is true for ever, so it is served at once. Anything less may
+// be out of date, and is served only from state that is at least as new as the
+// read itself. That is why a status never goes backward from node to node.
+func (s *server) find(ctx context.Context, want search) (sighting, error) {
+	changed, stop := s.backend.Watch(want.id)
+	defer stop()
+	seen, err := s.look(want.id, want.record)
+	if err != nil || seen.stage == sealed {
+		return seen, err
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, max(want.timeout+time.Second, syncLimit))
+	defer cancel()
+	synced := make(chan error, 1)
+	if want.fresh {
+		synced <- nil
+	} else {
+		go func() { synced <- s.sync(ctx) }()
+	}
+	timeout := time.NewTimer(want.timeout)
+	defer timeout.Stop()
+
+	var (
+		fresh, late bool
+		latest      sighting // the last fresh one, while it was open
+	)
+	for {
+		select {
+		case <-changed:
+		case <-timeout.C:
+			late = true
+		case err := <-synced:
+			if err != nil {
+				return sighting{}, err
+			}
+			fresh = true
+		case <-ctx.Done():
+			return sighting{}, unsure(errors.New("the log is not moving"))
+		}
+
+		seen, err := s.look(want.id, want.record)
+		switch {
+		case err != nil || seen.stage == sealed:
+			return seen, err
+		case !fresh:
+			continue
+		case seen.stage == unknown:
+			return seen, refuse(http.StatusNotFound, "path.id", "no question %s was ever acknowledged; check the id, or ask it again", want.id)
+		case seen.stage == open:
+			latest = seen
+		}
+		if latest.stage == open && (late || latest.question.Reached(want.until)) {
+			return latest, nil
+		}
+	}
+}
+
+// look reads a question without waiting. It tries the hall before the archive,
+// since that is the way that questions move.
+func (s *server) look(id record.QuestionID, withRecord bool) (seen sighting, err error) {
+	s.backend.Read(func(h *hall.Hall) {
+		q := h.Question(id)
+		if q == nil {
+			return
+		}
+		seen.stage, seen.question = open, view.Question(q)
+		if ahead := h.WaitsBehind(q); ahead != nil {
+			seen.question.WaitsBehind = &client.Behind{ID: ahead.ID.String(), Position: ahead.Position, Disputed: ahead.Disputed()}
+		}
+		if withRecord {
+			seen.record = view.Record(q)
+		}
+	})
+	if seen.stage == open {
+		return seen, nil
+	}
+	ended, err := s.backend.Ended(id)
+	switch {
+	case err != nil:
+		return seen, unsure(err)
+	case ended == nil:
+		return sighting{stage: unknown}, nil
+	case ended.Proof == nil:
+		return sighting{stage: unsealed}, nil
+	}
+	return unarchive(ended, withRecord)
+}
+
+// unarchive shows a sealed question. The result comes from the very statement
+// that was sealed, so the two cannot disagree.
+func unarchive(ended *Ended, withRecord bool) (sighting, error) {
+	var statement record.Statement
+	if err := record.Decode(ended.Proof.Statement, &statement); err != nil || statement.Result == nil {
+		return sighting{}, unsure(errors.New("its copy of a result is damaged"))
+	}
+	seen := sighting{stage: sealed, question: view.Result(*statement.Result), encoded: ended.Encoded}
+	seen.question.Proof = ended.Proof
+	if withRecord {
+		var q hall.Question
+		if record.Hash("record", ended.Encoded) != statement.Result.Record || record.Decode(ended.Encoded, &q) != nil {
+			return sighting{}, unsure(fmt.Errorf("its copy of the record of %s is damaged", seen.question.ID))
+		}
+		seen.record = view.Record(&q)
+	}
+	return seen, nil
+}

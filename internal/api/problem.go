@@ -1,0 +1,153 @@
+package api
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/hall"
+)
+
+const maxFaults = 20
+
+// A problem is an RFC 9457 reply.
+type problem struct {
+	client.Problem
+	header http.Header
+}
+
+// huma makes its own refusals through this hook. Ours never echo the input.
+func init() {
+	huma.NewError = func(status int, detail string, errs ...error) huma.StatusError {
+		var faults []client.Fault
+		for _, err := range errs {
+			if e, ok := errors.AsType[*huma.ErrorDetail](err); ok {
+				faults = append(faults, client.Fault{Location: e.Location, Message: e.Message})
+			}
+		}
+		switch {
+		case status == http.StatusRequestEntityTooLarge:
+			faults = []client.Fault{{Location: "body", Message: detail + "; send less, in several requests if need be"}}
+		case status == http.StatusInternalServerError && detail == "cannot read request body":
+			status, faults = http.StatusBadRequest, []client.Fault{{Location: "body", Message: "it broke off; send it whole"}}
+		case len(faults) == 0:
+			faults = []client.Fault{{Location: "body", Message: detail}}
+		}
+		return refuseAll(status, faults)
+	}
+}
+
+func (p *problem) GetStatus() int            { return p.Status }
+func (p *problem) GetHeaders() http.Header   { return p.header }
+func (p *problem) ContentType(string) string { return "application/problem+json" }
+
+func (p *problem) write(w http.ResponseWriter) {
+	for name, values := range p.header {
+		w.Header()[name] = values
+	}
+	w.Header().Set("Content-Type", p.ContentType(""))
+	w.WriteHeader(p.Status)
+	_ = json.NewEncoder(w).Encode(p) // The client has gone, if anything.
+}
+
+func (p *problem) with(name, value string) *problem {
+	p.header = http.Header{}
+	p.header.Set(name, value)
+	return p
+}
+
+// refuse names the field at fault, and says what is wrong and how to mend it.
+func refuse(status int, field, format string, args ...any) *problem {
+	return refuseAll(status, []client.Fault{{Location: field, Message: fmt.Sprintf(format, args...)}})
+}
+
+func refuseAll(status int, faults []client.Fault) *problem {
+	first := faults[0]
+	detail := first.Location + ": " + first.Message
+	if first.Line > 0 {
+		detail = fmt.Sprintf("line %d: %s", first.Line, detail)
+	}
+	return &problem{Problem: client.Problem{
+		Title: http.StatusText(status), Status: status, Detail: detail, Errors: faults[:min(len(faults), maxFaults)],
+	}}
+}
+
+// unsure says that the request may or may not have had an effect.
+func unsure(why error) *problem {
+	p := &problem{Problem: client.Problem{
+		Title: http.StatusText(http.StatusServiceUnavailable), Status: http.StatusServiceUnavailable,
+		Detail: fmt.Sprintf("this node cannot be sure (%v); send the same request to another", why),
+	}}
+	return p.with("Retry-After", "1")
+}
+
+func busy(backlog time.Duration) *problem {
+	p := &problem{Problem: client.Problem{
+		Title: http.StatusText(http.StatusTooManyRequests), Status: http.StatusTooManyRequests,
+		Detail: "the validators have more work than they can do in time; this node did not take the question, so send it again later",
+	}}
+	return p.with("Retry-After", strconv.Itoa(int(min(max(math.Ceil(backlog.Seconds()), 1), 60))))
+}
+
+func unauthorised(field, format string, args ...any) *problem {
+	return refuse(http.StatusUnauthorized, field, format, args...).with("WWW-Authenticate", "Bearer")
+}
+
+var refusalStatus = map[hall.RefusalCode]int{
+	hall.Unsigned:    http.StatusUnauthorized,
+	hall.Forbidden:   http.StatusForbidden,
+	hall.NotFound:    http.StatusNotFound,
+	hall.Invalid:     http.StatusUnprocessableEntity,
+	hall.Conflict:    http.StatusConflict,
+	hall.TooLate:     http.StatusConflict,
+	hall.NoAllowance: http.StatusTooManyRequests,
+	hall.Full:        http.StatusTooManyRequests,
+}
+
+// refused passes on the hall's refusal.
+func refused(r *hall.Refusal) *problem {
+	p := refuse(cmp.Or(refusalStatus[r.Code], http.StatusUnprocessableEntity), r.Field, "%s", r.Detail)
+	switch r.Code {
+	case hall.Full:
+		p.with("Retry-After", "5")
+	case hall.NoAllowance:
+		p.with("Retry-After", "60")
+	}
+	return p
+}
+
+// unsound lists what is wrong with a template, line by line.
+func unsound(err error) *problem {
+	var faults []client.Fault
+	for _, e := range contract.Errors(err) {
+		fault := client.Fault{Location: cmp.Or(e.Field, "source"), Line: e.Line, Message: e.Problem}
+		if e.Fix != "" {
+			fault.Message += "; " + e.Fix
+		}
+		faults = append(faults, fault)
+	}
+	if len(faults) == 0 {
+		return refuse(http.StatusUnprocessableEntity, "source", "%v", err)
+	}
+	return refuseAll(http.StatusUnprocessableEntity, faults)
+}
+
+// noRoute explains a request that mux has no handler for.
+func noRoute(mux *http.ServeMux, r *http.Request) *problem {
+	other := r.Clone(r.Context())
+	for _, other.Method = range []string{http.MethodGet, http.MethodPost} {
+		if _, pattern := mux.Handler(other); pattern != "" {
+			return refuse(http.StatusMethodNotAllowed, "method", "use %s here", other.Method).with("Allow", other.Method)
+		}
+	}
+	return refuse(http.StatusNotFound, "path", "there is no such endpoint; /openapi.json lists them")
+}

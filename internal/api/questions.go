@@ -1,0 +1,186 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"net/http"
+	"time"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/api/view"
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// maxPageBytes bounds the stored records that go into one page of history.
+const maxPageBytes = 4 << 20
+
+type askInput struct {
+	Credentials
+	Contract string `path:"id" maxLength:"128" doc:"The contract."`
+	Key      string `header:"Idempotency-Key" required:"true" maxLength:"128" doc:"Names the question. The same key and body at any node give the same question."`
+	Body     struct {
+		Args json.RawMessage `json:"args" doc:"The arguments that the contract's template declares."`
+	}
+}
+
+func (s *server) ask(ctx context.Context, in *askInput) (*client.Question, error) {
+	r := &record.Request{Kind: record.Ask, Key: in.Key, Subject: in.Contract, Body: compact(in.Body.Args)}
+	if len(r.Body) > record.MaxArgs {
+		return nil, refuse(http.StatusRequestEntityTooLarge, "body.args", "they have %d bytes; send at most %d", len(r.Body), record.MaxArgs)
+	}
+	if err := s.authenticate(ctx, in.Credentials, r); err != nil {
+		return nil, err
+	}
+	return s.submitOn(ctx, record.QuestionFor(r.App, r.Key), r)
+}
+
+type appealInput struct {
+	Credentials
+	ID   string `path:"id" doc:"The question."`
+	Key  string `header:"Idempotency-Key" maxLength:"128" doc:"Names the appeal, so that sending it again does not file another."`
+	Body struct {
+		Reason string `json:"reason" maxLength:"1024"`
+	}
+}
+
+func (s *server) appeal(ctx context.Context, in *appealInput) (*client.Question, error) {
+	id, err := questionID(in.ID)
+	if err != nil {
+		return nil, err
+	}
+	r := &record.Request{Kind: record.Appeal, Key: in.Key, Subject: id.String(), Body: []byte(in.Body.Reason)}
+	if r.Key == "" && in.Signature == "" {
+		r.Key = rand.Text() // The node signs, so it may choose.
+	}
+	if err := s.authenticate(ctx, in.Credentials, r); err != nil {
+		return nil, err
+	}
+	return s.submitOn(ctx, id, r)
+}
+
+// submitOn submits a request about a question, and shows the question after it.
+func (s *server) submitOn(ctx context.Context, id record.QuestionID, r *record.Request) (*client.Question, error) {
+	receipt, err := s.submit(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	seen, err := s.find(ctx, search{id: id, fresh: true})
+	seen.question.Receipt = receipt
+	return &seen.question, err
+}
+
+type questionInput struct {
+	ID      string `path:"id"`
+	Wait    string `query:"wait" enum:"accepted,heard,final" doc:"Reply once the question has got this far, or has ended. heard: accepted and not disputed."`
+	Timeout string `query:"timeout" doc:"How long to wait: 30s by default, and 2m at most." example:"30s"`
+}
+
+func (s *server) question(ctx context.Context, in *questionInput) (*client.Question, error) {
+	id, err := questionID(in.ID)
+	if err != nil {
+		return nil, err
+	}
+	timeout := defaultWait
+	if in.Timeout != "" {
+		if timeout, err = time.ParseDuration(in.Timeout); err != nil || timeout < 0 {
+			return nil, refuse(http.StatusUnprocessableEntity, "query.timeout", "it is not a duration; write it like 30s")
+		}
+	}
+	if in.Wait == "" {
+		timeout = 0
+	}
+	seen, err := s.find(ctx, search{id: id, until: client.Until(in.Wait), timeout: min(timeout, maxWait)})
+	return &seen.question, err
+}
+
+type recordInput struct {
+	ID      string `path:"id"`
+	Encoded bool   `query:"encoded" doc:"Add the bytes that an ended question's record_digest covers."`
+}
+
+func (s *server) record(ctx context.Context, in *recordInput) (*client.Record, error) {
+	id, err := questionID(in.ID)
+	if err != nil {
+		return nil, err
+	}
+	seen, err := s.find(ctx, search{id: id, record: true})
+	if err != nil {
+		return nil, err
+	}
+	if in.Encoded {
+		seen.record.Encoded = seen.encoded
+	}
+	var template *contract.Template
+	var params []byte
+	s.backend.Read(func(h *hall.Hall) {
+		if c := h.Contract(seen.record.Contract); c != nil {
+			template, params = h.Template(c.Template).Parsed(), c.Params
+		}
+	})
+	if template != nil {
+		view.Cite(seen.record, template, params)
+	}
+	return seen.record, nil
+}
+
+type historyInput struct {
+	After  uint64 `query:"after" doc:"The seq of the last question that you have."`
+	Limit  int    `query:"limit" default:"100" minimum:"1" maximum:"5000" doc:"A page may be shorter, to keep it small."`
+	Detail string `query:"detail" default:"proofs" enum:"results,proofs,records" doc:"results leaves out proofs; records adds every vote."`
+}
+
+func (s *server) history(ctx context.Context, in *historyInput) (*client.Page, error) {
+	done, err := s.costly(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	archived, err := s.backend.History(in.After, in.Limit)
+	if err != nil {
+		return nil, unsure(err)
+	}
+
+	detail := client.Detail(in.Detail)
+	page := &client.Page{Ended: make([]client.Entry, 0, len(archived)), Next: in.After}
+	size := 0
+	for _, ended := range archived {
+		if ended.Proof == nil || size > maxPageBytes {
+			break
+		}
+		seen, err := unarchive(&ended, detail == client.Records)
+		if err != nil {
+			return nil, err
+		}
+		switch detail {
+		case client.Results:
+			seen.question.Proof = nil
+		case client.Records:
+			size += len(ended.Encoded)
+		}
+		page.Ended = append(page.Ended, client.Entry{Seq: ended.Seq, Question: seen.question, Record: seen.record})
+		page.Next = ended.Seq
+	}
+	return page, nil
+}
+
+// questionID reads an id from a path. What is not an id names no question.
+func questionID(text string) (record.QuestionID, error) {
+	id, err := record.ParseQuestionID(text)
+	if err != nil {
+		return id, refuse(http.StatusNotFound, "path.id", "there is no such question: %v", err)
+	}
+	return id, nil
+}
+
+// compact drops white space from valid JSON, so that it is no part of what is signed.
+func compact(data []byte) []byte {
+	var out bytes.Buffer
+	if json.Compact(&out, data) != nil {
+		return data
+	}
+	return out.Bytes()
+}

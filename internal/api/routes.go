@@ -1,0 +1,56 @@
+package api
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// slack is room for a body's envelope and white space.
+const slack = 4 << 10
+
+func (s *server) route(api huma.API) {
+	post(api, "ask", "/v1/contracts/{id}/questions", "Ask a question", record.MaxArgs+slack, s.ask)
+	get(api, "get-question", "/v1/questions/{id}", "Read a question, or wait for it", s.question)
+	post(api, "appeal", "/v1/questions/{id}/appeals", "Appeal an accepted outcome", record.MaxReason+2*slack, s.appeal)
+	get(api, "get-record", "/v1/questions/{id}/record", "Read a question's rounds and votes", s.record)
+	get(api, "list-history", "/v1/history", "Page through this node's ended questions, in the order that they ended", s.history)
+
+	post(api, "publish", "/v1/templates", "Publish a template", 2*record.MaxTemplate+slack, s.publish)
+	get(api, "get-template", "/v1/templates/{name}", "Read a template", s.template)
+	post(api, "create-contract", "/v1/contracts", "Create a contract", record.MaxPolicies, s.createOne)
+	post(api, "create-contracts", "/v1/templates/{name}/contracts", "Create many contracts, all or none", 2*record.MaxPolicies, s.createMany)
+	get(api, "get-contract", "/v1/contracts/{id}", "Read a contract and its state", s.contract)
+
+	post(api, "enrol", "/v1/applications", "Enrol an application", record.MaxReason+slack, s.enrol)
+	get(api, "list-validators", "/v1/validators", "List the validators and their standing, as this node last saw it", s.validators)
+	get(api, "get-status", "/v1/status", "Read how this node and its network are doing", s.status)
+}
+
+// A reply is a response with a JSON body and no headers of its own.
+type reply[T any] struct{ Body T }
+
+func get[I, O any](api huma.API, id, path, summary string, handle func(context.Context, *I) (O, error)) {
+	huma.Register(api, huma.Operation{OperationID: id, Method: http.MethodGet, Path: path, Summary: summary}, replying(handle))
+}
+
+func post[I, O any](api huma.API, id, path, summary string, maxBody int64, handle func(context.Context, *I) (O, error)) {
+	huma.Register(api, huma.Operation{
+		OperationID: id, Method: http.MethodPost, Path: path, Summary: summary,
+		DefaultStatus: http.StatusAccepted, MaxBodyBytes: maxBody,
+		Security: []map[string][]string{{"token": {}}, {"signature": {}}},
+	}, replying(handle))
+}
+
+func replying[I, O any](handle func(context.Context, *I) (O, error)) func(context.Context, *I) (*reply[O], error) {
+	return func(ctx context.Context, in *I) (*reply[O], error) {
+		body, err := handle(ctx, in)
+		if err != nil {
+			return nil, err
+		}
+		return &reply[O]{body}, nil
+	}
+}

@@ -1,0 +1,174 @@
+package api
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"net/http"
+	"strings"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+var errCatchingUp = errors.New("it is catching up")
+
+// Credentials are the headers that say whose write it is.
+type Credentials struct {
+	Authorization string `header:"Authorization" hidden:"true"`
+	App           string `header:"Tallyhall-App" doc:"The application that signed."`
+	Signature     string `header:"Tallyhall-Signature" doc:"Its Ed25519 signature of the request, in hexadecimal."`
+}
+
+// authenticate completes r with its application and a signature that holds.
+func (s *server) authenticate(ctx context.Context, from Credentials, r *record.Request) error {
+	r.App = from.App
+	if err := r.Check(); err != nil {
+		return refuse(http.StatusUnprocessableEntity, "request", "%v", err)
+	}
+	if from.Signature == "" {
+		scheme, token, _ := strings.Cut(from.Authorization, " ")
+		if !strings.EqualFold(scheme, "Bearer") {
+			return unauthorised("header.Authorization", "a write needs 'Authorization: Bearer TOKEN', or else the Tallyhall-App and Tallyhall-Signature headers")
+		}
+		bearer, ok := s.bearers[HashToken(strings.TrimSpace(token))]
+		if !ok {
+			return unauthorised("header.Authorization", "this node does not know the token; use a node that holds your application's key, or sign the request")
+		}
+		r.App = bearer.App
+		r.Sign(s.cfg.Network, bearer.Key)
+		return nil
+	}
+
+	var app record.Application
+	var known bool
+	err := s.readSurely(ctx, func(h *hall.Hall) (sure bool) {
+		app, known = h.Application(r.App)
+		return known
+	})
+	if err != nil {
+		return err
+	}
+	if !known {
+		return unauthorised("header.Tallyhall-App", "no application is named %q; ask an admin to enrol it", r.App)
+	}
+	if r.Signature, err = hex.DecodeString(from.Signature); err != nil || !r.SignedBy(s.cfg.Network, app.Key) {
+		return unauthorised("header.Tallyhall-Signature", "it is not %s's signature of request %s on network %s; docs/API.md says what to sign", r.App, r.Digest(), s.cfg.Network)
+	}
+	return nil
+}
+
+// submit gets an authenticated request on the log, and returns its receipt.
+// By then this node has applied all that was ordered before the call.
+func (s *server) submit(ctx context.Context, r *record.Request) (*client.Receipt, error) {
+	if !s.backend.Health().CaughtUp {
+		return nil, unsure(errCatchingUp)
+	}
+	if err := s.vet(ctx, r); err != nil {
+		return nil, err
+	}
+	if r.Kind == record.Ask {
+		if err := s.admit(record.QuestionFor(r.App, r.Key)); err != nil {
+			return nil, err
+		}
+	}
+
+	// A node that is behind may meet an old copy of the request, and take its
+	// fate for news. The nonce rules that out, and travels in the same batch.
+	ctx, cancel := context.WithTimeout(ctx, submitLimit)
+	defer cancel()
+	synced := make(chan error, 1)
+	go func() { synced <- s.backend.Sync(ctx) }()
+	proof, refusal, err := s.backend.Submit(ctx, r)
+	if err == nil {
+		err = <-synced
+	}
+	if err != nil {
+		return nil, unsure(err)
+	}
+	if refusal != nil {
+		s.backend.Read(func(h *hall.Hall) { refusal = h.Vet(r) })
+		if refusal == nil {
+			return nil, unsure(errors.New("the hall refused a copy of the request, but would take one now"))
+		}
+		return nil, refused(refusal)
+	}
+
+	receipt := &client.Receipt{Request: r.Digest().String(), Kind: r.Kind.String(), App: r.App, Proof: proof}
+	if r.Kind == record.Ask || r.Kind == record.Appeal {
+		receipt.Key, receipt.Subject, receipt.Body = r.Key, r.Subject, string(r.Body)
+	}
+	return receipt, nil
+}
+
+// vet keeps off the log what the hall would refuse.
+func (s *server) vet(ctx context.Context, r *record.Request) error {
+	var refusal *hall.Refusal
+	err := s.readSurely(ctx, func(h *hall.Hall) (sure bool) {
+		refusal = h.Vet(r)
+		if refusal != nil && r.Kind == record.Appeal && (refusal.Code == hall.NotFound || refusal.Code == hall.TooLate) {
+			// If this node is behind, the window is running. Finding out would
+			// take as long as letting the log decide.
+			refusal = nil
+		}
+		return refusal == nil || refusal.Code == hall.Invalid || refusal.Code == hall.Full
+	})
+	if err == nil && refusal != nil {
+		return refused(refusal)
+	}
+	return err
+}
+
+// admit turns new questions away while the validator is overloaded. One that is
+// already on the log costs nothing more, and its sender must get to hear of it.
+func (s *server) admit(id record.QuestionID) error {
+	health := s.backend.Health()
+	if !health.Overloaded {
+		return nil
+	}
+	seen, err := s.look(id, false)
+	if err == nil && seen.stage == unknown {
+		return busy(health.Backlog)
+	}
+	return err
+}
+
+// readSurely reads the hall. If read is not sure that newer blocks would leave
+// its finding alone, it catches up and reads again.
+func (s *server) readSurely(ctx context.Context, read func(*hall.Hall) (sure bool)) error {
+	var sure bool
+	s.backend.Read(func(h *hall.Hall) { sure = read(h) })
+	if sure {
+		return nil
+	}
+	if err := s.sync(ctx); err != nil {
+		return err
+	}
+	s.backend.Read(func(h *hall.Hall) { read(h) })
+	return nil
+}
+
+func (s *server) sync(ctx context.Context) error {
+	if !s.backend.Health().CaughtUp {
+		return unsure(errCatchingUp)
+	}
+	ctx, cancel := context.WithTimeout(ctx, syncLimit)
+	defer cancel()
+	if err := s.backend.Sync(ctx); err != nil {
+		return unsure(errors.New("it has not heard back from the log"))
+	}
+	return nil
+}
+
+// costly waits for a turn to do heavy work, which must not crowd out the log.
+func (s *server) costly(ctx context.Context) (done func(), err error) {
+	ctx, cancel := context.WithTimeout(ctx, syncLimit)
+	defer cancel()
+	select {
+	case s.bulk <- struct{}{}:
+		return func() { <-s.bulk }, nil
+	case <-ctx.Done():
+		return nil, unsure(errors.New("it is busy with other large requests"))
+	}
+}
