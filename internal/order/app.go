@@ -24,7 +24,8 @@ type app struct {
 func (a *app) TxsAvailable() <-chan struct{} { return a.work }
 
 func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
-	txs := a.pool.take()
+	// Rounds may be failing because a backlog makes blocks too slow to spread.
+	txs := a.pool.take(MaxBlockBytes >> min(a.consensus.Round, 4))
 	if a.cfg.Select != nil {
 		chosen := a.cfg.Select(entriesOf(txs))
 		txs = slices.DeleteFunc(txs, isEntry)
@@ -101,7 +102,7 @@ func (a *app) onStep(rs cstypes.RoundState) {
 	}
 	// Gossip must be ready for a position before peers are told of it.
 	a.gossip.onStep(&rs)
-	a.progress.advance(position{rs.Height, rs.Round}, rs.Step, a.courier.absent)
+	a.progress.advance(&rs, a.courier.absent)
 	if rs.Step <= cstypes.RoundStepPropose {
 		a.gossip.announce()
 		signal(a.courier.wake)

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cometbft/cometbft/libs/events"
+	"github.com/cometbft/cometbft/types"
 )
 
 // patience is far more than anything needs: tests assert outcomes, not speed.
@@ -25,6 +27,7 @@ type cluster struct {
 	nodes   []*Comet // nil while down
 	wires   *wires
 	serial  int
+	votes   sync.Map // the block that each key chose in each slot
 }
 
 // newCluster founds a network whose disks are in memory. It starts nobody.
@@ -83,7 +86,28 @@ func (c *cluster) start(nodes ...int) {
 			c.t.Fatal(err)
 		}
 		c.nodes[i] = node
+		c.watchVotes(node)
 	}
+}
+
+// watchVotes fails the test if a key ever votes two ways in one slot.
+func (c *cluster) watchVotes(node *Comet) {
+	type use struct {
+		member int
+		slot   slot
+	}
+	source := private(node.consensus, "evsw").Interface().(events.EventSwitch)
+	source.AddListenerForEvent("test", types.EventVote, func(data events.EventData) {
+		v := data.(*types.Vote)
+		member := node.roster.index[string(v.ValidatorAddress)]
+		if member != node.cfg.Self || node.Err() != nil {
+			return
+		}
+		at := use{member, slot{v.Height, v.Round, v.Type}}
+		if first, _ := c.votes.LoadOrStore(at, v.BlockID.Key()); first != v.BlockID.Key() {
+			c.t.Errorf("signed twice: %+v", at)
+		}
+	})
 }
 
 // run starts every node, and waits until all of them vote.

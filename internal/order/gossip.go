@@ -46,7 +46,8 @@ type shelf struct {
 	seen   map[uint64]*item // by the hash of the frame; includes the unchecked
 	items  []*item          // the valid ones, in order of arrival
 	parts  map[int32]*types.PartSet
-	polka  int32 // the latest round whose polka is shelved
+	fresh  map[int]int // how many unseen messages each member has sent
+	polka  int32       // the latest round whose polka is shelved
 }
 
 type item struct {
@@ -62,7 +63,6 @@ type peer struct {
 
 	at     position // where it last said that it was
 	cursor int      // items before this were considered at that position
-	fresh  int      // new messages that it sent at our height
 	asking int64    // a height from which we want blocks, until we have asked
 	wanted int64    // a height from which it wants blocks, until it is served
 	served chan struct{}
@@ -73,7 +73,7 @@ func newGossip(c *Comet, at position) *gossip {
 }
 
 func newShelf(height int64) *shelf {
-	return &shelf{height: height, seen: map[uint64]*item{}, parts: map[int32]*types.PartSet{}, polka: -1}
+	return &shelf{height: height, seen: map[uint64]*item{}, parts: map[int32]*types.PartSet{}, fresh: map[int]int{}, polka: -1}
 }
 
 // onStep follows consensus to a new step.
@@ -82,9 +82,6 @@ func (g *gossip) onStep(rs *cstypes.RoundState) {
 	defer g.mu.Unlock()
 	if rs.Height != g.at.height {
 		g.previous, g.open = g.open, newShelf(rs.Height)
-		for _, p := range g.peers {
-			p.fresh = 0
-		}
 	}
 	g.at = position{rs.Height, rs.Round}
 	if rs.Round > rs.ValidRound && rs.ValidRound > g.open.polka {

@@ -55,7 +55,7 @@ func (g *gossip) note(p *peer, f frame) (fresh bool, err error) {
 		return false, nil
 	}
 	perRound := 3*g.roster.size() + int(maxParts) + 2
-	if p.fresh++; p.fresh > perRound*int(g.at.round+2) {
+	if g.open.fresh[p.link.Member]++; g.open.fresh[p.link.Member] > perRound*int(g.at.round+2) {
 		g.forget(f)
 		return false, errFlooding
 	}
@@ -139,6 +139,9 @@ func (g *gossip) admitPart(f frame) error {
 	if added, _ := parts.AddPart(part); !added {
 		return nil
 	}
+	if parts.IsComplete() && !cheapToDecode(appendParts(nil, parts)) {
+		return nil // The round fails as if its proposer were dead.
+	}
 	if len(f.body()) != message.Size() {
 		f = newFrame(kindPart, at, encode(&message))
 	}
@@ -180,7 +183,7 @@ func (g *gossip) admitPolka(p *peer, f frame) error {
 		return nil
 	}
 	g.mu.Lock()
-	p.fresh += g.roster.size()
+	g.open.fresh[p.link.Member] += g.roster.size()
 	g.mu.Unlock()
 	if err := rs.Votes.SetPeerMaj23(at.round, cmtproto.PrevoteType, p2p.ID(fmt.Sprint(p.link.Member)), *block); err != nil {
 		return err

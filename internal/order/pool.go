@@ -121,8 +121,8 @@ func (p *pool) own(bytes int) (txs []waiting) {
 }
 
 // take fills a block with one transaction from each member in turn, and keeps
-// each member's in order.
-func (p *pool) take() (txs [][]byte) {
+// each member's in order. Only a block's first entry may exceed the room.
+func (p *pool) take(room int) (txs [][]byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.nonce != nil {
@@ -132,11 +132,11 @@ func (p *pool) take() (txs [][]byte) {
 	for i := range p.queues {
 		lines = append(lines, p.queues[(p.self+i)%len(p.queues)].txs)
 	}
-	room, taken := MaxBlockBytes-len(p.nonce), map[txID]bool{}
+	room, taken := room-len(p.nonce), map[txID]bool{}
 	for len(lines) > 0 {
 		rest := lines[:0]
 		for _, line := range lines {
-			if len(line) == 0 || len(line[0].tx) > room || len(txs) == maxBlockEntries {
+			if len(line) == 0 || len(line[0].tx) > room && len(taken) > 0 || len(txs) == maxBlockEntries {
 				continue
 			}
 			if w := line[0]; !taken[w.id] {

@@ -41,6 +41,7 @@ type progress struct {
 	floor  time.Duration
 	voting time.Duration // a moving average, from prevote to commit
 	voted  time.Time
+	slack  time.Duration // grows when a block was still arriving at the timeout
 
 	mu  sync.Mutex
 	now moment
@@ -64,19 +65,24 @@ func (p *progress) get() moment {
 
 // advance records a step, and sets the timeouts that follow it. The proposer
 // of a turn that absent reports is hardly waited for.
-func (p *progress) advance(at position, step cstypes.RoundStepType, absent func(turn int64) bool) moment {
+func (p *progress) advance(rs *cstypes.RoundState, absent func(turn int64) bool) {
+	at, step := position{rs.Height, rs.Round}, rs.Step
 	switch step {
 	case cstypes.RoundStepNewHeight:
 		p.voted = time.Time{}
+		p.slack -= p.slack / 16
 	case cstypes.RoundStepPrevote:
 		p.voted = time.Now()
+		if rs.Proposal != nil && rs.ProposalBlock == nil {
+			p.slack = min(2*p.slack+p.floor, 2*(p.floor+2*p.voting))
+		}
 	case cstypes.RoundStepCommit:
 		if !p.voted.IsZero() {
 			// The cap keeps one pause or partition from slowing the blocks after it.
 			p.voting += (min(time.Since(p.voted), 4*p.voting+p.floor, 3*time.Second) - p.voting) / 8
 		}
 	}
-	unit, c := p.floor+2*p.voting, p.config
+	unit, c := p.floor+2*p.voting+p.slack, p.config
 	c.TimeoutPropose, c.TimeoutProposeDelta = unit, unit/4
 	c.TimeoutPrevote, c.TimeoutPrevoteDelta = unit/2, unit/8
 	c.TimeoutPrecommit, c.TimeoutPrecommitDelta = unit/8, unit/16
@@ -98,7 +104,6 @@ func (p *progress) advance(at position, step cstypes.RoundStepType, absent func(
 	}
 	p.now.position, p.now.step = at, step
 	p.now.proposeLimit, p.now.roundLimit = unit, unit+time.Duration(at.round)*unit/2
-	return p.now
 }
 
 // sleep reports whether ctx outlasted d.

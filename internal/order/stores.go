@@ -2,14 +2,12 @@ package order
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"io"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/consensus"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 )
@@ -17,53 +15,6 @@ import (
 // This file presents the disk as the three stores that consensus expects.
 // Methods left to an embedded nil interface serve only parts of CometBFT that
 // do not run here.
-
-// A decided block comes with the commit that proves it.
-type decided struct {
-	block  *types.Block
-	commit *types.Commit
-	raw    []byte // the proposer's own encoding of the block, which votes name
-}
-
-func encodeDecided(parts *types.PartSet, commit *types.Commit) []byte {
-	proof := encode(commit.ToProto())
-	data := make([]byte, 0, 4+len(proof)+int(parts.ByteSize()))
-	data = append(binary.BigEndian.AppendUint32(data, uint32(len(proof))), proof...)
-	for i := range int(parts.Total()) {
-		data = append(data, parts.GetPart(i).Bytes...)
-	}
-	return data
-}
-
-// splitDecided returns the encodings of the commit and of the block.
-func splitDecided(data []byte) (commit, block []byte, err error) {
-	if len(data) < 4 || int64(binary.BigEndian.Uint32(data)) > int64(len(data)-4) {
-		return nil, nil, errMalformed
-	}
-	end := 4 + binary.BigEndian.Uint32(data)
-	return data[4:end], data[end:], nil
-}
-
-func decodeDecided(data []byte) (d decided, err error) {
-	proof, raw, err := splitDecided(data)
-	if err != nil {
-		return d, err
-	}
-	var commit cmtproto.Commit
-	if err := commit.Unmarshal(proof); err != nil {
-		return d, err
-	}
-	if d.commit, err = types.CommitFromProto(&commit); err != nil {
-		return d, err
-	}
-	var block cmtproto.Block
-	if err := block.Unmarshal(raw); err != nil {
-		return d, err
-	}
-	d.raw = raw
-	d.block, err = types.BlockFromProto(&block)
-	return d, err
-}
 
 // A blockStore is asked only about the newest block.
 type blockStore struct {

@@ -1,0 +1,99 @@
+package order
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// A decided block comes with the commit that proves it.
+type decided struct {
+	block  *types.Block
+	commit *types.Commit
+	raw    []byte // the proposer's own encoding of the block, which votes name
+}
+
+func encodeDecided(parts *types.PartSet, commit *types.Commit) []byte {
+	proof := encode(commit.ToProto())
+	data := append(binary.BigEndian.AppendUint32(nil, uint32(len(proof))), proof...)
+	return appendParts(data, parts)
+}
+
+func appendParts(data []byte, parts *types.PartSet) []byte {
+	data = slices.Grow(data, int(parts.ByteSize()))
+	for i := range int(parts.Total()) {
+		data = append(data, parts.GetPart(i).Bytes...)
+	}
+	return data
+}
+
+// splitDecided returns the encodings of the commit and of the block.
+func splitDecided(data []byte) (commit, block []byte, err error) {
+	if len(data) < 4 || int64(binary.BigEndian.Uint32(data)) > int64(len(data)-4) {
+		return nil, nil, errMalformed
+	}
+	end := 4 + binary.BigEndian.Uint32(data)
+	return data[4:end], data[end:], nil
+}
+
+func decodeDecided(data []byte) (d decided, err error) {
+	proof, raw, err := splitDecided(data)
+	if err != nil {
+		return d, err
+	}
+	if countFields(proof) > maxFields || !cheapToDecode(raw) {
+		return d, errMalformed
+	}
+	var commit cmtproto.Commit
+	if err := commit.Unmarshal(proof); err != nil {
+		return d, err
+	}
+	if d.commit, err = types.CommitFromProto(&commit); err != nil {
+		return d, err
+	}
+	var block cmtproto.Block
+	if err := block.Unmarshal(raw); err != nil {
+		return d, err
+	}
+	d.raw = raw
+	d.block, err = types.BlockFromProto(&block)
+	return d, err
+}
+
+// maxFields is more than an honest block has of entries and signatures together.
+const maxFields = 2 * maxBlockEntries
+
+// cheapToDecode refuses an encoded block made of millions of tiny pieces, which
+// would cost every node far more to decode and hash than its size suggests.
+func cheapToDecode(block []byte) bool {
+	const evidenceField = 3
+	for fields := 0; len(block) > 0; {
+		number, wireType, n := protowire.ConsumeTag(block)
+		if n < 0 || wireType != protowire.BytesType {
+			return false
+		}
+		section, m := protowire.ConsumeBytes(block[n:])
+		fields += 1 + countFields(section)
+		if m < 0 || fields > maxFields || number == evidenceField && len(section) > 0 {
+			return false
+		}
+		block = block[n+m:]
+	}
+	return true
+}
+
+// countFields counts a message's fields. Junk counts as too many.
+func countFields(message []byte) (count int) {
+	for ; len(message) > 0; count++ {
+		_, _, n := protowire.ConsumeField(message)
+		if n < 0 {
+			return math.MaxInt32
+		}
+		message = message[n:]
+	}
+	return count
+}

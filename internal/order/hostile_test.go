@@ -1,0 +1,234 @@
+package order
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	cmted "github.com/cometbft/cometbft/crypto/ed25519"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyhall/tallyhall/internal/order/mesh"
+)
+
+// A liar holds some members' keys, and is the only peer of one honest node.
+type liar struct {
+	*cluster
+	victim *Comet
+	self   int
+	mesh   *mesh.Mesh
+	link   *mesh.Link
+	state  sm.State
+}
+
+// newLiar picks a victim that proposes in none of the first three rounds.
+func newLiar(t testing.TB) *liar {
+	c := newCluster(t, 4)
+	r := newRoster(c.configs[0])
+	victim, self := r.proposer(3), r.proposer(0)
+	c.start(victim)
+	l := &liar{cluster: c, victim: c.nodes[victim], self: self, state: c.nodes[victim].consensus.GetState()}
+	var members []mesh.Member
+	for _, m := range c.configs[0].Members {
+		members = append(members, mesh.Member(m))
+	}
+	var err error
+	if l.mesh, err = mesh.Listen("127.0.0.1:0", c.configs[self].Key, members); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { l.mesh.Close() })
+	return l
+}
+
+// tell hands the victim a frame as if it came over a link.
+func (l *liar) tell(k kind, at position, body []byte) error {
+	if l.link == nil {
+		l.link = &mesh.Link{Member: l.self}
+	}
+	return l.victim.gossip.receive(&peer{link: l.link}, newFrame(k, at, body))
+}
+
+func (l *liar) makeBlock(entry string) (*types.PartSet, types.BlockID) {
+	proposer := l.victim.roster.keys[l.self].Address()
+	block, _ := l.state.MakeBlock(1, types.Txs{entryTx([]byte(entry))}, &types.Commit{}, nil, proposer)
+	parts, _ := block.MakePartSet(types.BlockPartSizeBytes)
+	return parts, types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}
+}
+
+func (l *liar) vote(turn int64, step cmtproto.SignedMsgType, block types.BlockID) *types.Vote {
+	key := l.configs[l.victim.roster.proposer(turn)].Key
+	address := cmted.PubKey(key.Public().(ed25519.PublicKey)).Address()
+	index, _ := l.state.Validators.GetByAddress(address)
+	v := &types.Vote{Type: step, Height: 1, BlockID: block, Timestamp: time.Now().UTC(), ValidatorAddress: address, ValidatorIndex: index}
+	v.Signature = ed25519.Sign(key, types.VoteSignBytes(l.state.ChainID, v.ToProto()))
+	return v
+}
+
+// votes returns the votes of the first few proposers.
+func (l *liar) votes(voters int64, step cmtproto.SignedMsgType, block types.BlockID) *types.VoteSet {
+	set := types.NewVoteSet(l.state.ChainID, 1, 0, step, l.state.Validators)
+	for turn := range voters {
+		if _, err := set.AddVote(l.vote(turn, step, block)); err != nil {
+			l.t.Fatal(err)
+		}
+	}
+	return set
+}
+
+func (l *liar) decide(entry string) (*types.PartSet, *types.Commit) {
+	parts, id := l.makeBlock(entry)
+	return parts, l.votes(3, cmtproto.PrecommitType, id).MakeExtendedCommit(types.ABCIParams{}).ToCommit()
+}
+
+func TestALaggardTakesOnlyProvenBlocks(t *testing.T) {
+	t.Parallel()
+	l := newLiar(t)
+	parts, commit := l.decide("true")
+	forged, _ := l.makeBlock("false")
+	short := commit.Clone()
+	short.Signatures = append([]types.CommitSig(nil), commit.Signatures...)
+	short.Signatures[l.vote(0, cmtproto.PrecommitType, commit.BlockID).ValidatorIndex] = types.NewCommitSigAbsent()
+	for _, lie := range [][]byte{encodeDecided(forged, commit), encodeDecided(parts, short)} {
+		if l.tell(kindDecided, position{height: 1}, lie) == nil || l.victim.Head() != 0 {
+			t.Fatal("a block without proof was taken")
+		}
+	}
+	if err := l.tell(kindDecided, position{height: 1}, encodeDecided(parts, commit)); err != nil {
+		t.Fatal(err)
+	}
+	l.find(l.victim.cfg.Self, "true")
+}
+
+func TestADoubleVoterCannotHideAPolka(t *testing.T) {
+	t.Parallel()
+	l := newLiar(t)
+	_, block := l.makeBlock("locked elsewhere")
+	at := position{height: 1}
+	err := errors.Join(
+		l.tell(kindVote, at, encode(l.vote(0, cmtproto.PrevoteType, types.BlockID{}).ToProto())),
+		l.tell(kindPolka, at, polkaFrame(l.votes(3, cmtproto.PrevoteType, block)).body()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	l.await("the polka", func() bool {
+		return l.victim.consensus.GetRoundState().Votes.Prevotes(0).HasTwoThirdsMajority()
+	})
+}
+
+func TestAFloodOfForgedVotesIsCutShort(t *testing.T) {
+	t.Parallel()
+	l := newLiar(t)
+	for range 1000 {
+		v := l.vote(1, cmtproto.PrevoteType, types.BlockID{})
+		v.Signature[rand.N(32)]++
+		if errors.Is(l.tell(kindVote, position{height: 1}, encode(v.ToProto())), errFlooding) {
+			return
+		}
+	}
+	t.Error("the flood went on")
+}
+
+func TestAStrangerGetsNoLink(t *testing.T) {
+	t.Parallel()
+	l := newLiar(t)
+	_, key, _ := ed25519.GenerateKey(nil)
+	cfg := l.victim.cfg
+	stranger, err := mesh.Listen("127.0.0.1:0", key, []mesh.Member{mesh.Member(cfg.Members[cfg.Self])})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer stranger.Close()
+	service := newPeers(l.victim).service()
+	if link, err := stranger.Dial(t.Context(), 0, service); err == nil {
+		if _, err := readFrame(link, 1, patience); err == nil {
+			t.Error("a stranger was told the node's status")
+		}
+	}
+	link, err := l.mesh.Dial(t.Context(), cfg.Self, service)
+	if err == nil {
+		_, err = readFrame(link, 1, patience)
+	}
+	if err != nil {
+		t.Errorf("a member got %v", err)
+	}
+}
+
+func TestTheSignerUsesEachSlotOnce(t *testing.T) {
+	t.Parallel()
+	_, key, _ := ed25519.GenerateKey(nil)
+	fs := vfs.NewCrashableMem()
+	restart := func() *signer {
+		fs = fs.CrashClone(vfs.CrashCloneCfg{})
+		d, err := openDisk("log", fs, slog.New(slog.DiscardHandler))
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { d.close() })
+		s, err := newSigner(key, d, time.Now)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return s
+	}
+	vote := func(height int64, block string) *cmtproto.Vote {
+		return &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: height, BlockID: cmtproto.BlockID{Hash: bytes.Repeat([]byte(block), 32)}}
+	}
+	expect := func(s *signer, v *cmtproto.Vote, want error) {
+		t.Helper()
+		if err := s.SignVote("test", v); !errors.Is(err, want) {
+			t.Fatalf("height %d: got %v, want %v", v.Height, err, want)
+		}
+	}
+	s, first, again := restart(), vote(5, "a"), vote(5, "a")
+	s.clearAbove(4)
+	expect(s, vote(4, "a"), errNotCleared)
+	expect(s, first, nil)
+	if err := s.disk.sync(); err != nil {
+		t.Fatal(err)
+	}
+
+	s = restart()
+	s.clearOnly("test", 5)
+	expect(s, vote(5, "b"), errSignedAlready)
+	expect(s, again, nil)
+	if !bytes.Equal(first.Signature, again.Signature) {
+		t.Error("a replayed vote differs from the first")
+	}
+	expect(s, vote(6, "a"), errNotCleared)
+
+	// A peer shows a vote that the disk forgot, which rules out the exception.
+	s.witness(&types.Vote{Type: cmtproto.PrevoteType, Height: 7})
+	s.clearOnly("test", 7)
+	expect(s, vote(7, "a"), errNotCleared)
+}
+
+func FuzzFrames(f *testing.F) {
+	l := newLiar(f)
+	parts, commit := l.decide("entry")
+	part, _ := parts.GetPart(0).ToProto()
+	proposal := types.NewProposal(1, 0, -1, commit.BlockID).ToProto()
+	proposal.Signature = ed25519.Sign(l.configs[l.self].Key, types.ProposalSignBytes(l.state.ChainID, proposal))
+	commit.Round++ // So that the victim stays at the height being fuzzed.
+	f.Add(byte(kindStatus), []byte{1})
+	f.Add(byte(kindProposal), encode(proposal))
+	f.Add(byte(kindPart), encode(part))
+	f.Add(byte(kindVote), encode(l.vote(1, cmtproto.PrevoteType, commit.BlockID).ToProto()))
+	f.Add(byte(kindPolka), polkaFrame(l.votes(3, cmtproto.PrecommitType, commit.BlockID)).body())
+	f.Add(byte(kindDecided), encodeDecided(parts, commit))
+	f.Fuzz(func(t *testing.T, k byte, body []byte) {
+		l.victim.gossip.mu.Lock()
+		clear(l.victim.gossip.open.fresh)
+		l.victim.gossip.mu.Unlock()
+		_ = l.tell(kind(k), position{height: 1}, body)
+		if err := l.victim.Err(); err != nil {
+			t.Fatal(err)
+		}
+	})
+}

@@ -1,0 +1,180 @@
+package order
+
+import (
+	"errors"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// All these tests also fail if any key signs twice. See watchVotes.
+
+// busy keeps the nodes voting for a moment, and returns mid-height.
+func (c *cluster) busy(nodes ...int) {
+	for end := time.Now().Add(rand.N(150 * time.Millisecond)); time.Now().Before(end); time.Sleep(time.Millisecond) {
+		c.append(nodes[rand.N(len(nodes))])
+	}
+}
+
+func TestWhatWasReadSurvivesAPowerLossEverywhere(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	for i := range c.configs {
+		c.configs[i].Pace = time.Nanosecond // So that the power fails amid the votes.
+	}
+	c.run()
+	for range 5 {
+		c.busy(c.all()...)
+		before := c.agree(0)
+		c.cutPower(c.all()...)
+		restarted := time.Now()
+		c.run().order(1)
+		t.Log("resumed after", time.Since(restarted))
+		for _, b := range before {
+			if after := c.block(2, b.Height); !after.Time.Equal(b.Time) || len(after.Entries) != len(b.Entries) {
+				t.Fatalf("block %+v became %+v", b, after)
+			}
+		}
+	}
+	c.agree(c.all()...)
+}
+
+func TestAnyNodesMayLosePower(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4).run()
+	for count := range 4 {
+		down := rand.Perm(4)[:1+count%3]
+		c.busy(c.all()...)
+		c.cutPower(down...)
+		c.start(down...)
+		c.awaitVoting(down...)
+	}
+	c.order(c.all()...)
+	c.agree(c.all()...)
+}
+
+func TestAnOldOrEmptyDiskSignsOnlyAboveItsNonce(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	founding := c.image(0)
+	c.run().order(0)
+	old := c.image(0)
+	for _, lose := range []func(){
+		func() { c.disks[0] = old },
+		func() { c.disks[0] = founding },
+		func() { c.wipe(0) },
+	} {
+		c.order(c.all()...)
+		signed := c.nodes[0].Head()
+		c.stop(0)
+		lose()
+		c.start(0)
+		c.awaitVoting(0)
+		if from := c.nodes[0].clearance.heldAt + 1; from <= int64(signed) {
+			t.Errorf("signs from height %d, having reached %d before", from, signed)
+		}
+	}
+	c.stop(1) // Now nothing is decided without node 0.
+	c.order(0)
+	c.agree(0, 2, 3)
+}
+
+func TestAnEmptyDiskCannotReviveAHaltedLog(t *testing.T) {
+	t.Parallel()
+	for name, empty := range map[string]func(*cluster){
+		"wiped":       func(c *cluster) { c.wipe(0) },
+		"as it began": func(c *cluster) { c.disks[0] = vfs.NewCrashableMem() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 4).run()
+			c.order(c.all()...)
+			c.stop(0, 1)
+			empty(c)
+			c.start(0)
+			entry := c.append(2)
+			c.await("the halt", func() bool {
+				return c.nodes[0].Head() == c.nodes[2].Head() && c.nodes[0].progress.get().halted()
+			})
+			time.Sleep(time.Second)
+			if c.nodes[0].signer.hasSigned() {
+				t.Fatal("an empty disk signed without its nonce on the log")
+			}
+			c.start(1) // An intact disk can.
+			c.find(0, entry)
+			c.awaitVoting(0, 1)
+		})
+	}
+}
+
+func TestANodeFarBehindCanReviveTheLog(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4).run()
+	c.order(c.all()...)
+	c.stop(0)
+	for c.nodes[1].Head() < maxServedBlocks+10 {
+		c.order(1)
+	}
+	c.stop(1)
+	c.start(0)
+	c.order(0)
+	c.agree(0, 2, 3)
+}
+
+func TestTheNewerTwinTakesOverAndTheOlderStops(t *testing.T) {
+	t.Parallel()
+	for name, disk := range map[string]func(*cluster) vfs.FS{
+		"copied disk": func(c *cluster) vfs.FS { return c.image(0) },
+		"empty disk":  func(*cluster) vfs.FS { return vfs.NewCrashableMem() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 4).run()
+			c.order(c.all()...)
+			twin := c.configs[0]
+			twin.Listen = freeAddr(t)
+			c.configs, c.disks, c.nodes = append(c.configs, twin), append(c.disks, disk(c)), append(c.nodes, nil)
+			c.start(4)
+			c.await("the takeover", func() bool {
+				c.busy(1, 2, 3)
+				return c.nodes[4].Voting() && c.nodes[0].Err() != nil
+			})
+			if err := c.nodes[0].Err(); !errors.Is(err, ErrDisplaced) {
+				t.Errorf("the older twin says %v", err)
+			}
+			older := c.nodes[0]
+			c.stop(0, 1)
+			if last, from := older.signer.last.Slot.Height, c.nodes[4].clearance.heldAt+1; last >= from {
+				t.Errorf("one twin signed at height %d, and the other may from %d", last, from)
+			}
+			c.order(4)
+			c.agree(4, 2, 3)
+		})
+	}
+}
+
+func TestAFailingDiskStopsItsNodeAlone(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	var broken atomic.Bool
+	c.disks[0] = errorfs.Wrap(c.disks[0], errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if broken.Load() && op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".log") {
+			return errors.New("no space left on device")
+		}
+		return nil
+	}))
+	c.run()
+	broken.Store(true)
+	c.await("the failure", func() bool { return c.nodes[0].Err() != nil })
+	if err := c.nodes[0].Err(); !strings.Contains(err.Error(), "no space left") {
+		t.Errorf("the node says %v", err)
+	}
+	c.order(1, 2, 3)
+	_ = c.nodes[0].Close() // It fails too, but returns.
+	c.nodes[0] = nil
+}
