@@ -1,5 +1,7 @@
 package record
 
+import "time"
+
 // A Proposal is a leader's answer, with what it relied on.
 type Proposal struct {
 	_        struct{} `cbor:",toarray"`
@@ -113,6 +115,9 @@ func (t Trouble) String() string {
 	}
 	return "none"
 }
+
+// UnableEvery is how often a validator in trouble says so.
+const UnableEvery = 2 * time.Second
 
 // An Unable is neither agreement nor dissent. Its sender keeps trying, and
 // repeats it for as long as the trouble lasts.

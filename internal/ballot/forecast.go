@@ -1,0 +1,110 @@
+package ballot
+
+// Certain is the scale of chances in a forecast.
+const Certain = 10_000
+
+// A Forecast guesses how seats will vote, to call neither too few nor too many.
+// A bad guess costs time or seats. It cannot change a verdict, which only the
+// ladder's bars give.
+type Forecast struct {
+	// Miss is how often, out of Certain, a seat has lately failed to endorse
+	// a proposal that went on to pass.
+	Miss int
+	// Caution is the margin wanted, in tenths of a standard deviation.
+	Caution int
+	// Stride bounds a climb, as a multiple of the seats called; 0 is no bound.
+	Stride int
+}
+
+// trust is how many votes the belief that a proposal is right is worth.
+const trust = 6
+
+// outlook is a forecast for one ballot, having seen some of its votes.
+type outlook struct {
+	agree, dissent int // chances, for each seat yet to vote
+	seen           int // votes behind those chances; 0 if they are taken as exact
+	caution        int
+}
+
+func (f Forecast) given(t Tally) outlook {
+	c := t.Count()
+	o := outlook{agree: Certain - f.Miss, caution: f.Caution}
+	if c[Dissented] > 0 {
+		o.seen = c[Agreed] + c[Dissented] + trust
+		o.dissent = Certain * c[Dissented] / o.seen
+		// The usual misses may be these very dissents; do not count them twice.
+		o.agree = min(o.agree, Certain-o.dissent-f.Miss/2)
+	}
+	return o
+}
+
+// expects reports whether have votes, and more seats that each add one with
+// that chance, should reach the bar with the margin wanted.
+func (o outlook) expects(have, more, chance, bar int) bool {
+	if !reaches(have+more, bar) {
+		return false
+	}
+	chance = max(chance, 0)
+	lead := int64(have-bar)*Certain + int64(more*chance) + Certain/2
+	variance := int64(more) * int64(chance) * int64(Certain-chance)
+	if o.seen > 0 {
+		variance += variance * int64(more) / int64(o.seen) // the chance is itself a guess
+	}
+	return lead >= 0 && 100*lead*lead >= int64(o.caution*o.caution)*variance
+}
+
+// decides reports whether a rung should be decided once more of its seats vote.
+func (o outlook) decides(r Rung, c Count, more int) bool {
+	return o.expects(c[Agreed], more, o.agree, r.Pass) || o.expects(c[Dissented], more, o.dissent, r.Fall)
+}
+
+// splits reports whether a rung should show that both sides are honest.
+func (o outlook) splits(r Rung, c Count, more int) bool {
+	o.caution = 0
+	return o.expects(c[Agreed], more, o.agree, r.Rare) && o.expects(c[Dissented], more, o.dissent, r.Rare)
+}
+
+// Covered reports whether the votes already committed should decide a rung,
+// so that nobody else need be waited for.
+func (f Forecast) Covered(l Ladder, t Tally) bool {
+	return f.anyRung(l, t, func(c Count) int { return c[Hidden] })
+}
+
+// Enough reports whether the seats already called are more likely than not to
+// decide a rung.
+func (f Forecast) Enough(l Ladder, t Tally) bool {
+	f.Caution = 0
+	return f.anyRung(l, t, Count.Expected)
+}
+
+func (f Forecast) anyRung(l Ladder, t Tally, more func(Count) int) bool {
+	o := f.given(t)
+	for _, r := range l {
+		if r.Seats > len(t) {
+			break
+		}
+		if c := t.first(r.Seats); o.decides(r, c, more(c)) || o.splits(r, c, more(c)) {
+			return true
+		}
+	}
+	return false
+}
+
+// Next returns how many seats to have called: the lowest higher rung that
+// should end the ballot, or else the highest within a stride. Each climb costs
+// a model's latency and two trips through the log, so climbs are few and wide.
+func (f Forecast) Next(l Ladder, t Tally) int {
+	o := f.given(t)
+	higher := l.Above(len(t))
+	next := higher[0].Seats
+	for _, r := range higher {
+		if f.Stride > 0 && len(t) > 0 && r.Seats > f.Stride*len(t) {
+			break
+		}
+		next = r.Seats
+		if c := t.first(r.Seats); o.decides(r, c, c.Expected()) || o.splits(r, c, c.Expected()) {
+			break
+		}
+	}
+	return next
+}

@@ -1,0 +1,180 @@
+// Package ballot is the arithmetic of agreement: who is seated, how many of
+// them must be of one mind, and how many more to call when they are not.
+//
+// It knows nothing of questions, and uses only integers, since every node
+// must reach the same numbers.
+package ballot
+
+import (
+	"math/big"
+	"slices"
+)
+
+const (
+	// OrdinaryRisk is the chance that liars may decide a ballot that moves no
+	// money by itself, and for which the remedy is an appeal.
+	OrdinaryRisk = 0.02
+	// splitRisk is the chance that liars may make a clear question look split.
+	splitRisk = 0.002
+)
+
+// A Rung is one size at which a ballot can be decided. Its bars count among
+// the first Seats seats, silent or not, so silence helps neither side. A bar
+// of 0 cannot be reached.
+type Rung struct {
+	_     struct{} `cbor:",toarray"`
+	Seats int
+	Pass  int // agreeing seats that pass the proposal
+	Fall  int // dissenting seats that reject it
+	Rare  int // if both sides have this many, honest validators really differ
+}
+
+// A Ladder is a ballot's rungs, smallest first. Ladders are shared: copy one
+// before changing it.
+type Ladder []Rung
+
+// Above returns the rungs with more than that many seats, or else the last.
+func (l Ladder) Above(seats int) Ladder {
+	for len(l) > 1 && l[0].Seats <= seats {
+		l = l[1:]
+	}
+	return l
+}
+
+// At returns the highest rung that so many seats fill, or else the first.
+func (l Ladder) At(seats int) Rung {
+	for len(l) > 1 && l[1].Seats <= seats {
+		l = l[1:]
+	}
+	return l[0]
+}
+
+// Top returns the last rung.
+func (l Ladder) Top() Rung { return l[len(l)-1] }
+
+// Majority returns the plain ladder: one rung, decided by over half of it.
+func Majority(seats int) Ladder {
+	return Ladder{{Seats: seats, Pass: seats/2 + 1, Fall: seats/2 + 1}}
+}
+
+// Liars returns the most faulty validators that a network tolerates.
+func Liars(validators int) int { return (validators - 1) / 3 }
+
+// A Population is what seats are drawn from.
+type Population struct {
+	Pool      int // those drawn first: all but the leader and the benched
+	Everyone  int // all but the leader
+	Liars     int // all assumed to be in the pool, so benching the honest gains them nothing
+	Committee int // seats on the first rung
+}
+
+// PopulationOf describes a network in which some validators are benched.
+func PopulationOf(validators, benched, committee int) Population {
+	return Population{Pool: validators - 1 - benched, Everyone: validators - 1, Liars: Liars(validators), Committee: committee}
+}
+
+// sizes doubles the committee and adds one, as far as the pool goes, and ends
+// with everyone. One more rung follows the third, since that is about where an
+// audit can first pass with a few seats silent.
+func (p Population) sizes() []int {
+	var sizes []int
+	for n := p.Committee; n <= p.Pool; n = 2*n + 1 {
+		if sizes = append(sizes, n); len(sizes) == 3 {
+			sizes = append(sizes, n+n/3+1)
+		}
+	}
+	// A rung that holds nearly everyone would save few seats and cost a step.
+	sizes = slices.DeleteFunc(sizes, func(n int) bool {
+		return n > p.Pool || n >= p.Everyone || n > p.Committee && 10*n > 9*p.Everyone
+	})
+	return append(sizes, p.Everyone)
+}
+
+// Terms are a contract's say in a ladder.
+type Terms struct {
+	Risk      float64 // that liars pass a false proposal
+	TwoThirds bool    // no bar is under two thirds of its seats; otherwise 60%
+}
+
+func (t Terms) floor(seats int) int {
+	if t.TwoThirds {
+		return (2*seats + 2) / 3
+	}
+	return (3*seats + 4) / 5
+}
+
+// A Table computes and remembers the ladders of one population. It is not
+// safe for concurrent use.
+type Table struct {
+	Population
+	rungs   []odds
+	ladders map[Terms]Ladder
+}
+
+// NewTable does the costly part once: a few milliseconds for 400 validators.
+func NewTable(p Population) *Table {
+	t := &Table{Population: p, ladders: make(map[Terms]Ladder)}
+	for _, seats := range p.sizes() {
+		t.rungs = append(t.rungs, oddsOf(seats, max(p.Pool, seats), p.Liars))
+	}
+	return t
+}
+
+// Ladder returns the ladder for those terms. Passing takes their risk; falling
+// always takes the ordinary one, or liars could use up a question's rounds.
+func (t *Table) Ladder(terms Terms) Ladder {
+	if l, ok := t.ladders[terms]; ok {
+		return l
+	}
+	pass, fall := t.bars(terms), t.bars(Terms{OrdinaryRisk, terms.TwoThirds})
+	l := make(Ladder, len(t.rungs))
+	for i, o := range t.rungs {
+		l[i] = Rung{Seats: o.seats, Pass: pass[i], Fall: fall[i], Rare: o.least(1, exactly(splitRisk))}
+	}
+	t.ladders[terms] = l
+	return l
+}
+
+// bars gives each rung that can pass half of the risk that is left, so that
+// all of them together stay within it. The last rung's bar is the floor
+// whatever its risk: a higher one would let a third block every answer.
+func (t *Table) bars(terms Terms) []int {
+	bars := make([]int, len(t.rungs))
+	left := exactly(terms.Risk)
+	last := len(bars) - 1
+	for i, o := range t.rungs[:last] {
+		half := new(big.Rat).Quo(left, big.NewRat(2, 1))
+		if bars[i] = o.least(terms.floor(o.seats), half); bars[i] > 0 {
+			left = half
+		}
+	}
+	bars[last] = terms.floor(t.Everyone)
+	return bars
+}
+
+// Chance returns how likely liars are to reach a rung's bar to pass. Like
+// Bound, it is for people, and decides nothing.
+func (t *Table) Chance(r Rung) float64 {
+	i := slices.IndexFunc(t.rungs, func(o odds) bool { return o.seats == r.Seats })
+	if i < 0 || r.Pass == 0 {
+		return 0
+	}
+	chance, _ := new(big.Rat).SetFrac(t.rungs[i].atLeast[r.Pass], t.rungs[i].atLeast[0]).Float64()
+	return chance
+}
+
+// Bound returns the most that liars' chance of passing a false proposal can
+// be, over the whole ladder. In a small network it may exceed the risk asked for.
+func (t *Table) Bound(l Ladder) (bound float64) {
+	for _, r := range l {
+		bound += t.Chance(r)
+	}
+	return bound
+}
+
+// Reach returns the least risk that a network of this size can offer: that of
+// asking everyone.
+func Reach(validators, committee int) float64 {
+	t := NewTable(PopulationOf(validators, 0, committee))
+	return t.Chance(t.Ladder(Terms{Risk: OrdinaryRisk}).Top())
+}

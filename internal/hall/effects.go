@@ -1,0 +1,118 @@
+package hall
+
+import (
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A Block is one step of the log, as the hall needs it.
+type Block struct {
+	Height   uint64
+	Time     time.Time
+	Proposer record.Validator
+	Batches  []record.Verified // the hall ignores their shares and nonces
+	Seals    []Seal            // those that this block's shares completed, lowest first
+	// BadShares names validators whose shares in this block proved false.
+	BadShares []record.Validator
+}
+
+// A Seal is, to the hall, a number that nobody could know or choose before
+// honest validators had applied the block at Height.
+type Seal struct {
+	Height uint64
+	Seed   record.Digest
+}
+
+// Effects are what applying a block asks of the caller. The questions in them
+// belong to the hall until they have ended, so read them before the next Apply.
+type Effects struct {
+	Now     Moment
+	Replies []Reply     // one for each request, in order
+	Duties  []Duty      // in order, for the validators that this hall serves
+	Changed []*Question // open questions whose round, status, answer or appeals changed; may repeat
+	Ended   []*Question // in order; the hall has forgotten them, so archive them before the next Apply
+
+	// NeedsSeal is set when a receipt, a result or a draw depends on the seal
+	// of this height. Every node must then sign it.
+	NeedsSeal bool
+}
+
+// A Reply says what became of a request. A repeat of one that was taken is
+// taken again, to no further effect, and so earns a receipt of its own.
+type Reply struct {
+	Request  record.Digest
+	Question record.QuestionID // for Ask and Appeal
+	Refusal  *Refusal          // nil if it was taken
+}
+
+// A Refusal is why a request changed nothing.
+type Refusal struct {
+	Code   RefusalCode
+	Field  string // the part of the request at fault
+	Detail string // the problem and its fix
+}
+
+func (r *Refusal) Error() string { return r.Field + ": " + r.Detail }
+
+// A RefusalCode sorts refusals by what the sender can do about them.
+type RefusalCode uint8
+
+const (
+	Unsigned  RefusalCode = iota + 1 // a carrier can cause this one, so it says nothing about the true request
+	Forbidden                        // the application may not do this
+	NotFound
+	Invalid
+	Conflict // the key or name is taken by something different
+	TooLate  // no appeal can be heard now
+	NoAllowance
+	Full // too many questions are open
+)
+
+// A Duty is work that the hall hands to one validator.
+type Duty struct {
+	Kind DutyKind
+	To   record.Validator
+	*Matter
+	Commitment record.Commitment // for Reveal: what the validator has on the log
+}
+
+// A DutyKind says what to do about a matter.
+type DutyKind uint8
+
+const (
+	Lead    DutyKind = iota // read and propose
+	Sit                     // read, and commit once there is a proposal; repeated when it arrives
+	Reveal                  // open the commitment
+	Release                 // the ballot needs nothing more
+)
+
+func (k DutyKind) String() string { return [...]string{"lead", "sit", "reveal", "release"}[k] }
+
+// A Matter describes a ballot to those who work on it. It never changes, so
+// it may be shared between goroutines.
+type Matter struct {
+	Ballot   record.BallotID
+	Class    BallotKind
+	Question record.QuestionID
+	Contract string
+	Args     []byte
+	Case     *contract.Case
+	Leader   record.Validator
+	Proposal *Proposal // nil until the leader has made it
+	Draw     Draw      // see [Hall.Foresee]
+	Ladder   ballot.Ladder
+
+	Asked  Clock // when the question reached the log
+	Began  Clock // when this round's reading began
+	Behind int   // outcomes that were waiting on its contract
+}
+
+// An Archive remembers the questions that the hall has forgotten.
+type Archive interface {
+	// Ended returns the digest of the request that asked a question, and the
+	// height at which it ended. It must not guess: if it cannot tell, it panics.
+	Ended(record.QuestionID) (request record.Digest, height uint64, ok bool)
+}

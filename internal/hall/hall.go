@@ -1,0 +1,182 @@
+// Package hall is the protocol: a deterministic state machine that every node
+// runs over the same log. Records go in; duties and results come out.
+//
+// It has no clock, goroutine, disk or socket, and map order never shapes what
+// it does. To read it from top to bottom:
+//
+//	question.go  what it remembers
+//	effects.go   what goes in and comes out
+//	hall.go      the order in which a block is applied
+//	requests.go  what applications may ask for
+//	round.go     leaders, proposals, acceptance, audits and appeals
+//	seating.go   seeds, draws and duties
+//	voting.go    commit, then reveal
+//	steering.go  when a ballot closes, climbs, waits or ends
+//	docket.go    finality in order, and settlement
+//	standing.go  who is present, and who is benched
+//	pace.go      the hall's clock, and deadlines that follow the network
+package hall
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A Host is what a hall needs from the node that runs it. None of it may
+// change what the hall decides.
+type Host struct {
+	Archive Archive
+	// Serves says whose duties to report; nil means nobody's.
+	Serves func(record.Validator) bool
+	// Signed checks a request's signature; nil means [record.Request.SignedBy].
+	// A node may have done the work ahead of time.
+	Signed func(*record.Request, ed25519.PublicKey) bool
+}
+
+// A Hall holds all open questions and all contracts. Apply must not run at the
+// same time as any other method; the others may run together.
+type Hall struct {
+	cfg  Config
+	host Host
+	state
+
+	// All that follows can be rebuilt from the state.
+	live    []*Ballot // the open ballots, by id, and some that have just been decided
+	ballots map[record.BallotID]*Ballot
+	tables  map[int]*ballot.Table // by the number benched
+	spread  spread
+	out     Effects // of the block being applied
+	tally   ballot.Tally
+}
+
+// state is all that a snapshot holds.
+type state struct {
+	At         Moment
+	Pace       pace
+	NewestSeal Seal
+	LastBallot record.BallotID
+	Turns      []turn       // the latest proposers, newest first
+	Windows    []openWindow // oldest first; all are equally long
+
+	Accounts  map[string]*account
+	Templates map[string]*Template
+	Contracts map[string]*Contract
+	Questions map[record.QuestionID]*Question
+
+	Members  []Standing
+	Bench    ballot.Bench
+	Reviewed Clock
+}
+
+// New returns the hall of a network on whose log nothing has happened yet.
+func New(network record.Network, cfg Config, host Host) (*Hall, error) {
+	if err := cfg.Check(); err != nil {
+		return nil, err
+	}
+	if host.Serves == nil {
+		host.Serves = func(record.Validator) bool { return false }
+	}
+	if host.Signed == nil {
+		host.Signed = func(r *record.Request, key ed25519.PublicKey) bool { return r.SignedBy(network, key) }
+	}
+	h := &Hall{
+		cfg: cfg, host: host, spread: spreadOf(cfg.Members),
+		ballots: make(map[record.BallotID]*Ballot),
+		tables:  make(map[int]*ballot.Table),
+		state: state{
+			Pace:       firstPace(),
+			NewestSeal: Seal{Seed: record.Digest(network)},
+			Accounts:   make(map[string]*account),
+			Templates:  make(map[string]*Template),
+			Contracts:  make(map[string]*Contract),
+			Questions:  make(map[record.QuestionID]*Question),
+			Members:    make([]Standing, len(cfg.Members)),
+		},
+	}
+	for _, app := range cfg.Applications {
+		h.Accounts[app.Name] = &account{Application: app}
+	}
+	return h, nil
+}
+
+// Apply takes the next block. Its records all count before any deadline is
+// looked at, and where a vote stands within the block changes no verdict.
+func (h *Hall) Apply(block Block) Effects {
+	if block.Height != h.At.Height+1 {
+		panic(fmt.Sprintf("hall: blocks must come in order: got %d after %d", block.Height, h.At.Height))
+	}
+	elapsed := h.tick(block)
+	h.out = Effects{Now: h.At}
+	h.noteTurn(block.Proposer)
+	h.callRoll(block, elapsed)
+	for _, seal := range block.Seals {
+		h.onSeal(seal)
+	}
+	for _, batch := range block.Batches {
+		h.onBatch(batch)
+	}
+	h.steerBallots()
+	h.closeWindows()
+	h.reviewStanding()
+	h.Pace.settle(h.cfg.OutageLimit)
+
+	out := h.out
+	h.out = Effects{}
+	return out
+}
+
+func (h *Hall) onBatch(batch record.Verified) {
+	if int(batch.From) >= len(h.Members) {
+		return
+	}
+	for i := range batch.Requests {
+		h.onRequest(&batch.Requests[i])
+	}
+	for _, reveal := range batch.Reveals {
+		h.onReveal(batch.From, reveal)
+	}
+	if !h.fromThisLife(batch) {
+		return
+	}
+	for _, proposal := range batch.Proposals {
+		h.onProposal(batch.From, proposal)
+	}
+	for _, commit := range batch.Commits {
+		h.onCommit(batch.From, commit)
+	}
+	for _, unable := range batch.Unables {
+		h.onUnable(batch.From, unable)
+	}
+}
+
+// Now returns the moment of the last block applied.
+func (h *Hall) Now() Moment { return h.At }
+
+// Open counts the questions that have not ended.
+func (h *Hall) Open() int { return len(h.Questions) }
+
+// Question returns a question that has not ended, or nil.
+func (h *Hall) Question(id record.QuestionID) *Question { return h.Questions[id] }
+
+// Contract returns a contract, or nil.
+func (h *Hall) Contract(id string) *Contract { return h.Contracts[id] }
+
+// Template returns a template, or nil.
+func (h *Hall) Template(name string) *Template { return h.Templates[name] }
+
+// Application returns an enrolled application.
+func (h *Hall) Application(name string) (record.Application, bool) {
+	if a := h.Accounts[name]; a != nil {
+		return a.Application, true
+	}
+	return record.Application{}, false
+}
+
+// Standings returns a copy of every validator's standing.
+func (h *Hall) Standings() []Standing { return slices.Clone(h.Members) }
+
+func (h *Hall) changed(q *Question) { h.out.Changed = append(h.out.Changed, q) }

@@ -1,0 +1,136 @@
+package hall
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// plainPatience is every deadline under the plain rules.
+const plainPatience = 8 * time.Second
+
+// firstReading is assumed of a template until its questions show otherwise.
+var firstReading = gauge{Typical: 3 * time.Second}
+
+// pace is how fast the network has lately been. Deadlines follow it, so they
+// suit a laptop and a world-wide network alike, and stretch under load.
+type pace struct {
+	Tick   Clock // between blocks
+	Step   gauge // from a duty to its record on the log, when there is no work to do
+	Misses int   // see [ballot.Forecast]; scaled by missMemory
+	Latest int64 // the latest block time seen, in Unix milliseconds
+
+	sampled []*gauge
+}
+
+// missMemory is about how many ballots the rate of misses is averaged over.
+const missMemory = 256
+
+func firstPace() pace {
+	return pace{Tick: 500 * time.Millisecond, Step: gauge{Typical: time.Second}, Misses: missMemory * ballot.Certain / 50}
+}
+
+// A gauge follows the median of a delay. A third of liars cannot move a
+// median far, however slow they choose to be.
+type gauge struct {
+	Typical Clock
+	samples []Clock // from the block being applied
+}
+
+func (p *pace) observe(g *gauge, delay Clock) {
+	if len(g.samples) == 0 {
+		p.sampled = append(p.sampled, g)
+	}
+	g.samples = append(g.samples, max(delay, 0))
+}
+
+// settle moves each gauge toward the block's median, further if it had more samples.
+func (p *pace) settle(limit Clock) {
+	for _, g := range p.sampled {
+		slices.Sort(g.samples)
+		median := min(g.samples[len(g.samples)/2], 4*g.Typical+time.Second, limit)
+		g.Typical += (median - g.Typical) * Clock(min(len(g.samples), 8)) / 64
+		g.samples = g.samples[:0]
+	}
+	p.sampled = p.sampled[:0]
+}
+
+// noteMisses learns how many seats fail to endorse a proposal that passes.
+func (p *pace) noteMisses(b *Ballot) {
+	if b.Kind != CommitteeBallot || b.Verdict != ballot.Passed {
+		return
+	}
+	agreed, missed := 0, 0
+	for i := range b.Seats {
+		if seat := &b.Seats[i]; seat.Vote == record.Agree {
+			agreed++
+		} else if seat.Overdue || seat.Vote.Dissents() {
+			missed++
+		}
+	}
+	p.Misses += ballot.Certain*missed/(agreed+missed) - p.miss()
+}
+
+func (p *pace) miss() int { return p.Misses / missMemory }
+
+// tick advances the hall's clock by the time since the last block, but by no
+// more than a few usual blocks. So when a halted log resumes, no deadline or
+// window has run out unseen, and a jump in block time does no harm either.
+func (h *Hall) tick(block Block) (elapsed Clock) {
+	unix := block.Time.UnixMilli()
+	if !h.At.IsZero() {
+		most := min(max(2*h.Pace.Tick, 500*time.Millisecond), 5*time.Second)
+		elapsed = time.Duration(min(unix-h.Pace.Latest, most.Milliseconds())) * time.Millisecond
+	}
+	// The clock always moves, so no two blocks share a reading and none reads 0.
+	elapsed = max(elapsed, time.Millisecond)
+	h.Pace.Latest = unix
+	h.Pace.Tick += (elapsed - h.Pace.Tick) / 8
+	h.At = Moment{Height: block.Height, Clock: h.At.Clock + elapsed, Unix: unix}
+	return elapsed
+}
+
+func (h *Hall) quiet(q *Question) Clock { return max(q.terms.Template().Quiet, h.cfg.Rules.Quiet) }
+
+// reading is how long it usually takes to read and get a record on the log.
+func (q *Question) reading() Clock { return max(q.docket.template.Reading.Typical, time.Second) }
+
+// timeToLead grows with each leader that misses it, so that models slower
+// than the hall has seen cannot use up a question's rounds.
+func (h *Hall) timeToLead(q *Question) Clock {
+	if !h.cfg.Rules.Climb {
+		return plainPatience + h.quiet(q)
+	}
+	return q.reading()*Clock(2+q.roundsEnded(LeaderSilent)) + h.quiet(q)
+}
+
+// commitDue allows a seat to read from when it was called, and to look again
+// once it has the proposal.
+func (h *Hall) commitDue(b *Ballot, seat *Seat) Clock {
+	q := b.question
+	if !h.cfg.Rules.Climb {
+		return h.At.Clock + plainPatience + h.quiet(q)
+	}
+	read := seat.Since + 2*q.reading()
+	if b.Kind == CommitteeBallot {
+		read += h.quiet(q)
+	}
+	return max(read, h.At.Clock+q.reading())
+}
+
+func (h *Hall) timeToReveal() Clock {
+	if !h.cfg.Rules.Climb {
+		return plainPatience
+	}
+	return max(2*h.Pace.Step.Typical, time.Second)
+}
+
+// timeToMiss is how long a validator may go unheard before it counts as absent.
+func (h *Hall) timeToMiss() Clock { return max(h.Pace.Step.Typical*3/2, 750*time.Millisecond) }
+
+// timeToRecover leaves room for a judge in trouble to say so again.
+func (h *Hall) timeToRecover(q *Question) Clock {
+	return max(2*q.reading(), record.UnableEvery+h.timeToReveal()+time.Second)
+}

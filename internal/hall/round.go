@@ -1,0 +1,263 @@
+package hall
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+const (
+	// maxOutages is how many rounds may be lost to an outage before it counts as long.
+	maxOutages = 3
+	// maxSplits is how many split ballots a question may survive, where there
+	// is a reason to think that another leader would do better.
+	maxSplits = 2
+)
+
+// begin opens a question that has just reached the log.
+func (h *Hall) begin(q *Question) {
+	h.Questions[q.ID] = q
+	if _, err := q.terms.Brief(); err != nil {
+		h.giveUp(q, "the contract failed: "+err.Error())
+		return
+	}
+	if q.terms.Template().InOrder {
+		q.docket.Line = append(q.docket.Line, q.ID)
+	}
+	h.drawRound(q)
+}
+
+// drawRound starts a round with a fresh leader and committee. It uses the
+// newest seal, to save a step, and is keyed by what the application signed,
+// so whoever orders the log cannot try out positions. An applicant can still
+// try out keys, which is why a payout also needs an audit.
+func (h *Hall) drawRound(q *Question) {
+	draw := Draw{Height: h.NewestSeal.Height, Benched: h.Bench}
+	draw.Seed = seedFor(h.NewestSeal, q, len(q.Rounds)+1, CommitteeBallot, 0)
+	// A leader is trusted with nothing, so passing over the absent is safe.
+	order := draw.order(len(h.Members), 4)
+	first := slices.IndexFunc(order, func(v record.Validator) bool { return !h.absent(v) })
+	h.startRound(q, order[max(first, 0)], draw, h.At.Clock)
+}
+
+func (h *Hall) startRound(q *Question, leader record.Validator, draw Draw, reading Clock) {
+	q.Rounds = append(q.Rounds, &Round{Leader: leader, Began: h.At, Reading: reading})
+	ladder := h.ladder(q, draw, ballot.OrdinaryRisk)
+	if h.cfg.Rules.Climb && !slices.ContainsFunc(q.Rounds, func(r *Round) bool { return r.Proposal != nil }) {
+		// The first proposal may fall to a simple majority of the first rung.
+		// That is quick when a leader errs, and liars can use it only once.
+		ladder = slices.Clone(ladder)
+		ladder[0].Fall = ladder[0].Seats/2 + 1
+	}
+	b := h.callBallot(q, CommitteeBallot, draw, ladder)
+	b.Due = h.At.Clock + h.timeToLead(q)
+	h.assign(b, Lead, leader)
+	h.seat(b)
+	h.changed(q)
+}
+
+// nextRound ends the present round and, if the question has any left, starts
+// another. An answer that was accepted keeps its place on the contract meanwhile.
+func (h *Hall) nextRound(q *Question, end RoundEnd, detail string) {
+	r := q.round()
+	r.End, r.Detail = end, detail
+	if end == Overturned || end == SourcesMoved {
+		h.refund(r)
+	}
+	switch {
+	case end == Outage && q.roundsEnded(Outage) >= maxOutages:
+		h.giveUp(q, detail)
+		return
+	case len(q.Rounds) >= h.cfg.MaxRounds && end == BadProposal:
+		h.giveUp(q, "the contract failed: "+detail)
+		return
+	case len(q.Rounds) >= h.cfg.MaxRounds:
+		h.giveUp(q, fmt.Sprintf("no answer was agreed in %d rounds", len(q.Rounds)))
+		return
+	}
+	// The old duties are released only after the new ones are out, so that a
+	// validator in both rounds keeps the reading that it has under way.
+	defer h.closeRound(r)
+	if committee := r.Ballots[0]; end == LeaderSilent {
+		for _, seat := range committee.Seats {
+			if seat.Trouble == 0 && !h.absent(seat.Validator) && !q.ledBy(seat.Validator) {
+				// Nothing has been said yet, so the committee stays, and one
+				// of them leads with the reading that it has already done.
+				h.startRound(q, seat.Validator, committee.Draw, r.Reading)
+				return
+			}
+		}
+	}
+	h.drawRound(q)
+}
+
+func (h *Hall) closeRound(r *Round) {
+	r.Window = nil
+	for _, b := range r.Ballots {
+		if b.Verdict == ballot.Open {
+			h.closeBallot(b, ballot.Moot)
+		}
+	}
+}
+
+func (q *Question) roundsEnded(end RoundEnd) (n int) {
+	for _, r := range q.Rounds {
+		if r.End == end {
+			n++
+		}
+	}
+	return n
+}
+
+func (q *Question) splits() (n int) {
+	for _, r := range q.Rounds {
+		if slices.ContainsFunc(r.Ballots, func(b *Ballot) bool { return b.Kind != AppealBallot && b.Verdict == ballot.Split }) {
+			n++
+		}
+	}
+	return n
+}
+
+func (q *Question) ledBy(v record.Validator) bool {
+	return slices.ContainsFunc(q.Rounds, func(r *Round) bool { return r.Leader == v })
+}
+
+// onProposal takes the leader's first word, and tells the committee.
+func (h *Hall) onProposal(from record.Validator, p record.Proposal) {
+	b := h.ballots[p.Ballot]
+	if b == nil || b.Kind != CommitteeBallot || b.round.Leader != from {
+		return
+	}
+	q, r := b.question, b.round
+	if r.Proposal != nil {
+		if second, err := q.terms.Template().ParseAnswer(p.Answer); err != nil || string(second.JSON()) != string(r.Proposal.Answer) {
+			h.convict(from, "two proposals", b.ID, r.Proposal.At.Height, p.Answer[:min(len(p.Answer), record.MaxAnswer)])
+		}
+		return
+	}
+	proposal, err := q.admit(p, h.At)
+	if err != nil {
+		h.nextRound(q, BadProposal, err.Error())
+		return
+	}
+	r.Proposal = proposal
+	h.Pace.observe(&q.docket.template.Reading, h.At.Clock-r.Reading-h.quiet(q))
+	for i := range b.Seats {
+		h.expectCommit(b, &b.Seats[i])
+	}
+	b.Due, b.Stalled, b.touched = 0, 0, true
+	h.changed(q)
+}
+
+// admit checks a proposal against the contract, and works out its award.
+func (q *Question) admit(p record.Proposal, at Moment) (*Proposal, error) {
+	brief, _ := q.terms.Brief() // begin has checked it
+	if len(p.Answer) > record.MaxAnswer || len(p.Evidence) > record.MaxEvidence ||
+		slices.ContainsFunc(p.Evidence, func(e record.Evidence) bool {
+			return len(e.Passage) > record.MaxPassage || int(e.Source) >= len(brief.Sources)
+		}) {
+		return nil, fmt.Errorf("the proposal or its evidence is out of bounds")
+	}
+	answer, err := q.terms.Template().ParseAnswer(p.Answer)
+	if err != nil {
+		return nil, err
+	}
+	award, err := q.terms.Award(answer)
+	if err != nil {
+		return nil, err
+	}
+	canonical := answer.JSON()
+	return &Proposal{
+		Answer: canonical, Award: award, Evidence: p.Evidence, At: at,
+		parsed: answer, digest: record.ProposalDigest(q.ID, canonical),
+	}, nil
+}
+
+// onVerdict is where every ballot's end has its consequence.
+func (h *Hall) onVerdict(b *Ballot) {
+	q, r := b.question, b.round
+	against := Rejected
+	if !r.Accepted.IsZero() {
+		against = Overturned
+	}
+	if b.sourcesMoved() {
+		against = SourcesMoved
+	}
+	switch {
+	case b.Verdict == ballot.Lapsed:
+		h.nextRound(q, Outage, b.trouble())
+	case b.Verdict == ballot.Fell:
+		h.nextRound(q, against, "")
+	case b.Kind == AppealBallot:
+		// Upheld, or split: either way the outcome stands.
+		h.openWindow(q)
+		h.changed(q)
+		h.settle(q.docket)
+	case b.Verdict == ballot.Passed && r.Accepted.IsZero():
+		h.acceptInTurn(q)
+	case b.Verdict == ballot.Passed:
+		h.settle(q.docket)
+	case !h.cfg.Rules.Climb:
+		h.nextRound(q, against, "no majority")
+	case q.splits() <= maxSplits && (against == SourcesMoved || !b.awardDisputed()):
+		// A leader could split honest validators on purpose, with a number at
+		// the edge of the tolerance. That must not end an honest claim.
+		h.nextRound(q, against, "split")
+	default:
+		h.giveUp(q, "validators are split on the answer")
+	}
+}
+
+// accept makes the present round's proposal the question's outcome.
+func (h *Hall) accept(q *Question) {
+	r := q.round()
+	r.Accepted, q.Standing = h.At, len(q.Rounds)
+	if q.Status == Pending {
+		q.Status, q.Accepted = Accepted, h.At
+		q.docket.place(q)
+	}
+	if template := q.terms.Template(); h.cfg.Rules.Audit && (r.Proposal.Award > 0 || template.AuditAll) {
+		// Liars have shown their hand, and only now is it settled who checks.
+		draw := h.futureDraw()
+		h.callBallot(q, AuditBallot, draw, h.ladder(q, draw, min(template.Risk, ballot.OrdinaryRisk)))
+	}
+	h.openWindow(q)
+	h.changed(q)
+	h.settle(q.docket)
+}
+
+// appeal calls a ballot a rung above all that have heard the outcome, or adds
+// the appellant to the hearing that is under way.
+func (h *Hall) appeal(q *Question, a Appeal) {
+	r := q.round()
+	hearing := r.open(AppealBallot)
+	if hearing == nil {
+		heard := h.cfg.Committee
+		for _, b := range r.Ballots {
+			heard = max(heard, b.size(h))
+		}
+		ladder := h.ladder(q, r.Window.Draw, ballot.OrdinaryRisk).Above(heard)
+		if !h.cfg.Rules.Climb {
+			ladder = ballot.Majority(min(2*heard+1, len(h.Members)-1))
+		}
+		hearing = h.callBallot(q, AppealBallot, r.Window.Draw, ladder)
+		r.Window = nil
+	}
+	a.Ballot = hearing.ID
+	r.Appeals = append(r.Appeals, a)
+	h.changed(q)
+}
+
+// refund returns the allowance of an appellant whose appeal was under way, or
+// had just won, when the outcome fell.
+func (h *Hall) refund(r *Round) {
+	for _, b := range r.Ballots {
+		if b.Kind == AppealBallot && (b.Verdict == ballot.Open || b.Verdict == ballot.Fell) {
+			opener := slices.IndexFunc(r.Appeals, func(a Appeal) bool { return a.Ballot == b.ID })
+			app := h.Accounts[r.Appeals[opener].App]
+			app.Owed -= app.appealCost()
+		}
+	}
+}

@@ -1,0 +1,189 @@
+package hall
+
+import (
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// seedFor gives each ballot a seed of its own, from a seal and from nothing
+// that anyone could choose after seeing that seal.
+func seedFor(seal Seal, q *Question, round int, kind BallotKind, nth int) record.Digest {
+	return record.Hash("draw", seal.Seed[:], q.Request[:], record.Number(round), record.Number(kind), record.Number(nth))
+}
+
+// futureDraw returns a draw on the seal of the block being applied, which
+// nobody can know until honest validators have applied it too.
+func (h *Hall) futureDraw() Draw {
+	h.out.NeedsSeal = true
+	return Draw{Height: h.At.Height, Benched: h.Bench}
+}
+
+// onSeal completes the draws that were waiting for a seal.
+func (h *Hall) onSeal(seal Seal) {
+	if seal.Height > h.NewestSeal.Height {
+		h.NewestSeal = seal
+	}
+	fill := func(d *Draw, q *Question, kind BallotKind, nth int) bool {
+		waiting := d.Height == seal.Height && !d.known()
+		if waiting {
+			d.Seed = seedFor(seal, q, len(q.Rounds), kind, nth)
+		}
+		return waiting
+	}
+	for _, b := range h.live {
+		if b.Draw.Height == seal.Height && b.Verdict == ballot.Open {
+			nth := b.round.count(b.Kind) - 1
+			b.touched = fill(&b.Draw, b.question, b.Kind, nth) || b.touched
+		}
+	}
+	first, _ := slices.BinarySearchFunc(h.Windows, seal.Height, openWindow.compareHeight)
+	for _, w := range h.Windows[first:] {
+		if w.Opened.Height != seal.Height {
+			break
+		}
+		if q := h.stillOpen(w); q != nil {
+			fill(&q.round().Window.Draw, q, AppealBallot, q.round().count(AppealBallot))
+		}
+	}
+}
+
+func (r *Round) count(kind BallotKind) (n int) {
+	for _, b := range r.Ballots {
+		if b.Kind == kind {
+			n++
+		}
+	}
+	return n
+}
+
+func (d Draw) known() bool { return d.Seed != record.Digest{} }
+
+func (d Draw) order(validators, count int) []record.Validator {
+	return ballot.Order[record.Validator](d.Seed, validators, d.Benched, count)
+}
+
+// seats returns the first seats of the draw, which never include the leader.
+func (d Draw) seats(validators, count int, leader record.Validator) []record.Validator {
+	order := slices.DeleteFunc(d.order(validators, count+1), func(v record.Validator) bool { return v == leader })
+	return order[:min(count, len(order))]
+}
+
+// Foresee returns the first seats of the ballot, which anyone can work out.
+func (m *Matter) Foresee(validators, seats int) []record.Validator {
+	return m.Draw.seats(validators, seats, m.Leader)
+}
+
+// ladder returns the rungs of a ballot on q that is to run at that risk.
+func (h *Hall) ladder(q *Question, draw Draw, risk float64) ballot.Ladder {
+	if !h.cfg.Rules.Climb {
+		return ballot.Majority(min(h.cfg.Committee, len(h.Members)-1))
+	}
+	benched := draw.Benched.Len()
+	table := h.tables[benched]
+	if table == nil {
+		if len(h.tables) >= 4 {
+			clear(h.tables) // the bench changes slowly, and tables are large
+		}
+		table = ballot.NewTable(ballot.PopulationOf(len(h.Members), benched, h.cfg.Committee))
+		h.tables[benched] = table
+	}
+	return table.Ladder(ballot.Terms{Risk: risk, TwoThirds: q.terms.Template().TwoThirds})
+}
+
+// callBallot adds a ballot to the question's present round. Nobody is seated yet.
+func (h *Hall) callBallot(q *Question, kind BallotKind, draw Draw, ladder ballot.Ladder) *Ballot {
+	h.LastBallot++
+	b := &Ballot{ID: h.LastBallot, Kind: kind, Draw: draw, Ladder: ladder, Called: h.At, question: q, round: q.round(), touched: true}
+	b.round.Ballots = append(b.round.Ballots, b)
+	h.live = append(h.live, b)
+	h.ballots[b.ID] = b
+	return b
+}
+
+// size returns the rung that decided a ballot, or else the one that it is at.
+func (b *Ballot) size(h *Hall) int {
+	switch {
+	case b.Rung > 0:
+		return b.Rung
+	case len(b.Seats) > 0:
+		return len(b.Seats)
+	}
+	return h.forecast(b).Next(b.Ladder, nil)
+}
+
+// seat calls a ballot's first seats, if it has none and the time has come.
+func (h *Hall) seat(b *Ballot) {
+	if len(b.Seats) == 0 && b.Draw.known() && (b.round.Proposal != nil || h.cfg.Rules.Together) {
+		h.climb(b, b.size(h))
+	}
+}
+
+// climb calls more seats, until there are that many.
+func (h *Hall) climb(b *Ballot, seats int) {
+	b.Newest = len(b.Seats)
+	b.Seats = slices.Grow(b.Seats, seats-b.Newest)
+	for _, v := range b.Draw.seats(len(h.Members), seats, b.round.Leader)[b.Newest:] {
+		b.Seats = append(b.Seats, Seat{Validator: v, Since: h.At.Clock})
+		if b.round.Proposal != nil {
+			h.expectCommit(b, &b.Seats[len(b.Seats)-1])
+		} else {
+			h.assign(b, Sit, v)
+		}
+	}
+}
+
+func (b *Ballot) seatOf(v record.Validator) *Seat {
+	for i := range b.Seats {
+		if b.Seats[i].Validator == v {
+			return &b.Seats[i]
+		}
+	}
+	return nil
+}
+
+// assign hands a validator a duty, if this hall serves it.
+func (h *Hall) assign(b *Ballot, kind DutyKind, v record.Validator) {
+	if !h.host.Serves(v) {
+		return
+	}
+	if b.matter == nil || b.matter.Proposal != b.round.Proposal {
+		b.matter = b.describe()
+	}
+	h.out.Duties = append(h.out.Duties, b.duty(kind, v, b.matter))
+}
+
+func (b *Ballot) describe() *Matter {
+	q, r := b.question, b.round
+	return &Matter{
+		Ballot: b.ID, Class: b.Kind, Question: q.ID, Contract: q.Contract, Args: q.Args, Case: q.terms,
+		Leader: r.Leader, Proposal: r.Proposal, Draw: b.Draw, Ladder: b.Ladder,
+		Asked: q.Asked.Clock, Began: r.Reading, Behind: len(q.docket.Docket),
+	}
+}
+
+func (b *Ballot) duty(kind DutyKind, v record.Validator, m *Matter) Duty {
+	duty := Duty{Kind: kind, To: v, Matter: m}
+	if kind == Reveal {
+		duty.Commitment = b.seatOf(v).Commitment
+	}
+	return duty
+}
+
+// Duties returns all that a validator still owes, for a judge that is starting.
+func (h *Hall) Duties(v record.Validator) []Duty {
+	var duties []Duty
+	for _, b := range h.live {
+		switch seat := b.seatOf(v); {
+		case b.Verdict != ballot.Open:
+		case b.round.Proposal == nil && b.round.Leader == v:
+			duties = append(duties, b.duty(Lead, v, b.describe()))
+		case seat != nil && seat.Committed == 0:
+			duties = append(duties, b.duty(Sit, v, b.describe()))
+		case seat != nil && seat.Closed > 0 && seat.Revealed == 0:
+			duties = append(duties, b.duty(Reveal, v, b.describe()))
+		}
+	}
+	return duties
+}

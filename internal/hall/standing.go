@@ -1,0 +1,191 @@
+package hall
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+const (
+	reviewEvery = 5 * time.Second
+	// badReviews in a row bench a validator: longer than a pause or a restart.
+	badReviews = 3
+	// firstTerm on the bench doubles with each return to it, up to longestTerm.
+	firstTerm   = time.Minute
+	longestTerm = time.Hour
+	// keep bounds each list in a standing.
+	keep = 8
+)
+
+// A Standing is what the hall has seen of one validator. It buys speed, never
+// safety: the bars assume that every benched validator is honest.
+type Standing struct {
+	Benched bool
+	Absent  bool // its batches have stopped reaching the log
+
+	Agreed, Lost, Missed uint64 // clear votes on the winning and losing side; deadlines missed
+	Misconduct           []Misconduct
+
+	Heard        uint64 // the highest block that it is known to have applied
+	UnheardFor   Clock
+	UnheardIn    int            // blocks
+	Life         uint64         // the height of its latest Hello
+	Hellos       []record.Nonce // lest a replayed one count again
+	Good, Bad    int            // since the last review
+	Streak       int            // of bad reviews
+	Terms        int            // on the bench, lately
+	BenchedUntil Clock
+	Mistakes     []record.Digest // the sources that it has lately misread
+}
+
+// Misconduct is something that an honest validator never does. The proof is on
+// the log, in the batches that it signed.
+type Misconduct struct {
+	Kind     string
+	Ballot   record.BallotID
+	Height   uint64 // of the block with the offending record
+	Earlier  uint64 // of the block with the record that it contradicts, if any
+	Evidence []byte // the offending record, encoded
+}
+
+// absent reports whether a validator should not be waited for.
+func (h *Hall) absent(v record.Validator) bool { return h.cfg.Rules.Climb && h.Members[v].Absent }
+
+// callRoll finds who has dropped off the log. Everyone sends a share of each
+// seal, so a validator that stops is noticed within a couple of steps, well
+// before any deadline. Only blocks that hear from most of the network count,
+// so neither an idle network nor a censor makes anyone look absent.
+func (h *Hall) callRoll(block Block, elapsed Clock) {
+	heard, speakers := make([]bool, len(h.Members)), 0
+	for _, batch := range block.Batches {
+		if v := int(batch.From); v < len(heard) && batch.Height > h.Members[v].Heard && batch.Height < h.At.Height {
+			s := &h.Members[v]
+			s.Heard, s.UnheardFor, s.UnheardIn, s.Absent = batch.Height, 0, 0, false
+			if !heard[v] {
+				heard[v], speakers = true, speakers+1
+			}
+		}
+	}
+	for _, v := range block.BadShares {
+		h.convict(v, "a false share of a seal", 0, 0, nil)
+	}
+	if 2*speakers <= len(heard) {
+		return
+	}
+	someoneLeft := false
+	for v := range h.Members {
+		if s := &h.Members[v]; !heard[v] && !s.Absent {
+			s.UnheardFor, s.UnheardIn = s.UnheardFor+elapsed, s.UnheardIn+1
+			s.Absent = s.UnheardIn >= 3 && s.UnheardFor >= h.timeToMiss()
+			someoneLeft = someoneLeft || s.Absent
+		}
+	}
+	for _, b := range h.live {
+		if someoneLeft && !b.touched {
+			b.touched = h.absent(b.round.Leader) || slices.ContainsFunc(b.Seats, func(s Seat) bool { return h.absent(s.Validator) })
+		}
+	}
+}
+
+// fromThisLife reports whether a batch was signed since its sender last
+// started. What it said before, it may have forgotten and may say otherwise.
+func (h *Hall) fromThisLife(batch record.Verified) bool {
+	s := &h.Members[batch.From]
+	if batch.Hello && len(batch.Nonces) > 0 && !slices.Contains(s.Hellos, batch.Nonces[0]) {
+		s.Life, s.Hellos = h.At.Height, remember(s.Hellos, batch.Nonces[0])
+	}
+	return batch.Height >= s.Life
+}
+
+// remember returns a new list with item last, and the oldest dropped if need be.
+func remember[T any](list []T, item T) []T {
+	return append(slices.Clone(list[max(len(list)-keep+1, 0):]), item)
+}
+
+// convict records misconduct, which benches at the next review.
+func (h *Hall) convict(v record.Validator, kind string, id record.BallotID, earlier uint64, offence any) {
+	s := &h.Members[v]
+	if len(s.Misconduct) < keep { // the first proofs are kept, so later ones cannot push them out
+		m := Misconduct{Kind: kind, Ballot: id, Height: h.At.Height, Earlier: earlier}
+		if offence != nil {
+			m.Evidence = record.Encode(offence)
+		}
+		s.Misconduct = append(slices.Clone(s.Misconduct), m)
+	}
+	s.Streak, s.Bad = badReviews, s.Bad+1<<20
+}
+
+// noteMissed counts a deadline against a validator that was there to meet it.
+func (h *Hall) noteMissed(v record.Validator) {
+	if s := &h.Members[v]; !s.Absent {
+		s.Missed, s.Bad = s.Missed+1, s.Bad+1
+	}
+}
+
+// noteVotes credits the winners of a clear ballot, and debits its losers. A
+// close one, or one under which the pages moved, says nothing about anyone.
+func (h *Hall) noteVotes(b *Ballot) {
+	agree, differs, moved := b.votes()
+	passed := b.Verdict == ballot.Passed && agree >= 2*(differs+moved)
+	fell := b.Verdict == ballot.Fell && differs >= 2*(agree+moved)
+	if !passed && !fell {
+		return
+	}
+	note := func(v record.Validator, won bool) {
+		s := &h.Members[v]
+		if won {
+			s.Agreed, s.Good = s.Agreed+1, s.Good+1
+		} else if sources := b.question.sources(); !slices.Contains(s.Mistakes, sources) {
+			// One misreading may touch a thousand claims, and counts once.
+			s.Lost, s.Bad, s.Mistakes = s.Lost+1, s.Bad+1, remember(s.Mistakes, sources)
+		}
+	}
+	if b.Kind == CommitteeBallot || fell {
+		note(b.round.Leader, passed)
+	}
+	for i := range b.Seats {
+		if seat := &b.Seats[i]; seat.Vote == record.Agree || seat.Vote == record.Differs {
+			note(seat.Validator, passed == (seat.Vote == record.Agree))
+		}
+	}
+}
+
+func (q *Question) sources() record.Digest {
+	brief, _ := q.terms.Brief() // begin has checked it
+	return record.Hash("sources", record.Encode(brief.Sources))
+}
+
+// reviewStanding benches those who have done more harm than good for several
+// reviews running, and brings back those who have served their term. A model
+// family that differs on one question in ten comes nowhere near that.
+func (h *Hall) reviewStanding() {
+	if h.At.Clock < h.Reviewed+reviewEvery {
+		return
+	}
+	h.Reviewed = h.At.Clock
+	room := ballot.Liars(len(h.Members)) - h.Bench.Len()
+	for v := range h.Members {
+		s := &h.Members[v]
+		switch {
+		case s.Benched && h.At.Clock >= s.BenchedUntil:
+			s.Benched, s.Streak = false, badReviews-1 // on probation
+		case s.Benched:
+		case s.Bad > s.Good:
+			s.Streak++
+		case s.Good > 0:
+			s.Streak = 0
+			if h.At.Clock > s.BenchedUntil+longestTerm {
+				s.Terms = 0
+			}
+		}
+		s.Good, s.Bad = 0, 0
+		if h.cfg.Rules.Bench && !s.Benched && s.Streak >= badReviews && room > 0 {
+			s.Benched, s.BenchedUntil = true, h.At.Clock+min(firstTerm<<min(s.Terms, 8), longestTerm)
+			s.Terms++
+			room--
+		}
+	}
+	h.Bench = ballot.BenchOf(len(h.Members), func(v int) bool { return h.Members[v].Benched })
+}

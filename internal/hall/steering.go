@@ -1,0 +1,287 @@
+package hall
+
+import (
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// steerBallots moves on every ballot that has news or a deadline, oldest
+// first. Steering chooses when to wait, close and climb. It never chooses a
+// verdict for or against: only revealed votes and the ladder's bars do.
+func (h *Hall) steerBallots() {
+	for i := 0; i < len(h.live); i++ { // a verdict may call more ballots
+		if b := h.live[i]; b.Verdict == ballot.Open && (b.touched || b.alarm != 0 && b.alarm <= h.At.Clock) {
+			h.steer(b)
+			b.touched, b.alarm = false, h.alarmFor(b)
+		}
+	}
+	h.live = slices.DeleteFunc(h.live, func(b *Ballot) bool { return b.Verdict != ballot.Open })
+}
+
+func (h *Hall) steer(b *Ballot) {
+	h.seat(b)
+	if b.round.Proposal == nil {
+		h.awaitProposal(b)
+		return
+	}
+	if len(b.Seats) == 0 || h.decide(b) {
+		return
+	}
+	h.expire(b)
+	if !h.cfg.Rules.Climb {
+		h.steerPlain(b)
+		return
+	}
+	tally := h.count(b)
+	everyone := len(b.Seats) == b.Ladder.Top().Seats
+	switch {
+	case b.Stalled > 0 && h.At.Clock >= h.lapsesAt(b):
+		h.conclude(b, ballot.Lapsed, 0)
+		return
+	case everyone && b.Ladder.Deadlocked(tally, ballot.Liars(len(h.Members))):
+		h.conclude(b, ballot.Split, len(b.Seats))
+		return
+	case everyone && tally.Count().Expected() == 0:
+		h.stall(b)
+	case !everyone:
+		h.widen(b, tally)
+	}
+	if h.mayClose(b, h.count(b)) {
+		h.closeCommitments(b)
+	}
+}
+
+// steerPlain waits for every commitment and then for every reveal, each until
+// its deadline, and only then counts.
+func (h *Hall) steerPlain(b *Ballot) {
+	switch count := h.count(b).Count(); {
+	case count[ballot.Awaited] > 0:
+	case !slices.ContainsFunc(b.Seats, func(s Seat) bool { return s.Closed > 0 }) && count[ballot.Hidden] > 0:
+		h.closeCommitments(b)
+	case !slices.ContainsFunc(b.Seats, func(s Seat) bool { return s.Due > 0 }):
+		verdict, _ := b.Ladder.Decide(h.count(b))
+		if verdict == ballot.Open {
+			verdict = ballot.Split
+		}
+		h.conclude(b, verdict, len(b.Seats))
+	}
+}
+
+// awaitProposal replaces a leader that is late or gone, unless the whole
+// committee says that it could not have done better.
+func (h *Hall) awaitProposal(b *Ballot) {
+	late := h.At.Clock >= b.Due
+	switch {
+	case late && b.Stalled > 0 && h.At.Clock >= h.lapsesAt(b) && h.outage(b):
+		h.conclude(b, ballot.Lapsed, 0)
+	case late && h.outage(b):
+		h.backOff(b)
+	case late || h.absent(b.round.Leader) && b.Called.Height < h.At.Height:
+		h.noteMissed(b.round.Leader)
+		h.nextRound(b.question, LeaderSilent, "")
+	case len(b.Seats) > 0 && len(b.Seats) < b.Ladder.Top().Seats:
+		h.widen(b, h.count(b))
+	}
+}
+
+// decide concludes a ballot on the reveal that settles it.
+func (h *Hall) decide(b *Ballot) bool {
+	if !h.cfg.Rules.Climb {
+		return false
+	}
+	tally := h.count(b)
+	verdict, i := b.Ladder.Decide(tally)
+	for verdict == ballot.Passed && i < len(b.Ladder)-1 && !h.spread.spans(b, b.Ladder[i].Seats) {
+		// One operator or one model must not decide alone, so this rung is
+		// struck out. The last needs no such test: it is most of the network.
+		b.Ladder = slices.Clone(b.Ladder)
+		b.Ladder[i].Pass = 0
+		verdict, i = b.Ladder.Decide(tally)
+	}
+	if verdict != ballot.Open {
+		h.conclude(b, verdict, b.Ladder[i].Seats)
+		return true
+	}
+	if first := b.Ladder[0].Seats; h.cfg.Rules.AcceptEarly && b.round.Accepted.IsZero() && !b.question.terms.Template().InOrder &&
+		2*tally[:first].Count()[ballot.Agreed] > first {
+		h.accept(b.question)
+	}
+	return false
+}
+
+func (h *Hall) conclude(b *Ballot, verdict ballot.Verdict, rung int) {
+	b.Rung = rung
+	h.closeBallot(b, verdict)
+	h.noteVotes(b)
+	h.Pace.noteMisses(b)
+	h.onVerdict(b)
+}
+
+// expire stops expecting the seats that have fallen due. If they are more than
+// liars could be, the trouble is everyone's, and more seats would only add to
+// it: they get longer instead, once if they are just slow, and for as long as
+// they say why.
+func (h *Hall) expire(b *Ballot) {
+	due, stuck := 0, 0
+	for i := range b.Seats {
+		switch seat := &b.Seats[i]; {
+		case seat.Due > 0 && seat.Due <= h.At.Clock:
+			due, stuck = due+1, stuck+1
+		case seat.Overdue:
+			stuck++
+		}
+	}
+	if due == 0 {
+		return
+	}
+	if h.cfg.Rules.Climb && (h.outage(b) || b.Stalled == 0 && b.beyondLiars(stuck)) {
+		h.backOff(b)
+		return
+	}
+	for i := range b.Seats {
+		if seat := &b.Seats[i]; seat.Due > 0 && seat.Due <= h.At.Clock {
+			seat.Due, seat.Overdue = 0, true
+			if 2*stuck < len(b.Seats) {
+				h.noteMissed(seat.Validator)
+			}
+		}
+	}
+}
+
+// outage reports whether too many seats are unable to work for it to be a lie.
+func (h *Hall) outage(b *Ballot) bool {
+	unable, absent := 0, 0
+	for i := range b.Seats {
+		if seat := &b.Seats[i]; seat.Trouble != 0 {
+			unable++
+		} else if h.absent(seat.Validator) {
+			absent++
+		}
+	}
+	return unable > absent && b.beyondLiars(unable+absent)
+}
+
+func (b *Ballot) beyondLiars(seats int) bool {
+	rung := b.Ladder.At(len(b.Seats))
+	return seats >= max(rung.Pass, rung.Fall, len(b.Seats)*2/3+1)
+}
+
+// backOff gives everyone longer. Those in trouble must say so again.
+func (h *Hall) backOff(b *Ballot) {
+	h.stall(b)
+	if h.At.Clock >= h.lapsesAt(b) {
+		return // their reasons stay, for the record
+	}
+	due := h.At.Clock + h.timeToRecover(b.question)
+	if b.Due > 0 {
+		b.Due = due
+	}
+	for i := range b.Seats {
+		seat := &b.Seats[i]
+		seat.Trouble = 0
+		if seat.Due > 0 || seat.Overdue {
+			seat.Due, seat.Overdue = due, false
+		}
+	}
+}
+
+func (h *Hall) stall(b *Ballot) {
+	if b.Stalled == 0 {
+		b.Stalled = h.At.Clock
+	}
+}
+
+func (h *Hall) lapsesAt(b *Ballot) Clock { return b.Stalled + h.cfg.OutageLimit + h.quiet(b.question) }
+
+// widen calls more seats if those already called will probably not do. A wide
+// call is first given the chance to speak, or a close count would bring in
+// everyone on the strength of a guess.
+func (h *Hall) widen(b *Ballot, tally ballot.Tally) {
+	forecast := h.forecast(b)
+	if forecast.Enough(b.Ladder, tally) {
+		return
+	}
+	newest := tally[b.Newest:].Count()
+	if count := tally.Count(); count[ballot.Dissented] > 0 && 2*newest.Expected() > len(tally)-b.Newest {
+		return
+	}
+	h.climb(b, forecast.Next(b.Ladder, tally))
+}
+
+// mayClose reports whether commitments have come in from all who are expected,
+// or from enough to decide, or from nearly all in a count too close to call.
+func (h *Hall) mayClose(b *Ballot, tally ballot.Tally) bool {
+	count, forecast := tally.Count(), h.forecast(b)
+	forecast.Caution = closingCaution
+	return count[ballot.Awaited] == 0 || forecast.Covered(b.Ladder, tally) ||
+		count[ballot.Dissented] > 0 && 6*count[ballot.Awaited] <= len(tally)-b.Newest
+}
+
+const closingCaution = 5
+
+// forecast is bolder before acceptance, when a second climb delays only this
+// question, than after it, when it delays all those behind on the contract.
+func (h *Hall) forecast(b *Ballot) ballot.Forecast {
+	f := ballot.Forecast{Miss: h.Pace.miss(), Caution: 15}
+	if b.question.Status == Pending {
+		f.Caution, f.Stride = 5, 9
+	}
+	return f
+}
+
+// alarmFor returns a ballot's next deadline, or 0. It follows from the state
+// alone, so a hall restored from a snapshot wakes at the same blocks.
+func (h *Hall) alarmFor(b *Ballot) Clock {
+	alarm := b.Due
+	earlier := func(due Clock) {
+		if due > 0 && (alarm == 0 || due < alarm) {
+			alarm = due
+		}
+	}
+	for i := range b.Seats {
+		earlier(b.Seats[i].Due)
+	}
+	if b.Stalled > 0 && b.Due == 0 {
+		earlier(h.lapsesAt(b))
+	}
+	return alarm
+}
+
+// spread knows which validators could fail or err together.
+type spread struct {
+	members             []Member
+	operators, families bool // whether the network has enough of each to insist on two
+}
+
+func spreadOf(members []Member) spread {
+	// If all outside the largest group could be faulty, they could hold up everything.
+	varied := func(group func(Member) string) bool {
+		sizes, largest := make(map[string]int), 0
+		for _, m := range members {
+			sizes[group(m)]++
+			largest = max(largest, sizes[group(m)])
+		}
+		return len(members)-largest > ballot.Liars(len(members))
+	}
+	return spread{
+		members:   members,
+		operators: varied(func(m Member) string { return m.Operator }),
+		families:  varied(func(m Member) string { return m.Family }),
+	}
+}
+
+// spans reports whether the leader and those who agree among the first seats
+// are of at least two operators and two model families.
+func (s spread) spans(b *Ballot, seats int) bool {
+	leader := s.members[b.round.Leader]
+	operators, families := !s.operators, !s.families
+	for i := range seats {
+		if seat := &b.Seats[i]; seat.Vote == record.Agree {
+			operators = operators || s.members[seat.Validator].Operator != leader.Operator
+			families = families || s.members[seat.Validator].Family != leader.Family
+		}
+	}
+	return operators && families
+}

@@ -1,0 +1,157 @@
+package hall
+
+import (
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// seatIn returns a validator's seat in an open ballot. Records for any other
+// are late or junk, and are skipped.
+func (h *Hall) seatIn(id record.BallotID, v record.Validator) (*Ballot, *Seat) {
+	if b := h.ballots[id]; b != nil {
+		return b, b.seatOf(v)
+	}
+	return nil, nil
+}
+
+// expectCommit shows a seat the proposal, and starts waiting for its commitment.
+func (h *Hall) expectCommit(b *Ballot, seat *Seat) {
+	seat.Due = h.commitDue(b, seat)
+	h.assign(b, Sit, seat.Validator)
+}
+
+// onCommit takes a seat's first commitment.
+func (h *Hall) onCommit(from record.Validator, c record.Commit) {
+	b, seat := h.seatIn(c.Ballot, from)
+	switch {
+	case seat == nil || b.round.Proposal == nil:
+	case seat.Committed == 0:
+		seat.Committed, seat.Commitment = h.At.Height, c.Commitment
+		seat.Due, seat.Overdue, seat.Trouble = 0, false, 0
+		b.touched = true
+	case seat.Commitment != c.Commitment:
+		h.convict(from, "two commitments", b.ID, seat.Committed, c)
+	}
+}
+
+// closeCommitments lets the seats that have committed reveal.
+func (h *Hall) closeCommitments(b *Ballot) {
+	for i := range b.Seats {
+		if seat := &b.Seats[i]; seat.unclosed() {
+			seat.Closed, seat.Since, seat.Due = h.At.Height, h.At.Clock, h.At.Clock+h.timeToReveal()
+			h.assign(b, Reveal, seat.Validator)
+		}
+	}
+}
+
+func (s Seat) unclosed() bool { return s.Committed > 0 && s.Closed == 0 }
+
+// onReveal counts a vote if it opens its sender's commitment.
+func (h *Hall) onReveal(from record.Validator, r record.Reveal) {
+	b, seat := h.seatIn(r.Ballot, from)
+	if seat == nil || seat.Closed == 0 || seat.Revealed > 0 {
+		return
+	}
+	if !slices.Contains(record.Votes[:], r.Vote) ||
+		seat.Commitment != record.CommitmentFor(b.ID, b.round.Proposal.digest, from, r.Vote, r.Salt) {
+		h.convict(from, "a reveal that does not open its commitment", b.ID, seat.Committed, record.Reveal{Ballot: r.Ballot, Vote: r.Vote, Salt: r.Salt})
+		return
+	}
+	seat.Revealed, seat.Vote, seat.Salt = h.At.Height, r.Vote, r.Salt
+	seat.Due, seat.Overdue = 0, false
+	if d := r.Dissent; d != nil && r.Vote.Dissents() && len(d.Field) <= record.MaxName && len(d.Answer) <= record.MaxAnswer {
+		if own, err := b.question.terms.Template().ParseAnswer(d.Answer); err == nil {
+			seat.Dissent = &record.Dissent{Field: d.Field, Answer: own.JSON()}
+		}
+	}
+	h.Pace.observe(&h.Pace.Step, h.At.Clock-seat.Since)
+	b.touched = true
+}
+
+// onUnable notes a seat's trouble, to be weighed when the seat falls due.
+func (h *Hall) onUnable(from record.Validator, u record.Unable) {
+	if _, seat := h.seatIn(u.Ballot, from); seat != nil && seat.Committed == 0 && u.Trouble <= record.NotQuiet {
+		seat.Trouble = u.Trouble
+	}
+}
+
+// count returns where each seat stands. The tally is good until the next count.
+func (h *Hall) count(b *Ballot) ballot.Tally {
+	h.tally = h.tally[:0]
+	for i := range b.Seats {
+		stance := ballot.Awaited
+		switch seat := &b.Seats[i]; {
+		case seat.Vote == record.Agree:
+			stance = ballot.Agreed
+		case seat.Vote.Dissents():
+			stance = ballot.Dissented
+		case h.absent(seat.Validator), seat.Overdue && seat.Trouble != 0:
+			stance = ballot.Away
+		case seat.Overdue:
+			stance = ballot.Silent
+		case seat.Committed > 0:
+			stance = ballot.Hidden
+		}
+		h.tally = append(h.tally, stance)
+	}
+	return h.tally
+}
+
+// closeBallot records a verdict, and frees those who are still at work on it.
+func (h *Hall) closeBallot(b *Ballot, verdict ballot.Verdict) {
+	b.Verdict, b.Decided = verdict, h.At
+	delete(h.ballots, b.ID)
+	if b.round.Proposal == nil {
+		h.assign(b, Release, b.round.Leader)
+	}
+	for i := range b.Seats {
+		if seat := &b.Seats[i]; seat.Closed == 0 {
+			h.assign(b, Release, seat.Validator)
+		}
+	}
+	b.matter = nil
+}
+
+// votes counts the seats that revealed each vote.
+func (b *Ballot) votes() (agree, differs, moved int) {
+	var n [record.Moved + 1]int
+	for i := range b.Seats {
+		n[b.Seats[i].Vote]++
+	}
+	return n[record.Agree], n[record.Differs], n[record.Moved]
+}
+
+// sourcesMoved reports whether most dissenters blame the pages, not the leader.
+func (b *Ballot) sourcesMoved() bool {
+	_, differs, moved := b.votes()
+	return moved > differs
+}
+
+// awardDisputed reports whether more seats than liars could fill, among those
+// who dissent, would have given a different award.
+func (b *Ballot) awardDisputed() bool {
+	terms, others := b.question.terms, 0
+	for _, seat := range b.Seats {
+		if seat.Dissent != nil {
+			own, _ := terms.Template().ParseAnswer(seat.Dissent.Answer) // onReveal has checked it
+			if award, err := terms.Award(own); err == nil && award != b.round.Proposal.Award {
+				others++
+			}
+		}
+	}
+	return 3*others > len(b.Seats)
+}
+
+// trouble returns the commonest reason that seats gave for not voting.
+func (b *Ballot) trouble() string {
+	var n [record.NotQuiet + 1]int
+	for _, seat := range b.Seats {
+		n[seat.Trouble]++
+	}
+	if most := slices.Max(n[1:]); most > 0 {
+		return record.Trouble(1 + slices.Index(n[1:], most)).String()
+	}
+	return "too few validators voted"
+}

@@ -1,0 +1,139 @@
+// Package judge decides what one validator does about its duties, and in what
+// order: which pages to fetch, what to ask its model, and how to vote.
+//
+// Like the hall it is a pure machine. Duties, pages and replies come in as
+// events, and [Work] goes out. Package desk runs it against the real world,
+// and the simulator runs the same code in simulated time.
+//
+// A judge takes nobody's word for what a page said. Every vote rests on pages
+// that it fetched itself, read by its own model.
+package judge
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// tick is how often a judge with work in hand looks at its timers.
+const tick = 200 * time.Millisecond
+
+// A Judge is not safe for concurrent use.
+type Judge struct {
+	cfg   Config
+	now   time.Time
+	clock hall.Clock // of the latest block
+
+	tasks    []*task // oldest first, with some that are done
+	byBallot map[record.BallotID]*task
+	dissents map[record.BallotID]*record.Dissent // committed to, and not yet revealed
+
+	library library
+	queue   queue
+	work    Work
+	wakeAt  time.Time
+}
+
+// New returns a judge with no duties.
+func New(cfg Config) *Judge {
+	return &Judge{
+		cfg:      cfg,
+		byBallot: make(map[record.BallotID]*task),
+		dissents: make(map[record.BallotID]*record.Dissent),
+		queue:    newQueue(cfg.Slots),
+	}
+}
+
+// OnDuties takes the duties of one block. Call it for every block, since the
+// hall's clock is how the judge dates what it sees.
+func (j *Judge) OnDuties(now time.Time, clock hall.Clock, duties []hall.Duty) {
+	j.now, j.clock = now, clock
+	j.library.age(clock)
+	first := len(j.tasks)
+	for _, duty := range duties {
+		t := j.byBallot[duty.Ballot]
+		switch {
+		case duty.Kind == hall.Reveal:
+			j.reveal(duty)
+			j.drop(t)
+		case duty.Kind == hall.Release:
+			delete(j.dissents, duty.Ballot)
+			j.drop(t)
+		case t != nil:
+			t.Matter = duty.Matter // now with the proposal
+			j.progress(t)
+		default:
+			t = j.newTask(duty)
+			j.tasks, j.byBallot[duty.Ballot] = append(j.tasks, t), t
+		}
+	}
+	// New tasks start last, so that one released in the same breath costs nothing.
+	for _, t := range j.tasks[first:] {
+		j.progress(t)
+	}
+	j.watch()
+}
+
+// OnTick is the call that [Work.WakeAt] asked for.
+func (j *Judge) OnTick(now time.Time) {
+	j.now, j.wakeAt = now, time.Time{}
+	j.queue.retry(now)
+	j.tasks = slices.DeleteFunc(j.tasks, func(t *task) bool { return t.done })
+	for _, t := range j.tasks {
+		if !t.wakeAt.After(now) {
+			j.progress(t)
+		}
+	}
+}
+
+// Ready returns the work that has gathered since it was last called.
+func (j *Judge) Ready() Work {
+	work := j.work
+	j.work = Work{}
+	work.Calls = j.queue.start(j.now)
+	if j.wakeAt.IsZero() && len(j.tasks) > 0 {
+		j.wakeAt = j.now.Add(tick)
+	}
+	work.WakeAt = j.wakeAt
+	return work
+}
+
+func (j *Judge) drop(t *task) {
+	if t != nil {
+		t.done = true
+		delete(j.byBallot, t.Ballot)
+	}
+}
+
+// SaltFor derives the salt of a vote, so that none has to be stored.
+func SaltFor(secret [32]byte, ballot record.BallotID, proposal record.Digest) record.Salt {
+	d := record.Hash("salt", secret[:], record.Number(ballot), proposal[:])
+	return record.Salt(d[:len(record.Salt{})])
+}
+
+func (j *Judge) commit(t *task, vote record.Vote, dissent *record.Dissent) {
+	proposal := t.Proposal.Digest()
+	commitment := record.CommitmentFor(t.Ballot, proposal, j.cfg.Self, vote, SaltFor(j.cfg.Secret, t.Ballot, proposal))
+	j.work.Records.Commits = append(j.work.Records.Commits, record.Commit{Ballot: t.Ballot, Commitment: commitment})
+	if dissent != nil {
+		j.dissents[t.Ballot] = dissent
+	}
+	j.drop(t)
+}
+
+// reveal opens whatever this validator has on the log, by trying each vote.
+// It needs no memory, so it works after a restart, even on an empty disk.
+func (j *Judge) reveal(duty hall.Duty) {
+	proposal := duty.Proposal.Digest()
+	salt := SaltFor(j.cfg.Secret, duty.Ballot, proposal)
+	for _, vote := range record.Votes {
+		if record.CommitmentFor(duty.Ballot, proposal, j.cfg.Self, vote, salt) == duty.Commitment {
+			reveal := record.Reveal{Ballot: duty.Ballot, Vote: vote, Salt: salt, Dissent: j.dissents[duty.Ballot]}
+			j.work.Records.Reveals = append(j.work.Records.Reveals, reveal)
+			break
+		}
+	}
+	delete(j.dissents, duty.Ballot)
+}

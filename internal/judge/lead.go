@@ -1,0 +1,135 @@
+package judge
+
+import (
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A finding says whether one answer bears out another.
+type finding uint8
+
+const (
+	pending finding = iota
+	borneOut
+	contradicted
+)
+
+// weigh finishes a comparison, asking the model whatever the contract leaves to it.
+func (j *Judge) weigh(t *task, c *contract.Comparison, reading *Call) finding {
+	if c.Differs != "" {
+		return contradicted
+	}
+	result := borneOut
+	for _, judgment := range c.Judgments {
+		call := reading.judging(judgment)
+		j.await(t, call)
+		if call.phase != answered {
+			result = pending
+		} else if !call.reply.Yes {
+			return contradicted
+		}
+	}
+	return result
+}
+
+// compare applies the contract's rules. An answer on which they fail is
+// equivalent to nothing, so that identical failures never count as agreement.
+func (t *task) compare(proposed, own contract.Answer) *contract.Comparison {
+	c, err := t.Case.Compare(proposed, own)
+	if err != nil {
+		c = contract.Comparison{Differs: "award"}
+	}
+	return &c
+}
+
+// conclude returns the validator's own answer, with the witnesses behind it:
+// one that a quorum of them bears out, or else that the sources conflict. It
+// returns no answer while it is still reading. Unless it is to be thorough, it
+// takes for granted whatever only a model could judge.
+func (j *Judge) conclude(t *task, thorough bool) (contract.Answer, []int) {
+	most, unread, weighing := 0, 0, false
+	for i := range t.witnesses {
+		answer, ok := t.witnesses[i].answer()
+		if !ok {
+			unread++
+			continue
+		}
+		behind, hopeful := []int{i}, 1
+		for k := i + 1; k < len(t.witnesses) && len(behind) < t.quorum; k++ {
+			other, ok := t.witnesses[k].answer()
+			if !ok {
+				continue
+			}
+			comparison := t.compare(answer, other)
+			if !thorough {
+				comparison.Judgments = nil
+			}
+			switch j.weigh(t, comparison, t.witnesses[k].looks[0].call) {
+			case borneOut:
+				behind, hopeful = append(behind, k), hopeful+1
+			case pending:
+				weighing, hopeful = true, hopeful+1
+			}
+		}
+		if len(behind) >= t.quorum {
+			return answer, behind
+		}
+		most = max(most, hopeful)
+	}
+	if unread > 0 || weighing {
+		j.read(t, t.quorum-most)
+		return contract.Answer{}, nil
+	}
+	return contract.SourcesConflict, t.everyWitness()
+}
+
+func (t *task) everyWitness() []int {
+	all := make([]int, len(t.witnesses))
+	for i := range all {
+		all[i] = i
+	}
+	return all
+}
+
+// lead proposes the validator's own answer, once it has one.
+func (j *Judge) lead(t *task) {
+	answer, behind := j.conclude(t, true)
+	if answer.IsZero() {
+		return
+	}
+	proposal := record.Proposal{Ballot: t.Ballot, Answer: answer.JSON()}
+	for _, w := range behind {
+		call := t.witnesses[w].looks[0].call
+		if _, err := t.Case.Award(call.reply.Answer); err != nil {
+			// The fault is the contract's, not the sources'. Let the hall see it.
+			proposal.Answer = call.reply.Answer.JSON()
+		}
+		for i, v := range call.versions {
+			evidence := record.Evidence{Source: uint8(slices.Index(t.brief.Sources, v.URL)), ReadAt: v.seenAt.UnixMilli()}
+			if i < len(call.reply.Passages) && len(call.reply.Passages[i]) <= record.MaxPassage {
+				evidence.Passage = call.reply.Passages[i]
+			}
+			proposal.Evidence = append(proposal.Evidence, evidence)
+		}
+	}
+	proposal.Evidence = proposal.Evidence[:min(len(proposal.Evidence), record.MaxEvidence)]
+	j.work.Records.Proposals = append(j.work.Records.Proposals, proposal)
+	j.drop(t)
+}
+
+// awaitQuiet reports whether the sources have said the same thing twice, a
+// quiet time apart. It compares their facts, since their wording never rests.
+func (j *Judge) awaitQuiet(t *task) bool {
+	answer, _ := j.conclude(t, false)
+	switch {
+	case answer.IsZero():
+	case !t.earlier.IsZero() && t.compare(t.earlier, answer).Differs == "":
+		t.unsettled = false
+	default:
+		t.earlier, t.lookAt = answer, t.began.Add(j.quiet(t))
+		j.due(t, t.lookAt)
+	}
+	return !t.unsettled
+}

@@ -1,0 +1,149 @@
+package judge
+
+import (
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// vote commits once a quorum of the validator's own readings bears the
+// proposal out, or once they no longer can.
+func (j *Judge) vote(t *task) {
+	if t.Proposal.Parsed().Inconclusive() == contract.SourcesConflict.Inconclusive() && len(t.witnesses) > 1 {
+		j.voteOnConflict(t)
+		return
+	}
+	var found [contradicted + 1]int
+	underWay := 0 // read, and now being weighed or looked at again
+	for i := range t.witnesses {
+		f := j.examine(t, &t.witnesses[i])
+		found[f]++
+		if _, read := t.witnesses[i].answer(); read && f == pending {
+			underWay++
+		}
+	}
+	switch {
+	case found[borneOut] >= t.quorum:
+		j.commit(t, record.Agree, nil)
+	case found[borneOut]+found[pending] >= t.quorum:
+		if needed := t.quorum - found[borneOut] - underWay; needed > 0 {
+			j.read(t, needed)
+		}
+	case !j.lookAgain(t):
+		j.dissent(t)
+	}
+}
+
+// voteOnConflict agrees that the sources conflict only if it finds so itself.
+func (j *Judge) voteOnConflict(t *task) {
+	switch own, _ := j.conclude(t, true); {
+	case own.IsZero():
+	case own.Inconclusive() == contract.SourcesConflict.Inconclusive():
+		j.commit(t, record.Agree, nil)
+	default:
+		j.commit(t, record.Differs, &record.Dissent{Field: "inconclusive", Answer: own.JSON()})
+	}
+}
+
+// examine finds whether any look at a witness bears the proposal out.
+func (j *Judge) examine(t *task, w *witness) finding {
+	if w.looks == nil {
+		return pending
+	}
+	result := contradicted
+	for i := range w.looks {
+		l := &w.looks[i]
+		if l.call.phase != answered {
+			result = pending
+			continue
+		}
+		if l.comparison == nil {
+			l.comparison = t.compare(t.Proposal.Parsed(), l.call.reply.Answer)
+		}
+		switch j.weigh(t, l.comparison, l.call) {
+		case borneOut:
+			return borneOut
+		case pending:
+			result = pending
+		}
+	}
+	return result
+}
+
+// lookAgain asks, before a dissent, whether the page rather than the leader is
+// the cause. It fetches each contradicting source once more, and reads other
+// versions that this validator has itself seen since the question was asked:
+// the one that the leader quoted, or else the oldest and the newest. A liar
+// gains nothing by saying "it changed", since only those versions count. It
+// reports whether anything is still to come.
+func (j *Judge) lookAgain(t *task) bool {
+	lookback := j.lookback(t)
+	if lookback == 0 || !j.cfg.Rules.ReadApart {
+		return false
+	}
+	if t.doubtedAt.IsZero() {
+		t.doubtedAt = j.now
+	}
+	fetching, added := false, false
+	for i := range t.witnesses {
+		w, s := &t.witnesses[i], &t.sources[i]
+		if w.doubted || j.examine(t, w) != contradicted || s.version.has(t.passage(i)) {
+			continue
+		}
+		others := []*version{s.page.quoted(t.passage(i), t.Asked-lookback)}
+		if others[0] == nil {
+			if s.fetch == nil {
+				j.awaitFetch(t, s, j.clock)
+			}
+			if !s.fetch.over && !j.due(t, t.doubtedAt.Add(fetchPatience)) {
+				fetching = true
+				continue
+			}
+			others = slices.Compact([]*version{s.page.oldest(t.Asked - lookback), s.page.newest(t.Asked - lookback)})
+		}
+		w.doubted = true
+		for _, v := range others {
+			if v != nil && v != s.version {
+				call := t.reading([]*version{v})
+				j.await(t, call)
+				w.looks, added = append(w.looks, look{call: call}), true
+			}
+		}
+	}
+	if added {
+		j.vote(t) // they may have been read already, for another claim
+	}
+	return fetching || added
+}
+
+// dissent votes against, with the validator's own answer. It blames nobody if
+// it has seen the pages change and never saw what the leader quoted.
+func (j *Judge) dissent(t *task) {
+	var dissent *record.Dissent
+	moved, quoted := false, false
+	for i := range t.witnesses {
+		w := &t.witnesses[i]
+		if j.examine(t, w) != contradicted {
+			continue
+		}
+		for _, l := range w.looks {
+			if dissent == nil {
+				dissent = &record.Dissent{Field: l.comparison.Differs, Answer: l.call.reply.Answer.JSON()}
+				if dissent.Field == "" {
+					dissent.Field = l.comparison.Judgments[0].Field
+				}
+			}
+			for _, v := range l.call.versions {
+				source := slices.Index(t.brief.Sources, v.URL)
+				moved = moved || len(t.sources[source].page.versions) > 1
+				quoted = quoted || v.has(t.passage(source))
+			}
+		}
+	}
+	if moved && !quoted && j.cfg.Rules.Climb {
+		j.commit(t, record.Moved, dissent)
+	} else {
+		j.commit(t, record.Differs, dissent)
+	}
+}
