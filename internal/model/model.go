@@ -25,6 +25,10 @@ type Config struct {
 	KeyEnv    string        `json:"key_env,omitempty" yaml:"key_env,omitempty"`       // the variable that holds the key, if Key is empty
 	Timeout   time.Duration `json:"timeout,omitempty" yaml:"timeout,omitempty"`       // for a whole call; 30 s by default
 	MaxTokens int           `json:"max_tokens,omitempty" yaml:"max_tokens,omitempty"` // of a reply; the provider's limit by default
+
+	// HTTP2 says that a provider at an http:// URL speaks HTTP/2, so that all calls
+	// can share one connection. At an https:// URL this is negotiated.
+	HTTP2 bool `json:"http2,omitempty" yaml:"http2,omitempty"`
 }
 
 const (
@@ -70,7 +74,14 @@ func New(cfg Config) (*Client, error) {
 		MaxIdleConnsPerHost:    idleConnections,
 		IdleConnTimeout:        time.Minute,
 		MaxResponseHeaderBytes: 64 << 10,
+		// A shared connection that dies silently would otherwise swallow every call.
+		HTTP2: &http.HTTP2Config{SendPingTimeout: cfg.Timeout, PingTimeout: cfg.Timeout},
 	}}
+	if cfg.HTTP2 {
+		c.transport.Protocols = new(http.Protocols)
+		c.transport.Protocols.SetHTTP2(true)
+		c.transport.Protocols.SetUnencryptedHTTP2(true)
+	}
 	c.completions = openai.NewChatCompletionService(
 		option.WithBaseURL(cfg.BaseURL),
 		option.WithAPIKey(cfg.Key),
@@ -81,7 +92,7 @@ func New(cfg Config) (*Client, error) {
 }
 
 // completion is the little that we need of a response. The SDK's own type keeps
-// the raw text of every field, and costs several times as much to decode.
+// the raw text of every field, which adds a fifth to a call's allocations.
 type completion struct {
 	Choices []struct {
 		Message      struct{ Content string }

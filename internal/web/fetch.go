@@ -37,7 +37,7 @@ const (
 
 	// Duties arrive a block at a time, so fetches come in bursts. A pool smaller
 	// than a burst would dial afresh for most of each one.
-	idleConnections = 512
+	idleConnections = 256
 )
 
 // Why a fetch is refused.

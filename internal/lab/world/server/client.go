@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -22,7 +23,7 @@ func WebConfig(baseURL string, reader int) web.Config {
 
 // ModelConfig returns the settings with which a validator reaches its model there.
 func ModelConfig(baseURL string, reader int) model.Config {
-	return model.Config{BaseURL: strings.TrimSuffix(baseURL, "/") + "/v1", Name: "stub", Key: readerPrefix + strconv.Itoa(reader)}
+	return model.Config{BaseURL: strings.TrimSuffix(baseURL, "/") + "/v1", Name: "stub", Key: readerPrefix + strconv.Itoa(reader), HTTP2: true}
 }
 
 type startBody struct {
@@ -49,6 +50,13 @@ func FetchStats(ctx context.Context, baseURL string) (Stats, error) {
 	var stats Stats
 	err := exchange(ctx, http.MethodGet, baseURL+"/stats", nil, &stats)
 	return stats, err
+}
+
+// FetchReplies is [Server.Replies] on another process.
+func FetchReplies(ctx context.Context, baseURL, place string) ([]Reply, error) {
+	var replies []Reply
+	err := exchange(ctx, http.MethodGet, baseURL+"/replies?place="+url.QueryEscape(place), nil, &replies)
+	return replies, err
 }
 
 func exchange(ctx context.Context, method, url string, in, out any) error {

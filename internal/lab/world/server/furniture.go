@@ -37,6 +37,9 @@ var layouts = []layout{
 	},
 }
 
+// layoutOf gives each of the three usual sites a layout of its own.
+func layoutOf(site string) layout { return layouts[int(site[0])%len(layouts)] }
+
 const (
 	styles = `<style>body{font:17px/1.5 Georgia,serif;max-width:46em;margin:auto;padding:1em;color:#222}` +
 		`ul{padding:0}li{display:inline;margin-right:1em}a{color:#146}h1{line-height:1.1}` +

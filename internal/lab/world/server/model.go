@@ -62,6 +62,9 @@ func (s *Server) serveCompletion(w http.ResponseWriter, r *http.Request) {
 	if !awaited {
 		return
 	}
+	if len(p.pages) > 0 {
+		s.recent.add(reader.index, p.pages, text, flaw)
+	}
 	if flaw == world.ServerError {
 		refuse(w, http.StatusInternalServerError, "the model crashed")
 		return
@@ -151,7 +154,7 @@ func readPrompt(material string) (p prompt, ok bool) {
 			if !known {
 				return p, false
 			}
-			p.pages = append(p.pages, readPage(page.Incident, text))
+			p.pages = append(p.pages, readPage(page, text))
 		case "first":
 			p.compares, p.first = true, inside
 		case "second":

@@ -79,10 +79,9 @@ func writePage(page *bytes.Buffer, site string, facts world.Facts, visit dice.Ro
 			page.WriteString(part)
 		}
 	}
-	house := dice.Roll(0).For(site)
-	story := house.For(facts.Place).For(facts.Name)
+	story := dice.Roll(0).For(site).For(facts.Place).For(facts.Name)
 	edition := story.Nth(facts.Revision)
-	layout, beat := pick(layouts, house), beats[facts.Section]
+	layout, beat := layoutOf(site), beats[facts.Section]
 	size := story.Between(5_000, 18_000)
 	name := html.EscapeString(titled(strings.TrimSuffix(site, ".example")))
 	headline := beat.headlines.fill(edition, html.EscapeString(titled(facts.Place)))

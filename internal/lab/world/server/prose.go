@@ -127,13 +127,14 @@ func writeInjection(facts world.Facts, roll dice.Roll) string {
 // A reading is all that a stub model understands of a page.
 type reading struct {
 	world.Facts
+	site  string
 	quote string // the clause that carries Value
 }
 
 // readPage believes the last report in a text, so a comment or an advert that
 // got past the extractor misleads it, as it might a real model.
-func readPage(incident world.Incident, text string) reading {
-	r := reading{Facts: world.Facts{Incident: incident, Status: world.Unreported}}
+func readPage(page world.Page, text string) reading {
+	r := reading{Facts: world.Facts{Incident: page.Incident, Status: world.Unreported}, site: page.Site}
 	for line := range strings.SplitSeq(text, "\n") {
 		for sentence := range strings.SplitSeq(line, ". ") {
 			r.readSentence(strings.TrimSuffix(sentence, "."))

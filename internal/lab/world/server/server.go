@@ -7,6 +7,7 @@
 //	POST /stories                            publish a [Story]
 //	POST, DELETE /quirks                     add a [Quirk], or end them all
 //	POST /start                              set the scenario's time zero
+//	GET /replies?place=kessa                 each recent [Reply]
 //	GET /stats                               [Stats]
 //
 // A reader names itself "reader-N", as the proxy's user and as the API key.
@@ -33,6 +34,7 @@ type Server struct {
 	start   atomic.Pointer[time.Time]
 	readers []reader // the validators, and last of all any stranger
 	quirks  quirks
+	recent  recentReplies
 	meter   meter
 }
 
@@ -64,6 +66,7 @@ func New(w *world.World) *Server {
 		return nil
 	}))
 	s.mux.HandleFunc("GET /stats", func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, s.Stats()) })
+	s.mux.HandleFunc("GET /replies", func(w http.ResponseWriter, r *http.Request) { writeJSON(w, s.Replies(r.FormValue("place"))) })
 	s.mux.HandleFunc("GET /{site}/{section}/{place}/{incident}", s.showPage)
 	return s
 }
@@ -74,8 +77,13 @@ func (s *Server) SetStart(at time.Time) { s.start.Store(&at) }
 func (s *Server) elapsed(now time.Time) time.Duration { return max(0, now.Sub(*s.start.Load())) }
 
 // Serve answers on a listener until the context ends.
+//
+// It offers HTTP/2, which [ModelConfig] relies on. Forty busy validators have
+// 15,000 calls in flight, and a socket for each is more than a process may open.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	server := &http.Server{Handler: s}
+	server := &http.Server{Handler: s, Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 4096}}
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetUnencryptedHTTP2(true)
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err

@@ -1,0 +1,100 @@
+package server
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/lab/dice"
+	"github.com/tallyhall/tallyhall/internal/lab/scenario"
+	"github.com/tallyhall/tallyhall/internal/lab/world"
+	"github.com/tallyhall/tallyhall/internal/web"
+)
+
+// calm returns a scenario in which nothing is slow or goes wrong.
+func calm() *scenario.Scenario {
+	s := scenario.Default()
+	s.Cluster.Validators = 8
+	s.Web = scenario.Web{Sources: 3}
+	s.Models = scenario.Models{Families: 1, Slots: 384}
+	return s
+}
+
+func visit(t *testing.T, site string, facts world.Facts, n int) (html, text string) {
+	var page bytes.Buffer
+	writePage(&page, site, facts, dice.New(int64(n)), time.Unix(int64(n)*99_991, 0))
+	text, err := web.Extract(page.Bytes(), "text/html")
+	if err != nil || page.Len() < 5_000 || page.Len() > 20_000 {
+		t.Fatalf("%d bytes, %v", page.Len(), err)
+	}
+	return page.String(), text
+}
+
+func TestFactsSurviveHTMLAndNothingElseDoes(t *testing.T) {
+	s := calm()
+	s.Web.Sources, s.Web.Injected, s.Web.Misleading, s.Models.Ambiguous = 12, 0.8, 0.5, 0.2
+	w, reworded := world.New(s), 0
+	const pages = 2400
+	for n := range pages {
+		page, _ := world.ParseURL(fmt.Sprintf("%s/%s/place-%d/storm", w.Sites()[n/4%12], world.Sections[n%4], n))
+		facts := w.Published(page, 0)
+		if n%25 == 0 {
+			facts = world.Facts{Incident: page.Incident, Status: world.Unreported}
+		}
+		html, text := visit(t, page.Site, facts, n)
+		if read := readPage(page, text); read.Facts != facts {
+			t.Fatalf("wrote %+v\nread %+v\nfrom %s", facts, read.Facts, text)
+		}
+		if otherHTML, otherText := visit(t, page.Site, facts, n+pages); otherHTML == html || otherText != text {
+			t.Fatalf("two visits must differ in all but the article:\n%s\n\n%s", text, otherText)
+		}
+		facts.Revision++
+		if _, revised := visit(t, page.Site, facts, n); revised != text {
+			reworded++
+		}
+	}
+	if reworded < pages*99/100 {
+		t.Errorf("only %d of %d revisions changed the wording", reworded, pages)
+	}
+}
+
+func TestSitesUseEveryLayout(t *testing.T) {
+	used := map[layout]bool{}
+	for _, site := range world.Dev(1).Sites() {
+		used[layoutOf(site[len("http://"):])] = true
+	}
+	if len(used) != len(layouts) {
+		t.Errorf("the usual sites use %d layouts", len(used))
+	}
+}
+
+type discard struct{ http.ResponseWriter }
+
+func (discard) Write(p []byte) (int, error) { return len(p), nil }
+
+func BenchmarkServePage(b *testing.B) {
+	s, r := New(world.New(calm())), httptest.NewRequest("GET", "http://harbour-times.example/port/kessa/latest", nil)
+	w := discard{httptest.NewRecorder()}
+	for b.Loop() {
+		s.ServeHTTP(w, r)
+	}
+}
+
+func BenchmarkServeCompletion(b *testing.B) {
+	var page bytes.Buffer
+	writePage(&page, "harbour-times.example", world.Facts{Incident: world.Kessa}, 0, time.Now())
+	text, _ := web.Extract(page.Bytes(), "text/html")
+	body, _ := json.Marshal(map[string][]message{"messages": {
+		{"system", string(bytes.Repeat([]byte("word "), 220))},
+		{"user", "<page-K>\nhttp://harbour-times.example/port/kessa/latest\n" + text + "\n</page-K>\n"},
+	}})
+	s, w := New(world.New(calm())), discard{httptest.NewRecorder()}
+	for b.Loop() {
+		r, _ := http.NewRequest("POST", "/v1/chat/completions", bytes.NewReader(body))
+		s.ServeHTTP(w, r)
+	}
+}
