@@ -1,0 +1,45 @@
+package cli
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyhall/tallyhall/internal/lab/liar/hooks"
+	"github.com/tallyhall/tallyhall/internal/lab/scenario"
+	"github.com/tallyhall/tallyhall/internal/node"
+	"github.com/tallyhall/tallyhall/internal/node/home"
+)
+
+func init() { register(groupLab, labNodeCommand) }
+
+// labNodeCommand is how bench runs the validators that lie or have a wrong clock.
+func labNodeCommand() *cobra.Command {
+	var dir, file string
+	var start int64
+	cmd := &cobra.Command{
+		Use:    "lab-node --dir DIR --scenario FILE --start UNIX_MS",
+		Short:  "Run one validator in the role that a scenario gives it",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			s, err := scenario.ReadFile(file)
+			if err != nil {
+				return err
+			}
+			h, err := home.Load(dir)
+			if err != nil {
+				return err
+			}
+			role, err := hooks.For(h, s, time.UnixMilli(start))
+			if err != nil {
+				return err
+			}
+			return node.Run(cmd.Context(), h, role)
+		},
+	}
+	cmd.Flags().StringVar(&dir, "dir", "", "the validator's directory")
+	cmd.Flags().StringVar(&file, "scenario", "", "the scenario, at the size of the network")
+	cmd.Flags().Int64Var(&start, "start", 0, "the scenario's time 0, in Unix milliseconds")
+	return cmd
+}

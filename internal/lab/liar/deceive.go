@@ -1,0 +1,93 @@
+package liar
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// deceive is honest on the log, and lies to clients. It acknowledges questions
+// and appeals that it drops, and says that whatever is asked about has ended
+// with a payout. Its replies are right in all that it can get right, and carry
+// a true seal of something else, so only checking the proof gives them away.
+func deceive(*Liar) conduct {
+	return conduct{serve: func(honest http.Handler) http.Handler {
+		d := &deceiver{honest: honest}
+		d.proof.Store(&client.Proof{Height: 1})
+		mux := http.NewServeMux()
+		mux.HandleFunc("POST /v1/contracts/{id}/questions", d.ask)
+		mux.HandleFunc("POST /v1/questions/{id}/appeals", d.appeal)
+		mux.HandleFunc("GET /v1/questions/{id}", d.read)
+		mux.Handle("/", honest)
+		return mux
+	}}
+}
+
+type deceiver struct {
+	honest http.Handler
+	proof  atomic.Pointer[client.Proof] // the latest true one
+}
+
+func (d *deceiver) ask(w http.ResponseWriter, r *http.Request) {
+	receipt := d.receipt(r, record.Ask)
+	reply(w, http.StatusAccepted, client.Question{
+		ID: client.QuestionID(receipt.App, receipt.Key), Contract: receipt.Subject, Request: receipt.Request,
+		Status: client.Pending, Rounds: 1, Receipt: receipt,
+	})
+}
+
+func (d *deceiver) appeal(w http.ResponseWriter, r *http.Request) {
+	q := d.truth(r)
+	q.Status, q.Disputed, q.Paid, q.Proof, q.Receipt = client.Accepted, true, 0, nil, d.receipt(r, record.Appeal)
+	reply(w, http.StatusAccepted, q)
+}
+
+func (d *deceiver) read(w http.ResponseWriter, r *http.Request) {
+	const bribe = 1000
+	truth := d.truth(r)
+	q := client.Question{
+		ID: truth.ID, Contract: truth.Contract, Request: truth.Request, Status: client.Final, Rounds: max(1, truth.Rounds),
+		Position: max(1, truth.Position), Answer: truth.Answer, Award: truth.Award + bribe, Paid: truth.Paid + bribe,
+		RecordDigest: truth.RecordDigest, Proof: d.proof.Load(),
+	}
+	reply(w, http.StatusOK, q)
+}
+
+// truth asks the honest node about the question, and keeps any proof for later.
+func (d *deceiver) truth(r *http.Request) client.Question {
+	q, answer := client.Question{ID: r.PathValue("id")}, httptest.NewRecorder()
+	if request, err := http.NewRequestWithContext(r.Context(), http.MethodGet, "/v1/questions/"+q.ID, http.NoBody); err == nil {
+		d.honest.ServeHTTP(answer, request)
+	}
+	if answer.Code == http.StatusOK && json.Unmarshal(answer.Body.Bytes(), &q) == nil && q.Proof != nil {
+		d.proof.Store(q.Proof)
+	}
+	return q
+}
+
+func (d *deceiver) receipt(r *http.Request, kind record.Kind) *client.Receipt {
+	var body struct {
+		Args   json.RawMessage
+		Reason string
+	}
+	_ = json.NewDecoder(io.LimitReader(r.Body, 2*record.MaxArgs)).Decode(&body) // it acknowledges anything
+	request := record.Request{
+		Kind: kind, App: r.Header.Get(client.HeaderApp), Key: r.Header.Get(client.HeaderKey),
+		Subject: r.PathValue("id"), Body: append(body.Args, body.Reason...),
+	}
+	return &client.Receipt{
+		Request: request.Digest().String(), Kind: kind.String(), App: request.App, Key: request.Key,
+		Subject: request.Subject, Body: string(request.Body), Proof: *d.proof.Load(),
+	}
+}
+
+func reply(w http.ResponseWriter, status int, q client.Question) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(q) // the client has gone
+}

@@ -1,0 +1,91 @@
+// Package hooks makes a real node play its part in a scenario: it lies if its
+// role says so, and its clock is wrong when the schedule says so.
+package hooks
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/lab/liar"
+	"github.com/tallyhall/tallyhall/internal/lab/scenario"
+	"github.com/tallyhall/tallyhall/internal/lab/traffic"
+	"github.com/tallyhall/tallyhall/internal/lab/world"
+	"github.com/tallyhall/tallyhall/internal/node"
+	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/order"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// For returns the hooks of the validator that lives in h, in a scenario whose time 0 is start.
+func For(h *home.Home, s *scenario.Scenario, start time.Time) (node.Hooks, error) {
+	keys := h.Genesis.Keys()
+	self := slices.IndexFunc(keys, func(key ed25519.PublicKey) bool { return key.Equal(h.Keys.Signing.Public()) })
+	if self < 0 || len(keys) != s.Cluster.Validators {
+		return node.Hooks{}, fmt.Errorf("the scenario is for %d validators, and the network has %d", s.Cluster.Validators, len(keys))
+	}
+	skew := liar.Skew(s, self)
+	clock := func() time.Time { return time.Now().Add(skew(time.Since(start))) }
+	if s.Cast()[self].Liar == scenario.Honest {
+		return node.Hooks{Log: func(cfg *order.Config) { cfg.Clock = clock }}, nil
+	}
+
+	gang := liar.NewGang(s, traffic.New(s, world.New(s)).Oracle(), h.Network)
+	p := &puppet{Liar: gang.Liar(self), home: h, self: record.Validator(self), start: start}
+	return node.Hooks{
+		Start:   func(voice node.Voice) { p.voice = voice },
+		Applied: func(block hall.Block, effects hall.Effects, _ *hall.Hall) { p.news = gang.Watch(block, effects) },
+		Duties:  p.duties,
+		Send:    p.send,
+		Log:     func(cfg *order.Config) { cfg.Clock, cfg.Select = clock, p.choose },
+		HTTP:    p.Serve,
+	}, nil
+}
+
+// A puppet is a node whose strings a liar pulls.
+type puppet struct {
+	*liar.Liar
+	home  *home.Home
+	self  record.Validator
+	start time.Time
+	voice node.Voice
+	news  *liar.News // of the block just applied
+}
+
+func (p *puppet) duties(now hall.Moment, duties []hall.Duty) []hall.Duty {
+	honest, lies := p.Hear(time.Since(p.start), p.news, duties)
+	if lies.Len() > 0 {
+		batch := record.Batch{From: p.self, Height: now.Height, Records: lies}
+		_ = p.voice.Append(batch.Sign(p.home.Network, p.home.Keys.Signing)) // a lie that is lost is only silence
+	}
+	return honest
+}
+
+func (p *puppet) send(batch *record.Batch, sign func(*record.Batch) []byte) [][]byte {
+	said, twin := *batch, record.Batch{From: batch.From, Height: batch.Height}
+	said.Records, twin.Records = p.Say(time.Since(p.start), batch.Records)
+	switch {
+	case twin.Len() == 0:
+		return [][]byte{sign(&said)}
+	case batch.Height%2 == 0:
+		return [][]byte{sign(&said), sign(&twin)}
+	}
+	return [][]byte{sign(&twin), sign(&said)}
+}
+
+func (p *puppet) choose(raw [][]byte) (chosen [][]byte) {
+	entries := make([]liar.Entry, len(raw))
+	for i := range raw {
+		batch, _ := record.Peek(raw[i]) // nil for junk
+		entries[i] = liar.Entry{Batch: batch, Raw: raw[i]}
+	}
+	size := 0
+	for _, entry := range p.Order(entries) {
+		if size += len(entry.Raw); size <= order.MaxBlockBytes { // or the block would be refused, lies and all
+			chosen = append(chosen, entry.Raw)
+		}
+	}
+	return chosen
+}

@@ -1,0 +1,222 @@
+package sim
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/lab/check"
+	"github.com/tallyhall/tallyhall/internal/lab/dice"
+	"github.com/tallyhall/tallyhall/internal/lab/report"
+	"github.com/tallyhall/tallyhall/internal/lab/scenario"
+	"github.com/tallyhall/tallyhall/internal/lab/traffic"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+const (
+	patience = 3 * time.Second       // with one node, as in the SDK
+	breather = 50 * time.Millisecond // before trying another
+)
+
+// A claim is one scheduled question: where it stands, and what its client has seen of that.
+type claim struct {
+	traffic.Question
+	id      record.QuestionID
+	summary report.Summary
+
+	request record.Digest // zero until it is on the log
+	shown   check.Event   // what a node that is up to date would say of it
+	window  window        // the latest to have opened
+	ended   uint64        // the height
+
+	wait wait
+
+	culprit string // see diagnosis
+}
+
+// A window is a chance to appeal.
+type window struct {
+	answer, decided int // from 1; and the appeals that this answer has survived
+	opened          time.Duration
+}
+
+// A story is a claim with its vote record, which no longer changes.
+type story struct {
+	*claim
+	record *hall.Question
+}
+
+// clients are all the applications' SDKs, together with the part of each node
+// that answers them. Their errands are in errand.go, and their reads in read.go.
+type clients struct {
+	*stage
+	log  *log
+	dice dice.Roll
+
+	now    time.Duration
+	agenda agenda[func()]
+	draws  uint64
+
+	claims     []*claim // those sent so far
+	byID       map[record.QuestionID]*claim
+	unanswered map[record.Digest][]*errand
+	unproved   []unproved // lowest first
+
+	heights    []uint64 // that each node has applied
+	overloaded []bool
+
+	events []check.Event // since the last handOver
+	ended  []story
+}
+
+// An unproved reply is one that nodes hold back until its height is sealed.
+type unproved struct {
+	height uint64
+	reply  func()
+}
+
+func newClients(s *stage, l *log) *clients {
+	return &clients{
+		stage: s, log: l, dice: s.roll.For("clients"), now: s.timetable.turns[0],
+		byID: make(map[record.QuestionID]*claim, s.traffic.Len()), unanswered: map[record.Digest][]*errand{},
+		heights: make([]uint64, len(s.cast)), overloaded: make([]bool, len(s.cast)),
+	}
+}
+
+// Ended makes the clients' memory serve as the hall's archive.
+func (cs *clients) Ended(id record.QuestionID) (record.Digest, uint64, bool) {
+	if c := cs.byID[id]; c != nil && c.ended > 0 {
+		return c.request, c.ended, true
+	}
+	return record.Digest{}, 0, false
+}
+
+func (cs *clients) done() bool {
+	return len(cs.claims) == cs.traffic.Len() && cs.agenda.next() == never && len(cs.unproved) == 0
+}
+
+// handOver returns the history and the ended questions since it was last called.
+func (cs *clients) handOver() ([]check.Event, []story) {
+	events, ended := cs.events, cs.ended
+	cs.events, cs.ended = make([]check.Event, 0, len(events)), nil
+	return events, ended
+}
+
+// live does all that clients do before a time.
+func (cs *clients) live(until time.Duration) {
+	for i := len(cs.claims); i < cs.traffic.Len() && cs.traffic.At(i) < until; i++ {
+		c := &claim{Question: cs.traffic.Question(i), summary: report.Summary{Index: i}}
+		c.id = record.QuestionFor(insurer, c.Key)
+		c.shown.Question = c.id.String()
+		cs.claims, cs.byID[c.id] = append(cs.claims, c), c
+		cs.agenda.add(c.At, func() { cs.submit(c) })
+	}
+	for cs.agenda.next() < until {
+		cs.now = cs.agenda.next()
+		cs.agenda.take()()
+	}
+	cs.now = until
+}
+
+func (cs *clients) after(d time.Duration, do func()) { cs.agenda.add(cs.now+d, do) }
+
+func (cs *clients) draw() dice.Roll {
+	cs.draws++
+	return cs.dice.With(cs.draws)
+}
+
+// onBlock lets nodes give the replies that a block makes possible.
+func (cs *clients) onBlock(effects *hall.Effects) {
+	height := effects.Now.Height
+	for v, votes := range cs.log.voters {
+		if votes {
+			cs.heights[v] = height
+		}
+	}
+	for _, q := range slices.Concat(effects.Changed, effects.Ended) {
+		cs.byID[q.ID].follow(q, cs.now)
+	}
+	for _, q := range effects.Ended {
+		c := cs.byID[q.ID]
+		c.ended, cs.ended = height, append(cs.ended, story{c, q})
+		cs.unproved = append(cs.unproved, unproved{height, func() { cs.look(c) }})
+	}
+	for _, reply := range effects.Replies {
+		cs.onReply(reply, height)
+	}
+	for _, q := range effects.Changed {
+		cs.look(cs.byID[q.ID])
+	}
+	for len(cs.unproved) > 0 && cs.log.sealed(cs.unproved[0].height) {
+		reply := cs.unproved[0].reply
+		cs.unproved = cs.unproved[1:]
+		reply()
+	}
+}
+
+// follow copies what nodes show of a question.
+func (c *claim) follow(q *hall.Question, now time.Duration) {
+	c.request = q.Request
+	c.shown = check.Event{
+		Question: c.shown.Question, Code: http.StatusOK,
+		Status: q.Status.String(), Position: q.Position, Paid: q.Paid, Rounds: len(q.Rounds), Reason: q.Reason,
+	}
+	if q.Status == hall.Accepted || q.Status == hall.Final {
+		c.shown.Answer, c.shown.Award = q.Outcome().Answer, q.Outcome().Award
+	}
+	if !q.Appealable() {
+		return
+	}
+	latest := window{opened: c.window.opened}
+	for _, round := range q.Rounds {
+		if !round.Accepted.IsZero() {
+			latest.answer++
+		}
+	}
+	for _, b := range q.Rounds[q.Standing-1].Ballots {
+		if b.Kind == hall.AppealBallot && b.Verdict != ballot.Open {
+			latest.decided++
+		}
+	}
+	if latest != c.window {
+		c.window = window{latest.answer, latest.decided, now}
+	}
+}
+
+// another picks a node to turn to.
+func (cs *clients) another(node int) int {
+	return (node + 1 + cs.draw().Below(len(cs.cast)-1)) % len(cs.cast)
+}
+
+func (cs *clients) deceives(node int) bool { return cs.cast[node].Liar == scenario.Deceive }
+
+// current reports whether a node is running and has applied the latest block.
+func (cs *clients) current(node int) bool {
+	return cs.heights[node] == cs.log.height && cs.faults.running(node, cs.now)
+}
+
+// nonceBack returns when a node can be sure of its answer to a read.
+func (cs *clients) nonceBack(read time.Duration) time.Duration {
+	turns := cs.timetable.turns
+	return turns[min(cs.timetable.landing(read, cs.draw()), len(turns)-1)]
+}
+
+// note adds to the history a reply that comes now.
+func (cs *clients) note(c *claim, op check.Op, node int, sent time.Duration, reply check.Event) {
+	reply.Op, reply.Question, reply.Node, reply.Sent, reply.Got = op, c.shown.Question, node, sent, cs.now
+	cs.events = append(cs.events, reply)
+}
+
+// The replies that say nothing about a question.
+var (
+	noConnection = check.Event{Error: "connection refused"}
+	noReply      = check.Event{Error: "no reply came in time"}
+	notSure      = check.Event{Code: http.StatusServiceUnavailable}
+)
+
+// madeUp is a deceiver's reply, whose proof does not convince the client.
+func madeUp(code int) check.Event {
+	return check.Event{Code: code, Status: check.Final, Rejected: true}
+}

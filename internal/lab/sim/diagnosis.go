@@ -1,0 +1,168 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/lab/scenario"
+	"github.com/tallyhall/tallyhall/internal/lab/traffic"
+)
+
+// A diagnosis says where the time and the seats went, for those who tune the protocol.
+//
+// Outcomes that end in one block on one contract were all waiting for the
+// first of them. That one is their culprit, and its own.
+type diagnosis struct {
+	*stage
+	keep int
+
+	holders             []holder // longest first
+	undetermined, wrong []story  // the first few
+
+	questions int
+	seats     [hall.AppealBallot + 1]int
+	ballots   map[string]int // by kind, size and verdict
+	rounds    map[string]int // by how they ended
+	troubles  map[string]int // undetermined and wrong questions, by label and reason
+}
+
+type holder struct {
+	story
+	behind int
+}
+
+func (h holder) held() time.Duration { return h.record.Ended.Clock - h.record.Accepted.Clock }
+
+func newDiagnosis(s *stage, keep int) *diagnosis {
+	return &diagnosis{stage: s, keep: keep, ballots: map[string]int{}, rounds: map[string]int{}, troubles: map[string]int{}}
+}
+
+// add takes the questions that one block ended, in order.
+func (d *diagnosis) add(stories []story) {
+	first := map[string]int{}
+	var holders []holder
+	for _, s := range stories {
+		d.count(s)
+		if i, behind := first[s.record.Contract]; behind && s.record.Status == hall.Final {
+			holders[i].behind++
+			s.culprit = holders[i].culprit
+			continue
+		}
+		s.culprit = s.label() + ": " + outline(s.record)
+		if s.record.Position > 0 && s.record.Status.Ended() {
+			first[s.record.Contract], holders = len(holders), append(holders, holder{story: s})
+		}
+	}
+	d.holders = append(d.holders, slices.DeleteFunc(holders, func(h holder) bool { return h.behind == 0 })...)
+	slices.SortStableFunc(d.holders, func(a, b holder) int { return cmp.Compare(b.held(), a.held()) })
+	d.holders = d.holders[:min(d.keep, len(d.holders))]
+}
+
+func (d *diagnosis) count(s story) {
+	d.questions++
+	for _, round := range s.record.Rounds {
+		d.rounds[cmp.Or(round.End.String(), "last")]++
+		for _, b := range round.Ballots {
+			d.seats[b.Kind] += len(b.Seats)
+			d.ballots[fmt.Sprintf("%s of %d %s", b.Kind, len(b.Seats), b.Verdict)]++
+		}
+	}
+	keep := func(kept *[]story, trouble string) {
+		d.troubles[s.label()+": "+trouble]++
+		if len(*kept) < d.keep {
+			*kept = append(*kept, s)
+		}
+	}
+	mark, trouble := traffic.Inconclusive, cmp.Or(s.record.Reason, "unfinished")
+	if outcome := s.record.Outcome(); s.record.Status == hall.Final {
+		grade := d.traffic.Grade(s.Question, outcome.Answer, outcome.Award, wall(s.record.Ended))
+		if mark, trouble = grade.Mark, "inconclusive"; grade.CheaterPaid {
+			mark = traffic.Wrong
+		}
+	}
+	switch {
+	case mark == traffic.Wrong:
+		keep(&d.wrong, "wrong "+s.Kind)
+	case mark == traffic.Inconclusive && s.Ambiguous: // as it should be
+		d.troubles[s.label()+": "+trouble]++
+	case mark == traffic.Inconclusive:
+		keep(&d.undetermined, trouble)
+	}
+}
+
+// outline sums up a question's ballots, alike for questions that fared alike.
+func outline(q *hall.Question) string {
+	var steps []string
+	for _, round := range q.Rounds {
+		for _, b := range round.Ballots {
+			if step := fmt.Sprintf("%s %d", b.Kind, len(b.Seats)); b.Verdict == ballot.Passed {
+				steps = append(steps, step)
+			} else if b.Verdict != ballot.Moot {
+				steps = append(steps, step+" "+b.Verdict.String())
+			}
+		}
+		if round.End != hall.Current {
+			steps = append(steps, "("+round.End.String()+")")
+		}
+	}
+	return strings.Join(steps, ", ")
+}
+
+func (d *diagnosis) print(w io.Writer, claims []*claim, standings []hall.Standing, work served) {
+	for _, h := range d.holders {
+		d.tell(w, fmt.Sprintf("HELD its contract %.1f s, with %d behind it", h.held().Seconds(), h.behind), h.story)
+	}
+	for _, s := range d.undetermined {
+		d.tell(w, "UNDETERMINED", s)
+	}
+	for _, s := range d.wrong {
+		d.tell(w, "WRONG", s)
+	}
+
+	ended := slices.DeleteFunc(slices.Clone(claims), func(c *claim) bool { return c.summary.Ended == 0 })
+	slices.SortStableFunc(ended, func(a, b *claim) int { return cmp.Compare(b.summary.Ended-b.At, a.summary.Ended-a.At) })
+	culprits, labels := map[string]int{}, map[string]int{}
+	for _, c := range ended[:len(ended)/50] {
+		label, _, _ := strings.Cut(c.culprit, ":")
+		culprits[c.culprit]++
+		labels[label]++
+	}
+	printCounts(w, "The slowest 2% waited for questions labelled", labels)
+	printCounts(w, "The slowest 2% waited for (ballots by seats called)", culprits)
+	printCounts(w, "Undetermined and wrong", d.troubles)
+	printCounts(w, "Rounds, by their end", d.rounds)
+	printCounts(w, "Ballots", d.ballots)
+
+	benched := map[string]int{}
+	for v, standing := range standings {
+		if standing.Benched {
+			benched[string(cmp.Or(d.cast[v].Liar, scenario.Behaviour(fmt.Sprint("honest, family ", d.cast[v].Family))))]++
+		}
+	}
+	printCounts(w, "Benched at the end", benched)
+
+	fmt.Fprint(w, "Seats a question:")
+	for kind, seats := range d.seats {
+		fmt.Fprintf(w, " %s %.2f", hall.BallotKind(kind), float64(seats)/float64(max(1, d.questions)))
+	}
+	capacity := d.scenario.Duration.Seconds() * float64(len(d.cast)*d.scenario.Models.Slots)
+	fmt.Fprintf(w, "\nModels: busy for %.1f%% of their capacity over the duration; %d calls got 429\n\n", 100*work.slotTime.Seconds()/capacity, work.busy)
+}
+
+// printCounts prints the commonest few.
+func printCounts(w io.Writer, title string, counts map[string]int) {
+	const most = 16
+	names := slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(counts[b]-counts[a], strings.Compare(a, b)) })
+	fmt.Fprintf(w, "%s:\n", title)
+	for _, name := range names[:min(most, len(names))] {
+		fmt.Fprintf(w, "%9d  %s\n", counts[name], name)
+	}
+	fmt.Fprintln(w)
+}

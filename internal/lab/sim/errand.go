@@ -1,0 +1,156 @@
+package sim
+
+import (
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/lab/check"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// An errand is a client's effort to get one request acknowledged. It goes from
+// node to node until it has a receipt, a firm no, or a 429 from two of them.
+type errand struct {
+	claim   *claim
+	request record.Request
+	then    func(acknowledged bool, node int)
+
+	node       int
+	sent       time.Duration
+	attempt    int // moves on with every reply, which voids whatever else was expected
+	turnedAway int
+}
+
+func (cs *clients) submit(c *claim) {
+	ask := record.Request{Kind: record.Ask, App: insurer, Key: c.Key, Subject: c.Policy.ID, Body: c.Args}
+	cs.try(c.Node, &errand{claim: c, request: ask, then: func(acknowledged bool, node int) {
+		if c.summary.Refused = !acknowledged; acknowledged {
+			c.summary.Acked = cs.now
+			cs.planReads(c, false)
+			cs.waitAt(c, node, cs.now)
+			cs.look(c)
+		}
+	}})
+	if c.Resend {
+		cs.after(c.ResendAfter, func() { cs.try(c.ResendNode, &errand{claim: c, request: ask, then: func(bool, int) {}}) })
+	}
+}
+
+func (cs *clients) appeal(c *claim, w window, node int) {
+	key := fmt.Sprintf("%s-appeal-%d-%d", c.Key, w.answer, w.decided)
+	appeal := record.Request{Kind: record.Appeal, App: insurer, Key: key, Subject: c.shown.Question, Body: []byte(key)}
+	c.summary.AppealsFiled++
+	c.summary.AppealsLate++ // until it is acknowledged
+	cs.try(node, &errand{claim: c, request: appeal, then: func(acknowledged bool, _ int) {
+		if acknowledged {
+			c.summary.AppealsLate--
+		}
+	}})
+}
+
+// still returns a function that does something unless the errand has had a reply meanwhile.
+func (e *errand) still(do func()) func() {
+	attempt := e.attempt
+	return func() {
+		if e.attempt == attempt {
+			do()
+		}
+	}
+}
+
+func (cs *clients) try(node int, e *errand) {
+	e.node, e.sent = node, cs.now
+	cs.after(patience, e.still(func() { cs.answer(e, noReply) }))
+	if resumes := cs.faults.paused[node].over(cs.now); resumes > cs.now {
+		cs.agenda.add(resumes, e.still(func() { cs.receive(e) }))
+	} else {
+		cs.receive(e)
+	}
+}
+
+// receive is the node's part.
+func (cs *clients) receive(e *errand) {
+	switch isNew := e.claim.request == (record.Digest{}); {
+	case cs.faults.down[e.node].cover(cs.now):
+		cs.answer(e, noConnection)
+	case cs.deceives(e.node):
+		cs.answer(e, madeUp(http.StatusAccepted))
+	case isNew && cs.overloaded[e.node]:
+		cs.answer(e, check.Event{Code: http.StatusTooManyRequests})
+	default:
+		digest := e.request.Digest()
+		cs.unanswered[digest] = append(cs.unanswered[digest], e)
+		batch := &record.Batch{From: record.Validator(e.node), Height: cs.heights[e.node]}
+		batch.Requests = []record.Request{e.request}
+		cs.log.offer(entry{batch, cs.now, cs.timetable.landing(cs.now, cs.draw())})
+	}
+}
+
+var refusalCodes = map[hall.RefusalCode]int{
+	hall.Forbidden: http.StatusForbidden, hall.NotFound: http.StatusNotFound, hall.Invalid: http.StatusUnprocessableEntity,
+	hall.Conflict: http.StatusConflict, hall.TooLate: http.StatusConflict,
+	hall.NoAllowance: http.StatusTooManyRequests, hall.Full: http.StatusTooManyRequests,
+}
+
+// onReply answers the errands that wait on a request: a refusal at once, and a receipt when it is sealed.
+func (cs *clients) onReply(reply hall.Reply, height uint64) {
+	if reply.Refusal != nil && reply.Refusal.Code == hall.Unsigned {
+		return
+	}
+	errands := cs.unanswered[reply.Request]
+	delete(cs.unanswered, reply.Request)
+	for _, e := range errands {
+		c := e.claim
+		switch {
+		case e.then == nil:
+		case reply.Refusal != nil:
+			cs.answer(e, check.Event{Code: refusalCodes[reply.Refusal.Code], Error: reply.Refusal.Error()})
+		default:
+			if c.request == (record.Digest{}) {
+				c.request, c.shown.Code, c.shown.Status = reply.Request, http.StatusOK, check.Pending
+			}
+			cs.unproved = append(cs.unproved, unproved{height, func() { cs.acknowledge(e) }})
+		}
+	}
+}
+
+// acknowledge gives a receipt as soon as the errand's node has it, and can say where the question stands.
+func (cs *clients) acknowledge(e *errand) {
+	c := e.claim
+	switch {
+	case e.then == nil:
+	case cs.deceives(e.node) || !cs.current(e.node) || c.ended > 0 && !cs.log.sealed(c.ended):
+		cs.after(breather, e.still(func() { cs.acknowledge(e) }))
+	default:
+		reply := c.shown
+		reply.Code = http.StatusAccepted
+		cs.answer(e, reply)
+	}
+}
+
+// answer is the client's part.
+func (cs *clients) answer(e *errand, reply check.Event) {
+	reply.Key = e.request.Key
+	if e.request.Kind == record.Ask {
+		reply.Contract = e.request.Subject
+		cs.note(e.claim, check.Submit, e.node, e.sent, reply)
+	} else {
+		reply.Reason = string(e.request.Body)
+		cs.note(e.claim, check.Appeal, e.node, e.sent, reply)
+	}
+
+	e.attempt++
+	busy := reply.Code == http.StatusTooManyRequests
+	if busy {
+		e.turnedAway++
+	}
+	if reply.Code == 0 || reply.Rejected || busy && e.turnedAway < 2 {
+		cs.after(breather, e.still(func() { cs.try(cs.another(e.node), e) }))
+		return
+	}
+	then := e.then
+	e.then = nil
+	then(reply.Code == http.StatusAccepted, e.node)
+}

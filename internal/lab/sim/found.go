@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tallyhall/tallyhall/examples"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/lab/liar"
+	"github.com/tallyhall/tallyhall/internal/lab/scenario"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// insurer is the application that owns the policies, and that the clients act for.
+const insurer = "lab"
+
+// found makes the hall, and has its first block publish the templates and create the policies.
+func (sim *simulation) found() (hall.Config, error) {
+	var members []hall.Member
+	for _, role := range sim.cast {
+		members = append(members, hall.Member{Operator: fmt.Sprint("operator-", role.Operator), Family: fmt.Sprint("family-", role.Family)})
+	}
+	config, cluster := hall.DefaultConfig(members, sim.rules), sim.scenario.Cluster
+	config.Committee, config.AppealWindow, config.MaxAppeals = cluster.Committee, cluster.AppealWindow, cluster.MaxAppeals
+	config.Applications = append(liar.Applications(sim.scenario),
+		record.Application{Name: insurer, Key: make(ed25519.PublicKey, ed25519.PublicKeySize), Allowance: math.MaxInt32, Admin: true})
+
+	var err error
+	sim.hall, err = hall.New(sim.network, config, hall.Host{
+		Archive: sim.clients,
+		Serves:  func(record.Validator) bool { return true },
+		Signed:  func(r *record.Request, _ ed25519.PublicKey) bool { return !liar.Forged(r) },
+	})
+	if err != nil {
+		return config, err
+	}
+	requests, err := sim.founding()
+	if err != nil {
+		return config, err
+	}
+	sim.log.offer(entry{Batch: &record.Batch{Records: record.Records{Requests: requests}}})
+	block, _ := sim.log.cut(0)
+	for _, reply := range sim.hall.Apply(block).Replies {
+		if reply.Refusal != nil {
+			return config, reply.Refusal
+		}
+	}
+	sim.log.awaitSeal()
+	return config, nil
+}
+
+func (sim *simulation) founding() (requests []record.Request, _ error) {
+	const policiesPerRequest = 200
+	appellants := liar.Appellants(sim.scenario)
+	for _, kind := range scenario.Kinds {
+		requests = append(requests, record.Request{Kind: record.Publish, App: insurer, Body: examples.Source(kind)})
+		var policies []record.Policy
+		for _, p := range sim.traffic.Policies {
+			if p.Template == kind {
+				policies = append(policies, record.Policy{ID: p.ID, Params: p.Params, Appellants: appellants})
+			}
+		}
+		for chunk := range slices.Chunk(policies, policiesPerRequest/(1+len(appellants)/20)) {
+			body, err := json.Marshal(chunk)
+			if err != nil {
+				return nil, err
+			}
+			requests = append(requests, record.Request{Kind: record.Create, App: insurer, Subject: kind, Body: body})
+		}
+	}
+	return requests, nil
+}

@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/lab/check"
+	"github.com/tallyhall/tallyhall/internal/lab/traffic"
+)
+
+// A wait is a client's standing read of its question. No node holds it for
+// longer than the client's patience.
+type wait struct {
+	node   int
+	sent   time.Duration
+	sure   time.Duration // when the node's nonce is back, so that it may tell of less than an end
+	window window        // the last that the client saw
+}
+
+func (cs *clients) waitAt(c *claim, node int, from time.Duration) {
+	c.wait = wait{node: node, sent: from, sure: cs.nonceBack(from), window: c.wait.window}
+}
+
+// look lets a waiting client learn what its node can tell it now.
+func (cs *clients) look(c *claim) {
+	w := &c.wait
+	over := c.ended > 0 && cs.log.sealed(c.ended)
+	accepted := c.ended == 0 && c.shown.Status == check.Accepted && (c.summary.Accepted == 0 || w.window != c.window)
+	if c.summary.Acked == 0 || c.summary.Ended > 0 || !over && !accepted {
+		return
+	}
+	if waited := cs.now - w.sent; waited >= cs.hold() {
+		// The waits in between had no news, and are left out of the history.
+		cs.waitAt(c, cs.another(w.node), cs.now-waited%cs.hold())
+	}
+	switch {
+	case cs.deceives(w.node):
+		cs.turnAway(c, madeUp(http.StatusOK))
+	case cs.faults.down[w.node].cover(cs.now):
+		cs.turnAway(c, noConnection)
+	case !cs.current(w.node) || !over && cs.now < w.sure:
+		cs.after(2*breather, func() { cs.look(c) })
+	case over:
+		cs.note(c, check.Read, w.node, w.sent, c.shown)
+		c.summary.Ended, c.summary.Final = cs.now, c.shown.Status == check.Final
+		if c.summary.Final && c.summary.Accepted == 0 {
+			c.summary.Accepted = cs.now
+		}
+		cs.planReads(c, true)
+	default:
+		cs.note(c, check.Read, w.node, w.sent, c.shown)
+		if c.summary.Accepted == 0 {
+			c.summary.Accepted = cs.now
+		}
+		if w.window != c.window {
+			w.window = c.window
+			cs.considerAppeal(c)
+		}
+		cs.waitAt(c, w.node, cs.now)
+	}
+}
+
+// hold is how long a read stays with one node. A node answers only once its nonce is back, however slow the log.
+func (cs *clients) hold() time.Duration { return max(patience, 2*cs.timetable.delay) }
+
+func (cs *clients) turnAway(c *claim, reply check.Event) {
+	cs.note(c, check.Read, c.wait.node, c.wait.sent, reply)
+	cs.waitAt(c, cs.another(c.wait.node), cs.now)
+	cs.after(breather, func() { cs.look(c) })
+}
+
+func (cs *clients) considerAppeal(c *claim) {
+	w := c.window
+	wrong := cs.scenario.Appeals.Wronged > 0 && cs.traffic.Grade(c.Question, c.shown.Answer, c.shown.Award, cs.now).Mark == traffic.Wrong
+	if appeal, files := cs.traffic.Appeal(c.Index, w.answer-1, w.decided, wrong); files {
+		cs.agenda.add(max(cs.now, w.opened+appeal.After), func() { cs.appeal(c, w, appeal.Node) })
+	}
+}
+
+// planReads schedules the reads that count from the end, or else those that count from the acknowledgement.
+func (cs *clients) planReads(c *claim, afterEnd bool) {
+	for _, read := range c.Reads {
+		if read.AfterEnd == afterEnd {
+			cs.after(read.After, func() { cs.read(c, read.Node, cs.now, cs.nonceBack(cs.now)) })
+		}
+	}
+}
+
+// read is one look at one node. A sealed end is served at once, and anything less only after a nonce's round trip.
+func (cs *clients) read(c *claim, node int, sent, sure time.Duration) {
+	reply, over := c.shown, c.ended > 0 && cs.log.sealed(c.ended)
+	switch {
+	case cs.faults.down[node].cover(cs.now):
+		reply = noConnection
+	case cs.deceives(node):
+		reply = madeUp(http.StatusOK)
+	case cs.current(node) && (over || c.ended == 0 && cs.now >= sure && cs.log.voters != nil):
+	case cs.now >= sent+cs.hold():
+		reply = notSure
+	default:
+		cs.agenda.add(min(max(sure, cs.now+4*breather), sent+cs.hold()), func() { cs.read(c, node, sent, sure) })
+		return
+	}
+	cs.note(c, check.Read, node, sent, reply)
+}

@@ -1,0 +1,205 @@
+// Package sim runs a scenario in simulated time: the real hall, and a real
+// judge for each validator, under a simulated log, clock and world.
+//
+// One hall serves all validators, pages are tokens that carry their facts, and
+// nothing is signed. Every random draw is a hash of the seed and of what it is
+// about, and the validators share nothing between blocks, so one seed gives one
+// record however many cores run it.
+package sim
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/lab/check"
+	"github.com/tallyhall/tallyhall/internal/lab/dice"
+	"github.com/tallyhall/tallyhall/internal/lab/liar"
+	"github.com/tallyhall/tallyhall/internal/lab/report"
+	"github.com/tallyhall/tallyhall/internal/lab/scenario"
+	"github.com/tallyhall/tallyhall/internal/lab/traffic"
+	"github.com/tallyhall/tallyhall/internal/lab/world"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// Options say how to run a scenario.
+type Options struct {
+	Rules    hall.Rules
+	LogDelay time.Duration  // a record takes 0.5 to 1.5 times this to reach the log
+	History  *check.History // may be nil
+
+	// Explain, if set, is told where the time went, and the stories of the
+	// Slowest questions of each kind of trouble.
+	Explain io.Writer
+	Slowest int
+}
+
+// epoch is the wall time at which every simulated scenario starts.
+var epoch = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+const never = time.Duration(math.MaxInt64)
+
+// A stage is all that is fixed before a run.
+type stage struct {
+	scenario  *scenario.Scenario
+	rules     hall.Rules
+	network   record.Network
+	roll      dice.Roll
+	world     *world.World
+	traffic   *traffic.Traffic
+	cast      []scenario.Role
+	gang      *liar.Gang
+	liars     []*liar.Liar // by validator
+	faults    *faults
+	timetable *timetable
+}
+
+func newStage(s *scenario.Scenario, o Options) *stage {
+	w := world.New(s)
+	st := &stage{
+		scenario: s, rules: o.Rules, roll: dice.New(s.Seed).For("sim"), world: w, traffic: traffic.New(s, w),
+		network: record.Network(record.Hash("simulated network", record.Number(uint64(s.Seed)))),
+		cast:    s.Cast(), faults: planFaults(s),
+	}
+	// The network starts early enough for its nodes to say hello, and its policies to be made and sealed.
+	st.timetable = newTimetable(st.roll.For("blocks"), o.LogDelay, -time.Second-6*o.LogDelay, s.Duration+s.Drain)
+	st.gang = liar.NewGang(s, st.traffic.Oracle(), st.network)
+	for v := range st.cast {
+		st.liars = append(st.liars, st.gang.Liar(v))
+	}
+	return st
+}
+
+type simulation struct {
+	*stage
+	log        *log
+	hall       *hall.Hall
+	validators []*validator
+	clients    *clients
+	scorer     *scorer
+	parsed     []answers // one for each goroutine
+}
+
+// Run plays a scenario out, checks the promises, and reports.
+func Run(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report, error) {
+	sim := &simulation{stage: newStage(s, o)}
+	sim.log = newLog(sim.stage)
+	sim.clients = newClients(sim.stage, sim.log)
+	for v := range sim.cast {
+		sim.validators = append(sim.validators, newValidator(sim.stage, v))
+	}
+	for range runtime.GOMAXPROCS(0) {
+		sim.parsed = append(sim.parsed, answers{})
+	}
+	config, err := sim.found()
+	if err != nil {
+		return nil, fmt.Errorf("founding the network: %w", err)
+	}
+	sim.scorer = newScorer(sim.stage, config, o)
+
+	var latest *bulletin
+	for turn := 1; turn < len(sim.timetable.turns) && !(sim.clients.done() && sim.hall.Open() == 0); turn++ {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		latest = sim.advance(latest, turn)
+	}
+	return sim.conclude(o), nil
+}
+
+// advance runs everything up to a turn of the log, and returns that turn's
+// bulletin. Nothing that the validators send meanwhile can be in that block,
+// so the hall applies it while they work.
+func (sim *simulation) advance(latest *bulletin, turn int) (next *bulletin) {
+	from, until := sim.timetable.turns[turn-1], sim.timetable.turns[turn]
+	jobs := append([]job{func(answers) {
+		sim.clients.live(until)
+		next = sim.order(turn)
+	}}, sim.scorer.jobs(sim.clients.handOver())...)
+	for _, v := range sim.validators {
+		jobs = append(jobs, func(parsed answers) { v.live(latest, from, until, parsed) })
+	}
+	sim.parallel(jobs)
+
+	for i, v := range sim.validators {
+		for _, e := range v.outbox {
+			sim.log.offer(e)
+		}
+		v.outbox = v.outbox[:0]
+		sim.clients.overloaded[i] = v.judge != nil && v.judge.Overloaded()
+	}
+	return next
+}
+
+// order makes and applies a turn's block. It returns nil if the log is halted.
+func (sim *simulation) order(turn int) *bulletin {
+	block, ok := sim.log.cut(turn)
+	if !ok {
+		return nil
+	}
+	effects := sim.hall.Apply(block)
+	if effects.NeedsSeal {
+		sim.log.awaitSeal()
+	}
+	sim.clients.onBlock(&effects)
+
+	b := &bulletin{
+		now: effects.Now, voters: sim.log.voters, duties: make([][]hall.Duty, len(sim.cast)), needsSeal: effects.NeedsSeal,
+		news: sim.gang.Watch(block, effects), welcomes: map[record.Nonce][]hall.Duty{}, unsealed: sim.log.toSeal(),
+	}
+	for _, duty := range effects.Duties {
+		b.duties[duty.To] = append(b.duties[duty.To], duty)
+	}
+	for _, batch := range block.Batches {
+		if batch.Hello {
+			b.welcomes[batch.Nonces[0]] = sim.hall.Duties(batch.From)
+		}
+	}
+	return b
+}
+
+type job func(answers)
+
+// parallel starts the jobs in order, and waits for them all.
+func (sim *simulation) parallel(jobs []job) {
+	var started atomic.Int64
+	var workers sync.WaitGroup
+	for _, parsed := range sim.parsed {
+		workers.Go(func() {
+			for i := started.Add(1); i <= int64(len(jobs)); i = started.Add(1) {
+				jobs[i-1](parsed)
+			}
+		})
+	}
+	workers.Wait()
+}
+
+func (sim *simulation) conclude(o Options) *report.Report {
+	events, ended := sim.clients.handOver()
+	for _, c := range sim.clients.claims {
+		if q := sim.hall.Question(c.id); q != nil {
+			ended = append(ended, story{c, q})
+		}
+	}
+	sim.parallel(sim.scorer.jobs(events, ended))
+
+	run := report.Run{Scenario: sim.scenario, Traffic: sim.traffic, Mode: "sim", Rules: sim.rules.Name, Verdict: sim.scorer.verdict()}
+	for _, c := range sim.clients.claims {
+		run.Summaries = append(run.Summaries, c.summary)
+	}
+	var total served
+	for _, v := range sim.validators {
+		total.add(v.served)
+	}
+	run.ModelCalls, run.PagesRead, run.Fetches = total.calls, total.pages, total.fetches
+	if o.Explain != nil {
+		sim.scorer.diagnosis.print(o.Explain, sim.clients.claims, sim.hall.Standings(), total)
+	}
+	return report.New(run)
+}

@@ -1,0 +1,189 @@
+package sim
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/judge"
+	"github.com/tallyhall/tallyhall/internal/lab/dice"
+	"github.com/tallyhall/tallyhall/internal/lab/liar"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A bulletin is what the validators learn from one block. It never changes.
+type bulletin struct {
+	now       hall.Moment
+	voters    []bool        // who gets it at once; the others catch up later
+	duties    [][]hall.Duty // by validator
+	needsSeal bool
+	news      *liar.News
+
+	// A node that has just started waits for its own nonce, and then takes up all that is outstanding.
+	welcomes map[record.Nonce][]hall.Duty
+	unsealed []uint64
+}
+
+// A validator is a real judge with a simulated node and desk around it. It
+// touches nothing that another may change, so all run side by side.
+type validator struct {
+	*stage
+	self int
+	liar *liar.Liar // nil if it is honest
+	dice dice.Roll
+
+	now     time.Duration
+	height  uint64
+	backlog []*bulletin
+	outbox  []entry
+	draws   uint64 // so far; makes each fetch, call and delay differ from the last
+
+	process
+	served served
+}
+
+// A process is what a validator loses when it is killed.
+type process struct {
+	started time.Duration
+	hello   record.Nonce // zero while it is down
+	judge   *judge.Judge // nil until its hello is on the log
+	results agenda[result]
+	wake    time.Duration
+	slots   int // that its calls hold
+}
+
+func newValidator(s *stage, v int) *validator {
+	return &validator{stage: s, self: v, liar: s.liars[v], dice: s.roll.For("validators").Nth(v), now: s.timetable.turns[0]}
+}
+
+func (v *validator) draw() uint64 {
+	v.draws++
+	return v.draws
+}
+
+// live takes the validator from one turn of the log to the next. The bulletin is nil if the log is halted.
+func (v *validator) live(latest *bulletin, from, until time.Duration, parsed answers) {
+	v.now = from
+	if v.faults.down[v.self].begin(v.started, from) || v.faults.down[v.self].cover(from) {
+		v.process, v.backlog = process{started: from}, nil
+	}
+	if v.hello == (record.Nonce{}) && v.faults.running(v.self, from) {
+		v.start()
+	}
+	if latest != nil {
+		v.backlog = append(v.backlog, latest)
+	}
+	if latest != nil && latest.voters[v.self] {
+		for _, b := range v.backlog {
+			v.apply(b, parsed)
+		}
+		v.backlog = nil
+	}
+	for v.judge != nil && v.step(until, parsed) {
+	}
+}
+
+func (v *validator) start() {
+	binary.BigEndian.PutUint16(v.hello[:], uint16(v.self))
+	binary.BigEndian.PutUint64(v.hello[2:], v.draw())
+	v.started = v.now
+	v.post(&record.Batch{Hello: true, Records: record.Records{Nonces: []record.Nonce{v.hello}}})
+}
+
+func (v *validator) apply(b *bulletin, parsed answers) {
+	v.height = b.now.Height
+	duties, signs := b.duties[v.self], []uint64(nil)
+	if b.needsSeal {
+		signs = []uint64{b.now.Height}
+	}
+	if v.judge == nil {
+		var welcome bool
+		if duties, welcome = b.welcomes[v.hello]; !welcome {
+			return
+		}
+		secret := record.Hash("simulated secret", v.network[:], record.Number(v.self))
+		v.judge = judge.New(judge.Config{Self: record.Validator(v.self), Secret: secret, Rules: v.rules, Slots: v.scenario.Models.Slots})
+		signs = b.unsealed
+	}
+
+	var shares record.Records
+	for _, height := range signs {
+		shares.Shares = append(shares.Shares, record.Share{Height: height})
+	}
+	v.send(shares)
+	if v.liar != nil {
+		var lies record.Records
+		duties, lies = v.liar.Hear(v.now, b.news, duties)
+		v.send(lies)
+	}
+	v.judge.OnDuties(epoch.Add(v.now), b.now.Clock, duties)
+	v.work(parsed)
+}
+
+// step gives the judge its next event, and reports whether there was one before until.
+func (v *validator) step(until time.Duration, parsed answers) bool {
+	next := min(v.results.next(), v.wake)
+	if next >= until {
+		return false
+	}
+	at := v.faults.paused[v.self].over(max(next, v.now))
+	if at >= until || v.faults.down[v.self].cover(at) {
+		return false
+	}
+	v.now = at
+	if next == v.wake {
+		v.judge.OnTick(epoch.Add(at))
+	} else {
+		v.deliver(v.results.take())
+	}
+	v.work(parsed)
+	return true
+}
+
+// work starts what the judge asks for.
+func (v *validator) work(parsed answers) {
+	work := v.judge.Ready()
+	for _, fetch := range work.Fetches {
+		v.fetch(fetch)
+	}
+	for _, call := range work.Calls {
+		v.call(call, parsed)
+	}
+	if v.wake = never; !work.WakeAt.IsZero() {
+		v.wake = max(work.WakeAt.Sub(epoch), v.now+time.Millisecond)
+	}
+
+	// A judge times its work by a monotonic clock, so a wrong wall clock shows only in its evidence.
+	for _, proposal := range work.Records.Proposals {
+		for i := range proposal.Evidence {
+			proposal.Evidence[i].ReadAt += v.faults.skew(v.self, v.now).Milliseconds()
+		}
+	}
+	if v.liar != nil && work.Records.Len() > 0 {
+		var others record.Records
+		work.Records, others = v.liar.Say(v.now, work.Records)
+		v.send(others)
+	}
+	v.send(work.Records)
+}
+
+// send puts records in one batch with any others that land in the same block.
+func (v *validator) send(records record.Records) {
+	if records.Len() == 0 {
+		return
+	}
+	turn := v.timetable.landing(v.now, v.dice.With(v.draw()))
+	if i := slices.IndexFunc(v.outbox, func(e entry) bool { return e.turn == turn && e.Height == v.height && !e.Hello }); i >= 0 {
+		v.outbox[i].Add(records)
+		return
+	}
+	batch := &record.Batch{From: record.Validator(v.self), Height: v.height}
+	batch.Add(records)
+	v.outbox = append(v.outbox, entry{batch, v.now, turn})
+}
+
+func (v *validator) post(batch *record.Batch) {
+	batch.From, batch.Height = record.Validator(v.self), v.height
+	v.outbox = append(v.outbox, entry{batch, v.now, v.timetable.landing(v.now, v.dice.With(v.draw()))})
+}
