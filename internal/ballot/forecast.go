@@ -3,6 +3,16 @@ package ballot
 // Certain is the scale of chances in a forecast.
 const Certain = 10_000
 
+// UsualMiss is assumed of a network until its ballots show otherwise.
+const UsualMiss = Certain / 50
+
+// Degrees of caution. A bold forecast is wrong about one time in three, and a
+// careful one about one time in fifteen.
+const (
+	Bold    = 5
+	Careful = 15
+)
+
 // A Forecast guesses how seats will vote, to call neither too few nor too many.
 // A bad guess costs time or seats. It cannot change a verdict, which only the
 // ladder's bars give.

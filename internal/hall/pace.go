@@ -29,7 +29,7 @@ type pace struct {
 const missMemory = 256
 
 func firstPace() pace {
-	return pace{Tick: 500 * time.Millisecond, Step: gauge{Typical: time.Second}, Misses: missMemory * ballot.Certain / 50}
+	return pace{Tick: 500 * time.Millisecond, Step: gauge{Typical: time.Second}, Misses: missMemory * ballot.UsualMiss}
 }
 
 // A gauge follows the median of a delay. A third of liars cannot move a

@@ -214,19 +214,17 @@ func (h *Hall) widen(b *Ballot, tally ballot.Tally) {
 // or from enough to decide, or from nearly all in a count too close to call.
 func (h *Hall) mayClose(b *Ballot, tally ballot.Tally) bool {
 	count, forecast := tally.Count(), h.forecast(b)
-	forecast.Caution = closingCaution
+	forecast.Caution = ballot.Bold
 	return count[ballot.Awaited] == 0 || forecast.Covered(b.Ladder, tally) ||
 		count[ballot.Dissented] > 0 && 6*count[ballot.Awaited] <= len(tally)-b.Newest
 }
 
-const closingCaution = 5
-
 // forecast is bolder before acceptance, when a second climb delays only this
 // question, than after it, when it delays all those behind on the contract.
 func (h *Hall) forecast(b *Ballot) ballot.Forecast {
-	f := ballot.Forecast{Miss: h.Pace.miss(), Caution: 15}
+	f := ballot.Forecast{Miss: h.Pace.miss(), Caution: ballot.Careful}
 	if b.question.Status == Pending {
-		f.Caution, f.Stride = 5, 9
+		f.Caution, f.Stride = ballot.Bold, 9
 	}
 	return f
 }
