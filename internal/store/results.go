@@ -11,36 +11,24 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// A Ref is a result's place in the order of ending: a height, and a leaf of it.
-type Ref struct {
-	_      struct{} `cbor:",toarray"`
-	Height uint64
-	Index  uint32
+// An Entry is what the index by id knows of an ended question.
+type Entry struct {
+	_       struct{} `cbor:",toarray"`
+	Seq     uint64   // its place in the order of ending, from 1
+	Height  uint64
+	Request record.Digest
 }
-
-// Last comes after every result.
-var Last = Ref{Height: math.MaxUint64, Index: math.MaxUint32}
 
 // A Result is an ended question.
 type Result struct {
 	_         struct{} `cbor:",toarray"`
-	Ref       Ref
+	Entry     Entry
 	ID        record.QuestionID
-	Request   record.Digest
 	Contract  string
 	Position  uint64 // 0 if it has none
-	Statement []byte // the leaf
+	Leaf      int    // the index of its statement under its height's root
+	Statement []byte
 	Record    []byte // the vote record
-}
-
-const refSize = 1 + 8 + 4
-
-func (r Ref) key() []byte {
-	return binary.BigEndian.AppendUint32(heightKey(results, r.Height), r.Index)
-}
-
-func parseRef(key []byte) Ref {
-	return Ref{Height: binary.BigEndian.Uint64(key[1:]), Index: binary.BigEndian.Uint32(key[9:])}
 }
 
 func idKey(id record.QuestionID) []byte { return append([]byte{byID}, id[:]...) }
@@ -51,63 +39,49 @@ func positionKey(contract string, position uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(append([]byte{byContract}, contract...), 0xff), position)
 }
 
-// Locate finds an ended question, and the digest of the request that asked it.
-func (s *Store) Locate(id record.QuestionID) (ref Ref, request record.Digest, found bool, err error) {
-	found, err = s.get(idKey(id), func(value []byte) error {
-		ref, request = parseRef(value), record.Digest(value[refSize:])
-		return nil
-	})
-	return ref, request, found, err
+// Locate finds an ended question without reading its record.
+func (s *Store) Locate(id record.QuestionID) (entry Entry, found bool, err error) {
+	found, err = s.get(idKey(id), func(value []byte) error { return record.Decode(value, &entry) })
+	return entry, found, err
 }
 
-// Result returns the result at a place that the store gave out.
-func (s *Store) Result(ref Ref) (result Result, err error) {
-	found, err := s.get(ref.key(), func(value []byte) error { return record.Decode(value, &result) })
+// Result returns the result with a sequence number that the store gave out.
+func (s *Store) Result(seq uint64) (result Result, err error) {
+	found, err := s.get(numberKey(results, seq), func(value []byte) error { return record.Decode(value, &result) })
 	if err == nil && !found {
-		err = s.failed(fmt.Errorf("result %d of height %d is indexed, but missing", ref.Index, ref.Height))
+		err = s.failed(fmt.Errorf("result %d is indexed, but missing", seq))
 	}
 	return result, err
 }
 
-// Before visits the results that ended before ref, newest first, for as long
+// After visits the results that follow seq in the order of ending, for as long
 // as visit returns true.
-func (s *Store) Before(ref Ref, visit func(Result) bool) error {
-	return s.scan(Ref{}.key(), ref.key(), true, decoded(visit))
-}
-
-// From visits the results from ref on, oldest first.
-func (s *Store) From(ref Ref, visit func(Result) bool) error {
-	return s.scan(ref.key(), Last.key(), false, decoded(visit))
-}
-
-// OnContract visits a contract's results from position first to position last,
-// which is downward if last is the lower.
-func (s *Store) OnContract(contract string, first, last uint64, visit func(Result) bool) error {
-	lower, upper := positionKey(contract, min(first, last)), append(positionKey(contract, max(first, last)), 0)
-	return s.scan(lower, upper, last < first, func(value []byte) (bool, error) {
-		result, err := s.Result(parseRef(value))
+func (s *Store) After(seq uint64, visit func(Result) bool) error {
+	return s.scan(numberKey(results, seq), numberKey(results, math.MaxUint64), func(value []byte) (bool, error) {
+		var result Result
+		err := record.Decode(value, &result)
 		return err == nil && visit(result), err
 	})
 }
 
-func decoded(visit func(Result) bool) func([]byte) (bool, error) {
-	return func(value []byte) (bool, error) {
-		var result Result
-		err := record.Decode(value, &result)
+// OnContract visits a contract's results that follow a position, in order.
+func (s *Store) OnContract(contract string, position uint64, visit func(Result) bool) error {
+	return s.scan(positionKey(contract, position), positionKey(contract, math.MaxUint64), func(value []byte) (bool, error) {
+		result, err := s.Result(binary.BigEndian.Uint64(value))
 		return err == nil && visit(result), err
-	}
+	})
 }
 
-func (s *Store) scan(lower, upper []byte, backward bool, visit func(value []byte) (more bool, err error)) error {
-	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+// scan visits the values of the keys above after, up to and including last.
+func (s *Store) scan(after, last []byte, visit func(value []byte) (more bool, err error)) error {
+	if err := s.Err(); err != nil {
+		return err
+	}
+	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: append(after, 0), UpperBound: append(last, 0)})
 	if err != nil {
 		return s.failed(err)
 	}
-	start, step := it.First, it.Next
-	if backward {
-		start, step = it.Last, it.Prev
-	}
-	for more := start(); more; more = more && step() {
+	for more := it.First(); more; more = more && it.Next() {
 		var value []byte
 		if value, err = it.ValueAndErr(); err != nil {
 			break

@@ -25,10 +25,10 @@ import (
 // Every key starts with its table. The large values are under keys that only
 // grow, so that compactions seldom have to move them.
 const (
-	byContract = 'c' // contract, position → Ref
-	byID       = 'i' // question → Ref, request digest
+	byContract = 'c' // contract, position → sequence number
+	byID       = 'i' // question → Entry
 	leaves     = 'l' // height → digests
-	results    = 'r' // Ref → Result
+	results    = 'r' // sequence number → Result
 	seals      = 's' // height → signature
 )
 
@@ -125,17 +125,17 @@ func (s *Store) Write(b Block) error {
 		for _, leaf := range b.Leaves {
 			digests = append(digests, leaf[:]...)
 		}
-		set(heightKey(leaves, b.Height), digests)
+		set(numberKey(leaves, b.Height), digests)
 	}
 	for _, r := range b.Results {
-		set(r.Ref.key(), record.Encode(r))
-		set(idKey(r.ID), append(r.Ref.key(), r.Request[:]...))
+		set(numberKey(results, r.Entry.Seq), record.Encode(r))
+		set(idKey(r.ID), record.Encode(r.Entry))
 		if r.Position > 0 {
-			set(positionKey(r.Contract, r.Position), r.Ref.key())
+			set(positionKey(r.Contract, r.Position), record.Number(r.Entry.Seq))
 		}
 	}
 	for height, signature := range b.Seals {
-		set(heightKey(seals, height), signature)
+		set(numberKey(seals, height), signature)
 	}
 	if err == nil {
 		err = batch.Commit(pebble.NoSync)
@@ -145,7 +145,7 @@ func (s *Store) Write(b Block) error {
 
 // Leaves returns the leaves of a height, or nil if it has none.
 func (s *Store) Leaves(height uint64) (digests []record.Digest, err error) {
-	_, err = s.get(heightKey(leaves, height), func(value []byte) error {
+	_, err = s.get(numberKey(leaves, height), func(value []byte) error {
 		for ; len(value) >= len(record.Digest{}); value = value[len(record.Digest{}):] {
 			digests = append(digests, record.Digest(value))
 		}
@@ -156,7 +156,7 @@ func (s *Store) Leaves(height uint64) (digests []record.Digest, err error) {
 
 // Seal returns the seal of a height, or nil if it has none yet.
 func (s *Store) Seal(height uint64) (signature []byte, err error) {
-	_, err = s.get(heightKey(seals, height), func(value []byte) error {
+	_, err = s.get(numberKey(seals, height), func(value []byte) error {
 		signature = append(signature, value...)
 		return nil
 	})
@@ -165,6 +165,9 @@ func (s *Store) Seal(height uint64) (signature []byte, err error) {
 
 // get lends the value of key to read.
 func (s *Store) get(key []byte, read func(value []byte) error) (found bool, err error) {
+	if err := s.Err(); err != nil {
+		return false, err // a write may be missing, so "not found" would be a guess
+	}
 	value, closer, err := s.db.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return false, nil
@@ -175,8 +178,8 @@ func (s *Store) get(key []byte, read func(value []byte) error) (found bool, err 
 	return true, s.failed(errors.Join(read(value), closer.Close()))
 }
 
-func heightKey(table byte, height uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte{table}, height)
+func numberKey(table byte, n uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{table}, n)
 }
 
 // quiet silences Pebble, whose errors reach us as events.

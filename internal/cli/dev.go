@@ -1,0 +1,85 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/lab/dev"
+)
+
+func init() { register(groupRun, devCommand) }
+
+func devCommand() *cobra.Command {
+	var options dev.Options
+	cmd := &cobra.Command{
+		Use:   "dev",
+		Short: "Run a local network and a simulated world",
+		Long: `Run a network of validator processes on this machine, with a simulated world of news
+sites and models, until SIGINT or SIGTERM. It has the contract kessa-port.
+
+Once it is ready, DIR/dev.json lists its nodes and a bearer token. A validator that
+dies stays dead; dev.json has the command that restarts it. Run on the same DIR, a
+network carries on where it stopped.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			d, err := dev.Start(cmd.Context(), options)
+			if err != nil {
+				if cmd.Context().Err() != nil {
+					return nil // interrupted
+				}
+				return err
+			}
+			defer d.Stop()
+			describeDev(cmd.OutOrStdout(), d)
+			reportDeaths(cmd.Context(), cmd.ErrOrStderr(), d)
+			return nil
+		},
+	}
+	flags := cmd.Flags()
+	flags.IntVar(&options.Validators, "validators", 0, fmt.Sprintf("how many validators a new network has (default %d)", dev.DefaultValidators))
+	flags.StringVar(&options.Dir, "dir", dev.DefaultDir, "where the network keeps its keys and data")
+	flags.IntVar(&options.Port, "port", dev.DefaultPort, "the port of the first validator's API, the others following; 0 for free ones")
+	flags.StringVar(&options.Rules, "rules", "", fmt.Sprintf("the rules of a new network, ladder or plain (default %s)", hall.DefaultRules))
+	return cmd
+}
+
+func describeDev(w io.Writer, d *dev.Dev) {
+	url := d.Info.Nodes[0].URL
+	fmt.Fprintf(w, `%d validators are ready, under the %s rules.
+
+  explorer  %s/
+  world     %s/
+  details   %s
+
+Ask whether the port of Kessa was closed:
+
+  curl %s/v1/contracts/%s/questions \
+    -H 'Authorization: Bearer %s' \
+    -H 'Idempotency-Key: claim-1' -d '{"args": {}}'
+
+Ctrl-C stops everything.
+`, len(d.Info.Nodes), d.Cluster.Genesis.Hall.Rules.Name, url, d.Info.World, filepath.Join(d.Cluster.Dir, dev.File), url, dev.Contract, d.Info.Token)
+}
+
+// reportDeaths returns when ctx ends.
+func reportDeaths(ctx context.Context, w io.Writer, d *dev.Dev) {
+	var watching sync.WaitGroup
+	for _, n := range d.Cluster.Nodes {
+		watching.Go(func() {
+			select {
+			case <-n.Exited():
+				fmt.Fprintf(w, "Validator %d has exited; see %s. To restart it:\n  %s\n", n.Index, n.LogFile(), strings.Join(n.Command, " "))
+			case <-ctx.Done():
+			}
+		})
+	}
+	watching.Wait()
+	<-ctx.Done()
+}

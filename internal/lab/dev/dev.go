@@ -1,0 +1,228 @@
+// Package dev runs a small network and its simulated world on this machine,
+// with one contract ready to be asked.
+package dev
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/examples"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/lab/cluster"
+	"github.com/tallyhall/tallyhall/internal/lab/world"
+	"github.com/tallyhall/tallyhall/internal/lab/world/server"
+	"github.com/tallyhall/tallyhall/internal/node/home"
+)
+
+// What the dev command does unless it is told otherwise.
+const (
+	DefaultDir        = ".tallyhall"
+	DefaultValidators = 7
+	DefaultPort       = 7400
+)
+
+const (
+	// Contract is the policy that every dev cluster has. It takes the arguments {}.
+	Contract = "kessa-port"
+	// File, in a cluster's directory, holds its [Info] for as long as it is up.
+	File = "dev.json"
+
+	startLimit = 2 * time.Minute
+)
+
+// Options describe a cluster. One that was founded earlier in Dir is resumed
+// as it was, with its ports, if the options that are set do not contradict it.
+type Options struct {
+	Dir             string
+	Validators      int
+	Port            int    // of the first API, the others following; 0 for free ports
+	Rules           string // see [hall.RulesNamed]
+	AppealWindow    time.Duration
+	CheckpointEvery time.Duration
+	Program         string // the tallyhall binary; by default, this program
+}
+
+// Info is what outside tools need to drive a cluster.
+type Info struct {
+	Token     string   `json:"token"`
+	App       string   `json:"app"`
+	Network   string   `json:"network"`
+	PublicKey string   `json:"public_key"`
+	World     string   `json:"world"`
+	Sites     []string `json:"sites"`
+	Nodes     []Node   `json:"nodes"`
+}
+
+// A Node is one validator of a cluster, as it was first started.
+type Node struct {
+	URL     string   `json:"url"`
+	PID     int      `json:"pid"`
+	Data    string   `json:"data"`
+	Log     string   `json:"log"`
+	Restart []string `json:"restart"`
+}
+
+// A Dev is a running cluster. It leaves a dead validator dead.
+type Dev struct {
+	Info    Info
+	Cluster *cluster.Cluster
+	World   *server.Server
+	Client  *client.Client // signs as the cluster's application, and checks proofs
+
+	stopWorld func()
+}
+
+// Start returns once every validator has caught up and [Contract] exists.
+// The cluster outlives ctx, and runs until [Dev.Stop].
+func Start(ctx context.Context, options Options) (*Dev, error) {
+	options.Dir = cmp.Or(options.Dir, DefaultDir)
+	c, listener, err := resume(options)
+	if errors.Is(err, os.ErrNotExist) {
+		c, listener, err = found(options)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, n := range c.Nodes {
+		n.Command[0] = cmp.Or(options.Program, n.Command[0])
+	}
+
+	w := world.Dev(len(c.Nodes))
+	d := &Dev{Cluster: c, World: server.New(w), Info: Info{
+		Token: c.App.Token, App: c.App.Name, Network: c.Network.String(), PublicKey: c.Genesis.Seal.Key.String(),
+		World: "http://" + listener.Addr().String(), Sites: w.Sites(),
+	}}
+	d.serveWorld(listener)
+	ctx, cancel := context.WithTimeout(ctx, startLimit)
+	defer cancel()
+	if err := d.start(ctx); err != nil {
+		d.Stop()
+		return nil, err
+	}
+	return d, nil
+}
+
+// Stop ends the world and every validator, those restarted by hand included.
+func (d *Dev) Stop() {
+	os.Remove(d.file())
+	d.Cluster.Stop()
+	d.stopWorld()
+}
+
+func (d *Dev) file() string { return filepath.Join(d.Cluster.Dir, File) }
+
+func found(options Options) (*cluster.Cluster, net.Listener, error) {
+	rules, err := hall.RulesNamed(cmp.Or(options.Rules, hall.DefaultRules))
+	if err != nil {
+		return nil, nil, err
+	}
+	validators := cmp.Or(options.Validators, DefaultValidators)
+	cfg := hall.DefaultConfig(make([]hall.Member, max(0, validators)), rules)
+	cfg.AppealWindow = cmp.Or(options.AppealWindow, cfg.AppealWindow)
+	if err := cfg.Check(); err != nil {
+		return nil, nil, err
+	}
+	for v, role := range world.Dev(validators).Scenario().Cast() {
+		cfg.Members[v] = hall.Member{Operator: fmt.Sprint("operator-", role.Operator), Family: fmt.Sprint("family-", role.Family)}
+	}
+
+	listener, err := cluster.Listen()
+	if err != nil {
+		return nil, nil, err
+	}
+	places, err := cluster.Loopback(validators, options.Port)
+	if err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("%w; choose another with --port", err), listener.Close())
+	}
+	url := "http://" + listener.Addr().String()
+	c, err := cluster.Found(options.Dir, cluster.Plan{
+		Hall: cfg, Places: places, App: "demo", CheckpointEvery: options.CheckpointEvery,
+		Settings: func(v int, s *home.Settings) { s.Web, s.Model = server.WebConfig(url, v), server.ModelConfig(url, v) },
+	})
+	if err != nil {
+		return nil, nil, errors.Join(err, listener.Close())
+	}
+	return c, listener, nil
+}
+
+func resume(options Options) (*cluster.Cluster, net.Listener, error) {
+	c, err := cluster.Open(options.Dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	first, rules := c.Nodes[0].Home.Settings, c.Genesis.Hall.Rules.Name
+	if cmp.Or(options.Validators, len(c.Nodes)) != len(c.Nodes) || cmp.Or(options.Rules, rules) != rules {
+		return nil, nil, fmt.Errorf("%s holds a network of %d validators under the %s rules; remove it, or choose another --dir", c.Dir, len(c.Nodes), rules)
+	}
+	addr, _, _ := strings.Cut(strings.TrimPrefix(first.Model.BaseURL, "http://"), "/")
+	listener, err := net.Listen("tcp", addr)
+	if err != nil {
+		return nil, nil, fmt.Errorf("is the cluster in %s running already? The port of its world is taken: %w", c.Dir, err)
+	}
+	c.Stop() // validators that outlived the last run
+	if options.Port != 0 {
+		if err := c.MoveAPIs(options.Port); err != nil {
+			return nil, nil, errors.Join(err, listener.Close())
+		}
+	}
+	return c, listener, nil
+}
+
+func (d *Dev) serveWorld(listener net.Listener) {
+	ctx, cancel := context.WithCancel(context.Background())
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		d.World.Serve(ctx, listener) // if it fails, the validators say that they cannot fetch
+	}()
+	d.stopWorld = func() { cancel(); <-stopped }
+}
+
+func (d *Dev) start(ctx context.Context) (err error) {
+	os.Remove(d.file()) // of a run that was killed
+	c := d.Cluster
+	if err := c.Start(); err != nil {
+		return err
+	}
+	if err := c.WaitReady(ctx); err != nil {
+		return err
+	}
+	d.Client, err = client.New(client.Config{Nodes: c.URLs(), App: c.App.Name, Key: c.App.Key, Network: d.Info.Network, PublicKey: d.Info.PublicKey})
+	if err != nil {
+		return err
+	}
+	if err := d.createContract(ctx); err != nil {
+		return fmt.Errorf("create the contract %s: %w", Contract, err)
+	}
+
+	for _, n := range c.Nodes {
+		d.Info.Nodes = append(d.Info.Nodes, Node{URL: n.URL, PID: n.PID(), Data: n.Home.Data(), Log: n.LogFile(), Restart: n.Command})
+	}
+	return home.WritePrivate(d.file(), d.Info)
+}
+
+// createContract also publishes the other examples, for policies of one's own.
+// In a cluster that is resumed it changes nothing.
+func (d *Dev) createContract(ctx context.Context) error {
+	for _, name := range examples.Names {
+		if _, err := d.Client.Publish(ctx, examples.Source(name)); err != nil {
+			return err
+		}
+	}
+	params, err := json.Marshal(map[string]any{
+		"sites": d.Info.Sites, "place": world.Kessa.Place, "threshold_hours": 48, "payout": 250_000, "cover": 1_000_000_000_000,
+	})
+	if err != nil {
+		return err
+	}
+	return d.Client.Create(ctx, "port_closure", client.Policy{ID: Contract, Params: params})
+}

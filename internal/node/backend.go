@@ -1,0 +1,66 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/api"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/seal"
+)
+
+// longSilence without a block means that a node is cut off, or the log has
+// halted: even an idle log adds a block a second.
+const longSilence = 10 * time.Second
+
+// backend is the node as an [api.Backend], where its methods are described.
+type backend struct{ *node }
+
+func (b backend) Submit(ctx context.Context, request *record.Request) (seal.Proof, *hall.Refusal, error) {
+	// A node that is replaying could take an old refusal for a new one.
+	if b.working.Load() == nil {
+		if err := b.Sync(ctx); err != nil {
+			return seal.Proof{}, nil, err
+		}
+	}
+	return b.replica.Receipt(ctx, request.Digest(), func() error { return b.outbox.Carry(*request) })
+}
+
+func (b backend) Sync(ctx context.Context) error {
+	select {
+	case <-b.outbox.Fence():
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("it has not heard back from the log: %w", context.Cause(ctx))
+	}
+}
+
+func (b backend) Read(read func(*hall.Hall)) { b.replica.Read(read) }
+
+func (b backend) Ended(id record.QuestionID) (*api.Ended, error) {
+	ended, err := b.replica.Ended(id)
+	return (*api.Ended)(ended), err
+}
+
+func (b backend) Watch(id record.QuestionID) (<-chan struct{}, func()) { return b.replica.Watch(id) }
+
+func (b backend) History(after uint64, limit int) ([]api.Ended, error) {
+	history, err := b.replica.History(after, limit)
+	page := make([]api.Ended, len(history))
+	for i, ended := range history {
+		page[i] = api.Ended(ended)
+	}
+	return page, err
+}
+
+func (b backend) Health() api.Health {
+	return api.Health{CaughtUp: b.caughtUp(), Overloaded: b.desk.Overloaded(), Backlog: b.desk.Backlog(), Ended: b.replica.EndedCount()}
+}
+
+// caughtUp is for people and load balancers. No promise rests on it.
+func (n *node) caughtUp() bool {
+	last := n.working.Load()
+	return last != nil && time.Since(*last) < longSilence
+}

@@ -1,0 +1,146 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/node/outbox"
+	"github.com/tallyhall/tallyhall/internal/node/replica"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+const (
+	blocksAhead = 2 // inspected while the hall is busy with an earlier one
+	maxLag      = 8 // blocks; a node further behind than this takes no new duties
+)
+
+// inspectBlocks reads the log from the checkpoint on.
+func (n *node) inspectBlocks(ctx context.Context, blocks chan<- *replica.Block) error {
+	for height := n.replica.Now().Height + 1; ; height++ {
+		raw, err := n.log.Block(ctx, height)
+		if err != nil {
+			return fmt.Errorf("read block %d of the log: %w", height, err)
+		}
+		select {
+		case blocks <- n.replica.Inspect(raw):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (n *node) applyBlocks(ctx context.Context, blocks <-chan *replica.Block) error {
+	for {
+		select {
+		case block := <-blocks:
+			if err := n.apply(block); err != nil {
+				return fmt.Errorf("apply block %d: %w", block.Height, err)
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (n *node) apply(block *replica.Block) error {
+	began := time.Now()
+	applied, err := n.replica.Apply(block)
+	if err != nil {
+		return err
+	}
+	n.metrics.applied(block, applied, time.Since(began))
+	for _, v := range applied.Block.BadShares {
+		n.logger.Warn("false seal share", "from", v, "height", block.Height)
+	}
+	if n.hooks.Applied != nil {
+		n.replica.Read(func(h *hall.Hall) { n.hooks.Applied(applied.Block, applied.Effects, h) })
+	}
+
+	behind := n.log.Head() > block.Height+maxLag
+	n.outbox.Applied(block.Height, n.arrivals(block), behind)
+	if n.outbox.Greeted() {
+		n.work(applied, behind)
+	}
+	if applied.Checkpoint != nil {
+		select {
+		case n.checkpoints <- applied.Checkpoint:
+		default: // the disk is still busy with earlier ones
+		}
+	}
+	return nil
+}
+
+func (n *node) arrivals(block *replica.Block) (own []outbox.Arrival) {
+	for i, batch := range block.Batches {
+		if batch.From == n.home.Settings.Self {
+			own = append(own, outbox.Arrival{Entry: block.Entries[i], Batch: batch.Batch})
+		}
+	}
+	return own
+}
+
+// work does this validator's part after a block. While it is far behind, the
+// ballots that it reads of are long decided, so it only lets go of old duties;
+// once it has caught up, it asks the hall for what is outstanding.
+func (n *node) work(applied replica.Applied, behind bool) {
+	now, duties := applied.Effects.Now, applied.Effects.Duties
+	wasWorking := n.working.Load() != nil
+	if behind {
+		if n.working.Store(nil); wasWorking {
+			n.logger.Warn("fell behind the log", "height", now.Height, "log", n.log.Head())
+		}
+		n.assign(now, releases(duties))
+		return
+	}
+
+	n.working.Store(new(time.Now()))
+	switch {
+	case !wasWorking:
+		n.logger.Info("caught up", "height", now.Height)
+		n.sign(n.replica.Unsealed()...)
+		n.replica.Read(func(h *hall.Hall) { duties = append(releases(duties), h.Duties(n.home.Settings.Self)...) })
+	case applied.Sign != nil:
+		n.sign(*applied.Sign)
+	}
+	n.assign(now, duties)
+}
+
+func releases(duties []hall.Duty) []hall.Duty {
+	return slices.DeleteFunc(slices.Clone(duties), func(d hall.Duty) bool { return d.Kind != hall.Release })
+}
+
+func (n *node) assign(now hall.Moment, duties []hall.Duty) {
+	if n.hooks.Duties != nil {
+		duties = n.hooks.Duties(now, duties)
+	}
+	n.desk.Assign(now.Clock, duties)
+}
+
+func (n *node) sign(roots ...record.Link) {
+	var shares []record.Share
+	for _, link := range roots {
+		shares = append(shares, n.home.Keys.Seal.Sign(n.home.Network, link.Height, link.Root))
+	}
+	n.outbox.Say(record.Records{Shares: shares})
+}
+
+// saveCheckpoints keeps the disk's slowness away from the blocks, and stops the
+// node when the disk fails.
+func (n *node) saveCheckpoints(ctx context.Context) error {
+	for {
+		select {
+		case checkpoint := <-n.checkpoints:
+			if err := n.store.SaveCheckpoint(checkpoint); err != nil {
+				return err
+			}
+			n.metrics.checkpointBytes.Set(float64(len(checkpoint)))
+		case <-n.store.Done():
+			return n.store.Err()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,79 @@
+package home
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/seal"
+)
+
+// A Genesis founds a network. Every validator has the same file, byte for
+// byte, and its digest is the network's id.
+type Genesis struct {
+	Time       time.Time   `json:"time"`
+	Hall       hall.Config `json:"hall"`
+	Validators []Validator `json:"validators"` // in the order of Hall.Members
+	Seal       seal.Group  `json:"seal"`
+
+	// Pace is the least time between blocks; 0 leaves it to the log.
+	Pace time.Duration `json:"pace,omitempty"`
+	// CheckpointEvery is measured on the hall's clock, so that all nodes take
+	// their checkpoints at the same heights and can seal their digests.
+	CheckpointEvery time.Duration `json:"checkpoint_every"`
+}
+
+// A Validator is one member of a network, as the others reach and know it.
+type Validator struct {
+	Key  ed25519.PublicKey `json:"key"`
+	Addr string            `json:"addr"` // host:port for its peers
+}
+
+// Encode returns the genesis file, and the id of the network that it founds.
+func (g *Genesis) Encode() ([]byte, record.Network, error) {
+	if err := g.check(); err != nil {
+		return nil, record.Network{}, err
+	}
+	file, err := json.MarshalIndent(g, "", "\t")
+	return file, networkOf(file), err
+}
+
+// ParseGenesis is the inverse of [Genesis.Encode].
+func ParseGenesis(file []byte) (*Genesis, record.Network, error) {
+	g := new(Genesis)
+	if err := decode(file, g); err != nil {
+		return nil, record.Network{}, err
+	}
+	return g, networkOf(file), g.check()
+}
+
+func networkOf(file []byte) record.Network { return record.Network(record.Hash("genesis", file)) }
+
+// Keys returns the keys that sign batches, by validator.
+func (g *Genesis) Keys() []ed25519.PublicKey {
+	keys := make([]ed25519.PublicKey, len(g.Validators))
+	for i, v := range g.Validators {
+		keys[i] = v.Key
+	}
+	return keys
+}
+
+func (g *Genesis) check() error {
+	if n := len(g.Hall.Members); len(g.Validators) != n || len(g.Seal.Members) != n {
+		return fmt.Errorf("%d members need as many validators and seal keys, not %d and %d", n, len(g.Validators), len(g.Seal.Members))
+	}
+	if g.CheckpointEvery <= 0 {
+		return fmt.Errorf("checkpoint_every must be positive, not %v", g.CheckpointEvery)
+	}
+	seen := map[string]bool{}
+	for i, v := range g.Validators {
+		if len(v.Key) != ed25519.PublicKeySize || seen[string(v.Key)] {
+			return fmt.Errorf("validator %d needs an Ed25519 key of its own", i)
+		}
+		seen[string(v.Key)] = true
+	}
+	return g.Hall.Check()
+}

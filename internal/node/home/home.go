@@ -1,0 +1,192 @@
+// Package home reads and writes a validator's directory:
+//
+//	genesis.json    the network, the same for everyone
+//	settings.json   this operator's choices; private, as it may hold a model's key
+//	keys.json       private
+//	data/           the log, results and checkpoints
+//
+// Only data may be lost or rolled back: the network can give all of it back.
+package home
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/tallyhall/tallyhall/internal/api"
+	"github.com/tallyhall/tallyhall/internal/model"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/seal"
+	"github.com/tallyhall/tallyhall/internal/web"
+)
+
+const (
+	genesisFile  = "genesis.json"
+	settingsFile = "settings.json"
+	keysFile     = "keys.json"
+)
+
+// A Home is what a validator knows before it reads the log.
+type Home struct {
+	Dir      string
+	Network  record.Network
+	Genesis  *Genesis
+	Settings Settings
+	Keys     Keys
+}
+
+// Settings are an operator's own. They may change between runs.
+type Settings struct {
+	Self record.Validator `json:"self"`
+
+	API     string `json:"api"`                // host:port to serve HTTP at
+	TLSCert string `json:"tls_cert,omitempty"` // PEM files; with them the API is HTTPS
+	TLSKey  string `json:"tls_key,omitempty"`
+	Pprof   string `json:"pprof,omitempty"` // host:port for Go's profiler; keep it private
+
+	Listen string                      `json:"listen,omitempty"` // for peers, if not the address in the genesis
+	Routes map[record.Validator]string `json:"routes,omitempty"` // where to dial validators, if not there
+	Peers  int                         `json:"peers,omitempty"`  // how many to keep; 0 leaves it to the log
+
+	Web   web.Config   `json:"web"`
+	Model model.Config `json:"model"`
+	Slots int          `json:"slots"` // pages that the model can be reading at once
+
+	LogLevel slog.Level `json:"log_level"`
+}
+
+// Keys are a validator's secrets.
+type Keys struct {
+	Signing ed25519.PrivateKey `json:"signing"` // for batches and the log's votes
+	Seal    seal.Secret        `json:"seal"`
+	Salt    []byte             `json:"salt"` // 32 bytes, from which the salts of votes come
+
+	Bearers []api.Bearer `json:"bearers,omitempty"` // applications that this node signs for
+}
+
+// Data is the directory of all that the validator can lose.
+func (h *Home) Data() string { return filepath.Join(h.Dir, "data") }
+
+// LogDir is where the log lives.
+func (h *Home) LogDir() string { return filepath.Join(h.Data(), "log") }
+
+// StoreDir is where results and checkpoints live.
+func (h *Home) StoreDir() string { return filepath.Join(h.Data(), "store") }
+
+// Create writes a new validator's files. It never replaces a key.
+func Create(dir string, genesis []byte, settings Settings, keys Keys) (*Home, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	if _, err := os.Stat(filepath.Join(dir, keysFile)); err == nil {
+		return nil, fmt.Errorf("%s already holds a validator's keys", dir)
+	}
+	err := errors.Join(
+		WritePrivate(filepath.Join(dir, keysFile), keys),
+		WritePrivate(filepath.Join(dir, settingsFile), settings),
+		replace(filepath.Join(dir, genesisFile), genesis, 0o644),
+	)
+	if err != nil {
+		return nil, err
+	}
+	return Load(dir)
+}
+
+// Load reads a validator's files, and checks that they belong together.
+func Load(dir string) (*Home, error) {
+	h := &Home{Dir: dir}
+	file, err := os.ReadFile(filepath.Join(dir, genesisFile))
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a validator's directory: %w", dir, err)
+	}
+	if h.Genesis, h.Network, err = ParseGenesis(file); err != nil {
+		return nil, fmt.Errorf("%s: %w", filepath.Join(dir, genesisFile), err)
+	}
+	err = errors.Join(
+		ReadPrivate(filepath.Join(dir, settingsFile), &h.Settings),
+		ReadPrivate(filepath.Join(dir, keysFile), &h.Keys),
+	)
+	if err != nil {
+		return nil, err
+	}
+	if err := h.check(); err != nil {
+		return nil, fmt.Errorf("%s: %w", dir, err)
+	}
+	return h, nil
+}
+
+// SaveSettings keeps changed settings for the next run.
+func (h *Home) SaveSettings() error {
+	return WritePrivate(filepath.Join(h.Dir, settingsFile), h.Settings)
+}
+
+func (h *Home) check() error {
+	self, keys := h.Settings.Self, &h.Keys
+	switch {
+	case int(self) >= len(h.Genesis.Validators):
+		return fmt.Errorf("self is %d, but the network has only %d validators", self, len(h.Genesis.Validators))
+	case len(keys.Signing) != ed25519.PrivateKeySize || !h.Genesis.Validators[self].Key.Equal(keys.Signing.Public()):
+		return fmt.Errorf("the signing key is not that of validator %d", self)
+	case keys.Seal.Public() != h.Genesis.Seal.Members[self]:
+		return fmt.Errorf("the seal key is not that of validator %d", self)
+	case len(keys.Salt) != 32:
+		return errors.New("the salt must have 32 bytes")
+	case h.Settings.Slots < 1:
+		return errors.New("slots must be at least 1")
+	}
+	for _, bearer := range keys.Bearers {
+		if len(bearer.Key) != ed25519.PrivateKeySize {
+			return fmt.Errorf("the application %q has no Ed25519 key", bearer.App)
+		}
+	}
+	return nil
+}
+
+// WritePrivate writes a JSON file that only its owner can read.
+func WritePrivate(path string, v any) error {
+	file, err := json.MarshalIndent(v, "", "\t")
+	if err != nil {
+		return err
+	}
+	return replace(path, append(file, '\n'), 0o600)
+}
+
+// ReadPrivate reads a JSON file, unless others could have read it too.
+func ReadPrivate(path string, v any) error {
+	if info, err := os.Stat(path); err == nil && info.Mode().Perm()&0o077 != 0 {
+		return fmt.Errorf("%s holds secrets, and is open to other users; run chmod 600 on it", path)
+	}
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := decode(file, v); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// replace writes a file so that a reader sees all of it or none.
+func replace(path string, content []byte, mode os.FileMode) error {
+	f, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(content)
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	return os.Rename(f.Name(), path)
+}
+
+// decode refuses unknown keys, so that a misspelt setting is not silently ignored.
+func decode(file []byte, v any) error {
+	decoder := json.NewDecoder(bytes.NewReader(file))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(v)
+}

@@ -1,0 +1,39 @@
+package home
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// Lock claims the directory for this process, until it ends or closes the lock.
+// Two processes with one key would be a validator that signs twice.
+func (h *Home) Lock() (io.Closer, error) {
+	f, err := os.OpenFile(h.lockFile(), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.FcntlFlock(f.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_WRLCK}); err != nil {
+		return nil, errors.Join(fmt.Errorf("another validator is running in %s: %w", h.Dir, err), f.Close())
+	}
+	return f, nil
+}
+
+// Holder returns the id of the other process that has the lock, or 0.
+func (h *Home) Holder() int {
+	f, err := os.Open(h.lockFile())
+	if err != nil {
+		return 0
+	}
+	defer f.Close()
+	lock := syscall.Flock_t{Type: syscall.F_WRLCK}
+	if syscall.FcntlFlock(f.Fd(), syscall.F_GETLK, &lock) != nil || lock.Type == syscall.F_UNLCK {
+		return 0
+	}
+	return int(lock.Pid)
+}
+
+func (h *Home) lockFile() string { return filepath.Join(h.Dir, "lock") }

@@ -1,0 +1,94 @@
+package node
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/node/replica"
+)
+
+// metrics that count what is on the log start again from the checkpoint when
+// the node restarts.
+type metrics struct {
+	handler http.Handler
+
+	applySeconds, appendSeconds                    prometheus.Histogram
+	logBytes, batches, skipped, seals, falseShares prometheus.Counter
+	final, undetermined                            prometheus.Counter
+	checkpointBytes                                prometheus.Gauge
+}
+
+func newMetrics(n *node) *metrics {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	own := promauto.With(prometheus.WrapRegistererWithPrefix("tallyhall_", registry))
+	counter := func(name, help string) prometheus.Counter {
+		return own.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	seconds := func(name, help string, least float64) prometheus.Histogram {
+		return own.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(least, 1.5, 20)})
+	}
+	gauge := func(name, help string, read func() float64) {
+		own.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, read)
+	}
+	total := func(name, help string, read func() uint64) {
+		own.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
+	}
+
+	gauge("height", "The last block applied.", func() float64 { return float64(n.replica.Now().Height) })
+	gauge("log_height", "The last block received.", func() float64 { return float64(n.log.Head()) })
+	gauge("open_questions", "Questions that have not ended.", func() (open float64) {
+		n.replica.Read(func(h *hall.Hall) { open = float64(h.Open()) })
+		return open
+	})
+	gauge("caught_up", "1 while this validator is taking duties.", func() float64 {
+		if n.caughtUp() {
+			return 1
+		}
+		return 0
+	})
+	gauge("model_backlog_seconds", "How long new work would queue for the model.", func() float64 { return n.desk.Backlog().Seconds() })
+	total("fetches_total", "Pages fetched, or tried.", func() uint64 { return n.desk.Counts().Fetches })
+	total("fetch_errors_total", "Fetches that failed.", func() uint64 { return n.desk.Counts().FetchErrors })
+	total("model_calls_total", "Calls to the model.", func() uint64 { return n.desk.Counts().Calls })
+	total("model_errors_total", "Calls that failed or got a malformed reply.", func() uint64 { return n.desk.Counts().CallErrors })
+
+	return &metrics{
+		handler:       promhttp.HandlerFor(registry, promhttp.HandlerOpts{}),
+		applySeconds:  seconds("block_apply_seconds", "Time to combine a block's seals, apply it and store its results.", 0.0005),
+		appendSeconds: seconds("append_seconds", "Time from appending a batch to having applied its block.", 0.01),
+		logBytes:      counter("log_bytes_total", "Bytes of entries on the log."),
+		batches:       counter("batches_total", "Entries that counted."),
+		skipped:       counter("skipped_entries_total", "Entries that were malformed, forged or stale."),
+		seals:         counter("seals_total", "Heights sealed."),
+		falseShares:   counter("false_shares_total", "Times that a validator was blamed for a seal share."),
+		final:         counter("final_total", "Questions that ended final."),
+		undetermined:  counter("undetermined_total", "Questions that ended undetermined."),
+
+		checkpointBytes: own.NewGauge(prometheus.GaugeOpts{Name: "checkpoint_bytes", Help: "Size of the last checkpoint, before compression."}),
+	}
+}
+
+func (m *metrics) applied(block *replica.Block, applied replica.Applied, took time.Duration) {
+	m.applySeconds.Observe(took.Seconds())
+	m.logBytes.Add(float64(block.Bytes))
+	m.batches.Add(float64(len(block.Batches)))
+	m.skipped.Add(float64(block.Skipped))
+	m.seals.Add(float64(len(applied.Block.Seals)))
+	m.falseShares.Add(float64(len(applied.Block.BadShares)))
+	for _, q := range applied.Effects.Ended {
+		if q.Status == hall.Final {
+			m.final.Inc()
+		} else {
+			m.undetermined.Inc()
+		}
+	}
+}
+
+func (m *metrics) landed(took time.Duration) { m.appendSeconds.Observe(took.Seconds()) }

@@ -1,0 +1,176 @@
+// Package node wires one validator together.
+//
+//	   ┌────────── requests ────────── api ◀── reads ──┐
+//	   ▼                                               │
+//	outbox ──▶ log ──▶ inspector ──▶ replica (hall, seals, store)
+//	 ▲  ▲                             │    │
+//	 │  └────────── shares ───────────┘    │ duties
+//	 └───────────── votes ────── desk ◀────┘
+//
+// A node has no shutdown to get right: stopping it and killing it are the same,
+// and it starts again from its checkpoint and the log.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyhall/tallyhall/internal/api"
+	"github.com/tallyhall/tallyhall/internal/judge"
+	"github.com/tallyhall/tallyhall/internal/judge/desk"
+	"github.com/tallyhall/tallyhall/internal/model"
+	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/node/outbox"
+	"github.com/tallyhall/tallyhall/internal/node/replica"
+	"github.com/tallyhall/tallyhall/internal/order"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/store"
+	"github.com/tallyhall/tallyhall/internal/web"
+)
+
+type node struct {
+	home    *home.Home
+	hooks   Hooks
+	logger  *slog.Logger
+	metrics *metrics
+
+	store   *store.Store
+	replica *replica.Replica
+	log     order.Log
+	outbox  *outbox.Outbox
+	desk    *desk.Desk
+
+	checkpoints chan []byte               // to be saved
+	working     atomic.Pointer[time.Time] // when it last took a block's duties; nil while it is behind
+}
+
+// Run runs the validator until ctx ends, or until its disk or its log fails.
+// It logs to standard error.
+func Run(ctx context.Context, h *home.Home, hooks Hooks) (err error) {
+	n := &node{home: h, hooks: hooks, checkpoints: make(chan []byte, 1)}
+	n.logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: h.Settings.LogLevel}))
+	lock, err := h.Lock()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+
+	pages, err := web.New(h.Settings.Web)
+	if err != nil {
+		return fmt.Errorf("the web settings: %w", err)
+	}
+	defer pages.Close()
+	reader, err := model.New(h.Settings.Model)
+	if err != nil {
+		return fmt.Errorf("the model settings: %w", err)
+	}
+	defer reader.Close()
+
+	if n.store, err = store.Open(vfs.Default, h.StoreDir()); err != nil {
+		return err
+	}
+	defer func() { err = cmp.Or(err, n.store.Close()) }()
+	if n.replica, err = replica.Open(h.Network, h.Genesis, h.Settings.Self, n.store); err != nil {
+		return err
+	}
+	log, err := order.Open(n.logConfig())
+	if err != nil {
+		return fmt.Errorf("open the log: %w", err)
+	}
+	defer func() { err = cmp.Or(err, log.Close()) }()
+
+	n.log, n.metrics = log, newMetrics(n)
+	n.outbox = outbox.New(outbox.Config{
+		Network: h.Network, Self: h.Settings.Self, Key: h.Keys.Signing, Validators: len(h.Genesis.Validators),
+		Append: log.Append, Landed: n.metrics.landed, Rewrite: hooks.Send,
+	})
+	n.desk = desk.New(judge.Config{
+		Self: h.Settings.Self, Secret: [32]byte(h.Keys.Salt), Rules: h.Genesis.Hall.Rules, Slots: h.Settings.Slots,
+	}, pages, reader, n.outbox.Say)
+	return n.run(ctx)
+}
+
+func (n *node) logConfig() order.Config {
+	h := n.home
+	cfg := order.Config{
+		Dir: h.LogDir(), Network: h.Network.String(), Genesis: h.Genesis.Time, Pace: h.Genesis.Pace,
+		Self: int(h.Settings.Self), Key: h.Keys.Signing, Peers: h.Settings.Peers,
+		Listen: cmp.Or(h.Settings.Listen, h.Genesis.Validators[h.Settings.Self].Addr),
+		Logger: n.logger, Check: n.replica.Check,
+	}
+	for i, v := range h.Genesis.Validators {
+		cfg.Members = append(cfg.Members, order.Member{Key: v.Key, Addr: cmp.Or(h.Settings.Routes[record.Validator(i)], v.Addr)})
+	}
+	if n.hooks.Log != nil {
+		n.hooks.Log(&cfg)
+	}
+	return cfg
+}
+
+func (n *node) run(parent context.Context) error {
+	settings := n.home.Settings
+	n.logger.Info("starting", "validator", settings.Self, "network", n.home.Network, "api", settings.API,
+		"checkpoint", n.replica.Now().Height, "log", n.log.Head())
+	if n.hooks.Start != nil {
+		n.hooks.Start(Voice{Say: n.outbox.Say, Append: n.log.Append})
+	}
+
+	parts, ctx := errgroup.WithContext(parent)
+	blocks := make(chan *replica.Block, blocksAhead)
+	parts.Go(func() error { return n.inspectBlocks(ctx, blocks) })
+	parts.Go(func() error { return n.applyBlocks(ctx, blocks) })
+	parts.Go(func() error { return n.saveCheckpoints(ctx) })
+	parts.Go(func() error { n.outbox.Run(ctx); return nil })
+	parts.Go(func() error { n.desk.Run(ctx); return nil })
+	parts.Go(func() error { return n.serveAPI(ctx) })
+	if settings.Pprof != "" {
+		parts.Go(func() error { return serve(ctx, settings.Pprof, profiler(), "", "") })
+	}
+
+	err := parts.Wait()
+	if parent.Err() != nil && errors.Is(err, parent.Err()) {
+		n.logger.Info("stopping", "height", n.replica.Now().Height)
+		return nil
+	}
+	return err
+}
+
+func (n *node) serveAPI(ctx context.Context) error {
+	h := n.home
+	handler := api.New(api.Config{
+		Network: h.Network, PublicKey: h.Genesis.Seal.Key, Hall: h.Genesis.Hall, Self: h.Settings.Self,
+		Bearers: h.Keys.Bearers, Metrics: n.metrics.handler,
+	}, backend{n})
+	if n.hooks.HTTP != nil {
+		handler = n.hooks.HTTP(handler)
+	}
+	return serve(ctx, h.Settings.API, handler, h.Settings.TLSCert, h.Settings.TLSKey)
+}
+
+func serve(ctx context.Context, addr string, handler http.Handler, certFile, keyFile string) error {
+	listener, err := net.Listen("tcp", addr)
+	if err != nil {
+		return err
+	}
+	return api.Serve(ctx, listener, handler, certFile, keyFile)
+}
+
+func profiler() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	return mux
+}

@@ -1,0 +1,140 @@
+package outbox
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"slices"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A signature names an entry: the bytes that it starts with.
+type signature [ed25519.SignatureSize]byte
+
+// A flight is a batch that was appended and has not come back. The log keeps
+// offering it, so its records are sent again only once it can no longer count.
+type flight struct {
+	height  uint64
+	records record.Records
+	size    int
+	sent    time.Time
+}
+
+// An Arrival is one of this validator's own batches, as it counted in a block.
+type Arrival struct {
+	Entry []byte
+	Batch *record.Batch
+}
+
+func freshNonce() (nonce record.Nonce) {
+	rand.Read(nonce[:])
+	return nonce
+}
+
+func (o *Outbox) sign(b *record.Batch) []byte { return b.Sign(o.Network, o.Key) }
+
+func (o *Outbox) send(batch *record.Batch) {
+	entry := o.sign(batch)
+	if len(entry) > record.MaxEntry && batch.Len() > 1 {
+		rest := *batch
+		batch.Records, rest.Records = halve(batch.Records)
+		o.send(batch)
+		o.send(&rest)
+		return
+	}
+	f := &flight{height: batch.Height, records: batch.Records, size: len(entry), sent: time.Now()}
+	entries := [][]byte{entry}
+	if o.Rewrite != nil {
+		f.records, f.size = record.Records{Nonces: batch.Nonces}, 0
+		entries = o.Rewrite(batch, o.sign)
+	}
+
+	id := signature(entry)
+	o.mu.Lock()
+	o.forget(id) // the very same batch may be on its way
+	o.flights[id] = f
+	o.inFlightBytes += f.size
+	o.mu.Unlock()
+
+	for _, entry := range entries {
+		if err := o.Append(entry); err != nil && len(entry) <= record.MaxEntry {
+			o.mu.Lock()
+			o.recall(id)
+			o.behind = true // until the next block, which makes room in the log's queue
+			o.mu.Unlock()
+		}
+	}
+}
+
+// Applied tells the outbox that the node has applied the block at height, which
+// held these batches of its own, and whether the log is known to be far ahead.
+func (o *Outbox) Applied(height uint64, arrivals []Arrival, behind bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.height, o.behind = height, behind
+	for _, a := range arrivals {
+		if f := o.forget(signature(a.Entry)); f != nil && o.Landed != nil {
+			o.Landed(time.Since(f.sent))
+		}
+		for _, nonce := range a.Batch.Nonces {
+			if fence, ok := o.fences[nonce]; ok {
+				close(fence)
+				delete(o.fences, nonce)
+			}
+		}
+		// A greeting voids the votes signed before it, even a straggler from
+		// this validator's last life.
+		if a.Batch.Hello && o.Greeted() {
+			o.recallBelow(height)
+		}
+	}
+	if height >= Lifetime {
+		o.recallBelow(height + 1 - Lifetime)
+	}
+	o.nudge()
+}
+
+func (o *Outbox) recallBelow(height uint64) {
+	for id, f := range o.flights {
+		if f.height < height {
+			o.recall(id)
+		}
+	}
+}
+
+// recall puts a flight's records back among those waiting.
+func (o *Outbox) recall(id signature) {
+	if f := o.forget(id); f != nil {
+		f.records.Nonces = slices.DeleteFunc(slices.Clone(f.records.Nonces), func(n record.Nonce) bool { return o.fences[n] == nil })
+		o.add(f.records)
+	}
+}
+
+func (o *Outbox) forget(id signature) *flight {
+	f := o.flights[id]
+	if f != nil {
+		o.inFlightBytes -= f.size
+		delete(o.flights, id)
+	}
+	return f
+}
+
+// halve divides records in two, keeping each kind in order.
+func halve(all record.Records) (first, rest record.Records) {
+	room := all.Len() / 2
+	first.Shares, rest.Shares = cut(all.Shares, &room)
+	first.Reveals, rest.Reveals = cut(all.Reveals, &room)
+	first.Proposals, rest.Proposals = cut(all.Proposals, &room)
+	first.Commits, rest.Commits = cut(all.Commits, &room)
+	first.Unables, rest.Unables = cut(all.Unables, &room)
+	first.Nonces, rest.Nonces = cut(all.Nonces, &room)
+	first.Requests, rest.Requests = cut(all.Requests, &room)
+	return first, rest
+}
+
+func cut[T any](all []T, room *int) (first, rest []T) {
+	n := min(len(all), *room)
+	*room -= n
+	return all[:n], all[n:]
+}

@@ -1,0 +1,220 @@
+// Package outbox gets one validator's records onto the log.
+//
+// Every node checks the signature of every batch, so a network can afford only
+// so many a second. Within that budget the outbox sends with the least delay,
+// and it keeps each batch until it has seen it counted.
+package outbox
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+const (
+	// Lifetime is the number of blocks for which a batch counts. After that every
+	// node skips it, so that a replay cannot make a dead validator seem alive.
+	Lifetime = 100
+
+	networkRate = 1500                  // timed batches a second, from all validators together
+	leastGap    = 10 * time.Millisecond // between timed batches, however small the network
+	linger      = 3 * time.Millisecond  // lets a block's share and reveals travel together
+
+	maxWaiting       = 100_000  // records; past it all but shares are dropped, and their seats stay silent
+	maxRequestBytes  = 16 << 20 // waiting; past it requests are refused
+	maxInFlightBytes = 32 << 20 // past it records wait
+)
+
+// ErrFull means that the log is not taking this node's requests fast enough.
+var ErrFull = errors.New("too many requests are waiting for the log")
+
+// Counts reports whether a batch counts in the block at height.
+func Counts(b *record.Batch, height uint64) bool {
+	return b.Height < height && height-b.Height <= Lifetime
+}
+
+// Config describes the validator that an outbox speaks for.
+type Config struct {
+	Network    record.Network
+	Self       record.Validator
+	Key        ed25519.PrivateKey
+	Validators int
+	Append     func(entry []byte) error
+
+	// Landed, if set, is told how long each batch took to come back.
+	Landed func(time.Duration)
+	// Rewrite, if set, chooses the entries that stand for a batch. Of such a
+	// batch, only the nonces are ever sent again.
+	Rewrite func(batch *record.Batch, sign func(*record.Batch) []byte) [][]byte
+}
+
+// An Outbox is safe for concurrent use.
+//
+// Its first batch is a greeting with a fresh nonce, and it sends nothing else
+// until that has come back. A node that lost its memory has by then seen every
+// vote of its former life that will ever count.
+type Outbox struct {
+	Config
+	gap  time.Duration
+	wake chan struct{}
+
+	mu           sync.Mutex
+	height       uint64 // the last block applied
+	behind       bool   // so far that a batch might not count
+	waiting      record.Records
+	requestBytes int
+	due          time.Time // of the next batch; zero if nothing is waiting
+	lastSent     time.Time
+
+	greeting  record.Nonce
+	greeted   chan struct{}
+	nextFence chan struct{} // for the nonce of the next batch, if anyone wants one
+	fences    map[record.Nonce]chan struct{}
+
+	flights       map[signature]*flight
+	inFlightBytes int
+}
+
+// New returns an outbox that sends nothing until it is told of a height.
+func New(cfg Config) *Outbox {
+	o := &Outbox{
+		Config: cfg, gap: max(leastGap, time.Second*time.Duration(cfg.Validators)/networkRate),
+		wake: make(chan struct{}, 1), behind: true, greeting: freshNonce(), greeted: make(chan struct{}),
+		flights: map[signature]*flight{},
+	}
+	o.fences = map[record.Nonce]chan struct{}{o.greeting: o.greeted}
+	o.add(record.Records{Nonces: []record.Nonce{o.greeting}})
+	return o
+}
+
+// Greeted reports whether the greeting has come back.
+func (o *Outbox) Greeted() bool {
+	select {
+	case <-o.greeted:
+		return true
+	default:
+		return false
+	}
+}
+
+// Say sends a validator's own records.
+func (o *Outbox) Say(records record.Records) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.waiting.Len() >= maxWaiting {
+		records = record.Records{Shares: records.Shares}
+	}
+	o.add(records)
+}
+
+// Carry sends an application's request.
+func (o *Outbox) Carry(request record.Request) error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.requestBytes >= maxRequestBytes || o.waiting.Len() >= maxWaiting/2 {
+		return ErrFull
+	}
+	o.add(record.Records{Requests: []record.Request{request}})
+	return nil
+}
+
+// Fence returns a channel that is closed once this node has applied every block
+// that was ordered before the call. The proof is a nonce that is made later and
+// comes back on the log; all who call before the next batch share one.
+func (o *Outbox) Fence() <-chan struct{} {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.nextFence == nil {
+		o.nextFence = make(chan struct{})
+		o.sendBy(o.lastSent.Add(o.gap))
+	}
+	return o.nextFence
+}
+
+func (o *Outbox) add(records record.Records) {
+	if records.Len() == 0 {
+		return
+	}
+	o.waiting.Add(records)
+	for _, r := range records.Requests {
+		o.requestBytes += len(r.Body)
+	}
+	// Shares and reveals answer a block, so they come at most once a block, and
+	// sent at once they may still catch the next.
+	if len(records.Shares)+len(records.Reveals) > 0 {
+		o.sendBy(time.Now().Add(linger))
+	} else {
+		o.sendBy(o.lastSent.Add(o.gap))
+	}
+}
+
+func (o *Outbox) sendBy(t time.Time) {
+	if o.due.IsZero() || t.Before(o.due) {
+		o.due = t
+		o.nudge()
+	}
+}
+
+func (o *Outbox) nudge() {
+	select {
+	case o.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Run sends batches until ctx ends.
+func (o *Outbox) Run(ctx context.Context) {
+	for {
+		batch, next := o.take(time.Now())
+		if batch != nil {
+			o.send(batch)
+			continue
+		}
+		var alarm <-chan time.Time
+		if !next.IsZero() {
+			alarm = time.After(time.Until(next))
+		}
+		select {
+		case <-alarm:
+		case <-o.wake:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// take returns the batch that is due, or else when one will be, if that is known.
+func (o *Outbox) take(now time.Time) (batch *record.Batch, next time.Time) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.due.IsZero() || o.behind || o.inFlightBytes >= maxInFlightBytes {
+		return nil, time.Time{}
+	}
+	if now.Before(o.due) {
+		return nil, o.due
+	}
+	batch = &record.Batch{From: o.Self, Height: o.height}
+	if !o.Greeted() {
+		if len(o.waiting.Nonces) == 0 {
+			return nil, time.Time{}
+		}
+		o.lastSent, o.due = now, now.Add(o.gap)
+		batch.Hello, batch.Nonces, o.waiting.Nonces = true, o.waiting.Nonces, nil
+		return batch, time.Time{}
+	}
+	batch.Records, o.waiting, o.requestBytes = o.waiting, record.Records{}, 0
+	if o.nextFence != nil {
+		nonce := freshNonce()
+		batch.Nonces = append(batch.Nonces, nonce)
+		o.fences[nonce], o.nextFence = o.nextFence, nil
+	}
+	o.lastSent, o.due = now, time.Time{}
+	if batch.Len() == 0 {
+		return nil, time.Time{}
+	}
+	return batch, time.Time{}
+}

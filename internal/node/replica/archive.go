@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/seal"
+	"github.com/tallyhall/tallyhall/internal/store"
+)
+
+// An Ended is a question as the archive keeps it.
+type Ended struct {
+	Seq     uint64 // its place in the order of ending, from 1
+	Encoded []byte
+	Proof   *seal.Proof // nil until its height is sealed
+}
+
+// Ended returns a question that has ended, or nil. Just after a restart it may
+// know of endings that the hall has yet to replay.
+func (r *Replica) Ended(id record.QuestionID) (*Ended, error) {
+	entry, found, err := r.store.Locate(id)
+	if err != nil || !found {
+		return nil, err
+	}
+	result, err := r.store.Result(entry.Seq)
+	if err != nil {
+		return nil, err
+	}
+	ended, err := r.withProof(result)
+	return &ended, err
+}
+
+// History returns up to limit sealed results, from the one whose Seq is after+1.
+func (r *Replica) History(after uint64, limit int) (history []Ended, err error) {
+	scanErr := r.store.After(after, func(result store.Result) bool {
+		var ended Ended
+		if ended, err = r.withProof(result); ended.Proof == nil || len(history) >= limit {
+			return false
+		}
+		history = append(history, ended)
+		return true
+	})
+	if scanErr != nil {
+		return nil, scanErr
+	}
+	return history, err
+}
+
+// EndedCount returns how many questions have ended.
+func (r *Replica) EndedCount() uint64 { return r.ended.Load() }
+
+func (r *Replica) withProof(result store.Result) (Ended, error) {
+	proof, err := r.prove(result.Entry.Height, result.Leaf, result.Statement)
+	return Ended{Seq: result.Entry.Seq, Encoded: result.Record, Proof: proof}, err
+}
+
+// prove returns nil if the height is not sealed yet.
+func (r *Replica) prove(height uint64, leaf int, statement []byte) (*seal.Proof, error) {
+	signature, err := r.store.Seal(height)
+	if err != nil || signature == nil {
+		return nil, err
+	}
+	tree, ok := r.trees.Get(height)
+	if !ok {
+		leaves, err := r.store.Leaves(height)
+		if err != nil {
+			return nil, err
+		}
+		if leaf >= len(leaves) {
+			return nil, fmt.Errorf("the store has lost leaf %d of height %d", leaf, height)
+		}
+		tree = seal.NewTree(leaves)
+		r.trees.Add(height, tree)
+	}
+	return new(tree.Prove(height, seal.Signature(signature), leaf, statement)), nil
+}
+
+// archive lets the hall tell a repeated question from a new one.
+type archive struct{ store *store.Store }
+
+func (a archive) Ended(id record.QuestionID) (request record.Digest, height uint64, ok bool) {
+	entry, found, err := a.store.Locate(id)
+	if err != nil {
+		panic(err) // a guess could give the question a second answer
+	}
+	return entry.Request, entry.Height, found
+}

@@ -1,0 +1,193 @@
+// Package replica is one node's copy of the network's state: the hall, the
+// seals, and the archive of what has ended.
+//
+// All that it holds follows from the blocks that it is given, so two replicas
+// of one log agree to the byte, whenever and however often either restarted.
+// It neither speaks nor knows the time.
+package replica
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/seal"
+	"github.com/tallyhall/tallyhall/internal/store"
+)
+
+// recentTrees is how many heights can be proved without rebuilding their trees.
+const recentTrees = 128
+
+// A Replica is safe for concurrent use, except that Apply and Unsealed belong
+// to one goroutine.
+type Replica struct {
+	*Inspector
+	genesis *home.Genesis
+	store   *store.Store
+	trees   *lru.Cache[uint64, *seal.Tree]
+	waiters *waiters
+	ended   atomic.Uint64 // questions so far
+
+	// mu is held from a block's reaching the hall until it is in the store, so
+	// that a reader finds every question in one or the other.
+	mu   sync.RWMutex
+	hall *hall.Hall
+
+	collector *seal.Collector
+	link      record.Link // the last height that needed a seal
+	applying  *Block
+}
+
+// Applied is what came of one block.
+type Applied struct {
+	Block   hall.Block
+	Effects hall.Effects
+	// Sign is the root to sign a share of, if this height needs a seal.
+	Sign *record.Link
+	// Checkpoint, if not nil, is for [store.Store.SaveCheckpoint]. Skipping
+	// one costs only a longer replay.
+	Checkpoint []byte
+}
+
+// Open returns the replica as of the store's checkpoint. It reports the duties of self.
+func Open(network record.Network, genesis *home.Genesis, self record.Validator, s *store.Store) (*Replica, error) {
+	r := &Replica{Inspector: NewInspector(network, genesis), genesis: genesis, store: s, waiters: newWaiters()}
+	r.trees, _ = lru.New[uint64, *seal.Tree](recentTrees) // fails only for a size below 1
+	host := hall.Host{
+		Archive: archive{s},
+		Serves:  func(v record.Validator) bool { return v == self },
+		Signed:  func(request *record.Request, key ed25519.PublicKey) bool { return r.signed(r.applying, request, key) },
+	}
+	var err error
+	if r.collector, err = seal.NewCollector(network, genesis.Seal); err != nil {
+		return nil, fmt.Errorf("the genesis: %w", err)
+	}
+	saved, err := s.Checkpoint()
+	switch {
+	case err != nil:
+	case saved == nil:
+		r.hall, err = hall.New(network, genesis.Hall, host)
+	default:
+		err = r.restore(saved, host)
+	}
+	return r, err
+}
+
+// Apply takes the next block. After an error the replica must not be used.
+func (r *Replica) Apply(block *Block) (Applied, error) {
+	applied, written := Applied{Block: block.Block}, store.Block{Height: block.Height}
+	if err := r.collect(&applied.Block, &written); err != nil {
+		return Applied{}, err
+	}
+
+	r.mu.Lock() // a panic leaves it held, so that nobody reads half a block
+	before := r.hall.Now()
+	r.applying = block
+	applied.Effects = r.hall.Apply(applied.Block)
+	r.applying = nil
+	var state []byte
+	var receipts []int
+	leaves := statements{&written}
+	every := r.genesis.CheckpointEvery
+	if due := applied.Effects.Now.Clock/every > before.Clock/every; due || applied.Effects.NeedsSeal {
+		leaves.add(record.Statement{Link: &r.link})
+		receipts = leaves.addReceipts(applied.Effects.Replies)
+		for _, q := range applied.Effects.Ended {
+			leaves.addResult(q, r.ended.Add(1))
+		}
+		if due {
+			state = r.state()
+			leaves.add(record.Statement{State: new(record.Hash("checkpoint", state))})
+		}
+	}
+	err := r.store.Write(written)
+	r.mu.Unlock()
+	if err != nil {
+		return Applied{}, err
+	}
+
+	if len(written.Leaves) > 0 {
+		tree := seal.NewTree(written.Leaves)
+		r.trees.Add(block.Height, tree)
+		r.expect(record.Link{Height: block.Height, Root: tree.Root()})
+		applied.Sign = new(r.link)
+	}
+	if state != nil {
+		applied.Checkpoint = record.Encode(checkpoint{Network: r.network, Link: r.link, State: state})
+	}
+	r.waiters.notify(applied, receipts)
+	return applied, nil
+}
+
+// collect turns the block's shares into seals, for the hall and for the store.
+func (r *Replica) collect(block *hall.Block, written *store.Block) error {
+	for _, batch := range block.Batches {
+		for _, share := range batch.Shares {
+			r.collector.Add(batch.From, share)
+		}
+	}
+	seals, blamed, err := r.collector.Combine(block.Height)
+	block.BadShares, written.Seals = blamed, map[uint64][]byte{}
+	for _, s := range seals {
+		block.Seals = append(block.Seals, hall.Seal{Height: s.Height, Seed: s.Signature.Seed()})
+		written.Seals[s.Height] = s.Signature[:]
+	}
+	return err
+}
+
+func (r *Replica) expect(link record.Link) {
+	r.link = link
+	r.collector.Expect(link.Height, link.Root)
+}
+
+// Unsealed returns the roots that still await their seals.
+func (r *Replica) Unsealed() []record.Link { return r.collector.Unsealed() }
+
+// Read lends the hall, and keeps it still until read returns.
+func (r *Replica) Read(read func(*hall.Hall)) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	read(r.hall)
+}
+
+// Now returns the moment of the last block applied.
+func (r *Replica) Now() (now hall.Moment) {
+	r.Read(func(h *hall.Hall) { now = h.Now() })
+	return now
+}
+
+// statements gathers what one height's seal will vouch for.
+type statements struct{ block *store.Block }
+
+func (s statements) add(statement record.Statement) (leaf int, encoded []byte) {
+	encoded = record.Encode(statement)
+	s.block.Leaves = append(s.block.Leaves, seal.Leaf(encoded))
+	return len(s.block.Leaves) - 1, encoded
+}
+
+// addReceipts returns the leaf of each reply that took its request.
+func (s statements) addReceipts(replies []hall.Reply) []int {
+	leaves := make([]int, len(replies))
+	for i := range replies {
+		if replies[i].Refusal == nil {
+			leaves[i], _ = s.add(record.Statement{Receipt: &replies[i].Request})
+		}
+	}
+	return leaves
+}
+
+func (s statements) addResult(q *hall.Question, seq uint64) {
+	encoded := record.Encode(q)
+	leaf, statement := s.add(record.Statement{Result: new(q.Result(record.Hash("record", encoded)))})
+	s.block.Results = append(s.block.Results, store.Result{
+		Entry: store.Entry{Seq: seq, Height: s.block.Height, Request: q.Request},
+		ID:    q.ID, Contract: q.Contract, Position: q.Position,
+		Leaf: leaf, Statement: statement, Record: encoded,
+	})
+}

@@ -1,0 +1,151 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/seal"
+)
+
+// Watch returns a channel that receives after a question has appeared, changed
+// or ended, and after its result has been sealed. Signals may merge.
+func (r *Replica) Watch(id record.QuestionID) (changed <-chan struct{}, stop func()) {
+	return r.waiters.questions.listen(id)
+}
+
+// Receipt calls send, and waits until the hall has refused the request, or has
+// taken it and sealed the receipt. Whose copy of the request it was is no matter.
+func (r *Replica) Receipt(ctx context.Context, request record.Digest, send func() error) (seal.Proof, *hall.Refusal, error) {
+	replies, stop := r.waiters.requests.listen(request)
+	defer stop()
+	if err := send(); err != nil {
+		return seal.Proof{}, nil, err
+	}
+	var reply reply
+	select {
+	case reply = <-replies:
+	case <-ctx.Done():
+		return seal.Proof{}, nil, context.Cause(ctx)
+	}
+	if reply.refusal != nil {
+		return seal.Proof{}, reply.refusal, nil
+	}
+	select {
+	case <-reply.sealed:
+	case <-ctx.Done():
+		return seal.Proof{}, nil, context.Cause(ctx)
+	}
+	proof, err := r.prove(reply.height, reply.leaf, record.Encode(record.Statement{Receipt: &request}))
+	if err != nil {
+		return seal.Proof{}, nil, err
+	}
+	return *proof, nil, nil
+}
+
+// waiters wakes those whom a block concerns, and nobody else.
+type waiters struct {
+	questions switchboard[record.QuestionID, struct{}]
+	requests  switchboard[record.Digest, reply]
+	unsealed  map[uint64]unsealed // since this process started; only for notify
+}
+
+type unsealed struct {
+	sealed chan struct{}
+	ended  []record.QuestionID
+}
+
+type reply struct {
+	refusal *hall.Refusal
+	height  uint64
+	leaf    int
+	sealed  <-chan struct{}
+}
+
+func newWaiters() *waiters { return &waiters{unsealed: map[uint64]unsealed{}} }
+
+// notify is given the leaf of each reply that took its request.
+func (w *waiters) notify(a Applied, receipts []int) {
+	for _, s := range a.Block.Seals {
+		height, known := w.unsealed[s.Height]
+		if !known { // it came with the checkpoint
+			w.questions.broadcast(struct{}{})
+			continue
+		}
+		delete(w.unsealed, s.Height)
+		close(height.sealed)
+		for _, id := range height.ended {
+			w.questions.tell(id, struct{}{})
+		}
+	}
+
+	height := unsealed{sealed: make(chan struct{})}
+	for _, q := range a.Effects.Ended {
+		height.ended = append(height.ended, q.ID)
+	}
+	if a.Sign != nil {
+		w.unsealed[a.Block.Height] = height
+	}
+	for _, q := range slices.Concat(a.Effects.Changed, a.Effects.Ended) {
+		w.questions.tell(q.ID, struct{}{})
+	}
+	for i, r := range a.Effects.Replies {
+		switch {
+		case r.Refusal == nil:
+			w.questions.tell(r.Question, struct{}{})
+			w.requests.tell(r.Request, reply{height: a.Block.Height, leaf: receipts[i], sealed: height.sealed})
+		case r.Refusal.Code != hall.Unsigned: // any carrier can spoil a signature
+			w.requests.tell(r.Request, reply{refusal: r.Refusal})
+		}
+	}
+}
+
+// A switchboard hands news to those who listen for its key. It never waits: a
+// listener that has not taken the last news misses the next.
+type switchboard[K comparable, News any] struct {
+	mu        sync.Mutex
+	listeners map[K][]chan News
+}
+
+func (s *switchboard[K, News]) listen(key K) (news <-chan News, stop func()) {
+	listener := make(chan News, 1)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.listeners == nil {
+		s.listeners = map[K][]chan News{}
+	}
+	s.listeners[key] = append(s.listeners[key], listener)
+	return listener, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.listeners[key] = slices.DeleteFunc(s.listeners[key], func(c chan News) bool { return c == listener })
+		if len(s.listeners[key]) == 0 {
+			delete(s.listeners, key)
+		}
+	}
+}
+
+func (s *switchboard[K, News]) tell(key K, news News) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	offer(s.listeners[key], news)
+}
+
+func (s *switchboard[K, News]) broadcast(news News) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, listeners := range s.listeners {
+		offer(listeners, news)
+	}
+}
+
+func offer[News any](listeners []chan News, news News) {
+	for _, listener := range listeners {
+		select {
+		case listener <- news:
+		default:
+		}
+	}
+}
