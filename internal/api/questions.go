@@ -5,7 +5,9 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"maps"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
@@ -114,17 +116,33 @@ func (s *server) record(ctx context.Context, in *recordInput) (*client.Record, e
 	if in.Encoded {
 		seen.record.Encoded = seen.encoded
 	}
+	view.Cite(seen.record, s.sources(seen.record))
+	return seen.record, nil
+}
+
+// sources works out which pages a question sent its validators to. A contract
+// that fails at this has none.
+func (s *server) sources(r *client.Record) map[int]string {
 	var template *contract.Template
 	var params []byte
 	s.backend.Read(func(h *hall.Hall) {
-		if c := h.Contract(seen.record.Contract); c != nil {
+		if c := h.Contract(r.Contract); c != nil {
 			template, params = h.Template(c.Template).Parsed(), c.Params
 		}
 	})
-	if template != nil {
-		view.Cite(seen.record, template, params)
+	if template == nil {
+		return nil
 	}
-	return seen.record, nil
+	terms, err := template.Bind(params)
+	if err != nil {
+		return nil
+	}
+	asked, err := terms.Ask(r.Args)
+	if err != nil {
+		return nil
+	}
+	brief, _ := asked.Brief()
+	return maps.Collect(slices.All(brief.Sources))
 }
 
 type historyInput struct {

@@ -8,9 +8,12 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/tallyhall/tallyhall/internal/explain"
 )
 
 // The headings under which help lists commands.
@@ -46,7 +49,10 @@ func Main() int {
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintln(os.Stderr, "tallyhall:", err)
+	fmt.Fprint(os.Stderr, "tallyhall: ")
+	for line := range strings.SplitSeq(err.Error(), "\n") {
+		explain.Printf(os.Stderr, "%s", line) // It may quote a node.
+	}
 	if exit, ok := errors.AsType[exitError](err); ok {
 		return exit.code
 	}
@@ -62,9 +68,7 @@ source or operator decided. To see it work, run: tallyhall demo`,
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
-		return exitError{2, fmt.Errorf("%w; see %s --help", err, cmd.CommandPath())}
-	})
+	root.SetFlagErrorFunc(misused)
 	for _, group := range []*cobra.Group{
 		{ID: groupUse, Title: "Use a network:"},
 		{ID: groupRun, Title: "Run one:"},
@@ -77,5 +81,35 @@ source or operator decided. To see it work, run: tallyhall demo`,
 			root.AddCommand(command)
 		}
 	}
+	markMisuse(root)
 	return root
+}
+
+// parent makes a command that only holds others.
+func parent(name, short string, children ...*cobra.Command) *cobra.Command {
+	cmd := &cobra.Command{
+		Use: name, Short: short, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(children...)
+	return cmd
+}
+
+func misused(cmd *cobra.Command, err error) error {
+	return exitError{exitUsage, fmt.Errorf("%w\nusage: %s", err, cmd.UseLine())}
+}
+
+// markMisuse gives wrong arguments the same exit code as wrong flags.
+func markMisuse(cmd *cobra.Command) {
+	if check := cmd.Args; check != nil {
+		cmd.Args = func(cmd *cobra.Command, args []string) error {
+			if err := check(cmd, args); err != nil {
+				return misused(cmd, err)
+			}
+			return nil
+		}
+	}
+	for _, child := range cmd.Commands() {
+		markMisuse(child)
+	}
 }

@@ -5,11 +5,11 @@ package view
 import (
 	"encoding/hex"
 	"encoding/json"
+	"iter"
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/ballot"
-	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -63,28 +63,29 @@ func Record(q *hall.Question) *client.Record {
 	}
 }
 
-// Cite fills in the address of each piece of evidence, from the terms of the
-// question's contract. A contract that cannot name its sources has none.
-func Cite(r *client.Record, template *contract.Template, params []byte) {
-	terms, err := template.Bind(params)
-	if err != nil {
-		return
+// Cite fills in the address of each piece of evidence, by its source's index.
+func Cite(r *client.Record, sources map[int]string) {
+	for e := range evidenceOf(r) {
+		e.URL = sources[e.Source]
 	}
-	asked, err := terms.Ask(r.Args)
-	if err != nil {
-		return
+}
+
+// Cited is the inverse of [Cite].
+func Cited(r *client.Record) map[int]string {
+	sources := map[int]string{}
+	for e := range evidenceOf(r) {
+		sources[e.Source] = e.URL
 	}
-	brief, err := asked.Brief()
-	if err != nil {
-		return
-	}
-	for _, round := range r.Rounds {
-		if round.Proposal == nil {
-			continue
-		}
-		for i, e := range round.Proposal.Evidence {
-			if e.Source < len(brief.Sources) {
-				round.Proposal.Evidence[i].URL = brief.Sources[e.Source]
+	return sources
+}
+
+func evidenceOf(r *client.Record) iter.Seq[*client.Evidence] {
+	return func(yield func(*client.Evidence) bool) {
+		for _, round := range r.Rounds {
+			for i := 0; round.Proposal != nil && i < len(round.Proposal.Evidence); i++ {
+				if !yield(&round.Proposal.Evidence[i]) {
+					return
+				}
 			}
 		}
 	}

@@ -1,0 +1,184 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/lab/dev"
+)
+
+// defaultDevDir is where `dev` keeps its cluster, and other commands look for it.
+const defaultDevDir = ".tallyhall"
+
+// What the commands that use a network exit with, besides 0 and 1.
+const (
+	exitUsage        = 2
+	exitUndetermined = 3
+	exitRefused      = 4
+	exitNotProved    = 5
+)
+
+const exitCodes = `
+Exit codes: 0 done, 1 failed or timed out, 2 bad usage, 3 the question is
+undetermined, 4 the network refused, 5 a proof does not hold.`
+
+// A remote is the network that a command talks to, as its flags describe it.
+type remote struct {
+	dir, keyFile string
+	world        string // of a dev cluster
+	config       client.Config
+	timeout      time.Duration
+	json         bool
+}
+
+func (r *remote) flags(cmd *cobra.Command) {
+	f := cmd.Flags()
+	r.dirFlag(cmd)
+	f.StringSliceVar(&r.config.Nodes, "node", nil, "a node's URL; give several, so that no one node is relied on")
+	f.StringVar(&r.config.App, "app", "", "the application to act as")
+	f.StringVar(&r.keyFile, "key-file", "", "its private key; without one, $TALLYHALL_TOKEN is sent as a bearer token")
+	f.DurationVar(&r.timeout, "timeout", 2*time.Minute, "when to give up")
+	f.BoolVar(&r.json, "json", false, "print JSON")
+	r.trustFlags(cmd)
+}
+
+func (r *remote) dirFlag(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&r.dir, "dir", cmp.Or(os.Getenv("TALLYHALL_DIR"), dev.DefaultDir), "the dev cluster to use, if no other network is named ($TALLYHALL_DIR)")
+}
+
+func (r *remote) trustFlags(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&r.config.Network, "network", os.Getenv("TALLYHALL_NETWORK"), "the network's id ($TALLYHALL_NETWORK)")
+	cmd.Flags().StringVar(&r.config.PublicKey, "public-key", os.Getenv("TALLYHALL_PUBLIC_KEY"), "the network's key, to check proofs with ($TALLYHALL_PUBLIC_KEY)")
+}
+
+// readDev fills in from a dev cluster's dev.json whatever the flags left out.
+func (r *remote) readDev() error {
+	file := filepath.Join(r.dir, "dev.json")
+	data, err := os.ReadFile(file)
+	if errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("no dev cluster in %s; start one with `tallyhall dev`, or see --help to name another network", r.dir)
+	} else if err != nil {
+		return err
+	}
+	var dev struct {
+		Token, App, Network, World string
+		PublicKey                  string `json:"public_key"`
+		Nodes                      []struct{ URL string }
+	}
+	if err := json.Unmarshal(data, &dev); err != nil {
+		return fmt.Errorf("%s: %w", file, err)
+	}
+	c := &r.config
+	c.Token, c.App, r.world = cmp.Or(c.Token, dev.Token), cmp.Or(c.App, dev.App), cmp.Or(r.world, dev.World)
+	c.Network, c.PublicKey = cmp.Or(c.Network, dev.Network), cmp.Or(c.PublicKey, dev.PublicKey)
+	for _, node := range dev.Nodes {
+		c.Nodes = append(c.Nodes, node.URL)
+	}
+	return nil
+}
+
+func (r *remote) connect(warnings io.Writer) (*client.Client, error) {
+	r.config.Token = os.Getenv("TALLYHALL_TOKEN")
+	if len(r.config.Nodes) == 0 {
+		if err := r.readDev(); err != nil {
+			return nil, err
+		}
+	}
+	if r.keyFile != "" {
+		text, err := os.ReadFile(r.keyFile)
+		if err != nil {
+			return nil, err
+		}
+		seed, err := hex.DecodeString(strings.TrimSpace(string(text)))
+		if err != nil || len(seed) != ed25519.SeedSize {
+			return nil, fmt.Errorf("%s is not a key; `tallyhall app keygen` makes one", r.keyFile)
+		}
+		r.config.Key = ed25519.NewKeyFromSeed(seed)
+	}
+	if r.config.PublicKey == "" {
+		fmt.Fprintln(warnings, "tallyhall: warning: without --network and --public-key, no proof is checked")
+	}
+	return client.New(r.config)
+}
+
+// A session is one command's use of a network.
+type session struct {
+	*client.Client
+	out  io.Writer
+	json bool
+}
+
+// online completes a command that talks to a network.
+func online(cmd *cobra.Command, run func(ctx context.Context, s session, args []string) error) *cobra.Command {
+	var r remote
+	r.flags(cmd)
+	cmd.Long = cmp.Or(cmd.Long, cmd.Short+".") + "\n" + exitCodes
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		c, err := r.connect(cmd.ErrOrStderr())
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeoutCause(cmd.Context(), r.timeout, fmt.Errorf("gave up after %s", r.timeout))
+		defer cancel()
+		return withExitCode(run(ctx, session{c, cmd.OutOrStdout(), r.json}, args))
+	}
+	return cmd
+}
+
+func withExitCode(err error) error {
+	switch status := client.StatusCode(err); {
+	case errors.Is(err, client.ErrUndetermined):
+		return exitError{exitUndetermined, err}
+	case errors.Is(err, client.ErrBadProof):
+		return exitError{exitNotProved, err}
+	case status >= 400 && status < 500:
+		return exitError{exitRefused, err}
+	}
+	return err
+}
+
+// print writes v if JSON was asked for, and otherwise leaves it to prose.
+func (s session) print(v any, prose func()) error {
+	if !s.json {
+		prose()
+		return nil
+	}
+	encoder := json.NewEncoder(s.out)
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(v)
+}
+
+// readInput reads a file, or standard input for "-".
+func readInput(name string) ([]byte, error) {
+	if name == "-" {
+		return io.ReadAll(os.Stdin)
+	}
+	return os.ReadFile(name)
+}
+
+// jsonArgument reads JSON that is given in place, or as @FILE.
+func jsonArgument(name, text string) (data []byte, err error) {
+	data = []byte(text)
+	if file, ok := strings.CutPrefix(text, "@"); ok {
+		if data, err = readInput(file); err != nil {
+			return nil, err
+		}
+	}
+	if !json.Valid(data) {
+		return nil, exitError{exitUsage, fmt.Errorf(`%s must be JSON, such as '{"name": "value"}', or @FILE`, name)}
+	}
+	return data, nil
+}

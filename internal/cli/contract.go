@@ -1,0 +1,130 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/explain"
+)
+
+func init() { register(groupUse, contractCommand) }
+
+func contractCommand() *cobra.Command {
+	return parent("contract", "Check and publish templates, and make contracts from them",
+		contractLintCommand(), contractPublishCommand(), contractCreateCommand(), contractShowCommand())
+}
+
+func contractPublishCommand() *cobra.Command {
+	return online(&cobra.Command{
+		Use:     "publish FILE...",
+		Short:   "Publish templates",
+		Example: "  tallyhall contract publish examples/flight_delay.yaml",
+		Args:    cobra.MinimumNArgs(1),
+	}, func(ctx context.Context, s session, files []string) error {
+		for _, file := range files {
+			source, err := readInput(file)
+			if err != nil {
+				return err
+			}
+			template, err := s.Publish(ctx, source)
+			if err != nil {
+				return fmt.Errorf("%s: %w", file, err)
+			}
+			err = s.print(template, func() {
+				explain.Printf(s.out, "published %s", template.Name)
+				for _, warning := range template.Warnings {
+					explain.Printf(s.out, "  warning: %s", warning)
+				}
+			})
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func contractCreateCommand() *cobra.Command {
+	var one client.Policy
+	var from string
+	cmd := online(&cobra.Command{
+		Use:   "create TEMPLATE {ID PARAMS | --from FILE}",
+		Short: "Make contracts from a published template",
+		Example: `  tallyhall contract create port_closure orvik-port '{"place": "orvik",
+    "sites": ["http://harbour-times.example", "http://coast-herald.example", "http://daily-wire-service.example"],
+    "threshold_hours": 24, "payout": 5000, "cover": 20000}'
+  tallyhall contract create port_closure --from policies.json`,
+		Args: func(_ *cobra.Command, args []string) error {
+			if from == "" && len(args) != 3 || from != "" && len(args) != 1 {
+				return errors.New("give a template, and then either an id and parameters or --from")
+			}
+			return nil
+		},
+	}, func(ctx context.Context, s session, args []string) (err error) {
+		policies := []client.Policy{one}
+		if from != "" {
+			policies, err = readPolicies(from)
+		} else {
+			policies[0].ID = args[1]
+			policies[0].Params, err = jsonArgument("PARAMS", args[2])
+		}
+		if err != nil {
+			return err
+		}
+		if err := s.Create(ctx, args[0], policies...); err != nil {
+			return err
+		}
+		return s.print(map[string]int{"created": len(policies)}, func() {
+			if len(policies) == 1 {
+				explain.Printf(s.out, "created %s", policies[0].ID)
+			} else {
+				explain.Printf(s.out, "created %d contracts", len(policies))
+			}
+		})
+	})
+	cmd.Flags().StringVar(&from, "from", "", `a JSON array of {"id": …, "params": {…}}, or - for standard input`)
+	cmd.Flags().StringSliceVar(&one.Askers, "asker", nil, "another application that may ask and appeal")
+	cmd.Flags().StringSliceVar(&one.Appellants, "appellant", nil, "another application that may only appeal")
+	cmd.MarkFlagsMutuallyExclusive("from", "asker")
+	cmd.MarkFlagsMutuallyExclusive("from", "appellant")
+	return cmd
+}
+
+func readPolicies(file string) (policies []client.Policy, err error) {
+	data, err := readInput(file)
+	if err != nil {
+		return nil, err
+	}
+	if err := json.Unmarshal(data, &policies); err != nil {
+		return nil, fmt.Errorf("%s is not a JSON array of policies: %w", file, err)
+	}
+	return policies, nil
+}
+
+func contractShowCommand() *cobra.Command {
+	return online(&cobra.Command{
+		Use:   "show ID",
+		Short: "Show a contract's terms and state",
+		Args:  cobra.ExactArgs(1),
+	}, func(ctx context.Context, s session, args []string) error {
+		c, err := s.Contract(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		return s.print(c, func() {
+			explain.Printf(s.out, "%s, made by %s from %s", c.ID, c.Owner, c.Template)
+			explain.Printf(s.out, "params    %s", c.Params)
+			explain.Printf(s.out, "state     %s", c.State)
+			explain.Printf(s.out, "accepted  %d", c.Positions)
+			if len(c.Docket) > 0 {
+				explain.Printf(s.out, "waiting   %s", strings.Join(c.Docket, " "))
+			}
+		})
+	})
+}

@@ -1,0 +1,210 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/api/view"
+	"github.com/tallyhall/tallyhall/internal/explain"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+func init() { register(groupUse, askCommand, showCommand, watchCommand, appealCommand, explainCommand) }
+
+func askCommand() *cobra.Command {
+	var key string
+	var wait waitFlag
+	cmd := online(&cobra.Command{
+		Use:   "ask CONTRACT [ARGS]",
+		Short: "Ask a question on a contract",
+		Example: `  tallyhall ask kessa-port --wait final
+  tallyhall ask kessa-port '{"statement": "We lay at anchor for two days."}' --key claim-1041`,
+		Args: cobra.RangeArgs(1, 2),
+	}, func(ctx context.Context, s session, args []string) error {
+		body, err := jsonArgument("ARGS", append(args, "{}")[1])
+		if err != nil {
+			return err
+		}
+		key = cmp.Or(key, rand.Text())
+		q, err := s.Ask(ctx, args[0], key, body)
+		if err != nil && client.StatusCode(err) == 0 {
+			return fmt.Errorf("%w\nit may yet be taken; to be sure, ask again with --key %s", err, key)
+		} else if err != nil {
+			return err
+		}
+		return s.show(ctx, q, wait)
+	})
+	cmd.Flags().StringVar(&key, "key", "", "the idempotency key; asking again with it gives the same question (default random)")
+	wait.register(cmd)
+	return cmd
+}
+
+func showCommand() *cobra.Command {
+	var wait waitFlag
+	cmd := online(&cobra.Command{
+		Use:     "show ID",
+		Short:   "Show where a question stands",
+		Example: "  tallyhall show 3f9c… --wait final --json > result.json",
+		Args:    cobra.ExactArgs(1),
+	}, func(ctx context.Context, s session, args []string) error {
+		q, err := s.Get(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		return s.show(ctx, q, wait)
+	})
+	wait.register(cmd)
+	return cmd
+}
+
+func appealCommand() *cobra.Command {
+	var key string
+	var wait waitFlag
+	cmd := online(&cobra.Command{
+		Use:     "appeal ID REASON",
+		Short:   "Have a larger committee hear an accepted outcome again",
+		Example: `  tallyhall appeal 3f9c… "The harbour master corrected the hours." --wait final`,
+		Args:    cobra.ExactArgs(2),
+	}, func(ctx context.Context, s session, args []string) error {
+		q, err := s.Appeal(ctx, args[0], cmp.Or(key, rand.Text()), args[1])
+		if err != nil {
+			return err
+		}
+		return s.show(ctx, q, wait)
+	})
+	cmd.Flags().StringVar(&key, "key", "", "the idempotency key (default random)")
+	wait.register(cmd)
+	return cmd
+}
+
+// show prints a question, once it has got as far as was asked.
+func (s session) show(ctx context.Context, q *client.Question, wait waitFlag) error {
+	if !q.Reached(wait.until) {
+		later, err := s.Wait(ctx, q.ID, wait.until)
+		if later == nil {
+			return fmt.Errorf("waiting for %s: %w", q.ID, err)
+		}
+		later.Receipt, q = q.Receipt, later
+	}
+	err := s.print(q, func() { explain.Printf(s.out, "%s  %s", q.ID, explain.Status(q)) })
+	return errors.Join(err, undetermined(q))
+}
+
+func undetermined(q *client.Question) error {
+	if q.Status == client.Undetermined {
+		return client.ErrUndetermined
+	}
+	return nil
+}
+
+func watchCommand() *cobra.Command {
+	return online(&cobra.Command{
+		Use:   "watch ID",
+		Short: "Follow a question until it ends",
+		Args:  cobra.ExactArgs(1),
+	}, func(ctx context.Context, s session, args []string) error {
+		q, err := s.Get(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		if q, err = s.watch(ctx, q, time.Now()); err != nil {
+			return err
+		}
+		return undetermined(q)
+	})
+}
+
+// watch prints a line whenever a question is seen to have changed, until it ends.
+func (s session) watch(ctx context.Context, q *client.Question, since time.Time) (*client.Question, error) {
+	for last := ""; ; {
+		if status := explain.Status(q); status != last {
+			last = status
+			if err := s.print(q, func() { explain.Printf(s.out, "%6.1fs  %s", time.Since(since).Seconds(), status) }); err != nil {
+				return nil, err
+			}
+		}
+		if q.Status.Ended() {
+			return q, nil
+		}
+
+		// Wait for the next status, but look now and then for new rounds and appeals.
+		until := client.UntilFinal
+		if q.Status == client.Pending {
+			until = client.UntilAccepted
+		}
+		briefly, cancel := context.WithTimeout(ctx, time.Second)
+		next, _ := s.Wait(briefly, q.ID, until)
+		cancel()
+		if next == nil {
+			var err error
+			if next, err = s.Get(ctx, q.ID); err != nil {
+				return nil, err
+			}
+		}
+		q = next
+	}
+}
+
+func explainCommand() *cobra.Command {
+	return online(&cobra.Command{
+		Use:   "explain ID",
+		Short: "Tell a question's story: each round, its evidence, and who voted how",
+		Args:  cobra.ExactArgs(1),
+	}, func(ctx context.Context, s session, args []string) error {
+		q, err := s.Get(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		story, err := s.story(ctx, q)
+		if err != nil {
+			return err
+		}
+		return s.print(story, func() { explain.Story(s.out, story) })
+	})
+}
+
+// story returns a question's record. For one that has ended, it is rebuilt from
+// the bytes that were sealed, and only the sources' addresses are a node's word.
+func (s session) story(ctx context.Context, q *client.Question) (*client.Record, error) {
+	told, err := s.Record(ctx, q.ID)
+	if err != nil || !q.Status.Ended() {
+		return told, err
+	}
+	encoded, err := s.EncodedRecord(ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	var sealed hall.Question
+	if err := record.Decode(encoded, &sealed); err != nil {
+		return nil, fmt.Errorf("the sealed record: %w", err)
+	}
+	story := view.Record(&sealed)
+	view.Cite(story, view.Cited(told))
+	return story, nil
+}
+
+// A waitFlag is --wait.
+type waitFlag struct{ until client.Until }
+
+func (w *waitFlag) register(cmd *cobra.Command) {
+	cmd.Flags().Var(w, "wait", "wait until the question is accepted, heard (not disputed) or final")
+}
+
+func (w *waitFlag) String() string { return string(w.until) }
+func (w *waitFlag) Type() string   { return "status" }
+
+func (w *waitFlag) Set(text string) error {
+	switch w.until = client.Until(text); w.until {
+	case client.UntilAccepted, client.UntilHeard, client.UntilFinal:
+		return nil
+	}
+	return errors.New("use accepted, heard or final")
+}

@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/explain"
+)
+
+func init() { register(groupUse, verifyCommand) }
+
+func verifyCommand() *cobra.Command {
+	var r remote
+	cmd := &cobra.Command{
+		Use:   "verify FILE",
+		Short: "Check a saved result or acknowledgement, offline",
+		Long: `Verify checks a reply of the API, or what a command printed with --json, against
+the network's public key. It talks to no node. FILE may be - for standard input.
+
+It exits 0 if the file is proved, 3 if what is proved is that the question is
+undetermined, and 5 if the file is not proved.`,
+		Example: "  tallyhall ask kessa-port --wait final --json > result.json\n  tallyhall verify result.json",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if r.config.PublicKey == "" {
+				if err := r.readDev(); err != nil {
+					return err
+				}
+			}
+			verifier, err := client.NewVerifier(r.config.Network, r.config.PublicKey)
+			if err != nil {
+				return exitError{exitUsage, err}
+			}
+			data, err := readInput(args[0])
+			if err != nil {
+				return err
+			}
+			proved, err := verify(verifier, data)
+			if err != nil {
+				return withExitCode(err)
+			}
+			out := cmd.OutOrStdout()
+			if err := (session{out: out, json: r.json}).print(proved, func() { proved.tell(cmd) }); err != nil || proved.Result == nil {
+				return err
+			}
+			return withExitCode(undetermined(proved.Result))
+		},
+	}
+	r.dirFlag(cmd)
+	r.trustFlags(cmd)
+	cmd.Flags().BoolVar(&r.json, "json", false, "print what is proved as JSON")
+	return cmd
+}
+
+// proved is the part of a file that the network vouched for.
+type proved struct {
+	Receipt *client.Receipt  `json:"receipt,omitempty"`
+	Result  *client.Question `json:"result,omitempty"`
+}
+
+func verify(verifier *client.Verifier, data []byte) (p proved, err error) {
+	var q client.Question
+	if err := json.Unmarshal(data, &q); err != nil {
+		return p, fmt.Errorf("%w: the file is not a reply of the API: %w", client.ErrBadProof, err)
+	}
+	switch p.Receipt = q.Receipt; {
+	case q.Receipt != nil && q.ID != "":
+		err = verifier.Acknowledgement(&q)
+	case q.Receipt != nil:
+		err = verifier.Receipt(q.Receipt)
+	case !q.Status.Ended():
+		err = fmt.Errorf("%w: the file has no receipt, and no question that has ended", client.ErrBadProof)
+	}
+	if err == nil && (q.Status.Ended() || q.Proof != nil) {
+		q.Receipt, p.Result = nil, &q
+		err = verifier.Result(&q)
+	}
+	return p, err
+}
+
+func (p proved) tell(cmd *cobra.Command) {
+	out := cmd.OutOrStdout()
+	switch r := p.Receipt; {
+	case r == nil:
+	case r.Subject != "":
+		explain.Printf(out, "proved at height %d: the network took %s's %s on %s, with key %s and %s", r.Proof.Height, r.App, r.Kind, r.Subject, r.Key, r.Body)
+	default:
+		explain.Printf(out, "proved at height %d: the network took request %s", r.Proof.Height, r.Request)
+	}
+	if q := p.Result; q != nil {
+		explain.Printf(out, "proved at height %d: %s on %s is %s", q.Proof.Height, q.ID, q.Contract, explain.Status(q))
+	} else {
+		explain.Printf(out, "no result is proved: a receipt says nothing of a status or an answer")
+	}
+}
