@@ -119,15 +119,19 @@ func (c *clearance) granted() bool {
 func (c *Comet) reviveHaltedLog() {
 	_, err := os.Stat(filepath.Join(c.cfg.Dir, foundedFile))
 	founded := err == nil
-	for !c.clearance.granted() && sleep(c.ctx, 100*time.Millisecond) {
+	var revived int64
+	moving := time.Now() // when the log last seemed alive
+	for !c.clearance.granted() && sleep(c.ctx, 50*time.Millisecond) {
 		now := c.progress.get()
 		first := founded && now.height == 1
 		if !first && !(now.halted() && c.signer.hasSigned()) {
+			moving = time.Now()
 			continue
 		}
-		if 1+c.courier.rollCall(now.height) < c.roster.quorum() {
+		if now.height == revived || 1+c.courier.rollCall(now.height, moving) < c.roster.quorum() {
 			continue
 		}
+		revived = now.height
 		for _, vote := range c.signer.clearOnly(c.roster.chainID, now.height) {
 			c.consensus.AddVote(vote, "")
 		}

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"reflect"
 	"sync"
@@ -129,9 +130,12 @@ func (c *cluster) stop(nodes ...int) {
 	}
 }
 
-// image returns what a node's disk would hold if it lost power now.
+// image returns what a node's disk might hold if it lost power now: all that
+// was synced, and none, some or all of the rest.
 func (c *cluster) image(node int) vfs.FS {
-	return c.disks[node].(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	return c.disks[node].(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{
+		UnsyncedDataPercent: 50 * rand.N(3), RNG: rand.New(rand.NewPCG(rand.Uint64(), 0)),
+	})
 }
 
 // cutPower stops nodes and discards what they had not synced. Their links end

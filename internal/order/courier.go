@@ -1,8 +1,7 @@
 package order
 
 import (
-	"context"
-	"sync"
+	"slices"
 	"time"
 
 	cstypes "github.com/cometbft/cometbft/consensus/types"
@@ -14,9 +13,6 @@ const (
 	// lookahead is how many turns before its own a proposer is asked whether it
 	// is there. The question also opens the link in good time.
 	lookahead = 3
-	// An unanswered question ends a link after this long. TCP itself would take
-	// far longer to notice that a partition has healed.
-	answerPatience = 2 * time.Second
 	// While a round stands still, offers are repeated this often.
 	reofferInterval = 500 * time.Millisecond
 )
@@ -31,18 +27,6 @@ type courier struct {
 	*Comet
 	wake   chan struct{}
 	routes []*route // by member; nil for this one
-}
-
-// A route is the way to one member. Its link is opened when first needed.
-type route struct {
-	wake chan struct{}
-
-	mu       sync.Mutex
-	outbox   [][]byte
-	bytes    int
-	asked    time.Time // of the oldest unanswered question, or zero
-	answered time.Time
-	height   int64 // in the last answer
 }
 
 func newCourier(c *Comet) *courier {
@@ -126,21 +110,36 @@ func (c *courier) absent(turn int64) bool {
 	return !r.asked.IsZero() && time.Since(r.asked) > limit
 }
 
-// rollCall asks every member where it is, and counts those that have just said
-// that they are at the given height.
-func (c *courier) rollCall(height int64) (present int) {
+// rollCall counts the members that have said, since the given time, that they
+// are at the given height, and asks some of the others.
+//
+// It opens few links at a time. When a whole network starts at once, handshakes
+// among all pairs would otherwise slow each other until every one timed out.
+func (c *courier) rollCall(height int64, since time.Time) (present int) {
+	const maxDialing = 16
+	dialing, unlinked := 0, []*route{}
 	for _, r := range c.routes {
 		if r == nil {
 			continue
 		}
 		r.mu.Lock()
-		here := r.height == height && time.Since(r.answered) < answerPatience
+		here, state, asked := r.height == height && r.answered.After(since), r.state, r.asked
 		r.mu.Unlock()
-		if here {
+		switch {
+		case here:
 			present++
-		} else {
+		case state == routeDialing:
+			dialing++
+		case state == routeIdle:
+			unlinked = append(unlinked, r)
+		case asked.IsZero() || time.Since(asked) > answerPatience:
 			r.ask()
 		}
+	}
+	slices.SortFunc(unlinked, func(a, b *route) int { return a.called.Compare(b.called) })
+	for _, r := range unlinked[:min(len(unlinked), max(0, maxDialing-dialing))] {
+		r.called = time.Now()
+		r.ask()
 	}
 	return present
 }
@@ -164,87 +163,4 @@ func (c *courier) serve(link *mesh.Link) {
 
 func (c *courier) admissible(tx []byte) bool {
 	return isNonce(tx) || isEntry(tx) && (c.cfg.Check == nil || c.cfg.Check(tx[1:]) == nil)
-}
-
-// send queues a frame, or drops it if too much is queued. The nil route leads
-// to this node itself, which needs no telling.
-func (r *route) send(f frame) {
-	if r == nil {
-		return
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.bytes < maxGuestBytes {
-		r.outbox, r.bytes = append(r.outbox, f), r.bytes+len(f)
-	}
-	signal(r.wake)
-}
-
-func (r *route) ask() {
-	if r == nil {
-		return
-	}
-	r.mu.Lock()
-	if r.asked.IsZero() {
-		r.asked = time.Now()
-	}
-	r.mu.Unlock()
-	r.send(newFrame(kindAsk, position{}, nil))
-}
-
-func (r *route) takeOutbox() (frames [][]byte) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	frames, r.outbox, r.bytes = r.outbox, nil, 0
-	return frames
-}
-
-func (r *route) run(ctx context.Context, dial func() (*mesh.Link, error)) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-r.wake:
-		}
-		if link, err := dial(); err == nil {
-			go r.readAnswers(link)
-			r.deliver(link)
-			link.Close()
-		} else {
-			r.takeOutbox()
-		}
-		sleep(ctx, 50*time.Millisecond)
-	}
-}
-
-// deliver empties the outbox into link until the link fails or goes silent.
-func (r *route) deliver(link *mesh.Link) {
-	opened := time.Now()
-	for link.Write(r.takeOutbox()...) == nil {
-		select {
-		case <-link.Done():
-			return
-		case <-r.wake:
-		}
-		r.mu.Lock()
-		silent := !r.asked.IsZero() && min(time.Since(r.asked), time.Since(opened)) > answerPatience
-		r.mu.Unlock()
-		if silent {
-			signal(r.wake)
-			return
-		}
-	}
-}
-
-func (r *route) readAnswers(link *mesh.Link) {
-	defer link.Close()
-	for {
-		f, err := readFrame(link, 1, 0)
-		if err != nil {
-			return
-		}
-		r.mu.Lock()
-		r.asked, r.answered, r.height = time.Time{}, time.Now(), f.at().height
-		r.mu.Unlock()
-	}
 }

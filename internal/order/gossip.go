@@ -38,6 +38,7 @@ type gossip struct {
 	at             position
 	open, previous *shelf
 	peers          []*peer
+	news           time.Time // when a message was last shelved
 }
 
 // A shelf holds the messages of one height.
@@ -69,7 +70,7 @@ type peer struct {
 }
 
 func newGossip(c *Comet, at position) *gossip {
-	return &gossip{Comet: c, seed: maphash.MakeSeed(), at: at, open: newShelf(at.height), previous: newShelf(0)}
+	return &gossip{Comet: c, seed: maphash.MakeSeed(), at: at, news: time.Now(), open: newShelf(at.height), previous: newShelf(0)}
 }
 
 func newShelf(height int64) *shelf {
@@ -135,7 +136,7 @@ func (g *gossip) shelve(f frame) {
 	}
 	if it, _ := g.find(f); !it.shelved {
 		it.frame, it.shelved = f, true
-		g.open.items = append(g.open.items, it)
+		g.open.items, g.news = append(g.open.items, it), time.Now()
 		g.wakePeers()
 	}
 }

@@ -12,8 +12,11 @@ import (
 
 const (
 	redialInterval = 200 * time.Millisecond
-	// A node without a new block for this long suspects its peers.
-	stalledAfter = idleInterval + 500*time.Millisecond
+	// A node suspects its peers if it hears nothing new for quietLimit, or gets
+	// no block for stallLimit. A log that is merely slow must not draw scouts,
+	// which would slow it further.
+	quietLimit = idleInterval + 500*time.Millisecond
+	stallLimit = 10 * time.Second
 
 	maxScouts     = 8 // links to strangers that this node opened, or is opening
 	scoutLifetime = 20 * time.Second
@@ -23,8 +26,8 @@ const (
 // peers chooses whom to gossip with.
 //
 // A node always calls its neighbours in the roster's graph. They may all be
-// dead, cut off or faulty, so while it has few links, or hears of no new
-// block, it also scouts: it calls members at random.
+// dead, cut off or faulty, so while it has few links, or hears nothing
+// new, it also scouts: it calls members at random.
 type peers struct {
 	*Comet
 	calls, callers []int
@@ -61,10 +64,10 @@ func (p *peers) call(ctx context.Context, member int) {
 func (p *peers) scout() {
 	var scouts []context.CancelFunc
 	for sleep(p.ctx, redialInterval) {
-		strangers := p.gossip.strangers()
+		strangers, news := p.gossip.survey()
 		linked := p.roster.size() - 1 - len(strangers)
 		lonely := 2*linked <= len(p.calls)+len(p.callers)
-		stalled := time.Since(p.progress.get().heightSince) > stalledAfter
+		stalled := time.Since(news) > quietLimit+p.cfg.Pace || time.Since(p.progress.get().heightSince) > stallLimit
 		if len(strangers) == 0 || !lonely && !stalled {
 			continue
 		}
@@ -91,14 +94,15 @@ func (p *peers) serve(link *mesh.Link) {
 	p.gossip.talk(link)
 }
 
-// strangers returns the other members with which this node has no gossip link.
-func (g *gossip) strangers() (members []int) {
+// survey returns the other members with which this node has no gossip link,
+// and when it last had news.
+func (g *gossip) survey() (strangers []int, news time.Time) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for member := range g.roster.size() {
 		if member != g.cfg.Self && !slices.ContainsFunc(g.peers, func(p *peer) bool { return p.link.Member == member }) {
-			members = append(members, member)
+			strangers = append(strangers, member)
 		}
 	}
-	return members
+	return strangers, g.news
 }

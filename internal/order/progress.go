@@ -39,7 +39,7 @@ func (m moment) halted() bool {
 type progress struct {
 	config *config.ConsensusConfig // read and written on consensus's goroutine only
 	floor  time.Duration
-	voting time.Duration // a moving average, from prevote to commit
+	voting time.Duration // a moving average, from our prevote to a quorum of precommits
 	voted  time.Time
 	slack  time.Duration // grows when a block was still arriving at the timeout
 
@@ -67,20 +67,19 @@ func (p *progress) get() moment {
 // of a turn that absent reports is hardly waited for.
 func (p *progress) advance(rs *cstypes.RoundState, absent func(turn int64) bool) {
 	at, step := position{rs.Height, rs.Round}, rs.Step
-	switch step {
-	case cstypes.RoundStepNewHeight:
+	switch {
+	case step == cstypes.RoundStepNewHeight:
 		p.voted = time.Time{}
 		p.slack -= p.slack / 16
-	case cstypes.RoundStepPrevote:
+	case step == cstypes.RoundStepPrevote && !rs.TriggeredTimeoutPrecommit:
 		p.voted = time.Now()
 		if rs.Proposal != nil && rs.ProposalBlock == nil {
 			p.slack = min(2*p.slack+p.floor, 2*(p.floor+2*p.voting))
 		}
-	case cstypes.RoundStepCommit:
-		if !p.voted.IsZero() {
-			// The cap keeps one pause or partition from slowing the blocks after it.
-			p.voting += (min(time.Since(p.voted), 4*p.voting+p.floor, 3*time.Second) - p.voting) / 8
-		}
+	case !p.voted.IsZero() && (step == cstypes.RoundStepCommit || rs.TriggeredTimeoutPrecommit):
+		// The cap keeps one pause or partition from slowing the blocks after it.
+		p.voting += (min(time.Since(p.voted), 4*p.voting+p.floor, 3*time.Second) - p.voting) / 8
+		p.voted = time.Time{}
 	}
 	unit, c := p.floor+2*p.voting+p.slack, p.config
 	c.TimeoutPropose, c.TimeoutProposeDelta = unit, unit/4

@@ -1,0 +1,127 @@
+package order
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/order/mesh"
+)
+
+// An unanswered question ends a link after this long. TCP itself would take
+// far longer to notice that a partition has healed.
+const answerPatience = 2 * time.Second
+
+type routeState int
+
+const (
+	routeIdle routeState = iota
+	routeDialing
+	routeLinked
+)
+
+// A route is the way to one member. Its link is opened when first needed.
+type route struct {
+	wake   chan struct{}
+	called time.Time // when a roll call last tried it; for the roll call alone
+
+	mu       sync.Mutex
+	state    routeState
+	outbox   [][]byte
+	bytes    int
+	asked    time.Time // of the oldest unanswered question, or zero
+	answered time.Time
+	height   int64 // in the last answer
+}
+
+// send queues a frame, or drops it if too much is queued. The nil route leads
+// to this node itself, which needs no telling.
+func (r *route) send(f frame) {
+	if r == nil {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.bytes < maxGuestBytes {
+		r.outbox, r.bytes = append(r.outbox, f), r.bytes+len(f)
+	}
+	signal(r.wake)
+}
+
+func (r *route) ask() {
+	if r == nil {
+		return
+	}
+	r.mu.Lock()
+	if r.asked.IsZero() {
+		r.asked = time.Now()
+	}
+	r.mu.Unlock()
+	r.send(newFrame(kindAsk, position{}, nil))
+}
+
+func (r *route) takeOutbox() (frames [][]byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	frames, r.outbox, r.bytes = r.outbox, nil, 0
+	return frames
+}
+
+func (r *route) run(ctx context.Context, dial func() (*mesh.Link, error)) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.wake:
+		}
+		r.setState(routeDialing)
+		if link, err := dial(); err == nil {
+			r.setState(routeLinked)
+			go r.readAnswers(link)
+			r.deliver(link)
+			link.Close()
+		} else {
+			r.takeOutbox()
+		}
+		r.setState(routeIdle)
+		sleep(ctx, 50*time.Millisecond)
+	}
+}
+
+func (r *route) setState(s routeState) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.state = s
+}
+
+// deliver empties the outbox into link until the link fails or goes silent.
+func (r *route) deliver(link *mesh.Link) {
+	opened := time.Now()
+	for link.Write(r.takeOutbox()...) == nil {
+		select {
+		case <-link.Done():
+			return
+		case <-r.wake:
+		}
+		r.mu.Lock()
+		silent := !r.asked.IsZero() && min(time.Since(r.asked), time.Since(opened)) > answerPatience
+		r.mu.Unlock()
+		if silent {
+			signal(r.wake)
+			return
+		}
+	}
+}
+
+func (r *route) readAnswers(link *mesh.Link) {
+	defer link.Close()
+	for {
+		f, err := readFrame(link, 1, 0)
+		if err != nil {
+			return
+		}
+		r.mu.Lock()
+		r.asked, r.answered, r.height = time.Time{}, time.Now(), f.at().height
+		r.mu.Unlock()
+	}
+}
