@@ -66,25 +66,21 @@ func (r *remote) trustFlags(cmd *cobra.Command) {
 
 // readDev fills in from a dev cluster's dev.json whatever the flags left out.
 func (r *remote) readDev() error {
-	file := filepath.Join(r.dir, "dev.json")
+	file := filepath.Join(r.dir, dev.File)
 	data, err := os.ReadFile(file)
 	if errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("no dev cluster in %s; start one with `tallyhall dev`, or see --help to name another network", r.dir)
 	} else if err != nil {
 		return err
 	}
-	var dev struct {
-		Token, App, Network, World string
-		PublicKey                  string `json:"public_key"`
-		Nodes                      []struct{ URL string }
-	}
-	if err := json.Unmarshal(data, &dev); err != nil {
+	var info dev.Info
+	if err := json.Unmarshal(data, &info); err != nil {
 		return fmt.Errorf("%s: %w", file, err)
 	}
 	c := &r.config
-	c.Token, c.App, r.world = cmp.Or(c.Token, dev.Token), cmp.Or(c.App, dev.App), cmp.Or(r.world, dev.World)
-	c.Network, c.PublicKey = cmp.Or(c.Network, dev.Network), cmp.Or(c.PublicKey, dev.PublicKey)
-	for _, node := range dev.Nodes {
+	c.Token, c.App, r.world = cmp.Or(c.Token, info.Token), cmp.Or(c.App, info.App), cmp.Or(r.world, info.World)
+	c.Network, c.PublicKey = cmp.Or(c.Network, info.Network), cmp.Or(c.PublicKey, info.PublicKey)
+	for _, node := range info.Nodes {
 		c.Nodes = append(c.Nodes, node.URL)
 	}
 	return nil

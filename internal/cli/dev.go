@@ -42,12 +42,16 @@ network carries on where it stopped.`,
 			return nil
 		},
 	}
+	devFlags(cmd, &options)
+	return cmd
+}
+
+func devFlags(cmd *cobra.Command, options *dev.Options) {
 	flags := cmd.Flags()
 	flags.IntVar(&options.Validators, "validators", 0, fmt.Sprintf("how many validators a new network has (default %d)", dev.DefaultValidators))
 	flags.StringVar(&options.Dir, "dir", dev.DefaultDir, "where the network keeps its keys and data")
 	flags.IntVar(&options.Port, "port", dev.DefaultPort, "the port of the first validator's API, the others following; 0 for free ones")
 	flags.StringVar(&options.Rules, "rules", "", fmt.Sprintf("the rules of a new network, ladder or plain (default %s)", hall.DefaultRules))
-	return cmd
 }
 
 func describeDev(w io.Writer, d *dev.Dev) {

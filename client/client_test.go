@@ -1,0 +1,209 @@
+package client_test
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"reflect"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/api/view"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/seal"
+)
+
+// A network can seal anything, so that tests can script what its nodes say.
+type network struct {
+	t       testing.TB
+	id      record.Network
+	group   seal.Group
+	secrets []seal.Secret
+
+	mu   sync.Mutex
+	seen []client.Exchange
+}
+
+func newNetwork(t testing.TB) *network {
+	group, secrets, err := seal.Deal(4, rand.Reader)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &network{t: t, id: record.Network{7}, group: group, secrets: secrets}
+}
+
+func (n *network) prove(statement record.Statement) client.Proof {
+	encoded := record.Encode(statement)
+	tree := seal.NewTree([]record.Digest{seal.Leaf(encoded)})
+	collector, _ := seal.NewCollector(n.id, n.group)
+	collector.Expect(1, tree.Root())
+	for v, secret := range n.secrets {
+		collector.Add(record.Validator(v), secret.Sign(n.id, 1, tree.Root()))
+	}
+	seals, _, _ := collector.Combine(2)
+	return tree.Prove(1, seals[0].Signature, 0, encoded)
+}
+
+func request(key string) *record.Request {
+	return &record.Request{Kind: record.Ask, App: "acme", Key: key, Subject: "kessa", Body: []byte("{}")}
+}
+
+func (n *network) acknowledged(key string) client.Question {
+	digest := request(key).Digest()
+	return client.Question{
+		ID: client.QuestionID("acme", key), Contract: "kessa", Request: digest.String(), Status: client.Pending, Rounds: 1,
+		Receipt: &client.Receipt{
+			Request: digest.String(), Kind: "ask", App: "acme", Key: key, Subject: "kessa", Body: "{}",
+			Proof: n.prove(record.Statement{Receipt: &digest}),
+		},
+	}
+}
+
+func (n *network) ended(key string, final bool) client.Question {
+	result := record.Result{Question: record.QuestionFor("acme", key), Request: request(key).Digest(), Contract: "kessa", Rounds: 1, Reason: "split"}
+	if final {
+		result.Final, result.Reason, result.Position, result.Answer, result.Award, result.Paid = true, "", 1, []byte(`{"note":"<53>"}`), 100, 60
+	}
+	q := view.Result(result)
+	q.Proof = new(n.prove(record.Statement{Result: &result}))
+	return q
+}
+
+// client starts at the first of these nodes.
+func (n *network) client(nodes ...http.HandlerFunc) *client.Client {
+	config := client.Config{
+		App: "acme", Token: "t", Network: n.id.String(), PublicKey: n.group.Key.String(), Patience: 20 * time.Millisecond,
+		Observe: func(_ context.Context, x client.Exchange) {
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			n.seen = append(n.seen, x)
+		},
+	}
+	for _, node := range nodes {
+		web := httptest.NewServer(node)
+		n.t.Cleanup(web.Close)
+		config.Nodes = append(config.Nodes, web.URL)
+	}
+	c, err := client.New(config)
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	return c.From(0)
+}
+
+func says(q client.Question) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(q) }
+}
+
+func fails(status int) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) }
+}
+
+func hangs(_ http.ResponseWriter, r *http.Request) {
+	_ = json.NewDecoder(r.Body).Decode(new(any)) // Only then does the server notice a client leaving.
+	<-r.Context().Done()
+}
+
+func TestNoOneNodeCanStopOrFakeASubmission(t *testing.T) {
+	n := newNetwork(t)
+	unsealed, misnamed := n.acknowledged("k"), n.acknowledged("k")
+	unsealed.Receipt.Proof = newNetwork(t).acknowledged("k").Receipt.Proof
+	misnamed.ID = client.QuestionID("acme", "other")
+	for name, bad := range map[string]http.HandlerFunc{
+		"hangs": hangs, "is unsure": fails(503), "is busy": fails(429), "refuses": fails(422),
+		"has no receipt":         says(client.Question{ID: unsealed.ID, Status: client.Pending}),
+		"forges a receipt":       says(unsealed),
+		"shows another receipt":  says(n.acknowledged("other")),
+		"names another question": says(misnamed),
+	} {
+		n.seen = nil
+		q, err := n.client(bad, says(n.acknowledged("k"))).Ask(t.Context(), "kessa", "k", nil)
+		if err != nil || !reflect.DeepEqual(*q, n.acknowledged("k")) {
+			t.Errorf("when the first node %s: %+v, %v", name, q, err)
+		}
+		for _, x := range n.seen {
+			if x.Key != "k" || x.Node == 0 && (x.Err == nil || x.Proved) {
+				t.Errorf("when the first node %s, the observer saw %+v", name, x)
+			}
+		}
+	}
+}
+
+func TestTwoNodesMakeARefusal(t *testing.T) {
+	for _, status := range []int{409, 429} {
+		_, err := newNetwork(t).client(fails(status), fails(503), fails(status)).Ask(t.Context(), "kessa", "k", nil)
+		if client.StatusCode(err) != status {
+			t.Errorf("got %v, want %d", err, status)
+		}
+	}
+}
+
+func TestAThirdOfTheNodesCannotEndAWait(t *testing.T) {
+	n := newNetwork(t)
+	final, stuck := n.ended("k", true), n.acknowledged("k")
+	stuck.Receipt = nil
+	c := n.client(fails(404), fails(404), says(stuck), says(n.ended("other", true)), fails(503), fails(503), says(final))
+	if q, err := c.Wait(t.Context(), final.ID, client.UntilFinal); err != nil || q.Paid != 60 {
+		t.Errorf("got %+v, %v", q, err)
+	}
+}
+
+func TestUndeterminedIsAnError(t *testing.T) {
+	n := newNetwork(t)
+	c := n.client(func(w http.ResponseWriter, r *http.Request) {
+		map[string]http.HandlerFunc{"POST": says(n.acknowledged("k")), "GET": says(n.ended("k", false))}[r.Method](w, r)
+	})
+	if q, err := c.Decide(t.Context(), "kessa", "k", nil); !errors.Is(err, client.ErrUndetermined) || q.Answer != nil {
+		t.Errorf("got %+v, %v", q, err)
+	}
+}
+
+// The test walks the struct, so a field added without a check fails it.
+func TestAProofCoversEveryField(t *testing.T) {
+	n := newNetwork(t)
+	for field := range reflect.TypeFor[client.Question]().Fields() {
+		q := n.ended("k", true)
+		id := q.ID
+		switch v := reflect.ValueOf(&q).Elem().FieldByIndex(field.Index); v.Kind() {
+		case reflect.String:
+			v.SetString("undetermined")
+		case reflect.Bool:
+			v.SetBool(true)
+		case reflect.Int, reflect.Int64:
+			v.SetInt(v.Int() + 1)
+		case reflect.Uint64:
+			v.SetUint(v.Uint() + 1)
+		case reflect.Slice:
+			v.SetBytes([]byte(`{"note":"47","note":"<53>"}`))
+		default:
+			v.Set(reflect.New(v.Type().Elem()))
+		}
+		if _, err := n.client(says(q)).GetAt(t.Context(), 0, id, client.Now, 0); !errors.Is(err, client.ErrBadProof) {
+			t.Errorf("with a false %s: %v", field.Name, err)
+		}
+	}
+}
+
+func FuzzVerifier(f *testing.F) {
+	n := newNetwork(f)
+	verifier, _ := client.NewVerifier(n.id.String(), n.group.Key.String())
+	for _, q := range []client.Question{n.ended("k", true), n.acknowledged("k")} {
+		seed, _ := json.Marshal(q)
+		f.Add(seed)
+	}
+	id := client.QuestionID("acme", "k")
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var q client.Question
+		if json.Unmarshal(data, &q) != nil {
+			return
+		}
+		if verifier.Result(&q) == nil && (q.ID != id || q.Paid != 60) || verifier.Acknowledgement(&q) == nil && q.ID != id {
+			t.Fatalf("believed %s", data)
+		}
+	})
+}

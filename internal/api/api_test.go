@@ -1,0 +1,270 @@
+package api_test
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/examples"
+	"github.com/tallyhall/tallyhall/internal/api"
+	"github.com/tallyhall/tallyhall/internal/hall"
+)
+
+// curl sends a request as a person would: with the token, and no content type.
+// Each of headers is "Name: value".
+func (n *network) curl(node int, request, body string, headers ...string) (*http.Response, string) {
+	n.t.Helper()
+	method, path, _ := strings.Cut(request, " ")
+	r, err := http.NewRequest(method, n.urls[node]+path, strings.NewReader(body))
+	check(n.t, err)
+	for _, header := range append([]string{"Authorization: Bearer " + token, "Idempotency-Key: k"}, headers...) {
+		name, value, _ := strings.Cut(header, ": ")
+		r.Header.Set(name, value)
+	}
+	response, err := http.DefaultClient.Do(r)
+	check(n.t, err)
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	check(n.t, err)
+	return response, string(text)
+}
+
+func (n *network) expect(node int, request, body string, status int, want string, headers ...string) *http.Response {
+	n.t.Helper()
+	response, text := n.curl(node, request, body, headers...)
+	if response.StatusCode != status || !strings.Contains(text, want) {
+		n.t.Errorf("%s at node %d: got %d %.400s\nwant %d with %s", request, node, response.StatusCode, text, status, want)
+	}
+	return response
+}
+
+func (n *network) ask(key string) string {
+	q, err := n.client().Ask(n.t.Context(), "kessa", key, nil)
+	check(n.t, err)
+	return q.ID
+}
+
+const ask = "POST /v1/contracts/kessa/questions"
+
+func TestAQuestionIsProvedFromReceiptToResult(t *testing.T) {
+	n := newNetwork(t)
+	c, ctx := n.client(), t.Context()
+	q, err := c.Ask(ctx, "kessa", "k", []byte(`{ "statement": "<b>é</b> & \u2028" }`))
+	check(t, err)
+	if q.Status != client.Pending || q.Receipt == nil {
+		t.Fatalf("acknowledged as %+v", q)
+	}
+
+	waited := make(chan *client.Question)
+	go func() {
+		final, _ := c.GetAt(ctx, 1, q.ID, client.UntilFinal, time.Minute)
+		waited <- final
+	}()
+	n.runUntil(q.ID, hall.Accepted)
+	n.expect(1, "GET /v1/questions/"+q.ID+"?wait=final&timeout=10ms", "", 200, `"status":"accepted"`)
+	appealed, err := c.Appeal(ctx, q.ID, "a", "too long")
+	check(t, err)
+	if !appealed.Disputed || appealed.Position != 1 {
+		t.Errorf("appealed: %+v", appealed)
+	}
+	n.runUntil(q.ID, hall.Final)
+	if final := <-waited; final == nil || final.Paid != 100 || string(final.Answer) != answer {
+		t.Fatalf("ended as %+v", final)
+	}
+
+	story, err := c.Record(ctx, q.ID)
+	check(t, err)
+	round := story.Rounds[0]
+	if round.Proposal.Evidence[0].URL != "http://b.example/port/kessa/latest" || len(round.Ballots) != 2 || round.Appeals[0].Reason != "too long" {
+		t.Errorf("record: %+v", round)
+	}
+	n.expect(0, "POST /v1/questions/"+q.ID+"/appeals", `{"reason":"again"}`, 409, "has ended")
+	n.expect(1, "GET /v1/contracts/kessa", "", 200, `"cover_left":50`)
+	n.expect(1, "GET /v1/history?detail=records", "", 200, `"vote":"agree"`)
+	n.expect(1, "GET /v1/history?after=1", "", 200, `{"ended":[],"next":1}`)
+}
+
+func TestAKeyNamesOneQuestionAtEveryNode(t *testing.T) {
+	n := newNetwork(t)
+	id := n.ask("k")
+	n.expect(1, ask, `{ "args": { } }`, 202, id)
+	n.expect(1, ask, `{"args":{"incident":"other"}}`, 409, "new key")
+	n.runUntil(id, hall.Final)
+	n.expect(1, ask, `{"args":{}}`, 202, `"status":"final"`)
+	n.expect(1, ask, `{"args":{"incident":"other"}}`, 409, "new key")
+}
+
+func TestANodeThatLagsNeverAnswersFromItsPast(t *testing.T) {
+	n := newNetwork(t)
+	n.set(1, func(node *node) { node.lags = true })
+
+	id := n.ask("first")
+	n.expect(1, "GET /v1/questions/"+id, "", 200, `"status":"pending"`)
+	n.runUntil(id, hall.Accepted)
+	n.expect(1, "GET /v1/questions/"+id+"/record", "", 200, `"status":"accepted"`)
+	n.runUntil(id, hall.Final)
+	n.expect(1, "GET /v1/questions/"+id, "", 200, `"status":"final"`)
+
+	id = n.ask("second")
+	n.runUntil(id, hall.Accepted)
+	n.expect(1, "POST /v1/questions/"+id+"/appeals", `{"reason":"r"}`, 202, `"disputed":true`)
+
+	n.expect(0, "POST /v1/contracts", `{"template":"port_closure","id":"new","params":`+kessa+`}`, 202, "receipt")
+	n.expect(1, "POST /v1/contracts/new/questions", `{"args":{}}`, 202, "receipt")
+}
+
+func TestACutOffNodeServesOnlyWhatHasEnded(t *testing.T) {
+	n := newNetwork(t)
+	ended := n.ask("ended")
+	n.runUntil(ended, hall.Final)
+	open := n.ask("open")
+	n.set(1, func(node *node) { node.cutOff = true })
+
+	n.expect(1, "GET /v1/questions/"+ended, "", 200, `"proof"`)
+	n.expect(1, "GET /v1/status", "", 200, `"max_rounds":12`)
+	for _, path := range []string{"questions/" + open, "questions/" + client.QuestionID("acme", "never"), "contracts/kessa", "contracts/none", "templates/none"} {
+		n.expect(1, "GET /v1/"+path, "", 503, "another")
+	}
+	n.expect(1, ask, `{"args":{}}`, 503, "another")
+	n.expect(1, "POST /v1/contracts/none/questions", `{"args":{}}`, 503, "another")
+}
+
+func TestOverloadRefusesOnlyNewQuestions(t *testing.T) {
+	n := newNetwork(t)
+	id := n.ask("known")
+	n.runUntil(id, hall.Accepted)
+	n.set(0, func(node *node) { node.overloaded = true })
+
+	if after := n.expect(0, ask, `{"args":{}}`, 429, "later").Header.Get("Retry-After"); after != "3" {
+		t.Errorf("Retry-After: %q", after)
+	}
+	n.expect(0, ask, `{"args":{}}`, 202, id, "Idempotency-Key: known")
+	n.expect(0, "POST /v1/questions/"+id+"/appeals", `{"reason":"r"}`, 202, id, "Idempotency-Key: ")
+}
+
+func TestOnlyNamedApplicationsMayAsk(t *testing.T) {
+	n := newNetwork(t)
+	public, key, _ := ed25519.GenerateKey(nil)
+	guest, ctx := n.clientFor("guest", key), t.Context()
+	asks := func(contract string, want int) {
+		t.Helper()
+		if _, err := guest.Ask(ctx, contract, "k", nil); client.StatusCode(err) != want || (want == 0) != (err == nil) {
+			t.Errorf("on %s: got %v, want status %d", contract, err, want)
+		}
+	}
+	asks("kessa", 401)
+	check(t, n.client().Enrol(ctx, client.Application{Name: "guest", Key: public}))
+	asks("kessa", 403)
+	check(t, n.client().Create(ctx, "port_closure", client.Policy{ID: "shared", Params: []byte(kessa), Askers: []string{"guest"}}))
+	asks("shared", 0)
+	if err := guest.Enrol(ctx, client.Application{Name: "friend", Key: public}); client.StatusCode(err) != 403 {
+		t.Errorf("a guest enrolling: %v", err)
+	}
+}
+
+func TestContractsAreCreatedInBulk(t *testing.T) {
+	n := newNetwork(t)
+	policies := make([]client.Policy, 4000) // too many for one request
+	for i := range policies {
+		policies[i] = client.Policy{ID: fmt.Sprint("p", i), Params: []byte(kessa)}
+	}
+	check(t, n.client().Create(t.Context(), "port_closure", policies...))
+	n.expect(1, "GET /v1/contracts/p0", "", 200, `"cover_left":150`)
+	n.expect(1, "GET /v1/contracts/p3999", "", 200, `"cover_left":150`)
+}
+
+func TestBadInputNamesItsFieldAndChangesNothing(t *testing.T) {
+	n := newNetwork(t)
+	broken, _ := json.Marshal(strings.Replace(string(examples.Source("port_closure")), "answer.closed &&", "answer.shut &&", 1))
+	never := client.QuestionID("acme", "never")
+	blocks := len(n.log)
+	for _, c := range []struct {
+		request, body, header string
+		status                int
+		want                  string
+	}{
+		{ask, `{"args":`, "", 400, "body"},
+		{ask, ``, "", 400, "body"},
+		{ask, `{}`, "", 422, "args"},
+		{ask, `{"args":{},"arg":1}`, "", 422, "body.arg"},
+		{ask, `{"args":{"colour":"red"}}`, "", 422, "colour"},
+		{ask, `{"args":{"incident":7}}`, "", 422, "incident"},
+		{ask, `{"args":{"statement":"` + "\xff" + `"}}`, "", 422, "UTF-8"},
+		{ask, `{"args":"` + strings.Repeat("x", 9000) + `"}`, "", 413, "body.args"},
+		{ask, strings.Repeat(" ", 100_000), "", 413, "send less"},
+		{ask, `{"args":{}}`, "Idempotency-Key: ", 422, "header.Idempotency-Key"},
+		{ask, `{"args":{}}`, "Authorization: ", 401, "header.Authorization"},
+		{ask, `{"args":{}}`, "Authorization: Bearer guess", 401, "does not know the token"},
+		{ask, `{"args":{}}`, "Tallyhall-Signature: 00", 401, "Tallyhall-App"},
+		{"POST /v1/contracts/nowhere/questions", `{"args":{}}`, "", 404, "create it first"},
+		{"GET /v1/questions/" + never, "", "", 404, "path.id"},
+		{"GET /v1/questions/nonsense", "", "", 404, "hexadecimal"},
+		{"GET /v1/questions/" + never + "?wait=ever", "", "", 422, "query.wait"},
+		{"GET /v1/questions/" + never + "?timeout=soon", "", "", 422, "like 30s"},
+		{"GET /v1/history?limit=0", "", "", 422, "query.limit"},
+		{"POST /v1/templates", `{"source":` + string(broken) + `}`, "", 422, `"line":`},
+		{"POST /v1/contracts", `{"template":"port_closure","id":"x","params":{}}`, "", 422, "params"},
+		{"POST /v1/templates/port_closure/contracts", `{"contracts":[{"params":{}}]}`, "", 422, "contracts[0]"},
+		{"POST /v1/applications", `{"name":"x","key":"AA==","allowance":1}`, "", 422, "Ed25519"},
+		{"DELETE /v1/status", "", "", 405, "use GET"},
+		{"GET /v2", "", "", 404, "openapi.json"},
+	} {
+		response := n.expect(0, c.request, c.body, c.status, c.want, cmp.Or(c.header, "Accept: */*"))
+		if kind := response.Header.Get("Content-Type"); kind != "application/problem+json" {
+			t.Errorf("%s: a refusal of type %q", c.request, kind)
+		}
+	}
+	n.expect(0, ask, `{"args":{}}`, 401, "signature of request", "Tallyhall-App: acme", "Tallyhall-Signature: "+strings.Repeat("00", 64))
+	if len(n.log) != blocks {
+		t.Errorf("%d bad requests reached the log", len(n.log)-blocks)
+	}
+}
+
+func TestTheAPIDescribesItself(t *testing.T) {
+	n := newNetwork(t)
+	n.expect(0, "GET /openapi.json", "", 200, `"openapi":"3.1`)
+	n.expect(0, "GET /v1/validators", "", 200, `"index":6`)
+	n.expect(0, "GET /v1/status", "", 200, `"caught_up":true`, "Accept: text/html")
+	if policy := n.expect(0, "GET /", "", 200, "Tallyhall").Header.Get("Content-Security-Policy"); !strings.Contains(policy, "default-src 'none'") {
+		t.Errorf("the explorer's policy is %q", policy)
+	}
+}
+
+// Whatever an application sends, a healthy node gives JSON and blames the sender.
+func FuzzAPI(f *testing.F) {
+	n := newNetwork(f)
+	id := n.ask("k")
+	n.runUntil(id, hall.Final)
+	handler := api.New(n.config, n.nodes[0])
+	f.Add(true, "contracts/kessa/questions", "key", `{"args":{"incident":"storm"}}`)
+	f.Add(true, "questions/"+id+"/appeals", "key", `{"reason":"wrong"}`)
+	f.Add(true, "templates", "", `{"source":"name: x"}`)
+	f.Add(true, "contracts", "", `{"template":"port_closure","id":"x","params":`+kessa+`}`)
+	f.Add(true, "templates/port_closure/contracts", "", `{"contracts":[{"id":"y","params":`+kessa+`}]}`)
+	f.Add(true, "applications", "", `{"name":"x","key":"AA==","allowance":1}`)
+	f.Add(false, "questions/"+id+"?wait=final&timeout=1s", "", "")
+	f.Add(false, "questions/"+id+"/record?encoded=true", "", "")
+	f.Add(false, "history?after=0&limit=5&detail=records", "", "")
+	f.Fuzz(func(t *testing.T, write bool, path, key, body string) {
+		method := map[bool]string{false: http.MethodGet, true: http.MethodPost}[write]
+		r, err := http.NewRequest(method, "http://node/v1/"+path, strings.NewReader(body))
+		if err != nil {
+			return
+		}
+		r.Header.Set("Authorization", "Bearer "+token)
+		r.Header.Set("Idempotency-Key", key)
+		w := httptest.NewRecorder()
+		handler.ServeHTTP(w, r)
+		if redirected := w.Code/100 == 3; w.Code >= 500 || !redirected && !json.Valid(w.Body.Bytes()) {
+			t.Fatalf("%d %s", w.Code, w.Body)
+		}
+	})
+}

@@ -1,0 +1,274 @@
+package api_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/examples"
+	"github.com/tallyhall/tallyhall/internal/api"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/seal"
+)
+
+const (
+	validators = 7
+	token      = "open-sesame"
+	kessa      = `{"sites":["http://a.example","http://b.example"],"place":"kessa","threshold_hours":48,"payout":100,"cover":150}`
+	answer     = `{"closed":true,"hours":53,"summary":"Cranes <idle> & gates shut"}`
+)
+
+// A network is two nodes on a log in memory. Each runs a real hall and makes
+// real seals, but the test decides when time passes and when validators work.
+type network struct {
+	t       testing.TB
+	config  api.Config
+	key     ed25519.PrivateKey
+	group   seal.Group
+	secrets []seal.Secret
+	nodes   []*node
+	urls    []string
+
+	mu     sync.Mutex // guards the log and every node
+	log    []hall.Block
+	duties []hall.Duty
+}
+
+func newNetwork(t testing.TB) *network {
+	public, key, _ := ed25519.GenerateKey(nil)
+	group, secrets, err := seal.Deal(validators, rand.Reader)
+	check(t, err)
+	rules, _ := hall.RulesNamed("plain")
+	agreed := hall.DefaultConfig(make([]hall.Member, validators), rules)
+	agreed.Applications = []record.Application{{Name: "acme", Key: public, Allowance: 100, Admin: true}}
+	n := &network{t: t, key: key, group: group, secrets: secrets, config: api.Config{
+		Network: record.Network{1}, PublicKey: group.Key, Hall: agreed,
+		Bearers: []api.Bearer{{TokenHash: api.HashToken(token), App: "acme", Key: key}},
+	}}
+	for range 2 {
+		node := &node{network: n, receipts: map[record.Digest]seal.Proof{}, watchers: map[chan struct{}]bool{}}
+		node.hall, err = hall.New(n.config.Network, agreed, hall.Host{Archive: archive{node}, Serves: func(record.Validator) bool { return true }})
+		check(t, err)
+		web := httptest.NewServer(api.New(n.config, node))
+		t.Cleanup(web.Close)
+		n.nodes, n.urls = append(n.nodes, node), append(n.urls, web.URL)
+	}
+	_, err = n.client().Publish(t.Context(), examples.Source("port_closure"))
+	check(t, err)
+	check(t, n.client().Create(t.Context(), "port_closure", client.Policy{ID: "kessa", Params: []byte(kessa)}))
+	return n
+}
+
+// client signs as acme, checks proofs, and starts at node 0.
+func (n *network) client() *client.Client { return n.clientFor("acme", n.key) }
+
+func (n *network) clientFor(app string, key ed25519.PrivateKey) *client.Client {
+	c, err := client.New(client.Config{Nodes: n.urls, App: app, Key: key, Network: n.config.Network.String(), PublicKey: n.group.Key.String()})
+	check(n.t, err)
+	return c.From(0)
+}
+
+// append adds a block a tenth of a second after the last. The lock is held.
+func (n *network) append(batches ...*record.Batch) {
+	height := uint64(len(n.log) + 1)
+	block := hall.Block{Height: height, Time: time.Unix(1e9, 0).Add(time.Duration(height) * 100 * time.Millisecond), Proposer: record.Validator(height % validators)}
+	if height > 1 {
+		block.Seals = []hall.Seal{{Height: height - 1, Seed: record.Hash("test", record.Number(height))}}
+	}
+	for v := range record.Validator(validators) {
+		batches = append(batches, &record.Batch{From: v})
+	}
+	for _, batch := range batches {
+		batch.Height = height - 1
+		block.Batches = append(block.Batches, record.Verified{Batch: batch})
+	}
+	n.log = append(n.log, block)
+	for _, node := range n.nodes {
+		if !node.lags {
+			node.catchUp()
+		}
+	}
+}
+
+// runUntil has every validator agree, until node 0 shows the question that far on.
+func (n *network) runUntil(id string, status hall.Status) {
+	qid, _ := record.ParseQuestionID(id)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for range 1000 {
+		if q := n.nodes[0].hall.Question(qid); q == nil || q.Status >= status {
+			return
+		}
+		var batches []*record.Batch
+		for _, d := range n.duties {
+			batch := &record.Batch{From: d.To}
+			switch {
+			case d.Kind == hall.Lead:
+				batch.Proposals = []record.Proposal{{Ballot: d.Ballot, Answer: []byte(answer), Evidence: []record.Evidence{{Source: 1, Passage: "shut for 53 hours"}}}}
+			case d.Kind == hall.Sit && d.Proposal != nil:
+				batch.Commits = []record.Commit{{Ballot: d.Ballot, Commitment: record.CommitmentFor(d.Ballot, d.Proposal.Digest(), d.To, record.Agree, record.Salt{})}}
+			case d.Kind == hall.Reveal:
+				batch.Reveals = []record.Reveal{{Ballot: d.Ballot, Vote: record.Agree}}
+			}
+			batches = append(batches, batch)
+		}
+		n.duties = nil
+		n.append(batches...)
+	}
+	n.t.Fatalf("%s never became %s", id, status)
+}
+
+// set changes a node's circumstances.
+func (n *network) set(index int, change func(*node)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	change(n.nodes[index])
+}
+
+// A node is an [api.Backend].
+type node struct {
+	*network
+	lags       bool // it applies blocks only when it must
+	cutOff     bool
+	overloaded bool
+
+	hall     *hall.Hall
+	applied  int
+	replies  []hall.Reply // of the last block
+	receipts map[record.Digest]seal.Proof
+	ended    []ending
+	watchers map[chan struct{}]bool
+}
+
+type ending struct {
+	api.Ended
+	question *hall.Question
+}
+
+func (n *node) catchUp() {
+	for ; n.applied < len(n.log); n.applied++ {
+		effects := n.hall.Apply(n.log[n.applied])
+		n.replies = effects.Replies
+		if n == n.nodes[0] {
+			n.duties = append(n.duties, effects.Duties...)
+		}
+		for _, reply := range effects.Replies {
+			n.receipts[reply.Request] = n.prove(record.Statement{Receipt: &reply.Request})
+		}
+		for _, q := range effects.Ended {
+			encoded := record.Encode(q)
+			proof := n.prove(record.Statement{Result: new(q.Result(record.Hash("record", encoded)))})
+			n.ended = append(n.ended, ending{api.Ended{Seq: uint64(len(n.ended) + 1), Encoded: encoded, Proof: &proof}, q})
+		}
+	}
+	for watcher := range n.watchers {
+		select {
+		case watcher <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (n *node) prove(statement record.Statement) seal.Proof {
+	height, encoded := uint64(n.applied+1), record.Encode(statement)
+	tree := seal.NewTree([]record.Digest{seal.Leaf(encoded)})
+	collector, _ := seal.NewCollector(n.config.Network, n.group)
+	collector.Expect(height, tree.Root())
+	for v := range seal.Threshold(validators) {
+		collector.Add(record.Validator(v), n.secrets[v].Sign(n.config.Network, height, tree.Root()))
+	}
+	seals, _, _ := collector.Combine(height + 1)
+	return tree.Prove(height, seals[0].Signature, 0, encoded)
+}
+
+func (n *node) Submit(_ context.Context, r *record.Request) (seal.Proof, *hall.Refusal, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.cutOff {
+		return seal.Proof{}, nil, context.DeadlineExceeded
+	}
+	n.append(&record.Batch{Records: record.Records{Requests: []record.Request{*r}}})
+	n.catchUp()
+	return n.receipts[r.Digest()], n.replies[0].Refusal, nil
+}
+
+func (n *node) Sync(context.Context) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.cutOff {
+		return context.DeadlineExceeded
+	}
+	n.catchUp()
+	return nil
+}
+
+func (n *node) Read(read func(*hall.Hall)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	read(n.hall)
+}
+
+func (n *node) find(id record.QuestionID) int {
+	return slices.IndexFunc(n.ended, func(e ending) bool { return e.question.ID == id })
+}
+
+func (n *node) Ended(id record.QuestionID) (*api.Ended, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if i := n.find(id); i >= 0 {
+		return new(n.ended[i].Ended), nil
+	}
+	return nil, nil
+}
+
+func (n *node) Watch(record.QuestionID) (<-chan struct{}, func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	changed := make(chan struct{}, 1)
+	n.watchers[changed] = true
+	return changed, func() {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		delete(n.watchers, changed)
+	}
+}
+
+func (n *node) History(after uint64, limit int) (page []api.Ended, _ error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, e := range n.ended {
+		if e.Seq > after && len(page) < limit {
+			page = append(page, e.Ended)
+		}
+	}
+	return page, nil
+}
+
+func (n *node) Health() api.Health {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return api.Health{CaughtUp: true, Overloaded: n.overloaded, Backlog: 2500 * time.Millisecond, Ended: uint64(len(n.ended))}
+}
+
+type archive struct{ *node }
+
+func (a archive) Ended(id record.QuestionID) (record.Digest, uint64, bool) {
+	if i := a.find(id); i >= 0 {
+		return a.ended[i].question.Request, a.ended[i].question.Ended.Height, true
+	}
+	return record.Digest{}, 0, false
+}
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
