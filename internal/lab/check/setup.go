@@ -85,6 +85,7 @@ const (
 	AppealsHeard  Rule = "acknowledged appeals are heard"
 	VotesOpen     Rule = "every counted vote opens an earlier commitment"
 	HonestProofs  Rule = "an honest node's replies can be believed"
+	KeepsRunning  Rule = "an honest node does not stop by itself"
 )
 
 // A Violation is a broken promise, with the least evidence that shows it.

@@ -252,8 +252,10 @@ func (r *Report) countWork(rows []row, run Run) {
 	r.ModelCallsPerQuestion = ratio(run.ModelCalls, r.Acknowledged)
 	r.PagesReadPerQuestion = ratio(run.PagesRead, r.Acknowledged)
 	r.FetchesPerQuestion = ratio(run.Fetches, r.Acknowledged)
-	if cost := run.Cost; cost != nil {
+	if cost := run.Cost; cost != nil && cost.LogBytes > 0 {
 		r.LogBytesPerQuestion = ratio(cost.LogBytes, r.Acknowledged)
+	}
+	if cost := run.Cost; cost != nil && cost.MaxRSS > 0 {
 		r.CPUCoresPerValidator, r.RSSMaxMB = &cost.CoresPerValidator, ratio(cost.MaxRSS, 1<<20)
 	}
 }

@@ -72,7 +72,7 @@ type Run struct {
 	Notes []string // what a reader must know to trust the numbers
 }
 
-// Cost is what the validators' processes used.
+// Cost is what the validators' processes used. Zero means that it could not be measured.
 type Cost struct {
 	LogBytes          uint64
 	CoresPerValidator float64

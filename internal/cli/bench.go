@@ -1,0 +1,153 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyhall/tallyhall/internal/lab/bench"
+	"github.com/tallyhall/tallyhall/internal/lab/report"
+	"github.com/tallyhall/tallyhall/internal/lab/scenario"
+)
+
+func init() { register(groupLab, benchCommand, labWorldCommand) }
+
+type benchFlags struct {
+	scenarioFlags
+	options             bench.Options
+	start, out, records string
+}
+
+func benchCommand() *cobra.Command {
+	var f benchFlags
+	cmd := &cobra.Command{
+		Use:   "bench --scenario FILE",
+		Short: "Run a scenario on real validator processes, check it, and report",
+		Long: `Run a scenario on real validator processes, check it, and report.
+It exits with 1 if the run passes one of the scenario's limits.
+
+To use many machines, run the same command on each, with --hosts, --start, --out
+and its own --shard. Then gather their files for bench merge. See docs/BENCHMARKS.md.`,
+		Example: `  tallyhall bench --scenario scenarios/smoke.yaml
+  tallyhall bench --scenario scenarios/peak.yaml --validators 40 --html peak.html`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
+	}
+	f.register(cmd)
+	flags := cmd.Flags()
+	flags.StringVar(&f.records, "records", "", "write every vote record to `FILE`, one JSON object a line")
+	flags.StringVar(&f.options.Dir, "dir", "", "keep the validators' logs and disks in `DIR`, which must be new")
+	flags.StringSliceVar(&f.options.Hosts, "hosts", nil, "the `NAMES` of all machines, separated by commas")
+	flags.IntVar(&f.options.Shard, "shard", 0, "this machine's index in --hosts, from 0")
+	flags.IntVar(&f.options.Port, "port", 7000, "with --hosts, the first port; each validator of the network takes two")
+	flags.StringVar(&f.start, "start", "", "the `TIME` of the first arrivals, in Unix seconds or RFC 3339")
+	flags.StringVar(&f.out, "out", "", "write this shard's part to `DIR`, for bench merge")
+	cmd.MarkFlagsRequiredTogether("hosts", "start", "out")
+	cmd.AddCommand(benchMergeCommand())
+	return cmd
+}
+
+func (f *benchFlags) run(cmd *cobra.Command) (err error) {
+	o := f.options
+	if o.Scenario, err = f.load(); err != nil {
+		return err
+	}
+	if o.Start, err = parseStart(f.start); err != nil {
+		return exitError{2, err}
+	}
+	o.Rules, o.Progress = f.rules, cmd.ErrOrStderr()
+	if f.records != "" {
+		file, err := os.Create(f.records)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		o.Records = file
+	}
+	var finishHistory func() error
+	if o.History, finishHistory, err = f.openHistory(); err != nil {
+		return err
+	}
+
+	part, err := bench.Run(cmd.Context(), o)
+	if err := errors.Join(err, finishHistory()); err != nil {
+		return err
+	}
+	if f.out != "" {
+		if err := part.Save(f.out); err != nil {
+			return err
+		}
+	}
+	if part.Shards > 1 {
+		part.Findings.Verdict.Print(cmd.OutOrStdout())
+		fmt.Fprintf(cmd.OutOrStdout(), "shard %d of %d is in %s: %d questions, %d violations so far\n",
+			part.Shard, part.Shards, f.out, len(part.Summaries), part.Findings.Verdict.Total())
+		return nil
+	}
+	r, err := bench.Merge([]*bench.Part{part}, 0)
+	if err != nil {
+		return err
+	}
+	return r.Publish(cmd.OutOrStdout(), f.files)
+}
+
+func parseStart(text string) (time.Time, error) {
+	if text == "" {
+		return time.Time{}, nil
+	}
+	if seconds, err := strconv.ParseInt(text, 10, 64); err == nil {
+		return time.Unix(seconds, 0), nil
+	}
+	start, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		return start, fmt.Errorf("--start %q is neither Unix seconds nor a time like 2030-01-02T15:04:05Z", text)
+	}
+	return start, nil
+}
+
+func benchMergeCommand() *cobra.Command {
+	var files report.Files
+	var allowance time.Duration
+	cmd := &cobra.Command{
+		Use:   "merge DIR...",
+		Short: "Make one report of the parts that the machines of a run wrote",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, dirs []string) error {
+			parts, err := bench.Load(dirs...)
+			if err != nil {
+				return exitError{2, err}
+			}
+			r, err := bench.Merge(parts, allowance)
+			if err != nil {
+				return exitError{2, err}
+			}
+			return r.Publish(cmd.OutOrStdout(), files)
+		},
+	}
+	registerReportFlags(cmd, &files)
+	cmd.Flags().DurationVar(&allowance, "clock-allowance", bench.DefaultClockAllowance, "how far the clocks of two machines may differ")
+	return cmd
+}
+
+func labWorldCommand() *cobra.Command {
+	var file string
+	cmd := &cobra.Command{
+		Use:    "lab-world --scenario FILE",
+		Short:  "Serve a copy of a scenario's world for bench, until standard input closes",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			s, err := scenario.ReadFile(file)
+			if err != nil {
+				return err
+			}
+			return bench.ServeWorld(cmd.Context(), s, cmd.InOrStdin(), cmd.OutOrStdout())
+		},
+	}
+	cmd.Flags().StringVar(&file, "scenario", "", "the scenario's `FILE`")
+	return cmd
+}

@@ -1,0 +1,142 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/lab/check"
+	"github.com/tallyhall/tallyhall/internal/lab/traffic"
+	"github.com/tallyhall/tallyhall/internal/lab/world"
+)
+
+func init() { register(groupLab, checkCommand) }
+
+type checkFlags struct {
+	scenarioFlags
+	records string
+	nodes   []string
+	timeout time.Duration
+}
+
+func checkCommand() *cobra.Command {
+	var f checkFlags
+	cmd := &cobra.Command{
+		Use:   "check",
+		Short: "Check a client history and the vote record against the promises",
+		Long: `Check a client history and the vote record against the promises.
+It prints the evidence for each violation, and exits with 1 if there is one.
+
+The record comes from a file, or from running nodes, which are then also compared.
+Name the scenario, with the flags that it was run with, to tell the checker who lied
+and to have the payouts replayed.`,
+		Example: `  tallyhall check --scenario scenarios/smoke.yaml --history history.jsonl --records records.jsonl
+  tallyhall check --node http://127.0.0.1:7400 --node http://127.0.0.1:7401`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			ctx, cancel := context.WithTimeout(cmd.Context(), f.timeout)
+			defer cancel()
+			verdict, questions, err := f.run(ctx)
+			if err != nil {
+				return exitError{2, err}
+			}
+			verdict.Print(cmd.OutOrStdout())
+			fmt.Fprintf(cmd.OutOrStdout(), "questions %d\nviolations %d\n", questions, verdict.Total())
+			if verdict.Total() > 0 {
+				return errors.New("a promise was broken")
+			}
+			return nil
+		},
+	}
+	f.registerInputs(cmd)
+	flags := cmd.Flags()
+	flags.StringVar(&f.history, "history", "", "the `FILE` of client requests and replies")
+	flags.StringVar(&f.records, "records", "", "the `FILE` of vote records, as bench --records writes it")
+	flags.StringSliceVar(&f.nodes, "node", nil, "the `URL` of an honest node; the first gives the records")
+	flags.DurationVar(&f.timeout, "timeout", 5*time.Minute, "how long the nodes have to answer")
+	cmd.MarkFlagsOneRequired("records", "node")
+	cmd.MarkFlagsMutuallyExclusive("records", "node")
+	return cmd
+}
+
+func (f *checkFlags) run(ctx context.Context) (verdict check.Verdict, questions int, err error) {
+	var nodes *client.Client
+	if len(f.nodes) > 0 {
+		if nodes, err = client.New(client.Config{Nodes: f.nodes}); err != nil {
+			return verdict, 0, err
+		}
+	}
+	setup, err := f.setup(ctx, nodes)
+	if err != nil {
+		return verdict, 0, err
+	}
+	checker := check.New(setup)
+	err = errors.Join(eachLine(f.history, func(e *check.Event) { checker.Observe(*e) }), eachLine(f.records, checker.Record))
+	if err == nil && nodes != nil {
+		err = f.audit(ctx, checker, nodes)
+	}
+	if err != nil {
+		return verdict, 0, err
+	}
+	findings := checker.Findings()
+	return check.Conclude(setup, findings), len(findings.Outcomes), nil
+}
+
+func (f *checkFlags) setup(ctx context.Context, nodes *client.Client) (setup check.Setup, err error) {
+	if f.file != "" || nodes == nil {
+		s, err := f.load()
+		if err != nil {
+			return setup, err
+		}
+		setup = check.SetupFor(s, traffic.New(s, world.New(s)), f.rules, hall.DefaultConfig(nil, hall.Rules{}).MaxRounds)
+	}
+	if nodes != nil {
+		status, err := nodes.StatusAt(ctx, 0)
+		if err != nil {
+			return setup, err
+		}
+		setup.Validators, setup.Committee, setup.Plain = status.Validators, status.Committee, status.Rules == "plain"
+		setup.MaxRounds, setup.MaxAppeals = status.MaxRounds, status.MaxAppeals
+		setup.AppealWindow = time.Duration(status.AppealWindowS * float64(time.Second)).Round(time.Microsecond)
+	}
+	return setup, nil
+}
+
+// audit takes the records last, so that they cover every result in any ledger.
+func (f *checkFlags) audit(ctx context.Context, checker *check.Checker, nodes *client.Client) error {
+	for node := 1; node < len(f.nodes); node++ {
+		checker.Audit(ctx, nodes, node, client.Results)
+	}
+	checker.Audit(ctx, nodes, 0, client.Records)
+	for _, id := range checker.Unrecorded() {
+		if r, err := nodes.From(0).Record(ctx, id); err == nil {
+			checker.Record(r)
+		} else if client.StatusCode(err) != http.StatusNotFound {
+			return err
+		}
+	}
+	return nil
+}
+
+// eachLine skips a file that was not named.
+func eachLine[T any](name string, use func(*T)) error {
+	if name == "" {
+		return nil
+	}
+	file, err := os.Open(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := check.EachLine(file, use); err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return nil
+}

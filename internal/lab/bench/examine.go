@@ -1,0 +1,131 @@
+package bench
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/lab/report"
+)
+
+// recordsAtOnce is large because a node must wait for the log before it may
+// say that it has no record of a refused question.
+const recordsAtOnce = 256
+
+// settle restarts the dead, and waits for questions that no client is waiting
+// for: a refused one may still have reached the log.
+func (s *shard) settle(ctx context.Context, deadline time.Time) {
+	for _, node := range s.cluster.Nodes {
+		if err := node.Start(); err != nil {
+			s.note("%v", err)
+		}
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	nodes := s.plainClient()
+	var waiting sync.WaitGroup
+	for _, node := range s.cluster.Nodes {
+		if s.honest(node.Index) {
+			waiting.Go(func() {
+				retry(ctx, func() error { // what is still open at the deadline is for the checker to judge
+					status, err := nodes.StatusAt(ctx, node.Index)
+					if err == nil && status.CaughtUp && status.Open > 0 {
+						err = fmt.Errorf("%d questions are open", status.Open)
+					}
+					if node.PID() == 0 {
+						return nil
+					}
+					return err
+				})
+			})
+		}
+	}
+	waiting.Wait()
+}
+
+// plainClient knows every node by its index, and leaves no history.
+func (s *shard) plainClient() *client.Client {
+	nodes, err := client.New(s.clients)
+	if err != nil {
+		panic(fmt.Sprintf("bench: a network that we founded must suit its client: %v", err))
+	}
+	return nodes
+}
+
+// examineRecords checks the record of each of this shard's questions, and completes their summaries.
+func (s *shard) examineRecords(ctx context.Context, askers []*asker) []report.Summary {
+	ctx, cancel := context.WithTimeout(ctx, recoveryLimit+time.Duration(len(askers))*5*time.Millisecond)
+	defer cancel()
+	summaries := make([]report.Summary, len(askers))
+	var writing sync.Mutex
+	var examining errgroup.Group
+	examining.SetLimit(recordsAtOnce)
+	for i, a := range askers {
+		examining.Go(func() error {
+			summaries[i] = a.summary
+			r, err := s.witness.Record(ctx, a.id)
+			if client.StatusCode(err) == http.StatusNotFound {
+				return nil // the checker knows whether it should have one
+			} else if err != nil {
+				return err
+			}
+			s.checker.Record(r)
+			s.score(&summaries[i], a, r)
+			if s.Records == nil {
+				return nil
+			}
+			writing.Lock()
+			defer writing.Unlock()
+			return json.NewEncoder(s.Records).Encode(r)
+		})
+	}
+	if err := examining.Wait(); err != nil {
+		s.note("some vote records could not be read or saved: %v", err)
+	}
+	return summaries
+}
+
+// score grades the record's answer and not the client's, since a cheater can
+// be paid on a question that its client gave up on. The checker compares the two.
+func (s *shard) score(summary *report.Summary, a *asker, r *client.Record) {
+	var lastBallot time.Time
+	summary.Votes, lastBallot = report.VotesOf(r, s.Scenario.Cluster.AppealWindow)
+	if r.Status != client.Final || r.Standing < 1 || r.Standing > len(r.Rounds) {
+		return
+	}
+	if p := r.Rounds[r.Standing-1].Proposal; p != nil {
+		// A block bears the time at which the one before it was voted on, which may be before the question was sent.
+		summary.Grade = s.traffic.Grade(a.Question, p.AnswerBytes, p.Award, max(a.At, lastBallot.Sub(s.start)))
+	}
+}
+
+// examineNodes digests all that each local honest node holds.
+func (s *shard) examineNodes(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, recoveryLimit+time.Duration(s.traffic.Len())*time.Millisecond/2)
+	defer cancel()
+	nodes := s.plainClient()
+	var examining sync.WaitGroup
+	for _, node := range s.cluster.Nodes {
+		if s.honest(node.Index) {
+			examining.Go(func() {
+				ctx, cancel := context.WithCancel(ctx)
+				defer cancel()
+				go func() {
+					select {
+					case <-node.Exited():
+						cancel()
+					case <-ctx.Done():
+					}
+				}()
+				s.checker.Audit(ctx, nodes, node.Index, client.Results)
+			})
+		}
+	}
+	examining.Wait()
+}

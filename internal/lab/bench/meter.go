@@ -1,0 +1,153 @@
+package bench
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/tallyhall/tallyhall/internal/lab/scenario"
+)
+
+const (
+	meterEvery    = 500 * time.Millisecond
+	progressEvery = 5 * time.Second
+	logBytesName  = "tallyhall_log_bytes_total"
+)
+
+// Usage is what one shard used, and how well it kept its own schedule. Cores
+// are averaged over the time of the arrivals; all are 0 where there is no /proc.
+type Usage struct {
+	ValidatorCores, WorldCores, LoadCores float64
+	MachineBusy                           float64 // the share of all its cores, whoever used them
+	MaxRSS                                uint64  // of any validator, in bytes
+	LogBytes                              uint64  // of the whole network, as one of its nodes counted
+	LagP99                                time.Duration
+	Starved                               int64
+}
+
+// A meter watches a shard's processes, and prints its progress.
+type meter struct {
+	*shard
+	used     Usage
+	cpu      map[int]float64 // seconds, by process, when last seen
+	counter  string          // the URL of the node that counts the log's bytes, if one can
+	logBytes uint64          // at the start
+}
+
+func (s *shard) newMeter(ctx context.Context) *meter {
+	m, schedule := &meter{shard: s, cpu: map[int]float64{}}, s.Scenario.Schedule()
+	for _, node := range s.cluster.Nodes {
+		// A node that restarts counts anew.
+		restarts := slices.ContainsFunc(schedule, func(a scenario.Action) bool {
+			return (a.Do == scenario.Kill || a.Do == scenario.Wipe || a.Do == scenario.Rollback) && slices.Contains(a.Victims, node.Index)
+		})
+		if s.honest(node.Index) && !restarts {
+			m.counter = node.URL
+		}
+	}
+	m.logBytes = m.readLogBytes(ctx)
+	return m
+}
+
+func (m *meter) run(ctx context.Context, l *load) {
+	sleepUntil(ctx, m.start)
+	m.sample(new(Usage))
+	busy0, all0 := machineTime()
+	var seconds Usage
+	arriving := true
+	for tick := meterEvery; sleepUntil(ctx, m.start.Add(tick)) || arriving; tick += meterEvery {
+		m.sample(&seconds)
+		if arriving && (tick >= m.Scenario.Duration || ctx.Err() != nil) {
+			arriving = false
+			elapsed := m.now().Seconds()
+			m.used.ValidatorCores, m.used.WorldCores, m.used.LoadCores = seconds.ValidatorCores/elapsed, seconds.WorldCores/elapsed, seconds.LoadCores/elapsed
+			if busy, all := machineTime(); all > all0 {
+				m.used.MachineBusy = (busy - busy0) / (all - all0)
+			}
+		}
+		if tick%progressEvery == 0 && ctx.Err() == nil {
+			sent, ended, refused := l.sent.Load(), l.ended.Load(), l.refused.Load()
+			m.say("%6v  sent %-7d acknowledged %-7d ended %-7d refused %-6d open %d", tick, sent, l.acked.Load(), ended, refused, sent-ended-refused)
+		}
+	}
+}
+
+// sample adds to seconds the CPU time that was used since the last sample.
+func (m *meter) sample(seconds *Usage) {
+	read := func(pid int, total *float64) (rss uint64) {
+		process, err := procfs.NewProc(pid)
+		if err != nil {
+			return 0
+		}
+		stat, err := process.Stat()
+		if err != nil {
+			return 0
+		}
+		*total += stat.CPUTime() - m.cpu[pid]
+		m.cpu[pid] = stat.CPUTime()
+		return uint64(stat.ResidentMemory())
+	}
+	for _, node := range m.cluster.Nodes {
+		m.used.MaxRSS = max(m.used.MaxRSS, read(node.PID(), &seconds.ValidatorCores))
+	}
+	for _, w := range m.worlds {
+		read(w.cmd.Process.Pid, &seconds.WorldCores)
+	}
+	read(os.Getpid(), &seconds.LoadCores)
+}
+
+func machineTime() (busy, all float64) {
+	fs, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, 0
+	}
+	stat, err := fs.Stat()
+	if err != nil {
+		return 0, 0
+	}
+	t := stat.CPUTotal
+	busy = t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ + t.Steal
+	return busy, busy + t.Idle + t.Iowait
+}
+
+// readLogBytes returns 0 if the node cannot say.
+func (m *meter) readLogBytes(ctx context.Context) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, m.counter+"/metrics", nil)
+	if err != nil {
+		return 0
+	}
+	reply, err := m.clients.HTTP.Do(request)
+	if err != nil {
+		return 0
+	}
+	defer reply.Body.Close()
+	for lines := bufio.NewScanner(reply.Body); lines.Scan(); {
+		var bytes float64
+		if _, err := fmt.Sscanf(lines.Text(), logBytesName+" %g", &bytes); err == nil {
+			return uint64(bytes)
+		}
+	}
+	return 0
+}
+
+// usage returns the totals, once the meter and the load have stopped.
+func (m *meter) usage(ctx context.Context, l *load) Usage {
+	if total := m.readLogBytes(ctx); total > m.logBytes {
+		m.used.LogBytes = total - m.logBytes
+	}
+	lags := []time.Duration{0}
+	for _, a := range l.askers {
+		lags = append(lags, a.lag)
+	}
+	slices.Sort(lags)
+	m.used.LagP99, m.used.Starved = lags[len(lags)*99/100], l.starved.Load()
+	return m.used
+}

@@ -1,0 +1,288 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/examples"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/lab/check"
+	"github.com/tallyhall/tallyhall/internal/lab/cluster"
+	"github.com/tallyhall/tallyhall/internal/lab/liar"
+	"github.com/tallyhall/tallyhall/internal/lab/scenario"
+	"github.com/tallyhall/tallyhall/internal/lab/world/server"
+	"github.com/tallyhall/tallyhall/internal/node/home"
+)
+
+// linger is how long a shard's validators outlast the final meeting, so that
+// the others can still read that it took place.
+const linger = 5 * time.Second
+
+// A network is all that a shard starts, and its ways to reach the validators.
+type network struct {
+	cluster *cluster.Cluster
+	worlds  []*worldProcess
+	wires   *wires
+
+	clients client.Config  // for the load: every node, and no trust in any
+	witness *client.Client // for the lab's own business: only honest nodes, a local one first
+
+	mu    sync.Mutex
+	notes []string
+}
+
+func (n *network) stop() {
+	if n.cluster != nil {
+		n.cluster.Stop()
+	}
+	for _, w := range n.worlds {
+		w.stop()
+	}
+	if n.wires != nil {
+		n.wires.close()
+	}
+	if n.clients.HTTP != nil {
+		n.clients.HTTP.CloseIdleConnections()
+	}
+}
+
+// Only the world and the lab's own nodes are pointed to these files.
+func (s *shard) scenarioFile() string { return filepath.Join(s.Dir, "scenario.yaml") }
+func (s *shard) startFile() string    { return filepath.Join(s.Dir, "start") }
+
+func (s *shard) honest(v int) bool { return s.cast[v].Liar == scenario.Honest }
+
+// prepare starts everything, creates the policies, and fixes time zero.
+func (s *shard) prepare(ctx context.Context) error {
+	limit := time.Now().Add(setupLimit)
+	if len(s.Hosts) > 0 {
+		limit = s.Start
+	}
+	ctx, cancel := context.WithDeadlineCause(ctx, limit, fmt.Errorf("the network was not ready by %s", limit.Format(time.TimeOnly)))
+	defer cancel()
+
+	if err := s.found(); err != nil {
+		return err
+	}
+	s.say("starting %d of %d validators", len(s.cluster.Nodes), len(s.cast))
+	if err := s.cluster.Start(); err != nil {
+		return err
+	}
+	if err := s.cluster.WaitReady(ctx); err != nil {
+		return err
+	}
+	s.say("creating %d policies", len(s.traffic.Policies))
+	if err := s.createPolicies(ctx); err != nil {
+		return fmt.Errorf("create the policies: %w", err)
+	}
+	if err := s.meet(ctx, "ready"); err != nil {
+		return err
+	}
+	if err := s.backUp(); err != nil {
+		return err
+	}
+
+	// Counting from now puts the start on the monotonic clock.
+	now := time.Now()
+	s.start = now.Add(max(s.Start.Sub(now), 0))
+	if s.Start.IsZero() {
+		s.start = now.Add(time.Second)
+	}
+	s.checker = check.New(check.SetupFor(s.Scenario, s.traffic, s.Rules, s.cluster.Genesis.Hall.MaxRounds))
+	s.say("ready, with %v to spare", s.start.Sub(now).Round(time.Second))
+	return s.announceStart(ctx)
+}
+
+func (s *shard) announceStart(ctx context.Context) error {
+	for _, w := range s.worlds {
+		if err := server.Start(ctx, w.url, s.start); err != nil {
+			return fmt.Errorf("start the world: %w", err)
+		}
+	}
+	draft := s.startFile() + ".new"
+	if err := os.WriteFile(draft, strconv.AppendInt(nil, s.start.UnixMilli(), 10), 0o600); err != nil {
+		return err
+	}
+	return os.Rename(draft, s.startFile())
+}
+
+// plan returns the network that every shard must found alike.
+func (s *shard) plan() (plan cluster.Plan, err error) {
+	rules, err := hall.RulesNamed(s.Rules)
+	if err != nil {
+		return plan, err
+	}
+	members := make([]hall.Member, len(s.cast))
+	for v, role := range s.cast {
+		members[v] = hall.Member{Operator: fmt.Sprint("operator-", role.Operator), Family: fmt.Sprint("family-", role.Family)}
+		if v%s.shards == s.Shard {
+			plan.Local = append(plan.Local, v)
+		}
+	}
+	size := s.Scenario.Cluster
+	plan.Hall = hall.DefaultConfig(members, rules)
+	plan.Hall.Committee, plan.Hall.AppealWindow, plan.Hall.MaxAppeals = size.Committee, size.AppealWindow, size.MaxAppeals
+	plan.Hall.Applications = liar.Applications(s.Scenario)
+	if err := plan.Hall.Check(); err != nil {
+		return plan, err
+	}
+	if len(s.Hosts) == 0 {
+		plan.Places, err = cluster.Loopback(len(members), 0)
+		return plan, err
+	}
+	// The keys must not come from the scenario's seed, which honest nodes may not learn.
+	plan.Seed = fmt.Sprint(s.Hosts, s.Start.UnixMilli())
+	for v := range members {
+		at := func(port int) string { return net.JoinHostPort(s.Hosts[v%s.shards], strconv.Itoa(port)) }
+		plan.Places = append(plan.Places, cluster.Place{API: at(s.Port + 2*v), Peer: at(s.Port + 2*v + 1)})
+	}
+	return plan, nil
+}
+
+// found writes this shard's validators, and starts the world and the wires that their settings name.
+func (s *shard) found() error {
+	plan, err := s.plan()
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(s.Dir, 0o700); err != nil {
+		return err
+	}
+	if entries, _ := os.ReadDir(s.Dir); len(entries) > 0 {
+		return fmt.Errorf("%s is not empty; give --dir a new directory", s.Dir)
+	}
+	if err := os.WriteFile(s.scenarioFile(), s.Scenario.YAML(), 0o600); err != nil {
+		return err
+	}
+	if err := s.startWorlds(len(plan.Local)); err != nil {
+		return err
+	}
+	if s.wires, err = layWires(s.Scenario.Schedule(), plan.Places, plan.Local); err != nil {
+		return err
+	}
+	plan.Settings = func(v int, settings *home.Settings) {
+		world := s.worlds[slices.Index(plan.Local, v)%len(s.worlds)].url
+		settings.Web, settings.Model, settings.Slots = server.WebConfig(world, v), server.ModelConfig(world, v), s.Scenario.Models.Slots
+		settings.API, settings.Listen, settings.Routes = listenAt(plan.Places[v].API), listenAt(plan.Places[v].Peer), s.wires.routes(v)
+	}
+	if s.cluster, err = cluster.Found(s.Dir, plan); err != nil {
+		return err
+	}
+	for _, n := range s.cluster.Nodes {
+		n.URL, n.Env = "http://"+plan.Places[n.Index].API, threadsFor(len(plan.Local))
+		n.Command = []string{s.Program, "node", "--dir", n.Home.Dir}
+		if liar.Needed(s.Scenario, n.Index) {
+			n.Command = []string{s.Program, "lab-node", "--dir", n.Home.Dir, "--scenario", s.scenarioFile(), "--start-file", s.startFile()}
+		}
+	}
+	return s.connect(plan)
+}
+
+// listenAt opens a port to other machines only if they have a way to name it.
+func listenAt(address string) string {
+	host, port, _ := net.SplitHostPort(address)
+	if net.ParseIP(host).IsLoopback() {
+		return address
+	}
+	return net.JoinHostPort("0.0.0.0", port)
+}
+
+// threadsFor keeps each of many processes from sizing itself for the whole machine.
+func threadsFor(processes int) []string {
+	cores := runtime.GOMAXPROCS(0)
+	return []string{fmt.Sprint("GOMAXPROCS=", min(cores, max(2, 3*cores/processes)))}
+}
+
+func (s *shard) connect(plan cluster.Plan) error {
+	key, err := s.cluster.Genesis.Seal.Key.MarshalText()
+	if err != nil {
+		return err
+	}
+	s.clients = client.Config{
+		App: s.cluster.App.Name, Key: s.cluster.App.Key, Network: s.cluster.Network.String(),
+		HTTP: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 512, IdleConnTimeout: 10 * time.Second, DisableCompression: true}},
+	}
+	trusting, nearest := s.clients, -1
+	for v, place := range plan.Places {
+		s.clients.Nodes = append(s.clients.Nodes, "http://"+place.API)
+		if s.honest(v) {
+			if s.cluster.Node(v) != nil {
+				nearest = len(trusting.Nodes)
+			}
+			trusting.Nodes = append(trusting.Nodes, "http://"+place.API)
+		}
+	}
+	s.clients.PublicKey = string(key)
+	witness, err := client.New(trusting)
+	if err != nil {
+		return err
+	}
+	s.witness = witness.From(nearest)
+	return nil
+}
+
+func (s *shard) createPolicies(ctx context.Context) error {
+	policies, appellants := map[string][]client.Policy{}, liar.Appellants(s.Scenario)
+	for i := s.Shard; i < len(s.traffic.Policies); i += s.shards {
+		p := s.traffic.Policies[i]
+		policies[p.Template] = append(policies[p.Template], client.Policy{ID: p.ID, Params: p.Params, Appellants: appellants})
+	}
+	var creating errgroup.Group
+	for _, template := range scenario.Kinds {
+		creating.Go(func() error {
+			if _, err := s.witness.Publish(ctx, examples.Source(template)); err != nil {
+				return err
+			}
+			// A node that is a block behind may not know the template yet.
+			return retry(ctx, func() error { return s.witness.Create(ctx, template, policies[template]...) })
+		})
+	}
+	return creating.Wait()
+}
+
+// meet returns once every shard has come to the same stage. The machines share
+// nothing but the network under test, so each says that it has arrived by
+// creating a contract there, which is never asked anything.
+func (s *shard) meet(ctx context.Context, stage string) error {
+	if s.shards == 1 {
+		return nil
+	}
+	flag := func(shard int) string { return fmt.Sprintf("bench-%s-%d", stage, shard) }
+	like := s.traffic.Policies[0]
+	err := retry(ctx, func() error {
+		return s.witness.Create(ctx, like.Template, client.Policy{ID: flag(s.Shard), Params: like.Params})
+	})
+	if err != nil {
+		return fmt.Errorf("tell the other shards that this one is %s: %w", stage, err)
+	}
+	for other := range s.shards {
+		err := retry(ctx, func() error {
+			_, err := s.witness.Contract(ctx, flag(other))
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("shard %d was not %s in time: %w", other, stage, err)
+		}
+	}
+	return nil
+}
+
+func (s *shard) meetOrNote(ctx context.Context, stage string, by time.Time) {
+	ctx, cancel := context.WithDeadline(ctx, by)
+	defer cancel()
+	if err := s.meet(ctx, stage); err != nil {
+		s.note("%v", err)
+	}
+}

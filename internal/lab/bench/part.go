@@ -1,0 +1,177 @@
+package bench
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/tallyhall/tallyhall/internal/lab/check"
+	"github.com/tallyhall/tallyhall/internal/lab/report"
+	"github.com/tallyhall/tallyhall/internal/lab/scenario"
+	"github.com/tallyhall/tallyhall/internal/lab/traffic"
+	"github.com/tallyhall/tallyhall/internal/lab/world"
+	"github.com/tallyhall/tallyhall/internal/lab/world/server"
+)
+
+// DefaultClockAllowance suits machines whose clocks are kept by NTP.
+const DefaultClockAllowance = 100 * time.Millisecond
+
+// Beyond these, the lab rather than the cluster shaped the numbers.
+const (
+	tolerableLag      = 100 * time.Millisecond
+	tolerableLateness = 200 * time.Millisecond
+	tolerableBusy     = 0.85
+)
+
+// A Part is all that one shard leaves.
+type Part struct {
+	Shard, Shards int
+	Network       string // differs from run to run
+	Scenario      []byte
+	Rules         string
+	MaxRounds     int
+
+	Summaries []report.Summary
+	Findings  check.Findings
+	World     server.Stats
+	Usage     Usage
+	Notes     []string
+}
+
+// Save writes the part into dir, under a name that no other shard uses.
+func (p *Part) Save(dir string) error {
+	var file bytes.Buffer
+	packer, err := zstd.NewWriter(&file, zstd.WithEncoderLevel(zstd.SpeedBestCompression))
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(gob.NewEncoder(packer).Encode(p), packer.Close(), os.MkdirAll(dir, 0o755)); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, fmt.Sprintf("shard-%d.part", p.Shard)), file.Bytes(), 0o644)
+}
+
+// Load reads every part that lies in or under the directories.
+func Load(dirs ...string) (parts []*Part, err error) {
+	for _, dir := range dirs {
+		err := filepath.WalkDir(dir, func(name string, _ os.DirEntry, err error) error {
+			if err != nil || filepath.Ext(name) != ".part" {
+				return err
+			}
+			part, err := loadPart(name)
+			if err != nil {
+				return fmt.Errorf("%s: %w", name, err)
+			}
+			parts = append(parts, part)
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return parts, nil
+}
+
+func loadPart(name string) (*Part, error) {
+	file, err := os.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	unpacker, err := zstd.NewReader(file)
+	if err != nil {
+		return nil, err
+	}
+	defer unpacker.Close()
+	part := new(Part)
+	return part, gob.NewDecoder(unpacker).Decode(part)
+}
+
+// Merge finishes the checks across shards, and scores the run. It needs every
+// part: a report on some of them would be silent about the rest.
+func Merge(parts []*Part, clockAllowance time.Duration) (*report.Report, error) {
+	if err := complete(parts); err != nil {
+		return nil, err
+	}
+	s, err := scenario.Parse(parts[0].Scenario)
+	if err != nil {
+		return nil, err
+	}
+	run := report.Run{Scenario: s, Traffic: traffic.New(s, world.New(s)), Mode: "bench", Rules: parts[0].Rules, Cost: new(report.Cost)}
+	var findings []check.Findings
+	for _, p := range parts {
+		findings, run.Summaries = append(findings, p.Findings), append(run.Summaries, p.Summaries...)
+		run.Fetches, run.ModelCalls, run.PagesRead = run.Fetches+p.World.Fetches, run.ModelCalls+p.World.ModelCalls, run.PagesRead+p.World.PagesRead
+		run.Cost.LogBytes, run.Cost.MaxRSS = max(run.Cost.LogBytes, p.Usage.LogBytes), max(run.Cost.MaxRSS, p.Usage.MaxRSS)
+		run.Cost.CoresPerValidator += p.Usage.ValidatorCores / float64(s.Cluster.Validators)
+		for _, note := range p.Notes {
+			run.Notes = append(run.Notes, fmt.Sprintf("shard %d: %s", p.Shard, note))
+		}
+	}
+	run.Notes = append(run.Notes, limits(parts)...)
+	setup := check.SetupFor(s, run.Traffic, run.Rules, parts[0].MaxRounds)
+	if len(parts) > 1 {
+		setup.ClockAllowance = clockAllowance
+		run.Notes = append(run.Notes, fmt.Sprintf("%d shards; the order of events on different machines was checked with an allowance of %v for their clocks", len(parts), clockAllowance))
+	}
+	run.Verdict = check.Conclude(setup, findings...)
+	return report.New(run), nil
+}
+
+// complete sorts the parts, and checks that they are all those of one run.
+func complete(parts []*Part) error {
+	if len(parts) == 0 {
+		return errors.New("found no shard-N.part file")
+	}
+	slices.SortFunc(parts, func(a, b *Part) int { return a.Shard - b.Shard })
+	for i, p := range parts {
+		switch {
+		case p.Network != parts[0].Network || !bytes.Equal(p.Scenario, parts[0].Scenario):
+			return fmt.Errorf("shards %d and %d are of different runs", parts[0].Shard, p.Shard)
+		case p.Shard < i:
+			return fmt.Errorf("shard %d is there twice", p.Shard)
+		case p.Shard > i:
+			return fmt.Errorf("shard %d of %d is missing", i, p.Shards)
+		}
+	}
+	if len(parts) < parts[0].Shards {
+		return fmt.Errorf("shard %d of %d is missing", len(parts), parts[0].Shards)
+	}
+	return nil
+}
+
+// limits says what the lab itself cost, and whether it held the run back.
+func limits(parts []*Part) (notes []string) {
+	worst := func(of func(*Part) float64) *Part {
+		return slices.MaxFunc(parts, func(a, b *Part) int { return cmp.Compare(of(a), of(b)) })
+	}
+	say := func(format string, args ...any) { notes = append(notes, fmt.Sprintf(format, args...)) }
+	lagging := worst(func(p *Part) float64 { return p.Usage.LagP99.Seconds() })
+	late := worst(func(p *Part) float64 { return p.World.LateP99MS })
+	busy := worst(func(p *Part) float64 { return p.Usage.MachineBusy })
+	lag, lateness := lagging.Usage.LagP99.Round(time.Millisecond), time.Duration(late.World.LateP99MS)*time.Millisecond
+
+	say("the busiest machine was %.0f%% busy: validators %.1f cores, world %.1f, load %.1f; at p99, questions were sent %v late and the world replied %v late",
+		100*busy.Usage.MachineBusy, busy.Usage.ValidatorCores, busy.Usage.WorldCores, busy.Usage.LoadCores, lag, lateness)
+	if lag > tolerableLag {
+		say("THE LOAD GENERATOR WAS A LIMIT on shard %d: it fell behind its schedule, and the waits include that", lagging.Shard)
+	}
+	if p := worst(func(p *Part) float64 { return float64(p.Usage.Starved) }); p.Usage.Starved > 0 {
+		say("THE LOAD GENERATOR WAS A LIMIT on shard %d: %d requests found no free socket; raise ulimit -n", p.Shard, p.Usage.Starved)
+	}
+	if lateness > tolerableLateness {
+		say("THE WORLD WAS A LIMIT on shard %d: it replied later than the scenario says", late.Shard)
+	}
+	if busy.Usage.MachineBusy > tolerableBusy {
+		say("THE MACHINE WAS A LIMIT on shard %d: validators, world and load were competing for its cores", busy.Shard)
+	}
+	return notes
+}

@@ -1,0 +1,84 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+
+	"github.com/tallyhall/tallyhall/internal/lab/cluster"
+	"github.com/tallyhall/tallyhall/internal/lab/scenario"
+	"github.com/tallyhall/tallyhall/internal/lab/world"
+	"github.com/tallyhall/tallyhall/internal/lab/world/server"
+)
+
+// readersPerWorld keeps a copy of the world well inside its limit of open
+// files: a busy validator holds several hundred connections to it.
+const readersPerWorld = 8
+
+// A worldProcess is one copy of the world. It runs apart from the load, so
+// that neither delays the other, and the CPU that each uses can be told.
+type worldProcess struct {
+	url  string
+	cmd  *exec.Cmd
+	life io.Closer // its standard input; it ends when this closes, or we die
+}
+
+// ServeWorld is the other side of a worldProcess. It prints its URL, and serves
+// until its input or ctx ends.
+func ServeWorld(ctx context.Context, s *scenario.Scenario, in io.Reader, out io.Writer) error {
+	listener, err := cluster.Listen()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		io.Copy(io.Discard, in) // any end will do
+		cancel()
+	}()
+	fmt.Fprintf(out, "http://%s\n", listener.Addr())
+	return server.New(world.New(s)).Serve(ctx, listener)
+}
+
+func (s *shard) startWorlds(readers int) error {
+	copies := (readers + readersPerWorld - 1) / readersPerWorld
+	for range copies {
+		cmd := exec.Command(s.Program, "lab-world", "--scenario", s.scenarioFile())
+		cmd.Env, cmd.Stderr = append(os.Environ(), threadsFor(3*copies)...), os.Stderr
+		life, err := cmd.StdinPipe()
+		if err != nil {
+			return err
+		}
+		out, err := cmd.StdoutPipe()
+		if err != nil {
+			return err
+		}
+		if err := cmd.Start(); err != nil {
+			return fmt.Errorf("start the world: %w", err)
+		}
+		w := &worldProcess{cmd: cmd, life: life}
+		s.worlds = append(s.worlds, w)
+		if _, err := fmt.Fscanln(out, &w.url); err != nil {
+			return fmt.Errorf("the world gave no address: %w", err)
+		}
+	}
+	return nil
+}
+
+func (w *worldProcess) stop() {
+	w.cmd.Process.Kill() // it keeps nothing, and may have ended already
+	w.cmd.Wait()
+}
+
+func (s *shard) worldStats(ctx context.Context) (total server.Stats) {
+	for _, w := range s.worlds {
+		stats, err := server.FetchStats(ctx, w.url)
+		if err != nil {
+			s.note("a copy of the world failed, so its fetches and model calls are not counted: %v", err)
+		}
+		total.Add(stats)
+	}
+	return total
+}

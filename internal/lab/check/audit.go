@@ -1,0 +1,97 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/tallyhall/tallyhall/client"
+)
+
+const (
+	pageSize   = 1000
+	retryAfter = 200 * time.Millisecond
+)
+
+// Audit gives the checker a running node's [Ledger], and also its records if
+// the detail includes them. It keeps trying until ctx ends.
+func (c *Checker) Audit(ctx context.Context, nodes *client.Client, node int, detail client.Detail) {
+	var status *client.NodeStatus
+	err := persist(ctx, func() (err error) {
+		// A node may only deny a question once it has applied all that came before the request.
+		if _, err := nodes.GetAt(ctx, node, strings.Repeat("0", 32), client.Now, 0); client.StatusCode(err) != http.StatusNotFound {
+			return fmt.Errorf("it has not caught up: %w", err)
+		}
+		status, err = nodes.StatusAt(ctx, node)
+		return err
+	})
+	if err != nil {
+		c.Ledger(node, 0, func(yield func(*client.Question, error) bool) { yield(nil, err) })
+		return
+	}
+	c.Ledger(node, status.Open, func(yield func(*client.Question, error) bool) {
+		for after := uint64(0); after < status.Ended; {
+			var page *client.Page
+			err := persist(ctx, func() (err error) {
+				if page, err = nodes.HistoryAt(ctx, node, after, pageSize, detail); err == nil && page.Next <= after {
+					err = errors.New("it lists fewer results than it counts")
+				}
+				return err
+			})
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for i := range page.Ended {
+				if r := page.Ended[i].Record; r != nil {
+					c.Record(r)
+				}
+				if !yield(&page.Ended[i].Question, nil) {
+					return
+				}
+			}
+			after = page.Next
+		}
+	})
+}
+
+func persist(ctx context.Context, try func() error) error {
+	var last error
+	for {
+		err := try()
+		if err == nil {
+			return nil
+		}
+		if last == nil || ctx.Err() == nil {
+			last = err
+		}
+		select {
+		case <-time.After(retryAfter):
+		case <-ctx.Done():
+			return last
+		}
+	}
+}
+
+// Crashed takes the news that an honest validator stopped by itself. It does
+// that when it finds an invariant broken, so the run cannot count as clean.
+func (c *Checker) Crashed(node int, lastWords string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.verdict.add(KeepsRunning, fmt.Sprintf("node %d", node), strings.Split(strings.TrimSpace(lastWords), "\n")...)
+}
+
+// Unrecorded lists the questions that clients saw on the log, and whose record the checker lacks.
+func (c *Checker) Unrecorded() (ids []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for id, t := range c.traces {
+		if !t.recorded && t.reached[pending].Seen {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
