@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"time"
-
 	"github.com/spf13/cobra"
 
 	"github.com/tallyhall/tallyhall/internal/lab/liar/hooks"
@@ -15,10 +13,9 @@ func init() { register(groupLab, labNodeCommand) }
 
 // labNodeCommand is how bench runs the validators that lie or have a wrong clock.
 func labNodeCommand() *cobra.Command {
-	var dir, file string
-	var start int64
+	var dir, file, startFile string
 	cmd := &cobra.Command{
-		Use:    "lab-node --dir DIR --scenario FILE --start UNIX_MS",
+		Use:    "lab-node --dir DIR --scenario FILE --start-file FILE",
 		Short:  "Run one validator in the role that a scenario gives it",
 		Hidden: true,
 		Args:   cobra.NoArgs,
@@ -31,7 +28,7 @@ func labNodeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			role, err := hooks.For(h, s, time.UnixMilli(start))
+			role, err := hooks.For(h, s, hooks.Since(startFile))
 			if err != nil {
 				return err
 			}
@@ -40,6 +37,6 @@ func labNodeCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "the validator's directory")
 	cmd.Flags().StringVar(&file, "scenario", "", "the scenario, at the size of the network")
-	cmd.Flags().Int64Var(&start, "start", 0, "the scenario's time 0, in Unix milliseconds")
+	cmd.Flags().StringVar(&startFile, "start-file", "", "where the scenario's time 0 will be written, in Unix milliseconds")
 	return cmd
 }

@@ -6,14 +6,11 @@ import (
 	"os"
 	"runtime/debug"
 	"runtime/pprof"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"github.com/tallyhall/tallyhall/internal/hall"
-	"github.com/tallyhall/tallyhall/internal/lab/check"
 	"github.com/tallyhall/tallyhall/internal/lab/report"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/sim"
@@ -22,71 +19,91 @@ import (
 func init() { register(groupLab, simCommand) }
 
 func simCommand() *cobra.Command {
-	var file, rules, history, profile string
-	var ov scenario.Overrides
-	var seed int64
-	var files report.Files
-	var o sim.Options
+	var flags scenarioFlags
+	var options sim.Options
+	var profile string
 	cmd := &cobra.Command{
 		Use:   "sim --scenario FILE",
 		Short: "Run a scenario in simulated time",
-		Args:  cobra.NoArgs,
+		Long: `Runs the real hall and the real judges under a simulated log, clock and world,
+checks the promises, and reports. One seed always gives one record_digest.`,
+		Example: "  tallyhall sim --scenario scenarios/peak.yaml --validators 40 --slowest 3",
+		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			s, err := scenario.ReadFile(file)
-			if err != nil {
-				return err
+			if options.LogDelay < 0 || options.LogDelay > time.Minute || options.Slowest < 0 {
+				return exitError{2, errors.New("--log-delay goes from 0 to 1m, and --slowest cannot be negative")}
 			}
-			if cmd.Flags().Changed("seed") {
-				ov.Seed = &seed
+			if cmd.Flags().Changed("slowest") {
+				options.Explain = cmd.OutOrStdout()
 			}
-			if s, err = s.With(ov); err != nil {
-				return err
-			}
-			if o.Rules, err = hall.RulesNamed(rules); err != nil {
-				return err
-			}
-			if history != "" {
-				f, err := os.Create(history)
+			if profile != "" {
+				stop, err := profileCPU(profile)
 				if err != nil {
 					return err
 				}
-				defer f.Close()
-				o.History = check.NewHistory(f)
+				defer stop()
 			}
-			if profile != "" {
-				f, _ := os.Create(profile)
-				pprof.StartCPUProfile(f)
-				defer pprof.StopCPUProfile()
-			}
-			if cmd.Flags().Changed("slowest") {
-				o.Explain = cmd.OutOrStdout()
-			}
-			debug.SetGCPercent(200)
-			r, err := sim.Run(cmd.Context(), s, o)
-			if err != nil {
-				return err
-			}
-			err = errors.Join(o.History.Flush(), r.Publish(cmd.OutOrStdout(), files))
-			if err != nil {
-				words := []string{"tallyhall sim"}
-				cmd.Flags().Visit(func(f *pflag.Flag) { words = append(words, fmt.Sprintf("--%s %s", f.Name, f.Value)) })
-				fmt.Fprintln(cmd.OutOrStdout(), "To replay:", strings.Join(words, " "))
-			}
-			return err
+			return simulate(cmd, &flags, options)
 		},
 	}
-	f := cmd.Flags()
-	f.StringVar(&file, "scenario", "", "")
-	f.StringVar(&rules, "rules", hall.DefaultRules, "")
-	f.StringVar(&history, "history", "", "")
-	f.StringVar(&profile, "cpuprofile", "", "")
-	f.StringVar(&files.JSON, "report", "", "")
-	f.StringVar(&files.HTML, "html", "", "")
-	f.IntVar(&ov.Validators, "validators", 0, "")
-	f.Float64Var(&ov.Rate, "rate", 0, "")
-	f.DurationVar(&ov.Duration, "duration", 0, "")
-	f.Int64Var(&seed, "seed", 0, "")
-	f.DurationVar(&o.LogDelay, "log-delay", time.Second, "")
-	f.IntVar(&o.Slowest, "slowest", 0, "")
+	flags.register(cmd)
+	cmd.Flags().DurationVar(&options.LogDelay, "log-delay", time.Second, "a record takes 0.5 to 1.5 times this to reach the log")
+	cmd.Flags().IntVar(&options.Slowest, "slowest", 0, "say where the time went, with the stories of `N` slow, undetermined and wrong questions")
+	cmd.Flags().StringVar(&profile, "cpuprofile", "", "write a CPU profile to `FILE`")
 	return cmd
+}
+
+func simulate(cmd *cobra.Command, flags *scenarioFlags, options sim.Options) error {
+	s, err := flags.load()
+	if err != nil {
+		return err
+	}
+	if options.Rules, err = hall.RulesNamed(flags.rules); err != nil {
+		return err
+	}
+	history, finish, err := flags.openHistory()
+	if err != nil {
+		return err
+	}
+	options.History = history
+	if os.Getenv("GOGC")+os.Getenv("GOMEMLIMIT") == "" {
+		// Collect seldom in a small run, and as often as it takes in a large one.
+		debug.SetGCPercent(200)
+		debug.SetMemoryLimit(6 << 30)
+	}
+
+	result, err := sim.Run(cmd.Context(), s, options)
+	if err = errors.Join(err, finish()); err != nil {
+		return err
+	}
+	err = result.Publish(cmd.OutOrStdout(), flags.files)
+	if errors.Is(err, report.ErrMissed) || result.Violations > 0 {
+		cmd.PrintErrln("To replay this run:", replay(flags, s, options.LogDelay))
+	}
+	return err
+}
+
+// replay spells out the defaults too, so that the command outlives a change to them.
+func replay(flags *scenarioFlags, s *scenario.Scenario, delay time.Duration) string {
+	command := fmt.Sprintf("tallyhall sim --scenario %q --seed %d --rules %s --log-delay %s", flags.file, s.Seed, flags.rules, delay)
+	for _, name := range []string{"validators", "rate", "duration"} {
+		if flag := flags.cmd.Flag(name); flag.Changed {
+			command += fmt.Sprintf(" --%s %s", name, flag.Value)
+		}
+	}
+	return command
+}
+
+func profileCPU(name string) (stop func(), _ error) {
+	file, err := os.Create(name)
+	if err != nil {
+		return nil, err
+	}
+	if err := pprof.StartCPUProfile(file); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return func() {
+		pprof.StopCPUProfile()
+		file.Close()
+	}, nil
 }

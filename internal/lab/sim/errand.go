@@ -121,6 +121,8 @@ func (cs *clients) acknowledge(e *errand) {
 	c := e.claim
 	switch {
 	case e.then == nil:
+	case cs.faults.down[e.node].cover(cs.now):
+		cs.answer(e, noConnection)
 	case cs.deceives(e.node) || !cs.current(e.node) || c.ended > 0 && !cs.log.sealed(c.ended):
 		cs.after(breather, e.still(func() { cs.acknowledge(e) }))
 	default:

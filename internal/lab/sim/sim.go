@@ -83,12 +83,28 @@ type simulation struct {
 	validators []*validator
 	clients    *clients
 	scorer     *scorer
+	explain    io.Writer
 	parsed     []answers // one for each goroutine
 }
 
 // Run plays a scenario out, checks the promises, and reports.
 func Run(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report, error) {
-	sim := &simulation{stage: newStage(s, o)}
+	sim, err := newSimulation(s, o)
+	if err != nil {
+		return nil, err
+	}
+	var latest *bulletin
+	for turn := 1; !sim.over(turn); turn++ {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		latest = sim.advance(latest, turn)
+	}
+	return sim.conclude(), nil
+}
+
+func newSimulation(s *scenario.Scenario, o Options) (*simulation, error) {
+	sim := &simulation{stage: newStage(s, o), explain: o.Explain}
 	sim.log = newLog(sim.stage)
 	sim.clients = newClients(sim.stage, sim.log)
 	for v := range sim.cast {
@@ -102,15 +118,12 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report, 
 		return nil, fmt.Errorf("founding the network: %w", err)
 	}
 	sim.scorer = newScorer(sim.stage, config, o)
+	return sim, nil
+}
 
-	var latest *bulletin
-	for turn := 1; turn < len(sim.timetable.turns) && !(sim.clients.done() && sim.hall.Open() == 0); turn++ {
-		if err := ctx.Err(); err != nil {
-			return nil, err
-		}
-		latest = sim.advance(latest, turn)
-	}
-	return sim.conclude(o), nil
+// over reports whether the drain has ended, or nothing is left to happen.
+func (sim *simulation) over(turn int) bool {
+	return turn >= len(sim.timetable.turns) || sim.clients.done() && sim.hall.Open() == 0
 }
 
 // advance runs everything up to a turn of the log, and returns that turn's
@@ -180,7 +193,7 @@ func (sim *simulation) parallel(jobs []job) {
 	workers.Wait()
 }
 
-func (sim *simulation) conclude(o Options) *report.Report {
+func (sim *simulation) conclude() *report.Report {
 	events, ended := sim.clients.handOver()
 	for _, c := range sim.clients.claims {
 		if q := sim.hall.Question(c.id); q != nil {
@@ -198,8 +211,8 @@ func (sim *simulation) conclude(o Options) *report.Report {
 		total.add(v.served)
 	}
 	run.ModelCalls, run.PagesRead, run.Fetches = total.calls, total.pages, total.fetches
-	if o.Explain != nil {
-		sim.scorer.diagnosis.print(o.Explain, sim.clients.claims, sim.hall.Standings(), total)
+	if sim.explain != nil {
+		sim.scorer.diagnosis.print(sim.explain, sim.clients.claims, sim.hall.Standings(), total)
 	}
 	return report.New(run)
 }

@@ -19,21 +19,21 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// For returns the hooks of the validator that lives in h, in a scenario whose time 0 is start.
-func For(h *home.Home, s *scenario.Scenario, start time.Time) (node.Hooks, error) {
+// For returns the hooks of the validator that lives in h, given the scenario's clock.
+func For(h *home.Home, s *scenario.Scenario, now func() time.Duration) (node.Hooks, error) {
 	keys := h.Genesis.Keys()
 	self := slices.IndexFunc(keys, func(key ed25519.PublicKey) bool { return key.Equal(h.Keys.Signing.Public()) })
 	if self < 0 || len(keys) != s.Cluster.Validators {
 		return node.Hooks{}, fmt.Errorf("the scenario is for %d validators, and the network has %d", s.Cluster.Validators, len(keys))
 	}
 	skew := liar.Skew(s, self)
-	clock := func() time.Time { return time.Now().Add(skew(time.Since(start))) }
+	clock := func() time.Time { return time.Now().Add(skew(now())) }
 	if s.Cast()[self].Liar == scenario.Honest {
 		return node.Hooks{Log: func(cfg *order.Config) { cfg.Clock = clock }}, nil
 	}
 
 	gang := liar.NewGang(s, traffic.New(s, world.New(s)).Oracle(), h.Network)
-	p := &puppet{Liar: gang.Liar(self), home: h, self: record.Validator(self), start: start}
+	p := &puppet{Liar: gang.Liar(self), home: h, self: record.Validator(self), now: now}
 	return node.Hooks{
 		Start:   func(voice node.Voice) { p.voice = voice },
 		Applied: func(block hall.Block, effects hall.Effects, _ *hall.Hall) { p.news = gang.Watch(block, effects) },
@@ -49,13 +49,13 @@ type puppet struct {
 	*liar.Liar
 	home  *home.Home
 	self  record.Validator
-	start time.Time
+	now   func() time.Duration
 	voice node.Voice
 	news  *liar.News // of the block just applied
 }
 
 func (p *puppet) duties(now hall.Moment, duties []hall.Duty) []hall.Duty {
-	honest, lies := p.Hear(time.Since(p.start), p.news, duties)
+	honest, lies := p.Hear(p.now(), p.news, duties)
 	if lies.Len() > 0 {
 		batch := record.Batch{From: p.self, Height: now.Height, Records: lies}
 		_ = p.voice.Append(batch.Sign(p.home.Network, p.home.Keys.Signing)) // a lie that is lost is only silence
@@ -65,7 +65,7 @@ func (p *puppet) duties(now hall.Moment, duties []hall.Duty) []hall.Duty {
 
 func (p *puppet) send(batch *record.Batch, sign func(*record.Batch) []byte) [][]byte {
 	said, twin := *batch, record.Batch{From: batch.From, Height: batch.Height}
-	said.Records, twin.Records = p.Say(time.Since(p.start), batch.Records)
+	said.Records, twin.Records = p.Say(p.now(), batch.Records)
 	switch {
 	case twin.Len() == 0:
 		return [][]byte{sign(&said)}

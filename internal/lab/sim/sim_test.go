@@ -1,0 +1,182 @@
+package sim
+
+import (
+	"bytes"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/judge"
+	"github.com/tallyhall/tallyhall/internal/lab/check"
+	"github.com/tallyhall/tallyhall/internal/lab/dice"
+	"github.com/tallyhall/tallyhall/internal/lab/report"
+	"github.com/tallyhall/tallyhall/internal/lab/scenario"
+	"github.com/tallyhall/tallyhall/internal/lab/world"
+	"github.com/tallyhall/tallyhall/scenarios"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func parse(source string) *scenario.Scenario { return must(scenario.Parse([]byte(source))) }
+
+func options(rules string) Options {
+	return Options{Rules: must(hall.RulesNamed(rules)), LogDelay: time.Second}
+}
+
+// play runs a scenario, and fails if it breaks a promise.
+func play(t *testing.T, s *scenario.Scenario, o Options) *report.Report {
+	t.Helper()
+	r := must(Run(t.Context(), s, o))
+	if r.Violations > 0 || r.Unfinished > 0 || r.Acknowledged == 0 {
+		var out strings.Builder
+		r.Print(&out)
+		t.Fatal(out.String())
+	}
+	return r
+}
+
+func TestSmoke(t *testing.T) {
+	for _, rules := range []string{"plain", "ladder"} {
+		t.Run(rules, func(t *testing.T) {
+			if r := play(t, parse(string(scenarios.Source("smoke"))), options(rules)); len(r.Missed) > 0 {
+				t.Errorf("missed %v", r.Missed)
+			}
+		})
+	}
+}
+
+// everything has each liar, and each fault.
+const everything = `
+duration: 60s
+cluster: {validators: 40}
+policies: {count: 100, places: 20}
+load: {rate: 10, fraud: 0.1, resend: 0.2}
+appeals: {share: 0.1, wronged: 0.5}
+stories: [{at: 5s, claims: 100, over: 20s, places: 2, policies: 10}]
+faults:
+  liars: {cheat: 0.025, sleeper: 0.025, contrarian: 0.025, withhold: 0.025, lazy: 0.05,
+          silent: 0.025, equivocate: 0.025, censor: 0.025, spam: 0.025, deceive: 0.025}
+  events:
+    - {at: 3s, do: kill, share: 0.15, for: 4s}
+    - {at: 8s, do: wipe, share: 0.05, for: 2s}
+    - {at: 11s, do: rollback, share: 0.05, for: 2s}
+    - {at: 14s, do: partition, share: 0.2, for: 5s}
+    - {at: 20s, do: partition, share: 0.5, for: 5s}
+    - {at: 26s, do: pause, share: 0.2, for: 5s}
+    - {at: 32s, do: web_outage, share: 1, for: 5s}
+    - {at: 38s, do: model_outage, share: 0.25, for: 5s}
+    - {at: 44s, do: clock_skew, share: 0.1, by: 30s, for: 5s}
+    - {at: 52s, do: kill, share: 1, for: 3s}
+`
+
+func TestOneSeedGivesOneRun(t *testing.T) {
+	run := func(cores int, source string) (digest string, said []byte) {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(cores))
+		var history, explanation bytes.Buffer
+		o := options("ladder")
+		o.History, o.Explain, o.Slowest = check.NewHistory(&history), &explanation, 3
+		digest = play(t, parse(source), o).RecordDigest
+		if err := o.History.Flush(); err != nil {
+			t.Fatal(err)
+		}
+		return digest, append(history.Bytes(), explanation.Bytes()...)
+	}
+	digest, said := run(1, everything)
+	if again, saidAgain := run(7, everything); again != digest || !bytes.Equal(said, saidAgain) {
+		t.Errorf("1 core gave %s and %d bytes of history; 7 gave %s and %d", digest, len(said), again, len(saidAgain))
+	}
+	if other, _ := run(2, everything+"seed: 2"); other == digest {
+		t.Error("another seed gave the same record")
+	}
+}
+
+func TestTheLogHaltsWithoutTwoThirds(t *testing.T) {
+	for _, fault := range []string{"partition", "kill", "pause"} {
+		t.Run(fault, func(t *testing.T) {
+			r := play(t, parse(`
+duration: 40s
+cluster: {validators: 9, appeal_window: 1s}
+policies: {count: 20, places: 5}
+load: {rate: 5}
+faults: {paused: {share: 0}, events: [{at: 15s, do: `+fault+`, share: 0.34, for: 15s}]}`), options("ladder"))
+			ended := func(from, until int) (n int) {
+				for _, second := range r.Timeline[from:until] {
+					n += second.Ended
+				}
+				return n
+			}
+			// Clients take a few seconds to find the ends that were sealed before the halt.
+			if before, during := ended(0, 15), ended(25, 30); before == 0 || during > 0 {
+				t.Errorf("%d ended before the halt, and %d during it", before, during)
+			}
+		})
+	}
+}
+
+func TestAnOverloadedNetworkRefuses(t *testing.T) {
+	r := play(t, parse(`
+duration: 20s
+cluster: {validators: 10}
+policies: {count: 50, places: 10}
+load: {rate: 40}
+models: {slots: 12}`), options("ladder"))
+	if *r.RefusedShare == 0 {
+		t.Error("nothing was refused")
+	}
+}
+
+func TestCheatersBeatOnlyThePlainRules(t *testing.T) {
+	s := must(parse(string(scenarios.Source("cheaters"))).With(scenario.Overrides{Validators: 100, Rate: 100, Duration: 20 * time.Second}))
+	if r := play(t, s, options("plain")); r.CheatersPaid < r.FraudClaims/20 {
+		t.Errorf("only %d of %d cheaters were paid under the plain rules: the liars are too weak", r.CheatersPaid, r.FraudClaims)
+	}
+	if r := play(t, s, options("ladder")); r.CheatersPaid > 0 {
+		t.Errorf("%d cheaters were paid despite audits", r.CheatersPaid)
+	}
+}
+
+func TestRecordsTakeTheDelay(t *testing.T) {
+	const delay, records = time.Second, 10_000
+	roll := dice.New(1)
+	table := newTimetable(roll, delay, 0, time.Minute+2*delay)
+	var total time.Duration
+	for i := range records {
+		sent := roll.For("sent").Nth(i).Within(time.Minute)
+		took := table.turns[table.landing(sent, roll.For("aim").Nth(i))] - sent
+		if total += took; took < delay/2 || took > delay*3/2 {
+			t.Fatalf("a record took %v", took)
+		}
+	}
+	if mean := total / records; (mean - delay).Abs() > delay/50 {
+		t.Errorf("records took %v on average", mean)
+	}
+}
+
+func TestALogWithoutDelay(t *testing.T) {
+	o := options("ladder")
+	o.LogDelay = 0
+	play(t, parse("{duration: 5s, cluster: {validators: 7}, policies: {count: 10, places: 2}, load: {rate: 5}}"), o)
+}
+
+func TestPagesCarryTheirFacts(t *testing.T) {
+	const url = "http://harbour-times.example/port/kessa/latest"
+	page, _ := world.ParseURL(url)
+	facts := world.Facts{
+		Incident: page.Incident, Status: world.Ambiguous, Revision: 3, Injected: true,
+		Value: world.Value{Closed: true, Hours: 53.1}, Other: world.Value{Minutes: 0.3}, Demand: world.Value{Level: world.Order, Cause: 2},
+	}
+	text := write(url, &facts)
+	if got := read(judge.Page{URL: url, Text: text}); got != facts {
+		t.Errorf("wrote %+v, and read %+v", facts, got)
+	}
+	if facts.Revision++; strings.Contains(write(url, &facts), text) {
+		t.Error("a passage outlived its revision")
+	}
+}
