@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	blocksAhead = 2 // inspected while the hall is busy with an earlier one
-	maxLag      = 8 // blocks; a node further behind than this takes no new duties
+	blocksAhead = 2  // inspected while the hall is busy with an earlier one
+	maxLag      = 30 // blocks; a node further behind than this takes no new duties
 )
 
 // inspectBlocks reads the log from the checkpoint on.

@@ -64,7 +64,7 @@ type lineup struct {
 }
 
 // fewShares is the number below which halving costs more than it saves.
-const fewShares = 6
+const fewShares = 16
 
 func (l *lineup) add(signer record.Validator, share bls.G1Affine, key bls.G2Affine) {
 	l.signers = append(l.signers, signer)
@@ -73,6 +73,9 @@ func (l *lineup) add(signer record.Validator, share bls.G1Affine, key bls.G2Affi
 }
 
 func (l *lineup) culprits() []record.Validator {
+	if len(l.shares) == 0 {
+		return nil
+	}
 	transcript := l.message.Marshal()
 	for i := range l.shares {
 		transcript = append(append(transcript, record.Number(l.signers[i])...), l.shares[i].Marshal()...)
@@ -83,25 +86,46 @@ func (l *lineup) culprits() []record.Validator {
 		weight := record.Hash("weight", seed[:], record.Number(i))
 		l.weights[i].SetBytes(weight[:16])
 	}
-	return l.search(0, len(l.shares))
+	if all := l.sum(0, len(l.shares)); !l.holds(all) {
+		return l.search(0, len(l.shares), all)
+	}
+	return nil
 }
 
-func (l *lineup) search(from, to int) (culprits []record.Validator) {
+// A pair is a weighted sum of shares, and the same sum of their keys.
+type pair struct {
+	share bls.G1Affine
+	key   bls.G2Affine
+}
+
+func (l *lineup) sum(from, to int) (p pair) {
+	mustSum(p.share.MultiExp(l.shares[from:to], l.weights[from:to], ecc.MultiExpConfig{}))
+	mustSum(p.key.MultiExp(l.keys[from:to], l.weights[from:to], ecc.MultiExpConfig{}))
+	return p
+}
+
+func (l *lineup) holds(p pair) bool { return signs(&p.share, &l.message, &p.key) }
+
+// search returns the culprits in a range whose sum is known to fail.
+func (l *lineup) search(from, to int, whole pair) (culprits []record.Validator) {
 	if to-from < fewShares {
 		for i := from; i < to; i++ {
-			if !signs(&l.shares[i], &l.message, &l.keys[i]) {
+			if !l.holds(pair{l.shares[i], l.keys[i]}) {
 				culprits = append(culprits, l.signers[i])
 			}
 		}
 		return culprits
 	}
-	var share bls.G1Affine
-	var key bls.G2Affine
-	mustSum(share.MultiExp(l.shares[from:to], l.weights[from:to], ecc.MultiExpConfig{}))
-	mustSum(key.MultiExp(l.keys[from:to], l.weights[from:to], ecc.MultiExpConfig{}))
-	if signs(&share, &l.message, &key) {
-		return nil
-	}
 	middle := (from + to) / 2
-	return append(l.search(from, middle), l.search(middle, to)...)
+	left, right := l.sum(from, middle), pair{}
+	right.share.Sub(&whole.share, &left.share)
+	right.key.Sub(&whole.key, &left.key)
+	if l.holds(left) {
+		return l.search(middle, to, right)
+	}
+	culprits = l.search(from, middle, left)
+	if l.holds(right) {
+		return culprits
+	}
+	return append(culprits, l.search(middle, to, right)...)
 }

@@ -1,0 +1,173 @@
+package outbox
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A rig drives an outbox on a simulated clock, and plays its log.
+type rig struct {
+	*testing.T
+	*Outbox
+	height uint64
+
+	appending sync.Mutex
+	appended  [][]byte
+	refuse    bool
+}
+
+func run(t *testing.T, story func(*rig)) {
+	synctest.Test(t, func(t *testing.T) {
+		d := &rig{T: t}
+		d.Outbox = New(Config{Key: ed25519.NewKeyFromSeed(make([]byte, 32)), Validators: 300, Append: d.append})
+		go d.Outbox.Run(t.Context())
+		d.block()
+		story(d)
+	})
+}
+
+func (d *rig) append(entry []byte) error {
+	d.appending.Lock()
+	defer d.appending.Unlock()
+	if d.refuse {
+		d.refuse = false
+		return errors.New("full")
+	}
+	d.appended = append(d.appended, entry)
+	return nil
+}
+
+// sent waits, and expects this many batches to have been appended.
+func (d *rig) sent(within time.Duration, want int) (arrivals []Arrival) {
+	d.Helper()
+	time.Sleep(within)
+	synctest.Wait()
+	d.appending.Lock()
+	defer d.appending.Unlock()
+	for _, entry := range d.appended {
+		batch, err := record.Peek(entry)
+		if err != nil {
+			d.Fatal(err)
+		}
+		arrivals = append(arrivals, Arrival{entry, batch})
+	}
+	if d.appended = nil; len(arrivals) != want {
+		d.Fatalf("%d batches were sent, want %d", len(arrivals), want)
+	}
+	return arrivals
+}
+
+func (d *rig) block(arrivals ...Arrival) {
+	d.height++
+	d.Applied(d.height, arrivals, false)
+}
+
+func (d *rig) greet() { d.block(d.sent(time.Second, 1)...) }
+
+func passed(fence <-chan struct{}) bool {
+	select {
+	case <-fence:
+		return true
+	default:
+		return false
+	}
+}
+
+func commit(ballot record.BallotID) record.Records {
+	return record.Records{Commits: []record.Commit{{Ballot: ballot}}}
+}
+
+func TestNothingIsSaidUntilTheGreetingComesBack(t *testing.T) {
+	run(t, func(d *rig) {
+		d.Say(commit(1))
+		fence := d.Fence()
+		greeting := d.sent(time.Minute, 1)
+		if b := greeting[0].Batch; !b.Hello || b.Len() != 1 {
+			d.Fatalf("the greeting is %+v", b)
+		}
+		former := &record.Batch{Hello: true, Records: record.Records{Nonces: []record.Nonce{{1}}}}
+		d.block(Arrival{d.sign(former), former})
+		d.sent(time.Minute, 0)
+
+		d.block(greeting...)
+		if b := d.sent(time.Second, 1)[0].Batch; b.Hello || b.Height != d.height || len(b.Commits) != 1 || passed(fence) {
+			d.Fatalf("then came %+v", b)
+		}
+	})
+}
+
+func TestAFenceNeedsANonceMadeAfterIt(t *testing.T) {
+	run(t, func(d *rig) {
+		d.greet()
+		early := d.Fence()
+		first := d.sent(0, 1)
+		late, later := d.Fence(), d.Fence()
+		if d.block(first...); !passed(early) || passed(late) {
+			d.Fatal("a nonce must serve the reads before it, and no others")
+		}
+		if d.block(d.sent(time.Second, 1)...); !passed(late) || !passed(later) {
+			d.Fatal("one nonce must serve all waiting reads")
+		}
+	})
+}
+
+func TestOnlySharesAndRevealsJumpTheTimer(t *testing.T) {
+	run(t, func(d *rig) {
+		d.greet()
+		d.Say(commit(1))
+		d.sent(0, 1)
+		d.Say(commit(2))
+		d.sent(d.gap/2, 0)
+		d.Say(record.Records{Shares: []record.Share{{Height: 1}}})
+		d.Say(record.Records{Reveals: []record.Reveal{{Ballot: 1}}})
+		if b := d.sent(linger, 1)[0].Batch; b.Len() != 3 {
+			d.Fatalf("sent %+v", b)
+		}
+	})
+}
+
+func TestWhatCanNoLongerCountIsSentAgain(t *testing.T) {
+	run(t, func(d *rig) {
+		d.greet()
+		d.Say(commit(1))
+		lost := d.sent(time.Second, 1)[0].Batch
+		d.Say(commit(2))
+		d.block(d.sent(time.Second, 1)...)
+		for Counts(lost, d.height+1) {
+			d.sent(time.Second, 0)
+			d.block()
+		}
+		if b := d.sent(time.Second, 1)[0].Batch; b.Len() != 1 || b.Commits[0].Ballot != 1 || !Counts(b, d.height+1) {
+			d.Fatalf("sent %+v", b)
+		}
+	})
+}
+
+func TestARefusedBatchWaitsForTheNextBlock(t *testing.T) {
+	run(t, func(d *rig) {
+		d.greet()
+		d.refuse = true
+		d.Say(commit(1))
+		d.sent(time.Second, 0)
+		d.block()
+		d.sent(time.Second, 1)
+	})
+}
+
+func TestRequestsAreBoundedAndSplit(t *testing.T) {
+	run(t, func(d *rig) {
+		greeting := d.sent(time.Second, 1)
+		carried := 0
+		for d.Carry(record.Request{Key: string(rune('a' + carried)), Body: make([]byte, record.MaxPolicies)}) == nil {
+			carried++
+		}
+		d.block(greeting...)
+		d.sent(time.Second, carried) // two do not fit in one entry
+	})
+}

@@ -1,0 +1,167 @@
+package node_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"reflect"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/cli"
+	"github.com/tallyhall/tallyhall/internal/lab/dev"
+)
+
+// The test binary is also the validators' program.
+func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && os.Args[1] == "node" {
+		os.Exit(cli.Main())
+	}
+	os.Exit(m.Run())
+}
+
+// A network is four validator processes, and the questions that it has acknowledged.
+type network struct {
+	*testing.T
+	*dev.Dev
+	ctx     context.Context
+	options dev.Options
+	asked   []string
+	results map[string]*client.Question // as first seen
+}
+
+func start(t *testing.T) *network {
+	if testing.Short() {
+		t.Skip("starts processes")
+	}
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
+	t.Cleanup(cancel)
+	n := &network{T: t, ctx: ctx, results: map[string]*client.Question{}}
+	n.options = dev.Options{Dir: t.TempDir(), Validators: 4, AppealWindow: time.Second, CheckpointEvery: 2 * time.Second}
+	n.up()
+	t.Cleanup(func() {
+		n.Stop()
+		for _, v := range n.Cluster.Nodes {
+			if t.Failed() {
+				t.Logf("validator %d:\n%s", v.Index, v.LastWords())
+			}
+		}
+	})
+	return n
+}
+
+func (n *network) up() {
+	d, err := dev.Start(n.ctx, n.options)
+	n.must(err)
+	n.Dev = d
+}
+
+func (n *network) must(err error) {
+	n.Helper()
+	if err != nil {
+		n.Fatal(err)
+	}
+}
+
+func (n *network) ask(count int) {
+	n.Helper()
+	var asking sync.WaitGroup
+	errs := make([]error, count)
+	for i := range count {
+		key := fmt.Sprint("claim-", len(n.asked))
+		n.asked = append(n.asked, client.QuestionID(n.Info.App, key))
+		asking.Go(func() { _, errs[i] = n.Client.Ask(n.ctx, dev.Contract, key, json.RawMessage("{}")) })
+	}
+	asking.Wait()
+	n.must(errors.Join(errs...))
+}
+
+// agree expects every acknowledged question to end, with the one result that it
+// has always had, at each of these validators.
+func (n *network) agree(validators ...int) {
+	n.Helper()
+	for _, v := range validators {
+		n.must(n.Cluster.Nodes[v].WaitReady(n.ctx))
+		for _, id := range n.asked {
+			q, err := n.Client.GetAt(n.ctx, v, id, client.UntilFinal, 2*time.Minute)
+			n.must(err)
+			if n.results[id] == nil {
+				n.results[id] = q
+			}
+			if q.Proof == nil || !reflect.DeepEqual(q, n.results[id]) {
+				n.Fatalf("validator %d has %+v, want the ended %+v", v, q, n.results[id])
+			}
+		}
+	}
+}
+
+func TestALostOrOldDiskCatchesUpAndVotesAgain(t *testing.T) {
+	n := start(t)
+	v := n.Cluster.Nodes
+	v[1].Kill()
+	n.must(v[1].Backup())
+	n.must(v[1].Start())
+	n.ask(10)
+	n.agree(0, 1)
+
+	n.ask(10)
+	n.must(v[1].Rollback())
+	n.must(v[1].Start())
+	n.agree(1)
+
+	n.ask(10)
+	n.must(v[2].Wipe())
+	n.must(v[2].Start())
+	n.agree(2)
+
+	v[0].Kill() // the log and its seals now need both of them
+	n.ask(10)
+	n.agree(1, 2, 3)
+}
+
+func TestTheWholeClusterSurvivesBeingKilled(t *testing.T) {
+	n := start(t)
+	n.ask(10)
+	n.agree(0)
+	n.ask(10)
+	for _, v := range n.Cluster.Nodes {
+		v.Pause() // so that they all die at one instant of the log
+	}
+	for _, v := range n.Cluster.Nodes {
+		v.Kill()
+	}
+	n.Stop()
+	n.up()
+	n.ask(10)
+	n.agree(0, 1, 2, 3)
+}
+
+func TestACutOffNodeServesOnlyWhatHasEnded(t *testing.T) {
+	n := start(t)
+	n.ask(1)
+	n.agree(0)
+	ended := n.asked[0]
+	for _, v := range n.Cluster.Nodes[1:] {
+		v.Pause()
+	}
+	if q, err := n.Client.GetAt(n.ctx, 0, ended, client.UntilFinal, time.Second); err != nil || q.Proof == nil {
+		t.Errorf("an ended question: got %+v, %v", q, err)
+	}
+	unknown := client.QuestionID(n.Info.App, "never asked")
+	if _, err := n.Client.GetAt(n.ctx, 0, unknown, client.UntilFinal, time.Second); client.StatusCode(err) != http.StatusServiceUnavailable {
+		t.Errorf("an unknown question: got %v, want 503", err)
+	}
+
+	twin := n.Cluster.Nodes[0].Command
+	if output, err := exec.Command(twin[0], twin[1:]...).CombinedOutput(); err == nil || !strings.Contains(string(output), "another validator is running") {
+		t.Errorf("a second process in one directory: got %q, %v", output, err)
+	}
+}

@@ -1,0 +1,223 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyhall/tallyhall/examples"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/node/outbox"
+	"github.com/tallyhall/tallyhall/internal/order"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/seal"
+	"github.com/tallyhall/tallyhall/internal/store"
+)
+
+const validators = 4
+
+// A story writes a log for one replica. Its validators sign seals and never
+// propose, so every question ends undetermined, which is ending enough here.
+type story struct {
+	*testing.T
+	*Replica
+	network record.Network
+	genesis *home.Genesis
+	keys    []ed25519.PrivateKey
+	secrets []seal.Secret
+	disk    *vfs.MemFS
+	log     []order.Block
+	roots   map[uint64]record.Digest
+}
+
+func begin(t *testing.T) *story {
+	rules, _ := hall.RulesNamed("plain")
+	s := &story{T: t, disk: vfs.NewCrashableMem(), roots: map[uint64]record.Digest{}}
+	s.genesis = &home.Genesis{Hall: hall.DefaultConfig(make([]hall.Member, validators), rules), CheckpointEvery: 5 * time.Second}
+	s.genesis.Hall.MaxRounds = 1
+	s.genesis.Seal, s.secrets, _ = seal.Deal(validators, rand.NewChaCha8([32]byte{}))
+	for v := range validators {
+		s.keys = append(s.keys, ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(v)}, 32)))
+		s.genesis.Validators = append(s.genesis.Validators, home.Validator{Key: s.keys[v].Public().(ed25519.PublicKey)})
+	}
+	s.genesis.Hall.Applications = []record.Application{{Name: "app", Key: s.genesis.Validators[0].Key}}
+	s.Replica = s.open(s.disk)
+	s.block(s.carry(
+		s.request(record.Publish, "", "", string(examples.Source("port_closure"))),
+		s.request(record.Create, "", "port_closure", `[{"id": "p", "params": {"sites": ["http://a.example", "http://b.example"],
+			"place": "kessa", "threshold_hours": 48, "payout": 1, "cover": 9}}]`),
+	))
+	return s
+}
+
+func (s *story) must(err error) {
+	s.Helper()
+	if err != nil {
+		s.Fatal(err)
+	}
+}
+
+func (s *story) open(disk vfs.FS) *Replica {
+	db, err := store.Open(disk, "store")
+	s.must(err)
+	s.Cleanup(func() { db.Close() })
+	r, err := Open(s.network, s.genesis, 0, db)
+	s.must(err)
+	return r
+}
+
+func (s *story) request(kind record.Kind, key, subject, body string) record.Request {
+	r := record.Request{Kind: kind, App: "app", Key: key, Subject: subject, Body: []byte(body)}
+	r.Sign(s.network, s.keys[0])
+	return r
+}
+
+func (s *story) ask(key string) record.Request { return s.request(record.Ask, key, "p", "{}") }
+
+func (s *story) entry(v int, records record.Records) []byte {
+	batch := record.Batch{From: record.Validator(v), Height: uint64(len(s.log)), Records: records}
+	return batch.Sign(s.network, s.keys[v])
+}
+
+func (s *story) carry(requests ...record.Request) []byte {
+	return s.entry(1, record.Records{Requests: requests})
+}
+
+// shares are every validator's, for all that is unsealed.
+func (s *story) shares() (entries [][]byte) {
+	for v, secret := range s.secrets {
+		var records record.Records
+		for _, link := range s.Unsealed() {
+			records.Shares = append(records.Shares, secret.Sign(s.network, link.Height, link.Root))
+		}
+		entries = append(entries, s.entry(v, records))
+	}
+	return entries
+}
+
+func (s *story) block(entries ...[]byte) Applied {
+	height := len(s.log) + 1
+	s.log = append(s.log, order.Block{Height: uint64(height), Time: time.Unix(int64(height), 0), Proposer: height % validators, Entries: entries})
+	applied, err := s.Apply(s.Inspect(s.log[height-1]))
+	s.must(err)
+	if applied.Sign != nil {
+		s.roots[applied.Sign.Height] = applied.Sign.Root
+	}
+	if applied.Checkpoint != nil {
+		s.must(s.store.SaveCheckpoint(applied.Checkpoint))
+	}
+	return applied
+}
+
+func (s *story) verify(proof seal.Proof) record.Statement {
+	verifier, _ := seal.NewVerifier(s.network, s.genesis.Seal.Key)
+	statement, err := verifier.Verify(proof)
+	s.must(err)
+	return statement
+}
+
+func TestAResultHasNoProofUntilItIsSealed(t *testing.T) {
+	s := begin(t)
+	id := record.QuestionFor("app", "k")
+	s.block(s.carry(s.ask("k")))
+	for len(s.block(s.shares()...).Effects.Ended) == 0 {
+	}
+	changed, stop := s.Watch(id)
+	defer stop()
+	ended, _ := s.Ended(id)
+	if history, _ := s.History(0, 10); ended == nil || ended.Proof != nil || len(history) != 0 {
+		t.Fatalf("before the seal: %+v, and %d in the history", ended, len(history))
+	}
+
+	s.block(s.shares()...)
+	<-changed
+	ended, _ = s.Ended(id)
+	if result := s.verify(*ended.Proof).Result; result.Question != id || result.Record != record.Hash("record", ended.Encoded) {
+		t.Fatalf("proved %+v", result)
+	}
+}
+
+func TestAReceiptWaitsForItsSealAndIgnoresASpoiledCopy(t *testing.T) {
+	s := begin(t)
+	request, spoiled := s.ask("k"), s.ask("k")
+	spoiled.Signature[0]++
+	ctx, cancel := context.WithCancel(t.Context())
+	if _, _, err := s.Receipt(ctx, request.Digest(), func() error {
+		s.block(s.carry(request))
+		cancel()
+		return nil
+	}); !errors.Is(err, context.Canceled) {
+		t.Fatalf("with no seal: got %v", err)
+	}
+
+	proof, refusal, err := s.Receipt(t.Context(), request.Digest(), func() error {
+		s.block(s.carry(spoiled, request))
+		s.block(s.shares()...)
+		return nil
+	})
+	if err != nil || refusal != nil || *s.verify(proof).Receipt != request.Digest() {
+		t.Fatalf("got %v, %v", refusal, err)
+	}
+}
+
+func TestJunkForgedAndStaleEntriesAreSkipped(t *testing.T) {
+	s := begin(t)
+	good := s.carry(s.ask("k"))
+	s.must(s.Check(good))
+	forged := bytes.Replace(good, []byte("{}"), []byte("[]"), 1) // under a signature that has passed
+	early := (&record.Batch{Height: 2}).Sign(s.network, s.keys[0])
+	if b := s.Inspect(order.Block{Height: 2, Entries: [][]byte{nil, []byte("junk"), forged, early, good}}); b.Skipped != 4 || !bytes.Equal(b.Entries[0], good) {
+		t.Errorf("skipped %d", b.Skipped)
+	}
+	if b := s.Inspect(order.Block{Height: 2 + outbox.Lifetime, Entries: [][]byte{good}}); b.Skipped != 1 {
+		t.Error("a stale batch counted")
+	}
+}
+
+// The power fails after every block in turn. Some of the crashed disks hold
+// results above their checkpoints, and some checkpoints hold unsealed heights.
+func TestAReplicaRecoversFromAnyBlock(t *testing.T) {
+	s := begin(t)
+	disks := []vfs.FS{vfs.NewMem()}
+	for i := 0; s.EndedCount() < 8; i++ {
+		entries := [][]byte{s.carry(s.ask(fmt.Sprint(i)), s.ask(fmt.Sprint(i/2)), s.ask("0"))}
+		if i%3 == 0 {
+			entries = append(entries, s.shares()...)
+		}
+		s.block(entries...)
+		if i%2 == 0 {
+			checkpoint, err := s.store.Checkpoint()
+			s.must(err)
+			if checkpoint != nil {
+				s.must(s.store.SaveCheckpoint(checkpoint)) // as if Pebble had flushed by itself
+			}
+		}
+		disks = append(disks, s.disk.CrashClone(vfs.CrashCloneCfg{}))
+	}
+	s.block(s.shares()...)
+	want, err := s.History(0, 100)
+	s.must(err)
+
+	for i, disk := range disks {
+		r := s.open(disk)
+		for _, block := range s.log[r.Now().Height:] {
+			applied, err := r.Apply(r.Inspect(block))
+			s.must(err)
+			if root, sealed := s.roots[block.Height]; sealed != (applied.Sign != nil) || sealed && applied.Sign.Root != root {
+				t.Fatalf("crash %d: height %d has another root", i, block.Height)
+			}
+		}
+		if got, _ := r.History(0, 100); !reflect.DeepEqual(got, want) || !bytes.Equal(r.state(), s.state()) {
+			t.Fatalf("crash %d: the history or the state differs", i)
+		}
+	}
+}

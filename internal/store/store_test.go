@@ -1,0 +1,197 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+const dir = "data/store"
+
+func open(t testing.TB, fs vfs.FS) *Store {
+	t.Helper()
+	s, err := Open(fs, dir)
+	must(t, err)
+	return s
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// block ends one question on each of the contracts "a" and "ab", and seals the height before.
+func block(height uint64) Block {
+	b := Block{Height: height, Seals: map[uint64][]byte{height - 1: record.Number(height)}}
+	for i, contract := range []string{"a", "ab"} {
+		id := record.QuestionFor(contract, fmt.Sprint(height))
+		b.Leaves = append(b.Leaves, record.Hash("leaf", id[:]))
+		b.Results = append(b.Results, Result{
+			Entry: Entry{Seq: 2*height - 1 + uint64(i), Height: height, Request: b.Leaves[i]},
+			ID:    id, Contract: contract, Position: height, Leaf: i, Statement: id[:4], Record: id[:],
+		})
+	}
+	return b
+}
+
+// has reports whether the store has a block, and fails if it has only part of it.
+func has(t *testing.T, s *Store, height uint64) bool {
+	t.Helper()
+	want, got := block(height), Block{Height: height}
+	var err error
+	got.Leaves, err = s.Leaves(height)
+	must(t, err)
+	if signature, _ := s.Seal(height - 1); signature != nil {
+		got.Seals = map[uint64][]byte{height - 1: signature}
+	}
+	for _, r := range want.Results {
+		if entry, found, _ := s.Locate(r.ID); found {
+			result, err := s.Result(entry.Seq)
+			must(t, err)
+			got.Results = append(got.Results, result)
+		}
+	}
+	if !reflect.DeepEqual(got, want) && !reflect.DeepEqual(got, Block{Height: height}) {
+		t.Fatalf("block %d is torn: %+v", height, got)
+	}
+	return got.Leaves != nil
+}
+
+func TestResultsAreListedInOrder(t *testing.T) {
+	s := open(t, vfs.NewMem())
+	defer s.Close()
+	for height := range uint64(300) {
+		must(t, s.Write(block(height+1)))
+	}
+	var listed []uint64
+	three := func(r Result) bool {
+		listed = append(listed, r.Entry.Seq)
+		return len(listed)%3 != 0
+	}
+	must(t, s.After(254, three))
+	must(t, s.OnContract("a", 0, three))
+	must(t, s.OnContract("a", 299, three))
+	if want := []uint64{255, 256, 257, 1, 3, 5, 599}; !reflect.DeepEqual(listed, want) {
+		t.Errorf("got %v, want %v", listed, want)
+	}
+}
+
+// The power fails just before each write to the disk in turn, and keeps none or
+// some of what was not synced.
+func TestPowerLossKeepsAllBelowTheCheckpoint(t *testing.T) {
+	const blocks, checkpointEvery = 9, 3
+	type crash struct {
+		disk  *vfs.MemFS
+		saved uint64 // the checkpoint that had been reported durable
+	}
+	var mu sync.Mutex
+	var crashes []crash
+	var saved atomic.Uint64
+	disk, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
+	s := open(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		mu.Lock()
+		defer mu.Unlock()
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			for _, kept := range []int{0, 50} {
+				durable := saved.Load()
+				crashes = append(crashes, crash{disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: kept, RNG: random}), durable})
+			}
+		}
+		return nil
+	})))
+	for height := uint64(1); height <= blocks; height++ {
+		must(t, s.Write(block(height)))
+		if height%checkpointEvery == 0 {
+			must(t, s.SaveCheckpoint([]byte{byte(height)}))
+			saved.Store(height)
+		}
+	}
+	must(t, s.Close())
+
+	t.Log(len(crashes), "crashes")
+	for i, c := range crashes {
+		s := open(t, c.disk)
+		checkpoint, err := s.Checkpoint()
+		must(t, err)
+		restored := uint64(append(checkpoint, 0)[0])
+		if restored < c.saved {
+			t.Fatalf("crash %d: checkpoint %d was durable, but %d came back", i, c.saved, restored)
+		}
+		for height := uint64(1); height <= blocks; height++ {
+			if !has(t, s, height) && height <= restored {
+				t.Fatalf("crash %d: checkpoint %d outlived block %d", i, restored, height)
+			}
+		}
+		must(t, s.Close())
+	}
+}
+
+func TestAFullDiskEndsTheStore(t *testing.T) {
+	var full atomic.Bool
+	s := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if full.Load() && op.Kind == errorfs.OpFileWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	})))
+	must(t, s.Write(block(1)))
+	full.Store(true)
+	if err := s.SaveCheckpoint([]byte{1}); err == nil || !strings.Contains(err.Error(), "no space left") {
+		t.Errorf("saving a checkpoint: got %v", err)
+	}
+	<-s.Done()
+	if _, _, err := s.Locate(record.QuestionID{}); err == nil {
+		t.Error("a failed store still says that a question has not ended")
+	}
+	full.Store(false)
+	must(t, s.db.Close())
+}
+
+func TestADamagedCheckpointIsRefused(t *testing.T) {
+	disk := vfs.NewMem()
+	s := open(t, disk)
+	defer s.db.Close()
+	must(t, s.SaveCheckpoint([]byte("the whole hall")))
+	file, err := disk.UnsafeGetFileDataBuffer(disk.PathJoin(dir, checkpointFile))
+	must(t, err)
+	file[bytes.Index(file, []byte("hall"))] = 'b'
+	if checkpoint, err := s.Checkpoint(); err == nil {
+		t.Errorf("got %q", checkpoint)
+	}
+}
+
+// One operation is a new question's lookup and, later, its result of 2 kB.
+func BenchmarkResult(b *testing.B) {
+	s, err := Open(vfs.Default, b.TempDir())
+	must(b, err)
+	random := rand.NewChaCha8([32]byte{})
+	next := Block{Height: 1}
+	b.ResetTimer()
+	for seq := uint64(1); seq <= uint64(b.N); seq++ {
+		r := Result{Entry: Entry{Seq: seq, Height: next.Height}, Contract: fmt.Sprint("policy-", random.Uint64()%40_000), Position: seq, Record: make([]byte, 2000)}
+		random.Read(r.ID[:])
+		random.Read(r.Record[:1000])
+		s.Locate(r.ID)
+		if next.Results = append(next.Results, r); len(next.Results) == 1500 {
+			must(b, s.Write(next))
+			next = Block{Height: next.Height + 1}
+		}
+	}
+	must(b, s.flush())
+	total := s.db.Metrics().Total()
+	b.ReportMetric(float64(total.TableBytesFlushed+total.TableBytesCompacted)/float64(b.N), "written-B/op")
+	must(b, s.Close())
+}
