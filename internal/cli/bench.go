@@ -46,7 +46,6 @@ and its own --shard. Then gather their files for bench merge. See docs/BENCHMARK
 	flags.IntVar(&f.options.Port, "port", 7000, "with --hosts, the first port; each validator of the network takes two")
 	flags.StringVar(&f.start, "start", "", "the `TIME` of the first arrivals, in Unix seconds or RFC 3339")
 	flags.StringVar(&f.out, "out", "", "write this shard's part to `DIR`, for bench merge")
-	cmd.MarkFlagsRequiredTogether("hosts", "start", "out")
 	cmd.AddCommand(benchMergeCommand())
 	return cmd
 }
@@ -58,6 +57,9 @@ func (f *benchFlags) run(cmd *cobra.Command) (err error) {
 	}
 	if o.Start, err = parseStart(f.start); err != nil {
 		return exitError{2, err}
+	}
+	if len(o.Hosts) > 1 && (f.out == "" || f.files != report.Files{}) {
+		return exitError{2, errors.New("a shard writes only its part: give it --out, and give --report and --html to bench merge")}
 	}
 	o.Rules, o.Progress = f.rules, cmd.ErrOrStderr()
 	if f.records != "" {

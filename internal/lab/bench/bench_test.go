@@ -1,0 +1,115 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/lab/scenario"
+)
+
+// smoke builds the binary, and returns options that run the smoke scenario with it.
+func smoke(t *testing.T) Options {
+	if testing.Short() {
+		t.Skip("starts real validators")
+	}
+	s, err := scenario.ReadFile("../../../scenarios/smoke.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	program := filepath.Join(t.TempDir(), "tallyhall")
+	if output, err := exec.Command("go", "build", "-o", program, "../../../cmd/tallyhall").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	t.Cleanup(func() {
+		processes, _ := procfs.AllProcs() // none where there is no /proc
+		for _, p := range processes {
+			if words, _ := p.CmdLine(); len(words) > 0 && words[0] == program {
+				t.Errorf("process %d was left behind: %v", p.PID, words)
+			}
+		}
+	})
+	return Options{Scenario: s, Rules: hall.DefaultRules, Program: program, Progress: t.Output()}
+}
+
+func TestSmoke(t *testing.T) {
+	part, err := Run(t.Context(), smoke(t))
+	if err != nil {
+		t.Fatal(err)
+	}
+	dir := t.TempDir()
+	if err := part.Save(dir); err != nil {
+		t.Fatal(err)
+	}
+	parts, err := Load(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r, err := Merge(parts, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.Print(t.Output())
+	if r.Violations > 0 || r.Unfinished > 0 || r.Final == 0 || len(part.Findings.Ledgers) != r.Validators {
+		t.Errorf("%d violations, %d unfinished and %d final, with %d nodes compared", r.Violations, r.Unfinished, r.Final, len(part.Findings.Ledgers))
+	}
+}
+
+// progress cancels a run at its first report, by when some validator is paused.
+type progress struct {
+	once   sync.Once
+	cancel func()
+}
+
+func (p *progress) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), "acknowledged") {
+		p.once.Do(p.cancel)
+	}
+	return len(line), nil
+}
+
+func TestInterruptLeavesNothingBehind(t *testing.T) {
+	options := smoke(t)
+	options.Scenario.Faults.Paused = scenario.Paused{Share: 0.3, For: time.Minute}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	options.Progress = &progress{cancel: cancel}
+	if _, err := Run(ctx, options); !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestMergeNeedsOneWholeRun(t *testing.T) {
+	part := func(shard int, network string) *Part { return &Part{Shard: shard, Shards: 3, Network: network} }
+	for want, parts := range map[string][]*Part{
+		"no shard":                nil,
+		"shard 1 of 3 is missing": {part(2, "a"), part(0, "a")},
+		"shard 2 of 3 is missing": {part(0, "a"), part(1, "a")},
+		"shard 0 is there twice":  {part(0, "a"), part(0, "a"), part(1, "a")},
+		"of different runs":       {part(0, "a"), part(1, "b"), part(2, "a")},
+	} {
+		if _, err := Merge(parts, 0); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func TestSaysWhenTheLabWasTheLimit(t *testing.T) {
+	slowLoad, slowWorld := &Part{Shard: 1}, &Part{Shard: 2}
+	slowLoad.Usage.LagP99, slowWorld.World.LateP99MS = time.Second, 900
+	notes := strings.Join(limits([]*Part{{}, slowLoad, slowWorld}), "\n")
+	if !strings.Contains(notes, "GENERATOR WAS A LIMIT on shard 1") || !strings.Contains(notes, "WORLD WAS A LIMIT on shard 2") {
+		t.Error(notes)
+	}
+	if notes := limits([]*Part{{}}); len(notes) != 1 {
+		t.Error(notes)
+	}
+}

@@ -1,0 +1,155 @@
+package report
+
+import (
+	"encoding/json"
+	"errors"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/lab/scenario"
+	"github.com/tallyhall/tallyhall/internal/lab/traffic"
+	"github.com/tallyhall/tallyhall/internal/lab/world"
+)
+
+// perfectRun ends every question final and right, 7 s after it was due. The penalty is 40 s.
+func perfectRun(t *testing.T) Run {
+	s, err := scenario.Parse([]byte("{duration: 10s, drain: 30s, cluster: {validators: 7}, policies: {count: 50, places: 10}, load: {rate: 40, fraud: 0.1}, models: {ambiguous: 0.05}}"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	run := Run{Scenario: s, Traffic: traffic.New(s, world.New(s)), Mode: "sim", Rules: "plain"}
+	for i := range run.Traffic.Len() {
+		at := run.Traffic.At(i)
+		run.Summaries = append(run.Summaries, Summary{
+			Index: i, Acked: at + time.Second, Accepted: at + 2*time.Second, Ended: at + 7*time.Second, Final: true, Votes: Votes{Rounds: 1, Seats: 6},
+		})
+	}
+	return run
+}
+
+func first(run Run, is func(traffic.Labels) bool) *Summary {
+	return &run.Summaries[slices.IndexFunc(run.Summaries, func(s Summary) bool { return is(run.Traffic.Question(s.Index).Labels) })]
+}
+
+func plain(l traffic.Labels) bool { return !l.Contested && !l.Payable }
+func fraud(l traffic.Labels) bool { return l.Fraud }
+
+func TestWhatAWaitCountsAs(t *testing.T) {
+	for _, c := range []struct {
+		name                  string
+		of                    func(traffic.Labels) bool
+		fate                  func(*Summary)
+		longest               float64
+		undetermined, unended int
+	}{
+		{"final", plain, func(*Summary) {}, 7, 0, 0},
+		{"refused", plain, func(s *Summary) { *s = Summary{Index: s.Index, Refused: true} }, 40, 0, 0},
+		{"never ended", fraud, func(s *Summary) { s.Ended = 0 }, 40, 0, 1},
+		{"never sent", plain, func(s *Summary) { s.Index = -1 }, 40, 0, 1},
+		{"ended after the drain", plain, func(s *Summary) { s.Ended = 41 * time.Second }, 40, 0, 1},
+		{"undetermined", plain, func(s *Summary) { s.Final = false }, 40, 1, 0},
+		{"too early to say", plain, func(s *Summary) { s.Grade.Mark = traffic.Inconclusive }, 40, 1, 0},
+		{"contested and undetermined", fraud, func(s *Summary) { s.Final = false }, 7, 1, 0},
+	} {
+		run := perfectRun(t)
+		c.fate(first(run, c.of))
+		if r := New(run); *r.WaitMax != c.longest || *r.WaitP50 != 7 || r.Undetermined != c.undetermined || r.Unfinished != c.unended {
+			t.Errorf("%s: the longest wait is %v, with %d undetermined and %d unfinished", c.name, *r.WaitMax, r.Undetermined, r.Unfinished)
+		}
+	}
+}
+
+func TestSharesHaveTheirOwnDenominators(t *testing.T) {
+	run := perfectRun(t)
+	first(run, func(l traffic.Labels) bool { return l.Payable }).Grade.Mark = traffic.Wrong
+	first(run, func(l traffic.Labels) bool { return l.Ambiguous }).Final = false
+	first(run, fraud).Final = false
+	first(run, plain).Final = false
+	var all, uncontested, ambiguous, payable float64
+	for i := range run.Traffic.Len() {
+		q := run.Traffic.Question(i)
+		all, uncontested, ambiguous = all+1, uncontested+float64(count(!q.Contested)), ambiguous+float64(count(q.Ambiguous))
+		payable += float64(count(q.Payable))
+	}
+	r := New(run)
+	for name, c := range map[string][2]float64{
+		"wrong":        {*r.WrongShare, 1 / (all - 3)},
+		"worst class":  {*r.WrongShareWorstClass, 1 / payable},
+		"undetermined": {*r.UndeterminedShare, 1 / uncontested},
+		"contested":    {*r.ContestedUndeterminedShare, 1 / (all - uncontested - ambiguous)},
+		"ambiguous":    {*r.AmbiguousFinalShare, (ambiguous - 1) / ambiguous},
+	} {
+		if math.Abs(c[0]-c[1]) > 1e-12 {
+			t.Errorf("%s: got %v, want %v", name, c[0], c[1])
+		}
+	}
+}
+
+func TestPublish(t *testing.T) {
+	run, dir := perfectRun(t), t.TempDir()
+	files := Files{JSON: filepath.Join(dir, "report.json"), HTML: filepath.Join(dir, "report.html")}
+	run.Scenario.Expect["story_wait_p99_s"], run.Scenario.Expect["wait_p99_s"] = 1, 7
+	var table strings.Builder
+	if err := New(run).Publish(&table, files); err != nil {
+		t.Fatalf("a limit that is only reached, and one with nothing to measure, must pass: %v", err)
+	}
+	if !strings.HasSuffix(table.String(), "wait_p99_s 7\nviolations 0\n") {
+		t.Errorf("the table ends badly:\n%s", &table)
+	}
+	var keys map[string]any
+	text, _ := os.ReadFile(files.JSON)
+	if err := json.Unmarshal(text, &keys); err != nil {
+		t.Fatal(err)
+	}
+	for _, key := range append([]string{"scenario", "mode", "rules", "timeline", "record_digest"}, scenario.ExpectKeys...) {
+		if _, ok := keys[key]; !ok {
+			t.Errorf("the report lacks %s", key)
+		}
+	}
+	if keys["story_wait_p99_s"] != nil || keys["rss_mb_max"] != nil {
+		t.Error("what was not measured must be null")
+	}
+	if page, _ := os.ReadFile(files.HTML); !strings.Contains(string(page), "<polyline") || strings.Contains(string(page), "http") {
+		t.Error("the page must have charts, and load nothing")
+	}
+
+	first(run, fraud).Grade.CheaterPaid = true
+	if err := New(run).Publish(&table, Files{}); !errors.Is(err, ErrMissed) || !strings.Contains(err.Error(), "cheaters_paid") {
+		t.Errorf("a paid cheater gave %v", err)
+	}
+}
+
+func TestOrderOfSummariesDoesNotMatter(t *testing.T) {
+	run := perfectRun(t)
+	run.Summaries[3].Votes.Digest[0] = 1
+	before := New(run)
+	slices.Reverse(run.Summaries)
+	after := New(run)
+	if last := after.Timeline[len(after.Timeline)-1]; after.RecordDigest != before.RecordDigest || last.Open != 0 {
+		t.Errorf("digests %s and %s; %d open at the end", before.RecordDigest, after.RecordDigest, last.Open)
+	}
+}
+
+func TestPhases(t *testing.T) {
+	at := func(second int64) client.Moment {
+		return client.Moment{Height: uint64(second), Time: time.Unix(second, 0)}
+	}
+	votes, lastBallot := VotesOf(&client.Record{Status: client.Final, Asked: at(1), Ended: at(30), Rounds: []client.Round{
+		{Began: at(1), Ballots: []client.Ballot{{Seats: make([]client.Seat, 5), Decided: at(2)}}},
+		{Began: at(2), Proposal: &client.Proposal{At: at(4)}, Accepted: at(7), Ballots: []client.Ballot{
+			{Kind: "committee", Seats: make([]client.Seat, 5), Decided: at(7)},
+			{Kind: "appeal", Seats: make([]client.Seat, 11), Decided: at(16)},
+		}},
+	}}, 5*time.Second)
+	const s = time.Second
+	want := [...]time.Duration{retrying: s, proposing: 2 * s, voting: 3 * s, window: 10 * s, hearing: 4 * s, queueing: 9 * s}
+	if votes.Phases != want || votes.Seats != 23 || votes.Rounds != 2 || lastBallot.Unix() != 16 {
+		t.Errorf("got %+v, last ballot %v", votes, lastBallot.Unix())
+	}
+}
