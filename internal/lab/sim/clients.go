@@ -31,7 +31,8 @@ type claim struct {
 	window  window        // the latest to have opened
 	ended   uint64        // the height
 
-	wait wait
+	awaited bool
+	wait    wait
 
 	culprit string // see diagnosis
 }

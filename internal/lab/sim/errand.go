@@ -25,16 +25,23 @@ type errand struct {
 
 func (cs *clients) submit(c *claim) {
 	ask := record.Request{Kind: record.Ask, App: insurer, Key: c.Key, Subject: c.Policy.ID, Body: c.Args}
-	cs.try(c.Node, &errand{claim: c, request: ask, then: func(acknowledged bool, node int) {
-		if c.summary.Refused = !acknowledged; acknowledged {
-			c.summary.Acked = cs.now
+	// A claim that was refused counts as such even if its resend gets in, but its end is still owed.
+	await := func(acknowledged bool, node int) {
+		if acknowledged && !c.awaited {
+			c.awaited = true
 			cs.planReads(c, false)
 			cs.waitAt(c, node, cs.now)
 			cs.look(c)
 		}
+	}
+	cs.try(c.Node, &errand{claim: c, request: ask, then: func(acknowledged bool, node int) {
+		if c.summary.Refused = !acknowledged; acknowledged {
+			c.summary.Acked = cs.now
+		}
+		await(acknowledged, node)
 	}})
 	if c.Resend {
-		cs.after(c.ResendAfter, func() { cs.try(c.ResendNode, &errand{claim: c, request: ask, then: func(bool, int) {}}) })
+		cs.after(c.ResendAfter, func() { cs.try(c.ResendNode, &errand{claim: c, request: ask, then: await}) })
 	}
 }
 

@@ -26,7 +26,7 @@ func (cs *clients) look(c *claim) {
 	w := &c.wait
 	over := c.ended > 0 && cs.log.sealed(c.ended)
 	accepted := c.ended == 0 && c.shown.Status == check.Accepted && (c.summary.Accepted == 0 || w.window != c.window)
-	if c.summary.Acked == 0 || c.summary.Ended > 0 || !over && !accepted {
+	if !c.awaited || c.summary.Ended > 0 || !over && !accepted {
 		return
 	}
 	if waited := cs.now - w.sent; waited >= cs.hold() {

@@ -125,7 +125,7 @@ func TestAnOverloadedNetworkRefuses(t *testing.T) {
 duration: 20s
 cluster: {validators: 10}
 policies: {count: 50, places: 10}
-load: {rate: 40}
+load: {rate: 40, resend: 0.5}
 models: {slots: 12}`), options("ladder"))
 	if *r.RefusedShare == 0 {
 		t.Error("nothing was refused")
