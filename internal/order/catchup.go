@@ -59,9 +59,8 @@ func (g *gossip) peerAbove(height int64) *peer {
 func (g *gossip) fetch(p *peer) bool {
 	g.mu.Lock()
 	from := g.at.height
-	p.asking = from
+	p.request(kindWant, position{height: from})
 	g.mu.Unlock()
-	signal(p.wake)
 	for reached := from; ; {
 		select {
 		case <-p.link.Done():

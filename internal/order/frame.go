@@ -16,6 +16,7 @@ const (
 	kindStatus   kind = iota + 1 // where the sender is; the body is one byte, 1 if its round has begun
 	kindProposal                 // a signed proposal
 	kindPart                     // one part of the proposed block
+	kindPull                     // asks for the parts of this round's block
 	kindVote                     // a prevote or precommit
 	kindPolka                    // prevotes of two thirds for one block
 	kindWant                     // asks for decided blocks from this height on

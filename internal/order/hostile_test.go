@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	abci "github.com/cometbft/cometbft/abci/types"
 	cmted "github.com/cometbft/cometbft/crypto/ed25519"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sm "github.com/cometbft/cometbft/state"
@@ -18,7 +19,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
 
-// A liar holds some members' keys, and is the only peer of one honest node.
+// A liar holds the other members' keys, and is the only peer of one honest node.
 type liar struct {
 	*cluster
 	victim *Comet
@@ -28,7 +29,7 @@ type liar struct {
 	state  sm.State
 }
 
-// newLiar picks a victim that proposes in none of the first three rounds.
+// newLiar plays the first proposer, and picks the last as its victim.
 func newLiar(t testing.TB) *liar {
 	c := newCluster(t, 4)
 	r := newRoster(c.configs[0])
@@ -104,6 +105,41 @@ func TestALaggardTakesOnlyProvenBlocks(t *testing.T) {
 		t.Fatal(err)
 	}
 	l.find(l.victim.cfg.Self, "true")
+}
+
+func (l *liar) proposal(block types.BlockID) []byte {
+	p := types.NewProposal(1, 0, -1, block).ToProto()
+	p.Signature = ed25519.Sign(l.configs[l.self].Key, types.ProposalSignBytes(l.state.ChainID, p))
+	return encode(p)
+}
+
+func TestABlockThatOnePeerWithholdsIsPulledFromAnother(t *testing.T) {
+	t.Parallel()
+	l := newLiar(t)
+	other, g := &peer{link: &mesh.Link{}}, l.victim.gossip
+	g.mu.Lock()
+	g.peers = append(g.peers, other)
+	g.mu.Unlock()
+	_, block := l.makeBlock("withheld")
+	if err := l.tell(kindProposal, position{height: 1}, l.proposal(block)); err != nil {
+		t.Fatal(err)
+	}
+	l.await("the pull", func() bool {
+		frames, _ := g.outgoing(other)
+		return len(frames) == 1 && frame(frames[0]).kind() == kindPull
+	})
+}
+
+func TestABlockMustNameItsRealProposer(t *testing.T) {
+	t.Parallel()
+	l := newLiar(t)
+	l.stop(l.victim.cfg.Self) // The app may then read consensus from here.
+	for member, key := range l.victim.roster.keys {
+		answer, _ := (&app{Comet: l.victim}).ProcessProposal(t.Context(), &abci.RequestProcessProposal{ProposerAddress: key.Address()})
+		if answer.IsAccepted() != (member == l.self) {
+			t.Errorf("in the turn of %d, a block naming %d gets %v", l.self, member, answer.Status)
+		}
+	}
 }
 
 func TestADoubleVoterCannotHideAPolka(t *testing.T) {
@@ -213,11 +249,9 @@ func FuzzFrames(f *testing.F) {
 	l := newLiar(f)
 	parts, commit := l.decide("entry")
 	part, _ := parts.GetPart(0).ToProto()
-	proposal := types.NewProposal(1, 0, -1, commit.BlockID).ToProto()
-	proposal.Signature = ed25519.Sign(l.configs[l.self].Key, types.ProposalSignBytes(l.state.ChainID, proposal))
 	commit.Round++ // So that the victim stays at the height being fuzzed.
 	f.Add(byte(kindStatus), []byte{1})
-	f.Add(byte(kindProposal), encode(proposal))
+	f.Add(byte(kindProposal), l.proposal(commit.BlockID))
 	f.Add(byte(kindPart), encode(part))
 	f.Add(byte(kindVote), encode(l.vote(1, cmtproto.PrevoteType, commit.BlockID).ToProto()))
 	f.Add(byte(kindPolka), polkaFrame(l.votes(3, cmtproto.PrecommitType, commit.BlockID)).body())

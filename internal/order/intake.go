@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cometbft/cometbft/p2p"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -31,7 +32,7 @@ func (g *gossip) admit(p *peer, f frame) error {
 	case kindVote:
 		return g.admitVote(f)
 	case kindProposal:
-		return g.admitProposal(f)
+		return g.admitProposal(p, f)
 	case kindPart:
 		return g.admitPart(f)
 	case kindPolka:
@@ -86,7 +87,7 @@ func (g *gossip) addVote(message *cmtproto.Vote, at position) error {
 	return err
 }
 
-func (g *gossip) admitProposal(f frame) error {
+func (g *gossip) admitProposal(p *peer, f frame) error {
 	var message cmtproto.Proposal
 	if err := message.Unmarshal(f.body()); err != nil {
 		return err
@@ -107,12 +108,25 @@ func (g *gossip) admitProposal(f frame) error {
 		g.open.parts[at.round] = types.NewPartSetFromHeader(header)
 		// Encoded afresh, so that a relay cannot pad what we pass on.
 		g.shelve(newFrame(kindProposal, at, encode(&message)))
+		p.request(kindPull, at)
 	}
 	g.mu.Unlock()
 	if !first {
 		return nil
 	}
+	time.AfterFunc(g.progress.get().proposeLimit/2, func() { g.pullFromAll(at) })
 	return g.consensus.SetProposal(proposal, fromPeer)
+}
+
+// pullFromAll asks every peer for a block that is still incomplete.
+func (g *gossip) pullFromAll(at position) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.at == at && !g.open.parts[at.round].IsComplete() {
+		for _, p := range g.peers {
+			p.request(kindPull, at)
+		}
+	}
 }
 
 // admitPart passes a part on without waiting for the rest of its block.

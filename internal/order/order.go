@@ -1,9 +1,11 @@
 // Package order is the log: one sequence of opaque entries on which all
 // honest validators agree while fewer than a third of them are faulty.
 //
-// It embeds CometBFT, with every validator voting, and is the only package
-// that knows so. The log holds no application state. A reader takes blocks at
-// its own pace and may read old ones again, so consensus never waits for it.
+// It embeds CometBFT's consensus, with every validator voting, and is the only
+// package that knows so. See Comet for the parts around it.
+//
+// The log holds no application state. A reader takes blocks at its own pace and
+// may read old ones again, so consensus never waits for it.
 package order
 
 import (
@@ -68,7 +70,8 @@ type Member struct {
 }
 
 // Config describes one validator's part in the log. Network, Genesis, Pace
-// and the members' keys must be the same on every validator.
+// and the members' keys must be the same on every validator. Choose Network and
+// Genesis after the members: they shuffle the proposers and the peer graph.
 type Config struct {
 	// Dir holds everything that the log writes. It may be lost or rolled back.
 	// Call Found on it once, before the network first starts.
@@ -92,9 +95,8 @@ type Config struct {
 	// Logger may be nil.
 	Logger *slog.Logger
 
-	// Check, if set, decides whether to pass on and propose an entry that a
-	// peer sent. It is called concurrently, at most about once per entry, and
-	// must depend on the entry alone. It does not filter blocks.
+	// Check, if set, decides whether to propose an entry that a
+	// peer offered. It is called concurrently, and does not filter blocks.
 	Check func(entry []byte) error
 
 	// Clock, if set, stamps this validator's votes in place of time.Now.

@@ -37,11 +37,12 @@ func (m moment) halted() bool {
 // votes twice, and the time that recent votes took shows the size, the
 // distances and the load all at once.
 type progress struct {
-	config *config.ConsensusConfig // read and written on consensus's goroutine only
-	floor  time.Duration
-	voting time.Duration // a moving average, from our prevote to a quorum of precommits
-	voted  time.Time
-	slack  time.Duration // grows when a block was still arriving at the timeout
+	config  *config.ConsensusConfig // read and written on consensus's goroutine only
+	floor   time.Duration
+	voting  time.Duration // a moving average, from our prevote to a quorum of precommits
+	voted   time.Time
+	awaited time.Time     // when this round began to wait for its block
+	slack   time.Duration // follows the slowest recent block, from awaited to whole
 
 	mu  sync.Mutex
 	now moment
@@ -70,12 +71,15 @@ func (p *progress) advance(rs *cstypes.RoundState, absent func(turn int64) bool)
 	switch {
 	case step == cstypes.RoundStepNewHeight:
 		p.voted = time.Time{}
-		p.slack -= p.slack / 16
+		p.slack -= p.slack / 8
 	case step == cstypes.RoundStepPrevote && !rs.TriggeredTimeoutPrecommit:
 		p.voted = time.Now()
-		if rs.Proposal != nil && rs.ProposalBlock == nil {
-			p.slack = min(2*p.slack+p.floor, 2*(p.floor+2*p.voting))
+		if rs.Proposal != nil && p.now.step == cstypes.RoundStepPropose {
+			// The cap bounds what proposers gain by dawdling.
+			p.slack = max(p.slack, min(3*time.Since(p.awaited)/2, 3*(p.floor+2*p.voting)))
 		}
+	case step == cstypes.RoundStepPropose:
+		p.awaited = time.Now()
 	case !p.voted.IsZero() && (step == cstypes.RoundStepCommit || rs.TriggeredTimeoutPrecommit):
 		// The cap keeps one pause or partition from slowing the blocks after it.
 		p.voting += (min(time.Since(p.voted), 4*p.voting+p.floor, 3*time.Second) - p.voting) / 8
