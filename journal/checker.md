@@ -1,0 +1,50 @@
+# Checking a run that is too large to gather
+
+**The problem.** A full `peak` run has 270,000 questions. In `smoke`, one question left 1.5 kB of history, before its
+vote record, so `peak` would leave some 400 MB of history alone, on 50 machines. The merged files may take 50 MB.
+
+## Extremes, not a search
+
+A general linearizability checker such as porcupine needs the whole history in one place, and searches it. We did not
+try one, because a status is a register that only grows: it went backward exactly if some request that showed a stage
+was sent after some reply that showed a later one. So the checker keeps, for each stage, the first reply and the last
+request. They can be gathered in any order, and the two that conflict are the smallest evidence there is.
+
+The same holds along a contract. Sorted by position, each outcome need only be held against the one ahead of it that was
+last seen open.
+
+Measured with `go test ./internal/lab/check -bench Question`: 38 µs for a question with 5 events and 39 votes, on a
+machine that was busy with other work. Records are checked outside the lock, so that part runs on all cores.
+
+## Shard by question
+
+Every request about one question comes from one machine. That puts promises 1 and 2, and the status half of 3, on one
+monotonic clock with no allowance at all. Sharding by contract would do the same for the order on a contract, but the
+busiest contract has 5% of the traffic, where a fiftieth of the machines should have 2%. So only that order crosses
+machines, with a stated allowance, and it is checked by height as well.
+
+A shard's part was 72 kB for 653 questions, 110 bytes each. At that rate `peak` is 30 MB.
+
+## Whose word counts
+
+Dropping all that a deceiver said would hide the one failure that matters, a client that believed it. Keeping all of it
+would blame the network for every "pending" that a liar makes up. So an acknowledgement or a result counts if the client
+believed it, whoever sent it; a status without a proof counts only from nodes that do not deceive.
+
+## The ladder in a record is the hall's own claim
+
+Recounting against it alone would pass a hall that computed its bars wrongly. The checker therefore has floors of its
+own: 60%, the honest share of promise 4, and for audits the chance of a false pass, in floating point where the hall
+uses integers. Payouts are replayed from Go restatements of the four examples, and not by their CEL.
+
+## Comparing nodes
+
+Sealed roots would show that the halls agreed, but not that each node still holds and serves every result, which is what
+a wipe or a rollback puts at risk. So each honest node's history is read through its API and digested, with a mark every
+512 results to locate a difference.
+
+## Not checked
+
+- That seats are the ones that the seal drew. That would need the draw's code a second time.
+- The 0.02 risk of ordinary ballots, which rules that accept early relax on purpose.
+- The truth of a record against the log's own bytes. Honest nodes are compared by each record's digest.
