@@ -28,7 +28,7 @@ const validators = 4
 // A story writes a log for one replica. Its validators sign seals and never
 // propose, so every question ends undetermined, which is ending enough here.
 type story struct {
-	*testing.T
+	testing.TB
 	*Replica
 	network record.Network
 	genesis *home.Genesis
@@ -39,9 +39,9 @@ type story struct {
 	roots   map[uint64]record.Digest
 }
 
-func begin(t *testing.T) *story {
+func begin(t testing.TB) *story {
 	rules, _ := hall.RulesNamed("plain")
-	s := &story{T: t, disk: vfs.NewCrashableMem(), roots: map[uint64]record.Digest{}}
+	s := &story{TB: t, disk: vfs.NewCrashableMem(), roots: map[uint64]record.Digest{}}
 	s.genesis = &home.Genesis{Hall: hall.DefaultConfig(make([]hall.Member, validators), rules), CheckpointEvery: 5 * time.Second}
 	s.genesis.Hall.MaxRounds = 1
 	s.genesis.Seal, s.secrets, _ = seal.Deal(validators, rand.NewChaCha8([32]byte{}))
@@ -53,10 +53,13 @@ func begin(t *testing.T) *story {
 	s.Replica = s.open(s.disk)
 	s.block(s.carry(
 		s.request(record.Publish, "", "", string(examples.Source("port_closure"))),
-		s.request(record.Create, "", "port_closure", `[{"id": "p", "params": {"sites": ["http://a.example", "http://b.example"],
-			"place": "kessa", "threshold_hours": 48, "payout": 1, "cover": 9}}]`),
+		s.request(record.Create, "", "port_closure", "["+policy("p")+"]"),
 	))
 	return s
+}
+
+func policy(id string) string {
+	return `{"id": "` + id + `", "params": {"sites": ["http://a.example", "http://b.example"], "place": "kessa", "threshold_hours": 48, "payout": 1, "cover": 9}}`
 }
 
 func (s *story) must(err error) {
@@ -104,10 +107,15 @@ func (s *story) shares() (entries [][]byte) {
 	return entries
 }
 
-func (s *story) block(entries ...[]byte) Applied {
+func (s *story) next(entries ...[]byte) order.Block {
 	height := len(s.log) + 1
-	s.log = append(s.log, order.Block{Height: uint64(height), Time: time.Unix(int64(height), 0), Proposer: height % validators, Entries: entries})
-	applied, err := s.Apply(s.Inspect(s.log[height-1]))
+	return order.Block{Height: uint64(height), Time: time.Unix(int64(height), 0), Proposer: height % validators, Entries: entries}
+}
+
+func (s *story) block(entries ...[]byte) Applied {
+	block := s.next(entries...)
+	s.log = append(s.log, block)
+	applied, err := s.Apply(s.Inspect(block))
 	s.must(err)
 	if applied.Sign != nil {
 		s.roots[applied.Sign.Height] = applied.Sign.Root
