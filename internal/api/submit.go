@@ -104,6 +104,13 @@ func (s *server) submit(ctx context.Context, r *record.Request) (*client.Receipt
 
 // vet keeps off the log what the hall would refuse.
 func (s *server) vet(ctx context.Context, r *record.Request) error {
+	if r.Kind == record.Publish || r.Kind == record.Create {
+		done, err := s.costly(ctx)
+		if err != nil {
+			return err
+		}
+		defer done()
+	}
 	var refusal *hall.Refusal
 	err := s.readSurely(ctx, func(h *hall.Hall) (sure bool) {
 		refusal = h.Vet(r)

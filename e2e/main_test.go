@@ -1,0 +1,162 @@
+// Package e2e tests Tallyhall from outside, on real validator processes that
+// read the simulated world over HTTP. It is skipped by go test -short.
+package e2e
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/examples"
+	"github.com/tallyhall/tallyhall/internal/explain"
+	"github.com/tallyhall/tallyhall/internal/lab/dev"
+	"github.com/tallyhall/tallyhall/internal/lab/world"
+	"github.com/tallyhall/tallyhall/internal/lab/world/server"
+)
+
+// patience only stops a test that hangs. No test here is about speed.
+const patience = 4 * time.Minute
+
+var program string // the tallyhall binary
+
+func TestMain(m *testing.M) {
+	if flag.Parse(); testing.Short() {
+		return
+	}
+	dir, err := os.MkdirTemp("", "tallyhall-e2e")
+	if err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(dir)
+	program = filepath.Join(dir, "tallyhall")
+	if out, err := exec.Command("go", "build", "-o", program, "../cmd/tallyhall").CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("%v\n%s", err, out))
+	}
+	m.Run()
+}
+
+// A lab is one test's use of a running cluster.
+type lab struct {
+	*testing.T
+	*dev.Dev
+	ctx context.Context
+}
+
+func start(t *testing.T, rules string) *dev.Dev {
+	d, err := dev.Start(t.Context(), dev.Options{
+		Dir: t.TempDir(), Rules: rules, Program: program, AppealWindow: 8 * time.Second, CheckpointEvery: 5 * time.Second,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(d.Stop)
+	return d
+}
+
+// together runs stories side by side on one cluster. They spend their time
+// waiting, so t.Parallel's limit of one to a core would only slow them.
+func together(t *testing.T, d *dev.Dev, stories map[string]func(lab)) {
+	var running sync.WaitGroup
+	for name, story := range stories {
+		running.Go(func() {
+			t.Run(name, func(t *testing.T) {
+				ctx, cancel := context.WithTimeout(t.Context(), patience)
+				defer cancel()
+				story(lab{t, d, ctx})
+			})
+		})
+	}
+	running.Wait()
+}
+
+func (l lab) check(err error) {
+	l.Helper()
+	if err != nil {
+		l.Fatal(err)
+	}
+}
+
+// publishVariant publishes port_closure under another name, with some of its text replaced.
+func (l lab) publishVariant(name string, oldNew ...string) {
+	l.Helper()
+	source := strings.NewReplacer(append(oldNew, "name: port_closure", "name: "+name)...).Replace(string(examples.Source("port_closure")))
+	_, err := l.Client.Publish(l.ctx, []byte(source))
+	l.check(err)
+}
+
+// policy describes cover of 150 on a place, which pays 100 a claim.
+func (l lab) policy(id, place, terms string) client.Policy {
+	sites, _ := json.Marshal(l.Info.Sites)
+	return client.Policy{ID: id, Params: fmt.Appendf(nil, `{"sites":%s,"place":%q,"payout":100,"cover":150,%s}`, sites, place, terms)}
+}
+
+// insurePort makes a contract, named after its port, with a threshold of 48 hours.
+func (l lab) insurePort(template, port string) {
+	l.Helper()
+	l.check(l.Client.Create(l.ctx, template, l.policy(port, port, `"threshold_hours":48`)))
+}
+
+// report posts news, and returns once no validator can see the old pages.
+func (l lab) report(stories ...server.Story) {
+	l.Helper()
+	for _, story := range stories {
+		l.check(l.World.Post(story))
+	}
+	time.Sleep(world.Dev(1).Scenario().Web.StaleUpTo)
+}
+
+func closure(port, incident string, hours float64) server.Story {
+	return server.Story{Place: port, Incident: incident, Facts: &server.Facts{Hours: hours}}
+}
+
+func (l lab) ask(contract, incident string) string {
+	l.Helper()
+	q, err := l.Client.Ask(l.ctx, contract, contract+"/"+incident, fmt.Appendf(nil, `{"incident":%q}`, incident))
+	l.check(err)
+	return q.ID
+}
+
+// wait returns a question and its record, whether or not it is undetermined.
+// If the test fails, it shows their story.
+func (l lab) wait(id string, until client.Until) (*client.Question, *client.Record) {
+	l.Helper()
+	q, err := l.Client.Wait(l.ctx, id, until)
+	if q == nil {
+		l.Fatalf("waiting for %s: %v", id, err)
+	}
+	record, err := l.Client.Record(l.ctx, id)
+	l.check(err)
+	l.Cleanup(func() {
+		if l.Failed() {
+			explain.Story(l.Output(), record)
+		}
+	})
+	return q, record
+}
+
+func (l lab) expectFinal(id string, award, paid int64) (*client.Question, *client.Record) {
+	l.Helper()
+	q, record := l.wait(id, client.UntilFinal)
+	if q.Status != client.Final || q.Award != award || q.Paid != paid {
+		l.Errorf("got %s; want final, award %d, paid %d", explain.Status(q), award, paid)
+	}
+	return q, record
+}
+
+func (l lab) expectState(contract, want string) {
+	l.Helper()
+	c, err := l.Client.Contract(l.ctx, contract)
+	l.check(err)
+	if string(c.State) != want {
+		l.Errorf("the state of %s is %s, want %s", contract, c.State, want)
+	}
+}
