@@ -98,13 +98,14 @@ func (c *courier) offer(now moment, txs []waiting, before map[txID]int64) (after
 func (c *courier) routeAt(turn int64) *route { return c.routes[c.roster.proposer(turn)] }
 
 // absent reports whether a turn's proposer has left a question unanswered for
-// longer than a proposal may take.
+// longer than a round may take. That grows with each round, so a network that is
+// merely slow soon stops passing over live proposers.
 func (c *courier) absent(turn int64) bool {
 	r := c.routeAt(turn)
 	if r == nil {
 		return false
 	}
-	limit := c.progress.get().proposeLimit
+	limit := c.progress.get().roundLimit
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return !r.asked.IsZero() && time.Since(r.asked) > limit

@@ -20,7 +20,7 @@ type gossip struct {
 	*Comet
 	seed maphash.Seed
 	// intake is held while a message is admitted and handed to consensus, so
-	// that no part can overtake its proposal.
+	// that no part can overtake its proposal. It also guards the part sets.
 	intake sync.Mutex
 
 	// Consensus takes mu while holding its own lock, so never call it under mu.

@@ -120,6 +120,8 @@ func (g *gossip) admitProposal(p *peer, f frame) error {
 
 // pullFromAll asks every peer for a block that is still incomplete.
 func (g *gossip) pullFromAll(at position) {
+	g.intake.Lock()
+	defer g.intake.Unlock()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.at == at && !g.open.parts[at.round].IsComplete() {

@@ -1,0 +1,52 @@
+# Restarts: never sign twice, even from an old disk
+
+**Problem.** A third of liars plus one honest node that signs twice can fork the log. A record of the last signature
+stops that only while the disk is current, and an old disk looks intact.
+
+**A crash.** Blocks, consensus's notes on the open height, and the last signature share one Pebble log. It is synced
+before a signed message leaves the node, and at no other time. The newest block may therefore be lost, even everywhere
+at once, but two thirds have durably locked on it and decide it again. Readers see only that `Head` stepped back.
+
+**An old or empty disk.** A starting node offers a signed nonce, and signs only above the block that holds it. Until
+then it follows the log and relays votes. If the earlier run is still alive, it reads the same block and stops with
+`ErrDisplaced`, so twins hand over at one height and never overlap. A nonce names the newest block that its maker had
+seen, so replaying an old one displaces nobody.
+
+**The exception.** When a third are waiting for their nonces, no block can come. A node may then sign at *one* height,
+if all of these hold:
+
+1. the round has stood still for a second beyond its timeouts, or the height for 20 s;
+2. over two thirds of the validators, asked directly since then, say that they are at that same height;
+3. its disk remembers signing something;
+4. no peer has shown it a vote under its own key, at that height, that the disk does not remember.
+
+**During the exception, a node with a rolled-back disk, or a twin with a copied one, counts toward the faulty third.**
+An empty disk never gets it, so a log that needs a wiped node's vote stays halted until an intact node returns.
+
+**The first start** looks like a wiped disk, so founding calls `order.Found`, which leaves a mark. The mark replaces
+conditions 1 and 3, for height 1 only. A disk restored to its founding image is thus as good as empty on any log that
+has begun. The cost: a validator that has never voted cannot help revive a halted log.
+
+**Options not taken.** Waiting a fixed time before signing trusts a clock. Allowing the exception only at the height
+where the disk left off is narrower, but halts for good when a node that has been down for long returns to complete a
+quorum. CometBFT asks for each vote once, so merely refusing to sign would leave the round stuck after the exception
+opens; the signer keeps the refused votes and casts them then.
+
+**Measured** in one process with disks in memory, on a shared machine:
+
+| event | until an entry is on the log, or as said |
+|---|---|
+| all 4 lose power amid the votes (5 times) | 1.4 s four times, 2.8 s once |
+| all 40 lose power | 2.8 s |
+| 1 of 40 is wiped, 227 small blocks behind | 0.9 s until it may vote |
+| 2 against 2 heals after 3 s of silence | 0.4 s |
+| 2 of 7 rejoin after 3 s of silence | 0.2 s |
+
+The tests in `internal/order/restart_test.go` drop none, some or all of the unsynced writes, and fail if a key ever
+votes two ways. They crash at random instants, not at each write, and have not met real power loss. A failed sync
+stops the log with the disk's error. A failure to create Pebble's next log file ends the whole process instead, with
+an unclear message.
+
+**Not built: pruning.** Blocks are keyed by height, so pruning is one range deletion below the hall's oldest kept
+checkpoint. Joining needs one block and its commit, since the rest of consensus's state follows from those, and a hall
+snapshot for that height that is checked against a seal.
