@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"runtime/debug"
+	"runtime/metrics"
 	"runtime/pprof"
 	"time"
 
@@ -67,9 +69,7 @@ func simulate(cmd *cobra.Command, flags *scenarioFlags, options sim.Options) err
 	}
 	options.History = history
 	if os.Getenv("GOGC")+os.Getenv("GOMEMLIMIT") == "" {
-		// Collect seldom in a small run, and as often as it takes in a large one.
-		debug.SetGCPercent(200)
-		debug.SetMemoryLimit(6 << 30)
+		go paceCollector(cmd.Context())
 	}
 
 	result, err := sim.Run(cmd.Context(), s, options)
@@ -106,4 +106,16 @@ func profileCPU(name string) (stop func(), _ error) {
 		pprof.StopCPUProfile()
 		file.Close()
 	}, nil
+}
+
+// paceCollector collects garbage seldom in a small run, and often enough to
+// keep a large one in 7 GB. The limit gives way to a run that needs more, which
+// would otherwise spend all its time collecting.
+func paceCollector(ctx context.Context) {
+	debug.SetGCPercent(200)
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for tick := time.Tick(100 * time.Millisecond); ctx.Err() == nil; <-tick {
+		metrics.Read(live)
+		debug.SetMemoryLimit(max(7e9, int64(live[0].Value.Uint64())*3/2))
+	}
 }
