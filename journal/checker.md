@@ -37,6 +37,11 @@ Recounting against it alone would pass a hall that computed its bars wrongly. Th
 own: 60%, the honest share of promise 4, and for audits the chance of a false pass, in floating point where the hall
 uses integers. Payouts are replayed from Go restatements of the four examples, and not by their CEL.
 
+A wrong guess: that an early acceptance could be recounted on the first five seats, or on the ladder's first rung. Under
+`accept-early`, `worst` at 60 validators gave violations both ways (121 the second way), because a divided ballot drops
+its narrow rungs from its record. Under those rules alone, the checker now accepts a majority of any first seats, from five
+up, that keeps promise 4. That is weaker than knowing the rung. All other rules need a passed committee.
+
 ## Comparing nodes
 
 Sealed roots would show that the halls agreed, but not that each node still holds and serves every result, which is what

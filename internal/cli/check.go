@@ -102,7 +102,8 @@ func (f *checkFlags) setup(ctx context.Context, nodes *client.Client) (setup che
 		if err != nil {
 			return setup, err
 		}
-		setup.Validators, setup.Committee, setup.Plain = status.Validators, status.Committee, status.Rules == "plain"
+		setup.Follow(status.Rules)
+		setup.Validators, setup.Committee = status.Validators, status.Committee
 		setup.MaxRounds, setup.MaxAppeals = status.MaxRounds, status.MaxAppeals
 		setup.AppealWindow = time.Duration(status.AppealWindowS * float64(time.Second)).Round(time.Microsecond)
 	}

@@ -128,7 +128,10 @@ func (s *shard) play(ctx context.Context) *Part {
 
 	s.say("checking the records, and comparing the honest nodes")
 	s.settle(ctx, deadline)
-	part := &Part{Shard: s.Shard, Shards: s.shards, Scenario: s.Scenario.YAML(), Rules: s.Rules, Network: s.cluster.Network.String(), MaxRounds: s.cluster.Genesis.Hall.MaxRounds}
+	part := &Part{
+		Shard: s.Shard, Shards: s.shards, Network: s.cluster.Network.String(),
+		Scenario: s.Scenario.YAML(), Rules: s.Rules, MaxRounds: s.cluster.Genesis.Hall.MaxRounds,
+	}
 	part.World, part.Usage = s.worldStats(ctx), meter.usage(ctx, load)
 	part.Summaries = s.examineRecords(ctx, load.askers)
 	s.examineNodes(ctx)

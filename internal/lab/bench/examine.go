@@ -28,7 +28,7 @@ func (s *shard) settle(ctx context.Context, deadline time.Time) {
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	nodes := s.plainClient()
+	nodes := s.newClient(nil)
 	var waiting sync.WaitGroup
 	for _, node := range s.cluster.Nodes {
 		if s.honest(node.Index) {
@@ -47,15 +47,6 @@ func (s *shard) settle(ctx context.Context, deadline time.Time) {
 		}
 	}
 	waiting.Wait()
-}
-
-// plainClient knows every node by its index, and leaves no history.
-func (s *shard) plainClient() *client.Client {
-	nodes, err := client.New(s.clients)
-	if err != nil {
-		panic(fmt.Sprintf("bench: a network that we founded must suit its client: %v", err))
-	}
-	return nodes
 }
 
 // examineRecords checks the record of each of this shard's questions, and completes their summaries.
@@ -109,7 +100,7 @@ func (s *shard) score(summary *report.Summary, a *asker, r *client.Record) {
 func (s *shard) examineNodes(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, recoveryLimit+time.Duration(s.traffic.Len())*time.Millisecond/2)
 	defer cancel()
-	nodes := s.plainClient()
+	nodes := s.newClient(nil)
 	var examining sync.WaitGroup
 	for _, node := range s.cluster.Nodes {
 		if s.honest(node.Index) {

@@ -55,13 +55,8 @@ type errand struct {
 type errandKey struct{}
 
 func (s *shard) newLoad() *load {
-	l, config := &load{shard: s}, s.clients
-	config.Observe = func(ctx context.Context, x client.Exchange) { ctx.Value(errandKey{}).(errand).observe(x) }
-	var err error
-	if l.client, err = client.New(config); err != nil {
-		panic(fmt.Sprintf("bench: a network that we founded must suit its client: %v", err))
-	}
-	return l
+	observe := func(ctx context.Context, x client.Exchange) { ctx.Value(errandKey{}).(errand).observe(x) }
+	return &load{shard: s, client: s.newClient(observe)}
 }
 
 // run returns when every client is done, or ctx has ended.
@@ -98,7 +93,7 @@ func (a *asker) update(change func(*report.Summary)) {
 	change(&a.summary)
 }
 
-// stamp rounds up to the millisecond, which halves the size of a shard's file.
+// stamp rounds up to the millisecond, so that it is never 0, and packs well.
 func stamp(d time.Duration) time.Duration { return d.Truncate(time.Millisecond) + time.Millisecond }
 
 func (a *asker) ask() {

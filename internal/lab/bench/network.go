@@ -28,7 +28,7 @@ import (
 
 // linger is how long a shard's validators outlast the final meeting, so that
 // the others can still read that it took place.
-const linger = 5 * time.Second
+const linger = 10 * time.Second
 
 // A network is all that a shard starts, and its ways to reach the validators.
 type network struct {
@@ -233,6 +233,17 @@ func (s *shard) connect(plan cluster.Plan) error {
 	return nil
 }
 
+// newClient returns a client that knows every node by its index, and checks proofs.
+func (s *shard) newClient(observe func(context.Context, client.Exchange)) *client.Client {
+	config := s.clients
+	config.Observe = observe
+	c, err := client.New(config)
+	if err != nil {
+		panic(fmt.Sprintf("bench: a network that we founded must suit its client: %v", err))
+	}
+	return c
+}
+
 func (s *shard) createPolicies(ctx context.Context) error {
 	policies, appellants := map[string][]client.Policy{}, liar.Appellants(s.Scenario)
 	for i := s.Shard; i < len(s.traffic.Policies); i += s.shards {
@@ -267,16 +278,18 @@ func (s *shard) meet(ctx context.Context, stage string) error {
 	if err != nil {
 		return fmt.Errorf("tell the other shards that this one is %s: %w", stage, err)
 	}
+	var waiting errgroup.Group // side by side, since each read waits for the log
 	for other := range s.shards {
-		err := retry(ctx, func() error {
-			_, err := s.witness.Contract(ctx, flag(other))
-			return err
+		waiting.Go(func() error {
+			return retry(ctx, func() error {
+				if _, err := s.witness.Contract(ctx, flag(other)); err != nil {
+					return fmt.Errorf("shard %d was not %s in time: %w", other, stage, err)
+				}
+				return nil
+			})
 		})
-		if err != nil {
-			return fmt.Errorf("shard %d was not %s in time: %w", other, stage, err)
-		}
 	}
-	return nil
+	return waiting.Wait()
 }
 
 func (s *shard) meetOrNote(ctx context.Context, stage string, by time.Time) {

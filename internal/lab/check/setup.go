@@ -25,10 +25,12 @@ import (
 
 // A Setup is what the checker knows about a run besides its history.
 type Setup struct {
-	Validators int  `json:"validators"`
-	Committee  int  `json:"committee"`
-	MaxRounds  int  `json:"max_rounds"` // the bound that the network declares
-	Plain      bool `json:"plain"`      // the rules promise only a majority, and no audit
+	Validators int `json:"validators"`
+	Committee  int `json:"committee"`
+	MaxRounds  int `json:"max_rounds"` // the bound that the network declares
+
+	Plain        bool `json:"plain"`         // the rules promise only a majority, and no audit
+	AcceptsEarly bool `json:"accepts_early"` // they accept at a majority, and reach the bar before the end
 
 	MaxAppeals   int           `json:"max_appeals"`
 	AppealWindow time.Duration `json:"appeal_window_ns"`
@@ -52,9 +54,10 @@ type Policy struct {
 func SetupFor(s *scenario.Scenario, t *traffic.Traffic, rules string, maxRounds int) Setup {
 	setup := Setup{
 		Validators: s.Cluster.Validators, Committee: s.Cluster.Committee, AppealWindow: s.Cluster.AppealWindow,
-		MaxAppeals: s.Cluster.MaxAppeals, Deadline: s.Duration + s.Drain, MaxRounds: maxRounds, Plain: rules == "plain",
+		MaxAppeals: s.Cluster.MaxAppeals, Deadline: s.Duration + s.Drain, MaxRounds: maxRounds,
 		Liars: map[int]scenario.Behaviour{}, Contracts: make(map[string]Policy, len(t.Policies)),
 	}
+	setup.Follow(rules)
 	for v, role := range s.Cast() {
 		if role.Liar != scenario.Honest {
 			setup.Liars[v] = role.Liar
@@ -64,6 +67,12 @@ func SetupFor(s *scenario.Scenario, t *traffic.Traffic, rules string, maxRounds 
 		setup.Contracts[p.ID] = Policy{p.Template, p.Params}
 	}
 	return setup
+}
+
+// Follow relaxes the checks that the named rules do not promise. Rules that are
+// not known here get every check.
+func (s *Setup) Follow(rules string) {
+	s.Plain, s.AcceptsEarly = rules == "plain", rules == "accept-early"
 }
 
 // A Rule names one thing that is checked.

@@ -111,10 +111,24 @@ func (x *examination) checkVotes(round *client.Round, b *client.Ballot) {
 }
 
 // A tally counts the first seats of a ballot, as they stood at some height.
-type tally struct{ agree, liars, honestAgree int }
+type tally struct{ seats, agree, liars, honestAgree int }
 
-func (x *examination) tally(seats []client.Seat, height uint64) (t tally) {
-	for i := range seats {
+func (t tally) String() string {
+	return fmt.Sprintf("%d of %d seats agreeing, among them %d of the %d honest ones", t.agree, t.seats, t.honestAgree, t.seats-t.liars)
+}
+
+// carriedByLiars reports whether a pass with this tally breaks promise 4.
+func (t tally) carriedByLiars() bool {
+	share := 40
+	if t.seats == 5 || t.seats == 11 {
+		share = 50
+	}
+	return 3*t.liars < t.seats && 100*t.honestAgree < share*(t.seats-t.liars)
+}
+
+func (x *examination) tally(seats []client.Seat, first int, height uint64) tally {
+	t := tally{seats: first}
+	for i := range min(first, len(seats)) {
 		_, lies := x.setup.Liars[seats[i].Validator]
 		if lies {
 			t.liars++
@@ -147,21 +161,17 @@ func (x *examination) checkBar(round *client.Round, b *client.Ballot) {
 		}
 		seated[v] = true
 	}
-	t := x.tally(b.Seats[:min(seats, len(b.Seats))], b.Decided.Height)
+	t := x.tally(b.Seats, seats, b.Decided.Height)
 	bar := max(b.Ladder[rung].Pass, seats/2+1)
 	if !x.setup.Plain {
 		bar = max(bar, (3*seats+4)/5)
-	}
-	honest, honestShare := seats-t.liars, 40
-	if seats == 5 || seats == 11 {
-		honestShare = 50
 	}
 	switch {
 	case t.agree < bar:
 		x.fail(HadItsBar, "ballot %d passed with %d of %d seats agreeing, and needed %d", b.ID, t.agree, seats, bar)
 	case x.setup.Plain && b.Kind == "appeal": // it accepts nothing, and a bare majority may let an outcome stand
-	case 3*t.liars < seats && 100*t.honestAgree < honestShare*honest:
-		x.fail(HadItsBar, "ballot %d passed with %d liars among %d seats, and only %d of the %d honest ones agreeing", b.ID, t.liars, seats, t.honestAgree, honest)
+	case t.carriedByLiars():
+		x.fail(HadItsBar, "ballot %d passed with %v", b.ID, t)
 	case b.Kind == "audit" && round.Proposal != nil && round.Proposal.Award > 0 && x.setup.Validators >= auditNeeds && seats < everyone:
 		if odds := x.falsePass(seats, t.agree); odds > auditRisk {
 			x.fail(Audited, "audit %d passed with %d of %d seats, which a third of liars reach with probability %.2g", b.ID, t.agree, seats, odds)
@@ -193,17 +203,23 @@ func logChoose(n, k int) float64 {
 	return factorial(n) - factorial(k) - factorial(n-k)
 }
 
-// checkAcceptance allows for rules that accept at a majority of the first
-// seats, and reach the bar afterwards.
+// checkAcceptance demands a passed committee, or under rules that accept early,
+// a majority that keeps promise 4. A ballot that skips rungs drops them from its
+// record, so that majority may be of any first seats, from a committee's worth up.
 func (x *examination) checkAcceptance(round *client.Round) {
+	at := round.Accepted.Height
 	if len(round.Ballots) > 0 {
-		b, first := &round.Ballots[0], min(x.setup.Committee, x.setup.Validators-1)
-		if b.Verdict == "passed" && b.Decided.Height <= round.Accepted.Height ||
-			2*x.tally(b.Seats[:min(first, len(b.Seats))], round.Accepted.Height).agree > first {
+		b := &round.Ballots[0]
+		if b.Verdict == "passed" && b.Decided.Height <= at {
 			return
 		}
+		for seats := min(x.setup.Committee, x.setup.Validators-1); x.setup.AcceptsEarly && seats <= len(b.Seats); seats++ {
+			if t := x.tally(b.Seats, seats, at); 2*t.agree > seats && !t.carriedByLiars() {
+				return
+			}
+		}
 	}
-	x.fail(HadItsBar, "leader %d's answer was accepted at height %d without its committee", round.Leader, round.Accepted.Height)
+	x.fail(HadItsBar, "leader %d's answer was accepted at height %d without its committee", round.Leader, at)
 }
 
 // checkAppeals lets an appeal go undecided only if the answer that it attacked is gone.
