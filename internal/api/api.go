@@ -23,6 +23,7 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 	"golang.org/x/net/netutil"
 
+	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/explorer"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -104,13 +105,13 @@ func document() huma.Config {
 	config.Formats = map[string]huma.Format{"application/json": format, "json": format}
 	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{
 		"token":     {Type: "http", Scheme: "bearer", Description: "Good at a node that holds the application's key."},
-		"signature": {Type: "apiKey", In: "header", Name: "Tallyhall-Signature", Description: "With Tallyhall-App. Good at every node."},
+		"signature": {Type: "apiKey", In: "header", Name: client.HeaderSignature, Description: "With Tallyhall-App. Good at every node."},
 	}
 	return config
 }
 
-// guard bounds the requests in progress, and gives the mux's own errors the
-// form of every other.
+// guard bounds the requests in progress, turns anonymous writes away unread,
+// and gives the mux's own errors the form of every other.
 func guard(mux *http.ServeMux) http.Handler {
 	slots := make(chan struct{}, maxRequests)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -125,6 +126,10 @@ func guard(mux *http.ServeMux) http.Handler {
 		}
 		if _, pattern := mux.Handler(r); pattern == "" {
 			noRoute(mux, r).write(w)
+			return
+		}
+		if r.Method == http.MethodPost && r.Header.Get("Authorization") == "" && r.Header.Get(client.HeaderSignature) == "" {
+			anonymous().write(w)
 			return
 		}
 		// Every body is JSON, and curl -d calls it a form.

@@ -8,6 +8,7 @@ import (
 	"math"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -102,6 +103,10 @@ func unauthorised(field, format string, args ...any) *problem {
 	return refuse(http.StatusUnauthorized, field, format, args...).with("WWW-Authenticate", "Bearer")
 }
 
+func anonymous() *problem {
+	return unauthorised("header.Authorization", "a write needs 'Authorization: Bearer TOKEN', or else the %s and %s headers", client.HeaderApp, client.HeaderSignature)
+}
+
 var refusalStatus = map[hall.RefusalCode]int{
 	hall.Unsigned:    http.StatusUnauthorized,
 	hall.Forbidden:   http.StatusForbidden,
@@ -115,7 +120,7 @@ var refusalStatus = map[hall.RefusalCode]int{
 
 // refused passes on the hall's refusal.
 func refused(r *hall.Refusal) *problem {
-	p := refuse(cmp.Or(refusalStatus[r.Code], http.StatusUnprocessableEntity), r.Field, "%s", r.Detail)
+	p := refuse(cmp.Or(refusalStatus[r.Code], http.StatusUnprocessableEntity), r.Field, "%s", strings.TrimPrefix(r.Detail, r.Field+": "))
 	switch r.Code {
 	case hall.Full:
 		p.with("Retry-After", "5")

@@ -31,7 +31,10 @@ type askInput struct {
 
 func (s *server) ask(ctx context.Context, in *askInput) (*client.Question, error) {
 	r := &record.Request{Kind: record.Ask, Key: in.Key, Subject: in.Contract, Body: compact(in.Body.Args)}
-	if len(r.Body) > record.MaxArgs {
+	switch {
+	case !bytes.HasPrefix(r.Body, []byte("{")):
+		return nil, refuse(http.StatusUnprocessableEntity, "body.args", "they are not an object; send {} if there are none")
+	case len(r.Body) > record.MaxArgs:
 		return nil, refuse(http.StatusRequestEntityTooLarge, "body.args", "they have %d bytes; send at most %d", len(r.Body), record.MaxArgs)
 	}
 	if err := s.authenticate(ctx, in.Credentials, r); err != nil {

@@ -30,7 +30,7 @@ func (s *server) authenticate(ctx context.Context, from Credentials, r *record.R
 	if from.Signature == "" {
 		scheme, token, _ := strings.Cut(from.Authorization, " ")
 		if !strings.EqualFold(scheme, "Bearer") {
-			return unauthorised("header.Authorization", "a write needs 'Authorization: Bearer TOKEN', or else the Tallyhall-App and Tallyhall-Signature headers")
+			return anonymous()
 		}
 		bearer, ok := s.bearers[HashToken(strings.TrimSpace(token))]
 		if !ok {
