@@ -44,7 +44,8 @@ came before the next paragraph's change. **400 validators, separate machines and
 **Blocks are pulled.** A profile showed five bytes read for each byte of block. A node now pulls a large block from
 the peer that first showed it the proposal, and from all peers only if that one is slow. With 40 processes on 6 cores
 at 2 MB/s, CPU fell from 38.5 to 33 ms a block and latency did not move (384 and 391 ms). It is kept for the bandwidth,
-which loopback does not charge for.
+which loopback does not charge for. The benchmark's first five rows, run again afterwards while other work filled every
+core, gave a p50 / p99 of 76 / 145, 149 / 272, 290 / 567, 154 / 282 and 190 / 1,169 ms. They need a quiet rerun.
 
 **Timeouts follow the network.** A proposal may take 100 ms, plus 0.25 ms a validator, plus twice what recent votes
 took, plus an allowance for slow blocks; each failed round adds a quarter, and halves the block. Nodes ask each proposer

@@ -42,6 +42,8 @@ opens; the signer keeps the refused votes and casts them then.
 | 2 against 2 heals after 3 s of silence | 0.4 s |
 | 2 of 7 rejoin after 3 s of silence | 0.2 s |
 
+Seven real processes on real disks, all killed with `kill -9` under load four times, voted again 1.5 s after the last start.
+
 The tests in `internal/order/restart_test.go` drop none, some or all of the unsynced writes, and fail if a key ever
 votes two ways. They crash at random instants, not at each write, and have not met real power loss. A failed sync
 stops the log with the disk's error. A failure to create Pebble's next log file ends the whole process instead, with
