@@ -13,15 +13,15 @@ import (
 	"github.com/tallyhall/tallyhall/internal/node/replica"
 )
 
-// metrics that count what is on the log start again from the checkpoint when
-// the node restarts.
+// metrics count from the start of this process, replayed blocks included,
+// unless their help says otherwise.
 type metrics struct {
 	handler http.Handler
 
-	applySeconds, appendSeconds                    prometheus.Histogram
-	logBytes, batches, skipped, seals, falseShares prometheus.Counter
-	final, undetermined                            prometheus.Counter
-	checkpointBytes                                prometheus.Gauge
+	applySeconds, appendSeconds          prometheus.Histogram
+	batches, skipped, seals, falseShares prometheus.Counter
+	final, undetermined                  prometheus.Counter
+	checkpointBytes                      prometheus.Gauge
 }
 
 func newMetrics(n *node) *metrics {
@@ -54,6 +54,7 @@ func newMetrics(n *node) *metrics {
 		return 0
 	})
 	gauge("model_backlog_seconds", "How long new work would queue for the model.", func() float64 { return n.desk.Backlog().Seconds() })
+	total("log_bytes_total", "Bytes of entries on the log, since the genesis.", n.replica.LogBytes)
 	total("fetches_total", "Pages fetched, or tried.", func() uint64 { return n.desk.Counts().Fetches })
 	total("fetch_errors_total", "Fetches that failed.", func() uint64 { return n.desk.Counts().FetchErrors })
 	total("model_calls_total", "Calls to the model.", func() uint64 { return n.desk.Counts().Calls })
@@ -63,7 +64,6 @@ func newMetrics(n *node) *metrics {
 		handler:       promhttp.HandlerFor(registry, promhttp.HandlerOpts{}),
 		applySeconds:  seconds("block_apply_seconds", "Time to combine a block's seals, apply it and store its results.", 0.0005),
 		appendSeconds: seconds("append_seconds", "Time from appending a batch to having applied its block.", 0.01),
-		logBytes:      counter("log_bytes_total", "Bytes of entries on the log."),
 		batches:       counter("batches_total", "Entries that counted."),
 		skipped:       counter("skipped_entries_total", "Entries that were malformed, forged or stale."),
 		seals:         counter("seals_total", "Heights sealed."),
@@ -77,7 +77,6 @@ func newMetrics(n *node) *metrics {
 
 func (m *metrics) applied(block *replica.Block, applied replica.Applied, took time.Duration) {
 	m.applySeconds.Observe(took.Seconds())
-	m.logBytes.Add(float64(block.Bytes))
 	m.batches.Add(float64(len(block.Batches)))
 	m.skipped.Add(float64(block.Skipped))
 	m.seals.Add(float64(len(applied.Block.Seals)))

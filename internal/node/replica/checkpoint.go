@@ -19,14 +19,15 @@ type checkpoint struct {
 
 // state is the part of a checkpoint that the network seals.
 type state struct {
-	_      struct{} `cbor:",toarray"`
-	Hall   []byte
-	Shares []byte
-	Ended  uint64
+	_        struct{} `cbor:",toarray"`
+	Hall     []byte
+	Shares   []byte
+	Ended    uint64
+	LogBytes uint64
 }
 
 func (r *Replica) state() []byte {
-	return record.Encode(state{Hall: r.hall.Snapshot(), Shares: r.collector.Snapshot(), Ended: r.ended.Load()})
+	return record.Encode(state{Hall: r.hall.Snapshot(), Shares: r.collector.Snapshot(), Ended: r.ended.Load(), LogBytes: r.logBytes.Load()})
 }
 
 func (r *Replica) restore(saved []byte, host hall.Host) (err error) {
@@ -45,6 +46,7 @@ func (r *Replica) restore(saved []byte, host hall.Host) (err error) {
 		return err
 	}
 	r.ended.Store(s.Ended)
+	r.logBytes.Store(s.LogBytes)
 	r.expect(c.Link)
 	return nil
 }

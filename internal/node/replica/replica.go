@@ -32,7 +32,8 @@ type Replica struct {
 	store   *store.Store
 	trees   *lru.Cache[uint64, *seal.Tree]
 	waiters *waiters
-	ended   atomic.Uint64 // questions so far
+
+	ended, logBytes atomic.Uint64 // since the genesis
 
 	// mu is held from a block's reaching the hall until it is in the store, so
 	// that a reader finds every question in one or the other.
@@ -91,6 +92,7 @@ func (r *Replica) Apply(block *Block) (Applied, error) {
 	r.applying = block
 	applied.Effects = r.hall.Apply(applied.Block)
 	r.applying = nil
+	r.logBytes.Add(uint64(block.Bytes))
 	var state []byte
 	var receipts []int
 	leaves := statements{&written}
@@ -155,6 +157,9 @@ func (r *Replica) Read(read func(*hall.Hall)) {
 	defer r.mu.RUnlock()
 	read(r.hall)
 }
+
+// LogBytes returns the size of all entries applied since the genesis.
+func (r *Replica) LogBytes() uint64 { return r.logBytes.Load() }
 
 // Now returns the moment of the last block applied.
 func (r *Replica) Now() (now hall.Moment) {
