@@ -269,3 +269,19 @@ func FuzzAPI(f *testing.F) {
 		}
 	})
 }
+
+// Reading is the hot path. This leaves out sockets and the wait for the log.
+func BenchmarkRead(b *testing.B) {
+	n := newNetwork(b)
+	ended := n.ask("ended")
+	n.runUntil(ended, hall.Final)
+	handler := api.New(n.config, n.nodes[0])
+	for name, id := range map[string]string{"ended": ended, "open": n.ask("open")} {
+		b.Run(name, func(b *testing.B) {
+			r := httptest.NewRequest(http.MethodGet, "/v1/questions/"+id, nil)
+			for b.Loop() {
+				handler.ServeHTTP(httptest.NewRecorder(), r)
+			}
+		})
+	}
+}
