@@ -33,7 +33,8 @@ type stage struct {
 	luck      int // varies the seals
 	proposers int // how many validators take turns to propose blocks
 	stopped   map[record.Validator]bool
-	next      hall.Block // its batches, seals and bad shares so far
+	next      hall.Block        // its batches, seals and bad shares so far
+	tamper    func(*hall.Block) // what its proposer does to it
 
 	archive   archive
 	questions []*hall.Question // all that were asked, in order
@@ -64,7 +65,7 @@ func newStage(t testing.TB, cfg hall.Config) *stage {
 	s := &stage{
 		t: t, cfg: cfg, now: time.Unix(1_800_000_000, 0), proposers: len(cfg.Members),
 		stopped: make(map[record.Validator]bool), archive: make(archive), promises: newPromises(cfg),
-		onBlock: func(hall.Effects) {},
+		tamper: func(*hall.Block) {}, onBlock: func(hall.Effects) {},
 	}
 	var err error
 	if s.hall, err = hall.New(network, cfg, s.host()); err != nil {
@@ -140,6 +141,7 @@ func (s *stage) step() hall.Effects {
 	block := s.next
 	block.Height, block.Time = s.hall.Now().Height+1, s.now
 	block.Proposer = record.Validator(block.Height % uint64(s.proposers))
+	s.tamper(&block)
 
 	var before []byte
 	if s.twinned {
