@@ -20,9 +20,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/lab/dev"
 )
 
-// defaultDevDir is where `dev` keeps its cluster, and other commands look for it.
-const defaultDevDir = ".tallyhall"
-
 // What the commands that use a network exit with, besides 0 and 1.
 const (
 	exitUsage        = 2
