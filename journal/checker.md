@@ -23,7 +23,7 @@ monotonic clock with no allowance at all. Sharding by contract would do the same
 busiest contract has 5% of the traffic, where a fiftieth of the machines should have 2%. So only that order crosses
 machines, with a stated allowance, and it is checked by height as well.
 
-A shard's part was 72 kB for 653 questions, 110 bytes each. At that rate `peak` is 30 MB.
+A part was 72 kB for 653 questions and 564 kB for 6,055, or 110 and 93 bytes each. At that rate `peak` would be 30 MB.
 
 ## Whose word counts
 

@@ -4,10 +4,10 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 
-	"github.com/tallyhall/tallyhall/internal/lab/cluster"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
 	"github.com/tallyhall/tallyhall/internal/lab/world/server"
@@ -28,7 +28,7 @@ type worldProcess struct {
 // ServeWorld is the other side of a worldProcess. It prints its URL, and serves
 // until its input or ctx ends.
 func ServeWorld(ctx context.Context, s *scenario.Scenario, in io.Reader, out io.Writer) error {
-	listener, err := cluster.Listen()
+	listener, err := net.Listen("tcp", "127.0.0.1:0") // a port that no validator is about to take
 	if err != nil {
 		return err
 	}
