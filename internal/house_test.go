@@ -1,0 +1,128 @@
+package internal
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"path"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+const module = "github.com/tallyhall/tallyhall/"
+
+// mayKnow is the table of packages in docs/ARCHITECTURE.md: what each may import
+// from this module, besides its own subpackages. The longest matching name applies.
+var mayKnow = map[string]string{
+	"record":     "",
+	"contract":   "",
+	"ballot":     "",
+	"hall":       "record contract ballot",
+	"judge":      "record contract ballot hall",
+	"judge/desk": "record contract hall judge web model",
+	"web":        "",
+	"model":      "",
+	"seal":       "record",
+	"order":      "",
+	"store":      "record",
+	"client":     "record seal",
+	"explain":    "client",
+	"explorer":   "",
+	"api":        "record contract ballot hall seal client explorer",
+	"node":       "record contract ballot hall seal client judge web model order store api",
+}
+
+// These stand outside a node, and may know anything.
+var outside = []string{"lab", "cli", "cmd", "e2e", "examples", "scenarios"}
+
+// Pure packages give the same output for the same input, on every node and in
+// the simulator.
+var pure = []string{"record", "contract", "ballot", "hall", "judge"}
+
+func TestPackagesKnowOnlyWhatTheyMay(t *testing.T) {
+	eachFile(t, func(pkg, name string, file *ast.File) {
+		room := pkg
+		for _, ok := mayKnow[room]; !ok && room != "."; _, ok = mayKnow[room] {
+			room = path.Dir(room)
+		}
+		if room == "." && !under(pkg, outside...) {
+			t.Errorf("%s has no place in the house: add it here and to docs/ARCHITECTURE.md", pkg)
+		}
+		for _, imported := range imports(file) {
+			if under(imported, "github.com/cometbft") && !under(pkg, "order") {
+				t.Errorf("%s imports CometBFT, which only order may", name)
+			}
+			ours, ok := strings.CutPrefix(imported, module)
+			ours = strings.TrimPrefix(ours, "internal/")
+			if ok && room != "." && !under(ours, strings.Fields(room+" "+mayKnow[room])...) {
+				t.Errorf("%s imports %s, which %s may not know", name, ours, room)
+			}
+		}
+	})
+}
+
+func TestTheProtocolIsPure(t *testing.T) {
+	clocks := []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "Tick", "NewTimer", "NewTicker"}
+	eachFile(t, func(pkg, name string, file *ast.File) {
+		if !slices.Contains(pure, pkg) {
+			return
+		}
+		for _, imported := range imports(file) {
+			if imported == "net" || under(imported, "os", "syscall", "net/http", "crypto/rand", "log") {
+				t.Errorf("%s imports %s", name, imported)
+			}
+		}
+		for node := range ast.Preorder(file) {
+			switch node := node.(type) {
+			case *ast.GoStmt:
+				t.Errorf("%s starts a goroutine", name)
+			case *ast.SelectorExpr:
+				if x, ok := node.X.(*ast.Ident); ok && x.Name == "time" && slices.Contains(clocks, node.Sel.Name) {
+					t.Errorf("%s uses the clock: time.%s", name, node.Sel.Name)
+				}
+			}
+		}
+	})
+}
+
+// eachFile visits the module's Go files, tests aside.
+func eachFile(t *testing.T, visit func(pkg, name string, file *ast.File)) {
+	err := filepath.WalkDir("..", func(at string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		if entry.IsDir() && at != ".." && (entry.Name()[0] == '.' || entry.Name() == "testdata") {
+			return fs.SkipDir
+		}
+		if !strings.HasSuffix(at, ".go") || strings.HasSuffix(at, "_test.go") {
+			return nil
+		}
+		file, err := parser.ParseFile(token.NewFileSet(), at, nil, parser.SkipObjectResolution)
+		if err != nil {
+			return err
+		}
+		name := strings.TrimPrefix(filepath.ToSlash(at), "../")
+		visit(strings.TrimPrefix(path.Dir(name), "internal/"), name, file)
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func imports(file *ast.File) (paths []string) {
+	for _, spec := range file.Imports {
+		imported, _ := strconv.Unquote(spec.Path.Value)
+		paths = append(paths, imported)
+	}
+	return paths
+}
+
+// under reports whether pkg is one of the roots, or inside one.
+func under(pkg string, roots ...string) bool {
+	return slices.ContainsFunc(roots, func(root string) bool { return strings.HasPrefix(pkg+"/", root+"/") })
+}
