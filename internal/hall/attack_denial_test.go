@@ -60,6 +60,26 @@ func TestAttackForgingASplit(t *testing.T) {
 	c.expectPaid(200)
 }
 
+// Liars dissent, and for half a minute keep the votes of one honest validator in
+// five off the log. No count can reach 60% meanwhile, but the only dissent is
+// the liars' own, so that is no split.
+func TestAttackCensoringVotesToForgeASplit(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(newStage(t, configFor(t, "no-bench", 100)))
+	c.mind = func(d hall.Duty) choice {
+		switch {
+		case c.lies(d.To):
+			return reads(d, 70)
+		case d.To%5 == 0 && c.hall.Now().Clock < 30*time.Second:
+			return choice{}
+		}
+		return reads(d, 60)
+	}
+	c.claim("kessa", 10, 10)
+	c.finish()
+	c.expectPaid(100)
+}
+
 // Every answer is appealed as often as it can be, and liars vote to overturn.
 // They may now and then succeed, and gain only a round.
 func TestAttackAppealingARightAnswer(t *testing.T) {

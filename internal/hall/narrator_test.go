@@ -137,18 +137,22 @@ func (n *narrator) tellBallot(name string, b *hall.Ballot) {
 }
 
 func (n *narrator) tellStandings(standings []hall.Standing) {
+	var news []string
+	tell := func(name, event string) { news = append(news, name+" "+event+"\n") }
 	for v, was := range n.standings {
 		is, name := standings[v], cmp.Or(n.cast[record.Validator(v)], "a validator")
 		for _, m := range is.Misconduct[len(was.Misconduct):] {
-			n.printf("%s is convicted of %s", name, m.Kind)
+			tell(name, "is convicted of "+m.Kind)
 		}
 		if is.Absent != was.Absent {
-			n.printf("%s is %s", name, map[bool]string{true: "absent", false: "heard again"}[is.Absent])
+			tell(name, map[bool]string{true: "is absent", false: "is heard again"}[is.Absent])
 		}
 		if is.Benched != was.Benched {
-			n.printf("%s %s", name, map[bool]string{true: "is benched", false: "leaves the bench"}[is.Benched])
+			tell(name, map[bool]string{true: "is benched", false: "leaves the bench"}[is.Benched])
 		}
 	}
+	slices.Sort(news)
+	n.out.WriteString(strings.Join(news, ""))
 	n.standings = standings
 }
 

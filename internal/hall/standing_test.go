@@ -60,7 +60,8 @@ func TestOneMisreadingCountsOnce(t *testing.T) {
 }
 
 // A quarter of the validators share a model that, all together, reads one
-// question in five differently from the rest.
+// question in five differently from the rest. A quiet network is the harder
+// case, since each review has little to go on.
 func TestAnUnusualModelFamilyIsNotDrivenOut(t *testing.T) {
 	t.Parallel()
 	cfg := configFor(t, "ladder", 40)
@@ -74,8 +75,8 @@ func TestAnUnusualModelFamilyIsNotDrivenOut(t *testing.T) {
 		}
 		return reads(d, 12)
 	}
-	for range 600 {
-		if c.claim("kessa", 1, 4); c.hall.Bench.Len() > 0 {
+	for range 1200 {
+		if c.claim("kessa", 1, 1); c.hall.Bench.Len() > 0 {
 			t.Fatalf("after %v the bench is %08b", c.hall.Now().Clock, c.hall.Bench)
 		}
 	}
