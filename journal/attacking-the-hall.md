@@ -6,15 +6,17 @@ with a third of the validators colluding. No attack got a false claim paid under
 **A forged split ended honest claims.** Honest readings vary by an hour. A lying leader proposes the edge of the tolerance,
 and the other liars join the honest seats that cannot endorse it. A question survived two such splits, and three lying
 leaders in a row come once in 27: at 400 validators, 7 of 200 honest claims ended undetermined. The first guess was that
-liars were passing for a deep division within a sample. Closing that hole was right, and changed nothing: still 7. Now a
-shallow split on a proposal that pays may use all the question's rounds, and 0 of 200 are lost. The price is that a
-paying question on which honest readings really scatter takes up to twelve wide ballots, not three.
+liars were passing for a deep division within a sample. Closing that hole was right, and changed nothing: still 7. Letting a
+shallow split on a proposal that pays use all the question's rounds loses 0 of 200. Allowing six splits, and three once
+the question has a position and holds others up, loses 1. Each further split is a wide ballot for a question on which
+honest readings really scatter; `splitsAllowed` holds the choice.
 
 **A little censorship did the same, every time.** Liars dissent, and keep one honest validator in five off the log for
 30 s. Neither side reaches 60%, and the liars were over three eighths *of the votes cast*, which counted as a deep
 division: 100 of 100 claims ended undetermined at 100 validators. Counting against all seats left 84, since a lying
-leader's proposal then splits the other way, with only liars agreeing. Now both sides must be larger than liars could be,
-and 0 of 100 are lost. Such a stalemate still burns rounds: with one of six other sets of seals, one claim used all twelve.
+leader's proposal then splits the other way, with only liars agreeing. Now a count on which liars could be one whole
+side gets another leader, and 0 of 100 are lost. Such a stalemate still burns rounds, so censorship that lasts long
+enough ends a claim undetermined.
 
 **An honest model family was benched.** A quarter of 40 validators differ from the rest on some questions. The table has
 their benchings in ten runs of five minutes.
