@@ -18,12 +18,10 @@ const (
 // ladder's bars give.
 type Forecast struct {
 	// Miss is how often, out of Certain, a seat has lately failed to endorse
-	// a proposal that went on to pass.
-	Miss int
+	// a proposal, and Dissent how often it has voted against one.
+	Miss, Dissent int
 	// Caution is the margin wanted, in tenths of a standard deviation.
 	Caution int
-	// Stride bounds a climb, as a multiple of the seats called; 0 is no bound.
-	Stride int
 }
 
 // trust is how many votes the belief that a proposal is right is worth.
@@ -38,6 +36,7 @@ type outlook struct {
 
 func (f Forecast) given(t Tally) outlook {
 	c := t.Count()
+	f.Miss = min(f.Miss, Certain/3) // more than liars could cause is no matter for more seats
 	o := outlook{agree: Certain - f.Miss, caution: f.Caution}
 	if c[Dissented] > 0 {
 		o.seen = c[Agreed] + c[Dissented] + trust
@@ -100,21 +99,28 @@ func (f Forecast) anyRung(l Ladder, t Tally, more func(Count) int) bool {
 	return false
 }
 
+// Divided reports whether both sides have more votes than the network's usual
+// dissent explains. A small rung would then be decided by luck, and a question
+// on which validators really split would get an answer.
+func (f Forecast) Divided(t Tally) bool {
+	c := t.Count()
+	minority := min(c[Agreed], c[Dissented])
+	return minority >= 2 && minority*Certain > (c[Agreed]+c[Dissented])*(Certain/4+f.Dissent*3/2)
+}
+
 // Next returns how many seats to have called: the lowest higher rung that
-// should end the ballot, or else the highest within a stride. Each climb costs
-// a model's latency and two trips through the log, so climbs are few and wide.
+// should end the ballot. Each climb costs a model's latency and two trips
+// through the log, so if votes are close it goes straight to a rung that can
+// show a split. Silence alone earns only a modest step: it may come from load,
+// and then a wide call would cause more of it.
 func (f Forecast) Next(l Ladder, t Tally) int {
-	o := f.given(t)
-	higher := l.Above(len(t))
-	next := higher[0].Seats
-	for _, r := range higher {
-		if f.Stride > 0 && len(t) > 0 && r.Seats > f.Stride*len(t) {
-			break
-		}
-		next = r.Seats
-		if c := t.first(r.Seats); o.decides(r, c, c.Expected()) || o.splits(r, c, c.Expected()) {
-			break
+	o, higher := f.given(t), l.Above(len(t))
+	stride := 4 * max(len(t), l.Passable()[0].Seats)
+	for i, r := range higher[:len(higher)-1] {
+		c := t.first(r.Seats)
+		if o.decides(r, c, c.Expected()) || o.seen > 0 && r.showsSplits() || o.seen == 0 && higher[i+1].Seats > stride+3 {
+			return r.Seats
 		}
 	}
-	return next
+	return l.Top().Seats
 }

@@ -29,6 +29,10 @@ type Rung struct {
 	Rare  int // if both sides have this many, honest validators really differ
 }
 
+// showsSplits reports whether an even split, with a few seats silent, would
+// usually give both sides a rare count.
+func (r Rung) showsSplits() bool { return r.Rare > 0 && 100*r.Rare <= 45*r.Seats }
+
 // A Ladder is a ballot's rungs, smallest first. Ladders are shared: copy one
 // before changing it.
 type Ladder []Rung
@@ -36,6 +40,19 @@ type Ladder []Rung
 // Above returns the rungs with more than that many seats, or else the last.
 func (l Ladder) Above(seats int) Ladder {
 	for len(l) > 1 && l[0].Seats <= seats {
+		l = l[1:]
+	}
+	return l
+}
+
+// Passable returns the rungs from the first that can pass.
+func (l Ladder) Passable() Ladder {
+	return l[slices.IndexFunc(l, func(r Rung) bool { return r.Pass > 0 }):]
+}
+
+// Wide returns the rungs from the first that can show a split, or else the last.
+func (l Ladder) Wide() Ladder {
+	for len(l) > 1 && !l[0].showsSplits() {
 		l = l[1:]
 	}
 	return l

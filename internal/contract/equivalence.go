@@ -116,6 +116,28 @@ func (c *Case) Compare(proposal, own Answer) (cmp Comparison, err error) {
 	return cmp, nil
 }
 
+// Near reports whether two answers with the same award differ only so little
+// that a third could be equivalent to both: in wording that a model would
+// judge, or by up to twice a tolerance.
+func (c *Case) Near(a, b Answer) bool {
+	t := c.Template()
+	a, errA := t.adopt(a)
+	b, errB := t.adopt(b)
+	if errA != nil || errB != nil || a.Inconclusive() != "" || b.Inconclusive() != "" {
+		return false
+	}
+	for i, wide := range t.rules {
+		wide.absolute, wide.relative = 2*wide.absolute, 2*wide.relative
+		agree, _ := wide.agrees(c, a.body.checked.values[i], b.body.checked.values[i])
+		if !agree && wide.kind != principleRule && wide.kind != criteriaRule {
+			return false
+		}
+	}
+	awardA, errA := c.Award(a)
+	awardB, errB := c.Award(b)
+	return errA == nil && errB == nil && awardA == awardB
+}
+
 // agrees reports whether the rule is met without asking a model.
 func (r *rule) agrees(c *Case, proposed, own ref.Val) (bool, error) {
 	switch r.kind {

@@ -17,19 +17,18 @@ var firstReading = gauge{Typical: 3 * time.Second}
 // pace is how fast the network has lately been. Deadlines follow it, so they
 // suit a laptop and a world-wide network alike, and stretch under load.
 type pace struct {
-	Tick   Clock // between blocks
-	Step   gauge // from a duty to its record on the log, when there is no work to do
-	Misses int   // see [ballot.Forecast]; scaled by missMemory
-	Latest int64 // the latest block time seen, in Unix milliseconds
+	Tick Clock // between blocks
+	Step gauge // from a duty to its record on the log, when there is no work to do
+	// How the first seats of committees fail. Only lateness can come from load,
+	// so only it stretches deadlines, and only the others call wider ballots.
+	Dissents, Withheld, Late rate
+	Latest                   int64 // the latest block time seen, in Unix milliseconds
 
 	sampled []*gauge
 }
 
-// missMemory is about how many ballots the rate of misses is averaged over.
-const missMemory = 256
-
 func firstPace() pace {
-	return pace{Tick: 500 * time.Millisecond, Step: gauge{Typical: time.Second}, Misses: missMemory * ballot.UsualMiss}
+	return pace{Tick: 500 * time.Millisecond, Step: gauge{Typical: time.Second}, Dissents: rateMemory * ballot.UsualMiss}
 }
 
 // A gauge follows the median of a delay. A third of liars cannot move a
@@ -57,23 +56,36 @@ func (p *pace) settle(limit Clock) {
 	p.sampled = p.sampled[:0]
 }
 
-// noteMisses learns how many seats fail to endorse a proposal that passes.
-func (p *pace) noteMisses(b *Ballot) {
-	if b.Kind != CommitteeBallot || b.Verdict != ballot.Passed {
-		return
+// A rate is a moving average of how often something happens, over about
+// rateMemory chances.
+type rate int
+
+const rateMemory = 1024
+
+func (r rate) chance() int { return int(r) / rateMemory }
+
+func (r *rate) note(happened bool) {
+	*r -= rate(r.chance())
+	if happened {
+		*r += ballot.Certain
 	}
-	agreed, missed := 0, 0
-	for i := range b.Seats {
-		if seat := &b.Seats[i]; seat.Vote == record.Agree {
-			agreed++
-		} else if seat.Overdue || seat.Vote.Dissents() {
-			missed++
-		}
-	}
-	p.Misses += ballot.Certain*missed/(agreed+missed) - p.miss()
 }
 
-func (p *pace) miss() int { return p.Misses / missMemory }
+// noteSeat learns from a seat that has revealed or fallen due. Only the seats
+// that every committee has count, since later ones are called when there is trouble.
+func (h *Hall) noteSeat(b *Ballot, seat *Seat) {
+	first := b.Seats[:min(h.cfg.Committee, len(b.Seats))]
+	if b.Kind != CommitteeBallot || h.absent(seat.Validator) ||
+		!slices.ContainsFunc(first, func(s Seat) bool { return s.Validator == seat.Validator }) {
+		return
+	}
+	h.Pace.Dissents.note(seat.Vote.Dissents())
+	h.Pace.Withheld.note(seat.Committed > 0 && seat.Revealed == 0)
+	h.Pace.Late.note(seat.Committed == 0)
+}
+
+// congested reports whether more seats are late than liars could fill.
+func (p *pace) congested() bool { return 3*p.Late.chance() > ballot.Certain }
 
 // tick advances the hall's clock by the time since the last block, but by no
 // more than a few usual blocks. So when a halted log resumes, no deadline or
@@ -81,7 +93,8 @@ func (p *pace) miss() int { return p.Misses / missMemory }
 func (h *Hall) tick(block Block) (elapsed Clock) {
 	unix := block.Time.UnixMilli()
 	if !h.At.IsZero() {
-		most := min(max(2*h.Pace.Tick, 500*time.Millisecond), 5*time.Second)
+		// An idle log slows to about a block a second, and that is no halt.
+		most := min(max(2*h.Pace.Tick, 1250*time.Millisecond), 5*time.Second)
 		elapsed = time.Duration(min(unix-h.Pace.Latest, most.Milliseconds())) * time.Millisecond
 	}
 	// The clock always moves, so no two blocks share a reading and none reads 0.
@@ -94,8 +107,13 @@ func (h *Hall) tick(block Block) (elapsed Clock) {
 
 func (h *Hall) quiet(q *Question) Clock { return max(q.terms.Template().Quiet, h.cfg.Rules.Quiet) }
 
-// reading is how long it usually takes to read and get a record on the log.
-func (q *Question) reading() Clock { return max(q.docket.template.Reading.Typical, time.Second) }
+// timeToRead is how long it usually takes to read and get a record on the log.
+// While many seats are late it is stretched, up to double, since calling more
+// seats for a model that is merely busy would make it busier.
+func (h *Hall) timeToRead(q *Question) Clock {
+	stretch := ballot.Certain + min(5*max(h.Pace.Late.chance()-ballot.UsualMiss, 0), ballot.Certain)
+	return max(q.docket.template.Reading.Typical, time.Second) * Clock(stretch) / ballot.Certain
+}
 
 // timeToLead grows with each leader that misses it, so that models slower
 // than the hall has seen cannot use up a question's rounds.
@@ -103,7 +121,7 @@ func (h *Hall) timeToLead(q *Question) Clock {
 	if !h.cfg.Rules.Climb {
 		return plainPatience + h.quiet(q)
 	}
-	return q.reading()*Clock(2+q.roundsEnded(LeaderSilent)) + h.quiet(q)
+	return h.timeToRead(q)*Clock(2+q.roundsEnded(LeaderSilent)) + h.quiet(q)
 }
 
 // commitDue allows a seat to read from when it was called, and to look again
@@ -113,11 +131,11 @@ func (h *Hall) commitDue(b *Ballot, seat *Seat) Clock {
 	if !h.cfg.Rules.Climb {
 		return h.At.Clock + plainPatience + h.quiet(q)
 	}
-	read := seat.Since + 2*q.reading()
+	read := seat.Since + h.timeToRead(q)*5/2
 	if b.Kind == CommitteeBallot {
 		read += h.quiet(q)
 	}
-	return max(read, h.At.Clock+q.reading())
+	return max(read, h.At.Clock+h.timeToRead(q)*3/2)
 }
 
 func (h *Hall) timeToReveal() Clock {
@@ -132,5 +150,5 @@ func (h *Hall) timeToMiss() Clock { return max(h.Pace.Step.Typical*3/2, 750*time
 
 // timeToRecover leaves room for a judge in trouble to say so again.
 func (h *Hall) timeToRecover(q *Question) Clock {
-	return max(2*q.reading(), record.UnableEvery+h.timeToReveal()+time.Second)
+	return max(2*h.timeToRead(q), record.UnableEvery+h.timeToReveal()+time.Second)
 }

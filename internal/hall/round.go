@@ -11,9 +11,9 @@ import (
 const (
 	// maxOutages is how many rounds may be lost to an outage before it counts as long.
 	maxOutages = 3
-	// maxSplits is how many split ballots a question may survive, where there
-	// is a reason to think that another leader would do better.
-	maxSplits = 2
+	// maxSplits is how many split ballots a question survives, where another
+	// leader might do better. Seven lying leaders in a row come once in 2,000.
+	maxSplits = 6
 )
 
 // begin opens a question that has just reached the log.
@@ -36,9 +36,10 @@ func (h *Hall) begin(q *Question) {
 func (h *Hall) drawRound(q *Question) {
 	draw := Draw{Height: h.NewestSeal.Height, Benched: h.Bench}
 	draw.Seed = seedFor(h.NewestSeal, q, len(q.Rounds)+1, CommitteeBallot, 0)
-	// A leader is trusted with nothing, so passing over the absent is safe.
-	order := draw.order(len(h.Members), 4)
-	first := slices.IndexFunc(order, func(v record.Validator) bool { return !h.absent(v) })
+	// A leader is trusted with nothing, so it is safe to pass over a few who
+	// would only waste the round.
+	order := draw.order(len(h.Members), min(8, len(h.Members)-h.Bench.Len()))
+	first := slices.IndexFunc(order, h.fitToLead)
 	h.startRound(q, order[max(first, 0)], draw, h.At.Clock)
 }
 
@@ -46,10 +47,10 @@ func (h *Hall) startRound(q *Question, leader record.Validator, draw Draw, readi
 	q.Rounds = append(q.Rounds, &Round{Leader: leader, Began: h.At, Reading: reading})
 	ladder := h.ladder(q, draw, ballot.OrdinaryRisk)
 	if h.cfg.Rules.Climb && !slices.ContainsFunc(q.Rounds, func(r *Round) bool { return r.Proposal != nil }) {
-		// The first proposal may fall to a simple majority of the first rung.
-		// That is quick when a leader errs, and liars can use it only once.
+		// The first proposal may fall to three quarters of the first rung. That
+		// is quick when a leader errs, and liars can use it only once.
 		ladder = slices.Clone(ladder)
-		ladder[0].Fall = ladder[0].Seats/2 + 1
+		ladder[0].Fall = (3*ladder[0].Seats + 3) / 4
 	}
 	b := h.callBallot(q, CommitteeBallot, draw, ladder)
 	b.Due = h.At.Clock + h.timeToLead(q)
@@ -63,6 +64,9 @@ func (h *Hall) startRound(q *Question, leader record.Validator, draw Draw, readi
 func (h *Hall) nextRound(q *Question, end RoundEnd, detail string) {
 	r := q.round()
 	r.End, r.Detail = end, detail
+	if end != SourcesMoved && end != Outage {
+		h.noteLead(r.Leader, false)
+	}
 	if end == Overturned || end == SourcesMoved {
 		h.refund(r)
 	}
@@ -82,7 +86,7 @@ func (h *Hall) nextRound(q *Question, end RoundEnd, detail string) {
 	defer h.closeRound(r)
 	if committee := r.Ballots[0]; end == LeaderSilent {
 		for _, seat := range committee.Seats {
-			if seat.Trouble == 0 && !h.absent(seat.Validator) && !q.ledBy(seat.Validator) {
+			if seat.Trouble == 0 && h.fitToLead(seat.Validator) && !q.ledBy(seat.Validator) {
 				// Nothing has been said yet, so the committee stays, and one
 				// of them leads with the reading that it has already done.
 				h.startRound(q, seat.Validator, committee.Draw, r.Reading)
@@ -201,7 +205,7 @@ func (h *Hall) onVerdict(b *Ballot) {
 		h.settle(q.docket)
 	case !h.cfg.Rules.Climb:
 		h.nextRound(q, against, "no majority")
-	case q.splits() <= maxSplits && (against == SourcesMoved || !b.awardDisputed()):
+	case q.splits() <= maxSplits && (against == SourcesMoved || b.reconcilable()):
 		// A leader could split honest validators on purpose, with a number at
 		// the edge of the tolerance. That must not end an honest claim.
 		h.nextRound(q, against, "split")
@@ -214,6 +218,7 @@ func (h *Hall) onVerdict(b *Ballot) {
 func (h *Hall) accept(q *Question) {
 	r := q.round()
 	r.Accepted, q.Standing = h.At, len(q.Rounds)
+	h.noteLead(r.Leader, true)
 	if q.Status == Pending {
 		q.Status, q.Accepted = Accepted, h.At
 		q.docket.place(q)
@@ -221,7 +226,7 @@ func (h *Hall) accept(q *Question) {
 	if template := q.terms.Template(); h.cfg.Rules.Audit && (r.Proposal.Award > 0 || template.AuditAll) {
 		// Liars have shown their hand, and only now is it settled who checks.
 		draw := h.futureDraw()
-		h.callBallot(q, AuditBallot, draw, h.ladder(q, draw, min(template.Risk, ballot.OrdinaryRisk)))
+		h.callBallot(q, AuditBallot, draw, h.ladder(q, draw, min(template.Risk, ballot.OrdinaryRisk)).Passable())
 	}
 	h.openWindow(q)
 	h.changed(q)

@@ -110,7 +110,11 @@ func (b *Ballot) size(h *Hall) int {
 	case len(b.Seats) > 0:
 		return len(b.Seats)
 	}
-	return h.forecast(b).Next(b.Ladder, nil)
+	forecast := h.forecast(b)
+	if b.Kind == CommitteeBallot {
+		forecast.Caution = 0 // every question pays for this call, and most need no more
+	}
+	return forecast.Next(b.Ladder, nil)
 }
 
 // seat calls a ballot's first seats, if it has none and the time has come.

@@ -12,9 +12,14 @@ const (
 	reviewEvery = 5 * time.Second
 	// badReviews in a row bench a validator: longer than a pause or a restart.
 	badReviews = 3
+	// fewestMarks is what a review must have to go on. In a quiet network, one
+	// or two would often be bad by chance, so they are kept for the next.
+	fewestMarks = 8
 	// firstTerm on the bench doubles with each return to it, up to longestTerm.
 	firstTerm   = time.Minute
 	longestTerm = time.Hour
+	// maxCredit bounds a leader's credit and its debt, which each review lessens by one.
+	maxCredit = 16
 	// keep bounds each list in a standing.
 	keep = 8
 )
@@ -34,6 +39,8 @@ type Standing struct {
 	Life         uint64         // the height of its latest Hello
 	Hellos       []record.Nonce // lest a replayed one count again
 	Good, Bad    int            // since the last review
+	Balance      int            // the same marks, weighed by [worth]
+	Credit       int            // as a leader; in debt, it is passed over
 	Streak       int            // of bad reviews
 	Terms        int            // on the bench, lately
 	BenchedUntil Clock
@@ -114,15 +121,36 @@ func (h *Hall) convict(v record.Validator, kind string, id record.BallotID, earl
 		}
 		s.Misconduct = append(slices.Clone(s.Misconduct), m)
 	}
-	s.Streak, s.Bad = badReviews, s.Bad+1<<20
+	s.Streak, s.Bad, s.Balance = badReviews, s.Bad+1<<20, -1<<30
+}
+
+// fitToLead reports whether a validator is likely to propose, and to be right.
+func (h *Hall) fitToLead(v record.Validator) bool {
+	s := &h.Members[v]
+	return !h.absent(v) && (!h.cfg.Rules.Bench || s.Credit >= 0 && s.Streak == 0 && s.Bad <= s.Good+1)
+}
+
+// noteLead keeps a leader in credit while three in four of its rounds succeed.
+func (h *Hall) noteLead(v record.Validator, accepted bool) {
+	switch s := &h.Members[v]; {
+	case accepted:
+		s.Credit = min(s.Credit+1, maxCredit)
+	case !s.Absent:
+		s.Credit = max(s.Credit-3, -maxCredit)
+	}
 }
 
 // noteMissed counts a deadline against a validator that was there to meet it.
 func (h *Hall) noteMissed(v record.Validator) {
 	if s := &h.Members[v]; !s.Absent {
-		s.Missed, s.Bad = s.Missed+1, s.Bad+1
+		s.Missed, s.Bad, s.Balance = s.Missed+1, s.Bad+1, s.Balance-worth(h.cfg.Committee)
 	}
 }
+
+// worth shares a fixed weight among a ballot's seats. A question on which a
+// model family differs calls many seats, so by a plain count such questions
+// would make up most of that family's record, however rare they are.
+func worth(seats int) int { return 4096 / seats }
 
 // noteVotes credits the winners of a clear ballot, and debits its losers. A
 // close one, or one under which the pages moved, says nothing about anyone.
@@ -136,10 +164,11 @@ func (h *Hall) noteVotes(b *Ballot) {
 	note := func(v record.Validator, won bool) {
 		s := &h.Members[v]
 		if won {
-			s.Agreed, s.Good = s.Agreed+1, s.Good+1
+			s.Agreed, s.Good, s.Balance = s.Agreed+1, s.Good+1, s.Balance+worth(len(b.Seats))
 		} else if sources := b.question.sources(); !slices.Contains(s.Mistakes, sources) {
 			// One misreading may touch a thousand claims, and counts once.
 			s.Lost, s.Bad, s.Mistakes = s.Lost+1, s.Bad+1, remember(s.Mistakes, sources)
+			s.Balance -= worth(len(b.Seats))
 		}
 	}
 	if b.Kind == CommitteeBallot || fell {
@@ -168,19 +197,25 @@ func (h *Hall) reviewStanding() {
 	room := ballot.Liars(len(h.Members)) - h.Bench.Len()
 	for v := range h.Members {
 		s := &h.Members[v]
+		tooFew := !s.Benched && s.Good+s.Bad < fewestMarks
 		switch {
 		case s.Benched && h.At.Clock >= s.BenchedUntil:
 			s.Benched, s.Streak = false, badReviews-1 // on probation
-		case s.Benched:
-		case s.Bad > s.Good:
+		case s.Benched, tooFew:
+		case s.Bad > s.Good && s.Balance < 0:
 			s.Streak++
-		case s.Good > 0:
+		default:
 			s.Streak = 0
 			if h.At.Clock > s.BenchedUntil+longestTerm {
 				s.Terms = 0
 			}
 		}
-		s.Good, s.Bad = 0, 0
+		if !tooFew {
+			s.Good, s.Bad, s.Balance = 0, 0, 0
+		}
+		if s.Credit < 0 {
+			s.Credit++
+		}
 		if h.cfg.Rules.Bench && !s.Benched && s.Streak >= badReviews && room > 0 {
 			s.Benched, s.BenchedUntil = true, h.At.Clock+min(firstTerm<<min(s.Terms, 8), longestTerm)
 			s.Terms++

@@ -92,6 +92,13 @@ func (h *Hall) decide(b *Ballot) bool {
 		return false
 	}
 	tally := h.count(b)
+	if wide := b.Ladder.Wide(); len(wide) < len(b.Ladder) && h.forecast(b).Divided(tally) {
+		// Giving up rungs takes chances away from both sides, and from liars too.
+		if b.Ladder = wide; len(b.Seats) < wide[0].Seats {
+			h.climb(b, wide[0].Seats)
+		}
+		tally = h.count(b)
+	}
 	verdict, i := b.Ladder.Decide(tally)
 	for verdict == ballot.Passed && i < len(b.Ladder)-1 && !h.spread.spans(b, b.Ladder[i].Seats) {
 		// One operator or one model must not decide alone, so this rung is
@@ -115,12 +122,11 @@ func (h *Hall) conclude(b *Ballot, verdict ballot.Verdict, rung int) {
 	b.Rung = rung
 	h.closeBallot(b, verdict)
 	h.noteVotes(b)
-	h.Pace.noteMisses(b)
 	h.onVerdict(b)
 }
 
 // expire stops expecting the seats that have fallen due. If they are more than
-// liars could be, the trouble is everyone's, and more seats would only add to
+// liars could be, here or across the network, the trouble is everyone's, and more seats would only add to
 // it: they get longer instead, once if they are just slow, and for as long as
 // they say why.
 func (h *Hall) expire(b *Ballot) {
@@ -136,14 +142,19 @@ func (h *Hall) expire(b *Ballot) {
 	if due == 0 {
 		return
 	}
-	if h.cfg.Rules.Climb && (h.outage(b) || b.Stalled == 0 && b.beyondLiars(stuck)) {
+	for i := range b.Seats {
+		if seat := &b.Seats[i]; seat.Due > 0 && seat.Due <= h.At.Clock {
+			h.noteSeat(b, seat)
+		}
+	}
+	if h.cfg.Rules.Climb && (h.outage(b) || b.Stalled == 0 && (b.beyondLiars(stuck) || h.Pace.congested())) {
 		h.backOff(b)
 		return
 	}
 	for i := range b.Seats {
 		if seat := &b.Seats[i]; seat.Due > 0 && seat.Due <= h.At.Clock {
 			seat.Due, seat.Overdue = 0, true
-			if 2*stuck < len(b.Seats) {
+			if 2*stuck < len(b.Seats) && !h.Pace.congested() {
 				h.noteMissed(seat.Validator)
 			}
 		}
@@ -222,9 +233,10 @@ func (h *Hall) mayClose(b *Ballot, tally ballot.Tally) bool {
 // forecast is bolder before acceptance, when a second climb delays only this
 // question, than after it, when it delays all those behind on the contract.
 func (h *Hall) forecast(b *Ballot) ballot.Forecast {
-	f := ballot.Forecast{Miss: h.Pace.miss(), Caution: ballot.Careful}
+	dissent := h.Pace.Dissents.chance()
+	f := ballot.Forecast{Miss: max(dissent+h.Pace.Withheld.chance(), ballot.UsualMiss), Dissent: dissent, Caution: ballot.Careful}
 	if b.question.Status == Pending {
-		f.Caution, f.Stride = ballot.Bold, 9
+		f.Caution = ballot.Bold
 	}
 	return f
 }

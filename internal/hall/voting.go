@@ -67,6 +67,7 @@ func (h *Hall) onReveal(from record.Validator, r record.Reveal) {
 		}
 	}
 	h.Pace.observe(&h.Pace.Step, h.At.Clock-seat.Since)
+	h.noteSeat(b, seat)
 	b.touched = true
 }
 
@@ -129,19 +130,26 @@ func (b *Ballot) sourcesMoved() bool {
 	return moved > differs
 }
 
-// awardDisputed reports whether more seats than liars could fill, among those
-// who dissent, would have given a different award.
-func (b *Ballot) awardDisputed() bool {
-	terms, others := b.question.terms, 0
-	for _, seat := range b.Seats {
-		if seat.Dissent != nil {
-			own, _ := terms.Template().ParseAnswer(seat.Dissent.Answer) // onReveal has checked it
-			if award, err := terms.Award(own); err == nil && award != b.round.Proposal.Award {
-				others++
-			}
+// reconcilable reports whether another proposal might end a split: some
+// dissenters are near this one, and liars alone could be those who are not.
+func (b *Ballot) reconcilable() bool {
+	if agree, differs, moved := b.votes(); b.Ladder.At(b.Rung) == b.Ladder.Top() && min(agree, differs+moved) <= ballot.Liars(b.Rung+1) {
+		return true // liars could be one whole side, having censored a few of the other
+	}
+	terms, near, far := b.question.terms, 0, 0
+	for _, seat := range b.Seats[:b.Rung] {
+		if seat.Dissent == nil {
+			continue
+		}
+		own, _ := terms.Template().ParseAnswer(seat.Dissent.Answer) // onReveal has checked it
+		if terms.Near(b.round.Proposal.parsed, own) {
+			near++
+		} else {
+			far++
 		}
 	}
-	return 3*others > len(b.Seats)
+	rare := b.Ladder.At(b.Rung).Rare
+	return 20*near >= b.Rung && (rare == 0 || far < rare)
 }
 
 // trouble returns the commonest reason that seats gave for not voting.

@@ -44,6 +44,7 @@ type callState struct {
 	waiting  []*task
 
 	versions  []*version // that it reads
+	onAppeal  bool
 	reply     Reply
 	judgments []*Call // made about its answer
 }
@@ -54,13 +55,14 @@ func (c *Call) wanted() bool {
 	return slices.ContainsFunc(c.waiting, func(t *task) bool { return !t.done })
 }
 
-// reading returns the call that reads those versions for a task.
+// reading returns the call that reads those versions for a task. An appeal
+// asks for a second opinion, so it does not reuse the reading under appeal.
 func (t *task) reading(versions []*version) *Call {
-	template := t.Case.Template()
+	template, onAppeal := t.Case.Template(), t.Class == hall.AppealBallot
 	return remembered(&versions[0].readings, func(c *Call) bool {
-		return c.Template == template && c.Prompt == t.brief.Prompt && slices.Equal(c.versions, versions)
+		return c.Template == template && c.onAppeal == onAppeal && c.Prompt == t.brief.Prompt && slices.Equal(c.versions, versions)
 	}, func() *Call {
-		c := &Call{Template: template, Prompt: t.brief.Prompt, Pages: make([]Page, len(versions)), callState: callState{versions: versions}}
+		c := &Call{Template: template, Prompt: t.brief.Prompt, Pages: make([]Page, len(versions)), callState: callState{versions: versions, onAppeal: onAppeal}}
 		for i, v := range versions {
 			c.Pages[i] = v.Page
 		}
@@ -144,7 +146,7 @@ type queue struct {
 func newQueue(slots int) queue { return queue{slots: max(slots, 1), latency: time.Second} }
 
 // roomy reports whether there are slots to spare for calls that may not be needed.
-func (q *queue) roomy() bool { return 4*(q.busy+q.waiting) < 3*q.slots }
+func (q *queue) roomy() bool { return 3*(q.busy+q.waiting) < 2*q.slots }
 
 func (q *queue) push(c *Call) {
 	c.phase = queued
