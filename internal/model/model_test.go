@@ -52,7 +52,9 @@ func TestFailuresAreToldApartAndNotRetried(t *testing.T) {
 		handle http.HandlerFunc
 		want   error
 	}{
-		"busy":    {func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "<h1>Slow down", http.StatusTooManyRequests) }, ErrBusy},
+		"busy": {func(w http.ResponseWriter, _ *http.Request) {
+			http.Error(w, "<h1>Slow down", http.StatusTooManyRequests)
+		}, ErrBusy},
 		"cut off": {func(w http.ResponseWriter, _ *http.Request) { reply(w, "po", "length") }, ErrCutOff},
 		"crashed": {func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(500) }, nil},
 		"empty":   {func(http.ResponseWriter, *http.Request) {}, nil},
