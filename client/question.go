@@ -118,7 +118,7 @@ type Round struct {
 	Appeals  []Appeal      `json:"appeals,omitempty"`
 	Accepted Moment        `json:"accepted,omitzero" required:"false"`
 	Window   *Window       `json:"window,omitempty" doc:"While appeals may be filed."`
-	End      string        `json:"end,omitempty" enum:"leader_silent,bad_proposal,rejected,overturned,sources_moved,outage" doc:"Why it gave way to the next round."`
+	End      string        `json:"end,omitempty" enum:"leader_silent,bad_proposal,rejected,marginal,overturned,sources_moved,outage" doc:"Why it gave way to the next round."`
 	Detail   string        `json:"detail,omitempty"`
 }
 

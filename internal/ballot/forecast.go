@@ -3,7 +3,7 @@ package ballot
 // Certain is the scale of chances in a forecast.
 const Certain = 10_000
 
-// UsualMiss is assumed of a network until its ballots show otherwise.
+// UsualMiss is assumed of a network, unless its ballots show worse.
 const UsualMiss = Certain / 50
 
 // Degrees of caution. A bold forecast is wrong about one time in three, and a
@@ -105,7 +105,7 @@ func (f Forecast) anyRung(l Ladder, t Tally, more func(Count) int) bool {
 func (f Forecast) Divided(t Tally) bool {
 	c := t.Count()
 	minority := min(c[Agreed], c[Dissented])
-	return minority >= 2 && minority*Certain > (c[Agreed]+c[Dissented])*(Certain/4+f.Dissent*3/2)
+	return minority >= 4 && minority*Certain > (c[Agreed]+c[Dissented])*(Certain/4+f.Dissent*3/2)
 }
 
 // Next returns how many seats to have called: the lowest higher rung that

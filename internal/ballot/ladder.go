@@ -31,7 +31,7 @@ type Rung struct {
 
 // showsSplits reports whether an even split, with a few seats silent, would
 // usually give both sides a rare count.
-func (r Rung) showsSplits() bool { return r.Rare > 0 && 100*r.Rare <= 45*r.Seats }
+func (r Rung) showsSplits() bool { return r.Rare > 0 && 100*r.Rare <= 46*r.Seats }
 
 // A Ladder is a ballot's rungs, smallest first. Ladders are shared: copy one
 // before changing it.

@@ -58,6 +58,7 @@ var endings = map[string]string{
 	"rejected":      "the committee did not pass the proposal",
 	"overturned":    "the answer was overturned",
 	"sources_moved": "the sources changed under the leader, so they are read afresh",
+	"marginal":      "many of the committee only just disagreed, so another leader tries",
 	"outage":        "the validators could not work",
 }
 

@@ -28,7 +28,7 @@ type pace struct {
 }
 
 func firstPace() pace {
-	return pace{Tick: 500 * time.Millisecond, Step: gauge{Typical: time.Second}, Dissents: rateMemory * ballot.UsualMiss}
+	return pace{Tick: 500 * time.Millisecond, Step: gauge{Typical: time.Second}}
 }
 
 // A gauge follows the median of a delay. A third of liars cannot move a
@@ -54,20 +54,32 @@ func (p *pace) settle(limit Clock) {
 		g.samples = g.samples[:0]
 	}
 	p.sampled = p.sampled[:0]
+	p.Dissents.fade()
+	p.Withheld.fade()
+	p.Late.fade()
 }
 
-// A rate is a moving average of how often something happens, over about
-// rateMemory chances.
-type rate int
+// A rate is how often something has lately happened: over the last few blocks
+// in a busy network, and over the last few hundred chances in a quiet one.
+type rate struct{ Happened, Chances int }
 
-const rateMemory = 1024
+const rateMemory = 256
 
-func (r rate) chance() int { return int(r) / rateMemory }
+func (r rate) chance() int { return ballot.Certain * r.Happened / max(r.Chances, rateMemory*rateUnit) }
+
+// rateUnit is what one chance counts for, so that fading loses little to rounding.
+const rateUnit = 64
 
 func (r *rate) note(happened bool) {
-	*r -= rate(r.chance())
+	r.Chances += rateUnit
 	if happened {
-		*r += ballot.Certain
+		r.Happened += rateUnit
+	}
+}
+
+func (r *rate) fade() {
+	if r.Chances > rateMemory*rateUnit {
+		r.Happened, r.Chances = r.Happened*7/8, r.Chances*7/8
 	}
 }
 
@@ -84,8 +96,8 @@ func (h *Hall) noteSeat(b *Ballot, seat *Seat) {
 	h.Pace.Late.note(seat.Committed == 0)
 }
 
-// congested reports whether more seats are late than liars could fill.
-func (p *pace) congested() bool { return 3*p.Late.chance() > ballot.Certain }
+// congested reports whether far more seats are late than liars could fill.
+func (p *pace) congested() bool { return 2*p.Late.chance() > ballot.Certain }
 
 // tick advances the hall's clock by the time since the last block, but by no
 // more than a few usual blocks. So when a halted log resumes, no deadline or

@@ -131,13 +131,14 @@ const (
 	LeaderSilent                 // no proposal came in time
 	BadProposal                  // the contract could not make an award of it
 	Rejected                     // the committee did not pass it
+	Marginal                     // its committee found it at the edge of what they read
 	Overturned                   // an audit or an appeal went against it
 	SourcesMoved                 // the pages changed under it; nobody is to blame
 	Outage                       // its validators could not work, for too long
 )
 
 func (e RoundEnd) String() string {
-	return [...]string{"", "leader_silent", "bad_proposal", "rejected", "overturned", "sources_moved", "outage"}[e]
+	return [...]string{"", "leader_silent", "bad_proposal", "rejected", "marginal", "overturned", "sources_moved", "outage"}[e]
 }
 
 // A Proposal is a leader's answer as the hall took it. It never changes.
@@ -212,8 +213,9 @@ type Ballot struct {
 
 	Called, Decided Moment
 
-	Due     Clock // for the proposal, while there is none
-	Stalled Clock // since when it has been unable to go on, or 0
+	Due      Clock // for the proposal, while there is none
+	Extended bool  // its slow seats have had a second chance
+	Stalled  Clock // since when it has been unable to go on, or 0
 
 	question *Question
 	round    *Round

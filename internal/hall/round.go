@@ -116,8 +116,9 @@ func (q *Question) roundsEnded(end RoundEnd) (n int) {
 }
 
 func (q *Question) splits() (n int) {
+	split := func(b *Ballot) bool { return b.Kind != AppealBallot && b.Verdict == ballot.Split }
 	for _, r := range q.Rounds {
-		if slices.ContainsFunc(r.Ballots, func(b *Ballot) bool { return b.Kind != AppealBallot && b.Verdict == ballot.Split }) {
+		if r.End == Marginal || slices.ContainsFunc(r.Ballots, split) {
 			n++
 		}
 	}
@@ -205,7 +206,7 @@ func (h *Hall) onVerdict(b *Ballot) {
 		h.settle(q.docket)
 	case !h.cfg.Rules.Climb:
 		h.nextRound(q, against, "no majority")
-	case q.splits() <= maxSplits && (against == SourcesMoved || b.reconcilable()):
+	case q.splits() <= maxSplits && h.At.Clock-q.Asked.Clock < 2*h.cfg.OutageLimit && (against == SourcesMoved || h.reconcilable(b)):
 		// A leader could split honest validators on purpose, with a number at
 		// the edge of the tolerance. That must not end an honest claim.
 		h.nextRound(q, against, "split")

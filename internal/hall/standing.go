@@ -9,9 +9,11 @@ import (
 )
 
 const (
-	reviewEvery = 5 * time.Second
+	reviewEvery = 2 * time.Second
 	// badReviews in a row bench a validator: longer than a pause or a restart.
-	badReviews = 3
+	badReviews = 8
+	// flagrant is how many wilful marks, with hardly a good one, bench at a single review.
+	flagrant = 12
 	// fewestMarks is what a review must have to go on. In a quiet network, one
 	// or two would often be bad by chance, so they are kept for the next.
 	fewestMarks = 8
@@ -34,12 +36,14 @@ type Standing struct {
 	Misconduct           []Misconduct
 
 	Heard        uint64 // the highest block that it is known to have applied
+	Returned     Clock  // when it was last heard after an absence
 	UnheardFor   Clock
 	UnheardIn    int            // blocks
 	Life         uint64         // the height of its latest Hello
 	Hellos       []record.Nonce // lest a replayed one count again
 	Good, Bad    int            // since the last review
 	Balance      int            // the same marks, weighed by [worth]
+	Wilful       int            // of the bad, those that no pause or outage explains
 	Credit       int            // as a leader; in debt, it is passed over
 	Streak       int            // of bad reviews
 	Terms        int            // on the bench, lately
@@ -69,6 +73,9 @@ func (h *Hall) callRoll(block Block, elapsed Clock) {
 	for _, batch := range block.Batches {
 		if v := int(batch.From); v < len(heard) && batch.Height > h.Members[v].Heard && batch.Height < h.At.Height {
 			s := &h.Members[v]
+			if s.Absent {
+				s.Returned = h.At.Clock
+			}
 			s.Heard, s.UnheardFor, s.UnheardIn, s.Absent = batch.Height, 0, 0, false
 			if !heard[v] {
 				heard[v], speakers = true, speakers+1
@@ -140,10 +147,14 @@ func (h *Hall) noteLead(v record.Validator, accepted bool) {
 	}
 }
 
-// noteMissed counts a deadline against a validator that was there to meet it.
-func (h *Hall) noteMissed(v record.Validator) {
-	if s := &h.Members[v]; !s.Absent {
+// noteMissed counts a deadline against a validator that was there to meet it,
+// from when it was set until now. It is wilful if no trouble was reported.
+func (h *Hall) noteMissed(v record.Validator, set Clock, wilful bool) {
+	if s := &h.Members[v]; s.UnheardIn < 2 && !s.Absent && s.Returned <= set {
 		s.Missed, s.Bad, s.Balance = s.Missed+1, s.Bad+1, s.Balance-worth(h.cfg.Committee)
+		if wilful {
+			s.Wilful++
+		}
 	}
 }
 
@@ -168,14 +179,15 @@ func (h *Hall) noteVotes(b *Ballot) {
 		} else if sources := b.question.sources(); !slices.Contains(s.Mistakes, sources) {
 			// One misreading may touch a thousand claims, and counts once.
 			s.Lost, s.Bad, s.Mistakes = s.Lost+1, s.Bad+1, remember(s.Mistakes, sources)
-			s.Balance -= worth(len(b.Seats))
+			s.Balance, s.Wilful = s.Balance-worth(len(b.Seats)), s.Wilful+1
 		}
 	}
 	if b.Kind == CommitteeBallot || fell {
 		note(b.round.Leader, passed)
 	}
 	for i := range b.Seats {
-		if seat := &b.Seats[i]; seat.Vote == record.Agree || seat.Vote == record.Differs {
+		// Saying that the pages moved is no excuse when a clear majority coped.
+		if seat := &b.Seats[i]; seat.Vote == record.Agree || seat.Vote == record.Differs || seat.Vote == record.Moved && passed {
 			note(seat.Validator, passed == (seat.Vote == record.Agree))
 		}
 	}
@@ -195,13 +207,17 @@ func (h *Hall) reviewStanding() {
 	}
 	h.Reviewed = h.At.Clock
 	room := ballot.Liars(len(h.Members)) - h.Bench.Len()
+	returns := 1 + len(h.Members)/100 // a few at a time, in case they have not reformed
 	for v := range h.Members {
 		s := &h.Members[v]
 		tooFew := !s.Benched && s.Good+s.Bad < fewestMarks
 		switch {
-		case s.Benched && h.At.Clock >= s.BenchedUntil:
+		case s.Benched && h.At.Clock >= s.BenchedUntil && returns > 0:
 			s.Benched, s.Streak = false, badReviews-1 // on probation
+			returns--
 		case s.Benched, tooFew:
+		case s.Wilful >= flagrant && s.Wilful > 3*s.Good && s.Balance < 0:
+			s.Streak = badReviews
 		case s.Bad > s.Good && s.Balance < 0:
 			s.Streak++
 		default:
@@ -211,7 +227,7 @@ func (h *Hall) reviewStanding() {
 			}
 		}
 		if !tooFew {
-			s.Good, s.Bad, s.Balance = 0, 0, 0
+			s.Good, s.Bad, s.Wilful, s.Balance = 0, 0, 0, 0
 		}
 		if s.Credit < 0 {
 			s.Credit++

@@ -29,7 +29,9 @@ func (h *Hall) steer(b *Ballot) {
 	if len(b.Seats) == 0 || h.decide(b) {
 		return
 	}
-	h.expire(b)
+	if h.expire(b); b.Verdict != ballot.Open {
+		return
+	}
 	if !h.cfg.Rules.Climb {
 		h.steerPlain(b)
 		return
@@ -37,18 +39,14 @@ func (h *Hall) steer(b *Ballot) {
 	tally := h.count(b)
 	everyone := len(b.Seats) == b.Ladder.Top().Seats
 	switch {
-	case b.Stalled > 0 && h.At.Clock >= h.lapsesAt(b):
-		h.conclude(b, ballot.Lapsed, 0)
-		return
 	case everyone && b.Ladder.Deadlocked(tally, ballot.Liars(len(h.Members))):
 		h.conclude(b, ballot.Split, len(b.Seats))
-		return
 	case everyone && tally.Count().Expected() == 0:
 		h.stall(b)
 	case !everyone:
 		h.widen(b, tally)
 	}
-	if h.mayClose(b, h.count(b)) {
+	if b.Verdict == ballot.Open && h.mayClose(b, h.count(b)) {
 		h.closeCommitments(b)
 	}
 }
@@ -74,12 +72,10 @@ func (h *Hall) steerPlain(b *Ballot) {
 func (h *Hall) awaitProposal(b *Ballot) {
 	late := h.At.Clock >= b.Due
 	switch {
-	case late && b.Stalled > 0 && h.At.Clock >= h.lapsesAt(b) && h.outage(b):
-		h.conclude(b, ballot.Lapsed, 0)
 	case late && h.outage(b):
-		h.backOff(b)
+		h.waitOut(b)
 	case late || h.absent(b.round.Leader) && b.Called.Height < h.At.Height:
-		h.noteMissed(b.round.Leader)
+		h.noteMissed(b.round.Leader, b.Called.Clock, false)
 		h.nextRound(b.question, LeaderSilent, "")
 	case len(b.Seats) > 0 && len(b.Seats) < b.Ladder.Top().Seats:
 		h.widen(b, h.count(b))
@@ -92,8 +88,11 @@ func (h *Hall) decide(b *Ballot) bool {
 		return false
 	}
 	tally := h.count(b)
-	if wide := b.Ladder.Wide(); len(wide) < len(b.Ladder) && h.forecast(b).Divided(tally) {
+	if wide := h.wide(b); len(wide) < len(b.Ladder) && h.forecast(b).Divided(tally) {
 		// Giving up rungs takes chances away from both sides, and from liars too.
+		if h.abandon(b) {
+			return true
+		}
 		if b.Ladder = wide; len(b.Seats) < wide[0].Seats {
 			h.climb(b, wide[0].Seats)
 		}
@@ -116,6 +115,35 @@ func (h *Hall) decide(b *Ballot) bool {
 		h.accept(b.question)
 	}
 	return false
+}
+
+// wide returns the rungs on which a divided ballot goes on. One that holds up
+// its contract asks everyone at once, so that it never has to climb again.
+func (h *Hall) wide(b *Ballot) ballot.Ladder {
+	if b.question.Status == Pending {
+		return b.Ladder.Wide()
+	}
+	return b.Ladder[len(b.Ladder)-1:]
+}
+
+// maxAbandoned bounds the rounds that liars can waste by feigning near dissent.
+const maxAbandoned = 4
+
+// abandon gives up a committee, instead of widening it, if its dissenters are
+// many and only just disagree. The proposal is then at the edge of what honest
+// validators read, perhaps on purpose, and a new leader is far cheaper than
+// hundreds of seats that may pass it by luck.
+func (h *Hall) abandon(b *Ballot) bool {
+	q := b.question
+	agree, _, _ := b.votes()
+	if b.Kind != CommitteeBallot || !b.round.Accepted.IsZero() || q.roundsEnded(Marginal) >= maxAbandoned {
+		return false
+	}
+	if near, far := b.dissents(len(b.Seats)); near < 2 || 4*near < agree+near+far {
+		return false
+	}
+	h.nextRound(q, Marginal, "")
+	return true
 }
 
 func (h *Hall) conclude(b *Ballot, verdict ballot.Verdict, rung int) {
@@ -147,15 +175,22 @@ func (h *Hall) expire(b *Ballot) {
 			h.noteSeat(b, seat)
 		}
 	}
-	if h.cfg.Rules.Climb && (h.outage(b) || b.Stalled == 0 && (b.beyondLiars(stuck) || h.Pace.congested())) {
-		h.backOff(b)
+	switch {
+	case !h.cfg.Rules.Climb:
+	case h.outage(b):
+		h.waitOut(b)
+		return
+	case !b.Extended && (b.beyondLiars(stuck) || h.Pace.congested()):
+		b.Extended = true
+		h.extend(b)
 		return
 	}
+	b.Stalled = 0
 	for i := range b.Seats {
 		if seat := &b.Seats[i]; seat.Due > 0 && seat.Due <= h.At.Clock {
 			seat.Due, seat.Overdue = 0, true
 			if 2*stuck < len(b.Seats) && !h.Pace.congested() {
-				h.noteMissed(seat.Validator)
+				h.noteMissed(seat.Validator, seat.Since, seat.Trouble == 0)
 			}
 		}
 	}
@@ -179,12 +214,15 @@ func (b *Ballot) beyondLiars(seats int) bool {
 	return seats >= max(rung.Pass, rung.Fall, len(b.Seats)*2/3+1)
 }
 
-// backOff gives everyone longer. Those in trouble must say so again.
-func (h *Hall) backOff(b *Ballot) {
-	h.stall(b)
-	if h.At.Clock >= h.lapsesAt(b) {
-		return // their reasons stay, for the record
+// waitOut backs off during an outage, unless it has lasted too long.
+func (h *Hall) waitOut(b *Ballot) {
+	if h.stall(b); b.Verdict == ballot.Open {
+		h.extend(b)
 	}
+}
+
+// extend gives everyone longer. Those in trouble must say so again.
+func (h *Hall) extend(b *Ballot) {
 	due := h.At.Clock + h.timeToRecover(b.question)
 	if b.Due > 0 {
 		b.Due = due
@@ -198,9 +236,13 @@ func (h *Hall) backOff(b *Ballot) {
 	}
 }
 
+// stall notes that a ballot can only wait, and ends it if it has waited enough.
 func (h *Hall) stall(b *Ballot) {
 	if b.Stalled == 0 {
 		b.Stalled = h.At.Clock
+	}
+	if h.At.Clock >= h.lapsesAt(b) {
+		h.conclude(b, ballot.Lapsed, 0)
 	}
 }
 
@@ -215,7 +257,7 @@ func (h *Hall) widen(b *Ballot, tally ballot.Tally) {
 		return
 	}
 	newest := tally[b.Newest:].Count()
-	if count := tally.Count(); count[ballot.Dissented] > 0 && 2*newest.Expected() > len(tally)-b.Newest {
+	if tally.Count()[ballot.Dissented] > 0 && (4*newest.Expected() > len(tally)-b.Newest+3 || h.abandon(b)) {
 		return
 	}
 	h.climb(b, forecast.Next(b.Ladder, tally))
@@ -253,7 +295,7 @@ func (h *Hall) alarmFor(b *Ballot) Clock {
 	for i := range b.Seats {
 		earlier(b.Seats[i].Due)
 	}
-	if b.Stalled > 0 && b.Due == 0 {
+	if b.Stalled > 0 && alarm == 0 {
 		earlier(h.lapsesAt(b))
 	}
 	return alarm

@@ -130,14 +130,11 @@ func (b *Ballot) sourcesMoved() bool {
 	return moved > differs
 }
 
-// reconcilable reports whether another proposal might end a split: some
-// dissenters are near this one, and liars alone could be those who are not.
-func (b *Ballot) reconcilable() bool {
-	if agree, differs, moved := b.votes(); b.Ladder.At(b.Rung) == b.Ladder.Top() && min(agree, differs+moved) <= ballot.Liars(b.Rung+1) {
-		return true // liars could be one whole side, having censored a few of the other
-	}
-	terms, near, far := b.question.terms, 0, 0
-	for _, seat := range b.Seats[:b.Rung] {
+// dissents sorts the dissenters among the first seats by whether their own
+// answers are near enough that another proposal could satisfy them too.
+func (b *Ballot) dissents(seats int) (near, far int) {
+	terms := b.question.terms
+	for _, seat := range b.Seats[:seats] {
 		if seat.Dissent == nil {
 			continue
 		}
@@ -148,8 +145,27 @@ func (b *Ballot) reconcilable() bool {
 			far++
 		}
 	}
-	rare := b.Ladder.At(b.Rung).Rare
-	return 20*near >= b.Rung && (rare == 0 || far < rare)
+	return near, far
+}
+
+// reconcilable reports whether another round might end a split, because liars
+// could have made it.
+func (h *Hall) reconcilable(b *Ballot) bool {
+	rung := b.Ladder.At(b.Rung)
+	if rung == b.Ladder.Top() {
+		agree, differs, moved := b.votes()
+		blockers := min(agree, differs+moved)
+		for i := range b.Seats {
+			if seat := &b.Seats[i]; seat.Vote == 0 && h.Bench.Has(int(seat.Validator)) {
+				blockers++ // it is known for this, so its silence is as good as a no
+			}
+		}
+		if blockers <= ballot.Liars(len(h.Members)) {
+			return true // they could be one whole side, having censored a few of the other
+		}
+	}
+	near, far := b.dissents(b.Rung)
+	return 20*near >= b.Rung && (rung.Rare == 0 || far < rung.Rare)
 }
 
 // trouble returns the commonest reason that seats gave for not voting.
