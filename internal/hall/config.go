@@ -68,7 +68,7 @@ type Rules struct {
 }
 
 // DefaultRules names the rules that a network gets unless it asks for others.
-const DefaultRules = "plain"
+const DefaultRules = "ladder"
 
 // RulesNamed returns one of the known sets of rules.
 func RulesNamed(name string) (Rules, error) {
