@@ -43,6 +43,7 @@ type Options struct {
 	History  *check.History // may be nil
 	Records  io.Writer      // for vote records, one JSON object a line; may be nil
 	Progress io.Writer
+	Profile  string // host:port at which this machine's first validator serves Go's profiler
 }
 
 func (o *Options) check() error {

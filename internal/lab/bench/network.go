@@ -176,6 +176,9 @@ func (s *shard) found() error {
 		world := s.worlds[slices.Index(plan.Local, v)%len(s.worlds)].url
 		settings.Web, settings.Model, settings.Slots = server.WebConfig(world, v), server.ModelConfig(world, v), s.Scenario.Models.Slots
 		settings.API, settings.Listen, settings.Routes = listenAt(plan.Places[v].API), listenAt(plan.Places[v].Peer), s.wires.routes(v)
+		if v == plan.Local[0] {
+			settings.Pprof = s.Profile
+		}
 	}
 	if s.cluster, err = cluster.Found(s.Dir, plan); err != nil {
 		return err
