@@ -34,6 +34,8 @@ import (
 const (
 	maxConnections = 16_384
 	maxRequests    = 8192 // in progress; past it, 503
+	smallBody      = 16 << 10
+	maxLarge       = 16 // requests in progress whose bodies may be larger than that
 	defaultWait    = 30 * time.Second
 	maxWait        = 2 * time.Minute
 	syncLimit      = 8 * time.Second  // to make sure that this node is not behind
@@ -113,7 +115,7 @@ func document() huma.Config {
 // guard bounds the requests in progress, turns anonymous writes away unread,
 // and gives the mux's own errors the form of every other.
 func guard(mux *http.ServeMux) http.Handler {
-	slots := make(chan struct{}, maxRequests)
+	slots, large := make(chan struct{}, maxRequests), make(chan struct{}, maxLarge)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store") // A cached read could go backward.
@@ -132,6 +134,16 @@ func guard(mux *http.ServeMux) http.Handler {
 			anonymous().write(w)
 			return
 		}
+		// A signature covers the body, so a stranger can have any body decoded.
+		if r.Method == http.MethodPost && (r.ContentLength < 0 || r.ContentLength > smallBody) {
+			select {
+			case large <- struct{}{}:
+				defer func() { <-large }()
+			case <-time.After(syncLimit):
+				unsure(errors.New("it is busy with other large requests")).write(w)
+				return
+			}
+		}
 		// Every body is JSON, and curl -d calls it a form.
 		r.Header.Set("Content-Type", "application/json")
 		mux.ServeHTTP(w, r)
@@ -146,6 +158,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, cer
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		TLSConfig:         &tls.Config{MinVersion: tls.VersionTLS12},
 		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       30 * time.Second,
 		WriteTimeout:      maxWait + 30*time.Second,
 		IdleTimeout:       90 * time.Second,
 		MaxHeaderBytes:    16 << 10,

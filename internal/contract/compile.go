@@ -163,7 +163,7 @@ func (o objectTypes) compile(text string, vs vars, want ...*types.Type) (*progra
 	if err != nil {
 		return nil, &Error{Problem: describeFailure(err), Fix: "check its constants"}
 	}
-	return &program{ast: tree, run: run}, nil
+	return &program{ast: tree, run: run, work: workOf(env, tree, vs)}, nil
 }
 
 func (o objectTypes) env(vs vars) (*cel.Env, error) {

@@ -38,6 +38,7 @@ type Template struct {
 	InOrder   bool          // accept in submission order
 	TwoThirds bool          // a rung's floor is two thirds of its seats, not 60%
 	Quiet     time.Duration // sources must have been unchanged this long
+	Work      Work
 
 	params, args, answer, state *shape
 
@@ -69,18 +70,27 @@ type Terms struct {
 
 // Bind checks params, a JSON object, and fixes them as one policy's terms.
 func (t *Template) Bind(params []byte) (*Terms, error) {
-	p, err := decode(t.params, params, MaxParams, strict)
+	terms, err := t.Rebind(params)
 	if err != nil {
 		return nil, err
 	}
 	for _, r := range t.requires {
-		holds, err := r.holds.eval(&scope{params: p})
+		holds, err := r.holds.eval(&scope{params: terms.params})
 		if err != nil {
 			return nil, err
 		}
 		if holds != types.True {
 			return nil, &Error{Field: "params", Problem: "a requirement is not met", Fix: r.text}
 		}
+	}
+	return terms, nil
+}
+
+// Rebind is [Template.Bind] for params that have passed it before. It evaluates nothing.
+func (t *Template) Rebind(params []byte) (*Terms, error) {
+	p, err := decode(t.params, params, MaxParams, strict)
+	if err != nil {
+		return nil, err
 	}
 	return &Terms{template: t, params: p}, nil
 }

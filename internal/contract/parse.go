@@ -19,6 +19,7 @@ type parser struct {
 	*Template
 	objects     objectTypes
 	expressions int
+	work        time.Duration // of all of them
 }
 
 // Parse reads and checks a template. Its error is an *Error, or several joined.
@@ -53,7 +54,7 @@ func parse(source []byte) (*Template, error) {
 	if root.failed() {
 		return nil, errors.Join(*root.errors...)
 	}
-	p.answerSchema = p.describeAnswer()
+	p.answerSchema, p.Work = p.describeAnswer(), p.divideWork()
 	return p.Template, nil
 }
 
@@ -167,6 +168,10 @@ func (p *parser) compile(n node, text string, vs vars, want ...*types.Type) *pro
 	if bad != nil {
 		n.line += bad.Line
 		n.fail(bad.Problem, bad.Fix)
+		return nil
+	}
+	if p.work += prog.work; p.work > maxWork {
+		n.fail("makes the template as a whole cost too much", "use fewer loops, or give the lists that they read a smaller max")
 		return nil
 	}
 	prog.field, prog.line = n.path, n.line

@@ -2,6 +2,7 @@ package contract
 
 import (
 	"strings"
+	"time"
 
 	"cel.dev/cel-go/cel"
 	"cel.dev/cel-go/common/types"
@@ -14,6 +15,7 @@ type program struct {
 	line  int
 	ast   *cel.Ast
 	run   cel.Program
+	work  time.Duration // see [Work]
 }
 
 // A scope holds the variables of one evaluation. The type checker has made sure

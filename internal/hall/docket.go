@@ -34,7 +34,7 @@ type Contract struct {
 
 func (c *Contract) bind(t *Template) (err error) {
 	c.template = t
-	c.terms, err = t.parsed.Bind(c.Params)
+	c.terms, err = t.parsed.Rebind(c.Params)
 	return err
 }
 

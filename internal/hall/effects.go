@@ -30,7 +30,7 @@ type Seal struct {
 // belong to the hall until they have ended, so read them before the next Apply.
 type Effects struct {
 	Now     Moment
-	Replies []Reply     // one for each request, in order
+	Replies []Reply     // one for each request, in order; none for a repeated batch
 	Duties  []Duty      // in order, for the validators that this hall serves
 	Changed []*Question // open questions whose round, status, answer or appeals changed; may repeat
 	Ended   []*Question // in order; the hall has forgotten them, so archive them before the next Apply

@@ -8,6 +8,7 @@
 //	effects.go   what goes in and comes out
 //	hall.go      the order in which a block is applied
 //	requests.go  what applications may ask for
+//	budget.go    how much work and memory they may cause
 //	round.go     leaders, proposals, acceptance, audits and appeals
 //	seating.go   seeds, draws and duties
 //	voting.go    commit, then reveal
@@ -48,6 +49,7 @@ type Hall struct {
 	live    []*Ballot // the open ballots, by id, and some that have just been decided
 	ballots map[record.BallotID]*Ballot
 	tables  map[int]*ballot.Table // by the number benched
+	carried map[batchID]bool      // nil until it is first needed
 	spread  spread
 	out     Effects // of the block being applied
 	tally   ballot.Tally
@@ -61,6 +63,7 @@ type state struct {
 	LastBallot record.BallotID
 	Turns      []turn       // the latest proposers, newest first
 	Windows    []openWindow // oldest first; all are equally long
+	Carried    []carried    // oldest first
 
 	Accounts  map[string]*account
 	Templates map[string]*Template
@@ -133,8 +136,10 @@ func (h *Hall) onBatch(batch record.Verified) {
 	if int(batch.From) >= len(h.Members) {
 		return
 	}
-	for i := range batch.Requests {
-		h.onRequest(&batch.Requests[i])
+	if len(batch.Requests) > 0 && h.firstCarriage(batch) {
+		for i := range batch.Requests {
+			h.onRequest(batch.From, &batch.Requests[i])
+		}
 	}
 	for _, reveal := range batch.Reveals {
 		h.onReveal(batch.From, reveal)

@@ -13,12 +13,9 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// What one application may make every node keep.
 const (
-	maxTemplates = 1_000
-	maxContracts = 2_000_000
-	maxParties   = 2_048 // named on one contract
-	maxJoined    = 32    // appeals on one answer, those that joined a hearing included
+	maxParties = 2_048 // named on one contract
+	maxJoined  = 32    // appeals on one answer, those that joined a hearing included
 )
 
 var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
@@ -26,7 +23,8 @@ var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
 // An account is an application and what it has used.
 type account struct {
 	record.Application
-	Templates, Contracts, Open int
+	budget
+	Open int
 	// Owed is when its lost appeals will have been forgiven. Each adds its
 	// share of an hour, and an appeal that would pass the hour is refused.
 	Owed Clock
@@ -54,7 +52,14 @@ func refuse(code RefusalCode, field, format string, args ...any) (change, *Refus
 	return nil, &Refusal{Code: code, Field: field, Detail: fmt.Sprintf(format, args...)}
 }
 
-func (h *Hall) onRequest(r *record.Request) {
+var (
+	forged   = &Refusal{Unsigned, "signature", "it was not made by this application's key, for this network"}
+	unheeded = &Refusal{Unsigned, "signature", "it was not checked, since this validator has carried too much to no effect; send it to another"}
+	rationed = &Refusal{Full, "application", "it has used its share of the network's time; retry in a few seconds"}
+	hoarding = &Refusal{Forbidden, "application", "its templates and contracts take all the room that one application may have"}
+)
+
+func (h *Hall) onRequest(carrier record.Validator, r *record.Request) {
 	reply := Reply{Request: r.Digest()}
 	switch r.Kind {
 	case record.Ask:
@@ -63,10 +68,18 @@ func (h *Hall) onRequest(r *record.Request) {
 		reply.Question, _ = record.ParseQuestionID(r.Subject)
 	}
 	var apply change
-	if app := h.Accounts[r.App]; app != nil && !h.host.Signed(r, app.Key) {
-		_, reply.Refusal = refuse(Unsigned, "signature", "it was not made by this application's key, for this network")
-	} else {
-		apply, reply.Refusal = h.consider(r, reply.Request, h.At.Height)
+	var work Clock
+	switch app := h.Accounts[r.App]; {
+	case app == nil:
+		_, reply.Refusal = h.consider(r, reply.Request, h.At.Height, &work)
+	case !h.heeds(carrier, app):
+		reply.Refusal = unheeded
+	case !h.host.Signed(r, app.Key):
+		reply.Refusal = forged
+		h.charge(carrier, app, r.Kind, 0, true)
+	default:
+		apply, reply.Refusal = h.consider(r, reply.Request, h.At.Height, &work)
+		h.charge(carrier, app, r.Kind, work, apply == nil)
 	}
 	if apply != nil {
 		apply()
@@ -77,11 +90,12 @@ func (h *Hall) onRequest(r *record.Request) {
 
 // Vet returns what the next block would say to a request, its signature aside.
 func (h *Hall) Vet(r *record.Request) *Refusal {
-	_, refusal := h.consider(r, r.Digest(), h.At.Height+1)
+	_, refusal := h.consider(r, r.Digest(), h.At.Height+1, new(Clock))
 	return refusal
 }
 
-func (h *Hall) consider(r *record.Request, digest record.Digest, height uint64) (change, *Refusal) {
+// consider adds to work the price of what it does, and of what the change would do.
+func (h *Hall) consider(r *record.Request, digest record.Digest, height uint64, work *Clock) (change, *Refusal) {
 	if err := r.Check(); err != nil {
 		return refuse(Invalid, "body", "%v", err)
 	}
@@ -91,13 +105,13 @@ func (h *Hall) consider(r *record.Request, digest record.Digest, height uint64) 
 	}
 	switch r.Kind {
 	case record.Ask:
-		return h.considerAsk(app, r, digest, height)
+		return h.considerAsk(app, r, digest, height, work)
 	case record.Appeal:
 		return h.considerAppeal(app, r, digest, height)
 	case record.Publish:
-		return h.considerPublish(app, r)
+		return h.considerPublish(app, r, work)
 	case record.Create:
-		return h.considerCreate(app, r)
+		return h.considerCreate(app, r, work)
 	default:
 		return h.considerEnrol(app, r)
 	}
@@ -119,7 +133,7 @@ func (h *Hall) askedBy(id record.QuestionID, height uint64) (record.Digest, bool
 	return request, ok && ended < height
 }
 
-func (h *Hall) considerAsk(app *account, r *record.Request, digest record.Digest, height uint64) (change, *Refusal) {
+func (h *Hall) considerAsk(app *account, r *record.Request, digest record.Digest, height uint64, work *Clock) (change, *Refusal) {
 	id := record.QuestionFor(r.App, r.Key)
 	if earlier, ok := h.askedBy(id, height); ok {
 		if earlier != digest {
@@ -137,11 +151,14 @@ func (h *Hall) considerAsk(app *account, r *record.Request, digest record.Digest
 		// Its limit shrinks with the room left, so one application can fill
 		// four fifths of the hall and no more.
 		return refuse(Full, "application", "it has %d questions open; retry when some have ended", app.Open)
+	case asking.exhausted(app.Asking, h.At.Clock):
+		return nil, rationed
 	}
 	terms, err := c.terms.Ask(r.Body)
 	if err != nil {
 		return refuse(Invalid, "args", "%v", err)
 	}
+	*work += c.template.parsed.Work.Question + Clock(len(r.Body))*byteWork
 	return func() {
 		app.Open++
 		h.begin(&Question{ID: id, Request: digest, App: app.Name, Contract: c.ID, Args: r.Body, Asked: h.At, docket: c, terms: terms})
@@ -186,35 +203,46 @@ func (h *Hall) considerAppeal(app *account, r *record.Request, digest record.Dig
 	}, nil
 }
 
-func (h *Hall) considerPublish(app *account, r *record.Request) (change, *Refusal) {
+func (h *Hall) considerPublish(app *account, r *record.Request, work *Clock) (change, *Refusal) {
+	for _, earlier := range h.Templates { // a repeat needs no parsing
+		if bytes.Equal(earlier.Source, r.Body) {
+			return nil, nil
+		}
+	}
+	if building.exhausted(app.Building, h.At.Clock) {
+		return nil, rationed
+	}
+	*work += contract.ParseWork(r.Body)
 	parsed, err := contract.Parse(r.Body)
 	if err != nil {
 		return refuse(Invalid, "source", "%v", err)
 	}
-	switch earlier := h.Templates[parsed.Name]; {
-	case earlier != nil && bytes.Equal(earlier.Source, r.Body):
-		return nil, nil
-	case earlier != nil:
+	switch {
+	case h.Templates[parsed.Name] != nil:
 		return refuse(Conflict, "name", "another template is named %q; publish this one under a new name", parsed.Name)
-	case app.Templates >= maxTemplates:
-		return refuse(Forbidden, "application", "it has published %d templates, the most that one may", maxTemplates)
+	case app.Kept+templateBytes(r.Body) > maxKept:
+		return nil, hoarding
 	}
 	return func() {
-		app.Templates++
+		app.Kept += templateBytes(r.Body)
 		h.Templates[parsed.Name] = &Template{Name: parsed.Name, Owner: app.Name, Source: r.Body, Reading: firstReading, parsed: parsed}
 	}, nil
 }
 
-func (h *Hall) considerCreate(app *account, r *record.Request) (change, *Refusal) {
+func (h *Hall) considerCreate(app *account, r *record.Request, work *Clock) (change, *Refusal) {
 	template := h.Templates[r.Subject]
 	if template == nil {
 		return refuse(NotFound, "template", "none is named %q; publish it first", r.Subject)
 	}
+	if building.exhausted(app.Building, h.At.Clock) {
+		return nil, rationed
+	}
+	*work += Clock(len(r.Body)) * byteWork
 	var policies []record.Policy
 	if err := json.Unmarshal(r.Body, &policies); err != nil {
 		return refuse(Invalid, "contracts", "send a JSON array of objects, each with an id and params")
 	}
-	made := make(map[string]*Contract, len(policies))
+	made, kept := make(map[string]*Contract, len(policies)), 0
 	for i, p := range policies {
 		field := func(name string) string { return fmt.Sprintf("contracts[%d].%s", i, name) }
 		if !validName.MatchString(p.ID) {
@@ -223,7 +251,7 @@ func (h *Hall) considerCreate(app *account, r *record.Request) (change, *Refusal
 		if len(p.Askers)+len(p.Appellants) > maxParties {
 			return refuse(Invalid, field("askers"), "name at most %d applications", maxParties)
 		}
-		c := &Contract{ID: p.ID, Template: template.Name, Owner: app.Name, Params: p.Params, Askers: p.Askers, Appellants: p.Appellants}
+		c := &Contract{ID: p.ID, Template: template.Name, Owner: app.Name, Params: p.Params, Askers: p.Askers, Appellants: p.Appellants, template: template}
 		earlier := h.Contracts[p.ID]
 		if earlier == nil {
 			earlier = made[p.ID]
@@ -234,20 +262,26 @@ func (h *Hall) considerCreate(app *account, r *record.Request) (change, *Refusal
 			}
 			continue
 		}
-		err := c.bind(template)
-		if err == nil {
+		if *work += policyWork + template.parsed.Work.Policy; *work > maxCreateWork {
+			return refuse(Invalid, "contracts", "this template's are costly to make; send at most %d at a time", len(made))
+		}
+		var err error
+		if c.terms, err = template.parsed.Bind(c.Params); err == nil {
 			c.State, err = c.terms.InitialState()
 		}
 		if err != nil {
 			return refuse(Invalid, field("params"), "%v", err)
 		}
-		made[p.ID] = c
+		made[p.ID], kept = c, kept+c.bytes()
 	}
-	if app.Contracts+len(made) > maxContracts {
-		return refuse(Forbidden, "application", "it may have at most %d contracts", maxContracts)
+	switch {
+	case len(made) == 0:
+		return nil, nil
+	case app.Kept+kept > maxKept:
+		return nil, hoarding
 	}
 	return func() {
-		app.Contracts += len(made)
+		app.Kept += kept
 		for id, c := range made {
 			h.Contracts[id] = c
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	cstypes "github.com/cometbft/cometbft/consensus/types"
+	"golang.org/x/time/rate"
 
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
@@ -15,6 +16,11 @@ const (
 	lookahead = 3
 	// While a round stands still, offers are repeated this often.
 	reofferInterval = 500 * time.Millisecond
+
+	// The weight of offers that a node will look at each second, divided among
+	// the members, and at once from each. The rest are dropped unchecked.
+	offerRate  = 32 << 20
+	offerBurst = 4 * maxGuestBytes
 )
 
 // A courier takes this node's transactions straight to the proposers of this
@@ -26,17 +32,19 @@ const (
 type courier struct {
 	*Comet
 	wake   chan struct{}
-	routes []*route // by member; nil for this one
+	routes []*route        // by member; nil for this one
+	offers []*rate.Limiter // by member
 }
 
 func newCourier(c *Comet) *courier {
-	routes := make([]*route, c.roster.size())
+	routes, offers := make([]*route, c.roster.size()), make([]*rate.Limiter, c.roster.size())
 	for member := range routes {
+		offers[member] = rate.NewLimiter(rate.Limit(offerRate/len(routes)), offerBurst)
 		if member != c.cfg.Self {
 			routes[member] = &route{wake: make(chan struct{}, 1)}
 		}
 	}
-	return &courier{Comet: c, wake: make(chan struct{}, 1), routes: routes}
+	return &courier{Comet: c, wake: make(chan struct{}, 1), routes: routes, offers: offers}
 }
 
 func (c *courier) service() string { return "offers/" + c.roster.chainID }
@@ -156,12 +164,15 @@ func (c *courier) serve(link *mesh.Link) {
 			if link.Write(statusFrame(c.progress.get())) != nil {
 				return
 			}
-		case f.kind() == kindOffer && link.Member != c.cfg.Self && c.admissible(f.body()):
+		case f.kind() == kindOffer && link.Member != c.cfg.Self && c.admissible(link.Member, f.body()):
 			_ = c.pool.add(link.Member, f.at().height, f.body()) // If full, it is offered again.
 		}
 	}
 }
 
-func (c *courier) admissible(tx []byte) bool {
+func (c *courier) admissible(member int, tx []byte) bool {
+	if !c.offers[member].AllowN(time.Now(), weight(tx)) {
+		return false
+	}
 	return isNonce(tx) || isEntry(tx) && (c.cfg.Check == nil || c.cfg.Check(tx[1:]) == nil)
 }

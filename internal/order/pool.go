@@ -120,34 +120,47 @@ func (p *pool) own(bytes int) (txs []waiting) {
 	return txs
 }
 
-// take fills a block with one transaction from each member in turn, and keeps
-// each member's in order. Only a block's first entry may exceed the room.
+// take fills a block, giving members equal shares of bytes when there is not
+// room for all, and keeps each member's transactions in order. Taking one from
+// each in turn would let a few members fill it with their first.
+//
+// Only a block's first entry may exceed the room.
 func (p *pool) take(room int) (txs [][]byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.nonce != nil {
 		txs = append(txs, p.nonce)
 	}
-	var lines [][]waiting
-	for i := range p.queues {
-		lines = append(lines, p.queues[(p.self+i)%len(p.queues)].txs)
+	type candidate struct {
+		*waiting
+		member, share int // its member's share, if it is taken
 	}
-	room, taken := room-len(p.nonce), map[txID]bool{}
-	for len(lines) > 0 {
-		rest := lines[:0]
-		for _, line := range lines {
-			if len(line) == 0 || len(line[0].tx) > room && len(taken) > 0 || len(txs) == maxBlockEntries {
-				continue
-			}
-			if w := line[0]; !taken[w.id] {
-				txs, room, taken[w.id] = append(txs, w.tx), room-len(w.tx), true
-			}
-			rest = append(rest, line[1:])
+	var line []candidate
+	for i := range p.queues {
+		member, share := (p.self+i)%len(p.queues), 0
+		for j := range p.queues[member].txs {
+			w := &p.queues[member].txs[j]
+			share += weight(w.tx)
+			line = append(line, candidate{w, member, share})
 		}
-		lines = rest
+	}
+	slices.SortStableFunc(line, func(a, b candidate) int { return a.share - b.share })
+
+	room, taken, stuck := room-len(p.nonce), map[txID]bool{}, make([]bool, len(p.queues))
+	for _, c := range line {
+		switch {
+		case stuck[c.member] || taken[c.id]:
+		case len(c.tx) > room && len(taken) > 0 || len(txs) == maxBlockEntries:
+			stuck[c.member] = true
+		default:
+			txs, room, taken[c.id] = append(txs, c.tx), room-len(c.tx), true
+		}
 	}
 	return txs
 }
+
+// weight counts a transaction's signature check as well as its bytes.
+func weight(tx []byte) int { return len(tx) + 1<<10 }
 
 // onBlock drops what the block holds, and offers that have gone stale.
 func (p *pool) onBlock(height int64, txs [][]byte) {

@@ -1,9 +1,11 @@
 package record
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // MaxEntry bounds an encoded batch.
@@ -86,6 +88,14 @@ func Peek(entry []byte) (*Batch, error) {
 	b := new(Batch)
 	if err := Decode(entry[ed25519.SignatureSize:], b); err != nil {
 		return nil, fmt.Errorf("%w: %v", ErrMalformed, err)
+	}
+	// CBOR lets one byte of null stand for a whole record. These two rules make
+	// a sender pay in bytes for the work that it causes.
+	if slices.ContainsFunc(b.Requests, func(r Request) bool { return len(r.Signature) != ed25519.SignatureSize }) {
+		return nil, fmt.Errorf("%w: a request has no signature", ErrMalformed)
+	}
+	if !bytes.Equal(Encode(b), entry[ed25519.SignatureSize:]) {
+		return nil, fmt.Errorf("%w: it is not in the canonical encoding", ErrMalformed)
 	}
 	return b, nil
 }

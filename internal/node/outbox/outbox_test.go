@@ -164,7 +164,7 @@ func TestRequestsAreBoundedAndSplit(t *testing.T) {
 	run(t, func(d *rig) {
 		greeting := d.sent(time.Second, 1)
 		carried := 0
-		for d.Carry(record.Request{Key: string(rune('a' + carried)), Body: make([]byte, record.MaxPolicies)}) == nil {
+		for d.Carry(record.Request{Signature: make([]byte, ed25519.SignatureSize), Key: string(rune('a' + carried)), Body: make([]byte, record.MaxPolicies)}) == nil {
 			carried++
 		}
 		d.block(greeting...)

@@ -30,15 +30,19 @@ func (r *Replica) Ended(id record.QuestionID) (*Ended, error) {
 	return &ended, err
 }
 
+// maxHistoryBytes ends a page of history early: a disputed question's record can be large.
+const maxHistoryBytes = 16 << 20
+
 // History returns up to limit sealed results, from the one whose Seq is after+1.
 func (r *Replica) History(after uint64, limit int) (history []Ended, err error) {
+	size := 0
 	scanErr := r.store.After(after, func(result store.Result) bool {
 		var ended Ended
 		if ended, err = r.withProof(result); ended.Proof == nil || len(history) >= limit {
 			return false
 		}
-		history = append(history, ended)
-		return true
+		history, size = append(history, ended), size+len(ended.Encoded)
+		return size < maxHistoryBytes
 	})
 	if scanErr != nil {
 		return nil, scanErr

@@ -20,6 +20,14 @@ import (
 // [Inspector.Check] and turning up in a block.
 const recentEntries = 8192
 
+// Checking ahead is a bet that the hall will ask, and the hall stops asking
+// about a validator that floods it. These bound what the bet can lose.
+const (
+	maxAhead   = 8192 // requests in a block
+	maxUnasked = 64   // of one validator's in a block; past it, none of its own are checked ahead
+	wariness   = 1000 // for this many blocks
+)
+
 // An Inspector checks signatures, which is most of the work of a block. It
 // needs no state of the hall's, so it can use every core and run blocks ahead.
 // What it remembers saves time, and never changes a verdict.
@@ -28,6 +36,7 @@ type Inspector struct {
 	keys    []ed25519.PublicKey
 	passed  *lru.Cache[signature, record.Digest] // of the whole entry
 	apps    sync.Map                             // name → the key that the hall last asked about
+	wary    []atomic.Uint64                      // by validator: until which height
 }
 
 type signature [ed25519.SignatureSize]byte
@@ -39,7 +48,15 @@ type Block struct {
 	Bytes   int      // of all entries, skipped ones too
 	Skipped int
 
-	verdicts map[signedRequest]bool
+	verdicts map[signedRequest]*verdict
+}
+
+// A verdict is a request's signature, checked before the hall asked about it.
+type verdict struct {
+	request       *record.Request
+	key           ed25519.PublicKey
+	carrier       record.Validator
+	signed, asked bool
 }
 
 type signedRequest struct {
@@ -50,7 +67,7 @@ type signedRequest struct {
 // NewInspector returns an inspector for the network of this genesis.
 func NewInspector(network record.Network, genesis *home.Genesis) *Inspector {
 	passed, _ := lru.New[signature, record.Digest](recentEntries) // fails only for a size below 1
-	return &Inspector{network: network, keys: genesis.Keys(), passed: passed}
+	return &Inspector{network: network, keys: genesis.Keys(), passed: passed, wary: make([]atomic.Uint64, len(genesis.Validators))}
 }
 
 // Check says whether an entry is worth a place on the log.
@@ -82,7 +99,6 @@ func (in *Inspector) Inspect(raw order.Block) *Block {
 		}
 	})
 	b := &Block{Block: hall.Block{Height: raw.Height, Time: raw.Time, Proposer: record.Validator(raw.Proposer)}}
-	var requests []*record.Request
 	for i, batch := range opened {
 		b.Bytes += len(raw.Entries[i])
 		if batch.Batch == nil {
@@ -90,38 +106,49 @@ func (in *Inspector) Inspect(raw order.Block) *Block {
 			continue
 		}
 		b.Batches, b.Entries = append(b.Batches, batch), append(b.Entries, raw.Entries[i])
-		for j := range batch.Requests {
-			requests = append(requests, &batch.Requests[j])
-		}
 	}
-	b.verdicts = in.checkRequests(requests)
+	b.verdicts = in.checkRequests(b)
 	return b
 }
 
-func (in *Inspector) checkRequests(requests []*record.Request) map[signedRequest]bool {
-	var mu sync.Mutex
-	verdicts := make(map[signedRequest]bool, len(requests))
-	inParallel(len(requests), func(i int) {
-		known, ok := in.apps.Load(requests[i].App)
-		if !ok {
-			return
+func (in *Inspector) checkRequests(b *Block) map[signedRequest]*verdict {
+	var jobs []*verdict
+	verdicts := map[signedRequest]*verdict{}
+	for _, batch := range b.Batches {
+		for i := 0; i < len(batch.Requests) && len(jobs) < maxAhead && b.Height > in.wary[batch.From].Load(); i++ {
+			if key, known := in.apps.Load(batch.Requests[i].App); known {
+				v := &verdict{request: &batch.Requests[i], key: key.(ed25519.PublicKey), carrier: batch.From}
+				if id := identify(v.request, v.key); verdicts[id] == nil {
+					verdicts[id], jobs = v, append(jobs, v)
+				}
+			}
 		}
-		key := known.(ed25519.PublicKey)
-		id, verdict := identify(requests[i], key), requests[i].SignedBy(in.network, key)
-		mu.Lock()
-		defer mu.Unlock()
-		verdicts[id] = verdict
-	})
+	}
+	inParallel(len(jobs), func(i int) { jobs[i].signed = jobs[i].request.SignedBy(in.network, jobs[i].key) })
 	return verdicts
 }
 
 // signed answers the hall, from what was checked ahead if it can.
 func (in *Inspector) signed(b *Block, request *record.Request, key ed25519.PublicKey) bool {
-	if verdict, ok := b.verdicts[identify(request, key)]; ok {
-		return verdict
+	if v := b.verdicts[identify(request, key)]; v != nil {
+		v.asked = true
+		return v.signed
 	}
 	in.apps.Store(request.App, key)
 	return request.SignedBy(in.network, key)
+}
+
+// learn notes whose requests were checked in vain, once the hall has had the block.
+func (in *Inspector) learn(b *Block) {
+	unasked := map[record.Validator]int{}
+	for _, v := range b.verdicts {
+		if v.asked {
+			continue
+		}
+		if unasked[v.carrier]++; unasked[v.carrier] > maxUnasked {
+			in.wary[v.carrier].Store(b.Height + wariness)
+		}
+	}
 }
 
 func identify(request *record.Request, key ed25519.PublicKey) signedRequest {

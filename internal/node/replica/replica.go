@@ -92,6 +92,7 @@ func (r *Replica) Apply(block *Block) (Applied, error) {
 	r.applying = block
 	applied.Effects = r.hall.Apply(applied.Block)
 	r.applying = nil
+	r.learn(block)
 	r.logBytes.Add(uint64(block.Bytes))
 	var state []byte
 	var receipts []int

@@ -1,0 +1,49 @@
+package api_test
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/tallyhall/tallyhall/internal/api"
+)
+
+// A stalled body has begun to be read, and does not end until it is let go.
+type stalled struct {
+	reading *atomic.Int64
+	letGo   chan struct{}
+}
+
+func (s stalled) Read([]byte) (int, error) {
+	s.reading.Add(1)
+	<-s.letGo
+	return 0, io.ErrUnexpectedEOF
+}
+
+func TestStrangersCannotMakeANodeHoldManyLargeBodies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler := api.New(api.Config{}, nil)
+		post := func(body io.Reader) int {
+			r, w := httptest.NewRequest(http.MethodPost, "/v1/templates/t/contracts", body), httptest.NewRecorder()
+			r.Header.Set("Authorization", "Bearer guess")
+			handler.ServeHTTP(w, r)
+			return w.Code
+		}
+		body := stalled{new(atomic.Int64), make(chan struct{})}
+		defer close(body.letGo)
+		for range 1000 {
+			go post(body)
+		}
+		synctest.Wait()
+		if n := body.reading.Load(); n > 16 {
+			t.Errorf("it is reading %d bodies at once", n)
+		}
+		if code := post(strings.NewReader(`{"contracts":[]}`)); code != http.StatusUnauthorized {
+			t.Errorf("a small request got %d", code)
+		}
+	})
+}

@@ -1,0 +1,70 @@
+package contract
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/examples"
+)
+
+// One application gets half of the hall's time, and must be able to ask 5,000 ordinary questions a second.
+func TestOrdinaryTemplatesAreCheap(t *testing.T) {
+	for _, name := range examples.Names {
+		template, err := Parse(examples.Source(name))
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Log(name, template.Work)
+		if w := template.Work; w.Question > 100*time.Microsecond || w.Policy > 20*time.Microsecond {
+			t.Errorf("%s is priced at %+v", name, w)
+		}
+	}
+}
+
+func TestCheapExpressionsCannotAddUpToACostlyTemplate(t *testing.T) {
+	list := "[" + strings.Repeat("1,", 44) + "1]"
+	source := "name: x\nsources: '[\"http://a.example\"]'\nprompt: p\nanswer: {a: bool}\nequivalence: {a: exact}\naward: '0'\nrequire:\n"
+	for i := range 60 {
+		source += fmt.Sprintf("  r%d: '%[2]s.all(a, %[2]s.all(b, a + b > 0))'\n", i, list)
+	}
+	if _, err := Parse([]byte(source)); err == nil || !strings.Contains(err.Error(), "line 14: require.r6: makes the template as a whole cost too much") {
+		t.Errorf("got %.200v", err)
+	}
+}
+
+// CEL counts each of these as one step, and each reads the whole text.
+func TestReadingALongTextHasItsPrice(t *testing.T) {
+	for _, call := range []string{"size(params.s)", "params.s.size()", "int(params.s)", "double(params.s)"} {
+		template, err := Parse([]byte(`{name: x, params: {s: {type: text, max: 8000}}, sources: '["http://a.example"]', prompt: p, ` +
+			`answer: {a: bool}, equivalence: {a: exact}, award: '0', require: {r: '[1,2,3,4,5,6,7,8,9,10].all(a, ` + call + ` > a)'}}`))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if template.Work.Policy < 80_000*copyTime {
+			t.Errorf("%s is priced at %v", call, template.Work.Policy)
+		}
+	}
+}
+
+func FuzzBind(f *testing.F) {
+	template, err := Parse(examples.Source("flight_delay"))
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add([]byte(`{"sites":["http://a.example","http://b.example"],"place":"x","cover":9,"tiers":[{"minutes":60,"payout":1}]}`))
+	f.Fuzz(func(t *testing.T, params []byte) {
+		terms, err := template.Bind(params)
+		if err != nil {
+			return
+		}
+		if _, err := template.Rebind(params); err != nil {
+			t.Fatalf("a policy could be made, but not restored: %v", err)
+		}
+		_, _ = terms.InitialState()
+		if c, err := terms.Ask([]byte("{}")); err == nil {
+			_, _ = c.Brief()
+		}
+	})
+}

@@ -1,0 +1,53 @@
+package replica
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"testing"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+func TestAFloodersRequestsAreNotCheckedAhead(t *testing.T) {
+	s := begin(t)
+	forgeries := func(round int) []byte {
+		requests := make([]record.Request, 5000)
+		for i := range requests {
+			// A signature that is out of range fails at once, which keeps this test quick.
+			requests[i] = record.Request{Kind: record.Ask, App: "app", Key: fmt.Sprint(round, "-", i), Signature: make([]byte, ed25519.SignatureSize)}
+			requests[i].Signature[63] = 0xff
+		}
+		return s.carry(requests...)
+	}
+	for round := range 12 {
+		s.block(forgeries(round))
+	}
+	honest := s.entry(2, record.Records{Requests: []record.Request{s.ask("honest")}})
+	if checked := len(s.Inspect(s.next(forgeries(12), honest)).verdicts); checked != 1 {
+		t.Errorf("%d signatures were checked ahead, and only the honest one should be", checked)
+	}
+}
+
+// FuzzBatch has a validator sign any bytes, and follows them through the seals, the hall and the store.
+func FuzzBatch(f *testing.F) {
+	seeds := begin(f)
+	for _, entry := range append(seeds.shares(), seeds.carry(seeds.ask("k")), seeds.entry(1, record.Records{
+		Proposals: []record.Proposal{{Ballot: 1, Answer: []byte(`{"closed":true,"hours":53}`), Evidence: []record.Evidence{{Passage: "p"}}}},
+		Commits:   []record.Commit{{Ballot: 1}}, Reveals: []record.Reveal{{Ballot: 1, Dissent: &record.Dissent{}}},
+		Unables: []record.Unable{{Ballot: 1, Trouble: record.NoPages}}, Nonces: []record.Nonce{{}},
+	})) {
+		f.Add(entry[ed25519.SignatureSize:])
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		batch, err := record.Peek(append(make([]byte, ed25519.SignatureSize), body...))
+		if err != nil {
+			return
+		}
+		s := begin(t)
+		s.block(s.carry(s.ask("first")))
+		batch.From %= validators
+		s.block(batch.Sign(s.network, s.keys[batch.From]))
+		s.block(s.shares()...)
+		s.block(s.shares()...)
+	})
+}
