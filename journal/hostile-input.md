@@ -46,8 +46,24 @@ statement that is nearly always short. Metering as they run would be exact, and 
 Parsing is priced by the byte, at the worst that we could write: 327 ms for 6.7 kB of nested lists. One template of full
 size might therefore hold up a block for a second or two. A compiled template kept up to 7.8 MB.
 
+## A live flood
+
+One of four validators, each limited to two cores, appended as fast as its log would take, while a client asked two
+questions in turn. The window was 1 s. One run each, after the fixes, with a harness that we did not keep:
+
+| the flood | acknowledged in | final in | an honest node's peak memory |
+|---|---|---|---|
+| none | 0.2, 0.2 s | 6.4, 3.3 s | 91 MB |
+| forged requests | 0.3, 0.3 s | 6.9, 5.0 s | 316 MB |
+| batches of one nonce | 1.0, 2.3 s | 9.1, 6.3 s | 173 MB |
+| 500 kB of padding | 0.3, 1.2 s | 6.7, 5.4 s | 333 MB |
+| 150,000 votes for no ballot | 0.8, 0.6 s | 7.6, 5.7 s | 346 MB |
+| nulls | 2.4, 0.5 s | 10.4, 6.5 s | 549 MB |
+
+The forged requests put about 7 MB a second on each disk. The runs lasted under half a minute.
+
 ## Left open
 
 Junk that is well formed still fills blocks, and nothing proves it to be junk: a late vote looks the same. A faulty
 proposer's block can hold 16,384 batches, each a signature check. Decoding an entry of nulls still takes some 80 ms
-before it is refused. None of these floods has been run against a live cluster. [SECURITY.md](../docs/SECURITY.md) has the rest.
+before it is refused. No flood has been run for long, or by a third of a large network. [SECURITY.md](../docs/SECURITY.md) has the rest.
