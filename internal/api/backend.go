@@ -45,7 +45,7 @@ type Backend interface {
 // An Ended is a question as the archive keeps it.
 type Ended struct {
 	Seq     uint64      // its place among all ended questions, from 1; only History must set it
-	Encoded []byte      // of the [hall.Question]
+	Encoded []byte      // of the [hall.Question]; nil once this node no longer keeps it
 	Proof   *seal.Proof // of its result; nil until that is sealed
 }
 

@@ -27,7 +27,7 @@ const (
 type sighting struct {
 	stage    stage
 	question client.Question
-	record   *client.Record // if it was asked for
+	record   *client.Record // if it was asked for, and is still kept
 	encoded  []byte         // once sealed
 }
 
@@ -139,7 +139,7 @@ func unarchive(ended *Ended, withRecord bool) (sighting, error) {
 	}
 	seen := sighting{stage: sealed, question: view.Result(*statement.Result), encoded: ended.Encoded}
 	seen.question.Proof = ended.Proof
-	if withRecord {
+	if withRecord && ended.Encoded != nil {
 		var q hall.Question
 		if record.Hash("record", ended.Encoded) != statement.Result.Record || record.Decode(ended.Encoded, &q) != nil {
 			return sighting{}, unsure(fmt.Errorf("its copy of the record of %s is damaged", seen.question.ID))

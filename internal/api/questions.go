@@ -116,6 +116,9 @@ func (s *server) record(ctx context.Context, in *recordInput) (*client.Record, e
 	if err != nil {
 		return nil, err
 	}
+	if seen.record == nil {
+		return nil, refuse(http.StatusGone, "path.id", "this node no longer keeps the votes on %s; its result and proof are kept for good, and another node may keep votes for longer", id)
+	}
 	if in.Encoded {
 		seen.record.Encoded = seen.encoded
 	}
@@ -151,7 +154,7 @@ func (s *server) sources(r *client.Record) map[int]string {
 type historyInput struct {
 	After  uint64 `query:"after" doc:"The seq of the last question that you have."`
 	Limit  int    `query:"limit" default:"100" minimum:"1" maximum:"5000" doc:"A page may be shorter, to keep it small."`
-	Detail string `query:"detail" default:"proofs" enum:"results,proofs,records" doc:"results leaves out proofs; records adds every vote."`
+	Detail string `query:"detail" default:"proofs" enum:"results,proofs,records" doc:"results leaves out proofs; records adds every vote that this node still keeps."`
 }
 
 func (s *server) history(ctx context.Context, in *historyInput) (*client.Page, error) {

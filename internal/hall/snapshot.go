@@ -1,8 +1,10 @@
 package hall
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
@@ -12,7 +14,91 @@ import (
 
 // Snapshot encodes all that the hall knows. Every node gets the same bytes at
 // the same height, whether or not it has been restored along the way.
-func (h *Hall) Snapshot() []byte { return record.Encode(&h.state) }
+func (h *Hall) Snapshot() []byte { return bytes.Join(slices.Collect(h.Freeze()), nil) }
+
+// A preamble starts a snapshot. The contracts and then the questions follow it.
+type preamble struct {
+	State                state // without those two
+	Contracts, Questions int
+}
+
+// Freeze returns the snapshot of this moment, in pieces. It only copies what
+// later blocks could change. The encoding, which takes far longer, is done as
+// the pieces are read, and may run beside Apply.
+func (h *Hall) Freeze() iter.Seq[[]byte] {
+	rest := h.state
+	rest.Contracts, rest.Questions = map[string]*Contract{}, map[record.QuestionID]*Question{}
+	first := record.Encode(preamble{rest, len(h.Contracts), len(h.Questions)})
+	contracts := make([]Contract, 0, len(h.Contracts))
+	for _, c := range h.Contracts {
+		contracts = append(contracts, c.frozen())
+	}
+	questions := make([]Question, 0, len(h.Questions))
+	for _, q := range h.Questions {
+		questions = append(questions, q.frozen())
+	}
+	return func(yield func([]byte) bool) {
+		_ = yield(first) &&
+			encodeSorted(contracts, func(a, b *Contract) int { return cmp.Compare(a.ID, b.ID) }, yield) &&
+			encodeSorted(questions, func(a, b *Question) int { return bytes.Compare(a.ID[:], b.ID[:]) }, yield)
+	}
+}
+
+func encodeSorted[T any](items []T, compare func(a, b *T) int, yield func([]byte) bool) bool {
+	sorted := make([]*T, len(items))
+	for i := range items {
+		sorted[i] = &items[i]
+	}
+	slices.SortFunc(sorted, compare)
+	for _, item := range sorted {
+		if !yield(record.Encode(item)) {
+			return false
+		}
+	}
+	return true
+}
+
+func (c Contract) frozen() Contract {
+	c.Docket, c.Line = slices.Clone(c.Docket), slices.Clone(c.Line)
+	return c
+}
+
+// frozen shares what is never written again: proposals, appeals, dissents,
+// ladders, benches, and ballots that have been decided.
+func (q Question) frozen() Question {
+	q.Rounds = slices.Clone(q.Rounds)
+	for i, live := range q.Rounds {
+		r := *live
+		if r.Window != nil {
+			r.Window = new(*r.Window)
+		}
+		r.Ballots = slices.Clone(r.Ballots)
+		for j, b := range r.Ballots {
+			if b.Verdict == ballot.Open {
+				r.Ballots[j] = new(*b)
+				r.Ballots[j].Seats = slices.Clone(b.Seats)
+			}
+		}
+		q.Rounds[i] = &r
+	}
+	return q
+}
+
+func decodeState(snapshot []byte) (state, error) {
+	var p preamble
+	rest, err := record.DecodeFirst(snapshot, &p)
+	for i := 0; i < p.Contracts && err == nil; i++ {
+		c := new(Contract)
+		rest, err = record.DecodeFirst(rest, c)
+		p.State.Contracts[c.ID] = c
+	}
+	for i := 0; i < p.Questions && err == nil; i++ {
+		q := new(Question)
+		rest, err = record.DecodeFirst(rest, q)
+		p.State.Questions[q.ID] = q
+	}
+	return p.State, err
+}
 
 // Restore returns the hall that made a snapshot. The caller must know the
 // snapshot to be genuine, for example by its sealed digest.
@@ -21,8 +107,7 @@ func Restore(network record.Network, cfg Config, host Host, snapshot []byte) (*H
 	if err != nil {
 		return nil, err
 	}
-	h.state = state{}
-	if err := record.Decode(snapshot, &h.state); err != nil {
+	if h.state, err = decodeState(snapshot); err != nil {
 		return nil, fmt.Errorf("decoding the hall's snapshot: %w", err)
 	}
 	if len(h.Members) != len(cfg.Members) {

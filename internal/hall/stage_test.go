@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"fmt"
+	"iter"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -144,14 +146,18 @@ func (s *stage) step() hall.Effects {
 	s.tamper(&block)
 
 	var before []byte
+	var frozen iter.Seq[[]byte]
 	if s.twinned {
-		before = s.hall.Snapshot()
+		before, frozen = s.hall.Snapshot(), s.hall.Freeze()
 	}
 	effects := s.hall.Apply(block)
 	for _, q := range effects.Ended {
 		s.archive[q.ID] = q
 	}
 	if s.twinned {
+		if !bytes.Equal(bytes.Join(slices.Collect(frozen), nil), before) {
+			s.t.Fatalf("block %d changed something that Freeze shares with the hall", block.Height)
+		}
 		s.replay(before, block, effects)
 	}
 	for _, reply := range effects.Replies {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/node/outbox"
 	"github.com/tallyhall/tallyhall/internal/node/replica"
+	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -21,7 +23,9 @@ const (
 func (n *node) inspectBlocks(ctx context.Context, blocks chan<- *replica.Block) error {
 	for height := n.replica.Now().Height + 1; ; height++ {
 		raw, err := n.log.Block(ctx, height)
-		if err != nil {
+		if errors.Is(err, order.ErrPruned) {
+			return nil // It is for rescue to get the node going.
+		} else if err != nil {
 			return fmt.Errorf("read block %d of the log: %w", height, err)
 		}
 		select {
@@ -133,14 +137,28 @@ func (n *node) saveCheckpoints(ctx context.Context) error {
 	for {
 		select {
 		case checkpoint := <-n.checkpoints:
-			if err := n.store.SaveCheckpoint(checkpoint); err != nil {
+			if err := n.save(checkpoint); err != nil {
 				return err
 			}
-			n.metrics.checkpointBytes.Set(float64(len(checkpoint)))
+		case <-n.log.Done():
+			return n.log.Err()
 		case <-n.store.Done():
 			return n.store.Err()
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
+}
+
+// save makes a checkpoint durable, and only then lets go of what is old.
+func (n *node) save(checkpoint *replica.Checkpoint) error {
+	if err := n.store.SaveCheckpoint(checkpoint.Pieces()...); err != nil {
+		return err
+	}
+	n.metrics.checkpointBytes.Set(float64(checkpoint.Size))
+	keepLog, keepRecords := n.home.Settings.Retention()
+	if err := n.log.Prune(checkpoint.Height, keepLog); err != nil {
+		return fmt.Errorf("prune the log: %w", err)
+	}
+	return n.store.ExpireRecords(time.UnixMilli(n.replica.Now().Unix).Add(-keepRecords))
 }

@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/node/snapshot"
 	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -12,6 +13,7 @@ import (
 // or flag of the node command can reach them.
 type Hooks struct {
 	// Start is called before any block is applied, with the means to speak.
+	// It is called again if the node starts afresh from a snapshot.
 	Start func(Voice)
 	// Applied sees every block, replayed ones included. The hall may be read,
 	// but only until it returns.
@@ -26,6 +28,10 @@ type Hooks struct {
 	Send func(batch *record.Batch, sign func(*record.Batch) []byte) [][]byte
 	// Log adjusts the log's configuration, such as its Select and Clock.
 	Log func(*order.Config)
+	// Donors reorders the peers that are asked for a snapshot.
+	Donors func([]int)
+	// Donate wraps the link on which a snapshot is served.
+	Donate func(snapshot.Link) snapshot.Link
 	// HTTP wraps the API.
 	HTTP func(http.Handler) http.Handler
 }

@@ -43,6 +43,7 @@ func newMetrics(n *node) *metrics {
 
 	gauge("height", "The last block applied.", func() float64 { return float64(n.replica.Now().Height) })
 	gauge("log_height", "The last block received.", func() float64 { return float64(n.log.Head()) })
+	gauge("log_base", "The oldest block kept.", func() float64 { return float64(n.log.Base()) })
 	gauge("open_questions", "Questions that have not ended.", func() (open float64) {
 		n.replica.Read(func(h *hall.Hall) { open = float64(h.Open()) })
 		return open

@@ -8,7 +8,8 @@
 //	 └───────────── votes ────── desk ◀────┘
 //
 // A node has no shutdown to get right: stopping it and killing it are the same,
-// and it starts again from its checkpoint and the log.
+// and it starts again from its checkpoint and the log. If the log has been
+// pruned past that, it fetches a snapshot and starts again from there.
 package node
 
 import (
@@ -34,6 +35,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/node/outbox"
 	"github.com/tallyhall/tallyhall/internal/node/replica"
+	"github.com/tallyhall/tallyhall/internal/node/snapshot"
 	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/store"
@@ -48,25 +50,37 @@ type node struct {
 
 	store   *store.Store
 	replica *replica.Replica
-	log     order.Log
+	log     *order.Comet
 	outbox  *outbox.Outbox
 	desk    *desk.Desk
 
-	checkpoints chan []byte               // to be saved
+	donor   atomic.Pointer[snapshot.Donor] // nil until the log is open
+	fetched *snapshot.Snapshot             // to be installed
+
+	checkpoints chan *replica.Checkpoint  // to be saved
 	working     atomic.Pointer[time.Time] // when it last took a block's duties; nil while it is behind
 }
 
 // Run runs the validator until ctx ends, or until its disk or its log fails.
 // It logs to standard error.
-func Run(ctx context.Context, h *home.Home, hooks Hooks) (err error) {
-	n := &node{home: h, hooks: hooks, checkpoints: make(chan []byte, 1)}
-	n.logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: h.Settings.LogLevel}))
+func Run(ctx context.Context, h *home.Home, hooks Hooks) error {
 	lock, err := h.Lock()
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
+	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: h.Settings.LogLevel}))
+	for {
+		n := &node{home: h, hooks: hooks, logger: logger, checkpoints: make(chan *replica.Checkpoint, 1)}
+		if err := n.live(ctx); err != nil || n.fetched == nil {
+			return err
+		}
+	}
+}
 
+// live runs the node from its disk, until it stops or has installed a snapshot.
+func (n *node) live(ctx context.Context) (err error) {
+	h, hooks := n.home, n.hooks
 	pages, err := web.New(h.Settings.Web)
 	if err != nil {
 		return fmt.Errorf("the web settings: %w", err)
@@ -92,6 +106,7 @@ func Run(ctx context.Context, h *home.Home, hooks Hooks) (err error) {
 	defer func() { err = cmp.Or(err, log.Close()) }()
 
 	n.log, n.metrics = log, newMetrics(n)
+	n.donor.Store(snapshot.NewDonor(n.store, log.Anchor))
 	n.outbox = outbox.New(outbox.Config{
 		Network: h.Network, Self: h.Settings.Self, Key: h.Keys.Signing, Validators: len(h.Genesis.Validators),
 		Append: log.Append, Landed: n.metrics.landed, Rewrite: hooks.Send,
@@ -99,7 +114,13 @@ func Run(ctx context.Context, h *home.Home, hooks Hooks) (err error) {
 	n.desk = desk.New(judge.Config{
 		Self: h.Settings.Self, Secret: [32]byte(h.Keys.Salt), Rules: h.Genesis.Hall.Rules, Slots: h.Settings.Slots,
 	}, pages, reader, n.outbox.Say)
-	return n.run(ctx)
+	if err := n.run(ctx); !errors.Is(err, errRescued) {
+		return err
+	}
+	if err := log.Close(); err != nil {
+		return err
+	}
+	return n.install(n.fetched)
 }
 
 func (n *node) logConfig() order.Config {
@@ -108,7 +129,7 @@ func (n *node) logConfig() order.Config {
 		Dir: h.LogDir(), Network: h.Network.String(), Genesis: h.Genesis.Time, Pace: h.Genesis.Pace,
 		Self: int(h.Settings.Self), Key: h.Keys.Signing, Peers: h.Settings.Peers,
 		Listen: cmp.Or(h.Settings.Listen, h.Genesis.Validators[h.Settings.Self].Addr),
-		Logger: n.logger, Check: n.replica.Check,
+		Logger: n.logger, Check: n.replica.Check, Serve: n.donate,
 	}
 	for i, v := range h.Genesis.Validators {
 		cfg.Members = append(cfg.Members, order.Member{Key: v.Key, Addr: cmp.Or(h.Settings.Routes[record.Validator(i)], v.Addr)})
@@ -132,6 +153,7 @@ func (n *node) run(parent context.Context) error {
 	parts.Go(func() error { return n.inspectBlocks(ctx, blocks) })
 	parts.Go(func() error { return n.applyBlocks(ctx, blocks) })
 	parts.Go(func() error { return n.saveCheckpoints(ctx) })
+	parts.Go(func() error { return n.rescue(ctx) })
 	parts.Go(func() error { n.outbox.Run(ctx); return nil })
 	parts.Go(func() error { n.desk.Run(ctx); return nil })
 	parts.Go(func() error { return n.serveAPI(ctx) })

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log"
 	"net/http"
 	"os"
 	"os/exec"
@@ -23,6 +24,9 @@ import (
 func TestMain(m *testing.M) {
 	if len(os.Args) > 1 && os.Args[1] == "node" {
 		os.Exit(cli.Main())
+	}
+	if len(os.Args) > 2 && os.Args[1] == "rigged" {
+		log.Fatal(runRigged(os.Args[2]))
 	}
 	os.Exit(m.Run())
 }

@@ -82,7 +82,9 @@ func (g *gossip) serveBlocks(link *mesh.Link, from int64) error {
 	head, bytes := g.disk.height(), 0
 	for height := from; height <= head && height < from+maxServedBlocks && bytes < maxServedBytes; height++ {
 		data, err := g.disk.block(height)
-		if err != nil {
+		if errors.Is(err, ErrPruned) {
+			return link.Write(newFrame(kindPruned, position{height: height}, nil))
+		} else if err != nil {
 			g.fail(err)
 			return err
 		}

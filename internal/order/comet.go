@@ -7,8 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -45,13 +45,15 @@ type Comet struct {
 	signer    *signer
 	clearance *clearance
 
-	disk   *disk
-	recent recent
-	pool   *pool
+	disk    *disk
+	recent  recent
+	pool    *pool
+	missing atomic.Int64 // the last height that this node wanted, and a peer had pruned
 
 	mesh    *mesh.Mesh
 	gossip  *gossip
 	courier *courier
+	callers sync.RWMutex // held for reading while Config.Serve runs
 }
 
 var _ Log = (*Comet)(nil)
@@ -71,10 +73,10 @@ func open(cfg Config, fs vfs.FS) (_ *Comet, err error) {
 	if c.mesh, err = mesh.Listen(cfg.Listen, cfg.Key, members); err != nil {
 		return nil, fmt.Errorf("listening for the log's peers: %w", err)
 	}
-	if c.disk, err = openDisk(filepath.Join(cfg.Dir, "blocks"), fs, cfg.Logger); err != nil {
-		return nil, errors.Join(fmt.Errorf("opening the log in %s: %w", cfg.Dir, err), c.mesh.Close())
+	if c.disk, err = openDisk(cfg, fs); err != nil {
+		return nil, errors.Join(err, c.mesh.Close())
 	}
-	c.ctx, c.fail = context.WithCancelCause(context.Background())
+	c.ctx, c.fail = context.WithCancelCause(c.disk.fate)
 	if err = c.assemble(); err == nil {
 		err = c.start()
 	}
@@ -167,13 +169,16 @@ func (c *Comet) start() error {
 		err := errors.Join(c.mesh.Close(), c.consensus.Stop())
 		c.consensus.Wait()
 		close(stopped)
+		c.callers.Lock()
+		defer c.callers.Unlock()
 		return errors.Join(err, c.events.Stop(), c.disk.close())
 	})
 
 	peers := newPeers(c)
 	go c.mesh.Serve(c.ctx,
 		mesh.Service{Name: peers.service(), Serve: peers.serve},
-		mesh.Service{Name: c.courier.service(), Serve: c.courier.serve})
+		mesh.Service{Name: c.courier.service(), Serve: c.courier.serve},
+		mesh.Service{Name: c.callService(), Serve: c.serveCall})
 	go peers.run()
 	go c.courier.run()
 	go c.gossip.catchUp()

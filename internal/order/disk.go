@@ -5,9 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math"
+	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -30,8 +31,10 @@ const (
 // durable at once. A newer block may be lost, even on all nodes; but two thirds
 // have durably locked on it, so it is decided again just the same.
 type disk struct {
+	*fuse
 	open sync.RWMutex // held for reading while db is in use
 	db   *pebble.DB   // nil once closed
+	base atomic.Int64 // blocks below this height are gone
 
 	mu     sync.Mutex
 	head   int64
@@ -40,19 +43,25 @@ type disk struct {
 	chunks int64        // of notes written at height head+1
 }
 
-func openDisk(dir string, fs vfs.FS, logger *slog.Logger) (*disk, error) {
-	options := &pebble.Options{FS: fs, Logger: pebbleLogger{logger}, MemTableSize: 16 << 20, CacheSize: 4 << 20}
-	db, err := pebble.Open(dir, options)
+func openDisk(cfg Config, fs vfs.FS) (*disk, error) {
+	d := &disk{fuse: newFuse(cfg.Dir, cfg.Logger)}
+	options := d.guard(&pebble.Options{FS: fs, MemTableSize: 16 << 20, CacheSize: 4 << 20})
+	err := d.attempt(func() (err error) {
+		d.db, err = pebble.Open(filepath.Join(cfg.Dir, "blocks"), options)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	d := &disk{db: db}
-	if d.head, err = d.lastNumber([]byte{blockPrefix}); err == nil {
-		d.chunks, err = d.lastNumber(key(notesPrefix, d.head+1))
+	base, head, err := d.numbers([]byte{blockPrefix})
+	if err == nil {
+		_, d.chunks, err = d.numbers(key(notesPrefix, head+1))
 	}
 	if err != nil {
-		return nil, errors.Join(err, db.Close())
+		return nil, errors.Join(err, d.close())
 	}
+	d.head = head
+	d.base.Store(max(base, 1))
 	return d, nil
 }
 
@@ -64,17 +73,34 @@ func key(prefix byte, numbers ...int64) []byte {
 	return k
 }
 
-// lastNumber returns the highest number that follows prefix in a key, or 0.
-func (d *disk) lastNumber(prefix []byte) (n int64, err error) {
+// numbers returns the lowest and the highest number that follow prefix in a key, or zeros.
+func (d *disk) numbers(prefix []byte) (first, last int64, err error) {
 	end := binary.BigEndian.AppendUint64(bytes.Clone(prefix), math.MaxUint64)
 	it, err := d.db.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: end})
 	if err != nil {
-		return 0, err
+		return 0, 0, err
+	}
+	if it.First() {
+		first = int64(binary.BigEndian.Uint64(it.Key()[len(prefix):]))
 	}
 	if it.Last() {
-		n = int64(binary.BigEndian.Uint64(it.Key()[len(prefix):]))
+		last = int64(binary.BigEndian.Uint64(it.Key()[len(prefix):]))
 	}
-	return n, it.Close()
+	return first, last, it.Close()
+}
+
+// write applies all that fill puts in a batch, or none of it.
+func (d *disk) write(durability *pebble.WriteOptions, fill func(*pebble.Batch) error) error {
+	d.open.RLock()
+	defer d.open.RUnlock()
+	if d.db == nil {
+		return ErrClosed
+	}
+	batch := d.db.NewBatch()
+	if err := fill(batch); err != nil {
+		return errors.Join(err, batch.Close())
+	}
+	return d.attempt(func() error { return errors.Join(batch.Commit(durability), batch.Close()) })
 }
 
 func (d *disk) get(k []byte) ([]byte, error) {
@@ -100,6 +126,9 @@ func (d *disk) height() int64 {
 // block returns an encoded decided block.
 func (d *disk) block(height int64) ([]byte, error) {
 	data, err := d.get(key(blockPrefix, height))
+	if height < d.base.Load() {
+		err = ErrPruned
+	}
 	if err != nil {
 		return nil, fmt.Errorf("reading block %d: %w", height, err)
 	}
@@ -110,18 +139,38 @@ func (d *disk) block(height int64) ([]byte, error) {
 func (d *disk) appendBlock(decided []byte) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	batch := d.db.NewBatch()
-	defer batch.Close()
-	err := batch.Set(key(blockPrefix, d.head+1), decided, nil)
-	for chunk := range d.chunks {
-		err = errors.Join(err, batch.Delete(key(notesPrefix, d.head+1, chunk+1), nil))
-	}
-	if err = errors.Join(err, batch.Commit(pebble.NoSync)); err != nil {
+	err := d.write(pebble.NoSync, func(batch *pebble.Batch) error {
+		err := batch.Set(key(blockPrefix, d.head+1), decided, nil)
+		for chunk := range d.chunks {
+			err = errors.Join(err, batch.Delete(key(notesPrefix, d.head+1, chunk+1), nil))
+		}
+		return err
+	})
+	if err != nil {
 		return fmt.Errorf("writing block %d: %w", d.head+1, err)
 	}
 	d.head, d.chunks = d.head+1, 0
 	d.notes.Reset()
 	return nil
+}
+
+// prune drops the blocks below a height, which must not be above the head.
+func (d *disk) prune(height int64) error {
+	base := d.base.Swap(height)
+	return d.write(pebble.NoSync, func(batch *pebble.Batch) error {
+		return batch.DeleteRange(key(blockPrefix, base), key(blockPrefix, height), nil)
+	})
+}
+
+// startAt replaces all blocks and notes by one block above them. The last
+// signature stays. The disk must then be closed.
+func (d *disk) startAt(height int64, decided []byte) error {
+	return d.write(pebble.Sync, func(batch *pebble.Batch) error {
+		return errors.Join(
+			batch.DeleteRange(key(blockPrefix), key(blockPrefix+1), nil),
+			batch.DeleteRange(key(notesPrefix), key(notesPrefix+1), nil),
+			batch.Set(key(blockPrefix, height), decided, nil))
+	})
 }
 
 // Write adds to the notes on the open height. They are durable after sync.
@@ -150,13 +199,14 @@ func (d *disk) lastSigned() ([]byte, error) {
 func (d *disk) sync() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	batch := d.db.NewBatch()
-	defer batch.Close()
-	err := batch.Set(key(notesPrefix, d.head+1, d.chunks+1), d.notes.Bytes(), nil)
-	if d.signed != nil {
-		err = errors.Join(err, batch.Set(key(signedPrefix), d.signed, nil))
-	}
-	if err = errors.Join(err, batch.Commit(pebble.Sync)); err != nil {
+	err := d.write(pebble.Sync, func(batch *pebble.Batch) error {
+		err := batch.Set(key(notesPrefix, d.head+1, d.chunks+1), d.notes.Bytes(), nil)
+		if d.signed != nil {
+			err = errors.Join(err, batch.Set(key(signedPrefix), d.signed, nil))
+		}
+		return err
+	})
+	if err != nil {
 		return fmt.Errorf("writing notes on height %d: %w", d.head+1, err)
 	}
 	d.chunks, d.signed = d.chunks+1, nil
@@ -185,15 +235,5 @@ func (d *disk) close() error {
 	defer d.open.Unlock()
 	db := d.db
 	d.db = nil
-	return db.Close()
-}
-
-type pebbleLogger struct{ *slog.Logger }
-
-func (l pebbleLogger) Infof(format string, args ...any)  { l.Debug(fmt.Sprintf(format, args...)) }
-func (l pebbleLogger) Errorf(format string, args ...any) { l.Error(fmt.Sprintf(format, args...)) }
-
-// Fatalf must not return. Pebble calls it when a write's fate is unknown.
-func (l pebbleLogger) Fatalf(format string, args ...any) {
-	panic(fmt.Errorf("the log's disk failed: "+format, args...))
+	return d.attempt(db.Close)
 }

@@ -24,6 +24,7 @@ const (
 	kindServed                   // ends the answer to a kindWant
 	kindOffer                    // a transaction for the receiver to propose
 	kindAsk                      // asks for a kindStatus
+	kindPruned                   // answers a kindWant for a height that the sender no longer has
 )
 
 // A position is a round of a height.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"errors"
-	"log/slog"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -202,7 +201,7 @@ func TestTheSignerUsesEachSlotOnce(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	restart := func() *signer {
 		fs = fs.CrashClone(vfs.CrashCloneCfg{})
-		d, err := openDisk("log", fs, slog.New(slog.DiscardHandler))
+		d, err := openDisk(diskConfig, fs)
 		if err != nil {
 			t.Fatal(err)
 		}

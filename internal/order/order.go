@@ -5,7 +5,8 @@
 // package that knows so. See Comet for the parts around it.
 //
 // The log holds no application state. A reader takes blocks at its own pace and
-// may read old ones again, so consensus never waits for it.
+// may read old ones again, so consensus never waits for it. It also says when
+// old blocks may go: see [Comet.Prune].
 package order
 
 import (
@@ -14,6 +15,8 @@ import (
 	"errors"
 	"log/slog"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
 
 const (
@@ -28,6 +31,8 @@ var (
 	ErrFull = errors.New("the log's queue is full")
 	// ErrEntrySize means that an entry is empty or above MaxEntryBytes.
 	ErrEntrySize = errors.New("entry is empty or too large")
+	// ErrPruned means that this node no longer has a block, or never had it.
+	ErrPruned = errors.New("the block has been pruned")
 	// ErrClosed means that the log was closed.
 	ErrClosed = errors.New("the log is closed")
 )
@@ -98,6 +103,10 @@ type Config struct {
 	// Check, if set, decides whether to propose an entry that a
 	// peer offered. It is called concurrently, and does not filter blocks.
 	Check func(entry []byte) error
+
+	// Serve, if set, handles a link that a member opened with [Comet.Call]. It
+	// must return once the link is closed.
+	Serve func(*mesh.Link)
 
 	// Clock, if set, stamps this validator's votes in place of time.Now.
 	Clock func() time.Time

@@ -124,6 +124,9 @@ func (g *gossip) receive(p *peer, f frame) error {
 		p.pulled, p.cursor = f.at(), 0
 		g.mu.Unlock()
 		signal(p.wake)
+	case kindPruned:
+		g.onPruned(f.at().height)
+		signal(p.served)
 	case kindServed:
 		signal(p.served)
 	case kindDecided:

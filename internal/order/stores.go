@@ -77,10 +77,7 @@ func resume(cfg Config, r *roster, d *disk) (sm.State, *blockStore, error) {
 	if err != nil {
 		return state, nil, err
 	}
-	last, err := decodeDecided(data)
-	if err == nil {
-		err = state.Validators.VerifyCommit(r.chainID, last.commit.BlockID, height, last.commit)
-	}
+	last, err := r.prove(height, data)
 	if err != nil {
 		return state, nil, fmt.Errorf("block %d is corrupt, or belongs to another network: %w", height, err)
 	}

@@ -27,6 +27,9 @@ func Encode(v any) []byte { return must(encoder.Marshal(v)) }
 // Decode is the inverse of [Encode].
 func Decode(data []byte, v any) error { return decoder.Unmarshal(data, v) }
 
+// DecodeFirst decodes the first of several encodings, and returns the others.
+func DecodeFirst(data []byte, v any) (rest []byte, err error) { return decoder.UnmarshalFirst(data, v) }
+
 func must[T any](v T, err error) T {
 	if err != nil {
 		panic(fmt.Sprintf("record: our own types must encode: %v", err))

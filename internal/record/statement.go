@@ -6,7 +6,8 @@ type Statement struct {
 	Receipt *Digest `cbor:"1,keyasint,omitempty"` // the hall took the request with this digest
 	Result  *Result `cbor:"2,keyasint,omitempty"`
 	Link    *Link   `cbor:"3,keyasint,omitempty"`
-	State   *Digest `cbor:"4,keyasint,omitempty"` // of the checkpoint taken at this height
+	State   *Digest `cbor:"4,keyasint,omitempty"` // of a checkpoint taken a little earlier
+	Tally   *Tally  `cbor:"5,keyasint,omitempty"`
 }
 
 // A Result is how a question ended.
@@ -31,4 +32,12 @@ type Link struct {
 	_      struct{} `cbor:",toarray"`
 	Height uint64
 	Root   Digest
+}
+
+// A Tally counts the results under a root. Other leaves are kept only as
+// digests, so without it a node could pass a result off as one of those.
+type Tally struct {
+	_     struct{} `cbor:",toarray"`
+	Ended uint64   // questions since the genesis, this height's included
+	Unix  int64    // the block's time in milliseconds
 }

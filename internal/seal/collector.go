@@ -87,6 +87,9 @@ func (c *Collector) Unsealed() []record.Link {
 	return links
 }
 
+// Waiting counts the heights that still await their seals.
+func (c *Collector) Waiting() int { return len(c.state.Waiting) }
+
 // Add takes a share. It ignores all but a validator's first for an awaited height.
 func (c *Collector) Add(from record.Validator, share record.Share) {
 	i, awaited := slices.BinarySearchFunc(c.state.Waiting, share.Height, func(w *waiting, height uint64) int {

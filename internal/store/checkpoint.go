@@ -15,13 +15,14 @@ import (
 const checkpointFile = "checkpoint.zst"
 
 // SaveCheckpoint makes durable all that was written so far, and then replaces
-// the checkpoint. Writes may go on meanwhile, but not another SaveCheckpoint.
-func (s *Store) SaveCheckpoint(checkpoint []byte) error {
+// the checkpoint by these pieces, joined. Writes may go on meanwhile, but not
+// another SaveCheckpoint.
+func (s *Store) SaveCheckpoint(pieces ...[]byte) error {
 	if err := s.flush(); err != nil {
 		return err
 	}
 	path := s.fs.PathJoin(s.dir, checkpointFile)
-	if err := s.writeCompressed(path+".new", checkpoint); err != nil {
+	if err := s.writeCompressed(path+".new", pieces); err != nil {
 		return s.failed(err)
 	}
 	if err := s.fs.Rename(path+".new", path); err != nil {
@@ -34,21 +35,25 @@ func (s *Store) SaveCheckpoint(checkpoint []byte) error {
 	return s.failed(errors.Join(dir.Sync(), dir.Close()))
 }
 
-func (s *Store) writeCompressed(path string, content []byte) error {
-	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
-	if err != nil {
-		return err
-	}
+func (s *Store) writeCompressed(path string, pieces [][]byte) error {
 	f, err := s.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = f.Write(encoder.EncodeAll(content, nil))
-	return errors.Join(err, f.Sync(), f.Close())
+	// A small window makes each reader cheap, and peers can have many open.
+	encoder, err := zstd.NewWriter(f, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(256<<10))
+	if err != nil {
+		return errors.Join(err, f.Close())
+	}
+	for i := 0; i < len(pieces) && err == nil; i++ {
+		_, err = encoder.Write(pieces[i])
+	}
+	return errors.Join(err, encoder.Close(), f.Sync(), f.Close())
 }
 
-// Checkpoint returns the newest checkpoint that was saved, or nil.
-func (s *Store) Checkpoint() ([]byte, error) {
+// OpenCheckpoint returns a reader of the newest checkpoint that was saved, or
+// nil. It stays good when a newer one takes its place.
+func (s *Store) OpenCheckpoint() (io.ReadCloser, error) {
 	f, err := s.fs.Open(s.fs.PathJoin(s.dir, checkpointFile))
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, nil
@@ -56,15 +61,38 @@ func (s *Store) Checkpoint() ([]byte, error) {
 	if err != nil {
 		return nil, s.failed(err)
 	}
-	defer f.Close()
 	decoder, err := zstd.NewReader(f, zstd.WithDecoderConcurrency(1))
 	if err != nil {
-		return nil, s.failed(err)
+		return nil, s.failed(errors.Join(err, f.Close()))
 	}
-	defer decoder.Close()
-	checkpoint, err := io.ReadAll(decoder)
-	if err != nil {
-		return nil, s.failed(fmt.Errorf("read %s: %w", checkpointFile, err))
+	return checkpointReader{s, f, decoder}, nil
+}
+
+type checkpointReader struct {
+	store   *Store
+	file    io.Closer
+	decoder *zstd.Decoder
+}
+
+func (r checkpointReader) Read(p []byte) (int, error) {
+	n, err := r.decoder.Read(p)
+	if err != nil && err != io.EOF {
+		err = r.store.failed(fmt.Errorf("read %s: %w", checkpointFile, err))
 	}
-	return checkpoint, nil
+	return n, err
+}
+
+func (r checkpointReader) Close() error {
+	r.decoder.Close()
+	return r.file.Close()
+}
+
+// Checkpoint returns the whole of the newest checkpoint that was saved, or nil.
+func (s *Store) Checkpoint() ([]byte, error) {
+	r, err := s.OpenCheckpoint()
+	if r == nil {
+		return nil, err
+	}
+	defer r.Close()
+	return io.ReadAll(r)
 }

@@ -1,10 +1,9 @@
 package store
 
 import (
-	"encoding/binary"
-	"errors"
+	"bytes"
 	"fmt"
-	"math"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -24,20 +23,13 @@ type Result struct {
 	_         struct{} `cbor:",toarray"`
 	Entry     Entry
 	ID        record.QuestionID
-	Contract  string
-	Position  uint64 // 0 if it has none
-	Leaf      int    // the index of its statement under its height's root
+	Leaf      int // the index of its statement under its height's root
 	Statement []byte
-	Record    []byte // the vote record
+	// Record is the vote record, for Write. It is stored apart: see [Store.Record].
+	Record []byte `cbor:"-"`
 }
 
 func idKey(id record.QuestionID) []byte { return append([]byte{byID}, id[:]...) }
-
-// positionKey ends the name with a byte that UTF-8 never has, so that one
-// contract's keys cannot fall among another's.
-func positionKey(contract string, position uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(append([]byte{byContract}, contract...), 0xff), position)
-}
 
 // Locate finds an ended question without reading its record.
 func (s *Store) Locate(id record.QuestionID) (entry Entry, found bool, err error) {
@@ -57,36 +49,51 @@ func (s *Store) Result(seq uint64) (result Result, err error) {
 // After visits the results that follow seq in the order of ending, for as long
 // as visit returns true.
 func (s *Store) After(seq uint64, visit func(Result) bool) error {
-	return s.scan(numberKey(results, seq), numberKey(results, math.MaxUint64), func(value []byte) (bool, error) {
-		var result Result
-		err := record.Decode(value, &result)
-		return err == nil && visit(result), err
+	return s.span(results, seq, func(it *pebble.Iterator) error {
+		for more := it.SeekGE(append(numberKey(results, seq), 0)); more; more = it.Next() {
+			var result Result
+			if err := record.Decode(it.Value(), &result); err != nil || !visit(result) {
+				return err
+			}
+		}
+		return nil
 	})
 }
 
-// OnContract visits a contract's results that follow a position, in order.
-func (s *Store) OnContract(contract string, position uint64, visit func(Result) bool) error {
-	return s.scan(positionKey(contract, position), positionKey(contract, math.MaxUint64), func(value []byte) (bool, error) {
-		result, err := s.Result(binary.BigEndian.Uint64(value))
-		return err == nil && visit(result), err
+// Record returns a result's vote record, or nil if it is no longer kept.
+func (s *Store) Record(r Result) (encoded []byte, err error) {
+	_, err = s.get(numberKey(votes, r.Entry.Height, uint64(r.Leaf)), func(value []byte) error {
+		encoded = bytes.Clone(value)
+		return nil
 	})
+	return encoded, err
 }
 
-// scan visits the values of the keys above after, up to and including last.
-func (s *Store) scan(after, last []byte, visit func(value []byte) (more bool, err error)) error {
-	if err := s.Err(); err != nil {
+// NextRecorded returns the first height, from this one on, whose vote records
+// are kept, or 0. A height keeps all of its records or none.
+func (s *Store) NextRecorded(from uint64) (height uint64, err error) { return s.first(votes, from) }
+
+// ExpireRecords drops the vote records of the questions that ended before a time.
+func (s *Store) ExpireRecords(before time.Time) error {
+	oldest, err := s.NextRecorded(0)
+	if err != nil || oldest == 0 {
 		return err
 	}
-	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: append(after, 0), UpperBound: append(last, 0)})
-	if err != nil {
-		return s.failed(err)
-	}
-	for more := it.First(); more; more = more && it.Next() {
-		var value []byte
-		if value, err = it.ValueAndErr(); err != nil {
-			break
+	return s.span(levels, oldest, func(it *pebble.Iterator) error {
+		var last uint64
+		for more := it.First(); more; more = it.Next() {
+			tally, _, err := decodeTally(it.Value())
+			if err != nil {
+				return err
+			}
+			if tally.Unix >= before.UnixMilli() {
+				break
+			}
+			last = numberIn(it.Key())
 		}
-		more, err = visit(value)
-	}
-	return s.failed(errors.Join(err, it.Close()))
+		if last == 0 {
+			return nil
+		}
+		return s.db.DeleteRange(numberKey(votes, oldest), numberKey(votes, last+1), pebble.NoSync)
+	})
 }

@@ -1,8 +1,8 @@
 // Package store keeps on disk what a node has forgotten: ended questions, the
 // leaves and seals that prove them, and the newest checkpoint.
 //
-// All of it can be computed again from the log, so nothing is synced as it is
-// written and there is no write-ahead log. One rule makes that safe: a
+// All of it can be had again from the log or from peers, so nothing is synced as
+// it is written and there is no write-ahead log. One rule makes that safe: a
 // checkpoint becomes durable only after all that was written before it. A crash
 // loses some of the newest blocks, whole, and replaying the log from the
 // checkpoint writes the same bytes again.
@@ -25,14 +25,14 @@ import (
 // Every key starts with its table. The large values are under keys that only
 // grow, so that compactions seldom have to move them.
 const (
-	byContract = 'c' // contract, position → sequence number
-	byID       = 'i' // question → Entry
-	leaves     = 'l' // height → digests
-	results    = 'r' // sequence number → Result
-	seals      = 's' // height → signature
+	byID    = 'i' // question → Entry
+	levels  = 'l' // height → Level
+	results = 'r' // sequence number → Result
+	seals   = 's' // height → signature
+	votes   = 'v' // height, leaf → vote record; the only table that is pruned
 )
 
-// A Store is safe for concurrent use, with one writer.
+// A Store is safe for concurrent use.
 type Store struct {
 	fs   vfs.FS
 	dir  string
@@ -43,10 +43,9 @@ type Store struct {
 
 // A Block is what one height adds.
 type Block struct {
-	Height  uint64
-	Leaves  []record.Digest // none if the height is not to be sealed
+	Level   Level // without leaves if the height is not to be sealed
 	Results []Result
-	Seals   map[uint64][]byte // of earlier heights
+	Seals   map[uint64][]byte // by height
 }
 
 // Open opens the store in dir, or makes one. The real disk is [vfs.Default].
@@ -120,18 +119,14 @@ func (s *Store) Write(b Block) error {
 	var err error
 	set := func(key, value []byte) { err = errors.Join(err, batch.Set(key, value, nil)) }
 
-	if len(b.Leaves) > 0 {
-		digests := make([]byte, 0, len(b.Leaves)*len(record.Digest{}))
-		for _, leaf := range b.Leaves {
-			digests = append(digests, leaf[:]...)
-		}
-		set(numberKey(leaves, b.Height), digests)
+	if len(b.Level.Leaves) > 0 {
+		set(numberKey(levels, b.Level.Height), b.Level.encode())
 	}
 	for _, r := range b.Results {
 		set(numberKey(results, r.Entry.Seq), record.Encode(r))
 		set(idKey(r.ID), record.Encode(r.Entry))
-		if r.Position > 0 {
-			set(positionKey(r.Contract, r.Position), record.Number(r.Entry.Seq))
+		if r.Record != nil {
+			set(numberKey(votes, r.Entry.Height, uint64(r.Leaf)), r.Record)
 		}
 	}
 	for height, signature := range b.Seals {
@@ -141,26 +136,6 @@ func (s *Store) Write(b Block) error {
 		err = batch.Commit(pebble.NoSync)
 	}
 	return s.failed(err)
-}
-
-// Leaves returns the leaves of a height, or nil if it has none.
-func (s *Store) Leaves(height uint64) (digests []record.Digest, err error) {
-	_, err = s.get(numberKey(leaves, height), func(value []byte) error {
-		for ; len(value) >= len(record.Digest{}); value = value[len(record.Digest{}):] {
-			digests = append(digests, record.Digest(value))
-		}
-		return nil
-	})
-	return digests, err
-}
-
-// Seal returns the seal of a height, or nil if it has none yet.
-func (s *Store) Seal(height uint64) (signature []byte, err error) {
-	_, err = s.get(numberKey(seals, height), func(value []byte) error {
-		signature = append(signature, value...)
-		return nil
-	})
-	return signature, err
 }
 
 // get lends the value of key to read.
@@ -178,9 +153,38 @@ func (s *Store) get(key []byte, read func(value []byte) error) (found bool, err 
 	return true, s.failed(errors.Join(read(value), closer.Close()))
 }
 
-func numberKey(table byte, n uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte{table}, n)
+// span lends an iterator over one table, from the key that starts with a number.
+func (s *Store) span(table byte, from uint64, use func(*pebble.Iterator) error) error {
+	if err := s.Err(); err != nil {
+		return err
+	}
+	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: numberKey(table, from), UpperBound: []byte{table + 1}})
+	if err != nil {
+		return s.failed(err)
+	}
+	return s.failed(errors.Join(use(it), it.Close()))
 }
+
+// first returns the number that starts a table's first key from the given one on, or 0.
+func (s *Store) first(table byte, from uint64) (n uint64, err error) {
+	err = s.span(table, from, func(it *pebble.Iterator) error {
+		if it.First() {
+			n = numberIn(it.Key())
+		}
+		return nil
+	})
+	return n, err
+}
+
+func numberKey(table byte, numbers ...uint64) []byte {
+	key := []byte{table}
+	for _, n := range numbers {
+		key = binary.BigEndian.AppendUint64(key, n)
+	}
+	return key
+}
+
+func numberIn(key []byte) uint64 { return binary.BigEndian.Uint64(key[1:]) }
 
 // quiet silences Pebble, whose errors reach us as events.
 type quiet struct{}

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -35,13 +37,13 @@ func must(t testing.TB, err error) {
 
 // block ends one question on each of the contracts "a" and "ab", and seals the height before.
 func block(height uint64) Block {
-	b := Block{Height: height, Seals: map[uint64][]byte{height - 1: record.Number(height)}}
+	b := Block{Level: Level{Height: height, Tally: record.Tally{Ended: 2 * height, Unix: int64(height)}}, Seals: map[uint64][]byte{height - 1: record.Number(height)}}
 	for i, contract := range []string{"a", "ab"} {
 		id := record.QuestionFor(contract, fmt.Sprint(height))
-		b.Leaves = append(b.Leaves, record.Hash("leaf", id[:]))
+		b.Level.Leaves = append(b.Level.Leaves, record.Hash("leaf", id[:]))
 		b.Results = append(b.Results, Result{
-			Entry: Entry{Seq: 2*height - 1 + uint64(i), Height: height, Request: b.Leaves[i]},
-			ID:    id, Contract: contract, Position: height, Leaf: i, Statement: id[:4], Record: id[:],
+			Entry: Entry{Seq: 2*height - 1 + uint64(i), Height: height, Request: b.Level.Leaves[i]},
+			ID:    id, Leaf: i, Statement: id[:4], Record: id[:],
 		})
 	}
 	return b
@@ -50,10 +52,12 @@ func block(height uint64) Block {
 // has reports whether the store has a block, and fails if it has only part of it.
 func has(t *testing.T, s *Store, height uint64) bool {
 	t.Helper()
-	want, got := block(height), Block{Height: height}
+	want, got := block(height), Block{}
 	var err error
-	got.Leaves, err = s.Leaves(height)
-	must(t, err)
+	if next, _ := s.first(levels, height); next == height {
+		got.Level, err = s.Level(height)
+		must(t, err)
+	}
 	if signature, _ := s.Seal(height - 1); signature != nil {
 		got.Seals = map[uint64][]byte{height - 1: signature}
 	}
@@ -61,13 +65,15 @@ func has(t *testing.T, s *Store, height uint64) bool {
 		if entry, found, _ := s.Locate(r.ID); found {
 			result, err := s.Result(entry.Seq)
 			must(t, err)
+			result.Record, err = s.Record(result)
+			must(t, err)
 			got.Results = append(got.Results, result)
 		}
 	}
-	if !reflect.DeepEqual(got, want) && !reflect.DeepEqual(got, Block{Height: height}) {
+	if !reflect.DeepEqual(got, want) && !reflect.DeepEqual(got, Block{}) {
 		t.Fatalf("block %d is torn: %+v", height, got)
 	}
-	return got.Leaves != nil
+	return got.Level.Leaves != nil
 }
 
 func TestResultsAreListedInOrder(t *testing.T) {
@@ -82,10 +88,32 @@ func TestResultsAreListedInOrder(t *testing.T) {
 		return len(listed)%3 != 0
 	}
 	must(t, s.After(254, three))
-	must(t, s.OnContract("a", 0, three))
-	must(t, s.OnContract("a", 299, three))
-	if want := []uint64{255, 256, 257, 1, 3, 5, 599}; !reflect.DeepEqual(listed, want) {
+	must(t, s.After(599, three))
+	must(t, s.After(math.MaxUint64, three))
+	if want := []uint64{255, 256, 257, 600}; !reflect.DeepEqual(listed, want) {
 		t.Errorf("got %v, want %v", listed, want)
+	}
+}
+
+func TestRecordsExpireAndResultsDoNot(t *testing.T) {
+	s := open(t, vfs.NewMem())
+	defer s.Close()
+	for height := range uint64(9) {
+		must(t, s.Write(block(height+1)))
+	}
+	for _, before := range []int64{0, 3, 6, 2} {
+		must(t, s.ExpireRecords(time.UnixMilli(before)))
+	}
+	results := 0
+	must(t, s.After(0, func(r Result) bool {
+		results++
+		if encoded, err := s.Record(r); err != nil || (encoded != nil) != (r.Entry.Height >= 6) {
+			t.Errorf("height %d has the record %x, %v", r.Entry.Height, encoded, err)
+		}
+		return true
+	}))
+	if results != 18 {
+		t.Errorf("%d results are left", results)
 	}
 }
 
@@ -171,27 +199,4 @@ func TestADamagedCheckpointIsRefused(t *testing.T) {
 	if checkpoint, err := s.Checkpoint(); err == nil {
 		t.Errorf("got %q", checkpoint)
 	}
-}
-
-// One operation is a new question's lookup and, later, its result of 2 kB.
-func BenchmarkResult(b *testing.B) {
-	s, err := Open(vfs.Default, b.TempDir())
-	must(b, err)
-	random := rand.NewChaCha8([32]byte{})
-	next := Block{Height: 1}
-	b.ResetTimer()
-	for seq := uint64(1); seq <= uint64(b.N); seq++ {
-		r := Result{Entry: Entry{Seq: seq, Height: next.Height}, Contract: fmt.Sprint("policy-", random.Uint64()%40_000), Position: seq, Record: make([]byte, 2000)}
-		random.Read(r.ID[:])
-		random.Read(r.Record[:1000])
-		s.Locate(r.ID)
-		if next.Results = append(next.Results, r); len(next.Results) == 1500 {
-			must(b, s.Write(next))
-			next = Block{Height: next.Height + 1}
-		}
-	}
-	must(b, s.flush())
-	total := s.db.Metrics().Total()
-	b.ReportMetric(float64(total.TableBytesFlushed+total.TableBytesCompacted)/float64(b.N), "written-B/op")
-	must(b, s.Close())
 }

@@ -10,6 +10,7 @@ package home
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"encoding/json"
 	"errors"
@@ -17,6 +18,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/model"
@@ -57,7 +59,33 @@ type Settings struct {
 	Model model.Config `json:"model"`
 	Slots int          `json:"slots"` // pages that the model can be reading at once
 
+	// KeepLog is how much of the log is kept before the newest checkpoint. A peer
+	// that is further behind needs a snapshot. The default is an hour.
+	KeepLog Duration `json:"keep_log,omitempty"`
+	// KeepRecords is how long the votes on an ended question are kept. Its result
+	// is kept for good. The default is 30 days.
+	KeepRecords Duration `json:"keep_records,omitempty"`
+
 	LogLevel slog.Level `json:"log_level"`
+}
+
+// Retention returns KeepLog and KeepRecords, or their defaults.
+func (s *Settings) Retention() (log, records time.Duration) {
+	return cmp.Or(time.Duration(s.KeepLog), time.Hour), cmp.Or(time.Duration(s.KeepRecords), 30*24*time.Hour)
+}
+
+// A Duration is written like "90m" or "720h".
+type Duration time.Duration
+
+func (d Duration) MarshalText() ([]byte, error) { return []byte(time.Duration(d).String()), nil }
+
+func (d *Duration) UnmarshalText(text []byte) error {
+	parsed, err := time.ParseDuration(string(text))
+	if err != nil || parsed <= 0 {
+		return fmt.Errorf(`%q is not a positive duration; write it like "90m" or "720h"`, text)
+	}
+	*d = Duration(parsed)
+	return nil
 }
 
 // Keys are a validator's secrets.

@@ -10,8 +10,8 @@ import (
 
 // An Ended is a question as the archive keeps it.
 type Ended struct {
-	Seq     uint64 // its place in the order of ending, from 1
-	Encoded []byte
+	Seq     uint64      // its place in the order of ending, from 1
+	Encoded []byte      // nil once it has expired
 	Proof   *seal.Proof // nil until its height is sealed
 }
 
@@ -38,7 +38,7 @@ func (r *Replica) History(after uint64, limit int) (history []Ended, err error) 
 	size := 0
 	scanErr := r.store.After(after, func(result store.Result) bool {
 		var ended Ended
-		if ended, err = r.withProof(result); ended.Proof == nil || len(history) >= limit {
+		if ended, err = r.withProof(result); err != nil || ended.Proof == nil || len(history) >= limit {
 			return false
 		}
 		history, size = append(history, ended), size+len(ended.Encoded)
@@ -55,7 +55,11 @@ func (r *Replica) EndedCount() uint64 { return r.ended.Load() }
 
 func (r *Replica) withProof(result store.Result) (Ended, error) {
 	proof, err := r.prove(result.Entry.Height, result.Leaf, result.Statement)
-	return Ended{Seq: result.Entry.Seq, Encoded: result.Record, Proof: proof}, err
+	if err != nil {
+		return Ended{}, err
+	}
+	encoded, err := r.store.Record(result)
+	return Ended{Seq: result.Entry.Seq, Encoded: encoded, Proof: proof}, err
 }
 
 // prove returns nil if the height is not sealed yet.
@@ -66,14 +70,14 @@ func (r *Replica) prove(height uint64, leaf int, statement []byte) (*seal.Proof,
 	}
 	tree, ok := r.trees.Get(height)
 	if !ok {
-		leaves, err := r.store.Leaves(height)
+		level, err := r.store.Level(height)
 		if err != nil {
 			return nil, err
 		}
-		if leaf >= len(leaves) {
+		if leaf >= len(level.Leaves) {
 			return nil, fmt.Errorf("the store has lost leaf %d of height %d", leaf, height)
 		}
-		tree = seal.NewTree(leaves)
+		tree = seal.NewTree(level.Leaves)
 		r.trees.Add(height, tree)
 	}
 	return new(tree.Prove(height, seal.Signature(signature), leaf, statement)), nil

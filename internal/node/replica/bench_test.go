@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -28,11 +29,15 @@ func BenchmarkCheckpoint(b *testing.B) {
 		_, err := s.Apply(block)
 		s.must(err)
 	}
-	var state []byte
+	var d *draft
+	var stall time.Duration
 	for b.Loop() {
-		state = s.state()
-		record.Hash("checkpoint", state)
+		began := time.Now()
+		d = s.take()
+		stall += time.Since(began)
+		<-d.encoded
 	}
-	b.ReportMetric(float64(len(state))/1e6, "MB")
+	b.ReportMetric(stall.Seconds()*1000/float64(b.N), "stall-ms")
+	b.ReportMetric(float64(d.Size)/1e6, "MB")
 	b.ReportMetric(float64(s.hall.Open()), "open")
 }

@@ -1,52 +1,157 @@
 package replica
 
 import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
+	"iter"
+	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/seal"
 )
 
-// A checkpoint is a replica after one block. The digest of State is a leaf under
-// that block's root, so the root itself has to be kept beside it.
-type checkpoint struct {
-	_       struct{} `cbor:",toarray"`
-	Network record.Network
-	Link    record.Link
-	State   []byte
+// A Checkpoint is a replica after one block, and the network's word for it.
+//
+// All nodes take one after the same block, and would all stand still together
+// if they encoded it there and then. So it is only copied at that height, and
+// encoded while later blocks are applied. Its digest becomes a leaf a sixth of
+// an interval later, and it is saved once that height is sealed.
+type Checkpoint struct {
+	Label
+	Content [][]byte // in pieces: a summary, and then the hall's snapshot
 }
 
-// state is the part of a checkpoint that the network seals.
-type state struct {
+// A Label describes a checkpoint's content. It can be checked before the
+// content is read, so a peer cannot claim a size that the network did not seal.
+type Label struct {
+	_       struct{} `cbor:",toarray"`
+	Network record.Network
+	Height  uint64
+	Size    uint64
+	Sum     record.Digest // SHA-256
+	Proof   seal.Proof    // of [Label.Statement]
+}
+
+const maxLabelBytes = 4 << 10
+
+// Statement returns the leaf that vouches for the content.
+func (l Label) Statement() record.Statement {
+	return record.Statement{State: new(record.Hash("checkpoint", record.Number(l.Height), record.Number(l.Size), l.Sum[:]))}
+}
+
+// Pieces returns what to give [store.Store.SaveCheckpoint].
+func (c *Checkpoint) Pieces() [][]byte {
+	label := record.Encode(c.Label)
+	return slices.Concat([][]byte{binary.BigEndian.AppendUint32(nil, uint32(len(label))), label}, c.Content)
+}
+
+// ReadLabel reads the start of a saved checkpoint. The content is what remains.
+func ReadLabel(saved io.Reader) (label Label, err error) {
+	var size uint32
+	if err := binary.Read(saved, binary.BigEndian, &size); err != nil {
+		return label, err
+	}
+	if size > maxLabelBytes {
+		return label, errors.New("it has no label")
+	}
+	encoded := make([]byte, size)
+	if _, err := io.ReadFull(saved, encoded); err != nil {
+		return label, err
+	}
+	err = record.Decode(encoded, &label)
+	return label, err
+}
+
+// A summary is all of a replica but its hall.
+type summary struct {
 	_        struct{} `cbor:",toarray"`
-	Hall     []byte
+	Link     record.Link
 	Shares   []byte
 	Ended    uint64
 	LogBytes uint64
 }
 
-func (r *Replica) state() []byte {
-	return record.Encode(state{Hall: r.hall.Snapshot(), Shares: r.collector.Snapshot(), Ended: r.ended.Load(), LogBytes: r.logBytes.Load()})
+// A draft is a checkpoint that is not sealed yet.
+type draft struct {
+	Checkpoint
+	taken   hall.Clock
+	encoded chan struct{} // closed once the checkpoint lacks only its proof
+	height  uint64        // under whose root its statement is, once that is fixed
+	leaf    int
 }
 
-func (r *Replica) restore(saved []byte, host hall.Host) (err error) {
-	var c checkpoint
-	var s state
-	if err := errors.Join(record.Decode(saved, &c), record.Decode(c.State, &s)); err != nil {
+func (r *Replica) take() *draft {
+	now := r.hall.Now()
+	d := &draft{taken: now.Clock, encoded: make(chan struct{})}
+	d.Network, d.Height = r.network, now.Height
+	first := record.Encode(summary{Link: r.link, Shares: r.collector.Snapshot(), Ended: r.ended.Load(), LogBytes: r.logBytes.Load()})
+	go d.encode(first, r.hall.Freeze())
+	return d
+}
+
+func (d *draft) encode(first []byte, rest iter.Seq[[]byte]) {
+	defer close(d.encoded)
+	d.Content = slices.AppendSeq([][]byte{first}, rest)
+	sum := sha256.New()
+	for _, piece := range d.Content {
+		sum.Write(piece)
+		d.Size += uint64(len(piece))
+	}
+	d.Sum = record.Digest(sum.Sum(nil))
+}
+
+// dueDraft returns the draft whose statement goes under the next block's root,
+// if any. Only a node that is replaying, or starved, has to wait for it.
+func (r *Replica) dueDraft() (d *draft) {
+	if r.taken != nil && r.hall.Now().Clock >= r.taken.taken+r.genesis.CheckpointEvery/6 {
+		d, r.taken = r.taken, nil
+		<-d.encoded
+	}
+	return d
+}
+
+// sealedCheckpoint returns the checkpoint that these seals complete, if any.
+func (r *Replica) sealedCheckpoint(seals map[uint64][]byte) (*Checkpoint, error) {
+	d := r.stated
+	if d == nil || seals[d.height] == nil {
+		return nil, nil
+	}
+	if r.stated = nil; d.Content == nil {
+		return nil, nil // it is the one that was restored
+	}
+	proof, err := r.prove(d.height, d.leaf, record.Encode(d.Statement()))
+	if err != nil {
+		return nil, err
+	}
+	d.Proof = *proof
+	return &d.Checkpoint, nil
+}
+
+func (r *Replica) restore(saved []byte, host hall.Host) error {
+	var s summary
+	content := bytes.NewBuffer(saved)
+	label, err := ReadLabel(content)
+	if err == nil {
+		saved, err = record.DecodeFirst(content.Bytes(), &s)
+	}
+	if err != nil {
 		return fmt.Errorf("the checkpoint cannot be read; remove the store, and the node will rebuild it: %w", err)
 	}
-	if c.Network != r.network {
-		return fmt.Errorf("the data directory belongs to network %s, not %s", c.Network, r.network)
+	if label.Network != r.network {
+		return fmt.Errorf("the data directory belongs to network %s, not %s", label.Network, r.network)
 	}
-	if r.hall, err = hall.Restore(r.network, r.genesis.Hall, host, s.Hall); err != nil {
-		return fmt.Errorf("restore the checkpoint of height %d: %w", c.Link.Height, err)
+	if r.hall, err = hall.Restore(r.network, r.genesis.Hall, host, saved); err != nil {
+		return fmt.Errorf("restore the checkpoint of height %d: %w", label.Height, err)
 	}
-	if err := r.collector.Restore(s.Shares); err != nil {
-		return err
-	}
+	r.link = s.Link
 	r.ended.Store(s.Ended)
 	r.logBytes.Store(s.LogBytes)
-	r.expect(c.Link)
-	return nil
+	r.taken = &draft{Checkpoint: Checkpoint{Label: label}, taken: r.hall.Now().Clock, encoded: make(chan struct{})}
+	close(r.taken.encoded)
+	return r.collector.Restore(s.Shares)
 }

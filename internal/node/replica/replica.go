@@ -43,6 +43,8 @@ type Replica struct {
 	collector *seal.Collector
 	link      record.Link // the last height that needed a seal
 	applying  *Block
+	taken     *draft // until its statement is a leaf
+	stated    *draft // from then until it is sealed
 }
 
 // Applied is what came of one block.
@@ -51,9 +53,9 @@ type Applied struct {
 	Effects hall.Effects
 	// Sign is the root to sign a share of, if this height needs a seal.
 	Sign *record.Link
-	// Checkpoint, if not nil, is for [store.Store.SaveCheckpoint]. Skipping
+	// Checkpoint, if not nil, has just been sealed, and should be saved. Skipping
 	// one costs only a longer replay.
-	Checkpoint []byte
+	Checkpoint *Checkpoint
 }
 
 // Open returns the replica as of the store's checkpoint. It reports the duties of self.
@@ -82,32 +84,26 @@ func Open(network record.Network, genesis *home.Genesis, self record.Validator, 
 
 // Apply takes the next block. After an error the replica must not be used.
 func (r *Replica) Apply(block *Block) (Applied, error) {
-	applied, written := Applied{Block: block.Block}, store.Block{Height: block.Height}
+	applied := Applied{Block: block.Block}
+	written := store.Block{Level: store.Level{Height: block.Height}}
 	if err := r.collect(&applied.Block, &written); err != nil {
 		return Applied{}, err
 	}
+	jammed := r.jammed()
+	if jammed {
+		applied.Block.Batches = r.onlyAppeals(block.Batches)
+	}
+	before, draft := r.hall.Now(), r.dueDraft()
 
 	r.mu.Lock() // a panic leaves it held, so that nobody reads half a block
-	before := r.hall.Now()
 	r.applying = block
 	applied.Effects = r.hall.Apply(applied.Block)
 	r.applying = nil
 	r.learn(block)
 	r.logBytes.Add(uint64(block.Bytes))
-	var state []byte
 	var receipts []int
-	leaves := statements{&written}
-	every := r.genesis.CheckpointEvery
-	if due := applied.Effects.Now.Clock/every > before.Clock/every; due || applied.Effects.NeedsSeal {
-		leaves.add(record.Statement{Link: &r.link})
-		receipts = leaves.addReceipts(applied.Effects.Replies)
-		for _, q := range applied.Effects.Ended {
-			leaves.addResult(q, r.ended.Add(1))
-		}
-		if due {
-			state = r.state()
-			leaves.add(record.Statement{State: new(record.Hash("checkpoint", state))})
-		}
+	if draft != nil || applied.Effects.NeedsSeal {
+		receipts = r.state(statements{&written}, applied, draft)
 	}
 	err := r.store.Write(written)
 	r.mu.Unlock()
@@ -115,17 +111,42 @@ func (r *Replica) Apply(block *Block) (Applied, error) {
 		return Applied{}, err
 	}
 
-	if len(written.Leaves) > 0 {
-		tree := seal.NewTree(written.Leaves)
+	if leaves := written.Level.Leaves; len(leaves) > 0 {
+		tree := seal.NewTree(leaves)
 		r.trees.Add(block.Height, tree)
-		r.expect(record.Link{Height: block.Height, Root: tree.Root()})
+		r.link = record.Link{Height: block.Height, Root: tree.Root()}
+		r.collector.Expect(r.link.Height, r.link.Root)
 		applied.Sign = new(r.link)
 	}
-	if state != nil {
-		applied.Checkpoint = record.Encode(checkpoint{Network: r.network, Link: r.link, State: state})
-	}
 	r.waiters.notify(applied, receipts)
+	if applied.Checkpoint, err = r.sealedCheckpoint(written.Seals); err != nil {
+		return Applied{}, err
+	}
+	if draft != nil {
+		r.stated = draft
+	}
+	if every := r.genesis.CheckpointEvery; applied.Effects.Now.Clock/every > before.Clock/every && r.taken == nil && !jammed {
+		r.taken = r.take()
+	}
 	return applied, nil
+}
+
+// state lists what a block's seal will vouch for, and returns the leaf of each
+// reply that took its request. Snapshots rely on the link and the tally coming first.
+func (r *Replica) state(leaves statements, applied Applied, d *draft) (receipts []int) {
+	level := &leaves.block.Level
+	level.Tally = record.Tally{Ended: r.ended.Load() + uint64(len(applied.Effects.Ended)), Unix: applied.Block.Time.UnixMilli()}
+	leaves.add(record.Statement{Link: &r.link})
+	leaves.add(record.Statement{Tally: &level.Tally})
+	receipts = leaves.addReceipts(applied.Effects.Replies)
+	for _, q := range applied.Effects.Ended {
+		leaves.addResult(q, r.ended.Add(1))
+	}
+	if d != nil {
+		d.height = level.Height
+		d.leaf, _ = leaves.add(d.Statement())
+	}
+	return receipts
 }
 
 // collect turns the block's shares into seals, for the hall and for the store.
@@ -142,11 +163,6 @@ func (r *Replica) collect(block *hall.Block, written *store.Block) error {
 		written.Seals[s.Height] = s.Signature[:]
 	}
 	return err
-}
-
-func (r *Replica) expect(link record.Link) {
-	r.link = link
-	r.collector.Expect(link.Height, link.Root)
 }
 
 // Unsealed returns the roots that still await their seals.
@@ -173,8 +189,9 @@ type statements struct{ block *store.Block }
 
 func (s statements) add(statement record.Statement) (leaf int, encoded []byte) {
 	encoded = record.Encode(statement)
-	s.block.Leaves = append(s.block.Leaves, seal.Leaf(encoded))
-	return len(s.block.Leaves) - 1, encoded
+	level := &s.block.Level
+	level.Leaves = append(level.Leaves, seal.Leaf(encoded))
+	return len(level.Leaves) - 1, encoded
 }
 
 // addReceipts returns the leaf of each reply that took its request.
@@ -192,8 +209,7 @@ func (s statements) addResult(q *hall.Question, seq uint64) {
 	encoded := record.Encode(q)
 	leaf, statement := s.add(record.Statement{Result: new(q.Result(record.Hash("record", encoded)))})
 	s.block.Results = append(s.block.Results, store.Result{
-		Entry: store.Entry{Seq: seq, Height: s.block.Height, Request: q.Request},
-		ID:    q.ID, Contract: q.Contract, Position: q.Position,
-		Leaf: leaf, Statement: statement, Record: encoded,
+		Entry: store.Entry{Seq: seq, Height: s.block.Level.Height, Request: q.Request},
+		ID:    q.ID, Leaf: leaf, Statement: statement, Record: encoded,
 	})
 }

@@ -40,6 +40,13 @@ type story struct {
 }
 
 func begin(t testing.TB) *story {
+	s := newStory(t)
+	s.Replica = s.open(s.disk)
+	s.found()
+	return s
+}
+
+func newStory(t testing.TB) *story {
 	rules, _ := hall.RulesNamed("plain")
 	s := &story{TB: t, disk: vfs.NewCrashableMem(), roots: map[uint64]record.Digest{}}
 	s.genesis = &home.Genesis{Hall: hall.DefaultConfig(make([]hall.Member, validators), rules), CheckpointEvery: 5 * time.Second}
@@ -50,12 +57,14 @@ func begin(t testing.TB) *story {
 		s.genesis.Validators = append(s.genesis.Validators, home.Validator{Key: s.keys[v].Public().(ed25519.PublicKey)})
 	}
 	s.genesis.Hall.Applications = []record.Application{{Name: "app", Key: s.genesis.Validators[0].Key}}
-	s.Replica = s.open(s.disk)
+	return s
+}
+
+func (s *story) found() {
 	s.block(s.carry(
 		s.request(record.Publish, "", "", string(examples.Source("port_closure"))),
 		s.request(record.Create, "", "port_closure", "["+policy("p")+"]"),
 	))
-	return s
 }
 
 func policy(id string) string {
@@ -121,7 +130,7 @@ func (s *story) block(entries ...[]byte) Applied {
 		s.roots[applied.Sign.Height] = applied.Sign.Root
 	}
 	if applied.Checkpoint != nil {
-		s.must(s.store.SaveCheckpoint(applied.Checkpoint))
+		s.must(s.store.SaveCheckpoint(applied.Checkpoint.Pieces()...))
 	}
 	return applied
 }
@@ -131,6 +140,33 @@ func (s *story) verify(proof seal.Proof) record.Statement {
 	statement, err := verifier.Verify(proof)
 	s.must(err)
 	return statement
+}
+
+func (r *Replica) digest() record.Digest {
+	d := r.take()
+	<-d.encoded
+	return d.Sum
+}
+
+func TestWhileSealsHaveStoppedNoNewWorkIsTaken(t *testing.T) {
+	s := begin(t)
+	for i := range 2 * maxUnsealed {
+		s.block(s.carry(s.ask(fmt.Sprint(i))))
+	}
+	for s.hall.Open() > 0 {
+		s.block()
+	}
+	waiting := s.collector.Waiting()
+	for range maxUnsealed {
+		s.block(s.carry(s.ask("0"), s.ask("late")))
+	}
+	if now := s.collector.Waiting(); now > waiting || len(s.waiters.unsealed) != now {
+		t.Fatalf("%d heights were unsealed, and now %d are", waiting, now)
+	}
+	s.block(s.shares()...)
+	if replies := s.block(s.carry(s.ask("late"))).Effects.Replies; len(replies) != 1 || replies[0].Refusal != nil {
+		t.Errorf("once the seals have come: %+v", replies)
+	}
 }
 
 func TestAResultHasNoProofUntilItIsSealed(t *testing.T) {
@@ -224,7 +260,7 @@ func TestAReplicaRecoversFromAnyBlock(t *testing.T) {
 				t.Fatalf("crash %d: height %d has another root", i, block.Height)
 			}
 		}
-		if got, _ := r.History(0, 100); !reflect.DeepEqual(got, want) || !bytes.Equal(r.state(), s.state()) {
+		if got, _ := r.History(0, 100); !reflect.DeepEqual(got, want) || r.digest() != s.digest() {
 			t.Fatalf("crash %d: the history or the state differs", i)
 		}
 	}

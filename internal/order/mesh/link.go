@@ -39,6 +39,9 @@ func (l *Link) Close() { l.cancel() }
 // Done is closed once this end has closed the link.
 func (l *Link) Done() <-chan struct{} { return l.ctx.Done() }
 
+// Context ends once this end has closed the link.
+func (l *Link) Context() context.Context { return l.ctx }
+
 // Read returns the next frame, of at most limit bytes. It fails if nothing
 // arrives for as long as patience, unless patience is 0.
 func (l *Link) Read(limit int, patience time.Duration) ([]byte, error) {

@@ -1,0 +1,40 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// maxUnsealed is how many heights may await their seals before the network is
+// jammed. A healthy one has two or three.
+//
+// Seals can stop while the log goes on, as when liars withhold their shares and
+// some others are down. Nothing can be acknowledged then, so a jammed replica
+// takes no new work and no checkpoints. Only the questions already open can
+// still call for seals, and each has a bounded number of rounds and appeals.
+const maxUnsealed = 256
+
+func (r *Replica) jammed() bool { return r.collector.Waiting() >= maxUnsealed }
+
+// onlyAppeals drops all requests but new appeals, whose windows do not wait.
+// A client that gets no receipt sends its request again.
+func (r *Replica) onlyAppeals(batches []record.Verified) []record.Verified {
+	kept := make([]record.Verified, len(batches))
+	for i, batch := range batches {
+		kept[i].Batch = new(*batch.Batch)
+		kept[i].Requests = slices.DeleteFunc(slices.Clone(batch.Requests), func(request record.Request) bool {
+			return request.Kind != record.Appeal || r.filed(&request)
+		})
+	}
+	return kept
+}
+
+func (r *Replica) filed(appeal *record.Request) bool {
+	id, _ := record.ParseQuestionID(appeal.Subject) // the hall refuses a bad one
+	q, digest := r.hall.Question(id), appeal.Digest()
+	return q != nil && slices.ContainsFunc(q.Rounds, func(round *hall.Round) bool {
+		return slices.ContainsFunc(round.Appeals, func(a hall.Appeal) bool { return a.Request == digest })
+	})
+}

@@ -1,0 +1,100 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/node/snapshot"
+	"github.com/tallyhall/tallyhall/internal/order"
+	"github.com/tallyhall/tallyhall/internal/order/mesh"
+	"github.com/tallyhall/tallyhall/internal/seal"
+)
+
+const rescueInterval = 250 * time.Millisecond
+
+// errRescued ends a life of the node, so that the next can begin from a snapshot.
+var errRescued = errors.New("the node has a snapshot to start from")
+
+// leastSnapshot returns the height from which a snapshot would get this node
+// moving again, or 0 if it needs none.
+func (n *node) leastSnapshot() uint64 {
+	if n.log.Stranded() {
+		return n.log.Head() + 1
+	}
+	if base := n.log.Base(); base > n.replica.Now().Height+1 {
+		return base // the store is older than the log beside it
+	}
+	return 0
+}
+
+// rescue fetches a snapshot if ever one is needed. The node runs on meanwhile,
+// so a peer that raises a false alarm interrupts nothing.
+func (n *node) rescue(ctx context.Context) error {
+	for {
+		select {
+		case <-time.After(rescueInterval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if n.leastSnapshot() == 0 {
+			continue
+		}
+		n.logger.Warn("the next block has been pruned; asking for a snapshot", "height", n.replica.Now().Height)
+		asker, err := n.newAsker()
+		if err != nil {
+			return err
+		}
+		fetched, err := asker.Fetch(ctx, n.leastSnapshot)
+		if err != nil {
+			return err
+		}
+		if least := n.leastSnapshot(); fetched != nil && least > 0 && fetched.Checkpoint.Height >= least {
+			n.fetched = fetched
+			return errRescued
+		}
+	}
+}
+
+func (n *node) newAsker() (*snapshot.Asker, error) {
+	h := n.home
+	validators := len(h.Genesis.Validators)
+	donors := slices.DeleteFunc(rand.Perm(validators), func(v int) bool { return v == int(h.Settings.Self) })
+	if n.hooks.Donors != nil {
+		n.hooks.Donors(donors)
+	}
+	_, keepRecords := h.Settings.Retention()
+	verifier, err := seal.NewVerifier(h.Network, h.Genesis.Seal.Key)
+	return &snapshot.Asker{
+		Network: h.Network, Verifier: verifier, Store: n.store, CheckAnchor: n.log.CheckAnchor, Logger: n.logger,
+		Donors: donors, Liars: ballot.Liars(validators), Turn: snapshot.FirstTurn, KeepRecords: keepRecords,
+		Call: func(ctx context.Context, donor int) (snapshot.Link, error) { return n.log.Call(ctx, donor) },
+	}, err
+}
+
+// install must wait until the log is closed. Each of its two writes is all or
+// nothing, and a crash between them leaves a log that is stranded as before.
+func (n *node) install(s *snapshot.Snapshot) error {
+	n.logger.Info("installing a snapshot", "height", s.Checkpoint.Height)
+	if err := n.store.SaveCheckpoint(s.Checkpoint.Pieces()...); err != nil {
+		return err
+	}
+	return order.Join(n.logConfig(), s.Checkpoint.Height, s.Anchor)
+}
+
+// donate serves a snapshot to a peer that called.
+func (n *node) donate(peer *mesh.Link) {
+	donor := n.donor.Load()
+	if donor == nil {
+		return
+	}
+	var link snapshot.Link = peer
+	if n.hooks.Donate != nil {
+		link = n.hooks.Donate(link)
+	}
+	err := donor.Serve(peer.Context(), link)
+	n.logger.Debug("a peer asked for a snapshot", "member", peer.Member, "error", err)
+}

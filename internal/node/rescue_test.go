@@ -1,0 +1,177 @@
+package node_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/lab/dev"
+	"github.com/tallyhall/tallyhall/internal/node"
+	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/node/snapshot"
+)
+
+const liar = 0 // the validator that spoils snapshots, and that everyone asks first
+
+// runRigged is the node command, but for the liar and its place in line.
+func runRigged(dir string) error {
+	h, err := home.Load(dir)
+	if err != nil {
+		return err
+	}
+	hooks := node.Hooks{Donors: slices.Sort[[]int]}
+	if h.Settings.Self == liar {
+		hooks.Donate = func(link snapshot.Link) snapshot.Link { return &spoiler{Link: link} }
+	}
+	return node.Run(context.Background(), h, hooks)
+}
+
+// A spoiler tells the truth for a few frames, and then changes a bit in each.
+type spoiler struct {
+	snapshot.Link
+	frames int
+}
+
+func (s *spoiler) Write(frames ...[]byte) error {
+	if s.frames++; s.frames > 3 {
+		frames[0][len(frames[0])/2] ^= 1
+	}
+	return s.Link.Write(frames...)
+}
+
+// refit restarts the validators one by one, rigged and with new settings.
+func (n *network) refit(change func(*home.Settings)) {
+	for _, v := range n.Cluster.Nodes {
+		v.Kill()
+		change(&v.Home.Settings)
+		n.must(v.Home.SaveSettings())
+		v.Command = []string{v.Command[0], "rigged", v.Home.Dir}
+		n.must(v.Start())
+		n.must(v.WaitReady(n.ctx))
+	}
+}
+
+// load asks ten questions a second until it is stopped.
+func (n *network) load() (stop func()) {
+	ctx, cancel := context.WithCancel(n.ctx)
+	done := make(chan []string)
+	go func() {
+		var acknowledged []string
+		for i := 0; ctx.Err() == nil; i++ {
+			if q, err := n.Client.Ask(ctx, dev.Contract, fmt.Sprint("load-", i), json.RawMessage("{}")); err == nil {
+				acknowledged = append(acknowledged, q.ID)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		done <- acknowledged
+	}()
+	return func() {
+		cancel()
+		n.asked = append(n.asked, <-done...)
+	}
+}
+
+func (n *network) await(what string, done func() bool) {
+	n.Helper()
+	for ; !done(); time.Sleep(5 * time.Millisecond) {
+		if n.ctx.Err() != nil {
+			n.Fatal("gave up waiting for ", what)
+		}
+	}
+}
+
+func (n *network) gauge(v int, name string) (value float64) {
+	reply, err := http.Get(n.Cluster.Nodes[v].URL + "/metrics")
+	n.must(err)
+	defer reply.Body.Close()
+	metrics, _ := io.ReadAll(reply.Body)
+	_, line, _ := strings.Cut(string(metrics), "\ntallyhall_"+name+" ")
+	fmt.Sscan(line, &value)
+	return value
+}
+
+// prunePast waits until these validators have pruned all that the log now has.
+func (n *network) prunePast(validators ...int) {
+	head := n.gauge(validators[0], "log_height")
+	for _, v := range validators {
+		n.await("pruning", func() bool { return n.gauge(v, "log_base") > head+5 })
+	}
+}
+
+func (n *network) said(v int, words string) int {
+	output, _ := os.ReadFile(n.Cluster.Nodes[v].LogFile())
+	return strings.Count(string(output), words)
+}
+
+func TestALostOrOldDiskCatchesUpFromASnapshotDespiteALiar(t *testing.T) {
+	n := start(t)
+	n.refit(func(s *home.Settings) { s.KeepLog = home.Duration(2 * time.Second) })
+	v := n.Cluster.Nodes
+	n.ask(10)
+	n.agree(0)
+	stop := n.load()
+	v[1].Kill()
+	n.must(v[1].Backup())
+	n.must(v[1].Start())
+	n.prunePast(0, 2, 3)
+
+	n.must(v[1].Rollback())
+	n.must(v[1].Start())
+	n.must(v[1].WaitReady(n.ctx))
+
+	// This one is also killed amid the transfer, and as it installs.
+	n.must(v[2].Wipe())
+	for _, words := range []string{"the donor lied", "installing a snapshot"} {
+		before := n.said(2, words)
+		n.must(v[2].Start())
+		n.await(words, func() bool { return n.said(2, words) > before })
+		v[2].Kill()
+	}
+	n.must(v[2].Start())
+	n.must(v[2].WaitReady(n.ctx))
+
+	// This one loses only its store, and its log is too short to rebuild that.
+	v[3].Kill()
+	n.must(os.RemoveAll(v[3].Home.StoreDir()))
+	n.must(v[3].Start())
+	n.must(v[3].WaitReady(n.ctx))
+	stop()
+	for _, i := range []int{1, 2, 3} {
+		if n.said(i, "installing a snapshot") == 0 || n.said(i, "the donor lied") == 0 {
+			t.Errorf("validator %d met no liar, or needed no snapshot", i)
+		}
+	}
+	n.agree(0)
+
+	v[0].Kill() // the log and its seals now need all three
+	repeated, err := n.Client.Ask(n.ctx, dev.Contract, "claim-0", json.RawMessage("{}"))
+	if err != nil || repeated.Proof == nil {
+		t.Errorf("asking an old question again: got %+v, %v", repeated, err)
+	}
+	n.ask(10)
+	n.agree(1, 2, 3)
+	for _, id := range n.asked {
+		_, err := n.Client.From(2).EncodedRecord(n.ctx, n.results[id])
+		n.must(err)
+	}
+}
+
+func TestVoteRecordsExpireAndResultsDoNot(t *testing.T) {
+	n := start(t)
+	n.refit(func(s *home.Settings) { s.KeepRecords = home.Duration(time.Second) })
+	n.ask(3)
+	n.agree(0)
+	n.await("a 410", func() bool {
+		_, err := n.Client.Record(n.ctx, n.asked[0])
+		return client.StatusCode(err) == http.StatusGone
+	})
+	n.agree(0, 1, 2, 3)
+}

@@ -1,0 +1,185 @@
+package snapshot
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/node/replica"
+	"github.com/tallyhall/tallyhall/internal/order"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/seal"
+	"github.com/tallyhall/tallyhall/internal/store"
+)
+
+const (
+	// FirstTurn is how long a donor is listened to, unless the network proves slow.
+	FirstTurn   = 10 * time.Second
+	longestTurn = 5 * time.Minute
+	// A checkpoint must come whole from one donor, who gets a further turn for
+	// each so many bytes of it.
+	bytesPerTurn = 16 << 20
+	rest         = 100 * time.Millisecond // between donors
+)
+
+var (
+	errLie     = errors.New("the donor lied")
+	errTurnEnd = errors.New("the donor's turn is over")
+)
+
+// An Asker gets a snapshot from the other validators.
+//
+// They take turns, each for a bounded time, and what one has delivered is kept.
+// So a liar, however it stalls or trickles, costs one turn in each round.
+type Asker struct {
+	Network     record.Network
+	Verifier    *seal.Verifier
+	Store       *store.Store
+	CheckAnchor func(height uint64, anchor []byte) error
+	Logger      *slog.Logger
+
+	Donors []int // all other validators, in an order that they cannot foresee
+	Liars  int   // how many of them may be faulty
+	// Call opens a link to a donor, which closes when ctx ends.
+	Call func(ctx context.Context, donor int) (Link, error)
+	Turn time.Duration
+	// KeepRecords is how far back vote records are wanted.
+	KeepRecords time.Duration
+
+	slow     map[int]bool   // the donors whose turns, at this length, ran out with nothing to show
+	recorded map[int]uint64 // for each donor that withheld vote records, the height from which it has them
+}
+
+// Fetch returns a snapshot at or above the height that least reports, or nil as
+// soon as least reports 0. It fails only if ctx ends or the store fails.
+func (a *Asker) Fetch(ctx context.Context, least func() uint64) (*Snapshot, error) {
+	a.slow, a.recorded = map[int]bool{}, map[int]uint64{}
+	for turn := 0; least() > 0; turn++ {
+		donor := a.Donors[turn%len(a.Donors)]
+		snapshot, err := a.takeTurn(ctx, donor, least())
+		if err == nil {
+			return snapshot, nil
+		}
+		a.Logger.Info("no snapshot yet", "donor", donor, "reason", err)
+		select {
+		case <-time.After(rest):
+		case <-a.Store.Done():
+			return nil, a.Store.Err()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return nil, nil
+}
+
+// A transfer is one donor's turn.
+type transfer struct {
+	*Asker
+	donor int
+	link  Link
+	want  want
+	alarm *time.Timer
+	last  record.Link // the highest sealed height in the store
+	ended uint64      // results up to there
+
+	pastHistory bool
+}
+
+func (a *Asker) takeTurn(ctx context.Context, donor int, least uint64) (*Snapshot, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	t := &transfer{Asker: a, donor: donor, alarm: time.AfterFunc(a.Turn, func() { cancel(errTurnEnd) })}
+	defer t.alarm.Stop()
+	err := t.resume()
+	if err != nil {
+		return nil, err
+	}
+	if t.link, err = a.Call(ctx, donor); err != nil {
+		return nil, err
+	}
+	defer t.link.Close()
+	t.want = want{After: t.last.Height, Least: least, Since: time.Now().Add(-a.KeepRecords).UnixMilli()}
+	snapshot, err := t.run()
+	if err != nil && context.Cause(ctx) == errTurnEnd {
+		a.noteSlow(t)
+		err = errTurnEnd
+	}
+	return snapshot, err
+}
+
+// noteSlow lengthens the turns once an honest donor must have found them short.
+func (a *Asker) noteSlow(t *transfer) {
+	if t.last.Height == t.want.After || t.pastHistory {
+		a.slow[t.donor] = true
+	}
+	if len(a.slow) > a.Liars {
+		clear(a.slow)
+		a.Turn = min(2*a.Turn, longestTurn)
+	}
+}
+
+func (t *transfer) run() (*Snapshot, error) {
+	if err := t.link.Write(record.Encode(t.want)); err != nil {
+		return nil, err
+	}
+	for {
+		var h heading
+		switch err := t.read(maxHeadingBytes, &h); {
+		case err != nil:
+			return nil, err
+		case h.Label != nil:
+			return t.readCheckpoint(*h.Label)
+		case h.Level == nil:
+			return nil, fmt.Errorf("%w: an empty heading", errLie)
+		}
+		if err := t.readLevel(h.Level); err != nil {
+			return nil, fmt.Errorf("height %d: %w", h.Level.Height, err)
+		}
+	}
+}
+
+func (t *transfer) read(limit int, v any) error {
+	frame, err := t.link.Read(limit, 0)
+	if err != nil {
+		return err
+	}
+	return record.Decode(frame, v)
+}
+
+func (t *transfer) readCheckpoint(label replica.Label) (*Snapshot, error) {
+	_, err := t.Verifier.Verify(label.Proof)
+	switch {
+	case err != nil || label.Network != t.Network || !bytes.Equal(label.Proof.Statement, record.Encode(label.Statement())):
+		return nil, fmt.Errorf("%w: its checkpoint was not sealed", errLie)
+	case label.Height < t.want.Least:
+		return nil, fmt.Errorf("%w: its checkpoint is too old", errLie)
+	case label.Proof.Height > t.last.Height:
+		return nil, fmt.Errorf("%w: its history stops short of its checkpoint", errLie)
+	}
+	t.pastHistory = true
+	t.alarm.Reset(t.Turn * time.Duration(1+label.Size/bytesPerTurn))
+
+	anchor, err := t.link.Read(order.MaxAnchorBytes, 0)
+	if err != nil {
+		return nil, err
+	}
+	if err := t.CheckAnchor(label.Height, anchor); err != nil {
+		return nil, fmt.Errorf("%w: its anchor: %v", errLie, err)
+	}
+	content := make([]byte, 0, label.Size)
+	for len(content) < cap(content) {
+		chunk, err := t.link.Read(min(chunkBytes, cap(content)-len(content)), 0)
+		if err != nil {
+			return nil, err
+		}
+		content = append(content, chunk...)
+	}
+	if sha256.Sum256(content) != label.Sum {
+		return nil, fmt.Errorf("%w: its checkpoint is not the one that was sealed", errLie)
+	}
+	return &Snapshot{Checkpoint: &replica.Checkpoint{Label: label, Content: [][]byte{content}}, Anchor: anchor}, nil
+}

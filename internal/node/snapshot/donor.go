@@ -1,0 +1,175 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tallyhall/tallyhall/internal/node/replica"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/store"
+)
+
+// All askers share one allowance, in the order that they come. Liars who ask
+// for ever can then slow an honest one, but neither lock it out nor keep the
+// donor from its own work.
+const (
+	bytesPerSecond = 32 << 20
+	frameCost      = 512 // bytes, for finding and sending one
+	wantPatience   = 5 * time.Second
+	longestGift    = time.Hour // since it keeps a replaced checkpoint on the disk
+)
+
+var errNothingNewer = errors.New("this node has no checkpoint as new as that")
+
+// A Donor serves snapshots from a node's store. It is safe for concurrent use.
+type Donor struct {
+	store     *store.Store
+	anchor    func(height uint64) ([]byte, error)
+	allowance *rate.Limiter
+}
+
+// NewDonor returns a donor that gets the log's anchors from anchor.
+func NewDonor(s *store.Store, anchor func(height uint64) ([]byte, error)) *Donor {
+	return &Donor{store: s, anchor: anchor, allowance: rate.NewLimiter(bytesPerSecond, chunkBytes)}
+}
+
+// A gift is one snapshot on its way.
+type gift struct {
+	*Donor
+	ctx  context.Context
+	link Link
+	want want
+}
+
+// Serve answers one asker. Its error says why that asker went without.
+func (d *Donor) Serve(ctx context.Context, link Link) error {
+	ctx, cancel := context.WithTimeout(ctx, longestGift)
+	defer cancel()
+	g := gift{Donor: d, ctx: ctx, link: link}
+	frame, err := link.Read(maxWantBytes, wantPatience)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(record.Decode(frame, &g.want), g.spend(chunkBytes)); err != nil {
+		return err
+	}
+	saved, err := d.store.OpenCheckpoint()
+	if saved == nil {
+		return errors.Join(errNothingNewer, err)
+	}
+	defer saved.Close()
+	label, err := replica.ReadLabel(saved)
+	if err != nil || label.Height < g.want.Least {
+		return errors.Join(errNothingNewer, err)
+	}
+	if err := g.sendHistory(label.Proof.Height); err != nil {
+		return err
+	}
+	return g.sendCheckpoint(label, saved)
+}
+
+func (g gift) sendHistory(through uint64) error {
+	if g.want.After >= through {
+		return nil
+	}
+	var ended uint64
+	if g.want.After > 0 {
+		if signature, err := g.store.Seal(g.want.After); signature == nil {
+			return errors.Join(fmt.Errorf("height %d has no seal", g.want.After), err)
+		}
+		last, err := g.store.Level(g.want.After)
+		if err != nil {
+			return err
+		}
+		ended = last.Tally.Ended
+	}
+	for height := g.want.After; height < through; {
+		l, err := g.levelAfter(height, through)
+		if err != nil {
+			return err
+		}
+		if err := g.send(record.Encode(heading{Level: l})); err != nil {
+			return err
+		}
+		for height = l.Height; ended < l.Tally.Ended; ended++ {
+			if err := g.sendResult(ended+1, l.Recorded == height); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (g gift) levelAfter(height, through uint64) (*level, error) {
+	height, err := g.store.NextSealed(height + 1)
+	if err != nil {
+		return nil, err
+	}
+	stored, err := g.store.Level(height)
+	if err != nil {
+		return nil, err
+	}
+	l := &level{Height: height, Tally: stored.Tally, Recorded: through + 1}
+	for _, leaf := range stored.Leaves {
+		l.Leaves = append(l.Leaves, leaf[:]...)
+	}
+	if l.Seal, err = g.store.Seal(height); err != nil || l.Tally.Unix < g.want.Since {
+		return l, err
+	}
+	recorded, err := g.store.NextRecorded(height)
+	if recorded > 0 {
+		l.Recorded = recorded
+	}
+	return l, err
+}
+
+func (g gift) sendResult(seq uint64, withRecord bool) error {
+	r, err := g.store.Result(seq)
+	if err == nil && withRecord {
+		r.Record, err = g.store.Record(r)
+	}
+	if err != nil {
+		return err
+	}
+	return g.send(record.Encode(result{Leaf: r.Leaf, Statement: r.Statement, Record: r.Record}))
+}
+
+func (g gift) sendCheckpoint(label replica.Label, content io.Reader) error {
+	anchor, err := g.anchor(label.Height)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(g.send(record.Encode(heading{Label: &label})), g.send(anchor)); err != nil {
+		return err
+	}
+	chunk := make([]byte, chunkBytes)
+	for left := label.Size; left > 0; left -= uint64(len(chunk)) {
+		chunk = chunk[:min(left, chunkBytes)]
+		if _, err := io.ReadFull(content, chunk); err != nil {
+			return err
+		}
+		if err := g.send(chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g gift) send(frame []byte) error {
+	if err := g.spend(frameCost + len(frame)); err != nil {
+		return err
+	}
+	return g.link.Write(frame)
+}
+
+func (g gift) spend(bytes int) (err error) {
+	for ; bytes > 0 && err == nil; bytes -= chunkBytes {
+		err = g.allowance.WaitN(g.ctx, min(bytes, chunkBytes))
+	}
+	return err
+}

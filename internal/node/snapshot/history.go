@@ -1,0 +1,98 @@
+package snapshot
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/seal"
+	"github.com/tallyhall/tallyhall/internal/store"
+)
+
+var errUnrecorded = errors.New("the donor lacks vote records that another may have")
+
+// resume finds where the store's sealed history ends.
+func (t *transfer) resume() error {
+	height, err := t.Store.LastSealed()
+	if err != nil || height == 0 {
+		return err
+	}
+	last, err := t.Store.Level(height)
+	if err == nil {
+		t.last, t.ended = record.Link{Height: height, Root: seal.NewTree(last.Leaves).Root()}, last.Tally.Ended
+	}
+	return err
+}
+
+// readLevel stores the next sealed height, exactly as applying the log would have.
+func (t *transfer) readLevel(l *level) error {
+	leaves, root, err := t.checkLevel(l)
+	if err != nil {
+		return err
+	}
+	recorded := l.Recorded == l.Height
+	if !recorded && l.Tally.Ended > t.ended && l.Tally.Unix >= t.want.Since && !t.excused(l) {
+		return errUnrecorded
+	}
+	block := store.Block{Level: store.Level{Height: l.Height, Tally: l.Tally, Leaves: leaves}, Seals: map[uint64][]byte{l.Height: l.Seal}}
+	for seq, previous := t.ended+1, 0; seq <= l.Tally.Ended; seq++ {
+		var r result
+		if err := t.read(maxResultBytes, &r); err != nil {
+			return err
+		}
+		// As many results as the tally says, each at a later leaf, are all of them.
+		var s record.Statement
+		if r.Leaf <= previous || r.Leaf >= len(leaves) || seal.Leaf(r.Statement) != leaves[r.Leaf] ||
+			record.Decode(r.Statement, &s) != nil || s.Result == nil {
+			return fmt.Errorf("%w: result %d is not the one that was sealed", errLie, seq)
+		}
+		if !recorded {
+			r.Record = nil
+		} else if record.Hash("record", r.Record) != s.Result.Record {
+			return fmt.Errorf("%w: the vote record of result %d is not the one that was sealed", errLie, seq)
+		}
+		previous = r.Leaf
+		block.Results = append(block.Results, store.Result{
+			Entry: store.Entry{Seq: seq, Height: l.Height, Request: s.Result.Request},
+			ID:    s.Result.Question, Leaf: r.Leaf, Statement: r.Statement, Record: r.Record,
+		})
+	}
+	t.last, t.ended = record.Link{Height: l.Height, Root: root}, l.Tally.Ended
+	return t.Store.Write(block)
+}
+
+// checkLevel makes sure that l is sealed, and is the very next height that was.
+func (t *transfer) checkLevel(l *level) (leaves []record.Digest, root record.Digest, err error) {
+	const size = len(record.Digest{})
+	if len(l.Leaves)%size != 0 || len(l.Leaves) < 2*size || len(l.Seal) != len(seal.Signature{}) {
+		return nil, root, fmt.Errorf("%w: its heading is malformed", errLie)
+	}
+	for leaf := range slices.Chunk(l.Leaves, size) {
+		leaves = append(leaves, record.Digest(leaf))
+	}
+	link, tally := record.Encode(record.Statement{Link: &t.last}), record.Encode(record.Statement{Tally: &l.Tally})
+	// A tree pads itself with zeros, so more of them would not change its root.
+	if leaves[0] != seal.Leaf(link) || leaves[1] != seal.Leaf(tally) || slices.Contains(leaves, record.Digest{}) {
+		return nil, root, fmt.Errorf("%w: it does not follow height %d", errLie, t.last.Height)
+	}
+	tree := seal.NewTree(leaves)
+	if _, err := t.Verifier.Verify(tree.Prove(l.Height, seal.Signature(l.Seal), 0, link)); err != nil {
+		return nil, root, fmt.Errorf("%w: %v", errLie, err)
+	}
+	return leaves, tree.Root(), nil
+}
+
+// excused reports whether to do without a height's vote records. Operators keep
+// them for different times, and a liar may only pretend to lack them, so they
+// are given up once more donors lack them than could all be liars.
+func (t *transfer) excused(l *level) bool {
+	t.recorded[t.donor] = max(l.Recorded, l.Height+1)
+	lacking := 0
+	for _, from := range t.recorded {
+		if from > l.Height {
+			lacking++
+		}
+	}
+	return lacking > t.Liars
+}

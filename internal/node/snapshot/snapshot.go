@@ -1,0 +1,74 @@
+// Package snapshot brings a node to where the pruned log begins.
+//
+// A snapshot has three parts, and none is taken on a peer's word:
+//
+//   - The history: every sealed height with its results. Each root covers a link
+//     to the root before and a count of the results, so nothing can be changed,
+//     added or left out. It is stored as it is checked, and a transfer that is
+//     cut short goes on from there, with any peer.
+//   - A checkpoint, whose height, size and digest the network has sealed.
+//   - The log's block at that height, with the commit that decided it.
+//
+// The asker sends a want. The donor answers with a heading and its results for
+// each height, a last heading with the label, the anchor, and the content.
+package snapshot
+
+import (
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/node/replica"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A Snapshot has been verified, and the history up to it is in the store.
+type Snapshot struct {
+	Checkpoint *replica.Checkpoint
+	Anchor     []byte
+}
+
+// A Link carries frames to and from one peer.
+type Link interface {
+	Read(limit int, patience time.Duration) ([]byte, error)
+	Write(frames ...[]byte) error
+	Close()
+}
+
+// The largest frames. A heading has 32 bytes for each question that a block can
+// end, and a result's vote record can be many rounds of many dissents.
+const (
+	maxWantBytes    = 64
+	maxHeadingBytes = 64 << 20
+	maxResultBytes  = 64 << 20
+	chunkBytes      = 256 << 10
+)
+
+type want struct {
+	_     struct{} `cbor:",toarray"`
+	After uint64   // the last sealed height that the asker has
+	Least uint64   // the lowest checkpoint that is of use to it
+	Since int64    // it keeps no vote records from before this time, in milliseconds
+}
+
+// A heading has one of its fields.
+type heading struct {
+	Level *level         `cbor:"1,keyasint,omitempty"`
+	Label *replica.Label `cbor:"2,keyasint,omitempty"`
+}
+
+type level struct {
+	_      struct{} `cbor:",toarray"`
+	Height uint64
+	Tally  record.Tally
+	Leaves []byte // the digests, joined
+	Seal   []byte
+	// Recorded is the first height, from this one on, whose vote records the
+	// donor will send.
+	Recorded uint64
+}
+
+type result struct {
+	_         struct{} `cbor:",toarray"`
+	Leaf      int
+	Statement []byte
+	Record    []byte
+}

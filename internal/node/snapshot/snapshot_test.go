@@ -1,0 +1,298 @@
+package snapshot
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyhall/tallyhall/internal/node/replica"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/seal"
+	"github.com/tallyhall/tallyhall/internal/store"
+)
+
+const (
+	heights          = 5 // sealed ones: 2, 4, and so on
+	checkpointHeight = 2*heights - 1
+)
+
+// A past is the true history of a network, with a checkpoint near its end.
+type past struct {
+	testing.TB
+	key        seal.PublicKey
+	blocks     []store.Block
+	checkpoint *replica.Checkpoint
+}
+
+func newPast(t testing.TB) *past {
+	group, secrets, _ := seal.Deal(1, rand.NewChaCha8([32]byte{}))
+	content := bytes.Repeat([]byte("hall"), chunkBytes/3)
+	p := &past{TB: t, key: group.Key, checkpoint: &replica.Checkpoint{Content: [][]byte{content}}}
+	p.checkpoint.Label = replica.Label{Height: checkpointHeight, Size: uint64(len(content)), Sum: sha256.Sum256(content)}
+	var link record.Link
+	for i := range uint64(heights) {
+		height := 2 * (i + 1)
+		b := store.Block{Level: store.Level{Height: height, Tally: record.Tally{Ended: height, Unix: time.Now().UnixMilli() + int64(i)}}}
+		add := func(s record.Statement) (int, []byte) {
+			b.Level.Leaves = append(b.Level.Leaves, seal.Leaf(record.Encode(s)))
+			return len(b.Level.Leaves) - 1, record.Encode(s)
+		}
+		add(record.Statement{Link: &link})
+		add(record.Statement{Tally: &b.Level.Tally})
+		for seq := height - 1; seq <= height; seq++ {
+			r := store.Result{Entry: store.Entry{Seq: seq, Height: height}, ID: record.QuestionID{byte(seq)}, Record: fmt.Append(nil, "votes ", seq)}
+			r.Leaf, r.Statement = add(record.Statement{Result: &record.Result{Question: r.ID, Record: record.Hash("record", r.Record)}})
+			b.Results = append(b.Results, r)
+		}
+		leaf, statement := add(p.checkpoint.Statement())
+		tree := seal.NewTree(b.Level.Leaves)
+		link = record.Link{Height: height, Root: tree.Root()}
+		signature := secrets[0].Sign(record.Network{}, height, link.Root).Signature // one share of one is the seal
+		b.Seals = map[uint64][]byte{height: signature}
+		p.checkpoint.Proof = tree.Prove(height, seal.Signature(signature), leaf, statement)
+		p.blocks = append(p.blocks, b)
+	}
+	return p
+}
+
+func (p *past) must(err error) {
+	p.Helper()
+	if err != nil {
+		p.Fatal(err)
+	}
+}
+
+func (p *past) open(disk vfs.FS) *store.Store {
+	s, err := store.Open(disk, "store")
+	p.must(err)
+	p.Cleanup(func() { s.Close() })
+	return s
+}
+
+func anchor(height uint64) ([]byte, error) { return record.Number(height), nil }
+
+func (p *past) donor() *Donor {
+	s := p.open(vfs.NewMem())
+	for _, b := range p.blocks {
+		p.must(s.Write(b))
+	}
+	p.must(s.SaveCheckpoint(p.checkpoint.Pieces()...))
+	return NewDonor(s, anchor)
+}
+
+// A script is the asker's end of a link, on which a donor has already said all.
+type script struct {
+	ctx    context.Context
+	answer func(want []byte) [][]byte
+	frames [][]byte
+	stalls bool // after its last frame
+}
+
+func (s *script) Close() {}
+
+func (s *script) Write(frames ...[]byte) error {
+	s.frames = s.answer(frames[0])
+	return nil
+}
+
+func (s *script) Read(limit int, _ time.Duration) (frame []byte, err error) {
+	if len(s.frames) == 0 && s.stalls {
+		<-s.ctx.Done()
+	}
+	if len(s.frames) == 0 || len(s.frames[0]) > limit {
+		return nil, io.ErrUnexpectedEOF
+	}
+	frame, s.frames = s.frames[0], s.frames[1:]
+	return frame, nil
+}
+
+// answer returns all that a donor says to a want.
+func answer(d *Donor, want []byte) (said [][]byte) {
+	d.Serve(context.Background(), &script{frames: [][]byte{want}, answer: func(frame []byte) [][]byte {
+		said = append(said, bytes.Clone(frame))
+		return nil
+	}})
+	return said
+}
+
+// A peer turns an honest answer into its own.
+type peer struct {
+	*Donor
+	edit   func(frames [][]byte) [][]byte
+	stalls bool
+}
+
+func (p *past) asker(s *store.Store, peers ...peer) *Asker {
+	verifier, _ := seal.NewVerifier(record.Network{}, p.key)
+	a := &Asker{Verifier: verifier, Store: s, Logger: slog.New(slog.DiscardHandler), Liars: 1, Turn: time.Minute, KeepRecords: time.Hour}
+	a.CheckAnchor = func(height uint64, anchor []byte) error {
+		if !bytes.Equal(anchor, record.Number(height)) {
+			return errors.New("not decided")
+		}
+		return nil
+	}
+	a.Call = func(ctx context.Context, donor int) (Link, error) {
+		peer := peers[donor]
+		return &script{ctx: ctx, stalls: peer.stalls, answer: func(want []byte) [][]byte {
+			if peer.edit == nil {
+				return answer(peer.Donor, want)
+			}
+			return peer.edit(answer(peer.Donor, want))
+		}}, nil
+	}
+	for i := range peers {
+		a.Donors = append(a.Donors, i)
+	}
+	return a
+}
+
+// rescue expects the asker to end up with the whole truth, and nothing else.
+func (p *past) rescue(a *Asker, recordsFrom uint64) {
+	p.Helper()
+	ctx, cancel := context.WithTimeout(p.Context(), time.Minute)
+	defer cancel()
+	got, err := a.Fetch(ctx, func() uint64 { return 1 })
+	p.must(err)
+	if !reflect.DeepEqual(got, &Snapshot{Checkpoint: p.checkpoint, Anchor: record.Number(checkpointHeight)}) {
+		p.Fatalf("got the checkpoint %+v", got.Checkpoint.Label)
+	}
+	for _, want := range p.blocks {
+		height := want.Level.Height
+		level, err := a.Store.Level(height)
+		p.must(err)
+		if signature, _ := a.Store.Seal(height); !reflect.DeepEqual(level, want.Level) || !bytes.Equal(signature, want.Seals[height]) {
+			p.Fatalf("height %d is %+v", height, level)
+		}
+		for _, want := range want.Results {
+			entry, _, _ := a.Store.Locate(want.ID)
+			got, err := a.Store.Result(entry.Seq)
+			p.must(err)
+			if got.Record, _ = a.Store.Record(got); height < recordsFrom {
+				want.Record = nil
+			}
+			if !reflect.DeepEqual(got, want) {
+				p.Fatalf("got %+v, want %+v", got, want)
+			}
+		}
+	}
+}
+
+func editLevel(frame []byte, edit func(*level)) []byte {
+	var h heading
+	if record.Decode(frame, &h) != nil || h.Level == nil {
+		return frame
+	}
+	edit(h.Level)
+	return record.Encode(h)
+}
+
+// Each lie is told at each frame in turn, by the donor that is asked first.
+func TestNoLieGetsThrough(t *testing.T) {
+	lies := map[string]func(frames [][]byte, i int) [][]byte{
+		"stop":          func(f [][]byte, i int) [][]byte { return f[:i] },
+		"skip a frame":  func(f [][]byte, i int) [][]byte { return slices.Delete(f, i, i+1) },
+		"skip a height": func(f [][]byte, i int) [][]byte { return slices.Delete(f, i, min(i+3, len(f))) },
+		"repeat":        func(f [][]byte, i int) [][]byte { f[i] = f[max(0, i-1)]; return f },
+		"last byte":     func(f [][]byte, i int) [][]byte { f[i][len(f[i])-1] ^= 1; return f },
+		"middle byte":   func(f [][]byte, i int) [][]byte { f[i][len(f[i])/2] ^= 1; return f },
+		"early byte":    func(f [][]byte, i int) [][]byte { f[i][3] ^= 1; return f },
+		"hide a result": func(f [][]byte, i int) [][]byte {
+			f[i] = editLevel(f[i], func(l *level) { l.Tally.Ended-- })
+			return slices.Delete(f, min(i+2, len(f)), min(i+3, len(f)))
+		},
+		"pad the leaves": func(f [][]byte, i int) [][]byte {
+			f[i] = editLevel(f[i], func(l *level) { l.Leaves = append(l.Leaves, make([]byte, 32)...) })
+			return f
+		},
+		"withhold votes": func(f [][]byte, i int) [][]byte {
+			f[i] = editLevel(f[i], func(l *level) { l.Recorded++ })
+			return f
+		},
+	}
+	p := newPast(t)
+	donor := p.donor()
+	for name, lie := range lies {
+		for i := range answer(donor, record.Encode(want{})) {
+			t.Run(fmt.Sprint(name, " at ", i), func(t *testing.T) {
+				t.Parallel()
+				p := *p
+				p.TB = t
+				liar := peer{Donor: donor, edit: func(frames [][]byte) [][]byte { return lie(frames, i) }}
+				p.rescue(p.asker(p.open(vfs.NewMem()), liar, peer{Donor: donor}), 0)
+			})
+		}
+	}
+}
+
+func TestADonorThatStallsLosesItsTurn(t *testing.T) {
+	p := newPast(t)
+	donor := p.donor()
+	trickler := peer{Donor: donor, stalls: true, edit: func(frames [][]byte) [][]byte { return frames[:min(4, len(frames)-1)] }}
+	a := p.asker(p.open(vfs.NewMem()), trickler, peer{Donor: donor})
+	a.Turn = 50 * time.Millisecond
+	p.rescue(a, 0)
+}
+
+func TestAnOldCheckpointIsRefused(t *testing.T) {
+	p := newPast(t)
+	donor := p.donor()
+	stale := peer{Donor: donor, edit: func([][]byte) [][]byte { return answer(donor, record.Encode(want{})) }}
+	if _, err := p.asker(p.open(vfs.NewMem()), stale).takeTurn(t.Context(), 0, checkpointHeight+1); !errors.Is(err, errLie) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestExpiredRecordsAreGivenUpOnceAnHonestDonorLacksThem(t *testing.T) {
+	p := newPast(t)
+	donor, third := p.donor(), p.blocks[2].Level
+	p.must(donor.store.ExpireRecords(time.UnixMilli(third.Tally.Unix)))
+	p.rescue(p.asker(p.open(vfs.NewMem()), peer{Donor: donor}, peer{Donor: donor}), third.Height)
+}
+
+func TestATransferSurvivesAPowerLossAfterAnyFrame(t *testing.T) {
+	p := newPast(t)
+	donor := p.donor()
+	for i := range answer(donor, record.Encode(want{})) {
+		disk := vfs.NewCrashableMem()
+		s := p.open(disk)
+		a := p.asker(s, peer{Donor: donor, edit: func(frames [][]byte) [][]byte { return frames[:i] }})
+		if _, err := a.takeTurn(t.Context(), 0, 1); err == nil {
+			t.Fatalf("%d frames made a snapshot", i)
+		}
+		if i%2 == 0 {
+			p.must(s.SaveCheckpoint()) // as if Pebble had flushed by itself
+		}
+		p.rescue(p.asker(p.open(disk.CrashClone(vfs.CrashCloneCfg{})), peer{Donor: donor}), 0)
+	}
+}
+
+// One frame of an honest answer is replaced, and the same bytes are a want.
+func FuzzFrames(f *testing.F) {
+	p := newPast(f)
+	donor := p.donor()
+	f.Add(uint(0), record.Encode(want{After: 3}))
+	for i, frame := range answer(donor, record.Encode(want{}))[:3*heights+2] {
+		f.Add(uint(i), frame)
+	}
+	f.Fuzz(func(t *testing.T, i uint, frame []byte) {
+		p := *p
+		p.TB = t
+		answer(donor, frame)
+		liar := peer{Donor: donor, edit: func(frames [][]byte) [][]byte {
+			frames[i%uint(len(frames))] = frame
+			return frames
+		}}
+		p.rescue(p.asker(p.open(vfs.NewMem()), liar, peer{Donor: donor}), 0)
+	})
+}

@@ -1,0 +1,135 @@
+package order
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+var diskConfig = Config{Dir: "log", Logger: slog.New(slog.DiscardHandler)}
+
+const joinedAt = 20
+
+// live takes a disk through signing, blocks, flushes, pruning, a restart and a
+// join. It tells promise of each height whose signature it could now send.
+func live(fs vfs.FS, promise func(signed int64)) error {
+	d, err := openDisk(diskConfig, fs)
+	for height := int64(1); height <= 6 && err == nil; height++ {
+		fmt.Fprint(d, "note ", height)
+		d.setSigned([]byte{byte(height)})
+		if err := d.sync(); err != nil {
+			return err
+		}
+		promise(height)
+		err = d.appendBlock([]byte{byte(height)})
+		switch height {
+		case 2, 5:
+			err = errors.Join(err, d.attempt(d.db.Flush))
+		case 3:
+			if err = errors.Join(err, d.close()); err == nil {
+				d, err = openDisk(diskConfig, fs)
+			}
+		case 4:
+			err = errors.Join(err, d.prune(3))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.startAt(joinedAt, []byte{joinedAt}), d.close())
+}
+
+// checkRemains expects a prefix of what live wrote, with all that it promised.
+func checkRemains(fs vfs.FS, promised int64) error {
+	d, err := openDisk(diskConfig, fs)
+	if err != nil {
+		return err
+	}
+	defer d.close()
+	record, err := d.lastSigned()
+	signed := int64(append(record, 0)[0])
+	if err != nil || signed < promised || d.head < signed-1 {
+		return fmt.Errorf("it promised height %d, and has signature %d and block %d: %v", promised, signed, d.head, err)
+	}
+	want := ""
+	if signed > d.head {
+		want = fmt.Sprint("note ", signed)
+	}
+	if notes, err := d.readNotes(); err != nil || string(notes) != want {
+		return fmt.Errorf("after block %d and signature %d, the notes are %q: %v", d.head, signed, notes, err)
+	}
+	if base := d.base.Load(); base != 1 && base != 3 && base != joinedAt {
+		return fmt.Errorf("its first block is %d", base)
+	}
+	for height := d.base.Load(); height <= d.head; height++ {
+		if block, err := d.block(height); err != nil || block[0] != byte(height) {
+			return fmt.Errorf("block %d is %x: %v", height, block, err)
+		}
+	}
+	return nil
+}
+
+// The power fails just before each write in turn, and keeps none, half or all
+// of what was not synced.
+func TestPowerLossAtEachWriteKeepsWhatWasPromised(t *testing.T) {
+	t.Parallel()
+	type crash struct {
+		disk     vfs.FS
+		promised int64
+	}
+	var mu sync.Mutex
+	var crashes []crash
+	var promised atomic.Int64
+	disk, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
+	err := live(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		mu.Lock()
+		defer mu.Unlock()
+		for kept := 0; kept <= 100 && op.Kind.ReadOrWrite() == errorfs.OpIsWrite; kept += 50 {
+			before := promised.Load()
+			crashes = append(crashes, crash{disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: kept, RNG: random}), before})
+		}
+		return nil
+	})), promised.Store)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Log(len(crashes), "crashes")
+	for i, c := range crashes {
+		if err := checkRemains(c.disk, c.promised); err != nil {
+			t.Fatalf("crash %d: %v", i, err)
+		}
+	}
+}
+
+func TestADiskThatFillsAtEachWriteSaysSo(t *testing.T) {
+	t.Parallel()
+	for room := int64(0); ; room++ {
+		var writes, promised atomic.Int64
+		disk := vfs.NewCrashableMem()
+		err := live(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && writes.Add(1) > room {
+				return syscall.ENOSPC
+			}
+			return nil
+		})), promised.Store)
+		if err == nil {
+			t.Log(room, "failures")
+			return
+		}
+		if !errors.Is(err, syscall.ENOSPC) || !strings.Contains(err.Error(), "make room") {
+			t.Fatalf("after %d writes: %v", room, err)
+		}
+		if err := checkRemains(disk.CrashClone(vfs.CrashCloneCfg{}), promised.Load()); err != nil {
+			t.Fatalf("after %d writes: %v", room, err)
+		}
+	}
+}

@@ -1,0 +1,131 @@
+package order
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sort"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyhall/tallyhall/internal/order/mesh"
+)
+
+// MaxAnchorBytes bounds the size of an anchor.
+const MaxAnchorBytes = 2 * maxEncodedBlockBytes
+
+// strandedAfter leaves time to ask every other peer for a block that one lacks.
+const strandedAfter = 2 * time.Second
+
+// Prune drops the blocks that are more than keep older than the one at height.
+// The caller must be able to restart from that height, even after a power loss,
+// and must not call Prune twice at once.
+func (c *Comet) Prune(height uint64, keep time.Duration) error {
+	base, newest := c.disk.base.Load(), min(int64(height), c.disk.height())
+	if newest <= base {
+		return nil
+	}
+	last, err := c.readBlock(newest)
+	if err != nil {
+		return err
+	}
+	old := sort.Search(int(newest-base), func(i int) bool {
+		b, failed := c.readBlock(base + int64(i))
+		err = errors.Join(err, failed)
+		return last.Time.Sub(b.Time) <= keep
+	})
+	if err != nil || old == 0 {
+		return err
+	}
+	return c.disk.prune(base + int64(old))
+}
+
+// Base returns the height below which blocks have been pruned.
+func (c *Comet) Base() uint64 { return uint64(c.disk.base.Load()) }
+
+// Stranded reports whether a peer has pruned the next block, and no other has
+// supplied it. That may be a lie: only an anchor above the head proves it.
+func (c *Comet) Stranded() bool {
+	now := c.progress.get()
+	return c.missing.Load() == now.height && time.Since(now.heightSince) > strandedAfter
+}
+
+func (c *Comet) onPruned(height int64) {
+	if height == c.progress.get().height {
+		c.missing.Store(height)
+	}
+}
+
+// Anchor returns a block with the commit that proves it, which is all that
+// another node needs to take up the log from there. See [Join].
+func (c *Comet) Anchor(height uint64) ([]byte, error) { return c.disk.block(int64(height)) }
+
+// CheckAnchor returns an error unless the log decided this block at this height.
+func (c *Comet) CheckAnchor(height uint64, anchor []byte) error {
+	_, err := c.roster.prove(int64(height), anchor)
+	return err
+}
+
+// prove checks a decided block with no help from the blocks before it.
+func (r *roster) prove(height int64, data []byte) (decided, error) {
+	d, err := decodeDecided(data)
+	if err != nil {
+		return d, err
+	}
+	id := types.BlockID{Hash: d.block.Hash(), PartSetHeader: types.NewPartSetFromData(d.raw, types.BlockPartSizeBytes).Header()}
+	validators := r.validators(height)
+	if err := validators.VerifyCommit(r.chainID, id, height, d.commit); err != nil {
+		return d, err
+	}
+	// Addresses are not signed, and consensus panics at a wrong one.
+	for i, s := range d.commit.Signatures {
+		if s.BlockIDFlag != types.BlockIDFlagAbsent && !bytes.Equal(s.ValidatorAddress, validators.Validators[i].Address) {
+			return d, errMalformed
+		}
+	}
+	return d, nil
+}
+
+// Join moves a closed log forward to an anchor, in one durable write. A log
+// that has reached that height is left alone.
+//
+// What the node may sign does not change: when the log is opened, it waits for
+// a fresh nonce as after any start.
+func Join(cfg Config, height uint64, anchor []byte) error {
+	return join(cfg, vfs.Default, int64(height), anchor)
+}
+
+func join(cfg Config, fs vfs.FS, height int64, anchor []byte) error {
+	if err := cfg.complete(); err != nil {
+		return err
+	}
+	if _, err := newRoster(cfg).prove(height, anchor); err != nil {
+		return fmt.Errorf("the anchor at height %d: %w", height, err)
+	}
+	d, err := openDisk(cfg, fs)
+	if err != nil {
+		return err
+	}
+	if d.height() < height {
+		err = d.startAt(height, anchor)
+	}
+	return errors.Join(err, d.close())
+}
+
+// Call opens a link to a member's [Config.Serve]. It is closed when ctx ends.
+func (c *Comet) Call(ctx context.Context, member int) (*mesh.Link, error) {
+	return c.mesh.Dial(ctx, member, c.callService())
+}
+
+func (c *Comet) callService() string { return "calls/" + c.roster.chainID }
+
+func (c *Comet) serveCall(link *mesh.Link) {
+	c.callers.RLock()
+	defer c.callers.RUnlock()
+	if c.cfg.Serve != nil && c.Err() == nil {
+		c.cfg.Serve(link)
+	}
+}

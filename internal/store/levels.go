@@ -1,0 +1,73 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A Level is all that one height's seal covers.
+type Level struct {
+	Height uint64
+	Tally  record.Tally
+	Leaves []record.Digest
+}
+
+const digestBytes = len(record.Digest{})
+
+func (l Level) encode() []byte {
+	value := slices.Grow(record.Encode(l.Tally), len(l.Leaves)*digestBytes)
+	for _, leaf := range l.Leaves {
+		value = append(value, leaf[:]...)
+	}
+	return value
+}
+
+func decodeTally(value []byte) (tally record.Tally, leaves []byte, err error) {
+	leaves, err = record.DecodeFirst(value, &tally)
+	return tally, leaves, err
+}
+
+// Level returns the level of a height that the store gave out.
+func (s *Store) Level(height uint64) (level Level, err error) {
+	found, err := s.get(numberKey(levels, height), func(value []byte) (err error) {
+		level.Tally, value, err = decodeTally(value)
+		level.Height, level.Leaves = height, make([]record.Digest, len(value)/digestBytes)
+		for i := range level.Leaves {
+			level.Leaves[i] = record.Digest(value[i*digestBytes:])
+		}
+		return err
+	})
+	if err == nil && !found {
+		err = s.failed(fmt.Errorf("the leaves of height %d are missing", height))
+	}
+	return level, err
+}
+
+// Seal returns the seal of a height, or nil if it has none yet.
+func (s *Store) Seal(height uint64) (signature []byte, err error) {
+	_, err = s.get(numberKey(seals, height), func(value []byte) error {
+		signature = bytes.Clone(value)
+		return nil
+	})
+	return signature, err
+}
+
+// NextSealed returns the first sealed height from this one on, or 0.
+func (s *Store) NextSealed(from uint64) (height uint64, err error) { return s.first(seals, from) }
+
+// LastSealed returns the highest sealed height, or 0. Heights are sealed and
+// written in order, so the store lacks nothing below it.
+func (s *Store) LastSealed() (height uint64, err error) {
+	err = s.span(seals, 0, func(it *pebble.Iterator) error {
+		if it.Last() {
+			height = numberIn(it.Key())
+		}
+		return nil
+	})
+	return height, err
+}
