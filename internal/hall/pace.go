@@ -18,6 +18,7 @@ var firstReading = gauge{Typical: 3 * time.Second}
 // suit a laptop and a world-wide network alike, and stretch under load.
 type pace struct {
 	Tick Clock // between blocks
+	Beat Clock // the same, but hardly moved by one long gap
 	Step gauge // from a duty to its record on the log, when there is no work to do
 	// How the first seats of committees fail. Only lateness can come from load,
 	// so only it stretches deadlines, and only the others call wider ballots.
@@ -28,7 +29,7 @@ type pace struct {
 }
 
 func firstPace() pace {
-	return pace{Tick: 500 * time.Millisecond, Step: gauge{Typical: time.Second}}
+	return pace{Tick: 500 * time.Millisecond, Beat: 500 * time.Millisecond, Step: gauge{Typical: time.Second}}
 }
 
 // A gauge follows the median of a delay. A third of liars cannot move a
@@ -108,6 +109,12 @@ func (h *Hall) tick(block Block) (elapsed Clock) {
 		// An idle log slows to about a block a second, and that is no halt.
 		most := min(max(2*h.Pace.Tick, 1250*time.Millisecond), 5*time.Second)
 		elapsed = time.Duration(min(unix-h.Pace.Latest, most.Milliseconds())) * time.Millisecond
+		if elapsed <= time.Millisecond {
+			// Block time never goes back. When clocks that ran ahead are put right,
+			// it creeps until they catch up, and the blocks must keep time instead.
+			elapsed = h.Pace.Beat
+		}
+		h.Pace.Beat += (min(elapsed, 2*h.Pace.Beat) - h.Pace.Beat) / 8
 	}
 	// The clock always moves, so no two blocks share a reading and none reads 0.
 	elapsed = max(elapsed, time.Millisecond)
