@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyhall/tallyhall/client"
-	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/check"
 	"github.com/tallyhall/tallyhall/internal/lab/cluster"
@@ -256,7 +255,7 @@ func (s *shard) createPolicies(ctx context.Context) error {
 	var creating errgroup.Group
 	for _, template := range scenario.Kinds {
 		creating.Go(func() error {
-			if _, err := s.witness.Publish(ctx, examples.Source(template)); err != nil {
+			if _, err := s.witness.Publish(ctx, s.traffic.Template(template)); err != nil {
 				return err
 			}
 			// A node that is a block behind may not know the template yet.

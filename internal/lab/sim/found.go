@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/liar"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
@@ -56,7 +55,7 @@ func (sim *simulation) founding() (requests []record.Request, _ error) {
 	const policiesPerRequest = 200
 	appellants := liar.Appellants(sim.scenario)
 	for _, kind := range scenario.Kinds {
-		requests = append(requests, record.Request{Kind: record.Publish, App: insurer, Body: examples.Source(kind)})
+		requests = append(requests, record.Request{Kind: record.Publish, App: insurer, Body: sim.traffic.Template(kind)})
 		var policies []record.Policy
 		for _, p := range sim.traffic.Policies {
 			if p.Template == kind {

@@ -1,11 +1,13 @@
 package traffic
 
 import (
+	"bytes"
 	"math"
 	"slices"
 	"sort"
 	"time"
 
+	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/lab/dice"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
@@ -229,4 +231,13 @@ func (u *urn) total() float64 {
 
 func (u *urn) draw(roll dice.Roll) int {
 	return u.indices[sort.SearchFloat64s(u.sums, roll.Float()*u.total())]
+}
+
+// Template returns the example that policies of a kind are made from. The examples
+// refuse to trust a single site, so in a world that has only one they are allowed to.
+func (t *Traffic) Template(kind string) []byte {
+	if t.scenario.Web.Sources == 1 {
+		return bytes.Replace(examples.Source(kind), []byte("of: url, min: 2"), []byte("of: url, min: 1"), 1)
+	}
+	return examples.Source(kind)
 }
