@@ -16,6 +16,7 @@ test, which was run against the code before its fix. Times are single runs on on
 | strangers start 1,000 large uploads | all held | 16 |
 
 A template of 60 expressions, each within its limit, took 70 ms a policy. Templates now have a limit as a whole.
+Fetches queued without limit behind sites that hang; they now give up after 10 s.
 
 ## Who pays
 

@@ -30,7 +30,12 @@ type Model interface {
 const (
 	maxEvents  = 4096 // beyond this, those who bring more wait
 	maxFetches = 1024 // in flight, each with a socket and a buffer; the rest wait
+
+	// maxFetchWait keeps sites that hang from building a queue without end.
+	maxFetchWait = 10 * time.Second
 )
+
+var errNoTurn = errors.New("too many fetches are waiting")
 
 // A Desk is safe for concurrent use. Only the goroutine in Run touches its judge.
 type Desk struct {
@@ -138,9 +143,13 @@ func (d *Desk) begin(ctx context.Context, work judge.Work) {
 }
 
 func (d *Desk) fetch(ctx context.Context, f *judge.Fetch) {
-	d.fetching <- struct{}{}
-	text, err := d.web.Fetch(ctx, f.URL)
-	<-d.fetching
+	text, err := "", errNoTurn
+	select {
+	case d.fetching <- struct{}{}:
+		text, err = d.web.Fetch(ctx, f.URL)
+		<-d.fetching
+	case <-time.After(maxFetchWait):
+	}
 
 	d.counting.Lock()
 	d.counts.Fetches++

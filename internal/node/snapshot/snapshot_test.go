@@ -25,6 +25,10 @@ import (
 const (
 	heights          = 5 // sealed ones: 2, 4, and so on
 	checkpointHeight = 2*heights - 1
+
+	// epoch is fixed, since fuzzing shares frames among processes, and so far
+	// ahead that every vote record is still wanted.
+	epoch = 1 << 42
 )
 
 // A past is the true history of a network, with a checkpoint near its end.
@@ -43,7 +47,7 @@ func newPast(t testing.TB) *past {
 	var link record.Link
 	for i := range uint64(heights) {
 		height := 2 * (i + 1)
-		b := store.Block{Level: store.Level{Height: height, Tally: record.Tally{Ended: height, Unix: time.Now().UnixMilli() + int64(i)}}}
+		b := store.Block{Level: store.Level{Height: height, Tally: record.Tally{Ended: height, Unix: epoch + int64(i)}}}
 		add := func(s record.Statement) (int, []byte) {
 			b.Level.Leaves = append(b.Level.Leaves, seal.Leaf(record.Encode(s)))
 			return len(b.Level.Leaves) - 1, record.Encode(s)
