@@ -106,9 +106,16 @@ func Open(entry []byte, network Network, keys []ed25519.PublicKey) (Verified, er
 	if err != nil {
 		return Verified{}, err
 	}
-	message := Hash("batch", network[:], entry[ed25519.SignatureSize:])
-	if int(b.From) >= len(keys) || !verify(keys[b.From], message[:], entry[:ed25519.SignatureSize]) {
+	if !b.Signing(entry, network, keys).Genuine() {
 		return Verified{}, ErrForged
 	}
 	return Verified{b}, nil
+}
+
+// Signing returns what [Open] checks of the entry that b was decoded from.
+func (b *Batch) Signing(entry []byte, network Network, keys []ed25519.PublicKey) Signing {
+	if int(b.From) >= len(keys) {
+		return Signing{}
+	}
+	return Signing{keys[b.From], Hash("batch", network[:], entry[ed25519.SignatureSize:]), entry[:ed25519.SignatureSize]}
 }

@@ -58,11 +58,23 @@ func Hash(purpose string, parts ...[]byte) Digest {
 	var scratch [256]byte
 	buf := binary.BigEndian.AppendUint32(scratch[:0], uint32(len(prefix)+len(purpose)))
 	buf = append(append(buf, prefix...), purpose...)
-	for _, part := range parts {
+	for i, part := range parts {
 		buf = binary.BigEndian.AppendUint32(buf, uint32(len(part)))
+		if i == len(parts)-1 && len(part) > len(scratch) {
+			return hashJoined(buf, part)
+		}
 		buf = append(buf, part...)
 	}
 	return sha256.Sum256(buf)
+}
+
+// hashJoined spares a copy of a long tail, such as a whole batch.
+func hashJoined(head, tail []byte) (d Digest) {
+	h := sha256.New()
+	h.Write(head)
+	h.Write(tail)
+	h.Sum(d[:0])
+	return d
 }
 
 // Number encodes n for [Hash], as eight big-endian bytes.

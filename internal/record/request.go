@@ -54,18 +54,23 @@ func (r *Request) Digest() Digest {
 
 // Sign signs the request for one network.
 func (r *Request) Sign(network Network, key ed25519.PrivateKey) {
-	r.Signature = ed25519.Sign(key, r.message(network))
+	message := r.message(network)
+	r.Signature = ed25519.Sign(key, message[:])
 }
 
 // SignedBy reports whether the holder of key signed the request for network.
 func (r *Request) SignedBy(network Network, key ed25519.PublicKey) bool {
-	return verify(key, r.message(network), r.Signature)
+	return r.Signing(network, key).Genuine()
 }
 
-func (r *Request) message(network Network) []byte {
+// Signing returns what [Request.SignedBy] checks.
+func (r *Request) Signing(network Network, key ed25519.PublicKey) Signing {
+	return Signing{key, r.message(network), r.Signature}
+}
+
+func (r *Request) message(network Network) Digest {
 	digest := r.Digest()
-	message := Hash("request signature", network[:], digest[:])
-	return message[:]
+	return Hash("request signature", network[:], digest[:])
 }
 
 // Check reports whether the request is within the bounds of its kind.
@@ -87,8 +92,4 @@ func (r *Request) Check() error {
 		}
 	}
 	return nil
-}
-
-func verify(key ed25519.PublicKey, message, signature []byte) bool {
-	return len(key) == ed25519.PublicKeySize && ed25519.Verify(key, message, signature)
 }

@@ -70,10 +70,15 @@ func (g *Genesis) check() error {
 	}
 	seen := map[string]bool{}
 	for i, v := range g.Validators {
-		if len(v.Key) != ed25519.PublicKeySize || seen[string(v.Key)] {
+		if !record.SoundKey(v.Key) || seen[string(v.Key)] {
 			return fmt.Errorf("validator %d needs an Ed25519 key of its own", i)
 		}
 		seen[string(v.Key)] = true
+	}
+	for _, app := range g.Hall.Applications {
+		if !record.SoundKey(app.Key) {
+			return fmt.Errorf("application %q needs an Ed25519 public key", app.Name)
+		}
 	}
 	return g.Hall.Check()
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -72,32 +73,50 @@ func NewInspector(network record.Network, genesis *home.Genesis) *Inspector {
 
 // Check says whether an entry is worth a place on the log.
 func (in *Inspector) Check(entry []byte) error {
-	_, err := in.open(entry)
+	if in.hasPassed(entry) {
+		return nil
+	}
+	_, err := record.Open(entry, in.network, in.keys)
 	if err == nil {
 		in.passed.Add(signature(entry), sha256.Sum256(entry))
 	}
 	return err
 }
 
-func (in *Inspector) open(entry []byte) (record.Verified, error) {
-	if len(entry) >= len(signature{}) {
-		if digest, ok := in.passed.Peek(signature(entry)); ok && digest == sha256.Sum256(entry) {
-			batch, err := record.Peek(entry)
-			return record.Verified{Batch: batch}, err
+func (in *Inspector) hasPassed(entry []byte) bool {
+	if len(entry) < len(signature{}) {
+		return false
+	}
+	digest, ok := in.passed.Peek(signature(entry))
+	return ok && digest == sha256.Sum256(entry)
+}
+
+// open returns the batch of each entry that counts at height, and zero for the others.
+func (in *Inspector) open(entries [][]byte, height uint64) []record.Verified {
+	opened := make([]record.Verified, len(entries))
+	var signings []record.Signing
+	var unchecked []int
+	for i, entry := range entries {
+		batch, err := record.Peek(entry)
+		if err != nil || !outbox.Counts(batch, height) {
+			continue
+		}
+		if opened[i].Batch = batch; !in.hasPassed(entry) {
+			signings, unchecked = append(signings, batch.Signing(entry, in.network, in.keys)), append(unchecked, i)
 		}
 	}
-	return record.Open(entry, in.network, in.keys)
+	for i, genuine := range record.Genuine(signings) {
+		if !genuine {
+			opened[unchecked[i]] = record.Verified{}
+		}
+	}
+	return opened
 }
 
 // Inspect drops a block's malformed, forged and stale entries, and checks the
 // requests in the rest.
 func (in *Inspector) Inspect(raw order.Block) *Block {
-	opened := make([]record.Verified, len(raw.Entries))
-	inParallel(len(opened), func(i int) {
-		if batch, err := in.open(raw.Entries[i]); err == nil && outbox.Counts(batch.Batch, raw.Height) {
-			opened[i] = batch
-		}
-	})
+	opened := inGroups(raw.Entries, func(entries [][]byte) []record.Verified { return in.open(entries, raw.Height) })
 	b := &Block{Block: hall.Block{Height: raw.Height, Time: raw.Time, Proposer: record.Validator(raw.Proposer)}}
 	for i, batch := range opened {
 		b.Bytes += len(raw.Entries[i])
@@ -113,6 +132,7 @@ func (in *Inspector) Inspect(raw order.Block) *Block {
 
 func (in *Inspector) checkRequests(b *Block) map[signedRequest]*verdict {
 	var jobs []*verdict
+	var signings []record.Signing
 	verdicts := map[signedRequest]*verdict{}
 	for _, batch := range b.Batches {
 		for i := 0; i < len(batch.Requests) && len(jobs) < maxAhead && b.Height > in.wary[batch.From].Load(); i++ {
@@ -120,11 +140,14 @@ func (in *Inspector) checkRequests(b *Block) map[signedRequest]*verdict {
 				v := &verdict{request: &batch.Requests[i], key: key.(ed25519.PublicKey), carrier: batch.From}
 				if id := identify(v.request, v.key); verdicts[id] == nil {
 					verdicts[id], jobs = v, append(jobs, v)
+					signings = append(signings, v.request.Signing(in.network, v.key))
 				}
 			}
 		}
 	}
-	inParallel(len(jobs), func(i int) { jobs[i].signed = jobs[i].request.SignedBy(in.network, jobs[i].key) })
+	for i, genuine := range inGroups(signings, record.Genuine) {
+		jobs[i].signed = genuine
+	}
 	return verdicts
 }
 
@@ -155,18 +178,21 @@ func identify(request *record.Request, key ed25519.PublicKey) signedRequest {
 	return signedRequest{request.Digest(), string(key), string(request.Signature)}
 }
 
-func inParallel(jobs int, do func(job int)) {
-	const jobsPerWorker = 8 // fewer do not repay waking a thread
+// inGroups does jobs on several cores, and returns their results in order.
+func inGroups[Job, Result any](jobs []Job, do func([]Job) []Result) []Result {
+	const groupSize = 256 // at most; signatures are hardly cheaper in larger groups
+	groups := make([][]Result, (len(jobs)+groupSize-1)/groupSize)
 	var next atomic.Int64
 	work := func() {
-		for job := int(next.Add(1)) - 1; job < jobs; job = int(next.Add(1)) - 1 {
-			do(job)
+		for i := int(next.Add(1)) - 1; i < len(groups); i = int(next.Add(1)) - 1 {
+			groups[i] = do(jobs[i*len(jobs)/len(groups) : (i+1)*len(jobs)/len(groups)])
 		}
 	}
 	var helpers sync.WaitGroup
-	for range min(runtime.GOMAXPROCS(0), jobs/jobsPerWorker) - 1 {
+	for range min(runtime.GOMAXPROCS(0), len(groups)) - 1 {
 		helpers.Go(work)
 	}
 	work()
 	helpers.Wait()
+	return slices.Concat(groups...)
 }

@@ -1,0 +1,99 @@
+package record
+
+import (
+	"crypto/ed25519"
+	"crypto/sha512"
+	"slices"
+	"testing"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+)
+
+func signings(n int) (all []Signing) {
+	for i := range n {
+		key, message := keyOf(byte(i)), Hash("test", Number(i))
+		all = append(all, Signing{key.Public().(ed25519.PublicKey), message, ed25519.Sign(key, message[:])})
+	}
+	return all
+}
+
+// disputed returns a signature whose R has a part of small order. Without the
+// cofactor it fails alone, and passes in a group one time in eight.
+func disputed() Signing {
+	secret, nonce := scalar.NewFromUint64(7), scalar.NewFromUint64(11)
+	var a, r curve.EdwardsPoint
+	a.MulBasepoint(curve.ED25519_BASEPOINT_TABLE, secret)
+	r.Add(r.MulBasepoint(curve.ED25519_BASEPOINT_TABLE, nonce), curve.EIGHT_TORSION[1])
+	key, commitment, message := must(a.MarshalBinary()), must(r.MarshalBinary()), Digest{1}
+	hash := sha512.Sum512(slices.Concat(commitment, key, message[:]))
+	s := must(scalar.NewFromBytesModOrderWide(hash[:]))
+	s.Add(s.Mul(s, secret), nonce)
+	return Signing{key, message, append(commitment, must(s.MarshalBinary())...)}
+}
+
+func TestAVerdictDoesNotDependOnCompany(t *testing.T) {
+	honest := signings(1)[0]
+	identity := must(curve.EIGHT_TORSION[0].MarshalBinary())
+	for name, c := range map[string]struct {
+		Signing
+		want bool
+	}{
+		"honest":             {honest, true},
+		"disputed":           {disputed(), true},
+		"another message":    {Signing{honest.key, Digest{9}, honest.signature}, false},
+		"a short signature":  {Signing{honest.key, honest.message, honest.signature[:63]}, false},
+		"key of small order": {Signing{identity, Digest{9}, append(slices.Clone(identity), make([]byte, 32)...)}, false},
+		"nothing":            {Signing{}, false},
+	} {
+		if c.Genuine() != c.want {
+			t.Errorf("%s, alone: want %v", name, c.want)
+		}
+		for _, others := range []int{0, 5, 120} {
+			got := Genuine(append([]Signing{c.Signing}, signings(others)...))
+			if got[0] != c.want || slices.Contains(got[1:], false) {
+				t.Errorf("%s, with %d others: got %v", name, others, got)
+			}
+		}
+	}
+}
+
+func TestKeysOfSmallOrderAreNotSound(t *testing.T) {
+	for _, point := range curve.EIGHT_TORSION {
+		if key := must(point.MarshalBinary()); SoundKey(key) {
+			t.Errorf("%x is taken", key)
+		}
+	}
+	if !SoundKey(keys[0]) || SoundKey(keys[0][:31]) {
+		t.Error("a sound key has 32 bytes")
+	}
+}
+
+func BenchmarkSignatures(b *testing.B) {
+	all := signings(256)
+	oneForged := slices.Clone(all)
+	oneForged[100].message[0]++
+	each := func(check func(Signing) bool) func() {
+		return func() {
+			for _, s := range all {
+				check(s)
+			}
+		}
+	}
+	for _, way := range []struct {
+		name string
+		run  func()
+	}{
+		{"stdlib", each(func(s Signing) bool { return ed25519.Verify(s.key, s.message[:], s.signature) })},
+		{"alone", each(Signing.Genuine)},
+		{"together", func() { Genuine(all) }},
+		{"one forged", func() { Genuine(oneForged) }},
+	} {
+		b.Run(way.name, func(b *testing.B) {
+			for b.Loop() {
+				way.run()
+			}
+			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*len(all)), "µs/signature")
+		})
+	}
+}
