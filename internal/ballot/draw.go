@@ -3,6 +3,7 @@ package ballot
 import (
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 )
 
 // A Bench is the set of validators that are drawn last. Benches are shared,
@@ -35,7 +36,8 @@ func (b Bench) Len() (n int) {
 // Order returns the first count validators of the order that seed gives, in
 // which the benched come last. A longer order begins with every shorter one.
 func Order[V ~uint16](seed [32]byte, validators int, benched Bench, count int) []V {
-	order := make([]V, validators)
+	var room [512]V // spares the heap, at the usual sizes
+	order := append(room[:0], make([]V, validators)...)
 	pool := validators - benched.Len()
 	front, back := 0, pool
 	for v := range validators {
@@ -55,5 +57,5 @@ func Order[V ~uint16](seed [32]byte, validators int, benched Bench, count int) [
 		j := i + int(random.Uint64()%uint64(end-i)) // the bias is under 2⁻⁵⁰
 		order[i], order[j] = order[j], order[i]
 	}
-	return order[:count]
+	return slices.Clone(order[:count])
 }

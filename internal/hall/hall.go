@@ -15,6 +15,7 @@
 //	steering.go  when a ballot closes, climbs, waits or ends
 //	docket.go    finality in order, and settlement
 //	standing.go  who is present, and who is benched
+//	overload.go  what gives way when there is more work than the models can do
 //	pace.go      the hall's clock, and deadlines that follow the network
 package hall
 
@@ -73,6 +74,7 @@ type state struct {
 	Members  []Standing
 	Bench    ballot.Bench
 	Reviewed Clock
+	Swamped  Clock // when the network last was
 }
 
 // New returns the hall of a network on whose log nothing has happened yet.
@@ -122,6 +124,7 @@ func (h *Hall) Apply(block Block) Effects {
 	for _, batch := range block.Batches {
 		h.onBatch(batch)
 	}
+	h.weighLoad()
 	h.steerBallots()
 	h.closeWindows()
 	h.reviewStanding()

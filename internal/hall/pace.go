@@ -11,6 +11,9 @@ import (
 // plainPatience is every deadline under the plain rules.
 const plainPatience = 8 * time.Second
 
+// hiccup is how long trouble that strikes many at once is given to pass by itself.
+const hiccup = 4 * time.Second
+
 // firstReading is assumed of a template until its questions show otherwise.
 var firstReading = gauge{Typical: 3 * time.Second}
 
@@ -20,10 +23,11 @@ type pace struct {
 	Tick Clock // between blocks
 	Beat Clock // the same, but hardly moved by one long gap
 	Step gauge // from a duty to its record on the log, when there is no work to do
-	// How the first seats of committees fail. Only lateness can come from load,
-	// so only it stretches deadlines, and only the others call wider ballots.
+	// How the first seats of committees fail. Lateness can come from load, so it
+	// stretches deadlines, and only the others call wider ballots.
 	Dissents, Withheld, Late rate
-	Latest                   int64 // the latest block time seen, in Unix milliseconds
+
+	Latest int64 // the latest block time seen, in Unix milliseconds
 
 	sampled []*gauge
 }
@@ -84,18 +88,21 @@ func (r *rate) fade() {
 	}
 }
 
-// noteSeat learns from a seat that has revealed or fallen due. Only the seats
-// that every committee has count, since later ones are called when there is trouble.
-func (h *Hall) noteSeat(b *Ballot, seat *Seat) {
-	first := b.Seats[:min(h.cfg.Committee, len(b.Seats))]
-	if b.Kind != CommitteeBallot || h.absent(seat.Validator) ||
-		!slices.ContainsFunc(first, func(s Seat) bool { return s.Validator == seat.Validator }) {
-		return
-	}
-	h.Pace.Dissents.note(seat.Vote.Dissents())
-	h.Pace.Withheld.note(seat.Committed > 0 && seat.Revealed == 0)
-	h.Pace.Late.note(seat.Committed == 0)
+// typical reports whether a seat is one to learn from: one of those that every
+// committee has, since later ones are called when there is trouble.
+func (h *Hall) typical(b *Ballot, seat int) bool {
+	return b.Kind == CommitteeBallot && seat < h.cfg.Committee && !h.absent(b.Seats[seat].Validator)
 }
+
+func (p *pace) noteReveal(vote record.Vote) {
+	p.Dissents.note(vote.Dissents())
+	p.Withheld.note(false)
+	p.Late.note(false)
+}
+
+// strained reports whether so many seats are late that replacing them all
+// would be a load of its own.
+func (p *pace) strained() bool { return p.Late.chance() > ballot.Certain/16 }
 
 // congested reports whether far more seats are late than liars could fill.
 func (p *pace) congested() bool { return 2*p.Late.chance() > ballot.Certain }
@@ -167,7 +174,34 @@ func (h *Hall) timeToReveal() Clock {
 // timeToMiss is how long a validator may go unheard before it counts as absent.
 func (h *Hall) timeToMiss() Clock { return max(h.Pace.Step.Typical*3/2, 750*time.Millisecond) }
 
+// timeToCatchUp is the second chance that slow seats get.
+func (h *Hall) timeToCatchUp(q *Question) Clock {
+	return max(h.timeToRead(q), record.UnableEvery+h.Pace.Step.Typical)
+}
+
 // timeToRecover leaves room for a judge in trouble to say so again.
 func (h *Hall) timeToRecover(q *Question) Clock {
 	return max(2*h.timeToRead(q), record.UnableEvery+h.timeToReveal()+time.Second)
+}
+
+// A Pulse is how the network is doing, for operators.
+type Pulse struct {
+	Benched, Absent int
+	Ballots, Seats  int           // open ones, and those called to them
+	Step            time.Duration // from a duty to its record on the log
+	Late            float64       // the share of committee seats that miss their deadline
+}
+
+// Pulse returns the network's pulse.
+func (h *Hall) Pulse() Pulse {
+	p := Pulse{Benched: h.Bench.Len(), Ballots: len(h.live), Step: h.Pace.Step.Typical, Late: float64(h.Pace.Late.chance()) / ballot.Certain}
+	for _, b := range h.live {
+		p.Seats += len(b.Seats)
+	}
+	for v := range h.Members {
+		if h.Members[v].Absent {
+			p.Absent++
+		}
+	}
+	return p
 }

@@ -219,7 +219,8 @@ type Ballot struct {
 
 	question *Question
 	round    *Round
-	alarm    Clock // when the hall will next look at it unasked
+	seated   []record.Validator // as in Seats, but quick to search: every vote on the log is looked up
+	alarm    Clock              // when the hall will next look at it unasked
 	touched  bool
 	matter   *Matter
 }

@@ -37,6 +37,7 @@ type Template struct {
 	Name, Owner string
 	Source      []byte
 	Reading     gauge // from a leader's call to its proposal
+	Unhurried   gauge // the same, when there is no queue
 
 	parsed *contract.Template
 }
@@ -151,6 +152,8 @@ func (h *Hall) considerAsk(app *account, r *record.Request, digest record.Digest
 		// Its limit shrinks with the room left, so one application can fill
 		// four fifths of the hall and no more.
 		return refuse(Full, "application", "it has %d questions open; retry when some have ended", app.Open)
+	case h.swamped():
+		return refuse(Full, "network", "its validators are far behind with their work; retry in a few seconds")
 	case asking.exhausted(app.Asking, h.At.Clock):
 		return nil, rationed
 	}
@@ -225,7 +228,7 @@ func (h *Hall) considerPublish(app *account, r *record.Request, work *Clock) (ch
 	}
 	return func() {
 		app.Kept += templateBytes(r.Body)
-		h.Templates[parsed.Name] = &Template{Name: parsed.Name, Owner: app.Name, Source: r.Body, Reading: firstReading, parsed: parsed}
+		h.Templates[parsed.Name] = &Template{Name: parsed.Name, Owner: app.Name, Source: r.Body, Reading: firstReading, Unhurried: firstReading, parsed: parsed}
 	}, nil
 }
 
@@ -297,7 +300,7 @@ func (h *Hall) considerEnrol(admin *account, r *record.Request) (change, *Refusa
 		return refuse(Invalid, "body", "send a JSON object with a name, a key and an allowance")
 	case !validName.MatchString(app.Name):
 		return refuse(Invalid, "name", "use up to 128 letters, digits, dots, dashes and underscores")
-	case len(app.Key) != ed25519.PublicKeySize:
+	case !record.SoundKey(app.Key):
 		return refuse(Invalid, "key", "send the %d bytes of an Ed25519 public key, in base64", ed25519.PublicKeySize)
 	}
 	if earlier := h.Accounts[app.Name]; earlier != nil {

@@ -28,7 +28,7 @@ func TestNamesAreBoundForGood(t *testing.T) {
 	create := func(template, policies string) record.Request {
 		return record.Request{Kind: record.Create, App: "broker", Subject: template, Body: []byte(policies)}
 	}
-	key, source := make([]byte, ed25519.PublicKeySize), examples.Source("port_closure")
+	key, source := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)).Public().(ed25519.PublicKey), examples.Source("port_closure")
 	const taken = hall.RefusalCode(0)
 	for _, step := range []struct {
 		name    string
@@ -37,6 +37,7 @@ func TestNamesAreBoundForGood(t *testing.T) {
 	}{
 		{"only an administrator enrols", enrol("claimant", "broker", key), hall.Forbidden},
 		{"a key has a size", enrol("insurer", "broker", key[1:]), hall.Invalid},
+		{"a key of small order is anyone's", enrol("insurer", "broker", make([]byte, len(key))), hall.Invalid},
 		{"a name is plain", enrol("insurer", "a broker", key), hall.Invalid},
 		{"enrol", enrol("insurer", "broker", key), taken},
 		{"enrol again", enrol("insurer", "broker", key), taken},

@@ -148,7 +148,7 @@ func (h *Hall) onProposal(from record.Validator, p record.Proposal) {
 		return
 	}
 	r.Proposal = proposal
-	h.Pace.observe(&q.docket.template.Reading, h.At.Clock-r.Reading-h.quiet(q))
+	h.noteReading(b)
 	for i := range b.Seats {
 		h.expectCommit(b, &b.Seats[i])
 	}

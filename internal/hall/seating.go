@@ -128,7 +128,8 @@ func (h *Hall) seat(b *Ballot) {
 func (h *Hall) climb(b *Ballot, seats int) {
 	b.Newest = len(b.Seats)
 	b.Seats = slices.Grow(b.Seats, seats-b.Newest)
-	for _, v := range b.Draw.seats(len(h.Members), seats, b.round.Leader)[b.Newest:] {
+	b.seated = b.Draw.seats(len(h.Members), seats, b.round.Leader)
+	for _, v := range b.seated[b.Newest:] {
 		b.Seats = append(b.Seats, Seat{Validator: v, Since: h.At.Clock})
 		if b.round.Proposal != nil {
 			h.expectCommit(b, &b.Seats[len(b.Seats)-1])
@@ -139,10 +140,8 @@ func (h *Hall) climb(b *Ballot, seats int) {
 }
 
 func (b *Ballot) seatOf(v record.Validator) *Seat {
-	for i := range b.Seats {
-		if b.Seats[i].Validator == v {
-			return &b.Seats[i]
-		}
+	if i := slices.Index(b.seated, v); i >= 0 {
+		return &b.Seats[i]
 	}
 	return nil
 }

@@ -147,6 +147,9 @@ func (h *Hall) relink(q *Question) (err error) {
 		}
 		for _, b := range r.Ballots {
 			b.question, b.round = q, r
+			for _, seat := range b.Seats {
+				b.seated = append(b.seated, seat.Validator)
+			}
 			if b.Verdict == ballot.Open {
 				b.alarm = h.alarmFor(b)
 				h.live = append(h.live, b)

@@ -37,6 +37,7 @@ type Standing struct {
 
 	Heard        uint64 // the highest block that it is known to have applied
 	Returned     Clock  // when it was last heard after an absence
+	BusyAt       Clock  // when it last said that it was far behind
 	UnheardFor   Clock
 	UnheardIn    int            // blocks
 	Life         uint64         // the height of its latest Hello
@@ -73,7 +74,7 @@ func (h *Hall) callRoll(block Block, elapsed Clock) {
 	for _, batch := range block.Batches {
 		if v := int(batch.From); v < len(heard) && batch.Height > h.Members[v].Heard && batch.Height < h.At.Height {
 			s := &h.Members[v]
-			if s.Absent {
+			if s.UnheardIn >= 3 {
 				s.Returned = h.At.Clock
 			}
 			s.Heard, s.UnheardFor, s.UnheardIn, s.Absent = batch.Height, 0, 0, false
@@ -88,12 +89,24 @@ func (h *Hall) callRoll(block Block, elapsed Clock) {
 	if 2*speakers <= len(heard) {
 		return
 	}
-	someoneLeft := false
+	fading := 0
 	for v := range h.Members {
 		if s := &h.Members[v]; !heard[v] && !s.Absent {
-			s.UnheardFor, s.UnheardIn = s.UnheardFor+elapsed, s.UnheardIn+1
-			s.Absent = s.UnheardIn >= 3 && s.UnheardFor >= h.timeToMiss()
-			someoneLeft = someoneLeft || s.Absent
+			if s.UnheardFor, s.UnheardIn = s.UnheardFor+elapsed, s.UnheardIn+1; s.UnheardIn >= 2 {
+				fading++
+			}
+		}
+	}
+	patience := h.timeToMiss()
+	if fading > 1+len(h.Members)/25 {
+		// When many go quiet at once it is usually a hiccup, and replacing them
+		// in every ballot would cost far more than waiting for them.
+		patience = max(patience, hiccup)
+	}
+	someoneLeft := false
+	for v := range h.Members {
+		if s := &h.Members[v]; !s.Absent && s.UnheardIn >= 3 && s.UnheardFor >= patience {
+			s.Absent, someoneLeft = true, true
 		}
 	}
 	for _, b := range h.live {
@@ -134,7 +147,7 @@ func (h *Hall) convict(v record.Validator, kind string, id record.BallotID, earl
 // fitToLead reports whether a validator is likely to propose, and to be right.
 func (h *Hall) fitToLead(v record.Validator) bool {
 	s := &h.Members[v]
-	return !h.absent(v) && (!h.cfg.Rules.Bench || s.Credit >= 0 && s.Streak == 0 && s.Bad <= s.Good+1)
+	return !h.absent(v) && (s.UnheardIn < 3 || !h.cfg.Rules.Climb) && (!h.cfg.Rules.Bench || s.Credit >= 0 && s.Streak == 0 && s.Bad <= s.Good+1)
 }
 
 // noteLead keeps a leader in credit while three in four of its rounds succeed.
@@ -142,7 +155,7 @@ func (h *Hall) noteLead(v record.Validator, accepted bool) {
 	switch s := &h.Members[v]; {
 	case accepted:
 		s.Credit = min(s.Credit+1, maxCredit)
-	case !s.Absent:
+	case s.UnheardIn < 3:
 		s.Credit = max(s.Credit-3, -maxCredit)
 	}
 }

@@ -12,7 +12,7 @@ import (
 // verdict for or against: only revealed votes and the ladder's bars do.
 func (h *Hall) steerBallots() {
 	for i := 0; i < len(h.live); i++ { // a verdict may call more ballots
-		if b := h.live[i]; b.Verdict == ballot.Open && (b.touched || b.alarm != 0 && b.alarm <= h.At.Clock) {
+		if b := h.live[i]; b.Verdict == ballot.Open && !h.outlived(b) && (b.touched || b.alarm != 0 && b.alarm <= h.At.Clock) {
 			h.steer(b)
 			b.touched, b.alarm = false, h.alarmFor(b)
 		}
@@ -71,10 +71,12 @@ func (h *Hall) steerPlain(b *Ballot) {
 // committee says that it could not have done better.
 func (h *Hall) awaitProposal(b *Ballot) {
 	late := h.At.Clock >= b.Due
+	// Where validators come and go faster than they read, the next leader would be gone too.
+	gone := h.absent(b.round.Leader) && b.Called.Height < h.At.Height && b.question.roundsEnded(LeaderSilent) < 3
 	switch {
 	case late && h.outage(b):
 		h.waitOut(b)
-	case late || h.absent(b.round.Leader) && b.Called.Height < h.At.Height:
+	case late || gone:
 		h.noteMissed(b.round.Leader, b.Called.Clock, false)
 		h.nextRound(b.question, LeaderSilent, "")
 	case len(b.Seats) > 0 && len(b.Seats) < b.Ladder.Top().Seats:
@@ -153,48 +155,49 @@ func (h *Hall) conclude(b *Ballot, verdict ballot.Verdict, rung int) {
 	h.onVerdict(b)
 }
 
-// expire stops expecting the seats that have fallen due. If they are more than
-// liars could be, here or across the network, the trouble is everyone's, and more seats would only add to
-// it: they get longer instead, once if they are just slow, and for as long as
-// they say why.
+// expire stops expecting the seats that have fallen due. If many are late, here
+// or across the network, more seats would only add to the trouble. They get
+// longer instead: once if they are just slow, and for as long as they say why.
 func (h *Hall) expire(b *Ballot) {
 	due, stuck := 0, 0
 	for i := range b.Seats {
 		switch seat := &b.Seats[i]; {
-		case seat.Due > 0 && seat.Due <= h.At.Clock:
+		case seat.dueBy(h.At.Clock):
 			due, stuck = due+1, stuck+1
+			if h.typical(b, i) && !b.Extended {
+				h.Pace.Late.note(true)
+			}
 		case seat.Overdue:
 			stuck++
 		}
 	}
-	if due == 0 {
-		return
-	}
-	for i := range b.Seats {
-		if seat := &b.Seats[i]; seat.Due > 0 && seat.Due <= h.At.Clock {
-			h.noteSeat(b, seat)
-		}
-	}
 	switch {
+	case due == 0:
+		return
 	case !h.cfg.Rules.Climb:
 	case h.outage(b):
 		h.waitOut(b)
 		return
-	case !b.Extended && (b.beyondLiars(stuck) || h.Pace.congested()):
+	case !b.Extended && (b.beyondLiars(stuck) || h.Pace.strained()):
 		b.Extended = true
-		h.extend(b)
+		h.extend(b, h.timeToCatchUp(b.question))
 		return
 	}
 	b.Stalled = 0
 	for i := range b.Seats {
-		if seat := &b.Seats[i]; seat.Due > 0 && seat.Due <= h.At.Clock {
+		if seat := &b.Seats[i]; seat.dueBy(h.At.Clock) {
 			seat.Due, seat.Overdue = 0, true
+			if h.typical(b, i) && seat.Committed > 0 {
+				h.Pace.Withheld.note(true)
+			}
 			if 2*stuck < len(b.Seats) && !h.Pace.congested() {
 				h.noteMissed(seat.Validator, seat.Since, seat.Trouble == 0)
 			}
 		}
 	}
 }
+
+func (s *Seat) dueBy(now Clock) bool { return s.Due > 0 && s.Due <= now }
 
 // outage reports whether too many seats are unable to work for it to be a lie.
 func (h *Hall) outage(b *Ballot) bool {
@@ -206,7 +209,7 @@ func (h *Hall) outage(b *Ballot) bool {
 			absent++
 		}
 	}
-	return unable > absent && b.beyondLiars(unable+absent)
+	return unable > absent && b.beyondLiars(unable+absent) || h.queued(b)
 }
 
 func (b *Ballot) beyondLiars(seats int) bool {
@@ -217,13 +220,13 @@ func (b *Ballot) beyondLiars(seats int) bool {
 // waitOut backs off during an outage, unless it has lasted too long.
 func (h *Hall) waitOut(b *Ballot) {
 	if h.stall(b); b.Verdict == ballot.Open {
-		h.extend(b)
+		h.extend(b, h.timeToRecover(b.question))
 	}
 }
 
 // extend gives everyone longer. Those in trouble must say so again.
-func (h *Hall) extend(b *Ballot) {
-	due := h.At.Clock + h.timeToRecover(b.question)
+func (h *Hall) extend(b *Ballot, by Clock) {
+	due := h.At.Clock + by
 	if b.Due > 0 {
 		b.Due = due
 	}
@@ -231,7 +234,7 @@ func (h *Hall) extend(b *Ballot) {
 		seat := &b.Seats[i]
 		seat.Trouble = 0
 		if seat.Due > 0 || seat.Overdue {
-			seat.Due, seat.Overdue = due, false
+			seat.Due, seat.Overdue = max(seat.Due, due), false
 		}
 	}
 }

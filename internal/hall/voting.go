@@ -67,14 +67,18 @@ func (h *Hall) onReveal(from record.Validator, r record.Reveal) {
 		}
 	}
 	h.Pace.observe(&h.Pace.Step, h.At.Clock-seat.Since)
-	h.noteSeat(b, seat)
+	if h.typical(b, slices.Index(b.seated, from)) {
+		h.Pace.noteReveal(r.Vote)
+	}
 	b.touched = true
 }
 
 // onUnable notes a seat's trouble, to be weighed when the seat falls due.
 func (h *Hall) onUnable(from record.Validator, u record.Unable) {
 	if _, seat := h.seatIn(u.Ballot, from); seat != nil && seat.Committed == 0 && u.Trouble <= record.NotQuiet {
-		seat.Trouble = u.Trouble
+		if seat.Trouble = u.Trouble; u.Trouble == record.Busy {
+			h.Members[from].BusyAt = h.At.Clock
+		}
 	}
 }
 

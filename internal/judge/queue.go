@@ -130,6 +130,10 @@ func (j *Judge) Backlog() time.Duration {
 // evenly, so one validator's queue is a fair sample of the network's.
 func (j *Judge) Overloaded() bool { return j.queue.waiting > maxBacklog*j.queue.slots }
 
+// swamped reports whether the queue has grown well past the point at which
+// questions are refused, so that others must be letting them in.
+func (j *Judge) swamped() bool { return j.queue.waiting > 2*maxBacklog*j.queue.slots }
+
 // A queue hands out the model's slots. It is bounded by the hall's limit on
 // open questions, and long before that by [Judge.Overloaded].
 type queue struct {

@@ -251,7 +251,11 @@ func (j *Judge) excuse(t *task) {
 	}
 	t.excuseAt = j.now.Add(record.UnableEvery)
 	j.due(t, t.excuseAt)
-	if trouble := t.trouble(); trouble != 0 {
+	trouble := t.trouble()
+	if trouble == record.NoModel && j.swamped() {
+		trouble = record.Busy
+	}
+	if trouble != 0 {
 		j.work.Records.Unables = append(j.work.Records.Unables, record.Unable{Ballot: t.Ballot, Trouble: trouble})
 	}
 }

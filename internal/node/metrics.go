@@ -48,6 +48,18 @@ func newMetrics(n *node) *metrics {
 		n.replica.Read(func(h *hall.Hall) { open = float64(h.Open()) })
 		return open
 	})
+	pulse := func(name, help string, of func(hall.Pulse) float64) {
+		gauge(name, help, func() (value float64) {
+			n.replica.Read(func(h *hall.Hall) { value = of(h.Pulse()) })
+			return value
+		})
+	}
+	pulse("benched_validators", "Validators that are drawn last.", func(p hall.Pulse) float64 { return float64(p.Benched) })
+	pulse("absent_validators", "Validators whose batches have stopped.", func(p hall.Pulse) float64 { return float64(p.Absent) })
+	pulse("open_ballots", "Ballots that are undecided.", func(p hall.Pulse) float64 { return float64(p.Ballots) })
+	pulse("open_seats", "Seats called to undecided ballots.", func(p hall.Pulse) float64 { return float64(p.Seats) })
+	pulse("step_seconds", "Typical time from a duty to its record on the log.", func(p hall.Pulse) float64 { return p.Step.Seconds() })
+	pulse("late_share", "Share of committee seats that miss their deadline.", func(p hall.Pulse) float64 { return p.Late })
 	gauge("caught_up", "1 while this validator is taking duties.", func() float64 {
 		if n.caughtUp() {
 			return 1

@@ -101,6 +101,7 @@ type Trouble uint8
 const (
 	NoPages  Trouble = iota + 1 // too few sources could be fetched
 	NoModel                     // the model could not be reached
+	Busy                        // the queue for the model is far too long
 	NotQuiet                    // the contract waits for quiet sources, and they keep changing
 )
 
@@ -110,6 +111,8 @@ func (t Trouble) String() string {
 		return "the sources could not be fetched"
 	case NoModel:
 		return "the models could not be reached"
+	case Busy:
+		return "the models were too busy"
 	case NotQuiet:
 		return "the sources kept changing"
 	}

@@ -1,0 +1,73 @@
+package hall
+
+import (
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A node whose own queue is long refuses new questions. That is not enough: a
+// lying node refuses nothing, and a burst is on the log before any queue shows
+// it. What follows keeps such a load from holding questions open without end.
+
+// weighLoad finds whether the network is swamped: more validators than could
+// be lying have just said that they are far behind with their work.
+func (h *Hall) weighLoad() {
+	busy := 0
+	for v := range h.Members {
+		if at := h.Members[v].BusyAt; at > 0 && h.At.Clock-at <= record.UnableEvery {
+			busy++
+		}
+	}
+	if busy > ballot.Liars(len(h.Members)) {
+		h.Swamped = h.At.Clock
+	}
+}
+
+func (h *Hall) swamped() bool { return h.Swamped > 0 && h.At.Clock-h.Swamped <= record.UnableEvery }
+
+// queued reports whether a ballot is only waiting its turn in a swamped
+// network. Another leader, or more seats, would wait in the same queues.
+func (h *Hall) queued(b *Ballot) bool {
+	busy := 0
+	for i := range b.Seats {
+		if b.Seats[i].Trouble == record.Busy {
+			busy++
+		}
+	}
+	return h.swamped() && 3*busy > len(b.Seats)
+}
+
+// noteReading learns how long a leader took. A reading that may have queued
+// stretches deadlines, but says nothing of how fast the models are.
+func (h *Hall) noteReading(b *Ballot) {
+	q := b.question
+	took := h.At.Clock - b.round.Reading - h.quiet(q)
+	h.Pace.observe(&q.docket.template.Reading, took)
+	for i := range b.Seats {
+		if b.Seats[i].Trouble != 0 {
+			return
+		}
+	}
+	if len(q.Rounds) == 1 && !h.swamped() {
+		h.Pace.observe(&q.docket.template.Unhurried, took)
+	}
+}
+
+// lifetime is how long a question's ballots may take in all. Rounds and
+// deadlines bound that too, but they multiply, and both stretch under load.
+func (h *Hall) lifetime(q *Question) Clock {
+	const readings = 25
+	judging := max(3*(h.cfg.OutageLimit+h.quiet(q)), readings*q.docket.template.Unhurried.Typical)
+	return judging + h.cfg.AppealWindow*Clock(h.cfg.MaxAppeals)
+}
+
+// outlived ends a ballot's question if its lifetime is over. Liars alone cannot
+// bring that about: it takes a network that was swamped along the way.
+func (h *Hall) outlived(b *Ballot) bool {
+	q := b.question
+	if h.Swamped < q.Asked.Clock || h.At.Clock < q.Asked.Clock+h.lifetime(q) {
+		return false
+	}
+	h.giveUp(q, record.Busy.String())
+	return true
+}
