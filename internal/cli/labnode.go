@@ -32,6 +32,7 @@ func labNodeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			go paceCollector(cmd.Context(), nodeHeapGrowth, nodeMemory)
 			return node.Run(cmd.Context(), h, role)
 		},
 	}

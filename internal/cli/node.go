@@ -24,6 +24,7 @@ goes in DIR/data; if that is lost or old, it catches up before it votes or answe
 			if err != nil {
 				return err
 			}
+			go paceCollector(cmd.Context(), nodeHeapGrowth, nodeMemory)
 			return node.Run(cmd.Context(), h, node.Hooks{})
 		},
 	}

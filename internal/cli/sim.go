@@ -1,12 +1,9 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
-	"runtime/debug"
-	"runtime/metrics"
 	"runtime/pprof"
 	"time"
 
@@ -68,9 +65,7 @@ func simulate(cmd *cobra.Command, flags *scenarioFlags, options sim.Options) err
 		return err
 	}
 	options.History = history
-	if os.Getenv("GOGC")+os.Getenv("GOMEMLIMIT") == "" {
-		go paceCollector(cmd.Context())
-	}
+	go paceCollector(cmd.Context(), 200, 7e9)
 
 	result, err := sim.Run(cmd.Context(), s, options)
 	if err = errors.Join(err, finish()); err != nil {
@@ -106,16 +101,4 @@ func profileCPU(name string) (stop func(), _ error) {
 		pprof.StopCPUProfile()
 		file.Close()
 	}, nil
-}
-
-// paceCollector collects garbage seldom in a small run, and often enough to
-// keep a large one in 7 GB. The limit gives way to a run that needs more, which
-// would otherwise spend all its time collecting.
-func paceCollector(ctx context.Context) {
-	debug.SetGCPercent(200)
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for tick := time.Tick(100 * time.Millisecond); ctx.Err() == nil; <-tick {
-		metrics.Read(live)
-		debug.SetMemoryLimit(max(7e9, int64(live[0].Value.Uint64())*3/2))
-	}
 }

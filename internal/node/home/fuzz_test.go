@@ -15,8 +15,7 @@ func FuzzGenesis(f *testing.F) {
 	g := home.Genesis{Hall: hall.DefaultConfig(make([]hall.Member, 4), hall.Rules{}), CheckpointEvery: 1}
 	g.Seal, _, _ = seal.Deal(4, random)
 	for range 4 {
-		key := make(ed25519.PublicKey, ed25519.PublicKeySize)
-		random.Read(key)
+		key, _, _ := ed25519.GenerateKey(random)
 		g.Validators = append(g.Validators, home.Validator{Key: key})
 	}
 	file, _, err := g.Encode()

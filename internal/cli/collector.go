@@ -1,0 +1,30 @@
+package cli
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+// A validator at the peak holds half a gigabyte, and must stay within two.
+const (
+	nodeHeapGrowth = 400 // per cent
+	nodeMemory     = 1500 << 20
+)
+
+// paceCollector lets the heap grow by a percentage between collections, but not
+// past a limit in bytes. The limit gives way to a process that needs more, which
+// would otherwise spend all its time collecting. GOGC or GOMEMLIMIT overrides both.
+func paceCollector(ctx context.Context, growth int, limit int64) {
+	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+		return
+	}
+	debug.SetGCPercent(growth)
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for tick := time.Tick(100 * time.Millisecond); ctx.Err() == nil; <-tick {
+		metrics.Read(live)
+		debug.SetMemoryLimit(max(limit, int64(live[0].Value.Uint64())*3/2))
+	}
+}
