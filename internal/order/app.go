@@ -8,6 +8,7 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 )
 
@@ -115,6 +116,9 @@ func (a *app) onStep(rs cstypes.RoundState) {
 func (a *app) onVote(v *types.Vote) {
 	if a.roster.index[string(v.ValidatorAddress)] == a.cfg.Self {
 		a.signer.witness(v)
+	}
+	if v.Type == cmtproto.PrevoteType {
+		discardBitmap(a.consensus.Votes.Prevotes(v.Round))
 	}
 	a.gossip.onVote(v)
 }

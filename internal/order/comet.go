@@ -147,7 +147,9 @@ func (c *Comet) assemble() error {
 	c.events = types.NewEventBusWithBufferCapacity(1024) // Consensus insists on one. Nobody listens.
 	c.consensus.SetEventBus(c.events)
 	c.executor.SetEventBus(types.NopEventBus{})
-	setWriteAheadLog(c.consensus, &notebook{disk: c.disk, unread: notes, resumed: head, proposed: c.gossip.onProposed})
+	setWriteAheadLog(c.consensus, &notebook{
+		disk: c.disk, encoder: consensus.NewWALEncoder(c.disk), unread: notes, resumed: head, proposed: c.gossip.onProposed,
+	})
 	app.onStep(*c.consensus.GetRoundState())
 	return errors.Join(
 		listen(c.consensus, types.EventNewRoundStep, app.onStep),

@@ -8,15 +8,16 @@ import (
 	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/libs/events"
 	cmtlog "github.com/cometbft/cometbft/libs/log"
+	"github.com/cometbft/cometbft/types"
 )
 
 // CometBFT's consensus state machine runs unmodified, but with our own disk
 // and gossip (journal/ordering.md has the reasons). It exports the interfaces
-// for both and no way to plug them in, so this file reaches three of its
-// private fields. If an upgrade renames one, Open panics in every test.
+// for both and no way to plug them in, so this file reaches a few of its
+// private fields. If an upgrade renames one, every test panics.
 
-func private(cs *consensus.State, name string) reflect.Value {
-	field := reflect.ValueOf(cs).Elem().FieldByName(name)
+func private[T any](owner *T, name string) reflect.Value {
+	field := reflect.ValueOf(owner).Elem().FieldByName(name)
 	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem()
 }
 
@@ -43,6 +44,12 @@ func discardStatistics(cs *consensus.State, stop <-chan struct{}) {
 		}
 	}
 }
+
+// discardBitmap takes from a set of prevotes its picture of who has voted, which
+// only CometBFT's own gossip reads. Consensus would draw it as text after every
+// vote, for a debug line, at a cost that is cubic in the validators for a round.
+// The picture's methods accept nil. Call it on consensus's goroutine.
+func discardBitmap(prevotes *types.VoteSet) { private(prevotes, "votesBitArray").SetZero() }
 
 // A cometLogger keeps CometBFT quiet: most of what it calls an error is a
 // peer's doing. Its log is also the only place where it says why it stopped.

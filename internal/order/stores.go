@@ -94,6 +94,7 @@ func resume(cfg Config, r *roster, d *disk) (sm.State, *blockStore, error) {
 // which are therefore durable before anyone can hear of them.
 type notebook struct {
 	disk    *disk
+	encoder *consensus.WALEncoder // onto the disk
 	unread  []byte // what the disk held on the open height at the start
 	resumed int64  // the height of the newest block at the start
 	// proposed receives this node's own proposal, and then its parts.
@@ -109,7 +110,7 @@ func (n *notebook) write(message consensus.WALMessage, sync bool) error {
 	case types.EventDataRoundState, consensus.EndHeightMessage:
 		return nil // A replay ignores steps, and a block is its own marker.
 	}
-	if err := consensus.NewWALEncoder(n.disk).Encode(&consensus.TimedWALMessage{Msg: message}); err != nil {
+	if err := n.encoder.Encode(&consensus.TimedWALMessage{Msg: message}); err != nil {
 		return err
 	}
 	if sync {
