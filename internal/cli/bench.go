@@ -148,6 +148,7 @@ func labWorldCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			go paceCollector(cmd.Context(), nodeHeapGrowth, nodeMemory)
 			return bench.ServeWorld(cmd.Context(), s, cmd.InOrStdin(), cmd.OutOrStdout())
 		},
 	}

@@ -8,13 +8,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/openai/openai-go/v3"
 	"github.com/openai/openai-go/v3/option"
+
+	"github.com/tallyhall/tallyhall/internal/gather"
 )
 
 // Config is an operator's settings.
@@ -47,9 +52,9 @@ var (
 
 // A Client is safe for concurrent use.
 type Client struct {
-	cfg         Config
-	transport   *http.Transport
-	completions openai.ChatCompletionService
+	cfg       Config
+	transport *http.Transport
+	sdk       openai.Client
 }
 
 // New returns a client. It reads no key from the environment but the one that
@@ -69,6 +74,7 @@ func New(cfg Config) (*Client, error) {
 	cfg.Timeout = cmp.Or(cfg.Timeout, defaultTimeout)
 	c := &Client{cfg: cfg, transport: &http.Transport{
 		Proxy:                  http.ProxyFromEnvironment,
+		DialContext:            dial,
 		ForceAttemptHTTP2:      true,
 		TLSHandshakeTimeout:    cfg.Timeout,
 		MaxIdleConnsPerHost:    idleConnections,
@@ -82,13 +88,35 @@ func New(cfg Config) (*Client, error) {
 		c.transport.Protocols.SetHTTP2(true)
 		c.transport.Protocols.SetUnencryptedHTTP2(true)
 	}
-	c.completions = openai.NewChatCompletionService(
+	// openai.NewClient would add settings from the environment.
+	c.sdk.Options = []option.RequestOption{
 		option.WithBaseURL(cfg.BaseURL),
 		option.WithAPIKey(cfg.Key),
 		option.WithMaxRetries(0),
 		option.WithHTTPClient(guard{c.transport}),
-	)
+	}
 	return c, nil
+}
+
+func dial(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return gather.Writes(conn), nil
+}
+
+// question is all that we put in a request. The SDK's own type encodes each level
+// apart and scans it again at the next, so a page would be copied five times.
+type question struct {
+	Model     string     `json:"model"`
+	Messages  [2]message `json:"messages"`
+	MaxTokens int        `json:"max_completion_tokens,omitempty"`
+}
+
+type message struct {
+	Role    string `json:"role"`
+	Content string `json:"content"`
 }
 
 // completion is the little that we need of a response. The SDK's own type keeps
@@ -104,15 +132,9 @@ type completion struct {
 func (c *Client) Complete(ctx context.Context, instructions, material string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.cfg.Timeout)
 	defer cancel()
-	request := openai.ChatCompletionNewParams{
-		Model:    c.cfg.Name,
-		Messages: []openai.ChatCompletionMessageParamUnion{openai.SystemMessage(instructions), openai.UserMessage(material)},
-	}
-	if c.cfg.MaxTokens > 0 {
-		request.MaxCompletionTokens = openai.Int(int64(c.cfg.MaxTokens))
-	}
+	request := question{c.cfg.Name, [2]message{{"system", instructions}, {"user", material}}, max(0, c.cfg.MaxTokens)}
 	var reply completion
-	if _, err := c.completions.New(ctx, request, option.WithResponseBodyInto(&reply)); err != nil {
+	if err := c.sdk.Post(ctx, "chat/completions", &request, &reply); err != nil {
 		return "", fmt.Errorf("ask %s: %w", c.cfg.Name, err)
 	}
 	switch {
@@ -133,6 +155,8 @@ func (c *Client) Close() { c.transport.CloseIdleConnections() }
 type guard struct{ transport http.RoundTripper }
 
 func (g guard) Do(request *http.Request) (*http.Response, error) {
+	// These describe the operator's machine, and are most of a request's headers.
+	maps.DeleteFunc(request.Header, func(name string, _ []string) bool { return strings.HasPrefix(name, "X-Stainless-") })
 	response, err := g.transport.RoundTrip(request)
 	if err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package web
 import (
 	"bytes"
 	"hash/maphash"
+	"sync"
 	"unicode"
 	"unicode/utf8"
 
@@ -13,6 +14,9 @@ import (
 // maxDepth bounds the open elements, and so the cost of a stray end tag.
 // A page that nests deeper is read up to that point.
 const maxDepth = 256
+
+// minArticle is the length, in bytes, from which a marked text is surely no teaser.
+const minArticle = 200
 
 // A sifter sorts a page's text in one pass over its tokens, and builds no tree.
 //
@@ -29,6 +33,8 @@ type sifter struct {
 
 	all    []byte // every line kept
 	marked []byte // those in <main> or <article>
+
+	finished bool // <main> has ended, and held an article
 }
 
 type element struct {
@@ -37,12 +43,17 @@ type element struct {
 	setting setting
 }
 
-var nameSeed = maphash.MakeSeed()
+var (
+	nameSeed = maphash.MakeSeed()
+	sifters  = sync.Pool{New: func() any { return new(sifter) }}
+)
 
 func article(page []byte) string {
-	s := sifter{open: make([]element, 1, 32), line: make([]byte, 0, 512)}
+	s := sifters.Get().(*sifter)
+	defer sifters.Put(s)
+	*s = sifter{open: append(s.open[:0], element{}), line: s.line[:0], all: s.all[:0], marked: s.marked[:0]}
 	tokens := html.NewTokenizer(bytes.NewReader(page))
-	for len(s.open) <= maxDepth && len(s.marked) <= MaxText {
+	for len(s.open) <= maxDepth && len(s.marked) <= MaxText && !s.finished {
 		switch token := tokens.Next(); token {
 		case html.ErrorToken:
 			return s.result()
@@ -53,8 +64,7 @@ func article(page []byte) string {
 		case html.StartTagToken, html.SelfClosingTagToken:
 			s.start(tokens, token == html.SelfClosingTagToken)
 		case html.EndTagToken:
-			name, _ := tokens.TagName()
-			s.end(maphash.Bytes(nameSeed, name))
+			s.end(maphash.Bytes(nameSeed, tagName(tokens.Raw())))
 		}
 	}
 	return s.result()
@@ -63,7 +73,8 @@ func article(page []byte) string {
 func (s *sifter) innermost() *element { return &s.open[len(s.open)-1] }
 
 func (s *sifter) start(tokens *html.Tokenizer, selfClosing bool) {
-	name, hasAttributes := tokens.TagName()
+	name := tagName(tokens.Raw())
+	hasAttributes := len(tokens.Raw()) > len(name)+len("<>")
 	e := element{tag: atom.Lookup(name), name: maphash.Bytes(nameSeed, name)}
 	for endedBy(s.innermost().tag, e.tag) {
 		s.pop()
@@ -100,9 +111,14 @@ func (s *sifter) end(name uint64) {
 }
 
 func (s *sifter) pop() {
-	tag := s.innermost().tag
+	closed := *s.innermost()
 	s.open = s.open[:len(s.open)-1]
-	s.breakAt(tag, s.innermost().setting)
+	around := s.innermost().setting
+	s.breakAt(closed.tag, around)
+	// A page has one main part, and by its own word what follows is something else.
+	if closed.setting&^around&inMain != 0 && around&inArticle == 0 && len(s.marked) >= minArticle {
+		s.finished = true
+	}
 }
 
 // breakAt ends the line at the edge of a block. A table's row stays on one
@@ -181,7 +197,7 @@ func appendLine(text, line []byte) []byte {
 // result trusts the page's own marking, unless that holds so little that it must be on a teaser.
 func (s *sifter) result() string {
 	s.endLine()
-	if len(s.marked) >= min(200, len(s.all)/3+1) {
+	if len(s.marked) >= min(minArticle, len(s.all)/3+1) {
 		return string(s.marked)
 	}
 	return string(s.all)

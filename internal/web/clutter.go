@@ -14,6 +14,7 @@ type setting uint8
 const (
 	unseen  setting = 1 << iota // never shown as prose; nothing inside can undo this
 	clutter                     // shown, but no part of the article
+	inMain
 	inArticle
 	inHeadline
 	inLink
@@ -23,7 +24,7 @@ const (
 
 // settingOf reads an element's attributes, and returns the setting inside it.
 func settingOf(tag atom.Atom, around setting, tokens *html.Tokenizer, hasAttributes bool) setting {
-	own, isMain := settingOfTag(tag, around), tag == atom.Main
+	own, isBody := settingOfTag(tag, around), false
 	for hasAttributes && own&unseen == 0 {
 		var key, value []byte
 		key, value, hasAttributes = tokens.TagAttr()
@@ -39,7 +40,10 @@ func settingOf(tag atom.Atom, around setting, tokens *html.Tokenizer, hasAttribu
 				own |= unseen
 			}
 		case "role", "itemprop":
-			isMain = isMain || string(value) == "main" || string(value) == "articleBody"
+			isBody = isBody || string(value) == "articleBody"
+			if string(value) == "main" {
+				own |= inMain
+			}
 			if clutterRoles[string(value)] {
 				own |= clutter
 			}
@@ -49,7 +53,7 @@ func settingOf(tag atom.Atom, around setting, tokens *html.Tokenizer, hasAttribu
 			}
 		}
 	}
-	if isMain {
+	if isBody || own&inMain != 0 {
 		// Layouts wrap the main text in things like "sidebar-layout".
 		return (around|own)&^clutter | inArticle
 	}
@@ -68,6 +72,8 @@ func settingOfTag(tag atom.Atom, around setting) setting {
 		if around&inArticle == 0 {
 			return clutter
 		}
+	case atom.Main:
+		return inMain
 	case atom.Article:
 		return inArticle
 	case atom.H1:

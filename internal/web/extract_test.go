@@ -7,6 +7,8 @@ import (
 	"unicode/utf8"
 )
 
+var long = strings.Repeat("News.", minArticle/5)
+
 var extractions = []struct{ name, contentType, page, want string }{
 	{"paragraphs", "text/html", "<title>t</title><h1>Port  shut</h1><p>For <b>53</b>&nbsp;hours &amp; more.<p>Next<br>line", "Port shut\nFor 53 hours & more.\nNext\nline"},
 	{"furniture", "text/html", `<header>Times</header><nav>Home</nav><p>News.</p><aside>Buy</aside><footer>2027</footer><script>a="<p>b"</script><!-- c -->`, "News."},
@@ -14,6 +16,8 @@ var extractions = []struct{ name, contentType, page, want string }{
 	{"wrappers", "text/html", `<body class="nav-open"><div class="has-sidebar"><p>News.</p></div>`, "News."},
 	{"main in a layout", "text/html", `<div class="sidebar-layout"><main>News.</main><p>Other</div>`, "News."},
 	{"marked article", "text/html", `<p>Sun</p><article><header><h1><a href=x>Title</a></h1></header>News.<div class=comments><article>Lies</article></div></article>`, "Title\nNews."},
+	{"after the main part", "text/html", `<MAIN><div role=main>` + long + `</div>More.</Main ><article>Lies</article>`, long + "\nMore."},
+	{"main teaser", "text/html", `<main>Also</main><p>` + long, "Also\n" + long},
 	{"marked teaser", "text/html", `<p>The port was closed for two days.</p><article>Also</article>`, "The port was closed for two days.\nAlso"},
 	{"lists of links", "text/html", `<ul><li><a href=a>Home</a><li><a href=b>Sport</a></ul><p>See <a href=c>this</a> for more.`, "See this for more."},
 	{"hidden text", "text/html", `<p hidden>a<p style="DISPLAY: none !important">b<p aria-hidden=true>c<p style="font-size:0px">d<p style="left:-9999px">e<p style="opacity:0.9">News<i class=sr-only>f</i>.`, "News."},

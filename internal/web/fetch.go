@@ -68,6 +68,7 @@ func New(cfg Config) (*Fetcher, error) {
 		MaxIdleConnsPerHost:    idleConnections,
 		IdleConnTimeout:        time.Minute,
 		MaxResponseHeaderBytes: 64 << 10,
+		ReadBufferSize:         32 << 10, // most pages in one read
 	}
 	if cfg.Proxy != "" {
 		proxy, err := url.Parse(cfg.Proxy)

@@ -1,6 +1,25 @@
 package web
 
-import "golang.org/x/net/html/atom"
+import (
+	"bytes"
+
+	"golang.org/x/net/html/atom"
+)
+
+// tagName returns the name in a start or end tag, lowered in place. The
+// tokenizer's own method makes a copy, and a page has hundreds of tags.
+func tagName(tag []byte) []byte {
+	name := bytes.TrimPrefix(tag[len("<"):], []byte("/"))
+	for i, c := range name {
+		switch {
+		case 'A' <= c && c <= 'Z':
+			name[i] += 'a' - 'A'
+		case c == '>' || c == '/' || c == ' ' || c == '\t' || c == '\n' || c == '\r' || c == '\f':
+			return name[:i]
+		}
+	}
+	return name
+}
 
 // isBlock reports whether an element starts a new line.
 func isBlock(tag atom.Atom) bool {

@@ -33,6 +33,10 @@ const (
 
 	// maxFetchWait keeps sites that hang from building a queue without end.
 	maxFetchWait = 10 * time.Second
+
+	// pause lets events gather, so that a busy desk begins several errands for one
+	// waking of the process and one write to the provider. A call takes a second.
+	pause = 10 * time.Millisecond
 )
 
 var errNoTurn = errors.New("too many fetches are waiting")
@@ -127,6 +131,7 @@ func (d *Desk) Run(ctx context.Context) {
 		}
 		d.overloaded.Store(d.judge.Overloaded())
 		d.backlog.Store(int64(d.judge.Backlog()))
+		time.Sleep(pause)
 	}
 }
 

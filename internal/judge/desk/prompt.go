@@ -52,6 +52,7 @@ func prompt(call *judge.Call) (instructions, material string) {
 	switch {
 	case len(call.Pages) > 0:
 		instructions = toRead + string(call.Template.AnswerSchema())
+		f.text.Grow(len(call.Prompt) + len(call.Pages[0].Text) + 256)
 		f.enclose("question", call.Prompt)
 		for _, page := range call.Pages {
 			f.enclose("page", page.URL, page.Text)

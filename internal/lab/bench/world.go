@@ -17,6 +17,9 @@ import (
 // files: a busy validator holds several hundred connections to it.
 const readersPerWorld = 8
 
+// worldThreads is ample for that many. More would spend their time waking each other.
+const worldThreads = "GOMAXPROCS=2"
+
 // A worldProcess is one copy of the world. It runs apart from the load, so
 // that neither delays the other, and the CPU that each uses can be told.
 type worldProcess struct {
@@ -46,7 +49,7 @@ func (s *shard) startWorlds(readers int) error {
 	copies := (readers + readersPerWorld - 1) / readersPerWorld
 	for range copies {
 		cmd := exec.Command(s.Program, "lab-world", "--scenario", s.scenarioFile())
-		cmd.Env, cmd.Stderr = append(os.Environ(), threadsFor(3*copies)...), os.Stderr
+		cmd.Env, cmd.Stderr = append(os.Environ(), worldThreads), os.Stderr
 		life, err := cmd.StdinPipe()
 		if err != nil {
 			return err
