@@ -1,11 +1,9 @@
 package record
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"slices"
 )
 
 // MaxEntry bounds an encoded batch.
@@ -20,18 +18,17 @@ var (
 // Records are what a validator has to say. Each is harmless to repeat, so a
 // sender in doubt sends again.
 type Records struct {
-	Requests  []Request  `cbor:"1,keyasint,omitempty"`
-	Proposals []Proposal `cbor:"2,keyasint,omitempty"`
-	Commits   []Commit   `cbor:"3,keyasint,omitempty"`
-	Reveals   []Reveal   `cbor:"4,keyasint,omitempty"`
-	Unables   []Unable   `cbor:"5,keyasint,omitempty"`
-	Shares    []Share    `cbor:"6,keyasint,omitempty"`
-	Nonces    []Nonce    `cbor:"7,keyasint,omitempty"`
+	Requests  []Request
+	Proposals []Proposal
+	Commits   []Commit
+	Reveals   []Reveal
+	Unables   []Unable
+	Shares    []Share
+	Nonces    []Nonce
 }
 
 // A Share is a validator's part of the seal of one height.
 type Share struct {
-	_         struct{} `cbor:",toarray"`
 	Height    uint64
 	Signature []byte
 }
@@ -58,13 +55,13 @@ func (r *Records) Add(more Records) {
 
 // A Batch is one entry of the log.
 type Batch struct {
-	From   Validator `cbor:"8,keyasint"`
-	Height uint64    `cbor:"9,keyasint"` // the last block that the sender had applied
+	From   Validator
+	Height uint64 // the last block that the sender had applied
 
 	// Hello is set on the batch that carries a starting node's first nonce.
 	// From there on the hall ignores votes that the node signed at lower
 	// heights, so one that has forgotten them cannot contradict itself.
-	Hello bool `cbor:"10,keyasint,omitempty"`
+	Hello bool
 
 	Records
 }
@@ -75,9 +72,10 @@ type Verified struct{ *Batch }
 
 // Sign encodes the batch as an entry: a signature, then the bytes signed.
 func (b *Batch) Sign(network Network, key ed25519.PrivateKey) []byte {
-	body := Encode(b)
-	message := Hash("batch", network[:], body)
-	return append(ed25519.Sign(key, message[:]), body...)
+	entry := b.pack(make([]byte, ed25519.SignatureSize, 1<<10))
+	message := Hash("batch", network[:], entry[ed25519.SignatureSize:])
+	copy(entry, ed25519.Sign(key, message[:]))
+	return entry
 }
 
 // Peek decodes an entry without checking who signed it.
@@ -85,17 +83,9 @@ func Peek(entry []byte) (*Batch, error) {
 	if len(entry) <= ed25519.SignatureSize || len(entry) > MaxEntry {
 		return nil, fmt.Errorf("%w: %d bytes", ErrMalformed, len(entry))
 	}
-	b := new(Batch)
-	if err := Decode(entry[ed25519.SignatureSize:], b); err != nil {
-		return nil, fmt.Errorf("%w: %v", ErrMalformed, err)
-	}
-	// CBOR lets one byte of null stand for a whole record. These two rules make
-	// a sender pay in bytes for the work that it causes.
-	if slices.ContainsFunc(b.Requests, func(r Request) bool { return len(r.Signature) != ed25519.SignatureSize }) {
-		return nil, fmt.Errorf("%w: a request has no signature", ErrMalformed)
-	}
-	if !bytes.Equal(Encode(b), entry[ed25519.SignatureSize:]) {
-		return nil, fmt.Errorf("%w: it is not in the canonical encoding", ErrMalformed)
+	b := unpack(entry[ed25519.SignatureSize:])
+	if b == nil {
+		return nil, ErrMalformed
 	}
 	return b, nil
 }

@@ -9,15 +9,38 @@ import (
 	"testing"
 )
 
-// One byte of null would decode as a whole record, and cost every node the work of one.
-func TestABatchOfNullsIsMalformed(t *testing.T) {
-	const nulls = 500_000
-	for field := byte(1); field <= 7; field++ {
-		list := binary.BigEndian.AppendUint32([]byte{0xa3, field, 0x9a}, nulls)
-		body := slices.Concat(list, bytes.Repeat([]byte{0xf6}, nulls), []byte{8, 0, 9, 0})
-		message := Hash("batch", network[:], body)
-		if batch, err := Open(append(ed25519.Sign(signers[0], message[:]), body...), network, keys); !errors.Is(err, ErrMalformed) {
-			t.Errorf("field %d: got %d records", field, batch.Len())
+func openSigned(body []byte) (Verified, error) {
+	message := Hash("batch", network[:], body)
+	return Open(append(ed25519.Sign(signers[0], message[:]), body...), network, keys)
+}
+
+// If one byte could stand for a whole record, it would cost every node the work of one.
+func TestARecordCostsItsSenderMoreThanAByte(t *testing.T) {
+	const records = 500_000
+	for flag := byte(hasRequests); flag <= hasNonces; flag <<= 1 {
+		for _, filler := range []byte{0, 1, 0xf6} {
+			body := slices.Concat(binary.AppendUvarint([]byte{0, 0, flag}, records), bytes.Repeat([]byte{filler}, records))
+			if batch, err := openSigned(body); !errors.Is(err, ErrMalformed) {
+				t.Errorf("list %#x: got %d records", flag, batch.Len())
+			}
+		}
+	}
+}
+
+func TestMalformedBatches(t *testing.T) {
+	oneReveal := slices.Concat([]byte{0, 0, hasReveals, 1, 2}, make([]byte, len(Salt{})))
+	unsigned := &Batch{Records: Records{Requests: []Request{{Body: make([]byte, 100)}}}}
+	for name, body := range map[string][]byte{
+		"a sender beyond all":          {0x80, 0x80, 0x04, 0, 0},
+		"bytes after the end":          {0, 0, 0, 0},
+		"a number that never ends":     bytes.Repeat([]byte{0xff}, 20),
+		"an exception past the list":   slices.Concat(oneReveal, []byte{2, byte(Differs), 0, 0}),
+		"two exceptions for one":       slices.Concat(oneReveal, []byte{1, byte(Differs), 0, 1, byte(Moved), 0, 0}),
+		"a request with no signature":  unsigned.pack(nil),
+		"a list longer than the world": binary.AppendUvarint([]byte{0, 0, hasCommits}, 1<<63),
+	} {
+		if _, err := openSigned(body); !errors.Is(err, ErrMalformed) {
+			t.Errorf("%s: got %v", name, err)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"errors"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -119,10 +120,10 @@ func TestACommitmentBindsVoterBallotProposalAndVote(t *testing.T) {
 
 // FuzzOpen plays a validator that signs whatever bytes it likes.
 func FuzzOpen(f *testing.F) {
-	f.Add(Encode(fullBatch()))
-	f.Add(Encode(&Batch{}))
-	f.Add([]byte{0xf6})                                     // null
-	f.Add([]byte{0xa1, 0x01, 0x9a, 0x7f, 0xff, 0xff, 0xff}) // two billion requests, it says
+	f.Add(fullBatch().pack(nil))
+	f.Add(usualBatch().pack(nil))
+	f.Add(new(Batch).pack(nil))
+	f.Add([]byte{1, 0, hasRequests, 0xff, 0xff, 0xff, 0xff, 0x07}) // two billion requests, it says
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if _, err := Open(body, network, keys); err == nil {
 			t.Fatal("bytes that nobody signed opened")
@@ -141,7 +142,9 @@ func FuzzOpen(f *testing.F) {
 		for _, r := range batch.Requests {
 			_, _, _ = r.Check(), r.Kind.String(), r.SignedBy(network, keys[0])
 		}
-		reencodes(t, batch.Batch)
+		if again := unpack(batch.pack(nil)); !reflect.DeepEqual(again, batch.Batch) {
+			t.Fatalf("%+v came back as %+v", batch.Batch, again)
+		}
 	})
 }
 
