@@ -27,10 +27,12 @@ func must[T any](value T, err error) T {
 	return value
 }
 
+const params = `{"place": "th-12", "cover": 1000,
+	"sites": ["http://a.example", "http://b.example", "http://c.example"], "tiers": [{"minutes": 60, "payout": 100}]}`
+
 // leading returns a desk that has been told to lead one question, and what it sends.
 func leading(web Web, m Model) (*Desk, chan record.Records) {
-	terms := must(must(contract.Parse(examples.Source("flight_delay"))).Bind([]byte(`{"place": "th-12", "cover": 1000,
-		"sites": ["http://a.example", "http://b.example", "http://c.example"], "tiers": [{"minutes": 60, "payout": 100}]}`)))
+	terms := must(must(contract.Parse(examples.Source("flight_delay"))).Bind([]byte(params)))
 	sent := make(chan record.Records, 16)
 	d := New(judge.Config{Rules: must(hall.RulesNamed(hall.DefaultRules)), Slots: 16}, web, m, func(r record.Records) { sent <- r })
 	d.Assign(1, []hall.Duty{{Kind: hall.Lead, Matter: &hall.Matter{Ballot: 7, Case: must(terms.Ask([]byte(`{}`)))}}})
