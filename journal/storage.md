@@ -34,3 +34,7 @@ node; after that even a read fails, because "not found" would be a guess.
 **Not done.** The checkpoint is encoded between two blocks, at all nodes at once, so every open question waits for it;
 with votes it will be several times the size above. The log is never pruned and checkpoints are never sent to peers: a
 node with an empty disk replays from block 1, and disks grow with history. The sealed digests are there for that.
+
+**A power loss at the wrong instant.** The store's power-loss test failed in 2 runs of 60. Pebble makes a manifest and the
+marker that names it before it syncs their directory, so a crash could keep the marker alone. `pebblefs` now syncs in
+between, for the log as well.

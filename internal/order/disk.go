@@ -12,6 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyhall/tallyhall/internal/pebblefs"
 )
 
 // Keys start with one of these. Blocks sort first and arrive in order, so
@@ -45,7 +47,7 @@ type disk struct {
 
 func openDisk(cfg Config, fs vfs.FS) (*disk, error) {
 	d := &disk{fuse: newFuse(cfg.Dir, cfg.Logger)}
-	options := d.guard(&pebble.Options{FS: fs, MemTableSize: 16 << 20, CacheSize: 4 << 20})
+	options := d.guard(&pebble.Options{FS: pebblefs.MarkersLast(fs), MemTableSize: 16 << 20, CacheSize: 4 << 20})
 	err := d.attempt(func() (err error) {
 		d.db, err = pebble.Open(filepath.Join(cfg.Dir, "blocks"), options)
 		return err

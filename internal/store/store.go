@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallyhall/tallyhall/internal/pebblefs"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -53,7 +54,7 @@ func Open(fs vfs.FS, dir string) (*Store, error) {
 	s := &Store{fs: fs, dir: dir}
 	s.fate, s.fail = context.WithCancelCause(context.Background())
 	options := &pebble.Options{
-		FS: fs, DisableWAL: true, FormatMajorVersion: pebble.FormatNewest, Logger: quiet{},
+		FS: pebblefs.MarkersLast(fs), DisableWAL: true, FormatMajorVersion: pebble.FormatNewest, Logger: quiet{},
 		MemTableSize: 16 << 20, CacheSize: 64 << 20,
 		EventListener: &pebble.EventListener{
 			// Pebble would retry these forever.
