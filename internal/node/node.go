@@ -69,11 +69,14 @@ func Run(ctx context.Context, h *home.Home, hooks Hooks) error {
 		return err
 	}
 	defer lock.Close()
-	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: h.Settings.LogLevel}))
+	logger := h.Settings.Logger(os.Stderr)
 	for {
 		n := &node{home: h, hooks: hooks, logger: logger, checkpoints: make(chan *replica.Checkpoint, 1)}
-		if err := n.live(ctx); err != nil || n.fetched == nil {
+		if err := n.live(ctx); err != nil {
+			logger.Error("failed", "error", err)
 			return err
+		} else if n.fetched == nil {
+			return nil
 		}
 	}
 }
@@ -99,13 +102,14 @@ func (n *node) live(ctx context.Context) (err error) {
 	if n.replica, err = replica.Open(h.Network, h.Genesis, h.Settings.Self, n.store); err != nil {
 		return err
 	}
+	n.metrics = newMetrics(n)
 	log, err := order.Open(n.logConfig())
 	if err != nil {
 		return fmt.Errorf("open the log: %w", err)
 	}
 	defer func() { err = cmp.Or(err, log.Close()) }()
 
-	n.log, n.metrics = log, newMetrics(n)
+	n.log = log
 	n.donor.Store(snapshot.NewDonor(n.store, log.Anchor))
 	n.outbox = outbox.New(outbox.Config{
 		Network: h.Network, Self: h.Settings.Self, Key: h.Keys.Signing, Validators: len(h.Genesis.Validators),
@@ -129,7 +133,7 @@ func (n *node) logConfig() order.Config {
 		Dir: h.LogDir(), Network: h.Network.String(), Genesis: h.Genesis.Time, Pace: h.Genesis.Pace,
 		Self: int(h.Settings.Self), Key: h.Keys.Signing, Peers: h.Settings.Peers,
 		Listen: cmp.Or(h.Settings.Listen, h.Genesis.Validators[h.Settings.Self].Addr),
-		Logger: n.logger, Check: n.replica.Check, Serve: n.donate,
+		Logger: n.logger, Check: n.replica.Check, Serve: n.donate, Watch: n.metrics,
 	}
 	for i, v := range h.Genesis.Validators {
 		cfg.Members = append(cfg.Members, order.Member{Key: v.Key, Addr: cmp.Or(h.Settings.Routes[record.Validator(i)], v.Addr)})
@@ -142,7 +146,7 @@ func (n *node) logConfig() order.Config {
 
 func (n *node) run(parent context.Context) error {
 	settings := n.home.Settings
-	n.logger.Info("starting", "validator", settings.Self, "network", n.home.Network, "api", settings.API,
+	n.logger.Info("starting", "network", n.home.Network.String(), "api", settings.API,
 		"checkpoint", n.replica.Now().Height, "log", n.log.Head())
 	if n.hooks.Start != nil {
 		n.hooks.Start(Voice{Say: n.outbox.Say, Append: n.log.Append})

@@ -82,7 +82,9 @@ func (a *app) namesItsProposer(req *abci.RequestProcessProposal) bool {
 }
 
 func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
-	a.recent.add(a.roster.block(req.Height, req.Time, req.ProposerAddress, req.Txs))
+	block := a.roster.block(req.Height, req.Time, req.ProposerAddress, req.Txs)
+	a.recent.add(block)
+	a.cfg.Watch.Decided(block, time.Since(a.progress.get().heightSince))
 	a.pool.onBlock(req.Height, req.Txs)
 	if err := a.clearance.onBlock(req.Height, req.Txs); err != nil {
 		a.fail(err)
@@ -100,6 +102,9 @@ func (a *app) onStep(rs cstypes.RoundState) {
 		case <-a.work: // That was for the last height.
 		default:
 		}
+	}
+	if was := a.progress.get(); rs.Height == was.height && rs.Round > was.round {
+		a.cfg.Watch.RoundFailed()
 	}
 	// Gossip must be ready for a position before peers are told of it.
 	a.gossip.onStep(&rs)

@@ -109,12 +109,14 @@ func BenchmarkDebugLine(b *testing.B) {
 
 // BenchmarkDisk writes heights of 1 MB as consensus does: the block twice, and two syncs.
 func BenchmarkDisk(b *testing.B) {
-	d, err := openDisk(Config{Dir: b.TempDir(), Logger: diskConfig.Logger}, vfs.Default)
+	cfg := diskConfig
+	cfg.Dir = b.TempDir()
+	d, err := openDisk(cfg, vfs.Default)
 	if err != nil {
 		b.Fatal(err)
 	}
 	defer d.close()
-	block, firstCPU := make([]byte, 1<<20), cpuTime()
+	block, firstCPU, firstWritten := make([]byte, 1<<20), cpuTime(), bytesWritten()
 	rand.Read(block)
 	var heights []time.Duration
 	for b.Loop() {
@@ -129,12 +131,17 @@ func BenchmarkDisk(b *testing.B) {
 		time.Sleep(10 * time.Millisecond)
 	}
 	slices.Sort(heights)
-	total := d.db.Metrics().Total()
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(heights[b.N/2].Seconds()*1e3, "p50-ms")
 	b.ReportMetric(heights[b.N*99/100].Seconds()*1e3, "p99-ms")
 	b.ReportMetric((cpuTime()-firstCPU).Seconds()*1e3/float64(b.N), "cpu-ms/height")
-	b.ReportMetric(total.WriteAmp()*float64(total.TableBytesIn)/float64(b.N*len(block)), "written/byte")
+	b.ReportMetric(float64(bytesWritten()-firstWritten)/float64(b.N*len(block)), "written/byte")
+}
+
+func bytesWritten() int64 {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return int64(usage.Oublock) * 512
 }
 
 func cpuTime() time.Duration {

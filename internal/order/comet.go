@@ -108,6 +108,7 @@ func (cfg *Config) complete() error {
 	cfg.Peers = cmp.Or(cfg.Peers, 6)
 	cfg.Pace = cmp.Or(cfg.Pace, 100*time.Millisecond)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	cfg.Watch = cmp.Or[Watcher](cfg.Watch, unwatched{})
 	if cfg.Clock == nil {
 		cfg.Clock = time.Now
 	}

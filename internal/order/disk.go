@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -34,9 +36,10 @@ const (
 // have durably locked on it, so it is decided again just the same.
 type disk struct {
 	*fuse
-	open sync.RWMutex // held for reading while db is in use
-	db   *pebble.DB   // nil once closed
-	base atomic.Int64 // blocks below this height are gone
+	watch Watcher
+	open  sync.RWMutex // held for reading while db is in use
+	db    *pebble.DB   // nil once closed
+	base  atomic.Int64 // blocks below this height are gone
 
 	mu     sync.Mutex
 	head   int64
@@ -46,8 +49,8 @@ type disk struct {
 }
 
 func openDisk(cfg Config, fs vfs.FS) (*disk, error) {
-	d := &disk{fuse: newFuse(cfg.Dir, cfg.Logger)}
-	options := d.guard(&pebble.Options{FS: pebblefs.MarkersLast(fs), MemTableSize: 16 << 20, CacheSize: 4 << 20})
+	d := &disk{fuse: newFuse(cfg.Dir, cfg.Logger), watch: cfg.Watch}
+	options := d.guard(diskOptions(fs))
 	err := d.attempt(func() (err error) {
 		d.db, err = pebble.Open(filepath.Join(cfg.Dir, "blocks"), options)
 		return err
@@ -65,6 +68,23 @@ func openDisk(cfg Config, fs vfs.FS) (*disk, error) {
 	d.head = head
 	d.base.Store(max(base, 1))
 	return d, nil
+}
+
+// diskOptions suit large values that are written once and never changed. They
+// go uncompressed into files of their own, which no compaction reads again.
+func diskOptions(fs vfs.FS) *pebble.Options {
+	options := &pebble.Options{
+		FS: pebblefs.MarkersLast(fs), FormatMajorVersion: pebble.FormatValueSeparation, CacheSize: 4 << 20,
+		// Every node writes the same bytes, and with one size all would flush at once.
+		MemTableSize:                16<<20 + rand.Uint64N(8<<20),
+		MemTableStopWritesThreshold: 4, // so that consensus outlasts a slow flush
+	}
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		// Pruning frees whole files, so none is ever worth rewriting.
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 1 << 10, MaxBlobReferenceDepth: 100, TargetGarbageRatio: 1}
+	}
+	return options
 }
 
 func key(prefix byte, numbers ...int64) []byte {
@@ -98,12 +118,14 @@ func (d *disk) write(durability *pebble.WriteOptions, fill func(*pebble.Batch) e
 	if d.db == nil {
 		return ErrClosed
 	}
-	batch := d.db.NewBatch()
+	batch := d.db.NewBatch(pebble.WithMaxRetainedSizeBytes(2 * MaxBlockBytes)) // so that the next reuses its buffer
 	if err := fill(batch); err != nil {
 		return errors.Join(err, batch.Close())
 	}
 	return d.attempt(func() error { return errors.Join(batch.Commit(durability), batch.Close()) })
 }
+
+func (d *disk) timed(began time.Time, synced bool) { d.watch.Wrote(time.Since(began), synced) }
 
 func (d *disk) get(k []byte) ([]byte, error) {
 	d.open.RLock()
@@ -141,6 +163,7 @@ func (d *disk) block(height int64) ([]byte, error) {
 func (d *disk) appendBlock(decided []byte) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	defer d.timed(time.Now(), false)
 	err := d.write(pebble.NoSync, func(batch *pebble.Batch) error {
 		err := batch.Set(key(blockPrefix, d.head+1), decided, nil)
 		for chunk := range d.chunks {
@@ -201,6 +224,7 @@ func (d *disk) lastSigned() ([]byte, error) {
 func (d *disk) sync() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	defer d.timed(time.Now(), true)
 	err := d.write(pebble.Sync, func(batch *pebble.Batch) error {
 		err := batch.Set(key(notesPrefix, d.head+1, d.chunks+1), d.notes.Bytes(), nil)
 		if d.signed != nil {

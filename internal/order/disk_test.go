@@ -1,6 +1,7 @@
 package order
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -15,7 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-var diskConfig = Config{Dir: "log", Logger: slog.New(slog.DiscardHandler)}
+var diskConfig = Config{Dir: "log", Logger: slog.New(slog.DiscardHandler), Watch: unwatched{}}
 
 const joinedAt = 20
 
@@ -30,7 +31,7 @@ func live(fs vfs.FS, promise func(signed int64)) error {
 			return err
 		}
 		promise(height)
-		err = d.appendBlock([]byte{byte(height)})
+		err = d.appendBlock(bytes.Repeat([]byte{byte(height)}, 1<<(2*height))) // some in tables, some apart
 		switch height {
 		case 2, 5:
 			err = errors.Join(err, d.attempt(d.db.Flush))
@@ -107,6 +108,30 @@ func TestPowerLossAtEachWriteKeepsWhatWasPromised(t *testing.T) {
 		if err := checkRemains(c.disk, c.promised); err != nil {
 			t.Fatalf("crash %d: %v", i, err)
 		}
+	}
+}
+
+// Large blocks are kept outside Pebble's tables, and pruning must reach them there.
+func TestPruningFreesTheDisk(t *testing.T) {
+	t.Parallel()
+	d, err := openDisk(diskConfig, vfs.NewMem())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer d.close()
+	const blocks, size = 100, 64 << 10
+	for height := 1; height <= blocks; height++ {
+		if err = errors.Join(err, d.appendBlock(bytes.Repeat([]byte{byte(height)}, size))); height%10 == 0 {
+			err = errors.Join(err, d.db.Flush())
+		}
+	}
+	err = errors.Join(err, d.prune(blocks-9), d.db.Compact(t.Context(), key(blockPrefix), key(blockPrefix+1), false))
+	last, failed := d.block(blocks)
+	if err = errors.Join(err, failed); err != nil || !bytes.Equal(last, bytes.Repeat([]byte{blocks}, size)) {
+		t.Fatalf("the last block has %d bytes: %v", len(last), err)
+	}
+	if kept := d.db.Metrics().BlobFiles.LiveSize; kept < 10*size || kept > 20*size {
+		t.Errorf("%d bytes are kept for ten blocks of %d", kept, size)
 	}
 }
 

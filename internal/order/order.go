@@ -74,6 +74,22 @@ type Member struct {
 	Addr string // host:port at which its peers reach it
 }
 
+// A Watcher hears what it takes to explain slow blocks. Consensus waits for it.
+type Watcher interface {
+	// Wrote reports a write that consensus waited for.
+	Wrote(took time.Duration, synced bool)
+	// RoundFailed reports that this node left a round with no block.
+	RoundFailed()
+	// Decided reports a block, and how long it came after the last.
+	Decided(b Block, after time.Duration)
+}
+
+type unwatched struct{}
+
+func (unwatched) Wrote(time.Duration, bool)    {}
+func (unwatched) RoundFailed()                 {}
+func (unwatched) Decided(Block, time.Duration) {}
+
 // Config describes one validator's part in the log. Network, Genesis, Pace
 // and the members' keys must be the same on every validator. Choose Network and
 // Genesis after the members: they shuffle the proposers and the peer graph.
@@ -107,6 +123,9 @@ type Config struct {
 	// Serve, if set, handles a link that a member opened with [Comet.Call]. It
 	// must return once the link is closed.
 	Serve func(*mesh.Link)
+
+	// Watch, if set, is told how the log is faring.
+	Watch Watcher
 
 	// Clock, if set, stamps this validator's votes in place of time.Now.
 	Clock func() time.Time

@@ -13,6 +13,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -55,7 +56,9 @@ func Open(fs vfs.FS, dir string) (*Store, error) {
 	s.fate, s.fail = context.WithCancelCause(context.Background())
 	options := &pebble.Options{
 		FS: pebblefs.MarkersLast(fs), DisableWAL: true, FormatMajorVersion: pebble.FormatNewest, Logger: quiet{},
-		MemTableSize: 16 << 20, CacheSize: 64 << 20,
+		CacheSize: 64 << 20,
+		// Every node writes the same bytes, and with one size all would flush at once.
+		MemTableSize: 16<<20 + rand.Uint64N(8<<20),
 		EventListener: &pebble.EventListener{
 			// Pebble would retry these forever.
 			BackgroundError: func(err error) { s.failed(err) },
@@ -64,6 +67,13 @@ func Open(fs vfs.FS, dir string) (*Store, error) {
 	}
 	// Nearly every lookup by id is for a new question, and should touch no table.
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// No file spans two tables, or merging the ids would rewrite the records beside them.
+	options.Experimental.SpanPolicyFunc = func(key []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+		if len(key) > 0 {
+			end = []byte{key[0] + 1}
+		}
+		return pebble.SpanPolicy{}, end, nil
+	}
 	var err error
 	if s.db, err = pebble.Open(fs.PathJoin(dir, "results"), options); err != nil {
 		return nil, s.failed(err)
