@@ -13,6 +13,8 @@ false reports that a stub model would believe, so a leak fails a test.
 It cannot see text hidden by a stylesheet, runs no scripts, knows English timestamps only, and keeps comments that nothing
 marks as such. It has not been scored on a corpus of real sites. The quorum of sources is the defence, not the extractor.
 
+Later savings are in [desk-cpu.md](desk-cpu.md).
+
 **Prompts.** Texts from outside go in tags that end in a key drawn for each call. Escaping would also stop a break-out, but a
 model would then quote words that are not on the page, and we keep only quotes that are. A reply with two different answers
 is malformed, since one may be an echo of the page.
