@@ -177,4 +177,18 @@ func TestAttackFramingHonestValidators(t *testing.T) {
 	if n := c.count(func(q *hall.Question) bool { return q.Status == hall.Final && string(q.Outcome().Answer) != hours(60) }); n > 0 {
 		t.Errorf("%d wrong answers became final", n)
 	}
+	if n := c.count(func(q *hall.Question) bool { return !paid(q) && c.honestDissents(q) < 3 }); n > 0 {
+		t.Errorf("%d claims were lost without three honest slips", n)
+	}
+}
+
+// honestDissents counts the honest seats that opposed a right answer in a question's last ballot.
+func (c *crowd) honestDissents(q *hall.Question) (n int) {
+	r := lastRound(q)
+	for _, seat := range r.Ballots[len(r.Ballots)-1].Seats {
+		if seat.Vote.Dissents() && !c.lies(seat.Validator) && string(r.Proposal.Answer) == hours(60) {
+			n++
+		}
+	}
+	return n
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -47,8 +48,13 @@ func TestAttackResubmittingUntilTheCommitteeIsFriendly(t *testing.T) {
 
 	c := play("ladder", "1e-9", (*crowd).friendlyCommittee)
 	c.expectPaid(0)
-	if n := c.count(func(q *hall.Question) bool { return !q.Rounds[0].Accepted.IsZero() }); n != len(c.questions) {
-		t.Errorf("only %d of %d false claims got as far as an audit", n, len(c.questions))
+	caught := func(q *hall.Question) bool {
+		r := q.Rounds[0]
+		return len(r.Ballots) == 2 && r.Proposal.Award > 0 && r.Ballots[1].Kind == hall.AuditBallot &&
+			(r.Ballots[1].Verdict == ballot.Fell || r.Ballots[1].Verdict == ballot.Split)
+	}
+	if n := c.count(caught); n != 500 {
+		t.Errorf("only %d of 500 false claims were accepted, and then stopped by their audit", n)
 	}
 	if c = play("ladder", "0.01", (*crowd).friendlyCommittee); 100*c.count(paid) > len(c.questions) {
 		t.Errorf("at a risk of 0.01, %d of %d were paid", c.count(paid), len(c.questions))

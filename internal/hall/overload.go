@@ -1,6 +1,8 @@
 package hall
 
 import (
+	"time"
+
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -40,8 +42,11 @@ func (h *Hall) queued(b *Ballot) bool {
 // noteReading learns how long a leader took. A reading that may have queued
 // stretches deadlines, but says nothing of how fast the models are.
 func (h *Hall) noteReading(b *Ballot) {
-	q := b.question
-	took := h.At.Clock - b.round.Reading - h.quiet(q)
+	q, r := b.question, b.round
+	if r.Reading < r.Began.Clock && h.At.Clock-r.Began.Clock <= h.timeToReveal() {
+		return // it had its answer ready when it took over, so this is the deadline's own echo
+	}
+	took := h.At.Clock - r.Reading - h.quiet(q)
 	h.Pace.observe(&q.docket.template.Reading, took)
 	for i := range b.Seats {
 		if b.Seats[i].Trouble != 0 {
@@ -53,6 +58,28 @@ func (h *Hall) noteReading(b *Ballot) {
 	}
 }
 
+// hasten brings deadlines forward once half of a ballot's latest call has
+// committed. They may have been stretched for a load that these seats do not
+// show, and silent liars would use every second of them.
+func (h *Hall) hasten(b *Ballot) {
+	called, committed := b.Seats[b.Newest:], 0
+	for i := range called {
+		if called[i].Committed > 0 {
+			committed++
+		}
+	}
+	if 2*committed < len(called) {
+		return
+	}
+	usual := 4*max(b.question.docket.template.Unhurried.Typical, time.Second) + h.quiet(b.question)
+	for i := range b.Seats {
+		seat := &b.Seats[i]
+		if due := seat.Since + max(usual, 2*(h.At.Clock-seat.Since)); seat.Committed == 0 && seat.Trouble == 0 && due < seat.Due {
+			seat.Due, b.Hastened = due, true
+		}
+	}
+}
+
 // lifetime is how long a question's ballots may take in all. Rounds and
 // deadlines bound that too, but they multiply, and both stretch under load.
 func (h *Hall) lifetime(q *Question) Clock {
@@ -61,13 +88,19 @@ func (h *Hall) lifetime(q *Question) Clock {
 	return judging + h.cfg.AppealWindow*Clock(h.cfg.MaxAppeals)
 }
 
-// outlived ends a ballot's question if its lifetime is over. Liars alone cannot
-// bring that about: it takes a network that was swamped along the way.
+// outlived ends a ballot's question if its lifetime is over. Mere delay, which liars
+// can cause, is not enough: the network was swamped, or validators were divided.
 func (h *Hall) outlived(b *Ballot) bool {
 	q := b.question
-	if h.Swamped < q.Asked.Clock || h.At.Clock < q.Asked.Clock+h.lifetime(q) {
+	switch age := h.At.Clock - q.Asked.Clock; {
+	case !h.cfg.Rules.Climb || age < 3*h.cfg.OutageLimit || age < h.lifetime(q):
+		return false
+	case h.Swamped >= q.Asked.Clock:
+		h.giveUp(q, record.Busy.String())
+	case q.splits() > 0:
+		h.giveUp(q, "validators are split on the answer")
+	default:
 		return false
 	}
-	h.giveUp(q, record.Busy.String())
 	return true
 }

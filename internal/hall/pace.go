@@ -27,7 +27,8 @@ type pace struct {
 	// stretches deadlines, and only the others call wider ballots.
 	Dissents, Withheld, Late rate
 
-	Latest int64 // the latest block time seen, in Unix milliseconds
+	Clocks [128]Clock // at the latest heights, by their remainders
+	Latest int64      // the latest block time seen, in Unix milliseconds
 
 	sampled []*gauge
 }
@@ -116,9 +117,9 @@ func (h *Hall) tick(block Block) (elapsed Clock) {
 		// An idle log slows to about a block a second, and that is no halt.
 		most := min(max(2*h.Pace.Tick, 1250*time.Millisecond), 5*time.Second)
 		elapsed = time.Duration(min(unix-h.Pace.Latest, most.Milliseconds())) * time.Millisecond
-		if elapsed <= time.Millisecond {
+		if elapsed == time.Millisecond {
 			// Block time never goes back. When clocks that ran ahead are put right,
-			// it creeps until they catch up, and the blocks must keep time instead.
+			// it creeps by a millisecond until they catch up, and blocks keep time instead.
 			elapsed = h.Pace.Beat
 		}
 		h.Pace.Beat += (min(elapsed, 2*h.Pace.Beat) - h.Pace.Beat) / 8
@@ -128,6 +129,7 @@ func (h *Hall) tick(block Block) (elapsed Clock) {
 	h.Pace.Latest = unix
 	h.Pace.Tick += (elapsed - h.Pace.Tick) / 8
 	h.At = Moment{Height: block.Height, Clock: h.At.Clock + elapsed, Unix: unix}
+	h.Pace.Clocks[block.Height%uint64(len(h.Pace.Clocks))] = h.At.Clock
 	return elapsed
 }
 

@@ -36,6 +36,7 @@ func (h *Hall) steer(b *Ballot) {
 		h.steerPlain(b)
 		return
 	}
+	h.hasten(b)
 	tally := h.count(b)
 	everyone := len(b.Seats) == b.Ladder.Top().Seats
 	switch {
@@ -178,9 +179,9 @@ func (h *Hall) expire(b *Ballot) {
 	case h.outage(b):
 		h.waitOut(b)
 		return
-	case !b.Extended && (b.beyondLiars(stuck) || h.Pace.strained()):
+	case !b.Extended && (b.beyondLiars(stuck) || h.Pace.strained() && !b.Hastened):
 		b.Extended = true
-		h.extend(b, h.timeToCatchUp(b.question))
+		h.extend(b, min(h.timeToCatchUp(b.question), h.At.Clock-b.Called.Clock))
 		return
 	}
 	b.Stalled = 0
