@@ -90,7 +90,7 @@ func (d *diagnosis) count(s story) {
 	switch {
 	case mark == traffic.Wrong:
 		keep(&d.wrong, "wrong "+s.Kind)
-	case mark == traffic.Inconclusive && s.Ambiguous: // as it should be
+	case mark == traffic.Inconclusive && s.Ambiguous && s.record.Status.Ended(): // as it should be
 		d.troubles[s.label()+": "+trouble]++
 	case mark == traffic.Inconclusive:
 		keep(&d.undetermined, trouble)

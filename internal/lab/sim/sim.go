@@ -8,6 +8,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -33,6 +34,7 @@ type Options struct {
 	Rules    hall.Rules
 	LogDelay time.Duration  // a record takes 0.5 to 1.5 times this to reach the log
 	History  *check.History // may be nil
+	Cores    int            // 0 for all; with 1, everything runs on the caller's goroutine
 
 	// Explain, if set, is told where the time went, and the stories of the
 	// Slowest questions of each kind of trouble.
@@ -84,7 +86,8 @@ type simulation struct {
 	clients    *clients
 	scorer     *scorer
 	explain    io.Writer
-	parsed     []answers // one for each goroutine
+	parsed     []answers        // one for each goroutine
+	tap        func(hall.Block) // if set, sees each block before the hall does
 }
 
 // Run plays a scenario out, checks the promises, and reports.
@@ -110,7 +113,7 @@ func newSimulation(s *scenario.Scenario, o Options) (*simulation, error) {
 	for v := range sim.cast {
 		sim.validators = append(sim.validators, newValidator(sim.stage, v))
 	}
-	for range runtime.GOMAXPROCS(0) {
+	for range cmp.Or(o.Cores, runtime.GOMAXPROCS(0)) {
 		sim.parsed = append(sim.parsed, answers{})
 	}
 	config, err := sim.found()
@@ -156,6 +159,9 @@ func (sim *simulation) order(turn int) *bulletin {
 	if !ok {
 		return nil
 	}
+	if sim.tap != nil {
+		sim.tap(block)
+	}
 	effects := sim.hall.Apply(block)
 	if effects.NeedsSeal {
 		sim.log.awaitSeal()
@@ -183,13 +189,15 @@ type job func(answers)
 func (sim *simulation) parallel(jobs []job) {
 	var started atomic.Int64
 	var workers sync.WaitGroup
-	for _, parsed := range sim.parsed {
-		workers.Go(func() {
-			for i := started.Add(1); i <= int64(len(jobs)); i = started.Add(1) {
-				jobs[i-1](parsed)
-			}
-		})
+	work := func(parsed answers) {
+		for i := started.Add(1); i <= int64(len(jobs)); i = started.Add(1) {
+			jobs[i-1](parsed)
+		}
 	}
+	for _, parsed := range sim.parsed[1:] {
+		workers.Go(func() { work(parsed) })
+	}
+	work(sim.parsed[0])
 	workers.Wait()
 }
 

@@ -1,0 +1,112 @@
+// Package swarm looks for the scenario that nobody thought of. It draws whole
+// scenarios from numbers, runs each in the simulator, and holds it to what is
+// promised in every world: no violation, no panic, and no more cheaters paid
+// than the network's published risk allows.
+//
+// The other limits of a scenario are not promised in every world, and a run
+// that misses them is only counted.
+package swarm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/lab/report"
+	"github.com/tallyhall/tallyhall/internal/lab/scenario"
+	"github.com/tallyhall/tallyhall/internal/lab/sim"
+)
+
+// A Result is how a trial went.
+type Result struct {
+	Trial
+	Report  *report.Report // nil if the run did not finish
+	Failure error          `json:"-"`
+}
+
+// Run plays the trials of count numbers, one on each core, and hands over their
+// results one at a time, as they finish.
+func Run(ctx context.Context, from int64, count int, rules hall.Rules, each func(Result)) error {
+	var group errgroup.Group
+	var turn sync.Mutex
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i := int64(0); i < int64(count) && ctx.Err() == nil; i++ {
+		group.Go(func() error {
+			result := Draw(from+i).Play(ctx, rules)
+			turn.Lock()
+			defer turn.Unlock()
+			if ctx.Err() == nil {
+				each(result)
+			}
+			return nil
+		})
+	}
+	return errors.Join(group.Wait(), ctx.Err())
+}
+
+// Play runs the trial on one core.
+func (t Trial) Play(ctx context.Context, rules hall.Rules) (result Result) {
+	result.Trial = t
+	defer func() {
+		if reason := recover(); reason != nil {
+			result.Failure = fmt.Errorf("panic: %v\n%s", reason, debug.Stack())
+		}
+	}()
+	// Going by way of the YAML proves that the file which is printed replays the run.
+	s, err := scenario.Parse(t.Scenario.YAML())
+	if err == nil {
+		result.Report, err = sim.Run(ctx, s, sim.Options{Rules: rules, LogDelay: t.LogDelay, Cores: 1})
+	}
+	if result.Failure = err; err == nil {
+		result.Failure = failureOf(s, result.Report)
+	}
+	return result
+}
+
+func failureOf(s *scenario.Scenario, r *report.Report) error {
+	if r.Violations > 0 {
+		var verdict strings.Builder
+		r.Verdict.Print(&verdict)
+		return errors.New(verdict.String())
+	}
+	if allowed := cheatersAllowed(s, r.FraudClaims); r.CheatersPaid > allowed {
+		return fmt.Errorf("%d of %d cheaters were paid, and the published risk allows %d", r.CheatersPaid, r.FraudClaims, allowed)
+	}
+	return nil
+}
+
+// cheatersAllowed is the most that a network which only just kept to its
+// published risk would pay, in all but one of 10,000 runs.
+func cheatersAllowed(s *scenario.Scenario, claims int) (allowed int) {
+	if foolsTheHonest(s) {
+		return claims
+	}
+	expected := float64(claims) * ballot.Reach(s.Cluster.Validators, s.Cluster.Committee)
+	// The chance of k or more is at most expected^k / k!.
+	for more := expected; more > 1e-4 && allowed < claims; more *= expected / float64(allowed+1) {
+		allowed++
+	}
+	return allowed
+}
+
+// foolsTheHonest reports whether the world is far outside the risk's assumption,
+// that honest validators seldom endorse a false answer: the only source lies,
+// models often err, or a sixth of them or more share one mistake.
+func foolsTheHonest(s *scenario.Scenario) bool {
+	return s.Web.Sources == 1 && s.Web.Misleading+s.Web.Injected > 0 ||
+		s.Models.Wrong > 0.05 || s.Models.Hard > 0 && s.Models.Families < 4
+}
+
+// Replay returns shell commands that write the trial's file, and run it.
+func (t Trial) Replay(rules string) string {
+	return fmt.Sprintf("cat > %[1]s.yaml <<EOF\n%[2]sEOF\ntallyhall sim --scenario %[1]s.yaml --rules %[3]s --log-delay %[4]s --slowest 3\n",
+		t.Scenario.Name, t.Scenario.YAML(), rules, t.LogDelay)
+}

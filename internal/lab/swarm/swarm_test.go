@@ -1,0 +1,101 @@
+package swarm
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/lab/scenario"
+)
+
+func rules(t *testing.T) hall.Rules {
+	rules, err := hall.RulesNamed(hall.DefaultRules)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return rules
+}
+
+// TestSwarm runs few trials under the race detector, which is ten times slower.
+// So scripts/check runs it once more without.
+func TestSwarm(t *testing.T) {
+	count := 200
+	if testing.Short() || racing {
+		count = 4
+	}
+	err := Run(t.Context(), 1, count, rules(t), func(r Result) {
+		if r.Failure != nil {
+			t.Errorf("%s: %v\n%s", r.Scenario.Name, r.Failure, r.Replay(hall.DefaultRules))
+		} else if r.Report.Questions < 500 {
+			t.Errorf("%s had only %d questions", r.Scenario.Name, r.Report.Questions)
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// TestPastFailures keeps each trial that once failed as a file, so that it
+// outlives any change to the draw. Its first line is the log's delay.
+func TestPastFailures(t *testing.T) {
+	if racing {
+		t.Skip("scripts/check runs these without the race detector")
+	}
+	files, _ := filepath.Glob("testdata/*.yaml")
+	for _, file := range files {
+		t.Run(strings.TrimSuffix(filepath.Base(file), ".yaml"), func(t *testing.T) {
+			t.Parallel()
+			source, err := os.ReadFile(file)
+			if err != nil {
+				t.Fatal(err)
+			}
+			var trial Trial
+			first, _, _ := strings.Cut(string(source), "\n")
+			if trial.LogDelay, err = time.ParseDuration(strings.TrimPrefix(first, "# --log-delay ")); err != nil {
+				t.Fatal(err)
+			}
+			if trial.Scenario, err = scenario.Parse(source); err != nil {
+				t.Fatal(err)
+			}
+			if err := trial.Play(t.Context(), rules(t)).Failure; err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestEveryDrawIsAFairScenario(t *testing.T) {
+	for number := range int64(500) {
+		s, err := scenario.Parse(Draw(number).Scenario.YAML())
+		if err != nil {
+			t.Fatalf("%d: %v", number, err)
+		}
+		if len(s.Faults.Events) == 0 {
+			t.Errorf("%d has no fault", number)
+		}
+		draining, paused := s.Duration+s.Drain/2, 0
+		for _, a := range s.Schedule() {
+			if a.Do != scenario.Pause && a.Until > s.Duration {
+				t.Errorf("%d has a %s in its drain", number, a.Do)
+			} else if !a.Undo && a.At <= draining && draining < a.Until {
+				paused += len(a.Victims)
+			}
+		}
+		if 3*paused >= s.Cluster.Validators {
+			t.Errorf("%d keeps %d of %d validators paused", number, paused, s.Cluster.Validators)
+		}
+	}
+}
+
+func TestTheRiskAllowsCheatersOnlyInSmallNetworks(t *testing.T) {
+	s := scenario.Default()
+	for validators, none := range map[int]bool{4: false, 10: false, 40: true} {
+		s.Cluster.Validators = validators
+		if allowed := cheatersAllowed(s, 100); (allowed == 0) != none || allowed > 50 {
+			t.Errorf("%d validators may pay %d of 100 cheaters", validators, allowed)
+		}
+	}
+}
