@@ -45,6 +45,7 @@ checks the promises, and reports. One seed always gives one record_digest.`,
 			return simulate(cmd, &flags, options)
 		},
 	}
+	cmd.AddCommand(swarmCommand())
 	flags.register(cmd)
 	cmd.Flags().DurationVar(&options.LogDelay, "log-delay", time.Second, "a record takes 0.5 to 1.5 times this to reach the log")
 	cmd.Flags().IntVar(&options.Slowest, "slowest", 0, "say where the time went, with the stories of `N` slow, undetermined and wrong questions")
