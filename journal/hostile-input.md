@@ -66,5 +66,5 @@ The forged requests put about 7 MB a second on each disk. The runs lasted under 
 ## Left open
 
 Junk that is well formed still fills blocks, and nothing proves it to be junk: a late vote looks the same. A faulty
-proposer's block can hold 16,384 batches, each a signature check. Decoding an entry of nulls still takes some 80 ms
-before it is refused. No flood has been run for long, or by a third of a large network. [SECURITY.md](../docs/SECURITY.md) has the rest.
+proposer's block can hold 16,384 batches, each a signature check. Batches are [no longer CBOR](node-cpu.md), so there are
+no nulls to refuse. No flood has been run for long, or by a third of a large network. [SECURITY.md](../docs/SECURITY.md) has the rest.

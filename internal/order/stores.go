@@ -95,8 +95,8 @@ func resume(cfg Config, r *roster, d *disk) (sm.State, *blockStore, error) {
 type notebook struct {
 	disk    *disk
 	encoder *consensus.WALEncoder // onto the disk
-	unread  []byte // what the disk held on the open height at the start
-	resumed int64  // the height of the newest block at the start
+	unread  []byte                // what the disk held on the open height at the start
+	resumed int64                 // the height of the newest block at the start
 	// proposed receives this node's own proposal, and then its parts.
 	proposed func(*cmtcons.Message)
 }
