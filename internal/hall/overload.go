@@ -88,9 +88,11 @@ func (h *Hall) lifetime(q *Question) Clock {
 	return judging + h.cfg.AppealWindow*Clock(h.cfg.MaxAppeals)
 }
 
-// outlived ends a ballot's question if its lifetime is over. Mere delay, which liars
-// can cause, is not enough: the network was swamped, or validators were divided.
+// outlived ends a ballot's question if its lifetime is over. Where the network
+// has not been swamped and validators are not divided, liars may be the cause,
+// so a slow log, a window that censors held open, and an outage all earn more.
 func (h *Hall) outlived(b *Ballot) bool {
+	const steps = 60
 	q := b.question
 	switch age := h.At.Clock - q.Asked.Clock; {
 	case !h.cfg.Rules.Climb || age < 3*h.cfg.OutageLimit || age < h.lifetime(q):
@@ -99,8 +101,20 @@ func (h *Hall) outlived(b *Ballot) bool {
 		h.giveUp(q, record.Busy.String())
 	case q.splits() > 0:
 		h.giveUp(q, "validators are split on the answer")
+	case b.Stalled == 0 && age-h.heldOpen(q) >= max(h.lifetime(q), steps*h.Pace.Step.Typical):
+		h.giveUp(q, "no answer was agreed in time")
 	default:
 		return false
 	}
 	return true
+}
+
+// heldOpen is how far past their windows a question's answers were first appealed.
+func (h *Hall) heldOpen(q *Question) (held Clock) {
+	for _, r := range q.Rounds {
+		if len(r.Appeals) > 0 {
+			held += max(r.Appeals[0].Filed.Clock-r.Accepted.Clock-h.cfg.AppealWindow, 0)
+		}
+	}
+	return held
 }
