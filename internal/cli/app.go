@@ -21,7 +21,8 @@ func appCommand() *cobra.Command {
 }
 
 func appKeygenCommand() *cobra.Command {
-	return &cobra.Command{
+	var asJSON bool
+	cmd := &cobra.Command{
 		Use:   "keygen FILE",
 		Short: "Write a new private key to FILE, and print its public key",
 		Args:  cobra.ExactArgs(1),
@@ -38,10 +39,12 @@ func appKeygenCommand() *cobra.Command {
 			if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "%x\n", public)
-			return nil
+			s := session{out: cmd.OutOrStdout(), json: asJSON}
+			return s.print(map[string]string{"public_key": hex.EncodeToString(public)}, func() { fmt.Fprintf(s.out, "%x\n", public) })
 		},
 	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	return cmd
 }
 
 func appEnrolCommand() *cobra.Command {

@@ -118,6 +118,7 @@ type session struct {
 func online(cmd *cobra.Command, run func(ctx context.Context, s session, args []string) error) *cobra.Command {
 	var r remote
 	r.flags(cmd)
+	cmd.ValidArgsFunction = r.completeArgs
 	cmd.Long = cmp.Or(cmd.Long, cmd.Short+".") + "\n" + exitCodes
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		c, err := r.connect(cmd.ErrOrStderr())

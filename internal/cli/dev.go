@@ -18,6 +18,7 @@ func init() { register(groupRun, devCommand) }
 
 func devCommand() *cobra.Command {
 	var options dev.Options
+	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a local network and a simulated world",
@@ -37,12 +38,16 @@ network carries on where it stopped.`,
 				return err
 			}
 			defer d.Stop()
-			describeDev(cmd.OutOrStdout(), d)
+			s := session{out: cmd.OutOrStdout(), json: asJSON}
+			if err := s.print(d.Info, func() { describeDev(s.out, d) }); err != nil {
+				return err
+			}
 			reportDeaths(cmd.Context(), cmd.ErrOrStderr(), d)
 			return nil
 		},
 	}
 	devFlags(cmd, &options)
+	cmd.Flags().BoolVar(&asJSON, "json", false, "once it is ready, print what dev.json holds")
 	return cmd
 }
 
@@ -51,6 +56,7 @@ func devFlags(cmd *cobra.Command, options *dev.Options) {
 	flags.IntVar(&options.Validators, "validators", 0, fmt.Sprintf("how many validators a new network has (default %d)", dev.DefaultValidators))
 	flags.StringVar(&options.Dir, "dir", dev.DefaultDir, "where the network keeps its keys and data")
 	flags.IntVar(&options.Port, "port", dev.DefaultPort, "the port of the first validator's API, the others following; 0 for free ones")
+	flags.DurationVar(&options.AppealWindow, "appeal-window", 0, "how long a new network leaves for appeals; a person needs 1m (default 5s)")
 	flags.StringVar(&options.Rules, "rules", "", fmt.Sprintf("the rules of a new network, ladder or plain (default %s)", hall.DefaultRules))
 }
 

@@ -11,10 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyhall/tallyhall/client"
-	"github.com/tallyhall/tallyhall/internal/api/view"
 	"github.com/tallyhall/tallyhall/internal/explain"
-	"github.com/tallyhall/tallyhall/internal/hall"
-	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 func init() { register(groupUse, askCommand, showCommand, watchCommand, appealCommand, explainCommand) }
@@ -167,28 +164,26 @@ func explainCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return s.print(story, func() { explain.Story(s.out, story) })
+		return s.print(story, func() {
+			explain.Story(s.out, story)
+			if !story.Status.Ended() {
+				explain.Outlook(s.out, q)
+			}
+		})
 	})
 }
 
 // story returns a question's record. For one that has ended, it is rebuilt from
 // the bytes that were sealed, and only the sources' addresses are a node's word.
 func (s session) story(ctx context.Context, q *client.Question) (*client.Record, error) {
-	told, err := s.Record(ctx, q.ID)
-	if err != nil || !q.Status.Ended() {
-		return told, err
+	if !q.Status.Ended() {
+		return s.Record(ctx, q.ID)
 	}
-	encoded, err := s.EncodedRecord(ctx, q)
+	d, err := s.dossier(ctx, q)
 	if err != nil {
 		return nil, err
 	}
-	var sealed hall.Question
-	if err := record.Decode(encoded, &sealed); err != nil {
-		return nil, fmt.Errorf("the sealed record: %w", err)
-	}
-	story := view.Record(&sealed)
-	view.Cite(story, view.Cited(told))
-	return story, nil
+	return d.Story(), nil
 }
 
 // A waitFlag is --wait.

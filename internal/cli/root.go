@@ -3,6 +3,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,10 +66,28 @@ func root() *cobra.Command {
 		Short: "One final answer to a judgment question, that no single model, source or operator decided",
 		Long: `Tallyhall gives one final answer to a judgment question, that no single model,
 source or operator decided. To see it work, run: tallyhall demo`,
+		Args: func(cmd *cobra.Command, args []string) error {
+			if len(args) == 0 {
+				return nil
+			}
+			if near := cmd.SuggestionsFor(args[0]); len(near) > 0 {
+				return fmt.Errorf("unknown command %q; did you mean %s?", args[0], strings.Join(near, " or "))
+			}
+			return fmt.Errorf("unknown command %q", args[0])
+		},
+		// Cobra makes these checks later, where they would exit with 1.
+		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
+			if err := cmp.Or(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups()); err != nil {
+				return misused(cmd, err)
+			}
+			return nil
+		},
+		RunE:          func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
 	root.SetFlagErrorFunc(misused)
+	root.SuggestionsMinimumDistance = 2
 	for _, group := range []*cobra.Group{
 		{ID: groupUse, Title: "Use a network:"},
 		{ID: groupRun, Title: "Run one:"},
@@ -82,6 +101,7 @@ source or operator decided. To see it work, run: tallyhall demo`,
 		}
 	}
 	markMisuse(root)
+	completeFlags(root)
 	return root
 }
 

@@ -45,6 +45,7 @@ func (f *scenarioFlags) registerInputs(cmd *cobra.Command) {
 func registerReportFlags(cmd *cobra.Command, files *report.Files) {
 	cmd.Flags().StringVar(&files.JSON, "report", "", "write the report to `FILE`, as JSON")
 	cmd.Flags().StringVar(&files.HTML, "html", "", "write the report to `FILE`, as one self-contained page")
+	cmd.Flags().BoolVar(&files.PrintJSON, "json", false, "print the report as JSON")
 }
 
 // load reads the scenario and applies the overrides. Bad input exits with 2,

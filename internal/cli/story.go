@@ -44,8 +44,9 @@ change within about two seconds, and judge new claims and appeals by it.`,
 				return err
 			}
 			site := append(story.Sites, "harbour-times.example")[0]
-			fmt.Fprintf(cmd.OutOrStdout(), "posted; read it at %s/%s/%s/%s/%s\n", r.world, site, story.Section, story.Place, story.Incident)
-			return nil
+			url := fmt.Sprintf("%s/%s/%s/%s/%s", r.world, site, story.Section, story.Place, story.Incident)
+			s := session{out: cmd.OutOrStdout(), json: r.json}
+			return s.print(map[string]string{"url": url}, func() { fmt.Fprintln(s.out, "posted; read it at", url) })
 		},
 	}
 	r.dirFlag(cmd)
@@ -58,6 +59,7 @@ change within about two seconds, and judge new claims and appeals by it.`,
 	f.StringVar(&story.Section, "section", "port", "for nothing_yet: port, flight, wildfire or outage")
 	f.StringVar(&story.Incident, "incident", "latest", "which of the place's incidents")
 	f.StringSliceVar(&story.Sites, "site", nil, "only on these sites")
+	f.BoolVar(&r.json, "json", false, "print JSON")
 	cmd.MarkFlagsMutuallyExclusive("hours", "minutes", "level", "cause")
 	return cmd
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/api/dossier"
 	"github.com/tallyhall/tallyhall/internal/explain"
 )
 
@@ -14,11 +15,13 @@ func init() { register(groupUse, verifyCommand) }
 
 func verifyCommand() *cobra.Command {
 	var r remote
+	var story bool
 	cmd := &cobra.Command{
 		Use:   "verify FILE",
-		Short: "Check a saved result or acknowledgement, offline",
-		Long: `Verify checks a reply of the API, or what a command printed with --json, against
-the network's public key. It talks to no node. FILE may be - for standard input.
+		Short: "Check a saved result, acknowledgement or exported record, offline",
+		Long: `Verify checks a reply of the API, what a command printed with --json, or a record
+from export with all its votes, against the network's public key. It talks to no
+node. FILE may be - for standard input.
 
 It exits 0 if the file is proved, 3 if what is proved is that the question is
 undetermined, and 5 if the file is not proved.`,
@@ -43,7 +46,7 @@ undetermined, and 5 if the file is not proved.`,
 				return withExitCode(err)
 			}
 			out := cmd.OutOrStdout()
-			if err := (session{out: out, json: r.json}).print(proved, func() { proved.tell(cmd) }); err != nil || proved.Result == nil {
+			if err := (session{out: out, json: r.json}).print(proved, func() { proved.tell(cmd, story) }); err != nil || proved.Result == nil {
 				return err
 			}
 			return withExitCode(undetermined(proved.Result))
@@ -52,6 +55,7 @@ undetermined, and 5 if the file is not proved.`,
 	r.dirFlag(cmd)
 	r.trustFlags(cmd)
 	cmd.Flags().BoolVar(&r.json, "json", false, "print what is proved as JSON")
+	cmd.Flags().BoolVar(&story, "explain", false, "tell an exported record's story too")
 	return cmd
 }
 
@@ -59,9 +63,19 @@ undetermined, and 5 if the file is not proved.`,
 type proved struct {
 	Receipt *client.Receipt  `json:"receipt,omitempty"`
 	Result  *client.Question `json:"result,omitempty"`
+	Record  *client.Record   `json:"record,omitempty"`
+
+	story *client.Record // with the sources' addresses, which are not proved
 }
 
 func verify(verifier *client.Verifier, data []byte) (p proved, err error) {
+	if dossier.Is(data) {
+		d, err := dossier.Verify(verifier, data)
+		if err != nil {
+			return p, err
+		}
+		return proved{Result: &d.Result, Record: d.Record, story: d.Story()}, nil
+	}
 	var q client.Question
 	if err := json.Unmarshal(data, &q); err != nil {
 		return p, fmt.Errorf("%w: the file is not a reply of the API: %w", client.ErrBadProof, err)
@@ -81,8 +95,12 @@ func verify(verifier *client.Verifier, data []byte) (p proved, err error) {
 	return p, err
 }
 
-func (p proved) tell(cmd *cobra.Command) {
+func (p proved) tell(cmd *cobra.Command, story bool) {
 	out := cmd.OutOrStdout()
+	if story && p.story != nil {
+		explain.Story(out, p.story)
+		fmt.Fprintln(out)
+	}
 	switch r := p.Receipt; {
 	case r == nil:
 	case r.Subject != "":
@@ -94,5 +112,8 @@ func (p proved) tell(cmd *cobra.Command) {
 		explain.Printf(out, "proved at height %d: %s on %s is %s", q.Proof.Height, q.ID, q.Contract, explain.Status(q))
 	} else {
 		explain.Printf(out, "no result is proved: a receipt says nothing of a status or an answer")
+	}
+	if p.Record != nil {
+		explain.Printf(out, "so is its record, with every round, passage and vote; only the sources' addresses are the exporting node's word")
 	}
 }

@@ -89,6 +89,22 @@ func Story(w io.Writer, r *client.Record) {
 	}
 }
 
+// Outlook says what an open question is waiting for, and what can be done about it.
+func Outlook(w io.Writer, q *client.Question) {
+	t := teller{w: w}
+	if q.Disputed {
+		t.note("it is disputed, and cannot be final until that is decided")
+	}
+	if ahead := q.WaitsBehind; ahead != nil && ahead.Disputed {
+		t.note("it waits behind the dispute over %s", ahead.ID)
+	} else if ahead != nil {
+		t.note("it waits behind %s", ahead.ID)
+	}
+	if q.Appealable {
+		t.note("to appeal: tallyhall appeal %s REASON", q.ID)
+	}
+}
+
 func (t teller) round(number int, r *client.Round) {
 	Printf(t.w, "Round %d, led by v%d", number, r.Leader)
 	if p := r.Proposal; p != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -58,6 +59,12 @@ func (n *node) apply(block *replica.Block) error {
 	n.metrics.applied(block, applied, time.Since(began))
 	for _, v := range applied.Block.BadShares {
 		n.logger.Warn("false seal share", "from", v, "height", block.Height)
+	}
+	if n.logger.Enabled(context.Background(), slog.LevelDebug) {
+		for _, q := range applied.Effects.Ended {
+			n.logger.Debug("question ended", "question", q.ID.String(), "contract", q.Contract, "status", q.Status.String(),
+				"reason", q.Reason, "paid", q.Paid, "rounds", len(q.Rounds), "wait_s", (q.Ended.Clock - q.Asked.Clock).Seconds())
+		}
 	}
 	if n.hooks.Applied != nil {
 		n.replica.Read(func(h *hall.Hall) { n.hooks.Applied(applied.Block, applied.Effects, h) })

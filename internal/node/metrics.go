@@ -22,6 +22,7 @@ type metrics struct {
 	applySeconds, appendSeconds          prometheus.Histogram
 	batches, skipped, seals, falseShares prometheus.Counter
 	final, undetermined                  prometheus.Counter
+	waitSeconds                          prometheus.Histogram
 	checkpointBytes                      prometheus.Gauge
 
 	syncSeconds, storeSeconds, intervalSeconds, blockBytes prometheus.Histogram
@@ -48,15 +49,15 @@ func newMetrics(n *node) *metrics {
 	gauge("height", "The last block applied.", func() float64 { return float64(n.replica.Now().Height) })
 	gauge("log_height", "The last block received.", func() float64 { return float64(n.log.Head()) })
 	gauge("log_base", "The oldest block kept.", func() float64 { return float64(n.log.Base()) })
-	gauge("open_questions", "Questions that have not ended.", func() (open float64) {
-		n.replica.Read(func(h *hall.Hall) { open = float64(h.Open()) })
-		return open
-	})
-	pulse := func(name, help string, of func(hall.Pulse) float64) {
+	inHall := func(name, help string, of func(*hall.Hall) float64) {
 		gauge(name, help, func() (value float64) {
-			n.replica.Read(func(h *hall.Hall) { value = of(h.Pulse()) })
+			n.replica.Read(func(h *hall.Hall) { value = of(h) })
 			return value
 		})
+	}
+	inHall("open_questions", "Questions that have not ended.", func(h *hall.Hall) float64 { return float64(h.Open()) })
+	pulse := func(name, help string, of func(hall.Pulse) float64) {
+		inHall(name, help, func(h *hall.Hall) float64 { return of(h.Pulse()) })
 	}
 	pulse("benched_validators", "Validators that are drawn last.", func(p hall.Pulse) float64 { return float64(p.Benched) })
 	pulse("absent_validators", "Validators whose batches have stopped.", func(p hall.Pulse) float64 { return float64(p.Absent) })
@@ -64,12 +65,23 @@ func newMetrics(n *node) *metrics {
 	pulse("open_seats", "Seats called to undecided ballots.", func(p hall.Pulse) float64 { return float64(p.Seats) })
 	pulse("step_seconds", "Typical time from a duty to its record on the log.", func(p hall.Pulse) float64 { return p.Step.Seconds() })
 	pulse("late_share", "Share of committee seats that miss their deadline.", func(p hall.Pulse) float64 { return p.Late })
-	gauge("caught_up", "1 while this validator is taking duties.", func() float64 {
-		if n.caughtUp() {
-			return 1
+	gauge("validators", "Validators in the network.", func() float64 { return float64(len(n.home.Genesis.Validators)) })
+	inHall("disputed_questions", "Accepted questions under appeal, or overturned.", func(h *hall.Hall) float64 { return float64(h.Census(0).Disputed) })
+	inHall("oldest_question_seconds", "How long the oldest open question has waited.", func(h *hall.Hall) float64 {
+		if oldest := h.Census(1).Oldest; len(oldest) > 0 {
+			return (h.Now().Clock - oldest[0].Asked.Clock).Seconds()
 		}
 		return 0
 	})
+	inHall("benched", "1 while this validator is benched.", func(h *hall.Hall) float64 { return oneIf(h.Members[n.home.Settings.Self].Benched) })
+	inHall("convicted_validators", "Validators with misconduct on record.", func(h *hall.Hall) (convicted float64) {
+		for v := range h.Members {
+			convicted += oneIf(len(h.Members[v].Misconduct) > 0)
+		}
+		return convicted
+	})
+	gauge("caught_up", "1 while this validator is taking duties.", func() float64 { return oneIf(n.caughtUp()) })
+	gauge("overloaded", "1 while this validator refuses new questions.", func() float64 { return oneIf(backend{n}.Health().Overloaded) })
 	gauge("model_backlog_seconds", "How long new work would queue for the model.", func() float64 { return n.desk.Backlog().Seconds() })
 	total("log_bytes_total", "Bytes of entries on the log, since the genesis.", n.replica.LogBytes)
 	total("fetches_total", "Pages fetched, or tried.", func() uint64 { return n.desk.Counts().Fetches })
@@ -81,6 +93,7 @@ func newMetrics(n *node) *metrics {
 		handler:       promhttp.HandlerFor(registry, promhttp.HandlerOpts{}),
 		applySeconds:  seconds("block_apply_seconds", "Time to combine a block's seals, apply it and store its results.", 0.0005),
 		appendSeconds: seconds("append_seconds", "Time from appending a batch to having applied its block.", 0.01),
+		waitSeconds:   seconds("wait_seconds", "Time from a question's reaching the log to its end.", 2),
 		batches:       counter("batches_total", "Entries that counted."),
 		skipped:       counter("skipped_entries_total", "Entries that were malformed, forged or stale."),
 		seals:         counter("seals_total", "Heights sealed."),
@@ -107,6 +120,7 @@ func (m *metrics) applied(block *replica.Block, applied replica.Applied, took ti
 	m.seals.Add(float64(len(applied.Block.Seals)))
 	m.falseShares.Add(float64(len(applied.Block.BadShares)))
 	for _, q := range applied.Effects.Ended {
+		m.waitSeconds.Observe((q.Ended.Clock - q.Asked.Clock).Seconds())
 		if q.Status == hall.Final {
 			m.final.Inc()
 		} else {
@@ -138,3 +152,10 @@ func (m *metrics) Decided(b order.Block, after time.Duration) {
 }
 
 func (m *metrics) landed(took time.Duration) { m.appendSeconds.Observe(took.Seconds()) }
+
+func oneIf(holds bool) float64 {
+	if holds {
+		return 1
+	}
+	return 0
+}

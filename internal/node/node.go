@@ -69,11 +69,14 @@ func Run(ctx context.Context, h *home.Home, hooks Hooks) error {
 		return err
 	}
 	defer lock.Close()
-	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: h.Settings.LogLevel}))
+	logger := h.Settings.Logger(os.Stderr)
 	for {
 		n := &node{home: h, hooks: hooks, logger: logger, checkpoints: make(chan *replica.Checkpoint, 1)}
-		if err := n.live(ctx); err != nil || n.fetched == nil {
+		if err := n.live(ctx); err != nil {
+			logger.Error("failed", "error", err)
 			return err
+		} else if n.fetched == nil {
+			return nil
 		}
 	}
 }
@@ -143,7 +146,7 @@ func (n *node) logConfig() order.Config {
 
 func (n *node) run(parent context.Context) error {
 	settings := n.home.Settings
-	n.logger.Info("starting", "validator", settings.Self, "network", n.home.Network, "api", settings.API,
+	n.logger.Info("starting", "network", n.home.Network.String(), "api", settings.API,
 		"checkpoint", n.replica.Now().Height, "log", n.log.Head())
 	if n.hooks.Start != nil {
 		n.hooks.Start(Voice{Say: n.outbox.Say, Append: n.log.Append})

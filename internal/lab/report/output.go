@@ -18,13 +18,21 @@ import (
 var ErrMissed = errors.New("the run passed its limits")
 
 // Files names where a report is written. An empty name is skipped.
-type Files struct{ JSON, HTML string }
+type Files struct {
+	JSON, HTML string
+	PrintJSON  bool // in place of the table
+}
 
 // Publish prints the table and writes the files. If a limit was passed, it
 // then returns an error that wraps [ErrMissed].
 func (r *Report) Publish(w io.Writer, files Files) error {
-	r.Print(w)
-	if err := errors.Join(writeFile(files.JSON, r.writeJSON), writeFile(files.HTML, r.writeHTML)); err != nil {
+	var printing error
+	if files.PrintJSON {
+		printing = r.writeJSON(w)
+	} else {
+		r.Print(w)
+	}
+	if err := errors.Join(printing, writeFile(files.JSON, r.writeJSON), writeFile(files.HTML, r.writeHTML)); err != nil {
 		return err
 	}
 	if len(r.Missed) > 0 {

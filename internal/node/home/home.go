@@ -66,7 +66,8 @@ type Settings struct {
 	// is kept for good. The default is 30 days.
 	KeepRecords Duration `json:"keep_records,omitempty"`
 
-	LogLevel slog.Level `json:"log_level"`
+	LogLevel  slog.Level `json:"log_level"`
+	LogFormat LogFormat  `json:"log_format,omitempty"`
 }
 
 // Retention returns KeepLog and KeepRecords, or their defaults.

@@ -1,0 +1,113 @@
+package api
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+const (
+	// A lookup visits every contract while the hall stands still, so a node
+	// makes only this many a second.
+	lookupsPerSecond = 5
+	matchesShown     = 25
+	appsTried        = 200
+	shortID          = 4 // bytes of a question's id that are enough to look for it
+)
+
+type lookupInput struct {
+	Text string `query:"q" required:"true" minLength:"1" maxLength:"128" doc:"A question's id or its idempotency key, the first 8 digits of an open or recent one's id, or part of a contract's id."`
+}
+
+func (s *server) lookup(ctx context.Context, in *lookupInput) (*client.Matches, error) {
+	turn, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if s.lookups.Wait(turn) != nil {
+		return nil, unsure(errors.New("it is busy with other searches"))
+	}
+	ids, err := s.questionsLike(ctx, in.Text)
+	if err != nil {
+		return nil, err
+	}
+	found := &client.Matches{Questions: []client.Question{}}
+	for _, id := range ids {
+		seen, err := s.look(id, false)
+		if err != nil {
+			return nil, err
+		}
+		if seen.stage == open || seen.stage == sealed {
+			seen.question.Proof = nil
+			found.Questions = append(found.Questions, seen.question)
+		}
+	}
+	contracts := s.contractsLike(in.Text)
+	found.Contracts, found.More = contracts[:min(len(contracts), matchesShown)], len(contracts) > matchesShown
+	return found, nil
+}
+
+// questionsLike returns the ids that text could mean, whether or not they exist.
+func (s *server) questionsLike(ctx context.Context, text string) ([]record.QuestionID, error) {
+	ids := map[record.QuestionID]bool{}
+	digits := strings.ToLower(text)
+	if id, err := record.ParseQuestionID(digits); err == nil {
+		ids[id] = true
+	}
+	start, err := hex.DecodeString(digits[:len(digits)&^1])
+	short := err == nil && len(start) >= shortID
+	if short {
+		overview, err := s.overview(ctx, nil)
+		if err != nil {
+			return nil, err
+		}
+		for _, q := range overview.Latest {
+			if id, err := record.ParseQuestionID(q.ID); err == nil && strings.HasPrefix(q.ID, digits) {
+				ids[id] = true
+			}
+		}
+	}
+
+	var apps []string
+	s.backend.Read(func(h *hall.Hall) {
+		apps = slices.Collect(maps.Keys(h.Accounts))
+		if !short {
+			return
+		}
+		for id := range h.Questions {
+			if len(ids) < matchesShown && strings.HasPrefix(string(id[:]), string(start)) {
+				ids[id] = true
+			}
+		}
+	})
+	slices.Sort(apps)
+	for _, app := range apps[:min(len(apps), appsTried)] {
+		ids[record.QuestionFor(app, text)] = true
+	}
+	return slices.SortedFunc(maps.Keys(ids), func(a, b record.QuestionID) int { return slices.Compare(a[:], b[:]) }), nil
+}
+
+// contractsLike puts the shortest first, and so an exact match before all others.
+func (s *server) contractsLike(text string) []string {
+	ids, lower := []string{}, strings.ToLower(text)
+	s.backend.Read(func(h *hall.Hall) {
+		for id := range h.Contracts {
+			if strings.Contains(strings.ToLower(id), lower) {
+				ids = append(ids, id)
+			}
+		}
+	})
+	slices.SortFunc(ids, func(a, b string) int {
+		if len(a) != len(b) {
+			return len(a) - len(b)
+		}
+		return strings.Compare(a, b)
+	})
+	return ids
+}
