@@ -21,6 +21,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	"golang.org/x/net/netutil"
 	"golang.org/x/time/rate"
 
 	"github.com/tallyhall/tallyhall/client"
@@ -30,8 +31,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
 
-// Bounds on what a client can make a node hold. The first two are divided
-// among clients: see [shares].
+// Bounds on what a client can make a node hold.
 const (
 	maxConnections = 16_384
 	maxRequests    = 8192 // in progress; past it, 503
@@ -74,8 +74,6 @@ type server struct {
 	bearers   map[string]Bearer // by token hash
 	leastRisk func() float64
 	bulk      chan struct{} // admits a few costly requests at a time
-	scanning  chan struct{} // admits one pass over the hall at a time
-	streams   *shares
 	lookups   *rate.Limiter
 	overviews overviewCache
 }
@@ -83,7 +81,6 @@ type server struct {
 // New returns the handler of the whole API, with the explorer at its root.
 func New(cfg Config, backend Backend) http.Handler {
 	s := &server{cfg: cfg, backend: backend, bearers: map[string]Bearer{}, leastRisk: leastRisk(cfg.Hall), bulk: make(chan struct{}, 4)}
-	s.scanning, s.streams = make(chan struct{}, 1), newShares(maxStreams)
 	s.lookups = rate.NewLimiter(lookupsPerSecond, lookupsPerSecond)
 	for _, bearer := range cfg.Bearers {
 		s.bearers[bearer.TokenHash] = bearer
@@ -122,16 +119,17 @@ func document() huma.Config {
 // guard bounds the requests in progress, turns anonymous writes away unread,
 // and gives the mux's own errors the form of every other.
 func guard(mux *http.ServeMux) http.Handler {
-	slots, large := newShares(maxRequests), make(chan struct{}, maxLarge)
+	slots, large := make(chan struct{}, maxRequests), make(chan struct{}, maxLarge)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store") // A cached read could go backward.
-		release, ok := slots.take(r.RemoteAddr)
-		if !ok {
+		select {
+		case slots <- struct{}{}:
+			defer func() { <-slots }()
+		default:
 			unsure(errors.New("it is serving too many requests")).write(w)
 			return
 		}
-		defer release()
 		if _, pattern := mux.Handler(r); pattern == "" {
 			noRoute(mux, r).write(w)
 			return
@@ -171,7 +169,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, cer
 	}
 	defer context.AfterFunc(ctx, func() { web.Close() })()
 
-	listener = sharedListener{listener, newShares(maxConnections)}
+	listener = netutil.LimitListener(listener, maxConnections)
 	var err error
 	if certFile == "" && keyFile == "" {
 		err = web.Serve(listener)
