@@ -19,10 +19,6 @@ const (
 // begin opens a question that has just reached the log.
 func (h *Hall) begin(q *Question) {
 	h.Questions[q.ID] = q
-	if _, err := q.terms.Brief(); err != nil {
-		h.giveUp(q, "the contract failed: "+err.Error())
-		return
-	}
 	if q.terms.Template().InOrder {
 		q.docket.Line = append(q.docket.Line, q.ID)
 	}
@@ -144,6 +140,12 @@ func (h *Hall) onProposal(from record.Validator, p record.Proposal) {
 	}
 	proposal, err := q.admit(p, h.At)
 	if err != nil {
+		// Only those who judge a question work out its prompt and sources, so a
+		// leader who cannot makes an empty proposal, and then everyone checks.
+		if _, failure := q.terms.Brief(); failure != nil {
+			h.giveUp(q, "the contract failed: "+failure.Error())
+			return
+		}
 		h.nextRound(q, BadProposal, err.Error())
 		return
 	}
@@ -158,10 +160,9 @@ func (h *Hall) onProposal(from record.Validator, p record.Proposal) {
 
 // admit checks a proposal against the contract, and works out its award.
 func (q *Question) admit(p record.Proposal, at Moment) (*Proposal, error) {
-	brief, _ := q.terms.Brief() // begin has checked it
 	if len(p.Answer) > record.MaxAnswer || len(p.Evidence) > record.MaxEvidence ||
 		slices.ContainsFunc(p.Evidence, func(e record.Evidence) bool {
-			return len(e.Passage) > record.MaxPassage || int(e.Source) >= len(brief.Sources)
+			return len(e.Passage) > record.MaxPassage
 		}) {
 		return nil, fmt.Errorf("the proposal or its evidence is out of bounds")
 	}

@@ -112,7 +112,10 @@ func (b *Ballot) size(h *Hall) int {
 	}
 	forecast := h.forecast(b)
 	if b.Kind == CommitteeBallot {
-		forecast.Caution = 0 // every question pays for this call, and most need no more
+		// Every question pays for this call, so it is kept small even when many
+		// seats are failing: that is when the models can least afford it.
+		forecast.Caution = 0
+		return min(forecast.Next(b.Ladder, nil), b.Ladder.Above(h.cfg.Committee).Passable()[0].Seats)
 	}
 	return forecast.Next(b.Ladder, nil)
 }

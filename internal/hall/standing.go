@@ -65,14 +65,14 @@ type Misconduct struct {
 // absent reports whether a validator should not be waited for.
 func (h *Hall) absent(v record.Validator) bool { return h.cfg.Rules.Climb && h.Members[v].Absent }
 
-// callRoll finds who has dropped off the log. Everyone sends a share of each
+// callRoll finds who has dropped off the log, or lags far behind it. Everyone sends a share of each
 // seal, so a validator that stops is noticed within a couple of steps, well
 // before any deadline. Only blocks that hear from most of the network count,
 // so neither an idle network nor a censor makes anyone look absent.
 func (h *Hall) callRoll(block Block, elapsed Clock) {
 	heard, speakers := make([]bool, len(h.Members)), 0
 	for _, batch := range block.Batches {
-		if v := int(batch.From); v < len(heard) && batch.Height > h.Members[v].Heard && batch.Height < h.At.Height {
+		if v := int(batch.From); v < len(heard) && batch.Height > h.Members[v].Heard && batch.Height < h.At.Height && h.recent(batch.Height) {
 			s := &h.Members[v]
 			if s.UnheardIn >= 3 {
 				s.Returned = h.At.Clock
@@ -114,6 +114,15 @@ func (h *Hall) callRoll(block Block, elapsed Clock) {
 			b.touched = h.absent(b.round.Leader) || slices.ContainsFunc(b.Seats, func(s Seat) bool { return h.absent(s.Validator) })
 		}
 	}
+}
+
+// recent reports whether a validator that has only just applied that height is
+// keeping up. One that is not would miss its deadlines, and it is cheaper to
+// count it absent until it catches up than to bench it, which raises every bar.
+func (h *Hall) recent(height uint64) bool {
+	clocks := &h.Pace.Clocks
+	return h.At.Height-height < uint64(len(clocks)) &&
+		(h.At.Height-height <= 4 || h.At.Clock-clocks[height%uint64(len(clocks))] <= h.timeToReveal()+h.timeToMiss())
 }
 
 // fromThisLife reports whether a batch was signed since its sender last
@@ -207,7 +216,7 @@ func (h *Hall) noteVotes(b *Ballot) {
 }
 
 func (q *Question) sources() record.Digest {
-	brief, _ := q.terms.Brief() // begin has checked it
+	brief, _ := q.terms.Brief() // if it fails, all such questions count as one
 	return record.Hash("sources", record.Encode(brief.Sources))
 }
 

@@ -160,12 +160,15 @@ func (h *Hall) conclude(b *Ballot, verdict ballot.Verdict, rung int) {
 // or across the network, more seats would only add to the trouble. They get
 // longer instead: once if they are just slow, and for as long as they say why.
 func (h *Hall) expire(b *Ballot) {
-	due, stuck := 0, 0
+	due, slow, stuck := 0, 0, 0
 	for i := range b.Seats {
 		switch seat := &b.Seats[i]; {
 		case seat.dueBy(h.At.Clock):
 			due, stuck = due+1, stuck+1
-			if h.typical(b, i) && !b.Extended {
+			if h.withholds(seat) {
+				continue
+			}
+			if slow++; h.typical(b, i) && !b.Extended {
 				h.Pace.Late.note(true)
 			}
 		case seat.Overdue:
@@ -179,7 +182,7 @@ func (h *Hall) expire(b *Ballot) {
 	case h.outage(b):
 		h.waitOut(b)
 		return
-	case !b.Extended && (b.beyondLiars(stuck) || h.Pace.strained() && !b.Hastened):
+	case slow > 0 && !b.Extended && (b.beyondLiars(stuck) || h.Pace.strained() && !b.Hastened):
 		b.Extended = true
 		h.extend(b, min(h.timeToCatchUp(b.question), h.At.Clock-b.Called.Clock))
 		return
@@ -196,6 +199,13 @@ func (h *Hall) expire(b *Ballot) {
 			}
 		}
 	}
+}
+
+// withholds reports whether a seat that is overdue to reveal has been heard from
+// since it could have. Revealing takes no work, so more time would not help.
+func (h *Hall) withholds(seat *Seat) bool {
+	s := &h.Members[seat.Validator]
+	return seat.Closed > 0 && s.Heard > seat.Closed && s.Returned <= seat.Since
 }
 
 func (s *Seat) dueBy(now Clock) bool { return s.Due > 0 && s.Due <= now }

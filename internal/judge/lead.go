@@ -133,3 +133,14 @@ func (j *Judge) awaitQuiet(t *task) bool {
 	}
 	return !t.unsettled
 }
+
+// reportFailure has the hall look at a contract that gave no brief. An empty
+// proposal does that; and if a leader proposes anything else, it is made up.
+func (j *Judge) reportFailure(t *task) {
+	if t.leads {
+		j.work.Records.Proposals = append(j.work.Records.Proposals, record.Proposal{Ballot: t.Ballot})
+		j.drop(t)
+	} else if t.Proposal != nil {
+		j.commit(t, record.Differs, nil)
+	}
+}

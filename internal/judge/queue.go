@@ -20,7 +20,7 @@ const (
 	maxReadings = 64
 	// maxBacklog is the queue, in calls' latencies, past which new questions
 	// are refused. A shorter one would refuse a burst that the models can absorb.
-	maxBacklog = 2
+	maxBacklog = 3
 )
 
 type callPhase uint8
@@ -132,7 +132,7 @@ func (j *Judge) Overloaded() bool { return j.queue.waiting > maxBacklog*j.queue.
 
 // swamped reports whether the queue has grown well past the point at which
 // questions are refused, so that others must be letting them in.
-func (j *Judge) swamped() bool { return j.queue.waiting > 2*maxBacklog*j.queue.slots }
+func (j *Judge) swamped() bool { return j.queue.waiting > (maxBacklog+2)*j.queue.slots }
 
 // A queue hands out the model's slots. It is bounded by the hall's limit on
 // open questions, and long before that by [Judge.Overloaded].
@@ -149,8 +149,15 @@ type queue struct {
 
 func newQueue(slots int) queue { return queue{slots: max(slots, 1), latency: time.Second} }
 
-// roomy reports whether there are slots to spare for calls that may not be needed.
-func (q *queue) roomy() bool { return 3*(q.busy+q.waiting) < 2*q.slots }
+// roomy reports whether there are slots to spare for a call that may not be
+// needed. A small ballot waits for its slowest seat, so any free slot is worth
+// spending on it. An audit is wide, and can do without its last few.
+func (q *queue) roomy(class hall.BallotKind) bool {
+	if class == hall.AuditBallot {
+		return 3*(q.busy+q.waiting) < 2*q.slots
+	}
+	return q.busy+q.waiting < q.slots
+}
 
 func (q *queue) push(c *Call) {
 	c.phase = queued

@@ -14,8 +14,9 @@ import (
 // it waits for has happened, so the order of events does not matter.
 type task struct {
 	*hall.Matter
-	leads bool
-	brief contract.Brief
+	leads   bool
+	brief   contract.Brief
+	failure error // of the contract, to give a brief
 
 	sources   []source
 	witnesses []witness
@@ -60,7 +61,7 @@ type look struct {
 
 func (j *Judge) newTask(duty hall.Duty) *task {
 	t := &task{Matter: duty.Matter, leads: duty.Kind == hall.Lead}
-	t.brief, _ = duty.Case.Brief() // the hall has checked it
+	t.brief, t.failure = duty.Case.Brief()
 	t.unsettled = j.quiet(t) > 0 && t.Class == hall.CommitteeBallot
 	t.sources = make([]source, len(t.brief.Sources))
 	for i, url := range t.brief.Sources {
@@ -85,7 +86,7 @@ func (j *Judge) restart(t *task, since hall.Clock) {
 	}
 	t.witnesses, t.quorum = make([]witness, len(t.sources)), t.brief.Quorum
 	if !j.cfg.Rules.ReadApart {
-		t.witnesses, t.quorum = t.witnesses[:1], 1
+		t.witnesses, t.quorum = make([]witness, 1), 1
 	}
 }
 
@@ -101,6 +102,10 @@ func (j *Judge) lookback(t *task) time.Duration {
 
 func (j *Judge) progress(t *task) {
 	if t.done {
+		return
+	}
+	if t.failure != nil {
+		j.reportFailure(t)
 		return
 	}
 	if !t.lookAt.IsZero() {
@@ -210,7 +215,7 @@ func (t *task) passage(source int) string {
 // agrees makes the rest unnecessary, so one extra is read only when it is
 // cheap, when a call is slow, or when a whole committee waits for the result.
 func (j *Judge) read(t *task, needed int) {
-	if t.leads || j.queue.roomy() || j.queue.waiting == 0 && j.due(t, t.began.Add(j.queue.latency*3/2)) {
+	if t.leads || j.queue.roomy(t.Class) || j.queue.waiting == 0 && j.due(t, t.began.Add(j.queue.latency*3/2)) {
 		needed++
 	}
 	for i := range t.witnesses {

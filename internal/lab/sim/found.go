@@ -18,15 +18,7 @@ const insurer = "lab"
 
 // found makes the hall, and has its first block publish the templates and create the policies.
 func (sim *simulation) found() (hall.Config, error) {
-	var members []hall.Member
-	for _, role := range sim.cast {
-		members = append(members, hall.Member{Operator: fmt.Sprint("operator-", role.Operator), Family: fmt.Sprint("family-", role.Family)})
-	}
-	config, cluster := hall.DefaultConfig(members, sim.rules), sim.scenario.Cluster
-	config.Committee, config.AppealWindow, config.MaxAppeals = cluster.Committee, cluster.AppealWindow, cluster.MaxAppeals
-	config.Applications = append(liar.Applications(sim.scenario),
-		record.Application{Name: insurer, Key: make(ed25519.PublicKey, ed25519.PublicKeySize), Allowance: math.MaxInt32, Admin: true})
-
+	config := sim.config()
 	var err error
 	sim.hall, err = hall.New(sim.network, config, hall.Host{
 		Archive: sim.clients,
@@ -49,6 +41,19 @@ func (sim *simulation) found() (hall.Config, error) {
 	}
 	sim.log.awaitSeal()
 	return config, nil
+}
+
+// config returns what the scenario's founders agreed on.
+func (sim *simulation) config() hall.Config {
+	var members []hall.Member
+	for _, role := range sim.cast {
+		members = append(members, hall.Member{Operator: fmt.Sprint("operator-", role.Operator), Family: fmt.Sprint("family-", role.Family)})
+	}
+	config, cluster := hall.DefaultConfig(members, sim.rules), sim.scenario.Cluster
+	config.Committee, config.AppealWindow, config.MaxAppeals = cluster.Committee, cluster.AppealWindow, cluster.MaxAppeals
+	config.Applications = append(liar.Applications(sim.scenario),
+		record.Application{Name: insurer, Key: make(ed25519.PublicKey, ed25519.PublicKeySize), Allowance: math.MaxInt32, Admin: true})
+	return config
 }
 
 func (sim *simulation) founding() (requests []record.Request, _ error) {
