@@ -112,6 +112,12 @@ func (k *call[T]) send(ctx context.Context, c *Client, node int, reply *T) (stat
 // A slow node is not abandoned, only joined by the next. So a slow network
 // still gets to answer, and a stalled node costs one Patience.
 func (k *call[T]) anywhere(ctx context.Context, c *Client) (*T, error) {
+	reply, _, err := k.somewhere(ctx, c)
+	return reply, err
+}
+
+// somewhere is anywhere, and also says whose reply it was.
+func (k *call[T]) somewhere(ctx context.Context, c *Client) (_ *T, node int, _ error) {
 	type outcome struct {
 		node  int
 		took  time.Duration
@@ -126,7 +132,7 @@ func (k *call[T]) anywhere(ctx context.Context, c *Client) (*T, error) {
 	var (
 		outcomes = make(chan outcome, maxInFlight)
 		nodes    = tour{nodes: len(c.cfg.Nodes), first: c.first}
-		refusals = map[int][]int{} // nodes, by the status that they gave
+		refused  = refusals{}
 		next     = time.NewTimer(0)
 		inFlight int
 		hasty    int // attempts in a row that came back at once, and in vain
@@ -136,10 +142,7 @@ func (k *call[T]) anywhere(ctx context.Context, c *Client) (*T, error) {
 	for {
 		select {
 		case <-ctx.Done():
-			if last != nil {
-				return nil, fmt.Errorf("%w; the last failure was at %v", context.Cause(ctx), last)
-			}
-			return nil, context.Cause(ctx)
+			return nil, 0, gaveUp(ctx, last)
 
 		case <-next.C:
 			if inFlight < maxInFlight {
@@ -156,16 +159,11 @@ func (k *call[T]) anywhere(ctx context.Context, c *Client) (*T, error) {
 		case o := <-outcomes:
 			inFlight--
 			if o.err == nil && (k.done == nil || k.done(o.reply)) {
-				return o.reply, nil
+				return o.reply, o.node, nil
 			}
-			if status := StatusCode(o.err); isRefusal(status) {
-				if !slices.Contains(refusals[status], o.node) {
-					refusals[status] = append(refusals[status], o.node)
-				}
-				if len(refusals[status]) >= k.needed(c, status) {
-					problem, _ := errors.AsType[*Problem](o.err)
-					return nil, problem
-				}
+			if status := StatusCode(o.err); isRefusal(status) && refused.add(status, o.node) >= k.needed(c, status) {
+				problem, _ := errors.AsType[*Problem](o.err)
+				return nil, o.node, problem
 			}
 			if o.err != nil && ctx.Err() == nil {
 				last = o.err
@@ -176,6 +174,24 @@ func (k *call[T]) anywhere(ctx context.Context, c *Client) (*T, error) {
 			next.Reset(pause(hasty))
 		}
 	}
+}
+
+func gaveUp(ctx context.Context, last error) error {
+	if last != nil {
+		return fmt.Errorf("%w; the last failure was at %v", context.Cause(ctx), last)
+	}
+	return context.Cause(ctx)
+}
+
+// refusals holds nodes, by the status that they gave.
+type refusals map[int][]int
+
+// add returns how many different nodes have now given that status.
+func (r refusals) add(status, node int) int {
+	if !slices.Contains(r[status], node) {
+		r[status] = append(r[status], node)
+	}
+	return len(r[status])
 }
 
 func isRefusal(status int) bool {

@@ -96,6 +96,18 @@ func (v *Verifier) Result(q *Question) error {
 	return nil
 }
 
+// Entry checks an ended question as Result does, and its Seq too.
+func (v *Verifier) Entry(e *Entry) error {
+	if err := v.Result(&e.Question); err != nil {
+		return err
+	}
+	var sealed record.Statement
+	if record.Decode(e.Question.Proof.Statement, &sealed) != nil || sealed.Seq != e.Seq {
+		return fmt.Errorf("%w: seq is not what the network sealed", ErrBadProof)
+	}
+	return nil
+}
+
 // Receipt checks that the network took the request that r describes.
 func (v *Verifier) Receipt(r *Receipt) error {
 	statement, err := v.seals.Verify(r.Proof)

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,30 +30,43 @@ const (
 // A refusal is a [*Problem]. One with status 429 means that two nodes were
 // too busy; a slow node that was tried before them may still get the question in.
 func (c *Client) Ask(ctx context.Context, contract, key string, args json.RawMessage) (*Question, error) {
-	if len(args) == 0 {
-		args = json.RawMessage("{}")
+	r, err := asking(contract, key, args)
+	if err != nil {
+		return nil, err
 	}
-	var body bytes.Buffer
-	if err := json.Compact(&body, args); err != nil {
-		return nil, fmt.Errorf("the arguments are not JSON: %w", err)
-	}
-	r := record.Request{Kind: record.Ask, Key: key, Subject: contract, Body: body.Bytes()}
 	k, err := post[Question](c, &r, "/v1/contracts/"+url.PathEscape(contract)+"/questions", fmt.Appendf(nil, `{"args":%s}`, r.Body))
 	if err != nil {
 		return nil, err
 	}
 	k.check = func(q *Question) (bool, error) {
-		taken, err := c.took(q.Receipt, r)
-		if err != nil {
-			return false, err
-		}
-		if q.Contract != contract || q.Request != taken.Digest().String() {
-			return false, fmt.Errorf("%w: the reply is about another request", ErrBadProof)
-		}
-		_, err = c.believe(q, QuestionID(taken.App, key))
+		err := c.asked(q, r)
 		return err == nil && c.verifier != nil, err
 	}
 	return k.anywhere(ctx, c)
+}
+
+func asking(contract, key string, args json.RawMessage) (record.Request, error) {
+	if len(args) == 0 {
+		args = json.RawMessage("{}")
+	}
+	var body bytes.Buffer
+	if err := json.Compact(&body, args); err != nil {
+		return record.Request{}, fmt.Errorf("the arguments are not JSON: %w", err)
+	}
+	return record.Request{Kind: record.Ask, Key: key, Subject: contract, Body: body.Bytes()}, nil
+}
+
+// asked checks that q is the question that r asked, with its receipt.
+func (c *Client) asked(q *Question, r record.Request) error {
+	taken, err := c.took(q.Receipt, r)
+	if err != nil {
+		return err
+	}
+	if q.Contract != r.Subject || q.Request != taken.Digest().String() {
+		return fmt.Errorf("%w: the reply is about another request", ErrBadProof)
+	}
+	_, err = c.believe(q, QuestionID(taken.App, r.Key))
+	return err
 }
 
 // Decide asks a question and waits for its end. If the error is nil, the
@@ -181,33 +195,55 @@ func (c *Client) took(receipt *Receipt, r record.Request) (*record.Request, erro
 
 // post prepares a write, in the application's name.
 func post[T any](c *Client, r *record.Request, path string, body []byte) (*call[T], error) {
-	r.App = c.cfg.App
-	if err := r.Check(); err != nil {
+	header, err := c.credentials()
+	if err == nil {
+		err = c.sign(r)
+	}
+	if err != nil {
 		return nil, err
 	}
-	header := http.Header{"Content-Type": {"application/json"}}
 	if r.Key != "" {
-		for _, b := range []byte(r.Key) {
-			if b <= ' ' || b > '~' {
-				return nil, errors.New("an idempotency key is printable ASCII, without spaces")
-			}
-		}
 		header.Set(HeaderKey, r.Key)
 	}
-	switch {
-	case c.cfg.Key != nil:
-		r.Sign(c.network, c.cfg.Key)
-		header.Set(HeaderApp, r.App)
+	if r.Signature != nil {
 		header.Set(HeaderSignature, hex.EncodeToString(r.Signature))
-	case c.cfg.Token != "":
-		header.Set("Authorization", "Bearer "+c.cfg.Token)
-	default:
-		return nil, errors.New("a write needs an application's key or a token")
 	}
 	return &call[T]{
 		Exchange: Exchange{Op: r.Kind.String(), Key: r.Key},
 		method:   http.MethodPost, path: path, header: header, body: body,
 	}, nil
+}
+
+var errUnsendable = errors.New("the request cannot be sent")
+
+// sign checks r and makes it the application's. With only a token, it is left
+// for the node to sign.
+func (c *Client) sign(r *record.Request) error {
+	r.App = c.cfg.App
+	if err := r.Check(); err != nil {
+		return fmt.Errorf("%w: %w", errUnsendable, err)
+	}
+	if strings.ContainsFunc(r.Key, func(c rune) bool { return c <= ' ' || c > '~' }) {
+		return fmt.Errorf("%w: an idempotency key is printable ASCII, without spaces", errUnsendable)
+	}
+	if c.cfg.Key != nil {
+		r.Sign(c.network, c.cfg.Key)
+	}
+	return nil
+}
+
+// credentials returns the headers that every write has.
+func (c *Client) credentials() (http.Header, error) {
+	header := http.Header{"Content-Type": {"application/json"}}
+	switch {
+	case c.cfg.Key != nil:
+		header.Set(HeaderApp, c.cfg.App)
+	case c.cfg.Token != "":
+		header.Set("Authorization", "Bearer "+c.cfg.Token)
+	default:
+		return nil, errors.New("a write needs an application's key or a token")
+	}
+	return header, nil
 }
 
 func marshal(v any) []byte {

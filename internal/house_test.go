@@ -34,8 +34,9 @@ var mayKnow = map[string]string{
 	"client":     "record seal",
 	"explain":    "client",
 	"explorer":   "",
-	"api":        "record contract ballot hall seal client explorer",
-	"node":       "record contract ballot hall seal client judge web model order store api",
+	"webhook":    "client web",
+	"api":        "record contract ballot hall seal client explorer webhook",
+	"node":       "record contract ballot hall seal client judge web model order store api webhook",
 }
 
 // These stand outside a node, and may know anything.
@@ -97,7 +98,7 @@ func eachFile(t *testing.T, visit func(pkg, name string, file *ast.File)) {
 		if err != nil {
 			return err
 		}
-		if entry.IsDir() && at != ".." && (entry.Name()[0] == '.' || entry.Name() == "testdata") {
+		if entry.IsDir() && at != ".." && (entry.Name()[0] == '.' || entry.Name() == "testdata" || entry.Name() == "node_modules") {
 			return fs.SkipDir
 		}
 		if !strings.HasSuffix(at, ".go") || strings.HasSuffix(at, "_test.go") {

@@ -14,6 +14,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"errors"
+	"hash/maphash"
 	"io"
 	"net"
 	"net/http"
@@ -21,7 +22,6 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
-	"golang.org/x/net/netutil"
 	"golang.org/x/time/rate"
 
 	"github.com/tallyhall/tallyhall/client"
@@ -29,9 +29,11 @@ import (
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
+	"github.com/tallyhall/tallyhall/internal/webhook"
 )
 
-// Bounds on what a client can make a node hold.
+// Bounds on what a client can make a node hold. The first two are divided
+// among clients: see [shares].
 const (
 	maxConnections = 16_384
 	maxRequests    = 8192 // in progress; past it, 503
@@ -50,7 +52,8 @@ type Config struct {
 	Hall      hall.Config
 	Self      record.Validator
 	Bearers   []Bearer
-	Metrics   http.Handler // for GET /metrics; may be nil
+	Metrics   http.Handler   // for GET /metrics; may be nil
+	Webhooks  *webhook.Board // may be nil
 }
 
 // A Bearer lets whoever has a token write as an application: the node signs
@@ -74,6 +77,8 @@ type server struct {
 	bearers   map[string]Bearer // by token hash
 	leastRisk func() float64
 	bulk      chan struct{} // admits a few costly requests at a time
+	scanning  chan struct{} // admits one pass over the hall at a time
+	streams   *shares
 	lookups   *rate.Limiter
 	overviews overviewCache
 }
@@ -81,6 +86,7 @@ type server struct {
 // New returns the handler of the whole API, with the explorer at its root.
 func New(cfg Config, backend Backend) http.Handler {
 	s := &server{cfg: cfg, backend: backend, bearers: map[string]Bearer{}, leastRisk: leastRisk(cfg.Hall), bulk: make(chan struct{}, 4)}
+	s.scanning, s.streams = make(chan struct{}, 1), newShares(maxStreams)
 	s.lookups = rate.NewLimiter(lookupsPerSecond, lookupsPerSecond)
 	for _, bearer := range cfg.Bearers {
 		s.bearers[bearer.TokenHash] = bearer
@@ -119,33 +125,42 @@ func document() huma.Config {
 // guard bounds the requests in progress, turns anonymous writes away unread,
 // and gives the mux's own errors the form of every other.
 func guard(mux *http.ServeMux) http.Handler {
-	slots, large := make(chan struct{}, maxRequests), make(chan struct{}, maxLarge)
+	slots, large := newShares(maxRequests), make(chan struct{}, maxLarge)
+	seed, ownTurns := maphash.MakeSeed(), make([]chan struct{}, 256)
+	for i := range ownTurns {
+		ownTurns[i] = make(chan struct{}, maxLarge*3/4)
+	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store") // A cached read could go backward.
-		select {
-		case slots <- struct{}{}:
-			defer func() { <-slots }()
-		default:
+		release, ok := slots.take(r.RemoteAddr)
+		if !ok {
 			unsure(errors.New("it is serving too many requests")).write(w)
 			return
 		}
+		defer release()
 		if _, pattern := mux.Handler(r); pattern == "" {
 			noRoute(mux, r).write(w)
 			return
 		}
-		if r.Method == http.MethodPost && r.Header.Get("Authorization") == "" && r.Header.Get(client.HeaderSignature) == "" {
+		if r.Method == http.MethodPost && r.Header.Get("Authorization") == "" && r.Header.Get(client.HeaderApp) == "" {
 			anonymous().write(w)
 			return
 		}
 		// A signature covers the body, so a stranger can have any body decoded.
-		if r.Method == http.MethodPost && (r.ContentLength < 0 || r.ContentLength > smallBody) {
-			select {
-			case large <- struct{}{}:
-				defer func() { <-large }()
-			case <-time.After(syncLimit):
-				unsure(errors.New("it is busy with other large requests")).write(w)
-				return
+		// Even a short batch is hundreds of requests.
+		if r.Method == http.MethodPost && (r.ContentLength < 0 || r.ContentLength > smallBody || r.URL.Path == batchPath) {
+			// Each client queues with itself first, so that it cannot hold every turn.
+			own := ownTurns[maphash.Comparable(seed, clientAt(r.RemoteAddr))%uint64(len(ownTurns))]
+			late := time.After(syncLimit)
+			for _, turns := range []chan struct{}{own, large} {
+				select {
+				case turns <- struct{}{}:
+					defer func() { <-turns }()
+				case <-late:
+					unsure(errors.New("it is busy with other large requests")).write(w)
+					return
+				}
 			}
 		}
 		// Every body is JSON, and curl -d calls it a form.
@@ -169,7 +184,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, cer
 	}
 	defer context.AfterFunc(ctx, func() { web.Close() })()
 
-	listener = netutil.LimitListener(listener, maxConnections)
+	listener = sharedListener{listener, newShares(maxConnections)}
 	var err error
 	if certFile == "" && keyFile == "" {
 		err = web.Serve(listener)

@@ -38,6 +38,21 @@ type Backend interface {
 	// order that they ended, from the one whose Seq is after+1.
 	History(after uint64, limit int) ([]Ended, error)
 
+	// WatchHistory is like Watch, and receives after History has grown.
+	WatchHistory() (grown <-chan struct{}, stop func())
+
+	// Before visits the results that come before seq, newest first, for as long
+	// as visit returns true. Those that are not sealed yet are included.
+	Before(seq uint64, visit func(seq uint64, r *record.Result) bool) error
+
+	// OnContract is like Before, but visits one contract's results in the order
+	// of their [record.Result.Rank], from above the given one.
+	OnContract(contract string, rank uint64, visit func(rank uint64, r *record.Result) bool) error
+
+	// ReceiptAt proves again that the block at height took a request. It returns
+	// nil if that height is not sealed yet.
+	ReceiptAt(height uint64, request record.Digest) (*seal.Proof, error)
+
 	// Health is cheap, and may be called for every request.
 	Health() Health
 }

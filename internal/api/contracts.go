@@ -122,22 +122,25 @@ func (s *server) contract(ctx context.Context, in *contractInput) (*client.Contr
 	}
 	var shown *client.Contract
 	s.backend.Read(func(h *hall.Hall) {
-		c := h.Contract(in.ID)
-		if c == nil {
-			return
-		}
-		shown = &client.Contract{
-			ID: c.ID, Template: c.Template, Owner: c.Owner, Params: c.Params, State: c.State,
-			Askers: c.Askers, Appellants: c.Appellants, Positions: c.Positions, Docket: []string{},
-		}
-		for _, id := range c.Docket[:min(len(c.Docket), maxDocketShown)] {
-			shown.Docket = append(shown.Docket, id.String())
+		if c := h.Contract(in.ID); c != nil {
+			shown = showContract(c)
 		}
 	})
 	if shown == nil {
 		return nil, refuse(http.StatusNotFound, "path.id", "no contract has the id %q; create it first", in.ID)
 	}
 	return shown, nil
+}
+
+func showContract(c *hall.Contract) *client.Contract {
+	shown := &client.Contract{
+		ID: c.ID, Template: c.Template, Owner: c.Owner, Params: c.Params, State: c.State,
+		Askers: c.Askers, Appellants: c.Appellants, Positions: c.Positions, Docket: []string{},
+	}
+	for _, id := range c.Docket[:min(len(c.Docket), maxDocketShown)] {
+		shown.Docket = append(shown.Docket, id.String())
+	}
+	return shown
 }
 
 // acknowledge makes a write whose only reply is its receipt.

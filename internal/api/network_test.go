@@ -160,11 +160,13 @@ func (n *node) catchUp() {
 			n.duties = append(n.duties, effects.Duties...)
 		}
 		for _, reply := range effects.Replies {
-			n.receipts[reply.Request] = n.prove(record.Statement{Receipt: &reply.Request})
+			if reply.Refusal == nil {
+				n.receipts[reply.Request] = n.prove(record.Statement{Receipt: &reply.Request})
+			}
 		}
 		for _, q := range effects.Ended {
 			encoded := record.Encode(q)
-			proof := n.prove(record.Statement{Result: new(q.Result(record.Hash("record", encoded)))})
+			proof := n.prove(record.Statement{Result: new(q.Result(record.Hash("record", encoded))), Seq: uint64(len(n.ended) + 1)})
 			n.ended = append(n.ended, ending{api.Ended{Seq: uint64(len(n.ended) + 1), Encoded: encoded, Proof: &proof}, q})
 		}
 	}
@@ -249,6 +251,37 @@ func (n *node) History(after uint64, limit int) (page []api.Ended, _ error) {
 		}
 	}
 	return page, nil
+}
+
+func (n *node) WatchHistory() (<-chan struct{}, func()) { return n.Watch(record.QuestionID{}) }
+
+func (n *node) Before(seq uint64, visit func(uint64, *record.Result) bool) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, e := range slices.Backward(n.ended) {
+		if e.Seq < seq && !visit(e.Seq, new(e.question.Result(record.Digest{}))) {
+			break
+		}
+	}
+	return nil
+}
+
+// OnContract relies on every question here ending with a position, and so in order.
+func (n *node) OnContract(contract string, rank uint64, visit func(uint64, *record.Result) bool) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, e := range n.ended {
+		if r := e.question.Result(record.Digest{}); r.Contract == contract && r.Position > rank && !visit(r.Position, &r) {
+			break
+		}
+	}
+	return nil
+}
+
+func (n *node) ReceiptAt(_ uint64, request record.Digest) (*seal.Proof, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return new(n.receipts[request]), nil
 }
 
 func (n *node) Health() api.Health {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"reflect"
 	"strconv"
 	"strings"
 	"time"
@@ -50,6 +51,10 @@ func init() {
 func (p *problem) GetStatus() int            { return p.Status }
 func (p *problem) GetHeaders() http.Header   { return p.header }
 func (p *problem) ContentType(string) string { return "application/problem+json" }
+
+func (*problem) Schema(registry huma.Registry) *huma.Schema {
+	return registry.Schema(reflect.TypeFor[client.Problem](), true, "")
+}
 
 func (p *problem) write(w http.ResponseWriter) {
 	for name, values := range p.header {

@@ -30,17 +30,25 @@ type askInput struct {
 }
 
 func (s *server) ask(ctx context.Context, in *askInput) (*client.Question, error) {
-	r := &record.Request{Kind: record.Ask, Key: in.Key, Subject: in.Contract, Body: compact(in.Body.Args)}
+	r, err := asking(in.Contract, in.Key, in.Body.Args)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.authenticate(ctx, in.Credentials, r); err != nil {
+		return nil, err
+	}
+	return s.submitOn(ctx, record.QuestionFor(r.App, r.Key), r)
+}
+
+func asking(contract, key string, args []byte) (*record.Request, error) {
+	r := &record.Request{Kind: record.Ask, Key: key, Subject: contract, Body: compact(args)}
 	switch {
 	case !bytes.HasPrefix(r.Body, []byte("{")):
 		return nil, refuse(http.StatusUnprocessableEntity, "body.args", "they are not an object; send {} if there are none")
 	case len(r.Body) > record.MaxArgs:
 		return nil, refuse(http.StatusRequestEntityTooLarge, "body.args", "they have %d bytes; send at most %d", len(r.Body), record.MaxArgs)
 	}
-	if err := s.authenticate(ctx, in.Credentials, r); err != nil {
-		return nil, err
-	}
-	return s.submitOn(ctx, record.QuestionFor(r.App, r.Key), r)
+	return r, nil
 }
 
 type appealInput struct {

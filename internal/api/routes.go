@@ -12,18 +12,27 @@ import (
 // slack is room for a body's envelope and white space.
 const slack = 4 << 10
 
+// writers are the two ways to act as an application.
+var writers = []map[string][]string{{"token": {}}, {"signature": {}}}
+
 func (s *server) route(api huma.API) {
 	post(api, "ask", "/v1/contracts/{id}/questions", "Ask a question", record.MaxArgs+slack, s.ask)
+	s.routeBatch(api)
 	get(api, "get-question", "/v1/questions/{id}", "Read a question, or wait for it", s.question)
 	post(api, "appeal", "/v1/questions/{id}/appeals", "Appeal an accepted outcome", record.MaxReason+2*slack, s.appeal)
 	get(api, "get-record", "/v1/questions/{id}/record", "Read a question's rounds and votes", s.record)
 	get(api, "export", "/v1/questions/{id}/export", "Export an ended question's whole record, to verify offline", s.export)
+	get(api, "list-questions", "/v1/questions", "List open questions and then ended ones, newest first", s.questions)
+	get(api, "list-claims", "/v1/contracts/{id}/questions", "List a contract's questions by position", s.claims)
+	s.routeEvents(api)
+	s.routeWebhooks(api)
 	get(api, "list-history", "/v1/history", "Page through this node's ended questions, in the order that they ended", s.history)
 
 	post(api, "publish", "/v1/templates", "Publish a template", 2*record.MaxTemplate+slack, s.publish)
 	get(api, "get-template", "/v1/templates/{name}", "Read a template", s.template)
 	post(api, "create-contract", "/v1/contracts", "Create a contract", record.MaxPolicies, s.createOne)
 	post(api, "create-contracts", "/v1/templates/{name}/contracts", "Create many contracts, all or none", 2*record.MaxPolicies, s.createMany)
+	get(api, "list-contracts", "/v1/contracts", "List contracts by id", s.contracts)
 	get(api, "get-contract", "/v1/contracts/{id}", "Read a contract and its state", s.contract)
 
 	post(api, "enrol", "/v1/applications", "Enrol an application", record.MaxReason+slack, s.enrol)
@@ -44,7 +53,7 @@ func post[I, O any](api huma.API, id, path, summary string, maxBody int64, handl
 	huma.Register(api, huma.Operation{
 		OperationID: id, Method: http.MethodPost, Path: path, Summary: summary,
 		DefaultStatus: http.StatusAccepted, MaxBodyBytes: maxBody,
-		Security: []map[string][]string{{"token": {}}, {"signature": {}}},
+		Security: writers,
 	}, replying(handle))
 }
 

@@ -1,7 +1,9 @@
 package api
 
 import (
+	"cmp"
 	"context"
+	"crypto/ed25519"
 	"encoding/hex"
 	"errors"
 	"net/http"
@@ -10,6 +12,7 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/seal"
 )
 
 var errCatchingUp = errors.New("it is catching up")
@@ -28,35 +31,48 @@ func (s *server) authenticate(ctx context.Context, from Credentials, r *record.R
 		return refuse(http.StatusUnprocessableEntity, "request", "%v", err)
 	}
 	if from.Signature == "" {
-		scheme, token, _ := strings.Cut(from.Authorization, " ")
-		if !strings.EqualFold(scheme, "Bearer") {
-			return anonymous()
-		}
-		bearer, ok := s.bearers[HashToken(strings.TrimSpace(token))]
-		if !ok {
-			return unauthorised("header.Authorization", "this node does not know the token; use a node that holds your application's key, or sign the request")
+		bearer, err := s.bearer(from)
+		if err != nil {
+			return err
 		}
 		r.App = bearer.App
 		r.Sign(s.cfg.Network, bearer.Key)
 		return nil
 	}
 
-	var app record.Application
-	var known bool
-	err := s.readSurely(ctx, func(h *hall.Hall) (sure bool) {
-		app, known = h.Application(r.App)
-		return known
-	})
+	key, err := s.keyOf(ctx, r.App)
 	if err != nil {
 		return err
 	}
-	if !known {
-		return unauthorised("header.Tallyhall-App", "no application is named %q; ask an admin to enrol it", r.App)
-	}
-	if r.Signature, err = hex.DecodeString(from.Signature); err != nil || !r.SignedBy(s.cfg.Network, app.Key) {
+	if r.Signature, err = hex.DecodeString(from.Signature); err != nil || !r.SignedBy(s.cfg.Network, key) {
 		return unauthorised("header.Tallyhall-Signature", "it is not %s's signature of request %s on network %s; docs/API.md says what to sign", r.App, r.Digest(), s.cfg.Network)
 	}
 	return nil
+}
+
+func (s *server) bearer(from Credentials) (Bearer, error) {
+	scheme, token, _ := strings.Cut(from.Authorization, " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return Bearer{}, anonymous()
+	}
+	bearer, ok := s.bearers[HashToken(strings.TrimSpace(token))]
+	if !ok {
+		return Bearer{}, unauthorised("header.Authorization", "this node does not know the token; use a node that holds your application's key, or sign the request")
+	}
+	return bearer, nil
+}
+
+func (s *server) keyOf(ctx context.Context, name string) (ed25519.PublicKey, error) {
+	var app record.Application
+	var known bool
+	err := s.readSurely(ctx, func(h *hall.Hall) (sure bool) {
+		app, known = h.Application(name)
+		return known
+	})
+	if err == nil && !known {
+		err = unauthorised("header.Tallyhall-App", "no application is named %q; ask an admin to enrol it", name)
+	}
+	return app.Key, err
 }
 
 // submit gets an authenticated request on the log, and returns its receipt.
@@ -87,19 +103,57 @@ func (s *server) submit(ctx context.Context, r *record.Request) (*client.Receipt
 	if err != nil {
 		return nil, unsure(err)
 	}
-	if refusal != nil {
-		s.backend.Read(func(h *hall.Hall) { refusal = h.Vet(r) })
-		if refusal == nil {
-			return nil, unsure(errors.New("the hall refused a copy of the request, but would take one now"))
-		}
-		return nil, refused(refusal)
+	if refusal == nil {
+		return receiptFor(r, proof), nil
 	}
+	s.backend.Read(func(h *hall.Hall) { refusal = h.Vet(r) })
+	switch {
+	case refusal == nil:
+		return nil, unsure(errors.New("the hall refused a copy of the request, but would take one now"))
+	case refusal.Code == hall.TooLate:
+		if receipt, err := s.takenEarlier(r); receipt != nil || err != nil {
+			return receipt, err
+		}
+	}
+	return nil, refused(refusal)
+}
 
+// takenEarlier returns the first receipt of an appeal whose question has since
+// ended, or nil. The hall has forgotten the appeal, but the vote record has not.
+func (s *server) takenEarlier(appeal *record.Request) (*client.Receipt, error) {
+	id, _ := record.ParseQuestionID(appeal.Subject) // The hall has read it.
+	ended, err := s.backend.Ended(id)
+	if err != nil {
+		return nil, unsure(err)
+	}
+	if ended == nil || ended.Encoded == nil {
+		return nil, nil
+	}
+	var q hall.Question
+	if err := record.Decode(ended.Encoded, &q); err != nil {
+		return nil, unsure(err)
+	}
+	for _, round := range q.Rounds {
+		for _, filed := range round.Appeals {
+			if filed.Request != appeal.Digest() {
+				continue
+			}
+			proof, err := s.backend.ReceiptAt(filed.Filed.Height, filed.Request)
+			if proof == nil {
+				return nil, unsure(cmp.Or(err, errors.New("the appeal's receipt is not sealed yet")))
+			}
+			return receiptFor(appeal, *proof), nil
+		}
+	}
+	return nil, nil
+}
+
+func receiptFor(r *record.Request, proof seal.Proof) *client.Receipt {
 	receipt := &client.Receipt{Request: r.Digest().String(), Kind: r.Kind.String(), App: r.App, Proof: proof}
 	if r.Kind == record.Ask || r.Kind == record.Appeal {
 		receipt.Key, receipt.Subject, receipt.Body = r.Key, r.Subject, string(r.Body)
 	}
-	return receipt, nil
+	return receipt
 }
 
 // vet keeps off the log what the hall would refuse.

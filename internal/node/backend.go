@@ -55,6 +55,20 @@ func (b backend) History(after uint64, limit int) ([]api.Ended, error) {
 	return page, err
 }
 
+func (b backend) WatchHistory() (<-chan struct{}, func()) { return b.replica.WatchHistory() }
+
+func (b backend) Before(seq uint64, visit func(uint64, *record.Result) bool) error {
+	return b.replica.Before(seq, visit)
+}
+
+func (b backend) OnContract(contract string, rank uint64, visit func(uint64, *record.Result) bool) error {
+	return b.replica.OnContract(contract, rank, visit)
+}
+
+func (b backend) ReceiptAt(height uint64, request record.Digest) (*seal.Proof, error) {
+	return b.replica.ReceiptAt(height, request)
+}
+
 func (b backend) Health() api.Health {
 	return api.Health{CaughtUp: b.caughtUp(), Overloaded: b.desk.Overloaded(), Backlog: b.desk.Backlog(), Ended: b.replica.EndedCount()}
 }

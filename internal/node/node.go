@@ -40,6 +40,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/store"
 	"github.com/tallyhall/tallyhall/internal/web"
+	"github.com/tallyhall/tallyhall/internal/webhook"
 )
 
 type node struct {
@@ -48,11 +49,12 @@ type node struct {
 	logger  *slog.Logger
 	metrics *metrics
 
-	store   *store.Store
-	replica *replica.Replica
-	log     *order.Comet
-	outbox  *outbox.Outbox
-	desk    *desk.Desk
+	store    *store.Store
+	replica  *replica.Replica
+	log      *order.Comet
+	outbox   *outbox.Outbox
+	desk     *desk.Desk
+	webhooks *webhook.Board
 
 	donor   atomic.Pointer[snapshot.Donor] // nil until the log is open
 	fetched *snapshot.Snapshot             // to be installed
@@ -94,6 +96,9 @@ func (n *node) live(ctx context.Context) (err error) {
 		return fmt.Errorf("the model settings: %w", err)
 	}
 	defer reader.Close()
+	if n.webhooks, err = webhook.Open(h.WebhooksFile(), h.Settings.Webhooks, n.logger); err != nil {
+		return fmt.Errorf("the webhooks: %w", err)
+	}
 
 	if n.store, err = store.Open(vfs.Default, h.StoreDir()); err != nil {
 		return err
@@ -160,6 +165,7 @@ func (n *node) run(parent context.Context) error {
 	parts.Go(func() error { return n.rescue(ctx) })
 	parts.Go(func() error { n.outbox.Run(ctx); return nil })
 	parts.Go(func() error { n.desk.Run(ctx); return nil })
+	parts.Go(func() error { n.webhooks.Run(ctx, api.Feed(backend{n})); return nil })
 	parts.Go(func() error { return n.serveAPI(ctx) })
 	if settings.Pprof != "" {
 		parts.Go(func() error { return serve(ctx, settings.Pprof, profiler(), "", "") })
@@ -177,7 +183,7 @@ func (n *node) serveAPI(ctx context.Context) error {
 	h := n.home
 	handler := api.New(api.Config{
 		Network: h.Network, PublicKey: h.Genesis.Seal.Key, Hall: h.Genesis.Hall, Self: h.Settings.Self,
-		Bearers: h.Keys.Bearers, Metrics: n.metrics.handler,
+		Bearers: h.Keys.Bearers, Metrics: n.metrics.handler, Webhooks: n.webhooks,
 	}, backend{n})
 	if n.hooks.HTTP != nil {
 		handler = n.hooks.HTTP(handler)

@@ -1,13 +1,17 @@
 package record
 
 // A Statement is something that a seal can prove: the leaves under a sealed
-// root are encoded statements. Exactly one field is set.
+// root are encoded statements. Exactly one field is set, Seq aside.
 type Statement struct {
 	Receipt *Digest `cbor:"1,keyasint,omitempty"` // the hall took the request with this digest
 	Result  *Result `cbor:"2,keyasint,omitempty"`
 	Link    *Link   `cbor:"3,keyasint,omitempty"`
 	State   *Digest `cbor:"4,keyasint,omitempty"` // of a checkpoint taken a little earlier
 	Tally   *Tally  `cbor:"5,keyasint,omitempty"`
+
+	// Seq comes with a Result, and is its place among all results, from 1. A
+	// reader that follows the results can thus tell that none was left out.
+	Seq uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 // A Result is how a question ended.
@@ -24,6 +28,15 @@ type Result struct {
 	Paid     int64 // what settling paid of the award
 	Rounds   int
 	Record   Digest // of the whole vote record
+}
+
+// Rank orders a contract's results: by position, and after all of those, the
+// ones that never had a position, by their sequence numbers.
+func (r *Result) Rank(seq uint64) uint64 {
+	if r.Position == 0 {
+		return 1<<63 + seq
+	}
+	return r.Position
 }
 
 // A Link names the sealed height before this one, so that one seal vouches

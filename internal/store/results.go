@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"time"
 
@@ -27,9 +28,16 @@ type Result struct {
 	Statement []byte
 	// Record is the vote record, for Write. It is stored apart: see [Store.Record].
 	Record []byte `cbor:"-"`
+	// Contract and Rank are also only for Write, which indexes by them.
+	Contract string `cbor:"-"`
+	Rank     uint64 `cbor:"-"`
 }
 
 func idKey(id record.QuestionID) []byte { return append([]byte{byID}, id[:]...) }
+
+func claimKey(contract string, rank uint64) []byte {
+	return binary.BigEndian.AppendUint64(append([]byte{claims, byte(len(contract))}, contract...), rank)
+}
 
 // Locate finds an ended question without reading its record.
 func (s *Store) Locate(id record.QuestionID) (entry Entry, found bool, err error) {
@@ -53,6 +61,35 @@ func (s *Store) After(seq uint64, visit func(Result) bool) error {
 		for more := it.SeekGE(append(numberKey(results, seq), 0)); more; more = it.Next() {
 			var result Result
 			if err := record.Decode(it.Value(), &result); err != nil || !visit(result) {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// Before visits the results that come before seq, newest first, for as long as
+// visit returns true.
+func (s *Store) Before(seq uint64, visit func(Result) bool) error {
+	return s.span(results, 0, func(it *pebble.Iterator) error {
+		for more := it.SeekLT(numberKey(results, seq)); more; more = it.Prev() {
+			var result Result
+			if err := record.Decode(it.Value(), &result); err != nil || !visit(result) {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// OnContract visits a contract's results whose [record.Result.Rank] is above
+// the given one, in that order, for as long as visit returns true.
+func (s *Store) OnContract(contract string, rank uint64, visit func(Result) bool) error {
+	from := claimKey(contract, rank)
+	prefix := from[:len(from)-8]
+	return s.span(claims, 0, func(it *pebble.Iterator) error {
+		for more := it.SeekGE(append(from, 0)); more && bytes.HasPrefix(it.Key(), prefix); more = it.Next() {
+			if result, err := s.Result(binary.BigEndian.Uint64(it.Value())); err != nil || !visit(result) {
 				return err
 			}
 		}

@@ -27,6 +27,7 @@ import (
 // Every key starts with its table. The large values are under keys that only
 // grow, so that compactions seldom have to move them.
 const (
+	claims  = 'c' // contract, rank → sequence number
 	byID    = 'i' // question → Entry
 	levels  = 'l' // height → Level
 	results = 'r' // sequence number → Result
@@ -136,6 +137,7 @@ func (s *Store) Write(b Block) error {
 	for _, r := range b.Results {
 		set(numberKey(results, r.Entry.Seq), record.Encode(r))
 		set(idKey(r.ID), record.Encode(r.Entry))
+		set(claimKey(r.Contract, r.Rank), record.Number(r.Entry.Seq))
 		if r.Record != nil {
 			set(numberKey(votes, r.Entry.Height, uint64(r.Leaf)), r.Record)
 		}

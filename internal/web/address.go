@@ -1,11 +1,25 @@
 package web
 
 import (
+	"errors"
 	"net/netip"
+	"net/url"
 	"slices"
 	"strings"
 	"syscall"
 )
+
+// CheckURL refuses early what a [Transport] is sure to refuse later.
+func CheckURL(text string, allowPrivate bool) error {
+	u, err := url.Parse(text)
+	switch {
+	case err != nil || u.Hostname() == "" || u.Scheme != "http" && u.Scheme != "https":
+		return errors.New("it is not a URL like https://example.com/path")
+	case !allowPrivate && !publicName(u.Hostname()):
+		return ErrPrivate
+	}
+	return nil
+}
 
 // dialPublicOnly vets the very address that a socket is about to connect to.
 // A check on the name would let a second DNS answer, or a redirect, get past it.

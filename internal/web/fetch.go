@@ -59,11 +59,23 @@ func New(cfg Config) (*Fetcher, error) {
 		return nil, errors.New("web: max_bytes and timeout cannot be negative")
 	}
 	f := &Fetcher{maxBytes: cmp.Or(cfg.MaxBytes, defaultMaxBytes), timeout: cmp.Or(cfg.Timeout, defaultTimeout)}
-	dialer := &net.Dialer{Timeout: f.timeout}
+	transport, err := Transport(cfg)
+	if err != nil {
+		return nil, err
+	}
+	f.client = http.Client{Transport: transport, CheckRedirect: limitRedirects}
+	return f, nil
+}
+
+// Transport returns one that keeps to cfg's proxy and its rule on private
+// addresses, for anything that goes to a URL of a stranger's choosing.
+func Transport(cfg Config) (*http.Transport, error) {
+	timeout := cmp.Or(cfg.Timeout, defaultTimeout)
+	dialer := &net.Dialer{Timeout: timeout}
 	transport := &http.Transport{
 		DialContext:            dialer.DialContext,
 		ForceAttemptHTTP2:      true,
-		TLSHandshakeTimeout:    f.timeout,
+		TLSHandshakeTimeout:    timeout,
 		MaxIdleConns:           idleConnections,
 		MaxIdleConnsPerHost:    idleConnections,
 		IdleConnTimeout:        time.Minute,
@@ -86,8 +98,7 @@ func New(cfg Config) (*Fetcher, error) {
 	} else if !cfg.AllowPrivate {
 		dialer.Control = dialPublicOnly
 	}
-	f.client = http.Client{Transport: transport, CheckRedirect: limitRedirects}
-	return f, nil
+	return transport, nil
 }
 
 func limitRedirects(_ *http.Request, via []*http.Request) error {

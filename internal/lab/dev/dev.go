@@ -146,7 +146,10 @@ func found(options Options) (*cluster.Cluster, net.Listener, error) {
 	url := "http://" + listener.Addr().String()
 	c, err := cluster.Found(options.Dir, cluster.Plan{
 		Hall: cfg, Places: places, App: "demo", CheckpointEvery: options.CheckpointEvery,
-		Settings: func(v int, s *home.Settings) { s.Web, s.Model = server.WebConfig(url, v), server.ModelConfig(url, v) },
+		Settings: func(v int, s *home.Settings) {
+			s.Web, s.Model = server.WebConfig(url, v), server.ModelConfig(url, v)
+			s.Webhooks.AllowPrivate = true // receivers are on this machine
+		},
 	})
 	if err != nil {
 		return nil, nil, errors.Join(err, listener.Close())

@@ -3,6 +3,7 @@
 //	genesis.json    the network, the same for everyone
 //	settings.json   this operator's choices; private, as it may hold a model's key
 //	keys.json       private
+//	webhooks.json   those that applications have set here; private
 //	data/           the log, results and checkpoints
 //
 // Only data may be lost or rolled back: the network can give all of it back.
@@ -25,6 +26,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 	"github.com/tallyhall/tallyhall/internal/web"
+	"github.com/tallyhall/tallyhall/internal/webhook"
 )
 
 const (
@@ -58,6 +60,8 @@ type Settings struct {
 	Web   web.Config   `json:"web"`
 	Model model.Config `json:"model"`
 	Slots int          `json:"slots"` // pages that the model can be reading at once
+
+	Webhooks webhook.Config `json:"webhooks,omitzero"`
 
 	// KeepLog is how much of the log is kept before the newest checkpoint. A peer
 	// that is further behind needs a snapshot. The default is an hour.
@@ -100,6 +104,9 @@ type Keys struct {
 
 // Data is the directory of all that the validator can lose.
 func (h *Home) Data() string { return filepath.Join(h.Dir, "data") }
+
+// WebhooksFile is outside Data, since no other node could give it back.
+func (h *Home) WebhooksFile() string { return filepath.Join(h.Dir, "webhooks.json") }
 
 // LogDir is where the log lives.
 func (h *Home) LogDir() string { return filepath.Join(h.Data(), "log") }

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
@@ -48,6 +50,46 @@ func (r *Replica) History(after uint64, limit int) (history []Ended, err error) 
 		return nil, scanErr
 	}
 	return history, err
+}
+
+// Before visits the results that come before seq, newest first, sealed or not.
+func (r *Replica) Before(seq uint64, visit func(seq uint64, result *record.Result) bool) (err error) {
+	scanErr := r.store.Before(seq, decoding(&err, visit))
+	return cmp.Or(scanErr, err)
+}
+
+// OnContract visits a contract's results by rank, from above the given one, sealed or not.
+func (r *Replica) OnContract(contract string, rank uint64, visit func(rank uint64, result *record.Result) bool) (err error) {
+	scanErr := r.store.OnContract(contract, rank, decoding(&err, func(seq uint64, result *record.Result) bool {
+		return visit(result.Rank(seq), result)
+	}))
+	return cmp.Or(scanErr, err)
+}
+
+func decoding(failure *error, visit func(seq uint64, result *record.Result) bool) func(store.Result) bool {
+	return func(stored store.Result) bool {
+		var statement record.Statement
+		if record.Decode(stored.Statement, &statement) != nil || statement.Result == nil {
+			*failure = fmt.Errorf("result %d is damaged", stored.Entry.Seq)
+			return false
+		}
+		return visit(stored.Entry.Seq, statement.Result)
+	}
+}
+
+// ReceiptAt proves again that the block at height took a request. It returns
+// nil if that height is not sealed yet.
+func (r *Replica) ReceiptAt(height uint64, request record.Digest) (*seal.Proof, error) {
+	level, err := r.store.Level(height)
+	if err != nil {
+		return nil, err
+	}
+	statement := record.Encode(record.Statement{Receipt: &request})
+	leaf := slices.Index(level.Leaves, seal.Leaf(statement))
+	if leaf < 0 {
+		return nil, fmt.Errorf("height %d has no receipt for request %s", height, request)
+	}
+	return r.prove(height, leaf, statement)
 }
 
 // EndedCount returns how many questions have ended.

@@ -207,9 +207,11 @@ func (s statements) addReceipts(replies []hall.Reply) []int {
 
 func (s statements) addResult(q *hall.Question, seq uint64) {
 	encoded := record.Encode(q)
-	leaf, statement := s.add(record.Statement{Result: new(q.Result(record.Hash("record", encoded)))})
+	result := q.Result(record.Hash("record", encoded))
+	leaf, statement := s.add(record.Statement{Result: &result, Seq: seq})
 	s.block.Results = append(s.block.Results, store.Result{
 		Entry: store.Entry{Seq: seq, Height: s.block.Level.Height, Request: q.Request},
 		ID:    q.ID, Leaf: leaf, Statement: statement, Record: encoded,
+		Contract: q.Contract, Rank: result.Rank(seq),
 	})
 }

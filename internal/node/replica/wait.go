@@ -16,6 +16,11 @@ func (r *Replica) Watch(id record.QuestionID) (changed <-chan struct{}, stop fun
 	return r.waiters.questions.listen(id)
 }
 
+// WatchHistory returns a channel that receives after any result has been sealed.
+func (r *Replica) WatchHistory() (grown <-chan struct{}, stop func()) {
+	return r.waiters.history.listen(struct{}{})
+}
+
 // Receipt calls send, and waits until the hall has refused the request, or has
 // taken it and sealed the receipt. Whose copy of the request it was is no matter.
 func (r *Replica) Receipt(ctx context.Context, request record.Digest, send func() error) (seal.Proof, *hall.Refusal, error) {
@@ -49,6 +54,7 @@ func (r *Replica) Receipt(ctx context.Context, request record.Digest, send func(
 type waiters struct {
 	questions switchboard[record.QuestionID, struct{}]
 	requests  switchboard[record.Digest, reply]
+	history   switchboard[struct{}, struct{}]
 	unsealed  map[uint64]unsealed // since this process started; only for notify
 }
 
@@ -70,6 +76,9 @@ func newWaiters() *waiters { return &waiters{unsealed: map[uint64]unsealed{}} }
 func (w *waiters) notify(a Applied, receipts []int) {
 	for _, s := range a.Block.Seals {
 		height, known := w.unsealed[s.Height]
+		if !known || len(height.ended) > 0 {
+			w.history.broadcast(struct{}{})
+		}
 		if !known { // it came with the checkpoint
 			w.questions.broadcast(struct{}{})
 			continue

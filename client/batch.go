@@ -1,0 +1,198 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// The most that one request to ask a batch may hold.
+const (
+	MaxBatch      = 500
+	MaxBatchBytes = 1 << 20
+)
+
+// A Row is one question of a batch: see [Client.Ask].
+type Row struct {
+	Contract string          `json:"contract"`
+	Key      string          `json:"key" doc:"Its idempotency key."`
+	Args     json.RawMessage `json:"args"`
+}
+
+// A SignedRow is a row as it is sent.
+type SignedRow struct {
+	Row
+	Signature string `json:"signature,omitempty" doc:"As for one question. Not needed with a token."`
+}
+
+// A BatchReply has a result for each row, in order.
+type BatchReply struct {
+	Results []RowResult `json:"results"`
+}
+
+// A RowResult is the reply that a row would have had if it was sent alone.
+type RowResult struct {
+	Row      int       `json:"row" doc:"From 1."`
+	Question *Question `json:"question,omitempty" doc:"With its receipt, if it was taken."`
+	Problem  *Problem  `json:"problem,omitempty" doc:"Otherwise. After a 429 or a 503, send the row again."`
+}
+
+// A RowError is why one row was not taken.
+type RowError struct {
+	Row int // from 1
+	Err error
+}
+
+func (e *RowError) Error() string { return fmt.Sprintf("row %d: %v", e.Row, e.Err) }
+func (e *RowError) Unwrap() error { return e.Err }
+
+// AskAll submits any number of questions, some hundreds at a time, which reach
+// the log in no particular order. For each row it returns the question, or nil
+// if the row is among the refused. While the network is busy, it waits.
+//
+// An error means that the fate of some rows is unknown. Sending them all again
+// is safe, and does not double any.
+func (c *Client) AskAll(ctx context.Context, rows []Row) (questions []*Question, refused []*RowError, err error) {
+	header, err := c.credentials()
+	if err != nil {
+		return nil, nil, err
+	}
+	b := batch{Client: c, header: header, questions: make([]*Question, len(rows))}
+	var left []*batchRow
+	for i, row := range rows {
+		if prepared, err := c.prepare(i, row); err != nil {
+			b.refused = append(b.refused, &RowError{i + 1, err})
+		} else {
+			left = append(left, prepared)
+		}
+	}
+	for vain := 0; len(left) > 0 && err == nil; {
+		before := len(left)
+		if left, err = b.send(ctx, left); len(left) < before {
+			vain = 0
+		}
+		vain++
+		select {
+		case <-time.After(pause(2 * vain)):
+		case <-ctx.Done():
+		}
+	}
+	slices.SortFunc(b.refused, func(a, b *RowError) int { return cmp.Compare(a.Row, b.Row) })
+	return b.questions, b.refused, err
+}
+
+type batch struct {
+	*Client
+	header    http.Header
+	questions []*Question
+	refused   []*RowError
+}
+
+type batchRow struct {
+	index    int
+	request  record.Request
+	encoded  []byte
+	refusals refusals
+}
+
+func (c *Client) prepare(index int, row Row) (*batchRow, error) {
+	r, err := asking(row.Contract, row.Key, row.Args)
+	if err == nil {
+		err = c.sign(&r)
+	}
+	if err != nil {
+		return nil, err
+	}
+	// Marshalling the arguments would escape them, and they are signed as they are.
+	encoded := fmt.Appendf(nil, `{"contract":%s,"key":%s,"args":%s,"signature":"%s"}`, marshal(r.Subject), marshal(r.Key), r.Body, hex.EncodeToString(r.Signature))
+	return &batchRow{index: index, request: r, encoded: encoded, refusals: refusals{}}, nil
+}
+
+// send asks as many of the rows as fit in a request, and returns all that are
+// still unsettled. As with one question, one node's refusal settles nothing.
+func (b *batch) send(ctx context.Context, rows []*batchRow) (left []*batchRow, err error) {
+	body, n := []byte(`{"questions":[`), 0
+	for ; n < min(len(rows), MaxBatch) && len(body)+len(rows[n].encoded)+len("]}") <= MaxBatchBytes; n++ {
+		body = append(append(body, rows[n].encoded...), ',')
+	}
+	k := &call[BatchReply]{
+		Exchange: Exchange{Op: "batch"}, method: http.MethodPost, path: "/v1/questions",
+		header: b.header, body: append(body[:len(body)-1], "]}"...),
+	}
+	k.check = func(reply *BatchReply) (proved bool, err error) {
+		if len(reply.Results) != n {
+			return false, fmt.Errorf("%w: %d results for %d rows", ErrBadProof, len(reply.Results), n)
+		}
+		for i, result := range reply.Results {
+			if result.Question == nil && result.Problem == nil {
+				return false, fmt.Errorf("%w: row %d has no result", ErrBadProof, i+1)
+			} else if result.Question != nil {
+				if err := b.asked(result.Question, rows[i].request); err != nil {
+					return false, err
+				}
+			}
+		}
+		return b.verifier != nil, nil
+	}
+	reply, node, err := k.somewhere(ctx, b.Client)
+	if err != nil {
+		return rows, err
+	}
+	b.Client = b.From((node + 1) % len(b.cfg.Nodes))
+
+	for i, result := range reply.Results {
+		switch row, problem := rows[i], result.Problem; {
+		case result.Question != nil:
+			b.questions[row.index] = result.Question
+		case isRefusal(problem.Status) && problem.Status != http.StatusTooManyRequests && row.refusals.add(problem.Status, node) >= k.needed(b.Client, problem.Status):
+			if len(problem.Errors) > 0 { // The detail counts the rows of this request, not the caller's.
+				problem.Detail = problem.Errors[0].Location + ": " + problem.Errors[0].Message
+			}
+			b.refused = append(b.refused, &RowError{row.index + 1, problem})
+		default:
+			left = append(left, row)
+		}
+	}
+	return append(left, rows[n:]...), nil
+}
+
+// CreateEach is like [Client.Create], but leaves out the policies that are
+// refused and makes the rest. While the network is busy, it waits. After an
+// error, call it again.
+func (c *Client) CreateEach(ctx context.Context, template string, policies []Policy) (refused []*RowError, err error) {
+	var create func(first int, some []Policy) error
+	create = func(first int, some []Policy) error {
+		err := c.Create(ctx, template, some...)
+		for StatusCode(err) == http.StatusTooManyRequests {
+			select {
+			case <-time.After(time.Second):
+			case <-ctx.Done():
+			}
+			err = c.Create(ctx, template, some...)
+		}
+		_, unencodable := errors.AsType[*json.MarshalerError](err)
+		switch status := StatusCode(err); {
+		case !unencodable && !errors.Is(err, errUnsendable) && status != http.StatusConflict && status != http.StatusUnprocessableEntity:
+			return err // nil, or no fault of any one policy
+		case len(some) == 1:
+			refused = append(refused, &RowError{first + 1, err})
+			return nil
+		}
+		// Halves go one after the other, so of two policies with one id, the first wins.
+		half := len(some) / 2
+		if err := create(first, some[:half]); err != nil {
+			return err
+		}
+		return create(first+half, some[half:])
+	}
+	err = create(0, policies)
+	return refused, err
+}

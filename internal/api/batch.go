@@ -1,0 +1,113 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"reflect"
+	"sync"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+const batchPath = "/v1/questions"
+
+func (s *server) routeBatch(api huma.API) {
+	huma.Register(api, huma.Operation{
+		OperationID: "ask-batch", Method: http.MethodPost, Path: batchPath, Summary: "Ask many questions, each taken or refused on its own",
+		MaxBodyBytes: client.MaxBatchBytes, Security: writers,
+		SkipValidateBody: true, // One bad row must not fail the others.
+	}, replying(s.askBatch))
+}
+
+// A rawRow is documented as a row, but read only when its turn comes.
+type rawRow struct{ json.RawMessage }
+
+func (rawRow) Schema(registry huma.Registry) *huma.Schema {
+	return registry.Schema(reflect.TypeFor[client.SignedRow](), true, "")
+}
+
+type batchInput struct {
+	Authorization string `header:"Authorization" hidden:"true"`
+	App           string `header:"Tallyhall-App" doc:"The application that signed the rows."`
+	Body          struct {
+		Questions []rawRow `json:"questions" doc:"From 1 to 500 of them, in at most 1 MiB."`
+	}
+}
+
+// askBatch does for each row just what ask does, so a row can be sent again
+// alone, or in any other batch.
+func (s *server) askBatch(ctx context.Context, in *batchInput) (*client.BatchReply, error) {
+	rows, from := in.Body.Questions, Credentials{Authorization: in.Authorization, App: in.App}
+	if len(rows) == 0 || len(rows) > client.MaxBatch {
+		return nil, refuse(http.StatusUnprocessableEntity, "body.questions", "there are %d; send from 1 to %d", len(rows), client.MaxBatch)
+	}
+	var err error
+	if from.Authorization != "" {
+		_, err = s.bearer(from)
+	} else {
+		_, err = s.keyOf(ctx, from.App)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !s.backend.Health().CaughtUp {
+		return nil, unsure(errCatchingUp)
+	}
+
+	reply := &client.BatchReply{Results: make([]client.RowResult, len(rows))}
+	firsts := map[string]*record.Request{} // by key; without this, two rows would race for one
+	var submitting sync.WaitGroup
+	for i, raw := range rows {
+		result := &reply.Results[i]
+		result.Row = i + 1
+		r, err := s.readRow(ctx, from, raw)
+		if err == nil && firsts[r.Key] != nil && firsts[r.Key].Digest() != r.Digest() {
+			err = refuse(http.StatusConflict, "key", "an earlier row uses it for another question; use a new key")
+		}
+		if err != nil {
+			result.Problem = rowProblem(result.Row, err)
+			continue
+		}
+		firsts[r.Key] = r
+		submitting.Go(func() {
+			if q, err := s.submitOn(ctx, record.QuestionFor(r.App, r.Key), r); err != nil {
+				result.Problem = rowProblem(result.Row, err)
+			} else {
+				result.Question = q
+			}
+		})
+	}
+	submitting.Wait()
+	return reply, nil
+}
+
+func (s *server) readRow(ctx context.Context, from Credentials, raw rawRow) (*record.Request, error) {
+	var row client.SignedRow
+	decoder := json.NewDecoder(bytes.NewReader(raw.RawMessage))
+	decoder.DisallowUnknownFields()
+	if decoder.Decode(&row) != nil || row.Contract == "" {
+		return nil, refuse(http.StatusUnprocessableEntity, "row", "send an object with a contract, a key, args and perhaps a signature, and nothing else")
+	}
+	r, err := asking(row.Contract, row.Key, row.Args)
+	if err != nil {
+		return nil, err
+	}
+	from.Signature = row.Signature
+	return r, s.authenticate(ctx, from, r)
+}
+
+func rowProblem(row int, err error) *client.Problem {
+	p, ok := errors.AsType[*problem](err)
+	if !ok {
+		p = unsure(err)
+	}
+	p.Detail = fmt.Sprintf("row %d: %s", row, p.Detail)
+	return &p.Problem
+}

@@ -1,0 +1,251 @@
+// Package webhook tells applications of their ended questions, by posting to
+// their URLs in the manner of Standard Webhooks.
+//
+// There is no queue. A hook is a cursor into the history of results, and it
+// moves past an event only once the receiver has taken it. So a retry survives
+// a restart, and a dead receiver costs one sleeping goroutine.
+package webhook
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/web"
+)
+
+const (
+	maxHooks  = 256
+	maxPerApp = 8
+	maxURL    = 2048
+	saveEvery = time.Second // a crash repeats about this much
+)
+
+var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
+
+// Config is an operator's settings. The zero value posts directly, and only to
+// the public internet. The fields mean what they do in [web.Config].
+type Config struct {
+	Proxy        string `json:"proxy,omitempty"`
+	AllowPrivate bool   `json:"allow_private,omitempty"`
+}
+
+// A Feed is the history of results, as each application may follow it.
+type Feed interface {
+	// Next waits until history goes on past after. It returns the entries in
+	// the next stretch that concern app, and the seq at which that stretch ends.
+	Next(ctx context.Context, app string, after uint64) (entries []client.Entry, through uint64, err error)
+}
+
+// A Refusal says what is wrong with a hook.
+type Refusal struct{ Field, Detail string }
+
+func (r *Refusal) Error() string { return r.Field + ": " + r.Detail }
+
+// A Board holds one node's hooks. It is safe for concurrent use.
+type Board struct {
+	file    string
+	private bool // receivers may be
+	http    *http.Client
+	logger  *slog.Logger
+	added   chan struct{}
+
+	mu    sync.Mutex
+	hooks []*hook
+	moved bool // some cursor has, since the last save
+}
+
+type hook struct {
+	App string `json:"app"`
+	client.Webhook
+	Through uint64 `json:"through"`
+
+	// These are not saved, so a restart tries every receiver again at once.
+	trouble *client.WebhookTrouble
+	stop    context.CancelFunc // nil until it runs
+}
+
+// Open reads the hooks that are kept in a file, if it exists.
+func Open(file string, cfg Config, logger *slog.Logger) (*Board, error) {
+	transport, err := web.Transport(web.Config{Proxy: cfg.Proxy, AllowPrivate: cfg.AllowPrivate})
+	if err != nil {
+		return nil, err
+	}
+	b := &Board{file: file, private: cfg.AllowPrivate, logger: logger, added: make(chan struct{}, 1), http: &http.Client{
+		Transport: transport, Timeout: receiverLate,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}}
+	saved, err := os.ReadFile(file)
+	if err == nil {
+		err = json.Unmarshal(saved, &b.hooks)
+	}
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("read %s: %w", file, err)
+	}
+	return b, nil
+}
+
+// Set adds one of app's hooks, and returns once that is on the disk. If the
+// name is in use, the URL and the secret change and the cursor stays, so
+// setting a hook twice repeats and skips nothing.
+func (b *Board) Set(app string, w client.Webhook) (*client.WebhookStatus, error) {
+	if refusal := b.check(w); refusal != nil {
+		return nil, refusal
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	h, old := &hook{App: app, Webhook: w, Through: w.After}, b.find(app, w.Name)
+	if old != nil {
+		h.After, h.Through = old.After, old.Through
+	}
+	others, own := b.without(old), 0
+	for _, other := range others {
+		if other.App == app {
+			own++
+		}
+	}
+	if own >= maxPerApp || len(others) >= maxHooks {
+		return nil, &Refusal{"name", fmt.Sprintf("a node keeps %d webhooks, and %d for one application; remove one, or use another node", maxHooks, maxPerApp)}
+	}
+	if err := b.replace(old, append(others, h)); err != nil {
+		return nil, err
+	}
+	select {
+	case b.added <- struct{}{}:
+	default:
+	}
+	return h.status(), nil
+}
+
+// Remove forgets one of app's hooks, if there is one.
+func (b *Board) Remove(app, name string) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if old := b.find(app, name); old != nil {
+		return b.replace(old, b.without(old))
+	}
+	return nil
+}
+
+// Status says how one of app's hooks is doing, or returns nil.
+func (b *Board) Status(app, name string) *client.WebhookStatus {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if h := b.find(app, name); h != nil {
+		return h.status()
+	}
+	return nil
+}
+
+// Run delivers until ctx ends.
+func (b *Board) Run(ctx context.Context, feed Feed) {
+	defer b.http.CloseIdleConnections()
+	defer b.saveCursors()
+	var running sync.WaitGroup
+	defer running.Wait()
+	for ctx.Err() == nil {
+		b.mu.Lock()
+		for _, h := range b.hooks {
+			if h.stop == nil {
+				life, stop := context.WithCancel(ctx)
+				h.stop = stop
+				running.Go(func() { b.follow(life, h, feed) })
+			}
+		}
+		b.mu.Unlock()
+		select {
+		case <-b.added:
+		case <-ctx.Done():
+		case <-time.After(saveEvery):
+			b.saveCursors()
+		}
+	}
+}
+
+func (b *Board) check(w client.Webhook) *Refusal {
+	encoded, prefixed := strings.CutPrefix(w.Secret, "whsec_")
+	secret, err := base64.StdEncoding.DecodeString(encoded)
+	switch {
+	case !validName.MatchString(w.Name):
+		return &Refusal{"name", "use up to 128 letters, digits, dots, dashes and underscores"}
+	case !prefixed || err != nil || len(secret) < 24 || len(secret) > 64:
+		return &Refusal{"secret", "send whsec_ and then 24 to 64 random bytes, in base64"}
+	case len(w.URL) > maxURL:
+		return &Refusal{"url", fmt.Sprintf("send at most %d bytes", maxURL)}
+	}
+	if err := web.CheckURL(w.URL, b.private); err != nil {
+		return &Refusal{"url", err.Error()}
+	}
+	return nil
+}
+
+func (h *hook) status() *client.WebhookStatus {
+	return &client.WebhookStatus{Name: h.Name, URL: h.URL, Through: h.Through, Trouble: h.trouble}
+}
+
+func (b *Board) find(app, name string) *hook {
+	if i := slices.IndexFunc(b.hooks, func(h *hook) bool { return h.App == app && h.Name == name }); i >= 0 {
+		return b.hooks[i]
+	}
+	return nil
+}
+
+func (b *Board) without(old *hook) []*hook {
+	return slices.DeleteFunc(slices.Clone(b.hooks), func(h *hook) bool { return h == old })
+}
+
+// replace changes the hooks, on the disk first, and stops the one that is gone.
+func (b *Board) replace(old *hook, hooks []*hook) error {
+	if err := save(b.file, hooks); err != nil {
+		return fmt.Errorf("save the webhooks: %w", err)
+	}
+	if b.hooks = hooks; old != nil && old.stop != nil {
+		old.stop()
+	}
+	return nil
+}
+
+// saveCursors may fail without harm: an old cursor only repeats deliveries.
+func (b *Board) saveCursors() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !b.moved {
+		return
+	}
+	if err := save(b.file, b.hooks); err != nil {
+		b.logger.Warn("cannot save the webhooks' cursors", "error", err)
+		return
+	}
+	b.moved = false
+}
+
+// save replaces the file whole, or not at all. It holds secrets.
+func save(file string, hooks []*hook) error {
+	f, err := os.OpenFile(file+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(json.NewEncoder(f).Encode(hooks), f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(f.Name(), file); err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(file))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
