@@ -45,10 +45,8 @@ opens; the signer keeps the refused votes and casts them then.
 Seven real processes on real disks, all killed with `kill -9` under load four times, voted again 1.5 s after the last start.
 
 The tests in `internal/order/restart_test.go` drop none, some or all of the unsynced writes, and fail if a key ever
-votes two ways. They crash at random instants, not at each write, and have not met real power loss. A failed sync
-stops the log with the disk's error. A failure to create Pebble's next log file ends the whole process instead, with
-an unclear message.
+votes two ways. They crash at random instants, and have not met real power loss. `disk_test.go` cuts the power, and
+fills the disk, at each write in turn. A failure to create Pebble's next log file used to end the process with an
+unclear message; now Pebble never sees a failed write (`fuse.go`), and the log stops with the disk's error.
 
-**Not built: pruning.** Blocks are keyed by height, so pruning is one range deletion below the hall's oldest kept
-checkpoint. Joining needs one block and its commit, since the rest of consensus's state follows from those, and a hall
-snapshot for that height that is checked against a seal.
+Pruning, and joining a pruned log, are in [snapshots](snapshots.md).

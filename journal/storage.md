@@ -8,19 +8,56 @@ the checkpoint and replays the log, which writes the same bytes again. We did no
 of the hall's changes after each block: it puts a disk's latency before every duty, and needs a second description of the
 hall's state.
 
-- Results are keyed by their sequence number, so the large values arrive in key order. Two small indexes, by id and by
-  contract and position, point at them. Nearly every lookup by id is for a new question, and ends at a bloom filter.
+- Results are keyed by their sequence number, so they arrive in key order, and a small index by id points at them.
+- Vote records have a table of their own, by height, so `keep_records` is one range deletion. Results stay for good.
 - Proofs are not stored, only each height's leaves and seal. The trees of the last 128 heights stay in memory.
 - The checkpoint is a file of its own, since it is large and soon replaced.
 - Checkpoints follow the hall's clock, so all nodes take them at the same heights and their digest is sealed. A node
-  whose hall has silently gone wrong therefore stops within one interval.
+  whose hall has silently gone wrong therefore stops soon after, and never saves that state.
 
-Measured on one core of a busy shared machine:
+## Checkpoints without a stall
 
-| | | command |
-|---|---|---|
-| a lookup and a 2 kB result (half of it compressible), 600,000 times, compactions included | 47 µs and 3.0 kB written each | `go test ./internal/store -run - -bench . -benchtime 600000x -cpu 1` |
-| encoding and hashing a checkpoint of 40,000 contracts and 17,600 open questions without votes | 188 ms, 11.9 MB | `go test ./internal/node/replica -run - -bench . -cpu 1` |
+All nodes used to encode the checkpoint between the same two blocks, so every open question waited for it. Encoding on
+several cores would gain little where a node has two, and nearly every open question changes within a minute, so there
+is little to cache. Now the hall only copies what later blocks can change (`Hall.Freeze`), after the block's duties have
+gone out. Encoding and hashing run beside the next blocks, and the digest becomes a leaf a sixth of an interval later.
+The hall's stories check after every block that nothing shared with the copy was written to.
+
+| on a busy shared machine | on the block path | all of it | size |
+|---|---|---|---|
+| 40,000 contracts, 17,600 open questions without votes, before (one core) | 188 ms | 188 ms | 11.9 MB |
+| the same, now (`go test ./internal/node/replica -run - -bench Checkpoint -cpu 2`) | 32 ms | 132 ms | 11.1 MB |
+| `peak` in sim at 100 validators, about 8,000 open with votes, median of 6 (the worst took 155 ms to copy) | 29 ms | 140 ms | 14 MB |
+
+The full peak has about four times as many questions, and was not measured.
+
+## Cost as history grows
+
+`CGO_ENABLED=0 go test ./internal/node/replica -run - -bench History -benchtime 1x -cpu 2 -timeout 1h` measures the two
+sizes in turn. The history is made up: 250 results a height, each with a 2.4 kB vote record of which a third does not
+compress. Two runs over one filling, on a shared machine with the files in its page cache; the target is 1.5 times.
+
+| | 100,000 results | 10 million | times | second run |
+|---|---|---|---|---|
+| heap, Pebble's cache included | 81 MB | 83 MB | 1.01 | 1.02 |
+| apply a block of 250 questions, p50 | 11.6 ms | 13.4 ms | 1.16 | 1.23 |
+| the same, p99 | 24.9 ms | 31.8 ms | 1.28 | 1.24 |
+| restart: open, restore, and replay the blocks since | 501 ms | 591 ms | 1.18 | 1.05 |
+| read a random old result with its proof, p50 | 166 µs | 297 µs | **1.79** | **1.61** |
+| the same, p99 | 540 µs | 969 µs | **1.80** | **1.56** |
+| disk a question | 1,215 B | 1,218 B | | |
+
+**Reads miss the target**, by about 0.1 ms. At 100,000 a third of the trees and much of the store fit in the caches.
+Two more things grow: opening Pebble, a small part of a restart, from 4 to 12 ms; and the time to write a result with its
+compactions, from 18 to 41 µs.
+
+The first version took 2.2 times as long to apply a block, 2.5 times to read (8.8 at p99), and 138 against 19 ms to open.
+We had believed that a lookup for a new question ends at a bloom filter, but Pebble's `Get` skips the filters of its
+lowest level, where most ids are. And tables that need no merging kept their first size, so there were 5,586 of them,
+against 1,000 that may be open; now there are about 370. Cutting tables at the borders between our kinds of key wrote
+faster (26 µs), but left 6,000 small files, and restarts 4.7 times slower.
+
+## Crashes
 
 **After a crash the store may be ahead of the checkpoint.** It then holds results that the restored hall still thinks
 open. They are true, and may be served; but the hall must not take a replayed question for a repeat, so it ignores
@@ -31,9 +68,7 @@ archive entries at or above the block that it is applying.
 real processes. Pebble retries a failed flush for ever, so the store turns its first background error into the end of the
 node; after that even a read fails, because "not found" would be a guess.
 
-**Not done.** The checkpoint is encoded between two blocks, at all nodes at once, so every open question waits for it;
-with votes it will be several times the size above. The log is never pruned and checkpoints are never sent to peers: a
-node with an empty disk replays from block 1, and disks grow with history. The sealed digests are there for that.
+Pruning and catching up from peers are in [snapshots](snapshots.md).
 
 **A power loss at the wrong instant.** The store's power-loss test failed in 2 runs of 60. Pebble makes a manifest and the
 marker that names it before it syncs their directory, so a crash could keep the marker alone. `pebblefs` now syncs in

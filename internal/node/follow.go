@@ -81,6 +81,7 @@ func (n *node) apply(block *replica.Block) error {
 		default: // the disk is still busy with earlier ones
 		}
 	}
+	n.replica.Rest()
 	return nil
 }
 

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -66,14 +67,19 @@ func Open(fs vfs.FS, dir string) (*Store, error) {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.failed(info.Details) },
 		},
 	}
-	// Nearly every lookup by id is for a new question, and should touch no table.
+	// Nearly every lookup by id is for a new question, and should end at the filters.
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	// No file spans two tables, or merging the ids would rewrite the records beside them.
+	// Vote records get files of their own, or merging the rest would rewrite them.
+	// The rest do not: files that need no merging stay as small as they began.
 	options.Experimental.SpanPolicyFunc = func(key []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
-		if len(key) > 0 {
-			end = []byte{key[0] + 1}
+		if len(key) == 0 || key[0] < votes {
+			end = []byte{votes}
 		}
 		return pebble.SpanPolicy{}, end, nil
+	}
+	// Opening takes time for each file, and only so many stay open.
+	for level := range options.TargetFileSizes {
+		options.TargetFileSizes[level] = 16 << 20 << min(level, 2)
 	}
 	var err error
 	if s.db, err = pebble.Open(fs.PathJoin(dir, "results"), options); err != nil {
@@ -152,26 +158,35 @@ func (s *Store) Write(b Block) error {
 }
 
 // get lends the value of key to read.
+//
+// Pebble's own Get would pass over the filters of the lowest level, which holds
+// most ids, and would fill the cache with filters for keys that are sure to exist.
 func (s *Store) get(key []byte, read func(value []byte) error) (found bool, err error) {
-	if err := s.Err(); err != nil {
-		return false, err // a write may be missing, so "not found" would be a guess
-	}
-	value, closer, err := s.db.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return false, nil
-	}
-	if err != nil {
-		return false, s.failed(err)
-	}
-	return true, s.failed(errors.Join(read(value), closer.Close()))
+	bounds := pebble.IterOptions{LowerBound: key, UpperBound: append(slices.Clip(key), 0), UseL6Filters: true}
+	err = s.iterate(&bounds, func(it *pebble.Iterator) error {
+		if key[0] == byID {
+			found = it.SeekPrefixGE(key)
+		} else {
+			found = it.First()
+		}
+		if !found {
+			return nil
+		}
+		return read(it.Value())
+	})
+	return found && err == nil, err
 }
 
 // span lends an iterator over one table, from the key that starts with a number.
 func (s *Store) span(table byte, from uint64, use func(*pebble.Iterator) error) error {
+	return s.iterate(&pebble.IterOptions{LowerBound: numberKey(table, from), UpperBound: []byte{table + 1}}, use)
+}
+
+func (s *Store) iterate(options *pebble.IterOptions, use func(*pebble.Iterator) error) error {
 	if err := s.Err(); err != nil {
-		return err
+		return err // a write may be missing, so "not found" would be a guess
 	}
-	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: numberKey(table, from), UpperBound: []byte{table + 1}})
+	it, err := s.db.NewIter(options)
 	if err != nil {
 		return s.failed(err)
 	}

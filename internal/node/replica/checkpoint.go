@@ -85,6 +85,14 @@ type draft struct {
 	leaf    int
 }
 
+// Rest does what can wait until a block's duties are on their way: it takes the
+// checkpoint, if one is due. Otherwise the next Apply will.
+func (r *Replica) Rest() {
+	if r.due {
+		r.due, r.taken = false, r.take()
+	}
+}
+
 func (r *Replica) take() *draft {
 	now := r.hall.Now()
 	d := &draft{taken: now.Clock, encoded: make(chan struct{})}

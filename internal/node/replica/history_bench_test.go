@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"path/filepath"
 	"runtime"
@@ -23,76 +24,108 @@ const (
 	recordBytes = 2400    // of which a third, like commitments and salts, does not compress
 )
 
-// Cost should stay flat as history grows. The larger case writes about 15 GB to
-// the temporary directory, and takes some minutes:
+// Cost should stay flat as history grows. The larger case writes about 12 GB to
+// the temporary directory, and takes some minutes. Without cgo, as in the
+// binary, Pebble's cache and tables count in the heap:
 //
-//	go test ./internal/node/replica -run - -bench History -benchtime 1x -cpu 2 -timeout 1h
+//	CGO_ENABLED=0 go test ./internal/node/replica -run - -bench History -benchtime 1x -cpu 2 -timeout 1h
 func BenchmarkHistory(b *testing.B) {
-	for _, results := range []uint64{100_000, 10_000_000} {
-		b.Run(fmt.Sprint(results), func(b *testing.B) {
-			if testing.Short() && results > 100_000 {
-				b.Skip("takes minutes")
+	small, large := newHistory(b, 100_000), newHistory(b, 10_000_000)
+	for range 5 { // in turn, so that a busy machine slows both alike
+		small.measure()
+		large.measure()
+	}
+	for _, name := range slices.Sorted(maps.Keys(small.samples)) {
+		for _, q := range []float64{0.5, 0.99} {
+			if len(small.samples[name]) < 100 && q > 0.5 {
+				continue
 			}
-			measureHistory(b, results)
-		})
+			few, many := quantile(small.samples[name], q), quantile(large.samples[name], q)
+			fmt.Printf("%-24s p%.0f %10.2f %10.2f %6.2f times\n", name, 100*q, few, many, many/few)
+		}
 	}
 }
 
-func measureHistory(b *testing.B, results uint64) {
-	s, dir := newStory(b), b.TempDir()
-	restart := func() {
-		db, err := store.Open(vfs.Default, dir)
-		s.must(err)
-		s.Replica, err = Open(s.network, s.genesis, 0, db)
-		s.must(err)
-	}
-	restart()
-	fill := timed(func() { s.makeUpHistory(results) })
-	b.ReportMetric(fill.Seconds()*1e6/float64(results), "write-µs")
-	s.ended.Store(results)
-	s.found()
-	s.applyPeak(40)
-	s.must(s.store.Close())
-	b.ReportMetric(float64(bytesIn(dir))/float64(results), "disk-B/question")
+// A history is a story that begins with many results on a real disk.
+type history struct {
+	*story
+	dir     string
+	results uint64
+	samples map[string][]float64
+}
 
-	var restarts, reads []time.Duration
-	for range 9 {
-		restarts = append(restarts, timed(restart))
-		s.must(s.store.Close())
+func newHistory(b *testing.B, results uint64) *history {
+	h := &history{story: newStory(b), dir: b.TempDir(), results: results, samples: map[string][]float64{}}
+	h.genesis.CheckpointEvery = 20 * time.Second
+	h.restart()
+	h.makeUp()
+	h.stop()
+	h.note("disk bytes a question", float64(bytesIn(h.dir))/float64(results))
+	h.restart()
+	h.ended.Store(results)
+	h.found()
+	h.applyPeak(40)
+	h.stop()
+	return h
+}
+
+func (h *history) note(name string, sample float64) {
+	h.samples[name] = append(h.samples[name], sample)
+}
+
+func (h *history) time(name string, unit time.Duration, do func()) {
+	began := time.Now()
+	do()
+	h.note(name, float64(time.Since(began))/float64(unit))
+}
+
+// restart opens the store, restores the checkpoint and replays the log.
+func (h *history) restart() {
+	db, err := store.Open(vfs.Default, h.dir)
+	h.must(err)
+	h.Replica, err = Open(h.network, h.genesis, 0, db)
+	h.must(err)
+	for _, block := range h.log[h.Now().Height:] {
+		_, err := h.Apply(h.Inspect(block))
+		h.must(err)
 	}
-	restart()
-	for _, block := range s.log[s.Now().Height:] {
-		_, err := s.Apply(s.Inspect(block))
-		s.must(err)
-	}
-	applies := s.applyPeak(600)
-	for range 50_000 {
-		id := oldQuestion(1 + rand.N(results))
-		reads = append(reads, timed(func() {
-			if ended, err := s.Ended(id); err != nil || ended.Proof == nil || ended.Encoded == nil {
-				b.Fatal(ended, err)
+}
+
+func (h *history) stop() {
+	h.must(h.store.Close())
+	h.Replica = nil
+}
+
+func (h *history) measure() {
+	before := heap()
+	h.time("restart ms", time.Millisecond, h.restart)
+	h.applyPeak(200)
+	for range 10_000 {
+		id := oldQuestion(1 + rand.N(h.results))
+		h.time("read µs", time.Microsecond, func() {
+			if ended, err := h.Ended(id); err != nil || ended.Proof == nil || ended.Encoded == nil {
+				h.Fatal(ended, err)
 			}
-		}))
+		})
 	}
-	s.log = nil
+	clear(h.log[:len(h.log)-40]) // all below the checkpoint
+	h.note("heap MB", heap()-before)
+	h.stop()
+}
+
+func heap() (megabytes float64) {
 	var memory runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&memory)
-	b.ReportMetric(float64(memory.HeapAlloc)/1e6, "heap-MB")
-	b.ReportMetric(quantile(restarts, 0.5)*1e3, "restart-ms")
-	b.ReportMetric(quantile(applies, 0.5)*1e3, "apply-p50-ms")
-	b.ReportMetric(quantile(applies, 0.99)*1e3, "apply-p99-ms")
-	b.ReportMetric(quantile(reads, 0.5)*1e6, "read-p50-µs")
-	b.ReportMetric(quantile(reads, 0.99)*1e6, "read-p99-µs")
-	s.must(s.store.Close())
+	return float64(memory.HeapAlloc) / 1e6
 }
 
 func oldQuestion(seq uint64) record.QuestionID { return record.QuestionFor("old", fmt.Sprint(seq)) }
 
-// makeUpHistory writes results of the usual size, each with a receipt beside it.
-func (s *story) makeUpHistory(results uint64) {
+// makeUp writes results of the usual size, each with a receipt beside it.
+func (h *history) makeUp() {
 	random := rand.NewChaCha8([32]byte{})
-	for seq, height := uint64(1), uint64(oldHeights); seq <= results; height++ {
+	for seq, height := uint64(1), uint64(oldHeights); seq <= h.results; height++ {
 		block := store.Block{Level: store.Level{Height: height}, Seals: map[uint64][]byte{height: make([]byte, len(seal.Signature{}))}}
 		leaves := statements{&block}
 		for ; len(block.Results) < perBlock; seq++ {
@@ -106,38 +139,31 @@ func (s *story) makeUpHistory(results uint64) {
 			}})
 			block.Results = append(block.Results, r)
 		}
-		s.must(s.store.Write(block))
+		h.must(h.store.Write(block))
 	}
 }
 
-// applyPeak returns the time that each block of new questions took to apply.
-func (s *story) applyPeak(blocks int) (took []time.Duration) {
+// applyPeak applies blocks of new questions, which end a few blocks later.
+func (h *history) applyPeak(blocks int) {
 	for range blocks {
 		asks := make([]record.Request, perBlock)
 		for i := range asks {
-			asks[i] = s.ask(fmt.Sprint(len(s.log), "-", i))
+			asks[i] = h.ask(fmt.Sprint(len(h.log), "-", i))
 		}
-		s.log = append(s.log, s.next(append(s.shares(), s.carry(asks...))...))
-		block := s.Inspect(s.log[len(s.log)-1])
+		h.log = append(h.log, h.next(append(h.shares(), h.carry(asks...))...))
+		block := h.Inspect(h.log[len(h.log)-1])
 		var applied Applied
 		var err error
-		took = append(took, timed(func() { applied, err = s.Apply(block) }))
-		if s.must(err); applied.Checkpoint != nil {
-			s.must(s.store.SaveCheckpoint(applied.Checkpoint.Pieces()...))
+		h.time("apply ms", time.Millisecond, func() { applied, err = h.Apply(block) })
+		if h.must(err); applied.Checkpoint != nil {
+			h.must(h.store.SaveCheckpoint(applied.Checkpoint.Pieces()...))
 		}
 	}
-	return took
 }
 
-func timed(do func()) time.Duration {
-	began := time.Now()
-	do()
-	return time.Since(began)
-}
-
-func quantile(times []time.Duration, q float64) (seconds float64) {
-	slices.Sort(times)
-	return times[int(q*float64(len(times)))].Seconds()
+func quantile(samples []float64, q float64) float64 {
+	slices.Sort(samples)
+	return samples[int(q*float64(len(samples)))]
 }
 
 func bytesIn(dir string) (total int64) {

@@ -24,8 +24,8 @@ import (
 // recentTrees is how many heights can be proved without rebuilding their trees.
 const recentTrees = 128
 
-// A Replica is safe for concurrent use, except that Apply and Unsealed belong
-// to one goroutine.
+// A Replica is safe for concurrent use, except that Apply, Rest and Unsealed
+// belong to one goroutine.
 type Replica struct {
 	*Inspector
 	genesis *home.Genesis
@@ -43,6 +43,7 @@ type Replica struct {
 	collector *seal.Collector
 	link      record.Link // the last height that needed a seal
 	applying  *Block
+	due       bool   // a checkpoint is to be taken before the next block
 	taken     *draft // until its statement is a leaf
 	stated    *draft // from then until it is sealed
 }
@@ -84,6 +85,7 @@ func Open(network record.Network, genesis *home.Genesis, self record.Validator, 
 
 // Apply takes the next block. After an error the replica must not be used.
 func (r *Replica) Apply(block *Block) (Applied, error) {
+	r.Rest()
 	applied := Applied{Block: block.Block}
 	written := store.Block{Level: store.Level{Height: block.Height}}
 	if err := r.collect(&applied.Block, &written); err != nil {
@@ -125,9 +127,8 @@ func (r *Replica) Apply(block *Block) (Applied, error) {
 	if draft != nil {
 		r.stated = draft
 	}
-	if every := r.genesis.CheckpointEvery; applied.Effects.Now.Clock/every > before.Clock/every && r.taken == nil && !jammed {
-		r.taken = r.take()
-	}
+	every := r.genesis.CheckpointEvery
+	r.due = applied.Effects.Now.Clock/every > before.Clock/every && r.taken == nil && !jammed
 	return applied, nil
 }
 
