@@ -53,7 +53,7 @@ func (h *Hall) noteReading(b *Ballot) {
 			return
 		}
 	}
-	if len(q.Rounds) == 1 && !h.swamped() {
+	if len(q.Rounds) == 1 && h.Swamped < q.Asked.Clock {
 		h.Pace.observe(&q.docket.template.Unhurried, took)
 	}
 }

@@ -1,5 +1,5 @@
 # --log-delay 1s
-# An ambiguous question went from round to round, each with stretched deadlines, past the drain.
+# With three of eleven validators always paused, one question outlasted the drain.
 name: swarm-866
 seed: 866
 duration: 11.936s
