@@ -28,6 +28,7 @@ type gossip struct {
 	at             position
 	open, previous *shelf
 	peers          []*peer
+	flood          flood
 	news           time.Time // when a message was last shelved
 }
 
