@@ -59,7 +59,6 @@ func (c *courier) run() {
 	share := min(MaxEntryBytes, max(256<<10, 8*MaxBlockBytes/c.roster.size()))
 	var at position
 	offered := map[txID]int64{} // the latest turn whose proposer was offered each
-	flooded := map[txID]int64{}
 	again := time.NewTimer(0)
 	for {
 		select {
@@ -81,14 +80,7 @@ func (c *courier) run() {
 				c.routeAt(at.turn() + ahead).ask()
 			}
 		}
-		txs := c.pool.own(share)
-		if c.cfg.Flood {
-			// Nonces still go straight, since a pool keeps one from each member.
-			nonces := slices.DeleteFunc(slices.Clone(txs), func(w waiting) bool { return !isNonce(w.tx) })
-			entries := slices.DeleteFunc(txs, func(w waiting) bool { return isNonce(w.tx) })
-			txs, flooded = nonces, c.gossip.floodOwn(now.position, entries, flooded)
-		}
-		offered = c.offer(now, txs, offered)
+		offered = c.offer(now, c.pool.own(share), offered)
 	}
 }
 

@@ -28,7 +28,6 @@ type gossip struct {
 	at             position
 	open, previous *shelf
 	peers          []*peer
-	flood          flood
 	news           time.Time // when a message was last shelved
 }
 

@@ -113,8 +113,6 @@ type Config struct {
 	// Pace is the least time between blocks. The default is 100 ms. An idle
 	// log adds an empty block about once a second.
 	Pace time.Duration
-	// Flood sends entries to every node, and not only to the next proposers.
-	Flood bool
 	// Logger may be nil.
 	Logger *slog.Logger
 

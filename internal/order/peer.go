@@ -24,7 +24,6 @@ type peer struct {
 	pulled   position // the round whose large parts it asked for
 	requests [][]byte // ours, not yet sent
 	wanted   int64    // a height from which it wants blocks, until it is served
-	flooded  []flooded
 	served   chan struct{}
 }
 
@@ -106,7 +105,6 @@ func (g *gossip) outgoing(p *peer) (frames [][]byte, wanted int64) {
 		p.cursor = len(s.items)
 	}
 	frames, p.requests = append(frames, p.requests...), nil
-	frames = append(frames, g.floodFor(p)...)
 	wanted, p.wanted = p.wanted, 0
 	return frames, wanted
 }
@@ -131,11 +129,6 @@ func (g *gossip) receive(p *peer, f frame) error {
 		signal(p.served)
 	case kindServed:
 		signal(p.served)
-	case kindOffer:
-		if !g.cfg.Flood {
-			return errMalformed
-		}
-		g.onFlooded(p, f)
 	case kindDecided:
 		return g.ingest(f)
 	default:
