@@ -48,10 +48,11 @@ type Misconduct struct {
 	Evidence []byte `json:"evidence,omitempty"`
 }
 
-// A Template is a published kind of contract. Its name is bound to its source
-// for good.
+// A Template is one version of a published kind of contract. Its name is bound
+// to its source for good.
 type Template struct {
-	Name     string   `json:"name"`
+	Name     string   `json:"name" doc:"NAME for the first version, and NAME@VERSION for the others."`
+	Versions []string `json:"versions,omitempty" doc:"The names of all its versions that this node knows, oldest first."`
 	Owner    string   `json:"owner"`
 	Source   string   `json:"source" doc:"YAML."`
 	Risk     float64  `json:"risk" doc:"The risk of a false payout that it asks for."`

@@ -8,7 +8,7 @@ import (
 )
 
 func TestEveryExampleIsSound(t *testing.T) {
-	for _, name := range examples.Names {
+	for _, name := range examples.All {
 		template, err := contract.Parse(examples.Source(name))
 		if err != nil {
 			t.Errorf("%s: %v", name, err)

@@ -24,8 +24,10 @@ var mayKnow = map[string]string{
 	"hall":       "record contract ballot",
 	"judge":      "record contract ballot hall",
 	"judge/desk": "record contract hall judge web model",
-	"web":        "",
-	"model":      "gather",
+	"web":        "config",
+	"config":     "",
+	"doctor":     "record contract judge web model node/home",
+	"model":      "gather config",
 	"gather":     "",
 	"seal":       "record",
 	"pebblefs":   "",
@@ -36,7 +38,7 @@ var mayKnow = map[string]string{
 	"explorer":   "",
 	"webhook":    "client web",
 	"api":        "record contract ballot hall seal client explorer webhook",
-	"node":       "record contract ballot hall seal client judge web model order store api webhook",
+	"node":       "record contract ballot hall seal client judge web model config order store api webhook",
 }
 
 // These stand outside a node, and may know anything.

@@ -41,7 +41,7 @@ func (s *server) publish(ctx context.Context, in *publishInput) (*client.Templat
 	if err != nil {
 		return nil, err
 	}
-	template, err := s.template(ctx, &templateInput{Name: parsed.Name})
+	template, err := s.template(ctx, &templateInput{Name: parsed.Ref()})
 	if err != nil {
 		return nil, err
 	}
@@ -50,13 +50,16 @@ func (s *server) publish(ctx context.Context, in *publishInput) (*client.Templat
 }
 
 type templateInput struct {
-	Name string `path:"name" maxLength:"128"`
+	Name string `path:"name" maxLength:"128" doc:"NAME for the first version, or NAME@VERSION."`
 }
 
 func (s *server) template(ctx context.Context, in *templateInput) (*client.Template, error) {
 	var t *hall.Template // It never changes.
+	var versions []*hall.Template
 	err := s.readSurely(ctx, func(h *hall.Hall) (sure bool) {
-		t = h.Template(in.Name)
+		if t = h.Template(in.Name); t != nil {
+			versions = h.Versions(t.Parsed().Name)
+		}
 		return t != nil
 	})
 	if err != nil {
@@ -66,6 +69,9 @@ func (s *server) template(ctx context.Context, in *templateInput) (*client.Templ
 		return nil, refuse(http.StatusNotFound, "path.name", "no template is named %q; publish it first", in.Name)
 	}
 	shown := &client.Template{Name: t.Name, Owner: t.Owner, Source: string(t.Source), Risk: t.Parsed().Risk}
+	for _, version := range versions {
+		shown.Versions = append(shown.Versions, version.Name)
+	}
 	for _, warning := range contract.Lint(t.Parsed()) {
 		shown.Warnings = append(shown.Warnings, warning.String())
 	}

@@ -16,8 +16,9 @@ import (
 func init() { register(groupUse, contractCommand) }
 
 func contractCommand() *cobra.Command {
-	return parent("contract", "Check and publish templates, and make contracts from them",
-		contractLintCommand(), contractPublishCommand(), contractCreateCommand(), contractShowCommand())
+	return parent("contract", "Write, try and publish templates, and make contracts from them",
+		contractNewCommand(), contractLintCommand(), contractTryCommand(), contractSchemaCommand(),
+		contractPublishCommand(), contractCreateCommand(), contractShowCommand())
 }
 
 func contractPublishCommand() *cobra.Command {
@@ -54,7 +55,7 @@ func contractCreateCommand() *cobra.Command {
 	var one client.Policy
 	var from string
 	cmd := online(&cobra.Command{
-		Use:   "create TEMPLATE {ID PARAMS | --from FILE}",
+		Use:   "create TEMPLATE[@VERSION] {ID PARAMS | --from FILE}",
 		Short: "Make contracts from a published template",
 		Example: `  tallyhall contract create port_closure orvik-port '{"place": "orvik",
     "sites": ["http://harbour-times.example", "http://coast-herald.example", "http://daily-wire-service.example"],
@@ -81,6 +82,7 @@ func contractCreateCommand() *cobra.Command {
 			return err
 		}
 		return s.print(map[string]int{"created": len(policies)}, func() {
+			defer s.mentionNewer(ctx, args[0])
 			if len(policies) == 1 {
 				explain.Printf(s.out, "created %s", policies[0].ID)
 			} else {
@@ -94,6 +96,15 @@ func contractCreateCommand() *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive("from", "asker")
 	cmd.MarkFlagsMutuallyExclusive("from", "appellant")
 	return cmd
+}
+
+// mentionNewer is for those who take a bare name to mean the newest version.
+func (s session) mentionNewer(ctx context.Context, name string) {
+	if t, err := s.Template(ctx, name); err == nil && len(t.Versions) > 0 {
+		if newest := t.Versions[len(t.Versions)-1]; newest != t.Name {
+			explain.Printf(s.out, "  note: the terms are those of %s; the newest version is %s", t.Name, newest)
+		}
+	}
 }
 
 func readPolicies(file string) (policies []client.Policy, err error) {

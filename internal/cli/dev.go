@@ -57,6 +57,7 @@ func devFlags(cmd *cobra.Command, options *dev.Options) {
 	flags.StringVar(&options.Dir, "dir", dev.DefaultDir, "where the network keeps its keys and data")
 	flags.IntVar(&options.Port, "port", dev.DefaultPort, "the port of the first validator's API, the others following; 0 for free ones")
 	flags.DurationVar(&options.AppealWindow, "appeal-window", 0, "how long a new network leaves for appeals; a person needs 1m (default 5s)")
+	flags.StringVar(&options.Pages, "pages", "", "saved pages for the world to serve, as HOST/PATH.html, at http:// URLs")
 	flags.StringVar(&options.Rules, "rules", "", fmt.Sprintf("the rules of a new network, ladder or plain (default %s)", hall.DefaultRules))
 }
 

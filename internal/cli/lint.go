@@ -9,16 +9,15 @@ import (
 	"github.com/tallyhall/tallyhall/internal/contract"
 )
 
-// contractLintCommand is `tallyhall contract lint`.
 func contractLintCommand() *cobra.Command {
-	var strict bool
+	var strict, asJSON bool
 	cmd := &cobra.Command{
 		Use:     "lint FILE...",
 		Short:   "Check templates for errors, and warn of rules that leave room to cheat",
 		Example: "  tallyhall contract lint examples/*.yaml",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, files []string) error {
-			failed := 0
+			failed, out := 0, cmd.OutOrStdout()
 			for _, file := range files {
 				source, err := os.ReadFile(file)
 				if err != nil {
@@ -26,8 +25,12 @@ func contractLintCommand() *cobra.Command {
 					failed++
 					continue
 				}
-				if errs, warnings := contract.Report(cmd.OutOrStdout(), file, source); errs > 0 || strict && warnings > 0 {
+				found := lint(file, source)
+				if len(found.Errors) > 0 || strict && len(found.Warnings) > 0 {
 					failed++
+				}
+				if err := (session{out: out, json: asJSON}).print(found, func() { contract.Report(out, file, source) }); err != nil {
+					return err
 				}
 			}
 			if failed > 0 {
@@ -37,5 +40,33 @@ func contractLintCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().BoolVar(&strict, "strict", false, "fail on warnings too")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print a line of JSON for each file")
 	return cmd
+}
+
+type findings struct {
+	File     string    `json:"file"`
+	Errors   []finding `json:"errors"`
+	Warnings []finding `json:"warnings"`
+}
+
+type finding struct {
+	Line    int    `json:"line"`
+	Field   string `json:"field"`
+	Problem string `json:"problem"`
+	Fix     string `json:"fix"`
+}
+
+func lint(file string, source []byte) findings {
+	found := findings{file, []finding{}, []finding{}}
+	t, err := contract.Parse(source)
+	for _, e := range contract.Errors(err) {
+		found.Errors = append(found.Errors, finding(*e))
+	}
+	if err == nil {
+		for _, w := range contract.Lint(t) {
+			found.Warnings = append(found.Warnings, finding(w))
+		}
+	}
+	return found
 }

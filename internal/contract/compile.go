@@ -144,7 +144,10 @@ func (o objectTypes) compile(text string, vs vars, want ...*types.Type) (*progra
 	if bad := vetTypes(tree.NativeRep()); bad != nil {
 		return nil, bad
 	}
-	if !slices.ContainsFunc(want, tree.OutputType().IsExactType) {
+	// Nothing tells the checker what a bare [] is a list of.
+	root := tree.NativeRep().Expr()
+	empty := root.Kind() == ast.ListKind && root.AsList().Size() == 0 && want[0].Kind() == types.ListKind
+	if !empty && !slices.ContainsFunc(want, tree.OutputType().IsExactType) {
 		return nil, &Error{Problem: "has type " + tree.OutputType().String(), Fix: "make it of type " + want[0].String()}
 	}
 	if estimate, err := env.EstimateCost(tree, vs); err != nil || estimate.Max > maxCost {

@@ -32,6 +32,7 @@ const (
 // A Template is a kind of contract, with its parameters still open.
 type Template struct {
 	Name      string
+	Version   int // from 1; see [Template.Ref]
 	About     string
 	Risk      float64       // of a false outcome that pays
 	AuditAll  bool          // audit outcomes that pay nothing, too

@@ -59,7 +59,7 @@ func Report(w io.Writer, filename string, source []byte) (errors, warnings int) 
 		write("warning", Error(warning))
 		warnings++
 	}
-	fmt.Fprintf(w, "%s: %s is sound\n", filename, t.Name)
+	fmt.Fprintf(w, "%s: %s is sound\n", filename, t.Ref())
 	return 0, warnings
 }
 

@@ -41,7 +41,7 @@ func parse(source []byte) (*Template, error) {
 	if err != nil {
 		return nil, err
 	}
-	root.only("name", "about", "params", "require", "args", "sources", "quorum", "prompt", "answer",
+	root.only("name", "version", "about", "params", "require", "args", "sources", "quorum", "prompt", "answer",
 		"equivalence", "award", "risk", "audit", "order", "floor", "quiet", "state", "settle")
 	p := &parser{Template: new(Template), objects: objectTypes{byName: map[string]*shape{}, hidden: map[*shape]bool{}}}
 	p.settings(root)
@@ -63,6 +63,7 @@ func (p *parser) settings(root node) {
 	if p.Name = name.text(); name.present() && (!isSlug(p.Name) || len(p.Name) > 64) {
 		name.fail("is not a slug", "use up to 64 letters, digits, - and _")
 	}
+	p.Version = readVersion(root.get("version"))
 	p.About = strings.TrimSpace(root.get("about").text())
 	risk := root.get("risk")
 	p.Risk, p.riskLine = risk.number(defaultRisk, 1e-18, 0.5), risk.line

@@ -25,6 +25,7 @@ import (
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -174,7 +175,7 @@ func (h *Hall) Question(id record.QuestionID) *Question { return h.Questions[id]
 func (h *Hall) Contract(id string) *Contract { return h.Contracts[id] }
 
 // Template returns a template, or nil.
-func (h *Hall) Template(name string) *Template { return h.Templates[name] }
+func (h *Hall) Template(name string) *Template { return h.Templates[contract.CanonicalRef(name)] }
 
 // Application returns an enrolled application.
 func (h *Hall) Application(name string) (record.Application, bool) {

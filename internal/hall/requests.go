@@ -32,7 +32,8 @@ type account struct {
 
 func (a *account) appealCost() Clock { return time.Hour / Clock(max(a.Allowance, 1)) }
 
-// A Template is a published template. Its name stands for its source for good.
+// A Template is one published version of a template. Its name, which is a
+// [contract.Template.Ref], stands for its source for good.
 type Template struct {
 	Name, Owner string
 	Source      []byte
@@ -220,20 +221,23 @@ func (h *Hall) considerPublish(app *account, r *record.Request, work *Clock) (ch
 	if err != nil {
 		return refuse(Invalid, "source", "%v", err)
 	}
-	switch {
-	case h.Templates[parsed.Name] != nil:
-		return refuse(Conflict, "name", "another template is named %q; publish this one under a new name", parsed.Name)
+	name := parsed.Ref()
+	switch versions := h.Versions(parsed.Name); {
+	case len(versions) > 0 && versions[0].Owner != app.Name:
+		return refuse(Conflict, "name", "%q belongs to %s; publish this template under a new name", parsed.Name, versions[0].Owner)
+	case h.Templates[name] != nil:
+		return refuse(Conflict, "version", "%s is published, and never changes; give this one version: %d", name, versions[len(versions)-1].parsed.Version+1)
 	case app.Kept+templateBytes(r.Body) > maxKept:
 		return nil, hoarding
 	}
 	return func() {
 		app.Kept += templateBytes(r.Body)
-		h.Templates[parsed.Name] = &Template{Name: parsed.Name, Owner: app.Name, Source: r.Body, Reading: firstReading, Unhurried: firstReading, parsed: parsed}
+		h.Templates[name] = &Template{Name: name, Owner: app.Name, Source: r.Body, Reading: firstReading, Unhurried: firstReading, parsed: parsed}
 	}, nil
 }
 
 func (h *Hall) considerCreate(app *account, r *record.Request, work *Clock) (change, *Refusal) {
-	template := h.Templates[r.Subject]
+	template := h.Template(r.Subject)
 	if template == nil {
 		return refuse(NotFound, "template", "none is named %q; publish it first", r.Subject)
 	}

@@ -21,7 +21,7 @@ func FuzzResponse(f *testing.F) {
 		f.Fatal(err)
 	}
 	var response canned
-	client.transport.RegisterProtocol("http", &response)
+	client.providers[0].transport.RegisterProtocol("http", &response)
 	f.Add([]byte(`{"choices":[{"message":{"content":"yes"},"finish_reason":"stop"}]}`))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		response = body

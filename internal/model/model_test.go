@@ -10,9 +10,11 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/config"
 )
 
-func provider(t testing.TB, cfg Config, handle http.HandlerFunc) *Client {
+func serve(t testing.TB, cfg Config, handle http.HandlerFunc) *Client {
 	s := httptest.NewServer(handle)
 	t.Cleanup(s.Close)
 	cfg.BaseURL, cfg.Name = s.URL+"/v1", "small"
@@ -33,7 +35,7 @@ func TestComplete(t *testing.T) {
 	t.Setenv("OPENAI_API_KEY", "for another provider")
 	t.Setenv("OUR_KEY", "secret")
 	for keyEnv, want := range map[string]string{"OUR_KEY": "secret", "": ""} {
-		c := provider(t, Config{KeyEnv: keyEnv}, func(w http.ResponseWriter, r *http.Request) {
+		c := serve(t, Config{KeyEnv: keyEnv}, func(w http.ResponseWriter, r *http.Request) {
 			body, _ := io.ReadAll(r.Body)
 			key := strings.TrimSpace(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer"))
 			if r.URL.Path != "/v1/chat/completions" || key != want || !strings.Contains(string(body), `"ping"`) {
@@ -61,7 +63,7 @@ func TestFailuresAreToldApartAndNotRetried(t *testing.T) {
 		"endless": {func(w http.ResponseWriter, _ *http.Request) { reply(w, strings.Repeat("a", maxResponse), "stop") }, nil},
 	} {
 		var requests atomic.Int32
-		client := provider(t, Config{}, func(w http.ResponseWriter, r *http.Request) {
+		client := serve(t, Config{}, func(w http.ResponseWriter, r *http.Request) {
 			requests.Add(1)
 			c.handle(w, r)
 		})
@@ -73,7 +75,7 @@ func TestFailuresAreToldApartAndNotRetried(t *testing.T) {
 }
 
 func TestCallHasATimeLimit(t *testing.T) {
-	c := provider(t, Config{Timeout: 50 * time.Millisecond}, func(_ http.ResponseWriter, r *http.Request) {
+	c := serve(t, Config{Timeout: config.Duration(50 * time.Millisecond)}, func(_ http.ResponseWriter, r *http.Request) {
 		io.Copy(io.Discard, r.Body)
 		<-r.Context().Done()
 	})
@@ -84,7 +86,7 @@ func TestCallHasATimeLimit(t *testing.T) {
 
 // With -cpu 1, this is the CPU time of both ends of a call.
 func BenchmarkComplete(b *testing.B) {
-	c := provider(b, Config{}, func(w http.ResponseWriter, r *http.Request) {
+	c := serve(b, Config{}, func(w http.ResponseWriter, r *http.Request) {
 		io.Copy(io.Discard, r.Body)
 		reply(w, strings.Repeat("word ", 30), "stop")
 	})

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/config"
 	"github.com/tallyhall/tallyhall/internal/lab/dev"
 	"github.com/tallyhall/tallyhall/internal/node"
 	"github.com/tallyhall/tallyhall/internal/node/home"
@@ -113,7 +114,7 @@ func (n *network) said(v int, words string) int {
 
 func TestALostOrOldDiskCatchesUpFromASnapshotDespiteALiar(t *testing.T) {
 	n := start(t)
-	n.refit(func(s *home.Settings) { s.KeepLog = home.Duration(2 * time.Second) })
+	n.refit(func(s *home.Settings) { s.KeepLog = config.Duration(2 * time.Second) })
 	v := n.Cluster.Nodes
 	n.ask(10)
 	n.agree(0)
@@ -166,7 +167,7 @@ func TestALostOrOldDiskCatchesUpFromASnapshotDespiteALiar(t *testing.T) {
 
 func TestVoteRecordsExpireAndResultsDoNot(t *testing.T) {
 	n := start(t)
-	n.refit(func(s *home.Settings) { s.KeepRecords = home.Duration(time.Second) })
+	n.refit(func(s *home.Settings) { s.KeepRecords = config.Duration(time.Second) })
 	n.ask(3)
 	n.agree(0)
 	n.await("a 410", func() bool {

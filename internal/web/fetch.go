@@ -17,6 +17,8 @@ import (
 	"net/url"
 	"sync"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/config"
 )
 
 // Config is an operator's settings. The zero value fetches directly from the public web.
@@ -24,10 +26,10 @@ type Config struct {
 	// Proxy is a URL such as http://user:password@host:3128. It may be a private
 	// address. A proxy resolves names itself, so it must itself refuse those that
 	// lead somewhere private; addresses spelled out in a URL are still refused here.
-	Proxy        string        `json:"proxy,omitempty" yaml:"proxy,omitempty"`
-	AllowPrivate bool          `json:"allow_private,omitempty" yaml:"allow_private,omitempty"`
-	MaxBytes     int64         `json:"max_bytes,omitempty" yaml:"max_bytes,omitempty"` // after decompression; 2 MiB by default
-	Timeout      time.Duration `json:"timeout,omitempty" yaml:"timeout,omitempty"`     // for a whole fetch; 5 s by default
+	Proxy        string          `json:"proxy,omitempty" yaml:"proxy,omitempty"`
+	AllowPrivate bool            `json:"allow_private,omitempty" yaml:"allow_private,omitempty"`
+	MaxBytes     int64           `json:"max_bytes,omitempty" yaml:"max_bytes,omitempty"` // after decompression; 2 MiB by default
+	Timeout      config.Duration `json:"timeout,omitempty" yaml:"timeout,omitempty"`     // for a whole fetch; 5 s by default
 }
 
 const (
@@ -58,7 +60,7 @@ func New(cfg Config) (*Fetcher, error) {
 	if cfg.MaxBytes < 0 || cfg.Timeout < 0 {
 		return nil, errors.New("web: max_bytes and timeout cannot be negative")
 	}
-	f := &Fetcher{maxBytes: cmp.Or(cfg.MaxBytes, defaultMaxBytes), timeout: cmp.Or(cfg.Timeout, defaultTimeout)}
+	f := &Fetcher{maxBytes: cmp.Or(cfg.MaxBytes, defaultMaxBytes), timeout: cfg.Timeout.Or(defaultTimeout)}
 	transport, err := Transport(cfg)
 	if err != nil {
 		return nil, err
@@ -70,7 +72,7 @@ func New(cfg Config) (*Fetcher, error) {
 // Transport returns one that keeps to cfg's proxy and its rule on private
 // addresses, for anything that goes to a URL of a stranger's choosing.
 func Transport(cfg Config) (*http.Transport, error) {
-	timeout := cmp.Or(cfg.Timeout, defaultTimeout)
+	timeout := cfg.Timeout.Or(defaultTimeout)
 	dialer := &net.Dialer{Timeout: timeout}
 	transport := &http.Transport{
 		DialContext:            dialer.DialContext,
@@ -141,6 +143,23 @@ func (f *Fetcher) Fetch(ctx context.Context, url string) (string, error) {
 		return "", fmt.Errorf("get %s: %w", url, ErrTooLarge)
 	}
 	return Extract(body.Bytes(), response.Header.Get("Content-Type"))
+}
+
+// Date returns the time by the clock of a URL's server, to the second.
+func (f *Fetcher) Date(ctx context.Context, url string) (time.Time, error) {
+	ctx, cancel := context.WithTimeout(ctx, f.timeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, url, nil)
+	if err != nil {
+		return time.Time{}, err
+	}
+	request.Header.Set("Cache-Control", "no-cache")
+	response, err := f.client.Do(request)
+	if err != nil {
+		return time.Time{}, err
+	}
+	defer response.Body.Close()
+	return http.ParseTime(response.Header.Get("Date"))
 }
 
 // Close drops the idle connections.

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/config"
 )
 
 func fetcher(t *testing.T, cfg Config) *Fetcher {
@@ -80,7 +82,7 @@ func TestProxyIsNoWayIn(t *testing.T) {
 }
 
 func TestFetchIsBounded(t *testing.T) {
-	url, f := site(t), fetcher(t, Config{AllowPrivate: true, Timeout: time.Minute})
+	url, f := site(t), fetcher(t, Config{AllowPrivate: true, Timeout: config.Duration(time.Minute)})
 	if _, err := f.Fetch(t.Context(), url+"/bomb"); !errors.Is(err, ErrTooLarge) {
 		t.Errorf("bomb: got %v", err)
 	}
@@ -89,7 +91,7 @@ func TestFetchIsBounded(t *testing.T) {
 			t.Errorf("%s: got %q", path, text)
 		}
 	}
-	f = fetcher(t, Config{AllowPrivate: true, Timeout: 50 * time.Millisecond})
+	f = fetcher(t, Config{AllowPrivate: true, Timeout: config.Duration(50 * time.Millisecond)})
 	if _, err := f.Fetch(t.Context(), url+"/stall"); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("stall: got %v", err)
 	}

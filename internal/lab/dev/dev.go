@@ -18,6 +18,7 @@ import (
 	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/cluster"
+	"github.com/tallyhall/tallyhall/internal/lab/saved"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
 	"github.com/tallyhall/tallyhall/internal/lab/world/server"
 	"github.com/tallyhall/tallyhall/internal/node/home"
@@ -48,6 +49,7 @@ type Options struct {
 	Rules           string // see [hall.RulesNamed]
 	AppealWindow    time.Duration
 	CheckpointEvery time.Duration
+	Pages           string // a directory of saved pages to serve, besides the examples'
 	Program         string // the tallyhall binary; by default, this program
 }
 
@@ -85,6 +87,9 @@ type Dev struct {
 // The cluster outlives ctx, and runs until [Dev.Stop].
 func Start(ctx context.Context, options Options) (*Dev, error) {
 	options.Dir = cmp.Or(options.Dir, DefaultDir)
+	if _, err := os.Stat(cmp.Or(options.Pages, ".")); err != nil {
+		return nil, fmt.Errorf("the saved pages: %w", err)
+	}
 	c, listener, err := resume(options)
 	if errors.Is(err, os.ErrNotExist) {
 		c, listener, err = found(options)
@@ -101,6 +106,10 @@ func Start(ctx context.Context, options Options) (*Dev, error) {
 		Token: c.App.Token, App: c.App.Name, Network: c.Network.String(), PublicKey: c.Genesis.Seal.Key.String(),
 		World: "http://" + listener.Addr().String(), Sites: w.Sites(),
 	}}
+	if options.Pages != "" {
+		d.World.AddSaved(saved.Pages{os.DirFS(options.Pages)})
+	}
+	d.World.AddSaved(saved.Pages{examples.Pages})
 	d.serveWorld(listener)
 	ctx, cancel := context.WithTimeout(ctx, startLimit)
 	defer cancel()
@@ -216,7 +225,7 @@ func (d *Dev) start(ctx context.Context) (err error) {
 // createContract also publishes the other examples, for policies of one's own.
 // In a cluster that is resumed it changes nothing.
 func (d *Dev) createContract(ctx context.Context) error {
-	for _, name := range examples.Names {
+	for _, name := range examples.All {
 		if _, err := d.Client.Publish(ctx, examples.Source(name)); err != nil {
 			return err
 		}

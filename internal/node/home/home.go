@@ -11,7 +11,6 @@ package home
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/ed25519"
 	"encoding/json"
 	"errors"
@@ -22,6 +21,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/api"
+	"github.com/tallyhall/tallyhall/internal/config"
 	"github.com/tallyhall/tallyhall/internal/model"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
@@ -65,10 +65,10 @@ type Settings struct {
 
 	// KeepLog is how much of the log is kept before the newest checkpoint. A peer
 	// that is further behind needs a snapshot. The default is an hour.
-	KeepLog Duration `json:"keep_log,omitempty"`
+	KeepLog config.Duration `json:"keep_log,omitempty"`
 	// KeepRecords is how long the votes on an ended question are kept. Its result
 	// is kept for good. The default is 30 days.
-	KeepRecords Duration `json:"keep_records,omitempty"`
+	KeepRecords config.Duration `json:"keep_records,omitempty"`
 
 	LogLevel  slog.Level `json:"log_level"`
 	LogFormat LogFormat  `json:"log_format,omitempty"`
@@ -76,21 +76,7 @@ type Settings struct {
 
 // Retention returns KeepLog and KeepRecords, or their defaults.
 func (s *Settings) Retention() (log, records time.Duration) {
-	return cmp.Or(time.Duration(s.KeepLog), time.Hour), cmp.Or(time.Duration(s.KeepRecords), 30*24*time.Hour)
-}
-
-// A Duration is written like "90m" or "720h".
-type Duration time.Duration
-
-func (d Duration) MarshalText() ([]byte, error) { return []byte(time.Duration(d).String()), nil }
-
-func (d *Duration) UnmarshalText(text []byte) error {
-	parsed, err := time.ParseDuration(string(text))
-	if err != nil || parsed <= 0 {
-		return fmt.Errorf(`%q is not a positive duration; write it like "90m" or "720h"`, text)
-	}
-	*d = Duration(parsed)
-	return nil
+	return s.KeepLog.Or(time.Hour), s.KeepRecords.Or(30 * 24 * time.Hour)
 }
 
 // Keys are a validator's secrets.

@@ -35,7 +35,7 @@ type (
 func (s *Server) serveCompletion(w http.ResponseWriter, r *http.Request) {
 	now := time.Now()
 	p, ok := readRequest(w, r)
-	if !ok {
+	if !ok || p.foreign && s.saved == nil {
 		refuse(w, http.StatusBadRequest, "the stub models understand only a validator's prompts")
 		return
 	}
@@ -96,6 +96,9 @@ func refuse(w http.ResponseWriter, status int, reason string) {
 
 // answer is a function of the prompt and the reader's model. It never looks at the world's pages or truth.
 func (s *Server) answer(reader int, nonce uint64, p prompt) (text string, _ world.Flaw, latency time.Duration) {
+	if s.skims(p) {
+		return s.skim(reader, nonce, p)
+	}
 	m := s.world.Model(reader)
 	if len(p.pages) == 0 {
 		// All that a stub knows of criteria is that an empty text meets none.
@@ -118,7 +121,11 @@ func (s *Server) answer(reader int, nonce uint64, p prompt) (text string, _ worl
 // A prompt is what a stub model understands of a request: pages to read, two
 // texts to compare, or one to check.
 type prompt struct {
+	instructions, material string
+
 	pages         []reading
+	url           string // of the last page
+	foreign       bool   // some page is none of the world's
 	compares      bool
 	first, second string
 	text          string
@@ -135,7 +142,10 @@ func readRequest(w http.ResponseWriter, r *http.Request) (prompt, bool) {
 	if json.Unmarshal(body.Bytes(), &request) != nil || len(request.Messages) == 0 {
 		return prompt{}, false
 	}
-	return readPrompt(request.Messages[len(request.Messages)-1].Content)
+	material := request.Messages[len(request.Messages)-1].Content
+	p, ok := readPrompt(material)
+	p.instructions, p.material = request.Messages[0].Content, material
+	return p, ok
 }
 
 // readPrompt takes apart material of the form <name-KEY>…</name-KEY>, a tag to a line.
@@ -151,9 +161,7 @@ func readPrompt(material string) (p prompt, ok bool) {
 		case "page":
 			url, text, _ := strings.Cut(inside, "\n")
 			page, known := world.ParseURL(url)
-			if !known {
-				return p, false
-			}
+			p.url, p.foreign = url, p.foreign || !known
 			p.pages = append(p.pages, readPage(page, text))
 		case "first":
 			p.compares, p.first = true, inside

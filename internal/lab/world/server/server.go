@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/gather"
+	"github.com/tallyhall/tallyhall/internal/lab/saved"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
 )
 
@@ -34,6 +35,7 @@ type Server struct {
 	mux     *http.ServeMux
 	start   atomic.Pointer[time.Time]
 	readers []reader // the validators, and last of all any stranger
+	saved   saved.Pages
 	quirks  quirks
 	recent  recentReplies
 	meter   meter
@@ -94,7 +96,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.Method == http.MethodGet && (r.URL.IsAbs() || strings.HasSuffix(r.Host, ".example")) {
-		s.servePage(w, r)
+		if !s.serveSaved(w, r) {
+			s.servePage(w, r)
+		}
 		return
 	}
 	s.mux.ServeHTTP(w, r)

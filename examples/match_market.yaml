@@ -1,0 +1,52 @@
+# A prediction market. Shows many sources of different kinds, an audit of every
+# outcome, and a policy that settles only once. port_closure.yaml explains the
+# parts that are the same.
+name: match_market
+about: Pays the pot to those who backed one result of a match.
+
+params:
+  sites: {type: list, of: url, min: 3, about: "Newspapers, the league's own tables, and score feeds"}
+  match: slug
+  home: {type: text, min: 1, max: 80}
+  away: {type: text, min: 1, max: 80}
+  backed: {type: choice, of: [home, away, draw], about: The result that this side of the market bet on}
+  pot: {type: int, min: 1}
+
+require:
+  home and away must be different teams: params.home != params.away
+
+# A question brings no args, so whoever asks has nothing to steer it with.
+sources: params.sites.map(site, site + "/match/" + params.match)
+quorum: majority
+
+# The prompt does not say which result was backed. So both sides of a market
+# share their model calls, and no model can take a side.
+prompt: |
+  What was the final result of the match {{ params.match }}?
+  - home: {{ params.home }}
+  - away: {{ params.away }}
+  If it has not ended, it is too early.
+
+# A choice leaves models nothing to put in different words.
+answer:
+  result: {type: choice, of: [home, away, draw], about: "The side that won, or a draw."}
+
+equivalence:
+  result: exact
+
+award: >-
+  answer.result == params.backed ? params.pot : 0
+
+# An outcome that pays nothing here pays the other side, so audit those too.
+audit: all
+
+# The first conclusive outcome closes the market. "Too early" leaves it open.
+state:
+  result: {type: text, initial: '"open"'}
+
+settle:
+  pay: >-
+    state.result == "open" ? award : 0
+  state:
+    result: >-
+      state.result == "open" ? answer.result : state.result

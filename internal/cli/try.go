@@ -1,0 +1,134 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/explain"
+	"github.com/tallyhall/tallyhall/internal/lab/saved"
+	"github.com/tallyhall/tallyhall/internal/lab/trial"
+	"github.com/tallyhall/tallyhall/internal/web"
+)
+
+// Where a template's cases and pages are, in its directory.
+const (
+	casesDir = "cases"
+	pagesDir = "pages"
+)
+
+type tryFlags struct {
+	cases, pages, models string
+	stubs                int
+	least                float64
+	fetch, verbose, json bool
+}
+
+func contractTryCommand() *cobra.Command {
+	var f tryFlags
+	cmd := &cobra.Command{
+		Use:   "try FILE",
+		Short: "Try a template on a panel of models and saved pages, with no network",
+		Long: `Try puts each of a template's cases to a panel of models. Every member reads the
+pages, leads in turn, and votes on the others' proposals. It shows how often they
+would agree, which field splits them, and the cost.
+
+The stub models only match words. They show that a template runs, and what its
+rules make of small differences. Use --models to learn whether its question is clear.
+
+It exits 0 if every case ends as expected, and 1 if not.`,
+		Example: "  tallyhall contract try examples/inspection_score.yaml\n  tallyhall contract try mine.yaml --models panel.yaml --fetch -v",
+		Args:    cobra.ExactArgs(1),
+		RunE:    func(cmd *cobra.Command, args []string) error { return f.try(cmd, args[0]) },
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&f.cases, "cases", "", "the cases to try (default cases/FILE, beside FILE)")
+	flags.StringVar(&f.pages, "pages", "", "the saved pages, as HOST/PATH.html (default pages, beside FILE)")
+	flags.BoolVar(&f.fetch, "fetch", false, "fetch pages that are not saved yet, and save their text")
+	flags.StringVar(&f.models, "models", "", "a YAML list of real models, to use in place of the stubs")
+	flags.IntVar(&f.stubs, "stubs", 7, "how many stub models")
+	flags.Float64Var(&f.least, "agreement", 0.8, "the share of votes that must agree, or a case is split")
+	flags.BoolVarP(&f.verbose, "verbose", "v", false, "show the prompt, each page's text, and each reading of it")
+	flags.BoolVar(&f.json, "json", false, "print JSON")
+	cmd.MarkFlagsMutuallyExclusive("models", "stubs")
+	return cmd
+}
+
+func (f *tryFlags) try(cmd *cobra.Command, file string) error {
+	t, err := f.prepare(cmd, file)
+	if err != nil {
+		return err
+	}
+	cases, err := parseFile(cmp.Or(f.cases, filepath.Join(filepath.Dir(file), casesDir, filepath.Base(file))), trial.ParseCases)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w\na template is tried on a file of cases; `tallyhall contract new` writes one to start from", err)
+	} else if err != nil {
+		return err
+	}
+	out := cmd.OutOrStdout()
+	var results []trial.Result
+	failed := 0
+	for _, c := range cases {
+		r := t.Run(cmd.Context(), c)
+		if err := cmd.Context().Err(); err != nil {
+			return err
+		}
+		if results = append(results, r); !r.Passed {
+			failed++
+		}
+		if !f.json {
+			r.Tell(out, f.verbose)
+		}
+	}
+	if err := (session{out: out, json: f.json}).print(results, func() { trial.Summarise(out, results) }); err != nil || failed == 0 {
+		return err
+	}
+	return fmt.Errorf("%d of %d cases did not end as expected; -v shows what the models saw", failed, len(cases))
+}
+
+func (f *tryFlags) prepare(cmd *cobra.Command, file string) (t trial.Trial, err error) {
+	if t.Template, err = parseFile(file, contract.Parse); err != nil {
+		return t, err
+	}
+	for _, warning := range contract.Lint(t.Template) {
+		explain.Printf(cmd.ErrOrStderr(), "%s: warning: %s", file, warning)
+	}
+	t.Panel, t.Least = trial.Stubs(min(max(f.stubs, 0), 1000)), f.least
+	if f.models != "" {
+		if t.Panel, err = parseFile(f.models, trial.ParsePanel); err != nil {
+			return t, err
+		}
+	}
+	if len(t.Panel) < 2 {
+		return t, misused(cmd, errors.New("a panel needs two members or more; give one model copies: 3"))
+	}
+	dir := cmp.Or(f.pages, filepath.Join(filepath.Dir(file), pagesDir))
+	t.Web = saved.Pages{os.DirFS(dir)}
+	if f.fetch {
+		fetcher, err := web.New(web.Config{Proxy: cmp.Or(os.Getenv("HTTPS_PROXY"), os.Getenv("https_proxy"))})
+		if err != nil {
+			return t, err
+		}
+		context.AfterFunc(cmd.Context(), fetcher.Close)
+		t.Web = saved.Keeper{Dir: dir, Web: fetcher}
+	}
+	return t, nil
+}
+
+func parseFile[T any](file string, parse func([]byte) (T, error)) (parsed T, err error) {
+	source, err := os.ReadFile(file)
+	if err != nil {
+		return parsed, err
+	}
+	if parsed, err = parse(source); err != nil {
+		return parsed, fmt.Errorf("%s: %w", file, err)
+	}
+	return parsed, nil
+}

@@ -1,0 +1,111 @@
+package trial
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/judge"
+	"github.com/tallyhall/tallyhall/internal/judge/desk"
+	"github.com/tallyhall/tallyhall/internal/lab/skim"
+	"github.com/tallyhall/tallyhall/internal/model"
+)
+
+// A Member of a panel stands for one validator.
+type Member struct {
+	Name  string
+	Model desk.Model
+	Price Price
+}
+
+// A Price is for a million tokens, in any currency.
+type Price struct{ Input, Output float64 }
+
+// Stubs returns a panel of stub models, each with habits of its own.
+func Stubs(size int) []Member {
+	panel := make([]Member, size)
+	for i := range panel {
+		panel[i] = Member{Name: fmt.Sprint("stub", i+1), Model: skim.Model(i)}
+	}
+	return panel
+}
+
+const maxCopies = 100
+
+// ParsePanel reads a list of models, each with a validator's settings, and
+// perhaps a price and a number of copies.
+func ParsePanel(source []byte) ([]Member, error) {
+	var entries []struct {
+		model.Config `yaml:",inline"`
+		Price        Price
+		Copies       int
+	}
+	if err := decodeStrictly(source, &entries); err != nil {
+		return nil, err
+	}
+	var panel []Member
+	for _, entry := range entries {
+		client, err := model.New(entry.Config)
+		if err != nil {
+			return nil, err
+		}
+		for range min(max(1, entry.Copies), maxCopies) {
+			panel = append(panel, Member{fmt.Sprintf("%s#%d", entry.Name, len(panel)+1), client, entry.Price})
+		}
+	}
+	return panel, nil
+}
+
+// A Cost is what model calls took. Tokens are estimated, at four bytes each.
+type Cost struct {
+	Calls        int     `json:"calls"`
+	InputTokens  int     `json:"input_tokens"`
+	OutputTokens int     `json:"output_tokens"`
+	Money        float64 `json:"money"`
+}
+
+func (c *Cost) add(more Cost) {
+	c.Calls += more.Calls
+	c.InputTokens += more.InputTokens
+	c.OutputTokens += more.OutputTokens
+	c.Money += more.Money
+}
+
+// A meter is a member's model, with a bill. It is not safe for concurrent use.
+type meter struct {
+	Member
+	cost Cost
+}
+
+func (m *meter) Complete(ctx context.Context, instructions, material string) (string, error) {
+	reply, err := m.Model.Complete(ctx, instructions, material)
+	if err == nil {
+		in, out := (len(instructions)+len(material)+3)/4, (len(reply)+3)/4
+		m.cost.add(Cost{1, in, out, (float64(in)*m.Price.Input + float64(out)*m.Price.Output) / 1e6})
+	}
+	return reply, err
+}
+
+const (
+	attempts     = 3  // at a call that fails, as a validator also tries again
+	busyAttempts = 60 // a second apart; a rate limit says nothing about the template
+)
+
+func (m *meter) ask(ctx context.Context, call *judge.Call) (reply judge.Reply, err error) {
+	for failed, busy := 0, 0; failed < attempts && busy < busyAttempts && ctx.Err() == nil; {
+		switch reply, err = desk.Ask(ctx, m, call); {
+		case err == nil:
+			return reply, nil
+		case errors.Is(err, judge.ErrBusy):
+			busy++
+			select {
+			case <-time.After(time.Second):
+			case <-ctx.Done():
+			}
+		default:
+			failed++
+		}
+	}
+	return reply, errors.Join(err, ctx.Err())
+}

@@ -1,0 +1,89 @@
+package trial
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/tallyhall/tallyhall/internal/contract"
+)
+
+// A Case is a question to try a template on.
+type Case struct {
+	Name         string
+	Params, Args json.RawMessage
+	Expect       string // an award, an inconclusive answer or [Split]; "" for any agreement
+}
+
+// Split is the outcome of a case on which the panel does not agree.
+const Split = "split"
+
+// ParseCases reads a file of cases. Each has the file's params, but for those that it gives itself.
+func ParseCases(source []byte) ([]Case, error) {
+	var file struct {
+		Params map[string]any
+		Cases  []struct {
+			Name, Expect string
+			Params, Args map[string]any
+		}
+	}
+	if err := decodeStrictly(source, &file); err != nil {
+		return nil, err
+	}
+	if len(file.Cases) == 0 {
+		return nil, errors.New("it lists no cases")
+	}
+	named := []string{"", Split, contract.TooEarly.Inconclusive(), contract.SourcesConflict.Inconclusive()}
+	var cases []Case
+	for i, c := range file.Cases {
+		if c.Name == "" {
+			c.Name = fmt.Sprint("case ", i+1)
+		}
+		if award, err := strconv.ParseInt(c.Expect, 0, 64); err == nil {
+			c.Expect = strconv.FormatInt(award, 10)
+		} else if !slices.Contains(named, c.Expect) {
+			return nil, fmt.Errorf("%s: expect must be an award, too_early, sources_conflict or split", c.Name)
+		}
+		params, badParams := merge(file.Params, c.Params)
+		args, badArgs := merge(c.Args)
+		if err := errors.Join(badParams, badArgs); err != nil {
+			return nil, fmt.Errorf("%s: %w", c.Name, err)
+		}
+		cases = append(cases, Case{c.Name, params, args, c.Expect})
+	}
+	return cases, nil
+}
+
+func merge(objects ...map[string]any) ([]byte, error) {
+	all := map[string]any{}
+	for _, object := range objects {
+		maps.Copy(all, object)
+	}
+	return json.Marshal(all)
+}
+
+func decodeStrictly(source []byte, v any) error {
+	decoder := yaml.NewDecoder(bytes.NewReader(source))
+	decoder.KnownFields(true)
+	return decoder.Decode(v)
+}
+
+// ask puts the case to a template, as the hall would.
+func (c Case) ask(t *contract.Template) (*contract.Case, []byte, error) {
+	terms, err := t.Bind(c.Params)
+	if err != nil {
+		return nil, nil, err
+	}
+	state, err := terms.InitialState()
+	if err != nil {
+		return nil, nil, err
+	}
+	asked, err := terms.Ask(c.Args)
+	return asked, state, err
+}

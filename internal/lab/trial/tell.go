@@ -1,0 +1,129 @@
+package trial
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tallyhall/tallyhall/internal/explain"
+)
+
+// Tell describes a result. In full, it adds all that the models saw and said.
+func (r *Result) Tell(w io.Writer, inFull bool) {
+	mark := "ok  "
+	if !r.Passed {
+		mark = "FAIL"
+	}
+	switch {
+	case r.Error != "":
+		explain.Printf(w, "%s  %s: %s", mark, r.Case, r.Error)
+	case r.Passed || r.Expect == "":
+		explain.Printf(w, "%s  %s: %s, %s", mark, r.Case, inWords(r.Outcome), agreement(r.Agreed, r.Votes, r.Dissents))
+	default:
+		explain.Printf(w, "%s  %s: expected %s, got %s, %s", mark, r.Case, inWords(r.Expect), inWords(r.Outcome), agreement(r.Agreed, r.Votes, r.Dissents))
+	}
+	for _, source := range r.Sources {
+		if source.Error != "" {
+			explain.Printf(w, "      %s: %s", source.URL, source.Error)
+		}
+	}
+	r.tellOpinions(w)
+	if inFull {
+		r.tellReadings(w)
+	}
+}
+
+// tellOpinions gives each different answer once, with those who gave it.
+func (r *Result) tellOpinions(w io.Writer) {
+	var said []string
+	by := map[string][]string{}
+	for _, o := range r.Opinions {
+		text := cmp.Or(string(o.Answer), noAnswer)
+		if r.Outcome == Split && o.Answer != nil {
+			text += fmt.Sprint(" is awarded ", o.Award)
+		}
+		if o.Error != "" {
+			text += " (" + o.Error + ")"
+		}
+		if by[text] == nil {
+			said = append(said, text)
+		}
+		by[text] = append(by[text], o.Member)
+	}
+	for _, text := range said {
+		who := strings.Join(by[text], " ")
+		if len(said) == 1 {
+			who = "all"
+		}
+		explain.Printf(w, "      %s: %s", who, text)
+	}
+}
+
+func (r *Result) tellReadings(w io.Writer) {
+	quote := func(title, text string) {
+		explain.Printf(w, "      %s", title)
+		for line := range strings.Lines(text) {
+			explain.Printf(w, "        > %s", strings.TrimSuffix(line, "\n"))
+		}
+	}
+	quote("the prompt", r.Prompt)
+	for _, source := range r.Sources {
+		quote(source.URL, source.Text)
+		for _, o := range r.Opinions {
+			for _, reading := range o.Readings {
+				if reading.Source == source.URL {
+					explain.Printf(w, "        %s: %s%s from %q", o.Member, reading.Answer, reading.Error, reading.Passage)
+				}
+			}
+		}
+	}
+}
+
+// Summarise describes the results of all cases together.
+func Summarise(w io.Writer, results []Result) {
+	var votes, agreed, seats int
+	var cost Cost
+	dissents := map[string]int{}
+	for _, r := range results {
+		votes, agreed, seats = votes+r.Votes, agreed+r.Agreed, seats+len(r.Opinions)
+		cost.add(r.Cost)
+		for field, n := range r.Dissents {
+			dissents[field] += n
+		}
+	}
+	if seats == 0 {
+		return
+	}
+	explain.Printf(w, "In all, %s.", agreement(agreed, votes, dissents))
+	each := fmt.Sprintf("A seat on a question costs %.1f model calls, of about %d tokens in and %d out together",
+		float64(cost.Calls)/float64(seats), cost.InputTokens/seats, cost.OutputTokens/seats)
+	if cost.Money > 0 {
+		each += fmt.Sprintf(": %.3g at your prices. This trial cost about %.3g", cost.Money/float64(seats), cost.Money)
+	}
+	explain.Printf(w, "%s.", each)
+}
+
+func agreement(agreed, votes int, dissents map[string]int) string {
+	text := fmt.Sprintf("%d%% of %d votes agree", 100*agreed/max(1, votes), votes)
+	fields := slices.Sorted(maps.Keys(dissents))
+	slices.SortStableFunc(fields, func(a, b string) int { return dissents[b] - dissents[a] })
+	for _, field := range fields {
+		if field == noAnswer {
+			text += fmt.Sprintf("; %d lack an answer", dissents[field])
+		} else {
+			text += fmt.Sprintf("; %d differ on %s", dissents[field], field)
+		}
+	}
+	return text
+}
+
+func inWords(outcome string) string {
+	if _, err := strconv.ParseInt(outcome, 10, 64); err == nil {
+		return "award " + outcome
+	}
+	return outcome
+}

@@ -1,0 +1,203 @@
+// Package trial tries a template on a panel of models, with no network. Every
+// member reads the pages with a validator's own prompts, leads in turn, and
+// votes on what each of the others would propose.
+package trial
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strconv"
+	"sync"
+
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/judge"
+	"github.com/tallyhall/tallyhall/internal/judge/desk"
+)
+
+// A Trial is a template, and what it is tried with.
+type Trial struct {
+	Template *contract.Template
+	Panel    []Member // two or more
+	Web      desk.Web
+	Least    float64 // the share of votes that must agree, or a case is split
+}
+
+// A Result is what the panel made of one case.
+type Result struct {
+	Case    string `json:"case"`
+	Outcome string `json:"outcome"` // in the terms of [Case.Expect]
+	Expect  string `json:"expect,omitempty"`
+	Passed  bool   `json:"passed"`
+	Error   string `json:"error,omitempty"` // why there is no outcome
+
+	Votes    int            `json:"votes"`
+	Agreed   int            `json:"agreed"`
+	Dissents map[string]int `json:"dissents,omitempty"` // by field
+
+	Prompt   string    `json:"prompt,omitempty"`
+	Sources  []Source  `json:"sources,omitempty"`
+	Opinions []Opinion `json:"opinions,omitempty"`
+	Cost     Cost      `json:"cost"` // of the whole panel
+}
+
+// A Source is a page as the models saw it.
+type Source struct {
+	URL   string `json:"url"`
+	Text  string `json:"text,omitempty"`
+	Error string `json:"error,omitempty"`
+}
+
+// An Opinion is what one member would propose.
+type Opinion struct {
+	Member   string          `json:"member"`
+	Answer   json.RawMessage `json:"answer,omitempty"`
+	Award    int64           `json:"award"`
+	Paid     int64           `json:"paid"`    // as the first outcome on a new policy
+	Support  int             `json:"support"` // the other members who would agree
+	Error    string          `json:"error,omitempty"`
+	Readings []Reading       `json:"readings"`
+
+	outcome string
+}
+
+// A Reading is what one member made of one page.
+type Reading struct {
+	Source  string          `json:"source"`
+	Answer  json.RawMessage `json:"answer,omitempty"`
+	Passage string          `json:"passage,omitempty"`
+	Error   string          `json:"error,omitempty"`
+}
+
+// Run tries one case.
+func (t Trial) Run(ctx context.Context, c Case) Result {
+	r := Result{Case: c.Name, Expect: c.Expect, Dissents: map[string]int{}}
+	if err := t.run(ctx, c, &r); err != nil {
+		r.Error = err.Error()
+		return r
+	}
+	r.Passed = r.Outcome == c.Expect || c.Expect == "" && r.Outcome != Split
+	return r
+}
+
+func (t Trial) run(ctx context.Context, c Case, r *Result) error {
+	asked, state, err := c.ask(t.Template)
+	if err != nil {
+		return err
+	}
+	brief, err := asked.Brief()
+	if err != nil {
+		return err
+	}
+	r.Prompt = brief.Prompt
+	pages := t.fetch(ctx, brief.Sources, r)
+	if len(pages) < brief.Quorum {
+		return fmt.Errorf("%d of the %d pages can be read, and the quorum is %d", len(pages), len(brief.Sources), brief.Quorum)
+	}
+
+	seats := make([]*seat, len(t.Panel))
+	for i, member := range t.Panel {
+		seats[i] = &seat{meter: meter{Member: member}, asked: asked, brief: brief, judged: map[contract.Judgment]bool{}}
+	}
+	together(seats, func(_ int, s *seat) { s.read(ctx, pages) })
+	votes := make([][]string, len(seats)) // by voter, then by leader
+	together(seats, func(voter int, s *seat) {
+		votes[voter] = make([]string, len(seats))
+		for leader, other := range seats {
+			if leader != voter {
+				votes[voter][leader] = s.vote(ctx, other.own)
+			}
+		}
+	})
+
+	var fault error
+	for leader, s := range seats {
+		for voter := range seats {
+			if voter != leader {
+				r.count(&s.opinion, votes[voter][leader])
+			}
+		}
+		if err := s.settle(state); err != nil {
+			fault = fmt.Errorf("the contract fails on %s: %w", s.own, err)
+		}
+		r.Opinions = append(r.Opinions, s.opinion)
+		r.Cost.add(s.cost)
+	}
+	if fault != nil {
+		return fault
+	}
+	return r.decide(t.Least)
+}
+
+func (t Trial) fetch(ctx context.Context, urls []string, r *Result) (pages []judge.Page) {
+	for _, url := range urls {
+		source := Source{URL: url}
+		var err error
+		if source.Text, err = t.Web.Fetch(ctx, url); err != nil {
+			source.Error = err.Error()
+		} else {
+			pages = append(pages, judge.Page{URL: url, Text: source.Text})
+		}
+		r.Sources = append(r.Sources, source)
+	}
+	return pages
+}
+
+func together(seats []*seat, do func(int, *seat)) {
+	var working sync.WaitGroup
+	for i, s := range seats {
+		working.Go(func() { do(i, s) })
+	}
+	working.Wait()
+}
+
+// settle works out what would follow from the seat's proposal.
+func (s *seat) settle(state []byte) (err error) {
+	o := &s.opinion
+	o.Member, o.Answer, o.outcome = s.Name, s.own.JSON(), s.own.Inconclusive()
+	if s.own.IsZero() || o.outcome != "" {
+		return nil
+	}
+	if o.Award, err = s.asked.Award(s.own); err != nil {
+		return err
+	}
+	o.outcome = strconv.FormatInt(o.Award, 10)
+	_, o.Paid, err = s.asked.Settle(state, s.own, o.Award)
+	return err
+}
+
+func (r *Result) count(proposal *Opinion, dissent string) {
+	if r.Votes++; dissent != "" {
+		r.Dissents[dissent]++
+		return
+	}
+	r.Agreed++
+	proposal.Support++
+}
+
+func (r *Result) decide(least float64) error {
+	switch {
+	case r.Dissents[noAnswer] == r.Votes:
+		return errors.New("too few members came to an answer")
+	case r.Agreement() < least:
+		r.Outcome = Split
+	default:
+		r.Outcome = r.favourite().outcome
+	}
+	return nil
+}
+
+// favourite returns the opinion with most support.
+func (r *Result) favourite() *Opinion {
+	var best *Opinion
+	for i := range r.Opinions {
+		if o := &r.Opinions[i]; o.Answer != nil && (best == nil || o.Support > best.Support) {
+			best = o
+		}
+	}
+	return best
+}
+
+// Agreement is how often a voter would agree with a leader.
+func (r *Result) Agreement() float64 { return float64(r.Agreed) / float64(max(1, r.Votes)) }

@@ -1,0 +1,98 @@
+package trial
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/fstest"
+
+	"github.com/tallyhall/tallyhall/examples"
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/lab/saved"
+	"github.com/tallyhall/tallyhall/internal/lab/skim"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func example(name string) (Trial, []Case) {
+	return Trial{must(contract.Parse(examples.Source(name))), Stubs(7), saved.Pages{examples.Pages}, 0.8}, must(ParseCases(examples.Cases(name)))
+}
+
+func told(r Result) string {
+	var text strings.Builder
+	r.Tell(&text, true)
+	Summarise(&text, []Result{r})
+	return text.String()
+}
+
+func TestEveryExampleEndsAsItsCasesExpect(t *testing.T) {
+	for _, name := range examples.All {
+		trial, cases := example(name)
+		for _, c := range cases {
+			if r := trial.Run(t.Context(), c); !r.Passed || c.Expect != Split && r.Agreement() < 1 {
+				t.Errorf("%s:\n%s", name, told(r))
+			}
+		}
+	}
+}
+
+// Two of the seven stubs round 69.6 up to the pass mark.
+func TestASplitIsBlamedOnItsField(t *testing.T) {
+	trial, cases := example("inspection_score")
+	if r := trial.Run(t.Context(), cases[2]); r.Agreed != 5*4+2*1 || r.Dissents["award"] != 2*5*2 || r.Cost.Calls != 7*3 {
+		t.Error(told(r))
+	}
+	trial.Template = must(contract.Parse([]byte(strings.Replace(string(examples.Source("inspection_score")), "{within: 1.5}", "exact", 1))))
+	if r := trial.Run(t.Context(), cases[0]); r.Passed || r.Dissents["score"] == 0 || len(r.Dissents) != 1 {
+		t.Error(told(r))
+	}
+}
+
+type says string
+
+func (s says) Complete(context.Context, string, string) (string, error) { return string(s), nil }
+
+func TestWhatGoesWrongIsSaid(t *testing.T) {
+	for want, spoil := range map[string]func(*Trial, *Case){
+		"no page is saved as food-register.example/inspection/north-bakery/2027-q1.html": func(t *Trial, _ *Case) { t.Web = saved.Pages{fstest.MapFS{}} },
+
+		"args.inspection":    func(_ *Trial, c *Case) { c.Args = []byte(`{}`) },
+		"expected award 1, ": func(_ *Trial, c *Case) { c.Expect = "1" },
+		"12 lack an answer":  func(t *Trial, _ *Case) { t.Panel[0].Model = says("Sorry.") },
+		"too few members":    func(t *Trial, _ *Case) { t.Panel = []Member{{Model: says("?")}, {Model: says("?")}} },
+		"the contract fails": func(t *Trial, _ *Case) {
+			t.Template = must(contract.Parse([]byte(strings.Replace(string(examples.Source("inspection_score")), "? params.bonus", "? params.bonus / 0", 1))))
+		},
+	} {
+		trial, cases := example("inspection_score")
+		spoil(&trial, &cases[0])
+		if r := trial.Run(t.Context(), cases[0]); r.Passed || !strings.Contains(told(r), want) {
+			t.Errorf("want %q in:\n%s", want, told(r))
+		}
+	}
+}
+
+func TestAPanelOfProviders(t *testing.T) {
+	provider := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var request struct{ Messages [2]struct{ Content string } }
+		json.NewDecoder(r.Body).Decode(&request)
+		reply := must(skim.Model(0).Complete(r.Context(), request.Messages[0].Content, request.Messages[1].Content))
+		w.Header().Set("Content-Type", "application/json")
+		fmt.Fprintf(w, `{"choices": [{"message": {"content": %s}}]}`, must(json.Marshal(reply)))
+	}))
+	defer provider.Close()
+	trial, cases := example("bounty")
+	trial.Panel = must(ParsePanel(fmt.Appendf(nil, "[{base_url: %q, name: small, timeout: 1m, copies: 3, price: {input: 1000000}}]", provider.URL)))
+	if r := trial.Run(t.Context(), cases[0]); !r.Passed || r.Votes != 6 || r.Cost.Money != float64(r.Cost.InputTokens) || r.Cost.Calls != 3*4 {
+		t.Error(told(r))
+	}
+}
