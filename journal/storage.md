@@ -35,27 +35,27 @@ The full peak has about four times as many questions, and was not measured.
 
 `CGO_ENABLED=0 go test ./internal/node/replica -run - -bench History -benchtime 1x -cpu 2 -timeout 1h` measures the two
 sizes in turn. The history is made up: 250 results a height, each with a 2.4 kB vote record of which a third does not
-compress. Two runs over one filling, on a shared machine with the files in its page cache; the target is 1.5 times.
+compress. One run, before the index by contract was added, on a shared machine with the files in its page cache; the target is 1.5 times.
 
-| | 100,000 results | 10 million | times | second run |
-|---|---|---|---|---|
-| heap, Pebble's cache included | 81 MB | 83 MB | 1.01 | 1.02 |
-| apply a block of 250 questions, p50 | 11.6 ms | 13.4 ms | 1.16 | 1.23 |
-| the same, p99 | 24.9 ms | 31.8 ms | 1.28 | 1.24 |
-| restart: open, restore, and replay the blocks since | 501 ms | 591 ms | 1.18 | 1.05 |
-| read a random old result with its proof, p50 | 166 µs | 297 µs | **1.79** | **1.61** |
-| the same, p99 | 540 µs | 969 µs | **1.80** | **1.56** |
-| disk a question | 1,215 B | 1,218 B | | |
+| | 100,000 results | 10 million | times |
+|---|---|---|---|
+| heap, Pebble's cache included | 81 MB | 83 MB | 1.02 |
+| apply a block of 250 questions, p50 | 10.5 ms | 12.9 ms | 1.23 |
+| the same, p99 | 23.8 ms | 22.6 ms | 0.95 |
+| restart: open, restore, and replay the blocks since | 405 ms | 413 ms | 1.02 |
+| read a random old result with its proof, p50 | 161 µs | 259 µs | **1.61** |
+| the same, p99 | 471 µs | 721 µs | **1.53** |
+| disk a question | 1,218 B | 1,218 B | |
 
-**Reads miss the target**, by about 0.1 ms. At 100,000 a third of the trees and much of the store fit in the caches.
-Two more things grow: opening Pebble, a small part of a restart, from 4 to 12 ms; and the time to write a result with its
-compactions, from 18 to 41 µs.
+**Reads miss the target**, by about 20 µs. At 100,000 a third of the trees and much of the store fit in the caches.
 
 The first version took 2.2 times as long to apply a block, 2.5 times to read (8.8 at p99), and 138 against 19 ms to open.
 We had believed that a lookup for a new question ends at a bloom filter, but Pebble's `Get` skips the filters of its
 lowest level, where most ids are. And tables that need no merging kept their first size, so there were 5,586 of them,
-against 1,000 that may be open; now there are about 370. Cutting tables at the borders between our kinds of key wrote
-faster (26 µs), but left 6,000 small files, and restarts 4.7 times slower.
+against 1,000 that may be open. Larger tables cured that, but two things still grew: opening Pebble, from 4 to 12 ms, and
+writing a result with its compactions, from 18 to 41 µs. Cutting tables at every border between our kinds of key wrote
+faster (26 µs), but left 6,000 small files, and made restarts 4.7 times slower. The table above is of one cut, before the
+vote records; opening and writing were not timed apart for it.
 
 ## Crashes
 
