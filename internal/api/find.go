@@ -53,7 +53,11 @@ func (s *server) find(ctx context.Context, want search) (sighting, error) {
 		return seen, err
 	}
 
-	ctx, cancel := context.WithTimeout(ctx, max(want.timeout+time.Second, syncLimit))
+	limit := syncLimit
+	if want.until != client.Now {
+		limit = want.timeout + time.Second // A reader's own timeout holds on a halted log too.
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	synced := make(chan error, 1)
 	if want.fresh {
