@@ -1,0 +1,257 @@
+package outside
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyhall/tallyhall/examples"
+	"github.com/tallyhall/tallyhall/internal/lab/world/server"
+)
+
+const (
+	place     = "outer-harbour"
+	payout    = 1000
+	incidents = 50   // of each kind
+	maxClaims = 4000 // under way at once; further ones are not made
+)
+
+// Half of the claims go to the first contract. The last waits for quiet
+// sources, which is what lets an appeal overturn an answer when the news changes.
+var contracts = []string{"busy", "calm-1", "calm-2", "calm-3", "quiet"}
+
+// clients are the applications of one run.
+type clients struct {
+	*recorder
+	app   string
+	world *server.Server
+
+	mu     sync.Mutex
+	keys   []string        // all that were ever sent
+	placed map[spot]string // the question that was last seen there
+}
+
+type spot struct {
+	contract string
+	position int
+}
+
+// prepare tells the world its news, and creates the contracts. The name of an
+// incident says what is true of it, which no validator can make use of.
+func (c *clients) prepare(ctx context.Context, sites []string, cover int64) error {
+	for i := range incidents {
+		for _, story := range []server.Story{
+			{Incident: fmt.Sprint("long-", i), Facts: &server.Facts{Hours: float64(70 + i)}},
+			{Incident: fmt.Sprint("short-", i), Facts: &server.Facts{Hours: float64(5 + i/2)}},
+			{Incident: fmt.Sprint("unclear-", i), Facts: &server.Facts{Hours: 60}, Other: &server.Facts{Hours: 30}, Status: "ambiguous"},
+		} {
+			story.Place = place
+			if err := c.world.Post(story); err != nil {
+				return err
+			}
+		}
+	}
+	type object = map[string]any
+	create := func(path string, body object) error {
+		text, _ := json.Marshal(body)
+		if e := c.insist(ctx, Exchange{Kind: Setup, Path: path, Body: string(text)}); !e.ok() {
+			return fmt.Errorf("set up: %v", e)
+		}
+		return nil
+	}
+	var creating errgroup.Group
+	for _, id := range contracts {
+		source := strings.Replace(string(examples.Source("port_closure")), "name: port_closure", "name: "+templateOf(id), 1)
+		if id == "quiet" {
+			source += "quiet: 1s\n"
+		}
+		creating.Go(func() error {
+			if err := create("/v1/templates", object{"source": source}); err != nil {
+				return err
+			}
+			params := object{"sites": sites, "place": place, "threshold_hours": 48, "payout": payout, "cover": cover}
+			return create("/v1/contracts", object{"template": templateOf(id), "id": id, "params": params})
+		})
+	}
+	return creating.Wait()
+}
+
+func templateOf(contract string) string { return "port_" + strings.ReplaceAll(contract, "-", "_") }
+
+// shiftNews keeps changing one story between paying and not.
+func (c *clients) shiftNews(ctx context.Context) {
+	for hours := 20.0; ctx.Err() == nil; hours = 100 - hours {
+		c.world.Post(server.Story{Place: place, Incident: "shifting", Facts: &server.Facts{Hours: hours}}) // it is well formed
+		rest(ctx, 15*time.Second)
+	}
+}
+
+// load makes claims at a steady rate until asking ends, and then waits for
+// them until ctx does. Bystanders read old questions and contracts meanwhile.
+func (c *clients) load(ctx, asking context.Context, rate int) {
+	var claims errgroup.Group
+	claims.SetLimit(maxClaims)
+	ticks := time.NewTicker(time.Second / time.Duration(rate))
+	defer ticks.Stop()
+	for n := 0; asking.Err() == nil; n++ {
+		<-ticks.C
+		claims.TryGo(func() error { c.claim(ctx, fmt.Sprint("claim-", n)); return nil })
+		claims.TryGo(func() error { c.browse(ctx); return nil })
+	}
+	claims.Wait()
+}
+
+func chance(p float64) bool { return rand.Float64() < p }
+
+func anyAsk(key string) Exchange {
+	contract, incident := contracts[0], fmt.Sprint("long-", rand.IntN(incidents))
+	if chance(0.5) {
+		contract = contracts[1+rand.IntN(len(contracts)-1)]
+	}
+	switch {
+	case contract == "quiet" && chance(0.3):
+		incident = "shifting"
+	case contract == "calm-1" && chance(0.1):
+		incident = fmt.Sprint("unclear-", rand.IntN(incidents))
+	case chance(0.5):
+		incident = fmt.Sprint("short-", rand.IntN(incidents))
+	}
+	// A statement of its own keeps a claim from sharing others' model calls.
+	body := fmt.Sprintf(`{"args":{"incident":%q,"statement":"Ship %d was held up."}}`, incident, rand.Uint32())
+	return Exchange{Kind: Ask, Subject: contract, Path: "/v1/contracts/" + contract + "/questions", Key: key, Body: body}
+}
+
+// claim is one careless claimant, who follows a question from node to node.
+func (c *clients) claim(ctx context.Context, key string) {
+	c.mu.Lock()
+	c.keys = append(c.keys, key)
+	c.mu.Unlock()
+
+	ask, id := anyAsk(key), questionID(c.app, key)
+	var aside sync.WaitGroup
+	defer aside.Wait()
+	switch roll := rand.Float64(); {
+	case roll < 0.05: // gives up after one try
+		c.anywhere(ctx, ask)
+		return
+	case roll < 0.10: // races itself
+		aside.Go(func() { c.insist(ctx, ask) })
+	case roll < 0.15: // races another use of the key
+		aside.Go(func() { c.insist(ctx, anyAsk(key)) })
+	}
+	c.insist(ctx, ask)
+
+	appeals := chance(0.08) || strings.Contains(ask.Body, "shifting")
+	var q question
+	for !q.ended() && rest(ctx, rand.N(2*time.Second)) {
+		// The second look follows the first at once, as a node that lags would be caught.
+		c.read(ctx, id, []string{"", "?wait=accepted&timeout=3s", "?wait=final&timeout=3s"}[rand.IntN(3)])
+		if chance(0.1) {
+			q = parse[question](c.anywhere(ctx, ask).Reply)
+		} else {
+			q = c.read(ctx, id, "")
+		}
+		if appeals && q.Status == "accepted" {
+			appeals = false
+			aside.Go(func() { c.appeal(ctx, id, key) })
+		}
+	}
+
+	c.mu.Lock()
+	ahead := c.placed[spot{q.Contract, q.Position - 1}]
+	c.mu.Unlock()
+	switch roll := rand.Float64(); {
+	case roll < 0.05:
+		c.appeal(ctx, id, key+"-late")
+	case roll < 0.15:
+		c.anywhere(ctx, anyAsk(key))
+	case roll < 0.40:
+		c.anywhere(ctx, stateOf(q.Contract))
+	case roll < 0.70 && ahead != "":
+		c.read(ctx, ahead, "")
+	default:
+		c.read(ctx, id, "")
+	}
+}
+
+func (c *clients) browse(ctx context.Context) {
+	c.mu.Lock()
+	key := fmt.Sprint("claim-", rand.IntN(len(c.keys)+10)) // a few are yet to be asked
+	c.mu.Unlock()
+	if chance(0.2) {
+		c.anywhere(ctx, stateOf(contracts[rand.IntN(len(contracts))]))
+	} else {
+		c.read(ctx, questionID(c.app, key), "")
+	}
+}
+
+func (c *clients) read(ctx context.Context, id, query string) question {
+	q := parse[question](c.anywhere(ctx, Exchange{Kind: Read, Subject: id, Path: "/v1/questions/" + id + query}).Reply)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if q.Position > 0 {
+		c.placed[spot{q.Contract, q.Position}] = id
+	}
+	return q
+}
+
+func (c *clients) appeal(ctx context.Context, id, key string) {
+	c.insist(ctx, Exchange{Kind: Appeal, Subject: id, Path: "/v1/questions/" + id + "/appeals", Key: "appeal-" + key, Body: `{"reason":"I doubt it."}`})
+}
+
+func stateOf(contract string) Exchange {
+	return Exchange{Kind: State, Subject: contract, Path: "/v1/contracts/" + contract}
+}
+
+// sweep asks the healed network for the end and the votes of every question,
+// and then asks every node for all that it holds.
+func (c *clients) sweep(ctx context.Context) {
+	var sweeping errgroup.Group
+	sweeping.SetLimit(128)
+	for _, key := range c.keys {
+		sweeping.Go(func() error {
+			id := questionID(c.app, key)
+			read := Exchange{Kind: Read, Subject: id, Path: "/v1/questions/" + id + "?wait=final&timeout=5s"}
+			for e := c.insist(ctx, read); e.Status == http.StatusOK; e = c.insist(ctx, read) {
+				if parse[question](e.Reply).ended() {
+					c.insist(ctx, Exchange{Kind: Votes, Subject: id, Path: "/v1/questions/" + id + "/record"})
+					break
+				}
+			}
+			return nil
+		})
+	}
+	sweeping.Wait()
+	for node := range c.urls {
+		sweeping.Go(func() error { c.empty(ctx, node); return nil })
+	}
+	sweeping.Wait()
+}
+
+// empty reads a node's contracts, which it serves only when it has caught up,
+// and then its history.
+func (c *clients) empty(ctx context.Context, node int) {
+	demand := func(e Exchange) *Exchange {
+		for e.Node = node; ; {
+			if reply := c.send(ctx, e); reply.ok() || !rest(ctx, time.Second) {
+				return reply
+			}
+		}
+	}
+	for _, contract := range contracts {
+		demand(stateOf(contract))
+	}
+	for after := 0; ; {
+		page := parse[historyPage](demand(Exchange{Kind: History, Path: fmt.Sprint("/v1/history?detail=proofs&limit=500&after=", after)}).Reply)
+		if after = page.Next; len(page.Ended) == 0 {
+			return
+		}
+	}
+}

@@ -1,0 +1,119 @@
+package outside
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+
+	"github.com/tallyhall/tallyhall/internal/seal"
+)
+
+// An outcome is the part of a question that may never change once it has ended.
+type outcome struct {
+	ID       string  `json:"id"`
+	Contract string  `json:"contract"`
+	Request  string  `json:"request"`
+	Status   string  `json:"status"`
+	Rounds   int     `json:"rounds"`
+	Position int     `json:"position"`
+	Answer   rawText `json:"answer"`
+	Award    int64   `json:"award"`
+	Paid     int64   `json:"paid"`
+	Reason   string  `json:"reason"`
+	Record   string  `json:"record_digest"`
+}
+
+func (o outcome) ended() bool { return o.Status == "final" || o.Status == "undetermined" }
+
+// rawText is JSON kept byte for byte, in a form that can be compared.
+type rawText string
+
+func (t *rawText) UnmarshalJSON(data []byte) error {
+	*t = rawText(data)
+	return nil
+}
+
+type question struct {
+	outcome
+	Proof   *seal.Proof `json:"proof"`
+	Receipt *struct {
+		Proof seal.Proof `json:"proof"`
+	} `json:"receipt"`
+}
+
+type contractState struct {
+	Positions int `json:"positions"`
+	State     struct {
+		CoverLeft  int64 `json:"cover_left"`
+		ClaimsPaid int   `json:"claims_paid"`
+	} `json:"state"`
+}
+
+type historyPage struct {
+	Ended []struct {
+		Question question `json:"question"`
+	} `json:"ended"`
+	Next int `json:"next"`
+}
+
+type voteRecord struct {
+	Status   string          `json:"status"`
+	Standing int             `json:"standing"`
+	Args     json.RawMessage `json:"args"`
+	Rounds   []struct {
+		Leader   int `json:"leader"`
+		Proposal struct {
+			Answer rawText `json:"answer"`
+		} `json:"proposal"`
+		Ballots []ballot `json:"ballots"`
+		Appeals []struct {
+			Request string `json:"request"`
+			Ballot  int    `json:"ballot"`
+		} `json:"appeals"`
+		End string `json:"end"`
+	} `json:"rounds"`
+}
+
+type ballot struct {
+	ID      int    `json:"id"`
+	Kind    string `json:"kind"`
+	Verdict string `json:"verdict"`
+	Rung    int    `json:"rung"`
+	Seats   []struct {
+		Validator int    `json:"validator"`
+		Committed int    `json:"committed"`
+		Closed    int    `json:"closed"`
+		Revealed  int    `json:"revealed"`
+		Vote      string `json:"vote"`
+	} `json:"seats"`
+}
+
+// parse reads JSON as far as it can. What is missing fails a check later.
+func parse[T any](text string) (value T) {
+	json.Unmarshal([]byte(text), &value)
+	return value
+}
+
+// hash is H of "Signing" in docs/API.md.
+func hash(purpose string, parts ...string) string {
+	h := sha256.New()
+	for _, part := range append([]string{"tallyhall/" + purpose}, parts...) {
+		h.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(part))), part...))
+	}
+	return hex.EncodeToString(h.Sum(nil))
+}
+
+func questionID(app, key string) string { return hash("question", app, key)[:32] }
+
+// requestDigest is what the receipt of an ask or an appeal must prove.
+func requestDigest(app string, e *Exchange) string {
+	body := parse[struct {
+		Args   rawText
+		Reason string
+	}](e.Body)
+	if e.Kind == Ask {
+		return hash("request", "\x01", app, e.Key, e.Subject, string(body.Args))
+	}
+	return hash("request", "\x02", app, e.Key, e.Subject, body.Reason)
+}
