@@ -2,6 +2,7 @@ package web
 
 import (
 	"bytes"
+	"regexp"
 	"strings"
 
 	"golang.org/x/net/html"
@@ -9,7 +10,7 @@ import (
 )
 
 // A setting is what the elements around some text say about it.
-type setting uint8
+type setting uint16
 
 const (
 	unseen  setting = 1 << iota // never shown as prose; nothing inside can undo this
@@ -20,15 +21,28 @@ const (
 	inLink
 	inTime
 	inRow
+	inPre
 )
 
+// extras are attributes that do not bear on the setting.
+type extras struct {
+	size span   // of a cell
+	alt  []byte // valid until the next token
+}
+
 // settingOf reads an element's attributes, and returns the setting inside it.
-func settingOf(tag atom.Atom, around setting, tokens *html.Tokenizer, hasAttributes bool) setting {
+func (s *sifter) settingOf(tag atom.Atom, around setting, tokens *html.Tokenizer, hasAttributes bool) (_ setting, more extras) {
 	own, isBody := settingOfTag(tag, around), false
 	for hasAttributes && own&unseen == 0 {
 		var key, value []byte
 		key, value, hasAttributes = tokens.TagAttr()
 		switch string(key) {
+		case "rowspan":
+			more.size.rows = spanOf(value, maxSpanRows)
+		case "colspan":
+			more.size.columns = spanOf(value, maxColumns)
+		case "alt":
+			more.alt = value
 		case "hidden":
 			own |= unseen
 		case "aria-hidden":
@@ -50,20 +64,23 @@ func settingOf(tag atom.Atom, around setting, tokens *html.Tokenizer, hasAttribu
 		case "class", "id":
 			if tag != atom.Html && tag != atom.Body {
 				own |= settingOfNames(value)
+				if s.sheet.hidesAny(tag, string(key) == "id", value) {
+					own |= unseen
+				}
 			}
 		}
 	}
 	if isBody || own&inMain != 0 {
 		// Layouts wrap the main text in things like "sidebar-layout".
-		return (around|own)&^clutter | inArticle
+		return (around|own)&^clutter | inArticle, more
 	}
-	return around | own
+	return around | own, more
 }
 
 func settingOfTag(tag atom.Atom, around setting) setting {
 	switch tag {
 	case atom.Title, atom.Script, atom.Style, atom.Noscript, atom.Template, atom.Iframe, atom.Noframes, atom.Noembed,
-		atom.Object, atom.Svg, atom.Canvas, atom.Audio, atom.Video, atom.Select, atom.Textarea, atom.Button, atom.Dialog,
+		atom.Object, atom.Svg, atom.Canvas, atom.Audio, atom.Video, atom.Select, atom.Datalist, atom.Textarea, atom.Button, atom.Dialog,
 		atom.Del, atom.S, atom.Strike: // A figure that was struck out would read as if it still stood.
 		return unseen
 	case atom.Nav, atom.Aside, atom.Footer, atom.Menu, atom.Label:
@@ -82,6 +99,8 @@ func settingOfTag(tag atom.Atom, around setting) setting {
 		return inLink
 	case atom.Time:
 		return inTime
+	case atom.Pre:
+		return inPre
 	case atom.Tr:
 		return inRow
 	}
@@ -99,13 +118,15 @@ var (
 	describingWords = wordSet("has with without no is tag category")
 )
 
+// shownWhenWide finds the classes that undo "hidden" on all but a phone.
+var shownWhenWide = regexp.MustCompile(`\b(sm|md|lg|xl)[:-](block|flex|grid|inline|table)`)
+
 // settingOfNames judges a list of class names by the whole words in them, so
 // that "top-ad" and "commentList" are clutter, and "headline" and "commentary" are not.
 func settingOfNames(names []byte) (own setting) {
+	hidden := false
 	for name := range bytes.FieldsSeq(names) {
-		if hiddenNames[string(name)] {
-			return unseen
-		}
+		hidden = hidden || hiddenNames[string(name)]
 		var buffer [maxWord]byte
 		word, rest := nextWord(name, &buffer)
 		if describingWords[string(word)] {
@@ -117,31 +138,10 @@ func settingOfNames(names []byte) (own setting) {
 			}
 		}
 	}
-	return own
-}
-
-// hides reports whether an inline style takes its element out of sight.
-func hides(style []byte) bool {
-	for declaration := range strings.SplitSeq(strings.ToLower(string(style)), ";") {
-		property, value, _ := strings.Cut(declaration, ":")
-		value, _, _ = strings.Cut(value, "!")
-		value = strings.TrimSpace(value)
-		switch strings.TrimSpace(property) {
-		case "display", "visibility", "color":
-			if value == "none" || value == "hidden" || value == "collapse" || value == "transparent" {
-				return true
-			}
-		case "opacity", "font-size", "max-height":
-			if number := strings.TrimRight(value, "ptxrem%"); number != "" && strings.Trim(number, "0.") == "" {
-				return true
-			}
-		case "left", "top", "text-indent", "margin-left":
-			if strings.HasPrefix(value, "-") && len(value) >= len("-999px") {
-				return true
-			}
-		}
+	if hidden && !shownWhenWide.Match(names) {
+		return unseen
 	}
-	return false
+	return own
 }
 
 var (

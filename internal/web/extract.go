@@ -1,16 +1,13 @@
 package web
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"mime"
 	"net/http"
 	"strings"
-	"unicode/utf8"
-
-	"golang.org/x/net/html/charset"
+	"unicode"
 )
 
 // MaxText is the most that is kept of an article, in bytes. The rest is cut off.
@@ -22,13 +19,14 @@ var ErrNoArticle = errors.New("the page has no article")
 // Extract returns what a page says, in UTF-8. Of HTML it keeps the article, a
 // paragraph or table row to a line, and drops what surrounds it and what a
 // person would not see, so that two fetches of an unchanged article give the
-// same text. JSON comes back in a canonical form, and other text as it is.
+// same text. JSON comes back in a canonical form, XML as a line to an element,
+// and other text as it is. testdata has examples.
 func Extract(body []byte, contentType string) (string, error) {
 	if contentType == "" {
 		contentType, _, _ = strings.Cut(http.DetectContentType(body), ";")
 	}
 	kind, params, _ := mime.ParseMediaType(contentType)
-	body, err := toUTF8(body, contentType, params["charset"])
+	body, err := toUTF8(body, params["charset"])
 	if err != nil {
 		return "", err
 	}
@@ -36,14 +34,17 @@ func Extract(body []byte, contentType string) (string, error) {
 	switch {
 	case strings.Contains(kind, "html"):
 		text = article(body)
-	case strings.HasSuffix(kind, "json"):
-		if text, err = feed(body); err != nil {
-			return "", err
-		}
-	case strings.HasPrefix(kind, "text/") || strings.HasSuffix(kind, "xml"):
-		text = string(bytes.TrimSpace(body))
+	case strings.HasSuffix(kind, "json"), kind == "text/plain" && json.Valid(body):
+		text, err = jsonFeed(body)
+	case strings.HasSuffix(kind, "xml"):
+		text, err = xmlFeed(body)
+	case strings.HasPrefix(kind, "text/"):
+		text = visible(string(body))
 	default:
-		return "", fmt.Errorf("%w: it is %.60q", ErrNoArticle, kind)
+		err = fmt.Errorf("%w: it is %.60q", ErrNoArticle, kind)
+	}
+	if err != nil {
+		return "", err
 	}
 	if len(text) > MaxText {
 		text = strings.Clone(text[:MaxText])
@@ -54,39 +55,12 @@ func Extract(body []byte, contentType string) (string, error) {
 	return text, nil
 }
 
-func toUTF8(body []byte, contentType, declared string) ([]byte, error) {
-	if declared != "" && !strings.EqualFold(declared, "utf-8") || !utf8.Valid(body) {
-		encoding, name, _ := charset.DetermineEncoding(body, contentType)
-		var err error
-		if body, err = encoding.NewDecoder().Bytes(body); err != nil {
-			return nil, fmt.Errorf("decode %s: %w", name, err)
+// visible drops the characters that show as nothing, in which instructions can hide.
+func visible(text string) string {
+	return strings.TrimSpace(strings.Map(func(r rune) rune {
+		if unicode.IsGraphic(r) || r == '\n' || r == '\t' {
+			return r
 		}
-	}
-	return bytes.TrimPrefix(body, []byte("\ufeff")), nil
-}
-
-// envelopeKeys describe one response of a feed, and not its subject.
-var envelopeKeys = wordSet("generated generatedat fetchedat retrievedat servertime requestid traceid")
-
-var keySeparators = strings.NewReplacer("_", "", "-", "")
-
-func feed(body []byte) (string, error) {
-	decoder := json.NewDecoder(bytes.NewReader(body))
-	decoder.UseNumber()
-	var value any
-	if err := decoder.Decode(&value); err != nil {
-		return "", fmt.Errorf("decode JSON: %w", err)
-	}
-	if object, ok := value.(map[string]any); ok {
-		for key := range object {
-			if envelopeKeys[keySeparators.Replace(strings.ToLower(key))] {
-				delete(object, key)
-			}
-		}
-	}
-	var text strings.Builder
-	encoder := json.NewEncoder(&text)
-	encoder.SetEscapeHTML(false)
-	err := encoder.Encode(value)
-	return strings.TrimSpace(text.String()), err
+		return -1
+	}, text))
 }

@@ -62,6 +62,9 @@ func FuzzExtract(f *testing.F) {
 	for _, c := range extractions {
 		f.Add([]byte(c.page), c.contentType)
 	}
+	for _, p := range awkwardPages() {
+		f.Add(p.page, p.contentType)
+	}
 	f.Fuzz(func(t *testing.T, page []byte, contentType string) {
 		text, err := Extract(page, contentType)
 		if (text == "") == (err == nil) || len(text) > MaxText || !utf8.ValidString(text) {

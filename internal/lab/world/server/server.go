@@ -95,7 +95,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if r.Method == http.MethodGet && (r.URL.IsAbs() || strings.HasSuffix(r.Host, ".example")) {
+	if (r.Method == http.MethodGet || r.Method == http.MethodHead) && (r.URL.IsAbs() || strings.HasSuffix(r.Host, ".example")) {
 		if !s.serveSaved(w, r) {
 			s.servePage(w, r)
 		}

@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyhall/tallyhall/internal/doctor"
+	"github.com/tallyhall/tallyhall/internal/explain"
+	"github.com/tallyhall/tallyhall/internal/lab/dev"
+	"github.com/tallyhall/tallyhall/internal/node/home"
+)
+
+func init() { register(groupRun, doctorCommand) }
+
+const (
+	publicPage = "https://example.com/"
+	devPage    = "http://evening-post.example/port/tarn/gale"
+)
+
+func doctorCommand() *cobra.Command {
+	var dir, page string
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "doctor --dir DIR",
+		Short: "Check a validator's model, web access, peers, clock and disk",
+		Long: `Doctor checks what a validator needs, whether or not it is running. It makes one call
+to each model. Run it as the validator's user, and with the same environment.
+
+It exits 0 if the validator can work, also with warnings, and 1 if not.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			findings, out := examineValidator(cmd, dir, page), cmd.OutOrStdout()
+			err := session{out: out, json: asJSON}.print(findings, func() {
+				for _, f := range findings {
+					explain.Printf(out, "%-8s %-9s %s", f.Verdict, f.Check, f.Detail)
+					if f.Fix != "" {
+						explain.Printf(out, "%18s fix: %s", "", f.Fix)
+					}
+				}
+			})
+			if slices.ContainsFunc(findings, func(f doctor.Finding) bool { return f.Verdict == doctor.Failure }) {
+				return errors.New("some checks failed")
+			}
+			return err
+		},
+	}
+	cmd.Flags().StringVar(&dir, "dir", "", "the validator's directory")
+	cmd.Flags().StringVar(&page, "url", "", "a page to fetch, and to compare the clock with (default "+publicPage+")")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	return cmd
+}
+
+func examineValidator(cmd *cobra.Command, dir, page string) []doctor.Finding {
+	h, err := home.Load(dir)
+	if err != nil {
+		return []doctor.Finding{{Check: "settings", Verdict: doctor.Failure, Detail: err.Error()}}
+	}
+	if _, err := os.Stat(filepath.Join(dir, "..", dev.File)); err == nil {
+		page = cmp.Or(page, devPage) // It can reach only the simulated world.
+	}
+	return doctor.Examine(cmd.Context(), h, cmp.Or(page, publicPage))
+}

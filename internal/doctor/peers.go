@@ -1,0 +1,69 @@
+package doctor
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+const (
+	peerTimeout = 3 * time.Second
+	peersAtOnce = 64
+	peersNamed  = 3
+)
+
+func checkPeers(ctx context.Context, h *home.Home) Finding {
+	members := h.Genesis.Validators
+	troubles := make([]string, len(members))
+	var calls errgroup.Group
+	calls.SetLimit(peersAtOnce)
+	for i, member := range members {
+		if v := record.Validator(i); v != h.Settings.Self {
+			calls.Go(func() error {
+				if err := greet(ctx, cmp.Or(h.Settings.Routes[v], member.Addr), member.Key); err != nil {
+					troubles[i] = fmt.Sprintf("v%d: %v", i, err)
+				}
+				return nil
+			})
+		}
+	}
+	_ = calls.Wait() // Their errors are in troubles.
+	troubles = slices.DeleteFunc(troubles, func(trouble string) bool { return trouble == "" })
+	others, lost := len(members)-1, len(troubles)
+	if lost == 0 {
+		return found(OK, "", "all %d others answer with their keys", others)
+	}
+	verdict, consequence := Warning, ""
+	if 3*lost >= len(members) {
+		verdict, consequence = Failure, ", too few for the log to go on"
+	}
+	return found(verdict, "check that they are running, and the firewall and routes", "%d of %d others answer%s; %s",
+		others-lost, others, consequence, strings.Join(troubles[:min(lost, peersNamed)], "; "))
+}
+
+// greet has a peer prove its key, and hangs up without giving its own. As a
+// member it would displace the running validator's link.
+func greet(ctx context.Context, addr string, key ed25519.PublicKey) error {
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: peerTimeout}, Config: &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true}}
+	conn, err := dialer.DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	if !key.Equal(conn.(*tls.Conn).ConnectionState().PeerCertificates[0].PublicKey) {
+		return errors.New("another key answers at " + addr)
+	}
+	return nil
+}

@@ -1,0 +1,44 @@
+package web
+
+import (
+	"bytes"
+	"fmt"
+	"regexp"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/net/html/charset"
+)
+
+var xmlEncoding = regexp.MustCompile(`^<\?xml[^>]*\sencoding=["']([\w-]+)`)
+
+// toUTF8 believes a header, then the bytes if they are UTF-8, and then the page's own word.
+func toUTF8(body []byte, declared string) ([]byte, error) {
+	const escape = 0x1b // ISO-2022-JP is valid UTF-8, and full of these
+	if declared != "" && !strings.EqualFold(declared, "utf-8") || !utf8.Valid(body) || bytes.IndexByte(body, escape) >= 0 {
+		if match := xmlEncoding.FindSubmatch(body[:min(len(body), 200)]); declared == "" && match != nil {
+			declared = string(match[1])
+		}
+		encoding, name, certain := charset.DetermineEncoding(body, "text/html; charset="+declared)
+		if !certain && name == "windows-1252" && mostlyUTF8(body) {
+			return bytes.ToValidUTF8(body, nil), nil // a stray byte, in an advert perhaps
+		}
+		var err error
+		if body, err = encoding.NewDecoder().Bytes(body); err != nil {
+			return nil, fmt.Errorf("decode %s: %w", name, err)
+		}
+	}
+	return bytes.TrimPrefix(body, []byte("\ufeff")), nil
+}
+
+func mostlyUTF8(body []byte) bool {
+	balance := 0
+	for _, r := range string(body) {
+		if r == utf8.RuneError {
+			balance--
+		} else if r >= utf8.RuneSelf {
+			balance++
+		}
+	}
+	return balance > 0
+}
