@@ -87,7 +87,7 @@ func reviewRecordCommand() *cobra.Command {
 	rate := cmd.Flags().Uint("rate", 50, "claims a second")
 	dir := cmd.Flags().String("dir", ".", "where to write the transcript")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		listener, err := net.Listen("tcp", cmd.Flag("world").Value.String())
+		listener, err := net.Listen("tcp", outside.AnyInterface(cmd.Flag("world").Value.String()))
 		if err != nil {
 			return err
 		}

@@ -29,16 +29,24 @@ const (
 type Network struct {
 	Places []cluster.Place
 	World  string // the URL at which validators reach the world
+
+	remote bool // validators listen on every interface
 }
 
 // OnHosts returns a network with a validator on each host, whose API is at
 // port and whose peers dial the next one.
 func OnHosts(hosts []string, port int, world string) Network {
-	n := Network{World: world}
+	n := Network{World: world, remote: true}
 	for _, host := range hosts {
 		n.Places = append(n.Places, cluster.Place{API: net.JoinHostPort(host, fmt.Sprint(port)), Peer: net.JoinHostPort(host, fmt.Sprint(port+1))})
 	}
 	return n
+}
+
+// AnyInterface turns host:port into :port. A machine may know its own name as loopback.
+func AnyInterface(addr string) string {
+	_, port, _ := net.SplitHostPort(addr)
+	return ":" + port
 }
 
 // Found writes the directories of some validators, or of all if none is named.
@@ -58,6 +66,9 @@ func (n Network) plan() cluster.Plan {
 		Hall: hall.DefaultConfig(members, rules), Places: n.Places, Seed: "review", CheckpointEvery: checkpointEvery,
 		Settings: func(v int, s *home.Settings) {
 			s.Web, s.Model, s.KeepLog = server.WebConfig(n.World, v), server.ModelConfig(n.World, v), config.Duration(keepLog)
+			if n.remote {
+				s.API, s.Listen = AnyInterface(n.Places[v].API), AnyInterface(n.Places[v].Peer)
+			}
 		},
 	}
 }
