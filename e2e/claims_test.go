@@ -26,6 +26,7 @@ func TestClaims(t *testing.T) {
 				"undetermined":    noAgreementEndsUndetermined,
 				"failed contract": aFailingContractHoldsUpNoOtherQuestion,
 				"bad input":       badInputChangesNothing,
+				"monitored":       alertsAndDashboardsNameRealMetrics,
 			})
 		})
 	}

@@ -94,7 +94,7 @@ func New(cfg Config, backend Backend) http.Handler {
 
 	mux := http.NewServeMux()
 	s.route(humago.New(mux, document()))
-	mux.Handle("GET /{$}", explorer.Handler())
+	explorer.Mount(mux)
 	if cfg.Metrics != nil {
 		mux.Handle("GET /metrics", cfg.Metrics)
 	}

@@ -95,14 +95,12 @@ func (s *server) questionsLike(ctx context.Context, text string) ([]record.Quest
 
 // contractsLike puts the shortest first, and so an exact match before all others.
 func (s *server) contractsLike(text string) []string {
-	ids, lower := []string{}, strings.ToLower(text)
+	var ids []string // Blocks wait while the hall is lent, so the names are only copied then.
 	s.backend.Read(func(h *hall.Hall) {
-		for id := range h.Contracts {
-			if strings.Contains(strings.ToLower(id), lower) {
-				ids = append(ids, id)
-			}
-		}
+		ids = slices.AppendSeq(make([]string, 0, len(h.Contracts)), maps.Keys(h.Contracts))
 	})
+	lower := strings.ToLower(text)
+	ids = slices.DeleteFunc(ids, func(id string) bool { return !strings.Contains(strings.ToLower(id), lower) })
 	slices.SortFunc(ids, func(a, b string) int {
 		if len(a) != len(b) {
 			return len(a) - len(b)

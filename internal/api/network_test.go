@@ -136,6 +136,7 @@ func (n *network) set(index int, change func(*node)) {
 type node struct {
 	*network
 	lags       bool // it applies blocks only when it must
+	replaying  bool // it knows that it is behind
 	cutOff     bool
 	overloaded bool
 
@@ -287,7 +288,7 @@ func (n *node) ReceiptAt(_ uint64, request record.Digest) (*seal.Proof, error) {
 func (n *node) Health() api.Health {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return api.Health{CaughtUp: true, Overloaded: n.overloaded, Backlog: 2500 * time.Millisecond, Ended: uint64(len(n.ended))}
+	return api.Health{CaughtUp: !n.replaying, Overloaded: n.overloaded, Backlog: 2500 * time.Millisecond, Ended: uint64(len(n.ended))}
 }
 
 type archive struct{ *node }

@@ -34,6 +34,9 @@ checks the promises, and reports. One seed always gives one record_digest.`,
 			}
 			if cmd.Flags().Changed("slowest") {
 				options.Explain = cmd.OutOrStdout()
+				if flags.files.PrintJSON {
+					options.Explain = cmd.ErrOrStderr()
+				}
 			}
 			if profile != "" {
 				stop, err := profileCPU(profile)

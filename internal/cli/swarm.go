@@ -20,7 +20,7 @@ func swarmCommand() *cobra.Command {
 	var from int64
 	var count int
 	var rulesName, reports string
-	var show bool
+	var show, asJSON bool
 	cmd := &cobra.Command{
 		Use:   "swarm",
 		Short: "Run scenarios drawn at random",
@@ -42,6 +42,9 @@ commands that replay it.`,
 				}
 				return nil
 			}
+			if asJSON {
+				tally.out, tally.reports = cmd.ErrOrStderr(), json.NewEncoder(cmd.OutOrStdout())
+			}
 			if reports != "" {
 				file, failed := os.Create(reports)
 				if failed != nil {
@@ -62,6 +65,8 @@ commands that replay it.`,
 	cmd.Flags().StringVar(&rulesName, "rules", hall.DefaultRules, "the rules of agreement")
 	cmd.Flags().StringVar(&reports, "reports", "", "write each scenario with its report to `FILE`, as a line of JSON")
 	cmd.Flags().BoolVar(&show, "show", false, "print the scenarios, and run nothing")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print what --reports would write")
+	cmd.MarkFlagsMutuallyExclusive("json", "reports", "show")
 	return cmd
 }
 

@@ -1,35 +1,42 @@
-// Package explorer is the page at a node's root. It is one file that loads
-// nothing from elsewhere, and reads the same API as any other client.
+// Package explorer is the site at a node's root, for claims staff and
+// operators. It is plain files with no build step. It loads nothing from
+// elsewhere, and reads the same API as any other client.
 package explorer
 
 import (
-	"bytes"
-	"crypto/sha256"
-	_ "embed"
-	"encoding/base64"
-	"fmt"
+	"embed"
+	"io/fs"
+	"mime"
 	"net/http"
+	"path"
 )
 
-//go:embed index.html
-var page []byte
+//go:embed site
+var site embed.FS
 
-// Handler serves the page. Much of what it shows was written by strangers, so
-// its policy lets the browser run the page's own script and nothing else.
-func Handler() http.Handler {
-	policy := fmt.Sprintf("default-src 'none'; connect-src 'self'; img-src data:; script-src %s; style-src %s; base-uri 'none'; form-action 'none'; frame-ancestors 'none'",
-		pin("script"), pin("style"))
-	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Content-Type", "text/html; charset=utf-8")
-		w.Header().Set("Content-Security-Policy", policy)
-		_, _ = w.Write(page)
-	})
+// Much of what the site shows was written by strangers. Its scripts only ever
+// make text of it, and should one slip, this policy has the browser refuse to
+// parse a string as HTML, run it, or send it anywhere else.
+const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
+	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
+
+// Mount serves the page at / and its files under /explorer/.
+func Mount(mux *http.ServeMux) {
+	mux.Handle("GET /{$}", file("site/index.html"))
+	names, _ := fs.Glob(site, "site/*") // fails only for a bad pattern
+	for _, name := range names {
+		if path.Ext(name) != ".html" {
+			mux.Handle("GET /explorer/"+path.Base(name), file(name))
+		}
+	}
 }
 
-// pin names the content of the page's one element with that tag, by its hash.
-func pin(tag string) string {
-	_, rest, _ := bytes.Cut(page, []byte("<"+tag+">"))
-	content, _, _ := bytes.Cut(rest, []byte("</"+tag+">"))
-	sum := sha256.Sum256(content)
-	return "'sha256-" + base64.StdEncoding.EncodeToString(sum[:]) + "'"
+func file(name string) http.HandlerFunc {
+	content, _ := site.ReadFile(name) // It is embedded.
+	return func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", mime.TypeByExtension(path.Ext(name)))
+		w.Header().Set("Content-Security-Policy", policy)
+		w.Header().Set("Referrer-Policy", "no-referrer")
+		_, _ = w.Write(content)
+	}
 }

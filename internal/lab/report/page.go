@@ -15,7 +15,7 @@ var pageSource string
 var page = template.Must(template.New("page").Funcs(template.FuncMap{"show": show}).Parse(pageSource))
 
 // The plotting area of a chart, in SVG units.
-const chartWidth, chartHeight = 800, 200
+const chartWidth, chartHeight = 440, 180
 
 // A chart is a few lines over one pair of axes.
 type chart struct {
@@ -62,9 +62,9 @@ func plot(title, xLabel string, lines ...line) chart {
 func axis(most, from, to float64) ([]tick, float64) {
 	most = max(most, 1)
 	step := math.Pow(10, math.Floor(math.Log10(most)))
-	if most/step <= 2 {
+	if most/step <= 1.2 {
 		step /= 5
-	} else if most/step <= 5 {
+	} else if most/step <= 3 {
 		step /= 2
 	}
 	steps := math.Ceil(most / step)

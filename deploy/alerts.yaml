@@ -1,0 +1,118 @@
+# Prometheus alert rules for validators scraped under the job "tallyhall".
+# docs/MONITORING.md says what to do on each. Every node knows the whole
+# network's state, so rules about the network take the maximum, and fire once.
+groups:
+  - name: tallyhall-network
+    rules:
+      - alert: LogHalted
+        expr: max(delta(tallyhall_log_height{job="tallyhall"}[1m])) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No validator that is scraped has received a block in a minute."
+          runbook: docs/MONITORING.md#loghalted
+
+      - alert: ManyValidatorsAbsent
+        expr: max(tallyhall_absent_validators{job="tallyhall"} / tallyhall_validators{job="tallyhall"}) > 0.2
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the validators are absent. At a third, the log halts."
+          runbook: docs/MONITORING.md#manyvalidatorsabsent
+
+      - alert: ClaimsAreSlow
+        expr: max(histogram_quantile(0.99, rate(tallyhall_wait_seconds_bucket{job="tallyhall"}[5m]))) > 60
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The slowest claims take {{ $value | humanizeDuration }}."
+          runbook: docs/MONITORING.md#claimsareslow
+
+      - alert: ClaimStuck
+        expr: max(tallyhall_oldest_question_seconds{job="tallyhall"}) > 600
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A claim has been open for {{ $value | humanizeDuration }}."
+          runbook: docs/MONITORING.md#claimstuck
+
+      - alert: ManyUndetermined
+        expr: max(increase(tallyhall_undetermined_total{job="tallyhall"}[15m]) / (increase(tallyhall_undetermined_total{job="tallyhall"}[15m]) + increase(tallyhall_final_total{job="tallyhall"}[15m]) + 20)) > 0.05
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "About {{ $value | humanizePercentage }} of claims end with no answer."
+          runbook: docs/MONITORING.md#manyundetermined
+
+      - alert: NewMisconduct
+        expr: max(delta(tallyhall_convicted_validators{job="tallyhall"}[1h])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "A validator has signed something that no honest one does."
+          runbook: docs/MONITORING.md#newmisconduct
+
+  - name: tallyhall-validator
+    rules:
+      - alert: ValidatorDown
+        expr: up{job="tallyhall"} == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          runbook: docs/MONITORING.md#validatordown
+
+      - alert: ValidatorBehind
+        expr: tallyhall_caught_up{job="tallyhall"} == 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is not keeping up with the log."
+          runbook: docs/MONITORING.md#validatorbehind
+
+      - alert: ValidatorBenched
+        expr: tallyhall_benched{job="tallyhall"} == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is benched."
+          runbook: docs/MONITORING.md#validatorbenched
+
+      - alert: RefusingClaims
+        expr: avg_over_time(tallyhall_overloaded{job="tallyhall"}[5m]) > 0.2
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is refusing new claims with 429."
+          runbook: docs/MONITORING.md#refusingclaims
+
+      - alert: ModelQueueLong
+        expr: avg_over_time(tallyhall_model_backlog_seconds{job="tallyhall"}[5m]) > 5
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Work queues {{ $value | humanizeDuration }} for the model of {{ $labels.instance }}."
+          runbook: docs/MONITORING.md#modelqueuelong
+
+      - alert: ModelFailing
+        expr: rate(tallyhall_model_errors_total{job="tallyhall"}[5m]) / rate(tallyhall_model_calls_total{job="tallyhall"}[5m]) > 0.2
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the model calls of {{ $labels.instance }} fail."
+          runbook: docs/MONITORING.md#modelfailing
+
+      - alert: FetchesFailing
+        expr: rate(tallyhall_fetch_errors_total{job="tallyhall"}[5m]) / rate(tallyhall_fetches_total{job="tallyhall"}[5m]) > 0.5
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the fetches of {{ $labels.instance }} fail."
+          runbook: docs/MONITORING.md#fetchesfailing
+
+      - alert: FileDescriptorsLow
+        expr: process_open_fds{job="tallyhall"} / process_max_fds{job="tallyhall"} > 0.8
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its file descriptors."
+          runbook: docs/MONITORING.md#filedescriptorslow

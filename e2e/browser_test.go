@@ -1,0 +1,130 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/chromedp/chromedp"
+)
+
+// findBrowser returns "" if there is none. One that is named by
+// $TALLYHALL_BROWSER must work, so that CI cannot skip these tests unnoticed.
+func findBrowser() string {
+	if named := os.Getenv("TALLYHALL_BROWSER"); named != "" {
+		return named
+	}
+	for _, name := range []string{"chromium", "chromium-browser", "google-chrome"} {
+		if path, err := exec.LookPath(name); err == nil {
+			return path
+		}
+	}
+	return ""
+}
+
+// A browser is headless Chromium, on one node's explorer.
+type browser struct {
+	lab
+	tab  context.Context
+	site string
+}
+
+// browse fails the test if a script throws, or the page's policy is broken.
+func (l lab) browse(site string) browser {
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(findBrowser()), chromedp.DisableGPU,
+		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true))
+	if os.Geteuid() == 0 {
+		options = append(options, chromedp.NoSandbox) // Chromium has none for root.
+	}
+	allocator, release := chromedp.NewExecAllocator(l.ctx, options...)
+	tab, closeTab := chromedp.NewContext(allocator)
+	messages, done := chromedp.Console(tab), make(chan struct{})
+	go func() {
+		defer close(done)
+		for m, err := range messages {
+			if err != nil {
+				return
+			}
+			if m.Source != "network" && (m.IsException() || m.Type == "error") {
+				l.Errorf("the console says: %s", m)
+			}
+		}
+	}()
+	l.Cleanup(func() { closeTab(); release(); <-done })
+	b := browser{l, tab, site}
+	b.do(chromedp.EmulateViewport(1200, 800), chromedp.Navigate(site))
+	return b
+}
+
+func (b browser) do(steps ...chromedp.Action[chromedp.Void]) {
+	b.Helper()
+	b.check(chromedp.Do(b.tab, steps...))
+}
+
+func (b browser) eval(script string) string {
+	b.Helper()
+	text, err := chromedp.Run(b.tab, chromedp.Evaluate[string]("String("+script+")"))
+	b.check(err)
+	return text
+}
+
+func (b browser) visit(route string) { b.eval(fmt.Sprintf("location.hash = %q", "#/"+route)) }
+
+func (b browser) press(keys string) { b.do(chromedp.KeyEvent(keys)) }
+
+// search starts with the shortcut. Unlike a keyboard, the driver types the
+// slash even though the page has taken the key, so it is typed over.
+func (b browser) search(text string) {
+	b.Helper()
+	b.press("/")
+	b.eval("document.activeElement.select()")
+	b.press(text + "\r")
+}
+
+// await waits until a script gives text that has all of want in it.
+func (b browser) await(script string, want ...string) {
+	b.Helper()
+	deadline := time.Now().Add(time.Minute)
+	for _, text := range want {
+		for got := b.eval(script); !strings.Contains(got, text); got = b.eval(script) {
+			if time.Now().After(deadline) {
+				b.Fatalf("%s never had %q in it:\n%s", script, text, got)
+			}
+			time.Sleep(50 * time.Millisecond)
+		}
+	}
+}
+
+func (b browser) see(want ...string) { b.Helper(); b.await("document.body.innerText", want...) }
+
+// tabTo presses Tab until the focus is on something that says text.
+func (b browser) tabTo(text string) {
+	b.Helper()
+	for range 100 {
+		if b.press("\t"); b.eval("document.activeElement.innerText") == text {
+			return
+		}
+	}
+	b.Fatalf("the keyboard cannot reach %q", text)
+}
+
+// look checks that the page fits a phone and a desk. With $TALLYHALL_SCREENSHOTS
+// it saves a picture of each in that directory.
+func (b browser) look(name string) {
+	b.Helper()
+	for _, width := range []int64{360, 1200} {
+		b.do(chromedp.EmulateViewport(width, 800))
+		if over := b.eval("document.documentElement.scrollWidth - document.documentElement.clientWidth"); over != "0" {
+			b.Errorf("%s is %s pixels too wide for a screen of %d", name, over, width)
+		}
+		if dir := os.Getenv("TALLYHALL_SCREENSHOTS"); dir != "" {
+			picture, err := chromedp.Run(b.tab, chromedp.FullScreenshot(100))
+			b.check(err)
+			b.check(os.WriteFile(filepath.Join(dir, fmt.Sprintf("%s-%d.png", name, width)), picture, 0o644))
+		}
+	}
+}

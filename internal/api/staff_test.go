@@ -1,0 +1,101 @@
+package api_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"regexp"
+	"testing"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/api/dossier"
+	"github.com/tallyhall/tallyhall/internal/hall"
+)
+
+func TestAnExportProvesEveryValueInIt(t *testing.T) {
+	n := newNetwork(t)
+	id := n.ask("k")
+	n.expect(0, "GET /v1/questions/"+id+"/export", "", 409, "still pending")
+	n.runUntil(id, hall.Final)
+	response, err := http.Get(n.urls[1] + "/v1/questions/" + id + "/export")
+	check(t, err)
+	defer response.Body.Close()
+	compact, err := io.ReadAll(response.Body)
+	check(t, err)
+	var indented bytes.Buffer
+	check(t, json.Indent(&indented, compact, "", " "))
+	file := indented.Bytes()
+
+	verifier, err := client.NewVerifier(n.config.Network.String(), n.group.Key.String())
+	check(t, err)
+	if d, err := dossier.Verify(verifier, file); err != nil || d.Result.Paid != 100 || d.Record.Rounds[0].Ballots[0].Seats[0].Vote != "agree" {
+		t.Fatalf("got %+v, %v", d, err)
+	}
+	rejects := func(what string, forged []byte) {
+		if _, err := dossier.Verify(verifier, forged); !errors.Is(err, client.ErrBadProof) {
+			t.Errorf("with %s changed, got %v", what, err)
+		}
+	}
+
+	// Change the first character of each value in turn.
+	proved, _, _ := bytes.Cut(file, []byte(`"unproved_sources"`))
+	values := regexp.MustCompile(`(?m)^ *(?:"\w+": "?|")([\w+/])`).FindAllSubmatchIndex(proved, -1)
+	for _, at := range values {
+		forged := bytes.Clone(file)
+		forged[at[2]] = map[bool]byte{true: '2', false: '1'}[file[at[2]] == '1']
+		rejects(string(file[at[0]:at[1]]), forged)
+	}
+	if len(values) < 100 {
+		t.Errorf("only %d values were tried", len(values))
+	}
+	rejects("a repeated key", bytes.Replace(file, []byte(`"vote": "agree"`), []byte(`"vote": "differs", "vote": "agree"`), 1))
+	rejects("an added key", bytes.Replace(file, []byte(`"vote":`), []byte(`"note": "bribed", "vote":`), 1))
+
+	other := newNetwork(t)
+	verifier, err = client.NewVerifier(other.config.Network.String(), other.group.Key.String())
+	check(t, err)
+	rejects("the network", file)
+}
+
+func TestTheOverviewCountsAndTimesQuestions(t *testing.T) {
+	n := newNetwork(t)
+	ended := n.ask("ended")
+	n.runUntil(ended, hall.Final)
+	disputed := n.ask("disputed")
+	n.runUntil(disputed, hall.Accepted)
+	_, err := n.client().Appeal(t.Context(), disputed, "a", "No.")
+	check(t, err)
+	pending := n.ask("pending")
+
+	o, err := n.client().Overview(t.Context())
+	check(t, err)
+	if o.Pending != 1 || o.Accepted != 0 || o.Disputed != 1 || o.Disputes[0].ID != disputed ||
+		o.Oldest[0].ID != disputed || o.Oldest[1].ID != pending || o.Latest[0].ID != ended || o.Latest[0].WaitS < 5 {
+		t.Errorf("got %+v", o)
+	}
+}
+
+func TestSearchFindsByIDKeyAndName(t *testing.T) {
+	n := newNetwork(t)
+	ended := n.ask("claim-1")
+	n.runUntil(ended, hall.Final)
+	open := n.ask("claim-2")
+	for text, want := range map[string]string{
+		"claim-1": ended, ended[:8]: ended, open: open, open[:9]: open,
+		"KES": `"contracts":["kessa"]`, "nothing": `{"questions":[],"contracts":[]`,
+	} {
+		n.expect(0, "GET /v1/search?q="+text, "", 200, want)
+	}
+}
+
+func TestANodeThatIsBehindIsAliveButNotReady(t *testing.T) {
+	n := newNetwork(t)
+	n.expect(1, "GET /readyz", "", 200, "ok")
+	n.mu.Lock()
+	n.nodes[1].replaying = true
+	n.mu.Unlock()
+	n.expect(1, "GET /readyz", "", 503, "behind the log")
+	n.expect(1, "GET /healthz", "", 200, "ok")
+}

@@ -1,0 +1,18 @@
+// Amounts are 64-bit, and a double would round the large ones.
+const exactly = (key, value, context) =>
+  !key.endsWith("_ns") && !Number.isSafeInteger(value) && /^\d+$/.test(context?.source) ? BigInt(context.source) : value;
+
+// call returns a reply's JSON, or throws an error that has its status.
+export async function call(path, request = {}) {
+  let response, body;
+  try {
+    response = await fetch("v1/" + path, { signal: AbortSignal.timeout(20_000), ...request });
+    body = JSON.parse(await response.text(), exactly);
+  } catch {
+    throw new Error("This node does not answer.");
+  }
+  if (!response.ok) throw Object.assign(new Error(body.errors?.[0]?.message ?? body.detail ?? body.title), { status: response.status });
+  return body;
+}
+
+export const part = encodeURIComponent;
