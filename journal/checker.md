@@ -39,8 +39,8 @@ uses integers. Payouts are replayed from Go restatements of the four examples, a
 
 A wrong guess: that an early acceptance could be recounted on the first five seats, or on the ladder's first rung. Under
 `accept-early`, `worst` at 60 validators gave violations both ways (121 the second way), because a divided ballot drops
-its narrow rungs from its record. Under those rules alone, the checker now accepts a majority of any first seats, from five
-up, that keeps promise 4. That is weaker than knowing the rung. All other rules need a passed committee.
+its narrow rungs from its record. The checker had a weaker test for those rules alone, and it went when they did
+(`when-to-accept.md`). Every acceptance now needs a passed committee.
 
 ## Comparing nodes
 

@@ -56,15 +56,13 @@ func (c *Config) Check() error {
 type Rules struct {
 	Name string `json:"name"`
 
-	Together    bool `json:"together"`     // the committee reads while the leader does
-	Climb       bool `json:"climb"`        // bars follow the risk, and silence calls more seats
-	Audit       bool `json:"audit"`        // outcomes that pay need a second, stricter ballot
-	Bench       bool `json:"bench"`        // validators in poor standing are drawn last
-	AcceptEarly bool `json:"accept_early"` // accept at a majority, and reach the bar inside the window
+	Together bool `json:"together"` // the committee reads while the leader does
+	Climb    bool `json:"climb"`    // bars follow the risk, and silence calls more seats
+	Audit    bool `json:"audit"`    // outcomes that pay need a second, stricter ballot
+	Bench    bool `json:"bench"`    // validators in poor standing are drawn last
 
 	ReadApart bool          `json:"read_apart"` // a model call for each source, not one for all
 	Lookback  time.Duration `json:"lookback"`   // voters may rely on pages that they saw this long before the question
-	Quiet     time.Duration `json:"quiet"`      // every contract waits at least this long for quiet sources
 }
 
 // DefaultRules names the rules that a network gets unless it asks for others.
@@ -77,16 +75,6 @@ func RulesNamed(name string) (Rules, error) {
 	case "plain":
 		rules = Rules{Name: name}
 	case "ladder":
-	case "accept-early":
-		rules.AcceptEarly = true
-	case "no-bench":
-		rules.Bench = false
-	case "one-call":
-		rules.ReadApart = false
-	case "no-lookback":
-		rules.Lookback = 0
-	case "quiet":
-		rules.Lookback, rules.Quiet = 0, 5*time.Second
 	default:
 		return Rules{}, fmt.Errorf("no rules are named %q; use ladder or plain", name)
 	}

@@ -23,7 +23,7 @@ func FuzzHall(f *testing.F) {
 	f.Fuzz(func(t *testing.T, script []byte) {
 		t.Parallel()
 		c := &chaos{script: script[:min(len(script), 4000)]}
-		cfg := configFor(t, pick(c, "ladder", "plain", "accept-early", "quiet"), pick(c, 4, 7, 13, 40))
+		cfg := configFor(t, pick(c, "ladder", "plain", "no-bench"), pick(c, 4, 7, 13, 40))
 		cfg.Committee, cfg.MaxRounds, cfg.MaxAppeals = pick(c, 5, 1, 3), pick(c, 12, 2), pick(c, 2, 0)
 		cfg.AppealWindow, cfg.OutageLimit, cfg.MaxOpen = pick(c, 2*time.Second, 0), 5*time.Second, 8
 		for v := range cfg.Members {

@@ -46,7 +46,7 @@ func (h *Hall) noteReading(b *Ballot) {
 	if r.Reading < r.Began.Clock && h.At.Clock-r.Began.Clock <= h.timeToReveal() {
 		return // it had its answer ready when it took over, so this is the deadline's own echo
 	}
-	took := h.At.Clock - r.Reading - h.quiet(q)
+	took := h.At.Clock - r.Reading - q.quiet()
 	h.Pace.observe(&q.docket.template.Reading, took)
 	for i := range b.Seats {
 		if b.Seats[i].Trouble != 0 {
@@ -71,7 +71,7 @@ func (h *Hall) hasten(b *Ballot) {
 	if 2*committed < len(called) {
 		return
 	}
-	usual := 4*max(b.question.docket.template.Unhurried.Typical, time.Second) + h.quiet(b.question)
+	usual := 4*max(b.question.docket.template.Unhurried.Typical, time.Second) + b.question.quiet()
 	for i := range b.Seats {
 		seat := &b.Seats[i]
 		if due := seat.Since + max(usual, 2*(h.At.Clock-seat.Since)); seat.Committed == 0 && seat.Trouble == 0 && due < seat.Due {
@@ -84,7 +84,7 @@ func (h *Hall) hasten(b *Ballot) {
 // deadlines bound that too, but they multiply, and both stretch under load.
 func (h *Hall) lifetime(q *Question) Clock {
 	const readings = 25
-	judging := max(3*(h.cfg.OutageLimit+h.quiet(q)), readings*q.docket.template.Unhurried.Typical)
+	judging := max(3*(h.cfg.OutageLimit+q.quiet()), readings*q.docket.template.Unhurried.Typical)
 	return judging + h.cfg.AppealWindow*Clock(h.cfg.MaxAppeals)
 }
 

@@ -133,7 +133,7 @@ func (h *Hall) tick(block Block) (elapsed Clock) {
 	return elapsed
 }
 
-func (h *Hall) quiet(q *Question) Clock { return max(q.terms.Template().Quiet, h.cfg.Rules.Quiet) }
+func (q *Question) quiet() Clock { return q.terms.Template().Quiet }
 
 // timeToRead is how long it usually takes to read and get a record on the log.
 // While many seats are late it is stretched, up to double, since calling more
@@ -147,9 +147,9 @@ func (h *Hall) timeToRead(q *Question) Clock {
 // than the hall has seen cannot use up a question's rounds.
 func (h *Hall) timeToLead(q *Question) Clock {
 	if !h.cfg.Rules.Climb {
-		return plainPatience + h.quiet(q)
+		return plainPatience + q.quiet()
 	}
-	return h.timeToRead(q)*Clock(2+q.roundsEnded(LeaderSilent)) + h.quiet(q)
+	return h.timeToRead(q)*Clock(2+q.roundsEnded(LeaderSilent)) + q.quiet()
 }
 
 // commitDue allows a seat to read from when it was called, and to look again
@@ -157,11 +157,11 @@ func (h *Hall) timeToLead(q *Question) Clock {
 func (h *Hall) commitDue(b *Ballot, seat *Seat) Clock {
 	q := b.question
 	if !h.cfg.Rules.Climb {
-		return h.At.Clock + plainPatience + h.quiet(q)
+		return h.At.Clock + plainPatience + q.quiet()
 	}
 	read := seat.Since + h.timeToRead(q)*5/2
 	if b.Kind == CommitteeBallot {
-		read += h.quiet(q)
+		read += q.quiet()
 	}
 	return max(read, h.At.Clock+h.timeToRead(q)*3/2)
 }

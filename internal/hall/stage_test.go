@@ -46,10 +46,12 @@ type stage struct {
 
 // configFor describes validators with an operator each, and one model family.
 func configFor(t testing.TB, rules string, validators int) hall.Config {
-	named, err := hall.RulesNamed(rules)
+	// Standing buys only speed, so attacks are also tried with none.
+	named, err := hall.RulesNamed(strings.Replace(rules, "no-bench", "ladder", 1))
 	if err != nil {
 		t.Fatal(err)
 	}
+	named.Bench = named.Bench && rules != "no-bench"
 	members := make([]hall.Member, validators)
 	for v := range members {
 		members[v].Operator = fmt.Sprint("operator-", v)

@@ -113,10 +113,6 @@ func (h *Hall) decide(b *Ballot) bool {
 		h.conclude(b, verdict, b.Ladder[i].Seats)
 		return true
 	}
-	if first := b.Ladder[0].Seats; h.cfg.Rules.AcceptEarly && b.round.Accepted.IsZero() && !b.question.terms.Template().InOrder &&
-		2*tally[:first].Count()[ballot.Agreed] > first {
-		h.accept(b.question)
-	}
 	return false
 }
 
@@ -260,7 +256,7 @@ func (h *Hall) stall(b *Ballot) {
 	}
 }
 
-func (h *Hall) lapsesAt(b *Ballot) Clock { return b.Stalled + h.cfg.OutageLimit + h.quiet(b.question) }
+func (h *Hall) lapsesAt(b *Ballot) Clock { return b.Stalled + h.cfg.OutageLimit + b.question.quiet() }
 
 // widen calls more seats if those already called will probably not do. A wide
 // call is first given the chance to speak, or a close count would bring in

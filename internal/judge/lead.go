@@ -128,7 +128,7 @@ func (j *Judge) awaitQuiet(t *task) bool {
 	case !t.earlier.IsZero() && t.compare(t.earlier, answer).Differs == "":
 		t.unsettled = false
 	default:
-		t.earlier, t.lookAt = answer, t.began.Add(j.quiet(t))
+		t.earlier, t.lookAt = answer, t.began.Add(t.quiet())
 		j.due(t, t.lookAt)
 	}
 	return !t.unsettled

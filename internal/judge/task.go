@@ -62,7 +62,7 @@ type look struct {
 func (j *Judge) newTask(duty hall.Duty) *task {
 	t := &task{Matter: duty.Matter, leads: duty.Kind == hall.Lead}
 	t.brief, t.failure = duty.Case.Brief()
-	t.unsettled = j.quiet(t) > 0 && t.Class == hall.CommitteeBallot
+	t.unsettled = t.quiet() > 0 && t.Class == hall.CommitteeBallot
 	t.sources = make([]source, len(t.brief.Sources))
 	for i, url := range t.brief.Sources {
 		t.sources[i].page = j.library.want(url, j.clock)
@@ -90,11 +90,11 @@ func (j *Judge) restart(t *task, since hall.Clock) {
 	}
 }
 
-func (j *Judge) quiet(t *task) time.Duration { return max(t.Case.Template().Quiet, j.cfg.Rules.Quiet) }
+func (t *task) quiet() time.Duration { return t.Case.Template().Quiet }
 
 // lookback is 0 for a contract that waits for quiet: it wants the last word.
 func (j *Judge) lookback(t *task) time.Duration {
-	if j.quiet(t) > 0 {
+	if t.quiet() > 0 {
 		return 0
 	}
 	return j.cfg.Rules.Lookback

@@ -231,17 +231,7 @@ var planted = []struct {
 		silence(b.Seats[6:])
 	}},
 	{"accepted before its committee", HadItsBar, func(r *run) { r.round().Accepted.Height = 3 }},
-	{"accepted early, against the rules", HadItsBar, func(r *run) { r.ballot(committee).Decided.Height = 9 }},
-	{"accepted early, by the rules", "", func(r *run) { r.setup.AcceptsEarly, r.ballot(committee).Decided.Height = true, 9 }},
-	{"accepted early, at a majority that liars made", HadItsBar, func(r *run) {
-		r.setup.AcceptsEarly, r.setup.Liars[10], r.setup.Liars[11] = true, scenario.Cheat, scenario.Cheat
-		early := cleanRecord(2)
-		round := &early.Rounds[0]
-		early.Status, round.Ballots, round.Accepted = client.Accepted, round.Ballots[appeal:], round.Ballots[appeal].Decided
-		round.Ballots[0].Verdict = "open"
-		silence(round.Ballots[0].Seats[1:6])
-		r.records = append(r.records, early)
-	}},
+	{"accepted before its committee decided", HadItsBar, func(r *run) { r.ballot(committee).Decided.Height = 9 }},
 	{"final though its audit fell", HadItsBar, func(r *run) { r.setup.Plain, r.ballot(audit).Verdict = true, "fell" }},
 	{"a payout with no audit", Audited, func(r *run) { r.ballot(audit).Verdict = "moot" }},
 	{"a payout with no audit, under plain rules", "", func(r *run) { r.setup.Plain, r.ballot(audit).Verdict = true, "moot" }},

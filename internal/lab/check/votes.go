@@ -203,21 +203,11 @@ func logChoose(n, k int) float64 {
 	return factorial(n) - factorial(k) - factorial(n-k)
 }
 
-// checkAcceptance demands a passed committee, or under rules that accept early,
-// a majority that keeps promise 4. A ballot that skips rungs drops them from its
-// record, so that majority may be of any first seats, from a committee's worth up.
+// checkAcceptance demands a committee that had passed by then.
 func (x *examination) checkAcceptance(round *client.Round) {
 	at := round.Accepted.Height
-	if len(round.Ballots) > 0 {
-		b := &round.Ballots[0]
-		if b.Verdict == "passed" && b.Decided.Height <= at {
-			return
-		}
-		for seats := min(x.setup.Committee, x.setup.Validators-1); x.setup.AcceptsEarly && seats <= len(b.Seats); seats++ {
-			if t := x.tally(b.Seats, seats, at); 2*t.agree > seats && !t.carriedByLiars() {
-				return
-			}
-		}
+	if len(round.Ballots) > 0 && round.Ballots[0].Verdict == "passed" && round.Ballots[0].Decided.Height <= at {
+		return
 	}
 	x.fail(HadItsBar, "leader %d's answer was accepted at height %d without its committee", round.Leader, at)
 }
