@@ -1,0 +1,79 @@
+# Random scenarios, and a million frauds
+
+## The problem
+
+The scenarios in the repository are those that we thought of. `tallyhall sim swarm` draws the others: 4 to 40 validators,
+over 500 questions, at least one fault, and each key moved from its default with a chance that is itself drawn.
+
+These rules were fixed before the first run, and have not changed:
+
+- Events end when arrivals do. Rolling pauses go on, and spare over two thirds.
+- The drain is 120 s, times the most by which the log, the readings or the appeal windows are slower than by default.
+  Load, liars and faults earn no more time.
+- A run fails on a violation, a panic, or more paid cheaters than the published risk gives once in 10,000 runs. That last
+  rule is waived where the world itself fools honest validators: one source that may lie, models wrong over 5% of the time,
+  or hard questions with fewer than four families.
+
+## What failed, and the fix
+
+Each number is a file in `internal/lab/swarm/testdata`. 33 of the first 300 failed.
+
+| numbers | what happened | fix |
+|---|---|---|
+| 6, and 23 more like it | The examples demand two sites, so `sources: 1` could not start. | The lab publishes them with a minimum of one in such a world. |
+| 14, 78, 181, 207 | Enough clocks ran ahead and were put right. Block time cannot go back, so the hall's clock stood still, for up to an hour. | While block time creeps, each block counts as a usual one. |
+| 124 | Lazy liars have no queue, so they let in what honest nodes refused. | The hall itself refuses, while over a third of validators say that they are far behind. |
+| 55, 91, 193, 203, 232 | Under overload, each late leader was replaced by another in the same queue, and questions outlasted the drain. | Queued ballots wait, and a question has a lifetime: 100 s by default, longer for slow models. |
+| 295, 365, 866 | Rounds were bounded, and deadlines were, but their product was longer than the drain. | The same lifetime. |
+| 1105, 1157, 1412 | Silent liars stretched every deadline, and each leader that replaced one was counted as a slow reading. A ballot took 35 s. | Those readings are not counted, and once half of a call has committed the rest get no stretch. |
+| 3168 | The whole load arrived at once after a halt. Readings that had queued were taken for slow models, and lengthened the lifetime. | A reading counts toward it only if the network was never swamped meanwhile. |
+
+The first lifetime applied to every question alike, and three tests rightly failed: liars could then turn a delay into a
+denial. It now leaves out outages and windows that censors hold open. It still has a price. The hall does not know the
+drain, so in 24, which would have finished in its 232 s, about 250 of 660 questions now end undetermined.
+
+## The result
+
+Numbers 1 to 10,000, at commit 282c49b: 7,172,097 questions, no violation, no panic, and no failure, in 11 minutes on ten
+cores. 205 runs paid a cheater: 202 in worlds where that rule is waived, and 3 within the published risk of networks of
+at most 23 validators. 3,112 runs passed the default limit on undetermined questions, and 1,463 that on wrong answers.
+The ordinary tests run the first 200.
+
+## What is still poor
+
+These break no promise, and miss the default limits.
+
+- **A third of silent or withholding liars** make the median wait 43 to 79 s in runs too short to bench them (801, 1412).
+- **Contrarians** in a small network get a number just outside the tolerance past 11 seats, with the families that lean
+  that way: 12% of answers in 854.
+- **One source, or two.** A misleading page is believed, or is a conflict. Nothing can tell.
+- **One family with hard questions** is an even split, which liars tip: 6079 paid 17 of 49 cheaters.
+- **Two false pages of three.** In 1340 a misleading and an injected page agreed, and one cheater was paid.
+
+## A million frauds
+
+`go test ./internal/hall -run ManyFrauds -frauds 1000000 -v -timeout 0` runs the real hall at 400 validators. Every claim
+is given a friendly committee. The 133 liars then endorse each false answer and oppose each true one, and honest seats are
+fooled one time in twenty. A million claims take about six and a half minutes on five cores.
+
+| risk | benching | claims | audits of a false answer | paid | share | computed bound |
+|---|---|---|---|---|---|---|
+| 1e-9 | off | 1,000,000 | 1,004,528 | 0 | 0 | 3.6e-10 |
+| 1e-9 | on | 1,000,000 | 1,002,356 | 0 | 0 | 3.6e-10 |
+| 0.01 | off | 200,000 | 200,936 | 707 | 0.0035 | 0.0050 |
+| 0.01 | on | 200,000 | 200,457 | 707 | 0.0035 | 0.0050 |
+
+Each hall takes 1,000 claims in five seconds, so the first audits are drawn before anyone is benched. The test first
+demanded that even 1,000 claims stay under the bound, and 6 were paid where 5 were allowed. That was noise, so it now allows
+three standard deviations, and never more than the contract's risk. The rows above need no such allowance.
+
+## Review of three tests
+
+- **Framing** required only that no wrong answer became final. Demanding that every claim be paid would be more than is
+  promised, but it would have passed had the liars denied all 960. Now a claim may be lost only if three honest seats voted
+  against the right answer in its last ballot. 946 are paid.
+- **Resubmitting** grants every claim a friendly committee, which is stricter than resubmitting. But it took acceptance as
+  proof of an audit. Now each of the 500 must have an audit that fell or split.
+- **`late_commitment` and `outage`** had their waits raised from 6 s to 10 s, for a deadline that grew by 1.5 s. They would
+  have passed a much later one, and never showed that it was not early. Both now show nothing after 6 s, and the deadline
+  in the very next block.
