@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -160,6 +161,19 @@ func TestLimitsHoldAndRefusalsCostNothing(t *testing.T) {
 		if admitted > want || admitted < want*97/100 {
 			t.Errorf("%+v admitted %d, want %d", cfg, admitted, want)
 		}
+	}
+}
+
+func TestTheDocumentedSettingsAreSound(t *testing.T) {
+	t.Setenv("ANTHROPIC_API_KEY", "secret")
+	document, _ := os.ReadFile("../../docs/MODELS.md")
+	_, settings, _ := strings.Cut(string(document), "```json")
+	decoder := json.NewDecoder(strings.NewReader(settings))
+	decoder.DisallowUnknownFields()
+	var cfg Config
+	unread := decoder.Decode(&cfg)
+	if _, err := New(cfg); unread != nil || err != nil || len(cfg.Providers()) != 2 {
+		t.Error(unread, err)
 	}
 }
 
