@@ -14,6 +14,8 @@ const (
 	// maxSplits is how many split ballots a question survives, where another
 	// leader might do better. Seven lying leaders in a row come once in 2,000.
 	maxSplits = 6
+	// crowdedDocket is how many waiting outcomes make a contract busy.
+	crowdedDocket = 256
 )
 
 // begin opens a question that has just reached the log.
@@ -47,6 +49,10 @@ func (h *Hall) startRound(q *Question, leader record.Validator, draw Draw, readi
 		// is quick when a leader errs, and liars can use it only once.
 		ladder = slices.Clone(ladder)
 		ladder[0].Fall = (3*ladder[0].Seats + 3) / 4
+	}
+	if h.cfg.Rules.Climb && q.splits() > q.roundsEnded(Marginal) {
+		// Validators have split on this question, so a small rung could pass it by luck.
+		ladder = ladder.Above(2*h.cfg.Committee + 1)
 	}
 	b := h.callBallot(q, CommitteeBallot, draw, ladder)
 	b.Due = h.At.Clock + h.timeToLead(q)
@@ -109,6 +115,16 @@ func (q *Question) roundsEnded(end RoundEnd) (n int) {
 		}
 	}
 	return n
+}
+
+// survivesSplit reports whether a question can afford another leader. One that
+// holds a place on a busy contract makes hundreds wait for each try.
+func (h *Hall) survivesSplit(q *Question) bool {
+	allowed := maxSplits
+	if q.Status == Accepted && len(q.docket.Docket) > crowdedDocket {
+		allowed = 2
+	}
+	return q.splits() <= allowed && h.At.Clock-q.Asked.Clock < 2*h.cfg.OutageLimit
 }
 
 func (q *Question) splits() (n int) {
@@ -207,7 +223,7 @@ func (h *Hall) onVerdict(b *Ballot) {
 		h.settle(q.docket)
 	case !h.cfg.Rules.Climb:
 		h.nextRound(q, against, "no majority")
-	case q.splits() <= maxSplits && h.At.Clock-q.Asked.Clock < 2*h.cfg.OutageLimit && (against == SourcesMoved || h.reconcilable(b)):
+	case h.survivesSplit(q) && (against == SourcesMoved || h.reconcilable(b)):
 		// A leader could split honest validators on purpose, with a number at
 		// the edge of the tolerance. That must not end an honest claim.
 		h.nextRound(q, against, "split")
