@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -39,13 +40,14 @@ The subcommands do the same on separate machines, where the faults are yours to 
 					return err
 				}
 			}
-			t, err := outside.Locally(cmd.Context(), dir, validators, rate, cmd.OutOrStdout())
+			t, err := outside.Locally(cmd.Context(), dir, validators, rate, progress(cmd))
 			return errors.Join(err, keepAndJudge(cmd, t, dir))
 		},
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "a new directory for the validators and the transcript (default: a temporary one, which is kept)")
 	cmd.Flags().IntVar(&validators, "validators", 10, "how many validators to run")
 	cmd.Flags().IntVar(&rate, "rate", 50, "claims a second")
+	cmd.PersistentFlags().Bool("json", false, "print the verdict as JSON, and all else on standard error")
 	cmd.AddCommand(reviewFoundCommand(), reviewRecordCommand(), reviewCheckCommand())
 	return cmd
 }
@@ -93,7 +95,7 @@ func reviewRecordCommand() *cobra.Command {
 		}
 		defer listener.Close()
 		t, err := network().Record(cmd.Context(), listener, outside.Run{
-			Rate: max(1, int(*rate)), Progress: cmd.OutOrStdout(),
+			Rate: max(1, int(*rate)), Progress: progress(cmd),
 			During: func(ctx context.Context) error {
 				select {
 				case <-time.After(*lasts):
@@ -128,7 +130,7 @@ func keepAndJudge(cmd *cobra.Command, t *outside.Transcript, dir string) error {
 		return nil
 	}
 	file := filepath.Join(dir, transcriptFile)
-	fmt.Fprintf(cmd.OutOrStdout(), "%d exchanges are in %s\n", len(t.Exchanges), file)
+	fmt.Fprintf(progress(cmd), "%d exchanges are in %s\n", len(t.Exchanges), file)
 	return errors.Join(t.Save(file), judgeTranscript(cmd, t))
 }
 
@@ -137,8 +139,20 @@ func judgeTranscript(cmd *cobra.Command, t *outside.Transcript) error {
 	if err != nil {
 		return err
 	}
-	if verdict.Print(cmd.OutOrStdout()); !verdict.Clean() {
+	s := session{out: cmd.OutOrStdout(), json: wantsJSON(cmd)}
+	err = s.print(verdict, func() { verdict.Print(s.out) })
+	if !verdict.Clean() {
 		return errors.New("a promise was broken, or never put to the test")
 	}
-	return nil
+	return err
+}
+
+func wantsJSON(cmd *cobra.Command) bool { return cmd.Flag("json").Value.String() == "true" }
+
+// progress keeps what is not the verdict out of the way of its JSON.
+func progress(cmd *cobra.Command) io.Writer {
+	if wantsJSON(cmd) {
+		return cmd.ErrOrStderr()
+	}
+	return cmd.OutOrStdout()
 }
