@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -183,16 +184,34 @@ func (c *Client) CreateEach(ctx context.Context, template string, policies []Pol
 		case !unencodable && !errors.Is(err, errUnsendable) && status != http.StatusConflict && status != http.StatusUnprocessableEntity:
 			return err // nil, or no fault of any one policy
 		case len(some) == 1:
+			if problem, ok := errors.AsType[*Problem](err); ok {
+				problem.Detail = strings.TrimPrefix(problem.Detail, "contracts[0].")
+			}
 			refused = append(refused, &RowError{first + 1, err})
 			return nil
 		}
-		// Halves go one after the other, so of two policies with one id, the first wins.
-		half := len(some) / 2
-		if err := create(first, some[:half]); err != nil {
-			return err
+		// The suspect is tried alone, so a node that blames the wrong one loses no policy.
+		i := suspect(some, err)
+		for _, part := range [][2]int{{0, i}, {i, i + 1}, {i + 1, len(some)}} {
+			if err := create(first+part[0], some[part[0]:part[1]]); err != nil {
+				return err
+			}
 		}
-		return create(first+half, some[half:])
+		return nil
 	}
 	err = create(0, policies)
 	return refused, err
+}
+
+// suspect returns the index of the policy that a refusal blames, if they all
+// went in one request. Otherwise it returns the middle.
+func suspect(policies []Policy, refusal error) int {
+	lists, _ := pack(policies)
+	if problem, ok := errors.AsType[*Problem](refusal); ok && len(lists) == 1 {
+		var i int
+		if _, err := fmt.Sscanf(problem.Detail, "contracts[%d]", &i); err == nil && i >= 0 && i < len(policies) {
+			return i
+		}
+	}
+	return len(policies) / 2
 }

@@ -74,11 +74,12 @@ func (s *server) stream(ctx context.Context, w http.ResponseWriter, after uint64
 	encoder := json.NewEncoder(&text)
 	encoder.SetEscapeHTML(false)
 
-	for ctx.Err() == nil {
-		page, err := entries(s.backend, after)
+	for behind := true; ctx.Err() == nil; {
+		page, err := s.nextEvents(ctx, after, behind)
 		if err != nil {
 			return
 		}
+		behind = len(page) == eventPage
 		text.Reset()
 		for _, entry := range page {
 			if after = entry.Seq; contract == "" || entry.Question.Contract == contract {
@@ -108,6 +109,19 @@ func (s *server) stream(ctx context.Context, w http.ResponseWriter, after uint64
 			}
 		}
 	}
+}
+
+// nextEvents makes a reader that is catching up take turns with other heavy
+// work, since any stranger can ask for the whole of history.
+func (s *server) nextEvents(ctx context.Context, after uint64, behind bool) ([]client.Entry, error) {
+	if behind {
+		done, err := s.costly(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer done()
+	}
+	return entries(s.backend, after)
 }
 
 // entries returns some of the proved results that follow a seq.

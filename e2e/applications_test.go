@@ -1,0 +1,220 @@
+package e2e
+
+import (
+	"bufio"
+	"encoding/csv"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/lab/dev"
+)
+
+func TestApplications(t *testing.T) {
+	together(t, start(t, hall.DefaultRules), map[string]func(lab){
+		"Brightwater books each payout once, however it is killed": brightwaterIsKilled,
+		"Brightwater's own samples":                                brightwaterSamples,
+		"a webhook and a stream outlast their node":                nodeIsKilledUnderItsReaders,
+		"an appeal is sent again after the end":                    appealIsSentAgain,
+		"the API reference's commands":                             referenceCommands,
+	})
+}
+
+// brightwater builds the example, and returns a maker of its commands.
+func (l lab) brightwater() func(args ...string) *exec.Cmd {
+	dir := l.TempDir()
+	binary := filepath.Join(dir, "brightwater")
+	if out, err := exec.Command("go", "build", "-o", binary, "../examples/brightwater").CombinedOutput(); err != nil {
+		l.Fatalf("%v\n%s", err, out)
+	}
+	return func(args ...string) *exec.Cmd {
+		flags := []string{"-network", filepath.Join(l.Cluster.Dir, dev.File), "-books", filepath.Join(dir, "books")}
+		return exec.CommandContext(l.ctx, binary, append(flags, args...)...)
+	}
+}
+
+func (l lab) expectOutput(cmd *exec.Cmd, exit int, want ...string) {
+	l.Helper()
+	out, _ := cmd.CombinedOutput()
+	for _, text := range want {
+		if cmd.ProcessState.ExitCode() != exit || !strings.Contains(string(out), text) {
+			l.Fatalf("%v: %v, want exit %d and %q in:\n%s", cmd.Args, cmd.ProcessState, exit, text, out)
+		}
+	}
+}
+
+func brightwaterSamples(l lab) {
+	brightwater := l.brightwater()
+	l.expectOutput(brightwater("import", "../examples/brightwater/policies.csv"), 0, "3 policies")
+	early, err := l.Client.Ask(l.ctx, "blue-gull", "BW-1040", []byte(`{"incident":"latest","statement":""}`))
+	l.check(err)
+	l.wait(early.ID, client.UntilAccepted)
+	l.expectOutput(brightwater("claim", "../examples/brightwater/claims.csv"), 0, "4 claims")
+	l.expectOutput(brightwater("pay"), 0, "acme-freight: pay 250000", "acme-freight: pay 150000", "blue-gull: pay 40000", "corvid-steel: pay 0")
+
+	// The books hear of a claim only after their cursor has passed its result.
+	late := filepath.Join(l.TempDir(), "late.csv")
+	l.check(os.WriteFile(late, []byte("claim,policy,incident,statement\nBW-1040,blue-gull,,\n"), 0o600))
+	l.expectOutput(brightwater("claim", late), 0, "BW-1040 on blue-gull: pay 40000")
+	l.expectOutput(brightwater("pay"), 0, "")
+}
+
+func brightwaterIsKilled(l lab) {
+	const policies, claims = 20, 60
+	brightwater := l.brightwater()
+	policyRows := "policy,port,threshold_hours,payout,cover,sites\nstray,\"kessa,48,100,150,\nsiteless,kessa,48,100,150,\n"
+	claimRows := "claim,policy,incident,statement\nlost,no-such-policy,,\nshort,bw-0\n"
+	for i := range policies {
+		policyRows += fmt.Sprintf("bw-%d,kessa,48,100,150,%s\n", i, strings.Join(l.Info.Sites, " "))
+	}
+	for i := range claims {
+		claimRows += fmt.Sprintf("claim-%d,bw-%d,,\n", i, i%policies)
+	}
+	claimRows += "claim-0,bw-1,,\nclaim-1,bw-1,,\n" // a clash, and a mere repeat
+	policyFile, claimFile := filepath.Join(l.TempDir(), "policies.csv"), filepath.Join(l.TempDir(), "claims.csv")
+	l.check(os.WriteFile(policyFile, []byte(policyRows), 0o600))
+	l.check(os.WriteFile(claimFile, []byte(claimRows), 0o600))
+
+	interrupt := func(args ...string) {
+		for life := 10 * time.Millisecond; life < 500*time.Millisecond; life *= 2 {
+			cmd := brightwater(args...)
+			l.check(cmd.Start())
+			time.Sleep(life)
+			cmd.Process.Kill()
+			cmd.Wait()
+		}
+	}
+	interrupt("import", policyFile)
+	l.expectOutput(brightwater("import", policyFile), 1, "20 policies", "row 2: its quotes", "row 3: 422")
+	interrupt("claim", claimFile)
+	l.expectOutput(brightwater("claim", claimFile), 1, "row 2: ", "row 3: it has 2 cells", "row 64: another claim")
+
+	// Each life is killed just after its first payout, in the midst of the next ones.
+	kills := 0
+	for ; ; kills++ {
+		cmd := brightwater("pay")
+		out, err := cmd.StdoutPipe()
+		l.check(err)
+		l.check(cmd.Start())
+		if !bufio.NewScanner(out).Scan() {
+			l.check(cmd.Wait())
+			break
+		}
+		time.Sleep(time.Duration(kills%5) * 300 * time.Microsecond)
+		cmd.Process.Kill()
+		cmd.Wait()
+	}
+	l.Logf("pay was killed %d times", kills)
+
+	report, err := brightwater("report").Output()
+	l.check(err)
+	rows, err := csv.NewReader(strings.NewReader(string(report))).ReadAll()
+	l.check(err)
+	booked, decided := map[string]string{}, map[string]string{}
+	for _, row := range rows[1:] {
+		booked[row[4]] = row[3]
+	}
+	for i := range policies {
+		for q, err := range l.Client.Claims(l.ctx, fmt.Sprint("bw-", i), client.Filter{PageSize: 2}) {
+			l.check(err)
+			decided[q.ID] = fmt.Sprint(q.Paid)
+		}
+	}
+	if len(rows[1:]) != claims || len(decided) != claims || !maps.Equal(booked, decided) {
+		l.Errorf("the network decided %v, and the books say:\n%s", decided, report)
+	}
+}
+
+func nodeIsKilledUnderItsReaders(l lab) {
+	const doomed = 3
+	secret := client.NewWebhookSecret()
+	verifier, err := client.NewVerifier(l.Info.Network, l.Info.PublicKey)
+	l.check(err)
+	var awake atomic.Bool
+	taken := make(chan *client.Entry, 1000)
+	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if entry, err := verifier.Webhook(r, secret); err == nil && awake.Load() {
+			taken <- entry
+		} else {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+	}))
+	defer receiver.Close()
+	_, err = l.Client.SetWebhookAt(l.ctx, doomed, client.Webhook{Name: "books", URL: receiver.URL, Secret: secret})
+	l.check(err)
+
+	ask := func(key string) string {
+		q, err := l.Client.Ask(l.ctx, dev.Contract, key, nil)
+		l.check(err)
+		return q.ID
+	}
+	before, after, seq := ask("before"), "", uint64(0)
+	for entry, err := range l.Client.From(doomed).Stream(l.ctx, 0) {
+		l.check(err)
+		if seq++; entry.Seq != seq {
+			l.Fatalf("the stream gave %d in place of %d", entry.Seq, seq)
+		}
+		if entry.Question.ID == before {
+			l.Cluster.Node(doomed).Kill()
+			after = ask("after")
+		} else if entry.Question.ID == after {
+			break
+		}
+	}
+
+	awake.Store(true)
+	l.check(l.Cluster.Node(doomed).Start())
+	for want := uint64(1); want <= seq; want++ {
+		select {
+		case entry := <-taken:
+			if entry.Seq != want {
+				l.Fatalf("the webhook gave %d in place of %d", entry.Seq, want)
+			}
+		case <-l.ctx.Done():
+			l.Fatalf("the webhook never gave %d", want)
+		}
+	}
+	l.check(l.Client.RemoveWebhookAt(l.ctx, doomed, "books"))
+	if _, err := l.Client.WebhookAt(l.ctx, doomed, "books"); client.StatusCode(err) != http.StatusNotFound {
+		l.Errorf("after its removal: %v", err)
+	}
+}
+
+func appealIsSentAgain(l lab) {
+	l.check(l.Client.Create(l.ctx, "port_closure", l.policy("resent", "kessa", `"threshold_hours":48`)))
+	id := l.ask("resent", "latest")
+	l.wait(id, client.UntilAccepted)
+	_, err := l.Client.Appeal(l.ctx, id, "resent", "too long")
+	l.check(err)
+	l.expectFinal(id, 100, 100)
+	_, err = l.Client.Appeal(l.ctx, id, "resent", "too long")
+	l.check(err)
+}
+
+func referenceCommands(l lab) {
+	for _, tool := range []string{"curl", "jq"} {
+		if _, err := exec.LookPath(tool); err != nil {
+			l.Skip(err)
+		}
+	}
+	reference, err := os.ReadFile("../docs/API.md")
+	l.check(err)
+	var script string
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(reference), -1) {
+		script += block[1]
+	}
+	script = strings.NewReplacer("http://127.0.0.1:7400", l.Info.Nodes[0].URL, dev.DefaultDir, l.Cluster.Dir).Replace(script)
+	l.expectOutput(exec.CommandContext(l.ctx, "sh", "-ec", script), 0,
+		`"paid": 250000`, `[2,null,"row 2: contract: none is named`, `"create"`, `[1,"final",250000]`, `{"questions":[`, "event: ended\nid: 1\n")
+}

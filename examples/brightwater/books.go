@@ -1,0 +1,137 @@
+package main
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/csv"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"time"
+
+	"go.etcd.io/bbolt"
+
+	"github.com/tallyhall/tallyhall/client"
+)
+
+// The books stand in for an insurer's database. Any with transactions would do.
+type books struct{ *bbolt.DB }
+
+var (
+	allClaims    = []byte("claims")   // question id → claim
+	unsentClaims = []byte("unsent")   // the same, until it has a receipt
+	openClaims   = []byte("open")     // the same, until it has ended; its sequence is the cursor
+	outcomes     = []byte("outcomes") // 1, 2, 3, … → outcome; only ever appended to
+)
+
+// An outcome is a payout, if it is final and has paid something. It keeps its
+// proof, for the auditors.
+type outcome struct {
+	Reference string
+	Question  client.Question
+}
+
+func openBooks(file string) (*books, error) {
+	db, err := bbolt.Open(file, 0o600, &bbolt.Options{Timeout: 5 * time.Second})
+	if err != nil {
+		return nil, fmt.Errorf("open %s (is another brightwater using it?): %w", file, err)
+	}
+	return &books{db}, db.Update(func(tx *bbolt.Tx) error {
+		for _, name := range [][]byte{allClaims, unsentClaims, openClaims, outcomes} {
+			if _, err := tx.CreateBucketIfNotExists(name); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// enter adds the claims that are new. A clash is a reference that another claim has.
+func (b *books) enter(claims []claim) (clashes map[int]error, err error) {
+	clashes = map[int]error{}
+	return clashes, b.Update(func(tx *bbolt.Tx) (err error) {
+		for i, c := range claims {
+			id, value := []byte(c.ID), encode(c)
+			switch earlier := tx.Bucket(allClaims).Get(id); {
+			case earlier == nil:
+				err = errors.Join(err, tx.Bucket(allClaims).Put(id, value), tx.Bucket(unsentClaims).Put(id, value), tx.Bucket(openClaims).Put(id, value))
+			case !bytes.Equal(earlier, value):
+				clashes[i] = fmt.Errorf("another claim has the reference %q", c.Reference)
+			}
+		}
+		return err
+	})
+}
+
+func (b *books) unsent() (claims []claim, err error) {
+	err = each(b, unsentClaims, func(c claim) { claims = append(claims, c) })
+	return claims, err
+}
+
+// sent forgets the claims that were refused, so that they can be mended.
+func (b *books) sent(claims []claim, refused map[string]error) error {
+	return b.Update(func(tx *bbolt.Tx) (err error) {
+		for _, c := range claims {
+			id := []byte(c.ID)
+			if err = errors.Join(err, tx.Bucket(unsentClaims).Delete(id)); refused[c.ID] != nil {
+				err = errors.Join(err, tx.Bucket(allClaims).Delete(id), tx.Bucket(openClaims).Delete(id))
+			}
+		}
+		return err
+	})
+}
+
+// standing returns the cursor, and the open claims by id.
+func (b *books) standing() (cursor uint64, open map[string]claim, err error) {
+	err = b.View(func(tx *bbolt.Tx) error {
+		cursor = tx.Bucket(openClaims).Sequence()
+		return nil
+	})
+	open = map[string]claim{}
+	return cursor, open, errors.Join(err, each(b, openClaims, func(c claim) { open[c.ID] = c }))
+}
+
+// close is why each payout is written exactly once. One transaction writes it,
+// closes the claim and moves the cursor, so a crash leaves all three or none.
+func (b *books) close(c claim, entry client.Entry) error {
+	return b.Update(func(tx *bbolt.Tx) error {
+		id, open := []byte(c.ID), tx.Bucket(openClaims)
+		n, err := tx.Bucket(outcomes).NextSequence()
+		return errors.Join(err,
+			tx.Bucket(outcomes).Put(binary.BigEndian.AppendUint64(nil, n), encode(outcome{c.Reference, entry.Question})),
+			open.Delete(id), tx.Bucket(unsentClaims).Delete(id),
+			open.SetSequence(max(open.Sequence(), entry.Seq)))
+	})
+}
+
+func (b *books) report(to io.Writer) error {
+	rows := [][]string{{"claim", "policy", "status", "paid", "question"}}
+	err := each(b, outcomes, func(o outcome) {
+		q := o.Question
+		rows = append(rows, []string{o.Reference, q.Contract, string(q.Status), strconv.FormatInt(q.Paid, 10), q.ID})
+	})
+	return errors.Join(err, csv.NewWriter(to).WriteAll(rows))
+}
+
+func each[T any](b *books, bucket []byte, visit func(T)) error {
+	return b.View(func(tx *bbolt.Tx) error {
+		return tx.Bucket(bucket).ForEach(func(_, value []byte) error {
+			var v T
+			if err := json.Unmarshal(value, &v); err != nil {
+				return err
+			}
+			visit(v)
+			return nil
+		})
+	})
+}
+
+func encode(v any) []byte {
+	value, err := json.Marshal(v)
+	if err != nil {
+		panic(fmt.Sprintf("our own types must encode: %v", err))
+	}
+	return value
+}

@@ -1,0 +1,137 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/tallyhall/tallyhall/client"
+)
+
+// A claim's reference is its idempotency key, so however often it is sent, it
+// is one question, whose id is known before it is asked.
+type claim struct {
+	ID                                     string
+	Reference, Policy, Incident, Statement string
+}
+
+func (c claim) question() client.Row {
+	args, _ := json.Marshal(map[string]string{"incident": c.Incident, "statement": c.Statement}) // Strings always encode.
+	return client.Row{Contract: c.Policy, Key: c.Reference, Args: args}
+}
+
+// fileClaims writes claims in the books before it sends them. The network thus
+// never decides a claim that the books have not heard of.
+func (o *office) fileClaims(ctx context.Context, file string) error {
+	bad := badRows{}
+	rows, err := readSheet(file, bad, "claim", "policy", "incident", "statement")
+	if err != nil {
+		return err
+	}
+	claims := make([]claim, len(rows))
+	for i, r := range rows {
+		claims[i] = claim{client.QuestionID(o.app, r.cells[0]), r.cells[0], r.cells[1], cmp.Or(r.cells[2], "latest"), r.cells[3]}
+	}
+	clashes, err := o.books.enter(claims)
+	if err != nil {
+		return err
+	}
+	refused, err := o.send(ctx)
+	if err != nil {
+		return err
+	}
+	filed := 0
+	for i, c := range claims {
+		if why := cmp.Or(clashes[i], refused[c.ID]); why != nil {
+			bad[rows[i].number] = why
+		} else {
+			filed++
+		}
+	}
+	fmt.Printf("%d claims are filed\n", filed)
+	return bad.err(file)
+}
+
+// send files every claim in the books that has no receipt yet, an earlier run's too.
+func (o *office) send(ctx context.Context) (refused map[string]error, err error) {
+	unsent, err := o.books.unsent()
+	if err != nil || len(unsent) == 0 {
+		return nil, err
+	}
+	refused = map[string]error{}
+	bar := progress(len(unsent), "claims")
+	for some := range slices.Chunk(unsent, stride) {
+		var rows []client.Row
+		for _, c := range some {
+			rows = append(rows, c.question())
+		}
+		questions, failures, err := o.hall.AskAll(ctx, rows)
+		if err != nil {
+			return nil, err
+		}
+		for i, q := range questions {
+			// If it was asked long ago, its result may lie behind the cursor.
+			if q != nil && q.Status.Ended() {
+				if err := o.book(some[i], client.Entry{Question: *q}); err != nil {
+					return nil, err
+				}
+			}
+		}
+		for _, f := range failures {
+			c := some[f.Row-1]
+			refused[c.ID] = fmt.Errorf("claim %q: %w", c.Reference, f.Err)
+		}
+		if err := o.books.sent(some, refused); err != nil {
+			return nil, err
+		}
+		bar.Add(len(some))
+	}
+	return refused, nil
+}
+
+// pay follows the network's results from where the books stop. The stream
+// proves each result and its place, so no node can add one or leave one out.
+func (o *office) pay(ctx context.Context) error {
+	refused, err := o.send(ctx)
+	if err != nil {
+		return err
+	}
+	for _, why := range refused {
+		fmt.Fprintln(os.Stderr, why)
+	}
+	cursor, open, err := o.books.standing()
+	if err != nil || len(open) == 0 {
+		return err
+	}
+	for entry, err := range o.hall.Stream(ctx, cursor) {
+		if err != nil {
+			return err
+		}
+		c, ours := open[entry.Question.ID]
+		if !ours {
+			continue
+		}
+		if err := o.book(c, entry); err != nil {
+			return err
+		}
+		if delete(open, c.ID); len(open) == 0 {
+			break
+		}
+	}
+	return nil
+}
+
+func (o *office) book(c claim, entry client.Entry) error {
+	if err := o.books.close(c, entry); err != nil {
+		return err
+	}
+	if q := entry.Question; q.Status == client.Final {
+		fmt.Printf("%s on %s: pay %d\n", c.Reference, q.Contract, q.Paid)
+	} else {
+		fmt.Printf("%s on %s: undetermined (%s); a person must look at it\n", c.Reference, q.Contract, q.Reason)
+	}
+	return nil
+}

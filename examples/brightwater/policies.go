@@ -1,0 +1,68 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/examples"
+)
+
+const (
+	template = "port_closure"
+	stride   = 1000 // rows between two steps of a progress bar
+)
+
+// importPolicies keeps nothing in the books. Creating a policy twice is
+// harmless, so after a crash the remedy is to run it again.
+func (o *office) importPolicies(ctx context.Context, file string) error {
+	bad := badRows{}
+	rows, err := readSheet(file, bad, "policy", "port", "threshold_hours", "payout", "cover", "sites")
+	if err != nil {
+		return err
+	}
+	if _, err := o.hall.Publish(ctx, examples.Source(template)); err != nil {
+		return err
+	}
+	bar, inForce := progress(len(rows), "policies"), 0
+	for some := range slices.Chunk(rows, stride) {
+		var policies []client.Policy
+		var numbers []int
+		for _, r := range some {
+			if policy, err := policyIn(r.cells); err != nil {
+				bad[r.number] = err
+			} else {
+				policies, numbers = append(policies, policy), append(numbers, r.number)
+			}
+		}
+		refused, err := o.hall.CreateEach(ctx, template, policies)
+		if err != nil {
+			return err
+		}
+		for _, r := range refused {
+			bad[numbers[r.Row-1]] = r.Err
+		}
+		inForce += len(policies) - len(refused)
+		bar.Add(len(some))
+	}
+	fmt.Printf("%d policies are in force\n", inForce)
+	return bad.err(file)
+}
+
+func policyIn(cells []string) (client.Policy, error) {
+	hours, hoursErr := strconv.ParseFloat(cells[2], 64)
+	payout, payoutErr := strconv.ParseInt(cells[3], 10, 64)
+	cover, coverErr := strconv.ParseInt(cells[4], 10, 64)
+	if errors.Join(hoursErr, payoutErr, coverErr) != nil {
+		return client.Policy{}, errors.New("threshold_hours must be a number, and payout and cover whole numbers")
+	}
+	params, err := json.Marshal(map[string]any{
+		"place": cells[1], "threshold_hours": hours, "payout": payout, "cover": cover, "sites": strings.Fields(cells[5]),
+	})
+	return client.Policy{ID: cells[0], Params: params}, err
+}

@@ -1,0 +1,186 @@
+package api_test
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"iter"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/hall"
+)
+
+var update = flag.Bool("update", false, "write docs/openapi.json")
+
+// The TypeScript SDK's types are generated from this file.
+func TestTheOpenAPIDocumentInDocsIsTheOneServed(t *testing.T) {
+	const file = "../../docs/openapi.json"
+	_, served := newNetwork(t).curl(0, "GET /openapi.json", "")
+	want, err := json.MarshalIndent(json.RawMessage(served), "", "  ")
+	check(t, err)
+	if want = append(want, '\n'); *update {
+		check(t, os.WriteFile(file, want, 0o644))
+	}
+	if got, _ := os.ReadFile(file); string(got) != string(want) {
+		t.Error("run `go test ./internal/api -run OpenAPI -update`, and then `npm run generate` in sdk/typescript")
+	}
+}
+
+func ids(t *testing.T, list iter.Seq2[client.Question, error]) (all []string) {
+	t.Helper()
+	for q, err := range list {
+		check(t, err)
+		all = append(all, q.ID)
+	}
+	return all
+}
+
+func TestListsJoinOpenAndEndedQuestionsAtAnyPageSize(t *testing.T) {
+	n := newNetwork(t)
+	c, ctx := n.client(), t.Context()
+	var q []string // three final, of which two pay; one disputed; two pending
+	for i, status := range []hall.Status{hall.Final, hall.Final, hall.Final, hall.Accepted, hall.Pending, hall.Pending} {
+		q = append(q, n.ask(fmt.Sprint(i)))
+		n.runUntil(q[i], status)
+	}
+	_, err := c.Appeal(ctx, q[3], "a", "too long")
+	check(t, err)
+
+	for filter, want := range map[client.Filter][]string{
+		{}: q, {Status: client.AnyOpen}: q[3:], {Status: client.Pending}: q[4:], {Status: client.AnyEnded}: q[:3],
+		{Status: client.Undetermined}: nil, {Disputed: true}: q[3:4], {Paid: true}: q[:2],
+	} {
+		for _, filter.PageSize = range []int{1, 2, 100} {
+			if got := ids(t, c.Claims(ctx, "kessa", filter)); !slices.Equal(got, want) {
+				t.Errorf("claims with %+v: %v, want %v", filter, got, want)
+			}
+			newest := ids(t, c.From(1).Questions(ctx, filter))
+			if slices.Reverse(newest); !slices.Equal(newest, want) {
+				t.Errorf("questions with %+v, oldest first: %v, want %v", filter, newest, want)
+			}
+		}
+	}
+	n.expect(0, "GET /v1/questions?contract=other", "", 200, `{"questions":[]}`)
+	n.expect(0, "GET /v1/contracts/other/questions", "", 404, "no contract")
+	n.expect(0, "GET /v1/questions?cursor=nonsense", "", 422, "query.cursor")
+
+	n.set(0, func(node *node) { node.cutOff = true })
+	n.expect(0, "GET /v1/questions?disputed=true", "", 503, "cannot be sure")
+	n.expect(0, "GET /v1/questions?status=final", "", 200, q[0])
+}
+
+func TestBadPoliciesAreNamedAndTheRestAreMade(t *testing.T) {
+	c := newNetwork(t).client()
+	var policies []client.Policy
+	for i := range 9 {
+		policies = append(policies, client.Policy{ID: fmt.Sprint("p", i+1), Params: []byte(kessa)})
+	}
+	policies[1].Params, policies[4].ID, policies[7].Params = []byte(`{}`), "no spaces", []byte(`{`)
+	policies[8].ID, policies[8].Askers = "p1", []string{"other"}
+	refused, err := c.CreateEach(t.Context(), "port_closure", policies)
+	check(t, err)
+	if rows := rowsOf(refused); rows != "[2 5 8 9]" {
+		t.Errorf("refused rows %s: %v", rows, refused)
+	}
+	var made []string
+	for contract, err := range c.Contracts(t.Context(), client.ContractFilter{Prefix: "p", Owner: "acme", PageSize: 2}) {
+		check(t, err)
+		made = append(made, contract.ID)
+	}
+	if fmt.Sprint(made) != "[p1 p3 p4 p6 p7]" {
+		t.Errorf("made %v", made)
+	}
+}
+
+func rowsOf(refused []*client.RowError) string {
+	var rows []int
+	for _, r := range refused {
+		rows = append(rows, r.Row)
+	}
+	return fmt.Sprint(rows)
+}
+
+func TestABadRowCostsTheOthersNothing(t *testing.T) {
+	n := newNetwork(t)
+	n.set(0, func(node *node) { node.overloaded = true }) // Its 429s must lose no row.
+	rows := []client.Row{
+		{Contract: "kessa", Key: "a", Args: []byte(`{"statement": "<é> & \u2028"}`)},
+		{Contract: "nowhere", Key: "b"},
+		{Contract: "kessa", Key: "c", Args: []byte(`{"incident": 7}`)},
+		{Contract: "kessa", Key: "a"},
+		{Contract: "kessa", Key: "d", Args: []byte(`{`)},
+		{Contract: "kessa", Key: "e"},
+		{Contract: "kessa", Key: "e"},
+	}
+	for range 2 {
+		questions, refused, err := n.client().AskAll(t.Context(), rows)
+		check(t, err)
+		if rowsOf(refused) != "[2 3 4 5]" || questions[0] == nil || questions[5].ID != questions[6].ID {
+			t.Fatalf("refused %v, and took %v", refused, questions)
+		}
+		n.expect(1, "GET /v1/status", "", 200, `"open":2`)
+	}
+
+	const good = `{"contract":"kessa","key":"f","args":{}}`
+	n.expect(1, "POST /v1/questions", `{"questions":[7,`+good+`]}`, 200, `"detail":"row 1: `)
+	n.expect(1, "GET /v1/status", "", 200, `"open":3`)
+	n.expect(1, "POST /v1/questions", `{"questions":[]}`, 422, "body.questions")
+	n.expect(1, "POST /v1/questions", `{"questions":[`+good+`]}`, 401, "token", "Authorization: Bearer wrong")
+	n.expect(1, "POST /v1/questions", `{"questions":[`+good+`]}`, 200, `"status":401`, "Authorization: ", "Tallyhall-App: acme")
+}
+
+func TestAnAppealThatWasTakenIsAcknowledgedAfterTheEnd(t *testing.T) {
+	n := newNetwork(t)
+	c, id := n.client(), n.ask("k")
+	n.runUntil(id, hall.Accepted)
+	_, err := c.Appeal(t.Context(), id, "a", "too long")
+	check(t, err)
+	n.runUntil(id, hall.Final)
+
+	if q, err := c.From(1).Appeal(t.Context(), id, "a", "too long"); err != nil || q.Status != client.Final {
+		t.Errorf("sent again: %+v, %v", q, err)
+	}
+	if _, err := c.Appeal(t.Context(), id, "b", "too long"); client.StatusCode(err) != http.StatusConflict {
+		t.Errorf("a new appeal: %v", err)
+	}
+}
+
+func TestAStreamResumesAtAnotherNodeAndWaitsForNoReader(t *testing.T) {
+	n := newNetwork(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	open := func(node int, lastID string) *bufio.Scanner {
+		r, _ := http.NewRequestWithContext(ctx, http.MethodGet, n.urls[node]+"/v1/events?after=0", nil)
+		r.Header.Set("Last-Event-ID", lastID)
+		response, err := http.DefaultClient.Do(r)
+		check(t, err)
+		return bufio.NewScanner(response.Body)
+	}
+	open(0, "") // and never read
+
+	next, stop := iter.Pull2(n.client().Stream(ctx, 0))
+	defer stop()
+	for seq := range uint64(3) {
+		id := n.ask(fmt.Sprint(seq))
+		n.runUntil(id, hall.Final)
+		if entry, err, _ := next(); err != nil || entry.Seq != seq+1 || entry.Question.ID != id {
+			t.Fatalf("event %d: %+v, %v", seq+1, entry, err)
+		}
+	}
+
+	var lines []string
+	for resumed := open(1, "2"); len(lines) < 3 && resumed.Scan(); {
+		lines = append(lines, resumed.Text())
+	}
+	if text := strings.Join(lines, "\n"); !strings.HasPrefix(text, "event: ended\nid: 3\ndata: {\"seq\":3,") {
+		t.Errorf("resumed with %s", text)
+	}
+	n.expect(0, "GET /v1/events?after=soon", "", 422, "query.after")
+}

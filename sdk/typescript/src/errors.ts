@@ -1,0 +1,35 @@
+import type { Problem, Undetermined } from "./types.js";
+
+/** A reply claims something that the network did not seal. */
+export class BadProofError extends Error {
+  override name = "BadProofError";
+}
+
+/** A node's refusal. The client throws one only after a second node has agreed. */
+export class RefusedError extends Error {
+  override name = "RefusedError";
+
+  constructor(readonly problem: Problem) {
+    super(`${problem.status} ${problem.title}: ${problem.detail ?? ""}`);
+  }
+}
+
+/** The question has ended, and will never have an answer. */
+export class UndeterminedError extends Error {
+  override name = "UndeterminedError";
+
+  constructor(readonly question: Undetermined) {
+    super(`question ${question.id} is undetermined: ${question.reason}`);
+  }
+}
+
+/** Time ran out. A write may still be taken, and it is safe to send it again. */
+export class GaveUpError extends Error {
+  override name = "GaveUpError";
+
+  constructor(signal: AbortSignal, last: unknown) {
+    super(`gave up: ${signal.reason}` + (last ? `; the last failure was ${last}` : ""), {
+      cause: last ?? signal.reason,
+    });
+  }
+}

@@ -1,0 +1,170 @@
+// How a call finds a node that will answer it truly.
+import { GaveUpError, RefusedError } from "./errors.js";
+import type { Problem } from "./types.js";
+
+const maxInFlight = 3;
+const replyLimit = 20_000; // longer than an honest node takes to give up
+const maxReply = 64 << 20;
+
+/** A request that any node can answer. */
+export interface Call<Reply, T> {
+  path: string;
+  method?: string;
+  headers?: Record<string, string>;
+  body?: string;
+  /** How long an honest node may wait on purpose. */
+  hold?: number;
+  /** How many nodes must say "not found", if more than two. */
+  witnesses?: number;
+  /** Throws if the reply is not to be believed, and returns undefined to ask again. */
+  believe(reply: Reply, node: string): T | undefined;
+}
+
+/** No refusal can be proved, so none counts until different nodes have given it. */
+export class Refusals {
+  readonly #nodes = new Map<number, Set<string>>();
+
+  constructor(
+    private readonly among: number,
+    private readonly witnesses = 2,
+  ) {}
+
+  settled({ status }: Problem, node: string): boolean {
+    if (status < 400 || status >= 500 || status === 408) return false;
+    const nodes = (this.#nodes.get(status) ?? new Set<string>()).add(node);
+    this.#nodes.set(status, nodes);
+    return nodes.size >= Math.min(this.among, Math.max(2, status === 404 ? this.witnesses : 0));
+  }
+}
+
+export class Nodes {
+  readonly urls: string[];
+
+  constructor(
+    urls: string[],
+    readonly patience: number,
+    readonly fetch: typeof globalThis.fetch,
+  ) {
+    if (urls.length === 0) throw new TypeError("name at least one node");
+    this.urls = urls.map((url) => new URL(url).href.replace(/\/+$/, ""));
+  }
+
+  /** Visits every node in a random order, again and again. */
+  *tour(): Generator<string, never> {
+    for (;;) {
+      const left = [...this.urls];
+      while (left.length > 0) yield* left.splice(Math.floor(Math.random() * left.length), 1);
+    }
+  }
+
+  /** Makes the call at one node. */
+  async once<Reply, T>(node: string, call: Call<Reply, T>, signal: AbortSignal): Promise<T | undefined> {
+    const { path, method, headers, body, hold = 0 } = call;
+    const attempt = within(signal, hold + replyLimit);
+    try {
+      const response = await this.fetch(node + path, {
+        method,
+        headers,
+        body,
+        redirect: "error",
+        signal: attempt.signal,
+      });
+      const text = await readBounded(response);
+      if (!response.ok) throw new RefusedError(problemIn(text, response));
+      return call.believe(JSON.parse(text), node);
+    } finally {
+      attempt.end();
+    }
+  }
+
+  /**
+   * Makes the call at one node after another, until a reply is believed or
+   * enough nodes refuse. A slow node is not abandoned, only joined by the next.
+   */
+  async anywhere<Reply, T>(call: Call<Reply, T>, signal: AbortSignal): Promise<T> {
+    const life = within(signal);
+    const tour = this.tour();
+    const refusals = new Refusals(this.urls.length, call.witnesses);
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    let inFlight = 0;
+    let hasty = 0; // attempts in a row that came back at once, and in vain
+    let last: unknown;
+
+    try {
+      return await new Promise<T>((resolve, reject) => {
+        const nextIn = (delay: number) => {
+          clearTimeout(timer);
+          if (!life.signal.aborted) timer = setTimeout(attempt, delay);
+        };
+        const attempt = async () => {
+          nextIn(this.patience + (call.hold ?? 0) / 10);
+          if (inFlight === maxInFlight) return;
+          const node = tour.next().value;
+          const began = Date.now();
+          inFlight++;
+          try {
+            const result = await this.once(node, call, life.signal);
+            if (result !== undefined) return resolve(result);
+          } catch (error) {
+            if (error instanceof RefusedError && refusals.settled(error.problem, node)) return reject(error);
+            last = error;
+          }
+          inFlight--;
+          hasty = Date.now() - began > this.patience / 2 ? 0 : hasty + 1;
+          nextIn(backoff(hasty));
+        };
+        signal.throwIfAborted();
+        life.signal.addEventListener("abort", () => reject(new GaveUpError(signal, last)));
+        void attempt();
+      });
+    } finally {
+      life.end();
+      clearTimeout(timer);
+    }
+  }
+}
+
+/** A signal that aborts with its parent, after a time, or at `end`, which also lets go of the parent. */
+export function within(parent: AbortSignal | undefined, limit?: number): { signal: AbortSignal; end(): void } {
+  const controller = new AbortController();
+  const timer = limit === undefined ? undefined : setTimeout(() => end(), limit);
+  const end = () => {
+    clearTimeout(timer);
+    parent?.removeEventListener("abort", end);
+    controller.abort(parent?.reason);
+  };
+  parent?.addEventListener("abort", end);
+  if (parent?.aborted) end();
+  return { signal: controller.signal, end };
+}
+
+/** Keeps a client from spinning while every node fails at once. */
+export function backoff(failures: number): number {
+  return failures < 3 ? 0 : 15 * 2 ** Math.min(failures - 3, 5) * (1 + Math.random());
+}
+
+export function sleep(milliseconds: number): Promise<void> {
+  return new Promise((resolve) => setTimeout(resolve, milliseconds));
+}
+
+/** The text of a reply, piece by piece. */
+export async function* pieces(response: Response): AsyncGenerator<string> {
+  const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
+  for (let piece = await reader?.read(); piece && !piece.done; piece = await reader?.read()) yield piece.value;
+}
+
+async function readBounded(response: Response): Promise<string> {
+  let text = "";
+  for await (const piece of pieces(response)) {
+    if ((text += piece).length > maxReply) throw new Error("the reply is too long");
+  }
+  return text;
+}
+
+function problemIn(text: string, { status, statusText }: Response): Problem {
+  try {
+    return { title: statusText, ...JSON.parse(text), status };
+  } catch {
+    return { title: statusText, status }; // A proxy may answer in HTML.
+  }
+}

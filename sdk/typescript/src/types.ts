@@ -1,0 +1,76 @@
+// The API's types, which come from its OpenAPI document, and the stricter ones
+// that the SDK returns once it has checked a proof.
+import type { components, operations } from "./openapi.js";
+
+type Schemas = components["schemas"];
+
+export type Application = Schemas["Application"];
+export type BatchReply = Schemas["BatchReply"];
+export type Contract = Schemas["Contract"];
+export type ContractList = Schemas["ContractList"];
+export type NodeStatus = Schemas["NodeStatus"];
+export type Policy = Schemas["Policy"];
+export type Problem = Schemas["Problem"];
+export type Proof = Schemas["Proof"];
+export type QuestionList = Schemas["QuestionList"];
+export type Receipt = Schemas["Receipt"];
+export type Template = Schemas["Template"];
+export type VoteRecord = Schemas["Record"];
+export type Webhook = Schemas["Webhook"];
+export type WebhookStatus = Schemas["WebhookStatus"];
+
+/** A question as one node reports it. Nobody should pay on it. */
+export type Reported = Schemas["Question"];
+export type ReportedEntry = Schemas["Entry"];
+
+type Query<Op extends keyof operations> = Omit<NonNullable<operations[Op]["parameters"]["query"]>, "cursor">;
+export type QuestionFilter = Query<"list-questions">;
+export type ClaimFilter = Query<"list-claims">;
+export type ContractFilter = Query<"list-contracts">;
+
+/** A question that has not ended. It is one node's word. */
+export type Open = Omit<Reported, "status" | "paid" | "proof" | "receipt"> & { status: "pending" | "accepted" };
+
+interface Sealed extends Pick<Reported, "id" | "contract" | "request" | "rounds"> {
+  /** Its place among all ended questions, from 1, at every node. */
+  seq: number;
+  /** Its place on its contract, from 1; 0 if no answer was ever accepted. */
+  position: number;
+  record_digest: string;
+  proof: Proof;
+}
+
+/** A proved answer. Amounts have 64 bits, which a number cannot hold. */
+export interface Final extends Sealed {
+  status: "final";
+  answer: unknown;
+  award: bigint;
+  paid: bigint;
+}
+
+/** It has no `paid`, so code that forgets to look at `status` does not compile. */
+export interface Undetermined extends Sealed {
+  status: "undetermined";
+  reason: string;
+}
+
+export type Ended = Final | Undetermined;
+export type Question = Open | Ended;
+
+/** A question, with the proof that a request about it is on the log. */
+export type Acknowledged = Question & { receipt: Receipt };
+
+/** What a wait may wait for. Every wait is over when the question ends. */
+export type Until = NonNullable<Query<"get-question">["wait"]>;
+
+/** One question to ask. The same key and arguments always name the same question. */
+export interface Row {
+  contract: string;
+  key: string;
+  args?: Record<string, unknown>;
+}
+
+export interface CallOptions {
+  /** Calls try other nodes until this aborts. Without it, the client's `timeout` applies. */
+  signal?: AbortSignal;
+}

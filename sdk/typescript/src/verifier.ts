@@ -1,0 +1,130 @@
+import { bls12_381 } from "@noble/curves/bls12-381.js";
+import { base64, hex } from "@scure/base";
+import { decode } from "cborg";
+import { Webhook } from "standardwebhooks";
+import { BadProofError } from "./errors.js";
+import { digest, eightBytes, hash, type Request } from "./signing.js";
+import type { Ended, Proof, Receipt, ReportedEntry } from "./types.js";
+
+const suite = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
+const maxDepth = 30;
+const recentSeals = 4096;
+
+/** A statement is a CBOR map, with these keys among others. */
+const field = { receipt: 1, result: 2, seq: 6 };
+
+type SealedResult = [
+  id: Uint8Array,
+  request: Uint8Array,
+  contract: string,
+  final: boolean,
+  reason: string,
+  position: number,
+  answer: Uint8Array,
+  award: number | bigint,
+  paid: number | bigint,
+  rounds: number,
+  record: Uint8Array,
+];
+
+/** Checks proofs offline. All the proofs of one height cost one pairing. */
+export class Verifier {
+  readonly #network: Uint8Array;
+  readonly #key: ReturnType<typeof bls12_381.G2.Point.fromHex>;
+  readonly #checked = new Set<string>();
+
+  /** Both are hexadecimal. Get them from the network's founders, not from a node. */
+  constructor(network: string, publicKey: string) {
+    this.#network = hex.decode(network);
+    this.#key = bls12_381.G2.Point.fromHex(publicKey);
+    if (this.#network.length !== 32 || this.#key.is0())
+      throw new TypeError("that is not a network's id and public key");
+  }
+
+  /** Returns the result as the network sealed it, whatever a node wrote beside the proof. */
+  result(proof: Proof | undefined): Ended {
+    const statement = this.#open(proof);
+    const result = statement.get(field.result) as SealedResult | undefined;
+    if (!proof || !result) throw new BadProofError("the proof is not of a result");
+    const [id, request, contract, final, reason, position, answer, award, paid, rounds, record] = result;
+    const sealed = {
+      id: hex.encode(id),
+      request: hex.encode(request),
+      record_digest: hex.encode(record),
+      seq: statement.get(field.seq) as number,
+      contract,
+      position,
+      rounds,
+      proof,
+    };
+    if (!final) return { ...sealed, status: "undetermined", reason };
+    return {
+      ...sealed,
+      status: "final",
+      answer: JSON.parse(new TextDecoder().decode(answer)),
+      award: BigInt(award),
+      paid: BigInt(paid),
+    };
+  }
+
+  /** Checks that the network took a request: by default, the question or appeal that the receipt describes. */
+  receipt(receipt: Receipt | undefined, request: Request | undefined = receipt): Receipt {
+    const taken = this.#open(receipt?.proof).get(field.receipt);
+    if (!receipt || !request || !(taken instanceof Uint8Array) || hex.encode(taken) !== digest(request)) {
+      throw new BadProofError("the receipt is for another request");
+    }
+    return receipt;
+  }
+
+  /**
+   * Checks a webhook's signature and its proof, given the body exactly as it
+   * came. The same question may come more than once.
+   */
+  webhook(body: string, headers: Record<string, string>, secret: string): Ended {
+    const event = new Webhook(secret).verify(body, headers) as { data?: ReportedEntry };
+    return this.result(event.data?.question.proof);
+  }
+
+  #open(proof: Proof | undefined): Map<number, unknown> {
+    try {
+      if (!proof) throw new Error("there is none");
+      const statement = base64.decode(proof.statement);
+      this.#checkSeal(proof, rootOf(statement, proof));
+      return decode(statement, { useMaps: true });
+    } catch (cause) {
+      throw new BadProofError(`the proof does not hold: ${(cause as Error).message}`, { cause });
+    }
+  }
+
+  #checkSeal({ height, signature }: Proof, root: Uint8Array): void {
+    const message = hash("seal", this.#network, eightBytes(height), root);
+    const seal = hex.encode(message) + signature;
+    if (this.#checked.has(seal)) return;
+    const bls = bls12_381.shortSignatures;
+    if (!bls.verify(base64.decode(signature), bls.hash(message, suite), this.#key)) {
+      throw new Error("its seal does not cover its statement");
+    }
+    if (this.#checked.size >= recentSeals) this.#checked.clear();
+    this.#checked.add(seal);
+  }
+}
+
+function rootOf(statement: Uint8Array, proof: Proof): Uint8Array {
+  const path = base64.decode(proof.path);
+  const depth = path.length / 32;
+  if (
+    !Number.isInteger(depth) ||
+    depth > maxDepth ||
+    !Number.isInteger(proof.index) ||
+    proof.index < 0 ||
+    proof.index >= 2 ** depth
+  ) {
+    throw new Error("its path does not fit its index");
+  }
+  let node = hash("leaf", statement);
+  for (let i = 0; i < depth; i++) {
+    const sibling = path.subarray(32 * i, 32 * (i + 1));
+    node = (proof.index >> i) & 1 ? hash("branch", sibling, node) : hash("branch", node, sibling);
+  }
+  return node;
+}

@@ -1,0 +1,264 @@
+import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { text } from "node:stream/consumers";
+import { after, before, describe, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import {
+  BadProofError,
+  GaveUpError,
+  generateKey,
+  questionId,
+  RefusedError,
+  Tallyhall,
+  UndeterminedError,
+  Verifier,
+} from "../src/index.js";
+import type { Config, Ended } from "../src/index.js";
+import { startCluster, type Cluster } from "./cluster.js";
+
+const { key, publicKey } = generateKey();
+const template = readFileSync("../../examples/port_closure.yaml", "utf8");
+let cluster: Cluster;
+let config: Config;
+let hall: Tallyhall;
+
+before(async () => {
+  cluster = await startCluster();
+  const network = {
+    nodes: cluster.nodes.map((node) => node.url),
+    network: cluster.network,
+    publicKey: cluster.public_key,
+  };
+  await new Tallyhall({ ...network, app: cluster.app, token: cluster.token }).enrol({
+    name: "acme",
+    publicKey,
+    allowance: 100,
+  });
+  config = { ...network, app: "acme", key, timeout: 240_000 };
+  hall = new Tallyhall(config);
+});
+after(() => cluster.stop());
+
+/** Makes a contract that pays 100 a claim, and 150 in all. */
+async function insure(id: string, place = "kessa", from = "port_closure") {
+  await hall.create(from, [
+    { id, params: { sites: cluster.sites, place, threshold_hours: 48, payout: 100, cover: 150 } },
+  ]);
+  return id;
+}
+
+/** A client whose first replies are rewritten, as a lying node would. */
+function deceived(lies: number, lie: (body: string) => string | Response) {
+  return new Tallyhall({
+    ...config,
+    async fetch(url, init) {
+      const response = await fetch(url, init);
+      if (lies-- <= 0) return response;
+      const told = lie(await response.text());
+      return typeof told === "string" ? new Response(told) : told;
+    },
+  });
+}
+
+async function all<T>(items: AsyncIterable<T>): Promise<T[]> {
+  const list = [];
+  for await (const item of items) list.push(item);
+  return list;
+}
+
+const refusal = (status: number) => (error: unknown) =>
+  error instanceof RefusedError && error.problem.status === status;
+
+describe("on a healthy cluster", { concurrency: true }, () => {
+  test("a signed claim is decided once, and proved", async () => {
+    const claim = { contract: await insure("once"), key: "once", args: { statement: "<é> & \u2028 🌊" } };
+    const final = await hall.decide(claim);
+    assert.deepEqual([final.id, final.paid, final.position], [questionId("acme", "once"), 100n, 1]);
+    assert.equal((await hall.decide(claim)).seq, final.seq);
+    assert.deepEqual((await hall.contract("once")).state, { claims_paid: 1, cover_left: 50 });
+    await assert.rejects(hall.ask({ ...claim, args: {} }), refusal(409));
+    await assert.rejects(new Tallyhall({ ...config, key: generateKey().key }).ask(claim), refusal(401));
+    await assert.rejects(hall.get(questionId("acme", "never")), refusal(404));
+  });
+
+  test("no lie about a result is believed", async () => {
+    const claim = { contract: await insure("lies"), key: "lies" };
+    const [final, other] = await Promise.all([
+      hall.decide(claim),
+      hall.decide({ contract: await insure("other"), key: "other" }),
+    ]);
+    const { proof } = final;
+    const statement = Buffer.from(proof.statement, "base64");
+    statement[statement.length - 1]! ^= 1;
+    for (const forged of [
+      { statement: statement.toString("base64") },
+      { index: proof.index ^ 1 },
+      { height: proof.height + 1 },
+      { signature: "" },
+    ]) {
+      assert.throws(() => hall.verifier.result({ ...proof, ...forged }), BadProofError);
+    }
+    assert.throws(() => new Verifier("00".repeat(32), cluster.public_key).result(proof), BadProofError);
+
+    const changed = (fields: object) => (body: string) => JSON.stringify({ ...JSON.parse(body), ...fields });
+    for (const lie of [
+      changed({ paid: 9999 }),
+      changed({ proof: other.proof }),
+      changed({ proof: undefined }),
+      () => "<html>",
+      () => new Response("", { status: 404 }),
+    ]) {
+      assert.deepEqual(await deceived(1, lie).get(final.id), final);
+    }
+    const { receipt } = await hall.ask({ contract: "other", key: "other" });
+    assert.equal((await deceived(2, changed({ receipt })).ask(claim)).receipt.key, "lies");
+  });
+
+  test("an undetermined question is never a success", async () => {
+    await hall.publish(
+      template
+        .replace("name: port_closure", "name: unsettled")
+        .replace("math.least(award, state.cover_left)", "award / state.claims_paid"),
+    );
+    const claim = { contract: await insure("unsettled", "kessa", "unsettled"), key: "unsettled" };
+    await assert.rejects(hall.decide(claim), UndeterminedError);
+    const question = await hall.get(questionId("acme", claim.key));
+    assert.equal(question.status, "undetermined");
+    // @ts-expect-error Only a final question has paid anything.
+    assert.equal(question.paid, undefined);
+  });
+
+  test("a bad row is named by its number, and the others are taken once", async () => {
+    const contract = await insure("batch");
+    const rows = [
+      { contract, key: "b1" },
+      { contract: "nowhere", key: "b2" },
+      { contract, key: "has spaces" },
+      { contract, key: "b4", args: { incident: 7 } },
+      { contract, key: "b5", args: { statement: "<é>" } },
+      { contract, key: "b6" },
+    ];
+    for (const client of [hall, deceived(1, () => new Response("", { status: 503 }))]) {
+      const results = await client.askAll(rows);
+      assert.deepEqual(
+        results.filter((r) => r.error).map((r) => r.row),
+        [2, 3, 4],
+      );
+    }
+    await Promise.all(["b1", "b5", "b6"].map((key) => hall.wait(questionId("acme", key), "final")));
+    const claims = await all(hall.claims(contract, { limit: 2 }));
+    assert.deepEqual(
+      claims.map((q) => [q.position, q.paid]),
+      [
+        [1, 100],
+        [2, 50],
+        [3, 0],
+      ],
+    );
+    assert.equal((await all(hall.questions({ contract, paid: true, limit: 1 }))).length, 2);
+    assert.deepEqual(
+      (await all(hall.contracts({ prefix: "bat" }))).map((c) => c.id),
+      [contract],
+    );
+  });
+
+  test("an appeal can be sent again, even after the end", async () => {
+    const { id } = await hall.ask({ contract: await insure("appealed"), key: "appealed" });
+    await hall.wait(id, "accepted");
+    await hall.appeal(id, "a", "too long");
+    await hall.wait(id, "final");
+    assert.equal((await hall.appeal(id, "a", "too long")).status, "final");
+    await assert.rejects(hall.appeal(id, "b", "too late"), refusal(409));
+    assert.equal((await hall.record(id)).rounds?.[0]?.appeals?.length, 1);
+  });
+
+  test("a webhook is retried until it is taken, and proves itself", async (t) => {
+    const [secret, node] = [`whsec_${randomBytes(32).toString("base64")}`, cluster.nodes[0]!.url];
+    const deliveries: Ended[] = [];
+    const receiver = createServer(async (request, response) => {
+      const [body, headers] = [await text(request), request.headers as Record<string, string>];
+      assert.throws(() => hall.verifier.webhook(body + " ", headers, secret));
+      response.writeHead(deliveries.push(hall.verifier.webhook(body, headers, secret)) === 1 ? 500 : 204).end();
+    }).listen(0, "127.0.0.1");
+    t.after(() => receiver.close().closeAllConnections());
+    await once(receiver, "listening");
+
+    await hall.setWebhook(node, {
+      name: "books",
+      url: `http://127.0.0.1:${(receiver.address() as AddressInfo).port}/`,
+      secret,
+    });
+    const { id, seq } = await hall.decide({ contract: await insure("hooked"), key: "hooked" });
+    while ((await hall.webhook(node, "books")).through < seq) await setTimeout(100);
+    assert.equal(deliveries[0]?.id, deliveries[1]?.id);
+    assert.ok(deliveries.some((q) => q.id === id));
+    await hall.removeWebhook(node, "books");
+    await assert.rejects(hall.webhook(node, "books"), refusal(404));
+  });
+});
+
+describe("when nodes fail", () => {
+  test("a stream and its claims carry on at other nodes, with no gap", async () => {
+    let streaming: string | undefined;
+    const watched = new Tallyhall({
+      ...config,
+      fetch: (url, init) => ((streaming = new URL(String(url)).origin), fetch(url, init)),
+    });
+    const contract = await insure("failover");
+    const waiting = new Set(["f1", "f2", "f3"].map((key) => questionId("acme", key)));
+    await hall.ask({ contract, key: "f1" });
+
+    let seq = 0;
+    for await (const question of watched.stream({ signal: AbortSignal.timeout(240_000) })) {
+      assert.equal(question.seq, ++seq);
+      if (waiting.delete(question.id) && waiting.size === 2) {
+        process.kill(cluster.nodes.find((node) => node.url === streaming)!.pid, "SIGKILL");
+        await hall.askAll([
+          { contract, key: "f2" },
+          { contract, key: "f3" },
+        ]);
+      }
+      if (waiting.size === 0) break;
+    }
+  });
+
+  test("a node that leaves a result out of a stream is left", async () => {
+    const results: Ended[] = [];
+    for await (const question of hall.stream()) if (results.push(question) === 2) break;
+    const renumbered = `data: ${JSON.stringify({ seq: 1, question: { proof: results[1]!.proof } })}\n\n`;
+    let lies = 1;
+    const client = new Tallyhall({
+      ...config,
+      fetch: async (url, init) => (lies-- > 0 ? new Response(renumbered) : fetch(url, init)),
+    });
+    const failures: unknown[] = [];
+    for await (const question of client.stream({ onFailure: (error) => failures.push(error) })) {
+      assert.deepEqual(question, results[0]);
+      break;
+    }
+    assert.ok(failures[0] instanceof BadProofError);
+  });
+
+  test("a node that hangs is joined by another, with the same key", async () => {
+    const keys: unknown[] = [];
+    const client = new Tallyhall({
+      ...config,
+      patience: 200,
+      fetch: (url, init) =>
+        keys.push(new Headers(init?.headers).get("Idempotency-Key")) === 1
+          ? once(init!.signal!, "abort").then(() => Response.error())
+          : fetch(url, init),
+    });
+    await client.ask({ contract: "failover", key: "hung" });
+    assert.ok(keys.length > 1 && keys.every((key) => key === "hung"));
+  });
+
+  test("with no node in reach, a call gives up and says why", async () => {
+    const lost = new Tallyhall({ ...config, nodes: ["http://127.0.0.1:2"], timeout: 300 });
+    await assert.rejects(lost.ask({ contract: "failover", key: "lost" }), GaveUpError);
+  });
+});
