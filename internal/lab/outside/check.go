@@ -5,10 +5,8 @@ import (
 	"encoding/hex"
 	"fmt"
 	"maps"
-	"math"
 	"net/http"
 	"slices"
-	"strings"
 
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
@@ -21,6 +19,7 @@ const (
 	NeverLost     Promise = "an acknowledged question is never lost, and ends within max_rounds"
 	NeverChanges  Promise = "a result never changes"
 	SameHistory   Promise = "every node ends with every result, once, in the same order"
+	Streamed      Promise = "the stream gives each result once and in order, across nodes"
 	NeverBackward Promise = "no status goes backward, from one node to the next"
 	InOrder       Promise = "positions follow acceptance, and outcomes become final in that order"
 	PaidOnce      Promise = "a contract's state is its final outcomes, settled once each"
@@ -34,7 +33,7 @@ const (
 
 // Promises lists all that are checked.
 var Promises = []Promise{
-	NeverLost, NeverChanges, SameHistory, NeverBackward, InOrder, PaidOnce,
+	NeverLost, NeverChanges, SameHistory, Streamed, NeverBackward, InOrder, PaidOnce,
 	OneQuestion, Proved, Voted, NoFalsePayout, AppealsHeard, AsDocumented,
 }
 
@@ -51,6 +50,7 @@ type checker struct {
 	sights   map[string][]sight // by question, in the order got
 	results  map[string]sight   // the first sight of each question's end
 	orders   [][]string         // each node's history
+	streamed []entry
 }
 
 // Check holds a transcript against every promise.
@@ -66,7 +66,10 @@ func Check(t *Transcript) (*Verdict, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &checker{t, newVerdict(), verifier, map[string][]sight{}, map[string]sight{}, make([][]string, t.Nodes)}
+	c := &checker{
+		Transcript: t, Verdict: newVerdict(), verifier: verifier,
+		sights: map[string][]sight{}, results: map[string]sight{}, orders: make([][]string, t.Nodes),
+	}
 	slices.SortStableFunc(t.Exchanges, func(a, b *Exchange) int { return cmp.Compare(a.Got, b.Got) })
 	for _, e := range t.Exchanges {
 		c.checkReply(e)
@@ -76,14 +79,14 @@ func Check(t *Transcript) (*Verdict, error) {
 	c.checkKeys()
 	c.checkHistories()
 	c.checkContracts()
-	c.checkVotes()
+	c.checkAppeals(c.checkVotes())
 	c.describe()
 	return c.Verdict, nil
 }
 
 // documented is what each kind of request may get from these clients, besides 429 and 503.
 var documented = map[Kind][]int{
-	Ask: {202, 409, 422}, Appeal: {202, 409}, Read: {200, 404}, Votes: {200}, State: {200}, History: {200},
+	Ask: {202, 409, 422}, Appeal: {202, 409}, Read: {200, 404}, Votes: {200}, State: {200}, List: {200}, Events: {200}, History: {200},
 }
 
 func (c *checker) checkReply(e *Exchange) {
@@ -98,6 +101,15 @@ func (c *checker) checkReply(e *Exchange) {
 		for _, entry := range parse[historyPage](e.Reply).Ended {
 			c.orders[e.Node] = append(c.orders[e.Node], entry.Question.ID)
 			c.see(sight{entry.Question, e})
+		}
+	case e.Kind == Events:
+		for _, event := range events(e.Reply) {
+			c.streamed = append(c.streamed, event)
+			c.see(sight{event.Question, e})
+		}
+	case e.Kind == List:
+		for _, q := range parse[struct{ Questions []question }](e.Reply).Questions {
+			c.see(sight{q, e})
 		}
 	case e.Kind == Read:
 		q := parse[question](e.Reply)
@@ -173,60 +185,6 @@ func (c *checker) checkEnds() {
 	}
 }
 
-// A glimpse says that a count which only ever grows was between two values, at
-// some instant of an exchange.
-type glimpse struct {
-	least, most int
-	in          *Exchange
-}
-
-const unbounded = math.MaxInt
-
-// neverFalls wants each glimpse to allow all that was shown before it was asked for.
-func (c *checker) neverFalls(p Promise, what string, glimpses []glimpse) {
-	got := slices.SortedFunc(slices.Values(glimpses), func(a, b glimpse) int { return cmp.Compare(a.in.Got, b.in.Got) })
-	slices.SortFunc(glimpses, func(a, b glimpse) int { return cmp.Compare(a.in.Sent, b.in.Sent) })
-	var highest glimpse
-	for _, g := range glimpses {
-		for ; len(got) > 0 && got[0].in.Got < g.in.Sent; got = got[1:] {
-			if got[0].least > highest.least {
-				highest = got[0]
-			}
-		}
-		if highest.in != nil && g.most != unbounded {
-			c.expect(p, g.most >= highest.least, what, highest.in, g.in)
-		}
-	}
-}
-
-var stage = map[string]int{"pending": 1, "accepted": 2, "final": 3, "undetermined": 3}
-
-func (c *checker) checkStatuses() {
-	existence, lateness := map[string][]glimpse{}, map[string][]glimpse{}
-	heard := map[string]bool{} // by key: a resend of an appeal that was in time may be acknowledged at any time
-	for _, e := range c.Exchanges {
-		switch {
-		case e.Kind == Read && e.Status == http.StatusNotFound:
-			existence[e.Subject] = append(existence[e.Subject], glimpse{0, 0, e})
-		case e.Kind == Appeal && !heard[e.Key]:
-			if heard[e.Key] = true; e.ok() {
-				lateness[e.Subject] = append(lateness[e.Subject], glimpse{0, stage["accepted"], e})
-			}
-		}
-	}
-	for id, sights := range c.sights {
-		var stages []glimpse
-		for _, s := range sights {
-			stages = append(stages, glimpse{stage[s.Status], stage[s.Status], s.in})
-			existence[id] = append(existence[id], glimpse{1, 1, s.in})
-			lateness[id] = append(lateness[id], glimpse{stage[s.Status], unbounded, s.in})
-		}
-		c.neverFalls(NeverBackward, "an earlier status after a later one", stages)
-		c.neverFalls(NeverLost, "not found, after it was", existence[id])
-		c.neverFalls(AppealsHeard, "an appeal was taken after the end", lateness[id])
-	}
-}
-
 // checkKeys wants just the request that a question ended under to be
 // acknowledged, and just the others refused.
 func (c *checker) checkKeys() {
@@ -259,6 +217,10 @@ func (c *checker) checkHistories() {
 		c.expect(SameHistory, slices.Equal(slices.Sorted(slices.Values(order)), all), what)
 		c.expect(SameHistory, slices.Equal(order, c.orders[0]), what+", and differs from validator 0")
 	}
+	for i, event := range c.streamed {
+		inPlace := event.Seq == i+1 && i < len(c.orders[0]) && event.Question.ID == c.orders[0][i]
+		c.expect(Streamed, inPlace, fmt.Sprintf("event %d is %s, with seq %d", i+1, event.Question.ID, event.Seq))
+	}
 	// A final outcome comes after all with lower positions, however they ended.
 	lastFinal := map[string]sight{}
 	for _, id := range c.orders[0] {
@@ -270,141 +232,4 @@ func (c *checker) checkHistories() {
 			lastFinal[result.Contract] = result
 		}
 	}
-}
-
-func (c *checker) checkContracts() {
-	for _, contract := range contracts {
-		payments := c.settle(contract)
-		// Two counts only grow: the positions given out, and the position of the last final outcome.
-		var given, final []glimpse
-		for id, sights := range c.sights {
-			position := c.results[id].Position
-			for _, s := range sights {
-				switch {
-				case s.Contract != contract || position == 0:
-				case s.Status == "pending":
-					given, final = append(given, glimpse{0, position - 1, s.in}), append(final, glimpse{0, position - 1, s.in})
-				case s.Status == "accepted":
-					given, final = append(given, glimpse{position, unbounded, s.in}), append(final, glimpse{0, position - 1, s.in})
-				case s.Status == "final":
-					given, final = append(given, glimpse{position, unbounded, s.in}), append(final, glimpse{position, unbounded, s.in})
-				}
-			}
-		}
-		for _, e := range c.Exchanges {
-			if e.Kind != State || e.Subject != contract || !e.ok() {
-				continue
-			}
-			shown := parse[contractState](e.Reply)
-			n := shown.State.ClaimsPaid
-			possible := n >= 0 && n < len(payments)-1 && payments[n].left == shown.State.CoverLeft
-			if c.expect(PaidOnce, possible, "no run of final outcomes leaves this state", e); possible {
-				given = append(given, glimpse{shown.Positions, shown.Positions, e})
-				final = append(final, glimpse{payments[n].position, payments[n+1].position - 1, e})
-			}
-		}
-		c.neverFalls(InOrder, "a position was given, and later an earlier one was not", given)
-		c.neverFalls(InOrder, "an outcome was final, and later an earlier one was not", final)
-	}
-}
-
-// A payment is the position of an outcome that was paid, and the cover that it left.
-type payment struct {
-	position int
-	left     int64
-}
-
-// settle replays a contract's results. It returns the payments, between one
-// that stands for the beginning and one that never comes.
-func (c *checker) settle(contract string) []payment {
-	var results []sight
-	for _, result := range c.results {
-		if result.Contract == contract && result.Position > 0 {
-			results = append(results, result)
-		}
-	}
-	slices.SortFunc(results, func(a, b sight) int { return a.Position - b.Position })
-	left, previous := c.Cover, 0
-	payments := []payment{{0, left}}
-	for _, result := range results {
-		c.expect(InOrder, result.Position == previous+1, fmt.Sprint("this position follows ", previous), result.in)
-		previous = result.Position
-		if result.Status != "final" {
-			continue
-		}
-		answer := parse[struct {
-			Closed bool
-			Hours  float64
-		}](string(result.Answer))
-		var award int64
-		if answer.Closed && answer.Hours > 48 {
-			award = payout
-		}
-		due := min(award, left)
-		c.expect(PaidOnce, result.Award == award && result.Paid == due, fmt.Sprintf("%s is due %d of %d", result.ID, due, award), result.in)
-		if left -= due; due > 0 {
-			payments = append(payments, payment{result.Position, left})
-		}
-	}
-	return append(payments, payment{position: unbounded})
-}
-
-func (c *checker) checkVotes() {
-	records, heard := map[string]bool{}, map[string]bool{}
-	for _, e := range c.Exchanges {
-		if e.Kind != Votes || !e.ok() {
-			continue
-		}
-		votes, result := parse[voteRecord](e.Reply), c.results[e.Subject]
-		records[e.Subject] = true
-		c.expect(NeverChanges, votes.Status == result.Status && len(votes.Rounds) == result.Rounds, "the record tells another story", e, result.in)
-		c.expect(NoFalsePayout, result.Award == 0 || !strings.Contains(string(votes.Args), `"short-`), "a false award", result.in, e)
-		for i, round := range votes.Rounds {
-			stands, verdicts := result.Status == "final" && i+1 == votes.Standing, map[int]string{}
-			passed := map[string]bool{}
-			for _, b := range round.Ballots {
-				verdicts[b.ID] = b.Verdict
-				passed[b.Kind] = passed[b.Kind] || b.Verdict == "passed"
-				c.expect(Voted, b.fair(round.Leader), fmt.Sprint("ballot ", b.ID, " broke the rules"), e)
-				c.expect(Voted, !stands || b.Verdict != "fell" && b.Verdict != "open", "final, though a ballot fell or is open", e)
-			}
-			for _, appeal := range round.Appeals {
-				// An appeal needs no verdict only if its answer fell some other way.
-				heard[appeal.Request] = !stands || verdicts[appeal.Ballot] == "passed" || verdicts[appeal.Ballot] == "split"
-			}
-			if stands {
-				c.expect(Voted, round.Proposal.Answer == result.Answer && passed["committee"], "no committee passed this answer", e, result.in)
-				c.expect(Voted, result.Award == 0 || passed["audit"], "it pays, and passed no audit", e)
-			}
-			if round.End != "" {
-				c.Seen["rounds that ended as "+round.End]++
-			}
-		}
-		c.expect(Voted, result.Status != "final" || votes.Standing == len(votes.Rounds), "the last round does not stand", e)
-	}
-	for id, result := range c.results {
-		c.expect(Voted, records[id], "no node gave the votes on "+id, result.in)
-	}
-	for _, e := range c.Exchanges {
-		if e.Kind == Appeal && e.ok() {
-			c.expect(AppealsHeard, heard[requestDigest(c.App, e)], "the record shows no verdict on it", e)
-		}
-	}
-}
-
-// fair reports whether the seats were distinct and not the leader's, each vote
-// was committed before any could be opened with it, and a pass had 60% of its rung.
-func (b ballot) fair(leader int) bool {
-	seated, agreed := map[int]bool{leader: true}, 0
-	for i, seat := range b.Seats {
-		inTurn := 0 < seat.Committed && seat.Committed <= seat.Closed && seat.Closed < seat.Revealed
-		if seated[seat.Validator] || seat.Vote != "" && !inTurn {
-			return false
-		}
-		seated[seat.Validator] = true
-		if i < b.Rung && seat.Vote == "agree" {
-			agreed++
-		}
-	}
-	return b.Verdict != "passed" || b.Rung >= min(5, len(b.Seats)) && agreed > 0 && 5*agreed >= 3*b.Rung
 }

@@ -68,6 +68,9 @@ var lies = []struct {
 	{"another answer", NeverChanges, func(f forgery) { edit(f.later(f.first(Read, isFinal)), `"hours":`, `"hours":1`) }},
 	{"a node without history", SameHistory, func(f forgery) { f.drop(func(e *Exchange) bool { return e.Kind == History && e.Node == 2 }) }},
 	{"a result twice", SameHistory, func(f forgery) { f.later(f.first(History, isFinal)) }},
+	{"an event twice", Streamed, func(f forgery) { f.later(f.first(Events, isFinal)) }},
+	{"an appeal refused once it was taken", AppealsHeard, func(f forgery) { f.later(f.first(Appeal, "receipt")).Status = 409 }},
+	{"a stale list", NeverBackward, func(f forgery) { f.later(f.first(List, `"status":`)) }},
 	{"accepted after final", NeverBackward, func(f forgery) { f.later(f.first(Read, isAccepted)) }},
 	{"pending just after accepted", NeverBackward, func(f forgery) {
 		accepted := f.first(Read, isAccepted)

@@ -98,6 +98,7 @@ func (c *clients) shiftNews(ctx context.Context) {
 func (c *clients) load(ctx, asking context.Context, rate int) {
 	var claims errgroup.Group
 	claims.SetLimit(maxClaims)
+	claims.Go(func() error { c.follow(asking); return nil })
 	ticks := time.NewTicker(time.Second / time.Duration(rate))
 	defer ticks.Stop()
 	for n := 0; asking.Err() == nil; n++ {
@@ -148,7 +149,7 @@ func (c *clients) claim(ctx context.Context, key string) {
 	}
 	c.insist(ctx, ask)
 
-	appeals := chance(0.08) || strings.Contains(ask.Body, "shifting")
+	appeals, appealed := chance(0.08) || strings.Contains(ask.Body, "shifting"), false
 	var q question
 	for !q.ended() && rest(ctx, rand.N(2*time.Second)) {
 		// The second look follows the first at once, as a node that lags would be caught.
@@ -158,8 +159,8 @@ func (c *clients) claim(ctx context.Context, key string) {
 		} else {
 			q = c.read(ctx, id, "")
 		}
-		if appeals && q.Status == "accepted" {
-			appeals = false
+		if appeals && !appealed && q.Status == "accepted" {
+			appealed = true
 			aside.Go(func() { c.appeal(ctx, id, key) })
 		}
 	}
@@ -170,6 +171,8 @@ func (c *clients) claim(ctx context.Context, key string) {
 	switch roll := rand.Float64(); {
 	case roll < 0.05:
 		c.appeal(ctx, id, key+"-late")
+	case roll < 0.50 && appealed:
+		c.appeal(ctx, id, key)
 	case roll < 0.15:
 		c.anywhere(ctx, anyAsk(key))
 	case roll < 0.40:
@@ -185,10 +188,24 @@ func (c *clients) browse(ctx context.Context) {
 	c.mu.Lock()
 	key := fmt.Sprint("claim-", rand.IntN(len(c.keys)+10)) // a few are yet to be asked
 	c.mu.Unlock()
-	if chance(0.2) {
-		c.anywhere(ctx, stateOf(contracts[rand.IntN(len(contracts))]))
-	} else {
+	switch roll, contract := rand.Float64(), contracts[rand.IntN(len(contracts))]; {
+	case roll < 0.2:
+		c.anywhere(ctx, stateOf(contract))
+	case roll < 0.3:
+		c.anywhere(ctx, Exchange{Kind: List, Subject: contract, Path: "/v1/contracts/" + contract + "/questions?status=open&limit=10"})
+	default:
 		c.read(ctx, questionID(c.app, key), "")
+	}
+}
+
+// follow reads the stream of results, from another node every two seconds.
+func (c *clients) follow(ctx context.Context) {
+	for after := 0; rest(ctx, 100*time.Millisecond); {
+		briefly, cancel := context.WithTimeout(ctx, 2*time.Second)
+		for _, event := range events(c.anywhere(briefly, Exchange{Kind: Events, Path: fmt.Sprint("/v1/events?after=", after)}).Reply) {
+			after = event.Seq
+		}
+		cancel()
 	}
 }
 

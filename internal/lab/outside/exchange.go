@@ -35,6 +35,8 @@ const (
 	Appeal  Kind = "appeal"  // a question
 	Votes   Kind = "votes"   // a question
 	State   Kind = "state"   // a contract
+	List    Kind = "list"    // a contract, for its open questions
+	Events  Kind = "events"  // a few seconds of the stream
 	History Kind = "history" // one page of a node's, after the faults
 )
 
@@ -180,7 +182,7 @@ func (r *recorder) exchange(ctx context.Context, e *Exchange) error {
 	}
 	defer response.Body.Close()
 	reply, err := io.ReadAll(response.Body)
-	if err != nil {
+	if err != nil && e.Kind != Events { // A stream is always cut short.
 		return err
 	}
 	e.Status, e.Type, e.Reply = response.StatusCode, response.Header.Get("Content-Type"), string(reply)

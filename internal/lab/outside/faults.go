@@ -31,6 +31,8 @@ var faults = []fault{
 	{"kill -9", half, kill, 5 * time.Second},
 	{"old disk, from before the pruning", spare, oldDisk(2 * keepLog), 0},
 	{"kill -9", all, kill, 0},
+	{"kill -9, and the first third lose their disks", all, amid((*cluster.Node).Wipe, 0), time.Second},
+	{"kill -9, and the first third get old disks", all, amid(oldDisk(6*time.Second), 6*time.Second), time.Second},
 }
 
 // spare is the most validators that a network can do without.
@@ -50,6 +52,18 @@ func oldDisk(age time.Duration) func(*cluster.Node) error {
 		}
 		time.Sleep(age)
 		return n.Rollback()
+	}
+}
+
+// amid strikes the first validators that can be spared, and kills the others
+// at about the moment that it has taken effect.
+func amid(strike func(*cluster.Node) error, takes time.Duration) func(*cluster.Node) error {
+	return func(n *cluster.Node) error {
+		if n.Index < spare(len(n.Home.Genesis.Validators)) {
+			return strike(n)
+		}
+		time.Sleep(takes)
+		return kill(n)
 	}
 }
 

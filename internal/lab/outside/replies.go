@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
+	"strings"
 
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
@@ -50,18 +51,33 @@ type contractState struct {
 	} `json:"state"`
 }
 
+type entry struct {
+	Seq      int      `json:"seq"`
+	Question question `json:"question"`
+}
+
 type historyPage struct {
-	Ended []struct {
-		Question question `json:"question"`
-	} `json:"ended"`
-	Next int `json:"next"`
+	Ended []entry `json:"ended"`
+	Next  int     `json:"next"`
+}
+
+// events returns the whole events in a stretch of the stream.
+func events(stream string) (entries []entry) {
+	for line := range strings.Lines(stream) {
+		if data, ok := strings.CutPrefix(line, "data: "); ok && strings.HasSuffix(line, "\n") {
+			entries = append(entries, parse[entry](data))
+		}
+	}
+	return entries
 }
 
 type voteRecord struct {
-	Status   string          `json:"status"`
-	Standing int             `json:"standing"`
-	Args     json.RawMessage `json:"args"`
-	Rounds   []struct {
+	Status   string `json:"status"`
+	Standing int    `json:"standing"`
+	Args     struct {
+		Incident string `json:"incident"`
+	} `json:"args"`
+	Rounds []struct {
 		Leader   int `json:"leader"`
 		Proposal struct {
 			Answer rawText `json:"answer"`

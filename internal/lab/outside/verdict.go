@@ -78,7 +78,6 @@ func (c *checker) describe() {
 	}
 	c.Seen["questions acknowledged"] = len(acknowledged)
 	for _, result := range c.results {
-		c.Seen["questions "+result.Status+" "+result.Reason]++
 		during(result.in).Ended++
 	}
 }
