@@ -99,7 +99,9 @@ func (s *server) readRow(ctx context.Context, from Credentials, raw rawRow) (*re
 	if err != nil {
 		return nil, err
 	}
-	from.Signature = row.Signature
+	if from.Authorization == "" { // Otherwise the node signs, and from.App is unchecked.
+		from.Signature = row.Signature
+	}
 	return r, s.authenticate(ctx, from, r)
 }
 
