@@ -68,6 +68,7 @@ type Ended struct {
 type Health struct {
 	CaughtUp   bool
 	Overloaded bool          // new questions should be refused
+	Hogs       []string      // if set, only those of these applications
 	Backlog    time.Duration // how long new work would queue
 	Ended      uint64        // questions so far
 }

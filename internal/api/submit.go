@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/tallyhall/tallyhall/client"
@@ -85,7 +86,7 @@ func (s *server) submit(ctx context.Context, r *record.Request) (*client.Receipt
 		return nil, err
 	}
 	if r.Kind == record.Ask {
-		if err := s.admit(record.QuestionFor(r.App, r.Key)); err != nil {
+		if err := s.admit(r.App, record.QuestionFor(r.App, r.Key)); err != nil {
 			return nil, err
 		}
 	}
@@ -183,9 +184,9 @@ func (s *server) vet(ctx context.Context, r *record.Request) error {
 
 // admit turns new questions away while the validator is overloaded. One that is
 // already on the log costs nothing more, and its sender must get to hear of it.
-func (s *server) admit(id record.QuestionID) error {
+func (s *server) admit(app string, id record.QuestionID) error {
 	health := s.backend.Health()
-	if !health.Overloaded {
+	if !health.Overloaded || health.Hogs != nil && !slices.Contains(health.Hogs, app) {
 		return nil
 	}
 	seen, err := s.look(id, false)

@@ -97,6 +97,7 @@ type Matter struct {
 	Ballot   record.BallotID
 	Class    BallotKind
 	Question record.QuestionID
+	App      string
 	Contract string
 	Args     []byte
 	Case     *contract.Case

@@ -163,7 +163,7 @@ func (h *Hall) assign(b *Ballot, kind DutyKind, v record.Validator) {
 func (b *Ballot) describe() *Matter {
 	q, r := b.question, b.round
 	return &Matter{
-		Ballot: b.ID, Class: b.Kind, Question: q.ID, Contract: q.Contract, Args: q.Args, Case: q.terms,
+		Ballot: b.ID, Class: b.Kind, Question: q.ID, App: q.App, Contract: q.Contract, Args: q.Args, Case: q.terms,
 		Leader: r.Leader, Proposal: r.Proposal, Draw: b.Draw, Ladder: b.Ladder,
 		Asked: q.Asked.Clock, Began: r.Reading, Behind: len(q.docket.Docket),
 	}

@@ -91,3 +91,30 @@ func TestReleasedWorkLeavesTheQueue(t *testing.T) {
 		t.Errorf("after its release it went on:\n%s", &s.out)
 	}
 }
+
+func TestOneApplicationsFloodLeavesRoomForAnother(t *testing.T) {
+	s := busyStage(10)
+	ask := func(app string, n int) {
+		for range n {
+			m := s.ask(fmt.Sprint(app, "-", len(s.matters)), hall.CommitteeBallot, 0)
+			m.App, m.Proposal = app, s.clerk.propose(record.Proposal{Ballot: m.Ballot, Answer: answer("53", "")})
+			s.assign(hall.Sit, m)
+		}
+	}
+	ask("hog", 200)
+	s.advance(latency)
+	ask("modest", 10)
+	s.advance(2 * latency)
+	modest := 0
+	for _, c := range s.running() {
+		if strings.Contains(c.Pages[0].URL, "modest") {
+			modest++
+		}
+	}
+	if modest != 5 {
+		t.Errorf("behind 200 older questions, another application holds %d of 10 slots", modest)
+	}
+	if hogs := s.judge.Hogs(); len(hogs) != 1 || hogs[0] != "hog" {
+		t.Errorf("it would refuse %q", hogs)
+	}
+}

@@ -70,7 +70,8 @@ func (b backend) ReceiptAt(height uint64, request record.Digest) (*seal.Proof, e
 }
 
 func (b backend) Health() api.Health {
-	return api.Health{CaughtUp: b.caughtUp(), Overloaded: b.desk.Overloaded(), Backlog: b.desk.Backlog(), Ended: b.replica.EndedCount()}
+	hogs := b.desk.Hogs()
+	return api.Health{CaughtUp: b.caughtUp(), Overloaded: len(hogs) > 0, Hogs: hogs, Backlog: b.desk.Backlog(), Ended: b.replica.EndedCount()}
 }
 
 // caughtUp is for people and load balancers. No promise rests on it.

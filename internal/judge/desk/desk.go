@@ -53,8 +53,8 @@ type Desk struct {
 	fetching chan struct{}
 	errands  sync.WaitGroup
 
-	overloaded atomic.Bool
-	backlog    atomic.Int64
+	hogs    atomic.Pointer[[]string]
+	backlog atomic.Int64
 
 	counting sync.Mutex
 	counts   Counts
@@ -87,8 +87,13 @@ func (d *Desk) Assign(clock hall.Clock, duties []hall.Duty) {
 	d.post(func(now time.Time) { d.judge.OnDuties(now, clock, duties) })
 }
 
-// Overloaded reports whether new questions should be refused.
-func (d *Desk) Overloaded() bool { return d.overloaded.Load() }
+// Hogs names the applications whose new questions should be refused, if any.
+func (d *Desk) Hogs() []string {
+	if hogs := d.hogs.Load(); hogs != nil {
+		return *hogs
+	}
+	return nil
+}
 
 // Backlog returns how long new work would queue for the model.
 func (d *Desk) Backlog() time.Duration { return time.Duration(d.backlog.Load()) }
@@ -129,7 +134,7 @@ func (d *Desk) Run(ctx context.Context) {
 		} else {
 			alarm.Reset(time.Until(work.WakeAt))
 		}
-		d.overloaded.Store(d.judge.Overloaded())
+		d.hogs.Store(new(d.judge.Hogs()))
 		d.backlog.Store(int64(d.judge.Backlog()))
 		time.Sleep(pause)
 	}

@@ -1,0 +1,114 @@
+package judge
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/hall"
+)
+
+// maxReadings bounds the calls remembered for one version of a page, and the
+// judgments remembered for one reading.
+const maxReadings = 64
+
+type callPhase uint8
+
+const (
+	idle callPhase = iota
+	queued
+	running
+	resting // after a failure
+	answered
+)
+
+// callState is the judge's own part of a [Call]. Tasks that need the same call
+// share it, while it runs and afterwards.
+type callState struct {
+	phase    callPhase
+	class    hall.BallotKind
+	app      string
+	priority hall.Clock // lowest first
+	since    time.Time  // when it started; while resting, when it may again
+	failures int
+	waiting  []*task
+
+	versions  []*version // that it reads
+	onAppeal  bool
+	reply     Reply
+	judgments []*Call // made about its answer
+}
+
+func (c *Call) slots() int { return max(len(c.Pages), 1) }
+
+func (c *Call) wanted() bool {
+	return slices.ContainsFunc(c.waiting, func(t *task) bool { return !t.done })
+}
+
+// reading returns the call that reads those versions for a task. An appeal
+// asks for a second opinion, so it does not reuse the reading under appeal.
+func (t *task) reading(versions []*version) *Call {
+	template, onAppeal := t.Case.Template(), t.Class == hall.AppealBallot
+	return remembered(&versions[0].readings, func(c *Call) bool {
+		return c.Template == template && c.onAppeal == onAppeal && c.Prompt == t.brief.Prompt && slices.Equal(c.versions, versions)
+	}, func() *Call {
+		c := &Call{Template: template, Prompt: t.brief.Prompt, Pages: make([]Page, len(versions)), callState: callState{versions: versions, onAppeal: onAppeal}}
+		for i, v := range versions {
+			c.Pages[i] = v.Page
+		}
+		return c
+	})
+}
+
+// judging returns the call that makes a judgment about c's answer. Each reading
+// has its own, so that one wrong judgment cannot sway a quorum of sources.
+func (c *Call) judging(judgment contract.Judgment) *Call {
+	return remembered(&c.judgments, func(other *Call) bool { return other.Judgment == judgment },
+		func() *Call { return &Call{Template: c.Template, Prompt: c.Prompt, Judgment: judgment} })
+}
+
+func remembered(calls *[]*Call, matches func(*Call) bool, create func() *Call) *Call {
+	if i := slices.IndexFunc(*calls, matches); i >= 0 {
+		return (*calls)[i]
+	}
+	if len(*calls) == maxReadings {
+		*calls = slices.Delete(*calls, 0, 1)
+	}
+	c := create()
+	*calls = append(*calls, c)
+	return c
+}
+
+// await has a task told when the call is answered, and queues it if need be.
+func (j *Judge) await(t *task, c *Call) {
+	if c.phase == answered {
+		return
+	}
+	if !slices.Contains(c.waiting, t) {
+		c.waiting = append(c.waiting, t)
+	}
+	if c.phase == idle {
+		// The oldest question goes first, with a head start for the outcomes
+		// that it may be holding up on its contract.
+		c.class, c.app = t.Class, t.App
+		c.priority = t.Asked - min(hall.Clock(t.Behind)*10*time.Millisecond, 10*time.Second)
+		j.queue.push(c)
+	}
+}
+
+// OnAnswered takes the outcome of a call.
+func (j *Judge) OnAnswered(now time.Time, c *Call, reply Reply, err error) {
+	j.now = now
+	if err == nil && len(c.Pages) > 0 && reply.Answer.IsZero() {
+		err = errors.New("the reply has no answer")
+	}
+	j.queue.finish(now, c, err)
+	waiting := c.waiting
+	if err == nil {
+		c.reply, c.waiting = reply, nil
+	}
+	for _, t := range waiting {
+		j.progress(t)
+	}
+}
