@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 )
@@ -45,7 +46,8 @@ func Found(dir string) error {
 // If the earlier run has not ended, it sees the same nonce, and stops at the
 // very height above which the new one begins. A nonce names the newest block
 // that its maker had seen, and displaces only a run whose own nonce is that old,
-// so a stale or replayed one displaces nobody.
+// so a stale or replayed one displaces nobody. Nor may it make a waiting node
+// start over more than once, or the node would for ever chase its own nonces.
 type clearance struct {
 	key     ed25519.PrivateKey
 	chainID string
@@ -55,6 +57,9 @@ type clearance struct {
 	mu     sync.Mutex
 	nonce  []byte // the transaction on offer; nil once it is in a block
 	heldAt int64  // the height of that block
+	// harmless are the nonces that can clear no other run from now on: this
+	// run's own, and those that have been in a block already.
+	harmless []string
 }
 
 // A nonce is its tag, a height, random bytes, and a signature of those.
@@ -75,6 +80,7 @@ func (c *clearance) offerNonce(seen int64) {
 	binary.BigEndian.PutUint64(tx[1:], uint64(seen))
 	rand.Read(tx[9:])
 	c.nonce = append(tx, ed25519.Sign(c.key, c.message(tx))...)
+	c.harmless = append(c.harmless, string(c.nonce))
 	c.pool.setNonce(c.nonce)
 }
 
@@ -92,7 +98,9 @@ func (c *clearance) onBlock(height int64, txs [][]byte) error {
 			c.nonce, c.heldAt = nil, height
 			c.pool.setNonce(nil)
 			c.signer.clearAbove(height)
+		case slices.Contains(c.harmless, string(tx)):
 		case c.nonce != nil:
+			c.harmless = append(c.harmless, string(tx))
 			c.offerNonce(height) // Ours is too old to displace this one's maker.
 		case seen >= c.heldAt:
 			c.signer.revoke()
