@@ -16,8 +16,9 @@ import (
 var shares = [...]int{hall.CommitteeBallot: 4, hall.AuditBallot: 4, hall.AppealBallot: 2}
 
 // maxBacklog is the queue, in calls' latencies, past which new questions
-// are refused. A shorter one would refuse a burst that the models can absorb.
-const maxBacklog = 3
+// are refused. A shorter one would refuse a burst, or the loss of a tenth of
+// the validators, that the models can absorb.
+const maxBacklog = 6
 
 // Backlog returns how long new work would wait for the model.
 func (j *Judge) Backlog() time.Duration {

@@ -2,8 +2,10 @@ package judge
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -35,10 +37,18 @@ func (j *Judge) vote(t *task) {
 	}
 }
 
+// settling is how long sources that keep changing are given to come into step.
+const settling = 15 * time.Second
+
 // voteOnConflict agrees that the sources conflict only if it finds so itself.
+// Sites take up a correction at different moments, so while their pages are
+// changing it asks for a fresh read instead.
 func (j *Judge) voteOnConflict(t *task) {
 	switch own, _ := j.conclude(t, true); {
 	case own.IsZero():
+	case t.Class == hall.CommitteeBallot && t.Began < t.Asked+settling &&
+		slices.ContainsFunc(t.sources, func(s source) bool { return s.page.changing(j.clock) }):
+		j.commit(t, record.Moved, &record.Dissent{Field: "inconclusive", Answer: own.JSON()})
 	case own.Inconclusive() == contract.SourcesConflict.Inconclusive():
 		j.commit(t, record.Agree, nil)
 	default:
