@@ -24,7 +24,11 @@ func (h *Hall) begin(q *Question) {
 	if q.terms.Template().InOrder {
 		q.docket.Line = append(q.docket.Line, q.ID)
 	}
-	h.drawRound(q)
+	if h.cfg.Rules.Share {
+		h.board(q)
+	} else {
+		h.drawRound(q)
+	}
 }
 
 // drawRound starts a round with a fresh leader and committee. It uses the
@@ -66,7 +70,7 @@ func (h *Hall) startRound(q *Question, leader record.Validator, draw Draw, readi
 func (h *Hall) nextRound(q *Question, end RoundEnd, detail string) {
 	r := q.round()
 	r.End, r.Detail = end, detail
-	if end != SourcesMoved && end != Outage {
+	if end != SourcesMoved && end != Outage && !q.rides() {
 		h.noteLead(r.Leader, false)
 	}
 	if end == Overturned || end == SourcesMoved {
@@ -144,7 +148,7 @@ func (q *Question) ledBy(v record.Validator) bool {
 // onProposal takes the leader's first word, and tells the committee.
 func (h *Hall) onProposal(from record.Validator, p record.Proposal) {
 	b := h.ballots[p.Ballot]
-	if b == nil || b.Kind != CommitteeBallot || b.round.Leader != from {
+	if b == nil || b.Kind != CommitteeBallot || b.round.Leader != from || b.borrowed {
 		return
 	}
 	q, r := b.question, b.round
@@ -236,7 +240,9 @@ func (h *Hall) onVerdict(b *Ballot) {
 func (h *Hall) accept(q *Question) {
 	r := q.round()
 	r.Accepted, q.Standing = h.At, len(q.Rounds)
-	h.noteLead(r.Leader, true)
+	if !q.rides() {
+		h.noteLead(r.Leader, true)
+	}
 	if q.Status == Pending {
 		q.Status, q.Accepted = Accepted, h.At
 		q.docket.place(q)

@@ -78,7 +78,9 @@ func (h *Hall) awaitProposal(b *Ballot) {
 	case late && h.outage(b):
 		h.waitOut(b)
 	case late || gone:
-		h.noteMissed(b.round.Leader, b.Called.Clock, false)
+		if !b.question.rides() {
+			h.noteMissed(b.round.Leader, b.Called.Clock, false)
+		}
 		h.nextRound(b.question, LeaderSilent, "")
 	case len(b.Seats) > 0 && len(b.Seats) < b.Ladder.Top().Seats:
 		h.widen(b, h.count(b))
@@ -190,7 +192,7 @@ func (h *Hall) expire(b *Ballot) {
 			if h.typical(b, i) && seat.Committed > 0 {
 				h.Pace.Withheld.note(true)
 			}
-			if 2*stuck < len(b.Seats) && !h.Pace.congested() {
+			if 2*stuck < len(b.Seats) && !h.Pace.congested() && !b.question.rides() {
 				h.noteMissed(seat.Validator, seat.Since, seat.Trouble == 0)
 			}
 		}
