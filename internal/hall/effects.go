@@ -95,7 +95,6 @@ func (k DutyKind) String() string { return [...]string{"lead", "sit", "reveal", 
 // it may be shared between goroutines.
 type Matter struct {
 	Ballot   record.BallotID
-	Party    record.BallotID // the ballot whose reading this one shares, or 0
 	Class    BallotKind
 	Question record.QuestionID
 	App      string

@@ -48,15 +48,13 @@ type Hall struct {
 	state
 
 	// All that follows can be rebuilt from the state.
-	live     []*Ballot // the open ballots, by id, and some that have just been decided
-	ballots  map[record.BallotID]*Ballot
-	tables   map[int]*ballot.Table // by the number benched
-	carried  map[batchID]bool      // nil until it is first needed
-	spread   spread
-	boarding map[record.Digest]*party // by topic
-	parties  []*party                 // those with no proposal yet
-	out      Effects                  // of the block being applied
-	tally    ballot.Tally
+	live    []*Ballot // the open ballots, by id, and some that have just been decided
+	ballots map[record.BallotID]*Ballot
+	tables  map[int]*ballot.Table // by the number benched
+	carried map[batchID]bool      // nil until it is first needed
+	spread  spread
+	out     Effects // of the block being applied
+	tally   ballot.Tally
 }
 
 // state is all that a snapshot holds.
@@ -93,9 +91,8 @@ func New(network record.Network, cfg Config, host Host) (*Hall, error) {
 	}
 	h := &Hall{
 		cfg: cfg, host: host, spread: spreadOf(cfg.Members),
-		ballots:  make(map[record.BallotID]*Ballot),
-		boarding: make(map[record.Digest]*party),
-		tables:   make(map[int]*ballot.Table),
+		ballots: make(map[record.BallotID]*Ballot),
+		tables:  make(map[int]*ballot.Table),
 		state: state{
 			Pace:       firstPace(),
 			NewestSeal: Seal{Seed: record.Digest(network)},
@@ -128,7 +125,6 @@ func (h *Hall) Apply(block Block) Effects {
 	for _, batch := range block.Batches {
 		h.onBatch(batch)
 	}
-	h.shareProposals()
 	h.weighLoad()
 	h.steerBallots()
 	h.closeWindows()

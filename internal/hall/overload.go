@@ -43,7 +43,7 @@ func (h *Hall) queued(b *Ballot) bool {
 // stretches deadlines, but says nothing of how fast the models are.
 func (h *Hall) noteReading(b *Ballot) {
 	q, r := b.question, b.round
-	if q.rides() || r.Reading < r.Began.Clock && h.At.Clock-r.Began.Clock <= h.timeToReveal() {
+	if r.Reading < r.Began.Clock && h.At.Clock-r.Began.Clock <= h.timeToReveal() {
 		return // it had its answer ready when it took over, so this is the deadline's own echo
 	}
 	took := h.At.Clock - r.Reading - q.quiet()

@@ -92,7 +92,7 @@ func (r *rate) fade() {
 // typical reports whether a seat is one to learn from: one of those that every
 // committee has, since later ones are called when there is trouble.
 func (h *Hall) typical(b *Ballot, seat int) bool {
-	return b.Kind == CommitteeBallot && !b.question.rides() && seat < h.cfg.Committee && !h.absent(b.Seats[seat].Validator)
+	return b.Kind == CommitteeBallot && seat < h.cfg.Committee && !h.absent(b.Seats[seat].Validator)
 }
 
 func (p *pace) noteReveal(vote record.Vote) {

@@ -60,7 +60,6 @@ type Question struct {
 
 	docket *Contract
 	terms  *contract.Case
-	party  *party
 }
 
 // Outcome returns the proposal that was last accepted, or nil.
@@ -224,7 +223,6 @@ type Ballot struct {
 	seated   []record.Validator // as in Seats, but quick to search: every vote on the log is looked up
 	alarm    Clock              // when the hall will next look at it unasked
 	touched  bool
-	borrowed bool // its proposal was made for another of its party
 	matter   *Matter
 }
 

@@ -24,11 +24,7 @@ func (h *Hall) begin(q *Question) {
 	if q.terms.Template().InOrder {
 		q.docket.Line = append(q.docket.Line, q.ID)
 	}
-	if h.cfg.Rules.Share {
-		h.board(q)
-	} else {
-		h.drawRound(q)
-	}
+	h.drawRound(q)
 }
 
 // drawRound starts a round with a fresh leader and committee. It uses the
@@ -70,7 +66,7 @@ func (h *Hall) startRound(q *Question, leader record.Validator, draw Draw, readi
 func (h *Hall) nextRound(q *Question, end RoundEnd, detail string) {
 	r := q.round()
 	r.End, r.Detail = end, detail
-	if end != SourcesMoved && end != Outage && !q.rides() {
+	if end != SourcesMoved && end != Outage {
 		h.noteLead(r.Leader, false)
 	}
 	if end == Overturned || end == SourcesMoved {
@@ -148,7 +144,7 @@ func (q *Question) ledBy(v record.Validator) bool {
 // onProposal takes the leader's first word, and tells the committee.
 func (h *Hall) onProposal(from record.Validator, p record.Proposal) {
 	b := h.ballots[p.Ballot]
-	if b == nil || b.Kind != CommitteeBallot || b.round.Leader != from || b.borrowed {
+	if b == nil || b.Kind != CommitteeBallot || b.round.Leader != from {
 		return
 	}
 	q, r := b.question, b.round
@@ -240,9 +236,7 @@ func (h *Hall) onVerdict(b *Ballot) {
 func (h *Hall) accept(q *Question) {
 	r := q.round()
 	r.Accepted, q.Standing = h.At, len(q.Rounds)
-	if !q.rides() {
-		h.noteLead(r.Leader, true)
-	}
+	h.noteLead(r.Leader, true)
 	if q.Status == Pending {
 		q.Status, q.Accepted = Accepted, h.At
 		q.docket.place(q)

@@ -10,7 +10,7 @@ import (
 // seedFor gives each ballot a seed of its own, from a seal and from nothing
 // that anyone could choose after seeing that seal.
 func seedFor(seal Seal, q *Question, round int, kind BallotKind, nth int) record.Digest {
-	return record.Hash("draw", seal.Seed[:], q.first().Request[:], record.Number(round), record.Number(kind), record.Number(nth))
+	return record.Hash("draw", seal.Seed[:], q.Request[:], record.Number(round), record.Number(kind), record.Number(nth))
 }
 
 // futureDraw returns a draw on the seal of the block being applied, which
@@ -162,14 +162,10 @@ func (h *Hall) assign(b *Ballot, kind DutyKind, v record.Validator) {
 
 func (b *Ballot) describe() *Matter {
 	q, r := b.question, b.round
-	var party record.BallotID
-	if q.party != nil && b == q.Rounds[0].Ballots[0] {
-		party = q.party.ballots[0].ID
-	}
 	return &Matter{
-		Ballot: b.ID, Party: party, Class: b.Kind, Question: q.ID, App: q.App, Contract: q.Contract, Args: q.Args, Case: q.terms,
+		Ballot: b.ID, Class: b.Kind, Question: q.ID, App: q.App, Contract: q.Contract, Args: q.Args, Case: q.terms,
 		Leader: r.Leader, Proposal: r.Proposal, Draw: b.Draw, Ladder: b.Ladder,
-		Asked: q.first().Asked.Clock, Began: r.Reading, Behind: len(q.docket.Docket),
+		Asked: q.Asked.Clock, Began: r.Reading, Behind: len(q.docket.Docket),
 	}
 }
 

@@ -191,7 +191,7 @@ func (h *Hall) noteVotes(b *Ballot) {
 	agree, differs, moved := b.votes()
 	passed := b.Verdict == ballot.Passed && agree >= 2*(differs+moved)
 	fell := b.Verdict == ballot.Fell && differs >= 2*(agree+moved)
-	if !passed && !fell || b.question.rides() {
+	if !passed && !fell {
 		return
 	}
 	note := func(v record.Validator, won bool) {

@@ -78,9 +78,7 @@ func (h *Hall) awaitProposal(b *Ballot) {
 	case late && h.outage(b):
 		h.waitOut(b)
 	case late || gone:
-		if !b.question.rides() {
-			h.noteMissed(b.round.Leader, b.Called.Clock, false)
-		}
+		h.noteMissed(b.round.Leader, b.Called.Clock, false)
 		h.nextRound(b.question, LeaderSilent, "")
 	case len(b.Seats) > 0 && len(b.Seats) < b.Ladder.Top().Seats:
 		h.widen(b, h.count(b))
@@ -192,7 +190,7 @@ func (h *Hall) expire(b *Ballot) {
 			if h.typical(b, i) && seat.Committed > 0 {
 				h.Pace.Withheld.note(true)
 			}
-			if 2*stuck < len(b.Seats) && !h.Pace.congested() && !b.question.rides() {
+			if 2*stuck < len(b.Seats) && !h.Pace.congested() {
 				h.noteMissed(seat.Validator, seat.Since, seat.Trouble == 0)
 			}
 		}

@@ -175,10 +175,7 @@ const fetchPatience = time.Second
 
 func (j *Judge) obtain(t *task, i int) {
 	s := &t.sources[i]
-	switch first := j.byBallot[t.Party]; {
-	case first != nil && first.sources[i].version != nil:
-		s.version, s.fetch = first.sources[i].version, nil
-		return
+	switch {
 	case s.fetch != nil && !s.fetch.over:
 		return
 	case s.fetch != nil && s.fetch.got != nil:

@@ -85,7 +85,6 @@ type simulation struct {
 	validators []*validator
 	clients    *clients
 	scorer     *scorer
-	meter      *meter
 	explain    io.Writer
 	parsed     []answers        // one for each goroutine
 	tap        func(hall.Block) // if set, sees each block before the hall does
@@ -108,7 +107,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report, 
 }
 
 func newSimulation(s *scenario.Scenario, o Options) (*simulation, error) {
-	sim := &simulation{stage: newStage(s, o), explain: o.Explain, meter: newMeter()}
+	sim := &simulation{stage: newStage(s, o), explain: o.Explain}
 	sim.log = newLog(sim.stage)
 	sim.clients = newClients(sim.stage, sim.log)
 	for v := range sim.cast {
@@ -164,8 +163,6 @@ func (sim *simulation) order(turn int) *bulletin {
 		sim.tap(block)
 	}
 	effects := sim.hall.Apply(block)
-	sim.meter.onBatches(block.Batches)
-	sim.meter.onDuties(effects.Duties)
 	if effects.NeedsSeal {
 		sim.log.awaitSeal()
 	}
@@ -225,7 +222,5 @@ func (sim *simulation) conclude() *report.Report {
 	if sim.explain != nil {
 		sim.scorer.diagnosis.print(sim.explain, sim.clients.claims, sim.hall.Standings(), total)
 	}
-	r, m, n := report.New(run), sim.meter, float64(max(len(sim.clients.claims), 1))
-	r.Meter = map[string]float64{"bytes": float64(m.bytes) / n, "records": float64(m.records) / n, "seats": float64(len(m.seated)) / n}
-	return r
+	return report.New(run)
 }
