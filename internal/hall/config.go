@@ -61,8 +61,6 @@ type Rules struct {
 	Audit    bool `json:"audit"`    // outcomes that pay need a second, stricter ballot
 	Bench    bool `json:"bench"`    // validators in poor standing are drawn last
 
-	Aside bool `json:"aside,omitempty"` // seats vote among themselves, and put only the result on the log
-
 	ReadApart bool          `json:"read_apart"` // a model call for each source, not one for all
 	Lookback  time.Duration `json:"lookback"`   // voters may rely on pages that they saw this long before the question
 }
@@ -77,8 +75,6 @@ func RulesNamed(name string) (Rules, error) {
 	case "plain":
 		rules = Rules{Name: name}
 	case "ladder":
-	case "aside":
-		rules.Aside = true
 	default:
 		return Rules{}, fmt.Errorf("no rules are named %q; use ladder or plain", name)
 	}

@@ -17,7 +17,6 @@ type Block struct {
 	Seals    []Seal            // those that this block's shares completed, lowest first
 	// BadShares names validators whose shares in this block proved false.
 	BadShares []record.Validator
-	Results   []*Result
 }
 
 // A Seal is, to the hall, a number that nobody could know or choose before
@@ -31,7 +30,6 @@ type Seal struct {
 // belong to the hall until they have ended, so read them before the next Apply.
 type Effects struct {
 	Now     Moment
-	Results []*Result   // to put on the log
 	Replies []Reply     // one for each request, in order; none for a repeated batch
 	Duties  []Duty      // in order, for the validators that this hall serves
 	Changed []*Question // open questions whose round, status, answer or appeals changed; may repeat

@@ -116,7 +116,7 @@ func (h *Hall) Apply(block Block) Effects {
 		panic(fmt.Sprintf("hall: blocks must come in order: got %d after %d", block.Height, h.At.Height))
 	}
 	elapsed := h.tick(block)
-	h.out.Now = h.At
+	h.out = Effects{Now: h.At}
 	h.noteTurn(block.Proposer)
 	h.callRoll(block, elapsed)
 	for _, seal := range block.Seals {
@@ -124,9 +124,6 @@ func (h *Hall) Apply(block Block) Effects {
 	}
 	for _, batch := range block.Batches {
 		h.onBatch(batch)
-	}
-	for _, result := range block.Results {
-		h.onResult(result)
 	}
 	h.weighLoad()
 	h.steerBallots()

@@ -47,9 +47,6 @@ func (h *Hall) noteReading(b *Ballot) {
 		return // it had its answer ready when it took over, so this is the deadline's own echo
 	}
 	took := h.At.Clock - r.Reading - q.quiet()
-	if h.cfg.Rules.Aside {
-		took += h.Pace.Step.Typical / 2 // or deadlines would leave the models less time than they do on the log
-	}
 	h.Pace.observe(&q.docket.template.Reading, took)
 	for i := range b.Seats {
 		if b.Seats[i].Trouble != 0 {

@@ -170,9 +170,6 @@ func (h *Hall) timeToReveal() Clock {
 	if !h.cfg.Rules.Climb {
 		return plainPatience
 	}
-	if h.cfg.Rules.Aside {
-		return 500 * time.Millisecond
-	}
 	return max(2*h.Pace.Step.Typical, time.Second)
 }
 

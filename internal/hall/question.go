@@ -223,7 +223,6 @@ type Ballot struct {
 	seated   []record.Validator // as in Seats, but quick to search: every vote on the log is looked up
 	alarm    Clock              // when the hall will next look at it unasked
 	touched  bool
-	posted   bool // its result is on the way to the log
 	matter   *Matter
 }
 

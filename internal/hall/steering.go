@@ -12,7 +12,7 @@ import (
 // verdict for or against: only revealed votes and the ladder's bars do.
 func (h *Hall) steerBallots() {
 	for i := 0; i < len(h.live); i++ { // a verdict may call more ballots
-		if b := h.live[i]; b.Verdict == ballot.Open && !b.posted && !h.outlived(b) && (b.touched || b.alarm != 0 && b.alarm <= h.At.Clock) {
+		if b := h.live[i]; b.Verdict == ballot.Open && !h.outlived(b) && (b.touched || b.alarm != 0 && b.alarm <= h.At.Clock) {
 			h.steer(b)
 			b.touched, b.alarm = false, h.alarmFor(b)
 		}
@@ -47,7 +47,7 @@ func (h *Hall) steer(b *Ballot) {
 	case !everyone:
 		h.widen(b, tally)
 	}
-	if b.Verdict == ballot.Open && !b.posted && h.mayClose(b, h.count(b)) {
+	if b.Verdict == ballot.Open && h.mayClose(b, h.count(b)) {
 		h.closeCommitments(b)
 	}
 }
@@ -146,10 +146,6 @@ func (h *Hall) abandon(b *Ballot) bool {
 }
 
 func (h *Hall) conclude(b *Ballot, verdict ballot.Verdict, rung int) {
-	if h.cfg.Rules.Aside && !b.posted && verdict != ballot.Lapsed {
-		h.post(b, verdict, rung)
-		return
-	}
 	b.Rung = rung
 	h.closeBallot(b, verdict)
 	h.noteVotes(b)

@@ -66,9 +66,7 @@ func (h *Hall) onReveal(from record.Validator, r record.Reveal) {
 			seat.Dissent = &record.Dissent{Field: d.Field, Answer: own.JSON()}
 		}
 	}
-	if !h.cfg.Rules.Aside {
-		h.Pace.observe(&h.Pace.Step, h.At.Clock-seat.Since)
-	}
+	h.Pace.observe(&h.Pace.Step, h.At.Clock-seat.Since)
 	if h.typical(b, slices.Index(b.seated, from)) {
 		h.Pace.noteReveal(r.Vote)
 	}

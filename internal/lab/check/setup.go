@@ -29,8 +29,7 @@ type Setup struct {
 	Committee  int `json:"committee"`
 	MaxRounds  int `json:"max_rounds"` // the bound that the network declares
 
-	Aside bool `json:"aside,omitempty"` // a vote may be committed and revealed between two blocks
-	Plain bool `json:"plain"`           // the rules promise only a majority, and no audit
+	Plain bool `json:"plain"` // the rules promise only a majority, and no audit
 
 	MaxAppeals   int           `json:"max_appeals"`
 	AppealWindow time.Duration `json:"appeal_window_ns"`
@@ -72,7 +71,6 @@ func SetupFor(s *scenario.Scenario, t *traffic.Traffic, rules string, maxRounds 
 // Follow relaxes the checks that the named rules do not promise. Rules that are
 // not known here get every check.
 func (s *Setup) Follow(rules string) {
-	s.Aside = rules == "aside"
 	s.Plain = rules == "plain"
 }
 

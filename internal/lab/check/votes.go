@@ -101,7 +101,7 @@ func (x *examination) checkVotes(round *client.Round, b *client.Ballot) {
 		case seat.Vote == "":
 		case round.Proposal == nil || seat.Committed < round.Proposal.At.Height:
 			x.fail(VotesOpen, "ballot %d: validator %d voted with no commitment made after the proposal", b.ID, seat.Validator)
-		case seat.Committed > seat.Closed || seat.Closed > seat.Revealed || seat.Committed == seat.Revealed && !x.setup.Aside:
+		case seat.Committed > seat.Closed || seat.Closed > seat.Revealed || seat.Committed == seat.Revealed:
 			x.fail(VotesOpen, "ballot %d: validator %d committed at height %d, was closed at %d, and revealed at %d",
 				b.ID, seat.Validator, seat.Committed, seat.Closed, seat.Revealed)
 		case commitment(b.ID, proposal, seat) != seat.Commitment:

@@ -54,14 +54,13 @@ type Report struct {
 	AppealsFiled     int      `json:"appeals_filed"`
 	AppealsLateShare *float64 `json:"appeals_late_share"`
 
-	SeatsPerQuestion      *float64           `json:"seats_per_question"`
-	ModelCallsPerQuestion *float64           `json:"model_calls_per_question"`
-	PagesReadPerQuestion  *float64           `json:"pages_read_per_question"`
-	FetchesPerQuestion    *float64           `json:"fetches_per_question"`
-	Meter                 map[string]float64 `json:"meter,omitempty"` // for each question, in a simulation
-	LogBytesPerQuestion   *float64           `json:"log_bytes_per_question"`
-	CPUCoresPerValidator  *float64           `json:"cpu_cores_per_validator"`
-	RSSMaxMB              *float64           `json:"rss_mb_max"`
+	SeatsPerQuestion      *float64 `json:"seats_per_question"`
+	ModelCallsPerQuestion *float64 `json:"model_calls_per_question"`
+	PagesReadPerQuestion  *float64 `json:"pages_read_per_question"`
+	FetchesPerQuestion    *float64 `json:"fetches_per_question"`
+	LogBytesPerQuestion   *float64 `json:"log_bytes_per_question"`
+	CPUCoresPerValidator  *float64 `json:"cpu_cores_per_validator"`
+	RSSMaxMB              *float64 `json:"rss_mb_max"`
 
 	RecordDigest string `json:"record_digest"`
 

@@ -85,10 +85,6 @@ type simulation struct {
 	validators []*validator
 	clients    *clients
 	scorer     *scorer
-	meter      *meter
-	asides     []record.Verified      // said within committees, and not yet heard
-	results    map[int][]*hall.Result // by turn
-	posted     uint64
 	explain    io.Writer
 	parsed     []answers        // one for each goroutine
 	tap        func(hall.Block) // if set, sees each block before the hall does
@@ -111,7 +107,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report, 
 }
 
 func newSimulation(s *scenario.Scenario, o Options) (*simulation, error) {
-	sim := &simulation{stage: newStage(s, o), explain: o.Explain, meter: newMeter(), results: map[int][]*hall.Result{}}
+	sim := &simulation{stage: newStage(s, o), explain: o.Explain}
 	sim.log = newLog(sim.stage)
 	sim.clients = newClients(sim.stage, sim.log)
 	for v := range sim.cast {
@@ -138,7 +134,6 @@ func (sim *simulation) over(turn int) bool {
 // so the hall applies it while they work.
 func (sim *simulation) advance(latest *bulletin, turn int) (next *bulletin) {
 	from, until := sim.timetable.turns[turn-1], sim.timetable.turns[turn]
-	latest, from = sim.converse(latest, from, until)
 	jobs := append([]job{func(answers) {
 		sim.clients.live(until)
 		next = sim.order(turn)
@@ -147,7 +142,6 @@ func (sim *simulation) advance(latest *bulletin, turn int) (next *bulletin) {
 		jobs = append(jobs, func(parsed answers) { v.live(latest, from, until, parsed) })
 	}
 	sim.parallel(jobs)
-	sim.collectAsides()
 
 	for i, v := range sim.validators {
 		for _, e := range v.outbox {
@@ -162,26 +156,13 @@ func (sim *simulation) advance(latest *bulletin, turn int) (next *bulletin) {
 // order makes and applies a turn's block. It returns nil if the log is halted.
 func (sim *simulation) order(turn int) *bulletin {
 	block, ok := sim.log.cut(turn)
-	block.Results = sim.results[turn]
-	delete(sim.results, turn)
 	if !ok {
-		sim.results[turn+1] = append(block.Results, sim.results[turn+1]...)
 		return nil
 	}
 	if sim.tap != nil {
 		sim.tap(block)
 	}
-	var early []hall.Duty
-	if sim.rules.Aside {
-		var results []*hall.Result
-		early, results = sim.hall.Overhear(sim.takeAsides())
-		sim.post(results, sim.timetable.turns[turn])
-	}
 	effects := sim.hall.Apply(block)
-	effects.Duties = append(early, effects.Duties...)
-	sim.post(effects.Results, sim.timetable.turns[turn])
-	sim.meter.onBatches(block.Batches)
-	sim.meter.onDuties(effects.Duties)
 	if effects.NeedsSeal {
 		sim.log.awaitSeal()
 	}
@@ -241,7 +222,5 @@ func (sim *simulation) conclude() *report.Report {
 	if sim.explain != nil {
 		sim.scorer.diagnosis.print(sim.explain, sim.clients.claims, sim.hall.Standings(), total)
 	}
-	r, m, n := report.New(run), sim.meter, float64(max(len(sim.clients.claims), 1))
-	r.Meter = map[string]float64{"bytes": float64(m.bytes) / n, "records": float64(m.records) / n, "signatures": float64(m.signatures) / n, "seats": float64(len(m.seated)) / n}
-	return r
+	return report.New(run)
 }

@@ -37,8 +37,7 @@ type validator struct {
 	height  uint64
 	backlog []*bulletin
 	outbox  []entry
-	aside   record.Records // for the other seats, and not for the log
-	draws   uint64         // so far; makes each fetch, call and delay differ from the last
+	draws   uint64 // so far; makes each fetch, call and delay differ from the last
 
 	process
 	served served
@@ -72,7 +71,7 @@ func (v *validator) live(latest *bulletin, from, until time.Duration, parsed ans
 	if v.hello == (record.Nonce{}) && v.faults.running(v.self, from) {
 		v.start()
 	}
-	if latest != nil && (latest.welcomes != nil || latest.duties[v.self] != nil) {
+	if latest != nil {
 		v.backlog = append(v.backlog, latest)
 	}
 	if latest != nil && latest.voters[v.self] {
@@ -171,10 +170,6 @@ func (v *validator) work(parsed answers) {
 
 // send puts records in one batch with any others that land in the same block.
 func (v *validator) send(records record.Records) {
-	if v.rules.Aside {
-		v.aside.Add(record.Records{Proposals: records.Proposals, Commits: records.Commits, Reveals: records.Reveals})
-		records.Proposals, records.Commits, records.Reveals = nil, nil, nil
-	}
 	if records.Len() == 0 {
 		return
 	}
