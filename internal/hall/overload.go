@@ -1,6 +1,7 @@
 package hall
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
@@ -88,15 +89,28 @@ func (h *Hall) lifetime(q *Question) Clock {
 	return judging + h.cfg.AppealWindow*Clock(h.cfg.MaxAppeals)
 }
 
+// age leaves out the time that a question has waited for its turn, on a
+// contract that keeps submission order. That was another question's lifetime.
+func (h *Hall) age(q *Question) Clock {
+	age := h.At.Clock - q.Asked.Clock
+	if q.Status == Accepted && q.terms.Template().InOrder {
+		first := slices.IndexFunc(q.Rounds, func(r *Round) bool { return !r.Accepted.IsZero() })
+		age -= q.Accepted.Clock - q.Rounds[first].Ballots[0].Decided.Clock
+	}
+	return age
+}
+
 // outlived ends a ballot's question if its lifetime is over. Where the network
 // has not been swamped and validators are not divided, liars may be the cause,
 // so a slow log, a window that censors held open, and an outage all earn more.
 func (h *Hall) outlived(b *Ballot) bool {
 	const steps = 60
 	q := b.question
-	switch age := h.At.Clock - q.Asked.Clock; {
+	switch age := h.age(q); {
 	case !h.cfg.Rules.Climb || age < 3*h.cfg.OutageLimit || age < h.lifetime(q):
 		return false
+	case b.Kind == AppealBallot && !h.swamped() && h.At.Clock-b.Called.Clock < h.cfg.OutageLimit:
+		return false // or a late appeal would void an outcome without one vote against it
 	case h.Swamped >= q.Asked.Clock:
 		h.giveUp(q, record.Busy.String())
 	case q.splits() > 0:

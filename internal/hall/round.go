@@ -124,7 +124,7 @@ func (h *Hall) survivesSplit(q *Question) bool {
 	if q.Status == Accepted && len(q.docket.Docket) > crowdedDocket {
 		allowed = 2
 	}
-	return q.splits() <= allowed && h.At.Clock-q.Asked.Clock < 2*h.cfg.OutageLimit
+	return q.splits() <= allowed && h.age(q) < 2*h.cfg.OutageLimit
 }
 
 func (q *Question) splits() (n int) {

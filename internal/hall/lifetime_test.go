@@ -1,0 +1,54 @@
+package hall_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A claim is wrongly denied, and is put right on appeal. The insurer then appeals
+// the payout at the end of each window, hoping that the question's lifetime runs
+// out. No validator ever votes against it.
+func TestAttackAppealingUntilTheLifetimeIsOver(t *testing.T) {
+	t.Parallel()
+	cfg := configFor(t, "ladder", 16)
+	cfg.AppealWindow = 2 * time.Minute
+	c := newCrowd(newStage(t, cfg))
+	c.mind = func(d hall.Duty) choice { return reads(d, 12) }
+	c.ask("q", "kessa", "{}")
+	c.step()
+	q := c.question("q")
+	for i, app := range []string{"claimant", "insurer", "insurer"} {
+		for !q.Status.Ended() && lastRound(q).Window == nil {
+			c.step()
+		}
+		c.mind = func(d hall.Duty) choice { return reads(d, 60) }
+		c.advance(cfg.AppealWindow - time.Second)
+		c.request(appealOf(app, fmt.Sprint(i), q.ID))
+		c.step()
+	}
+	c.finish()
+	c.expectPaid(1)
+}
+
+// On a contract that keeps submission order, one question's sources are down for
+// good. Those behind it have passed their committees, and only wait their turn.
+func TestWaitingInLineCostsNoLifetime(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(newStage(t, configFor(t, "ladder", 16)))
+	c.create("queue", 1<<40, map[string]string{"order": "submission"})
+	stuck := record.QuestionFor("insurer", "stuck")
+	c.mind = func(d hall.Duty) choice {
+		if d.Question == stuck {
+			return choice{unable: record.NoPages}
+		}
+		return reads(d, 60)
+	}
+	c.ask("stuck", "queue", "{}")
+	c.claim("queue", 1, 10)
+	c.finish()
+	c.expectPaid(10)
+}
