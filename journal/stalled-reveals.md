@@ -1,0 +1,27 @@
+# Silence: notice it early, and do not let its cure cause more
+
+**Problem.** Plain waits out a deadline for every silent seat. With 20% withholding and 2% paused, it accepts at a median
+of about 15 s and has a p99 of 73.6 s, and 9 questions never end (sim, 400 validators).
+
+**A design in which it hardly arises.** Every validator already sends a share of each seal, so the hall can see who has
+stopped within about 1.5 steps, long before any deadline. A ballot that draws an absent seat climbs at once, while the
+others are still reading. An absent or late leader is replaced by a member of the committee, who has done the reading. A
+commitment is recomputed from a secret and the ballot, so a validator can reveal after a restart with no memory at all.
+
+Calling more seats is the only cure for silence, and it costs model slots. Most of the work was stopping that loop:
+
+| step | what we saw (sim) | change |
+|---|---|---|
+| 1 | `peak` never finished. Late seats raised the rate of misses, every new ballot was sized for that rate, and soon each called everyone. | Silence alone earns only a modest climb. |
+| 2 | `peak` at 100: 3 to 6% refused, 21 seats. The same loop, slower. | Lateness may come from load, so it only stretches deadlines. Just dissent and withheld reveals widen a first call. Result: none refused, 16 seats, p99 25.6 s. |
+| 3 | `withhold` at 400: 28% refused, 56 seats. | Bench the flagrant at once (`benching.md`). Result: none refused, p99 47 s. |
+| 4 | That p99 was borderline questions, retried up to 12 times as if censors had split them. | A benched validator's silence counts with the "no" side in telling a real split. Result: 27.7 s. |
+| 5 | Pausing 28% for 2 s tripled the seats of every open ballot; with a few such hiccups, 14% were refused. | When many go quiet or late together, wait once before replacing them. Result: none refused, 15.8 seats for 25, p99 22 s. |
+| 6 | Step 5 gave withholders that wait too: 10.5% refused again. | No second chance for a seat that has been heard from since it could have revealed; and a committee never starts above 11. Result: none refused, 14.8 / 26.7 s. |
+
+**Wrong guesses.** That sizing the first call to the network's rate of misses would save time: it saves one step, and spends
+slots exactly when they are short. That "over a third are late" shows load rather than lies: a third of silent liars sits
+right on that line, and an attack test lost 179 of 200 claims to it.
+
+**Still weak.** The seconds before liars are benched are costly. In a short run with a third silent, the median wait can
+pass 40 s (`swarm.md`).
