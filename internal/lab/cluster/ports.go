@@ -5,14 +5,24 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"sync"
 )
 
 // Free ports are drawn from below the range that the kernel hands to outgoing
-// connections, which could otherwise take a dead validator's port.
+// connections, which could otherwise take a dead validator's port. Those lower
+// still are left to the tests of package order.
 const (
-	lowestPort = 10_000
-	portRange  = 22_000
+	lowestPort = 16_000
+	portRange  = 16_000
 )
+
+// A validator's port looks free until it starts, and whenever it is down. So
+// the process that drew a port also holds the UDP port of that number for as
+// long as it lives, which tells other clusters on this machine to keep off.
+var claims struct {
+	sync.Mutex
+	held []net.PacketConn
+}
 
 // Loopback returns places on this machine. The APIs are at apiPort and the
 // ports after it, or at free ones if apiPort is 0.
@@ -48,14 +58,30 @@ func listenAt(base, offset int) (net.Listener, error) {
 	return net.Listen("tcp", loopback(base+offset))
 }
 
-// Listen listens at a free loopback port that is likely to stay free across a restart.
+// Listen listens at a free loopback port that no other cluster will draw while this process lives.
 func Listen() (net.Listener, error) {
 	for range 1000 {
-		if l, err := listenAt(lowestPort, rand.IntN(portRange)); err == nil {
+		if l, err := claim(loopback(lowestPort + rand.IntN(portRange))); err == nil {
 			return l, nil
 		}
 	}
 	return nil, errors.New("no free port on 127.0.0.1")
+}
+
+func claim(addr string) (net.Listener, error) {
+	mark, err := net.ListenPacket("udp", addr)
+	if err != nil {
+		return nil, err
+	}
+	l, err := net.Listen("tcp", addr)
+	if err != nil {
+		mark.Close()
+		return nil, err
+	}
+	claims.Lock()
+	defer claims.Unlock()
+	claims.held = append(claims.held, mark)
+	return l, nil
 }
 
 // MoveAPIs has the validators serve at port and those after it, from their next start.
