@@ -161,3 +161,38 @@ func TestAttackHoardingMemory(t *testing.T) {
 	}
 	s.create("kessa", 1000, nil)
 }
+
+// Every validator sees signed requests on the log. One sends an old request of
+// the insurer's to an honest node, over and over, and that node carries each copy.
+func TestAttackSilencingAnApplicationWithItsOwnRequests(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(newStage(t, configFor(t, "ladder", 100)))
+	c.mind = func(d hall.Duty) choice { return reads(d, 12) }
+	c.ask("old", "kessa", "{}")
+	c.step()
+	q := c.question("old")
+	for q.Status == hall.Pending {
+		c.step()
+	}
+	replay := record.Request{Kind: record.Ask, App: "insurer", Key: "old", Subject: "kessa", Body: []byte("{}")}
+	c.say(0, record.Records{Requests: slices.Repeat([]record.Request{replay}, 5000)})
+	c.request(appealOf("insurer", "a", q.ID))
+	c.ask("new", "kessa", "{}")
+	replies := c.step().Replies
+	if replies[4999].Refusal == nil {
+		t.Error("the copies were all checked")
+	}
+	for _, reply := range replies[5000:] {
+		if reply.Refusal != nil {
+			t.Errorf("a new request was refused: %v", reply.Refusal)
+		}
+	}
+
+	// A validator that forges new questions is still shut out.
+	forgery := record.Request{Kind: record.Ask, App: "insurer", Key: "k", Subject: "kessa", Body: []byte("{}"), Signature: []byte("forged")}
+	c.twinned = true
+	c.say(3, record.Records{Requests: slices.Repeat([]record.Request{forgery}, 5000)})
+	if replies = c.step().Replies; *replies[4999].Refusal == *replies[0].Refusal {
+		t.Error("the forgeries were all checked")
+	}
+}

@@ -17,6 +17,8 @@ import (
 //     refused or repeated. In debt, it is not heard for that application. The
 //     debts are kept apart so that a hostile application, sending junk through
 //     an honest validator, silences only itself there.
+//   - Anyone who has seen a signed request can make an honest validator carry it
+//     again. So only a debt for forgeries keeps out a new question or appeal.
 const (
 	signatureWork = 60 * time.Microsecond
 	byteWork      = 20 * time.Nanosecond // of JSON
@@ -54,12 +56,29 @@ func (r ration) charge(debt, now, work Clock) Clock { return max(debt, now) + wo
 type budget struct {
 	Asking, Building Clock   // debts
 	Wasted           []Clock // debts, by carrier; replaced, never changed in place
+	Forged           []Clock // the same, for forgeries alone
 	Kept             int     // bytes, roughly
 }
 
-// heeds reports whether a carrier's requests for an application are looked at.
-func (h *Hall) heeds(carrier record.Validator, app *account) bool {
-	return app.Wasted == nil || !h.wasting().exhausted(app.Wasted[carrier], h.At.Clock)
+// heeds reports whether a request is worth the check of its signature.
+func (h *Hall) heeds(carrier record.Validator, app *account, r *record.Request, digest record.Digest) bool {
+	owes := func(debts []Clock) bool { return debts != nil && h.wasting().exhausted(debts[carrier], h.At.Clock) }
+	if !owes(app.Wasted) {
+		return true
+	}
+	if owes(app.Forged) || r.Kind != record.Ask && r.Kind != record.Appeal {
+		return false
+	}
+	apply, _ := h.consider(r, digest, h.At.Height, new(Clock))
+	return apply != nil
+}
+
+// debit returns debts with more work charged to a carrier.
+func (h *Hall) debit(debts []Clock, carrier record.Validator, work Clock) []Clock {
+	next := make([]Clock, len(h.Members))
+	copy(next, debts)
+	next[carrier] = h.wasting().charge(next[carrier], h.At.Clock, work)
+	return next
 }
 
 // charge bills the work of one request.
@@ -71,10 +90,7 @@ func (h *Hall) charge(carrier record.Validator, app *account, kind record.Kind, 
 		app.Building = building.charge(app.Building, now, work)
 	}
 	if wasted {
-		debts := make([]Clock, len(h.Members))
-		copy(debts, app.Wasted)
-		debts[carrier] = h.wasting().charge(debts[carrier], now, signatureWork+work)
-		app.Wasted = debts
+		app.Wasted = h.debit(app.Wasted, carrier, signatureWork+work)
 	}
 }
 

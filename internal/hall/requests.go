@@ -74,11 +74,12 @@ func (h *Hall) onRequest(carrier record.Validator, r *record.Request) {
 	switch app := h.Accounts[r.App]; {
 	case app == nil:
 		_, reply.Refusal = h.consider(r, reply.Request, h.At.Height, &work)
-	case !h.heeds(carrier, app):
+	case !h.heeds(carrier, app, r, reply.Request):
 		reply.Refusal = unheeded
 	case !h.host.Signed(r, app.Key):
 		reply.Refusal = forged
 		h.charge(carrier, app, r.Kind, 0, true)
+		app.Forged = h.debit(app.Forged, carrier, signatureWork)
 	default:
 		apply, reply.Refusal = h.consider(r, reply.Request, h.At.Height, &work)
 		h.charge(carrier, app, r.Kind, work, apply == nil)
