@@ -65,3 +65,40 @@ call opened all 160,000 links at once; it now opens 16 at a time, and 200 start 
 again. Two hundred at 1 MB/s took 3.8 s a block at low priority, and made one block when other work filled the machine.
 We did not separate CPU from disk there. Each node keeps up to two sockets for each member, so 100 nodes do not fit in
 one process under a limit of 20,000 files.
+
+## Flooding, peers and pace
+
+**Flooding** is commit 60529a4, removed by 27d71f8. It pushes each entry once over the gossip links, to the peers that
+are not known to have it, so that every proposer holds everything. Blocks still carry whole entries. All else is the same.
+That commit's `BenchmarkTrades` made both tables: 40 validators in one process on 8 threads, real disks, ten entries a
+second from each, no check of the entries' signatures. Each figure is the median of three runs of 5 s. Other work kept
+the machine's load at 20 to 28, so compare these rows with each other and not with those above.
+
+| load, *straight / flood* | p50, ms | p99, ms | cores a node | kB/s read a node |
+|---|---|---|---|---|
+| 0.2 MB/s | 162 / 164 | 268 / 272 | 0.075 / 0.101 | 508 / 1,269 |
+| 2 MB/s | 242 / 273 | 571 / 654 | 0.094 / 0.122 | 2,183 / 8,946 |
+| 0.2 MB/s, 4 dead | 161 / 164 | 628 / 585 | 0.073 / 0.096 | 554 / 1,212 |
+| 0.2 MB/s, 13 dead | 157 / 145 | 672 / 414 | 0.072 / 0.103 | 618 / 1,227 |
+
+Straight stays. With all nodes up, flooding is no quicker, takes a third more CPU, and reads 2.5 to 4 times the bytes.
+It does have the better tail with a third dead (349 to 438 ms over the three runs, against 651 to 1,031). With four dead,
+the runs' spread (312 to 933 ms) hides any difference. Flooding also multiplies a liar's junk by the whole network, and a
+relayed entry cannot be charged to its sender without a further signature, so one member could crowd others out of the pools.
+
+| straight, 0.2 MB/s | between blocks, ms | p50 / p99, ms | cores a node | kB/s read a node | p50 / p99 with 13 dead |
+|---|---|---|---|---|---|
+| 4 peers | 173 | 157 / 262 | 0.072 | 426 | 141 / 647 |
+| **6 peers, pace 100 ms** | 180 | 162 / 268 | 0.075 | 508 | 157 / 672 |
+| 8 peers | 185 | 175 / 277 | 0.079 | 573 | 160 / 678 |
+| 12 peers | 185 | 177 / 282 | 0.083 | 716 | |
+| pace 50 ms | 117 | 125 / 195 | 0.104 | 645 | |
+| pace 200 ms | 294 | 234 / 396 | 0.051 | 377 | |
+| pace 400 ms | 504 | 345 / 630 | 0.035 | 303 | |
+
+**Peers** matter little here, and fewer are a little cheaper. Six stays, for what loopback does not charge for: with
+four, paths are longer, and with a third of the validators faulty one node in 80 has no honest neighbour, against one in 700.
+
+**Pace** trades CPU for time. Going from 100 to 50 ms saves 37 ms a step, under half a second of a claim's wait, for 38%
+more CPU in the log. Going to 200 ms saves a third of that CPU and costs 72 ms a step. It stays at 100 ms; a network that is
+short of CPU should raise it. Neither setting was varied at 400 validators or over long round trips.
