@@ -25,11 +25,11 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tallyhall/tallyhall/client"
-	"github.com/tallyhall/tallyhall/internal/explorer"
+	"github.com/tallyhall/tallyhall/internal/api/explorer"
+	"github.com/tallyhall/tallyhall/internal/api/webhook"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
-	"github.com/tallyhall/tallyhall/internal/webhook"
 )
 
 // Bounds on what a client can make a node hold. The first two are divided

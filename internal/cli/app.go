@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyhall/tallyhall/client"
-	"github.com/tallyhall/tallyhall/internal/explain"
+	"github.com/tallyhall/tallyhall/internal/cli/explain"
 )
 
 func init() { register(groupUse, appCommand) }

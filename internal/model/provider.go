@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/gather"
+	"github.com/tallyhall/tallyhall/internal/model/gather"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tallyhall/tallyhall/internal/pebblefs"
+	"github.com/tallyhall/tallyhall/internal/store/pebblefs"
 )
 
 // Keys start with one of these. Blocks sort first and arrive in order, so

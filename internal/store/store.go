@@ -21,8 +21,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tallyhall/tallyhall/internal/pebblefs"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/store/pebblefs"
 )
 
 // Every key starts with its table. The large values are under keys that only

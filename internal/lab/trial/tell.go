@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/tallyhall/tallyhall/internal/explain"
+	"github.com/tallyhall/tallyhall/internal/cli/explain"
 )
 
 // Tell describes a result. In full, it adds all that the models saw and said.

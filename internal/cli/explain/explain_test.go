@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
-	"github.com/tallyhall/tallyhall/internal/explain"
+	"github.com/tallyhall/tallyhall/internal/cli/explain"
 )
 
 // The leader's passage tries to clear the screen and forge a line of its own.

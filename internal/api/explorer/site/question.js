@@ -1,4 +1,4 @@
-// A question's page. `tallyhall explain` tells the same story: see internal/explain.
+// A question's page. `tallyhall explain` tells the same story: see internal/cli/explain.
 import { el, set } from "./dom.js";
 import { call, part } from "./api.js";
 import { badge, button, card, count, date, empty, faint, fields, figures, gist, heading, notice, number, policyLink, questionLink, seconds, sentence, standing } from "./parts.js";
