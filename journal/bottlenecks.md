@@ -1,0 +1,46 @@
+# Bottlenecks on the way to 400 real validators
+
+In the order found. All runs are `peak`; the machines have 8 cores, are shared with other tenants, and differ in speed by
+up to two times. `docs/PERFORMANCE.md` has the runs that count.
+
+**1. Questions on which validators split** (sim). They set the p99, at 36 s. See `close-calls.md`.
+
+**2. Silence that fed on itself** (sim). See `stalled-reveals.md`. After these two, forty real validators gave a p99 of 16.6 s.
+
+**3. A hiccup became a collapse** (`ec05e0c`, 80 machines, stopped after 55 s). Blocks came every 280 ms, which was better
+than the design's own trial of 0.6 s. Then for 7 s there were only six, probably because every node encoded its first
+checkpoint at once. The network never recovered, and refused a quarter of what was sent. The profile showed the hall
+searching very wide ballots, so the stall had made it call seats for everyone at once. Pausing 28% for 2 s in sim did the same
+(`scenarios/extra/hiccups.yaml`). Fixes: wait out mass lateness; encode checkpoints off the block path (`snapshots.md`).
+
+**4. Signatures** took 25% of the CPU in that profile, the collector 12%, and a debug string in CometBFT 22% of all
+allocation. See `node-cpu.md`. We had expected judging to be the largest cost, and it was about a tenth (`desk-cpu.md`).
+
+**5. Slow machines, benched** (`530a3d8`, 80 machines, stopped after 110 s). Sound for 20 s, then a slow slide. Every node
+applies every vote on one goroutine, and the slowest machines were saturated, and fell up to 70 blocks behind. Their validators
+missed deadlines and were benched, five to a machine. At about 35 benched a committee of five can no longer pass, so every
+ballot doubled, which made more machines slow. It ended with 102 benched. Fixes:
+
+- A validator that lags is *absent*, not benched, so no bar moves.
+- Only those who judge a question work out its prompt and sources. `BenchmarkHallAtPeak`, one hall replaying ten seconds of a
+  full-size log, fell from 0.25 to 0.21 core, and from 2.7 to 1.5 million allocations. What is left is mostly cache misses.
+- The rest of `node-cpu.md` landed, and we used 100 machines, which is the 2 cores a validator that the target allows.
+
+The next run (`c24e178`) met every limit, with a p99 of 20.7 s. Those changes went in together, so we cannot say how much
+each gave, nor whether 80 machines would now do.
+
+**6. What is left.** Before the story a step on the log takes 0.22 s and the p99 of each second's questions is 18 to 19 s. During
+it a step takes 0.45 s, as a block takes about 90 ms to apply and records miss the next one, and that p99 is 22 to 23 s.
+Little of this is ordering. On a busy contract there is always an appeal ahead, which holds it for 2.5 s of window, 3 s of
+hearing and 5 s more of window, and that comes on top of 4 s to be accepted. Forty validators, with half the step, give 16.4 s.
+
+**7. Losing a tenth at the peak** (`c24e178`, one run whose report was lost, so only the metrics). The killed were down for 20 s,
+but took up to a minute more to catch up, since applying is already 40% of a core. With 55 absent the models' queues reached
+4.4 s, past the point of refusing. That limit was doubled (`appeals-and-overload.md`).
+
+**8. Distance** (`c24e178`, 80 ms between all machines). Blocks take 0.9 s and a step 1.9 s, as each of consensus's three
+phases crosses several hops of gossip. That is where votes inside the committee (`votes-on-the-log.md`) would start to pay.
+
+**Not reached: 800 bytes of log a question.** It is about 1,140, of which two thirds are votes: 36 bytes a seat, 32 of them the
+commitment and its salt. Halving those would reach the target. We did not, since the log's bytes were never the bottleneck, and a
+commitment of 8 bytes does not bind.

@@ -1,0 +1,9 @@
+# Five times Brightwater, on a network of 1,000. It is for sim, and is expected to show what gives way first.
+name: next-size
+seed: 23
+duration: 30s
+cluster: {validators: 1000}
+policies: {count: 1000000, places: 100000}
+load: {rate: 10000}
+models: {slots: 768}
+expect: {refused_share: 1}
