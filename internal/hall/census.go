@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
 )
 
 // A Census counts the open questions, for people. No rule depends on it.
@@ -40,4 +43,26 @@ func keepOldest(list []*Question, q *Question, few int) []*Question {
 
 func byAge(a, b *Question) int {
 	return cmp.Or(cmp.Compare(a.Asked.Height, b.Asked.Height), bytes.Compare(a.ID[:], b.ID[:]))
+}
+
+// A Pulse is how the network is doing, for operators.
+type Pulse struct {
+	Benched, Absent int
+	Ballots, Seats  int           // open ones, and those called to them
+	Step            time.Duration // from a duty to its record on the log
+	Late            float64       // the share of committee seats that miss their deadline
+}
+
+// Pulse returns the network's pulse.
+func (h *Hall) Pulse() Pulse {
+	p := Pulse{Benched: h.Bench.Len(), Ballots: len(h.live), Step: h.Pace.Step.Typical, Late: float64(h.Pace.Late.chance()) / ballot.Certain}
+	for _, b := range h.live {
+		p.Seats += len(b.Seats)
+	}
+	for v := range h.Members {
+		if h.Members[v].Absent {
+			p.Absent++
+		}
+	}
+	return p
 }

@@ -2,7 +2,6 @@ package hall
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
@@ -155,64 +154,4 @@ func (h *Hall) WaitsBehind(q *Question) *Question {
 		return h.Questions[ahead[0]]
 	}
 	return nil
-}
-
-// An openWindow is a window's place in the queue of those that must close.
-type openWindow struct {
-	_        struct{} `cbor:",toarray"`
-	Question record.QuestionID
-	Opened   Moment
-}
-
-func (w openWindow) compareHeight(height uint64) int { return cmp.Compare(w.Opened.Height, height) }
-
-// stillOpen returns the window's question, unless the window has been closed
-// by an appeal or by the outcome's fall.
-func (h *Hall) stillOpen(w openWindow) *Question {
-	if q := h.Questions[w.Question]; q != nil && q.round().Window != nil && q.round().Window.Opened == w.Opened {
-		return q
-	}
-	return nil
-}
-
-// openWindow lets the outcome be appealed, if it has any appeals left.
-func (h *Hall) openWindow(q *Question) {
-	if r := q.round(); r.count(AppealBallot) < h.cfg.MaxAppeals {
-		r.Window = &Window{Opened: h.At, Draw: h.futureDraw()}
-		h.Windows = append(h.Windows, openWindow{Question: q.ID, Opened: h.At})
-	}
-}
-
-// closeWindows closes those that have lasted long enough, and have seen enough
-// different proposers that a few censors cannot have kept an appeal out.
-func (h *Hall) closeWindows() {
-	for len(h.Windows) > 0 {
-		w := h.Windows[0]
-		if h.At.Clock < w.Opened.Clock+h.cfg.AppealWindow ||
-			len(h.Turns) < h.witnesses() || h.Turns[len(h.Turns)-1].Height <= w.Opened.Height {
-			return
-		}
-		h.Windows = h.Windows[1:]
-		if q := h.stillOpen(w); q != nil {
-			q.round().Window = nil
-			h.settle(q.docket)
-		}
-	}
-	h.Windows = nil
-}
-
-// A turn is the latest block that a validator proposed.
-type turn struct {
-	Proposer record.Validator
-	Height   uint64
-}
-
-// witnesses is how many different proposers a window must span. In a small
-// network, one more than the liars is sure to include an honest one.
-func (h *Hall) witnesses() int { return min(5, ballot.Liars(len(h.Members))+1) }
-
-func (h *Hall) noteTurn(proposer record.Validator) {
-	h.Turns = slices.DeleteFunc(h.Turns, func(t turn) bool { return t.Proposer == proposer })
-	h.Turns = slices.Insert(h.Turns, 0, turn{proposer, h.At.Height})
-	h.Turns = h.Turns[:min(len(h.Turns), h.witnesses())]
 }

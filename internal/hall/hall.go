@@ -6,26 +6,36 @@
 //
 //	question.go  what it remembers
 //	effects.go   what goes in and comes out
+//	config.go    what the founders agreed on
 //	hall.go      the order in which a block is applied
 //	requests.go  what applications may ask for
 //	budget.go    how much work and memory they may cause
 //	round.go     leaders, proposals, acceptance, audits and appeals
 //	seating.go   seeds, draws and duties
 //	voting.go    commit, then reveal
-//	steering.go  when a ballot closes, climbs, waits or ends
+//	steering.go  when a ballot closes, climbs or ends
+//	spread.go    no operator or model family decides alone
+//	waiting.go   late seats and outages
+//	window.go    how long an outcome may be appealed
 //	docket.go    finality in order, and settlement
-//	standing.go  who is present, and who is benched
-//	overload.go  what gives way when there is more work than the models can do
+//	presence.go  who is keeping up with the log
+//	standing.go  who is benched, and who may lead
 //	pace.go      the hall's clock, and deadlines that follow the network
+//	overload.go  what gives way when there is more work than the models can do
+//	lifetime.go  when a question has had long enough
+//
+// The rest decides nothing:
+//
+//	queries.go   looking things up
+//	census.go    counts for operators
+//	snapshot.go  saving and restoring the state
 package hall
 
 import (
 	"crypto/ed25519"
 	"fmt"
-	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
-	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -161,31 +171,5 @@ func (h *Hall) onBatch(batch record.Verified) {
 		h.onUnable(batch.From, unable)
 	}
 }
-
-// Now returns the moment of the last block applied.
-func (h *Hall) Now() Moment { return h.At }
-
-// Open counts the questions that have not ended.
-func (h *Hall) Open() int { return len(h.Questions) }
-
-// Question returns a question that has not ended, or nil.
-func (h *Hall) Question(id record.QuestionID) *Question { return h.Questions[id] }
-
-// Contract returns a contract, or nil.
-func (h *Hall) Contract(id string) *Contract { return h.Contracts[id] }
-
-// Template returns a template, or nil.
-func (h *Hall) Template(name string) *Template { return h.Templates[contract.CanonicalRef(name)] }
-
-// Application returns an enrolled application.
-func (h *Hall) Application(name string) (record.Application, bool) {
-	if a := h.Accounts[name]; a != nil {
-		return a.Application, true
-	}
-	return record.Application{}, false
-}
-
-// Standings returns a copy of every validator's standing.
-func (h *Hall) Standings() []Standing { return slices.Clone(h.Members) }
 
 func (h *Hall) changed(q *Question) { h.out.Changed = append(h.out.Changed, q) }

@@ -1,7 +1,6 @@
 package hall
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
@@ -79,56 +78,4 @@ func (h *Hall) hasten(b *Ballot) {
 			seat.Due, b.Hastened = due, true
 		}
 	}
-}
-
-// lifetime is how long a question's ballots may take in all. Rounds and
-// deadlines bound that too, but they multiply, and both stretch under load.
-func (h *Hall) lifetime(q *Question) Clock {
-	const readings = 25
-	judging := max(3*(h.cfg.OutageLimit+q.quiet()), readings*q.docket.template.Unhurried.Typical)
-	return judging + h.cfg.AppealWindow*Clock(h.cfg.MaxAppeals)
-}
-
-// age leaves out the time that a question has waited for its turn, on a
-// contract that keeps submission order. That was another question's lifetime.
-func (h *Hall) age(q *Question) Clock {
-	age := h.At.Clock - q.Asked.Clock
-	if q.Status == Accepted && q.terms.Template().InOrder {
-		first := slices.IndexFunc(q.Rounds, func(r *Round) bool { return !r.Accepted.IsZero() })
-		age -= q.Accepted.Clock - q.Rounds[first].Ballots[0].Decided.Clock
-	}
-	return age
-}
-
-// outlived ends a ballot's question if its lifetime is over. Where the network
-// has not been swamped and validators are not divided, liars may be the cause,
-// so a slow log, a window that censors held open, and an outage all earn more.
-func (h *Hall) outlived(b *Ballot) bool {
-	const steps = 60
-	q := b.question
-	switch age := h.age(q); {
-	case !h.cfg.Rules.Climb || age < 3*h.cfg.OutageLimit || age < h.lifetime(q):
-		return false
-	case b.Kind == AppealBallot && !h.swamped() && h.At.Clock-b.Called.Clock < h.cfg.OutageLimit:
-		return false // or a late appeal would void an outcome without one vote against it
-	case h.Swamped >= q.Asked.Clock:
-		h.giveUp(q, record.Busy.String())
-	case q.splits() > 0:
-		h.giveUp(q, "validators are split on the answer")
-	case b.Stalled == 0 && age-h.heldOpen(q) >= max(h.lifetime(q), steps*h.Pace.Step.Typical):
-		h.giveUp(q, "no answer was agreed in time")
-	default:
-		return false
-	}
-	return true
-}
-
-// heldOpen is how far past their windows a question's answers were first appealed.
-func (h *Hall) heldOpen(q *Question) (held Clock) {
-	for _, r := range q.Rounds {
-		if len(r.Appeals) > 0 {
-			held += max(r.Appeals[0].Filed.Clock-r.Accepted.Clock-h.cfg.AppealWindow, 0)
-		}
-	}
-	return held
 }

@@ -185,25 +185,3 @@ func (h *Hall) timeToCatchUp(q *Question) Clock {
 func (h *Hall) timeToRecover(q *Question) Clock {
 	return max(2*h.timeToRead(q), record.UnableEvery+h.timeToReveal()+time.Second)
 }
-
-// A Pulse is how the network is doing, for operators.
-type Pulse struct {
-	Benched, Absent int
-	Ballots, Seats  int           // open ones, and those called to them
-	Step            time.Duration // from a duty to its record on the log
-	Late            float64       // the share of committee seats that miss their deadline
-}
-
-// Pulse returns the network's pulse.
-func (h *Hall) Pulse() Pulse {
-	p := Pulse{Benched: h.Bench.Len(), Ballots: len(h.live), Step: h.Pace.Step.Typical, Late: float64(h.Pace.Late.chance()) / ballot.Certain}
-	for _, b := range h.live {
-		p.Seats += len(b.Seats)
-	}
-	for v := range h.Members {
-		if h.Members[v].Absent {
-			p.Absent++
-		}
-	}
-	return p
-}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
-	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // steerBallots moves on every ballot that has news or a deadline, oldest
@@ -152,112 +151,6 @@ func (h *Hall) conclude(b *Ballot, verdict ballot.Verdict, rung int) {
 	h.onVerdict(b)
 }
 
-// expire stops expecting the seats that have fallen due. If many are late, here
-// or across the network, more seats would only add to the trouble. They get
-// longer instead: once if they are just slow, and for as long as they say why.
-func (h *Hall) expire(b *Ballot) {
-	due, slow, stuck := 0, 0, 0
-	for i := range b.Seats {
-		switch seat := &b.Seats[i]; {
-		case seat.dueBy(h.At.Clock):
-			due, stuck = due+1, stuck+1
-			if h.withholds(seat) {
-				continue
-			}
-			if slow++; h.typical(b, i) && !b.Extended {
-				h.Pace.Late.note(true)
-			}
-		case seat.Overdue:
-			stuck++
-		}
-	}
-	switch {
-	case due == 0:
-		return
-	case !h.cfg.Rules.Climb:
-	case h.outage(b):
-		h.waitOut(b)
-		return
-	case slow > 0 && !b.Extended && (b.beyondLiars(stuck) || h.Pace.strained() && !b.Hastened):
-		b.Extended = true
-		h.extend(b, min(h.timeToCatchUp(b.question), h.At.Clock-b.Called.Clock))
-		return
-	}
-	b.Stalled = 0
-	for i := range b.Seats {
-		if seat := &b.Seats[i]; seat.dueBy(h.At.Clock) {
-			seat.Due, seat.Overdue = 0, true
-			if h.typical(b, i) && seat.Committed > 0 {
-				h.Pace.Withheld.note(true)
-			}
-			if 2*stuck < len(b.Seats) && !h.Pace.congested() {
-				h.noteMissed(seat.Validator, seat.Since, seat.Trouble == 0)
-			}
-		}
-	}
-}
-
-// withholds reports whether a seat that is overdue to reveal has been heard from
-// since it could have. Revealing takes no work, so more time would not help.
-func (h *Hall) withholds(seat *Seat) bool {
-	s := &h.Members[seat.Validator]
-	return seat.Closed > 0 && s.Heard > seat.Closed && s.Returned <= seat.Since
-}
-
-func (s *Seat) dueBy(now Clock) bool { return s.Due > 0 && s.Due <= now }
-
-// outage reports whether too many seats are unable to work for it to be a lie.
-func (h *Hall) outage(b *Ballot) bool {
-	unable, absent := 0, 0
-	for i := range b.Seats {
-		if seat := &b.Seats[i]; seat.Trouble != 0 {
-			unable++
-		} else if h.absent(seat.Validator) {
-			absent++
-		}
-	}
-	return unable > absent && b.beyondLiars(unable+absent) || h.queued(b)
-}
-
-func (b *Ballot) beyondLiars(seats int) bool {
-	rung := b.Ladder.At(len(b.Seats))
-	return seats >= max(rung.Pass, rung.Fall, len(b.Seats)*2/3+1)
-}
-
-// waitOut backs off during an outage, unless it has lasted too long.
-func (h *Hall) waitOut(b *Ballot) {
-	if h.stall(b); b.Verdict == ballot.Open {
-		h.extend(b, h.timeToRecover(b.question))
-	}
-}
-
-// extend gives everyone longer. Those in trouble must say so again.
-func (h *Hall) extend(b *Ballot, by Clock) {
-	due := h.At.Clock + by
-	if b.Due > 0 {
-		b.Due = due
-	}
-	for i := range b.Seats {
-		seat := &b.Seats[i]
-		seat.Trouble = 0
-		if seat.Due > 0 || seat.Overdue {
-			seat.Due, seat.Overdue = max(seat.Due, due), false
-		}
-	}
-}
-
-// stall notes that a ballot can only wait, and ends it if it has waited enough.
-func (h *Hall) stall(b *Ballot) {
-	if b.Stalled == 0 {
-		b.Stalled = h.At.Clock
-	}
-	if h.At.Clock >= h.lapsesAt(b) {
-		h.conclude(b, ballot.Lapsed, 0)
-	}
-}
-
-func (h *Hall) lapsesAt(b *Ballot) Clock { return b.Stalled + h.cfg.OutageLimit + b.question.quiet() }
-
 // widen calls more seats if those already called will probably not do. A wide
 // call is first given the chance to speak, or a close count would bring in
 // everyone on the strength of a guess.
@@ -291,59 +184,4 @@ func (h *Hall) forecast(b *Ballot) ballot.Forecast {
 		f.Caution = ballot.Bold
 	}
 	return f
-}
-
-// alarmFor returns a ballot's next deadline, or 0. It follows from the state
-// alone, so a hall restored from a snapshot wakes at the same blocks.
-func (h *Hall) alarmFor(b *Ballot) Clock {
-	alarm := b.Due
-	earlier := func(due Clock) {
-		if due > 0 && (alarm == 0 || due < alarm) {
-			alarm = due
-		}
-	}
-	for i := range b.Seats {
-		earlier(b.Seats[i].Due)
-	}
-	if b.Stalled > 0 && alarm == 0 {
-		earlier(h.lapsesAt(b))
-	}
-	return alarm
-}
-
-// spread knows which validators could fail or err together.
-type spread struct {
-	members             []Member
-	operators, families bool // whether the network has enough of each to insist on two
-}
-
-func spreadOf(members []Member) spread {
-	// If all outside the largest group could be faulty, they could hold up everything.
-	varied := func(group func(Member) string) bool {
-		sizes, largest := make(map[string]int), 0
-		for _, m := range members {
-			sizes[group(m)]++
-			largest = max(largest, sizes[group(m)])
-		}
-		return len(members)-largest > ballot.Liars(len(members))
-	}
-	return spread{
-		members:   members,
-		operators: varied(func(m Member) string { return m.Operator }),
-		families:  varied(func(m Member) string { return m.Family }),
-	}
-}
-
-// spans reports whether the leader and those who agree among the first seats
-// are of at least two operators and two model families.
-func (s spread) spans(b *Ballot, seats int) bool {
-	leader := s.members[b.round.Leader]
-	operators, families := !s.operators, !s.families
-	for i := range seats {
-		if seat := &b.Seats[i]; seat.Vote == record.Agree {
-			operators = operators || s.members[seat.Validator].Operator != leader.Operator
-			families = families || s.members[seat.Validator].Family != leader.Family
-		}
-	}
-	return operators && families
 }

@@ -40,11 +40,6 @@ func PostStory(ctx context.Context, baseURL string, story Story) error {
 	return exchange(ctx, http.MethodPost, baseURL+"/stories", story, nil)
 }
 
-// PostQuirk is [Server.AddQuirk] on another process.
-func PostQuirk(ctx context.Context, baseURL string, quirk Quirk) error {
-	return exchange(ctx, http.MethodPost, baseURL+"/quirks", quirk, nil)
-}
-
 // FetchStats is [Server.Stats] on another process.
 func FetchStats(ctx context.Context, baseURL string) (Stats, error) {
 	var stats Stats

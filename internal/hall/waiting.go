@@ -1,0 +1,129 @@
+package hall
+
+import (
+	"github.com/tallyhall/tallyhall/internal/ballot"
+)
+
+// expire stops expecting the seats that have fallen due. If many are late, here
+// or across the network, more seats would only add to the trouble. They get
+// longer instead: once if they are just slow, and for as long as they say why.
+func (h *Hall) expire(b *Ballot) {
+	due, slow, stuck := 0, 0, 0
+	for i := range b.Seats {
+		switch seat := &b.Seats[i]; {
+		case seat.dueBy(h.At.Clock):
+			due, stuck = due+1, stuck+1
+			if h.withholds(seat) {
+				continue
+			}
+			if slow++; h.typical(b, i) && !b.Extended {
+				h.Pace.Late.note(true)
+			}
+		case seat.Overdue:
+			stuck++
+		}
+	}
+	switch {
+	case due == 0:
+		return
+	case !h.cfg.Rules.Climb:
+	case h.outage(b):
+		h.waitOut(b)
+		return
+	case slow > 0 && !b.Extended && (b.beyondLiars(stuck) || h.Pace.strained() && !b.Hastened):
+		b.Extended = true
+		h.extend(b, min(h.timeToCatchUp(b.question), h.At.Clock-b.Called.Clock))
+		return
+	}
+	b.Stalled = 0
+	for i := range b.Seats {
+		if seat := &b.Seats[i]; seat.dueBy(h.At.Clock) {
+			seat.Due, seat.Overdue = 0, true
+			if h.typical(b, i) && seat.Committed > 0 {
+				h.Pace.Withheld.note(true)
+			}
+			if 2*stuck < len(b.Seats) && !h.Pace.congested() {
+				h.noteMissed(seat.Validator, seat.Since, seat.Trouble == 0)
+			}
+		}
+	}
+}
+
+// withholds reports whether a seat that is overdue to reveal has been heard from
+// since it could have. Revealing takes no work, so more time would not help.
+func (h *Hall) withholds(seat *Seat) bool {
+	s := &h.Members[seat.Validator]
+	return seat.Closed > 0 && s.Heard > seat.Closed && s.Returned <= seat.Since
+}
+
+func (s *Seat) dueBy(now Clock) bool { return s.Due > 0 && s.Due <= now }
+
+// outage reports whether too many seats are unable to work for it to be a lie.
+func (h *Hall) outage(b *Ballot) bool {
+	unable, absent := 0, 0
+	for i := range b.Seats {
+		if seat := &b.Seats[i]; seat.Trouble != 0 {
+			unable++
+		} else if h.absent(seat.Validator) {
+			absent++
+		}
+	}
+	return unable > absent && b.beyondLiars(unable+absent) || h.queued(b)
+}
+
+func (b *Ballot) beyondLiars(seats int) bool {
+	rung := b.Ladder.At(len(b.Seats))
+	return seats >= max(rung.Pass, rung.Fall, len(b.Seats)*2/3+1)
+}
+
+// waitOut backs off during an outage, unless it has lasted too long.
+func (h *Hall) waitOut(b *Ballot) {
+	if h.stall(b); b.Verdict == ballot.Open {
+		h.extend(b, h.timeToRecover(b.question))
+	}
+}
+
+// extend gives everyone longer. Those in trouble must say so again.
+func (h *Hall) extend(b *Ballot, by Clock) {
+	due := h.At.Clock + by
+	if b.Due > 0 {
+		b.Due = due
+	}
+	for i := range b.Seats {
+		seat := &b.Seats[i]
+		seat.Trouble = 0
+		if seat.Due > 0 || seat.Overdue {
+			seat.Due, seat.Overdue = max(seat.Due, due), false
+		}
+	}
+}
+
+// stall notes that a ballot can only wait, and ends it if it has waited enough.
+func (h *Hall) stall(b *Ballot) {
+	if b.Stalled == 0 {
+		b.Stalled = h.At.Clock
+	}
+	if h.At.Clock >= h.lapsesAt(b) {
+		h.conclude(b, ballot.Lapsed, 0)
+	}
+}
+
+func (h *Hall) lapsesAt(b *Ballot) Clock { return b.Stalled + h.cfg.OutageLimit + b.question.quiet() }
+
+// alarmFor returns a ballot's next deadline, or 0. It follows from the state
+// alone, so a hall restored from a snapshot wakes at the same blocks.
+func (h *Hall) alarmFor(b *Ballot) Clock {
+	alarm := b.Due
+	earlier := func(due Clock) {
+		if due > 0 && (alarm == 0 || due < alarm) {
+			alarm = due
+		}
+	}
+	for i := range b.Seats {
+		earlier(b.Seats[i].Due)
+	}
+	if b.Stalled > 0 && alarm == 0 {
+		earlier(h.lapsesAt(b))
+	}
+	return alarm
+}
