@@ -11,10 +11,9 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/lab/bench"
 	"github.com/tallyhall/tallyhall/internal/lab/report"
-	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 )
 
-func init() { register(groupLab, benchCommand, labWorldCommand) }
+func init() { register(groupLab, benchCommand) }
 
 type benchFlags struct {
 	scenarioFlags
@@ -133,25 +132,5 @@ func benchMergeCommand() *cobra.Command {
 	}
 	registerReportFlags(cmd, &files)
 	cmd.Flags().DurationVar(&allowance, "clock-allowance", bench.DefaultClockAllowance, "how far the clocks of two machines may differ")
-	return cmd
-}
-
-func labWorldCommand() *cobra.Command {
-	var file string
-	cmd := &cobra.Command{
-		Use:    "lab-world --scenario FILE",
-		Short:  "Serve a copy of a scenario's world for bench, until standard input closes",
-		Hidden: true,
-		Args:   cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			s, err := scenario.ReadFile(file)
-			if err != nil {
-				return err
-			}
-			go paceCollector(cmd.Context(), nodeHeapGrowth, nodeMemory)
-			return bench.ServeWorld(cmd.Context(), s, cmd.InOrStdin(), cmd.OutOrStdout())
-		},
-	}
-	cmd.Flags().StringVar(&file, "scenario", "", "the scenario's `FILE`")
 	return cmd
 }

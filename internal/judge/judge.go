@@ -7,6 +7,16 @@
 //
 // A judge takes nobody's word for what a page said. Every vote rests on pages
 // that it fetched itself, read by its own model.
+//
+//	work.go     what it asks of its caller
+//	judge.go    duties, and the passing of time
+//	task.go     one duty: gathering its sources, and reading them
+//	weigh.go    whether one answer bears out another
+//	lead.go     its own answer, and proposing it
+//	vote.go     its vote on another's
+//	library.go  the versions of each page that it has seen
+//	calls.go    model calls, shared among tasks
+//	queue.go    which call goes next, and when there are too many
 package judge
 
 import (

@@ -7,43 +7,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// A finding says whether one answer bears out another.
-type finding uint8
-
-const (
-	pending finding = iota
-	borneOut
-	contradicted
-)
-
-// weigh finishes a comparison, asking the model whatever the contract leaves to it.
-func (j *Judge) weigh(t *task, c *contract.Comparison, reading *Call) finding {
-	if c.Differs != "" {
-		return contradicted
-	}
-	result := borneOut
-	for _, judgment := range c.Judgments {
-		call := reading.judging(judgment)
-		j.await(t, call)
-		if call.phase != answered {
-			result = pending
-		} else if !call.reply.Yes {
-			return contradicted
-		}
-	}
-	return result
-}
-
-// compare applies the contract's rules. An answer on which they fail is
-// equivalent to nothing, so that identical failures never count as agreement.
-func (t *task) compare(proposed, own contract.Answer) *contract.Comparison {
-	c, err := t.Case.Compare(proposed, own)
-	if err != nil {
-		c = contract.Comparison{Differs: "award"}
-	}
-	return &c
-}
-
 // conclude returns the validator's own answer, with the witnesses behind it:
 // one that a quorum of them bears out, or else that the sources conflict. It
 // returns no answer while it is still reading. Unless it is to be thorough, it

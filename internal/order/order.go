@@ -7,6 +7,13 @@
 // The log holds no application state. A reader takes blocks at its own pace and
 // may read old ones again, so consensus never waits for it. It also says when
 // old blocks may go: see [Comet.Prune].
+//
+//	running consensus  comet.go app.go stores.go progress.go seam.go
+//	signing once       signer.go clearance.go
+//	entries            pool.go courier.go
+//	peers              roster.go scout.go route.go frame.go, and package mesh
+//	votes and blocks   gossip.go peer.go intake.go catchup.go decided.go
+//	keeping blocks     disk.go fuse.go blocks.go prune.go
 package order
 
 import (

@@ -3,13 +3,14 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/tallyhall/tallyhall/internal/lab/bench"
 	"github.com/tallyhall/tallyhall/internal/lab/liar/hooks"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/node"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 )
 
-func init() { register(groupLab, labNodeCommand) }
+func init() { register(groupLab, labNodeCommand, labWorldCommand) }
 
 // labNodeCommand is how bench runs the validators that lie or have a wrong clock.
 func labNodeCommand() *cobra.Command {
@@ -39,5 +40,25 @@ func labNodeCommand() *cobra.Command {
 	cmd.Flags().StringVar(&dir, "dir", "", "the validator's directory")
 	cmd.Flags().StringVar(&file, "scenario", "", "the scenario, at the size of the network")
 	cmd.Flags().StringVar(&startFile, "start-file", "", "where the scenario's time 0 will be written, in Unix milliseconds")
+	return cmd
+}
+
+func labWorldCommand() *cobra.Command {
+	var file string
+	cmd := &cobra.Command{
+		Use:    "lab-world --scenario FILE",
+		Short:  "Serve a copy of a scenario's world for bench, until standard input closes",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			s, err := scenario.ReadFile(file)
+			if err != nil {
+				return err
+			}
+			go paceCollector(cmd.Context(), nodeHeapGrowth, nodeMemory)
+			return bench.ServeWorld(cmd.Context(), s, cmd.InOrStdin(), cmd.OutOrStdout())
+		},
+	}
+	cmd.Flags().StringVar(&file, "scenario", "", "the scenario's `FILE`")
 	return cmd
 }
