@@ -41,6 +41,6 @@ but took up to a minute more to catch up, since applying is already 40% of a cor
 **8. Distance** (`c24e178`, 80 ms between all machines). Blocks take 0.9 s and a step 1.9 s, as each of consensus's three
 phases crosses several hops of gossip. That is where votes inside the committee (`votes-on-the-log.md`) would start to pay.
 
-**Not reached: 800 bytes of log a question.** It is about 1,140, of which two thirds are votes: 36 bytes a seat, 32 of them the
-commitment and its salt. Halving those would reach the target. We did not, since the log's bytes were never the bottleneck, and a
+**Not reached: 800 bytes of log a question.** It is about 1,140, of which three fifths are votes: 36 bytes a seat, 32 of them the
+commitment and its salt. Halving those would nearly reach the target. We did not, since the log's bytes were never the bottleneck, and a
 commitment of 8 bytes does not bind.
