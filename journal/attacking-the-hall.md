@@ -9,7 +9,7 @@ leaders in a row come once in 27: at 400 validators, 7 of 200 honest claims ende
 liars were passing for a deep division within a sample. Closing that hole was right, and changed nothing: still 7. Letting a
 shallow split on a proposal that pays use all the question's rounds loses 0 of 200. Allowing six splits, and three once
 the question has a position and holds others up, loses 1. Each further split is a wide ballot for a question on which
-honest readings really scatter; `splitsAllowed` holds the choice.
+honest readings really scatter; `survivesSplit` holds the choice, which `close-calls.md` later tightened.
 
 **A little censorship did the same, every time.** Liars dissent, and keep one honest validator in five off the log for
 30 s. Neither side reaches 60%, and the liars were over three eighths *of the votes cast*, which counted as a deep

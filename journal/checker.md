@@ -51,5 +51,5 @@ a wipe or a rollback puts at risk. So each honest node's history is read through
 ## Not checked
 
 - That seats are the ones that the seal drew. That would need the draw's code a second time.
-- The 0.02 risk of ordinary ballots, which rules that accept early relax on purpose.
+- The 0.02 risk of ordinary ballots.
 - The truth of a record against the log's own bytes. Honest nodes are compared by each record's digest.

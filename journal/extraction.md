@@ -10,7 +10,7 @@ elements, and each line is kept or dropped when it ends. It takes 0.16 ms on 11 
 styles, lines that hold only a timestamp. The world's sites use three markups, and fill their comments and hidden text with
 false reports that a stub model would believe, so a leak fails a test.
 
-It cannot see text hidden by a stylesheet, runs no scripts, knows English timestamps only, and keeps comments that nothing
+It cannot see text hidden by a linked stylesheet, runs no scripts, knows English timestamps only, and keeps comments that nothing
 marks as such. It has not been scored on a corpus of real sites. The quorum of sources is the defence, not the extractor.
 
 Later savings are in [desk-cpu.md](desk-cpu.md).

@@ -39,7 +39,7 @@ In one process, on real disks, for 6 s each (`go test -run '^$' -bench Latency -
 | 80 (8 s) | 0.5 MB/s | 201 ms | 193 / 342 ms | 0.15 |
 
 Two hundred processes at 0.1 MB/s, short of CPU, took 543 ms a block and 65 ms of CPU a block each. All these runs
-came before the next paragraph's change. **400 validators, separate machines and long round trips are not measured.**
+came before the next paragraph's change. 400 validators, separate machines and long round trips came later: see [bottlenecks](bottlenecks.md).
 
 **Blocks are pulled.** A profile showed five bytes read for each byte of block. A node now pulls a large block from
 the peer that first showed it the proposal, and from all peers only if that one is slow. With 40 processes on 6 cores

@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-// The table of the design, for 133 liars. A 0 is a rung that cannot pass.
+// The table in docs/PROTOCOL.md, for 133 liars. A 0 is a rung that cannot pass.
 func TestBarsMatchTheDesign(t *testing.T) {
 	for _, row := range []struct {
 		pool int

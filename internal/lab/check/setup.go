@@ -1,5 +1,5 @@
 // Package check holds what clients saw, and what the vote records say, against
-// each promise of the design.
+// each promise in docs/PROTOCOL.md.
 //
 // It shares no deciding code with the hall: it counts votes, recomputes
 // commitments and replays payouts by itself, so one mistake is unlikely to be
