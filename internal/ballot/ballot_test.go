@@ -7,8 +7,9 @@ import (
 	"testing"
 )
 
-// The table in docs/PROTOCOL.md, for 133 liars. A 0 is a rung that cannot pass.
-func TestBarsMatchTheDesign(t *testing.T) {
+// The table in docs/PROTOCOL.md, for 133 liars, and the same with a third benched.
+// A 0 is a rung that cannot pass.
+func TestBarsMatchTheDocuments(t *testing.T) {
 	for _, row := range []struct {
 		pool int
 		risk float64
