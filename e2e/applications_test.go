@@ -22,6 +22,7 @@ import (
 )
 
 func TestApplications(t *testing.T) {
+	sideBySide(t)
 	together(t, start(t, hall.DefaultRules), map[string]func(lab){
 		"Brightwater books each payout once, however it is killed": brightwaterIsKilled,
 		"Brightwater's own samples":                                brightwaterSamples,

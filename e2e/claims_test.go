@@ -15,6 +15,7 @@ import (
 )
 
 func TestClaims(t *testing.T) {
+	sideBySide(t)
 	for _, rules := range []string{"plain", "ladder"} {
 		t.Run(rules, func(t *testing.T) {
 			together(t, start(t, rules), map[string]func(lab){

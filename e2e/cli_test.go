@@ -12,6 +12,7 @@ import (
 )
 
 func TestCommands(t *testing.T) {
+	sideBySide(t)
 	d := start(t, hall.DefaultRules)
 	testscript.Run(t, testscript.Params{
 		Dir: "testdata",

@@ -19,6 +19,7 @@ import (
 )
 
 func TestExplorer(t *testing.T) {
+	sideBySide(t)
 	if findBrowser() == "" {
 		t.Skip("there is no Chromium here; install it, or name one in $TALLYHALL_BROWSER")
 	}

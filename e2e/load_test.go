@@ -13,6 +13,7 @@ import (
 )
 
 func TestPolicies(t *testing.T) {
+	sideBySide(t)
 	together(t, start(t, hall.DefaultRules), map[string]func(lab){"40,000": func(l lab) {
 		policies := make([]client.Policy, 40_000)
 		for i := range policies {
@@ -29,6 +30,7 @@ func TestPolicies(t *testing.T) {
 }
 
 func TestKill(t *testing.T) {
+	sideBySide(t)
 	for _, rules := range []string{"plain", "ladder"} {
 		t.Run(rules, func(t *testing.T) {
 			together(t, start(t, rules), map[string]func(lab){"under load": nothingAcknowledgedIsLost})

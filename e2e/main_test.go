@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -49,6 +50,13 @@ type lab struct {
 	*testing.T
 	*dev.Dev
 	ctx context.Context
+}
+
+// sideBySide lets a test's cluster run beside the others, on a machine with cores for them all.
+func sideBySide(t *testing.T) {
+	if runtime.GOMAXPROCS(0) >= 16 {
+		t.Parallel()
+	}
 }
 
 func start(t *testing.T, rules string) *dev.Dev {
