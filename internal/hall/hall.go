@@ -13,6 +13,7 @@
 //	round.go     leaders, proposals, acceptance, audits and appeals
 //	seating.go   seeds, draws and duties
 //	voting.go    commit, then reveal
+//	dissent.go   why a ballot failed, and whether another round could help
 //	steering.go  when a ballot closes, climbs or ends
 //	spread.go    no operator or model family decides alone
 //	waiting.go   late seats and outages

@@ -1,0 +1,73 @@
+package hall
+
+import (
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// votes counts the seats that revealed each vote.
+func (b *Ballot) votes() (agree, differs, moved int) {
+	var n [record.Moved + 1]int
+	for i := range b.Seats {
+		n[b.Seats[i].Vote]++
+	}
+	return n[record.Agree], n[record.Differs], n[record.Moved]
+}
+
+// sourcesMoved reports whether most dissenters blame the pages, not the leader.
+func (b *Ballot) sourcesMoved() bool {
+	_, differs, moved := b.votes()
+	return moved > differs
+}
+
+// dissents sorts the dissenters among the first seats by whether their own
+// answers are near enough that another proposal could satisfy them too.
+func (b *Ballot) dissents(seats int) (near, far int) {
+	terms := b.question.terms
+	for _, seat := range b.Seats[:seats] {
+		if seat.Dissent == nil {
+			continue
+		}
+		own, _ := terms.Template().ParseAnswer(seat.Dissent.Answer) // onReveal has checked it
+		if terms.Near(b.round.Proposal.parsed, own) {
+			near++
+		} else {
+			far++
+		}
+	}
+	return near, far
+}
+
+// reconcilable reports whether another round might end a split, because liars
+// could have made it.
+func (h *Hall) reconcilable(b *Ballot) bool {
+	rung := b.Ladder.At(b.Rung)
+	if rung == b.Ladder.Top() {
+		agree, differs, moved := b.votes()
+		blockers := min(agree, differs+moved)
+		for i := range b.Seats {
+			if seat := &b.Seats[i]; seat.Vote == 0 && h.Bench.Has(int(seat.Validator)) {
+				blockers++ // it is known for this, so its silence is as good as a no
+			}
+		}
+		if blockers <= ballot.Liars(len(h.Members)) {
+			return true // they could be one whole side, having censored a few of the other
+		}
+	}
+	near, far := b.dissents(b.Rung)
+	return 20*near >= b.Rung && (rung.Rare == 0 || far < rung.Rare)
+}
+
+// trouble returns the commonest reason that seats gave for not voting.
+func (b *Ballot) trouble() string {
+	var n [record.NotQuiet + 1]int
+	for _, seat := range b.Seats {
+		n[seat.Trouble]++
+	}
+	if most := slices.Max(n[1:]); most > 0 {
+		return record.Trouble(1 + slices.Index(n[1:], most)).String()
+	}
+	return "too few validators voted"
+}
