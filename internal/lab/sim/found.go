@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/liar"
@@ -16,7 +17,7 @@ import (
 // insurer is the application that owns the policies, and that the clients act for.
 const insurer = "lab"
 
-// found makes the hall, and has its first block publish the templates and create the policies.
+// found makes the hall, and has its first blocks publish the templates and create the policies.
 func (sim *simulation) found() (hall.Config, error) {
 	config := sim.config()
 	var err error
@@ -32,15 +33,30 @@ func (sim *simulation) found() (hall.Config, error) {
 	if err != nil {
 		return config, err
 	}
-	sim.log.offer(entry{Batch: &record.Batch{Records: record.Records{Requests: requests}}})
-	block, _ := sim.log.cut(0)
-	for _, reply := range sim.hall.Apply(block).Replies {
-		if reply.Refusal != nil {
-			return config, reply.Refusal
+	return config, sim.establish(requests)
+}
+
+// establish has the hall take the founding requests. It rations the making of
+// contracts, so a great many take several blocks, dated before the scenario.
+func (sim *simulation) establish(requests []record.Request) error {
+	const mostBlocks = 20_000
+	for n, atOnce := 0, 300; len(requests) > 0; n, atOnce = n+1, 1 {
+		if refusal := sim.hall.Vet(&requests[0]); refusal != nil && refusal.Code == hall.Full && n < mostBlocks {
+			atOnce = 0
+		}
+		batch := &record.Batch{Height: sim.log.height}
+		batch.Requests, requests = requests[:min(len(requests), atOnce)], requests[min(len(requests), atOnce):]
+		sim.log.offer(entry{Batch: batch})
+		block, _ := sim.log.cut(0)
+		block.Time = block.Time.Add(time.Duration(n-mostBlocks) * time.Second / 2)
+		for _, reply := range sim.hall.Apply(block).Replies {
+			if reply.Refusal != nil {
+				return reply.Refusal
+			}
 		}
 	}
 	sim.log.awaitSeal()
-	return config, nil
+	return nil
 }
 
 // config returns what the scenario's founders agreed on.
