@@ -11,7 +11,21 @@ import (
 func (h *Hall) lifetime(q *Question) Clock {
 	const readings = 25
 	judging := max(3*(h.cfg.OutageLimit+q.quiet()), readings*q.docket.template.Unhurried.Typical)
-	return judging + h.cfg.AppealWindow*Clock(h.cfg.MaxAppeals)
+	return judging + max(h.cfg.AppealWindow*Clock(h.cfg.MaxAppeals), h.inWindows(q))
+}
+
+// inWindows is how long appellants took to appeal. Each new answer gets new
+// windows, and waiting them out must not use up the time for judging.
+func (h *Hall) inWindows(q *Question) (waited Clock) {
+	for _, r := range q.Rounds {
+		opened := r.Accepted
+		for _, b := range r.Ballots {
+			if b.Kind == AppealBallot {
+				waited, opened = waited+min(b.Called.Clock-opened.Clock, h.cfg.AppealWindow), b.Decided
+			}
+		}
+	}
+	return waited
 }
 
 // age leaves out the time that a question has waited for its turn, on a
@@ -34,8 +48,8 @@ func (h *Hall) outlived(b *Ballot) bool {
 	switch age := h.age(q); {
 	case !h.cfg.Rules.Climb || age < 3*h.cfg.OutageLimit || age < h.lifetime(q):
 		return false
-	case b.Kind == AppealBallot && !h.swamped() && h.At.Clock-b.Called.Clock < h.cfg.OutageLimit:
-		return false // or a late appeal would void an outcome without one vote against it
+	case b.Kind == AppealBallot && !h.swamped() && age < h.lifetime(q)+h.cfg.OutageLimit/3:
+		return false // the outcome came just in time, and an appeal alone should not void it
 	case h.Swamped >= q.Asked.Clock:
 		h.giveUp(q, record.Busy.String())
 	case q.splits() > 0:
