@@ -5,7 +5,7 @@
 The scenarios in the repository are those that we thought of. `tallyhall sim swarm` draws the others: 4 to 40 validators,
 over 500 questions, at least one fault, and each key moved from its default with a chance that is itself drawn.
 
-These rules were fixed before the first run, and have not changed:
+These rules were fixed before the first run. Only the waiver has changed, to a stricter one (see the end):
 
 - Events end when arrivals do. Rolling pauses go on, and spare over two thirds.
 - The drain is 120 s, times the most by which the log, the readings or the appeal windows are slower than by default.
@@ -77,3 +77,21 @@ three standard deviations, and never more than the contract's risk. The rows abo
 - **`late_commitment` and `outage`** had their waits raised from 6 s to 10 s, for a deadline that grew by 1.5 s. They would
   have passed a much later one, and never showed that it was not early. Both now show nothing after 6 s, and the deadline
   in the very next block.
+
+## An independent review
+
+By a reader who wrote none of these tests.
+
+| change | as strict as the promises require? |
+|---|---|
+| Many frauds allows three standard deviations | Yes. The bound is a chance, so a sample may pass it. What is promised is the contract's risk, and that limit has no allowance. At 1e-9 it still allows none paid. The bound itself is checked exactly in `ballot`. |
+| Framing | Yes, and stricter than before. Of 39 seats 26 are honest and 24 must agree, so three slips are the fewest that can lose a claim. |
+| Resubmitting | Yes, and stricter: each of the 500 must have met an audit and been stopped by it. |
+| `late_commitment`, `outage` | Yes. They pin the deadline to one block, from both sides. |
+| `lab/check` without early acceptance | Yes. Only an exemption went. With the check of promise 4 disabled, a planted violation that remains makes the tests fail. |
+| The waiver of paid cheaters | **No; replaced.** Those worlds are outside promise 6, but the waiver was whole: in 1,193 of the first 3,000 numbers, any number of cheaters could be paid, for any cause. |
+
+Now a waived world that pays too many is played again, with the same liars and faults and without what excused it, and
+that run is held to the published risk. Of numbers 1 to 3,000, one fails this: **2759**, which pays 1 of 26 cheaters with
+no liars at all. It has three sources, with 35% of pages misleading and 24% injected, and pays none without those. That is
+the case of two false pages of three, which the old waiver hid by accident. The rule has not been widened to pass it.

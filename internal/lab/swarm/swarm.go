@@ -68,8 +68,17 @@ func (t Trial) Play(ctx context.Context, rules hall.Rules) (result Result) {
 	if result.Failure = err; err == nil {
 		result.Failure = failureOf(s, result.Report)
 	}
+	if errors.Is(result.Failure, errCheated) && foolsTheHonest(s) {
+		// The world is to blame only if the same liars and faults fail without it.
+		t.Scenario = withoutFooling(*s)
+		if result.Failure = t.Play(ctx, rules).Failure; result.Failure != nil {
+			result.Failure = fmt.Errorf("also without what excused this world: %w", result.Failure)
+		}
+	}
 	return result
 }
+
+var errCheated = errors.New("too many cheaters were paid")
 
 func failureOf(s *scenario.Scenario, r *report.Report) error {
 	if r.Violations > 0 {
@@ -78,7 +87,7 @@ func failureOf(s *scenario.Scenario, r *report.Report) error {
 		return errors.New(verdict.String())
 	}
 	if allowed := cheatersAllowed(s, r.FraudClaims); r.CheatersPaid > allowed {
-		return fmt.Errorf("%d of %d cheaters were paid, and the published risk allows %d", r.CheatersPaid, r.FraudClaims, allowed)
+		return fmt.Errorf("%w: %d of %d, and the published risk allows %d", errCheated, r.CheatersPaid, r.FraudClaims, allowed)
 	}
 	return nil
 }
@@ -86,9 +95,6 @@ func failureOf(s *scenario.Scenario, r *report.Report) error {
 // cheatersAllowed is the most that a network which only just kept to its
 // published risk would pay, in all but one of 10,000 runs.
 func cheatersAllowed(s *scenario.Scenario, claims int) (allowed int) {
-	if foolsTheHonest(s) {
-		return claims
-	}
 	expected := float64(claims) * ballot.Reach(s.Cluster.Validators, s.Cluster.Committee)
 	// The chance of k or more is at most expected^k / k!.
 	for more := expected; more > 1e-4 && allowed < claims; more *= expected / float64(allowed+1) {
@@ -103,6 +109,18 @@ func cheatersAllowed(s *scenario.Scenario, claims int) (allowed int) {
 func foolsTheHonest(s *scenario.Scenario) bool {
 	return s.Web.Sources == 1 && s.Web.Misleading+s.Web.Injected > 0 ||
 		s.Models.Wrong > 0.05 || s.Models.Hard > 0 && s.Models.Families < 4
+}
+
+// withoutFooling takes out of a world just what [foolsTheHonest] objects to.
+func withoutFooling(s scenario.Scenario) *scenario.Scenario {
+	if s.Web.Sources == 1 {
+		s.Web.Misleading, s.Web.Injected = 0, 0
+	}
+	if s.Models.Families < 4 {
+		s.Models.Hard = 0
+	}
+	s.Models.Wrong = min(s.Models.Wrong, 0.05)
+	return &s
 }
 
 // Replay returns shell commands that write the trial's file, and run it.
