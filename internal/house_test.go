@@ -38,6 +38,7 @@ var mayKnow = map[string]string{
 	"api/explorer":   "",
 	"api/webhook":    "client web",
 	"api":            "record contract ballot hall seal client",
+	"founding":       "record hall seal order node/home",
 	"node":           "record contract ballot hall seal client judge web model config order store api",
 }
 

@@ -36,6 +36,6 @@ validators fail at one height, that cannot be their doing, and the node stops.
 **Heights are sealed in order.** Honest validators sign in order anyway, and it means that a sealed result never
 precedes an unsealed one on its contract.
 
-**Not done.** The key is dealt, by `dev` and `bench`. Its dealer could foresee draws and forge proofs; a real network
-needs to generate it jointly. A seal needs over half of all validators, so if a third withhold their shares, seals stop
+**Not done.** The key is [generated jointly](founding.md), but never
+reshared. A seal needs over half of all validators, so if a third withhold their shares, seals stop
 when a further sixth is down, though the log could go on.

@@ -22,12 +22,16 @@ const (
 
 // inspectBlocks reads the log from the checkpoint on.
 func (n *node) inspectBlocks(ctx context.Context, blocks chan<- *replica.Block) error {
+	lookout := lookout{n.home.Network, n.home.Genesis.Keys(), map[record.Validator]bool{}}
 	for height := n.replica.Now().Height + 1; ; height++ {
 		raw, err := n.log.Block(ctx, height)
 		if errors.Is(err, order.ErrPruned) {
 			return nil // It is for rescue to get the node going.
 		} else if err != nil {
 			return fmt.Errorf("read block %d of the log: %w", height, err)
+		}
+		if err := lookout.watch(raw.Entries); err != nil {
+			return err
 		}
 		select {
 		case blocks <- n.replica.Inspect(raw):

@@ -71,6 +71,9 @@ func Run(ctx context.Context, h *home.Home, hooks Hooks) error {
 		return err
 	}
 	defer lock.Close()
+	if err := h.CheckFormat(); err != nil {
+		return err
+	}
 	logger := h.Settings.Logger(os.Stderr)
 	for {
 		n := &node{home: h, hooks: hooks, logger: logger, checkpoints: make(chan *replica.Checkpoint, 1)}

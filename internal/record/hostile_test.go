@@ -10,6 +10,7 @@ import (
 )
 
 func openSigned(body []byte) (Verified, error) {
+	body = append([]byte{Version}, body...)
 	message := Hash("batch", network[:], body)
 	return Open(append(ed25519.Sign(signers[0], message[:]), body...), network, keys)
 }
@@ -36,7 +37,7 @@ func TestMalformedBatches(t *testing.T) {
 		"a number that never ends":     bytes.Repeat([]byte{0xff}, 20),
 		"an exception past the list":   slices.Concat(oneReveal, []byte{2, byte(Differs), 0, 0}),
 		"two exceptions for one":       slices.Concat(oneReveal, []byte{1, byte(Differs), 0, 1, byte(Moved), 0, 0}),
-		"a request with no signature":  unsigned.pack(nil),
+		"a request with no signature":  unsigned.pack(nil)[1:],
 		"a list longer than the world": binary.AppendUvarint([]byte{0, 0, hasCommits}, 1<<63),
 	} {
 		if _, err := openSigned(body); !errors.Is(err, ErrMalformed) {

@@ -8,7 +8,7 @@ import (
 // Votes are most of the log, and every node decodes all of them, so a batch has
 // an encoding of its own:
 //
-//	sender, height, a byte of flags, and each list that the flags say is not empty
+//	version, sender, height, a byte of flags, and each list that the flags say is not empty
 //
 // Numbers are varints. Lists and texts start with their length. A ballot, a time
 // or a share's height is given as a step from the one before, so records in order
@@ -50,6 +50,7 @@ func packList[T any](p *packer, flag byte, list []T, pack func(*T)) byte {
 // pack appends the batch to data.
 func (b *Batch) pack(data []byte) []byte {
 	p := &packer{data}
+	p.fixed(Version)
 	p.number(uint64(b.From))
 	p.number(b.Height)
 	at := len(p.data)

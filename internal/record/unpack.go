@@ -74,6 +74,7 @@ func unpackList[T any](u *unpacker, present bool, least int, unpack func(*T)) []
 // unpack returns nil unless data is one whole batch.
 func unpack(data []byte) *Batch {
 	u := &unpacker{rest: data}
+	u.require(u.byte() == Version)
 	from, height, flags := u.number(), u.number(), u.byte()
 	u.require(from <= math.MaxUint16)
 	b := &Batch{From: Validator(from), Height: height, Hello: flags&isHello != 0}

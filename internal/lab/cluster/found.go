@@ -1,7 +1,7 @@
 // Package cluster founds networks for the lab, and runs their validators as
 // real processes that can be killed, paused and wiped.
 //
-// It deals every key itself, so whoever founded a cluster could forge all that
+// It makes every key itself, so whoever founded a cluster could forge all that
 // it says. That is right for tests and demonstrations, and for nothing else.
 package cluster
 
@@ -35,6 +35,10 @@ type Plan struct {
 	// Seed, if set, fixes every key, so that machines with the same plan found
 	// the same network. Anyone who knows it can forge anything.
 	Seed string
+
+	// Ceremony generates the seal's key as independent operators do. Otherwise it
+	// is dealt, which is far quicker for a large network, and can follow a Seed.
+	Ceremony bool
 
 	App             string        // the application's name; "lab" by default
 	Pace            time.Duration // the least time between blocks; 0 leaves it to the log
@@ -73,11 +77,7 @@ func Found(dir string, plan Plan) (*Cluster, error) {
 	if len(plan.Places) != len(plan.Hall.Members) {
 		return nil, fmt.Errorf("%d validators need as many places, not %d", len(plan.Hall.Members), len(plan.Places))
 	}
-	genesis, keys, app, err := plan.deal()
-	if err != nil {
-		return nil, err
-	}
-	file, _, err := genesis.Encode()
+	file, keys, app, err := plan.makeKeys(dir)
 	if err != nil {
 		return nil, err
 	}
@@ -120,10 +120,22 @@ func (p Plan) Identity() (record.Network, seal.PublicKey, Application, error) {
 	return network, genesis.Seal.Key, app, err
 }
 
+func (p Plan) makeKeys(dir string) ([]byte, []home.Keys, Application, error) {
+	if p.Ceremony {
+		return p.convene(dir)
+	}
+	genesis, keys, app, err := p.deal()
+	if err != nil {
+		return nil, nil, app, err
+	}
+	file, _, err := genesis.Encode()
+	return file, keys, app, err
+}
+
 func (p Plan) deal() (*home.Genesis, []home.Keys, Application, error) {
-	genesis := &home.Genesis{Time: seededTime, Hall: p.Hall, Pace: p.Pace, CheckpointEvery: cmp.Or(p.CheckpointEvery, time.Minute)}
+	genesis := &home.Genesis{Time: seededTime, Pace: p.Pace, CheckpointEvery: p.checkpointEvery()}
 	if p.Seed == "" {
-		p.Seed, genesis.Time = crand.Text(), time.Now().UTC().Truncate(time.Second)
+		p.Seed, genesis.Time = crand.Text(), now()
 	}
 	random := rand.NewChaCha8(record.Hash("lab keys", []byte(p.Seed)))
 	draw := func() []byte {
@@ -132,11 +144,8 @@ func (p Plan) deal() (*home.Genesis, []home.Keys, Application, error) {
 		return secret
 	}
 
-	app := Application{Name: cmp.Or(p.App, "lab"), Key: ed25519.NewKeyFromSeed(draw()), Token: hex.EncodeToString(draw())}
-	genesis.Hall.Applications = append(slices.Clip(p.Hall.Applications), record.Application{
-		Name: app.Name, Key: app.Key.Public().(ed25519.PublicKey), Allowance: 1 << 30, Admin: true,
-	})
-	bearers := []api.Bearer{{App: app.Name, Key: app.Key, TokenHash: api.HashToken(app.Token)}}
+	app := p.application(ed25519.NewKeyFromSeed(draw()), draw())
+	genesis.Hall = p.hallWith(app)
 
 	group, secrets, err := seal.Deal(len(p.Places), random)
 	if err != nil {
@@ -145,10 +154,29 @@ func (p Plan) deal() (*home.Genesis, []home.Keys, Application, error) {
 	genesis.Seal = group
 	keys := make([]home.Keys, len(p.Places))
 	for v, place := range p.Places {
-		keys[v] = home.Keys{Signing: ed25519.NewKeyFromSeed(draw()), Seal: secrets[v], Salt: draw(), Bearers: bearers}
+		keys[v] = home.Keys{Signing: ed25519.NewKeyFromSeed(draw()), Seal: secrets[v], Salt: draw(), Bearers: app.bearers()}
 		genesis.Validators = append(genesis.Validators, home.Validator{Key: keys[v].Signing.Public().(ed25519.PublicKey), Addr: place.Peer})
 	}
 	return genesis, keys, app, nil
 }
+
+func (p Plan) checkpointEvery() time.Duration { return cmp.Or(p.CheckpointEvery, time.Minute) }
+
+func (p Plan) application(key ed25519.PrivateKey, token []byte) Application {
+	return Application{Name: cmp.Or(p.App, "lab"), Key: key, Token: hex.EncodeToString(token)}
+}
+
+func (p Plan) hallWith(app Application) hall.Config {
+	p.Hall.Applications = append(slices.Clip(p.Hall.Applications), record.Application{
+		Name: app.Name, Key: app.Key.Public().(ed25519.PublicKey), Allowance: 1 << 30, Admin: true,
+	})
+	return p.Hall
+}
+
+func (app Application) bearers() []api.Bearer {
+	return []api.Bearer{{App: app.Name, Key: app.Key, TokenHash: api.HashToken(app.Token)}}
+}
+
+func now() time.Time { return time.Now().UTC().Truncate(time.Second) }
 
 func nodeDir(dir string, v int) string { return filepath.Join(dir, fmt.Sprintf("node%d", v)) }

@@ -154,7 +154,7 @@ func found(options Options) (*cluster.Cluster, net.Listener, error) {
 	}
 	url := "http://" + listener.Addr().String()
 	c, err := cluster.Found(options.Dir, cluster.Plan{
-		Hall: cfg, Places: places, App: "demo", CheckpointEvery: options.CheckpointEvery,
+		Hall: cfg, Places: places, App: "demo", Ceremony: true, CheckpointEvery: options.CheckpointEvery,
 		Settings: func(v int, s *home.Settings) {
 			s.Web, s.Model = server.WebConfig(url, v), server.ModelConfig(url, v)
 			s.Webhooks.AllowPrivate = true // receivers are on this machine

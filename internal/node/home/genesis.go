@@ -1,6 +1,7 @@
 package home
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
@@ -14,6 +15,10 @@ import (
 // A Genesis founds a network. Every validator has the same file, byte for
 // byte, and its digest is the network's id.
 type Genesis struct {
+	Version int    `json:"version"` // of the rules; Encode sets it
+	Name    string `json:"name,omitempty"`
+	Minutes string `json:"minutes,omitempty"` // the digest of the ceremony that made the seal's key; none if it was dealt
+
 	Time       time.Time   `json:"time"`
 	Hall       hall.Config `json:"hall"`
 	Validators []Validator `json:"validators"` // in the order of Hall.Members
@@ -34,6 +39,7 @@ type Validator struct {
 
 // Encode returns the genesis file, and the id of the network that it founds.
 func (g *Genesis) Encode() ([]byte, record.Network, error) {
+	g.Version = Version
 	if err := g.check(); err != nil {
 		return nil, record.Network{}, err
 	}
@@ -44,7 +50,7 @@ func (g *Genesis) Encode() ([]byte, record.Network, error) {
 // ParseGenesis is the inverse of [Genesis.Encode].
 func ParseGenesis(file []byte) (*Genesis, record.Network, error) {
 	g := new(Genesis)
-	if err := decode(file, g); err != nil {
+	if err := cmp.Or(CheckVersion(file), decode(file, g)); err != nil {
 		return nil, record.Network{}, err
 	}
 	return g, networkOf(file), g.check()

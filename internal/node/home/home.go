@@ -3,6 +3,7 @@
 //	genesis.json    the network, the same for everyone
 //	settings.json   this operator's choices; private, as it may hold a model's key
 //	keys.json       private
+//	founder.json    private; the seed of the keys, if tallyhall init made them
 //	webhooks.json   those that applications have set here; private
 //	data/           the log, results and checkpoints
 //
@@ -153,9 +154,9 @@ func (h *Home) check() error {
 	case int(self) >= len(h.Genesis.Validators):
 		return fmt.Errorf("self is %d, but the network has only %d validators", self, len(h.Genesis.Validators))
 	case len(keys.Signing) != ed25519.PrivateKeySize || !h.Genesis.Validators[self].Key.Equal(keys.Signing.Public()):
-		return fmt.Errorf("the signing key is not that of validator %d", self)
+		return fmt.Errorf("the signing key is not that of validator %d; is this the right genesis?", self)
 	case keys.Seal.Public() != h.Genesis.Seal.Members[self]:
-		return fmt.Errorf("the seal key is not that of validator %d", self)
+		return fmt.Errorf("the seal key is not that of validator %d; is this the right genesis?", self)
 	case len(keys.Salt) != 32:
 		return errors.New("the salt must have 32 bytes")
 	case h.Settings.Slots < 1:

@@ -1,0 +1,18 @@
+# One validator; see docs/OPERATING.md. From the repository's root:
+#   docker build -f deploy/Dockerfile -t tallyhall .
+# UNTESTED: this image has never been built.
+
+FROM golang:1.26 AS build
+WORKDIR /src
+COPY go.mod go.sum ./
+RUN go mod download
+COPY . .
+RUN CGO_ENABLED=0 go build -trimpath -o /tallyhall ./cmd/tallyhall && mkdir -m 700 /validator
+
+# It has the certificates that pages and models need, and no shell.
+FROM gcr.io/distroless/static-debian12:nonroot
+COPY --from=build /tallyhall /usr/local/bin/tallyhall
+COPY --from=build --chown=nonroot:nonroot /validator /var/lib/tallyhall
+VOLUME /var/lib/tallyhall
+ENTRYPOINT ["/usr/local/bin/tallyhall"]
+CMD ["node", "--dir", "/var/lib/tallyhall"]

@@ -1,0 +1,244 @@
+package founding
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/seal"
+)
+
+type meeting struct {
+	testing.TB
+	*Folder
+	founders []*Founder
+}
+
+func (m *meeting) check(err error) {
+	m.Helper()
+	if err != nil {
+		m.Fatal(err)
+	}
+}
+
+func expectError(t testing.TB, err error, want string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), want) {
+		t.Errorf("got %v; want an error with %q", err, want)
+	}
+}
+
+func meet(t testing.TB, n int) *meeting {
+	m := &meeting{TB: t}
+	charter := Charter{Name: "test", Hall: hall.DefaultConfig(nil, hall.Rules{}), CheckpointEvery: time.Minute}
+	for v := range n {
+		f, err := NewFounder(fmt.Sprintf("v%03d", v), hall.Member{Operator: "o", Family: "f"}, fmt.Sprint("host:", v+1))
+		m.check(err)
+		m.founders, charter.Cards = append(m.founders, f), append(charter.Cards, f.Card)
+	}
+	var err error
+	m.Folder, err = Convene(t.TempDir(), charter)
+	m.check(err)
+	return m
+}
+
+// cheats alter the messages of some founders. A nil one keeps its founder silent.
+type cheats map[int]func(*message)
+
+func (m *meeting) speak(cheats cheats) {
+	m.Helper()
+	for v, f := range m.founders {
+		cheat, cheating := cheats[v]
+		if cheating && cheat == nil {
+			continue
+		}
+		signed, err := f.Speak(m.Ceremony)
+		m.check(err)
+		if cheating {
+			said, err := m.open(signed)
+			m.check(err)
+			cheat(said)
+			signed = said.sign(f.signing())
+		}
+		m.check(m.Post(f.Card.Name, signed))
+	}
+}
+
+func (m *meeting) close() error {
+	minutes, _ := m.Gather()
+	return m.Close(minutes)
+}
+
+func (m *meeting) hold(rounds ...cheats) {
+	m.Helper()
+	for _, cheats := range rounds {
+		m.speak(cheats)
+		m.check(m.close())
+	}
+}
+
+func wrong(holder int) func(*message) {
+	return func(m *message) { m.Pieces[holder] = m.Pieces[holder+1] }
+}
+
+func TestEveryFounderGetsAShareThoughTwoOfSevenMisbehave(t *testing.T) {
+	absent := cheats{5: nil, 6: nil}
+	for name, story := range map[string]struct {
+		rounds  [4]cheats
+		leftOut []string
+	}{
+		"all are honest":            {},
+		"two are absent":            {[4]cheats{absent, absent, absent, absent}, []string{"v005", "v006"}},
+		"two deal and leave":        {[4]cheats{nil, absent, absent, absent}, nil},
+		"a false piece is mended":   {[4]cheats{{5: wrong(0)}}, nil},
+		"a false piece is not":      {[4]cheats{{5: wrong(0), 6: wrong(1)}, nil, {5: nil, 6: func(m *message) { m.Answers[1] = seal.Secret{1} }}}, []string{"v005", "v006"}},
+		"malformed deals":           {[4]cheats{{5: func(m *message) { m.Commitments[1][9]++ }, 6: func(m *message) { m.Pieces = nil }}}, []string{"v005", "v006"}},
+		"false complaints":          {[4]cheats{1: {5: func(m *message) { m.Complaints = []record.Validator{0, 0, 0, 0, 1, 2, 3, 4, 99} }}}, nil},
+		"an answer to no complaint": {[4]cheats{2: {5: func(m *message) { m.Answers = map[record.Validator]seal.Secret{0: {1}} }}}, nil},
+		"another genesis is signed": {[4]cheats{3: {5: func(m *message) { m.Network[0]++ }}}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := meet(t, 7)
+			m.hold(story.rounds[:]...)
+			observer, err := Open(m.dir)
+			m.check(err)
+			if !bytes.Equal(observer.Outcome().Genesis, m.Outcome().Genesis) {
+				t.Error("an observer reached another genesis")
+			}
+			if got := slices.Sorted(maps.Keys(m.Outcome().LeftOut)); !slices.Equal(got, story.leftOut) {
+				t.Errorf("left out %v; want %v", m.Outcome().LeftOut, story.leftOut)
+			}
+			m.expectSeal(m.founders[:4])
+			m.expectSeal(m.founders[3:])
+		})
+	}
+}
+
+func (m *meeting) expectSeal(signers []*Founder) {
+	genesis, network, err := home.ParseGenesis(m.Outcome().Genesis)
+	m.check(err)
+	collector, err := seal.NewCollector(network, genesis.Seal)
+	m.check(err)
+	collector.Expect(1, record.Digest{})
+	for _, f := range signers {
+		self, keys, err := f.Keys(m.Ceremony)
+		m.check(err)
+		collector.Add(self, keys.Seal.Sign(network, 1, record.Digest{}))
+	}
+	if seals, blamed, err := collector.Combine(1); len(seals) != 1 || err != nil {
+		m.Errorf("the shares make no seal: %v; blamed %v", err, blamed)
+	}
+}
+
+func TestAnAbsentFounderThatWasCheatedIsMended(t *testing.T) {
+	m := meet(t, 7)
+	m.hold(cheats{0: nil, 6: wrong(0)}, cheats{0: nil}, cheats{0: nil}, cheats{0: nil})
+	dir := t.TempDir()
+	_, err := Init(dir, m.founders[0], home.Settings{Slots: 1})
+	m.check(err)
+	_, err = Step(dir, m.Folder)
+	expectError(t, err, "[v006] dealt it false pieces")
+	_, err = m.founders[1].Mend(m.Ceremony, "v000", []string{"v001", "v001", "v001", "v001"})
+	expectError(t, err, "exactly 4 validators")
+
+	mend := func(team ...string) error {
+		seats, err := m.seats(team)
+		m.check(err)
+		for _, v := range seats {
+			helper := m.founders[v]
+			signed, err := helper.Mend(m.Ceremony, "v000", team)
+			m.check(err)
+			if v == 6 {
+				said, _ := m.open(signed)
+				said.Pieces[0][100]++
+				signed = said.sign(helper.signing())
+			}
+			m.check(publish(m.mendFile("v000", helper.Card.Name), signed))
+		}
+		_, err = Step(dir, m.Folder) // which checks the share against the genesis
+		return err
+	}
+	expectError(t, mend("v001", "v002", "v003", "v006"), "v006 gave false help")
+	m.check(mend("v005", "v001", "v002", "v003"))
+}
+
+func TestAMissingDealMakesNobodyPublishAPiece(t *testing.T) {
+	m := meet(t, 4)
+	m.hold(cheats{3: nil}, nil)
+	if got := m.complainants(3); got != nil {
+		t.Errorf("%v complained", got)
+	}
+}
+
+func TestARoundNeedsOverTwoThirds(t *testing.T) {
+	m := meet(t, 7)
+	m.speak(cheats{0: nil, 1: nil, 2: nil})
+	expectError(t, m.close(), "only 4 of 7 founders")
+	minutes, _ := m.Gather()
+	expectError(t, m.Close(append(minutes, minutes...)), "twice")
+	minutes[len(minutes)-1]++
+	expectError(t, m.Close(minutes), "not signed")
+	m.hold(nil)
+}
+
+func TestRewrittenMinutesCannotFoundASecondNetwork(t *testing.T) {
+	m := meet(t, 4)
+	m.hold(nil, nil)
+	answers := m.minutesFile()
+	m.hold(nil)
+	m.speak(nil)
+
+	m.check(os.Remove(answers))
+	var err error
+	m.Folder, err = Open(m.dir)
+	m.check(err)
+	m.check(os.Remove(m.MessageFile("v003")))
+	m.check(m.close())
+	expectError(t, m.close(), "only 0 of 4")
+	_, err = m.founders[0].Speak(m.Ceremony)
+	expectError(t, err, "the minutes have been changed")
+}
+
+func TestTheOrderOfCardsChangesNothing(t *testing.T) {
+	m := meet(t, 4)
+	charter := m.Charter
+	slices.Reverse(charter.Cards)
+	_, err := Convene(m.dir, charter)
+	m.check(err)
+	charter.Name = "other"
+	_, err = Convene(m.dir, charter)
+	expectError(t, err, "is another charter")
+}
+
+func TestBadCharters(t *testing.T) {
+	m := meet(t, 4)
+	cards := m.Charter.Cards
+	neighbour, err := NewFounder("neighbour", cards[0].Member, cards[0].Addr)
+	m.check(err)
+	edited := neighbour.Card
+	edited.Addr = "elsewhere:1"
+	for want, cards := range map[string][]Card{
+		"4 to 4096 validators, not 3": cards[:3],
+		"have the same name":          append(cards[:4:4], cards[0]),
+		"have the same address":       append(cards[:4:4], neighbour.Card),
+		"not signed by its key":       append(cards[:4:4], edited),
+		"cannot be a name":            append(cards[:4:4], Card{Name: "../x"}),
+	} {
+		charter := m.Charter
+		charter.Cards = cards
+		_, err := charter.Encode()
+		expectError(t, err, want)
+	}
+	_, err = ParseCard([]byte(`{"name": `))
+	expectError(t, err, "not a validator's card")
+	_, err = Begin([]byte(`{"version": 2, "novelty": true}`))
+	expectError(t, err, "rules are of version 2")
+}

@@ -1,0 +1,63 @@
+# The journal
+
+Each page takes one problem: how we knew of it, what we tried, the numbers, what we chose, and where we guessed wrong. A page
+tells of the code as it was then; [docs/](../docs) says how it is now. Where a losing side was built, the page names a commit
+that has it. "The design" is the plan that came before the code, with its rough models and trials; it is not in this repository.
+
+## Agreeing on an answer
+
+| page | decision |
+|---|---|
+| [baseline](baseline.md) | Build the plain rules first, and measure everything against them. They pay about one cheater in ten. |
+| [when-to-accept](when-to-accept.md) | Accept at the full bar. Accepting at a majority gains 0.2 s at the median, and loses up to 3 s at p99. |
+| [reading-sources](reading-sources.md) | Read each source in a call of its own, which proved cheaper as well as safer than one call for all. |
+| [changing-pages](changing-pages.md) | Judge as of the question, from the voter's own history of a page; do not read it afresh or wait for quiet. |
+| [close-calls](close-calls.md) | A divided ballot gives up its small rungs, and dissent that is only near gets a new leader. |
+| [stalled-reveals](stalled-reveals.md) | Notice silence from missing seal shares, and call more seats only when that will not feed the trouble. |
+| [benching](benching.md) | Draw validators in poor standing last, besides calling spare seats. It halves the seats when a third lie. |
+| [appeals-and-overload](appeals-and-overload.md) | Keep each hearing short, share the model among kinds of ballot, and refuse by a node's own queue. |
+| [shared-ballots](shared-ballots.md) | Keep one ballot a claim. Sharing one among like claims saves seats, but no time. |
+| [votes-on-the-log](votes-on-the-log.md) | Commit and reveal on the log. Voting inside the committee is faster, but costs 0.6 core on every node. |
+
+## The log, the keys and the disk
+
+| page | decision |
+|---|---|
+| [ordering](ordering.md) | Keep CometBFT's consensus, replace the rest of its node, and take entries straight to the next proposers. |
+| [restarts](restarts.md) | A starting node signs only above a fresh nonce of its own, with one exception for a halted log. |
+| [seals](seals.md) | Every node combines every seal, so there is no combiner to wait for or to trust. |
+| [founding](founding.md) | Operators generate the seal's key together, through a shared folder. Membership cannot change yet. |
+| [storage](storage.md) | Sync nothing but the checkpoint, and encode that off the path of blocks. |
+| [snapshots](snapshots.md) | Prune the log, and let a node that is far behind verify history forward from any peer. |
+
+## Contracts, applications and people
+
+| page | decision |
+|---|---|
+| [contracts](contracts.md) | Templates are typed CEL whose cost is bounded before it runs. Forgive a model's style, and never guess. |
+| [extraction](extraction.md) | Extract a page in one pass with no tree, fence it off in the prompt, and call models over HTTP/2. |
+| [authors](authors.md) | A bare template name is always version 1. `try` runs stubs that read the author's real pages. |
+| [api](api.md) | No reply is older than its request, and an ended question holds only what its proof covers. |
+| [applications](applications.md) | Seal each result's number, so that a stream cannot skip. Streams and webhooks are cursors, not queues. |
+| [explorer](explorer.md) | Plain modules on the public API. An export is verified by making it again. |
+
+## Speed
+
+| page | decision |
+|---|---|
+| [bottlenecks](bottlenecks.md) | What stood between us and 400 real validators, in the order found, and what is left. |
+| [node-cpu](node-cpu.md) | Check signatures in groups, pack batches by hand, and collect garbage less often. |
+| [desk-cpu](desk-cpu.md) | Stop tuning fetches and model calls: they were a tenth of a core, not the third that we believed. |
+
+## Testing and attacking it
+
+| page | decision |
+|---|---|
+| [world](world.md) | Truth is a hash of the seed and an incident's names. Lists each place where the scenario format had to be interpreted. |
+| [simulator](simulator.md) | Run the real hall and judges a block at a time, so that one seed gives one run on any number of cores. |
+| [checker](checker.md) | Check by extremes instead of by search, and shard by question, so that a full-size run need not be gathered. |
+| [attacking-the-hall](attacking-the-hall.md) | A split that liars could have made gets another leader, and marks are weighed by a ballot's size. |
+| [hostile-input](hostile-input.md) | Price every request by rule, and charge whoever chose to cause the work. |
+| [swarm](swarm.md) | Random scenarios gave questions a lifetime, and the hall a door of its own. A million frauds paid nothing. |
+| [independent-check](independent-check.md) | Hold the documents' promises against a record of plain HTTP clients, with checks written apart from the system. |
+| [second-review](second-review.md) | A second reading of the protocol against its promises: the holes that it found, their fixes, and what is left. |
