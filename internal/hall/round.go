@@ -76,11 +76,8 @@ func (h *Hall) nextRound(q *Question, end RoundEnd, detail string) {
 	case end == Outage && q.roundsEnded(Outage) >= maxOutages:
 		h.giveUp(q, detail)
 		return
-	case len(q.Rounds) >= h.cfg.MaxRounds && end == BadProposal:
-		h.giveUp(q, "the contract failed: "+detail)
-		return
 	case len(q.Rounds) >= h.cfg.MaxRounds:
-		h.giveUp(q, fmt.Sprintf("no answer was agreed in %d rounds", len(q.Rounds)))
+		h.giveUp(q, q.whyNoRoundSucceeded())
 		return
 	}
 	// The old duties are released only after the new ones are out, so that a
@@ -97,6 +94,22 @@ func (h *Hall) nextRound(q *Question, end RoundEnd, detail string) {
 		}
 	}
 	h.drawRound(q)
+}
+
+// whyNoRoundSucceeded blames the contract if it failed for most leaders. The
+// last round alone says little: its leader may have misread, or lied.
+func (q *Question) whyNoRoundSucceeded() string {
+	leaders, failed, detail := map[record.Validator]bool{}, map[record.Validator]bool{}, ""
+	for _, r := range q.Rounds {
+		leaders[r.Leader] = true
+		if r.End == BadProposal {
+			failed[r.Leader], detail = true, r.Detail
+		}
+	}
+	if 2*len(failed) > len(leaders) {
+		return "the contract failed: " + detail
+	}
+	return fmt.Sprintf("no answer was agreed in %d rounds", len(q.Rounds))
 }
 
 func (h *Hall) closeRound(r *Round) {
