@@ -25,6 +25,16 @@ func BenchOf(validators int, benched func(v int) bool) Bench {
 // Has reports whether v is benched.
 func (b Bench) Has(v int) bool { return v/8 < len(b) && b[v/8]&(1<<(v%8)) != 0 }
 
+// Covers reports whether everyone on the other bench is on this one too.
+func (b Bench) Covers(other Bench) bool {
+	for i, eight := range other {
+		if i >= len(b) || eight&^b[i] != 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // Len counts the benched.
 func (b Bench) Len() (n int) {
 	for _, eight := range b {

@@ -29,9 +29,9 @@ type Rung struct {
 	Rare  int // if both sides have this many, honest validators really differ
 }
 
-// showsSplits reports whether an even split, with a few seats silent, would
-// usually give both sides a rare count.
-func (r Rung) showsSplits() bool { return r.Rare > 0 && 100*r.Rare <= 46*r.Seats }
+// showsSplits reports whether an even split would more often than not
+// give both sides a rare count.
+func (r Rung) showsSplits() bool { return r.Rare > 0 && 40*r.Rare <= 19*r.Seats }
 
 // A Ladder is a ballot's rungs, smallest first. Ladders are shared: copy one
 // before changing it.

@@ -85,6 +85,7 @@ type state struct {
 
 	Members  []Standing
 	Bench    ballot.Bench
+	Rolls    []roll // who was absent, from the newest seal's height on
 	Reviewed Clock
 	Swamped  Clock // when the network last was
 }
@@ -138,6 +139,7 @@ func (h *Hall) Apply(block Block) Effects {
 	}
 	h.weighLoad()
 	h.steerBallots()
+	h.keepRoll()
 	h.closeWindows()
 	h.reviewStanding()
 	h.Pace.settle(h.cfg.OutageLimit)

@@ -3,6 +3,7 @@ package hall
 import (
 	"slices"
 
+	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -77,4 +78,53 @@ func (h *Hall) fromThisLife(batch record.Verified) bool {
 		s.Life, s.Hellos = h.At.Height, remember(s.Hellos, batch.Nonces[0])
 	}
 	return batch.Height >= s.Life
+}
+
+// A roll is the bench together with those who were absent, from some height on.
+type roll struct {
+	Height uint64
+	Last   ballot.Bench
+}
+
+// keepRoll notes who to draw last for committees. One absent seat in five
+// doubles a committee, so the absent are treated like the benched: drawn last,
+// and assumed honest by the bars. That is only done for as many as leave the
+// first rung's bar where it was.
+func (h *Hall) keepRoll() {
+	if !h.cfg.Rules.Bench {
+		return
+	}
+	room := len(h.Members)/14 - h.Bench.Len()
+	last := ballot.BenchOf(len(h.Members), func(v int) bool {
+		if !h.Bench.Has(v) && h.Members[v].Absent && room > 0 {
+			room--
+			return true
+		}
+		return h.Bench.Has(v)
+	})
+	if first := func(b ballot.Bench) ballot.Rung {
+		return h.table(b.Len()).Ladder(ballot.Terms{Risk: ballot.OrdinaryRisk})[0]
+	}; first(last).Pass != first(h.Bench).Pass {
+		last = h.Bench
+	}
+	for len(h.Rolls) > 1 && (h.Rolls[1].Height <= h.NewestSeal.Height || len(h.Rolls) > keep) {
+		h.Rolls = h.Rolls[1:]
+	}
+	if len(h.Rolls) == 0 || !slices.Equal(last, h.Rolls[len(h.Rolls)-1].Last) {
+		h.Rolls = append(h.Rolls, roll{h.At.Height, last})
+	}
+}
+
+// drawnLast returns the roll as it stood before the newest seal could be known,
+// so that nobody can reshuffle a committee by coming or going.
+func (h *Hall) drawnLast() ballot.Bench {
+	for _, r := range slices.Backward(h.Rolls) {
+		if r.Height <= h.NewestSeal.Height {
+			if r.Last.Covers(h.Bench) {
+				return r.Last
+			}
+			break
+		}
+	}
+	return h.Bench
 }

@@ -32,11 +32,11 @@ func (h *Hall) begin(q *Question) {
 // so whoever orders the log cannot try out positions. An applicant can still
 // try out keys, which is why a payout also needs an audit.
 func (h *Hall) drawRound(q *Question) {
-	draw := Draw{Height: h.NewestSeal.Height, Benched: h.Bench}
+	draw := Draw{Height: h.NewestSeal.Height, Benched: h.drawnLast()}
 	draw.Seed = seedFor(h.NewestSeal, q, len(q.Rounds)+1, CommitteeBallot, 0)
 	// A leader is trusted with nothing, so it is safe to pass over a few who
 	// would only waste the round.
-	order := draw.order(len(h.Members), min(8, len(h.Members)-h.Bench.Len()))
+	order := draw.order(len(h.Members), min(8, len(h.Members)-draw.Benched.Len()))
 	first := slices.IndexFunc(order, h.fitToLead)
 	h.startRound(q, order[max(first, 0)], draw, h.At.Clock)
 }

@@ -80,16 +80,20 @@ func (h *Hall) ladder(q *Question, draw Draw, risk float64) ballot.Ladder {
 	if !h.cfg.Rules.Climb {
 		return ballot.Majority(min(h.cfg.Committee, len(h.Members)-1))
 	}
-	benched := draw.Benched.Len()
+	return h.table(draw.Benched.Len()).Ladder(ballot.Terms{Risk: risk, TwoThirds: q.terms.Template().TwoThirds})
+}
+
+// table returns the bars for when so many are drawn last.
+func (h *Hall) table(benched int) *ballot.Table {
 	table := h.tables[benched]
 	if table == nil {
-		if len(h.tables) >= 4 {
-			clear(h.tables) // the bench changes slowly, and tables are large
+		if len(h.tables) > 4+len(h.Members)/10 {
+			clear(h.tables) // the numbers change slowly, and tables are large
 		}
 		table = ballot.NewTable(ballot.PopulationOf(len(h.Members), benched, h.cfg.Committee))
 		h.tables[benched] = table
 	}
-	return table.Ladder(ballot.Terms{Risk: risk, TwoThirds: q.terms.Template().TwoThirds})
+	return table
 }
 
 // callBallot adds a ballot to the question's present round. Nobody is seated yet.
