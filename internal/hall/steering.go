@@ -118,7 +118,7 @@ func (h *Hall) decide(b *Ballot) bool {
 // wide returns the rungs on which a divided ballot goes on. One that holds up
 // its contract asks everyone at once, so that it never has to climb again.
 func (h *Hall) wide(b *Ballot) ballot.Ladder {
-	if b.question.Status == Pending {
+	if !b.question.holdsUpMany() {
 		return b.Ladder.Wide()
 	}
 	return b.Ladder[len(b.Ladder)-1:]
@@ -175,13 +175,17 @@ func (h *Hall) mayClose(b *Ballot, tally ballot.Tally) bool {
 		count[ballot.Dissented] > 0 && 6*count[ballot.Awaited] <= len(tally)-b.Newest
 }
 
-// forecast is bolder before acceptance, when a second climb delays only this
-// question, than after it, when it delays all those behind on the contract.
+// forecast is bolder when a second climb would delay only this question, than
+// when it would delay many behind it on the contract.
 func (h *Hall) forecast(b *Ballot) ballot.Forecast {
 	dissent := h.Pace.Dissents.chance()
 	f := ballot.Forecast{Miss: max(dissent+h.Pace.Withheld.chance(), ballot.UsualMiss), Dissent: dissent, Caution: ballot.Careful}
-	if b.question.Status == Pending {
+	if !b.question.holdsUpMany() {
 		f.Caution = ballot.Bold
 	}
 	return f
 }
+
+// holdsUpMany reports whether a question has a place on a contract where others
+// are waiting, so that a step saved is worth many seats.
+func (q *Question) holdsUpMany() bool { return q.Status == Accepted && len(q.docket.Docket) > 8 }
