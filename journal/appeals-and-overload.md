@@ -10,7 +10,7 @@ its models are far from full. So the trouble is not capacity, as we had expected
 - Its seats are fixed by the seal of the block that opened the window, which has usually arrived before the appeal. The
   design used the seal of the appeal's own block, a step later. The appellant can now see the seats before it files; but
   liars may appeal everything anyway, so the odds for each outcome are the same.
-- After acceptance a ballot is sized with more caution, and a divided one asks everyone at once.
+- On a contract where others are waiting, a ballot is sized with more caution, and a divided one asks everyone at once.
 - An appeal filed during a hearing joins it.
 
 Together: p50 21.2 s, p99 30.1 s, at 20.5 seats for plain's 10.7. These were not measured one by one.

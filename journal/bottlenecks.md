@@ -41,6 +41,14 @@ but took up to a minute more to catch up, since applying is already 40% of a cor
 **8. Distance** (`c24e178`, 80 ms between all machines). Blocks take 0.9 s and a step 1.9 s, as each of consensus's three
 phases crosses several hops of gossip. That is where votes inside the committee (`votes-on-the-log.md`) would start to pay.
 
+**9. Seats, on slower machines** (`aaf90a5`). A second set of 100 machines was slower, with 13 to 21 validators absent in the story
+where the first had 9 to 13. The p99 was 22.2 s, but at 20.2 seats a question the run passed its limit of 20, so it did not
+count. Giving each validator 3 threads instead of 6, which had saved CPU on a small network, was worse: 24.0 s and 21.8 seats.
+
+One absent seat in five doubles a committee, so committees now draw the absent last, with the bars of a bench. In sim with 4.5%
+paused that saved only 0.3 of 16.9 seats at first: the slightly higher bars tipped every split from the rung of 191 to everyone.
+With that threshold moved it saved 1.15. Sizing ballots with caution only where others wait saved 0.3 more, for 0.1 s.
+
 **Not reached: 800 bytes of log a question.** It is about 1,140, of which three fifths are votes: 36 bytes a seat, 32 of them the
 commitment and its salt. Halving those would nearly reach the target. We did not, since the log's bytes were never the bottleneck, and a
 commitment of 8 bytes does not bind.
