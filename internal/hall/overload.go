@@ -39,8 +39,9 @@ func (h *Hall) queued(b *Ballot) bool {
 	return h.swamped() && 3*busy > len(b.Seats)
 }
 
-// noteReading learns how long a leader took. A reading that may have queued
-// stretches deadlines, but says nothing of how fast the models are.
+// noteReading learns how long a leader took. A reading that may have queued,
+// or that waited out an outage, stretches deadlines, but says nothing of how
+// fast the models are.
 func (h *Hall) noteReading(b *Ballot) {
 	q, r := b.question, b.round
 	if r.Reading < r.Began.Clock && h.At.Clock-r.Began.Clock <= h.timeToReveal() {
@@ -53,7 +54,7 @@ func (h *Hall) noteReading(b *Ballot) {
 			return
 		}
 	}
-	if len(q.Rounds) == 1 && h.Swamped < q.Asked.Clock {
+	if len(q.Rounds) == 1 && b.Stalled == 0 && h.Swamped < q.Asked.Clock {
 		h.Pace.observe(&q.docket.template.Unhurried, took)
 	}
 }
