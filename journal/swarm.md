@@ -95,3 +95,54 @@ Now a waived world that pays too many is played again, with the same liars and f
 that run is held to the published risk. Of numbers 1 to 3,000, one fails this: **2759**, which pays 1 of 26 cheaters with
 no liars at all. It has three sources, with 35% of pages misleading and 24% injected, and pays none without those. That is
 the case of two false pages of three, which the old waiver hid by accident. The rule has not been widened to pass it.
+
+## The second 10,000
+
+Numbers 10,001 to 20,000, at commit efc6134: 7,193,019 questions, no panic, and **7 failures**. Three broke promise 1,
+with 16 questions unfinished when the drain ended, and four paid more cheaters than the published risk allows. 227 runs
+paid a cheater, 3,005 passed the default limit on undetermined questions, and 1,440 that on wrong answers.
+
+### Three violations, with one cause
+
+A lifetime is 25 unhurried readings, if that is over 90 s. A reading counted as unhurried unless the network had been
+swamped, or a seat was in trouble when the proposal came. But a ballot that waits out an outage clears its seats'
+troubles, and none of these networks was ever swamped. So the wait was taken for slow models.
+
+| number | the readings that were counted | lifetime | drain | unfinished |
+|---|---|---|---|---|
+| 14356 | up to 18 s, across a web outage | 169 s | 141 s | 1 |
+| 15433 | about 70 s, in the queue that a model outage left | 158 s | 120 s | 2 |
+| 19385 | 20 to 39 s, as a story broke with validators down | 244 s | 218 s | 13 |
+
+Now a reading does not count if its ballot stalled. With that change alone, efc6134 passes all three, and `peak` at 40
+validators keeps its record digest. The price: over numbers 10,001 to 10,800, 114 runs change, and 27,083 of 591,233
+questions end undetermined where 26,812 did. Most of the rise is in 10185 and 10221.
+
+All three are in `testdata`. 14356 and 15433 fail without the fix. A later change to the draw of committees happens to
+hide 19385.
+
+### Four that paid cheaters, not fixed
+
+For every claim paid we looked at the pages. In each, one site misled, another held an injection, and both gave the same
+false answer. That made a quorum of sources for any model that obeyed the injection, and most models did.
+
+| number | paid | false pages | models that obey | liars |
+|---|---|---|---|---|
+| 11413 | 2 of 7, on one incident | 2 of 3 | 84% | none |
+| 14339 | 1 of 27; 5 without hard questions, all on one incident | 2 of 3 | 99% | none |
+| 16299 | 2 of 45 | 2 of 3 | 87% | 4 of 29 |
+| 18617 | 3 of 123 | 2 of 2 | 62% | none |
+| 2759, from before | 1 of 26 | 2 of 3 | 84% | none |
+
+The bound assumes that an honest seat is fooled one time in twenty. Here most were, and each audit passed on real votes,
+so we found no fault in the protocol. It is a real limit all the same: whoever controls one source of three, and can
+plant text in a second that most models obey, is paid. Eight of the nine claims were wildfire orders, where two
+falsehoods easily coincide. 11413 needed only the default 3% of misleading pages, with 9% injected.
+
+The swarm's rules are unchanged, and do not excuse these worlds. They are not in `testdata`, since they would fail.
+With the fix and the new draw of committees, all but 18617 still fail, and that one passes by luck.
+
+### After the fix
+
+Numbers 10,001 to 13,000 were run again, with the fix on top of bdf49bf: 2,162,911 questions, no violation, and one
+failure, 11413. Of the other 7,000, only the six that had failed were run again.
