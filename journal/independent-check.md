@@ -83,3 +83,29 @@ open to others, a second node in one directory, and flipped bytes in each kind o
 - That a cut-off node serves ended results was seen by hand only; the checks allow any node a 503.
 - Wrong clocks, full disks, outages of the web or the models, TLS, webhooks, batches, and requests signed by the client.
 - More than 16 validators, or load near the peak. Old disks were tried on one machine only.
+
+## The repeat, after later fixes
+
+A second independent review, which had written none of the code, ran `review` from a clean export, and again each time
+the hall changed. No run failed or was left out.
+
+| commit | acknowledged | exchanges | violations |
+|---|---|---|---|
+| 4b8e3bd | 10,822 | 209,058 | 0 |
+| bdf49bf | 10,325 | 202,488 | 0 |
+| 8aa84e2 | 10,501 | 200,422 | 0 |
+
+**Batches and webhooks** were promises that the list above lacked. At the first two commits, a throwaway client sent 100
+rows a second to `dev`'s 7 validators, in batches that each had a bad row and a repeated one. It gave up halfway, resent
+to other nodes, and reused keys with other bodies. Meanwhile 2, 4 and twice all 7 nodes were killed, 1, 2 and 4 were paused,
+and one lost its disk. Three readers followed the stream from node to node, one with a filter and `Last-Event-ID`. Every
+node had a webhook, whose receiver refused one delivery in 500.
+
+In each run all 14,550 rows were acknowledged and ended final exactly once, and a cover that ran out was paid exactly. No
+stream had a gap or a repeat. Each webhook gave every event in order, with a good signature; 1.7% of deliveries were
+repeats, which is allowed. Each result was the same in every stream, webhook and node's history, proof included. This
+client compared proofs but did not verify them, and was not itself tried on planted lies.
+
+**Still not checked from outside:** the rest of "Not checked"; overload, since no 429 was seen by this client; a question's
+lifetime; the SDKs; faults during a founding; upgrades; and drawing the absent last, which needs 14 validators or more
+and is newer than runs C and D.
