@@ -86,25 +86,32 @@ func differentWordsAgree(l lab) {
 	}
 }
 
-// Leaders are drawn at random, so the test asks until the wrong one has led.
+// Leaders are drawn at random, so the test asks until a wrong one has led. Each
+// validator misreads a port of its own, since one that misread them all would
+// be benched before its turn came.
 func aWrongLeaderIsRotatedOut(l lab) {
-	const wrong = 3
-	l.insurePort("port_closure", "misread")
-	l.check(l.World.AddQuirk(server.Quirk{Readers: []int{wrong}, Place: "misread", Says: &server.Facts{Hours: 90}}))
+	port := func(reader int) string { return fmt.Sprint("misread-", reader) }
+	for reader := range l.Info.Nodes {
+		l.insurePort("port_closure", port(reader))
+		l.check(l.World.AddQuirk(server.Quirk{Readers: []int{reader}, Place: port(reader), Says: &server.Facts{Hours: 90}}))
+	}
 	for batch, rotated := 0, false; !rotated; batch++ {
+		if batch == 8 {
+			l.Fatal("no wrong leader was rotated out, in 168 claims")
+		}
 		var stories []server.Story
-		for i := range 20 {
-			stories = append(stories, closure("misread", fmt.Sprintf("fog-%d-%d", batch, i), 12))
+		for i := range 21 {
+			stories = append(stories, closure(port(i%len(l.Info.Nodes)), fmt.Sprintf("fog-%d-%d", batch, i), 12))
 		}
 		l.report(stories...)
 		var ids []string
 		for _, story := range stories {
-			ids = append(ids, l.ask("misread", story.Incident))
+			ids = append(ids, l.ask(story.Place, story.Incident))
 		}
-		for _, id := range ids {
+		for i, id := range ids {
 			_, record := l.expectFinal(id, 0, 0)
 			rotated = rotated || slices.ContainsFunc(record.Rounds, func(r client.Round) bool {
-				return r.Leader == wrong && r.Proposal != nil && r.Proposal.Award == 100 && r.End == "rejected"
+				return r.Leader == i%len(l.Info.Nodes) && r.Proposal != nil && r.Proposal.Award == 100 && r.End == "rejected"
 			})
 		}
 	}
