@@ -107,5 +107,26 @@ repeats, which is allowed. Each result was the same in every stream, webhook and
 client compared proofs but did not verify them, and was not itself tried on planted lies.
 
 **Still not checked from outside:** the rest of "Not checked"; overload, since no 429 was seen by this client; a question's
-lifetime; the SDKs; faults during a founding; upgrades; and drawing the absent last, which needs 14 validators or more
-and is newer than runs C and D.
+lifetime; the SDKs; faults during a founding; and upgrades.
+
+## Drawing the absent last
+
+A third independent review, which had written none of the code, ran `review --validators 16` once, from a clean export of
+a39130a: 10,333 acknowledged, 208,203 exchanges, 0 violations. The run reached the rule. Of 11,234 committees, 1,942 drew a
+validator last, who never led and sat only in seat 15. None of the 6,152 audits and appeals drew anyone last.
+
+It also read e959f6b (the absent last) and bdf49bf (caution only where others wait), and tried them with throwaway tests.
+
+- **Promises 4 and 6 are not weakened.** No bar is under 60%, and a committee's bars are those of its smaller pool. Audits
+  and appeals take the bench alone. A claimant can lengthen a docket after a seal is known, but that only changes which
+  rungs are given up and how many seats are called at once. This is by reading; no liars were run.
+- **A restored hall did not differ,** when restored before every block, with 16, 30 and 60 validators coming and going.
+- **Left: a committee can be reshuffled after its seal is known.** One return from absence changes nothing. But `drawnLast`
+  falls back to the bench when someone is newly benched, which could already move seats, or when eight changes with no newer
+  seal push out the roll in force. Five returns and departures gave one seed another leader and four other seats. That
+  takes busy blocks that need no seal, and gains less than trying keys does. `docs/PROTOCOL.md` now says so.
+- **Left: both commits change what the hall decides, and the rules are still version 1.** Builds from before and after them
+  must not share a network or a log, and nothing would stop them.
+- **The new wrong-leader test (a39130a) is as strict as the old.** Every claim must still end final and unpaid, and a leader
+  that misread must still propose 100 and be rejected. It now fails after 168 claims, where the old one went on asking.
+  It passed twice under each set of rules. It no longer has one validator that misreads everything, which the hall's tests cover.
