@@ -31,5 +31,5 @@ refuse. It refuses only the applications that fill that queue. How long a queue,
 | 3 | 0 | 0.5% refused | 49%, 37 s |
 | **6** | 0 | none refused, p99 27 s | 44%, 44 s (at 200 validators) |
 
-A refusal is the worst wait of all, so the slack is worth 10 s under real overload. Lying nodes refuse nothing, so the hall
+On real machines that loss still ended in refusals (`bottlenecks.md`, step 7). A refusal is the worst wait of all, so the slack is worth 10 s under real overload. Lying nodes refuse nothing, so the hall
 also refuses when over a third say that they are swamped (`swarm.md`).

@@ -34,9 +34,19 @@ it a step takes 0.45 s, as a block takes about 90 ms to apply and records miss t
 Little of this is ordering. On a busy contract there is always an appeal ahead, which holds it for 2.5 s of window, 3 s of
 hearing and 5 s more of window, and that comes on top of 4 s to be accepted. Forty validators, with half the step, give 16.4 s.
 
-**7. Losing a tenth at the peak** (`c24e178`, one run whose report was lost, so only the metrics). The killed were down for 20 s,
-but took up to a minute more to catch up, since applying is already 40% of a core. With 55 absent the models' queues reached
-4.4 s, past the point of refusing. That limit was doubled (`appeals-and-overload.md`).
+**7. Losing a tenth at the peak: not solved.** The first try (`c24e178`) was stopped before its report, so we have only its
+metrics. The killed were down for 20 s, but took up to a minute more to catch up, since applying is already 40% of a core. With
+55 absent the models' queues reached 4.4 s, past the point of refusing. In sim, doubling that limit was enough
+(`appeals-and-overload.md`), and we believed it.
+
+On the slower machines of step 9 it was not (`a39130a`). The extra seats were also extra votes for every node to apply, which sim
+does not charge for. More machines fell behind, 106 validators were absent at once, and by 115 s a third were benched and a step
+took over 4 s. Open seats went from 185,000 to 4.7 million. The network refused 24% of the questions, ended every one that it
+had acknowledged, and recovered by itself, but the last of the killed caught up over three minutes after it restarted.
+
+The loop is that absence calls seats, seats cost CPU, and short CPU makes absence. What we would try: a budget for open seats in the
+hall, past which ballots wait and do not climb; no benching while the whole network is slow; and a restart that fetches a snapshot
+when replaying would be slower. A longer queue before refusing may have made this worse, and should be measured again.
 
 **8. Distance** (`c24e178`, 80 ms between all machines). Blocks take 0.9 s and a step 1.9 s, as each of consensus's three
 phases crosses several hops of gossip. That is where votes inside the committee (`votes-on-the-log.md`) would start to pay.

@@ -116,7 +116,8 @@ func (h *Hall) keepRoll() {
 }
 
 // drawnLast returns the roll as it stood before the newest seal could be known,
-// so that nobody can reshuffle a committee by coming or going.
+// so that coming or going does not reshuffle a committee. If that roll is gone
+// or lacks someone newly benched, it falls back to the bench.
 func (h *Hall) drawnLast() ballot.Bench {
 	for _, r := range slices.Backward(h.Rolls) {
 		if r.Height <= h.NewestSeal.Height {
