@@ -137,7 +137,7 @@ func (h *Hall) survivesSplit(q *Question) bool {
 	if q.Status == Accepted && len(q.docket.Docket) > crowdedDocket {
 		allowed = 2
 	}
-	return q.splits() <= allowed && h.age(q) < 2*h.cfg.OutageLimit
+	return q.splits() <= allowed && h.age(q) < h.cfg.OutageLimit*4/3
 }
 
 func (q *Question) splits() (n int) {
