@@ -68,3 +68,9 @@ The forged requests put about 7 MB a second on each disk. The runs lasted under 
 Junk that is well formed still fills blocks, and nothing proves it to be junk: a late vote looks the same. A faulty
 proposer's block can hold 16,384 batches, each a signature check. Batches are [no longer CBOR](node-cpu.md), so there are
 no nulls to refuse. No flood has been run for long, or by a third of a large network. [SECURITY.md](../docs/SECURITY.md) has the rest.
+
+## Ten minutes of fuzzing each
+
+All 21 targets ran for ten minutes at `923e066`, one worker each on a busy machine, and none failed. Most tried between 50,000 and 5
+million inputs. The hall's and the snapshot frames' are slow, and tried about 5,000 each in a second run with more workers, which is
+thin. The files that founders exchange came later, and have no target yet.
