@@ -130,3 +130,6 @@ It also read e959f6b (the absent last) and bdf49bf (caution only where others wa
 - **The new wrong-leader test (a39130a) is as strict as the old.** Every claim must still end final and unpaid, and a leader
   that misread must still propose 100 and be rejected. It now fails after 168 claims, where the old one went on asking.
   It passed twice under each set of rules. It no longer has one validator that misreads everything, which the hall's tests cover.
+
+After the last change to the code, `77fd10d`, an independent run of `tallyhall review` acknowledged 10,075 questions in 199,596
+exchanges, and found no violation.
