@@ -30,6 +30,7 @@ var mayKnow = map[string]string{
 	"model":          "config",
 	"model/gather":   "",
 	"seal":           "record",
+	"epoch":          "record hall seal",
 	"store/pebblefs": "",
 	"order":          "store/pebblefs",
 	"store":          "record",
@@ -37,9 +38,9 @@ var mayKnow = map[string]string{
 	"cli/explain":    "client",
 	"api/explorer":   "",
 	"api/webhook":    "client web",
-	"api":            "record contract ballot hall seal client",
-	"founding":       "record hall seal order node/home",
-	"node":           "record contract ballot hall seal client judge web model config order store api",
+	"api":            "record contract ballot hall seal epoch client",
+	"founding":       "record hall seal epoch order node/home",
+	"node":           "record contract ballot hall seal epoch client judge web model config order store api",
 }
 
 // These stand outside a node, and may know anything.

@@ -24,7 +24,8 @@ type Config struct {
 // A Member is what a validator declared about itself.
 type Member struct {
 	Operator string `json:"operator"`
-	Family   string `json:"family"` // of its model
+	Family   string `json:"family"`         // of its model
+	Gone     bool   `json:"gone,omitempty"` // it has been removed, and its number stays unused
 }
 
 // DefaultConfig returns the usual settings for a network of these members.
@@ -35,11 +36,23 @@ func DefaultConfig(members []Member, rules Rules) Config {
 	}
 }
 
+// Size counts the members that have not left.
+func (c *Config) Size() (n int) {
+	for _, m := range c.Members {
+		if !m.Gone {
+			n++
+		}
+	}
+	return n
+}
+
 // Check reports the first setting that cannot work.
 func (c *Config) Check() error {
 	switch {
-	case len(c.Members) < 4 || len(c.Members) > 4096:
-		return fmt.Errorf("a network has 4 to 4096 validators, not %d", len(c.Members))
+	case c.Size() < 4:
+		return fmt.Errorf("a network has 4 to 4096 validators, not %d", c.Size())
+	case len(c.Members) > 4096:
+		return fmt.Errorf("a network has 4 to 4096 validators, those who have left included, not %d", len(c.Members))
 	case c.Committee < 1:
 		return errors.New("a committee needs at least one seat")
 	case c.MaxRounds < 1 || c.MaxOpen < 1 || c.OutageLimit <= 0:

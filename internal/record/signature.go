@@ -51,6 +51,11 @@ func (s Signing) Genuine() bool {
 	return key != nil && voi.VerifyExpandedWithOptions(key, s.message[:], s.signature, zip215)
 }
 
+// Signed reports whether the holder of key signed a digest.
+func Signed(key ed25519.PublicKey, digest Digest, signature []byte) bool {
+	return Signing{key, digest, signature}.Genuine()
+}
+
 // Genuine gives the verdict of [Signing.Genuine] on each. Hundreds cost about a
 // third as much together; if one is forged, all are then checked alone as well.
 func Genuine(signings []Signing) []bool {

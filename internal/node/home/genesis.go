@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
@@ -32,10 +34,7 @@ type Genesis struct {
 }
 
 // A Validator is one member of a network, as the others reach and know it.
-type Validator struct {
-	Key  ed25519.PublicKey `json:"key"`
-	Addr string            `json:"addr"` // host:port for its peers
-}
+type Validator = epoch.Validator
 
 // Encode returns the genesis file, and the id of the network that it founds.
 func (g *Genesis) Encode() ([]byte, record.Network, error) {
@@ -58,33 +57,19 @@ func ParseGenesis(file []byte) (*Genesis, record.Network, error) {
 
 func networkOf(file []byte) record.Network { return record.Network(record.Hash("genesis", file)) }
 
-// Keys returns the keys that sign batches, by validator.
-func (g *Genesis) Keys() []ed25519.PublicKey {
-	keys := make([]ed25519.PublicKey, len(g.Validators))
-	for i, v := range g.Validators {
-		keys[i] = v.Key
-	}
-	return keys
+// Epoch returns epoch 0 of the network that g founds.
+func (g *Genesis) Epoch(network record.Network) *epoch.Epoch {
+	return &epoch.Epoch{Version: g.Version, Minutes: g.Minutes, Hall: g.Hall, Validators: g.Validators, Seal: g.Seal, Digest: record.Digest(network)}
 }
 
+// Keys returns the keys that sign batches in epoch 0, by validator.
+func (g *Genesis) Keys() []ed25519.PublicKey { return g.Epoch(record.Network{}).Keys() }
+
 func (g *Genesis) check() error {
-	if n := len(g.Hall.Members); len(g.Validators) != n || len(g.Seal.Members) != n {
-		return fmt.Errorf("%d members need as many validators and seal keys, not %d and %d", n, len(g.Validators), len(g.Seal.Members))
-	}
 	if g.CheckpointEvery <= 0 {
 		return fmt.Errorf("checkpoint_every must be positive, not %v", g.CheckpointEvery)
+	} else if g.Hall.Size() != len(g.Hall.Members) {
+		return errors.New("a founder cannot have left already")
 	}
-	seen := map[string]bool{}
-	for i, v := range g.Validators {
-		if !record.SoundKey(v.Key) || seen[string(v.Key)] {
-			return fmt.Errorf("validator %d needs an Ed25519 key of its own", i)
-		}
-		seen[string(v.Key)] = true
-	}
-	for _, app := range g.Hall.Applications {
-		if !record.SoundKey(app.Key) {
-			return fmt.Errorf("application %q needs an Ed25519 public key", app.Name)
-		}
-	}
-	return g.Hall.Check()
+	return g.Epoch(record.Network{}).Check()
 }

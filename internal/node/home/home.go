@@ -4,6 +4,7 @@
 //	settings.json   this operator's choices; private, as it may hold a model's key
 //	keys.json       private
 //	founder.json    private; the seed of the keys, if tallyhall init made them
+//	admission.json  for one who joined later, the epochs up to that which let it in
 //	webhooks.json   those that applications have set here; private
 //	data/           the log, results and checkpoints
 //
@@ -24,6 +25,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/api/webhook"
 	"github.com/tallyhall/tallyhall/internal/config"
+	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/model"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
@@ -31,9 +33,10 @@ import (
 )
 
 const (
-	genesisFile  = "genesis.json"
-	settingsFile = "settings.json"
-	keysFile     = "keys.json"
+	genesisFile   = "genesis.json"
+	settingsFile  = "settings.json"
+	keysFile      = "keys.json"
+	admissionFile = "admission.json"
 )
 
 // A Home is what a validator knows before it reads the log.
@@ -43,6 +46,11 @@ type Home struct {
 	Genesis  *Genesis
 	Settings Settings
 	Keys     Keys
+
+	// First is the epoch in which these keys came in, and Admission the documents
+	// from epoch 1 up to it. A founder has none.
+	First     *epoch.Epoch
+	Admission [][]byte
 }
 
 // Settings are an operator's own. They may change between runs.
@@ -133,6 +141,7 @@ func Load(dir string) (*Home, error) {
 	err = errors.Join(
 		ReadPrivate(filepath.Join(dir, settingsFile), &h.Settings),
 		ReadPrivate(filepath.Join(dir, keysFile), &h.Keys),
+		h.loadAdmission(),
 	)
 	if err != nil {
 		return nil, err
@@ -151,11 +160,11 @@ func (h *Home) SaveSettings() error {
 func (h *Home) check() error {
 	self, keys := h.Settings.Self, &h.Keys
 	switch {
-	case int(self) >= len(h.Genesis.Validators):
-		return fmt.Errorf("self is %d, but the network has only %d validators", self, len(h.Genesis.Validators))
-	case len(keys.Signing) != ed25519.PrivateKeySize || !h.Genesis.Validators[self].Key.Equal(keys.Signing.Public()):
+	case !h.First.Has(self):
+		return fmt.Errorf("self is %d, but epoch %d has no such validator", self, h.First.Number)
+	case len(keys.Signing) != ed25519.PrivateKeySize || !h.First.Validators[self].Key.Equal(keys.Signing.Public()):
 		return fmt.Errorf("the signing key is not that of validator %d; is this the right genesis?", self)
-	case keys.Seal.Public() != h.Genesis.Seal.Members[self]:
+	case keys.Seal != (seal.Secret{}) && keys.Seal.Public() != h.First.Seal.Members[self]:
 		return fmt.Errorf("the seal key is not that of validator %d; is this the right genesis?", self)
 	case len(keys.Salt) != 32:
 		return errors.New("the salt must have 32 bytes")

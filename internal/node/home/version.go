@@ -8,12 +8,13 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+
+	"github.com/tallyhall/tallyhall/internal/epoch"
 )
 
 const (
-	// Version numbers all that nodes must compute alike. A change that could give
-	// another state from the same log needs a new one.
-	Version = 1
+	// Version is that of the rules that this program knows.
+	Version = epoch.Version
 	// Format numbers the layout of all that is in a validator's data directory.
 	Format = 1
 )

@@ -1,0 +1,157 @@
+package epoch
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// MaxDocument bounds a document, so that it fits in an entry of the log. One
+// for 400 validators takes about a fifth of it.
+const MaxDocument = 1<<20 - len(entryMark)
+
+// ErrUnknownRules means that the validators have truly signed an epoch that
+// this program cannot follow. A node that finds one on the log must stop.
+var ErrUnknownRules = errors.New("this program does not know its rules")
+
+// A Document is an epoch with its signatures, as a file. The envelope is the
+// same under all rules, so that an old program can tell a true upgrade from a hoax.
+type Document struct {
+	Epoch      json.RawMessage `json:"epoch"`
+	Signatures []Signature     `json:"signatures"`
+}
+
+// A Signature is one validator's consent. One whose keys are being replaced may
+// give two: with the old key for the old set, and with the new for the new.
+type Signature struct {
+	By        record.Validator `json:"by"`
+	Signature []byte           `json:"signature"`
+}
+
+// Document returns e with no signatures yet.
+func (e *Epoch) Document() *Document {
+	body, err := json.Marshal(e)
+	if err != nil {
+		panic(fmt.Sprintf("epoch: every epoch must encode: %v", err))
+	}
+	return &Document{Epoch: body}
+}
+
+// Digest is what validators sign. White space does not change it.
+func (d *Document) Digest() record.Digest {
+	var body bytes.Buffer
+	json.Compact(&body, d.Epoch) // what is not JSON stays empty, which nobody signs
+	return record.Hash("epoch", body.Bytes())
+}
+
+// Sign returns a validator's consent, for Signatures.
+func (d *Document) Sign(by record.Validator, key ed25519.PrivateKey) Signature {
+	digest := d.Digest()
+	return Signature{by, ed25519.Sign(key, digest[:])}
+}
+
+// Encode returns the document's file.
+func (d *Document) Encode() []byte {
+	file, err := json.Marshal(d)
+	if err != nil {
+		panic(fmt.Sprintf("epoch: a document must hold JSON: %v", err))
+	}
+	return file
+}
+
+// Next checks the file of a document, and returns the epoch after e that it
+// holds. It is deterministic, and safe for concurrent use.
+func (e *Epoch) Next(file []byte) (*Epoch, error) {
+	var d Document
+	var head struct {
+		Version  int
+		Number   uint64
+		Previous string
+	}
+	if len(file) > MaxDocument {
+		return nil, fmt.Errorf("an epoch's document has at most %d bytes, not %d", MaxDocument, len(file))
+	} else if err := errors.Join(decode(file, &d), json.Unmarshal(d.Epoch, &head)); err != nil {
+		return nil, fmt.Errorf("not an epoch's document: %w", err)
+	}
+	refuse := func(err error) (*Epoch, error) { return nil, fmt.Errorf("epoch %d is refused: %w", head.Number, err) }
+	if head.Number != e.Number+1 {
+		return refuse(fmt.Errorf("the network is in epoch %d", e.Number))
+	} else if head.Previous != e.Digest.String() {
+		return refuse(fmt.Errorf("it does not follow epoch %d of this network", e.Number))
+	}
+
+	next := &Epoch{Digest: d.Digest()}
+	if err := e.signed(next.Digest, d.Signatures, "old"); err != nil {
+		return refuse(err)
+	} else if head.Version != Version {
+		return refuse(fmt.Errorf("%w, which are of version %d and not %d; run a release that knows them", ErrUnknownRules, head.Version, Version))
+	} else if err := decode(d.Epoch, next); err != nil {
+		return refuse(err)
+	} else if err := e.Allows(next); err != nil {
+		return refuse(err)
+	} else if err := next.signed(next.Digest, d.Signatures, "new"); err != nil {
+		return refuse(err)
+	}
+	return next, nil
+}
+
+// signed checks that a quorum of e signed. It tries two signatures at most in
+// each validator's name, which bounds what a hoax can cost.
+func (e *Epoch) signed(digest record.Digest, signatures []Signature, set string) error {
+	tries, signers := map[record.Validator]int{}, map[record.Validator]bool{}
+	for _, s := range signatures {
+		if tries[s.By]++; tries[s.By] > 2 || signers[s.By] || !e.Has(s.By) {
+			continue
+		}
+		if record.Signed(e.Validators[s.By].Key, digest, s.Signature) {
+			signers[s.By] = true
+		}
+		if len(signers) == e.Quorum() {
+			return nil
+		}
+	}
+	return fmt.Errorf("%d of the %d %s validators have signed it, and it needs %d", len(signers), e.Size(), set, e.Quorum())
+}
+
+// A Chain is a network's epochs, from the genesis on.
+type Chain []*Epoch
+
+// Last returns the newest epoch.
+func (c Chain) Last() *Epoch { return c[len(c)-1] }
+
+// Extend checks the documents that follow c, and returns a longer copy of it.
+func (c Chain) Extend(files ...[]byte) (Chain, error) {
+	c = c[:len(c):len(c)]
+	for _, file := range files {
+		next, err := c.Last().Next(file)
+		if err != nil {
+			return nil, err
+		}
+		c = append(c, next)
+	}
+	return c, nil
+}
+
+// entryMark cannot begin a batch, which begins with its signature.
+const entryMark = "tallyhall epoch\n"
+
+// Entry wraps a document's file for the log.
+func Entry(file []byte) []byte { return append([]byte(entryMark), file...) }
+
+// InEntry returns the file that an entry holds, if it claims to hold one.
+func InEntry(entry []byte) (file []byte, ok bool) { return bytes.CutPrefix(entry, []byte(entryMark)) }
+
+func decode(file []byte, v any) error {
+	decoder := json.NewDecoder(bytes.NewReader(file))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(v); err != nil {
+		return err
+	} else if !json.Valid(file) {
+		return errors.New("something follows its end")
+	}
+	return nil
+}

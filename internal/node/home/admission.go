@@ -1,0 +1,35 @@
+package home
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/tallyhall/tallyhall/internal/epoch"
+)
+
+// Join writes the files of a validator that comes in, or comes back with new
+// keys, by the last of these documents. They begin with that of epoch 1.
+func Join(dir string, genesis []byte, documents [][]byte, settings Settings, keys Keys) (*Home, error) {
+	if _, err := os.Stat(filepath.Join(dir, keysFile)); err == nil {
+		return nil, fmt.Errorf("%s already holds a validator's keys", dir)
+	}
+	if err := errors.Join(os.MkdirAll(dir, 0o700), WritePrivate(filepath.Join(dir, admissionFile), documents)); err != nil {
+		return nil, err
+	}
+	return Create(dir, genesis, settings, keys)
+}
+
+func (h *Home) loadAdmission() error {
+	path := filepath.Join(h.Dir, admissionFile)
+	if err := ReadPrivate(path, &h.Admission); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	chain, err := epoch.Chain{h.Genesis.Epoch(h.Network)}.Extend(h.Admission...)
+	if err != nil {
+		return fmt.Errorf("%s: %w; is this the right genesis?", path, err)
+	}
+	h.First = chain.Last()
+	return nil
+}
