@@ -29,8 +29,8 @@ checks the promises, and reports. One seed always gives one record_digest.`,
 		Example: "  tallyhall sim --scenario scenarios/peak.yaml --validators 40 --slowest 3",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if options.LogDelay < 0 || options.LogDelay > time.Minute || options.Slowest < 0 {
-				return exitError{2, errors.New("--log-delay goes from 0 to 1m, and --slowest cannot be negative")}
+			if options.LogDelay < 0 || options.LogDelay > time.Minute || options.Slowest < 0 || options.VoteCost < 0 {
+				return exitError{2, errors.New("--log-delay goes from 0 to 1m, and --slowest and --vote-cost cannot be negative")}
 			}
 			if cmd.Flags().Changed("slowest") {
 				options.Explain = cmd.OutOrStdout()
@@ -51,6 +51,7 @@ checks the promises, and reports. One seed always gives one record_digest.`,
 	cmd.AddCommand(swarmCommand())
 	flags.register(cmd)
 	cmd.Flags().DurationVar(&options.LogDelay, "log-delay", time.Second, "a record takes 0.5 to 1.5 times this to reach the log")
+	cmd.Flags().DurationVar(&options.VoteCost, "vote-cost", 0, "what one vote takes a median machine to apply, such as 3us; slower machines fall behind")
 	cmd.Flags().IntVar(&options.Slowest, "slowest", 0, "say where the time went, with the stories of `N` slow, undetermined and wrong questions")
 	cmd.Flags().StringVar(&profile, "cpuprofile", "", "write a CPU profile to `FILE`")
 	return cmd
@@ -85,7 +86,7 @@ func simulate(cmd *cobra.Command, flags *scenarioFlags, options sim.Options) err
 // replay spells out the defaults too, so that the command outlives a change to them.
 func replay(flags *scenarioFlags, s *scenario.Scenario, delay time.Duration) string {
 	command := fmt.Sprintf("tallyhall sim --scenario %q --seed %d --rules %s --log-delay %s", flags.file, s.Seed, flags.rules, delay)
-	for _, name := range []string{"validators", "rate", "duration"} {
+	for _, name := range []string{"validators", "rate", "duration", "vote-cost"} {
 		if flag := flags.cmd.Flag(name); flag.Changed {
 			command += fmt.Sprintf(" --%s %s", name, flag.Value)
 		}

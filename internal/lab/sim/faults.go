@@ -64,7 +64,7 @@ func planFaults(s *scenario.Scenario) *faults {
 			hold(f.paused, action)
 		case scenario.Kill, scenario.Wipe, scenario.Rollback:
 			// A judge keeps nothing on disk, so the three differ only in how
-			// long the node takes to catch up, which is not simulated.
+			// far back the node starts its replay, which is not simulated.
 			hold(f.down, action)
 		case scenario.Partition:
 			f.partitions = append(f.partitions, action)

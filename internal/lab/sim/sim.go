@@ -33,6 +33,7 @@ import (
 type Options struct {
 	Rules    hall.Rules
 	LogDelay time.Duration  // a record takes 0.5 to 1.5 times this to reach the log
+	VoteCost time.Duration  // what one vote takes a median machine to apply
 	History  *check.History // may be nil
 	Cores    int            // 0 for all; with 1, everything runs on the caller's goroutine
 
@@ -51,6 +52,7 @@ const never = time.Duration(math.MaxInt64)
 type stage struct {
 	scenario  *scenario.Scenario
 	rules     hall.Rules
+	voteCost  time.Duration
 	network   record.Network
 	roll      dice.Roll
 	world     *world.World
@@ -65,7 +67,7 @@ type stage struct {
 func newStage(s *scenario.Scenario, o Options) *stage {
 	w := world.New(s)
 	st := &stage{
-		scenario: s, rules: o.Rules, roll: dice.New(s.Seed).For("sim"), world: w, traffic: traffic.New(s, w),
+		scenario: s, rules: o.Rules, voteCost: o.VoteCost, roll: dice.New(s.Seed).For("sim"), world: w, traffic: traffic.New(s, w),
 		network: record.Network(record.Hash("simulated network", record.Number(uint64(s.Seed)))),
 		cast:    s.Cast(), faults: planFaults(s),
 	}
@@ -170,7 +172,7 @@ func (sim *simulation) order(turn int) *bulletin {
 
 	b := &bulletin{
 		now: effects.Now, voters: sim.log.voters, duties: make([][]hall.Duty, len(sim.cast)), needsSeal: effects.NeedsSeal,
-		news: sim.gang.Watch(block, effects), welcomes: map[record.Nonce][]hall.Duty{}, unsealed: sim.log.toSeal(),
+		news: sim.gang.Watch(block, effects), welcomes: map[record.Nonce][]hall.Duty{}, unsealed: sim.log.toSeal(), votes: weigh(block),
 	}
 	for _, duty := range effects.Duties {
 		b.duties[duty.To] = append(b.duties[duty.To], duty)

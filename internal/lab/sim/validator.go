@@ -18,6 +18,7 @@ type bulletin struct {
 	voters    []bool        // who gets it at once; the others catch up later
 	duties    [][]hall.Duty // by validator
 	needsSeal bool
+	votes     int // the work of applying it
 	news      *liar.News
 
 	// A node that has just started waits for its own nonce, and then takes up all that is outstanding.
@@ -33,11 +34,11 @@ type validator struct {
 	liar *liar.Liar // nil if it is honest
 	dice dice.Roll
 
-	now     time.Duration
-	height  uint64
-	backlog []*bulletin
-	outbox  []entry
-	draws   uint64 // so far; makes each fetch, call and delay differ from the last
+	now    time.Duration
+	height uint64
+	blocks processor
+	outbox []entry
+	draws  uint64 // so far; makes each fetch, call and delay differ from the last
 
 	process
 	served served
@@ -54,7 +55,7 @@ type process struct {
 }
 
 func newValidator(s *stage, v int) *validator {
-	return &validator{stage: s, self: v, liar: s.liars[v], dice: s.roll.For("validators").Nth(v), now: s.timetable.turns[0]}
+	return &validator{stage: s, self: v, liar: s.liars[v], dice: s.roll.For("validators").Nth(v), now: s.timetable.turns[0], blocks: newProcessor(s, v)}
 }
 
 func (v *validator) draw() uint64 {
@@ -66,21 +67,18 @@ func (v *validator) draw() uint64 {
 func (v *validator) live(latest *bulletin, from, until time.Duration, parsed answers) {
 	v.now = from
 	if v.faults.down[v.self].begin(v.started, from) || v.faults.down[v.self].cover(from) {
-		v.process, v.backlog = process{started: from}, nil
+		v.process, v.blocks.arrived = process{started: from}, 0
 	}
 	if v.hello == (record.Nonce{}) && v.faults.running(v.self, from) {
 		v.start()
 	}
 	if latest != nil {
-		v.backlog = append(v.backlog, latest)
+		v.blocks.backlog = append(v.blocks.backlog, latest)
 	}
 	if latest != nil && latest.voters[v.self] {
-		for _, b := range v.backlog {
-			v.apply(b, parsed)
-		}
-		v.backlog = nil
+		v.blocks.receive(from)
 	}
-	for v.judge != nil && v.step(until, parsed) {
+	for v.step(until, parsed) {
 	}
 }
 
@@ -121,9 +119,12 @@ func (v *validator) apply(b *bulletin, parsed answers) {
 	v.work(parsed)
 }
 
-// step gives the judge its next event, and reports whether there was one before until.
+// step applies a block or gives the judge its next event, and reports whether either came before until.
 func (v *validator) step(until time.Duration, parsed answers) bool {
-	next := min(v.results.next(), v.wake)
+	next := v.blocks.next()
+	if v.judge != nil {
+		next = min(next, v.results.next(), v.wake)
+	}
 	if next >= until {
 		return false
 	}
@@ -132,9 +133,13 @@ func (v *validator) step(until time.Duration, parsed answers) bool {
 		return false
 	}
 	v.now = at
-	if next == v.wake {
+	switch {
+	case v.blocks.next() <= at:
+		v.apply(v.blocks.take(at), parsed)
+		return true
+	case next == v.wake:
 		v.judge.OnTick(epoch.Add(at))
-	} else {
+	default:
 		v.deliver(v.results.take())
 	}
 	v.work(parsed)
