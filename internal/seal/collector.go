@@ -39,12 +39,12 @@ type Seal struct {
 type Collector struct {
 	network record.Network
 	key     bls.G2Affine
-	members []bls.G2Affine
 	state   collected
 }
 
 // collected is all that a collector remembers.
 type collected struct {
+	Groups  []*holders                  // the present one last, after any that waiting heights still need
 	Waiting []*waiting                  // lowest height first
 	Blamed  map[record.Validator]uint64 // until which block
 }
@@ -59,16 +59,13 @@ type waiting struct {
 
 // NewCollector returns a collector that awaits no height yet.
 func NewCollector(network record.Network, group Group) (*Collector, error) {
-	c := &Collector{network: network, members: make([]bls.G2Affine, len(group.Members))}
-	c.state.Blamed = map[record.Validator]uint64{}
+	c := &Collector{network: network}
 	var err error
 	if c.key, err = group.Key.point(); err != nil {
 		return nil, err
 	}
-	for v, key := range group.Members {
-		if c.members[v], err = key.point(); err != nil {
-			return nil, fmt.Errorf("validator %d: %w", v, err)
-		}
+	if err := c.Rekey(group); err != nil {
+		return nil, err
 	}
 	return c, nil
 }
@@ -96,7 +93,7 @@ func (c *Collector) Add(from record.Validator, share record.Share) {
 		return cmp.Compare(w.Height, height)
 	})
 	_, blamed := c.state.Blamed[from]
-	if !awaited || blamed || int(from) >= len(c.members) || slices.Contains(c.state.Waiting[i].Signers, from) {
+	if !awaited || blamed || !c.holdersOf(share.Height).Holds(from) || slices.Contains(c.state.Waiting[i].Signers, from) {
 		return
 	}
 	var signature Signature // one of the wrong length stays zero, which is no point
@@ -111,18 +108,22 @@ func (c *Collector) Add(from record.Validator, share record.Share) {
 // first, and the validators whose shares proved false.
 func (c *Collector) Combine(block uint64) (seals []Seal, blamed []record.Validator, err error) {
 	maps.DeleteFunc(c.state.Blamed, func(_ record.Validator, until uint64) bool { return until <= block })
-	for len(c.state.Waiting) > 0 && len(c.state.Waiting[0].Signers) >= Threshold(len(c.members)) {
-		w := c.state.Waiting[0]
-		if signature, ok := c.trySeal(w); ok {
+	for len(c.state.Waiting) > 0 {
+		w, group := c.state.Waiting[0], c.state.Groups[0]
+		if len(w.Signers) < Threshold(group.size) {
+			break
+		}
+		if signature, ok := c.trySeal(w, group); ok {
 			seals = append(seals, Seal{w.Height, signature})
 			c.state.Waiting = slices.Delete(c.state.Waiting, 0, 1)
+			c.retire()
 			continue
 		}
-		culprits := c.examine(w)
+		culprits := c.examine(w, group)
 		if len(culprits) == 0 {
-			return nil, nil, errors.New("true shares do not make a seal: the genesis lists seal keys that do not belong together")
+			return nil, nil, errors.New("true shares do not make a seal: the validators' seal keys do not belong together")
 		}
-		if w.False += len(culprits); 3*w.False > len(c.members) {
+		if w.False += len(culprits); 3*w.False > group.size {
 			return nil, nil, fmt.Errorf("%w: %d validators signed another root for height %d", ErrDiverged, w.False, w.Height)
 		}
 		for _, v := range culprits {
@@ -134,8 +135,8 @@ func (c *Collector) Combine(block uint64) (seals []Seal, blamed []record.Validat
 }
 
 // trySeal combines the first majority of shares.
-func (c *Collector) trySeal(w *waiting) (_ Signature, ok bool) {
-	shares := make([]bls.G1Affine, Threshold(len(c.members)))
+func (c *Collector) trySeal(w *waiting, group *holders) (_ Signature, ok bool) {
+	shares := make([]bls.G1Affine, Threshold(group.size))
 	for i := range shares {
 		if shares[i], ok = decompress(w.Shares[i]); !ok {
 			return Signature{}, false
@@ -146,11 +147,11 @@ func (c *Collector) trySeal(w *waiting) (_ Signature, ok bool) {
 }
 
 // examine returns all who sent a false share of this height.
-func (c *Collector) examine(w *waiting) (culprits []record.Validator) {
+func (c *Collector) examine(w *waiting, group *holders) (culprits []record.Validator) {
 	suspects := lineup{message: message(c.network, w.Height, w.Root)}
 	for i, v := range w.Signers {
 		if share, ok := decompress(w.Shares[i]); ok && share.IsInSubGroup() {
-			suspects.add(v, share, c.members[v])
+			suspects.add(v, share, group.points[v])
 		} else {
 			culprits = append(culprits, v)
 		}
@@ -179,6 +180,14 @@ func (c *Collector) Restore(snapshot []byte) error {
 	var state collected
 	if err := record.Decode(snapshot, &state); err != nil {
 		return fmt.Errorf("restore the seal shares: %w", err)
+	}
+	if len(state.Groups) == 0 {
+		return errors.New("restore the seal shares: they name no group")
+	}
+	for _, group := range state.Groups {
+		if err := group.decompress(); err != nil {
+			return fmt.Errorf("restore the seal shares: %w", err)
+		}
 	}
 	c.state = state
 	return nil

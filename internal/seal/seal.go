@@ -35,7 +35,22 @@ type Secret [fr.Bytes]byte
 // A Group is the public side of a shared key.
 type Group struct {
 	Key     PublicKey   `json:"key"`     // checks seals
-	Members []PublicKey `json:"members"` // check each validator's shares
+	Members []PublicKey `json:"members"` // check each validator's shares; zero for a number that has none
+}
+
+// Holds reports whether a validator has a share.
+func (g Group) Holds(v record.Validator) bool {
+	return int(v) < len(g.Members) && g.Members[v] != PublicKey{}
+}
+
+// Size counts the validators that have shares.
+func (g Group) Size() (size int) {
+	for v := range g.Members {
+		if g.Holds(record.Validator(v)) {
+			size++
+		}
+	}
+	return size
 }
 
 // Threshold is how many of a network's validators make a seal: over half.

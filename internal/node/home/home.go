@@ -3,7 +3,8 @@
 //	genesis.json    the network, the same for everyone
 //	settings.json   this operator's choices; private, as it may hold a model's key
 //	keys.json       private
-//	founder.json    private; the seed of the keys, if tallyhall init made them
+//	founder.json    private; the seed of the first keys, if tallyhall init made them
+//	shares/         private; of the seal's key, from each change of validators
 //	admission.json  for one who joined later, the epochs up to that which let it in
 //	webhooks.json   those that applications have set here; private
 //	data/           the log, results and checkpoints
@@ -20,6 +21,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/api"
@@ -51,6 +53,8 @@ type Home struct {
 	// from epoch 1 up to it. A founder has none.
 	First     *epoch.Epoch
 	Admission [][]byte
+
+	shares sync.Map // seal.Secret, by its seal.PublicKey
 }
 
 // Settings are an operator's own. They may change between runs.
@@ -90,9 +94,9 @@ func (s *Settings) Retention() (log, records time.Duration) {
 
 // Keys are a validator's secrets.
 type Keys struct {
-	Signing ed25519.PrivateKey `json:"signing"` // for batches and the log's votes
-	Seal    seal.Secret        `json:"seal"`
-	Salt    []byte             `json:"salt"` // 32 bytes, from which the salts of votes come
+	Signing ed25519.PrivateKey `json:"signing"`       // for batches and the log's votes
+	Seal    seal.Secret        `json:"seal,omitzero"` // the share from the genesis, while it is needed; see [Home.Share]
+	Salt    []byte             `json:"salt"`          // 32 bytes, from which the salts of votes come
 
 	Bearers []api.Bearer `json:"bearers,omitempty"` // applications that this node signs for
 }
@@ -213,7 +217,18 @@ func replace(path string, content []byte, mode os.FileMode) error {
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	return os.Rename(f.Name(), path)
+	if err := os.Rename(f.Name(), path); err != nil {
+		return err
+	}
+	return syncDir(filepath.Dir(path))
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // decode refuses unknown keys, so that a misspelt setting is not silently ignored.

@@ -1,0 +1,123 @@
+package home
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/tallyhall/tallyhall/internal/seal"
+)
+
+// A validator has a share of the seal's key for each epoch that it serves in,
+// and one for each try at the next. Which try the log will take, it cannot know.
+// So a share is never looked up by its epoch, but by its public key.
+
+// FounderFile holds the seed from which a validator's first share can be had again.
+const FounderFile = "founder.json"
+
+type keptShare struct {
+	Epoch  uint64      `json:"epoch"`
+	Secret seal.Secret `json:"secret"`
+}
+
+func (h *Home) sharesDir() string { return filepath.Join(h.Dir, "shares") }
+
+func (h *Home) shareFile(key seal.PublicKey) string {
+	return filepath.Join(h.sharesDir(), fmt.Sprintf("%x.json", key[:16]))
+}
+
+// KeepShare makes a share for an epoch durable. The node may be running.
+func (h *Home) KeepShare(epoch uint64, secret seal.Secret) error {
+	if err := errors.Join(os.MkdirAll(h.sharesDir(), 0o700), syncDir(h.Dir)); err != nil {
+		return err
+	}
+	return WritePrivate(h.shareFile(secret.Public()), keptShare{epoch, secret})
+}
+
+// Share returns the secret of a public share, if the validator has it. One that
+// is missing may yet come. It is safe for concurrent use.
+func (h *Home) Share(key seal.PublicKey) (seal.Secret, bool) {
+	if secret, ok := h.shares.Load(key); ok {
+		return secret.(seal.Secret), true
+	}
+	kept := keptShare{Secret: h.Keys.Seal} // unless there is a file for it
+	_ = ReadPrivate(h.shareFile(key), &kept)
+	if kept.Secret == (seal.Secret{}) || kept.Secret.Public() != key {
+		return seal.Secret{}, false
+	}
+	h.shares.Store(key, kept.Secret)
+	return kept.Secret, true
+}
+
+// ForgetShares destroys every share up to an epoch but keep, which is zero for a
+// validator that has left. Old shares still fit the network's key, so a majority
+// of any one set of them could forge a seal.
+//
+// It does nothing while keep is missing, since the share before it opens the
+// pieces that it is made of. Do not call it while another goroutine reads Keys.Seal.
+func (h *Home) ForgetShares(epoch uint64, keep seal.PublicKey) error {
+	if _, held := h.Share(keep); epoch == 0 || epoch < h.First.Number || !held && keep != (seal.PublicKey{}) {
+		return nil
+	}
+	h.shares.Clear()
+	files, err := os.ReadDir(h.sharesDir())
+	if errors.Is(err, os.ErrNotExist) {
+		err = nil
+	}
+	for _, file := range files {
+		var kept keptShare
+		path := filepath.Join(h.sharesDir(), file.Name())
+		if ReadPrivate(path, &kept) == nil && kept.Epoch <= epoch && kept.Secret.Public() != keep {
+			err = errors.Join(err, destroy(path))
+		}
+	}
+	return errors.Join(err, destroy(filepath.Join(h.Dir, FounderFile)), h.forgetFirstShare())
+}
+
+func (h *Home) forgetFirstShare() error {
+	if h.Keys.Seal == (seal.Secret{}) {
+		return nil
+	}
+	var keys Keys // as they are on disk, where the operator may have added a bearer
+	path := filepath.Join(h.Dir, keysFile)
+	if err := ReadPrivate(path, &keys); err != nil {
+		return err
+	}
+	old, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer old.Close()
+	keys.Seal, h.Keys.Seal = seal.Secret{}, seal.Secret{}
+	if err := WritePrivate(path, keys); err != nil {
+		return err
+	}
+	return overwrite(old)
+}
+
+// destroy removes a file of secrets, if it is there.
+func destroy(path string) error {
+	f, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer f.Close()
+	if err := os.Remove(path); err != nil {
+		return err
+	}
+	return errors.Join(syncDir(filepath.Dir(path)), overwrite(f))
+}
+
+// overwrite blanks a file that has lost its name. A disk that never writes in
+// place may keep the old bytes all the same.
+func overwrite(f *os.File) error {
+	info, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	_, err = f.WriteAt(make([]byte, info.Size()), 0)
+	return errors.Join(err, f.Sync())
+}
