@@ -35,6 +35,16 @@ func (b Bench) Covers(other Bench) bool {
 	return true
 }
 
+// With returns a bench of all who are on either.
+func (b Bench) With(other Bench) Bench {
+	both := make(Bench, max(len(b), len(other)))
+	copy(both, b)
+	for i, eight := range other {
+		both[i] |= eight
+	}
+	return both
+}
+
 // Len counts the benched.
 func (b Bench) Len() (n int) {
 	for _, eight := range b {

@@ -46,7 +46,7 @@ var (
 )
 
 // wasting lets all validators together waste a quarter of the hall's time.
-func (h *Hall) wasting() ration { return ration{oneIn: 4 * len(h.Members), grace: 40 * time.Second} }
+func (h *Hall) wasting() ration { return ration{oneIn: 4 * h.size(), grace: 40 * time.Second} }
 
 func (r ration) exhausted(debt, now Clock) bool { return debt > now+r.grace }
 
@@ -62,7 +62,9 @@ type budget struct {
 
 // heeds reports whether a request is worth the check of its signature.
 func (h *Hall) heeds(carrier record.Validator, app *account, r *record.Request, digest record.Digest) bool {
-	owes := func(debts []Clock) bool { return debts != nil && h.wasting().exhausted(debts[carrier], h.At.Clock) }
+	owes := func(debts []Clock) bool {
+		return int(carrier) < len(debts) && h.wasting().exhausted(debts[carrier], h.At.Clock)
+	}
 	if !owes(app.Wasted) {
 		return true
 	}

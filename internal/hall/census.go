@@ -60,7 +60,7 @@ func (h *Hall) Pulse() Pulse {
 		p.Seats += len(b.Seats)
 	}
 	for v := range h.Members {
-		if h.Members[v].Absent {
+		if h.Members[v].Absent && !h.gone.Has(v) {
 			p.Absent++
 		}
 	}

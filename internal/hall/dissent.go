@@ -52,7 +52,7 @@ func (h *Hall) reconcilable(b *Ballot) bool {
 				blockers++ // it is known for this, so its silence is as good as a no
 			}
 		}
-		if blockers <= ballot.Liars(len(h.Members)) {
+		if blockers <= ballot.Liars(b.Draw.size()) {
 			return true // they could be one whole side, having censored a few of the other
 		}
 	}

@@ -24,6 +24,7 @@
 //	pace.go      the hall's clock, and deadlines that follow the network
 //	overload.go  what gives way when there is more work than the models can do
 //	lifetime.go  when a question has had long enough
+//	membership.go  validators who come and go, and new settings
 //
 // The rest decides nothing:
 //
@@ -64,7 +65,8 @@ type Hall struct {
 	tables  map[int]*ballot.Table // by the number benched
 	carried map[batchID]bool      // nil until it is first needed
 	spread  spread
-	out     Effects // of the block being applied
+	gone    ballot.Bench // the numbers of those who have left
+	out     Effects      // of the block being applied
 	tally   ballot.Tally
 }
 
@@ -75,7 +77,7 @@ type state struct {
 	NewestSeal Seal
 	LastBallot record.BallotID
 	Turns      []turn       // the latest proposers, newest first
-	Windows    []openWindow // oldest first; all are equally long
+	Windows    []openWindow // oldest first
 	Carried    []carried    // oldest first
 
 	Accounts  map[string]*account
@@ -102,9 +104,8 @@ func New(network record.Network, cfg Config, host Host) (*Hall, error) {
 		host.Signed = func(r *record.Request, key ed25519.PublicKey) bool { return r.SignedBy(network, key) }
 	}
 	h := &Hall{
-		cfg: cfg, host: host, spread: spreadOf(cfg.Members),
+		host:    host,
 		ballots: make(map[record.BallotID]*Ballot),
-		tables:  make(map[int]*ballot.Table),
 		state: state{
 			Pace:       firstPace(),
 			NewestSeal: Seal{Seed: record.Digest(network)},
@@ -115,6 +116,7 @@ func New(network record.Network, cfg Config, host Host) (*Hall, error) {
 			Members:    make([]Standing, len(cfg.Members)),
 		},
 	}
+	h.adopt(cfg)
 	for _, app := range cfg.Applications {
 		h.Accounts[app.Name] = &account{Application: app}
 	}
@@ -129,6 +131,9 @@ func (h *Hall) Apply(block Block) Effects {
 	}
 	elapsed := h.tick(block)
 	h.out = Effects{Now: h.At}
+	if block.Change != nil {
+		h.onChange(block.Change)
+	}
 	h.noteTurn(block.Proposer)
 	h.callRoll(block, elapsed)
 	for _, seal := range block.Seals {
@@ -150,7 +155,7 @@ func (h *Hall) Apply(block Block) Effects {
 }
 
 func (h *Hall) onBatch(batch record.Verified) {
-	if int(batch.From) >= len(h.Members) {
+	if int(batch.From) >= len(h.Members) || h.gone.Has(int(batch.From)) {
 		return
 	}
 	if len(batch.Requests) > 0 && h.firstCarriage(batch) {

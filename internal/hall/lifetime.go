@@ -11,7 +11,7 @@ import (
 func (h *Hall) lifetime(q *Question) Clock {
 	const readings = 25
 	judging := max(3*(h.cfg.OutageLimit+q.quiet()), readings*q.docket.template.Unhurried.Typical)
-	return judging + max(h.cfg.AppealWindow*Clock(h.cfg.MaxAppeals), h.inWindows(q))
+	return judging + max(h.appealWindow(q)*Clock(h.cfg.MaxAppeals), h.inWindows(q))
 }
 
 // inWindows is how long appellants took to appeal. Each new answer gets new
@@ -21,7 +21,7 @@ func (h *Hall) inWindows(q *Question) (waited Clock) {
 		opened := r.Accepted
 		for _, b := range r.Ballots {
 			if b.Kind == AppealBallot {
-				waited, opened = waited+min(b.Called.Clock-opened.Clock, h.cfg.AppealWindow), b.Decided
+				waited, opened = waited+min(b.Called.Clock-opened.Clock, h.appealWindow(q)), b.Decided
 			}
 		}
 	}
@@ -66,7 +66,7 @@ func (h *Hall) outlived(b *Ballot) bool {
 func (h *Hall) heldOpen(q *Question) (held Clock) {
 	for _, r := range q.Rounds {
 		if len(r.Appeals) > 0 {
-			held += max(r.Appeals[0].Filed.Clock-r.Accepted.Clock-h.cfg.AppealWindow, 0)
+			held += max(r.Appeals[0].Filed.Clock-r.Accepted.Clock-h.appealWindow(q), 0)
 		}
 	}
 	return held

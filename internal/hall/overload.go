@@ -20,7 +20,7 @@ func (h *Hall) weighLoad() {
 			busy++
 		}
 	}
-	if busy > ballot.Liars(len(h.Members)) {
+	if busy > ballot.Liars(h.size()) {
 		h.Swamped = h.At.Clock
 	}
 }

@@ -17,7 +17,7 @@ func (h *Hall) absent(v record.Validator) bool { return h.cfg.Rules.Climb && h.M
 func (h *Hall) callRoll(block Block, elapsed Clock) {
 	heard, speakers := make([]bool, len(h.Members)), 0
 	for _, batch := range block.Batches {
-		if v := int(batch.From); v < len(heard) && batch.Height > h.Members[v].Heard && batch.Height < h.At.Height && h.recent(batch.Height) {
+		if v := int(batch.From); v < len(heard) && !h.gone.Has(v) && batch.Height > h.Members[v].Heard && batch.Height < h.At.Height && h.recent(batch.Height) {
 			s := &h.Members[v]
 			if s.UnheardIn >= 3 {
 				s.Returned = h.At.Clock
@@ -31,7 +31,7 @@ func (h *Hall) callRoll(block Block, elapsed Clock) {
 	for _, v := range block.BadShares {
 		h.convict(v, "a false share of a seal", 0, 0, nil)
 	}
-	if 2*speakers <= len(heard) {
+	if 2*speakers <= h.size() {
 		return
 	}
 	fading := 0
@@ -43,7 +43,7 @@ func (h *Hall) callRoll(block Block, elapsed Clock) {
 		}
 	}
 	patience := h.timeToMiss()
-	if fading > 1+len(h.Members)/25 {
+	if fading > 1+h.size()/25 {
 		// When many go quiet at once it is usually a hiccup, and replacing them
 		// in every ballot would cost far more than waiting for them.
 		patience = max(patience, hiccup)
@@ -94,9 +94,9 @@ func (h *Hall) keepRoll() {
 	if !h.cfg.Rules.Bench {
 		return
 	}
-	room := len(h.Members)/14 - h.Bench.Len()
+	room := h.size()/14 - h.Bench.Len()
 	last := ballot.BenchOf(len(h.Members), func(v int) bool {
-		if !h.Bench.Has(v) && h.Members[v].Absent && room > 0 {
+		if !h.Bench.Has(v) && h.Members[v].Absent && !h.gone.Has(v) && room > 0 {
 			room--
 			return true
 		}

@@ -57,6 +57,7 @@ type Question struct {
 	Reason   string // why it is undetermined
 
 	Asked, Accepted, Ended Moment
+	Promised               Clock // the appeal window, if it was shortened while the question was open
 
 	docket *Contract
 	terms  *contract.Case
@@ -196,6 +197,8 @@ type Draw struct {
 	Height  uint64        // whose seal it uses
 	Seed    record.Digest // zero until that seal is known
 	Benched ballot.Bench
+	Numbers int          // validators were numbered below this,
+	Gone    ballot.Bench // and these had left
 }
 
 // A Ballot asks more and more validators about one proposal, until enough of

@@ -32,11 +32,11 @@ func (h *Hall) begin(q *Question) {
 // so whoever orders the log cannot try out positions. An applicant can still
 // try out keys, which is why a payout also needs an audit.
 func (h *Hall) drawRound(q *Question) {
-	draw := Draw{Height: h.NewestSeal.Height, Benched: h.drawnLast()}
+	draw := h.present(h.NewestSeal.Height, h.drawnLast())
 	draw.Seed = seedFor(h.NewestSeal, q, len(q.Rounds)+1, CommitteeBallot, 0)
 	// A leader is trusted with nothing, so it is safe to pass over a few who
 	// would only waste the round.
-	order := draw.order(len(h.Members), min(8, len(h.Members)-draw.Benched.Len()))
+	order := draw.order(min(8, h.size()-draw.Benched.Len()))
 	first := slices.IndexFunc(order, h.fitToLead)
 	h.startRound(q, order[max(first, 0)], draw, h.At.Clock)
 }
@@ -83,7 +83,7 @@ func (h *Hall) nextRound(q *Question, end RoundEnd, detail string) {
 	// The old duties are released only after the new ones are out, so that a
 	// validator in both rounds keeps the reading that it has under way.
 	defer h.closeRound(r)
-	if committee := r.Ballots[0]; end == LeaderSilent {
+	if committee := r.Ballots[0]; end == LeaderSilent && !h.outdated(committee.Draw) {
 		for _, seat := range committee.Seats {
 			if seat.Trouble == 0 && h.fitToLead(seat.Validator) && !q.ledBy(seat.Validator) {
 				// Nothing has been said yet, so the committee stays, and one
@@ -274,11 +274,15 @@ func (h *Hall) appeal(q *Question, a Appeal) {
 		for _, b := range r.Ballots {
 			heard = max(heard, b.size(h))
 		}
-		ladder := h.ladder(q, r.Window.Draw, ballot.OrdinaryRisk).Above(heard)
-		if !h.cfg.Rules.Climb {
-			ladder = ballot.Majority(min(2*heard+1, len(h.Members)-1))
+		draw := r.Window.Draw
+		if h.outdated(draw) {
+			draw = h.futureDraw()
 		}
-		hearing = h.callBallot(q, AppealBallot, r.Window.Draw, ladder)
+		ladder := h.ladder(q, draw, ballot.OrdinaryRisk).Above(heard)
+		if !h.cfg.Rules.Climb {
+			ladder = ballot.Majority(min(2*heard+1, h.size()-1))
+		}
+		hearing = h.callBallot(q, AppealBallot, draw, ladder)
 		r.Window = nil
 	}
 	a.Ballot = hearing.ID

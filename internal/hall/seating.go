@@ -17,7 +17,7 @@ func seedFor(seal Seal, q *Question, round int, kind BallotKind, nth int) record
 // nobody can know until honest validators have applied it too.
 func (h *Hall) futureDraw() Draw {
 	h.out.NeedsSeal = true
-	return Draw{Height: h.At.Height, Benched: h.Bench}
+	return h.present(h.At.Height, h.Bench)
 }
 
 // onSeal completes the draws that were waiting for a seal.
@@ -60,25 +60,31 @@ func (r *Round) count(kind BallotKind) (n int) {
 
 func (d Draw) known() bool { return d.Seed != record.Digest{} }
 
-func (d Draw) order(validators, count int) []record.Validator {
-	return ballot.Order[record.Validator](d.Seed, validators, d.Benched, count)
+func (d Draw) order(count int) []record.Validator {
+	if len(d.Gone) == 0 {
+		return ballot.Order[record.Validator](d.Seed, d.Numbers, d.Benched, count)
+	}
+	// Holes are shuffled in with those drawn last, and then left out.
+	order := ballot.Order[record.Validator](d.Seed, d.Numbers, d.Benched.With(d.Gone), count+d.Gone.Len())
+	order = slices.DeleteFunc(order, func(v record.Validator) bool { return d.Gone.Has(int(v)) })
+	return order[:min(count, len(order))]
 }
 
 // seats returns the first seats of the draw, which never include the leader.
-func (d Draw) seats(validators, count int, leader record.Validator) []record.Validator {
-	order := slices.DeleteFunc(d.order(validators, count+1), func(v record.Validator) bool { return v == leader })
+func (d Draw) seats(count int, leader record.Validator) []record.Validator {
+	order := slices.DeleteFunc(d.order(count+1), func(v record.Validator) bool { return v == leader })
 	return order[:min(count, len(order))]
 }
 
 // Foresee returns the first seats of the ballot, which anyone can work out.
-func (m *Matter) Foresee(validators, seats int) []record.Validator {
-	return m.Draw.seats(validators, seats, m.Leader)
+func (m *Matter) Foresee(seats int) []record.Validator {
+	return m.Draw.seats(seats, m.Leader)
 }
 
 // ladder returns the rungs of a ballot on q that is to run at that risk.
 func (h *Hall) ladder(q *Question, draw Draw, risk float64) ballot.Ladder {
 	if !h.cfg.Rules.Climb {
-		return ballot.Majority(min(h.cfg.Committee, len(h.Members)-1))
+		return ballot.Majority(min(h.cfg.Committee, h.size()-1))
 	}
 	return h.table(draw.Benched.Len()).Ladder(ballot.Terms{Risk: risk, TwoThirds: q.terms.Template().TwoThirds})
 }
@@ -90,7 +96,7 @@ func (h *Hall) table(benched int) *ballot.Table {
 		if len(h.tables) > 4+len(h.Members)/10 {
 			clear(h.tables) // the numbers change slowly, and tables are large
 		}
-		table = ballot.NewTable(ballot.PopulationOf(len(h.Members), benched, h.cfg.Committee))
+		table = ballot.NewTable(ballot.PopulationOf(h.size(), benched, h.cfg.Committee))
 		h.tables[benched] = table
 	}
 	return table
@@ -135,7 +141,7 @@ func (h *Hall) seat(b *Ballot) {
 func (h *Hall) climb(b *Ballot, seats int) {
 	b.Newest = len(b.Seats)
 	b.Seats = slices.Grow(b.Seats, seats-b.Newest)
-	b.seated = b.Draw.seats(len(h.Members), seats, b.round.Leader)
+	b.seated = b.Draw.seats(seats, b.round.Leader)
 	for _, v := range b.seated[b.Newest:] {
 		b.Seats = append(b.Seats, Seat{Validator: v, Since: h.At.Clock})
 		if b.round.Proposal != nil {

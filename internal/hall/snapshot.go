@@ -100,8 +100,8 @@ func decodeState(snapshot []byte) (state, error) {
 	return p.State, err
 }
 
-// Restore returns the hall that made a snapshot. The caller must know the
-// snapshot to be genuine, for example by its sealed digest.
+// Restore returns the hall that made a snapshot, given the config then in force.
+// The caller must know the snapshot to be genuine, for example by its sealed digest.
 func Restore(network record.Network, cfg Config, host Host, snapshot []byte) (*Hall, error) {
 	h, err := New(network, cfg, host)
 	if err != nil {

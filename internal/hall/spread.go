@@ -11,18 +11,20 @@ type spread struct {
 	operators, families bool // whether the network has enough of each to insist on two
 }
 
-func spreadOf(members []Member) spread {
+func spreadOf(cfg Config) spread {
 	// If all outside the largest group could be faulty, they could hold up everything.
 	varied := func(group func(Member) string) bool {
 		sizes, largest := make(map[string]int), 0
-		for _, m := range members {
-			sizes[group(m)]++
-			largest = max(largest, sizes[group(m)])
+		for _, m := range cfg.Members {
+			if !m.Gone {
+				sizes[group(m)]++
+				largest = max(largest, sizes[group(m)])
+			}
 		}
-		return len(members)-largest > ballot.Liars(len(members))
+		return cfg.Size()-largest > ballot.Liars(cfg.Size())
 	}
 	return spread{
-		members:   members,
+		members:   cfg.Members,
 		operators: varied(func(m Member) string { return m.Operator }),
 		families:  varied(func(m Member) string { return m.Family }),
 	}

@@ -31,6 +31,7 @@ const (
 type Standing struct {
 	Benched bool
 	Absent  bool // its batches have stopped reaching the log
+	Joining bool // it is new, and stays on the bench until it has caught up
 
 	Agreed, Lost, Missed uint64 // clear votes on the winning and losing side; deadlines missed
 	Misconduct           []Misconduct
@@ -155,12 +156,17 @@ func (h *Hall) reviewStanding() {
 		return
 	}
 	h.Reviewed = h.At.Clock
-	room := ballot.Liars(len(h.Members)) - h.Bench.Len()
+	room := ballot.Liars(h.size()) - h.Bench.Len()
 	returns := 1 + len(h.Members)/100 // a few at a time, in case they have not reformed
 	for v := range h.Members {
+		if h.gone.Has(v) {
+			continue
+		}
 		s := &h.Members[v]
 		tooFew := !s.Benched && s.Good+s.Bad < fewestMarks
 		switch {
+		case s.Joining:
+			s.Joining, s.Benched = s.Absent, s.Benched && s.Absent
 		case s.Benched && h.At.Clock >= s.BenchedUntil && returns > 0:
 			s.Benched, s.Streak = false, badReviews-1 // on probation
 			returns--
@@ -187,5 +193,9 @@ func (h *Hall) reviewStanding() {
 			room--
 		}
 	}
-	h.Bench = ballot.BenchOf(len(h.Members), func(v int) bool { return h.Members[v].Benched })
+	h.Bench = h.benched()
+}
+
+func (h *Hall) benched() ballot.Bench {
+	return ballot.BenchOf(len(h.Members), func(v int) bool { return h.Members[v].Benched })
 }

@@ -39,8 +39,10 @@ func (h *Hall) steer(b *Ballot) {
 	tally := h.count(b)
 	everyone := len(b.Seats) == b.Ladder.Top().Seats
 	switch {
-	case everyone && b.Ladder.Deadlocked(tally, ballot.Liars(len(h.Members))):
+	case everyone && b.Ladder.Deadlocked(tally, ballot.Liars(b.Draw.size())):
 		h.conclude(b, ballot.Split, len(b.Seats))
+	case everyone && tally.Count().Expected() == 0 && h.deserted(b):
+		h.conclude(b, ballot.Lapsed, 0)
 	case everyone && tally.Count().Expected() == 0:
 		h.stall(b)
 	case !everyone:

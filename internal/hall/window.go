@@ -37,20 +37,29 @@ func (h *Hall) openWindow(q *Question) {
 // closeWindows closes those that have lasted long enough, and have seen enough
 // different proposers that a few censors cannot have kept an appeal out.
 func (h *Hall) closeWindows() {
+	var longer []openWindow
 	for len(h.Windows) > 0 {
 		w := h.Windows[0]
 		if h.At.Clock < w.Opened.Clock+h.cfg.AppealWindow ||
 			len(h.Turns) < h.witnesses() || h.Turns[len(h.Turns)-1].Height <= w.Opened.Height {
-			return
+			break
 		}
 		h.Windows = h.Windows[1:]
-		if q := h.stillOpen(w); q != nil {
+		if q := h.stillOpen(w); q != nil && h.At.Clock < w.Opened.Clock+q.Promised {
+			longer = append(longer, w)
+		} else if q != nil {
 			q.round().Window = nil
 			h.settle(q.docket)
 		}
 	}
-	h.Windows = nil
+	if len(longer) > 0 || len(h.Windows) == 0 {
+		h.Windows = append(longer, h.Windows...)
+	}
 }
+
+// appealWindow is how long a question's outcomes may be appealed. A change of
+// settings can lengthen that for one that is open, but not shorten it.
+func (h *Hall) appealWindow(q *Question) Clock { return max(h.cfg.AppealWindow, q.Promised) }
 
 // A turn is the latest block that a validator proposed.
 type turn struct {
@@ -60,7 +69,7 @@ type turn struct {
 
 // witnesses is how many different proposers a window must span. In a small
 // network, one more than the liars is sure to include an honest one.
-func (h *Hall) witnesses() int { return min(5, ballot.Liars(len(h.Members))+1) }
+func (h *Hall) witnesses() int { return min(5, ballot.Liars(h.size())+1) }
 
 func (h *Hall) noteTurn(proposer record.Validator) {
 	h.Turns = slices.DeleteFunc(h.Turns, func(t turn) bool { return t.Proposer == proposer })

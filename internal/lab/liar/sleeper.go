@@ -29,7 +29,7 @@ func sleeper(l *Liar) conduct {
 // wins reports whether those who would cast a vote on a fraudulent claim reach
 // a bar on the ballot's ladder before the others do.
 func (g *Gang) wins(m *hall.Matter, vote record.Vote) bool {
-	seats := m.Foresee(len(g.cast), m.Ladder.Top().Seats)
+	seats := m.Foresee(m.Ladder.Top().Seats)
 	for _, rung := range m.Ladder {
 		allies, others := 0, 0
 		for _, v := range seats[:min(rung.Seats, len(seats))] {

@@ -1,0 +1,124 @@
+package hall
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A Change is the start of an epoch: new members, new settings, or both.
+//
+// It comes before all else in its block. Ballots that are open keep their draws
+// and their bars, and to them a validator who has left is a seat that is away.
+// Every ballot called from then on is drawn from the new set.
+type Change struct {
+	Config  Config             // must pass [Config.Check], and keep the rules and every member's number
+	NewKeys []record.Validator // those who stay, but whose keys were replaced
+}
+
+// Config returns the members and settings that are now in force.
+func (h *Hall) Config() Config { return h.cfg }
+
+// size counts the validators. Their numbers may run higher.
+func (h *Hall) size() int { return len(h.Members) - h.gone.Len() }
+
+// adopt sets all that follows from a config alone.
+func (h *Hall) adopt(cfg Config) {
+	h.cfg, h.spread, h.tables = cfg, spreadOf(cfg), make(map[int]*ballot.Table)
+	h.gone = ballot.BenchOf(len(cfg.Members), func(v int) bool { return cfg.Members[v].Gone })
+}
+
+func (h *Hall) onChange(c *Change) {
+	old := h.cfg
+	if err := c.Config.Check(); err != nil || len(c.Config.Members) < len(old.Members) || c.Config.Rules != old.Rules {
+		panic(fmt.Sprintf("hall: a change must be sound, and keep the rules and the numbers: %v", err))
+	}
+	h.adopt(c.Config)
+	h.admit(c.NewKeys)
+	h.reenrol(old.Applications)
+	h.Turns = nil // a window must now span enough of the new set's proposers
+	if old.AppealWindow > h.cfg.AppealWindow {
+		for _, q := range h.Questions {
+			q.Promised = max(q.Promised, old.AppealWindow)
+		}
+	}
+	for _, b := range h.live {
+		b.touched = true
+		for _, v := range c.NewKeys {
+			h.reseat(b, v)
+		}
+	}
+}
+
+// admit brings the standings in line with the members. New keys are a new start,
+// since the old ones may have been in a thief's hands.
+func (h *Hall) admit(newKeys []record.Validator) {
+	newcomer := Standing{Joining: true, Benched: true, Absent: true}
+	for _, v := range newKeys {
+		h.Members[v] = newcomer
+	}
+	for len(h.Members) < len(h.cfg.Members) {
+		h.Members = append(h.Members, newcomer)
+	}
+	for v := range h.Members {
+		if h.gone.Has(v) {
+			h.Members[v] = Standing{Absent: true}
+		}
+	}
+	// The bench still holds a third at most, and newcomers have first call on it.
+	room := ballot.Liars(h.size())
+	for _, joining := range []bool{true, false} {
+		for v := len(h.Members) - 1; v >= 0; v-- {
+			if s := &h.Members[v]; s.Benched && s.Joining == joining {
+				s.Benched, room = room > 0, room-1
+			}
+		}
+	}
+	h.Bench, h.Rolls = h.benched(), nil
+}
+
+// reseat strikes out a commitment that was made with replaced keys. Their new
+// holder cannot open it, and must not be blamed for that or for making another.
+// A liar gains nothing by a second chance: the bars assume its worst vote.
+func (h *Hall) reseat(b *Ballot, v record.Validator) {
+	if seat := b.seatOf(v); b.Verdict == ballot.Open && seat != nil && seat.Committed > 0 && seat.Revealed == 0 {
+		*seat = Seat{Validator: v, Since: h.At.Clock}
+		h.expectCommit(b, seat)
+	}
+}
+
+// reenrol applies the differences between two lists of applications, and leaves
+// alone those that administrators have enrolled. One that is dropped keeps its
+// name and its contracts, and can sign nothing more.
+func (h *Hall) reenrol(old []record.Application) {
+	for _, app := range old {
+		h.Accounts[app.Name].Application = record.Application{Name: app.Name}
+	}
+	for _, app := range h.cfg.Applications {
+		if h.Accounts[app.Name] == nil {
+			h.Accounts[app.Name] = new(account)
+		}
+		h.Accounts[app.Name].Application = app
+	}
+}
+
+// present returns a draw among the validators of this epoch.
+func (h *Hall) present(height uint64, last ballot.Bench) Draw {
+	return Draw{Height: height, Benched: last, Numbers: len(h.Members), Gone: h.gone}
+}
+
+// outdated reports whether validators have come or gone since a draw was fixed.
+func (h *Hall) outdated(d Draw) bool {
+	return d.Numbers != len(h.Members) || !slices.Equal(d.Gone, h.gone)
+}
+
+// size counts the validators that the draw is among.
+func (d Draw) size() int { return d.Numbers - d.Gone.Len() }
+
+// deserted reports whether a ballot lacks the vote of a seat that has left. If
+// it can only wait, then, a new round among the new set will be quicker.
+func (h *Hall) deserted(b *Ballot) bool {
+	return slices.ContainsFunc(b.Seats, func(s Seat) bool { return s.Vote == 0 && h.gone.Has(int(s.Validator)) })
+}
