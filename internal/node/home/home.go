@@ -6,6 +6,7 @@
 //	founder.json    private; the seed of the first keys, if tallyhall init made them
 //	shares/         private; of the seal's key, from each change of validators
 //	admission.json  for one who joined later, the epochs up to that which let it in
+//	epochs.json     those that the node has seen begin; it writes them again if they are lost
 //	webhooks.json   those that applications have set here; private
 //	data/           the log, results and checkpoints
 //

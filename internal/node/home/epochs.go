@@ -1,0 +1,41 @@
+package home
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/tallyhall/tallyhall/internal/epoch"
+)
+
+const epochsFile = "epochs.json"
+
+// Epochs returns the epochs that this node has seen begin, and their documents
+// from that of epoch 1. It reads them afresh, since the node may be running.
+func (h *Home) Epochs() (epoch.Chain, [][]byte, error) {
+	var documents [][]byte
+	path := filepath.Join(h.Dir, epochsFile)
+	if err := ReadPrivate(path, &documents); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, nil, err
+	}
+	chain, err := epoch.Chain{h.Genesis.Epoch(h.Network)}.Extend(documents...)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w; is this the right genesis?", path, err)
+	}
+	return chain, documents, nil
+}
+
+// SaveEpochs keeps the documents that the log has taken, for the operator's
+// commands. A node that is replaying does not take back what it once knew.
+func (h *Home) SaveEpochs(documents [][]byte) error {
+	var known [][]byte
+	path := filepath.Join(h.Dir, epochsFile)
+	if _ = ReadPrivate(path, &known); len(documents) <= len(known) {
+		return nil
+	}
+	return WritePrivate(path, documents)
+}
+
+// GenesisFile returns the genesis byte for byte, as a newcomer needs it.
+func (h *Home) GenesisFile() ([]byte, error) { return os.ReadFile(filepath.Join(h.Dir, genesisFile)) }
