@@ -7,6 +7,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/lab/liar/hooks"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/node"
+	"github.com/tallyhall/tallyhall/internal/node/heap"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 )
 
@@ -33,7 +34,7 @@ func labNodeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			go paceCollector(cmd.Context(), nodeHeapGrowth, nodeMemory)
+			heap.Tune(cmd.Context(), heap.NodeGrowth, heap.NodeLimit)
 			return node.Run(cmd.Context(), h, role)
 		},
 	}
@@ -55,7 +56,7 @@ func labWorldCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			go paceCollector(cmd.Context(), nodeHeapGrowth, nodeMemory)
+			heap.Tune(cmd.Context(), heap.NodeGrowth, heap.NodeLimit)
 			return bench.ServeWorld(cmd.Context(), s, cmd.InOrStdin(), cmd.OutOrStdout())
 		},
 	}

@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyhall/tallyhall/internal/node"
+	"github.com/tallyhall/tallyhall/internal/node/heap"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 )
 
@@ -24,7 +25,7 @@ goes in DIR/data; if that is lost or old, it catches up before it votes or answe
 			if err != nil {
 				return err
 			}
-			go paceCollector(cmd.Context(), nodeHeapGrowth, nodeMemory)
+			heap.Tune(cmd.Context(), heap.NodeGrowth, heap.NodeLimit)
 			return node.Run(cmd.Context(), h, node.Hooks{})
 		},
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/lab/report"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/sim"
+	"github.com/tallyhall/tallyhall/internal/node/heap"
 )
 
 func init() { register(groupLab, simCommand) }
@@ -70,7 +71,7 @@ func simulate(cmd *cobra.Command, flags *scenarioFlags, options sim.Options) err
 		return err
 	}
 	options.History = history
-	go paceCollector(cmd.Context(), 200, 7e9)
+	heap.Tune(cmd.Context(), 200, 7e9)
 
 	result, err := sim.Run(cmd.Context(), s, options)
 	if err = errors.Join(err, finish()); err != nil {

@@ -49,6 +49,9 @@ func (sim *simulation) establish(requests []record.Request) error {
 		sim.log.offer(entry{Batch: batch})
 		block, _ := sim.log.cut(0)
 		block.Time = block.Time.Add(time.Duration(n-mostBlocks) * time.Second / 2)
+		if sim.tap != nil {
+			block = sim.tap(block)
+		}
 		for _, reply := range sim.hall.Apply(block).Replies {
 			if reply.Refusal != nil {
 				return reply.Refusal

@@ -1,67 +1,216 @@
+//go:build unix
+
 package sim
 
 import (
+	"bytes"
 	"crypto/ed25519"
+	"encoding/gob"
+	"errors"
+	"flag"
+	"math/rand/v2"
+	"os"
 	"runtime"
+	"runtime/pprof"
+	"slices"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
+	"github.com/tallyhall/tallyhall/internal/node/heap"
+	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/node/replica"
+	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/seal"
+	"github.com/tallyhall/tallyhall/internal/store"
 	"github.com/tallyhall/tallyhall/scenarios"
 )
 
-type emptyArchive struct{}
+var (
+	keptLog       = flag.String("log", "", "keep the full-size log in this file, and use it if it is there")
+	replayProfile = flag.String("replayprofile", "", "write a CPU profile of the timed blocks to this file")
+)
 
-func (emptyArchive) Ended(record.QuestionID) (record.Digest, uint64, bool) {
-	return record.Digest{}, 0, false
-}
+// The part of peak that is timed, and how fast blocks come at full size.
+const (
+	replayFrom, replayUntil = 40 * time.Second, 60 * time.Second
+	replayDelay             = 660 * time.Millisecond
+)
 
-// BenchmarkHallAtPeak has one validator's hall replay ten seconds of a
-// full-size log. Every node applies every record, one after another, so the
-// cores that it reports must stay well under 1.
-func BenchmarkHallAtPeak(b *testing.B) {
-	const from, until = 15 * time.Second, 25 * time.Second
-	peak, err := scenario.Parse(scenarios.Source("peak"))
-	if err != nil {
-		b.Fatal(err)
-	}
-	rules, _ := hall.RulesNamed(hall.DefaultRules)
-	sim, err := newSimulation(peak, Options{Rules: rules, LogDelay: 500 * time.Millisecond})
-	if err != nil {
-		b.Fatal(err)
-	}
-	var (
-		snapshot []byte
-		blocks   []hall.Block
-		latest   *bulletin
-	)
-	for turn := 1; sim.timetable.turns[turn] < until; turn++ {
-		if snapshot == nil && sim.timetable.turns[turn] >= from {
-			snapshot = sim.hall.Snapshot()
-			sim.tap = func(block hall.Block) { blocks = append(blocks, block) }
-		}
-		latest = sim.advance(latest, turn)
-	}
-	network, config := sim.network, sim.config()
-	host := hall.Host{
-		Archive: emptyArchive{},
-		Serves:  func(v record.Validator) bool { return v == 0 },
-		Signed:  func(*record.Request, ed25519.PublicKey) bool { return true },
-	}
-	b.ReportAllocs()
+// BenchmarkReplicaAtPeak has one replica follow a full-size log, with real
+// signatures and seals, and a real disk. Making the log takes two minutes.
+//
+// It reports the cores that keeping up would take, and how long a block takes to
+// be inspected, to yield its duties and its root, and to let the next one in.
+func BenchmarkReplicaAtPeak(b *testing.B) {
+	log := fullSizeLog(b)
+	first, _ := slices.BinarySearchFunc(log.Blocks, epoch.Add(replayFrom), func(b order.Block, t time.Time) int { return b.Time.Compare(t) })
+	heap.Tune(b.Context(), heap.NodeGrowth, heap.NodeLimit)
+	var cpu, inspecting, deciding, resting time.Duration
 	for b.Loop() {
-		b.StopTimer()
-		h, err := hall.Restore(network, config, host, snapshot)
-		if err != nil {
-			b.Fatal(err)
+		r := log.open(b)
+		for _, block := range log.Blocks[:first] {
+			must(r.Apply(r.Inspect(block)))
 		}
 		runtime.GC()
-		b.StartTimer()
-		for _, block := range blocks {
-			h.Apply(block)
+		if *replayProfile != "" {
+			pprof.StartCPUProfile(must(os.Create(*replayProfile)))
+		}
+		cpu -= cpuTime()
+		for _, raw := range log.Blocks[first:] {
+			var block *replica.Block
+			inspecting += timed(func() { block = r.Inspect(raw) })
+			deciding += timed(func() { must(r.Apply(block)) })
+			resting += timed(func() { r.Rest(); r.Now() })
+		}
+		cpu += cpuTime()
+		pprof.StopCPUProfile()
+	}
+	blocks := float64(b.N * len(log.Blocks[first:]))
+	b.ReportMetric(cpu.Seconds()/float64(b.N)/(replayUntil-replayFrom).Seconds(), "cores")
+	b.ReportMetric(1000*inspecting.Seconds()/blocks, "inspect-ms")
+	b.ReportMetric(1000*deciding.Seconds()/blocks, "apply-ms")
+	b.ReportMetric(1000*resting.Seconds()/blocks, "rest-ms")
+}
+
+func timed(do func()) time.Duration {
+	began := time.Now()
+	do()
+	return time.Since(began)
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// A signedLog is a simulated run as real nodes would have ordered it.
+type signedLog struct {
+	Network record.Network
+	Genesis home.Genesis
+	Blocks  []order.Block
+}
+
+func (l *signedLog) open(b *testing.B) *replica.Replica {
+	db := must(store.Open(vfs.Default, b.TempDir()))
+	b.Cleanup(func() { db.Close() })
+	return must(replica.Open(l.Network, &l.Genesis, 0, db))
+}
+
+func fullSizeLog(b *testing.B) *signedLog {
+	if kept, err := os.ReadFile(*keptLog); err == nil {
+		log := new(signedLog)
+		if err := gob.NewDecoder(bytes.NewReader(kept)).Decode(log); err != nil {
+			b.Fatal(err)
+		}
+		return log
+	}
+	peak := must(scenario.Parse(scenarios.Source("peak")))
+	rules, _ := hall.RulesNamed(hall.DefaultRules)
+	options := Options{Rules: rules, LogDelay: replayDelay}
+	n := newNotary(b, &simulation{stage: newStage(peak, options)})
+	options.tap = n.notarise
+	sim := must(newSimulation(peak, options))
+	var latest *bulletin
+	for turn := 1; sim.timetable.turns[turn] < replayUntil; turn++ {
+		latest = sim.advance(latest, turn)
+	}
+	if *keptLog != "" {
+		file := must(os.Create(*keptLog))
+		if err := errors.Join(gob.NewEncoder(file).Encode(n.signedLog), file.Close()); err != nil {
+			b.Fatal(err)
 		}
 	}
-	b.ReportMetric(b.Elapsed().Seconds()/float64(b.N)/(until-from).Seconds(), "cores")
+	return n.signedLog
+}
+
+// A notary signs all that simulated validators say, and gives the simulated
+// hall the seals that a real replica makes of it.
+type notary struct {
+	*signedLog
+	replica *replica.Replica
+	keys    []ed25519.PrivateKey // the first is also the insurer's
+	secrets []seal.Secret
+	shared  []uint64 // by validator: the last height that it signed a share of
+}
+
+func newNotary(b *testing.B, sim *simulation) *notary {
+	n := &notary{signedLog: &signedLog{Network: sim.network}, shared: make([]uint64, len(sim.cast))}
+	g, random := &n.Genesis, rand.NewChaCha8([32]byte{})
+	g.Hall, g.CheckpointEvery = sim.config(), time.Hour
+	g.Seal, n.secrets, _ = seal.Deal(len(sim.cast), random)
+	for range sim.cast {
+		public, private, _ := ed25519.GenerateKey(random)
+		g.Validators, n.keys = append(g.Validators, home.Validator{Key: public}), append(n.keys, private)
+	}
+	g.Hall.Applications[len(g.Hall.Applications)-1].Key = g.Validators[0].Key
+	n.replica = n.open(b)
+	return n
+}
+
+func (n *notary) notarise(block hall.Block) hall.Block {
+	batches := rebatch(block.Batches)
+	raw := order.Block{Height: block.Height, Time: block.Time, Proposer: int(block.Proposer), Entries: make([][]byte, len(batches))}
+	var signing errgroup.Group
+	signing.SetLimit(runtime.GOMAXPROCS(0))
+	for i, batch := range batches {
+		owed := n.owed(batch)
+		signing.Go(func() error { raw.Entries[i] = n.sign(*batch, owed); return nil })
+	}
+	signing.Wait()
+	n.Blocks = append(n.Blocks, raw)
+	return must(n.replica.Apply(n.replica.Inspect(raw))).Block
+}
+
+// rebatch gives requests a lift in their carrier's batches, as an outbox would,
+// except for those that make contracts, which are too large.
+func rebatch(simulated []record.Verified) (batches []*record.Batch) {
+	latest := map[record.Validator]*record.Batch{}
+	for _, batch := range simulated {
+		if len(batch.Requests) == 0 {
+			latest[batch.From] = new(*batch.Batch)
+			batches = append(batches, latest[batch.From])
+		}
+	}
+	for _, batch := range simulated {
+		for _, request := range batch.Requests {
+			carrier := latest[batch.From]
+			if carrier == nil || request.Kind == record.Create {
+				carrier = &record.Batch{From: batch.From, Height: batch.Height}
+				batches = append(batches, carrier)
+			}
+			carrier.Requests = append(carrier.Requests, request)
+		}
+	}
+	return batches
+}
+
+// owed returns the roots that a batch's shares stand for.
+func (n *notary) owed(batch *record.Batch) (links []record.Link) {
+	for _, share := range batch.Shares {
+		for _, link := range n.replica.Unsealed() {
+			if link.Height > n.shared[batch.From] && link.Height <= share.Height {
+				links, n.shared[batch.From] = append(links, link), link.Height
+			}
+		}
+	}
+	return links
+}
+
+func (n *notary) sign(batch record.Batch, owed []record.Link) []byte {
+	batch.Requests, batch.Shares = slices.Clone(batch.Requests), nil
+	for i := range batch.Requests {
+		batch.Requests[i].Sign(n.Network, n.keys[0])
+	}
+	for _, link := range owed {
+		batch.Shares = append(batch.Shares, n.secrets[batch.From].Sign(n.Network, link.Height, link.Root))
+	}
+	return batch.Sign(n.Network, n.keys[batch.From])
 }

@@ -41,6 +41,8 @@ type Options struct {
 	// Slowest questions of each kind of trouble.
 	Explain io.Writer
 	Slowest int
+
+	tap func(hall.Block) hall.Block // if set, may change each block before the hall sees it
 }
 
 // epoch is the wall time at which every simulated scenario starts.
@@ -88,8 +90,8 @@ type simulation struct {
 	clients    *clients
 	scorer     *scorer
 	explain    io.Writer
-	parsed     []answers        // one for each goroutine
-	tap        func(hall.Block) // if set, sees each block before the hall does
+	parsed     []answers // one for each goroutine
+	tap        func(hall.Block) hall.Block
 }
 
 // Run plays a scenario out, checks the promises, and reports.
@@ -109,7 +111,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report, 
 }
 
 func newSimulation(s *scenario.Scenario, o Options) (*simulation, error) {
-	sim := &simulation{stage: newStage(s, o), explain: o.Explain}
+	sim := &simulation{stage: newStage(s, o), explain: o.Explain, tap: o.tap}
 	sim.log = newLog(sim.stage)
 	sim.clients = newClients(sim.stage, sim.log)
 	for v := range sim.cast {
@@ -162,7 +164,7 @@ func (sim *simulation) order(turn int) *bulletin {
 		return nil
 	}
 	if sim.tap != nil {
-		sim.tap(block)
+		block = sim.tap(block)
 	}
 	effects := sim.hall.Apply(block)
 	if effects.NeedsSeal {

@@ -1,0 +1,36 @@
+// Package heap suits the Go runtime to a process that holds a large heap of
+// small objects, and visits them in no order.
+package heap
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+// A validator at the peak holds half a gigabyte, and must stay within two.
+const (
+	NodeGrowth = 400 // per cent
+	NodeLimit  = 1500 << 20
+)
+
+// Tune asks for huge pages, and until ctx ends lets the heap grow by a percentage
+// between collections, but not past a limit in bytes. The limit gives way to a
+// process that needs more, which would otherwise spend all its time collecting.
+// GOGC or GOMEMLIMIT overrides all of this.
+func Tune(ctx context.Context, growth int, limit int64) {
+	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+		return
+	}
+	useHugePages(limit)
+	debug.SetGCPercent(growth)
+	go func() {
+		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+		for tick := time.Tick(100 * time.Millisecond); ctx.Err() == nil; <-tick {
+			metrics.Read(live)
+			debug.SetMemoryLimit(max(limit, int64(live[0].Value.Uint64())*3/2))
+		}
+	}()
+}
