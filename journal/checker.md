@@ -48,6 +48,23 @@ Sealed roots would show that the halls agreed, but not that each node still hold
 a wipe or a rollback puts at risk. So each honest node's history is read through its API and digested, with a mark every
 512 results to locate a difference.
 
+## Machines that lose power
+
+A shard kept its clients' history in memory, so cutting its power cut out the evidence: an acknowledgement that nobody
+remembers cannot be found lost. Syncing each exchange before acting on it would have kept that, but the questions due
+during the outage would go unsent, which flatters the network. So the machines to be cut carry no clients (`--bare`), and the
+rest send everything. What such a machine alone knows is small, and is synced twice a second: meters, the world's counts,
+and any validator that stopped by itself, which a later loss of power would otherwise hide.
+
+Rehearsed on loopback with 15 validators in 5 shards, one killed with SIGKILL from 15 to 36 s: its three validators caught up
+in 1.7 to 1.9 s. That keeps the page cache, so it tests the lab, and not the validators' syncing.
+
+**Ending sooner.** At full size 99.98% of the questions have ended by 136 s, and the last at 185 s; only then did each shard
+begin to read 270,000 results from each of its nodes. It now reads them in that gap, and only the last few afterwards, and
+writes its part before the last meeting instead of after. In the rehearsal the part was on disk 1 s after the last question.
+Before the start there was little to gain: founding a shard of the 400 takes under a second, and the rest is the network
+forming, which a shard now times.
+
 ## Not checked
 
 - That seats are the ones that the seal drew. That would need the draw's code a second time.

@@ -17,8 +17,8 @@ func init() { register(groupLab, benchCommand) }
 
 type benchFlags struct {
 	scenarioFlags
-	options             bench.Options
-	start, out, records string
+	options        bench.Options
+	start, records string
 }
 
 func benchCommand() *cobra.Command {
@@ -43,9 +43,11 @@ and its own --shard. Then gather their files for bench merge. See docs/BENCHMARK
 	flags.StringVar(&f.options.Profile, "profile", "", "have this machine's first validator serve Go's profiler at `HOST:PORT`")
 	flags.StringSliceVar(&f.options.Hosts, "hosts", nil, "the `NAMES` of all machines, separated by commas")
 	flags.IntVar(&f.options.Shard, "shard", 0, "this machine's index in --hosts, from 0")
+	flags.IntSliceVar(&f.options.Bare, "bare", nil, "the `SHARDS` that carry no clients; one that is killed resumes when its command is run again")
+	flags.DurationVar(&f.options.Recovery, "recovery", bench.RecoveryLimit, "how long to wait at the end for a validator that is behind")
 	flags.IntVar(&f.options.Port, "port", 7000, "with --hosts, the first port; each validator of the network takes two")
 	flags.StringVar(&f.start, "start", "", "the `TIME` of the first arrivals, in Unix seconds or RFC 3339")
-	flags.StringVar(&f.out, "out", "", "write this shard's part to `DIR`, for bench merge")
+	flags.StringVar(&f.options.Out, "out", "", "write this shard's part to `DIR`, for bench merge")
 	cmd.AddCommand(benchMergeCommand())
 	return cmd
 }
@@ -58,7 +60,7 @@ func (f *benchFlags) run(cmd *cobra.Command) (err error) {
 	if o.Start, err = parseStart(f.start); err != nil {
 		return exitError{2, err}
 	}
-	if len(o.Hosts) > 1 && (f.out == "" || f.files != report.Files{}) {
+	if len(o.Hosts) > 1 && (o.Out == "" || f.files != report.Files{}) {
 		return exitError{2, errors.New("a shard writes only its part: give it --out, and give --report and --html to bench merge")}
 	}
 	o.Rules, o.Progress = f.rules, cmd.ErrOrStderr()
@@ -79,15 +81,10 @@ func (f *benchFlags) run(cmd *cobra.Command) (err error) {
 	if err := errors.Join(err, finishHistory()); err != nil {
 		return err
 	}
-	if f.out != "" {
-		if err := part.Save(f.out); err != nil {
-			return err
-		}
-	}
 	if part.Shards > 1 {
 		part.Findings.Verdict.Print(cmd.OutOrStdout())
 		fmt.Fprintf(cmd.OutOrStdout(), "shard %d of %d is in %s: %d questions, %d violations so far\n",
-			part.Shard, part.Shards, f.out, len(part.Summaries), part.Findings.Verdict.Total())
+			part.Shard, part.Shards, o.Out, len(part.Summaries), part.Findings.Verdict.Total())
 		return nil
 	}
 	r, err := bench.Merge([]*bench.Part{part}, 0)

@@ -5,6 +5,9 @@
 // validators, copies of the world for them, and its share of the questions. It
 // checks its own questions and nodes, and leaves a small [Part]; [Merge] makes
 // a report of the parts. On one machine there is simply one shard.
+//
+// A bare shard has validators but no questions. Its machine may lose power,
+// since no client's record would go with it, and it can be run again in mid-run.
 package bench
 
 import (
@@ -14,30 +17,39 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/lab/check"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/traffic"
-	"github.com/tallyhall/tallyhall/internal/lab/world"
 )
 
 const (
-	setupLimit    = 5 * time.Minute // on one machine; shards have until their start
-	recoveryLimit = 2 * time.Minute // for a node to catch up, once every fault is undone
+	setupLimit = 5 * time.Minute // on one machine; shards have until their start
+
+	// RecoveryLimit is how long a node has to catch up, once every fault is undone.
+	RecoveryLimit = 2 * time.Minute
 )
 
 // Options describe one shard of a run. All shards need the same Scenario,
-// Rules, Hosts, Port and Start.
+// Rules, Hosts, Bare, Port and Start.
 type Options struct {
 	Scenario *scenario.Scenario
 	Rules    string
 
 	Hosts []string  // one for each shard; none for a run on this machine alone
 	Shard int       // this machine's index in Hosts
+	Bare  []int     // the shards that carry no clients
 	Port  int       // validator v listens at Port+2v and the port after
 	Start time.Time // the scenario's time zero; without Hosts, as soon as all is ready
 
+	// Recovery is how long a node that is behind at the end is waited for. If it is
+	// less than [RecoveryLimit], one that is still advancing then is only reported.
+	Recovery time.Duration
+
+	Out      string         // for the part and a bare shard's logbook; may be empty on one machine
 	Dir      string         // for the validators, and kept; by default a temporary one
 	Program  string         // the tallyhall binary; by default this one
 	History  *check.History // may be nil
@@ -48,7 +60,7 @@ type Options struct {
 
 func (o *Options) check() error {
 	switch validators := o.Scenario.Cluster.Validators; {
-	case len(o.Hosts) == 0 && o.Shard == 0:
+	case len(o.Hosts) == 0 && o.Shard == 0 && len(o.Bare) == 0:
 		return nil
 	case o.Shard < 0 || o.Shard >= len(o.Hosts):
 		return fmt.Errorf("--shard is %d, but --hosts names %d machines", o.Shard, len(o.Hosts))
@@ -56,10 +68,28 @@ func (o *Options) check() error {
 		return fmt.Errorf("%d machines cannot share %d validators", len(o.Hosts), validators)
 	case o.Port < 1 || o.Port+2*validators > 1<<16:
 		return fmt.Errorf("%d validators need %d ports from --port on", validators, 2*validators)
-	case time.Until(o.Start) <= 0:
+	case slices.ContainsFunc(o.Bare, func(i int) bool { return i < 0 || i >= len(o.Hosts) }):
+		return fmt.Errorf("--bare names a shard that is not among the %d", len(o.Hosts))
+	case len(o.loaded()) == 0:
+		return errors.New("--bare leaves no shard to carry the clients")
+	case o.bare() && (o.Dir == "" || o.Out == ""):
+		return errors.New("a bare shard needs --dir and --out, to find its disks and its logbook again")
+	case time.Until(o.Start) <= 0 && (!o.bare() || o.Start.IsZero()):
 		return errors.New("--hosts needs a --start that leaves time to start the validators")
 	}
 	return nil
+}
+
+func (o *Options) bare() bool { return slices.Contains(o.Bare, o.Shard) }
+
+// loaded returns the shards that carry the clients. They take the questions in turn.
+func (o *Options) loaded() (shards []int) {
+	for i := range max(1, len(o.Hosts)) {
+		if !slices.Contains(o.Bare, i) {
+			shards = append(shards, i)
+		}
+	}
+	return shards
 }
 
 // A shard is one machine's part of a run, while it runs.
@@ -72,6 +102,9 @@ type shard struct {
 	*network
 	checker *check.Checker
 	start   time.Time
+
+	mu   sync.Mutex
+	book logbook
 }
 
 // Run runs one shard, and leaves no process behind, however it ends.
@@ -80,7 +113,7 @@ func Run(ctx context.Context, options Options) (part *Part, err error) {
 		return nil, err
 	}
 	s := &shard{Options: options, shards: max(1, len(options.Hosts)), cast: options.Scenario.Cast()}
-	s.traffic = traffic.New(s.Scenario, world.New(s.Scenario))
+	s.Recovery, s.book.Run = cmp.Or(s.Recovery, RecoveryLimit), s.runName()
 	if s.Program == "" {
 		if s.Program, err = os.Executable(); err != nil {
 			return nil, err
@@ -101,62 +134,84 @@ func Run(ctx context.Context, options Options) (part *Part, err error) {
 
 	s.network = new(network)
 	defer s.network.stop()
-	if err := s.prepare(ctx); err != nil {
+	begin := s.prepare
+	if s.bare() && time.Until(s.Start) <= 0 {
+		begin = s.resume
+	}
+	if err := begin(ctx); err != nil {
 		return nil, cmp.Or(ctx.Err(), err)
 	}
-	part = s.play(ctx)
-	return part, ctx.Err()
+	return s.play(ctx)
 }
 
 // play runs from time zero to the end of the checks.
-func (s *shard) play(ctx context.Context) *Part {
+func (s *shard) play(ctx context.Context) (*Part, error) {
 	deadline := s.start.Add(s.Scenario.Duration + s.Scenario.Drain)
 	timed, finish := context.WithDeadline(ctx, deadline)
 	defer finish()
 	load, meter := s.newLoad(), s.newMeter(ctx)
 	injecting := background(func() { s.inject(timed) })
 	metering := background(func() { meter.run(timed, load) })
+	audit := s.beginAudit(ctx)
+	defer audit.stop()
 
 	load.run(timed)
 	sleepUntil(timed, s.start.Add(s.Scenario.Duration))
-	s.meetOrNote(ctx, "drained", deadline.Add(recoveryLimit))
+	s.meetOrNote(ctx, "drained", s.loaded(), deadline.Add(RecoveryLimit))
 	finish()
 	<-injecting
 	<-metering
 	if ctx.Err() != nil {
-		return nil
+		return nil, ctx.Err()
 	}
 
-	s.say("checking the records, and comparing the honest nodes")
+	s.tell("checking the records, and comparing the honest nodes")
 	s.settle(ctx, deadline)
 	part := &Part{
-		Shard: s.Shard, Shards: s.shards, Network: s.cluster.Network.String(),
+		Shard: s.Shard, Shards: s.shards, Bare: s.Bare, Network: s.cluster.Network.String(),
 		Scenario: s.Scenario.YAML(), Rules: s.Rules, MaxRounds: s.cluster.Genesis.Hall.MaxRounds,
 	}
-	part.World, part.Usage = s.worldStats(ctx), meter.usage(ctx, load)
+	part.World, part.Usage = meter.worldStats(ctx), meter.usage(ctx, load)
 	part.Summaries = s.examineRecords(ctx, load.askers)
-	s.examineNodes(ctx)
-	part.Findings = s.checker.Findings()
+	audit.finish()
 
 	// The others need two thirds of the validators for as long as they check.
-	s.meetOrNote(ctx, "checked", time.Now().Add(2*recoveryLimit))
-	if s.shards > 1 {
-		sleepUntil(ctx, time.Now().Add(linger))
+	leaving := background(func() { s.leave(ctx) })
+	defer func() { <-leaving }()
+	audit.wait()
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
 	}
-	part.Notes = s.notes
-	return part
+	part.Findings = s.checker.Findings()
+	s.write(func(b *logbook) {
+		part.Notes, part.Outages, part.Restarts, part.Laggards = slices.Clone(b.Notes), b.Outages, slices.Clone(b.Restarts), audit.laggards
+	})
+	if s.Out == "" {
+		return part, nil
+	}
+	defer s.tell("checked")
+	return part, part.Save(s.Out)
 }
 
 // now returns the scenario's time.
 func (s *shard) now() time.Duration { return time.Since(s.start) }
 
-func (s *shard) say(format string, args ...any) { fmt.Fprintf(s.Progress, format+"\n", args...) }
+func (s *shard) say(format string, args ...any) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	fmt.Fprintf(s.Progress, format+"\n", args...)
+}
+
+// tell is say, with the scenario's time.
+func (s *shard) tell(format string, args ...any) {
+	s.say("%6v  %s", s.now().Round(time.Second), fmt.Sprintf(format, args...))
+}
 
 // note tells the report's reader of something that bears on the numbers.
 func (s *shard) note(format string, args ...any) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.notes = append(s.notes, fmt.Sprintf(format, args...))
+	s.book.Notes = append(s.book.Notes, fmt.Sprintf(format, args...))
 }
 
 // background runs work, and closes the channel when it is done.

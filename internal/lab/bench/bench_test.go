@@ -3,8 +3,11 @@ package bench
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -85,6 +88,64 @@ func TestInterruptLeavesNothingBehind(t *testing.T) {
 	if _, err := Run(ctx, options); !errors.Is(err, context.Canceled) {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestABareShardResumes(t *testing.T) {
+	options := smoke(t)
+	options.Scenario.Duration, options.Scenario.Faults.Events = 10*time.Second, nil
+	options.Hosts, options.Bare = slices.Repeat([]string{"127.0.0.1"}, 4), []int{3}
+	options.Port, options.Start, options.Out = freePorts(t, 14), time.Now().Add(20*time.Second), t.TempDir()
+	var running sync.WaitGroup
+	for i := range options.Hosts {
+		options := options
+		options.Shard, options.Dir, options.Progress = i, t.TempDir(), t.Output()
+		running.Go(func() {
+			if options.bare() {
+				cut, cancel := context.WithDeadline(t.Context(), options.Start.Add(3*time.Second))
+				defer cancel()
+				if _, err := Run(cut, options); !errors.Is(err, context.DeadlineExceeded) {
+					t.Errorf("got %v", err)
+				}
+			}
+			if _, err := Run(t.Context(), options); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	running.Wait()
+
+	parts, err := Load(options.Out)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r, err := Merge(parts, DefaultClockAllowance)
+	if err != nil {
+		t.Fatal(err)
+	}
+	notes := strings.Join(r.Notes, "\n")
+	if r.Violations > 0 || r.Acknowledged != r.Questions || !strings.Contains(notes, "down: shard 3 from") || !strings.Contains(notes, "caught up 1 times") {
+		t.Errorf("%d violations, and %d of %d acknowledged:\n%s", r.Violations, r.Acknowledged, r.Questions, notes)
+	}
+	if r, err = Merge(parts[:3], DefaultClockAllowance); err != nil || r.Violations != 1 {
+		t.Errorf("without its part, its one validator must count as a violation: %v", err)
+	}
+}
+
+// freePorts returns the first of n ports in a row, below those that the kernel hands out.
+func freePorts(t *testing.T, n int) int {
+	taken := func(port int) bool {
+		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
+		return err != nil || listener.Close() != nil
+	}
+	for first, port := 23000, 23000; port < 30000; port++ {
+		if taken(port) {
+			first = port + 1
+		} else if port-first+1 == n {
+			return first
+		}
+	}
+	t.Fatal("no free ports")
+	return 0
 }
 
 func TestMergeNeedsOneWholeRun(t *testing.T) {

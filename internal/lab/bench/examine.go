@@ -22,7 +22,7 @@ const recordsAtOnce = 256
 // for: a refused one may still have reached the log.
 func (s *shard) settle(ctx context.Context, deadline time.Time) {
 	for _, node := range s.cluster.Nodes {
-		if err := node.Start(); err != nil {
+		if err := s.restart(node); err != nil {
 			s.note("%v", err)
 		}
 	}
@@ -51,16 +51,17 @@ func (s *shard) settle(ctx context.Context, deadline time.Time) {
 
 // examineRecords checks the record of each of this shard's questions, and completes their summaries.
 func (s *shard) examineRecords(ctx context.Context, askers []*asker) []report.Summary {
-	ctx, cancel := context.WithTimeout(ctx, recoveryLimit+time.Duration(len(askers))*5*time.Millisecond)
+	ctx, cancel := context.WithTimeout(ctx, RecoveryLimit+time.Duration(len(askers))*5*time.Millisecond)
 	defer cancel()
 	summaries := make([]report.Summary, len(askers))
+	witness := s.witness(ctx)
 	var writing sync.Mutex
 	var examining errgroup.Group
 	examining.SetLimit(recordsAtOnce)
 	for i, a := range askers {
 		examining.Go(func() error {
 			summaries[i] = a.summary
-			r, err := s.witness.Record(ctx, a.id)
+			r, err := witness.Record(ctx, a.id)
 			if client.StatusCode(err) == http.StatusNotFound {
 				return nil // the checker knows whether it should have one
 			} else if err != nil {
@@ -94,29 +95,4 @@ func (s *shard) score(summary *report.Summary, a *asker, r *client.Record) {
 		// A block bears the time at which the one before it was voted on, which may be before the question was sent.
 		summary.Grade = s.traffic.Grade(a.Question, p.AnswerBytes, p.Award, max(a.At, lastBallot.Sub(s.start)))
 	}
-}
-
-// examineNodes digests all that each local honest node holds.
-func (s *shard) examineNodes(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, recoveryLimit+time.Duration(s.traffic.Len())*time.Millisecond/2)
-	defer cancel()
-	nodes := s.newClient(nil)
-	var examining sync.WaitGroup
-	for _, node := range s.cluster.Nodes {
-		if s.honest(node.Index) {
-			examining.Go(func() {
-				ctx, cancel := context.WithCancel(ctx)
-				defer cancel()
-				go func() {
-					select {
-					case <-node.Exited():
-						cancel()
-					case <-ctx.Done():
-					}
-				}()
-				s.checker.Audit(ctx, nodes, node.Index, client.Results)
-			})
-		}
-	}
-	examining.Wait()
 }

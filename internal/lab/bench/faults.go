@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/lab/cluster"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
@@ -20,30 +21,54 @@ type victim struct {
 // Three faults need nothing here. The world refuses a reader during its model
 // or web outage, and a skewed validator runs with a clock that reads the schedule.
 func (s *shard) inject(ctx context.Context) {
-	schedule := s.Scenario.Schedule()
+	// A shard that has resumed passes over the faults that were over by then.
+	began := s.now()
+	schedule := slices.DeleteFunc(s.Scenario.Schedule(), func(a scenario.Action) bool { return a.Until < began })
 	var injecting sync.WaitGroup
-	follow := func(concerns func(scenario.Action) bool, do func(scenario.Action)) {
-		for _, action := range schedule {
-			if concerns(action) && sleepUntil(ctx, s.start.Add(action.At)) {
-				do(action)
+	injecting.Go(func() {
+		for _, a := range schedule {
+			if a.Do == scenario.Partition && sleepUntil(ctx, s.start.Add(a.At)) {
+				s.wires.set(a.ID, !a.Undo)
 			}
 		}
 		<-ctx.Done()
-	}
-	injecting.Go(func() {
-		follow(func(a scenario.Action) bool { return a.Do == scenario.Partition }, func(a scenario.Action) { s.wires.set(a.ID, !a.Undo) })
 		s.wires.heal()
 	})
 	// Each validator has a goroutine, so that copying one's disk delays no other's fault.
 	for _, node := range s.cluster.Nodes {
 		injecting.Go(func() {
 			v := &victim{Node: node}
-			follow(func(a scenario.Action) bool { return slices.Contains(a.Victims, v.Index) }, func(a scenario.Action) { s.strike(v, a) })
+			for _, a := range schedule {
+				if slices.Contains(a.Victims, v.Index) && s.watch(ctx, v, time.After(time.Until(s.start.Add(a.At)))) {
+					s.strike(v, a)
+				}
+			}
+			s.watch(ctx, v, nil)
 			s.noticeCrash(v)
 			v.Resume()
 		})
 	}
 	injecting.Wait()
+}
+
+// watch reports whether the time came before ctx ended. It notices a crash
+// meanwhile, so that the logbook has it before the machine can lose power.
+func (s *shard) watch(ctx context.Context, v *victim, until <-chan time.Time) bool {
+	for {
+		var exited <-chan struct{}
+		if !v.down {
+			exited = v.Exited()
+		}
+		select {
+		case <-exited:
+			sleepUntil(ctx, time.Now().Add(meterEvery)) // if the whole machine is going down, so are we by then
+			s.noticeCrash(v)
+		case <-until:
+			return ctx.Err() == nil
+		case <-ctx.Done():
+			return false
+		}
+	}
 }
 
 func (s *shard) strike(v *victim, action scenario.Action) {
@@ -57,7 +82,7 @@ func (s *shard) strike(v *victim, action scenario.Action) {
 	case scenario.Kill, scenario.Wipe, scenario.Rollback:
 		switch v.down = !action.Undo; {
 		case action.Undo:
-			err = v.Start()
+			err = s.restart(v.Node)
 		case action.Do == scenario.Wipe:
 			err = v.Wipe()
 		case action.Do == scenario.Rollback:
@@ -81,7 +106,9 @@ func (s *shard) noticeCrash(v *victim) {
 	}
 	v.down = true
 	if s.honest(v.Index) {
-		s.checker.Crashed(v.Index, v.LastWords())
+		lastWords := v.LastWords()
+		s.checker.Crashed(v.Index, lastWords)
+		s.write(func(b *logbook) { b.Crashes = append(b.Crashes, crash{v.Index, lastWords}) })
 	} else {
 		s.note("validator %d, a liar, stopped by itself, so the attack was weaker than the scenario's: %s", v.Index, v.LastWords())
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -61,7 +62,11 @@ func (s *shard) newLoad() *load {
 
 // run returns when every client is done, or ctx has ended.
 func (l *load) run(ctx context.Context) {
-	for i := l.Shard; i < l.traffic.Len(); i += l.shards {
+	if l.bare() {
+		return
+	}
+	loaded := l.loaded()
+	for i := slices.Index(loaded, l.Shard); i < l.traffic.Len(); i += len(loaded) {
 		a := &asker{load: l, Question: l.traffic.Question(i), ctx: ctx, summary: report.Summary{Index: i}}
 		a.id, a.node = client.QuestionID(l.clients.App, a.Key), a.Node
 		if !sleepUntil(ctx, l.start.Add(a.At)) {

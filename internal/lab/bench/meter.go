@@ -3,6 +3,7 @@ package bench
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
+	"github.com/tallyhall/tallyhall/internal/lab/world/server"
 )
 
 const (
@@ -35,6 +37,8 @@ type Usage struct {
 type meter struct {
 	*shard
 	used     Usage
+	seconds  Usage           // of CPU, in place of cores
+	before   server.Stats    // of the copies of the world that were lost in an outage
 	cpu      map[int]float64 // seconds, by process, when last seen
 	counter  string          // the URL of the node that counts the log's bytes, if one can
 	logBytes uint64          // at the start
@@ -42,12 +46,13 @@ type meter struct {
 
 func (s *shard) newMeter(ctx context.Context) *meter {
 	m, schedule := &meter{shard: s, cpu: map[int]float64{}}, s.Scenario.Schedule()
+	s.write(func(b *logbook) { m.used, m.seconds, m.before = b.Used, b.Seconds, b.World })
+	if s.bare() {
+		return m
+	}
 	for _, node := range s.cluster.Nodes {
 		// A node that restarts counts anew.
-		restarts := slices.ContainsFunc(schedule, func(a scenario.Action) bool {
-			return (a.Do == scenario.Kill || a.Do == scenario.Wipe || a.Do == scenario.Rollback) && slices.Contains(a.Victims, node.Index)
-		})
-		if s.honest(node.Index) && !restarts {
+		if s.honest(node.Index) && !slices.ContainsFunc(schedule, func(a scenario.Action) bool { return restarts(a, node.Index) }) {
 			m.counter = node.URL
 		}
 	}
@@ -56,26 +61,62 @@ func (s *shard) newMeter(ctx context.Context) *meter {
 }
 
 func (m *meter) run(ctx context.Context, l *load) {
-	sleepUntil(ctx, m.start)
-	m.sample(new(Usage))
+	first := meterEvery
+	if began := m.now(); len(m.book.Outages) > 0 {
+		first += began.Truncate(meterEvery) // and what its processes have used so far counts
+	} else {
+		sleepUntil(ctx, m.start)
+		m.sample(new(Usage))
+	}
 	busy0, all0 := machineTime()
-	var seconds Usage
-	arriving := true
-	for tick := meterEvery; sleepUntil(ctx, m.start.Add(tick)) || arriving; tick += meterEvery {
-		m.sample(&seconds)
+	arriving := m.used.ValidatorCores == 0
+	for tick := first; sleepUntil(ctx, m.start.Add(tick)) || arriving; tick += meterEvery {
+		m.sample(&m.seconds)
 		if arriving && (tick >= m.Scenario.Duration || ctx.Err() != nil) {
 			arriving = false
 			elapsed := m.now().Seconds()
-			m.used.ValidatorCores, m.used.WorldCores, m.used.LoadCores = seconds.ValidatorCores/elapsed, seconds.WorldCores/elapsed, seconds.LoadCores/elapsed
+			m.used.ValidatorCores, m.used.WorldCores, m.used.LoadCores = m.seconds.ValidatorCores/elapsed, m.seconds.WorldCores/elapsed, m.seconds.LoadCores/elapsed
 			if busy, all := machineTime(); all > all0 {
 				m.used.MachineBusy = (busy - busy0) / (all - all0)
 			}
 		}
-		if tick%progressEvery == 0 && ctx.Err() == nil {
+		if m.bare() {
+			m.enter(ctx)
+		} else if tick%progressEvery == 0 && ctx.Err() == nil {
 			sent, ended, refused := l.sent.Load(), l.ended.Load(), l.refused.Load()
 			m.say("%6v  sent %-7d acknowledged %-7d ended %-7d refused %-6d open %d", tick, sent, l.acked.Load(), ended, refused, sent-ended-refused)
 		}
 	}
+}
+
+// enter puts the readings in the logbook.
+func (m *meter) enter(ctx context.Context) {
+	world, err := m.readWorlds(ctx)
+	if err != nil {
+		return // the last entry stands, and says when it was made
+	}
+	m.write(func(b *logbook) { b.Used, b.Seconds, b.World = m.used, m.seconds, world })
+	if err := m.saveLogbook(); err != nil {
+		m.tell("%v", err)
+	}
+}
+
+func (m *meter) readWorlds(ctx context.Context) (total server.Stats, failure error) {
+	total = m.before
+	for _, w := range m.worlds {
+		stats, err := server.FetchStats(ctx, w.url)
+		total.Add(stats)
+		failure = errors.Join(failure, err)
+	}
+	return total, failure
+}
+
+func (m *meter) worldStats(ctx context.Context) server.Stats {
+	stats, err := m.readWorlds(ctx)
+	if err != nil {
+		m.note("a copy of the world failed, so its fetches and model calls are not counted: %v", err)
+	}
+	return stats
 }
 
 // sample adds to seconds the CPU time that was used since the last sample.

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -21,31 +22,28 @@ import (
 	"github.com/tallyhall/tallyhall/internal/lab/cluster"
 	"github.com/tallyhall/tallyhall/internal/lab/liar"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
+	"github.com/tallyhall/tallyhall/internal/lab/traffic"
+	"github.com/tallyhall/tallyhall/internal/lab/world"
 	"github.com/tallyhall/tallyhall/internal/lab/world/server"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 )
-
-// linger is how long a shard's validators outlast the final meeting, so that
-// the others can still read that it took place.
-const linger = 10 * time.Second
 
 // A network is all that a shard starts, and its ways to reach the validators.
 type network struct {
 	cluster *cluster.Cluster
 	worlds  []*worldProcess
 	wires   *wires
+	timing  sync.WaitGroup // of restarts
 
 	clients client.Config  // for the load: every node, and no trust in any
-	witness *client.Client // for the lab's own business: only honest nodes, a local one first
-
-	mu    sync.Mutex
-	notes []string
+	trusted *client.Client // only the honest nodes; see witness
 }
 
 func (n *network) stop() {
 	if n.cluster != nil {
 		n.cluster.Stop()
 	}
+	n.timing.Wait()
 	for _, w := range n.worlds {
 		w.stop()
 	}
@@ -72,6 +70,8 @@ func (s *shard) prepare(ctx context.Context) error {
 	ctx, cancel := context.WithDeadlineCause(ctx, limit, fmt.Errorf("the network was not ready by %s", limit.Format(time.TimeOnly)))
 	defer cancel()
 
+	began := time.Now()
+	spent := func() time.Duration { return time.Since(began).Round(100 * time.Millisecond) }
 	if err := s.found(); err != nil {
 		return err
 	}
@@ -79,14 +79,15 @@ func (s *shard) prepare(ctx context.Context) error {
 	if err := s.cluster.Start(); err != nil {
 		return err
 	}
+	s.readScenario()
 	if err := s.cluster.WaitReady(ctx); err != nil {
 		return err
 	}
-	s.say("creating %d policies", len(s.traffic.Policies))
+	s.say("they are up after %v; creating %d policies", spent(), len(s.traffic.Policies))
 	if err := s.createPolicies(ctx); err != nil {
 		return fmt.Errorf("create the policies: %w", err)
 	}
-	if err := s.meet(ctx, "ready"); err != nil {
+	if err := s.meet(ctx, "ready", s.everyShard()); err != nil {
 		return err
 	}
 	if err := s.backUp(); err != nil {
@@ -99,9 +100,14 @@ func (s *shard) prepare(ctx context.Context) error {
 	if s.Start.IsZero() {
 		s.start = now.Add(time.Second)
 	}
+	s.say("ready after %v, with %v to spare", spent(), s.start.Sub(now).Round(time.Second))
+	return errors.Join(s.announceStart(ctx), s.saveLogbook())
+}
+
+// readScenario takes a while at full size, so it is done while the validators start.
+func (s *shard) readScenario() {
+	s.traffic = traffic.New(s.Scenario, world.New(s.Scenario))
 	s.checker = check.New(check.SetupFor(s.Scenario, s.traffic, s.Rules, s.cluster.Genesis.Hall.MaxRounds))
-	s.say("ready, with %v to spare", s.start.Sub(now).Round(time.Second))
-	return s.announceStart(ctx)
 }
 
 func (s *shard) announceStart(ctx context.Context) error {
@@ -150,7 +156,7 @@ func (s *shard) plan() (plan cluster.Plan, err error) {
 	return plan, nil
 }
 
-// found writes this shard's validators, and starts the world and the wires that their settings name.
+// found writes this shard's validators.
 func (s *shard) found() error {
 	plan, err := s.plan()
 	if err != nil {
@@ -162,6 +168,17 @@ func (s *shard) found() error {
 	if entries, _ := os.ReadDir(s.Dir); len(entries) > 0 {
 		return fmt.Errorf("%s is not empty; give --dir a new directory", s.Dir)
 	}
+	if err := s.surround(&plan); err != nil {
+		return err
+	}
+	if s.cluster, err = cluster.Found(s.Dir, plan); err != nil {
+		return err
+	}
+	return s.connect(plan)
+}
+
+// surround starts the world and the wires, and has the validators' settings name them.
+func (s *shard) surround(plan *cluster.Plan) (err error) {
 	if err := os.WriteFile(s.scenarioFile(), s.Scenario.YAML(), 0o600); err != nil {
 		return err
 	}
@@ -179,17 +196,7 @@ func (s *shard) found() error {
 			settings.Pprof = s.Profile
 		}
 	}
-	if s.cluster, err = cluster.Found(s.Dir, plan); err != nil {
-		return err
-	}
-	for _, n := range s.cluster.Nodes {
-		n.URL, n.Env = "http://"+plan.Places[n.Index].API, threadsFor(len(plan.Local))
-		n.Command = []string{s.Program, "node", "--dir", n.Home.Dir}
-		if liar.Needed(s.Scenario, n.Index) {
-			n.Command = []string{s.Program, "lab-node", "--dir", n.Home.Dir, "--scenario", s.scenarioFile(), "--start-file", s.startFile()}
-		}
-	}
-	return s.connect(plan)
+	return nil
 }
 
 // listenAt opens a port to other machines only if they have a way to name it.
@@ -207,7 +214,15 @@ func threadsFor(processes int) []string {
 	return []string{fmt.Sprint("GOMAXPROCS=", min(cores, max(2, 3*cores/processes)))}
 }
 
+// connect says how each local validator is run, and how all are reached.
 func (s *shard) connect(plan cluster.Plan) error {
+	for _, n := range s.cluster.Nodes {
+		n.URL, n.Env = "http://"+plan.Places[n.Index].API, threadsFor(len(plan.Local))
+		n.Command = []string{s.Program, "node", "--dir", n.Home.Dir}
+		if liar.Needed(s.Scenario, n.Index) {
+			n.Command = []string{s.Program, "lab-node", "--dir", n.Home.Dir, "--scenario", s.scenarioFile(), "--start-file", s.startFile()}
+		}
+	}
 	key, err := s.cluster.Genesis.Seal.Key.MarshalText()
 	if err != nil {
 		return err
@@ -216,23 +231,32 @@ func (s *shard) connect(plan cluster.Plan) error {
 		App: s.cluster.App.Name, Key: s.cluster.App.Key, Network: s.cluster.Network.String(),
 		HTTP: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 512, IdleConnTimeout: 10 * time.Second, DisableCompression: true}},
 	}
-	trusting, nearest := s.clients, -1
+	trusting := s.clients
 	for v, place := range plan.Places {
 		s.clients.Nodes = append(s.clients.Nodes, "http://"+place.API)
 		if s.honest(v) {
-			if s.cluster.Node(v) != nil {
-				nearest = len(trusting.Nodes)
-			}
 			trusting.Nodes = append(trusting.Nodes, "http://"+place.API)
 		}
 	}
 	s.clients.PublicKey = string(key)
-	witness, err := client.New(trusting)
-	if err != nil {
-		return err
+	s.trusted, err = client.New(trusting)
+	return err
+}
+
+// witness returns a client for the lab's own business. It asks only honest
+// nodes, and first a local one that has caught up, if there is one.
+func (s *shard) witness(ctx context.Context) *client.Client {
+	place := 0
+	for v := range s.cast {
+		if !s.honest(v) {
+			continue
+		}
+		if n := s.cluster.Node(v); n != nil && n.CaughtUp(ctx) {
+			return s.trusted.From(place)
+		}
+		place++
 	}
-	s.witness = witness.From(nearest)
-	return nil
+	return s.trusted
 }
 
 // newClient returns a client that knows every node by its index, and checks proofs.
@@ -252,52 +276,16 @@ func (s *shard) createPolicies(ctx context.Context) error {
 		p := s.traffic.Policies[i]
 		policies[p.Template] = append(policies[p.Template], client.Policy{ID: p.ID, Params: p.Params, Appellants: appellants})
 	}
+	witness := s.witness(ctx)
 	var creating errgroup.Group
 	for _, template := range scenario.Kinds {
 		creating.Go(func() error {
-			if _, err := s.witness.Publish(ctx, s.traffic.Template(template)); err != nil {
+			if _, err := witness.Publish(ctx, s.traffic.Template(template)); err != nil {
 				return err
 			}
 			// A node that is a block behind may not know the template yet.
-			return retry(ctx, func() error { return s.witness.Create(ctx, template, policies[template]...) })
+			return retry(ctx, func() error { return witness.Create(ctx, template, policies[template]...) })
 		})
 	}
 	return creating.Wait()
-}
-
-// meet returns once every shard has come to the same stage. The machines share
-// nothing but the network under test, so each says that it has arrived by
-// creating a contract there, which is never asked anything.
-func (s *shard) meet(ctx context.Context, stage string) error {
-	if s.shards == 1 {
-		return nil
-	}
-	flag := func(shard int) string { return fmt.Sprintf("bench-%s-%d", stage, shard) }
-	like := s.traffic.Policies[0]
-	err := retry(ctx, func() error {
-		return s.witness.Create(ctx, like.Template, client.Policy{ID: flag(s.Shard), Params: like.Params})
-	})
-	if err != nil {
-		return fmt.Errorf("tell the other shards that this one is %s: %w", stage, err)
-	}
-	var waiting errgroup.Group // side by side, since each read waits for the log
-	for other := range s.shards {
-		waiting.Go(func() error {
-			return retry(ctx, func() error {
-				if _, err := s.witness.Contract(ctx, flag(other)); err != nil {
-					return fmt.Errorf("shard %d was not %s in time: %w", other, stage, err)
-				}
-				return nil
-			})
-		})
-	}
-	return waiting.Wait()
-}
-
-func (s *shard) meetOrNote(ctx context.Context, stage string, by time.Time) {
-	ctx, cancel := context.WithDeadline(ctx, by)
-	defer cancel()
-	if err := s.meet(ctx, stage); err != nil {
-		s.note("%v", err)
-	}
 }

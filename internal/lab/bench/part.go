@@ -34,6 +34,7 @@ const (
 // A Part is all that one shard leaves.
 type Part struct {
 	Shard, Shards int
+	Bare          []int
 	Network       string // differs from run to run
 	Scenario      []byte
 	Rules         string
@@ -44,6 +45,10 @@ type Part struct {
 	World     server.Stats
 	Usage     Usage
 	Notes     []string
+
+	Outages  []Outage
+	Restarts []Restart
+	Laggards []Laggard
 }
 
 // Save writes the part into dir, under a name that no other shard uses.
@@ -53,10 +58,10 @@ func (p *Part) Save(dir string) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(gob.NewEncoder(packer).Encode(p), packer.Close(), os.MkdirAll(dir, 0o755)); err != nil {
+	if err := errors.Join(gob.NewEncoder(packer).Encode(p), packer.Close()); err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(dir, fmt.Sprintf("shard-%d.part", p.Shard)), file.Bytes(), 0o644)
+	return replace(filepath.Join(dir, fmt.Sprintf("shard-%d.part", p.Shard)), file.Bytes())
 }
 
 // Load reads every part that lies in or under the directories.
@@ -95,10 +100,11 @@ func loadPart(name string) (*Part, error) {
 	return part, gob.NewDecoder(unpacker).Decode(part)
 }
 
-// Merge finishes the checks across shards, and scores the run. It needs every
-// part: a report on some of them would be silent about the rest.
+// Merge finishes the checks across shards, and scores the run. It needs the part
+// of every shard that had clients: a report on some of them would be silent about the rest.
 func Merge(parts []*Part, clockAllowance time.Duration) (*report.Report, error) {
-	if err := complete(parts); err != nil {
+	lost, err := complete(parts)
+	if err != nil {
 		return nil, err
 	}
 	s, err := scenario.Parse(parts[0].Scenario)
@@ -116,8 +122,18 @@ func Merge(parts []*Part, clockAllowance time.Duration) (*report.Report, error) 
 			run.Notes = append(run.Notes, fmt.Sprintf("shard %d: %s", p.Shard, note))
 		}
 	}
-	run.Notes = append(run.Notes, limits(parts)...)
+	run.Notes = slices.Concat(run.Notes, limits(parts), recoveries(parts))
 	setup := check.SetupFor(s, run.Traffic, run.Rules, parts[0].MaxRounds)
+	unread := check.New(setup)
+	for v, role := range s.Cast() {
+		if shard := v % parts[0].Shards; role.Liar == scenario.Honest && slices.Contains(lost, shard) {
+			unread.Unread(v, fmt.Errorf("shard %d left no part", shard))
+		}
+	}
+	if len(lost) > 0 {
+		findings = append(findings, unread.Findings())
+		run.Notes = append(run.Notes, fmt.Sprintf("THE BARE SHARDS %v LEFT NO PART: their validators were not compared, and their CPU, fetches and model calls are not counted", lost))
+	}
 	if len(parts) > 1 {
 		setup.ClockAllowance = clockAllowance
 		run.Notes = append(run.Notes, fmt.Sprintf("%d shards; the order of events on different machines was checked with an allowance of %v for their clocks", len(parts), clockAllowance))
@@ -126,26 +142,31 @@ func Merge(parts []*Part, clockAllowance time.Duration) (*report.Report, error) 
 	return report.New(run), nil
 }
 
-// complete sorts the parts, and checks that they are all those of one run.
-func complete(parts []*Part) error {
+// complete sorts the parts, and checks that they are all those of one run, but for the bare shards that it returns.
+func complete(parts []*Part) (lost []int, err error) {
 	if len(parts) == 0 {
-		return errors.New("found no shard-N.part file")
+		return nil, errors.New("found no shard-N.part file")
 	}
 	slices.SortFunc(parts, func(a, b *Part) int { return a.Shard - b.Shard })
+	first := parts[0]
 	for i, p := range parts {
 		switch {
-		case p.Network != parts[0].Network || !bytes.Equal(p.Scenario, parts[0].Scenario):
-			return fmt.Errorf("shards %d and %d are of different runs", parts[0].Shard, p.Shard)
-		case p.Shard < i:
-			return fmt.Errorf("shard %d is there twice", p.Shard)
-		case p.Shard > i:
-			return fmt.Errorf("shard %d of %d is missing", i, p.Shards)
+		case p.Network != first.Network || !bytes.Equal(p.Scenario, first.Scenario) || !slices.Equal(p.Bare, first.Bare):
+			return nil, fmt.Errorf("shards %d and %d are of different runs", first.Shard, p.Shard)
+		case i > 0 && p.Shard == parts[i-1].Shard:
+			return nil, fmt.Errorf("shard %d is there twice", p.Shard)
 		}
 	}
-	if len(parts) < parts[0].Shards {
-		return fmt.Errorf("shard %d of %d is missing", len(parts), parts[0].Shards)
+	for i := range first.Shards {
+		switch {
+		case slices.ContainsFunc(parts, func(p *Part) bool { return p.Shard == i }):
+		case slices.Contains(first.Bare, i):
+			lost = append(lost, i)
+		default:
+			return nil, fmt.Errorf("shard %d of %d is missing", i, first.Shards)
+		}
 	}
-	return nil
+	return lost, nil
 }
 
 // limits says what the lab itself cost, and whether it held the run back.

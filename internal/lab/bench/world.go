@@ -74,14 +74,3 @@ func (w *worldProcess) stop() {
 	w.cmd.Process.Kill() // it keeps nothing, and may have ended already
 	w.cmd.Wait()
 }
-
-func (s *shard) worldStats(ctx context.Context) (total server.Stats) {
-	for _, w := range s.worlds {
-		stats, err := server.FetchStats(ctx, w.url)
-		if err != nil {
-			s.note("a copy of the world failed, so its fetches and model calls are not counted: %v", err)
-		}
-		total.Add(stats)
-	}
-	return total
-}

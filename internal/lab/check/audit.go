@@ -19,43 +19,67 @@ const (
 // Audit gives the checker a running node's [Ledger], and also its records if
 // the detail includes them. It keeps trying until ctx ends.
 func (c *Checker) Audit(ctx context.Context, nodes *client.Client, node int, detail client.Detail) {
-	var status *client.NodeStatus
-	err := persist(ctx, func() (err error) {
-		// A node may only deny a question once it has applied all that came before the request.
+	c.AuditInSteps(ctx, nodes, node, detail, func() (*client.NodeStatus, error) { return CaughtUp(ctx, nodes, node) })
+}
+
+// CaughtUp returns a node's status once it has applied all that came before the call.
+func CaughtUp(ctx context.Context, nodes *client.Client, node int) (status *client.NodeStatus, err error) {
+	err = persist(ctx, func() (err error) {
+		// Only then may it deny a question.
 		if _, err := nodes.GetAt(ctx, node, strings.Repeat("0", 32), client.Now, 0); client.StatusCode(err) != http.StatusNotFound {
 			return fmt.Errorf("it has not caught up: %w", err)
 		}
 		status, err = nodes.StatusAt(ctx, node)
 		return err
 	})
-	if err != nil {
-		c.Ledger(node, 0, func(yield func(*client.Question, error) bool) { yield(nil, err) })
-		return
-	}
-	c.Ledger(node, status.Open, func(yield func(*client.Question, error) bool) {
-		for after := uint64(0); after < status.Ended; {
-			var page *client.Page
-			err := persist(ctx, func() (err error) {
-				if page, err = nodes.HistoryAt(ctx, node, after, pageSize, detail); err == nil && page.Next <= after {
-					err = errors.New("it lists fewer results than it counts")
+	return status, err
+}
+
+// AuditInSteps is [Checker.Audit] for a long history, most of which can be read
+// before the run is over. After each step it reads as far as that status counts.
+func (c *Checker) AuditInSteps(ctx context.Context, nodes *client.Client, node int, detail client.Detail, steps ...func() (*client.NodeStatus, error)) {
+	ledger := &Ledger{Node: node}
+	c.digest(ledger, func(yield func(*client.Question, error) bool) {
+		after := uint64(0)
+		for _, step := range steps {
+			status, err := step()
+			for err == nil && after < status.Ended {
+				var page *client.Page
+				if page, err = pageAfter(ctx, nodes, node, after, detail); err != nil {
+					break
 				}
-				return err
-			})
+				for i := range page.Ended {
+					if r := page.Ended[i].Record; r != nil {
+						c.Record(r)
+					}
+					if !yield(&page.Ended[i].Question, nil) {
+						return
+					}
+				}
+				after = page.Next
+			}
 			if err != nil {
 				yield(nil, err)
 				return
 			}
-			for i := range page.Ended {
-				if r := page.Ended[i].Record; r != nil {
-					c.Record(r)
-				}
-				if !yield(&page.Ended[i].Question, nil) {
-					return
-				}
-			}
-			after = page.Next
+			ledger.Open = status.Open
 		}
 	})
+}
+
+func pageAfter(ctx context.Context, nodes *client.Client, node int, after uint64, detail client.Detail) (page *client.Page, err error) {
+	err = persist(ctx, func() (err error) {
+		if page, err = nodes.HistoryAt(ctx, node, after, pageSize, detail); err == nil && page.Next <= after {
+			err = errors.New("it lists fewer results than it counts")
+		}
+		return err
+	})
+	return page, err
+}
+
+// Unread takes the news that an honest node could not be compared with the others.
+func (c *Checker) Unread(node int, why error) {
+	c.Ledger(node, 0, func(yield func(*client.Question, error) bool) { yield(nil, why) })
 }
 
 func persist(ctx context.Context, try func() error) error {

@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"iter"
+	"maps"
+	"slices"
 
 	"github.com/tallyhall/tallyhall/client"
 )
@@ -24,11 +26,25 @@ type Ledger struct {
 // against what clients were told. A node that cannot be read is a violation,
 // since it has had time to recover.
 func (c *Checker) Ledger(node, open int, results iter.Seq2[*client.Question, error]) {
-	ledger, subject := Ledger{Node: node, Open: open}, fmt.Sprintf("node %d", node)
+	c.digest(&Ledger{Node: node, Open: open}, results)
+}
+
+func (c *Checker) digest(ledger *Ledger, results iter.Seq2[*client.Question, error]) {
+	subject := fmt.Sprintf("node %d", ledger.Node)
 	witness := func() string { return subject + " at the end" }
 	var found Verdict
 	var running [sha256.Size]byte
 	seen := map[[16]byte]bool{}
+	ours := map[string]ending{} // compared last, since a client may yet be told while we read
+	defer func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		for _, id := range slices.Sorted(maps.Keys(ours)) {
+			if t := c.traces[id]; t.result != nil {
+				c.end(id, t, ours[id], witness)
+			}
+		}
+	}()
 	for q, err := range results {
 		if err != nil {
 			c.mu.Lock()
@@ -48,8 +64,8 @@ func (c *Checker) Ledger(node, open int, results iter.Seq2[*client.Question, err
 		seen[id] = true
 
 		c.mu.Lock()
-		if t := c.traces[q.ID]; t != nil && t.result != nil {
-			c.end(q.ID, t, said, witness)
+		if c.traces[q.ID] != nil {
+			ours[q.ID] = said
 		}
 		c.mu.Unlock()
 	}
@@ -58,7 +74,7 @@ func (c *Checker) Ledger(node, open int, results iter.Seq2[*client.Question, err
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.verdict.merge(found)
-	c.ledgers = append(c.ledgers, ledger)
+	c.ledgers = append(c.ledgers, *ledger)
 }
 
 // compareLedgers holds each ledger against the commonest one, so that the odd node is the one named.

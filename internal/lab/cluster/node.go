@@ -146,7 +146,7 @@ func (n *Node) backup() string { return n.Home.Data() + ".backup" }
 
 // WaitReady waits until the node has caught up, and fails if it exits.
 func (n *Node) WaitReady(ctx context.Context) error {
-	for exited := n.Exited(); !n.caughtUp(ctx); {
+	for exited := n.Exited(); !n.CaughtUp(ctx); {
 		select {
 		case <-time.After(pollEvery):
 		case <-exited:
@@ -166,7 +166,8 @@ func (n *Node) LastWords() string {
 
 var prober = &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
 
-func (n *Node) caughtUp(ctx context.Context) bool {
+// CaughtUp reports whether the node says that it is level with the log.
+func (n *Node) CaughtUp(ctx context.Context) bool {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.URL+"/v1/status", nil)
 	if err != nil {
 		return false

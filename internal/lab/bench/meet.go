@@ -1,0 +1,83 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyhall/tallyhall/client"
+)
+
+const (
+	// linger is how long a shard's validators outlast the final meeting, so that
+	// the others can still read that it took place.
+	linger = 8 * time.Second
+	// tardiness is how long a shard is waited for at that meeting, beyond the recovery of its nodes.
+	tardiness = time.Minute
+)
+
+func (s *shard) everyShard() (all []int) {
+	for i := range s.shards {
+		all = append(all, i)
+	}
+	return all
+}
+
+// meet returns once the given shards have come to the same stage. The machines
+// share nothing but the network under test, so each says that it has arrived by
+// creating a contract there, which is never asked anything.
+func (s *shard) meet(ctx context.Context, stage string, shards []int) error {
+	if s.shards == 1 {
+		return nil
+	}
+	flag := func(shard int) string { return fmt.Sprintf("bench-%s-%d", stage, shard) }
+	await := func(witness *client.Client, other int) error {
+		return retry(ctx, func() error {
+			if _, err := witness.Contract(ctx, flag(other)); err != nil {
+				return fmt.Errorf("shard %d was not %s in time: %w", other, stage, err)
+			}
+			return nil
+		})
+	}
+	if slices.Contains(shards, s.Shard) {
+		like := s.traffic.Policies[0]
+		err := retry(ctx, func() error {
+			return s.witness(ctx).Create(ctx, like.Template, client.Policy{ID: flag(s.Shard), Params: like.Params})
+		})
+		if err != nil {
+			return fmt.Errorf("tell the other shards that this one is %s: %w", stage, err)
+		}
+	} else if err := await(s.witness(ctx), shards[0]); err != nil { // an onlooker comes early, and must not add to the load
+		return err
+	}
+	witness := s.witness(ctx)
+	var waiting errgroup.Group // side by side, since each read waits for the log
+	for _, other := range shards {
+		waiting.Go(func() error { return await(witness, other) })
+	}
+	return waiting.Wait()
+}
+
+func (s *shard) meetOrNote(ctx context.Context, stage string, shards []int, by time.Time) {
+	ctx, cancel := context.WithDeadline(ctx, by)
+	defer cancel()
+	if err := s.meet(ctx, stage, shards); err != nil {
+		s.note("%v", err)
+	}
+}
+
+// leave returns once no other shard needs this one's validators.
+func (s *shard) leave(ctx context.Context) {
+	if s.shards == 1 {
+		return
+	}
+	waiting, cancel := context.WithTimeout(ctx, s.Recovery+tardiness)
+	defer cancel()
+	if err := s.meet(waiting, "checked", s.everyShard()); err != nil {
+		s.tell("%v", err)
+	}
+	sleepUntil(ctx, time.Now().Add(linger))
+}
