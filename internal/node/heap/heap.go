@@ -1,5 +1,4 @@
-// Package heap suits the Go runtime to a process that holds a large heap of
-// small objects, and visits them in no order.
+// Package heap paces the collector for a process that holds many small objects.
 package heap
 
 import (
@@ -16,15 +15,13 @@ const (
 	NodeLimit  = 1500 << 20
 )
 
-// Tune asks for huge pages, and until ctx ends lets the heap grow by a percentage
-// between collections, but not past a limit in bytes. The limit gives way to a
-// process that needs more, which would otherwise spend all its time collecting.
-// GOGC or GOMEMLIMIT overrides all of this.
+// Tune lets the heap grow by a percentage between collections, but not past a
+// limit in bytes. Until ctx ends, the limit gives way to a process that needs more,
+// which would otherwise spend all its time collecting. GOGC or GOMEMLIMIT overrides both.
 func Tune(ctx context.Context, growth int, limit int64) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	useHugePages(limit)
 	debug.SetGCPercent(growth)
 	go func() {
 		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
