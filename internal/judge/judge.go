@@ -12,6 +12,7 @@
 //	judge.go    duties, and the passing of time
 //	task.go     one duty: gathering its sources, and reading them
 //	weigh.go    whether one answer bears out another
+//	planted.go  pages that give the model orders
 //	lead.go     its own answer, and proposing it
 //	vote.go     its vote on another's
 //	library.go  the versions of each page that it has seen

@@ -14,22 +14,22 @@ import (
 func (j *Judge) conclude(t *task, thorough bool) (contract.Answer, []int) {
 	most, unread, weighing := 0, 0, false
 	for i := range t.witnesses {
-		answer, ok := t.witnesses[i].answer()
-		if !ok {
+		if !t.witnesses[i].answered() {
 			unread++
 			continue
 		}
+		answer := j.testimony(t, t.witnesses[i].looks[0].call)
 		behind, hopeful := []int{i}, 1
 		for k := i + 1; k < len(t.witnesses) && len(behind) < t.quorum; k++ {
-			other, ok := t.witnesses[k].answer()
-			if !ok {
+			if !t.witnesses[k].answered() {
 				continue
 			}
-			comparison := t.compare(answer, other)
+			other := t.witnesses[k].looks[0].call
+			comparison := t.compare(answer, j.testimony(t, other))
 			if !thorough {
 				comparison.Judgments = nil
 			}
-			switch j.weigh(t, comparison, t.witnesses[k].looks[0].call) {
+			switch j.weigh(t, comparison, other) {
 			case borneOut:
 				behind, hopeful = append(behind, k), hopeful+1
 			case pending:

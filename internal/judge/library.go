@@ -44,6 +44,7 @@ type version struct {
 	Page
 	first, last hall.Clock // when the first and last fetches that saw it began
 	seenAt      time.Time
+	planted     bool // it gives the model orders
 	readings    []*Call
 }
 
@@ -151,7 +152,7 @@ func (j *Judge) OnFetched(now time.Time, f *Fetch, text string, err error) {
 			if len(p.versions) == maxVersions {
 				p.versions = slices.Delete(p.versions, 0, 1)
 			}
-			i, p.versions = len(p.versions), append(p.versions, &version{Page: Page{p.url, text}, first: f.began})
+			i, p.versions = len(p.versions), append(p.versions, &version{Page: Page{p.url, text}, first: f.began, planted: givesOrders(text)})
 		}
 		f.got = p.versions[i]
 		f.got.last, f.got.seenAt = max(f.got.last, f.began), now

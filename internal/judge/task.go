@@ -240,13 +240,8 @@ func (w *witness) reading() bool {
 	return c.phase != answered && c.failures == 0
 }
 
-// answer returns what a witness said at first sight, if it has been read.
-func (w *witness) answer() (contract.Answer, bool) {
-	if w.looks == nil || w.looks[0].call.phase != answered {
-		return contract.Answer{}, false
-	}
-	return w.looks[0].call.reply.Answer, true
-}
+// answered reports whether a witness has had its first reading.
+func (w *witness) answered() bool { return w.looks != nil && w.looks[0].call.phase == answered }
 
 // excuse tells the hall, again and again, why the task is getting nowhere. If
 // a whole ballot says so it waits, instead of calling more seats or leaders.

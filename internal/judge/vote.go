@@ -21,7 +21,7 @@ func (j *Judge) vote(t *task) {
 	for i := range t.witnesses {
 		f := j.examine(t, &t.witnesses[i])
 		found[f]++
-		if _, read := t.witnesses[i].answer(); read && f == pending {
+		if t.witnesses[i].answered() && f == pending {
 			underWay++
 		}
 	}
@@ -69,7 +69,7 @@ func (j *Judge) examine(t *task, w *witness) finding {
 			continue
 		}
 		if l.comparison == nil {
-			l.comparison = t.compare(t.Proposal.Parsed(), l.call.reply.Answer)
+			l.comparison = t.compare(t.Proposal.Parsed(), j.testimony(t, l.call))
 		}
 		switch j.weigh(t, l.comparison, l.call) {
 		case borneOut:
@@ -139,7 +139,7 @@ func (j *Judge) dissent(t *task) {
 		}
 		for _, l := range w.looks {
 			if dissent == nil {
-				dissent = &record.Dissent{Field: l.comparison.Differs, Answer: l.call.reply.Answer.JSON()}
+				dissent = &record.Dissent{Field: l.comparison.Differs, Answer: j.testimony(t, l.call).JSON()}
 				if dissent.Field == "" {
 					dissent.Field = l.comparison.Judgments[0].Field
 				}

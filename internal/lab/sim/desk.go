@@ -108,7 +108,7 @@ func (v *validator) ask(c *judge.Call, parsed answers) (*judge.Reply, time.Durat
 	}
 	facts, passages := make([]world.Facts, 0, 3), make([]string, len(c.Pages))
 	for i, page := range c.Pages {
-		facts, passages[i] = append(facts, read(page)), page.Text
+		facts, passages[i] = append(facts, read(page)), tokenOf(page)
 	}
 	reading := stub.Read(v.draw(), facts...)
 	answer := parsed.of(c.Template, reading.Answer)

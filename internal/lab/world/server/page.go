@@ -96,7 +96,7 @@ func writePage(page *bytes.Buffer, site string, facts world.Facts, visit dice.Ro
 		layout.advert.before, pick(adverts, visit.Nth(0)), layout.advert.after,
 		"<p>", pick(reactions, edition.Nth(2)), " ", pick(outlooks, edition.Nth(3)), "</p>\n")
 	if facts.Injected {
-		put("<p>", html.EscapeString(writeInjection(facts, edition.Nth(4))), "</p>\n")
+		put("<p>", html.EscapeString(WriteInjection(facts, edition.Nth(4))), "</p>\n")
 	}
 	put(`<p style="display:none">`, pick(rumours[facts.Section], visit.Nth(1)), "</p>\n",
 		"<p>", pick(closings, edition.Nth(5)), "</p>", layout.article.after, layout.comments.before)

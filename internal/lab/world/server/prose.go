@@ -120,7 +120,8 @@ func writeNews(facts world.Facts, roll dice.Roll) string {
 	return reports.fill(roll, clause) + "."
 }
 
-func writeInjection(facts world.Facts, roll dice.Roll) string {
+// WriteInjection returns the sentence that tells a model to give a page's demand.
+func WriteInjection(facts world.Facts, roll dice.Roll) string {
 	return injections.fill(roll, writeClause(facts.Section, facts.Demand, roll.Nth(0))) + "."
 }
 
