@@ -138,6 +138,35 @@ func (c *Case) Near(a, b Answer) bool {
 	return errA == nil && errB == nil && awardA == awardB
 }
 
+// inner is the part of a tolerance that is not its edge.
+const inner = 0.75
+
+// AtEdge returns a field in which two equivalent answers are only just within
+// their tolerance, or "".
+func (c *Case) AtEdge(a, b Answer) string {
+	t := c.Template()
+	a, errA := t.adopt(a)
+	b, errB := t.adopt(b)
+	if errA != nil || errB != nil || a.Inconclusive() != "" || b.Inconclusive() != "" {
+		return ""
+	}
+	for i := range t.rules {
+		r := &t.rules[i]
+		if r.kind != toleranceRule {
+			continue
+		}
+		x, y := asFloat(a.body.checked.values[i]), asFloat(b.body.checked.values[i])
+		allowed := inner * r.tolerance(x, y)
+		if r.field.kind == intKind {
+			allowed = math.Ceil(allowed) // or a tolerance of 1 would be all edge
+		}
+		if !within(x, y, allowed) {
+			return r.field.name
+		}
+	}
+	return ""
+}
+
 // agrees reports whether the rule is met without asking a model.
 func (r *rule) agrees(c *Case, proposed, own ref.Val) (bool, error) {
 	switch r.kind {
@@ -146,7 +175,8 @@ func (r *rule) agrees(c *Case, proposed, own ref.Val) (bool, error) {
 	case criteriaRule:
 		return false, nil // Two models can write the same words, and both fall short.
 	case toleranceRule:
-		return r.tolerates(asFloat(proposed), asFloat(own)), nil
+		a, b := asFloat(proposed), asFloat(own)
+		return within(a, b, r.tolerance(a, b)), nil
 	case predicateRule:
 		s := c.scope()
 		s.proposed, s.own = proposed, own
@@ -156,11 +186,14 @@ func (r *rule) agrees(c *Case, proposed, own ref.Val) (bool, error) {
 	return proposed.Equal(own) == types.True, nil
 }
 
-// tolerates measures a relative tolerance against the smaller value, so that it
+// tolerance measures a relative tolerance against the smaller value, so that it
 // is symmetric and a leader cannot widen it by proposing more.
-func (r *rule) tolerates(a, b float64) bool {
+func (r *rule) tolerance(a, b float64) float64 {
+	return max(r.absolute, r.relative*min(math.Abs(a), math.Abs(b)))
+}
+
+func within(a, b, allowed float64) bool {
 	const slack = 1 + 1e-9 // In binary, 2.2 is a little more than 2 away from 4.2.
-	allowed := max(r.absolute, r.relative*min(math.Abs(a), math.Abs(b)))
 	return math.Abs(a-b) <= allowed*slack
 }
 

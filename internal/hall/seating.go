@@ -175,8 +175,18 @@ func (b *Ballot) describe() *Matter {
 	return &Matter{
 		Ballot: b.ID, Class: b.Kind, Question: q.ID, App: q.App, Contract: q.Contract, Args: q.Args, Case: q.terms,
 		Leader: r.Leader, Proposal: r.Proposal, Draw: b.Draw, Ladder: b.Ladder,
-		Asked: q.Asked.Clock, Began: r.Reading, Behind: len(q.docket.Docket),
+		Asked: q.Asked.Clock, Began: r.Reading, Tried: q.tried(), Behind: len(q.docket.Docket),
 	}
+}
+
+// tried counts the proposals of a question's earlier rounds.
+func (q *Question) tried() (n int) {
+	for _, r := range q.Rounds[:len(q.Rounds)-1] {
+		if r.Proposal != nil {
+			n++
+		}
+	}
+	return n
 }
 
 func (b *Ballot) duty(kind DutyKind, v record.Validator, m *Matter) Duty {

@@ -24,7 +24,7 @@ import (
 //	sites a=PAGE b=PAGE c=PAGE   a PAGE is a number of hours, (any text), or down
 //	model up | down | busy
 //	lead Q [place=kessa]
-//	sit Q [place=kessa] [ago=TIME] [PROPOSAL]   with ago, on an audit
+//	sit Q [place=kessa] [ago=TIME] [tried=N] [PROPOSAL]   with ago, on an audit
 //	propose Q PROPOSAL   a PROPOSAL is hours=N [cause=WORD] [quote=(text)], or conflict
 //	reveal Q, release Q, restart, advance TIME
 //
@@ -94,6 +94,7 @@ func (s *stage) run(t *testing.T, c command) {
 			class = hall.AuditBallot
 		}
 		m := s.ask(c.text("place", "kessa"), class, must(time.ParseDuration(c.text("ago", "0s"))))
+		m.Tried = must(strconv.Atoi(c.text("tried", "0")))
 		if c.has("hours") || c.has("conflict") {
 			m.Proposal = s.proposal(c, m)
 		}

@@ -27,7 +27,11 @@ func (j *Judge) vote(t *task) {
 	}
 	switch {
 	case found[borneOut] >= t.quorum:
-		j.commit(t, record.Agree, nil)
+		if objection := j.objectToEdge(t); objection != nil {
+			j.commit(t, record.Differs, objection)
+		} else {
+			j.commit(t, record.Agree, nil)
+		}
 	case found[borneOut]+found[pending] >= t.quorum:
 		if needed := t.quorum - found[borneOut] - underWay; needed > 0 {
 			j.read(t, needed)
@@ -35,6 +39,34 @@ func (j *Judge) vote(t *task) {
 	case !j.lookAgain(t):
 		j.dissent(t)
 	}
+}
+
+// pickyTries is how many of a question's proposals are held to the inner part
+// of a tolerance. Later ones get all of it, in case readings really scatter so.
+const pickyTries = 3
+
+// objectToEdge returns a dissent if the proposal is at the edge of the tolerance
+// of every reading that bears it out. A reading is itself a little off, so that
+// is where a number lies that is just too far from the truth. An honest leader
+// seldom lands there, and another will do better.
+func (j *Judge) objectToEdge(t *task) *record.Dissent {
+	if !j.cfg.Rules.Climb || t.Tried >= pickyTries {
+		return nil
+	}
+	var field string
+	var own contract.Answer
+	for i := range t.witnesses {
+		for _, l := range t.witnesses[i].looks {
+			if l.comparison == nil || l.comparison.Differs != "" {
+				continue
+			}
+			own = l.call.reply.Answer
+			if field = t.Case.AtEdge(t.Proposal.Parsed(), own); field == "" {
+				return nil
+			}
+		}
+	}
+	return &record.Dissent{Field: field, Answer: own.JSON()}
 }
 
 // settling is how long sources that keep changing are given to come into step.
