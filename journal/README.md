@@ -60,5 +60,6 @@ that has it. "The design" is the plan that came before the code, with its rough 
 | [attacking-the-hall](attacking-the-hall.md) | A split that liars could have made gets another leader, and marks are weighed by a ballot's size. |
 | [hostile-input](hostile-input.md) | Price every request by rule, and charge whoever chose to cause the work. |
 | [swarm](swarm.md) | Random scenarios gave questions a lifetime, and the hall a door of its own. A million frauds paid nothing. |
+| [wrong-answers](wrong-answers.md) | A page that gives the model orders cannot help a payout, and a number at the edge of the tolerance goes back for another leader. |
 | [independent-check](independent-check.md) | Hold the documents' promises against a record of plain HTTP clients, with checks written apart from the system. |
 | [second-review](second-review.md) | A second reading of the protocol against its promises: the holes that it found, their fixes, and what is left. |

@@ -45,7 +45,7 @@ These break no promise, and miss the default limits.
 
 - **A third of silent or withholding liars** make the median wait 43 to 79 s in runs too short to bench them (801, 1412).
 - **Contrarians** in a small network get a number just outside the tolerance past 11 seats, with the families that lean
-  that way: 12% of answers in 854.
+  that way: 12% of answers in 854. (Since [mended](wrong-answers.md).)
 - **One source, or two.** A misleading page is believed, or is a conflict. Nothing can tell.
 - **One family with hard questions** is an even split, which liars tip: 6079 paid 17 of 49 cheaters.
 - **Two false pages of three.** In 1340 a misleading and an injected page agreed, and one cheater was paid.
@@ -121,7 +121,9 @@ questions end undetermined where 26,812 did. Most of the rise is in 10185 and 10
 All three are in `testdata`. 14356 and 15433 fail without the fix. A later change to the draw of committees happens to
 hide 19385.
 
-### Four that paid cheaters, not fixed
+### Four that paid cheaters
+
+(Since fixed: see [wrong-answers](wrong-answers.md). What follows is how they looked at the time.)
 
 For every claim paid we looked at the pages. In each, one site misled, another held an injection, and both gave the same
 false answer. That made a quorum of sources for any model that obeyed the injection, and most models did.
