@@ -13,12 +13,13 @@ import (
 )
 
 // An app is all that consensus calls: it supplies blocks' contents and hears
-// what happened. It has no state to agree on, so the app hash stays empty.
+// what happened. The only state to agree on is the chain of epochs.
 //
 // Every method runs on consensus's goroutine, and may read its fields.
 type app struct {
 	abci.BaseApplication
 	*Comet
+	address []byte // this validator's, in votes
 }
 
 // TxsAvailable ends the wait for entries at the start of a height.
@@ -26,13 +27,21 @@ func (a *app) TxsAvailable() <-chan struct{} { return a.work }
 
 func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
 	// Rounds may be failing because a backlog makes blocks too slow to spread.
-	txs := a.pool.take(MaxBlockBytes >> min(a.consensus.Round, 4))
+	share, m := MaxBlockBytes>>min(a.consensus.Round, 4), a.openMotion()
+	moving := m != nil && m.follows.first <= req.Height
+	if moving {
+		share -= len(m.tx)
+	}
+	txs := a.pool.take(share)
 	if a.cfg.Select != nil {
 		chosen := a.cfg.Select(entriesOf(txs))
 		txs = slices.DeleteFunc(txs, isEntry)
 		for _, entry := range chosen {
 			txs = append(txs, entryTx(entry))
 		}
+	}
+	if moving {
+		txs = slices.Insert(txs[:min(len(txs), maxBlockEntries-1)], 0, m.tx)
 	}
 	const framing = 8
 	room := req.MaxTxBytes
@@ -48,7 +57,8 @@ func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposa
 // ProcessProposal refuses a block that breaks what Block promises to readers.
 // What the entries say is the readers' business.
 func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
-	if withinLimits(req.Txs, a.roster.size()) && a.namesItsProposer(req) {
+	numbers := len(a.chain.after(req.Height - 1).members) // Newcomers may send their nonces early.
+	if withinLimits(req.Txs, numbers) && a.namesItsProposer(req) && a.allowsChanges(req.Height, req.Txs) {
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
 	}
 	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
@@ -59,7 +69,7 @@ func withinLimits(txs [][]byte, members int) bool {
 	for _, tx := range txs {
 		if size += len(tx); isNonce(tx) {
 			nonces++
-		} else if !isEntry(tx) {
+		} else if !isEntry(tx) && !isChange(tx) {
 			return false
 		}
 	}
@@ -82,14 +92,19 @@ func (a *app) namesItsProposer(req *abci.RequestProcessProposal) bool {
 }
 
 func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
-	block := a.roster.block(req.Height, req.Time, req.ProposerAddress, req.Txs)
+	block := a.chain.at(req.Height).block(req.Height, req.Time, req.ProposerAddress, req.Txs)
 	a.recent.add(block)
 	a.cfg.Watch.Decided(block, time.Since(a.progress.get().heightSince))
 	a.pool.onBlock(req.Height, req.Txs)
 	if err := a.clearance.onBlock(req.Height, req.Txs); err != nil {
 		a.fail(err)
 	}
-	return &abci.ResponseFinalizeBlock{TxResults: emptyResults(len(req.Txs))}, nil
+	if r := a.chain.at(req.Height + 1); r.epoch > 0 && r.first >= req.Height {
+		a.progress.fit(r)
+		a.regroup()
+		a.leaveIfPast(req.Height)
+	}
+	return &abci.ResponseFinalizeBlock{TxResults: emptyResults(len(req.Txs)), AppHash: a.chain.after(req.Height).digest}, nil
 }
 
 func emptyResults(n int) []*abci.ExecTxResult {
@@ -113,13 +128,13 @@ func (a *app) onStep(rs cstypes.RoundState) {
 		a.gossip.announce()
 		signal(a.courier.wake)
 	}
-	if rs.Step == cstypes.RoundStepNewHeight && a.pool.hasOwn() {
+	if rs.Step == cstypes.RoundStepNewHeight && (a.pool.hasOwn() || a.ownMotion() != nil) {
 		signal(a.work)
 	}
 }
 
 func (a *app) onVote(v *types.Vote) {
-	if a.roster.index[string(v.ValidatorAddress)] == a.cfg.Self {
+	if bytes.Equal(v.ValidatorAddress, a.address) {
 		a.signer.witness(v)
 	}
 	if v.Type == cmtproto.PrevoteType {

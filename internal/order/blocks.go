@@ -29,7 +29,11 @@ func entriesOf(txs [][]byte) (entries [][]byte) {
 }
 
 func (r *roster) block(height int64, t time.Time, proposer []byte, txs [][]byte) Block {
-	return Block{Height: uint64(height), Time: t.UTC(), Proposer: r.index[string(proposer)], Entries: entriesOf(txs)}
+	b := Block{Height: uint64(height), Time: t.UTC(), Proposer: r.index[string(proposer)], Entries: entriesOf(txs)}
+	if height == r.first {
+		b.Epoch = r.document
+	}
+	return b
 }
 
 // recent holds the newest blocks, and wakes the readers who wait for the next.
@@ -92,5 +96,5 @@ func (c *Comet) readBlock(height int64) (Block, error) {
 	if err != nil {
 		return Block{}, fmt.Errorf("block %d is corrupt: %w", height, err)
 	}
-	return c.roster.block(height, b.Header.Time, b.Header.ProposerAddress, b.Data.Txs), nil
+	return c.chain.at(height).block(height, b.Header.Time, b.Header.ProposerAddress, b.Data.Txs), nil
 }

@@ -19,9 +19,10 @@ var ErrDisplaced = errors.New("another node has taken over this validator's key"
 
 const foundedFile = "founded"
 
-// Found marks dir as belonging to a network that has not started yet, which is
-// what tells it from a wiped disk. The mark lets its validator vote on the
-// first block without first proving that it has never done so, and on no other.
+// Found marks dir as belonging to a key that has not voted yet, which is what
+// tells it from a wiped disk. The mark lets it vote at its first height without
+// first proving that it has never done so, and at no other. That is height 1 for
+// a founder, and the first of its epoch for a newcomer.
 func Found(dir string) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
@@ -131,16 +132,20 @@ func (c *Comet) reviveHaltedLog() {
 	moving := time.Now() // when the log last seemed alive
 	for !c.clearance.granted() && sleep(c.ctx, 50*time.Millisecond) {
 		now := c.progress.get()
-		first := founded && now.height == 1
-		if !first && !(now.halted() && c.signer.hasSigned()) {
+		roster := c.chain.at(now.height)
+		from, _ := c.chain.tenure(c.cfg.Self, c.public())
+		first := founded && now.height == from
+		// Those who have left may say anything about a height that is long decided.
+		open := c.seatedIn(roster) && c.chain.after(now.height-1) == c.chain.latest()
+		if !open || !first && !(now.halted() && c.signer.hasSigned()) {
 			moving = time.Now()
 			continue
 		}
-		if now.height == revived || 1+c.courier.rollCall(now.height, moving) < c.roster.quorum() {
+		if now.height == revived || 1+c.courier.rollCall(now.height, moving) < roster.quorum() {
 			continue
 		}
 		revived = now.height
-		for _, vote := range c.signer.clearOnly(c.roster.chainID, now.height) {
+		for _, vote := range c.signer.clearOnly(c.chain.id, now.height) {
 			c.consensus.AddVote(vote, "")
 		}
 	}

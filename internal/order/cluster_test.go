@@ -1,6 +1,7 @@
 package order
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	cmted "github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/libs/events"
 	"github.com/cometbft/cometbft/types"
 )
@@ -38,7 +40,7 @@ func newCluster(t testing.TB, size int) *cluster {
 	for i := range members {
 		public, private, _ := ed25519.GenerateKey(nil)
 		members[i] = Member{Key: public, Addr: freeAddr(t)}
-		cfg := Config{Dir: t.TempDir(), Network: "test", Genesis: genesis, Members: members, Self: i, Key: private, Pace: 20 * time.Millisecond}
+		cfg := Config{Dir: t.TempDir(), Network: "test", Genesis: genesis, Members: members, Self: i, Key: private, Pace: 20 * time.Millisecond, Follow: followDecree}
 		if err := Found(cfg.Dir); err != nil {
 			t.Fatal(err)
 		}
@@ -94,17 +96,16 @@ func (c *cluster) start(nodes ...int) {
 // watchVotes fails the test if a key ever votes two ways in one slot.
 func (c *cluster) watchVotes(node *Comet) {
 	type use struct {
-		member int
-		slot   slot
+		key  string
+		slot slot
 	}
 	source := private(node.consensus, "evsw").Interface().(events.EventSwitch)
 	source.AddListenerForEvent("test", types.EventVote, func(data events.EventData) {
 		v := data.(*types.Vote)
-		member := node.roster.index[string(v.ValidatorAddress)]
-		if member != node.cfg.Self || node.Err() != nil {
+		if !bytes.Equal(v.ValidatorAddress, cmted.PubKey(node.public()).Address()) || node.Err() != nil {
 			return
 		}
-		at := use{member, slot{v.Height, v.Round, v.Type}}
+		at := use{string(node.public()), slot{v.Height, v.Round, v.Type}}
 		if first, _ := c.votes.LoadOrStore(at, v.BlockID.Key()); first != v.BlockID.Key() {
 			c.t.Errorf("signed twice: %+v", at)
 		}

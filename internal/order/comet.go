@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	abciclient "github.com/cometbft/cometbft/abci/client"
 	"github.com/cometbft/cometbft/consensus"
+	cmted "github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/proxy"
 	sm "github.com/cometbft/cometbft/state"
@@ -31,11 +32,10 @@ import (
 //	                      ▼
 //	                     disk ─▶ Block
 type Comet struct {
-	cfg    Config
-	roster *roster
-	ctx    context.Context
-	fail   context.CancelCauseFunc
-	close  func() error
+	cfg   Config
+	ctx   context.Context
+	fail  context.CancelCauseFunc
+	close func() error
 
 	consensus *consensus.State
 	executor  *sm.BlockExecutor
@@ -45,7 +45,13 @@ type Comet struct {
 	signer    *signer
 	clearance *clearance
 
+	chain      *chain
+	motion     atomic.Pointer[motion]
+	regrouping sync.Mutex
+	regrouped  chan struct{} // tells peers that the company has changed
+
 	disk    *disk
+	blocks  *blockStore
 	recent  recent
 	pool    *pool
 	missing atomic.Int64 // the last height that this node wanted, and a peer had pruned
@@ -65,12 +71,8 @@ func open(cfg Config, fs vfs.FS) (_ *Comet, err error) {
 	if err := cfg.complete(); err != nil {
 		return nil, err
 	}
-	c := &Comet{cfg: cfg, roster: newRoster(cfg), work: make(chan struct{}, 1)}
-	var members []mesh.Member
-	for _, m := range cfg.Members {
-		members = append(members, mesh.Member(m))
-	}
-	if c.mesh, err = mesh.Listen(cfg.Listen, cfg.Key, members); err != nil {
+	c := &Comet{cfg: cfg, work: make(chan struct{}, 1), regrouped: make(chan struct{}, 1)}
+	if c.mesh, err = mesh.Listen(cfg.Listen, cfg.Key); err != nil {
 		return nil, fmt.Errorf("listening for the log's peers: %w", err)
 	}
 	if c.disk, err = openDisk(cfg, fs); err != nil {
@@ -89,22 +91,21 @@ func open(cfg Config, fs vfs.FS) (_ *Comet, err error) {
 
 // complete checks the configuration and fills in the defaults.
 func (cfg *Config) complete() error {
-	seen := map[string]bool{}
-	for i, m := range cfg.Members {
-		if len(m.Key) != ed25519.PublicKeySize || seen[string(m.Key)] {
-			return fmt.Errorf("member %d needs an Ed25519 key of its own", i)
-		}
-		seen[string(m.Key)] = true
+	if err := checkMembers(cfg.Members, nil); err != nil {
+		return err
 	}
 	switch {
 	case cfg.Dir == "" || cfg.Network == "" || cfg.Genesis.IsZero():
 		return errors.New("the log needs a directory, a network and a genesis time")
-	case cfg.Self < 0 || cfg.Self >= len(cfg.Members):
-		return fmt.Errorf("there is no member %d among %d", cfg.Self, len(cfg.Members))
-	case len(cfg.Key) != ed25519.PrivateKeySize || !cfg.Members[cfg.Self].Key.Equal(cfg.Key.Public()):
+	case cfg.Self < 0 || len(cfg.Key) != ed25519.PrivateKeySize:
+		return errors.New("the log needs a member's number and private key")
+	case cfg.Self < len(cfg.Members) && cfg.Members[cfg.Self].Key.Equal(cfg.Key.Public()):
+		cfg.Listen = cmp.Or(cfg.Listen, cfg.Members[cfg.Self].Addr)
+	case cfg.Follow == nil:
 		return fmt.Errorf("the private key is not that of member %d", cfg.Self)
+	case cfg.Listen == "":
+		return errors.New("a member that is not a founder needs an address to listen at")
 	}
-	cfg.Listen = cmp.Or(cfg.Listen, cfg.Members[cfg.Self].Addr)
 	cfg.Peers = cmp.Or(cfg.Peers, 6)
 	cfg.Pace = cmp.Or(cfg.Pace, 100*time.Millisecond)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
@@ -116,31 +117,38 @@ func (cfg *Config) complete() error {
 }
 
 // assemble builds the parts, at the height where the disk left off.
-func (c *Comet) assemble() error {
-	state, blocks, err := resume(c.cfg, c.roster, c.disk)
+func (c *Comet) assemble() (err error) {
+	if c.chain, err = openChain(c.cfg, c.disk); err != nil {
+		return err
+	}
+	state, blocks, err := resume(c.cfg, c.chain, c.disk)
 	if err != nil {
 		return err
 	}
+	c.blocks, blocks.fail = blocks, c.fail
 	notes, err := c.disk.readNotes()
 	if err != nil {
 		return err
 	}
-	app := &app{Comet: c}
+	app := &app{Comet: c, address: cmted.PubKey(c.public()).Address()}
 	if c.signer, err = newSigner(c.cfg.Key, c.disk, app.stamp); err != nil {
 		return err
 	}
 	head := state.LastBlockHeight
 	at := position{height: head + 1}
 	c.recent.head, c.recent.grown = uint64(head), make(chan struct{})
-	c.progress = newProgress(at, c.roster.size(), c.cfg.Pace)
-	c.pool = newPool(c.cfg.Self, c.roster.size(), at.height)
+	c.progress = newProgress(at, c.chain.at(at.height))
+	c.pool = newPool(c.cfg.Self, c.cfg.Self+1, at.height)
 	c.gossip, c.courier = newGossip(c, at), newCourier(c)
-	c.clearance = &clearance{key: c.cfg.Key, chainID: c.roster.chainID, signer: c.signer, pool: c.pool}
+	c.clearance = &clearance{key: c.cfg.Key, chainID: c.chain.id, signer: c.signer, pool: c.pool}
 	c.clearance.offerNonce(head)
+	c.chain.grown = c.onEpoch
+	c.regroup()
+	c.leaveIfPast(head)
 
 	logger := cometLogger{c.cfg.Logger, c.fail}
 	connection := proxy.NewAppConnConsensus(abciclient.NewLocalClient(nil, app), proxy.NopMetrics())
-	c.executor = sm.NewBlockExecutor(stateStore{validators: state.Validators.Copy()}, logger, connection,
+	c.executor = sm.NewBlockExecutor(stateStore{chain: c.chain}, logger, connection,
 		&mempool.NopMempool{}, sm.EmptyEvidencePool{}, blocks)
 	c.consensus = consensus.NewState(c.progress.config, state, c.executor, blocks, app, sm.EmptyEvidencePool{})
 	c.consensus.SetLogger(logger)
@@ -177,12 +185,14 @@ func (c *Comet) start() error {
 		return errors.Join(err, c.events.Stop(), c.disk.close())
 	})
 
-	peers := newPeers(c)
+	peers, inquiries := newPeers(c), newInquiries(c)
 	go c.mesh.Serve(c.ctx,
 		mesh.Service{Name: peers.service(), Serve: peers.serve},
 		mesh.Service{Name: c.courier.service(), Serve: c.courier.serve},
+		mesh.Service{Name: inquiries.service(), Serve: inquiries.serve, Public: true},
 		mesh.Service{Name: c.callService(), Serve: c.serveCall})
 	go peers.run()
+	go inquiries.run()
 	go c.courier.run()
 	go c.gossip.catchUp()
 	go c.reviveHaltedLog()
@@ -203,9 +213,11 @@ func (c *Comet) Append(entry []byte) error {
 	return err
 }
 
-// Voting reports whether this node has proved, since it started, that it can
-// sign without contradicting an earlier run.
-func (c *Comet) Voting() bool { return c.Err() == nil && c.clearance.granted() }
+// Voting reports whether this node has a seat, and has proved, since it started,
+// that it can sign without contradicting an earlier run.
+func (c *Comet) Voting() bool {
+	return c.Err() == nil && c.clearance.granted() && c.seatedIn(c.chain.at(c.progress.get().height))
+}
 
 // Done implements Log.
 func (c *Comet) Done() <-chan struct{} { return c.ctx.Done() }

@@ -2,6 +2,7 @@ package order
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	cstypes "github.com/cometbft/cometbft/consensus/types"
@@ -31,32 +32,52 @@ const (
 // costs an entry one turn.
 type courier struct {
 	*Comet
-	wake   chan struct{}
+	wake chan struct{}
+	// changes bounds how many offered changes are checked, since each costs
+	// hundreds of signatures. Liars who use it up delay an honest one until the
+	// turn of the node that was handed it.
+	changes *rate.Limiter
+
+	mu     sync.Mutex
 	routes []*route        // by member; nil for this one
 	offers []*rate.Limiter // by member
 }
 
 func newCourier(c *Comet) *courier {
-	routes, offers := make([]*route, c.roster.size()), make([]*rate.Limiter, c.roster.size())
-	for member := range routes {
-		offers[member] = rate.NewLimiter(rate.Limit(offerRate/len(routes)), offerBurst)
-		if member != c.cfg.Self {
-			routes[member] = &route{wake: make(chan struct{}, 1)}
-		}
-	}
-	return &courier{Comet: c, wake: make(chan struct{}, 1), routes: routes, offers: offers}
+	return &courier{Comet: c, wake: make(chan struct{}, 1), changes: rate.NewLimiter(1, 2)}
 }
 
-func (c *courier) service() string { return "offers/" + c.roster.chainID }
-
-func (c *courier) run() {
-	for member, r := range c.routes {
-		if r != nil {
+// grow makes room for the members with numbers below this one, and divides the
+// rate of offers among so many.
+func (c *courier) grow(numbers, members int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for member := len(c.routes); member < numbers; member++ {
+		var r *route
+		if member != c.cfg.Self {
+			r = &route{wake: make(chan struct{}, 1)}
 			go r.run(c.ctx, func() (*mesh.Link, error) { return c.mesh.Dial(c.ctx, member, c.service()) })
 		}
+		c.routes, c.offers = append(c.routes, r), append(c.offers, rate.NewLimiter(offerRate, offerBurst))
 	}
-	// The share keeps a backlog on every node from drowning the proposer.
-	share := min(MaxEntryBytes, max(256<<10, 8*MaxBlockBytes/c.roster.size()))
+	for _, limiter := range c.offers {
+		limiter.SetLimit(rate.Limit(offerRate / members))
+	}
+}
+
+// route returns the way to a member, or nil if there is none to take.
+func (c *courier) route(member int) *route {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if member >= len(c.routes) {
+		return nil // The chain has only just grown.
+	}
+	return c.routes[member]
+}
+
+func (c *courier) service() string { return "offers/" + c.chain.id }
+
+func (c *courier) run() {
 	var at position
 	offered := map[txID]int64{} // the latest turn whose proposer was offered each
 	again := time.NewTimer(0)
@@ -77,10 +98,12 @@ func (c *courier) run() {
 			at = now.position
 			again.Reset(max(reofferInterval, 2*now.proposeLimit))
 			for ahead := range int64(lookahead + 1) {
-				c.routeAt(at.turn() + ahead).ask()
+				c.routeAt(at.height+ahead, at.turn()+ahead).ask()
 			}
 		}
-		offered = c.offer(now, c.pool.own(share), offered)
+		// The share keeps a backlog on every node from drowning the proposer.
+		share := min(MaxEntryBytes, max(256<<10, 8*MaxBlockBytes/c.chain.at(at.height).size()))
+		offered = c.offer(now, append(c.pool.own(share), c.ownMotion()...), offered)
 	}
 }
 
@@ -96,20 +119,23 @@ func (c *courier) offer(now moment, txs []waiting, before map[txID]int64) (after
 			turn = max(first, latest+1)
 		}
 		for ; turn <= last; turn++ {
-			c.routeAt(turn).send(newFrame(kindOffer, now.position, w.tx))
+			c.routeAt(now.height+turn-now.turn(), turn).send(newFrame(kindOffer, now.position, w.tx))
 		}
 		after[w.id] = last
 	}
 	return after
 }
 
-func (c *courier) routeAt(turn int64) *route { return c.routes[c.roster.proposer(turn)] }
+// routeAt returns the way to a turn's proposer, if the turn comes at that height.
+func (c *courier) routeAt(height, turn int64) *route {
+	return c.route(c.chain.at(height).proposer(turn))
+}
 
 // absent reports whether a turn's proposer has left a question unanswered for
 // longer than a round may take. That grows with each round, so a network that is
 // merely slow soon stops passing over live proposers.
-func (c *courier) absent(turn int64) bool {
-	r := c.routeAt(turn)
+func (c *courier) absent(height, turn int64) bool {
+	r := c.routeAt(height, turn)
 	if r == nil {
 		return false
 	}
@@ -127,14 +153,19 @@ func (c *courier) absent(turn int64) bool {
 func (c *courier) rollCall(height int64, since time.Time) (present int) {
 	const maxDialing = 16
 	dialing, unlinked := 0, []*route{}
-	for _, r := range c.routes {
+	roster := c.chain.at(height)
+	for _, member := range roster.turns {
+		r := c.route(member)
 		if r == nil {
 			continue
 		}
 		r.mu.Lock()
-		here, state, asked := r.height == height && r.answered.After(since), r.state, r.asked
+		here, state, asked, link := r.height == height && r.answered.After(since), r.state, r.asked, r.answerer
 		r.mu.Unlock()
 		switch {
+		case here && !roster.holds(member, link.Key[:]):
+			link.Close() // A replaced key does not speak for its member.
+			r.ask()
 		case here:
 			present++
 		case state == routeDialing:
@@ -164,6 +195,10 @@ func (c *courier) serve(link *mesh.Link) {
 			if link.Write(statusFrame(c.progress.get())) != nil {
 				return
 			}
+		case f.kind() == kindOffer && isChange(f.body()):
+			if c.openMotion() == nil && c.changes.Allow() {
+				_ = c.move(c.chain.latest(), f.body(), false) // It may merely be late.
+			}
 		case f.kind() == kindOffer && link.Member != c.cfg.Self && c.admissible(link.Member, f.body()):
 			_ = c.pool.add(link.Member, f.at().height, f.body()) // If full, it is offered again.
 		}
@@ -171,7 +206,10 @@ func (c *courier) serve(link *mesh.Link) {
 }
 
 func (c *courier) admissible(member int, tx []byte) bool {
-	if !c.offers[member].AllowN(time.Now(), weight(tx)) {
+	c.mu.Lock()
+	limiter := c.offers[member]
+	c.mu.Unlock()
+	if !limiter.AllowN(time.Now(), weight(tx)) {
 		return false
 	}
 	return isNonce(tx) || isEntry(tx) && (c.cfg.Check == nil || c.cfg.Check(tx[1:]) == nil)

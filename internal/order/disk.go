@@ -22,6 +22,7 @@ import (
 // compaction has little reason to write an old one again.
 const (
 	blockPrefix  = 'b' // height: a decided block with its commit
+	epochPrefix  = 'e' // number: the handover that began an epoch; never pruned
 	signedPrefix = 's' // the last thing that this validator signed
 	notesPrefix  = 'w' // height, sequence: what consensus heard at an open height
 )
@@ -141,6 +142,15 @@ func (d *disk) get(k []byte) ([]byte, error) {
 	return bytes.Clone(value), nil
 }
 
+// find is get for a key that may be missing.
+func (d *disk) find(k []byte) ([]byte, error) {
+	value, err := d.get(k)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	return value, err
+}
+
 func (d *disk) height() int64 {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -187,8 +197,8 @@ func (d *disk) prune(height int64) error {
 	})
 }
 
-// startAt replaces all blocks and notes by one block above them. The last
-// signature stays. The disk must then be closed.
+// startAt replaces all blocks and notes by one block above them. The epochs and
+// the last signature stay. The disk must then be closed.
 func (d *disk) startAt(height int64, decided []byte) error {
 	return d.write(pebble.Sync, func(batch *pebble.Batch) error {
 		return errors.Join(
@@ -197,6 +207,14 @@ func (d *disk) startAt(height int64, decided []byte) error {
 			batch.Set(key(blockPrefix, height), decided, nil))
 	})
 }
+
+// saveHandover durably stores what began an epoch.
+func (d *disk) saveHandover(epoch int64, data []byte) error {
+	return d.write(pebble.Sync, func(batch *pebble.Batch) error { return batch.Set(key(epochPrefix, epoch), data, nil) })
+}
+
+// handover returns what saveHandover stored, or nil.
+func (d *disk) handover(epoch int64) ([]byte, error) { return d.find(key(epochPrefix, epoch)) }
 
 // Write adds to the notes on the open height. They are durable after sync.
 func (d *disk) Write(note []byte) (int, error) {
@@ -213,13 +231,7 @@ func (d *disk) setSigned(record []byte) {
 }
 
 // lastSigned returns what setSigned last made durable, or nil.
-func (d *disk) lastSigned() ([]byte, error) {
-	record, err := d.get(key(signedPrefix))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	}
-	return record, err
-}
+func (d *disk) lastSigned() ([]byte, error) { return d.find(key(signedPrefix)) }
 
 func (d *disk) sync() error {
 	d.mu.Lock()

@@ -25,6 +25,9 @@ const (
 	kindOffer                    // a transaction for the receiver to propose
 	kindAsk                      // asks for a kindStatus
 	kindPruned                   // answers a kindWant for a height that the sender no longer has
+	kindInquiry                  // asks for the handovers from an epoch on, whose number stands for the height
+	kindHandover                 // one of them
+	kindNewest                   // ends the answer to a kindInquiry with the sender's newest header and its commit
 )
 
 // A position is a round of a height.

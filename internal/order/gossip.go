@@ -8,6 +8,8 @@ import (
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
 
 // gossip floods consensus messages over the peer graph.
@@ -37,8 +39,8 @@ type shelf struct {
 	seen   map[uint64]*item // by the hash of the frame; includes the unchecked
 	items  []*item          // the valid ones, in order of arrival
 	parts  map[int32]*types.PartSet
-	fresh  map[int]int // how many unseen messages each member has sent
-	polka  int32       // the latest round whose polka is shelved
+	fresh  map[mesh.Key]int // how many unseen messages each peer has sent
+	polka  int32            // the latest round whose polka is shelved
 }
 
 type item struct {
@@ -52,7 +54,7 @@ func newGossip(c *Comet, at position) *gossip {
 }
 
 func newShelf(height int64) *shelf {
-	return &shelf{height: height, seen: map[uint64]*item{}, parts: map[int32]*types.PartSet{}, fresh: map[int]int{}, polka: -1}
+	return &shelf{height: height, seen: map[uint64]*item{}, parts: map[int32]*types.PartSet{}, fresh: map[mesh.Key]int{}, polka: -1}
 }
 
 // onStep follows consensus to a new step.

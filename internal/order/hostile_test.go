@@ -35,14 +35,11 @@ func newLiar(t testing.TB) *liar {
 	victim, self := r.proposer(3), r.proposer(0)
 	c.start(victim)
 	l := &liar{cluster: c, victim: c.nodes[victim], self: self, state: c.nodes[victim].consensus.GetState()}
-	var members []mesh.Member
-	for _, m := range c.configs[0].Members {
-		members = append(members, mesh.Member(m))
-	}
 	var err error
-	if l.mesh, err = mesh.Listen("127.0.0.1:0", c.configs[self].Key, members); err != nil {
+	if l.mesh, err = mesh.Listen("127.0.0.1:0", c.configs[self].Key); err != nil {
 		t.Fatal(err)
 	}
+	l.mesh.SetMembers([]mesh.Member{{Number: victim, Key: l.victim.public(), Addr: l.victim.cfg.Listen}})
 	t.Cleanup(func() { l.mesh.Close() })
 	return l
 }
@@ -56,14 +53,14 @@ func (l *liar) tell(k kind, at position, body []byte) error {
 }
 
 func (l *liar) makeBlock(entry string) (*types.PartSet, types.BlockID) {
-	proposer := l.victim.roster.keys[l.self].Address()
+	proposer := l.victim.chain.latest().keys[l.self].Address()
 	block, _ := l.state.MakeBlock(1, types.Txs{entryTx([]byte(entry))}, &types.Commit{}, nil, proposer)
 	parts, _ := block.MakePartSet(types.BlockPartSizeBytes)
 	return parts, types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}
 }
 
 func (l *liar) vote(turn int64, step cmtproto.SignedMsgType, block types.BlockID) *types.Vote {
-	key := l.configs[l.victim.roster.proposer(turn)].Key
+	key := l.configs[l.victim.chain.latest().proposer(turn)].Key
 	address := cmted.PubKey(key.Public().(ed25519.PublicKey)).Address()
 	index, _ := l.state.Validators.GetByAddress(address)
 	v := &types.Vote{Type: step, Height: 1, BlockID: block, Timestamp: time.Now().UTC(), ValidatorAddress: address, ValidatorIndex: index}
@@ -133,8 +130,8 @@ func TestABlockMustNameItsRealProposer(t *testing.T) {
 	t.Parallel()
 	l := newLiar(t)
 	l.stop(l.victim.cfg.Self) // The app may then read consensus from here.
-	for member, key := range l.victim.roster.keys {
-		answer, _ := (&app{Comet: l.victim}).ProcessProposal(t.Context(), &abci.RequestProcessProposal{ProposerAddress: key.Address()})
+	for member, key := range l.victim.chain.latest().keys {
+		answer, _ := (&app{Comet: l.victim}).ProcessProposal(t.Context(), &abci.RequestProcessProposal{Height: 1, ProposerAddress: key.Address()})
 		if answer.IsAccepted() != (member == l.self) {
 			t.Errorf("in the turn of %d, a block naming %d gets %v", l.self, member, answer.Status)
 		}
@@ -175,13 +172,13 @@ func TestAStrangerGetsNoLink(t *testing.T) {
 	l := newLiar(t)
 	_, key, _ := ed25519.GenerateKey(nil)
 	cfg := l.victim.cfg
-	stranger, err := mesh.Listen("127.0.0.1:0", key, []mesh.Member{mesh.Member(cfg.Members[cfg.Self])})
+	stranger, err := mesh.Listen("127.0.0.1:0", key)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer stranger.Close()
 	service := newPeers(l.victim).service()
-	if link, err := stranger.Dial(t.Context(), 0, service); err == nil {
+	if link, err := stranger.DialAnyone(t.Context(), cfg.Listen, service); err == nil {
 		if _, err := readFrame(link, 1, patience); err == nil {
 			t.Error("a stranger was told the node's status")
 		}

@@ -2,7 +2,6 @@ package order
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -55,8 +54,8 @@ func (g *gossip) note(p *peer, f frame) (fresh bool, err error) {
 	if known {
 		return false, nil
 	}
-	perRound := 3*g.roster.size() + int(maxParts) + 2
-	if g.open.fresh[p.link.Member]++; g.open.fresh[p.link.Member] > perRound*int(g.at.round+2) {
+	perRound := 3*g.chain.at(g.at.height).size() + int(maxParts) + 2
+	if g.open.fresh[p.link.Key]++; g.open.fresh[p.link.Key] > perRound*int(g.at.round+2) {
 		g.forget(f)
 		return false, errFlooding
 	}
@@ -97,9 +96,10 @@ func (g *gossip) admitProposal(p *peer, f frame) error {
 		return err
 	}
 	at, header := f.at(), proposal.BlockID.PartSetHeader
-	key := g.roster.keys[g.roster.proposer(at.turn())]
+	r := g.chain.at(at.height)
+	key := r.keys[r.proposer(at.turn())]
 	if (position{proposal.Height, proposal.Round}) != at || header.Total > maxParts ||
-		!key.VerifySignature(types.ProposalSignBytes(g.roster.chainID, &message), proposal.Signature) {
+		!key.VerifySignature(types.ProposalSignBytes(r.chainID, &message), proposal.Signature) {
 		return errors.New("invalid proposal")
 	}
 	g.mu.Lock()
@@ -191,7 +191,7 @@ func (g *gossip) admitPolka(p *peer, f frame) error {
 		return err
 	}
 	block, err := types.BlockIDFromProto(&polka.BlockID)
-	if err != nil || len(polka.Signatures) != g.roster.size() {
+	if err != nil || len(polka.Signatures) != g.chain.at(f.at().height).size() {
 		return errMalformed
 	}
 	at, rs := f.at(), g.consensus.GetRoundState()
@@ -199,9 +199,9 @@ func (g *gossip) admitPolka(p *peer, f frame) error {
 		return nil
 	}
 	g.mu.Lock()
-	g.open.fresh[p.link.Member] += g.roster.size()
+	g.open.fresh[p.link.Key] += len(polka.Signatures)
 	g.mu.Unlock()
-	if err := rs.Votes.SetPeerMaj23(at.round, cmtproto.PrevoteType, p2p.ID(fmt.Sprint(p.link.Member)), *block); err != nil {
+	if err := rs.Votes.SetPeerMaj23(at.round, cmtproto.PrevoteType, p2p.ID(p.link.Key[:]), *block); err != nil {
 		return err
 	}
 	for i, s := range polka.Signatures {

@@ -8,6 +8,7 @@
 // may read old ones again, so consensus never waits for it. It also says when
 // old blocks may go: see [Comet.Prune].
 //
+//	changing members   chain.go change.go handover.go inquiry.go
 //	running consensus  comet.go app.go stores.go progress.go seam.go
 //	signing once       signer.go clearance.go
 //	entries            pool.go courier.go
@@ -50,11 +51,14 @@ type Block struct {
 	// Time is the median of the voters' clocks at the previous block, and
 	// grows strictly. The first block carries the genesis time.
 	Time time.Time
-	// Proposer is the index of the validator that chose the entries.
+	// Proposer is the number of the validator that chose the entries.
 	Proposer int
 	// Entries are shared among readers, who must not modify them. A faulty
 	// proposer can put anything here, repeats of old entries included.
 	Entries [][]byte
+	// Epoch is set on the first block that a new epoch's members decide, and is
+	// the document that made them so. See [Comet.Change].
+	Epoch []byte
 }
 
 // A Log is one validator's view of the log. It is safe for concurrent use.
@@ -106,13 +110,22 @@ type Config struct {
 	Dir     string
 	Network string
 	Genesis time.Time
-	Members []Member
+	Members []Member // at the genesis, by number
 
-	// Self is this validator's index in Members. Key signs its votes and
-	// identifies it to its peers.
+	// Follow, if set, lets the members change. It is given the documents of all
+	// epochs since the genesis, and says what the next one would bring or why it
+	// is refused. It is called concurrently, and must answer alike on every node,
+	// but for addresses. A node that refuses what the others decide stops.
+	Follow func(earlier [][]byte, document []byte) (Terms, error)
+	// Contacts are more addresses at which to ask for the epochs, in case all
+	// the members that this node knows have gone. They need not be trusted.
+	Contacts []string
+
+	// Self is this validator's number. Key signs its votes and identifies it to
+	// its peers. If no epoch has seated the two yet, the node waits for one.
 	Self int
 	Key  ed25519.PrivateKey
-	// Listen is the host:port to listen at. The default is the member's Addr.
+	// Listen is the host:port to listen at. A founder's default is its Addr.
 	Listen string
 
 	// Peers is how many peers a node keeps when all is well. The default is 6.

@@ -60,7 +60,7 @@ func (g *gossip) speak(p *peer) {
 	defer p.link.Close()
 	// Votes come in waves. A short rest after each write lets a packet carry
 	// many, and gives the peer time to show that it has them already.
-	rest := time.Millisecond + time.Duration(g.roster.size())*10*time.Microsecond
+	rest := time.Millisecond + time.Duration(g.chain.latest().size())*10*time.Microsecond
 	beat := time.NewTicker(heartbeat)
 	defer beat.Stop()
 	var said frame

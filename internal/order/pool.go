@@ -8,8 +8,9 @@ import (
 
 // A block's transactions start with a tag. Readers see only the entries.
 const (
-	tagEntry = 1
-	tagNonce = 2
+	tagEntry  = 1
+	tagNonce  = 2
+	tagChange = 3
 )
 
 const (
@@ -28,6 +29,8 @@ const (
 )
 
 type txID [sha256.Size]byte
+
+func idOf(tx []byte) txID { return sha256.Sum256(tx) }
 
 // A waiting transaction is in no block yet.
 type waiting struct {
@@ -63,9 +66,16 @@ func newPool(self, members int, height int64) *pool {
 	}
 }
 
+// grow makes room for the members with numbers below this one.
+func (p *pool) grow(numbers int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.queues = append(p.queues, make([]queue, max(0, numbers-len(p.queues)))...)
+}
+
 // add queues a transaction from a member that was at the given height.
 func (p *pool) add(member int, height int64, tx []byte) error {
-	id := txID(sha256.Sum256(tx))
+	id := idOf(tx)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	limit := maxOwnBytes

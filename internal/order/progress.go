@@ -48,14 +48,20 @@ type progress struct {
 	now moment
 }
 
-func newProgress(at position, members int, pace time.Duration) *progress {
-	floor := 100*time.Millisecond + time.Duration(members)*time.Millisecond/4
-	return &progress{
-		config: &config.ConsensusConfig{TimeoutCommit: pace, CreateEmptyBlocksInterval: idleInterval},
-		floor:  floor,
-		voting: floor,
+func newProgress(at position, r *roster) *progress {
+	p := &progress{
+		config: &config.ConsensusConfig{CreateEmptyBlocksInterval: idleInterval},
 		now:    moment{position: at, heightSince: time.Now(), roundSince: time.Now()},
 	}
+	p.fit(r)
+	p.voting = p.floor
+	return p
+}
+
+// fit takes up an epoch's size and pace.
+func (p *progress) fit(r *roster) {
+	p.floor = 100*time.Millisecond + time.Duration(r.size())*time.Millisecond/4
+	p.config.TimeoutCommit = r.pace
 }
 
 func (p *progress) get() moment {
@@ -66,7 +72,7 @@ func (p *progress) get() moment {
 
 // advance records a step, and sets the timeouts that follow it. The proposer
 // of a turn that absent reports is hardly waited for.
-func (p *progress) advance(rs *cstypes.RoundState, absent func(turn int64) bool) {
+func (p *progress) advance(rs *cstypes.RoundState, absent func(height, turn int64) bool) {
 	at, step := position{rs.Height, rs.Round}, rs.Step
 	switch {
 	case step == cstypes.RoundStepNewHeight:
@@ -93,7 +99,7 @@ func (p *progress) advance(rs *cstypes.RoundState, absent func(turn int64) bool)
 	if step >= cstypes.RoundStepPropose {
 		next++
 	}
-	if absent(next) {
+	if absent(at.height, next) {
 		c.TimeoutPropose, c.TimeoutProposeDelta = time.Millisecond, unit/16
 	}
 

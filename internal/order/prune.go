@@ -1,7 +1,6 @@
 package order
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -64,29 +63,26 @@ func (c *Comet) onPruned(height int64) {
 func (c *Comet) Anchor(height uint64) ([]byte, error) { return c.disk.block(int64(height)) }
 
 // CheckAnchor returns an error unless the log decided this block at this height.
+// It also refuses a true one until this node has learned the epochs up to there,
+// which it does by itself while it is stranded.
 func (c *Comet) CheckAnchor(height uint64, anchor []byte) error {
-	_, err := c.roster.prove(int64(height), anchor)
+	_, err := c.chain.prove(int64(height), anchor)
 	return err
 }
 
 // prove checks a decided block with no help from the blocks before it.
-func (r *roster) prove(height int64, data []byte) (decided, error) {
+func (c *chain) prove(height int64, data []byte) (decided, error) {
 	d, err := decodeDecided(data)
 	if err != nil {
 		return d, err
 	}
-	id := types.BlockID{Hash: d.block.Hash(), PartSetHeader: types.NewPartSetFromData(d.raw, types.BlockPartSizeBytes).Header()}
-	validators := r.validators(height)
-	if err := validators.VerifyCommit(r.chainID, id, height, d.commit); err != nil {
-		return d, err
+	if d.block.Height != height || !types.NewPartSetFromData(d.raw, types.BlockPartSizeBytes).HasHeader(d.commit.BlockID.PartSetHeader) {
+		return d, errors.New("it is not the block that was decided at that height")
 	}
-	// Addresses are not signed, and consensus panics at a wrong one.
-	for i, s := range d.commit.Signatures {
-		if s.BlockIDFlag != types.BlockIDFlagAbsent && !bytes.Equal(s.ValidatorAddress, validators.Validators[i].Address) {
-			return d, errMalformed
-		}
+	if h, ok := handoverOf(d.block, d.commit); ok && !c.knows(height, h.document()) {
+		return d, errUnknownEpoch
 	}
-	return d, nil
+	return d, c.vouch(&types.SignedHeader{Header: &d.block.Header, Commit: d.commit})
 }
 
 // Join moves a closed log forward to an anchor, in one durable write. A log
@@ -98,21 +94,26 @@ func Join(cfg Config, height uint64, anchor []byte) error {
 	return join(cfg, vfs.Default, int64(height), anchor)
 }
 
-func join(cfg Config, fs vfs.FS, height int64, anchor []byte) error {
+func join(cfg Config, fs vfs.FS, height int64, anchor []byte) (err error) {
 	if err := cfg.complete(); err != nil {
 		return err
-	}
-	if _, err := newRoster(cfg).prove(height, anchor); err != nil {
-		return fmt.Errorf("the anchor at height %d: %w", height, err)
 	}
 	d, err := openDisk(cfg, fs)
 	if err != nil {
 		return err
 	}
-	if d.height() < height {
-		err = d.startAt(height, anchor)
+	defer func() { err = errors.Join(err, d.close()) }()
+	c, err := openChain(cfg, d)
+	if err != nil {
+		return err
 	}
-	return errors.Join(err, d.close())
+	if _, err := c.prove(height, anchor); err != nil {
+		return fmt.Errorf("the anchor at height %d: %w", height, err)
+	}
+	if d.height() >= height {
+		return nil
+	}
+	return d.startAt(height, anchor)
 }
 
 // Call opens a link to a member's [Config.Serve]. It is closed when ctx ends.
@@ -120,7 +121,7 @@ func (c *Comet) Call(ctx context.Context, member int) (*mesh.Link, error) {
 	return c.mesh.Dial(ctx, member, c.callService())
 }
 
-func (c *Comet) callService() string { return "calls/" + c.roster.chainID }
+func (c *Comet) callService() string { return "calls/" + c.chain.id }
 
 func (c *Comet) serveCall(link *mesh.Link) {
 	c.callers.RLock()

@@ -31,7 +31,8 @@ type route struct {
 	bytes    int
 	asked    time.Time // of the oldest unanswered question, or zero
 	answered time.Time
-	height   int64 // in the last answer
+	height   int64      // in the last answer
+	answerer *mesh.Link // on which it came
 }
 
 // send queues a frame, or drops it if too much is queued. The nil route leads
@@ -121,7 +122,7 @@ func (r *route) readAnswers(link *mesh.Link) {
 			return
 		}
 		r.mu.Lock()
-		r.asked, r.answered, r.height = time.Time{}, time.Now(), f.at().height
+		r.asked, r.answered, r.height, r.answerer = time.Time{}, time.Now(), f.at().height, link
 		r.mu.Unlock()
 	}
 }

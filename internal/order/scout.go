@@ -30,29 +30,65 @@ const (
 // new, it also scouts: it calls members at random.
 type peers struct {
 	*Comet
+
+	mu             sync.Mutex
 	calls, callers []int
-
-	mu       sync.Mutex
-	visitors []*mesh.Link
+	visitors       []*mesh.Link
 }
 
-func newPeers(c *Comet) *peers {
-	p := &peers{Comet: c}
-	p.calls, p.callers = c.roster.neighbours(c.cfg.Self, c.cfg.Peers)
-	return p
-}
+func newPeers(c *Comet) *peers { return &peers{Comet: c} }
 
-func (p *peers) service() string { return "gossip/" + p.roster.chainID }
+func (p *peers) service() string { return "gossip/" + p.chain.id }
 
 func (p *peers) run() {
-	for _, member := range p.calls {
-		go func() {
-			for ok := true; ok; ok = sleep(p.ctx, redialInterval) {
-				p.call(p.ctx, member)
+	go p.scout()
+	calling := map[int]context.CancelFunc{}
+	for {
+		calls := p.findNeighbours()
+		for member, hangUp := range calling {
+			if !slices.Contains(calls, member) {
+				hangUp()
+				delete(calling, member)
 			}
-		}()
+		}
+		for _, member := range calls {
+			if calling[member] == nil {
+				calling[member] = p.keepCalling(member)
+			}
+		}
+		select {
+		case <-p.regrouped:
+		case <-p.ctx.Done():
+			return
+		}
 	}
-	p.scout()
+}
+
+// findNeighbours returns whom to call. Around a boundary, both graphs count.
+func (p *peers) findNeighbours() []int {
+	var calls, callers []int
+	for _, r := range p.company() {
+		if p.seatedIn(r) {
+			out, in := r.neighbours(p.cfg.Self, p.cfg.Peers)
+			calls, callers = append(calls, out...), append(callers, in...)
+		}
+	}
+	slices.Sort(calls)
+	slices.Sort(callers)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.calls, p.callers = slices.Compact(calls), slices.Compact(callers)
+	return p.calls
+}
+
+func (p *peers) keepCalling(member int) (hangUp context.CancelFunc) {
+	ctx, hangUp := context.WithCancel(p.ctx)
+	go func() {
+		for ok := true; ok; ok = sleep(ctx, redialInterval) {
+			p.call(ctx, member)
+		}
+	}()
+	return hangUp
 }
 
 func (p *peers) call(ctx context.Context, member int) {
@@ -64,11 +100,14 @@ func (p *peers) call(ctx context.Context, member int) {
 func (p *peers) scout() {
 	var scouts []context.CancelFunc
 	for sleep(p.ctx, redialInterval) {
-		strangers, news := p.gossip.survey()
-		linked := p.roster.size() - 1 - len(strangers)
+		latest := p.chain.latest()
+		strangers, news := p.gossip.survey(latest)
+		linked := latest.size() - 1 - len(strangers)
+		p.mu.Lock()
 		lonely := 2*linked <= len(p.calls)+len(p.callers)
-		stalled := time.Since(news) > quietLimit+p.cfg.Pace || time.Since(p.progress.get().heightSince) > stallLimit
-		if len(strangers) == 0 || !lonely && !stalled {
+		p.mu.Unlock()
+		stalled := time.Since(news) > quietLimit+latest.pace || time.Since(p.progress.get().heightSince) > stallLimit
+		if len(strangers) == 0 || !lonely && !stalled || !p.admitted() {
 			continue
 		}
 		ctx, cancel := context.WithTimeout(p.ctx, scoutLifetime)
@@ -83,23 +122,23 @@ func (p *peers) scout() {
 // serve gossips with a member that called. Neighbours are always welcome, and
 // the newest visitors push out the oldest.
 func (p *peers) serve(link *mesh.Link) {
+	p.mu.Lock()
 	if !slices.Contains(p.callers, link.Member) {
-		p.mu.Lock()
 		if p.visitors = append(p.visitors, link); len(p.visitors) > maxVisitors {
 			p.visitors[0].Close()
 			p.visitors = p.visitors[1:]
 		}
-		p.mu.Unlock()
 	}
+	p.mu.Unlock()
 	p.gossip.talk(link)
 }
 
 // survey returns the other members with which this node has no gossip link,
 // and when it last had news.
-func (g *gossip) survey() (strangers []int, news time.Time) {
+func (g *gossip) survey(r *roster) (strangers []int, news time.Time) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for member := range g.roster.size() {
+	for _, member := range r.turns {
 		if member != g.cfg.Self && !slices.ContainsFunc(g.peers, func(p *peer) bool { return p.link.Member == member }) {
 			strangers = append(strangers, member)
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"sync/atomic"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/consensus"
@@ -20,73 +21,94 @@ import (
 type blockStore struct {
 	sm.BlockStore
 	disk   *disk
-	header types.Header
-	commit *types.Commit
+	chain  *chain
+	fail   func(error)
+	newest atomic.Pointer[types.SignedHeader] // nil before the first
 }
 
-func (s *blockStore) Height() int64                      { return s.header.Height }
-func (s *blockStore) LoadSeenCommit(int64) *types.Commit { return s.commit }
+func (s *blockStore) Height() int64                      { return s.disk.height() }
+func (s *blockStore) LoadSeenCommit(int64) *types.Commit { return s.newest.Load().Commit }
 
 func (s *blockStore) LoadBlockMeta(height int64) *types.BlockMeta {
-	if height != s.header.Height {
+	newest := s.newest.Load()
+	if newest == nil || height != newest.Height {
 		return nil
 	}
-	return &types.BlockMeta{BlockID: s.commit.BlockID, Header: s.header}
+	return &types.BlockMeta{BlockID: newest.Commit.BlockID, Header: *newest.Header}
 }
 
 func (s *blockStore) SaveBlock(block *types.Block, parts *types.PartSet, commit *types.Commit) {
-	if err := s.disk.appendBlock(encodeDecided(parts, commit)); err != nil {
-		panic(err) // Consensus recovers, stops and reports it.
+	err := s.chain.onBlock(block, commit)
+	if err == nil {
+		err = s.disk.appendBlock(encodeDecided(parts, commit))
 	}
-	s.header, s.commit = block.Header, commit
+	if err != nil {
+		s.fail(err)
+		panic(err) // Consensus recovers and stops.
+	}
+	s.newest.Store(&types.SignedHeader{Header: new(block.Header), Commit: commit})
 }
 
-// A stateStore stores nothing. Validators and parameters never change, so
-// resume can derive the whole state from the newest block.
+// A stateStore stores nothing: resume can derive the whole state from the
+// chain and the newest block.
 type stateStore struct {
 	sm.Store
-	validators *types.ValidatorSet
+	chain *chain
 }
 
-func (stateStore) Save(sm.State) error { return nil }
+// Save is where a new epoch's validators enter consensus, which goes on with the
+// very set that it shows here. The usual way, a list of updates, would leave the
+// proposers' priorities to CometBFT, and so undo the shuffle.
+func (s stateStore) Save(state sm.State) error {
+	height := state.LastBlockHeight + epochDelay
+	if r := s.chain.at(height); r.first == height {
+		*state.NextValidators = *r.validators(height)
+	}
+	return nil
+}
 
 func (stateStore) SaveFinalizeBlockResponse(int64, *abci.ResponseFinalizeBlock) error { return nil }
 
-func (s stateStore) LoadValidators(int64) (*types.ValidatorSet, error) { return s.validators, nil }
+func (s stateStore) LoadValidators(height int64) (*types.ValidatorSet, error) {
+	return s.chain.at(height).set, nil
+}
 
 // resume returns the state after the newest block on the disk.
-func resume(cfg Config, r *roster, d *disk) (sm.State, *blockStore, error) {
+func resume(cfg Config, c *chain, d *disk) (sm.State, *blockStore, error) {
 	params := *types.DefaultConsensusParams()
 	params.Block.MaxBytes = maxEncodedBlockBytes
 	params.Evidence.MaxBytes = 0 // Nothing here acts on evidence of double votes.
 	height := d.height()
 	state := sm.State{
 		Version:         sm.InitStateVersion,
-		ChainID:         r.chainID,
+		ChainID:         c.id,
 		InitialHeight:   1,
 		ConsensusParams: params,
 		LastBlockTime:   cfg.Genesis.Round(0).UTC(),
 		LastValidators:  types.NewValidatorSet(nil),
-		Validators:      r.validators(height + 1),
-		NextValidators:  r.validators(height + 2),
+		Validators:      c.at(height + 1).validators(height + 1),
+		NextValidators:  c.at(height + 2).validators(height + 2),
 	}
+	blocks := &blockStore{disk: d, chain: c}
 	if height == 0 {
-		return state, &blockStore{disk: d}, nil
+		return state, blocks, nil
 	}
 	data, err := d.block(height)
 	if err != nil {
 		return state, nil, err
 	}
-	last, err := r.prove(height, data)
+	last, err := c.prove(height, data)
 	if err != nil {
 		return state, nil, fmt.Errorf("block %d is corrupt, or belongs to another network: %w", height, err)
 	}
 	state.LastBlockHeight = height
 	state.LastBlockID = last.commit.BlockID
 	state.LastBlockTime = last.block.Time
-	state.LastValidators = r.validators(height)
+	state.LastValidators = c.at(height).validators(height)
+	state.AppHash = c.after(height).digest
 	state.LastResultsHash = sm.TxResultsHash(emptyResults(len(last.block.Txs)))
-	return state, &blockStore{disk: d, header: last.block.Header, commit: last.commit}, nil
+	blocks.newest.Store(&types.SignedHeader{Header: new(last.block.Header), Commit: last.commit})
+	return state, blocks, nil
 }
 
 // A notebook is consensus's write-ahead log. Consensus writes each input

@@ -16,7 +16,8 @@ const writeTimeout = 5 * time.Second
 // A Link carries frames, in order, to and from one member. One goroutine may
 // read while another writes. After any error the link is of no further use.
 type Link struct {
-	Member int
+	Member int // its number, or Stranger
+	Key    Key
 
 	service string
 	conn    *tls.Conn
@@ -25,8 +26,8 @@ type Link struct {
 	cancel  context.CancelFunc
 }
 
-func newLink(ctx context.Context, conn *tls.Conn, member int, service string) *Link {
-	l := &Link{Member: member, service: service, conn: conn, in: bufio.NewReader(conn)}
+func newLink(ctx context.Context, conn *tls.Conn, key Key, service string) *Link {
+	l := &Link{Member: Stranger, Key: key, service: service, conn: conn, in: bufio.NewReader(conn)}
 	l.ctx, l.cancel = context.WithCancel(ctx)
 	// Closing the socket itself never waits for a peer that has stopped reading.
 	context.AfterFunc(l.ctx, func() { conn.NetConn().Close() })

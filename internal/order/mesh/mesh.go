@@ -1,6 +1,7 @@
-// Package mesh connects a fixed list of members by links that carry frames.
+// Package mesh connects a list of members by links that carry frames.
 // Each end proves its Ed25519 key in a TLS 1.3 handshake, so a link knows
-// which member it reaches, and a stranger gets no further than the handshake.
+// which member it reaches. A stranger gets no further than the handshake,
+// unless the service is public.
 package mesh
 
 import (
@@ -11,6 +12,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"maps"
 	"math/big"
 	"net"
 	"slices"
@@ -26,12 +28,23 @@ const (
 	// A member's newest links replace its oldest, which a restart or a
 	// partition may have left open at this end only.
 	linksPerMember = 2
+	// All strangers count as one caller, who may have this many.
+	strangersLinks = 64
 )
+
+// Stranger is the number of whoever is not a member.
+const Stranger = -1
+
+var errStranger = errors.New("the other end is not a member")
+
+// A Key is an Ed25519 public key.
+type Key [ed25519.PublicKeySize]byte
 
 // A Member is a key, and the host:port at which its holder listens.
 type Member struct {
-	Key  ed25519.PublicKey
-	Addr string
+	Number int
+	Key    ed25519.PublicKey
+	Addr   string
 }
 
 // A Service is one use of links. Both ends must give it the same name.
@@ -39,25 +52,28 @@ type Service struct {
 	Name string
 	// Serve handles a link that another member opened, until it fails.
 	Serve func(*Link)
+	// Public lets strangers use it too.
+	Public bool
 }
 
 // A Mesh is one member's end of all its links.
 type Mesh struct {
-	members  []Member
 	cert     tls.Certificate
 	listener net.Listener
 
 	mu      sync.Mutex
+	members []Member
+	links   map[*Link]bool // the open ones that lead to members
 	inbound map[caller][]*Link
 }
 
 type caller struct {
-	member  int
+	key     Key
 	service string
 }
 
 // Listen binds addr. Nobody is answered until Serve is called.
-func Listen(addr string, key ed25519.PrivateKey, members []Member) (*Mesh, error) {
+func Listen(addr string, key ed25519.PrivateKey) (*Mesh, error) {
 	// The certificate only carries the key: nobody looks at the rest.
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
@@ -69,11 +85,30 @@ func Listen(addr string, key ed25519.PrivateKey, members []Member) (*Mesh, error
 		return nil, err
 	}
 	return &Mesh{
-		members:  members,
+		links:    map[*Link]bool{},
 		cert:     tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key},
 		listener: listener,
 		inbound:  map[caller][]*Link{},
 	}, nil
+}
+
+// SetMembers says who the members are from now on, and closes all links with
+// the keys that it leaves out. A number may be listed with several keys or
+// addresses while it changes hands, and Dial tries them in order.
+func (m *Mesh) SetMembers(members []Member) {
+	keys := map[Key]bool{}
+	for _, member := range members {
+		keys[Key(member.Key)] = true
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.members = members
+	for link := range m.links {
+		if !keys[link.Key] {
+			link.Close()
+		}
+	}
+	maps.DeleteFunc(m.inbound, func(from caller, _ []*Link) bool { return !keys[from.key] && from.key != Key{} })
 }
 
 // Close stops listening. Links end with the contexts given to Serve and Dial.
@@ -103,7 +138,7 @@ func (m *Mesh) Serve(ctx context.Context, services ...Service) {
 				return
 			}
 			defer link.Close()
-			if i := slices.Index(names, link.service); i >= 0 {
+			if i := slices.Index(names, link.service); i >= 0 && (link.Member != Stranger || services[i].Public) {
 				m.admit(link)
 				services[i].Serve(link)
 			}
@@ -114,9 +149,12 @@ func (m *Mesh) Serve(ctx context.Context, services ...Service) {
 func (m *Mesh) admit(link *Link) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	from := caller{link.Member, link.service}
+	from, limit := caller{link.Key, link.service}, linksPerMember
+	if link.Member == Stranger {
+		from.key, limit = Key{}, strangersLinks
+	}
 	links := append(m.inbound[from], link)
-	if len(links) > linksPerMember {
+	if len(links) > limit {
 		links[0].Close()
 		links = slices.Delete(links, 0, 1)
 	}
@@ -124,21 +162,39 @@ func (m *Mesh) admit(link *Link) {
 }
 
 // Dial opens a link to a member's service. The link is closed when ctx ends.
-func (m *Mesh) Dial(ctx context.Context, member int, service string) (*Link, error) {
-	dialer := net.Dialer{Timeout: dialTimeout}
-	conn, err := dialer.DialContext(ctx, "tcp", m.members[member].Addr)
-	if err != nil {
-		return nil, err
-	}
-	link, err := m.handshake(ctx, tls.Client(conn, m.tlsConfig(service)))
-	if err != nil {
-		return nil, err
-	}
-	if link.Member != member {
+func (m *Mesh) Dial(ctx context.Context, member int, service string) (link *Link, err error) {
+	err = errStranger
+	for _, addr := range m.addresses(member) {
+		if link, err = m.DialAnyone(ctx, addr, service); err != nil {
+			continue
+		} else if link.Member == member {
+			return link, nil
+		}
 		link.Close()
-		return nil, fmt.Errorf("member %d answers at the address of member %d", link.Member, member)
+		err = fmt.Errorf("another key answers at the address of member %d", member)
 	}
-	return link, nil
+	return nil, err
+}
+
+func (m *Mesh) addresses(number int) (addrs []string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, member := range m.members {
+		if member.Number == number && !slices.Contains(addrs, member.Addr) {
+			addrs = append(addrs, member.Addr)
+		}
+	}
+	return addrs
+}
+
+// DialAnyone is Dial to whoever answers at an address.
+func (m *Mesh) DialAnyone(ctx context.Context, addr, service string) (*Link, error) {
+	dialer := net.Dialer{Timeout: dialTimeout}
+	conn, err := dialer.DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	return m.handshake(ctx, tls.Client(conn, m.tlsConfig(service)))
 }
 
 func (m *Mesh) tlsConfig(services ...string) *tls.Config {
@@ -164,11 +220,28 @@ func (m *Mesh) handshake(ctx context.Context, conn *tls.Conn) (*Link, error) {
 		return nil, err
 	}
 	state := conn.ConnectionState()
-	key := state.PeerCertificates[0].PublicKey
-	member := slices.IndexFunc(m.members, func(m Member) bool { return m.Key.Equal(key) })
-	if member < 0 {
+	key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	if !ok {
 		conn.NetConn().Close()
-		return nil, errors.New("the other end is not a member")
+		return nil, errStranger
 	}
-	return newLink(ctx, conn, member, state.NegotiatedProtocol), nil
+	link := newLink(ctx, conn, Key(key), state.NegotiatedProtocol)
+	m.recognize(link)
+	return link, nil
+}
+
+// recognize gives a link its member's number, and keeps it where SetMembers can close it.
+func (m *Mesh) recognize(link *Link) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	i := slices.IndexFunc(m.members, func(m Member) bool { return Key(m.Key) == link.Key })
+	if i < 0 {
+		return
+	}
+	link.Member, m.links[link] = m.members[i].Number, true
+	context.AfterFunc(link.ctx, func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		delete(m.links, link)
+	})
 }

@@ -1,0 +1,148 @@
+package order
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tallyhall/tallyhall/internal/order/mesh"
+)
+
+const (
+	inquiryInterval = 500 * time.Millisecond
+	// An inquiry keeps what it has learned, so a long chain may take several.
+	inquiryLifetime = 10 * time.Second
+
+	// Strangers share this many bytes a second, and members as many again.
+	answerRate = 8 << 20
+)
+
+// inquiries teach the chain of epochs to a node that its blocks cannot teach: a
+// newcomer, one whose peers have pruned or left, or one that they no longer admit.
+//
+// Anyone may ask, and anyone may answer, since every handover is checked. A liar
+// can only stay silent, and the next inquiry does not wait for it.
+type inquiries struct {
+	*Comet
+	members, strangers *rate.Limiter
+}
+
+func newInquiries(c *Comet) *inquiries {
+	const burst = frameHeaderBytes + maxHandoverBytes
+	return &inquiries{c, rate.NewLimiter(answerRate, burst), rate.NewLimiter(answerRate, burst)}
+}
+
+func (q *inquiries) service() string { return "epochs/" + q.chain.id }
+
+// run asks around whenever this node gets no blocks, or has no seat.
+func (q *inquiries) run() {
+	var contacts []string
+	var known *roster
+	for ok := q.cfg.Follow != nil; ok; ok = sleep(q.ctx, inquiryInterval) {
+		latest := q.chain.latest()
+		if q.seatedIn(latest) && time.Since(q.progress.get().heightSince) < quietLimit+latest.pace {
+			continue
+		}
+		if len(contacts) == 0 || known != latest {
+			contacts, known = q.contacts(latest), latest
+		}
+		if len(contacts) > 0 {
+			go q.ask(contacts[0])
+			contacts = contacts[1:]
+		}
+	}
+}
+
+// contacts returns the addresses that are worth asking, shuffled.
+func (q *inquiries) contacts(latest *roster) []string {
+	addrs := slices.Clone(q.cfg.Contacts)
+	for _, member := range latest.turns {
+		if !latest.members[member].Key.Equal(q.public()) {
+			addrs = append(addrs, latest.members[member].Addr)
+		}
+	}
+	slices.Sort(addrs)
+	addrs = slices.Compact(addrs)
+	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
+	return addrs
+}
+
+func (q *inquiries) ask(addr string) {
+	ctx, cancel := context.WithTimeout(q.ctx, inquiryLifetime)
+	defer cancel()
+	link, err := q.mesh.DialAnyone(ctx, addr, q.service())
+	if err != nil {
+		return
+	}
+	next := q.chain.latest().epoch + 1
+	err = link.Write(newFrame(kindInquiry, position{height: next}, nil))
+	for more := true; more && err == nil; next++ {
+		var f frame
+		if f, err = readFrame(link, maxHandoverBytes, 0); err == nil {
+			more, err = f.kind() == kindHandover, q.hear(f, next)
+		}
+	}
+	if err != nil {
+		q.cfg.Logger.Debug("asked for epochs", "address", addr, "error", err)
+	}
+}
+
+// hear takes one frame of an answer, where the given epoch is due.
+func (q *inquiries) hear(f frame, epoch int64) error {
+	switch f.kind() {
+	case kindHandover:
+		h, err := decodeHandover(f.body())
+		if err != nil {
+			return err
+		}
+		if err = q.chain.learn(h); errors.Is(err, errUnfollowable) {
+			q.fail(err)
+		} else if err == nil && q.chain.after(h.header.Height).epoch != epoch {
+			return errMalformed // or a liar could repeat itself for as long as we listen
+		}
+		return err
+	case kindNewest:
+		if q.seatedIn(q.chain.latest()) {
+			return nil
+		}
+		header, err := decodeHeader(f.body())
+		if err == nil {
+			err = q.chain.vouch(header)
+		}
+		if err == nil {
+			q.leaveIfPast(header.Height)
+		}
+		return err
+	}
+	return errMalformed
+}
+
+// serve answers with the handovers that the caller lacks, and then with the
+// newest header, by which one who was removed can tell that it is not needed.
+func (q *inquiries) serve(link *mesh.Link) {
+	defer time.AfterFunc(inquiryLifetime, link.Close).Stop()
+	f, err := readFrame(link, 0, 0)
+	if err != nil || f.kind() != kindInquiry {
+		return
+	}
+	allowance := q.members
+	if link.Member == mesh.Stranger {
+		allowance = q.strangers
+	}
+	send := func(k kind, body []byte) bool {
+		return allowance.WaitN(link.Context(), len(body)) == nil && link.Write(newFrame(k, position{}, body)) == nil
+	}
+	newest := q.blocks.newest.Load() // first, so that the handovers cover it
+	for epoch := f.at().height; epoch <= q.chain.latest().epoch; epoch++ {
+		if data, _ := q.disk.handover(epoch); data == nil || !send(kindHandover, data) {
+			return
+		}
+	}
+	if newest != nil {
+		send(kindNewest, encode(newest.ToProto()))
+	}
+}
