@@ -31,7 +31,7 @@ func initCommand() *cobra.Command {
 		Use:   "init NAME --dir DIR --addr HOST:PORT --family FAMILY",
 		Short: "Make a validator's keys, and its public card",
 		Long: `Make a validator's keys and settings in DIR. They never leave it. Give the other
-founders DIR/NAME.card, and then see: tallyhall found`,
+operators DIR/NAME.card, and then see: tallyhall found, or tallyhall change`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			member.Operator = cmp.Or(member.Operator, args[0])
@@ -104,12 +104,8 @@ func charterCommand() *cobra.Command {
 				}
 				charter.Hall.Applications = append(charter.Hall.Applications, record.Application{Name: name, Key: key, Allowance: 60, Admin: true})
 			}
-			for _, path := range args[1:] {
-				card, err := founding.ReadCard(path)
-				if err != nil {
-					return err
-				}
-				charter.Cards = append(charter.Cards, card)
+			if charter.Cards, err = readCards(args[1:]); err != nil {
+				return err
 			}
 			folder, err := founding.Convene(args[0], charter)
 			if err != nil {
@@ -129,12 +125,12 @@ func charterCommand() *cobra.Command {
 	return cmd
 }
 
-// asFounder makes a command that uses a validator's secrets. It insists on the
+// asOperator makes a command that uses a validator's secrets. It insists on the
 // charter's id, since anyone who can write to the folder could swap the charter.
-func asFounder(cmd *cobra.Command, run func(s session, dir string, folder *founding.Folder) error) *cobra.Command {
+func asOperator(cmd *cobra.Command, run func(s session, dir string, folder *founding.Folder) error) *cobra.Command {
 	var dir, charter string
 	cmd.Flags().StringVar(&dir, "dir", "", "the validator's directory")
-	cmd.Flags().StringVar(&charter, "charter", "", "the id of the charter that you agree to, as the charter command prints it")
+	cmd.Flags().StringVar(&charter, "charter", "", "the id of the charter that you agree to, as charter or propose prints it")
 	require(cmd, "dir", "charter")
 	return onFolder(cmd, func(s session, folder *founding.Folder) error {
 		if folder.ID != charter {
@@ -164,37 +160,51 @@ func printing(cmd *cobra.Command) func() session {
 }
 
 func stepCommand() *cobra.Command {
-	return asFounder(&cobra.Command{
+	return asOperator(&cobra.Command{
 		Use:   "step FOLDER --dir DIR --charter ID",
-		Short: "Speak in the open round; after the last, make DIR ready to run",
+		Short: "Speak in the open round; after the last, give DIR its share and make it ready to run",
 	}, func(s session, dir string, folder *founding.Folder) error {
-		h, err := founding.Step(dir, folder)
+		stepped, err := founding.Step(dir, folder)
 		if err != nil {
 			return err
 		}
 		return s.print(stageOf(folder, nil), func() {
-			if h == nil {
-				fmt.Fprintf(s.out, "Posted for the round %q. Step again once it is closed.\n", folder.Round())
-			} else {
-				fmt.Fprintf(s.out, "This is validator %d of the network %s. Run it with:\n  tallyhall node --dir %s\n", h.Settings.Self, h.Network, dir)
+			if folder.Change != nil && folder.Round() == founding.Dealing {
+				describeChange(s.out, folder.Ceremony)
 			}
+			fmt.Fprintln(s.out, afterStep(stepped, dir, folder))
 		})
 	})
+}
+
+func afterStep(stepped founding.Stepped, dir string, folder *founding.Folder) string {
+	switch h := stepped.Home; {
+	case stepped.Spoke:
+		return fmt.Sprintf("Posted for the round %q. Step again once it is closed.", folder.Round())
+	case folder.Round() != founding.Done:
+		return fmt.Sprintf("%s has no say in the round %q. Step again once it is closed.", stepped.Name, folder.Round())
+	case h == nil:
+		return fmt.Sprintf("These keys leave with epoch %d. Keep the node running until it stops by itself, and then destroy %s and its backups.", folder.Change.Epoch, dir)
+	case h.First.Digest != folder.Outcome().Epoch.Digest:
+		return fmt.Sprintf("%s holds its share of epoch %d. Its node needs no restart.", stepped.Name, folder.Change.Epoch)
+	default:
+		return fmt.Sprintf("This is validator %d of the network %s. Run it with:\n  tallyhall node --dir %s", h.Settings.Self, h.Network, dir)
+	}
 }
 
 func mendCommand() *cobra.Command {
 	var holder string
 	var helpers []string
-	cmd := asFounder(&cobra.Command{
+	cmd := asOperator(&cobra.Command{
 		Use:   "mend FOLDER --dir DIR --charter ID --for NAME --helpers NAME,...",
-		Short: "Help a founder that was absent and cheated to its share; this gives away nothing",
+		Short: "Help a validator that was absent and cheated to its share; this gives away nothing",
 	}, func(s session, dir string, folder *founding.Folder) error {
 		if err := founding.Mend(dir, folder, holder, helpers); err != nil {
 			return err
 		}
 		return s.print(stageOf(folder, nil), func() { fmt.Fprintf(s.out, "Posted. Once all the helpers have, %s can step again.\n", holder) })
 	})
-	cmd.Flags().StringVar(&holder, "for", "", "the founder that has no share")
+	cmd.Flags().StringVar(&holder, "for", "", "the validator that has no share")
 	cmd.Flags().StringSliceVar(&helpers, "helpers", nil, "the smallest majority of the validators, you included; all give the same list")
 	require(cmd, "for", "helpers")
 	return cmd
@@ -220,7 +230,9 @@ func foundStatusCommand() *cobra.Command {
 		Short: "Check all of a ceremony so far, and say who is awaited; anyone can",
 	}, func(s session, folder *founding.Folder) error {
 		var missing map[string]string
-		switch founded := folder.Round() == founding.Founded; {
+		switch founded := folder.Round() == founding.Done; {
+		case folder.Change != nil:
+			return errors.New("this folder holds a change; see: tallyhall change status")
 		case !founded && genesis != "":
 			return errors.New("there is no genesis until the last round is closed")
 		case !founded:
@@ -236,20 +248,22 @@ func foundStatusCommand() *cobra.Command {
 	return cmd
 }
 
-// A stage is how far a founding has come.
+// A stage is how far a founding or a change has come.
 type stage struct {
 	Charter   string            `json:"charter"`
 	Round     string            `json:"round"`              // the one that is open
-	Missing   map[string]string `json:"missing,omitempty"`  // why, by founder
+	Missing   map[string]string `json:"missing,omitempty"`  // why, by validator
 	LeftOut   map[string]string `json:"left_out,omitempty"` // the same, of deals
 	Network   string            `json:"network,omitempty"`
 	PublicKey string            `json:"public_key,omitempty"`
+	Epoch     uint64            `json:"epoch,omitempty"` // that a change has signed
 }
 
 func stageOf(folder *founding.Folder, missing map[string]string) stage {
 	p := stage{Charter: folder.ID, Round: folder.Round().String(), Missing: missing}
-	if o := folder.Outcome(); folder.Round() == founding.Founded {
+	if o := folder.Outcome(); folder.Round() == founding.Done {
 		p.LeftOut, p.Network, p.PublicKey = o.LeftOut, o.Network.String(), o.PublicKey.String()
+		p.Epoch = o.Epoch.Number
 	}
 	return p
 }
@@ -261,6 +275,8 @@ func (p stage) print(s session) error {
 		printReasons(s.out, "left out", p.LeftOut)
 		if p.Network == "" {
 			fmt.Fprintf(s.out, "open round  %s\n", p.Round)
+		} else if p.Epoch > 0 {
+			fmt.Fprintf(s.out, "signed      epoch %d, which begins once anyone hands it in with: tallyhall change submit\n", p.Epoch)
 		} else {
 			fmt.Fprintf(s.out, "network     %s\npublic key  %s\n", p.Network, p.PublicKey)
 		}

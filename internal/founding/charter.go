@@ -1,9 +1,13 @@
-// Package founding lets operators who do not trust each other found a network.
+// Package founding lets operators who do not trust each other found a network,
+// and change it.
 //
 // Each makes its own keys and publishes a [Card]. Anyone can put the cards into
 // a [Charter]. The founders then generate the seal's key by Pedersen's protocol,
 // in a [Ceremony] of four rounds, so that nobody ever holds the whole of it.
 // Every message is signed and may be public, so a shared [Folder] can carry them.
+//
+// A [Change] is the charter of a later epoch. In the same four rounds, the old
+// validators deal their shares to the new, so the key stays what it was.
 package founding
 
 import (
@@ -11,7 +15,6 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net"
 	"regexp"
@@ -27,11 +30,10 @@ import (
 
 // A Card is all that a validator makes public about itself.
 type Card struct {
-	Name string `json:"name"` // validators are numbered in the order of their names
 	hall.Member
-	home.Validator
-	Exchange  seal.PublicKey `json:"exchange"`  // to which pieces of its share are encrypted
-	Signature []byte         `json:"signature"` // of the rest, by Key
+	home.Validator                // founders are numbered in the order of their names
+	Exchange       seal.PublicKey `json:"exchange"`  // to which pieces of its share are encrypted
+	Signature      []byte         `json:"signature"` // of the rest, by Key
 }
 
 // Names become names of files, and are printed.
@@ -56,15 +58,22 @@ func (c Card) check() error {
 			return fmt.Errorf("%q cannot be a name, operator or family: use up to 63 of a-z, 0-9, dots and dashes", name)
 		}
 	}
-	host, port, _ := net.SplitHostPort(c.Addr)
-	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 || host == "" {
-		return fmt.Errorf("the address of %s must be host:port, not %q", c.Name, c.Addr)
+	if err := checkAddr(c.Name, c.Addr); err != nil {
+		return err
 	}
-	if !record.SoundKey(c.Key) || !ed25519.Verify(c.Key, c.digest(), c.Signature) {
+	if c.Gone || !record.SoundKey(c.Key) || !ed25519.Verify(c.Key, c.digest(), c.Signature) {
 		return fmt.Errorf("the card of %s is not signed by its key; was it edited?", c.Name)
 	}
 	if p := new(point); p.UnmarshalBinary(c.Exchange[:]) != nil || p.Equal(new(point)) {
 		return fmt.Errorf("the exchange key of %s is not a BLS12-381 public key", c.Name)
+	}
+	return nil
+}
+
+func checkAddr(name, addr string) error {
+	host, port, _ := net.SplitHostPort(addr)
+	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 || host == "" {
+		return fmt.Errorf("the address of %s must be host:port, not %q", name, addr)
 	}
 	return nil
 }
@@ -102,7 +111,7 @@ func parseCharter(file []byte) (c Charter, err error) {
 	}
 	// Or a key given twice could show a person one value, and the program another.
 	if again, err := c.Encode(); err != nil || !bytes.Equal(again, file) {
-		return c, cmp.Or(err, errors.New("it has been edited or reformatted"))
+		return c, cmp.Or(err, errReformatted)
 	}
 	return c, nil
 }
@@ -111,8 +120,16 @@ func (c Charter) check() error {
 	if !plainName.MatchString(c.Name) {
 		return fmt.Errorf("%q cannot be a network's name: use up to 63 of a-z, 0-9, dots and dashes", c.Name)
 	}
+	if err := checkCards(c.Cards); err != nil {
+		return err
+	}
+	_, _, err := c.genesis(seal.Group{Members: make([]seal.PublicKey, len(c.Cards))}, "").Encode()
+	return err
+}
+
+func checkCards(cards []Card) error {
 	owners := map[[2]string]string{}
-	for _, card := range c.Cards {
+	for _, card := range cards {
 		if err := card.check(); err != nil {
 			return err
 		}
@@ -123,8 +140,7 @@ func (c Charter) check() error {
 			owners[own] = card.Name
 		}
 	}
-	_, _, err := c.genesis(seal.Group{Members: make([]seal.PublicKey, len(c.Cards))}, "").Encode()
-	return err
+	return nil
 }
 
 func (c Charter) genesis(group seal.Group, minutes string) *home.Genesis {
@@ -134,11 +150,6 @@ func (c Charter) genesis(group seal.Group, minutes string) *home.Genesis {
 	}
 	return g
 }
-
-// Quorum is how many founders must speak in each round: over two thirds.
-func (c Charter) Quorum() int { return 2*len(c.Cards)/3 + 1 }
-
-func (c Charter) threshold() int { return seal.Threshold(len(c.Cards)) }
 
 func decode(file []byte, v any) error {
 	decoder := json.NewDecoder(bytes.NewReader(file))

@@ -2,6 +2,7 @@ package founding
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -9,19 +10,23 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 const (
 	charterFile = "charter.json"
+	changeFile  = "change.json"
+	genesisFile = "genesis.json"
 	maxCard     = 4 << 10
 	maxCharter  = 16 << 20
 )
 
-// A Folder is a ceremony as it lies in a directory that all founders can see:
+// A Folder is a ceremony as it lies in a directory that all its parties can see:
 //
-//	charter.json
-//	deal.NAME, check.NAME, answer.NAME, sign.NAME    each founder's messages
+//	charter.json                                     of a founding; or else
+//	change.json, genesis.json, epoch-1.json, …       of a change, and all that it follows
+//	deal.NAME, check.NAME, answer.NAME, sign.NAME    each party's messages
 //	minutes-deal, minutes-check, …                   those that count, in full
 //	mend.NAME+HELPER                                 afterwards, for one that was cheated
 //
@@ -50,30 +55,62 @@ func Convene(dir string, charter Charter) (*Folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	path := filepath.Join(dir, charterFile)
-	if other, err := read(path, maxCharter); err == nil && !bytes.Equal(other, file) {
-		return nil, fmt.Errorf("%s is another charter: it has other cards or other terms", path)
-	} else if err != nil {
-		if err := errors.Join(os.MkdirAll(dir, 0o755), publish(path, file)); err != nil {
-			return nil, err
+	return convene(dir, charterFile, file, nil)
+}
+
+func conveneChange(dir string, change Change, h History) (*Folder, error) {
+	file, err := change.encode(h)
+	if err != nil {
+		return nil, err
+	} else if _, err := beginChange(file, h); err != nil {
+		return nil, fmt.Errorf("the change is refused: %w", err)
+	}
+	beside := map[string][]byte{genesisFile: h.genesis}
+	for i, document := range h.documents {
+		beside[epochFile(i+1)] = document
+	}
+	return convene(dir, changeFile, file, beside)
+}
+
+func epochFile(number int) string { return fmt.Sprintf("epoch-%d.json", number) }
+
+func convene(dir, name string, charter []byte, beside map[string][]byte) (*Folder, error) {
+	for _, either := range []string{charterFile, changeFile} {
+		path := filepath.Join(dir, either)
+		if other, err := read(path, maxCharter); err == nil && !bytes.Equal(other, charter) {
+			return nil, fmt.Errorf("%s is another charter: it has other cards or other terms", path)
+		} else if err == nil {
+			return Open(dir)
 		}
+	}
+	err := os.MkdirAll(dir, 0o755)
+	for name, file := range beside {
+		err = cmp.Or(err, publish(filepath.Join(dir, name), file))
+	}
+	if err == nil {
+		err = publish(filepath.Join(dir, name), charter)
+	}
+	if err != nil {
+		return nil, err
 	}
 	return Open(dir)
 }
 
 // Open reads a folder's charter, and checks all of its minutes.
 func Open(dir string) (*Folder, error) {
-	path := filepath.Join(dir, charterFile)
+	f, path, begin := &Folder{dir: dir}, filepath.Join(dir, charterFile), Begin
+	if exists(dir, changeFile) {
+		path, begin = filepath.Join(dir, changeFile), f.beginChange
+	}
 	charter, err := read(path, maxCharter)
 	if err != nil {
 		return nil, fmt.Errorf("%s holds no charter: %w", dir, err)
 	}
-	f := &Folder{dir: dir}
-	if f.Ceremony, err = Begin(charter); err != nil {
+	if f.Ceremony, err = begin(charter); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	for f.Round() < Founded {
-		minutes, err := read(f.minutesFile(), (f.maxMessage()+8)*len(f.Charter.Cards))
+	for f.Round() < Done {
+		minutes, err := read(f.minutesFile(), (f.maxMessage()+8)*len(f.parties))
 		if errors.Is(err, os.ErrNotExist) {
 			break
 		} else if err == nil {
@@ -86,32 +123,58 @@ func Open(dir string) (*Folder, error) {
 	return f, nil
 }
 
+func (f *Folder) beginChange(charter []byte) (*Ceremony, error) {
+	change, err := parseChange(charter)
+	if err != nil {
+		return nil, err
+	}
+	genesis, err := read(filepath.Join(f.dir, genesisFile), maxCharter)
+	var documents [][]byte
+	for err == nil && uint64(len(documents)+1) < change.Epoch {
+		var document []byte
+		if document, err = read(filepath.Join(f.dir, epochFile(len(documents)+1)), epoch.MaxDocument); err == nil {
+			documents = append(documents, document)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	h, err := newHistory(genesis, documents)
+	if err != nil {
+		return nil, err
+	}
+	return beginChange(charter, h)
+}
+
 func (f *Folder) minutesFile() string { return filepath.Join(f.dir, "minutes-"+f.Round().String()) }
 
-// MessageFile is where a founder's message for the open round belongs.
+// MessageFile is where a party's message for the open round belongs.
 func (f *Folder) MessageFile(name string) string {
 	return filepath.Join(f.dir, f.Round().String()+"."+name)
 }
 
-// Post puts a founder's message in its place.
+// Post puts a party's message in its place.
 func (f *Folder) Post(name string, message []byte) error {
 	return publish(f.MessageFile(name), message)
 }
 
 // Gather returns the minutes that would close the open round now, and says of
-// each founder whom they leave out why.
+// each party whom they leave out why.
 func (f *Folder) Gather() (minutes []byte, missing map[string]string) {
 	missing = map[string]string{}
-	for v, card := range f.Charter.Cards {
-		signed, err := read(f.MessageFile(card.Name), f.maxMessage())
+	for s, p := range f.parties {
+		if !p.speaksIn(f.Round()) {
+			continue
+		}
+		signed, err := read(f.MessageFile(p.name), f.maxMessage())
 		if errors.Is(err, os.ErrNotExist) {
-			missing[card.Name] = "it has not spoken"
+			missing[p.name] = "it has not spoken"
 		} else if err != nil {
-			missing[card.Name] = err.Error()
+			missing[p.name] = err.Error()
 		} else if m, err := f.open(signed); err != nil {
-			missing[card.Name] = "its file does not count: " + err.Error()
-		} else if int(m.From) != v {
-			missing[card.Name] = "its file is another founder's"
+			missing[p.name] = "its file does not count: " + err.Error()
+		} else if int(m.From) != s {
+			missing[p.name] = "its file is another validator's"
 		} else {
 			minutes = append(minutes, record.Encode(signed)...)
 		}

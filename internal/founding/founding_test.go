@@ -86,7 +86,7 @@ func (m *meeting) hold(rounds ...cheats) {
 }
 
 func wrong(holder int) func(*message) {
-	return func(m *message) { m.Pieces[holder] = m.Pieces[holder+1] }
+	return func(m *message) { m.Pieces[holder] = m.Pieces[(holder+1)%len(m.Pieces)] }
 }
 
 func TestEveryFounderGetsAShareThoughTwoOfSevenMisbehave(t *testing.T) {
@@ -101,8 +101,8 @@ func TestEveryFounderGetsAShareThoughTwoOfSevenMisbehave(t *testing.T) {
 		"a false piece is mended":   {[4]cheats{{5: wrong(0)}}, nil},
 		"a false piece is not":      {[4]cheats{{5: wrong(0), 6: wrong(1)}, nil, {5: nil, 6: func(m *message) { m.Answers[1] = seal.Secret{1} }}}, []string{"v005", "v006"}},
 		"malformed deals":           {[4]cheats{{5: func(m *message) { m.Commitments[1][9]++ }, 6: func(m *message) { m.Pieces = nil }}}, []string{"v005", "v006"}},
-		"false complaints":          {[4]cheats{1: {5: func(m *message) { m.Complaints = []record.Validator{0, 0, 0, 0, 1, 2, 3, 4, 99} }}}, nil},
-		"an answer to no complaint": {[4]cheats{2: {5: func(m *message) { m.Answers = map[record.Validator]seal.Secret{0: {1}} }}}, nil},
+		"false complaints":          {[4]cheats{1: {5: func(m *message) { m.Complaints = []seat{0, 0, 0, 0, 1, 2, 3, 4, 99} }}}, nil},
+		"an answer to no complaint": {[4]cheats{2: {5: func(m *message) { m.Answers = map[seat]seal.Secret{0: {1}} }}}, nil},
 		"another genesis is signed": {[4]cheats{3: {5: func(m *message) { m.Network[0]++ }}}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -138,6 +138,14 @@ func (m *meeting) expectSeal(signers []*Founder) {
 	}
 }
 
+func (m *meeting) help(helper seat, holder string, team []string) ([]byte, error) {
+	s, err := m.founders[helper].at(m.Ceremony)
+	m.check(err)
+	own, err := s.share()
+	m.check(err)
+	return s.mend(own, holder, team)
+}
+
 func TestAnAbsentFounderThatWasCheatedIsMended(t *testing.T) {
 	m := meet(t, 7)
 	m.hold(cheats{0: nil, 6: wrong(0)}, cheats{0: nil}, cheats{0: nil}, cheats{0: nil})
@@ -146,7 +154,7 @@ func TestAnAbsentFounderThatWasCheatedIsMended(t *testing.T) {
 	m.check(err)
 	_, err = Step(dir, m.Folder)
 	expectError(t, err, "[v006] dealt it false pieces")
-	_, err = m.founders[1].Mend(m.Ceremony, "v000", []string{"v001", "v001", "v001", "v001"})
+	_, err = m.help(1, "v000", []string{"v001", "v001", "v001", "v001"})
 	expectError(t, err, "exactly 4 validators")
 
 	mend := func(team ...string) error {
@@ -154,7 +162,7 @@ func TestAnAbsentFounderThatWasCheatedIsMended(t *testing.T) {
 		m.check(err)
 		for _, v := range seats {
 			helper := m.founders[v]
-			signed, err := helper.Mend(m.Ceremony, "v000", team)
+			signed, err := m.help(v, "v000", team)
 			m.check(err)
 			if v == 6 {
 				said, _ := m.open(signed)
@@ -230,7 +238,7 @@ func TestBadCharters(t *testing.T) {
 		"have the same name":          append(cards[:4:4], cards[0]),
 		"have the same address":       append(cards[:4:4], neighbour.Card),
 		"not signed by its key":       append(cards[:4:4], edited),
-		"cannot be a name":            append(cards[:4:4], Card{Name: "../x"}),
+		"cannot be a name":            append(cards[:4:4], Card{Validator: home.Validator{Name: "../x"}}),
 	} {
 		charter := m.Charter
 		charter.Cards = cards

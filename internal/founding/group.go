@@ -8,6 +8,7 @@ import (
 	"hash"
 	"io"
 
+	"github.com/consensys/gnark-crypto/ecc"
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 	"github.com/drand/kyber"
@@ -70,6 +71,29 @@ func (p *point) Mul(s kyber.Scalar, q kyber.Point) kyber.Point {
 		}
 	}
 	return p.become(product)
+}
+
+// weightedSum takes a fraction of the time that multiplying each point would.
+func weightedSum(terms []kyber.Point, weights []kyber.Scalar) kyber.Point {
+	points, scalars := make([]bls.G2Affine, len(terms)), make([]fr.Element, len(terms))
+	for i, term := range terms {
+		points[i].FromJacobian(jac(term))
+		scalars[i].SetBigInt(&weights[i].(*mod.Int).V)
+	}
+	sum := new(point)
+	if _, err := sum.at.MultiExp(points, scalars, ecc.MultiExpConfig{NbTasks: 1}); err != nil {
+		panic(fmt.Sprintf("founding: every point must have a weight: %v", err))
+	}
+	return sum
+}
+
+// pointOf is for keys that have been checked.
+func pointOf(key seal.PublicKey) kyber.Point {
+	p := new(point)
+	if err := p.UnmarshalBinary(key[:]); err != nil {
+		panic(fmt.Sprintf("founding: the key %s was checked: %v", key, err))
+	}
+	return p
 }
 
 func keyOf(p kyber.Point) seal.PublicKey { return new(bls.G2Affine).FromJacobian(jac(p)).Bytes() }

@@ -1,14 +1,17 @@
 package founding
 
 import (
+	"bytes"
 	"encoding/hex"
 	"fmt"
 	"runtime"
+	"slices"
 
 	"github.com/drand/kyber"
 	"github.com/drand/kyber/share"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
@@ -17,15 +20,19 @@ import (
 //
 // The network's key is the sum of the secrets of the dealers that count. They
 // are over half of the founders, so some are honest, and nobody knows that sum.
+// In a change their secrets are their old shares, and the sum is Lagrange's.
 // A dealer that is left out is a validator all the same, and has a share.
 type Outcome struct {
 	Network   record.Network
 	PublicKey seal.PublicKey
-	Genesis   []byte
+	Genesis   []byte            // of a founding
+	Epoch     *epoch.Epoch      // the first, or the next
 	LeftOut   map[string]string // why, by the dealer's name
 
-	members []seal.PublicKey
-	dealers []record.Validator
+	members  []seal.PublicKey // by validator
+	dealers  []seat
+	weights  []kyber.Scalar  // of their deals
+	document *epoch.Document // of a change, unsigned
 }
 
 // A deal is a first message that is well formed.
@@ -40,10 +47,10 @@ func (d *deal) fits(holder record.Validator, piece kyber.Scalar) bool {
 
 // readDeals is most of a ceremony's work: each point must be found in the subgroup.
 func (c *Ceremony) readDeals() []*deal {
-	deals := make([]*deal, len(c.Charter.Cards))
-	inParallel(len(deals), func(v int) {
-		m := c.minutes[Dealing][v]
-		if m == nil || len(m.Commitments) != c.Charter.threshold() || len(m.Pieces) != len(deals) {
+	deals := make([]*deal, len(c.parties))
+	inParallel(len(deals), func(s int) {
+		m := c.minutes[Dealing][s]
+		if m == nil || len(m.Commitments) != c.threshold() || len(m.Pieces) != c.holders || !c.dealsItsOwn(m) {
 			return
 		}
 		d := &deal{pieces: m.Pieces}
@@ -54,61 +61,117 @@ func (c *Ceremony) readDeals() []*deal {
 			}
 			d.commitments = append(d.commitments, p)
 		}
-		deals[v] = d
+		deals[s] = d
 	})
 	return deals
 }
 
-func (c *Ceremony) conclude(answers []*message, minutes record.Digest) (*Outcome, error) {
-	cards := c.Charter.Cards
-	o := &Outcome{LeftOut: map[string]string{}, members: make([]seal.PublicKey, len(cards))}
-	sum := make([]kyber.Point, c.Charter.threshold())
-	for i := range sum {
-		sum[i] = new(point)
-	}
-	for v, d := range c.deals() {
-		if fault := c.fault(record.Validator(v), answers[v]); fault != "" {
-			o.LeftOut[cards[v].Name] = fault
-			continue
-		}
-		o.dealers = append(o.dealers, record.Validator(v))
-		for i, commitment := range d.commitments {
-			sum[i].Add(sum[i], commitment)
-		}
-	}
-	if len(o.dealers) < c.Charter.threshold() {
-		return nil, fmt.Errorf("only %d deals stand, and the key needs %d: wait for more answers, or begin again with a new charter", len(o.dealers), c.Charter.threshold())
-	}
-	polynomial := share.NewPubPoly(g2{}, nil, sum)
-	inParallel(len(cards), func(v int) { o.members[v] = keyOf(polynomial.Eval(v).V) })
-	o.PublicKey = keyOf(polynomial.Commit())
+// dealsItsOwn reports whether a deal in a change is of the dealer's old share.
+// Any other secret would move the network's key.
+func (c *Ceremony) dealsItsOwn(m *message) bool {
+	return c.Change == nil || len(m.Commitments) > 0 && bytes.Equal(m.Commitments[0], c.parties[m.From].exchange[:])
+}
 
-	var err error
-	o.Genesis, o.Network, err = c.Charter.genesis(seal.Group{Key: o.PublicKey, Members: o.members}, hex.EncodeToString(minutes[:])).Encode()
-	return o, err
+func (c *Ceremony) conclude(answers []*message, minutes record.Digest) (*Outcome, error) {
+	o := &Outcome{LeftOut: map[string]string{}}
+	for s, p := range c.parties {
+		if !p.deals {
+			continue
+		} else if fault := c.fault(seat(s), answers[s]); fault != "" {
+			o.LeftOut[p.name] = fault
+		} else {
+			o.dealers = append(o.dealers, seat(s))
+		}
+	}
+	need := seal.Threshold(c.dealers)
+	if len(o.dealers) < need {
+		return nil, fmt.Errorf("only %d deals stand, and the key needs %d: wait for more answers, or begin again in a new folder", len(o.dealers), need)
+	}
+	if c.Change == nil {
+		return o, c.concludeFounding(o, hex.EncodeToString(minutes[:]))
+	}
+	o.dealers = o.dealers[:need] // more would add nothing but chances to cheat the absent
+	return o, c.concludeChange(o, hex.EncodeToString(minutes[:]))
+}
+
+func (c *Ceremony) concludeFounding(o *Outcome, minutes string) (err error) {
+	o.weights = slices.Repeat([]kyber.Scalar{g2{}.Scalar().One()}, len(o.dealers))
+	genesis := c.Charter.genesis(c.combine(o, c.holders), minutes)
+	o.Genesis, o.Network, err = genesis.Encode()
+	o.Epoch = genesis.Epoch(o.Network)
+	return err
+}
+
+func (c *Ceremony) concludeChange(o *Outcome, minutes string) error {
+	for _, dealer := range o.dealers {
+		o.weights = append(o.weights, c.weight(dealer, o.dealers, theKey))
+	}
+	next := *c.Draft
+	next.Seal, next.Minutes = c.combine(o, len(next.Validators)), minutes
+	o.Network, o.Epoch, o.document = c.History.Network(), &next, next.Document()
+	next.Digest = o.document.Digest()
+	return c.History.Chain.Last().Allows(&next)
+}
+
+// combine sums the deals that count into the public side of the shared key.
+func (c *Ceremony) combine(o *Outcome, numbers int) seal.Group {
+	sum := make([]kyber.Point, c.threshold())
+	inParallel(len(sum), func(degree int) {
+		terms := make([]kyber.Point, len(o.dealers))
+		for i, dealer := range o.dealers {
+			terms[i] = c.readable()[dealer].commitments[degree]
+		}
+		sum[degree] = weightedSum(terms, o.weights)
+	})
+	polynomial := share.NewPubPoly(g2{}, nil, sum)
+	o.PublicKey, o.members = keyOf(polynomial.Commit()), make([]seal.PublicKey, numbers)
+	inParallel(c.holders, func(s int) {
+		v := c.parties[s].number
+		o.members[v] = keyOf(polynomial.Eval(int(v)).V)
+	})
+	return seal.Group{Key: o.PublicKey, Members: o.members}
+}
+
+// theKey is the number that the whole secret would have, were it a share.
+const theKey = -1
+
+// weight is one party's coefficient in Lagrange's formula, by which a team's
+// shares give the share of another number.
+func (c *Ceremony) weight(of seat, team []seat, number int) kyber.Scalar {
+	gap := func(a int, b seat) kyber.Scalar { return g2{}.Scalar().SetInt64(int64(a) - int64(c.parties[b].number)) }
+	above, below := g2{}.Scalar().One(), g2{}.Scalar().One()
+	for _, other := range team {
+		if other != of {
+			above.Mul(above, gap(number, other))
+			below.Mul(below, gap(int(c.parties[of].number), other))
+		}
+	}
+	return g2{}.Scalar().Div(above, below)
 }
 
 // fault says why a dealer does not count, or nothing if it does.
-func (c *Ceremony) fault(dealer record.Validator, reply *message) string {
-	d := c.deals()[dealer]
+func (c *Ceremony) fault(dealer seat, reply *message) string {
+	d := c.readable()[dealer]
 	if c.minutes[Dealing][dealer] == nil {
 		return "it did not deal"
+	} else if !c.dealsItsOwn(c.minutes[Dealing][dealer]) {
+		return "it dealt something other than its share"
 	} else if d == nil {
 		return "its deal is malformed"
 	}
 	complainants := c.complainants(dealer)
-	if len(complainants) >= c.Charter.threshold() {
-		return "most founders complained of it" // and answering would publish its secret
+	if len(complainants) >= c.threshold() {
+		return "most validators complained of it" // and answering would publish its secret
 	}
-	for _, v := range complainants {
-		if piece, ok := reply.answer(v); !ok || !d.fits(v, piece) {
-			return "it gave no true answer to the complaint of " + c.Charter.Cards[v].Name
+	for _, s := range complainants {
+		if piece, ok := reply.answer(s); !ok || !d.fits(c.parties[s].number, piece) {
+			return "it gave no true answer to the complaint of " + c.parties[s].name
 		}
 	}
 	return ""
 }
 
-func (m *message) answer(to record.Validator) (kyber.Scalar, bool) {
+func (m *message) answer(to seat) (kyber.Scalar, bool) {
 	if m == nil {
 		return nil, false
 	}

@@ -49,7 +49,7 @@ func (p Plan) convene(dir string) (genesis []byte, keys []home.Keys, app Applica
 		}
 		return work.Wait()
 	}
-	for err == nil && folder.Round() < founding.Founded {
+	for err == nil && folder.Round() < founding.Done {
 		err = everyone(func(_ int, f *founding.Founder) error {
 			message, err := f.Speak(folder.Ceremony)
 			if err != nil {

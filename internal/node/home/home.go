@@ -162,6 +162,9 @@ func (h *Home) SaveSettings() error {
 	return WritePrivate(filepath.Join(h.Dir, settingsFile), h.Settings)
 }
 
+// SaveKeys keeps changed bearers for the next run.
+func (h *Home) SaveKeys() error { return WritePrivate(filepath.Join(h.Dir, keysFile), h.Keys) }
+
 func (h *Home) check() error {
 	self, keys := h.Settings.Self, &h.Keys
 	switch {

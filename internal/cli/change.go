@@ -1,0 +1,148 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"reflect"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyhall/tallyhall/internal/cli/explain"
+	"github.com/tallyhall/tallyhall/internal/epoch"
+	"github.com/tallyhall/tallyhall/internal/founding"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/seal"
+)
+
+func init() { register(groupRun, changeCommand) }
+
+func changeCommand() *cobra.Command {
+	cmd := parent("change", "Change a network's validators or settings together with its other operators",
+		proposeCommand(), changeStatusCommand(), stepCommand(), closeCommand(), mendCommand())
+	cmd.Long = `Change a running network through a FOLDER that all its operators can read and write.
+
+One of them proposes the change, and the others read it with status. In each of four
+rounds every operator, old or new, runs step, and then one runs close. After a last
+step, anyone submits it. Until then nothing has changed. See docs/OPERATING.md.`
+	return cmd
+}
+
+func proposeCommand() *cobra.Command {
+	var change founding.Change
+	var dir string
+	var add, replace []string
+	var output func() session
+	cmd := &cobra.Command{
+		Use:   "propose FOLDER --dir DIR [--add CARD] [--remove NAME] [--replace CARD] [--move NAME=ADDR] [--set SETTING=VALUE]",
+		Short: "Write the charter of the next epoch; the same change always gives the same",
+		Long: `Write the charter of the epoch after the newest that the validator in DIR has seen, and
+print its id. Each flag may be given several times. With none, only the shares are renewed.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			if change.Add, err = readCards(add); err != nil {
+				return err
+			} else if change.Replace, err = readCards(replace); err != nil {
+				return err
+			}
+			folder, err := founding.Propose(dir, args[0], change)
+			if err != nil {
+				return err
+			}
+			return output().print(stageOf(folder, nil), func() { fmt.Fprintln(cmd.OutOrStdout(), folder.ID) })
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&dir, "dir", "", "the directory of one of the network's validators")
+	flags.StringArrayVar(&add, "add", nil, "a newcomer's card")
+	flags.StringSliceVar(&change.Remove, "remove", nil, "a validator that is to leave")
+	flags.StringArrayVar(&replace, "replace", nil, "a new card, for the validator of the same name")
+	flags.StringToStringVar(&change.Move, "move", nil, "a validator, and its new HOST:PORT")
+	flags.StringToStringVar(&change.Set, "set", nil, "committee, appeal_window, max_appeals, max_rounds, max_open or outage_limit, and its new value")
+	output = printing(cmd)
+	require(cmd, "dir")
+	return cmd
+}
+
+func readCards(paths []string) (cards []founding.Card, _ error) {
+	for _, path := range paths {
+		card, err := founding.ReadCard(path)
+		if err != nil {
+			return nil, err
+		}
+		cards = append(cards, card)
+	}
+	return cards, nil
+}
+
+func onChange(cmd *cobra.Command, run func(session, *founding.Folder) error) *cobra.Command {
+	return onFolder(cmd, func(s session, folder *founding.Folder) error {
+		if folder.Change == nil {
+			return errors.New("this folder holds a founding; see: tallyhall found")
+		}
+		return run(s, folder)
+	})
+}
+
+func changeStatusCommand() *cobra.Command {
+	return onChange(&cobra.Command{
+		Use:   "status FOLDER",
+		Short: "Say all that a change would do, check its ceremony so far, and say who is awaited; anyone can",
+	}, func(s session, folder *founding.Folder) error {
+		var missing map[string]string
+		if folder.Round() != founding.Done {
+			_, missing = folder.Gather()
+		}
+		if !s.json {
+			describeChange(s.out, folder.Ceremony)
+		}
+		return stageOf(folder, missing).print(s)
+	})
+}
+
+// describeChange compares the two epochs, and so cannot leave out a thing that the charter does.
+func describeChange(w io.Writer, c *founding.Ceremony) {
+	before, after := c.History.Chain.Last(), c.Draft
+	explain.Printf(w, "Epoch %d of the network %s (%s) would:", after.Number, c.History.Name, c.History.Network())
+	for v := range record.Validator(len(after.Validators)) {
+		name, now := founding.NameOf(after, v), after.Validators[v]
+		switch {
+		case !before.Has(v) && after.Has(v):
+			explain.Printf(w, "  add %s as validator %d: %s", name, v, describeValidator(after, v))
+		case before.Has(v) && !after.Has(v):
+			explain.Printf(w, "  remove %s, validator %d: %s", name, v, describeValidator(before, v))
+		case before.Has(v) && !before.Holds(v, now.Key):
+			explain.Printf(w, "  replace the keys of %s, validator %d", name, v)
+			explain.Printf(w, "    from: %s", describeValidator(before, v))
+			explain.Printf(w, "    to:   %s", describeValidator(after, v))
+		case before.Has(v) && before.Validators[v].Addr != now.Addr:
+			explain.Printf(w, "  move %s from %s to %s", name, before.Validators[v].Addr, now.Addr)
+		}
+	}
+	were, are := founding.Settings(&before.Hall), founding.Settings(&after.Hall)
+	for _, name := range slices.Sorted(maps.Keys(are)) {
+		if was, is := reflect.ValueOf(were[name]).Elem(), reflect.ValueOf(are[name]).Elem(); !was.Equal(is) {
+			explain.Printf(w, "  set %s from %v to %v", name, was, is)
+		}
+	}
+	fmt.Fprintln(w, "  give every validator a new share of the seal's key, which stays the same")
+	fmt.Fprintf(w, "There would be %d validators, where there are %d. The log would need %d of them, and any %d could seal.\n",
+		after.Size(), before.Size(), after.Quorum(), seal.Threshold(after.Size()))
+	runs := map[string]int{}
+	for _, v := range after.Members() {
+		runs[after.Hall.Members[v].Operator]++
+	}
+	for _, operator := range slices.Sorted(maps.Keys(runs)) {
+		if operator != "" && 3*runs[operator] >= after.Size() {
+			explain.Printf(w, "Warning: %s would run %d of them, enough to halt the network.", operator, runs[operator])
+		}
+	}
+	fmt.Fprintln(w)
+}
+
+func describeValidator(e *epoch.Epoch, v record.Validator) string {
+	member, validator := e.Hall.Members[v], e.Validators[v]
+	return fmt.Sprintf("run by %s at %s, with a model of the family %s and the key %x", member.Operator, validator.Addr, member.Family, validator.Key)
+}

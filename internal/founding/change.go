@@ -1,0 +1,223 @@
+package founding
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/epoch"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A Change is the charter of a network's next epoch. It lists only what will
+// differ, so that a person can read all of it.
+type Change struct {
+	Version  int    `json:"version"`
+	Network  string `json:"network"`
+	Epoch    uint64 `json:"epoch"`    // that it would begin
+	Previous string `json:"previous"` // the digest of the one before
+
+	Add     []Card            `json:"add,omitempty"`
+	Replace []Card            `json:"replace,omitempty"` // new keys for the validators of these names
+	Remove  []string          `json:"remove,omitempty"`  // by name
+	Move    map[string]string `json:"move,omitempty"`    // new addresses, by name
+	Set     map[string]string `json:"set,omitempty"`     // see [Settings]
+}
+
+// A History is a network's genesis, and the documents of its later epochs, checked.
+type History struct {
+	Name  string
+	Chain epoch.Chain
+
+	genesis   []byte
+	documents [][]byte
+}
+
+func newHistory(genesis []byte, documents [][]byte) (History, error) {
+	g, network, err := home.ParseGenesis(genesis)
+	if err != nil {
+		return History{}, fmt.Errorf("its genesis: %w", err)
+	}
+	chain, err := epoch.Chain{g.Epoch(network)}.Extend(documents...)
+	return History{g.Name, chain, genesis, documents}, err
+}
+
+// Network is the id that the genesis gives.
+func (h History) Network() record.Network { return record.Network(h.Chain[0].Digest) }
+
+// NameOf is what operators call a validator. Those of a dealt network have only numbers.
+func NameOf(e *epoch.Epoch, v record.Validator) string {
+	if name := e.Validators[v].Name; plainName.MatchString(name) {
+		return name
+	}
+	return fmt.Sprint("v", v)
+}
+
+// encode returns the charter's file. The same change to the same epoch, in
+// whatever order it is put, gives the same bytes.
+func (c Change) encode(h History) ([]byte, error) {
+	last := h.Chain.Last()
+	c.Version, c.Network, c.Epoch, c.Previous = home.Version, h.Network().String(), last.Number+1, last.Digest.String()
+	c.Add, c.Replace = slices.SortedFunc(slices.Values(c.Add), byName), slices.SortedFunc(slices.Values(c.Replace), byName)
+	c.Remove = slices.Sorted(slices.Values(c.Remove))
+	return json.MarshalIndent(c, "", "\t")
+}
+
+func parseChange(file []byte) (c Change, err error) {
+	return c, cmp.Or(home.CheckVersion(file), decode(file, &c))
+}
+
+// beginChange returns the ceremony of a change, before its first round.
+func beginChange(charter []byte, h History) (*Ceremony, error) {
+	change, err := parseChange(charter)
+	if err != nil {
+		return nil, err
+	}
+	before := h.Chain.Last()
+	switch again, _ := change.encode(h); {
+	case change.Network != h.Network().String():
+		return nil, fmt.Errorf("it is for the network %s, and the genesis beside it is of %s", change.Network, h.Network())
+	case change.Previous != before.Digest.String():
+		return nil, fmt.Errorf("it does not follow the epoch %d that is beside it", before.Number)
+	case !bytes.Equal(again, charter):
+		return nil, errReformatted
+	}
+	c := newCeremony(charter)
+	c.Change, c.History = &change, h
+	if c.Draft, err = change.draft(h.Chain); err != nil {
+		return nil, err
+	}
+
+	cards := slices.Concat(change.Add, change.Replace)
+	for _, v := range c.Draft.Members() {
+		p := party{name: NameOf(c.Draft, v), number: v, key: c.Draft.Validators[v].Key, holds: true}
+		if p.deals = before.Holds(v, p.key); p.deals {
+			p.exchange = before.Seal.Members[v]
+		} else {
+			p.exchange = cards[slices.IndexFunc(cards, func(card Card) bool { return card.Key.Equal(p.key) })].Exchange
+		}
+		if err := new(point).UnmarshalBinary(p.exchange[:]); err != nil {
+			return nil, fmt.Errorf("the public share of %s: %w", p.name, err)
+		}
+		c.seat(p)
+	}
+	for _, v := range before.Members() {
+		p := party{name: NameOf(before, v), number: v, key: before.Validators[v].Key, exchange: before.Seal.Members[v], deals: true}
+		if c.Draft.Holds(v, p.key) {
+			continue
+		} else if c.Draft.Has(v) {
+			p.name += "~old"
+		}
+		c.seat(p)
+	}
+	return c, nil
+}
+
+// draft returns the next epoch, all but its shares.
+func (c Change) draft(chain epoch.Chain) (*epoch.Epoch, error) {
+	before := chain.Last()
+	next, numbers, named := before.Draft(), map[string]record.Validator{}, map[string]bool{}
+	for _, v := range before.Members() {
+		if _, twice := numbers[NameOf(before, v)]; twice {
+			return nil, fmt.Errorf("epoch %d has two validators named %s", before.Number, NameOf(before, v))
+		}
+		numbers[NameOf(before, v)] = v
+	}
+	var refusal error
+	edit := func(name string, do func(v record.Validator)) {
+		if v, ok := numbers[name]; !ok {
+			refusal = cmp.Or(refusal, fmt.Errorf("epoch %d has no validator named %q", before.Number, name))
+		} else if named[name] {
+			refusal = cmp.Or(refusal, fmt.Errorf("it names %s twice", name))
+		} else {
+			named[name] = true
+			do(v)
+		}
+	}
+	for _, name := range c.Remove {
+		edit(name, next.Remove)
+	}
+	for _, card := range c.Replace {
+		edit(card.Name, func(v record.Validator) { next.Hall.Members[v], next.Validators[v] = card.Member, card.Validator })
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.Move)) {
+		edit(name, func(v record.Validator) { next.Validators[v].Addr = c.Move[name] })
+		refusal = cmp.Or(refusal, checkAddr(name, c.Move[name]))
+	}
+	if err := cmp.Or(refusal, checkNew(slices.Concat(c.Add, c.Replace), chain)); err != nil {
+		return nil, err
+	}
+	for _, card := range c.Add {
+		if _, taken := numbers[card.Name]; taken {
+			return nil, fmt.Errorf("there is a validator named %s already; to give it new keys, replace it", card.Name)
+		}
+		next.Add(card.Member, card.Validator)
+	}
+	if err := cmp.Or(checkAddrs(next), c.apply(&next.Hall), before.Allows(next)); err != nil {
+		return nil, err
+	}
+	return next, nil
+}
+
+// checkNew refuses a card whose key has served before: it may be why its owner left.
+func checkNew(cards []Card, chain epoch.Chain) error {
+	if err := checkCards(cards); err != nil {
+		return err
+	}
+	for _, e := range chain {
+		for _, v := range e.Members() {
+			if i := slices.IndexFunc(cards, func(card Card) bool { return e.Holds(v, card.Key) }); i >= 0 {
+				return fmt.Errorf("the card of %s has the key that %s had in epoch %d; make a new one with tallyhall init", cards[i].Name, NameOf(e, v), e.Number)
+			}
+		}
+	}
+	return nil
+}
+
+func checkAddrs(e *epoch.Epoch) error {
+	owners := map[string]string{}
+	for _, v := range e.Members() {
+		addr := e.Validators[v].Addr
+		if other, taken := owners[addr]; taken && addr != "" {
+			return fmt.Errorf("%s and %s would have the same address", other, NameOf(e, v))
+		}
+		owners[addr] = NameOf(e, v)
+	}
+	return nil
+}
+
+// Settings returns those that a change can set, by name. Each is an *int or a *time.Duration.
+func Settings(c *hall.Config) map[string]any {
+	return map[string]any{
+		"committee": &c.Committee, "appeal_window": &c.AppealWindow, "max_appeals": &c.MaxAppeals,
+		"max_rounds": &c.MaxRounds, "max_open": &c.MaxOpen, "outage_limit": &c.OutageLimit,
+	}
+}
+
+func (c Change) apply(config *hall.Config) (err error) {
+	settings := Settings(config)
+	for _, name := range slices.Sorted(maps.Keys(c.Set)) {
+		switch setting := settings[name].(type) {
+		case *int:
+			*setting, err = strconv.Atoi(c.Set[name])
+		case *time.Duration:
+			*setting, err = time.ParseDuration(c.Set[name])
+		default:
+			return fmt.Errorf("%q is not a setting that can be changed; these are: %v", name, slices.Sorted(maps.Keys(settings)))
+		}
+		if err != nil {
+			return fmt.Errorf("%s cannot be %q: a count is written like 7, and a time like 30s", name, c.Set[name])
+		}
+	}
+	return nil
+}
+
+var errReformatted = errors.New("it has been edited or reformatted")

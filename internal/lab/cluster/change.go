@@ -1,0 +1,156 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyhall/tallyhall/internal/founding"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A Change describes the next epoch of a cluster.
+type Change struct {
+	Add     []Newcomer
+	Replace map[int]Newcomer // new keys, in a new directory, by validator
+	Remove  []int
+	Set     map[string]string // see [founding.Settings]
+
+	// Absent validators take no step. Give one its share with [founding.Step].
+	Absent []int
+	// Settings completes a newcomer's settings, as [Plan.Settings] does.
+	Settings func(validator int, s *home.Settings)
+}
+
+// A Newcomer is a validator that has no keys yet.
+type Newcomer struct {
+	hall.Member
+	Place
+}
+
+// Change holds the ceremony of a change, and plays every operator. Its folder's
+// Document is then ready to be handed to a node. It returns the nodes that have
+// new keys, and neither starts them nor adds them to the cluster: see [Cluster.Admit].
+func (c *Cluster) Change(change Change) (*founding.Folder, []*Node, error) {
+	present := slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return slices.Contains(change.Absent, n.Index) })
+	if len(present) == 0 {
+		return nil, nil, errors.New("a change needs a validator to propose it")
+	}
+	chain, _, err := present[0].Home.Epochs()
+	if err != nil {
+		return nil, nil, err
+	}
+	root, err := os.MkdirTemp(c.Dir, fmt.Sprintf("change%d-", len(chain)))
+	if err != nil {
+		return nil, nil, err
+	}
+	before, charter := chain.Last(), founding.Change{Set: change.Set}
+	newcomers := map[int]Newcomer{}
+	maps.Copy(newcomers, change.Replace)
+	for i, newcomer := range change.Add {
+		newcomers[len(before.Validators)+i] = newcomer
+	}
+	var dirs []string
+	for _, v := range slices.Sorted(maps.Keys(newcomers)) {
+		name, cards := fmt.Sprintf("node%04d", v), &charter.Add
+		if v < len(before.Validators) {
+			name, cards = founding.NameOf(before, record.Validator(v)), &charter.Replace
+		}
+		card, err := newcomers[v].init(nodeDir(root, v), name, func(s *home.Settings) {
+			if change.Settings != nil {
+				change.Settings(v, s)
+			}
+		})
+		if err != nil {
+			return nil, nil, err
+		}
+		*cards, dirs = append(*cards, card), append(dirs, nodeDir(root, v))
+	}
+	for _, v := range change.Remove {
+		charter.Remove = append(charter.Remove, founding.NameOf(before, record.Validator(v)))
+	}
+
+	folder, err := founding.Propose(present[0].Home.Dir, root, charter)
+	if err != nil {
+		return nil, nil, err
+	}
+	operators := slices.Clone(dirs)
+	for _, n := range present {
+		operators = append(operators, n.Home.Dir)
+	}
+	if err := hold(folder, operators); err != nil {
+		return nil, nil, err
+	}
+	nodes := make([]*Node, len(dirs))
+	for i, dir := range dirs {
+		if nodes[i], err = c.newNode(dir, present[0]); err != nil {
+			return nil, nil, err
+		}
+	}
+	return folder, nodes, nil
+}
+
+func (n Newcomer) init(dir, name string, complete func(*home.Settings)) (founding.Card, error) {
+	f, err := founding.NewFounder(name, n.Member, n.Peer)
+	if err != nil {
+		return founding.Card{}, err
+	}
+	settings := home.Settings{API: n.API, Slots: defaultSlots}
+	complete(&settings)
+	_, err = founding.Init(dir, f, settings)
+	return f.Card, err
+}
+
+// hold takes every step of a ceremony, for the validators in these directories.
+func hold(folder *founding.Folder, dirs []string) error {
+	for {
+		var work errgroup.Group
+		work.SetLimit(runtime.GOMAXPROCS(0))
+		for _, dir := range dirs {
+			work.Go(func() error {
+				_, err := founding.Step(dir, folder)
+				return err
+			})
+		}
+		if err := work.Wait(); err != nil || folder.Round() == founding.Done {
+			return err
+		}
+		minutes, _ := folder.Gather()
+		if err := folder.Close(minutes); err != nil {
+			return err
+		}
+	}
+}
+
+// newNode gives a newcomer the lab's token, and the program that another runs.
+func (c *Cluster) newNode(dir string, like *Node) (*Node, error) {
+	h, err := home.Load(dir)
+	if err != nil {
+		return nil, err
+	}
+	h.Keys.Bearers = c.App.bearers()
+	n := &Node{Index: int(h.Settings.Self), Home: h, URL: "http://" + h.Settings.API, Command: []string{like.Command[0], "node", "--dir", dir}, Env: like.Env}
+	return n, h.SaveKeys()
+}
+
+// Admit makes the cluster's nodes those of a change's epoch, and returns those
+// that have left. It starts and stops nothing, and [Open] does not learn of it.
+func (c *Cluster) Admit(change *founding.Folder, newcomers []*Node) (left []*Node) {
+	next, nodes := change.Outcome().Epoch, slices.Clone(newcomers)
+	for _, n := range c.Nodes {
+		if v := n.Home.Settings.Self; next.Holds(v, n.Home.First.Validators[v].Key) {
+			nodes = append(nodes, n)
+		} else {
+			left = append(left, n)
+		}
+	}
+	c.Nodes = slices.SortedFunc(slices.Values(nodes), func(a, b *Node) int { return a.Index - b.Index })
+	return left
+}
