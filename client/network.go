@@ -18,6 +18,7 @@ type NodeStatus struct {
 	Open       int    `json:"open" doc:"Questions that have not ended."`
 	Ended      uint64 `json:"ended"`
 
+	Epoch         uint64  `json:"epoch" doc:"How many times the validators or the settings below have changed."`
 	Validators    int     `json:"validators"`
 	Rules         string  `json:"rules"`
 	Committee     int     `json:"committee"`
@@ -29,9 +30,12 @@ type NodeStatus struct {
 
 // A Validator is one member of the network, with its standing.
 type Validator struct {
-	Index      int          `json:"index"`
+	Index      int          `json:"index" doc:"Its number, for good. Those who have left leave gaps."`
+	Name       string       `json:"name,omitempty"`
+	Key        []byte       `json:"key" doc:"Its Ed25519 public key."`
 	Operator   string       `json:"operator"`
 	Family     string       `json:"family" doc:"Of its model."`
+	Joining    bool         `json:"joining" doc:"It is new, and is drawn last until it has caught up."`
 	Benched    bool         `json:"benched" doc:"It is drawn last."`
 	Absent     bool         `json:"absent"`
 	Agreed     uint64       `json:"agreed"`

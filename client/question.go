@@ -159,6 +159,8 @@ type Draw struct {
 	Height  uint64 `json:"height" doc:"Whose seal it uses."`
 	Seed    string `json:"seed,omitempty" doc:"Absent until that seal is known."`
 	Benched []int  `json:"benched,omitempty"`
+	Numbers int    `json:"numbers" doc:"It is among the validators numbered below this, but for those that were gone."`
+	Gone    []int  `json:"gone,omitempty"`
 }
 
 // A Ballot asks more and more validators about one proposal, until enough of

@@ -18,6 +18,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -27,7 +28,6 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api/explorer"
 	"github.com/tallyhall/tallyhall/internal/api/webhook"
-	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
@@ -49,7 +49,6 @@ const (
 type Config struct {
 	Network   record.Network
 	PublicKey seal.PublicKey
-	Hall      hall.Config
 	Self      record.Validator
 	Bearers   []Bearer
 	Metrics   http.Handler   // for GET /metrics; may be nil
@@ -75,7 +74,8 @@ type server struct {
 	cfg       Config
 	backend   Backend
 	bearers   map[string]Bearer // by token hash
-	leastRisk func() float64
+	risk      riskCache
+	vetting   sync.Mutex
 	bulk      chan struct{} // admits a few costly requests at a time
 	scanning  chan struct{} // admits one pass over the hall at a time
 	streams   *shares
@@ -85,7 +85,7 @@ type server struct {
 
 // New returns the handler of the whole API, with the explorer at its root.
 func New(cfg Config, backend Backend) http.Handler {
-	s := &server{cfg: cfg, backend: backend, bearers: map[string]Bearer{}, leastRisk: leastRisk(cfg.Hall), bulk: make(chan struct{}, 4)}
+	s := &server{cfg: cfg, backend: backend, bearers: map[string]Bearer{}, bulk: make(chan struct{}, 4)}
 	s.scanning, s.streams = make(chan struct{}, 1), newShares(maxStreams)
 	s.lookups = rate.NewLimiter(lookupsPerSecond, lookupsPerSecond)
 	for _, bearer := range cfg.Bearers {
@@ -143,7 +143,7 @@ func guard(mux *http.ServeMux) http.Handler {
 			noRoute(mux, r).write(w)
 			return
 		}
-		if r.Method == http.MethodPost && r.Header.Get("Authorization") == "" && r.Header.Get(client.HeaderApp) == "" {
+		if r.Method == http.MethodPost && r.URL.Path != epochsPath && r.Header.Get("Authorization") == "" && r.Header.Get(client.HeaderApp) == "" {
 			anonymous().write(w)
 			return
 		}

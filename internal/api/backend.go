@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
@@ -52,6 +53,16 @@ type Backend interface {
 	// ReceiptAt proves again that the block at height took a request. It returns
 	// nil if that height is not sealed yet.
 	ReceiptAt(height uint64, request record.Digest) (*seal.Proof, error)
+
+	// Epoch returns the epoch that the hall is in. It may be called inside Read.
+	Epoch() *epoch.Epoch
+
+	// Began returns the document and first height of that epoch or an earlier one.
+	Began(number uint64) (document []byte, first uint64, ok bool)
+
+	// HandIn offers the log a document that has been checked, and returns once an
+	// epoch of its number has begun. That may be a rival's.
+	HandIn(ctx context.Context, number uint64, document []byte) error
 
 	// Health is cheap, and may be called for every request.
 	Health() Health

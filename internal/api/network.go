@@ -7,47 +7,59 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // status never waits for the log, so that it can tell of a log that has halted.
 func (s *server) status(context.Context, *struct{}) (*client.NodeStatus, error) {
-	health, agreed := s.backend.Health(), s.cfg.Hall
+	health, current := s.backend.Health(), s.backend.Epoch()
+	agreed := current.Hall
 	status := &client.NodeStatus{
 		Network: s.cfg.Network.String(), PublicKey: s.cfg.PublicKey.String(), Validator: int(s.cfg.Self),
 		CaughtUp: health.CaughtUp, Overloaded: health.Overloaded, Ended: health.Ended,
-		Validators: len(agreed.Members), Rules: agreed.Rules.Name, Committee: agreed.Committee, MaxRounds: agreed.MaxRounds,
+		Epoch: current.Number, Validators: agreed.Size(), Rules: agreed.Rules.Name, Committee: agreed.Committee, MaxRounds: agreed.MaxRounds,
 		MaxAppeals: agreed.MaxAppeals, AppealWindowS: agreed.AppealWindow.Seconds(), LeastRisk: s.leastRisk(),
 	}
 	s.backend.Read(func(h *hall.Hall) { status.Height, status.Open = h.Now().Height, h.Open() })
 	return status, nil
 }
 
-// leastRisk is worked out once, when first wanted. Rules whose bars do not
-// follow the risk promise nothing about it.
-func leastRisk(cfg hall.Config) func() float64 {
-	return sync.OnceValue(func() float64 {
-		if !cfg.Rules.Climb {
-			return 1
-		}
-		return ballot.Reach(len(cfg.Members), cfg.Committee)
-	})
+// A riskCache spares working out the least risk more than once an epoch.
+type riskCache struct {
+	mu    sync.Mutex
+	of    *epoch.Epoch
+	least float64
 }
 
-func (s *server) validators(context.Context, *struct{}) ([]client.Validator, error) {
-	validators := make([]client.Validator, len(s.cfg.Hall.Members))
+// leastRisk is 1 under rules whose bars do not follow the risk.
+func (s *server) leastRisk() float64 {
+	s.risk.mu.Lock()
+	defer s.risk.mu.Unlock()
+	if current := s.backend.Epoch(); current != s.risk.of {
+		s.risk.of, s.risk.least = current, 1
+		if current.Hall.Rules.Climb {
+			s.risk.least = ballot.Reach(current.Size(), current.Hall.Committee)
+		}
+	}
+	return s.risk.least
+}
+
+func (s *server) validators(context.Context, *struct{}) (validators []client.Validator, _ error) {
 	s.backend.Read(func(h *hall.Hall) {
-		for v, standing := range h.Standings() {
-			member := s.cfg.Hall.Members[v]
+		current, standings := s.backend.Epoch(), h.Standings()
+		for _, v := range current.Members() {
+			member, known, standing := current.Hall.Members[v], current.Validators[v], standings[v]
 			shown := client.Validator{
-				Index: v, Operator: member.Operator, Family: member.Family, Benched: standing.Benched, Absent: standing.Absent,
+				Index: int(v), Name: known.Name, Key: known.Key, Operator: member.Operator, Family: member.Family,
+				Joining: standing.Joining, Benched: standing.Benched, Absent: standing.Absent,
 				Agreed: standing.Agreed, Lost: standing.Lost, Missed: standing.Missed,
 			}
 			for _, m := range standing.Misconduct {
 				shown.Misconduct = append(shown.Misconduct, client.Misconduct{Kind: m.Kind, Height: m.Height, Ballot: uint64(m.Ballot), Evidence: m.Evidence})
 			}
-			validators[v] = shown
+			validators = append(validators, shown)
 		}
 	})
 	return validators, nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"errors"
 	"net/http/httptest"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/api"
+	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
@@ -30,6 +32,7 @@ const (
 type network struct {
 	t       testing.TB
 	config  api.Config
+	epoch   *epoch.Epoch
 	key     ed25519.PrivateKey
 	group   seal.Group
 	secrets []seal.Secret
@@ -49,9 +52,10 @@ func newNetwork(t testing.TB) *network {
 	agreed := hall.DefaultConfig(make([]hall.Member, validators), rules)
 	agreed.Applications = []record.Application{{Name: "acme", Key: public, Allowance: 100, Admin: true}}
 	n := &network{t: t, key: key, group: group, secrets: secrets, config: api.Config{
-		Network: record.Network{1}, PublicKey: group.Key, Hall: agreed,
+		Network: record.Network{1}, PublicKey: group.Key,
 		Bearers: []api.Bearer{{TokenHash: api.HashToken(token), App: "acme", Key: key}},
 	}}
+	n.epoch = &epoch.Epoch{Hall: agreed, Validators: slices.Repeat([]epoch.Validator{{Key: public}}, validators)}
 	for range 2 {
 		node := &node{network: n, receipts: map[record.Digest]seal.Proof{}, watchers: map[chan struct{}]bool{}}
 		node.hall, err = hall.New(n.config.Network, agreed, hall.Host{Archive: archive{node}, Serves: func(record.Validator) bool { return true }})
@@ -152,6 +156,12 @@ type ending struct {
 	api.Ended
 	question *hall.Question
 }
+
+func (n *node) Epoch() *epoch.Epoch { return n.epoch }
+
+func (n *node) Began(number uint64) ([]byte, uint64, bool) { return nil, 1, number == 0 }
+
+func (n *node) HandIn(context.Context, uint64, []byte) error { return errors.ErrUnsupported }
 
 func (n *node) catchUp() {
 	for ; n.applied < len(n.log); n.applied++ {

@@ -2,6 +2,7 @@ package epoch
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"encoding/json"
 	"errors"
@@ -12,10 +13,10 @@ import (
 
 // MaxDocument bounds a document, so that it fits in an entry of the log. One
 // for 400 validators takes about a fifth of it.
-const MaxDocument = 1<<20 - len(entryMark)
+const MaxDocument = 1 << 20
 
-// ErrUnknownRules means that the validators have truly signed an epoch that
-// this program cannot follow. A node that finds one on the log must stop.
+// ErrUnknownRules means that an epoch is of a version that this program cannot
+// follow. A node that finds one on the log must stop.
 var ErrUnknownRules = errors.New("this program does not know its rules")
 
 // A Document is an epoch with its signatures, as a file. The envelope is the
@@ -63,38 +64,62 @@ func (d *Document) Encode() []byte {
 	return file
 }
 
-// Next checks the file of a document, and returns the epoch after e that it
-// holds. It is deterministic, and safe for concurrent use.
-func (e *Epoch) Next(file []byte) (*Epoch, error) {
+// Read returns the epoch in the file of a document, and checks no signature.
+func Read(file []byte) (*Epoch, error) {
+	e, _, err := read(file)
+	if err != nil {
+		return nil, err
+	}
+	return e, nil
+}
+
+// read returns, even with [ErrUnknownRules], the fields that all rules have in
+// common. They are enough to tell who has signed.
+func read(file []byte) (*Epoch, []Signature, error) {
 	var d Document
-	var head struct {
-		Version  int
-		Number   uint64
-		Previous string
+	var common struct {
+		Version    int
+		Number     uint64
+		Previous   string
+		Validators []Validator
 	}
 	if len(file) > MaxDocument {
-		return nil, fmt.Errorf("an epoch's document has at most %d bytes, not %d", MaxDocument, len(file))
-	} else if err := errors.Join(decode(file, &d), json.Unmarshal(d.Epoch, &head)); err != nil {
-		return nil, fmt.Errorf("not an epoch's document: %w", err)
+		return nil, nil, fmt.Errorf("an epoch's document has at most %d bytes, not %d", MaxDocument, len(file))
+	} else if err := cmp.Or(decode(file, &d), json.Unmarshal(d.Epoch, &common)); err != nil {
+		return nil, nil, fmt.Errorf("not an epoch's document: %w", err)
 	}
-	refuse := func(err error) (*Epoch, error) { return nil, fmt.Errorf("epoch %d is refused: %w", head.Number, err) }
-	if head.Number != e.Number+1 {
-		return refuse(fmt.Errorf("the network is in epoch %d", e.Number))
-	} else if head.Previous != e.Digest.String() {
-		return refuse(fmt.Errorf("it does not follow epoch %d of this network", e.Number))
+	e := &Epoch{Digest: d.Digest()}
+	if common.Version != Version {
+		e.Version, e.Number, e.Previous, e.Validators = common.Version, common.Number, common.Previous, common.Validators
+		return e, d.Signatures, fmt.Errorf("epoch %d is of version %d: %w, only those of version %d; run a release that does", e.Number, e.Version, ErrUnknownRules, Version)
+	} else if err := decode(d.Epoch, e); err != nil {
+		return nil, nil, fmt.Errorf("not an epoch's document: %w", err)
 	}
+	return e, d.Signatures, nil
+}
 
-	next := &Epoch{Digest: d.Digest()}
-	if err := e.signed(next.Digest, d.Signatures, "old"); err != nil {
-		return refuse(err)
-	} else if head.Version != Version {
-		return refuse(fmt.Errorf("%w, which are of version %d and not %d; run a release that knows them", ErrUnknownRules, head.Version, Version))
-	} else if err := decode(d.Epoch, next); err != nil {
-		return refuse(err)
-	} else if err := e.Allows(next); err != nil {
-		return refuse(err)
-	} else if err := next.signed(next.Digest, d.Signatures, "new"); err != nil {
-		return refuse(err)
+// Next checks the file of a document, and returns the epoch after e that it
+// holds. It gives [ErrUnknownRules] only if both sets have signed.
+func (e *Epoch) Next(file []byte) (*Epoch, error) {
+	next, signatures, unknown := read(file)
+	if next == nil {
+		return nil, unknown
+	}
+	err := e.precedes(next)
+	if err == nil && unknown == nil {
+		err = e.Allows(next)
+	}
+	if err == nil {
+		err = e.signed(next.Digest, signatures, "old")
+	}
+	if err == nil {
+		err = next.signed(next.Digest, signatures, "new")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("epoch %d is refused: %w", next.Number, err)
+	}
+	if unknown != nil {
+		return nil, unknown
 	}
 	return next, nil
 }
@@ -102,6 +127,7 @@ func (e *Epoch) Next(file []byte) (*Epoch, error) {
 // signed checks that a quorum of e signed. It tries two signatures at most in
 // each validator's name, which bounds what a hoax can cost.
 func (e *Epoch) signed(digest record.Digest, signatures []Signature, set string) error {
+	quorum := e.Quorum()
 	tries, signers := map[record.Validator]int{}, map[record.Validator]bool{}
 	for _, s := range signatures {
 		if tries[s.By]++; tries[s.By] > 2 || signers[s.By] || !e.Has(s.By) {
@@ -110,11 +136,11 @@ func (e *Epoch) signed(digest record.Digest, signatures []Signature, set string)
 		if record.Signed(e.Validators[s.By].Key, digest, s.Signature) {
 			signers[s.By] = true
 		}
-		if len(signers) == e.Quorum() {
+		if len(signers) == quorum {
 			return nil
 		}
 	}
-	return fmt.Errorf("%d of the %d %s validators have signed it, and it needs %d", len(signers), e.Size(), set, e.Quorum())
+	return fmt.Errorf("%d of the %d %s validators have signed it, and it needs %d", len(signers), e.Size(), set, quorum)
 }
 
 // A Chain is a network's epochs, from the genesis on.
@@ -135,15 +161,6 @@ func (c Chain) Extend(files ...[]byte) (Chain, error) {
 	}
 	return c, nil
 }
-
-// entryMark cannot begin a batch, which begins with its signature.
-const entryMark = "tallyhall epoch\n"
-
-// Entry wraps a document's file for the log.
-func Entry(file []byte) []byte { return append([]byte(entryMark), file...) }
-
-// InEntry returns the file that an entry holds, if it claims to hold one.
-func InEntry(entry []byte) (file []byte, ok bool) { return bytes.CutPrefix(entry, []byte(entryMark)) }
 
 func decode(file []byte, v any) error {
 	decoder := json.NewDecoder(bytes.NewReader(file))

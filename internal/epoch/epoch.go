@@ -9,9 +9,11 @@
 package epoch
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/hall"
@@ -61,7 +63,7 @@ func (e *Epoch) Holds(v record.Validator, key ed25519.PublicKey) bool {
 
 // Members returns the numbers of the validators, in order.
 func (e *Epoch) Members() (members []record.Validator) {
-	for v := range record.Validator(len(e.Validators)) {
+	for v := range record.Validator(min(len(e.Validators), math.MaxUint16)) {
 		if e.Has(v) {
 			members = append(members, v)
 		}
@@ -70,7 +72,7 @@ func (e *Epoch) Members() (members []record.Validator) {
 }
 
 // Size counts the validators.
-func (e *Epoch) Size() int { return e.Hall.Size() }
+func (e *Epoch) Size() int { return len(e.Members()) }
 
 // Quorum is over two thirds of the validators.
 func (e *Epoch) Quorum() int { return 2*e.Size()/3 + 1 }
@@ -131,12 +133,10 @@ func (e *Epoch) Check() error {
 // Allows reports why next cannot follow e, whoever signs it. It does not look
 // at the seal's new shares, so a draft can be checked before they exist.
 func (e *Epoch) Allows(next *Epoch) error {
-	if err := next.Check(); err != nil {
+	if err := cmp.Or(e.precedes(next), next.Check()); err != nil {
 		return err
 	}
 	switch {
-	case next.Number != e.Number+1 || next.Previous != e.Digest.String():
-		return fmt.Errorf("it does not follow epoch %d of this network", e.Number)
 	case next.Seal.Key != e.Seal.Key:
 		return errors.New("it changes the seal's public key, which would void every proof")
 	case next.Hall.Rules != e.Hall.Rules:
@@ -163,6 +163,15 @@ func (e *Epoch) Allows(next *Epoch) error {
 	if need := max(e.Quorum(), next.Quorum()); staying < need {
 		return fmt.Errorf("it changes too many validators at once: %d keep their place and keys, and going from %d to %d needs %d; take smaller steps",
 			staying, e.Size(), next.Size(), need)
+	}
+	return nil
+}
+
+func (e *Epoch) precedes(next *Epoch) error {
+	if next.Number != e.Number+1 {
+		return fmt.Errorf("the network is in epoch %d", e.Number)
+	} else if next.Previous != e.Digest.String() {
+		return fmt.Errorf("it does not follow epoch %d of this network", e.Number)
 	}
 	return nil
 }

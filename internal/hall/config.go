@@ -8,7 +8,10 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// Config is what a network's founders agreed on. It is the same at every node.
+// MaxValidators bounds the numbers that a network gives out in its life.
+const MaxValidators = 4096
+
+// Config is what a network's validators agreed on, for one epoch.
 type Config struct {
 	Members      []Member             `json:"members"`
 	Applications []record.Application `json:"applications"`
@@ -51,7 +54,7 @@ func (c *Config) Check() error {
 	switch {
 	case c.Size() < 4:
 		return fmt.Errorf("a network has 4 to 4096 validators, not %d", c.Size())
-	case len(c.Members) > 4096:
+	case len(c.Members) > MaxValidators:
 		return fmt.Errorf("a network has 4 to 4096 validators, those who have left included, not %d", len(c.Members))
 	case c.Committee < 1:
 		return errors.New("a committee needs at least one seat")

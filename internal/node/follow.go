@@ -13,6 +13,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/node/replica"
 	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/seal"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 
 // inspectBlocks reads the log from the checkpoint on.
 func (n *node) inspectBlocks(ctx context.Context, blocks chan<- *replica.Block) error {
-	lookout := lookout{n.home.Network, n.home.Genesis.Keys(), map[record.Validator]bool{}}
+	lookout := lookout{n.home.Network, n.replica.Term().Keys(), map[record.Validator]bool{}}
 	for height := n.replica.Now().Height + 1; ; height++ {
 		raw, err := n.log.Block(ctx, height)
 		if errors.Is(err, order.ErrPruned) {
@@ -30,11 +31,20 @@ func (n *node) inspectBlocks(ctx context.Context, blocks chan<- *replica.Block) 
 		} else if err != nil {
 			return fmt.Errorf("read block %d of the log: %w", height, err)
 		}
+		if raw.Epoch != nil {
+			if err := n.replica.Begin(raw.Epoch, height); err != nil {
+				return fmt.Errorf("at block %d of the log: %w", height, err)
+			}
+		}
+		block := n.replica.Inspect(raw)
+		if raw.Epoch != nil {
+			lookout.begin(block.Term.Keys())
+		}
 		if err := lookout.watch(raw.Entries); err != nil {
 			return err
 		}
 		select {
-		case blocks <- n.replica.Inspect(raw):
+		case blocks <- block:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -74,7 +84,10 @@ func (n *node) apply(block *replica.Block) error {
 		n.replica.Read(func(h *hall.Hall) { n.hooks.Applied(applied.Block, applied.Effects, h) })
 	}
 
-	behind := n.log.Head() > block.Height+maxLag
+	if err := n.keepPost(); err != nil {
+		return err
+	}
+	behind := n.log.Head() > block.Height+maxLag || !n.post.held
 	n.outbox.Applied(block.Height, n.arrivals(block), behind)
 	if n.outbox.Greeted() {
 		n.work(applied, behind)
@@ -118,9 +131,12 @@ func (n *node) work(applied replica.Applied, behind bool) {
 		n.logger.Info("caught up", "height", now.Height)
 		n.sign(n.replica.Unsealed()...)
 		n.replica.Read(func(h *hall.Hall) { duties = append(releases(duties), h.Duties(n.home.Settings.Self)...) })
+	case n.post.fresh:
+		n.sign(n.replica.Unsealed()...)
 	case applied.Sign != nil:
 		n.sign(*applied.Sign)
 	}
+	n.post.fresh = false
 	n.assign(now, duties)
 }
 
@@ -136,9 +152,12 @@ func (n *node) assign(now hall.Moment, duties []hall.Duty) {
 }
 
 func (n *node) sign(roots ...record.Link) {
+	if n.post.share == (seal.Secret{}) {
+		return
+	}
 	var shares []record.Share
 	for _, link := range roots {
-		shares = append(shares, n.home.Keys.Seal.Sign(n.home.Network, link.Height, link.Root))
+		shares = append(shares, n.post.share.Sign(n.home.Network, link.Height, link.Root))
 	}
 	n.outbox.Say(record.Records{Shares: shares})
 }

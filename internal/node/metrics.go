@@ -65,7 +65,9 @@ func newMetrics(n *node) *metrics {
 	pulse("open_seats", "Seats called to undecided ballots.", func(p hall.Pulse) float64 { return float64(p.Seats) })
 	pulse("step_seconds", "Typical time from a duty to its record on the log.", func(p hall.Pulse) float64 { return p.Step.Seconds() })
 	pulse("late_share", "Share of committee seats that miss their deadline.", func(p hall.Pulse) float64 { return p.Late })
-	gauge("validators", "Validators in the network.", func() float64 { return float64(len(n.home.Genesis.Validators)) })
+	gauge("validators", "Validators in the network.", func() float64 { return float64(n.replica.Term().Size()) })
+	gauge("epoch", "The number of the present epoch; the genesis is 0.", func() float64 { return float64(n.replica.Term().Number) })
+	gauge("share_missing", "1 while this validator lacks its share of the seal's key for the present epoch.", func() float64 { return oneIf(n.shareless.Load()) })
 	inHall("disputed_questions", "Accepted questions under appeal, or overturned.", func(h *hall.Hall) float64 { return float64(h.Census(0).Disputed) })
 	inHall("oldest_question_seconds", "How long the oldest open question has waited.", func(h *hall.Hall) float64 {
 		if oldest := h.Census(1).Oldest; len(oldest) > 0 {
@@ -73,7 +75,7 @@ func newMetrics(n *node) *metrics {
 		}
 		return 0
 	})
-	inHall("benched", "1 while this validator is benched.", func(h *hall.Hall) float64 { return oneIf(h.Members[n.home.Settings.Self].Benched) })
+	inHall("benched", "1 while this validator is benched.", func(h *hall.Hall) float64 { return oneIf(h.Bench.Has(int(n.home.Settings.Self))) })
 	inHall("convicted_validators", "Validators with misconduct on record.", func(h *hall.Hall) (convicted float64) {
 		for v := range h.Members {
 			convicted += oneIf(len(h.Members[v].Misconduct) > 0)

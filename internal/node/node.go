@@ -59,6 +59,9 @@ type node struct {
 	donor   atomic.Pointer[snapshot.Donor] // nil until the log is open
 	fetched *snapshot.Snapshot             // to be installed
 
+	post      post        // belongs to the goroutine that applies blocks
+	shareless atomic.Bool // it lacks its share of the seal's key for this epoch
+
 	checkpoints chan *replica.Checkpoint  // to be saved
 	working     atomic.Pointer[time.Time] // when it last took a block's duties; nil while it is behind
 }
@@ -126,7 +129,9 @@ func (n *node) live(ctx context.Context) (err error) {
 	n.desk = desk.New(judge.Config{
 		Self: h.Settings.Self, Secret: [32]byte(h.Keys.Salt), Rules: h.Genesis.Hall.Rules, Slots: h.Settings.Slots,
 	}, pages, reader, n.outbox.Say)
-	if err := n.run(ctx); !errors.Is(err, errRescued) {
+	if err := n.run(ctx); errors.Is(err, ErrRemoved) || errors.Is(err, order.ErrRemoved) {
+		return n.leave()
+	} else if !errors.Is(err, errRescued) {
 		return err
 	}
 	if err := log.Close(); err != nil {
@@ -185,7 +190,7 @@ func (n *node) run(parent context.Context) error {
 func (n *node) serveAPI(ctx context.Context) error {
 	h := n.home
 	handler := api.New(api.Config{
-		Network: h.Network, PublicKey: h.Genesis.Seal.Key, Hall: h.Genesis.Hall, Self: h.Settings.Self,
+		Network: h.Network, PublicKey: h.Genesis.Seal.Key, Self: h.Settings.Self,
 		Bearers: h.Keys.Bearers, Metrics: n.metrics.handler, Webhooks: n.webhooks,
 	}, backend{n})
 	if n.hooks.HTTP != nil {

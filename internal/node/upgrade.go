@@ -18,15 +18,29 @@ type lookout struct {
 	ahead   map[record.Validator]bool
 }
 
+// begin starts the count afresh among the validators of a new epoch.
+func (l *lookout) begin(keys []ed25519.PublicKey) {
+	l.keys, l.ahead = keys, map[record.Validator]bool{}
+}
+
+func (l *lookout) size() (n int) {
+	for _, key := range l.keys {
+		if key != nil {
+			n++
+		}
+	}
+	return n
+}
+
 func (l *lookout) watch(entries [][]byte) error {
 	for _, entry := range entries {
 		from, version, newer := record.Newer(entry, l.network, l.keys)
 		if !newer {
 			continue
 		}
-		if l.ahead[from] = true; len(l.ahead) > ballot.Liars(len(l.keys)) {
+		if l.ahead[from] = true; len(l.ahead) > ballot.Liars(l.size()) {
 			return fmt.Errorf("%d of %d validators write newer records, such as version %d, and this program knows only version %d; upgrade it",
-				len(l.ahead), len(l.keys), version, record.Version)
+				len(l.ahead), l.size(), version, record.Version)
 		}
 	}
 	return nil

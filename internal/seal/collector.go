@@ -39,12 +39,12 @@ type Seal struct {
 type Collector struct {
 	network record.Network
 	key     bls.G2Affine
+	group   *holders
 	state   collected
 }
 
 // collected is all that a collector remembers.
 type collected struct {
-	Groups  []*holders                  // the present one last, after any that waiting heights still need
 	Waiting []*waiting                  // lowest height first
 	Blamed  map[record.Validator]uint64 // until which block
 }
@@ -93,7 +93,7 @@ func (c *Collector) Add(from record.Validator, share record.Share) {
 		return cmp.Compare(w.Height, height)
 	})
 	_, blamed := c.state.Blamed[from]
-	if !awaited || blamed || !c.holdersOf(share.Height).Holds(from) || slices.Contains(c.state.Waiting[i].Signers, from) {
+	if !awaited || blamed || !c.group.Holds(from) || slices.Contains(c.state.Waiting[i].Signers, from) {
 		return
 	}
 	var signature Signature // one of the wrong length stays zero, which is no point
@@ -109,14 +109,13 @@ func (c *Collector) Add(from record.Validator, share record.Share) {
 func (c *Collector) Combine(block uint64) (seals []Seal, blamed []record.Validator, err error) {
 	maps.DeleteFunc(c.state.Blamed, func(_ record.Validator, until uint64) bool { return until <= block })
 	for len(c.state.Waiting) > 0 {
-		w, group := c.state.Waiting[0], c.state.Groups[0]
+		w, group := c.state.Waiting[0], c.group
 		if len(w.Signers) < Threshold(group.size) {
 			break
 		}
 		if signature, ok := c.trySeal(w, group); ok {
 			seals = append(seals, Seal{w.Height, signature})
 			c.state.Waiting = slices.Delete(c.state.Waiting, 0, 1)
-			c.retire()
 			continue
 		}
 		culprits := c.examine(w, group)
@@ -175,19 +174,12 @@ func (c *Collector) Snapshot() []byte {
 	return record.Encode(state)
 }
 
-// Restore replaces what the collector remembers with a snapshot of its own.
+// Restore replaces what the collector remembers with a snapshot, which was
+// taken with the group that it has now.
 func (c *Collector) Restore(snapshot []byte) error {
 	var state collected
 	if err := record.Decode(snapshot, &state); err != nil {
 		return fmt.Errorf("restore the seal shares: %w", err)
-	}
-	if len(state.Groups) == 0 {
-		return errors.New("restore the seal shares: they name no group")
-	}
-	for _, group := range state.Groups {
-		if err := group.decompress(); err != nil {
-			return fmt.Errorf("restore the seal shares: %w", err)
-		}
 	}
 	c.state = state
 	return nil

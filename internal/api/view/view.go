@@ -128,13 +128,17 @@ func rung(r ballot.Rung) client.Rung {
 }
 
 func draw(d hall.Draw) client.Draw {
-	shown := client.Draw{Height: d.Height}
+	shown := client.Draw{Height: d.Height, Benched: numbers(d.Benched), Numbers: d.Numbers, Gone: numbers(d.Gone)}
 	if d.Seed != (record.Digest{}) {
 		shown.Seed = d.Seed.String()
 	}
-	for v := range 8 * len(d.Benched) {
-		if d.Benched.Has(v) {
-			shown.Benched = append(shown.Benched, v)
+	return shown
+}
+
+func numbers(set ballot.Bench) (shown []int) {
+	for v := range 8 * len(set) {
+		if set.Has(v) {
+			shown = append(shown, v)
 		}
 	}
 	return shown

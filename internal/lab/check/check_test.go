@@ -71,7 +71,7 @@ func cleanRecord(i int) *client.Record {
 		return client.Moment{Height: base + height, Clock: time.Duration(base+height) * time.Second}
 	}
 	ballot := func(number uint64, kind string, seats, pass int, called uint64) client.Ballot {
-		b := client.Ballot{ID: base + number, Kind: kind, Verdict: "passed", Rung: seats, Ladder: []client.Rung{{Seats: seats, Pass: pass}}, Decided: at(called + 2)}
+		b := client.Ballot{ID: base + number, Kind: kind, Draw: client.Draw{Numbers: 100}, Verdict: "passed", Rung: seats, Ladder: []client.Rung{{Seats: seats, Pass: pass}}, Decided: at(called + 2)}
 		for v := 1; v <= seats; v++ {
 			salt := record.Salt{byte(v)}
 			c := record.CommitmentFor(record.BallotID(b.ID), record.ProposalDigest(id, []byte(answer)), record.Validator(v), record.Agree, salt)

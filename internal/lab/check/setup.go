@@ -19,6 +19,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/traffic"
 )
@@ -28,6 +29,9 @@ type Setup struct {
 	Validators int `json:"validators"`
 	Committee  int `json:"committee"`
 	MaxRounds  int `json:"max_rounds"` // the bound that the network declares
+
+	// Later lists the sets of validators that the run's changes made, if it had any.
+	Later []Set `json:"later,omitempty"`
 
 	Plain bool `json:"plain"` // the rules promise only a majority, and no audit
 
@@ -41,6 +45,17 @@ type Setup struct {
 	// ClockAllowance is how far the clocks of two machines may differ. It is
 	// granted only between questions that different checkers saw.
 	ClockAllowance time.Duration `json:"clock_allowance_ns,omitempty"`
+}
+
+// A Set is the validators numbered below Numbers, but for those that are Gone.
+type Set struct {
+	Numbers int   `json:"numbers"`
+	Gone    []int `json:"gone,omitempty"`
+}
+
+func (s *Setup) had(d client.Draw) bool {
+	return d.Numbers == s.Validators && len(d.Gone) == 0 ||
+		slices.ContainsFunc(s.Later, func(set Set) bool { return set.Numbers == d.Numbers && slices.Equal(set.Gone, d.Gone) })
 }
 
 // A Policy is a contract made from one of the example templates.

@@ -146,16 +146,21 @@ func (x *examination) tally(seats []client.Seat, first int, height uint64) tally
 // checkBar recounts a passed ballot. The ladder in the record is the hall's own
 // claim, so the count must also clear floors that are worked out here.
 func (x *examination) checkBar(round *client.Round, b *client.Ballot) {
-	seats, everyone := b.Rung, x.setup.Validators-1
+	size := b.Draw.Numbers - len(b.Draw.Gone)
+	if !x.setup.had(b.Draw) {
+		x.fail(HadItsBar, "ballot %d was drawn among %d validators without %v, and the network never had that set", b.ID, b.Draw.Numbers, b.Draw.Gone)
+		return
+	}
+	seats, everyone := b.Rung, size-1
 	rung := slices.IndexFunc(b.Ladder, func(r client.Rung) bool { return r.Seats == seats && r.Pass > 0 })
 	if rung < 0 || seats < min(x.setup.Committee, everyone) {
 		x.fail(HadItsBar, "ballot %d passed at %d seats, where nothing can pass", b.ID, seats)
 		return
 	}
-	seated := make([]bool, x.setup.Validators)
+	seated := make([]bool, b.Draw.Numbers)
 	for i := range b.Seats {
 		v := b.Seats[i].Validator
-		if v < 0 || v > everyone || v == round.Leader || seated[v] {
+		if v < 0 || v >= len(seated) || slices.Contains(b.Draw.Gone, v) || v == round.Leader || seated[v] {
 			x.fail(HadItsBar, "ballot %d seats validator %d, who is its leader, is seated twice, or does not exist", b.ID, v)
 			return
 		}
@@ -172,8 +177,8 @@ func (x *examination) checkBar(round *client.Round, b *client.Ballot) {
 	case x.setup.Plain && b.Kind == "appeal": // it accepts nothing, and a bare majority may let an outcome stand
 	case t.carriedByLiars():
 		x.fail(HadItsBar, "ballot %d passed with %v", b.ID, t)
-	case b.Kind == "audit" && round.Proposal != nil && round.Proposal.Award > 0 && x.setup.Validators >= auditNeeds && seats < everyone:
-		if odds := x.falsePass(seats, t.agree); odds > auditRisk {
+	case b.Kind == "audit" && round.Proposal != nil && round.Proposal.Award > 0 && size >= auditNeeds && seats < everyone:
+		if odds := x.falsePass(size, seats, t.agree); odds > auditRisk {
 			x.fail(Audited, "audit %d passed with %d of %d seats, which a third of liars reach with probability %.2g", b.ID, t.agree, seats, odds)
 		}
 	}
@@ -181,12 +186,12 @@ func (x *examination) checkBar(round *client.Round, b *client.Ballot) {
 
 // falsePass is the chance that at least agree of the seats endorse a lying
 // leader, if just under a third of all validators lie.
-func (c *Checker) falsePass(seats, agree int) float64 {
-	key := [2]int{seats, agree}
+func (c *Checker) falsePass(validators, seats, agree int) float64 {
+	key := [3]int{validators, seats, agree}
 	if odds, known := c.odds.Load(key); known {
 		return odds.(float64)
 	}
-	others, liars, odds := c.setup.Validators-1, (c.setup.Validators-1)/3-1, 0.0
+	others, liars, odds := validators-1, (validators-1)/3-1, 0.0
 	for seated := max(0, seats-(others-liars)); seated <= min(seats, liars); seated++ {
 		drawn, honest := logChoose(liars, seated)+logChoose(others-liars, seats-seated)-logChoose(others, seats), seats-seated
 		for fooled := max(0, agree-seated); fooled <= honest; fooled++ {

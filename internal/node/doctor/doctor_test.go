@@ -69,7 +69,9 @@ func TestWebAndClock(t *testing.T) {
 func TestPeersMustProveTheirKeys(t *testing.T) {
 	impostor := httptest.NewTLSServer(http.NotFoundHandler())
 	defer impostor.Close()
-	h := &home.Home{Genesis: &home.Genesis{Validators: []home.Validator{{}, {Key: make([]byte, ed25519.PublicKeySize), Addr: impostor.Listener.Addr().String()}}}}
+	key := make([]byte, ed25519.PublicKeySize)
+	h := &home.Home{Genesis: &home.Genesis{Validators: []home.Validator{{Key: key}, {Key: key, Addr: impostor.Listener.Addr().String()}}}}
+	h.First = h.Genesis.Epoch(h.Network)
 	expect(t, checkPeers(t.Context(), h), Failure, "0 of 1 others answer, too few for the log to go on; v1: another key")
 }
 

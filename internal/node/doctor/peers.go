@@ -25,12 +25,20 @@ const (
 )
 
 func checkPeers(ctx context.Context, h *home.Home) Finding {
-	members := h.Genesis.Validators
+	chain, _, err := h.Epochs()
+	if err != nil {
+		return found(Failure, "remove epochs.json, and the node will write it again", "%v", err)
+	}
+	current := chain.Last()
+	if current.Number < h.First.Number {
+		current = h.First // It has yet to catch up with its own admission.
+	}
+	members := current.Validators
 	troubles := make([]string, len(members))
 	var calls errgroup.Group
 	calls.SetLimit(peersAtOnce)
 	for i, member := range members {
-		if v := record.Validator(i); v != h.Settings.Self {
+		if v := record.Validator(i); v != h.Settings.Self && current.Has(v) {
 			calls.Go(func() error {
 				if err := greet(ctx, cmp.Or(h.Settings.Routes[v], member.Addr), member.Key); err != nil {
 					troubles[i] = fmt.Sprintf("v%d: %v", i, err)
@@ -41,12 +49,12 @@ func checkPeers(ctx context.Context, h *home.Home) Finding {
 	}
 	_ = calls.Wait() // Their errors are in troubles.
 	troubles = slices.DeleteFunc(troubles, func(trouble string) bool { return trouble == "" })
-	others, lost := len(members)-1, len(troubles)
+	others, lost := current.Size()-1, len(troubles)
 	if lost == 0 {
 		return found(OK, "", "all %d others answer with their keys", others)
 	}
 	verdict, consequence := Warning, ""
-	if 3*lost >= len(members) {
+	if 3*lost >= current.Size() {
 		verdict, consequence = Failure, ", too few for the log to go on"
 	}
 	return found(verdict, "check that they are running, and the firewall and routes", "%d of %d others answer%s; %s",

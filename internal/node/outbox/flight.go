@@ -107,6 +107,9 @@ func (o *Outbox) recallBelow(height uint64) {
 func (o *Outbox) recall(id signature) {
 	if f := o.forget(id); f != nil {
 		f.records.Nonces = slices.DeleteFunc(slices.Clone(f.records.Nonces), func(n record.Nonce) bool { return o.fences[n] == nil })
+		if f.height < o.epochFrom {
+			f.records.Shares = nil
+		}
 		o.add(f.records)
 	}
 }

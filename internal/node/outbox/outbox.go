@@ -61,10 +61,11 @@ type Config struct {
 // vote of its former life that will ever count.
 type Outbox struct {
 	Config
-	gap  time.Duration
 	wake chan struct{}
 
 	mu           sync.Mutex
+	gap          time.Duration
+	epochFrom    uint64 // the first block of the present epoch
 	height       uint64 // the last block applied
 	behind       bool   // so far that a batch might not count
 	waiting      record.Records
@@ -84,13 +85,26 @@ type Outbox struct {
 // New returns an outbox that sends nothing until it is told of a height.
 func New(cfg Config) *Outbox {
 	o := &Outbox{
-		Config: cfg, gap: max(leastGap, time.Second*time.Duration(cfg.Validators)/networkRate),
+		Config: cfg, gap: gapFor(cfg.Validators),
 		wake: make(chan struct{}, 1), behind: true, greeting: freshNonce(), greeted: make(chan struct{}),
 		flights: map[signature]*flight{},
 	}
 	o.fences = map[record.Nonce]chan struct{}{o.greeting: o.greeted}
 	o.add(record.Records{Nonces: []record.Nonce{o.greeting}})
 	return o
+}
+
+func gapFor(validators int) time.Duration {
+	return max(leastGap, time.Second*time.Duration(validators)/networkRate)
+}
+
+// Begin says that an epoch of so many validators began at a height, and must come
+// before Applied tells of that height. It drops the shares signed so far: in a
+// batch of the new epoch, those of the old key would convict their sender.
+func (o *Outbox) Begin(first uint64, validators int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.epochFrom, o.gap, o.waiting.Shares = first, gapFor(validators), nil
 }
 
 // Greeted reports whether the greeting has come back.

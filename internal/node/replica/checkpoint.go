@@ -74,6 +74,8 @@ type summary struct {
 	Shares   []byte
 	Ended    uint64
 	LogBytes uint64
+	Epoch    []byte // the document of the present one; empty for the genesis
+	First    uint64
 }
 
 // A draft is a checkpoint that is not sealed yet.
@@ -97,7 +99,10 @@ func (r *Replica) take() *draft {
 	now := r.hall.Now()
 	d := &draft{taken: now.Clock, encoded: make(chan struct{})}
 	d.Network, d.Height = r.network, now.Height
-	first := record.Encode(summary{Link: r.link, Shares: r.collector.Snapshot(), Ended: r.ended.Load(), LogBytes: r.logBytes.Load()})
+	first := record.Encode(summary{
+		Link: r.link, Shares: r.collector.Snapshot(), Ended: r.ended.Load(), LogBytes: r.logBytes.Load(),
+		Epoch: r.Term().Document, First: r.Term().First,
+	})
 	go d.encode(first, r.hall.Freeze())
 	return d
 }
@@ -153,7 +158,12 @@ func (r *Replica) restore(saved []byte, host hall.Host) error {
 	if label.Network != r.network {
 		return fmt.Errorf("the data directory belongs to network %s, not %s", label.Network, r.network)
 	}
-	if r.hall, err = hall.Restore(r.network, r.genesis.Hall, host, saved); err != nil {
+	if s.First > 0 {
+		if err := r.resume(s.Epoch, s.First); err != nil {
+			return fmt.Errorf("restore the checkpoint of height %d: %w", label.Height, err)
+		}
+	}
+	if r.hall, err = hall.Restore(r.network, r.Term().Hall, host, saved); err != nil {
 		return fmt.Errorf("restore the checkpoint of height %d: %w", label.Height, err)
 	}
 	r.link = s.Link

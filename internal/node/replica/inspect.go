@@ -34,10 +34,16 @@ const (
 // What it remembers saves time, and never changes a verdict.
 type Inspector struct {
 	network record.Network
-	keys    []ed25519.PublicKey
-	passed  *lru.Cache[signature, record.Digest] // of the whole entry
-	apps    sync.Map                             // name → the key that the hall last asked about
-	wary    []atomic.Uint64                      // by validator: until which height
+	ahead   atomic.Pointer[Term] // that of the last block inspected
+	passed  *lru.Cache[signature, pass]
+	apps    sync.Map                          // name → the key that the hall last asked about
+	wary    [hall.MaxValidators]atomic.Uint64 // by validator: until which height
+}
+
+// A pass is good for one entry, in one epoch.
+type pass struct {
+	entry record.Digest
+	term  *Term
 }
 
 type signature [ed25519.SignatureSize]byte
@@ -48,6 +54,7 @@ type Block struct {
 	Entries [][]byte // one for each batch
 	Bytes   int      // of all entries, skipped ones too
 	Skipped int
+	Term    *Term // the epoch that it is in
 
 	verdicts map[signedRequest]*verdict
 }
@@ -67,28 +74,31 @@ type signedRequest struct {
 
 // NewInspector returns an inspector for the network of this genesis.
 func NewInspector(network record.Network, genesis *home.Genesis) *Inspector {
-	passed, _ := lru.New[signature, record.Digest](recentEntries) // fails only for a size below 1
-	return &Inspector{network: network, keys: genesis.Keys(), passed: passed, wary: make([]atomic.Uint64, len(genesis.Validators))}
+	passed, _ := lru.New[signature, pass](recentEntries) // fails only for a size below 1
+	in := &Inspector{network: network, passed: passed}
+	in.ahead.Store(termOf(genesis.Epoch(network), nil, 0))
+	return in
 }
 
 // Check says whether an entry is worth a place on the log.
 func (in *Inspector) Check(entry []byte) error {
-	if in.hasPassed(entry) {
+	term := in.ahead.Load()
+	if in.hasPassed(entry, term) {
 		return nil
 	}
-	_, err := record.Open(entry, in.network, in.keys)
+	_, err := record.Open(entry, in.network, term.keys)
 	if err == nil {
-		in.passed.Add(signature(entry), sha256.Sum256(entry))
+		in.passed.Add(signature(entry), pass{sha256.Sum256(entry), term})
 	}
 	return err
 }
 
-func (in *Inspector) hasPassed(entry []byte) bool {
+func (in *Inspector) hasPassed(entry []byte, term *Term) bool {
 	if len(entry) < len(signature{}) {
 		return false
 	}
-	digest, ok := in.passed.Peek(signature(entry))
-	return ok && digest == sha256.Sum256(entry)
+	passed, ok := in.passed.Peek(signature(entry))
+	return ok && passed == pass{sha256.Sum256(entry), term}
 }
 
 // open returns the batch of each entry that counts at height, and zero for the others.
@@ -96,13 +106,14 @@ func (in *Inspector) open(entries [][]byte, height uint64) []record.Verified {
 	opened := make([]record.Verified, len(entries))
 	var signings []record.Signing
 	var unchecked []int
+	term := in.ahead.Load()
 	for i, entry := range entries {
 		batch, err := record.Peek(entry)
 		if err != nil || !outbox.Counts(batch, height) {
 			continue
 		}
-		if opened[i].Batch = batch; !in.hasPassed(entry) {
-			signings, unchecked = append(signings, batch.Signing(entry, in.network, in.keys)), append(unchecked, i)
+		if opened[i].Batch = batch; !in.hasPassed(entry, term) {
+			signings, unchecked = append(signings, batch.Signing(entry, in.network, term.keys)), append(unchecked, i)
 		}
 	}
 	for i, genuine := range record.Genuine(signings) {
@@ -117,7 +128,7 @@ func (in *Inspector) open(entries [][]byte, height uint64) []record.Verified {
 // requests in the rest.
 func (in *Inspector) Inspect(raw order.Block) *Block {
 	opened := inGroups(raw.Entries, func(entries [][]byte) []record.Verified { return in.open(entries, raw.Height) })
-	b := &Block{Block: hall.Block{Height: raw.Height, Time: raw.Time, Proposer: record.Validator(raw.Proposer)}}
+	b := &Block{Block: hall.Block{Height: raw.Height, Time: raw.Time, Proposer: record.Validator(raw.Proposer)}, Term: in.ahead.Load()}
 	for i, batch := range opened {
 		b.Bytes += len(raw.Entries[i])
 		if batch.Batch == nil {

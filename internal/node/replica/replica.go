@@ -39,6 +39,7 @@ type Replica struct {
 	// that a reader finds every question in one or the other.
 	mu   sync.RWMutex
 	hall *hall.Hall
+	term atomic.Pointer[Term]
 
 	collector *seal.Collector
 	link      record.Link // the last height that needed a seal
@@ -62,6 +63,7 @@ type Applied struct {
 // Open returns the replica as of the store's checkpoint. It reports the duties of self.
 func Open(network record.Network, genesis *home.Genesis, self record.Validator, s *store.Store) (*Replica, error) {
 	r := &Replica{Inspector: NewInspector(network, genesis), genesis: genesis, store: s, waiters: newWaiters()}
+	r.term.Store(r.ahead.Load())
 	r.trees, _ = lru.New[uint64, *seal.Tree](recentTrees) // fails only for a size below 1
 	host := hall.Host{
 		Archive: archive{s},
@@ -88,7 +90,13 @@ func (r *Replica) Apply(block *Block) (Applied, error) {
 	r.Rest()
 	applied := Applied{Block: block.Block}
 	written := store.Block{Level: store.Level{Height: block.Height}}
-	if err := r.collect(&applied.Block, &written); err != nil {
+	if block.Term != r.Term() {
+		var err error
+		if applied.Block.Change, err = r.begin(block.Term); err != nil {
+			return Applied{}, err
+		}
+	}
+	if err := r.collect(&applied.Block, block.Term, &written); err != nil {
 		return Applied{}, err
 	}
 	jammed := r.jammed()
@@ -99,6 +107,7 @@ func (r *Replica) Apply(block *Block) (Applied, error) {
 
 	r.mu.Lock() // a panic leaves it held, so that nobody reads half a block
 	r.applying = block
+	r.term.Store(block.Term)
 	applied.Effects = r.hall.Apply(applied.Block)
 	r.applying = nil
 	r.learn(block)
@@ -151,9 +160,9 @@ func (r *Replica) state(leaves statements, applied Applied, d *draft) (receipts 
 }
 
 // collect turns the block's shares into seals, for the hall and for the store.
-func (r *Replica) collect(block *hall.Block, written *store.Block) error {
+func (r *Replica) collect(block *hall.Block, term *Term, written *store.Block) error {
 	for _, batch := range block.Batches {
-		for _, share := range batch.Shares {
+		for _, share := range term.sharesIn(batch) {
 			r.collector.Add(batch.From, share)
 		}
 	}

@@ -212,6 +212,28 @@ export class Tallyhall {
     return this.#read("/v1/status", options);
   }
 
+  /** Lists the validators of the present epoch. */
+  validators(options?: CallOptions): Promise<api.Validator[]> {
+    return this.#read("/v1/validators", options);
+  }
+
+  /** Returns an epoch that has begun. The present one's number is in the status. */
+  epoch(number: number, options?: CallOptions): Promise<api.Epoch> {
+    return this.#read(`/v1/epochs/${number}`, options);
+  }
+
+  /** Hands in a change that the validators have signed, and resolves once it has begun. It needs no credentials. */
+  handIn(document: Uint8Array, options?: CallOptions): Promise<api.Epoch> {
+    const [headers, body] = [
+      { "Content-Type": "application/json" },
+      JSON.stringify({ document: base64.encode(document) }),
+    ];
+    return this.#nodes.anywhere(
+      { path: "/v1/epochs", method: "POST", headers, body, believe: (reply: api.Epoch) => reply },
+      this.#signal(options),
+    );
+  }
+
   /** Lists open questions and then ended ones, each newest first. */
   questions(filter: api.QuestionFilter = {}, options?: CallOptions): AsyncGenerator<Reported> {
     return this.#walk("/v1/questions", filter, (page: api.QuestionList) => page.questions, options);

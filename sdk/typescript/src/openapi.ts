@@ -74,6 +74,40 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/epochs": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Hand in a change that the validators have signed, and wait until it has begun */
+        post: operations["hand-in-epoch"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/epochs/{number}": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** Read an epoch that has begun, with its signed document */
+        get: operations["get-epoch"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/events": {
         parameters: {
             query?: never;
@@ -426,6 +460,10 @@ export interface components {
             /** Format: int64 */
             position?: number;
         };
+        Change: {
+            /** @description The file that over two thirds of the old validators and of the new have signed. */
+            document: string;
+        };
         Contract: {
             appellants?: string[] | null;
             askers?: string[] | null;
@@ -479,11 +517,17 @@ export interface components {
         };
         Draw: {
             benched?: number[] | null;
+            gone?: number[] | null;
             /**
              * Format: int64
              * @description Whose seal it uses.
              */
             height: number;
+            /**
+             * Format: int64
+             * @description It is among the validators numbered below this, but for those that were gone.
+             */
+            numbers: number;
             /** @description Absent until that seal is known. */
             seed?: string;
         };
@@ -495,6 +539,17 @@ export interface components {
              * @description From 1.
              */
             seq: number;
+        };
+        Epoch: {
+            /** @description The file that the validators signed, which names the epoch before. Absent for the genesis. */
+            document?: string;
+            /**
+             * Format: int64
+             * @description The height of its first block.
+             */
+            first: number;
+            /** Format: int64 */
+            number: number;
         };
         Evidence: {
             passage: string;
@@ -618,6 +673,11 @@ export interface components {
             committee: number;
             /** Format: int64 */
             ended: number;
+            /**
+             * Format: int64
+             * @description How many times the validators or the settings below have changed.
+             */
+            epoch: number;
             /** Format: int64 */
             height: number;
             /**
@@ -933,13 +993,21 @@ export interface components {
             benched: boolean;
             /** @description Of its model. */
             family: string;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description Its number, for good. Those who have left leave gaps.
+             */
             index: number;
+            /** @description It is new, and is drawn last until it has caught up. */
+            joining: boolean;
+            /** @description Its Ed25519 public key. */
+            key: string;
             /** Format: int64 */
             lost: number;
             misconduct?: components["schemas"]["Misconduct"][] | null;
             /** Format: int64 */
             missed: number;
+            name?: string;
             operator: string;
         };
         Webhook: {
@@ -1199,6 +1267,71 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Question"];
+                };
+            };
+            /** @description Error */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    "hand-in-epoch": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Change"];
+            };
+        };
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Epoch"];
+                };
+            };
+            /** @description Error */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    "get-epoch": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                /** @description The genesis is epoch 0. The status has the present one. */
+                number: number;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Epoch"];
                 };
             };
             /** @description Error */

@@ -18,7 +18,7 @@ export const button = (kind, action, text) => set(el(kind, text), { "data-action
 
 const tones = {
   final: "good", passed: "good", serving: "good", accepted: "calm",
-  disputed: "warn", split: "warn", absent: "warn", lapsed: "warn",
+  disputed: "warn", split: "warn", absent: "warn", joining: "calm", lapsed: "warn",
   undetermined: "bad", fell: "bad", benched: "bad",
 };
 export const tone = word => Object.hasOwn(tones, word) ? tones[word] : "plain";

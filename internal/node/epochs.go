@@ -1,0 +1,97 @@
+package node
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/epoch"
+	"github.com/tallyhall/tallyhall/internal/node/replica"
+	"github.com/tallyhall/tallyhall/internal/seal"
+)
+
+// ErrRemoved means that the network has gone on without this directory's keys.
+// Starting the node again will not help.
+var ErrRemoved = errors.New("this validator has been removed from the network, or its keys have been replaced")
+
+// A post is this validator's place in one epoch.
+type post struct {
+	*replica.Term
+	held  bool        // false while a newcomer replays the time before it came
+	share seal.Secret // zero until its operator has finished the resharing
+	fresh bool        // the share has yet to sign the heights that were unsealed when it came
+}
+
+// keepPost follows the replica into each epoch. It comes before the outbox hears
+// of a block, so that no old share leaves in a batch of the new epoch.
+func (n *node) keepPost() error {
+	term, h := n.replica.Term(), n.home
+	if term != n.post.Term {
+		n.post = post{Term: term, held: term.Holds(h.Settings.Self, h.Keys.Signing.Public().(ed25519.PublicKey))}
+		if !n.post.held && term.Number >= h.First.Number {
+			return ErrRemoved
+		}
+		n.outbox.Begin(term.First, term.Size())
+		if term.Number > 0 {
+			n.logger.Info("in a new epoch", "epoch", term.Number, "from", term.First, "validators", term.Size())
+		}
+		if err := h.SaveEpochs(n.documents()); err != nil {
+			return fmt.Errorf("note the new epoch: %w", err)
+		}
+	}
+	if !n.post.held || n.post.share != (seal.Secret{}) {
+		return nil
+	}
+	share, ok := h.Share(term.Seal.Members[h.Settings.Self])
+	if warned := n.shareless.Swap(!ok); !ok {
+		if !warned {
+			n.logger.Warn("no share of the seal's key; if this is the latest epoch, finish the change with tallyhall change step", "epoch", term.Number)
+		}
+		return nil
+	}
+	n.post.share, n.post.fresh = share, true
+	return h.ForgetShares(term.Number, share.Public())
+}
+
+// leave destroys the shares of a validator that has been removed.
+func (n *node) leave() error {
+	if err := n.home.ForgetShares(math.MaxUint64, seal.PublicKey{}); err != nil {
+		return fmt.Errorf("%w; delete %s, since its shares of the seal's key could not be destroyed: %v", ErrRemoved, n.home.Dir, err)
+	}
+	return fmt.Errorf("%w; its shares of the seal's key are destroyed, so delete their backups too", ErrRemoved)
+}
+
+// documents returns those of the epochs that the log has taken, from epoch 1.
+func (n *node) documents() (documents [][]byte) {
+	for _, e := range n.log.Epochs()[1:] {
+		documents = append(documents, e.Document)
+	}
+	return documents
+}
+
+func (b backend) Epoch() *epoch.Epoch { return b.replica.Term().Epoch }
+
+func (b backend) Began(number uint64) (document []byte, first uint64, ok bool) {
+	epochs := b.log.Epochs()
+	if number > b.Epoch().Number || number >= uint64(len(epochs)) {
+		return nil, 0, false
+	}
+	return epochs[number].Document, epochs[number].First, true
+}
+
+func (b backend) HandIn(ctx context.Context, number uint64, document []byte) error {
+	if err := b.log.Change(document); err != nil && uint64(len(b.documents())) < number {
+		return err
+	}
+	for b.Epoch().Number < number {
+		select {
+		case <-time.After(50 * time.Millisecond):
+		case <-ctx.Done():
+			return fmt.Errorf("the log has not taken the epoch yet: %w", context.Cause(ctx))
+		}
+	}
+	return nil
+}
