@@ -78,6 +78,11 @@ func (t *Template) ParseAnswer(doc []byte) (Answer, error) {
 		bad.Field = "answer" + bad.Field
 		return Answer{}, bad
 	}
+	return t.check(worded)
+}
+
+// check makes an answer of values that fit their fields.
+func (t *Template) check(worded *object) (_ Answer, err error) {
 	canonical := appendJSON(make([]byte, 0, 256), worded)
 	if len(canonical) > MaxAnswer {
 		return Answer{}, tooLarge("answer", MaxAnswer)

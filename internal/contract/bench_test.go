@@ -33,6 +33,8 @@ func BenchmarkExamples(b *testing.B) {
 		run("Ask", func() { must(c.terms.Ask(args)) })
 		run("Brief", func() { must(c.Template().brief(c.scope())) })
 		run("ParseAnswer", func() { must(c.Template().ParseAnswer(doc)) })
+		abridged := c.Template().Abridge(proposal.JSON())
+		run("ParseAbridged", func() { must(c.Template().ParseAbridged(abridged)) })
 		run("Award", func() { must(c.Award(proposal)) })
 		run("Compare", func() { must(c.Compare(proposal, own)) })
 		run("Settle", func() {

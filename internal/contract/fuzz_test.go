@@ -52,11 +52,17 @@ func FuzzParseAnswer(f *testing.F) {
 		f.Add([]byte(exampleAnswers[name][0]))
 	}
 	f.Add([]byte(`{"Closed":"yes","hours":"1,440 min","summary":"\ud800\n","x":[{}],"inconclusive":false}`))
+	for _, abridged := range []string{`[true,53,null]`, `[81]`, `[]`, `[null]`, `[ "storm" , 2 ]`, `[[1],{}]`, `{"inconclusive":"too_early"}`} {
+		f.Add([]byte(abridged))
+	}
 	f.Fuzz(func(t *testing.T, doc []byte) {
 		for _, c := range cases {
-			a, err := c.Template().ParseAnswer(doc)
+			a, err := c.Template().ParseAbridged(doc) // which reads all that ParseAnswer does
 			if err != nil {
 				continue
+			}
+			if logged := c.Template().Abridge(a.JSON()); must(c.Template().ParseAbridged(logged)).String() != a.String() {
+				t.Fatalf("%s was abridged to %s", a, logged)
 			}
 			again := c.answer(a.String())
 			if again.String() != a.String() || !json.Valid(a.JSON()) || len(a.JSON()) > MaxAnswer {

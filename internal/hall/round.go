@@ -162,7 +162,7 @@ func (h *Hall) onProposal(from record.Validator, p record.Proposal) {
 	}
 	q, r := b.question, b.round
 	if r.Proposal != nil {
-		if second, err := q.terms.Template().ParseAnswer(p.Answer); err != nil || string(second.JSON()) != string(r.Proposal.Answer) {
+		if second, err := q.terms.Template().ParseAbridged(p.Answer); err != nil || string(second.JSON()) != string(r.Proposal.Answer) {
 			h.convict(from, "two proposals", b.ID, r.Proposal.At.Height, p.Answer[:min(len(p.Answer), record.MaxAnswer)])
 		}
 		return
@@ -195,7 +195,7 @@ func (q *Question) admit(p record.Proposal, at Moment) (*Proposal, error) {
 		}) {
 		return nil, fmt.Errorf("the proposal or its evidence is out of bounds")
 	}
-	answer, err := q.terms.Template().ParseAnswer(p.Answer)
+	answer, err := q.terms.Template().ParseAbridged(p.Answer)
 	if err != nil {
 		return nil, err
 	}

@@ -129,6 +129,7 @@ func (j *Judge) commit(t *task, vote record.Vote, dissent *record.Dissent) {
 	commitment := record.CommitmentFor(t.Ballot, proposal, j.cfg.Self, vote, SaltFor(j.cfg.Secret, t.Ballot, proposal))
 	j.work.Records.Commits = append(j.work.Records.Commits, record.Commit{Ballot: t.Ballot, Commitment: commitment})
 	if dissent != nil {
+		dissent.Answer = t.Case.Template().Abridge(dissent.Answer)
 		j.dissents[t.Ballot] = dissent
 	}
 	j.drop(t)

@@ -77,6 +77,7 @@ func (j *Judge) lead(t *task) {
 			proposal.Evidence = append(proposal.Evidence, evidence)
 		}
 	}
+	proposal.Answer = t.Case.Template().Abridge(proposal.Answer)
 	proposal.Evidence = proposal.Evidence[:min(len(proposal.Evidence), record.MaxEvidence)]
 	j.work.Records.Proposals = append(j.work.Records.Proposals, proposal)
 	j.drop(t)

@@ -138,7 +138,10 @@ func answer(hours, cause string) []byte {
 }
 
 // short leaves the usual cause out of an answer.
-func short(answer []byte) string { return strings.Replace(string(answer), `"cause":"storm",`, "", 1) }
+func (s *stage) short(ballot record.BallotID, logged []byte) string {
+	answer := must(s.matters[ballot-1].Case.Template().ParseAbridged(logged))
+	return strings.Replace(answer.String(), `"cause":"storm",`, "", 1)
+}
 
 func (s *stage) take(work judge.Work) {
 	s.wakeAt = work.WakeAt
@@ -174,7 +177,7 @@ func (s *stage) takeRecords(records record.Records) {
 		for _, e := range p.Evidence {
 			cited = append(cited, fmt.Sprintf("%c %q", 'a'+e.Source, e.Passage))
 		}
-		s.printf("q%d proposes %s citing %s", p.Ballot, short(p.Answer), strings.Join(cited, ", "))
+		s.printf("q%d proposes %s citing %s", p.Ballot, s.short(p.Ballot, p.Answer), strings.Join(cited, ", "))
 	}
 	for _, c := range records.Commits {
 		s.commitments[c.Ballot] = c.Commitment
@@ -189,7 +192,7 @@ func (s *stage) takeRecords(records record.Records) {
 		if r.Dissent == nil {
 			s.printf("q%d reveals %v", r.Ballot, r.Vote)
 		} else {
-			s.printf("q%d reveals %v on %s, having read %s", r.Ballot, r.Vote, r.Dissent.Field, short(r.Dissent.Answer))
+			s.printf("q%d reveals %v on %s, having read %s", r.Ballot, r.Vote, r.Dissent.Field, s.short(r.Ballot, r.Dissent.Answer))
 		}
 	}
 	for _, u := range records.Unables {

@@ -6,7 +6,7 @@ import "time"
 type Proposal struct {
 	_        struct{} `cbor:",toarray"`
 	Ballot   BallotID // of the round's committee
-	Answer   []byte   // canonical JSON
+	Answer   []byte   // JSON, which may be abridged by its template
 	Evidence []Evidence
 }
 
@@ -92,7 +92,7 @@ type Reveal struct {
 type Dissent struct {
 	_      struct{} `cbor:",toarray"`
 	Field  string   // the first field that differed, or "award"
-	Answer []byte   // the voter's own, as canonical JSON
+	Answer []byte   // the voter's own; on the log it may be abridged, like a proposal's
 }
 
 // A Trouble is why a validator cannot do a duty yet.

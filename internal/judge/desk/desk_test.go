@@ -55,7 +55,7 @@ func TestLeaderProposesThroughABusyProvider(t *testing.T) {
 	go d.Run(t.Context())
 
 	proposals := (<-sent).Proposals
-	if len(proposals) != 1 || string(proposals[0].Answer) != late || !strings.Contains(proposals[0].Evidence[0].Passage, "90") {
+	if len(proposals) != 1 || string(proposals[0].Answer) != "[90]" || !strings.Contains(proposals[0].Evidence[0].Passage, "90") {
 		t.Errorf("got %+v", proposals)
 	}
 	if counts := d.Counts(); counts.Fetches < 2 || counts.Busy != 1 || counts.Malformed != 1 {

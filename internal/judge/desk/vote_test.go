@@ -97,7 +97,7 @@ func TestSeatCommitsAndRevealsWhatItRead(t *testing.T) {
 			d.Assign(matter.Began+2, []hall.Duty{{Kind: hall.Reveal, Matter: matter, Commitment: commitment}})
 			reveal, dissent := (<-sent).Reveals[0], ""
 			if reveal.Dissent != nil {
-				dissent = string(reveal.Dissent.Answer)
+				dissent = must(matter.Case.Template().ParseAbridged(reveal.Dissent.Answer)).String()
 			}
 			opens := record.CommitmentFor(matter.Ballot, matter.Proposal.Digest(), self, reveal.Vote, reveal.Salt) == commitment
 			if !opens || reveal.Vote != c.want || dissent != c.dissent {
