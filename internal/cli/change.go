@@ -1,15 +1,18 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/cli/explain"
 	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/founding"
@@ -21,7 +24,7 @@ func init() { register(groupRun, changeCommand) }
 
 func changeCommand() *cobra.Command {
 	cmd := parent("change", "Change a network's validators or settings together with its other operators",
-		proposeCommand(), changeStatusCommand(), stepCommand(), closeCommand(), mendCommand())
+		proposeCommand(), changeStatusCommand(), stepCommand(), closeCommand(), mendCommand(), submitCommand())
 	cmd.Long = `Change a running network through a FOLDER that all its operators can read and write.
 
 One of them proposes the change, and the others read it with status. In each of four
@@ -145,4 +148,31 @@ func describeChange(w io.Writer, c *founding.Ceremony) {
 func describeValidator(e *epoch.Epoch, v record.Validator) string {
 	member, validator := e.Hall.Members[v], e.Validators[v]
 	return fmt.Sprintf("run by %s at %s, with a model of the family %s and the key %x", member.Operator, validator.Addr, member.Family, validator.Key)
+}
+
+func submitCommand() *cobra.Command {
+	var nodes []string
+	var timeout time.Duration
+	cmd := &cobra.Command{
+		Use:   "submit FOLDER --node URL",
+		Short: "Hand a signed change to a node, and wait until its epoch has begun; anyone can",
+	}
+	cmd.Flags().StringSliceVar(&nodes, "node", nil, "the URL of a node that is staying")
+	cmd.Flags().DurationVar(&timeout, "timeout", 2*time.Minute, "when to give up")
+	require(cmd, "node")
+	return onChange(cmd, func(s session, folder *founding.Folder) error {
+		if folder.Round() != founding.Done {
+			return fmt.Errorf("the change is not signed yet: the round %q is open", folder.Round())
+		}
+		c, err := client.New(client.Config{Nodes: nodes, Network: folder.Outcome().Network.String(), PublicKey: folder.Outcome().PublicKey.String()})
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeoutCause(cmd.Context(), timeout, fmt.Errorf("gave up after %s; it is safe to submit it again", timeout))
+		defer cancel()
+		if _, err := c.HandIn(ctx, folder.Document()); err != nil {
+			return withExitCode(err)
+		}
+		return s.print(stageOf(folder, nil), func() { fmt.Fprintf(s.out, "Epoch %d has begun.\n", folder.Change.Epoch) })
+	})
 }
