@@ -38,7 +38,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/node/replica"
 	"github.com/tallyhall/tallyhall/internal/node/snapshot"
 	"github.com/tallyhall/tallyhall/internal/order"
-	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/store"
 	"github.com/tallyhall/tallyhall/internal/web"
 )
@@ -114,7 +113,11 @@ func (n *node) live(ctx context.Context) (err error) {
 		return err
 	}
 	n.metrics = newMetrics(n)
-	log, err := order.Open(n.logConfig())
+	cfg, err := n.logConfig()
+	if err != nil {
+		return err
+	}
+	log, err := order.Open(cfg)
 	if err != nil {
 		return fmt.Errorf("open the log: %w", err)
 	}
@@ -137,24 +140,7 @@ func (n *node) live(ctx context.Context) (err error) {
 	if err := log.Close(); err != nil {
 		return err
 	}
-	return n.install(n.fetched)
-}
-
-func (n *node) logConfig() order.Config {
-	h := n.home
-	cfg := order.Config{
-		Dir: h.LogDir(), Network: h.Network.String(), Genesis: h.Genesis.Time, Pace: h.Genesis.Pace,
-		Self: int(h.Settings.Self), Key: h.Keys.Signing, Peers: h.Settings.Peers,
-		Listen: cmp.Or(h.Settings.Listen, h.Genesis.Validators[h.Settings.Self].Addr),
-		Logger: n.logger, Check: n.replica.Check, Serve: n.donate, Watch: n.metrics,
-	}
-	for i, v := range h.Genesis.Validators {
-		cfg.Members = append(cfg.Members, order.Member{Key: v.Key, Addr: cmp.Or(h.Settings.Routes[record.Validator(i)], v.Addr)})
-	}
-	if n.hooks.Log != nil {
-		n.hooks.Log(&cfg)
-	}
-	return cfg
+	return n.install(n.fetched, cfg)
 }
 
 func (n *node) run(parent context.Context) error {

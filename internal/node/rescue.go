@@ -44,11 +44,17 @@ func (n *node) rescue(ctx context.Context) error {
 			continue
 		}
 		n.logger.Warn("the next block has been pruned; asking for a snapshot", "height", n.replica.Now().Height)
-		asker, err := n.newAsker()
+		epochs := n.log.Epochs()
+		asker, err := n.newAsker(epochs[len(epochs)-1].Members)
 		if err != nil {
 			return err
 		}
-		fetched, err := asker.Fetch(ctx, n.leastSnapshot)
+		fetched, err := asker.Fetch(ctx, func() uint64 {
+			if len(n.log.Epochs()) > len(epochs) {
+				return 0 // Start over with the new members. The history so far is kept.
+			}
+			return n.leastSnapshot()
+		})
 		if err != nil {
 			return err
 		}
@@ -59,10 +65,11 @@ func (n *node) rescue(ctx context.Context) error {
 	}
 }
 
-func (n *node) newAsker() (*snapshot.Asker, error) {
+func (n *node) newAsker(members []order.Member) (*snapshot.Asker, error) {
 	h := n.home
-	validators := len(h.Genesis.Validators)
-	donors := slices.DeleteFunc(rand.Perm(validators), func(v int) bool { return v == int(h.Settings.Self) })
+	donors := slices.DeleteFunc(rand.Perm(len(members)), func(v int) bool { return len(members[v].Key) == 0 })
+	validators := len(donors)
+	donors = slices.DeleteFunc(donors, func(v int) bool { return v == int(h.Settings.Self) })
 	if n.hooks.Donors != nil {
 		n.hooks.Donors(donors)
 	}
@@ -77,12 +84,12 @@ func (n *node) newAsker() (*snapshot.Asker, error) {
 
 // install must wait until the log is closed. Each of its two writes is all or
 // nothing, and a crash between them leaves a log that is stranded as before.
-func (n *node) install(s *snapshot.Snapshot) error {
+func (n *node) install(s *snapshot.Snapshot, log order.Config) error {
 	n.logger.Info("installing a snapshot", "height", s.Checkpoint.Height)
 	if err := n.store.SaveCheckpoint(s.Checkpoint.Pieces()...); err != nil {
 		return err
 	}
-	return order.Join(n.logConfig(), s.Checkpoint.Height, s.Anchor)
+	return order.Join(log, s.Checkpoint.Height, s.Anchor)
 }
 
 // donate serves a snapshot to a peer that called.

@@ -106,7 +106,7 @@ func (unwatched) Decided(Block, time.Duration) {}
 // Genesis after the members: they shuffle the proposers and the peer graph.
 type Config struct {
 	// Dir holds everything that the log writes. It may be lost or rolled back.
-	// Call Found on it once, before the network first starts.
+	// Call Found on it once, when the key is new.
 	Dir     string
 	Network string
 	Genesis time.Time

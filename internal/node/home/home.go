@@ -70,6 +70,8 @@ type Settings struct {
 	Listen string                      `json:"listen,omitempty"` // for peers, if not the address in the genesis
 	Routes map[record.Validator]string `json:"routes,omitempty"` // where to dial validators, if not there
 	Peers  int                         `json:"peers,omitempty"`  // how many to keep; 0 leaves it to the log
+	// Contacts are more peers' addresses, for a node whose known peers have all left.
+	Contacts []string `json:"contacts,omitempty"`
 
 	Web   web.Config   `json:"web"`
 	Model model.Config `json:"model"`

@@ -9,6 +9,9 @@
 //   - A checkpoint, whose height, size and digest the network has sealed.
 //   - The log's block at that height, with the commit that decided it.
 //
+// Epochs change none of this. The seal's key stays the same, the checkpoint names
+// its own epoch, and the log learns by itself who could decide its block.
+//
 // The asker sends a want. The donor answers with a heading and its results for
 // each height, a last heading with the label, the anchor, and the content.
 package snapshot

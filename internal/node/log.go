@@ -1,0 +1,104 @@
+package node
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/epoch"
+	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/order"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+func (n *node) logConfig() (order.Config, error) {
+	h := n.home
+	g, err := newGuide(h)
+	if err != nil {
+		return order.Config{}, err
+	}
+	cfg := order.Config{
+		Dir: h.LogDir(), Network: h.Network.String(), Genesis: h.Genesis.Time, Pace: h.Genesis.Pace,
+		Members: g.members(g.begun[0]), Follow: g.follow, Contacts: g.contacts(),
+		Self: int(h.Settings.Self), Key: h.Keys.Signing, Peers: h.Settings.Peers, Listen: cmp.Or(h.Settings.Listen, g.address()),
+		Logger: n.logger, Check: n.replica.Check, Serve: n.donate, Watch: n.metrics,
+	}
+	if n.hooks.Log != nil {
+		n.hooks.Log(&cfg)
+	}
+	return cfg, nil
+}
+
+// A guide reads epochs' documents for the log.
+//
+// The keys of a past epoch can forge what came after it, for a node that knows
+// no better. So the guide holds the log to the epochs in the validator's own
+// files, which its operator was given or which outlasted its data.
+type guide struct {
+	*home.Home
+	begun epoch.Chain
+}
+
+func newGuide(h *home.Home) (guide, error) {
+	begun, _, err := h.Epochs()
+	// The last of the admission may yet lose to a rival, but the others have begun.
+	if given := len(h.Admission) - 1; err == nil && given >= len(begun) {
+		begun, err = begun[:1].Extend(h.Admission[:given]...)
+	}
+	return guide{h, begun}, err
+}
+
+// follow implements [order.Config.Follow]. A node votes against an epoch whose
+// rules it does not know, so none begins before two thirds have upgraded.
+func (g guide) follow(earlier [][]byte, document []byte) (_ order.Terms, err error) {
+	last := g.begun[0]
+	if len(earlier) > 0 {
+		if last, err = epoch.Read(earlier[len(earlier)-1]); err != nil {
+			return order.Terms{}, err
+		}
+	}
+	next, err := last.Next(document)
+	switch {
+	case err != nil:
+		return order.Terms{}, err
+	case next.Number < uint64(len(g.begun)) && next.Digest != g.begun[next.Number].Digest:
+		return order.Terms{}, fmt.Errorf("epoch %d is not the one in %s; keys of an earlier epoch may have forged it", next.Number, g.Dir)
+	case next.Number == g.First.Number && !g.seatedIn(next):
+		return order.Terms{}, fmt.Errorf("another change became epoch %d, without this validator; propose it again", next.Number)
+	}
+	return order.Terms{Members: g.members(next)}, nil
+}
+
+func (g guide) seatedIn(e *epoch.Epoch) bool {
+	return e.Holds(g.Settings.Self, g.Keys.Signing.Public().(ed25519.PublicKey))
+}
+
+func (g guide) members(e *epoch.Epoch) (members []order.Member) {
+	for i, v := range e.Validators {
+		members = append(members, order.Member{Key: v.Key, Addr: cmp.Or(g.Settings.Routes[record.Validator(i)], v.Addr)})
+	}
+	return members
+}
+
+// newest returns the latest epoch on file in which this validator has its seat.
+func (g guide) newest() *epoch.Epoch {
+	if last := g.begun.Last(); g.seatedIn(last) {
+		return last
+	}
+	return g.First
+}
+
+func (g guide) address() string { return g.newest().Validators[g.Settings.Self].Addr }
+
+// contacts are for a log that has lost its data, or never had any, and so knows
+// only the founders.
+func (g guide) contacts() []string {
+	addrs := slices.Clone(g.Settings.Contacts)
+	for i, m := range g.members(g.newest()) {
+		if len(m.Key) > 0 && i != int(g.Settings.Self) {
+			addrs = append(addrs, m.Addr)
+		}
+	}
+	return addrs
+}
