@@ -107,8 +107,9 @@ func (t *Terms) InitialState() ([]byte, error) {
 // A Case is one question on one policy. It holds no state, so the cases of a
 // policy can be judged in any order.
 type Case struct {
-	terms *Terms
-	args  *object
+	template *Template // as in terms; the hall asks for it all the time
+	terms    *Terms
+	args     *object
 
 	once  sync.Once
 	brief *briefOrError
@@ -120,11 +121,11 @@ func (t *Terms) Ask(args []byte) (*Case, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Case{terms: t, args: a}, nil
+	return &Case{template: t.template, terms: t, args: a}, nil
 }
 
 // Template returns the template that governs the case.
-func (c *Case) Template() *Template { return c.terms.template }
+func (c *Case) Template() *Template { return c.template }
 
 func (c *Case) scope() *scope { return &scope{params: c.terms.params, args: c.args} }
 

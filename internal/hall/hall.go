@@ -30,6 +30,8 @@
 //
 //	queries.go   looking things up
 //	census.go    counts for operators
+//	register.go  finding a ballot by its id
+//	warm.go      reading ahead, for speed
 //	snapshot.go  saving and restoring the state
 package hall
 
@@ -61,13 +63,14 @@ type Hall struct {
 
 	// All that follows can be rebuilt from the state.
 	live    []*Ballot // the open ballots, by id, and some that have just been decided
-	ballots map[record.BallotID]*Ballot
+	ballots register
 	tables  map[int]*ballot.Table // by the number benched
 	carried map[batchID]bool      // nil until it is first needed
 	spread  spread
 	gone    ballot.Bench // the numbers of those who have left
 	out     Effects      // of the block being applied
 	tally   ballot.Tally
+	warmer  warmer
 }
 
 // state is all that a snapshot holds.
@@ -104,8 +107,7 @@ func New(network record.Network, cfg Config, host Host) (*Hall, error) {
 		host.Signed = func(r *record.Request, key ed25519.PublicKey) bool { return r.SignedBy(network, key) }
 	}
 	h := &Hall{
-		host:    host,
-		ballots: make(map[record.BallotID]*Ballot),
+		host: host,
 		state: state{
 			Pace:       firstPace(),
 			NewestSeal: Seal{Seed: record.Digest(network)},
@@ -163,6 +165,7 @@ func (h *Hall) onBatch(batch record.Verified) {
 			h.onRequest(batch.From, &batch.Requests[i])
 		}
 	}
+	h.warmVotes(batch.Batch)
 	for _, reveal := range batch.Reveals {
 		h.onReveal(batch.From, reveal)
 	}

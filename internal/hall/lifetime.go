@@ -44,6 +44,9 @@ func (h *Hall) age(q *Question) Clock {
 // so a slow log, a window that censors held open, and an outage all earn more.
 func (h *Hall) outlived(b *Ballot) bool {
 	const steps = 60
+	if h.At.Clock-b.asked < 3*h.cfg.OutageLimit {
+		return false // nearly always, and without a visit to the question
+	}
 	q := b.question
 	switch age := h.age(q); {
 	case !h.cfg.Rules.Climb || age < 3*h.cfg.OutageLimit || age < h.lifetime(q):

@@ -56,7 +56,7 @@ func (h *Hall) callRoll(block Block, elapsed Clock) {
 	}
 	for _, b := range h.live {
 		if someoneLeft && !b.touched {
-			b.touched = h.absent(b.round.Leader) || slices.ContainsFunc(b.Seats, func(s Seat) bool { return h.absent(s.Validator) })
+			b.touched = h.absent(b.round.Leader) || slices.ContainsFunc(b.seated, h.absent)
 		}
 	}
 }

@@ -224,6 +224,7 @@ type Ballot struct {
 	question *Question
 	round    *Round
 	seated   []record.Validator // as in Seats, but quick to search: every vote on the log is looked up
+	asked    Clock              // as in its question
 	alarm    Clock              // when the hall will next look at it unasked
 	touched  bool
 	matter   *Matter

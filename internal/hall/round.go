@@ -156,7 +156,7 @@ func (q *Question) ledBy(v record.Validator) bool {
 
 // onProposal takes the leader's first word, and tells the committee.
 func (h *Hall) onProposal(from record.Validator, p record.Proposal) {
-	b := h.ballots[p.Ballot]
+	b := h.ballots.find(p.Ballot)
 	if b == nil || b.Kind != CommitteeBallot || b.round.Leader != from {
 		return
 	}

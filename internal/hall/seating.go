@@ -39,9 +39,12 @@ func (h *Hall) onSeal(seal Seal) {
 		}
 	}
 	first, _ := slices.BinarySearchFunc(h.Windows, seal.Height, openWindow.compareHeight)
-	for _, w := range h.Windows[first:] {
+	for i, w := range h.Windows[first:] {
 		if w.Opened.Height != seal.Height {
 			break
+		}
+		if i%warmAtOnce == 0 {
+			h.warmWindows(h.Windows[first+i:])
 		}
 		if q := h.stillOpen(w); q != nil {
 			fill(&q.round().Window.Draw, q, AppealBallot, q.round().count(AppealBallot))
@@ -105,10 +108,10 @@ func (h *Hall) table(benched int) *ballot.Table {
 // callBallot adds a ballot to the question's present round. Nobody is seated yet.
 func (h *Hall) callBallot(q *Question, kind BallotKind, draw Draw, ladder ballot.Ladder) *Ballot {
 	h.LastBallot++
-	b := &Ballot{ID: h.LastBallot, Kind: kind, Draw: draw, Ladder: ladder, Called: h.At, question: q, round: q.round(), touched: true}
+	b := &Ballot{ID: h.LastBallot, Kind: kind, Draw: draw, Ladder: ladder, Called: h.At, question: q, asked: q.Asked.Clock, round: q.round(), touched: true}
 	b.round.Ballots = append(b.round.Ballots, b)
 	h.live = append(h.live, b)
-	h.ballots[b.ID] = b
+	h.ballots.add(b)
 	return b
 }
 

@@ -129,6 +129,9 @@ func Restore(network record.Network, cfg Config, host Host, snapshot []byte) (*H
 		}
 	}
 	slices.SortFunc(h.live, func(a, b *Ballot) int { return cmp.Compare(a.ID, b.ID) })
+	for _, b := range h.live {
+		h.ballots.add(b)
+	}
 	return h, nil
 }
 
@@ -146,14 +149,13 @@ func (h *Hall) relink(q *Question) (err error) {
 			p.digest = record.ProposalDigest(q.ID, p.Answer)
 		}
 		for _, b := range r.Ballots {
-			b.question, b.round = q, r
+			b.question, b.round, b.asked = q, r, q.Asked.Clock
 			for _, seat := range b.Seats {
 				b.seated = append(b.seated, seat.Validator)
 			}
 			if b.Verdict == ballot.Open {
 				b.alarm = h.alarmFor(b)
 				h.live = append(h.live, b)
-				h.ballots[b.ID] = b
 			}
 		}
 	}

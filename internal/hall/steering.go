@@ -11,13 +11,18 @@ import (
 // verdict for or against: only revealed votes and the ladder's bars do.
 func (h *Hall) steerBallots() {
 	for i := 0; i < len(h.live); i++ { // a verdict may call more ballots
-		if b := h.live[i]; b.Verdict == ballot.Open && !h.outlived(b) && (b.touched || b.alarm != 0 && b.alarm <= h.At.Clock) {
+		if i%warmAtOnce == 0 {
+			h.warmSteering(h.live[i:min(i+warmAtOnce, len(h.live))])
+		}
+		if b := h.live[i]; b.Verdict == ballot.Open && !h.outlived(b) && b.wakes(h.At.Clock) {
 			h.steer(b)
 			b.touched, b.alarm = false, h.alarmFor(b)
 		}
 	}
 	h.live = slices.DeleteFunc(h.live, func(b *Ballot) bool { return b.Verdict != ballot.Open })
 }
+
+func (b *Ballot) wakes(now Clock) bool { return b.touched || b.alarm != 0 && b.alarm <= now }
 
 func (h *Hall) steer(b *Ballot) {
 	h.seat(b)

@@ -10,7 +10,7 @@ import (
 // seatIn returns a validator's seat in an open ballot. Records for any other
 // are late or junk, and are skipped.
 func (h *Hall) seatIn(id record.BallotID, v record.Validator) (*Ballot, *Seat) {
-	if b := h.ballots[id]; b != nil {
+	if b := h.ballots.find(id); b != nil {
 		return b, b.seatOf(v)
 	}
 	return nil, nil
@@ -107,7 +107,7 @@ func (h *Hall) count(b *Ballot) ballot.Tally {
 // closeBallot records a verdict, and frees those who are still at work on it.
 func (h *Hall) closeBallot(b *Ballot, verdict ballot.Verdict) {
 	b.Verdict, b.Decided = verdict, h.At
-	delete(h.ballots, b.ID)
+	h.ballots.remove(b)
 	if b.round.Proposal == nil {
 		h.assign(b, Release, b.round.Leader)
 	}

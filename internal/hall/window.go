@@ -38,11 +38,14 @@ func (h *Hall) openWindow(q *Question) {
 // different proposers that a few censors cannot have kept an appeal out.
 func (h *Hall) closeWindows() {
 	var longer []openWindow
-	for len(h.Windows) > 0 {
+	for i := 0; len(h.Windows) > 0; i++ {
 		w := h.Windows[0]
 		if h.At.Clock < w.Opened.Clock+h.cfg.AppealWindow ||
 			len(h.Turns) < h.witnesses() || h.Turns[len(h.Turns)-1].Height <= w.Opened.Height {
 			break
+		}
+		if i%warmAtOnce == 0 {
+			h.warmWindows(h.Windows)
 		}
 		h.Windows = h.Windows[1:]
 		if q := h.stillOpen(w); q != nil && h.At.Clock < w.Opened.Clock+q.Promised {
