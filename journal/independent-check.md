@@ -68,8 +68,8 @@ open to others, a second node in one directory, and flipped bytes in each kind o
 
 1. **Fixed: a wait outlasted its timeout.** With the log halted, `?wait=final&timeout=1s` got its 503 only after 8 s. It
    now comes at most a second after the timeout. In run C the slowest reply to a wait of 3 s took 4.04 s.
-2. **Left: a corrupt table in the store stops the node with a panic.** The first line says what to do, and no wrong answer
-   was served, but a stack trace follows and the exit code is 2. The other kinds of damage gave a plain message, or were repaired.
+2. **Since fixed ([storage](storage.md)): a corrupt table in the store stopped the node with a panic.** The first line said what to do, and no wrong answer
+   was served, but a stack trace followed and the exit code was 2. The other kinds of damage gave a plain message, or were repaired.
 3. **Left: "the same body" means the same bytes,** white space aside, since those are what is signed. A resend whose
    `args` have their keys in another order gets 409.
 4. **Left: a node that is catching up gives 503 at once,** even to a read that offers to wait for 30 s. That is allowed,

@@ -73,3 +73,9 @@ Pruning and catching up from peers are in [snapshots](snapshots.md).
 **A power loss at the wrong instant.** The store's power-loss test failed in 2 runs of 60. Pebble makes a manifest and the
 marker that names it before it syncs their directory, so a crash could keep the marker alone. `pebblefs` now syncs in
 between, for the log as well.
+
+**A corrupt table.** The hall looks in the store in the middle of a block, to tell a repeat from a new question, and that
+lookup could only panic: exit code 2, and a stack trace. Returning an error instead would leave half a block, built on a guess,
+for the API to read while the node wound down; and keeping the hall locked would hang the winding down. So it now logs the
+store's message and exits with 1 on the spot, which is as safe as any crash. The test damages a real node's tables; before
+the change it panicked in 3 runs of 4. It then removes the store, as the message says, and the node rebuilds it.

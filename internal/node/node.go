@@ -108,6 +108,7 @@ func (n *node) live(ctx context.Context) (err error) {
 	if n.store, err = store.Open(vfs.Default, h.StoreDir()); err != nil {
 		return err
 	}
+	n.store.Halt = n.halt
 	defer func() { err = cmp.Or(err, n.store.Close()) }()
 	if n.replica, err = replica.Open(h.Network, h.Genesis, h.Settings.Self, n.store); err != nil {
 		return err
@@ -171,6 +172,13 @@ func (n *node) run(parent context.Context) error {
 		return nil
 	}
 	return err
+}
+
+// halt ends the process as an error from [Run] would, but at once.
+func (n *node) halt(err error) {
+	n.logger.Error("failed", "error", err)
+	fmt.Fprintln(os.Stderr, "tallyhall:", err)
+	os.Exit(1)
 }
 
 func (n *node) serveAPI(ctx context.Context) error {

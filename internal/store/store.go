@@ -38,6 +38,10 @@ const (
 
 // A Store is safe for concurrent use.
 type Store struct {
+	// Halt is for a reader that meets a failure, and can neither report it nor go
+	// on. It must not return. Ending the process is as safe here as any crash.
+	Halt func(error)
+
 	fs   vfs.FS
 	dir  string
 	db   *pebble.DB
@@ -54,7 +58,7 @@ type Block struct {
 
 // Open opens the store in dir, or makes one. The real disk is [vfs.Default].
 func Open(fs vfs.FS, dir string) (*Store, error) {
-	s := &Store{fs: fs, dir: dir}
+	s := &Store{Halt: func(err error) { panic(err) }, fs: fs, dir: dir}
 	s.fate, s.fail = context.WithCancelCause(context.Background())
 	options := &pebble.Options{
 		FS: pebblefs.MarkersLast(fs), DisableWAL: true, FormatMajorVersion: pebble.FormatNewest, Logger: quiet{},

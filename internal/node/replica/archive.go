@@ -131,7 +131,7 @@ type archive struct{ store *store.Store }
 func (a archive) Ended(id record.QuestionID) (request record.Digest, height uint64, ok bool) {
 	entry, found, err := a.store.Locate(id)
 	if err != nil {
-		panic(err) // a guess could give the question a second answer
+		a.store.Halt(err) // the hall is halfway through a block, and a guess could give the question a second answer
 	}
 	return entry.Request, entry.Height, found
 }
