@@ -91,16 +91,16 @@ func (h *Hall) reseat(b *Ballot, v record.Validator) {
 
 // reenrol applies the differences between two lists of applications, and leaves
 // alone those that administrators have enrolled. One that is dropped keeps its
-// name and its contracts, and can sign nothing more.
+// name and its contracts, and can ask for nothing more.
 func (h *Hall) reenrol(old []record.Application) {
 	for _, app := range old {
-		h.Accounts[app.Name].Application = record.Application{Name: app.Name}
+		h.Accounts[app.Name].Dropped = true
 	}
 	for _, app := range h.cfg.Applications {
 		if h.Accounts[app.Name] == nil {
 			h.Accounts[app.Name] = new(account)
 		}
-		h.Accounts[app.Name].Application = app
+		h.Accounts[app.Name].Application, h.Accounts[app.Name].Dropped = app, false
 	}
 }
 

@@ -141,7 +141,7 @@ func (n *narrator) tellStandings(standings []hall.Standing) {
 	tell := func(name, event string) { news = append(news, name+" "+event+"\n") }
 	for v, was := range n.standings {
 		is, name := standings[v], cmp.Or(n.cast[record.Validator(v)], "a validator")
-		for _, m := range is.Misconduct[len(was.Misconduct):] {
+		for _, m := range is.Misconduct[min(len(was.Misconduct), len(is.Misconduct)):] {
 			tell(name, "is convicted of "+m.Kind)
 		}
 		if is.Absent != was.Absent {

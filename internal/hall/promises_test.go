@@ -58,7 +58,7 @@ func (p *promises) check(h *hall.Hall, effects hall.Effects) error {
 	if h.Open() != len(p.open) {
 		return fmt.Errorf("%d questions were acknowledged and have not ended, and the hall holds %d", len(p.open), h.Open())
 	}
-	if h.Bench.Len() > ballot.Liars(len(p.cfg.Members)) {
+	if h.Bench.Len() > ballot.Liars(p.cfg.Size()) {
 		return fmt.Errorf("%d validators are benched", h.Bench.Len())
 	}
 	return nil

@@ -25,7 +25,7 @@ func (h *Hall) Template(name string) *Template { return h.Templates[contract.Can
 
 // Application returns an enrolled application.
 func (h *Hall) Application(name string) (record.Application, bool) {
-	if a := h.Accounts[name]; a != nil {
+	if a := h.Accounts[name]; a != nil && !a.Dropped {
 		return a.Application, true
 	}
 	return record.Application{}, false

@@ -24,7 +24,8 @@ var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
 type account struct {
 	record.Application
 	budget
-	Open int
+	Dropped bool // by a change of settings
+	Open    int
 	// Owed is when its lost appeals will have been forgiven. Each adds its
 	// share of an hour, and an appeal that would pass the hour is refused.
 	Owed Clock
@@ -105,6 +106,8 @@ func (h *Hall) consider(r *record.Request, digest record.Digest, height uint64, 
 	app := h.Accounts[r.App]
 	if app == nil {
 		return refuse(Forbidden, "application", "none is named %q; have an administrator enrol it", r.App)
+	} else if app.Dropped {
+		return refuse(Forbidden, "application", "the validators have dropped %q from the network", r.App)
 	}
 	switch r.Kind {
 	case record.Ask:
@@ -309,7 +312,7 @@ func (h *Hall) considerEnrol(admin *account, r *record.Request) (change, *Refusa
 		return refuse(Invalid, "key", "send the %d bytes of an Ed25519 public key, in base64", ed25519.PublicKeySize)
 	}
 	if earlier := h.Accounts[app.Name]; earlier != nil {
-		if earlier.Key.Equal(app.Key) && earlier.Allowance == app.Allowance && earlier.Admin == app.Admin {
+		if !earlier.Dropped && earlier.Key.Equal(app.Key) && earlier.Allowance == app.Allowance && earlier.Admin == app.Admin {
 			return nil, nil
 		}
 		return refuse(Conflict, "name", "another application is named %q; choose a new name", app.Name)

@@ -111,7 +111,10 @@ func (s *stage) say(v record.Validator, records record.Records) {
 	s.send(record.Batch{From: v, Height: s.hall.Now().Height, Records: records})
 }
 
-func (s *stage) request(r record.Request) { s.say(0, record.Records{Requests: []record.Request{r}}) }
+func (s *stage) request(r record.Request) {
+	carrier := slices.IndexFunc(s.cfg.Members, func(m hall.Member) bool { return !m.Gone })
+	s.say(record.Validator(carrier), record.Records{Requests: []record.Request{r}})
+}
 
 func (s *stage) ask(key, contract, args string) {
 	s.request(record.Request{Kind: record.Ask, App: "insurer", Key: key, Subject: contract, Body: []byte(args)})
@@ -161,6 +164,10 @@ func (s *stage) step() hall.Effects {
 			s.t.Fatalf("block %d changed something that Freeze shares with the hall", block.Height)
 		}
 		s.replay(before, block, effects)
+	}
+	if block.Change != nil {
+		s.cfg = block.Change.Config
+		s.promises.cfg.Members, s.promises.cfg.AppealWindow = s.cfg.Members, min(s.promises.cfg.AppealWindow, s.cfg.AppealWindow)
 	}
 	for _, reply := range effects.Replies {
 		if q := cmp.Or(s.hall.Question(reply.Question), s.archive[reply.Question]); q != nil && s.promises.watch(q) {

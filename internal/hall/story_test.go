@@ -30,6 +30,7 @@ import (
 //	unable Q pages=SEATS | model=SEATS for=TIME
 //	cast NAME Q leader | seat=N   gives a validator a name
 //	stop NAME, start NAME, hello NAME nonce=N, badshare NAME, standing NAME
+//	change [add=NAMES] [remove=NAMES] [rekey=NAMES] [window=TIME] [committee=N] [drop=APP]   begins an epoch
 //	advance TIME, halt TIME, proposers N, show Q
 //
 // SEATS are places in the draw: (1,3-5), odd, even, or rest. A command takes a
@@ -208,6 +209,8 @@ func (s *story) speak(c command) bool {
 	case "hello":
 		nonce := record.Nonce{byte(c.number("nonce", 0))}
 		s.send(record.Batch{From: s.who(c.subject()), Hello: true, Records: record.Records{Nonces: []record.Nonce{nonce}}})
+	case "change":
+		s.changeBy(c)
 	case "badshare":
 		s.next.BadShares = append(s.next.BadShares, s.who(c.subject()))
 	default:

@@ -171,3 +171,21 @@ func TestRequestsAreBoundedAndSplit(t *testing.T) {
 		d.sent(time.Second, carried) // two do not fit in one entry
 	})
 }
+
+func TestNoOldShareLeavesInABatchOfANewEpoch(t *testing.T) {
+	run(t, func(d *rig) {
+		d.greet()
+		vote := record.Records{Shares: []record.Share{{Height: 1}}, Commits: commit(1).Commits}
+		d.Say(vote)
+		d.sent(time.Second, 1) // It is lost, and will be sent again.
+		d.Applied(d.height, nil, true)
+		d.Say(vote) // This one is still waiting.
+
+		d.Begin(d.height+1, 300)
+		d.height += Lifetime
+		d.block()
+		if b := d.sent(time.Second, 1)[0].Batch; len(b.Shares) > 0 || len(b.Commits) != 2 {
+			d.Fatalf("then came %+v", b)
+		}
+	})
+}

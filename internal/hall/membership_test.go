@@ -1,0 +1,123 @@
+package hall_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// change has the next block begin an epoch, and returns it for the caller to fill in.
+func (s *stage) change() *hall.Change {
+	if s.next.Change == nil {
+		s.next.Change = &hall.Change{Config: s.cfg}
+		s.next.Change.Config.Members = slices.Clone(s.cfg.Members)
+	}
+	return s.next.Change
+}
+
+// add returns a newcomer, which has yet to be started.
+func (s *stage) add() record.Validator {
+	cfg := &s.change().Config
+	v := record.Validator(len(cfg.Members))
+	cfg.Members, s.stopped[v] = append(cfg.Members, hall.Member{Operator: fmt.Sprint("operator-", v)}), true
+	return v
+}
+
+func (s *stage) remove(v record.Validator) { s.change().Config.Members[v].Gone = true }
+
+// changeBy runs the story's command. Those who are added or get new keys are stopped.
+func (s *story) changeBy(c command) {
+	change := s.change()
+	for _, arg := range c.args {
+		for _, value := range arg.Vals {
+			switch arg.Key {
+			case "add":
+				s.cast[s.add()] = value
+			case "remove":
+				s.remove(s.who(value))
+			case "rekey":
+				change.NewKeys, s.stopped[s.who(value)] = append(change.NewKeys, s.who(value)), true
+			case "window":
+				change.Config.AppealWindow = must(time.ParseDuration(value))
+			case "committee":
+				change.Config.Committee = c.number("committee", 0)
+			case "drop":
+				change.Config.Applications = slices.DeleteFunc(slices.Clone(s.cfg.Applications), func(a record.Application) bool { return a.Name == value })
+			}
+		}
+	}
+}
+
+// The set changes again and again, each time as far as an epoch may, while a
+// third of what is left endorses every false claim and opposes every true one.
+func TestClaimsEndRightlyWhileValidatorsComeAndGo(t *testing.T) {
+	for _, validators := range []int{7, 16, 100} {
+		t.Run(fmt.Sprint(validators), func(t *testing.T) {
+			t.Parallel()
+			c := newCrowd(newStage(t, configFor(t, "ladder", validators)))
+			c.twinned = validators < 100
+			oldest, swapped := record.Validator(0), ballot.Liars(validators)
+			liars := map[record.Validator]bool{}
+			for v := range swapped { // they stay to the end
+				liars[record.Validator(validators-1-v)] = true
+			}
+			c.mind = func(d hall.Duty) choice {
+				if liars[d.To] && d.Kind == hall.Sit {
+					return choice{answer: hours(3), vote: record.Differs}
+				}
+				return reads(d, 60)
+			}
+			for range 2 {
+				c.claim("kessa", 6, 2)
+				var newcomers []record.Validator
+				for range swapped {
+					c.remove(oldest)
+					oldest, newcomers = oldest+1, append(newcomers, c.add())
+				}
+				c.step()
+				c.claim("kessa", 2, 2)
+				for _, v := range newcomers {
+					c.stopped[v] = false
+				}
+				c.finish()
+			}
+			c.claim("kessa", 4, 2)
+			c.finish()
+			c.expectPaid(40)
+			if c.hall.Standings()[validators].Agreed == 0 {
+				t.Error("the first newcomer never voted")
+			}
+		})
+	}
+}
+
+func TestNewBallotsFollowTheNewSet(t *testing.T) {
+	c := newCrowd(newStage(t, configFor(t, "ladder", 100)))
+	c.mind = func(d hall.Duty) choice { return reads(d, 60) }
+	for v := range record.Validator(30) {
+		c.remove(3 * v)
+	}
+	newcomer := c.add()
+	c.step()
+	c.claim("kessa", 10, 10)
+	c.finish()
+
+	c.expectPaid(100)
+	want := ballot.NewTable(ballot.PopulationOf(71, 1, 5)).Ladder(ballot.Terms{Risk: 1e-9}).Passable()
+	for _, q := range c.questions {
+		r := lastRound(q)
+		for _, v := range append(slices.Concat(seatsOf(r.Ballots[0]), seatsOf(r.Ballots[1])), r.Leader) {
+			if v == newcomer || c.cfg.Members[v].Gone {
+				t.Fatalf("validator %d was drawn, though it has left or has not caught up", v)
+			}
+		}
+		if audit := r.Ballots[1]; !slices.Equal(audit.Ladder, want) {
+			t.Fatalf("an audit had the bars %v, and 71 validators need %v", audit.Ladder, want)
+		}
+	}
+}

@@ -1,0 +1,64 @@
+package replica
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"io"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/seal"
+)
+
+// replaceKeys gives validator 3 a new key and everyone a new share, and returns the document.
+func (s *story) replaceKeys() []byte {
+	const secretBytes = 64 // that a dealer reads for the key itself
+	sameKey := io.LimitReader(rand.NewChaCha8([32]byte{}), secretBytes)
+	draft := s.Term().Draft()
+	draft.Seal, s.secrets, _ = seal.Deal(validators, io.MultiReader(sameKey, rand.NewChaCha8([32]byte{1})))
+	s.keys[3] = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{33}, 32))
+	draft.Validators[3].Key, draft.Version = s.keys[3].Public().(ed25519.PublicKey), 1
+	d := draft.Document()
+	for v, key := range s.keys {
+		d.Signatures = append(d.Signatures, d.Sign(record.Validator(v), key))
+	}
+	return d.Encode()
+}
+
+func TestAtABoundaryOldKeysAndOldSharesStopCounting(t *testing.T) {
+	s := begin(t)
+	s.block(s.carry(s.ask("k")))
+	unsealed, inFlight := len(s.Unsealed()), s.shares()
+	s.must(s.Check(inFlight[3])) // and so it is remembered as genuine
+
+	document := s.replaceKeys()
+	first := uint64(len(s.log) + 1)
+	s.must(s.Begin(document, first))
+	applied := s.block(inFlight...).Block
+	if len(applied.Batches) != 3 || s.Check(inFlight[3]) == nil {
+		t.Errorf("the old key still counts: the block has %d batches", len(applied.Batches))
+	}
+	if len(applied.Seals)+len(applied.BadShares) > 0 {
+		t.Errorf("old shares made the seals %v, and convicted %v", applied.Seals, applied.BadShares)
+	}
+	if applied = s.block(s.shares()...).Block; len(applied.Seals) < unsealed || len(applied.BadShares) > 0 {
+		t.Fatalf("of %d heights the new shares sealed %d, and convicted %v", unsealed, len(applied.Seals), applied.BadShares)
+	}
+
+	// A restart finds its epoch in the checkpoint.
+	for {
+		if c := s.block(s.shares()...).Checkpoint; c != nil && c.Height >= first {
+			break
+		}
+	}
+	again, err := Open(s.network, s.genesis, 0, s.store)
+	s.must(err)
+	for _, block := range s.log[again.Now().Height:] {
+		_, err := again.Apply(again.Inspect(block))
+		s.must(err)
+	}
+	if again.Term().Digest != s.Term().Digest || again.digest() != s.digest() {
+		t.Error("the restarted replica differs")
+	}
+}
