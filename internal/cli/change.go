@@ -39,7 +39,7 @@ func proposeCommand() *cobra.Command {
 	var add, replace []string
 	var output func() session
 	cmd := &cobra.Command{
-		Use:   "propose FOLDER --dir DIR [--add CARD] [--remove NAME] [--replace CARD] [--move NAME=ADDR] [--set SETTING=VALUE]",
+		Use:   "propose FOLDER --dir DIR",
 		Short: "Write the charter of the next epoch; the same change always gives the same",
 		Long: `Write the charter of the epoch after the newest that the validator in DIR has seen, and
 print its id. Each flag may be given several times. With none, only the shares are renewed.`,
@@ -64,6 +64,8 @@ print its id. Each flag may be given several times. With none, only the shares a
 	flags.StringArrayVar(&replace, "replace", nil, "a new card, for the validator of the same name")
 	flags.StringToStringVar(&change.Move, "move", nil, "a validator, and its new HOST:PORT")
 	flags.StringToStringVar(&change.Set, "set", nil, "committee, appeal_window, max_appeals, max_rounds, max_open or outage_limit, and its new value")
+	flags.StringToStringVar(&change.Admins, "admin", nil, "an application that may enrol others, and its new public key")
+	flags.StringSliceVar(&change.DropAdmins, "drop-admin", nil, "an administrator that is to sign nothing more")
 	output = printing(cmd)
 	require(cmd, "dir")
 	return cmd
@@ -130,6 +132,7 @@ func describeChange(w io.Writer, c *founding.Ceremony) {
 			explain.Printf(w, "  set %s from %v to %v", name, was, is)
 		}
 	}
+	describeAdmins(w, before.Hall.Applications, after.Hall.Applications)
 	fmt.Fprintln(w, "  give every validator a new share of the seal's key, which stays the same")
 	fmt.Fprintf(w, "There would be %d validators, where there are %d. The log would need %d of them, and any %d could seal.\n",
 		after.Size(), before.Size(), after.Quorum(), seal.Threshold(after.Size()))
@@ -143,6 +146,19 @@ func describeChange(w io.Writer, c *founding.Ceremony) {
 		}
 	}
 	fmt.Fprintln(w)
+}
+
+func describeAdmins(w io.Writer, before, after []record.Application) {
+	for _, app := range before {
+		if !slices.ContainsFunc(after, func(a record.Application) bool { return a.Name == app.Name }) {
+			explain.Printf(w, "  revoke the key of the administrator %q", app.Name)
+		}
+	}
+	for _, app := range after {
+		if !slices.ContainsFunc(before, func(a record.Application) bool { return reflect.DeepEqual(a, app) }) {
+			explain.Printf(w, "  let the key %x, and no other, act as the application %q and enrol others", app.Key, app.Name)
+		}
+	}
 }
 
 func describeValidator(e *epoch.Epoch, v record.Validator) string {

@@ -27,7 +27,7 @@ func doctorCommand() *cobra.Command {
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "doctor --dir DIR",
-		Short: "Check a validator's model, web access, peers, clock and disk",
+		Short: "Check a validator's model, web access, peers, share, clock and disk",
 		Long: `Doctor checks what a validator needs, whether or not it is running. It makes one call
 to each model. Run it as the validator's user, and with the same environment.
 

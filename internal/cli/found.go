@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -17,7 +16,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/founding"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/node/home"
-	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 func init() { register(groupRun, initCommand, foundCommand) }
@@ -98,11 +96,11 @@ func charterCommand() *cobra.Command {
 			charter.Hall = hall.DefaultConfig(make([]hall.Member, len(args[1:])), rules)
 			charter.Hall.AppealWindow = window
 			for name, text := range admins {
-				key, err := hex.DecodeString(text)
+				admin, err := founding.Admin(name, text)
 				if err != nil {
-					return misused(cmd, errors.New("an admin's KEY is hexadecimal, as `tallyhall app keygen` prints it"))
+					return misused(cmd, err)
 				}
-				charter.Hall.Applications = append(charter.Hall.Applications, record.Application{Name: name, Key: key, Allowance: 60, Admin: true})
+				charter.Hall.Applications = append(charter.Hall.Applications, admin)
 			}
 			if charter.Cards, err = readCards(args[1:]); err != nil {
 				return err
@@ -187,6 +185,8 @@ func afterStep(stepped founding.Stepped, dir string, folder *founding.Folder) st
 		return fmt.Sprintf("These keys leave with epoch %d. Keep the node running until it stops by itself, and then destroy %s and its backups.", folder.Change.Epoch, dir)
 	case h.First.Digest != folder.Outcome().Epoch.Digest:
 		return fmt.Sprintf("%s holds its share of epoch %d. Its node needs no restart.", stepped.Name, folder.Change.Epoch)
+	case folder.Change != nil:
+		return fmt.Sprintf("This is validator %d of the network %s. Once epoch %d has begun, run it with:\n  tallyhall node --dir %s", h.Settings.Self, h.Network, folder.Change.Epoch, dir)
 	default:
 		return fmt.Sprintf("This is validator %d of the network %s. Run it with:\n  tallyhall node --dir %s", h.Settings.Self, h.Network, dir)
 	}

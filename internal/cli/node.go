@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"errors"
+
 	"github.com/spf13/cobra"
 
 	"github.com/tallyhall/tallyhall/internal/node"
@@ -10,6 +12,9 @@ import (
 
 func init() { register(groupRun, nodeCommand) }
 
+// exitRemoved tells a supervisor not to start the node again.
+const exitRemoved = 6
+
 func nodeCommand() *cobra.Command {
 	var dir string
 	cmd := &cobra.Command{
@@ -17,8 +22,10 @@ func nodeCommand() *cobra.Command {
 		Short: "Run one validator",
 		Long: `Run one validator, until SIGINT or SIGTERM. Killing it is as safe as stopping it.
 
-DIR holds genesis.json, settings.json and keys.json. All that the validator writes
-goes in DIR/data; if that is lost or old, it catches up before it votes or answers.`,
+DIR holds genesis.json, settings.json and keys.json. The log and the results go in
+DIR/data; if that is lost or old, it catches up before it votes or answers.
+
+It exits 6 once the validator has been removed, or its keys have been replaced.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			h, err := home.Load(dir)
@@ -26,7 +33,10 @@ goes in DIR/data; if that is lost or old, it catches up before it votes or answe
 				return err
 			}
 			heap.Tune(cmd.Context(), heap.NodeGrowth, heap.NodeLimit)
-			return node.Run(cmd.Context(), h, node.Hooks{})
+			if err = node.Run(cmd.Context(), h, node.Hooks{}); errors.Is(err, node.ErrRemoved) {
+				return exitError{exitRemoved, err}
+			}
+			return err
 		},
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "the validator's directory")

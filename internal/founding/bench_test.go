@@ -51,7 +51,7 @@ func BenchmarkOneChanger(b *testing.B) {
 func (m *meeting) time(b *testing.B, exchange seal.Secret) {
 	for {
 		began := time.Now()
-		folder, err := Open(m.dir)
+		folder, err := Open(m.Dir)
 		m.check(err)
 		first, _ := folder.speaker(m.founders[0].signing(), exchange)
 		if folder.Round() >= Signing {

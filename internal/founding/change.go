@@ -4,15 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
-	"time"
 
 	"github.com/tallyhall/tallyhall/internal/epoch"
-	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -30,6 +26,9 @@ type Change struct {
 	Remove  []string          `json:"remove,omitempty"`  // by name
 	Move    map[string]string `json:"move,omitempty"`    // new addresses, by name
 	Set     map[string]string `json:"set,omitempty"`     // see [Settings]
+
+	Admins     map[string]string `json:"admins,omitempty"` // new administrators, or new keys for them, in hexadecimal
+	DropAdmins []string          `json:"drop_admins,omitempty"`
 }
 
 // A History is a network's genesis, and the documents of its later epochs, checked.
@@ -67,7 +66,7 @@ func (c Change) encode(h History) ([]byte, error) {
 	last := h.Chain.Last()
 	c.Version, c.Network, c.Epoch, c.Previous = home.Version, h.Network().String(), last.Number+1, last.Digest.String()
 	c.Add, c.Replace = slices.SortedFunc(slices.Values(c.Add), byName), slices.SortedFunc(slices.Values(c.Replace), byName)
-	c.Remove = slices.Sorted(slices.Values(c.Remove))
+	c.Remove, c.DropAdmins = slices.Sorted(slices.Values(c.Remove)), slices.Sorted(slices.Values(c.DropAdmins))
 	return json.MarshalIndent(c, "", "\t")
 }
 
@@ -161,7 +160,7 @@ func (c Change) draft(chain epoch.Chain) (*epoch.Epoch, error) {
 		}
 		next.Add(card.Member, card.Validator)
 	}
-	if err := cmp.Or(checkAddrs(next), c.apply(&next.Hall), before.Allows(next)); err != nil {
+	if err := cmp.Or(checkAddrs(next), c.set(&next.Hall), c.appoint(&next.Hall), before.Allows(next)); err != nil {
 		return nil, err
 	}
 	return next, nil
@@ -193,31 +192,3 @@ func checkAddrs(e *epoch.Epoch) error {
 	}
 	return nil
 }
-
-// Settings returns those that a change can set, by name. Each is an *int or a *time.Duration.
-func Settings(c *hall.Config) map[string]any {
-	return map[string]any{
-		"committee": &c.Committee, "appeal_window": &c.AppealWindow, "max_appeals": &c.MaxAppeals,
-		"max_rounds": &c.MaxRounds, "max_open": &c.MaxOpen, "outage_limit": &c.OutageLimit,
-	}
-}
-
-func (c Change) apply(config *hall.Config) (err error) {
-	settings := Settings(config)
-	for _, name := range slices.Sorted(maps.Keys(c.Set)) {
-		switch setting := settings[name].(type) {
-		case *int:
-			*setting, err = strconv.Atoi(c.Set[name])
-		case *time.Duration:
-			*setting, err = time.ParseDuration(c.Set[name])
-		default:
-			return fmt.Errorf("%q is not a setting that can be changed; these are: %v", name, slices.Sorted(maps.Keys(settings)))
-		}
-		if err != nil {
-			return fmt.Errorf("%s cannot be %q: a count is written like 7, and a time like 30s", name, c.Set[name])
-		}
-	}
-	return nil
-}
-
-var errReformatted = errors.New("it has been edited or reformatted")

@@ -167,7 +167,7 @@ func TestTwoJoinAndOneLeavesThoughSomeMisbehave(t *testing.T) {
 			w := found(t, 7)
 			w.propose(Change{Add: append(w.card("zoe"), w.card("yan")...), Remove: []string{"v000"}})
 			w.hold(story.rounds[:]...)
-			observer, err := Open(w.dir)
+			observer, err := Open(w.Dir)
 			w.check(err)
 			if !bytes.Equal(observer.Document(), w.Document()) {
 				t.Error("an observer reached another document")
@@ -224,14 +224,15 @@ func TestAnAbsentValidatorCatchesUpOnTwoChanges(t *testing.T) {
 	}
 
 	w.propose(Change{Add: w.card("zoe"), Set: map[string]string{"committee": "3"}})
-	w.refuses("v004", "it lacks its share of epoch 1")
+	w.refuses("v004", "it lacks its share from before")
 	w.refuses("v002", "neither before this change nor after it")
 	w.hold(away, away, away, away)
 	w.step("zoe")
 	w.begin()
 	_, err := Step(w.dirs["v004"], first)
 	w.check(err)
-	w.step("v004")
+	w.step("v004", "zoe") // which has no seed any more, and needs none
+	w.begin()
 	w.expectSeals()
 
 	// Nothing is left from which an earlier share could be had.
@@ -242,7 +243,7 @@ func TestAnAbsentValidatorCatchesUpOnTwoChanges(t *testing.T) {
 		}
 	}
 	w.Folder = first
-	w.refuses("v001", "it lacks its share of epoch 0")
+	w.refuses("v001", "it lacks its share from before")
 }
 
 func TestTriesAtOneEpochDoNotMeet(t *testing.T) {
@@ -294,33 +295,35 @@ func TestBadChanges(t *testing.T) {
 	edited := slices.Clone(zoe)
 	edited[0].Addr = "elsewhere:1"
 	for want, change := range map[string]Change{
-		"4 to 4096 validators, not 3":      {Remove: []string{"v000"}},
-		"too many validators at once":      {Replace: append(w.card("v002"), w.card("v003")...)},
-		`no validator named "ada"`:         {Remove: []string{"ada"}},
-		`no validator named "zoe"`:         {Replace: zoe},
-		"names v000 twice":                 {Add: zoe, Remove: []string{"v000", "v000"}},
-		"have the same name":               {Add: append(zoe, zoe...)},
-		"not signed by its key":            {Add: edited},
-		"key that v000 had in epoch 0":     {Replace: founder},
-		"a validator named v000 already":   {Add: w.card("v000")},
-		"would have the same address":      {Add: zoe, Move: map[string]string{"v001": "zoe:1"}},
-		"must be host:port":                {Move: map[string]string{"v001": "nowhere"}},
-		"is not a setting that can be":     {Set: map[string]string{"rules": "plain"}},
-		`appeal_window cannot be "5"`:      {Set: map[string]string{"appeal_window": "5"}},
-		"committee needs at least one sea": {Set: map[string]string{"committee": "0"}},
+		"4 to 4096 validators, not 3":       {Remove: []string{"v000"}},
+		"too many validators at once":       {Replace: append(w.card("v002"), w.card("v003")...)},
+		`no validator named "ada"`:          {Remove: []string{"ada"}},
+		`no validator named "zoe"`:          {Replace: zoe},
+		"names v000 twice":                  {Add: zoe, Remove: []string{"v000", "v000"}},
+		"have the same name":                {Add: append(zoe, zoe...)},
+		"not signed by its key":             {Add: edited},
+		"key that v000 had in epoch 0":      {Replace: founder},
+		"a validator named v000 already":    {Add: w.card("v000")},
+		"would have the same address":       {Add: zoe, Move: map[string]string{"v001": "zoe:1"}},
+		"must be host:port":                 {Move: map[string]string{"v001": "nowhere"}},
+		"is not a setting that can be":      {Set: map[string]string{"rules": "plain"}},
+		`appeal_window cannot be "5"`:       {Set: map[string]string{"appeal_window": "5"}},
+		`no administrator named "ada"`:      {DropAdmins: []string{"ada"}},
+		"needs an Ed25519 public key":       {Admins: map[string]string{"ada": "00"}},
+		"committee needs at least one seat": {Set: map[string]string{"committee": "0"}},
 	} {
 		_, err := Propose(w.dirs["v001"], t.TempDir(), change)
 		expectError(t, err, want)
 	}
 
 	w.propose(Change{Add: zoe})
-	_, err := Propose(w.dirs["v001"], w.dir, Change{})
+	_, err := Propose(w.dirs["v001"], w.Dir, Change{})
 	expectError(t, err, "is another charter")
 
 	other := found(t, 4)
 	_, err = Step(other.dirs["v001"], w.Folder)
 	expectError(t, err, fmt.Sprint("belongs to ", other.Outcome().Network))
-	w.check(publish(filepath.Join(w.dir, genesisFile), other.Outcome().Genesis))
-	_, err = Open(w.dir)
+	w.check(publish(filepath.Join(w.Dir, genesisFile), other.Outcome().Genesis))
+	_, err = Open(w.Dir)
 	expectError(t, err, "the genesis beside it is of")
 }

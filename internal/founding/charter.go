@@ -15,6 +15,7 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"regexp"
@@ -104,6 +105,8 @@ func (c Charter) Encode() ([]byte, error) {
 }
 
 func byName(a, b Card) int { return cmp.Compare(a.Name, b.Name) }
+
+var errReformatted = errors.New("it has been edited or reformatted")
 
 func parseCharter(file []byte) (c Charter, err error) {
 	if err := cmp.Or(home.CheckVersion(file), decode(file, &c)); err != nil {

@@ -33,7 +33,7 @@ const (
 // Nothing in it is secret, and nothing is trusted.
 type Folder struct {
 	*Ceremony
-	dir string
+	Dir string
 }
 
 // ReadCard reads a card from a file.
@@ -98,7 +98,7 @@ func convene(dir, name string, charter []byte, beside map[string][]byte) (*Folde
 
 // Open reads a folder's charter, and checks all of its minutes.
 func Open(dir string) (*Folder, error) {
-	f, path, begin := &Folder{dir: dir}, filepath.Join(dir, charterFile), Begin
+	f, path, begin := &Folder{Dir: dir}, filepath.Join(dir, charterFile), Begin
 	if exists(dir, changeFile) {
 		path, begin = filepath.Join(dir, changeFile), f.beginChange
 	}
@@ -128,11 +128,11 @@ func (f *Folder) beginChange(charter []byte) (*Ceremony, error) {
 	if err != nil {
 		return nil, err
 	}
-	genesis, err := read(filepath.Join(f.dir, genesisFile), maxCharter)
+	genesis, err := read(filepath.Join(f.Dir, genesisFile), maxCharter)
 	var documents [][]byte
 	for err == nil && uint64(len(documents)+1) < change.Epoch {
 		var document []byte
-		if document, err = read(filepath.Join(f.dir, epochFile(len(documents)+1)), epoch.MaxDocument); err == nil {
+		if document, err = read(filepath.Join(f.Dir, epochFile(len(documents)+1)), epoch.MaxDocument); err == nil {
 			documents = append(documents, document)
 		}
 	}
@@ -146,11 +146,11 @@ func (f *Folder) beginChange(charter []byte) (*Ceremony, error) {
 	return beginChange(charter, h)
 }
 
-func (f *Folder) minutesFile() string { return filepath.Join(f.dir, "minutes-"+f.Round().String()) }
+func (f *Folder) minutesFile() string { return filepath.Join(f.Dir, "minutes-"+f.Round().String()) }
 
 // MessageFile is where a party's message for the open round belongs.
 func (f *Folder) MessageFile(name string) string {
-	return filepath.Join(f.dir, f.Round().String()+"."+name)
+	return filepath.Join(f.Dir, f.Round().String()+"."+name)
 }
 
 // Post puts a party's message in its place.

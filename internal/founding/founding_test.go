@@ -108,7 +108,7 @@ func TestEveryFounderGetsAShareThoughTwoOfSevenMisbehave(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			m := meet(t, 7)
 			m.hold(story.rounds[:]...)
-			observer, err := Open(m.dir)
+			observer, err := Open(m.Dir)
 			m.check(err)
 			if !bytes.Equal(observer.Outcome().Genesis, m.Outcome().Genesis) {
 				t.Error("an observer reached another genesis")
@@ -206,7 +206,7 @@ func TestRewrittenMinutesCannotFoundASecondNetwork(t *testing.T) {
 
 	m.check(os.Remove(answers))
 	var err error
-	m.Folder, err = Open(m.dir)
+	m.Folder, err = Open(m.Dir)
 	m.check(err)
 	m.check(os.Remove(m.MessageFile("v003")))
 	m.check(m.close())
@@ -219,10 +219,10 @@ func TestTheOrderOfCardsChangesNothing(t *testing.T) {
 	m := meet(t, 4)
 	charter := m.Charter
 	slices.Reverse(charter.Cards)
-	_, err := Convene(m.dir, charter)
+	_, err := Convene(m.Dir, charter)
 	m.check(err)
 	charter.Name = "other"
-	_, err = Convene(m.dir, charter)
+	_, err = Convene(m.Dir, charter)
 	expectError(t, err, "is another charter")
 }
 

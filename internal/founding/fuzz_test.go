@@ -62,7 +62,7 @@ func FuzzCard(f *testing.F) {
 
 func FuzzCharter(f *testing.F) {
 	m, _ := fixedChange(f)
-	change, err := os.ReadFile(filepath.Join(m.dir, changeFile))
+	change, err := os.ReadFile(filepath.Join(m.Dir, changeFile))
 	m.check(err)
 	founding, err := meet(f, 4).Charter.Encode()
 	m.check(err)

@@ -67,7 +67,7 @@ func (c *Ceremony) canMend(team []seat, holder seat) bool {
 
 // mendFile is where a helper's term of a holder's share belongs.
 func (f *Folder) mendFile(holder, helper string) string {
-	return filepath.Join(f.dir, "mend."+holder+"+"+helper)
+	return filepath.Join(f.Dir, "mend."+holder+"+"+helper)
 }
 
 // mended returns the holder's share, if a whole team has posted true terms.

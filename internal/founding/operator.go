@@ -76,7 +76,7 @@ type operator struct {
 	*speaker
 	folder  *Folder
 	home    *home.Home // only its Dir, if it has no network yet
-	founder *Founder   // nil for one of the old set
+	founder *Founder   // nil for one that has served already
 }
 
 func attend(dir string, folder *Folder) (o *operator, err error) {
@@ -92,8 +92,8 @@ func attend(dir string, folder *Folder) (o *operator, err error) {
 			return nil, err
 		} else if o.speaker, seated = folder.speaker(o.home.Keys.Signing, seal.Secret{}); !seated {
 			return nil, fmt.Errorf("the keys in %s are a validator's neither before this change nor after it", dir)
-		} else if o.deals {
-			o.secret, _ = o.home.Share(o.exchange) // gone, once the change is past
+		} else if o.deals || !exists(dir, home.FounderFile) {
+			o.secret, _ = o.home.Share(o.exchange) // gone like that file, once the change is past
 			return o, nil
 		}
 	}
@@ -176,7 +176,7 @@ func (o *operator) say() ([]byte, error) {
 
 func (o *operator) canOpen() error {
 	if o.secret == (seal.Secret{}) {
-		return fmt.Errorf("it lacks its share of epoch %d; step in the folder of that epoch first, or have its keys replaced", o.Change.Epoch-1)
+		return errors.New("it lacks its share from before this change; step in the folder of the last change first, or have its keys replaced")
 	}
 	return nil
 }
@@ -210,7 +210,7 @@ func (o *operator) finish() (*home.Home, error) {
 	case !o.holds:
 		return nil, nil
 	case o.founder == nil:
-		return o.home, o.stay()
+		return o.home, o.keepShare()
 	case o.home.Genesis != nil && o.home.First.Digest == o.outcome.Epoch.Digest:
 		return o.home, nil
 	}
@@ -227,19 +227,6 @@ func (o *operator) finish() (*home.Home, error) {
 		return nil, err
 	}
 	return h, order.Found(h.LogDir())
-}
-
-// stay gives one of the old set its new share. If it comes late, the node has
-// already passed the moment at which it would have destroyed the old one.
-func (o *operator) stay() error {
-	if err := o.keepShare(); err != nil {
-		return err
-	}
-	seen, _, err := o.home.Epochs()
-	if err != nil || seen.Last().Digest != o.outcome.Epoch.Digest {
-		return err
-	}
-	return o.home.ForgetShares(o.Change.Epoch, o.outcome.members[o.number])
 }
 
 func (o *operator) found(settings home.Settings) (*home.Home, error) {

@@ -21,6 +21,7 @@ type Change struct {
 	Add     []Newcomer
 	Replace map[int]Newcomer // new keys, in a new directory, by validator
 	Remove  []int
+	Move    map[int]string    // new addresses for peers
 	Set     map[string]string // see [founding.Settings]
 
 	// Absent validators take no step. Give one its share with [founding.Step].
@@ -51,7 +52,7 @@ func (c *Cluster) Change(change Change) (*founding.Folder, []*Node, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	before, charter := chain.Last(), founding.Change{Set: change.Set}
+	before, charter := chain.Last(), founding.Change{Set: change.Set, Move: map[string]string{}}
 	newcomers := map[int]Newcomer{}
 	maps.Copy(newcomers, change.Replace)
 	for i, newcomer := range change.Add {
@@ -75,6 +76,9 @@ func (c *Cluster) Change(change Change) (*founding.Folder, []*Node, error) {
 	}
 	for _, v := range change.Remove {
 		charter.Remove = append(charter.Remove, founding.NameOf(before, record.Validator(v)))
+	}
+	for v, addr := range change.Move {
+		charter.Move[founding.NameOf(before, record.Validator(v))] = addr
 	}
 
 	folder, err := founding.Propose(present[0].Home.Dir, root, charter)

@@ -1,6 +1,6 @@
 // Package doctor checks that a validator has what it needs: a model, the web,
-// its peers, a true clock and a disk. It may run beside the validator, and
-// disturbs nothing.
+// its peers, its share of the seal's key, a true clock and a disk. It may run
+// beside the validator, and disturbs nothing.
 package doctor
 
 import (
@@ -52,6 +52,7 @@ func Examine(ctx context.Context, h *home.Home, page string) []Finding {
 	checks = append(checks, []check{
 		{"web", func() Finding { return checkWeb(ctx, h.Settings.Web, page) }},
 		{"peers", func() Finding { return checkPeers(ctx, h) }},
+		{"share", func() Finding { return checkShare(h) }},
 		{"clock", func() Finding { return checkClock(ctx, h.Settings.Web, page) }},
 		{"disk", func() Finding { return checkDisk(h) }},
 	}...)

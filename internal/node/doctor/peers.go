@@ -25,13 +25,9 @@ const (
 )
 
 func checkPeers(ctx context.Context, h *home.Home) Finding {
-	chain, _, err := h.Epochs()
+	current, err := currentEpoch(h)
 	if err != nil {
 		return found(Failure, "remove epochs.json, and the node will write it again", "%v", err)
-	}
-	current := chain.Last()
-	if current.Number < h.First.Number {
-		current = h.First // It has yet to catch up with its own admission.
 	}
 	members := current.Validators
 	troubles := make([]string, len(members))

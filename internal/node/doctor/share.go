@@ -1,0 +1,35 @@
+package doctor
+
+import (
+	"crypto/ed25519"
+
+	"github.com/tallyhall/tallyhall/internal/epoch"
+	"github.com/tallyhall/tallyhall/internal/node/home"
+)
+
+// currentEpoch is the newest that the node has seen begin, or else the one that let it in.
+func currentEpoch(h *home.Home) (*epoch.Epoch, error) {
+	chain, _, err := h.Epochs()
+	if err != nil {
+		return nil, err
+	} else if chain.Last().Number < h.First.Number {
+		return h.First, nil
+	}
+	return chain.Last(), nil
+}
+
+func checkShare(h *home.Home) Finding {
+	current, err := currentEpoch(h)
+	if err != nil {
+		return found(Failure, "remove epochs.json, and the node will write it again", "%v", err)
+	}
+	self := h.Settings.Self
+	if !current.Holds(self, h.Keys.Signing.Public().(ed25519.PublicKey)) {
+		return found(Failure, "destroy this directory and its backups", "these keys are no validator's in epoch %d", current.Number)
+	}
+	if _, held := h.Share(current.Seal.Members[self]); !held {
+		return found(Failure, "run tallyhall change step in the folder of each change that it missed, oldest first",
+			"it has no share of the seal's key in epoch %d, the newest that it has seen", current.Number)
+	}
+	return found(OK, "", "it is validator %d, one of %d in epoch %d, and holds its share of the seal's key", self, current.Size(), current.Number)
+}
