@@ -25,16 +25,6 @@ func BenchOf(validators int, benched func(v int) bool) Bench {
 // Has reports whether v is benched.
 func (b Bench) Has(v int) bool { return v/8 < len(b) && b[v/8]&(1<<(v%8)) != 0 }
 
-// Covers reports whether everyone on the other bench is on this one too.
-func (b Bench) Covers(other Bench) bool {
-	for i, eight := range other {
-		if i >= len(b) || eight&^b[i] != 0 {
-			return false
-		}
-	}
-	return true
-}
-
 // With returns a bench of all who are on either.
 func (b Bench) With(other Bench) Bench {
 	both := make(Bench, max(len(b), len(other)))

@@ -134,8 +134,17 @@ func NewTable(p Population) *Table {
 	for _, seats := range p.sizes() {
 		t.rungs = append(t.rungs, oddsOf(seats, max(p.Pool, seats), p.Liars))
 	}
+	// With many drawn last, even a unanimous committee is not enough. One more
+	// seat usually is, which is far cheaper than starting on the second rung.
+	if seats := t.rungs[0].seats + 1; len(t.rungs) > 1 && seats < t.rungs[1].seats && seats <= p.Pool && !t.rungs[0].canBeFirst() {
+		if wider := oddsOf(seats, p.Pool, p.Liars); wider.canBeFirst() {
+			t.rungs[0] = wider
+		}
+	}
 	return t
 }
+
+func (o odds) canBeFirst() bool { return o.least(1, exactly(OrdinaryRisk/2)) > 0 }
 
 // Ladder returns the ladder for those terms. Passing takes their risk; falling
 // always takes the ordinary one, or liars could use up a question's rounds.

@@ -146,9 +146,9 @@ func (h *Hall) Apply(block Block) Effects {
 	}
 	h.weighLoad()
 	h.steerBallots()
-	h.keepRoll()
 	h.closeWindows()
 	h.reviewStanding()
+	h.keepRoll()
 	h.Pace.settle(h.cfg.OutageLimit)
 
 	out := h.out

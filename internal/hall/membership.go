@@ -76,7 +76,8 @@ func (h *Hall) admit(newKeys []record.Validator) {
 			}
 		}
 	}
-	h.Bench, h.Rolls = h.benched(), nil
+	h.Bench = h.benched()
+	h.Rolls = []roll{{Last: h.Bench}}
 }
 
 // reseat strikes out a commitment that was made with replaced keys. Their new

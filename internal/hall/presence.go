@@ -2,6 +2,7 @@ package hall
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -34,6 +35,7 @@ func (h *Hall) callRoll(block Block, elapsed Clock) {
 	if 2*speakers <= h.size() {
 		return
 	}
+	h.findTrailing()
 	fading := 0
 	for v := range h.Members {
 		if s := &h.Members[v]; !heard[v] && !s.Absent {
@@ -65,9 +67,37 @@ func (h *Hall) callRoll(block Block, elapsed Clock) {
 // keeping up. One that is not would miss its deadlines, and it is cheaper to
 // count it absent until it catches up than to bench it, which raises every bar.
 func (h *Hall) recent(height uint64) bool {
+	return h.At.Height-height <= 4 || h.since(height) <= h.timeToReveal()+h.timeToMiss()
+}
+
+// findTrailing marks those who are some way behind the middle of the network,
+// until they draw level with it. When all are slow, nobody is.
+func (h *Hall) findTrailing() {
+	heights := make([]uint64, 0, len(h.Members))
+	for v := range h.Members {
+		if !h.gone.Has(v) {
+			heights = append(heights, h.Members[v].Heard)
+		}
+	}
+	slices.Sort(heights)
+	middle := heights[len(heights)/2]
+	for v := range h.Members {
+		switch s := &h.Members[v]; {
+		case s.Heard >= middle:
+			s.TrailedIn = 0
+		case s.Heard+2 <= middle && h.since(s.Heard)-h.since(middle) >= h.timeToMiss():
+			s.TrailedIn++
+		}
+	}
+}
+
+// since returns the time since a height, or a long time if it has been forgotten.
+func (h *Hall) since(height uint64) Clock {
 	clocks := &h.Pace.Clocks
-	return h.At.Height-height < uint64(len(clocks)) &&
-		(h.At.Height-height <= 4 || h.At.Clock-clocks[height%uint64(len(clocks))] <= h.timeToReveal()+h.timeToMiss())
+	if h.At.Height-height >= uint64(len(clocks)) {
+		return time.Hour
+	}
+	return h.At.Clock - clocks[height%uint64(len(clocks))]
 }
 
 // fromThisLife reports whether a batch was signed since its sender last
@@ -80,52 +110,45 @@ func (h *Hall) fromThisLife(batch record.Verified) bool {
 	return batch.Height >= s.Life
 }
 
-// A roll is the bench together with those who were absent, from some height on.
+// A roll is those who are drawn last, from some height on.
 type roll struct {
 	Height uint64
 	Last   ballot.Bench
 }
 
-// keepRoll notes who to draw last for committees. One absent seat in five
-// doubles a committee, so the absent are treated like the benched: drawn last,
-// and assumed honest by the bars. That is only done for as many as leave the
-// first rung's bar where it was.
+// maxRolls are kept while seals are late. Past that, the last one stays in force.
+const maxRolls = 64
+
+// keepRoll notes who to draw last. One missing seat in five doubles a committee,
+// and more seats make more work for those who are already behind. So those who
+// are absent or trail are treated like the benched, and the bars assume them honest.
 func (h *Hall) keepRoll() {
 	if !h.cfg.Rules.Bench {
 		return
 	}
-	room := h.size()/14 - h.Bench.Len()
+	room := ballot.Liars(h.size()) - h.Bench.Len()
 	last := ballot.BenchOf(len(h.Members), func(v int) bool {
-		if !h.Bench.Has(v) && h.Members[v].Absent && !h.gone.Has(v) && room > 0 {
+		if s := &h.Members[v]; !s.Benched && !h.gone.Has(v) && (s.Absent || s.TrailedIn >= 2) && room > 0 {
 			room--
 			return true
 		}
 		return h.Bench.Has(v)
 	})
-	if first := func(b ballot.Bench) ballot.Rung {
-		return h.table(b.Len()).Ladder(ballot.Terms{Risk: ballot.OrdinaryRisk})[0]
-	}; first(last).Pass != first(h.Bench).Pass {
-		last = h.Bench
-	}
-	for len(h.Rolls) > 1 && (h.Rolls[1].Height <= h.NewestSeal.Height || len(h.Rolls) > keep) {
+	for len(h.Rolls) > 1 && h.Rolls[1].Height <= h.NewestSeal.Height {
 		h.Rolls = h.Rolls[1:]
 	}
-	if len(h.Rolls) == 0 || !slices.Equal(last, h.Rolls[len(h.Rolls)-1].Last) {
+	if len(h.Rolls) < maxRolls && !slices.Equal(last, h.drawnLast(h.At.Height)) {
 		h.Rolls = append(h.Rolls, roll{h.At.Height, last})
 	}
 }
 
-// drawnLast returns the roll as it stood before the newest seal could be known,
-// so that coming or going does not reshuffle a committee. If that roll is gone
-// or lacks someone newly benched, it falls back to the bench.
-func (h *Hall) drawnLast() ballot.Bench {
+// drawnLast returns the roll for draws on the seal of that height. It was fixed
+// before the seal could be known, so coming or going reshuffles nothing.
+func (h *Hall) drawnLast(height uint64) ballot.Bench {
 	for _, r := range slices.Backward(h.Rolls) {
-		if r.Height <= h.NewestSeal.Height {
-			if r.Last.Covers(h.Bench) {
-				return r.Last
-			}
-			break
+		if r.Height <= height {
+			return r.Last
 		}
 	}
-	return h.Bench
+	return nil
 }

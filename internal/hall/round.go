@@ -32,7 +32,7 @@ func (h *Hall) begin(q *Question) {
 // so whoever orders the log cannot try out positions. An applicant can still
 // try out keys, which is why a payout also needs an audit.
 func (h *Hall) drawRound(q *Question) {
-	draw := h.present(h.NewestSeal.Height, h.drawnLast())
+	draw := h.present(h.NewestSeal.Height, h.drawnLast(h.NewestSeal.Height))
 	draw.Seed = seedFor(h.NewestSeal, q, len(q.Rounds)+1, CommitteeBallot, 0)
 	// A leader is trusted with nothing, so it is safe to pass over a few who
 	// would only waste the round.

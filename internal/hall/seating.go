@@ -17,7 +17,7 @@ func seedFor(seal Seal, q *Question, round int, kind BallotKind, nth int) record
 // nobody can know until honest validators have applied it too.
 func (h *Hall) futureDraw() Draw {
 	h.out.NeedsSeal = true
-	return h.present(h.At.Height, h.Bench)
+	return h.present(h.At.Height, h.drawnLast(h.At.Height))
 }
 
 // onSeal completes the draws that were waiting for a seal.

@@ -41,6 +41,7 @@ type Standing struct {
 	BusyAt       Clock  // when it last said that it was far behind
 	UnheardFor   Clock
 	UnheardIn    int            // blocks
+	TrailedIn    int            // blocks, since it was last level with the others
 	Life         uint64         // the height of its latest Hello
 	Hellos       []record.Nonce // lest a replayed one count again
 	Good, Bad    int            // since the last review

@@ -11,6 +11,8 @@ func (h *Hall) expire(b *Ballot) {
 	due, slow, stuck := 0, 0, 0
 	for i := range b.Seats {
 		switch seat := &b.Seats[i]; {
+		case seat.dueBy(h.At.Clock) && h.yetToSeeClose(seat):
+			seat.Due = h.At.Clock + h.Pace.Tick
 		case seat.dueBy(h.At.Clock):
 			due, stuck = due+1, stuck+1
 			if h.withholds(seat) {
@@ -47,6 +49,13 @@ func (h *Hall) expire(b *Ballot) {
 			}
 		}
 	}
+}
+
+// yetToSeeClose reports whether a seat has not revealed only because its node is
+// a little behind the log. It will, sooner than another could do its work.
+func (h *Hall) yetToSeeClose(seat *Seat) bool {
+	s := &h.Members[seat.Validator]
+	return h.cfg.Rules.Climb && seat.Closed > 0 && s.Heard <= seat.Closed+1 && !s.Absent && s.UnheardIn < 3 && h.At.Clock < seat.Since+3*h.timeToReveal()
 }
 
 // withholds reports whether a seat that is overdue to reveal has been heard from
