@@ -65,7 +65,8 @@ type clients struct {
 	unanswered map[record.Digest][]*errand
 	unproved   []unproved // lowest first
 
-	heights    []uint64 // that each node has applied
+	heights    []uint64 // that each node has been given
+	lags       []int    // the blocks that it has yet to apply
 	overloaded []bool
 
 	events []check.Event // since the last handOver
@@ -82,7 +83,7 @@ func newClients(s *stage, l *log) *clients {
 	return &clients{
 		stage: s, log: l, dice: s.roll.For("clients"), now: s.timetable.turns[0],
 		byID: make(map[record.QuestionID]*claim, s.traffic.Len()), unanswered: map[record.Digest][]*errand{},
-		heights: make([]uint64, len(s.cast)), overloaded: make([]bool, len(s.cast)),
+		heights: make([]uint64, len(s.cast)), lags: make([]int, len(s.cast)), overloaded: make([]bool, len(s.cast)),
 	}
 }
 
@@ -195,7 +196,7 @@ func (cs *clients) deceives(node int) bool { return cs.cast[node].Liar == scenar
 
 // current reports whether a node is running and has applied the latest block.
 func (cs *clients) current(node int) bool {
-	return cs.heights[node] == cs.log.height && cs.faults.running(node, cs.now)
+	return cs.heights[node] == cs.log.height && cs.lags[node] <= slightLag && cs.faults.running(node, cs.now)
 }
 
 // nonceBack returns when a node can be sure of its answer to a read.

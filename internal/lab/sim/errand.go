@@ -84,12 +84,14 @@ func (cs *clients) receive(e *errand) {
 		cs.answer(e, noConnection)
 	case cs.deceives(e.node):
 		cs.answer(e, madeUp(http.StatusAccepted))
+	case cs.lags[e.node] > maxLag:
+		cs.answer(e, check.Event{Code: http.StatusServiceUnavailable})
 	case isNew && cs.overloaded[e.node]:
 		cs.answer(e, check.Event{Code: http.StatusTooManyRequests})
 	default:
 		digest := e.request.Digest()
 		cs.unanswered[digest] = append(cs.unanswered[digest], e)
-		batch := &record.Batch{From: record.Validator(e.node), Height: cs.heights[e.node]}
+		batch := &record.Batch{From: record.Validator(e.node), Height: cs.heights[e.node] - uint64(cs.lags[e.node])}
 		batch.Requests = []record.Request{e.request}
 		cs.log.offer(entry{batch, cs.now, cs.timetable.landing(cs.now, cs.draw())})
 	}
@@ -155,7 +157,7 @@ func (cs *clients) answer(e *errand, reply check.Event) {
 	if busy {
 		e.turnedAway++
 	}
-	if reply.Code == 0 || reply.Rejected || busy && e.turnedAway < 2 {
+	if reply.Code == 0 || reply.Code == http.StatusServiceUnavailable || reply.Rejected || busy && e.turnedAway < 2 {
 		cs.after(breather, e.still(func() { cs.try(cs.another(e.node), e) }))
 		return
 	}

@@ -15,6 +15,9 @@ const (
 	speedSpread   = 0.3
 )
 
+// In blocks. Clients do not notice the first, and past the second a node turns them away.
+const slightLag, maxLag = 3, 30
+
 // weigh returns the work of applying a block, in votes.
 func weigh(block hall.Block) (votes int) {
 	for _, batch := range block.Batches {

@@ -152,6 +152,7 @@ func (sim *simulation) advance(latest *bulletin, turn int) (next *bulletin) {
 			sim.log.offer(e)
 		}
 		v.outbox = v.outbox[:0]
+		sim.clients.lags[i] = v.blocks.arrived
 		sim.clients.overloaded[i] = v.judge != nil && v.judge.Overloaded()
 	}
 	return next
