@@ -78,6 +78,7 @@ type state struct {
 	At         Moment
 	Pace       pace
 	NewestSeal Seal
+	Unsealed   []Moment // oldest first
 	LastBallot record.BallotID
 	Turns      []turn       // the latest proposers, newest first
 	Windows    []openWindow // oldest first
@@ -149,6 +150,7 @@ func (h *Hall) Apply(block Block) Effects {
 	h.closeWindows()
 	h.reviewStanding()
 	h.keepRoll()
+	h.noteUnsealed()
 	h.Pace.settle(h.cfg.OutageLimit)
 
 	out := h.out

@@ -27,6 +27,42 @@ func (h *Hall) weighLoad() {
 
 func (h *Hall) swamped() bool { return h.Swamped > 0 && h.At.Clock-h.Swamped <= record.UnableEvery }
 
+// Every node applies every vote, so a network can also run short of processors,
+// and fall behind its own log. More seats would then make it worse. A seal needs
+// over half of the validators to have applied its block, so its delay shows how
+// far behind the middle of the network is, and liars cannot stretch it.
+
+// usualSealing is the most blocks that a seal takes in a network that keeps up.
+const usualSealing = 6
+
+// noteUnsealed ends each block.
+func (h *Hall) noteUnsealed() {
+	for len(h.Unsealed) > 0 && h.Unsealed[0].Height <= h.NewestSeal.Height {
+		h.Unsealed = h.Unsealed[1:]
+	}
+	if h.out.NeedsSeal {
+		h.Unsealed = append(h.Unsealed, h.At)
+	}
+}
+
+// headroom is how much further the clock may run before the network catches up.
+// No deadline or window should run out while most have yet to see it begin.
+func (h *Hall) headroom() Clock {
+	if len(h.Unsealed) == 0 || !h.cfg.Rules.Climb {
+		return time.Hour
+	}
+	return h.Unsealed[0].Clock + max(usualSealing*h.Pace.Tick, time.Second) - h.At.Clock
+}
+
+// lagging reports whether the network is so far behind that it takes no new questions.
+func (h *Hall) lagging() bool {
+	if len(h.Unsealed) == 0 || !h.cfg.Rules.Climb {
+		return false
+	}
+	blocks := h.At.Height - h.Unsealed[0].Height
+	return blocks > 2*usualSealing && Clock(blocks)*h.Pace.Tick > hiccup
+}
+
 // queued reports whether a ballot is only waiting its turn in a swamped
 // network. Another leader, or more seats, would wait in the same queues.
 func (h *Hall) queued(b *Ballot) bool {

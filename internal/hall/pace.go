@@ -128,6 +128,7 @@ func (h *Hall) tick(block Block) (elapsed Clock) {
 	elapsed = max(elapsed, time.Millisecond)
 	h.Pace.Latest = unix
 	h.Pace.Tick += (elapsed - h.Pace.Tick) / 8
+	elapsed = max(min(elapsed, h.headroom()), time.Millisecond)
 	h.At = Moment{Height: block.Height, Clock: h.At.Clock + elapsed, Unix: unix}
 	h.Pace.Clocks[block.Height%uint64(len(h.Pace.Clocks))] = h.At.Clock
 	return elapsed

@@ -18,12 +18,15 @@ func (h *Hall) absent(v record.Validator) bool { return h.cfg.Rules.Climb && h.M
 func (h *Hall) callRoll(block Block, elapsed Clock) {
 	heard, speakers := make([]bool, len(h.Members)), 0
 	for _, batch := range block.Batches {
-		if v := int(batch.From); v < len(heard) && !h.gone.Has(v) && batch.Height > h.Members[v].Heard && batch.Height < h.At.Height && h.recent(batch.Height) {
+		if v := int(batch.From); v < len(heard) && !h.gone.Has(v) && batch.Height > h.Members[v].Heard && batch.Height < h.At.Height {
 			s := &h.Members[v]
+			if s.Heard = batch.Height; !h.recent(batch.Height) {
+				continue
+			}
 			if s.UnheardIn >= 3 {
 				s.Returned = h.At.Clock
 			}
-			s.Heard, s.UnheardFor, s.UnheardIn, s.Absent = batch.Height, 0, 0, false
+			s.UnheardFor, s.UnheardIn, s.Absent = 0, 0, false
 			if !heard[v] {
 				heard[v], speakers = true, speakers+1
 			}

@@ -41,6 +41,9 @@ func (h *Hall) expire(b *Ballot) {
 	for i := range b.Seats {
 		if seat := &b.Seats[i]; seat.dueBy(h.At.Clock) {
 			seat.Due, seat.Overdue = 0, true
+			if h.behind(seat) {
+				continue
+			}
 			if h.typical(b, i) && seat.Committed > 0 {
 				h.Pace.Withheld.note(true)
 			}
@@ -56,6 +59,13 @@ func (h *Hall) expire(b *Ballot) {
 func (h *Hall) yetToSeeClose(seat *Seat) bool {
 	s := &h.Members[seat.Validator]
 	return h.cfg.Rules.Climb && seat.Closed > 0 && s.Heard <= seat.Closed+1 && !s.Absent && s.UnheardIn < 3 && h.At.Clock < seat.Since+3*h.timeToReveal()
+}
+
+// behind reports whether a late seat's node is behind the log. That is no sign of
+// liars, and it is already being drawn last if it goes on.
+func (h *Hall) behind(seat *Seat) bool {
+	s := &h.Members[seat.Validator]
+	return h.cfg.Rules.Climb && (s.TrailedIn > 0 || s.Heard <= seat.Closed+1 || h.since(s.Heard) > h.timeToReveal())
 }
 
 // withholds reports whether a seat that is overdue to reveal has been heard from
