@@ -90,9 +90,11 @@ func (r *rate) fade() {
 }
 
 // typical reports whether a seat is one to learn from: one of those that every
-// committee has, since later ones are called when there is trouble.
+// committee has, since later ones are called when there is trouble, and
+// of a validator who would still be drawn.
 func (h *Hall) typical(b *Ballot, seat int) bool {
-	return b.Kind == CommitteeBallot && seat < h.cfg.Committee && !h.absent(b.Seats[seat].Validator)
+	v := b.Seats[seat].Validator
+	return b.Kind == CommitteeBallot && seat < h.cfg.Committee && !h.absent(v) && !h.Members[v].Benched
 }
 
 func (p *pace) noteReveal(vote record.Vote) {
