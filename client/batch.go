@@ -153,7 +153,8 @@ func (b *batch) send(ctx context.Context, rows []*batchRow) (left []*batchRow, e
 		switch row, problem := rows[i], result.Problem; {
 		case result.Question != nil:
 			b.questions[row.index] = result.Question
-		case isRefusal(problem.Status) && problem.Status != http.StatusTooManyRequests && row.refusals.add(problem.Status, node) >= k.needed(b.Client, problem.Status):
+		case isRefusal(problem.Status) && problem.Status != http.StatusTooManyRequests &&
+			row.refusals.add(problem.Status, node) && len(row.refusals[problem.Status]) >= k.needed(b.Client, problem.Status):
 			if len(problem.Errors) > 0 { // The detail counts the rows of this request, not the caller's.
 				problem.Detail = problem.Errors[0].Location + ": " + problem.Errors[0].Message
 			}

@@ -58,7 +58,8 @@ type Client struct {
 	cfg      Config
 	network  record.Network
 	verifier *Verifier // nil if nodes are taken at their word
-	first    int       // the node to try first, or -1 for any
+	doubts   doubts
+	first    int // the node to try first, or -1 for any
 }
 
 // New checks the configuration. It sends nothing.
@@ -84,7 +85,7 @@ func New(cfg Config) (*Client, error) {
 		}
 	}
 
-	c := &Client{cfg: cfg, first: -1}
+	c := &Client{cfg: cfg, doubts: make(doubts, len(nodes)), first: -1}
 	var err error
 	if cfg.Key != nil {
 		if len(cfg.Key) != ed25519.PrivateKeySize || cfg.App == "" {

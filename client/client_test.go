@@ -8,7 +8,9 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"reflect"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -139,6 +141,49 @@ func TestTwoNodesMakeARefusal(t *testing.T) {
 		_, err := newNetwork(t).client(fails(status), fails(503), fails(status)).Ask(t.Context(), "kessa", "k", nil)
 		if client.StatusCode(err) != status {
 			t.Errorf("got %v, want %d", err, status)
+		}
+	}
+}
+
+func TestAThirdOfTheNodesCannotTurnARequestAway(t *testing.T) {
+	n := newNetwork(t)
+	for _, status := range []int{401, 403, 404, 409, 422} {
+		// The honest are unsure at first, so every liar is sure to be heard.
+		var lies atomic.Int32
+		liar := func(w http.ResponseWriter, _ *http.Request) { lies.Add(1); w.WriteHeader(status) }
+		honest := func(w http.ResponseWriter, r *http.Request) {
+			if lies.Load() < 2 {
+				w.WriteHeader(503)
+			} else {
+				says(n.acknowledged("k"))(w, r)
+			}
+		}
+		if _, err := n.client(liar, liar, honest, honest, honest, honest, honest).Ask(t.Context(), "kessa", "k", nil); err != nil {
+			t.Errorf("two nodes of seven said %d: %v", status, err)
+		}
+	}
+}
+
+func TestARefusalTroublesFewNodes(t *testing.T) {
+	n := newNetwork(t)
+	_, err := n.client(slices.Repeat([]http.HandlerFunc{fails(409)}, 40)...).Ask(t.Context(), "kessa", "k", nil)
+	if client.StatusCode(err) != 409 || len(n.seen) < 8 || len(n.seen) > 10 {
+		t.Errorf("got %v from %d nodes", err, len(n.seen))
+	}
+}
+
+func TestANodeThatFeignsBeingBusyIsNoSecondOpinion(t *testing.T) {
+	n := newNetwork(t)
+	honest := says(n.acknowledged("k"))
+	c := n.client(fails(429), fails(429), honest, honest, honest, honest, honest)
+	for liar := 0; liar < 2; { // until each has been shown wrong once
+		if _, err := c.From(liar).Ask(t.Context(), "kessa", "k", nil); err == nil {
+			liar++
+		}
+	}
+	for i := range 40 {
+		if _, err := c.From(i%2).Ask(t.Context(), "kessa", "k", nil); err != nil {
+			t.Fatal(err)
 		}
 	}
 }

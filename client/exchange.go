@@ -9,7 +9,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 )
@@ -48,9 +47,9 @@ type call[T any] struct {
 	body         []byte
 	hold         time.Duration // how long an honest node may wait on purpose
 
-	check     func(*T) (proved bool, err error) // nil: believe anything
-	done      func(*T) bool                     // nil: the first reply that is believed will do
-	witnesses int                               // nodes that must say "not found"; 0 for the usual
+	check  func(*T) (proved bool, err error) // nil: believe anything
+	done   func(*T) bool                     // nil: the first reply that is believed will do
+	exists bool                              // it was acknowledged, so "not found" needs more nodes than could lie, however many
 }
 
 // once makes the call at one node.
@@ -68,6 +67,9 @@ func (k *call[T]) once(ctx context.Context, c *Client, node int) (*T, error) {
 	}
 	if c.cfg.Observe != nil {
 		c.cfg.Observe(ctx, x)
+	}
+	if errors.Is(x.Err, ErrBadProof) {
+		c.doubts.raise(node)
 	}
 	if x.Err != nil {
 		return nil, fmt.Errorf("%s: %w", c.cfg.Nodes[node], x.Err)
@@ -131,10 +133,11 @@ func (k *call[T]) somewhere(ctx context.Context, c *Client) (_ *T, node int, _ e
 
 	var (
 		outcomes = make(chan outcome, maxInFlight)
-		nodes    = tour{nodes: len(c.cfg.Nodes), first: c.first}
+		nodes    = tour{doubts: c.doubts, first: c.first}
 		refused  = refusals{}
 		next     = time.NewTimer(0)
 		inFlight int
+		wanted   int // more witnesses to a refusal, who may be asked together
 		hasty    int // attempts in a row that came back at once, and in vain
 		last     error
 	)
@@ -145,7 +148,7 @@ func (k *call[T]) somewhere(ctx context.Context, c *Client) (_ *T, node int, _ e
 			return nil, 0, gaveUp(ctx, last)
 
 		case <-next.C:
-			if inFlight < maxInFlight {
+			for n := max(1, wanted-inFlight); n > 0 && inFlight < maxInFlight; n-- {
 				inFlight++
 				node := nodes.next()
 				attempts.Go(func() {
@@ -154,19 +157,27 @@ func (k *call[T]) somewhere(ctx context.Context, c *Client) (_ *T, node int, _ e
 					outcomes <- outcome{node, time.Since(began), reply, err}
 				})
 			}
+			wanted = 0
 			next.Reset(c.cfg.Patience + k.hold/10)
 
 		case o := <-outcomes:
 			inFlight--
 			if o.err == nil && (k.done == nil || k.done(o.reply)) {
+				refused.disprove(c.doubts, o.node)
 				return o.reply, o.node, nil
-			}
-			if status := StatusCode(o.err); isRefusal(status) && refused.add(status, o.node) >= k.needed(c, status) {
-				problem, _ := errors.AsType[*Problem](o.err)
-				return nil, o.node, problem
 			}
 			if o.err != nil && ctx.Err() == nil {
 				last = o.err
+			}
+			if status := StatusCode(o.err); isRefusal(status) && refused.add(status, o.node) {
+				given := len(refused[status])
+				if wanted = k.needed(c, status) - given; wanted <= 0 {
+					problem, _ := errors.AsType[*Problem](o.err)
+					return nil, o.node, problem
+				}
+				if hasty = 0; given == 1 {
+					wanted = 1 // one liar should not cost a call more than one request
+				}
 			}
 			if hasty++; o.took > c.cfg.Patience/2 {
 				hasty = 0
@@ -183,34 +194,6 @@ func gaveUp(ctx context.Context, last error) error {
 	return context.Cause(ctx)
 }
 
-// refusals holds nodes, by the status that they gave.
-type refusals map[int][]int
-
-// add returns how many different nodes have now given that status.
-func (r refusals) add(status, node int) int {
-	if !slices.Contains(r[status], node) {
-		r[status] = append(r[status], node)
-	}
-	return len(r[status])
-}
-
-func isRefusal(status int) bool {
-	return status >= 400 && status < 500 && status != http.StatusRequestTimeout
-}
-
-// needed is how many nodes must give a refusal. None can be proved, so a client
-// that doubts its nodes wants a second opinion.
-func (k *call[T]) needed(c *Client, status int) int {
-	n := 1
-	if c.verifier != nil || status == http.StatusTooManyRequests {
-		n = 2
-	}
-	if c.verifier != nil && status == http.StatusNotFound {
-		n = max(n, k.witnesses)
-	}
-	return min(n, len(c.cfg.Nodes))
-}
-
 // pause keeps a client from spinning while every node fails at once.
 func pause(hasty int) time.Duration {
 	if hasty < 3 {
@@ -218,27 +201,4 @@ func pause(hasty int) time.Duration {
 	}
 	limit := 30 * time.Millisecond << min(hasty-3, 5)
 	return limit/2 + rand.N(limit/2)
-}
-
-// A tour visits every node in a random order, and then starts again.
-type tour struct {
-	nodes, first int
-	started      bool
-	left         []int
-}
-
-func (t *tour) next() int {
-	if !t.started {
-		t.started = true
-		if t.first < 0 || t.first >= t.nodes {
-			t.first = rand.N(t.nodes)
-		}
-		return t.first
-	}
-	if len(t.left) == 0 {
-		t.left = append(slices.DeleteFunc(rand.Perm(t.nodes), func(n int) bool { return n == t.first }), t.first)
-	}
-	node := t.left[0]
-	t.left = t.left[1:]
-	return node
 }

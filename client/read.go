@@ -27,7 +27,7 @@ func (c *Client) Wait(ctx context.Context, id string, until Until) (*Question, e
 	k := c.read(id, until, c.cfg.Patience)
 	k.done = func(q *Question) bool { return q.Reached(until) }
 	// Liars must not talk a client out of a question that was acknowledged.
-	k.witnesses = len(c.cfg.Nodes)/3 + 1
+	k.exists = true
 	q, err := k.anywhere(ctx, c)
 	if err == nil && q.Status == Undetermined {
 		err = fmt.Errorf("%w: %s", ErrUndetermined, q.Reason)

@@ -22,7 +22,7 @@ var errQuiet = errors.New("nothing has ended for a while")
 // only when ctx does, with that as its one error.
 func (c *Client) Stream(ctx context.Context, after uint64) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
-		cursor, nodes := after, tour{nodes: len(c.cfg.Nodes), first: c.first}
+		cursor, nodes := after, tour{doubts: c.doubts, first: c.first}
 		var last error
 		for hasty := 0; ctx.Err() == nil; hasty++ {
 			x := Exchange{Op: "stream", Node: nodes.next(), Sent: time.Now()}

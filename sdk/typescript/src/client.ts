@@ -146,7 +146,7 @@ export class Tallyhall {
       path: `/v1/questions/${path(id)}?wait=${until}&timeout=${hold}ms`,
       hold,
       // Liars must not talk a client out of a question that was acknowledged.
-      witnesses: Math.floor(this.#nodes.urls.length / 3) + 1,
+      exists: true,
       believe: (reported) => {
         const q = this.#believe(reported, id);
         const early =

@@ -1,10 +1,12 @@
 // How a call finds a node that will answer it truly.
-import { GaveUpError, RefusedError } from "./errors.js";
+import { BadProofError, GaveUpError, RefusedError } from "./errors.js";
 import type { Problem } from "./types.js";
 
 const maxInFlight = 3;
 const replyLimit = 20_000; // longer than an honest node takes to give up
 const maxReply = 64 << 20;
+const maxWitnesses = 8; // to one refusal; where a third lie, that many in a row come once in 6,500 calls
+const grudge = 60_000; // how long a node that was shown wrong is asked last
 
 /** A request that any node can answer. */
 export interface Call<Reply, T> {
@@ -14,31 +16,45 @@ export interface Call<Reply, T> {
   body?: string;
   /** How long an honest node may wait on purpose. */
   hold?: number;
-  /** How many nodes must say "not found", if more than two. */
-  witnesses?: number;
+  /** It was acknowledged, so "not found" needs more nodes than could lie, however many. */
+  exists?: boolean;
   /** Throws if the reply is not to be believed, and returns undefined to ask again. */
   believe(reply: Reply, node: string): T | undefined;
 }
 
-/** No refusal can be proved, so none counts until different nodes have given it. */
+/** No refusal can be proved, so none counts until more nodes have given it than could be lying. */
 export class Refusals {
   readonly #nodes = new Map<number, Set<string>>();
 
   constructor(
     private readonly among: number,
-    private readonly witnesses = 2,
+    private readonly exists = false,
   ) {}
 
   settled({ status }: Problem, node: string): boolean {
     if (status < 400 || status >= 500 || status === 408) return false;
     const nodes = (this.#nodes.get(status) ?? new Set<string>()).add(node);
     this.#nodes.set(status, nodes);
-    return nodes.size >= Math.min(this.among, Math.max(2, status === 404 ? this.witnesses : 0));
+    return nodes.size >= Math.min(this.among, Math.max(2, this.#needed(status)));
+  }
+
+  /** All who have refused. */
+  nodes(): string[] {
+    return [...this.#nodes.values()].flatMap((nodes) => [...nodes]);
+  }
+
+  /** Two are enough for "busy", since asking many more would add to the load. */
+  #needed(status: number): number {
+    const beyondLiars = Math.floor(this.among / 3) + 1;
+    if (status === 429) return 2;
+    return status === 404 && this.exists ? beyondLiars : Math.min(beyondLiars, maxWitnesses);
   }
 }
 
 export class Nodes {
   readonly urls: string[];
+  /** When each last sent a false proof, or refused what another then did. */
+  readonly #doubted = new Map<string, number>();
 
   constructor(
     urls: string[],
@@ -49,11 +65,13 @@ export class Nodes {
     this.urls = urls.map((url) => new URL(url).href.replace(/\/+$/, ""));
   }
 
-  /** Visits every node in a random order, again and again. */
+  /** Visits every node in a random order, the doubted last, again and again. */
   *tour(): Generator<string, never> {
     for (;;) {
-      const left = [...this.urls];
-      while (left.length > 0) yield* left.splice(Math.floor(Math.random() * left.length), 1);
+      const doubted = new Set(this.urls.filter((url) => Date.now() < (this.#doubted.get(url) ?? 0) + grudge));
+      for (const left of [this.urls.filter((url) => !doubted.has(url)), [...doubted]]) {
+        while (left.length > 0) yield* left.splice(Math.floor(Math.random() * left.length), 1);
+      }
     }
   }
 
@@ -84,7 +102,7 @@ export class Nodes {
   async anywhere<Reply, T>(call: Call<Reply, T>, signal: AbortSignal): Promise<T> {
     const life = within(signal);
     const tour = this.tour();
-    const refusals = new Refusals(this.urls.length, call.witnesses);
+    const refusals = new Refusals(this.urls.length, call.exists);
     let timer: ReturnType<typeof setTimeout> | undefined;
     let inFlight = 0;
     let hasty = 0; // attempts in a row that came back at once, and in vain
@@ -104,8 +122,12 @@ export class Nodes {
           inFlight++;
           try {
             const result = await this.once(node, call, life.signal);
-            if (result !== undefined) return resolve(result);
+            if (result !== undefined) {
+              for (const other of refusals.nodes()) if (other !== node) this.#doubted.set(other, Date.now());
+              return resolve(result);
+            }
           } catch (error) {
+            if (error instanceof BadProofError) this.#doubted.set(node, Date.now());
             if (error instanceof RefusedError && refusals.settled(error.problem, node)) return reject(error);
             last = error;
           }

@@ -1,0 +1,34 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { RefusedError } from "../src/errors.js";
+import { Nodes } from "../src/nodes.js";
+
+/** Nodes that each always reply with one status. */
+function scripted(statuses: number[]) {
+  const asked: number[] = [];
+  const urls = statuses.map((_, i) => `http://127.0.0.1/${i}`);
+  const nodes = new Nodes(urls, 1000, async (url) => {
+    const status = statuses[urls.indexOf(String(url))]!;
+    asked.push(status);
+    return new Response("{}", { status });
+  });
+  return { asked, call: () => nodes.anywhere({ path: "", believe: () => true }, new AbortController().signal) };
+}
+
+test("a third of the nodes cannot turn a request away", async () => {
+  for (let i = 0; i < 200; i++) await scripted([422, 422, 200, 200, 200, 200, 200]).call();
+});
+
+test("a refusal troubles few nodes", async () => {
+  const { asked, call } = scripted(Array(40).fill(409));
+  await assert.rejects(call(), RefusedError);
+  assert.equal(asked.length, 8);
+});
+
+test("nodes that feign being busy are asked last", async () => {
+  const { asked, call } = scripted([429, 429, 200, 200, 200, 200, 200]);
+  for (let i = 0; i < 200; i++) await call().catch(() => {});
+  asked.length = 0;
+  for (let i = 0; i < 50; i++) await call();
+  assert.ok(asked.every((status) => status === 200));
+});
