@@ -129,11 +129,15 @@ func (h *Hall) firstCarriage(batch record.Verified) bool {
 		delete(h.carried, h.Carried[0].Batch)
 		h.Carried = h.Carried[1:]
 	}
-	digest := record.Hash("carried", record.Number(batch.From), record.Number(batch.Height), record.Encode(batch.Nonces), record.Encode(batch.Requests))
-	id := batchID(digest[:len(batchID{})])
+	id := h.prepared.carriage(batch.Batch)
 	if h.carried[id] {
 		return false
 	}
 	h.carried[id], h.Carried = true, append(h.Carried, carried{Batch: id, Height: h.At.Height})
 	return true
+}
+
+func carriageOf(batch *record.Batch) batchID {
+	digest := record.Hash("carried", record.Number(batch.From), record.Number(batch.Height), record.Encode(batch.Nonces), record.Encode(batch.Requests))
+	return batchID(digest[:len(batchID{})])
 }

@@ -17,7 +17,9 @@ type Block struct {
 	Seals    []Seal            // those that this block's shares completed, lowest first
 	// BadShares names validators whose shares in this block proved false.
 	BadShares []record.Validator
-	Change    *Change // if an epoch begins with this block
+	// Prepared, if set, is what [Hall.Prepare] made of these batches after the last block.
+	Prepared Prepared
+	Change   *Change // if an epoch begins with this block
 }
 
 // A Seal is, to the hall, a number that nobody could know or choose before

@@ -31,6 +31,7 @@
 //	queries.go   looking things up
 //	census.go    counts for operators
 //	register.go  finding a ballot by its id
+//	prepare.go   work that can be done before a block is decided
 //	warm.go      reading ahead, for speed
 //	snapshot.go  saving and restoring the state
 package hall
@@ -62,15 +63,16 @@ type Hall struct {
 	state
 
 	// All that follows can be rebuilt from the state.
-	live    []*Ballot // the open ballots, by id, and some that have just been decided
-	ballots register
-	tables  map[int]*ballot.Table // by the number benched
-	carried map[batchID]bool      // nil until it is first needed
-	spread  spread
-	gone    ballot.Bench // the numbers of those who have left
-	out     Effects      // of the block being applied
-	tally   ballot.Tally
-	warmer  warmer
+	live     []*Ballot // the open ballots, by id, and some that have just been decided
+	ballots  register
+	tables   map[int]*ballot.Table // by the number benched
+	carried  map[batchID]bool      // nil until it is first needed
+	spread   spread
+	gone     ballot.Bench // the numbers of those who have left
+	out      Effects      // of the block being applied
+	prepared Prepared     // the same
+	tally    ballot.Tally
+	warmer   warmer
 }
 
 // state is all that a snapshot holds.
@@ -133,7 +135,7 @@ func (h *Hall) Apply(block Block) Effects {
 		panic(fmt.Sprintf("hall: blocks must come in order: got %d after %d", block.Height, h.At.Height))
 	}
 	elapsed := h.tick(block)
-	h.out = Effects{Now: h.At}
+	h.out, h.prepared = Effects{Now: h.At}, block.Prepared
 	if block.Change != nil {
 		h.onChange(block.Change)
 	}
@@ -154,7 +156,7 @@ func (h *Hall) Apply(block Block) Effects {
 	h.Pace.settle(h.cfg.OutageLimit)
 
 	out := h.out
-	h.out = Effects{}
+	h.out, h.prepared = Effects{}, Prepared{}
 	return out
 }
 
@@ -174,8 +176,8 @@ func (h *Hall) onBatch(batch record.Verified) {
 	if !h.fromThisLife(batch) {
 		return
 	}
-	for _, proposal := range batch.Proposals {
-		h.onProposal(batch.From, proposal)
+	for i := range batch.Proposals {
+		h.onProposal(batch.From, &batch.Proposals[i])
 	}
 	for _, commit := range batch.Commits {
 		h.onCommit(batch.From, commit)

@@ -162,7 +162,7 @@ func (h *Hall) considerAsk(app *account, r *record.Request, digest record.Digest
 	case asking.exhausted(app.Asking, h.At.Clock):
 		return nil, rationed
 	}
-	terms, err := c.terms.Ask(r.Body)
+	terms, err := h.prepared.ask(c, r)
 	if err != nil {
 		return refuse(Invalid, "args", "%v", err)
 	}

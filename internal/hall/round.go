@@ -155,7 +155,7 @@ func (q *Question) ledBy(v record.Validator) bool {
 }
 
 // onProposal takes the leader's first word, and tells the committee.
-func (h *Hall) onProposal(from record.Validator, p record.Proposal) {
+func (h *Hall) onProposal(from record.Validator, p *record.Proposal) {
 	b := h.ballots.find(p.Ballot)
 	if b == nil || b.Kind != CommitteeBallot || b.round.Leader != from {
 		return
@@ -167,7 +167,7 @@ func (h *Hall) onProposal(from record.Validator, p record.Proposal) {
 		}
 		return
 	}
-	proposal, err := q.admit(p, h.At)
+	proposal, err := h.prepared.admit(q, p)
 	if err != nil {
 		// Only those who judge a question work out its prompt and sources, so a
 		// leader who cannot makes an empty proposal, and then everyone checks.
@@ -178,7 +178,7 @@ func (h *Hall) onProposal(from record.Validator, p record.Proposal) {
 		h.nextRound(q, BadProposal, err.Error())
 		return
 	}
-	r.Proposal = proposal
+	r.Proposal, proposal.At = proposal, h.At
 	h.noteReading(b)
 	for i := range b.Seats {
 		h.expectCommit(b, &b.Seats[i])
@@ -188,7 +188,7 @@ func (h *Hall) onProposal(from record.Validator, p record.Proposal) {
 }
 
 // admit checks a proposal against the contract, and works out its award.
-func (q *Question) admit(p record.Proposal, at Moment) (*Proposal, error) {
+func (q *Question) admit(p record.Proposal) (*Proposal, error) {
 	if len(p.Answer) > record.MaxAnswer || len(p.Evidence) > record.MaxEvidence ||
 		slices.ContainsFunc(p.Evidence, func(e record.Evidence) bool {
 			return len(e.Passage) > record.MaxPassage
@@ -205,7 +205,7 @@ func (q *Question) admit(p record.Proposal, at Moment) (*Proposal, error) {
 	}
 	canonical := answer.JSON()
 	return &Proposal{
-		Answer: canonical, Award: award, Evidence: p.Evidence, At: at,
+		Answer: canonical, Award: award, Evidence: p.Evidence,
 		parsed: answer, digest: record.ProposalDigest(q.ID, canonical),
 	}, nil
 }

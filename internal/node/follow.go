@@ -51,9 +51,38 @@ func (n *node) inspectBlocks(ctx context.Context, blocks chan<- *replica.Block) 
 	}
 }
 
-func (n *node) applyBlocks(ctx context.Context, blocks <-chan *replica.Block) error {
+// previewBlocks inspects proposals while they are being voted on.
+func (n *node) previewBlocks(ctx context.Context, previews chan *replica.Block) error {
 	for {
 		select {
+		case raw := <-n.proposals:
+			if n.working.Load() != nil { // or else there are decided blocks to spend the time on
+				replace(previews, n.replica.Preview(raw))
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// replace puts the latest news in a channel of one, which has no other sender.
+func replace[News any](latest chan News, news News) {
+	select {
+	case <-latest:
+	default:
+	}
+	latest <- news
+}
+
+func (n *node) applyBlocks(ctx context.Context, blocks, previews <-chan *replica.Block) error {
+	for {
+		idle := previews
+		if len(blocks) > 0 {
+			idle = nil
+		}
+		select {
+		case block := <-idle:
+			n.replica.Rehearse(block)
 		case block := <-blocks:
 			if err := n.apply(block); err != nil {
 				return fmt.Errorf("apply block %d: %w", block.Height, err)
@@ -80,18 +109,6 @@ func (n *node) apply(block *replica.Block) error {
 				"reason", q.Reason, "paid", q.Paid, "rounds", len(q.Rounds), "wait_s", (q.Ended.Clock - q.Asked.Clock).Seconds())
 		}
 	}
-	if n.hooks.Applied != nil {
-		n.replica.Read(func(h *hall.Hall) { n.hooks.Applied(applied.Block, applied.Effects, h) })
-	}
-
-	if err := n.keepPost(); err != nil {
-		return err
-	}
-	behind := n.log.Head() > block.Height+maxLag || !n.post.held
-	n.outbox.Applied(block.Height, n.arrivals(block), behind)
-	if n.outbox.Greeted() {
-		n.work(applied, behind)
-	}
 	if applied.Checkpoint != nil {
 		select {
 		case n.checkpoints <- applied.Checkpoint:
@@ -100,6 +117,29 @@ func (n *node) apply(block *replica.Block) error {
 	}
 	n.replica.Rest()
 	return nil
+}
+
+// Decided implements [replica.Listener].
+func (n *node) Decided(block *replica.Block, applied replica.Applied) error {
+	if n.hooks.Applied != nil {
+		n.replica.Read(func(h *hall.Hall) { n.hooks.Applied(applied.Block, applied.Effects, h) })
+	}
+	if err := n.keepPost(); err != nil {
+		return err
+	}
+	behind := n.log.Head() > block.Height+maxLag || !n.post.held
+	n.outbox.Applied(block.Height, n.arrivals(block), behind)
+	if n.outbox.Greeted() {
+		n.work(applied, behind)
+	}
+	return nil
+}
+
+// Rooted implements [replica.Listener].
+func (n *node) Rooted(link record.Link) {
+	if n.working.Load() != nil {
+		n.sign(link)
+	}
 }
 
 func (n *node) arrivals(block *replica.Block) (own []outbox.Arrival) {
@@ -133,8 +173,6 @@ func (n *node) work(applied replica.Applied, behind bool) {
 		n.replica.Read(func(h *hall.Hall) { duties = append(releases(duties), h.Duties(n.home.Settings.Self)...) })
 	case n.post.fresh:
 		n.sign(n.replica.Unsealed()...)
-	case applied.Sign != nil:
-		n.sign(*applied.Sign)
 	}
 	n.post.fresh = false
 	n.assign(now, duties)

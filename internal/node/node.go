@@ -61,6 +61,7 @@ type node struct {
 	post      post        // belongs to the goroutine that applies blocks
 	shareless atomic.Bool // it lacks its share of the seal's key for this epoch
 
+	proposals   chan order.Block          // the latest
 	checkpoints chan *replica.Checkpoint  // to be saved
 	working     atomic.Pointer[time.Time] // when it last took a block's duties; nil while it is behind
 }
@@ -78,7 +79,7 @@ func Run(ctx context.Context, h *home.Home, hooks Hooks) error {
 	}
 	logger := h.Settings.Logger(os.Stderr)
 	for {
-		n := &node{home: h, hooks: hooks, logger: logger, checkpoints: make(chan *replica.Checkpoint, 1)}
+		n := &node{home: h, hooks: hooks, logger: logger, proposals: make(chan order.Block, 1), checkpoints: make(chan *replica.Checkpoint, 1)}
 		if err := n.live(ctx); err != nil {
 			logger.Error("failed", "error", err)
 			return err
@@ -113,7 +114,7 @@ func (n *node) live(ctx context.Context) (err error) {
 	if n.replica, err = replica.Open(h.Network, h.Genesis, h.Settings.Self, n.store); err != nil {
 		return err
 	}
-	n.metrics = newMetrics(n)
+	n.replica.Listener, n.metrics = n, newMetrics(n)
 	cfg, err := n.logConfig()
 	if err != nil {
 		return err
@@ -153,9 +154,10 @@ func (n *node) run(parent context.Context) error {
 	}
 
 	parts, ctx := errgroup.WithContext(parent)
-	blocks := make(chan *replica.Block, blocksAhead)
+	blocks, previews := make(chan *replica.Block, blocksAhead), make(chan *replica.Block, 1)
 	parts.Go(func() error { return n.inspectBlocks(ctx, blocks) })
-	parts.Go(func() error { return n.applyBlocks(ctx, blocks) })
+	parts.Go(func() error { return n.applyBlocks(ctx, blocks, previews) })
+	parts.Go(func() error { return n.previewBlocks(ctx, previews) })
 	parts.Go(func() error { return n.saveCheckpoints(ctx) })
 	parts.Go(func() error { return n.rescue(ctx) })
 	parts.Go(func() error { n.outbox.Run(ctx); return nil })

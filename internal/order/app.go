@@ -59,6 +59,9 @@ func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposa
 func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
 	numbers := len(a.chain.after(req.Height - 1).members) // Newcomers may send their nonces early.
 	if withinLimits(req.Txs, numbers) && a.namesItsProposer(req) && a.allowsChanges(req.Height, req.Txs) {
+		if a.cfg.Proposed != nil {
+			a.cfg.Proposed(a.chain.at(req.Height).block(req.Height, req.Time, req.ProposerAddress, req.Txs))
+		}
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
 	}
 	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil

@@ -140,6 +140,10 @@ type Config struct {
 	// peer offered. It is called concurrently, and does not filter blocks.
 	Check func(entry []byte) error
 
+	// Proposed, if set, sees a block that is about to be voted on, and so will
+	// probably be next. Consensus waits for it.
+	Proposed func(Block)
+
 	// Serve, if set, handles a link that a member opened with [Comet.Call]. It
 	// must return once the link is closed.
 	Serve func(*mesh.Link)

@@ -105,15 +105,23 @@ func (c *Collector) Add(from record.Validator, share record.Share) {
 }
 
 // Combine ends a block. It returns the seals that are now complete, lowest
-// first, and the validators whose shares proved false.
-func (c *Collector) Combine(block uint64) (seals []Seal, blamed []record.Validator, err error) {
+// first, and the validators whose shares proved false. Known seals are
+// taken on trust, and must be those that the first majorities of shares make.
+func (c *Collector) Combine(block uint64, known ...Seal) (seals []Seal, blamed []record.Validator, err error) {
 	maps.DeleteFunc(c.state.Blamed, func(_ record.Validator, until uint64) bool { return until <= block })
 	for len(c.state.Waiting) > 0 {
 		w, group := c.state.Waiting[0], c.group
 		if len(w.Signers) < Threshold(group.size) {
 			break
 		}
-		if signature, ok := c.trySeal(w, group); ok {
+		var signature Signature
+		ok := len(known) > 0 && known[0].Height == w.Height
+		if ok {
+			signature, known = known[0].Signature, known[1:]
+		} else {
+			signature, ok = c.trySeal(w, group)
+		}
+		if ok {
 			seals = append(seals, Seal{w.Height, signature})
 			c.state.Waiting = slices.Delete(c.state.Waiting, 0, 1)
 			continue

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -133,4 +134,22 @@ func (s *Store) ExpireRecords(before time.Time) error {
 		}
 		return s.db.DeleteRange(numberKey(votes, oldest), numberKey(votes, last+1), pebble.NoSync)
 	})
+}
+
+// Unknown returns those of the questions that [Store.Locate] would not find, and
+// is quicker than asking for each. It sorts them.
+func (s *Store) Unknown(ids []record.QuestionID) (map[record.QuestionID]bool, error) {
+	slices.SortFunc(ids, func(a, b record.QuestionID) int { return bytes.Compare(a[:], b[:]) })
+	unknown := make(map[record.QuestionID]bool, len(ids))
+	table := pebble.IterOptions{LowerBound: []byte{byID}, UpperBound: []byte{byID + 1}, UseL6Filters: true}
+	err := s.iterate(&table, func(it *pebble.Iterator) error {
+		for i := 0; i < len(ids) && it.Error() == nil; i++ {
+			unknown[ids[i]] = !it.SeekPrefixGE(idKey(ids[i]))
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return unknown, nil
 }

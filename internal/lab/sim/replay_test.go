@@ -46,13 +46,15 @@ const (
 // BenchmarkReplicaAtPeak has one replica follow a full-size log, with real
 // signatures and seals, and a real disk. Making the log takes two minutes.
 //
-// It reports the cores that keeping up would take, and how long a block takes to
-// be inspected, to yield its duties and its root, and to let the next one in.
+// It reports the cores that keeping up would take, and each stage of a block. A
+// block is inspected and rehearsed during the vote on it; its duties then wait
+// for the deciding, its share for the root too, and the next block for the store.
 func BenchmarkReplicaAtPeak(b *testing.B) {
 	log := fullSizeLog(b)
 	first, _ := slices.BinarySearchFunc(log.Blocks, epoch.Add(replayFrom), func(b order.Block, t time.Time) int { return b.Time.Compare(t) })
 	heap.Tune(b.Context(), heap.NodeGrowth, heap.NodeLimit)
-	var cpu, inspecting, deciding, resting time.Duration
+	var cpu time.Duration
+	watch := stopwatch{laps: map[string]time.Duration{}}
 	for b.Loop() {
 		r := log.open(b)
 		for _, block := range log.Blocks[:first] {
@@ -63,27 +65,39 @@ func BenchmarkReplicaAtPeak(b *testing.B) {
 			pprof.StartCPUProfile(must(os.Create(*replayProfile)))
 		}
 		cpu -= cpuTime()
+		r.Listener = &watch
 		for _, raw := range log.Blocks[first:] {
-			var block *replica.Block
-			inspecting += timed(func() { block = r.Inspect(raw) })
-			deciding += timed(func() { must(r.Apply(block)) })
-			resting += timed(func() { r.Rest(); r.Now() })
+			watch.since = time.Now()
+			proposed := r.Preview(raw)
+			watch.lap("inspect-ms")
+			r.Rehearse(proposed)
+			watch.lap("rehearse-ms")
+			must(r.Apply(r.Inspect(raw)))
+			watch.lap("store-ms")
 		}
 		cpu += cpuTime()
 		pprof.StopCPUProfile()
 	}
 	blocks := float64(b.N * len(log.Blocks[first:]))
 	b.ReportMetric(cpu.Seconds()/float64(b.N)/(replayUntil-replayFrom).Seconds(), "cores")
-	b.ReportMetric(1000*inspecting.Seconds()/blocks, "inspect-ms")
-	b.ReportMetric(1000*deciding.Seconds()/blocks, "apply-ms")
-	b.ReportMetric(1000*resting.Seconds()/blocks, "rest-ms")
+	for name, took := range watch.laps {
+		b.ReportMetric(1000*took.Seconds()/blocks, name)
+	}
 }
 
-func timed(do func()) time.Duration {
-	began := time.Now()
-	do()
-	return time.Since(began)
+// A stopwatch adds up the stages of a block.
+type stopwatch struct {
+	since time.Time
+	laps  map[string]time.Duration
 }
+
+func (s *stopwatch) lap(name string) {
+	s.laps[name] += time.Since(s.since)
+	s.since = time.Now()
+}
+
+func (s *stopwatch) Decided(*replica.Block, replica.Applied) error { s.lap("decide-ms"); return nil }
+func (s *stopwatch) Rooted(record.Link)                            { s.lap("root-ms") }
 
 func cpuTime() time.Duration {
 	var usage syscall.Rusage

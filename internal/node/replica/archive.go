@@ -20,7 +20,7 @@ type Ended struct {
 // Ended returns a question that has ended, or nil. Just after a restart it may
 // know of endings that the hall has yet to replay.
 func (r *Replica) Ended(id record.QuestionID) (*Ended, error) {
-	entry, found, err := r.store.Locate(id)
+	entry, found, err := r.stored().Locate(id)
 	if err != nil || !found {
 		return nil, err
 	}
@@ -38,7 +38,7 @@ const maxHistoryBytes = 16 << 20
 // History returns up to limit sealed results, from the one whose Seq is after+1.
 func (r *Replica) History(after uint64, limit int) (history []Ended, err error) {
 	size := 0
-	scanErr := r.store.After(after, func(result store.Result) bool {
+	scanErr := r.stored().After(after, func(result store.Result) bool {
 		var ended Ended
 		if ended, err = r.withProof(result); err != nil || ended.Proof == nil || len(history) >= limit {
 			return false
@@ -54,13 +54,13 @@ func (r *Replica) History(after uint64, limit int) (history []Ended, err error) 
 
 // Before visits the results that come before seq, newest first, sealed or not.
 func (r *Replica) Before(seq uint64, visit func(seq uint64, result *record.Result) bool) (err error) {
-	scanErr := r.store.Before(seq, decoding(&err, visit))
+	scanErr := r.stored().Before(seq, decoding(&err, visit))
 	return cmp.Or(scanErr, err)
 }
 
 // OnContract visits a contract's results by rank, from above the given one, sealed or not.
 func (r *Replica) OnContract(contract string, rank uint64, visit func(rank uint64, result *record.Result) bool) (err error) {
-	scanErr := r.store.OnContract(contract, rank, decoding(&err, func(seq uint64, result *record.Result) bool {
+	scanErr := r.stored().OnContract(contract, rank, decoding(&err, func(seq uint64, result *record.Result) bool {
 		return visit(result.Rank(seq), result)
 	}))
 	return cmp.Or(scanErr, err)
@@ -80,7 +80,7 @@ func decoding(failure *error, visit func(seq uint64, result *record.Result) bool
 // ReceiptAt proves again that the block at height took a request. It returns
 // nil if that height is not sealed yet.
 func (r *Replica) ReceiptAt(height uint64, request record.Digest) (*seal.Proof, error) {
-	level, err := r.store.Level(height)
+	level, err := r.stored().Level(height)
 	if err != nil {
 		return nil, err
 	}
@@ -93,7 +93,17 @@ func (r *Replica) ReceiptAt(height uint64, request record.Digest) (*seal.Proof, 
 }
 
 // EndedCount returns how many questions have ended.
-func (r *Replica) EndedCount() uint64 { return r.ended.Load() }
+func (r *Replica) EndedCount() uint64 {
+	r.stored()
+	return r.ended.Load()
+}
+
+// stored returns the store, once it has every question that the hall has forgotten.
+func (r *Replica) stored() *store.Store {
+	r.storing.RLock()
+	defer r.storing.RUnlock()
+	return r.store
+}
 
 func (r *Replica) withProof(result store.Result) (Ended, error) {
 	proof, err := r.prove(result.Entry.Height, result.Leaf, result.Statement)
@@ -126,10 +136,13 @@ func (r *Replica) prove(height uint64, leaf int, statement []byte) (*seal.Proof,
 }
 
 // archive lets the hall tell a repeated question from a new one.
-type archive struct{ store *store.Store }
+type archive struct{ *Replica }
 
 func (a archive) Ended(id record.QuestionID) (request record.Digest, height uint64, ok bool) {
-	entry, found, err := a.store.Locate(id)
+	if a.applying != nil && a.applying.rehearsal.unended[id] {
+		return record.Digest{}, 0, false
+	}
+	entry, found, err := a.stored().Locate(id)
 	if err != nil {
 		a.store.Halt(err) // the hall is halfway through a block, and a guess could give the question a second answer
 	}

@@ -35,6 +35,7 @@ const (
 type Inspector struct {
 	network record.Network
 	ahead   atomic.Pointer[Term] // that of the last block inspected
+	preview atomic.Pointer[preview]
 	passed  *lru.Cache[signature, pass]
 	apps    sync.Map                          // name → the key that the hall last asked about
 	wary    [hall.MaxValidators]atomic.Uint64 // by validator: until which height
@@ -56,7 +57,8 @@ type Block struct {
 	Skipped int
 	Term    *Term // the epoch that it is in
 
-	verdicts map[signedRequest]*verdict
+	verdicts  map[signedRequest]*verdict
+	rehearsal rehearsal
 }
 
 // A verdict is a request's signature, checked before the hall asked about it.
@@ -102,11 +104,10 @@ func (in *Inspector) hasPassed(entry []byte, term *Term) bool {
 }
 
 // open returns the batch of each entry that counts at height, and zero for the others.
-func (in *Inspector) open(entries [][]byte, height uint64) []record.Verified {
+func (in *Inspector) open(entries [][]byte, height uint64, term *Term) []record.Verified {
 	opened := make([]record.Verified, len(entries))
 	var signings []record.Signing
 	var unchecked []int
-	term := in.ahead.Load()
 	for i, entry := range entries {
 		batch, err := record.Peek(entry)
 		if err != nil || !outbox.Counts(batch, height) {
@@ -127,8 +128,16 @@ func (in *Inspector) open(entries [][]byte, height uint64) []record.Verified {
 // Inspect drops a block's malformed, forged and stale entries, and checks the
 // requests in the rest.
 func (in *Inspector) Inspect(raw order.Block) *Block {
-	opened := inGroups(raw.Entries, func(entries [][]byte) []record.Verified { return in.open(entries, raw.Height) })
-	b := &Block{Block: hall.Block{Height: raw.Height, Time: raw.Time, Proposer: record.Validator(raw.Proposer)}, Term: in.ahead.Load()}
+	term := in.ahead.Load()
+	if p := in.preview.Load(); p.shows(raw, term) {
+		return p.block()
+	}
+	return in.inspect(raw, term, runtime.GOMAXPROCS(0))
+}
+
+func (in *Inspector) inspect(raw order.Block, term *Term, cores int) *Block {
+	opened := inGroups(raw.Entries, cores, func(entries [][]byte) []record.Verified { return in.open(entries, raw.Height, term) })
+	b := &Block{Block: hall.Block{Height: raw.Height, Time: raw.Time, Proposer: record.Validator(raw.Proposer)}, Term: term}
 	for i, batch := range opened {
 		b.Bytes += len(raw.Entries[i])
 		if batch.Batch == nil {
@@ -137,11 +146,11 @@ func (in *Inspector) Inspect(raw order.Block) *Block {
 		}
 		b.Batches, b.Entries = append(b.Batches, batch), append(b.Entries, raw.Entries[i])
 	}
-	b.verdicts = in.checkRequests(b)
+	b.verdicts = in.checkRequests(b, cores)
 	return b
 }
 
-func (in *Inspector) checkRequests(b *Block) map[signedRequest]*verdict {
+func (in *Inspector) checkRequests(b *Block, cores int) map[signedRequest]*verdict {
 	var jobs []*verdict
 	var signings []record.Signing
 	verdicts := map[signedRequest]*verdict{}
@@ -156,7 +165,7 @@ func (in *Inspector) checkRequests(b *Block) map[signedRequest]*verdict {
 			}
 		}
 	}
-	for i, genuine := range inGroups(signings, record.Genuine) {
+	for i, genuine := range inGroups(signings, cores, record.Genuine) {
 		jobs[i].signed = genuine
 	}
 	return verdicts
@@ -189,21 +198,17 @@ func identify(request *record.Request, key ed25519.PublicKey) signedRequest {
 	return signedRequest{request.Digest(), string(key), string(request.Signature)}
 }
 
-// inGroups does jobs on several cores, and returns their results in order.
-func inGroups[Job, Result any](jobs []Job, do func([]Job) []Result) []Result {
-	const groupSize = 256 // at most; signatures are hardly cheaper in larger groups
-	groups := make([][]Result, (len(jobs)+groupSize-1)/groupSize)
-	var next atomic.Int64
-	work := func() {
-		for i := int(next.Add(1)) - 1; i < len(groups); i = int(next.Add(1)) - 1 {
-			groups[i] = do(jobs[i*len(jobs)/len(groups) : (i+1)*len(jobs)/len(groups)])
-		}
-	}
+// inGroups does jobs on several cores, and returns their results in order. The
+// groups are as few as will use the cores, since signatures are cheaper in large ones.
+func inGroups[Job, Result any](jobs []Job, cores int, do func([]Job) []Result) []Result {
+	const leastGroup = 128
+	groups := make([][]Result, max(1, min(cores, len(jobs)/leastGroup)))
+	work := func(i int) { groups[i] = do(jobs[i*len(jobs)/len(groups) : (i+1)*len(jobs)/len(groups)]) }
 	var helpers sync.WaitGroup
-	for range min(runtime.GOMAXPROCS(0), len(groups)) - 1 {
-		helpers.Go(work)
+	for i := 1; i < len(groups); i++ {
+		helpers.Go(func() { work(i) })
 	}
-	work()
+	work(0)
 	helpers.Wait()
 	return slices.Concat(groups...)
 }

@@ -7,8 +7,10 @@
 package replica
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -24,10 +26,13 @@ import (
 // recentTrees is how many heights can be proved without rebuilding their trees.
 const recentTrees = 128
 
-// A Replica is safe for concurrent use, except that Apply, Rest and Unsealed
-// belong to one goroutine.
+// A Replica is safe for concurrent use, except that Rehearse, Apply, Rest and
+// Unsealed belong to one goroutine.
 type Replica struct {
 	*Inspector
+	// Listener, if set before the first block, hears from within Apply.
+	Listener Listener
+
 	genesis *home.Genesis
 	store   *store.Store
 	trees   *lru.Cache[uint64, *seal.Tree]
@@ -35,11 +40,13 @@ type Replica struct {
 
 	ended, logBytes atomic.Uint64 // since the genesis
 
-	// mu is held from a block's reaching the hall until it is in the store, so
-	// that a reader finds every question in one or the other.
-	mu   sync.RWMutex
-	hall *hall.Hall
-	term atomic.Pointer[Term]
+	// storing is held from when the hall forgets a block's questions until the
+	// store has them, so that a reader finds every question in one or the other.
+	// It is taken under mu.
+	storing sync.RWMutex
+	mu      sync.RWMutex
+	hall    *hall.Hall
+	term    atomic.Pointer[Term]
 
 	collector *seal.Collector
 	link      record.Link // the last height that needed a seal
@@ -48,6 +55,20 @@ type Replica struct {
 	taken     *draft // until its statement is a leaf
 	stated    *draft // from then until it is sealed
 }
+
+// A Listener hears what a validator must act on as soon as it is known, which is
+// well before the block is stored. It may call Read, but not look in the archive.
+type Listener interface {
+	// Decided follows the hall. Only the block and its effects are known so far.
+	Decided(*Block, Applied) error
+	// Rooted follows, if the height needs a seal.
+	Rooted(record.Link)
+}
+
+type deaf struct{}
+
+func (deaf) Decided(*Block, Applied) error { return nil }
+func (deaf) Rooted(record.Link)            {}
 
 // Applied is what came of one block.
 type Applied struct {
@@ -62,11 +83,11 @@ type Applied struct {
 
 // Open returns the replica as of the store's checkpoint. It reports the duties of self.
 func Open(network record.Network, genesis *home.Genesis, self record.Validator, s *store.Store) (*Replica, error) {
-	r := &Replica{Inspector: NewInspector(network, genesis), genesis: genesis, store: s, waiters: newWaiters()}
+	r := &Replica{Inspector: NewInspector(network, genesis), Listener: deaf{}, genesis: genesis, store: s, waiters: newWaiters()}
 	r.term.Store(r.ahead.Load())
 	r.trees, _ = lru.New[uint64, *seal.Tree](recentTrees) // fails only for a size below 1
 	host := hall.Host{
-		Archive: archive{s},
+		Archive: archive{r},
 		Serves:  func(v record.Validator) bool { return v == self },
 		Signed:  func(request *record.Request, key ed25519.PublicKey) bool { return r.signed(r.applying, request, key) },
 	}
@@ -88,15 +109,16 @@ func Open(network record.Network, genesis *home.Genesis, self record.Validator, 
 // Apply takes the next block. After an error the replica must not be used.
 func (r *Replica) Apply(block *Block) (Applied, error) {
 	r.Rest()
+	r.Rehearse(block)
 	applied := Applied{Block: block.Block}
 	written := store.Block{Level: store.Level{Height: block.Height}}
+	var err error
 	if block.Term != r.Term() {
-		var err error
 		if applied.Block.Change, err = r.begin(block.Term); err != nil {
 			return Applied{}, err
 		}
 	}
-	if err := r.collect(&applied.Block, block.Term, &written); err != nil {
+	if err := r.collect(block, &applied.Block, &written); err != nil {
 		return Applied{}, err
 	}
 	jammed := r.jammed()
@@ -110,25 +132,15 @@ func (r *Replica) Apply(block *Block) (Applied, error) {
 	r.term.Store(block.Term)
 	applied.Effects = r.hall.Apply(applied.Block)
 	r.applying = nil
-	r.learn(block)
-	r.logBytes.Add(uint64(block.Bytes))
-	var receipts []int
-	if draft != nil || applied.Effects.NeedsSeal {
-		receipts = r.state(statements{&written}, applied, draft)
-	}
-	err := r.store.Write(written)
+	r.storing.Lock()
 	r.mu.Unlock()
+	receipts, err := r.keep(block, &applied, &written, draft)
+	r.storing.Unlock()
 	if err != nil {
 		return Applied{}, err
 	}
 
-	if leaves := written.Level.Leaves; len(leaves) > 0 {
-		tree := seal.NewTree(leaves)
-		r.trees.Add(block.Height, tree)
-		r.link = record.Link{Height: block.Height, Root: tree.Root()}
-		r.collector.Expect(r.link.Height, r.link.Root)
-		applied.Sign = new(r.link)
-	}
+	r.learn(block)
 	r.waiters.notify(applied, receipts)
 	if applied.Checkpoint, err = r.sealedCheckpoint(written.Seals); err != nil {
 		return Applied{}, err
@@ -141,16 +153,34 @@ func (r *Replica) Apply(block *Block) (Applied, error) {
 	return applied, nil
 }
 
+// keep stores what the hall has decided, and returns the leaf of each reply that
+// took its request. The listener hears first, so that no duty waits for the disk.
+func (r *Replica) keep(block *Block, applied *Applied, written *store.Block, d *draft) (receipts []int, _ error) {
+	heard := r.Listener.Decided(block, *applied)
+	r.logBytes.Add(uint64(block.Bytes))
+	if d != nil || applied.Effects.NeedsSeal {
+		receipts = r.state(statements{written}, *applied, d)
+		tree := seal.NewTree(written.Level.Leaves)
+		r.trees.Add(block.Height, tree)
+		r.link = record.Link{Height: block.Height, Root: tree.Root()}
+		r.collector.Expect(r.link.Height, r.link.Root)
+		if applied.Sign = new(r.link); heard == nil {
+			r.Listener.Rooted(r.link)
+		}
+	}
+	return receipts, cmp.Or(r.store.Write(*written), heard)
+}
+
 // state lists what a block's seal will vouch for, and returns the leaf of each
 // reply that took its request. Snapshots rely on the link and the tally coming first.
 func (r *Replica) state(leaves statements, applied Applied, d *draft) (receipts []int) {
-	level := &leaves.block.Level
-	level.Tally = record.Tally{Ended: r.ended.Load() + uint64(len(applied.Effects.Ended)), Unix: applied.Block.Time.UnixMilli()}
+	level, ended := &leaves.block.Level, applied.Effects.Ended
+	level.Tally = record.Tally{Ended: r.ended.Add(uint64(len(ended))), Unix: applied.Block.Time.UnixMilli()}
 	leaves.add(record.Statement{Link: &r.link})
 	leaves.add(record.Statement{Tally: &level.Tally})
 	receipts = leaves.addReceipts(applied.Effects.Replies)
-	for _, q := range applied.Effects.Ended {
-		leaves.addResult(q, r.ended.Add(1))
+	for i, e := range inGroups(ended, runtime.GOMAXPROCS(0), encodeAll) {
+		leaves.addResult(ended[i], e, level.Tally.Ended-uint64(len(ended)-1-i))
 	}
 	if d != nil {
 		d.height = level.Height
@@ -160,16 +190,14 @@ func (r *Replica) state(leaves statements, applied Applied, d *draft) (receipts 
 }
 
 // collect turns the block's shares into seals, for the hall and for the store.
-func (r *Replica) collect(block *hall.Block, term *Term, written *store.Block) error {
-	for _, batch := range block.Batches {
-		for _, share := range term.sharesIn(batch) {
-			r.collector.Add(batch.From, share)
-		}
+func (r *Replica) collect(block *Block, heard *hall.Block, written *store.Block) error {
+	for from, share := range block.shares {
+		r.collector.Add(from, share)
 	}
-	seals, blamed, err := r.collector.Combine(block.Height)
-	block.BadShares, written.Seals = blamed, map[uint64][]byte{}
+	seals, blamed, err := r.collector.Combine(block.Height, block.rehearsal.seals...)
+	heard.BadShares, written.Seals = blamed, map[uint64][]byte{}
 	for _, s := range seals {
-		block.Seals = append(block.Seals, hall.Seal{Height: s.Height, Seed: s.Signature.Seed()})
+		heard.Seals = append(heard.Seals, hall.Seal{Height: s.Height, Seed: s.Signature.Seed()})
 		written.Seals[s.Height] = s.Signature[:]
 	}
 	return err
@@ -215,9 +243,23 @@ func (s statements) addReceipts(replies []hall.Reply) []int {
 	return leaves
 }
 
-func (s statements) addResult(q *hall.Question, seq uint64) {
-	encoded := record.Encode(q)
-	result := q.Result(record.Hash("record", encoded))
+// An ending is a question's vote record, and the result that sums it up.
+type ending struct {
+	encoded []byte
+	result  record.Result
+}
+
+func encodeAll(ended []*hall.Question) []ending {
+	endings := make([]ending, len(ended))
+	for i, q := range ended {
+		encoded := record.Encode(q)
+		endings[i] = ending{encoded, q.Result(record.Hash("record", encoded))}
+	}
+	return endings
+}
+
+func (s statements) addResult(q *hall.Question, e ending, seq uint64) {
+	encoded, result := e.encoded, e.result
 	leaf, statement := s.add(record.Statement{Result: &result, Seq: seq})
 	s.block.Results = append(s.block.Results, store.Result{
 		Entry: store.Entry{Seq: seq, Height: s.block.Level.Height, Request: q.Request},
