@@ -141,3 +141,13 @@ func TestClimbsAreFewAndWide(t *testing.T) {
 		t.Error("five seats are enough, and covered, only if all five can vote")
 	}
 }
+
+func TestASixthSeatSparesTheSecondRung(t *testing.T) {
+	for drawnLast, want := range map[int]int{0: 5, 30: 5, 40: 6, 90: 6} {
+		table := NewTable(PopulationOf(400, drawnLast, 5))
+		ladder := table.Ladder(Terms{Risk: OrdinaryRisk})
+		if first := ladder[0]; first.Seats != want || first.Pass != want || table.Bound(ladder) > OrdinaryRisk {
+			t.Errorf("with %d drawn last, the ladder is %v at risk %v", drawnLast, ladder, table.Bound(ladder))
+		}
+	}
+}

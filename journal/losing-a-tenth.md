@@ -1,0 +1,57 @@
+# Losing a tenth at the peak
+
+Killing a tenth of 400 real validators for 20 s made the network refuse 24% of its questions ([bottlenecks](bottlenecks.md),
+step 7). Absence called seats, every node had to apply their votes, slow machines fell behind, and that was more absence.
+
+## First, see it in sim
+
+Sim had predicted no trouble, since it charged nothing for applying a block. `--vote-cost` now does: machines of four
+validators differ in speed as the real ones did, and one that cannot keep up lags, as does one that restarts. All figures here are
+`scenarios/extra/peak-crash.yaml --validators 100 --log-delay 400ms --seed 1001`, one run each. At 16 µs a vote, the median machine
+spends about 60% of a core applying the story, and the slowest cannot keep up.
+
+| | 16 µs: refused | p99 of the rest | seats | benched | 20 µs: refused | p99 of the rest | unfinished |
+|---|---|---|---|---|---|---|---|
+| before | 10.7% | 17,146 never ended | 39.3 | 33 | 19.1% | | 8,742 |
+| after | 0 | 22.3 s | 16.5 | 0 | 18.3% | 66 s | 0 |
+
+At 20 µs the machines really are too few, and refusing is right.
+
+## What we changed, in order
+
+These were measured while sim still had a flaw that made lagging nodes look present, so compare them only with each other.
+
+| step, at 16 µs | refused | seats | benched |
+|---|---|---|---|
+| none | 29% | 45.8 | 33 |
+| 1. the absent drawn last, and a sixth seat | 8.3% | 30.7 | 22 |
+| 2. wait for a reveal from a node that is a little behind | 28% | 43.7 | 33 |
+| 3. the clock waits for seals | 37% | 31.3 | 31 |
+| 4. no blame for lagging | 0 | 19.9 | 10 |
+| all but step 2 | 1.8% | 24.3 | 19 |
+
+1. **All who are absent or trailing are drawn last,** for audits and appeals too. We had allowed only one in fourteen, since past
+   that five of five no longer meets the risk, and committees began at eleven. But six of six does, until a quarter are drawn last.
+   The cliff was in our choice of rungs, not in the arithmetic. It also closed a hole: there is no longer a fallback through which a
+   committee could be reshuffled after its seal was known.
+2. **Replacing a late revealer takes three seconds,** so waiting one or two for it is quicker as well as cheaper. Alone, this made
+   things worse, and we nearly dropped it.
+3. **The clock waits for seals.** A seal needs over half of the validators to have applied its block, so its delay measures the
+   middle of the network, and a third cannot stretch it. One line in the clock then holds every deadline, window and review. Past
+   4 s the hall also refuses new questions. This step prevents nothing, but it turns a collapse into a refusal: the 14% that had
+   ended undetermined fell to none.
+4. **The amplifier.** A late reveal was counted as withheld, the rate of withholding widened *every* open ballot in advance, and the
+   late were benched for a minute, which raised the bars. But a batch says what height its sender had reached, so the hall can tell
+   one that has not seen the close from one that ignores it.
+
+## What we guessed wrong
+
+We had planned a budget for open seats. It would have needed a number that the hall cannot know, the models' capacity, and would
+starve a network with a silent third, which rightly needs twice the seats. With the amplifier gone we did not build it.
+
+## What it cost
+
+With a fifth benched, committees now start at six where they started at eleven, and more of them must climb. At 100 validators
+and 1 s to the log, `withhold` went from 19.6 to 16.9 seats but from a p99 of 24.0 to 27.7 s, and `third` from 20.1 to 16.7 seats
+and from 23.4 to 26.5 s. `peak`, `overload` and `faults` did not move by more than 0.7 s. [busy-contracts](busy-contracts.md) has
+what came after.
