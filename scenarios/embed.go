@@ -10,6 +10,11 @@ import (
 //go:embed *.yaml
 var files embed.FS
 
+// Grid lists variations on the scenarios, for package grid.
+//
+//go:embed extra/grid.yml
+var Grid []byte
+
 // Source returns the scenario with the given name, such as "peak", or nil if there is none.
 func Source(name string) []byte {
 	source, _ := files.ReadFile(name + ".yaml")

@@ -49,7 +49,7 @@ checks the promises, and reports. One seed always gives one record_digest.`,
 			return simulate(cmd, &flags, options)
 		},
 	}
-	cmd.AddCommand(swarmCommand())
+	cmd.AddCommand(swarmCommand(), gridCommand())
 	flags.register(cmd)
 	cmd.Flags().DurationVar(&options.LogDelay, "log-delay", time.Second, "a record takes 0.5 to 1.5 times this to reach the log")
 	cmd.Flags().DurationVar(&options.VoteCost, "vote-cost", 0, "what one vote takes a median machine to apply, such as 3us; slower machines fall behind")
