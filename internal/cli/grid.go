@@ -15,6 +15,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/lab/report"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/sim"
+	"github.com/tallyhall/tallyhall/internal/node/heap"
 	"github.com/tallyhall/tallyhall/scenarios"
 )
 
@@ -88,7 +89,7 @@ func runGrid(cmd *cobra.Command, all []*scenario.Scenario, asJSON bool) error {
 	if err != nil {
 		return err
 	}
-	go paceCollector(cmd.Context(), 200, 7e9)
+	heap.Tune(cmd.Context(), 200, 7e9)
 	out, missed := cmd.OutOrStdout(), 0
 	if !asJSON {
 		fmt.Fprintln(out, "| variation | p50, s | p99 of those taken, s | story p99, s | story rounds | seats | calls | fetches | undetermined | refused | missed |")

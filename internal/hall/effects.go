@@ -78,6 +78,7 @@ const (
 type Duty struct {
 	Kind DutyKind
 	To   record.Validator
+	From record.Validator // for Watch: who gave the alert
 	*Matter
 	Commitment record.Commitment // for Reveal: what the validator has on the log
 }
@@ -90,9 +91,10 @@ const (
 	Sit                     // read, and commit once there is a proposal; repeated when it arrives
 	Reveal                  // open the commitment
 	Release                 // the ballot needs nothing more
+	Watch                   // keep up with its pages, in case of being called
 )
 
-func (k DutyKind) String() string { return [...]string{"lead", "sit", "reveal", "release"}[k] }
+func (k DutyKind) String() string { return [...]string{"lead", "sit", "reveal", "release", "watch"}[k] }
 
 // A Matter describes a ballot to those who work on it. It never changes, so
 // it may be shared between goroutines.

@@ -43,6 +43,9 @@ func (n *narrator) tell(s *stage, effects hall.Effects) {
 			n.printf("%s refused (%s): %s", cmp.Or(n.keys[reply.Question], "request"), refusals[r.Code], r.Detail)
 		}
 	}
+	if watchers := slices.DeleteFunc(slices.Clone(effects.Duties), func(d hall.Duty) bool { return d.Kind != hall.Watch }); len(watchers) > 0 {
+		n.printf("%s has %d validators watch its pages", n.keys[watchers[0].Question], len(watchers))
+	}
 	n.tellStandings(s.hall.Standings())
 	for _, q := range s.questions {
 		for i := range q.Rounds {

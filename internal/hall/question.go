@@ -219,6 +219,7 @@ type Ballot struct {
 	Due      Clock // for the proposal, while there is none
 	Extended bool  // its slow seats have had a second chance
 	Hastened bool  // they need none, since the others were quick
+	Alerted  bool  // a seat has said that its pages churn
 	Stalled  Clock // since when it has been unable to go on, or 0
 
 	question *Question

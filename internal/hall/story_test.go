@@ -27,7 +27,7 @@ import (
 //	reveal Q [ballot=KIND] [from=SEATS] [as=VOTE]
 //	vote Q [ballot=KIND] VOTE=SEATS... [silent=SEATS] [own=HOURS]   commits and reveals, while there is anyone to do it
 //	pass Q hours=N   proposes, and every seat agrees
-//	unable Q pages=SEATS | model=SEATS for=TIME
+//	unable Q pages=SEATS | model=SEATS | churning=SEATS for=TIME
 //	cast NAME Q leader | seat=N   gives a validator a name
 //	stop NAME, start NAME, hello NAME nonce=N, badshare NAME, standing NAME
 //	change [add=NAMES] [remove=NAMES] [rekey=NAMES] [window=TIME] [committee=N] [drop=APP]   begins an epoch
@@ -297,7 +297,7 @@ func (s *story) vote(c command) {
 func (s *story) excuse(c command) {
 	b := s.ballot(c)
 	for i, seat := range b.Seats {
-		if trouble := map[string]record.Trouble{"pages": record.NoPages, "model": record.NoModel}[c.seat(i+1, "pages", "model")]; trouble != 0 {
+		if trouble := map[string]record.Trouble{"pages": record.NoPages, "model": record.NoModel, "churning": record.Churning}[c.seat(i+1, "pages", "model", "churning")]; trouble != 0 {
 			s.say(seat.Validator, record.Records{Unables: []record.Unable{{Ballot: b.ID, Trouble: trouble}}})
 		}
 	}

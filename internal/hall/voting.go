@@ -75,9 +75,28 @@ func (h *Hall) onReveal(from record.Validator, r record.Reveal) {
 
 // onUnable notes a seat's trouble, to be weighed when the seat falls due.
 func (h *Hall) onUnable(from record.Validator, u record.Unable) {
-	if _, seat := h.seatIn(u.Ballot, from); seat != nil && seat.Committed == 0 && u.Trouble <= record.NotQuiet {
+	switch b, seat := h.seatIn(u.Ballot, from); {
+	case seat == nil:
+	case u.Trouble == record.Churning:
+		h.alert(b, from)
+	case seat.Committed == 0 && u.Trouble <= record.NotQuiet:
 		if seat.Trouble = u.Trouble; u.Trouble == record.Busy {
 			h.Members[from].BusyAt = h.At.Clock
+		}
+	}
+}
+
+// alert asks everyone to watch a question's pages, since anyone may be
+// called to audit it, or the next like it. It changes nothing about the ballot.
+func (h *Hall) alert(b *Ballot, from record.Validator) {
+	if b.Alerted {
+		return
+	}
+	b.Alerted = true
+	matter := b.describe()
+	for v := range record.Validator(len(h.Members)) {
+		if h.host.Serves(v) {
+			h.out.Duties = append(h.out.Duties, Duty{Kind: Watch, To: v, From: from, Matter: matter})
 		}
 	}
 }

@@ -38,12 +38,15 @@ type callState struct {
 	onAppeal  bool
 	reply     Reply
 	judgments []*Call // made about its answer
+	repeats   []*Call // the same again, once it has been doubted
 }
 
 func (c *Call) slots() int { return max(len(c.Pages), 1) }
 
-func (c *Call) wanted() bool {
-	return slices.ContainsFunc(c.waiting, func(t *task) bool { return !t.done })
+func (c *Call) stuck() bool { return c.phase == queued || c.phase != answered && c.failures > 0 }
+
+func anyOpen(tasks []*task) bool {
+	return slices.ContainsFunc(tasks, func(t *task) bool { return !t.done })
 }
 
 // reading returns the call that reads those versions for a task. An appeal

@@ -15,7 +15,10 @@
 //	planted.go  pages that give the model orders
 //	lead.go     its own answer, and proposing it
 //	vote.go     its vote on another's
+//	recheck.go  reading again, when its own readings disagree
 //	library.go  the versions of each page that it has seen
+//	watch.go    keeping up with pages that churn
+//	fetches.go  fetches, shared among tasks, and whose goes next
 //	calls.go    model calls, shared among tasks
 //	queue.go    which call goes next, and when there are too many
 package judge
@@ -41,10 +44,12 @@ type Judge struct {
 	byBallot map[record.BallotID]*task
 	dissents map[record.BallotID]*record.Dissent // committed to, and not yet revealed
 
-	library library
-	queue   queue
-	work    Work
-	wakeAt  time.Time
+	library   library
+	watch     watch
+	turnstile turnstile
+	queue     queue
+	work      Work
+	wakeAt    time.Time
 }
 
 // New returns a judge with no duties.
@@ -66,6 +71,8 @@ func (j *Judge) OnDuties(now time.Time, clock hall.Clock, duties []hall.Duty) {
 	for _, duty := range duties {
 		t := j.byBallot[duty.Ballot]
 		switch {
+		case duty.Kind == hall.Watch:
+			j.heed(duty)
 		case duty.Kind == hall.Reveal:
 			j.reveal(duty)
 			j.drop(t)
@@ -84,7 +91,7 @@ func (j *Judge) OnDuties(now time.Time, clock hall.Clock, duties []hall.Duty) {
 	for _, t := range j.tasks[first:] {
 		j.progress(t)
 	}
-	j.watch()
+	j.keepWatch()
 }
 
 // OnTick is the call that [Work.WakeAt] asked for.
@@ -103,7 +110,7 @@ func (j *Judge) OnTick(now time.Time) {
 func (j *Judge) Ready() Work {
 	work := j.work
 	j.work = Work{}
-	work.Calls = j.queue.start(j.now)
+	work.Fetches, work.Calls = j.turnstile.start(j.clock), j.queue.start(j.now)
 	if j.wakeAt.IsZero() && len(j.tasks) > 0 {
 		j.wakeAt = j.now.Add(tick)
 	}

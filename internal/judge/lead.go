@@ -7,64 +7,113 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// conclude returns the validator's own answer, with the witnesses behind it:
-// one that a quorum of them bears out, or else that the sources conflict. It
+// conclude returns the validator's own answer, with the readings behind it:
+// one that a quorum of witnesses bears out, or else that the sources conflict. It
 // returns no answer while it is still reading. Unless it is to be thorough, it
 // takes for granted whatever only a model could judge.
-func (j *Judge) conclude(t *task, thorough bool) (contract.Answer, []int) {
-	most, unread, weighing := 0, 0, false
+func (j *Judge) conclude(t *task, thorough bool) (contract.Answer, []*Call) {
+	most, waiting := 0, false
 	for i := range t.witnesses {
 		if !t.witnesses[i].answered() {
-			unread++
+			waiting = true
 			continue
 		}
-		answer := j.testimony(t, t.witnesses[i].looks[0].call)
-		behind, hopeful := []int{i}, 1
-		for k := i + 1; k < len(t.witnesses) && len(behind) < t.quorum; k++ {
-			if !t.witnesses[k].answered() {
-				continue
-			}
-			other := t.witnesses[k].looks[0].call
-			comparison := t.compare(answer, j.testimony(t, other))
-			if !thorough {
-				comparison.Judgments = nil
-			}
-			switch j.weigh(t, comparison, other) {
-			case borneOut:
-				behind, hopeful = append(behind, k), hopeful+1
-			case pending:
-				weighing, hopeful = true, hopeful+1
-			}
-		}
+		behind, hopeful := j.support(t, i, thorough)
 		if len(behind) >= t.quorum {
-			return answer, behind
+			return j.testimony(t, behind[0]), behind
 		}
-		most = max(most, hopeful)
+		most, waiting = max(most, hopeful), waiting || hopeful > len(behind)
 	}
-	if unread > 0 || weighing {
+	if waiting {
 		j.read(t, t.quorum-most)
 		return contract.Answer{}, nil
 	}
-	return contract.SourcesConflict, t.everyWitness()
+	if j.lookAround(t) || j.recheckAll(t) {
+		return j.conclude(t, thorough)
+	}
+	all := make([]*Call, len(t.witnesses))
+	for i := range all {
+		all[i] = t.witnesses[i].looks[0].call
+	}
+	return contract.SourcesConflict, all
 }
 
-func (t *task) everyWitness() []int {
-	all := make([]int, len(t.witnesses))
-	for i := range all {
-		all[i] = i
+// support returns the readings that bear out a witness's first answer, up to a
+// quorum and its own among them, and how many witnesses do or may yet.
+func (j *Judge) support(t *task, i int, thorough bool) (behind []*Call, hopeful int) {
+	own, aside := t.witnesses[i].looks[0].call, 0
+	answer := j.testimony(t, own)
+	behind, hopeful = append(make([]*Call, 0, t.quorum), own), 1
+	for k := 0; k < len(t.witnesses) && len(behind) < t.quorum; k++ {
+		looks, hope := t.witnesses[k].looks, false
+		for n := 0; n < len(looks) && k != i && (n == 0 || aside < t.quorum/2); n++ {
+			l := &looks[n]
+			if n == 0 && (k < i || !l.read()) {
+				continue // an earlier witness has been tried with this one's support
+			}
+			if !l.read() {
+				hope = true
+				continue
+			}
+			comparison := t.compare(answer, j.testimony(t, l.call))
+			if !thorough {
+				comparison.Judgments = nil
+			}
+			found := j.weigh(t, comparison, l)
+			if hope = hope || found != contradicted; found == borneOut {
+				behind, aside = append(behind, l.call), aside+min(n, 1)
+				break
+			}
+		}
+		if hope {
+			hopeful++
+		}
 	}
-	return all
+	return behind, hopeful
+}
+
+// lookAround reads the versions on either side of each source's first, where
+// the page is changing, and reports whether that is news. Sources that differ
+// only because one has yet to take up a correction do not conflict.
+func (j *Judge) lookAround(t *task) (news bool) {
+	if j.lookback(t) == 0 || !j.cfg.Rules.ReadApart {
+		return false
+	}
+	for i := range t.witnesses {
+		w, s := &t.witnesses[i], &t.sources[i]
+		if w.lookedAround || !s.page.changing(j.clock) {
+			continue
+		}
+		w.lookedAround = true
+		news = j.lookAt(t, i, s.page.newest(t.since), s.page.before(s.version, t.Asked-j.lookback(t))) || news
+	}
+	return news
+}
+
+// lookAt has a witness read more versions of its page, and reports whether any is news.
+func (j *Judge) lookAt(t *task, i int, versions ...*version) (news bool) {
+	w := &t.witnesses[i]
+	for _, v := range versions {
+		if v != nil && !slices.ContainsFunc(w.looks, func(l look) bool { return l.call.versions[0] == v }) {
+			call := t.reading([]*version{v})
+			j.await(t, call)
+			w.looks, news = append(w.looks, look{call: call}), true
+		}
+	}
+	return news
 }
 
 // lead proposes the validator's own answer, once it has one.
 func (j *Judge) lead(t *task) {
+	if len(t.sources) == 1 && t.witnesses[0].looks != nil {
+		j.recheck(t, &t.witnesses[0]) // no other source could show up a slip
+	}
 	answer, behind := j.conclude(t, true)
 	if answer.IsZero() {
 		return
 	}
 	proposal := record.Proposal{Ballot: t.Ballot, Answer: answer.JSON()}
-	for _, w := range behind {
-		call := t.witnesses[w].looks[0].call
+	for _, call := range behind {
 		if _, err := t.Case.Award(call.reply.Answer); err != nil {
 			// The fault is the contract's, not the sources'. Let the hall see it.
 			proposal.Answer = call.reply.Answer.JSON()

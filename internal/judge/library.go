@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 const (
@@ -13,9 +14,6 @@ const (
 	shelfLife = 15 * time.Second
 	// maxVersions bounds what is remembered of one page.
 	maxVersions = 24
-	// watchEvery is how often a page is fetched while it is both in demand and
-	// changing. Seats share those fetches, so it also spares the site.
-	watchEvery = time.Second
 )
 
 // A library is what this validator has itself seen of each page, and when.
@@ -26,17 +24,17 @@ const (
 type library struct {
 	fresh, stale map[string]*page // two generations; use moves a page to the fresh one
 	turned       hall.Clock
-	watched      []*page
 }
 
 type page struct {
 	url      string
-	versions []*version // in the order first seen
-	fetch    *Fetch     // the newest under way
-	fetched  hall.Clock // when the newest fetch began
-	wanted   hall.Clock // when a task last asked for it
-	tasks    int        // that have asked for it
-	watched  bool
+	versions []*version        // in the order first seen
+	fetch    *Fetch            // the newest under way
+	fetched  hall.Clock        // when the newest fetch began
+	wanted   hall.Clock        // when a task last asked for it
+	asker    record.QuestionID // the first
+	shared   bool              // another question has asked for it too
+	vigil
 }
 
 // A version is one text of a page, with the model's readings of it.
@@ -54,24 +52,71 @@ func (l *library) age(clock hall.Clock) {
 	}
 }
 
-// want returns a page's entry, for a new task.
-func (l *library) want(url string, clock hall.Clock) *page {
+// want returns a page's entry, for a question that needs it.
+func (l *library) want(url string, q record.QuestionID, clock hall.Clock) *page {
 	p := l.fresh[url]
 	if p == nil {
 		if p = l.stale[url]; p == nil {
-			p = &page{url: url}
+			p = &page{url: url, asker: q}
 		}
 		l.fresh[url] = p
 	}
-	p.wanted, p.tasks = clock, p.tasks+1
-	if p.tasks > 2 && !p.watched && p.changing(clock) {
-		p.watched, l.watched = true, append(l.watched, p)
-	}
+	p.wanted, p.shared = clock, p.shared || q != p.asker
 	return p
 }
 
+// saw returns the version with that text, which a fetch that began then has found.
+func (p *page) saw(text string, began hall.Clock, now time.Time) *version {
+	i := slices.IndexFunc(p.versions, func(v *version) bool { return v.Text == text })
+	if i < 0 {
+		if len(p.versions) == maxVersions {
+			p.versions = slices.Delete(p.versions, 0, 1)
+		}
+		i, p.versions = len(p.versions), append(p.versions, &version{Page: Page{p.url, text}, first: began, planted: givesOrders(text)})
+	}
+	v := p.versions[i]
+	v.last, v.seenAt = max(v.last, began), now
+	return v
+}
+
+// changed returns when the page was last found to have changed, or 0.
+func (p *page) changed() hall.Clock {
+	if len(p.versions) < 2 {
+		return 0
+	}
+	return p.versions[len(p.versions)-1].first
+}
+
 func (p *page) changing(clock hall.Clock) bool {
-	return len(p.versions) > 1 && clock-p.versions[len(p.versions)-1].first < shelfLife/2
+	return len(p.versions) > 1 && clock-p.changed() < shelfLife/2
+}
+
+// changesSince counts the changes that certainly came after that time.
+func (p *page) changesSince(since hall.Clock) int {
+	seen := 0
+	for _, v := range p.versions {
+		if v.last >= since {
+			seen++
+		}
+	}
+	return max(seen-1, 0)
+}
+
+// lifespan is how long the last few versions lasted, or a shelf life if that is unknown.
+func (p *page) lifespan() hall.Clock {
+	last := p.versions[max(len(p.versions)-4, 0):]
+	if len(last) < 2 {
+		return shelfLife
+	}
+	return (p.changed() - last[0].first) / hall.Clock(len(last)-1)
+}
+
+// before returns the version that came before v, if it was seen since then.
+func (p *page) before(v *version, since hall.Clock) *version {
+	if i := slices.Index(p.versions, v); i > 0 && p.versions[i-1].last >= since {
+		return p.versions[i-1]
+	}
+	return nil
 }
 
 // newest returns the version seen last, if that was no earlier than since.
@@ -113,52 +158,4 @@ func (p *page) oldest(since hall.Clock) *version {
 		return p.versions[i]
 	}
 	return nil
-}
-
-// fetch returns a fetch of the page that began no earlier than since, sharing
-// one that is under way if it can.
-func (j *Judge) fetch(p *page, since hall.Clock) *Fetch {
-	if p.fetch == nil || p.fetch.began < since {
-		p.fetch, p.fetched = &Fetch{URL: p.url, page: p, began: j.clock}, j.clock
-		j.work.Fetches = append(j.work.Fetches, p.fetch)
-	}
-	return p.fetch
-}
-
-// watch keeps up with the pages that are in demand and changing.
-func (j *Judge) watch() {
-	if j.cfg.Rules.Lookback == 0 {
-		j.library.watched = nil
-	}
-	j.library.watched = slices.DeleteFunc(j.library.watched, func(p *page) bool {
-		p.watched = j.clock-p.wanted < shelfLife && p.changing(j.clock)
-		if p.watched && j.clock >= p.fetched+watchEvery {
-			j.fetch(p, j.clock)
-		}
-		return !p.watched
-	})
-}
-
-// OnFetched takes the outcome of a fetch: the page's article, or an error.
-func (j *Judge) OnFetched(now time.Time, f *Fetch, text string, err error) {
-	j.now, f.over = now, true
-	p := f.page
-	if p.fetch == f {
-		p.fetch = nil
-	}
-	if err == nil {
-		i := slices.IndexFunc(p.versions, func(v *version) bool { return v.Text == text })
-		if i < 0 {
-			if len(p.versions) == maxVersions {
-				p.versions = slices.Delete(p.versions, 0, 1)
-			}
-			i, p.versions = len(p.versions), append(p.versions, &version{Page: Page{p.url, text}, first: f.began, planted: givesOrders(text)})
-		}
-		f.got = p.versions[i]
-		f.got.last, f.got.seenAt = max(f.got.last, f.began), now
-	}
-	for _, t := range f.waiting {
-		j.progress(t)
-	}
-	f.waiting = nil
 }

@@ -128,7 +128,7 @@ func (q *queue) start(now time.Time) (started []*Call) {
 		class := &q.classes[next]
 		lane := class.neediest()
 		c := lane.calls[0]
-		wanted := c.wanted()
+		wanted := anyOpen(c.waiting)
 		if wanted && q.busy > 0 && q.busy+c.slots() > q.slots {
 			break
 		}

@@ -42,8 +42,10 @@ type stage struct {
 	wakeAt time.Time
 
 	sites   map[string]string // what each says of every place; "" if it is down
+	slips   map[string]string // the hours that the model will next find on a site
 	failure error             // how the model fails, if it does
 	fetches []*judge.Fetch
+	made    []*judge.Fetch              // in the last step
 	calls   map[time.Time][]*judge.Call // by when they are answered
 
 	clerk       *clerk
@@ -57,7 +59,7 @@ func newStage(rules, source string, slots int) *stage {
 	cfg := judge.Config{Self: 3, Secret: [32]byte{7}, Rules: must(hall.RulesNamed(rules)), Slots: slots}
 	return &stage{
 		cfg: cfg, judge: judge.New(cfg), clerk: newClerk(source), clock: time.Minute,
-		sites: make(map[string]string), calls: make(map[time.Time][]*judge.Call),
+		sites: make(map[string]string), slips: make(map[string]string), calls: make(map[time.Time][]*judge.Call),
 		commitments: make(map[record.BallotID]record.Commitment),
 	}
 }
@@ -96,12 +98,23 @@ func (s *stage) deliver() {
 		}
 	}
 	for _, c := range s.calls[s.now()] {
-		s.judge.OnAnswered(s.now(), c, think(c), s.failure)
+		s.judge.OnAnswered(s.now(), c, s.slip(c, think(c)), s.failure)
 	}
 	delete(s.calls, s.now())
 	if !s.wakeAt.IsZero() && !s.wakeAt.After(s.now()) {
 		s.judge.OnTick(s.now())
 	}
+}
+
+func (s *stage) slip(c *judge.Call, reply judge.Reply) judge.Reply {
+	for _, page := range c.Pages {
+		if name := site(page.URL); s.slips[name] != "" {
+			s.printf("misreads %s as %s", name, s.slips[name])
+			reply.Answer = must(c.Template.ParseAnswer(answer(s.slips[name], "")))
+			delete(s.slips, name)
+		}
+	}
+	return reply
 }
 
 func (s *stage) running() []*judge.Call {
@@ -144,7 +157,7 @@ func (s *stage) short(ballot record.BallotID, logged []byte) string {
 }
 
 func (s *stage) take(work judge.Work) {
-	s.wakeAt = work.WakeAt
+	s.wakeAt, s.made = work.WakeAt, work.Fetches
 	var sites, pages []string
 	for _, f := range work.Fetches {
 		sites, s.fetches = append(sites, site(f.URL)), append(s.fetches, f)
@@ -196,7 +209,11 @@ func (s *stage) takeRecords(records record.Records) {
 		}
 	}
 	for _, u := range records.Unables {
-		s.printf("q%d is unable: %v", u.Ballot, u.Trouble)
+		if u.Trouble == record.Churning {
+			s.printf("q%d alerts everyone", u.Ballot)
+		} else {
+			s.printf("q%d is unable: %v", u.Ballot, u.Trouble)
+		}
 	}
 }
 

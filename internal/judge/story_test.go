@@ -23,6 +23,8 @@ import (
 //	judge [rules=ladder] [slots=16] [quiet=TIME]   starts afresh
 //	sites a=PAGE b=PAGE c=PAGE   a PAGE is a number of hours, (any text), or down
 //	model up | down | busy
+//	slip a=N   the next reading of that site finds N hours
+//	alert Q [place=kessa]   another validator says that its pages churn
 //	lead Q [place=kessa]
 //	sit Q [place=kessa] [ago=TIME] [tried=N] [PROPOSAL]   with ago, on an audit
 //	propose Q PROPOSAL   a PROPOSAL is hours=N [cause=WORD] [quote=(text)], or conflict
@@ -86,6 +88,10 @@ func (s *stage) run(t *testing.T, c command) {
 		}
 	case "model":
 		s.failure = map[string]error{"down": errors.New("no reply"), "busy": judge.ErrBusy}[c.subject()]
+	case "slip":
+		s.slips[c.subject()] = c.text(c.subject(), "")
+	case "alert":
+		s.assign(hall.Watch, s.ask(c.text("place", "kessa"), hall.CommitteeBallot, 0))
 	case "lead":
 		s.assign(hall.Lead, s.ask(c.text("place", "kessa"), hall.CommitteeBallot, 0))
 	case "sit":

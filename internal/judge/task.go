@@ -30,6 +30,7 @@ type task struct {
 	earlier   contract.Answer
 	lookAt    time.Time
 
+	recalled  int       // sources, whose versions are from before the lookback
 	doubtedAt time.Time // when it began to look again, before a dissent
 	excuseAt  time.Time
 	wakeAt    time.Time
@@ -48,16 +49,20 @@ type source struct {
 // A witness is a source, or all of them if they are read in one call. No
 // answer stands on fewer than a quorum of witnesses.
 type witness struct {
-	looks   []look // the first, and perhaps other versions of the page
-	started bool
-	doubted bool // it has had its second look
+	looks        []look // the first, and perhaps other versions of the page
+	started      bool
+	doubted      bool // it has had its second look
+	lookedAround bool // at the versions before and after, for an answer of the validator's own
 }
 
 // A look is one reading, and what the contract's own rules make of it.
 type look struct {
 	call       *Call
 	comparison *contract.Comparison // with the proposal
+	check      check
 }
+
+func (l *look) read() bool { return l.call.phase == answered && l.check != checking }
 
 func (j *Judge) newTask(duty hall.Duty) *task {
 	t := &task{Matter: duty.Matter, leads: duty.Kind == hall.Lead}
@@ -65,7 +70,7 @@ func (j *Judge) newTask(duty hall.Duty) *task {
 	t.unsettled = t.quiet() > 0 && t.Class == hall.CommitteeBallot
 	t.sources = make([]source, len(t.brief.Sources))
 	for i, url := range t.brief.Sources {
-		t.sources[i].page = j.library.want(url, j.clock)
+		t.sources[i].page = j.library.want(url, t.Question, j.clock)
 	}
 	switch lookback := j.lookback(t); {
 	case lookback == 0:
@@ -73,7 +78,7 @@ func (j *Judge) newTask(duty hall.Duty) *task {
 	case t.leads:
 		j.restart(t, t.Began)
 	default:
-		j.restart(t, t.Began-min(watchEvery, lookback))
+		j.restart(t, t.Began-min(quickestWatch, lookback))
 	}
 	return t
 }
@@ -118,6 +123,7 @@ func (j *Judge) progress(t *task) {
 	}
 	t.wakeAt = j.now.Add(record.UnableEvery)
 	j.gather(t)
+	j.notice(t)
 	switch {
 	case t.unsettled && !j.awaitQuiet(t):
 	case t.leads:
@@ -158,6 +164,11 @@ func (j *Judge) gather(t *task) {
 			t.witnesses[i].looks = []look{{call: t.reading([]*version{s.version})}}
 		}
 	}
+	for i := range t.witnesses {
+		if looks := t.witnesses[i].looks; looks != nil && looks[0].check == checking {
+			j.settle(t, &looks[0])
+		}
+	}
 	if all := &t.witnesses[0]; !j.cfg.Rules.ReadApart && all.looks == nil && have >= t.brief.Quorum &&
 		(have+failed == len(t.sources) || j.due(t, t.began.Add(fetchPatience))) {
 		var versions []*version
@@ -187,7 +198,7 @@ func (j *Judge) obtain(t *task, i int) {
 	}
 	if lookback := j.lookback(t); t.Proposal != nil && lookback > 0 {
 		// A latecomer judges as of the leader's reading, from its own history.
-		if s.version = s.page.quoted(t.passage(i), t.Asked-lookback); s.version == nil {
+		if s.version = j.quoted(t, i); s.version == nil {
 			s.version = s.page.nearest(t.Began, t.Asked-lookback)
 		}
 	} else {
@@ -199,9 +210,28 @@ func (j *Judge) obtain(t *task, i int) {
 }
 
 func (j *Judge) awaitFetch(t *task, s *source, since hall.Clock) {
-	s.fetch = j.fetch(s.page, since)
+	s.fetch = j.fetch(s.page, t.App, since)
 	s.fetch.waiting = append(s.fetch.waiting, t)
 }
+
+// quoted returns the version of a source that has the leader's passage, if the
+// validator saw one recently enough.
+//
+// Sites take up a correction at different moments. So up to half of a quorum
+// may be recalled from a little earlier, while the rest still say the same.
+func (j *Judge) quoted(t *task, source int) *version {
+	p, passage := t.sources[source].page, t.passage(source)
+	v := p.quoted(passage, t.Asked-j.lookback(t))
+	if v == nil && t.recalled < t.quorum/2 {
+		if v = p.quoted(passage, t.Asked-recall); v != nil {
+			t.recalled++
+		}
+	}
+	return v
+}
+
+// recall is how long before a question a source's word still counts beside a current one.
+const recall = 10 * time.Second
 
 // passage returns what the leader quoted from a source, if anything.
 func (t *task) passage(source int) string {
@@ -236,12 +266,12 @@ func (j *Judge) read(t *task, needed int) {
 
 // reading reports whether a witness's first answer can be expected soon.
 func (w *witness) reading() bool {
-	c := w.looks[0].call
-	return c.phase != answered && c.failures == 0
+	l := &w.looks[0]
+	return !l.read() && l.call.failures == 0
 }
 
 // answered reports whether a witness has had its first reading.
-func (w *witness) answered() bool { return w.looks != nil && w.looks[0].call.phase == answered }
+func (w *witness) answered() bool { return w.looks != nil && w.looks[0].read() }
 
 // excuse tells the hall, again and again, why the task is getting nowhere. If
 // a whole ballot says so it waits, instead of calling more seats or leaders.
@@ -268,9 +298,9 @@ func (t *task) trouble() record.Trouble {
 	for i := range t.witnesses {
 		if w := &t.witnesses[i]; w.looks != nil {
 			fetched++
-			if c := w.looks[0].call; c.phase == answered {
+			if l := &w.looks[0]; l.read() {
 				read++
-			} else if c.phase == queued || c.failures > 0 {
+			} else if l.call.stuck() || slices.ContainsFunc(l.call.repeats, (*Call).stuck) {
 				stuck++
 			}
 		}

@@ -36,7 +36,10 @@ func (j *Judge) vote(t *task) {
 		if needed := t.quorum - found[borneOut] - underWay; needed > 0 {
 			j.read(t, needed)
 		}
-	case !j.lookAgain(t):
+	case j.lookAgain(t):
+	case j.recheckDissent(t):
+		j.vote(t) // it may have been done already, for another claim
+	default:
 		j.dissent(t)
 	}
 }
@@ -96,14 +99,14 @@ func (j *Judge) examine(t *task, w *witness) finding {
 	result := contradicted
 	for i := range w.looks {
 		l := &w.looks[i]
-		if l.call.phase != answered {
+		if !l.read() {
 			result = pending
 			continue
 		}
 		if l.comparison == nil {
 			l.comparison = t.compare(t.Proposal.Parsed(), j.testimony(t, l.call))
 		}
-		switch j.weigh(t, l.comparison, l.call) {
+		switch j.weigh(t, l.comparison, l) {
 		case borneOut:
 			return borneOut
 		case pending:
@@ -133,7 +136,7 @@ func (j *Judge) lookAgain(t *task) bool {
 		if w.doubted || j.examine(t, w) != contradicted || s.version.has(t.passage(i)) {
 			continue
 		}
-		others := []*version{s.page.quoted(t.passage(i), t.Asked-lookback)}
+		others := []*version{j.quoted(t, i)}
 		if others[0] == nil {
 			if s.fetch == nil {
 				j.awaitFetch(t, s, j.clock)
@@ -142,16 +145,10 @@ func (j *Judge) lookAgain(t *task) bool {
 				fetching = true
 				continue
 			}
-			others = slices.Compact([]*version{s.page.oldest(t.Asked - lookback), s.page.newest(t.Asked - lookback)})
+			others = []*version{s.page.oldest(t.Asked - lookback), s.page.newest(t.Asked - lookback)}
 		}
 		w.doubted = true
-		for _, v := range others {
-			if v != nil && v != s.version {
-				call := t.reading([]*version{v})
-				j.await(t, call)
-				w.looks, added = append(w.looks, look{call: call}), true
-			}
-		}
+		added = j.lookAt(t, i, others...) || added
 	}
 	if added {
 		j.vote(t) // they may have been read already, for another claim

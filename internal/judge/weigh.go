@@ -14,15 +14,18 @@ const (
 )
 
 // weigh finishes a comparison, asking the model whatever the contract leaves to it.
-func (j *Judge) weigh(t *task, c *contract.Comparison, reading *Call) finding {
+func (j *Judge) weigh(t *task, c *contract.Comparison, l *look) finding {
 	if c.Differs != "" {
 		return contradicted
 	}
 	result := borneOut
 	for _, judgment := range c.Judgments {
-		call := reading.judging(judgment)
+		call := l.call.judging(judgment)
 		j.await(t, call)
-		if call.phase != answered {
+		if l.check == checked && call.phase == answered && !call.reply.Yes {
+			call = j.bestOfThree(t, call)
+		}
+		if call == nil || call.phase != answered {
 			result = pending
 		} else if !call.reply.Yes {
 			return contradicted

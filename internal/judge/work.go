@@ -32,6 +32,8 @@ type Fetch struct {
 	URL string
 
 	page    *page
+	apps    []string // in whose lines it has waited
+	line    *line    // whose turn it took; nil while it waits
 	began   hall.Clock
 	waiting []*task
 	over    bool

@@ -103,6 +103,10 @@ const (
 	NoModel                     // the model could not be reached
 	Busy                        // the queue for the model is far too long
 	NotQuiet                    // the contract waits for quiet sources, and they keep changing
+
+	// Churning is an alert, and no excuse: its sender goes on to vote. The pages
+	// are changing so fast that an audit will come too late to see them as they are.
+	Churning
 )
 
 func (t Trouble) String() string {

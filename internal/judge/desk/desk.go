@@ -28,18 +28,12 @@ type Model interface {
 }
 
 const (
-	maxEvents  = 4096 // beyond this, those who bring more wait
-	maxFetches = 1024 // in flight, each with a socket and a buffer; the rest wait
-
-	// maxFetchWait keeps sites that hang from building a queue without end.
-	maxFetchWait = 10 * time.Second
+	maxEvents = 4096 // beyond this, those who bring more wait
 
 	// pause lets events gather, so that a busy desk begins several errands for one
 	// waking of the process and one write to the provider. A call takes a second.
 	pause = 10 * time.Millisecond
 )
-
-var errNoTurn = errors.New("too many fetches are waiting")
 
 // A Desk is safe for concurrent use. Only the goroutine in Run touches its judge.
 type Desk struct {
@@ -48,10 +42,9 @@ type Desk struct {
 	model Model
 	send  func(record.Records)
 
-	events   chan event
-	stopped  chan struct{}
-	fetching chan struct{}
-	errands  sync.WaitGroup
+	events  chan event
+	stopped chan struct{}
+	errands sync.WaitGroup
 
 	hogs    atomic.Pointer[[]string]
 	backlog atomic.Int64
@@ -75,9 +68,8 @@ type Counts struct {
 func New(cfg judge.Config, web Web, model Model, send func(record.Records)) *Desk {
 	return &Desk{
 		judge: judge.New(cfg), web: web, model: model, send: send,
-		events:   make(chan event, maxEvents),
-		stopped:  make(chan struct{}),
-		fetching: make(chan struct{}, maxFetches),
+		events:  make(chan event, maxEvents),
+		stopped: make(chan struct{}),
 	}
 }
 
@@ -153,13 +145,7 @@ func (d *Desk) begin(ctx context.Context, work judge.Work) {
 }
 
 func (d *Desk) fetch(ctx context.Context, f *judge.Fetch) {
-	text, err := "", errNoTurn
-	select {
-	case d.fetching <- struct{}{}:
-		text, err = d.web.Fetch(ctx, f.URL)
-		<-d.fetching
-	case <-time.After(maxFetchWait):
-	}
+	text, err := d.web.Fetch(ctx, f.URL)
 
 	d.counting.Lock()
 	d.counts.Fetches++

@@ -5,8 +5,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -61,21 +59,6 @@ func TestLeaderProposesThroughABusyProvider(t *testing.T) {
 	if counts := d.Counts(); counts.Fetches < 2 || counts.Busy != 1 || counts.Malformed != 1 {
 		t.Errorf("got %+v", counts)
 	}
-}
-
-// Sites that hang would otherwise build a queue that outlives its questions.
-func TestFetchesDoNotQueueWithoutEnd(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		d, _ := leading(nil, nil)
-		for range maxFetches {
-			d.fetching <- struct{}{}
-		}
-		go d.fetch(t.Context(), &judge.Fetch{})
-		time.Sleep(time.Minute)
-		if counts := d.Counts(); counts.FetchErrors != 1 {
-			t.Errorf("got %+v", counts)
-		}
-	})
 }
 
 func TestStoppingReportsNoFailureAndHoldsUpNobody(t *testing.T) {

@@ -68,7 +68,7 @@ func (l *Liar) Hear(now time.Duration, news *News, duties []hall.Duty) (honest [
 	defer l.mu.Unlock()
 	l.now = now
 	for _, duty := range duties {
-		if !l.keep(duty) {
+		if duty.Kind == hall.Watch || !l.keep(duty) {
 			honest = append(honest, duty)
 			continue
 		}
