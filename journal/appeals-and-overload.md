@@ -20,7 +20,8 @@ might save 2 s on a busy contract, but would add 11 seats' work to each of its q
 
 **Sharing the model.** Committees, audits and appeals hold 4, 4 and 2 tenths of a validator's slots while all have work, and
 lend what is idle. Within a class applications share equally, and then the oldest question goes first, with a head start
-for those holding up others. Fetches are not shared out in this way.
+for those holding up others. Fetches in flight are shared equally among applications too. A site that hangs keeps its turn
+for 5 s, so equal turns alone would still make a newcomer wait that long: one application may hold only four times what is left free.
 
 **Refusing.** Seats are drawn evenly, so a validator's own queue is a fair sample, and it needs no word from others to
 refuse. It refuses only the applications that fill that queue. How long a queue, in calls' latencies:
