@@ -26,7 +26,7 @@ Each slow step decodes every commitment, 80,400 points of G2 at 400, and checks 
 
 **Kyber deals, checks and answers; we conclude.** Its `share/dkg` is one participant's state in memory, from start to end. It
 has no view for an outsider, and always counts its own deal, even if that came too late. We need anyone to reach the same
-genesis, and an absent founder to get its share. So a founder's polynomial comes from its seed and the charter, each step
+genesis, and an absent founder to get its share. So a founder's polynomial comes from its secret and the charter, each step
 rebuilds kyber's state, and which deals count is read from the public record. Kyber's group is gnark's G2 in a thin wrapper,
 with a short cut for multiplying by an index; we did not time kyber's own. Like the seal's signing, it is not constant in time.
 
@@ -52,18 +52,6 @@ founders from doing so with their keys. A clerk that drops complaints can leave 
 at each replay. Such a batch is skipped. A node stops once more validators have signed one than can be faulty. It costs a byte
 a batch. One mark covers the whole data directory, so neither the log nor the store needed changing.
 
-## Not built
+## Later
 
-Membership cannot change, and the key is never reshared. A sketch:
-
-1. A change is a new charter that names the network. Validators endorse it in their batches, and the hall notes when over two
-   thirds have. It refuses one that leaves fewer than four.
-2. The same four rounds run on the log, whose blocks make the clerk needless. Each old validator deals its own share, so its
-   first commitment must be its key in the genesis. New shares are Lagrange sums over a majority of deals, and the public key
-   stays. Deals of 78 kB fit in a batch. If the rounds do not end by a deadline, the old set stays in charge.
-3. The hall fixes a height for the change. Validators keep their numbers, and none is used twice. Ballots that are open keep
-   their seats and bars; the log gets its new members; the collector takes each height's keys by epoch. A newcomer is benched
-   until its first nonce shows that it has caught up. A snapshot must then prove the chain of member sets.
-4. New rules and record versions would take effect the same way, at a height.
-
-Old shares stay valid under the same public key, so those who leave must destroy them: a majority of any past set can forge.
+The same rounds now [reshare the key](resharing.md) when the validators change.
