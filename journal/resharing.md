@@ -21,7 +21,7 @@ complaints. The others' messages are copies of its own, so in this benchmark all
 | it writes, in all | 20 kB | 79 kB | 79 kB |
 | it reads, the minutes | 2.0 MB | 31 MB | 31 MB |
 | the signed document | 43 kB | 171 kB | |
-| a node checks its signatures | 7 ms | 26 ms | |
+| a node checks it (a second run, after the last fix below) | 17 ms | 96 ms | |
 
 A change costs what a founding does. Lagrange's weights could have added 40,000 multiplications in G2 at 400, but as 201
 multi-exponentiations they are lost in the noise; decoding the commitments is still most of each slow step.
@@ -62,6 +62,8 @@ still computed by comparing the two epochs.
   now signs the waiting heights afresh (dbec4c3).
 - A late step first destroyed the old share itself. The node does so the moment that it finds the new one, and both rewrote
   `keys.json`. Only the node does now.
+- A well-signed epoch with a share that is no point of G2 passed, and would have stopped every node at each replay. No
+  ceremony gives one, but it is now refused. Writing the fuzz target showed this; 16,000 runs of it had not.
 
 ## Weak
 

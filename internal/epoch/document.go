@@ -115,6 +115,9 @@ func (e *Epoch) Next(file []byte) (*Epoch, error) {
 	if err == nil {
 		err = next.signed(next.Digest, signatures, "new")
 	}
+	if err == nil && unknown == nil {
+		err = next.canSeal()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("epoch %d is refused: %w", next.Number, err)
 	}
@@ -122,6 +125,17 @@ func (e *Epoch) Next(file []byte) (*Epoch, error) {
 		return nil, unknown
 	}
 	return next, nil
+}
+
+// canSeal refuses shares that would stop every node at the epoch's first block,
+// and again at each replay. It is slow, and so comes after the signatures.
+func (e *Epoch) canSeal() error {
+	for _, v := range e.Members() {
+		if err := e.Seal.Members[v].Check(); err != nil {
+			return fmt.Errorf("the share of validator %d: %w", v, err)
+		}
+	}
+	return nil
 }
 
 // signed checks that a quorum of e signed. It tries two signatures at most in

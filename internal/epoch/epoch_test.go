@@ -11,6 +11,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/seal"
 )
 
 // Keys are numbered. A founder's key has its own number.
@@ -23,10 +24,15 @@ func validator(n int) epoch.Validator {
 	return epoch.Validator{Key: key(n).Public().(ed25519.PublicKey)}
 }
 
+func add(e *epoch.Epoch, n int) {
+	v := e.Add(hall.Member{}, validator(n))
+	e.Seal.Members[v] = seal.Secret{31: 1}.Public()
+}
+
 func genesis(validators int) *epoch.Epoch {
 	e := &epoch.Epoch{Version: epoch.Version, Hall: hall.DefaultConfig(nil, hall.Rules{}), Digest: record.Digest{1}}
 	for n := range validators {
-		e.Add(hall.Member{}, validator(n))
+		add(e, n)
 	}
 	return e
 }
@@ -50,8 +56,8 @@ func expectRefusal(t *testing.T, e *epoch.Epoch, file []byte, want string) {
 func TestBothSetsMustSign(t *testing.T) {
 	first := genesis(7)
 	draft := first.Draft()
-	draft.Add(hall.Member{}, validator(7))
-	draft.Add(hall.Member{}, validator(8))
+	add(draft, 7)
+	add(draft, 8)
 	draft.Remove(0)
 	expectRefusal(t, first, signed(draft, 1, 2, 3, 4, 7, 8), "4 of the 7 old validators")
 	expectRefusal(t, first, signed(draft, 1, 1, 1, 2, 3, 4, 7, 8), "4 of the 7 old validators")

@@ -166,8 +166,14 @@ func FuzzEpoch(f *testing.F) {
 	before, draft := m.History.Chain.Last(), *m.Draft
 	draft.Seal.Members = slices.Clone(draft.Seal.Members)
 	draft.Seal.Members[4] = before.Seal.Key
+	_, err := before.Next(sign(draft.Document().Epoch))
+	m.check(err)
 	f.Add([]byte(draft.Document().Epoch))
 	f.Add(sign(draft.Document().Epoch))
+	for _, unsound := range []seal.PublicKey{{}, {1}} {
+		draft.Seal.Members[4] = unsound
+		f.Add([]byte(draft.Document().Epoch))
+	}
 	genesis, network, err := home.ParseGenesis(m.History.genesis)
 	m.check(err)
 	f.Fuzz(func(t *testing.T, file []byte) {

@@ -124,6 +124,12 @@ func signs(signature, message *bls.G1Affine, key *bls.G2Affine) bool {
 	return ok && err == nil
 }
 
+// Check reports why k cannot be a key.
+func (k PublicKey) Check() error {
+	_, err := k.point()
+	return err
+}
+
 func (k PublicKey) point() (bls.G2Affine, error) {
 	var point bls.G2Affine
 	if _, err := point.SetBytes(k[:]); err != nil || point.IsInfinity() {
