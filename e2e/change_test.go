@@ -23,7 +23,7 @@ func TestOperatorsRecoverFromMishaps(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	d := start(t, hall.DefaultRules)
-	c, f := d.Cluster, founders{lab{t, d, ctx}, d.Cluster.Dir}
+	c, f := d.Cluster, founders{lab: lab{t, d, ctx}, root: d.Cluster.Dir}
 	robbed, absent, restored, moved := c.Node(0), c.Node(1), c.Node(2), c.Node(3)
 	defer robbed.Stop()
 	backup, err := os.ReadFile(filepath.Join(restored.Home.Dir, "keys.json"))

@@ -26,6 +26,10 @@ import (
 type founders struct {
 	lab
 	root string
+
+	world  string // its URL
+	places []cluster.Place
+	config client.Config
 }
 
 // run returns the output of a command, which must hold want. Unless want is an
@@ -33,7 +37,7 @@ type founders struct {
 func (f founders) run(command, want string) string {
 	f.Helper()
 	cmd := exec.CommandContext(f.ctx, program, strings.Fields(command)...)
-	cmd.Dir = f.root
+	cmd.Dir, cmd.Env = f.root, append(os.Environ(), "MODEL_KEY=unused")
 	out, err := cmd.CombinedOutput()
 	want, fails := strings.CutPrefix(want, "error: ")
 	if fails != (err != nil) || !strings.Contains(string(out), want) {
@@ -44,25 +48,46 @@ func (f founders) run(command, want string) string {
 
 func (f founders) path(name ...string) string { return filepath.Join(f.root, filepath.Join(name...)) }
 
-func TestOperatorsFoundAndRunANetwork(t *testing.T) {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	defer cancel()
+// initialise makes the keys of a validator in dir, on one of the test's machines, and returns its card.
+func (f founders) initialise(name, dir string, machine int) string {
+	f.Helper()
+	model := server.ModelConfig(f.world, machine)
+	return f.run(fmt.Sprintf("init %s --dir %s --addr %s --api %s --family family-%d --model-url %s --model %s --model-key-env MODEL_KEY --proxy %s",
+		name, dir, f.places[machine].Peer, f.places[machine].API, machine%3, model.BaseURL, model.Name, server.WebConfig(f.world, machine).Proxy), ".card")
+}
+
+// adopt adds the validator in dir to the cluster. Its Index is that of its machine.
+func (f founders) adopt(dir string, machine int) *cluster.Node {
+	f.Helper()
+	h, err := home.Load(f.path(dir))
+	f.check(err)
+	n := &cluster.Node{
+		Index: machine, Home: h, URL: "http://" + f.places[machine].API,
+		Command: []string{program, "node", "--dir", h.Dir}, Env: []string{"MODEL_KEY=" + server.ModelConfig(f.world, machine).Key},
+	}
+	f.Cluster.Nodes = append(f.Cluster.Nodes, n)
+	return n
+}
+
+// found founds a network of seven, of whom one cheats and one is absent. It
+// starts all but the cheat, and leaves three machines spare.
+func found(t *testing.T) (_ founders, step string) {
+	const machines = 10
+	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
+	t.Cleanup(cancel)
 	names := []string{"ada", "ben", "cho", "dia", "eli", "late", "liar"}
-	honest, w := names[:5], world.Dev(len(names))
-	f := founders{lab{t, &dev.Dev{World: server.New(w), Info: dev.Info{Sites: w.Sites()}, Cluster: new(cluster.Cluster)}, ctx}, t.TempDir()}
+	honest, w := names[:5], world.Dev(machines)
+	f := founders{lab: lab{t, &dev.Dev{World: server.New(w), Info: dev.Info{Sites: w.Sites()}, Cluster: new(cluster.Cluster)}, ctx}, root: t.TempDir()}
 	listener, err := cluster.Listen()
 	f.check(err)
 	go f.World.Serve(ctx, listener)
-	places, err := cluster.Loopback(len(names), 0)
+	f.world = "http://" + listener.Addr().String()
+	f.places, err = cluster.Loopback(machines, 0)
 	f.check(err)
 
 	var cards []string
 	for v, name := range names {
-		url := "http://" + listener.Addr().String()
-		model := server.ModelConfig(url, v)
-		t.Setenv("KEY_"+name, model.Key)
-		cards = append(cards, f.run(fmt.Sprintf("init %s --dir %[1]s --addr %s --api %s --family family-%d --model-url %s --model %s --model-key-env KEY_%[1]s --proxy %[7]s",
-			name, places[v].Peer, places[v].API, v%3, model.BaseURL, model.Name, server.WebConfig(url, v).Proxy), ".card"))
+		cards = append(cards, f.initialise(name, name, v))
 	}
 	f.run("init ada --dir ada --addr host:1 --family other", "error: already holds a validator's keys")
 
@@ -70,7 +95,7 @@ func TestOperatorsFoundAndRunANetwork(t *testing.T) {
 	f.run(terms+strings.Join(cards[:3], " "), "error: 4 to 4096 validators, not 3")
 	f.run(terms+strings.Join(cards, " ")+" "+cards[0], "error: the cards of ada and ada have the same name")
 	f.run(terms+strings.Join(cards, " ")+" ada/settings.json", "error: not a validator's card")
-	step := "found step shared --charter " + f.run(terms+strings.Join(cards, " "), "") + " --dir "
+	step = "found step shared --charter " + f.run(terms+strings.Join(cards, " "), "") + " --dir "
 	f.run("found step shared --charter 1234 --dir ada", "error: not the one that you agreed to")
 
 	f.run(step+"liar", "deal")
@@ -92,11 +117,10 @@ func TestOperatorsFoundAndRunANetwork(t *testing.T) {
 	// The liar's deal does not count, so the founder that missed every round needs no help.
 	for v, name := range names[:6] {
 		f.run(step+name, fmt.Sprintf("validator %d of the network %s", v, network))
-		h, err := home.Load(f.path(name))
-		f.check(err)
-		f.Cluster.Nodes = append(f.Cluster.Nodes, &cluster.Node{Index: v, Home: h, URL: "http://" + places[v].API, Command: []string{program, "node", "--dir", h.Dir}})
+		f.adopt(name, v)
 	}
-	defer f.Cluster.Stop()
+	f.Cluster.Genesis = genesis
+	t.Cleanup(f.Cluster.Stop)
 	f.check(f.Cluster.Start())
 	f.check(f.Cluster.WaitReady(ctx))
 
@@ -105,9 +129,19 @@ func TestOperatorsFoundAndRunANetwork(t *testing.T) {
 	seed, err := hex.DecodeString(strings.TrimSpace(string(text)))
 	f.check(err)
 	// This client accepts only results whose proofs verify under the founders' key.
-	f.Client, err = client.New(client.Config{Nodes: f.Cluster.URLs(), App: "admin", Key: ed25519.NewKeyFromSeed(seed), Network: network.String(), PublicKey: genesis.Seal.Key.String()})
+	f.config = client.Config{Nodes: f.Cluster.URLs(), App: "admin", Key: ed25519.NewKeyFromSeed(seed), Network: network.String(), PublicKey: genesis.Seal.Key.String()}
+	f.Client, err = client.New(f.config)
 	f.check(err)
 	_, err = f.Client.Publish(ctx, examples.Source("port_closure"))
+	f.check(err)
+	return f, step
+}
+
+func TestOperatorsFoundAndRunANetwork(t *testing.T) {
+	sideBySide(t)
+	f, _ := found(t)
+	ctx, genesis := f.ctx, f.Cluster.Genesis
+	published, err := os.ReadFile(f.path("genesis.json"))
 	f.check(err)
 	f.insurePort("port_closure", "brill")
 	f.report(closure("brill", "storm", 70))

@@ -1,0 +1,144 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/lab/check"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A checkedLoad files claims through the SDK, at every machine whether or not it
+// is running, and shows the lab's checker each request and reply.
+type checkedLoad struct {
+	founders
+	client  *client.Client
+	setup   check.Setup
+	checker *check.Checker
+	began   time.Time
+
+	stop   func() // returns once every claim has ended
+	claims atomic.Int64
+	latest atomic.Pointer[client.Record] // of the claim that last became final
+}
+
+type claimKey struct{}
+
+// startLoad is told the sets of validators that the test will make.
+func (f founders) startLoad(later ...check.Set) *checkedLoad {
+	agreed := f.Cluster.Genesis.Hall
+	l := &checkedLoad{founders: f, began: time.Now(), setup: check.Setup{
+		Validators: agreed.Size(), Later: later, Committee: agreed.Committee, MaxRounds: agreed.MaxRounds,
+		MaxAppeals: agreed.MaxAppeals, AppealWindow: agreed.AppealWindow, Contracts: map[string]check.Policy{},
+	}}
+	for i := range 3 {
+		policy := f.policy(fmt.Sprint("busy-", i), "kessa", `"threshold_hours":24`)
+		f.check(f.Client.Create(f.ctx, "port_closure", policy))
+		l.setup.Contracts[policy.ID] = check.Policy{Template: "port_closure", Params: policy.Params}
+	}
+	config := f.config
+	config.Nodes, config.Observe, l.checker = nil, l.observe, check.New(l.setup)
+	for _, place := range f.places {
+		config.Nodes = append(config.Nodes, "http://"+place.API)
+	}
+	var err error
+	l.client, err = client.New(config)
+	f.check(err)
+
+	var abandon func()
+	l.ctx, abandon = context.WithCancel(f.ctx)
+	var clients sync.WaitGroup
+	asking, enough := context.WithCancel(f.ctx)
+	l.stop = func() {
+		if enough(); f.Failed() {
+			abandon()
+		}
+		clients.Wait()
+	}
+	clients.Go(func() {
+		for ; asking.Err() == nil; time.Sleep(150 * time.Millisecond) {
+			clients.Go(func() { l.claim(int(l.claims.Add(1))) })
+		}
+	})
+	return l
+}
+
+func (l *checkedLoad) claim(i int) {
+	key, contract := fmt.Sprint("claim-", i), fmt.Sprint("busy-", i%len(l.setup.Contracts))
+	id := record.QuestionFor(l.config.App, key).String()
+	ctx := context.WithValue(l.ctx, claimKey{}, check.Event{Question: id, Contract: contract})
+	_, err := l.client.Ask(ctx, contract, key, nil)
+	if err == nil && i%20 == 0 {
+		if _, err = l.client.Wait(ctx, id, client.UntilAccepted); err == nil {
+			l.client.Appeal(ctx, id, "appeal-"+key, "look again") // It may come too late.
+		}
+	}
+	if err == nil {
+		_, err = l.client.Wait(ctx, id, client.UntilFinal)
+	}
+	var r *client.Record
+	if err == nil {
+		r, err = l.client.Record(l.ctx, id)
+	}
+	if err == nil {
+		l.latest.Store(r)
+	} else if l.ctx.Err() == nil {
+		l.Errorf("%s: %v", key, err)
+	}
+}
+
+func (l *checkedLoad) observe(ctx context.Context, x client.Exchange) {
+	e, ok := ctx.Value(claimKey{}).(check.Event)
+	if !ok {
+		return
+	}
+	e.Op = map[string]check.Op{"ask": check.Submit, "get": check.Read, "appeal": check.Appeal}[x.Op]
+	e.Key, e.Node, e.Sent, e.Got = x.Key, x.Node, x.Sent.Sub(l.began), x.Received.Sub(l.began)
+	e.Code, e.Rejected = x.Status, x.Status/100 == 2 && errors.Is(x.Err, client.ErrBadProof)
+	if x.Err != nil && !e.Rejected && x.Status/100 == 2 {
+		e.Code = 0 // The reply broke off.
+	}
+	if q := x.Question; q != nil {
+		e.Status, e.Position, e.Answer, e.Reason = string(q.Status), q.Position, q.Answer, q.Reason
+		e.Award, e.Paid, e.Rounds = q.Award, q.Paid, q.Rounds
+	}
+	if e.Op == check.Appeal {
+		e.Reason = "look again"
+	}
+	l.checker.Observe(e)
+}
+
+// awaitClaim returns a claim that is asked from now on, and ends final as wanted.
+func (l *checkedLoad) awaitClaim(wanted func(*client.Record) bool) (id string) {
+	l.Helper()
+	for since := time.Now(); ; time.Sleep(20 * time.Millisecond) {
+		if r := l.latest.Load(); r != nil && r.Asked.Time.After(since) && wanted(r) {
+			return r.ID
+		}
+		l.check(l.ctx.Err())
+	}
+}
+
+// audit ends the load, and holds all that clients saw and every node's history to the promises.
+func (l *checkedLoad) audit() {
+	l.Helper()
+	l.stop()
+	l.check(l.ctx.Err())
+	for i, n := range l.Cluster.Nodes {
+		detail := client.Proofs
+		if i == len(l.Cluster.Nodes)-1 { // the newest, which has the old records from its peers
+			detail = client.Records
+		}
+		l.checker.Audit(l.ctx, l.client, n.Index, detail)
+	}
+	verdict := check.Conclude(l.setup, l.checker.Findings())
+	if verdict.Print(l.Output()); verdict.Total() > 0 {
+		l.Fail()
+	}
+	l.Logf("%d claims became final in %.0f s", l.claims.Load(), time.Since(l.began).Seconds())
+}
