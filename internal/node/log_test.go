@@ -1,0 +1,108 @@
+package node_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/config"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/lab/cluster"
+	"github.com/tallyhall/tallyhall/internal/node/home"
+)
+
+// propose holds the ceremony for one more validator, with the settings of the first.
+func (n *network) propose() (document []byte, newcomer *cluster.Node) {
+	places, err := cluster.Loopback(1, 0)
+	n.must(err)
+	like := n.Cluster.Nodes[0].Home
+	member := hall.Member{Operator: "newcomer", Family: like.Genesis.Hall.Members[0].Family}
+	folder, nodes, err := n.Cluster.Change(cluster.Change{
+		Add: []cluster.Newcomer{{Member: member, Place: places[0]}},
+		Settings: func(_ int, s *home.Settings) {
+			s.Web, s.Model, s.KeepLog = like.Settings.Web, like.Settings.Model, like.Settings.KeepLog
+		},
+	})
+	n.must(err)
+	n.Cleanup(nodes[0].Stop)
+	return folder.Document(), nodes[0]
+}
+
+// begin hands in a document, and waits until every validator has its epoch on file.
+func (n *network) begin(document []byte, validators ...int) {
+	e, err := n.Client.HandIn(n.ctx, document)
+	n.must(err)
+	for _, v := range validators {
+		n.await("the epoch", func() bool {
+			_, documents, _ := n.Cluster.Nodes[v].Home.Epochs()
+			return len(documents) == int(e.Number)
+		})
+	}
+}
+
+func TestSnapshotsCarryNodesAcrossEpochs(t *testing.T) {
+	n := start(t)
+	n.refit(func(s *home.Settings) { s.KeepLog = config.Duration(2 * time.Second) })
+	n.ask(10)
+	stop := n.load()
+	n.Cluster.Nodes[1].Kill()
+	n.must(n.Cluster.Nodes[1].Backup())
+	n.must(n.Cluster.Nodes[1].Start())
+	n.must(n.Cluster.Nodes[1].WaitReady(n.ctx))
+
+	// A newcomer first starts when the block that let it in is long gone.
+	document, newcomer := n.propose()
+	n.begin(document, 0, 1, 2, 3)
+	n.prunePast(0, 1, 2, 3)
+	n.Cluster.Nodes = append(n.Cluster.Nodes, newcomer)
+	v := n.Cluster.Nodes
+	n.must(v[4].Start())
+	n.must(v[4].WaitReady(n.ctx))
+
+	folder, _, err := n.Cluster.Change(cluster.Change{Remove: []int{3}})
+	n.must(err)
+	n.begin(folder.Document(), 0, 1, 2, 4)
+	n.prunePast(0, 1, 2, 4)
+
+	// One goes back to before both changes. The newcomer knows only the founders again.
+	n.must(v[1].Rollback())
+	n.must(v[1].Start())
+	n.must(v[1].WaitReady(n.ctx))
+	n.must(v[4].Wipe())
+	n.must(v[4].Start())
+	n.must(v[4].WaitReady(n.ctx))
+	stop()
+	if n.said(1, "installing a snapshot") == 0 || n.said(4, "installing a snapshot") < 2 {
+		t.Error("they needed no snapshots")
+	}
+
+	v[0].Kill() // the log and its seals now need both of them
+	n.Client, err = client.New(client.Config{
+		Nodes: n.Cluster.URLs(), App: n.Info.App, Key: n.Cluster.App.Key, Network: n.Info.Network, PublicKey: n.Info.PublicKey,
+	})
+	n.must(err)
+	n.ask(10)
+	n.agree(1, 2, 4)
+}
+
+func TestANodeStopsAtAnEpochOtherThanTheOneOnItsFile(t *testing.T) {
+	n := start(t)
+	winner, _ := n.propose()
+	loser, hopeful := n.propose()
+	n.begin(winner, 0, 1, 2, 3)
+	n.must(hopeful.Start())
+	n.await("the loser's newcomer to give up", func() bool {
+		return strings.Contains(hopeful.LastWords(), "another change became epoch 1")
+	})
+
+	// To a node that remembers the loser, the winner is what a forgery would be.
+	v := n.Cluster.Nodes[1]
+	n.must(v.Wipe())
+	n.must(os.Remove(filepath.Join(v.Home.Dir, "epochs.json")))
+	n.must(v.Home.SaveEpochs([][]byte{loser}))
+	n.must(v.Start())
+	n.await("the refusal", func() bool { return n.said(1, "may have forged it") > 0 })
+}
