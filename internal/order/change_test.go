@@ -109,6 +109,7 @@ func TestAWipedNewcomerCannotReviveTheLog(t *testing.T) {
 	c.stop(3)
 	c.wipe(c.recruit(4))
 	epoch := c.change(0, c.decree(1, c.all()...))
+	c.block(0, epoch.First-1) // or its nonce might still get into a block
 	c.start(4)
 	c.await("the halt", func() bool { return c.nodes[4].Head() == epoch.First-1 && c.nodes[4].progress.get().halted() })
 	time.Sleep(time.Second)
