@@ -32,6 +32,7 @@ that has it. "The design" is the plan that came before the code, with its rough 
 | [resharing](resharing.md) | A change reshares the key in the founding's rounds. Pieces are encrypted to old shares, so destroying one destroys it. |
 | [storage](storage.md) | Sync nothing but the checkpoint, and encode that off the path of blocks. |
 | [snapshots](snapshots.md) | Prune the log, and let a node that is far behind verify history forward from any peer. |
+| [changing-the-log](changing-the-log.md) | The log checks a change itself, and a signed header proves which try won. Says what past keys can forge. |
 
 ## Contracts, applications and people
 

@@ -14,7 +14,7 @@ verification. Supply the rest (`internal/order`):
 | gossip | pushes each vote once, as soon as it is checked, to peers not known to have it; 6 peers, TLS 1.3 |
 | courier | takes an entry straight to the proposers of this turn and the next, each turn until it lands |
 | disk | one Pebble store; one fsync for each message that the node signs, so two a block |
-| state | none stored: the validators never change, so it follows from the newest block |
+| state | none stored: it follows from the newest block and the [chain of epochs](changing-the-log.md) |
 | catch-up | pulls decided blocks while consensus keeps running |
 
 The price is about 3,200 lines of ours, and `seam.go`, which reaches three private fields of CometBFT by reflection.
