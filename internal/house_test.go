@@ -26,7 +26,7 @@ var mayKnow = map[string]string{
 	"judge/desk":     "record contract hall judge web model",
 	"web":            "config",
 	"config":         "",
-	"node/doctor":    "record contract judge web model node/home",
+	"node/doctor":    "record contract judge web model epoch node/home",
 	"model":          "config",
 	"model/gather":   "",
 	"seal":           "record",
