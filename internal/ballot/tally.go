@@ -20,8 +20,16 @@ type Count [Dissented + 1]int
 
 // Count adds up the tally.
 func (t Tally) Count() (c Count) {
-	for _, stance := range t {
-		c[stance]++
+	// Steering counts wide ballots over and over, so the six sums share a register.
+	const bits, most = 10, 1<<10 - 1
+	for ; len(t) > 0; t = t[min(len(t), most):] {
+		var sums uint64
+		for _, stance := range t[:min(len(t), most)] {
+			sums += 1 << (bits * stance & 63)
+		}
+		for stance := range c {
+			c[stance] += int(sums >> (bits * stance) & most)
+		}
 	}
 	return c
 }

@@ -17,6 +17,7 @@ const warmAtOnce = 64
 
 type warmer struct {
 	ballots []*Ballot
+	seats   []*Seat
 	sum     int // of what was read, so that the compiler keeps the reads
 }
 
@@ -31,7 +32,7 @@ func (h *Hall) warmVotes(batch *record.Batch) {
 	}
 	ballots = slices.DeleteFunc(ballots, func(b *Ballot) bool { return b == nil })
 	for _, b := range ballots {
-		sum += len(b.seated) + len(b.Seats) + int(b.Kind)
+		sum += len(b.seated) + len(b.Seats) + int(b.Kind) + int(b.asked)
 	}
 	for _, b := range ballots {
 		for i := 0; i < len(b.seated); i += 32 {
@@ -39,15 +40,22 @@ func (h *Hall) warmVotes(batch *record.Batch) {
 		}
 		sum += int(b.round.Leader)
 	}
-	for _, b := range ballots {
+	seats := h.warmer.seats[:0]
+	for _, b := range ballots { // a search is full of branches, so it must not wait for a miss
 		if seat := b.seatOf(batch.From); seat != nil {
-			sum += int(seat.Validator) + int(seat.Vote) + int(seat.Due)
+			seats = append(seats, seat)
 		}
+	}
+	for _, seat := range seats {
+		sum += int(seat.Validator) + int(seat.Vote) + int(seat.Due)
+	}
+	for _, b := range ballots {
 		if p := b.round.Proposal; p != nil {
 			sum += int(p.digest[0])
 		}
 	}
-	h.warmer = warmer{ballots, sum}
+	h.warmer.seats = seats
+	h.warmer.ballots, h.warmer.sum = ballots, sum
 }
 
 // warmSteering reads what steering will need of these ballots.
@@ -70,7 +78,7 @@ func (h *Hall) warmSteering(live []*Ballot) {
 		q := b.question
 		sum += len(q.docket.Docket) + b.Ladder[0].Seats + b.Ladder.Top().Seats + q.terms.Template().Version + int(q.round().End)
 	}
-	h.warmer = warmer{ballots, sum}
+	h.warmer.ballots, h.warmer.sum = ballots, sum
 }
 
 // warmWindows reads what the first of these windows will need.

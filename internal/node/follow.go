@@ -51,6 +51,15 @@ func (n *node) inspectBlocks(ctx context.Context, blocks chan<- *replica.Block) 
 	}
 }
 
+// gather lets the answers to one block catch the next.
+func (n *node) gather(ctx context.Context, height uint64) {
+	began := time.Now()
+	if n.working.Load() != nil { // or else it does not know whom to expect
+		n.replica.AwaitAnswers(ctx, height-1, n.home.Settings.Self)
+	}
+	n.metrics.gatherSeconds.Observe(time.Since(began).Seconds())
+}
+
 // previewBlocks inspects proposals while they are being voted on.
 func (n *node) previewBlocks(ctx context.Context, previews chan *replica.Block) error {
 	for {
@@ -128,10 +137,16 @@ func (n *node) Decided(block *replica.Block, applied replica.Applied) error {
 		return err
 	}
 	behind := n.log.Head() > block.Height+maxLag || !n.post.held
+	// The share and the reveals are to leave in one batch.
+	judged := n.outbox.Hold()
+	if applied.Effects.NeedsSeal {
+		n.signed = n.outbox.Hold()
+	}
 	n.outbox.Applied(block.Height, n.arrivals(block), behind)
 	if n.outbox.Greeted() {
 		n.work(applied, behind)
 	}
+	n.desk.Then(judged)
 	return nil
 }
 
@@ -140,6 +155,7 @@ func (n *node) Rooted(link record.Link) {
 	if n.working.Load() != nil {
 		n.sign(link)
 	}
+	n.signed()
 }
 
 func (n *node) arrivals(block *replica.Block) (own []outbox.Arrival) {

@@ -23,7 +23,7 @@ func (n *node) logConfig() (order.Config, error) {
 		Members: g.members(g.begun[0]), Follow: g.follow, Contacts: g.contacts(),
 		Self: int(h.Settings.Self), Key: h.Keys.Signing, Peers: h.Settings.Peers, Listen: cmp.Or(h.Settings.Listen, g.address()),
 		Logger: n.logger, Check: n.replica.Check, Serve: n.donate, Watch: n.metrics,
-		Proposed: func(b order.Block) { replace(n.proposals, b) },
+		Gather: n.gather, Proposed: func(b order.Block) { replace(n.proposals, b) },
 	}
 	if n.hooks.Log != nil {
 		n.hooks.Log(&cfg)

@@ -26,6 +26,7 @@ type metrics struct {
 	checkpointBytes                      prometheus.Gauge
 
 	syncSeconds, storeSeconds, intervalSeconds, blockBytes prometheus.Histogram
+	gatherSeconds                                          prometheus.Histogram
 	failedRounds                                           prometheus.Counter
 }
 
@@ -106,6 +107,7 @@ func newMetrics(n *node) *metrics {
 		syncSeconds:     seconds("log_sync_seconds", "Time to make the log's disk durable before a vote or a proposal.", 0.0005),
 		storeSeconds:    seconds("log_store_seconds", "Time to hand a block to the log's disk; long only if flushes have fallen behind.", 0.0005),
 		intervalSeconds: seconds("block_interval_seconds", "Time between blocks, as they reached this node.", 0.01),
+		gatherSeconds:   seconds("proposal_wait_seconds", "Time that this node, as proposer, waited for the answers to the block before.", 0.001),
 		failedRounds:    counter("failed_rounds_total", "Rounds of consensus that this node left without a block."),
 		blockBytes: own.NewHistogram(prometheus.HistogramOpts{
 			Name: "block_bytes", Help: "Bytes of entries in a block.", Buckets: prometheus.ExponentialBuckets(1<<10, 2, 13),

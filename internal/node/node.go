@@ -61,6 +61,7 @@ type node struct {
 	post      post        // belongs to the goroutine that applies blocks
 	shareless atomic.Bool // it lacks its share of the seal's key for this epoch
 
+	signed      func()                    // lets the outbox go on, once the block being applied has its share
 	proposals   chan order.Block          // the latest
 	checkpoints chan *replica.Checkpoint  // to be saved
 	working     atomic.Pointer[time.Time] // when it last took a block's duties; nil while it is behind
@@ -79,7 +80,7 @@ func Run(ctx context.Context, h *home.Home, hooks Hooks) error {
 	}
 	logger := h.Settings.Logger(os.Stderr)
 	for {
-		n := &node{home: h, hooks: hooks, logger: logger, proposals: make(chan order.Block, 1), checkpoints: make(chan *replica.Checkpoint, 1)}
+		n := &node{home: h, hooks: hooks, logger: logger, signed: func() {}, proposals: make(chan order.Block, 1), checkpoints: make(chan *replica.Checkpoint, 1)}
 		if err := n.live(ctx); err != nil {
 			logger.Error("failed", "error", err)
 			return err

@@ -26,6 +26,11 @@ type app struct {
 func (a *app) TxsAvailable() <-chan struct{} { return a.work }
 
 func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+	if a.cfg.Gather != nil && a.consensus.Round == 0 {
+		ctx, cancel := context.WithTimeout(a.ctx, a.progress.floor-leastTimeout)
+		a.cfg.Gather(ctx, uint64(req.Height))
+		cancel()
+	}
 	// Rounds may be failing because a backlog makes blocks too slow to spread.
 	share, m := MaxBlockBytes>>min(a.consensus.Round, 4), a.openMotion()
 	moving := m != nil && m.follows.first <= req.Height

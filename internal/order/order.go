@@ -140,6 +140,10 @@ type Config struct {
 	// peer offered. It is called concurrently, and does not filter blocks.
 	Check func(entry []byte) error
 
+	// Gather, if set, is called before this node chooses the entries for a height,
+	// and may wait for more to be offered. It must return when ctx ends.
+	Gather func(ctx context.Context, height uint64)
+
 	// Proposed, if set, sees a block that is about to be voted on, and so will
 	// probably be next. Consensus waits for it.
 	Proposed func(Block)

@@ -12,6 +12,10 @@ import (
 // idleInterval is the time between empty blocks.
 const idleInterval = time.Second
 
+// leastTimeout is what a proposal is allowed in the smallest network. A larger
+// one allows more, and its proposers may spend that much in gathering entries.
+const leastTimeout = 100 * time.Millisecond
+
 // A moment is where consensus stands.
 type moment struct {
 	position
@@ -60,7 +64,7 @@ func newProgress(at position, r *roster) *progress {
 
 // fit takes up an epoch's size and pace.
 func (p *progress) fit(r *roster) {
-	p.floor = 100*time.Millisecond + time.Duration(r.size())*time.Millisecond/4
+	p.floor = leastTimeout + time.Duration(r.size())*time.Millisecond/4
 	p.config.TimeoutCommit = r.pace
 }
 

@@ -15,13 +15,18 @@ var zip215 = &voi.Options{Verify: voi.VerifyOptionsZIP_215}
 
 // expanded spares decoding the same few keys again and again. It holds nil for
 // a key that is not sound.
-var expanded = must(lru.New[[ed25519.PublicKeySize]byte, *voi.ExpandedPublicKey](4096))
+var expanded = must(lru.New[[ed25519.PublicKeySize]byte, *soundKey](4096))
+
+type soundKey struct {
+	point  curve.EdwardsPoint
+	tables *voi.ExpandedPublicKey
+}
 
 // SoundKey reports whether key is a point of the curve, and not one of the few
 // for which anybody can sign. Nothing counts as signed by any other key.
 func SoundKey(key ed25519.PublicKey) bool { return expand(key) != nil }
 
-func expand(key ed25519.PublicKey) *voi.ExpandedPublicKey {
+func expand(key ed25519.PublicKey) *soundKey {
 	if len(key) != ed25519.PublicKeySize {
 		return nil
 	}
@@ -32,7 +37,7 @@ func expand(key ed25519.PublicKey) *voi.ExpandedPublicKey {
 	}
 	var point curve.EdwardsPoint
 	if _, err := point.SetCompressedY(&encoded); err == nil && !point.IsSmallOrder() {
-		known = must(voi.NewExpandedPublicKey(voi.PublicKey(key)))
+		known = &soundKey{point, must(voi.NewExpandedPublicKey(voi.PublicKey(key)))}
 	}
 	expanded.Add(encoded, known)
 	return known
@@ -48,30 +53,10 @@ type Signing struct {
 // Genuine reports whether the holder of the key signed the message.
 func (s Signing) Genuine() bool {
 	key := expand(s.key)
-	return key != nil && voi.VerifyExpandedWithOptions(key, s.message[:], s.signature, zip215)
+	return key != nil && voi.VerifyExpandedWithOptions(key.tables, s.message[:], s.signature, zip215)
 }
 
 // Signed reports whether the holder of key signed a digest.
 func Signed(key ed25519.PublicKey, digest Digest, signature []byte) bool {
 	return Signing{key, digest, signature}.Genuine()
-}
-
-// Genuine gives the verdict of [Signing.Genuine] on each. Hundreds cost about a
-// third as much together; if one is forged, all are then checked alone as well.
-func Genuine(signings []Signing) []bool {
-	verdicts := make([]bool, len(signings))
-	together := voi.NewBatchVerifierWithCapacity(len(signings))
-	var places []int
-	for i := range signings {
-		s := &signings[i]
-		if key := expand(s.key); key != nil {
-			together.AddExpandedWithOptions(key, s.message[:], s.signature, zip215)
-			places = append(places, i)
-		}
-	}
-	_, valid := together.Verify(nil)
-	for i, place := range places {
-		verdicts[place] = valid[i]
-	}
-	return verdicts
 }

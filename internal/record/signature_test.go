@@ -32,6 +32,43 @@ func disputed() Signing {
 	return Signing{key, message, append(commitment, must(s.MarshalBinary())...)}
 }
 
+// unreduced adds the order of the group to a signature's s.
+func unreduced(s Signing) Signing {
+	var order [scalar.ScalarSize]byte
+	scalar.BASEPOINT_ORDER.ToBytes(order[:])
+	s.signature = slices.Clone(s.signature)
+	for i, carry := 0, 0; i < len(order); i++ {
+		carry += int(s.signature[32+i]) + int(order[i])
+		s.signature[32+i], carry = byte(carry), carry>>8
+	}
+	return s
+}
+
+func TestErrorsUnderOneKeyDoNotCancel(t *testing.T) {
+	var pair []Signing
+	for i, shift := range []*scalar.Scalar{scalar.One(), scalar.New().Neg(scalar.One())} {
+		message := Digest{byte(i)}
+		signature := ed25519.Sign(keyOf(1), message[:])
+		s := must(scalar.NewFromCanonicalBytes(signature[32:]))
+		s.Add(s, shift).ToBytes(signature[32:])
+		pair = append(pair, Signing{keyOf(1).Public().(ed25519.PublicKey), message, signature})
+	}
+	if got := Genuine(pair); got[0] || got[1] {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestHonestSignaturesHoldTogether(t *testing.T) {
+	all := slices.Concat(signings(200), signings(3), []Signing{disputed()})
+	claims := make([]claim, len(all))
+	for i := range all {
+		claims[i].read(&all[i])
+	}
+	if !allHold(claims) || !allHold(claims[:2]) {
+		t.Error("they would all be checked alone")
+	}
+}
+
 func TestAVerdictDoesNotDependOnCompany(t *testing.T) {
 	honest := signings(1)[0]
 	identity := must(curve.EIGHT_TORSION[0].MarshalBinary())
@@ -44,6 +81,8 @@ func TestAVerdictDoesNotDependOnCompany(t *testing.T) {
 		"another message":    {Signing{honest.key, Digest{9}, honest.signature}, false},
 		"a short signature":  {Signing{honest.key, honest.message, honest.signature[:63]}, false},
 		"key of small order": {Signing{identity, Digest{9}, append(slices.Clone(identity), make([]byte, 32)...)}, false},
+		"an unreduced s":     {unreduced(honest), false},
+		"R off the curve":    {Signing{honest.key, honest.message, slices.Concat([]byte{2, 31: 0}, honest.signature[32:])}, false},
 		"nothing":            {Signing{}, false},
 	} {
 		if c.Genuine() != c.want {

@@ -43,6 +43,8 @@ type Desk struct {
 	send  func(record.Records)
 
 	events  chan event
+	hurry   chan struct{} // ends the pause
+	then    []func()      // only for Run
 	stopped chan struct{}
 	errands sync.WaitGroup
 
@@ -69,6 +71,7 @@ func New(cfg judge.Config, web Web, model Model, send func(record.Records)) *Des
 	return &Desk{
 		judge: judge.New(cfg), web: web, model: model, send: send,
 		events:  make(chan event, maxEvents),
+		hurry:   make(chan struct{}, 1),
 		stopped: make(chan struct{}),
 	}
 }
@@ -77,6 +80,16 @@ func New(cfg judge.Config, web Web, model Model, send func(record.Records)) *Des
 // It waits only if the desk is thousands of events behind.
 func (d *Desk) Assign(clock hall.Clock, duties []hall.Duty) {
 	d.post(func(now time.Time) { d.judge.OnDuties(now, clock, duties) })
+}
+
+// Then calls done once all that the judge can say at once, to what it has been
+// told so far, has been given to send. The desk does not pause before that.
+func (d *Desk) Then(done func()) {
+	d.post(func(time.Time) { d.then = append(d.then, done) })
+	select {
+	case d.hurry <- struct{}{}:
+	default:
+	}
 }
 
 // Hogs names the applications whose new questions should be refused, if any.
@@ -128,7 +141,10 @@ func (d *Desk) Run(ctx context.Context) {
 		}
 		d.hogs.Store(new(d.judge.Hogs()))
 		d.backlog.Store(int64(d.judge.Backlog()))
-		time.Sleep(pause)
+		select {
+		case <-time.After(pause):
+		case <-d.hurry:
+		}
 	}
 }
 
@@ -136,6 +152,10 @@ func (d *Desk) begin(ctx context.Context, work judge.Work) {
 	if r := work.Records; len(r.Proposals)+len(r.Commits)+len(r.Reveals)+len(r.Unables) > 0 {
 		d.send(r)
 	}
+	for _, done := range d.then {
+		done()
+	}
+	d.then = nil
 	for _, f := range work.Fetches {
 		d.errands.Go(func() { d.fetch(ctx, f) })
 	}

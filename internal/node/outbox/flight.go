@@ -92,6 +92,9 @@ func (o *Outbox) Applied(height uint64, arrivals []Arrival, behind bool) {
 	if height >= Lifetime {
 		o.recallBelow(height + 1 - Lifetime)
 	}
+	if o.gap > longGap && !o.due.IsZero() {
+		o.sendBy(time.Now())
+	}
 	o.nudge()
 }
 

@@ -26,6 +26,12 @@ const (
 	leastGap    = 10 * time.Millisecond // between timed batches, however small the network
 	linger      = 3 * time.Millisecond  // lets a block's share and reveals travel together
 
+	// In a network so large that the gap is longer than this, a timed batch could
+	// not leave between the answer to one block and the making of the next.
+	longGap       = 100 * time.Millisecond
+	blockPatience = time.Second // how long records then wait for a block to answer
+	maxHold       = 50 * time.Millisecond
+
 	maxWaiting       = 100_000  // records; past it all but shares are dropped, and their seats stay silent
 	maxRequestBytes  = 16 << 20 // waiting; past it requests are refused
 	maxInFlightBytes = 32 << 20 // past it records wait
@@ -72,6 +78,8 @@ type Outbox struct {
 	requestBytes int
 	due          time.Time // of the next batch; zero if nothing is waiting
 	lastSent     time.Time
+	holds        int
+	heldUntil    time.Time
 
 	greeting  record.Nonce
 	greeted   chan struct{}
@@ -146,7 +154,7 @@ func (o *Outbox) Fence() <-chan struct{} {
 	defer o.mu.Unlock()
 	if o.nextFence == nil {
 		o.nextFence = make(chan struct{})
-		o.sendBy(o.lastSent.Add(o.gap))
+		o.sendBy(o.nextTimed())
 	}
 	return o.nextFence
 }
@@ -164,8 +172,32 @@ func (o *Outbox) add(records record.Records) {
 	if len(records.Shares)+len(records.Reveals) > 0 {
 		o.sendBy(time.Now().Add(linger))
 	} else {
-		o.sendBy(o.lastSent.Add(o.gap))
+		o.sendBy(o.nextTimed())
 	}
+}
+
+// nextTimed returns when records may leave that answer no block. While a batch is
+// on its way a block must be coming, and in a large network they wait for that.
+func (o *Outbox) nextTimed() time.Time {
+	if o.gap > longGap && len(o.flights) > 0 {
+		return o.lastSent.Add(max(o.gap, blockPatience))
+	}
+	return o.lastSent.Add(o.gap)
+}
+
+// Hold keeps the next batch back, briefly, until release is called.
+func (o *Outbox) Hold() (release func()) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.holds++; o.holds == 1 {
+		o.heldUntil = time.Now().Add(maxHold)
+	}
+	return sync.OnceFunc(func() {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.holds--
+		o.nudge()
+	})
 }
 
 func (o *Outbox) sendBy(t time.Time) {
@@ -212,6 +244,9 @@ func (o *Outbox) take(now time.Time) (batch *record.Batch, next time.Time) {
 	}
 	if now.Before(o.due) {
 		return nil, o.due
+	}
+	if o.holds > 0 && now.Before(o.heldUntil) {
+		return nil, o.heldUntil
 	}
 	batch = &record.Batch{From: o.Self, Height: o.height}
 	if !o.Greeted() {

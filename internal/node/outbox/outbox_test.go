@@ -132,6 +132,32 @@ func TestOnlySharesAndRevealsJumpTheTimer(t *testing.T) {
 	})
 }
 
+func TestInALargeNetworkOneBatchAnswersEachBlock(t *testing.T) {
+	run(t, func(d *rig) {
+		d.greet()
+		d.Say(commit(1))
+		first := d.sent(0, 1)
+		d.Say(commit(2))
+		d.sent(2*d.gap, 0)
+
+		release := d.Hold()
+		d.block(first...)
+		d.Say(record.Records{Reveals: []record.Reveal{{Ballot: 1}}})
+		d.sent(maxHold/2, 0)
+		d.Say(record.Records{Shares: []record.Share{{Height: 1}}})
+		release()
+		if b := d.sent(0, 1)[0].Batch; b.Len() != 3 {
+			d.Fatalf("sent %+v", b)
+		}
+
+		d.Hold() // Neither a hold nor a block is waited for without end.
+		d.Say(record.Records{Shares: []record.Share{{Height: 2}}})
+		d.sent(maxHold, 1)
+		d.Say(commit(3))
+		d.sent(blockPatience, 1)
+	})
+}
+
 func TestWhatCanNoLongerCountIsSentAgain(t *testing.T) {
 	run(t, func(d *rig) {
 		d.greet()

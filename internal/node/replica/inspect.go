@@ -36,6 +36,7 @@ type Inspector struct {
 	network record.Network
 	ahead   atomic.Pointer[Term] // that of the last block inspected
 	preview atomic.Pointer[preview]
+	answers answers
 	passed  *lru.Cache[signature, pass]
 	apps    sync.Map                          // name → the key that the hall last asked about
 	wary    [hall.MaxValidators]atomic.Uint64 // by validator: until which height
@@ -78,6 +79,7 @@ type signedRequest struct {
 func NewInspector(network record.Network, genesis *home.Genesis) *Inspector {
 	passed, _ := lru.New[signature, pass](recentEntries) // fails only for a size below 1
 	in := &Inspector{network: network, passed: passed}
+	in.answers.offered = map[record.Validator]uint64{}
 	in.ahead.Store(termOf(genesis.Epoch(network), nil, 0))
 	return in
 }
@@ -88,8 +90,9 @@ func (in *Inspector) Check(entry []byte) error {
 	if in.hasPassed(entry, term) {
 		return nil
 	}
-	_, err := record.Open(entry, in.network, term.keys)
+	batch, err := record.Open(entry, in.network, term.keys)
 	if err == nil {
+		in.answers.onOffer(batch.Batch)
 		in.passed.Add(signature(entry), pass{sha256.Sum256(entry), term})
 	}
 	return err
@@ -127,12 +130,15 @@ func (in *Inspector) open(entries [][]byte, height uint64, term *Term) []record.
 
 // Inspect drops a block's malformed, forged and stale entries, and checks the
 // requests in the rest.
-func (in *Inspector) Inspect(raw order.Block) *Block {
+func (in *Inspector) Inspect(raw order.Block) (b *Block) {
 	term := in.ahead.Load()
 	if p := in.preview.Load(); p.shows(raw, term) {
-		return p.block()
+		b = p.block()
+	} else {
+		b = in.inspect(raw, term, runtime.GOMAXPROCS(0))
 	}
-	return in.inspect(raw, term, runtime.GOMAXPROCS(0))
+	in.answers.onBlock(b)
+	return b
 }
 
 func (in *Inspector) inspect(raw order.Block, term *Term, cores int) *Block {

@@ -167,6 +167,8 @@ func (r *Replica) keep(block *Block, applied *Applied, written *store.Block, d *
 		if applied.Sign = new(r.link); heard == nil {
 			r.Listener.Rooted(r.link)
 		}
+	} else {
+		r.answers.noneNeeded(block.Height)
 	}
 	return receipts, cmp.Or(r.store.Write(*written), heard)
 }
