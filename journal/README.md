@@ -53,6 +53,7 @@ that has it. "The design" is the plan that came before the code, with its rough 
 | [bottlenecks](bottlenecks.md) | What stood between us and 400 real validators, in the order found, and what is left. |
 | [scaling](scaling.md) | A plan for five times the load: applying the log gives way first, and contracts can be split over several logs. |
 | [node-cpu](node-cpu.md) | Check signatures in groups, pack batches by hand, and collect garbage less often. |
+| [log-bytes](log-bytes.md) | Leave field names off the log, and commitments and salts at 128 bits. The floor is about 890 bytes, so 800 is out of reach. |
 | [desk-cpu](desk-cpu.md) | Stop tuning fetches and model calls: they were a tenth of a core, not the third that we believed. |
 
 ## Testing and attacking it

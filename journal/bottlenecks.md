@@ -61,4 +61,4 @@ With that threshold moved it saved 1.15. Sizing ballots with caution only where 
 
 **Not reached: 800 bytes of log a question.** It is about 1,140, of which three fifths are votes: 36 bytes a seat, 32 of them the
 commitment and its salt. Halving those would nearly reach the target. We did not, since the log's bytes were never the bottleneck, and a
-commitment of 8 bytes does not bind.
+commitment of 8 bytes does not bind. [log-bytes](log-bytes.md) has the breakdown, and the floor.
