@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -62,12 +60,4 @@ func (s *Store) NextSealed(from uint64) (height uint64, err error) { return s.fi
 
 // LastSealed returns the highest sealed height, or 0. Heights are sealed and
 // written in order, so the store lacks nothing below it.
-func (s *Store) LastSealed() (height uint64, err error) {
-	err = s.span(seals, 0, func(it *pebble.Iterator) error {
-		if it.Last() {
-			height = numberIn(it.Key())
-		}
-		return nil
-	})
-	return height, err
-}
+func (s *Store) LastSealed() (height uint64, err error) { return s.last(seals) }

@@ -141,7 +141,7 @@ func (s *Store) ExpireRecords(before time.Time) error {
 func (s *Store) Unknown(ids []record.QuestionID) (map[record.QuestionID]bool, error) {
 	slices.SortFunc(ids, func(a, b record.QuestionID) int { return bytes.Compare(a[:], b[:]) })
 	unknown := make(map[record.QuestionID]bool, len(ids))
-	table := pebble.IterOptions{LowerBound: []byte{byID}, UpperBound: []byte{byID + 1}, UseL6Filters: true}
+	table := pebble.IterOptions{LowerBound: []byte{byID}, UpperBound: []byte{byID + 1}, UseL6Filters: s.deepFilters()}
 	err := s.iterate(&table, func(it *pebble.Iterator) error {
 		for i := 0; i < len(ids) && it.Error() == nil; i++ {
 			unknown[ids[i]] = !it.SeekPrefixGE(idKey(ids[i]))

@@ -16,9 +16,9 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -47,6 +47,8 @@ type Store struct {
 	db   *pebble.DB
 	fate context.Context
 	fail context.CancelCauseFunc
+
+	results atomic.Uint64 // about how many it holds
 }
 
 // A Block is what one height adds.
@@ -62,7 +64,7 @@ func Open(fs vfs.FS, dir string) (*Store, error) {
 	s.fate, s.fail = context.WithCancelCause(context.Background())
 	options := &pebble.Options{
 		FS: pebblefs.MarkersLast(fs), DisableWAL: true, FormatMajorVersion: pebble.FormatNewest, Logger: quiet{},
-		CacheSize: 64 << 20,
+		CacheSize: cacheBytes,
 		// Every node writes the same bytes, and with one size all would flush at once.
 		MemTableSize: 16<<20 + rand.Uint64N(8<<20),
 		EventListener: &pebble.EventListener{
@@ -71,8 +73,7 @@ func Open(fs vfs.FS, dir string) (*Store, error) {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.failed(info.Details) },
 		},
 	}
-	// Nearly every lookup by id is for a new question, and should end at the filters.
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.Levels[0].FilterPolicy = newIDFilter()
 	// Vote records get files of their own, or merging the rest would rewrite them.
 	// The rest do not: files that need no merging stay as small as they began.
 	options.Experimental.SpanPolicyFunc = func(key []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
@@ -89,7 +90,9 @@ func Open(fs vfs.FS, dir string) (*Store, error) {
 	if s.db, err = pebble.Open(fs.PathJoin(dir, "results"), options); err != nil {
 		return nil, s.failed(err)
 	}
-	return s, nil
+	count, err := s.last(results)
+	s.results.Store(count)
+	return s, err
 }
 
 // Done is closed once the disk has failed. The node must then stop.
@@ -146,6 +149,7 @@ func (s *Store) Write(b Block) error {
 	}
 	for _, r := range b.Results {
 		set(numberKey(results, r.Entry.Seq), record.Encode(r))
+		s.results.Store(max(s.results.Load(), r.Entry.Seq))
 		set(idKey(r.ID), record.Encode(r.Entry))
 		set(claimKey(r.Contract, r.Rank), record.Number(r.Entry.Seq))
 		if r.Record != nil {
@@ -166,7 +170,7 @@ func (s *Store) Write(b Block) error {
 // Pebble's own Get would pass over the filters of the lowest level, which holds
 // most ids, and would fill the cache with filters for keys that are sure to exist.
 func (s *Store) get(key []byte, read func(value []byte) error) (found bool, err error) {
-	bounds := pebble.IterOptions{LowerBound: key, UpperBound: append(slices.Clip(key), 0), UseL6Filters: true}
+	bounds := pebble.IterOptions{LowerBound: key, UpperBound: append(slices.Clip(key), 0), UseL6Filters: s.deepFilters()}
 	err = s.iterate(&bounds, func(it *pebble.Iterator) error {
 		if key[0] == byID {
 			found = it.SeekPrefixGE(key)
@@ -201,6 +205,17 @@ func (s *Store) iterate(options *pebble.IterOptions, use func(*pebble.Iterator) 
 func (s *Store) first(table byte, from uint64) (n uint64, err error) {
 	err = s.span(table, from, func(it *pebble.Iterator) error {
 		if it.First() {
+			n = numberIn(it.Key())
+		}
+		return nil
+	})
+	return n, err
+}
+
+// last returns the number that starts a table's last key, or 0.
+func (s *Store) last(table byte) (n uint64, err error) {
+	err = s.span(table, 0, func(it *pebble.Iterator) error {
+		if it.Last() {
 			n = numberIn(it.Key())
 		}
 		return nil

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -198,5 +199,35 @@ func TestADamagedCheckpointIsRefused(t *testing.T) {
 	file[bytes.Index(file, []byte("hall"))] = 'b'
 	if checkpoint, err := s.Checkpoint(); err == nil {
 		t.Errorf("got %q", checkpoint)
+	}
+}
+
+func TestFiltersHoldOnlyIDs(t *testing.T) {
+	filter := newIDFilter()
+	writer := filter.NewWriter(pebble.TableFilter)
+	id, claim := idKey(record.QuestionFor("app", "key")), claimKey("policy", 1)
+	writer.AddKey(id)
+	for rank := range uint64(100_000) {
+		writer.AddKey(claimKey("policy", rank))
+	}
+	built := writer.Finish(nil)
+	if len(built) > 100 || !filter.MayContain(pebble.TableFilter, built, id) || !filter.MayContain(pebble.TableFilter, built, claim) {
+		t.Errorf("a filter of %d bytes must be small, and deny no key that its table has", len(built))
+	}
+}
+
+func TestALongHistoryDoesWithoutItsDeepestFilters(t *testing.T) {
+	fs := vfs.NewMem()
+	s, late := open(t, fs), uint64(mostFiltered)
+	must(t, s.Write(block(1)))
+	if !s.deepFilters() {
+		t.Error("a short one uses them")
+	}
+	must(t, s.Write(block(late)))
+	must(t, s.Close())
+	s = open(t, fs)
+	defer s.Close()
+	if s.deepFilters() || !has(t, s, 1) || !has(t, s, late) || has(t, s, 2) {
+		t.Error("a long one must not, and must find the same")
 	}
 }

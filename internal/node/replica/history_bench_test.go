@@ -130,11 +130,12 @@ func (h *history) makeUp() {
 		leaves := statements{&block}
 		for ; len(block.Results) < perBlock; seq++ {
 			r := store.Result{Entry: store.Entry{Seq: seq, Height: height}, ID: oldQuestion(seq), Record: make([]byte, recordBytes)}
+			r.Contract, r.Rank = fmt.Sprint("policy-", seq%40_000), seq
 			random.Read(r.Entry.Request[:])
 			random.Read(r.Record[:recordBytes/3])
 			leaves.add(record.Statement{Receipt: &r.Entry.Request})
 			r.Leaf, r.Statement = leaves.add(record.Statement{Result: &record.Result{
-				Question: r.ID, Request: r.Entry.Request, Contract: fmt.Sprint("policy-", seq%40_000), Final: true,
+				Question: r.ID, Request: r.Entry.Request, Contract: r.Contract, Final: true,
 				Position: seq, Answer: []byte(`{"closed":true,"hours":53}`), Rounds: 1, Record: record.Digest(r.Record),
 			}})
 			block.Results = append(block.Results, r)
