@@ -30,9 +30,6 @@ func NewTree(leaves []record.Digest) *Tree {
 	return t
 }
 
-// Len counts the leaves.
-func (t *Tree) Len() int { return len(t.levels[0]) }
-
 // Root is what validators sign.
 func (t *Tree) Root() record.Digest { return t.levels[len(t.levels)-1][0] }
 

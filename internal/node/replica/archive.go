@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 	"github.com/tallyhall/tallyhall/internal/store"
@@ -22,31 +20,15 @@ type Ended struct {
 // Ended returns a question that has ended, or nil. Just after a restart it may
 // know of endings that the hall has yet to replay.
 func (r *Replica) Ended(id record.QuestionID) (*Ended, error) {
-	entry, known, err := r.stored().Locate(id)
-	if err != nil || !known {
+	entry, found, err := r.stored().Locate(id)
+	if err != nil || !found {
 		return nil, err
 	}
-	var found filed
-	read := func() error {
-		result, err := r.store.Result(entry.Seq)
-		if err == nil {
-			found, err = r.fileOf(result)
-		}
-		return err
-	}
-	if r.trees.Contains(entry.Height) {
-		err = read()
-	} else {
-		// An old question's blocks are in no cache, and its tree takes longer still to build.
-		var reading errgroup.Group
-		reading.Go(read)
-		_, err = r.tree(entry.Height)
-		err = cmp.Or(reading.Wait(), err)
-	}
+	result, err := r.store.Result(entry.Seq)
 	if err != nil {
 		return nil, err
 	}
-	ended, err := r.proved(found)
+	ended, err := r.withProof(result)
 	return &ended, err
 }
 
@@ -123,67 +105,34 @@ func (r *Replica) stored() *store.Store {
 	return r.store
 }
 
-// filed is what the store has of an ended question, but for its height's leaves.
-type filed struct {
-	store.Result
-	signature []byte // nil if its height is not sealed yet
-}
-
-func (r *Replica) fileOf(result store.Result) (f filed, err error) {
-	f.Result = result
-	if f.signature, err = r.store.Seal(result.Entry.Height); err == nil {
-		f.Record, err = r.store.Record(result)
-	}
-	return f, err
-}
-
-func (r *Replica) proved(f filed) (Ended, error) {
-	proof, err := r.proveWith(f.Entry.Height, f.signature, f.Leaf, f.Statement)
-	return Ended{Seq: f.Entry.Seq, Encoded: f.Record, Proof: proof}, err
-}
-
 func (r *Replica) withProof(result store.Result) (Ended, error) {
-	f, err := r.fileOf(result)
+	proof, err := r.prove(result.Entry.Height, result.Leaf, result.Statement)
 	if err != nil {
 		return Ended{}, err
 	}
-	return r.proved(f)
+	encoded, err := r.store.Record(result)
+	return Ended{Seq: result.Entry.Seq, Encoded: encoded, Proof: proof}, err
 }
 
 // prove returns nil if the height is not sealed yet.
 func (r *Replica) prove(height uint64, leaf int, statement []byte) (*seal.Proof, error) {
 	signature, err := r.store.Seal(height)
-	if err != nil {
+	if err != nil || signature == nil {
 		return nil, err
 	}
-	return r.proveWith(height, signature, leaf, statement)
-}
-
-func (r *Replica) proveWith(height uint64, signature []byte, leaf int, statement []byte) (*seal.Proof, error) {
-	if signature == nil {
-		return nil, nil
-	}
-	tree, err := r.tree(height)
-	if err != nil {
-		return nil, err
-	}
-	if leaf >= tree.Len() {
-		return nil, fmt.Errorf("the store has lost leaf %d of height %d", leaf, height)
+	tree, ok := r.trees.Get(height)
+	if !ok {
+		level, err := r.store.Level(height)
+		if err != nil {
+			return nil, err
+		}
+		if leaf >= len(level.Leaves) {
+			return nil, fmt.Errorf("the store has lost leaf %d of height %d", leaf, height)
+		}
+		tree = seal.NewTree(level.Leaves)
+		r.trees.Add(height, tree)
 	}
 	return new(tree.Prove(height, seal.Signature(signature), leaf, statement)), nil
-}
-
-func (r *Replica) tree(height uint64) (*seal.Tree, error) {
-	if tree, ok := r.trees.Get(height); ok {
-		return tree, nil
-	}
-	level, err := r.store.Level(height)
-	if err != nil {
-		return nil, err
-	}
-	tree := seal.NewTree(level.Leaves)
-	r.trees.Add(height, tree)
-	return tree, nil
 }
 
 // archive lets the hall tell a repeated question from a new one.
