@@ -77,6 +77,14 @@ groups:
           summary: "{{ $labels.instance }} is benched."
           runbook: docs/MONITORING.md#validatorbenched
 
+      - alert: ShareMissing
+        expr: tallyhall_share_missing{job="tallyhall"} == 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has no share of the seal's key for the present epoch."
+          runbook: docs/MONITORING.md#sharemissing
+
       - alert: RefusingClaims
         expr: avg_over_time(tallyhall_overloaded{job="tallyhall"}[5m]) > 0.2
         for: 5m

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,7 +25,10 @@ type checkedLoad struct {
 
 	stop   func() // returns once every claim has ended
 	claims atomic.Int64
-	latest atomic.Pointer[client.Record] // of the claim that last became final
+
+	mu    sync.Mutex
+	final []*client.Record // in the order that clients learned of them
+	waits []time.Duration
 }
 
 type claimKey struct{}
@@ -72,6 +76,7 @@ func (l *checkedLoad) claim(i int) {
 	key, contract := fmt.Sprint("claim-", i), fmt.Sprint("busy-", i%len(l.setup.Contracts))
 	id := record.QuestionFor(l.config.App, key).String()
 	ctx := context.WithValue(l.ctx, claimKey{}, check.Event{Question: id, Contract: contract})
+	began := time.Now()
 	_, err := l.client.Ask(ctx, contract, key, nil)
 	if err == nil && i%20 == 0 {
 		if _, err = l.client.Wait(ctx, id, client.UntilAccepted); err == nil {
@@ -82,11 +87,14 @@ func (l *checkedLoad) claim(i int) {
 		_, err = l.client.Wait(ctx, id, client.UntilFinal)
 	}
 	var r *client.Record
+	wait := time.Since(began)
 	if err == nil {
 		r, err = l.client.Record(l.ctx, id)
 	}
 	if err == nil {
-		l.latest.Store(r)
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.final, l.waits = append(l.final, r), append(l.waits, wait)
 	} else if l.ctx.Err() == nil {
 		l.Errorf("%s: %v", key, err)
 	}
@@ -117,8 +125,13 @@ func (l *checkedLoad) observe(ctx context.Context, x client.Exchange) {
 func (l *checkedLoad) awaitClaim(wanted func(*client.Record) bool) (id string) {
 	l.Helper()
 	for since := time.Now(); ; time.Sleep(20 * time.Millisecond) {
-		if r := l.latest.Load(); r != nil && r.Asked.Time.After(since) && wanted(r) {
-			return r.ID
+		l.mu.Lock()
+		final := l.final
+		l.mu.Unlock()
+		for _, r := range final {
+			if r.Asked.Time.After(since) && wanted(r) {
+				return r.ID
+			}
 		}
 		l.check(l.ctx.Err())
 	}
@@ -136,9 +149,15 @@ func (l *checkedLoad) audit() {
 		}
 		l.checker.Audit(l.ctx, l.client, n.Index, detail)
 	}
-	verdict := check.Conclude(l.setup, l.checker.Findings())
+	findings := l.checker.Findings()
+	if got, asked := len(findings.Outcomes), int(l.claims.Load()); got != asked || len(findings.Ledgers) != len(l.Cluster.Nodes) {
+		l.Errorf("the checker knows of %d claims out of %d, and of %d nodes", got, asked, len(findings.Ledgers))
+	}
+	verdict := check.Conclude(l.setup, findings)
 	if verdict.Print(l.Output()); verdict.Total() > 0 {
 		l.Fail()
 	}
-	l.Logf("%d claims became final in %.0f s", l.claims.Load(), time.Since(l.began).Seconds())
+	slices.Sort(l.waits)
+	l.Logf("%d claims became final in %.0f s; the median took %.1f s, and the slowest %.1f s",
+		len(l.waits), time.Since(l.began).Seconds(), l.waits[len(l.waits)/2].Seconds(), l.waits[len(l.waits)-1].Seconds())
 }

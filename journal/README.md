@@ -29,6 +29,7 @@ that has it. "The design" is the plan that came before the code, with its rough 
 | [restarts](restarts.md) | A starting node signs only above a fresh nonce of its own, with one exception for a halted log. |
 | [seals](seals.md) | Every node combines every seal, so there is no combiner to wait for or to trust. |
 | [founding](founding.md) | Operators generate the seal's key together, through a shared folder. |
+| [membership](membership.md) | What the hall and the node do when an epoch begins. Open ballots keep their bars, and the new set signs what is unsealed. |
 | [resharing](resharing.md) | A change reshares the key in the founding's rounds. Pieces are encrypted to old shares, so destroying one destroys it. |
 | [storage](storage.md) | Sync nothing but the checkpoint, and encode that off the path of blocks. |
 | [snapshots](snapshots.md) | Prune the log, and let a node that is far behind verify history forward from any peer. |

@@ -121,3 +121,20 @@ func TestNewBallotsFollowTheNewSet(t *testing.T) {
 		}
 	}
 }
+
+func TestANewcomerIsDrawnOnceItHasCaughtUpAndNotBefore(t *testing.T) {
+	for _, rules := range []string{"plain", "ladder"} {
+		c := newCrowd(newStage(t, configFor(t, rules, 16)))
+		c.mind = func(d hall.Duty) choice { return reads(d, 12) }
+		newcomer := c.add()
+		drawn := func(q *hall.Question) bool { return slices.Contains(seatsOf(q.Rounds[0].Ballots[0]), newcomer) }
+		c.claim("kessa", 10, 4)
+		if n := c.count(drawn); n > 0 {
+			t.Errorf("under %s rules it was drawn %d times while it was away", rules, n)
+		}
+		c.stopped[newcomer] = false
+		if c.claim("kessa", 20, 4); c.count(drawn) == 0 {
+			t.Errorf("under %s rules it was never drawn", rules)
+		}
+	}
+}

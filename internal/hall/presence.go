@@ -126,10 +126,10 @@ const maxRolls = 64
 // and more seats make more work for those who are already behind. So those who
 // are absent or trail are treated like the benched, and the bars assume them honest.
 func (h *Hall) keepRoll() {
-	if !h.cfg.Rules.Bench {
-		return
-	}
 	room := ballot.Liars(h.size()) - h.Bench.Len()
+	if !h.cfg.Rules.Bench {
+		room = 0 // Only newcomers are ever on the bench.
+	}
 	last := ballot.BenchOf(len(h.Members), func(v int) bool {
 		if s := &h.Members[v]; !s.Benched && !h.gone.Has(v) && (s.Absent || s.TrailedIn >= 2) && room > 0 {
 			room--
