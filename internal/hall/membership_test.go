@@ -2,6 +2,7 @@ package hall_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -135,6 +136,55 @@ func TestANewcomerIsDrawnOnceItHasCaughtUpAndNotBefore(t *testing.T) {
 		c.stopped[newcomer] = false
 		if c.claim("kessa", 20, 4); c.count(drawn) == 0 {
 			t.Errorf("under %s rules it was never drawn", rules)
+		}
+	}
+}
+
+// Epochs begin at random moments, among appeals, silence and dissent. The stage
+// holds every block to the promises, and to a hall restored from a snapshot.
+func TestEpochsAtRandomMoments(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := newCrowd(newStage(t, configFor(t, []string{"ladder", "ladder", "plain"}[seed%3], 4+int(seed%12))))
+			c.random, c.twinned = rand.New(rand.NewPCG(seed, 0)), true
+			c.mind = func(d hall.Duty) choice {
+				choice := reads(d, []float64{60, 60, 60, 60, 60, 60, 60, 12}[c.random.IntN(8)])
+				choice.withhold = c.oneIn(10)
+				return choice
+			}
+			for range 60 {
+				if c.oneIn(5) {
+					c.changeAtRandom()
+					c.step()
+				}
+				for v := range record.Validator(len(c.cfg.Members)) {
+					c.stopped[v] = c.stopped[v] && c.oneIn(2)
+				}
+				for _, q := range c.questions {
+					if q.Appealable() && c.oneIn(8) {
+						c.request(appealOf("insurer", fmt.Sprint(c.hall.Now().Height), q.ID))
+					}
+				}
+				c.claim("kessa", 1, c.random.IntN(2))
+			}
+			c.finish()
+		})
+	}
+}
+
+// changeAtRandom stays within what an epoch allows.
+func (c *crowd) changeAtRandom() {
+	change := c.change()
+	change.Config.Committee, change.Config.AppealWindow = 3+c.random.IntN(5), time.Duration(1+c.random.IntN(6))*time.Second
+	for range 1 + c.random.IntN(ballot.Liars(c.cfg.Size())) {
+		switch v := record.Validator(c.random.IntN(len(c.cfg.Members))); {
+		case change.Config.Members[v].Gone || c.oneIn(3):
+			c.add()
+		case c.oneIn(2) && change.Config.Size() > 4 && !slices.Contains(change.NewKeys, v):
+			c.remove(v)
+		default:
+			change.NewKeys, c.stopped[v] = append(change.NewKeys, v), true
 		}
 	}
 }

@@ -85,6 +85,14 @@ describe("on a healthy cluster", { concurrency: true }, () => {
     await assert.rejects(hall.get(questionId("acme", "never")), refusal(404));
   });
 
+  test("anyone can read the epoch, and nobody can make one up", async () => {
+    const stranger = new Tallyhall({ nodes: config.nodes, network: config.network, publicKey: config.publicKey });
+    const { epoch, validators } = await stranger.status();
+    assert.equal((await stranger.validators()).length, validators);
+    assert.deepEqual(await stranger.epoch(epoch), { number: 0, first: 1 });
+    await assert.rejects(stranger.handIn(new TextEncoder().encode("{}")), refusal(422));
+  });
+
   test("no lie about a result is believed", async () => {
     const claim = { contract: await insure("lies"), key: "lies" };
     const [final, other] = await Promise.all([

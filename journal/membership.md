@@ -1,0 +1,73 @@
+# When an epoch begins
+
+Operators sign an epoch's document ([resharing](resharing.md)), and the log marks the block at which it takes effect. This page is
+about what the hall and the node do then, with questions open and batches in flight.
+[The rules](../docs/PROTOCOL.md#epochs) are short, and `internal/hall/testdata/stories/epoch_*` shows them.
+
+## Measured
+
+`e2e/membership_test.go` founds seven validators with one cheating, and keeps about six claims a second coming, with a 1 s
+window and then 2 s. It adds two and removes one while another is dead, wipes one, replaces one's keys, and restarts all
+eight in turn. In one run with everything on two cores, all 253 claims became final and the checker found nothing. The median
+took 2.8 s, and the slowest 5.4 s. Nothing larger has changed its members on real processes.
+
+A network that never changes pays next to nothing. Just before and after the hall's part (df54876), on a busy machine:
+
+| | before | after |
+|---|---|---|
+| `BenchmarkHallAtPeak`, cores, two runs | 0.234, 0.241 | 0.232, 0.245 |
+| the same, bytes allocated | 143.4 MB | 144.8 MB |
+| `sim` of `peak`, 100 validators, seed 1234 | | the same report, byte for byte |
+
+## Choices
+
+None of the rejected ways was built or timed, except where a commit is named.
+
+**Numbers are kept, and leave holes.** Renumbering would keep the arrays dense, but every open seat, commitment and old record
+names validators by number. Instead a draw says how many numbers there were and which were gone, so an open ballot can climb
+in its own set for as long as it lasts, and a vote record explains itself. Holes are shuffled in with the benched and then dropped,
+which left `ballot.Order` and all existing draws as they were.
+
+**Open ballots keep their bars, even when those can no longer be met.** Remove two of seven, let one more withhold, and four of
+six is out of reach. Lowering the bar would hand the ballot to whoever is left, and redrawing it would let whoever times the
+document try another audit for free. Such a ballot would have stalled for 30 s and lapsed. It now lapses as soon as it has nobody else to
+wait for, and that costs a round like any other.
+
+**A newcomer is benched, not left out.** If it were no part of the population until it had caught up, liars could be half of what
+was left. On the bench it is assumed honest and drawn last, which the bars already allow for, and it leaves by the same door as
+anyone else, so its timing steers no draw. The rule that over two thirds of each set stay keeps newcomers within the bench's third. The
+price: a ballot that asks everyone does seat it, and in a network of six or fewer every ballot does. It is not waited for.
+
+**The new set signs what is unsealed.** The plan was for old shares to finish old heights, and the collector did so at first
+(0d3d667). But those who stay are only over two thirds of the old set, a third may be faulty, a seal needs over half, and heights are sealed in
+order: one unlucky change would have stopped all receipts for good. The key is the same, so the new set makes the very same seals (dbec4c3). That
+also lets a removed node stop at once, and everyone destroy the old share at the boundary.
+
+It has a trap. An honest validator's old share may be in flight, and under the new keys it is false, which is misconduct. So shares
+count only in a batch signed at or after the boundary, and the outbox drops those that it was holding or would have sent again.
+
+**Replaced keys strike out an unopened commitment.** The new holder has another salt, and could neither open it nor make a second
+without being convicted. Voiding the seat was simpler, but costs a vote in a small network. Letting it commit again gives a liar nothing,
+since the bars assume its worst.
+
+**Open questions follow new settings, but for the window.** Keeping each epoch's settings for its own questions would have touched
+every rule. Only a shorter window breaks a promise to someone, and it would also have shortened the lifetime, so that an appeal late in the
+old window ended the question as undetermined. So a question remembers that one setting, and only if it was shortened.
+
+**A checkpoint holds only the present document.** It is sealed, so it needs no chain, and a chain would add 171 kB an epoch at 400.
+
+## What was wrong
+
+- Under the plain rules a newcomer stayed last for good, since only rules with a bench kept the list of those drawn last up to date.
+  Reading a neighbouring change showed it; the tests had all used the ladder.
+- The first test of coming and going removed the validator that carried its claims, and passed on those asked before. It now counts them.
+
+## Weak
+
+- The simulator and the bench never change their members, so the cost of a boundary at 400 under peak load is not known. Every node
+  then recomputes its bars, looks at every open ballot, checks the document more than once (96 ms each), and signs a few heights again.
+- There is one version of the rules. The document's envelope is meant to outlast it, and a node refuses or stops at another, but
+  no program has yet had to run one version up to a boundary and the next after it. The rolling restart was tested with one binary.
+- The choice between ladder and plain, the block pace and the checkpoint interval cannot be changed.
+- A change of keys or a removal wipes that validator's misconduct from the hall. The batches that prove it are pruned in time.
+- A network can give out 4,096 numbers in its life, and a document must fit in 1 MiB, which is about 2,400 validators.
