@@ -22,7 +22,9 @@ func TestBarsMatchTheDocuments(t *testing.T) {
 	} {
 		var seats, bars []int
 		for _, r := range NewTable(Population{Pool: row.pool, Everyone: 400, Liars: 133, Committee: 5}).Ladder(Terms{Risk: row.risk}) {
-			seats, bars = append(seats, r.Seats), append(bars, r.Pass)
+			if !r.Half {
+				seats, bars = append(seats, r.Seats), append(bars, r.Pass)
+			}
 		}
 		if want := []int{5, 11, 23, 31, 47, 95, 191, 400}; !slices.Equal(seats, want) {
 			t.Errorf("pool %d: rungs %v, want %v", row.pool, seats, want)
@@ -119,7 +121,7 @@ func TestSilenceHelpsNeitherSide(t *testing.T) {
 	l := NewTable(PopulationOf(400, 0, 5)).Ladder(Terms{Risk: OrdinaryRisk})
 	for seats, want := range map[string]Verdict{
 		"yyyyy": Passed, "yyyy.": Open, "yyyyx": Open, "nnnnn": Fell, "nnnn.": Open,
-		"yyyy.yyyyy?": Passed, "yyyy.yyyy..": Open, "....yyyyyyy": Open,
+		"yyyy.yyy": Passed, "yyyy.yy.": Open, "yyyy.yy.yyy": Passed, "yyyy.yy.yy.": Open, "....yyyyyyy": Open,
 		strings.Repeat("yn", 95) + ".":  Split,
 		strings.Repeat("nyy", 7) + "nn": Open, // as a third of liars would make it look
 	} {
@@ -132,7 +134,7 @@ func TestSilenceHelpsNeitherSide(t *testing.T) {
 func TestClimbsAreFewAndWide(t *testing.T) {
 	l := NewTable(PopulationOf(400, 0, 5)).Ladder(Terms{Risk: OrdinaryRisk})
 	f := Forecast{Miss: Certain / 50, Caution: 5}
-	for seats, want := range map[string]int{"": 5, "yyyyx": 11, "yyyyn": 11, strings.Repeat("yn", 15) + "y": 191} {
+	for seats, want := range map[string]int{"": 5, "yyyyx": 8, "yyyyn": 11, strings.Repeat("yn", 15) + "y": 191} {
 		if got := f.Next(l, tallyOf(seats)); got < want || got > 2*want+17 {
 			t.Errorf("after %q it calls %d seats, want about %d", seats, got, want)
 		}

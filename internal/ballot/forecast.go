@@ -74,8 +74,10 @@ func (o outlook) splits(r Rung, c Count, more int) bool {
 }
 
 // Covered reports whether the votes already committed should decide a rung,
-// so that nobody else need be waited for.
+// so that nobody else need be waited for. It wants no margin: if they fall short,
+// later commitments are closed as soon as they would have been anyway.
 func (f Forecast) Covered(l Ladder, t Tally) bool {
+	f.Miss, f.Caution = 0, 0
 	return f.anyRung(l, t, func(c Count) int { return c[Hidden] })
 }
 

@@ -6,6 +6,7 @@
 package ballot
 
 import (
+	"math"
 	"math/big"
 	"slices"
 )
@@ -24,14 +25,18 @@ const (
 type Rung struct {
 	_     struct{} `cbor:",toarray"`
 	Seats int
-	Pass  int // agreeing seats that pass the proposal
-	Fall  int // dissenting seats that reject it
-	Rare  int // if both sides have this many, honest validators really differ
+	Pass  int  // agreeing seats that pass the proposal
+	Fall  int  // dissenting seats that reject it
+	Rare  int  // if both sides have this many, honest validators really differ
+	Half  bool // it lies between two whole rungs; see half.go
 }
 
 // showsSplits reports whether an even split would more often than not
 // give both sides a rare count.
 func (r Rung) showsSplits() bool { return r.Rare > 0 && 40*r.Rare <= 19*r.Seats }
+
+// forgives returns how many seats a proposal can pass without.
+func (r Rung) forgives() int { return r.Seats - r.Pass }
 
 // A Ladder is a ballot's rungs, smallest first. Ladders are shared: copy one
 // before changing it.
@@ -43,6 +48,26 @@ func (l Ladder) Above(seats int) Ladder {
 		l = l[1:]
 	}
 	return l
+}
+
+// Beyond returns the rungs from the first whole one with more than that many
+// seats, or else the last.
+func (l Ladder) Beyond(seats int) Ladder {
+	if l = l.Above(seats); l[0].Half {
+		return l[1:]
+	}
+	return l
+}
+
+// Roomier returns the seats of the next rung that forgives more seats than that
+// one does, or its own if that would more than double them.
+func (l Ladder) Roomier(seats int) int {
+	for _, r := range l.Above(seats) {
+		if r.Seats <= 2*seats+1 && r.Pass > 0 && r.forgives() > l.At(seats).forgives() {
+			return r.Seats
+		}
+	}
+	return seats
 }
 
 // Passable returns the rungs from the first that can pass.
@@ -124,13 +149,14 @@ func (t Terms) floor(seats int) int {
 // safe for concurrent use.
 type Table struct {
 	Population
-	rungs   []odds
+	rungs   []odds       // the whole ones
+	halves  map[int]odds // by seats
 	ladders map[Terms]Ladder
 }
 
 // NewTable does the costly part once: a few milliseconds for 400 validators.
 func NewTable(p Population) *Table {
-	t := &Table{Population: p, ladders: make(map[Terms]Ladder)}
+	t := &Table{Population: p, halves: make(map[int]odds), ladders: make(map[Terms]Ladder)}
 	for _, seats := range p.sizes() {
 		t.rungs = append(t.rungs, oddsOf(seats, max(p.Pool, seats), p.Liars))
 	}
@@ -155,8 +181,9 @@ func (t *Table) Ladder(terms Terms) Ladder {
 	pass, fall := t.bars(terms), t.bars(Terms{OrdinaryRisk, terms.TwoThirds})
 	l := make(Ladder, len(t.rungs))
 	for i, o := range t.rungs {
-		l[i] = Rung{Seats: o.seats, Pass: pass[i], Fall: fall[i], Rare: o.least(1, exactly(splitRisk))}
+		l[i] = Rung{Seats: o.seats, Pass: pass[i], Fall: fall[i], Rare: o.rare()}
 	}
+	l = t.withHalves(l, terms)
 	t.ladders[terms] = l
 	return l
 }
@@ -181,21 +208,30 @@ func (t *Table) bars(terms Terms) []int {
 // Chance returns how likely liars are to reach a rung's bar to pass. Like
 // Bound, it is for people, and decides nothing.
 func (t *Table) Chance(r Rung) float64 {
-	i := slices.IndexFunc(t.rungs, func(o odds) bool { return o.seats == r.Seats })
-	if i < 0 || r.Pass == 0 {
+	if r.Pass == 0 {
 		return 0
 	}
-	chance, _ := new(big.Rat).SetFrac(t.rungs[i].atLeast[r.Pass], t.rungs[i].atLeast[0]).Float64()
+	o := t.oddsAt(r.Seats)
+	chance, _ := new(big.Rat).SetFrac(o.atLeast[r.Pass], o.atLeast[0]).Float64()
 	return chance
+}
+
+// oddsAt returns the odds of a rung, whole or half.
+func (t *Table) oddsAt(seats int) odds {
+	if i := slices.IndexFunc(t.rungs, func(o odds) bool { return o.seats == seats }); i >= 0 {
+		return t.rungs[i]
+	}
+	if _, known := t.halves[seats]; !known {
+		t.halves[seats] = oddsOf(seats, t.Pool, t.Liars)
+	}
+	return t.halves[seats]
 }
 
 // Bound returns the most that liars' chance of passing a false proposal can
 // be, over the whole ladder. In a small network it may exceed the risk asked for.
-func (t *Table) Bound(l Ladder) (bound float64) {
-	for _, r := range l {
-		bound += t.Chance(r)
-	}
-	return bound
+func (t *Table) Bound(l Ladder) float64 {
+	units, _ := t.risk(l).Float64()
+	return math.Ldexp(units, -unitBits)
 }
 
 // Reach returns the least risk that a network of this size can offer: that of

@@ -53,6 +53,17 @@ func binomials(n, upTo int) []*big.Int {
 	return row
 }
 
+// ways counts the ways for exactly k seats to endorse it.
+func (o odds) ways(k int) *big.Int {
+	if k == o.seats {
+		return o.atLeast[k]
+	}
+	return new(big.Int).Sub(o.atLeast[k], o.atLeast[k+1])
+}
+
+// rare returns the count that liars are too unlikely to give one side of a split.
+func (o odds) rare() int { return o.least(1, exactly(splitRisk)) }
+
 // least returns the least count, from floor up, that liars reach with at most
 // that chance, or 0 if there is none.
 func (o odds) least(floor int, chance *big.Rat) int {

@@ -34,6 +34,16 @@ type rule struct {
 	glossary           string             // synonyms: the table, in words for a model
 }
 
+// Judged reports whether comparing two answers may take a model's judgment.
+func (t *Template) Judged() bool {
+	for i := range t.rules {
+		if kind := t.rules[i].kind; kind == principleRule || kind == criteriaRule {
+			return true
+		}
+	}
+	return false
+}
+
 // view returns a value as comparisons and expressions see it. Whatever the rule
 // overlooks is gone, so that a leader cannot steer an award or a settlement
 // through a difference that no voter would object to.

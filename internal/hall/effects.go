@@ -115,6 +115,7 @@ type Matter struct {
 	Began  Clock // when this round's reading began
 	Tried  int   // proposals on the question before this round's
 	Behind int   // outcomes that were waiting on its contract
+	Urgent bool  // a second saved is worth spare model calls
 }
 
 // An Archive remembers the questions that the hall has forgotten.

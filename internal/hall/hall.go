@@ -15,6 +15,7 @@
 //	voting.go    commit, then reveal
 //	dissent.go   why a ballot failed, and whether another round could help
 //	steering.go  when a ballot closes, climbs or ends
+//	urgency.go   how many seats to call, and where a second is worth most
 //	spread.go    no operator or model family decides alone
 //	waiting.go   late seats and outages
 //	window.go    how long an outcome may be appealed

@@ -12,8 +12,8 @@ const (
 	// maxOutages is how many rounds may be lost to an outage before it counts as long.
 	maxOutages = 3
 	// maxSplits is how many split ballots a question survives, where another
-	// leader might do better. Seven lying leaders in a row come once in 2,000.
-	maxSplits = 6
+	// leader might do better. Ten lying leaders in a row come once in 60,000.
+	maxSplits = 9
 	// crowdedDocket is how many waiting outcomes make a contract busy.
 	crowdedDocket = 256
 )
@@ -52,7 +52,7 @@ func (h *Hall) startRound(q *Question, leader record.Validator, draw Draw, readi
 	}
 	if h.cfg.Rules.Climb && q.splits() > q.roundsEnded(Marginal) {
 		// Validators have split on this question, so a small rung could pass it by luck.
-		ladder = ladder.Above(2*h.cfg.Committee + 1)
+		ladder = ladder.Beyond(2*h.cfg.Committee + 1)
 	}
 	b := h.callBallot(q, CommitteeBallot, draw, ladder)
 	b.Due = h.At.Clock + h.timeToLead(q)
@@ -278,7 +278,7 @@ func (h *Hall) appeal(q *Question, a Appeal) {
 		if h.outdated(draw) {
 			draw = h.futureDraw()
 		}
-		ladder := h.ladder(q, draw, ballot.OrdinaryRisk).Above(heard)
+		ladder := h.ladder(q, draw, ballot.OrdinaryRisk).Beyond(heard)
 		if !h.cfg.Rules.Climb {
 			ladder = ballot.Majority(min(2*heard+1, h.size()-1))
 		}

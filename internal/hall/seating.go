@@ -123,14 +123,7 @@ func (b *Ballot) size(h *Hall) int {
 	case len(b.Seats) > 0:
 		return len(b.Seats)
 	}
-	forecast := h.forecast(b)
-	if b.Kind == CommitteeBallot {
-		// Every question pays for this call, so it is kept small even when many
-		// seats are failing: that is when the models can least afford it.
-		forecast.Caution = 0
-		return min(forecast.Next(b.Ladder, nil), b.Ladder.Above(h.cfg.Committee).Passable()[0].Seats)
-	}
-	return forecast.Next(b.Ladder, nil)
+	return h.firstCall(b)
 }
 
 // seat calls a ballot's first seats, if it has none and the time has come.
@@ -178,7 +171,7 @@ func (b *Ballot) describe() *Matter {
 	return &Matter{
 		Ballot: b.ID, Class: b.Kind, Question: q.ID, App: q.App, Contract: q.Contract, Args: q.Args, Case: q.terms,
 		Leader: r.Leader, Proposal: r.Proposal, Draw: b.Draw, Ladder: b.Ladder,
-		Asked: q.Asked.Clock, Began: r.Reading, Tried: q.tried(), Behind: len(q.docket.Docket),
+		Asked: q.Asked.Clock, Began: r.Reading, Tried: q.tried(), Behind: len(q.docket.Docket), Urgent: q.urgent(),
 	}
 }
 

@@ -22,6 +22,8 @@ const (
 	longestTerm = time.Hour
 	// maxCredit bounds a leader's credit and its debt, which each review lessens by one.
 	maxCredit = 16
+	// oftenLast is how many committees running may be decided without a validator, by chance.
+	oftenLast = 4
 	// keep bounds each list in a standing.
 	keep = 8
 )
@@ -47,6 +49,7 @@ type Standing struct {
 	Good, Bad    int            // since the last review
 	Balance      int            // the same marks, weighed by [worth]
 	Wilful       int            // of the bad, those that no pause or outage explains
+	Unneeded     int            // committees that were decided without it, since it last voted
 	Credit       int            // as a leader; in debt, it is passed over
 	Streak       int            // of bad reviews
 	Terms        int            // on the bench, lately
@@ -140,7 +143,19 @@ func (h *Hall) noteVotes(b *Ballot) {
 		// Saying that the pages moved is no excuse when a clear majority coped.
 		if seat := &b.Seats[i]; seat.Vote == record.Agree || seat.Vote == record.Differs || seat.Vote == record.Moved && passed {
 			note(seat.Validator, passed == (seat.Vote == record.Agree))
+			h.Members[seat.Validator].Unneeded = 0
+		} else if b.Kind == CommitteeBallot && seat.Vote == 0 && !seat.Overdue && (i < b.Rung || b.Newest == 0) {
+			h.noteUnneeded(seat)
 		}
+	}
+}
+
+// noteUnneeded counts a seat that a committee did not wait for. Someone has to be
+// last, but the silent would never miss a deadline while there are seats to spare.
+func (h *Hall) noteUnneeded(seat *Seat) {
+	s := &h.Members[seat.Validator]
+	if s.Unneeded++; s.Unneeded > oftenLast && !h.Pace.congested() {
+		h.noteMissed(seat.Validator, seat.Since, false)
 	}
 }
 

@@ -97,7 +97,7 @@ func (h *Hall) decide(b *Ballot) bool {
 		return false
 	}
 	tally := h.count(b)
-	if wide := h.wide(b); len(wide) < len(b.Ladder) && h.forecast(b).Divided(tally) {
+	if wide := h.wide(b); len(wide) < len(b.Ladder) && h.forecast().Divided(tally) {
 		// Giving up rungs takes chances away from both sides, and from liars too.
 		if h.abandon(b) {
 			return true
@@ -162,35 +162,28 @@ func (h *Hall) conclude(b *Ballot, verdict ballot.Verdict, rung int) {
 // call is first given the chance to speak, or a close count would bring in
 // everyone on the strength of a guess.
 func (h *Hall) widen(b *Ballot, tally ballot.Tally) {
-	forecast := h.forecast(b)
-	if forecast.Enough(b.Ladder, tally) {
+	if h.forecast().Enough(b.Ladder, tally) {
 		return
 	}
 	newest := tally[b.Newest:].Count()
 	if tally.Count()[ballot.Dissented] > 0 && (4*newest.Expected() > len(tally)-b.Newest+3 || h.abandon(b)) {
 		return
 	}
-	h.climb(b, forecast.Next(b.Ladder, tally))
+	h.climb(b, h.nextCall(b, tally))
 }
 
 // mayClose reports whether commitments have come in from all who are expected,
 // or from enough to decide, or from nearly all in a count too close to call.
 func (h *Hall) mayClose(b *Ballot, tally ballot.Tally) bool {
-	count, forecast := tally.Count(), h.forecast(b)
-	forecast.Caution = ballot.Bold
-	return count[ballot.Awaited] == 0 || forecast.Covered(b.Ladder, tally) ||
+	count := tally.Count()
+	return count[ballot.Awaited] == 0 || h.forecast().Covered(b.Ladder, tally) ||
 		count[ballot.Dissented] > 0 && 6*count[ballot.Awaited] <= len(tally)-b.Newest
 }
 
-// forecast is bolder when a second climb would delay only this question, than
-// when it would delay many behind it on the contract.
-func (h *Hall) forecast(b *Ballot) ballot.Forecast {
+// forecast expects seats to fail as often as they lately have.
+func (h *Hall) forecast() ballot.Forecast {
 	dissent := h.Pace.Dissents.chance()
-	f := ballot.Forecast{Miss: max(dissent+h.Pace.Withheld.chance(), ballot.UsualMiss), Dissent: dissent, Caution: ballot.Careful}
-	if !b.question.holdsUpMany() {
-		f.Caution = ballot.Bold
-	}
-	return f
+	return ballot.Forecast{Miss: max(dissent+h.Pace.Withheld.chance(), ballot.UsualMiss), Dissent: dissent, Caution: ballot.Bold}
 }
 
 // holdsUpMany reports whether a question has a place on a contract where others

@@ -33,6 +33,8 @@ type callState struct {
 	since    time.Time  // when it started; while resting, when it may again
 	failures int
 	waiting  []*task
+	raced    bool  // it is worth making twice
+	rivalOf  *Call // if it only repeats another
 
 	versions  []*version // that it reads
 	onAppeal  bool
@@ -96,6 +98,7 @@ func (j *Judge) await(t *task, c *Call) {
 		// that it may be holding up on its contract.
 		c.class, c.app = t.Class, t.App
 		c.priority = t.Asked - min(hall.Clock(t.Behind)*10*time.Millisecond, 10*time.Second)
+		c.raced = t.races(c)
 		j.queue.push(c)
 	}
 }
@@ -106,7 +109,9 @@ func (j *Judge) OnAnswered(now time.Time, c *Call, reply Reply, err error) {
 	if err == nil && len(c.Pages) > 0 && reply.Answer.IsZero() {
 		err = errors.New("the reply has no answer")
 	}
-	j.queue.finish(now, c, err)
+	if c = j.queue.finish(now, c, err); c == nil {
+		return
+	}
 	waiting := c.waiting
 	if err == nil {
 		c.reply, c.waiting = reply, nil

@@ -21,6 +21,7 @@
 //	fetches.go  fetches, shared among tasks, and whose goes next
 //	calls.go    model calls, shared among tasks
 //	queue.go    which call goes next, and when there are too many
+//	race.go     making a call twice, to have the quicker reply
 package judge
 
 import (

@@ -101,9 +101,9 @@ func newQueue(slots int) queue { return queue{slots: max(slots, 1), latency: tim
 
 // roomy reports whether there are slots to spare for a call that may not be
 // needed. A small ballot waits for its slowest seat, so any free slot is worth
-// spending on it. An audit is wide, and can do without its last few.
-func (q *queue) roomy(class hall.BallotKind) bool {
-	if class == hall.AuditBallot {
+// spending on it. An audit is wide, and can usually do without its last few.
+func (q *queue) roomy(m *hall.Matter) bool {
+	if m.Class == hall.AuditBallot && !m.Urgent {
 		return 3*(q.busy+q.waiting) < 2*q.slots
 	}
 	return q.busy+q.waiting < q.slots
@@ -143,7 +143,7 @@ func (q *queue) start(now time.Time) (started []*Call) {
 		q.hold(c, c.slots())
 		started = append(started, c)
 	}
-	return started
+	return append(started, q.startRivals(now, started)...)
 }
 
 func (q *queue) hold(c *Call, slots int) {
@@ -153,19 +153,30 @@ func (q *queue) hold(c *Call, slots int) {
 	q.busy += slots
 }
 
-func (q *queue) finish(now time.Time, c *Call, err error) {
+// finish frees a call's slots. It returns the call that the outcome counts for,
+// or nil if it was in a race and did not win.
+func (q *queue) finish(now time.Time, c *Call, err error) *Call {
 	q.hold(c, -c.slots())
 	if err == nil {
-		c.phase = answered
 		q.latency += (now.Sub(c.since) - q.latency) / 64
-		return
 	}
-	if c.failures++; c.failures == 1 && !errors.Is(err, ErrBusy) {
+	if c.rivalOf != nil && err == nil {
+		c = c.rivalOf
+	}
+	switch {
+	case c.phase != running:
+		return nil
+	case err == nil:
+		c.phase = answered
+	case c.failures == 0 && !errors.Is(err, ErrBusy):
+		c.failures++
 		q.push(c) // one bad reply is routine
-		return
+	default:
+		c.failures++
+		c.phase, c.since = resting, now.Add(backoff(c.failures))
+		q.resting = append(q.resting, c)
 	}
-	c.phase, c.since = resting, now.Add(backoff(c.failures))
-	q.resting = append(q.resting, c)
+	return c
 }
 
 // retry queues the calls that have rested long enough.

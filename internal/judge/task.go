@@ -245,7 +245,7 @@ func (t *task) passage(source int) string {
 // agrees makes the rest unnecessary, so one extra is read only when it is
 // cheap, when a call is slow, or when a whole committee waits for the result.
 func (j *Judge) read(t *task, needed int) {
-	if t.leads || j.queue.roomy(t.Class) || j.queue.waiting == 0 && j.due(t, t.began.Add(j.queue.latency*3/2)) {
+	if t.leads || j.queue.roomy(t.Matter) || j.queue.waiting == 0 && j.due(t, t.began.Add(j.queue.latency*3/2)) {
 		needed++
 	}
 	for i := range t.witnesses {
