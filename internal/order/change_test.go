@@ -103,6 +103,19 @@ func TestANewcomerThatIsNeededAtOnceRevivesTheLog(t *testing.T) {
 	c.agreeOnEpochs(1, 4, 0, 1, 2)
 }
 
+// Four of five are a quorum, so until the newcomer votes the log can spare nobody.
+// One faulty member need only see the epoch begin, and then stop.
+func TestANewcomerThatIsNeededLaterRevivesTheLog(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4).run()
+	c.cross(0, c.decree(1, 0, 1, 2, 3, c.recruit(4)))
+	c.stop(3)
+	c.await("the halt", func() bool { return c.nodes[0].progress.get().halted() })
+	c.start(4)
+	c.order(4)
+	c.agreeOnEpochs(1, 4, 0, 1, 2)
+}
+
 func TestAWipedNewcomerCannotReviveTheLog(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4).run()

@@ -21,8 +21,8 @@ const foundedFile = "founded"
 
 // Found marks dir as belonging to a key that has not voted yet, which is what
 // tells it from a wiped disk. The mark lets it vote at its first height without
-// first proving that it has never done so, and at no other. That is height 1 for
-// a founder, and the first of its epoch for a newcomer.
+// first proving that it has never done so. That is height 1 for a founder, and
+// the first of its epoch for a newcomer, whom it also lets revive a halted log.
 func Found(dir string) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
@@ -125,6 +125,9 @@ func (c *clearance) granted() bool {
 // there, over two thirds say that they are stuck at that same height, and its
 // disk remembers signing. A rolled-back disk passes that test too: unless a
 // peer shows it a vote that it forgot, it counts as faulty for that height.
+//
+// A newcomer's disk need only bear its mark. Every newcomer starts behind the
+// log, and meanwhile a single faulty member could halt that for good.
 func (c *Comet) reviveHaltedLog() {
 	_, err := os.Stat(filepath.Join(c.cfg.Dir, foundedFile))
 	founded := err == nil
@@ -135,9 +138,10 @@ func (c *Comet) reviveHaltedLog() {
 		roster := c.chain.at(now.height)
 		from, _ := c.chain.tenure(c.cfg.Self, c.public())
 		first := founded && now.height == from
+		intact := c.signer.hasSigned() || founded && from > 1
 		// Those who have left may say anything about a height that is long decided.
 		open := c.seatedIn(roster) && c.chain.after(now.height-1) == c.chain.latest()
-		if !open || !first && !(now.halted() && c.signer.hasSigned()) {
+		if !open || !first && !(now.halted() && intact) {
 			moving = time.Now()
 			continue
 		}
