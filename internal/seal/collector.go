@@ -54,7 +54,7 @@ type waiting struct {
 	Root    record.Digest
 	Signers []record.Validator // in log order
 	Shares  []Signature
-	False   int // how many shares were thrown out
+	False   []record.Validator // whose shares were thrown out, once each however often
 }
 
 // NewCollector returns a collector that awaits no height yet.
@@ -130,8 +130,8 @@ func (c *Collector) Combine(block uint64, known ...Seal) (seals []Seal, blamed [
 		if len(culprits) == 0 {
 			return nil, nil, errors.New("true shares do not make a seal: the validators' seal keys do not belong together")
 		}
-		if w.False += len(culprits); 3*w.False > group.size {
-			return nil, nil, fmt.Errorf("%w: %d validators signed another root for height %d", ErrDiverged, w.False, w.Height)
+		if w.False = slices.Compact(slices.Sorted(slices.Values(append(w.False, culprits...)))); 3*len(w.False) > group.size {
+			return nil, nil, fmt.Errorf("%w: %d validators signed another root for height %d", ErrDiverged, len(w.False), w.Height)
 		}
 		for _, v := range culprits {
 			c.blame(v, block+disgrace)

@@ -288,3 +288,15 @@ func BenchmarkVerify(b *testing.B) {
 		}
 	})
 }
+
+// Seals may stall while the log goes on, as when some validators lack their shares.
+func TestTheSameLiarsDoNotAddUpToADivergence(t *testing.T) {
+	s := deal(t, 7)
+	c := s.collector(1)
+	s.sign(c, 1, trueRoot, 0, 1, 2)
+	for _, block := range []uint64{2, 3 + disgrace} {
+		s.combine(c, block-1, 0)
+		s.sign(c, 1, otherRoot, 5, 6)
+		s.combine(c, block, 0, 5, 6)
+	}
+}
