@@ -11,8 +11,8 @@ import (
 // A Change is the start of an epoch: new members, new settings, or both.
 //
 // It comes before all else in its block. Ballots that are open keep their draws
-// and their bars, and to them a validator who has left is a seat that is away.
-// Every ballot called from then on is drawn from the new set.
+// and their bars, and to them a validator who has left, or has new keys, is a
+// seat that is away. Every ballot called from then on is drawn from the new set.
 type Change struct {
 	Config  Config             // must pass [Config.Check], and keep the rules and every member's number
 	NewKeys []record.Validator // those who stay, but whose keys were replaced
@@ -47,7 +47,7 @@ func (h *Hall) onChange(c *Change) {
 	for _, b := range h.live {
 		b.touched = true
 		for _, v := range c.NewKeys {
-			h.reseat(b, v)
+			h.vacate(b, v)
 		}
 	}
 }
@@ -58,6 +58,7 @@ func (h *Hall) admit(newKeys []record.Validator) {
 	newcomer := Standing{Joining: true, Benched: true, Absent: true}
 	for _, v := range newKeys {
 		h.Members[v] = newcomer
+		h.Members[v].Rekeyed = h.At.Height
 	}
 	for len(h.Members) < len(h.cfg.Members) {
 		h.Members = append(h.Members, newcomer)
@@ -80,22 +81,35 @@ func (h *Hall) admit(newKeys []record.Validator) {
 	h.Rolls = []roll{{Last: h.Bench}}
 }
 
-// reseat strikes out a commitment that was made with replaced keys. Their new
-// holder cannot open it, and must not be blamed for that or for making another.
-// A liar gains nothing by a second chance: the bars assume its worst vote.
-func (h *Hall) reseat(b *Ballot, v record.Validator) {
-	if seat := b.seatOf(v); b.Verdict == ballot.Open && seat != nil && seat.Committed > 0 && seat.Revealed == 0 {
+// rekeyedSince reports whether a validator's keys came in after a ballot was
+// called. They have no say in it. Each set may hold a third of liars, and if the
+// old set's voted before the boundary and the new set's after, they would be half.
+func (h *Hall) rekeyedSince(b *Ballot, v record.Validator) bool {
+	return h.Members[v].Rekeyed > b.Called.Height
+}
+
+// vacate strikes out what replaced keys still owed, lest the new ones be blamed for it.
+func (h *Hall) vacate(b *Ballot, v record.Validator) {
+	if seat := b.seatOf(v); b.Verdict == ballot.Open && seat != nil && seat.Revealed == 0 {
 		*seat = Seat{Validator: v, Since: h.At.Clock}
-		h.expectCommit(b, seat)
 	}
 }
 
-// reenrol applies the differences between two lists of applications, and leaves
-// alone those that administrators have enrolled. One that is dropped keeps its
-// name and its contracts, and can ask for nothing more.
+// reenrol applies the differences between two lists of applications. One that is
+// dropped keeps its name and its contracts, and can ask for nothing more.
+//
+// An administrator's key may be revoked because it was stolen, and a thief would
+// have enrolled others. So only those on the new list are administrators then.
 func (h *Hall) reenrol(old []record.Application) {
-	for _, app := range old {
-		h.Accounts[app.Name].Dropped = true
+	revoked := false
+	for _, was := range old {
+		h.Accounts[was.Name].Dropped = true
+		revoked = revoked || was.Admin && !slices.ContainsFunc(h.cfg.Applications, func(app record.Application) bool {
+			return app.Admin && app.Name == was.Name && app.Key.Equal(was.Key)
+		})
+	}
+	for _, app := range h.Accounts {
+		app.Admin = app.Admin && !revoked
 	}
 	for _, app := range h.cfg.Applications {
 		if h.Accounts[app.Name] == nil {
@@ -121,5 +135,7 @@ func (d Draw) size() int { return d.Numbers - d.Gone.Len() }
 // deserted reports whether a ballot lacks the vote of a seat that has left. If
 // it can only wait, then, a new round among the new set will be quicker.
 func (h *Hall) deserted(b *Ballot) bool {
-	return slices.ContainsFunc(b.Seats, func(s Seat) bool { return s.Vote == 0 && h.gone.Has(int(s.Validator)) })
+	return slices.ContainsFunc(b.Seats, func(s Seat) bool {
+		return s.Vote == 0 && (h.gone.Has(int(s.Validator)) || h.rekeyedSince(b, s.Validator))
+	})
 }

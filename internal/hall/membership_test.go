@@ -1,6 +1,9 @@
 package hall_test
 
 import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -186,5 +189,32 @@ func (c *crowd) changeAtRandom() {
 		default:
 			change.NewKeys, c.stopped[v] = append(change.NewKeys, v), true
 		}
+	}
+}
+
+func TestAStolenAdministratorsKeyLeavesNoHeirs(t *testing.T) {
+	s := newStage(t, configFor(t, "ladder", 4))
+	key := func(seed byte) ed25519.PublicKey {
+		return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{seed}, ed25519.SeedSize)).Public().(ed25519.PublicKey)
+	}
+	enrols := func(by, name string) bool {
+		s.request(record.Request{Kind: record.Enrol, App: by, Body: must(json.Marshal(record.Application{Name: name, Key: key(1), Admin: true}))})
+		return s.step().Replies[0].Refusal == nil
+	}
+	s.change().Config.MaxRounds++
+	if !enrols("insurer", "heir") {
+		t.Fatal("an administrator cannot enrol another")
+	}
+	s.change().Config.MaxRounds++
+	if !enrols("heir", "second-heir") {
+		t.Fatal("a change of settings deposed an administrator")
+	}
+	apps := slices.Clone(s.cfg.Applications)
+	apps[0].Key, s.change().Config.Applications = key(2), apps
+	if enrols("heir", "third-heir") || enrols("second-heir", "fourth-heir") {
+		t.Error("the thief is still an administrator")
+	}
+	if !enrols("insurer", "deputy") {
+		t.Error("the new key is not an administrator's")
 	}
 }

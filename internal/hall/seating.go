@@ -198,7 +198,7 @@ func (h *Hall) Duties(v record.Validator) []Duty {
 	var duties []Duty
 	for _, b := range h.live {
 		switch seat := b.seatOf(v); {
-		case b.Verdict != ballot.Open:
+		case b.Verdict != ballot.Open, seat != nil && h.rekeyedSince(b, v):
 		case b.round.Proposal == nil && b.round.Leader == v:
 			duties = append(duties, b.duty(Lead, v, b.describe()))
 		case seat != nil && seat.Committed == 0:

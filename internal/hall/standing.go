@@ -35,6 +35,8 @@ type Standing struct {
 	Absent  bool // its batches have stopped reaching the log
 	Joining bool // it is new, and stays on the bench until it has caught up
 
+	Rekeyed uint64 // the height at which its keys were last replaced
+
 	Agreed, Lost, Missed uint64 // clear votes on the winning and losing side; deadlines missed
 	Misconduct           []Misconduct
 

@@ -10,7 +10,7 @@ import (
 // seatIn returns a validator's seat in an open ballot. Records for any other
 // are late or junk, and are skipped.
 func (h *Hall) seatIn(id record.BallotID, v record.Validator) (*Ballot, *Seat) {
-	if b := h.ballots.find(id); b != nil {
+	if b := h.ballots.find(id); b != nil && !h.rekeyedSince(b, v) {
 		return b, b.seatOf(v)
 	}
 	return nil, nil
@@ -18,8 +18,10 @@ func (h *Hall) seatIn(id record.BallotID, v record.Validator) (*Ballot, *Seat) {
 
 // expectCommit shows a seat the proposal, and starts waiting for its commitment.
 func (h *Hall) expectCommit(b *Ballot, seat *Seat) {
-	seat.Due = h.commitDue(b, seat)
-	h.assign(b, Sit, seat.Validator)
+	if !h.rekeyedSince(b, seat.Validator) {
+		seat.Due = h.commitDue(b, seat)
+		h.assign(b, Sit, seat.Validator)
+	}
 }
 
 // onCommit takes a seat's first commitment.
@@ -111,7 +113,7 @@ func (h *Hall) count(b *Ballot) ballot.Tally {
 			stance = ballot.Agreed
 		case seat.Vote.Dissents():
 			stance = ballot.Dissented
-		case h.absent(seat.Validator), seat.Overdue && seat.Trouble != 0:
+		case h.absent(seat.Validator), h.rekeyedSince(b, seat.Validator), seat.Overdue && seat.Trouble != 0:
 			stance = ballot.Away
 		case seat.Overdue:
 			stance = ballot.Silent
