@@ -31,6 +31,7 @@
 //
 //	queries.go   looking things up
 //	census.go    counts for operators
+//	seats.go     how seats are encoded
 //	register.go  finding a ballot by its id
 //	prepare.go   work that can be done before a block is decided
 //	warm.go      reading ahead, for speed

@@ -209,7 +209,7 @@ type Ballot struct {
 	Kind    BallotKind
 	Draw    Draw
 	Ladder  ballot.Ladder // the rungs that may decide it
-	Seats   []Seat        // those called so far, in the order drawn
+	Seats   Seats         // those called so far, in the order drawn
 	Newest  int           // Seats[Newest:] came with the latest call
 	Verdict ballot.Verdict
 	Rung    int // the seats of the rung that decided it
@@ -235,7 +235,6 @@ type Ballot struct {
 // commitments that it has; and only then may those seats reveal. A commitment
 // that misses a close waits for the next, if the ballot goes on that long.
 type Seat struct {
-	_          struct{} `cbor:",toarray"`
 	Validator  record.Validator
 	Committed  uint64 // the height of each step, or 0
 	Closed     uint64

@@ -19,6 +19,9 @@ const longSilence = 10 * time.Second
 type backend struct{ *node }
 
 func (b backend) Submit(ctx context.Context, request *record.Request) (seal.Proof, *hall.Refusal, error) {
+	if head, applied := b.log.Head(), b.replica.Now().Height; head > applied+submitLag {
+		return seal.Proof{}, nil, fmt.Errorf("it is %d blocks behind the log", head-applied)
+	}
 	// A node that is replaying could take an old refusal for a new one.
 	if b.working.Load() == nil {
 		if err := b.Sync(ctx); err != nil {

@@ -18,7 +18,9 @@ import (
 
 const (
 	blocksAhead = 2  // inspected while the hall is busy with an earlier one
-	maxLag      = 30 // blocks; a node further behind than this takes no new duties
+	maxLag      = 30 // blocks; a node further behind than this takes no new duties,
+	leastLag    = 3  // until it is within this
+	submitLag   = 12 // past this, a client does better to try another node at once
 )
 
 // inspectBlocks reads the log from the checkpoint on.
@@ -36,7 +38,10 @@ func (n *node) inspectBlocks(ctx context.Context, blocks chan<- *replica.Block) 
 				return fmt.Errorf("at block %d of the log: %w", height, err)
 			}
 		}
-		block := n.replica.Inspect(raw)
+		block, err := n.inspect(raw)
+		if err != nil {
+			return err
+		}
 		if raw.Epoch != nil {
 			lookout.begin(block.Term.Keys())
 		}
@@ -49,6 +54,13 @@ func (n *node) inspectBlocks(ctx context.Context, blocks chan<- *replica.Block) 
 			return ctx.Err()
 		}
 	}
+}
+
+func (n *node) inspect(raw order.Block) (*replica.Block, error) {
+	if n.log.Head() > raw.Height+blocksAhead {
+		return n.replica.Review(raw)
+	}
+	return n.replica.Inspect(raw), nil
 }
 
 // gather lets the answers to one block catch the next.
@@ -144,7 +156,7 @@ func (n *node) Decided(block *replica.Block, applied replica.Applied) error {
 	}
 	n.outbox.Applied(block.Height, n.arrivals(block), behind)
 	if n.outbox.Greeted() {
-		n.work(applied, behind)
+		n.work(applied, behind || n.working.Load() == nil && n.log.Head() > block.Height+leastLag)
 	}
 	n.desk.Then(judged)
 	return nil

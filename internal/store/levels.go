@@ -46,6 +46,12 @@ func (s *Store) Level(height uint64) (level Level, err error) {
 	return level, err
 }
 
+// Spotless reports whether the store has a height's level, from a block that was
+// written as spotless.
+func (s *Store) Spotless(height uint64) (bool, error) {
+	return s.get(numberKey(spotless, height), func([]byte) error { return nil })
+}
+
 // Seal returns the seal of a height, or nil if it has none yet.
 func (s *Store) Seal(height uint64) (signature []byte, err error) {
 	_, err = s.get(numberKey(seals, height), func(value []byte) error {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -136,20 +137,24 @@ func (s *Store) ExpireRecords(before time.Time) error {
 	})
 }
 
-// Unknown returns those of the questions that [Store.Locate] would not find, and
-// is quicker than asking for each. It sorts them.
-func (s *Store) Unknown(ids []record.QuestionID) (map[record.QuestionID]bool, error) {
+// LocateAll is a quicker [Store.Locate] for many questions, which it sorts. The
+// entry of one that is not found is zero.
+func (s *Store) LocateAll(ids []record.QuestionID) (map[record.QuestionID]Entry, error) {
 	slices.SortFunc(ids, func(a, b record.QuestionID) int { return bytes.Compare(a[:], b[:]) })
-	unknown := make(map[record.QuestionID]bool, len(ids))
+	entries := make(map[record.QuestionID]Entry, len(ids))
 	table := pebble.IterOptions{LowerBound: []byte{byID}, UpperBound: []byte{byID + 1}, UseL6Filters: s.deepFilters()}
-	err := s.iterate(&table, func(it *pebble.Iterator) error {
-		for i := 0; i < len(ids) && it.Error() == nil; i++ {
-			unknown[ids[i]] = !it.SeekPrefixGE(idKey(ids[i]))
+	err := s.iterate(&table, func(it *pebble.Iterator) (err error) {
+		for i := 0; i < len(ids) && err == nil; i++ {
+			var entry Entry
+			if it.SeekPrefixGE(idKey(ids[i])) {
+				err = record.Decode(it.Value(), &entry)
+			}
+			entries[ids[i]], err = entry, cmp.Or(err, it.Error())
 		}
-		return nil
+		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return unknown, nil
+	return entries, nil
 }

@@ -28,12 +28,13 @@ import (
 // Every key starts with its table. The large values are under keys that only
 // grow, so that compactions seldom have to move them.
 const (
-	claims  = 'c' // contract, rank → sequence number
-	byID    = 'i' // question → Entry
-	levels  = 'l' // height → Level
-	results = 'r' // sequence number → Result
-	seals   = 's' // height → signature
-	votes   = 'v' // height, leaf → vote record; the only table that is pruned
+	claims   = 'c' // contract, rank → sequence number
+	byID     = 'i' // question → Entry
+	spotless = 'k' // height → nothing
+	levels   = 'l' // height → Level
+	results  = 'r' // sequence number → Result
+	seals    = 's' // height → signature
+	votes    = 'v' // height, leaf → vote record; the only table that is pruned
 )
 
 // A Store is safe for concurrent use.
@@ -56,6 +57,8 @@ type Block struct {
 	Level   Level // without leaves if the height is not to be sealed
 	Results []Result
 	Seals   map[uint64][]byte // by height
+	// Spotless says that no signature or share in the block proved false.
+	Spotless bool
 }
 
 // Open opens the store in dir, or makes one. The real disk is [vfs.Default].
@@ -146,6 +149,9 @@ func (s *Store) Write(b Block) error {
 
 	if len(b.Level.Leaves) > 0 {
 		set(numberKey(levels, b.Level.Height), b.Level.encode())
+		if b.Spotless {
+			set(numberKey(spotless, b.Level.Height), nil)
+		}
 	}
 	for _, r := range b.Results {
 		set(numberKey(results, r.Entry.Seq), record.Encode(r))

@@ -11,8 +11,10 @@ import (
 	"math/rand/v2"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"runtime/pprof"
 	"slices"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -51,14 +53,14 @@ const (
 // for the deciding, its share for the root too, and the next block for the store.
 func BenchmarkReplicaAtPeak(b *testing.B) {
 	log := fullSizeLog(b)
-	first, _ := slices.BinarySearchFunc(log.Blocks, epoch.Add(replayFrom), func(b order.Block, t time.Time) int { return b.Time.Compare(t) })
+	first := log.index(replayFrom)
 	heap.Tune(b.Context(), heap.NodeGrowth, heap.NodeLimit)
 	var cpu time.Duration
 	watch := stopwatch{laps: map[string]time.Duration{}}
 	for b.Loop() {
-		r := log.open(b)
+		r := log.open(b, b.TempDir())
 		for _, block := range log.Blocks[:first] {
-			must(r.Apply(r.Inspect(block)))
+			r.apply(r.Inspect(block))
 		}
 		runtime.GC()
 		if *replayProfile != "" {
@@ -72,7 +74,7 @@ func BenchmarkReplicaAtPeak(b *testing.B) {
 			watch.lap("inspect-ms")
 			r.Rehearse(proposed)
 			watch.lap("rehearse-ms")
-			must(r.Apply(r.Inspect(raw)))
+			r.apply(r.Inspect(raw))
 			watch.lap("store-ms")
 		}
 		cpu += cpuTime()
@@ -82,6 +84,55 @@ func BenchmarkReplicaAtPeak(b *testing.B) {
 	b.ReportMetric(cpu.Seconds()/float64(b.N)/(replayUntil-replayFrom).Seconds(), "cores")
 	for name, took := range watch.laps {
 		b.ReportMetric(1000*took.Seconds()/blocks, name)
+	}
+}
+
+// BenchmarkRestartAtPeak stops a replica when the timed part begins, and starts
+// it again when that ends. It reports the age of its checkpoint, and how long it
+// takes to restore that, to replay the blocks that it had, and to apply the rest.
+func BenchmarkRestartAtPeak(b *testing.B) {
+	log := fullSizeLog(b)
+	missed := log.index(replayFrom)
+	heap.Tune(b.Context(), heap.NodeGrowth, heap.NodeLimit)
+	for b.Loop() {
+		dir := b.TempDir()
+		r := log.open(b, dir)
+		for _, block := range log.Blocks[:missed] {
+			r.apply(r.Inspect(block))
+		}
+		must(0, r.close())
+		r.Replica = nil
+		debug.FreeOSMemory()
+		if *replayProfile != "" {
+			pprof.StartCPUProfile(must(os.Create(*replayProfile)))
+		}
+		cpu, watch := cpuTime(), stopwatch{time.Now(), map[string]time.Duration{}}
+		r = log.open(b, dir)
+		watch.lap("restore-s")
+		saved := int(r.Now().Height)
+		r.catchUp(log.Blocks[saved:missed])
+		watch.lap("replay-s")
+		r.catchUp(log.Blocks[missed:])
+		watch.lap("missed-s")
+		pprof.StopCPUProfile()
+		b.ReportMetric((cpuTime() - cpu).Seconds(), "cpu-s")
+		b.ReportMetric(log.Blocks[missed].Time.Sub(log.Blocks[saved].Time).Seconds(), "age-s")
+		for name, took := range watch.laps {
+			b.ReportMetric(took.Seconds(), name)
+		}
+	}
+}
+
+func (f *follower) catchUp(blocks []order.Block) {
+	reviewed := make(chan *replica.Block, 2)
+	go func() {
+		defer close(reviewed)
+		for _, raw := range blocks {
+			reviewed <- must(f.Review(raw))
+		}
+	}()
+	for block := range reviewed {
+		f.apply(block)
 	}
 }
 
@@ -112,10 +163,39 @@ type signedLog struct {
 	Blocks  []order.Block
 }
 
-func (l *signedLog) open(b *testing.B) *replica.Replica {
-	db := must(store.Open(vfs.Default, b.TempDir()))
-	b.Cleanup(func() { db.Close() })
-	return must(replica.Open(l.Network, &l.Genesis, 0, db))
+func (l *signedLog) index(at time.Duration) int {
+	i, _ := slices.BinarySearchFunc(l.Blocks, epoch.Add(at), func(b order.Block, t time.Time) int { return b.Time.Compare(t) })
+	return i
+}
+
+// A follower is a replica with its store.
+type follower struct {
+	*replica.Replica
+	store  *store.Store
+	close  func() error
+	saving sync.Mutex
+}
+
+func (l *signedLog) open(b *testing.B, dir string) *follower {
+	db := must(store.Open(vfs.Default, dir))
+	f := &follower{Replica: must(replica.Open(l.Network, &l.Genesis, 0, db)), store: db}
+	f.close = sync.OnceValue(func() error {
+		f.saving.Lock()
+		return db.Close()
+	})
+	b.Cleanup(func() { f.close() })
+	return f
+}
+
+func (f *follower) apply(block *replica.Block) {
+	if checkpoint := must(f.Apply(block)).Checkpoint; checkpoint != nil {
+		f.saving.Lock()
+		go func() {
+			defer f.saving.Unlock()
+			must(0, f.store.SaveCheckpoint(checkpoint.Pieces()...))
+		}()
+	}
+	f.Rest()
 }
 
 func fullSizeLog(b *testing.B) *signedLog {
@@ -158,14 +238,14 @@ type notary struct {
 func newNotary(b *testing.B, sim *simulation) *notary {
 	n := &notary{signedLog: &signedLog{Network: sim.network}, shared: make([]uint64, len(sim.cast))}
 	g, random := &n.Genesis, rand.NewChaCha8([32]byte{})
-	g.Hall, g.CheckpointEvery = sim.config(), time.Hour
+	g.Hall, g.CheckpointEvery = sim.config(), time.Minute
 	g.Seal, n.secrets, _ = seal.Deal(len(sim.cast), random)
 	for range sim.cast {
 		public, private, _ := ed25519.GenerateKey(random)
 		g.Validators, n.keys = append(g.Validators, home.Validator{Key: public}), append(n.keys, private)
 	}
 	g.Hall.Applications[len(g.Hall.Applications)-1].Key = g.Validators[0].Key
-	n.replica = n.open(b)
+	n.replica = n.open(b, b.TempDir()).Replica
 	return n
 }
 

@@ -139,8 +139,10 @@ func (r *Replica) prove(height uint64, leaf int, statement []byte) (*seal.Proof,
 type archive struct{ *Replica }
 
 func (a archive) Ended(id record.QuestionID) (request record.Digest, height uint64, ok bool) {
-	if a.applying != nil && a.applying.rehearsal.unended[id] {
-		return record.Digest{}, 0, false
+	if a.applying != nil {
+		if entry, looked := a.applying.rehearsal.archived[id]; looked {
+			return entry.Request, entry.Height, entry.Seq > 0
+		}
 	}
 	entry, found, err := a.stored().Locate(id)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"io"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -19,8 +20,8 @@ import (
 //
 // All nodes take one after the same block, and would all stand still together
 // if they encoded it there and then. So it is only copied at that height, and
-// encoded while later blocks are applied. Its digest becomes a leaf a sixth of
-// an interval later, and it is saved once that height is sealed.
+// encoded while later blocks are applied. Its digest becomes a leaf a few
+// seconds later, and it is saved once that height is sealed.
 type Checkpoint struct {
 	Label
 	Content [][]byte // in pieces: a summary, and then the hall's snapshot
@@ -87,11 +88,26 @@ type draft struct {
 	leaf    int
 }
 
+const (
+	// leastReplay is the log, in bytes, that is never worth a checkpoint by itself.
+	leastReplay = 32 << 20
+	// mostEncoding is how long nodes are given to encode one.
+	mostEncoding = 3 * time.Second
+)
+
+// checkpointDue reports whether an interval has ended, or the log has grown by more
+// than a checkpoint takes. That keeps a restart short when the network is busy,
+// and never has a node write more in checkpoints than it does in log.
+func (r *Replica) checkpointDue(before, now hall.Moment) bool {
+	every := r.genesis.CheckpointEvery
+	return now.Clock/every > before.Clock/every || r.logBytes.Load()-r.last.logBytes > max(r.last.size, leastReplay)
+}
+
 // Rest does what can wait until a block's duties are on their way: it takes the
 // checkpoint, if one is due. Otherwise the next Apply will.
 func (r *Replica) Rest() {
 	if r.due {
-		r.due, r.taken = false, r.take()
+		r.due, r.taken, r.last.logBytes = false, r.take(), r.logBytes.Load()
 	}
 }
 
@@ -121,9 +137,10 @@ func (d *draft) encode(first []byte, rest iter.Seq[[]byte]) {
 // dueDraft returns the draft whose statement goes under the next block's root,
 // if any. Only a node that is replaying, or starved, has to wait for it.
 func (r *Replica) dueDraft() (d *draft) {
-	if r.taken != nil && r.hall.Now().Clock >= r.taken.taken+r.genesis.CheckpointEvery/6 {
+	if r.taken != nil && r.hall.Now().Clock >= r.taken.taken+min(r.genesis.CheckpointEvery/6, mostEncoding) {
 		d, r.taken = r.taken, nil
 		<-d.encoded
+		r.last.size = d.Size
 	}
 	return d
 }
@@ -169,6 +186,7 @@ func (r *Replica) restore(saved []byte, host hall.Host) error {
 	r.link = s.Link
 	r.ended.Store(s.Ended)
 	r.logBytes.Store(s.LogBytes)
+	r.last.logBytes = s.LogBytes
 	r.taken = &draft{Checkpoint: Checkpoint{Label: label}, taken: r.hall.Now().Clock, encoded: make(chan struct{})}
 	close(r.taken.encoded)
 	return r.collector.Restore(s.Shares)

@@ -60,6 +60,8 @@ type Block struct {
 
 	verdicts  map[signedRequest]*verdict
 	rehearsal rehearsal
+	stored    []record.Digest // its leaves, if it is being replayed and was spotless
+	blemished atomic.Bool     // a signature in it proved false
 }
 
 // A verdict is a request's signature, checked before the hall asked about it.
@@ -106,23 +108,24 @@ func (in *Inspector) hasPassed(entry []byte, term *Term) bool {
 	return ok && passed == pass{sha256.Sum256(entry), term}
 }
 
-// open returns the batch of each entry that counts at height, and zero for the others.
-func (in *Inspector) open(entries [][]byte, height uint64, term *Term) []record.Verified {
+// open returns the batch of each entry that counts in a block, and zero for the others.
+func (in *Inspector) open(b *Block, entries [][]byte) []record.Verified {
 	opened := make([]record.Verified, len(entries))
 	var signings []record.Signing
 	var unchecked []int
 	for i, entry := range entries {
 		batch, err := record.Peek(entry)
-		if err != nil || !outbox.Counts(batch, height) {
+		if err != nil || !outbox.Counts(batch, b.Height) {
 			continue
 		}
-		if opened[i].Batch = batch; !in.hasPassed(entry, term) {
-			signings, unchecked = append(signings, batch.Signing(entry, in.network, term.keys)), append(unchecked, i)
+		if opened[i].Batch = batch; b.stored == nil && !in.hasPassed(entry, b.Term) {
+			signings, unchecked = append(signings, batch.Signing(entry, in.network, b.Term.keys)), append(unchecked, i)
 		}
 	}
 	for i, genuine := range record.Genuine(signings) {
 		if !genuine {
 			opened[unchecked[i]] = record.Verified{}
+			b.blemished.Store(true)
 		}
 	}
 	return opened
@@ -135,24 +138,29 @@ func (in *Inspector) Inspect(raw order.Block) (b *Block) {
 	if p := in.preview.Load(); p.shows(raw, term) {
 		b = p.block()
 	} else {
-		b = in.inspect(raw, term, runtime.GOMAXPROCS(0))
+		b = in.inspect(newBlock(raw, term), raw.Entries, runtime.GOMAXPROCS(0))
 	}
 	in.answers.onBlock(b)
 	return b
 }
 
-func (in *Inspector) inspect(raw order.Block, term *Term, cores int) *Block {
-	opened := inGroups(raw.Entries, cores, func(entries [][]byte) []record.Verified { return in.open(entries, raw.Height, term) })
-	b := &Block{Block: hall.Block{Height: raw.Height, Time: raw.Time, Proposer: record.Validator(raw.Proposer)}, Term: term}
+func newBlock(raw order.Block, term *Term) *Block {
+	return &Block{Block: hall.Block{Height: raw.Height, Time: raw.Time, Proposer: record.Validator(raw.Proposer)}, Term: term}
+}
+
+func (in *Inspector) inspect(b *Block, entries [][]byte, cores int) *Block {
+	opened := inGroups(entries, cores, func(group [][]byte) []record.Verified { return in.open(b, group) })
 	for i, batch := range opened {
-		b.Bytes += len(raw.Entries[i])
+		b.Bytes += len(entries[i])
 		if batch.Batch == nil {
 			b.Skipped++
 			continue
 		}
-		b.Batches, b.Entries = append(b.Batches, batch), append(b.Entries, raw.Entries[i])
+		b.Batches, b.Entries = append(b.Batches, batch), append(b.Entries, entries[i])
 	}
-	b.verdicts = in.checkRequests(b, cores)
+	if b.stored == nil {
+		b.verdicts = in.checkRequests(b, cores)
+	}
 	return b
 }
 
@@ -178,13 +186,17 @@ func (in *Inspector) checkRequests(b *Block, cores int) map[signedRequest]*verdi
 }
 
 // signed answers the hall, from what was checked ahead if it can.
-func (in *Inspector) signed(b *Block, request *record.Request, key ed25519.PublicKey) bool {
+func (in *Inspector) signed(b *Block, request *record.Request, key ed25519.PublicKey) (signed bool) {
 	if v := b.verdicts[identify(request, key)]; v != nil {
-		v.asked = true
-		return v.signed
+		v.asked, signed = true, v.signed
+	} else {
+		in.apps.Store(request.App, key)
+		signed = b.stored != nil || request.SignedBy(in.network, key)
 	}
-	in.apps.Store(request.App, key)
-	return request.SignedBy(in.network, key)
+	if !signed {
+		b.blemished.Store(true)
+	}
+	return signed
 }
 
 // learn notes whose requests were checked in vain, once the hall has had the block.

@@ -8,6 +8,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
+	"github.com/tallyhall/tallyhall/internal/store"
 )
 
 // A block is known two rounds of voting before it is decided, and a node has
@@ -31,16 +32,16 @@ func (p *preview) shows(raw order.Block, term *Term) bool {
 // need not. It takes one core, and leaves the rest to the vote.
 func (in *Inspector) Preview(raw order.Block) *Block {
 	p := &preview{raw: raw, term: in.ahead.Load()}
-	p.block = sync.OnceValue(func() *Block { return in.inspect(raw, p.term, 1) })
+	p.block = sync.OnceValue(func() *Block { return in.inspect(newBlock(raw, p.term), raw.Entries, 1) })
 	in.preview.Store(p)
 	return p.block()
 }
 
 // A rehearsal holds for one block, after the block before it.
 type rehearsal struct {
-	done    bool
-	seals   []seal.Seal
-	unended map[record.QuestionID]bool // of those that it asks
+	done     bool
+	seals    []seal.Seal
+	archived map[record.QuestionID]store.Entry // the questions that it asks; zero for a new one
 }
 
 // Rehearse readies a block for Apply, if it is the next one.
@@ -50,8 +51,8 @@ func (r *Replica) Rehearse(block *Block) {
 	}
 	block.rehearsal.done = true
 	var parts sync.WaitGroup
-	parts.Go(func() { block.rehearsal.seals = r.collector.Rehearse(block.shares) })
-	parts.Go(func() { block.rehearsal.unended = r.unended(block) })
+	parts.Go(func() { block.rehearsal.seals = r.sealsOf(block) })
+	parts.Go(func() { block.rehearsal.archived = r.lookUp(block) })
 	block.Prepared = r.hall.Prepare(block.Batches)
 	parts.Wait()
 }
@@ -66,14 +67,22 @@ func (b *Block) shares(yield func(record.Validator, record.Share) bool) {
 	}
 }
 
-// unended returns the questions that a block asks and the store knows nothing of.
-func (r *Replica) unended(block *Block) map[record.QuestionID]bool {
+func (r *Replica) sealsOf(block *Block) []seal.Seal {
+	if block.stored != nil {
+		return r.storedSeals()
+	}
+	return r.collector.Rehearse(block.shares)
+}
+
+func (r *Replica) lookUp(block *Block) map[record.QuestionID]store.Entry {
 	var asked []record.QuestionID
-	for _, v := range block.verdicts {
-		if v.signed && v.request.Kind == record.Ask {
-			asked = append(asked, record.QuestionFor(v.request.App, v.request.Key))
+	for _, batch := range block.Batches {
+		for i := 0; i < len(batch.Requests) && len(asked) < maxAhead; i++ {
+			if request := &batch.Requests[i]; request.Kind == record.Ask {
+				asked = append(asked, record.QuestionFor(request.App, request.Key))
+			}
 		}
 	}
-	unended, _ := r.store.Unknown(asked) // if the disk has failed, the hall will find out
-	return unended
+	archived, _ := r.store.LocateAll(asked) // if the disk has failed, the hall will find out
+	return archived
 }

@@ -9,8 +9,10 @@ package replica
 import (
 	"cmp"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -51,9 +53,10 @@ type Replica struct {
 	collector *seal.Collector
 	link      record.Link // the last height that needed a seal
 	applying  *Block
-	due       bool   // a checkpoint is to be taken before the next block
-	taken     *draft // until its statement is a leaf
-	stated    *draft // from then until it is sealed
+	due       bool                            // a checkpoint is to be taken before the next block
+	last      struct{ logBytes, size uint64 } // of the latest checkpoint taken
+	taken     *draft                          // until its statement is a leaf
+	stated    *draft                          // from then until it is sealed
 }
 
 // A Listener hears what a validator must act on as soon as it is known, which is
@@ -148,8 +151,7 @@ func (r *Replica) Apply(block *Block) (Applied, error) {
 	if draft != nil {
 		r.stated = draft
 	}
-	every := r.genesis.CheckpointEvery
-	r.due = applied.Effects.Now.Clock/every > before.Clock/every && r.taken == nil && !jammed
+	r.due = r.taken == nil && !jammed && r.checkpointDue(before, applied.Effects.Now)
 	return applied, nil
 }
 
@@ -159,7 +161,7 @@ func (r *Replica) keep(block *Block, applied *Applied, written *store.Block, d *
 	heard := r.Listener.Decided(block, *applied)
 	r.logBytes.Add(uint64(block.Bytes))
 	if d != nil || applied.Effects.NeedsSeal {
-		receipts = r.state(statements{written}, *applied, d)
+		receipts = r.state(statements{written}, *applied, d, block.stored)
 		tree := seal.NewTree(written.Level.Leaves)
 		r.trees.Add(block.Height, tree)
 		r.link = record.Link{Height: block.Height, Root: tree.Root()}
@@ -170,17 +172,27 @@ func (r *Replica) keep(block *Block, applied *Applied, written *store.Block, d *
 	} else {
 		r.answers.noneNeeded(block.Height)
 	}
+	if block.stored != nil {
+		if !slices.Equal(written.Level.Leaves, block.stored) {
+			return nil, errors.New("replaying it gave another root than the store has; remove the store, and the node will rebuild it")
+		}
+		return receipts, heard
+	}
+	written.Spotless = !block.blemished.Load() && len(applied.Block.BadShares) == 0
 	return receipts, cmp.Or(r.store.Write(*written), heard)
 }
 
 // state lists what a block's seal will vouch for, and returns the leaf of each
 // reply that took its request. Snapshots rely on the link and the tally coming first.
-func (r *Replica) state(leaves statements, applied Applied, d *draft) (receipts []int) {
+func (r *Replica) state(leaves statements, applied Applied, d *draft, stored []record.Digest) (receipts []int) {
 	level, ended := &leaves.block.Level, applied.Effects.Ended
 	level.Tally = record.Tally{Ended: r.ended.Add(uint64(len(ended))), Unix: applied.Block.Time.UnixMilli()}
 	leaves.add(record.Statement{Link: &r.link})
 	leaves.add(record.Statement{Tally: &level.Tally})
 	receipts = leaves.addReceipts(applied.Effects.Replies)
+	if from := len(level.Leaves); len(stored) >= from+len(ended) {
+		level.Leaves, ended = append(level.Leaves, stored[from:from+len(ended)]...), nil
+	}
 	for i, e := range inGroups(ended, runtime.GOMAXPROCS(0), encodeAll) {
 		leaves.addResult(ended[i], e, level.Tally.Ended-uint64(len(ended)-1-i))
 	}

@@ -234,6 +234,13 @@ func TestAReplicaRecoversFromAnyBlock(t *testing.T) {
 	disks := []vfs.FS{vfs.NewMem()}
 	for i := 0; s.EndedCount() < 8; i++ {
 		entries := [][]byte{s.carry(s.ask(fmt.Sprint(i)), s.ask(fmt.Sprint(i/2)), s.ask("0"))}
+		if forged := s.ask(fmt.Sprint("forged", i)); i%4 == 1 {
+			forged.Signature[0]++
+			entries = append(entries, s.carry(forged))
+		} else if i%4 == 2 {
+			entries = append(entries, s.carry(forged))
+			entries[1][0]++
+		}
 		if i%3 == 0 {
 			entries = append(entries, s.shares()...)
 		}
@@ -251,10 +258,16 @@ func TestAReplicaRecoversFromAnyBlock(t *testing.T) {
 	want, err := s.History(0, 100)
 	s.must(err)
 
+	recalled := 0
 	for i, disk := range disks {
 		r := s.open(disk)
 		for _, block := range s.log[r.Now().Height:] {
-			applied, err := r.Apply(r.Inspect(block))
+			reviewed, err := r.Review(block)
+			s.must(err)
+			if reviewed.stored != nil {
+				recalled++
+			}
+			applied, err := r.Apply(reviewed)
 			s.must(err)
 			if root, sealed := s.roots[block.Height]; sealed != (applied.Sign != nil) || sealed && applied.Sign.Root != root {
 				t.Fatalf("crash %d: height %d has another root", i, block.Height)
@@ -263,5 +276,8 @@ func TestAReplicaRecoversFromAnyBlock(t *testing.T) {
 		if got, _ := r.History(0, 100); !reflect.DeepEqual(got, want) || r.digest() != s.digest() {
 			t.Fatalf("crash %d: the history or the state differs", i)
 		}
+	}
+	if recalled == 0 {
+		t.Error("no block was taken from the store")
 	}
 }

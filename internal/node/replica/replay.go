@@ -1,0 +1,35 @@
+package replica
+
+import (
+	"github.com/tallyhall/tallyhall/internal/order"
+	"github.com/tallyhall/tallyhall/internal/seal"
+)
+
+// After a crash the store is ahead of the checkpoint, and only the hall has to be
+// brought up to it. The store notes each block in which no signature and no share
+// proved false. Replaying such a block, a replica checks none of them again, takes
+// its seals and its results' leaves from the store, and writes nothing.
+
+// Review inspects a block for a node that is catching up. It takes one core,
+// which keeps ahead of the hall and leaves the others to the node's neighbours.
+func (r *Replica) Review(raw order.Block) (*Block, error) {
+	b := newBlock(raw, r.ahead.Load())
+	spotless, err := r.store.Spotless(raw.Height)
+	if spotless {
+		level, failure := r.store.Level(raw.Height)
+		b.stored, err = level.Leaves, failure
+	}
+	return r.inspect(b, raw.Entries, 1), err
+}
+
+// storedSeals returns those that the store has for the heights still waiting.
+func (r *Replica) storedSeals() (seals []seal.Seal) {
+	for _, link := range r.collector.Unsealed() {
+		signature, _ := r.store.Seal(link.Height) // without it, the shares are combined
+		if len(signature) != len(seal.Signature{}) {
+			break
+		}
+		seals = append(seals, seal.Seal{Height: link.Height, Signature: seal.Signature(signature)})
+	}
+	return seals
+}
