@@ -16,6 +16,13 @@ func (q *Question) urgent() bool {
 	return len(q.docket.Docket) > busyDocket || q.terms.Template().Judged()
 }
 
+// spendsOn reports whether a ballot gets spare seats. None does while the network
+// is short of processors or models: dockets grow then, and seats are the cause.
+func (h *Hall) spendsOn(b *Ballot) bool {
+	behind := len(h.Unsealed) > 0 && h.At.Height-h.Unsealed[0].Height > usualSealing
+	return b.question.urgent() && !behind && !h.Pace.strained() && !h.swamped()
+}
+
 // firstCall returns how many seats a ballot starts with.
 func (h *Hall) firstCall(b *Ballot) int {
 	forecast := h.forecast()
@@ -23,7 +30,7 @@ func (h *Hall) firstCall(b *Ballot) int {
 		forecast.Caution = 0
 	}
 	seats := forecast.Next(b.Ladder, nil)
-	if b.question.urgent() && b.Kind != AppealBallot { // an appeal has seats to spare already
+	if h.spendsOn(b) && b.Kind != AppealBallot { // an appeal has seats to spare already
 		seats = b.Ladder.Roomier(seats)
 	}
 	if b.Kind == CommitteeBallot {
@@ -37,7 +44,7 @@ func (h *Hall) firstCall(b *Ballot) int {
 // nextCall returns how many seats a ballot climbs to.
 func (h *Hall) nextCall(b *Ballot, tally ballot.Tally) int {
 	forecast := h.forecast()
-	if b.question.urgent() {
+	if h.spendsOn(b) {
 		forecast.Caution = ballot.Careful
 	}
 	return forecast.Next(b.Ladder, tally)
