@@ -158,7 +158,8 @@ func (k *call[T]) somewhere(ctx context.Context, c *Client) (_ *T, node int, _ e
 				})
 			}
 			wanted = 0
-			next.Reset(c.cfg.Patience + k.hold/10)
+			// When several nodes are slow it is the network, and each copy of a request slows it more.
+			next.Reset(c.cfg.Patience<<min(inFlight-1, 2) + k.hold/10)
 
 		case o := <-outcomes:
 			inFlight--

@@ -21,6 +21,7 @@ type errand struct {
 	sent       time.Duration
 	attempt    int // moves on with every reply, which voids whatever else was expected
 	turnedAway int
+	unheard    int // nodes that gave no reply; as in the SDK, each doubles its patience
 }
 
 func (cs *clients) submit(c *claim) {
@@ -69,7 +70,10 @@ func (e *errand) still(do func()) func() {
 
 func (cs *clients) try(node int, e *errand) {
 	e.node, e.sent = node, cs.now
-	cs.after(patience, e.still(func() { cs.answer(e, noReply) }))
+	cs.after(patience<<min(e.unheard, 2), e.still(func() {
+		e.unheard++
+		cs.answer(e, noReply)
+	}))
 	if resumes := cs.faults.paused[node].over(cs.now); resumes > cs.now {
 		cs.agenda.add(resumes, e.still(func() { cs.receive(e) }))
 	} else {

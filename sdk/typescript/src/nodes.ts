@@ -115,7 +115,8 @@ export class Nodes {
           if (!life.signal.aborted) timer = setTimeout(attempt, delay);
         };
         const attempt = async () => {
-          nextIn(this.patience + (call.hold ?? 0) / 10);
+          // When several nodes are slow it is the network, and each copy of a request slows it more.
+          nextIn((this.patience << Math.min(inFlight, 2)) + (call.hold ?? 0) / 10);
           if (inFlight === maxInFlight) return;
           const node = tour.next().value;
           const began = Date.now();
