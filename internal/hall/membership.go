@@ -65,7 +65,7 @@ func (h *Hall) admit(newKeys []record.Validator) {
 	}
 	for v := range h.Members {
 		if h.gone.Has(v) {
-			h.Members[v] = Standing{Absent: true}
+			h.Members[v] = Standing{Absent: true, Rekeyed: h.Members[v].Rekeyed}
 		}
 	}
 	// The bench still holds a third at most, and newcomers have first call on it.
