@@ -49,14 +49,22 @@ func Order[V ~uint16](seed [32]byte, validators int, benched Bench, count int) [
 	var room [512]V // spares the heap, at the usual sizes
 	order := append(room[:0], make([]V, validators)...)
 	pool := validators - benched.Len()
-	front, back := 0, pool
-	for v := range validators {
-		if benched.Has(v) {
-			order[back], back = V(v), back+1
-		} else {
-			order[front], front = V(v), front+1
+	// Every question draws twice or more, so the bench is read eight at a time.
+	v, back := 0, pool
+	fillTo := func(end int) {
+		run := order[v-(back-pool) : end-(back-pool)]
+		for i := range run {
+			run[i] = V(v + i)
 		}
 	}
+	for i, eight := range benched {
+		for ; eight != 0; eight &= eight - 1 {
+			last := 8*i + bits.TrailingZeros8(eight)
+			fillTo(last)
+			order[back], v, back = V(last), last+1, back+1
+		}
+	}
+	fillTo(validators)
 	count = min(count, validators)
 	random := rand.NewChaCha8(seed) // its stream is fixed by a published specification
 	for i := range count {

@@ -53,7 +53,10 @@ func (h *Hall) steer(b *Ballot) {
 	case !everyone:
 		h.widen(b, tally)
 	}
-	if b.Verdict == ballot.Open && h.mayClose(b, h.count(b)) {
+	if len(tally) < len(b.Seats) {
+		tally = h.count(b)
+	}
+	if b.Verdict == ballot.Open && h.mayClose(b, tally) {
 		h.closeCommitments(b)
 	}
 }

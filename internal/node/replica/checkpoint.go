@@ -95,12 +95,12 @@ const (
 	mostEncoding = 3 * time.Second
 )
 
-// checkpointDue reports whether an interval has ended, or the log has grown by more
-// than a checkpoint takes. That keeps a restart short when the network is busy,
-// and never has a node write more in checkpoints than it does in log.
+// checkpointDue reports whether an interval has ended, or the log has grown by twice
+// what a checkpoint takes. That keeps a restart short when the network is busy, and
+// checkpoints a small part of a node's work however large the hall is.
 func (r *Replica) checkpointDue(before, now hall.Moment) bool {
 	every := r.genesis.CheckpointEvery
-	return now.Clock/every > before.Clock/every || r.logBytes.Load()-r.last.logBytes > max(r.last.size, leastReplay)
+	return now.Clock/every > before.Clock/every || r.logBytes.Load()-r.last.logBytes > max(2*r.last.size, leastReplay)
 }
 
 // Rest does what can wait until a block's duties are on their way: it takes the
