@@ -1,0 +1,84 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// falseShares are validator 0's, for all that is unsealed, under another's secret.
+func (s *story) falseShares() []byte {
+	var records record.Records
+	for _, link := range s.Unsealed() {
+		records.Shares = append(records.Shares, s.secrets[1].Sign(s.network, link.Height, link.Root))
+	}
+	return s.entry(0, records)
+}
+
+func TestProposalsThatLoseLeaveNoTrace(t *testing.T) {
+	s := begin(t)
+	other := s.open(vfs.NewMem())
+	_, err := other.Apply(other.Inspect(s.log[0]))
+	s.must(err)
+	for i := 0; s.EndedCount() < 4; i++ {
+		winner := append(s.shares(), s.carry(s.ask(fmt.Sprint(i))))
+		other.Rehearse(other.Preview(s.next(append([][]byte{s.falseShares()}, winner...)...)))
+		other.Rehearse(other.Preview(s.next(append(s.shares(), s.carry(s.ask("lost")))...)))
+		if i%2 == 0 {
+			other.Rehearse(other.Preview(s.next(winner...)))
+		}
+		want := s.block(winner...)
+		got, err := other.Apply(other.Inspect(s.log[len(s.log)-1]))
+		if s.must(err); *got.Sign != *want.Sign || len(got.Block.BadShares) > 0 || other.digest() != s.digest() {
+			t.Fatalf("block %d came out differently", got.Block.Height)
+		}
+	}
+}
+
+func TestAReplayBlamesAFalseShareAgain(t *testing.T) {
+	s := begin(t)
+	if blamed := s.block(append(s.shares()[1:], s.carry(s.ask("a")))...).Block.BadShares; len(blamed) > 0 {
+		t.Fatalf("blamed %v", blamed)
+	}
+	s.block(append([][]byte{s.falseShares(), s.carry(s.ask("b"))}, s.shares()[1:]...)...)
+	r, err := Open(s.network, s.genesis, 0, s.store)
+	s.must(err)
+	var applied Applied
+	for _, raw := range s.log {
+		block, err := r.Review(raw)
+		s.must(err)
+		applied, err = r.Apply(block)
+		s.must(err)
+	}
+	if len(applied.Block.BadShares) != 1 || r.digest() != s.digest() {
+		t.Errorf("blamed %v", applied.Block.BadShares)
+	}
+}
+
+func TestAProposerWaitsOnlyForThoseWhoWereKeepingUp(t *testing.T) {
+	s := begin(t)
+	s.block(append(s.shares()[:3], s.carry(s.ask("k")))...)
+	height, answers := s.Now().Height, s.shares()
+	waited := func() (took time.Duration) {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			began := time.Now()
+			s.AwaitAnswers(ctx, height, 0)
+			took = time.Since(began)
+		})
+		return took
+	}
+	if s.must(s.Check(answers[1])); waited() < time.Second {
+		t.Error("it did not wait for validator 2")
+	}
+	if s.must(s.Check(answers[2])); waited() > 0 {
+		t.Error("it waited for validator 3, or for itself")
+	}
+}
