@@ -97,7 +97,8 @@ func (j *Judge) recheckDissent(t *task) (news bool) {
 		}
 	}
 	for _, w := range against {
-		news = j.recheck(t, w) || news
+		// One that has read other versions has had its second chances.
+		news = len(w.looks) == 1 && j.recheck(t, w) || news
 	}
 	return news
 }

@@ -119,7 +119,7 @@ func (j *Judge) examine(t *task, w *witness) finding {
 // lookAgain asks, before a dissent, whether the page rather than the leader is
 // the cause. It fetches each contradicting source once more, and reads other
 // versions that this validator has itself seen since the question was asked:
-// the one that the leader quoted, or else the oldest and the newest. A liar
+// the one that the leader quoted, or else those from a little before and after its reading. A liar
 // gains nothing by saying "it changed", since only those versions count. It
 // reports whether anything is still to come.
 func (j *Judge) lookAgain(t *task) bool {
@@ -145,7 +145,7 @@ func (j *Judge) lookAgain(t *task) bool {
 				fetching = true
 				continue
 			}
-			others = []*version{s.page.oldest(t.Asked - lookback), s.page.newest(t.Asked - lookback)}
+			others = []*version{s.page.oldest(t.Asked - lookback), s.page.nearest(t.Began+lookback, t.Asked-lookback)}
 		}
 		w.doubted = true
 		added = j.lookAt(t, i, others...) || added
