@@ -22,6 +22,18 @@ func (b *Ballot) sourcesMoved() bool {
 	return moved > differs
 }
 
+// overtaken ends the round of a divided ballot, instead of widening it, if too
+// many dissent for it to pass and a good part of them blame the pages. More seats
+// would come later still. Liars can cost a question one round in this way.
+func (h *Hall) overtaken(b *Ballot) bool {
+	agree, differs, moved := b.votes()
+	if b.Kind == AppealBallot || 3*(differs+moved) <= 2*agree || 3*moved < differs || b.question.roundsEnded(SourcesMoved) > 0 {
+		return false
+	}
+	h.nextRound(b.question, SourcesMoved, "")
+	return true
+}
+
 // dissents sorts the dissenters among the first seats by whether their own
 // answers are near enough that another proposal could satisfy them too.
 func (b *Ballot) dissents(seats int) (near, far int) {

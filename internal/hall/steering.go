@@ -102,7 +102,7 @@ func (h *Hall) decide(b *Ballot) bool {
 	tally := h.count(b)
 	if wide := h.wide(b); len(wide) < len(b.Ladder) && h.forecast().Divided(tally) {
 		// Giving up rungs takes chances away from both sides, and from liars too.
-		if h.abandon(b) {
+		if h.abandon(b) || h.overtaken(b) {
 			return true
 		}
 		if b.Ladder = wide; len(b.Seats) < wide[0].Seats {

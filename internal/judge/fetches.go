@@ -21,6 +21,7 @@ const (
 type turnstile struct {
 	lines    []*line // of applications with fetches waiting or in flight
 	inFlight int
+	latency  time.Duration // a moving mean, of those that succeed
 }
 
 type line struct {
@@ -55,7 +56,7 @@ func (s *turnstile) line(app string) *line {
 }
 
 // start returns the fetches that can begin, each for the application that has fewest in flight.
-func (s *turnstile) start(clock hall.Clock) (started []*Fetch) {
+func (s *turnstile) start(now time.Time, clock hall.Clock) (started []*Fetch) {
 	for {
 		var next *line
 		for _, l := range s.lines {
@@ -73,7 +74,7 @@ func (s *turnstile) start(clock hall.Clock) (started []*Fetch) {
 		case f.page.began == 0 && !anyOpen(f.waiting):
 			f.over, f.page.fetch = true, nil
 		default:
-			f.line, f.began, f.page.fetched = next, clock, clock
+			f.line, f.startedAt, f.began, f.page.fetched = next, now, clock, clock
 			next.inFlight, s.inFlight = next.inFlight+1, s.inFlight+1
 			started = append(started, f)
 		}
@@ -90,6 +91,7 @@ func (j *Judge) OnFetched(now time.Time, f *Fetch, text string, err error) {
 	}
 	if err == nil {
 		f.got = f.page.saw(text, f.began, now)
+		j.turnstile.latency += (now.Sub(f.startedAt) - j.turnstile.latency) / 64
 	}
 	for _, t := range f.waiting {
 		j.progress(t)

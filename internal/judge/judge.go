@@ -56,10 +56,11 @@ type Judge struct {
 // New returns a judge with no duties.
 func New(cfg Config) *Judge {
 	return &Judge{
-		cfg:      cfg,
-		byBallot: make(map[record.BallotID]*task),
-		dissents: make(map[record.BallotID]*record.Dissent),
-		queue:    newQueue(cfg.Slots),
+		cfg:       cfg,
+		byBallot:  make(map[record.BallotID]*task),
+		dissents:  make(map[record.BallotID]*record.Dissent),
+		turnstile: turnstile{latency: fetchPatience / 4},
+		queue:     newQueue(cfg.Slots),
 	}
 }
 
@@ -111,7 +112,7 @@ func (j *Judge) OnTick(now time.Time) {
 func (j *Judge) Ready() Work {
 	work := j.work
 	j.work = Work{}
-	work.Fetches, work.Calls = j.turnstile.start(j.clock), j.queue.start(j.now)
+	work.Fetches, work.Calls = j.turnstile.start(j.now, j.clock), j.queue.start(j.now)
 	if j.wakeAt.IsZero() && len(j.tasks) > 0 {
 		j.wakeAt = j.now.Add(tick)
 	}

@@ -28,7 +28,14 @@ func (j *Judge) conclude(t *task, thorough bool) (contract.Answer, []*Call) {
 		j.read(t, t.quorum-most)
 		return contract.Answer{}, nil
 	}
-	if j.lookAround(t) || j.recheckAll(t) {
+	if j.lookAround(t) {
+		answer, behind := j.conclude(t, thorough)
+		if answer.IsZero() && t.leads {
+			j.recheckAll(t) // its committee will not wait for one and then the other
+		}
+		return answer, behind
+	}
+	if j.recheckAll(t) {
 		return j.conclude(t, thorough)
 	}
 	all := make([]*Call, len(t.witnesses))

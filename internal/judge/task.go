@@ -133,6 +133,7 @@ func (j *Judge) progress(t *task) {
 	default:
 		j.conclude(t, false) // so as to be ready for the proposal
 	}
+	j.refetch(t)
 	j.excuse(t)
 }
 
@@ -187,12 +188,11 @@ const fetchPatience = time.Second
 func (j *Judge) obtain(t *task, i int) {
 	s := &t.sources[i]
 	switch {
-	case s.fetch != nil && !s.fetch.over:
-		return
-	case s.fetch != nil && s.fetch.got != nil:
+	case s.fetch == nil || !s.fetch.over:
+	case s.fetch.got != nil:
 		s.version, s.fetch = s.fetch.got, nil
 		return
-	case s.fetch != nil:
+	default:
 		s.fetch, s.retryAt = nil, j.now.Add(backoff(s.failures))
 		s.failures++
 	}
@@ -204,8 +204,33 @@ func (j *Judge) obtain(t *task, i int) {
 	} else {
 		s.version = s.page.newest(t.since)
 	}
-	if s.version == nil && j.due(t, s.retryAt) {
+	if s.version != nil {
+		s.fetch = nil
+	} else if s.fetch == nil && j.due(t, s.retryAt) {
 		j.awaitFetch(t, s, t.since)
+	}
+}
+
+// refetch asks again for a page that is slow to come, if the task cannot go on
+// without it. A site that hangs would otherwise cost a whole time limit.
+func (j *Judge) refetch(t *task) {
+	fetched, answered := 0, 0
+	for i := range t.witnesses {
+		if w := &t.witnesses[i]; w.answered() {
+			answered++
+		} else if w.looks != nil {
+			fetched++
+		}
+	}
+	if t.done || !j.cfg.Rules.ReadApart || fetched > 0 && fetched+answered >= t.quorum {
+		return
+	}
+	for i := range t.sources {
+		s := &t.sources[i]
+		if f := s.fetch; s.version == nil && f != nil && f.line != nil && s.failures == 0 && j.due(t, f.startedAt.Add(4*j.turnstile.latency)) {
+			s.failures++
+			j.awaitFetch(t, s, f.began+1)
+		}
 	}
 }
 

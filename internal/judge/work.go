@@ -31,13 +31,14 @@ type Work struct {
 type Fetch struct {
 	URL string
 
-	page    *page
-	apps    []string // in whose lines it has waited
-	line    *line    // whose turn it took; nil while it waits
-	began   hall.Clock
-	waiting []*task
-	over    bool
-	got     *version // nil if it failed
+	page      *page
+	apps      []string // in whose lines it has waited
+	line      *line    // whose turn it took; nil while it waits
+	began     hall.Clock
+	startedAt time.Time
+	waiting   []*task
+	over      bool
+	got       *version // nil if it failed
 }
 
 // A Page is the article at a URL, without navigation, adverts or timestamps.
