@@ -29,7 +29,48 @@ other trade-off, one ballot for all claims that ask the same thing, is in `share
 **Found by varying the story** (100 validators). With 200 places, a correction every 4 s and pages rewritten every 5 s,
 three sites often show three values. Validators duly agreed that "the sources conflict", and 2.7% of the worst class ended
 so. Now, for a question's first 15 s, a seat that has seen the pages change votes `moved` on such a proposal, and a fresh
-round usually finds a quorum. Undetermined fell from 0.96% to 0.28% of all. That story still misses its p99 of 35 s, at
+round usually finds a quorum. Undetermined fell from 0.96% to 0.28% of all. That story still missed its p99 of 35 s, at
 46 s: with so many places a validator has too little history of each.
 
 **Cost.** A voter may read up to three versions of a changed page, so its model has three chances to err in a liar's favour.
+
+## Stories with many places: the first to notice tells everyone
+
+**Problem.** A validator began to watch a page once it had sat on it three times and seen it change. With 200 places it
+sits on each about once in 5 s, so for a story's first 15 s or so most auditors had no history. Their audits split, climbed
+to everyone, and then needed another round. It was not only the restless story: `story` with 200 places and nothing else changed
+missed too.
+
+**What cannot be done.** An audit is drawn from everyone, after acceptance, so nobody can be told early that it will be called.
+Either most validators hold a version from the leader's time, or the audit cannot pass that proposal. Two ways round that
+were rejected unbuilt. Letting an audit check only the award when pages have moved would pass numbers that no source gave.
+Having everyone fetch every question's pages would take 7,500 fetches a second on each validator at peak.
+
+**Built.** Sim, 100 validators, 1 s to the log, seed 1001; story p99 in seconds, then seats and fetches a question. Each row
+includes those above it, and whatever else changed in the hall meanwhile.
+
+| step | 200 places | 200, restless | 1,000 places |
+|---|---|---|---|
+| before | 39.3, 25.5, 180 | 46.1, 30.9, 192 | 59.3, 44.3, 373 |
+| alerts, a paced watch, recall and rechecks | 26.5, 19.5, 199 | 38.4, 22.7, 158 | 45.4, 25.0, 230 |
+| second looks nearer the leader's time; a fresh round when half of 23 seats dissent | 26.7, 19.4, 198 | 36.8, 23.0, 157 | 42.1, 24.6, 230 |
+| (the same with half the watch's budget; dropped) | 31.3, 19.8, 121 | 36.6, 23.5, 120 | 46.3, 27.5, 150 |
+| a fresh round when a ballot would widen and over 40% dissent | | 35.1, 21.8, 157 | 41.8, 22.9, 229 |
+
+- **Alerts.** A seat that sees a shared question's pages change three times in 7.5 s says so on the log, and everyone begins to
+  watch them. One change is not enough: ordinary pages are reworded once a minute, and there are thousands. Nor does the hall
+  alert by itself when a round falls, since liars can make rounds fall. A validator's false alerts are counted against an allowance.
+- **A paced watch.** A page is fetched twice in the life of a version, every 1 to 2 s, and all watching takes at most 400
+  fetches a second. Before, it had no bound.
+- **Recall.** When sites are out of step, the leader looks at each one's previous version before it says that they conflict. A voter
+  lets half of its quorum be up to 10 s old, if the leader quoted it and the rest is current. With two sources, rechecks and recall
+  took `story` from 36.1 seats and 1.15 rounds to 19.7 and 1.04.
+- **A fresh round.** A divided audit that blames the pages used to call everyone, who came later still. Now, once for a question,
+  it gives way to a new leader. By then the alert has gone out.
+
+**Cost.** A story's sites still get a great many requests: up to one a second for each page from each validator. Recall lets one
+site that is slow to correct itself, or false, make a quorum with another's report of up to 10 s before.
+
+**Still weak.** Nobody can have watched a page before the first claims on it, and it takes two visits a few seconds apart to see
+it churn. Those claims need a second round if the facts change under them. In the restless story the only seconds whose p99 is over
+35 s are its first ten.

@@ -34,5 +34,26 @@ two. `peak`, reading the spare while the slots in use are below:
 We guessed that saving slots would shorten queues and so waits. It does not: five seats wait for their slowest, and that
 matters more. A call that runs past 1.5 times the usual also starts the spare; at 2.5 times the median was 0.1 s worse.
 
-**Weak.** With two sources the quorum is both, so one slip is a dissent and one misleading page is "the sources conflict".
-`peak` at 100 validators with `sources: 2` leaves 3.7% undetermined, about the share of misleading pages, and takes 27 seats.
+## Reading again
+
+**Problem.** With two sources the quorum is both, so one slip of the model was a dissent, or a leader's "the sources conflict".
+`peak` at 100 validators with `sources: 2` left 3.7% undetermined, and took 27 seats.
+
+**Choice.** A validator whose own readings disagree reads those pages twice more, at once, and the best of three stands. The same
+goes for a model's "no" in comparing two answers. Reading until one agreed would be cheaper, and was not built: beside one false
+page it doubles the chance of endorsing that page, by our sums to over the 5% that the audit's bound assumes. Best of three takes two slips
+alike. Readings that agree with each other against the proposal are not read again, so a false proposal falls as fast as before.
+A leader with a single source always reads it three times. And a task that has no quorum of pages asks again for one that has
+taken four times the usual, where it used to wait out 5 s.
+
+| `peak`, sim, 100 validators, seed 1001 | seats | calls | p50 / p99, s | undetermined |
+|---|---|---|---|---|
+| two sources, before (another seed) | 27 | | | 3.7% |
+| two sources, after | 14.2 | 32 | 15.6 / – | 2.7% |
+| two sources, neither misleading, after | 14.3 | 31 | 15.5 / 27.1 | 0.04% |
+| three sources, before | 14.1 | 39 | 13.8 / 23.9 | 0 |
+| three sources, after | 13.8 | 38 | 13.7 / 23.2 | 0 |
+
+We had hoped for more with three sources, but there a lone slip was already outvoted.
+
+**Weak.** One misleading page of two is a conflict, and nothing can tell which is right. That is the 2.7%.

@@ -10,7 +10,7 @@ import (
 const (
 	// maxFetches bounds those in flight, each with a socket and a buffer.
 	maxFetches = 1280
-	// An application may hold this many times the turns that are free. Sites
+	// An application may hold greed times the turns that are free. Sites
 	// that hang keep a turn for seconds, so some must be left for whoever comes next.
 	greed = 4
 )
@@ -71,7 +71,7 @@ func (s *turnstile) start(now time.Time, clock hall.Clock) (started []*Fetch) {
 		next.waiting[0], next.waiting = nil, next.waiting[1:]
 		switch {
 		case f.line != nil || f.over: // it had its turn in another line
-		case f.page.began == 0 && !anyOpen(f.waiting):
+		case !f.page.watched() && !anyOpen(f.waiting):
 			f.over, f.page.fetch = true, nil
 		default:
 			f.line, f.startedAt, f.began, f.page.fetched = next, now, clock, clock

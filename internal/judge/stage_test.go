@@ -43,6 +43,7 @@ type stage struct {
 
 	sites   map[string]string // what each says of every place; "" if it is down
 	slips   map[string]string // the hours that the model will next find on a site
+	hangs   string            // the site whose next fetch never ends
 	failure error             // how the model fails, if it does
 	fetches []*judge.Fetch
 	made    []*judge.Fetch              // in the last step
@@ -91,7 +92,9 @@ func (s *stage) deliver() {
 	fetches := s.fetches
 	s.fetches = nil
 	for _, f := range fetches {
-		if text := s.sites[site(f.URL)]; text != "" {
+		if site(f.URL) == s.hangs {
+			s.hangs = ""
+		} else if text := s.sites[site(f.URL)]; text != "" {
 			s.judge.OnFetched(s.now(), f, text, nil)
 		} else {
 			s.judge.OnFetched(s.now(), f, "", errors.New("the site is down"))

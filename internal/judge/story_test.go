@@ -23,6 +23,7 @@ import (
 //	judge [rules=ladder] [slots=16] [quiet=TIME]   starts afresh
 //	sites a=PAGE b=PAGE c=PAGE   a PAGE is a number of hours, (any text), or down
 //	model up | down | busy
+//	hang SITE   its next fetch never ends
 //	slip a=N   the next reading of that site finds N hours
 //	alert Q [place=kessa]   another validator says that its pages churn
 //	lead Q [place=kessa]
@@ -88,6 +89,8 @@ func (s *stage) run(t *testing.T, c command) {
 		}
 	case "model":
 		s.failure = map[string]error{"down": errors.New("no reply"), "busy": judge.ErrBusy}[c.subject()]
+	case "hang":
+		s.hangs = c.subject()
 	case "slip":
 		s.slips[c.subject()] = c.text(c.subject(), "")
 	case "alert":

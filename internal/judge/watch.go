@@ -18,7 +18,7 @@ const (
 	watchRate = 400
 	// maxWatched is where that would be too seldom to be of use.
 	maxWatched = 8 * watchRate
-	// grudge is how long false alerts count against whoever raised them.
+	// grudge is how long false alerts count against whoever gave them.
 	grudge = time.Minute
 )
 
@@ -26,7 +26,7 @@ const (
 // validator has a history of them by the time it is called to an audit.
 //
 // When a story has many places, a validator sits too seldom on each to notice in
-// time, and audits are drawn from everyone. So the first to notice raises an
+// time, and audits are drawn from everyone. So the first to notice gives an
 // alert on the log. An alert says only where to look. What a validator believes
 // of a page is still what it fetched itself.
 type watch struct {
@@ -39,25 +39,27 @@ type watch struct {
 // A vigil is the watch's part of a page.
 type vigil struct {
 	app     string            // whose share it takes
-	began   hall.Clock        // 0 unless the page is watched
+	since   hall.Clock        // 0 unless the page is watched
 	raiser  *record.Validator // of the alert, until the page is seen to change
 	alerted bool              // everyone has been told
 }
+
+func (v *vigil) watched() bool { return v.since > 0 }
 
 func (w *watch) add(p *page, app string, clock hall.Clock) bool {
 	if w.byApp == nil {
 		w.byApp, w.alerts = make(map[string]int), make(map[record.Validator]int)
 	}
-	if p.began > 0 || w.byApp[app] >= maxWatched/max(len(w.byApp), 1) {
+	if p.watched() || w.byApp[app] >= maxWatched/max(len(w.byApp), 1) {
 		return false
 	}
-	p.vigil, w.pages = vigil{app: app, began: clock}, append(w.pages, p)
+	p.vigil, w.pages = vigil{app: app, since: clock}, append(w.pages, p)
 	w.byApp[app]++
 	return true
 }
 
 // notice watches those of a task's pages that are shared and changing. If they
-// churn, which is a change for each within a few seconds, it raises the alert.
+// churn, which is a change for each within a few seconds, it gives the alert.
 func (j *Judge) notice(t *task) {
 	if j.lookback(t) == 0 {
 		return
@@ -66,18 +68,18 @@ func (j *Judge) notice(t *task) {
 	for _, s := range t.sources {
 		if p := s.page; p.shared && p.changing(j.clock) {
 			j.watch.add(p, t.App, j.clock)
-			changes, news = changes+p.changesSince(j.clock-shelfLife/2), news || p.began > 0 && !p.alerted
+			changes, news = changes+p.changesSince(j.clock-shelfLife/2), news || p.watched() && !p.alerted
 		}
 	}
 	if news && !t.leads && changes >= max(len(t.sources), 3) {
 		for _, s := range t.sources {
-			s.page.alerted = s.page.began > 0
+			s.page.alerted = s.page.watched()
 		}
 		j.work.Records.Unables = append(j.work.Records.Unables, record.Unable{Ballot: t.Ballot, Trouble: record.Churning})
 	}
 }
 
-// heed watches the pages of a question on which a seat has raised the alert.
+// heed watches the pages of a question on which a seat has given the alert.
 // Each validator has an equal allowance of false alerts, so liars can waste
 // only a small part of the watch.
 func (j *Judge) heed(duty hall.Duty) {
@@ -92,7 +94,7 @@ func (j *Judge) heed(duty hall.Duty) {
 			p.raiser = new(duty.From)
 			j.watch.alerts[duty.From]++
 		}
-		p.alerted = p.began > 0
+		p.alerted = p.watched()
 	}
 }
 
@@ -106,7 +108,7 @@ func (j *Judge) keepWatch() {
 	}
 	w.pages = slices.DeleteFunc(w.pages, func(p *page) bool {
 		changed := p.changed()
-		if p.raiser != nil && changed > p.began {
+		if p.raiser != nil && changed > p.since {
 			w.alerts[*p.raiser], p.raiser = max(w.alerts[*p.raiser]-1, 0), nil
 		}
 		// A page that only this validator saw change may well do so once a day.
@@ -114,7 +116,7 @@ func (j *Judge) keepWatch() {
 		if p.alerted {
 			patience = shelfLife
 		}
-		if j.clock-p.wanted >= 2*shelfLife || j.clock-max(changed, p.began) >= patience {
+		if j.clock-p.wanted >= 2*shelfLife || j.clock-max(changed, p.since) >= patience {
 			if w.byApp[p.app]--; w.byApp[p.app] == 0 {
 				delete(w.byApp, p.app)
 			}
