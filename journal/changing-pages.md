@@ -66,7 +66,8 @@ includes those above it, and whatever else changed in the hall meanwhile.
   lets half of its quorum be up to 10 s old, if the leader quoted it and the rest is current. With two sources, rechecks and recall
   took `story` from 36.1 seats and 1.15 rounds to 19.7 and 1.04.
 - **A fresh round.** A divided audit that blames the pages used to call everyone, who came later still. Now, once for a question,
-  it gives way to a new leader. By then the alert has gone out.
+  it gives way to a new leader. By then the alert has gone out. Liars can use it too: with it, the p99 of `third` went from 23.3 to
+  23.2 s, of `worst` from 24.3 to 24.6, and of `cheaters` from 22.7 to 23.8 (one seed), with the same seats.
 
 **Cost.** A story's sites still get a great many requests: up to one a second for each page from each validator. Recall lets one
 site that is slow to correct itself, or false, make a quorum with another's report of up to 10 s before.
