@@ -25,6 +25,7 @@ type diagnosis struct {
 
 	holders             []holder // longest first
 	undetermined, wrong []story  // the first few
+	oldest              story    // that lived longest, leaving out those that waited behind another
 
 	questions int
 	seats     [hall.AppealBallot + 1]int
@@ -39,6 +40,8 @@ type holder struct {
 }
 
 func (h holder) held() time.Duration { return h.record.Ended.Clock - h.record.Accepted.Clock }
+
+func (s story) lived() time.Duration { return s.record.Ended.Clock - s.record.Asked.Clock }
 
 func newDiagnosis(s *stage, keep int) *diagnosis {
 	return &diagnosis{stage: s, keep: keep, ballots: map[string]int{}, rounds: map[string]int{}, troubles: map[string]int{}}
@@ -56,6 +59,9 @@ func (d *diagnosis) add(stories []story) {
 			continue
 		}
 		s.culprit = s.label() + ": " + outline(s.record)
+		if d.oldest.record == nil || s.lived() > d.oldest.lived() {
+			d.oldest = s
+		}
 		if s.record.Position > 0 && s.record.Status.Ended() {
 			first[s.record.Contract], holders = len(holders), append(holders, holder{story: s})
 		}
@@ -118,6 +124,9 @@ func outline(q *hall.Question) string {
 func (d *diagnosis) print(w io.Writer, claims []*claim, standings []hall.Standing, work served) {
 	for _, h := range d.holders {
 		d.tell(w, fmt.Sprintf("HELD its contract %.1f s, with %d behind it", h.held().Seconds(), h.behind), h.story)
+	}
+	if d.oldest.record != nil {
+		d.tell(w, "LIVED LONGEST", d.oldest)
 	}
 	for _, s := range d.undetermined {
 		d.tell(w, "UNDETERMINED", s)
