@@ -21,6 +21,7 @@
 //	window.go    how long an outcome may be appealed
 //	docket.go    finality in order, and settlement
 //	presence.go  who is keeping up with the log
+//	idling.go    who keeps up with it, and does no work
 //	standing.go  who is benched, and who may lead
 //	pace.go      the hall's clock, and deadlines that follow the network
 //	overload.go  what gives way when there is more work than the models can do
@@ -150,6 +151,7 @@ func (h *Hall) Apply(block Block) Effects {
 		h.onBatch(batch)
 	}
 	h.weighLoad()
+	h.findIdlers()
 	h.steerBallots()
 	h.closeWindows()
 	h.reviewStanding()

@@ -9,7 +9,9 @@ import (
 )
 
 // absent reports whether a validator should not be waited for.
-func (h *Hall) absent(v record.Validator) bool { return h.cfg.Rules.Climb && h.Members[v].Absent }
+func (h *Hall) absent(v record.Validator) bool {
+	return h.cfg.Rules.Climb && (h.Members[v].Absent || h.Members[v].Idling.Idle)
+}
 
 // callRoll finds who has dropped off the log, or lags far behind it. Everyone sends a share of each
 // seal, so a validator that stops is noticed within a couple of steps, well
@@ -59,10 +61,15 @@ func (h *Hall) callRoll(block Block, elapsed Clock) {
 			s.Absent, someoneLeft = true, true
 		}
 	}
+	if someoneLeft {
+		h.stopWaiting()
+	}
+}
+
+// stopWaiting has every ballot steered that waits for someone who is absent.
+func (h *Hall) stopWaiting() {
 	for _, b := range h.live {
-		if someoneLeft && !b.touched {
-			b.touched = h.absent(b.round.Leader) || slices.ContainsFunc(b.seated, h.absent)
-		}
+		b.touched = b.touched || h.absent(b.round.Leader) || slices.ContainsFunc(b.seated, h.absent)
 	}
 }
 
@@ -131,7 +138,7 @@ func (h *Hall) keepRoll() {
 		room = 0 // Only newcomers are ever on the bench.
 	}
 	last := ballot.BenchOf(len(h.Members), func(v int) bool {
-		if s := &h.Members[v]; !s.Benched && !h.gone.Has(v) && (s.Absent || s.TrailedIn >= 2) && room > 0 {
+		if s := &h.Members[v]; !s.Benched && !h.gone.Has(v) && (s.Absent || s.TrailedIn >= 2 || s.Idling.Rests) && room > 0 {
 			room--
 			return true
 		}

@@ -217,6 +217,7 @@ type Ballot struct {
 	Called, Decided Moment
 
 	Due      Clock // for the proposal, while there is none
+	Compared int   // Seats[:Compared] have been looked at for idlers
 	Extended bool  // its slow seats have had a second chance
 	Hastened bool  // they need none, since the others were quick
 	Alerted  bool  // a seat has said that its pages churn

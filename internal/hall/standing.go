@@ -44,8 +44,9 @@ type Standing struct {
 	Returned     Clock  // when it was last heard after an absence
 	BusyAt       Clock  // when it last said that it was far behind
 	UnheardFor   Clock
-	UnheardIn    int            // blocks
-	TrailedIn    int            // blocks, since it was last level with the others
+	UnheardIn    int // blocks
+	TrailedIn    int // blocks, since it was last level with the others
+	Idling       idling
 	Life         uint64         // the height of its latest Hello
 	Hellos       []record.Nonce // lest a replayed one count again
 	Good, Bad    int            // since the last review

@@ -40,6 +40,7 @@ func (h *Hall) steer(b *Ballot) {
 		h.steerPlain(b)
 		return
 	}
+	h.noteOutrun(b)
 	h.hasten(b)
 	tally := h.count(b)
 	everyone := len(b.Seats) == b.Ladder.Top().Seats

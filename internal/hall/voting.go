@@ -32,6 +32,7 @@ func (h *Hall) onCommit(from record.Validator, c record.Commit) {
 	case seat.Committed == 0:
 		seat.Committed, seat.Commitment = h.At.Height, c.Commitment
 		seat.Due, seat.Overdue, seat.Trouble = 0, false, 0
+		h.noteWork(from)
 		b.touched = true
 	case seat.Commitment != c.Commitment:
 		h.convict(from, "two commitments", b.ID, seat.Committed, c)
@@ -82,6 +83,7 @@ func (h *Hall) onUnable(from record.Validator, u record.Unable) {
 	case u.Trouble == record.Churning:
 		h.alert(b, from)
 	case seat.Committed == 0 && u.Trouble <= record.NotQuiet:
+		h.noteWork(from)
 		if seat.Trouble = u.Trouble; u.Trouble == record.Busy {
 			h.Members[from].BusyAt = h.At.Clock
 		}
@@ -113,6 +115,8 @@ func (h *Hall) count(b *Ballot) ballot.Tally {
 			stance = ballot.Agreed
 		case seat.Vote.Dissents():
 			stance = ballot.Dissented
+		case h.idles(seat):
+			stance = ballot.Silent
 		case h.absent(seat.Validator), h.rekeyedSince(b, seat.Validator), seat.Overdue && seat.Trouble != 0:
 			stance = ballot.Away
 		case seat.Overdue:
