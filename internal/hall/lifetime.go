@@ -14,6 +14,17 @@ func (h *Hall) lifetime(q *Question) Clock {
 	return judging + max(h.appealWindow(q)*Clock(h.cfg.MaxAppeals), h.inWindows(q))
 }
 
+// lastTry is the age past which a question that divides validators gets no new leader.
+func (h *Hall) lastTry() Clock { return h.cfg.OutageLimit * 4 / 3 }
+
+// wornOut reports whether a question has had too many proposals turned down.
+// Where opinion is about even, those who do not lead are a majority against
+// whoever does, so every proposal can fall and no ballot ever split.
+func (h *Hall) wornOut(q *Question) bool {
+	turnedDown := q.roundsEnded(Rejected) + q.roundsEnded(Marginal) + q.roundsEnded(Overturned)
+	return h.cfg.Rules.Climb && turnedDown >= maxSplits && h.age(q) >= h.lastTry()
+}
+
 // inWindows is how long appellants took to appeal. Each new answer gets new
 // windows, and waiting them out must not use up the time for judging.
 func (h *Hall) inWindows(q *Question) (waited Clock) {

@@ -76,7 +76,7 @@ func (h *Hall) nextRound(q *Question, end RoundEnd, detail string) {
 	case end == Outage && q.roundsEnded(Outage) >= maxOutages:
 		h.giveUp(q, detail)
 		return
-	case len(q.Rounds) >= h.cfg.MaxRounds:
+	case len(q.Rounds) >= h.cfg.MaxRounds, h.wornOut(q):
 		h.giveUp(q, q.whyNoRoundSucceeded())
 		return
 	}
@@ -137,7 +137,7 @@ func (h *Hall) survivesSplit(q *Question) bool {
 	if q.Status == Accepted && len(q.docket.Docket) > crowdedDocket {
 		allowed = 2
 	}
-	return q.splits() <= allowed && h.age(q) < h.cfg.OutageLimit*4/3
+	return q.splits() <= allowed && h.age(q) < h.lastTry()
 }
 
 func (q *Question) splits() (n int) {

@@ -148,6 +148,9 @@ func (h *Hall) abandon(b *Ballot) bool {
 	if b.Kind != CommitteeBallot || !b.round.Accepted.IsZero() || q.roundsEnded(Marginal) >= maxAbandoned {
 		return false
 	}
+	if q.roundsEnded(Marginal) >= maxAbandoned/2 && h.age(q) >= h.lastTry()/2 {
+		return false // what time is left is for a ballot that can show a split
+	}
 	if near, far := b.dissents(len(b.Seats)); near < 2 || 4*near < agree+near+far {
 		return false
 	}
