@@ -44,8 +44,9 @@ func (h *Hall) noteOutrun(b *Ballot) {
 	}
 	b.Compared = len(b.Seats)
 	for i := range called {
-		if seat := &called[i]; seat.Committed == 0 && seat.Trouble == 0 {
-			s := &h.Members[seat.Validator]
+		seat := &called[i]
+		// One that has restarted, or been away, began later than the others.
+		if s := &h.Members[seat.Validator]; seat.Committed == 0 && seat.Trouble == 0 && s.Life <= b.Called.Height && s.Returned <= seat.Since {
 			if s.Idling.Outrun++; s.Idling.Outrun == 1 {
 				s.Idling.Since = h.At.Clock
 			}
@@ -72,11 +73,12 @@ func (h *Hall) findIdlers() {
 			}
 		}
 	}
-	found := false
+	found, patience := false, max(h.Pace.Step.Typical, record.UnableEvery)
 	for v := range h.Members {
 		s := &h.Members[v]
 		i := &s.Idling
-		outrun := i.Outrun >= idleAfter && h.At.Clock-h.since(s.Heard) >= i.Since+h.Pace.Step.Typical
+		// One slow reading may hold up many claims, so it also gets the time to say so.
+		outrun := i.Outrun >= idleAfter && h.At.Clock-h.since(s.Heard) >= i.Since+patience
 		switch {
 		case s.Absent || s.UnheardIn >= 3 || s.TrailedIn > 0:
 			i.Outrun = 0 // it is paused or behind, which is another matter

@@ -116,6 +116,7 @@ func (h *Hall) fromThisLife(batch record.Verified) bool {
 	s := &h.Members[batch.From]
 	if batch.Hello && len(batch.Nonces) > 0 && !slices.Contains(s.Hellos, batch.Nonces[0]) {
 		s.Life, s.Hellos = h.At.Height, remember(s.Hellos, batch.Nonces[0])
+		s.Idling.Outrun = 0
 	}
 	return batch.Height >= s.Life
 }
