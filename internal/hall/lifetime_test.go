@@ -52,3 +52,22 @@ func TestWaitingInLineCostsNoLifetime(t *testing.T) {
 	c.finish()
 	c.expectPaid(10)
 }
+
+// Four validators are two against two. Whoever leads, the other three are two to
+// one against, so each proposal falls and no ballot is ever split.
+func TestAnEvenDivisionEndsWithinAMinute(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(newStage(t, configFor(t, "ladder", 4)))
+	var duties []hall.Duty
+	c.onBlock = func(effects hall.Effects) { duties = append(duties, effects.Duties...) }
+	c.mind = func(d hall.Duty) choice { return reads(d, float64(12+48*(d.To%2))) }
+	c.ask("q", "kessa", "{}")
+	for c.step(); c.hall.Open() > 0; c.advance(2 * time.Second) { // each step takes that long
+		c.work(duties)
+		duties = nil
+	}
+	q := c.question("q")
+	if lived := q.Ended.Clock - q.Asked.Clock; q.Status != hall.Undetermined || len(q.Rounds) < 6 || lived > time.Minute {
+		t.Errorf("it was %v after %d rounds and %v: %s", q.Status, len(q.Rounds), lived, q.Reason)
+	}
+}
