@@ -21,8 +21,9 @@ func (h *Hall) lastTry() Clock { return h.cfg.OutageLimit * 4 / 3 }
 // Where opinion is about even, those who do not lead are a majority against
 // whoever does, so every proposal can fall and no ballot ever split.
 func (h *Hall) wornOut(q *Question) bool {
+	const most = 6 // lying leaders come that many in a row once in 700
 	turnedDown := q.roundsEnded(Rejected) + q.roundsEnded(Marginal) + q.roundsEnded(Overturned)
-	return h.cfg.Rules.Climb && turnedDown >= maxSplits && h.age(q) >= h.lastTry()
+	return h.cfg.Rules.Climb && turnedDown >= most && h.age(q) >= h.lastTry()
 }
 
 // inWindows is how long appellants took to appeal. Each new answer gets new
