@@ -62,3 +62,51 @@ We suspected flushes of the stall from 13 s to 20 s, and were probably wrong. Th
 later sample, while in those seconds applying took 2.6 s and memory grew by 170 MB; and the heap profile shows
 a checkpoint, which all nodes then encoded on the path of a block. That is inference, since nothing recorded the cause. Next time
 `failed_rounds_total`, `log_sync_seconds`, `log_store_seconds`, `block_interval_seconds` and `block_bytes` will.
+
+## The path of a block
+
+At full size a node took about 90 ms to apply a block, on one goroutine, and a proposer waits 100 ms. So in the story many answers
+missed the next block, and a step doubled. `BenchmarkReplicaAtPeak` (`go test ./internal/lab/sim -run - -bench ReplicaAtPeak
+-benchtime 1x -cpu 3`) signs and seals a simulated `peak` at 400 validators, and has one real replica follow 20 s of the story.
+Both columns ran side by side, twice, on a busy shared machine. Each has its own log, since the rules changed between them.
+
+| ms a block | `cd42105` | now |
+|---|---|---|
+| during the vote: inspect on one core, and rehearse | | 26 + 13 |
+| from the decision to the duties | 142 | 50 |
+| and on to the share | 142 | 58 |
+| the apply goroutine, in all | 121 | 80 |
+| cores, the store's compactions included | 0.73, without checkpoints | 0.63, with them |
+
+So the wait fell to about a third, but the serial work only to two thirds, and the total by a seventh. Most of the gain is work that moved.
+
+**A block is inspected and rehearsed while it is voted on.** Signatures, decoding, combining seals, looking up new ids, and parsing
+arguments and answers change nothing, so they need no decision. A losing proposal wastes that time and no more: a rehearsal does not
+search for false shares. Duties then leave straight after the hall, and the share after the root; the store comes last.
+
+**The hall was waiting for memory.** A vote cost 1.2 µs, nearly all in five misses, one after another. Reading a batch's ballots
+ahead, one level of pointers at a time (`hall/warm.go`), lets the misses overlap. With a register in place of the map, and no visit to
+every open question each block, the hall's 7.5 s of the 20 became 6.2; taking out what can be rehearsed left 4.5. What remains is spread thin.
+
+**Huge pages gained nothing** (`6ebd09c`, removed by `cd42105`). We expected the most from them. With 550 MB of the heap in huge pages
+a block took 139 ms, against 138. Probably the host's pages are small, and a virtual machine's TLB holds the smaller of the two. On bare metal they may pay.
+
+**One term a key.** A group of signatures is one large sum, in which the library gives each signature a term for its key. A block's requests
+share a key or two, so we add those terms up first (`record/together.go`). Signatures went from 2.2 s of the 20 to 1.6.
+
+**Seats are packed by hand,** which took the encoding of vote records from 1.0 s to 0.7.
+
+**Not done.** Prevotes past the two thirds are about 3% of a core, by arithmetic. Dropping them would let validators that vote twice keep
+a neighbour from its majority. Votes could be applied to different ballots on different cores, but a machine's validators all apply the same
+block at once, so there are few cores to spare.
+
+## One batch a block
+
+A validator sent about 2.3 batches a block: its share, its reveals a few milliseconds later, and a timed one with the rest. Past 150
+validators the timer is longer than the pace, so a timed batch reaches no block that the next answer would not. Records now wait for that
+answer, or a second at most, and the outbox holds it for up to 50 ms until both the share and the judge are in. Smaller networks keep the timer.
+
+An answer that is a little late still costs a whole block. So a proposer waits until nine tenths of those who were keeping up have
+answered, for at most 0.25 ms a validator (`proposal_wait_seconds`). Liars who answer late can make every block that much slower.
+
+Both rest on reasoning about 400 validators, and one machine cannot show them: at 12, where they hardly act, `peak` had a p99 of 14.1 s.

@@ -29,7 +29,8 @@ type Genesis struct {
 	// Pace is the least time between blocks; 0 leaves it to the log.
 	Pace time.Duration `json:"pace,omitempty"`
 	// CheckpointEvery is measured on the hall's clock, so that all nodes take
-	// their checkpoints at the same heights and can seal their digests.
+	// their checkpoints at the same heights and can seal their digests. A busy
+	// network takes more in between.
 	CheckpointEvery time.Duration `json:"checkpoint_every"`
 }
 
