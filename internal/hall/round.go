@@ -130,14 +130,18 @@ func (q *Question) roundsEnded(end RoundEnd) (n int) {
 	return n
 }
 
-// survivesSplit reports whether a question can afford another leader. One that
-// holds a place on a busy contract makes hundreds wait for each try.
+// survivesSplit reports whether a question can afford another leader.
 func (h *Hall) survivesSplit(q *Question) bool {
-	allowed := maxSplits
+	return q.splits() <= q.splitsAllowed() && h.age(q) < h.lastTry()
+}
+
+// splitsAllowed is few for a question that holds a place on a busy contract,
+// since it makes hundreds wait for each try.
+func (q *Question) splitsAllowed() int {
 	if q.Status == Accepted && len(q.docket.Docket) > crowdedDocket {
-		allowed = 2
+		return 2
 	}
-	return q.splits() <= allowed && h.age(q) < h.lastTry()
+	return maxSplits
 }
 
 func (q *Question) splits() (n int) {

@@ -145,7 +145,7 @@ const maxAbandoned = 4
 func (h *Hall) abandon(b *Ballot) bool {
 	q := b.question
 	agree, _, _ := b.votes()
-	if b.Kind != CommitteeBallot || !b.round.Accepted.IsZero() || q.roundsEnded(Marginal) >= maxAbandoned {
+	if b.Kind != CommitteeBallot || !b.round.Accepted.IsZero() || q.roundsEnded(Marginal) >= maxAbandoned || q.splits() >= q.splitsAllowed() {
 		return false
 	}
 	if q.roundsEnded(Marginal) >= maxAbandoned/2 && h.age(q) >= h.lastTry()/2 {
