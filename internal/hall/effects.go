@@ -92,12 +92,9 @@ const (
 	Reveal                  // open the commitment
 	Release                 // the ballot needs nothing more
 	Watch                   // keep up with its pages, in case of being called
-	StandBy                 // read, in case of an appeal
 )
 
-func (k DutyKind) String() string {
-	return [...]string{"lead", "sit", "reveal", "release", "watch", "stand by"}[k]
-}
+func (k DutyKind) String() string { return [...]string{"lead", "sit", "reveal", "release", "watch"}[k] }
 
 // A Matter describes a ballot to those who work on it. It never changes, so
 // it may be shared between goroutines.

@@ -48,7 +48,6 @@ func (h *Hall) onSeal(seal Seal) {
 		}
 		if q := h.stillOpen(w); q != nil {
 			fill(&q.round().Window.Draw, q, AppealBallot, q.round().count(AppealBallot))
-			h.standBy(q)
 		}
 	}
 }

@@ -81,10 +81,6 @@ func (j *Judge) OnDuties(now time.Time, clock hall.Clock, duties []hall.Duty) {
 		case duty.Kind == hall.Release:
 			delete(j.dissents, duty.Ballot)
 			j.drop(t)
-		case duty.Kind == hall.StandBy:
-			if j.queue.roomy(duty.Matter) {
-				j.tasks = append(j.tasks, j.newTask(duty))
-			}
 		case t != nil:
 			t.Matter = duty.Matter // now with the proposal
 			j.progress(t)
@@ -138,10 +134,6 @@ func SaltFor(secret [32]byte, ballot record.BallotID, proposal record.Digest) re
 }
 
 func (j *Judge) commit(t *task, vote record.Vote, dissent *record.Dissent) {
-	if t.Ballot == 0 { // it only stood by, and its readings are remembered
-		j.drop(t)
-		return
-	}
 	proposal := t.Proposal.Digest()
 	commitment := record.CommitmentFor(t.Ballot, proposal, j.cfg.Self, vote, SaltFor(j.cfg.Secret, t.Ballot, proposal))
 	j.work.Records.Commits = append(j.work.Records.Commits, record.Commit{Ballot: t.Ballot, Commitment: commitment})

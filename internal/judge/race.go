@@ -20,7 +20,7 @@ func (t *task) races(c *Call) bool {
 	if len(c.Pages) == 0 {
 		return t.Class != hall.AuditBallot
 	}
-	return t.Class == hall.AppealBallot && t.Ballot != 0 && t.Ladder[0].Seats <= smallHearing
+	return t.Class == hall.AppealBallot && t.Ladder[0].Seats <= smallHearing
 }
 
 // startRivals repeats calls that have just started, in slots that no queued call needs.

@@ -304,10 +304,6 @@ func (j *Judge) excuse(t *task) {
 	if t.done || t.leads || !j.due(t, t.excuseAt) {
 		return
 	}
-	if t.Ballot == 0 {
-		j.drop(t)
-		return
-	}
 	t.excuseAt = j.now.Add(record.UnableEvery)
 	j.due(t, t.excuseAt)
 	trouble := t.trouble()
