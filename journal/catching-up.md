@@ -18,6 +18,8 @@ The log goes on meanwhile, and takes a third of the node's time. By arithmetic, 
 13 s with the first column's luck. **That misses the aim.** The same sum for the old code, at 121 ms a block and an age of 41 s, is about 50 s.
 The benchmark leaves out the start of the process, and fetching the blocks, which goes on beside the replay.
 
+With ten real validators, `faults.yaml` had 14 restarts, which caught up in 0.9 to 5.8 s, and no violation.
+
 **A replay checks nothing twice.** The store is ahead of the checkpoint, and notes each block in which no signature or share proved false.
 For such a block a replica only runs the hall: seals and the results' leaves come from the store, and nothing is written. Its receipts, tally
 and checkpoint digest must still match what is stored. Any other block is replayed in full, since blame is an input of the hall. A replay

@@ -109,4 +109,11 @@ answer, or a second at most, and the outbox holds it for up to 50 ms until both 
 An answer that is a little late still costs a whole block. So a proposer waits until nine tenths of those who were keeping up have
 answered, for at most 0.25 ms a validator (`proposal_wait_seconds`). Liars who answer late can make every block that much slower.
 
-Both rest on reasoning about 400 validators, and one machine cannot show them: at 12, where they hardly act, `peak` had a p99 of 14.1 s.
+One machine can show neither. In the first run at full size (`7efd32b`, with many other changes), a node's figures in the story were about
+1,400 batches a second, down from 3,700; 55 ms to apply a block, down from 90; and a step of 0.29 s, down from 0.45, which is one block.
+Proposers seldom had to wait, so that rule has yet to earn its place. A node still used 0.995 cores.
+
+**What is left is mostly the price of a block,** whatever it holds: with no load, and blocks 200 ms apart, a node used 0.6 core. In two profiles
+of the story the hall was 19% of the CPU, and consensus another 19%, two thirds of it for checking votes' signatures, most of them one at a time. Then came
+batches' and requests' signatures, Pebble, and seals, at about 5% each. Votes could be checked in groups by handing consensus keys that remember,
+which means reaching further into CometBFT. A longer pace is simpler: by arithmetic, 50 ms more saves 0.07 core.
