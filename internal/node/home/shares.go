@@ -84,7 +84,7 @@ func (h *Home) forgetFirstShare() error {
 	if err := ReadPrivate(path, &keys); err != nil {
 		return err
 	}
-	old, err := os.OpenFile(path, os.O_WRONLY, 0)
+	old, err := openToOverwrite(path)
 	if err != nil {
 		return err
 	}
@@ -98,7 +98,7 @@ func (h *Home) forgetFirstShare() error {
 
 // destroy removes a file of secrets, if it is there.
 func destroy(path string) error {
-	f, err := os.OpenFile(path, os.O_WRONLY, 0)
+	f, err := openToOverwrite(path)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
 	} else if err != nil {
@@ -109,6 +109,11 @@ func destroy(path string) error {
 		return err
 	}
 	return errors.Join(syncDir(filepath.Dir(path)), overwrite(f))
+}
+
+func openToOverwrite(path string) (*os.File, error) {
+	_ = os.Chmod(path, 0o600) // A careful operator may have made it read-only.
+	return os.OpenFile(path, os.O_WRONLY, 0)
 }
 
 // overwrite blanks a file that has lost its name. A disk that never writes in

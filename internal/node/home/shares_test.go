@@ -1,6 +1,8 @@
 package home_test
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -39,6 +41,7 @@ func TestOnlyTheSharesThatMayBeNeededAreKept(t *testing.T) {
 
 	check(load().KeepShare(1, taken))
 	check(load().KeepShare(2, next))
+	check(os.Chmod(filepath.Join(running.Dir, "keys.json"), 0o400)) // A failure would stop the node at the boundary.
 	check(running.ForgetShares(1, taken.Public()))
 	expect(taken, next)
 
