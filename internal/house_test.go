@@ -39,7 +39,7 @@ var mayKnow = map[string]string{
 	"api/explorer":   "",
 	"api/webhook":    "client web",
 	"api":            "record contract ballot hall seal epoch client",
-	"founding":       "record hall seal epoch order node/home",
+	"founding":       "record ballot hall seal epoch order node/home",
 	"node":           "record contract ballot hall seal epoch client judge web model config order store api",
 }
 

@@ -24,7 +24,7 @@ func init() { register(groupRun, changeCommand) }
 
 func changeCommand() *cobra.Command {
 	cmd := parent("change", "Change a network's validators or settings together with its other operators",
-		proposeCommand(), changeStatusCommand(), stepCommand(), closeCommand(), mendCommand(), submitCommand())
+		proposeCommand(), changeStatusCommand(), changeStepCommand(), closeCommand(), mendCommand(), submitCommand())
 	cmd.Long = `Change a running network through a FOLDER that all its operators can read and write.
 
 One of them proposes the change, and the others read it with status. In each of four
@@ -89,6 +89,13 @@ func onChange(cmd *cobra.Command, run func(session, *founding.Folder) error) *co
 		}
 		return run(s, folder)
 	})
+}
+
+func changeStepCommand() *cobra.Command {
+	var away []string
+	cmd := stepCommand(&away)
+	cmd.Flags().StringSliceVar(&away, "away", nil, "a validator that you know, other than by the folder, to have taken no part")
+	return cmd
 }
 
 func changeStatusCommand() *cobra.Command {

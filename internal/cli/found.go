@@ -67,7 +67,7 @@ func require(cmd *cobra.Command, flags ...string) {
 }
 
 func foundCommand() *cobra.Command {
-	cmd := parent("found", "Found a network together with other operators", charterCommand(), stepCommand(), closeCommand(), mendCommand(), foundStatusCommand())
+	cmd := parent("found", "Found a network together with other operators", charterCommand(), stepCommand(new([]string)), closeCommand(), mendCommand(), foundStatusCommand())
 	cmd.Long = `Found a network through a FOLDER that all its operators can read and write.
 
 One of them writes the charter. In each of four rounds every founder runs step, and
@@ -157,12 +157,12 @@ func printing(cmd *cobra.Command) func() session {
 	return func() session { return session{out: cmd.OutOrStdout(), json: *asJSON} }
 }
 
-func stepCommand() *cobra.Command {
+func stepCommand(away *[]string) *cobra.Command {
 	return asOperator(&cobra.Command{
 		Use:   "step FOLDER --dir DIR --charter ID",
 		Short: "Speak in the open round; after the last, give DIR its share and make it ready to run",
 	}, func(s session, dir string, folder *founding.Folder) error {
-		stepped, err := founding.Step(dir, folder)
+		stepped, err := founding.Step(dir, folder, *away...)
 		if err != nil {
 			return err
 		}
@@ -186,7 +186,7 @@ func afterStep(stepped founding.Stepped, dir string, folder *founding.Folder) st
 	case h.First.Digest != folder.Outcome().Epoch.Digest:
 		return fmt.Sprintf("%s holds its share of epoch %d. Its node needs no restart.", stepped.Name, folder.Change.Epoch)
 	case folder.Change != nil:
-		return fmt.Sprintf("This is validator %d of the network %s. Once epoch %d has begun, run it with:\n  tallyhall node --dir %s", h.Settings.Self, h.Network, folder.Change.Epoch, dir)
+		return fmt.Sprintf("This is validator %d of the network %s. Run it now, and it will wait for epoch %d:\n  tallyhall node --dir %s", h.Settings.Self, h.Network, folder.Change.Epoch, dir)
 	default:
 		return fmt.Sprintf("This is validator %d of the network %s. Run it with:\n  tallyhall node --dir %s", h.Settings.Self, h.Network, dir)
 	}

@@ -57,7 +57,7 @@ func (m *message) sign(key ed25519.PrivateKey) []byte {
 // sign the genesis, and an honest founder signs only one for a charter. Of two
 // signed epochs with one number, the log takes the first.
 //
-// Only [Ceremony.Admit] changes a ceremony; the rest is safe for concurrent use.
+// Only closing a round changes a ceremony; the rest is safe for concurrent use.
 type Ceremony struct {
 	ID string // the charter's digest, for operators to compare
 
@@ -74,6 +74,7 @@ type Ceremony struct {
 	minutes  [][]*message   // by round and sender; nil for the silent
 	readable func() []*deal // by dealer; nil unless it is well formed
 	outcome  *Outcome
+	adopted  []byte // the signed document, if it came without the last minutes
 }
 
 // Begin returns the ceremony of a charter, before its first round.
@@ -108,6 +109,8 @@ func (c *Ceremony) Outcome() *Outcome { return c.outcome }
 func (c *Ceremony) Document() []byte {
 	if c.Change == nil || c.Round() != Done {
 		return nil
+	} else if c.adopted != nil {
+		return c.adopted
 	}
 	document := *c.outcome.document
 	for s, m := range c.minutes[Signing] {

@@ -19,10 +19,11 @@ import (
 type network struct {
 	*meeting
 	dirs map[string]string // by the operator's name in the ceremony in hand
+	away []string          // as all operators know
 }
 
 func found(t testing.TB, n int) *network {
-	w := &network{meet(t, n), map[string]string{}}
+	w := &network{meeting: meet(t, n), dirs: map[string]string{}}
 	w.meeting.hold(nil, nil, nil, nil)
 	for _, f := range w.founders {
 		w.init(f)
@@ -58,6 +59,7 @@ func (w *network) home(name string) *home.Home {
 func (w *network) propose(change Change) {
 	w.Helper()
 	var err error
+	w.away = nil
 	w.Folder, err = Propose(w.dirs["v001"], w.TempDir(), change)
 	w.check(err)
 }
@@ -65,14 +67,14 @@ func (w *network) propose(change Change) {
 func (w *network) step(names ...string) {
 	w.Helper()
 	for _, name := range names {
-		_, err := Step(w.dirs[name], w.Folder)
+		_, err := Step(w.dirs[name], w.Folder, w.away...)
 		w.check(err)
 	}
 }
 
 func (w *network) refuses(name, want string) {
 	w.Helper()
-	_, err := Step(w.dirs[name], w.Folder)
+	_, err := Step(w.dirs[name], w.Folder, w.away...)
 	expectError(w, err, want)
 }
 
@@ -84,6 +86,9 @@ func (w *network) speak(tricks tricks) {
 	for _, p := range w.parties {
 		trick, cheating := tricks[p.name]
 		if cheating && trick == nil {
+			if w.Round() == Checking && p.holds {
+				w.away = append(w.away, p.name)
+			}
 			continue
 		}
 		if w.step(p.name); !cheating {

@@ -34,6 +34,8 @@ const (
 type Folder struct {
 	*Ceremony
 	Dir string
+
+	record map[string][]byte // the files that the ceremony was read from, by name
 }
 
 // ReadCard reads a card from a file.
@@ -98,11 +100,11 @@ func convene(dir, name string, charter []byte, beside map[string][]byte) (*Folde
 
 // Open reads a folder's charter, and checks all of its minutes.
 func Open(dir string) (*Folder, error) {
-	f, path, begin := &Folder{Dir: dir}, filepath.Join(dir, charterFile), Begin
+	f, path, begin := &Folder{Dir: dir, record: map[string][]byte{}}, filepath.Join(dir, charterFile), Begin
 	if exists(dir, changeFile) {
 		path, begin = filepath.Join(dir, changeFile), f.beginChange
 	}
-	charter, err := read(path, maxCharter)
+	charter, err := f.read(path, maxCharter)
 	if err != nil {
 		return nil, fmt.Errorf("%s holds no charter: %w", dir, err)
 	}
@@ -110,7 +112,7 @@ func Open(dir string) (*Folder, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	for f.Round() < Done {
-		minutes, err := read(f.minutesFile(), (f.maxMessage()+8)*len(f.parties))
+		minutes, err := f.read(f.minutesFile(), (f.maxMessage()+8)*len(f.parties))
 		if errors.Is(err, os.ErrNotExist) {
 			break
 		} else if err == nil {
@@ -120,7 +122,19 @@ func Open(dir string) (*Folder, error) {
 			return nil, fmt.Errorf("%s: %w", f.minutesFile(), err)
 		}
 	}
+	if f.Change != nil && f.Round() == Signing {
+		document, _ := read(filepath.Join(dir, epochFile(int(f.Change.Epoch))), epoch.MaxDocument)
+		f.adopt(document) // see [operator.completeCopy]
+	}
 	return f, nil
+}
+
+func (f *Folder) read(path string, limit int) ([]byte, error) {
+	file, err := read(path, limit)
+	if err == nil {
+		f.record[filepath.Base(path)] = file
+	}
+	return file, err
 }
 
 func (f *Folder) beginChange(charter []byte) (*Ceremony, error) {
@@ -128,11 +142,11 @@ func (f *Folder) beginChange(charter []byte) (*Ceremony, error) {
 	if err != nil {
 		return nil, err
 	}
-	genesis, err := read(filepath.Join(f.Dir, genesisFile), maxCharter)
+	genesis, err := f.read(filepath.Join(f.Dir, genesisFile), maxCharter)
 	var documents [][]byte
 	for err == nil && uint64(len(documents)+1) < change.Epoch {
 		var document []byte
-		if document, err = read(filepath.Join(f.Dir, epochFile(len(documents)+1)), epoch.MaxDocument); err == nil {
+		if document, err = f.read(filepath.Join(f.Dir, epochFile(len(documents)+1)), epoch.MaxDocument); err == nil {
 			documents = append(documents, document)
 		}
 	}
@@ -188,6 +202,7 @@ func (f *Folder) Close(minutes []byte) error {
 	if err := f.Admit(minutes); err != nil {
 		return err
 	}
+	f.record[filepath.Base(path)] = minutes
 	return publish(path, minutes)
 }
 
@@ -212,7 +227,7 @@ func publish(path string, content []byte) error {
 	}
 	defer os.Remove(file.Name())
 	_, err = file.Write(content)
-	if err := errors.Join(err, file.Chmod(0o644), file.Close()); err != nil {
+	if err := errors.Join(err, file.Chmod(0o644), file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	return os.Rename(file.Name(), path)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/order"
@@ -77,10 +78,14 @@ type operator struct {
 	folder  *Folder
 	home    *home.Home // only its Dir, if it has no network yet
 	founder *Founder   // nil for one that has served already
+	away    []string   // those that it knows to have taken no part
 }
 
 func attend(dir string, folder *Folder) (o *operator, err error) {
 	o = &operator{folder: folder, home: &home.Home{Dir: dir}}
+	if info, err := os.Stat(dir); err == nil && int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() {
+		return nil, fmt.Errorf("%s belongs to another user; run this as that one, or its node could not read what this writes", dir)
+	}
 	if exists(dir, keysFile) {
 		if o.home, err = home.Load(dir); err != nil {
 			return nil, err
@@ -133,11 +138,16 @@ type Stepped struct {
 
 // Step does what is next for the validator in dir. While a round is open, it posts
 // its message. After the last, it gives dir its share, and makes a new one ready to run.
-func Step(dir string, folder *Folder) (Stepped, error) {
+// Away are the validators that its operator knows to have taken no part in a change.
+func Step(dir string, folder *Folder, away ...string) (Stepped, error) {
 	o, err := attend(dir, folder)
+	if err == nil && o.Change != nil && o.Round() == Signing && o.home.Genesis != nil {
+		err = o.completeCopy()
+	}
 	if err != nil {
 		return Stepped{}, err
 	}
+	o.away = away
 	stepped := Stepped{Name: o.name}
 	if folder.Round() == Done {
 		if stepped.Home, err = o.finish(); err != nil {
@@ -165,13 +175,25 @@ func (o *operator) say() ([]byte, error) {
 		return message, nil
 	}
 	err := o.canOpen()
-	if err == nil && o.holds && o.Round() == Signing {
-		err = o.keepShare()
+	if err == nil && o.Round() == Signing {
+		err = o.readyToSign()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s cannot %s: %w", o.name, o.Round(), err)
 	}
 	return o.speak()
+}
+
+func (o *operator) readyToSign() error {
+	if o.holds {
+		if err := o.keepShare(); err != nil {
+			return err
+		}
+	}
+	if err := o.enoughChecked(o.away); err != nil {
+		return err
+	}
+	return o.keepCopy()
 }
 
 func (o *operator) canOpen() error {
@@ -206,12 +228,13 @@ func (o *operator) keepShare() error {
 }
 
 func (o *operator) finish() (*home.Home, error) {
+	joined := o.home.Genesis != nil && o.home.First.Digest == o.outcome.Epoch.Digest
 	switch {
 	case !o.holds:
 		return nil, nil
-	case o.founder == nil:
+	case o.founder == nil, joined && o.Change != nil:
 		return o.home, o.keepShare()
-	case o.home.Genesis != nil && o.home.First.Digest == o.outcome.Epoch.Digest:
+	case joined:
 		return o.home, nil
 	}
 	var settings home.Settings

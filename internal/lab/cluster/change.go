@@ -89,7 +89,13 @@ func (c *Cluster) Change(change Change) (*founding.Folder, []*Node, error) {
 	for _, n := range present {
 		operators = append(operators, n.Home.Dir)
 	}
-	if err := hold(folder, operators); err != nil {
+	var away []string
+	for _, v := range change.Absent {
+		if v := record.Validator(v); before.Has(v) && folder.Draft.Holds(v, before.Validators[v].Key) {
+			away = append(away, founding.NameOf(before, v))
+		}
+	}
+	if err := hold(folder, operators, away); err != nil {
 		return nil, nil, err
 	}
 	nodes := make([]*Node, len(dirs))
@@ -113,13 +119,13 @@ func (n Newcomer) init(dir, name string, complete func(*home.Settings)) (foundin
 }
 
 // hold takes every step of a ceremony, for the validators in these directories.
-func hold(folder *founding.Folder, dirs []string) error {
+func hold(folder *founding.Folder, dirs, away []string) error {
 	for {
 		var work errgroup.Group
 		work.SetLimit(runtime.GOMAXPROCS(0))
 		for _, dir := range dirs {
 			work.Go(func() error {
-				_, err := founding.Step(dir, folder)
+				_, err := founding.Step(dir, folder, away...)
 				return err
 			})
 		}

@@ -5,6 +5,7 @@
 //	keys.json       private
 //	founder.json    private; the seed of the first keys, if tallyhall init made them
 //	shares/         private; of the seal's key, from each change of validators
+//	changes/        a copy of the folder of each change that it has signed
 //	admission.json  for one who joined later, the epochs up to that which let it in
 //	epochs.json     those that the node has seen begin; it writes them again if they are lost
 //	webhooks.json   those that applications have set here; private
