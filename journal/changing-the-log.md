@@ -37,7 +37,7 @@ its own files, and `contacts` from its settings. Strangers get handovers and the
 copy of the last precommit. It stops once it has seen a header that the new set signed, and peers drop its key at that same block.
 
 **Newcomers and the restart rule.** A newcomer signs only above its nonce, like anyone. But if it is needed for a quorum at once, no
-block can hold that nonce, and an empty disk gets no exception. So it has the founders' mark, for the first height of its key alone.
+block can hold that nonce, and an empty disk gets no exception. So it has the founders' mark, for the first height of its key, and [since the review](membership.md#an-independent-review) for a later halt too.
 The exception's roll call counts the set of that height, by key, and is never made at a height that a known handover shows to be past.
 
 ## What the past can forge

@@ -48,7 +48,7 @@ count only in a batch signed at or after the boundary, and the outbox drops thos
 
 **Replaced keys strike out an unopened commitment.** The new holder has another salt, and could neither open it nor make a second
 without being convicted. Voiding the seat was simpler, but costs a vote in a small network. Letting it commit again gives a liar nothing,
-since the bars assume its worst.
+since the bars assume its worst. That was wrong: [the review](#an-independent-review) has the seat voided.
 
 **Open questions follow new settings, but for the window.** Keeping each epoch's settings for its own questions would have touched
 every rule. Only a shorter window breaks a promise to someone, and it would also have shortened the lifetime, so that an appeal late in the
@@ -61,6 +61,33 @@ old window ended the question as undetermined. So a question remembers that one 
 - Under the plain rules a newcomer stayed last for good, since only rules with a bench kept the list of those drawn last up to date.
   Reading a neighbouring change showed it; the tests had all used the ladder.
 - The first test of coming and going removed the validator that carried its claims, and passed on those asked before. It now counts them.
+
+## An independent review
+
+Someone who wrote none of this attacked it with under a third of each set, the clerk's seat and the timing of crashes. Nothing was found that
+forks the log, parts two replicas or leaks the key. These were found, and each has a test or a story:
+
+| attack | what it did | now |
+|---|---|---|
+| One dealer cheats two of seven, and as clerk drops their complaints | Five sign, two of them faulty. Three honest shares are left, and a seal or a mend needs four: **no seal ever again** | a signer wants a majority plus a third heard in `check`, or named by its operator as away |
+| The clerk closes the last round early, submits, and burns the folder | The same, without cheating: those who had not yet stepped could never get their shares | each signer keeps a copy, which the log's document completes |
+| Four become five, and one stops just after the boundary | The newcomer, started when the guide said to, waited for its nonce, and the nonce for its vote: **no block ever again** | a newcomer's mark lets it revive a halted log, and the guide starts it earlier |
+| Liars vote and lose their keys, as others get new keys and vote | One ballot heard both sets' liars, up to half of its seats. With 199 of 400, an audit's bars bound the risk at 0.004, not 1e-9 | new keys have no say in an older ballot |
+| A stolen administrator's key enrols more administrators | No change could revoke those as fast as they enrolled others | revoking one deposes all that were enrolled |
+| The same liars send false shares again after 10,000 blocks without a seal | They were counted twice, and every node stopped as diverged, at each replay too | each counts once |
+| `keys.json` is read-only | Destroying the old share failed, which stops the node at the boundary | it is made writable first |
+| A step is run as root, and the node is not | The node cannot read its share, while root's `doctor` finds it | the step refuses |
+
+**Why not demand five sixths?** It is the only rule that needs no person: a seal takes a majority, and a third of the signers may be faulty.
+But then four validators could change nothing with one away. Pieces that anyone can verify would make complaints needless, and
+were not built. So `--away` is a judgment, and an operator who takes the clerk's word for it is as exposed as before.
+A founding has no such guard, since those without shares find out before anything depends on them.
+
+**Left as it is.** Anyone who sees a signed document can pad it to 1 MiB and hand that in first, and every checkpoint of the epoch then carries
+it. A newcomer restored to its first image may sign twice at a halted height, like any rolled-back disk.
+
+The seven fuzz targets of epochs and ceremonies ran for a minute each, and found nothing. `TestEpochsAtRandomMoments` caught a slip in one of the fixes
+above, where a seat got new keys and was then removed. On 150 seeds it then failed once, by its own fault: it had four proposers, and a window needed five.
 
 ## Weak
 

@@ -69,6 +69,7 @@ still computed by comparing the two epochs.
 
 - Signatures show that over two thirds of the new set *said* that they hold shares. If nearly a third lie, and have cheated nearly a
   third who were absent, the rest are too few to seal or to mend. That is more faults than are assumed, but unlike an outage it
-  does not pass. Hence the advice to wait for everyone before closing `check`.
+  does not pass. Hence the advice to wait for everyone before closing `check`. A clerk can also make the present look absent, which
+  [the review](membership.md#an-independent-review) found, and signers now guard against.
 - Shares from a try that was never submitted are good shares, and stay on disk until some epoch of that number begins.
 - Every operator runs five commands by hand, for every change. At 400 that wants a script.

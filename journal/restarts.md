@@ -26,7 +26,8 @@ An empty disk never gets it, so a log that needs a wiped node's vote stays halte
 **The first start** looks like a wiped disk, so founding calls `order.Found`, which leaves a mark. The mark replaces
 conditions 1 and 3, for height 1 only. A disk restored to its founding image is thus as good as empty on any log that
 has begun. The cost: a validator that has never voted cannot help revive a halted log. A
-[newcomer](changing-the-log.md) has the same mark, for the first height of its epoch.
+[newcomer](changing-the-log.md) has the same mark, for the first height of its epoch. For a newcomer it also replaces condition 3
+at any height, so its disk as it began counts as rolled back, and not as empty.
 
 **Options not taken.** Waiting a fixed time before signing trusts a clock. Allowing the exception only at the height
 where the disk left off is narrower, but halts for good when a node that has been down for long returns to complete a
