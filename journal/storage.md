@@ -35,26 +35,52 @@ The full peak has about four times as many questions, and was not measured.
 
 `CGO_ENABLED=0 go test ./internal/node/replica -run - -bench History -benchtime 1x -cpu 2 -timeout 1h` measures the two
 sizes in turn. The history is made up: 250 results a height, each with a 2.4 kB vote record of which a third does not
-compress. One run, before the index by contract was added, on a shared machine with the files in its page cache; the target is 1.5 times.
+compress. Each store gains 260,000 results as it is measured. Two runs, on a shared machine with the files in its page cache;
+the target is 1.5 times.
 
-| | 100,000 results | 10 million | times |
-|---|---|---|---|
-| heap, Pebble's cache included | 81 MB | 83 MB | 1.02 |
-| apply a block of 250 questions, p50 | 10.5 ms | 12.9 ms | 1.23 |
-| the same, p99 | 23.8 ms | 22.6 ms | 0.95 |
-| restart: open, restore, and replay the blocks since | 405 ms | 413 ms | 1.02 |
-| read a random old result with its proof, p50 | 161 µs | 259 µs | **1.61** |
-| the same, p99 | 471 µs | 721 µs | **1.53** |
-| disk a question | 1,218 B | 1,218 B | |
+| | 100,000 results | 10 million | times | in the second run |
+|---|---|---|---|---|
+| heap, Pebble's cache included | 81 MB | 81 MB | 1.00 | 0.99 |
+| apply a block of 250 questions, p50 | 7.1 ms | 7.8 ms | 1.10 | 1.10 |
+| the same, p99 | 18.0 ms | 18.1 ms | 1.00 | 1.09 |
+| restart: open, restore, and replay the blocks since | 256 ms | 359 ms | 1.40 | 1.02 |
+| read a random old result with its proof, p50 | 157 µs | 255 µs | **1.63** | 1.41 |
+| the same, p99 | 445 µs | 735 µs | **1.65** | **1.69** |
+| the same over HTTP on loopback, p50 | 533 µs | 751 µs | 1.41 | **1.61** |
+| the same, p99 | 1,485 µs | 1,885 µs | 1.27 | 1.38 |
+| disk a question | 1,231 B | 1,233 B | | |
 
-**Reads miss the target**, by about 20 µs. At 100,000 a third of the trees and much of the store fit in the caches.
+**The benchmark had hidden a cliff.** Its made-up history left the index by contract empty. With that filled, at 10 million a block
+took **11 times** as long to apply, a restart 5.8 times, and a read 18 times at p99. That index's keys are so short that a table's bloom
+filter had several megabytes. Pebble reads a filter whole, and these kept falling out of its cache, at 5 ms a time. Now only ids go
+in the filters. Those would outgrow the cache too, so past 17 million results the lowest level's are not used, and a lookup reads a
+block or two instead. That path has a test, but has not been timed at its size. In one earlier run after the fix, one restart of five
+took 4.1 s; we did not find why.
+
+**Reads sit on the target, and not safely under it.** Three more runs, on stores that were kept, gave 1.47, 1.63 and 1.53 at p50,
+and 1.47, 1.36 and 1.45 over HTTP. Reading with nothing being written, the two sizes closely in turn, gave 1.65 to 1.76. So the
+earlier 1.61 was no accident, and the gap is about 100 µs, spread over every step:
+
+| µs at p50, and blocks that miss the cache | 100,000 | 10 million |
+|---|---|---|
+| id | 8, 0.8 | 26, 1.0 |
+| result | 9, 0.8 | 26, 1.0 |
+| seal | 3, 0 | 9, 0 |
+| leaves and tree | 113, 0.1 | 150, 1.0 |
+| vote record | 18, 0.9 | 38, 1.9 |
+
+A lookup passes through five of Pebble's levels, which costs 6 µs more even with every block cached. There are 2.3 more misses.
+And at 100,000 a third of the trees are still in memory. Keeping the trees' upper nodes would make every old read far quicker, and the
+ratio worse. We tried reading the rest on a second goroutine while the tree is built (`a72eac4`, removed in `f0d5b1e`). The ratio
+fell from 1.69 to 1.60, but only because both sizes took 50 to 80 µs longer. What would be flat is a file of results and records that is only
+appended to, with offsets in the index by id; that needs its own account of crashes, and we did not think 100 µs worth it.
 
 The first version took 2.2 times as long to apply a block, 2.5 times to read (8.8 at p99), and 138 against 19 ms to open.
 We had believed that a lookup for a new question ends at a bloom filter, but Pebble's `Get` skips the filters of its
 lowest level, where most ids are. And tables that need no merging kept their first size, so there were 5,586 of them,
 against 1,000 that may be open. Larger tables cured that, but two things still grew: opening Pebble, from 4 to 12 ms, and
 writing a result with its compactions, from 18 to 41 µs. Cutting tables at every border between our kinds of key wrote
-faster (26 µs), but left 6,000 small files, and made restarts 4.7 times slower. The table above is of one cut, before the
+faster (26 µs), but left 6,000 small files, and made restarts 4.7 times slower. There is now one cut, before the
 vote records; opening and writing were not timed apart for it.
 
 ## Crashes
