@@ -11,7 +11,7 @@ that has it. "The design" is the plan that came before the code, with its rough 
 | [baseline](baseline.md) | Build the plain rules first, and measure everything against them. They pay about one cheater in ten. |
 | [when-to-accept](when-to-accept.md) | Accept at the full bar. Accepting at a majority gains 0.2 s at the median, and loses up to 3 s at p99. |
 | [reading-sources](reading-sources.md) | Read each source in a call of its own, which proved cheaper as well as safer than one call for all. |
-| [grid](grid.md) | The scenarios, varied a thing or two at a time: what was fixed, and which misses their own rules make unavoidable. |
+| [grid](grid.md) | The scenarios, varied a thing or two at a time: what was fixed, and why each remaining miss is missed. |
 | [changing-pages](changing-pages.md) | Judge as of the question, from the voter's own history of a page; do not read it afresh or wait for quiet. |
 | [close-calls](close-calls.md) | A divided ballot gives up its small rungs, and dissent that is only near gets a new leader. |
 | [stalled-reveals](stalled-reveals.md) | Notice silence from missing seal shares, and call more seats only when that will not feed the trouble. |
