@@ -17,6 +17,7 @@ Together: p50 21.2 s, p99 30.1 s, at 20.5 seats for plain's 10.7. These were not
 
 **Considered, not built.** Since the seats are known when the window opens, they could read before any appeal comes. That
 might save 2 s on a busy contract, but would add 11 seats' work to each of its questions, and at peak there is none to spare.
+We built it later, and it gained nothing (`busy-contracts.md`).
 
 **Sharing the model.** Committees, audits and appeals hold 4, 4 and 2 tenths of a validator's slots while all have work, and
 lend what is idle. Within a class applications share equally, and then the oldest question goes first, with a head start

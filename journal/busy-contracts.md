@@ -32,15 +32,38 @@ In this seed three of the five busiest contracts are of that kind. Seed 1004 gav
 4. **Commitments close at the bar,** with no margin. An audit had waited for one seat more than it needed.
 5. Marginal rounds count among the two retries of a question that holds up a busy contract. One had held its contract for 38 s.
 
-`peak` cut to 56 s, 400 validators, seed 1002, before 4 and 5:
+`peak` cut to 56 s, 400 validators, seed 1002:
 
 | | p50 / p99, s | seats | model calls | pages read |
 |---|---|---|---|---|
 | before | 11.0 / 22.6 | 17.9 | 47.7 | 43.9 |
 | half rungs, and raced comparisons | 10.9 / 22.3 | 15.8 | 45.7 | 40.3 |
 | and urgent questions | 10.9 / 20.4 | 17.0 | 49.6 | 42.9 |
+| all five, with the best-of-three reread that landed meanwhile | 10.8 / 19.1 | 16.3 | 49.9 | 43.5 |
 
-RESULTS
+## What it gave
+
+Whole runs of `peak` at 400. Only the first row's seed was new to us and run on both sides. "After" has the other changes of those hours too.
+
+| seed, log delay | before: p50 / p99, s | seats | model calls | after: p50 / p99, s | seats | model calls |
+|---|---|---|---|---|---|---|
+| 1031, 0.4 s and `--vote-cost 3us` | 10.2 / 18.8 | 17.9 | 47.3 | 10.0 / **17.0** | 16.8 | 49.8 |
+| 1001, 0.4 s | 9.8 / 17.8 | 17.2 | 46.1 | 9.7 / **16.1** | 16.5 | 49.6 |
+| 1032, 1 s | | | | 13.7 / 23.4 | 16.5 | 49.4 |
+
+The others, with changes 1 to 3 alone (100 validators, 1 s, seed 1011). None missed a limit, nor did a minute each of `withhold`,
+`appeals` and `third` at 400 on the finished rules.
+
+| before / after | story | withhold | appeals | overload | third | worst | cheaters | faults |
+|---|---|---|---|---|---|---|---|---|
+| p99 of those taken, s | 25.6 / 26.3 | 26.2 / 25.7 | 27.2 / 23.9 | 40.7 / 39.7 | 24.7 / 24.6 | 25.5 / 25.3 | 23.6 / 22.8 | 43.5 / 44.0 |
+| seats | 22.7 / 22.1 | 16.0 / 14.8 | 16.4 / 17.3 | 13.0 / 12.6 | 16.2 / 15.1 | 18.0 / 17.0 | 13.3 / 13.5 | 15.4 / 14.9 |
+| model calls | 49 / 51 | 47 / 49 | 50 / 67 | 32 / 33 | 47 / 49 | 44 / 46 | 40 / 44 | 45 / 48 |
+
+**The price is model calls:** 5 to 8% more on `peak`, and a third more on `appeals`. They use idle slots only, but a provider bills for
+them. The table of bars also takes 6 ms to build and not 4, once for each number of validators drawn last.
+
+**What is left** is mostly the rules' own: a hearing is one reading and two steps. If every first hearing took 1.5 s, the p99 would fall 1.6 s more.
 
 ## What failed
 
@@ -48,11 +71,14 @@ At 100 validators and seed 1002, where the p99 had gone from 21.4 s to 18.7 s:
 
 | option | p99 | cost | |
 |---|---|---|---|
-| an appeal's seats read ahead on busy contracts (AHEAD) | 18.6 s | 3.9 pages and 4.3 fetches a question | It used the idle slots with which committees read a spare source, so acceptance slowed as much as hearings gained. |
+| an appeal's seats read ahead on busy contracts (`01e974c`, removed by `7490f69`) | 18.6 s | 3.9 pages and 4.3 fetches a question | It used the idle slots with which committees read a spare source, so acceptance slowed as much as hearings gained. |
 | the leader proposes without comparing its own readings | 0.2 s less | none | Its evidence would no longer be a quorum. Not worth it. |
 | race the leader's readings, or an audit's comparisons | 18.7 s | 1 call | |
 | 16 open outcomes make a contract busy | 18.7 s | 0.1 seat | |
 | committees of 11 for the urgent, and wider appeals for all | 0.2 s less, and 0.1 s more on another seed | 1.1 seats | |
+
+At 400, on the finished rules (19.1 s), none of these helped: other committees giving up their spare source at 85% of the slots (19.1 s, and
+0.3 s worse at the median), racing leaders (19.2 s), and 64 open outcomes for a busy contract (19.4 s).
 
 - **Tuning at 100 misled us.** Sizing urgent ballots so that they could do without their slowest tenth gave 18.4 s there. At 400 the same
   rule chose audits of 95, the models went from 83% busy to 95%, and the p99 stayed at 22.5 s with a p50 of 13.6. Hence "one rung higher".
@@ -80,4 +106,5 @@ and the story's claims never held:
 | the same reading, and a ballot takes one step (`votes-on-the-log.md`) | 10.5 / 14.5 | 12.4 / 14.6 |
 
 Such a question pays eight steps (submit, propose, commit, reveal; the appeal, commit, reveal; the seal), two readings, the window and
-up to half of another. So at full size no sizing of ballots can reach 15 s while commitments and reveals are on a log of 1 s. SKEW
+up to half of another. So at full size no sizing of ballots can reach 15 s while commitments and reveals are on a log of 1 s. The changes
+above took it from 17.3 / 26.1 s to 16.7 / 23.8 s (100 validators, seed 1021).

@@ -26,7 +26,7 @@ dissent ends the round at once as `marginal`. `third` then refused none, and its
 
 **Still a trade.** Some truly ambiguous questions look near, and are tried again in vain. In one run a single one held up
 1,300 others. So a retry starts at 23 seats, and on a busy contract there are two retries and not six. There, three lying
-leaders in a row can end an honest claim as undetermined.
+leaders in a row can end an honest claim as undetermined. (Six has since become nine: `busy-contracts.md`.)
 
 Retries first went on for a minute. At 400 validators one such question ended after 63.5 s, past the drain of `smoke` (seed 611),
 which is a broken promise. They now stop at 40 s, which leaves an honest claim four or five leaders against a forged split.

@@ -23,11 +23,11 @@ func (t *Table) withHalves(whole Ladder, terms Terms) Ladder {
 		halfway, at := (below.Seats+above.Seats+1)/2, slices.Index(l, above)
 		switch {
 		case halfway > t.Pool || halfway >= above.Seats:
-		case below.showsSplits():
+		case below.showsSplits() && above.Seats-halfway > narrow:
 			// A split that only just fails to show need not be put to everyone.
 			l = slices.Insert(l, at, Rung{Seats: halfway, Rare: t.oddsAt(halfway).rare(), Half: true})
 		case below.Pass > 0 && above.Seats <= narrow:
-			// It takes the fewest seats with which it can forgive that many.
+			// It forgives about halfway too, with the fewest seats that the risk allows.
 			forgiven := max((below.forgives()+above.forgives())/2, below.forgives()+1, halfway/laggards)
 			for seats := halfway; seats < min(above.Seats, t.Pool+1); seats++ {
 				half := Rung{Seats: seats, Pass: max(seats-forgiven, terms.floor(seats)), Half: true}
