@@ -14,6 +14,7 @@ that has it. "The design" is the plan that came before the code, with its rough 
 | [grid](grid.md) | The scenarios, varied a thing or two at a time: what was fixed, and why each remaining miss is missed. |
 | [changing-pages](changing-pages.md) | Judge as of the question, from the voter's own history of a page; do not read it afresh or wait for quiet. |
 | [close-calls](close-calls.md) | A divided ballot gives up its small rungs, and dissent that is only near gets a new leader. |
+| [idlers](idlers.md) | Find those who do no work by comparing them with their fellow seats, and not by deadlines. |
 | [stalled-reveals](stalled-reveals.md) | Notice silence from missing seal shares, and call more seats only when that will not feed the trouble. |
 | [losing-a-tenth](losing-a-tenth.md) | Draw the absent last, never mistake a slow node for a liar, and stop the clock when most are behind. |
 | [benching](benching.md) | Draw validators in poor standing last, besides calling spare seats. It halves the seats when a third lie. |

@@ -30,3 +30,16 @@ leaders in a row can end an honest claim as undetermined. (Six has since become 
 
 Retries first went on for a minute. At 400 validators one such question ended after 63.5 s, past the drain of `smoke` (seed 611),
 which is a broken promise. They now stop at 40 s, which leaves an honest claim four or five leaders against a forged split.
+
+**Proposals that all fall.** That bound was for splits, and `smoke` still left a question open in 4 of 830 runs (seeds from 2001,
+4 to 100 validators). Where seven validators are four to three, the smaller side's proposals all fall, and with four at two to
+two, so do everyone's. No ballot splits, and twelve rounds took up to 76 s. In larger networks, four `marginal` rounds and then a
+wide ballot took 62 s.
+
+A lifetime under 60 s would end them, and with them every honest claim that meets an outage. Giving the lab's networks a lifetime
+to suit the scenario's drain would only hide it. Instead, six proposals turned down and 40 s end a question, and after 20 s it gets
+two `marginal` rounds and not four. The price is that six lying leaders in a row can end an honest claim.
+
+In 936 runs of `smoke` since, and 17 of each other scenario at 4 to 16 validators, nothing was left open. The last question
+ended at most 45 s after the arrivals did in `smoke`, and 50 s in the others. That is evidence and no bound: a question may
+still live 100 s, so a long enough outage can outlast a drain of 60.

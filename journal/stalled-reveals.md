@@ -24,4 +24,4 @@ slots exactly when they are short. That "over a third are late" shows load rathe
 right on that line, and an attack test lost 179 of 200 claims to it.
 
 **Still weak.** The seconds before liars are benched are costly. In a short run with a third silent, the median wait can
-pass 40 s (`swarm.md`).
+pass 40 s (`swarm.md`). That has since been [mended](idlers.md).

@@ -43,7 +43,7 @@ The ordinary tests run the first 200.
 
 These break no promise, and miss the default limits.
 
-- **A third of silent or withholding liars** make the median wait 43 to 79 s in runs too short to bench them (801, 1412).
+- **A third of silent or withholding liars** make the median wait 43 to 79 s in runs too short to bench them (801, 1412). (Since [mended](idlers.md).)
 - **Contrarians** in a small network get a number just outside the tolerance past 11 seats, with the families that lean
   that way: 12% of answers in 854. (Since [mended](wrong-answers.md).)
 - **One source, or two.** A misleading page is believed, or is a conflict. Nothing can tell.

@@ -59,4 +59,14 @@ used to pass now takes another round.
 
 **Weak.** The lab's families differ by at most three quarters of a tolerance, so honest leaders never land at the edge here,
 and a wider edge would not be free. Real models that differ by more would pay up to three rounds for it: their contract needs
-a wider tolerance. One family of four can still be led just past the truth's.
+a wider tolerance. One family of four can still be led just past the truth's, so in runs of 30 s a third of contrarians
+still pass the limit on wrong answers ([idlers](idlers.md#each-kind-of-liar-alone)).
+
+## What it all costs
+
+`peak` at 100 validators, seeds 1001 to 1003, with and without these two, [idlers](idlers.md) and the end of worn-out questions:
+the p99 is within 0.1 s, and the seats within 0.03. The simulator, which plays every judge, takes 6 to 11% more CPU. In a profile
+the search for orders is 3%, and the hall's part does not show. For a real validator the search is about 200 pages a second
+at 12 µs, by arithmetic.
+
+With all of them in, numbers 20,001 to 20,400, 21,001 to 21,500 and 22,001 to 23,100 ran with no failure: 1,446,091 questions.
