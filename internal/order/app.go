@@ -131,7 +131,7 @@ func (a *app) onStep(rs cstypes.RoundState) {
 	}
 	// Gossip must be ready for a position before peers are told of it.
 	a.gossip.onStep(&rs)
-	a.progress.advance(&rs, a.courier.absent)
+	a.progress.advance(&rs, a.courier.silent)
 	if rs.Step <= cstypes.RoundStepPropose {
 		a.gossip.announce()
 		signal(a.courier.wake)

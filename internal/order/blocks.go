@@ -90,7 +90,7 @@ func (c *Comet) readBlock(height int64) (Block, error) {
 		return Block{}, err
 	}
 	var b cmtproto.Block
-	if _, data, err = splitDecided(data); err == nil {
+	if _, data, err = splitPair(data); err == nil {
 		err = b.Unmarshal(data)
 	}
 	if err != nil {

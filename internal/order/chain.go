@@ -213,3 +213,12 @@ func (c *chain) knows(height int64, document []byte) bool {
 	r := c.after(height)
 	return r.first == height+epochDelay && bytes.Equal(r.document, document)
 }
+
+// Epochs returns the epochs that this node knows to be decided, from the genesis
+// on. They outlast pruning, and may be far ahead of its blocks.
+func (c *Comet) Epochs() (epochs []Epoch) {
+	for _, r := range c.chain.all() {
+		epochs = append(epochs, Epoch{uint64(r.first), r.document, r.members})
+	}
+	return epochs
+}

@@ -1,15 +1,11 @@
 package order
 
 import (
-	"cmp"
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	abciclient "github.com/cometbft/cometbft/abci/client"
@@ -87,33 +83,6 @@ func open(cfg Config, fs vfs.FS) (_ *Comet, err error) {
 		return nil, errors.Join(fmt.Errorf("starting the log in %s: %w", cfg.Dir, err), c.mesh.Close(), c.disk.close())
 	}
 	return c, nil
-}
-
-// complete checks the configuration and fills in the defaults.
-func (cfg *Config) complete() error {
-	if err := checkMembers(cfg.Members, nil); err != nil {
-		return err
-	}
-	switch {
-	case cfg.Dir == "" || cfg.Network == "" || cfg.Genesis.IsZero():
-		return errors.New("the log needs a directory, a network and a genesis time")
-	case cfg.Self < 0 || len(cfg.Key) != ed25519.PrivateKeySize:
-		return errors.New("the log needs a member's number and private key")
-	case cfg.Self < len(cfg.Members) && cfg.Members[cfg.Self].Key.Equal(cfg.Key.Public()):
-		cfg.Listen = cmp.Or(cfg.Listen, cfg.Members[cfg.Self].Addr)
-	case cfg.Follow == nil:
-		return fmt.Errorf("the private key is not that of member %d", cfg.Self)
-	case cfg.Listen == "":
-		return errors.New("a member that is not a founder needs an address to listen at")
-	}
-	cfg.Peers = cmp.Or(cfg.Peers, 6)
-	cfg.Pace = cmp.Or(cfg.Pace, 100*time.Millisecond)
-	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	cfg.Watch = cmp.Or[Watcher](cfg.Watch, unwatched{})
-	if cfg.Clock == nil {
-		cfg.Clock = time.Now
-	}
-	return nil
 }
 
 // assemble builds the parts, at the height where the disk left off.

@@ -131,10 +131,10 @@ func (c *courier) routeAt(height, turn int64) *route {
 	return c.route(c.chain.at(height).proposer(turn))
 }
 
-// absent reports whether a turn's proposer has left a question unanswered for
+// silent reports whether a turn's proposer has left a question unanswered for
 // longer than a round may take. That grows with each round, so a network that is
 // merely slow soon stops passing over live proposers.
-func (c *courier) absent(height, turn int64) bool {
+func (c *courier) silent(height, turn int64) bool {
 	r := c.routeAt(height, turn)
 	if r == nil {
 		return false

@@ -18,9 +18,7 @@ type decided struct {
 }
 
 func encodeDecided(parts *types.PartSet, commit *types.Commit) []byte {
-	proof := encode(commit.ToProto())
-	data := append(binary.BigEndian.AppendUint32(nil, uint32(len(proof))), proof...)
-	return appendParts(data, parts)
+	return appendParts(pair(encode(commit.ToProto()), nil), parts)
 }
 
 func appendParts(data []byte, parts *types.PartSet) []byte {
@@ -31,8 +29,12 @@ func appendParts(data []byte, parts *types.PartSet) []byte {
 	return data
 }
 
-// splitDecided returns the encodings of the commit and of the block.
-func splitDecided(data []byte) (commit, block []byte, err error) {
+// pair joins two encodings, such as a commit's and its block's, so that they can be split again.
+func pair(first, second []byte) []byte {
+	return slices.Concat(binary.BigEndian.AppendUint32(nil, uint32(len(first))), first, second)
+}
+
+func splitPair(data []byte) (first, second []byte, err error) {
 	if len(data) < 4 || int64(binary.BigEndian.Uint32(data)) > int64(len(data)-4) {
 		return nil, nil, errMalformed
 	}
@@ -41,7 +43,7 @@ func splitDecided(data []byte) (commit, block []byte, err error) {
 }
 
 func decodeDecided(data []byte) (d decided, err error) {
-	proof, raw, err := splitDecided(data)
+	proof, raw, err := splitPair(data)
 	if err != nil {
 		return d, err
 	}

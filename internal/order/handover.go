@@ -1,7 +1,6 @@
 package order
 
 import (
-	"encoding/binary"
 	"slices"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -35,11 +34,11 @@ func (h handover) document() []byte { return h.change.Data[1:] }
 
 func (h handover) encode() []byte {
 	header, change := encode(h.header.ToProto()), h.change.ToProto()
-	return slices.Concat(binary.BigEndian.AppendUint32(nil, uint32(len(header))), header, encode(&change))
+	return pair(header, encode(&change))
 }
 
 func decodeHandover(data []byte) (h handover, err error) {
-	header, rest, err := splitDecided(data)
+	header, rest, err := splitPair(data)
 	if err != nil {
 		return h, err
 	}

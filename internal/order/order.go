@@ -8,23 +8,20 @@
 // may read old ones again, so consensus never waits for it. It also says when
 // old blocks may go: see [Comet.Prune].
 //
-//	changing members   chain.go change.go handover.go inquiry.go
+//	what callers see   order.go config.go
 //	running consensus  comet.go app.go stores.go progress.go seam.go
 //	signing once       signer.go clearance.go
 //	entries            pool.go courier.go
 //	peers              roster.go scout.go route.go frame.go, and package mesh
 //	votes and blocks   gossip.go peer.go intake.go catchup.go decided.go
 //	keeping blocks     disk.go fuse.go blocks.go prune.go
+//	changing members   change.go chain.go handover.go company.go inquiry.go
 package order
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
-	"log/slog"
 	"time"
-
-	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
 
 const (
@@ -79,85 +76,9 @@ type Log interface {
 	Close() error
 }
 
-// A Member is one validator, as all the others know it.
-type Member struct {
-	Key  ed25519.PublicKey
-	Addr string // host:port at which its peers reach it
-}
-
-// A Watcher hears what it takes to explain slow blocks. Consensus waits for it.
-type Watcher interface {
-	// Wrote reports a write that consensus waited for.
-	Wrote(took time.Duration, synced bool)
-	// RoundFailed reports that this node left a round with no block.
-	RoundFailed()
-	// Decided reports a block, and how long it came after the last.
-	Decided(b Block, after time.Duration)
-}
-
-type unwatched struct{}
-
-func (unwatched) Wrote(time.Duration, bool)    {}
-func (unwatched) RoundFailed()                 {}
-func (unwatched) Decided(Block, time.Duration) {}
-
-// Config describes one validator's part in the log. Network, Genesis, Pace
-// and the members' keys must be the same on every validator. Choose Network and
-// Genesis after the members: they shuffle the proposers and the peer graph.
-type Config struct {
-	// Dir holds everything that the log writes. It may be lost or rolled back.
-	// Call Found on it once, when the key is new.
-	Dir     string
-	Network string
-	Genesis time.Time
-	Members []Member // at the genesis, by number
-
-	// Follow, if set, lets the members change. It is given the documents of all
-	// epochs since the genesis, and says what the next one would bring or why it
-	// is refused. It is called concurrently, and must answer alike on every node,
-	// but for addresses. A node that refuses what the others decide stops.
-	Follow func(earlier [][]byte, document []byte) (Terms, error)
-	// Contacts are more addresses at which to ask for the epochs, in case all
-	// the members that this node knows have gone. They need not be trusted.
-	Contacts []string
-
-	// Self is this validator's number. Key signs its votes and identifies it to
-	// its peers. If no epoch has seated the two yet, the node waits for one.
-	Self int
-	Key  ed25519.PrivateKey
-	// Listen is the host:port to listen at. A founder's default is its Addr.
-	Listen string
-
-	// Peers is how many peers a node keeps when all is well. The default is 6.
-	Peers int
-	// Pace is the least time between blocks. The default is 100 ms. An idle
-	// log adds an empty block about once a second.
-	Pace time.Duration
-	// Logger may be nil.
-	Logger *slog.Logger
-
-	// Check, if set, decides whether to propose an entry that a
-	// peer offered. It is called concurrently, and does not filter blocks.
-	Check func(entry []byte) error
-
-	// Gather, if set, is called before this node chooses the entries for a height,
-	// and may wait for more to be offered. It must return when ctx ends.
-	Gather func(ctx context.Context, height uint64)
-
-	// Proposed, if set, sees a block that is about to be voted on, and so will
-	// probably be next. Consensus waits for it.
-	Proposed func(Block)
-
-	// Serve, if set, handles a link that a member opened with [Comet.Call]. It
-	// must return once the link is closed.
-	Serve func(*mesh.Link)
-
-	// Watch, if set, is told how the log is faring.
-	Watch Watcher
-
-	// Clock, if set, stamps this validator's votes in place of time.Now.
-	Clock func() time.Time
-	// Select, if set, turns the entries that this validator is about to
-	// propose into those that it does propose.
-	Select func(entries [][]byte) [][]byte
+// An Epoch is a stretch of the log with one set of members. Do not modify it.
+type Epoch struct {
+	First    uint64 // the first height at which they vote
+	Document []byte // nil for the genesis
+	Members  []Member
 }

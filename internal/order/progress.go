@@ -75,8 +75,8 @@ func (p *progress) get() moment {
 }
 
 // advance records a step, and sets the timeouts that follow it. The proposer
-// of a turn that absent reports is hardly waited for.
-func (p *progress) advance(rs *cstypes.RoundState, absent func(height, turn int64) bool) {
+// of a turn that silent reports is hardly waited for.
+func (p *progress) advance(rs *cstypes.RoundState, silent func(height, turn int64) bool) {
 	at, step := position{rs.Height, rs.Round}, rs.Step
 	switch {
 	case step == cstypes.RoundStepNewHeight:
@@ -103,7 +103,7 @@ func (p *progress) advance(rs *cstypes.RoundState, absent func(height, turn int6
 	if step >= cstypes.RoundStepPropose {
 		next++
 	}
-	if absent(at.height, next) {
+	if silent(at.height, next) {
 		c.TimeoutPropose, c.TimeoutProposeDelta = time.Millisecond, unit/16
 	}
 

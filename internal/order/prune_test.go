@@ -2,9 +2,7 @@ package order
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
@@ -66,9 +64,9 @@ func TestAForgedAnchorIsRefused(t *testing.T) {
 				spoil(s)
 			}
 		}
-		_, block, _ = splitDecided(block)
+		_, block, _ = splitPair(block)
 		commit := encode(d.commit.ToProto())
-		return slices.Concat(binary.BigEndian.AppendUint32(nil, uint32(len(commit))), commit, block)
+		return pair(commit, block)
 	}
 	if err := node.CheckAnchor(2, forge(second, func(*types.CommitSig) {})); err != nil {
 		t.Fatal(err)

@@ -18,9 +18,9 @@ const (
 	quietLimit = idleInterval + 500*time.Millisecond
 	stallLimit = 10 * time.Second
 
-	maxScouts     = 8 // links to strangers that this node opened, or is opening
+	maxScouts     = 8 // links beyond its neighbours that this node opened, or is opening
 	scoutLifetime = 20 * time.Second
-	maxVisitors   = 16 // links that strangers opened
+	maxVisitors   = 16 // links that other members than its neighbours opened
 )
 
 // peers chooses whom to gossip with.
@@ -101,17 +101,17 @@ func (p *peers) scout() {
 	var scouts []context.CancelFunc
 	for sleep(p.ctx, redialInterval) {
 		latest := p.chain.latest()
-		strangers, news := p.gossip.survey(latest)
-		linked := latest.size() - 1 - len(strangers)
+		unlinked, news := p.gossip.survey(latest)
+		linked := latest.size() - 1 - len(unlinked)
 		p.mu.Lock()
 		lonely := 2*linked <= len(p.calls)+len(p.callers)
 		p.mu.Unlock()
 		stalled := time.Since(news) > quietLimit+latest.pace || time.Since(p.progress.get().heightSince) > stallLimit
-		if len(strangers) == 0 || !lonely && !stalled || !p.admitted() {
+		if len(unlinked) == 0 || !lonely && !stalled || !p.admitted() {
 			continue
 		}
 		ctx, cancel := context.WithTimeout(p.ctx, scoutLifetime)
-		go p.call(ctx, strangers[rand.N(len(strangers))])
+		go p.call(ctx, unlinked[rand.N(len(unlinked))])
 		if scouts = append(scouts, cancel); len(scouts) > maxScouts {
 			scouts[0]()
 			scouts = scouts[1:]
@@ -135,13 +135,13 @@ func (p *peers) serve(link *mesh.Link) {
 
 // survey returns the other members with which this node has no gossip link,
 // and when it last had news.
-func (g *gossip) survey(r *roster) (strangers []int, news time.Time) {
+func (g *gossip) survey(r *roster) (unlinked []int, news time.Time) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, member := range r.turns {
 		if member != g.cfg.Self && !slices.ContainsFunc(g.peers, func(p *peer) bool { return p.link.Member == member }) {
-			strangers = append(strangers, member)
+			unlinked = append(unlinked, member)
 		}
 	}
-	return strangers, g.news
+	return unlinked, g.news
 }
