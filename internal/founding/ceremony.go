@@ -28,16 +28,16 @@ func (r Round) String() string { return [...]string{"deal", "check", "answer", "
 
 // A message is what one party says in one round. On disk, its signature comes first.
 type message struct {
-	From  seat
+	From  partyID
 	After record.Digest // of the charter and of all the minutes so far
 
-	Commitments [][]byte             `cbor:",omitempty"` // to the dealer's polynomial
-	Pieces      [][]byte             `cbor:",omitempty"` // its value for each holder, encrypted
-	Complaints  []seat               `cbor:",omitempty"` // of these dealers
-	Answers     map[seat]seal.Secret `cbor:",omitempty"` // to these complainants
-	Helpers     []seat               `cbor:",omitempty"` // see [speaker.mend]
-	Network     []byte               `cbor:",omitempty"`
-	Consent     []byte               `cbor:",omitempty"` // to an epoch, for its document
+	Commitments [][]byte                `cbor:",omitempty"` // to the dealer's polynomial
+	Pieces      [][]byte                `cbor:",omitempty"` // its value for each holder, encrypted
+	Complaints  []partyID               `cbor:",omitempty"` // of these dealers
+	Answers     map[partyID]seal.Secret `cbor:",omitempty"` // to these complainants
+	Helpers     []partyID               `cbor:",omitempty"` // see [speaker.mend]
+	Network     []byte                  `cbor:",omitempty"`
+	Consent     []byte                  `cbor:",omitempty"` // to an epoch, for its document
 }
 
 func (m *message) sign(key ed25519.PrivateKey) []byte {
@@ -86,7 +86,7 @@ func Begin(charter []byte) (*Ceremony, error) {
 	c := newCeremony(charter)
 	c.Charter = parsed
 	for v, card := range parsed.Cards {
-		c.seat(party{name: card.Name, number: record.Validator(v), key: card.Key, exchange: card.Exchange, deals: true, holds: true})
+		c.addParty(party{name: card.Name, number: record.Validator(v), key: card.Key, exchange: card.Exchange, deals: true, holds: true})
 	}
 	return c, nil
 }
@@ -185,7 +185,7 @@ func (c *Ceremony) Admit(minutes []byte) error {
 }
 
 // complainants returns those who complained of a dealer.
-func (c *Ceremony) complainants(dealer seat) (all []seat) {
+func (c *Ceremony) complainants(dealer partyID) (all []partyID) {
 	for _, m := range c.minutes[Checking] {
 		if m != nil && slices.Contains(m.Complaints, dealer) {
 			all = append(all, m.From)

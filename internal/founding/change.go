@@ -31,35 +31,6 @@ type Change struct {
 	DropAdmins []string          `json:"drop_admins,omitempty"`
 }
 
-// A History is a network's genesis, and the documents of its later epochs, checked.
-type History struct {
-	Name  string
-	Chain epoch.Chain
-
-	genesis   []byte
-	documents [][]byte
-}
-
-func newHistory(genesis []byte, documents [][]byte) (History, error) {
-	g, network, err := home.ParseGenesis(genesis)
-	if err != nil {
-		return History{}, fmt.Errorf("its genesis: %w", err)
-	}
-	chain, err := epoch.Chain{g.Epoch(network)}.Extend(documents...)
-	return History{g.Name, chain, genesis, documents}, err
-}
-
-// Network is the id that the genesis gives.
-func (h History) Network() record.Network { return record.Network(h.Chain[0].Digest) }
-
-// NameOf is what operators call a validator. Those of a dealt network have only numbers.
-func NameOf(e *epoch.Epoch, v record.Validator) string {
-	if name := e.Validators[v].Name; plainName.MatchString(name) {
-		return name
-	}
-	return fmt.Sprint("v", v)
-}
-
 // encode returns the charter's file. The same change to the same epoch, in
 // whatever order it is put, gives the same bytes.
 func (c Change) encode(h History) ([]byte, error) {
@@ -106,7 +77,7 @@ func beginChange(charter []byte, h History) (*Ceremony, error) {
 		if err := new(point).UnmarshalBinary(p.exchange[:]); err != nil {
 			return nil, fmt.Errorf("the public share of %s: %w", p.name, err)
 		}
-		c.seat(p)
+		c.addParty(p)
 	}
 	for _, v := range before.Members() {
 		p := party{name: NameOf(before, v), number: v, key: before.Validators[v].Key, exchange: before.Seal.Members[v], deals: true}
@@ -115,7 +86,7 @@ func beginChange(charter []byte, h History) (*Ceremony, error) {
 		} else if c.Draft.Has(v) {
 			p.name += "~old"
 		}
-		c.seat(p)
+		c.addParty(p)
 	}
 	return c, nil
 }

@@ -164,7 +164,7 @@ func TestTwoJoinAndOneLeavesThoughSomeMisbehave(t *testing.T) {
 		"a false piece is mended": {[4]tricks{{"v000": wrong(6), "v002": wrong(0)}}, nil},
 		"a false piece is not":    {[4]tricks{{"v000": wrong(6), "v002": wrong(0)}, nil, {"v000": nil, "v002": func(m *message) { m.Answers[0] = seal.Secret{1} }}}, []string{"v000", "v002"}},
 		"another secret is dealt": {[4]tricks{{"v002": foreign, "v003": func(m *message) { m.Commitments = nil }}}, []string{"v002", "v003"}},
-		"false complaints":        {[4]tricks{1: {"zoe": func(m *message) { m.Complaints = []seat{0, 1, 2, 6, 7, 8, 99} }}}, nil},
+		"false complaints":        {[4]tricks{1: {"zoe": func(m *message) { m.Complaints = []partyID{0, 1, 2, 6, 7, 8, 99} }}}, nil},
 		"a false consent":         {[4]tricks{3: {"v002": func(m *message) { m.Consent[0]++ }}}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -22,7 +22,7 @@ import (
 // the minutes cannot tell that from absence. Those that the signer knows to be
 // away count among the faulty.
 func (c *Ceremony) enoughChecked(away []string) error {
-	if _, err := c.seats(away); err != nil {
+	if _, err := c.holdersNamed(away); err != nil {
 		return err
 	}
 	var unheard []string
@@ -42,7 +42,7 @@ func (c *Ceremony) enoughChecked(away []string) error {
 func (o *operator) keepCopy() error {
 	dir := filepath.Join(o.home.Dir, "changes", fmt.Sprintf("%d-%.12s", o.Change.Epoch, o.outcome.Epoch.Digest.String()))
 	err := os.MkdirAll(dir, 0o755)
-	for name, file := range o.folder.record {
+	for name, file := range o.folder.files {
 		err = cmp.Or(err, publish(filepath.Join(dir, name), file))
 	}
 	return err

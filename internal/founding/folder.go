@@ -5,12 +5,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"github.com/tallyhall/tallyhall/internal/epoch"
+	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -35,20 +34,7 @@ type Folder struct {
 	*Ceremony
 	Dir string
 
-	record map[string][]byte // the files that the ceremony was read from, by name
-}
-
-// ReadCard reads a card from a file.
-func ReadCard(path string) (Card, error) {
-	file, err := read(path, maxCard)
-	if err != nil {
-		return Card{}, err
-	}
-	card, err := ParseCard(file)
-	if err != nil {
-		return Card{}, fmt.Errorf("%s: %w", path, err)
-	}
-	return card, nil
+	files map[string][]byte // those that the ceremony was read from, by name
 }
 
 // Convene puts a charter in dir. If the same one is there, it changes nothing.
@@ -100,7 +86,7 @@ func convene(dir, name string, charter []byte, beside map[string][]byte) (*Folde
 
 // Open reads a folder's charter, and checks all of its minutes.
 func Open(dir string) (*Folder, error) {
-	f, path, begin := &Folder{Dir: dir, record: map[string][]byte{}}, filepath.Join(dir, charterFile), Begin
+	f, path, begin := &Folder{Dir: dir, files: map[string][]byte{}}, filepath.Join(dir, charterFile), Begin
 	if exists(dir, changeFile) {
 		path, begin = filepath.Join(dir, changeFile), f.beginChange
 	}
@@ -132,7 +118,7 @@ func Open(dir string) (*Folder, error) {
 func (f *Folder) read(path string, limit int) ([]byte, error) {
 	file, err := read(path, limit)
 	if err == nil {
-		f.record[filepath.Base(path)] = file
+		f.files[filepath.Base(path)] = file
 	}
 	return file, err
 }
@@ -202,33 +188,23 @@ func (f *Folder) Close(minutes []byte) error {
 	if err := f.Admit(minutes); err != nil {
 		return err
 	}
-	f.record[filepath.Base(path)] = minutes
+	f.files[filepath.Base(path)] = minutes
 	return publish(path, minutes)
 }
 
-// read reads a file that anyone may have put there: a pipe, say, or a huge one.
-func read(path string, limit int) ([]byte, error) {
-	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+// Propose puts in folder a change to the newest epoch that the validator in dir has seen.
+func Propose(dir, folder string, change Change) (*Folder, error) {
+	h, err := home.Load(dir)
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() || info.Size() > int64(limit) {
-		return nil, fmt.Errorf("%s is not a plain file of at most %d bytes", path, limit)
-	}
-	return io.ReadAll(io.LimitReader(file, int64(limit)))
-}
-
-// publish writes a file whole, and never through a link that another left in its place.
-func publish(path string, content []byte) error {
-	file, err := os.CreateTemp(filepath.Dir(path), ".new-")
+	genesis, err := h.GenesisFile()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer os.Remove(file.Name())
-	_, err = file.Write(content)
-	if err := errors.Join(err, file.Chmod(0o644), file.Sync(), file.Close()); err != nil {
-		return err
+	chain, documents, err := h.Epochs()
+	if err != nil {
+		return nil, err
 	}
-	return os.Rename(file.Name(), path)
+	return conveneChange(folder, change, History{h.Genesis.Name, chain, genesis, documents})
 }

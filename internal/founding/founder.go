@@ -3,8 +3,11 @@ package founding
 import (
 	"crypto/ed25519"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/node/home"
@@ -99,4 +102,35 @@ func (f *Founder) Keys(c *Ceremony) (record.Validator, home.Keys, error) {
 	}
 	secret, err := s.share()
 	return s.number, f.keys(secret), err
+}
+
+// Init keeps a new founder in dir, and returns the path of its card.
+func Init(dir string, f *Founder, settings home.Settings) (string, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return "", err
+	}
+	if exists(dir, home.FounderFile) || exists(dir, keysFile) {
+		return "", fmt.Errorf("%s already holds a validator's keys", dir)
+	}
+	card, err := json.MarshalIndent(f.Card, "", "\t")
+	if err != nil {
+		return "", err
+	}
+	if err := errors.Join(home.WritePrivate(filepath.Join(dir, settingsFile), settings), f.save(dir)); err != nil {
+		return "", err
+	}
+	path := filepath.Join(dir, f.Card.Name+".card")
+	return path, publish(path, append(card, '\n'))
+}
+
+func (f *Founder) save(dir string) error {
+	return home.WritePrivate(filepath.Join(dir, home.FounderFile), f)
+}
+
+func load(dir string) (*Founder, error) {
+	f := &Founder{Signed: map[string]string{}}
+	if err := home.ReadPrivate(filepath.Join(dir, home.FounderFile), f); err != nil {
+		return nil, fmt.Errorf("read the keys that tallyhall init made: %w", err)
+	}
+	return f, nil
 }

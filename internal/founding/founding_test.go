@@ -101,8 +101,8 @@ func TestEveryFounderGetsAShareThoughTwoOfSevenMisbehave(t *testing.T) {
 		"a false piece is mended":   {[4]cheats{{5: wrong(0)}}, nil},
 		"a false piece is not":      {[4]cheats{{5: wrong(0), 6: wrong(1)}, nil, {5: nil, 6: func(m *message) { m.Answers[1] = seal.Secret{1} }}}, []string{"v005", "v006"}},
 		"malformed deals":           {[4]cheats{{5: func(m *message) { m.Commitments[1][9]++ }, 6: func(m *message) { m.Pieces = nil }}}, []string{"v005", "v006"}},
-		"false complaints":          {[4]cheats{1: {5: func(m *message) { m.Complaints = []seat{0, 0, 0, 0, 1, 2, 3, 4, 99} }}}, nil},
-		"an answer to no complaint": {[4]cheats{2: {5: func(m *message) { m.Answers = map[seat]seal.Secret{0: {1}} }}}, nil},
+		"false complaints":          {[4]cheats{1: {5: func(m *message) { m.Complaints = []partyID{0, 0, 0, 0, 1, 2, 3, 4, 99} }}}, nil},
+		"an answer to no complaint": {[4]cheats{2: {5: func(m *message) { m.Answers = map[partyID]seal.Secret{0: {1}} }}}, nil},
 		"another genesis is signed": {[4]cheats{3: {5: func(m *message) { m.Network[0]++ }}}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -138,7 +138,7 @@ func (m *meeting) expectSeal(signers []*Founder) {
 	}
 }
 
-func (m *meeting) help(helper seat, holder string, team []string) ([]byte, error) {
+func (m *meeting) help(helper partyID, holder string, team []string) ([]byte, error) {
 	s, err := m.founders[helper].at(m.Ceremony)
 	m.check(err)
 	own, err := s.share()
@@ -158,9 +158,9 @@ func TestAnAbsentFounderThatWasCheatedIsMended(t *testing.T) {
 	expectError(t, err, "exactly 4 validators")
 
 	mend := func(team ...string) error {
-		seats, err := m.seats(team)
+		ids, err := m.holdersNamed(team)
 		m.check(err)
-		for _, v := range seats {
+		for _, v := range ids {
 			helper := m.founders[v]
 			signed, err := m.help(v, "v000", team)
 			m.check(err)

@@ -26,7 +26,7 @@ func fixedFounder(t testing.TB, v int) *Founder {
 }
 
 // fixedChange is a change to a network that is the same in each of them too.
-// Its parties come with it, by seat.
+// Its parties come with it, in order.
 func fixedChange(t testing.TB) (*meeting, []*speaker) {
 	m := &meeting{TB: t}
 	charter := Charter{Name: "test", Hall: hall.DefaultConfig(nil, hall.Rules{}), CheckpointEvery: 1}

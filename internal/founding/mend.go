@@ -22,11 +22,11 @@ import (
 
 // mend returns the term that a helper, who has this new share, gives of another's.
 func (s *speaker) mend(own seal.Secret, holder string, helpers []string) ([]byte, error) {
-	seats, err := s.seats(append([]string{holder}, helpers...))
+	ids, err := s.holdersNamed(append([]string{holder}, helpers...))
 	if err != nil {
 		return nil, err
 	}
-	to, team := seats[0], slices.Compact(slices.Sorted(slices.Values(seats[1:])))
+	to, team := ids[0], slices.Compact(slices.Sorted(slices.Values(ids[1:])))
 	if !s.canMend(team, to) || !slices.Contains(team, s.self) {
 		return nil, fmt.Errorf("the helpers must be exactly %d validators, with %s and without %s", s.threshold(), s.name, holder)
 	}
@@ -52,11 +52,11 @@ func (s *speaker) mend(own seal.Secret, holder string, helpers []string) ([]byte
 	return m.sign(s.signing), err
 }
 
-func (c *Ceremony) newShareKey(holder seat) kyber.Point {
+func (c *Ceremony) newShareKey(holder partyID) kyber.Point {
 	return pointOf(c.outcome.members[c.parties[holder].number])
 }
 
-func (c *Ceremony) canMend(team []seat, holder seat) bool {
+func (c *Ceremony) canMend(team []partyID, holder partyID) bool {
 	for i, v := range team {
 		if v == holder || int(v) >= c.holders || i > 0 && v <= team[i-1] {
 			return false
@@ -100,7 +100,7 @@ func (s *speaker) mended(folder *Folder) (seal.Secret, error) {
 
 // blame finds why a team's terms do not add up. Each must fit its sender's key
 // and masks, and two helpers must have opposite masks for each other.
-func (c *Ceremony) blame(posts []*message, terms []kyber.Scalar, holder seat) error {
+func (c *Ceremony) blame(posts []*message, terms []kyber.Scalar, holder partyID) error {
 	name := func(i int) string { return c.parties[posts[i].From].name }
 	masks := make([][]point, len(posts))
 	for i, m := range posts {
@@ -121,4 +121,23 @@ func (c *Ceremony) blame(posts []*message, terms []kyber.Scalar, holder seat) er
 		}
 	}
 	return errors.New("the help does not add up")
+}
+
+// Mend posts, for the validator in dir, its term of another's share.
+func Mend(dir string, folder *Folder, holder string, helpers []string) error {
+	o, err := attend(dir, folder)
+	if err != nil {
+		return err
+	} else if folder.Round() != Done || !o.holds {
+		return errors.New("only one who has a new share can help, and only once the last round is closed")
+	}
+	secret, err := o.ownShare()
+	if err != nil {
+		return err
+	}
+	message, err := o.mend(secret, holder, helpers)
+	if err != nil {
+		return err
+	}
+	return publish(folder.mendFile(holder, o.name), message)
 }

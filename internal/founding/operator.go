@@ -1,16 +1,12 @@
 package founding
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
-	"slices"
 	"syscall"
 
 	"github.com/tallyhall/tallyhall/internal/node/home"
-	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
 
@@ -18,59 +14,6 @@ const (
 	settingsFile = "settings.json"
 	keysFile     = "keys.json"
 )
-
-// Init keeps a new founder in dir, and returns the path of its card.
-func Init(dir string, f *Founder, settings home.Settings) (string, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return "", err
-	}
-	if exists(dir, home.FounderFile) || exists(dir, keysFile) {
-		return "", fmt.Errorf("%s already holds a validator's keys", dir)
-	}
-	card, err := json.MarshalIndent(f.Card, "", "\t")
-	if err != nil {
-		return "", err
-	}
-	if err := errors.Join(home.WritePrivate(filepath.Join(dir, settingsFile), settings), f.save(dir)); err != nil {
-		return "", err
-	}
-	path := filepath.Join(dir, f.Card.Name+".card")
-	return path, publish(path, append(card, '\n'))
-}
-
-func exists(dir, name string) bool {
-	_, err := os.Stat(filepath.Join(dir, name))
-	return !errors.Is(err, os.ErrNotExist)
-}
-
-func (f *Founder) save(dir string) error {
-	return home.WritePrivate(filepath.Join(dir, home.FounderFile), f)
-}
-
-func load(dir string) (*Founder, error) {
-	f := &Founder{Signed: map[string]string{}}
-	if err := home.ReadPrivate(filepath.Join(dir, home.FounderFile), f); err != nil {
-		return nil, fmt.Errorf("read the keys that tallyhall init made: %w", err)
-	}
-	return f, nil
-}
-
-// Propose puts in folder a change to the newest epoch that the validator in dir has seen.
-func Propose(dir, folder string, change Change) (*Folder, error) {
-	h, err := home.Load(dir)
-	if err != nil {
-		return nil, err
-	}
-	genesis, err := h.GenesisFile()
-	if err != nil {
-		return nil, err
-	}
-	chain, documents, err := h.Epochs()
-	if err != nil {
-		return nil, err
-	}
-	return conveneChange(folder, change, History{h.Genesis.Name, chain, genesis, documents})
-}
 
 // An operator is a validator's directory, at a ceremony.
 type operator struct {
@@ -92,10 +35,10 @@ func attend(dir string, folder *Folder) (o *operator, err error) {
 		}
 	}
 	if o.home.Genesis != nil && folder.Change != nil {
-		var seated bool
+		var isParty bool
 		if err := folder.agreesWith(o.home); err != nil {
 			return nil, err
-		} else if o.speaker, seated = folder.speaker(o.home.Keys.Signing, seal.Secret{}); !seated {
+		} else if o.speaker, isParty = folder.speaker(o.home.Keys.Signing, seal.Secret{}); !isParty {
 			return nil, fmt.Errorf("the keys in %s are a validator's neither before this change nor after it", dir)
 		} else if o.deals || !exists(dir, home.FounderFile) {
 			o.secret, _ = o.home.Share(o.exchange) // gone like that file, once the change is past
@@ -225,75 +168,4 @@ func (o *operator) keepShare() error {
 		return err
 	}
 	return o.home.KeepShare(o.Change.Epoch, secret)
-}
-
-func (o *operator) finish() (*home.Home, error) {
-	joined := o.home.Genesis != nil && o.home.First.Digest == o.outcome.Epoch.Digest
-	switch {
-	case !o.holds:
-		return nil, nil
-	case o.founder == nil, joined && o.Change != nil:
-		return o.home, o.keepShare()
-	case joined:
-		return o.home, nil
-	}
-	var settings home.Settings
-	if err := home.ReadPrivate(filepath.Join(o.home.Dir, settingsFile), &settings); err != nil {
-		return nil, err
-	}
-	create := o.found
-	if settings.Self = o.number; o.Change != nil {
-		create = o.join
-	}
-	h, err := create(settings)
-	if err != nil {
-		return nil, err
-	}
-	return h, order.Found(h.LogDir())
-}
-
-func (o *operator) found(settings home.Settings) (*home.Home, error) {
-	secret, err := o.ownShare()
-	if err != nil {
-		return nil, err
-	}
-	return home.Create(o.home.Dir, o.outcome.Genesis, settings, o.founder.keys(secret))
-}
-
-func (o *operator) join(settings home.Settings) (*home.Home, error) {
-	if err := o.keepShare(); err != nil {
-		return nil, err
-	}
-	keys := o.founder.keys(seal.Secret{})
-	if o.home.Genesis != nil { // it joined by a try that the network did not take
-		lock, err := o.home.Lock()
-		if err != nil {
-			return nil, fmt.Errorf("stop its node first: %w", err)
-		}
-		defer lock.Close()
-		if err := os.Remove(filepath.Join(o.home.Dir, keysFile)); err != nil {
-			return nil, err
-		}
-		keys = o.home.Keys
-	}
-	return home.Join(o.home.Dir, o.History.genesis, append(slices.Clip(o.History.documents), o.Document()), settings, keys)
-}
-
-// Mend posts, for the validator in dir, its term of another's share.
-func Mend(dir string, folder *Folder, holder string, helpers []string) error {
-	o, err := attend(dir, folder)
-	if err != nil {
-		return err
-	} else if folder.Round() != Done || !o.holds {
-		return errors.New("only one who has a new share can help, and only once the last round is closed")
-	}
-	secret, err := o.ownShare()
-	if err != nil {
-		return err
-	}
-	message, err := o.mend(secret, holder, helpers)
-	if err != nil {
-		return err
-	}
-	return publish(folder.mendFile(holder, o.name), message)
 }

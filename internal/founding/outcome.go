@@ -30,7 +30,7 @@ type Outcome struct {
 	LeftOut   map[string]string // why, by the dealer's name
 
 	members  []seal.PublicKey // by validator
-	dealers  []seat
+	dealers  []partyID
 	weights  []kyber.Scalar  // of their deals
 	document *epoch.Document // of a change, unsigned
 }
@@ -77,10 +77,10 @@ func (c *Ceremony) conclude(answers []*message, minutes record.Digest) (*Outcome
 	for s, p := range c.parties {
 		if !p.deals {
 			continue
-		} else if fault := c.fault(seat(s), answers[s]); fault != "" {
+		} else if fault := c.fault(partyID(s), answers[s]); fault != "" {
 			o.LeftOut[p.name] = fault
 		} else {
-			o.dealers = append(o.dealers, seat(s))
+			o.dealers = append(o.dealers, partyID(s))
 		}
 	}
 	need := seal.Threshold(c.dealers)
@@ -137,8 +137,10 @@ const theKey = -1
 
 // weight is one party's coefficient in Lagrange's formula, by which a team's
 // shares give the share of another number.
-func (c *Ceremony) weight(of seat, team []seat, number int) kyber.Scalar {
-	gap := func(a int, b seat) kyber.Scalar { return g2{}.Scalar().SetInt64(int64(a) - int64(c.parties[b].number)) }
+func (c *Ceremony) weight(of partyID, team []partyID, number int) kyber.Scalar {
+	gap := func(a int, b partyID) kyber.Scalar {
+		return g2{}.Scalar().SetInt64(int64(a) - int64(c.parties[b].number))
+	}
 	above, below := g2{}.Scalar().One(), g2{}.Scalar().One()
 	for _, other := range team {
 		if other != of {
@@ -150,7 +152,7 @@ func (c *Ceremony) weight(of seat, team []seat, number int) kyber.Scalar {
 }
 
 // fault says why a dealer does not count, or nothing if it does.
-func (c *Ceremony) fault(dealer seat, reply *message) string {
+func (c *Ceremony) fault(dealer partyID, reply *message) string {
 	d := c.readable()[dealer]
 	if c.minutes[Dealing][dealer] == nil {
 		return "it did not deal"
@@ -171,7 +173,7 @@ func (c *Ceremony) fault(dealer seat, reply *message) string {
 	return ""
 }
 
-func (m *message) answer(to seat) (kyber.Scalar, bool) {
+func (m *message) answer(to partyID) (kyber.Scalar, bool) {
 	if m == nil {
 		return nil, false
 	}

@@ -23,7 +23,7 @@ import (
 type speaker struct {
 	*Ceremony
 	party
-	self    seat
+	self    partyID
 	signing ed25519.PrivateKey
 	secret  seal.Secret // of its exchange key
 }
@@ -31,7 +31,7 @@ type speaker struct {
 var errNoShare = errors.New("it has no share")
 
 func (c *Ceremony) speaker(signing ed25519.PrivateKey, secret seal.Secret) (*speaker, bool) {
-	self, ok := c.seatOf(signing.Public().(ed25519.PublicKey))
+	self, ok := c.partyWith(signing.Public().(ed25519.PublicKey))
 	if !ok {
 		return nil, false
 	}
@@ -91,7 +91,7 @@ func (s *speaker) check(m *message) error {
 		return err
 	}
 	for _, r := range complaints.Responses {
-		m.Complaints = append(m.Complaints, seat(r.DealerIndex-spare))
+		m.Complaints = append(m.Complaints, partyID(r.DealerIndex-spare))
 	}
 	return nil
 }
@@ -109,19 +109,19 @@ func (s *speaker) answer(m *message) error {
 		return err
 	}
 	var complaints []*dkg.ResponseBundle
-	seats := map[uint32]seat{}
+	ids := map[uint32]partyID{}
 	for _, from := range complainants {
 		number, complaint := uint32(s.parties[from].number), dkg.Response{DealerIndex: bundle.DealerIndex, Status: dkg.Complaint}
 		complaints = append(complaints, &dkg.ResponseBundle{ShareIndex: number, Responses: []dkg.Response{complaint}, SessionID: s.session()})
-		seats[number] = from
+		ids[number] = from
 	}
 	_, answers, err := dealer.ProcessResponses(complaints)
 	if answers == nil {
 		return err
 	}
-	m.Answers = map[seat]seal.Secret{}
+	m.Answers = map[partyID]seal.Secret{}
 	for _, j := range answers.Justifications {
-		m.Answers[seats[j.ShareIndex]] = secretOf(j.Share)
+		m.Answers[ids[j.ShareIndex]] = secretOf(j.Share)
 	}
 	return err
 }
@@ -154,7 +154,7 @@ func (s *speaker) share() (seal.Secret, error) {
 }
 
 // piece returns what a dealer gave the holder, true or not.
-func (s *speaker) piece(dealer seat) kyber.Scalar {
+func (s *speaker) piece(dealer partyID) kyber.Scalar {
 	// An answer that nobody asked for has not been checked.
 	if piece, ok := s.minutes[Answering][dealer].answer(s.self); ok && slices.Contains(s.complainants(dealer), s.self) {
 		return piece
@@ -173,10 +173,10 @@ const spare = 1 << 16
 // dealer returns kyber's state after dealing, with the same polynomial each time:
 // of a fresh secret in a founding, and of the dealer's old share in a change.
 // Kyber keeps a dealer's own piece to itself and always counts it, but here the
-// minutes say which deals count. So it deals from a spare seat, to every holder.
+// minutes say which deals count. So it deals from a spare place, to every holder.
 func (s *speaker) dealer() (*dkg.DistKeyGenerator, *dkg.DealBundle, error) {
 	config := dkg.Config{Longterm: g2{}.Scalar().Pick(s.random("spare seat"))}
-	for holder := range seat(s.holders) {
+	for holder := range partyID(s.holders) {
 		config.NewNodes = append(config.NewNodes, dkg.Node{Index: uint32(s.parties[holder].number), Public: s.exchangeKey(holder)})
 	}
 	self := dkg.Node{Index: spare, Public: new(point).Mul(config.Longterm, nil)}
@@ -211,4 +211,6 @@ func (unsigned) Sign(kyber.Scalar, []byte) ([]byte, error) { return nil, nil }
 
 func (c *Ceremony) session() []byte { return []byte(c.ID[:dkg.NonceLength]) }
 
-func (c *Ceremony) exchangeKey(holder seat) kyber.Point { return pointOf(c.parties[holder].exchange) }
+func (c *Ceremony) exchangeKey(holder partyID) kyber.Point {
+	return pointOf(c.parties[holder].exchange)
+}

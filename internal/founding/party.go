@@ -9,9 +9,9 @@ import (
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
 
-// A seat numbers the parties to one ceremony. Those who will hold shares come
+// A partyID numbers the parties to one ceremony. Those who will hold shares come
 // first, in the order of their validators' numbers.
-type seat uint16
+type partyID uint16
 
 // A party is one signing key in a ceremony. A founder both deals and holds. In a
 // change, one who leaves only deals, and a newcomer only holds; a validator
@@ -40,7 +40,7 @@ func (p party) speaksIn(round Round) bool {
 	}
 }
 
-func (c *Ceremony) seat(p party) {
+func (c *Ceremony) addParty(p party) {
 	c.parties = append(c.parties, p)
 	if p.deals {
 		c.dealers++
@@ -50,21 +50,20 @@ func (c *Ceremony) seat(p party) {
 	}
 }
 
-func (c *Ceremony) seatOf(key ed25519.PublicKey) (seat, bool) {
+func (c *Ceremony) partyWith(key ed25519.PublicKey) (partyID, bool) {
 	s := slices.IndexFunc(c.parties, func(p party) bool { return p.key.Equal(key) })
-	return seat(s), s >= 0
+	return partyID(s), s >= 0
 }
 
-// seats finds holders by name.
-func (c *Ceremony) seats(names []string) (seats []seat, _ error) {
+func (c *Ceremony) holdersNamed(names []string) (ids []partyID, _ error) {
 	for _, name := range names {
 		s := slices.IndexFunc(c.parties[:c.holders], func(p party) bool { return p.name == name })
 		if s < 0 {
 			return nil, fmt.Errorf("the charter names no validator %q", name)
 		}
-		seats = append(seats, seat(s))
+		ids = append(ids, partyID(s))
 	}
-	return seats, nil
+	return ids, nil
 }
 
 // threshold is how many of the new shares will make a seal.

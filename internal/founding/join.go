@@ -1,0 +1,64 @@
+package founding
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/order"
+	"github.com/tallyhall/tallyhall/internal/seal"
+)
+
+func (o *operator) finish() (*home.Home, error) {
+	joined := o.home.Genesis != nil && o.home.First.Digest == o.outcome.Epoch.Digest
+	switch {
+	case !o.holds:
+		return nil, nil
+	case o.founder == nil, joined && o.Change != nil:
+		return o.home, o.keepShare()
+	case joined:
+		return o.home, nil
+	}
+	var settings home.Settings
+	if err := home.ReadPrivate(filepath.Join(o.home.Dir, settingsFile), &settings); err != nil {
+		return nil, err
+	}
+	create := o.found
+	if settings.Self = o.number; o.Change != nil {
+		create = o.join
+	}
+	h, err := create(settings)
+	if err != nil {
+		return nil, err
+	}
+	return h, order.Found(h.LogDir())
+}
+
+func (o *operator) found(settings home.Settings) (*home.Home, error) {
+	secret, err := o.ownShare()
+	if err != nil {
+		return nil, err
+	}
+	return home.Create(o.home.Dir, o.outcome.Genesis, settings, o.founder.keys(secret))
+}
+
+func (o *operator) join(settings home.Settings) (*home.Home, error) {
+	if err := o.keepShare(); err != nil {
+		return nil, err
+	}
+	keys := o.founder.keys(seal.Secret{})
+	if o.home.Genesis != nil { // it joined by a try that the network did not take
+		lock, err := o.home.Lock()
+		if err != nil {
+			return nil, fmt.Errorf("stop its node first: %w", err)
+		}
+		defer lock.Close()
+		if err := os.Remove(filepath.Join(o.home.Dir, keysFile)); err != nil {
+			return nil, err
+		}
+		keys = o.home.Keys
+	}
+	return home.Join(o.home.Dir, o.History.genesis, append(slices.Clip(o.History.documents), o.Document()), settings, keys)
+}
