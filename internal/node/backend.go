@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/api"
+	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
@@ -14,6 +15,9 @@ import (
 // longSilence without a block means that a node is cut off, or the log has
 // halted: even an idle log adds a block a second.
 const longSilence = 10 * time.Second
+
+// submitLag is how many blocks behind a node may be before a client does better to try another at once.
+const submitLag = 12
 
 // backend is the node as an [api.Backend], where its methods are described.
 type backend struct{ *node }
@@ -81,4 +85,28 @@ func (b backend) Health() api.Health {
 func (n *node) caughtUp() bool {
 	last := n.working.Load()
 	return last != nil && time.Since(*last) < longSilence
+}
+
+func (b backend) Epoch() *epoch.Epoch { return b.replica.Term().Epoch }
+
+func (b backend) Began(number uint64) (document []byte, first uint64, ok bool) {
+	epochs := b.log.Epochs()
+	if number > b.Epoch().Number || number >= uint64(len(epochs)) {
+		return nil, 0, false
+	}
+	return epochs[number].Document, epochs[number].First, true
+}
+
+func (b backend) HandIn(ctx context.Context, number uint64, document []byte) error {
+	if err := b.log.Change(document); err != nil && uint64(len(b.documents())) < number {
+		return err
+	}
+	for b.Epoch().Number < number {
+		select {
+		case <-time.After(50 * time.Millisecond):
+		case <-ctx.Done():
+			return fmt.Errorf("the log has not taken the epoch yet: %w", context.Cause(ctx))
+		}
+	}
+	return nil
 }

@@ -1,14 +1,11 @@
 package node
 
 import (
-	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"math"
-	"time"
 
-	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/node/replica"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
@@ -70,28 +67,4 @@ func (n *node) documents() (documents [][]byte) {
 		documents = append(documents, e.Document)
 	}
 	return documents
-}
-
-func (b backend) Epoch() *epoch.Epoch { return b.replica.Term().Epoch }
-
-func (b backend) Began(number uint64) (document []byte, first uint64, ok bool) {
-	epochs := b.log.Epochs()
-	if number > b.Epoch().Number || number >= uint64(len(epochs)) {
-		return nil, 0, false
-	}
-	return epochs[number].Document, epochs[number].First, true
-}
-
-func (b backend) HandIn(ctx context.Context, number uint64, document []byte) error {
-	if err := b.log.Change(document); err != nil && uint64(len(b.documents())) < number {
-		return err
-	}
-	for b.Epoch().Number < number {
-		select {
-		case <-time.After(50 * time.Millisecond):
-		case <-ctx.Done():
-			return fmt.Errorf("the log has not taken the epoch yet: %w", context.Cause(ctx))
-		}
-	}
-	return nil
 }

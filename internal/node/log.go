@@ -2,9 +2,11 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"crypto/ed25519"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/node/home"
@@ -102,4 +104,13 @@ func (g guide) contacts() []string {
 		}
 	}
 	return addrs
+}
+
+// gather lets the responses to one block catch the next.
+func (n *node) gather(ctx context.Context, height uint64) {
+	began := time.Now()
+	if n.working.Load() != nil { // or else it does not know whom to expect
+		n.replica.AwaitResponses(ctx, height-1, n.home.Settings.Self)
+	}
+	n.metrics.gatherSeconds.Observe(time.Since(began).Seconds())
 }

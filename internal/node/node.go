@@ -10,6 +10,11 @@
 // A node has no shutdown to get right: stopping it and killing it are the same,
 // and it starts again from its checkpoint and the log. If the log has been
 // pruned past that, it fetches a snapshot and starts again from there.
+//
+//	starting        node.go log.go hooks.go
+//	each block      follow.go work.go epochs.go upgrade.go checkpoints.go
+//	too far behind  rescue.go
+//	what it serves  serve.go backend.go metrics.go
 package node
 
 import (
@@ -18,9 +23,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
-	"net/http"
-	"net/http/pprof"
 	"os"
 	"sync/atomic"
 	"time"
@@ -182,32 +184,4 @@ func (n *node) halt(err error) {
 	n.logger.Error("failed", "error", err)
 	fmt.Fprintln(os.Stderr, "tallyhall:", err)
 	os.Exit(1)
-}
-
-func (n *node) serveAPI(ctx context.Context) error {
-	h := n.home
-	handler := api.New(api.Config{
-		Network: h.Network, PublicKey: h.Genesis.Seal.Key, Self: h.Settings.Self,
-		Bearers: h.Keys.Bearers, Metrics: n.metrics.handler, Webhooks: n.webhooks,
-	}, backend{n})
-	if n.hooks.HTTP != nil {
-		handler = n.hooks.HTTP(handler)
-	}
-	return serve(ctx, h.Settings.API, handler, h.Settings.TLSCert, h.Settings.TLSKey)
-}
-
-func serve(ctx context.Context, addr string, handler http.Handler, certFile, keyFile string) error {
-	listener, err := net.Listen("tcp", addr)
-	if err != nil {
-		return err
-	}
-	return api.Serve(ctx, listener, handler, certFile, keyFile)
-}
-
-func profiler() http.Handler {
-	mux := http.NewServeMux()
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	return mux
 }

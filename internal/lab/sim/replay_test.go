@@ -128,7 +128,7 @@ func (f *follower) catchUp(blocks []order.Block) {
 	go func() {
 		defer close(reviewed)
 		for _, raw := range blocks {
-			reviewed <- must(f.Review(raw))
+			reviewed <- must(f.InspectLate(raw))
 		}
 	}()
 	for block := range reviewed {

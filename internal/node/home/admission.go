@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-
-	"github.com/tallyhall/tallyhall/internal/epoch"
 )
 
 // Join writes the files of a validator that comes in, or comes back with new
@@ -22,14 +20,9 @@ func Join(dir string, genesis []byte, documents [][]byte, settings Settings, key
 }
 
 func (h *Home) loadAdmission() error {
-	path := filepath.Join(h.Dir, admissionFile)
-	if err := ReadPrivate(path, &h.Admission); err != nil && !errors.Is(err, os.ErrNotExist) {
-		return err
+	chain, documents, err := h.readChain(admissionFile)
+	if err == nil {
+		h.Admission, h.First = documents, chain.Last()
 	}
-	chain, err := epoch.Chain{h.Genesis.Epoch(h.Network)}.Extend(h.Admission...)
-	if err != nil {
-		return fmt.Errorf("%s: %w; is this the right genesis?", path, err)
-	}
-	h.First = chain.Last()
-	return nil
+	return err
 }

@@ -13,9 +13,12 @@ const epochsFile = "epochs.json"
 
 // Epochs returns the epochs that this node has seen begin, and their documents
 // from that of epoch 1. It reads them afresh, since the node may be running.
-func (h *Home) Epochs() (epoch.Chain, [][]byte, error) {
+func (h *Home) Epochs() (epoch.Chain, [][]byte, error) { return h.readChain(epochsFile) }
+
+// readChain checks a file of documents against the genesis. A missing file holds none.
+func (h *Home) readChain(name string) (epoch.Chain, [][]byte, error) {
 	var documents [][]byte
-	path := filepath.Join(h.Dir, epochsFile)
+	path := filepath.Join(h.Dir, name)
 	if err := ReadPrivate(path, &documents); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, nil, err
 	}

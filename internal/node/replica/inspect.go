@@ -33,13 +33,13 @@ const (
 // needs no state of the hall's, so it can use every core and run blocks ahead.
 // What it remembers saves time, and never changes a verdict.
 type Inspector struct {
-	network record.Network
-	ahead   atomic.Pointer[Term] // that of the last block inspected
-	preview atomic.Pointer[preview]
-	answers answers
-	passed  *lru.Cache[signature, pass]
-	apps    sync.Map                          // name → the key that the hall last asked about
-	wary    [hall.MaxValidators]atomic.Uint64 // by validator: until which height
+	network   record.Network
+	ahead     atomic.Pointer[Term] // that of the last block inspected
+	preview   atomic.Pointer[preview]
+	responses responses
+	passed    *lru.Cache[signature, pass]
+	apps      sync.Map                          // name → the key that the hall last asked about
+	wary      [hall.MaxValidators]atomic.Uint64 // by validator: until which height
 }
 
 // A pass is good for one entry, in one epoch.
@@ -81,7 +81,7 @@ type signedRequest struct {
 func NewInspector(network record.Network, genesis *home.Genesis) *Inspector {
 	passed, _ := lru.New[signature, pass](recentEntries) // fails only for a size below 1
 	in := &Inspector{network: network, passed: passed}
-	in.answers.offered = map[record.Validator]uint64{}
+	in.responses.offered = map[record.Validator]uint64{}
 	in.ahead.Store(termOf(genesis.Epoch(network), nil, 0))
 	return in
 }
@@ -94,7 +94,7 @@ func (in *Inspector) Check(entry []byte) error {
 	}
 	batch, err := record.Open(entry, in.network, term.keys)
 	if err == nil {
-		in.answers.onOffer(batch.Batch)
+		in.responses.onOffer(batch.Batch)
 		in.passed.Add(signature(entry), pass{sha256.Sum256(entry), term})
 	}
 	return err
@@ -140,7 +140,7 @@ func (in *Inspector) Inspect(raw order.Block) (b *Block) {
 	} else {
 		b = in.inspect(newBlock(raw, term), raw.Entries, runtime.GOMAXPROCS(0))
 	}
-	in.answers.onBlock(b)
+	in.responses.onBlock(b)
 	return b
 }
 
@@ -222,11 +222,11 @@ func inGroups[Job, Result any](jobs []Job, cores int, do func([]Job) []Result) [
 	const leastGroup = 128
 	groups := make([][]Result, max(1, min(cores, len(jobs)/leastGroup)))
 	work := func(i int) { groups[i] = do(jobs[i*len(jobs)/len(groups) : (i+1)*len(jobs)/len(groups)]) }
-	var helpers sync.WaitGroup
+	var others sync.WaitGroup
 	for i := 1; i < len(groups); i++ {
-		helpers.Go(func() { work(i) })
+		others.Go(func() { work(i) })
 	}
 	work(0)
-	helpers.Wait()
+	others.Wait()
 	return slices.Concat(groups...)
 }

@@ -51,7 +51,7 @@ func TestAReplayBlamesAFalseShareAgain(t *testing.T) {
 	s.must(err)
 	var applied Applied
 	for _, raw := range s.log {
-		block, err := r.Review(raw)
+		block, err := r.InspectLate(raw)
 		s.must(err)
 		applied, err = r.Apply(block)
 		s.must(err)
@@ -70,7 +70,7 @@ func TestAProposerWaitsOnlyForThoseWhoWereKeepingUp(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
 			began := time.Now()
-			s.AwaitAnswers(ctx, height, 0)
+			s.AwaitResponses(ctx, height, 0)
 			took = time.Since(began)
 		})
 		return took

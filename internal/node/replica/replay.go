@@ -10,9 +10,9 @@ import (
 // proved false. Replaying such a block, a replica checks none of them again, takes
 // its seals and its results' leaves from the store, and writes nothing.
 
-// Review inspects a block for a node that is catching up. It takes one core,
+// InspectLate inspects a block for a node that is catching up. It takes one core,
 // which keeps ahead of the hall and leaves the others to the node's neighbours.
-func (r *Replica) Review(raw order.Block) (*Block, error) {
+func (r *Replica) InspectLate(raw order.Block) (*Block, error) {
 	b := newBlock(raw, r.ahead.Load())
 	spotless, err := r.store.Spotless(raw.Height)
 	if spotless {

@@ -262,7 +262,7 @@ func TestAReplicaRecoversFromAnyBlock(t *testing.T) {
 	for i, disk := range disks {
 		r := s.open(disk)
 		for _, block := range s.log[r.Now().Height:] {
-			reviewed, err := r.Review(block)
+			reviewed, err := r.InspectLate(block)
 			s.must(err)
 			if reviewed.stored != nil {
 				recalled++

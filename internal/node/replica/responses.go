@@ -8,19 +8,19 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// Every validator answers a block that needs a seal, with its share and its
-// reveals. An answer that just misses the next block costs its ballots a whole
-// block more, so a proposer does better to wait a little for the answers.
+// Every validator responds to a block that needs a seal, with its share and its
+// reveals. A response that just misses the next block costs its ballots a whole
+// block more, so a proposer does better to wait a little for the responses.
 //
 // Liars can at most make it wait as long as its caller allows.
-type answers struct {
+type responses struct {
 	mu       sync.Mutex
-	offered  map[record.Validator]uint64 // the highest block that each has answered, to this node
+	offered  map[record.Validator]uint64 // the highest block that each has responded to, as this node has heard
 	expected map[record.Validator]bool   // those that were keeping up in the last block inspected
 	needless uint64                      // the last block applied that needed no seal
 }
 
-func (a *answers) onOffer(batch *record.Batch) {
+func (a *responses) onOffer(batch *record.Batch) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if len(batch.Shares) > 0 {
@@ -28,7 +28,7 @@ func (a *answers) onOffer(batch *record.Batch) {
 	}
 }
 
-func (a *answers) onBlock(b *Block) {
+func (a *responses) onBlock(b *Block) {
 	expected := map[record.Validator]bool{}
 	for _, batch := range b.Batches {
 		if len(batch.Shares) > 0 && batch.Height+2 >= b.Height {
@@ -40,14 +40,14 @@ func (a *answers) onBlock(b *Block) {
 	a.expected = expected
 }
 
-func (a *answers) noneNeeded(height uint64) {
+func (a *responses) noneNeeded(height uint64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.needless = height
 }
 
-// in reports whether all but a tenth of those expected have answered a block.
-func (a *answers) in(height uint64, self record.Validator) bool {
+// in reports whether all but a tenth of those expected have responded to a block.
+func (a *responses) in(height uint64, self record.Validator) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	missing := 0
@@ -59,10 +59,10 @@ func (a *answers) in(height uint64, self record.Validator) bool {
 	return a.needless >= height || 10*missing <= len(a.expected)
 }
 
-// AwaitAnswers returns once nearly all answers to the block at height have passed
+// AwaitResponses returns once nearly all responses to the block at height have passed
 // [Inspector.Check], or ctx ends. Its own are not counted, since they never do.
-func (in *Inspector) AwaitAnswers(ctx context.Context, height uint64, self record.Validator) {
-	for !in.answers.in(height, self) && ctx.Err() == nil {
+func (in *Inspector) AwaitResponses(ctx context.Context, height uint64, self record.Validator) {
+	for !in.responses.in(height, self) && ctx.Err() == nil {
 		time.Sleep(2 * time.Millisecond)
 	}
 }

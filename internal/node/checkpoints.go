@@ -1,0 +1,41 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/node/replica"
+)
+
+// saveCheckpoints keeps the disk's slowness away from the blocks, and stops the
+// node when the disk fails.
+func (n *node) saveCheckpoints(ctx context.Context) error {
+	for {
+		select {
+		case checkpoint := <-n.checkpoints:
+			if err := n.save(checkpoint); err != nil {
+				return err
+			}
+		case <-n.log.Done():
+			return n.log.Err()
+		case <-n.store.Done():
+			return n.store.Err()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// save makes a checkpoint durable, and only then lets go of what is old.
+func (n *node) save(checkpoint *replica.Checkpoint) error {
+	if err := n.store.SaveCheckpoint(checkpoint.Pieces()...); err != nil {
+		return err
+	}
+	n.metrics.checkpointBytes.Set(float64(checkpoint.Size))
+	keepLog, keepRecords := n.home.Settings.Retention()
+	if err := n.log.Prune(checkpoint.Height, keepLog); err != nil {
+		return fmt.Errorf("prune the log: %w", err)
+	}
+	return n.store.ExpireRecords(time.UnixMilli(n.replica.Now().Unix).Add(-keepRecords))
+}

@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"runtime"
+
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/seal"
+	"github.com/tallyhall/tallyhall/internal/store"
+)
+
+// statements gathers what one height's seal will vouch for.
+type statements struct{ block *store.Block }
+
+// state lists what a block's seal will vouch for, and returns the leaf of each
+// reply that took its request. Snapshots rely on the link and the tally coming first.
+func (r *Replica) state(leaves statements, applied Applied, d *draft, stored []record.Digest) (receipts []int) {
+	level, ended := &leaves.block.Level, applied.Effects.Ended
+	level.Tally = record.Tally{Ended: r.ended.Add(uint64(len(ended))), Unix: applied.Block.Time.UnixMilli()}
+	leaves.add(record.Statement{Link: &r.link})
+	leaves.add(record.Statement{Tally: &level.Tally})
+	receipts = leaves.addReceipts(applied.Effects.Replies)
+	if from := len(level.Leaves); len(stored) >= from+len(ended) {
+		level.Leaves, ended = append(level.Leaves, stored[from:from+len(ended)]...), nil
+	}
+	for i, e := range inGroups(ended, runtime.GOMAXPROCS(0), encodeAll) {
+		leaves.addResult(ended[i], e, level.Tally.Ended-uint64(len(ended)-1-i))
+	}
+	if d != nil {
+		d.height = level.Height
+		d.leaf, _ = leaves.add(d.Statement())
+	}
+	return receipts
+}
+
+func (s statements) add(statement record.Statement) (leaf int, encoded []byte) {
+	encoded = record.Encode(statement)
+	level := &s.block.Level
+	level.Leaves = append(level.Leaves, seal.Leaf(encoded))
+	return len(level.Leaves) - 1, encoded
+}
+
+// addReceipts returns the leaf of each reply that took its request.
+func (s statements) addReceipts(replies []hall.Reply) []int {
+	leaves := make([]int, len(replies))
+	for i := range replies {
+		if replies[i].Refusal == nil {
+			leaves[i], _ = s.add(record.Statement{Receipt: &replies[i].Request})
+		}
+	}
+	return leaves
+}
+
+// An ending is a question's vote record, and the result that sums it up.
+type ending struct {
+	encoded []byte
+	result  record.Result
+}
+
+func encodeAll(ended []*hall.Question) []ending {
+	endings := make([]ending, len(ended))
+	for i, q := range ended {
+		encoded := record.Encode(q)
+		endings[i] = ending{encoded, q.Result(record.Hash("record", encoded))}
+	}
+	return endings
+}
+
+func (s statements) addResult(q *hall.Question, e ending, seq uint64) {
+	encoded, result := e.encoded, e.result
+	leaf, statement := s.add(record.Statement{Result: &result, Seq: seq})
+	s.block.Results = append(s.block.Results, store.Result{
+		Entry: store.Entry{Seq: seq, Height: s.block.Level.Height, Request: q.Request},
+		ID:    q.ID, Leaf: leaf, Statement: statement, Record: encoded,
+		Contract: q.Contract, Rank: result.Rank(seq),
+	})
+}
