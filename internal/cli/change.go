@@ -71,17 +71,6 @@ print its id. Each flag may be given several times. With none, only the shares a
 	return cmd
 }
 
-func readCards(paths []string) (cards []founding.Card, _ error) {
-	for _, path := range paths {
-		card, err := founding.ReadCard(path)
-		if err != nil {
-			return nil, err
-		}
-		cards = append(cards, card)
-	}
-	return cards, nil
-}
-
 func onChange(cmd *cobra.Command, run func(session, *founding.Folder) error) *cobra.Command {
 	return onFolder(cmd, func(s session, folder *founding.Folder) error {
 		if folder.Change == nil {

@@ -176,3 +176,9 @@ func jsonArgument(name, text string) (data []byte, err error) {
 	}
 	return data, nil
 }
+
+// printing gives a command --json.
+func printing(cmd *cobra.Command) func() session {
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	return func() session { return session{out: cmd.OutOrStdout(), json: *asJSON} }
+}

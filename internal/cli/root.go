@@ -133,3 +133,9 @@ func markMisuse(cmd *cobra.Command) {
 		markMisuse(child)
 	}
 }
+
+func require(cmd *cobra.Command, flags ...string) {
+	for _, flag := range flags {
+		cobra.CheckErr(cmd.MarkFlagRequired(flag))
+	}
+}

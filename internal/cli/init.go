@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyhall/tallyhall/internal/founding"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/node/home"
+)
+
+func init() { register(groupRun, initCommand) }
+
+func initCommand() *cobra.Command {
+	var dir, addr string
+	var member hall.Member
+	var settings home.Settings
+	var output func() session
+	cmd := &cobra.Command{
+		Use:   "init NAME --dir DIR --addr HOST:PORT --family FAMILY",
+		Short: "Make a validator's keys, and its public card",
+		Long: `Make a validator's keys and settings in DIR. They never leave it. Give the other
+operators DIR/NAME.card, and then see: tallyhall found, or tallyhall change`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			member.Operator = cmp.Or(member.Operator, args[0])
+			founder, err := founding.NewFounder(args[0], member, addr)
+			if err != nil {
+				return err
+			}
+			card, err := founding.Init(dir, founder, settings)
+			if err != nil {
+				return err
+			}
+			return output().print(map[string]string{"card": card}, func() { fmt.Fprintln(cmd.OutOrStdout(), card) })
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&dir, "dir", "", "the validator's directory")
+	flags.StringVar(&addr, "addr", "", "where its peers will reach it")
+	flags.StringVar(&member.Family, "family", "", "the family of its model")
+	flags.StringVar(&member.Operator, "operator", "", "who runs it (default NAME)")
+	flags.StringVar(&settings.API, "api", "127.0.0.1:7400", "where it will serve the API")
+	flags.StringVar(&settings.Model.BaseURL, "model-url", "", "the base URL of its model's provider")
+	flags.StringVar(&settings.Model.Name, "model", "", "its model's name")
+	flags.StringVar(&settings.Model.KeyEnv, "model-key-env", "", "the variable that will hold its model's key")
+	flags.StringVar(&settings.Web.Proxy, "proxy", "", "a proxy to fetch pages through")
+	flags.IntVar(&settings.Slots, "slots", 64, "how many pages its model can read at once")
+	output = printing(cmd)
+	require(cmd, "dir", "addr", "family")
+	return cmd
+}
