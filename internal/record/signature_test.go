@@ -60,11 +60,11 @@ func TestErrorsUnderOneKeyDoNotCancel(t *testing.T) {
 
 func TestHonestSignaturesHoldTogether(t *testing.T) {
 	all := slices.Concat(signings(200), signings(3), []Signing{disputed()})
-	claims := make([]claim, len(all))
+	equations := make([]equation, len(all))
 	for i := range all {
-		claims[i].read(&all[i])
+		equations[i].read(&all[i])
 	}
-	if !allHold(claims) || !allHold(claims[:2]) {
+	if !allHold(equations) || !allHold(equations[:2]) {
 		t.Error("they would all be checked alone")
 	}
 }

@@ -14,14 +14,14 @@ import (
 // quarter as much together; if one is forged, all are then checked alone as well.
 func Genuine(signings []Signing) []bool {
 	verdicts := make([]bool, len(signings))
-	claims := make([]claim, 0, len(signings))
+	equations := make([]equation, 0, len(signings))
 	for i := range signings {
-		var c claim
-		if verdicts[i] = c.read(&signings[i]); verdicts[i] {
-			claims = append(claims, c)
+		var e equation
+		if verdicts[i] = e.read(&signings[i]); verdicts[i] {
+			equations = append(equations, e)
 		}
 	}
-	if len(claims) < 2 || !allHold(claims) {
+	if len(equations) < 2 || !allHold(equations) {
 		for i := range signings {
 			verdicts[i] = verdicts[i] && signings[i].Genuine()
 		}
@@ -29,62 +29,62 @@ func Genuine(signings []Signing) []bool {
 	return verdicts
 }
 
-// A claim is a signature as ZIP 215 reads it: that 8·(R + k·A − s·B) is zero.
-type claim struct {
+// An equation is a signature as ZIP 215 reads it: that 8·(R + k·A − s·B) is zero.
+type equation struct {
 	key  *soundKey // A
 	r    curve.EdwardsPoint
 	k, s scalar.Scalar
 }
 
 // read reports whether the signature is well formed.
-func (c *claim) read(signing *Signing) bool {
+func (e *equation) read(signing *Signing) bool {
 	signature := signing.signature
-	if c.key = expand(signing.key); c.key == nil || len(signature) != ed25519.SignatureSize {
+	if e.key = expand(signing.key); e.key == nil || len(signature) != ed25519.SignatureSize {
 		return false
 	}
-	if _, err := c.s.SetCanonicalBytes(signature[32:]); err != nil {
+	if _, err := e.s.SetCanonicalBytes(signature[32:]); err != nil {
 		return false
 	}
-	if _, err := c.r.SetCompressedY(new(curve.CompressedEdwardsY(signature[:32]))); err != nil {
+	if _, err := e.r.SetCompressedY(new(curve.CompressedEdwardsY(signature[:32]))); err != nil {
 		return false
 	}
 	var room [96]byte
 	k := sha512.Sum512(append(append(append(room[:0], signature[:32]...), signing.key...), signing.message[:]...))
-	must(c.k.SetBytesModOrderWide(k[:]))
+	must(e.k.SetBytesModOrderWide(k[:]))
 	return true
 }
 
-// allHold checks one weighted sum of the claims. The weights have 128 bits and
-// are a hash of all the claims, so no forger can make errors cancel.
+// allHold checks one weighted sum of the equations. The weights have 128 bits and
+// are a hash of all the equations, so no forger can make errors cancel.
 //
-// Libraries do the same, but give each claim a term of its own for its key. A
+// Libraries do the same, but give each equation a term of its own for its key. A
 // block has few keys and many signatures, and one term a key saves half the work.
-func allHold(claims []claim) bool {
+func allHold(equations []equation) bool {
 	transcript := sha256.New()
-	for i := range claims {
+	for i := range equations {
 		var both [2 * scalar.ScalarSize]byte // k covers R, A and the message
-		claims[i].k.ToBytes(both[:scalar.ScalarSize])
-		claims[i].s.ToBytes(both[scalar.ScalarSize:])
+		equations[i].k.ToBytes(both[:scalar.ScalarSize])
+		equations[i].s.ToBytes(both[scalar.ScalarSize:])
 		transcript.Write(both[:])
 	}
 	random := rand.NewChaCha8([32]byte(transcript.Sum(nil)))
 
 	ofBase, ofKey := scalar.New(), map[*soundKey]*scalar.Scalar{}
 	factors, points := []*scalar.Scalar{ofBase}, []*curve.EdwardsPoint{curve.ED25519_BASEPOINT_POINT}
-	weights := make([]scalar.Scalar, len(claims))
-	for i := range claims {
-		c, weight := &claims[i], &weights[i]
+	weights := make([]scalar.Scalar, len(equations))
+	for i := range equations {
+		e, weight := &equations[i], &weights[i]
 		var drawn [scalar.ScalarSize]byte
 		random.Read(drawn[:16])
 		must(weight.SetBits(drawn[:]))
-		factors, points = append(factors, weight), append(points, &c.r)
-		if ofKey[c.key] == nil {
-			ofKey[c.key] = scalar.New()
-			factors, points = append(factors, ofKey[c.key]), append(points, &c.key.point)
+		factors, points = append(factors, weight), append(points, &e.r)
+		if ofKey[e.key] == nil {
+			ofKey[e.key] = scalar.New()
+			factors, points = append(factors, ofKey[e.key]), append(points, &e.key.point)
 		}
 		var product scalar.Scalar
-		ofKey[c.key].Add(ofKey[c.key], product.Mul(weight, &c.k))
-		ofBase.Sub(ofBase, product.Mul(weight, &c.s))
+		ofKey[e.key].Add(ofKey[e.key], product.Mul(weight, &e.k))
+		ofBase.Sub(ofBase, product.Mul(weight, &e.s))
 	}
 	return new(curve.EdwardsPoint).MultiscalarMulVartime(factors, points).IsSmallOrder()
 }
