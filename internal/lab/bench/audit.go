@@ -141,7 +141,7 @@ func (a *audit) recover(ctx context.Context, node *cluster.Node) (*client.NodeSt
 func (a *audit) advances(ctx context.Context, node *cluster.Node, beyond uint64) bool {
 	ctx, cancel := context.WithTimeout(ctx, headway)
 	defer cancel()
-	return retry(ctx, func() error {
+	return check.Retry(ctx, pollEvery, func() error {
 		status, err := a.nodes.StatusAt(ctx, node.Index)
 		if err == nil && status.Height <= beyond {
 			err = errors.New("it is stuck")

@@ -28,6 +28,7 @@ import (
 
 const (
 	setupLimit = 5 * time.Minute // on one machine; shards have until their start
+	pollEvery  = 250 * time.Millisecond
 
 	// RecoveryLimit is how long a node has to catch up, once every fault is undone.
 	RecoveryLimit = 2 * time.Minute
@@ -233,21 +234,4 @@ func sleepUntil(ctx context.Context, at time.Time) bool {
 		}
 	}
 	return ctx.Err() == nil
-}
-
-// retry repeats try until it works, and returns its last failure if ctx ends first.
-func retry(ctx context.Context, try func() error) error {
-	var last error
-	for {
-		err := try()
-		if err == nil {
-			return nil
-		}
-		if last == nil || ctx.Err() == nil {
-			last = err
-		}
-		if !sleepUntil(ctx, time.Now().Add(250*time.Millisecond)) {
-			return last
-		}
-	}
 }

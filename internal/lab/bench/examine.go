@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/lab/check"
 	"github.com/tallyhall/tallyhall/internal/lab/report"
 )
 
@@ -33,7 +34,7 @@ func (s *shard) settle(ctx context.Context, deadline time.Time) {
 	for _, node := range s.cluster.Nodes {
 		if s.honest(node.Index) {
 			waiting.Go(func() {
-				retry(ctx, func() error { // what is still open at the deadline is for the checker to judge
+				check.Retry(ctx, pollEvery, func() error { // what is still open at the deadline is for the checker to judge
 					status, err := nodes.StatusAt(ctx, node.Index)
 					if err == nil && status.CaughtUp && status.Open > 0 {
 						err = fmt.Errorf("%d questions are open", status.Open)

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/lab/check"
 )
 
 const (
@@ -35,7 +36,7 @@ func (s *shard) meet(ctx context.Context, stage string, shards []int) error {
 	}
 	flag := func(shard int) string { return fmt.Sprintf("bench-%s-%d", stage, shard) }
 	await := func(witness *client.Client, other int) error {
-		return retry(ctx, func() error {
+		return check.Retry(ctx, pollEvery, func() error {
 			if _, err := witness.Contract(ctx, flag(other)); err != nil {
 				return fmt.Errorf("shard %d was not %s in time: %w", other, stage, err)
 			}
@@ -44,7 +45,7 @@ func (s *shard) meet(ctx context.Context, stage string, shards []int) error {
 	}
 	if slices.Contains(shards, s.Shard) {
 		like := s.traffic.Policies[0]
-		err := retry(ctx, func() error {
+		err := check.Retry(ctx, pollEvery, func() error {
 			return s.witness(ctx).Create(ctx, like.Template, client.Policy{ID: flag(s.Shard), Params: like.Params})
 		})
 		if err != nil {

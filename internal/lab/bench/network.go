@@ -284,7 +284,7 @@ func (s *shard) createPolicies(ctx context.Context) error {
 				return err
 			}
 			// A node that is a block behind may not know the template yet.
-			return retry(ctx, func() error { return witness.Create(ctx, template, policies[template]...) })
+			return check.Retry(ctx, pollEvery, func() error { return witness.Create(ctx, template, policies[template]...) })
 		})
 	}
 	return creating.Wait()

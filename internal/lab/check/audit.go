@@ -24,7 +24,7 @@ func (c *Checker) Audit(ctx context.Context, nodes *client.Client, node int, det
 
 // CaughtUp returns a node's status once it has applied all that came before the call.
 func CaughtUp(ctx context.Context, nodes *client.Client, node int) (status *client.NodeStatus, err error) {
-	err = persist(ctx, func() (err error) {
+	err = Retry(ctx, retryAfter, func() (err error) {
 		// Only then may it deny a question.
 		if _, err := nodes.GetAt(ctx, node, strings.Repeat("0", 32), client.Now, 0); client.StatusCode(err) != http.StatusNotFound {
 			return fmt.Errorf("it has not caught up: %w", err)
@@ -68,7 +68,7 @@ func (c *Checker) AuditInSteps(ctx context.Context, nodes *client.Client, node i
 }
 
 func pageAfter(ctx context.Context, nodes *client.Client, node int, after uint64, detail client.Detail) (page *client.Page, err error) {
-	err = persist(ctx, func() (err error) {
+	err = Retry(ctx, retryAfter, func() (err error) {
 		if page, err = nodes.HistoryAt(ctx, node, after, pageSize, detail); err == nil && page.Next <= after {
 			err = errors.New("it lists fewer results than it counts")
 		}
@@ -82,7 +82,8 @@ func (c *Checker) Unread(node int, why error) {
 	c.Ledger(node, 0, func(yield func(*client.Question, error) bool) { yield(nil, why) })
 }
 
-func persist(ctx context.Context, try func() error) error {
+// Retry repeats try until it works, and returns its last failure if ctx ends first.
+func Retry(ctx context.Context, pause time.Duration, try func() error) error {
 	var last error
 	for {
 		err := try()
@@ -93,7 +94,7 @@ func persist(ctx context.Context, try func() error) error {
 			last = err
 		}
 		select {
-		case <-time.After(retryAfter):
+		case <-time.After(pause):
 		case <-ctx.Done():
 			return last
 		}
