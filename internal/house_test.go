@@ -26,6 +26,7 @@ var mayKnow = map[string]string{
 	"judge/desk":     "record contract hall judge web model",
 	"web":            "config",
 	"config":         "",
+	"durable":        "",
 	"node/doctor":    "record contract judge web model epoch node/home",
 	"model":          "config",
 	"model/gather":   "",
@@ -37,10 +38,10 @@ var mayKnow = map[string]string{
 	"client":         "record seal",
 	"cli/explain":    "client",
 	"api/explorer":   "",
-	"api/webhook":    "client web",
+	"api/webhook":    "client web durable",
 	"api":            "record contract ballot hall seal epoch client",
 	"founding":       "record ballot hall seal epoch order node/home",
-	"node":           "record contract ballot hall seal epoch client judge web model config order store api",
+	"node":           "record contract ballot hall seal epoch client judge web model config durable order store api",
 }
 
 // These stand outside a node, and may know anything.

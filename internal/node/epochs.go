@@ -1,7 +1,6 @@
 package node
 
 import (
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"math"
@@ -27,7 +26,7 @@ type post struct {
 func (n *node) keepPost() error {
 	term, h := n.replica.Term(), n.home
 	if term != n.post.Term {
-		n.post = post{Term: term, held: term.Holds(h.Settings.Self, h.Keys.Signing.Public().(ed25519.PublicKey))}
+		n.post = post{Term: term, held: h.ServesIn(term.Epoch)}
 		if !n.post.held && term.Number >= h.First.Number {
 			return ErrRemoved
 		}

@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"fmt"
 	"slices"
 	"time"
@@ -67,14 +66,10 @@ func (g guide) follow(earlier [][]byte, document []byte) (_ order.Terms, err err
 		return order.Terms{}, err
 	case next.Number < uint64(len(g.begun)) && next.Digest != g.begun[next.Number].Digest:
 		return order.Terms{}, fmt.Errorf("epoch %d is not the one in %s; keys of an earlier epoch may have forged it", next.Number, g.Dir)
-	case next.Number == g.First.Number && !g.seatedIn(next):
+	case next.Number == g.First.Number && !g.ServesIn(next):
 		return order.Terms{}, fmt.Errorf("another change became epoch %d, without this validator; propose it again", next.Number)
 	}
 	return order.Terms{Members: g.members(next)}, nil
-}
-
-func (g guide) seatedIn(e *epoch.Epoch) bool {
-	return e.Holds(g.Settings.Self, g.Keys.Signing.Public().(ed25519.PublicKey))
 }
 
 func (g guide) members(e *epoch.Epoch) (members []order.Member) {
@@ -86,7 +81,7 @@ func (g guide) members(e *epoch.Epoch) (members []order.Member) {
 
 // newest returns the latest epoch on file in which this validator has its seat.
 func (g guide) newest() *epoch.Epoch {
-	if last := g.begun.Last(); g.seatedIn(last) {
+	if last := g.begun.Last(); g.ServesIn(last) {
 		return last
 	}
 	return g.First

@@ -1,6 +1,7 @@
 package world
 
 import (
+	"slices"
 	"strings"
 	"unicode"
 )
@@ -34,10 +35,8 @@ func (l Level) Wording(n int) string { return nth(levels[l][1:], n) }
 func LevelOf(text string) (Level, bool) {
 	text = plain(text)
 	for level, names := range levels {
-		for _, name := range names {
-			if text == name {
-				return Level(level), true
-			}
+		if slices.Contains(names, text) {
+			return Level(level), true
 		}
 	}
 	return 0, false

@@ -1,8 +1,6 @@
 package doctor
 
 import (
-	"crypto/ed25519"
-
 	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 )
@@ -24,7 +22,7 @@ func checkShare(h *home.Home) Finding {
 		return found(Failure, "remove epochs.json, and the node will write it again", "%v", err)
 	}
 	self := h.Settings.Self
-	if !current.Holds(self, h.Keys.Signing.Public().(ed25519.PublicKey)) {
+	if !h.ServesIn(current) {
 		return found(Failure, "destroy this directory and its backups", "these keys are no validator's in epoch %d", current.Number)
 	}
 	if _, held := h.Share(current.Seal.Members[self]); !held {

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"os"
@@ -38,6 +39,11 @@ func (h *Home) SaveEpochs(documents [][]byte) error {
 		return nil
 	}
 	return WritePrivate(path, documents)
+}
+
+// ServesIn reports whether this directory's keys are a validator's in an epoch.
+func (h *Home) ServesIn(e *epoch.Epoch) bool {
+	return e.Holds(h.Settings.Self, h.Keys.Signing.Public().(ed25519.PublicKey))
 }
 
 // GenesisFile returns the genesis byte for byte, as a newcomer needs it.

@@ -29,6 +29,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/api/webhook"
 	"github.com/tallyhall/tallyhall/internal/config"
+	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/model"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -128,7 +129,7 @@ func Create(dir string, genesis []byte, settings Settings, keys Keys) (*Home, er
 	err := errors.Join(
 		WritePrivate(filepath.Join(dir, keysFile), keys),
 		WritePrivate(filepath.Join(dir, settingsFile), settings),
-		replace(filepath.Join(dir, genesisFile), genesis, 0o644),
+		durable.Replace(filepath.Join(dir, genesisFile), genesis, 0o644),
 	)
 	if err != nil {
 		return nil, err
@@ -196,7 +197,7 @@ func WritePrivate(path string, v any) error {
 	if err != nil {
 		return err
 	}
-	return replace(path, append(file, '\n'), 0o600)
+	return durable.Replace(path, append(file, '\n'), 0o600)
 }
 
 // ReadPrivate reads a JSON file, unless others could have read it too.
@@ -212,30 +213,6 @@ func ReadPrivate(path string, v any) error {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
-}
-
-// replace writes a file so that a reader sees all of it or none.
-func replace(path string, content []byte, mode os.FileMode) error {
-	f, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
-	if err != nil {
-		return err
-	}
-	_, err = f.Write(content)
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(f.Name(), path); err != nil {
-		return err
-	}
-	return syncDir(filepath.Dir(path))
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // decode refuses unknown keys, so that a misspelt setting is not silently ignored.

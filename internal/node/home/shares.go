@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
 
@@ -29,7 +30,7 @@ func (h *Home) shareFile(key seal.PublicKey) string {
 
 // KeepShare makes a share for an epoch durable. The node may be running.
 func (h *Home) KeepShare(epoch uint64, secret seal.Secret) error {
-	if err := errors.Join(os.MkdirAll(h.sharesDir(), 0o700), syncDir(h.Dir)); err != nil {
+	if err := errors.Join(os.MkdirAll(h.sharesDir(), 0o700), durable.SyncDir(h.Dir)); err != nil {
 		return err
 	}
 	return WritePrivate(h.shareFile(secret.Public()), keptShare{epoch, secret})
@@ -108,7 +109,7 @@ func destroy(path string) error {
 	if err := os.Remove(path); err != nil {
 		return err
 	}
-	return errors.Join(syncDir(filepath.Dir(path)), overwrite(f))
+	return errors.Join(durable.SyncDir(filepath.Dir(path)), overwrite(f))
 }
 
 func openToOverwrite(path string) (*os.File, error) {

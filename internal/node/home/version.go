@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/epoch"
 )
 
@@ -38,7 +39,7 @@ func (h *Home) CheckFormat() error {
 	path, ours := filepath.Join(h.Data(), "format"), strconv.Itoa(Format)
 	mark, err := os.ReadFile(path)
 	if errors.Is(err, os.ErrNotExist) {
-		return errors.Join(os.MkdirAll(h.Data(), 0o700), replace(path, []byte(ours+"\n"), 0o600))
+		return errors.Join(os.MkdirAll(h.Data(), 0o700), durable.Replace(path, []byte(ours+"\n"), 0o600))
 	} else if err != nil {
 		return err
 	}
