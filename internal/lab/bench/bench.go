@@ -8,6 +8,11 @@
 //
 // A bare shard has validators but no questions. Its machine may lose power,
 // since no client's record would go with it, and it can be run again in mid-run.
+//
+//	setting up  network.go world.go wires.go
+//	the run     bench.go load.go faults.go meter.go meet.go
+//	lost power  logbook.go resume.go
+//	afterwards  examine.go audit.go part.go recoveries.go
 package bench
 
 import (

@@ -5,6 +5,11 @@
 // nothing is signed. Every random draw is a hash of the seed and of what it is
 // about, and the validators share nothing between blocks, so one seed gives one
 // record however many cores run it.
+//
+//	the run       sim.go found.go agenda.go log.go faults.go
+//	a validator   validator.go processor.go desk.go pages.go
+//	applications  clients.go errand.go read.go
+//	afterwards    score.go diagnosis.go tell.go
 package sim
 
 import (

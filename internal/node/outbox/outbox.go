@@ -27,9 +27,9 @@ const (
 	linger      = 3 * time.Millisecond  // lets a block's share and reveals travel together
 
 	// In a network so large that the gap is longer than this, a timed batch could
-	// not leave between the answer to one block and the making of the next.
+	// not leave between the response to one block and the making of the next.
 	longGap       = 100 * time.Millisecond
-	blockPatience = time.Second // how long records then wait for a block to answer
+	blockPatience = time.Second // how long records then wait for a block to respond to
 	maxHold       = 50 * time.Millisecond
 
 	maxWaiting       = 100_000  // records; past it all but shares are dropped, and their seats stay silent
@@ -167,7 +167,7 @@ func (o *Outbox) add(records record.Records) {
 	for _, r := range records.Requests {
 		o.requestBytes += len(r.Body)
 	}
-	// Shares and reveals answer a block, so they come at most once a block, and
+	// Shares and reveals respond to a block, so they come at most once a block, and
 	// sent at once they may still catch the next.
 	if len(records.Shares)+len(records.Reveals) > 0 {
 		o.sendBy(time.Now().Add(linger))
@@ -176,7 +176,7 @@ func (o *Outbox) add(records record.Records) {
 	}
 }
 
-// nextTimed returns when records may leave that answer no block. While a batch is
+// nextTimed returns when records may leave that respond to no block. While a batch is
 // on its way a block must be coming, and in a large network they wait for that.
 func (o *Outbox) nextTimed() time.Time {
 	if o.gap > longGap && len(o.flights) > 0 {
