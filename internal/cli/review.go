@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,13 +21,14 @@ func init() { register(groupLab, reviewCommand) }
 const transcriptFile = "transcript.jsonl.zst"
 
 func reviewCommand() *cobra.Command {
-	var dir string
+	var dir, only string
 	var validators, rate int
 	cmd := &cobra.Command{
 		Use:   "review",
 		Short: "Record plain HTTP clients while validators fail, and check every promise from outside",
-		Long: `Found a network on this machine, and put it under load for about four minutes
-while its validators are killed, paused, and given old or empty disks. Then
+		Long: `Found a network on this machine, and put it under load for about seven minutes
+while its validators are killed, paused, cut off, and given old or empty disks,
+and while they join, leave and change their keys amid such faults. Then
 check all that the clients sent and got back against each promise.
 
 The subcommands do the same on separate machines, where the faults are yours to cause.`,
@@ -35,16 +37,21 @@ The subcommands do the same on separate machines, where the faults are yours to 
 			if validators < 4 || rate < 1 {
 				return misused(cmd, errors.New("it takes at least 4 validators, and a claim a second"))
 			}
+			chosen, err := regexp.Compile(only)
+			if err != nil {
+				return misused(cmd, err)
+			}
 			if dir == "" {
 				if dir, err = os.MkdirTemp("", "tallyhall-review"); err != nil {
 					return err
 				}
 			}
-			t, err := outside.Locally(cmd.Context(), dir, validators, rate, progress(cmd))
+			t, err := outside.Locally(cmd.Context(), dir, validators, rate, chosen, progress(cmd))
 			return errors.Join(err, keepAndJudge(cmd, t, dir))
 		},
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "a new directory for the validators and the transcript (default: a temporary one, which is kept)")
+	cmd.Flags().StringVar(&only, "only", "", "cause only the faults whose names match this regular expression, such as epoch")
 	cmd.Flags().IntVar(&validators, "validators", 10, "how many validators to run")
 	cmd.Flags().IntVar(&rate, "rate", 50, "claims a second")
 	cmd.PersistentFlags().Bool("json", false, "print the verdict as JSON, and all else on standard error")

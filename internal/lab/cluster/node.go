@@ -33,6 +33,7 @@ type Node struct {
 	mu      sync.Mutex
 	process *os.Process
 	exited  chan struct{}
+	code    int
 }
 
 // LogFile is where the node's output goes.
@@ -61,7 +62,7 @@ func (n *Node) Start() error {
 		cmd.Wait() // why it ended is in its log
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		n.process = nil
+		n.process, n.code = nil, cmd.ProcessState.ExitCode()
 		close(exited)
 	}()
 	return nil
@@ -82,6 +83,17 @@ func (n *Node) Exited() <-chan struct{} {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n.exited
+}
+
+// ExitCode returns the code of the process that was last started, or -1 if it
+// is running or a signal ended it.
+func (n *Node) ExitCode() int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.process != nil {
+		return -1
+	}
+	return n.code
 }
 
 // Pause freezes the node.

@@ -3,6 +3,7 @@ package outside
 import (
 	"cmp"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -28,13 +29,21 @@ const (
 	Voted         Promise = "a final answer passed its ballots, by commit and then reveal"
 	NoFalsePayout Promise = "nothing is awarded for a closure that was short"
 	AppealsHeard  Promise = "an acknowledged appeal is heard, and a late one refused"
+	RightAnswer   Promise = "faults cost time, and never the answer to a clear question"
+	WindowKept    Promise = "an outcome is open to appeal for the whole window that was in force"
+	Refusals      Promise = "a bad ask is refused, and a question that a node has never gets 429"
+	OneChain      Promise = "every node shows one chain of epochs, each signed by both sets, and no other change begins"
+	Seated        Promise = "a ballot is drawn from its epoch's validators, and hears no other keys"
+	CutOff        Promise = "a node that is cut off serves the results that it has, and vouches for nothing open"
+	Operable      Promise = "only a removed node stops, with code 6; none panics, or keeps a past share"
 	AsDocumented  Promise = "replies have the documented statuses and fields"
 )
 
 // Promises lists all that are checked.
 var Promises = []Promise{
 	NeverLost, NeverChanges, SameHistory, Streamed, NeverBackward, InOrder, PaidOnce,
-	OneQuestion, Proved, Voted, NoFalsePayout, AppealsHeard, AsDocumented,
+	OneQuestion, Proved, Voted, NoFalsePayout, AppealsHeard, RightAnswer, WindowKept, Refusals,
+	OneChain, Seated, CutOff, Operable, AsDocumented,
 }
 
 // A sight is a question as one reply showed it.
@@ -49,7 +58,9 @@ type checker struct {
 	verifier *seal.Verifier
 	sights   map[string][]sight // by question, in the order got
 	results  map[string]sight   // the first sight of each question's end
-	orders   [][]string         // each node's history
+	orders   map[int][]string   // each node's history
+	seqs     map[string]int     // as the proofs have them
+	terms    []term             // by epoch
 	streamed []entry
 }
 
@@ -66,9 +77,20 @@ func Check(t *Transcript) (*Verdict, error) {
 	if err != nil {
 		return nil, err
 	}
+	t = new(*t)
+	t.Exchanges = slices.Clone(t.Exchanges)
 	c := &checker{
 		Transcript: t, Verdict: newVerdict(), verifier: verifier,
-		sights: map[string][]sight{}, results: map[string]sight{}, orders: make([][]string, t.Nodes),
+		sights: map[string][]sight{}, results: map[string]sight{}, orders: map[int][]string{}, seqs: map[string]int{},
+	}
+	if len(t.Nodes) == 0 {
+		return nil, errors.New("the transcript names no node")
+	}
+	c.excuse()
+	for _, e := range t.Exchanges {
+		if e.Kind == Batch {
+			t.Exchanges = append(t.Exchanges, rowsOf(e)...)
+		}
 	}
 	slices.SortStableFunc(t.Exchanges, func(a, b *Exchange) int { return cmp.Compare(a.Got, b.Got) })
 	for _, e := range t.Exchanges {
@@ -79,6 +101,10 @@ func Check(t *Transcript) (*Verdict, error) {
 	c.checkKeys()
 	c.checkHistories()
 	c.checkContracts()
+	c.checkRefusals()
+	c.checkCuts()
+	c.checkStops()
+	c.checkEpochs()
 	c.checkAppeals(c.checkVotes())
 	c.describe()
 	return c.Verdict, nil
@@ -87,19 +113,23 @@ func Check(t *Transcript) (*Verdict, error) {
 // documented is what each kind of request may get from these clients, besides 429 and 503.
 var documented = map[Kind][]int{
 	Ask: {202, 409, 422}, Appeal: {202, 409}, Read: {200, 404}, Votes: {200}, State: {200}, List: {200}, Events: {200}, History: {200},
+	Batch: {200}, Misask: {400, 404, 409, 422}, Status: {200}, Epoch: {200, 404}, HandIn: {200, 409, 422},
 }
+
+const problemType = "application/problem+json"
 
 func (c *checker) checkReply(e *Exchange) {
 	if e.Status == 0 {
 		return
 	}
 	known := e.Status == http.StatusTooManyRequests || e.Status == http.StatusServiceUnavailable || slices.Contains(documented[e.Kind], e.Status)
-	c.expect(AsDocumented, known && (e.ok() || e.Type == "application/problem+json"), "this status or content type", e)
+	c.expect(AsDocumented, known && (e.ok() || e.Type == problemType), "this status or content type", e)
 	switch {
 	case !e.ok():
 	case e.Kind == History:
 		for _, entry := range parse[historyPage](e.Reply).Ended {
 			c.orders[e.Node] = append(c.orders[e.Node], entry.Question.ID)
+			c.expect(SameHistory, entry.Seq == len(c.orders[e.Node]), "a seq is out of its place", e)
 			c.see(sight{entry.Question, e})
 		}
 	case e.Kind == Events:
@@ -160,6 +190,7 @@ func (c *checker) provesResult(p seal.Proof, shown outcome) bool {
 	if err != nil || s.Result == nil {
 		return false
 	}
+	c.seqs[shown.ID] = int(s.Seq)
 	r, status := s.Result, "undetermined"
 	if r.Final {
 		status = "final"
@@ -212,18 +243,23 @@ func (c *checker) checkKeys() {
 
 func (c *checker) checkHistories() {
 	all := slices.Sorted(maps.Keys(c.results))
-	for node, order := range c.orders {
-		what := fmt.Sprintf("validator %d lists %d results of %d", node, len(order), len(all))
+	first := c.orders[c.Nodes[0]]
+	for _, node := range c.Nodes {
+		order := c.orders[node]
+		what := fmt.Sprintf("node %d lists %d results of %d", node, len(order), len(all))
 		c.expect(SameHistory, slices.Equal(slices.Sorted(slices.Values(order)), all), what)
-		c.expect(SameHistory, slices.Equal(order, c.orders[0]), what+", and differs from validator 0")
+		c.expect(SameHistory, slices.Equal(order, first), what+", and differs from the first")
 	}
 	for i, event := range c.streamed {
-		inPlace := event.Seq == i+1 && i < len(c.orders[0]) && event.Question.ID == c.orders[0][i]
+		inPlace := event.Seq == i+1 && i < len(first) && event.Question.ID == first[i]
 		c.expect(Streamed, inPlace, fmt.Sprintf("event %d is %s, with seq %d", i+1, event.Question.ID, event.Seq))
+	}
+	for i, id := range first {
+		c.expect(Proved, c.seqs[id] == i+1, fmt.Sprintf("%s is result %d, and its proof says %d", id, i+1, c.seqs[id]))
 	}
 	// A final outcome comes after all with lower positions, however they ended.
 	lastFinal := map[string]sight{}
-	for _, id := range c.orders[0] {
+	for _, id := range first {
 		result := c.results[id]
 		if before := lastFinal[result.Contract]; result.Position > 0 {
 			c.expect(InOrder, result.Position > before.Position, id+" ended after "+before.ID+", which was behind it")

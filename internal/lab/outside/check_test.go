@@ -2,18 +2,21 @@ package outside
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"os"
+	"os/signal"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
+	"syscall"
 	"testing"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/lab/cluster"
 	"github.com/tallyhall/tallyhall/internal/node"
+	"github.com/tallyhall/tallyhall/internal/node/home"
 )
 
 // A forgery is a true transcript, and the means to plant a lie in it.
@@ -46,6 +49,10 @@ func (f forgery) drop(unwanted func(*Exchange) bool) {
 	f.Exchanges = slices.DeleteFunc(f.Exchanges, unwanted)
 }
 
+func (f forgery) cutAround(e *Exchange) {
+	f.Cuts = []Cut{{Nodes: []int{e.Node}, From: e.Sent - 1, Until: e.Got}}
+}
+
 func edit(e *Exchange, pattern, with string) {
 	e.Reply = regexp.MustCompile(pattern).ReplaceAllString(e.Reply, with)
 }
@@ -66,7 +73,7 @@ var lies = []struct {
 	{"acknowledged and never heard of again", NeverLost, func(f forgery) { edit(f.later(f.first(Ask, isPending)), `"id":"..`, `"id":"zz`) }},
 	{"a thirteenth round", NeverLost, func(f forgery) { edit(f.first(Read, isAccepted), `"rounds":\d+`, `"rounds":13`) }},
 	{"another answer", NeverChanges, func(f forgery) { edit(f.later(f.first(Read, isFinal)), `"hours":`, `"hours":1`) }},
-	{"a node without history", SameHistory, func(f forgery) { f.drop(func(e *Exchange) bool { return e.Kind == History && e.Node == 2 }) }},
+	{"a node without history", SameHistory, func(f forgery) { f.drop(func(e *Exchange) bool { return e.Kind == History && e.Node == f.Nodes[2] }) }},
 	{"a result twice", SameHistory, func(f forgery) { f.later(f.first(History, isFinal)) }},
 	{"an event twice", Streamed, func(f forgery) { f.later(f.first(Events, isFinal)) }},
 	{"an appeal refused once it was taken", AppealsHeard, func(f forgery) { f.later(f.first(Appeal, "receipt")).Status = 409 }},
@@ -98,6 +105,57 @@ var lies = []struct {
 	{"a short closure paid", NoFalsePayout, func(f forgery) { edit(f.first(Votes, isPaid, `"long-`), `"long-`, `"short-`) }},
 	{"an appeal forgotten", AppealsHeard, func(f forgery) { edit(f.first(Votes, `"appeals"`), `"appeals"`, `"x"`) }},
 	{"an error that is not a problem document", AsDocumented, func(f forgery) { f.later(f.first(Read, isFinal)).Status = 503 }},
+	{"a history out of its proved order", Proved, func(f forgery) {
+		f.drop(func(e *Exchange) bool { return e.Kind == History && e.Node != f.Nodes[0] })
+		edit(f.first(History, isFinal), `^(.*?\[)\{"seq":1,.*?(\{"seq":2,)`, "$1$2")
+	}},
+	{"a row of a batch without its receipt", Proved, func(f forgery) { edit(f.first(Batch, "receipt"), `"receipt"`, `"x"`) }},
+	{"an audit that passed on a small rung", Voted, func(f forgery) {
+		edit(f.first(Votes, isPaid), `"numbers":\d+`, `"numbers":16`)
+	}},
+	{"a long closure unpaid", RightAnswer, func(f forgery) { edit(f.first(Votes, isFinal, `"short-`), `"short-`, `"long-`) }},
+	{"a window cut short", WindowKept, func(f forgery) { f.Window *= 2 }},
+	{"a bad ask taken", Refusals, func(f forgery) {
+		bad := f.later(f.first(Ask, "receipt"))
+		bad.Kind = Misask
+	}},
+	{"too busy for a repeat", Refusals, func(f forgery) { f.later(f.first(Ask, "receipt")).Status = 429 }},
+	{"an epoch that the founders did not sign", OneChain, func(f forgery) {
+		f.Founders = slices.Concat(f.Founders[1:], f.Founders[:1])
+	}},
+	{"an epoch that begins at two heights", OneChain, func(f forgery) { edit(f.later(f.first(Epoch, "document")), `"first":`, `"first":1`) }},
+	{"an epoch forgotten", OneChain, func(f forgery) { f.later(f.first(Epoch, "document")).Status = 404 }},
+	{"a rival that began too", OneChain, func(f forgery) {
+		rival := f.later(f.first(HandIn, "another change"))
+		rival.Status, rival.Reply = 200, f.first(HandIn, `"first"`).Reply
+	}},
+	{"a sound change refused", OneChain, func(f forgery) { f.later(f.first(HandIn, `"first"`)).Status = 422 }},
+	{"a node left in the past", OneChain, func(f forgery) { edit(f.later(f.first(Status, `"epoch":1`)), `"epoch":1`, `"epoch":0`) }},
+	{"a new public key", OneChain, func(f forgery) { edit(f.first(Status, `"epoch":1`), `"public_key":"`, `"public_key":"00`) }},
+	{"a draw among those who have left", Seated, func(f forgery) { edit(f.first(Votes, `"gone"`), `"gone"`, `"x"`) }},
+	{"a seat for one who has yet to join", Seated, func(f forgery) {
+		edit(f.first(Votes, `"numbers":4`), `"validator":\d`, `"validator":4`)
+	}},
+	{"a vote after leaving", Seated, func(f forgery) {
+		for _, e := range f.Exchanges {
+			if e.Kind == Votes {
+				edit(e, `"revealed":`, `"revealed":99`)
+			}
+		}
+	}},
+	{"an open question from a node that is cut off", CutOff, func(f forgery) { f.cutAround(f.first(Read, isPending)) }},
+	{"an acknowledgement from a node that is cut off", CutOff, func(f forgery) {
+		f.drop(func(e *Exchange) bool { return e.Kind == Read || e.Kind == State || e.Kind == List })
+		f.cutAround(f.first(Ask, "receipt"))
+	}},
+	{"a result withheld by a node that is cut off", CutOff, func(f forgery) {
+		served := f.later(f.first(Read, isFinal))
+		withheld := f.later(served)
+		withheld.Status, withheld.Reply = 503, "{}"
+		f.Cuts = []Cut{{Nodes: []int{served.Node}, From: served.Sent, Until: withheld.Got}}
+	}},
+	{"a share kept after leaving", Operable, func(f forgery) { f.Stops = []Stop{{Removed: true, Code: exitRemoved, Shares: 1}} }},
+	{"a node that gave up", Operable, func(f forgery) { f.Stops = []Stop{{Code: 1, Shares: 1}} }},
 }
 
 func TestTheChecksPassATrueTranscriptAndCatchEachLie(t *testing.T) {
@@ -106,7 +164,7 @@ func TestTheChecksPassATrueTranscriptAndCatchEachLie(t *testing.T) {
 	must(t, err)
 	if !verdict.Clean() {
 		verdict.Print(t.Output())
-		t.Fatal("a run without faults is not clean")
+		t.Fatal("a true transcript is not clean")
 	}
 	for _, lie := range lies {
 		t.Run(lie.name, func(t *testing.T) {
@@ -126,32 +184,33 @@ func TestTheChecksPassATrueTranscriptAndCatchEachLie(t *testing.T) {
 	}
 }
 
-// recordBriefly runs four validators in this process, and returns the
-// transcript by way of a file.
-func recordBriefly(t *testing.T) *Transcript {
-	listener, err := cluster.Listen()
-	must(t, err)
-	n := Network{World: fmt.Sprint("http://", listener.Addr())}
-	n.Places, err = cluster.Loopback(4, 0)
-	must(t, err)
-	c, err := n.Found(t.TempDir())
-	must(t, err)
-
-	var running sync.WaitGroup
-	defer running.Wait()
-	ctx, stop := context.WithCancel(t.Context())
-	defer stop()
-	for _, validator := range c.Nodes {
-		running.Go(func() {
-			if err := node.Run(ctx, validator.Home, node.Hooks{}); err != nil {
-				t.Error(err)
-			}
-		})
+// TestMain lets the test's own program be a validator's.
+func TestMain(m *testing.M) {
+	if len(os.Args) < 4 || os.Args[1] != "node" {
+		os.Exit(m.Run())
 	}
-	transcript, err := n.Record(ctx, listener, Run{Rate: 15, Progress: io.Discard, During: func(ctx context.Context) error {
-		rest(ctx, 12*time.Second)
-		return nil
-	}})
+	h, err := home.Load(os.Args[3])
+	if err == nil {
+		ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+		err = node.Run(ctx, h, node.Hooks{})
+	}
+	if fmt.Println(err); errors.Is(err, node.ErrRemoved) {
+		os.Exit(exitRemoved)
+	}
+}
+
+// recordBriefly runs four validators through a change and then a cut, and
+// returns the transcript by way of a file.
+func recordBriefly(t *testing.T) *Transcript {
+	transcript, err := locally(t.Context(), t.TempDir(), 4, 15, io.Discard, func(ctx context.Context, o *operators) error {
+		rest(ctx, 5*time.Second)
+		swap := &change{add: one, remove: one, rival: true}
+		if err := o.suffer(ctx, fault{victims: spare, strike: pause, change: swap}); err != nil {
+			return err
+		}
+		rest(ctx, 3*time.Second)
+		return o.suffer(ctx, fault{victims: spare, lasts: time.Second})
+	})
 	must(t, err)
 	file := filepath.Join(t.TempDir(), "transcript")
 	must(t, transcript.Save(file))

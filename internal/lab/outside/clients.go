@@ -129,6 +129,23 @@ func anyAsk(key string) Exchange {
 	return Exchange{Kind: Ask, Subject: contract, Path: "/v1/contracts/" + contract + "/questions", Key: key, Body: body}
 }
 
+// misask names no contract, or has arguments that the template lacks.
+func misask(key string) Exchange {
+	contract, body := "no-such", `{"args":{}}`
+	if chance(0.5) {
+		contract, body = contracts[0], `{"args":{"no_such":1}}`
+	}
+	return Exchange{Kind: Misask, Subject: contract, Path: "/v1/contracts/" + contract + "/questions", Key: key, Body: body}
+}
+
+func batchOf(asks ...Exchange) Exchange {
+	var rows []string
+	for _, ask := range asks {
+		rows = append(rows, fmt.Sprintf(`{"contract":%q,"key":%q,%s`, ask.Subject, ask.Key, ask.Body[1:]))
+	}
+	return Exchange{Kind: Batch, Path: "/v1/questions", Body: `{"questions":[` + strings.Join(rows, ",") + `]}`}
+}
+
 // claim is one careless claimant, who follows a question from node to node.
 func (c *clients) claim(ctx context.Context, key string) {
 	c.mu.Lock()
@@ -146,6 +163,10 @@ func (c *clients) claim(ctx context.Context, key string) {
 		aside.Go(func() { c.insist(ctx, ask) })
 	case roll < 0.15: // races another use of the key
 		aside.Go(func() { c.insist(ctx, anyAsk(key)) })
+	case roll < 0.25: // first tries a batch, with a bad row and a repeated one
+		c.anywhere(ctx, batchOf(ask, misask(key+"-bad"), ask))
+	case roll < 0.28: // first gets it wrong, which must not use up the key
+		c.anywhere(ctx, misask(key))
 	}
 	c.insist(ctx, ask)
 
@@ -196,6 +217,10 @@ func (c *clients) browse(ctx context.Context) {
 	default:
 		c.read(ctx, questionID(c.app, key), "")
 	}
+	if chance(0.1) { // One node says what the epoch is, and another is asked for that or the next.
+		status := parse[nodeStatus](c.anywhere(ctx, Exchange{Kind: Status, Path: "/v1/status"}).Reply)
+		c.anywhere(ctx, epochOf(status.Epoch+rand.IntN(2)))
+	}
 }
 
 // follow reads the stream of results, from another node every two seconds.
@@ -227,6 +252,15 @@ func stateOf(contract string) Exchange {
 	return Exchange{Kind: State, Subject: contract, Path: "/v1/contracts/" + contract}
 }
 
+func epochOf(number int) Exchange {
+	return Exchange{Kind: Epoch, Subject: fmt.Sprint(number), Path: fmt.Sprint("/v1/epochs/", number)}
+}
+
+func (c *clients) handIn(ctx context.Context, number int, document []byte) *Exchange {
+	body, _ := json.Marshal(map[string][]byte{"document": document})
+	return c.insist(ctx, Exchange{Kind: HandIn, Subject: fmt.Sprint(number), Path: "/v1/epochs", Body: string(body)})
+}
+
 // sweep asks the healed network for the end and the votes of every question,
 // and then asks every node for all that it holds.
 func (c *clients) sweep(ctx context.Context) {
@@ -246,24 +280,21 @@ func (c *clients) sweep(ctx context.Context) {
 		})
 	}
 	sweeping.Wait()
-	for node := range c.urls {
+	for _, node := range c.listed {
 		sweeping.Go(func() error { c.empty(ctx, node); return nil })
 	}
 	sweeping.Wait()
 }
 
 // empty reads a node's contracts, which it serves only when it has caught up,
-// and then its history.
+// and then its epochs and its history.
 func (c *clients) empty(ctx context.Context, node int) {
-	demand := func(e Exchange) *Exchange {
-		for e.Node = node; ; {
-			if reply := c.send(ctx, e); reply.ok() || !rest(ctx, time.Second) {
-				return reply
-			}
-		}
-	}
+	demand := func(e Exchange) *Exchange { return c.demand(ctx, node, e) }
 	for _, contract := range contracts {
 		demand(stateOf(contract))
+	}
+	for number := range 1 + parse[nodeStatus](demand(Exchange{Kind: Status, Path: "/v1/status"}).Reply).Epoch {
+		demand(epochOf(number))
 	}
 	for after := 0; ; {
 		page := parse[historyPage](demand(Exchange{Kind: History, Path: fmt.Sprint("/v1/history?detail=proofs&limit=500&after=", after)}).Reply)

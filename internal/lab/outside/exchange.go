@@ -4,8 +4,8 @@
 //
 // It was written from the documents alone, and shares no code with the SDK,
 // the benchmark or their checker, so that a mistake there is not repeated
-// here. It borrows only the founding of a network, the simulated world, and
-// the pairing check of a proof.
+// here. It borrows only the founding and changing of a network, the simulated
+// world, and the pairing check of a proof.
 package outside
 
 import (
@@ -19,6 +19,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -38,6 +39,11 @@ const (
 	List    Kind = "list"    // a contract, for its open questions
 	Events  Kind = "events"  // a few seconds of the stream
 	History Kind = "history" // one page of a node's, after the faults
+	Batch   Kind = "batch"   // asks, which are checked row by row
+	Misask  Kind = "misask"  // an ask that must be refused
+	Status  Kind = "status"
+	Epoch   Kind = "epoch"   // its number
+	HandIn  Kind = "hand-in" // the number of the epoch that it would begin
 )
 
 // An Exchange is one request and its reply. All are timed by one clock, so
@@ -59,20 +65,41 @@ type Exchange struct {
 func (e *Exchange) ok() bool { return e.Status/100 == 2 }
 
 func (e *Exchange) String() string {
-	return fmt.Sprintf("[%.3f, %.3f] validator %d: %s %s %s %s -> %d %.400s",
+	return fmt.Sprintf("[%.3f, %.3f] node %d: %s %s %s %.200s -> %d %.400s",
 		e.Sent.Seconds(), e.Got.Seconds(), e.Node, e.Kind, e.Path, e.Key, e.Body, e.Status, e.Reply)
 }
 
 // A Transcript is all that the checks know.
 type Transcript struct {
-	App       string `json:"app"`
-	Network   string `json:"network"` // from the founders, as is the key
-	PublicKey string `json:"public_key"`
-	Nodes     int    `json:"nodes"`
-	MaxRounds int    `json:"max_rounds"`
-	Cover     int64  `json:"cover"` // of each contract
+	App       string        `json:"app"`
+	Network   string        `json:"network"` // from the founders, as is the key
+	PublicKey string        `json:"public_key"`
+	Founders  [][]byte      `json:"founders"` // their keys
+	Nodes     []int         `json:"nodes"`    // those that are left at the end; one with new keys is a new node
+	Window    time.Duration `json:"window"`   // for appeals, at the founding
+	MaxRounds int           `json:"max_rounds"`
+	Cover     int64         `json:"cover"` // of each contract
 
+	Cuts      []Cut       `json:"cuts"`
+	Stops     []Stop      `json:"stops"`
 	Exchanges []*Exchange `json:"-"`
+}
+
+// A Cut is a time when some nodes, too few to decide a block, could not be heard by the others.
+type Cut struct {
+	Nodes  []int         `json:"nodes"`
+	OneWay bool          `json:"one_way"`
+	From   time.Duration `json:"from"`
+	Until  time.Duration `json:"until"`
+}
+
+// A Stop is what an operator found once its node was removed, or the load had ended.
+type Stop struct {
+	Dir     string `json:"dir"`
+	Removed bool   `json:"removed"`
+	Code    int    `json:"code"` // -1 while it runs
+	Shares  int    `json:"shares"`
+	Panics  int    `json:"panics"`
 }
 
 // Save writes the transcript as lines of JSON, compressed with Zstandard.
@@ -118,23 +145,54 @@ const patience = 12 * time.Second
 
 // A recorder sends requests, and forgets none. It is safe for concurrent use.
 type recorder struct {
-	urls  []string
 	token string
 	began time.Time
 	http  *http.Client
 
 	mu        sync.Mutex
+	urls      []string // by node
+	listed    []int    // the nodes that clients turn to
 	exchanges []*Exchange
 }
 
 func newRecorder(urls []string, token string) *recorder {
 	transport := &http.Transport{MaxIdleConnsPerHost: 256, IdleConnTimeout: 20 * time.Second}
-	return &recorder{urls: urls, token: token, began: time.Now(), http: &http.Client{Transport: transport, Timeout: patience}}
+	r := &recorder{token: token, began: time.Now(), http: &http.Client{Transport: transport, Timeout: patience}}
+	for _, url := range urls {
+		r.learn(url)
+	}
+	return r
+}
+
+func (r *recorder) now() time.Duration { return time.Since(r.began) }
+
+// learn gives a node the next number. Clients try it at once, ready or not.
+func (r *recorder) learn(url string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.listed, r.urls = append(r.listed, len(r.urls)), append(r.urls, url)
+}
+
+func (r *recorder) forget(node int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.listed = slices.DeleteFunc(r.listed, func(n int) bool { return n == node })
+}
+
+// demand repeats a request until that node grants it.
+func (r *recorder) demand(ctx context.Context, node int, e Exchange) *Exchange {
+	for e.Node = node; ; {
+		if reply := r.send(ctx, e); reply.ok() || !rest(ctx, time.Second) {
+			return reply
+		}
+	}
 }
 
 // anywhere sends a request to a node drawn at random, dead or alive.
 func (r *recorder) anywhere(ctx context.Context, e Exchange) *Exchange {
-	e.Node = rand.IntN(len(r.urls))
+	r.mu.Lock()
+	e.Node = r.listed[rand.IntN(len(r.listed))]
+	r.mu.Unlock()
 	return r.send(ctx, e)
 }
 
@@ -149,11 +207,11 @@ func (r *recorder) insist(ctx context.Context, e Exchange) *Exchange {
 }
 
 func (r *recorder) send(ctx context.Context, e Exchange) *Exchange {
-	e.Sent = time.Since(r.began)
+	e.Sent = r.now()
 	if err := r.exchange(ctx, &e); err != nil {
 		e.Reply = err.Error()
 	}
-	e.Got = time.Since(r.began)
+	e.Got = r.now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.exchanges = append(r.exchanges, &e)
@@ -165,12 +223,17 @@ func (r *recorder) exchange(ctx context.Context, e *Exchange) error {
 	if e.Body != "" {
 		method = http.MethodPost
 	}
-	request, err := http.NewRequestWithContext(ctx, method, r.urls[e.Node]+e.Path, bytes.NewReader([]byte(e.Body)))
+	r.mu.Lock()
+	url := r.urls[e.Node]
+	r.mu.Unlock()
+	request, err := http.NewRequestWithContext(ctx, method, url+e.Path, bytes.NewReader([]byte(e.Body)))
 	if err != nil {
 		return err
 	}
 	if e.Body != "" {
 		request.Header.Set("Content-Type", "application/json")
+	}
+	if e.Body != "" && e.Kind != HandIn {
 		request.Header.Set("Authorization", "Bearer "+r.token)
 	}
 	if e.Key != "" {

@@ -3,8 +3,6 @@ package outside
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -16,32 +14,57 @@ import (
 type fault struct {
 	name    string
 	victims func(validators int) int
-	strike  func(*cluster.Node) error
+	strike  func(*cluster.Node) error // if not, it cuts their wires
+	oneWay  bool                      // they can still hear the others
 	lasts   time.Duration
+
+	change *change       // is handed in a second after the fault strikes,
+	within time.Duration // or else at most this long before
 }
 
 var faults = []fault{
-	{"kill -9", spare, kill, 5 * time.Second},
-	{"pause", spare, pause, 8 * time.Second},
-	{"kill -9", all, kill, 2 * time.Second},
-	{"empty disk", spare, (*cluster.Node).Wipe, time.Second},
-	{"pause", half, pause, 12 * time.Second},
-	{"old disk", spare, oldDisk(6 * time.Second), 0},
-	{"kill -9, until the log is pruned", spare, kill, 2 * keepLog},
-	{"kill -9", half, kill, 5 * time.Second},
-	{"old disk, from before the pruning", spare, oldDisk(2 * keepLog), 0},
-	{"kill -9", all, kill, 0},
-	{"kill -9, and the first third lose their disks", all, amid((*cluster.Node).Wipe, 0), time.Second},
-	{"kill -9, and the first third get old disks", all, amid(oldDisk(6*time.Second), 6*time.Second), time.Second},
+	{name: "kill -9", victims: spare, strike: kill, lasts: 5 * time.Second},
+	{name: "pause", victims: spare, strike: pause, lasts: 8 * time.Second},
+	{name: "kill -9", victims: all, strike: kill, lasts: 2 * time.Second},
+	{name: "empty disk", victims: spare, strike: wipe, lasts: time.Second},
+	{name: "pause", victims: half, strike: pause, lasts: 12 * time.Second},
+	{name: "old disk", victims: spare, strike: oldDisk(6 * time.Second)},
+	{name: "kill -9, until the log is pruned", victims: spare, strike: kill, lasts: 2 * keepLog},
+	{name: "kill -9", victims: half, strike: kill, lasts: 5 * time.Second},
+	{name: "old disk, from before the pruning", victims: spare, strike: oldDisk(2 * keepLog)},
+	{name: "kill -9", victims: all, strike: kill},
+	{name: "kill -9, and the first third lose their disks", victims: all, strike: amid(wipe, 0), lasts: time.Second},
+	{name: "kill -9, and the first third get old disks", victims: all, strike: amid(oldDisk(6*time.Second), 6*time.Second), lasts: time.Second},
+
+	{name: "cut off one way", victims: spare, oneWay: true, lasts: 8 * time.Second},
+	{name: "epoch: more validators, amid kill -9", victims: all, strike: kill, lasts: time.Second,
+		change: &change{add: spare, window: 8 * time.Second}, within: 700 * time.Millisecond},
+	{name: "epoch: new keys and a rival change, amid a cut", victims: spare, lasts: 12 * time.Second,
+		change: &change{replace: few, rival: true}},
+	{name: "epoch: fewer validators and a narrow door, amid empty disks", victims: spare, strike: wipe, lasts: 2 * time.Second,
+		change: &change{remove: spare, window: 3 * time.Second, narrow: true}},
+	{name: "epoch: a swap with one absent, amid old disks", victims: spare, strike: oldDisk(6 * time.Second),
+		change: &change{add: one, remove: one, absent: true, window: 6 * time.Second}},
+	{name: "epoch: new keys, amid a cut in two", victims: half, lasts: 12 * time.Second,
+		change: &change{replace: one}, within: 700 * time.Millisecond},
+	{name: "epoch: a swap, amid a pause", victims: half, strike: pause, lasts: 5 * time.Second,
+		change: &change{add: one, remove: one}, within: 700 * time.Millisecond},
+	{name: "epoch: new keys, amid kill -9 until the log is pruned", victims: spare, strike: kill, lasts: 2 * keepLog,
+		change: &change{replace: one}},
+	{name: "empty disk, after every epoch", victims: spare, strike: wipe, lasts: time.Second},
+	{name: "kill -9, after every epoch", victims: all, strike: kill},
 }
 
 // spare is the most validators that a network can do without.
 func spare(validators int) int { return (validators - 1) / 3 }
+func few(validators int) int   { return (spare(validators) + 1) / 2 }
+func one(int) int              { return 1 }
 func half(validators int) int  { return validators / 2 }
 func all(validators int) int   { return validators }
 
 func kill(n *cluster.Node) error  { n.Kill(); return nil }
 func pause(n *cluster.Node) error { n.Pause(); return nil }
+func wipe(n *cluster.Node) error  { return n.Wipe() }
 
 // oldDisk copies a validator's disk, lets it run on, and then puts the copy back.
 func oldDisk(age time.Duration) func(*cluster.Node) error {
@@ -67,51 +90,26 @@ func amid(strike func(*cluster.Node) error, takes time.Duration) func(*cluster.N
 	}
 }
 
-// Locally founds a network in dir, and records clients while each of the
-// faults strikes its processes in turn.
-func Locally(ctx context.Context, dir string, validators, rate int, progress io.Writer) (*Transcript, error) {
-	listener, err := cluster.Listen()
-	if err != nil {
-		return nil, err
+// choose draws the victims from the running nodes, which amid a change are more
+// than either set. Unless all are struck, the smaller set must be able to bear it.
+func (f fault) choose(running []*cluster.Node, validators int) []*cluster.Node {
+	victims := shuffled(running)
+	if count := f.victims(validators); count < validators {
+		victims = victims[:count]
 	}
-	defer listener.Close()
-	n := Network{World: "http://" + listener.Addr().String()}
-	if n.Places, err = cluster.Loopback(validators, 0); err != nil {
-		return nil, err
-	}
-	c, err := n.Found(dir)
-	if err != nil {
-		return nil, err
-	}
-	if err := c.Start(); err != nil {
-		return nil, err
-	}
-	defer c.Stop()
-	return n.Record(ctx, listener, Run{Rate: rate, Progress: progress, During: func(ctx context.Context) error {
-		began := time.Now()
-		for _, f := range faults {
-			if !rest(ctx, 4*time.Second+rand.N(4*time.Second)) {
-				return ctx.Err()
-			}
-			victims := rand.Perm(validators)[:f.victims(validators)]
-			slices.Sort(victims)
-			fmt.Fprintf(progress, "%4.0f s  %s %v\n", time.Since(began).Seconds(), f.name, victims)
-			if err := f.inflict(ctx, c, victims); err != nil {
-				return fmt.Errorf("after %s: %w", f.name, err)
-			}
-		}
-		rest(ctx, 5*time.Second)
-		return nil
-	}})
+	slices.SortStableFunc(victims, func(a, b *cluster.Node) int { return a.Index - b.Index })
+	return victims
 }
 
-// inflict returns once every validator has caught up again. It fails if one
-// has exited of its own accord.
-func (f fault) inflict(ctx context.Context, c *cluster.Cluster, victims []int) error {
+// inflict returns once the victims have been let go.
+func (o *operators) inflict(ctx context.Context, f fault, victims []*cluster.Node) error {
+	if f.strike == nil {
+		o.part(ctx, f, numbers(victims))
+		return nil
+	}
 	struck := make(chan error)
-	for _, v := range victims {
+	for _, n := range victims {
 		go func() {
-			n := c.Node(v)
 			err := f.strike(n)
 			rest(ctx, f.lasts)
 			n.Resume()
@@ -122,7 +120,36 @@ func (f fault) inflict(ctx context.Context, c *cluster.Cluster, victims []int) e
 	for range victims {
 		err = errors.Join(err, <-struck)
 	}
-	ctx, cancel := context.WithTimeout(ctx, startLimit)
-	defer cancel()
-	return errors.Join(err, c.WaitReady(ctx))
+	return err
+}
+
+// part cuts the wires between the victims and the others.
+func (o *operators) part(ctx context.Context, f fault, victims []int) {
+	o.wires.cut(func(from, to int) bool {
+		speaker, hearer := slices.Contains(victims, from), slices.Contains(victims, to)
+		return speaker != hearer && (speaker || !f.oneWay)
+	})
+	cut := Cut{From: o.clients.now(), OneWay: f.oneWay}
+	for machine, n := range o.machines {
+		if slices.Contains(victims, n.Index) {
+			cut.Nodes = append(cut.Nodes, machine)
+		}
+	}
+	rest(ctx, f.lasts)
+	cut.Until = o.clients.now()
+	o.wires.cut(nil)
+	o.transcript.Cuts = append(o.transcript.Cuts, cut)
+}
+
+func shuffled(nodes []*cluster.Node) []*cluster.Node {
+	nodes = slices.Clone(nodes)
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes
+}
+
+func numbers(nodes []*cluster.Node) (numbers []int) {
+	for _, n := range nodes {
+		numbers = append(numbers, n.Index)
+	}
+	return numbers
 }

@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
+	"net/http"
 	"strings"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
@@ -71,14 +73,30 @@ func events(stream string) (entries []entry) {
 	return entries
 }
 
+type nodeStatus struct {
+	Network    string  `json:"network"`
+	PublicKey  string  `json:"public_key"`
+	Epoch      int     `json:"epoch"`
+	Validators int     `json:"validators"`
+	WindowS    float64 `json:"appeal_window_s"`
+}
+
+type moment struct {
+	Height int           `json:"height"`
+	Clock  time.Duration `json:"clock_ns"`
+}
+
 type voteRecord struct {
+	Ended    moment `json:"ended"`
 	Status   string `json:"status"`
 	Standing int    `json:"standing"`
 	Args     struct {
 		Incident string `json:"incident"`
 	} `json:"args"`
 	Rounds []struct {
-		Leader   int `json:"leader"`
+		Leader   int    `json:"leader"`
+		Began    moment `json:"began"`
+		Accepted moment `json:"accepted"`
 		Proposal struct {
 			Answer rawText `json:"answer"`
 		} `json:"proposal"`
@@ -96,13 +114,46 @@ type ballot struct {
 	Kind    string `json:"kind"`
 	Verdict string `json:"verdict"`
 	Rung    int    `json:"rung"`
-	Seats   []struct {
+	Called  moment `json:"called"`
+	Decided moment `json:"decided"`
+	Draw    struct {
+		Numbers int   `json:"numbers"`
+		Gone    []int `json:"gone"`
+	} `json:"draw"`
+	Seats []struct {
 		Validator int    `json:"validator"`
 		Committed int    `json:"committed"`
 		Closed    int    `json:"closed"`
 		Revealed  int    `json:"revealed"`
 		Vote      string `json:"vote"`
 	} `json:"seats"`
+}
+
+// rowsOf turns a batch into the asks that its rows would be alone.
+func rowsOf(batch *Exchange) (asks []*Exchange) {
+	results := parse[struct {
+		Results []struct{ Question, Problem rawText }
+	}](batch.Reply).Results
+	for i, row := range parse[struct {
+		Questions []struct {
+			Contract, Key string
+			Args          rawText
+		}
+	}](batch.Body).Questions {
+		ask := *batch
+		ask.Kind, ask.Subject, ask.Key, ask.Body = Ask, row.Contract, row.Key, `{"args":`+string(row.Args)+`}`
+		if !strings.Contains(ask.Body, "incident") {
+			ask.Kind = Misask
+		}
+		if i < len(results) && results[i].Question != "" {
+			ask.Status, ask.Reply = http.StatusAccepted, string(results[i].Question)
+		} else if i < len(results) {
+			ask.Reply, ask.Type = string(results[i].Problem), problemType
+			ask.Status = parse[struct{ Status int }](ask.Reply).Status
+		}
+		asks = append(asks, &ask)
+	}
+	return asks
 }
 
 // parse reads JSON as far as it can. What is missing fails a check later.

@@ -30,7 +30,8 @@ type Network struct {
 	Places []cluster.Place
 	World  string // the URL at which validators reach the world
 
-	remote bool // validators listen on every interface
+	remote bool   // validators listen on every interface
+	wires  *wires // or reach each other through these
 }
 
 // OnHosts returns a network with a validator on each host, whose API is at
@@ -58,18 +59,29 @@ func (n Network) Found(dir string, validators ...int) (*cluster.Cluster, error) 
 
 func (n Network) plan() cluster.Plan {
 	rules, _ := hall.RulesNamed(hall.DefaultRules) // they exist
-	var members []hall.Member
-	for _, role := range world.Dev(len(n.Places)).Scenario().Cast() {
+	return cluster.Plan{
+		Hall: hall.DefaultConfig(n.members()[:len(n.Places)], rules), Places: n.Places, Seed: "review", CheckpointEvery: checkpointEvery,
+		Settings: n.settings,
+	}
+}
+
+// world has a model for each founder, and for all who will join.
+func (n Network) world() *world.World { return world.Dev(mostNumbers(len(n.Places))) }
+
+func (n Network) members() (members []hall.Member) {
+	for _, role := range n.world().Scenario().Cast() {
 		members = append(members, hall.Member{Operator: fmt.Sprint("operator-", role.Operator), Family: fmt.Sprint("family-", role.Family)})
 	}
-	return cluster.Plan{
-		Hall: hall.DefaultConfig(members, rules), Places: n.Places, Seed: "review", CheckpointEvery: checkpointEvery,
-		Settings: func(v int, s *home.Settings) {
-			s.Web, s.Model, s.KeepLog = server.WebConfig(n.World, v), server.ModelConfig(n.World, v), config.Duration(keepLog)
-			if n.remote {
-				s.API, s.Listen = AnyInterface(n.Places[v].API), AnyInterface(n.Places[v].Peer)
-			}
-		},
+	return members
+}
+
+func (n Network) settings(v int, s *home.Settings) {
+	s.Web, s.Model, s.KeepLog = server.WebConfig(n.World, v), server.ModelConfig(n.World, v), config.Duration(keepLog)
+	if n.remote {
+		s.API, s.Listen = AnyInterface(n.Places[v].API), AnyInterface(n.Places[v].Peer)
+	}
+	if n.wires != nil {
+		s.Routes = n.wires.routes(v)
 	}
 }
 
@@ -83,6 +95,10 @@ type Run struct {
 // Record serves the world, and records clients on a network whose validators
 // someone else runs.
 func (n Network) Record(ctx context.Context, listener net.Listener, run Run) (*Transcript, error) {
+	return n.record(ctx, listener, run.Rate, run.Progress, func(ctx context.Context, _ *clients, _ *Transcript) error { return run.During(ctx) })
+}
+
+func (n Network) record(ctx context.Context, listener net.Listener, rate int, progress io.Writer, during func(context.Context, *clients, *Transcript) error) (*Transcript, error) {
 	plan := n.plan()
 	network, key, app, err := plan.Identity()
 	if err != nil {
@@ -92,12 +108,12 @@ func (n Network) Record(ctx context.Context, listener net.Listener, run Run) (*T
 	for _, place := range n.Places {
 		urls = append(urls, "http://"+place.API)
 	}
-	w := world.Dev(len(urls))
+	w := n.world()
 	c := &clients{recorder: newRecorder(urls, app.Token), app: app.Name, world: server.New(w), placed: map[spot]string{}}
 	// The cover runs out amid a payout, and amid the run, so the order of settling shows in what is paid.
 	t := &Transcript{
 		App: app.Name, Network: network.String(), PublicKey: key.String(),
-		Nodes: len(urls), MaxRounds: plan.Hall.MaxRounds, Cover: int64(run.Rate)*30*payout + payout/2,
+		MaxRounds: plan.Hall.MaxRounds, Window: plan.Hall.AppealWindow, Cover: int64(rate)*30*payout + payout/2,
 	}
 
 	ctx, stop := context.WithCancel(ctx)
@@ -110,22 +126,27 @@ func (n Network) Record(ctx context.Context, listener net.Listener, run Run) (*T
 		return nil, err
 	}
 
+	// The founders' keys are taken on one node's word; a false one would fail the first change.
+	for _, v := range parse[[]struct{ Key []byte }](c.insist(starting, Exchange{Kind: Setup, Path: "/v1/validators"}).Reply) {
+		t.Founders = append(t.Founders, v.Key)
+	}
+
 	c.began, c.exchanges = time.Now(), nil
-	fmt.Fprintf(run.Progress, "the load began at %s\n", c.began.UTC().Format(time.TimeOnly))
+	fmt.Fprintf(progress, "the load began at %s\n", c.began.UTC().Format(time.TimeOnly))
 	following, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	asking, stopAsking := context.WithCancel(context.Background())
 	go func() {
-		err = run.During(ctx)
+		err = during(ctx, c, t)
 		stopAsking()
 		time.AfterFunc(endLimit, giveUp)
 	}()
-	c.load(following, asking, run.Rate)
+	c.load(following, asking, rate)
 
-	fmt.Fprintf(run.Progress, "%4.0f s  the last look at every node\n", time.Since(c.began).Seconds())
+	fmt.Fprintf(progress, "%4.0f s  the last look at every node\n", c.now().Seconds())
 	sweeping, cancel := context.WithTimeout(ctx, endLimit)
 	defer cancel()
 	c.sweep(sweeping)
-	t.Exchanges = c.exchanges
+	t.Exchanges, t.Nodes = c.exchanges, c.listed
 	return t, err
 }

@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	maxExamples = 3 // of each promise's violations
+	maxExamples = 3               // of each promise's violations
+	unsureAfter = 8 * time.Second // a node that is cut off may say nothing for so long
 	stretch     = 10 * time.Second
 )
 
@@ -19,6 +20,8 @@ type Verdict struct {
 	Checked  map[Promise]int
 	Broken   map[Promise]int
 	Examples map[Promise][]string
+
+	Excused []Promise // the run had no way to test them
 
 	// These show that the faults bit, and that the checks had something to bite on.
 	Seen     map[string]int
@@ -49,7 +52,20 @@ func (v *Verdict) expect(p Promise, kept bool, otherwise string, evidence ...*Ex
 }
 
 // Clean reports whether every promise was put to the test, and kept.
-func (v *Verdict) Clean() bool { return len(v.Broken) == 0 && len(v.Checked) == len(Promises) }
+func (v *Verdict) Clean() bool {
+	untested := func(p Promise) bool { return v.Checked[p] == 0 && !slices.Contains(v.Excused, p) }
+	return len(v.Broken) == 0 && !slices.ContainsFunc(Promises, untested)
+}
+
+// excuse lets a recorder off what only the validators' operator can do or see.
+func (c *checker) excuse() {
+	if !slices.ContainsFunc(c.Cuts, func(cut Cut) bool { return cut.Until-cut.From > unsureAfter }) {
+		c.Excused = append(c.Excused, CutOff)
+	}
+	if len(c.Stops) == 0 {
+		c.Excused = append(c.Excused, Operable)
+	}
+}
 
 func (c *checker) describe() {
 	during := func(e *Exchange) *Stretch {

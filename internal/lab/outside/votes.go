@@ -3,6 +3,7 @@ package outside
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"net/http"
 	"strings"
 	"time"
@@ -20,6 +21,9 @@ func (c *checker) checkVotes() (heard map[string]bool) {
 		c.expect(NeverChanges, votes.Status == result.Status && len(votes.Rounds) == result.Rounds, "the record tells another story", e, result.in)
 		truth, _, _ := strings.Cut(votes.Args.Incident, "-")
 		c.expect(NoFalsePayout, result.Award == 0 || truth != "short", "a false award", result.in, e)
+		if due, clear := map[string]int64{"long": payout, "short": 0}[truth]; clear {
+			c.expect(RightAnswer, result.Status == "final" && result.Award == due, "the closure was "+truth, result.in, e)
+		}
 		c.Seen[fmt.Sprintf("%s closures: %s, %s", truth, result.Status, cmp.Or(result.Reason, fmt.Sprint("award ", result.Award)))]++
 		for i, round := range votes.Rounds {
 			stands, verdicts := result.Status == "final" && i+1 == votes.Standing, map[int]string{}
@@ -28,6 +32,8 @@ func (c *checker) checkVotes() (heard map[string]bool) {
 				verdicts[b.ID] = b.Verdict
 				passed[b.Kind] = passed[b.Kind] || b.Verdict == "passed"
 				c.expect(Voted, b.fair(round.Leader), fmt.Sprint("ballot ", b.ID, " broke the rules"), e)
+				c.expect(Voted, b.safe(), fmt.Sprint("liars could too easily have passed ballot ", b.ID), e)
+				c.checkSeats(b, round.Leader, round.Began, e)
 				c.expect(Voted, !stands || b.Verdict != "fell" && b.Verdict != "open", "final, though a ballot fell or is open", e)
 			}
 			for _, appeal := range round.Appeals {
@@ -37,6 +43,10 @@ func (c *checker) checkVotes() (heard map[string]bool) {
 			if stands {
 				c.expect(Voted, round.Proposal.Answer == result.Answer && passed["committee"], "no committee passed this answer", e, result.in)
 				c.expect(Voted, result.Award == 0 || passed["audit"], "it pays, and passed no audit", e)
+			}
+			if stands && len(round.Appeals) == 0 {
+				window := c.termAt(round.Accepted.Height).window
+				c.expect(WindowKept, votes.Ended.Clock-round.Accepted.Clock >= window, fmt.Sprint("final in under ", window), e)
 			}
 			if round.End != "" {
 				c.Seen["rounds that ended as "+round.End]++
@@ -76,16 +86,52 @@ func (c *checker) checkAppeals(heard map[string]bool) {
 // fair reports whether the seats were distinct and not the leader's, each vote
 // was committed before any could be opened with it, and a pass had 60% of its rung.
 func (b ballot) fair(leader int) bool {
-	seated, agreed := map[int]bool{leader: true}, 0
-	for i, seat := range b.Seats {
+	seated, agreed := map[int]bool{leader: true}, b.agreed()
+	for _, seat := range b.Seats {
 		inTurn := 0 < seat.Committed && seat.Committed <= seat.Closed && seat.Closed < seat.Revealed
 		if seated[seat.Validator] || seat.Vote != "" && !inTurn {
 			return false
 		}
 		seated[seat.Validator] = true
-		if i < b.Rung && seat.Vote == "agree" {
-			agreed++
-		}
 	}
 	return b.Verdict != "passed" || b.Rung >= min(5, len(b.Seats)) && agreed > 0 && 5*agreed >= 3*b.Rung
+}
+
+func (b ballot) agreed() (count int) {
+	for i, seat := range b.Seats {
+		if i < b.Rung && seat.Vote == "agree" {
+			count++
+		}
+	}
+	return count
+}
+
+// safe reports whether a ballot that passed before it had asked everyone had as
+// many votes as a third of liars, and one honest seat in twenty, give too rarely.
+func (b ballot) safe() bool {
+	size, risk := b.Draw.Numbers-len(b.Draw.Gone), 0.02
+	if b.Kind == "audit" {
+		risk = 1e-9
+	}
+	if b.Verdict != "passed" || b.Rung == size-1 {
+		return true
+	}
+	var odds float64
+	for liars := 0; liars <= min(spare(size), b.Rung); liars++ {
+		honest := b.Rung - liars
+		drawn := ways(spare(size), liars) * ways(size-spare(size), honest) / ways(size, b.Rung)
+		for fooled := max(0, b.agreed()-liars); fooled <= honest; fooled++ {
+			odds += drawn * ways(honest, fooled) * math.Pow(0.05, float64(fooled)) * math.Pow(0.95, float64(honest-fooled))
+		}
+	}
+	return odds <= risk
+}
+
+// ways counts the ways to choose k of n.
+func ways(n, k int) float64 {
+	count := 1.0
+	for i := range k {
+		count *= float64(n-i) / float64(i+1)
+	}
+	return count
 }
