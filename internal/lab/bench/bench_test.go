@@ -3,8 +3,10 @@ package bench
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"net"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -19,7 +21,24 @@ import (
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 )
 
-// smoke builds the binary, and returns options that run the smoke scenario with it.
+var program string // the tallyhall binary
+
+func TestMain(m *testing.M) {
+	if flag.Parse(); !testing.Short() {
+		dir, err := os.MkdirTemp("", "tallyhall-bench")
+		if err != nil {
+			panic(err)
+		}
+		defer os.RemoveAll(dir)
+		program = filepath.Join(dir, "tallyhall")
+		if output, err := exec.Command("go", "build", "-o", program, "../../../cmd/tallyhall").CombinedOutput(); err != nil {
+			panic(fmt.Sprintf("%v\n%s", err, output))
+		}
+	}
+	m.Run()
+}
+
+// smoke returns options that run the smoke scenario on real processes.
 func smoke(t *testing.T) Options {
 	if testing.Short() {
 		t.Skip("starts real validators")
@@ -27,10 +46,6 @@ func smoke(t *testing.T) Options {
 	s, err := scenario.ReadFile("../../../scenarios/smoke.yaml")
 	if err != nil {
 		t.Fatal(err)
-	}
-	program := filepath.Join(t.TempDir(), "tallyhall")
-	if output, err := exec.Command("go", "build", "-o", program, "../../../cmd/tallyhall").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, output)
 	}
 	t.Cleanup(func() {
 		processes, _ := procfs.AllProcs() // none where there is no /proc
