@@ -190,18 +190,22 @@ func (t *Table) Ladder(terms Terms) Ladder {
 
 // bars gives each rung that can pass half of the risk that is left, so that
 // all of them together stay within it. The last rung's bar is the floor
-// whatever its risk: a higher one would let a third block every answer.
+// whatever its risk: a higher one would let a third block every answer. So an
+// audit sets its share aside first, unless the network is too small for the risk anyway.
 func (t *Table) bars(terms Terms) []int {
 	bars := make([]int, len(t.rungs))
 	left := exactly(terms.Risk)
 	last := len(bars) - 1
+	bars[last] = terms.floor(t.Everyone)
+	if top := t.rungs[last].chance(bars[last]); terms.Risk < OrdinaryRisk && top.Cmp(left) <= 0 {
+		left.Sub(left, top)
+	}
 	for i, o := range t.rungs[:last] {
 		half := new(big.Rat).Quo(left, big.NewRat(2, 1))
 		if bars[i] = o.least(terms.floor(o.seats), half); bars[i] > 0 {
 			left = half
 		}
 	}
-	bars[last] = terms.floor(t.Everyone)
 	return bars
 }
 
@@ -211,8 +215,7 @@ func (t *Table) Chance(r Rung) float64 {
 	if r.Pass == 0 {
 		return 0
 	}
-	o := t.oddsAt(r.Seats)
-	chance, _ := new(big.Rat).SetFrac(o.atLeast[r.Pass], o.atLeast[0]).Float64()
+	chance, _ := t.oddsAt(r.Seats).chance(r.Pass).Float64()
 	return chance
 }
 

@@ -61,6 +61,9 @@ func (o odds) ways(k int) *big.Int {
 	return new(big.Int).Sub(o.atLeast[k], o.atLeast[k+1])
 }
 
+// chance returns how likely it is that k or more endorse it.
+func (o odds) chance(k int) *big.Rat { return new(big.Rat).SetFrac(o.atLeast[k], o.atLeast[0]) }
+
 // rare returns the count that liars are too unlikely to give one side of a split.
 func (o odds) rare() int { return o.least(1, exactly(splitRisk)) }
 
