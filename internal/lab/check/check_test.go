@@ -236,6 +236,17 @@ var planted = []struct {
 	{"a payout with no audit", Audited, func(r *run) { r.ballot(audit).Verdict = "moot" }},
 	{"a payout with no audit, under plain rules", "", func(r *run) { r.setup.Plain, r.ballot(audit).Verdict = true, "moot" }},
 	{"an audit that liars could pass", Audited, func(r *run) { r.ballot(audit).Ladder[0].Pass = 16; silence(r.ballot(audit).Seats[:7]) }},
+	{"an audit whose bar is low, though all agreed", Audited, func(r *run) { r.ballot(audit).Ladder[0].Pass = 16 }},
+	{"an audit that liars could have passed a rung lower", Audited, func(r *run) {
+		r.ballot(audit).Ladder = []client.Rung{{Seats: 11, Pass: 11}, {Seats: 23, Pass: 23}}
+	}},
+	{"an audit of 22 in 23", "", func(r *run) { r.ballot(audit).Ladder[0].Pass = 22 }},
+	{"an audit of 22 in 23, with a third drawn last", Audited, func(r *run) {
+		b := r.ballot(audit)
+		for b.Ladder[0].Pass = 22; len(b.Draw.Benched) < 33; {
+			b.Draw.Benched = append(b.Draw.Benched, 99-len(b.Draw.Benched))
+		}
+	}},
 
 	{"one key, two questions", SettledOnce, func(r *run) { r.event(1, submitted).Key = "key-0" }},
 	{"one question, two records", SettledOnce, func(r *run) { r.records = append(r.records, r.records[0]) }},

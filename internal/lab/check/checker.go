@@ -17,7 +17,7 @@ import (
 // A Checker gathers what is known of each question. It is safe for concurrent use.
 type Checker struct {
 	setup Setup
-	odds  sync.Map // of false passes, by seats and agreeing votes
+	odds  sync.Map // of false passes, by population and ladder
 
 	mu      sync.Mutex
 	traces  map[string]*trace // by question

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/tallyhall/tallyhall/client"
@@ -153,7 +152,8 @@ func (x *examination) checkBar(round *client.Round, b *client.Ballot) {
 	}
 	seats, everyone := b.Rung, size-1
 	rung := slices.IndexFunc(b.Ladder, func(r client.Rung) bool { return r.Seats == seats && r.Pass > 0 })
-	if rung < 0 || seats < min(x.setup.Committee, everyone) {
+	ascends := slices.IsSortedFunc(b.Ladder, func(a, b client.Rung) int { return a.Seats - b.Seats })
+	if rung < 0 || !ascends || seats < min(x.setup.Committee, everyone) {
 		x.fail(HadItsBar, "ballot %d passed at %d seats, where nothing can pass", b.ID, seats)
 		return
 	}
@@ -178,34 +178,46 @@ func (x *examination) checkBar(round *client.Round, b *client.Ballot) {
 	case t.carriedByLiars():
 		x.fail(HadItsBar, "ballot %d passed with %v", b.ID, t)
 	case b.Kind == "audit" && round.Proposal != nil && round.Proposal.Award > 0 && size >= auditNeeds && seats < everyone:
-		if odds := x.falsePass(size, seats, t.agree); odds > auditRisk {
-			x.fail(Audited, "audit %d passed with %d of %d seats, which a third of liars reach with probability %.2g", b.ID, t.agree, seats, odds)
+		if odds := x.falsePass(size, len(b.Draw.Benched), b.Ladder[:rung+1]); odds > auditRisk {
+			x.fail(Audited, "audit %d passed with %d of %d seats, and a third of liars pass it by then with probability %.2g", b.ID, t.agree, seats, odds)
 		}
 	}
 }
 
-// falsePass is the chance that at least agree of the seats endorse a lying
-// leader, if just under a third of all validators lie.
-func (c *Checker) falsePass(validators, seats, agree int) float64 {
-	key := [3]int{validators, seats, agree}
+// falsePass is the chance that a lying leader's proposal passes at any of those
+// rungs, if just under a third of all validators lie, and none is drawn last.
+func (c *Checker) falsePass(validators, drawnLast int, rungs []client.Rung) (odds float64) {
+	key := fmt.Sprint(validators, drawnLast, rungs)
 	if odds, known := c.odds.Load(key); known {
 		return odds.(float64)
 	}
-	others, liars, odds := validators-1, (validators-1)/3-1, 0.0
-	for seated := max(0, seats-(others-liars)); seated <= min(seats, liars); seated++ {
-		drawn, honest := logChoose(liars, seated)+logChoose(others-liars, seats-seated)-logChoose(others, seats), seats-seated
-		for fooled := max(0, agree-seated); fooled <= honest; fooled++ {
-			odds += math.Exp(drawn + logChoose(honest, fooled) +
-				float64(fooled)*math.Log(honestMistakes) + float64(honest-fooled)*math.Log(1-honestMistakes))
+	pool, liars, most := validators-1-drawnLast, (validators-1)/3-1, rungs[len(rungs)-1].Seats
+	open := make([][]float64, liars+2) // by the liars seated, and then by the honest seats that are fooled
+	for i := range open {
+		open[i] = make([]float64, most+2)
+	}
+	open[0][0] = 1
+	seats := 0
+	for _, rung := range rungs {
+		for ; seats < rung.Seats; seats++ {
+			for seated := min(liars, seats); seated >= 0; seated-- {
+				lies := min(float64(liars-seated)/float64(max(pool-seats, 1)), 1)
+				for fooled := seats - seated; fooled >= 0; fooled-- {
+					chance := open[seated][fooled]
+					open[seated+1][fooled] += chance * lies
+					open[seated][fooled+1] += chance * (1 - lies) * honestMistakes
+					open[seated][fooled] = chance * (1 - lies) * (1 - honestMistakes)
+				}
+			}
+		}
+		for seated, row := range open {
+			for fooled := max(rung.Pass-seated, 0); rung.Pass > 0 && fooled < len(row); fooled++ {
+				odds, row[fooled] = odds+row[fooled], 0
+			}
 		}
 	}
 	c.odds.Store(key, odds)
 	return odds
-}
-
-func logChoose(n, k int) float64 {
-	factorial := func(n int) float64 { log, _ := math.Lgamma(float64(n + 1)); return log }
-	return factorial(n) - factorial(k) - factorial(n-k)
 }
 
 // checkAcceptance demands a committee that had passed by then.
