@@ -231,7 +231,7 @@ func TestJunkForgedAndStaleEntriesAreSkipped(t *testing.T) {
 // results above their checkpoints, and some checkpoints hold unsealed heights.
 func TestAReplicaRecoversFromAnyBlock(t *testing.T) {
 	s := begin(t)
-	disks := []vfs.FS{vfs.NewMem()}
+	disks := []*vfs.MemFS{vfs.NewCrashableMem()}
 	for i := 0; s.EndedCount() < 8; i++ {
 		entries := [][]byte{s.carry(s.ask(fmt.Sprint(i)), s.ask(fmt.Sprint(i/2)), s.ask("0"))}
 		if forged := s.ask(fmt.Sprint("forged", i)); i%4 == 1 {
@@ -260,21 +260,27 @@ func TestAReplicaRecoversFromAnyBlock(t *testing.T) {
 
 	recalled := 0
 	for i, disk := range disks {
-		r := s.open(disk)
-		for _, block := range s.log[r.Now().Height:] {
-			reviewed, err := r.InspectLate(block)
-			s.must(err)
-			if reviewed.stored != nil {
-				recalled++
+		// A node trusts its store only for blocks that are well behind the head of the log.
+		for _, late := range []int{0, i - 1, len(s.log)} {
+			r := s.open(disk.CrashClone(vfs.CrashCloneCfg{}))
+			for _, raw := range s.log[r.Now().Height:] {
+				block := r.Inspect(raw)
+				if int(raw.Height) <= late {
+					block, err = r.InspectLate(raw)
+					s.must(err)
+				}
+				if block.stored != nil {
+					recalled++
+				}
+				applied, err := r.Apply(block)
+				s.must(err)
+				if root, sealed := s.roots[raw.Height]; sealed != (applied.Sign != nil) || sealed && applied.Sign.Root != root {
+					t.Fatalf("crash %d: height %d has another root", i, raw.Height)
+				}
 			}
-			applied, err := r.Apply(reviewed)
-			s.must(err)
-			if root, sealed := s.roots[block.Height]; sealed != (applied.Sign != nil) || sealed && applied.Sign.Root != root {
-				t.Fatalf("crash %d: height %d has another root", i, block.Height)
+			if got, _ := r.History(0, 100); !reflect.DeepEqual(got, want) || r.digest() != s.digest() {
+				t.Fatalf("crash %d: the history or the state differs", i)
 			}
-		}
-		if got, _ := r.History(0, 100); !reflect.DeepEqual(got, want) || r.digest() != s.digest() {
-			t.Fatalf("crash %d: the history or the state differs", i)
 		}
 	}
 	if recalled == 0 {
