@@ -136,3 +136,45 @@ func BenchmarkSignatures(b *testing.B) {
 		})
 	}
 }
+
+// The terms of one key are merged modulo the order of the group, which says
+// nothing of a part of small order. Keys and commitments with every such part,
+// and commitments that are not canonical, must hold together as they do alone.
+func TestPartsOfSmallOrderChangeNoVerdict(t *testing.T) {
+	secret := scalar.NewFromUint64(7)
+	var all []Signing
+	for _, ofKey := range curve.EIGHT_TORSION {
+		var a curve.EdwardsPoint
+		key := must(a.Add(a.MulBasepoint(curve.ED25519_BASEPOINT_TABLE, secret), ofKey).MarshalBinary())
+		commitments := [][]byte{ // the identity with a sign, and as y = p+1
+			{1, 31: 0x80}, slices.Concat([]byte{0xee}, slices.Repeat([]byte{0xff}, 30), []byte{0x7f}),
+		}
+		for _, r := range curve.EIGHT_TORSION {
+			commitments = append(commitments, must(r.MarshalBinary()))
+		}
+		for _, commitment := range commitments {
+			message := Digest{byte(len(all))}
+			hash := sha512.Sum512(slices.Concat(commitment, key, message[:]))
+			s := must(scalar.NewFromBytesModOrderWide(hash[:]))
+			all = append(all, Signing{key, message, slices.Concat(commitment, must(s.Mul(s, secret).MarshalBinary()))})
+		}
+	}
+	for i, signing := range all {
+		forged := signing
+		forged.message[1]++
+		if got := Genuine([]Signing{signing, all[(i+1)%len(all)], forged}); !slices.Equal(got, []bool{true, true, false}) {
+			t.Errorf("signature %d, its neighbour and a forgery: got %v", i, got)
+		}
+	}
+	for _, others := range []int{0, 300} { // a large sum is worked out in another way
+		claims := make([]claim, len(all)+others)
+		for i, signing := range slices.Concat(all, signings(others)) {
+			if !claims[i].read(&signing) {
+				t.Fatalf("signature %d holds alone, and is malformed in a group", i)
+			}
+		}
+		if !allHold(claims) {
+			t.Errorf("with %d others, they do not hold together", others)
+		}
+	}
+}
