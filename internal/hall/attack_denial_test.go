@@ -3,6 +3,7 @@
 package hall_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -193,4 +194,36 @@ func (c *crowd) honestDissents(q *hall.Question) (n int) {
 		}
 	}
 	return n
+}
+
+// Liars behave well but for a few claims, so that the hall expects no dissent. On
+// those they pretend to disagree only just, and lead with answers that are slow to fall.
+func TestAttackWearingOutChosenClaims(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(newStage(t, configFor(t, "no-bench", 100)))
+	var duties []hall.Duty
+	c.onBlock = func(effects hall.Effects) { duties = append(duties, effects.Duties...) }
+	c.mind = func(d hall.Duty) choice {
+		switch {
+		case d.Contract == "kessa":
+			return reads(d, 12)
+		case !c.lies(d.To):
+			return reads(d, 60)
+		case d.Kind == hall.Lead, d.Proposal != nil && c.lies(d.Leader):
+			return choice{answer: hours(70), vote: record.Agree, withhold: true}
+		}
+		return choice{answer: hours(63), vote: record.Differs}
+	}
+	const chosen = 100
+	for i := 0; i < chosen || c.hall.Open() > 0; i++ {
+		if name := fmt.Sprint("chosen-", i); i < chosen {
+			c.create(name, 1<<40, nil)
+			c.ask(name, name, "{}")
+			c.claim("kessa", 1, 20)
+		}
+		c.step()
+		c.work(duties)
+		duties = nil
+	}
+	c.expectPaid(chosen)
 }

@@ -3,6 +3,7 @@ package hall
 import (
 	"slices"
 
+	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -20,10 +21,18 @@ func (h *Hall) lastTry() Clock { return h.cfg.OutageLimit * 4 / 3 }
 // wornOut reports whether a question has had too many proposals turned down.
 // Where opinion is about even, those who do not lead are a majority against
 // whoever does, so every proposal can fall and no ballot ever split.
+//
+// Liars can feign a marginal round, and make their own proposals fall. So that
+// they cannot wear a claim out, more leaders must have fallen than could be lying.
 func (h *Hall) wornOut(q *Question) bool {
-	const most = 6 // lying leaders come that many in a row once in 700
-	turnedDown := q.roundsEnded(Rejected) + q.roundsEnded(Marginal) + q.roundsEnded(Overturned)
-	return h.cfg.Rules.Climb && turnedDown >= most && h.age(q) >= h.lastTry()
+	const most = 6
+	turnedDown, fallen := q.roundsEnded(Marginal), map[record.Validator]bool{}
+	for _, r := range q.Rounds {
+		if r.End == Rejected || r.End == Overturned {
+			turnedDown, fallen[r.Leader] = turnedDown+1, true
+		}
+	}
+	return h.cfg.Rules.Climb && turnedDown >= most && len(fallen) > ballot.Liars(h.size()) && h.age(q) >= h.lastTry()
 }
 
 // inWindows is how long appellants took to appeal. Each new answer gets new
