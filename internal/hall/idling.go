@@ -17,12 +17,17 @@ import (
 // idleAfter is how many times in a row a validator may be outrun.
 const idleAfter = 6
 
+// longestTrial is how long an idler that is let back keeps the next from its turn.
+// A liar could otherwise dodge its verdict for ever, and leave the honest drawn last.
+const longestTrial = 4 * hiccup
+
 // idling is a validator's record since it last committed, or said why it could not.
 type idling struct {
 	Outrun int   // by that many calls
 	Since  Clock // the first of them
 	Idle   bool
-	Rests  bool // it is idle, and not yet let back into the draw
+	Rests  bool  // it is idle, and not yet let back into the draw
+	Tried  Clock // when it was let back
 }
 
 // noteOutrun marks the seats that have yet to commit, once over half of their call has.
@@ -68,7 +73,7 @@ func (h *Hall) findIdlers() {
 	room, trials := ballot.Liars(h.size()), 1+h.size()/50
 	for v := range h.Members {
 		if s := &h.Members[v]; s.Idling.Idle && !s.Absent {
-			if room--; !s.Idling.Rests && !s.Benched && s.Streak < badReviews {
+			if room--; !s.Idling.Rests && !s.Benched && s.Streak < badReviews && h.At.Clock < s.Idling.Tried+longestTrial {
 				trials--
 			}
 		}
@@ -86,7 +91,7 @@ func (h *Hall) findIdlers() {
 			i.Outrun, i.Rests = 0, false
 		case i.Rests:
 			if trials > 0 && h.At.Clock >= i.Since+hiccup {
-				i.Outrun, i.Rests, trials = 0, false, trials-1
+				i.Outrun, i.Rests, i.Tried, trials = 0, false, h.At.Clock, trials-1
 			}
 		case outrun && i.Idle:
 			s.Streak, s.Good, s.Bad = badReviews, 0, 0

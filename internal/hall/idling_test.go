@@ -83,3 +83,35 @@ func TestNobodyIdlesWhoSaysWhyOrWhenNoneWork(t *testing.T) {
 		}
 	}
 }
+
+// Only a few idlers are on trial at a time. A liar that is let back can put off
+// its verdict for ever, by trailing a little, so that it is drawn last.
+func TestAttackKeepingAnIdlerFromItsTrial(t *testing.T) {
+	t.Parallel()
+	const liar, unlucky = 3, 7
+	c := newCrowd(newStage(t, configFor(t, "ladder", 40)))
+	stalled := false
+	c.mind = func(d hall.Duty) choice {
+		if d.To == liar || d.To == unlucky && stalled {
+			return choice{}
+		}
+		return reads(d, 12)
+	}
+	run := func(blocks int) (idle bool) {
+		for range blocks {
+			if s := c.hall.Standings()[liar].Idling; s.Idle && !s.Rests {
+				c.stopped[liar] = true
+				c.send(record.Batch{From: liar, Height: c.hall.Now().Height - 3})
+			}
+			c.claim("kessa", 1, 40)
+		}
+		return c.hall.Standings()[unlucky].Idling.Idle
+	}
+	run(30)
+	if stalled = true; !run(12) {
+		t.Fatal("a validator that stalled was never found")
+	}
+	if stalled = false; run(60) {
+		t.Errorf("half a minute after it recovered, it stands at %+v", c.hall.Standings()[unlucky])
+	}
+}

@@ -30,7 +30,8 @@ func (h *Hall) swamped() bool { return h.Swamped > 0 && h.At.Clock-h.Swamped <= 
 // Every node applies every vote, so a network can also run short of processors,
 // and fall behind its own log. More seats would then make it worse. A seal needs
 // over half of the validators to have applied its block, so its delay shows how
-// far behind the middle of the network is, and liars cannot stretch it.
+// far behind the middle of the network is. Liars who hold back their shares can
+// stretch it only to the pace of the slowest quarter of the honest.
 
 // usualSealing is the most blocks that a seal takes in a network that keeps up.
 const usualSealing = 6
