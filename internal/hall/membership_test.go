@@ -146,7 +146,7 @@ func TestANewcomerIsDrawnOnceItHasCaughtUpAndNotBefore(t *testing.T) {
 // Epochs begin at random moments, among appeals, silence and dissent. The stage
 // holds every block to the promises, and to a hall restored from a snapshot.
 func TestEpochsAtRandomMoments(t *testing.T) {
-	for seed := range uint64(12) {
+	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 108} { // the last grows from 4 to 13 or more
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			c := newCrowd(newStage(t, configFor(t, []string{"ladder", "ladder", "plain"}[seed%3], 4+int(seed%12))))

@@ -147,7 +147,7 @@ func (s *stage) step() hall.Effects {
 	s.now = s.now.Add(blockTime)
 	block := s.next
 	block.Height, block.Time = s.hall.Now().Height+1, s.now
-	block.Proposer = record.Validator(block.Height % uint64(s.proposers))
+	block.Proposer = s.proposer(block.Height)
 	s.tamper(&block)
 
 	var before []byte
@@ -166,6 +166,7 @@ func (s *stage) step() hall.Effects {
 		s.replay(before, block, effects)
 	}
 	if block.Change != nil {
+		s.proposers += block.Change.Config.Size() - s.cfg.Size()
 		s.cfg = block.Change.Config
 		s.promises.cfg.Members, s.promises.cfg.AppealWindow = s.cfg.Members, min(s.promises.cfg.AppealWindow, s.cfg.AppealWindow)
 	}
@@ -183,6 +184,17 @@ func (s *stage) step() hall.Effects {
 	}
 	s.onBlock(effects)
 	return effects
+}
+
+// proposer returns whose turn it is. Those who have left get none.
+func (s *stage) proposer(height uint64) record.Validator {
+	var present []record.Validator
+	for v, m := range s.cfg.Members {
+		if !m.Gone {
+			present = append(present, record.Validator(v))
+		}
+	}
+	return present[height%uint64(s.proposers)]
 }
 
 func (s *stage) advance(d time.Duration) {
