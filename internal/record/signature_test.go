@@ -167,13 +167,13 @@ func TestPartsOfSmallOrderChangeNoVerdict(t *testing.T) {
 		}
 	}
 	for _, others := range []int{0, 300} { // a large sum is worked out in another way
-		claims := make([]claim, len(all)+others)
+		equations := make([]equation, len(all)+others)
 		for i, signing := range slices.Concat(all, signings(others)) {
-			if !claims[i].read(&signing) {
+			if !equations[i].read(&signing) {
 				t.Fatalf("signature %d holds alone, and is malformed in a group", i)
 			}
 		}
-		if !allHold(claims) {
+		if !allHold(equations) {
 			t.Errorf("with %d others, they do not hold together", others)
 		}
 	}
