@@ -129,3 +129,48 @@ func TestEachLiarDoesWhatItSays(t *testing.T) {
 		})
 	}
 }
+
+// The bars suppose that an honest seat endorses a false proposal one time in twenty
+// at most. Rechecks, races and other versions of a page must not add up to more,
+// even with models that err that often, and pages that never stay the same.
+func TestTheHonestSeldomEndorseAFraud(t *testing.T) {
+	for _, sources := range []int{1, 3} {
+		o := options("ladder")
+		o.Rules.Bench = false // or the cheats would soon stop leading
+		sim := must(newSimulation(parse(fmt.Sprintf(`
+duration: 30s
+cluster: {validators: 30}
+policies: {count: 3000, places: 300}
+load: {rate: 30, fraud: 0.5}
+web: {sources: %d, revise_every: 1s, misleading: 0, injected: 0}
+models: {wrong: 0.05}
+faults: {liars: {cheat: 0.3}}`, sources)), o))
+		votes := map[record.Vote]int{}
+		var latest *bulletin
+		for turn := 1; !sim.over(turn); turn++ {
+			latest = sim.advance(latest, turn)
+			for _, story := range sim.clients.ended {
+				if truth, _ := sim.traffic.Oracle().Lookup(story.record.Contract, story.Args, story.At); truth.Fraud {
+					sim.countHonestVotesOnPayouts(story.record, votes)
+				}
+			}
+		}
+		all := votes[record.Agree] + votes[record.Differs] + votes[record.Moved]
+		t.Logf("%d sources: %d of %d honest votes endorsed a fraud", sources, votes[record.Agree], all)
+		if all < 1000 || 20*votes[record.Agree] > all {
+			t.Fail()
+		}
+	}
+}
+
+func (sim *simulation) countHonestVotesOnPayouts(q *hall.Question, votes map[record.Vote]int) {
+	for _, round := range q.Rounds {
+		for _, b := range round.Ballots {
+			for _, seat := range b.Seats {
+				if round.Proposal != nil && round.Proposal.Award > 0 && sim.cast[seat.Validator].Liar == scenario.Honest {
+					votes[seat.Vote]++
+				}
+			}
+		}
+	}
+}
