@@ -38,7 +38,8 @@ wide ballot took 62 s.
 
 A lifetime under 60 s would end them, and with them every honest claim that meets an outage. Giving the lab's networks a lifetime
 to suit the scenario's drain would only hide it. Instead, six proposals turned down and 40 s end a question, and after 20 s it gets
-two `marginal` rounds and not four. The price is that six lying leaders in a row can end an honest claim.
+two `marginal` rounds and not four. We took the price to be that six lying leaders in a row can end an honest claim. [It was far higher](third-review.md),
+and now more leaders must have fallen than could be lying.
 
 In 936 runs of `smoke` since, and 17 of each other scenario at 4 to 16 validators, nothing was left open. The last question
 ended at most 45 s after the arrivals did in `smoke`, and 50 s in the others. That is evidence and no bound: a question may
