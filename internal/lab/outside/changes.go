@@ -19,14 +19,19 @@ import (
 type change struct {
 	add, remove, replace func(validators int) int
 
-	window time.Duration // a new appeal window
-	narrow bool          // so few questions may be open that new ones get 429, until the next change
-	absent bool          // one who stays takes no step until the epoch has begun
-	rival  bool          // another change to the same epoch is signed too, and handed in after it
+	window  time.Duration // a new appeal window
+	narrow  bool          // so few questions may be open that new ones get 429, until the next change
+	absent  bool          // one who stays takes no step
+	returns bool          // and once the epoch has begun, takes the last of each change that it missed
+	rival   bool          // another change to the same epoch is signed too, and handed in after it
 }
 
 func (o *operators) draft(c *change) (cluster.Change, error) {
-	size, unchosen := len(o.cluster.Nodes), numbers(shuffled(o.cluster.Nodes))
+	if c.absent && o.absentee == nil {
+		o.absentee = shuffled(o.cluster.Nodes)[0]
+	}
+	size := len(o.cluster.Nodes)
+	unchosen := numbers(slices.DeleteFunc(shuffled(o.cluster.Nodes), func(n *cluster.Node) bool { return n == o.absentee }))
 	count := func(of func(int) int) int {
 		if of == nil {
 			return 0
@@ -51,8 +56,8 @@ func (o *operators) draft(c *change) (cluster.Change, error) {
 		o.wires.plug(o.numbers, place.Peer)
 		o.numbers++
 	}
-	if c.absent {
-		draft.Absent = choose(1)
+	if o.absentee != nil {
+		draft.Absent = []int{o.absentee.Index}
 	}
 	draft.Set = map[string]string{"max_open": fmt.Sprint(o.plan().Hall.MaxOpen)}
 	if c.narrow {
@@ -89,7 +94,11 @@ func (o *operators) changeAmid(ctx context.Context, f fault) error {
 	}
 	before := o.cluster.Nodes
 	left := o.cluster.Admit(folder, newcomers)
-	victims := f.choose(slices.Concat(before, newcomers), min(len(before), len(o.cluster.Nodes)))
+	concerned, fewer := slices.Concat(newcomers, left), min(len(before), len(o.cluster.Nodes))
+	if o.absentee != nil {
+		concerned, o.missed = append(slices.Clone(left), o.absentee), append(o.missed, folder)
+	}
+	victims := f.choose(slices.Concat(before, newcomers), concerned, fewer)
 	o.say("%s %v; in %v, out %v", f.name, numbers(victims), numbers(newcomers), numbers(left))
 	o.epoch++
 
@@ -99,7 +108,7 @@ func (o *operators) changeAmid(ctx context.Context, f fault) error {
 	var struck error
 	striking.Go(func() {
 		rest(ctx, rand.N(f.within+1))
-		struck = o.inflict(ctx, f, victims)
+		struck = o.inflict(ctx, f, victims, fewer)
 	})
 	if f.within == 0 {
 		rest(ctx, time.Second)
@@ -109,17 +118,27 @@ func (o *operators) changeAmid(ctx context.Context, f fault) error {
 		o.wires.plug(n.Index, n.Home.First.Validators[n.Index].Addr)
 	}
 	striking.Wait()
-	for _, v := range draft.Absent {
-		_, late := founding.Step(o.cluster.Node(v).Home.Dir, folder)
-		err = errors.Join(err, late)
-	}
 	if err := errors.Join(err, struck, o.recover(ctx)); err != nil {
 		return err
 	}
 	for _, n := range left {
 		o.seeOff(ctx, n)
 	}
-	return o.awaitEpoch(ctx)
+	if f.change.returns {
+		err = o.stepLate()
+	}
+	return errors.Join(err, o.awaitEpoch(ctx))
+}
+
+// stepLate gives the absentee its shares, oldest first, while its node runs.
+func (o *operators) stepLate() error {
+	for _, folder := range o.missed {
+		if _, err := founding.Step(o.absentee.Home.Dir, folder); err != nil {
+			return err
+		}
+	}
+	o.absentee, o.missed = nil, nil
+	return nil
 }
 
 // begin hands a change to three nodes at once, and then its rival to one.

@@ -15,11 +15,13 @@ type fault struct {
 	name    string
 	victims func(validators int) int
 	strike  func(*cluster.Node) error // if not, it cuts their wires
+	worse   func(*cluster.Node) error // strikes instead the first that can be spared
 	oneWay  bool                      // they can still hear the others
 	lasts   time.Duration
 
 	change *change       // is handed in a second after the fault strikes,
 	within time.Duration // or else at most this long before
+	aimed  bool          // at those who come, go or are absent
 }
 
 var faults = []fault{
@@ -33,8 +35,8 @@ var faults = []fault{
 	{name: "kill -9", victims: half, strike: kill, lasts: 5 * time.Second},
 	{name: "old disk, from before the pruning", victims: spare, strike: oldDisk(2 * keepLog)},
 	{name: "kill -9", victims: all, strike: kill},
-	{name: "kill -9, and the first third lose their disks", victims: all, strike: amid(wipe, 0), lasts: time.Second},
-	{name: "kill -9, and the first third get old disks", victims: all, strike: amid(oldDisk(6*time.Second), 6*time.Second), lasts: time.Second},
+	{name: "kill -9, and the first third lose their disks", victims: all, strike: kill, worse: wipe, lasts: time.Second},
+	{name: "kill -9, and the first third get old disks", victims: all, strike: killAfter(6 * time.Second), worse: oldDisk(6 * time.Second), lasts: time.Second},
 
 	{name: "cut off one way", victims: spare, oneWay: true, lasts: 8 * time.Second},
 	{name: "epoch: more validators, amid kill -9", victims: all, strike: kill, lasts: time.Second,
@@ -45,10 +47,18 @@ var faults = []fault{
 		change: &change{remove: spare, window: 3 * time.Second, narrow: true}},
 	{name: "epoch: a swap with one absent, amid old disks", victims: spare, strike: oldDisk(6 * time.Second),
 		change: &change{add: one, remove: one, absent: true, window: 6 * time.Second}},
+	{name: "epoch: the same one absent again, amid kill -9 until the log is pruned", victims: spare, strike: kill, lasts: 2 * keepLog,
+		change: &change{add: one, remove: one, absent: true, returns: true}, aimed: true},
 	{name: "epoch: new keys, amid a cut in two", victims: half, lasts: 12 * time.Second,
 		change: &change{replace: one}, within: 700 * time.Millisecond},
 	{name: "epoch: a swap, amid a pause", victims: half, strike: pause, lasts: 5 * time.Second,
 		change: &change{add: one, remove: one}, within: 700 * time.Millisecond},
+	{name: "epoch: new keys, amid empty disks for the old and the new", victims: spare, strike: wipe, lasts: time.Second,
+		change: &change{replace: one}, within: 700 * time.Millisecond, aimed: true},
+	{name: "epoch: a swap, amid kill -9, and the first third lose their disks", victims: all, strike: kill, worse: wipe, lasts: time.Second,
+		change: &change{add: one, remove: one}, within: 700 * time.Millisecond},
+	{name: "epoch: new keys, and then kill -9, and the first third get disks from before", victims: all,
+		strike: killAfter(3 * time.Second), worse: oldDisk(3 * time.Second), lasts: time.Second, change: &change{replace: few}},
 	{name: "epoch: new keys, amid kill -9 until the log is pruned", victims: spare, strike: kill, lasts: 2 * keepLog,
 		change: &change{replace: one}},
 	{name: "empty disk, after every epoch", victims: spare, strike: wipe, lasts: time.Second},
@@ -78,22 +88,21 @@ func oldDisk(age time.Duration) func(*cluster.Node) error {
 	}
 }
 
-// amid strikes the first validators that can be spared, and kills the others
-// at about the moment that it has taken effect.
-func amid(strike func(*cluster.Node) error, takes time.Duration) func(*cluster.Node) error {
+// killAfter strikes at about the moment that a slower strike has taken effect.
+func killAfter(delay time.Duration) func(*cluster.Node) error {
 	return func(n *cluster.Node) error {
-		if n.Index < spare(len(n.Home.Genesis.Validators)) {
-			return strike(n)
-		}
-		time.Sleep(takes)
+		time.Sleep(delay)
 		return kill(n)
 	}
 }
 
 // choose draws the victims from the running nodes, which amid a change are more
 // than either set. Unless all are struck, the smaller set must be able to bear it.
-func (f fault) choose(running []*cluster.Node, validators int) []*cluster.Node {
+func (f fault) choose(running, concerned []*cluster.Node, validators int) []*cluster.Node {
 	victims := shuffled(running)
+	if f.aimed {
+		victims = append(shuffled(concerned), slices.DeleteFunc(victims, func(n *cluster.Node) bool { return slices.Contains(concerned, n) })...)
+	}
 	if count := f.victims(validators); count < validators {
 		victims = victims[:count]
 	}
@@ -102,15 +111,19 @@ func (f fault) choose(running []*cluster.Node, validators int) []*cluster.Node {
 }
 
 // inflict returns once the victims have been let go.
-func (o *operators) inflict(ctx context.Context, f fault, victims []*cluster.Node) error {
+func (o *operators) inflict(ctx context.Context, f fault, victims []*cluster.Node, validators int) error {
 	if f.strike == nil {
 		o.part(ctx, f, numbers(victims))
 		return nil
 	}
 	struck := make(chan error)
-	for _, n := range victims {
+	for i, n := range victims {
+		strike := f.strike
+		if f.worse != nil && i < spare(validators) {
+			strike = f.worse
+		}
 		go func() {
-			err := f.strike(n)
+			err := strike(n)
 			rest(ctx, f.lasts)
 			n.Resume()
 			struck <- errors.Join(err, n.Start())

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/founding"
 	"github.com/tallyhall/tallyhall/internal/lab/cluster"
 )
 
@@ -30,6 +31,8 @@ type operators struct {
 	machines []*cluster.Node // all that ever ran, as the transcript counts them
 	numbers  int             // given out so far
 	epoch    int
+	absentee *cluster.Node
+	missed   []*founding.Folder // by the absentee
 }
 
 // Locally founds a network in dir, and records clients while each of the
@@ -84,7 +87,7 @@ func locally(ctx context.Context, dir string, validators, rate int, progress io.
 }
 
 // mostNumbers bounds the validators that the faults' changes ever number.
-func mostNumbers(founders int) int { return founders + spare(founders) + 2 }
+func mostNumbers(founders int) int { return founders + spare(founders) + 4 }
 
 // suffer returns once every validator has caught up again. It fails if one has
 // exited of its own accord.
@@ -92,9 +95,9 @@ func (o *operators) suffer(ctx context.Context, f fault) error {
 	if f.change != nil {
 		return o.changeAmid(ctx, f)
 	}
-	victims := f.choose(o.cluster.Nodes, len(o.cluster.Nodes))
+	victims := f.choose(o.cluster.Nodes, nil, len(o.cluster.Nodes))
 	o.say("%s %v", f.name, numbers(victims))
-	return errors.Join(o.inflict(ctx, f, victims), o.recover(ctx))
+	return errors.Join(o.inflict(ctx, f, victims, len(o.cluster.Nodes)), o.recover(ctx))
 }
 
 func (o *operators) recover(ctx context.Context) error {
