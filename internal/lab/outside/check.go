@@ -35,6 +35,7 @@ const (
 	OneChain      Promise = "every node shows one chain of epochs, each signed by both sets, and no other change begins"
 	Seated        Promise = "a ballot is drawn from its epoch's validators, and hears no other keys"
 	CutOff        Promise = "a node that is cut off serves the results that it has, and vouches for nothing open"
+	Blameless     Promise = "no honest validator is convicted, whatever befalls its disk"
 	Operable      Promise = "only a removed node stops, with code 6; none panics, or keeps a past share"
 	AsDocumented  Promise = "replies have the documented statuses and fields"
 )
@@ -43,7 +44,7 @@ const (
 var Promises = []Promise{
 	NeverLost, NeverChanges, SameHistory, Streamed, NeverBackward, InOrder, PaidOnce,
 	OneQuestion, Proved, Voted, NoFalsePayout, AppealsHeard, RightAnswer, WindowKept, Refusals,
-	OneChain, Seated, CutOff, Operable, AsDocumented,
+	OneChain, Seated, CutOff, Blameless, Operable, AsDocumented,
 }
 
 // A sight is a question as one reply showed it.
@@ -113,7 +114,7 @@ func Check(t *Transcript) (*Verdict, error) {
 // documented is what each kind of request may get from these clients, besides 429 and 503.
 var documented = map[Kind][]int{
 	Ask: {202, 409, 422}, Appeal: {202, 409}, Read: {200, 404}, Votes: {200}, State: {200}, List: {200}, Events: {200}, History: {200},
-	Batch: {200}, Misask: {400, 404, 409, 422}, Status: {200}, Epoch: {200, 404}, HandIn: {200, 409, 422},
+	Batch: {200}, Misask: {400, 404, 409, 422}, Status: {200}, Standings: {200}, Epoch: {200, 404}, HandIn: {200, 409, 422},
 }
 
 const problemType = "application/problem+json"
@@ -136,6 +137,10 @@ func (c *checker) checkReply(e *Exchange) {
 		for _, event := range events(e.Reply) {
 			c.streamed = append(c.streamed, event)
 			c.see(sight{event.Question, e})
+		}
+	case e.Kind == Standings:
+		for _, v := range parse[[]struct{ Misconduct []rawText }](e.Reply) {
+			c.expect(Blameless, len(v.Misconduct) == 0, fmt.Sprintf("%.200s", v.Misconduct), e)
 		}
 	case e.Kind == List:
 		for _, q := range parse[struct{ Questions []question }](e.Reply).Questions {

@@ -154,6 +154,7 @@ var lies = []struct {
 		withheld.Status, withheld.Reply = 503, "{}"
 		f.Cuts = []Cut{{Nodes: []int{served.Node}, From: served.Sent, Until: withheld.Got}}
 	}},
+	{"an honest validator convicted", Blameless, func(f forgery) { edit(f.first(Standings, "agreed"), `"agreed"`, `"misconduct":[{}],"agreed"`) }},
 	{"a share kept after leaving", Operable, func(f forgery) { f.Stops = []Stop{{Removed: true, Code: exitRemoved, Shares: 1}} }},
 	{"a node that gave up", Operable, func(f forgery) { f.Stops = []Stop{{Code: 1, Shares: 1}} }},
 }

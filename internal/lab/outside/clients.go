@@ -220,6 +220,7 @@ func (c *clients) browse(ctx context.Context) {
 	if chance(0.1) { // One node says what the epoch is, and another is asked for that or the next.
 		status := parse[nodeStatus](c.anywhere(ctx, Exchange{Kind: Status, Path: "/v1/status"}).Reply)
 		c.anywhere(ctx, epochOf(status.Epoch+rand.IntN(2)))
+		c.anywhere(ctx, Exchange{Kind: Standings, Path: "/v1/validators"})
 	}
 }
 

@@ -30,20 +30,21 @@ import (
 type Kind string
 
 const (
-	Setup   Kind = "setup"
-	Ask     Kind = "ask"     // the subject is a contract
-	Read    Kind = "read"    // a question
-	Appeal  Kind = "appeal"  // a question
-	Votes   Kind = "votes"   // a question
-	State   Kind = "state"   // a contract
-	List    Kind = "list"    // a contract, for its open questions
-	Events  Kind = "events"  // a few seconds of the stream
-	History Kind = "history" // one page of a node's, after the faults
-	Batch   Kind = "batch"   // asks, which are checked row by row
-	Misask  Kind = "misask"  // an ask that must be refused
-	Status  Kind = "status"
-	Epoch   Kind = "epoch"   // its number
-	HandIn  Kind = "hand-in" // the number of the epoch that it would begin
+	Setup     Kind = "setup"
+	Ask       Kind = "ask"     // the subject is a contract
+	Read      Kind = "read"    // a question
+	Appeal    Kind = "appeal"  // a question
+	Votes     Kind = "votes"   // a question
+	State     Kind = "state"   // a contract
+	List      Kind = "list"    // a contract, for its open questions
+	Events    Kind = "events"  // a few seconds of the stream
+	History   Kind = "history" // one page of a node's, after the faults
+	Batch     Kind = "batch"   // asks, which are checked row by row
+	Misask    Kind = "misask"  // an ask that must be refused
+	Status    Kind = "status"
+	Standings Kind = "standings"
+	Epoch     Kind = "epoch"   // its number
+	HandIn    Kind = "hand-in" // the number of the epoch that it would begin
 )
 
 // An Exchange is one request and its reply. All are timed by one clock, so
