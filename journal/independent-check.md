@@ -4,7 +4,7 @@
 independent review, which had written none of it, listed what the documents promise, and wrote a client and checks of its
 own (`internal/lab/outside`). It borrows only the founding of a network, the simulated world, and the check of a seal.
 
-    go run ./cmd/tallyhall review    # about five minutes; exits 0 only if every promise was tested and kept
+    go run ./cmd/tallyhall review    # about nine minutes; exits 0 only if every promise was tested and kept
 
 On separate machines, run `review found` and then `node` on each, and `review record` on one more; the faults are yours
 to cause. To replace a machine, found it again and remove its `data`. `review check FILE` checks a transcript again.

@@ -26,7 +26,7 @@ func reviewCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "review",
 		Short: "Record plain HTTP clients while validators fail, and check every promise from outside",
-		Long: `Found a network on this machine, and put it under load for about seven minutes
+		Long: `Found a network on this machine, and put it under load for about nine minutes
 while its validators are killed, paused, cut off, and given old or empty disks,
 and while they join, leave and change their keys amid such faults. Then
 check all that the clients sent and got back against each promise.

@@ -114,7 +114,7 @@ var lies = []struct {
 		edit(f.first(Votes, isPaid), `"numbers":\d+`, `"numbers":16`)
 	}},
 	{"a long closure unpaid", RightAnswer, func(f forgery) { edit(f.first(Votes, isFinal, `"short-`), `"short-`, `"long-`) }},
-	{"a window cut short", WindowKept, func(f forgery) { f.Window *= 2 }},
+	{"a window cut short", WindowKept, func(f forgery) { f.Window = time.Hour }},
 	{"a bad ask taken", Refusals, func(f forgery) {
 		bad := f.later(f.first(Ask, "receipt"))
 		bad.Kind = Misask
@@ -147,6 +147,7 @@ var lies = []struct {
 	{"an acknowledgement from a node that is cut off", CutOff, func(f forgery) {
 		f.drop(func(e *Exchange) bool { return e.Kind == Read || e.Kind == State || e.Kind == List })
 		f.cutAround(f.first(Ask, "receipt"))
+		f.Cuts[0].From = 0 // before any rival under its key
 	}},
 	{"a result withheld by a node that is cut off", CutOff, func(f forgery) {
 		served := f.later(f.first(Read, isFinal))
