@@ -86,7 +86,7 @@ func TestOddsAgreeWithDirectSummation(t *testing.T) {
 
 func TestOrderIsEvenAndPutsTheBenchedLast(t *testing.T) {
 	const n, draws = 20, 20_000
-	bench := BenchOf(n, func(v int) bool { return v%5 == 0 })
+	bench := SetOf(n, func(v int) bool { return v%5 == 0 })
 	var led [n]int
 	for i := range draws {
 		seed := [32]byte{byte(i), byte(i >> 8)}

@@ -6,50 +6,50 @@ import (
 	"slices"
 )
 
-// A Bench is the set of validators that are drawn last. Benches are shared,
-// and never change; nil is the empty one.
-type Bench []byte
+// A Set holds validators, by number. Sets are shared, and never change; nil is
+// the empty one.
+type Set []byte
 
-// BenchOf returns the bench of those among validators for which benched holds.
-func BenchOf(validators int, benched func(v int) bool) Bench {
-	var b Bench
+// SetOf returns the set of those among validators for which in holds.
+func SetOf(validators int, in func(v int) bool) Set {
+	var s Set
 	for v := range validators {
-		if benched(v) {
-			b = append(b, make(Bench, v/8+1-len(b))...)
-			b[v/8] |= 1 << (v % 8)
+		if in(v) {
+			s = append(s, make(Set, v/8+1-len(s))...)
+			s[v/8] |= 1 << (v % 8)
 		}
 	}
-	return b
+	return s
 }
 
-// Has reports whether v is benched.
-func (b Bench) Has(v int) bool { return v/8 < len(b) && b[v/8]&(1<<(v%8)) != 0 }
+// Has reports whether v is in the set.
+func (s Set) Has(v int) bool { return v/8 < len(s) && s[v/8]&(1<<(v%8)) != 0 }
 
-// With returns a bench of all who are on either.
-func (b Bench) With(other Bench) Bench {
-	both := make(Bench, max(len(b), len(other)))
-	copy(both, b)
+// With returns a set of all who are in either.
+func (s Set) With(other Set) Set {
+	both := make(Set, max(len(s), len(other)))
+	copy(both, s)
 	for i, eight := range other {
 		both[i] |= eight
 	}
 	return both
 }
 
-// Len counts the benched.
-func (b Bench) Len() (n int) {
-	for _, eight := range b {
+// Len counts those in the set.
+func (s Set) Len() (n int) {
+	for _, eight := range s {
 		n += bits.OnesCount8(eight)
 	}
 	return n
 }
 
 // Order returns the first count validators of the order that seed gives, in
-// which the benched come last. A longer order begins with every shorter one.
-func Order[V ~uint16](seed [32]byte, validators int, benched Bench, count int) []V {
+// which those of one set come last. A longer order begins with every shorter one.
+func Order[V ~uint16](seed [32]byte, validators int, last Set, count int) []V {
 	var room [512]V // spares the heap, at the usual sizes
 	order := append(room[:0], make([]V, validators)...)
-	pool := validators - benched.Len()
-	// Every question draws twice or more, so the bench is read eight at a time.
+	pool := validators - last.Len()
+	// Every question draws twice or more, so the set is read eight at a time.
 	v, back := 0, pool
 	fillTo := func(end int) {
 		run := order[v-(back-pool) : end-(back-pool)]
@@ -57,11 +57,11 @@ func Order[V ~uint16](seed [32]byte, validators int, benched Bench, count int) [
 			run[i] = V(v + i)
 		}
 	}
-	for i, eight := range benched {
+	for i, eight := range last {
 		for ; eight != 0; eight &= eight - 1 {
-			last := 8*i + bits.TrailingZeros8(eight)
-			fillTo(last)
-			order[back], v, back = V(last), last+1, back+1
+			next := 8*i + bits.TrailingZeros8(eight)
+			fillTo(next)
+			order[back], v, back = V(next), next+1, back+1
 		}
 	}
 	fillTo(validators)

@@ -28,7 +28,7 @@ func (t *Table) withHalves(whole Ladder, terms Terms) Ladder {
 			l = slices.Insert(l, at, Rung{Seats: halfway, Rare: t.oddsAt(halfway).rare(), Half: true})
 		case below.Pass > 0 && above.Seats <= narrow:
 			// It forgives about halfway too, with the fewest seats that the risk allows.
-			forgiven := max((below.forgives()+above.forgives())/2, below.forgives()+1, halfway/laggards)
+			forgiven := max((below.forgives()+above.forgives())/2, below.forgives()+1, halfway/slowOneIn)
 			for seats := halfway; seats < min(above.Seats, t.Pool+1); seats++ {
 				half := Rung{Seats: seats, Pass: max(seats-forgiven, terms.floor(seats)), Half: true}
 				if finer := slices.Insert(slices.Clone(l), at, half); t.risk(finer).Cmp(allowed) < 0 {
@@ -42,7 +42,7 @@ func (t *Table) withHalves(whole Ladder, terms Terms) Ladder {
 }
 
 // A rung is slow unless it can do without one seat in so many.
-const laggards = 13
+const slowOneIn = 13
 
 // risk returns the chance that liars pass a false proposal at any rung, in units, rounded up.
 //

@@ -104,15 +104,15 @@ func Liars(validators int) int { return (validators - 1) / 3 }
 
 // A Population is what seats are drawn from.
 type Population struct {
-	Pool      int // those drawn first: all but the leader and the benched
+	Pool      int // those drawn first: all but the leader and those drawn last
 	Everyone  int // all but the leader
-	Liars     int // all assumed to be in the pool, so benching the honest gains them nothing
+	Liars     int // all assumed to be in the pool, so having the honest drawn last gains them nothing
 	Committee int // seats on the first rung
 }
 
-// PopulationOf describes a network in which some validators are benched.
-func PopulationOf(validators, benched, committee int) Population {
-	return Population{Pool: validators - 1 - benched, Everyone: validators - 1, Liars: Liars(validators), Committee: committee}
+// PopulationOf describes a network in which some validators are drawn last.
+func PopulationOf(validators, last, committee int) Population {
+	return Population{Pool: validators - 1 - last, Everyone: validators - 1, Liars: Liars(validators), Committee: committee}
 }
 
 // sizes doubles the committee and adds one, as far as the pool goes, and ends

@@ -46,7 +46,7 @@ var (
 )
 
 // wasting lets all validators together waste a quarter of the hall's time.
-func (h *Hall) wasting() ration { return ration{oneIn: 4 * h.size(), grace: 40 * time.Second} }
+func (h *Hall) wasting() ration { return ration{oneIn: 4 * h.validators(), grace: 40 * time.Second} }
 
 func (r ration) exhausted(debt, now Clock) bool { return debt > now+r.grace }
 

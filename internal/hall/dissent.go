@@ -60,11 +60,11 @@ func (h *Hall) reconcilable(b *Ballot) bool {
 		agree, differs, moved := b.votes()
 		blockers := min(agree, differs+moved)
 		for i := range b.Seats {
-			if seat := &b.Seats[i]; seat.Vote == 0 && h.Bench.Has(int(seat.Validator)) && b.Draw.Benched.Has(int(seat.Validator)) {
+			if seat := &b.Seats[i]; seat.Vote == 0 && h.Bench.Has(int(seat.Validator)) && b.Draw.Last.Has(int(seat.Validator)) {
 				blockers++ // it is known for this, so its silence is as good as a no
 			}
 		}
-		if blockers <= ballot.Liars(b.Draw.size()) {
+		if blockers <= ballot.Liars(b.Draw.validators()) {
 			return true // they could be one whole side, having censored a few of the other
 		}
 	}

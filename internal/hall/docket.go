@@ -93,7 +93,7 @@ func (h *Hall) advanceLine(c *Contract) {
 // ballot in its favour, so a window that merely runs out finalizes no payout.
 func (q *Question) ripe() bool {
 	r := q.round()
-	return q.Standing == len(q.Rounds) && r.Window == nil &&
+	return q.OutcomeRound == len(q.Rounds) && r.Window == nil &&
 		!slices.ContainsFunc(r.Ballots, func(b *Ballot) bool { return b.Verdict == ballot.Open })
 }
 

@@ -68,12 +68,12 @@ type Hall struct {
 	// All that follows can be rebuilt from the state.
 	live     []*Ballot // the open ballots, by id, and some that have just been decided
 	ballots  register
-	tables   map[int]*ballot.Table // by the number benched
+	tables   map[int]*ballot.Table // by the number drawn last
 	carried  map[batchID]bool      // nil until it is first needed
 	spread   spread
-	gone     ballot.Bench // the numbers of those who have left
-	out      Effects      // of the block being applied
-	prepared Prepared     // the same
+	gone     ballot.Set // the numbers of those who have left
+	out      Effects    // of the block being applied
+	prepared Prepared   // the same
 	tally    ballot.Tally
 	warmer   warmer
 }
@@ -95,8 +95,8 @@ type state struct {
 	Questions map[record.QuestionID]*Question
 
 	Members  []Standing
-	Bench    ballot.Bench
-	Rolls    []roll // who was absent, from the newest seal's height on
+	Bench    ballot.Set
+	Rolls    []roll // who is drawn last, from the newest seal's height on
 	Reviewed Clock
 	Swamped  Clock // when the network last was
 }
@@ -157,7 +157,7 @@ func (h *Hall) Apply(block Block) Effects {
 	h.reviewStanding()
 	h.keepRoll()
 	h.noteUnsealed()
-	h.Pace.settle(h.cfg.OutageLimit)
+	h.Pace.endBlock(h.cfg.OutageLimit)
 
 	out := h.out
 	h.out, h.prepared = Effects{}, Prepared{}

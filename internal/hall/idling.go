@@ -40,7 +40,7 @@ func (h *Hall) noteOutrun(b *Ballot) {
 		if called[i].Committed > 0 {
 			committed++
 		}
-		if !h.absent(called[i].Validator) {
+		if !h.writtenOff(called[i].Validator) {
 			running++
 		}
 	}
@@ -70,7 +70,7 @@ func (h *Hall) noteWork(v record.Validator) { h.Members[v].Idling = idling{} }
 
 // findIdlers runs once a block, before the ballots are steered.
 func (h *Hall) findIdlers() {
-	room, trials := ballot.Liars(h.size()), 1+h.size()/50
+	room, trials := ballot.Liars(h.validators()), 1+h.validators()/50
 	for v := range h.Members {
 		if s := &h.Members[v]; s.Idling.Idle && !s.Absent {
 			if room--; !s.Idling.Rests && !s.Benched && s.Streak < badReviews && h.At.Clock < s.Idling.Tried+longestTrial {

@@ -32,7 +32,7 @@ func (h *Hall) wornOut(q *Question) bool {
 			turnedDown, fallen[r.Leader] = turnedDown+1, true
 		}
 	}
-	return h.cfg.Rules.Climb && turnedDown >= most && len(fallen) > ballot.Liars(h.size()) && h.age(q) >= h.lastTry()
+	return h.cfg.Rules.Climb && turnedDown >= most && len(fallen) > ballot.Liars(h.validators()) && h.age(q) >= h.lastTry()
 }
 
 // inWindows is how long appellants took to appeal. Each new answer gets new

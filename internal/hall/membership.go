@@ -21,13 +21,13 @@ type Change struct {
 // Config returns the members and settings that are now in force.
 func (h *Hall) Config() Config { return h.cfg }
 
-// size counts the validators. Their numbers may run higher.
-func (h *Hall) size() int { return len(h.Members) - h.gone.Len() }
+// validators counts those of this epoch. Their numbers may run higher.
+func (h *Hall) validators() int { return len(h.Members) - h.gone.Len() }
 
 // adopt sets all that follows from a config alone.
 func (h *Hall) adopt(cfg Config) {
 	h.cfg, h.spread, h.tables = cfg, spreadOf(cfg), make(map[int]*ballot.Table)
-	h.gone = ballot.BenchOf(len(cfg.Members), func(v int) bool { return cfg.Members[v].Gone })
+	h.gone = ballot.SetOf(len(cfg.Members), func(v int) bool { return cfg.Members[v].Gone })
 }
 
 func (h *Hall) onChange(c *Change) {
@@ -36,7 +36,7 @@ func (h *Hall) onChange(c *Change) {
 		panic(fmt.Sprintf("hall: a change must be sound, and keep the rules and the numbers: %v", err))
 	}
 	h.adopt(c.Config)
-	h.admit(c.NewKeys)
+	h.admitMembers(c.NewKeys)
 	h.reenrol(old.Applications)
 	h.Turns = nil // a window must now span enough of the new set's proposers
 	if old.AppealWindow > h.cfg.AppealWindow {
@@ -52,9 +52,9 @@ func (h *Hall) onChange(c *Change) {
 	}
 }
 
-// admit brings the standings in line with the members. New keys are a new start,
+// admitMembers brings the standings in line with the members. New keys are a new start,
 // since the old ones may have been in a thief's hands.
-func (h *Hall) admit(newKeys []record.Validator) {
+func (h *Hall) admitMembers(newKeys []record.Validator) {
 	newcomer := Standing{Joining: true, Benched: true, Absent: true}
 	for _, v := range newKeys {
 		h.Members[v] = newcomer
@@ -69,7 +69,7 @@ func (h *Hall) admit(newKeys []record.Validator) {
 		}
 	}
 	// The bench still holds a third at most, and newcomers have first call on it.
-	room := ballot.Liars(h.size())
+	room := ballot.Liars(h.validators())
 	for _, joining := range []bool{true, false} {
 		for v := len(h.Members) - 1; v >= 0; v-- {
 			if s := &h.Members[v]; s.Benched && s.Joining == joining {
@@ -119,9 +119,9 @@ func (h *Hall) reenrol(old []record.Application) {
 	}
 }
 
-// present returns a draw among the validators of this epoch.
-func (h *Hall) present(height uint64, last ballot.Bench) Draw {
-	return Draw{Height: height, Benched: last, Numbers: len(h.Members), Gone: h.gone}
+// newDraw returns a draw among the validators of this epoch.
+func (h *Hall) newDraw(height uint64, last ballot.Set) Draw {
+	return Draw{Height: height, Last: last, Numbers: len(h.Members), Gone: h.gone}
 }
 
 // outdated reports whether validators have come or gone since a draw was fixed.
@@ -129,8 +129,8 @@ func (h *Hall) outdated(d Draw) bool {
 	return d.Numbers != len(h.Members) || !slices.Equal(d.Gone, h.gone)
 }
 
-// size counts the validators that the draw is among.
-func (d Draw) size() int { return d.Numbers - d.Gone.Len() }
+// validators counts those that the draw is among.
+func (d Draw) validators() int { return d.Numbers - d.Gone.Len() }
 
 // deserted reports whether a ballot lacks the vote of a seat that has left. If
 // it can only wait, then, a new round among the new set will be quicker.

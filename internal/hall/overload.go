@@ -20,7 +20,7 @@ func (h *Hall) weighLoad() {
 			busy++
 		}
 	}
-	if busy > ballot.Liars(h.size()) {
+	if busy > ballot.Liars(h.validators()) {
 		h.Swamped = h.At.Clock
 	}
 }
@@ -55,8 +55,8 @@ func (h *Hall) headroom() Clock {
 	return h.Unsealed[0].Clock + max(usualSealing*h.Pace.Tick, time.Second) - h.At.Clock
 }
 
-// lagging reports whether the network is so far behind that it takes no new questions.
-func (h *Hall) lagging() bool {
+// sealsFarBehind reports whether the network is so far behind that it takes no new questions.
+func (h *Hall) sealsFarBehind() bool {
 	if len(h.Unsealed) == 0 || !h.cfg.Rules.Climb {
 		return false
 	}

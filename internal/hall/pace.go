@@ -51,8 +51,8 @@ func (p *pace) observe(g *gauge, delay Clock) {
 	g.samples = append(g.samples, max(delay, 0))
 }
 
-// settle moves each gauge toward the block's median, further if it had more samples.
-func (p *pace) settle(limit Clock) {
+// endBlock moves each gauge toward the block's median, further if it had more samples.
+func (p *pace) endBlock(limit Clock) {
 	for _, g := range p.sampled {
 		slices.Sort(g.samples)
 		median := min(g.samples[len(g.samples)/2], 4*g.Typical+time.Second, limit)
@@ -94,7 +94,7 @@ func (r *rate) fade() {
 // of a validator who would still be drawn.
 func (h *Hall) typical(b *Ballot, seat int) bool {
 	v := b.Seats[seat].Validator
-	return b.Kind == CommitteeBallot && seat < h.cfg.Committee && !h.absent(v) && !h.Members[v].Benched
+	return b.Kind == CommitteeBallot && seat < h.cfg.Committee && !h.writtenOff(v) && !h.Members[v].Benched
 }
 
 func (p *pace) noteReveal(vote record.Vote) {

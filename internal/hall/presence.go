@@ -8,8 +8,17 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// absent reports whether a validator should not be waited for.
-func (h *Hall) absent(v record.Validator) bool {
+// A validator can fail to do its part in four ways, each with its own word:
+//
+//	absent    its batches have stopped reaching the log, or are far out of date
+//	trailing  its batches come, but from behind the middle of the network
+//	idle      it keeps up with the log, and does no work (idling.go)
+//	benched   it has done more harm than good (standing.go)
+//
+// All four are drawn last (roll.go). The absent and the idle are also written off.
+
+// writtenOff reports whether a validator should not be waited for.
+func (h *Hall) writtenOff(v record.Validator) bool {
 	return h.cfg.Rules.Climb && (h.Members[v].Absent || h.Members[v].Idling.Idle)
 }
 
@@ -37,7 +46,7 @@ func (h *Hall) callRoll(block Block, elapsed Clock) {
 	for _, v := range block.BadShares {
 		h.convict(v, "a false share of a seal", 0, 0, nil)
 	}
-	if 2*speakers <= h.size() {
+	if 2*speakers <= h.validators() {
 		return
 	}
 	h.findTrailing()
@@ -50,7 +59,7 @@ func (h *Hall) callRoll(block Block, elapsed Clock) {
 		}
 	}
 	patience := h.timeToMiss()
-	if fading > 1+h.size()/25 {
+	if fading > 1+h.validators()/25 {
 		// When many go quiet at once it is usually a hiccup, and replacing them
 		// in every ballot would cost far more than waiting for them.
 		patience = max(patience, hiccup)
@@ -66,10 +75,10 @@ func (h *Hall) callRoll(block Block, elapsed Clock) {
 	}
 }
 
-// stopWaiting has every ballot steered that waits for someone who is absent.
+// stopWaiting has every ballot steered that waits for someone who is written off.
 func (h *Hall) stopWaiting() {
 	for _, b := range h.live {
-		b.touched = b.touched || h.absent(b.round.Leader) || slices.ContainsFunc(b.seated, h.absent)
+		b.touched = b.touched || h.writtenOff(b.round.Leader) || slices.ContainsFunc(b.seated, h.writtenOff)
 	}
 }
 
@@ -124,7 +133,7 @@ func (h *Hall) fromThisLife(batch record.Verified) bool {
 // A roll is those who are drawn last, from some height on.
 type roll struct {
 	Height uint64
-	Last   ballot.Bench
+	Last   ballot.Set
 }
 
 // maxRolls are kept while seals are late. Past that, the last one stays in force.
@@ -134,11 +143,11 @@ const maxRolls = 64
 // and more seats make more work for those who are already behind. So those who
 // are absent or trail are treated like the benched, and the bars assume them honest.
 func (h *Hall) keepRoll() {
-	room := ballot.Liars(h.size()) - h.Bench.Len()
+	room := ballot.Liars(h.validators()) - h.Bench.Len()
 	if !h.cfg.Rules.Bench {
 		room = 0 // Only newcomers are ever on the bench.
 	}
-	last := ballot.BenchOf(len(h.Members), func(v int) bool {
+	last := ballot.SetOf(len(h.Members), func(v int) bool {
 		if s := &h.Members[v]; !s.Benched && !h.gone.Has(v) && (s.Absent || s.TrailedIn >= 2 || s.Idling.Rests) && room > 0 {
 			room--
 			return true
@@ -155,7 +164,7 @@ func (h *Hall) keepRoll() {
 
 // drawnLast returns the roll for draws on the seal of that height. It was fixed
 // before the seal could be known, so coming or going reshuffles nothing.
-func (h *Hall) drawnLast(height uint64) ballot.Bench {
+func (h *Hall) drawnLast(height uint64) ballot.Set {
 	for _, r := range slices.Backward(h.Rolls) {
 		if r.Height <= height {
 			return r.Last

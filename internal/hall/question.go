@@ -49,12 +49,12 @@ type Question struct {
 	Contract string
 	Args     []byte
 
-	Status   Status
-	Rounds   []*Round
-	Standing int    // the round whose answer was last accepted, from 1
-	Position uint64 // on its contract, from 1; kept even if the answer is overturned
-	Paid     int64
-	Reason   string // why it is undetermined
+	Status       Status
+	Rounds       []*Round
+	OutcomeRound int    // the round whose answer was last accepted, from 1
+	Position     uint64 // on its contract, from 1; kept even if the answer is overturned
+	Paid         int64
+	Reason       string // why it is undetermined
 
 	Asked, Accepted, Ended Moment
 	Promised               Clock // the appeal window, if it was shortened while the question was open
@@ -65,21 +65,21 @@ type Question struct {
 
 // Outcome returns the proposal that was last accepted, or nil.
 func (q *Question) Outcome() *Proposal {
-	if q.Standing == 0 {
+	if q.OutcomeRound == 0 {
 		return nil
 	}
-	return q.Rounds[q.Standing-1].Proposal
+	return q.Rounds[q.OutcomeRound-1].Proposal
 }
 
 // Disputed reports whether an accepted outcome is under appeal, or has been
 // overturned and awaits the answer that replaces it.
 func (q *Question) Disputed() bool {
-	return q.Status == Accepted && (q.Standing != len(q.Rounds) || q.round().open(AppealBallot) != nil)
+	return q.Status == Accepted && (q.OutcomeRound != len(q.Rounds) || q.round().open(AppealBallot) != nil)
 }
 
 // Appealable reports whether an appeal that reached the hall now would be heard.
 func (q *Question) Appealable() bool {
-	if q.Status != Accepted || q.Standing != len(q.Rounds) {
+	if q.Status != Accepted || q.OutcomeRound != len(q.Rounds) {
 		return false
 	}
 	return q.round().Window != nil || q.round().open(AppealBallot) != nil
@@ -196,9 +196,9 @@ type Draw struct {
 	_       struct{}      `cbor:",toarray"`
 	Height  uint64        // whose seal it uses
 	Seed    record.Digest // zero until that seal is known
-	Benched ballot.Bench
-	Numbers int          // validators were numbered below this,
-	Gone    ballot.Bench // and these had left
+	Last    ballot.Set    // those who are drawn last: see [Hall.keepRoll]
+	Numbers int           // validators were numbered below this,
+	Gone    ballot.Set    // and these had left
 }
 
 // A Ballot asks more and more validators about one proposal, until enough of

@@ -47,11 +47,11 @@ type Template struct {
 // Parsed returns the template, ready to run.
 func (t *Template) Parsed() *contract.Template { return t.parsed }
 
-// A change is what taking a request does; nil if it has all been done before.
+// An action is what taking a request does; nil if it has all been done before.
 // Working it out alters nothing, so a refusal never leaves half of one behind.
-type change func()
+type action func()
 
-func refuse(code RefusalCode, field, format string, args ...any) (change, *Refusal) {
+func refuse(code RefusalCode, field, format string, args ...any) (action, *Refusal) {
 	return nil, &Refusal{Code: code, Field: field, Detail: fmt.Sprintf(format, args...)}
 }
 
@@ -70,7 +70,7 @@ func (h *Hall) onRequest(carrier record.Validator, r *record.Request) {
 	case record.Appeal:
 		reply.Question, _ = record.ParseQuestionID(r.Subject)
 	}
-	var apply change
+	var apply action
 	var work Clock
 	switch app := h.Accounts[r.App]; {
 	case app == nil:
@@ -98,8 +98,8 @@ func (h *Hall) Vet(r *record.Request) *Refusal {
 	return refusal
 }
 
-// consider adds to work the price of what it does, and of what the change would do.
-func (h *Hall) consider(r *record.Request, digest record.Digest, height uint64, work *Clock) (change, *Refusal) {
+// consider adds to work the price of what it does, and of what the action would do.
+func (h *Hall) consider(r *record.Request, digest record.Digest, height uint64, work *Clock) (action, *Refusal) {
 	if err := r.Check(); err != nil {
 		return refuse(Invalid, "body", "%v", err)
 	}
@@ -139,7 +139,7 @@ func (h *Hall) askedBy(id record.QuestionID, height uint64) (record.Digest, bool
 	return request, ok && ended < height
 }
 
-func (h *Hall) considerAsk(app *account, r *record.Request, digest record.Digest, height uint64, work *Clock) (change, *Refusal) {
+func (h *Hall) considerAsk(app *account, r *record.Request, digest record.Digest, height uint64, work *Clock) (action, *Refusal) {
 	id := record.QuestionFor(r.App, r.Key)
 	if earlier, ok := h.askedBy(id, height); ok {
 		if earlier != digest {
@@ -157,7 +157,7 @@ func (h *Hall) considerAsk(app *account, r *record.Request, digest record.Digest
 		// Its limit shrinks with the room left, so one application can fill
 		// four fifths of the hall and no more.
 		return refuse(Full, "application", "it has %d questions open; retry when some have ended", app.Open)
-	case h.swamped() || h.lagging():
+	case h.swamped() || h.sealsFarBehind():
 		return refuse(Full, "network", "its validators are far behind with their work; retry in a few seconds")
 	case asking.exhausted(app.Asking, h.At.Clock):
 		return nil, rationed
@@ -173,7 +173,7 @@ func (h *Hall) considerAsk(app *account, r *record.Request, digest record.Digest
 	}, nil
 }
 
-func (h *Hall) considerAppeal(app *account, r *record.Request, digest record.Digest, height uint64) (change, *Refusal) {
+func (h *Hall) considerAppeal(app *account, r *record.Request, digest record.Digest, height uint64) (action, *Refusal) {
 	id, err := record.ParseQuestionID(r.Subject)
 	if err != nil {
 		return refuse(NotFound, "id", "%v", err)
@@ -194,7 +194,7 @@ func (h *Hall) considerAppeal(app *account, r *record.Request, digest record.Dig
 	switch {
 	case !q.docket.mayAppeal(app.Name):
 		return refuse(Forbidden, "application", "the contract does not name %q among those who may appeal", app.Name)
-	case q.Standing != len(q.Rounds):
+	case q.OutcomeRound != len(q.Rounds):
 		return refuse(TooLate, "id", "no answer stands yet; appeal once one is accepted")
 	case !q.Appealable():
 		return refuse(TooLate, "id", "the appeal window has closed")
@@ -211,7 +211,7 @@ func (h *Hall) considerAppeal(app *account, r *record.Request, digest record.Dig
 	}, nil
 }
 
-func (h *Hall) considerPublish(app *account, r *record.Request, work *Clock) (change, *Refusal) {
+func (h *Hall) considerPublish(app *account, r *record.Request, work *Clock) (action, *Refusal) {
 	for _, earlier := range h.Templates { // a repeat needs no parsing
 		if bytes.Equal(earlier.Source, r.Body) {
 			return nil, nil
@@ -240,7 +240,7 @@ func (h *Hall) considerPublish(app *account, r *record.Request, work *Clock) (ch
 	}, nil
 }
 
-func (h *Hall) considerCreate(app *account, r *record.Request, work *Clock) (change, *Refusal) {
+func (h *Hall) considerCreate(app *account, r *record.Request, work *Clock) (action, *Refusal) {
 	template := h.Template(r.Subject)
 	if template == nil {
 		return refuse(NotFound, "template", "none is named %q; publish it first", r.Subject)
@@ -299,7 +299,7 @@ func (h *Hall) considerCreate(app *account, r *record.Request, work *Clock) (cha
 	}, nil
 }
 
-func (h *Hall) considerEnrol(admin *account, r *record.Request) (change, *Refusal) {
+func (h *Hall) considerEnrol(admin *account, r *record.Request) (action, *Refusal) {
 	var app record.Application
 	switch err := json.Unmarshal(r.Body, &app); {
 	case !admin.Admin:

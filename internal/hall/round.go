@@ -32,11 +32,11 @@ func (h *Hall) begin(q *Question) {
 // so whoever orders the log cannot try out positions. An applicant can still
 // try out keys, which is why a payout also needs an audit.
 func (h *Hall) drawRound(q *Question) {
-	draw := h.present(h.NewestSeal.Height, h.drawnLast(h.NewestSeal.Height))
+	draw := h.newDraw(h.NewestSeal.Height, h.drawnLast(h.NewestSeal.Height))
 	draw.Seed = seedFor(h.NewestSeal, q, len(q.Rounds)+1, CommitteeBallot, 0)
 	// A leader is trusted with nothing, so it is safe to pass over a few who
 	// would only waste the round.
-	order := draw.order(min(8, h.size()-draw.Benched.Len()))
+	order := draw.order(min(8, h.validators()-draw.Last.Len()))
 	first := slices.IndexFunc(order, h.fitToLead)
 	h.startRound(q, order[max(first, 0)], draw, h.At.Clock)
 }
@@ -252,7 +252,7 @@ func (h *Hall) onVerdict(b *Ballot) {
 // accept makes the present round's proposal the question's outcome.
 func (h *Hall) accept(q *Question) {
 	r := q.round()
-	r.Accepted, q.Standing = h.At, len(q.Rounds)
+	r.Accepted, q.OutcomeRound = h.At, len(q.Rounds)
 	h.noteLead(r.Leader, true)
 	if q.Status == Pending {
 		q.Status, q.Accepted = Accepted, h.At
@@ -276,7 +276,7 @@ func (h *Hall) appeal(q *Question, a Appeal) {
 	if hearing == nil {
 		heard := h.cfg.Committee
 		for _, b := range r.Ballots {
-			heard = max(heard, b.size(h))
+			heard = max(heard, h.rung(b))
 		}
 		draw := r.Window.Draw
 		if h.outdated(draw) {
@@ -284,7 +284,7 @@ func (h *Hall) appeal(q *Question, a Appeal) {
 		}
 		ladder := h.ladder(q, draw, ballot.OrdinaryRisk).Beyond(heard)
 		if !h.cfg.Rules.Climb {
-			ladder = ballot.Majority(min(2*heard+1, h.size()-1))
+			ladder = ballot.Majority(min(2*heard+1, h.validators()-1))
 		}
 		hearing = h.callBallot(q, AppealBallot, draw, ladder)
 		r.Window = nil

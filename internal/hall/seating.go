@@ -17,7 +17,7 @@ func seedFor(seal Seal, q *Question, round int, kind BallotKind, nth int) record
 // nobody can know until honest validators have applied it too.
 func (h *Hall) futureDraw() Draw {
 	h.out.NeedsSeal = true
-	return h.present(h.At.Height, h.drawnLast(h.At.Height))
+	return h.newDraw(h.At.Height, h.drawnLast(h.At.Height))
 }
 
 // onSeal completes the draws that were waiting for a seal.
@@ -65,10 +65,10 @@ func (d Draw) known() bool { return d.Seed != record.Digest{} }
 
 func (d Draw) order(count int) []record.Validator {
 	if len(d.Gone) == 0 {
-		return ballot.Order[record.Validator](d.Seed, d.Numbers, d.Benched, count)
+		return ballot.Order[record.Validator](d.Seed, d.Numbers, d.Last, count)
 	}
 	// Holes are shuffled in with those drawn last, and then left out.
-	order := ballot.Order[record.Validator](d.Seed, d.Numbers, d.Benched.With(d.Gone), count+d.Gone.Len())
+	order := ballot.Order[record.Validator](d.Seed, d.Numbers, d.Last.With(d.Gone), count+d.Gone.Len())
 	order = slices.DeleteFunc(order, func(v record.Validator) bool { return d.Gone.Has(int(v)) })
 	return order[:min(count, len(order))]
 }
@@ -87,20 +87,20 @@ func (m *Matter) Foresee(seats int) []record.Validator {
 // ladder returns the rungs of a ballot on q that is to run at that risk.
 func (h *Hall) ladder(q *Question, draw Draw, risk float64) ballot.Ladder {
 	if !h.cfg.Rules.Climb {
-		return ballot.Majority(min(h.cfg.Committee, h.size()-1))
+		return ballot.Majority(min(h.cfg.Committee, h.validators()-1))
 	}
-	return h.table(draw.Benched.Len()).Ladder(ballot.Terms{Risk: risk, TwoThirds: q.terms.Template().TwoThirds})
+	return h.table(draw.Last.Len()).Ladder(ballot.Terms{Risk: risk, TwoThirds: q.terms.Template().TwoThirds})
 }
 
 // table returns the bars for when so many are drawn last.
-func (h *Hall) table(benched int) *ballot.Table {
-	table := h.tables[benched]
+func (h *Hall) table(last int) *ballot.Table {
+	table := h.tables[last]
 	if table == nil {
 		if len(h.tables) > 4+len(h.Members)/10 {
 			clear(h.tables) // the numbers change slowly, and tables are large
 		}
-		table = ballot.NewTable(ballot.PopulationOf(h.size(), benched, h.cfg.Committee))
-		h.tables[benched] = table
+		table = ballot.NewTable(ballot.PopulationOf(h.validators(), last, h.cfg.Committee))
+		h.tables[last] = table
 	}
 	return table
 }
@@ -115,8 +115,8 @@ func (h *Hall) callBallot(q *Question, kind BallotKind, draw Draw, ladder ballot
 	return b
 }
 
-// size returns the rung that decided a ballot, or else the one that it is at.
-func (b *Ballot) size(h *Hall) int {
+// rung returns the seats of the rung that decided a ballot, or else the one that it is at.
+func (h *Hall) rung(b *Ballot) int {
 	switch {
 	case b.Rung > 0:
 		return b.Rung
@@ -129,7 +129,7 @@ func (b *Ballot) size(h *Hall) int {
 // seat calls a ballot's first seats, if it has none and the time has come.
 func (h *Hall) seat(b *Ballot) {
 	if len(b.Seats) == 0 && b.Draw.known() && (b.round.Proposal != nil || h.cfg.Rules.Together) {
-		h.climb(b, b.size(h))
+		h.climb(b, h.rung(b))
 	}
 }
 
@@ -171,7 +171,7 @@ func (b *Ballot) describe() *Matter {
 	return &Matter{
 		Ballot: b.ID, Class: b.Kind, Question: q.ID, App: q.App, Contract: q.Contract, Args: q.Args, Case: q.terms,
 		Leader: r.Leader, Proposal: r.Proposal, Draw: b.Draw, Ladder: b.Ladder,
-		Asked: q.Asked.Clock, Began: r.Reading, Tried: q.tried(), Behind: len(q.docket.Docket), Urgent: q.urgent(),
+		Asked: q.Asked.Clock, Began: r.Reading, Tried: q.tried(), Docket: len(q.docket.Docket), Urgent: q.urgent(),
 	}
 }
 

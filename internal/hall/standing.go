@@ -91,7 +91,7 @@ func (h *Hall) convict(v record.Validator, kind string, id record.BallotID, earl
 // fitToLead reports whether a validator is likely to propose, and to be right.
 func (h *Hall) fitToLead(v record.Validator) bool {
 	s := &h.Members[v]
-	return !h.absent(v) && (s.UnheardIn < 3 || !h.cfg.Rules.Climb) && (!h.cfg.Rules.Bench || s.Credit >= 0 && s.Streak == 0 && s.Bad <= s.Good+1)
+	return !h.writtenOff(v) && (s.UnheardIn < 3 || !h.cfg.Rules.Climb) && (!h.cfg.Rules.Bench || s.Credit >= 0 && s.Streak == 0 && s.Bad <= s.Good+1)
 }
 
 // noteLead keeps a leader in credit while three in four of its rounds succeed.
@@ -175,7 +175,7 @@ func (h *Hall) reviewStanding() {
 		return
 	}
 	h.Reviewed = h.At.Clock
-	room := ballot.Liars(h.size()) - h.Bench.Len()
+	room := ballot.Liars(h.validators()) - h.Bench.Len()
 	returns := 1 + len(h.Members)/100 // a few at a time, in case they have not reformed
 	for v := range h.Members {
 		if h.gone.Has(v) {
@@ -215,6 +215,6 @@ func (h *Hall) reviewStanding() {
 	h.Bench = h.benched()
 }
 
-func (h *Hall) benched() ballot.Bench {
-	return ballot.BenchOf(len(h.Members), func(v int) bool { return h.Members[v].Benched })
+func (h *Hall) benched() ballot.Set {
+	return ballot.SetOf(len(h.Members), func(v int) bool { return h.Members[v].Benched })
 }

@@ -45,7 +45,7 @@ func (h *Hall) steer(b *Ballot) {
 	tally := h.count(b)
 	everyone := len(b.Seats) == b.Ladder.Top().Seats
 	switch {
-	case everyone && b.Ladder.Deadlocked(tally, ballot.Liars(b.Draw.size())):
+	case everyone && b.Ladder.Deadlocked(tally, ballot.Liars(b.Draw.validators())):
 		h.conclude(b, ballot.Split, len(b.Seats))
 	case everyone && tally.Count().Expected() == 0 && h.deserted(b):
 		h.conclude(b, ballot.Lapsed, 0)
@@ -83,11 +83,11 @@ func (h *Hall) steerPlain(b *Ballot) {
 func (h *Hall) awaitProposal(b *Ballot) {
 	late := h.At.Clock >= b.Due
 	// Where validators come and go faster than they read, the next leader would be gone too.
-	gone := h.absent(b.round.Leader) && b.Called.Height < h.At.Height && b.question.roundsEnded(LeaderSilent) < 3
+	missing := h.writtenOff(b.round.Leader) && b.Called.Height < h.At.Height && b.question.roundsEnded(LeaderSilent) < 3
 	switch {
 	case late && h.outage(b):
 		h.waitOut(b)
-	case late || gone:
+	case late || missing:
 		h.noteMissed(b.round.Leader, b.Called.Clock, false)
 		h.nextRound(b.question, LeaderSilent, "")
 	case len(b.Seats) > 0 && len(b.Seats) < b.Ladder.Top().Seats:

@@ -19,8 +19,8 @@ func (q *Question) urgent() bool {
 // spendsOn reports whether a ballot gets spare seats. None does while the network
 // is short of processors or models: dockets grow then, and seats are the cause.
 func (h *Hall) spendsOn(b *Ballot) bool {
-	behind := len(h.Unsealed) > 0 && h.At.Height-h.Unsealed[0].Height > usualSealing
-	return b.question.urgent() && !behind && !h.Pace.strained() && !h.swamped()
+	sealsLate := len(h.Unsealed) > 0 && h.At.Height-h.Unsealed[0].Height > usualSealing
+	return b.question.urgent() && !sealsLate && !h.Pace.strained() && !h.swamped()
 }
 
 // firstCall returns how many seats a ballot starts with.

@@ -117,7 +117,7 @@ func (h *Hall) count(b *Ballot) ballot.Tally {
 			stance = ballot.Dissented
 		case h.idles(seat):
 			stance = ballot.Silent
-		case h.absent(seat.Validator), h.rekeyedSince(b, seat.Validator), seat.Overdue && seat.Trouble != 0:
+		case h.writtenOff(seat.Validator), h.rekeyedSince(b, seat.Validator), seat.Overdue && seat.Trouble != 0:
 			stance = ballot.Away
 		case seat.Overdue:
 			stance = ballot.Silent

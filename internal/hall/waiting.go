@@ -41,7 +41,7 @@ func (h *Hall) expire(b *Ballot) {
 	for i := range b.Seats {
 		if seat := &b.Seats[i]; seat.dueBy(h.At.Clock) {
 			seat.Due, seat.Overdue = 0, true
-			if h.behind(seat) {
+			if h.nodeBehind(seat) {
 				continue
 			}
 			if h.typical(b, i) && seat.Committed > 0 {
@@ -61,9 +61,9 @@ func (h *Hall) yetToSeeClose(seat *Seat) bool {
 	return h.cfg.Rules.Climb && seat.Closed > 0 && s.Heard <= seat.Closed+1 && !s.Absent && s.UnheardIn < 3 && h.At.Clock < seat.Since+3*h.timeToReveal()
 }
 
-// behind reports whether a late seat's node is behind the log. That is no sign of
+// nodeBehind reports whether a late seat's node is behind the log. That is no sign of
 // liars, and it is already being drawn last if it goes on.
-func (h *Hall) behind(seat *Seat) bool {
+func (h *Hall) nodeBehind(seat *Seat) bool {
 	s := &h.Members[seat.Validator]
 	return h.cfg.Rules.Climb && (s.TrailedIn > 0 || s.Heard <= seat.Closed+1 || h.since(s.Heard) > h.timeToReveal())
 }
@@ -79,15 +79,15 @@ func (s *Seat) dueBy(now Clock) bool { return s.Due > 0 && s.Due <= now }
 
 // outage reports whether too many seats are unable to work for it to be a lie.
 func (h *Hall) outage(b *Ballot) bool {
-	unable, absent := 0, 0
+	unable, missing := 0, 0
 	for i := range b.Seats {
 		if seat := &b.Seats[i]; seat.Trouble != 0 {
 			unable++
-		} else if h.absent(seat.Validator) {
-			absent++
+		} else if h.writtenOff(seat.Validator) {
+			missing++
 		}
 	}
-	return unable > absent && b.beyondLiars(unable+absent) || h.queued(b)
+	return unable > missing && b.beyondLiars(unable+missing) || h.queued(b)
 }
 
 func (b *Ballot) beyondLiars(seats int) bool {

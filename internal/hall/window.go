@@ -41,7 +41,7 @@ func (h *Hall) closeWindows() {
 	for i := 0; len(h.Windows) > 0; i++ {
 		w := h.Windows[0]
 		if h.At.Clock < w.Opened.Clock+h.cfg.AppealWindow ||
-			len(h.Turns) < h.witnesses() || h.Turns[len(h.Turns)-1].Height <= w.Opened.Height {
+			len(h.Turns) < h.proposersNeeded() || h.Turns[len(h.Turns)-1].Height <= w.Opened.Height {
 			break
 		}
 		if i%warmAtOnce == 0 {
@@ -70,12 +70,12 @@ type turn struct {
 	Height   uint64
 }
 
-// witnesses is how many different proposers a window must span. In a small
+// proposersNeeded is how many different proposers a window must span. In a small
 // network, one more than the liars is sure to include an honest one.
-func (h *Hall) witnesses() int { return min(5, ballot.Liars(h.size())+1) }
+func (h *Hall) proposersNeeded() int { return min(5, ballot.Liars(h.validators())+1) }
 
 func (h *Hall) noteTurn(proposer record.Validator) {
 	h.Turns = slices.DeleteFunc(h.Turns, func(t turn) bool { return t.Proposer == proposer })
 	h.Turns = slices.Insert(h.Turns, 0, turn{proposer, h.At.Height})
-	h.Turns = h.Turns[:min(len(h.Turns), h.witnesses())]
+	h.Turns = h.Turns[:min(len(h.Turns), h.proposersNeeded())]
 }

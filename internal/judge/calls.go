@@ -16,7 +16,7 @@ const maxReadings = 64
 type callPhase uint8
 
 const (
-	idle callPhase = iota
+	unasked callPhase = iota
 	queued
 	running
 	resting // after a failure
@@ -93,11 +93,11 @@ func (j *Judge) await(t *task, c *Call) {
 	if !slices.Contains(c.waiting, t) {
 		c.waiting = append(c.waiting, t)
 	}
-	if c.phase == idle {
+	if c.phase == unasked {
 		// The oldest question goes first, with a head start for the outcomes
 		// that it may be holding up on its contract.
 		c.class, c.app = t.Class, t.App
-		c.priority = t.Asked - min(hall.Clock(t.Behind)*10*time.Millisecond, 10*time.Second)
+		c.priority = t.Asked - min(hall.Clock(t.Docket)*10*time.Millisecond, 10*time.Second)
 		c.raced = t.races(c)
 		j.queue.push(c)
 	}

@@ -18,22 +18,22 @@ func (j *Judge) conclude(t *task, thorough bool) (contract.Answer, []*Call) {
 			waiting = true
 			continue
 		}
-		behind, hopeful := j.support(t, i, thorough)
-		if len(behind) >= t.quorum {
-			return j.testimony(t, behind[0]), behind
+		backing, hopeful := j.support(t, i, thorough)
+		if len(backing) >= t.quorum {
+			return j.testimony(t, backing[0]), backing
 		}
-		most, waiting = max(most, hopeful), waiting || hopeful > len(behind)
+		most, waiting = max(most, hopeful), waiting || hopeful > len(backing)
 	}
 	if waiting {
 		j.read(t, t.quorum-most)
 		return contract.Answer{}, nil
 	}
 	if j.lookAround(t) {
-		answer, behind := j.conclude(t, thorough)
+		answer, backing := j.conclude(t, thorough)
 		if answer.IsZero() && t.leads {
 			j.recheckAll(t) // its committee will not wait for one and then the other
 		}
-		return answer, behind
+		return answer, backing
 	}
 	if j.recheckAll(t) {
 		return j.conclude(t, thorough)
@@ -47,11 +47,11 @@ func (j *Judge) conclude(t *task, thorough bool) (contract.Answer, []*Call) {
 
 // support returns the readings that bear out a witness's first answer, up to a
 // quorum and its own among them, and how many witnesses do or may yet.
-func (j *Judge) support(t *task, i int, thorough bool) (behind []*Call, hopeful int) {
+func (j *Judge) support(t *task, i int, thorough bool) (backing []*Call, hopeful int) {
 	own, aside := t.witnesses[i].looks[0].call, 0
 	answer := j.testimony(t, own)
-	behind, hopeful = append(make([]*Call, 0, t.quorum), own), 1
-	for k := 0; k < len(t.witnesses) && len(behind) < t.quorum; k++ {
+	backing, hopeful = append(make([]*Call, 0, t.quorum), own), 1
+	for k := 0; k < len(t.witnesses) && len(backing) < t.quorum; k++ {
 		looks, hope := t.witnesses[k].looks, false
 		for n := 0; n < len(looks) && k != i && (n == 0 || aside < t.quorum/2); n++ {
 			l := &looks[n]
@@ -68,7 +68,7 @@ func (j *Judge) support(t *task, i int, thorough bool) (behind []*Call, hopeful 
 			}
 			found := j.weigh(t, comparison, l)
 			if hope = hope || found != contradicted; found == borneOut {
-				behind, aside = append(behind, l.call), aside+min(n, 1)
+				backing, aside = append(backing, l.call), aside+min(n, 1)
 				break
 			}
 		}
@@ -76,7 +76,7 @@ func (j *Judge) support(t *task, i int, thorough bool) (behind []*Call, hopeful 
 			hopeful++
 		}
 	}
-	return behind, hopeful
+	return backing, hopeful
 }
 
 // lookAround reads the versions on either side of each source's first, where
@@ -115,12 +115,12 @@ func (j *Judge) lead(t *task) {
 	if len(t.sources) == 1 && t.witnesses[0].looks != nil {
 		j.recheck(t, &t.witnesses[0]) // no other source could show up a slip
 	}
-	answer, behind := j.conclude(t, true)
+	answer, backing := j.conclude(t, true)
 	if answer.IsZero() {
 		return
 	}
 	proposal := record.Proposal{Ballot: t.Ballot, Answer: answer.JSON()}
-	for _, call := range behind {
+	for _, call := range backing {
 		if _, err := t.Case.Award(call.reply.Answer); err != nil {
 			// The fault is the contract's, not the sources'. Let the hall see it.
 			proposal.Answer = call.reply.Answer.JSON()

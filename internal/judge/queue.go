@@ -136,7 +136,7 @@ func (q *queue) start(now time.Time) (started []*Call) {
 		class.queued--
 		q.waiting -= c.slots()
 		if !wanted {
-			c.phase, c.waiting = idle, nil
+			c.phase, c.waiting = unasked, nil
 			continue
 		}
 		c.phase, c.since = running, now

@@ -15,7 +15,7 @@ func (j *Judge) recheck(t *task, w *witness) bool {
 		return false
 	}
 	l.check = checking
-	j.settle(t, l)
+	j.endRecheck(t, l)
 	return true
 }
 
@@ -28,8 +28,8 @@ const (
 	checked
 )
 
-// settle ends a look's recheck, if enough of its calls have been answered.
-func (j *Judge) settle(t *task, l *look) {
+// endRecheck ends a look's recheck, if enough of its calls have been answered.
+func (j *Judge) endRecheck(t *task, l *look) {
 	if call := j.bestOfThree(t, l.call); call != nil {
 		*l = look{call: call, check: checked}
 	}

@@ -167,7 +167,7 @@ func (j *Judge) gather(t *task) {
 	}
 	for i := range t.witnesses {
 		if looks := t.witnesses[i].looks; looks != nil && looks[0].check == checking {
-			j.settle(t, &looks[0])
+			j.endRecheck(t, &looks[0])
 		}
 	}
 	if all := &t.witnesses[0]; !j.cfg.Rules.ReadApart && all.looks == nil && have >= t.brief.Quorum &&

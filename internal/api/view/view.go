@@ -28,12 +28,12 @@ func Question(q *hall.Question) client.Question {
 		return shown
 	}
 	shown.Answer, shown.Award = outcome.Answer, outcome.Award
-	for _, b := range q.Rounds[q.Standing-1].Ballots {
+	for _, b := range q.Rounds[q.OutcomeRound-1].Ballots {
 		if b.Kind == hall.AppealBallot && b.Verdict != ballot.Open {
 			shown.AppealsHeard++
 		}
 	}
-	for _, r := range q.Rounds[:q.Standing-1] {
+	for _, r := range q.Rounds[:q.OutcomeRound-1] {
 		if !r.Accepted.IsZero() {
 			shown.Overturns++
 		}
@@ -58,7 +58,7 @@ func Result(r record.Result) client.Question {
 func Record(q *hall.Question) *client.Record {
 	return &client.Record{
 		ID: q.ID.String(), Request: q.Request.String(), App: q.App, Contract: q.Contract, Args: ifJSON(q.Args),
-		Status: client.Status(q.Status.String()), Standing: q.Standing, Position: q.Position, Paid: q.Paid, Reason: q.Reason,
+		Status: client.Status(q.Status.String()), Standing: q.OutcomeRound, Position: q.Position, Paid: q.Paid, Reason: q.Reason,
 		Asked: moment(q.Asked), Accepted: moment(q.Accepted), Ended: moment(q.Ended), Rounds: each(q.Rounds, round),
 	}
 }
@@ -128,14 +128,14 @@ func rung(r ballot.Rung) client.Rung {
 }
 
 func draw(d hall.Draw) client.Draw {
-	shown := client.Draw{Height: d.Height, Benched: numbers(d.Benched), Numbers: d.Numbers, Gone: numbers(d.Gone)}
+	shown := client.Draw{Height: d.Height, Benched: numbers(d.Last), Numbers: d.Numbers, Gone: numbers(d.Gone)}
 	if d.Seed != (record.Digest{}) {
 		shown.Seed = d.Seed.String()
 	}
 	return shown
 }
 
-func numbers(set ballot.Bench) (shown []int) {
+func numbers(set ballot.Set) (shown []int) {
 	for v := range 8 * len(set) {
 		if set.Has(v) {
 			shown = append(shown, v)

@@ -177,7 +177,7 @@ func (c *claim) follow(q *hall.Question, now time.Duration) {
 			latest.answer++
 		}
 	}
-	for _, b := range q.Rounds[q.Standing-1].Ballots {
+	for _, b := range q.Rounds[q.OutcomeRound-1].Ballots {
 		if b.Kind == hall.AppealBallot && b.Verdict != ballot.Open {
 			latest.decided++
 		}
