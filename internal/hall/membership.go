@@ -119,18 +119,10 @@ func (h *Hall) reenrol(old []record.Application) {
 	}
 }
 
-// newDraw returns a draw among the validators of this epoch.
-func (h *Hall) newDraw(height uint64, last ballot.Set) Draw {
-	return Draw{Height: height, Last: last, Numbers: len(h.Members), Gone: h.gone}
-}
-
 // outdated reports whether validators have come or gone since a draw was fixed.
 func (h *Hall) outdated(d Draw) bool {
 	return d.Numbers != len(h.Members) || !slices.Equal(d.Gone, h.gone)
 }
-
-// validators counts those that the draw is among.
-func (d Draw) validators() int { return d.Numbers - d.Gone.Len() }
 
 // deserted reports whether a ballot lacks the vote of a seat that has left. If
 // it can only wait, then, a new round among the new set will be quicker.

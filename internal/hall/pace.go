@@ -188,3 +188,23 @@ func (h *Hall) timeToCatchUp(q *Question) Clock {
 func (h *Hall) timeToRecover(q *Question) Clock {
 	return max(2*h.timeToRead(q), record.UnableEvery+h.timeToReveal()+time.Second)
 }
+
+// noteReading learns how long a leader took. A reading that may have queued,
+// or that waited out an outage, stretches deadlines, but says nothing of how
+// fast the models are.
+func (h *Hall) noteReading(b *Ballot) {
+	q, r := b.question, b.round
+	if r.Reading < r.Began.Clock && h.At.Clock-r.Began.Clock <= h.timeToReveal() {
+		return // it had its answer ready when it took over, so this is the deadline's own echo
+	}
+	took := h.At.Clock - r.Reading - q.quiet()
+	h.Pace.observe(&q.docket.template.Reading, took)
+	for i := range b.Seats {
+		if b.Seats[i].Trouble != 0 {
+			return
+		}
+	}
+	if len(q.Rounds) == 1 && b.Stalled == 0 && h.Swamped < q.Asked.Clock {
+		h.Pace.observe(&q.docket.template.Unhurried, took)
+	}
+}

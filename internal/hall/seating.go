@@ -155,57 +155,10 @@ func (b *Ballot) seatOf(v record.Validator) *Seat {
 	return nil
 }
 
-// assign hands a validator a duty, if this hall serves it.
-func (h *Hall) assign(b *Ballot, kind DutyKind, v record.Validator) {
-	if !h.host.Serves(v) {
-		return
-	}
-	if b.matter == nil || b.matter.Proposal != b.round.Proposal {
-		b.matter = b.describe()
-	}
-	h.out.Duties = append(h.out.Duties, b.duty(kind, v, b.matter))
+// newDraw returns a draw among the validators of this epoch.
+func (h *Hall) newDraw(height uint64, last ballot.Set) Draw {
+	return Draw{Height: height, Last: last, Numbers: len(h.Members), Gone: h.gone}
 }
 
-func (b *Ballot) describe() *Matter {
-	q, r := b.question, b.round
-	return &Matter{
-		Ballot: b.ID, Class: b.Kind, Question: q.ID, App: q.App, Contract: q.Contract, Args: q.Args, Case: q.terms,
-		Leader: r.Leader, Proposal: r.Proposal, Draw: b.Draw, Ladder: b.Ladder,
-		Asked: q.Asked.Clock, Began: r.Reading, Tried: q.tried(), Docket: len(q.docket.Docket), Urgent: q.urgent(),
-	}
-}
-
-// tried counts the proposals of a question's earlier rounds.
-func (q *Question) tried() (n int) {
-	for _, r := range q.Rounds[:len(q.Rounds)-1] {
-		if r.Proposal != nil {
-			n++
-		}
-	}
-	return n
-}
-
-func (b *Ballot) duty(kind DutyKind, v record.Validator, m *Matter) Duty {
-	duty := Duty{Kind: kind, To: v, Matter: m}
-	if kind == Reveal {
-		duty.Commitment = b.seatOf(v).Commitment
-	}
-	return duty
-}
-
-// Duties returns all that a validator still owes, for a judge that is starting.
-func (h *Hall) Duties(v record.Validator) []Duty {
-	var duties []Duty
-	for _, b := range h.live {
-		switch seat := b.seatOf(v); {
-		case b.Verdict != ballot.Open, seat != nil && h.rekeyedSince(b, v):
-		case b.round.Proposal == nil && b.round.Leader == v:
-			duties = append(duties, b.duty(Lead, v, b.describe()))
-		case seat != nil && seat.Committed == 0:
-			duties = append(duties, b.duty(Sit, v, b.describe()))
-		case seat != nil && seat.Closed > 0 && seat.Revealed == 0:
-			duties = append(duties, b.duty(Reveal, v, b.describe()))
-		}
-	}
-	return duties
-}
+// validators counts those that the draw is among.
+func (d Draw) validators() int { return d.Numbers - d.Gone.Len() }

@@ -90,21 +90,6 @@ func (h *Hall) onUnable(from record.Validator, u record.Unable) {
 	}
 }
 
-// alert asks everyone to watch a question's pages, since anyone may be
-// called to audit it, or the next like it. It changes nothing about the ballot.
-func (h *Hall) alert(b *Ballot, from record.Validator) {
-	if b.Alerted {
-		return
-	}
-	b.Alerted = true
-	matter := b.describe()
-	for v := range record.Validator(len(h.Members)) {
-		if h.host.Serves(v) {
-			h.out.Duties = append(h.out.Duties, Duty{Kind: Watch, To: v, From: from, Matter: matter})
-		}
-	}
-}
-
 // count returns where each seat stands. The tally is good until the next count.
 func (h *Hall) count(b *Ballot) ballot.Tally {
 	h.tally = h.tally[:0]

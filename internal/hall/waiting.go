@@ -1,6 +1,8 @@
 package hall
 
 import (
+	"time"
+
 	"github.com/tallyhall/tallyhall/internal/ballot"
 )
 
@@ -145,4 +147,26 @@ func (h *Hall) alarmFor(b *Ballot) Clock {
 		earlier(h.lapsesAt(b))
 	}
 	return alarm
+}
+
+// hasten brings deadlines forward once half of a ballot's latest call has
+// committed. They may have been stretched for a load that these seats do not
+// show, and silent liars would use every second of them.
+func (h *Hall) hasten(b *Ballot) {
+	called, committed := b.Seats[b.Newest:], 0
+	for i := range called {
+		if called[i].Committed > 0 {
+			committed++
+		}
+	}
+	if 2*committed < len(called) {
+		return
+	}
+	usual := 4*max(b.question.docket.template.Unhurried.Typical, time.Second) + b.question.quiet()
+	for i := range b.Seats {
+		seat := &b.Seats[i]
+		if due := seat.Since + max(usual, 2*(h.At.Clock-seat.Since)); seat.Committed == 0 && seat.Trouble == 0 && due < seat.Due {
+			seat.Due, b.Hastened = due, true
+		}
+	}
 }

@@ -10,12 +10,14 @@
 //
 //	work.go     what it asks of its caller
 //	judge.go    duties, and the passing of time
-//	task.go     one duty: gathering its sources, and reading them
+//	task.go     one duty, and what it needs next
+//	sources.go  which version of each page it reads
 //	weigh.go    whether one answer bears out another
 //	planted.go  pages that give the model orders
 //	lead.go     its own answer, and proposing it
 //	vote.go     its vote on another's
 //	recheck.go  reading again, when its own readings disagree
+//	excuse.go   saying why it is getting nowhere
 //	library.go  the versions of each page that it has seen
 //	watch.go    keeping up with pages that churn
 //	fetches.go  fetches, shared among tasks, and whose goes next
