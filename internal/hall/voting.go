@@ -104,6 +104,8 @@ func (h *Hall) count(b *Ballot) ballot.Tally {
 			stance = ballot.Silent
 		case h.writtenOff(seat.Validator), h.rekeyedSince(b, seat.Validator), seat.Overdue && seat.Trouble != 0:
 			stance = ballot.Away
+		case seat.Overdue && h.Members[seat.Validator].Returned > seat.Since:
+			stance = ballot.Away // its time ran while it was down, so its silence is no choice
 		case seat.Overdue:
 			stance = ballot.Silent
 		case seat.Committed > 0:
