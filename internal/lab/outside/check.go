@@ -67,6 +67,16 @@ type checker struct {
 
 // Check holds a transcript against every promise.
 func Check(t *Transcript) (*Verdict, error) {
+	verifier, err := t.verifier()
+	if err != nil {
+		return nil, err
+	} else if len(t.Nodes) == 0 {
+		return nil, errors.New("the transcript names no node")
+	}
+	return check(t, verifier), nil
+}
+
+func (t *Transcript) verifier() (*seal.Verifier, error) {
 	var network record.Network
 	var key seal.PublicKey
 	id, err := hex.DecodeString(t.Network)
@@ -74,18 +84,15 @@ func Check(t *Transcript) (*Verdict, error) {
 		return nil, err
 	}
 	copy(network[:], id)
-	verifier, err := seal.NewVerifier(network, key)
-	if err != nil {
-		return nil, err
-	}
+	return seal.NewVerifier(network, key)
+}
+
+func check(t *Transcript, verifier *seal.Verifier) *Verdict {
 	t = new(*t)
 	t.Exchanges = slices.Clone(t.Exchanges)
 	c := &checker{
 		Transcript: t, Verdict: newVerdict(), verifier: verifier,
 		sights: map[string][]sight{}, results: map[string]sight{}, orders: map[int][]string{}, seqs: map[string]int{},
-	}
-	if len(t.Nodes) == 0 {
-		return nil, errors.New("the transcript names no node")
 	}
 	c.excuse()
 	for _, e := range t.Exchanges {
@@ -108,7 +115,7 @@ func Check(t *Transcript) (*Verdict, error) {
 	c.checkEpochs()
 	c.checkAppeals(c.checkVotes())
 	c.describe()
-	return c.Verdict, nil
+	return c.Verdict
 }
 
 // documented is what each kind of request may get from these clients, besides 429 and 503.

@@ -168,6 +168,8 @@ func TestTheChecksPassATrueTranscriptAndCatchEachLie(t *testing.T) {
 		verdict.Print(t.Output())
 		t.Fatal("a true transcript is not clean")
 	}
+	verifier, err := truth.verifier() // which remembers the true seals
+	must(t, err)
 	for _, lie := range lies {
 		t.Run(lie.name, func(t *testing.T) {
 			t.Parallel()
@@ -177,9 +179,7 @@ func TestTheChecksPassATrueTranscriptAndCatchEachLie(t *testing.T) {
 				forged.Exchanges = append(forged.Exchanges, new(*e))
 			}
 			lie.plant(forgery{&forged, t})
-			verdict, err := Check(&forged)
-			must(t, err)
-			if verdict.Broken[lie.breaks] == 0 {
+			if verdict := check(&forged, verifier); verdict.Broken[lie.breaks] == 0 {
 				t.Errorf("it was not found to break %q, only %v", lie.breaks, verdict.Broken)
 			}
 		})
