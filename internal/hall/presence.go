@@ -33,7 +33,7 @@ func (h *Hall) callRoll(block Block, elapsed Clock) {
 			if s.Heard = batch.Height; !h.recent(batch.Height) {
 				continue
 			}
-			if s.UnheardIn >= 3 {
+			if s.UnheardIn >= 3 || s.Absent { // a newcomer is absent from the start
 				s.Returned = h.At.Clock
 			}
 			s.UnheardFor, s.UnheardIn, s.Absent = 0, 0, false
