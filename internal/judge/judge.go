@@ -18,6 +18,7 @@
 //	vote.go     its vote on another's
 //	recheck.go  reading again, when its own readings disagree
 //	excuse.go   saying why it is getting nowhere
+//	spoken.go   never saying two things on one ballot
 //	library.go  the versions of each page that it has seen
 //	watch.go    keeping up with pages that churn
 //	fetches.go  fetches, shared among tasks, and whose goes next
@@ -46,6 +47,7 @@ type Judge struct {
 	tasks    []*task // oldest first, with some that are done
 	byBallot map[record.BallotID]*task
 	dissents map[record.BallotID]*record.Dissent // committed to, and not yet revealed
+	spoken   spoken
 
 	library   library
 	watch     watch
@@ -71,6 +73,7 @@ func New(cfg Config) *Judge {
 func (j *Judge) OnDuties(now time.Time, clock hall.Clock, duties []hall.Duty) {
 	j.now, j.clock = now, clock
 	j.library.age(clock)
+	j.spoken.age(clock)
 	first := len(j.tasks)
 	for _, duty := range duties {
 		t := j.byBallot[duty.Ballot]
@@ -86,7 +89,7 @@ func (j *Judge) OnDuties(now time.Time, clock hall.Clock, duties []hall.Duty) {
 		case t != nil:
 			t.Matter = duty.Matter // now with the proposal
 			j.progress(t)
-		default:
+		case !j.spoken.has(duty.Ballot):
 			t = j.newTask(duty)
 			j.tasks, j.byBallot[duty.Ballot] = append(j.tasks, t), t
 		}
@@ -139,6 +142,7 @@ func (j *Judge) commit(t *task, vote record.Vote, dissent *record.Dissent) {
 	proposal := t.Proposal.Digest()
 	commitment := record.CommitmentFor(t.Ballot, proposal, j.cfg.Self, vote, SaltFor(j.cfg.Secret, t.Ballot, proposal))
 	j.work.Records.Commits = append(j.work.Records.Commits, record.Commit{Ballot: t.Ballot, Commitment: commitment})
+	j.spoken.add(t.Ballot)
 	if dissent != nil {
 		dissent.Answer = t.Case.Template().Abridge(dissent.Answer)
 		j.dissents[t.Ballot] = dissent

@@ -136,6 +136,7 @@ func (j *Judge) lead(t *task) {
 	proposal.Answer = t.Case.Template().Abridge(proposal.Answer)
 	proposal.Evidence = proposal.Evidence[:min(len(proposal.Evidence), record.MaxEvidence)]
 	j.work.Records.Proposals = append(j.work.Records.Proposals, proposal)
+	j.spoken.add(t.Ballot)
 	j.drop(t)
 }
 
@@ -159,6 +160,7 @@ func (j *Judge) awaitQuiet(t *task) bool {
 func (j *Judge) reportFailure(t *task) {
 	if t.leads {
 		j.work.Records.Proposals = append(j.work.Records.Proposals, record.Proposal{Ballot: t.Ballot})
+		j.spoken.add(t.Ballot)
 		j.drop(t)
 	} else if t.Proposal != nil {
 		j.commit(t, record.Differs, nil)
