@@ -133,3 +133,70 @@ It also read e959f6b (the absent last) and bdf49bf (caution only where others wa
 
 After the last change to the code, `77fd10d`, an independent run of `tallyhall review` acknowledged 10,075 questions in 199,596
 exchanges, and found no violation.
+
+## Through cuts and changes of validators
+
+An independent review, which had written none of the code, listed the promises afresh, once validators could change. The
+recorder above covered the first table, and passed as it stood (10 validators, 4d70f7e: 10,515 acknowledged, 0 violations). But
+on one machine it never cut a wire, it knew no epochs, and it only *printed* what became of clear claims. So it gained these:
+
+| promise | from | check |
+|---|---|---|
+| A fault costs time, never a right answer | the brief | each claim on a clearly long or short closure ends final, with the right award |
+| One chain of epochs | API, OPERATING | each document is verified from the founders' keys, for over two thirds of both sets; all nodes give the same one and the same first height, and no 404 once it has begun; the status fits it, and keeps the network's id and key |
+| Only that change begins | API | half its signatures get 422, a signed rival 409, and repeats 200 |
+| A ballot hears one set | PROTOCOL | it is drawn from the set of the block that called it; no commitment or reveal counts from keys that had left, or came later |
+| Settings change at the boundary | PROTOCOL | no unappealed outcome is final sooner than the window in force when it was accepted, on the hall's clock |
+| Old proofs hold | API | every node that is left, newcomers included, gives every result since the genesis with a proof under the founders' key, which covers its `seq` |
+| Bars keep their risk | promises 4, 6 | for a pass short of everyone, the odds that a third of liars give so many votes are computed afresh: at most 0.02, or 1e-9 for an audit |
+| A node that is cut off vouches for nothing | promise 5, API | it acknowledges no new question, gives only 503 for what is open or unknown, and goes on serving its results |
+| Refusals | API | a bad ask is refused and leaves its key free; no node gives 429 for a question that it has shown. One epoch lowers `max_open`, so there are thousands of 429s |
+| A row of a batch is an ask | API | each is put through all the checks of an ask, beside a bad row and a repeated one |
+| Nobody honest is convicted | MONITORING | no misconduct is ever shown, whatever the disks lost. Duties now go out before a block is stored |
+| Operators | OPERATING | a removed node stops by itself with code 6 and no share, also if it was down or wiped; the others end with one share, also one that missed two changes; no log has a panic |
+
+After the twelve faults of before come a one-way cut, and eleven changes that add, remove and replace validators. Each is handed
+in amid a fault: `kill -9` of all, alone or with a third of the disks emptied or put back to before the boundary; cuts of a third
+and of half; a pause of half; empty disks; old disks; and absence until the log is pruned. Then come empty disks and `kill -9`
+once more. `--only epoch` runs just that half. Every wire between validators now passes through the recorder.
+
+| validators | code | faults | changes | acknowledged | exchanges | violations |
+|---|---|---|---|---|---|---|
+| 7 | about 86e515e | `--only epoch` | 7 | 7,450 | 156,140 | 0 |
+| 16, at most 21 | about 86e515e | all | 7 | 18,827 | 388,197 | 0 |
+| 7 | 84213f0 | five of the changes | 5 | 4,823 | 100,685 | 0 |
+| 7 | 5e653a5 | all | 11 | 23,002 | 465,718 | 0 |
+| 4 | 5e653a5 | `--only epoch` | 11 | 10,950 | 247,028 | **1** |
+| 4 | 712801a | `--only epoch` | 11 | 11,334 | 248,030 | **1** |
+| 16, at most 21 | 80674bd | all | 11 | 24,017 | 498,185 | **2 convictions** |
+| 4 | e25479b | `--only epoch` | 11 | 11,727 | 263,541 | 0 |
+| 7 | e25479b | `--only 'epoch\|cut'` | 11 | 12,226 | 249,693 | 0 |
+| 16 | 74f1015 | pauses and cuts | 3 | 5,272 | 87,803 | 0 |
+
+No run was left out, and **no run of all the faults has followed the last fix.** The first three did not yet look for convictions.
+The first was checked twice, since the checker had read the founders' keys as hex and not as base64.
+
+1. **Fixed: a crash could end a clear claim as split.** One seat misread, and the seat that would have tipped the ballot was a
+   newcomer, wiped as it joined. It caught up a second before its deadline. Being present and overdue, it counted as silent by
+   choice, so the hall saw nobody left to wait for. A seat that has returned since it was called now counts as away (712801a).
+2. **Fixed: that missed newcomers,** as the next run showed. They begin absent, but were never noted as having returned (e25479b).
+   Each has a story that ends in a split without its fix. A liar gains nothing, since it could always count as away by staying away.
+   At about one claim in 11,000, one clean run says little; the stories are the evidence.
+3. **Fixed: two honest validators were convicted of two commitments.** Cut off one way, they committed, fell 30 blocks behind, and
+   on catching up were handed all that the log still lacked of them, including what was in their outboxes. They judged again, the
+   news had changed, and both commitments landed. No answer was wrong. A judge now remembers the ballots that it has spoken on
+   (74f1015). Its story commits twice without the fix.
+4. **Left: a rejected leader can be drawn again** for the same question, and proposes the same reading. One did so three times
+   running among 4 validators. It wastes rounds until its credit is spent.
+5. **Left: a change amid a cut can halt the log.** With 6 of 21 cut off and 3 keys replaced, the quorum needed two newcomers. One
+   spent 6 s asking cut-off peers for a snapshot, and the log stood still for 11 s.
+6. **Now documented:** in a batch, a key belongs to its first row even if that is refused.
+
+**The new checks can fail.** The test now plants 50 lies, in a transcript of real processes with a change and a cut. Two broken
+builds were also run. One kept old shares and the old appeal window: all 9 directories and 417 outcomes were reported. One let
+new keys vote in older ballots, and was caught on a single vote.
+
+**Still not checked from outside:** liars; draws and commitments; faults *during* a ceremony, moved addresses and administrators;
+webhooks, but for the run above; requests signed by the client; wrong clocks, full disks, outages and upgrades; that a wait ends in
+time; and changes on more than one machine, or near the peak. The clock that waits for seals is seen only in that no clear claim
+was lost. The ceremony is played by the system's own code, through `lab/cluster`.
