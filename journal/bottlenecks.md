@@ -22,7 +22,7 @@ missed deadlines and were benched, five to a machine. At about 35 benched a comm
 ballot doubled, which made more machines slow. It ended with 102 benched. Fixes:
 
 - A validator that lags is *absent*, not benched, so no bar moves.
-- Only those who judge a question work out its prompt and sources. `BenchmarkHallAtPeak`, one hall replaying ten seconds of a
+- Only those who judge a question work out its prompt and sources. `BenchmarkHallAtPeak` (now `BenchmarkReplicaAtPeak`), one hall replaying ten seconds of a
   full-size log, fell from 0.25 to 0.21 core, and from 2.7 to 1.5 million allocations. What is left is mostly cache misses.
 - The rest of `node-cpu.md` landed, and we used 100 machines, which is the 2 cores a validator that the target allows.
 

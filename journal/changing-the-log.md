@@ -40,6 +40,9 @@ copy of the last precommit. It stops once it has seen a header that the new set 
 block can hold that nonce, and an empty disk gets no exception. So it has the founders' mark, for the first height of its key, and [since the review](membership.md#an-independent-review) for a later halt too.
 The exception's roll call counts the set of that height, by key, and is never made at a height that a known handover shows to be past.
 
+**A restart at an epoch that a node cannot follow** sometimes panicked, where it should have said to upgrade. The suite found it, in one
+run of three. Consensus replays its open height on the caller's goroutine, and there nothing recovered the panic by which we refuse a block.
+
 ## What the past can forge
 
 Over two thirds of the keys of *any* past epoch can sign another history from that epoch on, with other members, and nothing inside it

@@ -140,14 +140,17 @@ func (c *Comet) start() error {
 	}
 	stopped := make(chan struct{})
 	go discardStatistics(c.consensus, stopped)
-	if err := c.consensus.Start(); err != nil {
+	running, err := c.startConsensus()
+	if err != nil {
 		close(stopped)
 		return errors.Join(err, c.events.Stop())
 	}
 	c.close = sync.OnceValue(func() error {
 		c.fail(ErrClosed)
 		err := errors.Join(c.mesh.Close(), c.consensus.Stop())
-		c.consensus.Wait()
+		if running {
+			c.consensus.Wait()
+		}
 		close(stopped)
 		c.callers.Lock()
 		defer c.callers.Unlock()
@@ -166,6 +169,20 @@ func (c *Comet) start() error {
 	go c.gossip.catchUp()
 	go c.reviveHaltedLog()
 	return nil
+}
+
+// startConsensus replays the open height on this goroutine, which may decide a
+// block. If that cannot be saved, the log has failed just as it would have while
+// running: consensus never begins, and Err says why.
+func (c *Comet) startConsensus() (running bool, err error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil, unsaved:
+		default:
+			panic(cause)
+		}
+	}()
+	return true, c.consensus.Start()
 }
 
 // Append implements Log.

@@ -37,6 +37,9 @@ func (s *blockStore) LoadBlockMeta(height int64) *types.BlockMeta {
 	return &types.BlockMeta{BlockID: newest.Commit.BlockID, Header: *newest.Header}
 }
 
+// unsaved is the panic by which SaveBlock, which can return no error, stops consensus.
+type unsaved struct{ error }
+
 func (s *blockStore) SaveBlock(block *types.Block, parts *types.PartSet, commit *types.Commit) {
 	err := s.chain.onBlock(block, commit)
 	if err == nil {
@@ -44,7 +47,7 @@ func (s *blockStore) SaveBlock(block *types.Block, parts *types.PartSet, commit 
 	}
 	if err != nil {
 		s.fail(err)
-		panic(err) // Consensus recovers and stops.
+		panic(unsaved{err}) // Consensus recovers and stops, or else startConsensus does.
 	}
 	s.newest.Store(&types.SignedHeader{Header: new(block.Header), Commit: commit})
 }
