@@ -60,7 +60,7 @@ func newMetrics(n *node) *metrics {
 	pulse := func(name, help string, of func(hall.Pulse) float64) {
 		inHall(name, help, func(h *hall.Hall) float64 { return of(h.Pulse()) })
 	}
-	pulse("benched_validators", "Validators that are drawn last.", func(p hall.Pulse) float64 { return float64(p.Benched) })
+	pulse("benched_validators", "Validators that are benched, for poor standing or as newcomers.", func(p hall.Pulse) float64 { return float64(p.Benched) })
 	pulse("absent_validators", "Validators whose batches have stopped.", func(p hall.Pulse) float64 { return float64(p.Absent) })
 	pulse("open_ballots", "Ballots that are undecided.", func(p hall.Pulse) float64 { return float64(p.Ballots) })
 	pulse("open_seats", "Seats called to undecided ballots.", func(p hall.Pulse) float64 { return float64(p.Seats) })
