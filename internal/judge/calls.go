@@ -13,6 +13,11 @@ import (
 // judgments remembered for one reading.
 const maxReadings = 64
 
+// triesPerReading is how many of a question's proposals meet the same readings.
+// A small network seats the same validators every round, so a slip that was
+// remembered for good could turn down every proposal.
+const triesPerReading = 3
+
 type callPhase uint8
 
 const (
@@ -38,6 +43,7 @@ type callState struct {
 
 	versions  []*version // that it reads
 	onAppeal  bool
+	attempt   int // how often such a reading has been set aside
 	reply     Reply
 	judgments []*Call // made about its answer
 	repeats   []*Call // the same again, once it has been doubted
@@ -52,13 +58,14 @@ func anyOpen(tasks []*task) bool {
 }
 
 // reading returns the call that reads those versions for a task. An appeal
-// asks for a second opinion, so it does not reuse the reading under appeal.
+// asks for a second opinion, so it does not reuse the reading under appeal. Nor
+// does a question reuse one that several of its proposals have failed under.
 func (t *task) reading(versions []*version) *Call {
-	template, onAppeal := t.Case.Template(), t.Class == hall.AppealBallot
+	template, onAppeal, attempt := t.Case.Template(), t.Class == hall.AppealBallot, t.Tried/triesPerReading
 	return remembered(&versions[0].readings, func(c *Call) bool {
-		return c.Template == template && c.onAppeal == onAppeal && c.Prompt == t.brief.Prompt && slices.Equal(c.versions, versions)
+		return c.Template == template && c.onAppeal == onAppeal && c.attempt == attempt && c.Prompt == t.brief.Prompt && slices.Equal(c.versions, versions)
 	}, func() *Call {
-		c := &Call{Template: template, Prompt: t.brief.Prompt, Pages: make([]Page, len(versions)), callState: callState{versions: versions, onAppeal: onAppeal}}
+		c := &Call{Template: template, Prompt: t.brief.Prompt, Pages: make([]Page, len(versions)), callState: callState{versions: versions, onAppeal: onAppeal, attempt: attempt}}
 		for i, v := range versions {
 			c.Pages[i] = v.Page
 		}
