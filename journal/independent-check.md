@@ -200,3 +200,35 @@ new keys vote in older ballots, and was caught on a single vote.
 webhooks, but for the run above; requests signed by the client; wrong clocks, full disks, outages and upgrades; that a wait ends in
 time; and changes on more than one machine, or near the peak. The clock that waits for seals is seen only in that no clear claim
 was lost. The ceremony is played by the system's own code, through `lab/cluster`.
+
+## All the faults, after those fixes
+
+An independent review, which had written none of the code, ran `review` on 1b73c43 at three sizes, side by side on one machine.
+Each run had all 26 faults and 11 changes. None was repeated. **The run with 4 validators failed.**
+
+| validators | acknowledged | exchanges | violations | convictions |
+|---|---|---|---|---|
+| 10 | 24,714 | 501,565 | 0 | 0 |
+| 16, at most 21 | 24,255 | 499,429 | 0 | 0 |
+| 4 | 23,020 | 472,343 | **1** | 0 |
+
+**One slip can use up a small network's rounds.** One clear claim of 21,895 ended undetermined after 12 rounds, with nothing paid.
+A crash only delayed its first round: all four validators spoke in every one. One model always misreads that incident, as the stubs
+are meant to. Another, right in its 59 other proposals on it, slipped alike on two pages. A judge remembers its readings, so that
+slip met every later proposal, and each round went two against two.
+
+`sim` shows it with no fault at all. With 4 validators and `hard: 0.5`, 13 of 120,174 claims ended undetermined (seeds 3001 to 3004).
+With readings made afresh after every three failed proposals, none did, and `peak` at 100 validators had a p99 of 21.95 s against
+21.84 s (seed 3001). That change is not in 1b73c43. A `review` of it was begun, and stopped after two minutes.
+
+It also read the last fixes, and the tests that changed with them, and found nothing wrong or less strict.
+
+- **Each fix is needed.** Without 712801a, e25479b or 74f1015 its story fails. Without 9abbf84 its test panics; with it, that
+  passed 30 times, and twice took the new path. The old audit rule misses all three new lies, and the old stage fails seed 108.
+- **Remembering what it has said makes no judge withhold a vote.** The outbox sends a lost batch again, reveals do not depend on
+  that memory, and a restart or a snapshot begins a new judge. The exception is an outbox with 100,000 records waiting, which drops them.
+- **Left: that memory lasts five to ten minutes.** A node that is cut off for longer, on a ballot that is still open, could yet commit
+  twice. Ballots seldom live so long. No story covers the memory of a *proposal*; a throwaway one passed.
+- **The review's workload only grew** since 306edbd: the first twelve faults, the rate and the earlier checks are as they were.
+
+The list above of what is not checked from outside still holds. Add `order: submission`, a question's lifetime, and the SDKs.
