@@ -219,7 +219,8 @@ slip met every later proposal, and each round went two against two.
 
 `sim` shows it with no fault at all. With 4 validators and `hard: 0.5`, 13 of 120,174 claims ended undetermined (seeds 3001 to 3004).
 With readings made afresh after every three failed proposals, none did, and `peak` at 100 validators had a p99 of 21.95 s against
-21.84 s (seed 3001). That change is not in 1b73c43. A `review` of it was begun, and stopped after two minutes.
+21.84 s (seed 3001). That is the fix, 317a3cd, which this review wrote and so cannot vouch for. A `review` of it was
+interrupted after two minutes. That skips the last look at the votes, so its checks failed, and say nothing.
 
 It also read the last fixes, and the tests that changed with them, and found nothing wrong or less strict.
 
