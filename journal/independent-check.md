@@ -233,3 +233,33 @@ It also read the last fixes, and the tests that changed with them, and found not
 - **The review's workload only grew** since 306edbd: the first twelve faults, the rate and the earlier checks are as they were.
 
 The list above of what is not checked from outside still holds. Add `order: submission`, a question's lifetime, and the SDKs.
+
+## After the last fix
+
+An independent review, which had written none of the code, ran `review` on 317a3cd at the same three sizes, side by side on one
+machine. Each run had all 26 faults and 11 changes. None was repeated or left out, and all three passed.
+
+| validators | acknowledged | exchanges | clear claims, all final and right | violations | convictions |
+|---|---|---|---|---|---|
+| 10 | 23,207 | 476,289 | 22,057 | 0 | 0 |
+| 16 | 23,491 | 487,505 | 22,307 | 0 | 0 |
+| 4 | 23,267 | 473,324 | 22,146 | 0 | 0 |
+
+The failure before was one claim in 21,895, so one clean run says little about it. The story and `sim` are the evidence.
+`.ci/run` then passed, once, in a fresh clone of 5c63565, which has the same code.
+
+It also read 317a3cd.
+
+- **No ballot is easier for a liar.** The count of earlier proposals is fixed for a round, so a ballot meets one set of readings.
+  A fresh reading replaces the old one, and is never a second chance beside it. Audits and their bars are as they were.
+- **Left: over a whole question, liars get up to four sets of readings where they had one.** A slip can now go their way in a later
+  round, as it can be mended in one. The bound was always for each audit, and `docs/LIMITS.md` now says this too. In `sim`, `cheaters`
+  and `third` at 7 and 100 validators paid no cheater (seed 3101), though their liars do not aim at this.
+- **Left: among 4 validators, luck settles over half of the ambiguous claims.** 162 of 285 became final, 79 of them with an award,
+  against 150 of 285 before the fix. With 10 and 16 validators it was 59 of 319 and 54 of 283.
+- **`edge.txt` is as strict as before.** Only its line of reads changed, and no vote. Old and new both fail if the whole tolerance
+  is allowed one proposal sooner or later. `read_afresh.txt` fails if readings are renewed one sooner, one later or never.
+
+The lists above cover the design's six promises, the sixth only in its counting, and the README's proof, audit and appeal. Add to what
+is not checked from outside these rules of the design: agreement spans two operators and model families; an answer has a quorum of sites;
+an appeal starts a rung higher and spends an allowance; a window spans five proposers; and a seat that restarts still reveals.
