@@ -100,7 +100,7 @@ func (h *Hall) count(b *Ballot) ballot.Tally {
 			stance = ballot.Agreed
 		case seat.Vote.Dissents():
 			stance = ballot.Dissented
-		case h.idles(seat):
+		case h.idles(seat), h.withholdsAgain(seat):
 			stance = ballot.Silent
 		case h.writtenOff(seat.Validator), h.rekeyedSince(b, seat.Validator), seat.Overdue && seat.Trouble != 0:
 			stance = ballot.Away
@@ -114,6 +114,13 @@ func (h *Hall) count(b *Ballot) ballot.Tally {
 		h.tally = append(h.tally, stance)
 	}
 	return h.tally
+}
+
+// withholdsAgain reports whether a benched validator has let a reveal fall due.
+// Among many such, a few are always paused, and a close count that waited for
+// those would hold up its contract until it lapsed.
+func (h *Hall) withholdsAgain(seat *Seat) bool {
+	return seat.Overdue && seat.Closed > 0 && h.Members[seat.Validator].Benched
 }
 
 // closeBallot records a verdict, and frees those who are still at work on it.
