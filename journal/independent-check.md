@@ -263,3 +263,21 @@ It also read 317a3cd.
 The lists above cover the design's six promises, the sixth only in its counting, and the README's proof, audit and appeal. Add to what
 is not checked from outside these rules of the design: agreement spans two operators and model families; an answer has a quorum of sites;
 an appeal starts a rung higher and spends an allowance; a window spans five proposers; and a seat that restarts still reveals.
+
+## After the change for benched withholders
+
+An independent review, which had written none of the code, ran `review` on f835eb6 with 10, 16 and 4 validators, side by side, once
+each. All three passed, with 23,915, 24,740 and 23,346 questions acknowledged, and no violation or conviction. `CI=true bash .ci/run`
+passed too, once, in a fresh clone of that commit.
+
+It also read f835eb6, and **found two regressions that those runs did not show.** The benched may be honest, and one that crashes
+between its commitment and its reveal now counts as silent by choice. Both were played as throwaway stories with 4 validators, one of
+them benched before the draw, on that commit and on its parent. Neither is fixed at f835eb6.
+
+- **A crash can end an honest claim.** One seat agrees, one dissents, and the benched one commits to agree and goes down. The ballot
+  splits, `reconcilable` counts that seat as a blocker, and the claim is undetermined in round 1. The parent waits, and accepts it.
+  The commit's own story misses this, since it benches the seat after the draw.
+- **A crash can let an appealed answer stand.** The benched seat commits to dissent on an appeal, and goes down. The appeal splits,
+  and the answer becomes final. The parent waits, and overturns it. No bar is lowered, so the answer must first have passed its ballots.
+
+What 712801a fixed still holds for a seat that has not committed or is not benched, and its story is unchanged.
