@@ -60,7 +60,7 @@ func (h *Hall) reconcilable(b *Ballot) bool {
 		agree, differs, moved := b.votes()
 		blockers := min(agree, differs+moved)
 		for i := range b.Seats {
-			if seat := &b.Seats[i]; seat.Vote == 0 && h.Bench.Has(int(seat.Validator)) && b.Draw.Last.Has(int(seat.Validator)) {
+			if seat := &b.Seats[i]; seat.Vote == 0 && h.Bench.Has(int(seat.Validator)) && b.Draw.Last.Has(int(seat.Validator)) && !h.downSinceClose(seat) {
 				blockers++ // it is known for this, so its silence is as good as a no
 			}
 		}
@@ -82,4 +82,10 @@ func (b *Ballot) trouble() string {
 		return record.Trouble(1 + slices.Index(n[1:], most)).String()
 	}
 	return "too few validators voted"
+}
+
+// downSinceClose reports whether a crash may be why a seat has not revealed.
+func (h *Hall) downSinceClose(seat *Seat) bool {
+	s := &h.Members[seat.Validator]
+	return seat.Closed > 0 && (s.Absent || s.Returned > seat.Since)
 }

@@ -100,7 +100,7 @@ func (h *Hall) count(b *Ballot) ballot.Tally {
 			stance = ballot.Agreed
 		case seat.Vote.Dissents():
 			stance = ballot.Dissented
-		case h.idles(seat), h.withholdsAgain(seat):
+		case h.idles(seat), b.Kind != AppealBallot && h.withholdsAgain(seat):
 			stance = ballot.Silent
 		case h.writtenOff(seat.Validator), h.rekeyedSince(b, seat.Validator), seat.Overdue && seat.Trouble != 0:
 			stance = ballot.Away
@@ -118,7 +118,8 @@ func (h *Hall) count(b *Ballot) ballot.Tally {
 
 // withholdsAgain reports whether a benched validator has let a reveal fall due.
 // Among many such, a few are always paused, and a close count that waited for
-// those would hold up its contract until it lapsed.
+// those would hold up its contract until it lapsed. An appeal still waits: if it
+// split, the outcome would stand.
 func (h *Hall) withholdsAgain(seat *Seat) bool {
 	return seat.Overdue && seat.Closed > 0 && h.Members[seat.Validator].Benched
 }
