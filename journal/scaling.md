@@ -7,6 +7,9 @@ slots. With 0.5 s to the log, those taken had a p99 of 19.5 s at 15.4 seats, wit
 the bars depend on the *share* of liars. But a third were refused, with the models half idle, and it could not start with a million
 policies. Sim does not charge for CPU, so the rest is arithmetic from the full-size runs.
 
+Run again at 317a3cd, it gave 17.1 s at 14.6 seats, with a quarter refused. The first row below has eased since: losing a tenth no longer
+tips it (`losing-a-tenth.md`), but the serial work of a block fell by only a third, so it is still the first to break.
+
 **What breaks, in order.**
 
 | | limit | why |

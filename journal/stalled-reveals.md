@@ -25,3 +25,14 @@ right on that line, and an attack test lost 179 of 200 claims to it.
 
 **Still weak.** The seconds before liars are benched are costly. In a short run with a third silent, the median wait can
 pass 40 s (`swarm.md`). That has since been [mended](idlers.md).
+
+## A withholder that is paused
+
+The final table found this: at 317a3cd, `withhold` at 400 gave a p99 of 83 and 58 s on two seeds of five. A borderline claim had 238 votes
+for it, of the 240 needed, and 80 withheld. Since 712801a a seat that had been down was waited for, and among 80 liars some always had been.
+So the ballot lapsed after 30 s more, round after round, with a busy contract behind it. That commit mended a rare fault at four validators,
+and we had not run this size since.
+
+f835eb6 stopped waiting for a benched seat whose reveal had fallen due, and both seeds gave 26 s. An independent review then showed that it
+went too far: the benched may be honest, and one that crashed could split an appeal, so that a wrong outcome stood. f5f54da lets appeals wait
+as before, and gives a claim another round if such a seat was down. The three `benched_*` stories pin these cases.
