@@ -281,3 +281,16 @@ them benched before the draw, on that commit and on its parent. Neither is fixed
   and the answer becomes final. The parent waits, and overturns it. No bar is lowered, so the answer must first have passed its ballots.
 
 What 712801a fixed still holds for a seat that has not committed or is not benched, and its story is unchanged.
+
+## After that change was narrowed
+
+f5f54da narrowed both regressions: an appeal waits as before, and a benched seat that crashed blocks no second round. An independent
+review, which had written none of the code, ran `review` on it with 10 and 4 validators, side by side, once each. Both passed, with no
+violation, and with 22,015 and 21,637 clear claims checked. `CI=true bash .ci/run` had not finished when this was written, and had shown no failure.
+
+It read f835eb6 and f5f54da against 7fa7605, and found no way for them to pass a wrong answer. No bar moves, and a committee or an audit
+that splits only leads to another round or to undetermined.
+
+- **Left: a crash can still end an honest claim that is over 40 s old.** The ballot splits as above, and `survivesSplit` allows no new
+  leader (nor does it once the splits are used up). In a throwaway story with 4 validators, a question that had lost 41 s to silent
+  leaders ended undetermined, where 7fa7605 waits and accepts it. After 36 s it got another round.
