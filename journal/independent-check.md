@@ -286,7 +286,8 @@ What 712801a fixed still holds for a seat that has not committed or is not bench
 
 f5f54da narrowed both regressions: an appeal waits as before, and a benched seat that crashed blocks no second round. An independent
 review, which had written none of the code, ran `review` on it with 10 and 4 validators, side by side, once each. Both passed, with no
-violation, and with 22,015 and 21,637 clear claims checked. `CI=true bash .ci/run` had not finished when this was written, and had shown no failure.
+violation, and with 22,015 and 21,637 clear claims checked. `CI=true bash .ci/run` ended without a verdict in that review, having shown no failure. A second
+run, on the same code, passed.
 
 It read f835eb6 and f5f54da against 7fa7605, and found no way for them to pass a wrong answer. No bar moves, and a committee or an audit
 that splits only leads to another round or to undetermined.
