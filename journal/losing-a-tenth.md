@@ -55,3 +55,8 @@ With a fifth benched, committees now start at six where they started at eleven, 
 and 1 s to the log, `withhold` went from 19.6 to 16.9 seats but from a p99 of 24.0 to 27.7 s, and `third` from 20.1 to 16.7 seats
 and from 23.4 to 26.5 s. `peak`, `overload` and `faults` did not move by more than 0.7 s. [busy-contracts](busy-contracts.md) has
 what came after.
+
+## The test's load
+
+`TestACrashOnBusyMachinesDoesNotFeedOnItself` was given a load at which the old code fails and the new passes: 500 µs a vote (35.3 seats
+before, against 19.4 on idle machines). At 400 both passed. At 600 **both failed** its bound of 1.25 times, the new code with 23.9 seats against 17.3.
