@@ -21,7 +21,7 @@ func TestBarsMatchTheDocuments(t *testing.T) {
 		{267, 1e-9, []int{0, 0, 0, 31, 44, 76, 128}},
 	} {
 		var seats, bars []int
-		for _, r := range NewTable(Population{Pool: row.pool, Everyone: 400, Liars: 133, Committee: 5}).Ladder(Terms{Risk: row.risk}) {
+		for _, r := range NewTable(Population{Pool: row.pool, Everyone: 400, Liars: 133, Committee: 5}).Ladder(Strictness{Risk: row.risk}) {
 			if !r.Half {
 				seats, bars = append(seats, r.Seats), append(bars, r.Pass)
 			}
@@ -44,7 +44,7 @@ func TestLaddersHoldAtEverySize(t *testing.T) {
 		for _, benched := range []int{0, Liars(n) / 2, Liars(n)} {
 			table := NewTable(PopulationOf(n, benched, 5))
 			for _, risk := range []float64{OrdinaryRisk, 1e-9} {
-				l := table.Ladder(Terms{Risk: risk})
+				l := table.Ladder(Strictness{Risk: risk})
 				if top := l.Top(); top.Seats != n-1 || top.Pass > n-1-Liars(n) {
 					t.Errorf("%d validators: the honest alone cannot pass the last rung %+v", n, top)
 				}
@@ -118,7 +118,7 @@ func tallyOf(seats string) (t Tally) {
 }
 
 func TestSilenceHelpsNeitherSide(t *testing.T) {
-	l := NewTable(PopulationOf(400, 0, 5)).Ladder(Terms{Risk: OrdinaryRisk})
+	l := NewTable(PopulationOf(400, 0, 5)).Ladder(Strictness{Risk: OrdinaryRisk})
 	for seats, want := range map[string]Verdict{
 		"yyyyy": Passed, "yyyy.": Open, "yyyyx": Open, "nnnnn": Fell, "nnnn.": Open,
 		"yyyy.yyy": Passed, "yyyy.yy.": Open, "yyyy.yy.yyy": Passed, "yyyy.yy.yy.": Open, "....yyyyyyy": Open,
@@ -132,7 +132,7 @@ func TestSilenceHelpsNeitherSide(t *testing.T) {
 }
 
 func TestClimbsAreFewAndWide(t *testing.T) {
-	l := NewTable(PopulationOf(400, 0, 5)).Ladder(Terms{Risk: OrdinaryRisk})
+	l := NewTable(PopulationOf(400, 0, 5)).Ladder(Strictness{Risk: OrdinaryRisk})
 	f := Forecast{Miss: Certain / 50, Caution: 5}
 	for seats, want := range map[string]int{"": 5, "yyyyx": 8, "yyyyn": 11, strings.Repeat("yn", 15) + "y": 191} {
 		if got := f.Next(l, tallyOf(seats)); got < want || got > 2*want+17 {
@@ -147,7 +147,7 @@ func TestClimbsAreFewAndWide(t *testing.T) {
 func TestASixthSeatSparesTheSecondRung(t *testing.T) {
 	for drawnLast, want := range map[int]int{0: 5, 30: 5, 40: 6, 90: 6} {
 		table := NewTable(PopulationOf(400, drawnLast, 5))
-		ladder := table.Ladder(Terms{Risk: OrdinaryRisk})
+		ladder := table.Ladder(Strictness{Risk: OrdinaryRisk})
 		if first := ladder[0]; first.Seats != want || first.Pass != want || table.Bound(ladder) > OrdinaryRisk {
 			t.Errorf("with %d drawn last, the ladder is %v at risk %v", drawnLast, ladder, table.Bound(ladder))
 		}

@@ -15,9 +15,9 @@ import (
 const narrow = 62
 
 // withHalves adds to a ladder of whole rungs the half rungs that it can afford.
-func (t *Table) withHalves(whole Ladder, terms Terms) Ladder {
+func (t *Table) withHalves(whole Ladder, strictness Strictness) Ladder {
 	l := slices.Clone(whole)
-	allowed := inUnits(exactly(terms.Risk).Num(), exactly(terms.Risk).Denom())
+	allowed := inUnits(exactly(strictness.Risk).Num(), exactly(strictness.Risk).Denom())
 	for i, below := range whole[:len(whole)-1] {
 		above := whole[i+1]
 		halfway, at := (below.Seats+above.Seats+1)/2, slices.Index(l, above)
@@ -30,7 +30,7 @@ func (t *Table) withHalves(whole Ladder, terms Terms) Ladder {
 			// It forgives about halfway too, with the fewest seats that the risk allows.
 			forgiven := max((below.forgives()+above.forgives())/2, below.forgives()+1, halfway/slowOneIn)
 			for seats := halfway; seats < min(above.Seats, t.Pool+1); seats++ {
-				half := Rung{Seats: seats, Pass: max(seats-forgiven, terms.floor(seats)), Half: true}
+				half := Rung{Seats: seats, Pass: max(seats-forgiven, strictness.floor(seats)), Half: true}
 				if finer := slices.Insert(slices.Clone(l), at, half); t.risk(finer).Cmp(allowed) < 0 {
 					l = finer
 					break

@@ -10,7 +10,7 @@ import (
 func TestHalfRungsMatchTheDocuments(t *testing.T) {
 	for risk, want := range map[float64]string{OrdinaryRisk: "7/8 13/17 18/27 25/39 0/295", 1e-9: "25/27 34/40 0/295"} {
 		var got []string
-		for _, r := range NewTable(PopulationOf(400, 0, 5)).Ladder(Terms{Risk: risk}) {
+		for _, r := range NewTable(PopulationOf(400, 0, 5)).Ladder(Strictness{Risk: risk}) {
 			if r.Half {
 				got = append(got, fmt.Sprintf("%d/%d", r.Pass, r.Seats))
 			}
@@ -48,7 +48,7 @@ func TestTheBoundIsTheChanceOfPassingAtAnyRung(t *testing.T) {
 	for _, p := range []Population{PopulationOf(400, 0, 5), PopulationOf(400, 20, 5), PopulationOf(100, 33, 5), PopulationOf(64, 2, 3)} {
 		table := NewTable(p)
 		for _, risk := range []float64{OrdinaryRisk, 1e-9} {
-			l := table.Ladder(Terms{Risk: risk})
+			l := table.Ladder(Strictness{Risk: risk})
 			l = l[:len(l)-len(l.Above(narrow))]
 			if got, want := table.Bound(l), liarsPass(p, l); math.Abs(got-want) > 1e-9*want || want > risk {
 				t.Errorf("%+v, risk %g: the bound is %g, and the chance %g", p, risk, got, want)

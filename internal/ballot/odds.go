@@ -25,7 +25,7 @@ func oddsOf(seats, pool, liars int) odds {
 		ways[k] = new(big.Int)
 	}
 	ofLiars, ofHonest := binomials(liars, seats), binomials(pool-liars, seats)
-	weight, term := big.NewInt(1), new(big.Int)
+	weight, product := big.NewInt(1), new(big.Int)
 	refuse, either := big.NewInt(oneIn-1), big.NewInt(oneIn)
 	for l := 0; l <= seats; l++ {
 		for k := l; k >= 0; k-- {
@@ -34,7 +34,7 @@ func oddsOf(seats, pool, liars int) odds {
 				ways[k].Add(ways[k], ways[k-1])
 			}
 		}
-		ways[l].Add(ways[l], term.Mul(term.Mul(ofLiars[l], ofHonest[seats-l]), weight))
+		ways[l].Add(ways[l], product.Mul(product.Mul(ofLiars[l], ofHonest[seats-l]), weight))
 		weight.Mul(weight, either)
 	}
 	for k := seats - 1; k >= 0; k-- {

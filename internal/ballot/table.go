@@ -39,14 +39,14 @@ func (p Population) sizes() []int {
 	return append(sizes, p.Everyone)
 }
 
-// Terms are a contract's say in a ladder.
-type Terms struct {
+// Strictness is a contract's say in a ladder.
+type Strictness struct {
 	Risk      float64 // that liars pass a false proposal
 	TwoThirds bool    // no bar is under two thirds of its seats; otherwise 60%
 }
 
-func (t Terms) floor(seats int) int {
-	if t.TwoThirds {
+func (s Strictness) floor(seats int) int {
+	if s.TwoThirds {
 		return (2*seats + 2) / 3
 	}
 	return (3*seats + 4) / 5
@@ -58,12 +58,12 @@ type Table struct {
 	Population
 	rungs   []odds       // the whole ones
 	halves  map[int]odds // by seats
-	ladders map[Terms]Ladder
+	ladders map[Strictness]Ladder
 }
 
 // NewTable does the costly part once: a few milliseconds for 400 validators.
 func NewTable(p Population) *Table {
-	t := &Table{Population: p, halves: make(map[int]odds), ladders: make(map[Terms]Ladder)}
+	t := &Table{Population: p, halves: make(map[int]odds), ladders: make(map[Strictness]Ladder)}
 	for _, seats := range p.sizes() {
 		t.rungs = append(t.rungs, oddsOf(seats, max(p.Pool, seats), p.Liars))
 	}
@@ -79,19 +79,19 @@ func NewTable(p Population) *Table {
 
 func (o odds) canBeFirst() bool { return o.least(1, exactly(OrdinaryRisk/2)) > 0 }
 
-// Ladder returns the ladder for those terms. Passing takes their risk; falling
+// Ladder returns the ladder for a strictness. Passing takes its risk; falling
 // always takes the ordinary one, or liars could use up a question's rounds.
-func (t *Table) Ladder(terms Terms) Ladder {
-	if l, ok := t.ladders[terms]; ok {
+func (t *Table) Ladder(strictness Strictness) Ladder {
+	if l, ok := t.ladders[strictness]; ok {
 		return l
 	}
-	pass, fall := t.bars(terms), t.bars(Terms{OrdinaryRisk, terms.TwoThirds})
+	pass, fall := t.bars(strictness), t.bars(Strictness{OrdinaryRisk, strictness.TwoThirds})
 	l := make(Ladder, len(t.rungs))
 	for i, o := range t.rungs {
 		l[i] = Rung{Seats: o.seats, Pass: pass[i], Fall: fall[i], Rare: o.rare()}
 	}
-	l = t.withHalves(l, terms)
-	t.ladders[terms] = l
+	l = t.withHalves(l, strictness)
+	t.ladders[strictness] = l
 	return l
 }
 
@@ -99,17 +99,17 @@ func (t *Table) Ladder(terms Terms) Ladder {
 // all of them together stay within it. The last rung's bar is the floor
 // whatever its risk: a higher one would let a third block every answer. So an
 // audit sets its share aside first, unless the network is too small for the risk anyway.
-func (t *Table) bars(terms Terms) []int {
+func (t *Table) bars(strictness Strictness) []int {
 	bars := make([]int, len(t.rungs))
-	left := exactly(terms.Risk)
+	left := exactly(strictness.Risk)
 	last := len(bars) - 1
-	bars[last] = terms.floor(t.Everyone)
-	if top := t.rungs[last].chance(bars[last]); terms.Risk < OrdinaryRisk && top.Cmp(left) <= 0 {
+	bars[last] = strictness.floor(t.Everyone)
+	if top := t.rungs[last].chance(bars[last]); strictness.Risk < OrdinaryRisk && top.Cmp(left) <= 0 {
 		left.Sub(left, top)
 	}
 	for i, o := range t.rungs[:last] {
 		half := new(big.Rat).Quo(left, big.NewRat(2, 1))
-		if bars[i] = o.least(terms.floor(o.seats), half); bars[i] > 0 {
+		if bars[i] = o.least(strictness.floor(o.seats), half); bars[i] > 0 {
 			left = half
 		}
 	}
@@ -148,5 +148,5 @@ func (t *Table) Bound(l Ladder) float64 {
 // asking everyone.
 func Reach(validators, committee int) float64 {
 	t := NewTable(PopulationOf(validators, 0, committee))
-	return t.Chance(t.Ladder(Terms{Risk: OrdinaryRisk}).Top())
+	return t.Chance(t.Ladder(Strictness{Risk: OrdinaryRisk}).Top())
 }

@@ -49,7 +49,7 @@ func TestEveryRiskWithinReachIsKept(t *testing.T) {
 			p := PopulationOf(n, last, 5)
 			table := NewTable(p)
 			for _, risk := range []float64{OrdinaryRisk, 1e-6, 1e-9, min(1.1*reach, 1e-3)} {
-				l := table.Ladder(Terms{Risk: risk})
+				l := table.Ladder(Strictness{Risk: risk})
 				chance := passAnywhere(p, l)
 				if chance > table.Bound(l)*rounding || reach <= risk && chance > risk*rounding || chance > (reach+risk)*rounding {
 					t.Errorf("%+v, risk %g: liars pass with chance %g, the bound is %g, and the reach %g", p, risk, chance, table.Bound(l), reach)

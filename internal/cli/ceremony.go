@@ -40,7 +40,7 @@ func afterStep(stepped founding.Stepped, dir string, folder *founding.Folder) st
 		return fmt.Sprintf("%s has no say in the round %q. Step again once it is closed.", stepped.Name, folder.Round())
 	case h == nil:
 		return fmt.Sprintf("These keys leave with epoch %d. Keep the node running until it stops by itself, and then destroy %s and its backups.", folder.Change.Epoch, dir)
-	case h.First.Digest != folder.Outcome().Epoch.Digest:
+	case h.First.Digest != folder.Conclusion().Epoch.Digest:
 		return fmt.Sprintf("%s holds its share of epoch %d. Its node needs no restart.", stepped.Name, folder.Change.Epoch)
 	case folder.Change != nil:
 		return fmt.Sprintf("This is validator %d of the network %s. Run it now, and it will wait for epoch %d:\n  tallyhall node --dir %s", h.Settings.Self, h.Network, folder.Change.Epoch, dir)
@@ -121,7 +121,7 @@ type stage struct {
 
 func stageOf(folder *founding.Folder, missing map[string]string) stage {
 	p := stage{Charter: folder.ID, Round: folder.Round().String(), Missing: missing}
-	if o := folder.Outcome(); folder.Round() == founding.Done {
+	if o := folder.Conclusion(); folder.Round() == founding.Done {
 		p.LeftOut, p.Network, p.PublicKey = o.LeftOut, o.Network.String(), o.PublicKey.String()
 		p.Epoch = o.Epoch.Number
 	}

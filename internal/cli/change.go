@@ -131,7 +131,7 @@ func describeChange(w io.Writer, c *founding.Ceremony) {
 	describeAdmins(w, before.Hall.Applications, after.Hall.Applications)
 	fmt.Fprintln(w, "  give every validator a new share of the seal's key, which stays the same")
 	fmt.Fprintf(w, "There would be %d validators, where there are %d. The log would need %d of them, and any %d could seal.\n",
-		after.Size(), before.Size(), after.Quorum(), seal.Threshold(after.Size()))
+		after.Size(), before.Size(), after.Supermajority(), seal.Threshold(after.Size()))
 	runs := map[string]int{}
 	for _, v := range after.Members() {
 		runs[after.Hall.Members[v].Operator]++
@@ -176,7 +176,7 @@ func submitCommand() *cobra.Command {
 		if folder.Round() != founding.Done {
 			return fmt.Errorf("the change is not signed yet: the round %q is open", folder.Round())
 		}
-		c, err := client.New(client.Config{Nodes: nodes, Network: folder.Outcome().Network.String(), PublicKey: folder.Outcome().PublicKey.String()})
+		c, err := client.New(client.Config{Nodes: nodes, Network: folder.Conclusion().Network.String(), PublicKey: folder.Conclusion().PublicKey.String()})
 		if err != nil {
 			return err
 		}

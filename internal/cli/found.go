@@ -31,7 +31,7 @@ func charterCommand() *cobra.Command {
 	var output func() session
 	cmd := &cobra.Command{
 		Use:   "charter FOLDER CARD... --name NAME --time TIME --admin APP=KEY",
-		Short: "Put the founders' cards and terms into a charter; the same ones always give the same",
+		Short: "Put the founders' cards and settings into a charter; the same ones always give the same",
 		Args:  cobra.MinimumNArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			if charter.Time, err = time.Parse(time.RFC3339, when); err != nil || charter.Time.After(time.Now()) {
@@ -86,7 +86,7 @@ func foundStatusCommand() *cobra.Command {
 		case !founded:
 			_, missing = folder.Gather()
 		case genesis != "":
-			if err := os.WriteFile(genesis, folder.Outcome().Genesis, 0o644); err != nil {
+			if err := os.WriteFile(genesis, folder.Conclusion().Genesis, 0o644); err != nil {
 				return err
 			}
 		}

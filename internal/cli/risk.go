@@ -17,7 +17,7 @@ func init() { register(groupUse, riskCommand) }
 func riskCommand() *cobra.Command {
 	var (
 		validators, benched, committee int
-		terms                          ballot.Terms
+		strictness                     ballot.Strictness
 		asJSON                         bool
 	)
 	cmd := &cobra.Command{
@@ -32,18 +32,18 @@ func riskCommand() *cobra.Command {
 				return misused(cmd, fmt.Errorf("--benched must be from 0 to %d, under a third", ballot.Liars(validators)))
 			case committee < 1:
 				return misused(cmd, errors.New("--committee must be at least 1"))
-			case !(terms.Risk > 0 && terms.Risk <= ballot.OrdinaryRisk):
+			case !(strictness.Risk > 0 && strictness.Risk <= ballot.OrdinaryRisk):
 				return misused(cmd, fmt.Errorf("--risk must be above 0 and at most %g", ballot.OrdinaryRisk))
 			}
-			price := priceOf(ballot.PopulationOf(validators, benched, committee), terms)
+			price := priceOf(ballot.PopulationOf(validators, benched, committee), strictness)
 			if asJSON {
 				return json.NewEncoder(cmd.OutOrStdout()).Encode(price)
 			}
 			return price.print(cmd.OutOrStdout())
 		},
 	}
-	cmd.Flags().Float64Var(&terms.Risk, "risk", 1e-9, "the chance that liars get a false payout past its audit")
-	cmd.Flags().BoolVar(&terms.TwoThirds, "two-thirds", false, "put no bar under two thirds of its seats, instead of 60%")
+	cmd.Flags().Float64Var(&strictness.Risk, "risk", 1e-9, "the chance that liars get a false payout past its audit")
+	cmd.Flags().BoolVar(&strictness.TwoThirds, "two-thirds", false, "put no bar under two thirds of its seats, instead of 60%")
 	cmd.Flags().IntVar(&validators, "validators", 400, "the size of the network")
 	cmd.Flags().IntVar(&benched, "benched", 0, "how many validators are benched")
 	cmd.Flags().IntVar(&committee, "committee", 5, "seats on the first rung")
@@ -68,11 +68,11 @@ type riskRung struct {
 	Chance float64 `json:"liars_chance"`
 }
 
-func priceOf(p ballot.Population, terms ballot.Terms) riskPrice {
+func priceOf(p ballot.Population, strictness ballot.Strictness) riskPrice {
 	table := ballot.NewTable(p)
-	ladder := table.Ladder(terms)
+	ladder := table.Ladder(strictness)
 	price := riskPrice{
-		Validators: p.Everyone + 1, Liars: p.Liars, Risk: terms.Risk, Reached: table.Bound(ladder),
+		Validators: p.Everyone + 1, Liars: p.Liars, Risk: strictness.Risk, Reached: table.Bound(ladder),
 		Seats: ballot.Forecast{Miss: ballot.UsualMiss, Caution: ballot.Careful}.Next(ladder, nil),
 	}
 	for _, r := range ladder {

@@ -138,10 +138,10 @@ func (e *Epoch) canSeal() error {
 	return nil
 }
 
-// signed checks that a quorum of e signed. It tries two signatures at most in
+// signed checks that a supermajority of e signed. It tries two signatures at most in
 // each validator's name, which bounds what a hoax can cost.
 func (e *Epoch) signed(digest record.Digest, signatures []Signature, set string) error {
-	quorum := e.Quorum()
+	need := e.Supermajority()
 	tries, signers := map[record.Validator]int{}, map[record.Validator]bool{}
 	for _, s := range signatures {
 		if tries[s.By]++; tries[s.By] > 2 || signers[s.By] || !e.Has(s.By) {
@@ -150,11 +150,11 @@ func (e *Epoch) signed(digest record.Digest, signatures []Signature, set string)
 		if record.Signed(e.Validators[s.By].Key, digest, s.Signature) {
 			signers[s.By] = true
 		}
-		if len(signers) == quorum {
+		if len(signers) == need {
 			return nil
 		}
 	}
-	return fmt.Errorf("%d of the %d %s validators have signed it, and it needs %d", len(signers), e.Size(), set, quorum)
+	return fmt.Errorf("%d of the %d %s validators have signed it, and it needs %d", len(signers), e.Size(), set, need)
 }
 
 // A Chain is a network's epochs, from the genesis on.

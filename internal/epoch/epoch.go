@@ -1,4 +1,4 @@
-// Package epoch says who runs a network, and on what terms, as time passes.
+// Package epoch says who runs a network, and under which rules, as time passes.
 //
 // The genesis is epoch 0. Each later [Epoch] names the one before, and comes in
 // a [Document] that over two thirds of the old validators and of the new have
@@ -74,8 +74,8 @@ func (e *Epoch) Members() (members []record.Validator) {
 // Size counts the validators.
 func (e *Epoch) Size() int { return len(e.Members()) }
 
-// Quorum is over two thirds of the validators.
-func (e *Epoch) Quorum() int { return 2*e.Size()/3 + 1 }
+// Supermajority is over two thirds of the validators.
+func (e *Epoch) Supermajority() int { return 2*e.Size()/3 + 1 }
 
 // Keys returns the keys that sign batches, by validator; nil in a hole.
 func (e *Epoch) Keys() []ed25519.PublicKey {
@@ -160,7 +160,7 @@ func (e *Epoch) Allows(next *Epoch) error {
 	}
 	// Those who stay can then finish the old ballots and seals, and run the log
 	// while the newcomers catch up.
-	if need := max(e.Quorum(), next.Quorum()); staying < need {
+	if need := max(e.Supermajority(), next.Supermajority()); staying < need {
 		return fmt.Errorf("it changes too many validators at once: %d keep their place and keys, and going from %d to %d needs %d; take smaller steps",
 			staying, e.Size(), next.Size(), need)
 	}

@@ -70,11 +70,11 @@ type Ceremony struct {
 	parties          []party
 	dealers, holders int
 
-	after    record.Digest
-	minutes  [][]*message   // by round and sender; nil for the silent
-	readable func() []*deal // by dealer; nil unless it is well formed
-	outcome  *Outcome
-	adopted  []byte // the signed document, if it came without the last minutes
+	after      record.Digest
+	minutes    [][]*message   // by round and sender; nil for the silent
+	readable   func() []*deal // by dealer; nil unless it is well formed
+	conclusion *Conclusion
+	adopted    []byte // the signed document, if it came without the last minutes
 }
 
 // Begin returns the ceremony of a charter, before its first round.
@@ -102,8 +102,8 @@ var errDone = errors.New("the last round is already closed")
 // Round returns the round that is open.
 func (c *Ceremony) Round() Round { return Round(len(c.minutes)) }
 
-// Outcome is nil until the answers are in, and binds nobody until it is signed.
-func (c *Ceremony) Outcome() *Outcome { return c.outcome }
+// Conclusion is nil until the answers are in, and binds nobody until it is signed.
+func (c *Ceremony) Conclusion() *Conclusion { return c.conclusion }
 
 // Document returns the file of a change's epoch, once it is signed.
 func (c *Ceremony) Document() []byte {
@@ -112,7 +112,7 @@ func (c *Ceremony) Document() []byte {
 	} else if c.adopted != nil {
 		return c.adopted
 	}
-	document := *c.outcome.document
+	document := *c.conclusion.document
 	for s, m := range c.minutes[Signing] {
 		if m != nil {
 			document.Signatures = append(document.Signatures, epoch.Signature{By: c.parties[s].number, Signature: m.Consent})
@@ -138,9 +138,9 @@ func (c *Ceremony) open(signed []byte) (*message, error) {
 		return nil, errors.New("it follows another charter, or other minutes")
 	case !c.parties[m.From].speaksIn(c.Round()):
 		return nil, errors.New("its sender has no say in this round")
-	case c.Round() == Signing && c.Change != nil && !record.Signed(c.parties[m.From].key, c.outcome.Epoch.Digest, m.Consent):
+	case c.Round() == Signing && c.Change != nil && !record.Signed(c.parties[m.From].key, c.conclusion.Epoch.Digest, m.Consent):
 		return nil, errors.New("it signs another epoch")
-	case c.Round() == Signing && !slices.Equal(m.Network, c.outcome.Network[:]):
+	case c.Round() == Signing && !slices.Equal(m.Network, c.conclusion.Network[:]):
 		return nil, errors.New("it signs another genesis")
 	}
 	return m, nil
@@ -174,11 +174,11 @@ func (c *Ceremony) Admit(minutes []byte) error {
 	}
 	after := record.Hash("minutes", c.after[:], minutes)
 	if c.Round() == Answering {
-		outcome, err := c.conclude(said, after)
+		conclusion, err := c.conclude(said, after)
 		if err != nil {
 			return err
 		}
-		c.outcome = outcome
+		c.conclusion = conclusion
 	}
 	c.after, c.minutes = after, append(c.minutes, said)
 	return nil

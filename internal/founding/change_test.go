@@ -131,7 +131,7 @@ func (w *network) begin() {
 // expectSeals checks the first majority and the last against the genesis's key.
 func (w *network) expectSeals() {
 	w.Helper()
-	group := w.Outcome().Epoch.Seal
+	group := w.Conclusion().Epoch.Seal
 	if group.Key != w.History.Chain[0].Seal.Key {
 		w.Fatal("the key has changed")
 	}
@@ -177,8 +177,8 @@ func TestTwoJoinAndOneLeavesThoughSomeMisbehave(t *testing.T) {
 			if !bytes.Equal(observer.Document(), w.Document()) {
 				t.Error("an observer reached another document")
 			}
-			if got := slices.Sorted(maps.Keys(w.Outcome().LeftOut)); !slices.Equal(got, story.leftOut) {
-				t.Errorf("left out %v; want %v", w.Outcome().LeftOut, story.leftOut)
+			if got := slices.Sorted(maps.Keys(w.Conclusion().LeftOut)); !slices.Equal(got, story.leftOut) {
+				t.Errorf("left out %v; want %v", w.Conclusion().LeftOut, story.leftOut)
 			}
 			w.speak(nil)
 			w.begin()
@@ -198,7 +198,7 @@ func TestADealerCannotMoveTheKey(t *testing.T) {
 		m.Commitments, m.Pieces = nil, nil
 		w.check(liar.deal(m))
 	}}, nil, nil, nil)
-	if got := w.Outcome().LeftOut["v000"]; got != "it dealt something other than its share" {
+	if got := w.Conclusion().LeftOut["v000"]; got != "it dealt something other than its share" {
 		t.Errorf("got %q", got)
 	}
 	w.expectSeals()
@@ -211,8 +211,8 @@ func TestAThiefCannotKeepANewKeyFromItsShare(t *testing.T) {
 	w.speak(nil)
 	w.begin()
 	w.expectSeals()
-	if self := w.home("v000").Settings.Self; self != 0 || len(w.Outcome().LeftOut) != 1 {
-		t.Errorf("it is validator %d; left out %v", self, w.Outcome().LeftOut)
+	if self := w.home("v000").Settings.Self; self != 0 || len(w.Conclusion().LeftOut) != 1 {
+		t.Errorf("it is validator %d; left out %v", self, w.Conclusion().LeftOut)
 	}
 }
 
@@ -327,8 +327,8 @@ func TestBadChanges(t *testing.T) {
 
 	other := found(t, 4)
 	_, err = Step(other.dirs["v001"], w.Folder)
-	expectError(t, err, fmt.Sprint("belongs to ", other.Outcome().Network))
-	w.check(publish(filepath.Join(w.Dir, genesisFile), other.Outcome().Genesis))
+	expectError(t, err, fmt.Sprint("belongs to ", other.Conclusion().Network))
+	w.check(publish(filepath.Join(w.Dir, genesisFile), other.Conclusion().Genesis))
 	_, err = Open(w.Dir)
 	expectError(t, err, "the genesis beside it is of")
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
 
-// A Charter is a genesis without its seal: who founds a network, and on what terms.
+// A Charter is a genesis without its seal: who founds a network, and under which rules.
 type Charter struct {
 	Version         int           `json:"version"`
 	Name            string        `json:"name"`
@@ -26,7 +26,7 @@ type Charter struct {
 	Cards           []Card        `json:"cards"`
 }
 
-// Encode returns the charter's file. The same terms and cards, in whatever
+// Encode returns the charter's file. The same settings and cards, in whatever
 // order, give the same bytes.
 func (c Charter) Encode() ([]byte, error) {
 	c.Version, c.Time, c.Hall.Members = home.Version, c.Time.UTC(), nil

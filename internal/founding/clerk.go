@@ -40,7 +40,7 @@ func (c *Ceremony) enoughChecked(away []string) error {
 
 // keepCopy saves the record, as it was checked, in the validator's own directory.
 func (o *operator) keepCopy() error {
-	dir := filepath.Join(o.home.Dir, "changes", fmt.Sprintf("%d-%.12s", o.Change.Epoch, o.outcome.Epoch.Digest.String()))
+	dir := filepath.Join(o.home.Dir, "changes", fmt.Sprintf("%d-%.12s", o.Change.Epoch, o.conclusion.Epoch.Digest.String()))
 	err := os.MkdirAll(dir, 0o755)
 	for name, file := range o.folder.files {
 		err = cmp.Or(err, publish(filepath.Join(dir, name), file))
@@ -62,10 +62,10 @@ func (o *operator) completeCopy() error {
 	return publish(filepath.Join(o.folder.Dir, epochFile(int(o.Change.Epoch))), document)
 }
 
-// adopt ends the last round with a signed document in place of minutes, if it is of this outcome.
+// adopt ends the last round with a signed document in place of minutes, if it is of this conclusion.
 func (c *Ceremony) adopt(document []byte) bool {
 	signed, err := c.History.Chain.Last().Next(document)
-	if err != nil || signed.Digest != c.outcome.Epoch.Digest {
+	if err != nil || signed.Digest != c.conclusion.Epoch.Digest {
 		return false
 	}
 	c.adopted, c.minutes = document, append(c.minutes, nil)

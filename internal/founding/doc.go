@@ -10,7 +10,7 @@
 // validators deal their shares to the new, so the key stays what it was.
 //
 //	what is agreed to    card.go charter.go change.go settings.go history.go
-//	the public record    ceremony.go party.go outcome.go group.go
+//	the public record    ceremony.go party.go conclusion.go group.go
 //	one party's secrets  founder.go speaker.go mend.go
 //	the shared folder    folder.go files.go
 //	an operator's step   operator.go clerk.go join.go

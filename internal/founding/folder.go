@@ -66,7 +66,7 @@ func convene(dir, name string, charter []byte, beside map[string][]byte) (*Folde
 	for _, either := range []string{charterFile, changeFile} {
 		path := filepath.Join(dir, either)
 		if other, err := read(path, maxCharter); err == nil && !bytes.Equal(other, charter) {
-			return nil, fmt.Errorf("%s is another charter: it has other cards or other terms", path)
+			return nil, fmt.Errorf("%s is another charter: it has other cards or other settings", path)
 		} else if err == nil {
 			return Open(dir)
 		}

@@ -83,7 +83,7 @@ func (f *Founder) resolve(s *speaker) error {
 	if _, err := s.share(); err != nil {
 		return err
 	}
-	network := s.outcome.Network.String()
+	network := s.conclusion.Network.String()
 	if earlier, ok := f.Signed[s.ID]; ok && earlier != network {
 		return fmt.Errorf("the minutes have been changed since it signed the network %s", earlier)
 	}

@@ -110,11 +110,11 @@ func TestEveryFounderGetsAShareThoughTwoOfSevenMisbehave(t *testing.T) {
 			m.hold(story.rounds[:]...)
 			observer, err := Open(m.Dir)
 			m.check(err)
-			if !bytes.Equal(observer.Outcome().Genesis, m.Outcome().Genesis) {
+			if !bytes.Equal(observer.Conclusion().Genesis, m.Conclusion().Genesis) {
 				t.Error("an observer reached another genesis")
 			}
-			if got := slices.Sorted(maps.Keys(m.Outcome().LeftOut)); !slices.Equal(got, story.leftOut) {
-				t.Errorf("left out %v; want %v", m.Outcome().LeftOut, story.leftOut)
+			if got := slices.Sorted(maps.Keys(m.Conclusion().LeftOut)); !slices.Equal(got, story.leftOut) {
+				t.Errorf("left out %v; want %v", m.Conclusion().LeftOut, story.leftOut)
 			}
 			m.expectSeal(m.founders[:4])
 			m.expectSeal(m.founders[3:])
@@ -123,7 +123,7 @@ func TestEveryFounderGetsAShareThoughTwoOfSevenMisbehave(t *testing.T) {
 }
 
 func (m *meeting) expectSeal(signers []*Founder) {
-	genesis, network, err := home.ParseGenesis(m.Outcome().Genesis)
+	genesis, network, err := home.ParseGenesis(m.Conclusion().Genesis)
 	m.check(err)
 	collector, err := seal.NewCollector(network, genesis.Seal)
 	m.check(err)

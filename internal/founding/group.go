@@ -74,10 +74,10 @@ func (p *point) Mul(s kyber.Scalar, q kyber.Point) kyber.Point {
 }
 
 // weightedSum takes a fraction of the time that multiplying each point would.
-func weightedSum(terms []kyber.Point, weights []kyber.Scalar) kyber.Point {
-	points, scalars := make([]bls.G2Affine, len(terms)), make([]fr.Element, len(terms))
-	for i, term := range terms {
-		points[i].FromJacobian(jac(term))
+func weightedSum(summands []kyber.Point, weights []kyber.Scalar) kyber.Point {
+	points, scalars := make([]bls.G2Affine, len(summands)), make([]fr.Element, len(summands))
+	for i, summand := range summands {
+		points[i].FromJacobian(jac(summand))
 		scalars[i].SetBigInt(&weights[i].(*mod.Int).V)
 	}
 	sum := new(point)

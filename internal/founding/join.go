@@ -12,7 +12,7 @@ import (
 )
 
 func (o *operator) finish() (*home.Home, error) {
-	joined := o.home.Genesis != nil && o.home.First.Digest == o.outcome.Epoch.Digest
+	joined := o.home.Genesis != nil && o.home.First.Digest == o.conclusion.Epoch.Digest
 	switch {
 	case !o.holds:
 		return nil, nil
@@ -41,7 +41,7 @@ func (o *operator) found(settings home.Settings) (*home.Home, error) {
 	if err != nil {
 		return nil, err
 	}
-	return home.Create(o.home.Dir, o.outcome.Genesis, settings, o.founder.keys(secret))
+	return home.Create(o.home.Dir, o.conclusion.Genesis, settings, o.founder.keys(secret))
 }
 
 func (o *operator) join(settings home.Settings) (*home.Home, error) {

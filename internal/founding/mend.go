@@ -16,11 +16,11 @@ import (
 
 // A holder that was absent could not complain, so a cheat can leave it without
 // a share. Any majority of the others can then mend it: its share is a weighted
-// sum of theirs. Each helper sends its term under masks, one for each other
+// sum of theirs. Each helper sends its summand under masks, one for each other
 // helper, which that helper subtracts. Only the sum means anything, so the holder
 // learns its own share and nobody else's, and it is safe to help whoever asks.
 
-// mend returns the term that a helper, who has this new share, gives of another's.
+// mend returns the summand that a helper, who has this new share, gives of another's.
 func (s *speaker) mend(own seal.Secret, holder string, helpers []string) ([]byte, error) {
 	ids, err := s.holdersNamed(append([]string{holder}, helpers...))
 	if err != nil {
@@ -32,7 +32,7 @@ func (s *speaker) mend(own seal.Secret, holder string, helpers []string) ([]byte
 	}
 
 	m := &message{From: s.self, After: s.after, Helpers: team, Commitments: make([][]byte, len(team))}
-	term := g2{}.Scalar().Mul(s.weight(s.self, team, int(s.parties[to].number)), scalarOf(own))
+	summand := g2{}.Scalar().Mul(s.weight(s.self, team, int(s.parties[to].number)), scalarOf(own))
 	for i, other := range team {
 		mask := g2{}.Scalar()
 		if other != s.self {
@@ -42,18 +42,18 @@ func (s *speaker) mend(own seal.Secret, holder string, helpers []string) ([]byte
 				mask.Neg(mask)
 			}
 		}
-		term.Add(term, mask)
+		summand.Add(summand, mask)
 		commitment := secretOf(mask).Public()
 		m.Commitments[i] = commitment[:]
 	}
-	plain := secretOf(term)
+	plain := secretOf(summand)
 	sealed, err := ecies.Encrypt(g2{}, s.exchangeKey(to), plain[:], sha256.New)
 	m.Pieces = [][]byte{sealed}
 	return m.sign(s.signing), err
 }
 
 func (c *Ceremony) newShareKey(holder partyID) kyber.Point {
-	return pointOf(c.outcome.members[c.parties[holder].number])
+	return pointOf(c.conclusion.members[c.parties[holder].number])
 }
 
 func (c *Ceremony) canMend(team []partyID, holder partyID) bool {
@@ -65,12 +65,12 @@ func (c *Ceremony) canMend(team []partyID, holder partyID) bool {
 	return len(team) == c.threshold()
 }
 
-// mendFile is where a helper's term of a holder's share belongs.
+// mendFile is where a helper's summand of a holder's share belongs.
 func (f *Folder) mendFile(holder, helper string) string {
 	return filepath.Join(f.Dir, "mend."+holder+"+"+helper)
 }
 
-// mended returns the holder's share, if a whole team has posted true terms.
+// mended returns the holder's share, if a whole team has posted true summands.
 func (s *speaker) mended(folder *Folder) (seal.Secret, error) {
 	teams := map[string][]*message{}
 	for from, helper := range s.parties[:s.holders] {
@@ -85,22 +85,22 @@ func (s *speaker) mended(folder *Folder) (seal.Secret, error) {
 		if len(posts) < s.threshold() { // only one team can have a majority
 			continue
 		}
-		sum, terms := g2{}.Scalar(), make([]kyber.Scalar, len(posts))
+		sum, summands := g2{}.Scalar(), make([]kyber.Scalar, len(posts))
 		for i, m := range posts {
-			terms[i] = s.decrypt(slices.Concat(m.Pieces...))
-			sum.Add(sum, terms[i])
+			summands[i] = s.decrypt(slices.Concat(m.Pieces...))
+			sum.Add(sum, summands[i])
 		}
-		if secret := secretOf(sum); secret.Public() == folder.outcome.members[s.number] {
+		if secret := secretOf(sum); secret.Public() == folder.conclusion.members[s.number] {
 			return secret, nil
 		}
-		return seal.Secret{}, folder.blame(posts, terms, s.self)
+		return seal.Secret{}, folder.blame(posts, summands, s.self)
 	}
 	return seal.Secret{}, fmt.Errorf("ask %d other validators to run mend for it", s.threshold())
 }
 
-// blame finds why a team's terms do not add up. Each must fit its sender's key
+// blame finds why a team's summands do not add up. Each must fit its sender's key
 // and masks, and two helpers must have opposite masks for each other.
-func (c *Ceremony) blame(posts []*message, terms []kyber.Scalar, holder partyID) error {
+func (c *Ceremony) blame(posts []*message, summands []kyber.Scalar, holder partyID) error {
 	name := func(i int) string { return c.parties[posts[i].From].name }
 	masks := make([][]point, len(posts))
 	for i, m := range posts {
@@ -111,7 +111,7 @@ func (c *Ceremony) blame(posts []*message, terms []kyber.Scalar, holder partyID)
 			sound = masks[i][j].UnmarshalBinary(m.Commitments[j]) == nil
 			want.Add(want, &masks[i][j])
 		}
-		if !sound || !want.Equal(new(point).Mul(terms[i], nil)) || !masks[i][i].Equal(new(point)) {
+		if !sound || !want.Equal(new(point).Mul(summands[i], nil)) || !masks[i][i].Equal(new(point)) {
 			return fmt.Errorf("%s gave false help; ask again, with another helper in its place", name(i))
 		}
 		for j := range i {
@@ -123,7 +123,7 @@ func (c *Ceremony) blame(posts []*message, terms []kyber.Scalar, holder partyID)
 	return errors.New("the help does not add up")
 }
 
-// Mend posts, for the validator in dir, its term of another's share.
+// Mend posts, for the validator in dir, its summand of another's share.
 func Mend(dir string, folder *Folder, holder string, helpers []string) error {
 	o, err := attend(dir, folder)
 	if err != nil {

@@ -66,7 +66,7 @@ func (c *Ceremony) agreesWith(h *home.Home) error {
 			return fmt.Errorf("this change follows a try at epoch %d that the network did not take", i)
 		}
 	}
-	if next := len(c.History.Chain); len(seen) > next && (c.outcome == nil || seen[next].Digest != c.outcome.Epoch.Digest) {
+	if next := len(c.History.Chain); len(seen) > next && (c.conclusion == nil || seen[next].Digest != c.conclusion.Epoch.Digest) {
 		return fmt.Errorf("epoch %d has begun by another change, so this one is void; propose it again", next)
 	}
 	return nil
@@ -148,7 +148,7 @@ func (o *operator) canOpen() error {
 
 // ownShare returns the share that the ceremony gives the validator, from its disk if it is there.
 func (o *operator) ownShare() (seal.Secret, error) {
-	if secret, held := o.home.Share(o.outcome.members[o.number]); held {
+	if secret, held := o.home.Share(o.conclusion.members[o.number]); held {
 		return secret, nil
 	} else if err := o.canOpen(); err != nil {
 		return seal.Secret{}, err

@@ -126,26 +126,26 @@ func (s *speaker) answer(m *message) error {
 	return err
 }
 
-// endorse signs the outcome. The caller has seen to it that a holder has its share.
+// endorse signs the conclusion. The caller has seen to it that a holder has its share.
 func (s *speaker) endorse(m *message) error {
-	if m.Network = s.outcome.Network[:]; s.Change != nil {
-		m.Consent = s.outcome.document.Sign(s.number, s.signing).Signature
+	if m.Network = s.conclusion.Network[:]; s.Change != nil {
+		m.Consent = s.conclusion.document.Sign(s.number, s.signing).Signature
 	}
 	return nil
 }
 
 // share puts together the holder's pieces of the deals that count.
 func (s *speaker) share() (seal.Secret, error) {
-	sum, pieces := g2{}.Scalar(), make([]kyber.Scalar, len(s.outcome.dealers))
-	inParallel(len(pieces), func(i int) { pieces[i] = s.piece(s.outcome.dealers[i]) })
+	sum, pieces := g2{}.Scalar(), make([]kyber.Scalar, len(s.conclusion.dealers))
+	inParallel(len(pieces), func(i int) { pieces[i] = s.piece(s.conclusion.dealers[i]) })
 	for i, piece := range pieces {
-		sum.Add(sum, g2{}.Scalar().Mul(piece, s.outcome.weights[i]))
+		sum.Add(sum, g2{}.Scalar().Mul(piece, s.conclusion.weights[i]))
 	}
-	if secret := secretOf(sum); secret.Public() == s.outcome.members[s.number] {
+	if secret := secretOf(sum); secret.Public() == s.conclusion.members[s.number] {
 		return secret, nil
 	}
 	var cheats []string
-	for i, dealer := range s.outcome.dealers {
+	for i, dealer := range s.conclusion.dealers {
 		if !s.readable()[dealer].fits(s.number, pieces[i]) {
 			cheats = append(cheats, s.parties[dealer].name)
 		}

@@ -37,13 +37,13 @@ func (h *Hall) overtaken(b *Ballot) bool {
 // dissents sorts the dissenters among the first seats by whether their own
 // answers are near enough that another proposal could satisfy them too.
 func (b *Ballot) dissents(seats int) (near, far int) {
-	terms := b.question.terms
+	asCase := b.question.asCase
 	for _, seat := range b.Seats[:seats] {
 		if seat.Dissent == nil {
 			continue
 		}
-		own, _ := terms.Template().ParseAnswer(seat.Dissent.Answer) // onReveal has checked it
-		if terms.Near(b.round.Proposal.parsed, own) {
+		own, _ := asCase.Template().ParseAnswer(seat.Dissent.Answer) // onReveal has checked it
+		if asCase.Near(b.round.Proposal.parsed, own) {
 			near++
 		} else {
 			far++

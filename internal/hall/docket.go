@@ -72,8 +72,8 @@ func without(ids []record.QuestionID, id record.QuestionID) []record.QuestionID 
 // acceptInTurn accepts a proposal that its committee has passed, unless its
 // contract keeps submission order and an earlier question is still pending.
 func (h *Hall) acceptInTurn(q *Question) {
-	if q.Status == Pending && q.terms.Template().InOrder {
-		h.advanceLine(q.docket)
+	if q.Status == Pending && q.asCase.Template().InOrder {
+		h.advanceLine(q.contract)
 	} else {
 		h.accept(q)
 	}
@@ -105,7 +105,7 @@ func (h *Hall) settle(c *Contract) {
 			return
 		}
 		outcome := q.Outcome()
-		state, paid, err := q.terms.Settle(c.State, outcome.parsed, outcome.Award)
+		state, paid, err := q.asCase.Settle(c.State, outcome.parsed, outcome.Award)
 		if err != nil {
 			q.Reason = "the contract failed: " + err.Error()
 			h.end(q, Undetermined)
@@ -123,14 +123,14 @@ func (h *Hall) giveUp(q *Question, reason string) {
 	}
 	q.Reason = reason
 	h.end(q, Undetermined)
-	h.advanceLine(q.docket)
-	h.settle(q.docket)
+	h.advanceLine(q.contract)
+	h.settle(q.contract)
 }
 
 func (h *Hall) end(q *Question, status Status) {
 	q.Status, q.Ended = status, h.At
-	q.docket.Docket = without(q.docket.Docket, q.ID)
-	q.docket.Line = without(q.docket.Line, q.ID)
+	q.contract.Docket = without(q.contract.Docket, q.ID)
+	q.contract.Line = without(q.contract.Line, q.ID)
 	h.Accounts[q.App].Open--
 	delete(h.Questions, q.ID)
 	h.out.Ended = append(h.out.Ended, q)
@@ -140,9 +140,9 @@ func (h *Hall) end(q *Question, status Status) {
 // WaitsBehind returns the first dispute ahead of q on its contract or, if
 // there is none, the first question ahead of it; nil if it is first.
 func (h *Hall) WaitsBehind(q *Question) *Question {
-	ahead := q.docket.Docket
+	ahead := q.contract.Docket
 	if q.Status == Pending {
-		ahead = q.docket.Line
+		ahead = q.contract.Line
 	}
 	ahead = ahead[:max(slices.Index(ahead, q.ID), 0)]
 	for _, id := range ahead {

@@ -19,9 +19,9 @@ func (h *Hall) assign(b *Ballot, kind DutyKind, v record.Validator) {
 func (b *Ballot) describe() *Matter {
 	q, r := b.question, b.round
 	return &Matter{
-		Ballot: b.ID, Class: b.Kind, Question: q.ID, App: q.App, Contract: q.Contract, Args: q.Args, Case: q.terms,
+		Ballot: b.ID, Class: b.Kind, Question: q.ID, App: q.App, Contract: q.Contract, Args: q.Args, Case: q.asCase,
 		Leader: r.Leader, Proposal: r.Proposal, Draw: b.Draw, Ladder: b.Ladder,
-		Asked: q.Asked.Clock, Began: r.Reading, Tried: q.tried(), Docket: len(q.docket.Docket), Urgent: q.urgent(),
+		Asked: q.Asked.Clock, Began: r.Reading, Tried: q.tried(), Docket: len(q.contract.Docket), Urgent: q.urgent(),
 	}
 }
 

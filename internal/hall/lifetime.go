@@ -11,7 +11,7 @@ import (
 // deadlines bound that too, but they multiply, and both stretch under load.
 func (h *Hall) lifetime(q *Question) Clock {
 	const readings = 25
-	judging := max(3*(h.cfg.OutageLimit+q.quiet()), readings*q.docket.template.Unhurried.Typical)
+	judging := max(3*(h.cfg.OutageLimit+q.quiet()), readings*q.contract.template.Unhurried.Typical)
 	return judging + max(h.appealWindow(q)*Clock(h.cfg.MaxAppeals), h.inWindows(q))
 }
 
@@ -53,7 +53,7 @@ func (h *Hall) inWindows(q *Question) (waited Clock) {
 // contract that keeps submission order. That was another question's lifetime.
 func (h *Hall) age(q *Question) Clock {
 	age := h.At.Clock - q.Asked.Clock
-	if q.Status == Accepted && q.terms.Template().InOrder {
+	if q.Status == Accepted && q.asCase.Template().InOrder {
 		first := slices.IndexFunc(q.Rounds, func(r *Round) bool { return !r.Accepted.IsZero() })
 		age -= q.Accepted.Clock - q.Rounds[first].Ballots[0].Decided.Clock
 	}

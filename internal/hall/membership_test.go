@@ -112,7 +112,7 @@ func TestNewBallotsFollowTheNewSet(t *testing.T) {
 	c.finish()
 
 	c.expectPaid(100)
-	want := ballot.NewTable(ballot.PopulationOf(71, 1, 5)).Ladder(ballot.Terms{Risk: 1e-9}).Passable()
+	want := ballot.NewTable(ballot.PopulationOf(71, 1, 5)).Ladder(ballot.Strictness{Risk: 1e-9}).Passable()
 	for _, q := range c.questions {
 		r := lastRound(q)
 		for _, v := range append(slices.Concat(seatsOf(r.Ballots[0]), seatsOf(r.Ballots[1])), r.Leader) {

@@ -32,7 +32,7 @@ func TestManyFrauds(t *testing.T) {
 			t.Run(fmt.Sprint(rules, "/", risk), func(t *testing.T) {
 				got := defraud(t, rules, risk)
 				table := ballot.NewTable(ballot.PopulationOf(400, 0, 5))
-				bound := table.Bound(table.Ladder(ballot.Terms{Risk: risk}))
+				bound := table.Bound(table.Ladder(ballot.Strictness{Risk: risk}))
 				t.Logf("%d claims, %d audits of a false answer, %d paid; the bound is %.3g an audit", got.claims, got.audits, got.paid, bound)
 				if got.claims < *frauds || got.audits < got.claims {
 					t.Error("some claims never reached an audit")

@@ -136,14 +136,14 @@ func (h *Hall) tick(block Block) (elapsed Clock) {
 	return elapsed
 }
 
-func (q *Question) quiet() Clock { return q.terms.Template().Quiet }
+func (q *Question) quiet() Clock { return q.asCase.Template().Quiet }
 
 // timeToRead is how long it usually takes to read and get a record on the log.
 // While many seats are late it is stretched, up to double, since calling more
 // seats for a model that is merely busy would make it busier.
 func (h *Hall) timeToRead(q *Question) Clock {
 	stretch := ballot.Certain + min(5*max(h.Pace.Late.chance()-ballot.UsualMiss, 0), ballot.Certain)
-	return max(q.docket.template.Reading.Typical, time.Second) * Clock(stretch) / ballot.Certain
+	return max(q.contract.template.Reading.Typical, time.Second) * Clock(stretch) / ballot.Certain
 }
 
 // timeToLead grows with each leader that misses it, so that models slower
@@ -198,13 +198,13 @@ func (h *Hall) noteReading(b *Ballot) {
 		return // it had its answer ready when it took over, so this is the deadline's own echo
 	}
 	took := h.At.Clock - r.Reading - q.quiet()
-	h.Pace.observe(&q.docket.template.Reading, took)
+	h.Pace.observe(&q.contract.template.Reading, took)
 	for i := range b.Seats {
 		if b.Seats[i].Trouble != 0 {
 			return
 		}
 	}
 	if len(q.Rounds) == 1 && b.Stalled == 0 && h.Swamped < q.Asked.Clock {
-		h.Pace.observe(&q.docket.template.Unhurried, took)
+		h.Pace.observe(&q.contract.template.Unhurried, took)
 	}
 }

@@ -46,8 +46,8 @@ func (p Prepared) carriage(batch *record.Batch) batchID {
 }
 
 func (p Prepared) ask(c *Contract, r *record.Request) (*contract.Case, error) {
-	if terms := p.cases[r]; terms != nil {
-		return terms, nil
+	if asCase := p.cases[r]; asCase != nil {
+		return asCase, nil
 	}
 	return c.terms.Ask(r.Body)
 }

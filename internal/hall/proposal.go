@@ -15,7 +15,7 @@ func (h *Hall) onProposal(from record.Validator, p *record.Proposal) {
 	}
 	q, r := b.question, b.round
 	if r.Proposal != nil {
-		if second, err := q.terms.Template().ParseAbridged(p.Answer); err != nil || string(second.JSON()) != string(r.Proposal.Answer) {
+		if second, err := q.asCase.Template().ParseAbridged(p.Answer); err != nil || string(second.JSON()) != string(r.Proposal.Answer) {
 			h.convict(from, "two proposals", b.ID, r.Proposal.At.Height, p.Answer[:min(len(p.Answer), record.MaxAnswer)])
 		}
 		return
@@ -24,7 +24,7 @@ func (h *Hall) onProposal(from record.Validator, p *record.Proposal) {
 	if err != nil {
 		// Only those who judge a question work out its prompt and sources, so a
 		// leader who cannot makes an empty proposal, and then everyone checks.
-		if _, failure := q.terms.Brief(); failure != nil {
+		if _, failure := q.asCase.Brief(); failure != nil {
 			h.giveUp(q, "the contract failed: "+failure.Error())
 			return
 		}
@@ -48,11 +48,11 @@ func (q *Question) admit(p record.Proposal) (*Proposal, error) {
 		}) {
 		return nil, fmt.Errorf("the proposal or its evidence is out of bounds")
 	}
-	answer, err := q.terms.Template().ParseAbridged(p.Answer)
+	answer, err := q.asCase.Template().ParseAbridged(p.Answer)
 	if err != nil {
 		return nil, err
 	}
-	award, err := q.terms.Award(answer)
+	award, err := q.asCase.Award(answer)
 	if err != nil {
 		return nil, err
 	}

@@ -59,8 +59,8 @@ type Question struct {
 	Asked, Accepted, Ended Moment
 	Promised               Clock // the appeal window, if it was shortened while the question was open
 
-	docket *Contract
-	terms  *contract.Case
+	contract *Contract
+	asCase   *contract.Case
 }
 
 // Outcome returns the proposal that was last accepted, or nil.

@@ -139,14 +139,14 @@ func (h *Hall) considerAsk(app *account, r *record.Request, digest record.Digest
 	case asking.exhausted(app.Asking, h.At.Clock):
 		return nil, rationed
 	}
-	terms, err := h.prepared.ask(c, r)
+	asCase, err := h.prepared.ask(c, r)
 	if err != nil {
 		return refuse(Invalid, "args", "%v", err)
 	}
 	*work += c.template.parsed.Work.Question + Clock(len(r.Body))*byteWork
 	return func() {
 		app.Open++
-		h.begin(&Question{ID: id, Request: digest, App: app.Name, Contract: c.ID, Args: r.Body, Asked: h.At, docket: c, terms: terms})
+		h.begin(&Question{ID: id, Request: digest, App: app.Name, Contract: c.ID, Args: r.Body, Asked: h.At, contract: c, asCase: asCase})
 	}, nil
 }
 
@@ -169,7 +169,7 @@ func (h *Hall) considerAppeal(app *account, r *record.Request, digest record.Dig
 	}
 	joins := q.round().open(AppealBallot) != nil
 	switch {
-	case !q.docket.mayAppeal(app.Name):
+	case !q.contract.mayAppeal(app.Name):
 		return refuse(Forbidden, "application", "the contract does not name %q among those who may appeal", app.Name)
 	case q.OutcomeRound != len(q.Rounds):
 		return refuse(TooLate, "id", "no answer stands yet; appeal once one is accepted")

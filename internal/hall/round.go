@@ -21,8 +21,8 @@ const (
 // begin opens a question that has just reached the log.
 func (h *Hall) begin(q *Question) {
 	h.Questions[q.ID] = q
-	if q.terms.Template().InOrder {
-		q.docket.Line = append(q.docket.Line, q.ID)
+	if q.asCase.Template().InOrder {
+		q.contract.Line = append(q.contract.Line, q.ID)
 	}
 	h.drawRound(q)
 }
@@ -138,7 +138,7 @@ func (h *Hall) survivesSplit(q *Question) bool {
 // splitsAllowed is few for a question that holds a place on a busy contract,
 // since it makes hundreds wait for each try.
 func (q *Question) splitsAllowed() int {
-	if q.Status == Accepted && len(q.docket.Docket) > crowdedDocket {
+	if q.Status == Accepted && len(q.contract.Docket) > crowdedDocket {
 		return 2
 	}
 	return maxSplits

@@ -89,7 +89,7 @@ func (h *Hall) ladder(q *Question, draw Draw, risk float64) ballot.Ladder {
 	if !h.cfg.Rules.Climb {
 		return ballot.Majority(min(h.cfg.Committee, h.validators()-1))
 	}
-	return h.table(draw.Last.Len()).Ladder(ballot.Terms{Risk: risk, TwoThirds: q.terms.Template().TwoThirds})
+	return h.table(draw.Last.Len()).Ladder(ballot.Strictness{Risk: risk, TwoThirds: q.asCase.Template().TwoThirds})
 }
 
 // table returns the bars for when so many are drawn last.

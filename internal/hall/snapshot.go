@@ -137,13 +137,13 @@ func Restore(network record.Network, cfg Config, host Host, snapshot []byte) (*H
 
 // relink rebuilds what a snapshot leaves out of a question.
 func (h *Hall) relink(q *Question) (err error) {
-	q.docket = h.Contracts[q.Contract]
-	if q.terms, err = q.docket.terms.Ask(q.Args); err != nil {
+	q.contract = h.Contracts[q.Contract]
+	if q.asCase, err = q.contract.terms.Ask(q.Args); err != nil {
 		return err
 	}
 	for _, r := range q.Rounds {
 		if p := r.Proposal; p != nil {
-			if p.parsed, err = q.terms.Template().ParseAnswer(p.Answer); err != nil {
+			if p.parsed, err = q.asCase.Template().ParseAnswer(p.Answer); err != nil {
 				return err
 			}
 			p.digest = record.ProposalDigest(q.ID, p.Answer)

@@ -17,9 +17,9 @@ const (
 	// fewestMarks is what a review must have to go on. In a quiet network, one
 	// or two would often be bad by chance, so they are kept for the next.
 	fewestMarks = 8
-	// firstTerm on the bench doubles with each return to it, up to longestTerm.
-	firstTerm   = time.Minute
-	longestTerm = time.Hour
+	// firstSpell on the bench doubles with each return to it, up to longestSpell.
+	firstSpell   = time.Minute
+	longestSpell = time.Hour
 	// maxCredit bounds a leader's credit and its debt, which each review lessens by one.
 	maxCredit = 16
 	// oftenLast is how many committees running may be decided without a validator, by chance.
@@ -55,7 +55,7 @@ type Standing struct {
 	Unneeded     int            // committees that were decided without it, since it last voted
 	Credit       int            // as a leader; in debt, it is passed over
 	Streak       int            // of bad reviews
-	Terms        int            // on the bench, lately
+	Spells       int            `cbor:"Terms"` // on the bench, lately
 	BenchedUntil Clock
 	Mistakes     []record.Digest // the sources that it has lately misread
 }
@@ -163,12 +163,12 @@ func (h *Hall) noteUnneeded(seat *Seat) {
 }
 
 func (q *Question) sources() record.Digest {
-	brief, _ := q.terms.Brief() // if it fails, all such questions count as one
+	brief, _ := q.asCase.Brief() // if it fails, all such questions count as one
 	return record.Hash("sources", record.Encode(brief.Sources))
 }
 
 // reviewStanding benches those who have done more harm than good for several
-// reviews running, and brings back those who have served their term. A model
+// reviews running, and brings back those who have served their spell. A model
 // family that differs on one question in ten comes nowhere near that.
 func (h *Hall) reviewStanding() {
 	if h.At.Clock < h.Reviewed+reviewEvery {
@@ -196,8 +196,8 @@ func (h *Hall) reviewStanding() {
 			s.Streak++
 		default:
 			s.Streak = 0
-			if h.At.Clock > s.BenchedUntil+longestTerm {
-				s.Terms = 0
+			if h.At.Clock > s.BenchedUntil+longestSpell {
+				s.Spells = 0
 			}
 		}
 		if !tooFew {
@@ -207,8 +207,8 @@ func (h *Hall) reviewStanding() {
 			s.Credit++
 		}
 		if h.cfg.Rules.Bench && !s.Benched && s.Streak >= badReviews && room > 0 {
-			s.Benched, s.BenchedUntil = true, h.At.Clock+min(firstTerm<<min(s.Terms, 8), longestTerm)
-			s.Terms++
+			s.Benched, s.BenchedUntil = true, h.At.Clock+min(firstSpell<<min(s.Spells, 8), longestSpell)
+			s.Spells++
 			room--
 		}
 	}

@@ -195,4 +195,4 @@ func (h *Hall) forecast() ballot.Forecast {
 
 // holdsUpMany reports whether a question has a place on a contract where others
 // are waiting, so that a step saved is worth many seats.
-func (q *Question) holdsUpMany() bool { return q.Status == Accepted && len(q.docket.Docket) > 8 }
+func (q *Question) holdsUpMany() bool { return q.Status == Accepted && len(q.contract.Docket) > 8 }

@@ -13,7 +13,7 @@ const busyDocket = 32
 // On a busy contract it will wait behind others, and others behind it. And where
 // a model compares the answers, every seat needs two calls, one after the other.
 func (q *Question) urgent() bool {
-	return len(q.docket.Docket) > busyDocket || q.terms.Template().Judged()
+	return len(q.contract.Docket) > busyDocket || q.asCase.Template().Judged()
 }
 
 // spendsOn reports whether a ballot gets spare seats. None does while the network

@@ -25,11 +25,11 @@ func (h *Hall) onVerdict(b *Ballot) {
 		// Upheld, or split: either way the outcome stands.
 		h.openWindow(q)
 		h.changed(q)
-		h.settle(q.docket)
+		h.settle(q.contract)
 	case b.Verdict == ballot.Passed && r.Accepted.IsZero():
 		h.acceptInTurn(q)
 	case b.Verdict == ballot.Passed:
-		h.settle(q.docket)
+		h.settle(q.contract)
 	case !h.cfg.Rules.Climb:
 		h.nextRound(q, against, "no majority")
 	case h.survivesSplit(q) && (against == SourcesMoved || h.reconcilable(b)):
@@ -48,16 +48,16 @@ func (h *Hall) accept(q *Question) {
 	h.noteLead(r.Leader, true)
 	if q.Status == Pending {
 		q.Status, q.Accepted = Accepted, h.At
-		q.docket.place(q)
+		q.contract.place(q)
 	}
-	if template := q.terms.Template(); h.cfg.Rules.Audit && (r.Proposal.Award > 0 || template.AuditAll) {
+	if template := q.asCase.Template(); h.cfg.Rules.Audit && (r.Proposal.Award > 0 || template.AuditAll) {
 		// Liars have shown their hand, and only now is it settled who checks.
 		draw := h.futureDraw()
 		h.callBallot(q, AuditBallot, draw, h.ladder(q, draw, min(template.Risk, ballot.OrdinaryRisk)).Passable())
 	}
 	h.openWindow(q)
 	h.changed(q)
-	h.settle(q.docket)
+	h.settle(q.contract)
 }
 
 // appeal calls a ballot a rung above all that have heard the outcome, or adds

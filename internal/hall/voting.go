@@ -65,7 +65,7 @@ func (h *Hall) onReveal(from record.Validator, r record.Reveal) {
 	seat.Revealed, seat.Vote, seat.Salt = h.At.Height, r.Vote, r.Salt
 	seat.Due, seat.Overdue = 0, false
 	if d := r.Dissent; d != nil && r.Vote.Dissents() && len(d.Field) <= record.MaxName && len(d.Answer) <= record.MaxAnswer {
-		if own, err := b.question.terms.Template().ParseAbridged(d.Answer); err == nil {
+		if own, err := b.question.asCase.Template().ParseAbridged(d.Answer); err == nil {
 			seat.Dissent = &record.Dissent{Field: d.Field, Answer: own.JSON()}
 		}
 	}

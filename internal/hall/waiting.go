@@ -162,7 +162,7 @@ func (h *Hall) hasten(b *Ballot) {
 	if 2*committed < len(called) {
 		return
 	}
-	usual := 4*max(b.question.docket.template.Unhurried.Typical, time.Second) + b.question.quiet()
+	usual := 4*max(b.question.contract.template.Unhurried.Typical, time.Second) + b.question.quiet()
 	for i := range b.Seats {
 		seat := &b.Seats[i]
 		if due := seat.Since + max(usual, 2*(h.At.Clock-seat.Since)); seat.Committed == 0 && seat.Trouble == 0 && due < seat.Due {

@@ -76,7 +76,7 @@ func (h *Hall) warmSteering(live []*Ballot) {
 			sum += int(b.Seats[i].Validator) + int(b.Seats[i].Due)
 		}
 		q := b.question
-		sum += len(q.docket.Docket) + b.Ladder[0].Seats + b.Ladder.Top().Seats + q.terms.Template().Version + int(q.round().End)
+		sum += len(q.contract.Docket) + b.Ladder[0].Seats + b.Ladder.Top().Seats + q.asCase.Template().Version + int(q.round().End)
 	}
 	h.warmer.ballots, h.warmer.sum = ballots, sum
 }
@@ -91,7 +91,7 @@ func (h *Hall) warmWindows(windows []openWindow) {
 		}
 	}
 	for _, q := range found {
-		sum += len(q.Rounds) + len(q.docket.Docket) + q.terms.Template().Version
+		sum += len(q.Rounds) + len(q.contract.Docket) + q.asCase.Template().Version
 	}
 	for _, q := range found {
 		sum += len(q.round().Ballots) + int(q.round().Leader) + int(q.round().End)

@@ -52,7 +52,7 @@ func (h *Hall) closeWindows() {
 			longer = append(longer, w)
 		} else if q != nil {
 			q.round().Window = nil
-			h.settle(q.docket)
+			h.settle(q.contract)
 		}
 	}
 	if len(longer) > 0 || len(h.Windows) == 0 {

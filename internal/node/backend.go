@@ -87,7 +87,7 @@ func (n *node) caughtUp() bool {
 	return last != nil && time.Since(*last) < longSilence
 }
 
-func (b backend) Epoch() *epoch.Epoch { return b.replica.Term().Epoch }
+func (b backend) Epoch() *epoch.Epoch { return b.replica.Epoch().Epoch }
 
 func (b backend) Began(number uint64) (document []byte, first uint64, ok bool) {
 	epochs := b.log.Epochs()

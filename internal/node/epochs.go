@@ -15,7 +15,7 @@ var ErrRemoved = errors.New("this validator has been removed from the network, o
 
 // A post is this validator's place in one epoch.
 type post struct {
-	*replica.Term
+	*replica.Epoch
 	held  bool        // false while a newcomer replays the time before it came
 	share seal.Secret // zero until its operator has finished the resharing
 	fresh bool        // the share has yet to sign the heights that were unsealed when it came
@@ -24,15 +24,15 @@ type post struct {
 // keepPost follows the replica into each epoch. It comes before the outbox hears
 // of a block, so that no old share leaves in a batch of the new epoch.
 func (n *node) keepPost() error {
-	term, h := n.replica.Term(), n.home
-	if term != n.post.Term {
-		n.post = post{Term: term, held: h.ServesIn(term.Epoch)}
-		if !n.post.held && term.Number >= h.First.Number {
+	e, h := n.replica.Epoch(), n.home
+	if e != n.post.Epoch {
+		n.post = post{Epoch: e, held: h.ServesIn(e.Epoch)}
+		if !n.post.held && e.Number >= h.First.Number {
 			return ErrRemoved
 		}
-		n.outbox.Begin(term.First, term.Size())
-		if term.Number > 0 {
-			n.logger.Info("in a new epoch", "epoch", term.Number, "from", term.First, "validators", term.Size())
+		n.outbox.Begin(e.First, e.Size())
+		if e.Number > 0 {
+			n.logger.Info("in a new epoch", "epoch", e.Number, "from", e.First, "validators", e.Size())
 		}
 		if err := h.SaveEpochs(n.documents()); err != nil {
 			return fmt.Errorf("note the new epoch: %w", err)
@@ -41,15 +41,15 @@ func (n *node) keepPost() error {
 	if !n.post.held || n.post.share != (seal.Secret{}) {
 		return nil
 	}
-	share, ok := h.Share(term.Seal.Members[h.Settings.Self])
+	share, ok := h.Share(e.Seal.Members[h.Settings.Self])
 	if warned := n.shareless.Swap(!ok); !ok {
 		if !warned {
-			n.logger.Warn("no share of the seal's key; if this is the latest epoch, finish the change with tallyhall change step", "epoch", term.Number)
+			n.logger.Warn("no share of the seal's key; if this is the latest epoch, finish the change with tallyhall change step", "epoch", e.Number)
 		}
 		return nil
 	}
 	n.post.share, n.post.fresh = share, true
-	return h.ForgetShares(term.Number, share.Public())
+	return h.ForgetShares(e.Number, share.Public())
 }
 
 // leave destroys the shares of a validator that has been removed.

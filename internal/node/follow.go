@@ -17,7 +17,7 @@ const blocksAhead = 2
 
 // inspectBlocks reads the log from the checkpoint on.
 func (n *node) inspectBlocks(ctx context.Context, blocks chan<- *replica.Block) error {
-	lookout := lookout{n.home.Network, n.replica.Term().Keys(), map[record.Validator]bool{}}
+	lookout := lookout{n.home.Network, n.replica.Epoch().Keys(), map[record.Validator]bool{}}
 	for height := n.replica.Now().Height + 1; ; height++ {
 		raw, err := n.log.Block(ctx, height)
 		if errors.Is(err, order.ErrPruned) {
@@ -35,7 +35,7 @@ func (n *node) inspectBlocks(ctx context.Context, blocks chan<- *replica.Block) 
 			return err
 		}
 		if raw.Epoch != nil {
-			lookout.begin(block.Term.Keys())
+			lookout.begin(block.Epoch.Keys())
 		}
 		if err := lookout.watch(raw.Entries); err != nil {
 			return err

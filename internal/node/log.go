@@ -53,23 +53,23 @@ func newGuide(h *home.Home) (guide, error) {
 
 // follow implements [order.Config.Follow]. A node votes against an epoch whose
 // rules it does not know, so none begins before two thirds have upgraded.
-func (g guide) follow(earlier [][]byte, document []byte) (_ order.Terms, err error) {
+func (g guide) follow(earlier [][]byte, document []byte) (_ order.Lineup, err error) {
 	last := g.begun[0]
 	if len(earlier) > 0 {
 		if last, err = epoch.Read(earlier[len(earlier)-1]); err != nil {
-			return order.Terms{}, err
+			return order.Lineup{}, err
 		}
 	}
 	next, err := last.Next(document)
 	switch {
 	case err != nil:
-		return order.Terms{}, err
+		return order.Lineup{}, err
 	case next.Number < uint64(len(g.begun)) && next.Digest != g.begun[next.Number].Digest:
-		return order.Terms{}, fmt.Errorf("epoch %d is not the one in %s; keys of an earlier epoch may have forged it", next.Number, g.Dir)
+		return order.Lineup{}, fmt.Errorf("epoch %d is not the one in %s; keys of an earlier epoch may have forged it", next.Number, g.Dir)
 	case next.Number == g.First.Number && !g.ServesIn(next):
-		return order.Terms{}, fmt.Errorf("another change became epoch %d, without this validator; propose it again", next.Number)
+		return order.Lineup{}, fmt.Errorf("another change became epoch %d, without this validator; propose it again", next.Number)
 	}
-	return order.Terms{Members: g.members(next)}, nil
+	return order.Lineup{Members: g.members(next)}, nil
 }
 
 func (g guide) members(e *epoch.Epoch) (members []order.Member) {
@@ -79,7 +79,7 @@ func (g guide) members(e *epoch.Epoch) (members []order.Member) {
 	return members
 }
 
-// newest returns the latest epoch on file in which this validator has its seat.
+// newest returns the latest epoch on file in which this validator serves.
 func (g guide) newest() *epoch.Epoch {
 	if last := g.begun.Last(); g.ServesIn(last) {
 		return last

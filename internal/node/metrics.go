@@ -66,8 +66,8 @@ func newMetrics(n *node) *metrics {
 	pulse("open_seats", "Seats called to undecided ballots.", func(p hall.Pulse) float64 { return float64(p.Seats) })
 	pulse("step_seconds", "Typical time from a duty to its record on the log.", func(p hall.Pulse) float64 { return p.Step.Seconds() })
 	pulse("late_share", "Share of committee seats that miss their deadline.", func(p hall.Pulse) float64 { return p.Late })
-	gauge("validators", "Validators in the network.", func() float64 { return float64(n.replica.Term().Size()) })
-	gauge("epoch", "The number of the present epoch; the genesis is 0.", func() float64 { return float64(n.replica.Term().Number) })
+	gauge("validators", "Validators in the network.", func() float64 { return float64(n.replica.Epoch().Size()) })
+	gauge("epoch", "The number of the present epoch; the genesis is 0.", func() float64 { return float64(n.replica.Epoch().Number) })
 	gauge("share_missing", "1 while this validator lacks its share of the seal's key for the present epoch.", func() float64 { return oneIf(n.shareless.Load()) })
 	inHall("disputed_questions", "Accepted questions under appeal, or overturned.", func(h *hall.Hall) float64 { return float64(h.Census(0).Disputed) })
 	inHall("oldest_question_seconds", "How long the oldest open question has waited.", func(h *hall.Hall) float64 {

@@ -34,7 +34,7 @@ var (
 // do not all know as much. A chain is safe for concurrent use.
 type chain struct {
 	id     string
-	follow func(earlier [][]byte, document []byte) (Terms, error)
+	follow func(earlier [][]byte, document []byte) (Lineup, error)
 	disk   *disk
 	grown  func()
 
@@ -100,21 +100,21 @@ func (c *chain) tenure(member int, key ed25519.PublicKey) (from, until int64) {
 	return from, 0
 }
 
-// consider returns the terms that a document would set, if it may follow r.
-func (c *chain) consider(r *roster, document []byte) (Terms, error) {
+// consider returns the lineup that a document would set, if it may follow r.
+func (c *chain) consider(r *roster, document []byte) (Lineup, error) {
 	if c.follow == nil {
-		return Terms{}, errors.New("this log's members cannot change")
+		return Lineup{}, errors.New("this log's members cannot change")
 	}
 	past := c.all()[:r.epoch+1]
 	var earlier [][]byte
 	for _, p := range past[1:] {
 		earlier = append(earlier, p.document)
 	}
-	terms, err := c.follow(earlier, document)
+	lineup, err := c.follow(earlier, document)
 	if err != nil {
-		return Terms{}, err
+		return Lineup{}, err
 	}
-	return terms, checkMembers(terms.Members, past)
+	return lineup, checkMembers(lineup.Members, past)
 }
 
 // checkMembers keeps numbers and keys meaning one thing for ever: a number that
@@ -168,11 +168,11 @@ func (c *chain) check(h handover) (*roster, error) {
 	if err := errors.Join(c.vouch(h.header), h.change.Validate(h.header.DataHash)); err != nil {
 		return nil, err
 	}
-	terms, err := c.consider(last, h.document())
+	lineup, err := c.consider(last, h.document())
 	if err != nil {
 		return nil, fmt.Errorf("%w, at height %d: %w", errUnfollowable, h.header.Height+epochDelay, err)
 	}
-	return last.next(h.header.Height, h.document(), terms), nil
+	return last.next(h.header.Height, h.document(), lineup), nil
 }
 
 // learn adds the epoch that a handover proves, unless it is known already.

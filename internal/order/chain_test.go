@@ -63,7 +63,7 @@ func TestOnlyATrueHandoverIsLearnedAndOnlyInItsTurn(t *testing.T) {
 			h.header.Commit.BlockID.Hash = h.header.Hash()
 		}),
 		"another height": forge(func(h *handover) { h.header.Height++; h.header.Commit.Height++ }),
-		"no quorum": forge(func(h *handover) {
+		"no supermajority": forge(func(h *handover) {
 			copy(h.header.Commit.Signatures, []types.CommitSig{types.NewCommitSigAbsent(), types.NewCommitSigAbsent()})
 		}),
 	} {
@@ -149,7 +149,7 @@ func TestABlockHoldsOneChangeAndNoneWhileOneWaitsToBegin(t *testing.T) {
 func TestNumbersAndKeysAreNotUsedTwice(t *testing.T) {
 	genesis := rosterByAddress(5, "test")
 	m, fresh := genesis.members, rosterByAddress(1, "test").members[0]
-	past := []*roster{genesis, genesis.next(1, nil, Terms{Members: []Member{m[0], m[1], m[2], m[3], {}}})}
+	past := []*roster{genesis, genesis.next(1, nil, Lineup{Members: []Member{m[0], m[1], m[2], m[3], {}}})}
 	for name, members := range map[string][]Member{
 		"nobody":            make([]Member, 5),
 		"a shorter list":    m[:4],
@@ -169,7 +169,7 @@ func TestTheShuffleOutlastsAChange(t *testing.T) {
 	genesis := rosterByAddress(40, "test")
 	members := slices.Concat(genesis.members, rosterByAddress(3, "test").members)
 	members[7], members[20] = Member{}, Member{}
-	r := genesis.next(100, nil, Terms{Members: members})
+	r := genesis.next(100, nil, Lineup{Members: members})
 	set := r.validators(r.first)
 	for turn := r.first - 1; turn < r.first+200; turn++ {
 		if proposer := r.index[string(set.GetProposer().Address)]; proposer != r.proposer(turn) {
@@ -180,7 +180,7 @@ func TestTheShuffleOutlastsAChange(t *testing.T) {
 	stayers := func(turns []int) []int {
 		return slices.DeleteFunc(slices.Clone(turns), func(i int) bool { return !r.has(i) || !genesis.has(i) })
 	}
-	if !slices.Equal(stayers(r.turns), stayers(genesis.turns)) || r.quorum() != 28 {
+	if !slices.Equal(stayers(r.turns), stayers(genesis.turns)) || r.supermajority() != 28 {
 		t.Errorf("the order went from %v to %v", genesis.turns, r.turns)
 	}
 }
@@ -193,7 +193,7 @@ func FuzzEpochs(f *testing.F) {
 	f.Add(byte(kindHandover), p.handovers[1])
 	f.Add(byte(kindNewest), encode(h.header.ToProto()))
 	f.Add(byte(kindNewest), encode(&cmtproto.SignedHeader{}))
-	stranger := p.recruit(4) // Only one who has no seat reads the newest header.
+	stranger := p.recruit(4) // Only one who is no member reads the newest header.
 	p.start(stranger)
 	q := newInquiries(p.nodes[stranger])
 	f.Fuzz(func(t *testing.T, k byte, body []byte) {

@@ -37,7 +37,7 @@ func TestThoseWhoAreRemovedAreToldAndNotMissed(t *testing.T) {
 	c.stop(0)
 	c.cross(2, c.decree(1, 2, 3, 4, 5))
 	c.awaitRemoval(1)
-	c.stop(2) // Three of the old six are a quorum of the new four.
+	c.stop(2) // Three of the old six are a supermajority of the new four.
 	c.order(3, 4, 5)
 	c.agreeOnEpochs(1, 3, 4, 5)
 
@@ -77,16 +77,16 @@ func TestAMemberMovesAndThePaceChanges(t *testing.T) {
 	c := newCluster(t, 4).run()
 	c.stop(0)
 	c.configs[0].Listen = freeAddr(t)
-	terms, _ := followDecree(nil, c.decree(1, c.all()...))
-	terms.Pace = 50 * time.Millisecond
-	epoch := c.cross(1, decree{1, terms}.sign())
+	lineup, _ := followDecree(nil, c.decree(1, c.all()...))
+	lineup.Pace = 50 * time.Millisecond
+	epoch := c.cross(1, decree{1, lineup}.sign())
 	c.start(0)
 	c.awaitVoting(0)
 	if link, err := c.nodes[1].Call(t.Context(), 0); err != nil || link.Member != 0 {
 		t.Errorf("calling the new address: %v", err)
 	}
 	c.flow(1, 4)
-	if took := c.block(1, epoch.First+4).Time.Sub(c.block(1, epoch.First+1).Time); took < 2*terms.Pace {
+	if took := c.block(1, epoch.First+4).Time.Sub(c.block(1, epoch.First+1).Time); took < 2*lineup.Pace {
 		t.Errorf("three blocks took only %v", took)
 	}
 }
@@ -103,7 +103,7 @@ func TestANewcomerThatIsNeededAtOnceRevivesTheLog(t *testing.T) {
 	c.agreeOnEpochs(1, 4, 0, 1, 2)
 }
 
-// Four of five are a quorum, so until the newcomer votes the log can spare nobody.
+// Four of five are a supermajority, so until the newcomer votes the log can spare nobody.
 // One faulty member need only see the epoch begin, and then stop.
 func TestANewcomerThatIsNeededLaterRevivesTheLog(t *testing.T) {
 	t.Parallel()
@@ -219,9 +219,9 @@ func TestANodeStopsAtAnEpochThatItCannotFollow(t *testing.T) {
 	c := newCluster(t, 4)
 	errOld := errors.New("this release does not know those rules")
 	var upgraded atomic.Bool
-	c.configs[3].Follow = func(earlier [][]byte, document []byte) (Terms, error) {
+	c.configs[3].Follow = func(earlier [][]byte, document []byte) (Lineup, error) {
 		if !upgraded.Load() {
-			return Terms{}, errOld
+			return Lineup{}, errOld
 		}
 		return followDecree(earlier, document)
 	}

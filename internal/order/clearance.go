@@ -140,12 +140,12 @@ func (c *Comet) reviveHaltedLog() {
 		first := founded && now.height == from
 		intact := c.signer.hasSigned() || founded && from > 1
 		// Those who have left may say anything about a height that is long decided.
-		open := c.seatedIn(roster) && c.chain.after(now.height-1) == c.chain.latest()
+		open := c.servesIn(roster) && c.chain.after(now.height-1) == c.chain.latest()
 		if !open || !first && !(now.halted() && intact) {
 			moving = time.Now()
 			continue
 		}
-		if now.height == revived || 1+c.courier.rollCall(now.height, moving) < roster.quorum() {
+		if now.height == revived || 1+c.courier.rollCall(now.height, moving) < roster.supermajority() {
 			continue
 		}
 		revived = now.height

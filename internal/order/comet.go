@@ -199,10 +199,10 @@ func (c *Comet) Append(entry []byte) error {
 	return err
 }
 
-// Voting reports whether this node has a seat, and has proved, since it started,
+// Voting reports whether this node is a member, and has proved, since it started,
 // that it can sign without contradicting an earlier run.
 func (c *Comet) Voting() bool {
-	return c.Err() == nil && c.clearance.granted() && c.seatedIn(c.chain.at(c.progress.get().height))
+	return c.Err() == nil && c.clearance.granted() && c.servesIn(c.chain.at(c.progress.get().height))
 }
 
 // Done implements Log.

@@ -27,9 +27,9 @@ func (c *Comet) company() []*roster {
 }
 
 // admitted reports whether the members, as this node knows them, would let it in.
-func (c *Comet) admitted() bool { return slices.ContainsFunc(c.company(), c.seatedIn) }
+func (c *Comet) admitted() bool { return slices.ContainsFunc(c.company(), c.servesIn) }
 
-func (c *Comet) seatedIn(r *roster) bool { return r.holds(c.cfg.Self, c.public()) }
+func (c *Comet) servesIn(r *roster) bool { return r.holds(c.cfg.Self, c.public()) }
 
 func (c *Comet) public() ed25519.PublicKey { return c.cfg.Key.Public().(ed25519.PublicKey) }
 
@@ -54,7 +54,7 @@ func (c *Comet) regroup() {
 
 func (c *Comet) onEpoch() {
 	r := c.chain.latest()
-	c.cfg.Logger.Info("the log has decided an epoch", "epoch", r.epoch, "height", r.first, "members", r.size(), "seated", c.seatedIn(r))
+	c.cfg.Logger.Info("the log has decided an epoch", "epoch", r.epoch, "height", r.first, "members", r.size(), "member", c.servesIn(r))
 	c.regroup()
 }
 

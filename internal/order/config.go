@@ -18,8 +18,8 @@ type Member struct {
 	Addr string // host:port at which its peers reach it
 }
 
-// Terms are what the log needs to know of an epoch.
-type Terms struct {
+// A Lineup is what the log needs to know of an epoch.
+type Lineup struct {
 	Members []Member      // by number; one who has left has no key
 	Pace    time.Duration // 0 keeps the pace as it was
 }
@@ -39,13 +39,13 @@ type Config struct {
 	// epochs since the genesis, and says what the next one would bring or why it
 	// is refused. It is called concurrently, and must answer alike on every node,
 	// but for addresses. A node that refuses what the others decide stops.
-	Follow func(earlier [][]byte, document []byte) (Terms, error)
+	Follow func(earlier [][]byte, document []byte) (Lineup, error)
 	// Contacts are more addresses at which to ask for the epochs, in case all
 	// the members that this node knows have gone. They need not be trusted.
 	Contacts []string
 
 	// Self is this validator's number. Key signs its votes and identifies it to
-	// its peers. If no epoch has seated the two yet, the node waits for one.
+	// its peers. If no epoch has admitted the two yet, the node waits for one.
 	Self int
 	Key  ed25519.PrivateKey
 	// Listen is the host:port to listen at. A founder's default is its Addr.

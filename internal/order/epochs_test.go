@@ -13,8 +13,8 @@ import (
 
 // A decree stands in for an epoch's document, and one key for its signers.
 type decree struct {
-	Epoch int
-	Terms Terms
+	Epoch  int
+	Lineup Lineup
 }
 
 var (
@@ -28,15 +28,15 @@ func (d decree) sign() []byte {
 	return append(ed25519.Sign(authority, body), body...)
 }
 
-func followDecree(earlier [][]byte, document []byte) (Terms, error) {
+func followDecree(earlier [][]byte, document []byte) (Lineup, error) {
 	const n = ed25519.SignatureSize
 	var d decree
 	if len(document) < n || !ed25519.Verify(authority.Public().(ed25519.PublicKey), document[n:], document[:n]) {
-		return Terms{}, errUnsigned
+		return Lineup{}, errUnsigned
 	} else if err := json.Unmarshal(document[n:], &d); err != nil || d.Epoch != len(earlier)+1 {
-		return Terms{}, errNotNext
+		return Lineup{}, errNotNext
 	}
-	return d.Terms, nil
+	return d.Lineup, nil
 }
 
 // recruit makes a node with a new key and address for a member's number. It
@@ -66,7 +66,7 @@ func (c *cluster) decree(epoch int, nodes ...int) []byte {
 		}
 		members[cfg.Self] = Member{Key: cfg.Key.Public().(ed25519.PublicKey), Addr: cfg.Listen}
 	}
-	return decree{epoch, Terms{Members: members}}.sign()
+	return decree{epoch, Lineup{Members: members}}.sign()
 }
 
 // change hands a node a document, and waits until that node knows it decided.

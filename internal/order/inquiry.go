@@ -38,13 +38,13 @@ func newInquiries(c *Comet) *inquiries {
 
 func (q *inquiries) service() string { return "epochs/" + q.chain.id }
 
-// run asks around whenever this node gets no blocks, or has no seat.
+// run asks around whenever this node gets no blocks, or is no member.
 func (q *inquiries) run() {
 	var contacts []string
 	var known *roster
 	for ok := q.cfg.Follow != nil; ok; ok = sleep(q.ctx, inquiryInterval) {
 		latest := q.chain.latest()
-		if q.seatedIn(latest) && time.Since(q.progress.get().heightSince) < quietLimit+latest.pace {
+		if q.servesIn(latest) && time.Since(q.progress.get().heightSince) < quietLimit+latest.pace {
 			continue
 		}
 		if len(contacts) == 0 || known != latest {
@@ -106,7 +106,7 @@ func (q *inquiries) hear(f frame, epoch int64) error {
 		}
 		return err
 	case kindNewest:
-		if q.seatedIn(q.chain.latest()) {
+		if q.servesIn(q.chain.latest()) {
 			return nil
 		}
 		header, err := decodeHeader(f.body())

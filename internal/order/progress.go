@@ -28,7 +28,7 @@ type moment struct {
 func (m moment) begun() bool { return m.step >= cstypes.RoundStepPropose }
 
 // halted reports whether the log has stood still for longer than dead
-// proposers explain. Rounds that come and go show a quorum at work, but not
+// proposers explain. Rounds that come and go show a supermajority at work, but not
 // for ever: faulty validators can lend their votes to empty rounds alone.
 func (m moment) halted() bool {
 	return time.Since(m.roundSince) > time.Second+m.roundLimit || time.Since(m.heightSince) > 20*time.Second
@@ -43,7 +43,7 @@ func (m moment) halted() bool {
 type progress struct {
 	config  *config.ConsensusConfig // read and written on consensus's goroutine only
 	floor   time.Duration
-	voting  time.Duration // a moving average, from our prevote to a quorum of precommits
+	voting  time.Duration // a moving average, from our prevote to a supermajority of precommits
 	voted   time.Time
 	awaited time.Time     // when this round began to wait for its block
 	slack   time.Duration // follows the slowest recent block, from awaited to whole

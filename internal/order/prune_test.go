@@ -72,12 +72,12 @@ func TestAForgedAnchorIsRefused(t *testing.T) {
 		t.Fatal(err)
 	}
 	for name, anchor := range map[string][]byte{
-		"nothing":         nil,
-		"another height":  third,
-		"another block":   forge(third, func(*types.CommitSig) {}),
-		"false signature": forge(second, func(s *types.CommitSig) { s.Signature = make([]byte, 64) }),
-		"false address":   forge(second, func(s *types.CommitSig) { s.ValidatorAddress = bytes.Repeat([]byte{1}, 20) }),
-		"no quorum":       forge(second, func(s *types.CommitSig) { *s = types.NewCommitSigAbsent() }),
+		"nothing":          nil,
+		"another height":   third,
+		"another block":    forge(third, func(*types.CommitSig) {}),
+		"false signature":  forge(second, func(s *types.CommitSig) { s.Signature = make([]byte, 64) }),
+		"false address":    forge(second, func(s *types.CommitSig) { s.ValidatorAddress = bytes.Repeat([]byte{1}, 20) }),
+		"no supermajority": forge(second, func(s *types.CommitSig) { *s = types.NewCommitSigAbsent() }),
 	} {
 		if node.CheckAnchor(2, anchor) == nil {
 			t.Errorf("%s passed", name)

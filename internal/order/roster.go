@@ -43,20 +43,20 @@ func newRoster(cfg Config) *roster {
 	r := &roster{first: 1, pace: cfg.Pace}
 	r.seed = sha256.Sum256(fmt.Appendf(nil, "tallyhall log %q %d", cfg.Network, cfg.Genesis.UnixNano()))
 	r.chainID = hex.EncodeToString(r.seed[:12])
-	return r.seat(cfg.Members)
+	return r.with(cfg.Members)
 }
 
 // next returns the roster that follows r by a document decided at a height.
-func (r *roster) next(decided int64, document []byte, terms Terms) *roster {
+func (r *roster) next(decided int64, document []byte, lineup Lineup) *roster {
 	digest := sha256.Sum256(fmt.Appendf(nil, "%x %d %x", r.digest, decided, sha256.Sum256(document)))
 	next := &roster{
 		seed: r.seed, chainID: r.chainID, epoch: r.epoch + 1, first: decided + epochDelay,
-		document: bytes.Clone(document), digest: digest[:], pace: cmp.Or(terms.Pace, r.pace),
+		document: bytes.Clone(document), digest: digest[:], pace: cmp.Or(lineup.Pace, r.pace),
 	}
-	return next.seat(terms.Members)
+	return next.with(lineup.Members)
 }
 
-func (r *roster) seat(members []Member) *roster {
+func (r *roster) with(members []Member) *roster {
 	const power = 1 << 20
 	var list []*types.Validator
 	r.members, r.keys, r.index = members, make([]cmted.PubKey, len(members)), map[string]int{}
@@ -73,8 +73,8 @@ func (r *roster) seat(members []Member) *roster {
 
 func (r *roster) size() int { return len(r.turns) }
 
-// quorum is the least number of members that is over two thirds of them.
-func (r *roster) quorum() int { return 2*r.size()/3 + 1 }
+// supermajority is the least number of members that is over two thirds of them.
+func (r *roster) supermajority() int { return 2*r.size()/3 + 1 }
 
 func (r *roster) has(member int) bool {
 	return member < len(r.members) && len(r.members[member].Key) > 0
@@ -123,7 +123,7 @@ func (r *roster) proposer(turn int64) int { return r.turns[turn%int64(r.size())]
 //
 // All have the same power. CometBFT would then rotate them by address, but
 // first priorities that differ by less than that power break every tie our
-// way, and priorities play no part in a quorum.
+// way, and priorities play no part in a supermajority.
 func (r *roster) validators(height int64) *types.ValidatorSet {
 	set := r.set.Copy()
 	for _, v := range set.Validators {

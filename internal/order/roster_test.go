@@ -42,7 +42,7 @@ func TestLiarsWhoChooseTheirKeysGetNoRunOfBlocks(t *testing.T) {
 	}
 }
 
-func TestTheShuffleMovesNoQuorumAndSurvivesARestart(t *testing.T) {
+func TestTheShuffleMovesNoSupermajorityAndSurvivesARestart(t *testing.T) {
 	for size := 1; size <= 12; size++ {
 		r := rosterByAddress(size, "test")
 		running := r.validators(1)

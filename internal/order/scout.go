@@ -68,7 +68,7 @@ func (p *peers) run() {
 func (p *peers) findNeighbours() []int {
 	var calls, callers []int
 	for _, r := range p.company() {
-		if p.seatedIn(r) {
+		if p.servesIn(r) {
 			out, in := r.neighbours(p.cfg.Self, p.cfg.Peers)
 			calls, callers = append(calls, out...), append(callers, in...)
 		}

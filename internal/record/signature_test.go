@@ -137,7 +137,7 @@ func BenchmarkSignatures(b *testing.B) {
 	}
 }
 
-// The terms of one key are merged modulo the order of the group, which says
+// The summands of one key are merged modulo the order of the group, which says
 // nothing of a part of small order. Keys and commitments with every such part,
 // and commitments that are not canonical, must hold together as they do alone.
 func TestPartsOfSmallOrderChangeNoVerdict(t *testing.T) {

@@ -7,7 +7,7 @@ type Statement struct {
 	Result  *Result `cbor:"2,keyasint,omitempty"`
 	Link    *Link   `cbor:"3,keyasint,omitempty"`
 	State   *Digest `cbor:"4,keyasint,omitempty"` // of a checkpoint taken a little earlier
-	Tally   *Tally  `cbor:"5,keyasint,omitempty"`
+	Total   *Total  `cbor:"5,keyasint,omitempty"`
 
 	// Seq comes with a Result, and is its place among all results, from 1. A
 	// reader that follows the results can thus tell that none was left out.
@@ -47,9 +47,9 @@ type Link struct {
 	Root   Digest
 }
 
-// A Tally counts the results under a root. Other leaves are kept only as
+// A Total counts the results under a root. Other leaves are kept only as
 // digests, so without it a node could pass a result off as one of those.
-type Tally struct {
+type Total struct {
 	_     struct{} `cbor:",toarray"`
 	Ended uint64   // questions since the genesis, this height's included
 	Unix  int64    // the block's time in milliseconds

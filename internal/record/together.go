@@ -57,8 +57,8 @@ func (e *equation) read(signing *Signing) bool {
 // allHold checks one weighted sum of the equations. The weights have 128 bits and
 // are a hash of all the equations, so no forger can make errors cancel.
 //
-// Libraries do the same, but give each equation a term of its own for its key. A
-// block has few keys and many signatures, and one term a key saves half the work.
+// Libraries do the same, but give each equation a summand of its own for its key. A
+// block has few keys and many signatures, and one summand a key saves half the work.
 func allHold(equations []equation) bool {
 	transcript := sha256.New()
 	for i := range equations {

@@ -11,29 +11,29 @@ import (
 // A Level is all that one height's seal covers.
 type Level struct {
 	Height uint64
-	Tally  record.Tally
+	Total  record.Total
 	Leaves []record.Digest
 }
 
 const digestBytes = len(record.Digest{})
 
 func (l Level) encode() []byte {
-	value := slices.Grow(record.Encode(l.Tally), len(l.Leaves)*digestBytes)
+	value := slices.Grow(record.Encode(l.Total), len(l.Leaves)*digestBytes)
 	for _, leaf := range l.Leaves {
 		value = append(value, leaf[:]...)
 	}
 	return value
 }
 
-func decodeTally(value []byte) (tally record.Tally, leaves []byte, err error) {
-	leaves, err = record.DecodeFirst(value, &tally)
-	return tally, leaves, err
+func decodeTotal(value []byte) (total record.Total, leaves []byte, err error) {
+	leaves, err = record.DecodeFirst(value, &total)
+	return total, leaves, err
 }
 
 // Level returns the level of a height that the store gave out.
 func (s *Store) Level(height uint64) (level Level, err error) {
 	found, err := s.get(numberKey(levels, height), func(value []byte) (err error) {
-		level.Tally, value, err = decodeTally(value)
+		level.Total, value, err = decodeTotal(value)
 		level.Height, level.Leaves = height, make([]record.Digest, len(value)/digestBytes)
 		for i := range level.Leaves {
 			level.Leaves[i] = record.Digest(value[i*digestBytes:])

@@ -121,11 +121,11 @@ func (s *Store) ExpireRecords(before time.Time) error {
 	return s.span(levels, oldest, func(it *pebble.Iterator) error {
 		var last uint64
 		for more := it.First(); more; more = it.Next() {
-			tally, _, err := decodeTally(it.Value())
+			total, _, err := decodeTotal(it.Value())
 			if err != nil {
 				return err
 			}
-			if tally.Unix >= before.UnixMilli() {
+			if total.Unix >= before.UnixMilli() {
 				break
 			}
 			last = numberIn(it.Key())

@@ -38,7 +38,7 @@ func must(t testing.TB, err error) {
 
 // block ends one question on each of the contracts "a" and "ab", and seals the height before.
 func block(height uint64) Block {
-	b := Block{Level: Level{Height: height, Tally: record.Tally{Ended: 2 * height, Unix: int64(height)}}, Seals: map[uint64][]byte{height - 1: record.Number(height)}}
+	b := Block{Level: Level{Height: height, Total: record.Total{Ended: 2 * height, Unix: int64(height)}}, Seals: map[uint64][]byte{height - 1: record.Number(height)}}
 	for i, contract := range []string{"a", "ab"} {
 		id := record.QuestionFor(contract, fmt.Sprint(height))
 		b.Level.Leaves = append(b.Level.Leaves, record.Hash("leaf", id[:]))

@@ -71,5 +71,5 @@ func (p Plan) convene(dir string) (genesis []byte, keys []home.Keys, app Applica
 		keys[v].Bearers = app.bearers()
 		return err
 	})
-	return folder.Outcome().Genesis, keys, app, err
+	return folder.Conclusion().Genesis, keys, app, err
 }

@@ -153,7 +153,7 @@ func (c *Cluster) newNode(dir string, like *Node) (*Node, error) {
 // Admit makes the cluster's nodes those of a change's epoch, and returns those
 // that have left. It starts and stops nothing, and [Open] does not learn of it.
 func (c *Cluster) Admit(change *founding.Folder, newcomers []*Node) (left []*Node) {
-	next, nodes := change.Outcome().Epoch, slices.Clone(newcomers)
+	next, nodes := change.Conclusion().Epoch, slices.Clone(newcomers)
 	for _, n := range c.Nodes {
 		if v := n.Home.Settings.Self; next.Holds(v, n.Home.First.Validators[v].Key) {
 			nodes = append(nodes, n)

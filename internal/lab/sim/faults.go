@@ -107,9 +107,9 @@ func (f *faults) side(v int, t time.Duration) (side uint64) {
 	return side
 }
 
-// quorum marks the validators that take part in the log at t: over two thirds,
+// voters marks the validators that take part in the log at t: over two thirds,
 // running and connected. It returns nil if there are no such, and the log halts.
-func (f *faults) quorum(t time.Duration) []bool {
+func (f *faults) voters(t time.Duration) []bool {
 	n, counts := len(f.down), map[uint64]int{}
 	for v := range n {
 		if !f.running(v, t) {

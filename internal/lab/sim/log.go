@@ -88,7 +88,7 @@ func (l *log) offer(e entry) { l.coming[e.turn] = append(l.coming[e.turn], e) }
 // cut makes a turn's block, unless the log is halted.
 func (l *log) cut(turn int) (block hall.Block, ok bool) {
 	now := l.timetable.turns[turn]
-	l.voters = l.faults.quorum(now)
+	l.voters = l.faults.voters(now)
 	ready := l.gather(turn, now)
 	if l.voters == nil {
 		return hall.Block{}, false

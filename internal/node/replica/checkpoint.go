@@ -117,7 +117,7 @@ func (r *Replica) take() *draft {
 	d.Network, d.Height = r.network, now.Height
 	first := record.Encode(summary{
 		Link: r.link, Shares: r.collector.Snapshot(), Ended: r.ended.Load(), LogBytes: r.logBytes.Load(),
-		Epoch: r.Term().Document, First: r.Term().First,
+		Epoch: r.Epoch().Document, First: r.Epoch().First,
 	})
 	go d.encode(first, r.hall.Freeze())
 	return d
@@ -180,7 +180,7 @@ func (r *Replica) restore(saved []byte, host hall.Host) error {
 			return fmt.Errorf("restore the checkpoint of height %d: %w", label.Height, err)
 		}
 	}
-	if r.hall, err = hall.Restore(r.network, r.Term().Hall, host, saved); err != nil {
+	if r.hall, err = hall.Restore(r.network, r.Epoch().Hall, host, saved); err != nil {
 		return fmt.Errorf("restore the checkpoint of height %d: %w", label.Height, err)
 	}
 	r.link = s.Link

@@ -15,7 +15,7 @@ import (
 func (s *story) replaceKeys() []byte {
 	const secretBytes = 64 // that a dealer reads for the key itself
 	sameKey := io.LimitReader(rand.NewChaCha8([32]byte{}), secretBytes)
-	draft := s.Term().Draft()
+	draft := s.Epoch().Draft()
 	draft.Seal, s.secrets, _ = seal.Deal(validators, io.MultiReader(sameKey, rand.NewChaCha8([32]byte{1})))
 	s.keys[3] = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{33}, 32))
 	draft.Validators[3].Key, draft.Version = s.keys[3].Public().(ed25519.PublicKey), 1
@@ -58,7 +58,7 @@ func TestAtABoundaryOldKeysAndOldSharesStopCounting(t *testing.T) {
 		_, err := again.Apply(again.Inspect(block))
 		s.must(err)
 	}
-	if again.Term().Digest != s.Term().Digest || again.digest() != s.digest() {
+	if again.Epoch().Digest != s.Epoch().Digest || again.digest() != s.digest() {
 		t.Error("the restarted replica differs")
 	}
 }

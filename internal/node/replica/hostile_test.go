@@ -23,7 +23,7 @@ func TestAFloodersRequestsAreNotCheckedAhead(t *testing.T) {
 		s.block(forgeries(round))
 	}
 	honest := s.entry(2, record.Records{Requests: []record.Request{s.ask("honest")}})
-	if checked := len(s.Inspect(s.next(forgeries(12), honest)).verdicts); checked != 1 {
+	if checked := len(s.Inspect(s.next(forgeries(12), honest)).prechecks); checked != 1 {
 		t.Errorf("%d signatures were checked ahead, and only the honest one should be", checked)
 	}
 }

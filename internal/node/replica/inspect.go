@@ -31,10 +31,10 @@ const (
 
 // An Inspector checks signatures, which is most of the work of a block. It
 // needs no state of the hall's, so it can use every core and run blocks ahead.
-// What it remembers saves time, and never changes a verdict.
+// What it remembers saves time, and never changes an answer.
 type Inspector struct {
 	network   record.Network
-	ahead     atomic.Pointer[Term] // that of the last block inspected
+	ahead     atomic.Pointer[Epoch] // that of the last block inspected
 	preview   atomic.Pointer[preview]
 	responses responses
 	passed    *lru.Cache[signature, pass]
@@ -45,7 +45,7 @@ type Inspector struct {
 // A pass is good for one entry, in one epoch.
 type pass struct {
 	entry record.Digest
-	term  *Term
+	epoch *Epoch
 }
 
 type signature [ed25519.SignatureSize]byte
@@ -56,16 +56,16 @@ type Block struct {
 	Entries [][]byte // one for each batch
 	Bytes   int      // of all entries, skipped ones too
 	Skipped int
-	Term    *Term // the epoch that it is in
+	Epoch   *Epoch // the epoch that it is in
 
-	verdicts  map[signedRequest]*verdict
+	prechecks map[signedRequest]*precheck
 	rehearsal rehearsal
 	stored    []record.Digest // its leaves, if it is being replayed and was spotless
 	blemished atomic.Bool     // a signature in it proved false
 }
 
-// A verdict is a request's signature, checked before the hall asked about it.
-type verdict struct {
+// A precheck is of a request's signature, made before the hall asked about it.
+type precheck struct {
 	request       *record.Request
 	key           ed25519.PublicKey
 	carrier       record.Validator
@@ -82,30 +82,30 @@ func NewInspector(network record.Network, genesis *home.Genesis) *Inspector {
 	passed, _ := lru.New[signature, pass](recentEntries) // fails only for a size below 1
 	in := &Inspector{network: network, passed: passed}
 	in.responses.offered = map[record.Validator]uint64{}
-	in.ahead.Store(termOf(genesis.Epoch(network), nil, 0))
+	in.ahead.Store(begun(genesis.Epoch(network), nil, 0))
 	return in
 }
 
 // Check says whether an entry is worth a place on the log.
 func (in *Inspector) Check(entry []byte) error {
-	term := in.ahead.Load()
-	if in.hasPassed(entry, term) {
+	e := in.ahead.Load()
+	if in.hasPassed(entry, e) {
 		return nil
 	}
-	batch, err := record.Open(entry, in.network, term.keys)
+	batch, err := record.Open(entry, in.network, e.keys)
 	if err == nil {
 		in.responses.onOffer(batch.Batch)
-		in.passed.Add(signature(entry), pass{sha256.Sum256(entry), term})
+		in.passed.Add(signature(entry), pass{sha256.Sum256(entry), e})
 	}
 	return err
 }
 
-func (in *Inspector) hasPassed(entry []byte, term *Term) bool {
+func (in *Inspector) hasPassed(entry []byte, e *Epoch) bool {
 	if len(entry) < len(signature{}) {
 		return false
 	}
 	passed, ok := in.passed.Peek(signature(entry))
-	return ok && passed == pass{sha256.Sum256(entry), term}
+	return ok && passed == pass{sha256.Sum256(entry), e}
 }
 
 // open returns the batch of each entry that counts in a block, and zero for the others.
@@ -118,8 +118,8 @@ func (in *Inspector) open(b *Block, entries [][]byte) []record.Verified {
 		if err != nil || !outbox.Counts(batch, b.Height) {
 			continue
 		}
-		if opened[i].Batch = batch; b.stored == nil && !in.hasPassed(entry, b.Term) {
-			signings, unchecked = append(signings, batch.Signing(entry, in.network, b.Term.keys)), append(unchecked, i)
+		if opened[i].Batch = batch; b.stored == nil && !in.hasPassed(entry, b.Epoch) {
+			signings, unchecked = append(signings, batch.Signing(entry, in.network, b.Epoch.keys)), append(unchecked, i)
 		}
 	}
 	for i, genuine := range record.Genuine(signings) {
@@ -134,18 +134,18 @@ func (in *Inspector) open(b *Block, entries [][]byte) []record.Verified {
 // Inspect drops a block's malformed, forged and stale entries, and checks the
 // requests in the rest.
 func (in *Inspector) Inspect(raw order.Block) (b *Block) {
-	term := in.ahead.Load()
-	if p := in.preview.Load(); p.shows(raw, term) {
+	e := in.ahead.Load()
+	if p := in.preview.Load(); p.shows(raw, e) {
 		b = p.block()
 	} else {
-		b = in.inspect(newBlock(raw, term), raw.Entries, runtime.GOMAXPROCS(0))
+		b = in.inspect(newBlock(raw, e), raw.Entries, runtime.GOMAXPROCS(0))
 	}
 	in.responses.onBlock(b)
 	return b
 }
 
-func newBlock(raw order.Block, term *Term) *Block {
-	return &Block{Block: hall.Block{Height: raw.Height, Time: raw.Time, Proposer: record.Validator(raw.Proposer)}, Term: term}
+func newBlock(raw order.Block, e *Epoch) *Block {
+	return &Block{Block: hall.Block{Height: raw.Height, Time: raw.Time, Proposer: record.Validator(raw.Proposer)}, Epoch: e}
 }
 
 func (in *Inspector) inspect(b *Block, entries [][]byte, cores int) *Block {
@@ -159,21 +159,21 @@ func (in *Inspector) inspect(b *Block, entries [][]byte, cores int) *Block {
 		b.Batches, b.Entries = append(b.Batches, batch), append(b.Entries, entries[i])
 	}
 	if b.stored == nil {
-		b.verdicts = in.checkRequests(b, cores)
+		b.prechecks = in.checkRequests(b, cores)
 	}
 	return b
 }
 
-func (in *Inspector) checkRequests(b *Block, cores int) map[signedRequest]*verdict {
-	var jobs []*verdict
+func (in *Inspector) checkRequests(b *Block, cores int) map[signedRequest]*precheck {
+	var jobs []*precheck
 	var signings []record.Signing
-	verdicts := map[signedRequest]*verdict{}
+	prechecks := map[signedRequest]*precheck{}
 	for _, batch := range b.Batches {
 		for i := 0; i < len(batch.Requests) && len(jobs) < maxAhead && b.Height > in.wary[batch.From].Load(); i++ {
 			if key, known := in.apps.Load(batch.Requests[i].App); known {
-				v := &verdict{request: &batch.Requests[i], key: key.(ed25519.PublicKey), carrier: batch.From}
-				if id := identify(v.request, v.key); verdicts[id] == nil {
-					verdicts[id], jobs = v, append(jobs, v)
+				v := &precheck{request: &batch.Requests[i], key: key.(ed25519.PublicKey), carrier: batch.From}
+				if id := identify(v.request, v.key); prechecks[id] == nil {
+					prechecks[id], jobs = v, append(jobs, v)
 					signings = append(signings, v.request.Signing(in.network, v.key))
 				}
 			}
@@ -182,12 +182,12 @@ func (in *Inspector) checkRequests(b *Block, cores int) map[signedRequest]*verdi
 	for i, genuine := range inGroups(signings, cores, record.Genuine) {
 		jobs[i].signed = genuine
 	}
-	return verdicts
+	return prechecks
 }
 
 // signed answers the hall, from what was checked ahead if it can.
 func (in *Inspector) signed(b *Block, request *record.Request, key ed25519.PublicKey) (signed bool) {
-	if v := b.verdicts[identify(request, key)]; v != nil {
+	if v := b.prechecks[identify(request, key)]; v != nil {
 		v.asked, signed = true, v.signed
 	} else {
 		in.apps.Store(request.App, key)
@@ -202,7 +202,7 @@ func (in *Inspector) signed(b *Block, request *record.Request, key ed25519.Publi
 // learn notes whose requests were checked in vain, once the hall has had the block.
 func (in *Inspector) learn(b *Block) {
 	unasked := map[record.Validator]int{}
-	for _, v := range b.verdicts {
+	for _, v := range b.prechecks {
 		if v.asked {
 			continue
 		}

@@ -19,20 +19,20 @@ import (
 // A preview is a proposal that has been inspected, or soon will have been.
 type preview struct {
 	raw   order.Block
-	term  *Term
+	epoch *Epoch
 	block func() *Block
 }
 
-func (p *preview) shows(raw order.Block, term *Term) bool {
-	return p != nil && p.term == term && p.raw.Height == raw.Height && p.raw.Proposer == raw.Proposer &&
+func (p *preview) shows(raw order.Block, e *Epoch) bool {
+	return p != nil && p.epoch == e && p.raw.Height == raw.Height && p.raw.Proposer == raw.Proposer &&
 		p.raw.Time.Equal(raw.Time) && slices.EqualFunc(p.raw.Entries, raw.Entries, bytes.Equal)
 }
 
 // Preview inspects a block that is only proposed, so that [Inspector.Inspect]
 // need not. It takes one core, and leaves the rest to the vote.
 func (in *Inspector) Preview(raw order.Block) *Block {
-	p := &preview{raw: raw, term: in.ahead.Load()}
-	p.block = sync.OnceValue(func() *Block { return in.inspect(newBlock(raw, p.term), raw.Entries, 1) })
+	p := &preview{raw: raw, epoch: in.ahead.Load()}
+	p.block = sync.OnceValue(func() *Block { return in.inspect(newBlock(raw, p.epoch), raw.Entries, 1) })
 	in.preview.Store(p)
 	return p.block()
 }
@@ -46,7 +46,7 @@ type rehearsal struct {
 
 // Rehearse readies a block for Apply, if it is the next one.
 func (r *Replica) Rehearse(block *Block) {
-	if block.rehearsal.done || block.Height != r.hall.Now().Height+1 || block.Term != r.Term() {
+	if block.rehearsal.done || block.Height != r.hall.Now().Height+1 || block.Epoch != r.Epoch() {
 		return
 	}
 	block.rehearsal.done = true
@@ -59,7 +59,7 @@ func (r *Replica) Rehearse(block *Block) {
 
 func (b *Block) shares(yield func(record.Validator, record.Share) bool) {
 	for _, batch := range b.Batches {
-		for _, share := range b.Term.sharesIn(batch) {
+		for _, share := range b.Epoch.sharesIn(batch) {
 			if !yield(batch.From, share) {
 				return
 			}

@@ -51,7 +51,7 @@ type Replica struct {
 	storing sync.RWMutex
 	mu      sync.RWMutex
 	hall    *hall.Hall
-	term    atomic.Pointer[Term]
+	epoch   atomic.Pointer[Epoch]
 
 	collector *seal.Collector
 	link      record.Link // the last height that needed a seal
@@ -90,7 +90,7 @@ type Applied struct {
 // Open returns the replica as of the store's checkpoint. It reports the duties of self.
 func Open(network record.Network, genesis *home.Genesis, self record.Validator, s *store.Store) (*Replica, error) {
 	r := &Replica{Inspector: NewInspector(network, genesis), Listener: deaf{}, genesis: genesis, store: s, waiters: newWaiters()}
-	r.term.Store(r.ahead.Load())
+	r.epoch.Store(r.ahead.Load())
 	r.trees, _ = lru.New[uint64, *seal.Tree](recentTrees) // fails only for a size below 1
 	host := hall.Host{
 		Archive: archive{r},
@@ -119,8 +119,8 @@ func (r *Replica) Apply(block *Block) (Applied, error) {
 	applied := Applied{Block: block.Block}
 	written := store.Block{Level: store.Level{Height: block.Height}}
 	var err error
-	if block.Term != r.Term() {
-		if applied.Block.Change, err = r.begin(block.Term); err != nil {
+	if block.Epoch != r.Epoch() {
+		if applied.Block.Change, err = r.begin(block.Epoch); err != nil {
 			return Applied{}, err
 		}
 	}
@@ -135,7 +135,7 @@ func (r *Replica) Apply(block *Block) (Applied, error) {
 
 	r.mu.Lock() // a panic leaves it held, so that nobody reads half a block
 	r.applying = block
-	r.term.Store(block.Term)
+	r.epoch.Store(block.Epoch)
 	applied.Effects = r.hall.Apply(applied.Block)
 	r.applying = nil
 	r.storing.Lock()

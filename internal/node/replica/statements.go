@@ -13,18 +13,18 @@ import (
 type statements struct{ block *store.Block }
 
 // state lists what a block's seal will vouch for, and returns the leaf of each
-// reply that took its request. Snapshots rely on the link and the tally coming first.
+// reply that took its request. Snapshots rely on the link and the total coming first.
 func (r *Replica) state(leaves statements, applied Applied, d *draft, stored []record.Digest) (receipts []int) {
 	level, ended := &leaves.block.Level, applied.Effects.Ended
-	level.Tally = record.Tally{Ended: r.ended.Add(uint64(len(ended))), Unix: applied.Block.Time.UnixMilli()}
+	level.Total = record.Total{Ended: r.ended.Add(uint64(len(ended))), Unix: applied.Block.Time.UnixMilli()}
 	leaves.add(record.Statement{Link: &r.link})
-	leaves.add(record.Statement{Tally: &level.Tally})
+	leaves.add(record.Statement{Total: &level.Total})
 	receipts = leaves.addReceipts(applied.Effects.Replies)
 	if from := len(level.Leaves); len(stored) >= from+len(ended) {
 		level.Leaves, ended = append(level.Leaves, stored[from:from+len(ended)]...), nil
 	}
 	for i, e := range inGroups(ended, runtime.GOMAXPROCS(0), encodeAll) {
-		leaves.addResult(ended[i], e, level.Tally.Ended-uint64(len(ended)-1-i))
+		leaves.addResult(ended[i], e, level.Total.Ended-uint64(len(ended)-1-i))
 	}
 	if d != nil {
 		d.height = level.Height

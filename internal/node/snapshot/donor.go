@@ -86,7 +86,7 @@ func (g gift) sendHistory(through uint64) error {
 		if err != nil {
 			return err
 		}
-		ended = last.Tally.Ended
+		ended = last.Total.Ended
 	}
 	for height := g.want.After; height < through; {
 		l, err := g.levelAfter(height, through)
@@ -96,7 +96,7 @@ func (g gift) sendHistory(through uint64) error {
 		if err := g.send(record.Encode(heading{Level: l})); err != nil {
 			return err
 		}
-		for height = l.Height; ended < l.Tally.Ended; ended++ {
+		for height = l.Height; ended < l.Total.Ended; ended++ {
 			if err := g.sendResult(ended+1, l.Recorded == height); err != nil {
 				return err
 			}
@@ -114,11 +114,11 @@ func (g gift) levelAfter(height, through uint64) (*level, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &level{Height: height, Tally: stored.Tally, Recorded: through + 1}
+	l := &level{Height: height, Total: stored.Total, Recorded: through + 1}
 	for _, leaf := range stored.Leaves {
 		l.Leaves = append(l.Leaves, leaf[:]...)
 	}
-	if l.Seal, err = g.store.Seal(height); err != nil || l.Tally.Unix < g.want.Since {
+	if l.Seal, err = g.store.Seal(height); err != nil || l.Total.Unix < g.want.Since {
 		return l, err
 	}
 	recorded, err := g.store.NextRecorded(height)

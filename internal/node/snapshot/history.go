@@ -20,7 +20,7 @@ func (t *transfer) resume() error {
 	}
 	last, err := t.Store.Level(height)
 	if err == nil {
-		t.last, t.ended = record.Link{Height: height, Root: seal.NewTree(last.Leaves).Root()}, last.Tally.Ended
+		t.last, t.ended = record.Link{Height: height, Root: seal.NewTree(last.Leaves).Root()}, last.Total.Ended
 	}
 	return err
 }
@@ -32,16 +32,16 @@ func (t *transfer) readLevel(l *level) error {
 		return err
 	}
 	recorded := l.Recorded == l.Height
-	if !recorded && l.Tally.Ended > t.ended && l.Tally.Unix >= t.want.Since && !t.excused(l) {
+	if !recorded && l.Total.Ended > t.ended && l.Total.Unix >= t.want.Since && !t.excused(l) {
 		return errUnrecorded
 	}
-	block := store.Block{Level: store.Level{Height: l.Height, Tally: l.Tally, Leaves: leaves}, Seals: map[uint64][]byte{l.Height: l.Seal}}
-	for seq, previous := t.ended+1, 0; seq <= l.Tally.Ended; seq++ {
+	block := store.Block{Level: store.Level{Height: l.Height, Total: l.Total, Leaves: leaves}, Seals: map[uint64][]byte{l.Height: l.Seal}}
+	for seq, previous := t.ended+1, 0; seq <= l.Total.Ended; seq++ {
 		var r result
 		if err := t.read(maxResultBytes, &r); err != nil {
 			return err
 		}
-		// As many results as the tally says, each at a later leaf, are all of them.
+		// As many results as the total says, each at a later leaf, are all of them.
 		var s record.Statement
 		if r.Leaf <= previous || r.Leaf >= len(leaves) || seal.Leaf(r.Statement) != leaves[r.Leaf] ||
 			record.Decode(r.Statement, &s) != nil || s.Result == nil {
@@ -59,7 +59,7 @@ func (t *transfer) readLevel(l *level) error {
 			Contract: s.Result.Contract, Rank: s.Result.Rank(seq),
 		})
 	}
-	t.last, t.ended = record.Link{Height: l.Height, Root: root}, l.Tally.Ended
+	t.last, t.ended = record.Link{Height: l.Height, Root: root}, l.Total.Ended
 	return t.Store.Write(block)
 }
 
@@ -72,9 +72,9 @@ func (t *transfer) checkLevel(l *level) (leaves []record.Digest, root record.Dig
 	for leaf := range slices.Chunk(l.Leaves, size) {
 		leaves = append(leaves, record.Digest(leaf))
 	}
-	link, tally := record.Encode(record.Statement{Link: &t.last}), record.Encode(record.Statement{Tally: &l.Tally})
+	link, total := record.Encode(record.Statement{Link: &t.last}), record.Encode(record.Statement{Total: &l.Total})
 	// A tree pads itself with zeros, so more of them would not change its root.
-	if leaves[0] != seal.Leaf(link) || leaves[1] != seal.Leaf(tally) || slices.Contains(leaves, record.Digest{}) {
+	if leaves[0] != seal.Leaf(link) || leaves[1] != seal.Leaf(total) || slices.Contains(leaves, record.Digest{}) {
 		return nil, root, fmt.Errorf("%w: it does not follow height %d", errLie, t.last.Height)
 	}
 	tree := seal.NewTree(leaves)

@@ -61,7 +61,7 @@ type heading struct {
 type level struct {
 	_      struct{} `cbor:",toarray"`
 	Height uint64
-	Tally  record.Tally
+	Total  record.Total
 	Leaves []byte // the digests, joined
 	Seal   []byte
 	// Recorded is the first height, from this one on, whose vote records the

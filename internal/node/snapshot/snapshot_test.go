@@ -47,13 +47,13 @@ func newPast(t testing.TB) *past {
 	var link record.Link
 	for i := range uint64(heights) {
 		height := 2 * (i + 1)
-		b := store.Block{Level: store.Level{Height: height, Tally: record.Tally{Ended: height, Unix: epoch + int64(i)}}}
+		b := store.Block{Level: store.Level{Height: height, Total: record.Total{Ended: height, Unix: epoch + int64(i)}}}
 		add := func(s record.Statement) (int, []byte) {
 			b.Level.Leaves = append(b.Level.Leaves, seal.Leaf(record.Encode(s)))
 			return len(b.Level.Leaves) - 1, record.Encode(s)
 		}
 		add(record.Statement{Link: &link})
-		add(record.Statement{Tally: &b.Level.Tally})
+		add(record.Statement{Total: &b.Level.Total})
 		for seq := height - 1; seq <= height; seq++ {
 			r := store.Result{Entry: store.Entry{Seq: seq, Height: height}, ID: record.QuestionID{byte(seq)}, Record: fmt.Append(nil, "votes ", seq)}
 			r.Leaf, r.Statement = add(record.Statement{Result: &record.Result{Question: r.ID, Record: record.Hash("record", r.Record)}})
@@ -212,7 +212,7 @@ func TestNoLieGetsThrough(t *testing.T) {
 		"middle byte":   func(f [][]byte, i int) [][]byte { f[i][len(f[i])/2] ^= 1; return f },
 		"early byte":    func(f [][]byte, i int) [][]byte { f[i][3] ^= 1; return f },
 		"hide a result": func(f [][]byte, i int) [][]byte {
-			f[i] = editLevel(f[i], func(l *level) { l.Tally.Ended-- })
+			f[i] = editLevel(f[i], func(l *level) { l.Total.Ended-- })
 			return slices.Delete(f, min(i+2, len(f)), min(i+3, len(f)))
 		},
 		"pad the leaves": func(f [][]byte, i int) [][]byte {
@@ -260,7 +260,7 @@ func TestAnOldCheckpointIsRefused(t *testing.T) {
 func TestExpiredRecordsAreGivenUpOnceAnHonestDonorLacksThem(t *testing.T) {
 	p := newPast(t)
 	donor, third := p.donor(), p.blocks[2].Level
-	p.must(donor.store.ExpireRecords(time.UnixMilli(third.Tally.Unix)))
+	p.must(donor.store.ExpireRecords(time.UnixMilli(third.Total.Unix)))
 	p.rescue(p.asker(p.open(vfs.NewMem()), peer{Donor: donor}, peer{Donor: donor}), third.Height)
 }
 

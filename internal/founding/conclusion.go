@@ -16,13 +16,13 @@ import (
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
 
-// An Outcome is what the first three rounds come to.
+// A Conclusion is what the first three rounds come to.
 //
 // The network's key is the sum of the secrets of the dealers that count. They
 // are over half of the founders, so some are honest, and nobody knows that sum.
 // In a change their secrets are their old shares, and the sum is Lagrange's.
 // A dealer that is left out is a validator all the same, and has a share.
-type Outcome struct {
+type Conclusion struct {
 	Network   record.Network
 	PublicKey seal.PublicKey
 	Genesis   []byte            // of a founding
@@ -72,8 +72,8 @@ func (c *Ceremony) dealsItsOwn(m *message) bool {
 	return c.Change == nil || len(m.Commitments) > 0 && bytes.Equal(m.Commitments[0], c.parties[m.From].exchange[:])
 }
 
-func (c *Ceremony) conclude(answers []*message, minutes record.Digest) (*Outcome, error) {
-	o := &Outcome{LeftOut: map[string]string{}}
+func (c *Ceremony) conclude(answers []*message, minutes record.Digest) (*Conclusion, error) {
+	o := &Conclusion{LeftOut: map[string]string{}}
 	for s, p := range c.parties {
 		if !p.deals {
 			continue
@@ -94,7 +94,7 @@ func (c *Ceremony) conclude(answers []*message, minutes record.Digest) (*Outcome
 	return o, c.concludeChange(o, hex.EncodeToString(minutes[:]))
 }
 
-func (c *Ceremony) concludeFounding(o *Outcome, minutes string) (err error) {
+func (c *Ceremony) concludeFounding(o *Conclusion, minutes string) (err error) {
 	o.weights = slices.Repeat([]kyber.Scalar{g2{}.Scalar().One()}, len(o.dealers))
 	genesis := c.Charter.genesis(c.combine(o, c.holders), minutes)
 	o.Genesis, o.Network, err = genesis.Encode()
@@ -102,7 +102,7 @@ func (c *Ceremony) concludeFounding(o *Outcome, minutes string) (err error) {
 	return err
 }
 
-func (c *Ceremony) concludeChange(o *Outcome, minutes string) error {
+func (c *Ceremony) concludeChange(o *Conclusion, minutes string) error {
 	for _, dealer := range o.dealers {
 		o.weights = append(o.weights, c.weight(dealer, o.dealers, theKey))
 	}
@@ -114,14 +114,14 @@ func (c *Ceremony) concludeChange(o *Outcome, minutes string) error {
 }
 
 // combine sums the deals that count into the public side of the shared key.
-func (c *Ceremony) combine(o *Outcome, numbers int) seal.Group {
+func (c *Ceremony) combine(o *Conclusion, numbers int) seal.Group {
 	sum := make([]kyber.Point, c.threshold())
 	inParallel(len(sum), func(degree int) {
-		terms := make([]kyber.Point, len(o.dealers))
+		summands := make([]kyber.Point, len(o.dealers))
 		for i, dealer := range o.dealers {
-			terms[i] = c.readable()[dealer].commitments[degree]
+			summands[i] = c.readable()[dealer].commitments[degree]
 		}
-		sum[degree] = weightedSum(terms, o.weights)
+		sum[degree] = weightedSum(summands, o.weights)
 	})
 	polynomial := share.NewPubPoly(g2{}, nil, sum)
 	o.PublicKey, o.members = keyOf(polynomial.Commit()), make([]seal.PublicKey, numbers)
