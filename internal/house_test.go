@@ -26,12 +26,13 @@ var mayKnow = map[string]string{
 	"judge/desk":     "record contract hall judge web model",
 	"web":            "config",
 	"config":         "",
+	"strictjson":     "",
 	"durable":        "",
 	"node/doctor":    "record contract judge web model epoch node/home",
 	"model":          "config",
 	"model/gather":   "",
 	"seal":           "record",
-	"epoch":          "record hall seal",
+	"epoch":          "record hall seal strictjson",
 	"store/pebblefs": "",
 	"order":          "store/pebblefs",
 	"store":          "record",
@@ -39,9 +40,9 @@ var mayKnow = map[string]string{
 	"cli/explain":    "client",
 	"api/explorer":   "",
 	"api/webhook":    "client web durable",
-	"api":            "record contract ballot hall seal epoch client",
-	"founding":       "record ballot hall seal epoch order node/home",
-	"node":           "record contract ballot hall seal epoch client judge web model config durable order store api",
+	"api":            "record contract ballot hall seal epoch client strictjson",
+	"founding":       "record ballot hall seal epoch order node/home strictjson",
+	"node":           "record contract ballot hall seal epoch client judge web model config durable order store api strictjson",
 }
 
 // These stand outside a node, and may know anything.

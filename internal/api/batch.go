@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/strictjson"
 )
 
 const batchPath = "/v1/questions"
@@ -90,9 +90,7 @@ func (s *server) askBatch(ctx context.Context, in *batchInput) (*client.BatchRep
 
 func (s *server) readRow(ctx context.Context, from Credentials, raw rawRow) (*record.Request, error) {
 	var row client.SignedRow
-	decoder := json.NewDecoder(bytes.NewReader(raw.RawMessage))
-	decoder.DisallowUnknownFields()
-	if decoder.Decode(&row) != nil || row.Contract == "" {
+	if strictjson.Unmarshal(raw.RawMessage, &row) != nil || row.Contract == "" {
 		return nil, refuse(http.StatusUnprocessableEntity, "row", "send an object with a contract, a key, args and perhaps a signature, and nothing else")
 	}
 	r, err := asking(row.Contract, row.Key, row.Args)

@@ -9,6 +9,7 @@ import (
 	"fmt"
 
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/strictjson"
 )
 
 // MaxDocument bounds a document, so that it fits in an entry of the log. One
@@ -85,14 +86,14 @@ func read(file []byte) (*Epoch, []Signature, error) {
 	}
 	if len(file) > MaxDocument {
 		return nil, nil, fmt.Errorf("an epoch's document has at most %d bytes, not %d", MaxDocument, len(file))
-	} else if err := cmp.Or(decode(file, &d), json.Unmarshal(d.Epoch, &common)); err != nil {
+	} else if err := cmp.Or(strictjson.Unmarshal(file, &d), json.Unmarshal(d.Epoch, &common)); err != nil {
 		return nil, nil, fmt.Errorf("not an epoch's document: %w", err)
 	}
 	e := &Epoch{Digest: d.Digest()}
 	if common.Version != Version {
 		e.Version, e.Number, e.Previous, e.Validators = common.Version, common.Number, common.Previous, common.Validators
 		return e, d.Signatures, fmt.Errorf("epoch %d is of version %d: %w, only those of version %d; run a release that does", e.Number, e.Version, ErrUnknownRules, Version)
-	} else if err := decode(d.Epoch, e); err != nil {
+	} else if err := strictjson.Unmarshal(d.Epoch, e); err != nil {
 		return nil, nil, fmt.Errorf("not an epoch's document: %w", err)
 	}
 	return e, d.Signatures, nil
@@ -174,15 +175,4 @@ func (c Chain) Extend(files ...[]byte) (Chain, error) {
 		c = append(c, next)
 	}
 	return c, nil
-}
-
-func decode(file []byte, v any) error {
-	decoder := json.NewDecoder(bytes.NewReader(file))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(v); err != nil {
-		return err
-	} else if !json.Valid(file) {
-		return errors.New("something follows its end")
-	}
-	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
+	"github.com/tallyhall/tallyhall/internal/strictjson"
 )
 
 // A Card is all that a validator makes public about itself.
@@ -27,7 +28,7 @@ var plainName = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{0,62}$`)
 
 // ParseCard reads a card, and checks that its owner signed it.
 func ParseCard(file []byte) (card Card, err error) {
-	if err := decode(file, &card); err != nil {
+	if err := strictjson.Unmarshal(file, &card); err != nil {
 		return card, fmt.Errorf("not a validator's card: %w", err)
 	}
 	return card, card.check()

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/strictjson"
 )
 
 // A Change is the charter of a network's next epoch. It lists only what will
@@ -42,7 +43,7 @@ func (c Change) encode(h History) ([]byte, error) {
 }
 
 func parseChange(file []byte) (c Change, err error) {
-	return c, cmp.Or(home.CheckVersion(file), decode(file, &c))
+	return c, cmp.Or(home.CheckVersion(file), strictjson.Unmarshal(file, &c))
 }
 
 // beginChange returns the ceremony of a change, before its first round.

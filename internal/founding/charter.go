@@ -13,6 +13,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
+	"github.com/tallyhall/tallyhall/internal/strictjson"
 )
 
 // A Charter is a genesis without its seal: who founds a network, and under which rules.
@@ -43,7 +44,7 @@ func (c Charter) Encode() ([]byte, error) {
 var errReformatted = errors.New("it has been edited or reformatted")
 
 func parseCharter(file []byte) (c Charter, err error) {
-	if err := cmp.Or(home.CheckVersion(file), decode(file, &c)); err != nil {
+	if err := cmp.Or(home.CheckVersion(file), strictjson.Unmarshal(file, &c)); err != nil {
 		return c, err
 	}
 	// Or a key given twice could show a person one value, and the program another.

@@ -1,8 +1,6 @@
 package founding
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -41,10 +39,4 @@ func publish(path string, content []byte) error {
 func exists(dir, name string) bool {
 	_, err := os.Stat(filepath.Join(dir, name))
 	return !errors.Is(err, os.ErrNotExist)
-}
-
-func decode(file []byte, v any) error {
-	decoder := json.NewDecoder(bytes.NewReader(file))
-	decoder.DisallowUnknownFields()
-	return decoder.Decode(v)
 }

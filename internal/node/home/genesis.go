@@ -12,6 +12,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
+	"github.com/tallyhall/tallyhall/internal/strictjson"
 )
 
 // A Genesis founds a network. Every validator has the same file, byte for
@@ -50,7 +51,7 @@ func (g *Genesis) Encode() ([]byte, record.Network, error) {
 // ParseGenesis is the inverse of [Genesis.Encode].
 func ParseGenesis(file []byte) (*Genesis, record.Network, error) {
 	g := new(Genesis)
-	if err := cmp.Or(CheckVersion(file), decode(file, g)); err != nil {
+	if err := cmp.Or(CheckVersion(file), strictjson.Unmarshal(file, g)); err != nil {
 		return nil, record.Network{}, err
 	}
 	return g, networkOf(file), g.check()

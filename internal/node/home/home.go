@@ -15,7 +15,6 @@
 package home
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"encoding/json"
 	"errors"
@@ -34,6 +33,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/model"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
+	"github.com/tallyhall/tallyhall/internal/strictjson"
 	"github.com/tallyhall/tallyhall/internal/web"
 )
 
@@ -209,15 +209,8 @@ func ReadPrivate(path string, v any) error {
 	if err != nil {
 		return err
 	}
-	if err := decode(file, v); err != nil {
+	if err := strictjson.Unmarshal(file, v); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
-}
-
-// decode refuses unknown keys, so that a misspelt setting is not silently ignored.
-func decode(file []byte, v any) error {
-	decoder := json.NewDecoder(bytes.NewReader(file))
-	decoder.DisallowUnknownFields()
-	return decoder.Decode(v)
 }

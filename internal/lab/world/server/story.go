@@ -5,10 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/lab/world"
+	"github.com/tallyhall/tallyhall/internal/strictjson"
 )
 
 // A Story is news that a person puts into the world.
@@ -93,9 +95,10 @@ func (s *Server) Post(story Story) error {
 func command[Body any](do func(Body) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		var body Body
-		decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, 64<<10))
-		decoder.DisallowUnknownFields()
-		err := decoder.Decode(&body)
+		text, err := io.ReadAll(http.MaxBytesReader(w, r.Body, 64<<10))
+		if err == nil {
+			err = strictjson.Unmarshal(text, &body)
+		}
 		if err == nil {
 			err = do(body)
 		}
