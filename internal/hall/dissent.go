@@ -60,7 +60,7 @@ func (h *Hall) reconcilable(b *Ballot) bool {
 		agree, differs, moved := b.votes()
 		blockers := min(agree, differs+moved)
 		for i := range b.Seats {
-			if seat := &b.Seats[i]; seat.Vote == 0 && h.Bench.Has(int(seat.Validator)) && b.Draw.Last.Has(int(seat.Validator)) && !h.downSinceClose(seat) {
+			if seat := &b.Seats[i]; seat.keptQuiet() && h.Bench.Has(int(seat.Validator)) && b.Draw.Last.Has(int(seat.Validator)) {
 				blockers++ // it is known for this, so its silence is as good as a no
 			}
 		}
@@ -72,6 +72,9 @@ func (h *Hall) reconcilable(b *Ballot) bool {
 	return 20*near >= b.Rung && (rung.Rare == 0 || far < rung.Rare)
 }
 
+// keptQuiet reports whether a seat has not voted, and not for a crash before its reveal.
+func (s *Seat) keptQuiet() bool { return s.Vote == 0 && (s.Closed == 0 || s.Withheld) }
+
 // trouble returns the commonest reason that seats gave for not voting.
 func (b *Ballot) trouble() string {
 	var n [record.NotQuiet + 1]int
@@ -82,10 +85,4 @@ func (b *Ballot) trouble() string {
 		return record.Trouble(1 + slices.Index(n[1:], most)).String()
 	}
 	return "too few validators voted"
-}
-
-// downSinceClose reports whether a crash may be why a seat has not revealed.
-func (h *Hall) downSinceClose(seat *Seat) bool {
-	s := &h.Members[seat.Validator]
-	return seat.Closed > 0 && (s.Absent || s.Returned > seat.Since)
 }

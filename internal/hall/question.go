@@ -248,4 +248,5 @@ type Seat struct {
 	Since      Clock // when its present step began
 	Due        Clock // when the ballot stops expecting that step; 0 if it expects none
 	Overdue    bool  // a late vote still counts, but others are called in its place
+	Withheld   bool  // it is overdue to reveal, and was seen to have had the time
 }

@@ -16,6 +16,7 @@ const (
 	seatSalted
 	seatDissents
 	seatOverdue
+	seatWithheld
 
 	leastSeatBytes = 9
 )
@@ -44,6 +45,9 @@ func (seats Seats) MarshalBinary() ([]byte, error) {
 		out = append(out, 0, byte(s.Vote), byte(s.Trouble))
 		if s.Overdue {
 			out[flags] |= seatOverdue
+		}
+		if s.Withheld {
+			out[flags] |= seatWithheld
 		}
 		if s.Commitment != (record.Commitment{}) {
 			out[flags] |= seatCommitted
@@ -97,7 +101,8 @@ func (s *Seat) unpack(data []byte, last *[6]int64) (rest []byte, _ error) {
 	var head [3]byte
 	fill(head[:])
 	s.setNumbers(*last)
-	s.Overdue, s.Vote, s.Trouble = head[0]&seatOverdue != 0, record.Vote(head[1]), record.Trouble(head[2])
+	s.Overdue, s.Withheld = head[0]&seatOverdue != 0, head[0]&seatWithheld != 0
+	s.Vote, s.Trouble = record.Vote(head[1]), record.Trouble(head[2])
 	if head[0]&seatCommitted != 0 {
 		fill(s.Commitment[:])
 	}

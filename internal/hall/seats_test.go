@@ -9,7 +9,7 @@ import (
 
 var fullSeat = Seat{
 	Validator: 399, Committed: 1 << 40, Closed: 7, Revealed: 8, Commitment: record.Commitment{1}, Salt: record.Salt{2},
-	Vote: record.Moved, Dissent: &record.Dissent{Field: "hours", Answer: []byte("{}")}, Trouble: record.Busy, Since: 9, Due: 10, Overdue: true,
+	Vote: record.Moved, Dissent: &record.Dissent{Field: "hours", Answer: []byte("{}")}, Trouble: record.Busy, Since: 9, Due: 10, Overdue: true, Withheld: true,
 }
 
 func TestSeatsAreEncodedWhole(t *testing.T) {

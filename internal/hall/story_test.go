@@ -147,7 +147,7 @@ func (s *story) run(t *testing.T, c command) {
 		if c.has("leader") {
 			s.cast[r.Leader] = c.subject()
 		} else {
-			s.cast[r.Ballots[0].Seats[c.number("seat", 0)-1].Validator] = c.subject()
+			s.cast[r.Ballots[len(r.Ballots)-1].Seats[c.number("seat", 0)-1].Validator] = c.subject()
 		}
 	case "stop", "start":
 		s.stopped[s.who(c.subject())] = c.verb == "stop"

@@ -63,7 +63,7 @@ func (h *Hall) onReveal(from record.Validator, r record.Reveal) {
 		return
 	}
 	seat.Revealed, seat.Vote, seat.Salt = h.At.Height, r.Vote, r.Salt
-	seat.Due, seat.Overdue = 0, false
+	seat.Due, seat.Overdue, seat.Withheld = 0, false, false
 	if d := r.Dissent; d != nil && r.Vote.Dissents() && len(d.Field) <= record.MaxName && len(d.Answer) <= record.MaxAnswer {
 		if own, err := b.question.asCase.Template().ParseAbridged(d.Answer); err == nil {
 			seat.Dissent = &record.Dissent{Field: d.Field, Answer: own.JSON()}
@@ -100,12 +100,12 @@ func (h *Hall) count(b *Ballot) ballot.Tally {
 			stance = ballot.Agreed
 		case seat.Vote.Dissents():
 			stance = ballot.Dissented
-		case h.idles(seat), b.Kind != AppealBallot && h.withholdsAgain(seat):
+		case seat.Withheld, h.idles(seat):
 			stance = ballot.Silent
 		case h.writtenOff(seat.Validator), h.rekeyedSince(b, seat.Validator), seat.Overdue && seat.Trouble != 0:
 			stance = ballot.Away
-		case seat.Overdue && h.Members[seat.Validator].Returned > seat.Since:
-			stance = ballot.Away // its time ran while it was down, so its silence is no choice
+		case seat.Overdue && (seat.Closed > 0 || h.Members[seat.Validator].Returned > seat.Since):
+			stance = ballot.Away // its time may have run while it was down
 		case seat.Overdue:
 			stance = ballot.Silent
 		case seat.Committed > 0:
@@ -114,14 +114,6 @@ func (h *Hall) count(b *Ballot) ballot.Tally {
 		h.tally = append(h.tally, stance)
 	}
 	return h.tally
-}
-
-// withholdsAgain reports whether a benched validator has let a reveal fall due.
-// Among many such, a few are always paused, and a close count that waited for
-// those would hold up its contract until it lapsed. An appeal still waits: if it
-// split, the outcome would stand.
-func (h *Hall) withholdsAgain(seat *Seat) bool {
-	return seat.Overdue && seat.Closed > 0 && h.Members[seat.Validator].Benched
 }
 
 // closeBallot records a verdict, and frees those who are still at work on it.

@@ -17,7 +17,7 @@ func (h *Hall) expire(b *Ballot) {
 			seat.Due = h.At.Clock + h.Pace.Tick
 		case seat.dueBy(h.At.Clock):
 			due, stuck = due+1, stuck+1
-			if h.withholds(seat) {
+			if h.sawClose(seat) {
 				continue
 			}
 			if slow++; h.typical(b, i) && !b.Extended {
@@ -25,6 +25,7 @@ func (h *Hall) expire(b *Ballot) {
 			}
 		case seat.Overdue:
 			stuck++
+			seat.Withheld = seat.Withheld || h.withholds(seat)
 		}
 	}
 	switch {
@@ -70,11 +71,20 @@ func (h *Hall) nodeBehind(seat *Seat) bool {
 	return h.cfg.Rules.Climb && (s.TrailedIn > 0 || s.Heard <= seat.Closed+1 || h.since(s.Heard) > h.timeToReveal())
 }
 
-// withholds reports whether a seat that is overdue to reveal has been heard from
+// sawClose reports whether a seat that is overdue to reveal has been heard from
 // since it could have. Revealing takes no work, so more time would not help.
-func (h *Hall) withholds(seat *Seat) bool {
+func (h *Hall) sawClose(seat *Seat) bool {
 	s := &h.Members[seat.Validator]
 	return seat.Closed > 0 && s.Heard > seat.Closed && s.Returned <= seat.Since
+}
+
+// withholds reports whether a seat's node has followed the log for all of the
+// time that a reveal may take, counting afresh from any absence or restart.
+// No crash explains that, so a split need not wait for it.
+func (h *Hall) withholds(seat *Seat) bool {
+	s := &h.Members[seat.Validator]
+	able := max(seat.Since, s.Returned, h.At.Clock-h.since(s.Life))
+	return seat.Closed > 0 && h.At.Clock-h.since(s.Heard) >= able+h.timeToReveal()
 }
 
 func (s *Seat) dueBy(now Clock) bool { return s.Due > 0 && s.Due <= now }
@@ -114,7 +124,7 @@ func (h *Hall) extend(b *Ballot, by Clock) {
 		seat := &b.Seats[i]
 		seat.Trouble = 0
 		if seat.Due > 0 || seat.Overdue {
-			seat.Due, seat.Overdue = max(seat.Due, due), false
+			seat.Due, seat.Overdue, seat.Withheld = max(seat.Due, due), false, false
 		}
 	}
 }
@@ -124,12 +134,10 @@ func (h *Hall) stall(b *Ballot) {
 	if b.Stalled == 0 {
 		b.Stalled = h.At.Clock
 	}
-	if h.At.Clock >= h.lapsesAt(b) {
+	if h.At.Clock >= b.Stalled+h.cfg.OutageLimit+b.question.quiet() {
 		h.conclude(b, ballot.Lapsed, 0)
 	}
 }
-
-func (h *Hall) lapsesAt(b *Ballot) Clock { return b.Stalled + h.cfg.OutageLimit + b.question.quiet() }
 
 // alarmFor returns a ballot's next deadline, or 0. It follows from the state
 // alone, so a hall restored from a snapshot wakes at the same blocks.
@@ -144,7 +152,7 @@ func (h *Hall) alarmFor(b *Ballot) Clock {
 		earlier(b.Seats[i].Due)
 	}
 	if b.Stalled > 0 && alarm == 0 {
-		earlier(h.lapsesAt(b))
+		return b.Stalled // any block may show that a seat withholds
 	}
 	return alarm
 }
