@@ -35,4 +35,11 @@ and we had not run this size since.
 
 f835eb6 stopped waiting for a benched seat whose reveal had fallen due, and both seeds gave 26 s. An independent review then showed that it
 went too far: the benched may be honest, and one that crashed could split an appeal, so that a wrong outcome stood. f5f54da lets appeals wait
-as before, and gives a claim another round if such a seat was down. The three `benched_*` stories pin these cases.
+as before, and gives a claim another round if such a seat was down.
+
+**That was still a special case, and it still had a hole:** a claim too old for another round ended as undetermined if a benched seat
+crashed. Being benched was the wrong question. What matters is whether the seat *had the time*, and the hall forgot that as soon as the
+validator next paused. Now a seat is marked `Withheld` once its node has followed the log for a whole reveal deadline, counted afresh from any
+absence or restart. Until then it is waited for, benched or not, and afterwards never. Two special cases went, and appeals gained too: a
+withholder who was paused no longer holds one until it lapses. The price is that a stalled ballot is steered at every block, and that a split
+waits for a paused liar to come back. The `withholder_*` stories and `benched_crash_late` pin it.
