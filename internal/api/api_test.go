@@ -216,6 +216,8 @@ func TestBadInputNamesItsFieldAndChangesNothing(t *testing.T) {
 		{"POST /v1/templates/port_closure/contracts", `{"contracts":[{"params":{}}]}`, "", 422, "contracts[0]"},
 		{"POST /v1/applications", `{"name":"x","key":"AA==","allowance":1}`, "", 422, "Ed25519"},
 		{"DELETE /v1/status", "", "", 405, "use GET"},
+		{"PUT /v1/questions", "", "", 405, "use GET or POST"},
+		{"PUT /v1/webhooks/mine", "", "", 405, "use GET or DELETE"},
 		{"GET /v2", "", "", 404, "openapi.json"},
 	} {
 		response := n.expect(0, c.request, c.body, c.status, c.want, cmp.Or(c.header, "Accept: */*"))

@@ -136,6 +136,14 @@ func TestABadRowCostsTheOthersNothing(t *testing.T) {
 	n.expect(1, "POST /v1/questions", `{"questions":[`+good+`]}`, 200, `"status":401`, "Authorization: ", "Tallyhall-App: acme")
 }
 
+func TestABatchOfTheLargestSizeIsTaken(t *testing.T) {
+	n := newNetwork(t)
+	body := `{"questions":[{"contract":"kessa","key":"k","args":{}}]}`
+	body += strings.Repeat(" ", client.MaxBatchBytes-len(body))
+	n.expect(0, "POST /v1/questions", body, 200, `"status":"pending"`)
+	n.expect(0, "POST /v1/questions", body+" ", 413, "send less")
+}
+
 func TestAnAppealThatWasTakenIsAcknowledgedAfterTheEnd(t *testing.T) {
 	n := newNetwork(t)
 	c, id := n.client(), n.ask("k")

@@ -21,8 +21,9 @@ const batchPath = "/v1/questions"
 func (s *server) routeBatch(api huma.API) {
 	huma.Register(api, huma.Operation{
 		OperationID: "ask-batch", Method: http.MethodPost, Path: batchPath, Summary: "Ask many questions, each taken or refused on its own",
-		MaxBodyBytes: client.MaxBatchBytes, Security: writers,
-		SkipValidateBody: true, // One bad row must not fail the others.
+		Security:         writers,
+		MaxBodyBytes:     client.MaxBatchBytes + 1, // huma refuses a body that reaches this, and the SDKs fill a batch to the last byte.
+		SkipValidateBody: true,                     // One bad row must not fail the others.
 	}, replying(s.askBatch))
 }
 

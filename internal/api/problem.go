@@ -154,10 +154,14 @@ func unsound(err error) *problem {
 // noRoute explains a request that mux has no handler for.
 func noRoute(mux *http.ServeMux, r *http.Request) *problem {
 	other := r.Clone(r.Context())
-	for _, other.Method = range []string{http.MethodGet, http.MethodPost} {
+	var allowed []string
+	for _, other.Method = range []string{http.MethodGet, http.MethodPost, http.MethodDelete} {
 		if _, pattern := mux.Handler(other); pattern != "" {
-			return refuse(http.StatusMethodNotAllowed, "method", "use %s here", other.Method).with("Allow", other.Method)
+			allowed = append(allowed, other.Method)
 		}
 	}
-	return refuse(http.StatusNotFound, "path", "there is no such endpoint; /openapi.json lists them")
+	if allowed == nil {
+		return refuse(http.StatusNotFound, "path", "there is no such endpoint; /openapi.json lists them")
+	}
+	return refuse(http.StatusMethodNotAllowed, "method", "use %s here", strings.Join(allowed, " or ")).with("Allow", strings.Join(allowed, ", "))
 }
