@@ -65,16 +65,21 @@ func (k *call[T]) once(ctx context.Context, c *Client, node int) (*T, error) {
 			x.Proved, x.Err = k.check(reply)
 		}
 	}
-	if c.cfg.Observe != nil {
-		c.cfg.Observe(ctx, x)
-	}
-	if errors.Is(x.Err, ErrBadProof) {
-		c.doubts.raise(node)
-	}
+	c.note(ctx, x)
 	if x.Err != nil {
 		return nil, fmt.Errorf("%s: %w", c.cfg.Nodes[node], x.Err)
 	}
 	return reply, nil
+}
+
+// note shows an exchange to the observer, and holds a lie against its node.
+func (c *Client) note(ctx context.Context, x Exchange) {
+	if c.cfg.Observe != nil {
+		c.cfg.Observe(ctx, x)
+	}
+	if errors.Is(x.Err, ErrBadProof) {
+		c.doubts.raise(x.Node)
+	}
 }
 
 func (k *call[T]) send(ctx context.Context, c *Client, node int, reply *T) (status int, err error) {

@@ -30,9 +30,8 @@ func (c *Client) Stream(ctx context.Context, after uint64) iter.Seq2[Entry, erro
 				cursor, hasty = e.Seq, 0
 				return yield(e, nil)
 			})
-			if x.Received = time.Now(); c.cfg.Observe != nil {
-				c.cfg.Observe(ctx, x)
-			}
+			x.Received = time.Now()
+			c.note(ctx, x)
 			switch {
 			case x.Err == nil:
 				return

@@ -51,3 +51,19 @@ func TestNoNodeCanPutAGapInAStream(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatLiedInAStreamIsAskedLast(t *testing.T) {
+	n := newNetwork(t)
+	one, inflated := n.entry(1), n.entry(1)
+	inflated.Question.Paid = 500
+	c := n.client(streams(inflated), streams(one))
+	for range 20 {
+		for range c.Stream(t.Context(), 0) {
+			break
+		}
+		c = c.From(-1) // Only the first stream is made to start at the liar.
+	}
+	if len(n.seen) != 21 {
+		t.Errorf("20 streams took %d requests", len(n.seen))
+	}
+}

@@ -10,7 +10,7 @@ import { Verifier } from "./verifier.js";
 const maxBatch = 500;
 const maxBatchBytes = 1 << 20;
 const maxPoliciesBytes = 256 << 10;
-const path = encodeURIComponent;
+const part = encodeURIComponent;
 
 export interface Config {
   /** Base URLs. Give several, so that no one node is relied on. */
@@ -59,7 +59,7 @@ export class Tallyhall {
     const believe = (q: Reported) => this.#asked(q, request);
     return this.#write(
       request,
-      `/v1/contracts/${path(row.contract)}/questions`,
+      `/v1/contracts/${part(row.contract)}/questions`,
       `{"args":${request.body}}`,
       believe,
       options,
@@ -126,13 +126,13 @@ export class Tallyhall {
   async appeal(id: string, key: string, reason: string, options?: CallOptions): Promise<Acknowledged> {
     const request = this.#request({ kind: "appeal", key, subject: id, body: reason });
     const believe = (q: Reported) => ({ ...this.#believe(q, id), receipt: this.verifier.receipt(q.receipt, request) });
-    return this.#write(request, `/v1/questions/${path(id)}/appeals`, JSON.stringify({ reason }), believe, options);
+    return this.#write(request, `/v1/questions/${part(id)}/appeals`, JSON.stringify({ reason }), believe, options);
   }
 
   /** Returns a question as it stands, whatever its status. */
   get(id: string, options?: CallOptions): Promise<Question> {
     return this.#nodes.anywhere(
-      { path: `/v1/questions/${path(id)}`, believe: (q: Reported) => this.#believe(q, id) },
+      { path: `/v1/questions/${part(id)}`, believe: (q: Reported) => this.#believe(q, id) },
       this.#signal(options),
     );
   }
@@ -143,7 +143,7 @@ export class Tallyhall {
   async wait(id: string, until: api.Until, options?: CallOptions): Promise<Open | Final> {
     const hold = this.#nodes.patience;
     const call: Call<Reported, Question> = {
-      path: `/v1/questions/${path(id)}?wait=${until}&timeout=${hold}ms`,
+      path: `/v1/questions/${part(id)}?wait=${until}&timeout=${hold}ms`,
       hold,
       // Liars must not talk a client out of a question that was acknowledged.
       exists: true,
@@ -180,7 +180,7 @@ export class Tallyhall {
       const body = `[${left.splice(0, fitting(left, maxPoliciesBytes)).join()}]`;
       await this.#acknowledge(
         { kind: "create", subject: template, body },
-        `/v1/templates/${path(template)}/contracts`,
+        `/v1/templates/${part(template)}/contracts`,
         `{"contracts":${body}}`,
         { signal },
       );
@@ -201,11 +201,11 @@ export class Tallyhall {
   // What follows is one node's word. It is for looking, and not for paying.
 
   contract(id: string, options?: CallOptions): Promise<api.Contract> {
-    return this.#read(`/v1/contracts/${path(id)}`, options);
+    return this.#read(`/v1/contracts/${part(id)}`, options);
   }
 
   record(id: string, options?: CallOptions): Promise<api.VoteRecord> {
-    return this.#read(`/v1/questions/${path(id)}/record`, options);
+    return this.#read(`/v1/questions/${part(id)}/record`, options);
   }
 
   status(options?: CallOptions): Promise<api.NodeStatus> {
@@ -242,7 +242,7 @@ export class Tallyhall {
   /** Lists a contract's questions by position, and then those that have none. */
   claims(contract: string, filter: api.ClaimFilter = {}, options?: CallOptions): AsyncGenerator<Reported> {
     return this.#walk(
-      `/v1/contracts/${path(contract)}/questions`,
+      `/v1/contracts/${part(contract)}/questions`,
       filter,
       (page: api.QuestionList) => page.questions,
       options,
@@ -286,7 +286,7 @@ export class Tallyhall {
     const target =
       method === "POST"
         ? { path: "/v1/webhooks", body: JSON.stringify(hook) }
-        : { path: `/v1/webhooks/${path(hook.name)}` };
+        : { path: `/v1/webhooks/${part(hook.name)}` };
     return only.anywhere({ ...target, method, headers, believe: (reply: T) => reply }, signal);
   }
 

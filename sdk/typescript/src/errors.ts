@@ -5,7 +5,7 @@ export class BadProofError extends Error {
   override name = "BadProofError";
 }
 
-/** A node's refusal. The client throws one only after a second node has agreed. */
+/** A node's refusal. The client throws one only once enough nodes have given it. */
 export class RefusedError extends Error {
   override name = "RefusedError";
 

@@ -65,6 +65,10 @@ export class Nodes {
     this.urls = urls.map((url) => new URL(url).href.replace(/\/+$/, ""));
   }
 
+  doubt(node: string): void {
+    this.#doubted.set(node, Date.now());
+  }
+
   /** Visits every node in a random order, the doubted last, again and again. */
   *tour(): Generator<string, never> {
     for (;;) {
@@ -100,6 +104,7 @@ export class Nodes {
    * enough nodes refuse. A slow node is not abandoned, only joined by the next.
    */
   async anywhere<Reply, T>(call: Call<Reply, T>, signal: AbortSignal): Promise<T> {
+    if (signal.aborted) throw new GaveUpError(signal, undefined);
     const life = within(signal);
     const tour = this.tour();
     const refusals = new Refusals(this.urls.length, call.exists);
@@ -124,11 +129,11 @@ export class Nodes {
           try {
             const result = await this.once(node, call, life.signal);
             if (result !== undefined) {
-              for (const other of refusals.nodes()) if (other !== node) this.#doubted.set(other, Date.now());
+              for (const other of refusals.nodes()) if (other !== node) this.doubt(other);
               return resolve(result);
             }
           } catch (error) {
-            if (error instanceof BadProofError) this.#doubted.set(node, Date.now());
+            if (error instanceof BadProofError) this.doubt(node);
             if (error instanceof RefusedError && refusals.settled(error.problem, node)) return reject(error);
             last = error;
           }
@@ -136,7 +141,6 @@ export class Nodes {
           hasty = Date.now() - began > this.patience / 2 ? 0 : hasty + 1;
           nextIn(backoff(hasty));
         };
-        signal.throwIfAborted();
         life.signal.addEventListener("abort", () => reject(new GaveUpError(signal, last)));
         void attempt();
       });

@@ -37,6 +37,7 @@ export async function* follow(nodes: Nodes, verifier: Verifier, options: StreamO
         quiet = leaveIfQuiet();
       }
     } catch (error) {
+      if (error instanceof BadProofError) nodes.doubt(node);
       if (!visit.signal.aborted) options.onFailure?.(error, node);
     } finally {
       clearTimeout(quiet);

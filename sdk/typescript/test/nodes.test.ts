@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { RefusedError } from "../src/errors.js";
+import { GaveUpError, RefusedError } from "../src/errors.js";
 import { Nodes } from "../src/nodes.js";
 
 /** Nodes that each always reply with one status. */
@@ -31,4 +31,9 @@ test("nodes that feign being busy are asked last", async () => {
   asked.length = 0;
   for (let i = 0; i < 50; i++) await call();
   assert.ok(asked.every((status) => status === 200));
+});
+
+test("time that runs out between two requests is a GaveUpError too", async () => {
+  const nodes = new Nodes(["http://127.0.0.1"], 1000, fetch);
+  await assert.rejects(nodes.anywhere({ path: "", believe: () => true }, AbortSignal.abort()), GaveUpError);
 });
