@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/cli/explain"
+	"github.com/tallyhall/tallyhall/internal/strictjson"
 )
 
 func init() { register(groupUse, contractCommand) }
@@ -112,7 +112,7 @@ func readPolicies(file string) (policies []client.Policy, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := json.Unmarshal(data, &policies); err != nil {
+	if err := strictjson.Unmarshal(data, &policies); err != nil {
 		return nil, fmt.Errorf("%s is not a JSON array of policies: %w", file, err)
 	}
 	return policies, nil
