@@ -3,14 +3,12 @@ package bench
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/lab/check"
 	"github.com/tallyhall/tallyhall/internal/lab/cluster"
-	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 )
 
 const (
@@ -94,10 +92,8 @@ func (a *audit) examine(ctx context.Context, node *cluster.Node) {
 // nearlyDrained waits until little is open, and the node will not be restarted again.
 func (a *audit) nearlyDrained(ctx context.Context, node *cluster.Node) *client.NodeStatus {
 	from := a.Scenario.Duration
-	for _, action := range a.Scenario.Schedule() {
-		if restarts(action, node.Index) {
-			from = max(from, action.Until)
-		}
+	for _, down := range a.down[node.Index] {
+		from = max(from, down.Until)
 	}
 	for next := time.Until(a.start.Add(from)); ; next = time.Second {
 		select {
@@ -111,10 +107,6 @@ func (a *audit) nearlyDrained(ctx context.Context, node *cluster.Node) *client.N
 			return status
 		}
 	}
-}
-
-func restarts(a scenario.Action, validator int) bool {
-	return (a.Do == scenario.Kill || a.Do == scenario.Wipe || a.Do == scenario.Rollback) && slices.Contains(a.Victims, validator)
 }
 
 // recover waits for a node to catch up. If it is not given the full limit, and

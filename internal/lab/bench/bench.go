@@ -104,6 +104,7 @@ type shard struct {
 	shards  int
 	traffic *traffic.Traffic
 	cast    []scenario.Role
+	down    []scenario.Spans // by validator
 
 	*network
 	checker *check.Checker
@@ -118,7 +119,7 @@ func Run(ctx context.Context, options Options) (part *Part, err error) {
 	if err := options.check(); err != nil {
 		return nil, err
 	}
-	s := &shard{Options: options, shards: max(1, len(options.Hosts)), cast: options.Scenario.Cast()}
+	s := &shard{Options: options, shards: max(1, len(options.Hosts)), cast: options.Scenario.Cast(), down: options.Scenario.Downtime()}
 	s.Recovery, s.book.Run = cmp.Or(s.Recovery, RecoveryLimit), s.runName()
 	if s.Program == "" {
 		if s.Program, err = os.Executable(); err != nil {

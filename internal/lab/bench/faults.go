@@ -99,6 +99,29 @@ func (s *shard) strike(v *victim, action scenario.Action) {
 	}
 }
 
+// restart starts a validator that is down, and times it until it has caught up.
+func (s *shard) restart(n *cluster.Node) error {
+	if n.PID() != 0 {
+		return nil
+	}
+	at := s.now()
+	if err := n.Start(); err != nil {
+		return err
+	}
+	var entry int
+	s.write(func(b *logbook) {
+		entry, b.Restarts = len(b.Restarts), append(b.Restarts, Restart{Validator: n.Index, At: at})
+	})
+	s.timing.Go(func() {
+		if n.WaitReady(context.Background()) == nil { // it ends with the process
+			took := s.now() - at
+			s.write(func(b *logbook) { b.Restarts[entry].Took = took })
+			s.tell("validator %d caught up, %v after its restart", n.Index, took.Round(100*time.Millisecond))
+		}
+	})
+	return nil
+}
+
 // noticeCrash tells a validator that ended by itself from one that was killed.
 func (s *shard) noticeCrash(v *victim) {
 	if v.down || v.PID() != 0 {
@@ -116,11 +139,9 @@ func (s *shard) noticeCrash(v *victim) {
 
 // backUp copies the disks that will be rolled back, as they are at the start.
 func (s *shard) backUp() error {
-	schedule := s.Scenario.Schedule()
+	rollbacks := s.Scenario.Spans(scenario.Rollback)
 	for _, node := range s.cluster.Nodes {
-		if !slices.ContainsFunc(schedule, func(a scenario.Action) bool {
-			return a.Do == scenario.Rollback && slices.Contains(a.Victims, node.Index)
-		}) {
+		if len(rollbacks[node.Index]) == 0 {
 			continue
 		}
 		node.Pause()

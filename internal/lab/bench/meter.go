@@ -12,7 +12,6 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/world/server"
 )
 
@@ -45,14 +44,14 @@ type meter struct {
 }
 
 func (s *shard) newMeter(ctx context.Context) *meter {
-	m, schedule := &meter{shard: s, cpu: map[int]float64{}}, s.Scenario.Schedule()
+	m := &meter{shard: s, cpu: map[int]float64{}}
 	s.write(func(b *logbook) { m.used, m.seconds, m.before = b.Used, b.Seconds, b.World })
 	if s.bare() {
 		return m
 	}
 	for _, node := range s.cluster.Nodes {
 		// A node that restarts counts anew.
-		if s.honest(node.Index) && !slices.ContainsFunc(schedule, func(a scenario.Action) bool { return restarts(a, node.Index) }) {
+		if s.honest(node.Index) && len(s.down[node.Index]) == 0 {
 			m.counter = node.URL
 		}
 	}

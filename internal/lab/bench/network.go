@@ -129,27 +129,21 @@ func (s *shard) plan() (plan cluster.Plan, err error) {
 	if err != nil {
 		return plan, err
 	}
-	members := make([]hall.Member, len(s.cast))
-	for v, role := range s.cast {
-		members[v] = hall.Member{Operator: fmt.Sprint("operator-", role.Operator), Family: fmt.Sprint("family-", role.Family)}
-		if v%s.shards == s.Shard {
-			plan.Local = append(plan.Local, v)
-		}
+	for v := s.Shard; v < len(s.cast); v += s.shards {
+		plan.Local = append(plan.Local, v)
 	}
-	size := s.Scenario.Cluster
-	plan.Hall = hall.DefaultConfig(members, rules)
-	plan.Hall.Committee, plan.Hall.AppealWindow, plan.Hall.MaxAppeals = size.Committee, size.AppealWindow, size.MaxAppeals
+	plan.Hall = s.Scenario.Hall(rules)
 	plan.Hall.Applications = liar.Applications(s.Scenario)
 	if err := plan.Hall.Check(); err != nil {
 		return plan, err
 	}
 	if len(s.Hosts) == 0 {
-		plan.Places, err = cluster.Loopback(len(members), 0)
+		plan.Places, err = cluster.Loopback(len(s.cast), 0)
 		return plan, err
 	}
 	// The keys must not come from the scenario's seed, which honest nodes may not learn.
 	plan.Seed = fmt.Sprint(s.Hosts, s.Start.UnixMilli())
-	for v := range members {
+	for v := range s.cast {
 		at := func(port int) string { return net.JoinHostPort(s.Hosts[v%s.shards], strconv.Itoa(port)) }
 		plan.Places = append(plan.Places, cluster.Place{API: at(s.Port + 2*v), Peer: at(s.Port + 2*v + 1)})
 	}

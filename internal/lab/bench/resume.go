@@ -66,26 +66,3 @@ func (s *shard) resume(ctx context.Context) error {
 	}
 	return s.saveLogbook()
 }
-
-// restart starts a validator that is down, and times it until it has caught up.
-func (s *shard) restart(n *cluster.Node) error {
-	if n.PID() != 0 {
-		return nil
-	}
-	at := s.now()
-	if err := n.Start(); err != nil {
-		return err
-	}
-	var entry int
-	s.write(func(b *logbook) {
-		entry, b.Restarts = len(b.Restarts), append(b.Restarts, Restart{Validator: n.Index, At: at})
-	})
-	s.timing.Go(func() {
-		if n.WaitReady(context.Background()) == nil { // it ends with the process
-			took := s.now() - at
-			s.write(func(b *logbook) { b.Restarts[entry].Took = took })
-			s.tell("validator %d caught up, %v after its restart", n.Index, took.Round(100*time.Millisecond))
-		}
-	})
-	return nil
-}

@@ -140,9 +140,7 @@ func found(options Options) (*cluster.Cluster, net.Listener, error) {
 	if err := cfg.Check(); err != nil {
 		return nil, nil, err
 	}
-	for v, role := range world.Dev(validators).Scenario().Cast() {
-		cfg.Members[v] = hall.Member{Operator: fmt.Sprint("operator-", role.Operator), Family: fmt.Sprint("family-", role.Family)}
-	}
+	cfg.Members = world.Dev(validators).Scenario().Members()
 
 	listener, err := cluster.Listen()
 	if err != nil {

@@ -240,8 +240,8 @@ func (p *parser) checkTogether(s *Scenario) {
 		p.fail("faults.paused.for", "must be at least 1ms; to pause nobody, use a share of 0")
 	}
 	for i, event := range s.Faults.Events {
-		if !slices.Contains(faults, event.Do) {
-			p.fail(fmt.Sprintf("faults.events[%d].do", i), "must be one of %s", strings.Join(words(faults), ", "))
+		if !slices.Contains(EveryFault, event.Do) {
+			p.fail(fmt.Sprintf("faults.events[%d].do", i), "must be one of %s", strings.Join(words(EveryFault), ", "))
 		} else if event.By != 0 && event.Do != ClockSkew {
 			p.fail(fmt.Sprintf("faults.events[%d].by", i), "goes only with clock_skew")
 		}

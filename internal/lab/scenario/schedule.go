@@ -23,7 +23,8 @@ const (
 	ClockSkew   Fault = "clock_skew"
 )
 
-var faults = []Fault{Kill, Wipe, Rollback, Pause, Partition, ModelOutage, WebOutage, ClockSkew}
+// EveryFault lists them all.
+var EveryFault = []Fault{Kill, Wipe, Rollback, Pause, Partition, ModelOutage, WebOutage, ClockSkew}
 
 // An Action begins a fault, or undoes one: restarts, resumes, heals or resets a clock.
 //
@@ -75,6 +76,11 @@ func (s *Scenario) Schedule() []Action {
 		})
 	}
 	return slices.DeleteFunc(actions, func(a Action) bool { return len(a.Victims) == 0 })
+}
+
+// Partitions returns the actions that begin one.
+func (s *Scenario) Partitions() []Action {
+	return slices.DeleteFunc(s.Schedule(), func(a Action) bool { return a.Do != Partition || a.Undo })
 }
 
 func (s *Scenario) events() []Action {

@@ -74,7 +74,7 @@ func (cs *clients) try(node int, e *errand) {
 		e.unheard++
 		cs.answer(e, noReply)
 	}))
-	if resumes := cs.faults.paused[node].over(cs.now); resumes > cs.now {
+	if resumes := cs.faults.paused[node].Over(cs.now); resumes > cs.now {
 		cs.agenda.add(resumes, e.still(func() { cs.receive(e) }))
 	} else {
 		cs.receive(e)
@@ -84,7 +84,7 @@ func (cs *clients) try(node int, e *errand) {
 // receive is the node's part.
 func (cs *clients) receive(e *errand) {
 	switch isNew := e.claim.request == (record.Digest{}); {
-	case cs.faults.down[e.node].cover(cs.now):
+	case cs.faults.down[e.node].Cover(cs.now):
 		cs.answer(e, noConnection)
 	case cs.deceives(e.node):
 		cs.answer(e, madeUp(http.StatusAccepted))
@@ -134,7 +134,7 @@ func (cs *clients) acknowledge(e *errand) {
 	c := e.claim
 	switch {
 	case e.then == nil:
-	case cs.faults.down[e.node].cover(cs.now):
+	case cs.faults.down[e.node].Cover(cs.now):
 		cs.answer(e, noConnection)
 	case cs.deceives(e.node) || !cs.current(e.node) || c.ended > 0 && !cs.log.sealed(c.ended):
 		cs.after(breather, e.still(func() { cs.acknowledge(e) }))

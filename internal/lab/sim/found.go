@@ -3,7 +3,6 @@ package sim
 import (
 	"crypto/ed25519"
 	"encoding/json"
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -64,12 +63,7 @@ func (sim *simulation) establish(requests []record.Request) error {
 
 // config returns what the scenario's founders agreed on.
 func (sim *simulation) config() hall.Config {
-	var members []hall.Member
-	for _, role := range sim.cast {
-		members = append(members, hall.Member{Operator: fmt.Sprint("operator-", role.Operator), Family: fmt.Sprint("family-", role.Family)})
-	}
-	config, cluster := hall.DefaultConfig(members, sim.rules), sim.scenario.Cluster
-	config.Committee, config.AppealWindow, config.MaxAppeals = cluster.Committee, cluster.AppealWindow, cluster.MaxAppeals
+	config := sim.scenario.Hall(sim.rules)
 	config.Applications = append(liar.Applications(sim.scenario),
 		record.Application{Name: insurer, Key: make(ed25519.PublicKey, ed25519.PublicKeySize), Allowance: math.MaxInt32, Admin: true})
 	return config

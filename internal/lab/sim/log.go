@@ -120,7 +120,7 @@ func (l *log) gather(turn int, now time.Duration) (ready []entry) {
 		switch from := int(e.From); {
 		case l.voters != nil && l.faults.side(from, now) == side:
 			ready = append(ready, e)
-		case !l.faults.down[from].begin(e.sent, now):
+		case !l.faults.down[from].Begin(e.sent, now):
 			l.waiting = append(l.waiting, e)
 		}
 	}
@@ -161,7 +161,7 @@ func (l *log) stamp(now time.Duration) {
 	var clocks []time.Duration
 	for v, votes := range l.voters {
 		if votes {
-			clocks = append(clocks, now+l.faults.skew(v, now))
+			clocks = append(clocks, now+l.faults.skews[v].At(now))
 		}
 	}
 	slices.Sort(clocks)

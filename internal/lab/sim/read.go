@@ -36,7 +36,7 @@ func (cs *clients) look(c *claim) {
 	switch {
 	case cs.deceives(w.node):
 		cs.turnAway(c, madeUp(http.StatusOK))
-	case cs.faults.down[w.node].cover(cs.now):
+	case cs.faults.down[w.node].Cover(cs.now):
 		cs.turnAway(c, noConnection)
 	case !cs.current(w.node) || !over && cs.now < w.sure:
 		cs.after(2*breather, func() { cs.look(c) })
@@ -90,7 +90,7 @@ func (cs *clients) planReads(c *claim, afterEnd bool) {
 func (cs *clients) read(c *claim, node int, sent, sure time.Duration) {
 	reply, over := c.shown, c.ended > 0 && cs.log.sealed(c.ended)
 	switch {
-	case cs.faults.down[node].cover(cs.now):
+	case cs.faults.down[node].Cover(cs.now):
 		reply = noConnection
 	case cs.deceives(node):
 		reply = madeUp(http.StatusOK)

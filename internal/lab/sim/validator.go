@@ -66,7 +66,7 @@ func (v *validator) draw() uint64 {
 // live takes the validator from one turn of the log to the next. The bulletin is nil if the log is halted.
 func (v *validator) live(latest *bulletin, from, until time.Duration, parsed answers) {
 	v.now = from
-	if v.faults.down[v.self].begin(v.started, from) || v.faults.down[v.self].cover(from) {
+	if v.faults.down[v.self].Begin(v.started, from) || v.faults.down[v.self].Cover(from) {
 		v.process, v.blocks.arrived = process{started: from}, 0
 	}
 	if v.hello == (record.Nonce{}) && v.faults.running(v.self, from) {
@@ -128,8 +128,8 @@ func (v *validator) step(until time.Duration, parsed answers) bool {
 	if next >= until {
 		return false
 	}
-	at := v.faults.paused[v.self].over(max(next, v.now))
-	if at >= until || v.faults.down[v.self].cover(at) {
+	at := v.faults.paused[v.self].Over(max(next, v.now))
+	if at >= until || v.faults.down[v.self].Cover(at) {
 		return false
 	}
 	v.now = at
@@ -162,7 +162,7 @@ func (v *validator) work(parsed answers) {
 	// A judge times its work by a monotonic clock, so a wrong wall clock shows only in its evidence.
 	for _, proposal := range work.Records.Proposals {
 		for i := range proposal.Evidence {
-			proposal.Evidence[i].ReadAt += v.faults.skew(v.self, v.now).Milliseconds()
+			proposal.Evidence[i].ReadAt += v.faults.skews[v.self].At(v.now).Milliseconds()
 		}
 	}
 	if v.liar != nil && work.Records.Len() > 0 {

@@ -239,16 +239,11 @@ func (d drawing) faults() {
 	}
 
 	for range d.count(1, 6) {
-		e := scenario.Event{At: d.moment(), Do: events[d.IntN(len(events))], Share: min(d.scale(0.03, 1.5), 1)}
+		e := scenario.Event{At: d.moment(), Do: scenario.EveryFault[d.IntN(len(scenario.EveryFault))], Share: min(d.scale(0.03, 1.5), 1)}
 		e.For = min(d.lasting(500*ms, 60*sec), d.Duration-e.At)
 		if e.Do == scenario.ClockSkew {
 			e.By = d.lasting(100*ms, time.Hour) * time.Duration(1-2*d.IntN(2))
 		}
 		f.Events = append(f.Events, e)
 	}
-}
-
-var events = []scenario.Fault{
-	scenario.Kill, scenario.Wipe, scenario.Rollback, scenario.Pause, scenario.Partition,
-	scenario.ModelOutage, scenario.WebOutage, scenario.ClockSkew,
 }

@@ -31,8 +31,8 @@ type World struct {
 	stories    map[Incident]*scenario.Story
 	storyOrder [][]Incident
 	models     []Model
-	webDown    []outages // by reader
-	modelDown  []outages
+	webDown    []scenario.Spans // by reader
+	modelDown  []scenario.Spans
 
 	posting sync.Mutex
 	posts   atomic.Pointer[map[Incident][]Post] // replaced whole, so that readers take no lock
@@ -60,18 +60,10 @@ func New(s *scenario.Scenario) *World {
 		latency:   newLogNormal(s.Web.Latency),
 		sites:     siteNames(s.Web.Sources),
 		models:    newModels(s),
-		webDown:   make([]outages, s.Cluster.Validators),
-		modelDown: make([]outages, s.Cluster.Validators),
+		webDown:   s.Spans(scenario.WebOutage),
+		modelDown: s.Spans(scenario.ModelOutage),
 	}
 	w.placeStories(roll.For("stories"))
-	down := map[scenario.Fault][]outages{scenario.WebOutage: w.webDown, scenario.ModelOutage: w.modelDown}
-	for _, action := range s.Schedule() {
-		if readers := down[action.Do]; readers != nil && !action.Undo {
-			for _, v := range action.Victims {
-				readers[v] = append(readers[v], span{action.At, action.Until})
-			}
-		}
-	}
 	w.posts.Store(&map[Incident][]Post{Kessa: {kessaClosure}})
 	return w
 }
@@ -208,27 +200,20 @@ func (w *World) Fetch(reader int, page Page, t time.Duration, nonce uint64) Fetc
 }
 
 // WebDown reports whether an outage keeps a reader from every site.
-func (w *World) WebDown(reader int, t time.Duration) bool { return w.webDown[w.seat(reader)].cover(t) }
+func (w *World) WebDown(reader int, t time.Duration) bool {
+	return w.webDown[w.standIn(reader)].Cover(t)
+}
 
 // ModelDown reports whether an outage keeps a reader from its model.
 func (w *World) ModelDown(reader int, t time.Duration) bool {
-	return w.modelDown[w.seat(reader)].cover(t)
+	return w.modelDown[w.standIn(reader)].Cover(t)
 }
 
 // Model returns a reader's model.
-func (w *World) Model(reader int) *Model { return &w.models[w.seat(reader)] }
+func (w *World) Model(reader int) *Model { return &w.models[w.standIn(reader)] }
 
-// seat lets a reader from outside the cast, such as a person with curl, stand in for one inside it.
-func (w *World) seat(reader int) int { return int(uint(reader) % uint(len(w.models))) }
-
-type (
-	span    struct{ from, until time.Duration }
-	outages []span
-)
-
-func (o outages) cover(t time.Duration) bool {
-	return slices.ContainsFunc(o, func(s span) bool { return s.from <= t && t < s.until })
-}
+// standIn lets a reader from outside the cast, such as a person with curl, pass for one inside it.
+func (w *World) standIn(reader int) int { return int(uint(reader) % uint(len(w.models))) }
 
 type logNormal struct{ median, sigma float64 }
 
