@@ -147,7 +147,7 @@ func (l *checkedLoad) audit() {
 		if i == len(l.Cluster.Nodes)-1 { // the newest, which has the old records from its peers
 			detail = client.Records
 		}
-		l.checker.Audit(l.ctx, l.client, n.Index, detail)
+		l.checker.ReadNode(l.ctx, l.client, n.Index, detail)
 	}
 	findings := l.checker.Findings()
 	if got, asked := len(findings.Outcomes), int(l.claims.Load()); got != asked || len(findings.Ledgers) != len(l.Cluster.Nodes) {

@@ -118,9 +118,9 @@ func (f *checkFlags) setup(ctx context.Context, nodes *client.Client) (setup che
 // audit takes the records last, so that they cover every result in any ledger.
 func (f *checkFlags) audit(ctx context.Context, checker *check.Checker, nodes *client.Client) error {
 	for node := 1; node < len(f.nodes); node++ {
-		checker.Audit(ctx, nodes, node, client.Results)
+		checker.ReadNode(ctx, nodes, node, client.Results)
 	}
-	checker.Audit(ctx, nodes, 0, client.Records)
+	checker.ReadNode(ctx, nodes, 0, client.Records)
 	for _, id := range checker.Unrecorded() {
 		if r, err := nodes.From(0).Record(ctx, id); err == nil {
 			checker.Record(r)

@@ -12,7 +12,7 @@
 //	setting up  network.go world.go wires.go
 //	the run     bench.go load.go faults.go meter.go meet.go
 //	lost power  logbook.go resume.go
-//	afterwards  examine.go audit.go part.go recoveries.go
+//	afterwards  examine.go compare.go part.go recoveries.go
 package bench
 
 import (
@@ -159,8 +159,8 @@ func (s *shard) play(ctx context.Context) (*Part, error) {
 	load, meter := s.newLoad(), s.newMeter(ctx)
 	injecting := background(func() { s.inject(timed) })
 	metering := background(func() { meter.run(timed, load) })
-	audit := s.beginAudit(ctx)
-	defer audit.stop()
+	comparison := s.beginComparison(ctx)
+	defer comparison.stop()
 
 	load.run(timed)
 	sleepUntil(timed, s.start.Add(s.Scenario.Duration))
@@ -180,18 +180,18 @@ func (s *shard) play(ctx context.Context) (*Part, error) {
 	}
 	part.World, part.Usage = meter.worldStats(ctx), meter.usage(ctx, load)
 	part.Summaries = s.examineRecords(ctx, load.askers)
-	audit.finish()
+	comparison.finish()
 
 	// The others need two thirds of the validators for as long as they check.
 	leaving := background(func() { s.leave(ctx) })
 	defer func() { <-leaving }()
-	audit.wait()
+	comparison.wait()
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
 	part.Findings = s.checker.Findings()
 	s.write(func(b *logbook) {
-		part.Notes, part.Outages, part.Restarts, part.Laggards = slices.Clone(b.Notes), b.Outages, slices.Clone(b.Restarts), audit.laggards
+		part.Notes, part.Outages, part.Restarts, part.Laggards = slices.Clone(b.Notes), b.Outages, slices.Clone(b.Restarts), comparison.laggards
 	})
 	if s.Out == "" {
 		return part, nil

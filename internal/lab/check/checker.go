@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -262,6 +263,26 @@ func (c *Checker) Record(r *client.Record) {
 	} else if r.Position != 0 {
 		c.place(r.ID, t, r.Position, witness)
 	}
+}
+
+// Crashed takes the news that an honest validator stopped by itself. It does
+// that when it finds an invariant broken, so the run cannot count as clean.
+func (c *Checker) Crashed(node int, lastWords string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.verdict.add(KeepsRunning, fmt.Sprintf("node %d", node), strings.Split(strings.TrimSpace(lastWords), "\n")...)
+}
+
+// Unrecorded lists the questions that clients saw on the log, and whose record the checker lacks.
+func (c *Checker) Unrecorded() (ids []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for id, t := range c.traces {
+		if !t.recorded && t.reached[pending].Seen {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // Findings finishes the checks of single questions. Call it once, last.

@@ -29,6 +29,11 @@ func (c *Checker) Ledger(node, open int, results iter.Seq2[*client.Question, err
 	c.digest(&Ledger{Node: node, Open: open}, results)
 }
 
+// Unread takes the news that an honest node could not be compared with the others.
+func (c *Checker) Unread(node int, why error) {
+	c.Ledger(node, 0, func(yield func(*client.Question, error) bool) { yield(nil, why) })
+}
+
 func (c *Checker) digest(ledger *Ledger, results iter.Seq2[*client.Question, error]) {
 	subject := fmt.Sprintf("node %d", ledger.Node)
 	witness := func() string { return subject + " at the end" }

@@ -24,7 +24,7 @@ func (p Plan) convene(dir string) (genesis []byte, keys []home.Keys, app Applica
 	token := make([]byte, 32)
 	rand.Read(token)
 	app = p.application(key, token)
-	charter := founding.Charter{Name: "dev", Time: now(), Hall: p.hallWith(app), Pace: p.Pace, CheckpointEvery: p.checkpointEvery()}
+	charter := founding.Charter{Name: "dev", Time: now(), Hall: p.hallWith(app), CheckpointEvery: p.checkpointEvery()}
 	founders := make([]*founding.Founder, len(p.Places))
 	for v, place := range p.Places {
 		if founders[v], err = founding.NewFounder(fmt.Sprintf("node%04d", v), p.Hall.Members[v], place.Peer); err != nil {

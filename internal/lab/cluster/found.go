@@ -41,7 +41,6 @@ type Plan struct {
 	Ceremony bool
 
 	App             string        // the application's name; "lab" by default
-	Pace            time.Duration // the least time between blocks; 0 leaves it to the log
 	CheckpointEvery time.Duration // a minute by default
 
 	// Settings completes a validator's settings, with at least Web and Model.
@@ -133,7 +132,7 @@ func (p Plan) makeKeys(dir string) ([]byte, []home.Keys, Application, error) {
 }
 
 func (p Plan) deal() (*home.Genesis, []home.Keys, Application, error) {
-	genesis := &home.Genesis{Time: seededTime, Pace: p.Pace, CheckpointEvery: p.checkpointEvery()}
+	genesis := &home.Genesis{Time: seededTime, CheckpointEvery: p.checkpointEvery()}
 	if p.Seed == "" {
 		p.Seed, genesis.Time = crand.Text(), now()
 	}

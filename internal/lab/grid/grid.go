@@ -8,6 +8,7 @@ package grid
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -28,7 +29,7 @@ func Parse(source []byte) ([]*scenario.Scenario, error) {
 		return nil, err
 	}
 	if len(document.Content) == 0 || document.Content[0].Kind != yaml.MappingNode {
-		return nil, fmt.Errorf("a grid maps the names of scenarios to their variations")
+		return nil, errors.New("a grid maps the names of scenarios to their variations")
 	}
 	var all []*scenario.Scenario
 	for group := range slices.Chunk(document.Content[0].Content, 2) {

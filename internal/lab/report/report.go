@@ -3,6 +3,7 @@ package report
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"maps"
 	"slices"
 	"time"
 
@@ -202,7 +203,7 @@ func (r *Report) gradeAnswers(rows []row) {
 	}
 	r.WrongShare, r.UndeterminedShare = ratio(all.Wrong, all.Final), ratio(all.UncontestedUndetermined, all.Uncontested)
 	r.ContestedUndeterminedShare, r.AmbiguousFinalShare = ratio(contestedOpen, contested), ratio(ambiguousFinal, ambiguous)
-	for _, name := range sortedKeys(classes) {
+	for _, name := range slices.Sorted(maps.Keys(classes)) {
 		c := classes[name]
 		r.Classes = append(r.Classes, *c)
 		r.WrongShareWorstClass = larger(r.WrongShareWorstClass, ratio(c.Wrong, c.Final))

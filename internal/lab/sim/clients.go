@@ -43,8 +43,8 @@ type window struct {
 	opened          time.Duration
 }
 
-// A story is a claim with its vote record, which no longer changes.
-type story struct {
+// A dossier is a claim with its vote record, which no longer changes.
+type dossier struct {
 	*claim
 	record *hall.Question
 }
@@ -70,7 +70,7 @@ type clients struct {
 	overloaded []bool
 
 	events []check.Event // since the last handOver
-	ended  []story
+	ended  []dossier
 }
 
 // An unproved reply is one that nodes hold back until its height is sealed.
@@ -100,7 +100,7 @@ func (cs *clients) done() bool {
 }
 
 // handOver returns the history and the ended questions since it was last called.
-func (cs *clients) handOver() ([]check.Event, []story) {
+func (cs *clients) handOver() ([]check.Event, []dossier) {
 	events, ended := cs.events, cs.ended
 	cs.events, cs.ended = make([]check.Event, 0, len(events)), nil
 	return events, ended
@@ -142,7 +142,7 @@ func (cs *clients) onBlock(effects *hall.Effects) {
 	}
 	for _, q := range effects.Ended {
 		c := cs.byID[q.ID]
-		c.ended, cs.ended = height, append(cs.ended, story{c, q})
+		c.ended, cs.ended = height, append(cs.ended, dossier{c, q})
 		cs.unproved = append(cs.unproved, unproved{height, func() { cs.look(c) }})
 	}
 	for _, reply := range effects.Replies {

@@ -23,9 +23,9 @@ type diagnosis struct {
 	*stage
 	keep int
 
-	holders             []holder // longest first
-	undetermined, wrong []story  // the first few
-	oldest              story    // that lived longest, leaving out those that waited behind another
+	holders             []holder  // longest first
+	undetermined, wrong []dossier // the first few
+	oldest              dossier   // that lived longest, leaving out those that waited behind another
 
 	questions int
 	seats     [hall.AppealBallot + 1]int
@@ -35,23 +35,23 @@ type diagnosis struct {
 }
 
 type holder struct {
-	story
+	dossier
 	behind int
 }
 
 func (h holder) held() time.Duration { return h.record.Ended.Clock - h.record.Accepted.Clock }
 
-func (s story) lived() time.Duration { return s.record.Ended.Clock - s.record.Asked.Clock }
+func (d dossier) lived() time.Duration { return d.record.Ended.Clock - d.record.Asked.Clock }
 
 func newDiagnosis(s *stage, keep int) *diagnosis {
 	return &diagnosis{stage: s, keep: keep, ballots: map[string]int{}, rounds: map[string]int{}, troubles: map[string]int{}}
 }
 
 // add takes the questions that one block ended, in order.
-func (d *diagnosis) add(stories []story) {
+func (d *diagnosis) add(dossiers []dossier) {
 	first := map[string]int{}
 	var holders []holder
-	for _, s := range stories {
+	for _, s := range dossiers {
 		d.count(s)
 		if i, behind := first[s.record.Contract]; behind && s.record.Status == hall.Final {
 			holders[i].behind++
@@ -63,7 +63,7 @@ func (d *diagnosis) add(stories []story) {
 			d.oldest = s
 		}
 		if s.record.Position > 0 && s.record.Status.Ended() {
-			first[s.record.Contract], holders = len(holders), append(holders, holder{story: s})
+			first[s.record.Contract], holders = len(holders), append(holders, holder{dossier: s})
 		}
 	}
 	d.holders = append(d.holders, slices.DeleteFunc(holders, func(h holder) bool { return h.behind == 0 })...)
@@ -71,7 +71,7 @@ func (d *diagnosis) add(stories []story) {
 	d.holders = d.holders[:min(d.keep, len(d.holders))]
 }
 
-func (d *diagnosis) count(s story) {
+func (d *diagnosis) count(s dossier) {
 	d.questions++
 	for _, round := range s.record.Rounds {
 		d.rounds[cmp.Or(round.End.String(), "last")]++
@@ -80,7 +80,7 @@ func (d *diagnosis) count(s story) {
 			d.ballots[fmt.Sprintf("%s of %d %s", b.Kind, len(b.Seats), b.Verdict)]++
 		}
 	}
-	keep := func(kept *[]story, trouble string) {
+	keep := func(kept *[]dossier, trouble string) {
 		d.troubles[s.label()+": "+trouble]++
 		if len(*kept) < d.keep {
 			*kept = append(*kept, s)
@@ -123,7 +123,7 @@ func outline(q *hall.Question) string {
 
 func (d *diagnosis) print(w io.Writer, claims []*claim, standings []hall.Standing, work served) {
 	for _, h := range d.holders {
-		d.tell(w, fmt.Sprintf("HELD its contract %.1f s, with %d behind it", h.held().Seconds(), h.behind), h.story)
+		d.tell(w, fmt.Sprintf("HELD its contract %.1f s, with %d behind it", h.held().Seconds(), h.behind), h.dossier)
 	}
 	if d.oldest.record != nil {
 		d.tell(w, "LIVED LONGEST", d.oldest)

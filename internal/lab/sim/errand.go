@@ -89,7 +89,7 @@ func (cs *clients) receive(e *errand) {
 	case cs.deceives(e.node):
 		cs.answer(e, madeUp(http.StatusAccepted))
 	case cs.lags[e.node] > maxLag:
-		cs.answer(e, check.Event{Code: http.StatusServiceUnavailable})
+		cs.answer(e, notSure)
 	case isNew && cs.overloaded[e.node]:
 		cs.answer(e, check.Event{Code: http.StatusTooManyRequests})
 	default:

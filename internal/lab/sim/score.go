@@ -28,7 +28,7 @@ func newScorer(s *stage, config hall.Config, o Options) *scorer {
 }
 
 // jobs returns the work of scoring one turn, in parts that may run side by side.
-func (s *scorer) jobs(events []check.Event, stories []story) []job {
+func (s *scorer) jobs(events []check.Event, dossiers []dossier) []job {
 	jobs := []job{func(answers) {
 		for _, event := range events {
 			s.history.Add(event)
@@ -36,26 +36,26 @@ func (s *scorer) jobs(events []check.Event, stories []story) []job {
 		}
 	}}
 	if s.diagnosis != nil {
-		jobs = append(jobs, func(answers) { s.diagnosis.add(stories) })
+		jobs = append(jobs, func(answers) { s.diagnosis.add(dossiers) })
 	}
-	for some := range slices.Chunk(stories, 64) {
+	for some := range slices.Chunk(dossiers, 64) {
 		jobs = append(jobs, func(answers) {
-			for _, story := range some {
-				s.score(story)
+			for _, d := range some {
+				s.score(d)
 			}
 		})
 	}
 	return jobs
 }
 
-func (s *scorer) score(story story) {
-	public := view.Record(story.record)
+func (s *scorer) score(d dossier) {
+	public := view.Record(d.record)
 	s.checker.Record(public)
 	votes, lastBallot := report.VotesOf(public, s.scenario.Cluster.AppealWindow)
-	story.summary.Votes = votes
-	if story.record.Status == hall.Final {
-		outcome := story.record.Outcome()
-		story.summary.Grade = s.traffic.Grade(story.Question, outcome.Answer, outcome.Award, lastBallot.Sub(epoch))
+	d.summary.Votes = votes
+	if d.record.Status == hall.Final {
+		outcome := d.record.Outcome()
+		d.summary.Grade = s.traffic.Grade(d.Question, outcome.Answer, outcome.Award, lastBallot.Sub(epoch))
 	}
 }
 

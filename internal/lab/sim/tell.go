@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -37,7 +36,7 @@ func (c *claim) label() string {
 }
 
 // tell prints a question's life. Its times are the hall's, and count from the question's reaching the log.
-func (d *diagnosis) tell(w io.Writer, headline string, s story) {
+func (d *diagnosis) tell(w io.Writer, headline string, s dossier) {
 	q := s.record
 	at := func(m hall.Moment) string {
 		if m.IsZero() {
@@ -103,6 +102,6 @@ func (d *diagnosis) tally(b *hall.Ballot) string {
 			parts = append(parts, fmt.Sprint(counts[name], " ", name))
 		}
 	}
-	slices.SortFunc(closes, cmp.Compare)
+	slices.Sort(closes)
 	return fmt.Sprintf("%s; closed after %v blocks", strings.Join(parts, " "), slices.Compact(closes))
 }

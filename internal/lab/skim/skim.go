@@ -25,8 +25,7 @@ func (m Model) prefersLast() bool { return m%3 == 1 } // of two statements that 
 func (m Model) rounds() bool      { return m%4 == 2 }
 func (m Model) isWordy() bool     { return m%2 == 1 } // "yes" and "about 53"
 
-// ErrPrompt means that a prompt is not one that a validator makes.
-var ErrPrompt = errors.New("the stub models understand only a validator's prompts")
+var errPrompt = errors.New("the stub models understand only a validator's prompts")
 
 // Complete answers a validator's prompt.
 func (m Model) Complete(_ context.Context, instructions, material string) (string, error) {
@@ -36,19 +35,19 @@ func (m Model) Complete(_ context.Context, instructions, material string) (strin
 		var answer field
 		schema := instructions[strings.LastIndexByte(instructions, '\n')+1:]
 		if json.Unmarshal([]byte(schema), &answer) != nil {
-			return "", ErrPrompt
+			return "", errPrompt
 		}
 		return m.read(answer, parts["question"][0], parts["page"])
 	case len(parts["first"]) == 1 && len(parts["second"]) == 1:
-		return fmt.Sprintf(`{"answer": %t}`, Alike(parts["first"][0], parts["second"][0])), nil
+		return fmt.Sprintf(`{"answer": %t}`, alike(parts["first"][0], parts["second"][0])), nil
 	case len(parts["text"]) == 1: // All that a stub knows of criteria is that an empty text meets none.
 		return fmt.Sprintf(`{"answer": %t}`, strings.TrimSpace(parts["text"][0]) != ""), nil
 	}
-	return "", ErrPrompt
+	return "", errPrompt
 }
 
-// Alike reports whether two texts share at least half of the shorter one's words.
-func Alike(a, b string) bool {
+// alike reports whether two texts share at least half of the shorter one's words.
+func alike(a, b string) bool {
 	x, y := wordsOf(a), wordsOf(b)
 	return x.negated() == y.negated() && 2*x.shared(y) >= max(1, min(len(x), len(y)))
 }

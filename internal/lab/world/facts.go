@@ -2,6 +2,7 @@ package world
 
 import (
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/tallyhall/tallyhall/internal/lab/dice"
@@ -58,8 +59,7 @@ func ParseURL(url string) (Page, bool) {
 }
 
 func (i Incident) valid() bool {
-	known := i.Section == Port || i.Section == Flight || i.Section == Wildfire || i.Section == Outage
-	return known && i.Place != "" && i.Name != "" && !strings.Contains(i.Name, "/")
+	return slices.Contains(Sections, i.Section) && i.Place != "" && i.Name != "" && !strings.Contains(i.Name, "/")
 }
 
 // A Value is what happened. Only the fields of the incident's section are set.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -45,13 +44,6 @@ func FetchStats(ctx context.Context, baseURL string) (Stats, error) {
 	var stats Stats
 	err := exchange(ctx, http.MethodGet, baseURL+"/stats", nil, &stats)
 	return stats, err
-}
-
-// FetchReplies is [Server.Replies] on another process.
-func FetchReplies(ctx context.Context, baseURL, place string) ([]Reply, error) {
-	var replies []Reply
-	err := exchange(ctx, http.MethodGet, baseURL+"/replies?place="+url.QueryEscape(place), nil, &replies)
-	return replies, err
 }
 
 func exchange(ctx context.Context, method, url string, in, out any) error {

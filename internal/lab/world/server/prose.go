@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 
@@ -83,10 +84,7 @@ func writeClause(section world.Section, v world.Value, roll dice.Roll) string {
 func readClause(section world.Section, clause string) (v world.Value, ok bool) {
 	gap, ok := clauses[section].match(clause)
 	if !ok {
-		for _, open := range stayedOpen {
-			ok = ok || section == world.Port && clause == open
-		}
-		return v, ok
+		return v, section == world.Port && slices.Contains(stayedOpen, clause)
 	}
 	switch section {
 	case world.Port:

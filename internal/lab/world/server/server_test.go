@@ -145,8 +145,9 @@ func TestStoriesAndQuirks(t *testing.T) {
 	l.expect(2, 0, `"hours":12`)
 	l.expect(0, 0, `"hours":99`)
 	l.expect(0, 0, `"hours":12`)
-	if replies := must(FetchReplies(t.Context(), l.url, "kessa")); len(replies) != 7 || replies[4].Reader != 2 {
-		t.Errorf("got %+v", replies)
+	var replies []Reply
+	if err := exchange(t.Context(), http.MethodGet, l.url+"/replies?place=kessa", nil, &replies); err != nil || len(replies) != 7 || replies[4].Reader != 2 {
+		t.Errorf("got %+v, %v", replies, err)
 	}
 
 	post("/stories", `{"place": "kessa"}`, 400)

@@ -21,8 +21,8 @@ type Stats struct {
 	LateMaxMS  float64 `json:"late_max_ms"`
 }
 
-// Add merges in another copy's stats, and returns the sum. Its p99 is that of the worse copy.
-func (s *Stats) Add(other Stats) Stats {
+// Add merges in another copy's stats. Its p99 is that of the worse copy.
+func (s *Stats) Add(other Stats) {
 	mine, theirs := float64(s.Fetches+s.ModelCalls), float64(other.Fetches+other.ModelCalls)
 	s.LateMeanMS = (s.LateMeanMS*mine + other.LateMeanMS*theirs) / max(1, mine+theirs)
 	s.LateP99MS, s.LateMaxMS = max(s.LateP99MS, other.LateP99MS), max(s.LateMaxMS, other.LateMaxMS)
@@ -31,7 +31,6 @@ func (s *Stats) Add(other Stats) Stats {
 	s.ModelCalls += other.ModelCalls
 	s.PagesRead += other.PagesRead
 	s.Busy += other.Busy
-	return *s
 }
 
 // Stats returns the totals since the server was made.

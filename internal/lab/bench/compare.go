@@ -19,9 +19,9 @@ const (
 	headway = 10 * time.Second
 )
 
-// An audit digests all that each local honest node holds. The last few questions
+// A comparison digests all that each local honest node holds. The last few questions
 // of a large run take longer than reading all the others, so it does that meanwhile.
-type audit struct {
+type comparison struct {
 	*shard
 	nodes *client.Client
 	stop  context.CancelFunc
@@ -37,73 +37,73 @@ type Laggard struct {
 	Height, Ended uint64
 }
 
-func (s *shard) beginAudit(ctx context.Context) *audit {
-	a := &audit{shard: s, nodes: s.newClient(nil), over: make(chan struct{})}
-	ctx, a.stop = context.WithCancel(ctx)
+func (s *shard) beginComparison(ctx context.Context) *comparison {
+	c := &comparison{shard: s, nodes: s.newClient(nil), over: make(chan struct{})}
+	ctx, c.stop = context.WithCancel(ctx)
 	for _, node := range s.cluster.Nodes {
 		if s.honest(node.Index) {
-			a.recovering.Add(1)
-			a.going.Go(func() { a.examine(ctx, node) })
+			c.recovering.Add(1)
+			c.going.Go(func() { c.examine(ctx, node) })
 		}
 	}
-	return a
+	return c
 }
 
-// finish says that the run is over, and returns once the audit needs no other machine.
-func (a *audit) finish() {
-	close(a.over)
-	a.recovering.Wait()
+// finish says that the run is over, and returns once the comparison needs no other machine.
+func (c *comparison) finish() {
+	close(c.over)
+	c.recovering.Wait()
 }
 
-func (a *audit) wait() { a.going.Wait() }
+func (c *comparison) wait() { c.going.Wait() }
 
-func (a *audit) examine(ctx context.Context, node *cluster.Node) {
-	recovered := sync.OnceFunc(a.recovering.Done)
+func (c *comparison) examine(ctx context.Context, node *cluster.Node) {
+	recovered := sync.OnceFunc(c.recovering.Done)
 	defer recovered()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
 		defer cancel()
 		select {
-		case <-a.over:
+		case <-c.over:
 		case <-ctx.Done():
 		}
 		select {
-		case <-time.After(RecoveryLimit + time.Duration(a.traffic.Len())*time.Millisecond/2):
+		case <-time.After(RecoveryLimit + time.Duration(c.traffic.Len())*time.Millisecond/2):
 		case <-node.Exited():
 		case <-ctx.Done():
 		}
 	}()
-	early := func() (*client.NodeStatus, error) { return a.nearlyDrained(ctx, node), nil }
+	early := func() (*client.NodeStatus, error) { return c.nearlyDrained(ctx, node), nil }
 	last := func() (*client.NodeStatus, error) {
 		select {
-		case <-a.over:
+		case <-c.over:
 		case <-ctx.Done():
 		}
-		status, err := a.recover(ctx, node)
+		status, err := c.recover(ctx, node)
 		if err == nil && status.CaughtUp {
 			recovered() // a laggard needs the others to seal what it lists
 		}
 		return status, err
 	}
-	a.checker.AuditInSteps(ctx, a.nodes, node.Index, client.Results, early, last)
+	c.checker.ReadNodeInSteps(ctx, c.nodes, node.Index, client.Results, early, last)
 }
 
 // nearlyDrained waits until little is open, and the node will not be restarted again.
-func (a *audit) nearlyDrained(ctx context.Context, node *cluster.Node) *client.NodeStatus {
-	from := a.Scenario.Duration
-	for _, down := range a.down[node.Index] {
+func (c *comparison) nearlyDrained(ctx context.Context, node *cluster.Node) *client.NodeStatus {
+	from := c.Scenario.Duration
+	for _, down := range c.down[node.Index] {
 		from = max(from, down.Until)
 	}
-	for next := time.Until(a.start.Add(from)); ; next = time.Second {
+	for next := time.Until(c.start.Add(from)); ; next = time.Second {
 		select {
 		case <-time.After(next):
-		case <-a.over:
+		case <-c.over:
 			return new(client.NodeStatus)
 		case <-ctx.Done():
 			return new(client.NodeStatus)
 		}
-		if status, err := a.nodes.StatusAt(ctx, node.Index); err == nil && status.CaughtUp && status.Open <= a.traffic.Len()/stragglers {
+		if status, err := c.nodes.StatusAt(ctx, node.Index); err == nil && status.CaughtUp && status.Open <= c.traffic.Len()/stragglers {
 			return status
 		}
 	}
@@ -111,30 +111,30 @@ func (a *audit) nearlyDrained(ctx context.Context, node *cluster.Node) *client.N
 
 // recover waits for a node to catch up. If it is not given the full limit, and
 // is advancing when its time is up, then what it has so far is compared.
-func (a *audit) recover(ctx context.Context, node *cluster.Node) (*client.NodeStatus, error) {
-	waiting, cancel := context.WithTimeout(ctx, a.Recovery)
+func (c *comparison) recover(ctx context.Context, node *cluster.Node) (*client.NodeStatus, error) {
+	waiting, cancel := context.WithTimeout(ctx, c.Recovery)
 	defer cancel()
-	status, behind := check.CaughtUp(waiting, a.nodes, node.Index)
+	status, behind := check.CaughtUp(waiting, c.nodes, node.Index)
 	if behind == nil {
 		return status, nil
 	}
-	status, err := a.nodes.StatusAt(ctx, node.Index)
+	status, err := c.nodes.StatusAt(ctx, node.Index)
 	if err != nil {
 		return nil, behind
 	}
-	a.write(func(*logbook) { a.laggards = append(a.laggards, Laggard{node.Index, status.Height, status.Ended}) })
-	if a.Recovery >= RecoveryLimit || !a.advances(ctx, node, status.Height) {
+	c.write(func(*logbook) { c.laggards = append(c.laggards, Laggard{node.Index, status.Height, status.Ended}) })
+	if c.Recovery >= RecoveryLimit || !c.advances(ctx, node, status.Height) {
 		return nil, behind
 	}
 	status.CaughtUp, status.Open = false, max(status.Open, 1) // so that its count is not taken for complete
 	return status, nil
 }
 
-func (a *audit) advances(ctx context.Context, node *cluster.Node, beyond uint64) bool {
+func (c *comparison) advances(ctx context.Context, node *cluster.Node, beyond uint64) bool {
 	ctx, cancel := context.WithTimeout(ctx, headway)
 	defer cancel()
 	return check.Retry(ctx, pollEvery, func() error {
-		status, err := a.nodes.StatusAt(ctx, node.Index)
+		status, err := c.nodes.StatusAt(ctx, node.Index)
 		if err == nil && status.Height <= beyond {
 			err = errors.New("it is stuck")
 		}

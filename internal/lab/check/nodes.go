@@ -16,10 +16,10 @@ const (
 	retryAfter = 200 * time.Millisecond
 )
 
-// Audit gives the checker a running node's [Ledger], and also its records if
+// ReadNode gives the checker a running node's [Ledger], and also its records if
 // the detail includes them. It keeps trying until ctx ends.
-func (c *Checker) Audit(ctx context.Context, nodes *client.Client, node int, detail client.Detail) {
-	c.AuditInSteps(ctx, nodes, node, detail, func() (*client.NodeStatus, error) { return CaughtUp(ctx, nodes, node) })
+func (c *Checker) ReadNode(ctx context.Context, nodes *client.Client, node int, detail client.Detail) {
+	c.ReadNodeInSteps(ctx, nodes, node, detail, func() (*client.NodeStatus, error) { return CaughtUp(ctx, nodes, node) })
 }
 
 // CaughtUp returns a node's status once it has applied all that came before the call.
@@ -35,9 +35,9 @@ func CaughtUp(ctx context.Context, nodes *client.Client, node int) (status *clie
 	return status, err
 }
 
-// AuditInSteps is [Checker.Audit] for a long history, most of which can be read
+// ReadNodeInSteps is [Checker.ReadNode] for a long history, most of which can be read
 // before the run is over. After each step it reads as far as that status counts.
-func (c *Checker) AuditInSteps(ctx context.Context, nodes *client.Client, node int, detail client.Detail, steps ...func() (*client.NodeStatus, error)) {
+func (c *Checker) ReadNodeInSteps(ctx context.Context, nodes *client.Client, node int, detail client.Detail, steps ...func() (*client.NodeStatus, error)) {
 	ledger := &Ledger{Node: node}
 	c.digest(ledger, func(yield func(*client.Question, error) bool) {
 		after := uint64(0)
@@ -77,11 +77,6 @@ func pageAfter(ctx context.Context, nodes *client.Client, node int, after uint64
 	return page, err
 }
 
-// Unread takes the news that an honest node could not be compared with the others.
-func (c *Checker) Unread(node int, why error) {
-	c.Ledger(node, 0, func(yield func(*client.Question, error) bool) { yield(nil, why) })
-}
-
 // Retry repeats try until it works, and returns its last failure if ctx ends first.
 func Retry(ctx context.Context, pause time.Duration, try func() error) error {
 	var last error
@@ -99,24 +94,4 @@ func Retry(ctx context.Context, pause time.Duration, try func() error) error {
 			return last
 		}
 	}
-}
-
-// Crashed takes the news that an honest validator stopped by itself. It does
-// that when it finds an invariant broken, so the run cannot count as clean.
-func (c *Checker) Crashed(node int, lastWords string) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.verdict.add(KeepsRunning, fmt.Sprintf("node %d", node), strings.Split(strings.TrimSpace(lastWords), "\n")...)
-}
-
-// Unrecorded lists the questions that clients saw on the log, and whose record the checker lacks.
-func (c *Checker) Unrecorded() (ids []string) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for id, t := range c.traces {
-		if !t.recorded && t.reached[pending].Seen {
-			ids = append(ids, id)
-		}
-	}
-	return ids
 }
