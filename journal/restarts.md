@@ -52,3 +52,19 @@ fills the disk, at each write in turn. A failure to create Pebble's next log fil
 unclear message; now Pebble never sees a failed write (`fuse.go`), and the log stops with the disk's error.
 
 Pruning, and joining a pruned log, are in [snapshots](snapshots.md).
+
+## A judge's memory of what it has said
+
+A node that falls behind is handed its duties again, so a judge remembers the ballots that it has spoken on
+([independent check](independent-check.md)). At first it forgot each after 5 to 10 minutes of the hall's clock. A halted log
+does not move that clock. But a ballot stays open for longer if its contract waits for quiet, or its network has a long
+`outage_limit`, and a validator that is cut off meanwhile still has its first word in its outbox. Reading the code showed this,
+not a run. In the story `handed_again` the judge then proposed twice and committed twice, which would convict it.
+
+| forget a ballot | |
+|---|---|
+| after a longer time | `quiet` may be a day, and `outage_limit` has no bound |
+| when the hall says to reveal or let go | leaks: a leader whose proposal landed hears neither, nor does a lagging node hear of reveals |
+| the same, and else the oldest of 65,536 | **chosen.** It errs only if a record is still on its way after that many later ones |
+
+Dissents that wait for their reveal are now kept in the same place. They had leaked in the same way.

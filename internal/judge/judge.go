@@ -14,11 +14,11 @@
 //	sources.go  which version of each page it reads
 //	weigh.go    whether one answer bears out another
 //	planted.go  pages that give the model orders
-//	lead.go     its own answer, and proposing it
+//	lead.go     its own answer, and the evidence for it
 //	vote.go     its vote on another's
 //	recheck.go  reading again, when its own readings disagree
 //	excuse.go   saying why it is getting nowhere
-//	spoken.go   never saying two things on one ballot
+//	spoken.go   proposing, committing and revealing, once on each ballot
 //	library.go  the versions of each page that it has seen
 //	watch.go    keeping up with pages that churn
 //	fetches.go  fetches, shared among tasks, and whose goes next
@@ -46,8 +46,7 @@ type Judge struct {
 
 	tasks    []*task // oldest first, with some that are done
 	byBallot map[record.BallotID]*task
-	dissents map[record.BallotID]*record.Dissent // committed to, and not yet revealed
-	spoken   spoken
+	spoken   *spoken
 
 	library   library
 	watch     watch
@@ -62,7 +61,7 @@ func New(cfg Config) *Judge {
 	return &Judge{
 		cfg:       cfg,
 		byBallot:  make(map[record.BallotID]*task),
-		dissents:  make(map[record.BallotID]*record.Dissent),
+		spoken:    newSpoken(),
 		turnstile: turnstile{latency: fetchPatience / 4},
 		queue:     newQueue(cfg.Slots),
 	}
@@ -73,7 +72,6 @@ func New(cfg Config) *Judge {
 func (j *Judge) OnDuties(now time.Time, clock hall.Clock, duties []hall.Duty) {
 	j.now, j.clock = now, clock
 	j.library.age(clock)
-	j.spoken.age(clock)
 	first := len(j.tasks)
 	for _, duty := range duties {
 		t := j.byBallot[duty.Ballot]
@@ -82,14 +80,14 @@ func (j *Judge) OnDuties(now time.Time, clock hall.Clock, duties []hall.Duty) {
 			j.heed(duty)
 		case duty.Kind == hall.Reveal:
 			j.reveal(duty)
-			j.drop(t)
+			fallthrough
 		case duty.Kind == hall.Release:
-			delete(j.dissents, duty.Ballot)
+			j.spoken.Remove(duty.Ballot)
 			j.drop(t)
 		case t != nil:
 			t.Matter = duty.Matter // now with the proposal
 			j.progress(t)
-		case !j.spoken.has(duty.Ballot):
+		case !j.spoken.Contains(duty.Ballot):
 			t = j.newTask(duty)
 			j.tasks, j.byBallot[duty.Ballot] = append(j.tasks, t), t
 		}
@@ -130,37 +128,4 @@ func (j *Judge) drop(t *task) {
 		t.done = true
 		delete(j.byBallot, t.Ballot)
 	}
-}
-
-// SaltFor derives the salt of a vote, so that none has to be stored.
-func SaltFor(secret [32]byte, ballot record.BallotID, proposal record.Digest) record.Salt {
-	d := record.Hash("salt", secret[:], record.Number(ballot), proposal[:])
-	return record.Salt(d[:len(record.Salt{})])
-}
-
-func (j *Judge) commit(t *task, vote record.Vote, dissent *record.Dissent) {
-	proposal := t.Proposal.Digest()
-	commitment := record.CommitmentFor(t.Ballot, proposal, j.cfg.Self, vote, SaltFor(j.cfg.Secret, t.Ballot, proposal))
-	j.work.Records.Commits = append(j.work.Records.Commits, record.Commit{Ballot: t.Ballot, Commitment: commitment})
-	j.spoken.add(t.Ballot)
-	if dissent != nil {
-		dissent.Answer = t.Case.Template().Abridge(dissent.Answer)
-		j.dissents[t.Ballot] = dissent
-	}
-	j.drop(t)
-}
-
-// reveal opens whatever this validator has on the log, by trying each vote.
-// It needs no memory, so it works after a restart, even on an empty disk.
-func (j *Judge) reveal(duty hall.Duty) {
-	proposal := duty.Proposal.Digest()
-	salt := SaltFor(j.cfg.Secret, duty.Ballot, proposal)
-	for _, vote := range record.Votes {
-		if record.CommitmentFor(duty.Ballot, proposal, j.cfg.Self, vote, salt) == duty.Commitment {
-			reveal := record.Reveal{Ballot: duty.Ballot, Vote: vote, Salt: salt, Dissent: j.dissents[duty.Ballot]}
-			j.work.Records.Reveals = append(j.work.Records.Reveals, reveal)
-			break
-		}
-	}
-	delete(j.dissents, duty.Ballot)
 }

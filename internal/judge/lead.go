@@ -135,9 +135,7 @@ func (j *Judge) lead(t *task) {
 	}
 	proposal.Answer = t.Case.Template().Abridge(proposal.Answer)
 	proposal.Evidence = proposal.Evidence[:min(len(proposal.Evidence), record.MaxEvidence)]
-	j.work.Records.Proposals = append(j.work.Records.Proposals, proposal)
-	j.spoken.add(t.Ballot)
-	j.drop(t)
+	j.propose(t, proposal)
 }
 
 // awaitQuiet reports whether the sources have said the same thing twice, a
@@ -159,9 +157,7 @@ func (j *Judge) awaitQuiet(t *task) bool {
 // proposal does that; and if a leader proposes anything else, it is made up.
 func (j *Judge) reportFailure(t *task) {
 	if t.leads {
-		j.work.Records.Proposals = append(j.work.Records.Proposals, record.Proposal{Ballot: t.Ballot})
-		j.spoken.add(t.Ballot)
-		j.drop(t)
+		j.propose(t, record.Proposal{Ballot: t.Ballot})
 	} else if t.Proposal != nil {
 		j.commit(t, record.Differs, nil)
 	}

@@ -29,7 +29,7 @@ import (
 //	lead Q [place=kessa]
 //	sit Q [place=kessa] [ago=TIME] [tried=N] [PROPOSAL]   with ago, on an audit
 //	propose Q PROPOSAL   a PROPOSAL is hours=N [cause=WORD] [quote=(text)], or conflict
-//	again Q   the duty to sit is handed out once more
+//	again Q [lead]   the duty to sit, or to lead, is handed out once more
 //	reveal Q, release Q, restart, advance TIME
 //
 // Questions are q1, q2 and so on. Time passes only with advance.
@@ -114,7 +114,11 @@ func (s *stage) run(t *testing.T, c command) {
 		m.Proposal, s.matters[m.Ballot-1] = s.proposal(c, &m), &m
 		s.assign(hall.Sit, &m)
 	case "again":
-		s.assign(hall.Sit, s.matter(c))
+		kind := hall.Sit
+		if c.has("lead") {
+			kind = hall.Lead
+		}
+		s.assign(kind, s.matter(c))
 	case "reveal":
 		s.assign(hall.Reveal, s.matter(c))
 	case "release":
