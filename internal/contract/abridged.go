@@ -4,7 +4,8 @@ import "encoding/json"
 
 // Abridge shortens a canonical answer for the log, where every reader has the
 // template: it is a JSON array of the values, in the order that the template
-// declares them, with null for one that is left out. An inconclusive answer stays as it is.
+// declares them, with null for one that is left out. An answer stays as it is
+// if it is inconclusive, or would be no shorter.
 func (t *Template) Abridge(canonical []byte) []byte {
 	if len(canonical) == 0 {
 		return nil

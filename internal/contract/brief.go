@@ -81,7 +81,8 @@ func (t *Template) listSources(s *scope) ([]string, error) {
 		source, _ := item.(types.String)
 		host, ok := hostOf(string(source))
 		if !ok {
-			return nil, t.sources.failure(quote(string(source))+" is not a web address", "use an http or https URL")
+			bad := notAnAddress(string(source))
+			return nil, t.sources.failure(bad.Problem, bad.Fix)
 		}
 		site := siteOf(host)
 		if sites[site] {

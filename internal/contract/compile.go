@@ -9,7 +9,6 @@ import (
 	"cel.dev/cel-go/cel"
 	"cel.dev/cel-go/common/ast"
 	"cel.dev/cel-go/common/cost"
-	"cel.dev/cel-go/common/operators"
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/ext"
 )
@@ -20,20 +19,6 @@ const (
 	maxLoops       = 4      // in an expression
 	maxCost        = 20_000 // in CEL's units, which are roughly steps
 )
-
-// functions lists all that an expression may call. What is missing either could
-// differ among nodes (time zones), escapes the type checker (dyn), or can build
-// a huge value in one step (format, replace).
-var functions = []string{
-	operators.Conditional, operators.LogicalAnd, operators.LogicalOr, operators.LogicalNot,
-	operators.Equals, operators.NotEquals, operators.Less, operators.LessEquals, operators.Greater, operators.GreaterEquals,
-	operators.Add, operators.Subtract, operators.Multiply, operators.Divide, operators.Modulo, operators.Negate,
-	operators.Index, operators.OptIndex, operators.In, operators.NotStrictlyFalse,
-	"size", "int", "double", "string",
-	"contains", "startsWith", "endsWith", "lowerAscii", "upperAscii", "trim", "substring", "join", "strings.quote",
-	"math.@min", "math.@max", "math.abs", "math.ceil", "math.floor", "math.round",
-	"first", "last", "orValue", "hasValue",
-}
 
 var baseEnv = sync.OnceValues(func() (*cel.Env, error) {
 	return cel.NewEnv(
@@ -210,72 +195,4 @@ func (o objectTypes) explain(bad *Error, vs vars) *Error {
 		bad.Fix = "here you can read " + strings.Join(readable, ", ")
 	}
 	return bad
-}
-
-// vetSyntax counts loops, and refuses what could make type checking itself slow.
-func vetSyntax(tree *ast.AST) (loops int, bad *Error) {
-	for _, e := range subexpressions(tree) {
-		switch e.Kind() {
-		case ast.ComprehensionKind:
-			if loops++; loops > maxLoops {
-				return 0, refuse(tree, e, "has too many loops to bound its cost", fmt.Sprintf("use at most %d", maxLoops))
-			}
-		case ast.StructKind:
-			return 0, refuse(tree, e, "builds an object", "use plain values and lists")
-		case ast.MapKind:
-			for _, entry := range e.AsMap().Entries() {
-				if entry.AsMapEntry().Key().Kind() != ast.LiteralKind {
-					return 0, refuse(tree, e, "computes the key of a map", "write each key as a constant")
-				}
-			}
-		}
-	}
-	return loops, nil
-}
-
-// vetTypes refuses what could differ among nodes, or hide its cost.
-func vetTypes(tree *ast.AST) *Error {
-	for _, e := range subexpressions(tree) {
-		if e.Kind() == ast.CallKind && !slices.Contains(functions, e.AsCall().FunctionName()) {
-			return refuse(tree, e, "calls "+e.AsCall().FunctionName()+", which contracts may not use", "see the list of functions in docs/CONTRACTS.md")
-		}
-		if comparesObjects(tree, e) {
-			return refuse(tree, e, "compares whole objects, whose cost cannot be bounded", "compare their fields")
-		}
-		if e.Kind() == ast.ComprehensionKind && tree.GetType(e.AsComprehension().IterRange().ID()).Kind() != types.ListKind {
-			return refuse(tree, e, "loops over a map, whose order differs among nodes", "loop over a list")
-		}
-		switch t := tree.GetType(e.ID()); t.Kind() {
-		case types.DynKind:
-			return refuse(tree, e, "has a part whose type is unknown", "do not mix types in a list or a call")
-		case types.ListKind, types.MapKind:
-			for _, inner := range t.Parameters() {
-				if len(inner.Parameters()) > 0 {
-					return refuse(tree, e, "nests lists or maps, whose cost cannot be bounded", "keep them flat")
-				}
-			}
-		}
-	}
-	return nil
-}
-
-// comparesObjects finds what CEL would count as one step, however large the objects.
-func comparesObjects(tree *ast.AST, e ast.Expr) bool {
-	switch call := e.AsCall(); call.FunctionName() {
-	case operators.Equals, operators.NotEquals, operators.In:
-		return holdsObject(tree.GetType(call.Args()[0].ID()))
-	}
-	return false
-}
-
-func holdsObject(t *types.Type) bool {
-	return t.Kind() == types.StructKind || slices.ContainsFunc(t.Parameters(), holdsObject)
-}
-
-func subexpressions(tree *ast.AST) []ast.NavigableExpr {
-	return ast.MatchDescendants(ast.NavigateAST(tree), ast.AllMatcher())
-}
-
-func refuse(tree *ast.AST, e ast.Expr, problem, fix string) *Error {
-	return &Error{Line: max(tree.SourceInfo().GetStartLocation(e.ID()).Line()-1, 0), Problem: problem, Fix: fix}
 }

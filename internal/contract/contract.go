@@ -11,7 +11,6 @@
 package contract
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -89,7 +88,7 @@ func (t *Template) Bind(params []byte) (*Terms, error) {
 
 // Rebind is [Template.Bind] for params that have passed it before. It evaluates nothing.
 func (t *Template) Rebind(params []byte) (*Terms, error) {
-	p, err := decode(t.params, params, MaxParams, strict)
+	p, err := decode(t.params, params, MaxParams)
 	if err != nil {
 		return nil, err
 	}
@@ -117,7 +116,7 @@ type Case struct {
 
 // Ask checks a question's args, a JSON object. It evaluates nothing.
 func (t *Terms) Ask(args []byte) (*Case, error) {
-	a, err := decode(t.template.args, args, MaxArgs, strict)
+	a, err := decode(t.template.args, args, MaxArgs)
 	if err != nil {
 		return nil, err
 	}
@@ -159,7 +158,7 @@ func (c *Case) Settle(state []byte, a Answer, award int64) (next []byte, paid in
 	}
 	s := c.scope()
 	s.answer, s.award = a.body.checked, types.Int(award)
-	if s.state, err = decode(t.state, state, MaxState, strict); err != nil {
+	if s.state, err = decode(t.state, state, MaxState); err != nil {
 		return nil, 0, err
 	}
 	paid = award
@@ -201,47 +200,3 @@ func advance(state *object, programs []*program, s *scope) ([]byte, error) {
 	}
 	return out, nil
 }
-
-// An Error says what is wrong with a template or a document, and how to mend it.
-type Error struct {
-	Line    int    // in the template; 0 if the fault is elsewhere
-	Field   string // a path, such as "params.tiers[2].payout"
-	Problem string
-	Fix     string
-}
-
-func (e *Error) Error() string {
-	s := e.Problem
-	if e.Field != "" {
-		s = e.Field + ": " + s
-	}
-	if e.Line > 0 {
-		s = fmt.Sprintf("line %d: %s", e.Line, s)
-	}
-	if e.Fix != "" {
-		s += "; " + e.Fix
-	}
-	return s
-}
-
-// Errors lists the separate faults in an error that this package returned.
-func Errors(err error) []*Error {
-	if joined, ok := err.(interface{ Unwrap() []error }); ok {
-		var all []*Error
-		for _, err := range joined.Unwrap() {
-			all = append(all, Errors(err)...)
-		}
-		return all
-	}
-	if e, ok := errors.AsType[*Error](err); ok {
-		return []*Error{e}
-	}
-	return nil
-}
-
-func tooLarge(field string, limit int) *Error {
-	return &Error{Field: field, Problem: "is too large", Fix: fmt.Sprintf("keep it within %d bytes", limit)}
-}
-
-// quote shows outside text in a message, cut short and in plain ASCII.
-func quote(s string) string { return fmt.Sprintf("%+.40q", s) }

@@ -34,10 +34,13 @@ type rule struct {
 	glossary           string             // synonyms: the table, in words for a model
 }
 
+// judged reports whether a rule is left to a model.
+func (r *rule) judged() bool { return r.kind == principleRule || r.kind == criteriaRule }
+
 // Judged reports whether comparing two answers may take a model's judgment.
 func (t *Template) Judged() bool {
 	for i := range t.rules {
-		if kind := t.rules[i].kind; kind == principleRule || kind == criteriaRule {
+		if t.rules[i].judged() {
 			return true
 		}
 	}
@@ -131,21 +134,27 @@ func (c *Case) Compare(proposal, own Answer) (cmp Comparison, err error) {
 // judge, or by up to twice a tolerance.
 func (c *Case) Near(a, b Answer) bool {
 	t := c.Template()
-	a, errA := t.adopt(a)
-	b, errB := t.adopt(b)
-	if errA != nil || errB != nil || a.Inconclusive() != "" || b.Inconclusive() != "" {
+	a, b, ok := t.conclusive(a, b)
+	if !ok {
 		return false
 	}
 	for i, wide := range t.rules {
 		wide.absolute, wide.relative = 2*wide.absolute, 2*wide.relative
 		agree, _ := wide.agrees(c, a.body.checked.values[i], b.body.checked.values[i])
-		if !agree && wide.kind != principleRule && wide.kind != criteriaRule {
+		if !agree && !wide.judged() {
 			return false
 		}
 	}
 	awardA, errA := c.Award(a)
 	awardB, errB := c.Award(b)
 	return errA == nil && errB == nil && awardA == awardB
+}
+
+// conclusive adopts two answers, and reports whether both have fields to compare.
+func (t *Template) conclusive(a, b Answer) (_, _ Answer, ok bool) {
+	a, errA := t.adopt(a)
+	b, errB := t.adopt(b)
+	return a, b, errA == nil && errB == nil && a.Inconclusive() == "" && b.Inconclusive() == ""
 }
 
 // inner is the part of a tolerance that is not its edge.
@@ -155,9 +164,8 @@ const inner = 0.75
 // their tolerance, or "".
 func (c *Case) AtEdge(a, b Answer) string {
 	t := c.Template()
-	a, errA := t.adopt(a)
-	b, errB := t.adopt(b)
-	if errA != nil || errB != nil || a.Inconclusive() != "" || b.Inconclusive() != "" {
+	a, b, ok := t.conclusive(a, b)
+	if !ok {
 		return ""
 	}
 	for i := range t.rules {

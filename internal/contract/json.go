@@ -13,7 +13,6 @@ import (
 
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
-	"cel.dev/cel-go/common/types/traits"
 )
 
 // A manner says how closely a document must keep to its shape.
@@ -24,13 +23,13 @@ const (
 	forgiving manner = true  // for models: a slip is probably a matter of style
 )
 
-// decode reads a JSON object of the given shape. An empty document is {}.
-func decode(s *shape, doc []byte, limit int, m manner) (*object, error) {
+// decode reads a JSON object strictly to the given shape. An empty document is {}.
+func decode(s *shape, doc []byte, limit int) (*object, error) {
 	doc, err := checkSyntax(s.name, doc, limit)
 	if err != nil {
 		return nil, err
 	}
-	o, bad := m.object(s, doc)
+	o, bad := strict.object(s, doc)
 	if bad != nil {
 		bad.Field = s.name + bad.Field
 		return nil, bad
@@ -203,70 +202,4 @@ func unquote(raw []byte) string {
 	var text string
 	_ = json.Unmarshal(raw, &text) // It is known to be valid.
 	return text
-}
-
-// appendJSON writes v in canonical form: compact, with sorted keys, the
-// shortest numbers that read back exactly, and only the escapes that JSON needs.
-func appendJSON(b []byte, v ref.Val) []byte {
-	switch v := v.(type) {
-	case types.Bool:
-		return strconv.AppendBool(b, bool(v))
-	case types.Int:
-		return strconv.AppendInt(b, int64(v), 10)
-	case types.Double:
-		return appendNumber(b, float64(v))
-	case types.String:
-		return appendText(b, string(v))
-	case *object:
-		b = append(b, '{')
-		for _, i := range v.shape.sorted {
-			if v.values[i] != nil {
-				b = append(appendText(comma(b), v.shape.fields[i].name), ':')
-				b = appendJSON(b, v.values[i])
-			}
-		}
-		return append(b, '}')
-	case traits.Lister:
-		b = append(b, '[')
-		for _, item := range items(v) {
-			b = appendJSON(comma(b), item)
-		}
-		return append(b, ']')
-	}
-	return append(b, "null"...)
-}
-
-// comma separates the next member from the last, unless it is the first.
-func comma(b []byte) []byte {
-	if last := b[len(b)-1]; last == '{' || last == '[' {
-		return b
-	}
-	return append(b, ',')
-}
-
-func appendNumber(b []byte, f float64) []byte {
-	switch size := math.Abs(f); {
-	case size <= maxMagnitude && isWhole(f):
-		return strconv.AppendInt(b, int64(f), 10)
-	case size <= maxMagnitude && size >= 1e-6:
-		return strconv.AppendFloat(b, f, 'f', -1, 64)
-	}
-	return strconv.AppendFloat(b, f, 'e', -1, 64)
-}
-
-func appendText(b []byte, text string) []byte {
-	b = append(b, '"')
-	for _, c := range []byte(text) {
-		switch {
-		case c == '"' || c == '\\':
-			b = append(b, '\\', c)
-		case c == '\n':
-			b = append(b, `\n`...)
-		case c < ' ':
-			b = fmt.Appendf(b, `\u%04x`, c)
-		default:
-			b = append(b, c)
-		}
-	}
-	return append(b, '"')
 }

@@ -99,7 +99,7 @@ func (s *shape) admitText(text string) *Error {
 		}
 	case urlKind:
 		if _, ok := hostOf(text); !ok {
-			return &Error{Problem: quote(text) + " is not a web address", Fix: "use an http or https URL"}
+			return notAnAddress(text)
 		}
 	}
 	return s.within(float64(utf8.RuneCountInString(text)), " characters")
@@ -117,6 +117,10 @@ func (s *shape) within(n float64, of string) *Error {
 
 func notOneOf(text string, choices []string) *Error {
 	return &Error{Problem: quote(text) + " is not a choice", Fix: "use one of " + strings.Join(choices, ", ")}
+}
+
+func notAnAddress(text string) *Error {
+	return &Error{Problem: quote(text) + " is not a web address", Fix: "use an http or https URL"}
 }
 
 // isSlug reports whether text is safe as one segment of a URL's path.

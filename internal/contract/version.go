@@ -28,7 +28,7 @@ func CanonicalRef(ref string) string {
 
 func readVersion(n node) int {
 	version := n.number(1, 1, maxVersion)
-	if version != float64(int(version)) {
+	if !isWhole(version) {
 		n.fail("is not a whole number", "count 1, 2, 3")
 	}
 	return int(version)

@@ -33,9 +33,10 @@ func normalise(text string) string {
 	return string(out)
 }
 
+// matters reports whether a character bears on meaning, as spaces and most punctuation do not.
 func matters(r rune) bool {
 	if r < utf8.RuneSelf {
-		return isLetter(byte(r)) || isDigit(byte(r)) || r != ' ' && strings.ContainsRune("$%+<=>#", r)
+		return isLetter(byte(r)) || isDigit(byte(r)) || strings.ContainsRune("$%+<=>#", r)
 	}
 	return unicode.In(r, unicode.Letter, unicode.Number, unicode.Mark, unicode.Symbol)
 }

@@ -51,6 +51,7 @@ type callState struct {
 
 func (c *Call) slots() int { return max(len(c.Pages), 1) }
 
+// stuck reports whether a call is waiting for a slot, or has failed.
 func (c *Call) stuck() bool { return c.phase == queued || c.phase != answered && c.failures > 0 }
 
 func anyOpen(tasks []*task) bool {
@@ -80,6 +81,7 @@ func (c *Call) judging(judgment contract.Judgment) *Call {
 		func() *Call { return &Call{Template: c.Template, Prompt: c.Prompt, Judgment: judgment} })
 }
 
+// remembered returns the call that matches, or else adds a new one.
 func remembered(calls *[]*Call, matches func(*Call) bool, create func() *Call) *Call {
 	if i := slices.IndexFunc(*calls, matches); i >= 0 {
 		return (*calls)[i]

@@ -24,6 +24,7 @@ type turnstile struct {
 	latency  time.Duration // a moving mean, of those that succeed
 }
 
+// A line is one application's place at the turnstile.
 type line struct {
 	app      string
 	waiting  []*Fetch // oldest first

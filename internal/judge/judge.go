@@ -23,7 +23,8 @@
 //	watch.go    keeping up with pages that churn
 //	fetches.go  fetches, shared among tasks, and whose goes next
 //	calls.go    model calls, shared among tasks
-//	queue.go    which call goes next, and when there are too many
+//	queue.go    which call goes next
+//	overload.go when there are too many
 //	race.go     making a call twice, to have the quicker reply
 package judge
 

@@ -147,8 +147,8 @@ func (j *Judge) awaitQuiet(t *task) bool {
 	case !t.earlier.IsZero() && t.compare(t.earlier, answer).Differs == "":
 		t.unsettled = false
 	default:
-		t.earlier, t.lookAt = answer, t.began.Add(t.quiet())
-		j.due(t, t.lookAt)
+		t.earlier, t.rereadAt = answer, t.began.Add(t.quiet())
+		j.due(t, t.rereadAt)
 	}
 	return !t.unsettled
 }

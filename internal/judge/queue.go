@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"container/heap"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -14,46 +13,6 @@ import (
 // shares is how the model's slots are divided while every class has work, so
 // that none can starve another. What a class leaves idle, the others borrow.
 var shares = [...]int{hall.CommitteeBallot: 4, hall.AuditBallot: 4, hall.AppealBallot: 2}
-
-// maxBacklog is the queue, in calls' latencies, past which new questions
-// are refused. A shorter one would refuse a burst, or the loss of a tenth of
-// the validators, that the models can absorb.
-const maxBacklog = 6
-
-// Backlog returns how long new work would wait for the model.
-func (j *Judge) Backlog() time.Duration {
-	return j.queue.latency * time.Duration(j.queue.waiting) / time.Duration(j.queue.slots)
-}
-
-// Overloaded reports whether new questions should be refused. Seats are drawn
-// evenly, so one validator's queue is a fair sample of the network's.
-func (j *Judge) Overloaded() bool { return j.queue.waiting > maxBacklog*j.queue.slots }
-
-// Hogs names the applications to refuse while the judge is overloaded: those
-// with at least half as much queued as the worst. The others are being served promptly.
-func (j *Judge) Hogs() (hogs []string) {
-	if !j.Overloaded() {
-		return nil
-	}
-	waiting := make(map[string]int)
-	for _, class := range j.queue.classes {
-		for _, l := range class.lanes {
-			waiting[l.app] += len(l.calls)
-		}
-	}
-	most := slices.Max(slices.Collect(maps.Values(waiting)))
-	for app, calls := range waiting {
-		if 2*calls >= most {
-			hogs = append(hogs, app)
-		}
-	}
-	slices.Sort(hogs)
-	return hogs
-}
-
-// swamped reports whether the queue has grown well past the point at which
-// questions are refused, so that others must be letting them in.
-func (j *Judge) swamped() bool { return j.queue.waiting > (maxBacklog+2)*j.queue.slots }
 
 // A queue hands out the model's slots. It is bounded by the hall's limit on
 // open questions, and long before that by [Judge.Overloaded].
@@ -65,6 +24,8 @@ type queue struct {
 	latency       time.Duration // a moving mean
 }
 
+func newQueue(slots int) queue { return queue{slots: max(slots, 1), latency: time.Second} }
+
 // A class is one kind of ballot's part of the queue, which applications share equally.
 type class struct {
 	lanes  []*lane // of those with calls queued or running
@@ -72,6 +33,7 @@ type class struct {
 	busy   int     // slots
 }
 
+// A lane is one application's part of a class.
 type lane struct {
 	app   string
 	calls callHeap
@@ -96,8 +58,6 @@ func (c *class) neediest() (next *lane) {
 	}
 	return next
 }
-
-func newQueue(slots int) queue { return queue{slots: max(slots, 1), latency: time.Second} }
 
 // roomy reports whether there are slots to spare for a call that may not be
 // needed. A small ballot waits for its slowest seat, so any free slot is worth

@@ -45,6 +45,7 @@ func (j *Judge) gather(t *task) {
 // fetchPatience is how long a fetch is waited for when the task can do without it.
 const fetchPatience = time.Second
 
+// obtain finds a source a version in the library, or else has its page fetched.
 func (j *Judge) obtain(t *task, i int) {
 	s := &t.sources[i]
 	switch {

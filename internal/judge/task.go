@@ -27,7 +27,7 @@ type task struct {
 	// look, and when to see whether they still do.
 	unsettled bool
 	earlier   contract.Answer
-	lookAt    time.Time
+	rereadAt  time.Time
 
 	recalled  int       // sources, whose versions are from before the lookback
 	doubtedAt time.Time // when it began to look again, before a dissent
@@ -104,6 +104,7 @@ func (j *Judge) lookback(t *task) time.Duration {
 	return j.cfg.Rules.Lookback
 }
 
+// progress takes a task as far as it can go with what has arrived.
 func (j *Judge) progress(t *task) {
 	if t.done {
 		return
@@ -112,12 +113,12 @@ func (j *Judge) progress(t *task) {
 		j.reportFailure(t)
 		return
 	}
-	if !t.lookAt.IsZero() {
-		if t.wakeAt = t.lookAt; j.now.Before(t.lookAt) {
+	if !t.rereadAt.IsZero() {
+		if t.wakeAt = t.rereadAt; j.now.Before(t.rereadAt) {
 			j.excuse(t)
 			return
 		}
-		t.lookAt = time.Time{}
+		t.rereadAt = time.Time{}
 		j.restart(t, j.clock)
 	}
 	t.wakeAt = j.now.Add(record.UnableEvery)

@@ -12,7 +12,7 @@ import (
 // vote commits once a quorum of the validator's own readings bears the
 // proposal out, or once they no longer can.
 func (j *Judge) vote(t *task) {
-	if t.Proposal.Parsed().Inconclusive() == contract.SourcesConflict.Inconclusive() && len(t.witnesses) > 1 {
+	if saysConflict(t.Proposal.Parsed()) && len(t.witnesses) > 1 {
 		j.voteOnConflict(t)
 		return
 	}
@@ -72,8 +72,12 @@ func (j *Judge) objectToEdge(t *task) *record.Dissent {
 	return &record.Dissent{Field: field, Answer: own.JSON()}
 }
 
-// settling is how long sources that keep changing are given to come into step.
-const settling = 15 * time.Second
+func saysConflict(a contract.Answer) bool {
+	return a.Inconclusive() == contract.SourcesConflict.Inconclusive()
+}
+
+// sourceLag is how long sources that keep changing are given to come into step.
+const sourceLag = 15 * time.Second
 
 // voteOnConflict agrees that the sources conflict only if it finds so itself.
 // Sites take up a correction at different moments, so while their pages are
@@ -81,10 +85,10 @@ const settling = 15 * time.Second
 func (j *Judge) voteOnConflict(t *task) {
 	switch own, _ := j.conclude(t, true); {
 	case own.IsZero():
-	case t.Class == hall.CommitteeBallot && t.Began < t.Asked+settling &&
+	case t.Class == hall.CommitteeBallot && t.Began < t.Asked+sourceLag &&
 		slices.ContainsFunc(t.sources, func(s source) bool { return s.page.changing(j.clock) }):
 		j.commit(t, record.Moved, &record.Dissent{Field: "inconclusive", Answer: own.JSON()})
-	case own.Inconclusive() == contract.SourcesConflict.Inconclusive():
+	case saysConflict(own):
 		j.commit(t, record.Agree, nil)
 	default:
 		j.commit(t, record.Differs, &record.Dissent{Field: "inconclusive", Answer: own.JSON()})
@@ -119,9 +123,9 @@ func (j *Judge) examine(t *task, w *witness) finding {
 // lookAgain asks, before a dissent, whether the page rather than the leader is
 // the cause. It fetches each contradicting source once more, and reads other
 // versions that this validator has itself seen since the question was asked:
-// the one that the leader quoted, or else those from a little before and after its reading. A liar
-// gains nothing by saying "it changed", since only those versions count. It
-// reports whether anything is still to come.
+// the one that the leader quoted, or else those from a little before and after
+// its reading. A liar gains nothing by saying "it changed", since only those
+// versions count. It reports whether anything is still to come.
 func (j *Judge) lookAgain(t *task) bool {
 	lookback := j.lookback(t)
 	if lookback == 0 || !j.cfg.Rules.ReadApart {

@@ -1,8 +1,6 @@
 package judge
 
-import (
-	"github.com/tallyhall/tallyhall/internal/contract"
-)
+import "github.com/tallyhall/tallyhall/internal/contract"
 
 // A finding says whether one answer bears out another.
 type finding uint8

@@ -35,6 +35,7 @@ func perMinute(n, burst int) *rate.Limiter {
 	return rate.NewLimiter(rate.Limit(n)/60, max(1, burst))
 }
 
+// admit returns once a call may begin, or [ErrBusy] if that is too far off.
 func (l *limits) admit(ctx context.Context, tokens int, mayWait bool) error {
 	var patience time.Duration
 	if mayWait {
@@ -76,40 +77,4 @@ func (l *limits) heed(now time.Time, retryAfter string) {
 		defer l.mu.Unlock()
 		l.notBefore = now.Add(time.Duration(min(seconds, maxRetryAfter.Seconds()) * float64(time.Second)))
 	}
-}
-
-const (
-	failuresToRest = 3
-	restFor        = 10 * time.Second
-)
-
-// health spares calls the wait for a provider that keeps failing. While it
-// rests, one call now and then finds out whether it is back.
-type health struct {
-	mu       sync.Mutex
-	failures int // in a row
-	tryAt    time.Time
-}
-
-func (h *health) note(now time.Time, answered bool) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if answered {
-		h.failures = 0
-	} else {
-		h.failures, h.tryAt = h.failures+1, now.Add(restFor)
-	}
-}
-
-func (h *health) resting(now time.Time) bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.failures < failuresToRest {
-		return false
-	}
-	if now.Before(h.tryAt) {
-		return true
-	}
-	h.tryAt = now.Add(restFor)
-	return false
 }

@@ -2,15 +2,14 @@ package model
 
 import (
 	"context"
-	"errors"
 
 	"github.com/openai/openai-go/v3"
 	"github.com/openai/openai-go/v3/option"
 )
 
-// question is all that we put in a request. The SDK's own type encodes each level
+// chatRequest is all that we put in a request. The SDK's own type encodes each level
 // apart and scans it again at the next, so a page would be copied five times.
-type question struct {
+type chatRequest struct {
 	Model     string     `json:"model"`
 	Messages  [2]message `json:"messages"`
 	MaxTokens int        `json:"max_completion_tokens,omitempty"`
@@ -30,15 +29,13 @@ type completion struct {
 	}
 }
 
-var errNoReply = errors.New("the response holds no reply")
-
 func speakOpenAI(cfg Config, via option.HTTPClient) protocol {
 	// openai.NewClient would add settings from the environment.
 	sdk := openai.Client{Options: []option.RequestOption{
 		option.WithBaseURL(cfg.BaseURL), option.WithAPIKey(cfg.Key), option.WithMaxRetries(0), option.WithHTTPClient(via),
 	}}
 	return func(ctx context.Context, instructions, material string) (string, error) {
-		request := question{cfg.Name, [2]message{{"system", instructions}, {"user", material}}, cfg.MaxTokens}
+		request := chatRequest{cfg.Name, [2]message{{"system", instructions}, {"user", material}}, cfg.MaxTokens}
 		var reply completion
 		switch err := sdk.Post(ctx, "chat/completions", &request, &reply); {
 		case err != nil:

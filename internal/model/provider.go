@@ -38,6 +38,8 @@ type provider struct {
 // A protocol makes one call, through a vendor's own client.
 type protocol func(ctx context.Context, instructions, material string) (string, error)
 
+var errNoReply = errors.New("the response holds no reply")
+
 func newProvider(cfg Config) (*provider, error) {
 	base, err := url.Parse(cfg.BaseURL)
 	switch {

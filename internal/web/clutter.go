@@ -3,7 +3,6 @@ package web
 import (
 	"bytes"
 	"regexp"
-	"strings"
 
 	"golang.org/x/net/html"
 	"golang.org/x/net/html/atom"
@@ -142,54 +141,4 @@ func settingOfNames(names []byte) (own setting) {
 		return unseen
 	}
 	return own
-}
-
-var (
-	stampWords = wordSet("updated published posted modified generated retrieved refreshed ago")
-	dateWords  = wordSet(`last first page at on of a an just now today yesterday t z am pm utc gmt cet cest bst est edt pst pdt st nd rd th
-		s m h d sec secs second seconds min mins minute minutes hour hours day days week weeks
-		mon tue wed thu fri sat sun monday tuesday wednesday thursday friday saturday sunday
-		jan feb mar apr may jun jul aug sep sept oct nov dec
-		january february march april june july august september october november december`)
-)
-
-// isTimestamp reports whether a line says when the page was made, and nothing
-// else. "Updated: closed for 53 hours" says more, and a date in a sentence is a fact.
-func isTimestamp(line []byte) (stamped bool) {
-	var buffer [maxWord]byte
-	for word, rest := nextWord(line, &buffer); len(word) > 0; word, rest = nextWord(rest, &buffer) {
-		if stampWords[string(word)] {
-			stamped = true
-		} else if !dateWords[string(word)] {
-			return false
-		}
-	}
-	return stamped
-}
-
-const maxWord = 16 // longer than any word in our lists
-
-// nextWord returns the next run of letters in lower case, cut to fit the buffer.
-// A capital after a small letter starts a new word.
-func nextWord(text []byte, buffer *[maxWord]byte) (word, rest []byte) {
-	word = buffer[:0]
-	for i, c := range text {
-		capital := 'A' <= c && c <= 'Z'
-		letter := capital || 'a' <= c && c <= 'z' || c >= 0x80
-		if len(word) > 0 && (!letter || capital && text[i-1] >= 'a') {
-			return word, text[i:]
-		}
-		if letter && len(word) < maxWord {
-			word = append(word, c|0x20)
-		}
-	}
-	return word, nil
-}
-
-func wordSet(words string) map[string]bool {
-	set := map[string]bool{}
-	for word := range strings.FieldsSeq(words) {
-		set[word] = true
-	}
-	return set
 }

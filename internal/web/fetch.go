@@ -69,7 +69,7 @@ func New(cfg Config) (*Fetcher, error) {
 	return f, nil
 }
 
-// Transport returns one that keeps to cfg's proxy and its rule on private
+// Transport returns a transport that keeps to cfg's proxy and its rule on private
 // addresses, for anything that goes to a URL of a stranger's choosing.
 func Transport(cfg Config) (*http.Transport, error) {
 	timeout := cfg.Timeout.Or(defaultTimeout)

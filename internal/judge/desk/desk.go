@@ -149,8 +149,8 @@ func (d *Desk) Run(ctx context.Context) {
 }
 
 func (d *Desk) begin(ctx context.Context, work judge.Work) {
-	if r := work.Records; len(r.Proposals)+len(r.Commits)+len(r.Reveals)+len(r.Unables) > 0 {
-		d.send(r)
+	if work.Records.Len() > 0 {
+		d.send(work.Records)
 	}
 	for _, done := range d.then {
 		done()

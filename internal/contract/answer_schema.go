@@ -1,0 +1,75 @@
+package contract
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+
+	"cel.dev/cel-go/common/types"
+)
+
+// AnswerSchema returns the JSON Schema of a conclusive answer, for prompts.
+func (t *Template) AnswerSchema() []byte { return slices.Clone(t.answerSchema) }
+
+func (t *Template) describeAnswer() []byte {
+	schema := t.answer.jsonSchema()
+	for _, r := range t.rules {
+		if r.kind != synonymsRule {
+			continue
+		}
+		property := schema.Properties[r.field.name]
+		property.Enum = r.names
+		property.Description = strings.TrimSpace(property.Description + " " + r.glossary)
+	}
+	out, _ := json.Marshal(schema) // Every number in it is finite.
+	return out
+}
+
+type jsonSchema struct {
+	Type        string                 `json:"type"`
+	Description string                 `json:"description,omitempty"`
+	Enum        []string               `json:"enum,omitempty"`
+	Minimum     *float64               `json:"minimum,omitempty"`
+	Maximum     *float64               `json:"maximum,omitempty"`
+	MaxLength   int                    `json:"maxLength,omitempty"`
+	MaxItems    int                    `json:"maxItems,omitempty"`
+	Items       *jsonSchema            `json:"items,omitempty"`
+	Properties  map[string]*jsonSchema `json:"properties,omitempty"`
+	Required    []string               `json:"required,omitempty"`
+}
+
+func (s *shape) jsonSchema() *jsonSchema {
+	schema := &jsonSchema{Type: string(s.kind), Description: s.about, Enum: s.choices}
+	switch {
+	case s.kind == boolKind:
+		schema.Type = "boolean"
+	case s.numeric():
+		if s.kind == intKind {
+			schema.Type = "integer"
+		}
+		if s.min > -maxMagnitude {
+			schema.Minimum = &s.min
+		}
+		if s.max < maxMagnitude {
+			schema.Maximum = &s.max
+		}
+		if s.unit != "" {
+			schema.Description = strings.TrimSpace(s.about + " In " + s.unit + ".")
+		}
+	case s.kind == choiceKind:
+		schema.Type = "string"
+	case s.celType == types.StringType:
+		schema.Type, schema.MaxLength = "string", int(s.max)
+	case s.kind == listKind:
+		schema.Type, schema.MaxItems, schema.Items = "array", int(s.max), s.item.jsonSchema()
+	default:
+		schema.Properties = make(map[string]*jsonSchema)
+		for _, f := range s.fields {
+			schema.Properties[f.name] = f.jsonSchema()
+			if f.fallback == nil {
+				schema.Required = append(schema.Required, f.name)
+			}
+		}
+	}
+	return schema
+}

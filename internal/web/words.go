@@ -1,0 +1,30 @@
+package web
+
+import "strings"
+
+const maxWord = 16 // longer than any word in our lists
+
+// nextWord returns the next run of letters in lower case, cut to fit the buffer.
+// A capital after a small letter starts a new word.
+func nextWord(text []byte, buffer *[maxWord]byte) (word, rest []byte) {
+	word = buffer[:0]
+	for i, c := range text {
+		capital := 'A' <= c && c <= 'Z'
+		letter := capital || 'a' <= c && c <= 'z' || c >= 0x80
+		if len(word) > 0 && (!letter || capital && text[i-1] >= 'a') {
+			return word, text[i:]
+		}
+		if letter && len(word) < maxWord {
+			word = append(word, c|0x20)
+		}
+	}
+	return word, nil
+}
+
+func wordSet(words string) map[string]bool {
+	set := map[string]bool{}
+	for word := range strings.FieldsSeq(words) {
+		set[word] = true
+	}
+	return set
+}
