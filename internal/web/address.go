@@ -36,7 +36,8 @@ var globalIPv6 = netip.MustParsePrefix("2000::/3")
 // that are not the public internet, or that tunnel to an IPv4 address of the sender's choice.
 var reserved = []netip.Prefix{
 	netip.MustParsePrefix("0.0.0.0/8"),
-	netip.MustParsePrefix("100.64.0.0/10"), // carrier NAT, and some clouds' metadata services
+	netip.MustParsePrefix("100.64.0.0/10"),    // carrier NAT, and some clouds' metadata services
+	netip.MustParsePrefix("168.63.129.16/32"), // Azure's host agent, which only its own machines reach
 	netip.MustParsePrefix("192.0.0.0/24"),
 	netip.MustParsePrefix("198.18.0.0/15"),
 	netip.MustParsePrefix("240.0.0.0/4"),

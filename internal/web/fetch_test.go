@@ -66,7 +66,7 @@ func TestProxyIsNoWayIn(t *testing.T) {
 	if text, err := f.Fetch(t.Context(), "http://news.example/"); text != "News Basic dXNlcjpzZWNyZXQ=" {
 		t.Errorf("got %q, %v", text, err)
 	}
-	for _, host := range strings.Fields(`127.0.0.1 10.1.2.3 169.254.169.254 100.100.100.200 0.0.0.0 224.0.0.1 [::1] [::] [fd00::1] [fe80::1]
+	for _, host := range strings.Fields(`127.0.0.1 10.1.2.3 169.254.169.254 100.100.100.200 0.0.0.0 224.0.0.1 168.63.129.16 [::1] [::] [fd00::1] [fe80::1]
 		[::ffff:127.0.0.1] [64:ff9b::7f00:1] [2002:7f00:1::] localhost LOCALHOST. a.localhost intranet 2130706433 0x7f.1 127.1 db.internal 127.0.0.１`) {
 		for _, url := range []string{"http://" + host + "/", "http://news.example/redirect?to=http://" + host} {
 			if _, err := f.Fetch(t.Context(), url); !errors.Is(err, ErrPrivate) {
