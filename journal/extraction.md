@@ -13,6 +13,9 @@ false reports that a stub model would believe, so a leak fails a test.
 It cannot see text hidden by a linked stylesheet, runs no scripts, knows English timestamps only, and keeps comments that nothing
 marks as such. It has not been scored on a corpus of real sites. The quorum of sources is the defence, not the extractor.
 
+An offset was first taken for off-screen by its number of characters, so a grid's `margin-left: -0.75rem` hid a whole row of
+an article. It is now read as a number (`testdata/nudged.html`).
+
 Later savings are in [desk-cpu.md](desk-cpu.md).
 
 **Prompts.** Texts from outside go in tags that end in a key drawn for each call. Escaping would also stop a break-out, but a

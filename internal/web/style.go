@@ -39,7 +39,7 @@ func hides(style []byte) bool {
 		case "clip", "clip-path", "transform":
 			hidden = vanishing[punctuation.Replace(value)]
 		case "left", "top", "text-indent", "margin-left":
-			hidden = strings.HasPrefix(value, "-") && len(value) >= len("-999px")
+			hidden = isFarOff(value)
 		}
 		if hidden {
 			return true
@@ -56,6 +56,19 @@ var (
 func isZero(length string) bool {
 	n, err := strconv.ParseFloat(strings.TrimRight(length, "ptxrem%"), 64)
 	return err == nil && n == 0
+}
+
+// isFarOff reports whether an offset is more than a layout's nudge.
+func isFarOff(offset string) bool {
+	number := strings.TrimRight(offset, "abcdefghijklmnopqrstuvwxyz%")
+	n, _ := strconv.ParseFloat(number, 64)
+	switch offset[len(number):] {
+	case "em", "rem":
+		return n <= -10
+	case "%":
+		return n <= -1000 // -100% sets columns side by side.
+	}
+	return n <= -100
 }
 
 func withoutComments(css []byte) []byte {
