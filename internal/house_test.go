@@ -34,7 +34,7 @@ var mayKnow = map[string]string{
 	"seal":           "record",
 	"epoch":          "record hall seal strictjson",
 	"store/pebblefs": "",
-	"order":          "store/pebblefs",
+	"order":          "durable store/pebblefs",
 	"store":          "record",
 	"client":         "record seal",
 	"cli/explain":    "client",

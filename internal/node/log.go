@@ -53,23 +53,23 @@ func newGuide(h *home.Home) (guide, error) {
 
 // follow implements [order.Config.Follow]. A node votes against an epoch whose
 // rules it does not know, so none begins before two thirds have upgraded.
-func (g guide) follow(earlier [][]byte, document []byte) (_ order.Lineup, err error) {
+func (g guide) follow(earlier [][]byte, document []byte) (_ []order.Member, err error) {
 	last := g.begun[0]
 	if len(earlier) > 0 {
 		if last, err = epoch.Read(earlier[len(earlier)-1]); err != nil {
-			return order.Lineup{}, err
+			return nil, err
 		}
 	}
 	next, err := last.Next(document)
 	switch {
 	case err != nil:
-		return order.Lineup{}, err
+		return nil, err
 	case next.Number < uint64(len(g.begun)) && next.Digest != g.begun[next.Number].Digest:
-		return order.Lineup{}, fmt.Errorf("epoch %d is not the one in %s; keys of an earlier epoch may have forged it", next.Number, g.Dir)
+		return nil, fmt.Errorf("epoch %d is not the one in %s; keys of an earlier epoch may have forged it", next.Number, g.Dir)
 	case next.Number == g.First.Number && !g.ServesIn(next):
-		return order.Lineup{}, fmt.Errorf("another change became epoch %d, without this validator; propose it again", next.Number)
+		return nil, fmt.Errorf("another change became epoch %d, without this validator; propose it again", next.Number)
 	}
-	return order.Lineup{Members: g.members(next)}, nil
+	return g.members(next), nil
 }
 
 func (g guide) members(e *epoch.Epoch) (members []order.Member) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sort"
 	"sync"
 	"time"
 
@@ -52,14 +53,15 @@ func (r *recent) add(b Block) {
 	r.grown = make(chan struct{})
 }
 
-// Head implements Log. After a crash it may be a little lower than before.
+// Head is the height of the newest block that this node has, or 0. After a
+// crash it may be a little lower than before.
 func (c *Comet) Head() uint64 {
 	c.recent.mu.Lock()
 	defer c.recent.mu.Unlock()
 	return c.recent.head
 }
 
-// Block implements Log.
+// Block returns the block at a height, and waits for it if need be.
 func (c *Comet) Block(ctx context.Context, height uint64) (Block, error) {
 	if height == 0 {
 		return Block{}, errors.New("heights count from 1")
@@ -98,3 +100,29 @@ func (c *Comet) readBlock(height int64) (Block, error) {
 	}
 	return c.chain.at(height).block(height, b.Header.Time, b.Header.ProposerAddress, b.Data.Txs), nil
 }
+
+// Prune drops the blocks that are more than keep older than the one at height.
+// The caller must be able to restart from that height, even after a power loss,
+// and must not call Prune twice at once.
+func (c *Comet) Prune(height uint64, keep time.Duration) error {
+	base, newest := c.disk.base.Load(), min(int64(height), c.disk.height())
+	if newest <= base {
+		return nil
+	}
+	last, err := c.readBlock(newest)
+	if err != nil {
+		return err
+	}
+	old := sort.Search(int(newest-base), func(i int) bool {
+		b, failed := c.readBlock(base + int64(i))
+		err = errors.Join(err, failed)
+		return last.Time.Sub(b.Time) <= keep
+	})
+	if err != nil || old == 0 {
+		return err
+	}
+	return c.disk.prune(base + int64(old))
+}
+
+// Base returns the height below which blocks have been pruned.
+func (c *Comet) Base() uint64 { return uint64(c.disk.base.Load()) }

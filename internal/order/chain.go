@@ -34,7 +34,7 @@ var (
 // do not all know as much. A chain is safe for concurrent use.
 type chain struct {
 	id     string
-	follow func(earlier [][]byte, document []byte) (Lineup, error)
+	follow func(earlier [][]byte, document []byte) ([]Member, error)
 	disk   *disk
 	grown  func()
 
@@ -100,21 +100,21 @@ func (c *chain) tenure(member int, key ed25519.PublicKey) (from, until int64) {
 	return from, 0
 }
 
-// consider returns the lineup that a document would set, if it may follow r.
-func (c *chain) consider(r *roster, document []byte) (Lineup, error) {
+// consider returns the members that a document would set, if it may follow r.
+func (c *chain) consider(r *roster, document []byte) ([]Member, error) {
 	if c.follow == nil {
-		return Lineup{}, errors.New("this log's members cannot change")
+		return nil, errors.New("this log's members cannot change")
 	}
 	past := c.all()[:r.epoch+1]
 	var earlier [][]byte
 	for _, p := range past[1:] {
 		earlier = append(earlier, p.document)
 	}
-	lineup, err := c.follow(earlier, document)
+	members, err := c.follow(earlier, document)
 	if err != nil {
-		return Lineup{}, err
+		return nil, err
 	}
-	return lineup, checkMembers(lineup.Members, past)
+	return members, checkMembers(members, past)
 }
 
 // checkMembers keeps numbers and keys meaning one thing for ever: a number that
@@ -168,11 +168,11 @@ func (c *chain) check(h handover) (*roster, error) {
 	if err := errors.Join(c.vouch(h.header), h.change.Validate(h.header.DataHash)); err != nil {
 		return nil, err
 	}
-	lineup, err := c.consider(last, h.document())
+	members, err := c.consider(last, h.document())
 	if err != nil {
 		return nil, fmt.Errorf("%w, at height %d: %w", errUnfollowable, h.header.Height+epochDelay, err)
 	}
-	return last.next(h.header.Height, h.document(), lineup), nil
+	return last.next(h.header.Height, h.document(), members), nil
 }
 
 // learn adds the epoch that a handover proves, unless it is known already.

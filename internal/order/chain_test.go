@@ -149,7 +149,7 @@ func TestABlockHoldsOneChangeAndNoneWhileOneWaitsToBegin(t *testing.T) {
 func TestNumbersAndKeysAreNotUsedTwice(t *testing.T) {
 	genesis := rosterByAddress(5, "test")
 	m, fresh := genesis.members, rosterByAddress(1, "test").members[0]
-	past := []*roster{genesis, genesis.next(1, nil, Lineup{Members: []Member{m[0], m[1], m[2], m[3], {}}})}
+	past := []*roster{genesis, genesis.next(1, nil, []Member{m[0], m[1], m[2], m[3], {}})}
 	for name, members := range map[string][]Member{
 		"nobody":            make([]Member, 5),
 		"a shorter list":    m[:4],
@@ -169,7 +169,7 @@ func TestTheShuffleOutlastsAChange(t *testing.T) {
 	genesis := rosterByAddress(40, "test")
 	members := slices.Concat(genesis.members, rosterByAddress(3, "test").members)
 	members[7], members[20] = Member{}, Member{}
-	r := genesis.next(100, nil, Lineup{Members: members})
+	r := genesis.next(100, nil, members)
 	set := r.validators(r.first)
 	for turn := r.first - 1; turn < r.first+200; turn++ {
 		if proposer := r.index[string(set.GetProposer().Address)]; proposer != r.proposer(turn) {

@@ -72,23 +72,18 @@ func TestAReplacedKeyIsShutOut(t *testing.T) {
 	}
 }
 
-func TestAMemberMovesAndThePaceChanges(t *testing.T) {
+func TestAMemberMoves(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4).run()
 	c.stop(0)
 	c.configs[0].Listen = freeAddr(t)
-	lineup, _ := followDecree(nil, c.decree(1, c.all()...))
-	lineup.Pace = 50 * time.Millisecond
-	epoch := c.cross(1, decree{1, lineup}.sign())
+	c.cross(1, c.decree(1, c.all()...))
 	c.start(0)
 	c.awaitVoting(0)
 	if link, err := c.nodes[1].Call(t.Context(), 0); err != nil || link.Member != 0 {
 		t.Errorf("calling the new address: %v", err)
 	}
 	c.flow(1, 4)
-	if took := c.block(1, epoch.First+4).Time.Sub(c.block(1, epoch.First+1).Time); took < 2*lineup.Pace {
-		t.Errorf("three blocks took only %v", took)
-	}
 }
 
 // Without the founding mark, the newcomer would wait for its nonce, and the nonce for its vote.
@@ -219,9 +214,9 @@ func TestANodeStopsAtAnEpochThatItCannotFollow(t *testing.T) {
 	c := newCluster(t, 4)
 	errOld := errors.New("this release does not know those rules")
 	var upgraded atomic.Bool
-	c.configs[3].Follow = func(earlier [][]byte, document []byte) (Lineup, error) {
+	c.configs[3].Follow = func(earlier [][]byte, document []byte) ([]Member, error) {
 		if !upgraded.Load() {
-			return Lineup{}, errOld
+			return nil, errOld
 		}
 		return followDecree(earlier, document)
 	}

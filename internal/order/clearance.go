@@ -12,6 +12,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/durable"
 )
 
 // ErrDisplaced means that another node has started with this validator's key.
@@ -27,15 +29,7 @@ func Found(dir string) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	mark, err := os.Create(filepath.Join(dir, foundedFile))
-	if err != nil {
-		return err
-	}
-	parent, err := os.Open(dir)
-	if err != nil {
-		return errors.Join(err, mark.Close())
-	}
-	return errors.Join(mark.Sync(), mark.Close(), parent.Sync(), parent.Close())
+	return durable.Replace(filepath.Join(dir, foundedFile), nil, 0o600)
 }
 
 // A clearance decides at which heights a starting node may sign.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	abciclient "github.com/cometbft/cometbft/abci/client"
@@ -19,7 +20,8 @@ import (
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
 
-// Comet is a Log ordered by CometBFT's consensus state machine.
+// Comet is one validator's view of the log, as CometBFT's consensus state
+// machine orders it. It is safe for concurrent use.
 //
 //	Append ─▶ pool ─▶ courier ─▶ the next proposers' pools
 //	                                       │
@@ -57,8 +59,6 @@ type Comet struct {
 	courier *courier
 	callers sync.RWMutex // held for reading while Config.Serve runs
 }
-
-var _ Log = (*Comet)(nil)
 
 // Open starts this validator's part in the log. It does not wait for peers.
 func Open(cfg Config) (*Comet, error) { return open(cfg, vfs.Default) }
@@ -106,7 +106,7 @@ func (c *Comet) assemble() (err error) {
 	head := state.LastBlockHeight
 	at := position{height: head + 1}
 	c.recent.head, c.recent.grown = uint64(head), make(chan struct{})
-	c.progress = newProgress(at, c.chain.at(at.height))
+	c.progress = newProgress(at, c.chain.at(at.height), c.cfg.Pace)
 	c.pool = newPool(c.cfg.Self, c.cfg.Self+1, at.height)
 	c.gossip, c.courier = newGossip(c, at), newCourier(c)
 	c.clearance = &clearance{key: c.cfg.Key, chainID: c.chain.id, signer: c.signer, pool: c.pool}
@@ -185,7 +185,9 @@ func (c *Comet) startConsensus() (running bool, err error) {
 	return true, c.consensus.Start()
 }
 
-// Append implements Log.
+// Append offers an entry and returns at once. The caller must not modify it
+// afterwards. The log keeps offering the entry until it is in a block, but
+// forgets it in a restart, so only [Comet.Block] can tell that it arrived.
 func (c *Comet) Append(entry []byte) error {
 	if err := c.Err(); err != nil {
 		return err
@@ -205,11 +207,29 @@ func (c *Comet) Voting() bool {
 	return c.Err() == nil && c.clearance.granted() && c.servesIn(c.chain.at(c.progress.get().height))
 }
 
-// Done implements Log.
+// Done is closed once the log has failed or was closed.
 func (c *Comet) Done() <-chan struct{} { return c.ctx.Done() }
 
-// Err implements Log.
+// Err says why Done is closed: [ErrClosed] or the failure. It is nil before.
 func (c *Comet) Err() error { return context.Cause(c.ctx) }
 
-// Close implements Log.
+// Close stops the log and releases its files and sockets.
 func (c *Comet) Close() error { return c.close() }
+
+// signal wakes whoever waits on a channel of capacity one, without blocking.
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// sleep reports whether ctx outlasted d.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

@@ -18,12 +18,6 @@ type Member struct {
 	Addr string // host:port at which its peers reach it
 }
 
-// A Lineup is what the log needs to know of an epoch.
-type Lineup struct {
-	Members []Member      // by number; one who has left has no key
-	Pace    time.Duration // 0 keeps the pace as it was
-}
-
 // Config describes one validator's part in the log. Network, Genesis, Pace
 // and the members' keys must be the same on every validator. Choose Network and
 // Genesis after the members: they shuffle the proposers and the peer graph.
@@ -36,10 +30,11 @@ type Config struct {
 	Members []Member // at the genesis, by number
 
 	// Follow, if set, lets the members change. It is given the documents of all
-	// epochs since the genesis, and says what the next one would bring or why it
-	// is refused. It is called concurrently, and must answer alike on every node,
-	// but for addresses. A node that refuses what the others decide stops.
-	Follow func(earlier [][]byte, document []byte) (Lineup, error)
+	// epochs since the genesis, and says why the next is refused, or else lists its
+	// members by number; one who has left has no key. It is called concurrently, and
+	// must answer alike on every node, but for addresses. A node that refuses what
+	// the others decide stops.
+	Follow func(earlier [][]byte, document []byte) ([]Member, error)
 	// Contacts are more addresses at which to ask for the epochs, in case all
 	// the members that this node knows have gone. They need not be trusted.
 	Contacts []string

@@ -13,8 +13,8 @@ import (
 
 // A decree stands in for an epoch's document, and one key for its signers.
 type decree struct {
-	Epoch  int
-	Lineup Lineup
+	Epoch   int
+	Members []Member
 }
 
 var (
@@ -28,15 +28,15 @@ func (d decree) sign() []byte {
 	return append(ed25519.Sign(authority, body), body...)
 }
 
-func followDecree(earlier [][]byte, document []byte) (Lineup, error) {
+func followDecree(earlier [][]byte, document []byte) ([]Member, error) {
 	const n = ed25519.SignatureSize
 	var d decree
 	if len(document) < n || !ed25519.Verify(authority.Public().(ed25519.PublicKey), document[n:], document[:n]) {
-		return Lineup{}, errUnsigned
+		return nil, errUnsigned
 	} else if err := json.Unmarshal(document[n:], &d); err != nil || d.Epoch != len(earlier)+1 {
-		return Lineup{}, errNotNext
+		return nil, errNotNext
 	}
-	return d.Lineup, nil
+	return d.Members, nil
 }
 
 // recruit makes a node with a new key and address for a member's number. It
@@ -66,7 +66,7 @@ func (c *cluster) decree(epoch int, nodes ...int) []byte {
 		}
 		members[cfg.Self] = Member{Key: cfg.Key.Public().(ed25519.PublicKey), Addr: cfg.Listen}
 	}
-	return decree{epoch, Lineup{Members: members}}.sign()
+	return decree{epoch, members}.sign()
 }
 
 // change hands a node a document, and waits until that node knows it decided.

@@ -74,14 +74,6 @@ func encode(message interface{ Marshal() ([]byte, error) }) []byte {
 	return data
 }
 
-// signal wakes whoever waits on a channel of capacity one, without blocking.
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}
-
 func readFrame(link *mesh.Link, maxBody int, patience time.Duration) (frame, error) {
 	data, err := link.Read(frameHeaderBytes+maxBody, patience)
 	if err != nil {

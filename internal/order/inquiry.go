@@ -44,7 +44,7 @@ func (q *inquiries) run() {
 	var known *roster
 	for ok := q.cfg.Follow != nil; ok; ok = sleep(q.ctx, inquiryInterval) {
 		latest := q.chain.latest()
-		if q.servesIn(latest) && time.Since(q.progress.get().heightSince) < quietLimit+latest.pace {
+		if q.servesIn(latest) && time.Since(q.progress.get().heightSince) < quietLimit+q.cfg.Pace {
 			continue
 		}
 		if len(contacts) == 0 || known != latest {

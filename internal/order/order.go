@@ -14,12 +14,11 @@
 //	entries            pool.go courier.go
 //	peers              roster.go scout.go route.go frame.go, and package mesh
 //	votes and blocks   gossip.go peer.go intake.go catchup.go decided.go
-//	keeping blocks     disk.go fuse.go blocks.go prune.go
+//	keeping blocks     disk.go fuse.go blocks.go anchor.go
 //	changing members   change.go chain.go handover.go company.go inquiry.go
 package order
 
 import (
-	"context"
 	"errors"
 	"time"
 )
@@ -56,24 +55,6 @@ type Block struct {
 	// Epoch is set on the first block that a new epoch's members decide, and is
 	// the document that made them so. See [Comet.Change].
 	Epoch []byte
-}
-
-// A Log is one validator's view of the log. It is safe for concurrent use.
-type Log interface {
-	// Append offers an entry and returns at once. The caller must not modify
-	// it afterwards. The log keeps offering the entry until it is in a block,
-	// but forgets it in a restart, so only Block can tell that it arrived.
-	Append(entry []byte) error
-	// Block returns the block at a height, and waits for it if need be.
-	Block(ctx context.Context, height uint64) (Block, error)
-	// Head is the height of the newest block that this node has, or 0.
-	Head() uint64
-	// Done is closed once the log has failed or was closed.
-	Done() <-chan struct{}
-	// Err says why Done is closed: ErrClosed or the failure. It is nil before.
-	Err() error
-	// Close stops the log and releases its files and sockets.
-	Close() error
 }
 
 // An Epoch is a stretch of the log with one set of members. Do not modify it.

@@ -119,7 +119,7 @@ func (p *pool) own(bytes int) (txs []waiting) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.nonce != nil {
-		txs = append(txs, waiting{id: sha256.Sum256(p.nonce), tx: p.nonce})
+		txs = append(txs, waiting{id: idOf(p.nonce), tx: p.nonce})
 	}
 	for _, w := range p.queues[p.self].txs {
 		if bytes <= 0 {
@@ -183,7 +183,7 @@ func (p *pool) onBlock(height int64, txs [][]byte) {
 		}
 	}
 	for _, tx := range txs {
-		p.recent[sha256.Sum256(tx)] = height
+		p.recent[idOf(tx)] = height
 	}
 	for member := range p.queues {
 		p.drop(&p.queues[member], func(w waiting) bool {

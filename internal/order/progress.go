@@ -1,7 +1,6 @@
 package order
 
 import (
-	"context"
 	"sync"
 	"time"
 
@@ -28,8 +27,8 @@ type moment struct {
 func (m moment) begun() bool { return m.step >= cstypes.RoundStepPropose }
 
 // halted reports whether the log has stood still for longer than dead
-// proposers explain. Rounds that come and go show a supermajority at work, but not
-// for ever: faulty validators can lend their votes to empty rounds alone.
+// proposers explain. Rounds that come and go show a supermajority at work, but
+// not for ever: faulty validators can lend their votes to empty rounds alone.
 func (m moment) halted() bool {
 	return time.Since(m.roundSince) > time.Second+m.roundLimit || time.Since(m.heightSince) > 20*time.Second
 }
@@ -52,9 +51,9 @@ type progress struct {
 	now moment
 }
 
-func newProgress(at position, r *roster) *progress {
+func newProgress(at position, r *roster, pace time.Duration) *progress {
 	p := &progress{
-		config: &config.ConsensusConfig{CreateEmptyBlocksInterval: idleInterval},
+		config: &config.ConsensusConfig{TimeoutCommit: pace, CreateEmptyBlocksInterval: idleInterval},
 		now:    moment{position: at, heightSince: time.Now(), roundSince: time.Now()},
 	}
 	p.fit(r)
@@ -62,10 +61,9 @@ func newProgress(at position, r *roster) *progress {
 	return p
 }
 
-// fit takes up an epoch's size and pace.
+// fit takes up an epoch's size.
 func (p *progress) fit(r *roster) {
 	p.floor = leastTimeout + time.Duration(r.size())*time.Millisecond/4
-	p.config.TimeoutCommit = r.pace
 }
 
 func (p *progress) get() moment {
@@ -117,14 +115,4 @@ func (p *progress) advance(rs *cstypes.RoundState, silent func(height, turn int6
 	}
 	p.now.position, p.now.step = at, step
 	p.now.proposeLimit, p.now.roundLimit = unit, unit+time.Duration(at.round)*unit/2
-}
-
-// sleep reports whether ctx outlasted d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

@@ -2,13 +2,11 @@ package order
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"slices"
-	"time"
 
 	cmted "github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/types"
@@ -29,7 +27,6 @@ type roster struct {
 	first    int64  // the first height at which it votes
 	document []byte // nil for the genesis
 	digest   []byte // of all documents so far, with their heights
-	pace     time.Duration
 
 	members []Member            // by number, with holes
 	keys    []cmted.PubKey      // likewise
@@ -40,20 +37,20 @@ type roster struct {
 
 // newRoster returns the roster of the genesis.
 func newRoster(cfg Config) *roster {
-	r := &roster{first: 1, pace: cfg.Pace}
+	r := &roster{first: 1}
 	r.seed = sha256.Sum256(fmt.Appendf(nil, "tallyhall log %q %d", cfg.Network, cfg.Genesis.UnixNano()))
 	r.chainID = hex.EncodeToString(r.seed[:12])
 	return r.with(cfg.Members)
 }
 
 // next returns the roster that follows r by a document decided at a height.
-func (r *roster) next(decided int64, document []byte, lineup Lineup) *roster {
+func (r *roster) next(decided int64, document []byte, members []Member) *roster {
 	digest := sha256.Sum256(fmt.Appendf(nil, "%x %d %x", r.digest, decided, sha256.Sum256(document)))
 	next := &roster{
 		seed: r.seed, chainID: r.chainID, epoch: r.epoch + 1, first: decided + epochDelay,
-		document: bytes.Clone(document), digest: digest[:], pace: cmp.Or(lineup.Pace, r.pace),
+		document: bytes.Clone(document), digest: digest[:],
 	}
-	return next.with(lineup.Members)
+	return next.with(members)
 }
 
 func (r *roster) with(members []Member) *roster {

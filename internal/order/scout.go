@@ -106,7 +106,7 @@ func (p *peers) scout() {
 		p.mu.Lock()
 		lonely := 2*linked <= len(p.calls)+len(p.callers)
 		p.mu.Unlock()
-		stalled := time.Since(news) > quietLimit+latest.pace || time.Since(p.progress.get().heightSince) > stallLimit
+		stalled := time.Since(news) > quietLimit+p.cfg.Pace || time.Since(p.progress.get().heightSince) > stallLimit
 		if len(unlinked) == 0 || !lonely && !stalled || !p.admitted() {
 			continue
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sort"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,37 +12,14 @@ import (
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
 
+// A node whose next block has been pruned everywhere is stranded. Its owner then
+// calls the other members for an anchor, and joins the log again from there.
+
 // MaxAnchorBytes bounds the size of an anchor.
 const MaxAnchorBytes = 2 * maxEncodedBlockBytes
 
 // strandedAfter leaves time to ask every other peer for a block that one lacks.
 const strandedAfter = 2 * time.Second
-
-// Prune drops the blocks that are more than keep older than the one at height.
-// The caller must be able to restart from that height, even after a power loss,
-// and must not call Prune twice at once.
-func (c *Comet) Prune(height uint64, keep time.Duration) error {
-	base, newest := c.disk.base.Load(), min(int64(height), c.disk.height())
-	if newest <= base {
-		return nil
-	}
-	last, err := c.readBlock(newest)
-	if err != nil {
-		return err
-	}
-	old := sort.Search(int(newest-base), func(i int) bool {
-		b, failed := c.readBlock(base + int64(i))
-		err = errors.Join(err, failed)
-		return last.Time.Sub(b.Time) <= keep
-	})
-	if err != nil || old == 0 {
-		return err
-	}
-	return c.disk.prune(base + int64(old))
-}
-
-// Base returns the height below which blocks have been pruned.
-func (c *Comet) Base() uint64 { return uint64(c.disk.base.Load()) }
 
 // Stranded reports whether a peer has pruned the next block, and no other has
 // supplied it. That may be a lie: only an anchor above the head proves it.
