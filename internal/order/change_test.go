@@ -235,6 +235,41 @@ func TestANodeStopsAtAnEpochThatItCannotFollow(t *testing.T) {
 	c.awaitVoting(3)
 }
 
+// Alone, a node has its own votes for a block on disk before it saves the block.
+// If it cannot, each restart decides that block again while the log is opening.
+func TestARestartThatDecidesABlockItCannotSaveStopsWithTheReason(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	errOld := errors.New("this release does not know those rules")
+	var asked atomic.Int32
+	c.configs[0].Follow = func(earlier [][]byte, document []byte) ([]Member, error) {
+		if asked.Add(1) > 2 { // It takes the document, and votes for it.
+			return nil, errOld
+		}
+		return followDecree(earlier, document)
+	}
+	document := c.decree(1, 0)
+	if err := c.run().nodes[0].Change(document); err != nil {
+		t.Fatal(err)
+	}
+	c.await("the stop", func() bool { return c.nodes[0].Err() != nil })
+	head := c.nodes[0].Head()
+	for range 2 {
+		c.stop(0)
+		c.start(0)
+		if node := c.nodes[0]; !errors.Is(node.Err(), errOld) || node.Head() != head {
+			t.Fatalf("it stopped at height %d, and opens at %d with %v", head, node.Head(), node.Err())
+		}
+	}
+
+	c.stop(0)
+	c.configs[0].Follow = followDecree
+	c.start(0)
+	if b := c.block(0, head+1+epochDelay); !bytes.Equal(b.Epoch, document) {
+		t.Errorf("the block that it had voted for was lost: %+v", b)
+	}
+}
+
 func TestAllLosePowerAroundBoundaries(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 5).run()
@@ -275,14 +310,7 @@ func TestAnOldDiskCatchesUpAcrossBoundariesAndSignsOnlyAboveItsNonce(t *testing.
 	c.awaitVoting(5)
 	for _, lose := range []func(){func() { c.disks[4] = old }, func() { c.wipe(4) }} {
 		c.order(4)
-		signed := c.nodes[4].Head()
-		c.stop(4)
-		lose()
-		c.start(4)
-		c.awaitVoting(4)
-		if from := c.nodes[4].clearance.heldAt + 1; from <= int64(signed) {
-			t.Errorf("signs from height %d, having reached %d before", from, signed)
-		}
+		c.restartForgetful(4, lose)
 	}
 	c.agreeOnEpochs(2, 4, 2, 3, 5)
 }
@@ -309,11 +337,7 @@ func TestANewcomerJoinsALogThatIsPrunedPastItsBoundaries(t *testing.T) {
 	height = c.nodes[1].Head()
 	anchor, _ = c.nodes[1].Anchor(height)
 	c.cutPower(5)
-	if err := join(c.configs[5], c.disks[5], int64(height), anchor); err != nil {
-		t.Fatal(err)
-	}
-	c.start(5)
-	c.awaitVoting(5)
+	c.startFrom(5, height, anchor)
 	c.stop(1)
 	c.flow(5, 6)
 }

@@ -21,6 +21,20 @@ func (c *cluster) busy(nodes ...int) {
 	}
 }
 
+// restartForgetful restarts a node after lose has changed its disk, and checks
+// that it then signs at no height that it had reached.
+func (c *cluster) restartForgetful(node int, lose func()) {
+	c.t.Helper()
+	signed := c.nodes[node].Head()
+	c.stop(node)
+	lose()
+	c.start(node)
+	c.awaitVoting(node)
+	if from := c.nodes[node].clearance.heldAt + 1; from <= int64(signed) {
+		c.t.Errorf("signs from height %d, having reached %d before", from, signed)
+	}
+}
+
 func TestWhatWasReadSurvivesAPowerLossEverywhere(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
@@ -70,14 +84,7 @@ func TestAnOldOrEmptyDiskSignsOnlyAboveItsNonce(t *testing.T) {
 		func() { c.wipe(0) },
 	} {
 		c.order(c.all()...)
-		signed := c.nodes[0].Head()
-		c.stop(0)
-		lose()
-		c.start(0)
-		c.awaitVoting(0)
-		if from := c.nodes[0].clearance.heldAt + 1; from <= int64(signed) {
-			t.Errorf("signs from height %d, having reached %d before", from, signed)
-		}
+		c.restartForgetful(0, lose)
 	}
 	c.stop(1) // Now nothing is decided without node 0.
 	c.order(0)

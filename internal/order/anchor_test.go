@@ -41,13 +41,19 @@ func TestAStrandedNodeJoinsAtAnAnchorAndVotes(t *testing.T) {
 	c.await("node 3 to find itself stranded", c.nodes[3].Stranded)
 	anchor, _ := c.nodes[0].Anchor(height)
 	c.stop(3)
-	if err := join(c.configs[3], c.disks[3], int64(height), anchor); err != nil {
-		t.Fatal(err)
-	}
-	c.start(3)
-	c.awaitVoting(3)
+	c.startFrom(3, height, anchor)
 	c.stop(0)
 	c.flow(3, 3)
+}
+
+// startFrom moves a stopped node to an anchor, starts it, and waits until it votes.
+func (c *cluster) startFrom(node int, height uint64, anchor []byte) {
+	c.t.Helper()
+	if err := join(c.configs[node], c.disks[node], int64(height), anchor); err != nil {
+		c.t.Fatal(err)
+	}
+	c.start(node)
+	c.awaitVoting(node)
 }
 
 func TestAForgedAnchorIsRefused(t *testing.T) {
