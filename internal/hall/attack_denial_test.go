@@ -28,7 +28,7 @@ func TestAttackUsingUpAnHonestClaimsRounds(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newCrowd(newStage(t, configFor(t, "no-bench", 100)))
+			c := crowdOf(t, "no-bench", 100)
 			c.mind = func(d hall.Duty) choice {
 				if c.lies(d.To) {
 					return liar
@@ -48,7 +48,7 @@ func TestAttackUsingUpAnHonestClaimsRounds(t *testing.T) {
 // a clear question look like one that divides validators.
 func TestAttackForgingASplit(t *testing.T) {
 	t.Parallel()
-	c := newCrowd(newStage(t, configFor(t, "no-bench", 400)))
+	c := crowdOf(t, "no-bench", 400)
 	c.mind = func(d hall.Duty) choice {
 		switch {
 		case !c.lies(d.To):
@@ -68,7 +68,7 @@ func TestAttackForgingASplit(t *testing.T) {
 // the liars' own, so that is no split.
 func TestAttackCensoringVotesToForgeASplit(t *testing.T) {
 	t.Parallel()
-	c := newCrowd(newStage(t, configFor(t, "no-bench", 100)))
+	c := crowdOf(t, "no-bench", 100)
 	c.mind = func(d hall.Duty) choice {
 		switch {
 		case c.lies(d.To):
@@ -87,7 +87,7 @@ func TestAttackCensoringVotesToForgeASplit(t *testing.T) {
 // They may now and then succeed, and gain only a round.
 func TestAttackAppealingARightAnswer(t *testing.T) {
 	t.Parallel()
-	c := newCrowd(newStage(t, configFor(t, "no-bench", 100)))
+	c := crowdOf(t, "no-bench", 100)
 	c.mind = func(d hall.Duty) choice {
 		if c.lies(d.To) && d.Class == hall.AppealBallot {
 			return reads(d, 12)
@@ -117,14 +117,9 @@ func TestAttackAppealingARightAnswer(t *testing.T) {
 // minute, with times that run ahead, and keep the claimant's appeal out.
 func TestAttackCensoringAnAppeal(t *testing.T) {
 	t.Parallel()
-	c := newCrowd(newStage(t, configFor(t, "ladder", 100)))
+	c := crowdOf(t, "ladder", 100)
 	c.mind = func(d hall.Duty) choice { return reads(d, 12) }
-	c.ask("q", "kessa", "{}")
-	c.step()
-	q := c.question("q")
-	for q.Status == hall.Pending {
-		c.step()
-	}
+	q := c.decide("q")
 	c.mind = func(d hall.Duty) choice {
 		if c.lies(d.To) {
 			return reads(d, 12)
@@ -147,7 +142,7 @@ func TestAttackCensoringAnAppeal(t *testing.T) {
 // before, to make them look slow, absent or two-faced.
 func TestAttackFramingHonestValidators(t *testing.T) {
 	t.Parallel()
-	c := newCrowd(newStage(t, configFor(t, "ladder", 40)))
+	c := crowdOf(t, "ladder", 40)
 	c.mind = func(d hall.Duty) choice {
 		if c.lies(d.To) || c.oneIn(50) {
 			return reads(d, 70)
@@ -200,9 +195,8 @@ func (c *crowd) honestDissents(q *hall.Question) (n int) {
 // those they pretend to disagree only just, and lead with answers that are slow to fall.
 func TestAttackWearingOutChosenClaims(t *testing.T) {
 	t.Parallel()
-	c := newCrowd(newStage(t, configFor(t, "no-bench", 100)))
-	var duties []hall.Duty
-	c.onBlock = func(effects hall.Effects) { duties = append(duties, effects.Duties...) }
+	c := crowdOf(t, "no-bench", 100)
+	work := c.holdDuties()
 	c.mind = func(d hall.Duty) choice {
 		switch {
 		case d.Contract == "kessa":
@@ -222,8 +216,7 @@ func TestAttackWearingOutChosenClaims(t *testing.T) {
 			c.claim("kessa", 1, 20)
 		}
 		c.step()
-		c.work(duties)
-		duties = nil
+		work()
 	}
 	c.expectPaid(chosen)
 }

@@ -168,14 +168,9 @@ func TestAttackHoardingMemory(t *testing.T) {
 // the insurer's to an honest node, over and over, and that node carries each copy.
 func TestAttackSilencingAnApplicationWithItsOwnRequests(t *testing.T) {
 	t.Parallel()
-	c := newCrowd(newStage(t, configFor(t, "ladder", 100)))
+	c := crowdOf(t, "ladder", 100)
 	c.mind = func(d hall.Duty) choice { return reads(d, 12) }
-	c.ask("old", "kessa", "{}")
-	c.step()
-	q := c.question("old")
-	for q.Status == hall.Pending {
-		c.step()
-	}
+	q := c.decide("old")
 	replay := record.Request{Kind: record.Ask, App: "insurer", Key: "old", Subject: "kessa", Body: []byte("{}")}
 	c.say(0, record.Records{Requests: slices.Repeat([]record.Request{replay}, 5000)})
 	c.request(appealOf("insurer", "a", q.ID))

@@ -36,7 +36,7 @@ func (c *crowd) friendlyCommittee(d hall.Duty) choice {
 func TestAttackResubmittingUntilTheCommitteeIsFriendly(t *testing.T) {
 	t.Parallel()
 	play := func(rules, risk string, mind func(*crowd, hall.Duty) choice) *crowd {
-		c := newCrowd(newStage(t, configFor(t, rules, 100)))
+		c := crowdOf(t, rules, 100)
 		c.mind = func(d hall.Duty) choice { return mind(c, d) }
 		c.create("target", 1<<40, map[string]string{"risk": risk})
 		c.claim("target", 1, 500) // all at once, before anyone can be benched
@@ -69,7 +69,7 @@ func TestAttackResubmittingUntilTheCommitteeIsFriendly(t *testing.T) {
 func TestAttackSteeringADraw(t *testing.T) {
 	t.Parallel()
 	play := func(meddling, luck int) (draws [3][]record.Validator) {
-		c := newCrowd(newStage(t, configFor(t, "no-bench", 100)))
+		c := crowdOf(t, "no-bench", 100)
 		c.mind = func(d hall.Duty) choice { return reads(d, 53) }
 		var held []hall.Seal
 		c.tamper = func(b *hall.Block) {
@@ -121,7 +121,7 @@ func TestAttackSteeringADraw(t *testing.T) {
 // which is within the tolerance of what nearly every honest validator reads.
 func TestAttackShadingANumberAcrossTheThreshold(t *testing.T) {
 	t.Parallel()
-	c := newCrowd(newStage(t, configFor(t, "ladder", 100)))
+	c := crowdOf(t, "ladder", 100)
 	c.mind = func(d hall.Duty) choice {
 		if c.lies(d.To) {
 			return reads(d, 48.5)
@@ -136,7 +136,7 @@ func TestAttackShadingANumberAcrossTheThreshold(t *testing.T) {
 // A lazy seat copies a neighbour's commitment, and then its reveal.
 func TestAttackCopyingACommitment(t *testing.T) {
 	t.Parallel()
-	c := newCrowd(newStage(t, configFor(t, "ladder", 100)))
+	c := crowdOf(t, "ladder", 100)
 	c.mind = func(hall.Duty) choice { return choice{} }
 	c.ask("q", "kessa", "{}")
 	c.step()
@@ -176,7 +176,7 @@ func TestAttackCensoringHonestVotes(t *testing.T) {
 	t.Parallel()
 	for name, silenced := range map[string]choice{"commitments": {}, "reveals": {vote: record.Differs, withhold: true}} {
 		t.Run(name, func(t *testing.T) {
-			c := newCrowd(newStage(t, configFor(t, "ladder", 100)))
+			c := crowdOf(t, "ladder", 100)
 			c.mind = func(d hall.Duty) choice {
 				if d.Class == hall.CommitteeBallot || c.lies(d.To) {
 					return reads(d, 90)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
@@ -48,6 +49,11 @@ func newCrowd(s *stage) *crowd {
 	s.create("kessa", 1<<40, nil)
 	s.onBlock = func(effects hall.Effects) { c.work(effects.Duties) }
 	return c
+}
+
+// crowdOf returns a crowd of so many validators, under the rules that [configFor] names.
+func crowdOf(t *testing.T, rules string, validators int) *crowd {
+	return newCrowd(newStage(t, configFor(t, rules, validators)))
 }
 
 // lies picks out the most liars that the network tolerates.
@@ -101,6 +107,27 @@ func (c *crowd) claim(contract string, blocks, each int) {
 			c.ask(key, contract, fmt.Sprintf(`{"place":%q}`, key))
 		}
 		c.step()
+	}
+}
+
+// decide asks one question, and runs until it is no longer pending.
+func (c *crowd) decide(key string) *hall.Question {
+	c.ask(key, "kessa", "{}")
+	c.step()
+	q := c.question(key)
+	for q.Status == hall.Pending {
+		c.step()
+	}
+	return q
+}
+
+// holdDuties makes the validators wait. They do what has piled up at each call of work.
+func (c *crowd) holdDuties() (work func()) {
+	var duties []hall.Duty
+	c.onBlock = func(effects hall.Effects) { duties = append(duties, effects.Duties...) }
+	return func() {
+		c.work(duties)
+		duties = nil
 	}
 }
 

@@ -19,7 +19,7 @@ func (c *crowd) idlers() (n int) {
 // A third keep up with the log and do nothing else, from the very first block.
 func TestIdlersAreFoundBeforeAnyDeadline(t *testing.T) {
 	t.Parallel()
-	c := newCrowd(newStage(t, configFor(t, "ladder", 40)))
+	c := crowdOf(t, "ladder", 40)
 	c.mind = func(d hall.Duty) choice {
 		if c.lies(d.To) {
 			return choice{}
@@ -42,7 +42,7 @@ func TestIdlersAreFoundBeforeAnyDeadline(t *testing.T) {
 
 func TestAnIdlerThatGoesBackToWorkIsCleared(t *testing.T) {
 	t.Parallel()
-	c := newCrowd(newStage(t, configFor(t, "ladder", 40)))
+	c := crowdOf(t, "ladder", 40)
 	c.mind = func(d hall.Duty) choice {
 		if d.To == 7 {
 			return choice{}
@@ -69,7 +69,7 @@ func TestNobodyIdlesWhoSaysWhyOrWhenNoneWork(t *testing.T) {
 		"a third have no model": func(d hall.Duty) choice { return reads(d, 12) },
 		"all are slow":          func(hall.Duty) choice { return choice{answer: hours(12)} },
 	} {
-		c := newCrowd(newStage(t, configFor(t, "ladder", 40)))
+		c := crowdOf(t, "ladder", 40)
 		c.mind = func(d hall.Duty) choice {
 			if c.lies(d.To) {
 				return choice{unable: record.NoModel}
@@ -89,7 +89,7 @@ func TestNobodyIdlesWhoSaysWhyOrWhenNoneWork(t *testing.T) {
 func TestAttackKeepingAnIdlerFromItsTrial(t *testing.T) {
 	t.Parallel()
 	const liar, unlucky = 3, 7
-	c := newCrowd(newStage(t, configFor(t, "ladder", 40)))
+	c := crowdOf(t, "ladder", 40)
 	stalled := false
 	c.mind = func(d hall.Duty) choice {
 		if d.To == liar || d.To == unlucky && stalled {

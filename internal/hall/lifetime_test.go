@@ -38,7 +38,7 @@ func TestAttackAppealingUntilTheLifetimeIsOver(t *testing.T) {
 // good. Those behind it have passed their committees, and only wait their turn.
 func TestWaitingInLineCostsNoLifetime(t *testing.T) {
 	t.Parallel()
-	c := newCrowd(newStage(t, configFor(t, "ladder", 16)))
+	c := crowdOf(t, "ladder", 16)
 	c.create("queue", 1<<40, map[string]string{"order": "submission"})
 	stuck := record.QuestionFor("insurer", "stuck")
 	c.mind = func(d hall.Duty) choice {
@@ -57,14 +57,12 @@ func TestWaitingInLineCostsNoLifetime(t *testing.T) {
 // one against, so each proposal falls and no ballot is ever split.
 func TestAnEvenDivisionEndsWithinAMinute(t *testing.T) {
 	t.Parallel()
-	c := newCrowd(newStage(t, configFor(t, "ladder", 4)))
-	var duties []hall.Duty
-	c.onBlock = func(effects hall.Effects) { duties = append(duties, effects.Duties...) }
+	c := crowdOf(t, "ladder", 4)
+	work := c.holdDuties()
 	c.mind = func(d hall.Duty) choice { return reads(d, float64(12+48*(d.To%2))) }
 	c.ask("q", "kessa", "{}")
 	for c.step(); c.hall.Open() > 0; c.advance(2 * time.Second) { // each step takes that long
-		c.work(duties)
-		duties = nil
+		work()
 	}
 	q := c.question("q")
 	if lived := q.Ended.Clock - q.Asked.Clock; q.Status != hall.Undetermined || len(q.Rounds) < 6 || lived > time.Minute {

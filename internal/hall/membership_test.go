@@ -63,7 +63,7 @@ func TestClaimsEndRightlyWhileValidatorsComeAndGo(t *testing.T) {
 	for _, validators := range []int{7, 16, 100} {
 		t.Run(fmt.Sprint(validators), func(t *testing.T) {
 			t.Parallel()
-			c := newCrowd(newStage(t, configFor(t, "ladder", validators)))
+			c := crowdOf(t, "ladder", validators)
 			c.twinned = validators < 100
 			oldest, swapped := record.Validator(0), ballot.Liars(validators)
 			liars := map[record.Validator]bool{}
@@ -101,7 +101,7 @@ func TestClaimsEndRightlyWhileValidatorsComeAndGo(t *testing.T) {
 }
 
 func TestNewBallotsFollowTheNewSet(t *testing.T) {
-	c := newCrowd(newStage(t, configFor(t, "ladder", 100)))
+	c := crowdOf(t, "ladder", 100)
 	c.mind = func(d hall.Duty) choice { return reads(d, 60) }
 	for v := range record.Validator(30) {
 		c.remove(3 * v)
@@ -128,7 +128,7 @@ func TestNewBallotsFollowTheNewSet(t *testing.T) {
 
 func TestANewcomerIsDrawnOnceItHasCaughtUpAndNotBefore(t *testing.T) {
 	for _, rules := range []string{"plain", "ladder"} {
-		c := newCrowd(newStage(t, configFor(t, rules, 16)))
+		c := crowdOf(t, rules, 16)
 		c.mind = func(d hall.Duty) choice { return reads(d, 12) }
 		newcomer := c.add()
 		drawn := func(q *hall.Question) bool { return slices.Contains(seatsOf(q.Rounds[0].Ballots[0]), newcomer) }

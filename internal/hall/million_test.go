@@ -71,7 +71,7 @@ func defraud(t *testing.T, rules string, risk float64) (total haul) {
 		for i := range (*frauds + fraudsPerHall - 1) / fraudsPerHall {
 			t.Run("", func(t *testing.T) {
 				t.Parallel()
-				c := newCrowd(newStage(t, configFor(t, rules, 400)))
+				c := crowdOf(t, rules, 400)
 				c.luck, c.random = i, rand.New(rand.NewPCG(uint64(i), 0))
 				c.mind = c.defrauds
 				c.create("target", 1<<40, map[string]string{"risk": fmt.Sprint(risk)})

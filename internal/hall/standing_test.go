@@ -13,7 +13,7 @@ import (
 func TestThePersistentlyWrongOrSilentAreBenchedAndReturn(t *testing.T) {
 	t.Parallel()
 	const wrong, silent = 7, 8
-	c := newCrowd(newStage(t, configFor(t, "ladder", 20)))
+	c := crowdOf(t, "ladder", 20)
 	c.mind = func(d hall.Duty) choice {
 		switch d.To {
 		case wrong:
@@ -43,7 +43,7 @@ func TestThePersistentlyWrongOrSilentAreBenchedAndReturn(t *testing.T) {
 
 func TestOneMisreadingCountsOnce(t *testing.T) {
 	t.Parallel()
-	c := newCrowd(newStage(t, configFor(t, "ladder", 20)))
+	c := crowdOf(t, "ladder", 20)
 	c.mind = func(d hall.Duty) choice {
 		if d.To == 7 {
 			return reads(d, 30)
