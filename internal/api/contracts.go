@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"reflect"
+	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -149,11 +150,36 @@ func showContract(c *hall.Contract) *client.Contract {
 	return shown
 }
 
-// acknowledge makes a write whose only reply is its receipt.
-func (s *server) acknowledge(ctx context.Context, from Credentials, r *record.Request) (*client.Acknowledgement, error) {
-	if err := s.authenticate(ctx, from, r); err != nil {
+type contractsInput struct {
+	Paging
+	Template string `query:"template" maxLength:"128"`
+	Owner    string `query:"owner" maxLength:"128"`
+	Prefix   string `query:"prefix" maxLength:"128" doc:"Of the id."`
+}
+
+func (s *server) contracts(ctx context.Context, in *contractsInput) (*client.ContractList, error) {
+	if err := s.sync(ctx); err != nil {
 		return nil, err
 	}
-	receipt, err := s.submit(ctx, r)
-	return &client.Acknowledgement{Receipt: receipt}, err
+	page := &client.ContractList{Contracts: []client.Contract{}}
+	err := s.scan(ctx, func(h *hall.Hall) {
+		first := least[string]{n: in.Limit + 1, compare: strings.Compare}
+		for id, c := range h.Contracts {
+			if id > in.Cursor && strings.HasPrefix(id, in.Prefix) &&
+				(in.Template == "" || c.Template == in.Template) && (in.Owner == "" || c.Owner == in.Owner) {
+				first.offer(id)
+			}
+		}
+		size := 0
+		for i, id := range first.sorted() {
+			if i == in.Limit || size > maxPageBytes {
+				page.Next = page.Contracts[i-1].ID
+				break
+			}
+			c := h.Contract(id)
+			page.Contracts = append(page.Contracts, *showContract(c))
+			size += len(c.Params) + len(c.State) + record.MaxName*(len(c.Askers)+len(c.Appellants))
+		}
+	})
+	return page, err
 }

@@ -50,9 +50,9 @@ func (s *server) handIn(ctx context.Context, in *handInInput) (*client.Epoch, er
 		return nil, err
 	}
 	if current := s.backend.Epoch(); offered.Number == 0 || offered.Number > current.Number {
-		s.vetting.Lock() // Strangers get one core for checking signatures.
+		s.epochTurn.Lock()
 		_, err := current.Next(in.Body.Document)
-		s.vetting.Unlock()
+		s.epochTurn.Unlock()
 		if err != nil {
 			return nil, refuse(http.StatusUnprocessableEntity, "document", "%v", err)
 		}

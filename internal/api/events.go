@@ -123,20 +123,3 @@ func (s *server) nextEvents(ctx context.Context, after uint64, behind bool) ([]c
 	}
 	return entries(s.backend, after)
 }
-
-// entries returns some of the proved results that follow a seq.
-func entries(backend Backend, after uint64) ([]client.Entry, error) {
-	archived, err := backend.History(after, eventPage)
-	if err != nil {
-		return nil, err
-	}
-	entries := make([]client.Entry, len(archived))
-	for i, ended := range archived {
-		seen, err := unarchive(&ended, false)
-		if err != nil {
-			return nil, err
-		}
-		entries[i] = client.Entry{Seq: ended.Seq, Question: seen.question}
-	}
-	return entries, nil
-}

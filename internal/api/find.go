@@ -31,8 +31,8 @@ type sighting struct {
 	encoded  []byte         // once sealed
 }
 
-// A search says what a reader wants of a question.
-type search struct {
+// A wish says what a reader wants of a question.
+type wish struct {
 	id      record.QuestionID
 	until   client.Until
 	timeout time.Duration
@@ -45,7 +45,7 @@ type search struct {
 // A sealed result is true for ever, so it is served at once. Anything less may
 // be out of date, and is served only from state that is at least as new as the
 // read itself. That is why a status never goes backward from node to node.
-func (s *server) find(ctx context.Context, want search) (sighting, error) {
+func (s *server) find(ctx context.Context, want wish) (sighting, error) {
 	changed, stop := s.backend.Watch(want.id)
 	defer stop()
 	seen, err := s.look(want.id, want.record)

@@ -3,14 +3,12 @@ package api
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api/view"
@@ -200,61 +198,6 @@ func (s *server) list(ctx context.Context, l listing) (*client.QuestionList, err
 		page.Questions = append(page.Questions, shown[p.id])
 	}
 	return page, nil
-}
-
-type contractsInput struct {
-	Paging
-	Template string `query:"template" maxLength:"128"`
-	Owner    string `query:"owner" maxLength:"128"`
-	Prefix   string `query:"prefix" maxLength:"128" doc:"Of the id."`
-}
-
-func (s *server) contracts(ctx context.Context, in *contractsInput) (*client.ContractList, error) {
-	if err := s.sync(ctx); err != nil {
-		return nil, err
-	}
-	page := &client.ContractList{Contracts: []client.Contract{}}
-	err := s.scan(ctx, func(h *hall.Hall) {
-		first := least[string]{n: in.Limit + 1, compare: strings.Compare}
-		for id, c := range h.Contracts {
-			if id > in.Cursor && strings.HasPrefix(id, in.Prefix) &&
-				(in.Template == "" || c.Template == in.Template) && (in.Owner == "" || c.Owner == in.Owner) {
-				first.offer(id)
-			}
-		}
-		size := 0
-		for i, id := range first.sorted() {
-			if i == in.Limit || size > maxPageBytes {
-				page.Next = page.Contracts[i-1].ID
-				break
-			}
-			c := h.Contract(id)
-			page.Contracts = append(page.Contracts, *showContract(c))
-			size += len(c.Params) + len(c.State) + record.MaxName*(len(c.Askers)+len(c.Appellants))
-		}
-	})
-	return page, err
-}
-
-// scan lends the hall for a pass over all its questions or contracts. No block
-// can be applied meanwhile, so scans take turns, and rest in between: however
-// many are asked for, they get a tenth of the hall's time.
-func (s *server) scan(ctx context.Context, read func(*hall.Hall)) error {
-	ctx, cancel := context.WithTimeout(ctx, syncLimit)
-	defer cancel()
-	select {
-	case s.scanning <- struct{}{}:
-	case <-ctx.Done():
-		return unsure(errors.New("it is busy with other lists"))
-	}
-	var took time.Duration
-	defer func() { time.AfterFunc(9*took, func() { <-s.scanning }) }()
-	s.backend.Read(func(h *hall.Hall) {
-		began := time.Now()
-		read(h)
-		took = time.Since(began)
-	})
-	return nil
 }
 
 // least keeps the n smallest of the values that it is offered.

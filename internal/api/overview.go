@@ -60,16 +60,13 @@ func glanceAtOpen(h *hall.Hall, questions []*hall.Question) []client.Glance {
 	return glances
 }
 
-func (s *server) glanceAtLatest(ended uint64) ([]client.Glance, error) {
-	archived, err := s.backend.History(ended-min(ended, latestShown), latestShown)
+func (s *server) glanceAtLatest(lastSeq uint64) ([]client.Glance, error) {
+	archived, err := s.backend.History(lastSeq-min(lastSeq, latestShown), latestShown)
 	if err != nil {
 		return nil, unsure(err)
 	}
 	glances := []client.Glance{}
 	for _, ended := range slices.Backward(archived) {
-		if ended.Proof == nil {
-			continue
-		}
 		seen, err := unarchive(&ended, false)
 		if err != nil {
 			return nil, err

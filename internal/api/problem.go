@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"net/http"
 	"reflect"
@@ -57,9 +58,7 @@ func (*problem) Schema(registry huma.Registry) *huma.Schema {
 }
 
 func (p *problem) write(w http.ResponseWriter) {
-	for name, values := range p.header {
-		w.Header()[name] = values
-	}
+	maps.Copy(w.Header(), p.header)
 	w.Header().Set("Content-Type", p.ContentType(""))
 	w.WriteHeader(p.Status)
 	_ = json.NewEncoder(w).Encode(p) // The client has gone, if anything.
@@ -96,6 +95,7 @@ func unsure(why error) *problem {
 	return p.with("Retry-After", "1")
 }
 
+// busy says that this node left the question off the log.
 func busy(backlog time.Duration) *problem {
 	p := &problem{Problem: client.Problem{
 		Title: http.StatusText(http.StatusTooManyRequests), Status: http.StatusTooManyRequests,

@@ -5,20 +5,12 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
-	"maps"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
-	"github.com/tallyhall/tallyhall/internal/api/view"
-	"github.com/tallyhall/tallyhall/internal/contract"
-	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
-
-// maxPageBytes bounds the stored records that go into one page of history.
-const maxPageBytes = 4 << 20
 
 type askInput struct {
 	Credentials
@@ -81,7 +73,7 @@ func (s *server) submitOn(ctx context.Context, id record.QuestionID, r *record.R
 	if err != nil {
 		return nil, err
 	}
-	seen, err := s.find(ctx, search{id: id, fresh: true})
+	seen, err := s.find(ctx, wish{id: id, fresh: true})
 	seen.question.Receipt = receipt
 	return &seen.question, err
 }
@@ -106,97 +98,8 @@ func (s *server) question(ctx context.Context, in *questionInput) (*client.Quest
 	if in.Wait == "" {
 		timeout = 0
 	}
-	seen, err := s.find(ctx, search{id: id, until: client.Until(in.Wait), timeout: min(timeout, maxWait)})
+	seen, err := s.find(ctx, wish{id: id, until: client.Until(in.Wait), timeout: min(timeout, maxWait)})
 	return &seen.question, err
-}
-
-type recordInput struct {
-	ID      string `path:"id"`
-	Encoded bool   `query:"encoded" doc:"Add the bytes that an ended question's record_digest covers."`
-}
-
-func (s *server) record(ctx context.Context, in *recordInput) (*client.Record, error) {
-	id, err := questionID(in.ID)
-	if err != nil {
-		return nil, err
-	}
-	seen, err := s.find(ctx, search{id: id, record: true})
-	if err != nil {
-		return nil, err
-	}
-	if seen.record == nil {
-		return nil, refuse(http.StatusGone, "path.id", "this node no longer keeps the votes on %s; its result and proof are kept for good, and another node may keep votes for longer", id)
-	}
-	if in.Encoded {
-		seen.record.Encoded = seen.encoded
-	}
-	view.Cite(seen.record, s.sources(seen.record))
-	return seen.record, nil
-}
-
-// sources works out which pages a question sent its validators to. A contract
-// that fails at this has none.
-func (s *server) sources(r *client.Record) map[int]string {
-	var template *contract.Template
-	var params []byte
-	s.backend.Read(func(h *hall.Hall) {
-		if c := h.Contract(r.Contract); c != nil {
-			template, params = h.Template(c.Template).Parsed(), c.Params
-		}
-	})
-	if template == nil {
-		return nil
-	}
-	terms, err := template.Bind(params)
-	if err != nil {
-		return nil
-	}
-	asked, err := terms.Ask(r.Args)
-	if err != nil {
-		return nil
-	}
-	brief, _ := asked.Brief()
-	return maps.Collect(slices.All(brief.Sources))
-}
-
-type historyInput struct {
-	After  uint64 `query:"after" doc:"The seq of the last question that you have."`
-	Limit  int    `query:"limit" default:"100" minimum:"1" maximum:"5000" doc:"A page may be shorter, to keep it small."`
-	Detail string `query:"detail" default:"proofs" enum:"results,proofs,records" doc:"results leaves out proofs; records adds every vote that this node still keeps."`
-}
-
-func (s *server) history(ctx context.Context, in *historyInput) (*client.Page, error) {
-	done, err := s.costly(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer done()
-	archived, err := s.backend.History(in.After, in.Limit)
-	if err != nil {
-		return nil, unsure(err)
-	}
-
-	detail := client.Detail(in.Detail)
-	page := &client.Page{Ended: make([]client.Entry, 0, len(archived)), Next: in.After}
-	size := 0
-	for _, ended := range archived {
-		if ended.Proof == nil || size > maxPageBytes {
-			break
-		}
-		seen, err := unarchive(&ended, detail == client.Records)
-		if err != nil {
-			return nil, err
-		}
-		switch detail {
-		case client.Results:
-			seen.question.Proof = nil
-		case client.Records:
-			size += len(ended.Encoded)
-		}
-		page.Ended = append(page.Ended, client.Entry{Seq: ended.Seq, Question: seen.question, Record: seen.record})
-		page.Next = ended.Seq
-	}
-	return page, nil
 }
 
 // questionID reads an id from a path. What is not an id names no question.

@@ -40,7 +40,7 @@ func (s *server) route(api huma.API) {
 	s.routeEpochs(api)
 	get(api, "get-status", "/v1/status", "Read how this node and its network are doing", s.status)
 	get(api, "get-overview", "/v1/overview", "Read the load, the waits and the disputes, as this node lately saw them", s.overview)
-	get(api, "search", "/v1/search", "Look for questions and contracts", s.lookup)
+	get(api, "search", "/v1/search", "Look for questions and contracts", s.search)
 }
 
 // A reply is a response with a JSON body and no headers of its own.

@@ -6,7 +6,7 @@ import (
 	"sync"
 )
 
-// The shares of a pool of slots are kept by client address. A client's limit shrinks
+// shares divides a pool of slots among client addresses. A client's limit shrinks
 // with the room that is left, so one can take four fifths and no more, a
 // second four fifths of the rest, and a newcomer finds room until the very end.
 // The limit is generous because a proxy, or a whole office, is one address.

@@ -3,78 +3,14 @@ package api
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
-	"encoding/hex"
 	"errors"
-	"net/http"
 	"slices"
-	"strings"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
-
-var errCatchingUp = errors.New("it is catching up")
-
-// Credentials are the headers that say whose write it is.
-type Credentials struct {
-	Authorization string `header:"Authorization" hidden:"true"`
-	App           string `header:"Tallyhall-App" doc:"The application that signed."`
-	Signature     string `header:"Tallyhall-Signature" doc:"Its Ed25519 signature of the request, in hexadecimal."`
-}
-
-// authenticate completes r with its application and a signature that holds.
-func (s *server) authenticate(ctx context.Context, from Credentials, r *record.Request) error {
-	r.App = from.App
-	if err := r.Check(); err != nil {
-		return refuse(http.StatusUnprocessableEntity, "request", "%v", err)
-	}
-	if from.Signature == "" {
-		bearer, err := s.bearer(from)
-		if err != nil {
-			return err
-		}
-		r.App = bearer.App
-		r.Sign(s.cfg.Network, bearer.Key)
-		return nil
-	}
-
-	key, err := s.keyOf(ctx, r.App)
-	if err != nil {
-		return err
-	}
-	if r.Signature, err = hex.DecodeString(from.Signature); err != nil || !r.SignedBy(s.cfg.Network, key) {
-		return unauthorised("header.Tallyhall-Signature", "it is not %s's signature of request %s on network %s; docs/API.md says what to sign", r.App, r.Digest(), s.cfg.Network)
-	}
-	return nil
-}
-
-func (s *server) bearer(from Credentials) (Bearer, error) {
-	scheme, token, _ := strings.Cut(from.Authorization, " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		return Bearer{}, anonymous()
-	}
-	bearer, ok := s.bearers[HashToken(strings.TrimSpace(token))]
-	if !ok {
-		return Bearer{}, unauthorised("header.Authorization", "this node does not know the token; use a node that holds your application's key, or sign the request")
-	}
-	return bearer, nil
-}
-
-func (s *server) keyOf(ctx context.Context, name string) (ed25519.PublicKey, error) {
-	var app record.Application
-	var known bool
-	err := s.readSurely(ctx, func(h *hall.Hall) (sure bool) {
-		app, known = h.Application(name)
-		return known
-	})
-	if err == nil && !known {
-		err = unauthorised("header.Tallyhall-App", "no application is named %q; ask an admin to enrol it", name)
-	}
-	return app.Key, err
-}
 
 // submit gets an authenticated request on the log, and returns its receipt.
 // By then this node has applied all that was ordered before the call.
@@ -196,41 +132,11 @@ func (s *server) admit(app string, id record.QuestionID) error {
 	return err
 }
 
-// readSurely reads the hall. If read is not sure that newer blocks would leave
-// its finding alone, it catches up and reads again.
-func (s *server) readSurely(ctx context.Context, read func(*hall.Hall) (sure bool)) error {
-	var sure bool
-	s.backend.Read(func(h *hall.Hall) { sure = read(h) })
-	if sure {
-		return nil
+// acknowledge makes a write whose only reply is its receipt.
+func (s *server) acknowledge(ctx context.Context, from Credentials, r *record.Request) (*client.Acknowledgement, error) {
+	if err := s.authenticate(ctx, from, r); err != nil {
+		return nil, err
 	}
-	if err := s.sync(ctx); err != nil {
-		return err
-	}
-	s.backend.Read(func(h *hall.Hall) { read(h) })
-	return nil
-}
-
-func (s *server) sync(ctx context.Context) error {
-	if !s.backend.Health().CaughtUp {
-		return unsure(errCatchingUp)
-	}
-	ctx, cancel := context.WithTimeout(ctx, syncLimit)
-	defer cancel()
-	if err := s.backend.Sync(ctx); err != nil {
-		return unsure(errors.New("it has not heard back from the log"))
-	}
-	return nil
-}
-
-// costly waits for a turn to do heavy work, which must not crowd out the log.
-func (s *server) costly(ctx context.Context) (done func(), err error) {
-	ctx, cancel := context.WithTimeout(ctx, syncLimit)
-	defer cancel()
-	select {
-	case s.bulk <- struct{}{}:
-		return func() { <-s.bulk }, nil
-	case <-ctx.Done():
-		return nil, unsure(errors.New("it is busy with other large requests"))
-	}
+	receipt, err := s.submit(ctx, r)
+	return &client.Acknowledgement{Receipt: receipt}, err
 }

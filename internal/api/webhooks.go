@@ -5,19 +5,20 @@ import (
 	"encoding/hex"
 	"errors"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api/webhook"
-	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // maxSkew is how far a signed call's time may be from this node's.
 const maxSkew = 2 * time.Minute
+
+// errDisk stands in for the real error, whose paths are the operator's business.
+var errDisk = errors.New("it cannot write to its disk")
 
 func (s *server) routeWebhooks(api huma.API) {
 	operation := func(id, method, path, summary string) huma.Operation {
@@ -49,7 +50,7 @@ func (s *server) setWebhook(ctx context.Context, in *setWebhookInput) (*client.W
 	if refusal, ok := errors.AsType[*webhook.Refusal](err); ok {
 		return nil, refuse(http.StatusUnprocessableEntity, "body."+refusal.Field, "%s", refusal.Detail)
 	} else if err != nil {
-		return nil, unsure(errors.New("it cannot write to its disk"))
+		return nil, unsure(errDisk)
 	}
 	return status, nil
 }
@@ -74,7 +75,7 @@ func (s *server) webhook(ctx context.Context, in *webhookInput) (*client.Webhook
 func (s *server) removeWebhook(ctx context.Context, in *webhookInput) (struct{}, error) {
 	app, err := s.caller(ctx, in.Caller, record.WebhookCall{Method: http.MethodDelete, Name: in.Name})
 	if err == nil && s.cfg.Webhooks.Remove(app, in.Name) != nil {
-		err = unsure(errors.New("it cannot write to its disk"))
+		err = unsure(errDisk)
 	}
 	return struct{}{}, err
 }
@@ -100,40 +101,4 @@ func (s *server) caller(ctx context.Context, from Caller, call record.WebhookCal
 		return "", unauthorised("header."+client.HeaderSignature, "it is not %s's signature of this call to validator %d; docs/API.md says what to sign", from.App, s.cfg.Self)
 	}
 	return from.App, nil
-}
-
-// Feed returns a node's history as webhooks follow it. A question concerns the
-// applications that its contract names.
-func Feed(backend Backend) webhook.Feed { return feed{backend} }
-
-type feed struct{ backend Backend }
-
-func (f feed) Next(ctx context.Context, app string, after uint64) (own []client.Entry, through uint64, err error) {
-	sealed, stop := f.backend.WatchHistory()
-	defer stop()
-	for through = after; ctx.Err() == nil; {
-		all, err := entries(f.backend, after)
-		if err != nil {
-			return nil, after, err
-		}
-		f.backend.Read(func(h *hall.Hall) {
-			for _, entry := range all {
-				c := h.Contract(entry.Question.Contract)
-				if c == nil {
-					return // Just after a restart, the archive is ahead of the hall.
-				}
-				if through = entry.Seq; c.Owner == app || slices.Contains(c.Askers, app) || slices.Contains(c.Appellants, app) {
-					own = append(own, entry)
-				}
-			}
-		})
-		if through > after {
-			return own, through, nil
-		}
-		select {
-		case <-sealed:
-		case <-ctx.Done():
-		}
-	}
-	return nil, after, ctx.Err()
 }

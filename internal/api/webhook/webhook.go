@@ -57,14 +57,14 @@ func (r *Refusal) Error() string { return r.Field + ": " + r.Detail }
 // A Board holds one node's hooks. It is safe for concurrent use.
 type Board struct {
 	file    string
-	private bool // receivers may be
+	private bool // receivers may have private addresses
 	http    *http.Client
 	logger  *slog.Logger
 	added   chan struct{}
 
 	mu    sync.Mutex
 	hooks []*hook
-	moved bool // some cursor has, since the last save
+	moved bool // some cursor has moved since the last save
 }
 
 type hook struct {

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -15,22 +17,22 @@ import (
 )
 
 const (
-	// A lookup visits every contract while the hall stands still, so a node
+	// A search visits every contract while the hall stands still, so a node
 	// makes only this many a second.
-	lookupsPerSecond = 5
-	matchesShown     = 25
-	appsTried        = 200
-	shortID          = 4 // bytes of a question's id that are enough to look for it
+	searchesPerSecond = 5
+	matchesShown      = 25
+	appsTried         = 200
+	shortID           = 4 // bytes of a question's id that are enough to look for it
 )
 
-type lookupInput struct {
+type searchInput struct {
 	Text string `query:"q" required:"true" minLength:"1" maxLength:"128" doc:"A question's id or its idempotency key, the first 8 digits of an open or recent one's id, or part of a contract's id."`
 }
 
-func (s *server) lookup(ctx context.Context, in *lookupInput) (*client.Matches, error) {
+func (s *server) search(ctx context.Context, in *searchInput) (*client.Matches, error) {
 	turn, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	if s.lookups.Wait(turn) != nil {
+	if s.searches.Wait(turn) != nil {
 		return nil, unsure(errors.New("it is busy with other searches"))
 	}
 	ids, err := s.questionsLike(ctx, in.Text)
@@ -81,7 +83,7 @@ func (s *server) questionsLike(ctx context.Context, text string) ([]record.Quest
 			return
 		}
 		for id := range h.Questions {
-			if len(ids) < matchesShown && strings.HasPrefix(string(id[:]), string(start)) {
+			if len(ids) < matchesShown && bytes.HasPrefix(id[:], start) {
 				ids[id] = true
 			}
 		}
@@ -101,11 +103,6 @@ func (s *server) contractsLike(text string) []string {
 	})
 	lower := strings.ToLower(text)
 	ids = slices.DeleteFunc(ids, func(id string) bool { return !strings.Contains(strings.ToLower(id), lower) })
-	slices.SortFunc(ids, func(a, b string) int {
-		if len(a) != len(b) {
-			return len(a) - len(b)
-		}
-		return strings.Compare(a, b)
-	})
+	slices.SortFunc(ids, func(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), strings.Compare(a, b)) })
 	return ids
 }

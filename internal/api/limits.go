@@ -1,0 +1,105 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"hash/maphash"
+	"net/http"
+	"time"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/hall"
+)
+
+// Bounds on what clients can make a node hold and do. The first two are divided
+// among them: see [shares].
+const (
+	maxConnections = 16_384
+	maxRequests    = 8192 // in progress; past it, 503
+	smallBody      = 16 << 10
+	maxLarge       = 16 // requests in progress whose bodies may be larger than that
+	maxCostly      = 4
+	turnLimit      = 8 * time.Second // to wait for a turn; past it, 503
+)
+
+var errNoTurn = errors.New("it is busy with other large requests")
+
+// guard bounds the requests in progress, turns anonymous writes away unread,
+// and gives the mux's own errors the form of every other.
+func guard(mux *http.ServeMux) http.Handler {
+	slots, large := newShares(maxRequests), make(chan struct{}, maxLarge)
+	seed, ownTurns := maphash.MakeSeed(), make([]chan struct{}, 256)
+	for i := range ownTurns {
+		ownTurns[i] = make(chan struct{}, maxLarge*3/4)
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		w.Header().Set("Cache-Control", "no-store") // A cached read could go backward.
+		release, ok := slots.take(r.RemoteAddr)
+		if !ok {
+			unsure(errors.New("it is serving too many requests")).write(w)
+			return
+		}
+		defer release()
+		if _, pattern := mux.Handler(r); pattern == "" {
+			noRoute(mux, r).write(w)
+			return
+		}
+		if r.Method == http.MethodPost && r.URL.Path != epochsPath && r.Header.Get("Authorization") == "" && r.Header.Get(client.HeaderApp) == "" {
+			anonymous().write(w)
+			return
+		}
+		// A signature covers the body, so a stranger can have any body decoded.
+		// Even a short batch is hundreds of requests.
+		if r.Method == http.MethodPost && (r.ContentLength < 0 || r.ContentLength > smallBody || r.URL.Path == batchPath) {
+			// Each client queues with itself first, so that it cannot hold every turn.
+			own := ownTurns[maphash.Comparable(seed, clientAt(r.RemoteAddr))%uint64(len(ownTurns))]
+			late := time.After(turnLimit)
+			for _, turns := range []chan struct{}{own, large} {
+				select {
+				case turns <- struct{}{}:
+					defer func() { <-turns }()
+				case <-late:
+					unsure(errNoTurn).write(w)
+					return
+				}
+			}
+		}
+		// Every body is JSON, and curl -d calls it a form.
+		r.Header.Set("Content-Type", "application/json")
+		mux.ServeHTTP(w, r)
+	})
+}
+
+// costly waits for a turn to do heavy work, which must not crowd out the log.
+func (s *server) costly(ctx context.Context) (done func(), err error) {
+	ctx, cancel := context.WithTimeout(ctx, turnLimit)
+	defer cancel()
+	select {
+	case s.costlyTurns <- struct{}{}:
+		return func() { <-s.costlyTurns }, nil
+	case <-ctx.Done():
+		return nil, unsure(errNoTurn)
+	}
+}
+
+// scan lends the hall for a pass over all its questions or contracts. No block
+// can be applied meanwhile, so scans take turns, and rest in between: however
+// many are asked for, they get a tenth of the hall's time.
+func (s *server) scan(ctx context.Context, read func(*hall.Hall)) error {
+	ctx, cancel := context.WithTimeout(ctx, turnLimit)
+	defer cancel()
+	select {
+	case s.scanTurn <- struct{}{}:
+	case <-ctx.Done():
+		return unsure(errors.New("it is busy with other lists"))
+	}
+	var took time.Duration
+	defer func() { time.AfterFunc(9*took, func() { <-s.scanTurn }) }()
+	s.backend.Read(func(h *hall.Hall) {
+		began := time.Now()
+		read(h)
+		took = time.Since(began)
+	})
+	return nil
+}

@@ -1,0 +1,38 @@
+package api
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tallyhall/tallyhall/internal/hall"
+)
+
+var errCatchingUp = errors.New("it is catching up")
+
+// sync returns once this node has applied all that was ordered before the call.
+func (s *server) sync(ctx context.Context) error {
+	if !s.backend.Health().CaughtUp {
+		return unsure(errCatchingUp)
+	}
+	ctx, cancel := context.WithTimeout(ctx, syncLimit)
+	defer cancel()
+	if err := s.backend.Sync(ctx); err != nil {
+		return unsure(errors.New("it has not heard back from the log"))
+	}
+	return nil
+}
+
+// readSurely reads the hall. If read is not sure that newer blocks would leave
+// its finding alone, it catches up and reads again.
+func (s *server) readSurely(ctx context.Context, read func(*hall.Hall) (sure bool)) error {
+	var sure bool
+	s.backend.Read(func(h *hall.Hall) { sure = read(h) })
+	if sure {
+		return nil
+	}
+	if err := s.sync(ctx); err != nil {
+		return err
+	}
+	s.backend.Read(func(h *hall.Hall) { read(h) })
+	return nil
+}
