@@ -81,10 +81,7 @@ func (c *Client) AskAll(ctx context.Context, rows []Row) (questions []*Question,
 			vain = 0
 		}
 		vain++
-		select {
-		case <-time.After(pause(2 * vain)):
-		case <-ctx.Done():
-		}
+		sleep(ctx, pause(2*vain))
 	}
 	slices.SortFunc(b.refused, func(a, b *RowError) int { return cmp.Compare(a.Row, b.Row) })
 	return b.questions, b.refused, err
@@ -174,10 +171,7 @@ func (c *Client) CreateEach(ctx context.Context, template string, policies []Pol
 	create = func(first int, some []Policy) error {
 		err := c.Create(ctx, template, some...)
 		for StatusCode(err) == http.StatusTooManyRequests {
-			select {
-			case <-time.After(time.Second):
-			case <-ctx.Done():
-			}
+			sleep(ctx, time.Second)
 			err = c.Create(ctx, template, some...)
 		}
 		_, unencodable := errors.AsType[*json.MarshalerError](err)

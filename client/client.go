@@ -115,14 +115,6 @@ func (c *Client) From(node int) *Client {
 // known before any node replies.
 func QuestionID(app, key string) string { return record.QuestionFor(app, key).String() }
 
-// StatusCode returns the HTTP status of the [Problem] in err, or 0.
-func StatusCode(err error) int {
-	if problem, ok := errors.AsType[*Problem](err); ok {
-		return problem.Status
-	}
-	return 0
-}
-
 func parseNetwork(text string) (record.Network, error) {
 	raw, err := hex.DecodeString(text)
 	if err != nil || len(raw) != len(record.Network{}) {

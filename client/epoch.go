@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"net/http"
 )
@@ -30,10 +29,6 @@ func (c *Client) Epoch(ctx context.Context, number uint64) (*Epoch, error) {
 // HandIn gives the network an epoch's signed document, and returns once a node
 // says that the epoch has begun. It needs no credentials, and may be repeated.
 func (c *Client) HandIn(ctx context.Context, document []byte) (*Epoch, error) {
-	body, err := json.Marshal(Change{document})
-	if err != nil {
-		return nil, err
-	}
-	k := &call[Epoch]{Exchange: Exchange{Op: "hand in"}, method: http.MethodPost, path: "/v1/epochs", body: body}
+	k := &call[Epoch]{Exchange: Exchange{Op: "hand in"}, method: http.MethodPost, path: "/v1/epochs", body: marshal(Change{document})}
 	return k.anywhere(ctx, c)
 }

@@ -15,6 +15,7 @@ import (
 
 const (
 	maxReply    = 64 << 20
+	maxEvent = 64 << 10 // of a stream or a webhook
 	maxInFlight = 3                // nodes that one call is waiting on
 	replyLimit  = 20 * time.Second // longer than an honest node takes to give up
 )
@@ -50,6 +51,10 @@ type call[T any] struct {
 	check  func(*T) (proved bool, err error) // nil: believe anything
 	done   func(*T) bool                     // nil: the first reply that is believed will do
 	exists bool                              // it was acknowledged, so "not found" needs more nodes than could lie, however many
+}
+
+func get[T any](op, path string) *call[T] {
+	return &call[T]{Exchange: Exchange{Op: op}, method: http.MethodGet, path: path}
 }
 
 // once makes the call at one node.
@@ -207,4 +212,11 @@ func pause(hasty int) time.Duration {
 	}
 	limit := 30 * time.Millisecond << min(hasty-3, 5)
 	return limit/2 + rand.N(limit/2)
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
 }

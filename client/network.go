@@ -1,11 +1,5 @@
 package client
 
-import (
-	"encoding/json"
-	"fmt"
-	"strings"
-)
-
 // NodeStatus is what a node says of itself and its network.
 type NodeStatus struct {
 	Network   string `json:"network" doc:"The network's id, which every signature covers."`
@@ -52,77 +46,10 @@ type Misconduct struct {
 	Evidence []byte `json:"evidence,omitempty"`
 }
 
-// A Template is one version of a published kind of contract. Its name is bound
-// to its source for good.
-type Template struct {
-	Name     string   `json:"name" doc:"NAME for the first version, and NAME@VERSION for the others."`
-	Versions []string `json:"versions,omitempty" doc:"The names of all its versions that this node knows, oldest first."`
-	Owner    string   `json:"owner"`
-	Source   string   `json:"source" doc:"YAML."`
-	Risk     float64  `json:"risk" doc:"The risk of a false payout that it asks for."`
-	Warnings []string `json:"warnings,omitempty"`
-	Receipt  *Receipt `json:"receipt,omitempty" doc:"In the reply to publishing it."`
-}
-
-// A Policy asks for one contract to be made from a template. The application
-// that creates a contract may always ask and appeal on it.
-type Policy struct {
-	ID         string          `json:"id"`
-	Params     json.RawMessage `json:"params"`
-	Askers     []string        `json:"askers,omitempty" doc:"Other applications that may ask and appeal."`
-	Appellants []string        `json:"appellants,omitempty" doc:"Other applications that may only appeal."`
-}
-
-// A Contract is a template with its parameters filled in, and what it
-// remembers from one outcome to the next.
-type Contract struct {
-	ID         string          `json:"id"`
-	Template   string          `json:"template"`
-	Owner      string          `json:"owner"`
-	Params     json.RawMessage `json:"params"`
-	State      json.RawMessage `json:"state"`
-	Askers     []string        `json:"askers,omitempty"`
-	Appellants []string        `json:"appellants,omitempty"`
-	Positions  uint64          `json:"positions" doc:"Outcomes accepted so far."`
-	Docket     []string        `json:"docket" doc:"The oldest accepted outcomes that have yet to end, at most 100."`
-}
-
 // An Application is a party that may sign requests.
 type Application struct {
 	Name      string `json:"name"`
 	Key       []byte `json:"key" doc:"Its Ed25519 public key."`
 	Allowance int    `json:"allowance" doc:"Appeals that it may lose in an hour."`
 	Admin     bool   `json:"admin,omitempty" doc:"It may enrol others."`
-}
-
-// An Acknowledgement is the reply to a write that has nothing else to show.
-type Acknowledgement struct {
-	Receipt *Receipt `json:"receipt"`
-}
-
-// A Problem is a node's refusal, as an RFC 9457 document.
-type Problem struct {
-	Type   string  `json:"type,omitempty"`
-	Title  string  `json:"title"`
-	Status int     `json:"status"`
-	Detail string  `json:"detail,omitempty"`
-	Errors []Fault `json:"errors,omitempty"`
-}
-
-// A Fault is one thing wrong with a request.
-type Fault struct {
-	Location string `json:"location,omitempty" doc:"The field at fault."`
-	Line     int    `json:"line,omitempty" doc:"In a template."`
-	Message  string `json:"message" doc:"The problem and its fix."`
-}
-
-func (p *Problem) Error() string {
-	var text strings.Builder
-	fmt.Fprintf(&text, "%d %s: %s", p.Status, p.Title, p.Detail)
-	for _, fault := range p.Errors {
-		if !strings.Contains(p.Detail, fault.Message) {
-			fmt.Fprintf(&text, "\n  %s: %s", fault.Location, fault.Message)
-		}
-	}
-	return text.String()
 }

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"net/url"
 	"time"
 )
@@ -142,8 +141,4 @@ func (c *Client) knows(node int) error {
 		return fmt.Errorf("client: no node %d among %d", node, len(c.cfg.Nodes))
 	}
 	return nil
-}
-
-func get[T any](op, path string) *call[T] {
-	return &call[T]{Exchange: Exchange{Op: op}, method: http.MethodGet, path: path}
 }

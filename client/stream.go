@@ -40,10 +40,7 @@ func (c *Client) Stream(ctx context.Context, after uint64) iter.Seq2[Entry, erro
 			case ctx.Err() == nil:
 				last = fmt.Errorf("%s: %w", c.cfg.Nodes[x.Node], x.Err)
 			}
-			select {
-			case <-time.After(pause(hasty)):
-			case <-ctx.Done():
-			}
+			sleep(ctx, pause(hasty))
 		}
 		yield(Entry{}, gaveUp(ctx, last))
 	}

@@ -30,6 +30,11 @@ type Receipt struct {
 	Proof   Proof  `json:"proof"`
 }
 
+// An Acknowledgement is the reply to a write that has nothing else to show.
+type Acknowledgement struct {
+	Receipt *Receipt `json:"receipt"`
+}
+
 // A Verifier checks proofs offline. It is safe for concurrent use.
 type Verifier struct{ seals *seal.Verifier }
 

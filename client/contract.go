@@ -1,0 +1,38 @@
+package client
+
+import "encoding/json"
+
+// A Template is one version of a published kind of contract. Its name is bound
+// to its source for good.
+type Template struct {
+	Name     string   `json:"name" doc:"NAME for the first version, and NAME@VERSION for the others."`
+	Versions []string `json:"versions,omitempty" doc:"The names of all its versions that this node knows, oldest first."`
+	Owner    string   `json:"owner"`
+	Source   string   `json:"source" doc:"YAML."`
+	Risk     float64  `json:"risk" doc:"The risk of a false payout that it asks for."`
+	Warnings []string `json:"warnings,omitempty"`
+	Receipt  *Receipt `json:"receipt,omitempty" doc:"In the reply to publishing it."`
+}
+
+// A Policy asks for one contract to be made from a template. The application
+// that creates a contract may always ask and appeal on it.
+type Policy struct {
+	ID         string          `json:"id"`
+	Params     json.RawMessage `json:"params"`
+	Askers     []string        `json:"askers,omitempty" doc:"Other applications that may ask and appeal."`
+	Appellants []string        `json:"appellants,omitempty" doc:"Other applications that may only appeal."`
+}
+
+// A Contract is a template with its parameters filled in, and what it
+// remembers from one outcome to the next.
+type Contract struct {
+	ID         string          `json:"id"`
+	Template   string          `json:"template"`
+	Owner      string          `json:"owner"`
+	Params     json.RawMessage `json:"params"`
+	State      json.RawMessage `json:"state"`
+	Askers     []string        `json:"askers,omitempty"`
+	Appellants []string        `json:"appellants,omitempty"`
+	Positions  uint64          `json:"positions" doc:"Outcomes accepted so far."`
+	Docket     []string        `json:"docket" doc:"The oldest accepted outcomes that have yet to end, at most 100."`
+}
