@@ -21,7 +21,6 @@ func appCommand() *cobra.Command {
 }
 
 func appKeygenCommand() *cobra.Command {
-	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "keygen FILE",
 		Short: "Write a new private key to FILE, and print its public key",
@@ -39,11 +38,11 @@ func appKeygenCommand() *cobra.Command {
 			if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 				return err
 			}
-			s := session{out: cmd.OutOrStdout(), json: asJSON}
-			return s.print(map[string]string{"public_key": hex.EncodeToString(public)}, func() { fmt.Fprintf(s.out, "%x\n", public) })
+			p := printerOf(cmd)
+			return p.print(map[string]string{"public_key": hex.EncodeToString(public)}, func() { fmt.Fprintf(p.out, "%x\n", public) })
 		},
 	}
-	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	jsonFlag(cmd)
 	return cmd
 }
 

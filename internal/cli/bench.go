@@ -27,7 +27,7 @@ func benchCommand() *cobra.Command {
 		Use:   "bench --scenario FILE",
 		Short: "Run a scenario on real validator processes, check it, and report",
 		Long: `Run a scenario on real validator processes, check it, and report.
-It exits with 1 if the run passes one of the scenario's limits.
+It exits with 1 if the run misses one of the scenario's limits.
 
 To use many machines, run the same command on each, with --hosts, --start, --out
 and its own --shard. Then gather their files for bench merge. See docs/BENCHMARKS.md.`,
@@ -58,10 +58,10 @@ func (f *benchFlags) run(cmd *cobra.Command) (err error) {
 		return err
 	}
 	if o.Start, err = parseStart(f.start); err != nil {
-		return exitError{2, err}
+		return exitError{exitUsage, err}
 	}
 	if len(o.Hosts) > 1 && (o.Out == "" || f.files != report.Files{}) {
-		return exitError{2, errors.New("a shard writes only its part: give it --out, and give --report and --html to bench merge")}
+		return exitError{exitUsage, errors.New("a shard writes only its part: give it --out, and give --report and --html to bench merge")}
 	}
 	o.Rules, o.Progress = f.rules, cmd.ErrOrStderr()
 	if f.records != "" {
@@ -118,11 +118,11 @@ func benchMergeCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, dirs []string) error {
 			parts, err := bench.Load(dirs...)
 			if err != nil {
-				return exitError{2, err}
+				return exitError{exitUsage, err}
 			}
 			r, err := bench.Merge(parts, allowance)
 			if err != nil {
-				return exitError{2, err}
+				return exitError{exitUsage, err}
 			}
 			return r.Publish(cmd.OutOrStdout(), files)
 		},

@@ -18,16 +18,16 @@ func stepCommand(away *[]string) *cobra.Command {
 	return asOperator(&cobra.Command{
 		Use:   "step FOLDER --dir DIR --charter ID",
 		Short: "Speak in the open round; after the last, give DIR its share and make it ready to run",
-	}, func(s session, dir string, folder *founding.Folder) error {
+	}, func(p printer, dir string, folder *founding.Folder) error {
 		stepped, err := founding.Step(dir, folder, *away...)
 		if err != nil {
 			return err
 		}
-		return s.print(stageOf(folder, nil), func() {
+		return p.print(stageOf(folder, nil), func() {
 			if folder.Change != nil && folder.Round() == founding.Dealing {
-				describeChange(s.out, folder.Ceremony)
+				describeChange(p.out, folder.Ceremony)
 			}
-			fmt.Fprintln(s.out, afterStep(stepped, dir, folder))
+			fmt.Fprintln(p.out, afterStep(stepped, dir, folder))
 		})
 	})
 }
@@ -53,12 +53,12 @@ func closeCommand() *cobra.Command {
 	return onFolder(&cobra.Command{
 		Use:   "close FOLDER",
 		Short: "End the open round with the messages that have come; one person does this",
-	}, func(s session, folder *founding.Folder) error {
+	}, func(p printer, folder *founding.Folder) error {
 		minutes, missing := folder.Gather()
 		if err := folder.Close(minutes); err != nil {
 			return err
 		}
-		return stageOf(folder, missing).print(s)
+		return stageOf(folder, missing).print(p)
 	})
 }
 
@@ -68,11 +68,11 @@ func mendCommand() *cobra.Command {
 	cmd := asOperator(&cobra.Command{
 		Use:   "mend FOLDER --dir DIR --charter ID --for NAME --helpers NAME,...",
 		Short: "Help a validator that was absent and cheated to its share; this gives away nothing",
-	}, func(s session, dir string, folder *founding.Folder) error {
+	}, func(p printer, dir string, folder *founding.Folder) error {
 		if err := founding.Mend(dir, folder, holder, helpers); err != nil {
 			return err
 		}
-		return s.print(stageOf(folder, nil), func() { fmt.Fprintf(s.out, "Posted. Once all the helpers have, %s can step again.\n", holder) })
+		return p.print(stageOf(folder, nil), func() { fmt.Fprintf(p.out, "Posted. Once all the helpers have, %s can step again.\n", holder) })
 	})
 	cmd.Flags().StringVar(&holder, "for", "", "the validator that has no share")
 	cmd.Flags().StringSliceVar(&helpers, "helpers", nil, "the smallest majority of the validators, you included; all give the same list")
@@ -82,28 +82,28 @@ func mendCommand() *cobra.Command {
 
 // asOperator makes a command that uses a validator's secrets. It insists on the
 // charter's id, since anyone who can write to the folder could swap the charter.
-func asOperator(cmd *cobra.Command, run func(s session, dir string, folder *founding.Folder) error) *cobra.Command {
+func asOperator(cmd *cobra.Command, run func(p printer, dir string, folder *founding.Folder) error) *cobra.Command {
 	var dir, charter string
 	cmd.Flags().StringVar(&dir, "dir", "", "the validator's directory")
 	cmd.Flags().StringVar(&charter, "charter", "", "the id of the charter that you agree to, as charter or propose prints it")
 	require(cmd, "dir", "charter")
-	return onFolder(cmd, func(s session, folder *founding.Folder) error {
+	return onFolder(cmd, func(p printer, folder *founding.Folder) error {
 		if folder.ID != charter {
 			return fmt.Errorf("the folder holds the charter %s, not the one that you agreed to", folder.ID)
 		}
-		return run(s, dir, folder)
+		return run(p, dir, folder)
 	})
 }
 
-func onFolder(cmd *cobra.Command, run func(session, *founding.Folder) error) *cobra.Command {
-	output := printing(cmd)
+func onFolder(cmd *cobra.Command, run func(printer, *founding.Folder) error) *cobra.Command {
+	jsonFlag(cmd)
 	cmd.Args = cobra.ExactArgs(1)
-	cmd.RunE = func(_ *cobra.Command, args []string) error {
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		folder, err := founding.Open(args[0])
 		if err != nil {
 			return err
 		}
-		return run(output(), folder)
+		return run(printerOf(cmd), folder)
 	}
 	return cmd
 }
@@ -120,25 +120,25 @@ type stage struct {
 }
 
 func stageOf(folder *founding.Folder, missing map[string]string) stage {
-	p := stage{Charter: folder.ID, Round: folder.Round().String(), Missing: missing}
+	st := stage{Charter: folder.ID, Round: folder.Round().String(), Missing: missing}
 	if o := folder.Conclusion(); folder.Round() == founding.Done {
-		p.LeftOut, p.Network, p.PublicKey = o.LeftOut, o.Network.String(), o.PublicKey.String()
-		p.Epoch = o.Epoch.Number
+		st.LeftOut, st.Network, st.PublicKey = o.LeftOut, o.Network.String(), o.PublicKey.String()
+		st.Epoch = o.Epoch.Number
 	}
-	return p
+	return st
 }
 
-func (p stage) print(s session) error {
-	return s.print(p, func() {
-		fmt.Fprintf(s.out, "charter     %s\n", p.Charter)
-		printReasons(s.out, "missing", p.Missing)
-		printReasons(s.out, "left out", p.LeftOut)
-		if p.Network == "" {
-			fmt.Fprintf(s.out, "open round  %s\n", p.Round)
-		} else if p.Epoch > 0 {
-			fmt.Fprintf(s.out, "signed      epoch %d, which begins once anyone hands it in with: tallyhall change submit\n", p.Epoch)
+func (st stage) print(p printer) error {
+	return p.print(st, func() {
+		fmt.Fprintf(p.out, "charter     %s\n", st.Charter)
+		printReasons(p.out, "missing", st.Missing)
+		printReasons(p.out, "left out", st.LeftOut)
+		if st.Network == "" {
+			fmt.Fprintf(p.out, "open round  %s\n", st.Round)
+		} else if st.Epoch > 0 {
+			fmt.Fprintf(p.out, "signed      epoch %d, which begins once anyone hands it in with: tallyhall change submit\n", st.Epoch)
 		} else {
-			fmt.Fprintf(s.out, "network     %s\npublic key  %s\n", p.Network, p.PublicKey)
+			fmt.Fprintf(p.out, "network     %s\npublic key  %s\n", st.Network, st.PublicKey)
 		}
 	})
 }

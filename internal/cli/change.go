@@ -37,7 +37,6 @@ func proposeCommand() *cobra.Command {
 	var change founding.Change
 	var dir string
 	var add, replace []string
-	var output func() session
 	cmd := &cobra.Command{
 		Use:   "propose FOLDER --dir DIR",
 		Short: "Write the charter of the next epoch; the same change always gives the same",
@@ -54,7 +53,7 @@ print its id. Each flag may be given several times. With none, only the shares a
 			if err != nil {
 				return err
 			}
-			return output().print(stageOf(folder, nil), func() { fmt.Fprintln(cmd.OutOrStdout(), folder.ID) })
+			return printerOf(cmd).print(stageOf(folder, nil), func() { fmt.Fprintln(cmd.OutOrStdout(), folder.ID) })
 		},
 	}
 	flags := cmd.Flags()
@@ -66,17 +65,17 @@ print its id. Each flag may be given several times. With none, only the shares a
 	flags.StringToStringVar(&change.Set, "set", nil, "committee, appeal_window, max_appeals, max_rounds, max_open or outage_limit, and its new value")
 	flags.StringToStringVar(&change.Admins, "admin", nil, "an application that may enrol others, and its new public key")
 	flags.StringSliceVar(&change.DropAdmins, "drop-admin", nil, "an administrator that is to sign nothing more")
-	output = printing(cmd)
+	jsonFlag(cmd)
 	require(cmd, "dir")
 	return cmd
 }
 
-func onChange(cmd *cobra.Command, run func(session, *founding.Folder) error) *cobra.Command {
-	return onFolder(cmd, func(s session, folder *founding.Folder) error {
+func onChange(cmd *cobra.Command, run func(printer, *founding.Folder) error) *cobra.Command {
+	return onFolder(cmd, func(p printer, folder *founding.Folder) error {
 		if folder.Change == nil {
 			return errors.New("this folder holds a founding; see: tallyhall found")
 		}
-		return run(s, folder)
+		return run(p, folder)
 	})
 }
 
@@ -91,15 +90,15 @@ func changeStatusCommand() *cobra.Command {
 	return onChange(&cobra.Command{
 		Use:   "status FOLDER",
 		Short: "Say all that a change would do, check its ceremony so far, and say who is awaited; anyone can",
-	}, func(s session, folder *founding.Folder) error {
+	}, func(p printer, folder *founding.Folder) error {
 		var missing map[string]string
 		if folder.Round() != founding.Done {
 			_, missing = folder.Gather()
 		}
-		if !s.json {
-			describeChange(s.out, folder.Ceremony)
+		if !p.json {
+			describeChange(p.out, folder.Ceremony)
 		}
-		return stageOf(folder, missing).print(s)
+		return stageOf(folder, missing).print(p)
 	})
 }
 
@@ -172,7 +171,7 @@ func submitCommand() *cobra.Command {
 	cmd.Flags().StringSliceVar(&nodes, "node", nil, "the URL of a node that is staying")
 	cmd.Flags().DurationVar(&timeout, "timeout", 2*time.Minute, "when to give up")
 	require(cmd, "node")
-	return onChange(cmd, func(s session, folder *founding.Folder) error {
+	return onChange(cmd, func(p printer, folder *founding.Folder) error {
 		if folder.Round() != founding.Done {
 			return fmt.Errorf("the change is not signed yet: the round %q is open", folder.Round())
 		}
@@ -185,6 +184,6 @@ func submitCommand() *cobra.Command {
 		if _, err := c.HandIn(ctx, folder.Document()); err != nil {
 			return withExitCode(err)
 		}
-		return s.print(stageOf(folder, nil), func() { fmt.Fprintf(s.out, "Epoch %d has begun.\n", folder.Change.Epoch) })
+		return p.print(stageOf(folder, nil), func() { fmt.Fprintf(p.out, "Epoch %d has begun.\n", folder.Change.Epoch) })
 	})
 }

@@ -24,7 +24,6 @@ type checkFlags struct {
 	records string
 	nodes   []string
 	timeout time.Duration
-	json    bool
 }
 
 func checkCommand() *cobra.Command {
@@ -46,12 +45,12 @@ and to have the payouts replayed.`,
 			defer cancel()
 			verdict, questions, err := f.run(ctx)
 			if err != nil {
-				return exitError{2, err}
+				return exitError{exitUsage, err}
 			}
-			s := session{out: cmd.OutOrStdout(), json: f.json}
-			err = s.print(map[string]any{"questions": questions, "violations": verdict.Total(), "verdict": verdict}, func() {
-				verdict.Print(s.out)
-				fmt.Fprintf(s.out, "questions %d\nviolations %d\n", questions, verdict.Total())
+			p := printerOf(cmd)
+			err = p.print(map[string]any{"questions": questions, "violations": verdict.Total(), "verdict": verdict}, func() {
+				verdict.Print(p.out)
+				fmt.Fprintf(p.out, "questions %d\nviolations %d\n", questions, verdict.Total())
 			})
 			if verdict.Total() > 0 {
 				return errors.New("a promise was broken")
@@ -65,7 +64,7 @@ and to have the payouts replayed.`,
 	flags.StringVar(&f.records, "records", "", "the `FILE` of vote records, as bench --records writes it")
 	flags.StringSliceVar(&f.nodes, "node", nil, "the `URL` of an honest node; the first gives the records")
 	flags.DurationVar(&f.timeout, "timeout", 5*time.Minute, "how long the nodes have to answer")
-	flags.BoolVar(&f.json, "json", false, "print JSON")
+	jsonFlag(cmd)
 	cmd.MarkFlagsOneRequired("records", "node")
 	cmd.MarkFlagsMutuallyExclusive("records", "node")
 	return cmd

@@ -20,25 +20,12 @@ import (
 	"github.com/tallyhall/tallyhall/internal/lab/dev"
 )
 
-// What the commands that use a network exit with, besides 0 and 1.
-const (
-	exitUsage        = 2
-	exitUndetermined = 3
-	exitRefused      = 4
-	exitNotProved    = 5
-)
-
-const exitCodes = `
-Exit codes: 0 done, 1 failed or timed out, 2 bad usage, 3 the question is
-undetermined, 4 the network refused, 5 a proof does not hold.`
-
 // A remote is the network that a command talks to, as its flags describe it.
 type remote struct {
 	dir, keyFile string
 	world        string // of a dev cluster
 	config       client.Config
 	timeout      time.Duration
-	json         bool
 }
 
 func (r *remote) flags(cmd *cobra.Command) {
@@ -48,7 +35,7 @@ func (r *remote) flags(cmd *cobra.Command) {
 	f.StringVar(&r.config.App, "app", "", "the application to act as")
 	f.StringVar(&r.keyFile, "key-file", "", "its private key; without one, $TALLYHALL_TOKEN is sent as a bearer token")
 	f.DurationVar(&r.timeout, "timeout", 2*time.Minute, "when to give up")
-	f.BoolVar(&r.json, "json", false, "print JSON")
+	jsonFlag(cmd)
 	r.trustFlags(cmd)
 }
 
@@ -110,8 +97,7 @@ func (r *remote) connect(warnings io.Writer) (*client.Client, error) {
 // A session is one command's use of a network.
 type session struct {
 	*client.Client
-	out  io.Writer
-	json bool
+	printer
 }
 
 // online completes a command that talks to a network.
@@ -127,58 +113,7 @@ func online(cmd *cobra.Command, run func(ctx context.Context, s session, args []
 		}
 		ctx, cancel := context.WithTimeoutCause(cmd.Context(), r.timeout, fmt.Errorf("gave up after %s", r.timeout))
 		defer cancel()
-		return withExitCode(run(ctx, session{c, cmd.OutOrStdout(), r.json}, args))
+		return withExitCode(run(ctx, session{c, printerOf(cmd)}, args))
 	}
 	return cmd
-}
-
-func withExitCode(err error) error {
-	switch status := client.StatusCode(err); {
-	case errors.Is(err, client.ErrUndetermined):
-		return exitError{exitUndetermined, err}
-	case errors.Is(err, client.ErrBadProof):
-		return exitError{exitNotProved, err}
-	case status >= 400 && status < 500:
-		return exitError{exitRefused, err}
-	}
-	return err
-}
-
-// print writes v if JSON was asked for, and otherwise leaves it to prose.
-func (s session) print(v any, prose func()) error {
-	if !s.json {
-		prose()
-		return nil
-	}
-	encoder := json.NewEncoder(s.out)
-	encoder.SetEscapeHTML(false)
-	return encoder.Encode(v)
-}
-
-// readInput reads a file, or standard input for "-".
-func readInput(name string) ([]byte, error) {
-	if name == "-" {
-		return io.ReadAll(os.Stdin)
-	}
-	return os.ReadFile(name)
-}
-
-// jsonArgument reads JSON that is given in place, or as @FILE.
-func jsonArgument(name, text string) (data []byte, err error) {
-	data = []byte(text)
-	if file, ok := strings.CutPrefix(text, "@"); ok {
-		if data, err = readInput(file); err != nil {
-			return nil, err
-		}
-	}
-	if !json.Valid(data) {
-		return nil, exitError{exitUsage, fmt.Errorf(`%s must be JSON, such as '{"name": "value"}', or @FILE`, name)}
-	}
-	return data, nil
-}
-
-// printing gives a command --json.
-func printing(cmd *cobra.Command) func() session {
-	asJSON := cmd.Flags().Bool("json", false, "print JSON")
-	return func() session { return session{out: cmd.OutOrStdout(), json: *asJSON} }
 }

@@ -62,7 +62,7 @@ with its own model, and none takes another's word.
 
 `, dev.Contract, len(d.Info.Nodes), len(d.Info.Sites))
 
-	s, sent := session{Client: d.Client, out: out}, time.Now()
+	s, sent := session{d.Client, printer{out: out}}, time.Now()
 	q, err := s.Ask(ctx, dev.Contract, rand.Text(), nil)
 	if err != nil {
 		return err
@@ -76,7 +76,7 @@ with its own model, and none takes another's word.
 	}
 
 	fmt.Fprint(out, "\nThe models put it in different words, and the contract says which answers are the same:\n\n")
-	wordings := wordings(d.World.Replies(world.Kessa.Place))
+	wordings := firstAnswers(d.World.Replies(world.Kessa.Place))
 	for _, v := range slices.Sorted(maps.Keys(wordings)) {
 		explain.Printf(out, "%7s  %s", fmt.Sprint("v", v), wordings[v])
 	}
@@ -101,8 +101,8 @@ Or change the news, and see the next claim denied:
 	return nil
 }
 
-// wordings picks each validator's first whole answer, as its model wrote it.
-func wordings(replies []server.Reply) map[int]json.RawMessage {
+// firstAnswers picks each validator's first whole answer, as its model wrote it.
+func firstAnswers(replies []server.Reply) map[int]json.RawMessage {
 	first := map[int]json.RawMessage{}
 	for _, reply := range replies {
 		var parsed struct{ Answer json.RawMessage }

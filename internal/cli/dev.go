@@ -18,7 +18,6 @@ func init() { register(groupRun, devCommand) }
 
 func devCommand() *cobra.Command {
 	var options dev.Options
-	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a local network and a simulated world",
@@ -38,8 +37,8 @@ network carries on where it stopped.`,
 				return err
 			}
 			defer d.Stop()
-			s := session{out: cmd.OutOrStdout(), json: asJSON}
-			if err := s.print(d.Info, func() { describeDev(s.out, d) }); err != nil {
+			p := printerOf(cmd)
+			if err := p.print(d.Info, func() { describeDev(p.out, d) }); err != nil {
 				return err
 			}
 			reportDeaths(cmd.Context(), cmd.ErrOrStderr(), d)
@@ -47,7 +46,7 @@ network carries on where it stopped.`,
 		},
 	}
 	devFlags(cmd, &options)
-	cmd.Flags().BoolVar(&asJSON, "json", false, "once it is ready, print what dev.json holds")
+	cmd.Flags().Bool("json", false, "once it is ready, print what dev.json holds")
 	return cmd
 }
 

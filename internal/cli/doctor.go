@@ -24,7 +24,6 @@ const (
 
 func doctorCommand() *cobra.Command {
 	var dir, page string
-	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "doctor --dir DIR",
 		Short: "Check a validator's model, web access, peers, share, clock and disk",
@@ -35,7 +34,7 @@ It exits 0 if the validator can work, also with warnings, and 1 if not.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			findings, out := examineValidator(cmd, dir, page), cmd.OutOrStdout()
-			err := session{out: out, json: asJSON}.print(findings, func() {
+			err := printerOf(cmd).print(findings, func() {
 				for _, f := range findings {
 					explain.Printf(out, "%-8s %-9s %s", f.Verdict, f.Check, f.Detail)
 					if f.Fix != "" {
@@ -51,8 +50,8 @@ It exits 0 if the validator can work, also with warnings, and 1 if not.`,
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "the validator's directory")
 	cmd.Flags().StringVar(&page, "url", "", "a page to fetch, and to compare the clock with (default "+publicPage+")")
-	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
-	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	jsonFlag(cmd)
+	require(cmd, "dir")
 	return cmd
 }
 

@@ -28,7 +28,6 @@ func charterCommand() *cobra.Command {
 	var when, rulesName string
 	var admins map[string]string
 	var window time.Duration
-	var output func() session
 	cmd := &cobra.Command{
 		Use:   "charter FOLDER CARD... --name NAME --time TIME --admin APP=KEY",
 		Short: "Put the founders' cards and settings into a charter; the same ones always give the same",
@@ -57,7 +56,7 @@ func charterCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return output().print(stageOf(folder, nil), func() { fmt.Fprintln(cmd.OutOrStdout(), folder.ID) })
+			return printerOf(cmd).print(stageOf(folder, nil), func() { fmt.Fprintln(cmd.OutOrStdout(), folder.ID) })
 		},
 	}
 	flags := cmd.Flags()
@@ -66,7 +65,7 @@ func charterCommand() *cobra.Command {
 	flags.StringToStringVar(&admins, "admin", nil, "an application that may enrol others, and its public key")
 	flags.StringVar(&rulesName, "rules", hall.DefaultRules, "ladder or plain")
 	flags.DurationVar(&window, "appeal-window", hall.DefaultConfig(nil, hall.Rules{}).AppealWindow, "how long an outcome is open to appeal")
-	output = printing(cmd)
+	jsonFlag(cmd)
 	require(cmd, "name", "time", "admin")
 	return cmd
 }
@@ -76,7 +75,7 @@ func foundStatusCommand() *cobra.Command {
 	cmd := onFolder(&cobra.Command{
 		Use:   "status FOLDER",
 		Short: "Check all of a ceremony so far, and say who is awaited; anyone can",
-	}, func(s session, folder *founding.Folder) error {
+	}, func(p printer, folder *founding.Folder) error {
 		var missing map[string]string
 		switch founded := folder.Round() == founding.Done; {
 		case folder.Change != nil:
@@ -90,7 +89,7 @@ func foundStatusCommand() *cobra.Command {
 				return err
 			}
 		}
-		return stageOf(folder, missing).print(s)
+		return stageOf(folder, missing).print(p)
 	})
 	cmd.Flags().StringVar(&genesis, "genesis", "", "write the genesis to this file")
 	return cmd

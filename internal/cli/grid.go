@@ -34,7 +34,7 @@ a table, and exits 1 if any limit was missed. A row takes about a minute of one 
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			all, err := loadGrid(file, only, overrides)
 			if err != nil {
-				return exitError{2, err}
+				return exitError{exitUsage, err}
 			}
 			if show {
 				for _, s := range all {
@@ -89,7 +89,7 @@ func runGrid(cmd *cobra.Command, all []*scenario.Scenario, asJSON bool) error {
 	if err != nil {
 		return err
 	}
-	heap.Tune(cmd.Context(), 200, 7e9)
+	heap.Tune(cmd.Context(), simGrowth, simLimit)
 	out, missed := cmd.OutOrStdout(), 0
 	if !asJSON {
 		fmt.Fprintln(out, "| variation | p50, s | p99 of those taken, s | story p99, s | story rounds | seats | calls | fetches | undetermined | refused | missed |")

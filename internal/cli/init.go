@@ -17,7 +17,6 @@ func initCommand() *cobra.Command {
 	var dir, addr string
 	var member hall.Member
 	var settings home.Settings
-	var output func() session
 	cmd := &cobra.Command{
 		Use:   "init NAME --dir DIR --addr HOST:PORT --family FAMILY",
 		Short: "Make a validator's keys, and its public card",
@@ -34,7 +33,7 @@ operators DIR/NAME.card, and then see: tallyhall found, or tallyhall change`,
 			if err != nil {
 				return err
 			}
-			return output().print(map[string]string{"card": card}, func() { fmt.Fprintln(cmd.OutOrStdout(), card) })
+			return printerOf(cmd).print(map[string]string{"card": card}, func() { fmt.Fprintln(cmd.OutOrStdout(), card) })
 		},
 	}
 	flags := cmd.Flags()
@@ -48,7 +47,7 @@ operators DIR/NAME.card, and then see: tallyhall found, or tallyhall change`,
 	flags.StringVar(&settings.Model.KeyEnv, "model-key-env", "", "the variable that will hold its model's key")
 	flags.StringVar(&settings.Web.Proxy, "proxy", "", "a proxy to fetch pages through")
 	flags.IntVar(&settings.Slots, "slots", 64, "how many pages its model can read at once")
-	output = printing(cmd)
+	jsonFlag(cmd)
 	require(cmd, "dir", "addr", "family")
 	return cmd
 }

@@ -10,7 +10,7 @@ import (
 )
 
 func contractLintCommand() *cobra.Command {
-	var strict, asJSON bool
+	var strict bool
 	cmd := &cobra.Command{
 		Use:     "lint FILE...",
 		Short:   "Check templates for errors, and warn of rules that leave room to cheat",
@@ -29,7 +29,7 @@ func contractLintCommand() *cobra.Command {
 				if len(found.Errors) > 0 || strict && len(found.Warnings) > 0 {
 					failed++
 				}
-				if err := (session{out: out, json: asJSON}).print(found, func() { contract.Report(out, file, source) }); err != nil {
+				if err := printerOf(cmd).print(found, func() { contract.Report(out, file, source) }); err != nil {
 					return err
 				}
 			}
@@ -40,7 +40,7 @@ func contractLintCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().BoolVar(&strict, "strict", false, "fail on warnings too")
-	cmd.Flags().BoolVar(&asJSON, "json", false, "print a line of JSON for each file")
+	cmd.Flags().Bool("json", false, "print a line of JSON for each file")
 	return cmd
 }
 

@@ -22,7 +22,6 @@ const schemaFile = "template.schema.json"
 
 func contractNewCommand() *cobra.Command {
 	var from, dir string
-	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "new NAME",
 		Short: "Start a template from an example, with cases and pages to try it on",
@@ -48,7 +47,7 @@ Schema that gives editors help and checks as you type. It replaces no file.`,
 				return err
 			}
 			out, file := cmd.OutOrStdout(), filepath.Join(dir, name+".yaml")
-			return session{out: out, json: asJSON}.print(map[string]string{"template": file}, func() {
+			return printerOf(cmd).print(map[string]string{"template": file}, func() {
 				explain.Printf(out, "wrote %s, its cases in %s, and their pages in %s", file, filepath.Join(dir, casesDir), filepath.Join(dir, pagesDir))
 				explain.Printf(out, "next: tallyhall contract try %s", file)
 			})
@@ -56,7 +55,7 @@ Schema that gives editors help and checks as you type. It replaces no file.`,
 	}
 	cmd.Flags().StringVar(&from, "from", "port_closure", "the example to start from: "+strings.Join(examples.All, ", "))
 	cmd.Flags().StringVar(&dir, "in", ".", "the directory to write in")
-	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	jsonFlag(cmd)
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("from", cobra.FixedCompletions(examples.All, cobra.ShellCompDirectiveNoFileComp)))
 	return cmd
 }

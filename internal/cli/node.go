@@ -12,9 +12,6 @@ import (
 
 func init() { register(groupRun, nodeCommand) }
 
-// exitRemoved tells a supervisor not to start the node again.
-const exitRemoved = 6
-
 func nodeCommand() *cobra.Command {
 	var dir string
 	cmd := &cobra.Command{
@@ -40,6 +37,6 @@ It exits 6 once the validator has been removed, or its keys have been replaced.`
 		},
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "the validator's directory")
-	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	require(cmd, "dir")
 	return cmd
 }

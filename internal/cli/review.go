@@ -64,8 +64,7 @@ func hostFlags(cmd *cobra.Command) func() outside.Network {
 	hosts := cmd.Flags().StringSlice("hosts", nil, "the validators' machines, in order")
 	port := cmd.Flags().Int("port", 7400, "of each validator's API; its peers use the next")
 	world := cmd.Flags().String("world", "", "host:port of the machine that records")
-	cmd.MarkFlagRequired("hosts")
-	cmd.MarkFlagRequired("world")
+	require(cmd, "hosts", "world")
 	return func() outside.Network { return outside.OnHosts(*hosts, *port, "http://"+*world) }
 }
 
@@ -146,19 +145,17 @@ func judgeTranscript(cmd *cobra.Command, t *outside.Transcript) error {
 	if err != nil {
 		return err
 	}
-	s := session{out: cmd.OutOrStdout(), json: wantsJSON(cmd)}
-	err = s.print(verdict, func() { verdict.Print(s.out) })
+	p := printerOf(cmd)
+	err = p.print(verdict, func() { verdict.Print(p.out) })
 	if !verdict.Clean() {
 		return errors.New("a promise was broken, or never put to the test")
 	}
 	return err
 }
 
-func wantsJSON(cmd *cobra.Command) bool { return cmd.Flag("json").Value.String() == "true" }
-
 // progress keeps what is not the verdict out of the way of its JSON.
 func progress(cmd *cobra.Command) io.Writer {
-	if wantsJSON(cmd) {
+	if printerOf(cmd).json {
 		return cmd.ErrOrStderr()
 	}
 	return cmd.OutOrStdout()

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -18,7 +17,6 @@ func riskCommand() *cobra.Command {
 	var (
 		validators, benched, committee int
 		strictness                     ballot.Strictness
-		asJSON                         bool
 	)
 	cmd := &cobra.Command{
 		Use:   "risk",
@@ -36,10 +34,7 @@ func riskCommand() *cobra.Command {
 				return misused(cmd, fmt.Errorf("--risk must be above 0 and at most %g", ballot.OrdinaryRisk))
 			}
 			price := priceOf(ballot.PopulationOf(validators, benched, committee), strictness)
-			if asJSON {
-				return json.NewEncoder(cmd.OutOrStdout()).Encode(price)
-			}
-			return price.print(cmd.OutOrStdout())
+			return printerOf(cmd).print(price, func() { price.tell(cmd.OutOrStdout()) })
 		},
 	}
 	cmd.Flags().Float64Var(&strictness.Risk, "risk", 1e-9, "the chance that liars get a false payout past its audit")
@@ -47,7 +42,7 @@ func riskCommand() *cobra.Command {
 	cmd.Flags().IntVar(&validators, "validators", 400, "the size of the network")
 	cmd.Flags().IntVar(&benched, "benched", 0, "how many validators are benched")
 	cmd.Flags().IntVar(&committee, "committee", 5, "seats on the first rung")
-	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	jsonFlag(cmd)
 	return cmd
 }
 
@@ -81,7 +76,7 @@ func priceOf(p ballot.Population, strictness ballot.Strictness) riskPrice {
 	return price
 }
 
-func (p riskPrice) print(out io.Writer) error {
+func (p riskPrice) tell(out io.Writer) {
 	fmt.Fprintf(out, "An audit at risk %g, with %d validators of whom %d may collude:\n\n", p.Risk, p.Validators, p.Liars)
 	table := tabwriter.NewWriter(out, 0, 0, 3, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "seats\tto pass\tto fall\tliars pass it\t")
@@ -94,14 +89,11 @@ func (p riskPrice) print(out io.Writer) error {
 	for _, r := range p.Rungs {
 		fmt.Fprintf(table, "%d\t%v\t%v\t%.2g\t\n", r.Seats, bar(r.Pass), bar(r.Fall), r.Chance)
 	}
-	if err := table.Flush(); err != nil {
-		return err
-	}
+	table.Flush()
 	fmt.Fprintf(out, "\nCost: each outcome that pays usually takes %d seats more than one that does not.\n", p.Seats)
 	fmt.Fprintf(out, "Guarantee: a false proposal passes with probability at most %.2g, provided that\n", p.Reached)
 	fmt.Fprintln(out, "an honest validator endorses one at most 5% of the time.")
 	if p.Reached > p.Risk {
 		fmt.Fprintf(out, "This network is too small for %g: even asking everyone risks %.2g.\n", p.Risk, p.Rungs[len(p.Rungs)-1].Chance)
 	}
-	return nil
 }

@@ -1,5 +1,5 @@
-// Package cli holds the commands of the tallyhall binary, one to a file. They
-// parse flags and print; the work is done elsewhere.
+// Package cli holds the commands of the tallyhall binary. They parse flags and
+// print; the work is done elsewhere.
 package cli
 
 import (
@@ -30,14 +30,6 @@ var commands = map[string][]func() *cobra.Command{}
 func register(group string, command ...func() *cobra.Command) {
 	commands[group] = append(commands[group], command...)
 }
-
-// An exitError ends the program with a code other than 1.
-type exitError struct {
-	code int
-	error
-}
-
-func (e exitError) Unwrap() error { return e.error }
 
 // Main runs the command line and returns the exit code. A command's context
 // ends at the first SIGINT or SIGTERM; a second one kills the program.
@@ -113,25 +105,6 @@ func parent(name, short string, children ...*cobra.Command) *cobra.Command {
 	}
 	cmd.AddCommand(children...)
 	return cmd
-}
-
-func misused(cmd *cobra.Command, err error) error {
-	return exitError{exitUsage, fmt.Errorf("%w\nusage: %s", err, cmd.UseLine())}
-}
-
-// markMisuse gives wrong arguments the same exit code as wrong flags.
-func markMisuse(cmd *cobra.Command) {
-	if check := cmd.Args; check != nil {
-		cmd.Args = func(cmd *cobra.Command, args []string) error {
-			if err := check(cmd, args); err != nil {
-				return misused(cmd, err)
-			}
-			return nil
-		}
-	}
-	for _, child := range cmd.Commands() {
-		markMisuse(child)
-	}
 }
 
 func require(cmd *cobra.Command, flags ...string) {

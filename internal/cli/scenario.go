@@ -49,10 +49,10 @@ func registerReportFlags(cmd *cobra.Command, files *report.Files) {
 }
 
 // load reads the scenario and applies the overrides. Bad input exits with 2,
-// so that a script can tell it from a run that passed its limits.
+// so that a script can tell it from a run that missed a limit.
 func (f *scenarioFlags) load() (*scenario.Scenario, error) {
 	if f.file == "" {
-		return nil, exitError{2, errors.New("name a scenario, as in --scenario scenarios/smoke.yaml")}
+		return nil, exitError{exitUsage, errors.New("name a scenario, as in --scenario scenarios/smoke.yaml")}
 	}
 	if f.cmd.Flags().Changed("seed") {
 		f.overrides.Seed = &f.seed
@@ -65,7 +65,7 @@ func (f *scenarioFlags) load() (*scenario.Scenario, error) {
 		_, err = hall.RulesNamed(f.rules)
 	}
 	if err != nil {
-		return nil, exitError{2, err}
+		return nil, exitError{exitUsage, err}
 	}
 	return s, nil
 }

@@ -18,6 +18,12 @@ import (
 
 func init() { register(groupLab, simCommand) }
 
+// The heap of a simulation: see [heap.Tune].
+const (
+	simGrowth = 200 // per cent
+	simLimit  = 7e9 // bytes
+)
+
 func simCommand() *cobra.Command {
 	var flags scenarioFlags
 	var options sim.Options
@@ -31,7 +37,7 @@ checks the promises, and reports. One seed always gives one record_digest.`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if options.LogDelay < 0 || options.LogDelay > time.Minute || options.Slowest < 0 || options.VoteCost < 0 {
-				return exitError{2, errors.New("--log-delay goes from 0 to 1m, and --slowest and --vote-cost cannot be negative")}
+				return exitError{exitUsage, errors.New("--log-delay goes from 0 to 1m, and --slowest and --vote-cost cannot be negative")}
 			}
 			if cmd.Flags().Changed("slowest") {
 				options.Explain = cmd.OutOrStdout()
@@ -71,7 +77,7 @@ func simulate(cmd *cobra.Command, flags *scenarioFlags, options sim.Options) err
 		return err
 	}
 	options.History = history
-	heap.Tune(cmd.Context(), 200, 7e9)
+	heap.Tune(cmd.Context(), simGrowth, simLimit)
 
 	result, err := sim.Run(cmd.Context(), s, options)
 	if err = errors.Join(err, finish()); err != nil {

@@ -45,8 +45,8 @@ change within about two seconds, and judge new claims and appeals by it.`,
 			}
 			site := append(story.Sites, "harbour-times.example")[0]
 			url := fmt.Sprintf("%s/%s/%s/%s/%s", r.world, site, story.Section, story.Place, story.Incident)
-			s := session{out: cmd.OutOrStdout(), json: r.json}
-			return s.print(map[string]string{"url": url}, func() { fmt.Fprintln(s.out, "posted; read it at", url) })
+			p := printerOf(cmd)
+			return p.print(map[string]string{"url": url}, func() { fmt.Fprintln(p.out, "posted; read it at", url) })
 		},
 	}
 	r.dirFlag(cmd)
@@ -59,7 +59,7 @@ change within about two seconds, and judge new claims and appeals by it.`,
 	f.StringVar(&story.Section, "section", "port", "for nothing_yet: port, flight, wildfire or outage")
 	f.StringVar(&story.Incident, "incident", "latest", "which of the place's incidents")
 	f.StringSliceVar(&story.Sites, "site", nil, "only on these sites")
-	f.BoolVar(&r.json, "json", false, "print JSON")
+	jsonFlag(cmd)
 	cmd.MarkFlagsMutuallyExclusive("hours", "minutes", "level", "cause")
 	return cmd
 }

@@ -33,7 +33,7 @@ commands that replay it.`,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			rules, err := hall.RulesNamed(rulesName)
 			if err != nil {
-				return exitError{2, err}
+				return exitError{exitUsage, err}
 			}
 			tally := swarmTally{out: cmd.OutOrStdout(), rules: rulesName, reports: json.NewEncoder(io.Discard), missed: map[string]int{}}
 			if show {
@@ -103,7 +103,7 @@ func (t *swarmTally) add(r swarm.Result) {
 
 func (t *swarmTally) conclude() error {
 	for _, key := range slices.Sorted(maps.Keys(t.missed)) {
-		fmt.Fprintf(t.out, "%6d runs passed the default limit on %s\n", t.missed[key], key)
+		fmt.Fprintf(t.out, "%6d runs missed the default limit on %s\n", t.missed[key], key)
 	}
 	fmt.Fprintf(t.out, "%d runs, %d questions, %d failed\n", t.runs, t.questions, t.failed)
 	if t.failed > 0 {

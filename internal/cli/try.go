@@ -28,7 +28,7 @@ type tryFlags struct {
 	cases, pages, models string
 	stubs                int
 	least                float64
-	fetch, verbose, json bool
+	fetch, verbose       bool
 }
 
 func contractTryCommand() *cobra.Command {
@@ -56,7 +56,7 @@ It exits 0 if every case ends as expected, and 1 if not.`,
 	flags.IntVar(&f.stubs, "stubs", 7, "how many stub models")
 	flags.Float64Var(&f.least, "agreement", 0.8, "the share of votes that must agree, or a case is split")
 	flags.BoolVarP(&f.verbose, "verbose", "v", false, "show the prompt, each page's text, and each reading of it")
-	flags.BoolVar(&f.json, "json", false, "print JSON")
+	jsonFlag(cmd)
 	cmd.MarkFlagsMutuallyExclusive("models", "stubs")
 	return cmd
 }
@@ -72,7 +72,7 @@ func (f *tryFlags) try(cmd *cobra.Command, file string) error {
 	} else if err != nil {
 		return err
 	}
-	out := cmd.OutOrStdout()
+	p := printerOf(cmd)
 	var results []trial.Result
 	failed := 0
 	for _, c := range cases {
@@ -83,11 +83,11 @@ func (f *tryFlags) try(cmd *cobra.Command, file string) error {
 		if results = append(results, r); !r.Passed {
 			failed++
 		}
-		if !f.json {
-			r.Tell(out, f.verbose)
+		if !p.json {
+			r.Tell(p.out, f.verbose)
 		}
 	}
-	if err := (session{out: out, json: f.json}).print(results, func() { trial.Summarise(out, results) }); err != nil || failed == 0 {
+	if err := p.print(results, func() { trial.Summarise(p.out, results) }); err != nil || failed == 0 {
 		return err
 	}
 	return fmt.Errorf("%d of %d cases did not end as expected; -v shows what the models saw", failed, len(cases))
@@ -120,15 +120,4 @@ func (f *tryFlags) prepare(cmd *cobra.Command, file string) (t trial.Trial, err 
 		t.Web = saved.Keeper{Dir: dir, Web: fetcher}
 	}
 	return t, nil
-}
-
-func parseFile[T any](file string, parse func([]byte) (T, error)) (parsed T, err error) {
-	source, err := os.ReadFile(file)
-	if err != nil {
-		return parsed, err
-	}
-	if parsed, err = parse(source); err != nil {
-		return parsed, fmt.Errorf("%s: %w", file, err)
-	}
-	return parsed, nil
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -45,8 +46,7 @@ undetermined, and 5 if the file is not proved.`,
 			if err != nil {
 				return withExitCode(err)
 			}
-			out := cmd.OutOrStdout()
-			if err := (session{out: out, json: r.json}).print(proved, func() { proved.tell(cmd, story) }); err != nil || proved.Result == nil {
+			if err := printerOf(cmd).print(proved, func() { proved.tell(cmd.OutOrStdout(), story) }); err != nil || proved.Result == nil {
 				return err
 			}
 			return withExitCode(undetermined(proved.Result))
@@ -54,7 +54,7 @@ undetermined, and 5 if the file is not proved.`,
 	}
 	r.dirFlag(cmd)
 	r.trustFlags(cmd)
-	cmd.Flags().BoolVar(&r.json, "json", false, "print what is proved as JSON")
+	cmd.Flags().Bool("json", false, "print what is proved as JSON")
 	cmd.Flags().BoolVar(&story, "explain", false, "tell an exported record's story too")
 	return cmd
 }
@@ -95,8 +95,7 @@ func verify(verifier *client.Verifier, data []byte) (p proved, err error) {
 	return p, err
 }
 
-func (p proved) tell(cmd *cobra.Command, story bool) {
-	out := cmd.OutOrStdout()
+func (p proved) tell(out io.Writer, story bool) {
 	if story && p.story != nil {
 		explain.Story(out, p.story)
 		fmt.Fprintln(out)
