@@ -15,7 +15,7 @@ import (
 
 const (
 	maxReply    = 64 << 20
-	maxEvent = 64 << 10 // of a stream or a webhook
+	maxEvent    = 64 << 10         // of a stream or a webhook
 	maxInFlight = 3                // nodes that one call is waiting on
 	replyLimit  = 20 * time.Second // longer than an honest node takes to give up
 )

@@ -22,7 +22,6 @@ import (
 // HeaderTime holds the Unix time at which a call about a webhook was signed.
 const HeaderTime = "Tallyhall-Time"
 
-
 // A Webhook asks one node to post to a URL each question that ends on a
 // contract that names the application. Events come in order, at least once.
 // Set it at two nodes to outlast the loss of one.

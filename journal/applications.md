@@ -39,3 +39,15 @@ the first receipt. The hall did not change.
 **Brightwater's cursor.** Writing the payout and the cursor in one transaction was not quite enough: a claim that reaches
 the books after the cursor has passed its result would be waited for for ever. Asking returns a proved result if there is
 one, so it is booked then. In one run of the test, `pay` was killed 25 times over 60 claims, and each was booked once.
+
+## What a last reading found
+
+No test had shown these; each now has one.
+
+- Both SDKs fill a batch up to 1 MiB, and huma refuses a body that *reaches* its limit. A batch that happened to be full to
+  the last byte got 413 from every node, on every try. The server now allows the byte; shrinking the SDKs' batches would
+  have left the documented limit untrue.
+- `contract create --from` dropped a misspelt key such as `asker`, and made the contract, for good, without it. It now
+  reads strictly, through `strictjson`, which also replaced five decoders of which only one refused trailing text.
+- A false proof in a stream cost its node nothing, though the documents say that such a node is asked last.
+- In TypeScript, time that ran out between two requests of one call was the platform's error, and no `GaveUpError`.

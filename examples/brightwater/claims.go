@@ -68,7 +68,7 @@ func (o *office) send(ctx context.Context) (refused map[string]error, err error)
 		for _, c := range some {
 			rows = append(rows, c.question())
 		}
-		questions, failures, err := o.hall.AskAll(ctx, rows)
+		questions, failures, err := o.network.AskAll(ctx, rows)
 		if err != nil {
 			return nil, err
 		}
@@ -106,7 +106,7 @@ func (o *office) pay(ctx context.Context) error {
 	if err != nil || len(open) == 0 {
 		return err
 	}
-	for entry, err := range o.hall.Stream(ctx, cursor) {
+	for entry, err := range o.network.Stream(ctx, cursor) {
 		if err != nil {
 			return err
 		}

@@ -37,9 +37,9 @@ func main() {
 
 // An office is one run's hold on the network and on the books.
 type office struct {
-	app   string
-	hall  *client.Client
-	books *books
+	app     string
+	network *client.Client
+	books   *books
 }
 
 func run(ctx context.Context, networkFile, booksFile, command, file string) (err error) {
@@ -67,23 +67,23 @@ func run(ctx context.Context, networkFile, booksFile, command, file string) (err
 
 // connect signs with $BRIGHTWATER_KEY if that is set, and otherwise uses the token.
 func (o *office) connect(file string) error {
-	var network struct {
+	var info struct {
 		App, Token, Network string
 		PublicKey           string `json:"public_key"`
 		Nodes               []struct{ URL string }
 	}
 	text, err := os.ReadFile(file)
 	if err == nil {
-		err = json.Unmarshal(text, &network)
+		err = json.Unmarshal(text, &info)
 	}
 	if err != nil {
 		return fmt.Errorf("read the network (is `tallyhall dev` running?): %w", err)
 	}
-	if network.PublicKey == "" {
+	if info.PublicKey == "" {
 		return fmt.Errorf("%s has no public_key, and nothing is paid without a proof", file)
 	}
-	config := client.Config{App: network.App, Token: network.Token, Network: network.Network, PublicKey: network.PublicKey}
-	for _, node := range network.Nodes {
+	config := client.Config{App: info.App, Token: info.Token, Network: info.Network, PublicKey: info.PublicKey}
+	for _, node := range info.Nodes {
 		config.Nodes = append(config.Nodes, node.URL)
 	}
 	if key := os.Getenv("BRIGHTWATER_KEY"); key != "" {
@@ -93,7 +93,7 @@ func (o *office) connect(file string) error {
 		}
 		config.Key = ed25519.NewKeyFromSeed(seed)
 	}
-	o.app = network.App
-	o.hall, err = client.New(config)
+	o.app = info.App
+	o.network, err = client.New(config)
 	return err
 }

@@ -26,7 +26,7 @@ func (o *office) importPolicies(ctx context.Context, file string) error {
 	if err != nil {
 		return err
 	}
-	if _, err := o.hall.Publish(ctx, examples.Source(template)); err != nil {
+	if _, err := o.network.Publish(ctx, examples.Source(template)); err != nil {
 		return err
 	}
 	bar, inForce := progress(len(rows), "policies"), 0
@@ -40,7 +40,7 @@ func (o *office) importPolicies(ctx context.Context, file string) error {
 				policies, numbers = append(policies, policy), append(numbers, r.number)
 			}
 		}
-		refused, err := o.hall.CreateEach(ctx, template, policies)
+		refused, err := o.network.CreateEach(ctx, template, policies)
 		if err != nil {
 			return err
 		}
