@@ -1,6 +1,9 @@
 package cli
 
 import (
+	"encoding/json"
+	"time"
+
 	"github.com/spf13/cobra"
 
 	"github.com/tallyhall/tallyhall/internal/lab/bench"
@@ -15,22 +18,18 @@ func init() { register(groupLab, labNodeCommand, labWorldCommand) }
 
 // labNodeCommand is how bench runs the validators that lie or have a wrong clock.
 func labNodeCommand() *cobra.Command {
-	var dir, file, startFile string
+	var dir, file, skews, startFile string
 	cmd := &cobra.Command{
-		Use:    "lab-node --dir DIR --scenario FILE --start-file FILE",
+		Use:    "lab-node --dir DIR --start-file FILE (--scenario FILE | --skews JSON)",
 		Short:  "Run one validator in the role that a scenario gives it",
 		Hidden: true,
 		Args:   cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			s, err := scenario.ReadFile(file)
-			if err != nil {
-				return err
-			}
 			h, err := home.Load(dir)
 			if err != nil {
 				return err
 			}
-			role, err := hooks.For(h, s, hooks.Since(startFile))
+			role, err := roleOf(h, file, skews, hooks.Since(startFile))
 			if err != nil {
 				return err
 			}
@@ -39,9 +38,25 @@ func labNodeCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "the validator's directory")
-	cmd.Flags().StringVar(&file, "scenario", "", "the scenario, at the size of the network")
+	cmd.Flags().StringVar(&file, "scenario", "", "for a liar, the scenario, at the size of the network")
+	cmd.Flags().StringVar(&skews, "skews", "", "for an honest validator, when its clock is wrong, and by how much")
 	cmd.Flags().StringVar(&startFile, "start-file", "", "where the scenario's time 0 will be written, in Unix milliseconds")
+	cmd.MarkFlagsOneRequired("scenario", "skews")
+	cmd.MarkFlagsMutuallyExclusive("scenario", "skews")
 	return cmd
+}
+
+func roleOf(h *home.Home, file, skewsJSON string, now func() time.Duration) (node.Hooks, error) {
+	if file == "" {
+		var skews scenario.Skews
+		err := json.Unmarshal([]byte(skewsJSON), &skews)
+		return hooks.Skewed(skews, now), err
+	}
+	s, err := scenario.ReadFile(file)
+	if err != nil {
+		return node.Hooks{}, err
+	}
+	return hooks.Lying(h, s, now)
 }
 
 func labWorldCommand() *cobra.Command {

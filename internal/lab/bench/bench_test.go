@@ -163,6 +163,25 @@ func freePorts(t *testing.T, n int) int {
 	return 0
 }
 
+func TestOnlyLiarsAreGivenTheScenario(t *testing.T) {
+	for source, want := range map[string]string{
+		"faults: {liars: {cheat: 0.3}}":                                       "node",
+		"faults: {liars: {cheat: 0.3}, events: [{do: clock_skew, share: 1}]}": "lab-node",
+	} {
+		s, err := scenario.Parse([]byte("cluster: {validators: 7}\n" + source))
+		if err != nil {
+			t.Fatal(err)
+		}
+		shard := &shard{Options: Options{Scenario: s}, cast: s.Cast()}
+		for v := range shard.cast {
+			command := shard.command(v, "dir")
+			if slices.Contains(command, shard.scenarioFile()) == shard.honest(v) || shard.honest(v) && command[1] != want {
+				t.Errorf("with %s, a validator whose role is %+v runs %v", source, shard.cast[v], command)
+			}
+		}
+	}
+}
+
 func TestMergeNeedsOneWholeRun(t *testing.T) {
 	part := func(shard int, network string) *Part { return &Part{Shard: shard, Shards: 3, Network: network} }
 	for want, parts := range map[string][]*Part{

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -55,7 +56,7 @@ func (n *network) stop() {
 	}
 }
 
-// Only the world and the lab's own nodes are pointed to these files.
+// Only the world and the liars are pointed to the scenario.
 func (s *shard) scenarioFile() string { return filepath.Join(s.Dir, "scenario.yaml") }
 func (s *shard) startFile() string    { return filepath.Join(s.Dir, "start") }
 
@@ -179,7 +180,7 @@ func (s *shard) surround(plan *cluster.Plan) (err error) {
 	if err := s.startWorlds(len(plan.Local)); err != nil {
 		return err
 	}
-	if s.wires, err = layWires(s.Scenario.Schedule(), plan.Places, plan.Local); err != nil {
+	if s.wires, err = layWires(s.Scenario.Partitions(), plan.Places, plan.Local); err != nil {
 		return err
 	}
 	plan.Settings = func(v int, settings *home.Settings) {
@@ -212,10 +213,7 @@ func threadsFor(processes int) []string {
 func (s *shard) connect(plan cluster.Plan) error {
 	for _, n := range s.cluster.Nodes {
 		n.URL, n.Env = "http://"+plan.Places[n.Index].API, threadsFor(len(plan.Local))
-		n.Command = []string{s.Program, "node", "--dir", n.Home.Dir}
-		if liar.Needed(s.Scenario, n.Index) {
-			n.Command = []string{s.Program, "lab-node", "--dir", n.Home.Dir, "--scenario", s.scenarioFile(), "--start-file", s.startFile()}
-		}
+		n.Command = s.command(n.Index, n.Home.Dir)
 	}
 	key, err := s.cluster.Genesis.Seal.Key.MarshalText()
 	if err != nil {
@@ -235,6 +233,19 @@ func (s *shard) connect(plan cluster.Plan) error {
 	s.clients.PublicKey = string(key)
 	s.trusted, err = client.New(trusting)
 	return err
+}
+
+// command runs a validator. Only a liar's names the scenario.
+func (s *shard) command(v int, dir string) []string {
+	inRole := []string{s.Program, "lab-node", "--dir", dir, "--start-file", s.startFile()}
+	switch skews := s.Scenario.Skews()[v]; {
+	case !s.honest(v):
+		return append(inRole, "--scenario", s.scenarioFile())
+	case len(skews) > 0:
+		text, _ := json.Marshal(skews) // Numbers always encode.
+		return append(inRole, "--skews", string(text))
+	}
+	return []string{s.Program, "node", "--dir", dir}
 }
 
 // witness returns a client for the lab's own business. It asks only honest

@@ -29,14 +29,9 @@ type wires struct {
 	changed chan struct{} // closed, and replaced, when cut changes
 }
 
-func layWires(schedule []scenario.Action, places []cluster.Place, local []int) (*wires, error) {
-	w := &wires{route: map[int]map[record.Validator]string{}, cut: map[int]bool{}, changed: make(chan struct{})}
+func layWires(partitions []scenario.Action, places []cluster.Place, local []int) (*wires, error) {
+	w := &wires{partitions: partitions, route: map[int]map[record.Validator]string{}, cut: map[int]bool{}, changed: make(chan struct{})}
 	w.ctx, w.close = context.WithCancel(context.Background())
-	for _, action := range schedule {
-		if action.Do == scenario.Partition && !action.Undo {
-			w.partitions = append(w.partitions, action)
-		}
-	}
 	relays := map[string]string{} // diallers that are parted from a validator alike share its relay
 	for _, from := range local {
 		w.route[from] = map[record.Validator]string{}

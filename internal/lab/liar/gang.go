@@ -9,9 +9,6 @@
 package liar
 
 import (
-	"slices"
-	"time"
-
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/traffic"
@@ -34,34 +31,6 @@ func NewGang(s *scenario.Scenario, oracle traffic.Oracle, network record.Network
 		g.members[role.Liar] = append(g.members[role.Liar], record.Validator(v))
 	}
 	return g
-}
-
-// Needed reports whether a validator has a part that the node command cannot
-// play: it lies, or its clock is skewed at some time.
-func Needed(s *scenario.Scenario, v int) bool {
-	return s.Cast()[v].Liar != scenario.Honest || len(skews(s, v)) > 0
-}
-
-// Skew returns a function that says how far ahead a validator's clock is, at a time since the start.
-func Skew(s *scenario.Scenario, v int) func(time.Duration) time.Duration {
-	actions := skews(s, v)
-	return func(t time.Duration) (by time.Duration) {
-		for _, a := range actions {
-			if a.At <= t && t < a.Until {
-				by += a.By
-			}
-		}
-		return by
-	}
-}
-
-func skews(s *scenario.Scenario, v int) (actions []scenario.Action) {
-	for _, a := range s.Schedule() {
-		if a.Do == scenario.ClockSkew && !a.Undo && slices.Contains(a.Victims, v) {
-			actions = append(actions, a)
-		}
-	}
-	return actions
 }
 
 func (g *Gang) role(v record.Validator) scenario.Behaviour {

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
@@ -97,15 +96,4 @@ func TestADeceiverMakesUpReplies(t *testing.T) {
 		t.Errorf("the receipt does not even name the request: %+v", q.Receipt)
 	}
 	send(http.MethodPost, "/v1/questions/q/appeals", http.StatusAccepted)
-}
-
-func TestSkewsFollowTheSchedule(t *testing.T) {
-	s := parse(t, "{events: [{at: 10s, do: clock_skew, share: 1, by: 30s, for: 5s}]}")
-	skew := Skew(s, 3)
-	if !Needed(s, 3) || skew(9*time.Second) != 0 || skew(10*time.Second) != 30*time.Second || skew(15*time.Second) != 0 {
-		t.Error("want a skew of 30 s, from 10 s to 15 s")
-	}
-	if Needed(parse(t, "{}"), 3) {
-		t.Error("an honest validator with a right clock should run the node command")
-	}
 }

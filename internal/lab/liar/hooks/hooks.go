@@ -19,19 +19,28 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// For returns the hooks of the validator that lives in h, given the scenario's clock.
-func For(h *home.Home, s *scenario.Scenario, now func() time.Duration) (node.Hooks, error) {
+// Skewed returns the hooks of an honest validator whose clock is wrong at times.
+// It takes no scenario, since an honest node must not learn the seed.
+func Skewed(skews scenario.Skews, now func() time.Duration) node.Hooks {
+	return node.Hooks{Log: func(cfg *order.Config) { cfg.Clock = wallClock(skews, now) }}
+}
+
+func wallClock(skews scenario.Skews, now func() time.Duration) func() time.Time {
+	return func() time.Time { return time.Now().Add(skews.At(now())) }
+}
+
+// Lying returns the hooks of the liar that lives in h, given the scenario's clock.
+func Lying(h *home.Home, s *scenario.Scenario, now func() time.Duration) (node.Hooks, error) {
 	keys := h.Genesis.Keys()
 	self := slices.IndexFunc(keys, func(key ed25519.PublicKey) bool { return key.Equal(h.Keys.Signing.Public()) })
 	if self < 0 || len(keys) != s.Cluster.Validators {
 		return node.Hooks{}, fmt.Errorf("the scenario is for %d validators, and the network has %d", s.Cluster.Validators, len(keys))
 	}
-	skew := liar.Skew(s, self)
-	clock := func() time.Time { return time.Now().Add(skew(now())) }
 	if s.Cast()[self].Liar == scenario.Honest {
-		return node.Hooks{Log: func(cfg *order.Config) { cfg.Clock = clock }}, nil
+		return node.Hooks{}, fmt.Errorf("validator %d is honest, and must not be given the scenario", self)
 	}
 
+	clock := wallClock(s.Skews()[self], now)
 	gang := liar.NewGang(s, traffic.New(s, world.New(s)).Oracle(), h.Network)
 	p := &puppet{Liar: gang.Liar(self), home: h, self: record.Validator(self), now: now}
 	return node.Hooks{
