@@ -75,6 +75,7 @@ func (v *validator) call(c *judge.Call, parsed answers) {
 	r := result{call: c, slots: max(1, len(c.Pages))}
 	switch {
 	case v.world.ModelDown(v.self, v.now):
+		v.served.calls++
 		v.results.add(v.now+refusal, result{call: c, err: errFailed})
 		return
 	case v.slots+r.slots > v.scenario.Models.Slots:

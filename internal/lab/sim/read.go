@@ -45,6 +45,7 @@ func (cs *clients) look(c *claim) {
 		c.summary.Ended, c.summary.Final = cs.now, c.shown.Status == check.Final
 		if c.summary.Final && c.summary.Accepted == 0 {
 			c.summary.Accepted = cs.now
+			cs.missWindow(c)
 		}
 		cs.planReads(c, true)
 	default:
@@ -71,10 +72,25 @@ func (cs *clients) turnAway(c *claim, reply check.Event) {
 
 func (cs *clients) considerAppeal(c *claim) {
 	w := c.window
-	wrong := cs.scenario.Appeals.Wronged > 0 && cs.traffic.Grade(c.Question, c.shown.Answer, c.shown.Award, cs.now).Mark == traffic.Wrong
-	if appeal, files := cs.traffic.Appeal(c.Index, w.answer-1, w.decided, wrong); files {
+	if appeal, files := cs.wouldAppeal(c, w); files {
 		cs.agenda.add(max(cs.now, w.opened+appeal.After), func() { cs.appeal(c, w, appeal.Node) })
 	}
+}
+
+// missWindow is for an outcome that its client first sees when it is final. The
+// appeal that it would have filed can only be refused, so it is counted and not sent.
+func (cs *clients) missWindow(c *claim) {
+	w := c.window
+	w.answer = max(w.answer, 1) // a window of no length never opened
+	if _, files := cs.wouldAppeal(c, w); files {
+		c.summary.AppealsFiled++
+		c.summary.AppealsLate++
+	}
+}
+
+func (cs *clients) wouldAppeal(c *claim, w window) (traffic.Appeal, bool) {
+	wrong := cs.scenario.Appeals.Wronged > 0 && cs.traffic.Grade(c.Question, c.shown.Answer, c.shown.Award, cs.now).Mark == traffic.Wrong
+	return cs.traffic.Appeal(c.Index, w.answer-1, w.decided, wrong)
 }
 
 // planReads schedules the reads that count from the end, or else those that count from the acknowledgement.

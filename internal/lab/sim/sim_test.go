@@ -132,6 +132,28 @@ models: {slots: 12}`), options("ladder"))
 	}
 }
 
+func TestAWindowThatClientsMissMakesTheirAppealsLate(t *testing.T) {
+	r := play(t, parse(`
+duration: 10s
+cluster: {validators: 7, appeal_window: 0s}
+policies: {count: 20, places: 5}
+load: {rate: 10, payable: 0, borderline: 0, fraud: 0}
+models: {ambiguous: 0}
+appeals: {share: 1, again: 0}`), options("ladder"))
+	if r.AppealsFiled < r.Final || *r.AppealsLateShare != 1 {
+		t.Errorf("%d finals had %d appeals, and each should have had a late one", r.Final, r.AppealsFiled)
+	}
+}
+
+func TestCallsToAModelThatIsDownAreCounted(t *testing.T) {
+	s := parse("{cluster: {validators: 7}, policies: {count: 1}, faults: {events: [{at: 0s, do: model_outage, share: 1}]}}")
+	v := newValidator(newStage(s, options("ladder")), 0)
+	v.now = time.Second
+	if v.call(new(judge.Call), nil); v.served.calls != 1 {
+		t.Errorf("%d calls were counted, where the world's server counts one", v.served.calls)
+	}
+}
+
 func TestCheatersBeatOnlyThePlainRules(t *testing.T) {
 	s := must(parse(string(scenarios.Source("cheaters"))).With(scenario.Overrides{Validators: 100, Rate: 100, Duration: 20 * time.Second}))
 	if r := play(t, s, options("plain")); r.CheatersPaid < r.FraudClaims/20 {
