@@ -93,7 +93,6 @@ func (s *shard) score(summary *report.Summary, a *asker, r *client.Record) {
 		return
 	}
 	if p := r.Rounds[r.Standing-1].Proposal; p != nil {
-		// A block bears the time at which the one before it was voted on, which may be before the question was sent.
-		summary.Grade = s.traffic.Grade(a.Question, p.AnswerBytes, p.Award, max(a.At, lastBallot.Sub(s.start)))
+		summary.Grade = s.traffic.Grade(a.Question, p.AnswerBytes, p.Award, report.Between(a.At, lastBallot.Sub(s.start), summary.Ended))
 	}
 }

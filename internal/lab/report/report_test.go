@@ -136,6 +136,15 @@ func TestOrderOfSummariesDoesNotMatter(t *testing.T) {
 	}
 }
 
+func TestWrongClocksDoNotMoveALastBallotOutOfItsQuestionsLife(t *testing.T) {
+	const sent = 10
+	for _, c := range []struct{ stamped, ended, want time.Duration }{{15, 20, 15}, {45, 20, 20}, {5, 20, sent}, {45, 0, 45}} {
+		if got := Between(sent, c.stamped, c.ended); got != c.want {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}
+
 func TestPhases(t *testing.T) {
 	at := func(second int64) client.Moment {
 		return client.Moment{Height: uint64(second), Time: time.Unix(second, 0)}

@@ -41,6 +41,16 @@ func VotesOf(r *client.Record, appealWindow time.Duration) (votes Votes, lastBal
 	return votes, lastBallot
 }
 
+// Between holds a last ballot's time between a question's sending and its end, if
+// that is known. The time is a block's: that of the vote on the block before, by the
+// validators' clocks. If most of those are ahead, it would excuse an answer that came true later.
+func Between(sent, lastBallot, ended time.Duration) time.Duration {
+	if ended > 0 {
+		lastBallot = min(lastBallot, ended)
+	}
+	return max(sent, lastBallot)
+}
+
 // divide follows the last round, and gives each moment to the first phase that
 // was holding the question then. It uses the blocks' times, since the hall's
 // own clock would hide a halt of the log.

@@ -46,7 +46,8 @@ type window struct {
 // A dossier is a claim with its vote record, which no longer changes.
 type dossier struct {
 	*claim
-	record *hall.Question
+	record  *hall.Question
+	endedAt time.Duration // by the true clock; 0 if it is still open
 }
 
 // clients are all the applications' SDKs, together with the part of each node
@@ -142,7 +143,7 @@ func (cs *clients) onBlock(effects *hall.Effects) {
 	}
 	for _, q := range effects.Ended {
 		c := cs.byID[q.ID]
-		c.ended, cs.ended = height, append(cs.ended, dossier{c, q})
+		c.ended, cs.ended = height, append(cs.ended, dossier{c, q, cs.now})
 		cs.unproved = append(cs.unproved, unproved{height, func() { cs.look(c) }})
 	}
 	for _, reply := range effects.Replies {

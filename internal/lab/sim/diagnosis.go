@@ -88,7 +88,7 @@ func (d *diagnosis) count(s dossier) {
 	}
 	mark, trouble := traffic.Inconclusive, cmp.Or(s.record.Reason, "unfinished")
 	if outcome := s.record.Outcome(); s.record.Status == hall.Final {
-		grade := d.traffic.Grade(s.Question, outcome.Answer, outcome.Award, wall(s.record.Ended))
+		grade := d.traffic.Grade(s.Question, outcome.Answer, outcome.Award, s.endedAt)
 		if mark, trouble = grade.Mark, "inconclusive"; grade.CheaterPaid {
 			mark = traffic.Wrong
 		}

@@ -55,7 +55,7 @@ func (s *scorer) score(d dossier) {
 	d.summary.Votes = votes
 	if d.record.Status == hall.Final {
 		outcome := d.record.Outcome()
-		d.summary.Grade = s.traffic.Grade(d.Question, outcome.Answer, outcome.Award, lastBallot.Sub(epoch))
+		d.summary.Grade = s.traffic.Grade(d.Question, outcome.Answer, outcome.Award, report.Between(d.At, lastBallot.Sub(epoch), d.endedAt))
 	}
 }
 

@@ -215,7 +215,7 @@ func (sim *simulation) conclude() *report.Report {
 	events, ended := sim.clients.handOver()
 	for _, c := range sim.clients.claims {
 		if q := sim.hall.Question(c.id); q != nil {
-			ended = append(ended, dossier{c, q})
+			ended = append(ended, dossier{claim: c, record: q})
 		}
 	}
 	sim.parallel(sim.scorer.jobs(events, ended))

@@ -5,14 +5,10 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
-
-// wall returns the time of a moment's block, since the start.
-func wall(m hall.Moment) time.Duration { return time.UnixMilli(m.Unix).Sub(epoch) }
 
 // label names what only the lab knows about a claim.
 func (c *claim) label() string {
