@@ -123,6 +123,9 @@ func Merge(parts []*Part, clockAllowance time.Duration) (*report.Report, error) 
 		}
 	}
 	run.Notes = slices.Concat(run.Notes, limits(parts), recoveries(parts))
+	if run.Cost.LogBytes == 0 {
+		run.Notes = append(run.Notes, "THE LOG'S BYTES WERE NOT COUNTED, so no limit on them was checked: that takes an honest validator which is never restarted")
+	}
 	setup := check.SetupFor(s, run.Traffic, run.Rules, parts[0].MaxRounds)
 	unread := check.New(setup)
 	for v, role := range s.Cast() {
