@@ -33,6 +33,22 @@ It leaves out CPU and bandwidth, the timeout that a dead proposer costs, and cat
 a fresh judge one hello later. Judges time their work by a monotonic clock, so a skew reaches only block times and evidence.
 Only bench can show that nodes agree, or that proofs and signatures hold.
 
+## Where it flattered
+
+A reading of sim and bench side by side, against the scenarios' README, found three things. The figures are from 100
+validators and seed 5001. No `record_digest` changed.
+
+- **A client that first saw an outcome when it was final filed no appeal,** where bench files a late one. It now counts as
+  filed and late. On `peak`, `appeals_late_share` went from 0.0074 to 0.0078. With a window of 0 s, 8 of 111 appeals had been left
+  out. Sending the appeal too would have moved every later draw, and so changed what each saved swarm scenario tests.
+- **Calls to a model that was down were not counted,** though the world's server counts them. On `faults`,
+  `model_calls_per_question` went from 47.8 to 56.0. Figures for outages in older pages of this journal are too low.
+- **An answer was graded up to its last ballot's block time,** in bench too. If most clocks run ahead, so does that time, and
+  an answer that only came true later passed as right. It is now held to the question's real end. No shared scenario skews so many.
+
+The same reading found that bench gave an honest validator with a skewed clock the whole scenario, seed included. Only the
+lab's wrapper read it, to find the skews. Now it is given just those.
+
 ## Liars
 
 A liar sits between the hall and an honest judge, so the same code runs in sim and in a real node. What makes them strong:

@@ -81,7 +81,7 @@ func (cs *clients) considerAppeal(c *claim) {
 // appeal that it would have filed can only be refused, so it is counted and not sent.
 func (cs *clients) missWindow(c *claim) {
 	w := c.window
-	w.answer = max(w.answer, 1) // a window of no length never opened
+	w.answer = max(w.answer, 1) // even if no window ever opened
 	if _, files := cs.wouldAppeal(c, w); files {
 		c.summary.AppealsFiled++
 		c.summary.AppealsLate++

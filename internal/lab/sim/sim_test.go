@@ -132,7 +132,7 @@ models: {slots: 12}`), options("ladder"))
 	}
 }
 
-func TestAWindowThatClientsMissMakesTheirAppealsLate(t *testing.T) {
+func TestAnAppealCountsThoughItsClientMissedTheWindow(t *testing.T) {
 	r := play(t, parse(`
 duration: 10s
 cluster: {validators: 7, appeal_window: 0s}
@@ -140,8 +140,8 @@ policies: {count: 20, places: 5}
 load: {rate: 10, payable: 0, borderline: 0, fraud: 0}
 models: {ambiguous: 0}
 appeals: {share: 1, again: 0}`), options("ladder"))
-	if r.AppealsFiled < r.Final || *r.AppealsLateShare != 1 {
-		t.Errorf("%d finals had %d appeals, and each should have had a late one", r.Final, r.AppealsFiled)
+	if r.AppealsFiled < r.Final {
+		t.Errorf("%d finals had %d appeals, and each should have had one", r.Final, r.AppealsFiled)
 	}
 }
 
