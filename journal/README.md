@@ -9,13 +9,13 @@ that has it. "The design" is the plan that came before the code, with its rough 
 | page | decision |
 |---|---|
 | [baseline](baseline.md) | Build the plain rules first, and measure everything against them. They pay about one cheater in ten. |
-| [when-to-accept](when-to-accept.md) | Accept at the full bar. Accepting at a majority gains 0.2 s at the median, and loses up to 3 s at p99. |
+| [when-to-accept](when-to-accept.md) | Accept only when the ballot's whole bar is met. Accepting at a majority gains 0.2 s at the median, and loses up to 3 s at p99. |
 | [reading-sources](reading-sources.md) | Read each source in a call of its own, which proved cheaper as well as safer than one call for all. |
 | [grid](grid.md) | The scenarios, varied a thing or two at a time: what was fixed, and why each remaining miss is missed. |
-| [changing-pages](changing-pages.md) | Judge as of the question, from the voter's own history of a page; do not read it afresh or wait for quiet. |
-| [close-calls](close-calls.md) | A divided ballot gives up its small rungs, and dissent that is only near gets a new leader. |
+| [changing-pages](changing-pages.md) | Judge by what the voter itself saw on a page when the question was asked; do not read it afresh or wait for quiet. |
+| [close-calls](close-calls.md) | A divided ballot skips to a size that luck cannot decide. If the dissenters only just disagree, a new leader tries. |
 | [idlers](idlers.md) | Find those who do no work by comparing them with their fellow seats, and not by deadlines. |
-| [stalled-reveals](stalled-reveals.md) | Notice silence from missing seal shares, and call more seats only when that will not feed the trouble. |
+| [stalled-reveals](stalled-reveals.md) | Notice silence from missing seal shares, and call more seats only when that will not add to an overload. Wait for a seat until it has had the time to reveal. |
 | [losing-a-tenth](losing-a-tenth.md) | Draw the absent last, never mistake a slow node for a liar, and stop the clock when most are behind. |
 | [benching](benching.md) | Draw validators in poor standing last, besides calling spare seats. It halves the seats when a third lie. |
 | [appeals-and-overload](appeals-and-overload.md) | Keep each hearing short, share the model among kinds of ballot, and refuse by a node's own queue. |
@@ -26,15 +26,15 @@ that has it. "The design" is the plan that came before the code, with its rough 
 
 | page | decision |
 |---|---|
-| [ordering](ordering.md) | Keep CometBFT's consensus, replace the rest of its node, and take entries straight to the next proposers. |
-| [restarts](restarts.md) | A starting node signs only above a fresh nonce of its own, with one exception for a halted log. |
-| [seals](seals.md) | Every node combines every seal, so there is no combiner to wait for or to trust. |
+| [ordering](ordering.md) | Keep CometBFT's consensus, replace the rest of its node, and take entries straight to the next proposers instead of flooding them. |
+| [restarts](restarts.md) | A starting node signs only above a fresh nonce of its own, with one exception for a halted log. A judge remembers what it has said until the ballot is done with it. |
+| [seals](seals.md) | Every node combines every seal, so there is no single combiner to wait for or to trust. |
 | [founding](founding.md) | Operators generate the seal's key together, through a shared folder. |
 | [membership](membership.md) | What the hall and the node do when an epoch begins. Open ballots keep their bars, and the new set signs what is unsealed. |
 | [resharing](resharing.md) | A change reshares the key in the founding's rounds. Pieces are encrypted to old shares, so destroying one destroys it. |
-| [storage](storage.md) | Sync nothing but the checkpoint, and encode that off the path of blocks. |
+| [storage](storage.md) | Sync nothing but the checkpoint, and encode that while later blocks are applied. |
 | [snapshots](snapshots.md) | Prune the log, and let a node that is far behind verify history forward from any peer. |
-| [changing-the-log](changing-the-log.md) | The log checks a change itself, and a signed header proves which try won. Says what past keys can forge. |
+| [changing-the-log](changing-the-log.md) | The log checks a change itself, and a signed header proves which of several signed changes won. Says what past keys can forge. |
 
 ## Contracts, applications and people
 
@@ -66,10 +66,10 @@ that has it. "The design" is the plan that came before the code, with its rough 
 |---|---|
 | [world](world.md) | Truth is a hash of the seed and an incident's names. Lists each place where the scenario format had to be interpreted. |
 | [simulator](simulator.md) | Run the real hall and judges a block at a time, so that one seed gives one run on any number of cores. |
-| [checker](checker.md) | Check by extremes instead of by search, and shard by question, so that a full-size run need not be gathered. |
-| [attacking-the-hall](attacking-the-hall.md) | A split that liars could have made gets another leader, and marks are weighed by a ballot's size. |
+| [checker](checker.md) | Check only the earliest and latest sight of each status, and split the work by question, so that a full-size run need not be gathered. |
+| [attacking-the-hall](attacking-the-hall.md) | A split that liars could have made gets another leader, and a lost vote in a large ballot counts less toward benching. |
 | [hostile-input](hostile-input.md) | Price every request by rule, and charge whoever chose to cause the work. |
-| [swarm](swarm.md) | Random scenarios gave questions a lifetime, and the hall a door of its own. A million frauds paid nothing. |
+| [swarm](swarm.md) | Random scenarios gave questions a lifetime, and let the hall itself refuse them under overload. A million frauds paid nothing. |
 | [wrong-answers](wrong-answers.md) | A page that gives the model orders cannot help a payout, and a number at the edge of the tolerance goes back for another leader. |
 | [independent-check](independent-check.md) | Hold the documents' promises against a record of plain HTTP clients, with checks written apart from the system. |
 | [second-review](second-review.md) | A second reading of the protocol against its promises: the holes that it found, their fixes, and what is left. |

@@ -73,4 +73,4 @@ no nulls to refuse. No flood has been run for long, or by a third of a large net
 
 All 21 targets ran for ten minutes at `923e066`, one worker each on a busy machine, and none failed. Most tried between 50,000 and 5
 million inputs. The hall's and the snapshot frames' are slow, and tried about 5,000 each in a second run with more workers, which is
-thin. The files that founders exchange came later, and have no target yet.
+thin. The files that founders exchange came later; their targets have [run for a minute each](membership.md#an-independent-review).

@@ -142,7 +142,7 @@ on one machine it never cut a wire, it knew no epochs, and it only *printed* wha
 
 | promise | from | check |
 |---|---|---|
-| A fault costs time, never a right answer | the brief | each claim on a clearly long or short closure ends final, with the right award |
+| A fault costs time, never a right answer | the design | each claim on a clearly long or short closure ends final, with the right award |
 | One chain of epochs | API, OPERATING | each document is verified from the founders' keys, for over two thirds of both sets; all nodes give the same one and the same first height, and no 404 once it has begun; the status fits it, and keeps the network's id and key |
 | Only that change begins | API | half its signatures get 422, a signed rival 409, and repeats 200 |
 | A ballot hears one set | PROTOCOL | it is drawn from the set of the block that called it; no commitment or reveal counts from keys that had left, or came later |

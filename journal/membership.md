@@ -9,7 +9,7 @@ about what the hall and the node do then, with questions open and batches in fli
 `e2e/membership_test.go` founds seven validators with one cheating, and keeps about six claims a second coming, with a 1 s
 window and then 2 s. It adds two and removes one while another is dead, wipes one, replaces one's keys, and restarts all
 eight in turn. In one run with everything on two cores, all 253 claims became final and the checker found nothing. The median
-took 2.8 s, and the slowest 5.4 s. Nothing larger has changed its members on real processes.
+took 2.8 s, and the slowest 5.4 s. (The [outside check](independent-check.md#through-cuts-and-changes-of-validators) has since changed a network of 16 to 21.)
 
 A network that never changes pays next to nothing. Just before and after the hall's part (df54876), on a busy machine:
 
