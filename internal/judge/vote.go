@@ -172,10 +172,7 @@ func (j *Judge) dissent(t *task) {
 		}
 		for _, l := range w.looks {
 			if dissent == nil {
-				dissent = &record.Dissent{Field: l.comparison.Differs, Answer: j.testimony(t, l.call).JSON()}
-				if dissent.Field == "" {
-					dissent.Field = l.comparison.Judgments[0].Field
-				}
+				dissent = &record.Dissent{Field: l.differsOn(), Answer: j.testimony(t, l.call).JSON()}
 			}
 			for _, v := range l.call.versions {
 				source := slices.Index(t.brief.Sources, v.URL)
@@ -189,4 +186,14 @@ func (j *Judge) dissent(t *task) {
 	} else {
 		j.commit(t, record.Differs, dissent)
 	}
+}
+
+// differsOn returns the field in which a look contradicts the proposal.
+func (l *look) differsOn() string {
+	for _, judgment := range l.comparison.Judgments {
+		if call := l.call.judging(judgment); call.phase == answered && !call.reply.Yes {
+			return judgment.Field
+		}
+	}
+	return l.comparison.Differs
 }
