@@ -42,6 +42,7 @@ The exception's roll call counts the set of that height, by key, and is never ma
 
 **A restart at an epoch that a node cannot follow** sometimes panicked, where it should have said to upgrade. The suite found it, in one
 run of three. Consensus replays its open height on the caller's goroutine, and there nothing recovered the panic by which we refuse a block.
+That test meets the case only by chance. Another now meets it every time, with a lone validator, whose own votes decide the block again.
 
 ## What the past can forge
 

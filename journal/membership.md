@@ -83,8 +83,12 @@ But then four validators could change nothing with one away. Pieces that anyone 
 were not built. So `--away` is a judgment, and an operator who takes the clerk's word for it is as exposed as before.
 A founding has no such guard, since those without shares find out before anything depends on them.
 
-**Left as it is.** Anyone who sees a signed document can pad it to 1 MiB and hand that in first, and every checkpoint of the epoch then carries
-it. A newcomer restored to its first image may sign twice at a halted height, like any rolled-back disk.
+**Padding, mended later.** Anyone who saw a signed document could pad it to 1 MiB and hand that in first, and every checkpoint of the epoch then
+carried it. The padding could also be a decoy: Go reads `EPOCH` as `epoch` and keeps the last, so other readers would have been shown an epoch that
+nobody signed. A node now trims a document that it is handed, and votes against one that is not trimmed. Trimming alone would have left the trick
+to a faulty proposer, and refusing alone would have turned away a file that an editor had indented. What can still be added is two false signatures for each number.
+
+**Left as it is.** A newcomer restored to its first image may sign twice at a halted height, like any rolled-back disk.
 
 The seven fuzz targets of epochs and ceremonies ran for a minute each, and found nothing. `TestEpochsAtRandomMoments` caught a slip in one of the fixes
 above, where a seat got new keys and was then removed. On 150 seeds it then failed once, by its own fault: it had four proposers, and a window needed five.

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/strictjson"
@@ -15,6 +16,10 @@ import (
 // MaxDocument bounds a document, so that it fits in an entry of the log. One
 // for 400 validators takes about a fifth of it.
 const MaxDocument = 1 << 20
+
+// maxTries is how many signatures are tried in one validator's name, which
+// bounds what a hoax can cost.
+const maxTries = 2
 
 // ErrUnknownRules means that an epoch is of a version that this program cannot
 // follow. A node that finds one on the log must stop.
@@ -72,6 +77,23 @@ func Read(file []byte) (*Epoch, error) {
 		return nil, err
 	}
 	return e, nil
+}
+
+// Trim returns a document's file without what whoever relayed it may have added:
+// white space, repeated fields, and signatures that could not count. It changes
+// neither the epoch nor who has signed it. A file that cannot be read is returned as it is.
+func Trim(file []byte) []byte {
+	var d Document
+	e, err := Read(file)
+	if err != nil || json.Unmarshal(file, &d) != nil {
+		return file
+	}
+	tries := map[record.Validator]int{}
+	d.Signatures = slices.DeleteFunc(d.Signatures, func(s Signature) bool {
+		tries[s.By]++
+		return tries[s.By] > maxTries || int(s.By) >= len(e.Validators) || len(s.Signature) != ed25519.SignatureSize
+	})
+	return d.Encode()
 }
 
 // read returns, even with [ErrUnknownRules], the fields that all rules have in
@@ -139,13 +161,12 @@ func (e *Epoch) canSeal() error {
 	return nil
 }
 
-// signed checks that a supermajority of e signed. It tries two signatures at most in
-// each validator's name, which bounds what a hoax can cost.
+// signed checks that a supermajority of e signed.
 func (e *Epoch) signed(digest record.Digest, signatures []Signature, set string) error {
 	need := e.Supermajority()
 	tries, signers := map[record.Validator]int{}, map[record.Validator]bool{}
 	for _, s := range signatures {
-		if tries[s.By]++; tries[s.By] > 2 || signers[s.By] || !e.Has(s.By) {
+		if tries[s.By]++; tries[s.By] > maxTries || signers[s.By] || !e.Has(s.By) {
 			continue
 		}
 		if record.Signed(e.Validators[s.By].Key, digest, s.Signature) {

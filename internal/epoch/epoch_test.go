@@ -134,6 +134,26 @@ func TestRulesAreUnknownOnlyIfTheValidatorsSignedThem(t *testing.T) {
 	}
 }
 
+func TestTrimmingUndoesWhatARelayCanAdd(t *testing.T) {
+	first := genesis(4)
+	file := signed(first.Draft(), 0, 1, 2)
+	replace := func(old, with string) []byte { return bytes.Replace(file, []byte(old), []byte(with), 1) }
+	for name, padded := range map[string][]byte{
+		"nothing":          file,
+		"white space":      replace(`"number"`, "\n\t"+`"number"`),
+		"a decoy":          replace(`{"epoch":`, `{"epoch":{"number":7},"EPOCH":`),
+		"a long signature": replace(`"signatures":[`, `"signatures":[{"by":0,"signature":"`+strings.Repeat("A", 400)+`"},`),
+		"a stranger":       signed(first.Draft(), 0, 1, 2, 4),
+	} {
+		if _, err := first.Next(padded); err != nil || !bytes.Equal(epoch.Trim(padded), file) {
+			t.Errorf("with %s: got %s, %v", name, epoch.Trim(padded), err)
+		}
+	}
+	if got := epoch.Trim(signed(first.Draft(), 0, 0, 0, 0, 1, 2)); !bytes.Equal(got, signed(first.Draft(), 0, 0, 1, 2)) {
+		t.Errorf("with repeats: got %s", got)
+	}
+}
+
 func TestADocumentOfFourHundredFitsTheLogManyTimesOver(t *testing.T) {
 	draft, all := genesis(400).Draft(), make([]int, 400)
 	for v := range all {

@@ -98,7 +98,7 @@ func (b backend) Began(number uint64) (document []byte, first uint64, ok bool) {
 }
 
 func (b backend) HandIn(ctx context.Context, number uint64, document []byte) error {
-	if err := b.log.Change(document); err != nil && uint64(len(b.documents())) < number {
+	if err := b.log.Change(epoch.Trim(document)); err != nil && uint64(len(b.documents())) < number {
 		return err
 	}
 	for b.Epoch().Number < number {

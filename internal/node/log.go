@@ -1,8 +1,10 @@
 package node
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -64,6 +66,8 @@ func (g guide) follow(earlier [][]byte, document []byte) (_ []order.Member, err 
 	switch {
 	case err != nil:
 		return nil, err
+	case !bytes.Equal(document, epoch.Trim(document)):
+		return nil, errors.New("the document is padded, and every checkpoint of its epoch would carry that")
 	case next.Number < uint64(len(g.begun)) && next.Digest != g.begun[next.Number].Digest:
 		return nil, fmt.Errorf("epoch %d is not the one in %s; keys of an earlier epoch may have forged it", next.Number, g.Dir)
 	case next.Number == g.First.Number && !g.ServesIn(next):

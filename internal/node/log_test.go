@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/config"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/cluster"
+	"github.com/tallyhall/tallyhall/internal/node"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 )
 
@@ -86,6 +88,21 @@ func TestSnapshotsCarryNodesAcrossEpochs(t *testing.T) {
 	n.must(err)
 	n.ask(10)
 	n.agree(1, 2, 4)
+}
+
+// Anyone may hand in a document, and every checkpoint of its epoch will carry it.
+func TestAPaddedDocumentReachesTheLogOnlyTrimmed(t *testing.T) {
+	n := start(t)
+	document, _ := n.propose()
+	padded := append(bytes.Repeat([]byte(" "), 1<<19), document...)
+	h := n.Cluster.Nodes[0].Home
+	if n.must(node.Objection(h, document)); node.Objection(h, padded) == nil {
+		t.Error("a faulty proposer could put it on the log as it is")
+	}
+	e, err := n.Client.HandIn(n.ctx, padded)
+	if n.must(err); !bytes.Equal(e.Document, document) {
+		t.Errorf("the log took %d bytes, and the validators signed %d", len(e.Document), len(document))
+	}
 }
 
 func TestANodeStopsAtAnEpochOtherThanTheOneOnItsFile(t *testing.T) {
