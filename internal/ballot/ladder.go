@@ -13,9 +13,7 @@
 //	forecast.go  how many seats will probably be enough
 package ballot
 
-import (
-	"slices"
-)
+import "slices"
 
 const (
 	// OrdinaryRisk is the chance that liars may decide a ballot that moves no

@@ -169,7 +169,7 @@ func (c *Ceremony) Admit(minutes []byte) error {
 		}
 		said[m.From] = m
 	}
-	if err := c.quorate(said); err != nil {
+	if err := c.enoughSpoke(said); err != nil {
 		return err
 	}
 	after := record.Hash("minutes", c.after[:], minutes)

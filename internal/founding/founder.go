@@ -109,14 +109,14 @@ func Init(dir string, f *Founder, settings home.Settings) (string, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return "", err
 	}
-	if exists(dir, home.FounderFile) || exists(dir, keysFile) {
+	if exists(dir, home.FounderFile) || exists(dir, home.KeysFile) {
 		return "", fmt.Errorf("%s already holds a validator's keys", dir)
 	}
 	card, err := json.MarshalIndent(f.Card, "", "\t")
 	if err != nil {
 		return "", err
 	}
-	if err := errors.Join(home.WritePrivate(filepath.Join(dir, settingsFile), settings), f.save(dir)); err != nil {
+	if err := errors.Join(home.WritePrivate(filepath.Join(dir, home.SettingsFile), settings), f.save(dir)); err != nil {
 		return "", err
 	}
 	path := filepath.Join(dir, f.Card.Name+".card")

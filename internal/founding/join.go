@@ -22,7 +22,7 @@ func (o *operator) finish() (*home.Home, error) {
 		return o.home, nil
 	}
 	var settings home.Settings
-	if err := home.ReadPrivate(filepath.Join(o.home.Dir, settingsFile), &settings); err != nil {
+	if err := home.ReadPrivate(filepath.Join(o.home.Dir, home.SettingsFile), &settings); err != nil {
 		return nil, err
 	}
 	create := o.found
@@ -55,7 +55,7 @@ func (o *operator) join(settings home.Settings) (*home.Home, error) {
 			return nil, fmt.Errorf("stop its node first: %w", err)
 		}
 		defer lock.Close()
-		if err := os.Remove(filepath.Join(o.home.Dir, keysFile)); err != nil {
+		if err := os.Remove(filepath.Join(o.home.Dir, home.KeysFile)); err != nil {
 			return nil, err
 		}
 		keys = o.home.Keys

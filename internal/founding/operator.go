@@ -10,11 +10,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
 
-const (
-	settingsFile = "settings.json"
-	keysFile     = "keys.json"
-)
-
 // An operator is a validator's directory, at a ceremony.
 type operator struct {
 	*speaker
@@ -29,7 +24,7 @@ func attend(dir string, folder *Folder) (o *operator, err error) {
 	if info, err := os.Stat(dir); err == nil && int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() {
 		return nil, fmt.Errorf("%s belongs to another user; run this as that one, or its node could not read what this writes", dir)
 	}
-	if exists(dir, keysFile) {
+	if exists(dir, home.KeysFile) {
 		if o.home, err = home.Load(dir); err != nil {
 			return nil, err
 		}

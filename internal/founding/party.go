@@ -69,8 +69,8 @@ func (c *Ceremony) holdersNamed(names []string) (ids []partyID, _ error) {
 // threshold is how many of the new shares will make a seal.
 func (c *Ceremony) threshold() int { return seal.Threshold(c.holders) }
 
-// quorate checks that over two thirds of each set that has a say have spoken.
-func (c *Ceremony) quorate(said []*message) error {
+// enoughSpoke checks that over two thirds of each set that has a say have spoken.
+func (c *Ceremony) enoughSpoke(said []*message) error {
 	for _, set := range []struct {
 		name string
 		like party

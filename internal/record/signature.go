@@ -10,7 +10,7 @@ import (
 
 // Ed25519 leaves some signatures open to dispute, and a signer can make one on
 // purpose. Under the rules of ZIP 215, checking one alone and checking it among
-// others give the same verdict, so nodes agree however they group their work.
+// others give the same answer, so nodes agree however they group their work.
 var zip215 = &voi.Options{Verify: voi.VerifyOptionsZIP_215}
 
 // expanded spares decoding the same few keys again and again. It holds nil for

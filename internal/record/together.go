@@ -10,23 +10,23 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
 
-// Genuine gives the verdict of [Signing.Genuine] on each. Hundreds cost about a
+// Genuine is [Signing.Genuine] for each. Hundreds cost about a
 // quarter as much together; if one is forged, all are then checked alone as well.
 func Genuine(signings []Signing) []bool {
-	verdicts := make([]bool, len(signings))
+	genuine := make([]bool, len(signings))
 	equations := make([]equation, 0, len(signings))
 	for i := range signings {
 		var e equation
-		if verdicts[i] = e.read(&signings[i]); verdicts[i] {
+		if genuine[i] = e.read(&signings[i]); genuine[i] {
 			equations = append(equations, e)
 		}
 	}
 	if len(equations) < 2 || !allHold(equations) {
 		for i := range signings {
-			verdicts[i] = verdicts[i] && signings[i].Genuine()
+			genuine[i] = genuine[i] && signings[i].Genuine()
 		}
 	}
-	return verdicts
+	return genuine
 }
 
 // An equation is a signature as ZIP 215 reads it: that 8·(R + k·A − s·B) is zero.

@@ -32,9 +32,9 @@ func BenchmarkPeak(b *testing.B) {
 		block := Block{Level: Level{Height: height, Leaves: make([]record.Digest, 2*results)}, Seals: map[uint64][]byte{height: make([]byte, 48)}}
 		for leaf := range results {
 			seq++
-			r := Result{Entry: Entry{Seq: seq, Height: height}, Leaf: leaf, Record: bytes.Repeat([]byte("vote"), 400)}
+			r := Result{Location: Location{Seq: seq, Height: height}, Leaf: leaf, Record: bytes.Repeat([]byte("vote"), 400)}
 			rand.Read(r.Record[:800])
-			r.ID, r.Entry.Request, r.Statement = record.QuestionID(r.Record), record.Digest(r.Record[16:]), r.Record[700:900]
+			r.ID, r.Location.Request, r.Statement = record.QuestionID(r.Record), record.Digest(r.Record[16:]), r.Record[700:900]
 			block.Level.Leaves[2*leaf], block.Level.Leaves[2*leaf+1] = record.Digest(r.Record[100:]), record.Digest(r.Record[200:])
 			block.Results = append(block.Results, r)
 		}

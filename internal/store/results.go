@@ -13,8 +13,8 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// An Entry is what the index by id knows of an ended question.
-type Entry struct {
+// A Location is what the index by id knows of an ended question.
+type Location struct {
 	_       struct{} `cbor:",toarray"`
 	Seq     uint64   // its place in the order of ending, from 1
 	Height  uint64
@@ -24,7 +24,7 @@ type Entry struct {
 // A Result is an ended question.
 type Result struct {
 	_         struct{} `cbor:",toarray"`
-	Entry     Entry
+	Location  Location
 	ID        record.QuestionID
 	Leaf      int // the index of its statement under its height's root
 	Statement []byte
@@ -37,14 +37,14 @@ type Result struct {
 
 func idKey(id record.QuestionID) []byte { return append([]byte{byID}, id[:]...) }
 
-func claimKey(contract string, rank uint64) []byte {
-	return binary.BigEndian.AppendUint64(append([]byte{claims, byte(len(contract))}, contract...), rank)
+func contractKey(contract string, rank uint64) []byte {
+	return binary.BigEndian.AppendUint64(append([]byte{byContract, byte(len(contract))}, contract...), rank)
 }
 
 // Locate finds an ended question without reading its record.
-func (s *Store) Locate(id record.QuestionID) (entry Entry, found bool, err error) {
-	found, err = s.get(idKey(id), func(value []byte) error { return record.Decode(value, &entry) })
-	return entry, found, err
+func (s *Store) Locate(id record.QuestionID) (location Location, found bool, err error) {
+	found, err = s.get(idKey(id), func(value []byte) error { return record.Decode(value, &location) })
+	return location, found, err
 }
 
 // Result returns the result with a sequence number that the store gave out.
@@ -87,9 +87,9 @@ func (s *Store) Before(seq uint64, visit func(Result) bool) error {
 // OnContract visits a contract's results whose [record.Result.Rank] is above
 // the given one, in that order, for as long as visit returns true.
 func (s *Store) OnContract(contract string, rank uint64, visit func(Result) bool) error {
-	from := claimKey(contract, rank)
+	from := contractKey(contract, rank)
 	prefix := from[:len(from)-8]
-	return s.span(claims, 0, func(it *pebble.Iterator) error {
+	return s.span(byContract, 0, func(it *pebble.Iterator) error {
 		for more := it.SeekGE(append(from, 0)); more && bytes.HasPrefix(it.Key(), prefix); more = it.Next() {
 			if result, err := s.Result(binary.BigEndian.Uint64(it.Value())); err != nil || !visit(result) {
 				return err
@@ -101,7 +101,7 @@ func (s *Store) OnContract(contract string, rank uint64, visit func(Result) bool
 
 // Record returns a result's vote record, or nil if it is no longer kept.
 func (s *Store) Record(r Result) (encoded []byte, err error) {
-	_, err = s.get(numberKey(votes, r.Entry.Height, uint64(r.Leaf)), func(value []byte) error {
+	_, err = s.get(numberKey(votes, r.Location.Height, uint64(r.Leaf)), func(value []byte) error {
 		encoded = bytes.Clone(value)
 		return nil
 	})
@@ -138,23 +138,23 @@ func (s *Store) ExpireRecords(before time.Time) error {
 }
 
 // LocateAll is a quicker [Store.Locate] for many questions, which it sorts. The
-// entry of one that is not found is zero.
-func (s *Store) LocateAll(ids []record.QuestionID) (map[record.QuestionID]Entry, error) {
+// location of one that is not found is zero.
+func (s *Store) LocateAll(ids []record.QuestionID) (map[record.QuestionID]Location, error) {
 	slices.SortFunc(ids, func(a, b record.QuestionID) int { return bytes.Compare(a[:], b[:]) })
-	entries := make(map[record.QuestionID]Entry, len(ids))
+	locations := make(map[record.QuestionID]Location, len(ids))
 	table := pebble.IterOptions{LowerBound: []byte{byID}, UpperBound: []byte{byID + 1}, UseL6Filters: s.deepFilters()}
 	err := s.iterate(&table, func(it *pebble.Iterator) (err error) {
 		for i := 0; i < len(ids) && err == nil; i++ {
-			var entry Entry
+			var location Location
 			if it.SeekPrefixGE(idKey(ids[i])) {
-				err = record.Decode(it.Value(), &entry)
+				err = record.Decode(it.Value(), &location)
 			}
-			entries[ids[i]], err = entry, cmp.Or(err, it.Error())
+			locations[ids[i]], err = location, cmp.Or(err, it.Error())
 		}
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return entries, nil
+	return locations, nil
 }

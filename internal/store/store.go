@@ -28,13 +28,13 @@ import (
 // Every key starts with its table. The large values are under keys that only
 // grow, so that compactions seldom have to move them.
 const (
-	claims   = 'c' // contract, rank → sequence number
-	byID     = 'i' // question → Entry
-	spotless = 'k' // height → nothing
-	levels   = 'l' // height → Level
-	results  = 'r' // sequence number → Result
-	seals    = 's' // height → signature
-	votes    = 'v' // height, leaf → vote record; the only table that is pruned
+	byContract = 'c' // contract, rank → sequence number
+	byID       = 'i' // question → Location
+	spotless   = 'k' // height → nothing
+	levels     = 'l' // height → Level
+	results    = 'r' // sequence number → Result
+	seals      = 's' // height → signature
+	votes      = 'v' // height, leaf → vote record; the only table that is pruned
 )
 
 // A Store is safe for concurrent use.
@@ -154,12 +154,12 @@ func (s *Store) Write(b Block) error {
 		}
 	}
 	for _, r := range b.Results {
-		set(numberKey(results, r.Entry.Seq), record.Encode(r))
-		s.results.Store(max(s.results.Load(), r.Entry.Seq))
-		set(idKey(r.ID), record.Encode(r.Entry))
-		set(claimKey(r.Contract, r.Rank), record.Number(r.Entry.Seq))
+		set(numberKey(results, r.Location.Seq), record.Encode(r))
+		s.results.Store(max(s.results.Load(), r.Location.Seq))
+		set(idKey(r.ID), record.Encode(r.Location))
+		set(contractKey(r.Contract, r.Rank), record.Number(r.Location.Seq))
 		if r.Record != nil {
-			set(numberKey(votes, r.Entry.Height, uint64(r.Leaf)), r.Record)
+			set(numberKey(votes, r.Location.Height, uint64(r.Leaf)), r.Record)
 		}
 	}
 	for height, signature := range b.Seals {

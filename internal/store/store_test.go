@@ -43,8 +43,8 @@ func block(height uint64) Block {
 		id := record.QuestionFor(contract, fmt.Sprint(height))
 		b.Level.Leaves = append(b.Level.Leaves, record.Hash("leaf", id[:]))
 		b.Results = append(b.Results, Result{
-			Entry: Entry{Seq: 2*height - 1 + uint64(i), Height: height, Request: b.Level.Leaves[i]},
-			ID:    id, Leaf: i, Statement: id[:4], Record: id[:],
+			Location: Location{Seq: 2*height - 1 + uint64(i), Height: height, Request: b.Level.Leaves[i]},
+			ID:       id, Leaf: i, Statement: id[:4], Record: id[:],
 		})
 	}
 	return b
@@ -63,8 +63,8 @@ func has(t *testing.T, s *Store, height uint64) bool {
 		got.Seals = map[uint64][]byte{height - 1: signature}
 	}
 	for _, r := range want.Results {
-		if entry, found, _ := s.Locate(r.ID); found {
-			result, err := s.Result(entry.Seq)
+		if location, found, _ := s.Locate(r.ID); found {
+			result, err := s.Result(location.Seq)
 			must(t, err)
 			result.Record, err = s.Record(result)
 			must(t, err)
@@ -85,7 +85,7 @@ func TestResultsAreListedInOrder(t *testing.T) {
 	}
 	var listed []uint64
 	three := func(r Result) bool {
-		listed = append(listed, r.Entry.Seq)
+		listed = append(listed, r.Location.Seq)
 		return len(listed)%3 != 0
 	}
 	must(t, s.After(254, three))
@@ -108,8 +108,8 @@ func TestRecordsExpireAndResultsDoNot(t *testing.T) {
 	results := 0
 	must(t, s.After(0, func(r Result) bool {
 		results++
-		if encoded, err := s.Record(r); err != nil || (encoded != nil) != (r.Entry.Height >= 6) {
-			t.Errorf("height %d has the record %x, %v", r.Entry.Height, encoded, err)
+		if encoded, err := s.Record(r); err != nil || (encoded != nil) != (r.Location.Height >= 6) {
+			t.Errorf("height %d has the record %x, %v", r.Location.Height, encoded, err)
 		}
 		return true
 	}))
@@ -205,10 +205,10 @@ func TestADamagedCheckpointIsRefused(t *testing.T) {
 func TestFiltersHoldOnlyIDs(t *testing.T) {
 	filter := newIDFilter()
 	writer := filter.NewWriter(pebble.TableFilter)
-	id, claim := idKey(record.QuestionFor("app", "key")), claimKey("policy", 1)
+	id, claim := idKey(record.QuestionFor("app", "key")), contractKey("policy", 1)
 	writer.AddKey(id)
 	for rank := range uint64(100_000) {
-		writer.AddKey(claimKey("policy", rank))
+		writer.AddKey(contractKey("policy", rank))
 	}
 	built := writer.Finish(nil)
 	if len(built) > 100 || !filter.MayContain(pebble.TableFilter, built, id) || !filter.MayContain(pebble.TableFilter, built, claim) {

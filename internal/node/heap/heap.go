@@ -1,4 +1,4 @@
-// Package heap paces the collector for a process that holds many small objects.
+// Package heap paces the garbage collector for a process that holds many small objects.
 package heap
 
 import (

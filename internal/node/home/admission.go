@@ -1,19 +1,16 @@
 package home
 
 import (
-	"errors"
-	"fmt"
-	"os"
 	"path/filepath"
 )
 
 // Join writes the files of a validator that comes in, or comes back with new
 // keys, by the last of these documents. They begin with that of epoch 1.
 func Join(dir string, genesis []byte, documents [][]byte, settings Settings, keys Keys) (*Home, error) {
-	if _, err := os.Stat(filepath.Join(dir, keysFile)); err == nil {
-		return nil, fmt.Errorf("%s already holds a validator's keys", dir)
+	if err := prepare(dir); err != nil {
+		return nil, err
 	}
-	if err := errors.Join(os.MkdirAll(dir, 0o700), WritePrivate(filepath.Join(dir, admissionFile), documents)); err != nil {
+	if err := WritePrivate(filepath.Join(dir, admissionFile), documents); err != nil {
 		return nil, err
 	}
 	return Create(dir, genesis, settings, keys)

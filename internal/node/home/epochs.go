@@ -10,8 +10,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/epoch"
 )
 
-const epochsFile = "epochs.json"
-
 // Epochs returns the epochs that this node has seen begin, and their documents
 // from that of epoch 1. It reads them afresh, since the node may be running.
 func (h *Home) Epochs() (epoch.Chain, [][]byte, error) { return h.readChain(epochsFile) }

@@ -16,32 +16,29 @@ package home
 
 import (
 	"crypto/ed25519"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
-	"time"
 
 	"github.com/tallyhall/tallyhall/internal/api"
-	"github.com/tallyhall/tallyhall/internal/api/webhook"
-	"github.com/tallyhall/tallyhall/internal/config"
 	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/epoch"
-	"github.com/tallyhall/tallyhall/internal/model"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
-	"github.com/tallyhall/tallyhall/internal/strictjson"
-	"github.com/tallyhall/tallyhall/internal/web"
 )
 
+// The files of a validator's directory. A ceremony looks for the first three
+// before there is a [Home] to load.
 const (
+	SettingsFile = "settings.json"
+	KeysFile     = "keys.json"
+	FounderFile  = "founder.json"
+
 	genesisFile   = "genesis.json"
-	settingsFile  = "settings.json"
-	keysFile      = "keys.json"
 	admissionFile = "admission.json"
+	epochsFile    = "epochs.json"
 )
 
 // A Home is what a validator knows before it reads the log.
@@ -58,43 +55,6 @@ type Home struct {
 	Admission [][]byte
 
 	shares sync.Map // seal.Secret, by its seal.PublicKey
-}
-
-// Settings are an operator's own. They may change between runs.
-type Settings struct {
-	Self record.Validator `json:"self"`
-
-	API     string `json:"api"`                // host:port to serve HTTP at
-	TLSCert string `json:"tls_cert,omitempty"` // PEM files; with them the API is HTTPS
-	TLSKey  string `json:"tls_key,omitempty"`
-	Pprof   string `json:"pprof,omitempty"` // host:port for Go's profiler; keep it private
-
-	Listen string                      `json:"listen,omitempty"` // for peers, if not the address in the genesis
-	Routes map[record.Validator]string `json:"routes,omitempty"` // where to dial validators, if not there
-	Peers  int                         `json:"peers,omitempty"`  // how many to keep; 0 leaves it to the log
-	// Contacts are more peers' addresses, for a node whose known peers have all left.
-	Contacts []string `json:"contacts,omitempty"`
-
-	Web   web.Config   `json:"web"`
-	Model model.Config `json:"model"`
-	Slots int          `json:"slots"` // pages that the model can be reading at once
-
-	Webhooks webhook.Config `json:"webhooks,omitzero"`
-
-	// KeepLog is how much of the log is kept before the newest checkpoint. A peer
-	// that is further behind needs a snapshot. The default is an hour.
-	KeepLog config.Duration `json:"keep_log,omitempty"`
-	// KeepRecords is how long the votes on an ended question are kept. Its result
-	// is kept for good. The default is 30 days.
-	KeepRecords config.Duration `json:"keep_records,omitempty"`
-
-	LogLevel  slog.Level `json:"log_level"`
-	LogFormat LogFormat  `json:"log_format,omitempty"`
-}
-
-// Retention returns KeepLog and KeepRecords, or their defaults.
-func (s *Settings) Retention() (log, records time.Duration) {
-	return s.KeepLog.Or(time.Hour), s.KeepRecords.Or(30 * 24 * time.Hour)
 }
 
 // Keys are a validator's secrets.
@@ -120,21 +80,26 @@ func (h *Home) StoreDir() string { return filepath.Join(h.Data(), "store") }
 
 // Create writes a new validator's files. It never replaces a key.
 func Create(dir string, genesis []byte, settings Settings, keys Keys) (*Home, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := prepare(dir); err != nil {
 		return nil, err
 	}
-	if _, err := os.Stat(filepath.Join(dir, keysFile)); err == nil {
-		return nil, fmt.Errorf("%s already holds a validator's keys", dir)
-	}
 	err := errors.Join(
-		WritePrivate(filepath.Join(dir, keysFile), keys),
-		WritePrivate(filepath.Join(dir, settingsFile), settings),
+		WritePrivate(filepath.Join(dir, KeysFile), keys),
+		WritePrivate(filepath.Join(dir, SettingsFile), settings),
 		durable.Replace(filepath.Join(dir, genesisFile), genesis, 0o644),
 	)
 	if err != nil {
 		return nil, err
 	}
 	return Load(dir)
+}
+
+// prepare makes a directory for a new validator, unless another's keys are there.
+func prepare(dir string) error {
+	if _, err := os.Stat(filepath.Join(dir, KeysFile)); err == nil {
+		return fmt.Errorf("%s already holds a validator's keys", dir)
+	}
+	return os.MkdirAll(dir, 0o700)
 }
 
 // Load reads a validator's files, and checks that they belong together.
@@ -148,8 +113,8 @@ func Load(dir string) (*Home, error) {
 		return nil, fmt.Errorf("%s: %w", filepath.Join(dir, genesisFile), err)
 	}
 	err = errors.Join(
-		ReadPrivate(filepath.Join(dir, settingsFile), &h.Settings),
-		ReadPrivate(filepath.Join(dir, keysFile), &h.Keys),
+		ReadPrivate(filepath.Join(dir, SettingsFile), &h.Settings),
+		ReadPrivate(filepath.Join(dir, KeysFile), &h.Keys),
 		h.loadAdmission(),
 	)
 	if err != nil {
@@ -163,11 +128,11 @@ func Load(dir string) (*Home, error) {
 
 // SaveSettings keeps changed settings for the next run.
 func (h *Home) SaveSettings() error {
-	return WritePrivate(filepath.Join(h.Dir, settingsFile), h.Settings)
+	return WritePrivate(filepath.Join(h.Dir, SettingsFile), h.Settings)
 }
 
 // SaveKeys keeps changed bearers for the next run.
-func (h *Home) SaveKeys() error { return WritePrivate(filepath.Join(h.Dir, keysFile), h.Keys) }
+func (h *Home) SaveKeys() error { return WritePrivate(filepath.Join(h.Dir, KeysFile), h.Keys) }
 
 func (h *Home) check() error {
 	self, keys := h.Settings.Self, &h.Keys
@@ -187,30 +152,6 @@ func (h *Home) check() error {
 		if len(bearer.Key) != ed25519.PrivateKeySize {
 			return fmt.Errorf("the application %q has no Ed25519 key", bearer.App)
 		}
-	}
-	return nil
-}
-
-// WritePrivate writes a JSON file that only its owner can read.
-func WritePrivate(path string, v any) error {
-	file, err := json.MarshalIndent(v, "", "\t")
-	if err != nil {
-		return err
-	}
-	return durable.Replace(path, append(file, '\n'), 0o600)
-}
-
-// ReadPrivate reads a JSON file, unless others could have read it too.
-func ReadPrivate(path string, v any) error {
-	if info, err := os.Stat(path); err == nil && info.Mode().Perm()&0o077 != 0 {
-		return fmt.Errorf("%s holds secrets, and is open to other users; run chmod 600 on it", path)
-	}
-	file, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	if err := strictjson.Unmarshal(file, v); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
 }

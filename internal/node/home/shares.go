@@ -14,9 +14,6 @@ import (
 // and one for each try at the next. Which try the log will take, it cannot know.
 // So a share is never looked up by its epoch, but by its public key.
 
-// FounderFile holds the seed from which a validator's first share can be had again.
-const FounderFile = "founder.json"
-
 type keptShare struct {
 	Epoch  uint64      `json:"epoch"`
 	Secret seal.Secret `json:"secret"`
@@ -81,7 +78,7 @@ func (h *Home) forgetFirstShare() error {
 		return nil
 	}
 	var keys Keys // as they are on disk, where the operator may have added a bearer
-	path := filepath.Join(h.Dir, keysFile)
+	path := filepath.Join(h.Dir, KeysFile)
 	if err := ReadPrivate(path, &keys); err != nil {
 		return err
 	}

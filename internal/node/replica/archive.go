@@ -20,11 +20,11 @@ type Ended struct {
 // Ended returns a question that has ended, or nil. Just after a restart it may
 // know of endings that the hall has yet to replay.
 func (r *Replica) Ended(id record.QuestionID) (*Ended, error) {
-	entry, found, err := r.stored().Locate(id)
+	location, found, err := r.stored().Locate(id)
 	if err != nil || !found {
 		return nil, err
 	}
-	result, err := r.store.Result(entry.Seq)
+	result, err := r.store.Result(location.Seq)
 	if err != nil {
 		return nil, err
 	}
@@ -70,10 +70,10 @@ func decoding(failure *error, visit func(seq uint64, result *record.Result) bool
 	return func(stored store.Result) bool {
 		var statement record.Statement
 		if record.Decode(stored.Statement, &statement) != nil || statement.Result == nil {
-			*failure = fmt.Errorf("result %d is damaged", stored.Entry.Seq)
+			*failure = fmt.Errorf("result %d is damaged", stored.Location.Seq)
 			return false
 		}
-		return visit(stored.Entry.Seq, statement.Result)
+		return visit(stored.Location.Seq, statement.Result)
 	}
 }
 
@@ -106,12 +106,12 @@ func (r *Replica) stored() *store.Store {
 }
 
 func (r *Replica) withProof(result store.Result) (Ended, error) {
-	proof, err := r.prove(result.Entry.Height, result.Leaf, result.Statement)
+	proof, err := r.prove(result.Location.Height, result.Leaf, result.Statement)
 	if err != nil {
 		return Ended{}, err
 	}
 	encoded, err := r.store.Record(result)
-	return Ended{Seq: result.Entry.Seq, Encoded: encoded, Proof: proof}, err
+	return Ended{Seq: result.Location.Seq, Encoded: encoded, Proof: proof}, err
 }
 
 // prove returns nil if the height is not sealed yet.
@@ -140,13 +140,13 @@ type archive struct{ *Replica }
 
 func (a archive) Ended(id record.QuestionID) (request record.Digest, height uint64, ok bool) {
 	if a.applying != nil {
-		if entry, looked := a.applying.rehearsal.archived[id]; looked {
-			return entry.Request, entry.Height, entry.Seq > 0
+		if location, looked := a.applying.rehearsal.archived[id]; looked {
+			return location.Request, location.Height, location.Seq > 0
 		}
 	}
-	entry, found, err := a.stored().Locate(id)
+	location, found, err := a.stored().Locate(id)
 	if err != nil {
 		a.store.Halt(err) // the hall is halfway through a block, and a guess could give the question a second answer
 	}
-	return entry.Request, entry.Height, found
+	return location.Request, location.Height, found
 }

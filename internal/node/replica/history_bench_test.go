@@ -167,13 +167,13 @@ func (h *history) makeUp() {
 		block := store.Block{Level: store.Level{Height: height}, Seals: map[uint64][]byte{height: make([]byte, len(seal.Signature{}))}}
 		leaves := statements{&block}
 		for ; len(block.Results) < perBlock; seq++ {
-			r := store.Result{Entry: store.Entry{Seq: seq, Height: height}, ID: oldQuestion(seq), Record: make([]byte, recordBytes)}
+			r := store.Result{Location: store.Location{Seq: seq, Height: height}, ID: oldQuestion(seq), Record: make([]byte, recordBytes)}
 			r.Contract, r.Rank = fmt.Sprint("policy-", seq%40_000), seq
-			random.Read(r.Entry.Request[:])
+			random.Read(r.Location.Request[:])
 			random.Read(r.Record[:recordBytes/3])
-			leaves.add(record.Statement{Receipt: &r.Entry.Request})
+			leaves.add(record.Statement{Receipt: &r.Location.Request})
 			r.Leaf, r.Statement = leaves.add(record.Statement{Result: &record.Result{
-				Question: r.ID, Request: r.Entry.Request, Contract: r.Contract, Final: true,
+				Question: r.ID, Request: r.Location.Request, Contract: r.Contract, Final: true,
 				Position: seq, Answer: []byte(`{"closed":true,"hours":53}`), Rounds: 1, Record: record.Digest(r.Record),
 			}})
 			block.Results = append(block.Results, r)

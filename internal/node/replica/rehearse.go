@@ -41,7 +41,7 @@ func (in *Inspector) Preview(raw order.Block) *Block {
 type rehearsal struct {
 	done     bool
 	seals    []seal.Seal
-	archived map[record.QuestionID]store.Entry // the questions that it asks; zero for a new one
+	archived map[record.QuestionID]store.Location // the questions that it asks; zero for a new one
 }
 
 // Rehearse readies a block for Apply, if it is the next one.
@@ -74,7 +74,7 @@ func (r *Replica) sealsOf(block *Block) []seal.Seal {
 	return r.collector.Rehearse(block.shares)
 }
 
-func (r *Replica) lookUp(block *Block) map[record.QuestionID]store.Entry {
+func (r *Replica) lookUp(block *Block) map[record.QuestionID]store.Location {
 	var asked []record.QuestionID
 	for _, batch := range block.Batches {
 		for i := 0; i < len(batch.Requests) && len(asked) < maxAhead; i++ {

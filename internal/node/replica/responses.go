@@ -20,43 +20,43 @@ type responses struct {
 	needless uint64                      // the last block applied that needed no seal
 }
 
-func (a *responses) onOffer(batch *record.Batch) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
+func (r *responses) onOffer(batch *record.Batch) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	if len(batch.Shares) > 0 {
-		a.offered[batch.From] = batch.Height
+		r.offered[batch.From] = batch.Height
 	}
 }
 
-func (a *responses) onBlock(b *Block) {
+func (r *responses) onBlock(b *Block) {
 	expected := map[record.Validator]bool{}
 	for _, batch := range b.Batches {
 		if len(batch.Shares) > 0 && batch.Height+2 >= b.Height {
 			expected[batch.From] = true
 		}
 	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.expected = expected
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.expected = expected
 }
 
-func (a *responses) noneNeeded(height uint64) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.needless = height
+func (r *responses) noneNeeded(height uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.needless = height
 }
 
 // in reports whether all but a tenth of those expected have responded to a block.
-func (a *responses) in(height uint64, self record.Validator) bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
+func (r *responses) in(height uint64, self record.Validator) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	missing := 0
-	for v := range a.expected {
-		if v != self && a.offered[v] < height {
+	for v := range r.expected {
+		if v != self && r.offered[v] < height {
 			missing++
 		}
 	}
-	return a.needless >= height || 10*missing <= len(a.expected)
+	return r.needless >= height || 10*missing <= len(r.expected)
 }
 
 // AwaitResponses returns once nearly all responses to the block at height have passed

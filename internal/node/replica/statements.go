@@ -70,8 +70,8 @@ func (s statements) addResult(q *hall.Question, e ending, seq uint64) {
 	encoded, result := e.encoded, e.result
 	leaf, statement := s.add(record.Statement{Result: &result, Seq: seq})
 	s.block.Results = append(s.block.Results, store.Result{
-		Entry: store.Entry{Seq: seq, Height: s.block.Level.Height, Request: q.Request},
-		ID:    q.ID, Leaf: leaf, Statement: statement, Record: encoded,
+		Location: store.Location{Seq: seq, Height: s.block.Level.Height, Request: q.Request},
+		ID:       q.ID, Leaf: leaf, Statement: statement, Record: encoded,
 		Contract: q.Contract, Rank: result.Rank(seq),
 	})
 }

@@ -54,8 +54,8 @@ func (t *transfer) readLevel(l *level) error {
 		}
 		previous = r.Leaf
 		block.Results = append(block.Results, store.Result{
-			Entry: store.Entry{Seq: seq, Height: l.Height, Request: s.Result.Request},
-			ID:    s.Result.Question, Leaf: r.Leaf, Statement: r.Statement, Record: r.Record,
+			Location: store.Location{Seq: seq, Height: l.Height, Request: s.Result.Request},
+			ID:       s.Result.Question, Leaf: r.Leaf, Statement: r.Statement, Record: r.Record,
 			Contract: s.Result.Contract, Rank: s.Result.Rank(seq),
 		})
 	}

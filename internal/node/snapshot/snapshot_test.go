@@ -55,7 +55,7 @@ func newPast(t testing.TB) *past {
 		add(record.Statement{Link: &link})
 		add(record.Statement{Total: &b.Level.Total})
 		for seq := height - 1; seq <= height; seq++ {
-			r := store.Result{Entry: store.Entry{Seq: seq, Height: height}, ID: record.QuestionID{byte(seq)}, Record: fmt.Append(nil, "votes ", seq)}
+			r := store.Result{Location: store.Location{Seq: seq, Height: height}, ID: record.QuestionID{byte(seq)}, Record: fmt.Append(nil, "votes ", seq)}
 			r.Leaf, r.Statement = add(record.Statement{Result: &record.Result{Question: r.ID, Record: record.Hash("record", r.Record)}})
 			b.Results = append(b.Results, r)
 		}

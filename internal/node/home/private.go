@@ -1,0 +1,34 @@
+package home
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+
+	"github.com/tallyhall/tallyhall/internal/durable"
+	"github.com/tallyhall/tallyhall/internal/strictjson"
+)
+
+// WritePrivate writes a JSON file that only its owner can read.
+func WritePrivate(path string, v any) error {
+	file, err := json.MarshalIndent(v, "", "\t")
+	if err != nil {
+		return err
+	}
+	return durable.Replace(path, append(file, '\n'), 0o600)
+}
+
+// ReadPrivate reads a JSON file, unless others could have read it too.
+func ReadPrivate(path string, v any) error {
+	if info, err := os.Stat(path); err == nil && info.Mode().Perm()&0o077 != 0 {
+		return fmt.Errorf("%s holds secrets, and is open to other users; run chmod 600 on it", path)
+	}
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := strictjson.Unmarshal(file, v); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}

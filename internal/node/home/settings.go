@@ -1,0 +1,72 @@
+package home
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/api/webhook"
+	"github.com/tallyhall/tallyhall/internal/config"
+	"github.com/tallyhall/tallyhall/internal/model"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/web"
+)
+
+// Settings are an operator's own. They may change between runs.
+type Settings struct {
+	Self record.Validator `json:"self"`
+
+	API     string `json:"api"`                // host:port to serve HTTP at
+	TLSCert string `json:"tls_cert,omitempty"` // PEM files; with them the API is HTTPS
+	TLSKey  string `json:"tls_key,omitempty"`
+	Pprof   string `json:"pprof,omitempty"` // host:port for Go's profiler; keep it private
+
+	Listen string                      `json:"listen,omitempty"` // for peers, if not the address in the genesis
+	Routes map[record.Validator]string `json:"routes,omitempty"` // where to dial validators, if not there
+	Peers  int                         `json:"peers,omitempty"`  // how many to keep; 0 leaves it to the log
+	// Contacts are more peers' addresses, for a node whose known peers have all left.
+	Contacts []string `json:"contacts,omitempty"`
+
+	Web   web.Config   `json:"web"`
+	Model model.Config `json:"model"`
+	Slots int          `json:"slots"` // pages that the model can be reading at once
+
+	Webhooks webhook.Config `json:"webhooks,omitzero"`
+
+	// KeepLog is how much of the log is kept before the newest checkpoint. A peer
+	// that is further behind needs a snapshot. The default is an hour.
+	KeepLog config.Duration `json:"keep_log,omitempty"`
+	// KeepRecords is how long the votes on an ended question are kept. Its result
+	// is kept for good. The default is 30 days.
+	KeepRecords config.Duration `json:"keep_records,omitempty"`
+
+	LogLevel  slog.Level `json:"log_level"`
+	LogFormat LogFormat  `json:"log_format,omitempty"`
+}
+
+// Retention returns KeepLog and KeepRecords, or their defaults.
+func (s *Settings) Retention() (log, records time.Duration) {
+	return s.KeepLog.Or(time.Hour), s.KeepRecords.Or(30 * 24 * time.Hour)
+}
+
+// A LogFormat is "text", the default, or "json".
+type LogFormat string
+
+func (f *LogFormat) UnmarshalText(text []byte) error {
+	if *f = LogFormat(text); *f != "text" && *f != "json" {
+		return fmt.Errorf(`%q is not a log format; use "text" or "json"`, text)
+	}
+	return nil
+}
+
+// Logger writes one event to a line. Each names its validator, since the lines
+// of many are often gathered in one place.
+func (s *Settings) Logger(w io.Writer) *slog.Logger {
+	options := &slog.HandlerOptions{Level: s.LogLevel}
+	var handler slog.Handler = slog.NewTextHandler(w, options)
+	if s.LogFormat == "json" {
+		handler = slog.NewJSONHandler(w, options)
+	}
+	return slog.New(handler).With("validator", s.Self)
+}
