@@ -73,7 +73,7 @@ func (f founders) adopt(dir string, machine int) *cluster.Node {
 // starts all but the cheat, and leaves three machines spare.
 func found(t *testing.T) (_ founders, step string) {
 	const machines = 10
-	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
 	names := []string{"ada", "ben", "cho", "dia", "eli", "late", "liar"}
 	honest, w := names[:5], world.Dev(machines)
