@@ -6,7 +6,6 @@ import (
 )
 
 const crash = `
-duration: 40s
 cluster: {validators: 40}
 policies: {count: 400, places: 40}
 load: {rate: 25, payable: 0.3}
@@ -14,24 +13,28 @@ faults:
   events: [{at: 10s, do: kill, share: 0.1, for: 15s}]
 `
 
-func playOnSlowMachines(t *testing.T, voteCost time.Duration) (seats, refused, undetermined float64) {
-	o := options("ladder")
-	o.LogDelay, o.VoteCost = 400*time.Millisecond, voteCost
-	r := play(t, parse(crash), o)
+func playOnSlowMachines(t *testing.T, voteCost, duration time.Duration) (seats, refused, undetermined float64) {
+	s, o := parse(crash), options("ladder")
+	s.Duration, o.LogDelay, o.VoteCost = duration, 400*time.Millisecond, voteCost
+	r := play(t, s, o)
 	return *r.SeatsPerQuestion, *r.RefusedShare, *r.UndeterminedShare
 }
 
+// The short run shows what the crash itself costs. The long one shows a slide
+// that begins only after the nodes are back, and takes a minute to reach refusals.
 func TestACrashOnBusyMachinesDoesNotFeedOnItself(t *testing.T) {
 	t.Parallel()
-	idle, _, _ := playOnSlowMachines(t, 0)
-	if seats, refused, _ := playOnSlowMachines(t, 500*time.Microsecond); seats > 1.25*idle || refused > 0 {
-		t.Errorf("%.1f seats a question against %.1f on idle machines, and %v refused", seats, idle, refused)
+	for _, duration := range []time.Duration{40 * time.Second, 80 * time.Second} {
+		idle, _, _ := playOnSlowMachines(t, 0, duration)
+		if seats, refused, _ := playOnSlowMachines(t, 500*time.Microsecond, duration); seats > 1.25*idle || refused > 0 {
+			t.Errorf("over %v, %.1f seats a question against %.1f on idle machines, and %v refused", duration, seats, idle, refused)
+		}
 	}
 }
 
 func TestMachinesThatCannotKeepUpRefuseAndFinishTheRest(t *testing.T) {
 	t.Parallel()
-	if _, refused, undetermined := playOnSlowMachines(t, 1200*time.Microsecond); refused == 0 || undetermined > 0.005 {
+	if _, refused, undetermined := playOnSlowMachines(t, 1200*time.Microsecond, 40*time.Second); refused == 0 || undetermined > 0.005 {
 		t.Errorf("%v refused, and %v undetermined", refused, undetermined)
 	}
 }
