@@ -295,3 +295,18 @@ that splits only leads to another round or to undetermined.
 - **Left: a crash can still end an honest claim that is over 40 s old.** The ballot splits as above, and `survivesSplit` allows no new
   leader (nor does it once the splits are used up). In a throwaway story with 4 validators, a question that had lost 41 s to silent
   leaders ended undetermined, where 7fa7605 waits and accepts it. After 36 s it got another round.
+
+## A failure whose message was lost
+
+`TestClaims/plain/wrong_leader` seems to have failed once, before 317a3cd. A stress of its story then left 3 of 2,500 claims undetermined:
+7 real validators under the plain rules, about 65 claims a second, and on each claim one validator that always misreads. An independent review,
+which had written none of the code, repeated that stress in runs of 5,000. No run that ended was left out.
+
+| code | claims | undetermined | others that took 8 rounds or more |
+|---|---|---|---|
+| the parent of 317a3cd | 5,000 | 3 | 5 |
+| 038c0ca | 15,000 | 0 | 1 |
+
+In each of the three, two or three more validators had misread, and kept their readings for all 12 rounds. That was the system's fault,
+and is what 317a3cd mends. The test asks 21 claims at a time, so it would have failed about once in 50 to 80 runs. That fits the lost
+failure, but cannot prove that it was this one.

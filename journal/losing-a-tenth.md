@@ -60,3 +60,47 @@ what came after.
 
 `TestACrashOnBusyMachinesDoesNotFeedOnItself` was given a load at which the old code fails and the new passes: 500 µs a vote (35.3 seats
 before, against 19.4 on idle machines). At 400 both passed. At 600 **both failed** its bound of 1.25 times, the new code with 23.9 seats against 17.3.
+
+## Near capacity, a crash still feeds on itself
+
+An independent review, which had written none of the code, played that test's scenario on 038c0ca with seeds 1 (the test's) and
+5001 to 5005, once each. A seed also deals the machines' speeds. No run broke a promise or left a question open.
+
+| µs a vote | seeds that fail the test, of 6 | over 200 s, seeds that refuse: without the crash | with it |
+|---|---|---|---|
+| 400 | 0 | 0 | 0 |
+| 450 | not run | 0 | 0 |
+| 500 | 1 | 1, which refuses 30% | 1 (39%) |
+| 550 | not run | 2 (33 and 57%) | 4 (30 to 58%) |
+| 600 | 4 | 4 (43 to 71%) | 5 (17 to 69%) |
+| 700 | 4 | 6 (5 to 86%) | 6 (48 to 84%) |
+
+So 600 µs is mostly more than the network carries even with no crash. **But there is a defect, which 40 s were too short to show.** At 550 µs,
+seed 5004 refuses nothing without the crash, and 38% with it: the nodes are back after 25 s, and it is still refusing at the end.
+Seed 1 refuses nothing and 42%, though without the crash it too had begun to slide in the last 20 s. To see it, give the test's scenario
+`duration: 200s`, and run `sim` with `--log-delay 400ms --vote-cost 550us --seed 5004`.
+
+**The cause,** traced on seed 5001 at 500 µs:
+
+1. The crash adds about a fifth to the votes, and machines that only just kept up begin to trail.
+2. Only a third can be drawn last. Past that, those who trail are seated, and have to be replaced. And the first rung goes from
+   6 seats to 11, once 13 of 40 are drawn last (27 of 100, 97 of 400). A committee called 14 seats where it had called 7, so all fall further behind.
+3. The door watches seals, and so the middle of the network. It opens again while a quarter are over 100 blocks behind, and they never catch up.
+
+**Tried, and not kept.** None is a cure. These are the shares refused at 550 µs, with the crash.
+
+| | seed 1 | 5001 | 5004 | 5005 |
+|---|---|---|---|---|
+| as it is | 42% | 58% | 38% | 30% |
+| a first rung of seven, where six are too few | 28% | 42% | 0 | 29% |
+| shut the door while over a third are six blocks behind the newest seal | 36% | 64% | 12% | 22% |
+| both | 28% | 60% | 12% | 9% |
+| shut it while over a third are absent or trailing | 84% | 87% | 8% | 84% |
+
+The seventh seat is the first thing to try again. The earlier door shortens the waits of those let in, but a third of liars and one paused
+validator could shut it. The last can stay shut for good, probably because those marks are not renewed on a quiet log.
+
+**The peak is not that close to the edge, in sim.** `peak-crash` for 240 s, with 100 validators and seed 5001, refused nothing at 12 µs, which
+is our estimate of the real strain, or at 16 µs. The p99 was 19.5 and 20.9 s.
+
+The test now also plays 80 s at the same load. At 550 µs that fails, where the 40 s pass. It guards one seed at one load, and shows no more than that.

@@ -71,7 +71,7 @@ open, and the last question ended 47 s after the arrivals did.
 | Nine splits and not six, after a test drew seven lying leaders | A change to the system, with the test left alone. It helps only on a fast log, since 40 s still bound the tries. |
 | `founding`'s harness names those who are away | Fair: it names only those whom a test keeps away, and a new test covers the refusal. |
 | `desk`'s test of queued fetches was removed | The queue moved to `judge`, and is tested there. |
-| `e2e`'s founding has twice the time | It now shares its set-up with longer tests, and runs beside them. No limit of a promise moved. |
+| `e2e`'s founding has twice the time | It now shares its set-up with longer tests, and runs beside them. No limit of a promise moved. **Since restored:** a later independent review found that b19ed52 had thus given a wiped node 8 minutes to recover, and not 4, for no need. On two cores the two tests that share the set-up take 11 and 40 s, and each has 4 minutes in all. |
 
 No scenario's file changed, and nothing in `report` or `traffic`.
 
