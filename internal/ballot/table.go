@@ -67,11 +67,13 @@ func NewTable(p Population) *Table {
 	for _, seats := range p.sizes() {
 		t.rungs = append(t.rungs, oddsOf(seats, max(p.Pool, seats), p.Liars))
 	}
-	// With many drawn last, even a unanimous committee is not enough. One more
-	// seat usually is, which is far cheaper than starting on the second rung.
-	if seats := t.rungs[0].seats + 1; len(t.rungs) > 1 && seats < t.rungs[1].seats && seats <= p.Pool && !t.rungs[0].canBeFirst() {
-		if wider := oddsOf(seats, p.Pool, p.Liars); wider.canBeFirst() {
-			t.rungs[0] = wider
+	// With many drawn last, even a unanimous committee is not enough. A seat or
+	// two more usually is, which is far cheaper than starting on the second rung.
+	for first, more := t.rungs[0].seats, 1; more <= 2 && len(t.rungs) > 1 && !t.rungs[0].canBeFirst(); more++ {
+		if seats := first + more; seats < t.rungs[1].seats && seats <= p.Pool {
+			if wider := oddsOf(seats, p.Pool, p.Liars); wider.canBeFirst() {
+				t.rungs[0] = wider
+			}
 		}
 	}
 	return t

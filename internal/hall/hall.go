@@ -55,11 +55,12 @@ type state struct {
 	Contracts map[string]*Contract
 	Questions map[record.QuestionID]*Question
 
-	Members  []Standing
-	Bench    ballot.Set
-	Rolls    []roll // who is drawn last, from the newest seal's height on
-	Reviewed Clock
-	Swamped  Clock // when the network last was
+	Members    []Standing
+	Bench      ballot.Set
+	Rolls      []roll // who is drawn last, from the newest seal's height on
+	Reviewed   Clock
+	Swamped    Clock // when the network last was
+	Straggling bool  // too many are far behind the log
 }
 
 // New returns the hall of a network on whose log nothing has happened yet.
@@ -112,6 +113,7 @@ func (h *Hall) Apply(block Block) Effects {
 		h.onBatch(batch)
 	}
 	h.weighLoad()
+	h.countStragglers()
 	h.findIdlers()
 	h.steerBallots()
 	h.closeWindows()

@@ -11,6 +11,9 @@ import (
 // lying node refuses nothing, and a burst is on the log before any queue shows
 // it. What follows keeps such a load from holding questions open without end.
 
+// Shut reports whether the hall takes no new questions, for want of models or processors.
+func (h *Hall) Shut() bool { return h.swamped() || h.sealsFarBehind() || h.Straggling }
+
 // weighLoad finds whether the network is swamped: more validators than could
 // be lying have just said that they are far behind with their work.
 func (h *Hall) weighLoad() {
@@ -62,6 +65,21 @@ func (h *Hall) sealsFarBehind() bool {
 	}
 	blocks := h.At.Height - h.Unsealed[0].Height
 	return blocks > 2*usualSealing && Clock(blocks)*h.Pace.Tick > hiccup
+}
+
+// countStragglers finds whether too many are far behind, though the middle of the
+// network is not. Only a third can be drawn last, so the rest fill seats and miss
+// them, and the seats called in their place keep them from ever catching up. A
+// pause lets them. It takes over two fifths, so that a third of liars who feign
+// it, and the few who are always paused, cannot shut the hall.
+func (h *Hall) countStragglers() {
+	far := 0
+	for v := range h.Members {
+		if s := &h.Members[v]; !h.gone.Has(v) && s.lags() && s.Heard+usualSealing < h.NewestSeal.Height {
+			far++
+		}
+	}
+	h.Straggling = h.cfg.Rules.Climb && 5*far > 2*h.validators()
 }
 
 // queued reports whether a ballot is only waiting its turn in a swamped

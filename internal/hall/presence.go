@@ -21,6 +21,9 @@ func (h *Hall) writtenOff(v record.Validator) bool {
 	return h.cfg.Rules.Climb && (h.Members[v].Absent || h.Members[v].Idling.Idle)
 }
 
+// lags reports whether a validator is absent, or has trailed for more than a moment.
+func (s *Standing) lags() bool { return s.Absent || s.TrailedIn >= 2 }
+
 // callRoll finds who has dropped off the log, or lags far behind it. Everyone sends a share of each
 // seal, so a validator that stops is noticed within a couple of steps, well
 // before any deadline. Only blocks that hear from most of the network count,

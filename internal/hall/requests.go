@@ -134,7 +134,7 @@ func (h *Hall) considerAsk(app *account, r *record.Request, digest record.Digest
 		// Its limit shrinks with the room left, so one application can fill
 		// four fifths of the hall and no more.
 		return refuse(Full, "application", "it has %d questions open; retry when some have ended", app.Open)
-	case h.swamped() || h.sealsFarBehind():
+	case h.Shut():
 		return refuse(Full, "network", "its validators are far behind with their work; retry in a few seconds")
 	case asking.exhausted(app.Asking, h.At.Clock):
 		return nil, rationed

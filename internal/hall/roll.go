@@ -1,6 +1,7 @@
 package hall
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
@@ -23,19 +24,26 @@ func (h *Hall) keepRoll() {
 	if !h.cfg.Rules.Bench {
 		room = 0 // Only newcomers are ever on the bench.
 	}
-	last := ballot.SetOf(len(h.Members), func(v int) bool {
-		if s := &h.Members[v]; !s.Benched && !h.gone.Has(v) && (s.Absent || s.TrailedIn >= 2 || s.Idling.Rests) && room > 0 {
-			room--
-			return true
-		}
-		return h.Bench.Has(v)
-	})
+	slow := h.slowest(max(room, 0))
+	last := ballot.SetOf(len(h.Members), func(v int) bool { return h.Bench.Has(v) || slices.Contains(slow, v) })
 	for len(h.Rolls) > 1 && h.Rolls[1].Height <= h.NewestSeal.Height {
 		h.Rolls = h.Rolls[1:]
 	}
 	if len(h.Rolls) < maxRolls && !slices.Equal(last, h.drawnLast(h.At.Height)) {
 		h.Rolls = append(h.Rolls, roll{h.At.Height, last})
 	}
+}
+
+// slowest returns at most so many of those who would hold up a ballot, furthest
+// behind first: one that only just trails may still vote in time.
+func (h *Hall) slowest(most int) (slow []int) {
+	for v := range h.Members {
+		if s := &h.Members[v]; !s.Benched && !h.gone.Has(v) && (s.lags() || s.Idling.Rests) {
+			slow = append(slow, v)
+		}
+	}
+	slices.SortStableFunc(slow, func(a, b int) int { return cmp.Compare(h.Members[a].Heard, h.Members[b].Heard) })
+	return slow[:min(len(slow), most)]
 }
 
 // drawnLast returns the roll for draws on the seal of that height. It was fixed
