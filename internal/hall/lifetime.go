@@ -35,6 +35,28 @@ func (h *Hall) wornOut(q *Question) bool {
 	return h.cfg.Rules.Climb && turnedDown >= most && len(fallen) > ballot.Liars(h.validators()) && h.age(q) >= h.lastTry()
 }
 
+// votedDown reports whether most validators have backed a proposal that fell, which
+// liars could not arrange on a clear claim. Where honest opinion is about even, a fifth
+// who vote against everything make every proposal fall, and none split.
+func (h *Hall) votedDown(q *Question) bool {
+	const most = 4
+	if !h.cfg.Rules.Climb || h.age(q) < h.lastTry() {
+		return false
+	}
+	falls, backers := 0, map[record.Validator]bool{}
+	for _, r := range q.Rounds {
+		if i := slices.IndexFunc(r.Ballots, func(b *Ballot) bool { return b.Verdict == ballot.Fell }); i >= 0 {
+			falls++
+			for _, seat := range r.Ballots[i].Seats {
+				if seat.Vote == record.Agree {
+					backers[seat.Validator] = true
+				}
+			}
+		}
+	}
+	return falls >= most && 2*len(backers) > h.validators()
+}
+
 // inWindows is how long appellants took to appeal. Each new answer gets new
 // windows, and waiting them out must not use up the time for judging.
 func (h *Hall) inWindows(q *Question) (waited Clock) {

@@ -76,7 +76,7 @@ func (h *Hall) nextRound(q *Question, end RoundEnd, detail string) {
 	case end == Outage && q.roundsEnded(Outage) >= maxOutages:
 		h.giveUp(q, detail)
 		return
-	case len(q.Rounds) >= h.cfg.MaxRounds, h.wornOut(q):
+	case len(q.Rounds) >= h.cfg.MaxRounds, h.wornOut(q), h.votedDown(q):
 		h.giveUp(q, q.whyNoRoundSucceeded())
 		return
 	}
