@@ -45,3 +45,25 @@ the run that we read, all 14 wrong answers were to questions of the first 8 s, a
 ordinary risk of an outcome that pays nothing, met with no liar yet benched, and it is not mended.
 
 **Weak.** A liar who sends excuses, or commits once in a while, is not idle, and is left to the slow way. The lab has none such.
+
+## Contrarians make every proposal fall
+
+Longer runs showed what 30 s had hidden: with a quarter or a third of contrarians the p99 reached 85 s. On a question with no clear answer,
+half of the honest agree with any proposal. Add a fifth who always dissent, and 60% are against it, so it *falls*, and never splits. Each
+such question asked everyone twelve times, with its contract waiting. The rule for worn-out questions wants more fallen leaders than could
+be lying, which twelve rounds cannot give past 36 validators.
+
+One fall cannot tell this from a lying leader backed by a third. Several can: a clear claim's wrong proposals are backed by the same liars
+each time, while here the backers differ. So a question now ends once four proposals have fallen, 40 s have passed, and over half of the
+validators have backed one of them. We did not use the bench to tell, since the benched may be honest.
+
+| sim, 3 questions a second for each validator; p99 of those acknowledged, and seats | before | after |
+|---|---|---|
+| a quarter, 100 validators, three seeds | 49 to 86 s; 24.7 | 40 to 45 s; 21.3 |
+| a third, 100 validators, three seeds | 49 to 84 s; 32.6 | 42 to 47 s; 28.8 |
+| a quarter, 400 validators | 88 s; 54.3 | 53 s; 37.9 |
+| a third, 400 validators | 86 s; 65.0 | 47 s; 48.4 |
+
+The share of clear claims left undetermined did not rise. In 1,500 random scenarios, with the changes in [losing-a-tenth](losing-a-tenth.md#the-mend),
+3.42% of questions were undetermined, against 3.40%. **Not mended:** the last row refuses 8%, as it did 7% before. To repeat it, give `third.yaml`
+`liars: {contrarian: 0.33}` and `drain: 300s`, and use seed 5405.

@@ -61,7 +61,7 @@ what came after.
 `TestACrashOnBusyMachinesDoesNotFeedOnItself` was given a load at which the old code fails and the new passes: 500 µs a vote (35.3 seats
 before, against 19.4 on idle machines). At 400 both passed. At 600 **both failed** its bound of 1.25 times, the new code with 23.9 seats against 17.3.
 
-## Near capacity, a crash still feeds on itself
+## Near capacity, a crash fed on itself
 
 An independent review, which had written none of the code, played that test's scenario on 038c0ca with seeds 1 (the test's) and
 5001 to 5005, once each. A seed also deals the machines' speeds. No run broke a promise or left a question open.
@@ -87,7 +87,7 @@ Seed 1 refuses nothing and 42%, though without the crash it too had begun to sli
    6 seats to 11, once 13 of 40 are drawn last (27 of 100, 97 of 400). A committee called 14 seats where it had called 7, so all fall further behind.
 3. The door watches seals, and so the middle of the network. It opens again while a quarter are over 100 blocks behind, and they never catch up.
 
-**Tried, and not kept.** None is a cure. These are the shares refused at 550 µs, with the crash.
+**What the review tried.** None was a cure by itself. These are the shares refused at 550 µs, with the crash.
 
 | | seed 1 | 5001 | 5004 | 5005 |
 |---|---|---|---|---|
@@ -104,3 +104,31 @@ validator could shut it. The last can stay shut for good, probably because those
 is our estimate of the real strain, or at 16 µs. The p99 was 19.5 and 20.9 s.
 
 The test now also plays 80 s at the same load. At 550 µs that fails, where the 40 s pass. It guards one seed at one load, and shows no more than that.
+
+## The mend
+
+One flaw was sim's. A real node refuses at a shut hall by itself, but sim's put each refused question, and each retry, on the log at the
+full price. That alone was nearly half of the refusals. The rest took three changes. Each figure is the mean of the same six seeds,
+over 200 s with the crash: the share refused, and the p99 of the others.
+
+| | 550 µs | 600 µs | 700 µs | seats at 600 |
+|---|---|---|---|---|
+| as the review found it | 27%, 58 s | 40%, 77 s | 65%, 131 s | 23.3 |
+| with sim corrected | 15%, 50 s | 21%, 59 s | 38%, 74 s | 25.0 |
+| and a first rung of seven | 9%, 42 s | 17%, 57 s | 33%, 74 s | 22.9 |
+| and the furthest behind drawn last, not the lowest numbers | 8%, 41 s | 13%, 56 s | 27%, 74 s | 20.9 |
+| **and the hall shut while over two fifths lag by six blocks** | **6%, 27 s** | **12%, 37 s** | **27%, 54 s** | **19.6** |
+| the same, on six new seeds | 4%, 29 s | 12%, 40 s | 26%, 50 s | 19.7 |
+| not kept: two fifths, by two blocks | 4%, 22 s | 10%, 28 s | 23%, 40 s | 19.2 |
+| not kept: a third, by six blocks | 5%, 21 s | 11%, 22 s | 23%, 27 s | 17.8 |
+
+The last change refuses no fewer, but it is the one that ends the trouble: after a rest the median wait is back at 10 s, where it had stayed
+at 30 to 40. Seed 5004 now refuses nothing, and is a test. The two rows that we did not keep are better here. But two blocks are 0.6 s at full size, which a
+hiccup could reach, and a third can be faked by the liars and one paused validator.
+
+**Nearly a new bug.** A shut hall soon has nothing to seal, so those who have caught up never say so, and it could stay shut for good. The review's
+last row had shown just that. The rule now holds only while seals are being made.
+
+**What it cost.** With a third withholding or silent, a first rung of seven saves 3.5 seats a question at 100 validators and 1.5 at 400, and adds
+0.1 to 1.3 s to the p99. At 400, `third` and `worst` did not change. **What is left:** this close to the limit, three or four seeds of six still
+refuse now and then. None of this has run on real machines at full size.

@@ -69,3 +69,26 @@ func TestAnEvenDivisionEndsWithinAMinute(t *testing.T) {
 		t.Errorf("it was %v after %d rounds and %v: %s", q.Status, len(q.Rounds), lived, q.Reason)
 	}
 }
+
+// Honest validators are evenly divided, and a quarter vote against everything. So
+// every proposal falls, none splits, and there are too many leaders to wear out.
+func TestAnEvenDivisionWithContrariansEndsWithinAMinute(t *testing.T) {
+	t.Parallel()
+	c := crowdOf(t, "ladder", 40)
+	work := c.holdDuties()
+	c.mind = func(d hall.Duty) choice {
+		honest := reads(d, float64(12+48*(d.To%2)))
+		if d.To < 10 {
+			honest.vote = record.Differs
+		}
+		return honest
+	}
+	c.ask("q", "kessa", "{}")
+	for c.step(); c.hall.Open() > 0; c.advance(time.Second) { // each step takes that long
+		work()
+	}
+	q := c.question("q")
+	if lived := q.Ended.Clock - q.Asked.Clock; q.Status != hall.Undetermined || len(q.Rounds) == c.cfg.MaxRounds || lived > time.Minute {
+		t.Errorf("it was %v after %d rounds and %v: %s", q.Status, len(q.Rounds), lived, q.Reason)
+	}
+}

@@ -79,7 +79,9 @@ func (h *Hall) countStragglers() {
 			far++
 		}
 	}
-	h.Straggling = h.cfg.Rules.Climb && 5*far > 2*h.validators()
+	// With nothing to seal, those who have caught up have no way to show it.
+	sealing := len(h.Unsealed) > 0 || h.since(h.NewestSeal.Height) <= hiccup
+	h.Straggling = h.cfg.Rules.Climb && sealing && 5*far > 2*h.validators()
 }
 
 // queued reports whether a ballot is only waiting its turn in a swamped

@@ -38,3 +38,14 @@ func TestMachinesThatCannotKeepUpRefuseAndFinishTheRest(t *testing.T) {
 		t.Errorf("%v refused, and %v undetermined", refused, undetermined)
 	}
 }
+
+// These machines only just carry their load. The crash puts over a third of them
+// behind, and with nothing to stop it they stayed so, and 38% were refused.
+func TestMachinesAtTheirLimitRecoverFromACrash(t *testing.T) {
+	t.Parallel()
+	s, o := parse(crash), options("ladder")
+	s.Seed, s.Duration, o.LogDelay, o.VoteCost = 5004, 200*time.Second, 400*time.Millisecond, 550*time.Microsecond
+	if r := play(t, s, o); *r.RefusedShare > 0 {
+		t.Errorf("%v refused", *r.RefusedShare)
+	}
+}
