@@ -82,3 +82,40 @@ No scenario's file changed, and nothing in `report` or `traffic`.
   3% of the time would then endorse it nearly 9% of the time. That is arithmetic: the cheats in `sim` do not aim so well.
 - The judge's patterns for orders match all three of the lab's wordings of an injection. So the lab shows that defence at
   its best, and says nothing of a page that words around it.
+
+## A later review, of 038c0ca to 3f8d189
+
+An independent review, which had written none of these changes, played the same crowds on both commits. Some crowds were made to speak as
+real nodes do, only when they have a record or a share to send. The tests' stage hears from everyone in every block, which hid the last two faults below.
+
+| fault at 3f8d189 | 038c0ca | 3f8d189 | the mend that was tried, and its result |
+|---|---|---|---|
+| **A wrong denial can stand.** An honest node that is catching up takes no duty to reveal, but can still send a batch. That marked it `Withheld`, and an appeal that needed its vote split. At 4, 7, 16 and 40 validators. | paid | not paid | no mark while `nodeBehind`: paid |
+| **`votedDown` counted falls that moving pages had caused.** No liars, and pages that rest after 50 s. Claims paid of 200, at 4, 7, 16, 40 and 400. | 143, 52, 46, 60, 62 | 70, 4, 0, 0, 62 | leave such rounds out: as at 038c0ca |
+| **A quiet hall shut for a moment** when over two fifths were down or just one block late, since they were last heard long before the newest seal. Refused of 120, sent in pairs a second apart, at 7 to 400. | 0 | 57 to 59 | shut only after six blocks of it: 0 |
+| **On a quiet log nobody was seen to withhold,** so splits waited to lapse. The longest wait at 4 and 40, with a third withholding. Fewer ended undetermined at 4 to 16, and more at 40. | 26, 64 s | 116, 129 s | a stalled ballot asks for a seal: 26, 60 s |
+
+These crowds are harsh. In `sim` only the last showed, once: a wait of 103 s at 40 validators. The four mends together changed nothing in
+`withhold` or `faults` (100 validators, two seeds). Near the limit, at 550 and 600 µs, they refused 5.4 and 12.2%, against 5.6 and 12.2%.
+None of this was run on real nodes.
+
+**Nothing found:**
+
+- **The first rung of seven.** A separate program, which follows the draw seat by seat, recomputed 558 ladders of 4 to 400 validators. None
+  exceeded its `Bound`. At the ordinary risk, none that starts at seven exceeded 2%. With 132 or 133 of 400 drawn last, seven are still too few.
+- **Liars against `votedDown`.** With three ways of lying at five sizes, they left at most 5 more of 2,000 clear claims undetermined.
+- **Snapshots.** A hall restored at every block kept step, on quiet logs too. Every question ended.
+- **The judge's memory.** In all of the hall's tests, no validator was asked to sit or lead after it had been told to reveal or let go.
+- **`epoch.Trim`** keeps the documents that our tools write. It would change the digest of one written elsewhere with a bare `&`, `<` or `>`.
+
+| test that changed | verdict |
+|---|---|
+| `benched_crash` | Stricter: the claim no longer loses a round. |
+| `benched_withholder` | It follows the new rule, by which a benched seat that stays down is waited for. Neither form is the stricter. |
+| `cast` reads the latest ballot | Only the new story `withholder_appeal` is touched by it. |
+| Sim's nodes refuse at a shut hall | Fair, and all of sim's tests also pass without it. It is a little kind, since even a lagging node is given the newest state. |
+| `TestAMemberMoves` lost its check of the pace | No node ever gave an epoch a pace. |
+| `TestSkewsFollowTheSchedule` moved | As strict. Its other half is in `TestOnlyLiarsAreGivenTheScenario`. |
+| A founding's time, the longer crash, and grading under wrong clocks | Stricter. |
+
+No scenario's file, seed or limit changed.
