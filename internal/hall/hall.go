@@ -60,7 +60,7 @@ type state struct {
 	Rolls      []roll // who is drawn last, from the newest seal's height on
 	Reviewed   Clock
 	Swamped    Clock // when the network last was
-	Straggling bool  // too many are far behind the log
+	Straggling int   // blocks running in which too many have been far behind the log
 }
 
 // New returns the hall of a network on whose log nothing has happened yet.

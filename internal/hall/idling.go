@@ -83,7 +83,7 @@ func (h *Hall) findIdlers() {
 		s := &h.Members[v]
 		i := &s.Idling
 		// One slow reading may hold up many claims, so it also gets the time to say so.
-		outrun := i.Outrun >= idleAfter && h.At.Clock-h.since(s.Heard) >= i.Since+patience
+		outrun := i.Outrun >= idleAfter && h.clockAt(s.Heard) >= i.Since+patience
 		switch {
 		case s.Absent || s.UnheardIn >= 3 || s.TrailedIn > 0:
 			i.Outrun = 0 // it is paused or behind, which is another matter

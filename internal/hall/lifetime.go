@@ -45,9 +45,13 @@ func (h *Hall) votedDown(q *Question) bool {
 	}
 	falls, backers := 0, map[record.Validator]bool{}
 	for _, r := range q.Rounds {
-		if i := slices.IndexFunc(r.Ballots, func(b *Ballot) bool { return b.Verdict == ballot.Fell }); i >= 0 {
+		for _, b := range r.Ballots {
+			// Pages that move may yet rest. But liars blame them too, so it takes nearly all.
+			if _, differs, moved := b.votes(); b.Verdict != ballot.Fell || moved > 2*differs {
+				continue
+			}
 			falls++
-			for _, seat := range r.Ballots[i].Seats {
+			for _, seat := range b.Seats {
 				if seat.Vote == record.Agree {
 					backers[seat.Validator] = true
 				}

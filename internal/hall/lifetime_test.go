@@ -92,3 +92,24 @@ func TestAnEvenDivisionWithContrariansEndsWithinAMinute(t *testing.T) {
 		t.Errorf("it was %v after %d rounds and %v: %s", q.Status, len(q.Rounds), lived, q.Reason)
 	}
 }
+
+// Nobody lies, but for 45 s most seats find that the pages have moved.
+func TestMovingPagesDoNotVoteAClaimDown(t *testing.T) {
+	t.Parallel()
+	c := crowdOf(t, "ladder", 16)
+	work := c.holdDuties()
+	c.mind = func(d hall.Duty) choice {
+		if d.Kind == hall.Sit && d.Began-d.Asked < 45*time.Second && !c.oneIn(5) {
+			return choice{answer: hours(70), vote: record.Moved}
+		}
+		return reads(d, 60)
+	}
+	for c.claim("kessa", 1, 50); c.hall.Open() > 0; c.advance(1500 * time.Millisecond) {
+		work()
+	}
+	for _, q := range c.questions {
+		if q.Status == hall.Undetermined && len(q.Rounds) < c.cfg.MaxRounds && q.Reason == fmt.Sprintf("no answer was agreed in %d rounds", len(q.Rounds)) {
+			t.Fatalf("a claim ended early: %s", q.Reason)
+		}
+	}
+}

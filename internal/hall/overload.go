@@ -12,7 +12,7 @@ import (
 // it. What follows keeps such a load from holding questions open without end.
 
 // Shut reports whether the hall takes no new questions, for want of models or processors.
-func (h *Hall) Shut() bool { return h.swamped() || h.sealsFarBehind() || h.Straggling }
+func (h *Hall) Shut() bool { return h.swamped() || h.sealsFarBehind() || h.Straggling > usualSealing }
 
 // weighLoad finds whether the network is swamped: more validators than could
 // be lying have just said that they are far behind with their work.
@@ -71,7 +71,8 @@ func (h *Hall) sealsFarBehind() bool {
 // network is not. Only a third can be drawn last, so the rest fill seats and miss
 // them, and the seats called in their place keep them from ever catching up. A
 // pause lets them. It takes over two fifths, so that a third of liars who feign
-// it, and the few who are always paused, cannot shut the hall.
+// it, and the few who are always paused, cannot shut the hall. It must
+// also last, since after a quiet spell all seem far behind until their shares come.
 func (h *Hall) countStragglers() {
 	far := 0
 	for v := range h.Members {
@@ -81,7 +82,9 @@ func (h *Hall) countStragglers() {
 	}
 	// With nothing to seal, those who have caught up have no way to show it.
 	sealing := len(h.Unsealed) > 0 || h.since(h.NewestSeal.Height) <= hiccup
-	h.Straggling = h.cfg.Rules.Climb && sealing && 5*far > 2*h.validators()
+	if h.Straggling++; !h.cfg.Rules.Climb || !sealing || 5*far <= 2*h.validators() {
+		h.Straggling = 0
+	}
 }
 
 // queued reports whether a ballot is only waiting its turn in a swamped

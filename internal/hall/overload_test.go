@@ -53,3 +53,30 @@ func TestAQuietHallDoesNotStayShut(t *testing.T) {
 		t.Errorf("shut while busy: %v, and when quiet: %v", shut, c.hall.Shut())
 	}
 }
+
+// After a quiet spell, those whose shares come a block late were last heard long ago.
+func TestLateSharesDoNotShutAQuietHall(t *testing.T) {
+	t.Parallel()
+	c := crowdOf(t, "ladder", 16)
+	c.quiet, c.mind = true, func(d hall.Duty) choice { return reads(d, 12) }
+	var late []record.Verified
+	c.tamper = func(b *hall.Block) {
+		batches := b.Batches
+		b.Batches, late = late, nil
+		for _, batch := range batches {
+			if batch.From >= 9 {
+				late = append(late, batch)
+			} else {
+				b.Batches = append(b.Batches, batch)
+			}
+		}
+	}
+	for i := range 20 {
+		c.ask(fmt.Sprint("q", i), "kessa", "{}")
+		for range 40 {
+			if c.step(); c.hall.Shut() {
+				t.Fatalf("it shut at question %d", i)
+			}
+		}
+	}
+}

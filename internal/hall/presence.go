@@ -31,6 +31,7 @@ func (s *Standing) lags() bool { return s.Absent || s.TrailedIn >= 2 }
 func (h *Hall) callRoll(block Block, elapsed Clock) {
 	heard, speakers := make([]bool, len(h.Members)), 0
 	for _, batch := range block.Batches {
+		h.noteShares(batch)
 		if v := int(batch.From); v < len(heard) && !h.gone.Has(v) && batch.Height > h.Members[v].Heard && batch.Height < h.At.Height {
 			s := &h.Members[v]
 			if s.Heard = batch.Height; !h.recent(batch.Height) {
@@ -77,6 +78,14 @@ func (h *Hall) callRoll(block Block, elapsed Clock) {
 	}
 }
 
+func (h *Hall) noteShares(batch record.Verified) {
+	for _, share := range batch.Shares {
+		if v := int(batch.From); v < len(h.Members) && share.Height < h.At.Height {
+			h.Members[v].Signed = max(h.Members[v].Signed, share.Height)
+		}
+	}
+}
+
 // stopWaiting has every ballot steered that waits for someone who is written off.
 func (h *Hall) stopWaiting() {
 	for _, b := range h.live {
@@ -120,6 +129,9 @@ func (h *Hall) since(height uint64) Clock {
 	}
 	return h.At.Clock - clocks[height%uint64(len(clocks))]
 }
+
+// clockAt returns the clock at a height, or one long past if it has been forgotten.
+func (h *Hall) clockAt(height uint64) Clock { return h.At.Clock - h.since(height) }
 
 // fromThisLife reports whether a batch was signed since its sender last
 // started. What it said before, it may have forgotten and may say otherwise.

@@ -30,6 +30,8 @@ type stage struct {
 	// twinned runs every block through a second hall too, one restored from
 	// the snapshot before it, and insists that nobody could tell them apart.
 	twinned bool
+	// quiet has validators sign only the blocks that need a seal, as real ones do.
+	quiet bool
 
 	now       time.Time
 	luck      int // varies the seals
@@ -140,8 +142,8 @@ func (s *stage) reveal(v record.Validator, r record.Reveal) {
 func (s *stage) step() hall.Effects {
 	s.t.Helper()
 	for v := range record.Validator(len(s.cfg.Members)) {
-		if !s.stopped[v] {
-			s.say(v, record.Records{})
+		if !s.stopped[v] && (!s.quiet || len(s.next.Seals) > 0) {
+			s.say(v, record.Records{Shares: []record.Share{{Height: s.hall.Now().Height}}})
 		}
 	}
 	s.now = s.now.Add(blockTime)

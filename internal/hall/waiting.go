@@ -25,7 +25,7 @@ func (h *Hall) expire(b *Ballot) {
 			}
 		case seat.Overdue:
 			stuck++
-			seat.Withheld = seat.Withheld || h.withholds(seat)
+			h.watch(b, seat)
 		}
 	}
 	switch {
@@ -78,13 +78,24 @@ func (h *Hall) sawClose(seat *Seat) bool {
 	return seat.Closed > 0 && s.Heard > seat.Closed && s.Returned <= seat.Since
 }
 
-// withholds reports whether a seat's node has followed the log for all of the
-// time that a reveal may take, counting afresh from any absence or restart.
-// No crash explains that, so a split need not wait for it.
+// withholds reports whether a seat's node has been at work for all of the time
+// that a reveal may take, counting afresh from any absence or restart. No crash
+// explains that, so a split need not wait for it. Only a share shows it: a node
+// that is catching up may carry requests, but neither signs nor reveals.
 func (h *Hall) withholds(seat *Seat) bool {
 	s := &h.Members[seat.Validator]
-	able := max(seat.Since, s.Returned, h.At.Clock-h.since(s.Life))
-	return seat.Closed > 0 && h.At.Clock-h.since(s.Heard) >= able+h.timeToReveal()
+	able := max(seat.Since, s.Returned, h.clockAt(s.Life))
+	return seat.Closed > 0 && !h.nodeBehind(seat) && h.clockAt(s.Signed) >= able+h.timeToReveal()
+}
+
+// watch finds out whether a seat that is overdue to reveal withholds.
+func (h *Hall) watch(b *Ballot, seat *Seat) {
+	if seat.Closed == 0 || seat.Withheld {
+		return
+	}
+	if seat.Withheld = h.withholds(seat); !seat.Withheld && b.Stalled > 0 && !h.writtenOff(seat.Validator) {
+		h.out.NeedsSeal = true // or a quiet log would never show it
+	}
 }
 
 func (s *Seat) dueBy(now Clock) bool { return s.Due > 0 && s.Due <= now }

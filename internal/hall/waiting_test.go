@@ -1,0 +1,71 @@
+package hall_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A claim is wrongly denied, and its appeal needs paula's vote. She commits, and
+// falls behind. While she catches up she carries clients' requests, and does no duties.
+func TestANodeThatIsCatchingUpDoesNotWithhold(t *testing.T) {
+	t.Parallel()
+	for _, behind := range []uint64{0, 2, 20} {
+		c := crowdOf(t, "ladder", 4)
+		c.mind = func(d hall.Duty) choice { return reads(d, 12) }
+		c.ask("q", "kessa", "{}")
+		c.step()
+		q := c.question("q")
+		for q.Status == hall.Pending {
+			c.step()
+		}
+		liar, paula := (q.Rounds[0].Leader+1)%4, (q.Rounds[0].Leader+2)%4
+		c.mind = func(d hall.Duty) choice {
+			if d.Class == hall.AppealBallot && d.To == liar {
+				return reads(d, 12)
+			}
+			return reads(d, 60)
+		}
+		var owed []hall.Duty
+		c.onBlock = func(effects hall.Effects) {
+			for _, d := range effects.Duties {
+				if d.To == paula && d.Kind == hall.Reveal && owed == nil {
+					c.stopped[paula], owed = true, []hall.Duty{d}
+				} else {
+					c.work([]hall.Duty{d})
+				}
+			}
+		}
+		c.request(appealOf("claimant", "a", q.ID))
+		c.advance(15 * time.Second)
+		for range 12 {
+			c.send(record.Batch{From: paula, Height: c.hall.Now().Height - behind})
+			c.step()
+		}
+		clear(c.stopped)
+		c.work(owed)
+		c.finish()
+		c.expectPaid(1)
+	}
+}
+
+// With one question at a time, nobody has anything to say while its ballot waits.
+func TestAWithholderIsFoundOnAQuietLog(t *testing.T) {
+	t.Parallel()
+	c := crowdOf(t, "ladder", 4)
+	c.quiet = true
+	c.ask("q", "kessa", "{}")
+	c.mind = func(d hall.Duty) choice {
+		seat := (d.To + 4 - d.Leader) % 4
+		one := reads(d, float64(12+48*(seat%2)))
+		one.withhold = seat == 3
+		return one
+	}
+	c.advance(10 * time.Second)
+	if r := c.question("q").Rounds[0]; r.Ballots[0].Verdict != ballot.Split {
+		t.Errorf("its committee is %v", r.Ballots[0].Verdict)
+	}
+}
