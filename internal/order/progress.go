@@ -4,6 +4,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/far"
+
 	"github.com/cometbft/cometbft/config"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 )
@@ -63,7 +65,7 @@ func newProgress(at position, r *roster, pace time.Duration) *progress {
 
 // fit takes up an epoch's size.
 func (p *progress) fit(r *roster) {
-	p.floor = leastTimeout + time.Duration(r.size())*time.Millisecond/4
+	p.floor = leastTimeout + time.Duration(far.Scale()*r.size())*time.Millisecond/4
 }
 
 func (p *progress) get() moment {
