@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/far"
-
 	abci "github.com/cometbft/cometbft/abci/types"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -29,7 +27,7 @@ func (a *app) TxsAvailable() <-chan struct{} { return a.work }
 
 func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
 	if a.cfg.Gather != nil && a.consensus.Round == 0 {
-		ctx, cancel := context.WithTimeout(a.ctx, max(a.progress.floor-leastTimeout, time.Duration(far.Wait*float64(a.progress.voting))))
+		ctx, cancel := context.WithTimeout(a.ctx, a.progress.floor-leastTimeout)
 		a.cfg.Gather(ctx, uint64(req.Height))
 		cancel()
 	}

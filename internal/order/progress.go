@@ -4,8 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/far"
-
 	"github.com/cometbft/cometbft/config"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 )
@@ -65,7 +63,7 @@ func newProgress(at position, r *roster, pace time.Duration) *progress {
 
 // fit takes up an epoch's size.
 func (p *progress) fit(r *roster) {
-	p.floor = leastTimeout + time.Duration(far.Scale()*r.size())*time.Millisecond/4
+	p.floor = leastTimeout + time.Duration(r.size())*time.Millisecond/4
 }
 
 func (p *progress) get() moment {

@@ -14,8 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/far"
-
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -105,7 +103,7 @@ func New(cfg Config) *Outbox {
 }
 
 func gapFor(validators int) time.Duration {
-	return max(leastGap, time.Second*time.Duration(far.Scale()*validators)/networkRate)
+	return max(leastGap, time.Second*time.Duration(validators)/networkRate)
 }
 
 // Begin says that an epoch of so many validators began at a height, and must come

@@ -18,9 +18,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
-
-	"github.com/tallyhall/tallyhall/internal/far"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -119,11 +116,6 @@ func Open(network record.Network, genesis *home.Genesis, self record.Validator, 
 func (r *Replica) Apply(block *Block) (Applied, error) {
 	r.Rest()
 	r.Rehearse(block)
-	records := 0
-	for _, b := range block.Batches {
-		records += b.Len()
-	}
-	time.Sleep(far.PerRecord * time.Duration(records))
 	applied := Applied{Block: block.Block}
 	written := store.Block{Level: store.Level{Height: block.Height}}
 	var err error

@@ -7,12 +7,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"slices"
-	"strings"
 	"sync"
 	"time"
-
-	"github.com/tallyhall/tallyhall/internal/far"
 )
 
 const writeTimeout = 5 * time.Second
@@ -28,12 +24,6 @@ type Link struct {
 	in      *bufio.Reader
 	ctx     context.Context
 	cancel  context.CancelFunc
-	delayed chan parcel
-}
-
-type parcel struct {
-	sent   time.Time
-	frames [][]byte
 }
 
 func newLink(ctx context.Context, conn *tls.Conn, key Key, service string) *Link {
@@ -41,25 +31,6 @@ func newLink(ctx context.Context, conn *tls.Conn, key Key, service string) *Link
 	l.ctx, l.cancel = context.WithCancel(ctx)
 	// Closing the socket itself never waits for a peer that has stopped reading.
 	context.AfterFunc(l.ctx, func() { conn.NetConn().Close() })
-	if hop := far.Hop; hop > 0 && (strings.HasPrefix(service, "offers/") || strings.HasPrefix(service, "gossip/")) {
-		if strings.HasPrefix(service, "gossip/") {
-			hop *= 2
-		}
-		l.delayed = make(chan parcel, 4096)
-		go func() {
-			for {
-				select {
-				case <-l.ctx.Done():
-					return
-				case p := <-l.delayed:
-					time.Sleep(time.Until(p.sent.Add(hop)))
-					if l.write(p.frames...) != nil {
-						l.Close()
-					}
-				}
-			}
-		}()
-	}
 	return l
 }
 
@@ -108,17 +79,6 @@ var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(io.Discard,
 
 // Write sends frames in as few packets as it can.
 func (l *Link) Write(frames ...[]byte) error {
-	if l.delayed == nil {
-		return l.write(frames...)
-	}
-	select {
-	case l.delayed <- parcel{time.Now(), slices.Clone(frames)}:
-	case <-l.ctx.Done():
-	}
-	return l.ctx.Err()
-}
-
-func (l *Link) write(frames ...[]byte) error {
 	out := writers.Get().(*bufio.Writer)
 	defer writers.Put(out)
 	out.Reset(patientWriter{l.conn})
