@@ -84,7 +84,9 @@ func verify(verifier *client.Verifier, data []byte) (p proved, err error) {
 	case q.Receipt != nil && q.ID != "":
 		err = verifier.Acknowledgement(&q)
 	case q.Receipt != nil:
-		err = verifier.Receipt(q.Receipt)
+		if err = verifier.Receipt(q.Receipt); q.Receipt.Subject == "" {
+			p.Receipt = &client.Receipt{Request: q.Receipt.Request, Proof: q.Receipt.Proof} // only its digest is proved
+		}
 	case !q.Status.Ended():
 		err = fmt.Errorf("%w: the file has no receipt, and no question that has ended", client.ErrBadProof)
 	}

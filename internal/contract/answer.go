@@ -1,5 +1,10 @@
 package contract
 
+import (
+	"bytes"
+	"strings"
+)
+
 // maxReply bounds what ParseAnswer reads, which may include fields that it drops.
 const maxReply = 16 << 10
 
@@ -57,8 +62,8 @@ func (a Answer) Inconclusive() string {
 
 // ParseAnswer checks a JSON object against the template's answer. It forgives
 // matters of style ("53 hours", "yes", an extra field), but never guesses.
-func (t *Template) ParseAnswer(doc []byte) (Answer, error) {
-	doc, err := checkSyntax("answer", doc, maxReply)
+func (t *Template) ParseAnswer(given []byte) (Answer, error) {
+	doc, err := checkSyntax("answer", given, maxReply)
 	if err != nil {
 		return Answer{}, err
 	}
@@ -70,7 +75,22 @@ func (t *Template) ParseAnswer(doc []byte) (Answer, error) {
 		bad.Field = "answer" + bad.Field
 		return Answer{}, bad
 	}
+	if !bytes.ContainsRune(given, '{') || t.answer.missedBy(doc) {
+		return Answer{}, &Error{Field: "answer", Problem: "has none of its fields", Fix: "give an object with " + strings.Join(t.answer.fieldNames(), ", ")}
+	}
 	return t.check(worded)
+}
+
+// missedBy reports whether doc is about something else, such as a model's error.
+// Where every field has a default, that would otherwise pass for an answer.
+func (s *shape) missedBy(doc []byte) (missed bool) {
+	for key := range members(doc) {
+		if s.index(strings.ToLower(unquote(key))) >= 0 {
+			return false
+		}
+		missed = true
+	}
+	return missed
 }
 
 // check makes an answer of values that fit their fields.
