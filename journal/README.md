@@ -53,6 +53,7 @@ that has it. "The design" is the plan that came before the code, with its rough 
 | page | decision |
 |---|---|
 | [bottlenecks](bottlenecks.md) | What stood between us and 400 real validators, in the order found, and what is left. |
+| [distance](distance.md) | On a rig with long round trips, old and new code are equally quick. A longer wait for proposers gained 3%, and was removed. |
 | [busy-contracts](busy-contracts.md) | Finer rungs save seats, which go to the questions that will wait long anyway. Reading ahead of an appeal gained nothing. |
 | [scaling](scaling.md) | A plan for five times the load: applying the log gives way first, and contracts can be split over several logs. |
 | [node-cpu](node-cpu.md) | Check signatures in groups, and do all that can be done while a block is voted on. Huge pages gained nothing. |

@@ -82,4 +82,5 @@ would save some and lengthen every step, so we left it. The log's bytes were nev
 **14. Distance again: not solved** (`317a3cd`, 80 ms, busy hosts). The p99 was 62.4 s, where step 8 had 41.4 s. We could not afford to run the old
 code on the same machines, so we do not know how much is theirs. Until the story a step took one block, 0.9 s, which is half of step 8's. Once
 applying a block took about 200 ms, a step took two blocks; blocks grew, took 500 to 700 ms to apply, and a step reached 3.7 s. Our guess is that
-the answers to one block then miss the next proposal, whose wait for them is fixed at 100 ms. Try letting that wait follow the time that votes take.
+the answers to one block then miss the next proposal, whose wait for them is fixed at 100 ms. Letting that wait follow the time that votes take
+gained only 3% on a rig, where old and new code were equally quick ([distance](distance.md)).

@@ -55,15 +55,17 @@ be lying, which twelve rounds cannot give past 36 validators.
 
 One fall cannot tell this from a lying leader backed by a third. Several can: a clear claim's wrong proposals are backed by the same liars
 each time, while here the backers differ. So a question now ends once four proposals have fallen, 40 s have passed, and over half of the
-validators have backed one of them. We did not use the bench to tell, since the benched may be honest.
+validators have backed one of them. We did not use the bench to tell, since the benched may be honest. At first we also counted falls
+that moving pages had caused, and [lost honest claims](third-review.md#a-later-review-of-038c0ca-to-3f8d189). A fall is now left out if over two thirds
+of its dissenters blame the pages. A bare majority would not do, since contrarians blame them too.
 
 | sim, 3 questions a second for each validator; p99 of those acknowledged, and seats | before | after |
 |---|---|---|
-| a quarter, 100 validators, three seeds | 49 to 86 s; 24.7 | 40 to 45 s; 21.3 |
-| a third, 100 validators, three seeds | 49 to 84 s; 32.6 | 42 to 47 s; 28.8 |
-| a quarter, 400 validators | 88 s; 54.3 | 53 s; 37.9 |
+| a quarter, 100 validators, three seeds | 49 to 86 s; 24.7 | 42 to 45 s; 21.3 |
+| a third, 100 validators, three seeds | 49 to 84 s; 32.6 | 44 to 47 s; 28.7 |
+| a quarter, 400 validators | 88 s; 54.3 | 47 s; 38.0 |
 | a third, 400 validators | 86 s; 65.0 | 47 s; 48.4 |
 
-The share of clear claims left undetermined did not rise. In 1,500 random scenarios, with the changes in [losing-a-tenth](losing-a-tenth.md#the-mend),
+The share of clear claims left undetermined did not rise. In 1,500 random scenarios, with that first form and the changes in [losing-a-tenth](losing-a-tenth.md#the-mend),
 3.42% of questions were undetermined, against 3.40%. **Not mended:** the last row refuses 8%, as it did 7% before. To repeat it, give `third.yaml`
 `liars: {contrarian: 0.33}` and `drain: 300s`, and use seed 5405.

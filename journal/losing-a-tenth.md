@@ -117,17 +117,18 @@ over 200 s with the crash: the share refused, and the p99 of the others.
 | with sim corrected | 15%, 50 s | 21%, 59 s | 38%, 74 s | 25.0 |
 | and a first rung of seven | 9%, 42 s | 17%, 57 s | 33%, 74 s | 22.9 |
 | and the furthest behind drawn last, not the lowest numbers | 8%, 41 s | 13%, 56 s | 27%, 74 s | 20.9 |
-| **and the hall shut while over two fifths lag by six blocks** | **6%, 27 s** | **12%, 37 s** | **27%, 54 s** | **19.6** |
-| the same, on six new seeds | 4%, 29 s | 12%, 40 s | 26%, 50 s | 19.7 |
+| **and the hall shut while over two fifths lag by six blocks** | **5%, 30 s** | **12%, 37 s** | **27%, 58 s** | **19.5** |
+| the same, on six new seeds | 4%, 30 s | 12%, 40 s | 26%, 49 s | 19.9 |
 | not kept: two fifths, by two blocks | 4%, 22 s | 10%, 28 s | 23%, 40 s | 19.2 |
 | not kept: a third, by six blocks | 5%, 21 s | 11%, 22 s | 23%, 27 s | 17.8 |
 
-The last change refuses no fewer, but it is the one that ends the trouble: after a rest the median wait is back at 10 s, where it had stayed
+The last change refuses hardly fewer, but it is the one that ends the trouble: after a rest the median wait is back at 10 s, where it had stayed
 at 30 to 40. Seed 5004 now refuses nothing, and is a test. The two rows that we did not keep are better here. But two blocks are 0.6 s at full size, which a
 hiccup could reach, and a third can be faked by the liars and one paused validator.
 
 **Nearly a new bug.** A shut hall soon has nothing to seal, so those who have caught up never say so, and it could stay shut for good. The review's
-last row had shown just that. The rule now holds only while seals are being made.
+last row had shown just that. The rule now holds only while seals are being made. An independent review then found the opposite fault: after a
+quiet spell everyone seems far behind until their shares come, and that shut the hall for a block. So it must now last for seven blocks.
 
 **What it cost.** With a third withholding or silent, a first rung of seven saves 3.5 seats a question at 100 validators and 1.5 at 400, and adds
 0.1 to 1.3 s to the p99. At 400, `third` and `worst` did not change. **What is left:** this close to the limit, three or four seeds of six still

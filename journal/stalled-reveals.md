@@ -43,3 +43,7 @@ validator next paused. Now a seat is marked `Withheld` once its node has followe
 absence or restart. Until then it is waited for, benched or not, and afterwards never. Two special cases went, and appeals gained too: a
 withholder who was paused no longer holds one until it lapses. The price is that a stalled ballot is steered at every block, and that a split
 waits for a paused liar to come back. The `withholder_*` stories and `benched_crash_late` pin it.
+
+An [independent review](third-review.md#a-later-review-of-038c0ca-to-3f8d189) found two faults in that. We had taken any batch as proof that a node was at work,
+but one that is catching up carries requests and does no duties, so a wrong denial could stand. Only a share of a seal now counts, since just a node
+at work sends those. And on a quiet log nobody sends anything, so a stalled ballot asks for a seal. `withhold` at 400 gives 25.7 and 26.3 s on the two seeds that had missed.

@@ -99,6 +99,9 @@ These crowds are harsh. In `sim` only the last showed, once: a wait of 103 s at 
 `withhold` or `faults` (100 validators, two seeds). Near the limit, at 550 and 600 µs, they refused 5.4 and 12.2%, against 5.6 and 12.2%.
 None of this was run on real nodes.
 
+`6be6662` mends all four, each with a test that fails before it. Two mends go further than those tried: only a share of a seal shows that a node
+is at work, and a fall is left out only if over two thirds of its dissenters blame the pages. The crowds above give the same results with them.
+
 **Nothing found:**
 
 - **The first rung of seven.** A separate program, which follows the draw seat by seat, recomputed 558 ladders of 4 to 400 validators. None
