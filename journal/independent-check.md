@@ -310,3 +310,30 @@ which had written none of the code, repeated that stress in runs of 5,000. No ru
 In each of the three, two or three more validators had misread, and kept their readings for all 12 rounds. That was the system's fault,
 and is what 317a3cd mends. The test asks 21 claims at a time, so it would have failed about once in 50 to 80 runs. That fits the lost
 failure, but cannot prove that it was this one.
+
+## After the tidying
+
+An independent review, which had written none of the code, ran `review` on 48d6adf with 10, 16 and 4 validators, side by side, once each.
+All three passed, with 25,458, 25,200 and 23,753 questions acknowledged, and no violation or conviction. A throwaway client then tried,
+on real validators of that commit, what `review` leaves out.
+
+- **A quiet network stays open.** With 4, 7 and 16 validators, 59 faults each stopped, killed, paused, wiped or slowed up to a third.
+  None of 487 questions met a 429, and all became final with the right award.
+- **Padding does not reach the log.** Of nine padded epoch documents, handed in amid faults, six were trimmed and three got 422. Every node
+  served the same document, with no decoy. False signatures made it at most 784 bytes longer, among 7 validators.
+- **An appeal waits for a vote that it needs.** In 50 appeals of a wrong denial, among 4 and 7 validators, that voter was struck once it had
+  committed. Its reveal was held up in 43, and the denial fell in all 50. With the voter down for 42 s, three appeals lapsed and the claims were paid.
+- **Found: a won appeal can be undone by remembered readings.** Every model had misread once, and the appeal read afresh. But the next round
+  used the readings from before the appeal, so those who had just overturned the denial agreed to it again. Of those 50 claims, 38 ended final
+  and unpaid, and one undetermined. With no fault at all, 4 of 4 ended unpaid among 4 validators, as they do on 038c0ca, and 4 of 7 undetermined
+  among 16. Appealing once or twice more got 10 of 10 paid. A trial build that reads afresh after each overturn paid 22 of 22, and passed
+  `review` at all three sizes. That change is this review's own, so it cannot vouch for it.
+- **Overload can cost a clear claim.** At 200 claims a second, which 4 validators mostly refused, 3 of 48,764 ended undetermined. Each split two
+  against two in its first round, when it had already queued past the 40 s in which another leader may try.
+
+It also read 6be6662 and 48d6adf, and found no test loosened. The four new tests of the hall fail on the parent's code, and the stories of
+withholders also pass if heartbeats carry shares only where a seal is needed.
+
+- **Left: an honest seat can still be taken to withhold,** if its node carries requests while it catches up, and its first share then lands a
+  block before its reveal. In a throwaway story the appeal split, and the denial stood. A real node holds that share for up to 50 ms so that
+  both leave together. A build that logged every such mark made none, in 26 more appeals and ten of `review`'s faults.
