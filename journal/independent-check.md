@@ -337,3 +337,7 @@ withholders also pass if heartbeats carry shares only where a seal is needed.
 - **Left: an honest seat can still be taken to withhold,** if its node carries requests while it catches up, and its first share then lands a
   block before its reveal. In a throwaway story the appeal split, and the denial stood. A real node holds that share for up to 50 ms so that
   both leave together. A build that logged every such mark made none, in 26 more appeals and ten of `review`'s faults.
+
+**Both are mended,** each with a test. Validators read afresh after every appeal that is won. The trial build did so after any overturn, but an
+audit is won with the readings that validators already have, and each new set gives a fraud one more chance of a slip. And the time that
+a seat has to reveal now starts again when its node signs again after missing seals.

@@ -80,8 +80,12 @@ func (h *Hall) callRoll(block Block, elapsed Clock) {
 
 func (h *Hall) noteShares(batch record.Verified) {
 	for _, share := range batch.Shares {
-		if v := int(batch.From); v < len(h.Members) && share.Height < h.At.Height {
-			h.Members[v].Signed = max(h.Members[v].Signed, share.Height)
+		if v := int(batch.From); v < len(h.Members) && share.Height > h.Members[v].Signed && share.Height < h.At.Height {
+			s := &h.Members[v]
+			if h.clockAt(h.NewestSeal.Height)-h.clockAt(s.Signed) > h.timeToReveal() {
+				s.Signing = h.At.Clock
+			}
+			s.Signed = share.Height
 		}
 	}
 }

@@ -42,6 +42,7 @@ type Standing struct {
 
 	Heard        uint64 // the highest block that it is known to have applied
 	Signed       uint64 // the highest for which it has sent a share of the seal
+	Signing      Clock  // when it last began again, having missed some seals
 	Returned     Clock  // when it was last heard after an absence
 	BusyAt       Clock  // when it last said that it was far behind
 	UnheardFor   Clock

@@ -97,3 +97,13 @@ func (h *Hall) refund(r *Round) {
 		}
 	}
 }
+
+func (q *Question) appealsWon() (n int) {
+	won := func(b *Ballot) bool { return b.Kind == AppealBallot && b.Verdict == ballot.Fell }
+	for _, r := range q.Rounds {
+		if slices.ContainsFunc(r.Ballots, won) {
+			n++
+		}
+	}
+	return n
+}

@@ -84,7 +84,7 @@ func (h *Hall) sawClose(seat *Seat) bool {
 // that is catching up may carry requests, but neither signs nor reveals.
 func (h *Hall) withholds(seat *Seat) bool {
 	s := &h.Members[seat.Validator]
-	able := max(seat.Since, s.Returned, h.clockAt(s.Life))
+	able := max(seat.Since, s.Returned, s.Signing, h.clockAt(s.Life))
 	return seat.Closed > 0 && !h.nodeBehind(seat) && h.clockAt(s.Signed) >= able+h.timeToReveal()
 }
 

@@ -23,7 +23,11 @@ func TestANodeThatIsCatchingUpDoesNotWithhold(t *testing.T) {
 			c.step()
 		}
 		liar, paula := (q.Rounds[0].Leader+1)%4, (q.Rounds[0].Leader+2)%4
+		upset := 0
 		c.mind = func(d hall.Duty) choice {
+			if d.Kind == hall.Lead {
+				upset = d.Upset
+			}
 			if d.Class == hall.AppealBallot && d.To == liar {
 				return reads(d, 12)
 			}
@@ -46,9 +50,13 @@ func TestANodeThatIsCatchingUpDoesNotWithhold(t *testing.T) {
 			c.step()
 		}
 		clear(c.stopped)
+		c.step() // her first share lands a block before her reveal
 		c.work(owed)
 		c.finish()
 		c.expectPaid(1)
+		if upset != 1 {
+			t.Errorf("the next leader was told of %d appeals won, and so would not read afresh", upset)
+		}
 	}
 }
 

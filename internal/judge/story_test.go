@@ -105,6 +105,7 @@ func (s *stage) run(t *testing.T, c command) {
 		}
 		m := s.ask(c.text("place", "kessa"), class, must(time.ParseDuration(c.text("ago", "0s"))))
 		m.Tried = must(strconv.Atoi(c.text("tried", "0")))
+		m.Upset = must(strconv.Atoi(c.text("upset", "0")))
 		if c.has("hours") || c.has("conflict") {
 			m.Proposal = s.proposal(c, m)
 		}
