@@ -341,3 +341,30 @@ withholders also pass if heartbeats carry shares only where a seal is needed.
 **Both are mended,** each with a test. Validators read afresh after every appeal that is won. The trial build did so after any overturn, but an
 audit is won with the readings that validators already have, and each new set gives a fraud one more chance of a slip. And the time that
 a seat has to reveal now starts again when its node signs again after missing seals.
+
+## After those two mends
+
+An independent review, which had written none of the code, ran `review` on 6af63e5 with 10, 16 and 4 validators, side by side, once each.
+All three passed, with 23,820, 24,705 and 23,376 questions acknowledged, and no violation or conviction.
+
+A throwaway client then made every model of a real network misread once, and appealed the wrong denial. In some trials a few seats went on
+misreading, and voters whom the appeal needed were killed for 9 s, between commitment and reveal. No trial was left out.
+
+| validators | seats that still misread | killed | claims paid |
+|---|---|---|---|
+| 4, 7, 16 | 0 | 0 | 15 of 15 |
+| 4 | 1 | 1 | 6 of 6 |
+| 7 | 2 | 1 | 6 of 6 |
+| 16 | 5 | 2 | 5 of 5 |
+| 16 | 6 | 0 | 4 of 4 |
+| 16 | 6 | 1 | **0 of 6** |
+
+**No won appeal was undone.** Six wrong awards, two at each size, were also appealed, and all ended unpaid.
+
+- **Found, and left: when over a third vote wrongly, a crash can lose an appeal.** In the last row the appeal needed nine dissents, and the ninth
+  was killed. Each side had more votes than there can be liars, so `Deadlocked` did not wait for a seat that was away. The appeal split, and the
+  wrong denial became final. That rule dates from b9354d3, and here it lets a crash cost a right answer.
+
+It also read 6af63e5. No test was loosened, and taking out any of the three changes fails a test. `Signing` can only put off the mark of
+withholding, and a liar could already avoid that by signing nothing. A question can now meet as many sets of readings as it has rounds, 12
+where it was four. Each of the new ones takes an outcome that passed its committee and then fell on appeal. This is by reading; no liars were run.
