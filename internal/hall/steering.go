@@ -45,7 +45,7 @@ func (h *Hall) steer(b *Ballot) {
 	tally := h.count(b)
 	everyone := len(b.Seats) == b.Ladder.Top().Seats
 	switch {
-	case everyone && b.Ladder.Deadlocked(tally, ballot.Liars(b.Draw.validators())):
+	case everyone && b.Ladder.Deadlocked(tally, ballot.Liars(b.Draw.validators())) && !b.mayYetOverturn(tally):
 		h.conclude(b, ballot.Split, len(b.Seats))
 	case everyone && tally.Count().Expected() == 0 && h.deserted(b):
 		h.conclude(b, ballot.Lapsed, 0)
@@ -60,6 +60,13 @@ func (h *Hall) steer(b *Ballot) {
 	if b.Verdict == ballot.Open && h.mayClose(b, tally) {
 		h.closeCommitments(b)
 	}
+}
+
+// mayYetOverturn reports whether an appeal could be won with the votes of those who
+// are away. A split would let the outcome stand, and a crash must not decide that.
+func (b *Ballot) mayYetOverturn(tally ballot.Tally) bool {
+	count := tally.Count()
+	return b.Kind == AppealBallot && count[ballot.Dissented]+count.Expected()+count[ballot.Away] >= b.Ladder.Top().Fall
 }
 
 // steerPlain waits for every commitment and then for every reveal, each until
