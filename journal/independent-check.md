@@ -361,10 +361,13 @@ misreading, and voters whom the appeal needed were killed for 9 s, between commi
 
 **No won appeal was undone.** Six wrong awards, two at each size, were also appealed, and all ended unpaid.
 
-- **Found, and left: when over a third vote wrongly, a crash can lose an appeal.** In the last row the appeal needed nine dissents, and the ninth
+- **Found: when over a third vote wrongly, a crash can lose an appeal.** In the last row the appeal needed nine dissents, and the ninth
   was killed. Each side had more votes than there can be liars, so `Deadlocked` did not wait for a seat that was away. The appeal split, and the
   wrong denial became final. That rule dates from b9354d3, and here it lets a crash cost a right answer.
 
 It also read 6af63e5. No test was loosened, and taking out any of the three changes fails a test. `Signing` can only put off the mark of
 withholding, and a liar could already avoid that by signing nothing. A question can now meet as many sets of readings as it has rounds, 12
 where it was four. Each of the new ones takes an outcome that passed its committee and then fell on appeal. This is by reading; no liars were run.
+
+**That is mended** in 555d9fc, with the story `divided_appeal`: an appeal that those who are away could still win now waits for them, however many votes
+each side has. A committee or an audit still does not. Its split makes no answer final, and such waits would fall on many ambiguous questions.
