@@ -371,3 +371,28 @@ where it was four. Each of the new ones takes an outcome that passed its committ
 
 **That is mended** in 555d9fc, with the story `divided_appeal`: an appeal that those who are away could still win now waits for them, however many votes
 each side has. A committee or an audit still does not. Its split makes no answer final, and such waits would fall on many ambiguous questions.
+
+## After the mend for divided appeals
+
+An independent review, which had written none of the code, ran `review` on 555d9fc with 10, 16 and 4 validators, side by side, once each.
+All three passed, with no promise broken. It then repeated the trials above on real validators, and added the last three rows.
+
+| validators | seats that still misread | killed | claims paid |
+|---|---|---|---|
+| 4, 7, 16 | 0 | 0 | 8 of 8 |
+| 4 | 1 | 1, once it had committed | 6 of 6 |
+| 7 | 2 | 1, once it had committed | 6 of 6 |
+| 16 | 5 | 2, once they had committed | 2 of 2 |
+| 16 | 6 | 0 | 2 of 2 |
+| 16 | 6 | 1, once it had committed | **6 of 6**, where it was 0 of 6 |
+| 16 | 6 | the same, but for 50 s | 0 of 2: the appeal lapsed, and a later split left the claim undetermined |
+| 16 | 6 | 1, before it committed, on a quiet network | **0 of 3**: the wrong denial became final |
+| 16 | 6 | the same, amid five other claims a second | 1 of 1; a second trial was cut short by the client's time limit |
+
+Six wrong awards were appealed too, and all ended unpaid. The commit loosens no test, and `divided_appeal` fails without it.
+Two ways remain for a crash to lose an appeal in which over a third vote wrongly. By reading, both are older than the commit.
+
+- **On a quiet network, a voter that dies before it commits is not waited for.** It is marked absent only after several blocks that hear from most
+  validators, and its deadline comes first. So its seat counts as silent, not as away, and the appeal splits.
+- **The wait looks only at the last rung.** In a throwaway story among 16, eight dissents of the first 11 seats won an appeal. With one of the
+  eight down, it climbed to 15 seats, split seven against seven, and the denial stood.
