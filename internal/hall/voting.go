@@ -104,8 +104,8 @@ func (h *Hall) count(b *Ballot) ballot.Tally {
 			stance = ballot.Silent
 		case h.writtenOff(seat.Validator), h.rekeyedSince(b, seat.Validator), seat.Overdue && seat.Trouble != 0:
 			stance = ballot.Away
-		case seat.Overdue && (seat.Closed > 0 || h.Members[seat.Validator].Returned > seat.Since):
-			stance = ballot.Away // its time may have run while it was down
+		case seat.Overdue && (seat.Closed > 0 || h.mayHaveBeenDown(seat)):
+			stance = ballot.Away
 		case seat.Overdue:
 			stance = ballot.Silent
 		case seat.Committed > 0:

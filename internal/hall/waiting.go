@@ -88,12 +88,16 @@ func (h *Hall) withholds(seat *Seat) bool {
 	return seat.Closed > 0 && !h.nodeBehind(seat) && h.clockAt(s.Signed) >= able+h.timeToReveal()
 }
 
-// watch finds out whether a seat that is overdue to reveal withholds.
+// mayHaveBeenDown reports whether a crash could be why a seat has not committed.
+// On a quiet log nobody is found absent, so that is not enough to go by.
+func (h *Hall) mayHaveBeenDown(seat *Seat) bool {
+	s := &h.Members[seat.Validator]
+	return max(s.Returned, h.clockAt(s.Life)) > seat.Since || !h.recent(s.Signed)
+}
+
+// watch finds out whether a seat is overdue by choice.
 func (h *Hall) watch(b *Ballot, seat *Seat) {
-	if seat.Closed == 0 || seat.Withheld {
-		return
-	}
-	if seat.Withheld = h.withholds(seat); !seat.Withheld && b.Stalled > 0 && !h.writtenOff(seat.Validator) {
+	if seat.Withheld = seat.Withheld || h.withholds(seat); !seat.Withheld && b.Stalled > 0 && !h.writtenOff(seat.Validator) {
 		h.out.NeedsSeal = true // or a quiet log would never show it
 	}
 }

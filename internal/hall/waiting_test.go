@@ -77,3 +77,36 @@ func TestAWithholderIsFoundOnAQuietLog(t *testing.T) {
 		t.Errorf("its committee is %v", r.Ballots[0].Verdict)
 	}
 }
+
+// A wrong denial is appealed on a quiet log, where nobody is found absent. The
+// seat that would win it has not committed. If it is running, that is its choice.
+func TestOnAQuietLogAnAppealWaitsForACrashAndNotForSilence(t *testing.T) {
+	t.Parallel()
+	for _, crashes := range []bool{true, false} {
+		c := crowdOf(t, "ladder", 4)
+		c.quiet, c.mind = true, func(d hall.Duty) choice { return reads(d, 12) }
+		c.ask("q", "kessa", "{}")
+		c.step()
+		q := c.question("q")
+		for q.Status == hall.Pending {
+			c.step()
+		}
+		c.advance(time.Second)
+		liar, paula := (q.Rounds[0].Leader+1)%4, (q.Rounds[0].Leader+2)%4
+		c.mind = func(d hall.Duty) choice {
+			switch d.To {
+			case paula:
+				return choice{}
+			case liar:
+				return reads(d, 12)
+			}
+			return reads(d, 60)
+		}
+		c.stopped[paula] = crashes
+		c.request(appealOf("claimant", "a", q.ID))
+		c.advance(25 * time.Second)
+		if verdict := q.Rounds[0].Ballots[1].Verdict; (verdict == ballot.Open) != crashes {
+			t.Errorf("crashed: %v, and the appeal is %v", crashes, verdict)
+		}
+	}
+}
