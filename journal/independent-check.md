@@ -396,3 +396,6 @@ Two ways remain for a crash to lose an appeal in which over a third vote wrongly
   validators, and its deadline comes first. So its seat counts as silent, not as away, and the appeal splits.
 - **The wait looks only at the last rung.** In a throwaway story among 16, eight dissents of the first 11 seats won an appeal. With one of the
   eight down, it climbed to 15 seats, split seven against seven, and the denial stood.
+
+**The first is mended.** A seat that has not committed counts as silent only if its node has signed lately, and has not restarted. A stalled ballot
+asks for seals to find out. **The second is left,** and is in the limits: all 15 seats were divided 8 to 7, so the smaller rung's win would have been luck.
