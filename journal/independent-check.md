@@ -399,3 +399,32 @@ Two ways remain for a crash to lose an appeal in which over a third vote wrongly
 
 **The first is mended.** A seat that has not committed counts as silent only if its node has signed lately, and has not restarted. A stalled ballot
 asks for seals to find out. **The second is left,** and is in the limits: all 15 seats were divided 8 to 7, so the smaller rung's win would have been luck.
+
+## After the mend for quiet logs
+
+An independent review, which had written none of the code, ran `review` on 7e7a864 with 10, 16 and 4 validators, side by side, once each.
+It passed with 16 and with 4. **With 10 it failed:** one clear claim of 22,453 ended undetermined, with nothing paid. No other promise was broken.
+
+- **Found: a crash cost a clear claim its answer.** The epoch had nine validators, and two had just been killed. Three seats agreed with the right
+  proposal, and three misread alike. Five votes would have passed it, but a committee with more than the liars on each side does not wait for
+  those who are away. Neither dead seat was overdue, so b4ffeaa played no part. The limits already described this.
+
+It then repeated the trials above on real validators, on quiet networks, and added pauses. In those a reading took 1.5 s. No trial was left out.
+
+| validators | seats that still misread | the voter whom the appeal needed | claims paid |
+|---|---|---|---|
+| 16 | 6 | killed before it committed | **8 of 8**, where it was 0 of 3 |
+| 4, 7 | 1, 2 | the same | 10 of 10 |
+| 4, 7, 16 | 1, 2, 6 | killed once it had committed | 9 of 9 |
+| 16 | 5 | two, killed once they had committed | 2 of 2 |
+| 4, 7, 16 | up to 6 of 15 | no fault | 12 of 12 |
+| 4, 16 | 1, 6 | paused until 4 s before its deadline to commit, or 3 s after | 6 of 6 |
+| 4, 16 | 1, 6 | paused until 1 s before that deadline, or until the deadline | **1 of 8**: the wrong denial became final |
+
+Six wrong awards were appealed too, and all ended unpaid. The commit loosens no test, and its own fails without it.
+
+- **Found: on a quiet network, a pause can still lose an appeal.** A validator that resumes near its deadline has not restarted, and has not yet been
+  found absent. It signs the seal that the stalled ballot asks for while it is still reading, so it counts as silent, and the appeal splits.
+  In a throwaway story among 4, pauses of 7.5 to 9.25 s did this. Before b4ffeaa every pause from 6.5 s to 13.75 s, the longest tried, did. On a busy log none did.
+  A trial build gave such a seat in a stalled appeal one more deadline to commit, and paid 12 of 12 in the last row. That change is this review's
+  own, so it cannot vouch for it, and no `review` was run on it.
