@@ -428,3 +428,8 @@ Six wrong awards were appealed too, and all ended unpaid. The commit loosens no 
   In a throwaway story among 4, pauses of 7.5 to 9.25 s did this. Before b4ffeaa every pause from 6.5 s to 13.75 s, the longest tried, did. On a busy log none did.
   A trial build gave such a seat in a stalled appeal one more deadline to commit, and paid 12 of 12 in the last row. That change is this review's
   own, so it cannot vouch for it, and no `review` was run on it.
+
+**Both are mended,** with the story `divided_committee` and a test that tries every length of pause. An appeal's last seats get the time for one more
+reading, much as the review had tried. And a divided ballot waits if three of those who are away could settle it. We first had it wait for any
+number. That failed `TestMachinesAtTheirLimitRecoverFromACrash` (1.2% refused), probably since ambiguous questions then waited for every straggler.
+Three is all that can be away from such a ballot among 16 validators or fewer, where a few slips can divide it.

@@ -88,8 +88,10 @@ func (l Ladder) Deadlocked(t Tally, liars int) bool {
 		return reaches(c[Agreed]+more, top.Pass) || reaches(c[Dissented]+more, top.Fall)
 	}
 	if min(c[Agreed], c[Dissented]) > liars {
-		// Honest validators are on both sides: no outsider need be waited for.
-		return !within(c.Expected())
+		// Honest validators are on both sides: a few by a slip, perhaps, so a few who
+		// are away could settle it. If it would take more, the division is real.
+		const few = 3
+		return !within(c.Expected() + min(c[Away], few))
 	}
 	// Liars alone may be the minority, so wait for those who are away. The
 	// silent have made their choice, unless they are too many to all be liars.

@@ -110,3 +110,42 @@ func TestOnAQuietLogAnAppealWaitsForACrashAndNotForSilence(t *testing.T) {
 		}
 	}
 }
+
+// The seat that would win an appeal is paused, and then needs time to read.
+func TestNoPauseLosesAnAppealOnAQuietLog(t *testing.T) {
+	t.Parallel()
+	for pause := time.Duration(0); pause < 14*time.Second; pause += blockTime {
+		c := crowdOf(t, "ladder", 4)
+		c.quiet, c.mind = true, func(d hall.Duty) choice { return reads(d, 12) }
+		q := c.decide("q")
+		c.advance(time.Second)
+		liar, paula := (q.Rounds[0].Leader+1)%4, (q.Rounds[0].Leader+2)%4
+		c.mind = func(d hall.Duty) choice {
+			if d.To == liar && d.Class == hall.AppealBallot {
+				return reads(d, 12)
+			}
+			return reads(d, 60)
+		}
+		var owed []hall.Duty
+		work := c.onBlock
+		c.onBlock = func(effects hall.Effects) {
+			for _, d := range effects.Duties {
+				if d.To == paula {
+					owed = append(owed, d)
+				} else {
+					c.work([]hall.Duty{d})
+				}
+			}
+		}
+		c.stopped[paula] = true
+		c.request(appealOf("claimant", "a", q.ID))
+		c.advance(pause)
+		clear(c.stopped)
+		c.advance(1500 * time.Millisecond)
+		c.onBlock = work
+		c.work(owed)
+		if c.finish(); q.Paid == 0 {
+			t.Errorf("after a pause of %v the appeal was %v", pause, q.Rounds[0].Ballots[1].Verdict)
+		}
+	}
+}
