@@ -433,3 +433,28 @@ Six wrong awards were appealed too, and all ended unpaid. The commit loosens no 
 reading, much as the review had tried. And a divided ballot waits if three of those who are away could settle it. We first had it wait for any
 number. That failed `TestMachinesAtTheirLimitRecoverFromACrash` (1.2% refused), probably since ambiguous questions then waited for every straggler.
 Three is all that can be away from such a ballot among 16 validators or fewer, where a few slips can divide it.
+
+## After the mend for pauses
+
+An independent review, which had written none of the code, ran `review` on f7b77ed with 10, 16 and 4 validators, side by side, once each.
+All three passed, and all 68,023 clear claims got their answers. It then ran trials on real validators, on quiet networks. No trial was left out.
+
+| validators | seats that misread | what is appealed, and the fault | claims paid |
+|---|---|---|---|
+| 4, 16 | 1, 6 | a wrong denial; the needed voter is paused until its deadline, or 1 s before | **16 of 16**, where it was 1 of 8 |
+| 4, 16 | 1, 6 | the same, until 2 or 4 s before, or 1 or 3 s after | 8 of 8 |
+| 4 | 1 | the same, until between 2 s before and 3 s after, but a reading takes 5 s, not 1.5 s | **6 of 7** |
+| 4, 16 | 1, 6 | a wrong denial; the needed voter is killed, before or after it commits | 4 of 4 |
+| 4, 9, 16 | up to 6 | either; no fault | 6 of 6 |
+| 9, 16 | 3, 6 | a right award; one who would agree is killed, and stays down | **0 of 4**; the commit before paid 3 of 3, among 9 |
+
+Two wrong awards were appealed too, and both ended unpaid. The commit loosens no test. Two findings are left, and are in the limits.
+
+- **Found, and new with this commit: a long crash can void a right award.** A divided appeal now waits for those who could uphold the outcome, too.
+  It used to split, which let the award stand. Now it lapses after 30 s, and the claim ends undetermined. With at most a third wrong, the commit
+  before did the same in throwaway stories (five wrong and two down among 16; one and one among 4). The wait also costs time: in stories among 16
+  with one down, a claim divided 9 to 6 ended undetermined after 122 s on average, where it took 5 s.
+- **Found: a pause can still lose an appeal, if the reading is slow.** The extra time, about 7 s, ran from the stall and not from the end of the
+  pause. In the failed trial the voter resumed 1 s after the stall, and had not committed when the appeal split.
+
+Among 15 validators, four can be away from a divided ballot, not three, and it does not wait for them.
