@@ -45,7 +45,7 @@ func (h *Hall) steer(b *Ballot) {
 	tally := h.count(b)
 	everyone := len(b.Seats) == b.Ladder.Top().Seats
 	switch {
-	case everyone && b.Ladder.Deadlocked(tally, ballot.Liars(b.Draw.validators())) && !b.mayYetOverturn(tally):
+	case everyone && b.splits(tally):
 		h.conclude(b, ballot.Split, len(b.Seats))
 	case everyone && tally.Count().Expected() == 0 && h.deserted(b):
 		h.conclude(b, ballot.Lapsed, 0)
@@ -60,6 +60,14 @@ func (h *Hall) steer(b *Ballot) {
 	if b.Verdict == ballot.Open && h.mayClose(b, tally) {
 		h.closeCommitments(b)
 	}
+}
+
+// splits reports whether a ballot that has asked everyone should stop waiting. A divided
+// appeal waits only for those who could win it, since a split already upholds the outcome.
+func (b *Ballot) splits(tally ballot.Tally) bool {
+	count, liars := tally.Count(), ballot.Liars(b.Draw.validators())
+	divided := min(count[ballot.Agreed], count[ballot.Dissented]) > liars && count.Expected() == 0
+	return (b.Ladder.Deadlocked(tally, liars) || b.Kind == AppealBallot && divided) && !b.mayYetOverturn(tally)
 }
 
 // mayYetOverturn reports whether an appeal could be won with the votes of those who
