@@ -432,7 +432,8 @@ Six wrong awards were appealed too, and all ended unpaid. The commit loosens no 
 **Both are mended,** with the story `divided_committee` and a test that tries every length of pause. An appeal's last seats get the time for one more
 reading, much as the review had tried. And a divided ballot waits if three of those who are away could settle it. We first had it wait for any
 number. That failed `TestMachinesAtTheirLimitRecoverFromACrash` (1.2% refused), probably since ambiguous questions then waited for every straggler.
-Three is all that can be away from such a ballot among 16 validators or fewer, where a few slips can divide it.
+Three is all that can be away from such a ballot among 16 validators or fewer (but for 15, where four can), and there a few slips can divide it.
+That limit was chosen after the test had failed, and checked only on the test's own seed.
 
 ## After the mend for pauses
 
