@@ -80,6 +80,13 @@ func (l Ladder) Decide(t Tally) (Verdict, int) {
 	return Open, 0
 }
 
+// Survives reports whether so many of these seats have agreed that the rest, were they
+// all to dissent, would be too small a share to fell the proposal on the last rung.
+func (l Ladder) Survives(t Tally) bool {
+	top := l.Top()
+	return (len(t)-t.Count()[Agreed])*top.Seats < top.Fall*len(t)
+}
+
 // Deadlocked reports whether an undecided ballot that has called everyone is
 // split, rather than short of votes that may yet come.
 func (l Ladder) Deadlocked(t Tally, liars int) bool {

@@ -21,7 +21,8 @@
 //	voting.go      commit, then reveal
 //	steering.go    when a ballot closes, climbs or ends
 //	spread.go      no operator or model family decides alone
-//	verdict.go     acceptance, audits and appeals
+//	verdict.go     acceptance and audits
+//	appeal.go      hearing an outcome again
 //	window.go      how long an outcome may be appealed
 //	docket.go      finality in order, and settlement
 //

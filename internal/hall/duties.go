@@ -21,7 +21,7 @@ func (b *Ballot) describe() *Matter {
 	return &Matter{
 		Ballot: b.ID, Class: b.Kind, Question: q.ID, App: q.App, Contract: q.Contract, Args: q.Args, Case: q.asCase,
 		Leader: r.Leader, Proposal: r.Proposal, Draw: b.Draw, Ladder: b.Ladder,
-		Asked: q.Asked.Clock, Began: r.Reading, Tried: q.tried(), Upset: q.appealsWon(), Docket: len(q.contract.Docket), Urgent: q.urgent(),
+		Asked: q.Asked.Clock, Began: r.Reading, Tried: q.tried(), Upset: q.upsets(), Docket: len(q.contract.Docket), Urgent: q.urgent(),
 	}
 }
 

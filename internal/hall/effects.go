@@ -114,7 +114,7 @@ type Matter struct {
 	Asked  Clock // when the question reached the log
 	Began  Clock // when this round's reading began
 	Tried  int   // proposals on the question before this round's
-	Upset  int   // of those, how many an appeal overturned
+	Upset  int   // of those, how many were appealed, and then fell or lapsed
 	Docket int   // outcomes that were waiting on its contract
 	Urgent bool  // a second saved is worth spare model calls
 }

@@ -70,7 +70,7 @@ func (p *promises) checkEnded(q *hall.Question) error {
 	}
 	for _, r := range q.Rounds {
 		for _, b := range r.Ballots {
-			if err := checkBallot(r, b); err != nil {
+			if err := p.checkBallot(r, b); err != nil {
 				return fmt.Errorf("%v %d: %w", b.Kind, b.ID, err)
 			}
 		}
@@ -102,7 +102,7 @@ func (p *promises) checkEnded(q *hall.Question) error {
 }
 
 // checkBallot recounts a ballot from its seats alone.
-func checkBallot(r *hall.Round, b *hall.Ballot) error {
+func (p *promises) checkBallot(r *hall.Round, b *hall.Ballot) error {
 	seated := map[record.Validator]bool{r.Leader: true}
 	agree, dissent := 0, 0
 	for i, seat := range b.Seats {
@@ -129,6 +129,8 @@ func checkBallot(r *hall.Round, b *hall.Ballot) error {
 		return errors.New("still open")
 	case b.Verdict == ballot.Passed && (rung.Pass == 0 || agree < rung.Pass || 2*agree <= b.Rung):
 		return fmt.Errorf("passed with %d agreeing at %+v", agree, rung)
+	case b.Verdict == ballot.Split && b.Kind == hall.AppealBallot && p.cfg.Rules.Climb && rung == b.Ladder.Top() && b.Rung-agree >= rung.Fall:
+		return fmt.Errorf("let its outcome stand with %d agreeing at %+v", agree, rung)
 	case b.Verdict == ballot.Fell && (rung.Fall == 0 || dissent < rung.Fall || 2*dissent <= b.Rung):
 		return fmt.Errorf("fell with %d dissenting at %+v", dissent, rung)
 	}

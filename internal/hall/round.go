@@ -69,7 +69,7 @@ func (h *Hall) nextRound(q *Question, end RoundEnd, detail string) {
 	if end != SourcesMoved && end != Outage {
 		h.noteLead(r.Leader, false)
 	}
-	if end == Overturned || end == SourcesMoved {
+	if end == Overturned || end == SourcesMoved || end == Outage {
 		h.refund(r)
 	}
 	switch {
@@ -132,7 +132,19 @@ func (q *Question) roundsEnded(end RoundEnd) (n int) {
 
 // survivesSplit reports whether a question can afford another leader.
 func (h *Hall) survivesSplit(q *Question) bool {
-	return q.splits() <= q.splitsAllowed() && h.age(q) < h.lastTry()
+	return q.splits() <= q.splitsAllowed() && h.age(q)-q.waitedInVain() < h.lastTry()
+}
+
+// waitedInVain is how long ballots waited before they lapsed. A crash must not use up a question's tries.
+func (q *Question) waitedInVain() (waited Clock) {
+	for _, r := range q.Rounds {
+		for _, b := range r.Ballots {
+			if b.Verdict == ballot.Lapsed && b.Stalled > 0 {
+				waited += b.Decided.Clock - b.Stalled
+			}
+		}
+	}
+	return waited
 }
 
 // splitsAllowed is few for a question that holds a place on a busy contract,

@@ -62,19 +62,13 @@ func (h *Hall) steer(b *Ballot) {
 	}
 }
 
-// splits reports whether a ballot that has asked everyone should stop waiting. A divided
-// appeal waits only for those who could win it, since a split already upholds the outcome.
+// splits reports whether a ballot that has asked everyone should stop waiting.
 func (b *Ballot) splits(tally ballot.Tally) bool {
-	count, liars := tally.Count(), ballot.Liars(b.Draw.validators())
-	divided := min(count[ballot.Agreed], count[ballot.Dissented]) > liars && count.Expected() == 0
-	return (b.Ladder.Deadlocked(tally, liars) || b.Kind == AppealBallot && divided) && !b.mayYetOverturn(tally)
-}
-
-// mayYetOverturn reports whether an appeal could be won with the votes of those who
-// are away. A split would let the outcome stand, and a crash must not decide that.
-func (b *Ballot) mayYetOverturn(tally ballot.Tally) bool {
-	count := tally.Count()
-	return b.Kind == AppealBallot && count[ballot.Dissented]+count.Expected()+count[ballot.Away] >= b.Ladder.Top().Fall
+	deadlocked := b.Ladder.Deadlocked(tally, ballot.Liars(b.Draw.validators()))
+	if b.Kind == AppealBallot {
+		return b.appealSplits(tally, deadlocked)
+	}
+	return deadlocked
 }
 
 // steerPlain waits for every commitment and then for every reveal, each until
@@ -174,7 +168,9 @@ func (h *Hall) abandon(b *Ballot) bool {
 }
 
 func (h *Hall) conclude(b *Ballot, verdict ballot.Verdict, rung int) {
-	b.Rung = rung
+	if b.Rung = rung; verdict == ballot.Split && h.unheard(b) {
+		verdict, b.Rung = ballot.Lapsed, 0
+	}
 	h.closeBallot(b, verdict)
 	h.noteVotes(b)
 	h.onVerdict(b)

@@ -1,10 +1,6 @@
 package hall
 
-import (
-	"slices"
-
-	"github.com/tallyhall/tallyhall/internal/ballot"
-)
+import "github.com/tallyhall/tallyhall/internal/ballot"
 
 // onVerdict is where every ballot's end has its consequence.
 func (h *Hall) onVerdict(b *Ballot) {
@@ -58,52 +54,4 @@ func (h *Hall) accept(q *Question) {
 	h.openWindow(q)
 	h.changed(q)
 	h.settle(q.contract)
-}
-
-// appeal calls a ballot a rung above all that have heard the outcome, or adds
-// the appellant to the hearing that is under way.
-func (h *Hall) appeal(q *Question, a Appeal) {
-	r := q.round()
-	hearing := r.open(AppealBallot)
-	if hearing == nil {
-		heard := h.cfg.Committee
-		for _, b := range r.Ballots {
-			heard = max(heard, h.rung(b))
-		}
-		draw := r.Window.Draw
-		if h.outdated(draw) {
-			draw = h.futureDraw()
-		}
-		ladder := h.ladder(q, draw, ballot.OrdinaryRisk).Beyond(heard)
-		if !h.cfg.Rules.Climb {
-			ladder = ballot.Majority(min(2*heard+1, h.validators()-1))
-		}
-		hearing = h.callBallot(q, AppealBallot, draw, ladder)
-		r.Window = nil
-	}
-	a.Ballot = hearing.ID
-	r.Appeals = append(r.Appeals, a)
-	h.changed(q)
-}
-
-// refund returns the allowance of an appellant whose appeal was under way, or
-// had just won, when the outcome fell.
-func (h *Hall) refund(r *Round) {
-	for _, b := range r.Ballots {
-		if b.Kind == AppealBallot && (b.Verdict == ballot.Open || b.Verdict == ballot.Fell) {
-			opener := slices.IndexFunc(r.Appeals, func(a Appeal) bool { return a.Ballot == b.ID })
-			app := h.Accounts[r.Appeals[opener].App]
-			app.Owed -= app.appealCost()
-		}
-	}
-}
-
-func (q *Question) appealsWon() (n int) {
-	won := func(b *Ballot) bool { return b.Kind == AppealBallot && b.Verdict == ballot.Fell }
-	for _, r := range q.Rounds {
-		if slices.ContainsFunc(r.Ballots, won) {
-			n++
-		}
-	}
-	return n
 }

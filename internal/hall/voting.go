@@ -104,7 +104,7 @@ func (h *Hall) count(b *Ballot) ballot.Tally {
 			stance = ballot.Silent
 		case h.writtenOff(seat.Validator), h.rekeyedSince(b, seat.Validator), seat.Overdue && seat.Trouble != 0:
 			stance = ballot.Away
-		case seat.Overdue && (seat.Closed > 0 || h.mayHaveBeenDown(seat) || h.mayStillBeReading(b, seat)):
+		case seat.Overdue && (seat.Closed > 0 || h.mayHaveBeenDown(seat)):
 			stance = ballot.Away
 		case seat.Overdue:
 			stance = ballot.Silent

@@ -95,13 +95,6 @@ func (h *Hall) mayHaveBeenDown(seat *Seat) bool {
 	return max(s.Returned, h.clockAt(s.Life)) > seat.Since || !h.recent(s.Signed)
 }
 
-// mayStillBeReading gives the last seats of an appeal the time for one more reading,
-// since a pause on a quiet log leaves no trace, and a split lets the outcome stand.
-func (h *Hall) mayStillBeReading(b *Ballot, seat *Seat) bool {
-	from := max(b.Stalled, h.Members[seat.Validator].Signing)
-	return b.Kind == AppealBallot && (b.Stalled == 0 || h.At.Clock < from+h.timeToRead(b.question)*5/2)
-}
-
 // watch finds out whether a seat is overdue by choice.
 func (h *Hall) watch(b *Ballot, seat *Seat) {
 	if seat.Withheld = seat.Withheld || h.withholds(seat); !seat.Withheld && b.Stalled > 0 && !h.writtenOff(seat.Validator) {

@@ -61,7 +61,7 @@ func anyOpen(tasks []*task) bool {
 // reading returns the call that reads those versions for a task. An appeal
 // asks for a second opinion, so it does not reuse the reading under appeal. Nor
 // does a question reuse one that several of its proposals have failed under,
-// or one that lost an appeal, which would only bring the same outcome back.
+// or one whose outcome an appeal upset, which would only bring the same outcome back.
 func (t *task) reading(versions []*version) *Call {
 	template, onAppeal, attempt := t.Case.Template(), t.Class == hall.AppealBallot, t.Tried/triesPerReading+t.Upset
 	return remembered(&versions[0].readings, func(c *Call) bool {

@@ -260,6 +260,11 @@ var planted = []struct {
 
 	{"an appeal that is dropped", AppealsHeard, func(r *run) { r.round().Appeals = nil }},
 	{"an appeal that is never decided", AppealsHeard, func(r *run) { r.ballot(appeal).Verdict = "moot" }},
+	{"an appeal that missing votes could have won", AppealsHeard, func(r *run) {
+		b := r.ballot(appeal)
+		b.Verdict, b.Ladder[0].Fall = "split", 7
+		silence(b.Seats[:7])
+	}},
 	{"a window that is cut short", AppealsHeard, func(r *run) {
 		r.round().Appeals, r.event(0, appealed).Code, r.records[0].Ended.Clock = nil, 409, 6*time.Second
 	}},

@@ -197,10 +197,21 @@ func (x *examination) checkAppeals(round *client.Round, stands bool) {
 		switch b := &round.Ballots[i]; {
 		case b.Verdict == "open" || stands && b.Verdict != "passed" && b.Verdict != "split":
 			x.fail(AppealsHeard, "it is %s, though ballot %d on appeal %q is %s", x.record.Status, b.ID, appeal.Reason, b.Verdict)
+		case stands && b.Verdict == "split" && !x.setup.Plain && x.couldHaveFallen(b):
+			x.fail(AppealsHeard, "it is %s, though the votes missing from ballot %d could have won appeal %q", x.record.Status, b.ID, appeal.Reason)
 		case b.Decided.Height < appeal.Filed.Height:
 			x.fail(AppealsHeard, "appeal %q was filed at height %d, and its ballot was decided at %d", appeal.Reason, appeal.Filed.Height, b.Decided.Height)
 		}
 	}
+}
+
+// couldHaveFallen reports whether a ballot's dissenters and missing votes make the share that fells it.
+func (x *examination) couldHaveFallen(b *client.Ballot) bool {
+	if len(b.Ladder) == 0 {
+		return true
+	}
+	top, t := b.Ladder[len(b.Ladder)-1], x.tally(b.Seats, b.Rung, b.Decided.Height)
+	return (t.seats-t.agree)*top.Seats >= top.Fall*t.seats
 }
 
 func (x *examination) checkFinal() {
