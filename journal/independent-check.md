@@ -463,4 +463,4 @@ Among 15 validators, four can be away from a divided ballot, not three, and it d
 **The new fault is mended** in 95e0799, with the story `divided_appeal_upheld`. No outside check has run on that commit. **Left:** the older form of
 it, the slow reading, and the two minutes. Five checks in a row each found another way for a crash to tip a close appeal, and each mend was a
 special case. The cause they share is that a deadline can end an appeal in either side's favour. The next step is one rule in their place: a lapsed appeal
-is heard again, with the outcome still standing, and only votes decide it.
+is heard again, with the outcome still standing, and only votes decide it. [The rule that we built](missing-votes.md) differs a little.

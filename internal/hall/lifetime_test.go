@@ -53,19 +53,31 @@ func TestWaitingInLineCostsNoLifetime(t *testing.T) {
 	c.expectPaid(10)
 }
 
+// divide asks a question on which honest validators are evenly divided, and the first few
+// vote against everything. It runs until the question has ended, at one step a pace.
+func (c *crowd) divide(contrarians record.Validator, pace time.Duration) (q *hall.Question, lived time.Duration) {
+	work := c.holdDuties()
+	c.mind = func(d hall.Duty) choice {
+		honest := reads(d, float64(12+48*(d.To%2)))
+		if d.To < contrarians {
+			honest.vote = record.Differs
+		}
+		return honest
+	}
+	c.ask("q", "kessa", "{}")
+	for c.step(); c.hall.Open() > 0; c.advance(pace) {
+		work()
+	}
+	q = c.question("q")
+	return q, q.Ended.Clock - q.Asked.Clock
+}
+
 // Four validators are two against two. Whoever leads, the other three are two to
 // one against, so each proposal falls and no ballot is ever split.
 func TestAnEvenDivisionEndsWithinAMinute(t *testing.T) {
 	t.Parallel()
-	c := crowdOf(t, "ladder", 4)
-	work := c.holdDuties()
-	c.mind = func(d hall.Duty) choice { return reads(d, float64(12+48*(d.To%2))) }
-	c.ask("q", "kessa", "{}")
-	for c.step(); c.hall.Open() > 0; c.advance(2 * time.Second) { // each step takes that long
-		work()
-	}
-	q := c.question("q")
-	if lived := q.Ended.Clock - q.Asked.Clock; q.Status != hall.Undetermined || len(q.Rounds) < 6 || lived > time.Minute {
+	q, lived := crowdOf(t, "ladder", 4).divide(0, 2*time.Second)
+	if q.Status != hall.Undetermined || len(q.Rounds) < 6 || lived > time.Minute {
 		t.Errorf("it was %v after %d rounds and %v: %s", q.Status, len(q.Rounds), lived, q.Reason)
 	}
 }
@@ -75,20 +87,8 @@ func TestAnEvenDivisionEndsWithinAMinute(t *testing.T) {
 func TestAnEvenDivisionWithContrariansEndsWithinAMinute(t *testing.T) {
 	t.Parallel()
 	c := crowdOf(t, "ladder", 40)
-	work := c.holdDuties()
-	c.mind = func(d hall.Duty) choice {
-		honest := reads(d, float64(12+48*(d.To%2)))
-		if d.To < 10 {
-			honest.vote = record.Differs
-		}
-		return honest
-	}
-	c.ask("q", "kessa", "{}")
-	for c.step(); c.hall.Open() > 0; c.advance(time.Second) { // each step takes that long
-		work()
-	}
-	q := c.question("q")
-	if lived := q.Ended.Clock - q.Asked.Clock; q.Status != hall.Undetermined || len(q.Rounds) == c.cfg.MaxRounds || lived > time.Minute {
+	q, lived := c.divide(10, time.Second)
+	if q.Status != hall.Undetermined || len(q.Rounds) == c.cfg.MaxRounds || lived > time.Minute {
 		t.Errorf("it was %v after %d rounds and %v: %s", q.Status, len(q.Rounds), lived, q.Reason)
 	}
 }
