@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net/http"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -32,7 +33,8 @@ func askCommand() *cobra.Command {
 		}
 		key = cmp.Or(key, rand.Text())
 		q, err := s.Ask(ctx, args[0], key, body)
-		if err != nil && client.StatusCode(err) == 0 {
+		if status := client.StatusCode(err); err != nil && (status == 0 || status == http.StatusTooManyRequests) {
+			// A node that has seen the request may still carry it, and a new key would make a second claim.
 			return fmt.Errorf("%w\nit may yet be taken; to be sure, ask again with --key %s", err, key)
 		} else if err != nil {
 			return err
