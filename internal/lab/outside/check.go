@@ -61,7 +61,7 @@ type checker struct {
 	results  map[string]sight   // the first sight of each question's end
 	orders   map[int][]string   // each node's history
 	seqs     map[string]int     // as the proofs have them
-	terms    []term             // by epoch
+	epochs   []epoch            // by number
 	streamed []entry
 }
 

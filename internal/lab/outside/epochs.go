@@ -11,23 +11,23 @@ import (
 	"time"
 )
 
-// A term is an epoch, as its document has it.
-type term struct {
+// An epoch is as its document has it.
+type epoch struct {
 	digest string
 	first  int      // height
 	keys   [][]byte // by number; empty for one who has left
 	window time.Duration
 }
 
-func (t term) key(v int) []byte {
-	if v < 0 || v >= len(t.keys) {
+func (e epoch) key(v int) []byte {
+	if v < 0 || v >= len(e.keys) {
 		return nil
 	}
-	return t.keys[v]
+	return e.keys[v]
 }
 
-func (t term) gone() (numbers []int) {
-	for v, key := range t.keys {
+func (e epoch) gone() (numbers []int) {
+	for v, key := range e.keys {
 		if len(key) == 0 {
 			numbers = append(numbers, v)
 		}
@@ -35,7 +35,7 @@ func (t term) gone() (numbers []int) {
 	return numbers
 }
 
-func (t term) size() int { return len(t.keys) - len(t.gone()) }
+func (e epoch) size() int { return len(e.keys) - len(e.gone()) }
 
 type epochReply struct {
 	First    int
@@ -50,8 +50,8 @@ type document struct {
 	}
 }
 
-// follow returns the term in a document, and whether that may come after t.
-func (t term) follow(file []byte) (next term, allowed bool) {
+// follow returns the epoch in a document, and whether that may come after e.
+func (e epoch) follow(file []byte) (next epoch, allowed bool) {
 	d := parse[document](string(file))
 	body := parse[struct {
 		Previous   string
@@ -60,12 +60,12 @@ func (t term) follow(file []byte) (next term, allowed bool) {
 			Window time.Duration `json:"appeal_window"`
 		}
 	}](string(d.Epoch))
-	next = term{digest: hash("epoch", string(d.Epoch)), window: body.Hall.Window}
+	next = epoch{digest: hash("epoch", string(d.Epoch)), window: body.Hall.Window}
 	for _, v := range body.Validators {
 		next.keys = append(next.keys, v.Key)
 	}
 	digest, _ := hex.DecodeString(next.digest)
-	signed := func(set term) bool {
+	signed := func(set epoch) bool {
 		signers := map[int]bool{}
 		for _, s := range d.Signatures {
 			if key := set.key(s.By); len(key) == ed25519.PublicKeySize && ed25519.Verify(key, digest, s.Signature) {
@@ -74,7 +74,7 @@ func (t term) follow(file []byte) (next term, allowed bool) {
 		}
 		return 3*len(signers) > 2*set.size()
 	}
-	return next, body.Previous == t.digest && signed(t) && signed(next)
+	return next, body.Previous == e.digest && signed(e) && signed(next)
 }
 
 // checkEpochs follows the chain from the founders' keys, and holds every word about an epoch against it.
@@ -96,15 +96,15 @@ func (c *checker) checkEpochs() {
 	}
 	c.neverFalls(OneChain, "an epoch was not found, after it had begun", newest)
 
-	c.terms = []term{{digest: c.Network, keys: c.Founders, window: c.Window}}
+	c.epochs = []epoch{{digest: c.Network, keys: c.Founders, window: c.Window}}
 	for n := 1; shown[n] != nil; n++ {
-		reply, last := parse[epochReply](shown[n].Reply), c.terms[n-1]
+		reply, last := parse[epochReply](shown[n].Reply), c.epochs[n-1]
 		next, allowed := last.follow(reply.Document)
 		next.first = reply.First
 		c.expect(OneChain, allowed && next.first > last.first, "it may not follow the epoch before", shown[n])
-		c.terms = append(c.terms, next)
+		c.epochs = append(c.epochs, next)
 	}
-	c.Seen["epochs"] = len(c.terms)
+	c.Seen["epochs"] = len(c.epochs)
 
 	reached := map[int]int{}
 	for _, e := range c.Exchanges {
@@ -112,13 +112,13 @@ func (c *checker) checkEpochs() {
 			c.checkHandIn(e)
 		} else if e.Kind == Status && e.ok() {
 			s := parse[nodeStatus](e.Reply)
-			fits := s.Epoch < len(c.terms) && s.Validators == c.terms[s.Epoch].size() && s.WindowS == c.terms[s.Epoch].window.Seconds()
+			fits := s.Epoch < len(c.epochs) && s.Validators == c.epochs[s.Epoch].size() && s.WindowS == c.epochs[s.Epoch].window.Seconds()
 			c.expect(OneChain, fits && s.Network == c.Network && s.PublicKey == c.PublicKey, "this is no epoch of the network", e)
 			reached[e.Node] = s.Epoch
 		}
 	}
 	for _, node := range c.Nodes {
-		c.expect(OneChain, reached[node] == len(c.terms)-1, fmt.Sprintf("node %d ends in epoch %d", node, reached[node]))
+		c.expect(OneChain, reached[node] == len(c.epochs)-1, fmt.Sprintf("node %d ends in epoch %d", node, reached[node]))
 	}
 }
 
@@ -126,38 +126,38 @@ func (c *checker) checkEpochs() {
 // what is not allowed. Once a change has begun, nobody need look at its signatures.
 func (c *checker) checkHandIn(e *Exchange) {
 	n, _ := strconv.Atoi(e.Subject)
-	if n < 1 || n > len(c.terms) || !slices.Contains(documented[HandIn], e.Status) {
+	if n < 1 || n > len(c.epochs) || !slices.Contains(documented[HandIn], e.Status) {
 		return
 	}
-	offered, allowed := c.terms[n-1].follow(parse[epochReply](e.Body).Document)
-	began := n < len(c.terms) && offered.digest == c.terms[n].digest
-	fits := map[int]bool{http.StatusOK: began, http.StatusConflict: !began && n < len(c.terms), http.StatusUnprocessableEntity: !allowed}
+	offered, allowed := c.epochs[n-1].follow(parse[epochReply](e.Body).Document)
+	began := n < len(c.epochs) && offered.digest == c.epochs[n].digest
+	fits := map[int]bool{http.StatusOK: began, http.StatusConflict: !began && n < len(c.epochs), http.StatusUnprocessableEntity: !allowed}
 	c.expect(OneChain, fits[e.Status], "the reply does not fit the change", e)
 }
 
-func (c *checker) termAt(height int) term {
-	n := len(c.terms) - 1
-	for n > 0 && c.terms[n].first > height {
+func (c *checker) epochAt(height int) epoch {
+	n := len(c.epochs) - 1
+	for n > 0 && c.epochs[n].first > height {
 		n--
 	}
-	return c.terms[n]
+	return c.epochs[n]
 }
 
 // checkSeats wants a ballot to be drawn from the set of its day, and each vote
 // to come from the keys that its seat had then.
 func (c *checker) checkSeats(b ballot, leader int, began moment, in *Exchange) {
-	then, what := c.termAt(b.Called.Height), fmt.Sprint("ballot ", b.ID)
+	then, what := c.epochAt(b.Called.Height), fmt.Sprint("ballot ", b.ID)
 	c.expect(Seated, b.Draw.Numbers == len(then.keys) && slices.Equal(b.Draw.Gone, then.gone()), what+" was drawn from another set", in)
-	c.expect(Seated, len(c.termAt(began.Height).key(leader)) > 0 || len(b.Seats) == 0, what+" has a leader who was no validator", in)
+	c.expect(Seated, len(c.epochAt(began.Height).key(leader)) > 0 || len(b.Seats) == 0, what+" has a leader who was no validator", in)
 	for _, seat := range b.Seats {
 		key := then.key(seat.Validator)
-		held := func(height int) bool { return height == 0 || bytes.Equal(key, c.termAt(height).key(seat.Validator)) }
+		held := func(height int) bool { return height == 0 || bytes.Equal(key, c.epochAt(height).key(seat.Validator)) }
 		c.expect(Seated, len(key) > 0 && held(seat.Committed) && held(seat.Revealed), fmt.Sprintf("%s heard validator %d", what, seat.Validator), in)
-		if seat.Vote != "" && !bytes.Equal(key, c.terms[0].key(seat.Validator)) {
+		if seat.Vote != "" && !bytes.Equal(key, c.epochs[0].key(seat.Validator)) {
 			c.Seen["votes by keys that no founder had"]++
 		}
 	}
-	if b.Decided.Height > 0 && c.termAt(b.Decided.Height).digest != then.digest {
+	if b.Decided.Height > 0 && c.epochAt(b.Decided.Height).digest != then.digest {
 		c.Seen["ballots that were open at a boundary"]++
 	}
 }

@@ -45,7 +45,7 @@ func (c *checker) checkVotes() (heard map[string]bool) {
 				c.expect(Voted, result.Award == 0 || passed["audit"], "it pays, and passed no audit", e)
 			}
 			if stands && len(round.Appeals) == 0 {
-				window := c.termAt(round.Accepted.Height).window
+				window := c.epochAt(round.Accepted.Height).window
 				c.expect(WindowKept, votes.Ended.Clock-round.Accepted.Clock >= window, fmt.Sprint("final in under ", window), e)
 			}
 			if round.End != "" {
