@@ -4,20 +4,13 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"net/http"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/lab/check"
 	"github.com/tallyhall/tallyhall/internal/lab/report"
 )
-
-// recordsAtOnce is large because a node must wait for the log before it may
-// say that it has no record of a refused question.
-const recordsAtOnce = 256
 
 // settle restarts the dead, and waits for questions that no client is waiting
 // for: a refused one may still have reached the log.
@@ -55,30 +48,22 @@ func (s *shard) examineRecords(ctx context.Context, askers []*asker) []report.Su
 	ctx, cancel := context.WithTimeout(ctx, RecoveryLimit+time.Duration(len(askers))*5*time.Millisecond)
 	defer cancel()
 	summaries := make([]report.Summary, len(askers))
-	witness := s.witness(ctx)
-	var writing sync.Mutex
-	var examining errgroup.Group
-	examining.SetLimit(recordsAtOnce)
+	ids := make([]string, len(askers))
 	for i, a := range askers {
-		examining.Go(func() error {
-			summaries[i] = a.summary
-			r, err := witness.Record(ctx, a.id)
-			if client.StatusCode(err) == http.StatusNotFound {
-				return nil // the checker knows whether it should have one
-			} else if err != nil {
-				return err
-			}
-			s.checker.Record(r)
-			s.score(&summaries[i], a, r)
-			if s.Records == nil {
-				return nil
-			}
-			writing.Lock()
-			defer writing.Unlock()
-			return json.NewEncoder(s.Records).Encode(r)
-		})
+		summaries[i], ids[i] = a.summary, a.id
 	}
-	if err := examining.Wait(); err != nil {
+	var writing sync.Mutex
+	witness := check.Witness{Record: s.witness(ctx).Record, Now: s.now}
+	err := s.checker.ReadRecords(ctx, witness, ids, func(i int, r *client.Record) error {
+		s.score(&summaries[i], askers[i], r)
+		if s.Records == nil {
+			return nil
+		}
+		writing.Lock()
+		defer writing.Unlock()
+		return json.NewEncoder(s.Records).Encode(r)
+	})
+	if err != nil {
 		s.note("some vote records could not be read or saved: %v", err)
 	}
 	return summaries

@@ -80,11 +80,18 @@ func latest(a, b Sighting) Sighting {
 }
 
 func (s Sighting) replied(what string) string {
-	return fmt.Sprintf("at %v, node %d had replied: %s", s.At, s.Node, what)
+	return fmt.Sprintf("at %v, %s had replied: %s", s.At, s.who(), what)
 }
 
 func (s Sighting) asked(what string) string {
-	return fmt.Sprintf("asked at %v, node %d replied: %s", s.At, s.Node, what)
+	return fmt.Sprintf("asked at %v, %s replied: %s", s.At, s.who(), what)
+}
+
+func (s Sighting) who() string {
+	if s.Node == someHonestNode {
+		return "an honest node"
+	}
+	return fmt.Sprint("node ", s.Node)
 }
 
 // A trace is all that must be kept of one question.
@@ -97,6 +104,7 @@ type trace struct {
 	stillAt   [ended]Sighting     // the last request that showed at most this stage
 	submitted Sighting
 	acked     Sighting
+	witnessed Sighting // the reply with its record, if that had ended; no client saw it
 
 	contract string
 	position uint64
@@ -188,7 +196,7 @@ func (c *Checker) Observe(e Event) {
 		t.stillAt[s] = latest(t.stillAt[s], sent)
 	}
 	if shown == accepted {
-		c.place(e.Question, t, e.Position, func() string { return fmt.Sprintf("node %d at %v", e.Node, e.Got) })
+		c.place(e.Question, t, e.Position, func() string { return fmt.Sprintf("%s at %v", got.who(), e.Got) })
 	}
 	if shown == ended && e.Op != Appeal {
 		said := ending{e.Status, sameSpelling(e.Answer), e.Reason, e.Position, e.Award, e.Paid, e.Rounds}
@@ -336,7 +344,7 @@ func (t *trace) outcome(id string) Outcome {
 		Question: id, Contract: t.contract, Position: t.position, Final: t.status == Final,
 		AcceptedAt: t.acceptedAt, EndedAt: t.endedAt,
 		Unaccepted: latest(t.submitted, t.stillAt[pending]), Accepted: t.reached[accepted],
-		Open: latest(t.submitted, t.stillAt[accepted]), Ended: t.reached[ended],
+		Open: latest(t.submitted, t.stillAt[accepted]), Ended: earliest(t.reached[ended], t.witnessed),
 	}
 	if t.result != nil {
 		o.Award, o.Paid = t.result.Award, t.result.Paid

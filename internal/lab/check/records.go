@@ -1,0 +1,105 @@
+package check
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyhall/tallyhall/client"
+)
+
+// recordsAtOnce is large because a node must wait for the log before it may
+// say that it has no record of a refused question.
+const recordsAtOnce = 256
+
+// someHonestNode is the node of a [Sighting] that a [Witness] gave.
+const someHonestNode = -1
+
+// A Witness gives vote records from the honest nodes of a running network.
+type Witness struct {
+	Record func(ctx context.Context, id string) (*client.Record, error)
+	Now    func() time.Duration // the clock of the history
+}
+
+// ReadRecords gives the checker the records of these questions as they all stood
+// at one moment, and passes each to use, with its index. Calls of use may overlap.
+//
+// Reading takes time, and a network with questions open moves on meanwhile: an
+// outcome that was read while open would seem to be overtaken by one read later.
+// So those that have not ended are read again, until none has moved since its
+// last reading. A status only grows, so each then held between those two passes.
+// Every reply is also held to the order of real time, so a stale one still shows.
+//
+// After a failure it reads no further pass, and the checker gets what there is.
+func (c *Checker) ReadRecords(ctx context.Context, w Witness, ids []string, use func(int, *client.Record) error) (err error) {
+	readings := make([]*reading, len(ids))
+	for i, id := range ids {
+		readings[i] = &reading{index: i, id: id}
+	}
+	keep := func(r *reading) error {
+		c.Record(r.record)
+		defer func() { r.record = nil }()
+		return use(r.index, r.record)
+	}
+	for again := true; again; {
+		var pass errgroup.Group
+		pass.SetLimit(recordsAtOnce)
+		for _, r := range readings {
+			pass.Go(func() error {
+				if err := c.read(ctx, w, r); err != nil || r.stage != ended {
+					return err
+				}
+				return keep(r)
+			})
+		}
+		err = pass.Wait()
+		again = err == nil && slices.ContainsFunc(readings, func(r *reading) bool { return r.moved })
+		readings = slices.DeleteFunc(readings, func(r *reading) bool { return r.stage == ended })
+	}
+	for _, r := range readings {
+		if r.record != nil {
+			err = cmp.Or(err, keep(r))
+		}
+	}
+	return err
+}
+
+// A reading is the latest that a witness said of one question.
+type reading struct {
+	index  int
+	id     string
+	record *client.Record // nil if it has none; the checker knows whether it should
+	stage  stage
+	passes int
+	moved  bool // or, at its first pass, is open and so may move
+}
+
+func (c *Checker) read(ctx context.Context, w Witness, r *reading) error {
+	e := Event{Op: Read, Question: r.id, Node: someHonestNode, Sent: w.Now(), Code: http.StatusOK}
+	record, err := w.Record(ctx, r.id)
+	e.Got = w.Now()
+	shown := unknown
+	switch {
+	case err == nil:
+		shown, e.Status, e.Position = stageOf(string(record.Status)), string(record.Status), record.Position
+	case client.StatusCode(err) == http.StatusNotFound:
+		record, e.Code = nil, http.StatusNotFound
+	default:
+		return err
+	}
+	// Only a step forward counts, or a node that wavered would be read for ever.
+	r.moved = shown > r.stage && (r.passes > 0 || shown != ended)
+	r.record, r.stage, r.passes = record, max(r.stage, shown), r.passes+1
+	if shown != ended {
+		c.Observe(e)
+		return nil
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.trace(r.id).witnessed = Sighting{true, e.Node, e.Got}
+	return nil
+}
