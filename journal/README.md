@@ -69,6 +69,7 @@ that has it. "The design" is the plan that came before the code, with its rough 
 | [world](world.md) | Truth is a hash of the seed and an incident's names. Lists each place where the scenario format had to be interpreted. |
 | [simulator](simulator.md) | Run the real hall and judges a block at a time, so that one seed gives one run on any number of cores. |
 | [checker](checker.md) | Keep only the first and last sight of each status, and split the work by question, so that a full-size run need not be gathered. |
+| [full-disk](full-disk.md) | Full disks halted the log and broke no answer. The checker had read records of different moments, and now reads them as of one. |
 | [attacking-the-hall](attacking-the-hall.md) | A split that liars could have made gets another leader, and a lost vote in a large ballot counts less toward benching. |
 | [hostile-input](hostile-input.md) | Price every request by rule, and charge whoever chose to cause the work. |
 | [swarm](swarm.md) | Random scenarios gave questions a lifetime, and let the hall itself refuse them under overload. A million frauds paid nothing. |
