@@ -22,8 +22,17 @@ type app struct {
 	address []byte // this validator's, in votes
 }
 
-// TxsAvailable ends the wait for entries at the start of a height.
-func (a *app) TxsAvailable() <-chan struct{} { return a.work }
+// halt is the panic that ends consensus between two steps. See [Comet.start].
+type halt struct{}
+
+// TxsAvailable ends the wait for entries at the start of a height. Consensus
+// asks for it before every step, and holds no lock then.
+func (a *app) TxsAvailable() <-chan struct{} {
+	if a.closing.Load() {
+		panic(halt{})
+	}
+	return a.work
+}
 
 func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
 	if a.cfg.Gather != nil && a.consensus.Round == 0 {

@@ -39,6 +39,7 @@ type Comet struct {
 	executor  *sm.BlockExecutor
 	events    *types.EventBus
 	work      chan struct{} // tells consensus that a block is called for
+	closing   atomic.Bool   // tells it to halt
 	progress  *progress
 	signer    *signer
 	clearance *clearance
@@ -134,6 +135,12 @@ func (c *Comet) assemble() (err error) {
 		listen(c.consensus, types.EventVote, app.onVote))
 }
 
+// start runs consensus until it fails or is halted, and only then calls its Stop.
+//
+// Stop is not safe any sooner. It ends the timer first, and a step that then
+// sets a timeout may wait for ever. It also closes the channels on which fetched
+// blocks are yet to be answered. Nor may it come later: nothing else releases
+// those who wait for such an answer.
 func (c *Comet) start() error {
 	if err := c.events.Start(); err != nil {
 		return err
@@ -145,13 +152,19 @@ func (c *Comet) start() error {
 		close(stopped)
 		return errors.Join(err, c.events.Stop())
 	}
-	c.close = sync.OnceValue(func() error {
-		c.fail(ErrClosed)
-		err := errors.Join(c.mesh.Close(), c.consensus.Stop())
+	go func() {
+		defer close(stopped)
 		if running {
 			c.consensus.Wait()
 		}
-		close(stopped)
+		_ = c.consensus.Stop() // It fails only if called twice.
+	}()
+	c.close = sync.OnceValue(func() error {
+		c.fail(ErrClosed)
+		c.closing.Store(true)
+		signal(c.work)
+		err := c.mesh.Close()
+		<-stopped
 		c.callers.Lock()
 		defer c.callers.Unlock()
 		return errors.Join(err, c.events.Stop(), c.disk.close())

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"reflect"
+	"slices"
 
 	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/libs/events"
@@ -64,6 +65,9 @@ func (cometLogger) Warn(string, ...any)         {}
 func (l cometLogger) With(...any) cmtlog.Logger { return l }
 
 func (l cometLogger) Error(message string, fields ...any) {
+	if slices.Contains(fields, any(halt{})) {
+		return
+	}
 	l.logger.Debug(message, fields...)
 	switch message {
 	case "CONSENSUS FAILURE!!!":
