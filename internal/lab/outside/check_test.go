@@ -104,6 +104,11 @@ var lies = []struct {
 	{"no audit", Voted, func(f forgery) { edit(f.first(Votes, isPaid), `"audit"`, `"committee"`) }},
 	{"a short closure paid", NoFalsePayout, func(f forgery) { edit(f.first(Votes, isPaid, `"long-`), `"long-`, `"short-`) }},
 	{"an appeal forgotten", AppealsHeard, func(f forgery) { edit(f.first(Votes, `"appeals"`), `"appeals"`, `"x"`) }},
+	{"an appeal that its missing votes could have won", AppealsHeard, func(f forgery) {
+		upheld := f.first(Votes, isFinal, `"kind":"appeal"`, `"standing":1,`)
+		edit(upheld, `"verdict":"passed"`, `"verdict":"split"`)
+		edit(upheld, `"vote":"agree"`, `"vote":""`)
+	}},
 	{"an error that is not a problem document", AsDocumented, func(f forgery) { f.later(f.first(Read, isFinal)).Status = 503 }},
 	{"a history out of its proved order", Proved, func(f forgery) {
 		f.drop(func(e *Exchange) bool { return e.Kind == History && e.Node != f.Nodes[0] })

@@ -35,6 +35,10 @@ func (c *checker) checkVotes() (heard map[string]bool) {
 				c.expect(Voted, b.safe(), fmt.Sprint("liars could too easily have passed ballot ", b.ID), e)
 				c.checkSeats(b, round.Leader, round.Began, e)
 				c.expect(Voted, !stands || b.Verdict != "fell" && b.Verdict != "open", "final, though a ballot fell or is open", e)
+				if stands && b.Kind == "appeal" && b.Verdict == "split" {
+					c.Seen["appeals that split, and left their answer standing"]++
+					c.expect(AppealsHeard, !b.winnable(), fmt.Sprint("final, though the votes missing from ballot ", b.ID, " could have won the appeal"), e)
+				}
 			}
 			for _, appeal := range round.Appeals {
 				// An appeal needs no verdict only if its answer fell some other way.
@@ -105,6 +109,10 @@ func (b ballot) agreed() (count int) {
 	}
 	return count
 }
+
+// winnable reports whether 60% of a ballot's rung dissented or did not vote,
+// which is the share that fells an answer when everyone is asked.
+func (b ballot) winnable() bool { return 5*(b.Rung-b.agreed()) >= 3*b.Rung }
 
 // safe reports whether a ballot that passed before it had asked everyone had as
 // many votes as a third of liars, and one honest seat in twenty, give too rarely.
