@@ -25,7 +25,7 @@ request was sent after another's reply had come, whichever nodes served them.
 | No pass without the votes | 4 | distinct seats, never the leader; commit, close, reveal, in that order; 60% of the rung agreed |
 | No false payout | 6 | each award has a passed audit, and none is for a closure that the review made short |
 | One key, one question | API | ids and digests are computed from the document; only the winning body gets 202, and only others 409 |
-| An acknowledged appeal is heard | API | it is in the record with a verdict; none is taken after the end, or refused once taken |
+| An acknowledged appeal is heard | API | it is in the record with a verdict; none is taken after the end, or refused once taken; if it split and the answer stands, its missing votes could not have won it (added last) |
 | Receipts and results are proved | API | each proof holds under the founders' key, for just this request or these fields |
 | The stream has each result once | API | followed from node to node every two seconds |
 | Statuses and errors are as documented | API | every reply |
@@ -464,3 +464,37 @@ Among 15 validators, four can be away from a divided ballot, not three, and it d
 it, the slow reading, and the two minutes. Five checks in a row each found another way for a crash to tip a close appeal, and each mend was a
 special case. The cause they share is that a deadline can end an appeal in either side's favour. The next step is one rule in their place: a lapsed appeal
 is heard again, with the outcome still standing, and only votes decide it. [The rule that we built](missing-votes.md) differs a little.
+
+## After the rule for missing votes
+
+An independent review, which had written none of the code, ran 91 trials on real validators of c4c43e9, each on a new and quiet network.
+It did not run `review`, but gave it a check of the rule. Models made no slips but the staged ones. No trial was left out.
+
+| validators | seats that misread | what is appealed, and the fault | wrong or failed | paid | undetermined | wrong and final |
+|---|---|---|---|---|---|---|
+| 4, 7, 16 | 1, 2, 6 | a wrong denial; readings take 5 s, and the needed voter is paused until between 2 s before its deadline and 3 s after | over a third | 24 | 0 | 0 |
+| 4, 16 | 1, 6 | the same; its reading alone takes 15 s longer | over a third | 4 | 0 | 0 |
+| 4, 7, 16 | 1, 2, 6 | the same; it is killed before or after it commits, for 9 or 50 s | over a third | 24 | 0 | 0 |
+| 16 | 5 | the same, but two are killed | over a third | 4 | 0 | 0 |
+| 7, 16 | 1, 3 | the same, but one or two are killed whom it can do without | under a third | 8 | 0 | 0 |
+| 4, 16 | 1, 6 | the same; the needed voter stays down | over a third | 0 | **4** | 0 |
+| 4, 16 | 1, 6 | the same; no fault | 1 of 4, 6 of 16 | 8 | 0 | 0 |
+| 16 | the last 7 | the same; one of the first eight is killed (4 trials), or none is (2) | over a third | 0 | 0 | **6** |
+| 9, 16 | 3, 5 | a right award; one or two who would agree stay down | over a third | 6 | 0 | 0 |
+| 4 | 1 | the same; one stays down | over a third | 0 | **3** | 0 |
+
+On 95e0799 the slow reading made the denial final in 3 of 4 trials, and the award among 16 ended undetermined in 3 of 3. The pauses did not
+show the old fault there (12 of 12 paid). A build that does not read afresh after a lapse lost 6 of 6 claims whose appeals lapsed early.
+It lost neither of two that waited 30 s, so real validators seem to forget their readings in that time anyway.
+
+In the hall alone, 4,800 wrong outcomes were appealed among 4 to 100 validators, amid pauses, slow readings and changes of epoch. Five became final, where
+1,683 did on 95e0799, and 1,522 ended undetermined, where 487 did. In all of those, over a third were wrong or delayed. The 705 others all ended rightly.
+The commits loosen no test.
+
+- **Found: a missing vote can still change which rung decides.** Among 50 validators, 12 of an appeal's first 17 seats misread. With every vote in, the ballot
+  looks divided, asks everyone, and falls. With one dissenter down it does not, and passes at 17 seats. That takes an unlucky draw, as in two of the 4,800,
+  and is older than the rule. In the row with seven wrong, a rung that would have won was given up while its last votes were on their way, even with no fault.
+- **Found: withholding gains liars a little.** Three lapses end a question, and three falls do not. Among 4 validators, with one liar, every outcome appealed and a
+  fifth of readings wrong, 11 of 100 claims ended undetermined if the liar withheld, 7 if it dissented, and 6 before the rule.
+- **Found: `TestNoDelayLosesAnAppeal` had no wrong seat among 4 validators,** so it did not need the delayed vote there. It also passes with one.
+  No test covered the allowance that a lapse returns.
