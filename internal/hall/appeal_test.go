@@ -2,6 +2,7 @@ package hall_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -66,7 +67,7 @@ func TestNoDelayLosesAnAppeal(t *testing.T) {
 					q := c.decide("q")
 					c.advance(time.Second)
 					first, top := q.Rounds[0].Leader, q.Rounds[0].Ballots[0].Ladder.Top()
-					wrong := top.Seats - top.Fall
+					wrong := top.Seats - top.Pass // an appeal falls at the same share
 					c.mind = func(d hall.Duty) choice {
 						remembers := d.Class != hall.AppealBallot && d.Upset == 0
 						if after := (int(d.To) - int(first) + n - 1) % n; after < wrong || remembers {
@@ -112,5 +113,72 @@ func TestACrashDoesNotVoidAnOutcomeThatCannotFall(t *testing.T) {
 	c.expectPaid(1)
 	if len(q.Rounds) > 1 {
 		t.Errorf("its appeal was %v", q.Rounds[0].Ballots[2].Verdict)
+	}
+}
+
+// One of four lies, and in each of a right award's first three appeals an honest seat slips.
+func TestWithholdingGainsNoMoreThanDissent(t *testing.T) {
+	t.Parallel()
+	for _, withhold := range []bool{false, true} {
+		c := crowdOf(t, "ladder", 4)
+		c.mind = func(d hall.Duty) choice {
+			if d.Class != hall.AppealBallot || d.Upset >= 3 {
+				return reads(d, 60)
+			}
+			slips := record.Validator(1)
+			if d.Leader == 1 {
+				slips = 2
+			}
+			if d.To == 0 || d.Leader == 0 && d.To == 3 {
+				no := reads(d, 12)
+				no.withhold = withhold && d.To == 0
+				return no
+			} else if d.To == slips {
+				return reads(d, 12)
+			}
+			return reads(d, 60)
+		}
+		c.onBlock = func(e hall.Effects) {
+			c.work(e.Duties)
+			for _, q := range e.Changed {
+				if lastRound(q).Window != nil {
+					c.request(appealOf("insurer", c.now.String(), q.ID))
+				}
+			}
+		}
+		for i := range 10 {
+			c.decide(fmt.Sprint("q", i))
+			c.finish()
+		}
+		if n := c.count(paid); n < 10 {
+			t.Errorf("withhold=%v: %d of 10 right claims were paid", withhold, n)
+		}
+	}
+}
+
+// A lapsed appeal returns its own allowance and no other's.
+func TestALapseReturnsOneAllowance(t *testing.T) {
+	t.Parallel()
+	c := crowdOf(t, "ladder", 4)
+	c.twinned = true
+	lapse := true
+	c.mind = func(d hall.Duty) choice {
+		if seat := slices.Index(d.Foresee(3), d.To); d.Class == hall.AppealBallot && lapse && seat > 0 {
+			no := reads(d, 60)
+			no.withhold = seat == 2
+			return no
+		}
+		return reads(d, 12)
+	}
+	var taken []bool
+	for i := range 7 {
+		q := c.decide(fmt.Sprint("q", i))
+		lapse = i%2 == 0
+		c.request(appealOf("claimant", fmt.Sprint(i), q.ID))
+		c.finish()
+		taken = append(taken, len(q.Rounds[0].Appeals) > 0)
+	}
+	if want := []bool{true, true, true, true, false, false, false}; !slices.Equal(taken, want) {
+		t.Errorf("appeals taken: %v, want %v", taken, want)
 	}
 }

@@ -73,7 +73,7 @@ func (h *Hall) nextRound(q *Question, end RoundEnd, detail string) {
 		h.refund(r)
 	}
 	switch {
-	case end == Outage && q.roundsEnded(Outage) >= maxOutages:
+	case end == Outage && q.outages() >= maxOutages:
 		h.giveUp(q, detail)
 		return
 	case len(q.Rounds) >= h.cfg.MaxRounds, h.wornOut(q), h.votedDown(q):
@@ -125,6 +125,18 @@ func (q *Question) roundsEnded(end RoundEnd) (n int) {
 	for _, r := range q.Rounds {
 		if r.End == end {
 			n++
+		}
+	}
+	return n
+}
+
+// outages leaves out the rounds whose appeals lapsed. Liars could otherwise end
+// a claim sooner by withholding than by dissenting.
+func (q *Question) outages() int {
+	n := q.roundsEnded(Outage)
+	for _, r := range q.Rounds {
+		if last := r.Ballots[len(r.Ballots)-1]; last.Kind == AppealBallot && last.Verdict == ballot.Lapsed {
+			n--
 		}
 	}
 	return n
