@@ -16,7 +16,7 @@ that has it. "The design" is the plan that came before the code, with its rough 
 | [close-calls](close-calls.md) | A divided ballot skips to a size that luck cannot decide. If the dissenters only just disagree, a new leader tries. |
 | [idlers](idlers.md) | Find those who do no work by comparing them with their fellow seats, and not by deadlines. |
 | [stalled-reveals](stalled-reveals.md) | Notice silence from missing seal shares, and call more seats only when that will not add to an overload. Wait for a seat until it has had the time to reveal. |
-| [missing-votes](missing-votes.md) | A deadline chooses when an appeal ends, and never how. One that its missing votes could have won is decided afresh. |
+| [missing-votes](missing-votes.md) | A split appeal lets its outcome stand only if its missing votes could not have won it. Otherwise the question is decided afresh. |
 | [losing-a-tenth](losing-a-tenth.md) | Draw the absent last, never mistake a slow node for a liar, and stop the clock when most are behind. |
 | [benching](benching.md) | Draw validators in poor standing last, besides calling spare seats. It halves the seats when a third lie. |
 | [appeals-and-overload](appeals-and-overload.md) | Keep each hearing short, share the model among kinds of ballot, and refuse by a node's own queue. |

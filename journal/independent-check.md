@@ -498,3 +498,5 @@ The commits loosen no test.
   fifth of readings wrong, 11 of 100 claims ended undetermined if the liar withheld, 7 if it dissented, and 6 before the rule.
 - **Found: `TestNoDelayLosesAnAppeal` had no wrong seat among 4 validators,** so it did not need the delayed vote there. It also passes with one.
   No test covered the allowance that a lapse returns.
+
+The last two are mended, each with a test. The first is in the limits ([why](missing-votes.md#what-we-got-wrong)).

@@ -1,6 +1,6 @@
 # What a missing vote may do to an appeal
 
-**Decision:** a deadline chooses when an appeal ends, and the votes alone choose how. A split lets the outcome stand only if so many seats agreed
+**Decision:** a deadline only chooses when an appeal stops waiting. A split then lets the outcome stand only if so many seats agreed
 that the others could not have felled it. Otherwise the appeal lapses, and the question is decided afresh, with new readings.
 
 ## The problem
@@ -19,11 +19,13 @@ those is paused for up to 45 s and then takes up to 12 s over its work. That mak
 
 | rule | the wrong denial became final | notes |
 |---|---|---|
-| the special cases (95e0799) | **169** | 79 appeals split. 90 lapsed, and the next round passed the denial again, from the readings that had passed it before |
-| votes choose how it ends | 0 | one claim with only a third misreading ended undetermined |
+| the special cases (95e0799) | **227** | 107 appeals split. 120 lapsed, and the next round passed the denial again, from the readings that had passed it before |
+| a split needs enough agreeing votes | 0 | one claim with only a third misreading ended undetermined |
 | the same, and waiting does not use up a question's tries | 0 | all such claims were paid. Chosen |
 
-Nobody had found the 90. The lapse had looked safe, since it voids the outcome, but only a *won* appeal made validators read afresh.
+The lapse had looked safe, since it voids the outcome, but only a *won* appeal made validators read afresh. The 120 overstate that: real validators
+had forgotten their readings after 30 s anyway. It matters now that an appeal can lapse early, where leaving it out lost 6 real claims of 6.
+The second row is from an earlier form of the test, which had no wrong seat among 4 validators.
 The one undetermined claim had spent 30 s on the lapse, so its next split came after the 40 s in which another leader may try.
 
 Two more were weighed, and not built.
@@ -39,7 +41,7 @@ Now it splits at once, and the outcome stands.
 
 ## What it costs
 
-Liars gain nothing by withholding that they could not have had by dissenting: an appeal lapses only if their dissent would have won it.
+Withholding makes an appeal lapse only where dissent would have won it.
 Its appellant gets the allowance back. An ambiguous outcome that is appealed now sometimes takes another round, where it used to stand.
 
 The p99 wait in seconds, in `sim` with seed 5601, before and after. The last three rows have 1,200 questions a second at 400 validators, a skew of 1.2, a fifth
@@ -54,3 +56,14 @@ of all outcomes appealed, and 30% liars. No run had a violation or paid a cheate
 | liars contradict | 41.2, 41.2 | 47.2, **49.3** |
 
 The checker of `sim` and `bench` now holds every final answer to the rule, so the random scenarios test it too.
+
+## What we got wrong
+
+[An independent review](independent-check.md#after-the-rule-for-missing-votes) tried the rule on real validators, and corrected us twice.
+
+- We wrote that a missing vote never loses an appeal. It never decides a *split*. It can still change which rung decides, and so whose luck counts. We left
+  that: every rung's bar holds whoever is missing, and the other cure is to wait for every seat.
+- We wrote that withholding gains liars nothing. But a lapse counted as an outage, and three of those end a question. It no longer counts.
+
+It also found a cost. Each new round reads afresh, which gives errors another chance. In 16,000 runs of the hall with a third lying, 150 wrong answers became final
+where 140 had. The ten more were all among 4 validators that misread one time in five, and five of them paid.

@@ -8,8 +8,8 @@ import (
 
 // An appeal that splits lets its outcome stand, so it is the one ballot in which a
 // missing vote could make a wrong answer final. And no clock can tell a seat that
-// withholds from one that was paused, or reads slowly. So deadlines only choose when an
-// appeal ends. The votes choose how: see [Hall.unheard].
+// withholds from one that was paused, or reads slowly. So deadlines only choose when to
+// stop waiting. The votes choose whether the outcome then stands: see [Hall.unheard].
 
 // appeal calls a ballot a rung above all that have heard the outcome, or adds
 // the appellant to the hearing that is under way.
