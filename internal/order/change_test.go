@@ -114,6 +114,10 @@ func TestANewcomerThatIsNeededLaterRevivesTheLog(t *testing.T) {
 func TestAWipedNewcomerCannotReviveTheLog(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4).run()
+	c.await("a signature on the disk of node 3", func() bool { // or it would count as wiped too
+		record, _ := c.nodes[3].disk.lastSigned()
+		return record != nil
+	})
 	c.stop(3)
 	c.wipe(c.recruit(4))
 	epoch := c.change(0, c.decree(1, c.all()...))
