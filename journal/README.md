@@ -29,6 +29,7 @@ that has it. "The design" is the plan that came before the code, with its rough 
 |---|---|
 | [ordering](ordering.md) | Keep CometBFT's consensus, replace the rest of its node, and take entries straight to the next proposers instead of flooding them. |
 | [restarts](restarts.md) | A starting node signs only above a fresh nonce of its own, with one exception for a halted log. A judge remembers what it has said until the ballot is done with it. |
+| [closing-the-log](closing-the-log.md) | Halt consensus between two steps, and only then stop it. CometBFT's own way could hang for ever. |
 | [seals](seals.md) | Every node combines every seal, so there is no single combiner to wait for or to trust. |
 | [founding](founding.md) | Operators generate the seal's key together, through a shared folder. |
 | [membership](membership.md) | What the hall and the node do when an epoch begins. Open ballots keep their bars, and the new set signs what is unsealed. |
