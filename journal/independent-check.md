@@ -500,3 +500,17 @@ The commits loosen no test.
   No test covered the allowance that a lapse returns.
 
 The last two are mended, each with a test. The first is in the limits ([why](missing-votes.md#what-we-got-wrong)).
+
+## After the mend for closing the log
+
+An independent review, which had written none of the code, ran `review` on 9ce514c with 10, 16 and 4 validators, side by side, once each.
+It passed with 10 and 16 (23,224 and 24,391 acknowledged). **With 4 it failed:** one clear claim of 21,672 ended undetermined, with nothing paid.
+No other promise was broken. A script of the review's own, which caught five planted lies, found the same in the raw transcripts.
+
+- **Found: a wait that ends well still uses up a question's tries.** One validator misread, so the committee waited 29 s for one that had been killed,
+  and then passed. In the audit a seat with new keys missed its deadline, and the other two split. Another leader would have tried, but the claim
+  was 42 s old, and only waits that *lapsed* are left out of the 40 s. In a throwaway story a crash of 30 or 34 s lost the claim, and one of 20 or 36 s
+  did not. A trial build that leaves out every wait paid all four. That change is this review's own, and no `review` was run on it.
+- **The 91 trials above ended as before:** 78 paid, 7 undetermined and 6 wrong and final, in the same rows.
+- **SIGTERM is clean.** Seven validators under load got it 252 times, also while starting, restoring or halted. Each exited with 0 within 125 ms, and no promise broke.
+- **Lapses stay bounded.** In stories where every appeal lapsed, the question ended after 12 rounds or two minutes. No test or check was loosened.
