@@ -514,3 +514,7 @@ No other promise was broken. A script of the review's own, which caught five pla
 - **The 91 trials above ended as before:** 78 paid, 7 undetermined and 6 wrong and final, in the same rows.
 - **SIGTERM is clean.** Seven validators under load got it 252 times, also while starting, restoring or halted. Each exited with 0 within 125 ms, and no promise broke.
 - **Lapses stay bounded.** In stories where every appeal lapsed, the question ended after 12 rounds or two minutes. No test or check was loosened.
+
+**That is mended,** with two tests. Every wait is left out of the 40 s, as the review had tried. And since silent leaders or a slow log can use that time
+too, a first split that another leader might end now always gets one. In `sim` at 400 the p99 of `withhold` did not move (26.1 and 25.6 s, on the two seeds that once
+missed). With a third withholding it went from 32.1 to 32.2 s, and with a third contradicting from 44.9 to 45.9 s.

@@ -113,3 +113,46 @@ func TestMovingPagesDoNotVoteAClaimDown(t *testing.T) {
 		}
 	}
 }
+
+// splitFirstAudits has one of four always misread, and another miss the first few audits, which then split.
+func (c *crowd) splitFirstAudits(splits int) {
+	missed := make(map[record.BallotID]bool)
+	c.mind = func(d hall.Duty) choice {
+		switch after := (d.To + 4 - d.Leader) % 4; {
+		case after == 1:
+			return reads(d, 12)
+		case after == 2 && d.Class == hall.AuditBallot && (len(missed) < splits || missed[d.Ballot]):
+			missed[d.Ballot] = true
+			return choice{}
+		}
+		return reads(d, 60)
+	}
+}
+
+// A committee waits for a seat that is down, and then passes.
+func TestWaitingForACrashUsesUpNoTries(t *testing.T) {
+	t.Parallel()
+	for down := time.Duration(0); down <= 40*time.Second; down += 2 * time.Second {
+		c := crowdOf(t, "ladder", 4)
+		c.splitFirstAudits(2)
+		c.ask("q", "kessa", "{}")
+		c.step()
+		q := c.question("q")
+		c.suffer((q.Rounds[0].Leader+3)%4, delay{at: hall.Sit, pause: down})
+		if c.finish(); q.Paid == 0 {
+			t.Errorf("after a crash of %v the claim is %v: %s", down, q.Status, q.Reason)
+		}
+	}
+}
+
+// Leader after leader is silent, so the claim is old before anyone has voted on it.
+func TestALateFirstSplitGetsAnotherLeader(t *testing.T) {
+	t.Parallel()
+	c := crowdOf(t, "ladder", 4)
+	c.mind = func(hall.Duty) choice { return choice{} }
+	c.ask("q", "kessa", "{}")
+	c.advance(40 * time.Second)
+	c.splitFirstAudits(1)
+	c.finish()
+	c.expectPaid(1)
+}

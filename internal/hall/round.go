@@ -142,16 +142,18 @@ func (q *Question) outages() int {
 	return n
 }
 
-// survivesSplit reports whether a question can afford another leader.
+// survivesSplit reports whether a question can afford another leader. Faults must not
+// use up its time for that, so waits are left out, and a first split is never too late.
 func (h *Hall) survivesSplit(q *Question) bool {
-	return q.splits() <= q.splitsAllowed() && h.age(q)-q.waitedInVain() < h.lastTry()
+	splits := q.splits()
+	return splits == 1 || splits <= q.splitsAllowed() && h.age(q)-q.waited() < h.lastTry()
 }
 
-// waitedInVain is how long ballots waited before they lapsed. A crash must not use up a question's tries.
-func (q *Question) waitedInVain() (waited Clock) {
+// waited is how long a question's ballots could only wait, before they were decided.
+func (q *Question) waited() (waited Clock) {
 	for _, r := range q.Rounds {
 		for _, b := range r.Ballots {
-			if b.Verdict == ballot.Lapsed && b.Stalled > 0 {
+			if b.Verdict != ballot.Open && b.Stalled > 0 {
 				waited += b.Decided.Clock - b.Stalled
 			}
 		}
