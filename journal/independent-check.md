@@ -518,3 +518,15 @@ No other promise was broken. A script of the review's own, which caught five pla
 **That is mended,** with two tests. Every wait is left out of the 40 s, as the review had tried. And since silent leaders or a slow log can use that time
 too, a first split that another leader might end now always gets one. In `sim` at 400 the p99 of `withhold` did not move (26.1 and 25.6 s, on the two seeds that once
 missed). With a third withholding it went from 32.1 to 32.2 s, and with a third contradicting from 44.9 to 45.9 s.
+
+## After the mend for waits
+
+An independent review, which had written none of the code, ran `review` on 7f62f22 with 4, 10 and 16 validators, side by side, once each. **All three passed:**
+23,028, 23,630 and 23,182 acknowledged, and all 66,333 clear claims final and right. The last review's script, extended to ballots, agreed on the raw transcripts.
+
+- **The 91 trials ended as before:** 78 paid, 7 undetermined and 6 wrong and final, in the same rows. No test was loosened, and each half of the mend has one that fails without it.
+- **Questions stay bounded.** In 900 stories amid crashes and liars, the longest lived 138 s, as before the mend; the median rose by 3 to 14 s. In 900 with liars after a false
+  payout, none was paid. With a quarter of honest readings false, five times what is assumed, 64 were, against 59: a further try is a further chance, within the 12 rounds.
+- **Left: not every wait is left out of the 40 s.** A ballot forgets that it waited once its proposal arrives. In a throwaway story among 4 validators, with one misreading, pages
+  were down for 20 to 35 s, and then two audits split, each for want of a vote. The claim ended undetermined, as it did before the mend. After 10 or 45 s it was paid.
+  With one split it is now paid, unless its lifetime runs out. So the protocol's "not counting the time that its ballots could only wait" says a little too much.
