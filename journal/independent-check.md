@@ -515,7 +515,7 @@ No other promise was broken. A script of the review's own, which caught five pla
 - **SIGTERM is clean.** Seven validators under load got it 252 times, also while starting, restoring or halted. Each exited with 0 within 125 ms, and no promise broke.
 - **Lapses stay bounded.** In stories where every appeal lapsed, the question ended after 12 rounds or two minutes. No test or check was loosened.
 
-**That is mended,** with two tests. Every wait is left out of the 40 s, as the review had tried. And since silent leaders or a slow log can use that time
+**That is mended,** with two tests. Waits that end well are left out of the 40 s too, as the review had tried. And since silent leaders or a slow log can use that time
 too, a first split that another leader might end now always gets one. In `sim` at 400 the p99 of `withhold` did not move (26.1 and 25.6 s, on the two seeds that once
 missed). With a third withholding it went from 32.1 to 32.2 s, and with a third contradicting from 44.9 to 45.9 s.
 
@@ -530,3 +530,5 @@ An independent review, which had written none of the code, ran `review` on 7f62f
 - **Left: not every wait is left out of the 40 s.** A ballot forgets that it waited once its proposal arrives. In a throwaway story among 4 validators, with one misreading, pages
   were down for 20 to 35 s, and then two audits split, each for want of a vote. The claim ended undetermined, as it did before the mend. After 10 or 45 s it was paid.
   With one split it is now paid, unless its lifetime runs out. So the protocol's "not counting the time that its ballots could only wait" says a little too much.
+
+We corrected that sentence, and put the case in the limits. It takes an outage, a wrong reader and two missed audits, and gives no wrong answer. The code is unchanged since this check.
