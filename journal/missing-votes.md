@@ -67,3 +67,8 @@ The checker of `sim` and `bench` now holds every final answer to the rule, so th
 
 It also found a cost. Each new round reads afresh, which gives errors another chance. In 16,000 runs of the hall with a third lying, 150 wrong answers became final
 where 140 had. The ten more were all among 4 validators that misread one time in five, and five of them paid.
+
+We were wrong once more, about the 40 s in which a split question gets further leaders. Leaving out only the waits that lapsed
+[failed the next outside check](independent-check.md#after-the-mend-for-closing-the-log), so the limit now has two exceptions, and
+[still a gap](independent-check.md#after-the-mend-for-waits). Timing it from the first split would be one rule in their place, and so would a plain count of tries.
+Neither was built or measured. Both could let ambiguous questions hold their contracts longer.

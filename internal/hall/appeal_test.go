@@ -138,14 +138,7 @@ func TestWithholdingGainsNoMoreThanDissent(t *testing.T) {
 			}
 			return reads(d, 60)
 		}
-		c.onBlock = func(e hall.Effects) {
-			c.work(e.Duties)
-			for _, q := range e.Changed {
-				if lastRound(q).Window != nil {
-					c.request(appealOf("insurer", c.now.String(), q.ID))
-				}
-			}
-		}
+		c.appealEverything()
 		for i := range 10 {
 			c.decide(fmt.Sprint("q", i))
 			c.finish()

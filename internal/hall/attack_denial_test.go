@@ -94,14 +94,7 @@ func TestAttackAppealingARightAnswer(t *testing.T) {
 		}
 		return reads(d, 60)
 	}
-	c.onBlock = func(effects hall.Effects) {
-		c.work(effects.Duties)
-		for _, q := range effects.Changed {
-			if lastRound(q).Window != nil {
-				c.request(appealOf("insurer", c.now.String(), q.ID))
-			}
-		}
-	}
+	c.appealEverything()
 	c.claim("kessa", 10, 20)
 	c.finish()
 	c.expectPaid(200)

@@ -131,6 +131,18 @@ func (c *crowd) holdDuties() (work func()) {
 	}
 }
 
+// appealEverything has the insurer appeal whenever a window is open.
+func (c *crowd) appealEverything() {
+	c.onBlock = func(effects hall.Effects) {
+		c.work(effects.Duties)
+		for _, q := range effects.Changed {
+			if lastRound(q).Window != nil {
+				c.request(appealOf("insurer", c.now.String(), q.ID))
+			}
+		}
+	}
+}
+
 // finish runs until every question has ended.
 func (c *crowd) finish() {
 	c.t.Helper()
