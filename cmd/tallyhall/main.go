@@ -1,5 +1,5 @@
-// Command tallyhall runs a validator, talks to a network, and holds the lab
-// that measures one. Run it without arguments for the list of commands.
+// Command tallyhall runs a validator, and talks to a network.
+// Run it without arguments for the list of commands.
 package main
 
 import (

@@ -43,6 +43,9 @@ func withExitCode(err error) error {
 	return err
 }
 
+// BadInput makes err end the program with the exit code of bad usage.
+func BadInput(err error) error { return exitError{exitUsage, err} }
+
 func misused(cmd *cobra.Command, err error) error {
 	return exitError{exitUsage, fmt.Errorf("%w\nusage: %s", err, cmd.UseLine())}
 }

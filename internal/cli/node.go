@@ -10,9 +10,10 @@ import (
 	"github.com/tallyhall/tallyhall/internal/node/home"
 )
 
-func init() { register(groupRun, nodeCommand) }
+func init() { register(groupRun, NodeCommand) }
 
-func nodeCommand() *cobra.Command {
+// NodeCommand runs one honest validator. The lab's program has it too.
+func NodeCommand() *cobra.Command {
 	var dir string
 	cmd := &cobra.Command{
 		Use:   "node --dir DIR",

@@ -21,7 +21,6 @@ import (
 const (
 	groupUse = "use"
 	groupRun = "run"
-	groupLab = "lab"
 )
 
 // commands makes every command, by heading. Each file registers its own.
@@ -31,18 +30,22 @@ func register(group string, command ...func() *cobra.Command) {
 	commands[group] = append(commands[group], command...)
 }
 
-// Main runs the command line and returns the exit code. A command's context
-// ends at the first SIGINT or SIGTERM; a second one kills the program.
-func Main() int {
+// Main runs the command line of tallyhall, and returns the exit code.
+func Main() int { return Run(root()) }
+
+// Run runs a program's command line and returns the exit code. A command's
+// context ends at the first SIGINT or SIGTERM; a second one kills the program.
+func Run(program *cobra.Command) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)
 
-	err := root().ExecuteContext(ctx)
+	setManners(program)
+	err := program.ExecuteContext(ctx)
 	if err == nil {
 		return 0
 	}
-	fmt.Fprint(os.Stderr, "tallyhall: ")
+	fmt.Fprint(os.Stderr, program.Name(), ": ")
 	for line := range strings.SplitSeq(err.Error(), "\n") {
 		explain.Printf(os.Stderr, "%s", line) // It may quote a node.
 	}
@@ -58,32 +61,10 @@ func root() *cobra.Command {
 		Short: "One final answer to a judgment question, that no single model, source or operator decided",
 		Long: `Tallyhall gives one final answer to a judgment question, that no single model,
 source or operator decided. To see it work, run: tallyhall demo`,
-		Args: func(cmd *cobra.Command, args []string) error {
-			if len(args) == 0 {
-				return nil
-			}
-			if near := cmd.SuggestionsFor(args[0]); len(near) > 0 {
-				return fmt.Errorf("unknown command %q; did you mean %s?", args[0], strings.Join(near, " or "))
-			}
-			return fmt.Errorf("unknown command %q", args[0])
-		},
-		// Cobra makes these checks later, where they would exit with 1.
-		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
-			if err := cmp.Or(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups()); err != nil {
-				return misused(cmd, err)
-			}
-			return nil
-		},
-		RunE:          func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
-		SilenceUsage:  true,
-		SilenceErrors: true,
 	}
-	root.SetFlagErrorFunc(misused)
-	root.SuggestionsMinimumDistance = 2
 	for _, group := range []*cobra.Group{
 		{ID: groupUse, Title: "Use a network:"},
 		{ID: groupRun, Title: "Run one:"},
-		{ID: groupLab, Title: "Measure and check one:"},
 	} {
 		root.AddGroup(group)
 		for _, build := range commands[group.ID] {
@@ -92,9 +73,32 @@ source or operator decided. To see it work, run: tallyhall demo`,
 			root.AddCommand(command)
 		}
 	}
-	markMisuse(root)
-	completeFlags(root)
 	return root
+}
+
+// setManners gives a program's commands one way to suggest, complete and refuse.
+func setManners(program *cobra.Command) {
+	program.Args = func(cmd *cobra.Command, args []string) error {
+		if len(args) == 0 {
+			return nil
+		}
+		if near := cmd.SuggestionsFor(args[0]); len(near) > 0 {
+			return fmt.Errorf("unknown command %q; did you mean %s?", args[0], strings.Join(near, " or "))
+		}
+		return fmt.Errorf("unknown command %q", args[0])
+	}
+	// Cobra makes these checks later, where they would exit with 1.
+	program.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+		if err := cmp.Or(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups()); err != nil {
+			return misused(cmd, err)
+		}
+		return nil
+	}
+	program.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
+	program.SilenceUsage, program.SilenceErrors, program.SuggestionsMinimumDistance = true, true, 2
+	program.SetFlagErrorFunc(misused)
+	markMisuse(program)
+	completeFlags(program)
 }
 
 // parent makes a command that only holds others.

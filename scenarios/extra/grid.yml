@@ -1,4 +1,4 @@
-# Variations on the scenarios, for `tallyhall sim grid`. Each is laid over the scenario that it is listed under, and is
+# Variations on the scenarios, for `tallyhall-lab sim grid`. Each is laid over the scenario that it is listed under, and is
 # held to that scenario's limits. Maps are merged key by key, and lists entry by entry.
 story:
   as-given: {}

@@ -57,7 +57,7 @@ type Options struct {
 
 	Out      string         // for the part and a bare shard's logbook; may be empty on one machine
 	Dir      string         // for the validators, and kept; by default a temporary one
-	Program  string         // the tallyhall binary; by default this one
+	Program  string         // the tallyhall-lab binary; by default this one
 	History  *check.History // may be nil
 	Records  io.Writer      // for vote records, one JSON object a line; may be nil
 	Progress io.Writer

@@ -31,7 +31,7 @@ func TestMain(m *testing.M) {
 		}
 		defer os.RemoveAll(dir)
 		program = filepath.Join(dir, "tallyhall")
-		if output, err := exec.Command("go", "build", "-o", program, "../../../cmd/tallyhall").CombinedOutput(); err != nil {
+		if output, err := exec.Command("go", "build", "-o", program, "../../../cmd/tallyhall-lab").CombinedOutput(); err != nil {
 			panic(fmt.Sprintf("%v\n%s", err, output))
 		}
 	}

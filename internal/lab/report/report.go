@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/lab/check"
+	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/traffic"
 )
 
@@ -29,9 +30,18 @@ type Report struct {
 	Violations   int      `json:"violations"`
 	FraudClaims  int      `json:"fraud_claims"`
 	CheatersPaid int      `json:"cheaters_paid"`
+	PaidTwice    int      `json:"paid_twice"`
+	Underpaid    int      `json:"underpaid"`
+
+	TargetedClaims       int                        `json:"targeted_claims"`
+	TargetedStoppedShare *float64                   `json:"targeted_stopped_share"`
+	TargetedUndetermined int                        `json:"targeted_undetermined"`
+	HonestBenchedShare   *float64                   `json:"honest_benched_share"`
+	LiarActs             map[scenario.Behaviour]int `json:"liar_acts"`
 
 	WrongShare                  *float64 `json:"wrong_share"`
 	WrongShareWorstClass        *float64 `json:"wrong_share_worst_class"`
+	NumberOffShare              *float64 `json:"number_off_share"`
 	UndeterminedShare           *float64 `json:"undetermined_share"`
 	UndeterminedShareWorstClass *float64 `json:"undetermined_share_worst_class"`
 	ContestedUndeterminedShare  *float64 `json:"contested_undetermined_share"`

@@ -226,6 +226,9 @@ func (p *parser) checkTogether(s *Scenario) {
 	if total(s.Policies.Kinds, Kinds) == 0 {
 		p.fail("policies.kinds", "give at least one kind a weight above 0")
 	}
+	if !slices.Contains(Speeds, s.Cluster.Speed) {
+		p.fail("cluster.speed", "must be one of %s", strings.Join(Speeds, ", "))
+	}
 	checkLatency := func(key string, l Latency) {
 		if l.P99 < l.Median || l.Median == 0 && l.P99 > 0 {
 			p.fail(key, "no log-normal has a median of %v and a p99 of %v", l.Median, l.P99)

@@ -4,6 +4,7 @@
 package scenario
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -33,8 +34,17 @@ type Cluster struct {
 	Validators   int           `yaml:"validators" is:"positive"`
 	Committee    int           `yaml:"committee" is:"positive"`
 	AppealWindow time.Duration `yaml:"appeal_window"`
-	MaxAppeals   int           `yaml:"max_appeals"`
+	MaxAppeals   int           `yaml:"max_appeals"` // for each question and side
+	MaxAge       time.Duration `yaml:"max_age"`
+	Patience     time.Duration `yaml:"patience,omitempty" is:"positive"` // 0 if not given: see [Scenario.Patience]
+	Speed        string        `yaml:"speed"`
 }
+
+// Speeds names the choices between seconds and model calls.
+var Speeds = []string{"fast", "thrifty"}
+
+// Patience is the longest that a question, or each of its appeals, may wait out faults.
+func (s *Scenario) Patience() time.Duration { return cmp.Or(s.Cluster.Patience, s.Drain*3/4) }
 
 // Policies describes the contracts that the load asks about.
 type Policies struct {
@@ -55,6 +65,9 @@ type Load struct {
 	Borderline float64 `yaml:"borderline" is:"share"`
 	Fraud      float64 `yaml:"fraud" is:"share"`
 	Unique     float64 `yaml:"unique" is:"share"`
+	Targeted   float64 `yaml:"targeted" is:"share"`
+	Pleading   float64 `yaml:"pleading" is:"share"`
+	Repeat     float64 `yaml:"repeat" is:"share"`
 	Resend     float64 `yaml:"resend" is:"share"`
 	Reads      float64 `yaml:"reads"`
 }
@@ -95,6 +108,7 @@ type Web struct {
 	Errors      float64       `yaml:"errors" is:"share"`
 	Misleading  float64       `yaml:"misleading" is:"share"`
 	Injected    float64       `yaml:"injected" is:"share"`
+	Silent      float64       `yaml:"silent" is:"share"`
 }
 
 // Models describes the stub models.
@@ -105,6 +119,8 @@ type Models struct {
 	Wrong     float64 `yaml:"wrong" is:"share"`
 	Hard      float64 `yaml:"hard" is:"share"`
 	Ambiguous float64 `yaml:"ambiguous" is:"share"`
+	Noise     float64 `yaml:"noise"` // one standard deviation, in tolerances
+	Sticky    float64 `yaml:"sticky" is:"share"`
 	Gullible  float64 `yaml:"gullible" is:"share"`
 	Malformed float64 `yaml:"malformed" is:"share"`
 }
@@ -142,7 +158,7 @@ func Default() *Scenario {
 	const s, ms = time.Second, time.Millisecond
 	return &Scenario{
 		Name: "example", Seed: 1, Duration: 120 * s, Drain: 120 * s,
-		Cluster: Cluster{Validators: 400, Committee: 5, AppealWindow: 5 * s, MaxAppeals: 2},
+		Cluster: Cluster{Validators: 400, Committee: 5, AppealWindow: 5 * s, MaxAppeals: 2, Speed: "fast"},
 		Policies: Policies{Count: 40000, Places: 4000, Skew: 0.9,
 			Kinds: map[string]float64{"port_closure": 4, "flight_delay": 3, "wildfire_order": 2, "outage_cause": 1}},
 		Load:    Load{Rate: 2000, Payable: 0.1, Borderline: 0.01, Fraud: 0.01, Unique: 1, Resend: 0.01, Reads: 2},
@@ -153,7 +169,7 @@ func Default() *Scenario {
 			Wrong: 0.03, Hard: 0.02, Ambiguous: 0.005, Gullible: 0.2, Malformed: 0.01},
 		Faults: Faults{Paused: Paused{Share: 0.02, For: 5 * s}, Liars: map[string]float64{}},
 		Expect: map[string]float64{
-			"violations": 0, "cheaters_paid": 0,
+			"violations": 0, "cheaters_paid": 0, "paid_twice": 0, "underpaid": 0,
 			"wrong_share": 0.001, "wrong_share_worst_class": 0.003,
 			"undetermined_share": 0.005, "undetermined_share_worst_class": 0.02,
 			"contested_undetermined_share": 0.5,
@@ -170,6 +186,7 @@ var defaultEvents = map[Fault]Event{
 	Kill:        {At: 40 * time.Second, Share: 0.1, For: 20 * time.Second},
 	Wipe:        {At: 40 * time.Second, Share: 0.02, For: 10 * time.Second},
 	Rollback:    {At: 40 * time.Second, Share: 0.02, For: 10 * time.Second},
+	Corrupt:     {At: 40 * time.Second, Share: 0.02, For: 10 * time.Second},
 	Pause:       {At: 40 * time.Second, Share: 0.2, For: 10 * time.Second},
 	Partition:   {At: 40 * time.Second, Share: 0.5, For: 20 * time.Second},
 	ModelOutage: {At: 40 * time.Second, Share: 0.25, For: 30 * time.Second},
@@ -181,7 +198,9 @@ var defaultEvents = map[Fault]Event{
 var ExpectKeys = []string{
 	"seed", "validators", "rate",
 	"questions", "acknowledged", "final", "undetermined", "unfinished", "refused_share",
-	"violations", "fraud_claims", "cheaters_paid", "wrong_share", "wrong_share_worst_class",
+	"violations", "fraud_claims", "cheaters_paid", "paid_twice", "underpaid",
+	"targeted_claims", "targeted_stopped_share", "targeted_undetermined", "honest_benched_share",
+	"wrong_share", "wrong_share_worst_class", "number_off_share",
 	"undetermined_share", "undetermined_share_worst_class", "contested_undetermined_share", "ambiguous_final_share",
 	"wait_p99_s", "wait_p50_s", "wait_p999_s", "wait_max_s",
 	"story_wait_p99_s", "hottest_wait_p99_s", "acknowledged_wait_p99_s",

@@ -28,7 +28,9 @@ func TestDefaultsAreThoseOfTheReadme(t *testing.T) {
 	}
 	_, example, _ := strings.Cut(string(readme), "```yaml\n")
 	example, _, _ = strings.Cut(example, "```")
-	if got := parse(t, example); !reflect.DeepEqual(got, parse(t, "")) {
+	want := parse(t, "")
+	want.Cluster.Patience = want.Patience() // which follows the drain unless it is given
+	if got := parse(t, example); !reflect.DeepEqual(got, want) {
 		t.Errorf("the README's example is not the default:\n%s", got.YAML())
 	}
 }

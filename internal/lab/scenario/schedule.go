@@ -16,6 +16,7 @@ const (
 	Kill        Fault = "kill"
 	Wipe        Fault = "wipe"
 	Rollback    Fault = "rollback"
+	Corrupt     Fault = "corrupt"
 	Pause       Fault = "pause"
 	Partition   Fault = "partition"
 	ModelOutage Fault = "model_outage"
@@ -24,7 +25,7 @@ const (
 )
 
 // EveryFault lists them all.
-var EveryFault = []Fault{Kill, Wipe, Rollback, Pause, Partition, ModelOutage, WebOutage, ClockSkew}
+var EveryFault = []Fault{Kill, Wipe, Rollback, Corrupt, Pause, Partition, ModelOutage, WebOutage, ClockSkew}
 
 // An Action begins a fault, or undoes one: restarts, resumes, heals or resets a clock.
 //
@@ -63,7 +64,7 @@ func (s *Scenario) Schedule() []Action {
 		switch by {
 		case Partition, ClockSkew:
 			continue
-		case Wipe, Rollback:
+		case Wipe, Rollback, Corrupt:
 			by = Kill
 		}
 		actions[i].Victims = slices.DeleteFunc(slices.Clone(action.Victims), func(v int) bool {

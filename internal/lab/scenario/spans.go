@@ -27,7 +27,7 @@ func (s *Scenario) Spans(faults ...Fault) []Spans {
 }
 
 // Downtime returns, for each validator, when its process is dead.
-func (s *Scenario) Downtime() []Spans { return s.Spans(Kill, Wipe, Rollback) }
+func (s *Scenario) Downtime() []Spans { return s.Spans(Kill, Wipe, Rollback, Corrupt) }
 
 // with adds a span that begins no earlier than the others.
 func (s Spans) with(next Span) Spans {

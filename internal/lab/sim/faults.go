@@ -16,8 +16,8 @@ type faults struct {
 	partitions   []scenario.Action
 }
 
-// planFaults treats a wipe and a rollback as a kill. A judge keeps nothing on disk, so
-// the three differ only in how far back the node starts its replay, which is not simulated.
+// planFaults treats a wipe, a rollback and a corrupt disk as a kill. A judge keeps nothing on disk, so
+// they differ only in how far back the node starts its replay, which is not simulated.
 func planFaults(s *scenario.Scenario) *faults {
 	return &faults{paused: s.Spans(scenario.Pause), down: s.Downtime(), skews: s.Skews(), partitions: s.Partitions()}
 }

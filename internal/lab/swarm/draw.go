@@ -229,9 +229,9 @@ func (d drawing) faults() {
 		if d.chance(0.5) {
 			liars = d.whole(1, most)
 		}
-		kinds, counts := d.Perm(len(scenario.Behaviours))[:d.count(1, len(scenario.Behaviours))], map[string]int{}
+		kinds, counts := d.Perm(len(behaviours))[:d.count(1, len(behaviours))], map[string]int{}
 		for range liars {
-			counts[string(scenario.Behaviours[kinds[d.IntN(len(kinds))]])]++
+			counts[string(behaviours[kinds[d.IntN(len(kinds))]])]++
 		}
 		for kind, count := range counts {
 			f.Liars[kind] = math.Ceil(1e4*float64(count)/float64(n)) / 1e4 // since liars round down
@@ -239,7 +239,7 @@ func (d drawing) faults() {
 	}
 
 	for range d.count(1, 6) {
-		e := scenario.Event{At: d.moment(), Do: scenario.EveryFault[d.IntN(len(scenario.EveryFault))], Share: min(d.scale(0.03, 1.5), 1)}
+		e := scenario.Event{At: d.moment(), Do: faults[d.IntN(len(faults))], Share: min(d.scale(0.03, 1.5), 1)}
 		e.For = min(d.lasting(500*ms, 60*sec), d.Duration-e.At)
 		if e.Do == scenario.ClockSkew {
 			e.By = d.lasting(100*ms, time.Hour) * time.Duration(1-2*d.IntN(2))
@@ -247,3 +247,12 @@ func (d drawing) faults() {
 		f.Events = append(f.Events, e)
 	}
 }
+
+// What a number draws from. Adding to these would change every number's scenario.
+var (
+	behaviours = scenario.Behaviours[:10]
+	faults     = []scenario.Fault{
+		scenario.Kill, scenario.Wipe, scenario.Rollback, scenario.Pause,
+		scenario.Partition, scenario.ModelOutage, scenario.WebOutage, scenario.ClockSkew,
+	}
+)

@@ -125,6 +125,6 @@ func withoutFooling(s scenario.Scenario) *scenario.Scenario {
 
 // Replay returns shell commands that write the trial's file, and run it.
 func (t Trial) Replay(rules string) string {
-	return fmt.Sprintf("cat > %[1]s.yaml <<EOF\n%[2]sEOF\ntallyhall sim --scenario %[1]s.yaml --rules %[3]s --log-delay %[4]s --slowest 3\n",
+	return fmt.Sprintf("cat > %[1]s.yaml <<EOF\n%[2]sEOF\ntallyhall-lab sim --scenario %[1]s.yaml --rules %[3]s --log-delay %[4]s --slowest 3\n",
 		t.Scenario.Name, t.Scenario.YAML(), rules, t.LogDelay)
 }

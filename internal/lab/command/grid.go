@@ -1,4 +1,4 @@
-package cli
+package command
 
 import (
 	"fmt"
@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyhall/tallyhall/internal/cli"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/grid"
 	"github.com/tallyhall/tallyhall/internal/lab/report"
@@ -29,12 +30,12 @@ func gridCommand() *cobra.Command {
 		Long: `Varies the story, the sources, the models and the committee, a thing or two at a
 time, and holds each run to the limits of the scenario that it varies. It prints
 a table, and exits 1 if any limit was missed. A row takes about a minute of one core.`,
-		Example: "  tallyhall sim grid\n  tallyhall sim grid --only story/sudden --show > sudden.yaml",
+		Example: "  tallyhall-lab sim grid\n  tallyhall-lab sim grid --only story/sudden --show > sudden.yaml",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			all, err := loadGrid(file, only, overrides)
 			if err != nil {
-				return exitError{exitUsage, err}
+				return cli.BadInput(err)
 			}
 			if show {
 				for _, s := range all {

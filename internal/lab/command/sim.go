@@ -1,4 +1,4 @@
-package cli
+package command
 
 import (
 	"errors"
@@ -9,14 +9,13 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyhall/tallyhall/internal/cli"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/report"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/sim"
 	"github.com/tallyhall/tallyhall/internal/node/heap"
 )
-
-func init() { register(groupLab, simCommand) }
 
 // The heap of a simulation: see [heap.Tune].
 const (
@@ -33,11 +32,11 @@ func simCommand() *cobra.Command {
 		Short: "Run a scenario in simulated time",
 		Long: `Runs the real hall and the real judges under a simulated log, clock and world,
 checks the promises, and reports. One seed always gives one record_digest.`,
-		Example: "  tallyhall sim --scenario scenarios/peak.yaml --validators 40 --slowest 3",
+		Example: "  tallyhall-lab sim --scenario scenarios/peak.yaml --validators 40 --slowest 3",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if options.LogDelay < 0 || options.LogDelay > time.Minute || options.Slowest < 0 || options.VoteCost < 0 {
-				return exitError{exitUsage, errors.New("--log-delay goes from 0 to 1m, and --slowest and --vote-cost cannot be negative")}
+				return cli.BadInput(errors.New("--log-delay goes from 0 to 1m, and --slowest and --vote-cost cannot be negative"))
 			}
 			if cmd.Flags().Changed("slowest") {
 				options.Explain = cmd.OutOrStdout()
@@ -92,7 +91,7 @@ func simulate(cmd *cobra.Command, flags *scenarioFlags, options sim.Options) err
 
 // replay spells out the defaults too, so that the command outlives a change to them.
 func replay(flags *scenarioFlags, s *scenario.Scenario, delay time.Duration) string {
-	command := fmt.Sprintf("tallyhall sim --scenario %q --seed %d --rules %s --log-delay %s", flags.file, s.Seed, flags.rules, delay)
+	command := fmt.Sprintf("tallyhall-lab sim --scenario %q --seed %d --rules %s --log-delay %s", flags.file, s.Seed, flags.rules, delay)
 	for _, name := range []string{"validators", "rate", "duration", "vote-cost"} {
 		if flag := flags.cmd.Flag(name); flag.Changed {
 			command += fmt.Sprintf(" --%s %s", name, flag.Value)

@@ -1,4 +1,4 @@
-package cli
+package command
 
 import (
 	"context"
@@ -13,10 +13,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyhall/tallyhall/internal/cli"
 	"github.com/tallyhall/tallyhall/internal/lab/outside"
 )
-
-func init() { register(groupLab, reviewCommand) }
 
 const transcriptFile = "transcript.jsonl.zst"
 
@@ -35,11 +34,11 @@ The subcommands do the same on separate machines, where the faults are yours to 
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if validators < 4 || rate < 1 {
-				return misused(cmd, errors.New("it takes at least 4 validators, and a claim a second"))
+				return cli.BadInput(errors.New("it takes at least 4 validators, and a claim a second"))
 			}
 			chosen, err := regexp.Compile(only)
 			if err != nil {
-				return misused(cmd, err)
+				return cli.BadInput(err)
 			}
 			if dir == "" {
 				if dir, err = os.MkdirTemp("", "tallyhall-review"); err != nil {
@@ -64,7 +63,7 @@ func hostFlags(cmd *cobra.Command) func() outside.Network {
 	hosts := cmd.Flags().StringSlice("hosts", nil, "the validators' machines, in order")
 	port := cmd.Flags().Int("port", 7400, "of each validator's API; its peers use the next")
 	world := cmd.Flags().String("world", "", "host:port of the machine that records")
-	require(cmd, "hosts", "world")
+	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("hosts"), cmd.MarkFlagRequired("world")))
 	return func() outside.Network { return outside.OnHosts(*hosts, *port, "http://"+*world) }
 }
 
@@ -145,8 +144,8 @@ func judgeTranscript(cmd *cobra.Command, t *outside.Transcript) error {
 	if err != nil {
 		return err
 	}
-	p := printerOf(cmd)
-	err = p.print(verdict, func() { verdict.Print(p.out) })
+
+	err = printResult(cmd, verdict, func() { verdict.Print(cmd.OutOrStdout()) })
 	if !verdict.Clean() {
 		return errors.New("a promise was broken, or never put to the test")
 	}
@@ -155,7 +154,7 @@ func judgeTranscript(cmd *cobra.Command, t *outside.Transcript) error {
 
 // progress keeps what is not the verdict out of the way of its JSON.
 func progress(cmd *cobra.Command) io.Writer {
-	if printerOf(cmd).json {
+	if wantsJSON(cmd) {
 		return cmd.ErrOrStderr()
 	}
 	return cmd.OutOrStdout()

@@ -1,4 +1,4 @@
-package cli
+package command
 
 import (
 	"context"
@@ -11,13 +11,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/cli"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/check"
 	"github.com/tallyhall/tallyhall/internal/lab/traffic"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
 )
-
-func init() { register(groupLab, checkCommand) }
 
 type checkFlags struct {
 	scenarioFlags
@@ -37,20 +36,20 @@ It prints the evidence for each violation, and exits with 1 if there is one.
 The record comes from a file, or from running nodes, which are then also compared.
 Name the scenario, with the flags that it was run with, to tell the checker who lied
 and to have the payouts replayed.`,
-		Example: `  tallyhall check --scenario scenarios/smoke.yaml --history history.jsonl --records records.jsonl
-  tallyhall check --node http://127.0.0.1:7400 --node http://127.0.0.1:7401`,
+		Example: `  tallyhall-lab check --scenario scenarios/smoke.yaml --history history.jsonl --records records.jsonl
+  tallyhall-lab check --node http://127.0.0.1:7400 --node http://127.0.0.1:7401`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			ctx, cancel := context.WithTimeout(cmd.Context(), f.timeout)
 			defer cancel()
 			verdict, questions, err := f.run(ctx)
 			if err != nil {
-				return exitError{exitUsage, err}
+				return cli.BadInput(err)
 			}
-			p := printerOf(cmd)
-			err = p.print(map[string]any{"questions": questions, "violations": verdict.Total(), "verdict": verdict}, func() {
-				verdict.Print(p.out)
-				fmt.Fprintf(p.out, "questions %d\nviolations %d\n", questions, verdict.Total())
+
+			err = printResult(cmd, map[string]any{"questions": questions, "violations": verdict.Total(), "verdict": verdict}, func() {
+				verdict.Print(cmd.OutOrStdout())
+				fmt.Fprintf(cmd.OutOrStdout(), "questions %d\nviolations %d\n", questions, verdict.Total())
 			})
 			if verdict.Total() > 0 {
 				return errors.New("a promise was broken")
@@ -64,7 +63,7 @@ and to have the payouts replayed.`,
 	flags.StringVar(&f.records, "records", "", "the `FILE` of vote records, as bench --records writes it")
 	flags.StringSliceVar(&f.nodes, "node", nil, "the `URL` of an honest node; the first gives the records")
 	flags.DurationVar(&f.timeout, "timeout", 5*time.Minute, "how long the nodes have to answer")
-	jsonFlag(cmd)
+	flags.Bool("json", false, "print JSON")
 	cmd.MarkFlagsOneRequired("records", "node")
 	cmd.MarkFlagsMutuallyExclusive("records", "node")
 	return cmd

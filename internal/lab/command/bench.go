@@ -1,4 +1,4 @@
-package cli
+package command
 
 import (
 	"errors"
@@ -9,11 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyhall/tallyhall/internal/cli"
 	"github.com/tallyhall/tallyhall/internal/lab/bench"
 	"github.com/tallyhall/tallyhall/internal/lab/report"
 )
-
-func init() { register(groupLab, benchCommand) }
 
 type benchFlags struct {
 	scenarioFlags
@@ -31,8 +30,8 @@ It exits with 1 if the run misses one of the scenario's limits.
 
 To use many machines, run the same command on each, with --hosts, --start, --out
 and its own --shard. Then gather their files for bench merge. See docs/BENCHMARKS.md.`,
-		Example: `  tallyhall bench --scenario scenarios/smoke.yaml
-  tallyhall bench --scenario scenarios/peak.yaml --validators 40 --html peak.html`,
+		Example: `  tallyhall-lab bench --scenario scenarios/smoke.yaml
+  tallyhall-lab bench --scenario scenarios/peak.yaml --validators 40 --html peak.html`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
 	}
@@ -58,10 +57,10 @@ func (f *benchFlags) run(cmd *cobra.Command) (err error) {
 		return err
 	}
 	if o.Start, err = parseStart(f.start); err != nil {
-		return exitError{exitUsage, err}
+		return cli.BadInput(err)
 	}
 	if len(o.Hosts) > 1 && (o.Out == "" || f.files != report.Files{}) {
-		return exitError{exitUsage, errors.New("a shard writes only its part: give it --out, and give --report and --html to bench merge")}
+		return cli.BadInput(errors.New("a shard writes only its part: give it --out, and give --report and --html to bench merge"))
 	}
 	o.Rules, o.Progress = f.rules, cmd.ErrOrStderr()
 	if f.records != "" {
@@ -118,11 +117,11 @@ func benchMergeCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, dirs []string) error {
 			parts, err := bench.Load(dirs...)
 			if err != nil {
-				return exitError{exitUsage, err}
+				return cli.BadInput(err)
 			}
 			r, err := bench.Merge(parts, allowance)
 			if err != nil {
-				return exitError{exitUsage, err}
+				return cli.BadInput(err)
 			}
 			return r.Publish(cmd.OutOrStdout(), files)
 		},

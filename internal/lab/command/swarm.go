@@ -1,4 +1,4 @@
-package cli
+package command
 
 import (
 	"encoding/json"
@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyhall/tallyhall/internal/cli"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/swarm"
 )
@@ -28,12 +29,12 @@ func swarmCommand() *cobra.Command {
 and always some faults. A run fails on a violation, a panic, or more cheaters
 paid than the network's published risk allows, and is then printed with the
 commands that replay it.`,
-		Example: "  tallyhall sim swarm --from 1 --count 300\n  tallyhall sim swarm --from 42 --count 1 --show",
+		Example: "  tallyhall-lab sim swarm --from 1 --count 300\n  tallyhall-lab sim swarm --from 42 --count 1 --show",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			rules, err := hall.RulesNamed(rulesName)
 			if err != nil {
-				return exitError{exitUsage, err}
+				return cli.BadInput(err)
 			}
 			tally := swarmTally{out: cmd.OutOrStdout(), rules: rulesName, reports: json.NewEncoder(io.Discard), missed: map[string]int{}}
 			if show {

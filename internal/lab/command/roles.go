@@ -1,4 +1,4 @@
-package cli
+package command
 
 import (
 	"encoding/json"
@@ -13,8 +13,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/node/heap"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 )
-
-func init() { register(groupLab, labNodeCommand, labWorldCommand) }
 
 // labNodeCommand is how bench runs the validators that lie or have a wrong clock.
 func labNodeCommand() *cobra.Command {

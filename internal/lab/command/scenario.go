@@ -1,4 +1,4 @@
-package cli
+package command
 
 import (
 	"errors"
@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyhall/tallyhall/internal/cli"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/check"
 	"github.com/tallyhall/tallyhall/internal/lab/report"
@@ -52,7 +53,7 @@ func registerReportFlags(cmd *cobra.Command, files *report.Files) {
 // so that a script can tell it from a run that missed a limit.
 func (f *scenarioFlags) load() (*scenario.Scenario, error) {
 	if f.file == "" {
-		return nil, exitError{exitUsage, errors.New("name a scenario, as in --scenario scenarios/smoke.yaml")}
+		return nil, cli.BadInput(errors.New("name a scenario, as in --scenario scenarios/smoke.yaml"))
 	}
 	if f.cmd.Flags().Changed("seed") {
 		f.overrides.Seed = &f.seed
@@ -65,7 +66,7 @@ func (f *scenarioFlags) load() (*scenario.Scenario, error) {
 		_, err = hall.RulesNamed(f.rules)
 	}
 	if err != nil {
-		return nil, exitError{exitUsage, err}
+		return nil, cli.BadInput(err)
 	}
 	return s, nil
 }
