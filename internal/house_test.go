@@ -19,10 +19,10 @@ const module = "github.com/tallyhall/tallyhall/"
 // from this module, besides its own subpackages. The longest matching name applies.
 var mayKnow = map[string]string{
 	"record":         "",
-	"contract":       "",
+	"contract":       "web/selector",
 	"ballot":         "",
 	"hall":           "record contract ballot",
-	"judge":          "record contract ballot hall",
+	"judge":          "record contract ballot hall web/source web/selector",
 	"judge/desk":     "record contract hall judge web model",
 	"web":            "config",
 	"config":         "",
@@ -50,7 +50,7 @@ var outside = []string{"lab", "cli", "cmd", "e2e", "examples", "scenarios"}
 
 // Pure packages give the same output for the same input, on every node and in
 // the simulator.
-var pure = []string{"record", "contract", "ballot", "hall", "judge"}
+var pure = []string{"record", "contract", "ballot", "hall", "judge", "web/source", "web/selector", "web/bound"}
 
 func TestPackagesKnowOnlyWhatTheyMay(t *testing.T) {
 	eachFile(t, func(pkg, name string, file *ast.File) {

@@ -15,6 +15,7 @@ import (
 	"strings"
 
 	"github.com/tallyhall/tallyhall/internal/web"
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 // Pages are directories, the first of which to have a page provides it. They are
@@ -42,8 +43,8 @@ func Name(address string) string {
 	return name
 }
 
-// Read returns a page as a site would send it. The type is "" if the file's name does not tell.
-func (p Pages) Read(address string) (body []byte, contentType string, err error) {
+// File returns a page as a site would send it. The type is "" if the file's name does not tell.
+func (p Pages) File(address string) (body []byte, contentType string, err error) {
 	name := Name(address)
 	for _, dir := range p {
 		for _, kind := range kinds {
@@ -58,9 +59,18 @@ func (p Pages) Read(address string) (body []byte, contentType string, err error)
 	return nil, "", fmt.Errorf("no page is saved as %s.html: %w", name, fs.ErrNotExist)
 }
 
-// Fetch returns what a validator would make of a page.
+// Read returns what a validator would make of a page. One that is not saved is missing.
+func (p Pages) Read(_ context.Context, request source.Request) source.Page {
+	body, contentType, err := p.File(request.URL)
+	if err != nil {
+		return source.Page{URL: request.URL, Outcome: source.Missing, Detail: err.Error()}
+	}
+	return web.Parse(request, body, contentType)
+}
+
+// Fetch returns only a page's text.
 func (p Pages) Fetch(_ context.Context, address string) (string, error) {
-	body, contentType, err := p.Read(address)
+	body, contentType, err := p.File(address)
 	if err != nil {
 		return "", err
 	}

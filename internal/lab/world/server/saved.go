@@ -18,7 +18,7 @@ func (s *Server) serveSaved(w http.ResponseWriter, r *http.Request) (served bool
 	if s.saved == nil {
 		return false
 	}
-	body, contentType, err := s.saved.Read("http://" + r.Host + r.URL.RequestURI())
+	body, contentType, err := s.saved.File("http://" + r.Host + r.URL.RequestURI())
 	if err != nil {
 		return false
 	}
@@ -39,7 +39,7 @@ func (s *Server) skims(p prompt) bool {
 	case len(p.pages) == 0:
 		return false
 	}
-	_, _, err := s.saved.Read(p.url)
+	_, _, err := s.saved.File(p.url)
 	return p.foreign || err == nil
 }
 

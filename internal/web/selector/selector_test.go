@@ -1,0 +1,103 @@
+package selector
+
+import (
+	"encoding/json"
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/tallyhall/tallyhall/internal/web/bound"
+)
+
+const (
+	quakes  = `{"features": [{"mag": 2.5, "place": "Ness", "tags": ["a"]}, {"mag": 6.4, "place": "22km NNE of Kessa", "tags": ["b"]}, {"mag": null}]}`
+	weather = "# a note\ndate; rain ;station\n2026-01-01;10.9;007\n2026-01-02;;\"a;b\"\n"
+	alerts  = `<?xml version="1.0" encoding="ISO-8859-1"?><rss xmlns:g="http://g.example"><item id="1"><g:level>Red</g:level><n>2</n><n>3</n></item><item><g:level>Green</g:level></item></rss>`
+)
+
+func run(spec Spec, body string) (string, error) {
+	s, err := Compile(spec)
+	if err != nil {
+		return "", err
+	}
+	values, err := s.Select([]byte(body))
+	text, _ := json.Marshal(values)
+	return string(text), err
+}
+
+func TestSelect(t *testing.T) {
+	for _, c := range []struct {
+		format           Format
+		path, body, want string
+	}{
+		{JSON, `$.features[*].mag`, quakes, `[2.5,6.4,null]`},
+		{JSON, `$..mag`, quakes, `[2.5,6.4,null]`},
+		{JSON, `$.features[?@.mag > 6 && search(@.place, 'Kes+a')].mag`, quakes, `[6.4]`},
+		{JSON, `$.features[?match(@.place, 'Kessa')].mag`, quakes, `[]`},
+		{JSON, `$.features[?@.tags[?@ == 'a']].place`, quakes, `["Ness"]`},
+		{JSON, `$.features[?@.place == '$..[a,b]']`, quakes, `[]`},
+		{JSON, `$.features[-2:].mag`, quakes, `[6.4,null]`},
+		{JSON, `$.*`, `{"d":4,"b":2,"e":5,"a":1,"c":3}`, `[1,2,3,4,5]`},
+		{CSV, `$[?@.date >= '2026-01-01']`, weather, `[{"date":"2026-01-01","rain":10.9,"station":"007"},{"date":"2026-01-02","rain":null,"station":"a;b"}]`},
+		{XML, `//item[g:level='Red']`, alerts, `[{"@id":"1","level":"Red","n":["2","3"]}]`},
+		{XML, `//item/@id | //item[last()]/g:level`, alerts, `["1","Green"]`},
+		{XML, `sum(//n)`, alerts, `[5]`},
+		{XML, `number(//nothing)`, alerts, `[]`},
+	} {
+		if got, err := run(Spec{c.format, c.path}, c.body); got != c.want || err != nil {
+			t.Errorf("%s: got %s, %v; want %s", c.path, got, err, c.want)
+		}
+	}
+}
+
+func TestUnsoundSelectorsDoNotCompile(t *testing.T) {
+	for _, spec := range []Spec{
+		{"yaml", "$"}, {JSON, "features"}, {JSON, "$..[?$..a]"}, {JSON, "$[?@..a]"}, {JSON, "$[?@[*,*][*,*]]"}, {JSON, "$[?@[?(@.a),?(@.b)]]"},
+		{JSON, "$" + strings.Repeat(".a", MaxPath)}, {XML, "//["}, {XML, "sum('a')"}, {XML, "replace(., 'a', 'aa')"},
+	} {
+		if _, err := Compile(spec); err == nil {
+			t.Errorf("%v compiles", spec)
+		}
+	}
+}
+
+func TestDataThatStopsShortIsAnError(t *testing.T) {
+	for spec, body := range map[Spec]string{{JSON, "$"}: quakes[:40], {CSV, "$"}: "a,b\n1,2\n3", {XML, "/"}: alerts[:len(alerts)-6]} {
+		if got, err := run(spec, body); err == nil {
+			t.Errorf("%v: got %s", spec, got)
+		}
+	}
+}
+
+func TestWorkIsBounded(t *testing.T) {
+	deep := strings.Repeat("[1,2,3,", 200) + "0" + strings.Repeat("]", 200)
+	wide := "<r>" + strings.Repeat("<a>x</a>", 5000) + "</r>"
+	for _, c := range []struct {
+		spec Spec
+		body string
+		want error
+	}{
+		{Spec{JSON, "$..*..*..*..*"}, deep, ErrTooCostly},
+		{Spec{JSON, "$[?search(@, '(a|b){900}c')]"}, `["` + strings.Repeat("a", 1<<20) + `"]`, ErrTooCostly},
+		{Spec{XML, "//a[count(//a[count(//a) > 0]) > 0]"}, wide, ErrTooCostly},
+		{Spec{JSON, "$"}, "[" + strings.Repeat(`{"":0},`, 1<<17) + "0]", bound.ErrTooLarge},
+		{Spec{JSON, "$"}, strings.Repeat("[", 5000), bound.ErrTooLarge},
+		{Spec{CSV, "$"}, strings.Repeat("a\n", 1<<20), bound.ErrTooLarge},
+		{Spec{XML, "/"}, strings.Repeat("<a>", 5000), bound.ErrTooLarge},
+	} {
+		if _, err := run(c.spec, c.body); !errors.Is(err, c.want) {
+			t.Errorf("%v: got %v", c.spec, err)
+		}
+	}
+}
+
+func TestQuotedArgumentsStayText(t *testing.T) {
+	const attack = `x' or '1'='1`
+	for spec, body := range map[Spec]string{{JSON, "$.features[?@.place == %]"}: quakes, {XML, "//item[g:level = %]"}: alerts} {
+		literal, _ := Quote(spec.Format, attack)
+		spec.Path = strings.Replace(spec.Path, "%", literal, 1)
+		if got, err := run(spec, body); got != "[]" || err != nil {
+			t.Errorf("%v: got %s, %v", spec, got, err)
+		}
+	}
+}

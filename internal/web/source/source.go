@@ -1,0 +1,133 @@
+// Package source says what is asked of the web, and what comes back. It is the
+// language between the fetcher, which does the I/O, and the judge, which does none.
+package source
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"net/url"
+	"strings"
+	"time"
+
+	"golang.org/x/net/publicsuffix"
+
+	"github.com/tallyhall/tallyhall/internal/web/selector"
+)
+
+// A Request names a page and how to read it. Equal requests give equal pages, so
+// it can be a cache's key.
+type Request struct {
+	URL    string
+	Select selector.Spec // if set, the page is data, and only what this matches is kept
+	List   bool          // the page is a feed, a sitemap or a list of links, and its entries are wanted
+}
+
+// A Page is the result of one attempt to read. Unless its outcome is [Read], only
+// the fields of its first group are set.
+type Page struct {
+	URL     string // after redirects
+	Outcome Outcome
+	Reason  Reason    // why it is unavailable
+	Detail  string    // for the operator; it may differ between validators
+	RetryAt time.Time // when a site that asked us to wait may be asked again
+
+	Headline string
+	// Text begins with the headline. Two visits to an unchanged article give the same text.
+	Text string
+	// These are zero if the page does not state them. A bare date is midnight in UTC.
+	Published, Modified time.Time
+	// Cut means that Text or Entries are not all that there was, so what they do
+	// not mention may still have happened.
+	Cut bool
+
+	// Values are all that a selector matched, even if Text is cut.
+	Values []any
+
+	Entries []Entry
+	Indexes []Entry // further lists that this one names, newest first
+}
+
+// An Entry is one item of a list. Only its URL is sure to be set.
+type Entry struct {
+	URL, Title, Summary string
+	Date                time.Time
+}
+
+// An Outcome tells a site that says nothing from one that could not be heard.
+type Outcome uint8
+
+const (
+	Unavailable Outcome = iota // nothing is known; the zero value, lest a mistake pass for silence
+	Read
+	Missing // the site says that there is no such page, which is silence
+)
+
+func (o Outcome) String() string { return [...]string{"unavailable", "read", "missing"}[o] }
+
+// A Reason says why a page is unavailable. It is an error, so that [errors.Is]
+// finds it in what [Page.Err] returns.
+type Reason uint8
+
+const (
+	Unreachable Reason = iota + 1 // no reply, or the site's own error
+	BotWall                       // a challenge, a demand to log in, or a refusal
+	EmptyShell                    // a page that only a script could fill
+	Unreadable                    // too large, damaged, or of a kind that holds no text
+	Robots                        // robots.txt forbids it
+	AskedToWait                   // by the site, or by the operator's rate for it
+	Refused                       // the address is private, or is none
+)
+
+func (r Reason) String() string {
+	return [...]string{
+		"", "the site could not be reached", "the site turns programs away", "the page is empty until a script fills it",
+		"the page could not be read", "the site's robots.txt forbids it", "the site must not be asked so soon", "the address is not allowed",
+	}[r]
+}
+
+func (r Reason) Error() string { return r.String() }
+
+// ErrMissing is the error of a page whose outcome is [Missing].
+var ErrMissing = errors.New("there is no such page")
+
+// Failed returns an unavailable page.
+func Failed(address string, reason Reason, detail string) Page {
+	return Page{URL: address, Reason: reason, Detail: detail}
+}
+
+// Err returns nil if the page was read.
+func (p Page) Err() error {
+	var err error = p.Reason
+	switch p.Outcome {
+	case Read:
+		return nil
+	case Missing:
+		err = ErrMissing
+	}
+	if p.Detail == "" {
+		return err
+	}
+	return fmt.Errorf("%w: %s", err, p.Detail)
+}
+
+// Site returns whose page it is, after redirects.
+func (p Page) Site() string { return Site(p.URL) }
+
+// Site returns the domain that an address's owner registered, such as bbc.co.uk
+// for https://news.bbc.co.uk/a. If it has none, that is its host and port.
+func Site(address string) string {
+	u, err := url.Parse(address)
+	if err != nil {
+		return ""
+	}
+	host := strings.ToLower(strings.TrimSuffix(u.Hostname(), "."))
+	if _, err := netip.ParseAddr(host); err == nil {
+		return u.Host
+	}
+	site, err := publicsuffix.EffectiveTLDPlusOne(host)
+	if err != nil {
+		return strings.ToLower(u.Host)
+	}
+	return site
+}
