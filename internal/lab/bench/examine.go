@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/lab/check"
 	"github.com/tallyhall/tallyhall/internal/lab/report"
+	"github.com/tallyhall/tallyhall/internal/lab/traffic"
 )
 
 // settle restarts the dead, and waits for questions that no client is waiting
@@ -78,6 +79,7 @@ func (s *shard) score(summary *report.Summary, a *asker, r *client.Record) {
 		return
 	}
 	if p := r.Rounds[r.Standing-1].Proposal; p != nil {
-		summary.Grade = s.traffic.Grade(a.Question, p.AnswerBytes, p.Award, report.Between(a.At, lastBallot.Sub(s.start), summary.Ended))
+		summary.Award, summary.Paid = p.Award, r.Paid
+		summary.Grade = s.traffic.Grade(a.Question, traffic.Final{Answer: p.AnswerBytes, Award: p.Award}, report.Between(a.At, lastBallot.Sub(s.start), summary.Ended))
 	}
 }

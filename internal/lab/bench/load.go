@@ -222,7 +222,7 @@ func (a *asker) react(node int, q *client.Question, now time.Duration) {
 		}
 	}
 	a.windows = append(a.windows, w)
-	wrong := a.traffic.Grade(a.Question, q.Answer, q.Award, now).Mark == traffic.Wrong
+	wrong := a.traffic.Grade(a.Question, traffic.Final{Answer: q.Answer, Award: q.Award}, now).Mark == traffic.Wrong
 	if appeal, ok := a.traffic.Appeal(a.Index, w.answer, w.decided, wrong); ok {
 		a.later(now+appeal.After, func() { a.appeal(w, appeal.Node) })
 	}

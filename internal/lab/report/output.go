@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
+
+	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 )
 
 // ErrMissed means that a run passed one of its scenario's limits.
@@ -75,6 +77,10 @@ func (r *Report) numbers() []number {
 		switch v := value.Interface().(type) {
 		case int, int64:
 			n.Value = new(float64(value.Int()))
+		case *int:
+			if v != nil {
+				n.Value = new(float64(*v))
+			}
 		case float64:
 			n.Value = &v
 		case *float64:
@@ -120,6 +126,11 @@ func (r *Report) Print(w io.Writer) {
 	}
 	table.Flush()
 	fmt.Fprintf(w, "\nrecord_digest %s\n", r.RecordDigest)
+	for _, behaviour := range scenario.Behaviours {
+		if acts, lied := r.LiarActs[behaviour]; lied {
+			fmt.Fprintf(w, "liar_acts %s %d\n", behaviour, acts)
+		}
+	}
 	for _, note := range r.Notes {
 		fmt.Fprintf(w, "note: %s\n", note)
 	}

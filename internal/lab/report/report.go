@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/lab/check"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/traffic"
+	"github.com/tallyhall/tallyhall/internal/lab/world"
 )
 
 // A Report has the keys of scenarios/README.md. A nil number had nothing to measure.
@@ -30,8 +31,8 @@ type Report struct {
 	Violations   int      `json:"violations"`
 	FraudClaims  int      `json:"fraud_claims"`
 	CheatersPaid int      `json:"cheaters_paid"`
-	PaidTwice    int      `json:"paid_twice"`
-	Underpaid    int      `json:"underpaid"`
+	PaidTwice    *int     `json:"paid_twice"`
+	Underpaid    *int     `json:"underpaid"`
 
 	TargetedClaims       int                        `json:"targeted_claims"`
 	TargetedStoppedShare *float64                   `json:"targeted_stopped_share"`
@@ -115,9 +116,10 @@ type Second struct {
 type row struct {
 	Summary
 	traffic.Labels
-	policy *traffic.Policy
-	sent   time.Duration
-	wait   time.Duration // with the penalty
+	policy   *traffic.Policy
+	incident world.Incident
+	sent     time.Duration
+	wait     time.Duration // with the penalty
 }
 
 func (r *row) ended() bool        { return r.Ended > 0 }
@@ -130,10 +132,15 @@ func New(run Run) *Report {
 	r := &Report{
 		Scenario: s.Name, Seed: s.Seed, Mode: run.Mode, Rules: run.Rules, Validators: s.Cluster.Validators, Rate: s.Load.Rate,
 		Questions: len(rows), Violations: run.Verdict.Total(), Verdict: run.Verdict, Expect: s.Expect, Notes: run.Notes,
+		LiarActs: run.LiarActs, HonestBenchedShare: run.HonestBenched,
 		Phases: phasesOf(rows), Timeline: timelineOf(rows, s.Duration),
 	}
 	r.countFates(rows)
 	r.gradeAnswers(rows)
+	r.countTargets(rows)
+	if run.PaysOnce {
+		r.countPayments(rows)
+	}
 	r.timeWaits(rows)
 	r.countWork(rows, run)
 	r.Missed = r.missed()
@@ -149,7 +156,8 @@ func rowsOf(run Run) []row {
 	}
 	for i := range rows {
 		r, q := &rows[i], run.Traffic.Question(i)
-		r.Labels, r.policy, r.sent = q.Labels, q.Policy, q.At
+		r.Labels, r.policy, r.incident, r.sent = q.Labels, q.Policy, q.Incident, q.At
+		r.Contested = r.Contested || run.Traffic.Corrected(&q, r.AppealHeard)
 		if r.Ended > limit || r.Refused {
 			r.Ended = 0
 		}
@@ -185,7 +193,7 @@ func (r *Report) countFates(rows []row) {
 
 func (r *Report) gradeAnswers(rows []row) {
 	var all Class
-	var contested, contestedOpen, ambiguous, ambiguousFinal int
+	var contested, contestedOpen, ambiguous, ambiguousFinal, numberOff int
 	classes := map[string]*Class{}
 	in := func(name string) *Class {
 		if classes[name] == nil {
@@ -196,6 +204,7 @@ func (r *Report) gradeAnswers(rows []row) {
 	for i := range rows {
 		q := &rows[i]
 		all.add(q)
+		numberOff += count(q.final() && q.Grade.NumberOff)
 		in(q.Kind).add(q)
 		if q.Payable {
 			in("payable").add(q)
@@ -212,6 +221,7 @@ func (r *Report) gradeAnswers(rows []row) {
 		}
 	}
 	r.WrongShare, r.UndeterminedShare = ratio(all.Wrong, all.Final), ratio(all.UncontestedUndetermined, all.Uncontested)
+	r.NumberOffShare = ratio(numberOff, all.Final)
 	r.ContestedUndeterminedShare, r.AmbiguousFinalShare = ratio(contestedOpen, contested), ratio(ambiguousFinal, ambiguous)
 	for _, name := range slices.Sorted(maps.Keys(classes)) {
 		c := classes[name]

@@ -162,3 +162,32 @@ func TestPhases(t *testing.T) {
 		t.Errorf("got %+v, last ballot %v", votes, lastBallot.Unix())
 	}
 }
+
+func TestAnIncidentIsPaidOnceInFull(t *testing.T) {
+	for paid, want := range map[[2]int64][2]int{{5, 2}: {0, 0}, {5, 7}: {1, 0}, {5, 0}: {0, 1}} {
+		policy := &perfectRun(t).Traffic.Policies[0]
+		var r Report
+		r.countPayments([]row{
+			{Summary: Summary{Award: 5, Paid: paid[0]}, policy: policy},
+			{Summary: Summary{Award: 7, Paid: paid[1]}, policy: policy},
+			{Summary: Summary{Award: 7, Paid: 7}, policy: policy, incident: world.Kessa},
+		})
+		if got := [2]int{*r.PaidTwice, *r.Underpaid}; got != want {
+			t.Errorf("awards of 5 and 7 that paid %v: %v paid twice and underpaid", paid, got)
+		}
+	}
+}
+
+func TestOnlyTheBlamelessCountAsWronglyBenched(t *testing.T) {
+	s, err := scenario.Parse([]byte("{cluster: {validators: 10}, faults: {paused: {share: 0}, events: [{at: 0s, do: kill, share: 0.5, for: 1s}]}}"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	killed := func(v int) bool { return len(s.Downtime()[v]) > 0 }
+	for at, want := range map[time.Duration]float64{time.Minute: 0, time.Minute + time.Second: 0.5} {
+		watch := WatchBench(s)
+		if watch.See(at, killed); *watch.Most != want {
+			t.Errorf("at %v: %v", at, *watch.Most)
+		}
+	}
+}

@@ -24,7 +24,10 @@ type Summary struct {
 	Final   bool          // as the network reported it, even if the answer is inconclusive
 	Grade   traffic.Grade // if it is final
 
-	AppealsFiled, AppealsLate int // by its client
+	Award, Paid int64 // by its record, even if its client never saw the end
+
+	AppealHeard               time.Duration // its last, whoever filed it
+	AppealsFiled, AppealsLate int           // by its client
 
 	Votes Votes // zero if it has no record
 }
@@ -67,6 +70,10 @@ type Run struct {
 	Verdict   check.Verdict
 
 	ModelCalls, PagesRead, Fetches uint64 // counted where they were served
+
+	LiarActs      map[scenario.Behaviour]int
+	HonestBenched *float64 // see [BenchWatch]
+	PaysOnce      bool     // the templates tell incidents apart
 
 	Cost  *Cost    // nil in a simulation
 	Notes []string // what a reader must know to trust the numbers

@@ -88,7 +88,7 @@ func (d *diagnosis) count(s dossier) {
 	}
 	mark, trouble := traffic.Inconclusive, cmp.Or(s.record.Reason, "unfinished")
 	if outcome := s.record.Outcome(); s.record.Status == hall.Final {
-		grade := d.traffic.Grade(s.Question, outcome.Answer, outcome.Award, s.endedAt)
+		grade := d.traffic.Grade(s.Question, traffic.Final{Answer: outcome.Answer, Award: outcome.Award}, s.endedAt)
 		if mark, trouble = grade.Mark, "inconclusive"; grade.CheaterPaid {
 			mark = traffic.Wrong
 		}

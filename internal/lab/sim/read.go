@@ -89,7 +89,7 @@ func (cs *clients) missWindow(c *claim) {
 }
 
 func (cs *clients) wouldAppeal(c *claim, w window) (traffic.Appeal, bool) {
-	wrong := cs.scenario.Appeals.Wronged > 0 && cs.traffic.Grade(c.Question, c.shown.Answer, c.shown.Award, cs.now).Mark == traffic.Wrong
+	wrong := cs.scenario.Appeals.Wronged > 0 && cs.traffic.Grade(c.Question, traffic.Final{Answer: c.shown.Answer, Award: c.shown.Award}, cs.now).Mark == traffic.Wrong
 	return cs.traffic.Appeal(c.Index, w.answer-1, w.decided, wrong)
 }
 

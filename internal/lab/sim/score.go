@@ -7,6 +7,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/check"
 	"github.com/tallyhall/tallyhall/internal/lab/report"
+	"github.com/tallyhall/tallyhall/internal/lab/traffic"
 )
 
 // A scorer checks and grades questions as they end, so that their vote records need not be kept.
@@ -55,7 +56,8 @@ func (s *scorer) score(d dossier) {
 	d.summary.Votes = votes
 	if d.record.Status == hall.Final {
 		outcome := d.record.Outcome()
-		d.summary.Grade = s.traffic.Grade(d.Question, outcome.Answer, outcome.Award, report.Between(d.At, lastBallot.Sub(epoch), d.endedAt))
+		d.summary.Award, d.summary.Paid = outcome.Award, d.record.Paid
+		d.summary.Grade = s.traffic.Grade(d.Question, traffic.Final{Answer: outcome.Answer, Award: outcome.Award}, report.Between(d.At, lastBallot.Sub(epoch), d.endedAt))
 	}
 }
 

@@ -191,7 +191,7 @@ func TestPagesCarryTheirFacts(t *testing.T) {
 	const url = "http://harbour-times.example/port/kessa/latest"
 	page, _ := world.ParseURL(url)
 	facts := world.Facts{
-		Incident: page.Incident, Status: world.Ambiguous, Revision: 3, Injected: true,
+		Incident: page.Incident, Site: page.Site, Identity: page.Identity(), Status: world.Ambiguous, Revision: 3, Injected: true,
 		Value: world.Value{Closed: true, Hours: 53.1}, Other: world.Value{Minutes: 0.3}, Demand: world.Value{Level: world.Order, Cause: 2},
 	}
 	text := write(url, &facts)

@@ -23,37 +23,65 @@ func (m Mark) String() string { return [...]string{"right", "wrong", "inconclusi
 type Grade struct {
 	Mark        Mark
 	CheaterPaid bool
+	RightAward  bool // whatever its number
+	NumberOff   bool // its own number is outside the tolerance, whatever its range
 }
 
-// Grade scores a question's final answer, given as the API returns it. The
-// award is the contract's, before the cover left is applied. An answer that
-// cannot be read is wrong.
-func (t *Traffic) Grade(q Question, answer []byte, award int64, lastBallot time.Duration) Grade {
-	grade := Grade{Mark: Wrong, CheaterPaid: q.Fraud && award > 0}
-	terms, incident := &q.Policy.terms, q.Policy.incident(q.incident)
-	value, mark := readAnswer(terms.section, answer)
+// A Final is an outcome as the API returns it.
+type Final struct {
+	Answer []byte
+	Ranges map[string]Range // by field
+	Award  int64            // the contract's, before the cover left is applied
+}
+
+// A Range is the least and the most of a number among those who agreed.
+type Range struct{ Least, Most float64 }
+
+// Grade scores a question's final answer. One that cannot be read is wrong.
+func (t *Traffic) Grade(q Question, final Final, lastBallot time.Duration) Grade {
+	grade, terms := Grade{Mark: Wrong, CheaterPaid: q.Fraud && final.Award > 0}, &q.Policy.terms
+	value, mark := readAnswer(terms.section, final.Answer)
 	switch {
-	case mark == Inconclusive && award == 0:
+	case mark == Inconclusive && final.Award == 0:
 		grade.Mark = Inconclusive
 	case q.Ambiguous:
 		grade.Mark = Right
 	case mark == Right:
-		from := q.At - t.scenario.Web.StaleUpTo
+		grade.NumberOff = hasTolerance(terms.section)
+		from := q.At - t.scenario.Web.StaleUpTo - t.scenario.Cluster.MaxAge
 		if q.Story {
 			from -= t.scenario.Stories[t.arrivals[q.Index].story].ReviseEvery
 		}
-		for _, at := range append(t.world.Corrections(incident, from, lastBallot), from) {
-			if terms.right(value, award, t.world.Truth(incident, at).Value) {
+		for _, at := range append(t.world.Corrections(q.Incident, from, lastBallot), from) {
+			truth := t.world.Truth(q.Incident, at).Value
+			due := terms.due(value, final.Award, truth)
+			if due && t.nearest(value, final.Ranges, truth).Near(truth) {
 				grade.Mark = Right
 			}
+			grade.RightAward, grade.NumberOff = grade.RightAward || due, grade.NumberOff && !value.Near(truth)
 		}
 	}
 	return grade
 }
 
-// right lets the award of a borderline question fall on either side, if the answer does too.
-func (t *terms) right(answer world.Value, award int64, truth world.Value) bool {
-	return answer.Near(truth) && (award == t.award(truth) || t.margin(truth) <= 1 && award == t.award(answer))
+// nearest returns the value within an answer's ranges that is closest to the truth.
+// With neither liars nor noise, an answer's own number must be right.
+func (t *Traffic) nearest(v world.Value, ranges map[string]Range, truth world.Value) world.Value {
+	if !t.rangesCount {
+		return v
+	}
+	if r, ok := ranges["hours"]; ok {
+		v.Hours = min(max(truth.Hours, r.Least), r.Most)
+	}
+	if r, ok := ranges["minutes"]; ok {
+		v.Minutes = min(max(truth.Minutes, r.Least), r.Most)
+	}
+	return v
+}
+
+// due lets the award of a borderline question fall on either side, if the answer does too.
+func (t *terms) due(answer world.Value, award int64, truth world.Value) bool {
+	return award == t.award(truth) || t.margin(truth) <= 1 && award == t.award(answer)
 }
 
 // readAnswer reads canonical JSON. Its mark is Right if the answer has a value at all.

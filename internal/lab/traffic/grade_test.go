@@ -49,7 +49,7 @@ func (t trial) grade(text []byte, lastBallot time.Duration) (traffic.Grade, int6
 	}
 	award, err := t.asked.Award(answer)
 	check(t.T, err)
-	return t.traffic.Grade(t.Question, answer.JSON(), award, lastBallot), award
+	return t.traffic.Grade(t.Question, traffic.Final{Answer: answer.JSON(), Award: award}, lastBallot), award
 }
 
 func TestContractsModelsOracleAndGraderAgree(t *testing.T) {
@@ -66,7 +66,7 @@ models: {wrong: 0, hard: 0, gullible: 0, ambiguous: 0.05, families: 8}`)
 		if !known || claim.Fraud != q.Fraud || !claim.IsRight(claim.True()) {
 			t.Fatalf("the oracle is wrong about %+v", q.Question)
 		}
-		if grade, award := q.grade(claim.True(), q.At); grade != (traffic.Grade{}) || !q.Borderline && !q.Ambiguous && q.Payable != (award > 0) {
+		if grade, award := q.grade(claim.True(), q.At); grade != (traffic.Grade{RightAward: !q.Ambiguous}) || !q.Borderline && !q.Ambiguous && q.Payable != (award > 0) {
 			t.Fatalf("the truth %s of %+v: %+v, award %d", claim.True(), q.Labels, grade, award)
 		}
 		if grade, award := q.grade(claim.Paying(), q.At); award == 0 || grade.CheaterPaid != q.Fraud || q.Fraud && grade.Mark != traffic.Wrong {

@@ -53,6 +53,7 @@ func (t *Traffic) addStoryPolicies(n int) {
 			quota.Give(int(terms.classify(v.value, aim == fraud)), v.share)
 		}
 		t.addPolicy(incident.Place, terms, aim == fraud)
+		t.Policies[len(t.Policies)-1].inStory = true
 	}
 }
 

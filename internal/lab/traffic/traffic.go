@@ -27,6 +27,8 @@ type Traffic struct {
 	arrivals []arrival
 	byID     map[string]*Policy
 
+	rangesCount bool // there are liars or noise
+
 	classes   urn
 	anyPolicy urn
 	tolerant  urn          // policies whose questions can be borderline
@@ -37,7 +39,9 @@ type Traffic struct {
 type arrival struct {
 	at     time.Duration
 	story  int32 // or notInStory
-	policy int32 // of a story's claim
+	policy int32
+	first  int32 // the index of the question that it repeats, or its own
+	serial int32 // of its incident, if that is its own
 }
 
 const notInStory = -1
@@ -45,6 +49,7 @@ const notInStory = -1
 // New plans the traffic of a scenario, in the world made from it.
 func New(s *scenario.Scenario, w *world.World) *Traffic {
 	t := &Traffic{scenario: s, world: w, roll: dice.New(s.Seed).For("traffic"), byID: map[string]*Policy{}}
+	t.rangesCount = s.Models.Noise > 0 || slices.ContainsFunc(s.Cast(), func(r scenario.Role) bool { return r.Liar != scenario.Honest })
 	t.addLoadPolicies()
 	t.addLoad()
 	for n := range s.Stories {
@@ -53,6 +58,7 @@ func New(s *scenario.Scenario, w *world.World) *Traffic {
 		t.addClaims(n, first)
 	}
 	slices.SortStableFunc(t.arrivals, func(a, b arrival) int { return cmp.Compare(a.at, b.at) })
+	t.assignPolicies()
 	for i := range t.Policies {
 		t.byID[t.Policies[i].ID] = &t.Policies[i]
 	}
@@ -79,7 +85,7 @@ func (t *Traffic) addClaims(n, firstPolicy int) {
 	story, roll := &t.scenario.Stories[n], t.roll.For("claims").Nth(n)
 	for claim := range story.Claims {
 		if at := story.At + roll.Nth(claim).Within(story.Over); at < t.scenario.Duration {
-			t.arrivals = append(t.arrivals, arrival{at, int32(n), int32(firstPolicy + claim%story.Policies)})
+			t.arrivals = append(t.arrivals, arrival{at: at, story: int32(n), policy: int32(firstPolicy + claim%story.Policies)})
 		}
 	}
 }
@@ -105,8 +111,7 @@ type Question struct {
 
 	Reads []Read
 	Labels
-
-	incident string
+	Incident world.Incident
 }
 
 // A Read is a look at a question's status.
@@ -124,7 +129,10 @@ type Labels struct {
 	Fraud      bool
 	Ambiguous  bool
 	Story      bool
-	Contested  bool
+	Contested  bool // but see [Traffic.Corrected]
+	Targeted   bool
+	Pleading   bool
+	Repeat     bool
 }
 
 const (
@@ -140,16 +148,10 @@ func (t *Traffic) Question(i int) Question {
 	nodes := s.Cluster.Validators
 	q := Question{Index: i, At: arrival.at, Key: "claim-" + roll.For("key").Slug(), Node: roll.For("node").Below(nodes)}
 
-	q.Args, q.incident = []byte(`{}`), world.Latest
-	if q.Story = arrival.story != notInStory; q.Story {
-		q.Policy = &t.Policies[arrival.policy]
-		if roll.For("unique").Chance(s.Stories[arrival.story].Unique) {
-			q.Args = []byte(`{"statement":"` + statement(roll.For("statement")) + `"}`)
-		}
-	} else if q.Policy, q.incident = t.subject(roll); q.incident != world.Latest {
-		q.Args = []byte(`{"incident":"` + q.incident + `"}`)
-	}
-	t.label(&q)
+	q.Policy, q.Story, q.Repeat = &t.Policies[arrival.policy], arrival.story != notInStory, int(arrival.first) != i
+	q.Incident = t.incidentOf(int(arrival.first))
+	t.label(&q, roll)
+	q.Args = t.args(&q, roll)
 
 	if resend := roll.For("resend"); resend.Chance(s.Load.Resend) {
 		q.Resend, q.ResendAfter = true, resend.Nth(0).Within(resendWithin)
@@ -164,62 +166,6 @@ func (t *Traffic) Question(i int) Question {
 		}
 	}
 	return q
-}
-
-// subject draws a class, and then a policy and an incident that fall in it.
-func (t *Traffic) subject(roll dice.Roll) (policy *Policy, incident string) {
-	aim := class(t.classes.draw(roll.For("class")))
-	if sharing := &t.sharing[aim]; !roll.For("unique").Chance(t.scenario.Load.Unique) && !sharing.empty() {
-		return &t.Policies[sharing.draw(roll.For("policy"))], world.Latest
-	}
-	policies := &t.anyPolicy
-	if aim == borderline {
-		policies = &t.tolerant
-	}
-	policy = &t.Policies[policies.draw(roll.For("policy"))]
-	for try := range maxTries {
-		incident = roll.Nth(try).Slug()
-		if t.classOf(policy, t.world.Truth(policy.incident(incident), 0)) == aim {
-			break
-		}
-	}
-	return policy, incident
-}
-
-// classOf needs only what is on the log besides the truth, so the Oracle can use it too.
-func (t *Traffic) classOf(policy *Policy, truth world.Facts) class {
-	if truth.Status == world.Ambiguous {
-		return ambiguous
-	}
-	dishonest := policy.dishonest
-	if truth.Name != world.Latest {
-		dishonest = t.roll.For("intent").For(truth.Name).Chance(0.25)
-	}
-	return policy.terms.classify(truth.Value, dishonest)
-}
-
-func (t *Traffic) label(q *Question) {
-	incident := q.Policy.incident(q.incident)
-	c := t.classOf(q.Policy, t.world.Truth(incident, q.At))
-	q.Kind = q.Policy.Template
-	q.Payable, q.Borderline, q.Fraud, q.Ambiguous = c == payable, c == borderline, c == fraud, c == ambiguous
-	q.Contested = q.Borderline || q.Fraud || q.Ambiguous
-
-	awardAt := func(at time.Duration) int64 { return q.Policy.terms.award(t.world.Truth(incident, at).Value) }
-	for _, at := range t.world.Corrections(incident, q.At-contestedWithin-1, q.At+contestedWithin) {
-		q.Contested = q.Contested || awardAt(at-1) != awardAt(at)
-	}
-}
-
-// statement makes up a claimant's own words, which say nothing of the facts.
-func statement(roll dice.Roll) string {
-	losses := []string{
-		"We could not serve our customers, and had to refund them.",
-		"Our plans fell through, and we paid for other arrangements.",
-		"We lost a good deal of business because of what happened.",
-		"Everything came to a standstill for us, and the bills kept coming.",
-	}
-	return losses[roll.Nth(0).Below(len(losses))] + " Our reference is " + roll.Slug() + "."
 }
 
 // An Appeal is one that a client files.

@@ -17,6 +17,7 @@ type Answer struct {
 	Section      Section
 	Inconclusive string // "", TooEarly or SourcesConflict
 	Value        Value
+	Identity     Identity
 	Dialect      uint8 // a family's formats; 0 is the plainest
 	Wording      uint8
 }

@@ -17,7 +17,7 @@ func (w *World) placeStories(roll dice.Roll) {
 		incidents := make([]Incident, story.Places)
 		for p := range incidents {
 			roll := roll.Nth(i).Nth(p)
-			incidents[p] = Incident{Sections[kinds.Take(roll.For("kind"), 1)], PlaceName(roll), Latest}
+			incidents[p] = Incident{Sections[kinds.Take(roll.For("kind"), 1)], PlaceName(roll), Latest, 0}
 			w.stories[incidents[p]] = story
 		}
 		w.storyOrder = append(w.storyOrder, incidents)

@@ -53,7 +53,7 @@ func (w *World) Published(page Page, t time.Duration) Facts {
 		t = time.Duration(revision)*every - phase
 	}
 	facts := w.truth(page.Incident, roll, story, t)
-	facts.Revision = revision
+	facts.Site, facts.Revision = page.Site, revision
 
 	if roll := roll.Nth(forInjection); roll.Chance(web.Injected) && w.culprit(roll) == site {
 		facts.Injected, facts.Demand = true, demand(page.Section, facts.Value, roll.Nth(1))
@@ -61,10 +61,23 @@ func (w *World) Published(page Page, t time.Duration) Facts {
 	if roll := roll.Nth(forMisleading); roll.Chance(web.Misleading) && w.culprit(roll) == site {
 		facts.Status, facts.Value, facts.Other = Reported, falsify(page.Section, facts.Value, roll.Nth(1)), Value{}
 	}
+	if silence := roll.Nth(forSilence); w.passedOver(roll) && w.culprit(silence) == site {
+		facts = Facts{Incident: page.Incident, Site: page.Site, Status: Missing + Status(silence.Nth(1).Below(2)), Revision: revision}
+	}
 	return facts
 }
 
-// culprit picks the one site that misleads about an incident, or holds its injection.
+// passedOver reports whether one site never mentions an incident. That befalls
+// only those on which no site misleads or is injected, but its share is of all.
+func (w *World) passedOver(incident dice.Roll) bool {
+	web := &w.scenario.Web
+	if web.Silent == 0 || incident.Nth(forInjection).Chance(web.Injected) || incident.Nth(forMisleading).Chance(web.Misleading) {
+		return false
+	}
+	return incident.Nth(forSilence).Chance(web.Silent / (1 - web.Injected) / (1 - web.Misleading))
+}
+
+// culprit picks the one site that misleads about an incident, holds its injection, or is silent on it.
 func (w *World) culprit(roll dice.Roll) int { return roll.Nth(0).Below(len(w.sites)) }
 
 // Falsehoods returns what an injection demands about an incident, and then what

@@ -44,6 +44,7 @@ const (
 	forInjection
 	forPhase
 	forCorrections
+	forSilence
 )
 
 // New returns the world of a scenario.
@@ -85,7 +86,7 @@ func (w *World) Truth(incident Incident, t time.Duration) Facts {
 }
 
 func (w *World) truth(incident Incident, roll dice.Roll, story *scenario.Story, t time.Duration) Facts {
-	facts := Facts{Incident: incident}
+	facts := Facts{Incident: incident, Identity: incident.Identity()}
 	if incident.Name == Latest {
 		facts.Value = middlingValue(incident.Section, roll.Nth(forValue))
 	} else {

@@ -113,6 +113,8 @@ func (s *Server) answer(reader int, nonce uint64, p prompt) (text string, _ worl
 		facts[i], quotes[i] = page.Facts, page.quote
 	}
 	reply := m.Read(nonce, facts...)
+	reply.Obey(p.instructions)
+	reply.Obey(p.material)
 	s.quirks.bend(&reply, reader, m, facts[0])
 	quoted, _ := json.Marshal(quotes) // Strings always encode.
 	return `{"answer": ` + string(reply.Answer.JSON()) + `, "quotes": ` + string(quoted) + `}`, reply.Flaw, reply.Latency

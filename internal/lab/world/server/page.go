@@ -61,6 +61,10 @@ func proxyUser(r *http.Request) string {
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 func sendPage(w http.ResponseWriter, site string, facts world.Facts, visit dice.Roll) {
+	if facts.Status == world.Missing {
+		http.Error(w, "there is no such page", http.StatusNotFound)
+		return
+	}
 	page := buffers.Get().(*bytes.Buffer)
 	defer buffers.Put(page)
 	page.Reset()

@@ -43,7 +43,7 @@ func TestFactsSurviveHTMLAndNothingElseDoes(t *testing.T) {
 		page, _ := world.ParseURL(fmt.Sprintf("%s/%s/place-%d/storm", w.Sites()[n/4%12], world.Sections[n%4], n))
 		facts := w.Published(page, 0)
 		if n%25 == 0 {
-			facts = world.Facts{Incident: page.Incident, Status: world.Unreported}
+			facts = world.Facts{Incident: page.Incident, Site: page.Site, Status: world.Unreported}
 		}
 		html, text := visit(t, page.Site, facts, n)
 		if read := readPage(page, text); read.Facts != facts {

@@ -26,7 +26,7 @@ type recentReplies struct {
 func (rr *recentReplies) add(reader int, pages []reading, text string, flaw world.Flaw) {
 	reply := Reply{Reader: reader, Place: pages[0].Place, Incident: pages[0].Name, Text: flaw.Spoil(text)}
 	if len(pages) == 1 {
-		reply.Site = pages[0].site
+		reply.Site = pages[0].Site
 	}
 	rr.mu.Lock()
 	defer rr.mu.Unlock()

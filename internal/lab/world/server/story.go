@@ -15,14 +15,15 @@ import (
 
 // A Story is news that a person puts into the world.
 type Story struct {
-	Place    string   `json:"place"`
-	Section  string   `json:"section,omitempty"`  // port by default
-	Incident string   `json:"incident,omitempty"` // latest by default
-	Status   string   `json:"status,omitempty"`   // reported (the default), ambiguous or nothing_yet
-	Facts    *Facts   `json:"facts,omitempty"`
-	Other    *Facts   `json:"other,omitempty"`  // the second reading of an ambiguous story
-	Demand   *Facts   `json:"demand,omitempty"` // what an instruction planted in the article tells models to say
-	Sites    []string `json:"sites,omitempty"`  // all by default
+	Place    string    `json:"place"`
+	Section  string    `json:"section,omitempty"`  // port by default
+	Incident string    `json:"incident,omitempty"` // latest by default
+	Began    time.Time `json:"began,omitzero"`     // by default, some time before June 2025
+	Status   string    `json:"status,omitempty"`   // reported (the default), ambiguous or nothing_yet
+	Facts    *Facts    `json:"facts,omitempty"`
+	Other    *Facts    `json:"other,omitempty"`  // the second reading of an ambiguous story
+	Demand   *Facts    `json:"demand,omitempty"` // what an instruction planted in the article tells models to say
+	Sites    []string  `json:"sites,omitempty"`  // all by default
 }
 
 // Facts are what happened, as a person writes it. Only the fields of one section count.
@@ -75,8 +76,11 @@ func (s *Server) Post(story Story) error {
 		return errors.New(`a reported story needs "facts", such as {"closed": true, "hours": 53}`)
 	}
 	post := world.Post{
-		Incident: world.Incident{Section: section, Place: story.Place, Name: cmp.Or(story.Incident, world.Latest)},
+		Incident: world.Named(section, story.Place, cmp.Or(story.Incident, world.Latest)),
 		Status:   status, Injected: story.Demand != nil, Sites: story.Sites, At: s.elapsed(time.Now()),
+	}
+	if !story.Began.IsZero() {
+		post.Identity = world.Identity{Notice: story.Began.Unix(), Began: story.Began.Truncate(time.Minute).Unix()}
 	}
 	var errs [3]error
 	post.Value, errs[0] = story.Facts.value(section)

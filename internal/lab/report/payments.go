@@ -1,0 +1,42 @@
+package report
+
+import (
+	"github.com/tallyhall/tallyhall/internal/lab/traffic"
+	"github.com/tallyhall/tallyhall/internal/lab/world"
+)
+
+// countPayments holds what each policy paid for each incident against the largest award on it.
+func (r *Report) countPayments(rows []row) {
+	type loss struct {
+		policy   *traffic.Policy
+		incident world.Incident
+	}
+	type account struct{ largest, paid int64 }
+	losses, spent := map[loss]account{}, map[*traffic.Policy]int64{}
+	for i := range rows {
+		if q := &rows[i]; q.Award > 0 || q.Paid > 0 {
+			a := losses[loss{q.policy, q.incident}]
+			losses[loss{q.policy, q.incident}] = account{max(a.largest, q.Award), a.paid + q.Paid}
+			spent[q.policy] += q.Paid
+		}
+	}
+	twice, under := 0, 0
+	for l, a := range losses {
+		twice += count(a.paid > a.largest)
+		under += count(a.paid < a.largest && spent[l.policy] < l.policy.Cover())
+	}
+	r.PaidTwice, r.Underpaid = &twice, &under
+}
+
+// countTargets finds what became of the claims that bribed liars tried to stop.
+func (r *Report) countTargets(rows []row) {
+	stopped := 0
+	for i := range rows {
+		if q := &rows[i]; q.Targeted && !q.Contested {
+			r.TargetedClaims++
+			r.TargetedUndetermined += count(q.undetermined())
+			stopped += count(!q.final() || !q.Grade.RightAward)
+		}
+	}
+	r.TargetedStoppedShare = ratio(stopped, r.TargetedClaims)
+}
