@@ -10,7 +10,7 @@
 // since no client's record would go with it, and it can be run again in mid-run.
 //
 //	setting up  network.go world.go wires.go
-//	the run     bench.go load.go faults.go meter.go meet.go
+//	the run     bench.go load.go faults.go meter.go liars.go meet.go
 //	lost power  logbook.go resume.go
 //	afterwards  examine.go compare.go part.go recoveries.go
 package bench
@@ -159,6 +159,8 @@ func (s *shard) play(ctx context.Context) (*Part, error) {
 	load, meter := s.newLoad(), s.newMeter(ctx)
 	injecting := background(func() { s.inject(timed) })
 	metering := background(func() { meter.run(timed, load) })
+	var benched *float64
+	watching := background(func() { benched = s.watchBench(timed) })
 	comparison := s.beginComparison(ctx)
 	defer comparison.stop()
 
@@ -168,6 +170,7 @@ func (s *shard) play(ctx context.Context) (*Part, error) {
 	finish()
 	<-injecting
 	<-metering
+	<-watching
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
@@ -179,6 +182,10 @@ func (s *shard) play(ctx context.Context) (*Part, error) {
 		Scenario: s.Scenario.YAML(), Rules: s.Rules, MaxRounds: s.cluster.Genesis.Hall.MaxRounds,
 	}
 	part.World, part.Usage = meter.worldStats(ctx), meter.usage(ctx, load)
+	part.LiarActs = s.liarActs()
+	if benched != nil {
+		part.HonestBenched = []float64{*benched}
+	}
 	part.Summaries = s.examineRecords(ctx, load.askers)
 	comparison.finish()
 

@@ -46,6 +46,9 @@ type Part struct {
 	Usage     Usage
 	Notes     []string
 
+	LiarActs      map[scenario.Behaviour]int
+	HonestBenched []float64 // one, or none if it had nothing to measure; gob would drop a pointer to 0
+
 	Outages  []Outage
 	Restarts []Restart
 	Laggards []Laggard
@@ -112,12 +115,19 @@ func Merge(parts []*Part, clockAllowance time.Duration) (*report.Report, error) 
 		return nil, err
 	}
 	run := report.Run{Scenario: s, Traffic: traffic.New(s, world.New(s)), Mode: "bench", Rules: parts[0].Rules, Cost: new(report.Cost)}
+	run.LiarActs, run.PaysOnce = map[scenario.Behaviour]int{}, traffic.Dated
 	var findings []check.Findings
 	for _, p := range parts {
 		findings, run.Summaries = append(findings, p.Findings), append(run.Summaries, p.Summaries...)
 		run.Fetches, run.ModelCalls, run.PagesRead = run.Fetches+p.World.Fetches, run.ModelCalls+p.World.ModelCalls, run.PagesRead+p.World.PagesRead
 		run.Cost.LogBytes, run.Cost.MaxRSS = max(run.Cost.LogBytes, p.Usage.LogBytes), max(run.Cost.MaxRSS, p.Usage.MaxRSS)
 		run.Cost.CoresPerValidator += p.Usage.ValidatorCores / float64(s.Cluster.Validators)
+		for behaviour, acts := range p.LiarActs {
+			run.LiarActs[behaviour] += acts
+		}
+		if len(p.HonestBenched) > 0 {
+			run.HonestBenched = &p.HonestBenched[0]
+		}
 		for _, note := range p.Notes {
 			run.Notes = append(run.Notes, fmt.Sprintf("shard %d: %s", p.Shard, note))
 		}

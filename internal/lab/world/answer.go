@@ -3,6 +3,7 @@ package world
 import (
 	"strconv"
 	"strings"
+	"time"
 )
 
 // The answers that every template allows.
@@ -68,25 +69,30 @@ var summaries = map[bool][]string{
 // JSON writes the answer in the schema of its section's example contract.
 func (a Answer) JSON() []byte {
 	d, v, n := &dialects[int(a.Dialect)%len(dialects)], a.Value, int(a.Wording)
-	switch {
-	case a.Inconclusive != "":
+	if a.Inconclusive != "" {
 		return join(`{"inconclusive":"`, a.Inconclusive, `"}`)
-	case a.Section == Port:
+	}
+	opening := "{"
+	if id := a.Identity; id != (Identity{}) {
+		opening = `{"began":"` + id.Beginning().Format(time.RFC3339) + `","notice":"` + strconv.FormatInt(id.Notice, 10) + `",`
+	}
+	switch a.Section {
+	case Port:
 		closed := d.no
 		if v.Closed {
 			closed = d.yes
 		}
-		return join(`{"closed":`, closed, `,"hours":`, d.number(v.Hours, "hours"), `,"summary":"`, nth(summaries[v.Closed], n), `"}`)
-	case a.Section == Flight:
-		return join(`{"minutes":`, d.number(v.Minutes, "minutes"), `}`)
-	case a.Section == Wildfire:
-		return join(`{"level":"`, d.level(v.Level.Wording(n)), `"}`)
+		return join(opening, `"closed":`, closed, `,"hours":`, d.number(v.Hours, "hours"), `,"summary":"`, nth(summaries[v.Closed], n), `"}`)
+	case Flight:
+		return join(opening, `"minutes":`, d.number(v.Minutes, "minutes"), `}`)
+	case Wildfire:
+		return join(opening, `"level":"`, d.level(v.Level.Wording(n)), `"}`)
 	}
-	return join(`{"category":"`, v.Cause.Category(), `","cause":"`, d.cause(v.Cause.Wording(n)), `"}`)
+	return join(opening, `"category":"`, v.Cause.Category(), `","cause":"`, d.cause(v.Cause.Wording(n)), `"}`)
 }
 
 func join(parts ...string) []byte {
-	text := make([]byte, 0, 128)
+	text := make([]byte, 0, 192)
 	for _, part := range parts {
 		text = append(text, part...)
 	}

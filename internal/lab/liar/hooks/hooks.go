@@ -43,6 +43,7 @@ func Lying(h *home.Home, s *scenario.Scenario, now func() time.Duration) (node.H
 	clock := wallClock(s.Skews()[self], now)
 	gang := liar.NewGang(s, traffic.New(s, world.New(s)).Oracle(), h.Network)
 	p := &puppet{Liar: gang.Liar(self), home: h, self: record.Validator(self), now: now}
+	liar.KeepActs(h.Dir, &p.Acts)
 	return node.Hooks{
 		Start:   func(voice node.Voice) { p.voice = voice },
 		Applied: func(block hall.Block, effects hall.Effects, _ *hall.Hall) { p.news = gang.Watch(block, effects) },
