@@ -45,7 +45,7 @@ func (t *Template) ParseAbridged(doc []byte) (Answer, error) {
 		var bad *Error
 		if string(value) != "null" {
 			worded.values[i], bad = forgiving.value(f, value)
-		} else if f.fallback == nil {
+		} else if f.fallback == nil && !t.result.fields[i].optional {
 			bad = &Error{Problem: "is missing"}
 		}
 		if bad != nil {
@@ -57,5 +57,5 @@ func (t *Template) ParseAbridged(doc []byte) (Answer, error) {
 	if value != nil {
 		return Answer{}, &Error{Field: "answer", Problem: "has more values than fields"}
 	}
-	return t.check(worded)
+	return t.checkReply(worded)
 }

@@ -17,6 +17,8 @@ type Answer struct{ body *answerBody }
 
 type answerBody struct {
 	json         string
+	packed       string // see [Template.Pack]
+	class        string // equal in answers that may be alike
 	inconclusive string
 	template     *Template
 	worded       *object // as the model put it
@@ -27,10 +29,11 @@ type answerBody struct {
 var (
 	TooEarly        = inconclusiveAnswer("too_early")
 	SourcesConflict = inconclusiveAnswer("sources_conflict")
+	NothingReported = inconclusiveAnswer("nothing_reported") // the sites were read, and are silent
 )
 
 func inconclusiveAnswer(why string) Answer {
-	return Answer{&answerBody{json: `{"` + inconclusive + `":"` + why + `"}`, inconclusive: why}}
+	return Answer{&answerBody{json: `{"` + inconclusive + `":"` + why + `"}`, inconclusive: why, class: why}}
 }
 
 // IsZero reports whether a is no answer at all.
@@ -52,7 +55,7 @@ func (a Answer) String() string {
 	return a.body.json
 }
 
-// Inconclusive returns "too_early" or "sources_conflict", or "" for any other answer.
+// Inconclusive returns "too_early", "sources_conflict" or "nothing_reported", or "" for any other answer.
 func (a Answer) Inconclusive() string {
 	if a.IsZero() {
 		return ""
@@ -78,7 +81,16 @@ func (t *Template) ParseAnswer(given []byte) (Answer, error) {
 	if !bytes.ContainsRune(given, '{') || t.answer.missedBy(doc) {
 		return Answer{}, &Error{Field: "answer", Problem: "has none of its fields", Fix: "give an object with " + strings.Join(t.answer.fieldNames(), ", ")}
 	}
-	return t.check(worded)
+	return t.checkReply(worded)
+}
+
+// checkReply is check for what one validator wrote, which must fit in a record as JSON.
+func (t *Template) checkReply(worded *object) (Answer, error) {
+	a, err := t.check(worded)
+	if len(a.String()) > MaxAnswer {
+		return Answer{}, tooLarge("answer", MaxAnswer)
+	}
+	return a, err
 }
 
 // missedBy reports whether doc is about something else, such as a model's error.
@@ -96,16 +108,17 @@ func (s *shape) missedBy(doc []byte) (missed bool) {
 // check makes an answer of values that fit their fields.
 func (t *Template) check(worded *object) (_ Answer, err error) {
 	canonical := appendJSON(make([]byte, 0, 256), worded)
-	if len(canonical) > MaxAnswer {
-		return Answer{}, tooLarge("answer", MaxAnswer)
-	}
 	checked := newObject(t.answer)
 	for i := range t.rules {
 		if checked.values[i], err = t.rules[i].view(worded.get(i)); err != nil {
 			return Answer{}, err
 		}
 	}
-	return Answer{&answerBody{json: string(canonical), template: t, worded: worded, checked: checked}}, nil
+	packed, class := t.pack(worded, checked)
+	if len(packed) > MaxAnswer || len(canonical) > maxReply {
+		return Answer{}, tooLarge("answer", MaxAnswer)
+	}
+	return Answer{&answerBody{json: string(canonical), packed: packed, class: class, template: t, worded: worded, checked: checked}}, nil
 }
 
 // parseInconclusive returns the zero Answer if doc does not claim to be inconclusive.
@@ -119,6 +132,8 @@ func parseInconclusive(doc []byte) (Answer, error) {
 			return TooEarly, nil
 		case "sources conflict":
 			return SourcesConflict, nil
+		case "nothing reported":
+			return NothingReported, nil
 		case "", "null", "false", "no":
 		default:
 			return Answer{}, &Error{Field: "answer." + inconclusive, Problem: "cannot be " + quote(string(value)), Fix: "use too_early or sources_conflict, or leave it out"}
@@ -135,5 +150,5 @@ func (t *Template) adopt(a Answer) (Answer, error) {
 	case a.body.template == t || a.body.inconclusive != "":
 		return a, nil
 	}
-	return t.ParseAnswer(a.JSON())
+	return t.ParseResult(a.JSON())
 }

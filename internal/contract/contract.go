@@ -40,7 +40,15 @@ type Template struct {
 	Quiet     time.Duration // sources must have been unchanged this long
 	Work      Work
 
+	// Each of these is nil where the template leaves it to the network.
+	Window   *time.Duration // for each side to appeal in
+	Patience *time.Duration // how long a question waits out a fault
+	MaxAge   *time.Duration // how old a hearing may be, and still answer a question
+	Thrifty  *bool          // spare model calls, at the cost of seconds
+
 	params, args, answer, state *shape
+	result                      *shape   // see resultShape
+	digest                      [32]byte // of the source
 
 	requires []requirement
 	sources  *program
@@ -53,6 +61,7 @@ type Template struct {
 	update   []*program // one for each field of state; nil leaves it as it is
 
 	answerSchema []byte
+	textMatters  bool
 	riskLine     int
 }
 

@@ -37,6 +37,69 @@ type rule struct {
 // judged reports whether a rule is left to a model.
 func (r *rule) judged() bool { return r.kind == principleRule || r.kind == criteriaRule }
 
+// exact reports whether a rule needs two values to be equal, as it sees them.
+func (r *rule) exact() bool {
+	return r.kind == exactRule || r.kind == normalisedRule || r.kind == synonymsRule
+}
+
+// TextMatters reports whether an award or a settlement reads text that a model compares.
+func (t *Template) TextMatters() bool { return t.textMatters }
+
+func (t *Template) readsText() bool {
+	for _, p := range append([]*program{t.award, t.pay}, t.update...) {
+		for i := range t.rules {
+			if p != nil && t.rules[i].judged() && p.reads("answer", t.rules[i].field.name) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// Alike reports whether a meets every rule that needs no model, measured from centre.
+// It does not look at awards. It is false if a rule cannot be evaluated.
+func (c *Case) Alike(centre, a Answer) bool {
+	t := c.template
+	centre, errCentre := t.adopt(centre)
+	a, err := t.adopt(a)
+	if errCentre != nil || err != nil || centre.body.class != a.body.class {
+		return false
+	}
+	if a.Inconclusive() != "" {
+		return true
+	}
+	for i := range t.rules {
+		r := &t.rules[i]
+		if r.kind != toleranceRule && r.kind != predicateRule {
+			continue
+		}
+		if agree, _ := r.agrees(c, centre.body.checked.values[i], a.body.checked.values[i]); !agree {
+			return false
+		}
+	}
+	return true
+}
+
+// Judgments returns what a model must still say yes to, before a seat whose
+// answer is own accepts the text of the one that is offered.
+func (c *Case) Judgments(offered, own Answer) (judgments []Judgment) {
+	t := c.template
+	offered, own, ok := t.conclusive(offered, own)
+	if !ok {
+		return nil
+	}
+	p, o := offered.body, own.body
+	for i := range t.rules {
+		switch r := &t.rules[i]; {
+		case r.kind == criteriaRule: // Two models can write the same words, and both fall short.
+			judgments = append(judgments, Judgment{Field: r.field.name, Rule: r.text, Proposed: p.wording(i), Criteria: true})
+		case r.kind == principleRule && p.checked.values[i] != o.checked.values[i]:
+			judgments = append(judgments, Judgment{Field: r.field.name, Rule: r.text, Proposed: p.wording(i), Own: o.wording(i)})
+		}
+	}
+	return judgments
+}
+
 // Judged reports whether comparing two answers may take a model's judgment.
 func (t *Template) Judged() bool {
 	for i := range t.rules {
@@ -51,6 +114,9 @@ func (t *Template) Judged() bool {
 // overlooks is gone, so that a leader cannot steer an award or a settlement
 // through a difference that no voter would object to.
 func (r *rule) view(v ref.Val) (ref.Val, error) {
+	if v == nil { // Text that was left out of a result.
+		v = types.String("")
+	}
 	switch r.kind {
 	case uncheckedRule:
 		return types.NullValue, nil
@@ -222,4 +288,7 @@ func asFloat(v ref.Val) float64 {
 	return float64(v.(types.Double))
 }
 
-func (b *answerBody) wording(i int) string { return string(b.worded.get(i).(types.String)) }
+func (b *answerBody) wording(i int) string {
+	text, _ := b.worded.get(i).(types.String)
+	return string(text)
+}

@@ -76,7 +76,7 @@ func (m manner) object(s *shape, raw []byte) (*object, *Error) {
 		}
 	}
 	for i, f := range s.fields {
-		if o.get(i) == nil {
+		if o.get(i) == nil && !f.optional {
 			return nil, &Error{Field: "." + f.name, Problem: "is missing", Fix: "give a value of type " + string(f.kind)}
 		}
 	}

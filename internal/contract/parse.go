@@ -1,6 +1,7 @@
 package contract
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"strings"
@@ -42,7 +43,7 @@ func parse(source []byte) (*Template, error) {
 		return nil, err
 	}
 	root.only("name", "version", "about", "params", "require", "args", "sources", "quorum", "prompt", "answer",
-		"equivalence", "award", "risk", "audit", "order", "floor", "quiet", "state", "settle")
+		"equivalence", "award", "risk", "audit", "order", "floor", "quiet", "appeal_window", "patience", "max_age", "speed", "state", "settle")
 	p := &parser{Template: new(Template), objects: objectTypes{byName: map[string]*shape{}, hidden: map[*shape]bool{}}}
 	p.settings(root)
 	p.declarations(root)
@@ -55,6 +56,8 @@ func parse(source []byte) (*Template, error) {
 		return nil, errors.Join(*root.errors...)
 	}
 	p.answerSchema, p.Work = p.describeAnswer(), p.divideWork()
+	p.result, p.digest = p.resultShape(), sha256.Sum256(source)
+	p.textMatters = p.readsText()
 	return p.Template, nil
 }
 
@@ -70,6 +73,12 @@ func (p *parser) settings(root node) {
 	p.AuditAll = root.get("audit").oneOf("paying", "all") == "all"
 	p.InOrder = root.get("order").oneOf("acceptance", "submission") == "submission"
 	p.TwoThirds = root.get("floor").oneOf("60%", "two_thirds") == "two_thirds"
+	p.Window = root.get("appeal_window").duration(time.Millisecond, 90*day)
+	p.Patience = root.get("patience").duration(time.Second, 30*day)
+	p.MaxAge = root.get("max_age").duration(0, time.Hour)
+	if speed := root.get("speed"); speed.present() {
+		p.Thrifty = new(speed.oneOf("fast", "thrifty") == "thrifty")
+	}
 	if quiet := root.get("quiet"); quiet.present() {
 		var err error
 		if p.Quiet, err = time.ParseDuration(quiet.text()); err != nil || p.Quiet < 0 || p.Quiet > maxQuiet {

@@ -42,6 +42,7 @@ type shape struct {
 	min, max float64 // a number's value, a text's characters or a list's items
 	unit     string
 	fallback ref.Val // stands in for a missing value; nil if one is required
+	optional bool    // may be missing even so
 
 	choices []string // of a choice
 	item    *shape   // of a list

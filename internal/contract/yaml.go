@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -193,4 +194,16 @@ func (n node) number(fallback, least, most float64) float64 {
 		return fallback
 	}
 	return f
+}
+
+// duration returns nil if the node is left out.
+func (n node) duration(least, most time.Duration) *time.Duration {
+	if !n.present() {
+		return nil
+	}
+	d, ok := parseDuration(n.text())
+	if !ok || d < least || d > most {
+		n.fail("cannot be "+quote(n.yaml.Value), fmt.Sprintf("give a time from %v to %v, written as 30s, 5m, 2h or 7d", least, most))
+	}
+	return &d
 }

@@ -1,0 +1,133 @@
+package contract
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// maxPredicateCentres bounds the predicates that one median may evaluate.
+const maxPredicateCentres = 16
+
+// Median returns the index of the middle one of some answers, or -1 if there are
+// none. weights says how many gave each; nil means one each.
+//
+// If over half of the weight is alike, the rest cannot make it pick an answer unlike
+// all of those. It takes the heaviest class of answers whose exact fields are equal,
+// and finds the median of each number there. Liars could still invent an answer that
+// is nearest to those medians, so the nearest must also be alike with over half of
+// the weight. If none is, nothing can pass, and the choice does not matter.
+func (c *Case) Median(answers []Answer, weights []int) int {
+	if len(answers) < 2 {
+		return len(answers) - 1
+	}
+	t := c.template
+	class, total := t.heaviestClass(answers, weights)
+	if len(class) == 0 {
+		return 0
+	}
+	if len(class) == 1 || class[0].Inconclusive() != "" {
+		return class[0].index
+	}
+	t.orderByDistance(class)
+	centres := class
+	if slices.ContainsFunc(t.rules, func(r rule) bool { return r.kind == predicateRule }) {
+		centres = class[:min(len(class), maxPredicateCentres)]
+	}
+	for _, centre := range centres {
+		support := 0
+		for _, other := range class {
+			if c.Alike(centre.Answer, other.Answer) {
+				support += other.weight
+			}
+		}
+		if 2*support > total {
+			return centre.index
+		}
+	}
+	return class[0].index
+}
+
+type weighted struct {
+	Answer
+	index, weight int
+	distance      float64 // from the medians, in tolerances
+}
+
+// heaviestClass also returns the weight of all the answers. A tie goes to the earliest.
+func (t *Template) heaviestClass(answers []Answer, weights []int) (class []weighted, total int) {
+	all := make([]weighted, 0, len(answers))
+	classWeight := make(map[string]int)
+	for i, a := range answers {
+		weight := 1
+		if weights != nil {
+			weight = weights[i]
+		}
+		total += weight
+		if a, err := t.adopt(a); err == nil {
+			all = append(all, weighted{Answer: a, index: i, weight: weight})
+			classWeight[a.body.class] += weight
+		}
+	}
+	if len(all) == 0 {
+		return nil, total
+	}
+	heaviest := slices.MaxFunc(all, func(a, b weighted) int {
+		return cmp.Compare(classWeight[a.body.class], classWeight[b.body.class])
+	})
+	return slices.DeleteFunc(all, func(w weighted) bool { return w.body.class != heaviest.body.class }), total
+}
+
+// orderByDistance puts first the answer whose worst number is nearest to its median.
+func (t *Template) orderByDistance(class []weighted) {
+	total := 0
+	for _, w := range class {
+		total += w.weight
+	}
+	for i := range t.rules {
+		r := &t.rules[i]
+		if r.exact() || r.kind == uncheckedRule || !r.field.numeric() {
+			continue
+		}
+		value := func(w weighted) float64 { return asFloat(w.body.checked.values[i]) }
+		slices.SortFunc(class, func(a, b weighted) int { return cmp.Compare(value(a), value(b)) })
+		middle := 0
+		for below := class[0].weight; 2*below < total; below += class[middle].weight {
+			middle++
+		}
+		median := value(class[middle])
+		unit := max(r.tolerance(median, median), 1e-9)
+		for j := range class {
+			class[j].distance = max(class[j].distance, math.Abs(value(class[j])-median)/unit)
+		}
+	}
+	slices.SortFunc(class, func(a, b weighted) int {
+		return cmp.Or(cmp.Compare(a.distance, b.distance), cmp.Compare(b.weight, a.weight), cmp.Compare(a.index, b.index))
+	})
+}
+
+// Ranges returns the least and the most of each checked number among some answers,
+// as canonical JSON such as {"hours":{"max":54,"min":53}}. It is nil if there are none.
+func (t *Template) Ranges(answers []Answer) []byte {
+	var conclusive []*object
+	for _, a := range answers {
+		if a, err := t.adopt(a); err == nil && a.Inconclusive() == "" {
+			conclusive = append(conclusive, a.body.checked)
+		}
+	}
+	out := []byte{'{'}
+	for _, i := range t.answer.sorted {
+		r := &t.rules[i]
+		if len(conclusive) == 0 || r.kind == uncheckedRule || !r.field.numeric() {
+			continue
+		}
+		byValue := func(a, b *object) int { return cmp.Compare(asFloat(a.values[i]), asFloat(b.values[i])) }
+		out = append(appendText(comma(out), r.field.name), `:{"max":`...)
+		out = append(appendJSON(out, slices.MaxFunc(conclusive, byValue).values[i]), `,"min":`...)
+		out = append(appendJSON(out, slices.MinFunc(conclusive, byValue).values[i]), '}')
+	}
+	if len(out) == 1 {
+		return nil
+	}
+	return append(out, '}')
+}

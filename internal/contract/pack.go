@@ -1,0 +1,276 @@
+package contract
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"slices"
+	"unicode/utf8"
+
+	"cel.dev/cel-go/common/types"
+	"cel.dev/cel-go/common/types/ref"
+	"cel.dev/cel-go/common/types/traits"
+)
+
+// A packed answer starts with one byte: 0 if the checked fields follow, in the
+// order that the template declares them, or else 1 + an index into inconclusives.
+var inconclusives = []Answer{TooEarly, SourcesConflict, NothingReported}
+
+var errUnpackable = &Error{Field: "answer", Problem: "is not a packed answer of this template"}
+
+// Pack returns an answer as a vote holds it: the checked fields alone, in at most
+// [MaxAnswer] bytes. Answers that the rules see alike give the same bytes, but text
+// that a model compares keeps its words. It is nil if a does not fit the template.
+func (t *Template) Pack(a Answer) []byte {
+	a, err := t.adopt(a)
+	if err != nil {
+		return nil
+	}
+	if i := slices.Index(inconclusives, a); i >= 0 {
+		return []byte{byte(1 + i)}
+	}
+	return []byte(a.body.packed)
+}
+
+// pack also returns the answer's class: the bytes of the fields that must be equal.
+func (t *Template) pack(worded, checked *object) (packed, class string) {
+	all, exact := make([]byte, 1, 32), make([]byte, 1, 32)
+	for i := range t.rules {
+		switch r, start := &t.rules[i], len(all); {
+		case r.kind == uncheckedRule:
+		case r.judged() && worded.values[i] == nil:
+			all = append(all, 0)
+		case r.judged():
+			all = r.field.pack(append(all, 1), worded.values[i])
+		default:
+			all = r.field.pack(all, checked.values[i])
+			if r.exact() {
+				exact = append(exact, all[start:]...)
+			}
+		}
+	}
+	return string(all), string(exact)
+}
+
+func (s *shape) pack(b []byte, v ref.Val) []byte {
+	switch v := v.(type) {
+	case types.Bool:
+		if v {
+			return append(b, 1)
+		}
+		return append(b, 0)
+	case types.Int:
+		return binary.AppendVarint(b, int64(v))
+	case types.Double:
+		return packNumber(b, float64(v))
+	case types.String:
+		if s.kind == choiceKind {
+			return append(b, byte(slices.Index(s.choices, string(v))))
+		}
+		return append(binary.AppendUvarint(b, uint64(len(v))), v...)
+	case *object:
+		for i, f := range s.fields {
+			b = f.pack(b, v.get(i))
+		}
+	case traits.Lister:
+		b = binary.AppendUvarint(b, uint64(length(v)))
+		for _, item := range items(v) {
+			b = s.item.pack(b, item)
+		}
+	}
+	return b
+}
+
+// A number is packed as its digits, with the count of decimals in the two low
+// bits, so that 53.5 takes two bytes. Any other is rawNumber, then its 64 bits.
+const rawNumber = 3
+
+var decimalScales = [rawNumber]float64{1, 10, 100}
+
+func packNumber(b []byte, f float64) []byte {
+	for decimals, scale := range decimalScales {
+		if digits := math.Round(f * scale); math.Abs(digits) <= maxMagnitude && digits/scale == f {
+			return binary.AppendVarint(b, int64(digits)<<2|int64(decimals))
+		}
+	}
+	return binary.BigEndian.AppendUint64(binary.AppendVarint(b, rawNumber), math.Float64bits(f))
+}
+
+// Unpack is the inverse of [Template.Pack]. It refuses any bytes that Pack would not write.
+func (t *Template) Unpack(b []byte) (Answer, error) {
+	switch {
+	case len(b) == 0 || len(b) > MaxAnswer:
+		return Answer{}, errUnpackable
+	case len(b) == 1 && b[0] > 0 && int(b[0]) <= len(inconclusives):
+		return inconclusives[b[0]-1], nil
+	}
+	u := unpacker{rest: b[1:]}
+	worded := newObject(t.result)
+	for i := range t.rules {
+		r := &t.rules[i]
+		if r.kind == uncheckedRule || r.judged() && u.take(1)[0] == 0 {
+			continue
+		}
+		worded.values[i] = u.value(t.result.fields[i])
+	}
+	if u.failed {
+		return Answer{}, errUnpackable
+	}
+	a, err := t.check(worded)
+	if err != nil || a.body.packed != string(b) {
+		return Answer{}, errUnpackable
+	}
+	return a, nil
+}
+
+// An unpacker reads packed values. Once it has failed, it gives harmless ones.
+type unpacker struct {
+	rest    []byte
+	trusted bool // the bytes are our own, so bounds need no second check
+	failed  bool
+}
+
+func (u *unpacker) take(n int) []byte {
+	if n > len(u.rest) {
+		u.failed, u.rest = true, nil
+		return make([]byte, 8)
+	}
+	taken := u.rest[:n]
+	u.rest = u.rest[n:]
+	return taken
+}
+
+func (u *unpacker) varint() int64 {
+	v, n := binary.Varint(u.rest)
+	u.failed = u.failed || n <= 0
+	u.rest = u.rest[max(n, 0):]
+	return v
+}
+
+func (u *unpacker) count(most int) int {
+	v, n := binary.Uvarint(u.rest)
+	if n <= 0 || v > uint64(most) {
+		u.failed = true
+		return 0
+	}
+	u.rest = u.rest[n:]
+	return int(v)
+}
+
+func (u *unpacker) value(s *shape) ref.Val {
+	if u.failed {
+		return nil
+	}
+	v := u.read(s)
+	if !u.failed && !u.trusted && s.admit(v) != nil {
+		u.failed = true
+	}
+	return v
+}
+
+func (u *unpacker) read(s *shape) ref.Val {
+	switch s.kind {
+	case boolKind:
+		return types.Bool(u.take(1)[0] == 1)
+	case intKind:
+		return types.Int(u.varint())
+	case numberKind:
+		v := u.varint()
+		if v&3 == rawNumber {
+			return s.number(math.Float64frombits(binary.BigEndian.Uint64(u.take(8))))
+		}
+		return types.Double(float64(v>>2) / decimalScales[v&3])
+	case choiceKind:
+		return types.String(s.choices[int(u.take(1)[0])%len(s.choices)])
+	case objectKind:
+		o := newObject(s)
+		for i, f := range s.fields {
+			o.values[i] = u.value(f)
+		}
+		return o
+	case listKind:
+		values := make([]ref.Val, u.count(int(s.max)))
+		for i := range values {
+			values[i] = u.value(s.item)
+		}
+		return newList(values)
+	}
+	text := u.take(u.count(len(u.rest)))
+	u.failed = u.failed || !u.trusted && !utf8.Valid(text)
+	return types.String(text)
+}
+
+// resultShape is the answer's shape as a result may have it: text that is unchecked
+// or judged may be left out, and normalised text may have lost its punctuation.
+func (t *Template) resultShape() *shape {
+	result := *t.answer
+	result.fields = slices.Clone(result.fields)
+	for i, r := range t.rules {
+		f := *r.field
+		f.optional = r.kind == uncheckedRule || r.judged()
+		if r.kind == normalisedRule {
+			f.min = 0
+		}
+		result.fields[i] = &f
+	}
+	return &result
+}
+
+// ParseResult is the inverse of [Answer.JSON], for any answer that can be a result.
+func (t *Template) ParseResult(doc []byte) (Answer, error) {
+	for _, a := range inconclusives {
+		if string(doc) == a.String() {
+			return a, nil
+		}
+	}
+	worded, err := decode(t.result, doc, maxReply)
+	if err != nil {
+		return Answer{}, err
+	}
+	return t.check(worded)
+}
+
+// WithoutText returns an answer without the fields that only a model can compare.
+func (t *Template) WithoutText(a Answer) Answer {
+	return t.rewrite(a, func(r *rule, _ int, v ref.Val) ref.Val {
+		if r.judged() {
+			return nil
+		}
+		return v
+	})
+}
+
+// Reworded returns a with its unchecked fields taken from wording, which is an
+// answer's JSON, abridged or not. It returns a itself if wording does not fit.
+func (t *Template) Reworded(a Answer, wording []byte) Answer {
+	if len(bytes.TrimSpace(wording)) == 0 {
+		return a
+	}
+	words, err := t.ParseAbridged(wording)
+	if err != nil || words.Inconclusive() != "" {
+		return a
+	}
+	return t.rewrite(a, func(r *rule, i int, v ref.Val) ref.Val {
+		if r.kind == uncheckedRule {
+			return words.body.worded.values[i]
+		}
+		return v
+	})
+}
+
+// rewrite returns a with each field changed, or a itself if that makes no answer.
+func (t *Template) rewrite(a Answer, change func(r *rule, i int, v ref.Val) ref.Val) Answer {
+	adopted, err := t.adopt(a)
+	if err != nil || adopted.Inconclusive() != "" {
+		return a
+	}
+	worded := newObject(t.result)
+	for i, v := range adopted.body.worded.values {
+		worded.values[i] = change(&t.rules[i], i, v)
+	}
+	changed, err := t.check(worded)
+	if err != nil {
+		return a
+	}
+	return changed
+}
