@@ -65,6 +65,13 @@ func (b *Batch) pack(data []byte) []byte {
 		p.text(r.Key)
 		p.text(r.Subject)
 		p.bytes(r.Body)
+		p.bytes(r.Metadata)
+		p.number(uint64(len(r.Links)))
+		for _, link := range r.Links {
+			p.text(link)
+		}
+		p.bytes(r.Text)
+		p.fixed(r.Signer[:]...)
 		p.bytes(r.Signature)
 	})
 	flags |= packList(p, hasProposals, b.Proposals, func(r *Proposal) {

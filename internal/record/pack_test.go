@@ -29,6 +29,7 @@ func TestABatchComesBackAsItWasAndSharesNoBytes(t *testing.T) {
 	odd.Commits[3].Ballot, odd.Commits[4].Ballot = math.MaxUint64, 0
 	odd.Proposals[0].Evidence[0].ReadAt = math.MinInt64
 	odd.Reveals[0].Vote, odd.Reveals[1].Vote, odd.Reveals[19].Vote = Moved, 0, 200
+	odd.Requests[0].Metadata, odd.Requests[0].Links, odd.Requests[0].Text = []byte("{}"), []string{"http://a.example", "http://b.example"}, make([]byte, 32)
 	odd.Reveals[7].Dissent = &Dissent{}
 	for _, b := range []*Batch{{}, fullBatch(), usualBatch(), odd} {
 		packed := b.pack(nil)

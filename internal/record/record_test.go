@@ -79,6 +79,9 @@ func TestASignatureCoversTheWholeRequest(t *testing.T) {
 		"key":      func(r *Request) { r.Key = "claim-2" },
 		"subject":  func(r *Request) { r.Subject = "orlu" },
 		"body":     func(r *Request) { r.Body = nil },
+		"metadata": func(r *Request) { r.Metadata = []byte("{}") },
+		"links":    func(r *Request) { r.Links = []string{"http://a.example"} },
+		"text":     func(r *Request) { r.Text = make([]byte, 32) },
 		"boundary": func(r *Request) { r.App, r.Key = "insurerclaim", "-1" },
 	} {
 		r := signedRequest()
@@ -90,12 +93,16 @@ func TestASignatureCoversTheWholeRequest(t *testing.T) {
 
 func TestRequestsAreBounded(t *testing.T) {
 	for name, r := range map[string]Request{
-		"no kind":     {Key: "k"},
-		"no key":      {Kind: Ask},
-		"long body":   {Kind: Appeal, Key: "k", Body: make([]byte, MaxReason+1)},
-		"long name":   {Kind: Ask, Key: strings.Repeat("k", MaxName+1)},
-		"binary body": {Kind: Ask, Key: "k", Body: []byte{0xff}},
-		"binary name": {Kind: Ask, Key: "k", App: "\xff"},
+		"no kind":      {Key: "k"},
+		"no key":       {Kind: Ask},
+		"long body":    {Kind: Appeal, Key: "k", Body: make([]byte, MaxReason+1)},
+		"long name":    {Kind: Ask, Key: strings.Repeat("k", MaxName+1)},
+		"binary body":  {Kind: Ask, Key: "k", Body: []byte{0xff}},
+		"bad metadata": {Kind: Ask, Key: "k", Metadata: []byte("[]")},
+		"spaced link":  {Kind: Ask, Key: "k", Links: []string{"http://a.example http://b.example"}},
+		"plain text":   {Kind: Ask, Key: "k", Text: []byte("We lay at anchor.")},
+		"stray links":  {Kind: Publish, Links: []string{"http://a.example"}},
+		"binary name":  {Kind: Ask, Key: "k", App: "\xff"},
 	} {
 		if r.Check() == nil {
 			t.Errorf("%s: it was taken", name)

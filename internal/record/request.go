@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"strings"
 	"unicode/utf8"
 )
 
@@ -38,24 +39,43 @@ var maxBody = map[Kind]int{Ask: MaxArgs, Appeal: MaxReason, Publish: MaxTemplate
 
 // A Request is what an application signs.
 type Request struct {
-	_         struct{} `cbor:",toarray"`
-	Kind      Kind
-	App       string
-	Key       string // the idempotency key
-	Subject   string
-	Body      []byte
+	_       struct{} `cbor:",toarray"`
+	Kind    Kind
+	App     string
+	Key     string // the idempotency key
+	Subject string
+	Body    []byte
+
+	// Only asks and appeals have these.
+	Metadata []byte   // a JSON object, which comes back with the result; no validator reads it
+	Links    []string // more addresses to read
+	Text     []byte   // nil, or the [TextHash] of a statement or a reason, which itself stays off the log
+
+	// Signer is no part of the digest, so a request that is sent again under a
+	// new key is the same request.
+	Signer    KeyID
 	Signature []byte
+}
+
+// A KeyID tells one application's keys apart: it is the start of the public key.
+type KeyID [4]byte
+
+// KeyIDOf returns the id of a public key.
+func KeyIDOf(key ed25519.PublicKey) (id KeyID) {
+	copy(id[:], key)
+	return id
 }
 
 // Digest identifies the request, whoever carried it and however often.
 func (r *Request) Digest() Digest {
-	return Hash("request", []byte{byte(r.Kind)}, []byte(r.App), []byte(r.Key), []byte(r.Subject), r.Body)
+	return Hash("request", []byte{byte(r.Kind)}, []byte(r.App), []byte(r.Key), []byte(r.Subject),
+		r.Metadata, []byte(strings.Join(r.Links, " ")), r.Text, r.Body)
 }
 
 // Sign signs the request for one network.
 func (r *Request) Sign(network Network, key ed25519.PrivateKey) {
 	message := r.message(network)
-	r.Signature = ed25519.Sign(key, message[:])
+	r.Signer, r.Signature = KeyIDOf(key.Public().(ed25519.PublicKey)), ed25519.Sign(key, message[:])
 }
 
 // SignedBy reports whether the holder of key signed the request for network.
@@ -91,5 +111,5 @@ func (r *Request) Check() error {
 			return fmt.Errorf("a name or key must be UTF-8, of at most %d bytes", MaxName)
 		}
 	}
-	return nil
+	return r.checkAttachments()
 }

@@ -1,7 +1,7 @@
 package record
 
 // A Statement is something that a seal can prove: the leaves under a sealed
-// root are encoded statements. Exactly one field is set, Seq aside.
+// root are encoded statements. Exactly one field is set, Seq and Bound aside.
 type Statement struct {
 	Receipt *Digest `cbor:"1,keyasint,omitempty"` // the hall took the request with this digest
 	Result  *Result `cbor:"2,keyasint,omitempty"`
@@ -12,6 +12,8 @@ type Statement struct {
 	// Seq comes with a Result, and is its place among all results, from 1. A
 	// reader that follows the results can thus tell that none was left out.
 	Seq uint64 `cbor:"6,keyasint,omitempty"`
+	// Bound comes with the Receipt for a template, for contracts, or for a question.
+	Bound *Binding `cbor:"7,keyasint,omitempty"`
 }
 
 // A Result is how a question ended.
@@ -28,7 +30,31 @@ type Result struct {
 	Paid     int64 // what settling paid of the award
 	Rounds   int
 	Record   Digest // of the whole vote record
+
+	// A result outlives its record, so it holds all that books are kept by.
+	Asked   Submission
+	Bound   Binding
+	Owner   string // of the contract
+	Number  uint64 // its place among the results on that owner's contracts, from 1
+	AskedAt int64  // in Unix milliseconds, by the log's time
+	EndedAt int64
+	Ranges  []byte // canonical JSON: the least and most of each number among those who agreed
+	Note    string // why nothing is due, if the answer alone does not show it
 }
+
+// A Binding says which rules applied, so that no node can pass off one template
+// or one policy's terms as another.
+type Binding struct {
+	_        struct{} `cbor:",toarray"`
+	Template string
+	Terms    Digest // a [TermsDigest] for a question, and otherwise the [TemplateDigest]
+}
+
+// TemplateDigest identifies a template by its source.
+func TemplateDigest(source []byte) Digest { return Hash("template", source) }
+
+// TermsDigest identifies a template with its parameters, as they were signed.
+func TermsDigest(template Digest, params []byte) Digest { return Hash("terms", template[:], params) }
 
 // Rank orders a contract's results: by position, and after all of those, the
 // ones that never had a position, by their sequence numbers.

@@ -165,7 +165,7 @@ func (o *Outbox) add(records record.Records) {
 	}
 	o.waiting.Add(records)
 	for _, r := range records.Requests {
-		o.requestBytes += len(r.Body)
+		o.requestBytes += r.Size()
 	}
 	// Shares and reveals respond to a block, so they come at most once a block, and
 	// sent at once they may still catch the next.
