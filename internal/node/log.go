@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/order"
@@ -25,7 +29,7 @@ func (n *node) logConfig() (order.Config, error) {
 		Dir: h.LogDir(), Network: h.Network.String(), Genesis: h.Genesis.Time, Pace: h.Genesis.Pace,
 		Members: g.members(g.begun[0]), Follow: g.follow, Contacts: g.contacts(),
 		Self: int(h.Settings.Self), Key: h.Keys.Signing, Peers: h.Settings.Peers, Listen: cmp.Or(h.Settings.Listen, g.address()),
-		Logger: n.logger, Check: n.replica.Check, Serve: n.donate, Watch: n.metrics,
+		Logger: n.logger, Check: n.replica.Check, Serve: n.donate, Watch: n.metrics, SignedTwice: n.keepEvidence,
 		Gather: n.gather, Proposed: func(b order.Block) { replace(n.proposals, b) },
 	}
 	if n.hooks.Log != nil {
@@ -112,4 +116,15 @@ func (n *node) gather(ctx context.Context, height uint64) {
 		n.replica.AwaitResponses(ctx, height-1, n.home.Settings.Self)
 	}
 	n.metrics.gatherSeconds.Observe(time.Since(began).Seconds())
+}
+
+// keepEvidence saves a double signature where the operator can hand it on.
+func (n *node) keepEvidence(evidence order.DoubleSignature) {
+	n.metrics.doubleSignatures.Inc()
+	path := filepath.Join(n.home.EvidenceDir(), fmt.Sprintf("validator-%d-%x.json", evidence.Member, evidence.Key[:4]))
+	file, err := json.MarshalIndent(evidence, "", "  ")
+	if err = cmp.Or(err, os.MkdirAll(n.home.EvidenceDir(), 0o755)); err == nil {
+		err = durable.Replace(path, file, 0o644)
+	}
+	n.logger.Warn("evidence of a double signature; check it with tallyhall evidence", "file", path, "error", err)
 }

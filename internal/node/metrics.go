@@ -27,7 +27,7 @@ type metrics struct {
 
 	syncSeconds, storeSeconds, intervalSeconds, blockBytes prometheus.Histogram
 	gatherSeconds                                          prometheus.Histogram
-	failedRounds                                           prometheus.Counter
+	failedRounds, bans, doubleSignatures                   prometheus.Counter
 }
 
 func newMetrics(n *node) *metrics {
@@ -104,11 +104,13 @@ func newMetrics(n *node) *metrics {
 		final:         counter("final_total", "Questions that ended final."),
 		undetermined:  counter("undetermined_total", "Questions that ended undetermined."),
 
-		syncSeconds:     seconds("log_sync_seconds", "Time to make the log's disk durable before a vote or a proposal.", 0.0005),
-		storeSeconds:    seconds("log_store_seconds", "Time to hand a block to the log's disk; long only if flushes have fallen behind.", 0.0005),
-		intervalSeconds: seconds("block_interval_seconds", "Time between blocks, as they reached this node.", 0.01),
-		gatherSeconds:   seconds("proposal_wait_seconds", "Time that this node, as proposer, waited for the answers to the block before.", 0.001),
-		failedRounds:    counter("failed_rounds_total", "Rounds of consensus that this node left without a block."),
+		syncSeconds:      seconds("log_sync_seconds", "Time to make the log's disk durable before a vote or a proposal.", 0.0005),
+		storeSeconds:     seconds("log_store_seconds", "Time to hand a block to the log's disk; long only if flushes have fallen behind.", 0.0005),
+		intervalSeconds:  seconds("block_interval_seconds", "Time between blocks, as they reached this node.", 0.01),
+		gatherSeconds:    seconds("proposal_wait_seconds", "Time that this node, as proposer, waited for the answers to the block before.", 0.001),
+		failedRounds:     counter("failed_rounds_total", "Rounds of consensus that this node left without a block."),
+		bans:             counter("peer_bans_total", "Times that this node has banned a peer for sending junk."),
+		doubleSignatures: counter("double_signatures_total", "Validators that this node has seen sign twice at one step of the log."),
 		blockBytes: own.NewHistogram(prometheus.HistogramOpts{
 			Name: "block_bytes", Help: "Bytes of entries in a block.", Buckets: prometheus.ExponentialBuckets(1<<10, 2, 13),
 		}),
@@ -144,6 +146,9 @@ func (m *metrics) Wrote(took time.Duration, synced bool) {
 
 // RoundFailed implements [order.Watcher].
 func (m *metrics) RoundFailed() { m.failedRounds.Inc() }
+
+// Banned implements [order.Watcher].
+func (m *metrics) Banned(int) { m.bans.Inc() }
 
 // Decided implements [order.Watcher].
 func (m *metrics) Decided(b order.Block, after time.Duration) {

@@ -16,7 +16,7 @@ import (
 // calls the other members for an anchor, and joins the log again from there.
 
 // MaxAnchorBytes bounds the size of an anchor.
-const MaxAnchorBytes = 2 * maxEncodedBlockBytes
+const MaxAnchorBytes = maxDecidedBytes
 
 // strandedAfter leaves time to ask every other peer for a block that one lacks.
 const strandedAfter = 2 * time.Second

@@ -161,13 +161,24 @@ func (a *app) onVote(v *types.Vote) {
 }
 
 // stamp returns the time for a vote. The next block's time is the median of
-// these, and must be later than this block's, whatever the clock says.
-func (a *app) stamp() time.Time {
+// those in the votes for this one, and must be later, whatever the clock says.
+//
+// Only the block that is voted for has a say. Consensus has checked that one,
+// while any other bears whatever time its proposer liked.
+func (a *app) stamp(v *cmtproto.Vote) time.Time {
 	now := a.cfg.Clock().Round(0).UTC()
 	for _, block := range []*types.Block{a.consensus.LockedBlock, a.consensus.ProposalBlock} {
-		if block != nil && now.Before(block.Time.Add(time.Millisecond)) {
+		if block.HashesTo(v.BlockID.Hash) && now.Before(block.Time.Add(time.Millisecond)) {
 			now = block.Time.Add(time.Millisecond)
 		}
 	}
 	return now
+}
+
+// ReportConflictingVotes hears of two votes whose signatures consensus has checked.
+func (a *app) ReportConflictingVotes(first, second *types.Vote) {
+	r := a.chain.at(first.Height)
+	a.conduct.signedTwice(r, r.index[string(first.ValidatorAddress)],
+		SignedMessage{types.VoteSignBytes(r.chainID, first.ToProto()), first.Signature},
+		SignedMessage{types.VoteSignBytes(r.chainID, second.ToProto()), second.Signature})
 }

@@ -1,14 +1,11 @@
 package order
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
-
-	"github.com/cometbft/cometbft/consensus"
-	"github.com/cometbft/cometbft/types"
 
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
@@ -88,7 +85,8 @@ func (g *gossip) serveBlocks(link *mesh.Link, from int64) error {
 			g.fail(err)
 			return err
 		}
-		if err := link.Write(newFrame(kindDecided, position{height: height}, data)); err != nil {
+		f := newFrame(kindDecided, position{height: height}, data)
+		if err := cmp.Or(g.conduct.chargeServed(link, f), link.Write(f)); err != nil {
 			return err
 		}
 		bytes += len(data)
@@ -97,29 +95,17 @@ func (g *gossip) serveBlocks(link *mesh.Link, from int64) error {
 }
 
 // ingest gives consensus the next block, if its commit proves it.
-func (g *gossip) ingest(f frame) error {
+func (g *gossip) ingest(f frame) (news bool, err error) {
 	if f.at().height != g.progress.get().height {
-		return nil
-	}
-	state := g.consensus.GetState()
-	if f.at().height != state.LastBlockHeight+1 {
-		return nil
+		return false, nil
 	}
 	d, err := decodeDecided(f.body())
 	if err != nil {
-		return err
+		return false, junk(err)
 	}
-	parts := types.NewPartSetFromData(d.raw, types.BlockPartSizeBytes)
-	// Those who signed this block have checked the commit inside it.
-	candidate, err := consensus.NewIngestCandidate(d.block, parts, d.commit, nil, g.executor.ValidateBlockSkipLastCommit)
-	if err == nil {
-		err = candidate.Verify(state)
+	state := g.consensus.GetState()
+	if f.at().height != state.LastBlockHeight+1 {
+		return false, nil
 	}
-	if err == nil {
-		err = g.consensus.IngestVerifiedBlock(candidate)
-	}
-	if err != nil && !errors.Is(err, consensus.ErrAlreadyIncluded) {
-		return fmt.Errorf("block %d: %w", f.at().height, err)
-	}
-	return nil
+	return ingestBlock(g.consensus, g.executor, state, d)
 }

@@ -124,7 +124,7 @@ func TestALogResumesFromEveryBlockAroundABoundary(t *testing.T) {
 		}
 		p.start(0)
 		node := p.nodes[0]
-		if err := node.gossip.ingest(newFrame(kindDecided, position{height: int64(height + 1)}, p.anchors[height+1])); err != nil {
+		if _, err := node.gossip.ingest(newFrame(kindDecided, position{height: int64(height + 1)}, p.anchors[height+1])); err != nil {
 			t.Fatalf("from height %d: %v", height, err)
 		}
 		p.block(0, height+1)

@@ -59,7 +59,7 @@ func TestAReplacedKeyIsShutOut(t *testing.T) {
 			c.cross(0, c.decree(1, 0, 1, 2, heir))
 			c.awaitRemoval(3)
 			if link, err := old.mesh.Dial(t.Context(), 0, newPeers(old).service()); err == nil {
-				if _, err := readFrame(link, 1, patience); err == nil {
+				if _, err := readFrame(link, statusLimits, patience); err == nil {
 					t.Error("the old key was told the node's status")
 				}
 			}

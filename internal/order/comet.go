@@ -56,6 +56,7 @@ type Comet struct {
 	missing atomic.Int64 // the last height that this node wanted, and a peer had pruned
 
 	mesh    *mesh.Mesh
+	conduct *conduct
 	gossip  *gossip
 	courier *courier
 	callers sync.RWMutex // held for reading while Config.Serve runs
@@ -109,6 +110,7 @@ func (c *Comet) assemble() (err error) {
 	c.recent.head, c.recent.grown = uint64(head), make(chan struct{})
 	c.progress = newProgress(at, c.chain.at(at.height), c.cfg.Pace)
 	c.pool = newPool(c.cfg.Self, c.cfg.Self+1, at.height)
+	c.conduct = newConduct(c.cfg, c.mesh, func() bool { return c.progress.get().halted() })
 	c.gossip, c.courier = newGossip(c, at), newCourier(c)
 	c.clearance = &clearance{key: c.cfg.Key, chainID: c.chain.id, signer: c.signer, pool: c.pool}
 	c.clearance.offerNonce(head)
@@ -120,7 +122,7 @@ func (c *Comet) assemble() (err error) {
 	connection := proxy.NewAppConnConsensus(abciclient.NewLocalClient(nil, app), proxy.NopMetrics())
 	c.executor = sm.NewBlockExecutor(stateStore{chain: c.chain}, logger, connection,
 		&mempool.NopMempool{}, sm.EmptyEvidencePool{}, blocks)
-	c.consensus = consensus.NewState(c.progress.config, state, c.executor, blocks, app, sm.EmptyEvidencePool{})
+	c.consensus = consensus.NewState(c.progress.config, state, c.executor, blocks, app, app)
 	c.consensus.SetLogger(logger)
 	c.consensus.SetPrivValidator(c.signer)
 	c.events = types.NewEventBusWithBufferCapacity(1024) // Consensus insists on one. Nobody listens.

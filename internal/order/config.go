@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -70,6 +72,10 @@ type Config struct {
 	// must return once the link is closed.
 	Serve func(*mesh.Link)
 
+	// SignedTwice, if set, is given the first evidence against each key that this
+	// run sees. Consensus waits for it.
+	SignedTwice func(DoubleSignature)
+
 	// Watch, if set, is told how the log is faring.
 	Watch Watcher
 
@@ -88,6 +94,8 @@ type Watcher interface {
 	RoundFailed()
 	// Decided reports a block, and how long it came after the last.
 	Decided(b Block, after time.Duration)
+	// Banned reports a member that sent junk. It may be called concurrently.
+	Banned(member int)
 }
 
 type unwatched struct{}
@@ -95,6 +103,17 @@ type unwatched struct{}
 func (unwatched) Wrote(time.Duration, bool)    {}
 func (unwatched) RoundFailed()                 {}
 func (unwatched) Decided(Block, time.Duration) {}
+func (unwatched) Banned(int)                   {}
+
+// LogID names the log in all that its members sign.
+func (cfg *Config) LogID() string {
+	seed := cfg.seed()
+	return hex.EncodeToString(seed[:12])
+}
+
+func (cfg *Config) seed() [sha256.Size]byte {
+	return sha256.Sum256(fmt.Appendf(nil, "tallyhall log %q %d", cfg.Network, cfg.Genesis.UnixNano()))
+}
 
 // complete checks the configuration and fills in the defaults.
 func (cfg *Config) complete() error {

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -186,23 +187,31 @@ func (c *courier) rollCall(height int64, since time.Time) (present int) {
 
 // serve takes offers and questions from another member's courier.
 func (c *courier) serve(link *mesh.Link) {
-	for {
-		f, err := readFrame(link, 1+MaxEntryBytes, 0)
-		switch {
-		case err != nil:
-			return
-		case f.kind() == kindAsk:
-			if link.Write(statusFrame(c.progress.get())) != nil {
-				return
-			}
-		case f.kind() == kindOffer && isChange(f.body()):
-			if c.openMotion() == nil && c.changes.Allow() {
-				_ = c.move(c.chain.latest(), f.body(), false) // It may merely be late.
-			}
-		case f.kind() == kindOffer && link.Member != c.cfg.Self && c.admissible(link.Member, f.body()):
-			_ = c.pool.add(link.Member, f.at().height, f.body()) // If full, it is offered again.
+	var err error
+	for err == nil {
+		var f frame
+		if f, err = readFrame(link, offerLimits, 0); err == nil {
+			err = c.receive(link, f)
 		}
 	}
+	c.conduct.judge(link, err)
+}
+
+func (c *courier) receive(link *mesh.Link, f frame) error {
+	switch tx := f.body(); {
+	case f.kind() == kindAsk:
+		return cmp.Or(c.conduct.charge(link, f), link.Write(statusFrame(c.progress.get())))
+	case isChange(tx):
+		if c.openMotion() == nil && c.changes.Allow() {
+			_ = c.move(c.chain.latest(), tx, false) // It may merely be late.
+		}
+	case !isNonce(tx) && !isEntry(tx):
+		return errMalformed
+	case link.Member != c.cfg.Self && c.admissible(link.Member, tx):
+		_ = c.pool.add(link.Member, f.at().height, tx) // If full, it is offered again.
+		return nil
+	}
+	return c.conduct.charge(link, f)
 }
 
 func (c *courier) admissible(member int, tx []byte) bool {
@@ -212,5 +221,5 @@ func (c *courier) admissible(member int, tx []byte) bool {
 	if !limiter.AllowN(time.Now(), weight(tx)) {
 		return false
 	}
-	return isNonce(tx) || isEntry(tx) && (c.cfg.Check == nil || c.cfg.Check(tx[1:]) == nil)
+	return isNonce(tx) || c.cfg.Check == nil || c.cfg.Check(tx[1:]) == nil
 }

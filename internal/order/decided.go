@@ -2,7 +2,6 @@ package order
 
 import (
 	"encoding/binary"
-	"math"
 	"slices"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -72,28 +71,36 @@ const maxFields = 2 * maxBlockEntries
 // cheapToDecode refuses an encoded block made of millions of tiny pieces, which
 // would cost every node far more to decode and hash than its size suggests.
 func cheapToDecode(block []byte) bool {
-	const evidenceField = 3
-	for fields := 0; len(block) > 0; {
-		number, wireType, n := protowire.ConsumeTag(block)
-		if n < 0 || wireType != protowire.BytesType {
+	const evidenceField, maxSections = 3, 4
+	fields := 0
+	return eachField(block, maxSections, func(number protowire.Number, section []byte) bool {
+		fields += countFields(section)
+		return fields <= maxFields && (number != evidenceField || len(section) == 0)
+	})
+}
+
+// eachField reports whether a message has at most so many fields, all of bytes, and all good.
+func eachField(message []byte, most int, good func(protowire.Number, []byte) bool) bool {
+	for ; len(message) > 0; most-- {
+		number, wireType, n := protowire.ConsumeTag(message)
+		if most == 0 || n < 0 || wireType != protowire.BytesType {
 			return false
 		}
-		section, m := protowire.ConsumeBytes(block[n:])
-		fields += 1 + countFields(section)
-		if m < 0 || fields > maxFields || number == evidenceField && len(section) > 0 {
+		value, m := protowire.ConsumeBytes(message[n:])
+		if m < 0 || !good(number, value) {
 			return false
 		}
-		block = block[n+m:]
+		message = message[n+m:]
 	}
 	return true
 }
 
-// countFields counts a message's fields. Junk counts as too many.
+// countFields counts a message's fields, up to one too many. Junk counts as too many.
 func countFields(message []byte) (count int) {
-	for ; len(message) > 0; count++ {
+	for ; len(message) > 0 && count <= maxFields; count++ {
 		_, _, n := protowire.ConsumeField(message)
 		if n < 0 {
-			return math.MaxInt32
+			return maxFields + 1
 		}
 		message = message[n:]
 	}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cometbft/cometbft/types"
+
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
 
@@ -41,7 +43,44 @@ type frame []byte
 
 const frameHeaderBytes = 1 + 8 + 4
 
-var errMalformed = errors.New("malformed frame")
+var errMalformed = fmt.Errorf("%w: a malformed frame", errJunk)
+
+// limits are the kinds of frame that a link may carry, and the largest body of each.
+type limits map[kind]int
+
+const (
+	// maxSignedBytes is twice the size of a vote or a proposal.
+	maxSignedBytes = 512
+	// maxPartBytes leaves room for the proof that a part belongs to its block.
+	maxPartBytes = int(types.BlockPartSizeBytes) + 1<<10
+	// maxDecidedBytes leaves room for a commit beside the largest block.
+	maxDecidedBytes = maxEncodedBlockBytes + 512<<10
+)
+
+var (
+	offerLimits   = limits{kindAsk: 0, kindOffer: 1 + MaxEntryBytes}
+	statusLimits  = limits{kindStatus: 1}
+	inquiryLimits = limits{kindInquiry: 0}
+	epochLimits   = limits{kindHandover: maxHandoverBytes, kindNewest: maxHandoverBytes}
+)
+
+// gossipLimits are for a network with so many members' numbers.
+func gossipLimits(numbers int) limits {
+	const signatureBytes = 128 // with its address and time
+	return limits{
+		kindStatus: 1, kindPull: 0, kindWant: 0, kindServed: 0, kindPruned: 0,
+		kindProposal: maxSignedBytes, kindVote: maxSignedBytes, kindPolka: maxSignedBytes + numbers*signatureBytes,
+		kindPart: maxPartBytes, kindDecided: maxDecidedBytes,
+	}
+}
+
+// of returns the size of the largest frame that begins with this byte.
+func (l limits) of(first byte) int {
+	if body, ok := l[kind(first)]; ok {
+		return frameHeaderBytes + body
+	}
+	return 0
+}
 
 func newFrame(k kind, at position, body []byte) frame {
 	f := append(make([]byte, 0, frameHeaderBytes+len(body)), byte(k))
@@ -74,9 +113,12 @@ func encode(message interface{ Marshal() ([]byte, error) }) []byte {
 	return data
 }
 
-func readFrame(link *mesh.Link, maxBody int, patience time.Duration) (frame, error) {
-	data, err := link.Read(frameHeaderBytes+maxBody, patience)
-	if err != nil {
+// readFrame refuses a frame that is too large for its kind before reading its body.
+func readFrame(link *mesh.Link, allowed limits, patience time.Duration) (frame, error) {
+	data, err := link.ReadKind(allowed.of, patience)
+	if errors.Is(err, mesh.ErrFrameSize) {
+		return nil, junk(err)
+	} else if err != nil {
 		return nil, err
 	}
 	return parseFrame(data)

@@ -21,8 +21,8 @@ import (
 type gossip struct {
 	*Comet
 	seed maphash.Seed
-	// intake is held while a message is admitted and handed to consensus, so
-	// that no part can overtake its proposal. It also guards the part sets.
+	// intake is held while a proposal or a part, already decoded, is handed to
+	// consensus, so that no part can overtake its proposal. It also guards the part sets.
 	intake sync.Mutex
 
 	// Consensus takes mu while holding its own lock, so never call it under mu.
@@ -36,11 +36,17 @@ type gossip struct {
 // A shelf holds the messages of one height.
 type shelf struct {
 	height int64
-	seen   map[uint64]*item // by the hash of the frame; includes the unchecked
-	items  []*item          // the valid ones, in order of arrival
-	parts  map[int32]*types.PartSet
-	fresh  map[mesh.Key]int // how many unseen messages each peer has sent
-	polka  int32            // the latest round whose polka is shelved
+	seen   map[uint64]*item    // by the hash of the frame; includes the unchecked
+	items  []*item             // the valid ones, in order of arrival
+	blocks map[int32]*proposed // by round
+	fresh  map[mesh.Key]int    // how many unseen messages each peer has sent
+	polka  int32               // the latest round whose polka is shelved
+}
+
+// A proposed block is the first that a round's proposer was seen to sign.
+type proposed struct {
+	proposal *types.Proposal
+	parts    *types.PartSet
 }
 
 type item struct {
@@ -54,7 +60,7 @@ func newGossip(c *Comet, at position) *gossip {
 }
 
 func newShelf(height int64) *shelf {
-	return &shelf{height: height, seen: map[uint64]*item{}, parts: map[int32]*types.PartSet{}, fresh: map[mesh.Key]int{}, polka: -1}
+	return &shelf{height: height, seen: map[uint64]*item{}, blocks: map[int32]*proposed{}, fresh: map[mesh.Key]int{}, polka: -1}
 }
 
 // onStep follows consensus to a new step.

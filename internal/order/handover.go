@@ -5,6 +5,7 @@ import (
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // maxHandoverBytes leaves room for a commit beside the largest document.
@@ -45,6 +46,9 @@ func decodeHandover(data []byte) (h handover, err error) {
 	if h.header, err = decodeHeader(header); err != nil {
 		return h, err
 	}
+	if !cheapProof(rest) {
+		return h, errMalformed
+	}
 	var change cmtproto.TxProof
 	if err := change.Unmarshal(rest); err != nil {
 		return h, err
@@ -54,6 +58,14 @@ func decodeHandover(data []byte) (h handover, err error) {
 	}
 	h.change, err = types.TxProofFromProto(change)
 	return h, err
+}
+
+// cheapProof refuses a Merkle proof with more steps than any block calls for.
+func cheapProof(encoded []byte) bool {
+	const pathField, maxSteps = 3, 64
+	return eachField(encoded, maxSteps, func(number protowire.Number, path []byte) bool {
+		return number != pathField || countFields(path) <= maxSteps
+	})
 }
 
 func decodeHeader(data []byte) (*types.SignedHeader, error) {

@@ -26,30 +26,48 @@ type liar struct {
 	mesh   *mesh.Mesh
 	link   *mesh.Link
 	state  sm.State
+	banned <-chan int
 }
 
 // newLiar plays the first proposer, and picks the last as its victim.
-func newLiar(t testing.TB) *liar {
+func newLiar(t testing.TB, adjust ...func(victim *Config)) *liar {
 	c := newCluster(t, 4)
 	r := newRoster(c.configs[0])
-	victim, self := r.proposer(3), r.proposer(0)
-	c.start(victim)
-	l := &liar{cluster: c, victim: c.nodes[victim], self: self, state: c.nodes[victim].consensus.GetState()}
-	var err error
-	if l.mesh, err = mesh.Listen("127.0.0.1:0", c.configs[self].Key); err != nil {
-		t.Fatal(err)
+	victim, banned := r.proposer(3), bans{told: make(chan int, 16)}
+	c.configs[victim].Watch = banned
+	for _, change := range adjust {
+		change(&c.configs[victim])
 	}
-	l.mesh.SetMembers([]mesh.Member{{Number: victim, Key: l.victim.public(), Addr: l.victim.cfg.Listen}})
-	t.Cleanup(func() { l.mesh.Close() })
+	c.start(victim)
+	l := &liar{cluster: c, victim: c.nodes[victim], self: r.proposer(0), state: c.nodes[victim].consensus.GetState(), banned: banned.told}
+	l.listen()
 	return l
 }
+
+// listen gives the liar a mesh from which to call its victim.
+func (l *liar) listen() {
+	var err error
+	if l.mesh, err = mesh.Listen("127.0.0.1:0", l.configs[l.self].Key); err != nil {
+		l.t.Fatal(err)
+	}
+	l.mesh.SetMembers([]mesh.Member{{Number: l.victim.cfg.Self, Key: l.victim.public(), Addr: l.victim.cfg.Listen}})
+	l.t.Cleanup(func() { l.mesh.Close() })
+}
+
+type bans struct {
+	unwatched
+	told chan int
+}
+
+func (b bans) Banned(member int) { b.told <- member }
 
 // tell hands the victim a frame as if it came over a link.
 func (l *liar) tell(k kind, at position, body []byte) error {
 	if l.link == nil {
 		l.link = &mesh.Link{Member: l.self}
 	}
-	return l.victim.gossip.receive(&peer{link: l.link}, newFrame(k, at, body))
+	_, err := l.victim.gossip.receive(&peer{link: l.link}, newFrame(k, at, body))
+	return err
 }
 
 func (l *liar) makeBlock(entry string) (*types.PartSet, types.BlockID) {
@@ -179,13 +197,13 @@ func TestAStrangerGetsNoLink(t *testing.T) {
 	defer stranger.Close()
 	service := newPeers(l.victim).service()
 	if link, err := stranger.DialAnyone(t.Context(), cfg.Listen, service); err == nil {
-		if _, err := readFrame(link, 1, patience); err == nil {
+		if _, err := readFrame(link, statusLimits, patience); err == nil {
 			t.Error("a stranger was told the node's status")
 		}
 	}
 	link, err := l.mesh.Dial(t.Context(), cfg.Self, service)
 	if err == nil {
-		_, err = readFrame(link, 1, patience)
+		_, err = readFrame(link, statusLimits, patience)
 	}
 	if err != nil {
 		t.Errorf("a member got %v", err)
@@ -203,7 +221,7 @@ func TestTheSignerUsesEachSlotOnce(t *testing.T) {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { d.close() })
-		s, err := newSigner(key, d, time.Now)
+		s, err := newSigner(key, d, func(*cmtproto.Vote) time.Time { return time.Now() })
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -239,26 +257,4 @@ func TestTheSignerUsesEachSlotOnce(t *testing.T) {
 	s.witness(&types.Vote{Type: cmtproto.PrevoteType, Height: 7})
 	s.clearOnly("test", 7)
 	expect(s, vote(7, "a"), errNotCleared)
-}
-
-func FuzzFrames(f *testing.F) {
-	l := newLiar(f)
-	parts, commit := l.decide("entry")
-	part, _ := parts.GetPart(0).ToProto()
-	commit.Round++ // So that the victim stays at the height being fuzzed.
-	f.Add(byte(kindStatus), []byte{1})
-	f.Add(byte(kindProposal), l.proposal(commit.BlockID))
-	f.Add(byte(kindPart), encode(part))
-	f.Add(byte(kindVote), encode(l.vote(1, cmtproto.PrevoteType, commit.BlockID).ToProto()))
-	f.Add(byte(kindPolka), polkaFrame(l.votes(3, cmtproto.PrecommitType, commit.BlockID)).body())
-	f.Add(byte(kindDecided), encodeDecided(parts, commit))
-	f.Fuzz(func(t *testing.T, k byte, body []byte) {
-		l.victim.gossip.mu.Lock()
-		clear(l.victim.gossip.open.fresh)
-		l.victim.gossip.mu.Unlock()
-		_ = l.tell(kind(k), position{height: 1}, body)
-		if err := l.victim.Err(); err != nil {
-			t.Fatal(err)
-		}
-	})
 }

@@ -82,7 +82,7 @@ func (q *inquiries) ask(addr string) {
 	err = link.Write(newFrame(kindInquiry, position{height: next}, nil))
 	for more := true; more && err == nil; next++ {
 		var f frame
-		if f, err = readFrame(link, maxHandoverBytes, 0); err == nil {
+		if f, err = readFrame(link, epochLimits, 0); err == nil {
 			more, err = f.kind() == kindHandover, q.hear(f, next)
 		}
 	}
@@ -125,8 +125,8 @@ func (q *inquiries) hear(f frame, epoch int64) error {
 // newest header, by which one who was removed can tell that it is not needed.
 func (q *inquiries) serve(link *mesh.Link) {
 	defer time.AfterFunc(inquiryLifetime, link.Close).Stop()
-	f, err := readFrame(link, 0, 0)
-	if err != nil || f.kind() != kindInquiry {
+	f, err := readFrame(link, inquiryLimits, 0)
+	if err != nil {
 		return
 	}
 	allowance := q.members

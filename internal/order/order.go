@@ -13,6 +13,7 @@
 //	signing once       signer.go clearance.go
 //	entries            pool.go courier.go
 //	peers              roster.go scout.go route.go frame.go, and package mesh
+//	faulty peers       conduct.go evidence.go
 //	votes and blocks   gossip.go peer.go intake.go catchup.go decided.go
 //	keeping blocks     disk.go fuse.go blocks.go anchor.go
 //	changing members   change.go chain.go handover.go company.go inquiry.go

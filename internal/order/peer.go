@@ -41,19 +41,38 @@ func (g *gossip) talk(link *mesh.Link) {
 	g.mu.Unlock()
 	go g.speak(p)
 
-	var err error
-	for err == nil {
-		var f frame
-		if f, err = readFrame(link, 2*maxEncodedBlockBytes, peerPatience); err == nil {
-			err = g.receive(p, f)
-		}
-	}
+	err := g.listen(p)
+	g.conduct.judge(link, err)
 	link.Close()
 	g.cfg.Logger.Debug("lost a peer", "member", link.Member, "reason", err)
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.peers = slices.DeleteFunc(g.peers, func(q *peer) bool { return q == p })
+}
+
+// listen acts on a peer's frames until its link fails or one of them is junk.
+func (g *gossip) listen(p *peer) error {
+	var known *roster
+	var allowed limits
+	for {
+		// A polka comes only for a height that this node has announced. The read may
+		// begin before that, so its limit leaves room for the next epoch to be larger.
+		if latest := g.chain.latest(); latest != known {
+			known, allowed = latest, gossipLimits(2*len(latest.members))
+		}
+		f, err := readFrame(p.link, allowed, peerPatience)
+		if err != nil {
+			return err
+		}
+		news, err := g.receive(p, f)
+		if err == nil && !news {
+			err = g.conduct.charge(p.link, f)
+		}
+		if err != nil {
+			return err
+		}
+	}
 }
 
 func (g *gossip) speak(p *peer) {
@@ -109,8 +128,8 @@ func (g *gossip) outgoing(p *peer) (frames [][]byte, wanted int64) {
 	return frames, wanted
 }
 
-// receive acts on a frame. An error means that the peer is faulty.
-func (g *gossip) receive(p *peer, f frame) error {
+// receive acts on a frame, and reports whether it gave consensus anything new.
+func (g *gossip) receive(p *peer, f frame) (news bool, err error) {
 	switch f.kind() {
 	case kindStatus:
 		g.onStatus(p, f)
@@ -131,10 +150,18 @@ func (g *gossip) receive(p *peer, f frame) error {
 		signal(p.served)
 	case kindDecided:
 		return g.ingest(f)
+	case kindVote:
+		return g.admitVote(p, f)
+	case kindProposal:
+		return g.admitProposal(p, f)
+	case kindPart:
+		return g.admitPart(p, f)
+	case kindPolka:
+		return g.admitPolka(p, f)
 	default:
-		return g.admit(p, f)
+		return false, errMalformed
 	}
-	return nil
+	return false, nil
 }
 
 func (g *gossip) onStatus(p *peer, f frame) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
-	"encoding/hex"
 	"fmt"
 	"slices"
 
@@ -37,9 +36,7 @@ type roster struct {
 
 // newRoster returns the roster of the genesis.
 func newRoster(cfg Config) *roster {
-	r := &roster{first: 1}
-	r.seed = sha256.Sum256(fmt.Appendf(nil, "tallyhall log %q %d", cfg.Network, cfg.Genesis.UnixNano()))
-	r.chainID = hex.EncodeToString(r.seed[:12])
+	r := &roster{first: 1, seed: cfg.seed(), chainID: cfg.LogID()}
 	return r.with(cfg.Members)
 }
 
@@ -158,4 +155,10 @@ func (r *roster) neighbours(self, degree int) (calls, callers []int) {
 		}
 	}
 	return calls, callers
+}
+
+// cast reports whether a vote is truly that of the member whom it names.
+func (r *roster) cast(v *types.Vote) bool {
+	i := int(v.ValidatorIndex)
+	return i < len(r.set.Validators) && v.Verify(r.chainID, r.set.Validators[i].PubKey) == nil
 }

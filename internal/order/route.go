@@ -117,7 +117,7 @@ func (r *route) deliver(link *mesh.Link) {
 func (r *route) readAnswers(link *mesh.Link) {
 	defer link.Close()
 	for {
-		f, err := readFrame(link, 1, 0)
+		f, err := readFrame(link, statusLimits, 0)
 		if err != nil {
 			return
 		}

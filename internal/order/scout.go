@@ -107,6 +107,9 @@ func (p *peers) scout() {
 		lonely := 2*linked <= len(p.calls)+len(p.callers)
 		p.mu.Unlock()
 		stalled := time.Since(news) > quietLimit+p.cfg.Pace || time.Since(p.progress.get().heightSince) > stallLimit
+		if p.progress.get().halted() {
+			p.mesh.Pardon()
+		}
 		if len(unlinked) == 0 || !lonely && !stalled || !p.admitted() {
 			continue
 		}

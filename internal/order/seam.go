@@ -1,6 +1,7 @@
 package order
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"reflect"
@@ -9,6 +10,7 @@ import (
 	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/libs/events"
 	cmtlog "github.com/cometbft/cometbft/libs/log"
+	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 )
 
@@ -51,6 +53,25 @@ func discardStatistics(cs *consensus.State, stop <-chan struct{}) {
 // vote, for a debug line, at a cost that is cubic in the validators for a round.
 // The picture's methods accept nil. Call it on consensus's goroutine.
 func discardBitmap(prevotes *types.VoteSet) { private(prevotes, "votesBitArray").SetZero() }
+
+// ingestBlock moves consensus past a block that was decided without it, through
+// a call that CometBFT marks as experimental. The block follows state.
+func ingestBlock(cs *consensus.State, executor *sm.BlockExecutor, state sm.State, d decided) (news bool, err error) {
+	parts := types.NewPartSetFromData(d.raw, types.BlockPartSizeBytes)
+	// Those who signed this block have checked the commit inside it.
+	candidate, err := consensus.NewIngestCandidate(d.block, parts, d.commit, nil, executor.ValidateBlockSkipLastCommit)
+	if err == nil {
+		err = candidate.Verify(state)
+	}
+	if err != nil {
+		return false, junk(fmt.Errorf("block %d: %w", state.LastBlockHeight+1, err))
+	}
+	err = cs.IngestVerifiedBlock(candidate)
+	if errors.Is(err, consensus.ErrAlreadyIncluded) {
+		return false, nil
+	}
+	return err == nil, err
+}
 
 // A cometLogger keeps CometBFT quiet: most of what it calls an error is a
 // peer's doing. Its log is also the only place where it says why it stopped.

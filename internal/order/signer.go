@@ -48,7 +48,7 @@ type signature struct {
 type signer struct {
 	key   ed25519.PrivateKey
 	disk  *disk
-	stamp func() time.Time
+	stamp func(*cmtproto.Vote) time.Time
 
 	mu          sync.Mutex
 	last        signature
@@ -59,7 +59,7 @@ type signer struct {
 	withheld []cmtproto.Vote
 }
 
-func newSigner(key ed25519.PrivateKey, d *disk, stamp func() time.Time) (*signer, error) {
+func newSigner(key ed25519.PrivateKey, d *disk, stamp func(*cmtproto.Vote) time.Time) (*signer, error) {
 	s := &signer{key: key, disk: d, stamp: stamp}
 	record, err := d.lastSigned()
 	if record != nil {
@@ -83,7 +83,7 @@ func (s *signer) SignProposal(chainID string, p *cmtproto.Proposal) (err error) 
 }
 
 func (s *signer) SignVote(chainID string, v *cmtproto.Vote) error {
-	v.Timestamp = s.stamp()
+	v.Timestamp = s.stamp(v)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	err := s.signVote(chainID, v)

@@ -9,6 +9,7 @@
 //	admission.json  for one who joined later, the epochs up to that which let it in
 //	epochs.json     those that the node has seen begin; it writes them again if they are lost
 //	webhooks.json   those that applications have set here; private
+//	evidence/       against validators that it has seen sign twice
 //	data/           the log, results and checkpoints
 //
 // Only data may be lost or rolled back: the network can give all of it back.
@@ -71,6 +72,9 @@ func (h *Home) Data() string { return filepath.Join(h.Dir, "data") }
 
 // WebhooksFile is outside Data, since no other node could give it back.
 func (h *Home) WebhooksFile() string { return filepath.Join(h.Dir, "webhooks.json") }
+
+// EvidenceDir is outside Data too, since this node may be the only witness.
+func (h *Home) EvidenceDir() string { return filepath.Join(h.Dir, "evidence") }
 
 // LogDir is where the log lives.
 func (h *Home) LogDir() string { return filepath.Join(h.Data(), "log") }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -12,6 +13,9 @@ import (
 )
 
 const writeTimeout = 5 * time.Second
+
+// ErrFrameSize means that the other end began a frame above the limit.
+var ErrFrameSize = errors.New("a frame is too large")
 
 // A Link carries frames, in order, to and from one member. One goroutine may
 // read while another writes. After any error the link is of no further use.
@@ -46,16 +50,29 @@ func (l *Link) Context() context.Context { return l.ctx }
 // Read returns the next frame, of at most limit bytes. It fails if nothing
 // arrives for as long as patience, unless patience is 0.
 func (l *Link) Read(limit int, patience time.Duration) ([]byte, error) {
+	return l.ReadKind(func(byte) int { return limit }, patience)
+}
+
+// ReadKind is Read with a limit that depends on the frame's first byte.
+func (l *Link) ReadKind(limit func(first byte) int, patience time.Duration) ([]byte, error) {
 	var size [4]byte
 	if err := l.fill(size[:], patience); err != nil {
 		return nil, err
 	}
 	n := binary.BigEndian.Uint32(size[:])
-	if int64(n) > int64(limit) {
-		return nil, fmt.Errorf("frame of %d bytes is above the limit of %d", n, limit)
+	if n == 0 {
+		return []byte{}, nil
+	}
+	var first [1]byte
+	if err := l.fill(first[:], patience); err != nil {
+		return nil, err
+	}
+	if most := limit(first[0]); int64(n) > int64(most) {
+		return nil, fmt.Errorf("%w: it has %d bytes, and one of kind %d may have %d", ErrFrameSize, n, first[0], most)
 	}
 	frame := make([]byte, n)
-	return frame, l.fill(frame, patience)
+	frame[0] = first[0]
+	return frame, l.fill(frame[1:], patience)
 }
 
 func (l *Link) fill(p []byte, patience time.Duration) error {

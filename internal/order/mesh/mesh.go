@@ -35,7 +35,10 @@ const (
 // Stranger is the number of whoever is not a member.
 const Stranger = -1
 
-var errStranger = errors.New("the other end is not a member")
+var (
+	errStranger = errors.New("the other end is not a member")
+	errBanned   = errors.New("the other end is banned")
+)
 
 // A Key is an Ed25519 public key.
 type Key [ed25519.PublicKeySize]byte
@@ -65,6 +68,7 @@ type Mesh struct {
 	members []Member
 	links   map[*Link]bool // the open ones that lead to members
 	inbound map[caller][]*Link
+	banned  map[Key]time.Time // until when
 }
 
 type caller struct {
@@ -89,6 +93,7 @@ func Listen(addr string, key ed25519.PrivateKey) (*Mesh, error) {
 		cert:     tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key},
 		listener: listener,
 		inbound:  map[caller][]*Link{},
+		banned:   map[Key]time.Time{},
 	}, nil
 }
 
@@ -110,6 +115,32 @@ func (m *Mesh) SetMembers(members []Member) {
 	}
 	maps.DeleteFunc(m.inbound, func(from caller, _ []*Link) bool { return !keys[from.key] && from.key != Key{} })
 }
+
+// Ban closes all links with a member's key, and refuses new ones for a while.
+// It reports whether the key was free until now.
+func (m *Mesh) Ban(key Key, term time.Duration) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.isBanned(key) {
+		return false
+	}
+	m.banned[key] = time.Now().Add(term)
+	for link := range m.links {
+		if link.Key == key {
+			link.Close()
+		}
+	}
+	return true
+}
+
+// Pardon ends every ban.
+func (m *Mesh) Pardon() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	clear(m.banned)
+}
+
+func (m *Mesh) isBanned(key Key) bool { return time.Now().Before(m.banned[key]) }
 
 // Close stops listening. Links end with the contexts given to Serve and Dial.
 func (m *Mesh) Close() error { return m.listener.Close() }
@@ -180,7 +211,7 @@ func (m *Mesh) addresses(number int) (addrs []string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, member := range m.members {
-		if member.Number == number && !slices.Contains(addrs, member.Addr) {
+		if member.Number == number && !m.isBanned(Key(member.Key)) && !slices.Contains(addrs, member.Addr) {
 			addrs = append(addrs, member.Addr)
 		}
 	}
@@ -226,17 +257,22 @@ func (m *Mesh) handshake(ctx context.Context, conn *tls.Conn) (*Link, error) {
 		return nil, errStranger
 	}
 	link := newLink(ctx, conn, Key(key), state.NegotiatedProtocol)
-	m.recognize(link)
+	if err := m.recognize(link); err != nil {
+		link.Close()
+		return nil, err
+	}
 	return link, nil
 }
 
 // recognize gives a link its member's number, and keeps it where SetMembers can close it.
-func (m *Mesh) recognize(link *Link) {
+func (m *Mesh) recognize(link *Link) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	i := slices.IndexFunc(m.members, func(m Member) bool { return Key(m.Key) == link.Key })
 	if i < 0 {
-		return
+		return nil
+	} else if m.isBanned(link.Key) {
+		return errBanned
 	}
 	link.Member, m.links[link] = m.members[i].Number, true
 	context.AfterFunc(link.ctx, func() {
@@ -244,4 +280,5 @@ func (m *Mesh) recognize(link *Link) {
 		defer m.mu.Unlock()
 		delete(m.links, link)
 	})
+	return nil
 }

@@ -40,6 +40,10 @@ func Lying(h *home.Home, s *scenario.Scenario, now func() time.Duration) (node.H
 		return node.Hooks{}, fmt.Errorf("validator %d is honest, and must not be given the scenario", self)
 	}
 
+	if s.Cast()[self].Liar == scenario.Wrecker {
+		return wrecking(now), nil
+	}
+
 	clock := wallClock(s.Skews()[self], now)
 	gang := liar.NewGang(s, traffic.New(s, world.New(s)).Oracle(), h.Network)
 	p := &puppet{Liar: gang.Liar(self), home: h, self: record.Validator(self), now: now}
