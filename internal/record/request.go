@@ -68,8 +68,11 @@ func KeyIDOf(key ed25519.PublicKey) (id KeyID) {
 
 // Digest identifies the request, whoever carried it and however often.
 func (r *Request) Digest() Digest {
-	return Hash("request", []byte{byte(r.Kind)}, []byte(r.App), []byte(r.Key), []byte(r.Subject),
-		r.Metadata, []byte(strings.Join(r.Links, " ")), r.Text, r.Body)
+	kind := []byte{byte(r.Kind)}
+	if r.Size() == len(r.Body) {
+		return Hash("request", kind, []byte(r.App), []byte(r.Key), []byte(r.Subject), r.Body)
+	}
+	return Hash("request", kind, []byte(r.App), []byte(r.Key), []byte(r.Subject), r.Body, r.Metadata, []byte(strings.Join(r.Links, " ")), r.Text)
 }
 
 // Sign signs the request for one network.

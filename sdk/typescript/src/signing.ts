@@ -32,7 +32,7 @@ export function eightBytes(n: number): Uint8Array {
 }
 
 export function digest({ kind, app, key = "", subject = "", body = "" }: Request): string {
-  return hex.encode(hash("request", Uint8Array.of(kinds[kind]), app, key, subject, "", "", "", body));
+  return hex.encode(hash("request", Uint8Array.of(kinds[kind]), app, key, subject, body));
 }
 
 /** The id of the question that app asks under key. It is known before any node replies. */
