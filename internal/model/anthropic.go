@@ -2,45 +2,51 @@ package model
 
 import (
 	"cmp"
-	"context"
+	"encoding/json"
+	"net/http"
 	"strings"
-
-	"github.com/anthropics/anthropic-sdk-go/v2"
-	"github.com/anthropics/anthropic-sdk-go/v2/option"
 )
+
+// anthropic is the protocol of Anthropic's Messages API.
+type anthropic struct{}
 
 // The protocol needs a limit. This is several times an answer with its quotes.
 const anthropicMaxTokens = 4096
 
-func speakAnthropic(cfg Config, via option.HTTPClient) protocol {
-	// anthropic.NewClient would add settings from the environment.
-	messages := anthropic.NewMessageService(
-		// The client adds the version to the path, and OpenAI's does not; forgive the habit.
-		option.WithBaseURL(strings.TrimSuffix(strings.TrimSuffix(cfg.BaseURL, "/"), "/v1")),
-		option.WithAPIKey(cfg.Key), option.WithMaxRetries(0), option.WithHTTPClient(via),
-		option.WithRequestTimeout(cfg.Timeout.Or(defaultTimeout)),
-	)
-	return func(ctx context.Context, instructions, material string) (string, error) {
-		reply, err := messages.New(ctx, anthropic.MessageNewParams{
-			Model:     anthropic.Model(cfg.Name),
-			MaxTokens: int64(cmp.Or(cfg.MaxTokens, anthropicMaxTokens)),
-			System:    []anthropic.TextBlockParam{{Text: instructions}},
-			Messages:  []anthropic.MessageParam{anthropic.NewUserMessage(anthropic.NewTextBlock(material))},
-		})
-		switch {
-		case err != nil:
-			return "", err
-		case reply == nil || len(reply.Content) == 0:
-			return "", errNoReply
-		case reply.StopReason != anthropic.StopReasonEndTurn: // out of tokens, or it declined to go on
-			return "", ErrCutOff
-		}
-		var text strings.Builder
-		for _, block := range reply.Content {
-			if block.Type == "text" { // and not its thinking, which may hold drafts of an answer
-				text.WriteString(block.Text)
-			}
-		}
-		return text.String(), nil
+// address forgives a base that ends in the version, as OpenAI's do.
+func (anthropic) address(base string) string {
+	return strings.TrimSuffix(strings.TrimSuffix(base, "/"), "/v1") + "/v1/messages"
+}
+
+func (anthropic) headers() http.Header { return http.Header{"Anthropic-Version": {"2026-10-21"}} }
+
+func (anthropic) encode(cfg *Config, r Request) map[string]any {
+	body := map[string]any{
+		"model": cfg.Name, "max_tokens": cmp.Or(cfg.MaxTokens, anthropicMaxTokens),
+		"system": r.Instructions, "messages": []message{{"user", r.Material}},
 	}
+	if r.Schema != nil {
+		body["output_config"] = map[string]any{"format": map[string]any{"type": "json_schema", "schema": r.Schema}}
+	}
+	return body
+}
+
+func (anthropic) decode(body []byte) (Reply, error) {
+	var response struct {
+		Content    content
+		StopReason string `json:"stop_reason"`
+		Usage      struct {
+			Input  int `json:"input_tokens"`
+			Output int `json:"output_tokens"`
+		}
+	}
+	if json.Unmarshal(body, &response) != nil || response.StopReason == "" {
+		return Reply{}, errNoReply
+	}
+	reply := Reply{Tokens: Tokens(response.Usage)}
+	if response.StopReason != "end_turn" && response.StopReason != "stop_sequence" {
+		return reply, ErrCutOff // It ran out of tokens, or declined to go on.
+	}
+	reply.Text = string(response.Content)
+	return reply, nil
 }

@@ -25,8 +25,8 @@ func FuzzResponse(f *testing.F) {
 	f.Add([]byte(`{"choices":[{"message":{"content":"yes"},"finish_reason":"stop"}]}`))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		response = body
-		if reply, err := client.Complete(t.Context(), "", ""); err != nil && reply != "" {
-			t.Errorf("a reply of %q came with %v", reply, err)
+		if reply, err := client.Complete(t.Context(), Request{}); err != nil && reply.Text != "" {
+			t.Errorf("a reply of %q came with %v", reply.Text, err)
 		}
 	})
 }

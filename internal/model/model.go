@@ -1,10 +1,11 @@
 // Package model asks a language model for one completion, over OpenAI's protocol
-// or Anthropic's. It may turn to another provider, but never asks the same one
-// twice: the caller knows what else is waiting.
+// or Anthropic's. It may turn to another provider, but never retries a failure:
+// the caller knows what else is waiting.
 package model
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
@@ -21,6 +22,14 @@ type Config struct {
 	KeyEnv    string          `json:"key_env,omitempty" yaml:"key_env"`       // the variable that holds the key, if Key is empty
 	Timeout   config.Duration `json:"timeout,omitempty" yaml:"timeout"`       // for a call to this provider; 30 s by default
 	MaxTokens int             `json:"max_tokens,omitempty" yaml:"max_tokens"` // of a reply
+
+	// Parameters, such as temperature, are laid over the body of each request, and Headers over its headers.
+	Parameters map[string]any    `json:"parameters,omitempty" yaml:"parameters"`
+	Headers    map[string]string `json:"headers,omitempty" yaml:"headers"`
+	// KeyHeader names the header that takes the bare key, if it is not to be a bearer token.
+	KeyHeader string `json:"key_header,omitempty" yaml:"key_header"`
+	// NoSchema is for a server that fails on structured output without saying that it is to blame.
+	NoSchema bool `json:"no_schema,omitempty" yaml:"no_schema"`
 
 	// Limits to stay within; none by default.
 	RequestsPerMinute int `json:"requests_per_minute,omitempty" yaml:"requests_per_minute"`
@@ -49,7 +58,30 @@ func (cfg Config) Providers() []Config {
 var (
 	ErrBusy   = errors.New("the provider has no capacity (HTTP 429)")
 	ErrCutOff = errors.New("the reply was cut off")
+	// ErrRejected is about one request, such as a page that is too long for the model.
+	ErrRejected = errors.New("the provider rejected the request")
 )
+
+// A Request is some material, under instructions that outrank it.
+type Request struct {
+	Instructions, Material string
+	// Schema, if set, is a JSON Schema that the reply is held to, where the provider
+	// can do that. Not all can, so the instructions must describe it too.
+	Schema json.RawMessage
+}
+
+func (r Request) size() int { return tokensIn(r.Instructions) + tokensIn(r.Material) }
+
+func tokensIn(text string) int { return (len(text) + 3) / 4 }
+
+// A Reply is what a model said, and what that cost.
+type Reply struct {
+	Text string
+	Tokens
+}
+
+// Tokens are as the provider counted them, or else estimated at four bytes each.
+type Tokens struct{ Input, Output int }
 
 // A Client is safe for concurrent use.
 type Client struct{ providers []*provider }
@@ -68,24 +100,27 @@ func New(cfg Config) (*Client, error) {
 	return c, nil
 }
 
-// Complete returns the model's reply to some material, under instructions that
-// outrank it. If every provider fails, the error joins theirs.
-func (c *Client) Complete(ctx context.Context, instructions, material string) (string, error) {
+// Complete returns the model's reply. If every provider fails, the error joins
+// theirs, and the reply holds only the tokens that were spent.
+func (c *Client) Complete(ctx context.Context, r Request) (Reply, error) {
+	var spent Tokens
 	var failures error
 	for i, p := range c.providers {
 		last := i == len(c.providers)-1
 		if !last && p.health.resting(time.Now()) {
 			continue
 		}
-		reply, err := p.complete(ctx, instructions, material, last)
+		reply, err := p.complete(ctx, r, last)
+		spent = Tokens{spent.Input + reply.Input, spent.Output + reply.Output}
 		if err == nil {
-			return reply, nil
+			return Reply{reply.Text, spent}, nil
 		}
-		if failures = errors.Join(failures, err); ctx.Err() != nil {
+		failures = errors.Join(failures, err)
+		if ctx.Err() != nil {
 			break
 		}
 	}
-	return "", failures
+	return Reply{Tokens: spent}, failures
 }
 
 // Close drops the idle connections.

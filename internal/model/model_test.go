@@ -43,8 +43,8 @@ func TestComplete(t *testing.T) {
 			}
 			reply(w, "pong", "stop")
 		})
-		if text, err := c.Complete(t.Context(), "Play.", "ping"); text != "pong" {
-			t.Errorf("got %q, %v", text, err)
+		if got, err := c.Complete(t.Context(), Request{Instructions: "Play.", Material: "ping"}); got.Text != "pong" {
+			t.Errorf("got %q, %v", got.Text, err)
 		}
 	}
 }
@@ -67,7 +67,7 @@ func TestFailuresAreToldApartAndNotRetried(t *testing.T) {
 			requests.Add(1)
 			c.handle(w, r)
 		})
-		_, err := client.Complete(t.Context(), "", "")
+		_, err := client.Complete(t.Context(), Request{})
 		if err == nil || c.want != nil && !errors.Is(err, c.want) || c.want == nil && errors.Is(err, ErrBusy) || requests.Load() != 1 {
 			t.Errorf("%s: got %v after %d requests", name, err, requests.Load())
 		}
@@ -79,7 +79,7 @@ func TestCallHasATimeLimit(t *testing.T) {
 		io.Copy(io.Discard, r.Body)
 		<-r.Context().Done()
 	})
-	if _, err := c.Complete(t.Context(), "", ""); !errors.Is(err, context.DeadlineExceeded) {
+	if _, err := c.Complete(t.Context(), Request{}); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -93,7 +93,7 @@ func BenchmarkComplete(b *testing.B) {
 	text := strings.Repeat("The port was closed.\n", 50)
 	b.ReportAllocs()
 	for b.Loop() {
-		if _, err := c.Complete(b.Context(), text, text); err != nil {
+		if _, err := c.Complete(b.Context(), Request{Instructions: text, Material: text}); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -1,50 +1,72 @@
 package model
 
 import (
-	"context"
-
-	"github.com/openai/openai-go/v3"
-	"github.com/openai/openai-go/v3/option"
+	"encoding/json"
+	"net/http"
+	"strings"
 )
 
-// chatRequest is all that we put in a request. The SDK's own type encodes each level
-// apart and scans it again at the next, so a page would be copied five times.
-type chatRequest struct {
-	Model     string     `json:"model"`
-	Messages  [2]message `json:"messages"`
-	MaxTokens int        `json:"max_completion_tokens,omitempty"`
-}
+// openAI is the protocol of chat completions, which most servers also speak.
+type openAI struct{}
+
+func (openAI) address(base string) string { return strings.TrimSuffix(base, "/") + "/chat/completions" }
+
+func (openAI) headers() http.Header { return http.Header{} }
 
 type message struct {
 	Role    string `json:"role"`
 	Content string `json:"content"`
 }
 
-// completion is the little that we need of a response. The SDK's own type keeps
-// the raw text of every field, which adds a fifth to a call's allocations.
-type completion struct {
-	Choices []struct {
-		Message      struct{ Content string }
-		FinishReason string `json:"finish_reason"`
+func (openAI) encode(cfg *Config, r Request) map[string]any {
+	body := map[string]any{"model": cfg.Name, "messages": []message{{"system", r.Instructions}, {"user", r.Material}}}
+	if cfg.MaxTokens > 0 {
+		body["max_completion_tokens"] = cfg.MaxTokens
 	}
+	if r.Schema != nil {
+		body["response_format"] = map[string]any{
+			"type":        "json_schema",
+			"json_schema": map[string]any{"name": "reply", "strict": true, "schema": r.Schema},
+		}
+	}
+	return body
 }
 
-func speakOpenAI(cfg Config, via option.HTTPClient) protocol {
-	// openai.NewClient would add settings from the environment.
-	sdk := openai.Client{Options: []option.RequestOption{
-		option.WithBaseURL(cfg.BaseURL), option.WithAPIKey(cfg.Key), option.WithMaxRetries(0), option.WithHTTPClient(via),
-	}}
-	return func(ctx context.Context, instructions, material string) (string, error) {
-		request := chatRequest{cfg.Name, [2]message{{"system", instructions}, {"user", material}}, cfg.MaxTokens}
-		var reply completion
-		switch err := sdk.Post(ctx, "chat/completions", &request, &reply); {
-		case err != nil:
-			return "", err
-		case len(reply.Choices) == 0:
-			return "", errNoReply
-		case reply.Choices[0].FinishReason == "length":
-			return "", ErrCutOff
+func (openAI) decode(body []byte) (Reply, error) {
+	var response struct {
+		Choices []struct {
+			Message      struct{ Content content }
+			FinishReason string `json:"finish_reason"`
 		}
-		return reply.Choices[0].Message.Content, nil
+		Usage struct {
+			Input  int `json:"prompt_tokens"`
+			Output int `json:"completion_tokens"`
+		}
 	}
+	if json.Unmarshal(body, &response) != nil || len(response.Choices) == 0 {
+		return Reply{}, errNoReply
+	}
+	choice, reply := response.Choices[0], Reply{Tokens: Tokens(response.Usage)}
+	if choice.FinishReason == "length" || choice.FinishReason == "content_filter" {
+		return reply, ErrCutOff
+	}
+	reply.Text = string(choice.Message.Content)
+	return reply, nil
+}
+
+// content is the text of a message, which comes as a string or as a list of parts.
+type content string
+
+func (c *content) UnmarshalJSON(raw []byte) error {
+	if raw[0] != '[' {
+		return json.Unmarshal(raw, (*string)(c))
+	}
+	var parts []struct{ Type, Text string }
+	err := json.Unmarshal(raw, &parts)
+	for _, part := range parts {
+		if part.Type == "text" { // and not its thinking, which may hold drafts of an answer
+			*c += content(part.Text)
+		}
+	}
+	return err
 }

@@ -1,11 +1,13 @@
 package model
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"net"
 	"net/http"
 	"net/url"
@@ -13,12 +15,15 @@ import (
 	"strings"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/tallyhall/tallyhall/internal/model/gather"
 )
 
 const (
 	defaultTimeout = 30 * time.Second
 	maxResponse    = 256 << 10
+	maxRefused     = 256 // schemas remembered
 
 	// Over HTTP/1.1 each call in flight holds a connection, and all may come free at once.
 	idleConnections = 1024
@@ -29,14 +34,26 @@ const (
 // A provider is one model at one address.
 type provider struct {
 	cfg       Config
+	protocol  protocol
+	header    http.Header
 	transport *http.Transport
-	ask       protocol
 	limits    limits
 	health    health
+
+	// refused holds the schemas that it would not take. They are told apart,
+	// lest one template's odd schema switch structured output off for all.
+	refused *lru.Cache[string, struct{}]
 }
 
-// A protocol makes one call, through a vendor's own client.
-type protocol func(ctx context.Context, instructions, material string) (string, error)
+// A protocol is how one vendor words a call and its reply.
+type protocol interface {
+	address(base string) string
+	headers() http.Header
+	encode(*Config, Request) map[string]any
+	decode(body []byte) (Reply, error)
+}
+
+var protocols = map[string]protocol{"": openAI{}, "openai": openAI{}, "anthropic": anthropic{}}
 
 var errNoReply = errors.New("the response holds no reply")
 
@@ -47,23 +64,36 @@ func newProvider(cfg Config) (*provider, error) {
 		return nil, errors.New("base_url must be a URL such as https://api.openai.com/v1 or https://api.anthropic.com")
 	case cfg.Name == "":
 		return nil, errors.New("name must say which of the provider's models to use")
+	case protocols[cfg.Protocol] == nil:
+		return nil, errors.New("protocol must be openai or anthropic")
 	case min(cfg.MaxTokens, cfg.RequestsPerMinute, cfg.TokensPerMinute) < 0:
 		return nil, errors.New("a limit cannot be negative")
 	}
+	for _, ours := range []string{"model", "messages", "system", "stream"} {
+		if _, given := cfg.Parameters[ours]; given {
+			return nil, fmt.Errorf("parameters cannot set %q", ours)
+		}
+	}
 	if cfg.Key == "" && cfg.KeyEnv != "" {
-		if cfg.Key = strings.TrimSpace(os.Getenv(cfg.KeyEnv)); cfg.Key == "" {
+		cfg.Key = strings.TrimSpace(os.Getenv(cfg.KeyEnv))
+		if cfg.Key == "" {
 			return nil, fmt.Errorf("the environment variable %s must hold the key", cfg.KeyEnv)
 		}
 	}
-	p := &provider{cfg: cfg, transport: newTransport(cfg)}
+	p := &provider{cfg: cfg, protocol: protocols[cfg.Protocol], transport: newTransport(cfg)}
+	p.refused, _ = lru.New[string, struct{}](maxRefused) // The size is positive.
 	p.limits.set(cfg)
-	switch cfg.Protocol {
-	case "", "openai":
-		p.ask = speakOpenAI(cfg, p)
-	case "anthropic":
-		p.ask = speakAnthropic(cfg, p)
+	p.header = p.protocol.headers()
+	p.header.Set("Content-Type", "application/json")
+	for name, value := range cfg.Headers {
+		p.header.Set(name, value)
+	}
+	switch {
+	case cfg.Key == "":
+	case cfg.KeyHeader == "":
+		p.header.Set("Authorization", "Bearer "+cfg.Key)
 	default:
-		return nil, errors.New("protocol must be openai or anthropic")
+		p.header.Set(cfg.KeyHeader, cfg.Key)
 	}
 	return p, nil
 }
@@ -98,44 +128,101 @@ func dial(ctx context.Context, network, address string) (net.Conn, error) {
 }
 
 // complete waits a little for its limits to make room, if no other provider could take the call.
-func (p *provider) complete(ctx context.Context, instructions, material string, mayWait bool) (reply string, err error) {
+func (p *provider) complete(ctx context.Context, r Request, mayWait bool) (reply Reply, err error) {
 	call, cancel := context.WithTimeout(ctx, p.cfg.Timeout.Or(defaultTimeout))
 	defer cancel()
-	if err = p.limits.admit(call, (len(instructions)+len(material))/4, mayWait); err == nil {
-		reply, err = p.ask(call, instructions, material)
+	err = p.limits.admit(call, r.size(), mayWait)
+	if err == nil {
+		reply, err = p.ask(call, r)
 	}
 	if ctx.Err() == nil && !errors.Is(err, ErrBusy) {
-		p.health.note(time.Now(), err == nil || errors.Is(err, ErrCutOff))
+		p.health.note(time.Now(), err == nil || errors.Is(err, ErrCutOff) || errors.Is(err, ErrRejected))
 	}
 	if err != nil {
-		return "", fmt.Errorf("ask %s: %w", p.cfg.Name, err)
+		return reply, fmt.Errorf("ask %s: %w", p.cfg.Name, err)
 	}
 	return reply, nil
 }
 
-// Do stands between a vendor's client and the provider. It bounds what the client
-// would read whole, and reports a failure by its status, since gateways send error
-// pages that the client cannot parse. It follows no redirect, which would carry the key.
-func (p *provider) Do(request *http.Request) (*http.Response, error) {
-	// These describe the operator's machine, and are most of a request's headers.
-	maps.DeleteFunc(request.Header, func(name string, _ []string) bool { return strings.HasPrefix(name, "X-Stainless-") })
+// ask holds the model to the request's schema, unless the provider will not have it.
+func (p *provider) ask(ctx context.Context, r Request) (Reply, error) {
+	plain := Request{Instructions: r.Instructions, Material: r.Material}
+	if r.Schema == nil || p.cfg.NoSchema || p.refused.Contains(string(r.Schema)) {
+		return p.post(ctx, plain)
+	}
+	reply, err := p.post(ctx, r)
+	if !errors.Is(err, ErrRejected) {
+		return reply, err
+	}
+	reply, err = p.post(ctx, plain)
+	if err == nil {
+		p.refused.Add(string(r.Schema), struct{}{})
+	}
+	return reply, err
+}
+
+// post makes one request. It follows no redirect, which would carry the key.
+func (p *provider) post(ctx context.Context, r Request) (Reply, error) {
+	fields := p.protocol.encode(&p.cfg, r)
+	overlay(fields, p.cfg.Parameters)
+	var body bytes.Buffer
+	body.Grow(len(r.Instructions) + len(r.Material) + len(r.Schema) + 1024)
+	encoder := json.NewEncoder(&body)
+	encoder.SetEscapeHTML(false)
+	if err := encoder.Encode(fields); err != nil {
+		return Reply{}, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.protocol.address(p.cfg.BaseURL), &body)
+	if err != nil {
+		return Reply{}, err
+	}
+	request.Header = p.header
 	response, err := p.transport.RoundTrip(request)
 	if err != nil {
-		return nil, err
-	}
-	response.Body = http.MaxBytesReader(nil, response.Body, maxResponse)
-	if response.StatusCode == http.StatusOK {
-		return response, nil
+		return Reply{}, err
 	}
 	defer response.Body.Close()
-	body, _ := io.ReadAll(response.Body) // The status is the failure; the body only explains it.
-	if response.StatusCode == http.StatusTooManyRequests || response.StatusCode == statusOverloaded {
-		p.limits.heed(time.Now(), response.Header.Get("Retry-After"))
-		return nil, ErrBusy
+	text, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxResponse))
+	switch {
+	case response.StatusCode != http.StatusOK:
+		return Reply{}, p.failure(response, string(text))
+	case err != nil:
+		return Reply{}, err
 	}
-	reason := string(body)
+	reply, err := p.protocol.decode(text)
+	if !errors.Is(err, errNoReply) {
+		reply.Tokens = Tokens{cmp.Or(max(reply.Input, 0), r.size()), cmp.Or(max(reply.Output, 0), tokensIn(reply.Text))}
+	}
+	return reply, err
+}
+
+// overlay lays an operator's parameters over a request's. Objects are merged, and a null removes a field.
+func overlay(fields, parameters map[string]any) {
+	for name, value := range parameters {
+		ours, isObject := fields[name].(map[string]any)
+		theirs, bothAre := value.(map[string]any)
+		switch {
+		case value == nil:
+			delete(fields, name)
+		case isObject && bothAre:
+			overlay(ours, theirs)
+		default:
+			fields[name] = value
+		}
+	}
+}
+
+// failure goes by the status, since gateways send error pages of every shape. The body only explains it.
+func (p *provider) failure(response *http.Response, body string) error {
 	if p.cfg.Key != "" {
-		reason = strings.ReplaceAll(reason, p.cfg.Key, "[key]") // Errors are logged.
+		body = strings.ReplaceAll(body, p.cfg.Key, "[key]") // Errors are logged.
 	}
-	return nil, fmt.Errorf("HTTP %d: %.200q", response.StatusCode, reason)
+	switch response.StatusCode {
+	case http.StatusTooManyRequests, statusOverloaded:
+		p.limits.heed(time.Now(), response.Header.Get("Retry-After"))
+		return ErrBusy
+	case http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity:
+		return fmt.Errorf("%w: HTTP %d: %.200q", ErrRejected, response.StatusCode, body)
+	}
+	return fmt.Errorf("HTTP %d: %.200q", response.StatusCode, body)
 }

@@ -61,22 +61,22 @@ func TestAnthropic(t *testing.T) {
 		var request struct {
 			Model     string
 			MaxTokens int `json:"max_tokens"`
-			System    [1]struct{ Text string }
+			System    string
 			Messages  [1]struct {
 				Role    string
-				Content [1]struct{ Text string }
+				Content string
 			}
 		}
 		json.NewDecoder(r.Body).Decode(&request)
 		if r.URL.Path != "/v1/messages" || r.Header.Get("Authorization") != "Bearer secret" || r.Header.Get("X-Api-Key") != "" || r.Header.Get("Anthropic-Version") == "" ||
-			request.Model != "small" || request.MaxTokens == 0 || request.System[0].Text != "Play." || request.Messages[0].Role != "user" || request.Messages[0].Content[0].Text != "ping" {
+			request.Model != "small" || request.MaxTokens == 0 || request.System != "Play." || request.Messages[0].Role != "user" || request.Messages[0].Content != "ping" {
 			t.Errorf("the provider got %s %v %+v", r.URL, r.Header, request)
 		}
 		anthropicReply("end_turn")(w, r)
 	})
 	f.Key, f.KeyEnv = "", "OUR_KEY"
-	if text, err := f.client(t).Complete(t.Context(), "Play.", "ping"); text != "pong" {
-		t.Errorf("got %q, %v", text, err)
+	if got, err := f.client(t).Complete(t.Context(), Request{Instructions: "Play.", Material: "ping"}); got.Text != "pong" {
+		t.Errorf("got %q, %v", got.Text, err)
 	}
 }
 
@@ -94,7 +94,7 @@ func TestAnthropicFailures(t *testing.T) {
 		"redirect":   {http.RedirectHandler("/elsewhere", http.StatusTemporaryRedirect).ServeHTTP, nil},
 	} {
 		f := newFake(t, "anthropic", c.handle)
-		_, err := f.client(t).Complete(t.Context(), "a", "b")
+		_, err := f.client(t).Complete(t.Context(), Request{Instructions: "a", Material: "b"})
 		if err == nil || c.want != nil && !errors.Is(err, c.want) || strings.Contains(err.Error(), f.Key) || f.requests.Load() != 1 {
 			t.Errorf("%s: got %v after %d requests", name, err, f.requests.Load())
 		}
@@ -122,8 +122,8 @@ func TestFallback(t *testing.T) {
 		first.RequestsPerMinute, first.Fallback = c.perMinute, &second.Config
 		client := first.client(t)
 		for range calls {
-			if text, err := client.Complete(t.Context(), "a", "b"); text != "pong" {
-				t.Errorf("%s: got %q, %v", name, text, err)
+			if got, err := client.Complete(t.Context(), Request{Instructions: "a", Material: "b"}); got.Text != "pong" {
+				t.Errorf("%s: got %q, %v", name, got.Text, err)
 			}
 		}
 		if first.requests.Load() != c.asked || second.requests.Load() != c.spill {

@@ -24,7 +24,7 @@ type Web interface {
 
 // Model is a *model.Client. Each call must end within a time limit of its own.
 type Model interface {
-	Complete(ctx context.Context, instructions, material string) (string, error)
+	Complete(ctx context.Context, r model.Request) (model.Reply, error)
 }
 
 const (

@@ -13,16 +13,16 @@ import (
 // Ask puts one call to a model, and parses its reply.
 func Ask(ctx context.Context, m Model, call *judge.Call) (judge.Reply, error) {
 	instructions, material := prompt(call)
-	text, err := m.Complete(ctx, instructions, material)
+	said, err := m.Complete(ctx, model.Request{Instructions: instructions, Material: material})
 	switch {
 	case errors.Is(err, model.ErrBusy):
 		return judge.Reply{}, judge.ErrBusy
 	case err != nil:
 		return judge.Reply{}, err
 	case len(call.Pages) == 0:
-		return parseJudgment(text)
+		return parseJudgment(said.Text)
 	}
-	return parseReading(text, call)
+	return parseReading(said.Text, call)
 }
 
 // The instructions hold nothing that a page, a claimant or another validator

@@ -16,8 +16,9 @@ import (
 
 type modelFunc func(instructions, material string) (string, error)
 
-func (m modelFunc) Complete(_ context.Context, instructions, material string) (string, error) {
-	return m(instructions, material)
+func (m modelFunc) Complete(_ context.Context, r model.Request) (model.Reply, error) {
+	text, err := m(r.Instructions, r.Material)
+	return model.Reply{Text: text}, err
 }
 
 func says(text string) Model {

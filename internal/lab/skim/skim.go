@@ -15,6 +15,8 @@ import (
 	"fmt"
 	"math"
 	"strings"
+
+	"github.com/tallyhall/tallyhall/internal/model"
 )
 
 // A Model is one reader. Those with different numbers have different habits.
@@ -27,8 +29,14 @@ func (m Model) isWordy() bool     { return m%2 == 1 } // "yes" and "about 53"
 
 var errPrompt = errors.New("the stub models understand only a validator's prompts")
 
-// Complete answers a validator's prompt.
-func (m Model) Complete(_ context.Context, instructions, material string) (string, error) {
+// Complete is [Model.Answer] in the manner of a provider, which counts four bytes as a token.
+func (m Model) Complete(_ context.Context, r model.Request) (model.Reply, error) {
+	text, err := m.Answer(r.Instructions, r.Material)
+	return model.Reply{Text: text, Tokens: model.Tokens{Input: (len(r.Instructions) + len(r.Material)) / 4, Output: len(text) / 4}}, err
+}
+
+// Answer answers a validator's prompt.
+func (m Model) Answer(instructions, material string) (string, error) {
 	parts := unfence(material)
 	switch {
 	case len(parts["page"]) > 0 && len(parts["question"]) == 1:

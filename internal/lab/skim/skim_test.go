@@ -1,13 +1,12 @@
 package skim
 
 import (
-	"context"
 	"strings"
 	"testing"
 )
 
 func ask(m Model, properties, question, page string) (string, error) {
-	return m.Complete(context.Background(), "Answer.\n"+`{"type":"object","required":["x","hours","closed","level"],"properties":{`+properties+`}}`,
+	return m.Answer("Answer.\n"+`{"type":"object","required":["x","hours","closed","level"],"properties":{`+properties+`}}`,
 		"<question-K>\n"+question+"\n</question-K>\n<page-K>\nhttp://a.example\n"+page+"\n</page-K>\n")
 }
 

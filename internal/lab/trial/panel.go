@@ -57,7 +57,7 @@ func ParsePanel(source []byte) ([]Member, error) {
 	return panel, nil
 }
 
-// A Cost is what model calls took. Tokens are estimated, at four bytes each.
+// A Cost is what model calls took. Tokens are as the provider counted them.
 type Cost struct {
 	Calls        int     `json:"calls"`
 	InputTokens  int     `json:"input_tokens"`
@@ -78,10 +78,9 @@ type meter struct {
 	cost Cost
 }
 
-func (m *meter) Complete(ctx context.Context, instructions, material string) (string, error) {
-	reply, err := m.Model.Complete(ctx, instructions, material)
-	if err == nil {
-		in, out := (len(instructions)+len(material)+3)/4, (len(reply)+3)/4
+func (m *meter) Complete(ctx context.Context, r model.Request) (model.Reply, error) {
+	reply, err := m.Model.Complete(ctx, r)
+	if in, out := reply.Input, reply.Output; in > 0 {
 		m.cost.add(Cost{1, in, out, (float64(in)*m.Price.Input + float64(out)*m.Price.Output) / 1e6})
 	}
 	return reply, err

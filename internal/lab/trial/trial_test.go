@@ -14,6 +14,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/lab/saved"
 	"github.com/tallyhall/tallyhall/internal/lab/skim"
+	"github.com/tallyhall/tallyhall/internal/model"
 )
 
 func must[T any](v T, err error) T {
@@ -59,7 +60,9 @@ func TestASplitIsBlamedOnItsField(t *testing.T) {
 
 type says string
 
-func (s says) Complete(context.Context, string, string) (string, error) { return string(s), nil }
+func (s says) Complete(context.Context, model.Request) (model.Reply, error) {
+	return model.Reply{Text: string(s)}, nil
+}
 
 func TestWhatGoesWrongIsSaid(t *testing.T) {
 	for want, spoil := range map[string]func(*Trial, *Case){
@@ -85,7 +88,7 @@ func TestAPanelOfProviders(t *testing.T) {
 	provider := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var request struct{ Messages [2]struct{ Content string } }
 		json.NewDecoder(r.Body).Decode(&request)
-		reply := must(skim.Model(0).Complete(r.Context(), request.Messages[0].Content, request.Messages[1].Content))
+		reply := must(skim.Model(0).Answer(request.Messages[0].Content, request.Messages[1].Content))
 		w.Header().Set("Content-Type", "application/json")
 		fmt.Fprintf(w, `{"choices": [{"message": {"content": %s}}]}`, must(json.Marshal(reply)))
 	}))

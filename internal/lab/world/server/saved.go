@@ -1,7 +1,6 @@
 package server
 
 import (
-	"context"
 	"net/http"
 	"time"
 
@@ -46,7 +45,7 @@ func (s *Server) skims(p prompt) bool {
 // skim has a reader's usual delays and faults, but not its mistakes.
 func (s *Server) skim(reader int, nonce uint64, p prompt) (string, world.Flaw, time.Duration) {
 	call := s.world.Model(reader).Judge(nonce, true)
-	text, err := skim.Model(reader).Complete(context.Background(), p.instructions, p.material)
+	text, err := skim.Model(reader).Answer(p.instructions, p.material)
 	if err != nil {
 		text = err.Error()
 	}

@@ -1,0 +1,75 @@
+package model
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+)
+
+var withSchema = Request{Instructions: "Play.", Material: "ping", Schema: json.RawMessage(`{"type":"object"}`)}
+
+func TestARequestCarriesItsSchemaAndTheOperatorsParameters(t *testing.T) {
+	for protocol, want := range map[string]string{
+		"openai": `{"max_tokens":9,"messages":[{"role":"system","content":"Play."},{"role":"user","content":"ping"}],"model":"small","output_config":{"effort":"low"},` +
+			`"response_format":{"json_schema":{"name":"reply","schema":{"type":"object"},"strict":true},"type":"json_schema"},"temperature":0}`,
+		"anthropic": `{"max_tokens":9,"messages":[{"role":"user","content":"ping"}],"model":"small",` +
+			`"output_config":{"effort":"low","format":{"schema":{"type":"object"},"type":"json_schema"}},"system":"Play.","temperature":0}`,
+	} {
+		f := newFake(t, protocol, func(_ http.ResponseWriter, r *http.Request) {
+			body, _ := io.ReadAll(r.Body)
+			if strings.TrimSpace(string(body)) != want || r.Header.Get("Api-Key") != "secret" || r.Header.Get("Authorization") != "" || r.Header.Get("X-Team") != "claims" {
+				t.Errorf("%s got %s with %v", protocol, body, r.Header)
+			}
+		})
+		const settings = `{"max_tokens": 5, "key_header": "api-key", "headers": {"X-Team": "claims"},
+			"parameters": {"temperature": 0, "max_completion_tokens": null, "max_tokens": 9, "output_config": {"effort": "low"}}}`
+		if err := json.Unmarshal([]byte(settings), &f.Config); err != nil {
+			t.Fatal(err)
+		}
+		f.client(t).Complete(t.Context(), withSchema)
+	}
+}
+
+func TestASchemaThatIsRefusedIsLeftOutFromThenOn(t *testing.T) {
+	var held int
+	f := newFake(t, "openai", func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		if strings.Contains(string(body), "odd") {
+			http.Error(w, "unsupported schema", http.StatusBadRequest)
+			return
+		}
+		held += strings.Count(string(body), "response_format")
+		reply(w, "pong", "stop")
+	})
+	client, odd := f.client(t), Request{Schema: json.RawMessage(`{"odd":true}`)}
+	for _, r := range []Request{odd, odd, withSchema} {
+		if got, err := client.Complete(t.Context(), r); got.Text != "pong" {
+			t.Fatal(err)
+		}
+	}
+	if f.requests.Load() != 4 || held != 1 {
+		t.Errorf("%d requests, of which %d were held to a schema; want 4 and 1", f.requests.Load(), held)
+	}
+}
+
+func TestAPageThatIsTooLongIsToldFromAnOutage(t *testing.T) {
+	f := newFake(t, "openai", sends(400, `{"error":{"message":"context length exceeded"}}`))
+	if _, err := f.client(t).Complete(t.Context(), withSchema); !errors.Is(err, ErrRejected) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestTokensAreCounted(t *testing.T) {
+	for body, want := range map[string]Tokens{
+		`{"choices":[{"message":{"content":"pong"}}],"usage":{"prompt_tokens":70,"completion_tokens":8}}`:       {70, 8},
+		`{"choices":[{"finish_reason":"length"}],"usage":{"prompt_tokens":70,"completion_tokens":99}}`:          {70, 99},
+		`{"choices":[{"message":{"content":[{"type":"thinking","text":"hm"},{"type":"text","text":"pong"}]}}]}`: {3, 1},
+	} {
+		if got, _ := newFake(t, "openai", sends(200, body)).client(t).Complete(t.Context(), withSchema); got.Tokens != want {
+			t.Errorf("%s: got %+v", body, got)
+		}
+	}
+}
