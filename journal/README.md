@@ -9,6 +9,7 @@ that has it. "The design" is the plan that came before the code, with its rough 
 | page | decision |
 |---|---|
 | [baseline](baseline.md) | Build the plain rules first, and measure everything against them. They pay about one cheater in ten. |
+| [attacks-on-the-first-design](attacks-on-the-first-design.md) | Teach the lab the attacks that it lacked, and measure the old rules under them: they stopped valid claims, and paid every pleading fraud. |
 | [when-to-accept](when-to-accept.md) | Accept only when the ballot's whole bar is met. Accepting at a majority gains 0.2 s at the median, and loses up to 3 s at p99. |
 | [reading-sources](reading-sources.md) | Read each source in a call of its own, which proved cheaper as well as safer than one call for all. |
 | [grid](grid.md) | The scenarios, varied a thing or two at a time: what was fixed, and why each remaining miss is missed. |
