@@ -32,6 +32,7 @@ type message struct {
 	After record.Digest // of the charter and of all the minutes so far
 
 	Commitments [][]byte                `cbor:",omitempty"` // to the dealer's polynomial
+	Possession  []byte                  `cbor:",omitempty"` // see [Ceremony.knowsItsSecret]
 	Pieces      [][]byte                `cbor:",omitempty"` // its value for each holder, encrypted
 	Complaints  []partyID               `cbor:",omitempty"` // of these dealers
 	Answers     map[partyID]seal.Secret `cbor:",omitempty"` // to these complainants

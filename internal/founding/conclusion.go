@@ -9,6 +9,7 @@ import (
 
 	"github.com/drand/kyber"
 	"github.com/drand/kyber/share"
+	"github.com/drand/kyber/sign/schnorr"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyhall/tallyhall/internal/epoch"
@@ -50,7 +51,7 @@ func (c *Ceremony) readDeals() []*deal {
 	deals := make([]*deal, len(c.parties))
 	inParallel(len(deals), func(s int) {
 		m := c.minutes[Dealing][s]
-		if m == nil || len(m.Commitments) != c.threshold() || len(m.Pieces) != c.holders || !c.dealsItsOwn(m) {
+		if m == nil || len(m.Commitments) != c.threshold() || len(m.Pieces) != c.holders || !c.dealsItsOwn(m) || !c.knowsItsSecret(m) {
 			return
 		}
 		d := &deal{pieces: m.Pieces}
@@ -70,6 +71,22 @@ func (c *Ceremony) readDeals() []*deal {
 // Any other secret would move the network's key.
 func (c *Ceremony) dealsItsOwn(m *message) bool {
 	return c.Change == nil || len(m.Commitments) > 0 && bytes.Equal(m.Commitments[0], c.parties[m.From].exchange[:])
+}
+
+// knowsItsSecret checks a deal's proof of possession: a Schnorr signature, by the
+// secret that is dealt, of the charter and the dealer. Without one, the last to deal
+// could commit to a key of its choice minus everyone else's, and so own the sum.
+func (c *Ceremony) knowsItsSecret(m *message) bool {
+	public := new(point)
+	if len(m.Commitments) == 0 || public.UnmarshalBinary(m.Commitments[0]) != nil {
+		return false
+	}
+	return schnorr.Verify(g2{}, public, c.possession(m.From), m.Possession) == nil
+}
+
+func (c *Ceremony) possession(dealer partyID) []byte {
+	digest := record.Hash("possession", []byte(c.ID), record.Number(dealer))
+	return digest[:]
 }
 
 func (c *Ceremony) conclude(answers []*message, minutes record.Digest) (*Conclusion, error) {
@@ -158,6 +175,8 @@ func (c *Ceremony) fault(dealer partyID, reply *message) string {
 		return "it did not deal"
 	} else if !c.dealsItsOwn(c.minutes[Dealing][dealer]) {
 		return "it dealt something other than its share"
+	} else if !c.knowsItsSecret(c.minutes[Dealing][dealer]) {
+		return "it did not prove that it knows its secret"
 	} else if d == nil {
 		return "its deal is malformed"
 	}

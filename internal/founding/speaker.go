@@ -12,6 +12,7 @@ import (
 	"github.com/drand/kyber/share"
 	"github.com/drand/kyber/share/dkg"
 	"github.com/drand/kyber/sign"
+	"github.com/drand/kyber/sign/schnorr"
 
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
@@ -65,7 +66,16 @@ func (s *speaker) deal(m *message) error {
 	for _, d := range bundle.Deals {
 		m.Pieces = append(m.Pieces, d.EncryptedShare)
 	}
-	return nil
+	m.Possession, err = schnorr.Sign(g2{s.random("possession")}, s.dealt(), s.possession(s.self))
+	return err
+}
+
+// dealt is the secret that it splits: a fresh one in a founding, and its old share in a change.
+func (s *speaker) dealt() kyber.Scalar {
+	if s.Change != nil {
+		return scalarOf(s.secret)
+	}
+	return g2{}.Scalar().Pick(s.random("secret"))
 }
 
 // check has kyber test each piece against its deal, which is the same in a
@@ -170,8 +180,7 @@ func (s *speaker) decrypt(sealed []byte) kyber.Scalar {
 // spare is the first of the numbers that no validator can have.
 const spare = 1 << 16
 
-// dealer returns kyber's state after dealing, with the same polynomial each time:
-// of a fresh secret in a founding, and of the dealer's old share in a change.
+// dealer returns kyber's state after dealing, with the same polynomial each time.
 // Kyber keeps a dealer's own piece to itself and always counts it, but here the
 // minutes say which deals count. So it deals from a spare place, to every holder.
 func (s *speaker) dealer() (*dkg.DistKeyGenerator, *dkg.DealBundle, error) {
@@ -180,10 +189,9 @@ func (s *speaker) dealer() (*dkg.DistKeyGenerator, *dkg.DealBundle, error) {
 		config.NewNodes = append(config.NewNodes, dkg.Node{Index: uint32(s.parties[holder].number), Public: s.exchangeKey(holder)})
 	}
 	self := dkg.Node{Index: spare, Public: new(point).Mul(config.Longterm, nil)}
-	if config.NewNodes = append(config.NewNodes, self); s.Change != nil {
-		config.OldNodes, config.OldThreshold = []dkg.Node{self}, seal.Threshold(s.dealers)
-		config.Share = &dkg.DistKeyShare{Share: &share.PriShare{I: int(s.number), V: scalarOf(s.secret)}}
-	}
+	config.NewNodes = append(config.NewNodes, self)
+	config.OldNodes, config.OldThreshold = []dkg.Node{self}, seal.Threshold(s.dealers)
+	config.Share = &dkg.DistKeyShare{Share: &share.PriShare{I: int(s.number), V: s.dealt()}}
 	return s.generator("dealer", config)
 }
 
