@@ -22,6 +22,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -59,6 +60,7 @@ type Client struct {
 	network  record.Network
 	verifier *Verifier // nil if nodes are taken at their word
 	doubts   doubts
+	alarm    *sync.Once
 	first    int // the node to try first, or -1 for any
 }
 
@@ -85,7 +87,7 @@ func New(cfg Config) (*Client, error) {
 		}
 	}
 
-	c := &Client{cfg: cfg, doubts: make(doubts, len(nodes)), first: -1}
+	c := &Client{cfg: cfg, doubts: make(doubts, len(nodes)), alarm: new(sync.Once), first: -1}
 	var err error
 	if cfg.Key != nil {
 		if len(cfg.Key) != ed25519.PrivateKeySize || cfg.App == "" {

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -43,12 +44,14 @@ func (n *network) prove(statement record.Statement) client.Proof {
 	encoded := record.Encode(statement)
 	tree := seal.NewTree([]record.Digest{seal.Leaf(encoded)})
 	collector, _ := seal.NewCollector(n.id, n.group)
-	collector.Expect(1, tree.Root())
+	root := tree.Root()
+	height := 1 + uint64(binary.BigEndian.Uint32(root[:])) // of its own, or the network would have forked
+	collector.Expect(height, tree.Root())
 	for v, secret := range n.secrets {
-		collector.Add(record.Validator(v), secret.Sign(n.id, 1, tree.Root()))
+		collector.Add(record.Validator(v), secret.Sign(n.id, height, tree.Root()))
 	}
-	seals, _, _ := collector.Combine(2)
-	return tree.Prove(1, seals[0].Signature, 0, encoded)
+	seals, _, _ := collector.Combine(height + 1)
+	return tree.Prove(height, seals[0].Signature, 0, encoded)
 }
 
 func request(key string) *record.Request {

@@ -71,6 +71,9 @@ func (k *call[T]) once(ctx context.Context, c *Client, node int) (*T, error) {
 		}
 	}
 	c.note(ctx, x)
+	if fork := c.raiseAlarm(ctx, x.Err); fork != nil {
+		return nil, fork
+	}
 	if x.Err != nil {
 		return nil, fmt.Errorf("%s: %w", c.cfg.Nodes[node], x.Err)
 	}
@@ -173,6 +176,9 @@ func (k *call[T]) somewhere(ctx context.Context, c *Client) (_ *T, node int, _ e
 
 		case o := <-outcomes:
 			inFlight--
+			if _, forked := errors.AsType[*Fork](o.err); forked {
+				return nil, o.node, o.err
+			}
 			if o.err == nil && (k.done == nil || k.done(o.reply)) {
 				refused.disprove(c.doubts, o.node)
 				return o.reply, o.node, nil

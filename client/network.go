@@ -12,6 +12,11 @@ type NodeStatus struct {
 	Open       int    `json:"open" doc:"Questions that have not ended."`
 	Ended      uint64 `json:"ended"`
 
+	Halted   string `json:"halted,omitempty" doc:"Why this node has stopped on purpose. It then answers all else with 503."`
+	Trouble  string `json:"trouble,omitempty" doc:"Why a node that has not halted is not caught up."`
+	NextStep string `json:"next_step,omitempty" doc:"What its operator should do about either."`
+	Fork     *Fork  `json:"fork,omitempty" doc:"The evidence, if it has halted because the network sealed two histories."`
+
 	Epoch         uint64  `json:"epoch" doc:"How many times the validators or the settings below have changed."`
 	Validators    int     `json:"validators"`
 	Rules         string  `json:"rules"`

@@ -19,7 +19,7 @@ var errQuiet = errors.New("nothing has ended for a while")
 // network's key. Some may be undetermined. To resume, keep the last Seq.
 //
 // It moves to another node when one fails, lies, skips or goes quiet, and ends
-// only when ctx does, with that as its one error.
+// only when ctx does, or at a [Fork], with that as its one error.
 func (c *Client) Stream(ctx context.Context, after uint64) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		cursor, nodes := after, tour{doubts: c.doubts, first: c.first}
@@ -32,6 +32,10 @@ func (c *Client) Stream(ctx context.Context, after uint64) iter.Seq2[Entry, erro
 			})
 			x.Received = time.Now()
 			c.note(ctx, x)
+			if fork := c.raiseAlarm(ctx, x.Err); fork != nil {
+				yield(Entry{}, fork)
+				return
+			}
 			switch {
 			case x.Err == nil:
 				return

@@ -35,8 +35,8 @@ type Acknowledgement struct {
 	Receipt *Receipt `json:"receipt"`
 }
 
-// A Verifier checks proofs offline. It is safe for concurrent use.
-type Verifier struct{ seals *seal.Verifier }
+// A Verifier checks proofs offline, and notices a [Fork] among recent ones. It is safe for concurrent use.
+type Verifier struct{ seals *seal.Witness }
 
 // NewVerifier takes a network's id and public key, in hexadecimal.
 func NewVerifier(network, publicKey string) (*Verifier, error) {
@@ -52,7 +52,7 @@ func NewVerifier(network, publicKey string) (*Verifier, error) {
 	if err != nil {
 		return nil, fmt.Errorf("client: the network's public key: %w", err)
 	}
-	return &Verifier{seals}, nil
+	return &Verifier{seal.NewWitness(seals)}, nil
 }
 
 // Result checks every field of an ended question against its proof, the

@@ -61,6 +61,20 @@ groups:
           summary: "{{ $labels.instance }} does not answer."
           runbook: docs/MONITORING.md#validatordown
 
+      - alert: ValidatorHalted
+        expr: tallyhall_halted{job="tallyhall"} == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has stopped on purpose. Its /v1/status says why."
+          runbook: docs/MONITORING.md#validatorhalted
+
+      - alert: DataWasDamaged
+        expr: max_over_time(tallyhall_rebuilding{job="tallyhall"}[1h]) == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} found its data damaged, and has had to get it again from its peers."
+          runbook: docs/MONITORING.md#datawasdamaged
+
       - alert: ValidatorBehind
         expr: tallyhall_caught_up{job="tallyhall"} == 0
         for: 5m

@@ -153,7 +153,7 @@ func TestOperatorsFoundAndRunANetwork(t *testing.T) {
 	// A node refuses what it does not know, and a lost disk costs it nothing.
 	ada := f.Cluster.Nodes[0]
 	ada.Stop()
-	f.check(os.WriteFile(f.path("ada", "data", "format"), []byte("2\n"), 0o600))
+	f.check(os.WriteFile(f.path("ada", "data", "format"), []byte(home.FormatMark(2)), 0o600))
 	f.run("node --dir ada", "error: this program knows only format 1")
 	for want, edit := range map[string][2]string{
 		"its rules are of version 2": {`"version": 1`, `"version": 2`},

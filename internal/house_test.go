@@ -35,7 +35,7 @@ var mayKnow = map[string]string{
 	"epoch":          "record hall seal strictjson",
 	"store/pebblefs": "",
 	"order":          "durable store/pebblefs",
-	"store":          "record",
+	"store":          "record durable",
 	"client":         "record seal",
 	"cli/explain":    "client",
 	"api/explorer":   "",

@@ -44,6 +44,11 @@ type Config struct {
 	Bearers   []Bearer
 	Metrics   http.Handler   // for GET /metrics; may be nil
 	Webhooks  *webhook.Board // may be nil
+
+	// Forked reports whether proofs show a fork, and if so halts the node. It may be nil.
+	Forked func(...seal.Proof) bool
+	// Trouble says why the node is not caught up, and what to do. It may be nil.
+	Trouble func() (trouble, nextStep string)
 }
 
 type server struct {

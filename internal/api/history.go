@@ -19,6 +19,9 @@ type historyInput struct {
 }
 
 func (s *server) history(ctx context.Context, in *historyInput) (*client.Page, error) {
+	if err := s.whole(); err != nil {
+		return nil, err
+	}
 	done, err := s.costly(ctx)
 	if err != nil {
 		return nil, err

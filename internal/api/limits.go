@@ -45,7 +45,7 @@ func guard(mux *http.ServeMux) http.Handler {
 			noRoute(mux, r).write(w)
 			return
 		}
-		if r.Method == http.MethodPost && r.URL.Path != epochsPath && r.Header.Get("Authorization") == "" && r.Header.Get(client.HeaderApp) == "" {
+		if r.Method == http.MethodPost && r.URL.Path != epochsPath && r.URL.Path != forksPath && r.Header.Get("Authorization") == "" && r.Header.Get(client.HeaderApp) == "" {
 			anonymous().write(w)
 			return
 		}

@@ -135,6 +135,9 @@ func parsePlace(cursor string) (place, error) {
 // list reads the hall before the archive, since that is the way that questions
 // move. One that is found in both is shown as it ended.
 func (s *server) list(ctx context.Context, l listing) (*client.QuestionList, error) {
+	if err := s.whole(); err != nil {
+		return nil, err
+	}
 	after, err := parsePlace(l.Cursor)
 	if err != nil {
 		return nil, err

@@ -22,6 +22,9 @@ func (s *server) status(context.Context, *struct{}) (*client.NodeStatus, error) 
 		Epoch: current.Number, Validators: agreed.Size(), Rules: agreed.Rules.Name, Committee: agreed.Committee, MaxRounds: agreed.MaxRounds,
 		MaxAppeals: agreed.MaxAppeals, AppealWindowS: agreed.AppealWindow.Seconds(), LeastRisk: s.leastRisk(),
 	}
+	if s.cfg.Trouble != nil {
+		status.Trouble, status.NextStep = s.cfg.Trouble()
+	}
 	s.backend.Read(func(h *hall.Hall) { status.Height, status.Open = h.Now().Height, h.Open() })
 	return status, nil
 }
@@ -47,6 +50,9 @@ func (s *server) leastRisk() float64 {
 }
 
 func (s *server) validators(context.Context, *struct{}) (validators []client.Validator, _ error) {
+	if err := s.whole(); err != nil {
+		return nil, err
+	}
 	s.backend.Read(func(h *hall.Hall) {
 		current, standings := s.backend.Epoch(), h.Standings()
 		for _, v := range current.Members() {

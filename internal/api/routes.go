@@ -38,6 +38,7 @@ func (s *server) route(api huma.API) {
 	post(api, "enrol", "/v1/applications", "Enrol an application", record.MaxReason+slack, s.enrol)
 	get(api, "list-validators", "/v1/validators", "List the validators and their standing, as this node last saw it", s.validators)
 	s.routeEpochs(api)
+	s.routeForks(api)
 	get(api, "get-status", "/v1/status", "Read how this node and its network are doing", s.status)
 	get(api, "get-overview", "/v1/overview", "Read the load, the waits and the disputes, as this node lately saw them", s.overview)
 	get(api, "search", "/v1/search", "Look for questions and contracts", s.search)

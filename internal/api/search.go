@@ -30,6 +30,9 @@ type searchInput struct {
 }
 
 func (s *server) search(ctx context.Context, in *searchInput) (*client.Matches, error) {
+	if err := s.whole(); err != nil {
+		return nil, err
+	}
 	turn, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	if s.searches.Wait(turn) != nil {

@@ -9,10 +9,18 @@ import (
 
 var errCatchingUp = errors.New("it is catching up")
 
-// sync returns once this node has applied all that was ordered before the call.
-func (s *server) sync(ctx context.Context) error {
+// whole refuses a list while this node is catching up, since it would look complete.
+func (s *server) whole() error {
 	if !s.backend.Health().CaughtUp {
 		return unsure(errCatchingUp)
+	}
+	return nil
+}
+
+// sync returns once this node has applied all that was ordered before the call.
+func (s *server) sync(ctx context.Context) error {
+	if err := s.whole(); err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, syncLimit)
 	defer cancel()

@@ -1,4 +1,5 @@
-// Package durable writes small files so that they outlast a loss of power.
+// Package durable writes small files so that they outlast a loss of power, and
+// tells damaged files from a disk that has failed.
 package durable
 
 import (

@@ -103,6 +103,7 @@ func (n *node) apply(block *replica.Block) error {
 	if err != nil {
 		return err
 	}
+	n.moved.Store(&began)
 	n.metrics.applied(block, applied, time.Since(began))
 	for _, v := range applied.Block.BadShares {
 		n.logger.Warn("false seal share", "from", v, "height", block.Height)

@@ -29,7 +29,7 @@ func (n *node) logConfig() (order.Config, error) {
 		Dir: h.LogDir(), Network: h.Network.String(), Genesis: h.Genesis.Time, Pace: h.Genesis.Pace,
 		Members: g.members(g.begun[0]), Follow: g.follow, Contacts: g.contacts(),
 		Self: int(h.Settings.Self), Key: h.Keys.Signing, Peers: h.Settings.Peers, Listen: cmp.Or(h.Settings.Listen, g.address()),
-		Logger: n.logger, Check: n.replica.Check, Serve: n.donate, Watch: n.metrics, SignedTwice: n.keepEvidence,
+		Logger: n.logger, Check: n.replica.Check, Serve: n.answerCall, Watch: n.metrics, SignedTwice: n.keepEvidence,
 		Gather: n.gather, Proposed: func(b order.Block) { replace(n.proposals, b) },
 	}
 	if n.hooks.Log != nil {

@@ -27,7 +27,7 @@ type metrics struct {
 
 	syncSeconds, storeSeconds, intervalSeconds, blockBytes prometheus.Histogram
 	gatherSeconds                                          prometheus.Histogram
-	failedRounds, bans, doubleSignatures                   prometheus.Counter
+	failedRounds, bans, doubleSignatures, scrubs           prometheus.Counter
 }
 
 func newMetrics(n *node) *metrics {
@@ -84,6 +84,8 @@ func newMetrics(n *node) *metrics {
 		return convicted
 	})
 	gauge("caught_up", "1 while this validator is taking duties.", func() float64 { return oneIf(n.caughtUp()) })
+	gauge("halted", "1 once this validator has stopped on purpose; it then has no other metric.", func() float64 { return 0 })
+	gauge("rebuilding", "1 while this validator is replacing damaged data from its peers.", func() float64 { return oneIf(n.rebuilding.Load()) })
 	gauge("overloaded", "1 while this validator refuses new questions.", func() float64 { return oneIf(backend{n}.Health().Overloaded) })
 	gauge("model_backlog_seconds", "How long new work would queue for the model.", func() float64 { return n.desk.Backlog().Seconds() })
 	total("log_bytes_total", "Bytes of entries on the log, since the genesis.", n.replica.LogBytes)
@@ -99,6 +101,7 @@ func newMetrics(n *node) *metrics {
 		waitSeconds:   seconds("wait_seconds", "Time from a question's reaching the log to its end.", 2),
 		batches:       counter("batches_total", "Entries that counted."),
 		skipped:       counter("skipped_entries_total", "Entries that were malformed, forged or stale."),
+		scrubs:        counter("scrubs_total", "Times that all the data on disk has been read and found sound."),
 		seals:         counter("seals_total", "Heights sealed."),
 		falseShares:   counter("false_shares_total", "Times that a validator was blamed for a seal share."),
 		final:         counter("final_total", "Questions that ended final."),

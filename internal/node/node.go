@@ -14,6 +14,7 @@
 //	starting        node.go log.go hooks.go
 //	each block      follow.go work.go epochs.go upgrade.go checkpoints.go
 //	too far behind  rescue.go
+//	when it breaks  damage.go forks.go halt.go
 //	what it serves  serve.go backend.go metrics.go
 package node
 
@@ -40,6 +41,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/node/replica"
 	"github.com/tallyhall/tallyhall/internal/node/snapshot"
 	"github.com/tallyhall/tallyhall/internal/order"
+	"github.com/tallyhall/tallyhall/internal/seal"
 	"github.com/tallyhall/tallyhall/internal/store"
 	"github.com/tallyhall/tallyhall/internal/web"
 )
@@ -63,14 +65,19 @@ type node struct {
 	post      post        // belongs to the goroutine that applies blocks
 	shareless atomic.Bool // it lacks its share of the seal's key for this epoch
 
+	rebuilding  atomic.Bool               // damaged data has been set aside, and it has not caught up since
+	moved       atomic.Pointer[time.Time] // when it last applied a block, or else started
+	forks       chan *seal.Fork           // the first that is found
+	comparisons peerLimiter
+
 	signed      func()                    // lets the outbox go on, once the block being applied has its share
 	proposals   chan order.Block          // the latest
 	checkpoints chan *replica.Checkpoint  // to be saved
 	working     atomic.Pointer[time.Time] // when it last took a block's duties; nil while it is behind
 }
 
-// Run runs the validator until ctx ends, or until its disk or its log fails.
-// It logs to standard error.
+// Run runs the validator until ctx ends, or until its disk fails. It logs to
+// standard error. If its data proves damaged, it executes this program afresh.
 func Run(ctx context.Context, h *home.Home, hooks Hooks) error {
 	lock, err := h.Lock()
 	if err != nil {
@@ -80,21 +87,46 @@ func Run(ctx context.Context, h *home.Home, hooks Hooks) error {
 	if err := h.CheckFormat(); err != nil {
 		return err
 	}
+	damaged, err := h.SetAsideDamaged()
+	if err != nil {
+		return fmt.Errorf("set damaged data aside: %w", err)
+	}
+	sleep(ctx, time.Duration(damaged-1)*rebuildBackoff)
 	logger := h.Settings.Logger(os.Stderr)
 	for {
-		n := &node{home: h, hooks: hooks, logger: logger, signed: func() {}, proposals: make(chan order.Block, 1), checkpoints: make(chan *replica.Checkpoint, 1)}
-		if err := n.live(ctx); err != nil {
-			logger.Error("failed", "error", err)
-			return err
-		} else if n.fetched == nil {
+		n := newNode(h, hooks, logger)
+		n.rebuilding.Store(damaged > 0)
+		err := n.live(ctx)
+		switch {
+		case nextStep(err) != "":
+			return n.halted(ctx, err)
+		case err != nil:
+			return fail(logger, err)
+		case n.fetched == nil:
 			return nil
+		case !n.rebuilding.Load():
+			damaged = 0
 		}
 	}
+}
+
+func newNode(h *home.Home, hooks Hooks, logger *slog.Logger) *node {
+	n := &node{
+		home: h, hooks: hooks, logger: logger, signed: func() {},
+		proposals: make(chan order.Block, 1), checkpoints: make(chan *replica.Checkpoint, 1), forks: make(chan *seal.Fork, 1),
+	}
+	n.moved.Store(new(time.Now()))
+	return n
 }
 
 // live runs the node from its disk, until it stops or has installed a snapshot.
 func (n *node) live(ctx context.Context) (err error) {
 	h, hooks := n.home, n.hooks
+	if fork, err := h.Fork(); err != nil {
+		return err
+	} else if fork != nil {
+		return fork
+	}
 	pages, err := web.New(h.Settings.Web)
 	if err != nil {
 		return fmt.Errorf("the web settings: %w", err)
@@ -112,7 +144,7 @@ func (n *node) live(ctx context.Context) (err error) {
 	if n.store, err = store.Open(vfs.Default, h.StoreDir()); err != nil {
 		return err
 	}
-	n.store.Halt = n.halt
+	n.store.Halt = n.abort
 	defer func() { err = cmp.Or(err, n.store.Close()) }()
 	if n.replica, err = replica.Open(h.Network, h.Genesis, h.Settings.Self, n.store); err != nil {
 		return err
@@ -137,7 +169,11 @@ func (n *node) live(ctx context.Context) (err error) {
 	n.desk = desk.New(judge.Config{
 		Self: h.Settings.Self, Secret: [32]byte(h.Keys.Salt), Rules: h.Genesis.Hall.Rules, Slots: h.Settings.Slots,
 	}, pages, reader, n.outbox.Say)
-	if err := n.run(ctx); errors.Is(err, ErrRemoved) || errors.Is(err, order.ErrRemoved) {
+	err = n.run(ctx)
+	if fork, ok := errors.AsType[*seal.Fork](err); ok {
+		n.spread(ctx, fork)
+	}
+	if errors.Is(err, ErrRemoved) || errors.Is(err, order.ErrRemoved) {
 		return n.leave()
 	} else if !errors.Is(err, errRescued) {
 		return err
@@ -163,6 +199,10 @@ func (n *node) run(parent context.Context) error {
 	parts.Go(func() error { return n.previewBlocks(ctx, previews) })
 	parts.Go(func() error { return n.saveCheckpoints(ctx) })
 	parts.Go(func() error { return n.rescue(ctx) })
+	parts.Go(func() error { return n.scrub(ctx) })
+	parts.Go(func() error { return n.awaitRebuilt(ctx) })
+	parts.Go(func() error { return n.watchForForks(ctx) })
+	parts.Go(func() error { return n.tellTrouble(ctx) })
 	parts.Go(func() error { n.outbox.Run(ctx); return nil })
 	parts.Go(func() error { n.desk.Run(ctx); return nil })
 	parts.Go(func() error { n.webhooks.Run(ctx, api.Feed(backend{n})); return nil })
@@ -177,11 +217,4 @@ func (n *node) run(parent context.Context) error {
 		return nil
 	}
 	return err
-}
-
-// halt ends the process as an error from [Run] would, but at once.
-func (n *node) halt(err error) {
-	n.logger.Error("failed", "error", err)
-	fmt.Fprintln(os.Stderr, "tallyhall:", err)
-	os.Exit(1)
 }

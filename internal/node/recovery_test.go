@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,7 +9,6 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"reflect"
 	"strings"
 	"sync"
@@ -170,43 +168,4 @@ func TestACutOffNodeServesOnlyWhatHasEnded(t *testing.T) {
 	if output, err := exec.Command(twin[0], twin[1:]...).CombinedOutput(); err == nil || !strings.Contains(string(output), "another validator is running") {
 		t.Errorf("a second process in one directory: got %q, %v", output, err)
 	}
-}
-
-func TestACorruptStoreStopsTheNodeWithAMessage(t *testing.T) {
-	n := start(t)
-	n.ask(30)
-	n.agree(1)
-	v := n.Cluster.Nodes[1]
-	v.Stop()
-	tables, _ := filepath.Glob(filepath.Join(v.Home.StoreDir(), "results", "*.sst"))
-	for _, name := range tables {
-		table, err := os.ReadFile(name)
-		n.must(err)
-		clear(table[:len(table)/2]) // the rest is what Pebble reads as it opens
-		n.must(os.WriteFile(name, table, 0o600))
-	}
-
-	// Each repeat makes the hall look in the store, in the middle of a block.
-	node := exec.CommandContext(n.ctx, v.Command[0], v.Command[1:]...)
-	var output bytes.Buffer
-	node.Stderr = &output
-	n.must(node.Start())
-	repeating, stop := context.WithCancel(n.ctx)
-	var repeats sync.WaitGroup
-	repeats.Go(func() {
-		for i := 0; repeating.Err() == nil; i++ {
-			n.Client.From(i%2).Ask(repeating, dev.Contract, fmt.Sprint("claim-", i%60), json.RawMessage("{}"))
-		}
-	})
-	node.Wait()
-	stop()
-	repeats.Wait()
-	said := output.String()
-	if node.ProcessState.ExitCode() != 1 || !strings.Contains(said, "tallyhall: ") || !strings.Contains(said, "if it is corrupt, remove that directory") || strings.Contains(said, "goroutine ") {
-		t.Fatalf("%v:\n%s", node.ProcessState, said)
-	}
-
-	n.must(os.RemoveAll(v.Home.StoreDir()))
-	n.must(v.Start())
-	n.agree(1)
 }

@@ -78,7 +78,7 @@ func (n *node) newAsker(members []order.Member) (*snapshot.Asker, error) {
 	return &snapshot.Asker{
 		Network: h.Network, Verifier: verifier, Store: n.store, CheckAnchor: n.log.CheckAnchor, Logger: n.logger,
 		Donors: donors, Liars: ballot.Liars(validators), Turn: snapshot.FirstTurn, KeepRecords: keepRecords,
-		Call: func(ctx context.Context, donor int) (snapshot.Link, error) { return n.log.Call(ctx, donor) },
+		Call: func(ctx context.Context, donor int) (snapshot.Link, error) { return n.call(ctx, donor, callSnapshot) },
 	}, err
 }
 

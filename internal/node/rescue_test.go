@@ -91,7 +91,9 @@ func (n *network) await(what string, done func() bool) {
 
 func (n *network) gauge(v int, name string) (value float64) {
 	reply, err := http.Get(n.Cluster.Nodes[v].URL + "/metrics")
-	n.must(err)
+	if err != nil {
+		return 0 // It is starting over.
+	}
 	defer reply.Body.Close()
 	metrics, _ := io.ReadAll(reply.Body)
 	_, line, _ := strings.Cut(string(metrics), "\ntallyhall_"+name+" ")

@@ -13,7 +13,7 @@ func (n *node) serveAPI(ctx context.Context) error {
 	h := n.home
 	handler := api.New(api.Config{
 		Network: h.Network, PublicKey: h.Genesis.Seal.Key, Self: h.Settings.Self,
-		Bearers: h.Keys.Bearers, Metrics: n.metrics.handler, Webhooks: n.webhooks,
+		Bearers: h.Keys.Bearers, Metrics: n.metrics.handler, Webhooks: n.webhooks, Forked: n.compare, Trouble: n.trouble,
 	}, backend{n})
 	if n.hooks.HTTP != nil {
 		handler = n.hooks.HTTP(handler)

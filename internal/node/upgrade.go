@@ -2,11 +2,14 @@ package node
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
+
+var errNewerRecords = errors.New("newer records")
 
 // A lookout notices that the network has moved on to records that this program
 // cannot read. One such batch must not stop a node, or any validator could stop
@@ -39,8 +42,8 @@ func (l *lookout) watch(entries [][]byte) error {
 			continue
 		}
 		if l.ahead[from] = true; len(l.ahead) > ballot.Liars(l.size()) {
-			return fmt.Errorf("%d of %d validators write newer records, such as version %d, and this program knows only version %d; upgrade it",
-				len(l.ahead), l.size(), version, record.Version)
+			return fmt.Errorf("%d of %d validators write %w, such as version %d, and this program knows only version %d; upgrade it",
+				len(l.ahead), l.size(), errNewerRecords, version, record.Version)
 		}
 	}
 	return nil

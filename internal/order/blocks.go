@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"sort"
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 )
 
@@ -88,7 +90,10 @@ func (c *Comet) Block(ctx context.Context, height uint64) (Block, error) {
 // readBlock trusts the disk's checksums: the block was verified when written.
 func (c *Comet) readBlock(height int64) (Block, error) {
 	data, err := c.disk.block(height)
-	if err != nil {
+	if errors.Is(err, pebble.ErrNotFound) {
+		c.disk.blow(err) // the height is neither pruned nor yet to come
+		return Block{}, context.Cause(c.disk.fate)
+	} else if err != nil {
 		return Block{}, err
 	}
 	var b cmtproto.Block
@@ -126,3 +131,28 @@ func (c *Comet) Prune(height uint64, keep time.Duration) error {
 
 // Base returns the height below which blocks have been pruned.
 func (c *Comet) Base() uint64 { return uint64(c.disk.base.Load()) }
+
+// Scrub reads every block on the disk once, and fails the log if any is damaged or
+// missing. It calls rest between blocks, and stops at its error.
+func (c *Comet) Scrub(ctx context.Context, rest func(context.Context) error) error {
+	for height, head := int64(1), c.disk.height(); height <= head; height++ {
+		height = max(height, c.disk.base.Load())
+		if _, err := c.readBlock(height); err != nil && !errors.Is(err, ErrPruned) {
+			return err
+		}
+		if err := rest(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Backup makes dir a copy of the log, as a crash just now might have left it.
+func (c *Comet) Backup(dir string) error {
+	c.disk.open.RLock()
+	defer c.disk.open.RUnlock()
+	if c.disk.db == nil {
+		return ErrClosed
+	}
+	return c.disk.db.Checkpoint(filepath.Join(dir, "blocks"), pebble.WithFlushedWAL())
+}

@@ -18,9 +18,10 @@ const epochDelay = 2
 
 var (
 	errUnknownEpoch = errors.New("it is of an epoch that this node does not know")
-	// errUnfollowable means that the log has truly decided what this node refuses.
-	errUnfollowable = errors.New("the network has begun an epoch that this node cannot follow")
-	errForked       = errors.New("a block and a handover contradict each other: the keys of a past epoch have forged one")
+	// ErrUnfollowable means that the log has truly decided what this node refuses.
+	ErrUnfollowable = errors.New("the network has begun an epoch that this node cannot follow")
+	// ErrForked means that over two thirds of some epoch have signed two histories.
+	ErrForked = errors.New("a block and a handover contradict each other: the keys of a past epoch have forged one")
 )
 
 // A chain is the rosters of all the epochs that this node knows to be decided.
@@ -170,7 +171,7 @@ func (c *chain) check(h handover) (*roster, error) {
 	}
 	members, err := c.consider(last, h.document())
 	if err != nil {
-		return nil, fmt.Errorf("%w, at height %d: %w", errUnfollowable, h.header.Height+epochDelay, err)
+		return nil, fmt.Errorf("%w, at height %d: %w", ErrUnfollowable, h.header.Height+epochDelay, err)
 	}
 	return last.next(h.header.Height, h.document(), members), nil
 }
@@ -187,7 +188,7 @@ func (c *chain) learn(h handover) error {
 		return err
 	}
 	if h.header.Height <= c.disk.height() {
-		return errForked
+		return ErrForked
 	}
 	if err := c.disk.saveHandover(next.epoch, h.encode()); err != nil {
 		return err
@@ -203,7 +204,7 @@ func (c *chain) onBlock(block *types.Block, commit *types.Commit) error {
 		return c.learn(h)
 	}
 	if c.after(block.Height) != c.after(block.Height-1) {
-		return errForked
+		return ErrForked
 	}
 	return nil
 }

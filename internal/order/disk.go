@@ -2,6 +2,7 @@ package order
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/store/pebblefs"
 )
 
@@ -64,7 +66,7 @@ func openDisk(cfg Config, fs vfs.FS) (*disk, error) {
 		_, d.chunks, err = d.numbers(key(notesPrefix, head+1))
 	}
 	if err != nil {
-		return nil, errors.Join(err, d.close())
+		return nil, errors.Join(durable.Failure(d.dir, err), d.close())
 	}
 	d.head = head
 	d.base.Store(max(base, 1))
@@ -135,8 +137,11 @@ func (d *disk) get(k []byte) ([]byte, error) {
 		return nil, ErrClosed
 	}
 	value, closer, err := d.db.Get(k)
-	if err != nil {
+	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, err
+	} else if err != nil {
+		d.blow(err)
+		return nil, context.Cause(d.fate)
 	}
 	defer closer.Close()
 	return bytes.Clone(value), nil
@@ -260,7 +265,7 @@ func (d *disk) readNotes() ([]byte, error) {
 	for chunk := range d.chunks {
 		data, err := d.get(key(notesPrefix, d.head+1, chunk+1))
 		if err != nil {
-			return nil, fmt.Errorf("reading notes on height %d: %w", d.head+1, err)
+			return nil, durable.Failure(d.dir, fmt.Errorf("reading notes on height %d: %w", d.head+1, err))
 		}
 		notes = append(notes, data...)
 	}

@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyhall/tallyhall/internal/durable"
 )
 
 // A fuse turns the first failure of the log's disk into one clear error.
@@ -28,9 +30,7 @@ func newFuse(dir string, logger *slog.Logger) *fuse {
 	return f
 }
 
-func (f *fuse) blow(err error) {
-	f.end(fmt.Errorf("the log in %s failed (if the disk is full, make room; if it is corrupt, remove that directory and the node will catch up): %w", f.dir, err))
-}
+func (f *fuse) blow(err error) { f.end(durable.Failure(f.dir, err)) }
 
 // check returns only if err is nil.
 func (f *fuse) check(err error) error {
@@ -76,7 +76,11 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 	l.logger.Error(fmt.Sprintf(format, args...))
 }
 
-func (l pebbleLogger) Fatalf(format string, args ...any) { _ = l.check(fmt.Errorf(format, args...)) }
+// Fatalf has lost its cause, which may be a full disk, so it does not claim damage.
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	l.end(fmt.Errorf("%s failed: %s", l.dir, fmt.Sprintf(format, args...)))
+	select {}
+}
 
 type fusedFS struct {
 	vfs.FS

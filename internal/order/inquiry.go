@@ -99,7 +99,7 @@ func (q *inquiries) hear(f frame, epoch int64) error {
 		if err != nil {
 			return err
 		}
-		if err = q.chain.learn(h); errors.Is(err, errUnfollowable) {
+		if err = q.chain.learn(h); errors.Is(err, ErrUnfollowable) {
 			q.fail(err)
 		} else if err == nil && q.chain.after(h.header.Height).epoch != epoch {
 			return errMalformed // or a liar could repeat itself for as long as we listen

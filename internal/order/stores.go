@@ -2,6 +2,7 @@ package order
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"sync/atomic"
@@ -11,6 +12,8 @@ import (
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyhall/tallyhall/internal/durable"
 )
 
 // This file presents the disk as the three stores that consensus expects.
@@ -101,7 +104,9 @@ func resume(cfg Config, c *chain, d *disk) (sm.State, *blockStore, error) {
 		return state, nil, err
 	}
 	last, err := c.prove(height, data)
-	if err != nil {
+	if errors.Is(err, errUnknownEpoch) {
+		return state, nil, durable.Failure(cfg.Dir, fmt.Errorf("block %d: %w", height, err)) // epochs are saved first
+	} else if err != nil {
 		return state, nil, fmt.Errorf("block %d is corrupt, or belongs to another network: %w", height, err)
 	}
 	state.LastBlockHeight = height

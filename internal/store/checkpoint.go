@@ -23,16 +23,16 @@ func (s *Store) SaveCheckpoint(pieces ...[]byte) error {
 	}
 	path := s.fs.PathJoin(s.dir, checkpointFile)
 	if err := s.writeCompressed(path+".new", pieces); err != nil {
-		return s.failed(err)
+		return s.Fail(err)
 	}
 	if err := s.fs.Rename(path+".new", path); err != nil {
-		return s.failed(err)
+		return s.Fail(err)
 	}
 	dir, err := s.fs.OpenDir(s.dir)
 	if err != nil {
-		return s.failed(err)
+		return s.Fail(err)
 	}
-	return s.failed(errors.Join(dir.Sync(), dir.Close()))
+	return s.Fail(errors.Join(dir.Sync(), dir.Close()))
 }
 
 func (s *Store) writeCompressed(path string, pieces [][]byte) error {
@@ -59,11 +59,11 @@ func (s *Store) OpenCheckpoint() (io.ReadCloser, error) {
 		return nil, nil
 	}
 	if err != nil {
-		return nil, s.failed(err)
+		return nil, s.Fail(err)
 	}
 	decoder, err := zstd.NewReader(f, zstd.WithDecoderConcurrency(1))
 	if err != nil {
-		return nil, s.failed(errors.Join(err, f.Close()))
+		return nil, s.Fail(errors.Join(err, f.Close()))
 	}
 	return checkpointReader{s, f, decoder}, nil
 }
@@ -77,7 +77,7 @@ type checkpointReader struct {
 func (r checkpointReader) Read(p []byte) (int, error) {
 	n, err := r.decoder.Read(p)
 	if err != nil && err != io.EOF {
-		err = r.store.failed(fmt.Errorf("read %s: %w", checkpointFile, err))
+		err = r.store.Fail(fmt.Errorf("read %s: %w", checkpointFile, err))
 	}
 	return n, err
 }
@@ -95,4 +95,21 @@ func (s *Store) Checkpoint() ([]byte, error) {
 	}
 	defer r.Close()
 	return io.ReadAll(r)
+}
+
+// Backup makes dir a copy of the store, as a crash just now might have left it. It
+// shares the store's files where it can, so it is quick, and writes may go on.
+func (s *Store) Backup(dir string) error {
+	if err := s.fs.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	// The checkpoint comes first, so that the results cannot be older.
+	err := vfs.LinkOrCopy(s.fs, s.fs.PathJoin(s.dir, checkpointFile), s.fs.PathJoin(dir, checkpointFile))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if err := s.flush(); err != nil {
+		return err
+	}
+	return s.db.Checkpoint(s.fs.PathJoin(dir, "results"))
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -41,7 +42,7 @@ func (s *Store) Level(height uint64) (level Level, err error) {
 		return err
 	})
 	if err == nil && !found {
-		err = s.failed(fmt.Errorf("the leaves of height %d are missing", height))
+		err = s.Fail(fmt.Errorf("the leaves of height %d are missing", height))
 	}
 	return level, err
 }
@@ -66,4 +67,7 @@ func (s *Store) NextSealed(from uint64) (height uint64, err error) { return s.fi
 
 // LastSealed returns the highest sealed height, or 0. Heights are sealed and
 // written in order, so the store lacks nothing below it.
-func (s *Store) LastSealed() (height uint64, err error) { return s.last(seals) }
+func (s *Store) LastSealed() (height uint64, err error) { return s.last(seals, math.MaxUint64) }
+
+// SealedBefore returns the highest sealed height below this one, or 0.
+func (s *Store) SealedBefore(height uint64) (uint64, error) { return s.last(seals, height) }

@@ -51,7 +51,7 @@ func (s *Store) Locate(id record.QuestionID) (location Location, found bool, err
 func (s *Store) Result(seq uint64) (result Result, err error) {
 	found, err := s.get(numberKey(results, seq), func(value []byte) error { return record.Decode(value, &result) })
 	if err == nil && !found {
-		err = s.failed(fmt.Errorf("result %d is indexed, but missing", seq))
+		err = s.Fail(fmt.Errorf("result %d is indexed, but missing", seq))
 	}
 	return result, err
 }

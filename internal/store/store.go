@@ -13,6 +13,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -21,6 +22,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/store/pebblefs"
 )
@@ -72,8 +74,8 @@ func Open(fs vfs.FS, dir string) (*Store, error) {
 		MemTableSize: 16<<20 + rand.Uint64N(8<<20),
 		EventListener: &pebble.EventListener{
 			// Pebble would retry these forever.
-			BackgroundError: func(err error) { s.failed(err) },
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.failed(info.Details) },
+			BackgroundError: func(err error) { s.Fail(err) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.Fail(info.Details) },
 		},
 	}
 	options.Levels[0].FilterPolicy = newIDFilter()
@@ -91,25 +93,26 @@ func Open(fs vfs.FS, dir string) (*Store, error) {
 	}
 	var err error
 	if s.db, err = pebble.Open(fs.PathJoin(dir, "results"), options); err != nil {
-		return nil, s.failed(err)
+		return nil, s.Fail(err)
 	}
-	count, err := s.last(results)
+	count, err := s.last(results, math.MaxUint64)
 	s.results.Store(count)
 	return s, err
 }
 
-// Done is closed once the disk has failed. The node must then stop.
+// Done is closed once the disk has failed, or the store has proved damaged. The node must then stop.
 func (s *Store) Done() <-chan struct{} { return s.fate.Done() }
 
 // Err says how the disk failed, or is nil.
 func (s *Store) Err() error { return context.Cause(s.fate) }
 
-// failed records err, if there is one, as the end of the store.
-func (s *Store) failed(err error) error {
+// Fail ends the store with err, if there is one, and returns [Store.Err]. Unless
+// the system refused a call, that is a [*durable.Damage].
+func (s *Store) Fail(err error) error {
 	if err == nil {
 		return nil
 	}
-	s.fail(fmt.Errorf("the store in %s failed (if the disk is full, make room; if it is corrupt, remove that directory and the node will rebuild it): %w", s.dir, err))
+	s.fail(durable.Failure(s.dir, err))
 	return s.Err()
 }
 
@@ -128,7 +131,7 @@ func (s *Store) flush() error {
 	}
 	flushed, err := s.db.AsyncFlush()
 	if err != nil {
-		return s.failed(err)
+		return s.Fail(err)
 	}
 	select {
 	case <-flushed:
@@ -168,7 +171,7 @@ func (s *Store) Write(b Block) error {
 	if err == nil {
 		err = batch.Commit(pebble.NoSync)
 	}
-	return s.failed(err)
+	return s.Fail(err)
 }
 
 // get lends the value of key to read.
@@ -202,9 +205,9 @@ func (s *Store) iterate(options *pebble.IterOptions, use func(*pebble.Iterator) 
 	}
 	it, err := s.db.NewIter(options)
 	if err != nil {
-		return s.failed(err)
+		return s.Fail(err)
 	}
-	return s.failed(errors.Join(use(it), it.Close()))
+	return s.Fail(errors.Join(use(it), it.Close()))
 }
 
 // first returns the number that starts a table's first key from the given one on, or 0.
@@ -218,10 +221,10 @@ func (s *Store) first(table byte, from uint64) (n uint64, err error) {
 	return n, err
 }
 
-// last returns the number that starts a table's last key, or 0.
-func (s *Store) last(table byte) (n uint64, err error) {
+// last returns the number that starts a table's last key below the given one, or 0.
+func (s *Store) last(table byte, below uint64) (n uint64, err error) {
 	err = s.span(table, 0, func(it *pebble.Iterator) error {
-		if it.Last() {
+		if it.SeekLT(numberKey(table, below)) {
 			n = numberIn(it.Key())
 		}
 		return nil

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -46,6 +47,10 @@ func (s *shard) inject(ctx context.Context) {
 			s.watch(ctx, v, nil)
 			s.noticeCrash(v)
 			v.Resume()
+			if !v.down && v.Status(context.Background()).Halted != "" {
+				v.Kill() // so that it counts as the crash that it is
+				s.noticeCrash(v)
+			}
 		})
 	}
 	injecting.Wait()
@@ -79,7 +84,7 @@ func (s *shard) strike(v *victim, action scenario.Action) {
 		if v.paused = !action.Undo; !v.paused {
 			v.Resume()
 		}
-	case scenario.Kill, scenario.Wipe, scenario.Rollback:
+	case scenario.Kill, scenario.Wipe, scenario.Rollback, scenario.Corrupt:
 		switch v.down = !action.Undo; {
 		case action.Undo:
 			err = s.restart(v.Node)
@@ -87,6 +92,10 @@ func (s *shard) strike(v *victim, action scenario.Action) {
 			err = v.Wipe()
 		case action.Do == scenario.Rollback:
 			err = v.Rollback()
+		case action.Do == scenario.Corrupt:
+			var harm string
+			harm, err = v.Corrupt(rand.New(rand.NewPCG(uint64(s.Scenario.Seed)+uint64(action.At), uint64(v.Index))))
+			s.tell("validator %d: %s", v.Index, harm)
 		default:
 			v.Kill()
 		}

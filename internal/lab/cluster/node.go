@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"os/exec"
@@ -12,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 )
 
@@ -138,6 +140,32 @@ func (n *Node) Wipe() error {
 	return os.RemoveAll(n.Home.Data())
 }
 
+// Corrupt kills the node, and flips a bit in a random file of its data, or cuts off
+// half of it. It says which.
+func (n *Node) Corrupt(random *rand.Rand) (string, error) {
+	n.Kill()
+	var paths []string
+	err := filepath.Walk(n.Home.Data(), func(path string, info os.FileInfo, err error) error {
+		if err == nil && info.Mode().IsRegular() && info.Size() > 0 {
+			paths = append(paths, path)
+		}
+		return err
+	})
+	if err != nil || len(paths) == 0 {
+		return "nothing is damaged", err
+	}
+	path := paths[random.IntN(len(paths))]
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return "nothing is damaged", err
+	}
+	if random.IntN(2) == 0 {
+		return "half is cut from " + path, os.Truncate(path, int64(len(content)/2))
+	}
+	content[random.IntN(len(content))] ^= 1 << random.IntN(8)
+	return "a bit is flipped in " + path, os.WriteFile(path, content, 0o600)
+}
+
 // Backup copies the node's disk for [Node.Rollback]. It must be dead or paused.
 func (n *Node) Backup() error {
 	if err := os.RemoveAll(n.backup()); err != nil {
@@ -179,18 +207,19 @@ func (n *Node) LastWords() string {
 var prober = &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
 
 // CaughtUp reports whether the node says that it is level with the log.
-func (n *Node) CaughtUp(ctx context.Context) bool {
+func (n *Node) CaughtUp(ctx context.Context) bool { return n.Status(ctx).CaughtUp }
+
+// Status returns what the node says of itself, or nothing if it does not answer.
+func (n *Node) Status(ctx context.Context) (status client.NodeStatus) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.URL+"/v1/status", nil)
 	if err != nil {
-		return false
+		return status
 	}
 	reply, err := prober.Do(request)
 	if err != nil {
-		return false
+		return status
 	}
 	defer reply.Body.Close()
-	var status struct {
-		CaughtUp bool `json:"caught_up"`
-	}
-	return json.NewDecoder(reply.Body).Decode(&status) == nil && status.CaughtUp
+	_ = json.NewDecoder(reply.Body).Decode(&status) // What is unreadable stays empty.
+	return status
 }

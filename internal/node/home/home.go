@@ -10,6 +10,7 @@
 //	epochs.json     those that the node has seen begin; it writes them again if they are lost
 //	webhooks.json   those that applications have set here; private
 //	evidence/       against validators that it has seen sign twice
+//	fork.json       evidence that the network has sealed two histories, if it ever does
 //	data/           the log, results and checkpoints
 //
 // Only data may be lost or rolled back: the network can give all of it back.

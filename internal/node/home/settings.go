@@ -41,6 +41,10 @@ type Settings struct {
 	// is kept for good. The default is 30 days.
 	KeepRecords config.Duration `json:"keep_records,omitempty"`
 
+	// ExcuseForksThrough is the height up to which another history's seals raise no
+	// alarm. Operators set it together, once they have chosen which history to keep.
+	ExcuseForksThrough uint64 `json:"excuse_forks_through,omitempty"`
+
 	LogLevel  slog.Level `json:"log_level"`
 	LogFormat LogFormat  `json:"log_format,omitempty"`
 }

@@ -4,10 +4,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"strconv"
-	"strings"
 
 	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/epoch"
@@ -34,17 +34,27 @@ func CheckVersion(file []byte) error {
 }
 
 // CheckFormat refuses data in a format that this program does not know, before
-// anything can misread or change it. It marks a new directory with its own.
+// anything can misread or change it. It gives its own mark to a new directory, and
+// to one whose mark is damaged: the databases are checked as they are opened.
 func (h *Home) CheckFormat() error {
-	path, ours := filepath.Join(h.Data(), "format"), strconv.Itoa(Format)
+	path := filepath.Join(h.Data(), "format")
 	mark, err := os.ReadFile(path)
-	if errors.Is(err, os.ErrNotExist) {
-		return errors.Join(os.MkdirAll(h.Data(), 0o700), durable.Replace(path, []byte(ours+"\n"), 0o600))
-	} else if err != nil {
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	if theirs := strings.TrimSpace(string(mark)); theirs != ours {
-		return fmt.Errorf("%s is in format %.20q, and this program knows only format %s; run the release that wrote it, or remove it and the node will catch up", h.Data(), theirs, ours)
+	var theirs int
+	_, _ = fmt.Sscan(string(mark), &theirs) // The comparison tells.
+	switch {
+	case string(mark) != FormatMark(theirs):
+		return errors.Join(os.MkdirAll(h.Data(), 0o700), durable.Replace(path, []byte(FormatMark(Format)), 0o600))
+	case theirs != Format:
+		return fmt.Errorf("%s is in format %d, and this program knows only format %d; run the release that wrote it, or remove it and the node will catch up", h.Data(), theirs, Format)
 	}
 	return nil
+}
+
+// FormatMark is a format's number with a checksum, so that a flipped bit cannot
+// pass for another release.
+func FormatMark(format int) string {
+	return fmt.Sprintf("%d %08x\n", format, crc32.ChecksumIEEE([]byte(strconv.Itoa(format))))
 }

@@ -163,6 +163,9 @@ func (r *Replica) sealedCheckpoint(seals map[uint64][]byte) (*Checkpoint, error)
 }
 
 func (r *Replica) restore(saved []byte, host hall.Host) error {
+	if err := r.checkCheckpoint(bytes.NewReader(saved)); err != nil {
+		return err
+	}
 	var s summary
 	content := bytes.NewBuffer(saved)
 	label, err := ReadLabel(content)
@@ -170,10 +173,7 @@ func (r *Replica) restore(saved []byte, host hall.Host) error {
 		saved, err = record.DecodeFirst(content.Bytes(), &s)
 	}
 	if err != nil {
-		return fmt.Errorf("the checkpoint cannot be read; remove the store, and the node will rebuild it: %w", err)
-	}
-	if label.Network != r.network {
-		return fmt.Errorf("the data directory belongs to network %s, not %s", label.Network, r.network)
+		return fmt.Errorf("read the checkpoint: %w", err)
 	}
 	if s.First > 0 {
 		if err := r.resume(s.Epoch, s.First); err != nil {

@@ -8,6 +8,7 @@
 //	before a block  inspect.go rehearse.go responses.go replay.go
 //	applying it     replica.go statements.go epoch.go jam.go checkpoint.go
 //	readers         archive.go wait.go
+//	checking it     scrub.go fork.go
 package replica
 
 import (
@@ -38,10 +39,11 @@ type Replica struct {
 	// Listener, if set before the first block, hears from within Apply.
 	Listener Listener
 
-	genesis *home.Genesis
-	store   *store.Store
-	trees   *lru.Cache[uint64, *seal.Tree]
-	waiters *waiters
+	genesis  *home.Genesis
+	store    *store.Store
+	verifier *seal.Verifier
+	trees    *lru.Cache[uint64, *seal.Tree]
+	waiters  *waiters
 
 	ended, logBytes atomic.Uint64 // since the genesis
 
@@ -99,6 +101,9 @@ func Open(network record.Network, genesis *home.Genesis, self record.Validator, 
 	}
 	var err error
 	if r.collector, err = seal.NewCollector(network, genesis.Seal); err != nil {
+		return nil, fmt.Errorf("the genesis: %w", err)
+	}
+	if r.verifier, err = seal.NewVerifier(network, genesis.Seal.Key); err != nil {
 		return nil, fmt.Errorf("the genesis: %w", err)
 	}
 	saved, err := s.Checkpoint()
@@ -177,7 +182,7 @@ func (r *Replica) keep(block *Block, applied *Applied, written *store.Block, d *
 	}
 	if block.stored != nil {
 		if !slices.Equal(written.Level.Leaves, block.stored) {
-			return nil, errors.New("replaying it gave another root than the store has; remove the store, and the node will rebuild it")
+			return nil, r.store.Fail(errors.New("replaying a block gave another root than the store has"))
 		}
 		return receipts, heard
 	}

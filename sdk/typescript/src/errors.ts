@@ -1,8 +1,22 @@
-import type { Problem, Undetermined } from "./types.js";
+import type { Problem, Proof, Undetermined } from "./types.js";
 
 /** A reply claims something that the network did not seal. */
 export class BadProofError extends Error {
   override name = "BadProofError";
+}
+
+/**
+ * Two proofs both hold, and contradict each other: the network has sealed two histories.
+ * From then on the verifier throws this for every proof. Stop acting on results, and tell the operators.
+ */
+export class ForkError extends Error {
+  override name = "ForkError";
+
+  constructor(readonly evidence: { one: Proof; other: Proof }) {
+    super(
+      `the network has sealed two histories: its seals of the heights ${evidence.one.height} and ${evidence.other.height} contradict each other`,
+    );
+  }
 }
 
 /** A node's refusal. The client throws one only once enough nodes have given it. */

@@ -1,9 +1,10 @@
 // How a call finds a node that will answer it truly.
-import { BadProofError, GaveUpError, RefusedError } from "./errors.js";
+import { BadProofError, ForkError, GaveUpError, RefusedError } from "./errors.js";
 import type { Problem } from "./types.js";
 
 const maxInFlight = 3;
 const replyLimit = 20_000; // longer than an honest node takes to give up
+const reportLimit = 3_000;
 const maxReply = 64 << 20;
 const maxWitnesses = 8; // to one refusal; where a third lie, that many in a row come once in 6,500 calls
 const grudge = 60_000; // how long a node that was shown wrong is asked last
@@ -55,6 +56,7 @@ export class Nodes {
   readonly urls: string[];
   /** When each last sent a false proof, or refused what another then did. */
   readonly #doubted = new Map<string, number>();
+  #alarm: Promise<unknown> | undefined;
 
   constructor(
     urls: string[],
@@ -67,6 +69,18 @@ export class Nodes {
 
   doubt(node: string): void {
     this.#doubted.set(node, Date.now());
+  }
+
+  /** The first time, logs a fork and shows it to every node, each of which halts. */
+  async raiseAlarm(fork: ForkError): Promise<ForkError> {
+    const body = JSON.stringify(fork.evidence);
+    if (!this.#alarm) console.error(`tallyhall: ${fork.message}`, body);
+    const report = { method: "POST", headers: { "Content-Type": "application/json" }, body };
+    this.#alarm ??= Promise.allSettled(
+      this.urls.map((url) => this.fetch(`${url}/v1/forks`, { ...report, signal: AbortSignal.timeout(reportLimit) })),
+    );
+    await this.#alarm;
+    return fork;
   }
 
   /** Visits every node in a random order, the doubted last, again and again. */
@@ -133,6 +147,7 @@ export class Nodes {
               return resolve(result);
             }
           } catch (error) {
+            if (error instanceof ForkError) return reject(await this.raiseAlarm(error));
             if (error instanceof BadProofError) this.doubt(node);
             if (error instanceof RefusedError && refusals.settled(error.problem, node)) return reject(error);
             last = error;

@@ -125,6 +125,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/forks": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Show this node two seals that contradict each other, which halts the network */
+        post: operations["report-fork"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/history": {
         parameters: {
             query?: never;
@@ -573,6 +590,10 @@ export interface components {
             /** @description The problem and its fix. */
             message: string;
         };
+        Fork: {
+            one: components["schemas"]["Proof"];
+            other: components["schemas"]["Proof"];
+        };
         Glance: {
             /** @description Present while accepted, and when final. */
             answer?: unknown;
@@ -678,6 +699,10 @@ export interface components {
              * @description How many times the validators or the settings below have changed.
              */
             epoch: number;
+            /** @description The evidence, if it has halted because the network sealed two histories. */
+            fork?: components["schemas"]["Fork"];
+            /** @description Why this node has stopped on purpose. It then answers all else with 503. */
+            halted?: string;
             /** Format: int64 */
             height: number;
             /**
@@ -691,6 +716,8 @@ export interface components {
             max_rounds: number;
             /** @description The network's id, which every signature covers. */
             network: string;
+            /** @description What its operator should do about either. */
+            next_step?: string;
             /**
              * Format: int64
              * @description Questions that have not ended.
@@ -701,6 +728,8 @@ export interface components {
             /** @description The key that proofs are checked against. Get it from the founders, not from a node that you doubt. */
             public_key: string;
             rules: string;
+            /** @description Why a node that has not halted is not caught up. */
+            trouble?: string;
             /**
              * Format: int64
              * @description This node's place among the validators.
@@ -1369,6 +1398,39 @@ export interface operations {
                 };
                 content: {
                     "text/event-stream": components["schemas"]["Entry"];
+                };
+            };
+            /** @description Error */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    "report-fork": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Fork"];
+            };
+        };
+        responses: {
+            /** @description Accepted */
+            202: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Fork"];
                 };
             };
             /** @description Error */

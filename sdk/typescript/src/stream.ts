@@ -1,5 +1,5 @@
 import { createParser } from "eventsource-parser";
-import { BadProofError } from "./errors.js";
+import { BadProofError, ForkError } from "./errors.js";
 import { backoff, pieces, sleep, within, type Nodes } from "./nodes.js";
 import type { CallOptions, Ended, ReportedEntry } from "./types.js";
 import type { Verifier } from "./verifier.js";
@@ -37,6 +37,7 @@ export async function* follow(nodes: Nodes, verifier: Verifier, options: StreamO
         quiet = leaveIfQuiet();
       }
     } catch (error) {
+      if (error instanceof ForkError) throw await nodes.raiseAlarm(error);
       if (error instanceof BadProofError) nodes.doubt(node);
       if (!visit.signal.aborted) options.onFailure?.(error, node);
     } finally {

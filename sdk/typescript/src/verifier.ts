@@ -2,7 +2,7 @@ import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { base64, hex } from "@scure/base";
 import { decode } from "cborg";
 import { Webhook } from "standardwebhooks";
-import { BadProofError } from "./errors.js";
+import { BadProofError, ForkError } from "./errors.js";
 import { digest, eightBytes, hash, type Request } from "./signing.js";
 import type { Ended, Proof, Receipt, ReportedEntry } from "./types.js";
 
@@ -32,6 +32,9 @@ export class Verifier {
   readonly #network: Uint8Array;
   readonly #key: ReturnType<typeof bls12_381.G2.Point.fromHex>;
   readonly #checked = new Set<string>();
+  /** The root under which each recent height, question and place among the results was sealed. */
+  readonly #seen = new Map<string, { root: string; proof: Proof }>();
+  #fork: ForkError | undefined;
 
   /** Both are hexadecimal. Get them from the network's founders, not from a node. */
   constructor(network: string, publicKey: string) {
@@ -86,14 +89,35 @@ export class Verifier {
   }
 
   #open(proof: Proof | undefined): Map<number, unknown> {
+    let root: Uint8Array;
+    let statement: Map<number, unknown>;
     try {
       if (!proof) throw new Error("there is none");
-      const statement = base64.decode(proof.statement);
-      this.#checkSeal(proof, rootOf(statement, proof));
-      return decode(statement, { useMaps: true });
+      const encoded = base64.decode(proof.statement);
+      root = rootOf(encoded, proof);
+      this.#checkSeal(proof, root);
+      statement = decode(encoded, { useMaps: true });
     } catch (cause) {
       throw new BadProofError(`the proof does not hold: ${(cause as Error).message}`, { cause });
     }
+    this.#witness({ ...proof }, hex.encode(root), statement);
+    return statement;
+  }
+
+  #witness(proof: Proof, root: string, statement: Map<number, unknown>): void {
+    const topics = [`height ${proof.height}`];
+    const result = statement.get(field.result) as SealedResult | undefined;
+    if (result) topics.push(`question ${hex.encode(result[0])}`, `seq ${statement.get(field.seq)}`);
+    for (const topic of topics) {
+      const earlier = this.#seen.get(topic);
+      if (!earlier) this.#seen.set(topic, { root, proof });
+      else if (earlier.root !== root) this.#fork ??= new ForkError({ one: earlier.proof, other: proof });
+    }
+    for (const oldest of this.#seen.keys()) {
+      if (this.#seen.size <= 4 * recentSeals) break;
+      this.#seen.delete(oldest);
+    }
+    if (this.#fork) throw this.#fork;
   }
 
   #checkSeal({ height, signature }: Proof, root: Uint8Array): void {

@@ -1,0 +1,90 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/durable"
+	"github.com/tallyhall/tallyhall/internal/node/home"
+)
+
+const (
+	scrubHaste = time.Second      // of work at full speed after a start, which is all of a small store
+	scrubRest  = 100              // times as long as it has worked, from then on
+	scrubPause = 10 * time.Minute // between two passes over everything
+
+	// rebuildBackoff is waited for each damaged copy but the first, so that a disk
+	// that spoils all it is given does not keep the peers busy.
+	rebuildBackoff = 5 * time.Second
+)
+
+// scrub reads all the data over and over, so that damage is found while the peers
+// can still repair it, and not when a result is wanted.
+func (n *node) scrub(ctx context.Context) error {
+	worked, began := -scrubHaste, time.Now()
+	rest := func(ctx context.Context) error {
+		worked += time.Since(began)
+		if worked > time.Millisecond {
+			sleep(ctx, scrubRest*worked)
+			worked = 0
+		}
+		began = time.Now()
+		return ctx.Err()
+	}
+	for {
+		if err := n.replica.Scrub(ctx, rest); err != nil {
+			return err
+		}
+		if err := n.log.Scrub(ctx, rest); err != nil {
+			return err
+		}
+		n.metrics.scrubs.Inc()
+		sleep(ctx, scrubPause)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		worked, began = 0, time.Now()
+	}
+}
+
+// startOver marks a damaged database, and runs this program again in the same
+// process. Nothing less would be rid of a database that has failed while open, or
+// of a block that is half applied. It returns only if it cannot.
+func startOver(logger *slog.Logger, damage *durable.Damage) error {
+	logger.Error("the data is damaged; setting it aside, to rebuild it from peers", "error", damage)
+	program, err := os.Executable()
+	if err == nil {
+		err = home.MarkDamaged(damage)
+	}
+	if err == nil {
+		err = syscall.Exec(program, os.Args, os.Environ())
+	}
+	return fmt.Errorf("%v; remove that directory and start the node, since it could not do so itself: %w", damage, err)
+}
+
+// awaitRebuilt deletes the damaged data once the node has caught up without it.
+func (n *node) awaitRebuilt(ctx context.Context) error {
+	for !n.caughtUp() {
+		sleep(ctx, 100*time.Millisecond)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	if !n.rebuilding.Swap(false) {
+		return nil
+	}
+	n.logger.Info("the damaged data has been rebuilt")
+	return n.home.DropDamaged()
+}
+
+// sleep returns early if ctx ends.
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,88 @@
+package node_test
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/seal"
+)
+
+// forge seals another receipt at a height, as thieves of most of the shares could.
+func (n *network) forge(height uint64) *client.Receipt {
+	h := n.Cluster.Nodes[0].Home
+	request := record.Hash("forged")
+	statement := record.Encode(record.Statement{Receipt: &request})
+	tree := seal.NewTree([]record.Digest{seal.Leaf(statement)})
+	collector, err := seal.NewCollector(h.Network, h.Genesis.Seal)
+	n.must(err)
+	collector.Expect(height, tree.Root())
+	for _, v := range n.Cluster.Nodes {
+		collector.Add(v.Home.Settings.Self, v.Home.Keys.Seal.Sign(h.Network, height, tree.Root()))
+	}
+	seals, _, err := collector.Combine(height)
+	n.must(err)
+	return &client.Receipt{Request: request.String(), Proof: tree.Prove(height, seals[0].Signature, 0, statement)}
+}
+
+func (n *network) status(v int) client.NodeStatus { return n.Cluster.Nodes[v].Status(n.ctx) }
+
+func (n *network) report(v int, fork client.Fork) (status int) {
+	body, _ := json.Marshal(fork)
+	reply, err := http.Post(n.Cluster.Nodes[v].URL+"/v1/forks", "application/json", strings.NewReader(string(body)))
+	if err != nil {
+		return 0 // It may halt before it has replied.
+	}
+	reply.Body.Close()
+	return reply.StatusCode
+}
+
+func TestTwoSealsForOneHeightHaltEveryNodeUntilOperatorsExcuseThem(t *testing.T) {
+	n := start(t)
+	n.ask(1)
+	n.agree(0, 1, 2, 3)
+	result := n.results[n.asked[0]]
+	forged := n.forge(result.Proof.Height)
+	if status := n.report(0, client.Fork{One: *result.Proof, Other: *result.Proof}); status != http.StatusUnprocessableEntity {
+		t.Fatalf("a false alarm got %d", status)
+	}
+
+	verifier, err := client.NewVerifier(n.Info.Network, n.Info.PublicKey)
+	n.must(err)
+	n.must(verifier.Result(result))
+	fork, forked := errors.AsType[*client.Fork](verifier.Receipt(forged))
+	if !forked {
+		t.Fatal("the SDK saw no fork")
+	}
+	if status := n.report(0, *fork); status != http.StatusAccepted && status != 0 {
+		t.Fatalf("the report got %d", status)
+	}
+	for v := range n.Cluster.Nodes {
+		n.await("a halt", func() bool { return n.status(v).Halted != "" })
+	}
+	n.must(n.Cluster.Nodes[0].Wipe())
+	n.must(n.Cluster.Nodes[0].Start())
+	n.await("a halt that outlasts the disk", func() bool { return n.status(0).Halted != "" })
+	status := n.status(0)
+	if !strings.Contains(status.Halted, "two histories") || status.NextStep == "" || status.Fork == nil || status.CaughtUp || n.said(0, "msg=halted") == 0 {
+		t.Errorf("its status is %+v", status)
+	}
+	if _, err := n.Client.GetAt(n.ctx, 2, result.ID, client.UntilFinal, 0); client.StatusCode(err) != http.StatusServiceUnavailable {
+		t.Errorf("a halted node answered: %v", err)
+	}
+
+	for _, v := range n.Cluster.Nodes {
+		v.Stop()
+		v.Home.Settings.ExcuseForksThrough = result.Proof.Height
+		n.must(errors.Join(v.Home.SaveSettings(), v.Start()))
+	}
+	n.ask(1)
+	n.agree(0, 1, 2, 3)
+	if status := n.report(0, *fork); status != http.StatusUnprocessableEntity {
+		t.Errorf("a fork that was excused got %d", status)
+	}
+}

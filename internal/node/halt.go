@@ -1,0 +1,104 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/api"
+	"github.com/tallyhall/tallyhall/internal/durable"
+	"github.com/tallyhall/tallyhall/internal/epoch"
+	"github.com/tallyhall/tallyhall/internal/order"
+	"github.com/tallyhall/tallyhall/internal/seal"
+)
+
+// reminders is how often the log repeats what is wrong.
+const reminders = time.Minute
+
+// nextStep says what the operator must do about an error that no restart would
+// cure, or nothing for any other. For these the node halts: it stays up, to say why
+// to whoever asks, and does nothing else.
+func nextStep(err error) string {
+	_, forked := errors.AsType[*seal.Fork](err)
+	switch {
+	case forked, errors.Is(err, order.ErrForked):
+		return `Tell every operator and application at once, and keep this directory as it is. See "Two histories" in docs/OPERATING.md.`
+	case errors.Is(err, epoch.ErrUnknownRules), errors.Is(err, errNewerRecords):
+		return "Install a release that knows the network's new rules, and start the node again."
+	case errors.Is(err, order.ErrUnfollowable):
+		return "Compare epochs.json with other operators'. If theirs differs from yours, find out who signed each before you replace it."
+	case errors.Is(err, order.ErrDisplaced):
+		return "If the other node is yours, run only one of them. If not, the key is stolen: have it replaced."
+	case errors.Is(err, seal.ErrDiverged):
+		return "Check that you run the same release as the others. Keep a copy of data/ for the developers, remove it, and start the node again."
+	}
+	return ""
+}
+
+// halted serves the reason for a halt, until ctx ends.
+func (n *node) halted(ctx context.Context, reason error) error {
+	h := n.home
+	status := client.NodeStatus{
+		Network: h.Network.String(), PublicKey: h.Genesis.Seal.Key.String(), Validator: int(h.Settings.Self),
+		Halted: reason.Error(), NextStep: nextStep(reason),
+	}
+	status.Fork, _ = errors.AsType[*seal.Fork](reason)
+	if n.replica != nil {
+		status.Height, status.Epoch = n.replica.Now().Height, n.replica.Epoch().Number
+	}
+	go func() {
+		for ; ctx.Err() == nil; sleep(ctx, reminders) {
+			n.logger.Error("halted", "reason", status.Halted, "next_step", status.NextStep)
+		}
+	}()
+	return serve(ctx, h.Settings.API, api.Halted(status), h.Settings.TLSCert, h.Settings.TLSKey)
+}
+
+// trouble says why a node that has not halted is not working, and what to do.
+func (n *node) trouble() (trouble, nextStep string) {
+	still := time.Since(*n.moved.Load())
+	switch {
+	case n.caughtUp():
+		return "", ""
+	case n.rebuilding.Load():
+		return "its data was damaged, and it is getting it again from its peers", "Wait, and have the disk checked."
+	case n.leastSnapshot() > 0:
+		return "it is too far behind for the log, and is fetching a snapshot", "Wait. The log says how each peer has answered."
+	case still < longSilence:
+		return "it is catching up", "Wait."
+	}
+	return fmt.Sprintf("no block has come for %s: it is cut off, or a third of the validators are down or may not vote", still.Round(time.Second)),
+		`Run tallyhall doctor, which says who can be reached. If disks were lost or restored, see "A lost disk" in docs/OPERATING.md.`
+}
+
+// tellTrouble keeps a node that is stuck from being silent.
+func (n *node) tellTrouble(ctx context.Context) error {
+	for ctx.Err() == nil {
+		sleep(ctx, longSilence)
+		trouble, next := n.trouble()
+		if trouble != "" && ctx.Err() == nil {
+			n.logger.Warn("not working", "reason", trouble, "next_step", next)
+			sleep(ctx, reminders-longSilence)
+		}
+	}
+	return ctx.Err()
+}
+
+// fail does what it can about an error that ends a life of the node.
+func fail(logger *slog.Logger, err error) error {
+	if damage, ok := errors.AsType[*durable.Damage](err); ok {
+		err = startOver(logger, damage)
+	}
+	logger.Error("failed", "error", err)
+	return err
+}
+
+// abort is fail for one who cannot return.
+func (n *node) abort(err error) {
+	fmt.Fprintln(os.Stderr, "tallyhall:", fail(n.logger, err))
+	os.Exit(1)
+}

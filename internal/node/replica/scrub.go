@@ -1,0 +1,154 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/seal"
+	"github.com/tallyhall/tallyhall/internal/store"
+)
+
+// Checksums keep a damaged byte from being read, but cannot tell that whole files
+// are forgotten: a database with half its index of files looks like one that lost
+// power. Seals can. Each covers its results, a count of them and the seal before,
+// and a checkpoint is saved only after all that its own seal covers.
+//
+// Whatever these checks find fails the store, which then answers nothing.
+
+// checkCheckpoint makes sure that a checkpoint is the one that the network sealed,
+// and that the store has not gone back to before it.
+func (r *Replica) checkCheckpoint(saved io.Reader) error {
+	label, err := ReadLabel(saved)
+	if err != nil {
+		return r.store.Fail(fmt.Errorf("its checkpoint cannot be read: %w", err))
+	}
+	if label.Network != r.network {
+		return fmt.Errorf("the data directory belongs to network %s, not %s", label.Network, r.network)
+	}
+	sum := sha256.New()
+	if _, err := io.Copy(sum, saved); err != nil {
+		return err
+	}
+	_, err = r.verifier.Verify(label.Proof)
+	if err != nil || record.Digest(sum.Sum(nil)) != label.Sum || !bytes.Equal(label.Proof.Statement, record.Encode(label.Statement())) {
+		return r.store.Fail(errors.New("its checkpoint is not one that was sealed"))
+	}
+	return r.checkHeight(label.Proof.Height)
+}
+
+// Scrub checks the checkpoint and every sealed height once. It begins at a random
+// one, so that a node that is often restarted still gets to them all. It calls
+// rest between heights, and stops at its error.
+func (r *Replica) Scrub(ctx context.Context, rest func(context.Context) error) error {
+	saved, err := r.store.OpenCheckpoint()
+	if saved != nil {
+		err = errors.Join(r.checkCheckpoint(saved), saved.Close())
+	}
+	if err != nil {
+		return err
+	}
+	last, err := r.store.LastSealed()
+	if err != nil || last == 0 {
+		return err
+	}
+	middle := rand.N(last)
+	if err := r.scrub(ctx, middle, last, rest); err != nil {
+		return err
+	}
+	return r.scrub(ctx, 0, middle, rest)
+}
+
+func (r *Replica) scrub(ctx context.Context, after, through uint64, rest func(context.Context) error) error {
+	for {
+		height, err := r.store.NextSealed(after + 1)
+		if err != nil || height == 0 || height > through {
+			return err
+		}
+		if err := r.checkHeight(height); err != nil {
+			return err
+		}
+		if err := rest(ctx); err != nil {
+			return err
+		}
+		after = height
+	}
+}
+
+// checkHeight holds a sealed height, with its results and their indexes, to its seal.
+func (r *Replica) checkHeight(height uint64) error {
+	before, ended, err := r.sealedBefore(height)
+	if err != nil {
+		return err
+	}
+	level, err := r.store.Level(height)
+	if err != nil {
+		return err
+	}
+	signature, err := r.store.Seal(height)
+	if err != nil {
+		return err
+	}
+	link, total := record.Encode(record.Statement{Link: &before}), record.Encode(record.Statement{Total: &level.Total})
+	if len(signature) != len(seal.Signature{}) || len(level.Leaves) < 2 || level.Leaves[1] != seal.Leaf(total) {
+		return r.store.Fail(fmt.Errorf("height %d lacks its seal or its count of results", height))
+	}
+	if _, err := r.verifier.Verify(seal.NewTree(level.Leaves).Prove(height, seal.Signature(signature), 0, link)); err != nil {
+		return r.store.Fail(fmt.Errorf("height %d is not what was sealed after height %d", height, before.Height))
+	}
+	for seq := ended + 1; seq <= level.Total.Ended; seq++ {
+		if err := r.checkResult(level, seq); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sealedBefore returns the link that a height should have, and the results up to there.
+func (r *Replica) sealedBefore(height uint64) (link record.Link, ended uint64, err error) {
+	link.Height, err = r.store.SealedBefore(height)
+	if err != nil || link.Height == 0 {
+		return link, 0, err
+	}
+	level, err := r.store.Level(link.Height)
+	if err != nil {
+		return link, 0, err
+	}
+	link.Root = seal.NewTree(level.Leaves).Root()
+	return link, level.Total.Ended, nil
+}
+
+func (r *Replica) checkResult(level store.Level, seq uint64) error {
+	stored, err := r.store.Result(seq)
+	if err != nil {
+		return err
+	}
+	var sealed record.Statement
+	if stored.Leaf != slices.Index(level.Leaves, seal.Leaf(stored.Statement)) || record.Decode(stored.Statement, &sealed) != nil || sealed.Seq != seq {
+		return r.store.Fail(fmt.Errorf("result %d is not the one that was sealed", seq))
+	}
+	result := sealed.Result
+	want := store.Location{Seq: seq, Height: level.Height, Request: result.Request}
+	byID, _, idErr := r.store.Locate(result.Question)
+	var byContract store.Location
+	contractErr := r.store.OnContract(result.Contract, result.Rank(seq)-1, func(next store.Result) bool {
+		byContract = next.Location
+		return false
+	})
+	votes, err := r.store.Record(stored)
+	switch {
+	case errors.Join(idErr, contractErr, err) != nil:
+		return r.store.Err()
+	case byID != want || byContract != want:
+		return r.store.Fail(fmt.Errorf("result %d is missing from an index", seq))
+	case votes != nil && record.Hash("record", votes) != result.Record:
+		return r.store.Fail(fmt.Errorf("the vote record of result %d is not the one that was sealed", seq))
+	}
+	return nil
+}
