@@ -21,9 +21,10 @@ var mayKnow = map[string]string{
 	"record":         "",
 	"contract":       "web/selector",
 	"ballot":         "",
-	"hall":           "record contract ballot",
-	"judge":          "record contract ballot hall web/source web/selector",
-	"judge/desk":     "record contract hall judge web model",
+	"accounts":       "record contract strictjson",
+	"hall":           "record accounts contract ballot",
+	"judge":          "record accounts contract ballot hall web/source web/selector",
+	"judge/desk":     "record accounts contract hall judge web model",
 	"web":            "config",
 	"config":         "",
 	"strictjson":     "",
@@ -40,9 +41,9 @@ var mayKnow = map[string]string{
 	"cli/explain":    "client",
 	"api/explorer":   "",
 	"api/webhook":    "client web durable",
-	"api":            "record contract ballot hall seal epoch client strictjson",
+	"api":            "record accounts contract ballot hall seal epoch client strictjson",
 	"founding":       "record ballot hall seal epoch order node/home strictjson",
-	"node":           "record contract ballot hall seal epoch client judge web model config durable order store api strictjson",
+	"node":           "record accounts contract ballot hall seal epoch client judge web model config durable order store api strictjson",
 }
 
 // These stand outside a node, and may know anything.
@@ -50,7 +51,7 @@ var outside = []string{"lab", "cli", "cmd", "e2e", "examples", "scenarios"}
 
 // Pure packages give the same output for the same input, on every node and in
 // the simulator.
-var pure = []string{"record", "contract", "ballot", "hall", "judge", "web/source", "web/selector", "web/bound"}
+var pure = []string{"record", "contract", "ballot", "accounts", "hall", "judge", "web/source", "web/selector", "web/bound"}
 
 func TestPackagesKnowOnlyWhatTheyMay(t *testing.T) {
 	eachFile(t, func(pkg, name string, file *ast.File) {

@@ -3,21 +3,78 @@ package record
 import (
 	"crypto/ed25519"
 	"encoding/json"
+	"time"
 )
 
 // A Policy asks for one contract to be made from a template. The application
-// that creates a contract may always ask and appeal on it.
+// that creates it is its payer, and may always ask and appeal on it. Whoever
+// else it names is on the claimant's side, and is named for good.
 type Policy struct {
 	ID         string          `json:"id"`
 	Params     json.RawMessage `json:"params"`
 	Askers     []string        `json:"askers,omitempty"`     // other applications that may ask and appeal
 	Appellants []string        `json:"appellants,omitempty"` // other applications that may only appeal
+	Holder     string          `json:"holder,omitempty"`     // a public key in hexadecimal, which may ask and appeal without being enrolled
+	Public     bool            `json:"public,omitempty"`     // anyone may read it and its questions
+	Cover      Cover           `json:"cover,omitzero"`
+	Watch      *Schedule       `json:"watch,omitempty"`
+}
+
+// A Cover is the time in which an incident must begin for a policy to pay.
+type Cover struct {
+	From    time.Time `json:"from,omitzero"`     // when the policy is made, unless this says otherwise
+	Until   time.Time `json:"until,omitzero"`    // zero for no end
+	Waiting string    `json:"waiting,omitempty"` // how long after From it begins to pay, such as "72h"
+}
+
+// A Schedule has the network ask a policy's question by itself.
+type Schedule struct {
+	Every string          `json:"every"` // such as "1m"
+	Args  json.RawMessage `json:"args,omitempty"`
+}
+
+// An Amendment is the body of a request to amend, renew or cancel a policy.
+type Amendment struct {
+	From   time.Time       `json:"from,omitzero"`    // never in the past; now, or for a renewal the end of cover, unless this says otherwise
+	Until  time.Time       `json:"until,omitzero"`   // a new end of cover
+	Params json.RawMessage `json:"params,omitempty"` // those that change
+	Public *bool           `json:"public,omitempty"`
+	// Version, unless it is 0, refuses the change if the policy's history has another length.
+	Version int `json:"version,omitempty"`
 }
 
 // An Application is a party that may sign requests.
 type Application struct {
 	Name      string            `json:"name"`
-	Key       ed25519.PublicKey `json:"key"`
+	Key       ed25519.PublicKey `json:"key"`             // its first; see [Key]
 	Allowance int               `json:"allowance"`       // appeals that it may lose in an hour
 	Admin     bool              `json:"admin,omitempty"` // it may enrol others
 }
+
+// Preferences are what an application chooses for itself.
+type Preferences struct {
+	Keepers []Validator `json:"keepers"` // those who keep the statements made on its contracts
+}
+
+// An OrderBody is one validator's vote for an emergency order. It counts only
+// in that validator's own batch.
+type OrderBody struct {
+	Validator Validator   `json:"validator"`
+	Action    OrderAction `json:"action"`
+	Target    string      `json:"target"` // an application's name, or a contract's id
+	// Serial counts the orders on this target so far, so that no vote can be used twice.
+	Serial uint64 `json:"serial"`
+}
+
+// Encode returns the body of the request.
+func (o OrderBody) Encode() []byte { return must(json.Marshal(o)) }
+
+// An OrderAction is what an emergency order does.
+type OrderAction string
+
+const (
+	Suspend    OrderAction = "suspend" // an application
+	Resume     OrderAction = "resume"
+	Quarantine OrderAction = "quarantine" // a contract
+	Release    OrderAction = "release"
+)

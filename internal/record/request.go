@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -12,19 +13,22 @@ import (
 type Kind uint8
 
 const (
-	Ask     Kind = iota + 1 // subject: a contract's id; body: the arguments, as JSON
-	Appeal                  // subject: a question's id; body: the reason, as text
-	Publish                 // subject: empty; body: a template, as YAML
-	Create                  // subject: a template's name; body: a JSON array of [Policy]
-	Enrol                   // subject: empty; body: an [Application], as JSON
+	Ask       Kind = iota + 1 // subject: a contract's id; body: the arguments, as JSON
+	Appeal                    // subject: a question's id
+	Publish                   // subject: empty; body: a template, as YAML
+	Create                    // subject: a template's name; body: a JSON array of [Policy]
+	Enrol                     // subject: empty; body: an [Application], as JSON
+	AddKey                    // subject: empty; body: a [Key], as JSON
+	RevokeKey                 // subject: the public key, in hexadecimal
+	Configure                 // subject: empty; body: [Preferences], as JSON
+	Erase                     // subject: a contract's id; body: the id of a question on it
+	Order                     // subject: empty; body: an [OrderBody], as JSON
+	Amend                     // subject: a contract's id; body: an [Amendment], as JSON
+	Renew                     // the same
+	Cancel                    // the same
+	Watch                     // subject: a contract's id; body: a [Schedule] as JSON, or null to stop
+	AskAll                    // as Ask, of every policy that shares that contract's subject
 )
-
-func (k Kind) String() string {
-	if k < Ask || k > Enrol {
-		return "unknown"
-	}
-	return [...]string{Ask: "ask", Appeal: "appeal", Publish: "publish", Create: "create", Enrol: "enrol"}[k]
-}
 
 // The most that a request may hold.
 const (
@@ -33,9 +37,38 @@ const (
 	MaxReason   = 1 << 10
 	MaxTemplate = 64 << 10
 	MaxPolicies = 256 << 10
+	MaxChange   = 32 << 10
 )
 
-var maxBody = map[Kind]int{Ask: MaxArgs, Appeal: MaxReason, Publish: MaxTemplate, Create: MaxPolicies, Enrol: MaxReason}
+type kindRules struct {
+	name    string
+	maxBody int
+	keyed   bool   // it needs an idempotency key
+	scope   Scopes // that its signer needs
+}
+
+var kinds = map[Kind]kindRules{
+	Ask:       {"ask", MaxArgs, true, ScopeAsk},
+	Appeal:    {"appeal", MaxReason, true, ScopeAppeal},
+	Publish:   {"publish", MaxTemplate, false, ScopeManage},
+	Create:    {"create", MaxPolicies, false, ScopeManage},
+	Enrol:     {"enrol", MaxReason, false, ScopeManage},
+	AddKey:    {"add_key", MaxReason, true, ScopeManage},
+	RevokeKey: {"revoke_key", 0, true, ScopeManage},
+	Configure: {"configure", MaxReason, true, ScopeManage},
+	Erase:     {"erase", MaxName, true, ScopeManage},
+	Order:     {"order", MaxReason, false, 0},
+	Amend:     {"amend", MaxChange, true, ScopeManage},
+	Renew:     {"renew", MaxChange, true, ScopeManage},
+	Cancel:    {"cancel", MaxReason, true, ScopeManage},
+	Watch:     {"watch", MaxChange, true, ScopeManage},
+	AskAll:    {"ask_all", MaxArgs, true, ScopeAsk},
+}
+
+func (k Kind) String() string { return cmp.Or(kinds[k].name, "unknown") }
+
+// Scope returns what a key must be allowed, to sign a request of this kind.
+func (k Kind) Scope() Scopes { return kinds[k].scope }
 
 // A Request is what an application signs.
 type Request struct {
@@ -98,15 +131,15 @@ func (r *Request) message(network Network) Digest {
 
 // Check reports whether the request is within the bounds of its kind.
 func (r *Request) Check() error {
-	limit, known := maxBody[r.Kind]
+	rules, known := kinds[r.Kind]
 	switch {
 	case !known:
 		return fmt.Errorf("unknown kind of request %d", r.Kind)
-	case len(r.Body) > limit:
-		return fmt.Errorf("the body has %d bytes; send at most %d", len(r.Body), limit)
+	case len(r.Body) > rules.maxBody:
+		return fmt.Errorf("the body has %d bytes; send at most %d", len(r.Body), rules.maxBody)
 	case !utf8.Valid(r.Body):
 		return errors.New("the body is not UTF-8")
-	case r.Key == "" && (r.Kind == Ask || r.Kind == Appeal):
+	case r.Key == "" && rules.keyed:
 		return errors.New("the idempotency key is empty")
 	}
 	for _, name := range []string{r.App, r.Key, r.Subject} {

@@ -55,7 +55,7 @@ func (r *Request) checkAttachments() error {
 	switch {
 	case r.Metadata == nil && r.Links == nil && r.Text == nil:
 		return nil
-	case r.Kind != Ask && r.Kind != Appeal:
+	case r.Kind != Ask && r.Kind != AskAll && r.Kind != Appeal:
 		return errors.New("only asks and appeals have metadata, links or a text")
 	case len(r.Metadata) > MaxMetadata:
 		return fmt.Errorf("the metadata has %d bytes; send at most %d", len(r.Metadata), MaxMetadata)

@@ -1,0 +1,106 @@
+// Package accounts keeps a network's books: who may sign, which templates and
+// contracts there are, what each policy covers and has been paid, and how much
+// of the network each application has used.
+//
+// It takes every request on the log, and hands asks and appeals on to the hall
+// through [Questions]. It knows nothing of how a question is decided.
+//
+// Like the hall, it is pure: the same calls leave the same books on every node.
+// Methods that only read may run together; all others must run alone.
+package accounts
+
+import (
+	"crypto/ed25519"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// Now is the moment of a block.
+type Now struct {
+	Height uint64
+	Clock  time.Duration // the hall's own time, which stands still while the log does; rations follow it
+	Unix   int64         // the log's agreed time, in milliseconds; policies and keys follow it
+}
+
+// Settings are what the validators agreed on, for one epoch.
+type Settings struct {
+	Applications []record.Application
+	Members      int                         // numbers given out to validators so far
+	Gone         func(record.Validator) bool // which of them have left; nil means none
+	MaxOpen      int                         // questions in memory
+}
+
+// A Host is what the books need from their node.
+type Host struct {
+	// Signed checks a request's signature. A node may have done the work ahead of time.
+	Signed func(*record.Request, ed25519.PublicKey) bool
+	// Shelf holds what need not be in memory. Its contents are part of the state, and the
+	// caller checkpoints them. If it is nil, the books keep one in memory and in their snapshot.
+	Shelf Shelf
+}
+
+// Books are all that applications have set up, and all that they have used.
+type Books struct {
+	settings Settings
+	host     Host
+	state
+	templates templates
+	contracts *table // those whose cover has yet to end; the others are on the shelf
+	ownShelf  *table // nil if the host has one
+
+	validators int // in this epoch
+	carried    map[batchID]bool
+}
+
+// state is the part of a snapshot that is small enough to encode at once.
+type state struct {
+	Now        Now
+	Accounts   map[string]*account
+	Holders    waste     // of requests signed by holders, who have no accounts
+	Open       int       // questions in memory
+	Carried    []carried // oldest first
+	NextExpiry int64     // no cover ends sooner
+	Emergency  emergency
+}
+
+// New returns the books of a network on whose log nothing has happened yet.
+func New(settings Settings, host Host) *Books {
+	b := &Books{host: host, contracts: newTable(), carried: map[batchID]bool{}}
+	b.state = state{Accounts: map[string]*account{}, NextExpiry: never, Emergency: newEmergency()}
+	if host.Shelf == nil {
+		b.ownShelf = newTable()
+		b.host.Shelf = b.ownShelf
+	}
+	b.Adopt(settings)
+	return b
+}
+
+// Adopt starts an epoch.
+func (b *Books) Adopt(settings Settings) {
+	old := b.settings.Applications
+	b.setSettings(settings)
+	b.reenrol(old)
+	b.Emergency.Votes = nil // they were cast by another set of validators
+}
+
+func (b *Books) setSettings(settings Settings) {
+	b.settings, b.validators = settings, 0
+	for v := range record.Validator(settings.Members) {
+		if b.isMember(v) {
+			b.validators++
+		}
+	}
+}
+
+func (b *Books) isMember(v record.Validator) bool {
+	return int(v) < b.settings.Members && (b.settings.Gone == nil || !b.settings.Gone(v))
+}
+
+// Begin starts a block, and does a bounded part of the work that time alone brings.
+func (b *Books) Begin(now Now, questions Questions) {
+	b.Now = now
+	b.forgetBatches()
+	b.forgetVotes()
+	b.shelveExpired()
+}

@@ -1,0 +1,148 @@
+package accounts
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"maps"
+	"regexp"
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/strictjson"
+)
+
+const (
+	defaultKeepers = 3
+	maxKeepers     = 16
+	accountBytes   = 1 << 10 // what an administrator is charged for each that it enrols
+	nameRule       = "use up to 128 letters, digits, dots, dashes and underscores"
+)
+
+var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
+
+// An account is an application, its keys, and what it has used.
+type account struct {
+	record.Application // as it was enrolled
+	usage
+	Waste   waste
+	Keys    []record.Key // oldest first
+	Keepers []record.Validator
+	Dropped bool // by a change of settings
+}
+
+// Application returns an enrolled application, as it was enrolled. [Books.Keys] has its keys now.
+func (b *Books) Application(name string) (record.Application, bool) {
+	if a := b.Accounts[name]; a != nil && !a.Dropped {
+		return a.Application, true
+	}
+	return record.Application{}, false
+}
+
+// Applications lists the name of every application that was ever enrolled, in order.
+func (b *Books) Applications() []string { return slices.Sorted(maps.Keys(b.Accounts)) }
+
+func (b *Books) considerEnrol(v *visit) (Action, *Refusal) {
+	var app record.Application
+	if !v.account.Admin {
+		return Refuse(Forbidden, "application", "only an administrator may enrol others")
+	}
+	switch err := strictjson.Unmarshal(v.Body, &app); {
+	case err != nil:
+		return Refuse(Invalid, "body", "send a JSON object with a name, a key and an allowance")
+	case !validName.MatchString(app.Name):
+		return Refuse(Invalid, "name", nameRule)
+	case !record.SoundKey(app.Key):
+		return Refuse(Invalid, "key", "send the %d bytes of an Ed25519 public key, in base64", ed25519.PublicKeySize)
+	}
+	if earlier := b.Accounts[app.Name]; earlier != nil {
+		if !earlier.Dropped && earlier.Key.Equal(app.Key) && earlier.Allowance == app.Allowance && earlier.Admin == app.Admin {
+			return nil, nil
+		}
+		return Refuse(Conflict, "name", "another application is named %q; choose a new name", app.Name)
+	}
+	if refusal := b.mayBuild(v.account); refusal != nil {
+		return nil, refusal
+	}
+	if v.account.Kept+accountBytes > maxKept {
+		return nil, hoarding
+	}
+	v.work += 10 * signatureWork
+	return func() {
+		v.account.Kept += accountBytes
+		b.enrol(app)
+	}, nil
+}
+
+// enrol opens an account, or brings one in line with the settings. If those give
+// it a new key, all its others go: that is how a stolen application is recovered.
+func (b *Books) enrol(app record.Application) {
+	a := b.Accounts[app.Name]
+	if a == nil {
+		a = &account{Keepers: b.withKeepers(app.Name, nil, defaultKeepers)}
+		b.Accounts[app.Name] = a
+	}
+	if a.Keys == nil || !bytes.Equal(a.Key, app.Key) {
+		a.Keys = []record.Key{{Public: app.Key, Scopes: record.AllScopes}}
+	}
+	a.Application, a.Dropped = app, false
+}
+
+// reenrol applies the differences between two lists of applications. One that is
+// dropped keeps its name and its contracts, and can ask for nothing more.
+//
+// An administrator's key may be revoked because it was stolen, and a thief would
+// have enrolled others. So only those on the new list are administrators then.
+func (b *Books) reenrol(old []record.Application) {
+	revoked := false
+	for _, was := range old {
+		b.Accounts[was.Name].Dropped = true
+		revoked = revoked || was.Admin && !slices.ContainsFunc(b.settings.Applications, func(app record.Application) bool {
+			return app.Admin && app.Name == was.Name && app.Key.Equal(was.Key)
+		})
+	}
+	for name, a := range b.Accounts {
+		a.Admin = a.Admin && !revoked
+		left := slices.DeleteFunc(slices.Clone(a.Keepers), func(v record.Validator) bool { return !b.isMember(v) })
+		a.Keepers = b.withKeepers(name, left, len(a.Keepers))
+	}
+	for _, app := range b.settings.Applications {
+		b.enrol(app)
+	}
+}
+
+// Keepers returns the validators who keep the statements made on an application's contracts.
+func (b *Books) Keepers(app string) []record.Validator {
+	if a := b.Accounts[app]; a != nil {
+		return a.Keepers
+	}
+	return nil
+}
+
+// withKeepers adds validators until there are n, from a place that the name picks.
+func (b *Books) withKeepers(name string, keepers []record.Validator, n int) []record.Validator {
+	digest := record.Hash("keepers", []byte(name))
+	first := int(digest[0])<<8 | int(digest[1])
+	for i := 0; i < b.settings.Members && len(keepers) < n; i++ {
+		v := record.Validator((first + i) % b.settings.Members)
+		if b.isMember(v) && !slices.Contains(keepers, v) {
+			keepers = append(keepers, v)
+		}
+	}
+	return keepers
+}
+
+func (b *Books) considerConfigure(v *visit) (Action, *Refusal) {
+	if refusal := b.mayBuild(v.account); refusal != nil {
+		return nil, refusal
+	}
+	var wanted record.Preferences
+	if err := strictjson.Unmarshal(v.Body, &wanted); err != nil || len(wanted.Keepers) < 1 || len(wanted.Keepers) > maxKeepers {
+		return Refuse(Invalid, "keepers", "list the numbers of 1 to %d validators", maxKeepers)
+	}
+	for i, keeper := range wanted.Keepers {
+		if !b.isMember(keeper) || slices.Contains(wanted.Keepers[:i], keeper) {
+			return Refuse(Invalid, "keepers", "%d is no validator's number, or is listed twice", keeper)
+		}
+	}
+	return func() { v.account.Keepers = wanted.Keepers }, nil
+}

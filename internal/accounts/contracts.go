@@ -1,0 +1,187 @@
+package accounts
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// expiriesPerBlock spreads the work when a whole book ends at midnight.
+const expiriesPerBlock = 1000
+
+// A Contract is one policy: a template, the parties, and the history of its terms.
+//
+// The books keep each as encoded bytes, and decode a copy for whoever asks. So a
+// contract takes just the memory that it is charged for, however much its
+// params grow when they are parsed, and a snapshot has nothing to walk.
+type Contract struct {
+	_               struct{} `cbor:",toarray"`
+	ID              string   `cbor:"-"`
+	Template, Owner string
+
+	// The parties never change. If they could, a payer would shut out its
+	// claimant, or name an accomplice to use up the claimant's appeals.
+	Askers, Appellants []string
+	Holder             ed25519.PublicKey
+
+	Public     bool
+	Waiting    time.Duration // from the start of cover until it pays
+	History    []Revision    // oldest first; only ever appended to
+	Positions  uint64        // handed out so far
+	HolderOwes time.Duration // a debt against the holder's ration
+	Origin     [8]byte       // a digest of the policy that asked for it, to tell a repeat from a clash
+}
+
+// IsParty reports whether an application or a holder is named on the contract.
+func (c *Contract) IsParty(app string) bool {
+	return c.mayAsk(app) || slices.Contains(c.Appellants, app)
+}
+
+// ReadableBy reports whether app may read the contract and its questions.
+func (c *Contract) ReadableBy(app string) bool { return c.Public || c.IsParty(app) }
+
+func (c *Contract) mayAsk(app string) bool {
+	return app == c.Owner || slices.Contains(c.Askers, app) || c.Holder != nil && app == record.HolderName(c.Holder)
+}
+
+func decodeContract(id string, encoded []byte) *Contract {
+	c := &Contract{ID: id}
+	if err := record.Decode(encoded, c); err != nil {
+		panic(fmt.Sprintf("accounts: a stored contract must decode: %s: %v", id, err))
+	}
+	return c
+}
+
+// contractBytes is the memory of a contract, with what the allocator rounds it up by.
+func contractBytes(id string, encoded []byte) int {
+	if encoded == nil {
+		return 0
+	}
+	return rowBytes + (len(id)+len(encoded))*9/8
+}
+
+// Contract returns a copy of a contract, or nil.
+func (b *Books) Contract(id string) *Contract {
+	encoded := b.stored(id)
+	if encoded == nil {
+		return nil
+	}
+	return decodeContract(id, encoded)
+}
+
+func (b *Books) stored(id string) []byte {
+	if encoded := b.contracts.Get([]byte(id)); encoded != nil {
+		return encoded
+	}
+	return b.host.Shelf.Get(expiredSection.key(id))
+}
+
+// InMemory counts the contracts whose cover has yet to end.
+func (b *Books) InMemory() int { return b.contracts.tree.Len() }
+
+// Contracts yields the contracts whose ids are from or later, in order, expired ones included.
+func (b *Books) Contracts(from string) iter.Seq[*Contract] {
+	return func(yield func(*Contract) bool) {
+		for id, encoded := range b.allStored(from) {
+			if !yield(decodeContract(string(id), encoded)) {
+				return
+			}
+		}
+	}
+}
+
+// ContractIDs is [Books.Contracts] for one who needs only the ids, and far quicker.
+func (b *Books) ContractIDs(from string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for id := range b.allStored(from) {
+			if !yield(string(id)) {
+				return
+			}
+		}
+	}
+}
+
+// allStored merges the contracts in memory with those on the shelf.
+func (b *Books) allStored(from string) iter.Seq2[[]byte, []byte] {
+	return func(yield func(id, encoded []byte) bool) {
+		nextExpired, stop := iter.Pull2(b.under(expiredSection.key(), []byte(from)))
+		defer stop()
+		key, expired, more := nextExpired()
+		yieldExpired := func(before []byte) bool {
+			for ; more && (before == nil || bytes.Compare(key, before) < 0); key, expired, more = nextExpired() {
+				if !yield(key[:len(key)-1], expired) {
+					return false
+				}
+			}
+			return true
+		}
+		for id, encoded := range b.contracts.From([]byte(from)) {
+			if !yieldExpired(id) || !yield(id, encoded) {
+				return
+			}
+		}
+		yieldExpired(nil)
+	}
+}
+
+// store keeps a contract in memory while its cover lasts, and on the shelf after
+// that. It is whole in either place, so a late claim is heard like any other.
+func (b *Books) store(c *Contract) {
+	owner, id, encoded := b.Accounts[c.Owner], []byte(c.ID), record.Encode(c)
+	before := b.contracts.Get(id)
+	owner.Kept -= contractBytes(c.ID, before)
+	if c.End() <= b.Now.Unix {
+		b.contracts.Delete(id)
+		b.host.Shelf.Put(expiredSection.key(c.ID), encoded)
+		return
+	}
+	if before == nil && len(c.History) > 1 { // it has been renewed
+		b.host.Shelf.Delete(expiredSection.key(c.ID))
+	}
+	b.contracts.Put(id, encoded)
+	owner.Kept += contractBytes(c.ID, encoded)
+}
+
+// storeRevised is store, for a contract whose cover may now end at another time.
+func (b *Books) storeRevised(c *Contract) {
+	b.store(c)
+	if end := c.End(); end > b.Now.Unix && end != never {
+		b.host.Shelf.Put(append(appendTime(expirySection.key(), end), c.ID...), []byte{1})
+		b.NextExpiry = min(b.NextExpiry, end)
+	}
+}
+
+// shelveExpired moves out of memory the contracts whose cover has ended.
+func (b *Books) shelveExpired() {
+	if b.NextExpiry > b.Now.Unix {
+		return
+	}
+	var due [][]byte
+	start := appendTime(nil, b.NextExpiry)
+	b.NextExpiry = never
+	for key := range b.under(expirySection.key(), start) {
+		if end, _ := cutTime(key); end > b.Now.Unix || len(due) == expiriesPerBlock {
+			b.NextExpiry = end
+			break
+		}
+		due = append(due, bytes.Clone(key))
+	}
+	for _, key := range due {
+		_, id := cutTime(key)
+		b.host.Shelf.Delete(append(expirySection.key(), key...))
+		b.store(b.Contract(string(id))) // it stays if it has been renewed
+	}
+}
+
+// Place returns the next position on a contract, from 1.
+func (b *Books) Place(contract string) uint64 {
+	c := b.Contract(contract)
+	c.Positions++
+	b.store(c)
+	return c.Positions
+}

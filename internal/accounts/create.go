@@ -1,0 +1,144 @@
+package accounts
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/strictjson"
+)
+
+const (
+	maxParties = 2_048 // applications named on one contract
+	maxWaiting = 10 * 365 * 24 * time.Hour
+)
+
+// A draft is a policy that has no contract yet.
+type draft struct {
+	record.Policy
+	index  int // in its request
+	origin [8]byte
+}
+
+func (d *draft) refusal(code RefusalCode, field, format string, args ...any) *Refusal {
+	return refusal(code, fmt.Sprintf("contracts[%d].%s", d.index, field), format, args...)
+}
+
+func (b *Books) considerCreate(v *visit) (Action, *Refusal) {
+	template := b.Template(v.Subject)
+	if template == nil {
+		return Refuse(NotFound, "template", "none is named %q; publish it first", v.Subject)
+	}
+	if refusal := b.mayBuild(v.account); refusal != nil {
+		return nil, refusal
+	}
+	v.bound = template.binding()
+	drafts, refusal := b.newPolicies(v, template)
+	if len(drafts) == 0 {
+		return nil, refusal
+	}
+	now, room := b.Now.Unix, maxKept-v.account.Kept
+	return v.costly(func() (Action, *Refusal) {
+		made := make([]*Contract, len(drafts))
+		for i, d := range drafts {
+			v.work += policyWork + template.parsed.Work.Policy
+			if v.work > maxCreateWork {
+				return Refuse(Invalid, "contracts", "this template's are costly to make; send at most %d at a time", i)
+			}
+			c, refusal := d.contract(v, template, now)
+			if refusal != nil {
+				return nil, refusal
+			}
+			made[i], room = c, room-contractBytes(c.ID, record.Encode(c))
+		}
+		if room < 0 {
+			return nil, hoarding
+		}
+		return func() {
+			for _, c := range made {
+				b.storeRevised(c)
+			}
+		}, nil
+	})
+}
+
+// newPolicies reads a request's policies, and leaves out those that were made before.
+func (b *Books) newPolicies(v *visit, template *Template) (drafts []draft, _ *Refusal) {
+	v.work += time.Duration(len(v.Body)) * byteWork
+	var policies []record.Policy
+	if err := strictjson.Unmarshal(v.Body, &policies); err != nil {
+		return nil, refusal(Invalid, "contracts", "send a JSON array of objects, each with an id and params: %v", err)
+	}
+	origins := make(map[string][8]byte, len(policies))
+	for i, p := range policies {
+		d := draft{Policy: p, index: i, origin: originOf(v.App, template.Name, p)}
+		if !validName.MatchString(p.ID) {
+			return nil, d.refusal(Invalid, "id", nameRule)
+		}
+		earlier, taken := origins[p.ID]
+		if encoded := b.stored(p.ID); encoded != nil {
+			v.work += time.Duration(len(encoded)) * heldByteWork
+			earlier, taken = decodeContract(p.ID, encoded).Origin, true
+		}
+		if taken && earlier != d.origin {
+			return nil, d.refusal(Conflict, "id", "another contract is named %q; choose a new id", p.ID)
+		}
+		if v.work > maxCreateWork {
+			return nil, refusal(Invalid, "contracts", "send at most %d of these at a time", i)
+		}
+		if !taken {
+			origins[p.ID], drafts = d.origin, append(drafts, d)
+		}
+	}
+	return drafts, nil
+}
+
+// originOf can be short: whoever made two collide would only fool itself.
+func originOf(owner, template string, p record.Policy) [8]byte {
+	encoded, _ := json.Marshal(p) // it has just been decoded
+	digest := record.Hash("policy", []byte(owner), []byte(template), encoded)
+	return [8]byte(digest[:])
+}
+
+func (d *draft) contract(v *visit, template *Template, now int64) (*Contract, *Refusal) {
+	c := &Contract{ID: d.ID, Template: template.Name, Owner: v.App, Askers: d.Askers, Appellants: d.Appellants, Public: d.Public, Origin: d.origin}
+	if len(d.Askers)+len(d.Appellants) > maxParties {
+		return nil, d.refusal(Invalid, "askers", "name at most %d applications", maxParties)
+	}
+	for _, name := range slices.Concat(d.Askers, d.Appellants) {
+		if !validName.MatchString(name) {
+			return nil, d.refusal(Invalid, "askers", "%.128q is not an application's name", name)
+		}
+	}
+	if d.Holder != "" {
+		v.work += signatureWork
+		key, err := hex.DecodeString(d.Holder)
+		if err != nil || !record.SoundKey(key) {
+			return nil, d.refusal(Invalid, "holder", "send an Ed25519 public key, in hexadecimal")
+		}
+		c.Holder = key
+	}
+	if d.Cover.Waiting != "" {
+		waiting, err := time.ParseDuration(d.Cover.Waiting)
+		if err != nil || waiting < 0 || waiting > maxWaiting {
+			return nil, d.refusal(Invalid, "cover.waiting", `write a duration of up to ten years, like "72h"`)
+		}
+		c.Waiting = waiting
+	}
+	first := Revision{Kind: record.Create, At: now, From: unixOr(d.Cover.From, now), Until: unixOr(d.Cover.Until, never), Params: d.Params}
+	if first.Until <= first.From+c.Waiting.Milliseconds() {
+		return nil, d.refusal(Invalid, "cover.until", "the cover would end before it begins; give a later end, or an earlier cover.from")
+	}
+	terms, err := v.bind(template, d.Params)
+	if err == nil {
+		first.State, err = terms.InitialState()
+	}
+	if err != nil {
+		return nil, d.refusal(Invalid, "params", "%v", err)
+	}
+	c.History = []Revision{first}
+	return c, nil
+}

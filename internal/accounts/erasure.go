@@ -1,0 +1,53 @@
+package accounts
+
+import "github.com/tallyhall/tallyhall/internal/record"
+
+// A party's statements and reasons are never on the log: a few validators keep
+// them. An erasure tells those validators to forget, and stays on the shelf for
+// one that was away at the time.
+
+// everyAuthor stands for all of them, in an erasure by the contract's owner.
+const everyAuthor = ""
+
+// ErasedAt returns the time, in Unix milliseconds, up to which all that author
+// wrote on a question is to be forgotten; 0 if nothing is.
+func (b *Books) ErasedAt(contract string, id record.QuestionID, author string) (unix int64) {
+	for _, whose := range []string{author, everyAuthor} {
+		if value := b.host.Shelf.Get(erasureSection.key(contract, id.String(), whose)); value != nil {
+			at, _ := cutTime(value)
+			unix = max(unix, at)
+		}
+	}
+	return unix
+}
+
+// considerErase lets a contract's owner erase every text on a question, and any other party its own.
+func (b *Books) considerErase(v *visit) (Action, *Refusal) {
+	id, err := record.ParseQuestionID(string(v.Body))
+	if err != nil {
+		return Refuse(NotFound, "id", "%v", err)
+	}
+	c, refusal := b.findContract(v, v.Subject)
+	if refusal != nil {
+		return nil, refusal
+	}
+	if !c.IsParty(v.App) {
+		return Refuse(Forbidden, "application", "%q is no party to the question's contract", v.App)
+	}
+	if v.account != nil {
+		refusal = b.mayBuild(v.account)
+	} else if b.holderRationed(c) {
+		refusal = holderRation
+	}
+	if refusal != nil {
+		return nil, refusal
+	}
+	whose := v.App
+	if v.App == c.Owner {
+		whose = everyAuthor
+	}
+	return func() {
+		b.chargeHolder(v, c)
+		b.host.Shelf.Put(erasureSection.key(c.ID, id.String(), whose), appendTime(nil, b.Now.Unix))
+	}, nil
+}

@@ -1,0 +1,230 @@
+package accounts
+
+import (
+	"encoding/json"
+	"maps"
+	"math"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/strictjson"
+)
+
+const (
+	// never is the end of a cover that has none.
+	never = math.MaxInt64
+
+	maxRevisions    = 256
+	maxHistoryBytes = 256 << 10
+)
+
+// A Revision is one step in the life of a policy. It replaces whatever cover the
+// earlier ones gave from its From on. Times are in Unix milliseconds.
+//
+// Invariant: only the first has a From before its At. So the terms of a moment
+// that has passed never change, and neither side can wait for an incident and
+// then choose them.
+type Revision struct {
+	_      struct{}    `cbor:",toarray"`
+	Kind   record.Kind // Create, Amend, Renew or Cancel
+	At     int64       // when it reached the log
+	From   int64
+	Until  int64  // the same as From for a cancellation
+	Params []byte // nil if they are those of the revision before
+	// State is what final outcomes have left. A policy and each of its renewals
+	// starts one, which the amendments that follow share.
+	State []byte
+}
+
+// Open reports whether the cover that r gives has no end.
+func (r *Revision) Open() bool { return r.Until == never }
+
+func unixOr(t time.Time, otherwise int64) int64 {
+	if t.IsZero() {
+		return otherwise
+	}
+	return t.UnixMilli()
+}
+
+// End returns when the policy's cover ends, in Unix milliseconds.
+func (c *Contract) End() int64 { return c.History[len(c.History)-1].Until }
+
+// Params returns the params of one revision, counted from 0.
+func (c *Contract) Params(revision int) []byte {
+	for c.History[revision].Params == nil {
+		revision--
+	}
+	return c.History[revision].Params
+}
+
+// State returns the state that an incident under one revision is settled against.
+func (c *Contract) State(revision int) []byte { return c.term(revision).State }
+
+func (c *Contract) term(revision int) *Revision {
+	for c.History[revision].State == nil {
+		revision--
+	}
+	return &c.History[revision]
+}
+
+// RevisionAt returns the revision that governs a moment: the first, if none does yet.
+func (c *Contract) RevisionAt(unix int64) int {
+	i := len(c.History) - 1
+	for i > 0 && c.History[i].From > unix {
+		i--
+	}
+	return i
+}
+
+// A Span is the time in which an incident must begin to be judged by one
+// revision. It is empty if Until is not after From.
+type Span struct{ From, Until int64 }
+
+// Spans returns the span of each of the first n revisions.
+func (c *Contract) Spans(n int) []Span {
+	spans := make([]Span, n)
+	pays := int64(math.MinInt64) // when the latest waiting period ends
+	for i, r := range c.History[:n] {
+		if i == 0 || r.From > c.History[i-1].Until { // cover begins, or begins again after a gap
+			pays = r.From + c.Waiting.Milliseconds()
+		}
+		for j := range spans[:i] {
+			spans[j].Until = min(spans[j].Until, r.From)
+		}
+		spans[i] = Span{max(r.From, pays), r.Until}
+	}
+	return spans
+}
+
+func (b *Books) ownContract(v *visit) (*Contract, *Refusal) {
+	c, refusal := b.findContract(v, v.Subject)
+	if refusal != nil {
+		return nil, refusal
+	}
+	if c.Owner != v.App {
+		return nil, &Refusal{Forbidden, "application", "only the application that made a contract may change it"}
+	}
+	return c, b.mayBuild(v.account)
+}
+
+// considerRevise amends, renews or cancels a policy.
+func (b *Books) considerRevise(v *visit) (Action, *Refusal) {
+	c, refusal := b.ownContract(v)
+	if refusal != nil {
+		return nil, refusal
+	}
+	v.work += policyWork + time.Duration(len(v.Body))*byteWork
+	var change record.Amendment
+	if err := strictjson.Unmarshal(v.Body, &change); err != nil {
+		return Refuse(Invalid, "body", "send a JSON object, with times like 2027-01-31T00:00:00Z: %v", err)
+	}
+	if change.Version != 0 && change.Version != len(c.History) {
+		return Refuse(Conflict, "version", "the policy is at version %d; read it again", len(c.History))
+	}
+	if change.Public != nil {
+		c.Public = *change.Public
+	}
+	if v.Kind == record.Amend && change.Params == nil && change.Until.IsZero() && change.Public != nil && change.From.IsZero() {
+		return func() { b.store(c) }, nil // who may read it is no part of its terms
+	}
+	r, refusal := c.revision(v.Kind, change, b.Now.Unix)
+	if refusal != nil {
+		return nil, refusal
+	}
+	template, room := b.Template(c.Template), maxKept-v.account.Kept+contractBytes(c.ID, b.contracts.Get([]byte(c.ID)))
+	return v.costly(func() (Action, *Refusal) {
+		if refusal := c.giveTerms(v, template, &r, change.Params); refusal != nil {
+			return nil, refusal
+		}
+		c.History = append(c.History, r)
+		switch size := contractBytes(c.ID, record.Encode(c)); {
+		case v.Kind == record.Cancel: // always possible, and each is earlier than the last
+		case len(c.History) > maxRevisions || size > maxHistoryBytes:
+			return Refuse(Forbidden, "contract", "its history is as long as one may be; cancel it and make another")
+		case size > room:
+			return nil, hoarding
+		}
+		return func() { b.storeRevised(c) }, nil
+	})
+}
+
+// revision works out the times of a change.
+func (c *Contract) revision(kind record.Kind, change record.Amendment, now int64) (Revision, *Refusal) {
+	latest, end := len(c.History)-1, c.End()
+	for c.History[latest].Kind == record.Cancel {
+		latest--
+	}
+	newest := c.History[latest].From // of the terms that an amendment would change
+	r := Revision{Kind: kind, At: now}
+	switch kind {
+	case record.Amend:
+		r.From, r.Until = unixOr(change.From, max(now, c.History[0].From)), unixOr(change.Until, end)
+	case record.Renew:
+		r.From, r.Until = unixOr(change.From, max(now, end)), unixOr(change.Until, never)
+	case record.Cancel:
+		r.From = unixOr(change.From, now)
+		r.Until = r.From
+	}
+	var refused *Refusal
+	switch {
+	case r.From < now:
+		refused = refusal(Invalid, "from", "a policy cannot be changed backward, and the network's time is %s; leave it out to mean now", timeText(now))
+	case kind == record.Cancel && (change.Params != nil || !change.Until.IsZero()):
+		refused = refusal(Invalid, "body", "a cancellation has no params and no until; give the time as from")
+	case kind == record.Cancel && len(c.History) > maxRevisions && !change.From.IsZero():
+		refused = refusal(Forbidden, "from", "the policy's history is as long as one may be; leave this out to cancel it now")
+	case kind != record.Renew && r.From >= end:
+		refused = refusal(Conflict, "from", "the cover ends at %s; renew the policy to go on from there", timeText(end))
+	case kind == record.Renew && end == never:
+		refused = refusal(Conflict, "contract", "its cover has no end; amend it with an until first")
+	case kind == record.Renew && r.From < end:
+		refused = refusal(Invalid, "from", "the cover runs until %s; a renewal begins then or later", timeText(end))
+	case kind == record.Renew && change.Until.IsZero():
+		refused = refusal(Invalid, "until", "say when the renewed cover ends")
+	case kind == record.Amend && change.Params == nil && change.Until.IsZero():
+		refused = refusal(Invalid, "body", "say what changes: params, until or public")
+	case kind == record.Amend && r.From < newest:
+		refused = refusal(Invalid, "from", "the policy already has terms from %s; amend it from then or later", timeText(newest))
+	case kind != record.Cancel && r.Until <= r.From:
+		refused = refusal(Invalid, "until", "it must be after %s", timeText(r.From))
+	}
+	return r, refused
+}
+
+func timeText(unix int64) string { return time.UnixMilli(unix).UTC().Format(time.RFC3339) }
+
+// giveTerms gives a new revision its params, and a renewal its fresh state.
+func (c *Contract) giveTerms(v *visit, template *Template, r *Revision, changed json.RawMessage) *Refusal {
+	if r.Kind == record.Cancel {
+		return nil
+	}
+	old := c.Params(len(c.History) - 1)
+	params := old
+	if changed != nil {
+		params = merge(old, changed)
+		if params == nil {
+			return refusal(Invalid, "params", "send a JSON object of those that change")
+		}
+		r.Params = params
+	}
+	v.work += 2 * template.parsed.Work.Policy
+	terms, err := v.bind(template, params)
+	if err == nil && r.Kind == record.Renew {
+		r.State, err = terms.InitialState()
+	}
+	if err != nil {
+		return refusal(Invalid, "params", "%v", err)
+	}
+	return nil
+}
+
+// merge returns an object with some of its members replaced, or nil if changed is not an object.
+func merge(object, changed []byte) []byte {
+	var all, some map[string]json.RawMessage
+	if json.Unmarshal(object, &all) != nil || json.Unmarshal(changed, &some) != nil || all == nil || some == nil {
+		return nil
+	}
+	maps.Copy(all, some)
+	merged, _ := json.Marshal(all) // it has just been decoded
+	return merged
+}

@@ -1,0 +1,164 @@
+package accounts
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/strictjson"
+)
+
+// In an emergency, over two thirds of the validators can suspend an application
+// or quarantine a contract, and undo that. An order stops new work and destroys
+// nothing:
+//
+//   - A suspended application can only appeal and revoke its keys, and nobody
+//     can ask on its contracts. Its open questions go on to their end.
+//   - A quarantined contract takes no new question, and its open ones wait.
+const (
+	voteLife        = 24 * time.Hour
+	maxVotesPending = 256 // of one validator
+)
+
+// An emergency holds the orders so far. Each map counts the orders on a target.
+// They alternate, so an odd count means that one is in force.
+type emergency struct {
+	Applications, Contracts map[string]uint64
+	Votes                   []vote // for orders that have too few yet, oldest first
+}
+
+type vote struct {
+	record.OrderBody
+	Cast time.Duration
+}
+
+func newEmergency() emergency {
+	return emergency{Applications: map[string]uint64{}, Contracts: map[string]uint64{}}
+}
+
+func (e *emergency) counts(action record.OrderAction) map[string]uint64 {
+	if action == record.Suspend || action == record.Resume {
+		return e.Applications
+	}
+	return e.Contracts
+}
+
+// Suspended reports whether an application is suspended.
+func (b *Books) Suspended(app string) bool { return b.Emergency.Applications[app]%2 == 1 }
+
+// Held reports whether a contract is quarantined. The hall evaluates nothing of
+// it meanwhile, and lets none of its questions end.
+func (b *Books) Held(contract string) bool { return b.Emergency.Contracts[contract]%2 == 1 }
+
+// Serial returns what a vote for an order must give as its serial.
+func (b *Books) Serial(action record.OrderAction, target string) uint64 {
+	return b.Emergency.counts(action)[target]
+}
+
+func suspended(app string) *Refusal {
+	return refusal(Forbidden, "application", "the validators have suspended %q; retry once they resume it", app)
+}
+
+func (b *Books) votesNeeded() int { return 2*b.validators/3 + 1 }
+
+func (b *Books) considerOrder(v *visit, mayVote func(record.Validator) bool) (Action, *Refusal) {
+	var o record.OrderBody
+	if v.Check() != nil || strictjson.Unmarshal(v.Body, &o) != nil {
+		return Refuse(Invalid, "body", "send a JSON object with a validator, an action, a target and a serial")
+	}
+	if !mayVote(o.Validator) {
+		return Refuse(Unsigned, "validator", "only validator %d can cast its vote", o.Validator)
+	}
+	undoes := o.Action == record.Resume || o.Action == record.Release
+	switch o.Action {
+	case record.Suspend, record.Resume:
+		if b.Accounts[o.Target] == nil {
+			return Refuse(NotFound, "target", "no application is named %q", o.Target)
+		}
+	case record.Quarantine, record.Release:
+		if b.stored(o.Target) == nil {
+			return Refuse(NotFound, "target", "no contract is named %q", o.Target)
+		}
+	default:
+		return Refuse(Invalid, "action", "use suspend, resume, quarantine or release")
+	}
+	serial := b.Serial(o.Action, o.Target)
+	switch inForce := serial%2 == 1; {
+	case inForce != undoes && (o.Serial == serial || o.Serial+1 == serial):
+		return nil, nil // enough others were quicker
+	case o.Serial != serial:
+		return Refuse(Conflict, "serial", "there have been %d orders on %q; give that number", serial, o.Target)
+	}
+	own := 0
+	for _, earlier := range b.Emergency.Votes {
+		if earlier.OrderBody == o {
+			return nil, nil
+		}
+		if earlier.Validator == o.Validator {
+			own++
+		}
+	}
+	if own >= maxVotesPending {
+		return Refuse(Full, "validator", "it has voted for %d orders that lack enough votes; each lapses after a day", own)
+	}
+	return func() { b.cast(o) }, nil
+}
+
+func (b *Books) cast(o record.OrderBody) {
+	e := &b.Emergency
+	e.Votes = append(e.Votes, vote{o, b.Now.Clock})
+	alike := func(v vote) bool { return v.Action == o.Action && v.Target == o.Target }
+	count := 0
+	for _, v := range e.Votes {
+		if alike(v) {
+			count++
+		}
+	}
+	if count >= b.votesNeeded() {
+		e.counts(o.Action)[o.Target]++
+		e.Votes = slices.DeleteFunc(e.Votes, alike)
+	}
+}
+
+func (b *Books) forgetVotes() {
+	e := &b.Emergency
+	for len(e.Votes) > 0 && e.Votes[0].Cast+voteLife < b.Now.Clock {
+		e.Votes = e.Votes[1:]
+	}
+}
+
+// An Order is one that is in force, or that some validators have voted for.
+type Order struct {
+	Action  record.OrderAction
+	Target  string
+	Serial  uint64
+	Votes   []record.Validator // so far; none once it is in force
+	Needed  int
+	InForce bool
+}
+
+// Orders lists them, by target.
+func (b *Books) Orders() (orders []Order) {
+	for _, action := range []record.OrderAction{record.Suspend, record.Quarantine} {
+		for target, count := range b.Emergency.counts(action) {
+			if count%2 == 1 {
+				orders = append(orders, Order{Action: action, Target: target, Serial: count - 1, Needed: b.votesNeeded(), InForce: true})
+			}
+		}
+	}
+	places := map[record.OrderBody]int{}
+	for _, v := range b.Emergency.Votes {
+		what := record.OrderBody{Action: v.Action, Target: v.Target}
+		if _, listed := places[what]; !listed {
+			places[what] = len(orders)
+			orders = append(orders, Order{Action: v.Action, Target: v.Target, Serial: v.Serial, Needed: b.votesNeeded()})
+		}
+		order := &orders[places[what]]
+		order.Votes = append(order.Votes, v.Validator)
+	}
+	slices.SortFunc(orders, func(a, b Order) int {
+		return cmp.Or(cmp.Compare(a.Target, b.Target), cmp.Compare(a.Serial, b.Serial), cmp.Compare(a.Action, b.Action))
+	})
+	return orders
+}

@@ -1,0 +1,239 @@
+package accounts
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// Questions is the hall, as the books see it. Its methods must be cheap and
+// change nothing, since they may run before a signature has been checked.
+type Questions interface {
+	// Asked returns the request that asked a question, open or ended, as the block
+	// at height must see it. The contract may be "" if the question has ended.
+	Asked(id record.QuestionID, height uint64) (request record.Digest, contract string, ok bool)
+	// ConsiderAsk returns the action that opens a question. The ask gets its
+	// Case and Size only after this, in time for the action.
+	ConsiderAsk(*Ask) (Action, *Refusal)
+	// ConsiderAppeal returns the action that files an appeal; nil if it has been filed.
+	ConsiderAppeal(*Appeal) (Action, *Refusal)
+}
+
+// An Ask is a question as the books took it. The hall keeps it, and hands it back.
+type Ask struct {
+	_               struct{} `cbor:",toarray"`
+	ID              record.QuestionID
+	Request         record.Digest
+	Contract, Owner string
+	record.Submission
+	Unix    int64 // when it was asked, in milliseconds
+	Version int   // the length of the policy's history then
+	Size    int   // the bytes that it is charged for while it is in memory
+
+	Case *contract.Case `cbor:"-"`
+}
+
+// An Appeal is one that its signer is entitled to file.
+type Appeal struct {
+	Question record.QuestionID
+	Request  record.Digest
+	App      string
+	Payer    bool // it owns the contract; anyone else is on the claimant's side
+	Links    []string
+	Text     []byte
+}
+
+// A holder has no account, so its ration is kept on its policy, where the payer
+// cannot use it up: holderBurst questions at once, and then one every holderEvery.
+const (
+	holderEvery = 10 * time.Minute
+	holderBurst = 6
+
+	// holderAppealWork is charged to the owner's ration for questions, or a payer
+	// could name itself holder of a million policies and appeal without limit.
+	holderAppealWork = 25 * time.Millisecond
+)
+
+var holderRation = refusal(Full, "holder", "a holder may ask %d times in an hour; retry in ten minutes", holderBurst)
+
+func (b *Books) holderRationed(c *Contract) bool {
+	return c.HolderOwes > b.Now.Clock+(holderBurst-1)*holderEvery
+}
+
+func (b *Books) chargeHolder(v *visit, c *Contract) {
+	if v.account == nil {
+		c.HolderOwes = max(c.HolderOwes, b.Now.Clock) + holderEvery
+		b.store(c)
+	}
+}
+
+// payerOf returns the account that a question's time and memory are charged to.
+func (b *Books) payerOf(ask *Ask) *account {
+	if a := b.Accounts[ask.App]; a != nil {
+		return a
+	}
+	return b.Accounts[ask.Owner]
+}
+
+func (b *Books) findContract(v *visit, id string) (*Contract, *Refusal) {
+	encoded := b.stored(id)
+	if encoded == nil {
+		return nil, refusal(NotFound, "contract", "none is named %q; create it first", id)
+	}
+	v.work += time.Duration(len(encoded)) * heldByteWork
+	return decodeContract(id, encoded), nil
+}
+
+func (b *Books) considerAsk(v *visit) (Action, *Refusal) {
+	id := record.QuestionFor(v.App, v.Key)
+	if earlier, _, ok := v.questions.Asked(id, v.height); ok {
+		if earlier != v.digest {
+			return Refuse(Conflict, "Idempotency-Key", "it was used for another question; send the same body, or use a new key")
+		}
+		return nil, nil
+	}
+	c, refusal := b.findContract(v, v.Subject)
+	if refusal != nil {
+		return nil, refusal
+	}
+	if !c.mayAsk(v.App) {
+		return Refuse(Forbidden, "application", "the contract does not name %q among those who may ask", v.App)
+	}
+	if v.account == nil && b.holderRationed(c) {
+		return nil, holderRation
+	}
+	ask := &Ask{ID: id, Request: v.digest, Contract: c.ID, Owner: c.Owner, Submission: v.Submission()}
+	open, refusal := b.considerOpening(v, c, ask)
+	if open == nil {
+		return nil, refusal
+	}
+	return func() {
+		b.chargeHolder(v, c)
+		open()
+	}, nil
+}
+
+// considerOpening returns the action that opens a question, if there is room for it.
+func (b *Books) considerOpening(v *visit, c *Contract, ask *Ask) (Action, *Refusal) {
+	ask.Unix, ask.Version = b.Now.Unix, len(c.History)
+	v.payer = b.payerOf(ask)
+	if refusal := b.roomFor(ask, v.payer); refusal != nil {
+		return nil, refusal
+	}
+	open, refusal := v.questions.ConsiderAsk(ask)
+	if refusal != nil {
+		return nil, refusal
+	}
+	template := b.Template(c.Template)
+	return v.costly(func() (Action, *Refusal) {
+		v.work += time.Duration(len(ask.Args)+len(c.Params(ask.Version-1))) * byteWork
+		asCase, err := c.caseOf(template, ask)
+		if err != nil {
+			return Refuse(Invalid, "args", "%v", err)
+		}
+		ask.detach()
+		ask.Case, ask.Size = asCase, ask.bytes()+caseBytes(c, ask, asCase)
+		v.work += template.parsed.Work.Question + time.Duration(ask.Size)*heldByteWork
+		v.bound = c.binding(template, ask.Version-1)
+		return func() {
+			b.Resumed(ask)
+			open()
+		}, nil
+	})
+}
+
+func (b *Books) roomFor(ask *Ask, payer *account) *Refusal {
+	switch {
+	case b.Suspended(ask.App):
+		return suspended(ask.App)
+	case b.Suspended(ask.Owner):
+		return suspended(ask.Owner)
+	case b.Held(ask.Contract):
+		return refusal(Forbidden, "contract", "the validators have quarantined it; ask again once they release it")
+	case payer.Open >= 4*(b.settings.MaxOpen-b.Open) || payer.OpenBytes >= maxOpenBytes:
+		// Its limit shrinks with the room left, so one application can fill
+		// four fifths of the hall and no more.
+		return refusal(Full, "application", "it has %d questions open; retry when some have ended", payer.Open)
+	case asking.exhausted(payer.Asking, b.Now.Clock):
+		return rationed
+	}
+	return nil
+}
+
+// detach copies what an ask shares with its batch, all of which it would otherwise keep in memory.
+func (a *Ask) detach() {
+	a.Args, a.Metadata, a.Text = slices.Clone(a.Args), slices.Clone(a.Metadata), slices.Clone(a.Text)
+}
+
+func (a *Ask) bytes() int {
+	const fixed = 256
+	n := fixed + len(a.Key) + len(a.Args) + len(a.Metadata) + len(a.Text)
+	for _, link := range a.Links {
+		n += len(link)
+	}
+	return n
+}
+
+// Ended frees the room of a question that has left memory, by ending or by going to the shelf.
+func (b *Books) Ended(ask *Ask) { b.countOpen(ask, -1) }
+
+// Resumed takes room for a question that has come back from the shelf.
+func (b *Books) Resumed(ask *Ask) { b.countOpen(ask, +1) }
+
+func (b *Books) countOpen(ask *Ask, n int) {
+	payer := b.payerOf(ask)
+	b.Open += n
+	payer.Open += n
+	payer.OpenBytes += n * ask.Size
+}
+
+// considerAppeal heeds no ration but the appellant's own allowance, and no emergency
+// order: a window does not wait, and neither side may be able to shut the other out.
+func (b *Books) considerAppeal(v *visit) (Action, *Refusal) {
+	id, err := record.ParseQuestionID(v.Subject)
+	if err != nil {
+		return Refuse(NotFound, "id", "%v", err)
+	}
+	_, contract, asked := v.questions.Asked(id, v.height)
+	if !asked {
+		return Refuse(NotFound, "id", "no question has it")
+	} else if contract == "" {
+		return Refuse(TooLate, "id", "the question has ended; appeal while it is accepted")
+	}
+	c, refusal := b.findContract(v, contract)
+	if refusal != nil {
+		return nil, refusal
+	}
+	if !c.IsParty(v.App) {
+		return Refuse(Forbidden, "application", "the contract does not name %q among those who may appeal", v.App)
+	}
+	file, refusal := v.questions.ConsiderAppeal(&Appeal{
+		Question: id, Request: v.digest, App: v.App, Payer: v.App == c.Owner, Links: v.Links, Text: slices.Clone(v.Text),
+	})
+	if file == nil {
+		return nil, refusal
+	}
+	a := v.account
+	if a == nil {
+		v.payer, v.work = b.Accounts[c.Owner], v.work+holderAppealWork
+		return file, nil
+	}
+	if a.Allowance < 1 || a.Owed+a.appealCost() > b.Now.Clock+time.Hour {
+		return Refuse(NoAllowance, "application", "it may lose %d appeals an hour, and has used them; retry later", a.Allowance)
+	}
+	return func() {
+		a.Owed = max(a.Owed, b.Now.Clock) + a.appealCost()
+		file()
+	}, nil
+}
+
+func (a *account) appealCost() time.Duration { return time.Hour / time.Duration(max(a.Allowance, 1)) }
+
+// Refund returns the allowance that app spent on an appeal which it did not lose.
+func (b *Books) Refund(app string) {
+	if a := b.Accounts[app]; a != nil {
+		a.Owed -= a.appealCost()
+	}
+}

@@ -1,0 +1,134 @@
+package accounts
+
+import (
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// Every node does the work of every request, one after another, so whoever can
+// cause work without limit can stop the network. Work is priced in time, by
+// rule and never by a clock, and charged to whoever chose to cause it:
+//
+//   - An application pays for its questions, and apart from those for all that
+//     it sets up. In debt, it is told to retry later. No debt keeps out an appeal.
+//   - A validator pays for each request that it carries to no effect: forged,
+//     refused or repeated. In debt, it is not heard for that application. The
+//     debts are kept apart so that a hostile application, sending junk through
+//     an honest validator, silences only itself there.
+//   - Anyone who has seen a signed request can make an honest validator carry it
+//     again. So only a debt for what no honest validator carries, a forgery or
+//     a malformed question, keeps out a new question or appeal.
+const (
+	signatureWork = 60 * time.Microsecond
+	byteWork      = 20 * time.Nanosecond // to read a byte of JSON
+	heldByteWork  = 2 * time.Nanosecond  // to fill a byte of memory with what was read
+	policyWork    = 15 * time.Microsecond
+	shelfWork     = 50 * time.Microsecond
+
+	maxCreateWork = 250 * time.Millisecond // for one request
+
+	maxKept      = 1 << 30   // bytes of one application's templates and contracts
+	maxOpenBytes = 256 << 20 // and of its open questions
+
+	// carriedFor is how many blocks a batch is remembered: longer than it counts.
+	carriedFor = 128
+)
+
+// A ration is a share of the hall's time. A debt against it is the moment at
+// which all work so far will have been paid off.
+type ration struct {
+	oneIn int           // work takes this many times as long to pay off
+	grace time.Duration // how far ahead a debt may run
+}
+
+var (
+	asking   = ration{oneIn: 2, grace: 4 * time.Second}
+	building = ration{oneIn: 4, grace: 20 * time.Second}
+)
+
+// wasting lets all validators together waste a quarter of the hall's time.
+func (b *Books) wasting() ration { return ration{oneIn: 4 * b.validators, grace: 40 * time.Second} }
+
+func (r ration) exhausted(debt, now time.Duration) bool { return debt > now+r.grace }
+
+func (r ration) charge(debt, now, work time.Duration) time.Duration {
+	return max(debt, now) + work*time.Duration(r.oneIn)
+}
+
+// usage is what an application has used of the network.
+type usage struct {
+	Asking, Building time.Duration // debts
+	Kept             int           // bytes of templates and contracts
+	Open, OpenBytes  int           // questions in memory
+	// Owed is when its lost appeals will have been forgiven. Each adds its
+	// share of an hour, and an appeal that would pass the hour is refused.
+	Owed time.Duration
+}
+
+// waste is what carriers owe for one application's requests.
+type waste struct {
+	Wasted map[record.Validator]time.Duration // for all that came to nothing
+	Forged map[record.Validator]time.Duration // for what no honest validator carries
+}
+
+// heeds reports whether a request is worth the check of its signature.
+func (b *Books) heeds(carrier record.Validator, debts *waste, v visit) bool {
+	if !b.wasting().exhausted(debts.Wasted[carrier], b.Now.Clock) {
+		return true
+	}
+	if b.wasting().exhausted(debts.Forged[carrier], b.Now.Clock) || v.Kind != record.Ask && v.Kind != record.Appeal {
+		return false
+	}
+	v.probing = true
+	apply, _ := b.consider(&v)
+	return apply != nil || v.deferred != nil
+}
+
+func (b *Books) chargePayer(v *visit) {
+	switch {
+	case v.payer == nil || v.work == 0:
+	case v.Kind == record.Ask || v.Kind == record.Appeal:
+		v.payer.Asking = asking.charge(v.payer.Asking, b.Now.Clock, v.work)
+	default:
+		v.payer.Building = building.charge(v.payer.Building, b.Now.Clock, v.work)
+	}
+}
+
+func (b *Books) chargeCarrier(carrier record.Validator, debts *waste, work time.Duration, dishonest bool) {
+	if debts.Wasted == nil {
+		debts.Wasted, debts.Forged = map[record.Validator]time.Duration{}, map[record.Validator]time.Duration{}
+	}
+	debts.Wasted[carrier] = b.wasting().charge(debts.Wasted[carrier], b.Now.Clock, signatureWork+work)
+	if dishonest {
+		debts.Forged[carrier] = b.wasting().charge(debts.Forged[carrier], b.Now.Clock, signatureWork+work)
+	}
+}
+
+// A carried is a recent batch that had requests in it.
+type carried struct {
+	_      struct{} `cbor:",toarray"`
+	Batch  batchID
+	Height uint64
+}
+
+type batchID [16]byte
+
+// firstCarriage reports whether a batch's requests are here for the first time.
+// Any proposer can repeat a batch, and its sender must not pay for that.
+func (b *Books) firstCarriage(batch *record.Batch) bool {
+	digest := record.Hash("carried", record.Number(batch.From), record.Number(batch.Height), record.Encode(batch.Nonces), record.Encode(batch.Requests))
+	id := batchID(digest[:])
+	if b.carried[id] {
+		return false
+	}
+	b.carried[id], b.Carried = true, append(b.Carried, carried{Batch: id, Height: b.Now.Height})
+	return true
+}
+
+func (b *Books) forgetBatches() {
+	for len(b.Carried) > 0 && b.Carried[0].Height+carriedFor < b.Now.Height {
+		delete(b.carried, b.Carried[0].Batch)
+		b.Carried = b.Carried[1:]
+	}
+}

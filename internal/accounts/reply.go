@@ -1,0 +1,61 @@
+package accounts
+
+import (
+	"fmt"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A Reply says what became of a request. A repeat of one that was taken is
+// taken again, to no further effect, and so earns a receipt of its own.
+type Reply struct {
+	Request  record.Digest
+	Kind     record.Kind
+	Question record.QuestionID // for Ask, Appeal and Erase
+	Bound    record.Binding    // what a Publish, a Create or a new Ask that was taken is bound to
+	Refusal  *Refusal          // nil if it was taken
+}
+
+// An Action is what taking a request does; nil if it has all been done before.
+// Working it out alters nothing, so a refusal never leaves half of one behind.
+type Action func()
+
+// A Refusal is why a request changed nothing.
+type Refusal struct {
+	Code   RefusalCode
+	Field  string // the part of the request at fault
+	Detail string // the problem and its fix
+}
+
+func (r *Refusal) Error() string { return r.Field + ": " + r.Detail }
+
+// A RefusalCode sorts refusals by what the sender can do about them.
+type RefusalCode uint8
+
+const (
+	Unsigned  RefusalCode = iota + 1 // a carrier can cause this one, so it says nothing about the true request
+	Forbidden                        // the application may not do this
+	NotFound
+	Invalid
+	Conflict // the key or name is taken by something different
+	TooLate  // no appeal can be heard now
+	NoAllowance
+	Full // the application or the network has no room for now
+)
+
+// Refuse returns a refusal in the form that considering a request does.
+func Refuse(code RefusalCode, field, format string, args ...any) (Action, *Refusal) {
+	return nil, refusal(code, field, format, args...)
+}
+
+func refusal(code RefusalCode, field, format string, args ...any) *Refusal {
+	return &Refusal{Code: code, Field: field, Detail: fmt.Sprintf(format, args...)}
+}
+
+var (
+	forged     = &Refusal{Unsigned, "signature", "it was not made by this application's key, for this network"}
+	unknownKey = &Refusal{Unsigned, "signature", "its key is not this application's, has expired or was revoked"}
+	unheeded   = &Refusal{Unsigned, "signature", "it was not checked, since this validator has carried too much to no effect; send it to another"}
+	rationed   = &Refusal{Full, "application", "it has used its share of the network's time; retry in a few seconds"}
+	hoarding   = &Refusal{Forbidden, "application", "its templates and contracts take all the room that one application may have"}
+)

@@ -1,0 +1,222 @@
+package accounts
+
+import (
+	"bytes"
+	"encoding/hex"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A visit is one request, while it is being considered.
+type visit struct {
+	*record.Request
+	digest    record.Digest
+	height    uint64 // of the block that it is in, or would be
+	questions Questions
+
+	account *account // nil for a holder
+	key     record.Key
+
+	payer *account      // who pays for the work: the signer, or for a holder the contract's owner
+	work  time.Duration // the price of what considering it does, and of what its action would do
+	bound record.Binding
+
+	probing  bool                      // leave the costly part undone,
+	deferred func() (Action, *Refusal) // and here
+}
+
+// costly does the part of a request that parses or evaluates what the sender
+// wrote. That part reads only values that never change, so it can be done
+// outside the hall's lock.
+func (v *visit) costly(part func() (Action, *Refusal)) (Action, *Refusal) {
+	if v.probing {
+		v.deferred = part
+		return nil, nil
+	}
+	return part()
+}
+
+// Take takes a batch's requests, and returns a reply to each; none if the batch is a repeat.
+func (b *Books) Take(batch record.Verified, questions Questions) []Reply {
+	if len(batch.Requests) == 0 || !b.isMember(batch.From) || !b.firstCarriage(batch.Batch) {
+		return nil
+	}
+	replies := make([]Reply, len(batch.Requests))
+	for i := range batch.Requests {
+		r := &batch.Requests[i]
+		v := &visit{Request: r, digest: r.Digest(), height: b.Now.Height, questions: questions}
+		apply, refusal := b.hear(batch.From, v)
+		if apply != nil {
+			apply()
+		}
+		replies[i] = Reply{Request: v.digest, Kind: r.Kind, Question: questionOf(r), Refusal: refusal}
+		if refusal == nil {
+			replies[i].Bound = v.bound
+		}
+	}
+	return replies
+}
+
+func questionOf(r *record.Request) (id record.QuestionID) {
+	switch r.Kind {
+	case record.Ask:
+		id = record.QuestionFor(r.App, r.Key)
+	case record.Appeal:
+		id, _ = record.ParseQuestionID(r.Subject) // a bad one is refused
+	case record.Erase:
+		id, _ = record.ParseQuestionID(string(r.Body))
+	}
+	return id
+}
+
+// hear considers a request on the log, and charges for that. Nothing that the
+// sender wrote is parsed until its carrier's debts and its signature have passed.
+func (b *Books) hear(carrier record.Validator, v *visit) (Action, *Refusal) {
+	if v.Kind == record.Order {
+		return b.considerOrder(v, func(voter record.Validator) bool { return voter == carrier })
+	}
+	if refusal := b.identify(v); refusal != nil {
+		return nil, refusal
+	}
+	debts := &b.Holders
+	if v.account != nil {
+		debts = &v.account.Waste
+	}
+	if !b.heeds(carrier, debts, *v) {
+		return nil, unheeded
+	}
+	if !b.host.Signed(v.Request, v.key.Public) {
+		b.chargeCarrier(carrier, debts, 0, true)
+		return nil, forged
+	}
+	apply, refusal := b.consider(v)
+	b.chargePayer(v)
+	if apply == nil {
+		b.chargeCarrier(carrier, debts, v.work, v.Kind == record.Ask && refusal != nil && refusal.Code == Invalid)
+	}
+	return apply, refusal
+}
+
+// Vet returns what the next block would say to a request, its signature aside.
+func (b *Books) Vet(r *record.Request, questions Questions) *Refusal {
+	return b.VetApart(r, questions)()
+}
+
+// VetApart is [Books.Vet] in two steps. The first only looks things up. The
+// second does all that is costly, and may run beside later blocks.
+func (b *Books) VetApart(r *record.Request, questions Questions) (finish func() *Refusal) {
+	v := &visit{Request: r, digest: r.Digest(), height: b.Now.Height + 1, questions: questions, probing: true}
+	refusal := b.probe(v)
+	return func() *Refusal {
+		if v.deferred != nil {
+			_, refusal = v.deferred()
+		}
+		return refusal
+	}
+}
+
+func (b *Books) probe(v *visit) (refusal *Refusal) {
+	if v.Kind == record.Order {
+		_, refusal = b.considerOrder(v, b.isMember)
+		return refusal
+	}
+	refusal = b.identify(v)
+	if refusal == nil {
+		_, refusal = b.consider(v)
+	}
+	return refusal
+}
+
+// identify finds the key that a request says it is signed with.
+func (b *Books) identify(v *visit) *Refusal {
+	v.account = b.Accounts[v.App]
+	v.payer = v.account
+	switch {
+	case v.account == nil && record.HolderKey(v.App) == nil:
+		return refusal(Forbidden, "application", "none is named %.128q; have an administrator enrol it", v.App)
+	case v.account != nil && v.account.Dropped:
+		return refusal(Forbidden, "application", "the validators have dropped %q from the network", v.App)
+	}
+	var live bool
+	v.key, live = b.Key(v.App, v.Signer)
+	if !live {
+		return unknownKey
+	}
+	return nil
+}
+
+func (b *Books) consider(v *visit) (Action, *Refusal) {
+	if err := v.Check(); err != nil {
+		return Refuse(Invalid, "body", "%v", err)
+	}
+	if refusal := v.permitted(); refusal != nil {
+		return nil, refusal
+	}
+	switch v.Kind {
+	case record.Ask:
+		return b.considerAsk(v)
+	case record.Appeal:
+		return b.considerAppeal(v)
+	case record.Publish:
+		return b.considerPublish(v)
+	case record.Create:
+		return b.considerCreate(v)
+	case record.Enrol:
+		return b.considerEnrol(v)
+	case record.AddKey:
+		return b.once(v, b.considerAddKey)
+	case record.RevokeKey:
+		return b.once(v, b.considerRevokeKey)
+	case record.Configure:
+		return b.once(v, b.considerConfigure)
+	case record.Erase:
+		return b.once(v, b.considerErase)
+	case record.Amend, record.Renew, record.Cancel:
+		return b.once(v, b.considerRevise)
+	default:
+		return Refuse(Invalid, "kind", "this network takes no request to %s", v.Kind)
+	}
+}
+
+func (v *visit) permitted() *Refusal {
+	holderErases := v.account == nil && v.Kind == record.Erase
+	revokesItself := v.account != nil && v.Kind == record.RevokeKey && v.Subject == hex.EncodeToString(v.key.Public)
+	if v.key.Scopes.Has(v.Kind.Scope()) || holderErases || revokesItself {
+		return nil
+	}
+	return refusal(Forbidden, "key", "it may %s, and this needs the scope %s", v.key.Scopes, v.Kind.Scope())
+}
+
+// once takes a request that would do harm if it were done twice. Anyone who has
+// seen it can send it again, years later, so its digest is kept for good.
+func (b *Books) once(v *visit, consider func(*visit) (Action, *Refusal)) (Action, *Refusal) {
+	key := requestSection.key(v.App, v.Key)
+	switch earlier := b.host.Shelf.Get(key); {
+	case bytes.Equal(earlier, v.digest[:]):
+		return nil, nil
+	case earlier != nil:
+		return Refuse(Conflict, "Idempotency-Key", "it was used for another request; send the same body, or use a new key")
+	}
+	v.work += shelfWork
+	apply, refusal := consider(v)
+	if apply == nil {
+		return nil, refusal
+	}
+	return func() {
+		b.host.Shelf.Put(key, v.digest[:])
+		apply()
+	}, nil
+}
+
+// mayBuild refuses work that changes what an application has set up, if it
+// is suspended or has used its ration.
+func (b *Books) mayBuild(a *account) *Refusal {
+	switch {
+	case b.Suspended(a.Name):
+		return suspended(a.Name)
+	case building.exhausted(a.Building, b.Now.Clock):
+		return rationed
+	}
+	return nil
+}

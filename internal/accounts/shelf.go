@@ -1,0 +1,97 @@
+package accounts
+
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+
+	"github.com/google/btree"
+)
+
+// A Shelf is an ordered key-value store. Reads see all earlier writes. It must
+// not guess: if it cannot tell, it panics. Nobody changes a key or a value once
+// it has been handed over, and nobody writes while ranging over From.
+type Shelf interface {
+	Get(key []byte) []byte // nil if there is none; no value is empty
+	Put(key, value []byte)
+	Delete(key []byte)
+	From(key []byte) iter.Seq2[[]byte, []byte] // all at or after key, in order
+}
+
+// A section is one kind of thing on the shelf. Every key begins with 'a' and
+// then its section, so the hall can share the shelf.
+type section byte
+
+const (
+	expiredSection  section = 'c' // contract id: a contract whose cover has ended
+	erasureSection  section = 'e' // contract id, question, author: when its texts were erased
+	incidentSection section = 'i' // contract id, name, beginning: an incident that has been paid
+	requestSection  section = 'r' // application, idempotency key: the digest of a request that was taken
+	expirySection   section = 'x' // time, contract id: its cover ends then
+)
+
+// key ends each name with a zero byte, which no name but the last may hold.
+func (s section) key(names ...string) []byte {
+	key := append(make([]byte, 0, 64), 'a', byte(s))
+	for _, name := range names {
+		key = append(append(key, name...), 0)
+	}
+	return key
+}
+
+// appendTime keeps the order of times, those before 1970 included.
+func appendTime(key []byte, unix int64) []byte {
+	return binary.BigEndian.AppendUint64(key, uint64(unix)^1<<63)
+}
+
+func cutTime(key []byte) (unix int64, rest []byte) {
+	return int64(binary.BigEndian.Uint64(key) ^ 1<<63), key[8:]
+}
+
+// under yields the entries whose keys begin with prefix, without it, from prefix+start on.
+func (b *Books) under(prefix, start []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func([]byte, []byte) bool) {
+		for key, value := range b.host.Shelf.From(append(bytes.Clone(prefix), start...)) {
+			rest, ok := bytes.CutPrefix(key, prefix)
+			if !ok || !yield(rest, value) {
+				return
+			}
+		}
+	}
+}
+
+// A table is a [Shelf] in memory. It can be copied at no cost, since copies
+// share all that neither has changed.
+type table struct{ tree *btree.BTreeG[row] }
+
+type row struct {
+	_     struct{} `cbor:",toarray"`
+	Key   []byte
+	Value []byte
+}
+
+// rowBytes is what a row takes beside its key and value, in nodes that are half full.
+const rowBytes = 104
+
+func newTable() *table {
+	const degree = 32
+	return &table{btree.NewG(degree, func(a, b row) bool { return bytes.Compare(a.Key, b.Key) < 0 })}
+}
+
+func (t *table) Get(key []byte) []byte {
+	found, _ := t.tree.Get(row{Key: key})
+	return found.Value
+}
+
+func (t *table) Put(key, value []byte) {
+	both := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
+	t.tree.ReplaceOrInsert(row{Key: both[:len(key):len(key)], Value: both[len(key):]})
+}
+
+func (t *table) Delete(key []byte) { t.tree.Delete(row{Key: key}) }
+
+func (t *table) From(key []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func([]byte, []byte) bool) {
+		t.tree.AscendGreaterOrEqual(row{Key: key}, func(r row) bool { return yield(r.Key, r.Value) })
+	}
+}
