@@ -10,6 +10,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -55,11 +56,11 @@ type templateInput struct {
 }
 
 func (s *server) template(ctx context.Context, in *templateInput) (*client.Template, error) {
-	var t *hall.Template // It never changes.
-	var versions []*hall.Template
+	var t *accounts.Template // It never changes.
+	var versions []*accounts.Template
 	err := s.readSurely(ctx, func(h *hall.Hall) (sure bool) {
-		if t = h.Template(in.Name); t != nil {
-			versions = h.Versions(t.Parsed().Name)
+		if t = h.Books().Template(in.Name); t != nil {
+			versions = h.Books().Versions(t.Parsed().Name)
 		}
 		return t != nil
 	})
@@ -129,8 +130,8 @@ func (s *server) contract(ctx context.Context, in *contractInput) (*client.Contr
 	}
 	var shown *client.Contract
 	s.backend.Read(func(h *hall.Hall) {
-		if c := h.Contract(in.ID); c != nil {
-			shown = showContract(c)
+		if c := h.Books().Contract(in.ID); c != nil {
+			shown = showContract(h, c)
 		}
 	})
 	if shown == nil {
@@ -139,12 +140,13 @@ func (s *server) contract(ctx context.Context, in *contractInput) (*client.Contr
 	return shown, nil
 }
 
-func showContract(c *hall.Contract) *client.Contract {
+func showContract(h *hall.Hall, c *accounts.Contract) *client.Contract {
+	current, docket := c.RevisionAt(h.Books().Now.Unix), h.Docket(c.ID)
 	shown := &client.Contract{
-		ID: c.ID, Template: c.Template, Owner: c.Owner, Params: c.Params, State: c.State,
+		ID: c.ID, Template: c.Template, Owner: c.Owner, Params: c.Params(current), State: c.State(current),
 		Askers: c.Askers, Appellants: c.Appellants, Positions: c.Positions, Docket: []string{},
 	}
-	for _, id := range c.Docket[:min(len(c.Docket), maxDocketShown)] {
+	for _, id := range docket[:min(len(docket), maxDocketShown)] {
 		shown.Docket = append(shown.Docket, id.String())
 	}
 	return shown
@@ -163,22 +165,21 @@ func (s *server) contracts(ctx context.Context, in *contractsInput) (*client.Con
 	}
 	page := &client.ContractList{Contracts: []client.Contract{}}
 	err := s.scan(ctx, func(h *hall.Hall) {
-		first := least[string]{n: in.Limit + 1, compare: strings.Compare}
-		for id, c := range h.Contracts {
-			if id > in.Cursor && strings.HasPrefix(id, in.Prefix) &&
-				(in.Template == "" || c.Template == in.Template) && (in.Owner == "" || c.Owner == in.Owner) {
-				first.offer(id)
-			}
-		}
 		size := 0
-		for i, id := range first.sorted() {
-			if i == in.Limit || size > maxPageBytes {
-				page.Next = page.Contracts[i-1].ID
+		for c := range h.Books().Contracts(max(in.Cursor, in.Prefix)) {
+			if !strings.HasPrefix(c.ID, in.Prefix) {
 				break
 			}
-			c := h.Contract(id)
-			page.Contracts = append(page.Contracts, *showContract(c))
-			size += len(c.Params) + len(c.State) + record.MaxName*(len(c.Askers)+len(c.Appellants))
+			if c.ID == in.Cursor || in.Template != "" && c.Template != in.Template || in.Owner != "" && c.Owner != in.Owner {
+				continue
+			}
+			if n := len(page.Contracts); n == in.Limit || size > maxPageBytes {
+				page.Next = page.Contracts[n-1].ID
+				break
+			}
+			shown := showContract(h, c)
+			page.Contracts = append(page.Contracts, *shown)
+			size += len(shown.Params) + len(shown.State) + record.MaxName*(len(c.Askers)+len(c.Appellants))
 		}
 	})
 	return page, err

@@ -77,7 +77,7 @@ func (s *server) keyOf(ctx context.Context, name string) (ed25519.PublicKey, err
 	var app record.Application
 	var known bool
 	err := s.readSurely(ctx, func(h *hall.Hall) (sure bool) {
-		app, known = h.Application(name)
+		app, known = h.Books().Application(name)
 		return known
 	})
 	if err == nil && !known {

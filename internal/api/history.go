@@ -88,7 +88,7 @@ func (f feed) Next(ctx context.Context, app string, after uint64) (own []client.
 		}
 		f.backend.Read(func(h *hall.Hall) {
 			for _, entry := range all {
-				c := h.Contract(entry.Question.Contract)
+				c := h.Books().Contract(entry.Question.Contract)
 				if c == nil {
 					return // Just after a restart, the archive is ahead of the hall.
 				}

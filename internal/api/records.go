@@ -68,8 +68,8 @@ func (s *server) sources(r *client.Record) map[int]string {
 	var template *contract.Template
 	var params []byte
 	s.backend.Read(func(h *hall.Hall) {
-		if c := h.Contract(r.Contract); c != nil {
-			template, params = h.Template(c.Template).Parsed(), c.Params
+		if c := h.Books().Contract(r.Contract); c != nil {
+			template, params = h.Books().Template(c.Template).Parsed(), c.Params(0)
 		}
 	})
 	if template == nil {

@@ -81,7 +81,7 @@ func (s *server) questionsLike(ctx context.Context, text string) ([]record.Quest
 
 	var apps []string
 	s.backend.Read(func(h *hall.Hall) {
-		apps = slices.Collect(maps.Keys(h.Accounts))
+		apps = h.Books().Applications()
 		if !short {
 			return
 		}
@@ -91,7 +91,6 @@ func (s *server) questionsLike(ctx context.Context, text string) ([]record.Quest
 			}
 		}
 	})
-	slices.Sort(apps)
 	for _, app := range apps[:min(len(apps), appsTried)] {
 		ids[record.QuestionFor(app, text)] = true
 	}
@@ -102,7 +101,7 @@ func (s *server) questionsLike(ctx context.Context, text string) ([]record.Quest
 func (s *server) contractsLike(text string) []string {
 	var ids []string // Blocks wait while the hall is lent, so the names are only copied then.
 	s.backend.Read(func(h *hall.Hall) {
-		ids = slices.AppendSeq(make([]string, 0, len(h.Contracts)), maps.Keys(h.Contracts))
+		ids = slices.Collect(h.Books().ContractIDs(""))
 	})
 	lower := strings.ToLower(text)
 	ids = slices.DeleteFunc(ids, func(id string) bool { return !strings.Contains(strings.ToLower(id), lower) })

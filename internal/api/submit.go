@@ -43,7 +43,7 @@ func (s *server) submit(ctx context.Context, r *record.Request) (*client.Receipt
 	if refusal == nil {
 		return receiptFor(r, proof), nil
 	}
-	s.backend.Read(func(h *hall.Hall) { refusal = h.Vet(r) })
+	refusal = s.foretell(r)
 	switch {
 	case refusal == nil:
 		return nil, unsure(errors.New("the hall refused a copy of the request, but would take one now"))
@@ -102,20 +102,33 @@ func (s *server) vet(ctx context.Context, r *record.Request) error {
 		}
 		defer done()
 	}
-	var refusal *hall.Refusal
-	err := s.readSurely(ctx, func(h *hall.Hall) (sure bool) {
-		refusal = h.Vet(r)
-		if refusal != nil && r.Kind == record.Appeal && (refusal.Code == hall.NotFound || refusal.Code == hall.TooLate) {
-			// If this node is behind, the window is running. Finding out would
-			// take as long as letting the log decide.
-			refusal = nil
-		}
-		return refusal == nil || refusal.Code == hall.Invalid || refusal.Code == hall.Full
-	})
-	if err == nil && refusal != nil {
+	refusal := s.foretell(r)
+	switch {
+	case refusal == nil:
+		return nil
+	case r.Kind == record.Appeal && (refusal.Code == hall.NotFound || refusal.Code == hall.TooLate):
+		// If this node is behind, the window is running. Finding out would
+		// take as long as letting the log decide.
+		return nil
+	case refusal.Code == hall.Invalid || refusal.Code == hall.Full:
 		return refused(refusal)
 	}
-	return err
+	if err := s.sync(ctx); err != nil {
+		return err
+	}
+	refusal = s.foretell(r)
+	if refusal != nil {
+		return refused(refusal)
+	}
+	return nil
+}
+
+// foretell returns what the next block would say to r. Blocks wait while the hall
+// is lent, so all that the sender could make costly is done after that.
+func (s *server) foretell(r *record.Request) *hall.Refusal {
+	var finish func() *hall.Refusal
+	s.backend.Read(func(h *hall.Hall) { finish = h.VetApart(r) })
+	return finish()
 }
 
 // admit turns new questions away while the validator is overloaded. One that is

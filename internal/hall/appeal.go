@@ -58,8 +58,7 @@ func (h *Hall) refund(r *Round) {
 	for _, b := range r.Ballots {
 		if b.Kind == AppealBallot && b.Verdict != ballot.Passed && b.Verdict != ballot.Split {
 			opener := slices.IndexFunc(r.Appeals, func(a Appeal) bool { return a.Ballot == b.ID })
-			app := h.Accounts[r.Appeals[opener].App]
-			app.Owed -= app.appealCost()
+			h.books.Refund(r.Appeals[opener].App)
 		}
 	}
 }

@@ -117,7 +117,7 @@ func TestAttackAFloodOfForgeries(t *testing.T) {
 	if checks > 500 {
 		t.Errorf("the hall checked %d signatures", checks)
 	}
-	if h.Template("a") == nil || h.Template("b") == nil {
+	if h.Books().Template("a") == nil || h.Books().Template("b") == nil {
 		t.Error("the flood silenced another application, or another carrier")
 	}
 }
@@ -154,7 +154,7 @@ func TestAttackHoardingMemory(t *testing.T) {
 		}
 	}
 	// What room is left must not hold a contract that is mostly names.
-	names := `"` + strings.Repeat("n", 250_000) + `"`
+	names := strings.Repeat(`"`+strings.Repeat("n", 120)+`",`, 2000) + `"n"`
 	codes := s.flood(0, 20, func(i int) record.Request {
 		return record.Request{Kind: record.Create, App: "stranger", Subject: "t0", Body: fmt.Appendf(nil, `[{"id":"p%d","params":{},"askers":[%s]}]`, i, names)}
 	})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -37,6 +38,11 @@ func DefaultConfig(members []Member, rules Rules) Config {
 		Members: members, Rules: rules, Committee: 5, AppealWindow: 5 * time.Second, MaxAppeals: 2,
 		MaxRounds: 12, MaxOpen: 20_000 + 500*len(members), OutageLimit: 30 * time.Second,
 	}
+}
+
+func (c Config) accounts() accounts.Settings {
+	gone := func(v record.Validator) bool { return c.Members[v].Gone }
+	return accounts.Settings{Applications: c.Applications, Members: len(c.Members), Gone: gone, MaxOpen: c.MaxOpen}
 }
 
 // Size counts the members that have not left.

@@ -1,58 +1,50 @@
 package hall
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
-	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// A Contract is a template with fixed terms, and the state that its final
-// outcomes have left.
+// A docket holds the open questions of one contract.
 //
-// Invariant: State changes only when the first question on the docket becomes
-// final. An outcome that is past all challenge therefore still waits for those
-// ahead of it: what it is paid depends on the cover that they leave. It never
-// has to be judged again, since judging does not look at State.
-type Contract struct {
-	_                   struct{} `cbor:",toarray"`
-	ID, Template, Owner string
-	Params              []byte
-	Askers, Appellants  []string
+// Invariant: the contract's state changes only when the first question on the docket
+// becomes final. An outcome that is past all challenge therefore still waits for
+// those ahead of it: what it is paid depends on the cover that they leave.
+type docket struct {
+	_        struct{} `cbor:",toarray"`
+	Template string
+	Open     int
+	Docket   []record.QuestionID // accepted and not ended, by position
+	Line     []record.QuestionID // not yet accepted, by submission; only if the template asks for that order
 
-	State     []byte
-	Positions uint64              // handed out so far
-	Docket    []record.QuestionID // accepted and not ended, by position
-	Line      []record.QuestionID // not yet accepted, by submission; only if the template asks for that order
-
-	template *Template
-	terms    *contract.Terms
+	template *readings
 }
 
-func (c *Contract) bind(t *Template) (err error) {
-	c.template = t
-	c.terms, err = t.parsed.Rebind(c.Params)
-	return err
+// readings are how long a template's questions take to read.
+type readings struct {
+	Reading   gauge // from a leader's call to its proposal
+	Unhurried gauge // the same, when there is no queue
 }
 
-func (c *Contract) sameTerms(d *Contract) bool {
-	return c.Template == d.Template && c.Owner == d.Owner && bytes.Equal(c.Params, d.Params) &&
-		slices.Equal(c.Askers, d.Askers) && slices.Equal(c.Appellants, d.Appellants)
+func (h *Hall) docketOf(q *Question) *docket {
+	name := q.asCase.Template().Ref()
+	if h.Readings[name] == nil {
+		h.Readings[name] = &readings{firstReading, firstReading}
+	}
+	if h.Dockets[q.Contract] == nil {
+		h.Dockets[q.Contract] = &docket{Template: name}
+	}
+	d := h.Dockets[q.Contract]
+	d.template = h.Readings[name]
+	return d
 }
 
-func (c *Contract) mayAsk(app string) bool { return app == c.Owner || slices.Contains(c.Askers, app) }
-
-func (c *Contract) mayAppeal(app string) bool {
-	return c.mayAsk(app) || slices.Contains(c.Appellants, app)
-}
-
-func (c *Contract) place(q *Question) {
-	c.Positions++
-	q.Position = c.Positions
-	c.Docket = append(c.Docket, q.ID)
-	c.Line = without(c.Line, q.ID)
+func (h *Hall) place(q *Question) {
+	q.Position = h.books.Place(q.Contract)
+	q.contract.Docket = append(q.contract.Docket, q.ID)
+	q.contract.Line = without(q.contract.Line, q.ID)
 }
 
 // without removes id. An emptied list is nil, as it is after a restore.
@@ -79,7 +71,7 @@ func (h *Hall) acceptInTurn(q *Question) {
 	}
 }
 
-func (h *Hall) advanceLine(c *Contract) {
+func (h *Hall) advanceLine(c *docket) {
 	for len(c.Line) > 0 {
 		q := h.Questions[c.Line[0]]
 		if q.round().Ballots[0].Verdict != ballot.Passed {
@@ -98,20 +90,19 @@ func (q *Question) ripe() bool {
 }
 
 // settle makes outcomes final, in position order, for as long as they are ripe.
-func (h *Hall) settle(c *Contract) {
+func (h *Hall) settle(c *docket) {
 	for len(c.Docket) > 0 {
 		q := h.Questions[c.Docket[0]]
 		if !q.ripe() {
 			return
 		}
-		outcome := q.Outcome()
-		state, paid, err := q.asCase.Settle(c.State, outcome.parsed, outcome.Award)
+		settled, err := h.books.Settle(&q.Ask, q.Outcome().parsed)
 		if err != nil {
 			q.Reason = "the contract failed: " + err.Error()
 			h.end(q, Undetermined)
 			continue
 		}
-		c.State, q.Paid = state, paid
+		q.Paid = settled.Paid
 		h.end(q, Final)
 	}
 }
@@ -131,7 +122,11 @@ func (h *Hall) end(q *Question, status Status) {
 	q.Status, q.Ended = status, h.At
 	q.contract.Docket = without(q.contract.Docket, q.ID)
 	q.contract.Line = without(q.contract.Line, q.ID)
-	h.Accounts[q.App].Open--
+	h.books.Ended(&q.Ask)
+	q.contract.Open--
+	if q.contract.Open == 0 {
+		delete(h.Dockets, q.Contract)
+	}
 	delete(h.Questions, q.ID)
 	h.out.Ended = append(h.out.Ended, q)
 	h.out.NeedsSeal = true

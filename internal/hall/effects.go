@@ -3,6 +3,7 @@ package hall
 import (
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -43,35 +44,22 @@ type Effects struct {
 	NeedsSeal bool
 }
 
-// A Reply says what became of a request. A repeat of one that was taken is
-// taken again, to no further effect, and so earns a receipt of its own.
-type Reply struct {
-	Request  record.Digest
-	Question record.QuestionID // for Ask and Appeal
-	Refusal  *Refusal          // nil if it was taken
-}
-
-// A Refusal is why a request changed nothing.
-type Refusal struct {
-	Code   RefusalCode
-	Field  string // the part of the request at fault
-	Detail string // the problem and its fix
-}
-
-func (r *Refusal) Error() string { return r.Field + ": " + r.Detail }
-
-// A RefusalCode sorts refusals by what the sender can do about them.
-type RefusalCode uint8
+// What became of a request is the books' to say.
+type (
+	Reply       = accounts.Reply
+	Refusal     = accounts.Refusal
+	RefusalCode = accounts.RefusalCode
+)
 
 const (
-	Unsigned  RefusalCode = iota + 1 // a carrier can cause this one, so it says nothing about the true request
-	Forbidden                        // the application may not do this
-	NotFound
-	Invalid
-	Conflict // the key or name is taken by something different
-	TooLate  // no appeal can be heard now
-	NoAllowance
-	Full // too many questions are open
+	Unsigned    = accounts.Unsigned
+	Forbidden   = accounts.Forbidden
+	NotFound    = accounts.NotFound
+	Invalid     = accounts.Invalid
+	Conflict    = accounts.Conflict
+	TooLate     = accounts.TooLate
+	NoAllowance = accounts.NoAllowance
+	Full        = accounts.Full
 )
 
 // A Duty is work that the hall hands to one validator.

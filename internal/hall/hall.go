@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 
+	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -22,15 +23,15 @@ type Host struct {
 // A Hall holds all open questions and all contracts. Apply must not run at the
 // same time as any other method; the others may run together.
 type Hall struct {
-	cfg  Config
-	host Host
+	cfg   Config
+	host  Host
+	books *accounts.Books
 	state
 
 	// All that follows can be rebuilt from the state.
 	live     []*Ballot // the open ballots, by id, and some that have just been decided
 	ballots  register
 	tables   map[int]*ballot.Table // by the number drawn last
-	carried  map[batchID]bool      // nil until it is first needed
 	spread   spread
 	gone     ballot.Set // the numbers of those who have left
 	out      Effects    // of the block being applied
@@ -48,11 +49,9 @@ type state struct {
 	LastBallot record.BallotID
 	Turns      []turn       // the latest proposers, newest first
 	Windows    []openWindow // oldest first
-	Carried    []carried    // oldest first
 
-	Accounts  map[string]*account
-	Templates map[string]*Template
-	Contracts map[string]*Contract
+	Readings  map[string]*readings // by template
+	Dockets   map[string]*docket   // of the contracts that have open questions
 	Questions map[record.QuestionID]*Question
 
 	Members    []Standing
@@ -79,17 +78,14 @@ func New(network record.Network, cfg Config, host Host) (*Hall, error) {
 		state: state{
 			Pace:       firstPace(),
 			NewestSeal: Seal{Seed: record.Digest(network)},
-			Accounts:   make(map[string]*account),
-			Templates:  make(map[string]*Template),
-			Contracts:  make(map[string]*Contract),
+			Readings:   make(map[string]*readings),
+			Dockets:    make(map[string]*docket),
 			Questions:  make(map[record.QuestionID]*Question),
 			Members:    make([]Standing, len(cfg.Members)),
 		},
 	}
 	h.adopt(cfg)
-	for _, app := range cfg.Applications {
-		h.Accounts[app.Name] = &account{Application: app}
-	}
+	h.books = accounts.New(cfg.accounts(), accounts.Host{Signed: host.Signed})
 	return h, nil
 }
 
@@ -109,6 +105,7 @@ func (h *Hall) Apply(block Block) Effects {
 	for _, seal := range block.Seals {
 		h.onSeal(seal)
 	}
+	h.books.Begin(accounts.Now{Height: h.At.Height, Clock: h.At.Clock, Unix: h.At.Unix}, intake{h})
 	for _, batch := range block.Batches {
 		h.onBatch(batch)
 	}
@@ -131,10 +128,9 @@ func (h *Hall) onBatch(batch record.Verified) {
 	if int(batch.From) >= len(h.Members) || h.gone.Has(int(batch.From)) {
 		return
 	}
-	if len(batch.Requests) > 0 && h.firstCarriage(batch) {
-		for i := range batch.Requests {
-			h.onRequest(batch.From, &batch.Requests[i])
-		}
+	for _, reply := range h.books.Take(batch, intake{h}) {
+		h.out.NeedsSeal = h.out.NeedsSeal || reply.Refusal == nil
+		h.out.Replies = append(h.out.Replies, reply)
 	}
 	h.warmVotes(batch.Batch)
 	for _, reveal := range batch.Reveals {

@@ -37,7 +37,7 @@ func (h *Hall) onChange(c *Change) {
 	}
 	h.adopt(c.Config)
 	h.admitMembers(c.NewKeys)
-	h.reenrol(old.Applications)
+	h.books.Adopt(h.cfg.accounts())
 	h.Turns = nil // a window must now span enough of the new set's proposers
 	if old.AppealWindow > h.cfg.AppealWindow {
 		for _, q := range h.Questions {
@@ -92,30 +92,6 @@ func (h *Hall) rekeyedSince(b *Ballot, v record.Validator) bool {
 func (h *Hall) vacate(b *Ballot, v record.Validator) {
 	if seat := b.seatOf(v); b.Verdict == ballot.Open && seat != nil && seat.Revealed == 0 {
 		*seat = Seat{Validator: v, Since: h.At.Clock}
-	}
-}
-
-// reenrol applies the differences between two lists of applications. One that is
-// dropped keeps its name and its contracts, and can ask for nothing more.
-//
-// An administrator's key may be revoked because it was stolen, and a thief would
-// have enrolled others. So only those on the new list are administrators then.
-func (h *Hall) reenrol(old []record.Application) {
-	revoked := false
-	for _, was := range old {
-		h.Accounts[was.Name].Dropped = true
-		revoked = revoked || was.Admin && !slices.ContainsFunc(h.cfg.Applications, func(app record.Application) bool {
-			return app.Admin && app.Name == was.Name && app.Key.Equal(was.Key)
-		})
-	}
-	for _, app := range h.Accounts {
-		app.Admin = app.Admin && !revoked
-	}
-	for _, app := range h.cfg.Applications {
-		if h.Accounts[app.Name] == nil {
-			h.Accounts[app.Name] = new(account)
-		}
-		h.Accounts[app.Name].Application, h.Accounts[app.Name].Dropped = app, false
 	}
 }
 

@@ -1,10 +1,9 @@
 package hall
 
 import (
-	"cmp"
 	"slices"
 
-	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -17,34 +16,16 @@ func (h *Hall) Open() int { return len(h.Questions) }
 // Question returns a question that has not ended, or nil.
 func (h *Hall) Question(id record.QuestionID) *Question { return h.Questions[id] }
 
-// Contract returns a contract, or nil.
-func (h *Hall) Contract(id string) *Contract { return h.Contracts[id] }
-
-// Template returns a template, or nil.
-func (h *Hall) Template(name string) *Template { return h.Templates[contract.CanonicalRef(name)] }
-
-// Application returns an enrolled application.
-func (h *Hall) Application(name string) (record.Application, bool) {
-	if a := h.Accounts[name]; a != nil && !a.Dropped {
-		return a.Application, true
-	}
-	return record.Application{}, false
-}
+// Books returns the applications, templates and contracts. Callers only read them.
+func (h *Hall) Books() *accounts.Books { return h.books }
 
 // Standings returns a copy of every validator's standing.
 func (h *Hall) Standings() []Standing { return slices.Clone(h.Members) }
 
-// Versions returns the templates of one name, oldest first. All have one owner.
-//
-// A contract is bound to one version for good, and nothing can change its
-// params, so the terms of a question are those that stood when it was asked.
-func (h *Hall) Versions(name string) []*Template {
-	var versions []*Template
-	for _, t := range h.Templates {
-		if t.parsed.Name == name {
-			versions = append(versions, t)
-		}
+// Docket returns a contract's questions that are accepted and have not ended, by position.
+func (h *Hall) Docket(contract string) []record.QuestionID {
+	if d := h.Dockets[contract]; d != nil {
+		return d.Docket
 	}
-	slices.SortFunc(versions, func(a, b *Template) int { return cmp.Compare(a.parsed.Version, b.parsed.Version) })
-	return versions
+	return nil
 }

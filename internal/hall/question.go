@@ -3,6 +3,7 @@ package hall
 import (
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -48,6 +49,7 @@ type Question struct {
 	App      string
 	Contract string
 	Args     []byte
+	Ask      accounts.Ask
 
 	Status       Status
 	Rounds       []*Round
@@ -59,7 +61,7 @@ type Question struct {
 	Asked, Accepted, Ended Moment
 	Promised               Clock // the appeal window, if it was shortened while the question was open
 
-	contract *Contract
+	contract *docket
 	asCase   *contract.Case
 }
 

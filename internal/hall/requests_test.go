@@ -64,8 +64,8 @@ func TestNamesAreBoundForGood(t *testing.T) {
 			}
 		}
 	}
-	if _, enrolled := s.hall.Application("broker"); !enrolled || s.hall.Contract("spoilt") != nil ||
-		s.hall.Contract("a").Owner != "broker" || !bytes.Equal(s.hall.Template("port_closure").Source, source) {
+	if _, enrolled := s.hall.Books().Application("broker"); !enrolled || s.hall.Books().Contract("spoilt") != nil ||
+		s.hall.Books().Contract("a").Owner != "broker" || !bytes.Equal(s.hall.Books().Template("port_closure").Source, source) {
 		t.Error("a refused request left something behind, or one that was taken did not")
 	}
 }

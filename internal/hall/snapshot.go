@@ -7,8 +7,8 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/ballot"
-	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -16,10 +16,10 @@ import (
 // the same height, whether or not it has been restored along the way.
 func (h *Hall) Snapshot() []byte { return bytes.Join(slices.Collect(h.Freeze()), nil) }
 
-// A preamble starts a snapshot. The contracts and then the questions follow it.
+// A preamble comes after the books in a snapshot, and the questions follow it.
 type preamble struct {
-	State                state // without those two
-	Contracts, Questions int
+	State     state // without those
+	Questions int
 }
 
 // Freeze returns the snapshot of this moment, in pieces. It only copies what
@@ -27,20 +27,20 @@ type preamble struct {
 // the pieces are read, and may run beside Apply.
 func (h *Hall) Freeze() iter.Seq[[]byte] {
 	rest := h.state
-	rest.Contracts, rest.Questions = map[string]*Contract{}, map[record.QuestionID]*Question{}
-	first := record.Encode(preamble{rest, len(h.Contracts), len(h.Questions)})
-	contracts := make([]Contract, 0, len(h.Contracts))
-	for _, c := range h.Contracts {
-		contracts = append(contracts, c.frozen())
-	}
+	rest.Questions = map[record.QuestionID]*Question{}
+	first := record.Encode(preamble{rest, len(h.Questions)})
+	books := h.books.Freeze()
 	questions := make([]Question, 0, len(h.Questions))
 	for _, q := range h.Questions {
 		questions = append(questions, q.frozen())
 	}
 	return func(yield func([]byte) bool) {
-		_ = yield(first) &&
-			encodeSorted(contracts, func(a, b *Contract) int { return cmp.Compare(a.ID, b.ID) }, yield) &&
-			encodeSorted(questions, func(a, b *Question) int { return bytes.Compare(a.ID[:], b.ID[:]) }, yield)
+		for piece := range books {
+			if !yield(piece) {
+				return
+			}
+		}
+		_ = yield(first) && encodeSorted(questions, func(a, b *Question) int { return bytes.Compare(a.ID[:], b.ID[:]) }, yield)
 	}
 }
 
@@ -56,11 +56,6 @@ func encodeSorted[T any](items []T, compare func(a, b *T) int, yield func([]byte
 		}
 	}
 	return true
-}
-
-func (c Contract) frozen() Contract {
-	c.Docket, c.Line = slices.Clone(c.Docket), slices.Clone(c.Line)
-	return c
 }
 
 // frozen shares what is never written again: proposals, appeals, dissents,
@@ -87,11 +82,6 @@ func (q Question) frozen() Question {
 func decodeState(snapshot []byte) (state, error) {
 	var p preamble
 	rest, err := record.DecodeFirst(snapshot, &p)
-	for i := 0; i < p.Contracts && err == nil; i++ {
-		c := new(Contract)
-		rest, err = record.DecodeFirst(rest, c)
-		p.State.Contracts[c.ID] = c
-	}
 	for i := 0; i < p.Questions && err == nil; i++ {
 		q := new(Question)
 		rest, err = record.DecodeFirst(rest, q)
@@ -107,21 +97,15 @@ func Restore(network record.Network, cfg Config, host Host, snapshot []byte) (*H
 	if err != nil {
 		return nil, err
 	}
+	h.books, snapshot, err = accounts.Restore(cfg.accounts(), accounts.Host{Signed: h.host.Signed}, snapshot)
+	if err != nil {
+		return nil, err
+	}
 	if h.state, err = decodeState(snapshot); err != nil {
 		return nil, fmt.Errorf("decoding the hall's snapshot: %w", err)
 	}
 	if len(h.Members) != len(cfg.Members) {
 		return nil, fmt.Errorf("the snapshot has %d validators, and the network %d", len(h.Members), len(cfg.Members))
-	}
-	for _, t := range h.Templates {
-		if t.parsed, err = contract.Parse(t.Source); err != nil {
-			return nil, fmt.Errorf("restoring template %s: %w", t.Name, err)
-		}
-	}
-	for _, c := range h.Contracts {
-		if err := c.bind(h.Templates[c.Template]); err != nil {
-			return nil, fmt.Errorf("restoring contract %s: %w", c.ID, err)
-		}
 	}
 	for _, q := range h.Questions {
 		if err := h.relink(q); err != nil {
@@ -137,10 +121,10 @@ func Restore(network record.Network, cfg Config, host Host, snapshot []byte) (*H
 
 // relink rebuilds what a snapshot leaves out of a question.
 func (h *Hall) relink(q *Question) (err error) {
-	q.contract = h.Contracts[q.Contract]
-	if q.asCase, err = q.contract.terms.Ask(q.Args); err != nil {
+	if q.asCase, err = h.books.Case(&q.Ask); err != nil {
 		return err
 	}
+	q.Ask.Case, q.contract = q.asCase, h.docketOf(q)
 	for _, r := range q.Rounds {
 		if p := r.Proposal; p != nil {
 			if p.parsed, err = q.asCase.Template().ParseAnswer(p.Answer); err != nil {

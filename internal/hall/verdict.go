@@ -44,7 +44,7 @@ func (h *Hall) accept(q *Question) {
 	h.noteLead(r.Leader, true)
 	if q.Status == Pending {
 		q.Status, q.Accepted = Accepted, h.At
-		q.contract.place(q)
+		h.place(q)
 	}
 	if template := q.asCase.Template(); h.cfg.Rules.Audit && (r.Proposal.Award > 0 || template.AuditAll) {
 		// Liars have shown their hand, and only now is it settled who checks.

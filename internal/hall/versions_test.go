@@ -45,10 +45,10 @@ func TestANewVersionLeavesLivePoliciesAlone(t *testing.T) {
 		}
 	}
 	h := s.hall
-	if h.Open() != 1 || !bytes.Equal(h.Template(h.Contract("old").Template).Source, first.Body) {
+	if h.Open() != 1 || !bytes.Equal(h.Books().Template(h.Books().Contract("old").Template).Source, first.Body) {
 		t.Error("the terms changed under an open question")
 	}
-	if versions := h.Versions("prize"); len(versions) != 2 || versions[1].Name != "prize@2" || h.Contract("new").Template != "prize@2" {
+	if versions := h.Books().Versions("prize"); len(versions) != 2 || versions[1].Name != "prize@2" || h.Books().Contract("new").Template != "prize@2" {
 		t.Errorf("the versions are %v", versions)
 	}
 }
