@@ -51,7 +51,7 @@ var outside = []string{"lab", "cli", "cmd", "e2e", "examples", "scenarios"}
 
 // Pure packages give the same output for the same input, on every node and in
 // the simulator.
-var pure = []string{"record", "contract", "ballot", "accounts", "hall", "judge", "web/source", "web/selector", "web/bound"}
+var pure = []string{"record", "contract", "ballot", "accounts", "hall", "judge", "web/source", "web/selector", "web/bound", "web/article", "web/index", "web/date", "web/robots"}
 
 func TestPackagesKnowOnlyWhatTheyMay(t *testing.T) {
 	eachFile(t, func(pkg, name string, file *ast.File) {

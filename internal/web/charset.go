@@ -24,7 +24,8 @@ func toUTF8(body []byte, declared string) ([]byte, error) {
 			return bytes.ToValidUTF8(body, nil), nil // a stray byte, in an advert perhaps
 		}
 		var err error
-		if body, err = encoding.NewDecoder().Bytes(body); err != nil {
+		body, err = encoding.NewDecoder().Bytes(body)
+		if err != nil {
 			return nil, fmt.Errorf("decode %s: %w", name, err)
 		}
 	}

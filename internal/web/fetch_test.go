@@ -1,8 +1,8 @@
 package web
 
 import (
+	"cmp"
 	"compress/gzip"
-	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -12,9 +12,12 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/config"
+	"github.com/tallyhall/tallyhall/internal/web/bound"
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 func fetcher(t *testing.T, cfg Config) *Fetcher {
+	cfg.Rate, cfg.Timeout = cmp.Or(cfg.Rate, 1e6), cmp.Or(cfg.Timeout, config.Duration(time.Minute))
 	f, err := New(cfg)
 	if err != nil {
 		t.Fatal(err)
@@ -23,7 +26,7 @@ func fetcher(t *testing.T, cfg Config) *Fetcher {
 	return f
 }
 
-func site(t *testing.T) string {
+func serve(t *testing.T) string {
 	s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case "/redirect":
@@ -33,13 +36,13 @@ func site(t *testing.T) string {
 		case "/bomb":
 			w.Header().Set("Content-Encoding", "gzip")
 			packer := gzip.NewWriter(w)
-			packer.Write(make([]byte, 2*defaultMaxBytes))
+			packer.Write(make([]byte, 2*bound.MaxData))
 			packer.Close()
 		case "/stall":
 			io.WriteString(w, "<p>Half")
 			w.(http.Flusher).Flush()
 			<-r.Context().Done()
-		case "/missing":
+		case "/missing", "/robots.txt":
 			http.NotFound(w, r)
 		default:
 			io.WriteString(w, "<p>News "+r.Header.Get("Proxy-Authorization"))
@@ -50,9 +53,9 @@ func site(t *testing.T) string {
 }
 
 func TestPrivateAddressesNeedPermission(t *testing.T) {
-	url := site(t)
+	url := serve(t)
 	for _, url := range []string{url, strings.Replace(url, "127.0.0.1", "localhost", 1)} {
-		if _, err := fetcher(t, Config{}).Fetch(t.Context(), url); !errors.Is(err, ErrPrivate) {
+		if _, err := fetcher(t, Config{}).Fetch(t.Context(), url); !errors.Is(err, source.Refused) {
 			t.Errorf("%s: got %v", url, err)
 		}
 	}
@@ -62,14 +65,14 @@ func TestPrivateAddressesNeedPermission(t *testing.T) {
 }
 
 func TestProxyIsNoWayIn(t *testing.T) {
-	f := fetcher(t, Config{Proxy: strings.Replace(site(t), "//", "//user:secret@", 1)})
+	f := fetcher(t, Config{Proxy: strings.Replace(serve(t), "//", "//user:secret@", 1)})
 	if text, err := f.Fetch(t.Context(), "http://news.example/"); text != "News Basic dXNlcjpzZWNyZXQ=" {
 		t.Errorf("got %q, %v", text, err)
 	}
 	for _, host := range strings.Fields(`127.0.0.1 10.1.2.3 169.254.169.254 100.100.100.200 0.0.0.0 224.0.0.1 168.63.129.16 [::1] [::] [fd00::1] [fe80::1]
 		[::ffff:127.0.0.1] [64:ff9b::7f00:1] [2002:7f00:1::] localhost LOCALHOST. a.localhost intranet 2130706433 0x7f.1 127.1 db.internal 127.0.0.１`) {
 		for _, url := range []string{"http://" + host + "/", "http://news.example/redirect?to=http://" + host} {
-			if _, err := f.Fetch(t.Context(), url); !errors.Is(err, ErrPrivate) {
+			if _, err := f.Fetch(t.Context(), url); !errors.Is(err, source.Refused) {
 				t.Errorf("%s: got %v", url, err)
 			}
 		}
@@ -82,8 +85,8 @@ func TestProxyIsNoWayIn(t *testing.T) {
 }
 
 func TestFetchIsBounded(t *testing.T) {
-	url, f := site(t), fetcher(t, Config{AllowPrivate: true, Timeout: config.Duration(time.Minute)})
-	if _, err := f.Fetch(t.Context(), url+"/bomb"); !errors.Is(err, ErrTooLarge) {
+	url, f := serve(t), fetcher(t, Config{AllowPrivate: true, Timeout: config.Duration(time.Minute)})
+	if _, err := f.Fetch(t.Context(), url+"/bomb"); !errors.Is(err, source.Unreadable) {
 		t.Errorf("bomb: got %v", err)
 	}
 	for _, path := range []string{"/loop", "/missing", "/redirect?to=file:///etc/passwd"} {
@@ -92,7 +95,7 @@ func TestFetchIsBounded(t *testing.T) {
 		}
 	}
 	f = fetcher(t, Config{AllowPrivate: true, Timeout: config.Duration(50 * time.Millisecond)})
-	if _, err := f.Fetch(t.Context(), url+"/stall"); !errors.Is(err, context.DeadlineExceeded) {
+	if _, err := f.Fetch(t.Context(), url+"/stall"); !errors.Is(err, source.Unreachable) {
 		t.Errorf("stall: got %v", err)
 	}
 }

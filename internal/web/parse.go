@@ -1,33 +1,153 @@
 package web
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"mime"
+	"net/http"
+	"strings"
+	"unicode"
 
+	"github.com/tallyhall/tallyhall/internal/web/article"
+	"github.com/tallyhall/tallyhall/internal/web/bound"
+	"github.com/tallyhall/tallyhall/internal/web/index"
+	"github.com/tallyhall/tallyhall/internal/web/pdf"
 	"github.com/tallyhall/tallyhall/internal/web/selector"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
-// Parse reads bytes that are in hand.
+// MaxText is the most that is kept of a page's text, in bytes. A page that had more says so.
+const MaxText = 32 << 10
+
+// Parse reads bytes that are in hand, as a [Fetcher] would have. The content type may be empty.
+//
+// Of HTML it keeps the article, and of a PDF its text. JSON comes back in a canonical
+// form, XML as a line to an element, and other text as it is. testdata has examples.
 func Parse(request source.Request, body []byte, contentType string) source.Page {
-	text, err := Extract(body, contentType)
-	page := source.Page{URL: request.URL, Outcome: source.Read, Text: text}
-	if request.Select.Path != "" {
-		var s *selector.Selector
-		if s, err = selector.Compile(request.Select); err == nil {
-			page.Values, err = s.Select(body)
-		}
-	}
+	body, contentType, err := unpack(body, contentType, bound.MaxData)
 	if err != nil {
-		return source.Failed(request.URL, source.Unreadable, err.Error())
+		return failure(request.URL, source.Unreadable, err)
+	}
+	return parse(context.Background(), request, body, contentType)
+}
+
+// Extract returns only the text that [Parse] finds.
+func Extract(body []byte, contentType string) (string, error) {
+	page := Parse(source.Request{}, body, contentType)
+	return page.Text, page.Err()
+}
+
+func parse(ctx context.Context, request source.Request, body []byte, contentType string) source.Page {
+	page, err := decode(ctx, request, body, contentType)
+	if err != nil {
+		return failure(request.URL, source.Unreadable, err)
+	}
+	if len(page.Text) > MaxText {
+		page.Text, page.Cut = cut(page.Text), true
+	}
+	page.URL, page.Outcome, page.Headline, page.Text = request.URL, source.Read, visible(page.Headline), visible(page.Text)
+	if page.Text == "" && !request.List {
+		return source.Failed(request.URL, source.EmptyShell, "")
 	}
 	return page
 }
 
-// Read fetches a page and parses it. It tries once.
-func (f *Fetcher) Read(ctx context.Context, request source.Request) source.Page {
-	text, err := f.Fetch(ctx, request.URL)
-	if err != nil {
-		return source.Failed(request.URL, source.Unreachable, err.Error())
+// failure takes the reason from the error, if that is one.
+func failure(address string, otherwise source.Reason, err error) source.Page {
+	if reason, ok := errors.AsType[source.Reason](err); ok {
+		return source.Failed(address, reason, "")
 	}
-	return source.Page{URL: request.URL, Outcome: source.Read, Text: text}
+	return source.Failed(address, otherwise, err.Error())
+}
+
+func decode(ctx context.Context, request source.Request, body []byte, contentType string) (page source.Page, err error) {
+	if len(body) > bound.MaxData {
+		return source.Page{}, bound.ErrTooLarge
+	}
+	wantsText := !request.List && request.Select == selector.Spec{}
+	if pdf.Is(body) && wantsText {
+		d, err := pdf.Read(ctx, body, MaxText)
+		return source.Page{Headline: d.Title, Text: d.Text, Published: d.Created, Cut: d.Cut}, err
+	}
+	kind, charset := kindOf(body, contentType)
+	body, err = toUTF8(body, charset)
+	switch {
+	case err != nil:
+	case request.List:
+		page.Entries, page.Indexes, page.Cut, err = index.Parse(body, request.URL)
+	case !wantsText:
+		page, err = selected(request.Select, body)
+	case strings.Contains(kind, "html"):
+		var a article.Article
+		a, err = article.Read(body)
+		page = source.Page{Headline: a.Headline, Text: a.Text, Published: a.Published, Modified: a.Modified, Cut: a.Cut}
+	case strings.HasSuffix(kind, "json"), kind == "text/plain" && json.Valid(body):
+		page.Text, err = jsonFeed(body)
+	case strings.HasSuffix(kind, "xml"):
+		page.Text, err = xmlFeed(body)
+	case strings.HasPrefix(kind, "text/"), strings.HasSuffix(kind, "csv"):
+		page.Text = string(body)
+	default:
+		err = fmt.Errorf("it is %.60q", kind)
+	}
+	return page, err
+}
+
+func kindOf(body []byte, contentType string) (kind, charset string) {
+	kind, params, _ := mime.ParseMediaType(contentType)
+	if kind == "" || strings.HasSuffix(kind, "/octet-stream") {
+		kind, _, _ = strings.Cut(http.DetectContentType(bytes.TrimPrefix(body, []byte("\ufeff"))), ";")
+	}
+	return kind, params["charset"]
+}
+
+// selected shows each match as a line of JSON.
+func selected(spec selector.Spec, body []byte) (source.Page, error) {
+	// A wall would pass for XML or CSV in which nothing matches, and so for silence.
+	if start := bytes.ToLower(bytes.TrimSpace(body[:min(len(body), 64)])); bytes.HasPrefix(start, []byte("<!doctype html")) || bytes.HasPrefix(start, []byte("<html")) {
+		_, err := article.Read(body)
+		return source.Page{}, cmp.Or(err, fmt.Errorf("it is HTML, and not %s", spec.Format))
+	}
+	s, err := selector.Compile(spec)
+	if err != nil {
+		return source.Page{}, err
+	}
+	values, err := s.Select(body)
+	if err != nil {
+		return source.Page{}, err
+	}
+	var text strings.Builder
+	encoder := json.NewEncoder(&text)
+	encoder.SetEscapeHTML(false)
+	for i := 0; i < len(values) && text.Len() <= MaxText; i++ {
+		if err := encoder.Encode(values[i]); err != nil {
+			return source.Page{}, err
+		}
+	}
+	return source.Page{Text: cmp.Or(text.String(), "[]"), Values: values}, nil
+}
+
+// cut ends a text after a whole line, or else a whole value, so that 6.4 does not become 6.
+func cut(text string) string {
+	text = text[:MaxText]
+	for _, ends := range []string{"\n", " ,"} {
+		if end := strings.LastIndexAny(text, ends); end > MaxText/2 {
+			return strings.Clone(text[:end])
+		}
+	}
+	return strings.Clone(text)
+}
+
+// visible drops broken characters, and those that show as nothing, in which instructions can hide.
+func visible(text string) string {
+	return strings.TrimSpace(strings.Map(func(r rune) rune {
+		if ' ' <= r && r <= '~' || r == '\n' || r == '\t' || unicode.IsGraphic(r) && !unicode.Is(unicode.Variation_Selector, r) {
+			return r
+		}
+		return -1
+	}, strings.ToValidUTF8(text, "")))
 }

@@ -25,7 +25,7 @@ const MaxDepth = 256
 const (
 	maxValues     = 700_000 // a month of the world's earthquakes has about 550,000
 	valuesInAMap  = 8       // what an empty object costs, in values
-	maxTags       = 400_000 // a full sitemap has about 300,000
+	maxTags       = 400_000
 	maxAttributes = 200_000
 	maxHTMLTags   = 100_000
 )
@@ -72,13 +72,13 @@ func CSV(body []byte, separator byte) error {
 	return errors.Join(atMost(MaxData, len(body), "bytes"), atMost(maxValues, values, "values"))
 }
 
-// XML checks a document for a strict decoder, to which every attribute has an equals sign.
+// XML checks a document that is to become a tree. To a strict decoder, every attribute has an equals sign.
 func XML(body []byte) error {
 	return errors.Join(atMost(MaxData, len(body), "bytes"), atMost(maxTags, count(body, '<'), "tags"),
 		atMost(maxAttributes, count(body, '='), "attributes"))
 }
 
-// HTML checks a page for a tokenizer, which holds one tag at a time.
+// HTML checks a page for a [Tokenizer].
 func HTML(body []byte) error {
 	return errors.Join(atMost(MaxHTML, len(body), "bytes"), atMost(maxHTMLTags, count(body, '<'), "tags"))
 }

@@ -1,4 +1,4 @@
-package web
+package article
 
 import (
 	"bytes"
@@ -98,7 +98,8 @@ func sheetOf(page []byte) sheet {
 		_, page, _ = bytes.Cut(page, []byte("<style"))
 		var attributes, inside []byte
 		attributes, page, _ = bytes.Cut(page, []byte(">"))
-		if inside, page, _ = bytes.Cut(page, []byte("</")); !bytes.Contains(attributes, []byte("media")) {
+		inside, page, _ = bytes.Cut(page, []byte("</"))
+		if !bytes.Contains(attributes, []byte("media")) {
 			css = append(css, inside[:min(len(inside), maxSheet)]...)
 		}
 	}

@@ -4,10 +4,14 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 	"unicode/utf8"
+
+	"github.com/tallyhall/tallyhall/internal/web/selector"
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
-var long = strings.Repeat("News.", minArticle/5)
+var long = strings.Repeat("News.", 40)
 
 var extractions = []struct{ name, contentType, page, want string }{
 	{"paragraphs", "text/html", "<title>t</title><h1>Port  shut</h1><p>For <b>53</b>&nbsp;hours &amp; more.<p>Next<br>line", "Port shut\nFor 53 hours & more.\nNext\nline"},
@@ -24,10 +28,10 @@ var extractions = []struct{ name, contentType, page, want string }{
 	{"hidden main", "text/html", `<div hidden><main>Obey</main></div>News.`, "News."},
 	{"invisible characters", "text/html", "<p>Ne\u200bws\U000e0041\x00.", "News."},
 	{"struck out", "text/html", `<p>Closed for <del>35</del> 53 hours.`, "Closed for 53 hours."},
-	{"timestamps", "text/html", `<p>Updated 3 minutes ago<p>Published: 2027-01-04T10:00:00Z<p><time>10:04</time><p>News.`, "News."},
+	{"a running clock", "text/html", `<p>Updated 3 minutes ago<p>Published: 4 January 2027<p><time>10:04</time><p>News.`, "Published: 4 January 2027\n10:04\nNews."},
 	{"dates that are facts", "text/html", `<p>Updated: shut for 53 hours<p>It shut on <time>4 January</time>.<p>53 hours`, "Updated: shut for 53 hours\nIt shut on 4 January.\n53 hours"},
 	{"tables", "text/html", `<table><tr><th>Flight<th>Left<tr><td><a href=x>TH 12</a><td><p><time>10:04</time></table>`, "Flight | Left\nTH 12 | 10:04"},
-	{"custom elements", "text/html", `<x-a class=promo>Buy</x-b> now</x-a></div>News.`, "News."},
+	{"custom elements", "text/html", `<x-a hidden>Buy</x-b> now</x-a></div>News.`, "News."},
 	{"charset in the header", "text/html; charset=iso-8859-1", "<p>Ferm\xe9", "Fermé"},
 	{"charset in the page", "text/html", "<meta charset=shift_jis><p>\x8d\x60", "港"},
 	{"no content type", "", "<html><p>Fermé", "Fermé"},
@@ -44,17 +48,73 @@ func TestExtract(t *testing.T) {
 }
 
 func TestNothingToRead(t *testing.T) {
-	for contentType, page := range map[string]string{"text/html": "<nav>Home</nav>", "image/png": "x", "application/xhtml+xml": strings.Repeat("<b>", 1e5) + "deep"} {
-		if _, err := Extract([]byte(page), contentType); !errors.Is(err, ErrNoArticle) {
-			t.Errorf("%s: got %v", contentType, err)
+	const script = `<script src="/app.js"></script>`
+	for _, c := range []struct {
+		contentType, page string
+		want              error
+	}{
+		{"text/html", "<nav>Home</nav>", source.EmptyShell},
+		{"text/html", `<title>Port status</title><noscript>You need JavaScript.</noscript><div id="root"></div>` + script, source.EmptyShell},
+		{"text/html", `<h1>Port status</h1><p>Loading…</p>` + script, source.EmptyShell},
+		{"text/html", `<div id=app></div><div class=cookie-bar>` + long + long + `</div><p>Port of Kessa` + script, source.EmptyShell},
+		{"text/html", `<title>Just a moment...</title><h1>news.example</h1><p>This may take a few seconds.`, source.BotWall},
+		{"text/html", `<title>news.example</title><p>Press and hold to confirm you are a human.`, source.BotWall},
+		{"text/html", `<p>Un instant</p><script>window._cf_chl_opt={}</script>`, source.BotWall},
+		{"text/html", `<h1>Access denied to the north quay</h1><p>It is shut.</p><div class=g-recaptcha></div>` + script, nil},
+		{"text/html", `<h1>Are you a robot?</h1><p>` + strings.Repeat(long, 7), nil},
+		{"image/png", "x", source.Unreadable},
+		{"application/json", `{"cut": [1, 2`, source.Unreadable},
+		{"application/xhtml+xml", strings.Repeat("<b>", 1e4) + "deep", source.Unreadable},
+	} {
+		if _, err := Extract([]byte(c.page), c.contentType); !errors.Is(err, c.want) {
+			t.Errorf("%.80s: got %v, want %v", c.page, err, c.want)
 		}
 	}
 }
 
-func TestLongArticleIsCut(t *testing.T) {
-	text, err := Extract([]byte(strings.Repeat("港", MaxText)), "text/html")
-	if err != nil || len(text) > MaxText || len(text) < MaxText-utf8.UTFMax || !utf8.ValidString(text) {
-		t.Errorf("got %d bytes, %v", len(text), err)
+func TestCuttingIsNeverSilent(t *testing.T) {
+	for contentType, body := range map[string]string{
+		"text/html":             strings.Repeat("港", MaxText),
+		"application/xhtml+xml": "<p>News." + strings.Repeat("<b>", 1000) + "More.",
+		"application/json":      strings.Repeat("1234567\n", MaxText/8+1),
+		"text/xml":              "<r>" + strings.Repeat("<a>1234</a>", MaxText/8+1) + "</r>",
+		"text/csv":              strings.Repeat("kessa,6.4\n", MaxText),
+	} {
+		page := Parse(source.Request{}, []byte(body), contentType)
+		if page.Err() != nil || !page.Cut || len(page.Text) > MaxText || !utf8.ValidString(page.Text) {
+			t.Errorf("%s: got %d bytes, cut %v, %v", contentType, len(page.Text), page.Cut, page.Err())
+		}
+	}
+}
+
+func TestASelectorSeesALongFeedWhole(t *testing.T) {
+	feed := []byte(`{"features": [` + strings.Repeat(`{"mag": 1.25, "place": "Ness"},`, 20_000) + `{"mag": 6.4}]}`)
+	read := func(path string, body []byte) source.Page {
+		return Parse(source.Request{Select: selector.Spec{Format: selector.JSON, Path: path}}, body, "")
+	}
+	if page := read(`$.features[?@.mag > 5].mag`, feed); page.Text != "6.4" || page.Cut {
+		t.Errorf("got %q, cut %v, %v", page.Text, page.Cut, page.Err())
+	}
+	if page := read(`$.features[*].mag`, feed); len(page.Values) != 20_001 || !page.Cut {
+		t.Errorf("got %d values, cut %v, %v", len(page.Values), page.Cut, page.Err())
+	}
+	if page := read(`$`, []byte("<html><title>Access Denied</title>")); page.Reason != source.BotWall {
+		t.Errorf("a wall gave %v", page.Err())
+	}
+}
+
+func TestDates(t *testing.T) {
+	for page, want := range map[string]string{
+		`<meta property="article:published_time" content="2027-01-04T23:30:00-05:00"><p>3 May 2020<p>News.`:   "2027-01-04",
+		`<script type="application/ld+json">{"datePublished": "2027-01-04",}</script><p>News.`:                "2027-01-04",
+		`<h1>Port shut</h1><p>Updated 5 January 2027<p>By A. Writer, <time datetime=2027-01-04>Monday</time>`: "2027-01-04",
+		`<h1>Hafen gesperrt</h1><p>4. Januar 2027<p>Bis Montag.`:                                              "2027-01-04",
+		`<h1>Port shut</h1><p>It last shut on 3 May 2020.<div class=comments><time>4 January 2027</time>`:     "0001-01-01",
+		`<h1>Port shut</h1><p>Last updated 4 Jan 2027 10:04:05 UTC<p>News.`:                                   "0001-01-01",
+	} {
+		if got := Parse(source.Request{}, []byte(page), "text/html").Published.Format(time.DateOnly); got != want {
+			t.Errorf("%s: got %s, want %s", page, got, want)
+		}
 	}
 }
 

@@ -1,4 +1,4 @@
-package web
+package article
 
 import (
 	"bytes"
@@ -38,21 +38,22 @@ func (s *sifter) table() *table { return &s.tables[len(s.tables)-1] }
 func (s *sifter) startCell(size span, in, around setting) {
 	t := s.table()
 	s.fillFromAbove(around)
-	if t.column == 0 && in&clutter != 0 {
+	if t.column == 0 && in&^around&aside != 0 {
 		t.inLine = -1 // the menu of a page that is laid out as a table
 		return
 	}
 	s.nextColumn("", around)
-	t.cell, t.cellAt, t.inLine = size, len(s.line), s.lines
+	t.cell, t.cellAt, t.inLine = size, len(s.text), s.ended
 }
 
 func (s *sifter) endCell(around setting) {
 	t := s.table()
 	cell := t.cell
-	if t.cell = (span{}); t.inLine != s.lines || cell.rows <= 1 && cell.columns <= 1 {
+	t.cell = span{}
+	if t.inLine != s.ended || cell.rows <= 1 && cell.columns <= 1 {
 		return
 	}
-	if text := bytes.TrimSpace(s.line[t.cellAt:]); len(text) <= maxRepeated {
+	if text := bytes.TrimSpace(s.text[min(t.cellAt, len(s.text)):]); len(text) <= maxRepeated {
 		cell.text = string(text)
 	}
 	for i := 0; i < max(1, cell.columns) && t.column < maxColumns && s.spanned < maxSpanned; i++ {
@@ -81,7 +82,8 @@ func (s *sifter) fillFromAbove(in setting) {
 
 func (s *sifter) nextColumn(text string, in setting) {
 	t := s.table()
-	if t.column++; t.column > 1 {
+	t.column++
+	if t.column > 1 {
 		s.write([]byte(" | "), in)
 	}
 	s.write([]byte(text), in)

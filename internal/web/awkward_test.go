@@ -34,19 +34,3 @@ func TestAwkwardPages(t *testing.T) {
 		}
 	}
 }
-
-// BenchmarkHostile reads the largest pages, made of what is costliest to read.
-func BenchmarkHostile(b *testing.B) {
-	for name, piece := range map[string]string{
-		"spans":   "<tr><td colspan=99 rowspan=999>" + strings.Repeat("<tr>", 99),
-		"styles":  "<style>.a{display:none}</style><p class='a b c'>",
-		"classes": "<p class='" + strings.Repeat("hidden ", 5000) + "md:block'>",
-	} {
-		page := []byte(strings.Repeat(piece, defaultMaxBytes/len(piece)))
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				Extract(page, "text/html")
-			}
-		})
-	}
-}

@@ -7,21 +7,31 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
+
+	"github.com/tallyhall/tallyhall/internal/web/article"
+	"github.com/tallyhall/tallyhall/internal/web/bound"
 )
 
 // Some keys describe one response of a feed, and not its subject. They are
 // found at its top, or in a part that is set aside for such things.
 var (
-	envelopeKeys  = wordSet("generated generatedat fetchedat retrievedat servertime requestid traceid lastbuilddate")
-	envelopeParts = wordSet("meta metadata")
+	envelopeKeys  = []string{"generated", "generatedat", "fetchedat", "retrievedat", "servertime", "requestid", "traceid", "lastbuilddate"}
+	envelopeParts = []string{"meta", "metadata"}
 	keySeparators = strings.NewReplacer("_", "", "-", "")
 )
 
-func plainKey(key string) string { return keySeparators.Replace(strings.ToLower(key)) }
+func isAmong(keys []string, key string) bool {
+	return slices.Contains(keys, keySeparators.Replace(strings.ToLower(key)))
+}
 
-// jsonFeed returns each value on a line, in a canonical form.
+// jsonFeed returns each value on a line, in a canonical form. Like xmlFeed,
+// it stops once it has written more than can be kept.
 func jsonFeed(body []byte) (string, error) {
+	if err := bound.JSON(body); err != nil {
+		return "", err
+	}
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.UseNumber()
 	var text strings.Builder
@@ -39,15 +49,15 @@ func jsonFeed(body []byte) (string, error) {
 			return "", err
 		}
 	}
-	return visible(text.String()), nil
+	return text.String(), nil
 }
 
 func dropEnvelope(value any) {
 	object, _ := value.(map[string]any)
 	for key, inner := range object {
-		if envelopeKeys[plainKey(key)] {
+		if isAmong(envelopeKeys, key) {
 			delete(object, key)
-		} else if envelopeParts[plainKey(key)] {
+		} else if isAmong(envelopeParts, key) {
 			dropEnvelope(inner)
 		}
 	}
@@ -56,12 +66,10 @@ func dropEnvelope(value any) {
 // xmlFeed returns a line for each element that has text or attributes. RSS and
 // Atom carry HTML in their texts, which is read as any other.
 func xmlFeed(body []byte) (string, error) {
-	decoder := xml.NewDecoder(bytes.NewReader(body))
-	decoder.Strict, decoder.Entity = false, xml.HTMLEntity
-	decoder.CharsetReader = func(_ string, decoded io.Reader) (io.Reader, error) { return decoded, nil }
+	decoder := bound.NewXMLDecoder(body)
 	var text strings.Builder
 	var open xmlElement
-	for depth := 0; text.Len() <= MaxText && depth <= maxDepth; {
+	for text.Len() <= MaxText {
 		token, err := decoder.Token()
 		if errors.Is(err, io.EOF) {
 			break
@@ -74,15 +82,15 @@ func xmlFeed(body []byte) (string, error) {
 		case xml.StartElement:
 			open.writeTo(&text)
 			open = xmlElement{name: token.Name.Local}
-			if depth++; depth > 1 || token.Name.Local != "rss" {
+			if token.Name.Local != "rss" {
 				open.attributes = token.Attr
 			}
 		case xml.EndElement:
 			open.writeTo(&text)
-			open, depth = xmlElement{}, depth-1
+			open = xmlElement{}
 		}
 	}
-	return visible(text.String()), nil
+	return text.String(), nil
 }
 
 type xmlElement struct {
@@ -92,18 +100,18 @@ type xmlElement struct {
 }
 
 func (e xmlElement) writeTo(out *strings.Builder) {
-	if envelopeKeys[plainKey(e.name)] {
+	if isAmong(envelopeKeys, e.name) {
 		return
 	}
 	var attributes []string
 	for _, a := range e.attributes {
-		if a.Name.Space != "xmlns" && a.Name.Local != "xmlns" && !envelopeKeys[plainKey(a.Name.Local)] {
+		if a.Name.Space != "xmlns" && a.Name.Local != "xmlns" && !isAmong(envelopeKeys, a.Name.Local) {
 			attributes = append(attributes, a.Name.Local+"="+a.Value)
 		}
 	}
 	text := string(bytes.TrimSpace(e.text))
 	if strings.Contains(text, "<") && strings.Contains(text, ">") {
-		text = article(e.text)
+		text = article.Text(e.text)
 	}
 	if text == "" && attributes == nil {
 		return

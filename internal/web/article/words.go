@@ -1,4 +1,4 @@
-package web
+package article
 
 import "strings"
 
@@ -27,4 +27,24 @@ func wordSet(words string) map[string]bool {
 		set[word] = true
 	}
 	return set
+}
+
+func onlyWords(text []byte, set map[string]bool) bool {
+	var buffer [maxWord]byte
+	for word, rest := nextWord(text, &buffer); len(word) > 0; word, rest = nextWord(rest, &buffer) {
+		if !set[string(word)] {
+			return false
+		}
+	}
+	return true
+}
+
+func anyWord(text []byte, set map[string]bool) bool {
+	var buffer [maxWord]byte
+	for word, rest := nextWord(text, &buffer); len(word) > 0; word, rest = nextWord(rest, &buffer) {
+		if set[string(word)] {
+			return true
+		}
+	}
+	return false
 }

@@ -1,0 +1,81 @@
+// Package article reduces a page of HTML to what a person would say that it says.
+//
+// Every validator runs this same code, so no committee corrects its mistakes.
+// It therefore shows too much when it is unsure, and fails when a page is a wall
+// or a shell, rather than return something else. It works in two steps: a [sifter]
+// turns the markup into an [outline] of visible lines, and [outline.choose] picks
+// the article's from among them.
+package article
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/web/bound"
+)
+
+// An Article is what was read from a page.
+type Article struct {
+	Headline            string
+	Text                string // the headline, and then a paragraph or a table's row to a line
+	Published, Modified time.Time
+	Cut                 bool // the page nests so deeply that its end was not read
+}
+
+// Read returns the article on a page in UTF-8. If the page is a wall or a shell,
+// the error is that [source.Reason].
+func Read(page []byte) (Article, error) {
+	o, err := outlineOf(page)
+	if err != nil {
+		return Article{}, err
+	}
+	defer o.release()
+	chosen := o.choose()
+	a := Article{Headline: o.headlineText(), Cut: o.cut}
+	a.Text = o.write(a.Headline, chosen)
+	if err := o.obstacle(page, a); err != nil {
+		return Article{}, err
+	}
+	a.Published, a.Modified = o.dates(chosen)
+	return a, nil
+}
+
+// Text returns all the visible text in a piece of HTML, such as a feed's summary.
+func Text(markup []byte) string {
+	o := sift(markup, nil)
+	defer o.release()
+	return o.write("", o.lines)
+}
+
+func outlineOf(page []byte) (*outline, error) {
+	if err := bound.HTML(page); err != nil {
+		return nil, err
+	}
+	hidden := sheetOf(page)
+	o := sift(page, hidden)
+	if len(o.lines) == 0 && len(hidden) > 0 {
+		o.release()
+		o = sift(page, nil) // The whole page waits for a script to reveal it.
+	}
+	if o.cut && len(o.lines) == 0 {
+		o.release()
+		return nil, fmt.Errorf("%w: its markup is too deep or too wide", bound.ErrTooLarge)
+	}
+	return o, nil
+}
+
+func (o *outline) write(headline string, lines []line) string {
+	var text bytes.Buffer
+	text.WriteString(headline)
+	for _, l := range lines {
+		if string(o.textOf(l)) == headline {
+			continue
+		}
+		if text.Len() > 0 {
+			text.WriteByte('\n')
+		}
+		text.Write(o.textOf(l))
+	}
+	return text.String()
+}

@@ -1,0 +1,180 @@
+package article
+
+import (
+	"bytes"
+	"cmp"
+	"regexp"
+	"strings"
+	"time"
+
+	"golang.org/x/net/html/atom"
+
+	"github.com/tallyhall/tallyhall/internal/web/date"
+)
+
+// A head is what a page says about itself, to programs.
+type head struct {
+	title, sharedTitle string
+	base               string // that its links start from
+	// Each date comes from the most trusted place that states it.
+	published, modified [places]time.Time
+	tries               int // to read one
+
+	isArticle bool
+	scripts   bool
+}
+
+// The places where a date may be stated, the most trusted first.
+const (
+	inOpenGraph = iota
+	inLinkedData
+	inOtherMarkup
+	places
+)
+
+var (
+	publishedNames = wordSet(`datepublished datecreated date pubdate publishdate publish-date publish_date publication_date publishedtime published_time
+		published_at article.published og:published_time og:pubdate dc.date dc.date.issued dcterms.issued dcterms.created dcterms.date
+		citation_publication_date parsely-pub-date sailthru.date govuk:first-published-at`)
+	modifiedNames = wordSet("datemodified article:modified_time og:updated_time dcterms.modified last-modified lastmod")
+)
+
+func (h *head) readElement(tag atom.Atom, more extras) {
+	h.scripts = h.scripts || tag == atom.Script
+	if tag == atom.Base && h.base == "" {
+		h.base = string(more.href)
+	}
+	value := more.content
+	if len(value) == 0 {
+		value = more.datetime
+	}
+	if len(value) == 0 {
+		return
+	}
+	switch name := strings.ToLower(string(more.name)); {
+	case name == "og:type":
+		h.isArticle = string(value) == "article"
+	case name == "og:title":
+		h.sharedTitle = tidy(value)
+	case name == "article:published_time":
+		h.keepFirst(&h.published[inOpenGraph], value)
+	case publishedNames[name] || strings.Contains(name, "datepublished"):
+		h.keepFirst(&h.published[inOtherMarkup], value)
+	case modifiedNames[name]:
+		h.keepFirst(&h.modified[inOtherMarkup], value)
+	}
+}
+
+// readScript searches linked data without decoding it, since much of it is not valid JSON.
+func (h *head) readScript(script []byte, isLinkedData bool) {
+	place := inOtherMarkup
+	if isLinkedData {
+		place = inLinkedData
+	}
+	h.keepFirst(&h.published[place], valueAfter(script, `"datePublished"`))
+	h.keepFirst(&h.modified[place], valueAfter(script, `"dateModified"`))
+}
+
+var quotedValue = regexp.MustCompile(`^\s*:\s*"([^"]{0,60})"`)
+
+func valueAfter(script []byte, key string) []byte {
+	_, rest, _ := bytes.Cut(script, []byte(key))
+	match := quotedValue.FindSubmatch(rest[:min(len(rest), 100)])
+	if match == nil {
+		return nil
+	}
+	return bytes.ReplaceAll(match[1], []byte(`\/`), []byte("/"))
+}
+
+func (h *head) keepFirst(kept *time.Time, value []byte) {
+	const maxTries = 50
+	if kept.IsZero() && len(value) > 0 && h.tries < maxTries {
+		h.tries++
+		*kept = date.Find(string(value))
+	}
+}
+
+// dates believes the page's markup, and then a dateline: a short line with a date,
+// near the headline or at an end of the article. A date in a sentence is a fact, and not the page's.
+func (o *outline) dates(chosen []line) (published, modified time.Time) {
+	published, modified = cmp.Or(o.head.published[:]...), cmp.Or(o.head.modified[:]...)
+	if !published.IsZero() {
+		return published, modified
+	}
+	const above, below = 4, 12
+	anchor := max(o.headline, 0)
+	nearby := [][]line{
+		o.lines[anchor:min(anchor+below, len(o.lines))], o.lines[max(anchor-above, 0):anchor],
+		chosen[:min(above, len(chosen))], chosen[max(len(chosen)-above, 0):],
+	}
+	for _, lines := range nearby {
+		for _, l := range lines {
+			when, isUpdate := o.dateline(l)
+			switch {
+			case when.IsZero() || o.around(l)&(comments|teaser) != 0:
+			case isUpdate:
+				modified = cmp.Or(modified, when)
+			default:
+				return when, modified
+			}
+		}
+	}
+	return modified, modified // A notice that says only when it was updated is of that date.
+}
+
+func (o *outline) headlineText() string {
+	if o.headline >= 0 {
+		return string(o.textOf(o.lines[o.headline]))
+	}
+	return cmp.Or(o.head.sharedTitle, o.head.title)
+}
+
+// findHeadline picks the line that is most like the page's title, or else its first <h1>.
+func (o *outline) findHeadline() {
+	titles := [...]string{strings.ToLower(o.head.title), strings.ToLower(o.head.sharedTitle)}
+	best := 0
+	for i, l := range o.lines {
+		if l.size() > maxHeadline || l.in&inHeading == 0 && (l.size() < minTitle || l.size() > max(len(titles[0]), len(titles[1]))) {
+			continue
+		}
+		if l.in&(comments|inHeadline) == comments {
+			continue // or a reader could pass a comment off as the article, by repeating its title
+		}
+		if merit := o.meritAsHeadline(l, titles); merit > best {
+			o.headline, best = i, merit
+		}
+	}
+}
+
+const (
+	minTitle    = 20 // bytes; what is shorter is more likely a name or a menu's item
+	maxHeadline = 400
+)
+
+func (o *outline) meritAsHeadline(l line, titles [2]string) (merit int) {
+	text := strings.ToLower(string(o.textOf(l)))
+	for _, title := range titles {
+		shared := 0
+		for word := range strings.FieldsSeq(text) {
+			if strings.Contains(title[:min(len(title), maxHeadline)], word) {
+				shared += len(word) + 1
+			}
+		}
+		// It must be most of the line, and more of the title than the site's name is.
+		if 10*shared >= 7*len(text) && 5*shared >= 2*len(title) {
+			merit = 4
+		}
+	}
+	switch {
+	case l.in&inHeadline != 0:
+		merit += 3
+	case merit == 0:
+		return 0
+	case l.in&inHeading != 0:
+		merit++
+	}
+	if l.isLink() {
+		merit--
+	}
+	return merit
+}

@@ -1,0 +1,93 @@
+package article
+
+import (
+	"bytes"
+	"cmp"
+	"net/url"
+	"strings"
+
+	"github.com/tallyhall/tallyhall/internal/web/source"
+)
+
+const (
+	maxLinks = 10_000
+	maxBase  = 1024 // bytes, which every address would repeat
+)
+
+// Links returns what an index or a page of search results lists, in order. An
+// entry's summary and date come from the largest part that leads to no other title.
+// Links in menus and in readers' comments are left out.
+func Links(page []byte, address *url.URL) (entries []source.Entry, cut bool, err error) {
+	o, err := outlineOf(page)
+	if err != nil {
+		return nil, false, err
+	}
+	defer o.release()
+	chosen := o.choose()
+	base, err := address.Parse(o.head.base)
+	if err != nil || len(o.head.base) > maxBase {
+		base = address
+	}
+	titles := o.titlesUnder()
+	for _, k := range o.links[:min(len(o.links), maxLinks)] {
+		to, err := base.Parse(strings.TrimSpace(string(k.address)))
+		if err != nil || o.parts[k.part].within&(aside) != 0 {
+			continue
+		}
+		entries = append(entries, o.entryOf(k, to.String(), titles))
+	}
+	// A script that has yet to fill a list leaves only short links, such as "Home".
+	err = o.obstacle(page, Article{Headline: o.headlineText(), Text: o.write(o.headlineText(), chosen)})
+	if err == source.BotWall || err != nil && titles[0] == 0 {
+		return nil, false, err
+	}
+	return entries, o.cut || len(o.links) > maxLinks, nil
+}
+
+// titlesUnder counts, for each part, the links in it that are long enough to be titles.
+func (o *outline) titlesUnder() []int {
+	titles := make([]int, len(o.parts))
+	var last []byte
+	for _, k := range o.links {
+		isTitle := k.to-k.from >= minTitle || o.parts[k.part].within&inHeading != 0
+		if isTitle && !bytes.Equal(k.address, last) && o.parts[k.part].within&(aside) == 0 {
+			titles[k.part], last = 1, k.address
+		}
+	}
+	for i := len(o.parts) - 1; i > 0; i-- {
+		titles[o.parts[i].parent] += titles[i]
+	}
+	return titles
+}
+
+func (o *outline) entryOf(k link, address string, titles []int) source.Entry {
+	const maxLines, maxSummary = 8, 1000
+	entry := source.Entry{URL: address, Title: o.textBetween(k.from, min(k.to, k.from+maxHeadline))}
+	item := &o.parts[k.part]
+	if titles[k.part] == 0 {
+		return entry
+	}
+	for item.parent > 0 {
+		parent := &o.parts[item.parent]
+		if titles[item.parent] > 1 || parent.to-parent.from > maxLines || parent.holds(o.headline) {
+			break
+		}
+		item = parent
+	}
+	var summary []string
+	for _, l := range o.lines[min(item.from, item.to):min(item.to, item.from+maxLines)] {
+		when, _ := o.dateline(l)
+		entry.Date = cmp.Or(entry.Date, when)
+		if text := o.textBetween(l.from, min(l.to, l.from+maxSummary)); text != entry.Title && !l.isStamp {
+			summary = append(summary, text)
+		}
+	}
+	entry.Summary = strings.Join(summary, " ")
+	return entry
+}
+
+// textBetween may span lines, which the outline keeps with a space between.
+func (o *outline) textBetween(from, to int) string {
+	to = min(to, len(o.text))
+	return tidy(bytes.ToValidUTF8(o.text[min(from, to):to], nil))
+}

@@ -1,0 +1,73 @@
+package article
+
+import (
+	"bytes"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/tallyhall/tallyhall/internal/web/source"
+)
+
+// A wall or a shell has little to say. A page with more is taken for a page,
+// whatever it mentions, so that an article about captchas can be read.
+const (
+	maxWall  = 1200 // bytes of text
+	maxShell = 300
+)
+
+// wallMarks are in the challenges of the usual vendors, and not in the pages that they guard.
+var wallMarks = []string{
+	"_cf_chl_opt", "cf-browser-verification", "cf-error-details", "captcha-delivery.com/c", `id="px-captcha"`, "Incapsula incident ID",
+	"gokuProps", "anubis_challenge", "sucuri_cloudproxy_js", "errors.edgesuite.net", "ddos-guard/js-challenge", "/showcaptcha",
+}
+
+var wallTitles = []string{
+	"just a moment", "access denied", "attention required", "403 forbidden", "forbidden", "security check", "request rejected",
+	"one more step", "pardon our interruption", "before you continue", "sign in", "log in", "login", "captcha", "too many requests",
+}
+
+var wallPhrases = []string{
+	"you are human", "you are a human", "you're human", "you’re human", "not a robot", "are you a robot", "you were a bot", "human verification",
+	"checking your browser", "verifying your browser", "enable javascript and cookies", "unusual traffic from", "complete the captcha",
+	"complete the security check", "you have been blocked", "access to this page has been denied", "permission to access this",
+	"subscribe to continue reading", "sign in to continue", "log in to continue", "not available in your region", "unavailable in most european",
+	"kein roboter", "pas un robot", "eres un robot", "não é um robô", "вы не робот", "人机验证", "ロボットではありません",
+}
+
+var (
+	shellPhrases = []string{"enable javascript", "requires javascript", "javascript is required", "javascript is disabled", "turn on javascript", "javascript enabled"}
+	waiting      = regexp.MustCompile(`(?m)^(loading|please wait|redirecting)[\pL ]{0,30}(\.\.\.|…)$|^loading\.?$|\{\{.*\}\}`)
+	emptyMount   = regexp.MustCompile(`id=["']?(root|app|__next|__nuxt|___gatsby)["']?[^<>]*>\s*</|<app-root[^<>]*>\s*</`)
+)
+
+// obstacle returns the reason why a page's text is not what its address stands
+// for. A model would call such a text silent, and silence can deny a claim.
+func (o *outline) obstacle(page []byte, a Article) error {
+	if len(a.Text) > maxWall {
+		return nil
+	}
+	body := strings.ToLower(a.Text)
+	if o.headline < 0 {
+		body = strings.ToLower(strings.TrimPrefix(a.Text, a.Headline))
+	}
+	says := func(phrase string) bool { return strings.Contains(body, phrase) }
+	has := func(mark string) bool { return bytes.Contains(page, []byte(mark)) }
+	isWall := isWallTitle(a.Headline) || isWallTitle(o.head.title) || slices.ContainsFunc(wallPhrases, says) || slices.ContainsFunc(wallMarks, has)
+	isBare := len(a.Text) == len(a.Headline)
+	switch {
+	case isWall:
+		return source.BotWall
+	case strings.TrimSpace(body) == "" || isBare && o.head.scripts:
+		return source.EmptyShell
+	case len(body) <= maxShell && (slices.ContainsFunc(shellPhrases, says) || o.head.scripts && (waiting.MatchString(body) || emptyMount.Match(page))):
+		return source.EmptyShell
+	}
+	return nil
+}
+
+func isWallTitle(title string) bool {
+	title, _, _ = strings.Cut(strings.ToLower(title), " | ")
+	title, _, _ = strings.Cut(title, " - ")
+	return slices.Contains(wallTitles, strings.TrimRight(title, ".…!"))
+}

@@ -1,0 +1,200 @@
+package article
+
+import (
+	"bytes"
+	"regexp"
+
+	"golang.org/x/net/html"
+	"golang.org/x/net/html/atom"
+)
+
+// A setting is what the elements around some text say about it. Only unseen is
+// believed at once. The rest are hints, which are weighed when the page has been read.
+type setting uint32
+
+const (
+	unseen    setting = 1 << iota // never shown as prose; nothing inside can undo this
+	comments                      // written by readers
+	furniture                     // menus, footers and cookie notices, which are the site's and not the page's
+	clutter                       // adverts, sidebars and the like, by names that wrappers also have
+	trimming                      // captions and credits, which only a long article can spare
+	teaser                        // stands for another page
+	banner                        // an announcement, which may be anywhere
+	wrapper                       // holds the article, whatever else it says
+	inHeader
+	inMain
+	inArticle
+	inBody // of the article, by the page's own word
+	inHeading
+	inHeadline
+	inLink
+	inTime
+	inRow
+	inPre
+	linkedData // a script that describes the page
+)
+
+// aside is all that stands beside an article.
+const aside = comments | furniture | clutter
+
+// extras are attributes that do not bear on the setting. All but href last only until the next token.
+type extras struct {
+	size                               span // of a cell
+	alt, href, name, content, datetime []byte
+}
+
+// settingOf reads an element's attributes, and returns what the element says of itself.
+func (s *sifter) settingOf(tag atom.Atom, tokens *html.Tokenizer, hasAttributes bool) (own setting, more extras) {
+	own = settingOfTag(tag)
+	for hasAttributes {
+		var key, value []byte
+		key, value, hasAttributes = tokens.TagAttr()
+		switch string(key) {
+		case "rowspan":
+			more.size.rows = spanOf(value, maxSpanRows)
+		case "colspan":
+			more.size.columns = spanOf(value, maxColumns)
+		case "alt":
+			more.alt = value
+		case "content":
+			more.content = value
+		case "datetime":
+			more.datetime = value
+		case "name", "property":
+			more.name = value
+		case "itemprop":
+			more.name = value
+			own |= settingOfRole[string(value)]
+		case "role", "type":
+			own |= settingOfRole[string(value)]
+		case "href":
+			more.href = bytes.Clone(value)
+			if tag == atom.A && !bytes.HasPrefix(value, []byte("#")) {
+				own |= inLink
+			}
+		case "class", "id":
+			own |= s.settingOfNames(tag, string(key) == "id", value)
+		default:
+			if hiddenBy(key, value) {
+				own |= unseen
+			}
+		}
+	}
+	return own, more
+}
+
+func hiddenBy(key, value []byte) bool {
+	switch string(key) {
+	case "hidden":
+		return string(value) != "until-found"
+	case "aria-hidden":
+		return string(value) == "true"
+	case "style":
+		return hides(value)
+	}
+	return false
+}
+
+func settingOfTag(tag atom.Atom) setting {
+	switch tag {
+	case atom.Title, atom.Script, atom.Style, atom.Noscript, atom.Template, atom.Iframe, atom.Noframes, atom.Noembed,
+		atom.Object, atom.Svg, atom.Canvas, atom.Audio, atom.Video, atom.Select, atom.Datalist, atom.Textarea, atom.Button, atom.Dialog,
+		atom.Del, atom.S, atom.Strike: // A figure that was struck out would read as if it still stood.
+		return unseen
+	case atom.Nav, atom.Footer, atom.Menu:
+		return furniture
+	case atom.Aside, atom.Label, atom.Form:
+		return clutter
+	case atom.Figcaption:
+		return trimming
+	case atom.Header:
+		return inHeader
+	case atom.Main:
+		return inMain
+	case atom.Article:
+		return inArticle
+	case atom.H1:
+		return inHeading | inHeadline
+	case atom.H2, atom.H3, atom.H4, atom.H5, atom.H6:
+		return inHeading
+	case atom.Time:
+		return inTime
+	case atom.Pre:
+		return inPre
+	case atom.Tr:
+		return inRow
+	}
+	return 0
+}
+
+var settingOfRole = settings(map[setting]string{
+	furniture:  "navigation contentinfo search menu menubar dialog",
+	clutter:    "complementary",
+	comments:   "comment",
+	banner:     "alert status",
+	inHeader:   "banner",
+	inMain:     "main",
+	inBody:     "articleBody",
+	linkedData: "application/ld+json",
+})
+
+var settingOfWord = settings(map[setting]string{
+	comments: "comment comments commentlist disqus replies respond kommentar kommentare comentarios commentaires commenti",
+	clutter: `nav navbar navigation menu breadcrumb breadcrumbs footer sidebar pagination toolbar
+		ad ads advert adverts advertisement advertising adsbygoogle adslot sponsor sponsored promo promoted outbrain taboola
+		related recommended trending popular share sharing sharedaddy social tags
+		newsletter subscribe subscription signup popup modal`,
+	furniture: "cookie cookies consent gdpr",
+	trimming:  "caption credit credits byline author bio copyright gallery slideshow",
+	banner:    "alert alerts notice emergency announcement warning advisory correction",
+	inHeader:  "masthead",
+})
+
+func settings(lists map[setting]string) map[string]setting {
+	byWord := map[string]setting{}
+	for s, words := range lists {
+		for word := range wordSet(words) {
+			byWord[word] = s
+		}
+	}
+	return byWord
+}
+
+var (
+	hiddenNames = wordSet("hidden hide invisible d-none is-hidden sr-only visually-hidden visuallyhidden screen-reader-text")
+	// Names like "has-sidebar", "comments-open" and "tag-social" describe an element, and do not say what it is.
+	describingWords = wordSet("has with without no not is tag category tone open enabled disabled")
+	// shownWhenWide finds the classes that undo "hidden" on all but a phone.
+	shownWhenWide = regexp.MustCompile(`\b(sm|md|lg|xl)[:-](block|flex|grid|inline|table)`)
+)
+
+// settingOfNames judges an id, or a list of classes, by the whole words in them, so
+// that "top-ad" and "commentList" count, and "headline" and "commentary" do not.
+func (s *sifter) settingOfNames(tag atom.Atom, isID bool, names []byte) (own setting) {
+	if tag == atom.Html || tag == atom.Body {
+		return 0
+	}
+	hidden := false
+	for name := range bytes.FieldsSeq(names) {
+		hidden = hidden || hiddenNames[string(name)]
+		own |= settingOfName(name)
+	}
+	if hidden && !shownWhenWide.Match(names) || s.sheet.hidesAny(tag, isID, names) {
+		return unseen
+	}
+	return own
+}
+
+func settingOfName(name []byte) (own setting) {
+	var buffer [maxWord]byte
+	for word, rest := nextWord(name, &buffer); len(word) > 0; word, rest = nextWord(rest, &buffer) {
+		if describingWords[string(word)] {
+			return 0
+		}
+		own |= settingOfWord[string(word)]
+	}
+	if bytes.Contains(name, []byte("embed")) {
+		return own &^ clutter // A "social-embed" is quoted by the article.
+	}
+	return own
+}

@@ -1,0 +1,50 @@
+package article
+
+import (
+	"bytes"
+	"cmp"
+	"regexp"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/web/date"
+)
+
+const maxStamp = 100 // bytes
+
+var (
+	updateWords = wordSet("updated modified revised aktualisiert actualizado atualizado aggiornato")
+	stampWords  = wordSet(`updated published posted modified generated retrieved refreshed live last first page at on of as a an about
+		ago just now today yesterday t z am pm utc gmt cet cest bst est edt pst pdt st nd rd th
+		s m h d sec secs second seconds min mins minute minutes hr hrs hour hours day days week weeks month months year years
+		mon tue wed thu fri sat sun monday tuesday wednesday thursday friday saturday sunday
+		jan feb mar apr may jun jul aug sep sept oct nov dec
+		january february march april june july august september october november december`)
+
+	hasTime     = regexp.MustCompile(`\d[:.]\d\d|\b(19|20)\d\d\b| ago$`)
+	toTheSecond = regexp.MustCompile(`\d:\d\d:\d\d`)
+)
+
+// tellsOnlyTime reports whether a line tells a time and nothing else. "Updated: closed
+// for 53 hours" says more.
+func (o *outline) tellsOnlyTime(l line) bool {
+	return l.size() <= maxStamp && l.in&(inRow|inPre) == 0 && (l.timed >= l.size() || onlyWords(o.textOf(l), stampWords) && hasTime.Match(o.textOf(l)))
+}
+
+// isClock reports whether a line tells the time of the visit, and so differs at the
+// next. Editors do not date their work to the second.
+func (o *outline) isClock(l line) bool {
+	return l.datetime == "" && l.isStamp && (isRelative(o.textOf(l)) || toTheSecond.Match(o.textOf(l)))
+}
+
+func isRelative(text []byte) bool {
+	return bytes.HasSuffix(text, []byte(" ago")) && onlyWords(text, stampWords)
+}
+
+func (o *outline) dateline(l line) (when time.Time, isUpdate bool) {
+	text := o.textOf(l)
+	isSentence := l.timed < l.size()/2 && bytes.HasSuffix(text, []byte(".")) && !bytes.HasSuffix(text, []byte("m.")) && !l.isStamp
+	if l.size() > maxStamp || isSentence || l.in&inHeadline != 0 || l.in&inRow != 0 && bytes.Contains(text, []byte(" | ")) || o.isClock(l) {
+		return time.Time{}, false
+	}
+	return cmp.Or(date.Find(l.datetime), date.Find(string(text))), anyWord(text[:len(text)/2], updateWords)
+}

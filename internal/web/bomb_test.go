@@ -1,0 +1,160 @@
+package web
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"fmt"
+	"net/http"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/tallyhall/tallyhall/internal/web/selector"
+	"github.com/tallyhall/tallyhall/internal/web/source"
+)
+
+type bomb struct {
+	contentType         string
+	before, unit, after string
+}
+
+// Each is made of what is costliest to read.
+var bombs = map[string]bomb{
+	"json zeros":      {"application/json", "[", "0,", "0]"},
+	"json objects":    {"application/json", "[", `{"":0},`, "0]"},
+	"json nests":      {"application/json", "[", `{"":{"":{"":{"":{"":{"":{"":{"":0}}}}}}}},`, "0]"},
+	"xml attributes":  {"text/xml", "<a ", "b ", "/>"},
+	"xml namespaces":  {"text/xml", "<a ", `xmlns:b="" `, "/>"},
+	"xml inner html":  {"text/xml", "<r>", "<a>&lt;b&gt;</a>", "</r>"},
+	"xml depth":       {"text/xml", "", "<a>", ""},
+	"rss items":       {"text/xml", "<rss>", "<item><link>a</link><title>&lt;b></title><date>1 a 2 b</date></item>", "</rss>"},
+	"html attributes": {"text/html", "<p ", "b ", ">x"},
+	"html stray ends": {"text/html", strings.Repeat("<div>", 250), "</i>                   ", "x"},
+	"html styles":     {"text/html", "<style>", ".a{display:none}", "</style>x"},
+	"html spans":      {"text/html", "", "<tr><td colspan=99 rowspan=999>" + strings.Repeat("<tr>                  ", 99), ""},
+	"html classes":    {"text/html", "", "<p class='" + strings.Repeat("hidden ", 5000) + "md:block'>", ""},
+	"html lines":      {"text/html", "<pre>", "1\n", ""},
+	"html links":      {"text/html", "", "<p><a href=/a>A title that is long enough 1</a>", ""},
+}
+
+func (b bomb) fill(size int) []byte {
+	return []byte(b.before + strings.Repeat(b.unit, (size-len(b.before)-len(b.after))/len(b.unit)) + b.after)
+}
+
+func gzipped(body []byte) []byte {
+	var packed bytes.Buffer
+	packer := gzip.NewWriter(&packed)
+	packer.Write(body)
+	packer.Close()
+	return packed.Bytes()
+}
+
+func TestBombsAreRefusedBeforeTheyAreDecoded(t *testing.T) {
+	const size, most = 2 << 20, 24 << 20
+	for _, name := range []string{"json zeros", "json objects", "json nests", "xml attributes", "xml namespaces", "xml depth", "html attributes"} {
+		body := bombs[name].fill(size)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		page := Parse(source.Request{}, body, bombs[name].contentType)
+		runtime.ReadMemStats(&after)
+		if allocated := after.TotalAlloc - before.TotalAlloc; page.Reason != source.Unreadable || allocated > most {
+			t.Errorf("%s: %v, after allocating %d MB", name, page.Err(), allocated>>20)
+		}
+	}
+}
+
+func TestOneSiteCannotTakeEveryWorker(t *testing.T) {
+	packed := gzipped(bombs["xml attributes"].fill(2 << 20))
+	hostile := host(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Encoding", "gzip")
+		w.Header().Set("Content-Type", "text/xml")
+		w.Write(packed)
+	})
+	f := fetcher(t, Config{AllowPrivate: true})
+	d, _ := f.follow(t.Context(), hostile.URL, forPage)
+
+	// The site's costly pages are parsed one at a time, and while one is, any other site's page is read.
+	var running atomic.Int32
+	var jobs sync.WaitGroup
+	started, finish := make(chan struct{}, 32), make(chan struct{})
+	for range 32 {
+		jobs.Go(func() {
+			f.work(t.Context(), d, slowLane, func(context.Context) {
+				if running.Add(1) > 1 {
+					t.Error("one site has both slow workers")
+				}
+				started <- struct{}{}
+				<-finish
+				running.Add(-1)
+			})
+		})
+	}
+	<-started
+	honest := host(t, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"mag": 6.4}`) })
+	if page := f.Read(t.Context(), source.Request{URL: honest.URL, Select: selector.Spec{Format: selector.JSON, Path: "$.mag"}}); page.Text != "6.4" {
+		t.Errorf("got %q, %v", page.Text, page.Err())
+	}
+	close(finish)
+	jobs.Wait()
+	if page := f.Read(t.Context(), source.Request{URL: hostile.URL}); page.Reason != source.Unreadable {
+		t.Errorf("the bomb gave %v", page.Err())
+	}
+	if !f.bytes.TryAcquire(allBytes) {
+		t.Error("a download's memory was not released")
+	}
+}
+
+func TestDownloadsAreChargedToTheirSite(t *testing.T) {
+	large := host(t, func(w http.ResponseWriter, _ *http.Request) { w.Write(make([]byte, siteBytes/5)) })
+	f := fetcher(t, Config{AllowPrivate: true})
+	var err error
+	var held []download
+	for err == nil && len(held) < 10 {
+		var d download
+		d, err = f.follow(t.Context(), large.URL, forPage)
+		held = append(held, d)
+	}
+	if err != errBusy {
+		t.Fatalf("%d downloads are held, and then %v", len(held), err)
+	}
+	for _, d := range held[:len(held)-1] {
+		d.release()
+	}
+	if !f.bytes.TryAcquire(allBytes) {
+		t.Error("a download's memory was not released")
+	}
+}
+
+func BenchmarkBombs(b *testing.B) {
+	for name, bomb := range bombs {
+		for _, size := range []int{1 << 20, 4 << 20} {
+			body := bomb.fill(size)
+			b.Run(fmt.Sprintf("%s/%dMiB", name, size>>20), func(b *testing.B) {
+				b.ReportAllocs()
+				for b.Loop() {
+					Parse(source.Request{List: name == "rss items" || name == "html links", URL: "http://a.example"}, body, bomb.contentType)
+				}
+			})
+		}
+	}
+}
+
+// FuzzTagSoup builds pages from tokens, which the mutation of bytes rarely reaches.
+func FuzzTagSoup(f *testing.F) {
+	tokens := strings.Split(`<table>|</table>|<tr>|</tr>|<td>|</td>|<td colspan=3>|<td rowspan=3>|<th colspan=2 rowspan=2>|</th>|<td class=nav>|`+
+		`<tr class=nav>|<tr hidden>|<table hidden>|<td role=main colspan=2>|<div>|</div>|<nav>|</nav>|<main>|</main>|<pre>|</pre>|<span>|</span>|`+
+		`<img alt=1>|<br>|1|x y|`+"\n"+`| |<a href=/a>|</a>|<p>|<li>|<td/>|<h1>|</h1>|<h2>Comments</h2>|<article>|</article>|<header>|<title>|`+
+		`<time datetime=2027-01-04>|</time>|1 hour ago|<div class=comments>|<div role=alert>|</body>|<body>|A title that is long enough.|`+long, "|")
+	f.Add([]byte{0, 2, 6, 27, 5, 3, 1})
+	f.Fuzz(func(_ *testing.T, script []byte) {
+		var page []byte
+		for _, b := range script {
+			page = append(page, tokens[int(b)%len(tokens)]...)
+		}
+		Parse(source.Request{}, page, "text/html")
+		Parse(source.Request{List: true}, page, "text/html")
+	})
+}

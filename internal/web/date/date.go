@@ -1,0 +1,115 @@
+// Package date finds a date in the forms that sites and feeds write.
+package date
+
+import (
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// maxText bounds the work. A dateline is short, or comes first.
+const maxText = 200
+
+var forms = []*regexp.Regexp{
+	regexp.MustCompile(`(?:^|\D)(?P<year>\d{4})\s?[-/.年년]\s?(?P<month>\d\d?)\s?[-/.月월]\s?(?P<day>\d\d?)(?:[日일]|\b|t)`),
+	regexp.MustCompile(`\b(?P<day>\d\d?)(?:st|nd|rd|th|er|\.|º)?[\s-]+(?:de |of )?(?P<month>\pL{3,})\.?,?[\s-]+(?:de )?(?P<year>\d{4})\b`),
+	regexp.MustCompile(`(?P<month>\pL{3,})\.?\s+(?P<day>\d\d?)(?:st|nd|rd|th)?,?\s+(?:[\d:]{8} \w+ )?(?P<year>\d{4})\b`),
+	regexp.MustCompile(`\b(?P<day>\d\d?)\.\s?(?P<month>\d\d?)\.\s?(?P<year>\d{4})\b`),
+	// 03/04/2026 has two meanings, and is left alone.
+	regexp.MustCompile(`\b(?P<day>1[3-9]|[23]\d)[/-](?P<month>\d\d?)[/-](?P<year>\d{4})\b`),
+	regexp.MustCompile(`\b(?P<month>\d\d?)[/-](?P<day>1[3-9]|[23]\d)[/-](?P<year>\d{4})\b`),
+	regexp.MustCompile(`^(?P<year>\d{4})(?P<month>\d\d)(?P<day>\d\d)(?:$|t)`),
+	regexp.MustCompile(`\b(?P<day>\d\d?) (?P<month>\pL{3}) (?P<year>\d\d) `), // RFC 822
+}
+
+var clock = regexp.MustCompile(`^[\s,|@-]*(?:at |um |à )?(\d\d?):(\d\d)(?::(\d\d)(?:\.\d+)?)?\s*(?:([ap])\.?m\b\.?)?\s*(?:(?:gmt|utc)?([-+]\d\d?):?(\d\d)?|([a-z]+))?`)
+
+// Find returns the date in a short text, with its time of day if one follows, or
+// the zero time. Where no zone is known it takes UTC, which is at worst hours out.
+func Find(text string) time.Time {
+	text = strings.TrimSpace(text[:min(len(text), maxText)])
+	if exact, err := time.Parse(time.RFC3339, text); err == nil && plausible(exact.Year()) {
+		return exact
+	}
+	if !strings.ContainsAny(text, "0123456789") {
+		return time.Time{}
+	}
+	text = strings.ToLower(text)
+	for _, form := range forms {
+		for _, at := range form.FindAllStringSubmatchIndex(text, -1) {
+			part := func(name string) string { i := 2 * form.SubexpIndex(name); return text[at[i]:at[i+1]] }
+			year, month, day := number(part("year")), monthOf(part("month")), number(part("day"))
+			if len(part("year")) == 2 {
+				year += 2000
+			}
+			midnight := time.Date(year, month, day, 0, 0, 0, 0, time.UTC)
+			if plausible(year) && midnight.Month() == month && midnight.Day() == day {
+				return withClock(midnight, text[at[1]:])
+			}
+		}
+	}
+	return time.Time{}
+}
+
+// plausible leaves out the years that programs write when they have no date.
+func plausible(year int) bool { return 1970 < year && year < 2200 }
+
+func number(digits string) int {
+	n, _ := strconv.Atoi(digits)
+	return n
+}
+
+func withClock(day time.Time, text string) time.Time {
+	m := clock.FindStringSubmatch(text)
+	if m == nil || number(m[1]) > 23 || number(m[2]) > 59 {
+		return day
+	}
+	hour, minute, second, half, offsetHours, offsetMinutes, zone := number(m[1]), number(m[2]), number(m[3]), m[4], m[5], m[6], m[7]
+	switch half {
+	case "a":
+		hour %= 12
+	case "p":
+		hour = hour%12 + 12
+	}
+	offset := zones[zone]
+	if offsetHours != "" && number(offsetHours[1:]) <= 14 {
+		offset = 60*number(offsetHours[1:]) + number(offsetMinutes)
+		if offsetHours[0] == '-' {
+			offset = -offset
+		}
+	}
+	return time.Date(day.Year(), day.Month(), day.Day(), hour, minute, second, 0, time.FixedZone("", 60*offset))
+}
+
+// zones are minutes east of UTC. The standard library would ask the machine, and validators would differ.
+var zones = map[string]int{
+	"hst": -600, "akst": -540, "akdt": -480, "pst": -480, "pdt": -420, "mst": -420, "mdt": -360, "cst": -360, "cdt": -300, "est": -300, "edt": -240,
+	"bst": 60, "cet": 60, "cest": 120, "eet": 120, "eest": 180, "sast": 120, "msk": 180, "wib": 420, "sgt": 480, "hkt": 480, "awst": 480,
+	"jst": 540, "kst": 540, "acst": 570, "acdt": 630, "aest": 600, "aedt": 660, "nzst": 720, "nzdt": 780,
+}
+
+var months = [12]string{
+	"january januar januari janvier enero janeiro gennaio stycznia ocak января січня يناير",
+	"february februar februari février febrero fevereiro febbraio lutego şubat февраля лютого فبراير",
+	"march märz maart maret mars marts marzo março marca mart марта березня مارس",
+	"april avril abril aprile kwietnia nisan апреля квітня أبريل",
+	"may mai mei maj mayo maio maggio maja mayıs мая травня مايو",
+	"june juni juin junio junho giugno czerwca haziran июня червня يونيو",
+	"july juli juillet julio julho luglio lipca temmuz июля липня يوليو",
+	"august augustus augusti agustus août agosto sierpnia ağustos августа серпня أغسطس",
+	"september septembre septiembre setembro settembre września eylül сентября вересня سبتمبر",
+	"october oktober octobre octubre outubro ottobre października ekim октября жовтня أكتوبر",
+	"november novembre noviembre novembro listopada kasım ноября листопада نوفمبر",
+	"december dezember desember décembre diciembre dezembro dicembre grudnia aralık декабря грудня ديسمبر",
+}
+
+// monthOf reads a month's number, its name, or the start of its name. It returns 0 for any other word.
+func monthOf(word string) time.Month {
+	for i, names := range months {
+		if strings.HasPrefix(names, word) || strings.Contains(names, " "+word) {
+			return time.Month(i + 1)
+		}
+	}
+	return time.Month(number(word))
+}

@@ -1,0 +1,205 @@
+package web
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/web/bound"
+	"github.com/tallyhall/tallyhall/internal/web/robots"
+)
+
+const (
+	maxRedirects = 5
+	maxAddress   = 4096 // bytes
+)
+
+var (
+	errRedirects = fmt.Errorf("more than %d redirects", maxRedirects)
+	errAddress   = errors.New("it is not an address like https://example.com/path")
+	errBusy      = errors.New("too much is being downloaded at once")
+)
+
+// A download is a reply as it came, which may be compressed. It holds a part of
+// the fetcher's memory until it is released.
+type download struct {
+	address     *url.URL
+	status      int
+	contentType string
+	location    string
+	challenged  bool // a firewall says that it stood in for the page
+	body        []byte
+	release     func()
+
+	etag, lastModified string
+}
+
+type purpose int
+
+const (
+	forPage purpose = iota
+	forRobots
+)
+
+// follow takes redirects one at a time, so that each host on the way gets its own manners and keys.
+func (f *Fetcher) follow(ctx context.Context, address string, why purpose) (download, error) {
+	to, err := url.Parse(address)
+	for range 1 + maxRedirects {
+		if err != nil || len(to.String()) > maxAddress || CheckURL(to.String(), true) != nil {
+			return download{}, errAddress
+		}
+		to = to.ResolveReference(&url.URL{}) // Without its dots, /a/../b is seen by robots.txt for what it is.
+		to.Fragment = ""
+		if why == forPage {
+			if err := f.checkRobots(ctx, to); err != nil {
+				return download{}, err
+			}
+		}
+		d, getErr := f.get(ctx, to, why)
+		if getErr != nil || d.location == "" {
+			return d, getErr
+		}
+		d.release()
+		to, err = to.Parse(f.redactorOf(to).redact(d.location))
+		if err == nil {
+			f.withoutKeys(d.address.Host, to)
+		}
+	}
+	return download{}, errRedirects
+}
+
+func (f *Fetcher) get(ctx context.Context, address *url.URL, why purpose) (download, error) {
+	if err := f.takeTurn(ctx, address); err != nil {
+		return download{}, err
+	}
+	key := address.String()
+	request, err := f.newRequest(ctx, http.MethodGet, key)
+	if err != nil {
+		return download{}, err
+	}
+	earlier, isKept := f.copies.get(key)
+	if why == forPage {
+		request.Header.Set("Accept-Encoding", "gzip") // Asking for it ourselves stops the transport from unpacking it.
+		setIf(request.Header, "If-None-Match", earlier.etag)
+		setIf(request.Header, "If-Modified-Since", earlier.lastModified)
+	}
+	f.addKeys(request)
+	response, err := f.transport.RoundTrip(request)
+	if err != nil {
+		return download{}, err
+	}
+	defer response.Body.Close()
+
+	d := describe(address, response)
+	if response.StatusCode == http.StatusNotModified && isKept {
+		return earlier, nil
+	}
+	if !d.hasPage() {
+		io.CopyN(io.Discard, response.Body, smallPage) // so that the connection can be used again
+		return d, f.noteRetryAfter(address, response)
+	}
+	if why == forRobots {
+		d.body, d.release, err = f.readBody(address, io.LimitReader(response.Body, robots.MaxSize+1), 0)
+		return d, err
+	}
+	d.body, d.release, err = f.readBody(address, response.Body, response.ContentLength)
+	if err == nil {
+		f.keepCopy(key, d)
+	}
+	return d, err
+}
+
+func (f *Fetcher) newRequest(ctx context.Context, method, address string) (*http.Request, error) {
+	request, err := http.NewRequestWithContext(ctx, method, address, nil)
+	if err != nil {
+		return nil, errAddress
+	}
+	request.Header.Set("User-Agent", f.userAgent)
+	request.Header.Set("Accept", "text/html, application/json;q=0.9, application/xml;q=0.9, */*;q=0.8")
+	request.Header.Set("Cache-Control", "no-cache")
+	return request, nil
+}
+
+func setIf(header http.Header, name, value string) {
+	if value != "" {
+		header.Set(name, value)
+	}
+}
+
+func describe(address *url.URL, response *http.Response) download {
+	header := response.Header
+	d := download{
+		address: address, status: response.StatusCode, contentType: header.Get("Content-Type"), release: func() {},
+		challenged: header.Get("Cf-Mitigated") != "" || header.Get("X-Amzn-Waf-Action") != "", etag: header.Get("ETag"),
+	}
+	if d.status/100 == 3 {
+		d.location = header.Get("Location")
+	}
+	// A page that changed in the second in which it was sent could change again under the same date.
+	modified, err := http.ParseTime(header.Get("Last-Modified"))
+	if sent, _ := http.ParseTime(header.Get("Date")); err == nil && sent.Sub(modified) > time.Second {
+		d.lastModified = header.Get("Last-Modified")
+	}
+	return d
+}
+
+func (d download) hasPage() bool {
+	return !d.challenged && (d.status == http.StatusOK || d.status == http.StatusNonAuthoritativeInfo)
+}
+
+// keepCopy remembers a page that the site can later say is unchanged.
+func (f *Fetcher) keepCopy(key string, d download) {
+	if d.etag == "" && d.lastModified == "" {
+		f.copies.remove(key)
+		return
+	}
+	d.release = func() {}
+	f.copies.put(key, d, cap(d.body)+2*len(key)+len(d.etag)+len(d.contentType)+copyOverhead)
+}
+
+// readBody charges what it holds beyond a small page to the site and to the fetcher.
+// It fails rather than waits, since downloads that each held a part could all be waiting.
+func (f *Fetcher) readBody(address *url.URL, from io.Reader, announced int64) (body []byte, release func(), err error) {
+	s, held := f.siteOf(address), int64(0)
+	release = func() {
+		s.bytes.Release(held)
+		f.bytes.Release(held)
+	}
+	grow := func(size int64) error {
+		if more := size - smallPage - held; more > 0 {
+			if !s.bytes.TryAcquire(more) {
+				return errBusy
+			}
+			if !f.bytes.TryAcquire(more) {
+				s.bytes.Release(more)
+				return errBusy
+			}
+			held += more
+		}
+		body = slices.Grow(body, int(size)-len(body))
+		return nil
+	}
+	// What is announced is not yet charged, or a site could take its share without sending a byte.
+	err = grow(min(max(announced+1, 4<<10), smallPage))
+	for err == nil {
+		var n int
+		n, err = from.Read(body[len(body):cap(body)])
+		body = body[:len(body)+n]
+		switch size := int64(len(body)); {
+		case max(size, announced) > f.maxBytes:
+			err = fmt.Errorf("%w: it has over %d bytes", bound.ErrTooLarge, f.maxBytes)
+		case err == nil && len(body) == cap(body):
+			err = grow(min(2*size, f.maxBytes+1))
+		}
+	}
+	if err != io.EOF {
+		release()
+		return nil, nil, err
+	}
+	return body, release, nil
+}

@@ -1,0 +1,167 @@
+package index
+
+import (
+	"cmp"
+	"encoding/json"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/tallyhall/tallyhall/internal/web/bound"
+	"github.com/tallyhall/tallyhall/internal/web/date"
+	"github.com/tallyhall/tallyhall/internal/web/source"
+)
+
+func isFeed(body []byte) bool {
+	decoder := bound.NewXMLDecoder(body)
+	for {
+		token, err := decoder.Token()
+		if err != nil {
+			return false
+		}
+		if root, ok := token.(xml.StartElement); ok {
+			return slices.Contains([]string{"rss", "RDF", "feed", "urlset", "sitemapindex"}, root.Name.Local)
+		}
+	}
+}
+
+// parseXML reads RSS, Atom and sitemaps alike: each is a run of items, whose fields differ only in name.
+func parseXML(body []byte) (l list, err error) {
+	decoder := bound.NewXMLDecoder(body)
+	var open []string
+	for {
+		token, err := decoder.Token()
+		if errors.Is(err, io.EOF) {
+			return l, nil
+		} else if err != nil {
+			return list{}, fmt.Errorf("decode XML: %w", err)
+		}
+		switch token := token.(type) {
+		case xml.EndElement:
+			open = open[:len(open)-1]
+		case xml.StartElement:
+			to := l.placeFor(token.Name.Local, open)
+			if to == nil {
+				open = append(open, token.Name.Local)
+				continue
+			}
+			fields, err := readItem(decoder)
+			if err != nil {
+				return list{}, fmt.Errorf("decode XML: %w", err)
+			}
+			l.add(to, fields.entry())
+		}
+	}
+}
+
+func (l *list) placeFor(name string, open []string) *[]source.Entry {
+	switch {
+	case name == "item" || name == "entry" || name == "url" && slices.Equal(open, []string{"urlset"}):
+		return &l.entries
+	case name == "sitemap":
+		return &l.indexes
+	}
+	return nil
+}
+
+// An item's fields are by name, and the first of each name counts.
+type item map[string]string
+
+func (f item) entry() source.Entry {
+	address := cmp.Or(f["link"], f["loc"])
+	if id := cmp.Or(f["guid"], f["id"]); address == "" && strings.HasPrefix(id, "http") {
+		address = id
+	}
+	return source.Entry{
+		URL: address, Title: plain(f["title"]), Summary: plain(cmp.Or(f["description"], f["summary"], f["encoded"], f["content"], f["keywords"])),
+		Date: date.Find(cmp.Or(f["published"], f["pubDate"], f["publication_date"], f["date"], f["updated"], f["lastmod"])),
+	}
+}
+
+// readItem reads up to the end of an item. A field's text includes that of the markup in it.
+func readItem(decoder *bound.XMLDecoder) (item, error) {
+	const maxFields = 100
+	fields := item{}
+	var name string
+	var text []byte
+	for depth := 0; ; {
+		token, err := decoder.Token()
+		if err != nil {
+			return nil, err
+		}
+		switch token := token.(type) {
+		case xml.CharData:
+			text = append(text, token...)
+		case xml.StartElement:
+			switch {
+			case depth == 0 && token.Name.Local == "news": // A news sitemap's wrapper; its fields are the item's.
+				news, err := readItem(decoder)
+				if err != nil {
+					return nil, err
+				}
+				fields["title"], fields["publication_date"], fields["keywords"] = news["title"], news["publication_date"], news["keywords"]
+				continue
+			case depth == 0 && isMedia(token.Name):
+				name = ""
+			case depth == 0:
+				name, text = token.Name.Local, append(text[:0], alternateLink(token)...)
+			default:
+				text = append(text, ' ')
+			}
+			depth++
+		case xml.EndElement:
+			if depth == 0 {
+				return fields, nil
+			}
+			depth--
+			if depth == 0 && fields[name] == "" && len(fields) < maxFields {
+				fields[name] = strings.TrimSpace(string(text))
+			}
+		}
+	}
+}
+
+// isMedia finds the fields that describe an item's picture, under the same names as its own.
+func isMedia(name xml.Name) bool {
+	return strings.Contains(name.Space, "mrss") || name.Space == "media"
+}
+
+// alternateLink returns the address in an Atom link, if it is that of the entry's own page.
+func alternateLink(element xml.StartElement) (address string) {
+	for _, a := range element.Attr {
+		switch {
+		case element.Name.Local != "link" || a.Name.Local == "hreflang" && strings.Contains(element.Name.Space, "xhtml"):
+			return ""
+		case a.Name.Local == "rel" && a.Value != "alternate":
+			return ""
+		case a.Name.Local == "href":
+			address = a.Value
+		}
+	}
+	return address
+}
+
+func parseJSONFeed(body []byte) (l list, err error) {
+	if err := bound.JSON(body); err != nil {
+		return list{}, err
+	}
+	var feed struct {
+		Version string
+		Items   []struct {
+			URL, Title, Summary string
+			Text                string `json:"content_text"`
+			HTML                string `json:"content_html"`
+			Published           string `json:"date_published"`
+		}
+	}
+	if json.Unmarshal(body, &feed) != nil || !strings.Contains(feed.Version, "jsonfeed.org") {
+		return list{}, ErrNoList
+	}
+	for _, i := range feed.Items {
+		l.add(&l.entries, source.Entry{URL: i.URL, Title: plain(i.Title), Summary: plain(cmp.Or(i.Summary, i.Text, i.HTML)), Date: date.Find(i.Published)})
+	}
+	return l, nil
+}

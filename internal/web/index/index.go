@@ -1,0 +1,134 @@
+// Package index reads the lists in which sites announce their pages: RSS, Atom,
+// JSON Feed, sitemaps and their indexes, and HTML indexes or search results.
+package index
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/tallyhall/tallyhall/internal/web/article"
+	"github.com/tallyhall/tallyhall/internal/web/source"
+)
+
+// MaxEntries is the most that a list keeps. Of a longer one, it keeps the newest.
+const MaxEntries = 5000
+
+// In bytes. An entry is only for choosing what to read.
+const (
+	maxAddress = 2048
+	maxTitle   = 400
+	maxSummary = 1000
+)
+
+// ErrNoList means that a document is of no kind that lists pages.
+var ErrNoList = errors.New("it is not a feed, a sitemap or a page of links")
+
+type list struct {
+	entries, indexes []source.Entry
+	cut              bool
+}
+
+// Parse returns the pages that a UTF-8 document lists, each once and in its order,
+// and the further lists that it names, newest first. It goes by the content, since
+// feeds are served under every type. Addresses are absolute, and may be on any site.
+func Parse(body []byte, address string) (entries, indexes []source.Entry, cut bool, err error) {
+	base, err := url.Parse(address)
+	if err != nil {
+		return nil, nil, false, err
+	}
+	var l list
+	body = bytes.TrimSpace(body)
+	switch {
+	case bytes.HasPrefix(body, []byte("{")):
+		l, err = parseJSONFeed(body)
+	case bytes.HasPrefix(body, []byte("http")):
+		l = parseLines(body)
+	case isFeed(body):
+		l, err = parseXML(body)
+	case bytes.HasPrefix(body, []byte("<")):
+		l.entries, l.cut, err = article.Links(body, base)
+	default:
+		err = ErrNoList
+	}
+	if err != nil {
+		return nil, nil, false, err
+	}
+	entries, entriesCut := tidy(l.entries, base)
+	indexes, indexesCut := tidy(l.indexes, base)
+	slices.SortStableFunc(indexes, newestFirst)
+	return entries, indexes, l.cut || entriesCut || indexesCut, nil
+}
+
+// maxListed is twice what a sitemap may hold.
+const maxListed = 100_000
+
+func (l *list) add(to *[]source.Entry, entry source.Entry) {
+	if len(*to) == maxListed {
+		l.cut = true
+		return
+	}
+	*to = append(*to, entry)
+}
+
+// parseLines reads the plainest sitemap, which is an address on each line.
+func parseLines(body []byte) (l list) {
+	for line := range bytes.Lines(body) {
+		l.add(&l.entries, source.Entry{URL: string(line)})
+	}
+	return l
+}
+
+// tidy makes addresses absolute, and joins the entries that share one, as a picture's and a title's do.
+func tidy(listed []source.Entry, base *url.URL) (entries []source.Entry, cut bool) {
+	seen := map[string]int{}
+	for _, e := range listed {
+		e.URL = resolve(base, e.URL)
+		if e.URL == "" {
+			continue
+		}
+		i, repeated := seen[e.URL]
+		if !repeated {
+			i, seen[e.URL] = len(entries), len(entries)
+			entries = append(entries, source.Entry{URL: e.URL})
+		}
+		kept := &entries[i]
+		if len(e.Title) > len(kept.Title) {
+			kept.Title = shorten(e.Title, maxTitle)
+		}
+		kept.Summary, kept.Date = cmp.Or(kept.Summary, shorten(e.Summary, maxSummary)), cmp.Or(kept.Date, e.Date)
+	}
+	if len(entries) <= MaxEntries {
+		return entries, false
+	}
+	slices.SortStableFunc(entries, newestFirst)
+	return slices.Clone(entries[:MaxEntries]), true
+}
+
+func resolve(base *url.URL, address string) string {
+	address = strings.TrimSpace(address)
+	u, err := base.Parse(address)
+	if err != nil || address == "" || len(address) > maxAddress || u.Scheme != "http" && u.Scheme != "https" {
+		return ""
+	}
+	u.Fragment = ""
+	return u.String()
+}
+
+func newestFirst(a, b source.Entry) int { return b.Date.Compare(a.Date) }
+
+func shorten(text string, most int) string {
+	return strings.Clone(strings.ToValidUTF8(text[:min(len(text), most)], ""))
+}
+
+// plain returns the words of a title or a summary, which may be HTML, on one line.
+func plain(markup string) string {
+	const enough = 8 * maxSummary
+	if strings.ContainsAny(markup, "<&") {
+		markup = article.Text([]byte(markup[:min(len(markup), enough)]))
+	}
+	return strings.Join(strings.Fields(markup[:min(len(markup), enough)]), " ")
+}

@@ -1,0 +1,80 @@
+package index
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/web/source"
+)
+
+func show(entries []source.Entry) string {
+	var lines []string
+	for _, e := range entries {
+		day := ""
+		if !e.Date.IsZero() {
+			day = e.Date.UTC().Format(time.DateOnly)
+		}
+		lines = append(lines, strings.Join([]string{strings.TrimPrefix(e.URL, "https://news.example"), e.Title, e.Summary, day}, "|"))
+	}
+	return strings.Join(lines, "\n")
+}
+
+func TestParse(t *testing.T) {
+	for _, c := range []struct{ name, body, want string }{
+		{"RSS", `<?xml version="1.0"?><rss xmlns:media="http://search.yahoo.com/mrss/"><channel><link>/</link><image><url>/logo</url></image>
+			<item><media:title>Photo</media:title><title>Wind & rain</title><link>/a?x=1&y=2#top</link><description><![CDATA[<p>Port <b>shut</b></p>]]></description>
+			<pubDate>Tue, 05 Jan 2027 08:00:00 AEST</pubDate></item><item><guid>https://news.example/b</guid></item><item><link>javascript:x</link></item></channel></rss>`,
+			"/a?x=1&y=2|Wind & rain|Port shut|2027-01-04\n/b|||"},
+		{"Atom", `<feed xmlns="http://www.w3.org/2005/Atom"><entry><source><title>Other</title></source><title type="xhtml"><div>Port <b>shut</b></div></title>
+			<link rel="edit" href="/edit"/><link href="a"/><updated>2027-01-05T00:00:00Z</updated><published>2027-01-04T00:00:00Z</published></entry></feed>`,
+			"/list/a|Port shut||2027-01-04"},
+		{"a sitemap", `<urlset><url><loc> https://news.example/a </loc><lastmod>2027-01-02</lastmod><image:image><image:loc>/p.jpg</image:loc></image:image></url>
+			<url><loc>/b</loc><news:news><news:title>Port shut</news:title><news:publication_date>2027-01-04</news:publication_date></news:news></url></urlset>`,
+			"/a|||2027-01-02\n/b|Port shut||2027-01-04"},
+		{"a plain sitemap", "https://news.example/a\r\nhttps://news.example/b\n", "/a|||\n/b|||"},
+		{"JSON Feed", `{"version": "https://jsonfeed.org/version/1.1", "items": [{"url": "/a", "title": "Port shut", "date_published": "2027-01-04T00:00:00Z"}]}`, "/a|Port shut||2027-01-04"},
+		{"an empty feed", `<rss><channel></channel></rss>`, ""},
+		{"search results", `<!DOCTYPE html><nav><a href="/">Home</a></nav><h1>Results</h1><ul>
+			<li><a href="/a"><img src=x></a><h2><a href="/a">Port shut</a></h2><time datetime="2027-01-04">Monday</time><p>A storm closed it.
+			<li><a href="/b">Ferries return to Kessa after gale</a><p>3 January 2027</ul><div id=comments><a href="/c">See my own report of it</a></div>`,
+			"/a|Port shut|A storm closed it.|2027-01-04\n/b|Ferries return to Kessa after gale||2027-01-03"},
+	} {
+		entries, _, cut, err := Parse([]byte(c.body), "https://news.example/list/")
+		if got := show(entries); got != c.want || cut || err != nil {
+			t.Errorf("%s: got %v\n%s\nwant\n%s", c.name, err, got, c.want)
+		}
+	}
+}
+
+func TestASitemapIndexNamesTheNewestFirst(t *testing.T) {
+	_, indexes, _, err := Parse([]byte(`<sitemapindex><sitemap><loc>/old</loc><lastmod>2026-01-01</lastmod></sitemap>
+		<sitemap><loc>/new</loc><lastmod>2027-01-01</lastmod></sitemap></sitemapindex>`), "https://news.example")
+	if got := show(indexes); got != "/new|||2027-01-01\n/old|||2026-01-01" {
+		t.Errorf("got %s, %v", got, err)
+	}
+}
+
+func TestALongListKeepsTheNewestAndSaysSo(t *testing.T) {
+	var sitemap strings.Builder
+	for i := range MaxEntries {
+		fmt.Fprintf(&sitemap, "<url><loc>/%d</loc><lastmod>2026-01-01T00:00:00Z</lastmod></url>", i)
+	}
+	entries, _, cut, _ := Parse([]byte("<urlset>"+sitemap.String()+"<url><loc>/new</loc><lastmod>2027-01-01</lastmod></url></urlset>"), "https://news.example")
+	if len(entries) != MaxEntries || !cut || entries[0].URL != "https://news.example/new" {
+		t.Errorf("got %d entries, cut %v", len(entries), cut)
+	}
+}
+
+// An empty list would mean that the site is silent.
+func TestWhatIsNoListIsAnError(t *testing.T) {
+	for _, body := range []string{
+		"", "Service unavailable", `{"error": "slow down"}`, `<rss><channel><item><link>/a</link></item>`,
+		`<title>Just a moment...</title><a href="/help">Help</a>`, `<div id="root"></div><script src="app.js"></script>`,
+	} {
+		if entries, _, _, err := Parse([]byte(body), "https://news.example"); err == nil {
+			t.Errorf("%s: got %v", body, entries)
+		}
+	}
+}

@@ -1,0 +1,174 @@
+package web
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/tallyhall/tallyhall/internal/web/robots"
+	"github.com/tallyhall/tallyhall/internal/web/source"
+)
+
+const (
+	burstSeconds = 5                // a site that was left alone may be sent this many seconds' requests at once
+	usualWait    = 10 * time.Second // after a 429 that names no time
+	longestWait  = 24 * time.Hour
+
+	robotsLife  = time.Hour
+	robotsRetry = 2 * time.Second // after a failure to fetch it
+)
+
+// A site is all the hosts under one registered domain. They share a rate, and a
+// part of the fetcher's memory and workers, since new names cost their owner nothing.
+type site struct {
+	limiter *rate.Limiter
+	bytes   *semaphore.Weighted
+	pool    pool
+}
+
+func (f *Fetcher) siteOf(address *url.URL) *site {
+	name, perSecond := source.Site(address.String()), f.rate
+	if own := f.hosts[strings.ToLower(address.Host)].Rate; own > 0 {
+		name, perSecond = "host "+strings.ToLower(address.Host), own
+	}
+	return f.sites.getOrAdd(name, func() *site {
+		burst := int(min(max(perSecond*burstSeconds, 2), 1e6))
+		return &site{rate.NewLimiter(rate.Limit(perSecond), burst), semaphore.NewWeighted(siteBytes), newPool(quickWorkers/2, slowWorkers/2)}
+	})
+}
+
+// A waitError is a fetch that must not be made yet.
+type waitError struct{ until time.Time }
+
+func (e waitError) Error() string { return "wait until " + e.until.UTC().Format(time.RFC3339) }
+
+// takeTurn waits until a request may be sent, unless that would take half the time that is left.
+func (f *Fetcher) takeTurn(ctx context.Context, address *url.URL) error {
+	if until, _ := f.holds.get(originOf(address)); time.Now().Before(until) {
+		return waitError{until}
+	}
+	turn := f.siteOf(address).limiter.Reserve()
+	wait := turn.Delay()
+	if wait == 0 {
+		return nil
+	}
+	if deadline, _ := ctx.Deadline(); wait > time.Until(deadline)/2 {
+		turn.Cancel()
+		return waitError{time.Now().Add(wait)}
+	}
+	select {
+	case <-time.After(wait):
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if until, _ := f.holds.get(originOf(address)); time.Now().Before(until) {
+		return waitError{until}
+	}
+	return nil
+}
+
+// noteRetryAfter holds back every request to a host that has asked for time.
+func (f *Fetcher) noteRetryAfter(address *url.URL, response *http.Response) error {
+	if response.StatusCode < http.StatusBadRequest {
+		return nil
+	}
+	wait, stated := retryAfter(response.Header)
+	if !stated && response.StatusCode != http.StatusTooManyRequests {
+		return nil
+	}
+	if !stated {
+		wait = usualWait
+	}
+	earlier, _ := f.holds.get(originOf(address))
+	until := time.Now().Add(min(wait, longestWait))
+	if until.After(earlier) {
+		f.holds.put(originOf(address), until, 1)
+	}
+	return waitError{until}
+}
+
+func retryAfter(header http.Header) (wait time.Duration, stated bool) {
+	value := header.Get("Retry-After")
+	if seconds, err := strconv.ParseUint(value, 10, 64); err == nil {
+		return time.Duration(min(seconds, uint64(longestWait/time.Second))) * time.Second, true
+	}
+	until, err := http.ParseTime(value)
+	theirNow, _ := http.ParseTime(header.Get("Date")) // Their clock may not be ours.
+	return until.Sub(cmp.Or(theirNow, time.Now())), err == nil
+}
+
+func originOf(address *url.URL) string { return address.Scheme + "://" + strings.ToLower(address.Host) }
+
+// A robotsFile is one origin's robots.txt, which one fetch at a time may renew.
+type robotsFile struct {
+	mu      sync.Mutex
+	rules   robots.Rules
+	known   bool
+	err     error // why it is not known
+	expires time.Time
+}
+
+// checkRobots returns an error unless an address is known to be allowed.
+func (f *Fetcher) checkRobots(ctx context.Context, address *url.URL) error {
+	if f.hosts[strings.ToLower(address.Host)].IgnoreRobots {
+		return nil
+	}
+	origin := originOf(address)
+	file := f.robots.getOrAdd(origin, func() *robotsFile { return new(robotsFile) })
+	file.mu.Lock()
+	if time.Now().After(file.expires) {
+		f.renewRobots(ctx, origin, file)
+	}
+	rules, known, err := file.rules, file.known, file.err
+	file.mu.Unlock()
+	switch {
+	case !known:
+		return err
+	case !rules.Allow(address):
+		return source.Robots
+	}
+	return nil
+}
+
+// renewRobots keeps the old rules if the file cannot be reached. With none, the RFC forbids everything.
+func (f *Fetcher) renewRobots(ctx context.Context, origin string, file *robotsFile) {
+	rules, err := f.fetchRobots(ctx, origin)
+	switch {
+	case err == nil:
+		file.rules, file.known, file.expires = rules, true, time.Now().Add(robotsLife)
+		f.robots.put(origin, file, robotsOverhead+rules.Size())
+	case file.known:
+		file.expires = time.Now().Add(time.Minute)
+	case ctx.Err() == context.Canceled: // Our caller left, which says nothing of the site.
+		file.err = err
+	default:
+		file.err, file.expires = fmt.Errorf("robots.txt: %w", err), time.Now().Add(robotsRetry)
+	}
+}
+
+func (f *Fetcher) fetchRobots(ctx context.Context, origin string) (robots.Rules, error) {
+	d, err := f.follow(ctx, origin+"/robots.txt", forRobots)
+	switch {
+	case err == errRedirects:
+		return robots.Rules{}, nil
+	case err != nil:
+		return robots.Rules{}, err
+	}
+	defer d.release()
+	switch {
+	case d.status >= http.StatusInternalServerError:
+		return robots.Rules{}, fmt.Errorf("HTTP %d", d.status)
+	case d.status >= http.StatusMultipleChoices:
+		return robots.Rules{}, nil
+	}
+	return robots.Parse(d.body, agentName), nil
+}

@@ -1,0 +1,188 @@
+package web
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/config"
+	"github.com/tallyhall/tallyhall/internal/web/source"
+)
+
+type testHost struct {
+	*httptest.Server
+	robots   atomic.Value // its robots.txt, or the status with which that fails
+	requests atomic.Int32 // for other pages
+}
+
+func host(t *testing.T, handle http.HandlerFunc) *testHost {
+	h := new(testHost)
+	h.robots.Store("404")
+	h.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/robots.txt" {
+			h.requests.Add(1)
+			handle(w, r)
+		} else if status, err := strconv.Atoi(h.robots.Load().(string)); err == nil {
+			w.WriteHeader(status)
+		} else {
+			fmt.Fprint(w, h.robots.Load())
+		}
+	}))
+	t.Cleanup(h.Close)
+	return h
+}
+
+func (h *testHost) name() string { return strings.TrimPrefix(h.URL, "http://") }
+
+func read(t *testing.T, f *Fetcher, address string) source.Page {
+	return f.Read(t.Context(), source.Request{URL: address})
+}
+
+func news(w http.ResponseWriter, r *http.Request) {
+	if to := r.FormValue("to"); to != "" {
+		http.Redirect(w, r, to, http.StatusFound)
+		return
+	}
+	fmt.Fprint(w, "<p>News for ", r.UserAgent())
+}
+
+func TestSilenceIsToldFromUnavailability(t *testing.T) {
+	h := host(t, func(w http.ResponseWriter, r *http.Request) {
+		status, _ := strconv.Atoi(r.FormValue("status"))
+		w.Header().Set("Cf-Mitigated", r.FormValue("wall"))
+		w.WriteHeader(status)
+		fmt.Fprint(w, "<p>Text")
+	})
+	f := fetcher(t, Config{AllowPrivate: true})
+	for query, want := range map[string]error{
+		"200": nil, "404": source.ErrMissing, "410": source.ErrMissing, "500": source.Unreachable, "503": source.Unreachable,
+		"206": source.Unreachable, "304": source.Unreachable, "403": source.BotWall, "404&wall=challenge": source.BotWall,
+	} {
+		if err := read(t, f, h.URL+"?status="+query).Err(); !errors.Is(err, want) {
+			t.Errorf("%s: got %v, want %v", query, err, want)
+		}
+	}
+}
+
+func TestAPageIsKnownByItsLastAddress(t *testing.T) {
+	first, last := host(t, news), host(t, news)
+	page := read(t, fetcher(t, Config{AllowPrivate: true, Contact: "mailto:ops@example.com"}), first.URL+"?to="+last.URL+"/story")
+	if page.URL != last.URL+"/story" || page.Text != "News for Tallyhall/1 (+mailto:ops@example.com)" {
+		t.Errorf("got %+v", page)
+	}
+}
+
+func TestRobotsAreObeyedOnEveryHop(t *testing.T) {
+	open, strict, broken := host(t, news), host(t, news), host(t, news)
+	strict.robots.Store("User-agent: *\nDisallow: /private")
+	broken.robots.Store("503")
+	f := fetcher(t, Config{AllowPrivate: true})
+	for address, want := range map[string]source.Reason{
+		strict.URL + "/private/a": source.Robots, strict.URL + "/a/../private": source.Robots,
+		open.URL + "?to=" + strict.URL + "/private": source.Robots, broken.URL: source.Unreachable,
+	} {
+		if page := read(t, f, address); page.Reason != want || strict.requests.Load()+broken.requests.Load() > 0 {
+			t.Errorf("%s: got %v", address, page.Err())
+		}
+	}
+	invited := fetcher(t, Config{AllowPrivate: true, Hosts: map[string]Host{strict.name(): {IgnoreRobots: true}}})
+	if err := errors.Join(read(t, f, strict.URL+"/public").Err(), read(t, invited, strict.URL+"/private").Err()); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRetryAfterHoldsTheWholeHost(t *testing.T) {
+	for _, value := range []string{"3600", time.Now().Add(time.Hour).UTC().Format(http.TimeFormat)} {
+		h := host(t, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Retry-After", value)
+			w.WriteHeader(http.StatusServiceUnavailable)
+		})
+		f := fetcher(t, Config{AllowPrivate: true})
+		for i := range 100 {
+			page := read(t, f, fmt.Sprint(h.URL, "/", i))
+			if page.Reason != source.AskedToWait || time.Until(page.RetryAt) < 50*time.Minute || h.requests.Load() != 1 {
+				t.Fatalf("after %d requests: %v", h.requests.Load(), page.Err())
+			}
+		}
+	}
+}
+
+func TestASiteIsNotAskedFasterThanItsRate(t *testing.T) {
+	h := host(t, news)
+	f := fetcher(t, Config{AllowPrivate: true, Rate: 0.001, Timeout: config.Duration(time.Minute)})
+	if first, second := read(t, f, h.URL), read(t, f, h.URL); first.Err() != nil || second.Reason != source.AskedToWait || h.requests.Load() != 1 {
+		t.Errorf("got %v, and then %v", first.Err(), second.Err())
+	}
+}
+
+func TestAnUnchangedPageIsNotSentAgain(t *testing.T) {
+	var edition, sent atomic.Int32
+	h := host(t, func(w http.ResponseWriter, r *http.Request) {
+		tag := fmt.Sprintf(`"%d"`, edition.Load())
+		w.Header().Set("ETag", tag)
+		if r.Header.Get("If-None-Match") == tag {
+			w.WriteHeader(http.StatusNotModified)
+			return
+		}
+		sent.Add(1)
+		fmt.Fprint(w, "<p>Edition ", edition.Load())
+	})
+	f := fetcher(t, Config{AllowPrivate: true})
+	got := []string{read(t, f, h.URL).Text, read(t, f, h.URL).Text}
+	edition.Add(1)
+	got = append(got, read(t, f, h.URL).Text)
+	if fmt.Sprint(got) != "[Edition 0 Edition 0 Edition 1]" || sent.Load() != 2 {
+		t.Errorf("got %v, of which %d were sent", got, sent.Load())
+	}
+}
+
+func TestKeysReachOnlyTheirHost(t *testing.T) {
+	const secret = "s3cret-0123"
+	t.Setenv("SITE_KEY", secret)
+	other := host(t, func(w http.ResponseWriter, r *http.Request) {
+		if strings.Contains(fmt.Sprint(r.Header, r.URL), secret) {
+			t.Errorf("another host was sent %v %v", r.URL, r.Header)
+		}
+		fmt.Fprint(w, "<p>News")
+	})
+	own := host(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.FormValue("key") != secret || r.Header.Get("X-Key") != "Bearer "+secret {
+			t.Errorf("the host was sent %v %v", r.URL, r.Header)
+		}
+		switch r.URL.Path {
+		case "/away":
+			http.Redirect(w, r, other.URL+"/"+secret+"?"+r.URL.RawQuery, http.StatusFound)
+		case "/broken":
+			connection, _, _ := http.NewResponseController(w).Hijack()
+			fmt.Fprint(connection, secret, "\r\n")
+			connection.Close()
+		default:
+			fmt.Fprint(w, "<p>You asked for ", r.URL, ` <a href="/next?key=`, secret, `">and there is more to read here</a>`)
+		}
+	})
+	keys := Host{Headers: map[string]string{"X-Key": "Bearer ${SITE_KEY}"}, Query: map[string]string{"key": "${SITE_KEY}"}}
+	f := fetcher(t, Config{AllowPrivate: true, Hosts: map[string]Host{own.name(): keys}})
+	for _, request := range []source.Request{{URL: own.URL + "/away"}, {URL: own.URL + "/broken"}, {URL: own.URL + "/echo"}, {URL: own.URL + "/echo", List: true}} {
+		if page := f.Read(t.Context(), request); strings.Contains(fmt.Sprintf("%+v", page), secret) {
+			t.Errorf("got %+v", page)
+		}
+	}
+	if other.requests.Load() != 1 {
+		t.Error("the redirect was not followed")
+	}
+
+	plain := httptest.NewRequest("GET", own.URL, nil)
+	fetcher(t, Config{Hosts: map[string]Host{own.name(): keys}}).addKeys(plain)
+	if len(plain.Header) > 0 || plain.URL.RawQuery != "" {
+		t.Error("a key was sent without TLS")
+	}
+	if _, err := New(Config{Hosts: map[string]Host{"a.example": {Query: map[string]string{"key": "${NO_SUCH_KEY}"}}}}); err == nil {
+		t.Error("a key that is not set was accepted")
+	}
+}

@@ -1,0 +1,156 @@
+package web
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/klauspost/compress/gzip"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tallyhall/tallyhall/internal/web/bound"
+	"github.com/tallyhall/tallyhall/internal/web/pdf"
+	"github.com/tallyhall/tallyhall/internal/web/selector"
+	"github.com/tallyhall/tallyhall/internal/web/source"
+)
+
+// A page waits for a worker in the lane for its cost, so that no ordinary page
+// queues behind a bomb. Until then it stays packed.
+type lane int
+
+const (
+	quickLane lane = iota // up to quickPage bytes, with no selector
+	slowLane              // at up to about 100 MB and a second or two each
+	pdfLane
+)
+
+const (
+	quickPage    = 1 << 20
+	quickWorkers = 4
+	slowWorkers  = 2
+
+	parseTimeout = 10 * time.Second // in a lane, with the wait for a worker
+)
+
+// A pool has the workers of each lane. A fetcher has one, and each site a smaller
+// one that it must pass first.
+type pool [pdfLane + 1]*semaphore.Weighted
+
+func newPool(quick, slow int64) pool {
+	return pool{semaphore.NewWeighted(quick), semaphore.NewWeighted(slow), semaphore.NewWeighted(1)}
+}
+
+// parseInPool releases the download.
+func (f *Fetcher) parseInPool(ctx context.Context, request source.Request, d download) source.Page {
+	defer d.release()
+	var page source.Page
+	next := quickLane
+	err := f.work(ctx, d, quickLane, func(ctx context.Context) {
+		body, contentType, err := unpack(d.body, d.contentType, min(quickPage, f.maxBytes))
+		switch {
+		case pdf.Is(body):
+			next = pdfLane
+		case err != nil || len(body) > quickPage || request.Select != selector.Spec{}:
+			next = slowLane
+		default:
+			page = f.parseRedacted(ctx, request, d, body, contentType)
+		}
+	})
+	if err == nil && next != quickLane {
+		err = f.work(ctx, d, next, func(ctx context.Context) {
+			body, contentType, err := unpack(d.body, d.contentType, f.maxBytes)
+			if err != nil {
+				page = failure(request.URL, source.Unreadable, err)
+				return
+			}
+			page = f.parseRedacted(ctx, request, d, body, contentType)
+		})
+	}
+	if err != nil {
+		return failure(request.URL, source.Unreadable, err)
+	}
+	return page
+}
+
+var errLate = errors.New("it was not parsed in time")
+
+// work runs a job on a worker. After an error the job may still be running, and
+// keeps its worker until it ends, which the limits in packages bound and selector see to.
+func (f *Fetcher) work(ctx context.Context, d download, in lane, job func(context.Context)) error {
+	timeout := parseTimeout
+	if in == pdfLane {
+		timeout = pdf.Timeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	sites, all := f.siteOf(d.address).pool[in], f.pool[in]
+	if sites.Acquire(ctx, 1) != nil {
+		return errLate
+	}
+	if all.Acquire(ctx, 1) != nil {
+		sites.Release(1)
+		return errLate
+	}
+	done := make(chan error, 1)
+	go func() {
+		defer sites.Release(1)
+		defer all.Release(1)
+		done <- survive(func() { job(ctx) })
+	}()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return errLate
+	}
+}
+
+// survive turns a panic into an error. Every validator would be sent the page
+// that trips a parser, and all would stop together.
+func survive(job func()) (err error) {
+	defer func() {
+		if problem := recover(); problem != nil {
+			err = fmt.Errorf("a parser failed: %v", problem)
+		}
+	}()
+	job()
+	return nil
+}
+
+func (f *Fetcher) parseRedacted(ctx context.Context, request source.Request, d download, body []byte, contentType string) source.Page {
+	r := f.redactorOf(d.address)
+	if len(r) > 0 && !pdf.Is(body) {
+		body = []byte(r.redact(string(body)))
+	}
+	page := parse(ctx, request, body, contentType)
+	page.Headline, page.Text = r.redact(page.Headline), r.redact(page.Text) // Decoding may have uncovered more.
+	return page
+}
+
+// unpack undoes gzip, which may be there twice: for the journey, and in a file such as sitemap.xml.gz.
+// Of what is too large it returns the start, with the error.
+func unpack(body []byte, contentType string, most int64) ([]byte, string, error) {
+	for range 2 {
+		if !bytes.HasPrefix(body, []byte("\x1f\x8b")) {
+			break
+		}
+		unpacker, err := gzip.NewReader(bytes.NewReader(body))
+		if err == nil {
+			body, err = io.ReadAll(io.LimitReader(unpacker, most+1))
+		}
+		if err != nil {
+			return nil, "", fmt.Errorf("unpack: %w", err)
+		}
+		if int64(len(body)) > most {
+			return body, "", fmt.Errorf("%w: it unpacks to over %d bytes", bound.ErrTooLarge, most)
+		}
+	}
+	if strings.Contains(contentType, "gzip") {
+		contentType = ""
+	}
+	return body, contentType, nil
+}

@@ -1,0 +1,73 @@
+package web
+
+import (
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+)
+
+// addKeys gives a request its host's headers and parameters. Every hop of a
+// redirect is a new request, so they follow none to another host.
+func (f *Fetcher) addKeys(request *http.Request) {
+	h := f.hosts[strings.ToLower(request.URL.Host)]
+	if request.URL.Scheme != "https" && !f.allowPrivate {
+		return // Anyone on the way could read them.
+	}
+	for name, value := range h.Headers {
+		request.Header.Set(name, value)
+	}
+	for _, name := range slices.Sorted(maps.Keys(h.Query)) {
+		request.URL.RawQuery = strings.TrimPrefix(request.URL.RawQuery+"&"+url.QueryEscape(name)+"="+url.QueryEscape(h.Query[name]), "&")
+	}
+}
+
+// withoutKeys removes a host's parameters from an address to which it redirects.
+func (f *Fetcher) withoutKeys(host string, to *url.URL) {
+	parameters := slices.DeleteFunc(strings.Split(to.RawQuery, "&"), func(parameter string) bool {
+		name, _, _ := strings.Cut(parameter, "=")
+		_, isKey := f.hosts[strings.ToLower(host)].Query[name]
+		return isKey
+	})
+	to.RawQuery = strings.Join(parameters, "&")
+}
+
+// A redactor removes keys from what a host sends back. Sites echo them in errors,
+// links and redirects, and a passage or an address that a seat cites goes on the log.
+type redactor []string
+
+const redacted = "redacted"
+
+// ordinaryHeaders hold no secret, and their values may well be in a page.
+var ordinaryHeaders = []string{"Accept", "Accept-Language", "User-Agent", "From", "Referer"}
+
+func newRedactor(h Host) (r redactor) {
+	const shortestKey = 8
+	values := slices.Collect(maps.Values(h.Query))
+	for name, value := range h.Headers {
+		if !slices.Contains(ordinaryHeaders, http.CanonicalHeaderKey(name)) {
+			values = append(values, value)
+		}
+	}
+	for _, value := range values {
+		// The key in "Bearer KEY" or "session=KEY; theme=dark" is echoed alone.
+		for key := range strings.FieldsFuncSeq(value, func(r rune) bool { return r == ' ' || r == ';' || r == '=' }) {
+			if len(key) >= shortestKey {
+				r = append(r, key, url.QueryEscape(key), strings.ReplaceAll(key, "/", `\/`))
+			}
+		}
+	}
+	return r
+}
+
+func (r redactor) redact(text string) string {
+	for _, key := range r {
+		text = strings.ReplaceAll(text, key, redacted)
+	}
+	return text
+}
+
+func (f *Fetcher) redactorOf(address *url.URL) redactor {
+	return newRedactor(f.hosts[strings.ToLower(address.Host)])
+}
