@@ -163,6 +163,9 @@ func readPrompt(material string) (p prompt, ok bool) {
 		case "page":
 			url, text, _ := strings.Cut(inside, "\n")
 			page, known := world.ParseURL(url)
+			if !known {
+				page, known = parseNewsURL(url)
+			}
 			p.url, p.foreign = url, p.foreign || !known
 			p.pages = append(p.pages, readPage(page, text))
 		case "first":

@@ -16,12 +16,19 @@ import (
 
 // servePage answers a validator, with all of the web's delays and failures.
 func (s *Server) servePage(w http.ResponseWriter, r *http.Request) {
-	now := time.Now()
 	page, ok := world.ParseURL("http://" + r.Host + r.URL.Path)
 	if !ok {
 		http.NotFound(w, r)
 		return
 	}
+	if facts, visit, ok := s.fetch(w, r, page); ok {
+		sendPage(w, page.Site, facts, visit)
+	}
+}
+
+// fetch counts a request and holds it for its latency. If it is to fail, it does that too.
+func (s *Server) fetch(w http.ResponseWriter, r *http.Request, page world.Page) (_ world.Facts, visit dice.Roll, ok bool) {
+	now := time.Now()
 	reader := s.reader(proxyUser(r))
 	nonce := reader.fetches.Add(1)
 	fetch := s.world.Fetch(reader.index, page, s.elapsed(now), nonce)
@@ -32,13 +39,12 @@ func (s *Server) servePage(w http.ResponseWriter, r *http.Request) {
 		}
 	})
 	if !s.waitUntil(r.Context(), now.Add(fetch.Latency)) {
-		return
+		return world.Facts{}, 0, false
 	}
 	if fetch.Failed {
 		http.Error(w, "the site is unavailable", http.StatusServiceUnavailable)
-		return
 	}
-	sendPage(w, page.Site, fetch.Facts, dice.Roll(nonce).Nth(reader.index))
+	return fetch.Facts, dice.Roll(nonce).Nth(reader.index), !fetch.Failed
 }
 
 // showPage answers a person: at once, up to date, and uncounted.

@@ -2,6 +2,9 @@
 // its models behind the OpenAI-compatible API.
 //
 //	GET http://SITE/section/place/incident   as a proxy or a virtual host
+//	GET http://SITE/feed.xml                 its latest articles; also /sitemap.xml and /search?q=kessa
+//	GET http://SITE/news/…                   an [Article]
+//	GET http://SITE/out?to=URL               a redirect
 //	GET /SITE/section/place/incident         the same page, for a person
 //	POST /v1/chat/completions                the stub models
 //	POST /stories                            publish a [Story]
@@ -36,6 +39,7 @@ type Server struct {
 	start   atomic.Pointer[time.Time]
 	readers []reader // the validators, and last of all any stranger
 	saved   saved.Pages
+	news    newsroom
 	quirks  quirks
 	recent  recentReplies
 	meter   meter
@@ -96,7 +100,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if (r.Method == http.MethodGet || r.Method == http.MethodHead) && (r.URL.IsAbs() || strings.HasSuffix(r.Host, ".example")) {
-		if !s.serveSaved(w, r) {
+		if !s.serveSaved(w, r) && !s.serveNews(w, r) {
 			s.servePage(w, r)
 		}
 		return

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/lab/world"
@@ -66,6 +68,7 @@ var statuses = map[string]world.Status{
 }
 
 // Post publishes a story now. Each reader sees it once its lag behind the site has passed.
+// Each site also publishes it as an article, which follows up any earlier one.
 func (s *Server) Post(story Story) error {
 	section := cmp.Or(world.Section(story.Section), world.Port)
 	status, known := statuses[story.Status]
@@ -80,7 +83,7 @@ func (s *Server) Post(story Story) error {
 		Status:   status, Injected: story.Demand != nil, Sites: story.Sites, At: s.elapsed(time.Now()),
 	}
 	if !story.Began.IsZero() {
-		post.Identity = world.Identity{Notice: story.Began.Unix(), Began: story.Began.Truncate(time.Minute).Unix()}
+		post.Identity = identityOf(story.Began)
 	}
 	var errs [3]error
 	post.Value, errs[0] = story.Facts.value(section)
@@ -92,7 +95,20 @@ func (s *Server) Post(story Story) error {
 	if status == world.Ambiguous && story.Other == nil {
 		post.Other = s.world.Model(0).CommonMistake(post.Incident, post.Value)
 	}
-	return s.world.Post(post)
+	if err := s.world.Post(post); err != nil {
+		return err
+	}
+	for _, site := range s.world.Sites() {
+		page := world.Page{Site: strings.TrimPrefix(site, "http://"), Incident: post.Incident}
+		if len(post.Sites) == 0 || slices.Contains(post.Sites, site) || slices.Contains(post.Sites, page.Site) {
+			s.news.add(s.world.Published(page, post.At), time.Now(), true)
+		}
+	}
+	return nil
+}
+
+func identityOf(began time.Time) world.Identity {
+	return world.Identity{Notice: began.Unix(), Began: began.Truncate(time.Minute).Unix()}
 }
 
 // command serves a method that takes a JSON body, and fails only if that is wrong.
