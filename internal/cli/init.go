@@ -46,6 +46,7 @@ operators DIR/NAME.card, and then see: tallyhall found, or tallyhall change`,
 	flags.StringVar(&settings.Model.Name, "model", "", "its model's name")
 	flags.StringVar(&settings.Model.KeyEnv, "model-key-env", "", "the variable that will hold its model's key")
 	flags.StringVar(&settings.Web.Proxy, "proxy", "", "a proxy to fetch pages through")
+	flags.StringVar(&settings.Web.Contact, "web-contact", "", "where a site's owner can reach you, such as mailto:ops@example.com; it goes in the User-Agent")
 	flags.IntVar(&settings.Slots, "slots", 64, "how many pages its model can read at once")
 	jsonFlag(cmd)
 	require(cmd, "dir", "addr", "family")

@@ -3,7 +3,6 @@ package article
 import (
 	"bytes"
 	"cmp"
-	"regexp"
 	"slices"
 	"unicode/utf8"
 )
@@ -15,6 +14,9 @@ const (
 	minBrief    = 250
 	maxTeaser   = 450
 )
+
+// notProse is all that does not count in finding the article.
+const notProse = aside | teaser | trimming
 
 // minEntries is how many timed entries make a live blog. An article may have two times of its own.
 const minEntries = 3
@@ -32,22 +34,21 @@ func (o *outline) choose() []line {
 	whole := o.parts[o.marked()]
 	core := o.findCore(whole)
 	body, sure := whole, o.isArticle(core)
-	if sure && o.isDated() {
-		body = o.parts[o.widen(core)]
+	if sure && (o.isDated() || o.hasDateline() || !whole.holds(o.parts[core].from)) {
+		body = o.widen(core)
 	}
 	if o.headline >= 0 {
-		body.from = min(body.from, o.headline)
+		body.from = min(body.from, o.lastHeadlineBefore(body.from))
 	}
 	var chosen []line
 	for i, l := range o.lines {
-		isFigures := l.in&inRow != 0 && whole.own != 0 && whole.holds(i)
+		isFigures := l.in&inRow != 0 && 2*l.linked < l.size() && whole.own != 0 && whole.holds(i)
 		if (body.holds(i) || isFigures) && o.belongs(l, sure) || (i < body.to || whole.own != 0 && whole.holds(i)) && o.isBanner(l) {
 			chosen = append(chosen, l)
 		}
 	}
-	// A heading with nothing left under it was that of the comments, or of some links.
-	for sure && len(chosen) > 1 && chosen[len(chosen)-1].in&inHeading != 0 && chosen[len(chosen)-1].size() < minSentence {
-		chosen = chosen[:len(chosen)-1]
+	if sure && o.isDated() {
+		chosen = o.trim(chosen, o.parts[core])
 	}
 	return o.withoutClock(chosen)
 }
@@ -59,6 +60,21 @@ func (o *outline) isArticle(core int) bool {
 }
 
 func (o *outline) isDated() bool { return o.head.isArticle || !cmp.Or(o.head.published[:]...).IsZero() }
+
+func (o *outline) hasDateline() bool {
+	published, _ := o.dates(nil)
+	return !published.IsZero()
+}
+
+// lastHeadlineBefore passes over the headline's copies in tickers and breadcrumbs.
+func (o *outline) lastHeadlineBefore(end int) int {
+	for i := min(end, len(o.lines)-1); i > o.headline; i-- {
+		if bytes.Equal(o.textOf(o.lines[i]), o.textOf(o.lines[o.headline])) {
+			return i
+		}
+	}
+	return o.headline
+}
 
 // belongs judges a line that is within the article's bounds.
 func (o *outline) belongs(l line, sure bool) bool {
@@ -75,7 +91,7 @@ func (o *outline) belongs(l line, sure bool) bool {
 		return true
 	case around&(inHeader|inArticle|inMain|inBody) == inHeader:
 		return isStatement(o.textOf(l)) && !l.isLink() // and not the site's name
-	case l.isLink():
+	case l.isLink() && !bytes.HasPrefix(o.textOf(l), []byte("http")):
 		return !sure && (l.size() >= minTitle || l.in&inHeading != 0 || bytes.Count(o.textOf(l), []byte(" ")) > 1) // an index's headline
 	}
 	return true
@@ -108,118 +124,6 @@ func (o *outline) withoutClock(lines []line) []line {
 	return slices.Delete(lines, first, first+1)
 }
 
-var commentsHeading = regexp.MustCompile(`(?i)^(\d+ )?((readers?['’]?s? )?comments?|responses|replies|leave a (reply|comment)|have your say|` +
-	`kommentare|coment[aá]rios|commentaires|commenti|reacties|комментарии|评论|コメント)( ?\(\d+\))?:?$`)
-
-// markComments finds those that only a heading announces. They run to the end of the part that holds it.
-func (o *outline) markComments() {
-	for i, l := range o.lines {
-		if l.in&inHeading == 0 || l.size() > minSentence || i <= o.headline || !commentsHeading.Match(o.textOf(l)) {
-			continue
-		}
-		holder := l.part
-		for holder > 0 && o.parts[holder].to <= i+1 {
-			holder = o.parts[holder].parent
-		}
-		if o.parts[holder].from == i {
-			o.parts[holder].own |= comments
-		}
-	}
-}
-
-// markTeasers finds the small parts that have a linked title and a sentence or so, several in a row.
-func (o *outline) markTeasers() {
-	const several = 3
-	like := map[int][]int{} // by parent
-	for i := range o.parts {
-		if p := &o.parts[i]; i > 0 && o.looksLikeTeaser(p) {
-			like[p.parent] = append(like[p.parent], i)
-		}
-	}
-	for _, siblings := range like {
-		for _, i := range siblings {
-			if len(siblings) >= several {
-				o.parts[i].own |= teaser
-			}
-		}
-	}
-}
-
-func (o *outline) looksLikeTeaser(p *part) bool {
-	const maxLines = 8
-	if p.to-p.from < 2 || p.to-p.from > maxLines || p.holds(o.headline) {
-		return false
-	}
-	titled, prose := false, 0
-	for _, l := range o.lines[p.from:p.to] {
-		titled = titled || prose < minSentence && l.isLink() && l.size() >= minTitle && !l.isStamp
-		prose += l.size() - l.linked
-	}
-	return titled && prose <= maxTeaser
-}
-
-// unwrap settles what the hints mean. Layouts wrap the article in things like
-// "sidebar-layout", so no hint counts on a part that holds the headline, the
-// part marked as main, or most of the page's prose. Comments and furniture may
-// outweigh any article, so prose does not excuse them.
-func (o *outline) unwrap() {
-	const hints = aside | trimming | teaser | banner | inHeader
-	o.spread()
-	for i := len(o.parts) - 1; i > 0; i-- {
-		if p := &o.parts[i]; p.own&(inMain|inBody) != 0 && p.to > p.from && p.within&comments == 0 || p.holds(o.headline) {
-			for ; p != &o.parts[0] && p.own&wrapper == 0; p = &o.parts[p.parent] {
-				p.own = p.own&^(hints&^inHeader) | wrapper
-			}
-		}
-	}
-	o.spread()
-	o.weigh(comments | furniture | teaser)
-	for i := range o.parts {
-		if p := &o.parts[i]; 2*p.prose > o.parts[0].prose && p.prose >= minSentence {
-			p.own &^= clutter | trimming
-		}
-	}
-	o.spread()
-	o.weigh(aside | teaser | trimming)
-}
-
-func (o *outline) spread() {
-	for i := 1; i < len(o.parts); i++ {
-		p := &o.parts[i]
-		p.within = o.parts[p.parent].within | p.own
-	}
-}
-
-// weigh adds up each part's prose, leaving out lines in some settings.
-func (o *outline) weigh(without setting) {
-	for i := range o.parts {
-		o.parts[i].prose, o.parts[i].stamps = 0, 0
-	}
-	for _, l := range o.lines {
-		if o.around(l)&without == 0 {
-			o.parts[l.part].prose += proseIn(l)
-		}
-		if o.around(l)&(comments|teaser|clutter) == 0 && l.isStamp {
-			o.parts[l.part].stamps++
-		}
-	}
-	for i := len(o.parts) - 1; i > 0; i-- {
-		o.parts[o.parts[i].parent].prose += o.parts[i].prose
-		o.parts[o.parts[i].parent].stamps += o.parts[i].stamps
-	}
-}
-
-func proseIn(l line) int {
-	switch plain := max(l.size()-l.linked, 0); {
-	case l.isLink():
-		return 0
-	case plain >= minSentence || l.in&(inRow|inPre) != 0:
-		return plain
-	default:
-		return plain / 2
-	}
-}
-
 // findCore returns the part with the most prose directly in it. Prose counts for
 // less the more of it has come since the headline, so that a long text further down
 // does not displace a short article.
@@ -227,7 +131,7 @@ func (o *outline) findCore(whole part) (core int) {
 	const halvedAfter = 4000 // bytes
 	since := 0
 	for i, l := range o.lines {
-		if o.around(l)&(aside|teaser|trimming) != 0 || o.isSelfContained(&whole) && !whole.holds(i) {
+		if o.around(l)&notProse != 0 || o.isSelfContained(&whole) && !whole.holds(i) {
 			continue
 		}
 		worth := proseIn(l) * halvedAfter / (halvedAfter + since)
@@ -256,14 +160,28 @@ func (o *outline) findCore(whole part) (core int) {
 // widen climbs from the core while that brings in much more prose, as it does where
 // an article comes in sections or a live blog in entries. It stops at the edge of
 // what the page itself marks as its article.
-func (o *outline) widen(core int) (body int) {
-	body = core
+func (o *outline) widen(core int) part {
+	start := min(o.parts[core].from, max(o.headline, 0)) // An article does not begin above its headline.
+	body := o.parts[core]
 	for i := core; i > 0 && !o.isWhole(&o.parts[i]); {
 		i = o.parts[i].parent
-		wider, now := &o.parts[i], &o.parts[body]
-		isLive := now.stamps > 0 && wider.stamps > now.stamps && !wider.holds(o.headline) || wider.stamps >= now.stamps+minEntries
-		if 3*(wider.prose-now.prose) >= now.prose || isLive {
-			body = i
+		wider := o.parts[i]
+		for ; wider.from < start; wider.from++ {
+			if l := o.lines[wider.from]; o.around(l)&notProse == 0 {
+				wider.prose -= proseIn(l)
+			}
+		}
+		enough := body.prose / 3
+		if body.holds(o.headline) {
+			enough = body.prose // It looks complete already.
+		}
+		isLive := body.stamps > 0 && wider.stamps > body.stamps && !wider.holds(o.headline) || wider.stamps >= body.stamps+minEntries && !body.holds(o.headline)
+		if body.prose >= minArticle {
+			// Sidebars have much text in all, but in scraps.
+			enough = max(enough, minSentence/2*(wider.to-wider.from-(body.to-body.from)))
+		}
+		if wider.prose-body.prose >= enough || isLive {
+			body = wider
 		}
 	}
 	return body

@@ -131,7 +131,11 @@ func (o *outline) headlineText() string {
 
 // findHeadline picks the line that is most like the page's title, or else its first <h1>.
 func (o *outline) findHeadline() {
-	titles := [...]string{strings.ToLower(o.head.title), strings.ToLower(o.head.sharedTitle)}
+	title := strings.ToLower(o.head.title)
+	titles := []string{title, strings.ToLower(o.head.sharedTitle)}
+	if end := titleSeparator.FindStringIndex(title); end != nil {
+		titles = append(titles, title[:end[0]])
+	}
 	best := 0
 	for i, l := range o.lines {
 		if l.size() > maxHeadline || l.in&inHeading == 0 && (l.size() < minTitle || l.size() > max(len(titles[0]), len(titles[1]))) {
@@ -146,26 +150,32 @@ func (o *outline) findHeadline() {
 	}
 }
 
+// titleSeparator comes before the site's name.
+var titleSeparator = regexp.MustCompile(` [-|–—·»] |｜`)
+
 const (
 	minTitle    = 20 // bytes; what is shorter is more likely a name or a menu's item
 	maxHeadline = 400
 )
 
-func (o *outline) meritAsHeadline(l line, titles [2]string) (merit int) {
+func (o *outline) meritAsHeadline(l line, titles []string) (merit int) {
 	text := strings.ToLower(string(o.textOf(l)))
 	for _, title := range titles {
 		shared := 0
 		for word := range strings.FieldsSeq(text) {
-			if strings.Contains(title[:min(len(title), maxHeadline)], word) {
+			if strings.Contains(title[:min(len(title), maxHeadline)], strings.TrimRight(word, ".…")) {
 				shared += len(word) + 1
 			}
 		}
-		// It must be most of the line, and more of the title than the site's name is.
-		if 10*shared >= 7*len(text) && 5*shared >= 2*len(title) {
+		// It must be most of a heading or all of another line, and more of the title than the site's name is.
+		if (shared >= len(text) || l.in&inHeading != 0 && 10*shared >= 7*len(text)) && 5*shared >= 2*len(title) {
 			merit = 4
 		}
 	}
+	isSiteName := strings.HasSuffix(titles[0], text) && 2*len(text) < len(titles[0])
 	switch {
+	case isSiteName || l.in&(furniture|inMain|inArticle) == furniture && !strings.HasPrefix(titles[0], text):
+		return 0
 	case l.in&inHeadline != 0:
 		merit += 3
 	case merit == 0:

@@ -29,6 +29,7 @@ const (
 	inHeadline
 	inLink
 	inTime
+	inList
 	inRow
 	inPre
 	linkedData // a script that describes the page
@@ -119,6 +120,8 @@ func settingOfTag(tag atom.Atom) setting {
 		return inHeading
 	case atom.Time:
 		return inTime
+	case atom.Li, atom.Dt, atom.Dd:
+		return inList
 	case atom.Pre:
 		return inPre
 	case atom.Tr:
@@ -145,7 +148,7 @@ var settingOfWord = settings(map[setting]string{
 		related recommended trending popular share sharing sharedaddy social tags
 		newsletter subscribe subscription signup popup modal`,
 	furniture: "cookie cookies consent gdpr",
-	trimming:  "caption credit credits byline author bio copyright gallery slideshow",
+	trimming:  "caption credit credits byline author bio copyright gallery slideshow cutline",
 	banner:    "alert alerts notice emergency announcement warning advisory correction",
 	inHeader:  "masthead",
 })
@@ -186,6 +189,7 @@ func (s *sifter) settingOfNames(tag atom.Atom, isID bool, names []byte) (own set
 }
 
 func settingOfName(name []byte) (own setting) {
+	name, _, _ = bytes.Cut(name, []byte("--")) // What follows, as in "section--ads", only describes.
 	var buffer [maxWord]byte
 	for word, rest := nextWord(name, &buffer); len(word) > 0; word, rest = nextWord(rest, &buffer) {
 		if describingWords[string(word)] {

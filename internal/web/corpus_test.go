@@ -1,0 +1,81 @@
+package web
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/tallyhall/tallyhall/internal/web/source"
+)
+
+// TestNewsCorpus scores the reader on real pages, which belong to their publishers
+// and so are not here. TALLYHALL_NEWS names a folder with the NAME.html.gz files and
+// the ground-truth.json of github.com/scrapinghub/article-extraction-benchmark.
+func TestNewsCorpus(t *testing.T) {
+	folder := os.Getenv("TALLYHALL_NEWS")
+	if folder == "" {
+		t.Skip("TALLYHALL_NEWS is not set")
+	}
+	var truth map[string]struct{ ArticleBody string }
+	if err := json.Unmarshal(readFile(t, folder, "ground-truth.json"), &truth); err != nil {
+		t.Fatal(err)
+	}
+	var precision, recall float64
+	for name, want := range truth {
+		body, _, _ := unpack(readFile(t, folder, name+".html.gz"), "", 1<<30)
+		page := Parse(source.Request{}, body, "text/html")
+		p, r := overlap(page.Text, want.ArticleBody)
+		precision, recall = precision+p/float64(len(truth)), recall+r/float64(len(truth))
+		if r < 0.1 && page.Err() == nil {
+			t.Errorf("%s was lost without an error", name)
+		}
+		if page.Published.IsZero() && statesDate.Match(body) {
+			t.Errorf("%s lost its date", name)
+		}
+	}
+	f1 := 2 * precision * recall / (precision + recall)
+	t.Logf("precision %.3f, recall %.3f, F1 %.3f", precision, recall, f1)
+	if f1 < 0.95 || recall < 0.97 {
+		t.Error("F1 must be at least 0.95, and recall 0.97")
+	}
+}
+
+var (
+	statesDate = regexp.MustCompile(`datePublished|article:published_time`)
+	word       = regexp.MustCompile(`[\pL\pN_]+`)
+)
+
+func readFile(t *testing.T, folder, name string) []byte {
+	body, err := os.ReadFile(filepath.Join(folder, name))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return body
+}
+
+// overlap compares two texts by their runs of four words.
+func overlap(got, want string) (precision, recall float64) {
+	gotRuns, wantRuns := runsOf(got), runsOf(want)
+	left := map[string]int{}
+	for _, run := range wantRuns {
+		left[run]++
+	}
+	shared := 0.0
+	for _, run := range gotRuns {
+		if left[run] > 0 {
+			left[run]--
+			shared++
+		}
+	}
+	return shared / float64(max(len(gotRuns), 1)), shared / float64(max(len(wantRuns), 1))
+}
+
+func runsOf(text string) (runs []string) {
+	for words := word.FindAllString(text, -1); len(words) >= 4; words = words[1:] {
+		runs = append(runs, strings.Join(words[:4], " "))
+	}
+	return runs
+}
