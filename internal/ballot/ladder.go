@@ -1,104 +1,163 @@
-// Package ballot is the arithmetic of agreement: who is seated, how many of
-// them must be of one mind, and how many more to call when they are not.
+// Package ballot is the arithmetic of agreement: who is seated, and how many of
+// them must be of one mind. It knows nothing of questions.
 //
-// It knows nothing of questions, and uses only integers, since every node
-// must reach the same numbers.
-//
-//	draw.go      the order in which validators are seated
-//	ladder.go    the sizes at which a ballot can be decided
-//	tally.go     the verdict, from the votes
-//	table.go     the bars that keep liars within a risk
-//	odds.go      their exact chances
-//	half.go      rungs between rungs
-//	forecast.go  how many seats will probably be enough
+//	draw.go    the order in which validators are seated
+//	ladder.go  the sizes at which a count can pass, and the bar at each
+//	odds.go    the exact chance that liars reach a bar
 package ballot
 
-import "slices"
-
-const (
-	// OrdinaryRisk is the chance that liars may decide a ballot that moves no
-	// money by itself, and for which the remedy is an appeal.
-	OrdinaryRisk = 0.02
-	// splitRisk is the chance that liars may make a clear question look split.
-	splitRisk = 0.002
+import (
+	"slices"
+	"sync"
 )
 
-// A Rung is one size at which a ballot can be decided. Its bars count among
-// the first Seats seats, silent or not, so silence helps neither side. A bar
-// of 0 cannot be reached.
-type Rung struct {
-	_     struct{} `cbor:",toarray"`
-	Seats int
-	Pass  int  // agreeing seats that pass the proposal
-	Fall  int  // dissenting seats that reject it
-	Rare  int  // if both sides have this many, honest validators really differ
-	Half  bool // it lies between two whole rungs; see half.go
-}
+const (
+	// OrdinaryRisk is the chance that liars may pass an answer that moves no
+	// money, and for which the remedy is an appeal.
+	OrdinaryRisk = 0.02
+	// splitRisk is the chance, at one rung, that liars may make a clear question look split.
+	splitRisk = 5e-8
 
-// showsSplits reports whether an even split would more often than not
-// give both sides a rare count.
-func (r Rung) showsSplits() bool { return r.Rare > 0 && 40*r.Rare <= 19*r.Seats }
+	// The bars suppose that an honest validator gives a false answer one time in
+	// twenty. A question is clear if that is only one time in forty.
+	errorRate      = 1.0 / 20
+	clearErrorRate = 1.0 / 40
+)
 
-// forgives returns how many seats a proposal can pass without.
-func (r Rung) forgives() int { return r.Seats - r.Pass }
+// Liars returns the most faulty validators that a network tolerates.
+func Liars(validators int) int { return (validators - 1) / 3 }
 
-// A Ladder is a ballot's rungs, smallest first. Ladders are shared: copy one
-// before changing it.
+// A Rung is one size at which a count can be decided: Bar of the first Seats
+// seats. A silent seat is still a seat, so silence helps nobody.
+type Rung struct{ Seats, Bar int }
+
+// A Ladder is rungs, smallest first. The last is everyone. Ladders are shared, and never change.
 type Ladder []Rung
-
-// Above returns the rungs with more than that many seats, or else the last.
-func (l Ladder) Above(seats int) Ladder {
-	for len(l) > 1 && l[0].Seats <= seats {
-		l = l[1:]
-	}
-	return l
-}
-
-// Beyond returns the rungs from the first whole one with more than that many
-// seats, or else the last.
-func (l Ladder) Beyond(seats int) Ladder {
-	if l = l.Above(seats); l[0].Half {
-		return l[1:]
-	}
-	return l
-}
-
-// Roomier returns the seats of the next rung that forgives more seats than that
-// one does, or its own if that would more than double them.
-func (l Ladder) Roomier(seats int) int {
-	for _, r := range l.Above(seats) {
-		if r.Seats <= 2*seats+1 && r.Pass > 0 && r.forgives() > l.At(seats).forgives() {
-			return r.Seats
-		}
-	}
-	return seats
-}
-
-// Passable returns the rungs from the first that can pass.
-func (l Ladder) Passable() Ladder {
-	return l[slices.IndexFunc(l, func(r Rung) bool { return r.Pass > 0 }):]
-}
-
-// Wide returns the rungs from the first that can show a split, or else the last.
-func (l Ladder) Wide() Ladder {
-	for len(l) > 1 && !l[0].showsSplits() {
-		l = l[1:]
-	}
-	return l
-}
-
-// At returns the highest rung that so many seats fill, or else the first.
-func (l Ladder) At(seats int) Rung {
-	for len(l) > 1 && l[1].Seats <= seats {
-		l = l[1:]
-	}
-	return l[0]
-}
 
 // Top returns the last rung.
 func (l Ladder) Top() Rung { return l[len(l)-1] }
 
-// Majority returns the plain ladder: one rung, decided by over half of it.
-func Majority(seats int) Ladder {
-	return Ladder{{Seats: seats, Pass: seats/2 + 1, Fall: seats/2 + 1}}
+// From returns the rungs of at least so many seats, or else the last.
+func (l Ladder) From(seats int) Ladder {
+	for len(l) > 1 && l[0].Seats < seats {
+		l = l[1:]
+	}
+	return l
+}
+
+// Ladders are all the bars of one draw.
+type Ladders struct {
+	Plain Ladder // for an answer that pays nothing
+	Sure  Ladder // for one that liars may pass only with the contract's risk
+	Split Ladder // with this many on each side, honest validators really differ
+
+	// PlainRisk and SureRisk are the liars' real chances. In a small network
+	// they exceed what was asked for, since the last rung's bar is never raised.
+	PlainRisk, SureRisk float64
+}
+
+// A Population is what seats are drawn from.
+type Population struct {
+	Validators int
+	Last       int // how many are drawn last. They are taken to be honest, so that choosing them gains liars nothing
+	Committee  int // the fewest seats on any rung
+}
+
+// Strictness is a contract's say in the bars.
+type Strictness struct {
+	Nines     int  // the risk is ten to the minus this
+	TwoThirds bool // no bar is under two thirds of its seats; otherwise 60%
+}
+
+// NinesOf rounds a risk down to a power of ten.
+func NinesOf(risk float64) (nines int) {
+	const rounding = 1 + 1e-9
+	for (Strictness{Nines: nines}).risk() > risk*rounding && nines < maxNines {
+		nines++
+	}
+	return nines
+}
+
+const maxNines = 60
+
+func (s Strictness) risk() float64 {
+	tenths := 1.0
+	for range s.Nines {
+		tenths /= 10
+	}
+	return tenths
+}
+
+// Floor returns the least bar for so many seats.
+func (s Strictness) Floor(seats int) int {
+	if s.TwoThirds {
+		return (2*seats + 2) / 3
+	}
+	return (3*seats + 4) / 5
+}
+
+var known sync.Map // of ladders, which take about a millisecond to work out
+
+// LaddersFor returns the bars for a population. It is safe for concurrent use.
+func LaddersFor(p Population, s Strictness) *Ladders {
+	type key struct {
+		Population
+		Strictness
+	}
+	if l, ok := known.Load(key{p, s}); ok {
+		return l.(*Ladders)
+	}
+	l := new(Ladders)
+	l.Plain, l.PlainRisk = p.ladder(s, OrdinaryRisk)
+	l.Sure, l.SureRisk = p.ladder(s, min(s.risk(), OrdinaryRisk))
+	l.Split = p.splits(l.Plain)
+	known.Store(key{p, s}, l)
+	return l
+}
+
+func (p Population) pool() int { return p.Validators - p.Last }
+
+// ladder returns rungs that each forgive more missing seats than the one below,
+// with as few seats as their share of the risk allows, and the risk that they
+// take together. The shares are 1/2, 1/6, 1/12 and so on, and add up to under 1.
+//
+// The last rung's bar is the floor whatever its risk, since a higher one would
+// let a third block every answer. So its risk is set aside first.
+func (p Population) ladder(s Strictness, risk float64) (l Ladder, taken float64) {
+	top := Rung{p.Validators, s.Floor(p.Validators)}
+	taken = sum(falseAmong(p.Validators, Liars(p.Validators), errorRate)[top.Bar:])
+	if taken < risk {
+		risk -= taken
+	}
+	odds, step, forgiven := newOdds(p.pool(), Liars(p.Validators), errorRate), 1, 0
+	// A rung that holds nearly everyone would save few seats, and cost a call.
+	for seats := 1; seats <= min(p.pool(), max(p.Validators*9/10, p.Committee), p.Validators-1); seats++ {
+		odds.addSeat()
+		for seats >= p.Committee && seats-forgiven >= s.Floor(seats) && odds.first(seats-forgiven) <= risk/float64(step*(step+1)) {
+			taken += odds.spend(seats - forgiven)
+			l = append(slices.DeleteFunc(l, func(r Rung) bool { return r.Seats == seats }), Rung{seats, seats - forgiven})
+			step, forgiven = step+1, forgiven+1+forgiven/5
+		}
+	}
+	return append(l, top), taken
+}
+
+// splits returns the rungs at which both sides can have more answers than liars
+// and slips could give one side of a clear question.
+func (p Population) splits(plain Ladder) (l Ladder) {
+	pool, everyone := newOdds(p.pool(), Liars(p.Validators), clearErrorRate), falseAmong(p.Validators, Liars(p.Validators), clearErrorRate)
+	for _, r := range plain {
+		chances := everyone
+		if r.Seats < p.Validators {
+			chances = pool.among[r.Seats]
+		}
+		bar := r.Seats / 2
+		for bar > 0 && sum(chances[bar:]) <= splitRisk {
+			bar--
+		}
+		if bar < r.Seats/2 {
+			l = append(l, Rung{r.Seats, bar + 1})
+		}
+	}
+	return l
 }

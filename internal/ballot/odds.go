@@ -1,84 +1,70 @@
 package ballot
 
-import (
-	"math/big"
-	"sort"
-)
+// Every node must reach the same bars. Go rounds each of these operations alike
+// on all machines, as long as no product is fused with a sum, and converting
+// each product to float64 forbids that.
 
-// oneIn is how rarely an honest validator is assumed to endorse a false proposal.
-const oneIn = 20
-
-// odds is the exact distribution of the seats that endorse a false proposal,
-// when every liar does and each honest seat does one time in twenty.
+// odds follows a draw seat by seat, supposing that every liar gives the same
+// false answer, and that each honest seat does so by mistake at some rate.
 type odds struct {
-	seats   int
-	atLeast []*big.Int // ways for k or more to endorse it; atLeast[0] is all the ways
+	among [][]float64 // among[s][k] is the chance that k of the first s seats give it
+	// Given k such seats so far, they are equally likely to have come in any
+	// order. unspent[k] is the share of those orders that reached no lower bar.
+	unspent []float64
 }
 
-// oddsOf expands, by Horner's rule, the polynomial whose k-th coefficient
-// counts the ways for exactly k seats to endorse:
-//
-//	Σ over l of  C(liars, l) · C(pool−liars, seats−l) · (20x)^l · (19+x)^(seats−l)
-func oddsOf(seats, pool, liars int) odds {
-	ways := make([]*big.Int, seats+1)
-	for k := range ways {
-		ways[k] = new(big.Int)
-	}
-	ofLiars, ofHonest := binomials(liars, seats), binomials(pool-liars, seats)
-	weight, product := big.NewInt(1), new(big.Int)
-	refuse, either := big.NewInt(oneIn-1), big.NewInt(oneIn)
-	for l := 0; l <= seats; l++ {
-		for k := l; k >= 0; k-- {
-			ways[k].Mul(ways[k], refuse)
-			if k > 0 {
-				ways[k].Add(ways[k], ways[k-1])
-			}
+func newOdds(pool, liars int, rate float64) *odds {
+	among := make([][]float64, pool+1)
+	among[pool] = falseAmong(pool, liars, rate)
+	for s := pool - 1; s >= 0; s-- { // take away one seat at random
+		among[s] = make([]float64, s+1)
+		for k := range among[s] {
+			among[s][k] = (float64(among[s+1][k]*float64(s+1-k)) + float64(among[s+1][k+1]*float64(k+1))) / float64(s+1)
 		}
-		ways[l].Add(ways[l], product.Mul(product.Mul(ofLiars[l], ofHonest[seats-l]), weight))
-		weight.Mul(weight, either)
 	}
-	for k := seats - 1; k >= 0; k-- {
-		ways[k].Add(ways[k], ways[k+1])
-	}
-	return odds{seats: seats, atLeast: ways}
+	return &odds{among: among, unspent: []float64{1}}
 }
 
-// binomials returns C(n, 0) to C(n, upTo).
-func binomials(n, upTo int) []*big.Int {
-	row := []*big.Int{big.NewInt(1)}
-	for k := 1; k <= upTo; k++ {
-		next := new(big.Int).Mul(row[k-1], big.NewInt(int64(max(n-k+1, 0))))
-		row = append(row, next.Quo(next, big.NewInt(int64(k))))
+// falseAmong returns the chance of each number of false answers in a whole pool.
+func falseAmong(pool, liars int, rate float64) []float64 {
+	chances := make([]float64, pool+1)
+	chances[liars] = 1
+	for honest := 1; honest <= pool-liars; honest++ {
+		for k := liars + honest; k > liars; k-- {
+			chances[k] = float64(chances[k]*(1-rate)) + float64(chances[k-1]*rate)
+		}
+		chances[liars] *= 1 - rate
 	}
-	return row
+	return chances
 }
 
-// ways counts the ways for exactly k seats to endorse it.
-func (o odds) ways(k int) *big.Int {
-	if k == o.seats {
-		return o.atLeast[k]
+func (o *odds) addSeat() {
+	seats := len(o.unspent)
+	o.unspent = append(o.unspent, 0)
+	for k := seats; k > 0; k-- {
+		o.unspent[k] = (float64(o.unspent[k-1]*float64(k)) + float64(o.unspent[k]*float64(seats-k))) / float64(seats)
 	}
-	return new(big.Int).Sub(o.atLeast[k], o.atLeast[k+1])
 }
 
-// chance returns how likely it is that k or more endorse it.
-func (o odds) chance(k int) *big.Rat { return new(big.Rat).SetFrac(o.atLeast[k], o.atLeast[0]) }
-
-// rare returns the count that liars are too unlikely to give one side of a split.
-func (o odds) rare() int { return o.least(1, exactly(splitRisk)) }
-
-// least returns the least count, from floor up, that liars reach with at most
-// that chance, or 0 if there is none.
-func (o odds) least(floor int, chance *big.Rat) int {
-	allowed := new(big.Int).Mul(o.atLeast[0], chance.Num())
-	count := floor + sort.Search(o.seats+1-floor, func(i int) bool {
-		return new(big.Int).Mul(o.atLeast[floor+i], chance.Denom()).Cmp(allowed) <= 0
-	})
-	if count > o.seats {
-		return 0
+// first returns the chance that the seats so far reach this bar, and reached none before.
+func (o *odds) first(bar int) (chance float64) {
+	seats := len(o.unspent) - 1
+	for k := bar; k <= seats; k++ {
+		chance += float64(o.among[seats][k] * o.unspent[k])
 	}
-	return count
+	return chance
 }
 
-// exactly converts a float without rounding, so it is the same on every machine.
-func exactly(chance float64) *big.Rat { return new(big.Rat).SetFloat64(chance) }
+// spend makes this a bar, and returns the risk that it adds.
+func (o *odds) spend(bar int) float64 {
+	chance := o.first(bar)
+	clear(o.unspent[bar:])
+	return chance
+}
+
+func sum(chances []float64) (total float64) {
+	for _, chance := range chances {
+		total += chance
+	}
+	return total
+}

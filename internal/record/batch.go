@@ -18,13 +18,13 @@ var (
 // Records are what a validator has to say. Each is harmless to repeat, so a
 // sender in doubt sends again.
 type Records struct {
-	Requests  []Request
-	Proposals []Proposal
-	Commits   []Commit
-	Reveals   []Reveal
-	Unables   []Unable
-	Shares    []Share
-	Nonces    []Nonce
+	Requests []Request
+	Commits  []Commit
+	Reveals  []Reveal
+	Excuses  []Excuse
+	Health   []Health
+	Shares   []Share
+	Nonces   []Nonce
 }
 
 // A Share is a validator's part of the seal of one height.
@@ -39,16 +39,16 @@ type Nonce [12]byte
 
 // Len counts the records.
 func (r *Records) Len() int {
-	return len(r.Requests) + len(r.Proposals) + len(r.Commits) + len(r.Reveals) + len(r.Unables) + len(r.Shares) + len(r.Nonces)
+	return len(r.Requests) + len(r.Commits) + len(r.Reveals) + len(r.Excuses) + len(r.Health) + len(r.Shares) + len(r.Nonces)
 }
 
 // Add appends more to r.
 func (r *Records) Add(more Records) {
 	r.Requests = append(r.Requests, more.Requests...)
-	r.Proposals = append(r.Proposals, more.Proposals...)
 	r.Commits = append(r.Commits, more.Commits...)
 	r.Reveals = append(r.Reveals, more.Reveals...)
-	r.Unables = append(r.Unables, more.Unables...)
+	r.Excuses = append(r.Excuses, more.Excuses...)
+	r.Health = append(r.Health, more.Health...)
 	r.Shares = append(r.Shares, more.Shares...)
 	r.Nonces = append(r.Nonces, more.Nonces...)
 }
@@ -59,8 +59,6 @@ type Batch struct {
 	Height uint64 // the last block that the sender had applied
 
 	// Hello is set on the batch that carries a starting node's first nonce.
-	// From there on the hall ignores votes that the node signed at lower
-	// heights, so one that has forgotten them cannot contradict itself.
 	Hello bool
 
 	Records

@@ -2,6 +2,7 @@ package record
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 )
 
@@ -10,15 +11,15 @@ import (
 //
 //	version, sender, height, a byte of flags, and each list that the flags say is not empty
 //
-// Numbers are varints. Lists and texts start with their length. A ballot, a time
+// Numbers are varints. Lists and texts start with their length. A hearing, a time
 // or a share's height is given as a step from the one before, so records in order
-// pack best. Reveals are listed as if all agreed, and then come the exceptions.
+// pack best. Reveals are listed bare, and then come those that say more.
 const (
 	hasRequests = 1 << iota
-	hasProposals
+	hasHealth
 	hasCommits
 	hasReveals
-	hasUnables
+	hasExcuses
 	hasShares
 	hasNonces
 	isHello
@@ -56,8 +57,7 @@ func (b *Batch) pack(data []byte) []byte {
 	at := len(p.data)
 	p.fixed(0)
 
-	var proposal, commit, reveal, unable BallotID
-	var readAt int64
+	var commit, reveal, excuse HearingID
 	share := b.Height
 	flags := packList(p, hasRequests, b.Requests, func(r *Request) {
 		p.fixed(byte(r.Kind))
@@ -74,29 +74,24 @@ func (b *Batch) pack(data []byte) []byte {
 		p.fixed(r.Signer[:]...)
 		p.bytes(r.Signature)
 	})
-	flags |= packList(p, hasProposals, b.Proposals, func(r *Proposal) {
-		packStep(p, &proposal, r.Ballot)
-		p.bytes(r.Answer)
-		p.number(uint64(len(r.Evidence)))
-		for _, e := range r.Evidence {
-			p.fixed(e.Source)
-			packStep(p, &readAt, e.ReadAt)
-			p.text(e.Passage)
-		}
+	flags |= packList(p, hasHealth, b.Health, func(r *Health) {
+		p.fixed(byte(r.Trouble))
+		p.number(uint64(min(max(r.Backlog.Milliseconds(), 0), math.MaxInt32)))
 	})
 	flags |= packList(p, hasCommits, b.Commits, func(r *Commit) {
-		packStep(p, &commit, r.Ballot)
+		packStep(p, &commit, r.Hearing)
 		p.fixed(r.Commitment[:]...)
+		p.bytes(r.Hidden)
 	})
 	flags |= packList(p, hasReveals, b.Reveals, func(r *Reveal) {
-		packStep(p, &reveal, r.Ballot)
+		packStep(p, &reveal, r.Hearing)
 		p.fixed(r.Salt[:]...)
 	})
 	if len(b.Reveals) > 0 {
-		p.exceptions(b.Reveals)
+		p.remarks(b.Reveals)
 	}
-	flags |= packList(p, hasUnables, b.Unables, func(r *Unable) {
-		packStep(p, &unable, r.Ballot)
+	flags |= packList(p, hasExcuses, b.Excuses, func(r *Excuse) {
+		packStep(p, &excuse, r.Hearing)
 		p.fixed(byte(r.Trouble))
 	})
 	flags |= packList(p, hasShares, b.Shares, func(r *Share) {
@@ -111,20 +106,41 @@ func (b *Batch) pack(data []byte) []byte {
 	return p.data
 }
 
-// exceptions gives the way to each reveal that is not plain agreement, and then 0.
-func (p *packer) exceptions(reveals []Reveal) {
+func (p *packer) flag(set bool) {
+	if set {
+		p.fixed(1)
+	} else {
+		p.fixed(0)
+	}
+}
+
+// remarks gives the way to each reveal that is more than a salt, and then 0.
+func (p *packer) remarks(reveals []Reveal) {
+	var readAt int64
 	for {
-		i := slices.IndexFunc(reveals, func(r Reveal) bool { return r.Vote != Agree || r.Dissent != nil })
-		if p.number(uint64(i + 1)); i < 0 {
+		i := slices.IndexFunc(reveals, func(r Reveal) bool { return r.Mixed || r.Explanation != nil })
+		p.number(uint64(i + 1))
+		if i < 0 {
 			return
 		}
-		if r := reveals[i]; r.Dissent == nil {
-			p.fixed(byte(r.Vote), 0)
-		} else {
-			p.fixed(byte(r.Vote), 1)
-			p.text(r.Dissent.Field)
-			p.bytes(r.Dissent.Answer)
+		r := &reveals[i]
+		p.flag(r.Mixed)
+		p.flag(r.Explanation != nil)
+		if r.Explanation != nil {
+			p.explanation(r.Explanation, &readAt)
 		}
 		reveals = reveals[i+1:]
+	}
+}
+
+func (p *packer) explanation(e *Explanation, readAt *int64) {
+	p.bytes(e.Wording)
+	p.number(uint64(len(e.Evidence)))
+	for _, evidence := range e.Evidence {
+		p.fixed(evidence.Source)
+		p.text(evidence.Address)
+		packStep(p, readAt, evidence.ReadAt)
+		p.text(evidence.Passage)
+		p.flag(evidence.Cut)
 	}
 }

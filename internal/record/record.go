@@ -15,8 +15,8 @@ import (
 // A Validator is named by its place in the network's list of members.
 type Validator uint16
 
-// A BallotID numbers ballots in the order that the hall called them.
-type BallotID uint64
+// A HearingID numbers hearings in the order that they were called, from 1.
+type HearingID uint64
 
 // A Digest is a SHA-256 hash.
 type Digest [sha256.Size]byte

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"math"
+	"time"
 )
 
 // An unpacker reads what a packer wrote. Once it has failed, it reads zeros.
@@ -79,8 +80,7 @@ func unpack(data []byte) *Batch {
 	u.require(from <= math.MaxUint16)
 	b := &Batch{From: Validator(from), Height: height, Hello: flags&isHello != 0}
 
-	var proposal, commit, reveal, unable BallotID
-	var readAt int64
+	var commit, reveal, excuse HearingID
 	b.Requests = unpackList(u, flags&hasRequests != 0, 6+ed25519.SignatureSize, func(r *Request) {
 		*r = Request{Kind: Kind(u.byte()), App: u.text(), Key: u.text(), Subject: u.text(), Body: u.bytes(), Metadata: u.bytes()}
 		r.Links = unpackList(u, true, len("http://"), func(link *string) { *link = u.text() })
@@ -89,25 +89,23 @@ func unpack(data []byte) *Batch {
 		r.Signature = u.bytes()
 		u.require(len(r.Signature) == ed25519.SignatureSize) // a sender pays in bytes for the work that it causes
 	})
-	b.Proposals = unpackList(u, flags&hasProposals != 0, 3, func(r *Proposal) {
-		r.Ballot, r.Answer = unpackStep(u, &proposal), u.bytes()
-		r.Evidence = unpackList(u, true, 3, func(e *Evidence) {
-			e.Source, e.ReadAt, e.Passage = u.byte(), unpackStep(u, &readAt), u.text()
-		})
+	b.Health = unpackList(u, flags&hasHealth != 0, 2, func(r *Health) {
+		r.Trouble, r.Backlog = Trouble(u.byte()), time.Duration(min(u.number(), math.MaxInt32))*time.Millisecond
 	})
-	b.Commits = unpackList(u, flags&hasCommits != 0, 1+len(Commitment{}), func(r *Commit) {
-		r.Ballot = unpackStep(u, &commit)
+	b.Commits = unpackList(u, flags&hasCommits != 0, 2+len(Commitment{}), func(r *Commit) {
+		r.Hearing = unpackStep(u, &commit)
 		u.fixed(r.Commitment[:])
+		r.Hidden = u.bytes()
 	})
 	b.Reveals = unpackList(u, flags&hasReveals != 0, 1+len(Salt{}), func(r *Reveal) {
-		r.Ballot, r.Vote = unpackStep(u, &reveal), Agree
+		r.Hearing = unpackStep(u, &reveal)
 		u.fixed(r.Salt[:])
 	})
 	if len(b.Reveals) > 0 {
-		u.exceptions(b.Reveals)
+		u.remarks(b.Reveals)
 	}
-	b.Unables = unpackList(u, flags&hasUnables != 0, 2, func(r *Unable) {
-		r.Ballot, r.Trouble = unpackStep(u, &unable), Trouble(u.byte())
+	b.Excuses = unpackList(u, flags&hasExcuses != 0, 2, func(r *Excuse) {
+		r.Hearing, r.Trouble = unpackStep(u, &excuse), Trouble(u.byte())
 	})
 	b.Shares = unpackList(u, flags&hasShares != 0, 2, func(r *Share) {
 		r.Height, r.Signature = unpackStep(u, &height), u.bytes()
@@ -119,11 +117,18 @@ func unpack(data []byte) *Batch {
 	return b
 }
 
-func (u *unpacker) exceptions(reveals []Reveal) {
+func (u *unpacker) flag() bool { return u.byte() != 0 }
+
+func (u *unpacker) remarks(reveals []Reveal) {
+	var readAt int64
 	for way := u.number(); way > 0 && u.require(way <= uint64(len(reveals))); way = u.number() {
 		r := &reveals[way-1]
-		if r.Vote = Vote(u.byte()); u.byte() != 0 {
-			r.Dissent = &Dissent{Field: u.text(), Answer: u.bytes()}
+		r.Mixed = u.flag()
+		if u.flag() {
+			r.Explanation = &Explanation{Wording: u.bytes()}
+			r.Explanation.Evidence = unpackList(u, true, 5, func(e *Evidence) {
+				*e = Evidence{Source: u.byte(), Address: u.text(), ReadAt: unpackStep(u, &readAt), Passage: u.text(), Cut: u.flag()}
+			})
 		}
 		reveals = reveals[way:]
 	}

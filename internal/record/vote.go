@@ -1,135 +1,154 @@
 package record
 
-import "time"
+import (
+	"bytes"
+	"crypto/subtle"
+	"time"
+)
 
-// A Proposal is a leader's answer, with what it relied on.
-type Proposal struct {
-	_        struct{} `cbor:",toarray"`
-	Ballot   BallotID // of the round's committee
-	Answer   []byte   // JSON, which may be abridged by its template
-	Evidence []Evidence
-}
+// A Vote is a seat's own answer, as its template packs it. In a hearing on
+// wordings it is one byte, with a bit set for each offered text that the seat accepts.
+type Vote []byte
 
-// Evidence is what a leader says that one source said. It helps people and
-// voters to find the place, and is never taken on trust.
-type Evidence struct {
-	_       struct{} `cbor:",toarray"`
-	Source  uint8    // index among the question's sources
-	ReadAt  int64    // Unix milliseconds, by the leader's clock
-	Passage string
-}
-
-// The most that a proposal or a dissent may hold.
+// The most that a vote or an explanation may hold.
 const (
-	MaxAnswer   = 2 << 10
+	MaxVote     = 2<<10 - 1
+	MaxWording  = 2 << 10
 	MaxEvidence = 16
+	MaxAddress  = 2000
 	MaxPassage  = 400
 )
 
-// A Vote is a seat's judgment of a proposal.
-type Vote uint8
-
-const (
-	Agree   Vote = iota + 1
-	Differs      // the voter's reading of the sources does not support the proposal
-	Moved        // as Differs, but the voter saw the sources change, so nobody is to blame
-)
-
-// Votes lists every vote. There are so few that a voter who has lost its
-// memory can find which one it committed to by trying them all.
-var Votes = [...]Vote{Agree, Differs, Moved}
-
-// Dissents reports whether v is a vote against.
-func (v Vote) Dissents() bool { return v == Differs || v == Moved }
-
-func (v Vote) String() string {
-	switch v {
-	case Agree:
-		return "agree"
-	case Differs:
-		return "differs"
-	case Moved:
-		return "moved"
-	}
-	return "none"
-}
-
-// A Salt keeps a vote from being guessed from its commitment.
+// A Salt keeps a vote from being read or guessed until it is revealed.
 type Salt [16]byte
 
-// A Commitment hides a vote until it is revealed.
+// A Commitment fixes a vote without showing it.
 type Commitment [16]byte
 
-// ProposalDigest identifies one answer to one question.
-func ProposalDigest(question QuestionID, answer []byte) Digest {
-	return Hash("proposal", question[:], answer)
-}
-
-// CommitmentFor binds voter, ballot, proposal and vote. Since it names the
-// voter, a copy of another member's commitment can never be opened.
-func CommitmentFor(ballot BallotID, proposal Digest, voter Validator, vote Vote, salt Salt) Commitment {
-	d := Hash("commitment", Number(ballot), proposal[:], Number(voter), []byte{byte(vote)}, salt[:])
+// CommitmentFor binds hearing, voter and vote. Since it names the voter, a copy
+// of another seat's commitment can never be opened.
+func CommitmentFor(hearing HearingID, voter Validator, vote Vote, salt Salt) Commitment {
+	d := Hash("commitment", Number(hearing), Number(voter), salt[:], vote)
 	return Commitment(d[:len(Commitment{})])
 }
 
-// A Commit puts a seat's commitment on the log.
+// A Commit puts a vote on the log, enciphered under its salt. The salt is then
+// all that a seat has to reveal, so one that has lost its memory still can.
 type Commit struct {
 	_          struct{} `cbor:",toarray"`
-	Ballot     BallotID
+	Hearing    HearingID
 	Commitment Commitment
+	Hidden     []byte // padded to a power of two, so that its length says little
+}
+
+const (
+	leastHidden = 16
+	endOfVote   = 0x80 // and zeros after it
+)
+
+// CommitTo hides a vote.
+func CommitTo(hearing HearingID, voter Validator, vote Vote, salt Salt) Commit {
+	size := leastHidden
+	for size <= len(vote) {
+		size *= 2
+	}
+	c := Commit{Hearing: hearing, Commitment: CommitmentFor(hearing, voter, vote, salt), Hidden: make([]byte, size)}
+	c.Hidden[copy(c.Hidden, vote)] = endOfVote
+	c.encipher(c.Hidden, salt)
+	return c
+}
+
+// Open returns the vote, if this is its voter and its salt.
+func (c Commit) Open(voter Validator, salt Salt) (Vote, bool) {
+	padded := bytes.Clone(c.Hidden)
+	c.encipher(padded, salt)
+	vote, ends := bytes.CutSuffix(bytes.TrimRight(padded, "\x00"), []byte{endOfVote})
+	return vote, ends && CommitmentFor(c.Hearing, voter, vote, salt) == c.Commitment
+}
+
+// encipher is its own inverse. The commitment is in the key, so a seat that
+// commits twice, as it may across a restart, uses no key for two votes.
+func (c Commit) encipher(text []byte, salt Salt) {
+	for block := 0; len(text) > 0; block++ {
+		key := Hash("hide", salt[:], c.Commitment[:], []byte{byte(block)})
+		text = text[subtle.XORBytes(text, text, key[:]):]
+	}
 }
 
 // A Reveal opens a commitment.
 type Reveal struct {
 	_       struct{} `cbor:",toarray"`
-	Ballot  BallotID
-	Vote    Vote
+	Hearing HearingID
 	Salt    Salt
-	Dissent *Dissent // absent for agreement, or if the voter restarted since it committed
+	// Mixed says that the seat's sites did not all report alike, as happens
+	// while a correction is passing through them. It decides nothing.
+	Mixed       bool
+	Explanation *Explanation // if it was asked for, and the seat still has it
 }
 
-// A Dissent explains a vote against.
-type Dissent struct {
-	_      struct{} `cbor:",toarray"`
-	Field  string   // the first field that differed, or "award"
-	Answer []byte   // the voter's own; on the log it may be abridged, like a proposal's
+// An Explanation is what a seat says that it relied on. It helps people, and
+// appeals, to find the place, and is never taken on trust.
+type Explanation struct {
+	_        struct{} `cbor:",toarray"`
+	Wording  []byte   // the answer as abridged JSON, for the fields that no rule checks
+	Evidence []Evidence
 }
 
-// A Trouble is why a validator cannot do a duty yet.
+// Evidence is what one source said.
+type Evidence struct {
+	_       struct{} `cbor:",toarray"`
+	Source  uint8    // index among the subject's sources
+	Address string   // of the article, unless it is the source's own
+	ReadAt  int64    // Unix milliseconds, by the seat's clock
+	Passage string
+	Cut     bool // the model was not shown all of it
+}
+
+// Fits reports whether an explanation is within the bounds.
+func (e *Explanation) Fits() bool {
+	for _, evidence := range e.Evidence {
+		if len(evidence.Address) > MaxAddress || len(evidence.Passage) > MaxPassage {
+			return false
+		}
+	}
+	return len(e.Wording) <= MaxWording && len(e.Evidence) <= MaxEvidence
+}
+
+// A Trouble is why a validator cannot vote yet.
 type Trouble uint8
 
 const (
-	NoPages  Trouble = iota + 1 // too few sources could be fetched
-	NoModel                     // the model could not be reached
-	Busy                        // the queue for the model is far too long
-	NotQuiet                    // the contract waits for quiet sources, and they keep changing
-
-	// Churning is an alert, and no excuse: its sender goes on to vote. The pages
-	// are changing so fast that an audit will come too late to see them as they are.
-	Churning
+	Well     Trouble = iota
+	NoPages          // too few sources could be read
+	NoModel          // the model could not be reached
+	Nonsense         // the model replied, but not with an answer
+	Slow             // it is still at work, for far longer than usual
+	Offline          // it has dropped off the log; others say this, and not itself
+	Troubles         // how many there are
 )
 
 func (t Trouble) String() string {
-	switch t {
-	case NoPages:
-		return "the sources could not be fetched"
-	case NoModel:
-		return "the models could not be reached"
-	case Busy:
-		return "the models were too busy"
-	case NotQuiet:
-		return "the sources kept changing"
-	}
-	return "none"
+	return [...]string{
+		"none", "the sources could not be read", "the models could not be reached", "the models' replies made no sense",
+		"the models or the sources were too slow", "validators were offline", "unknown",
+	}[min(t, Troubles)]
 }
 
-// UnableEvery is how often a validator in trouble says so.
-const UnableEvery = 2 * time.Second
+// HealthEvery is how often a validator repeats its health, unless it is well
+// and has no backlog. A report that is not repeated lapses.
+const HealthEvery = 2 * time.Second
 
-// An Unable is neither agreement nor dissent. Its sender keeps trying, and
-// repeats it for as long as the trouble lasts.
-type Unable struct {
+// Health is the state of a validator, whatever the subject.
+type Health struct {
 	_       struct{} `cbor:",toarray"`
-	Ballot  BallotID
+	Trouble Trouble
+	Backlog time.Duration // how long new work would wait for its model; sent in whole milliseconds
+}
+
+// An Excuse is trouble with one subject alone. Unless it is [Slow], its sender
+// stops trying until it is called again.
+type Excuse struct {
+	_       struct{} `cbor:",toarray"`
+	Hearing HearingID
 	Trouble Trouble
 }

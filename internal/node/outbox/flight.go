@@ -131,9 +131,9 @@ func halve(all record.Records) (first, rest record.Records) {
 	room := all.Len() / 2
 	first.Shares, rest.Shares = cut(all.Shares, &room)
 	first.Reveals, rest.Reveals = cut(all.Reveals, &room)
-	first.Proposals, rest.Proposals = cut(all.Proposals, &room)
+	first.Health, rest.Health = cut(all.Health, &room)
 	first.Commits, rest.Commits = cut(all.Commits, &room)
-	first.Unables, rest.Unables = cut(all.Unables, &room)
+	first.Excuses, rest.Excuses = cut(all.Excuses, &room)
 	first.Nonces, rest.Nonces = cut(all.Nonces, &room)
 	first.Requests, rest.Requests = cut(all.Requests, &room)
 	return first, rest

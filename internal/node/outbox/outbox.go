@@ -259,8 +259,8 @@ func (o *Outbox) take(now time.Time) (batch *record.Batch, next time.Time) {
 	}
 	batch.Records, o.waiting, o.requestBytes = o.waiting, record.Records{}, 0
 	// In order, ballots take fewer bytes.
-	slices.SortStableFunc(batch.Commits, func(a, b record.Commit) int { return cmp.Compare(a.Ballot, b.Ballot) })
-	slices.SortStableFunc(batch.Reveals, func(a, b record.Reveal) int { return cmp.Compare(a.Ballot, b.Ballot) })
+	slices.SortStableFunc(batch.Commits, func(a, b record.Commit) int { return cmp.Compare(a.Hearing, b.Hearing) })
+	slices.SortStableFunc(batch.Reveals, func(a, b record.Reveal) int { return cmp.Compare(a.Hearing, b.Hearing) })
 	if o.nextFence != nil {
 		nonce := freshNonce()
 		batch.Nonces = append(batch.Nonces, nonce)
