@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// A Set holds validators, by number. Sets are shared, and never change; nil is
+// A Set holds validators or seats, by number. Sets are shared, and never change; nil is
 // the empty one.
 type Set []byte
 
@@ -25,14 +25,15 @@ func SetOf(validators int, in func(v int) bool) Set {
 // Has reports whether v is in the set.
 func (s Set) Has(v int) bool { return v/8 < len(s) && s[v/8]&(1<<(v%8)) != 0 }
 
-// With returns a set of all who are in either.
-func (s Set) With(other Set) Set {
-	both := make(Set, max(len(s), len(other)))
-	copy(both, s)
-	for i, eight := range other {
-		both[i] |= eight
+// All yields those in the set, lowest first.
+func (s Set) All(yield func(int) bool) {
+	for i, eight := range s {
+		for ; eight != 0; eight &= eight - 1 {
+			if !yield(8*i + bits.TrailingZeros8(eight)) {
+				return
+			}
+		}
 	}
-	return both
 }
 
 // Len counts those in the set.
@@ -47,24 +48,16 @@ func (s Set) Len() (n int) {
 // which those of one set come last. A longer order begins with every shorter one.
 func Order[V ~uint16](seed [32]byte, validators int, last Set, count int) []V {
 	var room [512]V // spares the heap, at the usual sizes
-	order := append(room[:0], make([]V, validators)...)
-	pool := validators - last.Len()
-	// Every question draws twice or more, so the set is read eight at a time.
-	v, back := 0, pool
-	fillTo := func(end int) {
-		run := order[v-(back-pool) : end-(back-pool)]
-		for i := range run {
-			run[i] = V(v + i)
+	order := room[:0]
+	for v := range validators {
+		if !last.Has(v) {
+			order = append(order, V(v))
 		}
 	}
-	for i, eight := range last {
-		for ; eight != 0; eight &= eight - 1 {
-			next := 8*i + bits.TrailingZeros8(eight)
-			fillTo(next)
-			order[back], v, back = V(next), next+1, back+1
-		}
+	pool := len(order)
+	for v := range last.All {
+		order = append(order, V(v))
 	}
-	fillTo(validators)
 	count = min(count, validators)
 	random := rand.NewChaCha8(seed) // its stream is fixed by a published specification
 	for i := range count {

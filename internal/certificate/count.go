@@ -1,0 +1,293 @@
+package certificate
+
+import (
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/contract"
+)
+
+// A Verdict is what a hearing comes to for one question.
+type Verdict uint8
+
+const (
+	Open     Verdict = iota
+	Passed           // a bar of seats agree
+	Split            // honest validators are on both sides
+	Short            // no bar was reached, and it was given up
+	Repeated         // no bar was reached, and it was read again
+)
+
+func (v Verdict) String() string {
+	return [...]string{"open", "passed", "split", "short", "repeated"}[v]
+}
+
+// A Count is a hearing's answers, added up for one question.
+type Count struct {
+	_       struct{} `cbor:",toarray"`
+	Verdict Verdict
+	Seats   int        // on the rung that decided it,
+	Bar     int        // and that rung's bar
+	Sure    bool       // it passed a bar that liars reach only with the contract's risk
+	Upholds bool       // the answer is equivalent to the one under appeal
+	Leader  int        // the seat whose answer is taken
+	Agreed  ballot.Set // the seats, by their places in the draw, that agree with the middle answer
+}
+
+// A Tally is a count, with what it would take to decide one that is open.
+type Tally struct {
+	Count
+	Needs    ballot.Ladder // the rungs at which the middle answer can pass
+	Ladders  *ballot.Ladders
+	Revealed int
+	// Hopeless says that everyone has been called, and that those who are missing
+	// could change nothing: they cannot settle the count, or cannot overturn a sure answer.
+	Hopeless bool
+}
+
+// A Counter counts one hearing for one question, again and again as votes come.
+// Neither may change in any other way meanwhile.
+type Counter struct {
+	q       *Question
+	asCase  *contract.Case
+	h       *Hearing
+	roster  *Roster
+	ladders *ballot.Ladders
+
+	appealed *position  // the answer under appeal, if any
+	votes    []position // one for each of the hearing's votes so far
+}
+
+// A position is an answer, and what it would mean for the question.
+type position struct {
+	answer  contract.Answer
+	ruling  contract.Ruling
+	failure error
+}
+
+func (p *position) sameRuling(o *position) bool {
+	return p.ruling == o.ruling && (p.failure == nil) == (o.failure == nil)
+}
+
+// NewCounter returns a counter for the question's present stage.
+func NewCounter(q *Question, c *contract.Case, h *Hearing, roster *Roster) *Counter {
+	k := &Counter{q: q, asCase: c, h: h, roster: roster, ladders: roster.Ladders(h, c.Template())}
+	if outcome := q.Outcome(); outcome != nil {
+		k.appealed = new(k.position(outcome.Hearing.Vote(outcome.Leader())))
+	}
+	return k
+}
+
+func (k *Counter) position(vote []byte) (p position) {
+	p.answer, p.failure = k.asCase.Template().Unpack(vote)
+	if p.failure != nil {
+		return p
+	}
+	// Feeds roll over and pages vanish. Only a report can overturn a report.
+	if k.appealed != nil && k.asCase.Reports(k.appealed.answer) && !k.asCase.Reports(p.answer) {
+		return *k.appealed
+	}
+	p.ruling, p.failure = k.asCase.Rule(p.answer)
+	return p
+}
+
+func (k *Counter) equivalent(centre, p *position) bool {
+	return centre == p || centre.sameRuling(p) && k.asCase.Alike(centre.answer, p.answer)
+}
+
+// weights returns how many of the seats in a set gave each vote.
+func (k *Counter) weights(in func(seat int) bool) []int {
+	for _, vote := range k.h.Votes[len(k.votes):] {
+		k.votes = append(k.votes, k.position(vote))
+	}
+	weights := make([]int, len(k.votes))
+	for i := range k.h.Seats {
+		if vote := k.h.Seats[i].Vote; vote > 0 && in(i) {
+			weights[vote-1]++
+		}
+	}
+	return weights
+}
+
+// middle returns the vote that is the median of those with the commonest ruling.
+func (k *Counter) middle(weights []int) int {
+	byRuling, commonest := make(map[contract.Ruling]int), 0
+	for i := range k.votes {
+		byRuling[k.votes[i].ruling] += weights[i]
+		if byRuling[k.votes[i].ruling] > byRuling[k.votes[commonest].ruling] {
+			commonest = i
+		}
+	}
+	var class, classWeights []int
+	var answers []contract.Answer
+	for i := range k.votes {
+		if k.votes[i].ruling == k.votes[commonest].ruling {
+			class, classWeights, answers = append(class, i), append(classWeights, weights[i]), append(answers, k.votes[i].answer)
+		}
+	}
+	return class[max(k.asCase.Median(answers, classWeights), 0)]
+}
+
+// agreeing returns the seats whose answers are equivalent to one.
+func (k *Counter) agreeing(centre *position) ballot.Set {
+	agrees := make([]bool, 1+len(k.votes))
+	for i := range k.votes {
+		agrees[1+i] = k.equivalent(centre, &k.votes[i])
+	}
+	return ballot.SetOf(len(k.h.Seats), func(i int) bool { return agrees[k.h.Seats[i].Vote] })
+}
+
+// Tally counts the answers that have been revealed. A count passes when a bar of
+// them have the middle answer's ruling and lie within its tolerance.
+func (k *Counter) Tally() Tally {
+	t := Tally{Ladders: k.ladders}
+	weights, centre := k.weights(func(int) bool { return true }), new(position)
+	if len(weights) > 0 {
+		centre = &k.votes[k.middle(weights)]
+		t.Agreed = k.agreeing(centre)
+	}
+	t.Upholds = k.appealed != nil && (len(weights) == 0 || k.equivalent(centre, k.appealed))
+	t.weigh(k.h, k.roster, k.leastSeats(), k.needsSure(centre, t.Upholds))
+	if t.Verdict == Passed {
+		t.Leader = k.leader(t.Count, centre)
+	} else if k.appealed != nil && k.q.Sure && len(k.h.Seats) == k.roster.Size() {
+		t.Hopeless = t.Hopeless || k.roster.Size()-k.agreeing(k.appealed).Len() < k.ladders.Sure.Top().Bar
+	}
+	return t
+}
+
+// needsSure reports whether an answer needs a sure count, and not just an ordinary one.
+func (k *Counter) needsSure(centre *position, upholds bool) bool {
+	stage := k.q.Stage()
+	switch {
+	case stage > 0 && k.lastOfItsSide(stage):
+		return true
+	case upholds:
+		return false
+	}
+	return centre.ruling.Award > 0 || // it pays
+		centre.failure != nil || // it ends the question, with no appeal
+		k.q.Sure || // it displaces a sure count
+		k.h.Draw.Height < k.q.Began().Height || // its seats may have been known to whoever asked
+		k.asCase.Template().AuditAll
+}
+
+func (k *Counter) lastOfItsSide(stage int) bool {
+	side, filed := k.q.Appeals[stage-1].Side, 0
+	for _, a := range k.q.Appeals[:stage] {
+		if a.Side == side {
+			filed++
+		}
+	}
+	return filed >= k.q.Limits.Appeals
+}
+
+// leastSeats makes an appeal larger than every count that the question has passed.
+func (k *Counter) leastSeats() (seats int) {
+	for i := range k.q.Rounds {
+		if count := &k.q.Rounds[i].Count; count.Verdict == Passed {
+			seats = max(seats, count.Seats+1, 2*k.roster.Committee+1)
+		}
+	}
+	return seats
+}
+
+// leadersTried bounds the work of finding a leader. After that, the lead goes to the middle answer.
+const leadersTried = 8
+
+// leader returns the first seat whose own answer is equivalent to a bar of those that agree.
+func (k *Counter) leader(c Count, centre *position) int {
+	weights, tried := k.weights(c.Agreed.Has), 0
+	for seat := range c.Agreed.All {
+		own, support := &k.votes[k.h.Seats[seat].Vote-1], 0
+		tried++
+		for i := 0; i < len(weights) && own != centre && tried <= leadersTried; i++ {
+			if weights[i] > 0 && k.equivalent(own, &k.votes[i]) {
+				support += weights[i]
+			}
+		}
+		if own == centre || support >= c.Bar {
+			return seat
+		}
+	}
+	panic("certificate: the middle answer must be one that agrees")
+}
+
+// weigh holds the seats that agree against the bars.
+func (t *Tally) weigh(h *Hearing, roster *Roster, leastSeats int, needsSure bool) {
+	agreed, revealed := make([]int, len(h.Seats)+1), make([]int, len(h.Seats)+1) // among the first so many seats
+	for i := range h.Seats {
+		agreed[i+1], revealed[i+1] = agreed[i], revealed[i]
+		if t.Agreed.Has(i) {
+			agreed[i+1]++
+		}
+		if h.Seats[i].Vote > 0 {
+			revealed[i+1]++
+		}
+	}
+	all := len(h.Seats)
+	t.Revealed, t.Needs = revealed[all], t.Ladders.Plain.From(leastSeats)
+	if needsSure {
+		t.Needs = t.Ladders.Sure.From(leastSeats)
+	}
+	t.Hopeless = all == roster.Size() && agreed[all]+all-t.Revealed < t.Needs.Top().Bar
+
+	decide := func(l ballot.Ladder, verdict Verdict, reaches func(ballot.Rung) bool) bool {
+		i := slices.IndexFunc(l, func(r ballot.Rung) bool { return r.Seats <= all && reaches(r) })
+		if i >= 0 {
+			t.Verdict, t.Seats, t.Bar = verdict, l[i].Seats, l[i].Bar
+		}
+		return i >= 0
+	}
+	// Where opinion is even, some small rung would pass by luck. So the answers
+	// beyond a rung must not put those who agree under the floor.
+	prevails := agreed[all] >= ballot.Strictness{}.Floor(t.Revealed)
+	passes := func(r ballot.Rung) bool {
+		return prevails && agreed[r.Seats] >= r.Bar && (r.Seats == roster.Size() || roster.spans(h, t.Agreed, r.Seats))
+	}
+	t.Sure = decide(t.Ladders.Sure.From(leastSeats), Passed, passes)
+	if !t.Sure && !decide(t.Needs, Passed, passes) {
+		decide(t.Ladders.Split, Split, func(r ballot.Rung) bool {
+			return min(agreed[r.Seats], revealed[r.Seats]-agreed[r.Seats]) >= r.Bar
+		})
+	}
+}
+
+// spans reports whether those who agree among the first seats are of at least two
+// operators and two model families, where the network has enough to insist on that.
+func (r *Roster) spans(h *Hearing, agreed ballot.Set, seats int) bool {
+	var first *Member
+	operators, families := !r.operators, !r.families
+	for seat := range agreed.All {
+		if seat >= seats || operators && families {
+			break
+		}
+		m := &r.Members[h.Seats[seat].Validator]
+		if first == nil {
+			first = m
+		}
+		operators, families = operators || m.Operator != first.Operator, families || m.Family != first.Family
+	}
+	return operators && families
+}
+
+// Find fills in what a round found, once its count has passed and its wordings
+// are over. The error is the contract's, if it cannot rule on that answer.
+func (k *Counter) Find(r *Round) error {
+	t, leader := k.asCase.Template(), r.Leader()
+	var agreeing []contract.Answer
+	for i, weight := range k.weights(r.Count.Agreed.Has) {
+		if weight > 0 {
+			agreeing = append(agreeing, k.votes[i].answer)
+		}
+	}
+	found := k.votes[k.h.Seats[leader].Vote-1]
+	if e := k.h.Explanation(leader); e != nil {
+		found.answer = t.Reworded(found.answer, e.Wording)
+	}
+	if t.Judged() && r.wording() == nil {
+		found.answer = t.WithoutText(found.answer)
+	}
+	r.Answer, r.Ranges, r.Ruling = k.asCase.Resolve(found.answer).JSON(), t.Ranges(agreeing), found.ruling
+	return found.failure
+}

@@ -1,0 +1,163 @@
+package certificate
+
+import (
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A Member is what a validator declared about itself.
+type Member struct {
+	Operator string `json:"operator"`
+	Family   string `json:"family"`         // of its model
+	Gone     bool   `json:"gone,omitempty"` // it has been removed, and its number stays unused
+}
+
+// A Roster is the validators of one epoch. It never changes.
+type Roster struct {
+	Members   []Member
+	Committee int // the fewest seats that can decide anything
+
+	gone                ballot.Set
+	operators, families bool // whether there are enough of each to insist on two
+	// Toy, if set, takes the place of the real bars, so that a test can try every case.
+	Toy *ballot.Ladders `cbor:"-"`
+}
+
+// NewRoster returns the roster of these members.
+func NewRoster(members []Member, committee int) *Roster {
+	r := &Roster{Members: members, Committee: committee}
+	r.gone = ballot.SetOf(len(members), func(v int) bool { return members[v].Gone })
+	r.operators = r.varied(func(m Member) string { return m.Operator })
+	r.families = r.varied(func(m Member) string { return m.Family })
+	return r
+}
+
+// Size counts the members that have not left.
+func (r *Roster) Size() int { return len(r.Members) - r.gone.Len() }
+
+// Has reports whether v is one of them.
+func (r *Roster) Has(v record.Validator) bool { return int(v) < len(r.Members) && !r.Members[v].Gone }
+
+// varied is false if all outside the largest group could be faulty, and so hold up everything.
+func (r *Roster) varied(group func(Member) string) bool {
+	sizes, largest := make(map[string]int), 0
+	for _, m := range r.Members {
+		if !m.Gone {
+			sizes[group(m)]++
+			largest = max(largest, sizes[group(m)])
+		}
+	}
+	return r.Size()-largest > ballot.Liars(r.Size())
+}
+
+// MayDrawLast reports whether a set is of members, and a third of them at most.
+func (r *Roster) MayDrawLast(last ballot.Set) bool {
+	members := ballot.SetOf(len(r.Members), func(v int) bool { return last.Has(v) && !r.gone.Has(v) })
+	return members.Len() == last.Len() && last.Len() <= ballot.Liars(r.Size())
+}
+
+// Order returns the first so many validators of a draw.
+func (r *Roster) Order(d Draw, seats int) []record.Validator {
+	if r.gone == nil {
+		return ballot.Order[record.Validator](d.Seed, len(r.Members), d.Last, seats)
+	}
+	order := ballot.Order[record.Validator](d.Seed, len(r.Members), d.Last, seats+r.gone.Len())
+	order = slices.DeleteFunc(order, func(v record.Validator) bool { return !r.Has(v) })
+	return order[:min(len(order), seats)]
+}
+
+// repeatNines is how many times stricter, in powers of ten, the bars are when a
+// draw reads again. All such tries together then add about 1% to the liars' chance.
+const repeatNines = 3
+
+// Ladders returns the bars of a hearing, under a template.
+func (r *Roster) Ladders(h *Hearing, t *contract.Template) *ballot.Ladders {
+	if r.Toy != nil {
+		return r.Toy
+	}
+	strictness := ballot.Strictness{Nines: ballot.NinesOf(t.Risk), TwoThirds: t.TwoThirds}
+	if h.Repeat {
+		strictness.Nines += repeatNines
+	}
+	return ballot.LaddersFor(ballot.Population{Validators: r.Size(), Last: h.Draw.Last.Len(), Committee: r.Committee}, strictness)
+}
+
+// A Draw is all that fixes the order in which validators are seated. Everything
+// but the seal is settled in the block at Height, and nobody can know or choose
+// the seal until honest validators have applied that block.
+type Draw struct {
+	_      struct{} `cbor:",toarray"`
+	Height uint64
+	Number record.HearingID // of the hearing that it was made for, so that no two draws are alike
+	Epoch  uint64
+	Last   ballot.Set    // those who are drawn last
+	Seed   record.Digest // zero until the seal is known
+}
+
+// SeedFrom returns the draw's seed, given that of its seal.
+func (d Draw) SeedFrom(seal record.Digest) record.Digest {
+	return record.Hash("draw", seal[:], record.Number(d.Number))
+}
+
+// A Hearing is a drawn group of validators' answers on one subject, as of one moment.
+type Hearing struct {
+	_       struct{} `cbor:",toarray"`
+	ID      record.HearingID
+	Subject [16]byte
+	Called  Moment
+	Draw    Draw
+	Repeat  bool  // its draw has read the subject before
+	Offered []int // in a hearing on wordings, the seats whose texts it weighs
+
+	Seats    Seats         // those called so far, in the order drawn
+	Votes    []record.Vote // each that was revealed, once
+	Accounts []Account     // by the order in which they came
+}
+
+// A Seat is one validator's part in a hearing. It commits; the commitments are
+// closed; and only then may it reveal.
+type Seat struct {
+	Validator  record.Validator
+	Trouble    record.Trouble // its latest excuse
+	Vote       uint16         // its place in the hearing's Votes, from 1; 0 until it is revealed
+	Committed  uint64         // the height of each step, or 0
+	Closed     uint64
+	Revealed   uint64
+	Commitment record.Commitment
+	Salt       record.Salt
+}
+
+// An Account is one seat's explanation of its answer.
+type Account struct {
+	_           struct{} `cbor:",toarray"`
+	Seat        int
+	Explanation *record.Explanation
+}
+
+// Vote returns what a seat revealed, or nil.
+func (h *Hearing) Vote(seat int) record.Vote {
+	if n := h.Seats[seat].Vote; n > 0 {
+		return h.Votes[n-1]
+	}
+	return nil
+}
+
+// Explanation returns what a seat gave for its answer, or nil.
+func (h *Hearing) Explanation(seat int) *record.Explanation {
+	for _, a := range h.Accounts {
+		if a.Seat == seat {
+			return a.Explanation
+		}
+	}
+	return nil
+}
+
+// Clone returns a copy that stays as it is while the hearing goes on.
+func (h *Hearing) Clone() *Hearing {
+	c := *h
+	c.Seats, c.Votes, c.Accounts = slices.Clone(h.Seats), slices.Clip(h.Votes), slices.Clip(h.Accounts)
+	return &c
+}

@@ -1,0 +1,373 @@
+// Package certificate is the record of a question: what was asked, who was
+// drawn, what each of them answered, and what followed. It is sealed with the
+// result and kept, and holds nothing that depends on tuning.
+//
+// It also holds the rules that need nothing but the record, so that the kernel,
+// which writes it, and [Verify], which checks it, cannot drift apart.
+//
+//	question.go  a question, its rounds, appeals and windows
+//	hearing.go   a draw, its seats, and their votes
+//	count.go     when a hearing's answers decide a question
+//	wording.go   text that only a model can compare
+//	verify.go    checking a whole record
+//	seats.go     how seats are encoded
+package certificate
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// Clock is the network's own time. It stands still while the log does.
+type Clock = time.Duration
+
+// A Moment is a place on the log. The zero Moment means "not yet".
+type Moment struct {
+	_      struct{} `cbor:",toarray"`
+	Height uint64
+	Clock  Clock
+	Unix   int64 // the block's time in milliseconds
+}
+
+// IsZero reports whether the moment has yet to come.
+func (m Moment) IsZero() bool { return m.Height == 0 }
+
+// A Status only ever moves forward.
+type Status uint8
+
+const (
+	Pending Status = iota
+	Accepted
+	Final
+	Undetermined
+)
+
+func (s Status) String() string {
+	return [...]string{"pending", "accepted", "final", "undetermined"}[s]
+}
+
+// Ended reports whether nothing more can happen.
+func (s Status) Ended() bool { return s >= Final }
+
+// A Side is one of the two parties to a question, however many keys it has.
+type Side uint8
+
+const (
+	Payer Side = iota
+	Claimant
+)
+
+// Sides lists both.
+var Sides = [...]Side{Payer, Claimant}
+
+func (s Side) String() string { return [...]string{"payer", "claimant"}[s] }
+
+// The most rounds that the first answer, and each appeal, may take.
+const (
+	FirstRounds  = 12
+	AppealRounds = 3
+)
+
+// Limits are fixed when a question is asked, by its template or else by the network.
+type Limits struct {
+	_        struct{} `cbor:",toarray"`
+	Window   Clock    // in which each side may appeal
+	Appeals  int      // for each side
+	Patience Clock    // for which the first answer, and each appeal, may wait out faults
+	MaxAge   Clock    // of a hearing that it may share
+	Thrifty  bool     // model calls matter more to it than seconds
+}
+
+// MaxRounds returns the most rounds that a question can have.
+func (l Limits) MaxRounds() int { return FirstRounds + len(Sides)*l.Appeals*AppealRounds }
+
+// A Question is the whole story of one submission.
+type Question struct {
+	_          struct{} `cbor:",toarray"`
+	ID         record.QuestionID
+	Request    record.Digest
+	Contract   string
+	Owner      string // of the contract
+	Version    int    // of the contract's terms, when it was asked
+	Submission record.Submission
+	Limits     Limits
+
+	Status   Status
+	Position uint64 // on its contract, from 1; kept even if the answer is overturned
+	Rounds   []Round
+	Appeals  []Appeal
+
+	Standing int                // the round whose answer stands, from 1
+	Sure     bool               // a sure count gave or upheld that answer
+	Since    Moment             // when it was accepted, or displaced another
+	Windows  [len(Sides)]Moment // when each side's latest window opened; zero once it has been used
+
+	Bound  record.Binding // once it has ended
+	Paid   int64
+	Note   string // why less was paid than awarded
+	Cause  Cause  // why it is undetermined,
+	Reason string // and the same in words
+
+	Asked, Accepted, Ended Moment
+}
+
+// A Cause is one of the three reasons for which a question may end without an answer.
+type Cause uint8
+
+const (
+	Disagreement   Cause = iota + 1 // the validators' answers reached no bar
+	ContractFailed                  // one of its expressions did
+	Fault                           // too many answers were missing, for too long
+)
+
+func (c Cause) String() string {
+	return [...]string{"", "disagreement", "contract_failed", "fault"}[c]
+}
+
+// A Round is one hearing, as it stood when it was counted for this question.
+// Other questions may share the hearing, and count it otherwise.
+type Round struct {
+	_       struct{} `cbor:",toarray"`
+	Appeal  int      // which appeal it heard, from 1; 0 if it sought the first answer
+	Hearing *Hearing
+	Count   Count
+	// Wordings follow a count that passed, if only a model can compare some of the answer.
+	Wordings []Wording
+	Decided  Moment
+
+	// What it found, if it passed.
+	Answer []byte // canonical JSON
+	Ranges []byte // the least and most of each number among those who agreed
+	Ruling contract.Ruling
+}
+
+// A Wording is a hearing, by the same draw, on some of the agreeing seats' texts.
+type Wording struct {
+	_       struct{} `cbor:",toarray"`
+	Hearing *Hearing
+	Count   Count // its leader is the seat whose text came closest
+}
+
+// Leader returns the seat whose answer the round found. The first seat drawn has
+// the lead, which passes on if its answer or its text does not reach the bar.
+func (r *Round) Leader() int {
+	if w := r.wording(); w != nil {
+		return w.Count.Leader
+	}
+	return r.Count.Leader
+}
+
+// wording returns the one that passed, or nil.
+func (r *Round) wording() *Wording {
+	if n := len(r.Wordings); n > 0 && r.Wordings[n-1].Count.Verdict == Passed {
+		return &r.Wordings[n-1]
+	}
+	return nil
+}
+
+// An Appeal is one side's acknowledged request to hear a question again.
+type Appeal struct {
+	_       struct{} `cbor:",toarray"`
+	Request record.Digest
+	App     string
+	Side    Side
+	Text    []byte // the salted hash of its reason
+	Links   []string
+	Filed   Moment
+	Result  AppealResult
+	Decided Moment
+}
+
+// An AppealResult is what came of an appeal, as its appellant sees it.
+type AppealResult uint8
+
+const (
+	Undecided AppealResult = iota // it is being heard, or waits its turn
+	Lost                          // its hearing bore the answer out
+	Won                           // its hearing gave another answer
+	Lapsed                        // its hearing reached no count
+)
+
+func (r AppealResult) String() string { return [...]string{"open", "lost", "won", "lapsed"}[r] }
+
+// Outcome returns the round whose answer stands, or nil.
+func (q *Question) Outcome() *Round {
+	if q.Standing == 0 {
+		return nil
+	}
+	return &q.Rounds[q.Standing-1]
+}
+
+// Stage returns the number of the appeal whose turn it is, or 0 if there is none.
+func (q *Question) Stage() int {
+	for i := range q.Appeals {
+		if q.Appeals[i].Result == Undecided {
+			return i + 1
+		}
+	}
+	return 0
+}
+
+// Disputed reports whether an accepted answer is under appeal.
+func (q *Question) Disputed() bool { return q.Status == Accepted && q.Stage() > 0 }
+
+// RoundsLeft returns how many more rounds the present stage may finish.
+func (q *Question) RoundsLeft() int {
+	stage, left := q.Stage(), AppealRounds
+	if stage == 0 {
+		left = FirstRounds
+	}
+	for i := range q.Rounds {
+		if q.Rounds[i].Appeal == stage {
+			left--
+		}
+	}
+	return left
+}
+
+// Began returns when the present stage did. Its hearing is as of then, and its patience runs from then.
+func (q *Question) Began() Moment {
+	stage := q.Stage()
+	if stage == 0 {
+		return q.Asked
+	}
+	if filed := q.Appeals[stage-1].Filed; stage == 1 || filed.Height > q.Appeals[stage-2].Decided.Height {
+		return filed
+	}
+	return q.Appeals[stage-2].Decided
+}
+
+// Cited returns what the present stage reads besides the question's own sources. For
+// an appeal, that is the appellants' links, and every address given for an answer.
+func (q *Question) Cited() (links []string) {
+	if q.Stage() == 0 {
+		return nil
+	}
+	for _, a := range q.Appeals[:q.Stage()] {
+		links = append(links, a.Links...)
+	}
+	for _, r := range q.Rounds {
+		for _, a := range r.Hearing.Accounts {
+			for _, e := range a.Explanation.Evidence {
+				if e.Address != "" && r.Count.Agreed.Has(a.Seat) {
+					links = append(links, e.Address)
+				}
+			}
+		}
+	}
+	return links
+}
+
+// AppealsLeft returns how many more appeals a side may file.
+func (q *Question) AppealsLeft(side Side) int {
+	left := q.Limits.Appeals
+	for i := range q.Appeals {
+		if q.Appeals[i].Side == side {
+			left--
+		}
+	}
+	return left
+}
+
+// Accept makes the standing answer known, and opens each side's window.
+func (q *Question) Accept(at Moment) {
+	q.Status, q.Accepted = Accepted, at
+	q.stand(at)
+}
+
+func (q *Question) stand(at Moment) {
+	q.Since = at
+	for _, side := range Sides {
+		q.openWindow(side, at)
+	}
+}
+
+// openWindow passes over a side whose appeal is waiting: its window opens when that is decided.
+func (q *Question) openWindow(side Side, at Moment) {
+	for i := range q.Appeals {
+		if q.Appeals[i].Side == side && q.Appeals[i].Result == Undecided {
+			return
+		}
+	}
+	if q.AppealsLeft(side) > 0 {
+		q.Windows[side] = at
+	}
+}
+
+// File adds an appeal. It uses its own side's window, and leaves the other's alone.
+func (q *Question) File(a Appeal) {
+	q.Appeals, q.Windows[a.Side] = append(q.Appeals, a), Moment{}
+}
+
+// Conclude adds a round that is over, and does what follows from it. It reports
+// whether the question is left with no answer and no hope of one.
+func (q *Question) Conclude(r Round) (hopeless bool) {
+	q.Rounds = append(q.Rounds, r)
+	if r.Count.Verdict == Repeated {
+		return false
+	}
+	passed := r.Count.Verdict == Passed
+	if passed && !r.Count.Upholds {
+		q.Standing, q.Sure = len(q.Rounds), r.Count.Sure
+	}
+	if r.Appeal == 0 {
+		return !passed
+	}
+	appeal := &q.Appeals[r.Appeal-1]
+	appeal.Decided = r.Decided
+	switch {
+	case !passed:
+		appeal.Result = Lapsed
+	case r.Count.Upholds:
+		appeal.Result, q.Sure = Lost, q.Sure || r.Count.Sure
+	default:
+		appeal.Result = Won
+		q.stand(r.Decided)
+	}
+	q.openWindow(appeal.Side, r.Decided)
+	return !passed && !q.Sure
+}
+
+// LatestWindow returns when the last window opened that must pass before the answer is final.
+func (q *Question) LatestWindow() Moment {
+	latest := q.Since
+	for _, opened := range q.Windows {
+		if opened.Height > latest.Height {
+			latest = opened
+		}
+	}
+	return latest
+}
+
+// CheckFinal says why a question may not be final at a moment, as far as that
+// can be told without counting its hearings again.
+func (q *Question) CheckFinal(at Moment) error {
+	switch outcome := q.Outcome(); {
+	case outcome == nil || outcome.Count.Verdict != Passed || q.Accepted.IsZero():
+		return errors.New("no answer was accepted")
+	case outcome.Ruling.Award > 0 && !outcome.Count.Sure:
+		return fmt.Errorf("it awards %d without a sure count", outcome.Ruling.Award)
+	case q.Stage() > 0:
+		return fmt.Errorf("appeal %d is undecided", q.Stage())
+	case at.Clock < q.LatestWindow().Clock+q.Limits.Window:
+		return fmt.Errorf("the window that opened at height %d has not passed", q.LatestWindow().Height)
+	}
+	return nil
+}
+
+// Result summarises an ended question, given the digest of its encoding.
+func (q *Question) Result(encoded record.Digest) record.Result {
+	result := record.Result{
+		Question: q.ID, Request: q.Request, Contract: q.Contract, Final: q.Status == Final,
+		Reason: q.Reason, Position: q.Position, Paid: q.Paid, Rounds: len(q.Rounds), Record: encoded,
+		Asked: q.Submission, Bound: q.Bound, Owner: q.Owner, AskedAt: q.Asked.Unix, EndedAt: q.Ended.Unix, Note: q.Note,
+	}
+	if outcome := q.Outcome(); result.Final {
+		result.Answer, result.Ranges, result.Award = outcome.Answer, outcome.Ranges, outcome.Ruling.Award
+	}
+	return result
+}

@@ -1,0 +1,198 @@
+package certificate
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A Context is what a record is checked against. The caller must know it to be genuine.
+type Context struct {
+	Case *contract.Case // the question, under its template and terms
+	// Roster returns the validators of an epoch, or nil if it does not know them.
+	Roster func(epoch uint64) *Roster
+	// Seal returns the seed of a height's seal, and whether it knows it.
+	Seal func(height uint64) (record.Digest, bool)
+}
+
+// Verify recomputes an ended question's draws, bars, commitments, counts and
+// windows, and returns the first thing in its record that does not follow.
+func Verify(q *Question, c Context) error {
+	replay := &Question{ID: q.ID, Limits: q.Limits, Asked: q.Asked}
+	hopeless := false
+	for i := range q.Rounds {
+		r := &q.Rounds[i]
+		if hopeless {
+			return fmt.Errorf("round %d comes after the question was left without an answer", i+1)
+		}
+		if err := c.catchUp(replay, q, r.Decided.Height); err != nil {
+			return err
+		}
+		if err := c.checkRound(replay, r); err != nil {
+			return fmt.Errorf("round %d: %w", i+1, err)
+		}
+		hopeless = replay.Conclude(*r)
+	}
+	if err := c.catchUp(replay, q, q.Ended.Height); err != nil {
+		return err
+	}
+	if !same(replay.Appeals, q.Appeals) || replay.Standing != q.Standing || replay.Sure != q.Sure ||
+		replay.Accepted != q.Accepted || replay.Since != q.Since || replay.Windows != q.Windows {
+		return errors.New("its answer, appeals or windows are not those that its rounds lead to")
+	}
+	switch {
+	case q.Status == Undetermined && (q.Paid != 0 || q.Cause == 0 || q.Cause != ContractFailed && !hopeless):
+		return errors.New("it is undetermined without cause")
+	case q.Status == Undetermined:
+		return nil
+	case q.Status != Final || hopeless || q.Cause != 0 || q.Position == 0:
+		return errors.New("it has not ended properly")
+	}
+	if err := q.CheckFinal(q.Ended); err != nil {
+		return err
+	}
+	if q.Paid < 0 || q.Paid > q.Outcome().Ruling.Award {
+		return fmt.Errorf("it paid %d of an award of %d", q.Paid, q.Outcome().Ruling.Award)
+	}
+	return nil
+}
+
+func same(a, b any) bool { return bytes.Equal(record.Encode(a), record.Encode(b)) }
+
+// catchUp replays what came before the counting of a block: the acceptance, and the appeals filed.
+func (c Context) catchUp(replay, q *Question, height uint64) error {
+	if outcome := replay.Outcome(); outcome != nil && replay.Status == Pending && !q.Accepted.IsZero() {
+		if q.Accepted.Height < outcome.Decided.Height || q.Accepted != outcome.Decided && !c.Case.Template().InOrder {
+			return errors.New("it was not accepted when its count passed")
+		}
+		replay.Accept(q.Accepted)
+	}
+	for _, a := range q.Appeals[len(replay.Appeals):] {
+		if a.Filed.Height > height {
+			break
+		}
+		if a.Side > Claimant || replay.Windows[a.Side].IsZero() || a.Filed.Height <= replay.Windows[a.Side].Height {
+			return fmt.Errorf("appeal %d was filed while its side had no window", len(replay.Appeals)+1)
+		}
+		a.Result, a.Decided = Undecided, Moment{}
+		replay.File(a)
+	}
+	return nil
+}
+
+func (c Context) checkRound(q *Question, r *Round) error {
+	if r.Appeal != q.Stage() || r.Appeal == 0 && q.Standing > 0 || q.RoundsLeft() < 1 {
+		return errors.New("the question was not due a hearing")
+	}
+	roster, err := c.checkHearing(r.Hearing, r.Decided)
+	if err != nil {
+		return err
+	}
+	if err := c.checkCall(q, r.Hearing); err != nil {
+		return err
+	}
+	counter := NewCounter(q, c.Case, r.Hearing, roster)
+	found := Round{Appeal: r.Appeal, Hearing: r.Hearing, Count: counter.Tally().Count, Decided: r.Decided}
+	for _, w := range r.Wordings {
+		if found.Count.Verdict != Passed || w.Hearing == nil || !same(w.Hearing.Draw, r.Hearing.Draw) ||
+			len(w.Hearing.Offered) == 0 || !slices.Equal(w.Hearing.Offered, found.NextOffer(c.Case.Template())) {
+			return errors.New("a hearing on wordings was not the one that was due")
+		}
+		if _, err := c.checkHearing(w.Hearing, r.Decided); err != nil {
+			return fmt.Errorf("on wordings: %w", err)
+		}
+		count := TallyWordings(w.Hearing, roster, c.Case.Template()).Count
+		found.Wordings = append(found.Wordings, Wording{Hearing: w.Hearing, Count: count})
+	}
+	switch {
+	case r.Count.Verdict == Short, r.Count.Verdict == Repeated:
+		found.Count.Verdict = r.Count.Verdict // giving up is no finding
+	case found.Count.Verdict == Open:
+		return errors.New("its answers reach no bar")
+	case found.Count.Verdict != Passed:
+	case found.NextOffer(c.Case.Template()) != nil || found.Unworded(c.Case.Template()):
+		return errors.New("its text was not agreed to")
+	default:
+		_ = counter.Find(&found) // a failure leaves a ruling of nothing, and ends the question
+	}
+	if !same(&found, r) {
+		return errors.New("its count, or what it found, does not follow from its answers")
+	}
+	return nil
+}
+
+// checkCall checks that a hearing was the one that the question had to take.
+func (c Context) checkCall(q *Question, h *Hearing) error {
+	subject, err := c.Case.WithLinks(q.Cited()).Subject()
+	if err != nil || subject.Key != h.Subject || h.Offered != nil {
+		return errors.New("its hearing was on another subject")
+	}
+	began, fresh := q.Began(), !h.Repeat && h.Draw.Height == h.Called.Height && h.Draw.Number == h.ID
+	if n := len(q.Rounds); n > 0 && q.Rounds[n-1].Count.Verdict == Repeated {
+		before := q.Rounds[n-1].Hearing.Draw
+		if h.Called != q.Rounds[n-1].Decided || !(h.Repeat && same(h.Draw, before) || fresh && h.Draw.Epoch > before.Epoch) {
+			return errors.New("reading again must not draw afresh")
+		}
+		return nil
+	}
+	shared := q.Stage() == 0 && h.Called.Height < began.Height && began.Clock-h.Called.Clock <= q.Limits.MaxAge
+	if !shared && (!fresh || h.Called != began) {
+		return errors.New("its hearing was not drawn by the block that called for it")
+	}
+	return nil
+}
+
+// checkHearing checks who was seated, and that each vote opens a commitment that was closed before it.
+func (c Context) checkHearing(h *Hearing, counted Moment) (*Roster, error) {
+	if h == nil {
+		return nil, errors.New("it has no hearing")
+	}
+	roster := c.Roster(h.Draw.Epoch)
+	if roster == nil {
+		return nil, fmt.Errorf("the validators of epoch %d are not known", h.Draw.Epoch)
+	}
+	if seal, known := c.Seal(h.Draw.Height); len(h.Seats) > 0 && (!known || h.Draw.Seed != h.Draw.SeedFrom(seal)) {
+		return nil, fmt.Errorf("its draw is not from the seal of height %d", h.Draw.Height)
+	}
+	if !roster.MayDrawLast(h.Draw.Last) || len(h.Seats) > roster.Size() {
+		return nil, errors.New("its draw is not of its epoch's validators, with at most a third drawn last")
+	}
+	given := make([]bool, len(h.Votes))
+	for i, v := range roster.Order(h.Draw, len(h.Seats)) {
+		switch s := &h.Seats[i]; {
+		case s.Validator != v:
+			return nil, fmt.Errorf("seat %d went to validator %d, and the draw gives it to %d", i, s.Validator, v)
+		case s.Vote == 0:
+		case int(s.Vote) > len(h.Votes) || record.CommitmentFor(h.ID, v, h.Vote(i), s.Salt) != s.Commitment:
+			return nil, fmt.Errorf("the vote of validator %d does not open its commitment", v)
+		case s.Committed <= h.Called.Height || s.Closed < s.Committed || s.Revealed <= s.Closed || s.Revealed > counted.Height:
+			return nil, fmt.Errorf("validator %d did not commit, and then reveal", v)
+		default:
+			given[s.Vote-1] = true
+		}
+	}
+	for i, vote := range h.Votes {
+		if !given[i] || !h.Admits(c.Case.Template(), vote) {
+			return nil, fmt.Errorf("vote %d is no seat's answer", i+1)
+		}
+	}
+	for _, a := range h.Accounts {
+		if a.Seat < 0 || a.Seat >= len(h.Seats) || a.Explanation == nil {
+			return nil, errors.New("an explanation is no seat's")
+		}
+	}
+	return roster, nil
+}
+
+// Admits reports whether a vote has the right form for the hearing.
+func (h *Hearing) Admits(t *contract.Template, vote record.Vote) bool {
+	if h.Offered != nil {
+		return len(vote) == 1 && vote[0]>>len(h.Offered) == 0
+	}
+	_, err := t.Unpack(vote)
+	return err == nil
+}

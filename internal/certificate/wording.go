@@ -1,0 +1,52 @@
+package certificate
+
+import (
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/contract"
+)
+
+// Some text can be compared only by a model, and the count leaves it aside. Once
+// the rest of an answer has passed, the same draw says whether the leader's text
+// means the same as their own. If it does not, the first seven texts are offered
+// together, so lying leaders cannot wear the hearing out one after another.
+const mostOffered = 7
+
+// NextOffer returns the seats whose texts a round that has passed should put to a
+// hearing, or nil if it has no more to ask.
+func (r *Round) NextOffer(t *contract.Template) []int {
+	answer, _ := t.Unpack(r.Hearing.Vote(r.Count.Leader))
+	switch {
+	case !t.Judged() || r.Count.Upholds || answer.Inconclusive() != "" || r.wording() != nil:
+		return nil
+	case len(r.Wordings) == 0:
+		return []int{r.Count.Leader}
+	case len(r.Wordings) == 1:
+		agreed := slices.Collect(r.Count.Agreed.All)
+		return agreed[:min(len(agreed), mostOffered)]
+	}
+	return nil
+}
+
+// Unworded reports whether a round is void, because no text passed and the contract cannot do without.
+func (r *Round) Unworded(t *contract.Template) bool {
+	return t.TextMatters() && len(r.Wordings) > 0 && r.wording() == nil
+}
+
+// TallyWordings counts a hearing on wordings: for the first text that passes, or else for the best liked.
+func TallyWordings(h *Hearing, roster *Roster, t *contract.Template) (best Tally) {
+	for bit, author := range h.Offered {
+		tally := Tally{Ladders: roster.Ladders(h, t)}
+		tally.Leader = author
+		tally.Agreed = ballot.SetOf(len(h.Seats), func(i int) bool { return h.Seats[i].Vote > 0 && h.Vote(i)[0]>>bit&1 == 1 })
+		tally.weigh(h, roster, 0, t.TextMatters())
+		if tally.Verdict == Passed {
+			return tally
+		}
+		if bit == 0 || tally.Agreed.Len() > best.Agreed.Len() {
+			best = tally
+		}
+	}
+	return best
+}

@@ -1,0 +1,218 @@
+package kernel
+
+import (
+	"cmp"
+	"container/heap"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A docket spans one contract's open positions.
+//
+// Invariant: only the question at Head can become final, and Head only grows. An
+// answer that is past all challenge therefore still waits for those ahead of it: what
+// it is paid depends on the cover that they leave. An undetermined question leaves a gap.
+type docket struct {
+	_          struct{} `cbor:",toarray"`
+	Head, Last uint64
+	Admitted   uint64            // up to here, each position has been accepted or is a gap
+	Due        certificate.Clock // when to look at the head again, or 0
+}
+
+type place struct {
+	contract string
+	position uint64
+}
+
+func (q *Question) place() place { return place{q.is.Record.Contract, q.is.Record.Position} }
+
+// place gives a question its position: when its answer is found or, if its template says so, when it is asked.
+func (k *Kernel) place(q *Question) {
+	r := &q.is.Record
+	r.Position = k.host.Books.Place(r.Contract)
+	if k.is.Dockets[r.Contract] == nil {
+		k.is.Dockets[r.Contract] = &docket{Head: r.Position, Admitted: r.Position - 1}
+	}
+	k.is.Dockets[r.Contract].Last, k.placed[q.place()] = r.Position, q
+}
+
+// admit accepts a question that has its answer, as soon as all with earlier positions have been.
+func (k *Kernel) admit(q *Question) {
+	if q.is.Record.Position == 0 {
+		k.place(q)
+	}
+	k.admitInOrder(q.is.Record.Contract)
+	if q.is.Record.Status == certificate.Pending {
+		k.rest(q)
+	}
+}
+
+func (k *Kernel) admitInOrder(contract string) {
+	for d := k.is.Dockets[contract]; d.Admitted < d.Last; d.Admitted++ {
+		q := k.peekAt(place{contract, d.Admitted + 1})
+		if q == nil {
+			continue
+		}
+		if q.is.Record.Outcome() == nil {
+			return
+		}
+		k.load(q)
+		q.is.Record.Accept(k.is.Now)
+		k.is.Census.Pending, k.is.Census.Accepted = k.is.Census.Pending-1, k.is.Census.Accepted+1
+		k.notify(Accepted, q, 0)
+		k.review(q)
+		k.rest(q)
+	}
+}
+
+// review has a question looked at when this block ends, if it is the head of its docket.
+func (k *Kernel) review(q *Question) {
+	if d := k.is.Dockets[q.is.Record.Contract]; d.Head == q.is.Record.Position {
+		k.setTimer(q.is.Record.Contract, k.is.Now.Clock)
+	}
+}
+
+const (
+	mostSettled = 1 << 14     // in a block, so that the end of a long dispute stalls no node
+	heldFor     = time.Second // between looks at a contract in quarantine
+)
+
+// settleDue makes answers final, in position order, as far as their windows have passed.
+func (k *Kernel) settleDue() {
+	for room := mostSettled; room > 0 && len(k.timers) > 0 && k.timers[0].due <= k.is.Now.Clock; {
+		timer := heap.Pop(&k.timers).(timer)
+		if d := k.is.Dockets[timer.contract]; d != nil && d.Due == timer.due {
+			d.Due = 0
+			room -= k.settleDocket(timer.contract, d, room)
+		}
+	}
+}
+
+func (k *Kernel) settleDocket(contract string, d *docket, room int) (settled int) {
+	if k.host.Books.Held(contract) {
+		k.setTimer(contract, k.is.Now.Clock+heldFor)
+		return 0
+	}
+	for ; d.Head <= d.Last; d.Head++ {
+		q := k.peekAt(place{contract, d.Head})
+		if q == nil {
+			continue
+		}
+		r := &q.is.Record
+		if r.Status != certificate.Accepted || r.Disputed() {
+			return settled // it is reviewed when that changes
+		}
+		if opened := r.LatestWindow(); settled == room || !k.is.Elapsed.covers(opened, r.Limits.Window) {
+			k.setTimer(contract, max(opened.Clock+r.Limits.Window, k.is.Now.Clock+1))
+			return settled
+		}
+		k.settle(q)
+		settled++
+	}
+	delete(k.is.Dockets, contract)
+	return settled
+}
+
+func (k *Kernel) settle(q *Question) {
+	k.load(q)
+	r := &q.is.Record
+	if err := r.CheckFinal(k.is.Now); err != nil {
+		panic(fmt.Sprintf("kernel: question %s must have its certificate to be final: %v", r.ID, err))
+	}
+	answer, err := q.asked.Template().ParseResult(r.Outcome().Answer)
+	if err == nil {
+		r.Paid, r.Note, err = k.host.Books.Settle(r, q.asked, answer)
+	}
+	if err != nil {
+		k.fail(q, err)
+		return
+	}
+	k.end(q, certificate.Final)
+}
+
+// end hands a question over to be sealed and kept, and lets those behind it go on.
+func (k *Kernel) end(q *Question, status certificate.Status) {
+	r := &q.is.Record
+	if r.Status == certificate.Pending {
+		k.is.Census.Pending--
+	} else {
+		k.is.Census.Accepted--
+	}
+	r.Status, r.Ended, r.Bound = status, k.is.Now, k.host.Books.Binding(r)
+	k.forget(q)
+	k.out.Ended, k.out.NeedsSeal = append(k.out.Ended, r), true
+	if status == certificate.Undetermined && r.Position > 0 {
+		k.admitInOrder(r.Contract)
+		k.review(q)
+	}
+}
+
+// elapsed is how far windows had run when the last block ended.
+type elapsed struct {
+	_     struct{} `cbor:",toarray"`
+	Clock certificate.Clock
+	// Spanned is a height from which on several different validators have proposed blocks.
+	Spanned uint64
+}
+
+// covers reports whether a window has passed. It must also have seen enough
+// proposers that a few censors cannot have kept an appeal out.
+func (e elapsed) covers(opened certificate.Moment, window certificate.Clock) bool {
+	return e.Clock >= opened.Clock+window && e.Spanned > opened.Height
+}
+
+// A turn is the latest block that a validator proposed.
+type turn struct {
+	_        struct{} `cbor:",toarray"`
+	Proposer record.Validator
+	Height   uint64
+}
+
+// mostProposers is how many a window must span. In a small network, one more than the liars will do.
+const mostProposers = 5
+
+func (k *Kernel) noteTurn(proposer record.Validator) {
+	needed := min(mostProposers, ballot.Liars(k.Roster().Size())+1)
+	k.is.Turns = slices.DeleteFunc(k.is.Turns, func(t turn) bool { return t.Proposer == proposer })
+	k.is.Turns = slices.Insert(k.is.Turns, 0, turn{Proposer: proposer, Height: k.is.Now.Height})
+	k.is.Elapsed.Clock = k.is.Now.Clock
+	if len(k.is.Turns) >= needed {
+		k.is.Turns = k.is.Turns[:needed]
+		k.is.Elapsed.Spanned = k.is.Turns[needed-1].Height
+	}
+}
+
+// A timer is a docket's Due. It is stale if the docket now has another.
+type timer struct {
+	due      certificate.Clock
+	contract string
+}
+
+func (k *Kernel) setTimer(contract string, due certificate.Clock) {
+	if d := k.is.Dockets[contract]; d.Due != due {
+		d.Due = due
+		heap.Push(&k.timers, timer{due, contract})
+	}
+}
+
+// timers are a heap, soonest first.
+type timers []timer
+
+func (t timers) Len() int      { return len(t) }
+func (t timers) Swap(i, j int) { t[i], t[j] = t[j], t[i] }
+func (t *timers) Push(x any)   { *t = append(*t, x.(timer)) }
+
+func (t timers) Less(i, j int) bool {
+	return cmp.Or(cmp.Compare(t[i].due, t[j].due), cmp.Compare(t[i].contract, t[j].contract)) < 0
+}
+
+func (t *timers) Pop() any {
+	last := (*t)[len(*t)-1]
+	*t = (*t)[:len(*t)-1]
+	return last
+}

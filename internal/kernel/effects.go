@@ -1,0 +1,144 @@
+package kernel
+
+import (
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// Effects are what a block asks of the kernel's caller. Nothing in them changes afterward.
+type Effects struct {
+	Duties  []Duty                  // in order, for the validators that the host serves
+	Notices []Notice                // in order
+	Ended   []*certificate.Question // in order; the kernel has forgotten them, so archive them before the next block
+	// NeedsSeal is set when a result or a draw depends on the seal of this height. Every node must then sign it.
+	NeedsSeal bool
+}
+
+// A Notice tells of a change to a question that is still open.
+type Notice struct {
+	Kind     NoticeKind
+	Question *certificate.Question // as it was just afterward
+	Appeal   int                   // the one that it is about, from 1
+	Trouble  record.Trouble        // why it is parked
+}
+
+// A NoticeKind says what happened.
+type NoticeKind uint8
+
+const (
+	Accepted NoticeKind = iota + 1
+	Appealed
+	Upheld // an appeal was lost, or lapsed against a sure answer
+	Overturned
+	Parked // for the first time, on its present hearing
+)
+
+func (k NoticeKind) String() string {
+	return [...]string{"", "accepted", "appealed", "upheld", "overturned", "parked"}[k]
+}
+
+func (k *Kernel) notify(kind NoticeKind, q *Question, appeal int) {
+	notice := Notice{Kind: kind, Question: q.copy(), Appeal: appeal}
+	if kind == Parked {
+		notice.Trouble = q.hearing.is.Trouble
+	}
+	k.out.Notices = append(k.out.Notices, notice)
+}
+
+// copy shares the rounds that are over, which never change.
+func (q *Question) copy() *certificate.Question {
+	r := q.is.Record
+	r.Rounds, r.Appeals = slices.Clip(r.Rounds), slices.Clone(r.Appeals)
+	return &r
+}
+
+// A Duty is work that one validator owes to a hearing.
+type Duty struct {
+	Kind DutyKind
+	To   record.Validator
+	*Matter
+	Explain bool            // for Reveal: add the wording and the evidence
+	Own     contract.Answer // for Sit on wordings: the seat's own answer, if it has revealed one
+}
+
+// A DutyKind says what to do about a matter.
+type DutyKind uint8
+
+const (
+	Sit     DutyKind = iota // read, and commit; it is repeated for a seat that is called again
+	Reveal                  // show the salt
+	Release                 // the hearing needs nothing more for now; forget that it was ever asked for
+)
+
+func (k DutyKind) String() string { return [...]string{"sit", "reveal", "release"}[k] }
+
+// A Matter describes a hearing to its seats. It never changes once they have it.
+type Matter struct {
+	Hearing record.HearingID
+	// Case is that of the question which called the hearing. Others may share the
+	// hearing, so a seat must go by its subject alone, and never by its awards.
+	Case    *contract.Case
+	Subject contract.Subject
+	Called  certificate.Clock // pages must have been fetched no earlier
+	Appeal  bool
+	Afresh  bool              // an appeal or a repeat, for which no earlier reading will do
+	Offered []contract.Answer // if set, vote on these texts, and do not give an answer
+	Thrifty bool              // model calls matter more than seconds
+
+	Asker  *certificate.Question // without its rounds and appeals
+	Draw   certificate.Draw
+	Roster *certificate.Roster
+	Repeat bool
+}
+
+func (h *Hearing) describe(asked *contract.Case) *Matter {
+	r, o := &h.is.Record, &h.is.Origin
+	m := &Matter{
+		Hearing: r.ID, Case: asked.WithLinks(o.Cited), Called: r.Called.Clock, Appeal: o.Appeal, Afresh: o.Appeal || r.Repeat,
+		Thrifty: o.Asker.Limits.Thrifty, Asker: o.Asker, Draw: r.Draw, Roster: h.roster, Repeat: r.Repeat,
+	}
+	m.Subject, _ = m.Case.Subject() // it had one when the hearing was called
+	for _, seat := range r.Offered {
+		answer, _ := asked.Template().Unpack(o.Parent.Vote(seat)) // it was admitted
+		m.Offered = append(m.Offered, answer)
+	}
+	return m
+}
+
+func (k *Kernel) assign(h *Hearing, seat int, kind DutyKind) {
+	if v := h.is.Record.Seats[seat].Validator; k.host.Serves(v) && !k.void(v, h.is.Record.Draw.Epoch) {
+		k.out.Duties = append(k.out.Duties, h.duty(seat, kind))
+	}
+}
+
+func (h *Hearing) duty(seat int, kind DutyKind) Duty {
+	duty := Duty{Kind: kind, To: h.is.Record.Seats[seat].Validator, Matter: h.matter, Explain: h.is.Steps[seat].Explain}
+	if parent := h.is.Origin.Parent; kind == Sit && parent != nil && seat < len(parent.Seats) && parent.Seats[seat].Vote > 0 {
+		duty.Own, _ = h.matter.Case.Template().Unpack(parent.Vote(seat)) // it was admitted
+	}
+	return duty
+}
+
+// owed returns what a seat has yet to do, if anything.
+func (h *Hearing) owed(seat int) (DutyKind, bool) {
+	s := &h.is.Record.Seats[seat]
+	if s.Committed == 0 {
+		return Sit, true
+	}
+	return Reveal, s.Closed > 0 && s.Vote == 0
+}
+
+// Duties returns all that a validator still owes, for a judge that is starting.
+func (k *Kernel) Duties(v record.Validator) (duties []Duty) {
+	for _, h := range k.Hearings() {
+		if _, seat, seated := k.seatOf(h.ID(), v); seated {
+			if kind, owes := h.owed(seat); owes {
+				duties = append(duties, h.duty(seat, kind))
+			}
+		}
+	}
+	return duties
+}

@@ -1,0 +1,198 @@
+package kernel
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A Hearing gathers a draw's answers on one subject, for the questions that wait on it.
+type Hearing struct {
+	is hearingState
+
+	roster  *certificate.Roster
+	matter  *Matter
+	waiting []*Question
+	changes int                  // to its seats, so that counts and copies can be reused
+	copy    *certificate.Hearing // as of copied changes
+	copied  int
+	touched bool
+}
+
+type hearingState struct {
+	_      struct{} `cbor:",toarray"`
+	Record certificate.Hearing
+	Steps  []step // one for each seat
+	Origin origin
+	Shared bool // later questions on its subject may join it
+	Joined int  // how many have
+
+	Parked  certificate.Moment // when it first was
+	Trouble record.Trouble     // and why, the last time
+}
+
+// An origin is enough to tell a seat what to do, after the question that called the hearing has gone.
+type origin struct {
+	_      struct{}              `cbor:",toarray"`
+	Asker  *certificate.Question // without its rounds and appeals
+	Cited  []string
+	Appeal bool
+	Parent *certificate.Hearing // whose texts it weighs, if it is on wordings
+}
+
+// A step is what a seat is doing, which its record need not keep.
+type step struct {
+	_       struct{}          `cbor:",toarray"`
+	Since   certificate.Clock // when it was last asked to commit, or to reveal
+	Hidden  []byte
+	Explain bool
+	Mixed   bool
+}
+
+// draw calls for a new draw. It is made from the seal of this very block, which
+// nobody can know yet, so neither the asker nor the proposer can choose it.
+func (k *Kernel) draw() certificate.Draw {
+	k.out.NeedsSeal = true
+	return certificate.Draw{Height: k.is.Now.Height, Number: k.is.LastHearing + 1, Epoch: k.epoch(), Last: k.is.Last}
+}
+
+// call begins a hearing, with no seats as yet.
+func (k *Kernel) call(r certificate.Hearing, o origin, asked *contract.Case, shared bool) *Hearing {
+	k.is.LastHearing++
+	r.ID, r.Called = k.is.LastHearing, k.is.Now
+	h := &Hearing{is: hearingState{Record: r, Origin: o, Shared: shared}}
+	if earlier := k.shared[r.Subject]; shared && earlier != nil {
+		k.unshare(earlier)
+	}
+	k.enter(h, asked)
+	return h
+}
+
+// enter puts a hearing in memory.
+func (k *Kernel) enter(h *Hearing, asked *contract.Case) {
+	r := &h.is.Record
+	h.roster, k.hearings[r.ID] = k.is.Rosters[r.Draw.Epoch], h
+	h.matter = h.describe(asked)
+	if h.is.Shared {
+		k.shared[r.Subject] = h
+	}
+	if !h.Drawn() {
+		k.undrawn = append(k.undrawn, h)
+	}
+}
+
+// leave takes a hearing out of memory, and lets its seats go.
+func (k *Kernel) leave(h *Hearing) {
+	for i := range h.is.Record.Seats {
+		if h.is.Record.Seats[i].Vote == 0 {
+			k.assign(h, i, Release)
+		}
+	}
+	k.unshare(h)
+	delete(k.hearings, h.ID())
+}
+
+func (k *Kernel) unshare(h *Hearing) {
+	if h.is.Shared {
+		h.is.Shared = false
+		delete(k.shared, h.is.Record.Subject)
+	}
+}
+
+func (k *Kernel) touch(h *Hearing) {
+	if !h.touched {
+		h.touched, k.touched = true, append(k.touched, h)
+	}
+}
+
+// frozen returns the hearing as it now stands, for a question's record.
+func (h *Hearing) frozen() *certificate.Hearing {
+	if h.copy == nil || h.copied != h.changes {
+		h.copy, h.copied = h.is.Record.Clone(), h.changes
+	}
+	return h.copy
+}
+
+// Seal makes the draws that were called for at a height. Seals come in order.
+func (k *Kernel) Seal(height uint64, seed record.Digest) {
+	for len(k.undrawn) > 0 && k.undrawn[0].is.Record.Draw.Height == height {
+		h := k.undrawn[0]
+		draw := &h.is.Record.Draw
+		draw.Seed, k.undrawn = draw.SeedFrom(seed), k.undrawn[1:]
+		h.matter.Draw = *draw
+		h.changes++
+		k.touch(h)
+	}
+}
+
+// seatOf finds a validator's seat in a hearing, if it has one and a say in it.
+func (k *Kernel) seatOf(id record.HearingID, v record.Validator) (*Hearing, int, bool) {
+	h := k.hearings[id]
+	if h == nil || k.void(v, h.is.Record.Draw.Epoch) {
+		return nil, 0, false
+	}
+	for i := range h.is.Record.Seats {
+		if h.is.Record.Seats[i].Validator == v {
+			return h, i, true
+		}
+	}
+	return nil, 0, false
+}
+
+// Commit takes a seat's first commitment. Any other is ignored.
+func (k *Kernel) Commit(from record.Validator, c record.Commit) {
+	h, i, seated := k.seatOf(c.Hearing, from)
+	if !seated || h.is.Record.Seats[i].Committed > 0 || len(c.Hidden) > record.MaxVote+1 {
+		return
+	}
+	seat := &h.is.Record.Seats[i]
+	seat.Committed, seat.Commitment, seat.Trouble, h.is.Steps[i].Hidden = k.is.Now.Height, c.Commitment, record.Well, c.Hidden
+	h.changes++
+	k.touch(h)
+}
+
+// Reveal counts a vote, if it opens a commitment that has been closed, and has the form of an answer.
+func (k *Kernel) Reveal(from record.Validator, r record.Reveal) {
+	h, i, seated := k.seatOf(r.Hearing, from)
+	if !seated {
+		return
+	}
+	hearing, seat, step := &h.is.Record, &h.is.Record.Seats[i], &h.is.Steps[i]
+	if seat.Closed == 0 || seat.Closed == k.is.Now.Height || seat.Vote > 0 {
+		return
+	}
+	vote, opens := record.Commit{Hearing: r.Hearing, Commitment: seat.Commitment, Hidden: step.Hidden}.Open(from, r.Salt)
+	if !opens {
+		return
+	}
+	index := slices.IndexFunc(hearing.Votes, func(known record.Vote) bool { return bytes.Equal(known, vote) })
+	if index < 0 {
+		if !hearing.Admits(h.matter.Case.Template(), vote) {
+			return
+		}
+		index, hearing.Votes = len(hearing.Votes), append(hearing.Votes, vote)
+	}
+	seat.Vote, seat.Salt, seat.Revealed = uint16(index+1), r.Salt, k.is.Now.Height
+	step.Hidden, step.Mixed = nil, r.Mixed
+	if step.Explain && r.Explanation != nil && r.Explanation.Fits() {
+		hearing.Accounts = append(hearing.Accounts, certificate.Account{Seat: i, Explanation: r.Explanation})
+	}
+	h.changes++
+	k.touch(h)
+}
+
+// Excuse notes why a seat has not committed. It is neither agreement nor dissent.
+func (k *Kernel) Excuse(from record.Validator, e record.Excuse) {
+	h, i, seated := k.seatOf(e.Hearing, from)
+	if !seated || e.Trouble == record.Well || e.Trouble >= record.Offline {
+		return
+	}
+	if seat := &h.is.Record.Seats[i]; seat.Committed == 0 && seat.Trouble != e.Trouble {
+		seat.Trouble = e.Trouble
+		h.changes++
+		k.touch(h)
+	}
+}

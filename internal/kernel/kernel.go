@@ -1,0 +1,129 @@
+// Package kernel decides. It holds the hearings, the open questions and each
+// contract's docket, checks every record and every move, and derives every verdict.
+//
+// No other package can write its state. Package steering looks at it, and asks for
+// moves. A move that is not allowed does nothing, so promises 2 to 6 and 9 of
+// docs/PROTOCOL.md hold whatever steering does: it can only waste time and seats.
+//
+//	kernel.go    the state, and the start and end of a block
+//	question.go  asking and appealing, and what follows from a count
+//	hearing.go   draws, commitments and reveals
+//	moves.go     what steering may ask for
+//	docket.go    windows, and finality in order
+//
+// The rest decides nothing:
+//
+//	effects.go   duties and notices
+//	view.go      what others may see
+//	shelf.go     keeping on disk what will not be needed for a while
+//	snapshot.go  saving and restoring the state
+package kernel
+
+import (
+	"fmt"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// Books are the contracts, as the kernel needs them. They must be deterministic.
+type Books interface {
+	// Case returns a question under the terms that it was asked on.
+	Case(*certificate.Question) *contract.Case
+	// Place returns a contract's next position, from 1.
+	Place(contract string) uint64
+	// Held reports whether a contract is in quarantine. Its questions then wait.
+	Held(contract string) bool
+	// Settle applies a final answer. After an error, nothing has changed.
+	Settle(*certificate.Question, *contract.Case, contract.Answer) (paid int64, note string, err error)
+	// Binding names the template and the terms that applied.
+	Binding(*certificate.Question) record.Binding
+	// Load and Unload say that a question of some size has come back into memory, or left it.
+	Load(q *certificate.Question, size int)
+	Unload(q *certificate.Question, size int)
+}
+
+// A Host is what a kernel needs from outside.
+type Host struct {
+	Books  Books
+	Shelf  Shelf
+	Serves func(record.Validator) bool // whose duties to report
+}
+
+// A Kernel is changed only between Begin and End. At other times it is safe for concurrent use.
+type Kernel struct {
+	host      Host
+	is        state
+	hearings  map[record.HearingID]*Hearing   // those in memory
+	questions map[record.QuestionID]*Question // the same
+
+	// All that follows can be rebuilt.
+	shared  map[[16]byte]*Hearing // by subject
+	placed  map[place]*Question
+	undrawn []*Hearing // awaiting their seals, oldest first
+	timers  timers
+	touched []*Hearing
+	out     Effects
+}
+
+type state struct {
+	Now         certificate.Moment
+	Rosters     []*certificate.Roster // by epoch
+	Keyed       []uint64              // by validator: the epoch in which its keys came in
+	Last        ballot.Set            // who is drawn last from now on
+	LastHearing record.HearingID
+
+	Dockets map[string]*docket // of the contracts that have a position open
+	Turns   []turn             // the latest proposers, newest first
+	Elapsed elapsed
+	Census  Census
+}
+
+// New returns the kernel of a network on whose log nothing has happened yet.
+func New(host Host, roster *certificate.Roster) *Kernel {
+	return &Kernel{
+		host:     host,
+		is:       state{Rosters: []*certificate.Roster{roster}, Keyed: make([]uint64, len(roster.Members)), Dockets: map[string]*docket{}},
+		hearings: map[record.HearingID]*Hearing{}, questions: map[record.QuestionID]*Question{},
+		shared: map[[16]byte]*Hearing{}, placed: map[place]*Question{},
+	}
+}
+
+// Begin starts a block.
+func (k *Kernel) Begin(now certificate.Moment) {
+	if now.Height != k.is.Now.Height+1 || now.Clock <= k.is.Now.Clock {
+		panic(fmt.Sprintf("kernel: blocks must come in order, and time must pass: got %v after %v", now, k.is.Now))
+	}
+	k.is.Now = now
+}
+
+// End finishes a block. Its records have all counted before any window closes.
+func (k *Kernel) End(proposer record.Validator) Effects {
+	k.noteTurn(proposer)
+	k.settleDue()
+	out := k.out
+	k.out = Effects{}
+	return out
+}
+
+// Change begins an epoch. Hearings that are open keep their draws and bars, and to
+// them a validator that has left, or has new keys, is a seat that never answers.
+// Each set may hold a third of liars, so no hearing may hear both.
+func (k *Kernel) Change(roster *certificate.Roster, newKeys []record.Validator) {
+	k.is.Rosters, k.is.Last, k.is.Turns = append(k.is.Rosters, roster), nil, nil
+	for len(k.is.Keyed) < len(roster.Members) {
+		k.is.Keyed = append(k.is.Keyed, k.epoch())
+	}
+	for _, v := range newKeys {
+		k.is.Keyed[v] = k.epoch()
+	}
+}
+
+func (k *Kernel) epoch() uint64 { return uint64(len(k.is.Rosters) - 1) }
+
+// void reports whether a validator has lost its say in the draws of an epoch.
+func (k *Kernel) void(v record.Validator, epoch uint64) bool {
+	return epoch != k.epoch() && (!k.Roster().Has(v) || k.is.Keyed[v] > epoch)
+}

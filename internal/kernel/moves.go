@@ -1,0 +1,145 @@
+package kernel
+
+import (
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// These are all that steering can do. None of them names an answer, a seat or a bar.
+
+// DrawLast sets who comes last in the draws that are called for from now on. It
+// takes a third at most, and the bars suppose that all of them are honest.
+func (k *Kernel) DrawLast(last ballot.Set) {
+	if k.Roster().MayDrawLast(last) {
+		k.is.Last = slices.Clone(last)
+	}
+}
+
+// Demand has this block sealed, so that every validator must show that it is there.
+func (k *Kernel) Demand() { k.out.NeedsSeal = true }
+
+// movable reports whether a hearing is in memory, and has its draw.
+func (k *Kernel) movable(h *Hearing) bool { return k.hearings[h.ID()] == h && h.Drawn() }
+
+// Seat calls the next validators of a hearing's draw, until it has so many seats.
+func (k *Kernel) Seat(h *Hearing, seats int) {
+	r := &h.is.Record
+	if !k.movable(h) || seats <= len(r.Seats) {
+		return
+	}
+	called := h.roster.Order(r.Draw, seats)[len(r.Seats):]
+	r.Seats, h.is.Steps = slices.Grow(r.Seats, len(called)), slices.Grow(h.is.Steps, len(called))
+	for _, v := range called {
+		r.Seats, h.is.Steps = append(r.Seats, certificate.Seat{Validator: v}), append(h.is.Steps, step{Since: k.is.Now.Clock})
+		k.assign(h, len(r.Seats)-1, Sit)
+	}
+	h.changes++
+}
+
+// Close closes the commitments that a hearing has, so that those seats may
+// reveal. The first few of them are also asked to explain their answers.
+func (k *Kernel) Close(h *Hearing, explainers int) {
+	if !k.movable(h) {
+		return
+	}
+	for i := range h.is.Record.Seats {
+		if seat, step := &h.is.Record.Seats[i], &h.is.Steps[i]; seat.Committed > 0 && seat.Closed == 0 {
+			seat.Closed, step.Since, step.Explain = k.is.Now.Height, k.is.Now.Clock, explainers > 0
+			explainers--
+			h.changes++
+			k.assign(h, i, Reveal)
+		}
+	}
+}
+
+// take returns the questions on a hearing for which a test holds. They wait on it no longer.
+func (k *Kernel) take(h *Hearing, test func(*Question) bool) (taken []*Question) {
+	if k.movable(h) {
+		h.waiting = slices.DeleteFunc(h.waiting, func(q *Question) bool {
+			take := !k.host.Books.Held(q.is.Record.Contract) && test(q)
+			if take {
+				taken = append(taken, q)
+			}
+			return take
+		})
+	}
+	return taken
+}
+
+// Decide acts on each of a hearing's counts that has passed, or shows a split.
+func (k *Kernel) Decide(h *Hearing) {
+	for _, q := range k.take(h, func(q *Question) bool { return q.Tally().Verdict != certificate.Open }) {
+		k.conclude(q, certificate.Open, record.Well)
+	}
+}
+
+// Repeat has the same draw read the subject again, for the questions whose counts
+// are open and that have a round to spare. Only a draw that has lost validators to
+// a change of epoch is made afresh.
+func (k *Kernel) Repeat(h *Hearing) {
+	again := k.take(h, func(q *Question) bool { return q.MayRepeat() && q.Tally().Verdict == certificate.Open })
+	if len(again) == 0 {
+		return
+	}
+	r := certificate.Hearing{Subject: h.is.Record.Subject, Draw: h.is.Record.Draw, Repeat: true}
+	if k.Deserted(h) {
+		r.Draw, r.Repeat = k.draw(), false
+	}
+	next := k.call(r, h.is.Origin, again[0].asked, h.is.Shared)
+	for _, q := range again {
+		k.conclude(q, certificate.Repeated, record.Well)
+		k.wait(q, next)
+	}
+}
+
+// MayRepeat reports whether a question's hearing could be followed by another reading.
+func (q *Question) MayRepeat() bool { return q.is.Passed == nil && q.is.Record.RoundsLeft() > 1 }
+
+// Deserted reports whether some of a hearing's validators have left, or have new keys.
+func (k *Kernel) Deserted(h *Hearing) bool {
+	epoch := h.is.Record.Draw.Epoch
+	for v := 0; v < len(h.roster.Members) && epoch != k.epoch(); v++ {
+		if h.roster.Has(record.Validator(v)) && k.void(record.Validator(v), epoch) {
+			return true
+		}
+	}
+	return false
+}
+
+// GiveUp stops waiting on a hearing, for those of its questions that may. trouble says
+// what keeps answers missing, and is [record.Well] if they are only withheld.
+//
+// A fault is waited out for the question's whole patience. Short of that, everyone
+// must have been asked, unless all that is given up is text that can be done without.
+func (k *Kernel) GiveUp(h *Hearing, trouble record.Trouble) {
+	everyone := len(h.is.Record.Seats) == h.roster.Size()
+	may := func(q *Question) bool {
+		if trouble != record.Well {
+			return q.Tally().Hopeless || k.is.Now.Clock >= q.Deadline()
+		}
+		return everyone || q.CanDoWithout()
+	}
+	for _, q := range k.take(h, may) {
+		k.conclude(q, certificate.Short, trouble)
+	}
+}
+
+// CanDoWithout reports whether a question's hearing is on wordings, and its failure would not void the answer.
+func (q *Question) CanDoWithout() bool {
+	return q.is.Passed != nil && (len(q.is.Passed.Wordings) == 0 || !q.asked.Template().TextMatters())
+}
+
+// Deadline returns when the question's patience with its present stage runs out.
+func (q *Question) Deadline() certificate.Clock {
+	return q.is.Record.Began().Clock + q.is.Record.Limits.Patience
+}
+
+// Retire forgets a hearing on which no question waits.
+func (k *Kernel) Retire(h *Hearing) {
+	if k.movable(h) && len(h.waiting) == 0 {
+		k.leave(h)
+	}
+}

@@ -1,0 +1,223 @@
+package kernel
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A Question is one that has not ended.
+type Question struct {
+	is questionState
+
+	asked   *contract.Case
+	hearing *Hearing // that it waits on, unless that is parked
+	counter *certificate.Counter
+	tally   *certificate.Tally // as of the hearing's tallied changes
+	tallied int
+}
+
+type questionState struct {
+	_      struct{} `cbor:",toarray"`
+	Record certificate.Question
+	Size   int                // in memory, as the books reckon it
+	Waits  record.HearingID   // or 0
+	Passed *certificate.Round // a round whose count has passed, and whose text is being weighed
+}
+
+// Ask takes a new question. Its id must never have been used, and its case must have a subject.
+func (k *Kernel) Ask(asked certificate.Question, c *contract.Case, size int) {
+	asked.Asked = k.is.Now
+	q := &Question{is: questionState{Record: asked, Size: size}, asked: c}
+	k.questions[asked.ID] = q
+	k.is.Census.Pending++
+	if c.Template().InOrder {
+		k.place(q)
+	}
+	k.hear(q)
+}
+
+// hear finds a question the hearing that its present stage calls for. A first answer
+// comes from the latest hearing on the subject, if that is recent enough. The asker has no choice.
+func (k *Kernel) hear(q *Question) {
+	r := &q.is.Record
+	o := origin{Asker: q.asker(), Cited: r.Cited(), Appeal: r.Stage() > 0}
+	subject, err := q.asked.WithLinks(o.Cited).Subject()
+	if err != nil {
+		k.fail(q, err)
+		return
+	}
+	h := k.shared[subject.Key]
+	if o.Appeal || h == nil || k.is.Now.Clock-h.Called().Clock > r.Limits.MaxAge {
+		h = k.call(certificate.Hearing{Subject: subject.Key, Draw: k.draw()}, o, q.asked, !o.Appeal)
+	}
+	k.wait(q, h)
+}
+
+func (q *Question) asker() *certificate.Question {
+	r := &q.is.Record
+	return &certificate.Question{ID: r.ID, Contract: r.Contract, Owner: r.Owner, Version: r.Version, Submission: r.Submission, Limits: r.Limits, Asked: r.Asked}
+}
+
+func (k *Kernel) wait(q *Question, h *Hearing) {
+	q.is.Waits = h.ID()
+	h.is.Joined++
+	h.attach(q)
+	k.touch(h)
+}
+
+func (h *Hearing) attach(q *Question) {
+	q.hearing, q.counter, q.tally, h.waiting = h, nil, nil, append(h.waiting, q)
+}
+
+// Tally counts the hearing that the question waits on.
+func (q *Question) Tally() certificate.Tally {
+	h := q.hearing
+	switch {
+	case q.tally != nil && q.tallied == h.changes:
+	case q.is.Passed != nil:
+		q.tally = new(certificate.TallyWordings(&h.is.Record, h.roster, q.asked.Template()))
+	default:
+		if q.counter == nil {
+			q.counter = certificate.NewCounter(&q.is.Record, q.asked, &h.is.Record, h.roster)
+		}
+		q.tally = new(q.counter.Tally())
+	}
+	q.tallied = h.changes
+	return *q.tally
+}
+
+// conclude ends a question's wait on its hearing, and takes it to whatever comes next.
+// Unless its count has a verdict of its own, it gets the one that is given.
+func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble record.Trouble) {
+	h, tally, counter, template := q.hearing, q.Tally(), q.counter, q.asked.Template()
+	round := certificate.Round{Appeal: q.is.Record.Stage(), Hearing: h.frozen(), Count: tally.Count}
+	if q.is.Passed != nil {
+		round = *q.is.Passed
+		round.Wordings = append(slices.Clip(round.Wordings), certificate.Wording{Hearing: h.frozen(), Count: tally.Count})
+		counter = certificate.NewCounter(&q.is.Record, q.asked, round.Hearing, h.roster)
+	}
+	q.hearing, q.counter, q.tally, q.is.Waits, q.is.Passed = nil, nil, nil, 0, nil
+
+	var failure error
+	switch {
+	case round.Count.Verdict == certificate.Open:
+		round.Count.Verdict = otherwise
+	case round.Count.Verdict != certificate.Passed:
+	case round.NextOffer(template) != nil:
+		q.is.Passed = &round
+		k.wait(q, k.weighWordings(q, &round))
+		return
+	case round.Unworded(template):
+		round.Count.Verdict = certificate.Short
+	default:
+		failure = counter.Find(&round)
+	}
+	round.Decided = k.is.Now
+	switch hopeless := q.is.Record.Conclude(round); {
+	case failure != nil:
+		k.fail(q, failure)
+	case hopeless:
+		q.is.Record.Cause, q.is.Record.Reason = whyNoAnswer(&h.is.Record, tally, trouble)
+		k.end(q, certificate.Undetermined)
+	case round.Count.Verdict == certificate.Repeated:
+	case round.Appeal == 0:
+		k.admit(q)
+	default:
+		k.afterAppeal(q, round.Appeal)
+	}
+}
+
+// weighWordings returns the hearing on the texts that a round offers next. It is by the same draw.
+func (k *Kernel) weighWordings(q *Question, r *certificate.Round) *Hearing {
+	offered := r.NextOffer(q.asked.Template())
+	key := record.Hash("wordings", record.Number(r.Hearing.ID), record.Encode(offered))
+	subject := [16]byte(key[:])
+	if h := k.shared[subject]; h != nil {
+		return h
+	}
+	o := origin{Asker: q.asker(), Cited: q.is.Record.Cited(), Appeal: r.Appeal > 0, Parent: r.Hearing}
+	return k.call(certificate.Hearing{Subject: subject, Draw: r.Hearing.Draw, Repeat: r.Hearing.Repeat, Offered: offered}, o, q.asked, true)
+}
+
+func (k *Kernel) fail(q *Question, err error) {
+	q.is.Record.Cause, q.is.Record.Reason = certificate.ContractFailed, "the contract failed: "+err.Error()
+	k.end(q, certificate.Undetermined)
+}
+
+// whyNoAnswer says what a hearing that reached no bar shows.
+func whyNoAnswer(h *certificate.Hearing, t certificate.Tally, trouble record.Trouble) (certificate.Cause, string) {
+	count := fmt.Sprintf("%d of the %d who answered were of one mind", t.Agreed.Len(), t.Revealed)
+	switch {
+	case t.Verdict == certificate.Split || t.Hopeless:
+		return certificate.Disagreement, "the validators disagreed: " + count
+	case trouble != record.Well:
+		return certificate.Fault, fmt.Sprintf("%s, for longer than the contract's patience: %s", trouble, count)
+	}
+	var withheld []string
+	for _, seat := range h.Seats {
+		if seat.Vote == 0 {
+			withheld = append(withheld, fmt.Sprint("v", seat.Validator))
+		}
+	}
+	return certificate.Disagreement, fmt.Sprintf("the validators disagreed: %s, %d were needed, and these withheld their answers: %s",
+		count, t.Needs.Top().Bar, strings.Join(withheld, " "))
+}
+
+// Why an appeal cannot be heard.
+var (
+	ErrNotAccepted = errors.New("no answer stands yet; appeal once one is accepted")
+	ErrUnderAppeal = errors.New("this side's appeal is being heard already; wait for its verdict")
+	ErrNoneLeft    = errors.New("this side has used all of its appeals")
+	ErrTooLate     = errors.New("this side's appeal window has closed")
+)
+
+// MayAppeal says why an appeal by a side would not be heard now. Nothing that the other side does can cause that.
+func (k *Kernel) MayAppeal(q *certificate.Question, side certificate.Side) error {
+	switch opened := q.Windows[side]; {
+	case q.Status != certificate.Accepted:
+		return ErrNotAccepted
+	case !opened.IsZero() && k.is.Elapsed.covers(opened, q.Limits.Window):
+		return ErrTooLate
+	case !opened.IsZero():
+		return nil
+	case q.AppealsLeft(side) > 0:
+		return ErrUnderAppeal
+	}
+	return ErrNoneLeft
+}
+
+// Appeal files an appeal, if it may be. One that is filed during another waits its turn.
+func (k *Kernel) Appeal(id record.QuestionID, a certificate.Appeal) {
+	q := k.peek(id)
+	if q == nil || k.MayAppeal(&q.is.Record, a.Side) != nil {
+		return
+	}
+	k.load(q)
+	a.Filed, a.Result = k.is.Now, certificate.Undecided
+	q.is.Record.File(a)
+	k.notify(Appealed, q, len(q.is.Record.Appeals))
+	if q.is.Waits == 0 {
+		k.hear(q)
+	}
+	k.rest(q)
+}
+
+func (k *Kernel) afterAppeal(q *Question, number int) {
+	kind := Upheld
+	if q.is.Record.Appeals[number-1].Result == certificate.Won {
+		kind = Overturned
+	}
+	k.notify(kind, q, number)
+	if q.is.Record.Stage() > 0 {
+		k.hear(q)
+		return
+	}
+	k.review(q)
+	k.rest(q)
+}

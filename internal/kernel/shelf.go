@@ -1,0 +1,207 @@
+package kernel
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A Shelf is the part of the state that lives on disk, in order of its keys. Reads
+// see all earlier writes. It must not guess: if it cannot tell, it panics.
+type Shelf interface {
+	Get(key []byte) []byte
+	Put(key, value []byte)
+	Delete(key []byte)
+	From(key []byte) iter.Seq2[[]byte, []byte]
+}
+
+// The kernel's tables on the shelf. A question or a hearing is either there or in memory.
+const (
+	questionTable = "kq" // id → question
+	placeTable    = "kd" // contract, position → id
+	hearingTable  = "kh" // id → parked hearing
+	lineTable     = "kl" // line, until, id → id
+)
+
+// A question stays in memory unless its window, or its way to the head of its docket, is longer than this.
+const (
+	nearTime   = 20 * time.Second
+	nearPlaces = 4096
+)
+
+func questionKey(id record.QuestionID) []byte { return append([]byte(questionTable), id[:]...) }
+func hearingKey(id record.HearingID) []byte {
+	return append([]byte(hearingTable), record.Number(id)...)
+}
+
+func placeKey(p place) []byte {
+	return binary.BigEndian.AppendUint64(append([]byte(placeTable+p.contract), 0), p.position)
+}
+
+func decode(data []byte, into any) {
+	if err := record.Decode(data, into); err != nil {
+		panic(fmt.Sprintf("kernel: the shelf must give back what was put on it: %v", err))
+	}
+}
+
+// peek returns an open question, or nil. It must be loaded before it is changed.
+func (k *Kernel) peek(id record.QuestionID) *Question {
+	if q := k.questions[id]; q != nil || k.is.Census.Shelved == 0 {
+		return q
+	}
+	data := k.host.Shelf.Get(questionKey(id))
+	if data == nil {
+		return nil
+	}
+	q := new(Question)
+	decode(data, &q.is)
+	return q
+}
+
+func (k *Kernel) peekAt(p place) *Question {
+	if q := k.placed[p]; q != nil || k.is.Census.Shelved == 0 {
+		return q
+	}
+	if id := k.host.Shelf.Get(placeKey(p)); id != nil {
+		return k.peek(record.QuestionID(id))
+	}
+	return nil
+}
+
+// load brings a question into memory, unless it is there.
+func (k *Kernel) load(q *Question) {
+	r := &q.is.Record
+	if k.questions[r.ID] == q {
+		return
+	}
+	k.host.Shelf.Delete(questionKey(r.ID))
+	if r.Position > 0 {
+		k.host.Shelf.Delete(placeKey(q.place()))
+	}
+	k.is.Census.Shelved--
+	k.host.Books.Load(r, q.is.Size)
+	k.remember(q)
+}
+
+func (k *Kernel) remember(q *Question) {
+	q.asked, k.questions[q.is.Record.ID] = k.host.Books.Case(&q.is.Record), q
+	if q.is.Record.Position > 0 {
+		k.placed[q.place()] = q
+	}
+}
+
+func (k *Kernel) forget(q *Question) {
+	delete(k.questions, q.is.Record.ID)
+	delete(k.placed, q.place())
+	k.host.Books.Unload(&q.is.Record, q.is.Size)
+}
+
+// rest puts a question on the shelf, unless it will soon be needed.
+func (k *Kernel) rest(q *Question) {
+	r := &q.is.Record
+	if q.hearing != nil || r.Status.Ended() ||
+		q.is.Waits == 0 && r.Limits.Window <= nearTime && r.Position-k.is.Dockets[r.Contract].Head <= nearPlaces {
+		return
+	}
+	k.host.Shelf.Put(questionKey(r.ID), record.Encode(&q.is))
+	if r.Position > 0 {
+		k.host.Shelf.Put(placeKey(q.place()), bytes.Clone(r.ID[:]))
+	}
+	k.is.Census.Shelved++
+	k.forget(q)
+}
+
+// A Line is one of the queues in which steering keeps parked hearings.
+type Line uint8
+
+// A savedHearing is one that is out of memory, with those who wait on it.
+type savedHearing struct {
+	_       struct{} `cbor:",toarray"`
+	State   hearingState
+	Waiting []record.QuestionID
+}
+
+func (h *Hearing) saved() savedHearing {
+	saved := savedHearing{State: h.is}
+	for _, q := range h.waiting {
+		saved.Waiting = append(saved.Waiting, q.is.Record.ID)
+	}
+	return saved
+}
+
+// Park is a move: it puts a hearing and its questions on the shelf, in a line that
+// is in order of until. Its seats keep their places, and waiting uses up no round.
+func (k *Kernel) Park(h *Hearing, line Line, until certificate.Clock, why record.Trouble) {
+	if !k.movable(h) || len(h.waiting) == 0 {
+		return
+	}
+	first := h.is.Parked.IsZero()
+	if first {
+		h.is.Parked = k.is.Now
+	}
+	h.is.Trouble = why
+	k.leave(h)
+	k.host.Shelf.Put(hearingKey(h.ID()), record.Encode(h.saved()))
+	key := binary.BigEndian.AppendUint64(append([]byte(lineTable), byte(line)), uint64(until))
+	k.host.Shelf.Put(append(key, record.Number(h.ID())...), record.Number(h.ID()))
+	k.is.Census.Parked += len(h.waiting)
+	for _, q := range h.waiting {
+		if first {
+			k.notify(Parked, q, q.is.Record.Stage())
+		}
+		q.hearing = nil
+		k.rest(q)
+	}
+	h.waiting = nil
+}
+
+// Resume is a move: it brings back the first hearings of a line, up to a number and
+// as far as a time, and calls again each seat that still owes them something.
+func (k *Kernel) Resume(line Line, upTo certificate.Clock, most int) (resumed int) {
+	if k.is.Census.Parked == 0 || most <= 0 {
+		return 0
+	}
+	prefix := append([]byte(lineTable), byte(line))
+	var keys [][]byte
+	for key := range k.host.Shelf.From(prefix) {
+		if len(keys) == most || !bytes.HasPrefix(key, prefix) || certificate.Clock(binary.BigEndian.Uint64(key[len(prefix):])) > upTo {
+			break
+		}
+		keys = append(keys, bytes.Clone(key))
+	}
+	for _, key := range keys {
+		id := record.HearingID(binary.BigEndian.Uint64(key[len(key)-8:]))
+		k.resume(k.parked(id))
+		k.host.Shelf.Delete(hearingKey(id))
+		k.host.Shelf.Delete(key)
+	}
+	return len(keys)
+}
+
+func (k *Kernel) parked(id record.HearingID) (saved savedHearing) {
+	decode(k.host.Shelf.Get(hearingKey(id)), &saved)
+	return saved
+}
+
+func (k *Kernel) resume(saved savedHearing) {
+	h := &Hearing{is: saved.State}
+	for _, id := range saved.Waiting {
+		q := k.peek(id)
+		k.load(q)
+		h.attach(q)
+	}
+	k.is.Census.Parked -= len(h.waiting)
+	k.enter(h, k.host.Books.Case(h.is.Origin.Asker))
+	for i := range h.is.Record.Seats {
+		if kind, owes := h.owed(i); owes {
+			h.is.Record.Seats[i].Trouble, h.is.Steps[i].Since = record.Well, k.is.Now.Clock
+			k.assign(h, i, kind)
+		}
+	}
+	k.touch(h)
+}

@@ -1,0 +1,287 @@
+package kernel
+
+import (
+	"bytes"
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// Roster returns the validators of the present epoch.
+func (k *Kernel) Roster() *certificate.Roster { return k.is.Rosters[k.epoch()] }
+
+// RosterOf returns the validators of an epoch, or nil if it has not begun.
+func (k *Kernel) RosterOf(epoch uint64) *certificate.Roster {
+	if epoch > k.epoch() {
+		return nil
+	}
+	return k.is.Rosters[epoch]
+}
+
+// Now returns the moment of the latest block.
+func (k *Kernel) Now() certificate.Moment { return k.is.Now }
+
+// A Census counts the questions that have not ended.
+type Census struct {
+	Pending, Accepted int // each is one of the two
+	Shelved, Parked   int // those on disk, and those of them whose hearings are there too
+}
+
+// Census returns the present one.
+func (k *Kernel) Census() Census { return k.is.Census }
+
+// Touched returns, in order, the hearings to which something has happened since it was last called.
+func (k *Kernel) Touched() []*Hearing {
+	touched := k.touched
+	k.touched = nil
+	for _, h := range touched {
+		h.touched = false
+	}
+	return touched
+}
+
+// Hearing returns a hearing that is in memory, or nil.
+func (k *Kernel) Hearing(id record.HearingID) *Hearing { return k.hearings[id] }
+
+// Hearings returns those in memory, oldest first.
+func (k *Kernel) Hearings() []*Hearing {
+	return slices.SortedFunc(maps.Values(k.hearings), func(a, b *Hearing) int { return cmp.Compare(a.ID(), b.ID()) })
+}
+
+// Void reports whether a validator has lost its say in a hearing.
+func (k *Kernel) Void(h *Hearing, v record.Validator) bool { return k.void(v, h.is.Record.Draw.Epoch) }
+
+// Held reports whether a question's contract is in quarantine.
+func (k *Kernel) Held(q *Question) bool { return k.host.Books.Held(q.is.Record.Contract) }
+
+// Docket returns how many positions are open on a question's contract, gaps included.
+func (k *Kernel) Docket(q *Question) int {
+	if d := k.is.Dockets[q.is.Record.Contract]; d != nil {
+		return int(d.Last - d.Head + 1)
+	}
+	return 0
+}
+
+// ID returns the hearing's number.
+func (h *Hearing) ID() record.HearingID { return h.is.Record.ID }
+
+// Called returns when it was.
+func (h *Hearing) Called() certificate.Moment { return h.is.Record.Called }
+
+// Drawn reports whether its seal has come.
+func (h *Hearing) Drawn() bool { return h.is.Record.Draw.Seed != record.Digest{} }
+
+// Validators counts those who could be seated.
+func (h *Hearing) Validators() int { return h.roster.Size() }
+
+// Order returns the first so many validators of its draw.
+func (h *Hearing) Order(seats int) []record.Validator { return h.roster.Order(h.is.Record.Draw, seats) }
+
+// Appeal reports whether it hears one.
+func (h *Hearing) Appeal() bool { return h.is.Origin.Appeal }
+
+// OnWordings reports whether it weighs texts, and not the subject itself.
+func (h *Hearing) OnWordings() bool { return h.is.Origin.Parent != nil }
+
+// Subject returns what it is about.
+func (h *Hearing) Subject() contract.Subject { return h.matter.Subject }
+
+// Template returns the name of its template, and whether a model compares that template's answers.
+func (h *Hearing) Template() (name string, judged bool) {
+	t := h.matter.Case.Template()
+	return t.Name, t.Judged()
+}
+
+// Limits returns those of the question that called it.
+func (h *Hearing) Limits() certificate.Limits { return h.is.Origin.Asker.Limits }
+
+// Sharing reports whether later questions may join it, and how many questions have.
+func (h *Hearing) Sharing() (shared bool, joined int) { return h.is.Shared, h.is.Joined }
+
+// WasParked reports whether it ever was.
+func (h *Hearing) WasParked() bool { return !h.is.Parked.IsZero() }
+
+// Waiting returns the questions that it has yet to decide.
+func (h *Hearing) Waiting() []*Question { return slices.Clone(h.waiting) }
+
+// Seats counts those that have been called.
+func (h *Hearing) Seats() int { return len(h.is.Record.Seats) }
+
+// A Seat is a copy of where one seat stands.
+type Seat struct {
+	Validator                   record.Validator
+	Trouble                     record.Trouble
+	Mixed                       bool
+	Committed, Closed, Revealed uint64            // heights, or 0
+	Since                       certificate.Clock // when it was asked for its present step
+}
+
+// Seat returns one of those that have been called.
+func (h *Hearing) Seat(i int) Seat {
+	s, step := &h.is.Record.Seats[i], &h.is.Steps[i]
+	return Seat{s.Validator, s.Trouble, step.Mixed, s.Committed, s.Closed, s.Revealed, step.Since}
+}
+
+// Vote returns what a seat revealed, or nil.
+func (h *Hearing) Vote(seat int) record.Vote { return bytes.Clone(h.is.Record.Vote(seat)) }
+
+// Strays returns the seats whose answers are outside the tolerance of the median,
+// whatever their rulings. On wordings, they are those that differ from the most about the first text.
+func (h *Hearing) Strays() ballot.Set {
+	r, c := &h.is.Record, h.matter.Case
+	weights, strays := make([]int, len(r.Votes)), make([]bool, 1+len(r.Votes))
+	for i := range r.Seats {
+		if vote := r.Seats[i].Vote; vote > 0 {
+			weights[vote-1]++
+		}
+	}
+	if h.OnWordings() {
+		var sides [2]int
+		for i, vote := range r.Votes {
+			sides[vote[0]&1] += weights[i]
+		}
+		for i, vote := range r.Votes {
+			strays[1+i] = sides[vote[0]&1] < sides[1-vote[0]&1]
+		}
+		// Its author stands by the first text, whatever it has voted.
+		return ballot.SetOf(len(r.Seats), func(i int) bool { return strays[r.Seats[i].Vote] || i == r.Offered[0] && sides[0] > sides[1] })
+	}
+	answers := make([]contract.Answer, len(r.Votes))
+	for i := 0; i < len(answers) && len(answers) > 1; i++ {
+		answers[i], _ = c.Template().Unpack(r.Votes[i]) // it was admitted
+	}
+	if len(answers) > 1 {
+		median := c.Median(answers, weights)
+		for i := range answers {
+			strays[1+i] = i != median && !c.Alike(answers[median], answers[i])
+		}
+	}
+	return ballot.SetOf(len(r.Seats), func(i int) bool { return strays[r.Seats[i].Vote] })
+}
+
+// Pays reports whether a vote would be awarded anything on this question.
+func (q *Question) Pays(vote record.Vote) bool {
+	answer, err := q.asked.Template().Unpack(vote)
+	if err != nil {
+		return false
+	}
+	ruling, _ := q.asked.Rule(answer)
+	return ruling.Award > 0
+}
+
+// Repeats counts how often the question's present stage has been read again.
+func (q *Question) Repeats() (n int) {
+	rounds := q.is.Record.Rounds
+	for n < len(rounds) && rounds[len(rounds)-1-n].Count.Verdict == certificate.Repeated {
+		n++
+	}
+	return n
+}
+
+// An Open is a copy of a question that has not ended, with what it waits for.
+// A round that is under way is the last of its rounds, and has no verdict or has wordings to come.
+type Open struct {
+	*certificate.Question
+	Parked  certificate.Moment // since when its present hearing has been, on and off; zero if never
+	Trouble record.Trouble     // why
+	Held    bool               // its contract is in quarantine
+	// Behind is the first question of its contract's docket, if that is another.
+	Behind record.QuestionID
+	// AppealableUntil is when each side's window is expected to close, in Unix milliseconds; 0 if it is closed.
+	AppealableUntil [len(certificate.Sides)]int64
+}
+
+// Request returns the digest of the request that asked an open question, and its contract.
+func (k *Kernel) Request(id record.QuestionID) (request record.Digest, contract string, open bool) {
+	if q := k.peek(id); q != nil {
+		return q.is.Record.Request, q.is.Record.Contract, true
+	}
+	return record.Digest{}, "", false
+}
+
+// Record returns a copy of an open question's record, without any round that is under way; or nil.
+func (k *Kernel) Record(id record.QuestionID) *certificate.Question {
+	if q := k.peek(id); q != nil {
+		return q.copy()
+	}
+	return nil
+}
+
+// Open returns a question that has not ended, or nil.
+func (k *Kernel) Open(id record.QuestionID) *Open { return k.open(k.peek(id)) }
+
+func (k *Kernel) open(q *Question) *Open {
+	if q == nil {
+		return nil
+	}
+	o := &Open{Question: q.copy(), Held: k.Held(q)}
+	if d := k.is.Dockets[o.Contract]; o.Position > 0 && o.Position > d.Head {
+		if head := k.peekAt(place{o.Contract, d.Head}); head != nil {
+			o.Behind = head.is.Record.ID
+		}
+	}
+	for _, side := range certificate.Sides {
+		if k.MayAppeal(o.Question, side) == nil {
+			o.AppealableUntil[side] = k.is.Now.Unix + max(o.Windows[side].Clock+o.Limits.Window-k.is.Now.Clock, 0).Milliseconds()
+		}
+	}
+	if q.is.Waits == 0 {
+		return o
+	}
+	var h hearingState
+	if q.hearing != nil {
+		h = q.hearing.is
+	} else {
+		h = k.parked(q.is.Waits).State
+	}
+	o.Parked, o.Trouble = h.Parked, h.Trouble
+	round := certificate.Round{Appeal: o.Stage(), Hearing: h.Record.Clone()}
+	if q.is.Passed != nil {
+		underWay := certificate.Wording{Hearing: round.Hearing}
+		round = *q.is.Passed
+		round.Wordings = append(slices.Clip(round.Wordings), underWay)
+	}
+	o.Rounds = append(o.Rounds, round)
+	return o
+}
+
+// OnDocket yields a contract's open questions that have positions, in order, from a position on.
+func (k *Kernel) OnDocket(contract string, from uint64) iter.Seq[*Open] {
+	return func(yield func(*Open) bool) {
+		d := k.is.Dockets[contract]
+		if d == nil {
+			return
+		}
+		for position := max(from, d.Head); position <= d.Last; position++ {
+			if o := k.open(k.peekAt(place{contract, position})); o != nil && !yield(o) {
+				return
+			}
+		}
+	}
+}
+
+// Records yields the record of every open question, in no order, for lists. Those
+// in memory come first. The caller must neither change nor keep them.
+func (k *Kernel) Records(yield func(*certificate.Question) bool) {
+	for _, q := range k.questions {
+		if !yield(&q.is.Record) {
+			return
+		}
+	}
+	for key, value := range k.host.Shelf.From([]byte(questionTable)) {
+		if !bytes.HasPrefix(key, []byte(questionTable)) {
+			return
+		}
+		var q questionState
+		decode(value, &q)
+		if !yield(&q.Record) {
+			return
+		}
+	}
+}
