@@ -76,6 +76,9 @@ func New(settings Settings, host Host) *Books {
 	return b
 }
 
+// Shelf returns the shelf that the books use, for the hall to share.
+func (b *Books) Shelf() Shelf { return b.host.Shelf }
+
 // Adopt starts an epoch.
 func (b *Books) Adopt(settings Settings) {
 	old := b.settings.Applications

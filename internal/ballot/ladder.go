@@ -4,6 +4,7 @@
 //	draw.go    the order in which validators are seated
 //	ladder.go  the sizes at which a count can pass, and the bar at each
 //	odds.go    the exact chance that liars reach a bar
+//	reach.go   what a network of some size can promise
 package ballot
 
 import (

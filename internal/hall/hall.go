@@ -1,3 +1,17 @@
+// Package hall is the state machine that every node runs over the same log. Blocks
+// go in; duties and results come out. It has no clock, goroutine, disk or socket of
+// its own, and map order never shapes what it does.
+//
+// It is only the frame. Package accounts takes the requests, package kernel takes
+// the votes and decides, and package steering chooses the moves between.
+//
+//	hall.go      the order in which a block is applied
+//	effects.go   what goes in and comes out
+//	config.go    what the validators agreed on
+//	clock.go     the network's own time
+//	books.go     how the books and the kernel see each other
+//	queries.go   looking things up
+//	snapshot.go  saving and restoring the state
 package hall
 
 import (
@@ -5,14 +19,19 @@ import (
 	"fmt"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
-	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/steering"
 )
 
 // A Host is what a hall needs from the node that runs it. None of it may
 // change what the hall decides.
 type Host struct {
 	Archive Archive
+	// Shelf keeps the state that is not in memory, and the host checkpoints it.
+	// If it is nil, the hall keeps one in memory and in its snapshots.
+	Shelf accounts.Shelf
 	// Serves says whose duties to report; nil means nobody's.
 	Serves func(record.Validator) bool
 	// Signed checks a request's signature; nil means [record.Request.SignedBy].
@@ -23,131 +42,116 @@ type Host struct {
 // A Hall holds all open questions and all contracts. Apply must not run at the
 // same time as any other method; the others may run together.
 type Hall struct {
-	cfg   Config
-	host  Host
-	books *accounts.Books
-	state
-
-	// All that follows can be rebuilt from the state.
-	live     []*Ballot // the open ballots, by id, and some that have just been decided
-	ballots  register
-	tables   map[int]*ballot.Table // by the number drawn last
-	spread   spread
-	gone     ballot.Set // the numbers of those who have left
-	out      Effects    // of the block being applied
-	prepared Prepared   // the same
-	tally    ballot.Tally
-	warmer   warmer
-}
-
-// state is all that a snapshot holds.
-type state struct {
-	At         Moment
-	Pace       pace
-	NewestSeal Seal
-	Unsealed   []Moment // oldest first
-	LastBallot record.BallotID
-	Turns      []turn       // the latest proposers, newest first
-	Windows    []openWindow // oldest first
-
-	Readings  map[string]*readings // by template
-	Dockets   map[string]*docket   // of the contracts that have open questions
-	Questions map[record.QuestionID]*Question
-
-	Members    []Standing
-	Bench      ballot.Set
-	Rolls      []roll // who is drawn last, from the newest seal's height on
-	Reviewed   Clock
-	Swamped    Clock // when the network last was
-	Straggling int   // blocks running in which too many have been far behind the log
+	cfg      Config
+	host     Host
+	clock    clock
+	books    *accounts.Books
+	kernel   *kernel.Kernel
+	steering *steering.Steering
 }
 
 // New returns the hall of a network on whose log nothing has happened yet.
 func New(network record.Network, cfg Config, host Host) (*Hall, error) {
-	if err := cfg.Check(); err != nil {
+	h, err := newFrame(network, cfg, host)
+	if err != nil {
 		return nil, err
 	}
+	h.books = accounts.New(cfg.accounts(), h.booksHost())
+	h.kernel = kernel.New(h.kernelHost(), cfg.Roster())
+	h.steering = steering.New(h.kernel, cfg.Steering)
+	return h, nil
+}
+
+func newFrame(network record.Network, cfg Config, host Host) (*Hall, error) {
 	if host.Serves == nil {
 		host.Serves = func(record.Validator) bool { return false }
 	}
 	if host.Signed == nil {
 		host.Signed = func(r *record.Request, key ed25519.PublicKey) bool { return r.SignedBy(network, key) }
 	}
-	h := &Hall{
-		host: host,
-		state: state{
-			Pace:       firstPace(),
-			NewestSeal: Seal{Seed: record.Digest(network)},
-			Readings:   make(map[string]*readings),
-			Dockets:    make(map[string]*docket),
-			Questions:  make(map[record.QuestionID]*Question),
-			Members:    make([]Standing, len(cfg.Members)),
-		},
-	}
-	h.adopt(cfg)
-	h.books = accounts.New(cfg.accounts(), accounts.Host{Signed: host.Signed})
-	return h, nil
+	return &Hall{cfg: cfg, host: host, clock: newClock()}, cfg.Check()
+}
+
+func (h *Hall) booksHost() accounts.Host {
+	return accounts.Host{Signed: h.host.Signed, Shelf: h.host.Shelf}
+}
+
+func (h *Hall) kernelHost() kernel.Host {
+	return kernel.Host{Books: ledger{h.books}, Shelf: h.books.Shelf(), Serves: h.host.Serves}
 }
 
 // Apply takes the next block. Its records all count before any deadline is
 // looked at, and where a vote stands within the block changes no verdict.
 func (h *Hall) Apply(block Block) Effects {
-	if block.Height != h.At.Height+1 {
-		panic(fmt.Sprintf("hall: blocks must come in order: got %d after %d", block.Height, h.At.Height))
-	}
-	elapsed := h.tick(block)
-	h.out, h.prepared = Effects{Now: h.At}, block.Prepared
+	now := h.clock.tick(block)
+	h.kernel.Begin(now)
 	if block.Change != nil {
-		h.onChange(block.Change)
+		h.change(block.Change)
 	}
-	h.noteTurn(block.Proposer)
-	h.callRoll(block, elapsed)
 	for _, seal := range block.Seals {
-		h.onSeal(seal)
+		h.clock.sealed(seal.Height)
+		h.kernel.Seal(seal.Height, seal.Seed)
+		h.steering.Sealed(seal.Height)
 	}
-	h.books.Begin(accounts.Now{Height: h.At.Height, Clock: h.At.Clock, Unix: h.At.Unix}, intake{h})
+	for _, v := range block.BadShares {
+		h.steering.Convict(v)
+	}
+	out := Effects{Now: now}
+	h.books.Begin(accounts.Now{Height: now.Height, Clock: now.Clock, Unix: now.Unix}, intake{h})
 	for _, batch := range block.Batches {
-		h.onBatch(batch)
+		if h.kernel.Roster().Has(batch.From) {
+			out.Replies = append(out.Replies, h.books.Take(batch, intake{h})...)
+			h.takeVotes(batch.Batch)
+		}
 	}
-	h.weighLoad()
-	h.countStragglers()
-	h.findIdlers()
-	h.steerBallots()
-	h.closeWindows()
-	h.reviewStanding()
-	h.keepRoll()
-	h.noteUnsealed()
-	h.Pace.endBlock(h.cfg.OutageLimit)
+	h.steering.Steer()
+	out.Effects = h.kernel.End(block.Proposer)
 
-	out := h.out
-	h.out, h.prepared = Effects{}, Prepared{}
+	h.refund(out.Notices, out.Ended)
+	for _, reply := range out.Replies {
+		out.NeedsSeal = out.NeedsSeal || reply.Refusal == nil
+	}
+	if out.NeedsSeal {
+		h.clock.Unsealed = append(h.clock.Unsealed, now)
+	}
 	return out
 }
 
-func (h *Hall) onBatch(batch record.Verified) {
-	if int(batch.From) >= len(h.Members) || h.gone.Has(int(batch.From)) {
-		return
-	}
-	for _, reply := range h.books.Take(batch, intake{h}) {
-		h.out.NeedsSeal = h.out.NeedsSeal || reply.Refusal == nil
-		h.out.Replies = append(h.out.Replies, reply)
-	}
-	h.warmVotes(batch.Batch)
+func (h *Hall) takeVotes(batch *record.Batch) {
+	h.steering.Hear(batch)
 	for _, reveal := range batch.Reveals {
-		h.onReveal(batch.From, reveal)
-	}
-	if !h.fromThisLife(batch) {
-		return
-	}
-	for i := range batch.Proposals {
-		h.onProposal(batch.From, &batch.Proposals[i])
+		h.kernel.Reveal(batch.From, reveal)
 	}
 	for _, commit := range batch.Commits {
-		h.onCommit(batch.From, commit)
+		h.kernel.Commit(batch.From, commit)
 	}
-	for _, unable := range batch.Unables {
-		h.onUnable(batch.From, unable)
+	for _, excuse := range batch.Excuses {
+		h.kernel.Excuse(batch.From, excuse)
 	}
 }
 
-func (h *Hall) changed(q *Question) { h.out.Changed = append(h.out.Changed, q) }
+func (h *Hall) change(c *Change) {
+	if err := c.Config.Check(); err != nil || len(c.Config.Members) < len(h.cfg.Members) {
+		panic(fmt.Sprintf("hall: a change must be sound, and keep the numbers: %v", err))
+	}
+	h.cfg = c.Config
+	h.books.Adopt(h.cfg.accounts())
+	h.kernel.Change(h.cfg.Roster(), c.NewKeys)
+	h.steering.Change(h.cfg.Steering, c.NewKeys)
+}
+
+// refund returns the allowance for each appeal that was not lost.
+func (h *Hall) refund(notices []Notice, ended []*certificate.Question) {
+	for _, n := range notices {
+		if n.Kind == kernel.Overturned || n.Kind == kernel.Upheld && n.Question.Appeals[n.Appeal-1].Result == certificate.Lapsed {
+			h.books.Refund(n.Question.Appeals[n.Appeal-1].App)
+		}
+	}
+	for _, q := range ended {
+		for _, a := range q.Appeals {
+			if a.Result == certificate.Undecided || a.Result == certificate.Lapsed && a.Decided == q.Ended && q.Status == certificate.Undetermined {
+				h.books.Refund(a.App)
+			}
+		}
+	}
+}

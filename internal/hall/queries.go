@@ -1,31 +1,61 @@
 package hall
 
 import (
-	"slices"
+	"iter"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/steering"
 )
 
 // Now returns the moment of the last block applied.
-func (h *Hall) Now() Moment { return h.At }
+func (h *Hall) Now() Moment { return h.clock.Now }
 
-// Open counts the questions that have not ended.
-func (h *Hall) Open() int { return len(h.Questions) }
+// Config returns the members and settings that are now in force.
+func (h *Hall) Config() Config { return h.cfg }
 
-// Question returns a question that has not ended, or nil.
-func (h *Hall) Question(id record.QuestionID) *Question { return h.Questions[id] }
+// Roster returns the validators of an epoch, or nil if it has not begun.
+func (h *Hall) Roster(epoch uint64) *certificate.Roster { return h.kernel.RosterOf(epoch) }
 
 // Books returns the applications, templates and contracts. Callers only read them.
 func (h *Hall) Books() *accounts.Books { return h.books }
 
-// Standings returns a copy of every validator's standing.
-func (h *Hall) Standings() []Standing { return slices.Clone(h.Members) }
+// Shut reports whether the hall takes no new questions, for want of models or processors.
+func (h *Hall) Shut() bool { return h.steering.Swamped() || h.clock.lagging() }
 
-// Docket returns a contract's questions that are accepted and have not ended, by position.
-func (h *Hall) Docket(contract string) []record.QuestionID {
-	if d := h.Dockets[contract]; d != nil {
-		return d.Docket
-	}
-	return nil
+// Vet returns what the next block would say to a request, its signature aside.
+func (h *Hall) Vet(r *record.Request) *Refusal { return h.VetApart(r)() }
+
+// VetApart is [Hall.Vet] in two steps, of which the second may run beside Apply.
+func (h *Hall) VetApart(r *record.Request) (finish func() *Refusal) {
+	return h.books.VetApart(r, intake{h})
 }
+
+// Census counts the questions that have not ended.
+func (h *Hall) Census() kernel.Census { return h.kernel.Census() }
+
+// Open returns how many questions have not ended.
+func (h *Hall) Open() int { return h.Census().Pending + h.Census().Accepted }
+
+// Question returns a copy of a question that has not ended, or nil.
+func (h *Hall) Question(id record.QuestionID) *Open { return h.kernel.Open(id) }
+
+// Docket yields a contract's open questions that have positions, in order, from a position on.
+func (h *Hall) Docket(contract string, from uint64) iter.Seq[*Open] {
+	return h.kernel.OnDocket(contract, from)
+}
+
+// Questions yields the record of every open question, in no order. There may be
+// millions, most of them on disk. The caller must neither change nor keep them.
+func (h *Hall) Questions(yield func(*certificate.Question) bool) { h.kernel.Records(yield) }
+
+// Duties returns all that a validator still owes, for a judge that is starting.
+func (h *Hall) Duties(v record.Validator) []Duty { return h.kernel.Duties(v) }
+
+// Validators returns a copy of each validator's presence and standing, by number.
+func (h *Hall) Validators() []steering.Validator { return h.steering.Validators() }
+
+// Pulse returns how the network is doing.
+func (h *Hall) Pulse() steering.Pulse { return h.steering.Pulse() }

@@ -89,6 +89,9 @@ func (h *Hearing) Appeal() bool { return h.is.Origin.Appeal }
 // OnWordings reports whether it weighs texts, and not the subject itself.
 func (h *Hearing) OnWordings() bool { return h.is.Origin.Parent != nil }
 
+// Offered counts the texts that it weighs.
+func (h *Hearing) Offered() int { return len(h.is.Record.Offered) }
+
 // Subject returns what it is about.
 func (h *Hearing) Subject() contract.Subject { return h.matter.Subject }
 
@@ -197,10 +200,14 @@ type Open struct {
 	AppealableUntil [len(certificate.Sides)]int64
 }
 
-// Request returns the digest of the request that asked an open question, and its contract.
-func (k *Kernel) Request(id record.QuestionID) (request record.Digest, contract string, open bool) {
+// Request returns the digest of the request that asked a question, if that is open or
+// has ended in this very block. It also returns the contract of one that is open.
+func (k *Kernel) Request(id record.QuestionID) (request record.Digest, contract string, known bool) {
 	if q := k.peek(id); q != nil {
 		return q.is.Record.Request, q.is.Record.Contract, true
+	}
+	if i := slices.IndexFunc(k.out.Ended, func(q *certificate.Question) bool { return q.ID == id }); i >= 0 {
+		return k.out.Ended[i].Request, "", true
 	}
 	return record.Digest{}, "", false
 }

@@ -1,0 +1,91 @@
+package hall
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// An intake is the kernel, as the books see it.
+type intake struct{ *Hall }
+
+// Asked must allow for a node that replays the log, whose archive also holds endings that have yet to happen.
+func (h intake) Asked(id record.QuestionID, height uint64) (request record.Digest, contract string, ok bool) {
+	if request, contract, ok := h.kernel.Request(id); ok {
+		return request, contract, true
+	}
+	request, ended, ok := h.host.Archive.Ended(id)
+	return request, "", ok && ended < height
+}
+
+func (h intake) ConsiderAsk(ask *accounts.Ask) (accounts.Action, *Refusal) {
+	if h.Shut() {
+		return accounts.Refuse(Full, "network", "its validators are far behind with their work; retry in a few seconds")
+	}
+	return func() {
+		h.kernel.Ask(certificate.Question{
+			ID: ask.ID, Request: ask.Request, Contract: ask.Contract, Owner: ask.Owner, Version: ask.Version,
+			Submission: ask.Submission, Limits: h.cfg.Limits(ask.Case.Template()),
+		}, ask.Case, ask.Size)
+	}, nil
+}
+
+func (h intake) ConsiderAppeal(a *accounts.Appeal) (accounts.Action, *Refusal) {
+	q, side := h.kernel.Record(a.Question), certificate.Claimant
+	if a.Payer {
+		side = certificate.Payer
+	}
+	if q == nil {
+		return accounts.Refuse(TooLate, "id", "the question has ended; appeal while it is accepted")
+	}
+	if slices.ContainsFunc(q.Appeals, func(filed certificate.Appeal) bool { return filed.Request == a.Request }) {
+		return nil, nil
+	}
+	if err := h.kernel.MayAppeal(q, side); err != nil {
+		return accounts.Refuse(TooLate, "id", "%v", err)
+	}
+	return func() {
+		h.kernel.Appeal(a.Question, certificate.Appeal{Request: a.Request, App: a.App, Side: side, Text: a.Text, Links: a.Links})
+	}, nil
+}
+
+// A ledger is the books, as the kernel sees them.
+type ledger struct{ *accounts.Books }
+
+func askOf(q *certificate.Question, c *contract.Case, size int) *accounts.Ask {
+	return &accounts.Ask{
+		ID: q.ID, Request: q.Request, Contract: q.Contract, Owner: q.Owner, Submission: q.Submission,
+		Unix: q.Asked.Unix, Version: q.Version, Size: size, Case: c,
+	}
+}
+
+// Case returns a question, open or ended, under the terms that it was asked on.
+func (h *Hall) Case(q *certificate.Question) *contract.Case { return ledger{h.books}.Case(q) }
+
+func (l ledger) Case(q *certificate.Question) *contract.Case {
+	c, err := l.Books.Case(askOf(q, nil, 0))
+	if err != nil {
+		panic(fmt.Sprintf("hall: question %s was taken, so it must still fit its contract: %v", q.ID, err))
+	}
+	return c
+}
+
+func (l ledger) Settle(q *certificate.Question, c *contract.Case, answer contract.Answer) (paid int64, note string, err error) {
+	settled, err := l.Books.Settle(askOf(q, c, 0), answer)
+	return settled.Paid, settled.Note, err
+}
+
+func (l ledger) Binding(q *certificate.Question) record.Binding {
+	revision := q.Version - 1
+	if outcome := q.Outcome(); outcome != nil {
+		revision = outcome.Ruling.Terms
+	}
+	return l.Books.Binding(askOf(q, nil, 0), revision)
+}
+
+func (l ledger) Load(q *certificate.Question, size int)   { l.Resumed(askOf(q, nil, size)) }
+func (l ledger) Unload(q *certificate.Question, size int) { l.Ended(askOf(q, nil, size)) }

@@ -1,0 +1,69 @@
+package hall
+
+import "time"
+
+// A clock keeps the network's own time, by which windows, patience and deadlines run.
+// It follows the log's agreed time, but one block moves it by little more than a block
+// usually takes. So when a halted log resumes, nothing has run out unseen.
+type clock struct {
+	Now      Moment
+	Tick     Clock    // between blocks, lately
+	Beat     Clock    // the same, but hardly moved by one long gap
+	Unsealed []Moment // the heights that await their seals, oldest first
+}
+
+const (
+	firstTick = 500 * time.Millisecond
+	// An idle log slows to about a block a second, and that is no halt.
+	leastHalt, mostTick = 1250 * time.Millisecond, 5 * time.Second
+
+	// usualSealing is the most blocks that a seal takes in a network that keeps up.
+	usualSealing = 6
+	// farBehind is the least time for which a seal must be late, before new questions are refused.
+	farBehind = 4 * time.Second
+)
+
+func newClock() clock { return clock{Tick: firstTick, Beat: firstTick} }
+
+func (c *clock) tick(block Block) Moment {
+	unix, elapsed := block.Time.UnixMilli(), Clock(0)
+	if !c.Now.IsZero() {
+		most := min(max(2*c.Tick, leastHalt), mostTick)
+		elapsed = time.Duration(min(max(unix-c.Now.Unix, 0), most.Milliseconds())) * time.Millisecond
+		if elapsed == time.Millisecond {
+			// Block time never goes back. When clocks that ran ahead are put right,
+			// it creeps by a millisecond until they catch up, and blocks keep time instead.
+			elapsed = c.Beat
+		}
+		c.Beat += (min(elapsed, 2*c.Beat) - c.Beat) / 8
+		c.Tick += (elapsed - c.Tick) / 8
+	}
+	// The clock always moves, so no two blocks share a reading and none reads 0.
+	elapsed = max(min(elapsed, c.headroom()), time.Millisecond)
+	c.Now = Moment{Height: block.Height, Clock: c.Now.Clock + elapsed, Unix: unix}
+	return c.Now
+}
+
+func (c *clock) sealed(height uint64) {
+	for len(c.Unsealed) > 0 && c.Unsealed[0].Height <= height {
+		c.Unsealed = c.Unsealed[1:]
+	}
+}
+
+// headroom is how much further the clock may run. A seal needs over half of the validators to have
+// applied its block, so one that is late shows that most have yet to see what has begun since.
+func (c *clock) headroom() Clock {
+	if len(c.Unsealed) == 0 {
+		return mostTick
+	}
+	return c.Unsealed[0].Clock + max(usualSealing*c.Tick, time.Second) - c.Now.Clock
+}
+
+// lagging reports whether most validators are far behind the log, for want of processors.
+func (c *clock) lagging() bool {
+	if len(c.Unsealed) == 0 {
+		return false
+	}
+	blocks := c.Now.Height - c.Unsealed[0].Height
+	return blocks > 2*usualSealing && Clock(blocks)*c.Tick > farBehind
+}

@@ -1,0 +1,166 @@
+package steering
+
+import (
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/kernel"
+)
+
+// A want is what a hearing's questions need of it, taken together.
+type want struct {
+	seats    int  // in all; no more than it has, if those should do or if no more could help
+	covered  bool // for some question, the commitments already made could decide
+	hopeless bool // for some question, nothing could
+}
+
+func (s *Steering) forecast(v *survey, waiting []*kernel.Question) (w want) {
+	for _, q := range waiting {
+		t := q.Tally()
+		if paid, known := s.is.Paid[v.Subject().Pages]; t.Revealed == 0 && known && !v.Appeal() && !v.OnWordings() && q.Pays(paid.Vote) {
+			t.Needs = t.Ladders.Sure
+		}
+		o := s.outlook(v, &t)
+		enough, covered := o.suffice(v, &t)
+		if !enough {
+			o.caution, o.agree = s.settings.Caution, o.agree-s.spare(v, q)*certain/100
+			w.seats = max(w.seats, s.next(v, &t, o))
+		}
+		w.covered, w.hopeless = w.covered || covered, w.hopeless || t.Hopeless
+	}
+	return w
+}
+
+// spare returns the percent of seats that a call should be able to do without.
+func (s *Steering) spare(v *survey, q *kernel.Question) int {
+	_, judged := v.Template()
+	switch {
+	case v.Limits().Thrifty || s.pressed():
+		return 0
+	case judged || v.Appeal() && s.k.Docket(q) > s.settings.BusyDocket:
+		return s.settings.UrgentSpare
+	}
+	return s.settings.Spare
+}
+
+// An outlook guesses how the seats that have yet to answer will.
+type outlook struct {
+	agree, dissent int // chances, out of certain
+	seen           int // answers behind those chances; 0 if they are the network's usual
+	caution        int
+}
+
+// trust is how many answers the belief that a question is clear is worth.
+const trust = 6
+
+func (s *Steering) outlook(v *survey, t *certificate.Tally) outlook {
+	misses := min(s.is.Misses.chance(), certain/3) // more than liars could cause is no matter for more seats
+	o := outlook{agree: certain - misses}
+	if dissents := t.Revealed - t.Agreed.Len(); dissents > 0 {
+		o.seen = t.Revealed + trust
+		o.dissent = certain * dissents / o.seen
+		o.agree = min(o.agree, certain-o.dissent-misses/2) // the usual misses may be these very dissents
+	}
+	return o
+}
+
+// A sum counts the first so many seats.
+type sum struct{ seats, agreed, dissented, hidden, expected int }
+
+func (c *sum) extend(v *survey, t *certificate.Tally, seats int) {
+	for ; c.seats < seats; c.seats++ {
+		switch stance := v.stances[c.seats]; {
+		case t.Agreed.Has(c.seats):
+			c.agreed++
+		case stance == answered:
+			c.dissented++
+		case stance <= hidden:
+			c.expected, c.hidden = c.expected+1, c.hidden+oneIf(stance == hidden)
+		}
+	}
+}
+
+// expects reports whether have answers, and more seats that each add one with
+// that chance, should reach the bar with the margin wanted.
+func (o outlook) expects(have, more, chance, bar int) bool {
+	chance = max(chance, 0)
+	lead := int64(have-bar)*certain + int64(more*chance) + certain/2
+	variance := int64(more) * int64(chance) * int64(certain-chance)
+	if o.seen > 0 {
+		variance += variance * int64(more) / int64(o.seen) // the chance is itself a guess
+	}
+	return have+more >= bar && lead >= 0 && 100*lead*lead >= int64(o.caution*o.caution)*variance
+}
+
+func (o outlook) passes(c sum, r ballot.Rung) bool {
+	return o.expects(c.agreed, c.expected, o.agree, r.Bar)
+}
+
+func (o outlook) splits(c sum, r ballot.Rung) bool {
+	o.caution = 0
+	return o.expects(c.agreed, c.expected, o.agree, r.Bar) && o.expects(c.dissented, c.expected, o.dissent, r.Bar)
+}
+
+// suffice reports whether the seats already called are more likely than not to decide, and
+// whether those that have committed could. A wide call is always let speak before a wider one.
+func (o outlook) suffice(v *survey, t *certificate.Tally) (enough, covered bool) {
+	var c sum
+	for _, r := range t.Needs {
+		if r.Seats > v.Seats() {
+			break
+		}
+		c.extend(v, t, r.Seats)
+		enough = enough || c.expected > 0 && o.passes(c, r)
+		covered = covered || c.hidden > 0 && c.agreed+c.hidden >= r.Bar
+	}
+	wide := v.Seats() > wideCall && v.expected() > v.Seats()/8
+	// Where opinion is divided, no bar is in sight, and waiting for the slowest would gain nothing.
+	return enough || wide, covered || o.seen > 0 && v.count[hidden] > 4*v.count[awaited]
+}
+
+// next returns the seats of the lowest higher rung that should decide, or 0 if those present can reach none.
+// Each call costs a model's latency and two trips through the log, so if answers are divided it goes
+// straight to a rung that can show a split.
+func (s *Steering) next(v *survey, t *certificate.Tally, o outlook) (seats int) {
+	var c sum
+	splits := t.Ladders.Split
+	for _, r := range t.Needs.From(v.Seats() + 1) {
+		if r.Seats <= v.Seats() {
+			break
+		}
+		s.lookAhead(v, r.Seats)
+		c.extend(v, t, r.Seats)
+		for len(splits) > 0 && splits[0].Seats < r.Seats {
+			splits = splits[1:]
+		}
+		// Calling everyone can also show that a count is hopeless.
+		if c.agreed+c.expected >= r.Bar || r.Seats == v.Validators() && c.agreed+c.dissented+c.expected >= r.Bar {
+			seats = r.Seats
+		}
+		showsSplits := len(splits) > 0 && splits[0].Seats == r.Seats && 100*splits[0].Bar <= roomForASplit*r.Seats
+		if o.passes(c, r) || showsSplits && (o.splits(c, splits[0]) || o.seen > 0 && v.Seats() < wideCall) {
+			return r.Seats
+		}
+	}
+	return seats
+}
+
+// roomForASplit is the highest bar, in percent of its seats, that an even split nearly always reaches.
+const roomForASplit = 47
+
+// lookAhead extends a survey to the validators who would fill so many seats.
+func (s *Steering) lookAhead(v *survey, seats int) {
+	if seats <= len(v.stances) {
+		return
+	}
+	if s.is.Present == v.Validators() && !s.k.Deserted(v.Hearing) {
+		v.stances = append(v.stances, make([]stance, seats-len(v.stances))...)
+		return
+	}
+	for _, next := range v.Order(2 * seats)[len(v.stances):] {
+		stance := awaited
+		if s.is.Validators[next].Away || s.k.Void(v.Hearing, next) {
+			stance = away
+		}
+		v.stances = append(v.stances, stance)
+	}
+}

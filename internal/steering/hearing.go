@@ -1,0 +1,289 @@
+package steering
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+const never = Clock(math.MaxInt64)
+
+// A stance is where one seat stands.
+type stance uint8
+
+const (
+	awaited  stance = iota // it is expected to commit
+	hidden                 // it has, and is expected to reveal
+	answered               // it has revealed
+	silent                 // it is overdue, though present and able as far as anyone knows
+	away                   // it is off the log, or has reported trouble
+	stances
+)
+
+// A survey is one look at a hearing.
+type survey struct {
+	*kernel.Hearing
+	stances  []stance // of its seats, and then of those who would come next
+	count    [stances]int
+	unclosed int // commitments
+	mixed    int // answers whose sites were out of step
+	excuses  int // seats that have given up on this one subject
+	nextDue  Clock
+}
+
+func (v *survey) expected() int { return v.count[awaited] + v.count[hidden] }
+
+// steer makes the moves that a hearing needs now, and sets its alarm.
+func (s *Steering) steer(h *kernel.Hearing) {
+	if s.k.Hearing(h.ID()) == nil || !h.Drawn() {
+		return
+	}
+	p, known := s.is.Plans[h.ID()]
+	if known && !p.Over {
+		s.is.Live--
+	}
+	s.timeSeats(h)
+	s.decide(h, &p)
+	if waiting := h.Waiting(); len(waiting) > 0 {
+		s.advance(h, &p, waiting)
+	}
+	if len(h.Waiting()) == 0 && s.k.Hearing(h.ID()) != nil {
+		s.windDown(h, &p)
+	}
+	if s.k.Hearing(h.ID()) == nil {
+		delete(s.is.Plans, h.ID())
+		return
+	}
+	if !p.Over {
+		s.is.Live++
+	}
+	s.is.Plans[h.ID()] = p
+}
+
+// reading returns the gauge for a hearing's kind of work.
+func (s *Steering) reading(h *kernel.Hearing) *gauge {
+	name, _ := h.Template()
+	if s.is.Reading[name] == nil {
+		s.is.Reading[name] = &gauge{Usual: firstReading}
+	}
+	return s.is.Reading[name]
+}
+
+// timeSeats learns from the commitments and reveals of this block.
+func (s *Steering) timeSeats(h *kernel.Hearing) {
+	for i := range min(h.Seats(), s.k.Roster().Committee) {
+		switch seat := h.Seat(i); {
+		case seat.Revealed == s.now.Height:
+			s.is.Step.observe(s.now.Clock - seat.Since)
+		case seat.Committed == s.now.Height && seat.Closed == 0 && !h.OnWordings():
+			s.reading(h).observe(s.now.Clock - seat.Since - s.is.Pressure)
+		}
+	}
+}
+
+const leastDeadline = time.Second
+
+func (s *Steering) timeToCommit(h *kernel.Hearing) Clock {
+	return max(percent(s.reading(h).Usual+s.is.Pressure, s.settings.Deadline), leastDeadline)
+}
+
+func (s *Steering) timeToReveal() Clock {
+	return max(percent(s.is.Step.Usual, s.settings.Deadline), leastDeadline)
+}
+
+// allSlow is how many deadlines are allowed while most of a hearing's seats have yet to
+// commit. That is more likely a slow subject than slow validators, and others would be as slow.
+const allSlow = 3
+
+func (s *Steering) survey(h *kernel.Hearing) *survey {
+	v := &survey{Hearing: h, stances: make([]stance, h.Seats()), nextDue: never}
+	toCommit, toReveal, heard := s.timeToCommit(h), s.timeToReveal(), 0
+	for i := range v.stances {
+		if seat := h.Seat(i); seat.Committed > 0 || seat.Trouble != record.Well {
+			heard++
+		}
+	}
+	if 3*heard < h.Seats() {
+		toCommit *= allSlow
+	}
+	for i := range v.stances {
+		seat := h.Seat(i)
+		due := seat.Since + toCommit
+		switch {
+		case seat.Revealed > 0:
+			v.stances[i] = answered
+			v.mixed += oneIf(seat.Mixed)
+		case s.trouble(h, seat) != record.Well:
+			v.stances[i] = away
+			v.excuses += oneIf(seat.Trouble != record.Well)
+		case seat.Closed > 0:
+			v.stances[i], due = hidden, seat.Since+toReveal
+		case seat.Committed > 0:
+			v.stances[i], due = hidden, never
+		}
+		if v.stances[i] <= hidden && s.now.Clock >= due {
+			v.stances[i] = silent
+		} else if v.stances[i] <= hidden {
+			v.nextDue = min(v.nextDue, due)
+		}
+		v.unclosed += oneIf(seat.Committed > 0 && seat.Closed == 0)
+		v.count[v.stances[i]]++
+	}
+	return v
+}
+
+// trouble returns what keeps a seat from its next step, as far as is known. Revealing takes no model.
+func (s *Steering) trouble(h *kernel.Hearing, seat kernel.Seat) record.Trouble {
+	switch v := &s.is.Validators[seat.Validator]; {
+	case v.Absent || s.k.Void(h, seat.Validator):
+		return record.Offline
+	case seat.Committed > 0:
+		return record.Well
+	case v.Away:
+		return v.Trouble()
+	}
+	return seat.Trouble
+}
+
+func oneIf(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+// decide has the kernel act on the counts that have a verdict.
+func (s *Steering) decide(h *kernel.Hearing, p *plan) {
+	decided := false
+	for _, q := range h.Waiting() {
+		if s.k.Held(q) {
+			continue
+		}
+		t := q.Tally()
+		decided, p.Passed = decided || t.Verdict != certificate.Open, p.Passed || t.Verdict == certificate.Passed
+		if t.Sure && !h.OnWordings() && s.settings.RecallPayouts > 0 {
+			s.is.Paid[h.Subject().Pages] = payout{Vote: h.Vote(t.Leader), At: s.now.Clock}
+		}
+	}
+	if decided {
+		s.k.Decide(h)
+	}
+}
+
+// advance takes a hearing toward a verdict for the questions that still lack one.
+func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Question) {
+	p.Over = false
+	waiting = slices.DeleteFunc(waiting, s.k.Held)
+	if len(waiting) == 0 {
+		s.k.Park(h, timed, s.now.Clock+quarantineCheck, record.Well)
+		return
+	}
+	if h.Seats() == 0 && s.queues(h, waiting) {
+		return
+	}
+	v := s.survey(h)
+	want := s.forecast(v, waiting)
+	if v.unclosed > 0 && (want.covered || v.count[awaited] == 0) {
+		s.close(h)
+	}
+	switch {
+	case s.readsAgain(v, want, waiting[0]):
+		s.k.Repeat(h)
+	case s.dropsText(v, want, waiting[0]):
+		s.k.GiveUp(h, record.Well)
+	case want.hopeless:
+		s.k.GiveUp(h, record.Slow) // only those that are hopeless, or out of patience
+	case want.seats > h.Seats() && !s.unreadable(v, waiting):
+		s.seat(v, p, want.seats)
+	case v.expected() == 0 && s.wait(v, p, waiting):
+		return
+	}
+	// Questions that share the hearing may be left, and need another look.
+	p.Alarm = s.survey(h).nextDue
+	if p.Alarm == never {
+		p.Alarm = s.now.Clock + 1
+	}
+}
+
+// close asks for two explanations, unless every seat must agree anyway.
+func (s *Steering) close(h *kernel.Hearing) {
+	switch {
+	case h.OnWordings() || len(h.Waiting()) == 0:
+		s.k.Close(h, 0)
+	case h.Seats() <= s.k.Roster().Committee:
+		s.k.Close(h, 1)
+	default:
+		s.k.Close(h, 2)
+	}
+}
+
+func (s *Steering) seat(v *survey, p *plan, seats int) {
+	called := v.Seats()
+	s.lookAhead(v, seats)
+	p.Excused = ballot.SetOf(seats, func(i int) bool { return p.Excused.Has(i) || i >= called && v.stances[i] == away })
+	p.Stuck = certificate.Moment{}
+	s.k.Seat(v.Hearing, seats)
+}
+
+// wideCall is as many seats as it is worth calling before asking whether the pages were moving.
+const wideCall = 64
+
+// justShort is how few answers a count may lack, to be put down to slips.
+const justShort = 2
+
+// readsAgain reports whether the same draw should read the subject again. While a correction passes
+// through the sites, seats differ by when they looked. More of them would differ too, but a moment later all agree.
+func (s *Steering) readsAgain(v *survey, want want, q *kernel.Question) bool {
+	if !q.MayRepeat() || q.Repeats() >= s.settings.Repeats || v.expected() > v.count[answered]/4 {
+		return false
+	}
+	t := q.Tally()
+	wide := want.seats > max(v.Seats(), min(wideCall, v.Validators()-1))
+	return (wide || want.hopeless) && 2*v.mixed > v.count[answered] ||
+		want.hopeless && v.expected() == 0 && q.Repeats() == 0 && t.Agreed.Len()+justShort >= t.Needs.Top().Bar && 2*t.Agreed.Len() > t.Revealed+1
+}
+
+// dropsText reports whether to stop weighing texts that are not finding favour. The first is
+// dropped quickly, since others follow. The last are dropped only if liars could not be the cause.
+func (s *Steering) dropsText(v *survey, want want, q *kernel.Question) bool {
+	if !q.CanDoWithout() {
+		return false
+	}
+	t := q.Tally()
+	if v.Offered() == 1 && 2*t.Agreed.Len() < t.Revealed && v.expected() <= t.Revealed {
+		return true
+	}
+	return want.seats > v.Seats() && t.Revealed >= wideCall/2 && 3*t.Agreed.Len() < t.Revealed
+}
+
+// repays is how soon, as a share of its max_age, a second question must come for a small hearing to be worth making sure.
+const repays = 4
+
+// windDown lets the last seats of a decided hearing answer, so that the slow can be told from
+// the silent. Then it keeps the hearing for as long as it is worth sharing.
+func (s *Steering) windDown(h *kernel.Hearing, p *plan) {
+	v := s.survey(h)
+	if v.unclosed > 0 {
+		s.close(h)
+		v = s.survey(h)
+	}
+	if p.Passed && v.expected() > 0 {
+		p.Alarm = v.nextDue
+		return
+	}
+	s.assess(h, p)
+	shared, joined := h.Sharing()
+	keep := h.Limits().MaxAge
+	if joined == 1 && h.Seats() <= 2*s.k.Roster().Committee && !h.OnWordings() {
+		keep /= repays
+	}
+	p.Over, p.Alarm = true, h.Called().Clock+keep
+	if !shared || s.now.Clock >= p.Alarm || len(s.is.Plans) > 2*s.mostLive() {
+		s.k.Retire(h)
+	}
+}

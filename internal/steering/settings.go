@@ -1,0 +1,65 @@
+package steering
+
+import (
+	"errors"
+	"time"
+)
+
+// Settings are steering's numbers. They are part of an epoch's settings, so operators can
+// change them without a new release. Where a rule can be switched off, zero does it.
+// journal/steering.md says what each is worth.
+type Settings struct {
+	// Deadline is how long a seat is waited for, in percent of the time that its step usually takes.
+	Deadline int `json:"deadline"`
+	// Grace is how long after a seal a validator that has not signed it counts as absent, in percent of a step.
+	Grace int `json:"grace"`
+	// Caution is the margin by which a call should be enough, in tenths of a standard deviation.
+	Caution int `json:"caution"`
+	// Spare is the percent of seats, the slowest, that a fast contract's hearing should be able to do without.
+	// UrgentSpare is the same for one that holds others up: an appeal on a contract with
+	// over BusyDocket answers open, or a hearing that another, on wordings, will follow.
+	Spare       int `json:"spare"`
+	UrgentSpare int `json:"urgent_spare"`
+	BusyDocket  int `json:"busy_docket"`
+	// RecallPayouts is how long an answer that paid is remembered, so that a question on
+	// the same pages, which it would also pay, can start with enough seats for a sure count.
+	RecallPayouts time.Duration `json:"recall_payouts"`
+	// Repeats is how often a draw reads again when its sites were out of step, or it fell just short.
+	Repeats int `json:"repeats"`
+	// BenchShare is the percent of its seats on which a validator must be marked, to be benched.
+	BenchShare int `json:"bench_share"`
+	// FirstSpell is its first time on the bench. Each return doubles it.
+	FirstSpell time.Duration `json:"first_spell"`
+	// MostLive is how many hearings may be under way, for each validator. Any more wait on disk.
+	MostLive int `json:"most_live"`
+	// MostBacklog is the pressure at which new questions are refused, in percent of the usual time to read.
+	MostBacklog int `json:"most_backlog"`
+}
+
+// Defaults returns the settings that the scenarios were measured with.
+func Defaults() Settings {
+	return Settings{
+		Deadline: 200, Grace: 100, Caution: 5, Spare: 3, UrgentSpare: 12, BusyDocket: 32, RecallPayouts: 20 * time.Second,
+		Repeats: 4, BenchShare: 5, FirstSpell: time.Minute, MostLive: 150, MostBacklog: 500,
+	}
+}
+
+// Check reports the first setting that cannot work.
+func (s Settings) Check() error {
+	const most = 10_000
+	switch {
+	case s.Deadline < 100 || s.Deadline > most:
+		return errors.New("steering.deadline must be from 100 to 10000 percent")
+	case min(s.Grace, s.MostBacklog, s.Caution, s.BusyDocket, s.Repeats) < 0 || max(s.Grace, s.MostBacklog) > most || s.Caution > 50:
+		return errors.New("steering's numbers cannot be negative; grace and most_backlog are at most 10000, and caution at most 50")
+	case min(s.Spare, s.UrgentSpare, s.BenchShare) < 0 || max(s.Spare, s.UrgentSpare, s.BenchShare) > 30:
+		return errors.New("steering.spare, urgent_spare and bench_share must be from 0 to 30 percent")
+	case min(s.RecallPayouts, s.FirstSpell) < 0 || max(s.RecallPayouts, s.FirstSpell) > time.Hour:
+		return errors.New("steering.recall_payouts and first_spell must be from 0 to an hour")
+	case s.MostLive < 1 || s.MostLive > most:
+		return errors.New("steering.most_live must be from 1 to 10000")
+	}
+	return nil
+}
+
+func percent(of Clock, n int) Clock { return of * Clock(n) / 100 }

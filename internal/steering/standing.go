@@ -1,0 +1,105 @@
+package steering
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+const (
+	reviewEvery = time.Second
+	fewestSeats = 8  // that a review must have to go on; with fewer, they are kept for the next
+	scoreMemory = 48 // reviews
+	// mostInAReview keeps one pause or restart, which misses every seat for a moment, from benching anyone.
+	mostInAReview = wholeScore / 2
+	wholeScore    = 1_000_000
+	farMoreOften  = 3 // than the middle validator
+	longestSpell  = time.Hour
+)
+
+// A Standing is how a validator has done in the hearings that passed.
+type Standing struct {
+	Benched      bool
+	Sat, Marked  uint64 // in all
+	FalseShares  uint64 // of seals
+	Score        int    // the share of its recent seats on which it was marked, out of wholeScore
+	Spells       int    // on the bench, lately
+	BenchedUntil Clock
+
+	NewSeats, NewMarks int        // since its last review
+	Incidents          [16]uint64 // on which it was lately marked
+}
+
+// assess marks the answers that are outside the tolerance of the median, and each seat
+// that was present when it was called and gave none in time, whatever its excuse.
+func (s *Steering) assess(h *kernel.Hearing, p *plan) {
+	from := p.Assessed
+	p.Assessed = h.Seats()
+	if !p.Passed || h.WasParked() || from == h.Seats() {
+		return
+	}
+	pages := h.Subject().Pages
+	strays, incident := h.Strays(), binary.BigEndian.Uint64(pages[:])
+	for i := from; i < h.Seats(); i++ {
+		seat := h.Seat(i)
+		v, marked := &s.is.Validators[seat.Validator], seat.Revealed == 0 || strays.Has(i)
+		if seat.Revealed == 0 && p.Excused.Has(i) || s.k.Void(h, seat.Validator) {
+			continue
+		}
+		if i < s.k.Roster().Committee && !v.Benched {
+			s.is.Misses.note(marked)
+		}
+		v.note(marked, incident)
+	}
+}
+
+// note counts one misreading once, however many claims it touches.
+func (v *Standing) note(marked bool, incident uint64) {
+	if marked && slices.Contains(v.Incidents[:], incident) {
+		return
+	}
+	v.Sat, v.NewSeats = v.Sat+1, v.NewSeats+1
+	if marked {
+		v.Incidents[v.Marked%uint64(len(v.Incidents))] = incident
+		v.Marked, v.NewMarks = v.Marked+1, v.NewMarks+1
+	}
+}
+
+// Convict notes a false share of a seal, which no honest validator sends.
+func (s *Steering) Convict(v record.Validator) {
+	s.is.Validators[v].FalseShares++
+	s.is.Validators[v].Score = wholeScore
+}
+
+// review benches those who are marked far more often than the middle validator, a third at most.
+func (s *Steering) review() {
+	var scores []int
+	room, least := ballot.Liars(s.k.Roster().Size()), wholeScore*s.settings.BenchShare/100
+	for v := range s.members {
+		if v.NewSeats >= fewestSeats {
+			v.Score += (min(wholeScore*v.NewMarks/v.NewSeats, mostInAReview) - v.Score) / scoreMemory
+			v.NewSeats, v.NewMarks = 0, 0
+		}
+		switch {
+		case v.Benched && s.now.Clock >= v.BenchedUntil:
+			v.Benched, v.Score, v.NewSeats, v.NewMarks = false, least/2, 0, 0
+		case v.Benched:
+			room--
+		case s.now.Clock >= v.BenchedUntil+longestSpell:
+			v.Spells = 0
+		}
+		scores = append(scores, v.Score)
+	}
+	slices.Sort(scores)
+	bar := max(farMoreOften*scores[len(scores)/2], least)
+	for v := range s.members {
+		if s.settings.BenchShare > 0 && room > 0 && !v.Benched && v.Score > bar {
+			v.Benched, v.BenchedUntil = true, s.now.Clock+min(s.settings.FirstSpell<<min(v.Spells, 12), longestSpell)
+			v.Spells, room = v.Spells+1, room-1
+		}
+	}
+}

@@ -1,0 +1,165 @@
+// Package steering chooses when to call seats, close commitments, wait and give
+// up, and whom to draw last. It only asks the kernel for moves, so a bad choice
+// here costs time or seats, and can never pass an answer. A reader who audits
+// safety can skip it. Like the kernel it is deterministic, and uses only integers.
+//
+//	steering.go    the order of things in a block
+//	settings.go    every number that can be tuned
+//	hearing.go     the next move in one hearing
+//	forecast.go    how many seats will probably be enough
+//	waiting.go     when too many answers are missing
+//	validators.go  who is present, and the pressure on them
+//	standing.go    who is benched
+//	gauge.go       how long things usually take
+package steering
+
+import (
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// Clock is the network's own time.
+type Clock = certificate.Clock
+
+// A Steering belongs to one kernel. It is changed only within a block.
+type Steering struct {
+	k        *kernel.Kernel
+	settings Settings
+	is       state
+	now      certificate.Moment
+}
+
+type state struct {
+	Validators                  []Validator
+	RollCalls                   []rollCall // seals that have come, and are not yet old enough to judge by
+	RollCall                    uint64     // a height that every running validator has signed by now
+	Present                     int
+	Pressure                    Clock // the middle validator's backlog
+	Reviewed, Resumed, Demanded Clock // when each was last done
+
+	Step    gauge             // from a duty to its record on the log
+	Reading map[string]*gauge // from a call to its commitment, without the queue; by template
+	Misses  share             // of seats that do not end up agreeing
+
+	Plans map[record.HearingID]plan // one for each hearing in memory that has its draw
+	Live  int                       // how many of those are not yet over
+	Paid  map[[16]byte]payout       // by the pages that it rested on
+}
+
+// A plan is what steering remembers about a hearing.
+type plan struct {
+	_        struct{} `cbor:",toarray"`
+	Alarm    Clock    // when to look at it again unasked
+	Excused  ballot.Set
+	Assessed int  // seats that have been counted toward their validators' standing
+	Passed   bool // for some question
+	Over     bool // it is kept only to be shared
+	Stuck    certificate.Moment
+}
+
+// A payout is an answer that lately paid.
+type payout struct {
+	_    struct{} `cbor:",toarray"`
+	Vote record.Vote
+	At   Clock
+}
+
+// New returns the steering of a kernel on whose log nothing has happened yet.
+func New(k *kernel.Kernel, settings Settings) *Steering {
+	s := &Steering{k: k, is: state{Reading: map[string]*gauge{}, Plans: map[record.HearingID]plan{}, Paid: map[[16]byte]payout{}}}
+	s.is.Step.Usual = firstStep
+	s.Change(settings, nil)
+	return s
+}
+
+// Change follows the kernel into a new epoch. New keys are a new start, since
+// the old ones may have been in a thief's hands.
+func (s *Steering) Change(settings Settings, newKeys []record.Validator) {
+	s.settings = settings
+	newcomer := Validator{Absent: s.is.RollCall > 0}
+	for len(s.is.Validators) < len(s.k.Roster().Members) {
+		s.is.Validators = append(s.is.Validators, newcomer)
+	}
+	for _, v := range newKeys {
+		s.is.Validators[v] = newcomer
+	}
+	for id, p := range s.is.Plans {
+		p.Alarm = 0
+		s.is.Plans[id] = p
+	}
+	s.drawLast()
+}
+
+// Steer makes this block's moves, once all of its records are in.
+func (s *Steering) Steer() {
+	s.now = s.k.Now()
+	someoneLeft := s.callRoll()
+	s.resume()
+	for hearings := s.due(someoneLeft); len(hearings) > 0; hearings = s.k.Touched() {
+		for _, h := range hearings {
+			s.steer(h)
+		}
+	}
+	s.is.Step.settle()
+	for _, g := range s.is.Reading {
+		g.settle()
+	}
+	s.is.Misses.fade()
+	if s.now.Clock >= s.is.Reviewed+reviewEvery {
+		s.is.Reviewed = s.now.Clock
+		s.review()
+		maps.DeleteFunc(s.is.Paid, func(_ [16]byte, p payout) bool { return s.now.Clock > p.At+s.settings.RecallPayouts })
+	}
+	s.drawLast()
+}
+
+// due returns, oldest first, the hearings that have had news, or whose alarms have come.
+func (s *Steering) due(someoneLeft bool) (hearings []*kernel.Hearing) {
+	var ids []record.HearingID
+	for _, h := range s.k.Touched() {
+		ids = append(ids, h.ID())
+	}
+	for id, p := range s.is.Plans {
+		if p.Alarm <= s.now.Clock || someoneLeft && !p.Over && s.seatsLeaver(s.k.Hearing(id)) {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		hearings = append(hearings, s.k.Hearing(id))
+	}
+	return hearings
+}
+
+func (s *Steering) seatsLeaver(h *kernel.Hearing) bool {
+	for i := range h.Seats() {
+		if seat := h.Seat(i); seat.Revealed == 0 && s.is.Validators[seat.Validator].Left == s.now.Height {
+			return true
+		}
+	}
+	return false
+}
+
+// Freeze returns all that steering remembers. It is encoded when it is read, which may be beside later blocks.
+func (s *Steering) Freeze() iter.Seq[[]byte] {
+	frozen := s.is
+	frozen.Validators, frozen.RollCalls = slices.Clone(frozen.Validators), slices.Clone(frozen.RollCalls)
+	frozen.Plans, frozen.Paid, frozen.Reading = maps.Clone(frozen.Plans), maps.Clone(frozen.Paid), map[string]*gauge{}
+	for name, g := range s.is.Reading {
+		frozen.Reading[name] = new(*g)
+	}
+	return func(yield func([]byte) bool) { yield(record.Encode(&frozen)) }
+}
+
+// Restore returns the steering that a snapshot starts with, and what follows it.
+func Restore(k *kernel.Kernel, settings Settings, snapshot []byte) (_ *Steering, rest []byte, err error) {
+	s := &Steering{k: k, settings: settings, now: k.Now()}
+	rest, err = record.DecodeFirst(snapshot, &s.is)
+	return s, rest, err
+}

@@ -1,0 +1,169 @@
+package steering
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A Validator is what steering has seen of one. It is present, away or benched.
+// That buys speed and never safety: the bars suppose that all who are drawn last are honest.
+type Validator struct {
+	Heard    uint64 // the highest block that it is known to have applied
+	Absent   bool   // it has stopped signing seals, or is well behind the others
+	Health   record.Health
+	Reported Clock  // when it last gave its health
+	Away     bool   // it is absent, or in trouble
+	Left     uint64 // the height at which it last went away
+	Returned Clock  // when it last came back, or started
+
+	Standing
+}
+
+// Trouble returns why the validator is away.
+func (v *Validator) Trouble() record.Trouble {
+	if v.Absent {
+		return record.Offline
+	}
+	return v.Health.Trouble
+}
+
+// Validators returns a copy of what is known of each, by number.
+func (s *Steering) Validators() []Validator { return slices.Clone(s.is.Validators) }
+
+// Hear notes that a validator's batch is on the log.
+func (s *Steering) Hear(batch *record.Batch) {
+	v, now := &s.is.Validators[batch.From], s.k.Now()
+	if batch.Height < now.Height {
+		v.Heard = max(v.Heard, batch.Height)
+	}
+	if batch.Hello {
+		v.Returned, v.Health = now.Clock, record.Health{}
+	}
+	if n := len(batch.Health); n > 0 && batch.Health[n-1].Trouble < record.Offline {
+		v.Health, v.Reported = batch.Health[n-1], now.Clock
+	}
+}
+
+// A rollCall is a height that every validator had to sign, and when half of them had.
+type rollCall struct {
+	_            struct{} `cbor:",toarray"`
+	Height       uint64
+	SealedHeight uint64
+	SealedClock  Clock
+}
+
+// Sealed notes that a height has its seal.
+func (s *Steering) Sealed(height uint64) {
+	now := s.k.Now()
+	s.is.RollCalls = append(s.is.RollCalls, rollCall{Height: height, SealedHeight: now.Height, SealedClock: now.Clock})
+}
+
+const (
+	leastGrace   = 750 * time.Millisecond
+	graceBlocks  = 2
+	healthLapses = 3 * record.HealthEvery
+)
+
+// callRoll finds who is away, and reports whether anyone has just gone. Everyone signs
+// each seal, so a validator that stops is noticed within a couple of steps, well before
+// any deadline. It is measured against the middle of the network: when all are slow, nobody is.
+func (s *Steering) callRoll() (someoneLeft bool) {
+	grace := max(percent(s.is.Step.Usual, s.settings.Grace), leastGrace)
+	for len(s.is.RollCalls) > 0 && s.now.Clock >= s.is.RollCalls[0].SealedClock+grace && s.now.Height >= s.is.RollCalls[0].SealedHeight+graceBlocks {
+		s.is.RollCall, s.is.RollCalls = s.is.RollCalls[0].Height, s.is.RollCalls[1:]
+	}
+	var backlogs []Clock
+	s.is.Present = 0
+	for v := range s.members {
+		if s.now.Clock > v.Reported+healthLapses {
+			v.Health = record.Health{}
+		}
+		wasAway := v.Away
+		v.Absent = v.Heard < s.is.RollCall
+		v.Away = v.Trouble() != record.Well
+		switch {
+		case v.Away && !wasAway:
+			v.Left, someoneLeft = s.now.Height, true
+		case wasAway && !v.Away:
+			v.Returned = s.now.Clock
+		}
+		if !v.Away {
+			s.is.Present++
+			backlogs = append(backlogs, v.Health.Backlog)
+		}
+	}
+	s.is.Pressure = 0
+	if len(backlogs) > 0 && !s.dark() {
+		slices.Sort(backlogs)
+		s.is.Pressure = min(backlogs[len(backlogs)/2], longestDelay)
+	}
+	return someoneLeft
+}
+
+func (s *Steering) members(yield func(*Validator) bool) {
+	roster := s.k.Roster()
+	for v := range s.is.Validators {
+		if roster.Has(record.Validator(v)) && !yield(&s.is.Validators[v]) {
+			return
+		}
+	}
+}
+
+// dark reports whether so few validators can work that it is not worth calling any.
+func (s *Steering) dark() bool { return 5*s.is.Present < 2*s.k.Roster().Size() }
+
+// pressed reports whether most models have a queue, so that a spare seat would slow the others.
+func (s *Steering) pressed() bool { return s.is.Pressure > s.is.Step.Usual/4 }
+
+// Swamped reports whether the validators are so far behind with their work that new questions
+// should be refused. A node does that by its own queue too, but a lying one would not.
+func (s *Steering) Swamped() bool {
+	usual := firstReading
+	for _, g := range s.is.Reading {
+		usual = max(usual, g.Usual)
+	}
+	return s.settings.MostBacklog > 0 && s.is.Pressure > percent(usual, s.settings.MostBacklog)
+}
+
+// drawLast puts those who are away, and then the benched, at the end of every draw, as far as a third goes.
+func (s *Steering) drawLast() {
+	roster := s.k.Roster()
+	last, room := make([]bool, len(s.is.Validators)), ballot.Liars(roster.Size())
+	for _, away := range []bool{true, false} {
+		for i := range s.is.Validators {
+			if v := &s.is.Validators[i]; room > 0 && roster.Has(record.Validator(i)) && v.Away == away && (v.Away || v.Benched) {
+				last[i], room = true, room-1
+			}
+		}
+	}
+	s.k.DrawLast(ballot.SetOf(len(last), func(v int) bool { return last[v] }))
+}
+
+// A Pulse is how the network is doing, for operators.
+type Pulse struct {
+	Benched, Absent, Troubled int
+	Hearings                  int           // that are under way
+	Step                      time.Duration // from a duty to its record on the log
+	Pressure                  time.Duration // how long new work would wait for the middle validator's model
+	Misses                    float64       // the share of seats that are late, or disagree
+}
+
+// Pulse returns the network's pulse.
+func (s *Steering) Pulse() Pulse {
+	p := Pulse{Hearings: s.is.Live, Step: s.is.Step.Usual, Pressure: s.is.Pressure, Misses: float64(s.is.Misses.chance()) / certain}
+	for v := range s.members {
+		switch {
+		case v.Absent:
+			p.Absent++
+		case v.Away:
+			p.Troubled++
+		}
+		if v.Benched {
+			p.Benched++
+		}
+	}
+	return p
+}

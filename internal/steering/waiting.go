@@ -1,0 +1,150 @@
+package steering
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// Parked hearings wait in one of two lines.
+const (
+	queued kernel.Line = iota // for the network to be able to work; in the order that their patience ends
+	timed                     // for a few validators, or one subject's sources; in the order of their next tries
+)
+
+const (
+	quarantineCheck = 5 * time.Second
+	soonestRetry    = 2 * time.Second
+	latestRetry     = 30 * time.Second // for validators; sources are given ever longer
+	checkEvery      = 500 * time.Millisecond
+	resumeOver      = 16 * time.Second // as many as may be live are resumed in about this time
+)
+
+func (s *Steering) mostLive() int { return s.settings.MostLive * s.k.Roster().Size() }
+
+// resume brings back the hearings whose time has come, and then the oldest of the queue, as there is room.
+func (s *Steering) resume() {
+	elapsed := min(s.now.Clock-s.is.Resumed, time.Second)
+	s.is.Resumed = s.now.Clock
+	room := min(int(Clock(s.mostLive())*elapsed/resumeOver)+1, s.mostLive()-s.is.Live)
+	room -= s.k.Resume(queued, s.now.Clock, room)
+	if !s.dark() {
+		room -= s.k.Resume(timed, s.now.Clock, room)
+	}
+	if !s.dark() && !s.pressed() {
+		s.k.Resume(queued, never, room)
+	}
+	if s.k.Census().Parked > 0 && s.now.Clock >= s.is.Demanded+soonestRetry {
+		s.is.Demanded = s.now.Clock
+		s.k.Demand() // on a quiet log, those who have come back have no other way to show it
+	}
+}
+
+func deadline(waiting []*kernel.Question) Clock {
+	soonest := never
+	for _, q := range waiting {
+		soonest = min(soonest, q.Deadline())
+	}
+	return soonest
+}
+
+// queues parks a hearing that has no seats yet, if the network cannot take it on now.
+func (s *Steering) queues(h *kernel.Hearing, waiting []*kernel.Question) bool {
+	shortHanded := s.is.Present < ballot.Strictness{}.Floor(s.k.Roster().Size())
+	full := s.is.Live >= s.mostLive() || shortHanded && s.pressed()
+	if !full || h.Appeal() || h.WasParked() || s.now.Clock >= deadline(waiting) {
+		return false
+	}
+	s.k.Park(h, queued, deadline(waiting), record.Slow)
+	return true
+}
+
+// fewestExcuses are more than liars could give, with hardly an answer beside them.
+const fewestExcuses = 16
+
+// unreadable reports whether it is the subject that is in trouble, so that more seats would only say so too.
+// Everyone is still asked, once, before a question runs out of patience.
+func (s *Steering) unreadable(v *survey, waiting []*kernel.Question) bool {
+	return v.excuses >= fewestExcuses && 8*(v.count[answered]+v.count[hidden]) <= v.excuses && s.now.Clock < deadline(waiting)
+}
+
+// wait deals with a hearing that expects no more answers, and can call nobody who would help. It
+// reports whether it has set the alarm, or parked the hearing.
+//
+// It waits for any seat that is off the log or reports trouble, until the question's patience is
+// over. A seat that is on the log and reports nothing gets one more deadline.
+func (s *Steering) wait(v *survey, p *plan, waiting []*kernel.Question) bool {
+	h := v.Hearing
+	if p.Stuck.IsZero() {
+		p.Stuck = s.now
+	}
+	trouble, worthWaiting := s.missing(v, p.Stuck)
+	withheld := h.Seats() == h.Validators() && !slices.ContainsFunc(waiting, func(q *kernel.Question) bool {
+		t := q.Tally()
+		return t.Agreed.Len()+worthWaiting >= t.Needs.Top().Bar
+	})
+	age, until := s.now.Clock-h.Called().Clock, deadline(waiting)
+	switch {
+	case s.k.Deserted(h) && waiting[0].MayRepeat():
+		s.k.Repeat(h)
+		return false
+	case withheld, s.k.Deserted(h) && waiting[0].CanDoWithout():
+		s.k.GiveUp(h, record.Well)
+		return false
+	case s.now.Clock >= until:
+		s.k.GiveUp(h, trouble)
+		return false
+	case s.dark():
+		s.k.Park(h, queued, until, trouble)
+	case s.unreadable(v, waiting):
+		s.k.Park(h, timed, min(s.now.Clock+max(age/2, soonestRetry), until), trouble)
+	case s.now.Clock >= p.Stuck.Clock+2*s.timeToCommit(h):
+		s.k.Park(h, timed, min(s.now.Clock+min(max(age/8, soonestRetry), latestRetry), until), trouble)
+	default:
+		s.k.Demand()
+		p.Alarm = s.now.Clock + checkEvery
+	}
+	return true
+}
+
+// missing returns the commonest trouble among those who have not answered, and how many of
+// the seats are worth waiting for: all but those seen to be running through one more deadline.
+func (s *Steering) missing(v *survey, stuck certificate.Moment) (commonest record.Trouble, worthWaiting int) {
+	var troubles [record.Troubles]int
+	withholding := 0
+	for i, stance := range v.stances[:v.Seats()] {
+		seat := v.Seat(i)
+		validator, lastChance := &s.is.Validators[seat.Validator], s.timeToCommit(v.Hearing)
+		switch {
+		case stance == away:
+			troubles[s.trouble(v.Hearing, seat)]++
+		case stance != silent:
+		case validator.Heard >= stuck.Height && s.now.Clock >= max(stuck.Clock, validator.Returned)+lastChance:
+			withholding++
+		default:
+			troubles[record.Slow]++
+		}
+	}
+	if withholding > ballot.Liars(v.Validators()) {
+		troubles[record.Slow] += withholding // they cannot all be liars
+	}
+	for _, n := range troubles {
+		worthWaiting += n
+	}
+	if v.Seats() < v.Validators() && v.excuses == 0 {
+		for validator := range s.members {
+			troubles[validator.Trouble()]++
+		}
+	}
+	commonest = record.Slow
+	for t := record.Well + 1; t < record.Troubles; t++ {
+		if troubles[t] > troubles[commonest] {
+			commonest = t
+		}
+	}
+	return commonest, worthWaiting
+}
