@@ -29,11 +29,11 @@ groups:
           runbook: docs/MONITORING.md#claimsareslow
 
       - alert: ClaimStuck
-        expr: max(tallyhall_oldest_question_seconds{job="tallyhall"}) > 600
-        for: 5m
+        expr: max(tallyhall_parked_questions{job="tallyhall"}) > 0
+        for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "A claim has been open for {{ $value | humanizeDuration }}."
+          summary: "{{ $value }} claims are parked, waiting out a fault."
           runbook: docs/MONITORING.md#claimstuck
 
       - alert: ManyUndetermined

@@ -62,7 +62,7 @@ print its id. Each flag may be given several times. With none, only the shares a
 	flags.StringSliceVar(&change.Remove, "remove", nil, "a validator that is to leave")
 	flags.StringArrayVar(&replace, "replace", nil, "a new card, for the validator of the same name")
 	flags.StringToStringVar(&change.Move, "move", nil, "a validator, and its new HOST:PORT")
-	flags.StringToStringVar(&change.Set, "set", nil, "committee, appeal_window, max_appeals, max_rounds, max_open or outage_limit, and its new value")
+	flags.StringToStringVar(&change.Set, "set", nil, "committee, appeal_window, max_appeals, max_open, patience or max_age, and its new value")
 	flags.StringToStringVar(&change.Admins, "admin", nil, "an application that may enrol others, and its new public key")
 	flags.StringSliceVar(&change.DropAdmins, "drop-admin", nil, "an administrator that is to sign nothing more")
 	jsonFlag(cmd)

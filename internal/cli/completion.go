@@ -80,7 +80,6 @@ func offer(known []string, typed string) (offered []string) {
 // flagChoices are the values of flags that mean the same on every command.
 var flagChoices = map[string][]string{
 	"wait":  {"accepted", "heard", "final"},
-	"rules": {"ladder", "plain"},
 }
 
 // completeFlags teaches a command, and those under it, the values of its flags.

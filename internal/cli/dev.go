@@ -57,12 +57,11 @@ func devFlags(cmd *cobra.Command, options *dev.Options) {
 	flags.IntVar(&options.Port, "port", dev.DefaultPort, "the port of the first validator's API, the others following; 0 for free ones")
 	flags.DurationVar(&options.AppealWindow, "appeal-window", 0, "how long a new network leaves for appeals; a person needs 1m (default 5s)")
 	flags.StringVar(&options.Pages, "pages", "", "saved pages for the world to serve, as HOST/PATH.html, at http:// URLs")
-	flags.StringVar(&options.Rules, "rules", "", fmt.Sprintf("the rules of a new network, ladder or plain (default %s)", hall.DefaultRules))
 }
 
 func describeDev(w io.Writer, d *dev.Dev) {
 	url := d.Info.Nodes[0].URL
-	fmt.Fprintf(w, `%d validators are ready, under the %s rules.
+	fmt.Fprintf(w, `%d validators are ready.
 
   explorer  %s/
   world     %s/
@@ -75,7 +74,7 @@ Ask whether the port of Kessa was closed:
     -H 'Idempotency-Key: claim-1' -d '{"args": {}}'
 
 Ctrl-C stops everything.
-`, len(d.Info.Nodes), d.Cluster.Genesis.Hall.Rules.Name, url, d.Info.World, filepath.Join(d.Cluster.Dir, dev.File), url, dev.Contract, d.Info.Token)
+`, len(d.Info.Nodes), url, d.Info.World, filepath.Join(d.Cluster.Dir, dev.File), url, dev.Contract, d.Info.Token)
 }
 
 // reportDeaths returns when ctx ends.

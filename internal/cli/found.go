@@ -25,7 +25,7 @@ then one runs close. A last step makes a validator ready to run. See docs/OPERAT
 
 func charterCommand() *cobra.Command {
 	charter := founding.Charter{CheckpointEvery: time.Minute}
-	var when, rulesName string
+	var when string
 	var admins map[string]string
 	var window time.Duration
 	cmd := &cobra.Command{
@@ -36,11 +36,7 @@ func charterCommand() *cobra.Command {
 			if charter.Time, err = time.Parse(time.RFC3339, when); err != nil || charter.Time.After(time.Now()) {
 				return misused(cmd, errors.New("--time is a moment that has passed, such as 2026-01-02T15:00:00Z"))
 			}
-			rules, err := hall.RulesNamed(rulesName)
-			if err != nil {
-				return misused(cmd, err)
-			}
-			charter.Hall = hall.DefaultConfig(make([]hall.Member, len(args[1:])), rules)
+			charter.Hall = hall.DefaultConfig(make([]hall.Member, len(args[1:])))
 			charter.Hall.AppealWindow = window
 			for name, text := range admins {
 				admin, err := founding.Admin(name, text)
@@ -63,8 +59,7 @@ func charterCommand() *cobra.Command {
 	flags.StringVar(&charter.Name, "name", "", "the network's name")
 	flags.StringVar(&when, "time", "", "when the network begins; choose it once all the cards are in")
 	flags.StringToStringVar(&admins, "admin", nil, "an application that may enrol others, and its public key")
-	flags.StringVar(&rulesName, "rules", hall.DefaultRules, "ladder or plain")
-	flags.DurationVar(&window, "appeal-window", hall.DefaultConfig(nil, hall.Rules{}).AppealWindow, "how long an outcome is open to appeal")
+	flags.DurationVar(&window, "appeal-window", hall.DefaultConfig(nil).AppealWindow, "how long an outcome is open to appeal")
 	jsonFlag(cmd)
 	require(cmd, "name", "time", "admin")
 	return cmd

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"text/tabwriter"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -16,7 +16,8 @@ func init() { register(groupUse, riskCommand) }
 func riskCommand() *cobra.Command {
 	var (
 		validators, benched, committee int
-		strictness                     ballot.Strictness
+		risk                           float64
+		twoThirds                      bool
 	)
 	cmd := &cobra.Command{
 		Use:   "risk",
@@ -30,70 +31,78 @@ func riskCommand() *cobra.Command {
 				return misused(cmd, fmt.Errorf("--benched must be from 0 to %d, under a third", ballot.Liars(validators)))
 			case committee < 1:
 				return misused(cmd, errors.New("--committee must be at least 1"))
-			case !(strictness.Risk > 0 && strictness.Risk <= ballot.OrdinaryRisk):
+			case !(risk > 0 && risk <= ballot.OrdinaryRisk):
 				return misused(cmd, fmt.Errorf("--risk must be above 0 and at most %g", ballot.OrdinaryRisk))
 			}
-			price := priceOf(ballot.PopulationOf(validators, benched, committee), strictness)
+			price := priceOf(ballot.Population{Validators: validators, Last: benched, Committee: committee}, risk, twoThirds)
 			return printerOf(cmd).print(price, func() { price.tell(cmd.OutOrStdout()) })
 		},
 	}
-	cmd.Flags().Float64Var(&strictness.Risk, "risk", 1e-9, "the chance that liars get a false payout past its audit")
-	cmd.Flags().BoolVar(&strictness.TwoThirds, "two-thirds", false, "put no bar under two thirds of its seats, instead of 60%")
+	cmd.Flags().Float64Var(&risk, "risk", 1e-9, "the chance that liars get an award paid that is not owed")
+	cmd.Flags().BoolVar(&twoThirds, "two-thirds", false, "put no bar under two thirds of its seats, instead of 60%")
 	cmd.Flags().IntVar(&validators, "validators", 400, "the size of the network")
 	cmd.Flags().IntVar(&benched, "benched", 0, "how many validators are benched")
-	cmd.Flags().IntVar(&committee, "committee", 5, "seats on the first rung")
+	cmd.Flags().IntVar(&committee, "committee", 5, "the fewest seats that can decide anything")
 	jsonFlag(cmd)
 	return cmd
 }
 
-// A riskPrice is what an audit at some risk takes and gives.
+// A riskPrice is what some risk takes and gives.
 type riskPrice struct {
-	Validators int        `json:"validators"`
-	Liars      int        `json:"liars"`
-	Risk       float64    `json:"risk"`
-	Reached    float64    `json:"reached"`
-	Seats      int        `json:"usual_seats"`
-	Rungs      []riskRung `json:"rungs"`
+	Validators   int        `json:"validators"`
+	Liars        int        `json:"liars"`
+	Risk         float64    `json:"risk"`
+	Reached      float64    `json:"reached"`
+	WrongNo      float64    `json:"wrong_no"`
+	Undetermined float64    `json:"undetermined"`
+	Plain        []riskRung `json:"ordinary_rungs"`
+	Sure         []riskRung `json:"sure_rungs"`
+	Split        []riskRung `json:"split_rungs"`
 }
 
 type riskRung struct {
-	Seats  int     `json:"seats"`
-	Pass   int     `json:"pass"`
-	Fall   int     `json:"fall"`
-	Chance float64 `json:"liars_chance"`
+	Seats int `json:"seats"`
+	Bar   int `json:"bar"`
 }
 
-func priceOf(p ballot.Population, strictness ballot.Strictness) riskPrice {
-	table := ballot.NewTable(p)
-	ladder := table.Ladder(strictness)
-	price := riskPrice{
-		Validators: p.Everyone + 1, Liars: p.Liars, Risk: strictness.Risk, Reached: table.Bound(ladder),
-		Seats: ballot.Forecast{Miss: ballot.UsualMiss, Caution: ballot.Careful}.Next(ladder, nil),
+func priceOf(p ballot.Population, risk float64, twoThirds bool) riskPrice {
+	strictness := ballot.Strictness{Nines: ballot.NinesOf(risk), TwoThirds: twoThirds}
+	l := ballot.LaddersFor(p, strictness)
+	shown := func(l ballot.Ladder) (rungs []riskRung) {
+		for _, r := range l {
+			rungs = append(rungs, riskRung(r))
+		}
+		return rungs
 	}
-	for _, r := range ladder {
-		price.Rungs = append(price.Rungs, riskRung{r.Seats, r.Pass, r.Fall, table.Chance(r)})
+	return riskPrice{
+		Validators: p.Validators, Liars: ballot.Liars(p.Validators), Risk: risk, Reached: l.SureRisk, WrongNo: l.PlainRisk,
+		Undetermined: ballot.ReachOf(p.Validators, p.Committee, strictness).Undetermined,
+		Plain:        shown(l.Plain), Sure: shown(l.Sure), Split: shown(l.Split),
 	}
-	return price
 }
 
 func (p riskPrice) tell(out io.Writer) {
-	fmt.Fprintf(out, "An audit at risk %g, with %d validators of whom %d may collude:\n\n", p.Risk, p.Validators, p.Liars)
-	table := tabwriter.NewWriter(out, 0, 0, 3, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "seats\tto pass\tto fall\tliars pass it\t")
-	bar := func(n int) any {
-		if n == 0 {
-			return "-"
+	fmt.Fprintf(out, "With %d validators, of whom %d may collude, this many of the first seats must agree.\n", p.Validators, p.Liars)
+	list := func(title string, rungs []riskRung) {
+		const inARow = 8
+		if len(rungs) > 0 {
+			fmt.Fprintf(out, "\n%s:\n", title)
 		}
-		return n
+		for row := range slices.Chunk(rungs, inARow) {
+			for _, r := range row {
+				fmt.Fprintf(out, "%12s", fmt.Sprintf("%d of %d", r.Bar, r.Seats))
+			}
+			fmt.Fprintln(out)
+		}
 	}
-	for _, r := range p.Rungs {
-		fmt.Fprintf(table, "%d\t%v\t%v\t%.2g\t\n", r.Seats, bar(r.Pass), bar(r.Fall), r.Chance)
-	}
-	table.Flush()
-	fmt.Fprintf(out, "\nCost: each outcome that pays usually takes %d seats more than one that does not.\n", p.Seats)
-	fmt.Fprintf(out, "Guarantee: a false proposal passes with probability at most %.2g, provided that\n", p.Reached)
-	fmt.Fprintln(out, "an honest validator endorses one at most 5% of the time.")
+	list("For an answer that pays nothing", p.Plain)
+	list(fmt.Sprintf("For an answer that pays, at risk %g", p.Risk), p.Sure)
+	list("On each side, to show that validators really differ", p.Split)
+	fmt.Fprintf(out, "\nGuarantee: an award that is not owed passes with probability at most %.2g, provided\n", p.Reached)
+	fmt.Fprintln(out, "that an honest validator gives a false answer at most 5% of the time.")
+	fmt.Fprintf(out, "A clear claim gets a wrong \"no\", which can be appealed, with probability at most %.2g,\n", p.WrongNo)
+	fmt.Fprintf(out, "and no answer with probability at most %.2g.\n", p.Undetermined)
 	if p.Reached > p.Risk {
-		fmt.Fprintf(out, "This network is too small for %g: even asking everyone risks %.2g.\n", p.Risk, p.Rungs[len(p.Rungs)-1].Chance)
+		fmt.Fprintf(out, "This network is too small for %g.\n", p.Risk)
 	}
 }

@@ -139,8 +139,6 @@ func (e *Epoch) Allows(next *Epoch) error {
 	switch {
 	case next.Seal.Key != e.Seal.Key:
 		return errors.New("it changes the seal's public key, which would void every proof")
-	case next.Hall.Rules != e.Hall.Rules:
-		return errors.New("it changes the way of agreeing, which open questions could not follow")
 	case len(next.Validators) < len(e.Validators):
 		return errors.New("it renumbers the validators")
 	}

@@ -30,7 +30,7 @@ func add(e *epoch.Epoch, n int) {
 }
 
 func genesis(validators int) *epoch.Epoch {
-	e := &epoch.Epoch{Version: epoch.Version, Hall: hall.DefaultConfig(nil, hall.Rules{}), Digest: record.Digest{1}}
+	e := &epoch.Epoch{Version: epoch.Version, Hall: hall.DefaultConfig(nil), Digest: record.Digest{1}}
 	for n := range validators {
 		add(e, n)
 	}
@@ -109,7 +109,6 @@ func TestWhatNoSignaturesCanAllow(t *testing.T) {
 		"cannot have keys":      func(e *epoch.Epoch) { e.Hall.Members[0].Gone = true },
 		"as many validators":    func(e *epoch.Epoch) { e.Seal.Members = nil },
 		"void every proof":      func(e *epoch.Epoch) { e.Seal.Key[0]++ },
-		"the way of agreeing":   func(e *epoch.Epoch) { e.Hall.Rules.Audit = true },
 		"at least one seat":     func(e *epoch.Epoch) { e.Hall.Committee = 0 },
 		"of this network":       func(e *epoch.Epoch) { e.Previous = record.Digest{2}.String() },
 		"is in epoch 0":         func(e *epoch.Epoch) { e.Number++ },

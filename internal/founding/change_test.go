@@ -258,7 +258,7 @@ func TestTriesAtOneEpochDoNotMeet(t *testing.T) {
 	w.hold(nil, nil, nil)
 	w.speak(nil) // and then its clerk vanishes
 
-	w.propose(Change{Add: append(w.card("yan"), zoe...), Set: map[string]string{"max_rounds": "9"}})
+	w.propose(Change{Add: append(w.card("yan"), zoe...), Set: map[string]string{"max_appeals": "3"}})
 	w.hold(nil, nil, nil, nil)
 	w.speak(nil)
 	loser := w.Folder

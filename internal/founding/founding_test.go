@@ -38,7 +38,7 @@ func expectError(t testing.TB, err error, want string) {
 
 func meet(t testing.TB, n int) *meeting {
 	m := &meeting{TB: t}
-	charter := Charter{Name: "test", Hall: hall.DefaultConfig(nil, hall.Rules{}), CheckpointEvery: time.Minute}
+	charter := Charter{Name: "test", Hall: hall.DefaultConfig(nil), CheckpointEvery: time.Minute}
 	for v := range n {
 		f, err := NewFounder(fmt.Sprintf("v%03d", v), hall.Member{Operator: "o", Family: "f"}, fmt.Sprint("host:", v+1))
 		m.check(err)

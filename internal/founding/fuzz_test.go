@@ -29,7 +29,7 @@ func fixedFounder(t testing.TB, v int) *Founder {
 // Its parties come with it, in order.
 func fixedChange(t testing.TB) (*meeting, []*speaker) {
 	m := &meeting{TB: t}
-	charter := Charter{Name: "test", Hall: hall.DefaultConfig(nil, hall.Rules{}), CheckpointEvery: 1}
+	charter := Charter{Name: "test", Hall: hall.DefaultConfig(nil), CheckpointEvery: 1}
 	for v := range 4 {
 		charter.Cards = append(charter.Cards, fixedFounder(t, v).Card)
 	}

@@ -16,7 +16,7 @@ import (
 func Settings(c *hall.Config) map[string]any {
 	return map[string]any{
 		"committee": &c.Committee, "appeal_window": &c.AppealWindow, "max_appeals": &c.MaxAppeals,
-		"max_rounds": &c.MaxRounds, "max_open": &c.MaxOpen, "outage_limit": &c.OutageLimit,
+		"max_open": &c.MaxOpen, "patience": &c.Patience, "max_age": &c.MaxAge,
 	}
 }
 

@@ -23,11 +23,12 @@ type Question struct {
 }
 
 type questionState struct {
-	_      struct{} `cbor:",toarray"`
-	Record certificate.Question
-	Size   int                // in memory, as the books reckon it
-	Waits  record.HearingID   // or 0
-	Passed *certificate.Round // a round whose count has passed, and whose text is being weighed
+	_        struct{} `cbor:",toarray"`
+	Record   certificate.Question
+	Size     int                // in memory, as the books reckon it
+	Waits    record.HearingID   // or 0
+	Disputed bool               // it is in the census as such
+	Passed   *certificate.Round // a round whose count has passed, and whose text is being weighed
 }
 
 // Ask takes a new question. Its id must never have been used, and its case must have a subject.
@@ -203,6 +204,7 @@ func (k *Kernel) Appeal(id record.QuestionID, a certificate.Appeal) {
 	q.is.Record.File(a)
 	k.notify(Appealed, q, len(q.is.Record.Appeals))
 	if q.is.Waits == 0 {
+		k.dispute(q, true)
 		k.hear(q)
 	}
 	k.rest(q)
@@ -218,6 +220,7 @@ func (k *Kernel) afterAppeal(q *Question, number int) {
 		k.hear(q)
 		return
 	}
+	k.dispute(q, false)
 	k.review(q)
 	k.rest(q)
 }

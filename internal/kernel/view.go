@@ -30,7 +30,18 @@ func (k *Kernel) Now() certificate.Moment { return k.is.Now }
 // A Census counts the questions that have not ended.
 type Census struct {
 	Pending, Accepted int // each is one of the two
+	Disputed          int // the accepted that are under appeal
 	Shelved, Parked   int // those on disk, and those of them whose hearings are there too
+}
+
+func (k *Kernel) dispute(q *Question, disputed bool) {
+	switch {
+	case disputed && !q.is.Disputed:
+		k.is.Census.Disputed++
+	case !disputed && q.is.Disputed:
+		k.is.Census.Disputed--
+	}
+	q.is.Disputed = disputed
 }
 
 // Census returns the present one.

@@ -9,9 +9,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/node/replica"
 	"github.com/tallyhall/tallyhall/internal/order"
+	"github.com/tallyhall/tallyhall/internal/steering"
 )
 
 // metrics count from the start of this process, replayed blocks included,
@@ -57,29 +59,28 @@ func newMetrics(n *node) *metrics {
 		})
 	}
 	inHall("open_questions", "Questions that have not ended.", func(h *hall.Hall) float64 { return float64(h.Open()) })
-	pulse := func(name, help string, of func(hall.Pulse) float64) {
+	pulse := func(name, help string, of func(steering.Pulse) float64) {
 		inHall(name, help, func(h *hall.Hall) float64 { return of(h.Pulse()) })
 	}
-	pulse("benched_validators", "Validators that are benched, for poor standing or as newcomers.", func(p hall.Pulse) float64 { return float64(p.Benched) })
-	pulse("absent_validators", "Validators whose batches have stopped.", func(p hall.Pulse) float64 { return float64(p.Absent) })
-	pulse("open_ballots", "Ballots that are undecided.", func(p hall.Pulse) float64 { return float64(p.Ballots) })
-	pulse("open_seats", "Seats called to undecided ballots.", func(p hall.Pulse) float64 { return float64(p.Seats) })
-	pulse("step_seconds", "Typical time from a duty to its record on the log.", func(p hall.Pulse) float64 { return p.Step.Seconds() })
-	pulse("late_share", "Share of committee seats that miss their deadline.", func(p hall.Pulse) float64 { return p.Late })
+	pulse("benched_validators", "Validators that are benched, for poor standing.", func(p steering.Pulse) float64 { return float64(p.Benched) })
+	pulse("absent_validators", "Validators whose batches have stopped.", func(p steering.Pulse) float64 { return float64(p.Absent) })
+	pulse("troubled_validators", "Validators that report trouble with their models or the web.", func(p steering.Pulse) float64 { return float64(p.Troubled) })
+	pulse("open_hearings", "Hearings that are under way.", func(p steering.Pulse) float64 { return float64(p.Hearings) })
+	pulse("pressure_seconds", "How long new work would queue for the middle validator's model.", func(p steering.Pulse) float64 { return p.Pressure.Seconds() })
+	pulse("step_seconds", "Typical time from a duty to its record on the log.", func(p steering.Pulse) float64 { return p.Step.Seconds() })
+	pulse("missed_share", "Share of first seats that are late, or differ from the others.", func(p steering.Pulse) float64 { return p.Misses })
 	gauge("validators", "Validators in the network.", func() float64 { return float64(n.replica.Epoch().Size()) })
 	gauge("epoch", "The number of the present epoch; the genesis is 0.", func() float64 { return float64(n.replica.Epoch().Number) })
 	gauge("share_missing", "1 while this validator lacks its share of the seal's key for the present epoch.", func() float64 { return oneIf(n.shareless.Load()) })
-	inHall("disputed_questions", "Accepted questions under appeal, or overturned.", func(h *hall.Hall) float64 { return float64(h.Census(0).Disputed) })
-	inHall("oldest_question_seconds", "How long the oldest open question has waited.", func(h *hall.Hall) float64 {
-		if oldest := h.Census(1).Oldest; len(oldest) > 0 {
-			return (h.Now().Clock - oldest[0].Asked.Clock).Seconds()
-		}
-		return 0
+	inHall("disputed_questions", "Accepted questions under appeal.", func(h *hall.Hall) float64 { return float64(h.Census().Disputed) })
+	inHall("parked_questions", "Questions that are waiting out a fault.", func(h *hall.Hall) float64 { return float64(h.Census().Parked) })
+	inHall("benched", "1 while this validator is benched.", func(h *hall.Hall) float64 {
+		all := h.Validators()
+		return oneIf(int(n.home.Settings.Self) < len(all) && all[n.home.Settings.Self].Benched)
 	})
-	inHall("benched", "1 while this validator is benched.", func(h *hall.Hall) float64 { return oneIf(h.Bench.Has(int(n.home.Settings.Self))) })
-	inHall("convicted_validators", "Validators with misconduct on record.", func(h *hall.Hall) (convicted float64) {
-		for v := range h.Members {
-			convicted += oneIf(len(h.Members[v].Misconduct) > 0)
+	inHall("convicted_validators", "Validators that have sent a false share of a seal.", func(h *hall.Hall) (convicted float64) {
+		for _, v := range h.Validators() {
+			convicted += oneIf(v.FalseShares > 0)
 		}
 		return convicted
 	})
@@ -130,7 +131,7 @@ func (m *metrics) applied(block *replica.Block, applied replica.Applied, took ti
 	m.falseShares.Add(float64(len(applied.Block.BadShares)))
 	for _, q := range applied.Effects.Ended {
 		m.waitSeconds.Observe((q.Ended.Clock - q.Asked.Clock).Seconds())
-		if q.Status == hall.Final {
+		if q.Status == certificate.Final {
 			m.final.Inc()
 		} else {
 			m.undetermined.Inc()

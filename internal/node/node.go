@@ -167,7 +167,7 @@ func (n *node) live(ctx context.Context) (err error) {
 		Append: log.Append, Landed: n.metrics.landed, Rewrite: hooks.Send,
 	})
 	n.desk = desk.New(judge.Config{
-		Self: h.Settings.Self, Secret: [32]byte(h.Keys.Salt), Rules: h.Genesis.Hall.Rules, Slots: h.Settings.Slots,
+		Self: h.Settings.Self, Secret: [32]byte(h.Keys.Salt), Slots: h.Settings.Slots,
 	}, pages, reader, n.outbox.Say)
 	err = n.run(ctx)
 	if fork, ok := errors.AsType[*seal.Fork](err); ok {

@@ -45,8 +45,7 @@ const (
 type Options struct {
 	Dir             string
 	Validators      int
-	Port            int    // of the first API, the others following; 0 for free ports
-	Rules           string // see [hall.RulesNamed]
+	Port            int // of the first API, the others following; 0 for free ports
 	AppealWindow    time.Duration
 	CheckpointEvery time.Duration
 	Pages           string // a directory of saved pages to serve, besides the examples'
@@ -130,12 +129,8 @@ func (d *Dev) Stop() {
 func (d *Dev) file() string { return filepath.Join(d.Cluster.Dir, File) }
 
 func found(options Options) (*cluster.Cluster, net.Listener, error) {
-	rules, err := hall.RulesNamed(cmp.Or(options.Rules, hall.DefaultRules))
-	if err != nil {
-		return nil, nil, err
-	}
 	validators := cmp.Or(options.Validators, DefaultValidators)
-	cfg := hall.DefaultConfig(make([]hall.Member, max(0, validators)), rules)
+	cfg := hall.DefaultConfig(make([]hall.Member, max(0, validators)))
 	cfg.AppealWindow = cmp.Or(options.AppealWindow, cfg.AppealWindow)
 	if err := cfg.Check(); err != nil {
 		return nil, nil, err
@@ -169,9 +164,9 @@ func resume(options Options) (*cluster.Cluster, net.Listener, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	first, rules := c.Nodes[0].Home.Settings, c.Genesis.Hall.Rules.Name
-	if cmp.Or(options.Validators, len(c.Nodes)) != len(c.Nodes) || cmp.Or(options.Rules, rules) != rules {
-		return nil, nil, fmt.Errorf("%s holds a network of %d validators under the %s rules; remove it, or choose another --dir", c.Dir, len(c.Nodes), rules)
+	first := c.Nodes[0].Home.Settings
+	if cmp.Or(options.Validators, len(c.Nodes)) != len(c.Nodes) {
+		return nil, nil, fmt.Errorf("%s holds a network of %d validators; remove it, or choose another --dir", c.Dir, len(c.Nodes))
 	}
 	addr, _, _ := strings.Cut(strings.TrimPrefix(first.Model.BaseURL, "http://"), "/")
 	listener, err := net.Listen("tcp", addr)

@@ -12,7 +12,7 @@ import (
 
 func FuzzGenesis(f *testing.F) {
 	random := rand.NewChaCha8([32]byte{})
-	g := home.Genesis{Hall: hall.DefaultConfig(make([]hall.Member, 4), hall.Rules{}), CheckpointEvery: 1}
+	g := home.Genesis{Hall: hall.DefaultConfig(make([]hall.Member, 4)), CheckpointEvery: 1}
 	g.Seal, _, _ = seal.Deal(4, random)
 	for range 4 {
 		key, _, _ := ed25519.GenerateKey(random)

@@ -15,7 +15,7 @@ import (
 func found(t *testing.T, local ...int) *cluster.Cluster {
 	t.Helper()
 	c, err := cluster.Found(t.TempDir(), cluster.Plan{
-		Hall: hall.DefaultConfig(make([]hall.Member, 4), hall.Rules{}), Places: make([]cluster.Place, 4), Seed: "one", Local: local,
+		Hall: hall.DefaultConfig(make([]hall.Member, 4)), Places: make([]cluster.Place, 4), Seed: "one", Local: local,
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -79,8 +79,8 @@ func passed(fence <-chan struct{}) bool {
 	}
 }
 
-func commit(ballot record.BallotID) record.Records {
-	return record.Records{Commits: []record.Commit{{Ballot: ballot}}}
+func commit(ballot record.HearingID) record.Records {
+	return record.Records{Commits: []record.Commit{{Hearing: ballot}}}
 }
 
 func TestNothingIsSaidUntilTheGreetingComesBack(t *testing.T) {
@@ -125,7 +125,7 @@ func TestOnlySharesAndRevealsJumpTheTimer(t *testing.T) {
 		d.Say(commit(2))
 		d.sent(d.gap/2, 0)
 		d.Say(record.Records{Shares: []record.Share{{Height: 1}}})
-		d.Say(record.Records{Reveals: []record.Reveal{{Ballot: 1}}})
+		d.Say(record.Records{Reveals: []record.Reveal{{Hearing: 1}}})
 		if b := d.sent(linger, 1)[0].Batch; b.Len() != 3 {
 			d.Fatalf("sent %+v", b)
 		}
@@ -142,7 +142,7 @@ func TestInALargeNetworkOneBatchAnswersEachBlock(t *testing.T) {
 
 		release := d.Hold()
 		d.block(first...)
-		d.Say(record.Records{Reveals: []record.Reveal{{Ballot: 1}}})
+		d.Say(record.Records{Reveals: []record.Reveal{{Hearing: 1}}})
 		d.sent(maxHold/2, 0)
 		d.Say(record.Records{Shares: []record.Share{{Height: 1}}})
 		release()
@@ -169,7 +169,7 @@ func TestWhatCanNoLongerCountIsSentAgain(t *testing.T) {
 			d.sent(time.Second, 0)
 			d.block()
 		}
-		if b := d.sent(time.Second, 1)[0].Batch; b.Len() != 1 || b.Commits[0].Ballot != 1 || !Counts(b, d.height+1) {
+		if b := d.sent(time.Second, 1)[0].Batch; b.Len() != 1 || b.Commits[0].Hearing != 1 || !Counts(b, d.height+1) {
 			d.Fatalf("sent %+v", b)
 		}
 	})

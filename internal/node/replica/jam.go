@@ -3,7 +3,7 @@ package replica
 import (
 	"slices"
 
-	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -34,7 +34,5 @@ func (r *Replica) onlyAppeals(batches []record.Verified) []record.Verified {
 func (r *Replica) filed(appeal *record.Request) bool {
 	id, _ := record.ParseQuestionID(appeal.Subject) // the hall refuses a bad one
 	q, digest := r.hall.Question(id), appeal.Digest()
-	return q != nil && slices.ContainsFunc(q.Rounds, func(round *hall.Round) bool {
-		return slices.ContainsFunc(round.Appeals, func(a hall.Appeal) bool { return a.Request == digest })
-	})
+	return q != nil && slices.ContainsFunc(q.Appeals, func(a certificate.Appeal) bool { return a.Request == digest })
 }

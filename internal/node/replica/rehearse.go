@@ -53,7 +53,6 @@ func (r *Replica) Rehearse(block *Block) {
 	var parts sync.WaitGroup
 	parts.Go(func() { block.rehearsal.seals = r.sealsOf(block) })
 	parts.Go(func() { block.rehearsal.archived = r.lookUp(block) })
-	block.Prepared = r.hall.Prepare(block.Batches)
 	parts.Wait()
 }
 

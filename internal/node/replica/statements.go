@@ -3,6 +3,7 @@ package replica
 import (
 	"runtime"
 
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
@@ -57,7 +58,7 @@ type ending struct {
 	result  record.Result
 }
 
-func encodeAll(ended []*hall.Question) []ending {
+func encodeAll(ended []*certificate.Question) []ending {
 	endings := make([]ending, len(ended))
 	for i, q := range ended {
 		encoded := record.Encode(q)
@@ -66,7 +67,7 @@ func encodeAll(ended []*hall.Question) []ending {
 	return endings
 }
 
-func (s statements) addResult(q *hall.Question, e ending, seq uint64) {
+func (s statements) addResult(q *certificate.Question, e ending, seq uint64) {
 	encoded, result := e.encoded, e.result
 	leaf, statement := s.add(record.Statement{Result: &result, Seq: seq})
 	s.block.Results = append(s.block.Results, store.Result{

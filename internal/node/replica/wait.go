@@ -97,8 +97,11 @@ func (w *waiters) notify(a Applied, receipts []int) {
 	if a.Sign != nil {
 		w.unsealed[a.Block.Height] = height
 	}
-	for _, q := range slices.Concat(a.Effects.Changed, a.Effects.Ended) {
-		w.questions.tell(q.ID, struct{}{})
+	for _, notice := range a.Effects.Notices {
+		w.questions.tell(notice.Question.ID, struct{}{})
+	}
+	for _, id := range height.ended {
+		w.questions.tell(id, struct{}{})
 	}
 	for i, r := range a.Effects.Replies {
 		switch {
