@@ -49,3 +49,5 @@ settle:
   state:
     won_by: >-
       paid > 0 ? args.submission : state.won_by
+
+pays: every_time

@@ -25,7 +25,7 @@ require:
 
 args:
   incident: {type: slug, default: latest}
-  statement: {type: text, default: "", max: 2000, about: The claimant's own words}
+  statement: {type: text, default: "", max: 500, about: The claimant's own words}
 
 sources: params.sites.map(site, site + "/flight/" + params.place + "/" + args.incident)
 
@@ -59,3 +59,5 @@ settle:
     cover_left: state.cover_left - paid
     claims_paid: >-
       paid > 0 ? state.claims_paid + 1 : state.claims_paid
+
+pays: every_time

@@ -40,3 +40,5 @@ settle:
   state:
     rewarded: >-
       paid > 0 ? state.rewarded + [args.inspection] : state.rewarded
+
+pays: every_time

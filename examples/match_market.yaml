@@ -50,3 +50,5 @@ settle:
   state:
     result: >-
       state.result == "open" ? answer.result : state.result
+
+pays: every_time

@@ -14,7 +14,7 @@ params:
 
 args:
   incident: {type: slug, default: latest}
-  statement: {type: text, default: "", max: 2000, about: The claimant's own words}
+  statement: {type: text, default: "", max: 500, about: The claimant's own words}
 
 sources: params.sites.map(site, site + "/outage/" + params.place + "/" + args.incident)
 
@@ -53,3 +53,5 @@ settle:
     cover_left: state.cover_left - paid
     claims_paid: >-
       paid > 0 ? state.claims_paid + 1 : state.claims_paid
+
+pays: every_time

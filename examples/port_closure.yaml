@@ -15,7 +15,7 @@ params:
 # Each question brings these. A field with a default may be left out.
 args:
   incident: {type: slug, default: latest}
-  statement: {type: text, default: "", max: 2000, about: The claimant's own words}
+  statement: {type: text, default: "", max: 500, about: The claimant's own words}
 
 # Every validator fetches these pages for itself. No page decides alone: an
 # answer needs the support of a quorum of them, each on a different site.
@@ -65,3 +65,5 @@ settle:
     cover_left: state.cover_left - paid
     claims_paid: >-
       paid > 0 ? state.claims_paid + 1 : state.claims_paid
+
+pays: every_time

@@ -19,7 +19,7 @@ const module = "github.com/tallyhall/tallyhall/"
 // from this module, besides its own subpackages. The longest matching name applies.
 var mayKnow = map[string]string{
 	"record":         "",
-	"contract":       "web/selector",
+	"contract":       "web/source web/selector",
 	"ballot":         "",
 	"accounts":       "record contract strictjson",
 	"hall":           "record accounts contract ballot",

@@ -19,6 +19,7 @@ type answerBody struct {
 	json         string
 	packed       string // see [Template.Pack]
 	class        string // equal in answers that may be alike
+	bounded      bool   // some number is an [interval]
 	inconclusive string
 	template     *Template
 	worded       *object // as the model put it
@@ -105,20 +106,29 @@ func (s *shape) missedBy(doc []byte) (missed bool) {
 	return missed
 }
 
-// check makes an answer of values that fit their fields.
+// check makes an answer of values that fit their fields. It takes worded for its own.
 func (t *Template) check(worded *object) (_ Answer, err error) {
-	canonical := appendJSON(make([]byte, 0, 256), worded)
-	checked := newObject(t.answer)
+	checked, bounded := newObject(t.answer), false
 	for i := range t.rules {
-		if checked.values[i], err = t.rules[i].view(worded.get(i)); err != nil {
+		r, v := &t.rules[i], worded.get(i)
+		switch applies := r.applies(checked); {
+		case !applies:
+			worded.values[i], checked.values[i] = nil, r.field.blank()
+			continue
+		case v == nil && r.kind != uncheckedRule && !r.judged():
+			return Answer{}, &Error{Field: "answer." + r.field.name, Problem: "is missing", Fix: "give a value of type " + string(r.field.kind) + samples[r.field.kind]}
+		}
+		if checked.values[i], err = r.view(v); err != nil {
 			return Answer{}, err
 		}
+		bounded = bounded || isInterval(checked.values[i])
 	}
+	canonical := appendJSON(make([]byte, 0, 256), worded)
 	packed, class := t.pack(worded, checked)
 	if len(packed) > MaxAnswer || len(canonical) > maxReply {
 		return Answer{}, tooLarge("answer", MaxAnswer)
 	}
-	return Answer{&answerBody{json: string(canonical), packed: packed, class: class, template: t, worded: worded, checked: checked}}, nil
+	return Answer{&answerBody{json: string(canonical), packed: packed, class: class, bounded: bounded, template: t, worded: worded, checked: checked}}, nil
 }
 
 // parseInconclusive returns the zero Answer if doc does not claim to be inconclusive.

@@ -14,19 +14,25 @@ func (t *Template) AnswerSchema() []byte { return slices.Clone(t.answerSchema) }
 func (t *Template) describeAnswer() []byte {
 	schema := t.answer.jsonSchema()
 	for _, r := range t.rules {
-		if r.kind != synonymsRule {
-			continue
-		}
 		property := schema.Properties[r.field.name]
-		property.Enum = r.names
-		property.Description = strings.TrimSpace(property.Description + " " + r.glossary)
+		if r.kind == synonymsRule {
+			property.Enum = r.names
+			property.describe(r.glossary)
+		}
+		if r.combination != byAgreement {
+			property.Type = []any{property.Type, "string"}
+			property.describe(`If the page gives only a bound, write that, as in "more than 10" or "10 to 20".`)
+		}
+		if r.onlyIf >= 0 {
+			property.describe("Needed only if " + t.answer.fields[r.onlyIf].name + " is true.")
+		}
 	}
 	out, _ := json.Marshal(schema) // Every number in it is finite.
 	return out
 }
 
 type jsonSchema struct {
-	Type        string                 `json:"type"`
+	Type        any                    `json:"type"`
 	Description string                 `json:"description,omitempty"`
 	Enum        []string               `json:"enum,omitempty"`
 	Minimum     *float64               `json:"minimum,omitempty"`
@@ -36,6 +42,16 @@ type jsonSchema struct {
 	Items       *jsonSchema            `json:"items,omitempty"`
 	Properties  map[string]*jsonSchema `json:"properties,omitempty"`
 	Required    []string               `json:"required,omitempty"`
+}
+
+func (s *jsonSchema) describe(more string) {
+	s.Description = strings.TrimSpace(s.Description + " " + more)
+}
+
+var temporalForms = map[kind]string{
+	timeKind:     "As in 2027-01-31T18:00:00+01:00, with the offset of the place; noon if only the day is known.",
+	dateKind:     "As in 2027-01-31.",
+	durationKind: "As in 36h or 90m.",
 }
 
 func (s *shape) jsonSchema() *jsonSchema {
@@ -56,6 +72,9 @@ func (s *shape) jsonSchema() *jsonSchema {
 		if s.unit != "" {
 			schema.Description = strings.TrimSpace(s.about + " In " + s.unit + ".")
 		}
+	case s.temporal():
+		schema.Type = "string"
+		schema.describe(temporalForms[s.kind])
 	case s.kind == choiceKind:
 		schema.Type = "string"
 	case s.celType == types.StringType:
@@ -66,7 +85,7 @@ func (s *shape) jsonSchema() *jsonSchema {
 		schema.Properties = make(map[string]*jsonSchema)
 		for _, f := range s.fields {
 			schema.Properties[f.name] = f.jsonSchema()
-			if f.fallback == nil {
+			if f.fallback == nil && !f.optional {
 				schema.Required = append(schema.Required, f.name)
 			}
 		}

@@ -18,7 +18,7 @@ func BenchmarkExamples(b *testing.B) {
 	for _, name := range examples.Names {
 		c := exampleCase(name)
 		source, params, doc := examples.Source(name), paramsOf(name), []byte(exampleAnswers[name][0])
-		args, state := []byte(`{"incident":"storm-7"}`), must(c.terms.InitialState())
+		args, state := []byte(`{"incident":"storm-7"}`), must(c.terms().InitialState())
 		proposal, own := c.answer(exampleAnswers[name][0]), c.answer(exampleAnswers[name][1])
 		run := func(step string, f func()) {
 			b.Run(step+"/"+name, func(b *testing.B) {
@@ -30,13 +30,16 @@ func BenchmarkExamples(b *testing.B) {
 		}
 		run("Parse", func() { must(Parse(source)) })
 		run("Bind", func() { must(c.Template().Bind(params)) })
-		run("Ask", func() { must(c.terms.Ask(args)) })
-		run("Brief", func() { must(c.Template().brief(c.scope())) })
+		run("Ask", func() { must(c.terms().Ask(args)) })
+		run("Brief", func() { must(c.Brief()) })
+		run("Subject", func() { must(c.Subject()) })
 		run("ParseAnswer", func() { must(c.Template().ParseAnswer(doc)) })
 		abridged := c.Template().Abridge(proposal.JSON())
 		run("ParseAbridged", func() { must(c.Template().ParseAbridged(abridged)) })
-		run("Award", func() { must(c.Award(proposal)) })
-		run("Compare", func() { must(c.Compare(proposal, own)) })
+		packed := c.Template().Pack(proposal)
+		run("Unpack", func() { must(c.Template().Unpack(packed)) })
+		run("Rule", func() { must(c.Rule(proposal)) })
+		run("Alike", func() { c.Alike(proposal, own) })
 		run("Settle", func() {
 			if _, _, err := c.Settle(state, proposal, 100); err != nil {
 				b.Fatal(err)

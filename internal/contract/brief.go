@@ -2,13 +2,16 @@ package contract
 
 import (
 	"fmt"
-	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
+	"time"
 
 	"cel.dev/cel-go/common/types"
-	"cel.dev/cel-go/common/types/traits"
-	"golang.org/x/net/publicsuffix"
+	"cel.dev/cel-go/common/types/ref"
+
+	"github.com/tallyhall/tallyhall/internal/web/selector"
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 const (
@@ -19,85 +22,134 @@ const (
 
 // A Brief tells a validator what to read and what to ask.
 type Brief struct {
-	Prompt  string
-	Sources []string // URLs, each on a different site; callers must not modify it
-	Quorum  int      // how many sources must support an answer
+	Prompt    string
+	Day       string   // on which the question was asked, in UTC, as in 2027-01-31
+	Sources   []string // addresses; [Brief.Request] says how to read each
+	Sites     int      // how many different sites they are on
+	Quorum    int      // how many sites must report an answer
+	Authority bool     // the one site decides alone
+	Links     []string // articles that the parties have added
+
+	// Articles says which entries of an index, and which links, may be read. It is nil if none may.
+	Articles *Articles
+
+	readings []reading // one for each source
 }
 
-type briefOrError struct {
-	Brief
-	err error
+type reading struct {
+	group    *sourceGroup
+	selector string
 }
 
-// A promptPart is plain text, followed by the value of a {{ hole }} if any.
-type promptPart struct {
+// Request returns how to fetch and read source i.
+func (b Brief) Request(i int) source.Request {
+	r := b.readings[i]
+	return source.Request{URL: b.Sources[i], List: r.group.index, Select: selector.Spec{Format: r.group.format, Path: r.selector}}
+}
+
+// Mapped reports whether source i is answered by [Case.Map], and not by a model.
+func (b Brief) Mapped(i int) bool { return b.readings[i].group.mapping != nil }
+
+// A sourceGroup is some sources that are read in one way.
+type sourceGroup struct {
+	addresses *program
+	index     bool
+	format    selector.Format // "" unless it is data
+	selector  pattern
+	mapping   *mapping // nil if a model reads it
+}
+
+// A pattern is text with {{ holes }}.
+type pattern []patternPart
+
+// A patternPart is plain text, followed by the value of a hole if any.
+type patternPart struct {
 	text string
 	hole *program
 }
 
-// Brief returns the case's prompt and sources. They are worked out on first
-// use, because only the few validators who judge a question need them.
-func (c *Case) Brief() (Brief, error) {
-	c.once.Do(func() {
-		b, err := c.Template().brief(c.scope())
-		c.brief = &briefOrError{b, err}
-	})
-	return c.brief.Brief, c.brief.err
-}
+// Brief works out the case's prompt and sources. The case does not keep them,
+// because only the few validators who judge a question need them.
+func (c *Case) Brief() (Brief, error) { return c.brief(c.scope()) }
 
-func (t *Template) brief(s *scope) (Brief, error) {
-	sources, err := t.listSources(s)
+func (c *Case) day() string { return c.asked.Format(time.DateOnly) }
+
+func (c *Case) brief(s *scope) (Brief, error) {
+	t := c.template
+	b, err := t.listSources(s)
 	if err != nil {
 		return Brief{}, err
 	}
-	quorum := int64(len(sources)/2 + 1)
-	if t.quorum != nil {
-		if quorum, err = t.quorum.evalInt(s); err != nil {
+	b.Day, b.Authority, b.Links = c.day(), t.authority, slices.Clone(c.links)
+	if b.Quorum, err = t.quorumOf(b.Sites, s); err != nil {
+		return Brief{}, err
+	}
+	if b.Articles, err = t.articles.fill(s, b.Sources); err != nil {
+		return Brief{}, err
+	}
+	prompt, err := t.prompt.fill(s, func(text string) (string, error) { return text, nil })
+	if err != nil {
+		return Brief{}, err
+	}
+	b.Prompt = strings.TrimSpace(prompt)
+	return b, nil
+}
+
+func (t *Template) listSources(s *scope) (b Brief, _ error) {
+	for _, group := range t.sources {
+		addresses, err := group.addresses.evalTexts(s)
+		if err != nil {
 			return Brief{}, err
 		}
-		if quorum < 1 || quorum > int64(len(sources)) {
-			return Brief{}, t.quorum.failure(fmt.Sprintf("is %d", quorum), fmt.Sprintf("ask for 1 to %d sources", len(sources)))
+		path, err := group.selector.fill(s, func(text string) (string, error) { return selector.Quote(group.format, text) })
+		if err != nil {
+			return Brief{}, err
+		}
+		if len(path) > selector.MaxPath {
+			return Brief{}, tooLarge("sources.select", selector.MaxPath)
+		}
+		b.Sources = append(b.Sources, addresses...)
+		b.readings = append(b.readings, slices.Repeat([]reading{{group, path}}, len(addresses))...)
+	}
+	if n := len(b.Sources); n < 1 || n > maxSources {
+		return Brief{}, t.sources[0].addresses.failure(fmt.Sprintf("lists %d sources", n), fmt.Sprintf("list 1 to %d", maxSources))
+	}
+	sites := make([]string, 0, maxSources)
+	for i, address := range b.Sources {
+		if parseAddress(address) == nil {
+			bad := notAnAddress(address)
+			return Brief{}, b.readings[i].group.addresses.failure(bad.Problem, bad.Fix)
+		}
+		if site := source.Site(address); !slices.Contains(sites, site) {
+			sites = append(sites, site)
 		}
 	}
-	prompt, err := t.fillPrompt(s)
-	if err != nil {
-		return Brief{}, err
-	}
-	return Brief{Prompt: prompt, Sources: sources, Quorum: int(quorum)}, nil
+	b.Sites = len(sites)
+	return b, nil
 }
 
-func (t *Template) listSources(s *scope) ([]string, error) {
-	v, err := t.sources.eval(s)
-	if err != nil {
-		return nil, err
+func (t *Template) quorumOf(sites int, s *scope) (int, error) {
+	addresses := t.sources[0].addresses
+	switch {
+	case t.authority && sites > 1:
+		return 0, addresses.failure(fmt.Sprintf("lists %d sites as the one authority", sites), "list one, or use a quorum")
+	case sites == 1 && len(t.sources) == 1 && t.fewestSources >= 2:
+		return 0, addresses.failure("lists only one site", "list independent sites; two pages on one site have one voice")
+	case t.quorum == nil:
+		return sites/2 + 1, nil
 	}
-	list := v.(traits.Lister)
-	if n := length(list); n < 1 || n > maxSources {
-		return nil, t.sources.failure(fmt.Sprintf("lists %d sources", n), fmt.Sprintf("list 1 to %d", maxSources))
+	quorum, err := t.quorum.evalInt(s)
+	if err == nil && (quorum < 1 || quorum > int64(sites)) {
+		return 0, t.quorum.failure(fmt.Sprintf("is %d", quorum), fmt.Sprintf("ask for 1 to %d sites", sites))
 	}
-	var sources []string
-	sites := make(map[string]bool)
-	for _, item := range items(list) {
-		source, _ := item.(types.String)
-		host, ok := hostOf(string(source))
-		if !ok {
-			bad := notAnAddress(string(source))
-			return nil, t.sources.failure(bad.Problem, bad.Fix)
-		}
-		site := siteOf(host)
-		if sites[site] {
-			return nil, t.sources.failure("two sources are on "+quote(site), "give each site once, so that none counts twice toward the quorum")
-		}
-		sites[site] = true
-		sources = append(sources, string(source))
-	}
-	return sources, nil
+	return int(quorum), err
 }
 
-func (t *Template) fillPrompt(s *scope) (string, error) {
-	var prompt []byte
-	for _, part := range t.prompt {
-		prompt = append(prompt, part.text...)
+// fill writes the pattern out. Whatever is not a number or a bool goes through literal.
+func (p pattern) fill(s *scope, literal func(string) (string, error)) (string, error) {
+	var filled strings.Builder
+	for _, part := range p {
+		filled.WriteString(part.text)
 		if part.hole == nil {
 			continue
 		}
@@ -105,36 +157,43 @@ func (t *Template) fillPrompt(s *scope) (string, error) {
 		if err != nil {
 			return "", err
 		}
-		if text, ok := v.(types.String); ok {
-			prompt = append(prompt, text...)
-		} else {
-			prompt = appendJSON(prompt, v)
+		text, isText := plainText(v)
+		if isText {
+			if text, err = literal(text); err != nil {
+				return "", part.hole.failure("cannot be quoted", "leave out one kind of quotation mark")
+			}
 		}
-		if len(prompt) > maxPrompt {
-			return "", tooLarge("prompt", maxPrompt)
+		filled.WriteString(text)
+		if filled.Len() > maxPrompt {
+			return "", tooLarge(part.hole.field, maxPrompt)
 		}
 	}
-	return strings.TrimSpace(string(prompt)), nil
+	return filled.String(), nil
 }
 
-// hostOf returns the host, with any port, of an http or https URL.
-func hostOf(address string) (string, bool) {
+func plainText(v ref.Val) (_ string, isText bool) {
+	if text, ok := v.(types.String); ok {
+		return string(text), true
+	}
+	written := appendJSON(nil, v)
+	if written[0] == '"' {
+		return unquote(written), true
+	}
+	return string(written), false
+}
+
+func (p pattern) holes() (holes []*program) {
+	for _, part := range p {
+		holes = append(holes, part.hole)
+	}
+	return holes
+}
+
+// parseAddress returns nil unless address is an http or https URL.
+func parseAddress(address string) *url.URL {
 	u, err := url.Parse(address)
 	if err != nil || len(address) > maxURL || u.Scheme != "http" && u.Scheme != "https" || u.Hostname() == "" || u.User != nil {
-		return "", false
+		return nil
 	}
-	return u.Host, true
-}
-
-// siteOf names a host's owner as well as a URL can: news.example.com and
-// www.example.com are one site. Bare addresses are told apart by port as well.
-func siteOf(host string) string {
-	name := strings.TrimSuffix(strings.ToLower((&url.URL{Host: host}).Hostname()), ".")
-	if _, err := netip.ParseAddr(name); err == nil || name == "localhost" {
-		return host
-	}
-	if site, err := publicsuffix.EffectiveTLDPlusOne(name); err == nil {
-		return site
-	}
-	return name
+	return u
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+	"time"
 
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
@@ -22,6 +23,12 @@ func appendJSON(b []byte, v ref.Val) []byte {
 		return appendNumber(b, float64(v))
 	case types.String:
 		return appendText(b, string(v))
+	case types.Timestamp:
+		return append(v.UTC().AppendFormat(append(b, '"'), time.RFC3339), '"')
+	case types.Duration:
+		return appendText(b, v.Duration.Truncate(time.Second).String())
+	case interval:
+		return v.appendJSON(b)
 	case *object:
 		b = append(b, '{')
 		for _, i := range v.shape.sorted {

@@ -2,33 +2,34 @@ package contract
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"cel.dev/cel-go/cel"
 	"cel.dev/cel-go/common/ast"
-	"cel.dev/cel-go/common/cost"
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/ext"
 )
 
 const (
-	maxExpression  = 2000   // characters
-	maxExpressions = 64     // in a template
-	maxLoops       = 4      // in an expression
-	maxCost        = 20_000 // in CEL's units, which are roughly steps
+	maxExpression  = 2000 // characters
+	maxExpressions = 64   // in a template
+	maxLoops       = 4    // in an expression
+	maxSeparator   = 32   // bytes, between the texts that join joins
 )
 
 var baseEnv = sync.OnceValues(func() (*cel.Env, error) {
-	return cel.NewEnv(
+	return cel.NewEnv(append(ownFunctions(),
 		cel.OptionalTypes(), ext.Strings(), ext.Math(),
 		cel.CrossTypeNumericComparisons(true),
 		cel.HomogeneousAggregateLiterals(),
 		cel.ParserExpressionSizeLimit(maxExpression),
 		cel.ParserRecursionLimit(32),
 		cel.EagerlyValidateDeclarations(true),
-	)
+	)...)
 })
 
 // vars are the variables that an expression may read. A shape's name is the variable's.
@@ -41,48 +42,13 @@ func (vs vars) with(name string, s *shape) vars {
 	return append(slices.Clip(vs), &v)
 }
 
-// EstimateSize tells CEL's cost estimator the declared bounds.
-func (vs vars) EstimateSize(node cost.AstNode) *cost.SizeEstimate {
-	if s := vs.lookup(node.Path()); s != nil && (s.kind == listKind || s.celType == types.StringType) {
-		return &cost.SizeEstimate{Max: uint64(s.max)}
-	}
-	return nil
-}
-
-// EstimateCallCost fills a gap in CEL's estimator: how long string(x) can be.
-func (vs vars) EstimateCallCost(function, _ string, _ *cost.AstNode, args []cost.AstNode) *cost.CallEstimate {
-	if function != "string" || len(args) != 1 {
-		return nil
-	}
-	size := &cost.SizeEstimate{Max: 32}
-	if kind := args[0].Type().Kind(); kind == types.StringKind || kind == types.BytesKind {
-		size = args[0].ComputedSize()
-	}
-	return cost.NewCallEstimate(cost.FixedCostEstimate(1), size)
-}
-
-// lookup returns the shape at a path such as params, tiers, @items, payout; or nil.
-func (vs vars) lookup(path []string) *shape {
-	s := &shape{fields: vs}
-	for _, step := range path {
-		switch i := s.index(step); {
-		case i >= 0:
-			s = s.fields[i]
-		case step == "@items" && s.item != nil:
-			s = s.item
-		default:
-			return nil
-		}
-	}
-	return s
-}
-
 // objectTypes shows a template's objects to CEL as structs, so that a misspelt
 // field is a type error.
 type objectTypes struct {
 	types.Provider
 	byName map[string]*shape
-	hidden map[*shape]bool // the answer's unchecked fields
+	hidden map[*shape]bool     // the answer's unchecked fields
+	envs   map[string]*cel.Env // by their variables
 }
 
 func (o objectTypes) FindStructType(name string) (*types.Type, bool) {
@@ -119,8 +85,7 @@ func (o objectTypes) compile(text string, vs vars, want ...*types.Type) (*progra
 	if issues.Err() != nil {
 		return nil, firstIssue(issues, "write a CEL expression; text inside one needs quotes")
 	}
-	loops, bad := vetSyntax(tree.NativeRep())
-	if bad != nil {
+	if bad := vetSyntax(tree.NativeRep()); bad != nil {
 		return nil, bad
 	}
 	if tree, issues = env.Check(tree); issues.Err() != nil {
@@ -135,23 +100,36 @@ func (o objectTypes) compile(text string, vs vars, want ...*types.Type) (*progra
 	if !empty && !slices.ContainsFunc(want, tree.OutputType().IsExactType) {
 		return nil, &Error{Problem: "has type " + tree.OutputType().String(), Fix: "make it of type " + want[0].String()}
 	}
-	if estimate, err := env.EstimateCost(tree, vs); err != nil || estimate.Max > maxCost {
+	return o.plan(env, tree, vs)
+}
+
+// plan prices a checked expression, and makes a metered program of it.
+func (o objectTypes) plan(env *cel.Env, tree *cel.Ast, vs vars) (*program, *Error) {
+	x := estimator{tree: tree.NativeRep(), objects: o.byName, charges: map[int64]charge{}}
+	steps := x.total(vs)
+	p := &program{tree: x.tree, once: x.fixedSteps(x.tree.Expr())}
+	p.survey(vs)
+	switch {
+	case slices.ContainsFunc(vs, func(v *shape) bool { return v.name == "row" || v.name == "rows" }):
+		// Data has no declared size, and only its readers run this, under a limit of their own.
+	case steps <= maxSteps:
+		p.limit = int(math.Ceil(steps))
+		p.work += time.Duration(p.limit) * stepTime
+	default:
 		return nil, &Error{
-			Problem: fmt.Sprintf("its cost is not bounded by %d steps", maxCost),
+			Problem: fmt.Sprintf("its cost is not bounded by %d steps", maxSteps),
 			Fix:     "nest fewer loops, or give the lists and texts that it reads a smaller max",
 		}
 	}
-	// Metering backs up the estimate, but is slow. It is left out where the work
-	// cannot compound: one pass over a bounded list, and no join.
-	options := []cel.ProgramOption{cel.EvalOptions(cel.OptOptimize)}
-	if loops > 1 || len(ast.MatchDescendants(ast.NavigateAST(tree.NativeRep()), ast.FunctionMatcher("join"))) > 0 {
-		options = []cel.ProgramOption{cel.CostLimit(2 * maxCost)}
-	}
-	run, err := env.Program(tree, options...)
+	var err error
+	p.run, err = env.Program(tree, cel.CustomDecoratorV2(metering(x.charges)))
 	if err != nil {
 		return nil, &Error{Problem: describeFailure(err), Fix: "check its constants"}
 	}
-	return &program{ast: tree, run: run, work: workOf(env, tree, vs)}, nil
+	if len(x.charges) > 0 {
+		return nil, &Error{Problem: "has a part whose cost cannot be metered", Fix: "write it more simply"}
+	}
+	return p, nil
 }
 
 func (o objectTypes) env(vs vars) (*cel.Env, error) {
@@ -159,12 +137,15 @@ func (o objectTypes) env(vs vars) (*cel.Env, error) {
 	if err != nil {
 		return nil, err
 	}
-	o.Provider = base.CELTypeProvider()
-	options := []cel.EnvOption{cel.CustomTypeProvider(o)}
+	provider := objectTypes{Provider: base.CELTypeProvider(), byName: o.byName, hidden: o.hidden}
+	options, key := []cel.EnvOption{cel.CustomTypeProvider(provider)}, ""
 	for _, v := range vs {
-		options = append(options, cel.Variable(v.name, v.celType))
+		options, key = append(options, cel.Variable(v.name, v.celType)), key+v.name+":"+v.celType.String()+" "
 	}
-	return base.Extend(options...)
+	if o.envs[key] == nil {
+		o.envs[key], err = base.Extend(options...)
+	}
+	return o.envs[key], err
 }
 
 func firstIssue(issues *cel.Issues, fix string) *Error {

@@ -38,6 +38,8 @@ func editedCase(edits ...string) *Case {
 	return must(must(must(Parse(edited(edits...))).Bind([]byte("{" + sites + "}"))).Ask(nil))
 }
 
+func (c *Case) terms() *Terms { return c.cover[c.current].Terms }
+
 func (c *Case) answer(doc string) Answer { return must(c.Template().ParseAnswer([]byte(doc))) }
 
 func Example() {
@@ -99,7 +101,7 @@ func TestParseAnswerForgivesStyleButNeverGuesses(t *testing.T) {
 		`{"summary":"\u00e9 <\t\ud800","closed":0,"hours":0}`:                                             `{"closed":false,"hours":0,"summary":"é <\u0009�"}`,
 		`{"hours":3,"inconclusive":"Sources conflict"}`:                                                   `{"inconclusive":"sources_conflict"}`,
 
-		hours(`"2h 30m"`): "", hours(`"40-50"`): "", hours(`"1,5"`): "", hours(`"over 48"`): "", hours(`"5 months"`): "",
+		hours(`"2h 30m"`): "", hours(`"50-40"`): "", hours(`"1,5"`): "", hours(`"over"`): "", hours(`"5 months"`): "",
 		hours(`"NaN"`): "", hours(`1e999`): "", hours(`1e16`): "", hours(`-1`): "", hours(`[1]`): "", hours(`1,"hours":2`): "",
 		`{"closed":"maybe","hours":1}`: "", `{"closed":true}`: "", `{"inconclusive":"dunno"}`: "", `[]`: "", `{"closed":`: "", ``: "",
 		hours(`1,"summary":"` + strings.Repeat(`\u0001`, 400) + `"`): "",
@@ -201,9 +203,11 @@ func TestRunTimeFailuresAreWordedAlikeEverywhere(t *testing.T) {
 		"award: -answer.n":                               "line 8: award: is -7; an award must not be negative",
 		"settle: {pay: award + 1}":                       "settle.pay: is 8; pay from 0 up to the award, 7",
 		"state: {x: {type: number, initial: 0.0 / 0.0}}": "line 9: state.x.initial: is out of range at NaN; keep it from -1000000000000000 to 1000000000000000",
-		"quorum: 4":                                       "line 9: quorum: is 4; ask for 1 to 3 sources",
-		`sources: '["file:///etc/passwd"]'`:               `line 4: sources: "file:///etc/passwd" is not a web address; use an http or https URL`,
-		`sources: params.sites + ["http://W.A.example."]`: `line 4: sources: two sources are on "a.example"; give each site once, so that none counts twice toward the quorum`,
+		"quorum: 4":                         "line 9: quorum: is 4; ask for 1 to 3 sites",
+		`sources: '["file:///etc/passwd"]'`: `line 4: sources: "file:///etc/passwd" is not a web address; use an http or https URL`,
+		`sources: '["http://a.example", "http://W.A.example."]'`: `line 4: sources: lists only one site; list independent sites; two pages on one site have one voice`,
+		`award: int(at("2027-02-30", "12:00", "UTC"))`:           "line 8: award: names a date or a time of day that does not exist",
+		`award: size(date(asked, "Local"))`:                      "line 8: award: names a time zone that does not exist",
 	} {
 		c := editedCase(edit)
 		if _, err := runThrough(c, c.answer(`{"n":7}`)); fmt.Sprint(err) != want {
@@ -222,16 +226,16 @@ func runThrough(c *Case, a Answer) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	state, err := c.terms.InitialState()
+	state, err := c.terms().InitialState()
 	if err != nil {
 		return "", err
 	}
 	state, paid, err := c.Settle(state, a, must(c.Award(a)))
-	return fmt.Sprint(brief, cmp, string(state), paid), err
+	return fmt.Sprint(brief.Prompt, brief.Sources, must(c.Subject()), cmp, string(state), paid), err
 }
 
 func TestBadParamsAndArgsNameTheField(t *testing.T) {
-	terms := exampleCase("flight_delay").terms
+	terms := exampleCase("flight_delay").terms()
 	for _, c := range [][3]string{
 		{`"payout": 50`, `"payout": 50.5`, "params.tiers[1].payout"},
 		{`"payout": 50`, `"payout": "50"`, "params.tiers[1].payout"},

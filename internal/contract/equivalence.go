@@ -26,12 +26,20 @@ type rule struct {
 	line  int
 	kind  ruleKind
 
+	onlyIf      int         // the bool field that says whether this one applies, or -1
+	combination combination // of the sites' reports
+
 	absolute, relative float64            // of a tolerance; meeting either is enough
 	predicate          *program           // over proposed and own
 	text               string             // a principle or criteria, for a model
 	canonical          map[string]ref.Val // synonyms: from normalised wording to name
 	names              []string           // synonyms: the canonical names, as declared
 	glossary           string             // synonyms: the table, in words for a model
+}
+
+// applies reports whether the field means anything, given the fields before it.
+func (r *rule) applies(answer *object) bool {
+	return r.onlyIf < 0 || answer.get(r.onlyIf) == types.True
 }
 
 // judged reports whether a rule is left to a model.
@@ -259,8 +267,7 @@ func (r *rule) agrees(c *Case, proposed, own ref.Val) (bool, error) {
 	case criteriaRule:
 		return false, nil // Two models can write the same words, and both fall short.
 	case toleranceRule:
-		a, b := asFloat(proposed), asFloat(own)
-		return within(a, b, r.tolerance(a, b)), nil
+		return r.near(spanOf(proposed), spanOf(own)), nil
 	case predicateRule:
 		s := c.scope()
 		s.proposed, s.own = proposed, own
@@ -268,6 +275,14 @@ func (r *rule) agrees(c *Case, proposed, own ref.Val) (bool, error) {
 		return v == types.True, err
 	}
 	return proposed.Equal(own) == types.True, nil
+}
+
+// near reports whether two numbers are within the tolerance. Of intervals, both ends must be.
+func (r *rule) near(a, b interval) bool {
+	near := func(x, y float64) bool {
+		return x == y || !math.IsInf(x, 0) && !math.IsInf(y, 0) && within(x, y, r.tolerance(x, y))
+	}
+	return near(a.low, b.low) && near(a.high, b.high)
 }
 
 // tolerance measures a relative tolerance against the smaller value, so that it
@@ -281,11 +296,20 @@ func within(a, b, allowed float64) bool {
 	return math.Abs(a-b) <= allowed*slack
 }
 
+// asFloat places a value on a line. Times, dates and durations count seconds, and an
+// interval lies at its first bound.
 func asFloat(v ref.Val) float64 {
-	if n, ok := v.(types.Int); ok {
-		return float64(n)
+	switch v := v.(type) {
+	case types.Int:
+		return float64(v)
+	case types.Double:
+		return float64(v)
+	case types.Duration:
+		return v.Seconds()
+	case interval:
+		return v.bounds()[0]
 	}
-	return float64(v.(types.Double))
+	return float64(timeOf(v).Unix())
 }
 
 func (b *answerBody) wording(i int) string {

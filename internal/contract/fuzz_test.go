@@ -3,6 +3,7 @@ package contract
 import (
 	"encoding/json"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/tallyhall/tallyhall/examples"
@@ -77,7 +78,7 @@ func FuzzParseAnswer(f *testing.F) {
 
 // FuzzAsk checks that args are read as encoding/json reads them, and always make a brief.
 func FuzzAsk(f *testing.F) {
-	terms := exampleCase("port_closure").terms
+	terms := exampleCase("port_closure").terms()
 	f.Add([]byte(`{"incident":"storm-7","statement":"It was \"shut\" \u00e9"}`))
 	f.Fuzz(func(t *testing.T, args []byte) {
 		c, err := terms.Ask(args)
@@ -85,10 +86,10 @@ func FuzzAsk(f *testing.F) {
 			return
 		}
 		must(c.Brief())
-		var want struct{ Statement string }
-		_ = json.Unmarshal(args, &want) // Empty args are not JSON, and have no statement.
-		if got := c.args.get(1).Value(); got != want.Statement {
-			t.Fatalf("got %q, want %q", got, want.Statement)
+		var want struct{ Incident *string }
+		_ = json.Unmarshal(args, &want) // Empty args are not JSON, and name no incident.
+		if want.Incident != nil && !strings.Contains(must(c.Brief()).Prompt, *want.Incident) {
+			t.Fatalf("the prompt does not name %q", *want.Incident)
 		}
 	})
 }

@@ -96,6 +96,8 @@ func (m manner) list(s *shape, raw []byte) (ref.Val, *Error) {
 	return newList(values), s.within(float64(len(values)), " items")
 }
 
+var samples = map[kind]string{timeKind: ", such as 2027-01-31T18:00:00+01:00", dateKind: ", such as 2027-01-31", durationKind: ", such as 36h"}
+
 func (m manner) value(s *shape, raw []byte) (ref.Val, *Error) {
 	switch {
 	case s.kind == objectKind && raw[0] == '{':
@@ -105,7 +107,7 @@ func (m manner) value(s *shape, raw []byte) (ref.Val, *Error) {
 	}
 	v := m.scalar(s, raw)
 	if v == nil {
-		return nil, &Error{Problem: "cannot be " + quote(string(raw)), Fix: "give a value of type " + string(s.kind)}
+		return nil, &Error{Problem: "cannot be " + quote(string(raw)), Fix: "give a value of type " + string(s.kind) + samples[s.kind]}
 	}
 	return v, s.admit(v)
 }
@@ -122,14 +124,18 @@ func (m manner) scalar(s *shape, raw []byte) ref.Val {
 			return looseBool(string(raw))
 		}
 	case intKind, numberKind:
-		if quoted && m == forgiving {
-			if f, ok := looseNumber(unquote(raw), s.unit); ok {
-				return s.number(f)
-			}
-		} else if f, err := strconv.ParseFloat(string(raw), 64); err == nil {
+		if f, ok := plainNumber(raw); ok {
 			return s.number(f)
 		}
-	case textKind, slugKind, urlKind, choiceKind:
+		if raw[0] == '{' {
+			return s.readInterval(raw)
+		}
+		if quoted && m == forgiving {
+			return s.looseQuantity(unquote(raw))
+		}
+	case timeKind, dateKind, durationKind:
+		return m.temporal(s, raw)
+	case textKind, slugKind, urlKind, zoneKind, choiceKind:
 		if quoted && m == forgiving && s.kind == choiceKind {
 			return types.String(looseChoice(unquote(raw), s.choices))
 		}
@@ -138,6 +144,11 @@ func (m manner) scalar(s *shape, raw []byte) ref.Val {
 		}
 	}
 	return nil
+}
+
+func plainNumber(raw []byte) (float64, bool) {
+	f, err := strconv.ParseFloat(string(raw), 64)
+	return f, err == nil
 }
 
 // number returns f as the shape's kind of number, or nil if it is not one.

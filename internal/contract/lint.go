@@ -16,26 +16,51 @@ import (
 type Warning struct {
 	Line                int
 	Field, Problem, Fix string
+	Fails               bool // the template is not sound until it is mended
 }
 
-func (w Warning) String() string { return (*Error)(&w).Error() }
+func (w Warning) String() string { return w.fault().Error() }
 
-// Lint looks for ways in which a sound template leaves room to cheat.
+func (w Warning) fault() *Error { return &Error{w.Line, w.Field, w.Problem, w.Fix} }
+
+// Lint looks for ways in which a template leaves room to cheat, or would seldom get an answer.
 func Lint(t *Template) []Warning {
-	warnings := t.lintSources()
+	l := linter{Template: t}
+	l.evidence()
+	l.subject()
 	for _, r := range t.rules {
-		if problem, fix := t.lintRule(&r); problem != "" {
-			warnings = append(warnings, Warning{r.line, "equivalence." + r.field.name, problem, fix})
+		problem, fix := t.lintRule(&r)
+		if problem == "" && t.usesModel() {
+			problem, fix = lintAgreement(&r)
+		}
+		if problem != "" {
+			l.warn(r.line, "equivalence."+r.field.name, problem, fix)
 		}
 	}
 	if !slices.ContainsFunc(t.rules, func(r rule) bool { return r.kind != uncheckedRule }) {
-		warnings = append(warnings, Warning{t.rules[0].line, "equivalence", "checks no field, so any answer passes", "give a field a rule"})
+		l.warn(t.rules[0].line, "equivalence", "checks no field, so any answer passes", "give a field a rule")
 	}
 	if t.Risk > 1e-6 {
-		warnings = append(warnings, Warning{t.riskLine, "risk", fmt.Sprintf("lets up to one false payout in %.0f through", 1/t.Risk), "use 1e-9 unless little is at stake"})
+		l.warn(t.riskLine, "risk", fmt.Sprintf("lets up to one false payout in %.0f through", 1/t.Risk), "use 1e-9 unless little is at stake")
 	}
-	slices.SortStableFunc(warnings, func(a, b Warning) int { return cmp.Compare(a.Line, b.Line) })
-	return warnings
+	if t.pays == unstated && t.award.tree.Expr().AsLiteral() != types.Int(0) {
+		l.warnings = append(l.warnings, Warning{
+			Line: t.award.line, Field: "award", Fails: true,
+			Problem: "is paid again each time that the same thing is asked",
+			Fix:     "add incident: {began: FIELD, within: 72h} to pay once an incident, or pays: once; or say pays: every_time",
+		})
+	}
+	slices.SortStableFunc(l.warnings, func(a, b Warning) int { return cmp.Compare(a.Line, b.Line) })
+	return l.warnings
+}
+
+type linter struct {
+	*Template
+	warnings []Warning
+}
+
+func (l *linter) warn(line int, field, problem, fix string) {
+	l.warnings = append(l.warnings, Warning{Line: line, Field: field, Problem: problem, Fix: fix})
 }
 
 // Report parses and lints one file. It writes each finding as a compiler would,
@@ -56,54 +81,68 @@ func Report(w io.Writer, filename string, source []byte) (errors, warnings int) 
 		return errors, 0
 	}
 	for _, warning := range Lint(t) {
-		write("warning", Error(warning))
-		warnings++
+		if warning.Fails {
+			write("error", *warning.fault())
+			errors++
+		} else {
+			write("warning", *warning.fault())
+			warnings++
+		}
 	}
-	fmt.Fprintf(w, "%s: %s is sound\n", filename, t.Ref())
-	return 0, warnings
+	if errors == 0 {
+		fmt.Fprintf(w, "%s: %s is sound\n", filename, t.Ref())
+	}
+	return errors, warnings
 }
 
-func (t *Template) lintSources() []Warning {
-	var warnings []Warning
-	warn := func(p *program, problem, fix string) {
-		warnings = append(warnings, Warning{p.line, p.field, problem, fix})
+func (l *linter) evidence() {
+	first := l.sources[0].addresses
+	switch {
+	case l.authority:
+	case l.fewestSources < 2:
+		l.warn(first.line, first.field, "may be a single source, which then decides alone", "list two or more, or give the list of sites min: 2; or say quorum: authority")
+	case l.quorum != nil && l.quorum.tree.Expr().AsLiteral() == types.Int(1):
+		l.warn(l.quorum.line, "quorum", "lets a single source decide alone", "use majority")
+	case l.quorum == nil && slices.ContainsFunc(l.sources, func(g *sourceGroup) bool { return g.index }):
+		l.warn(first.line, "quorum", "needs most of the sites to report, and most sites are silent on most stories", "give a number, such as quorum: 2")
 	}
-	if t.fewestItems(t.sources.root()) < 2 {
-		warn(t.sources, "may be a single source, which then decides alone", "list two or more, or give the list of sites min: 2")
-	} else if t.quorum != nil && t.quorum.root().AsLiteral() == types.Int(1) {
-		warn(t.quorum, "lets a single source decide alone", "use majority")
+	if a := l.articles; a != nil && a.words == nil && slices.ContainsFunc(l.sources, func(g *sourceGroup) bool { return g.index }) {
+		l.warn(a.patterns.line, "articles", "has no words, so the newest articles are read whatever they are about", "add words")
 	}
-	for _, f := range t.args.fields {
-		text := f
-		if f.kind == listKind {
-			text = f.item
+}
+
+// subject finds thresholds and payouts that validators would see.
+func (l *linter) subject() {
+	for i, f := range l.params.fields {
+		if l.subjectUses.params&l.award.uses.params&(1<<i) != 0 && f.kind != zoneKind {
+			l.warn(l.award.line, "params."+f.name, "is read by the award and also by what validators are asked, so a model can lean toward it, and policies that differ in it share no hearing",
+				"ask for the fact, and compare it with params."+f.name+" in the award alone")
 		}
-		if (text.kind == textKind || text.kind == urlKind) && t.sources.reads("args", f.name) {
-			warn(t.sources, "reads args."+f.name+", so whoever asks may choose the pages", "make it a slug or a choice, or move it to params")
-		}
 	}
-	return warnings
 }
 
 // fewestItems returns a lower bound on the length of a list expression.
-func (t *Template) fewestItems(e ast.Expr) int {
+func (t *Template) fewestItems(tree *ast.AST, e ast.Expr) int {
+	if tree.GetType(e.ID()).Kind() == types.StringKind {
+		return 1
+	}
 	switch e.Kind() {
 	case ast.ListKind:
 		return e.AsList().Size()
 	case ast.SelectKind:
 		field := e.AsSelect()
-		if s := (vars{t.params, t.args}).lookup([]string{field.Operand().AsIdent(), field.FieldName()}); s != nil {
-			return int(s.min)
+		if i := t.params.index(field.FieldName()); i >= 0 && field.Operand().AsIdent() == "params" {
+			return int(t.params.fields[i].min)
 		}
 	case ast.ComprehensionKind: // A map adds to its result at every step; a filter may not.
 		loop := e.AsComprehension()
-		return t.fewestItems(loop.IterRange()) * t.fewestItems(loop.LoopStep())
+		return t.fewestItems(tree, loop.IterRange()) * t.fewestItems(tree, loop.LoopStep())
 	case ast.CallKind:
 		switch args := e.AsCall().Args(); e.AsCall().FunctionName() {
 		case operators.Add:
-			return t.fewestItems(args[0]) + t.fewestItems(args[1])
+			return t.fewestItems(tree, args[0]) + t.fewestItems(tree, args[1])
 		case operators.Conditional:
-			return min(t.fewestItems(args[1]), t.fewestItems(args[2]))
+			return min(t.fewestItems(tree, args[1]), t.fewestItems(tree, args[2]))
 		}
 	}
 	return 0
@@ -120,7 +159,7 @@ func (t *Template) lintRule(r *rule) (problem, fix string) {
 	case normalisedRule, synonymsRule, uncheckedRule:
 		return "", ""
 	case toleranceRule:
-		if r.relative >= 0.25 || r.absolute >= (r.field.max-r.field.min)/4 && r.absolute > 0 {
+		if r.relative >= 0.25 || r.field.numeric() && r.absolute >= (r.field.max-r.field.min)/4 && r.absolute > 0 {
 			return "is so wide that a wrong value would pass", "allow only as much as honest readings differ"
 		}
 	case predicateRule:
@@ -133,19 +172,24 @@ func (t *Template) lintRule(r *rule) (problem, fix string) {
 		}
 	}
 	if settles(t.pay) || slices.ContainsFunc(t.update, settles) {
-		return "lets the leader choose among values that settle then reads", "pass the field through award, which must match exactly"
+		return "lets validators choose among values that settle then reads", "pass the field through award, which must match exactly"
 	}
 	return "", ""
 }
 
-func (p *program) root() ast.Expr { return p.ast.NativeRep().Expr() }
-
-// reads reports whether p mentions variable.field, or just variable if field is "".
-func (p *program) reads(variable, field string) bool {
-	return slices.ContainsFunc(subexpressions(p.ast.NativeRep()), func(e ast.NavigableExpr) bool {
-		if field == "" {
-			return e.AsIdent() == variable
-		}
-		return e.Kind() == ast.SelectKind && e.AsSelect().FieldName() == field && e.AsSelect().Operand().AsIdent() == variable
-	})
+// lintAgreement finds rules under which honest sites and models would seldom agree.
+func lintAgreement(r *rule) (problem, fix string) {
+	const longestName = 100
+	strict := r.kind == exactRule || r.kind == toleranceRule && r.absolute == 0 && r.relative == 0
+	switch {
+	case strict && r.field.kind == numberKind && r.combination == byAgreement:
+		return "needs sites to give the very same number, though they round differently", "allow for that with within, or say under combine how their numbers make one"
+	case (strict || r.kind == toleranceRule && r.absolute < 60) && (r.field.kind == timeKind || r.field.kind == durationKind):
+		return "needs sites to agree to the second", "allow for their rounding, as in within: 2h"
+	case r.kind == normalisedRule && r.field.max > longestName:
+		return "needs sites to use the same words in what may be a sentence", fmt.Sprintf("use a principle or a choice; or if it is a name, give it max: %d", longestName)
+	case strict && r.field.kind == listKind:
+		return "needs sites to list the same things in the same order", "ask for a count, or about one thing"
+	}
+	return "", ""
 }

@@ -86,7 +86,7 @@ func (t *Template) orderByDistance(class []weighted) {
 	}
 	for i := range t.rules {
 		r := &t.rules[i]
-		if r.exact() || r.kind == uncheckedRule || !r.field.numeric() {
+		if r.exact() || r.kind == uncheckedRule || !r.field.numeric() && !r.field.temporal() {
 			continue
 		}
 		value := func(w weighted) float64 { return asFloat(w.body.checked.values[i]) }
@@ -121,10 +121,13 @@ func (t *Template) Ranges(answers []Answer) []byte {
 		if len(conclusive) == 0 || r.kind == uncheckedRule || !r.field.numeric() {
 			continue
 		}
-		byValue := func(a, b *object) int { return cmp.Compare(asFloat(a.values[i]), asFloat(b.values[i])) }
+		var numbers []float64
+		for _, answer := range conclusive {
+			numbers = append(numbers, spanOf(answer.values[i]).bounds()...)
+		}
 		out = append(appendText(comma(out), r.field.name), `:{"max":`...)
-		out = append(appendJSON(out, slices.MaxFunc(conclusive, byValue).values[i]), `,"min":`...)
-		out = append(appendJSON(out, slices.MinFunc(conclusive, byValue).values[i]), '}')
+		out = append(appendNumber(out, slices.Max(numbers)), `,"min":`...)
+		out = append(appendNumber(out, slices.Min(numbers)), '}')
 	}
 	if len(out) == 1 {
 		return nil

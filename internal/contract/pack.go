@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"time"
 	"unicode/utf8"
 
 	"cel.dev/cel-go/common/types"
@@ -37,7 +38,7 @@ func (t *Template) pack(worded, checked *object) (packed, class string) {
 	all, exact := make([]byte, 1, 32), make([]byte, 1, 32)
 	for i := range t.rules {
 		switch r, start := &t.rules[i], len(all); {
-		case r.kind == uncheckedRule:
+		case r.kind == uncheckedRule || !r.applies(checked):
 		case r.judged() && worded.values[i] == nil:
 			all = append(all, 0)
 		case r.judged():
@@ -59,18 +60,32 @@ func (s *shape) pack(b []byte, v ref.Val) []byte {
 			return append(b, 1)
 		}
 		return append(b, 0)
-	case types.Int:
-		return binary.AppendVarint(b, int64(v))
-	case types.Double:
-		return packNumber(b, float64(v))
+	case types.Int, types.Double:
+		return packNumber(b, asFloat(v))
+	case interval:
+		b = binary.AppendVarint(b, int64(v.form())<<2|irregular)
+		for _, bound := range v.bounds() {
+			b = packNumber(b, bound)
+		}
+	case types.Timestamp, types.Duration:
+		return binary.AppendVarint(b, int64(asFloat(v)))
 	case types.String:
 		if s.kind == choiceKind {
 			return append(b, byte(slices.Index(s.choices, string(v))))
 		}
-		return append(binary.AppendUvarint(b, uint64(len(v))), v...)
+		return appendCounted(b, string(v))
 	case *object:
+		var given fieldSet
+		for i := range s.fields {
+			if v.has(i) {
+				given |= 1 << i
+			}
+		}
+		b = binary.AppendUvarint(b, uint64(given))
 		for i, f := range s.fields {
-			b = f.pack(b, v.get(i))
+			if given&(1<<i) != 0 {
+				b = f.pack(b, v.values[i])
+			}
 		}
 	case traits.Lister:
 		b = binary.AppendUvarint(b, uint64(length(v)))
@@ -82,10 +97,11 @@ func (s *shape) pack(b []byte, v ref.Val) []byte {
 }
 
 // A number is packed as its digits, with the count of decimals in the two low
-// bits, so that 53.5 takes two bytes. Any other is rawNumber, then its 64 bits.
-const rawNumber = 3
+// bits, so that 53.5 takes two bytes. Otherwise those bits are irregular, and the
+// rest is the form of an interval, whose bounds follow; or 0, and 64 bits follow.
+const irregular = 3
 
-var decimalScales = [rawNumber]float64{1, 10, 100}
+var decimalScales = [irregular]float64{1, 10, 100}
 
 func packNumber(b []byte, f float64) []byte {
 	for decimals, scale := range decimalScales {
@@ -93,7 +109,7 @@ func packNumber(b []byte, f float64) []byte {
 			return binary.AppendVarint(b, int64(digits)<<2|int64(decimals))
 		}
 	}
-	return binary.BigEndian.AppendUint64(binary.AppendVarint(b, rawNumber), math.Float64bits(f))
+	return binary.BigEndian.AppendUint64(binary.AppendVarint(b, irregular), math.Float64bits(f))
 }
 
 // Unpack is the inverse of [Template.Pack]. It refuses any bytes that Pack would not write.
@@ -104,11 +120,11 @@ func (t *Template) Unpack(b []byte) (Answer, error) {
 	case len(b) == 1 && b[0] > 0 && int(b[0]) <= len(inconclusives):
 		return inconclusives[b[0]-1], nil
 	}
-	u := unpacker{rest: b[1:]}
+	u := unpacker{rest: string(b[1:])}
 	worded := newObject(t.result)
 	for i := range t.rules {
 		r := &t.rules[i]
-		if r.kind == uncheckedRule || r.judged() && u.take(1)[0] == 0 {
+		if r.kind == uncheckedRule || !r.applies(worded) || r.judged() && u.take(1)[0] == 0 {
 			continue
 		}
 		worded.values[i] = u.value(t.result.fields[i])
@@ -125,36 +141,40 @@ func (t *Template) Unpack(b []byte) (Answer, error) {
 
 // An unpacker reads packed values. Once it has failed, it gives harmless ones.
 type unpacker struct {
-	rest    []byte
+	rest    string
 	trusted bool // the bytes are our own, so bounds need no second check
 	failed  bool
 }
 
-func (u *unpacker) take(n int) []byte {
+func (u *unpacker) take(n int) string {
 	if n > len(u.rest) {
-		u.failed, u.rest = true, nil
-		return make([]byte, 8)
+		u.failed, u.rest = true, ""
+		return string(make([]byte, 8))
 	}
 	taken := u.rest[:n]
 	u.rest = u.rest[n:]
 	return taken
 }
 
-func (u *unpacker) varint() int64 {
-	v, n := binary.Varint(u.rest)
+func (u *unpacker) unsigned() uint64 {
+	v, n := binary.Uvarint([]byte(u.rest[:min(len(u.rest), binary.MaxVarintLen64)]))
 	u.failed = u.failed || n <= 0
 	u.rest = u.rest[max(n, 0):]
 	return v
 }
 
+func (u *unpacker) signed() int64 {
+	v := u.unsigned()
+	return int64(v>>1) ^ -int64(v&1)
+}
+
 func (u *unpacker) count(most int) int {
-	v, n := binary.Uvarint(u.rest)
-	if n <= 0 || v > uint64(most) {
+	n := u.unsigned()
+	if n > uint64(most) {
 		u.failed = true
 		return 0
 	}
-	u.rest = u.rest[n:]
-	return int(v)
+	return int(n)
 }
 
 func (u *unpacker) value(s *shape) ref.Val {
@@ -162,9 +182,7 @@ func (u *unpacker) value(s *shape) ref.Val {
 		return nil
 	}
 	v := u.read(s)
-	if !u.failed && !u.trusted && s.admit(v) != nil {
-		u.failed = true
-	}
+	u.failed = u.failed || v == nil || !u.trusted && s.admit(v) != nil
 	return v
 }
 
@@ -172,32 +190,55 @@ func (u *unpacker) read(s *shape) ref.Val {
 	switch s.kind {
 	case boolKind:
 		return types.Bool(u.take(1)[0] == 1)
-	case intKind:
-		return types.Int(u.varint())
-	case numberKind:
-		v := u.varint()
-		if v&3 == rawNumber {
-			return s.number(math.Float64frombits(binary.BigEndian.Uint64(u.take(8))))
+	case intKind, numberKind:
+		head := u.signed()
+		if head&3 == irregular && head != irregular {
+			return s.fromInterval(u.interval(head >> 2))
 		}
-		return types.Double(float64(v>>2) / decimalScales[v&3])
+		return s.number(u.number(head))
+	case timeKind:
+		return timestamp(time.Unix(u.signed(), 0))
+	case durationKind:
+		return types.Duration{Duration: time.Duration(u.signed()) * time.Second}
 	case choiceKind:
 		return types.String(s.choices[int(u.take(1)[0])%len(s.choices)])
 	case objectKind:
-		o := newObject(s)
+		o, given := newObject(s), u.unsigned()
 		for i, f := range s.fields {
-			o.values[i] = u.value(f)
+			if given&(1<<i) != 0 || f.fallback == nil {
+				o.values[i] = u.value(f)
+			}
 		}
 		return o
 	case listKind:
-		values := make([]ref.Val, u.count(int(s.max)))
+		values := make([]ref.Val, u.count(min(int(s.max), len(u.rest))))
 		for i := range values {
 			values[i] = u.value(s.item)
 		}
 		return newList(values)
 	}
 	text := u.take(u.count(len(u.rest)))
-	u.failed = u.failed || !u.trusted && !utf8.Valid(text)
+	u.failed = u.failed || !u.trusted && !utf8.ValidString(text)
 	return types.String(text)
+}
+
+func (u *unpacker) number(head int64) float64 {
+	if head&3 == irregular {
+		return math.Float64frombits(binary.BigEndian.Uint64([]byte(u.take(8))))
+	}
+	return float64(head>>2) / decimalScales[head&3]
+}
+
+func (u *unpacker) interval(form int64) interval {
+	n := anyNumber
+	if form&1 != 0 {
+		n.low = u.number(u.signed())
+	}
+	if form&2 != 0 {
+		n.high = u.number(u.signed())
+	}
+	n.over, n.under = form&4 != 0, form&8 != 0
+	return n
 }
 
 // resultShape is the answer's shape as a result may have it: text that is unchecked
@@ -207,7 +248,7 @@ func (t *Template) resultShape() *shape {
 	result.fields = slices.Clone(result.fields)
 	for i, r := range t.rules {
 		f := *r.field
-		f.optional = r.kind == uncheckedRule || r.judged()
+		f.optional = f.optional || r.kind == uncheckedRule || r.judged()
 		if r.kind == normalisedRule {
 			f.min = 0
 		}

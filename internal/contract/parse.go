@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"cel.dev/cel-go/cel"
 	"cel.dev/cel-go/common/types"
 )
 
@@ -42,22 +43,27 @@ func parse(source []byte) (*Template, error) {
 	if err != nil {
 		return nil, err
 	}
-	root.only("name", "version", "about", "params", "require", "args", "sources", "quorum", "prompt", "answer",
-		"equivalence", "award", "risk", "audit", "order", "floor", "quiet", "appeal_window", "patience", "max_age", "speed", "state", "settle")
-	p := &parser{Template: new(Template), objects: objectTypes{byName: map[string]*shape{}, hidden: map[*shape]bool{}}}
+	root.only("name", "version", "about", "params", "require", "args", "sources", "articles", "quorum", "prompt", "answer",
+		"equivalence", "combine", "not_before", "deadline", "incident", "pays", "award", "state", "settle",
+		"risk", "audit", "order", "floor", "quiet", "appeal_window", "patience", "max_age", "speed")
+	p := &parser{
+		Template: &Template{digest: sha256.Sum256(source), began: -1},
+		objects:  objectTypes{byName: map[string]*shape{}, hidden: map[*shape]bool{}, envs: map[string]*cel.Env{}},
+	}
 	p.settings(root)
 	p.declarations(root)
 	if !root.failed() { // Expressions over broken declarations would only add noise.
-		p.equivalence(root.get("equivalence"))
+		p.equivalence(root.get("equivalence"), root.get("answer"))
+		p.result = p.resultShape()
 		p.judging(root)
 		p.settling(root.get("state"), root.get("settle"))
 	}
 	if root.failed() {
 		return nil, errors.Join(*root.errors...)
 	}
-	p.answerSchema, p.Work = p.describeAnswer(), p.divideWork()
-	p.result, p.digest = p.resultShape(), sha256.Sum256(source)
-	p.textMatters = p.readsText()
+	p.surveySubject()
+	p.answerSchema, p.Work, p.textMatters = p.describeAnswer(), p.divideWork(), p.readsText()
+	p.size += templateBytes + len(p.objects.envs)*environmentBytes + len(source)*sourceByteBytes
 	return p.Template, nil
 }
 
@@ -92,7 +98,7 @@ func (p *parser) declarations(root node) {
 	p.args = p.object(root.get("args"))
 	p.state = p.object(root.get("state"), "initial")
 	answer := root.get("answer")
-	p.answer = p.object(answer)
+	p.answer = p.object(answer, "only_if")
 	if len(p.answer.fields) == 0 {
 		answer.fail("has no fields", "declare what a model must report, as in closed: bool")
 	}
@@ -108,19 +114,22 @@ func (p *parser) judging(root node) {
 	for _, n := range root.get("require").entries() {
 		p.requires = append(p.requires, requirement{n.key, p.expression(n.required("give a condition"), vars{p.params}, types.BoolType)})
 	}
-	question := vars{p.params, p.args}
-	p.sources = p.expression(root.get("sources").required("give an expression for a list of URLs"), question, types.NewListType(types.StringType))
-	if quorum := root.get("quorum"); quorum.present() && quorum.yaml.Value != "majority" {
-		p.quorum = p.expression(quorum, question, types.IntType)
-	}
-	p.prompt = p.promptParts(root.get("prompt").required("write the question that a model must answer"), question)
-	p.award = p.expression(root.get("award").required("give an expression for what an answer is worth, or 0"), vars{p.params, p.args, p.answer}, types.IntType)
+	// A subject may know the day but nothing finer, or no two questions would share one.
+	p.evidence(root, vars{p.params, p.args, today})
+	p.timing(root, vars{p.params, p.args})
+	p.award = p.expression(root.get("award").required("give an expression for what an answer is worth, or 0"), vars{p.params, p.args, asked, p.answer}, types.IntType)
 }
+
+// These variables say when a question was asked.
+var (
+	asked = &shape{name: "asked", kind: timeKind, celType: types.TimestampType}
+	today = &shape{name: "today", kind: dateKind, celType: types.StringType, max: shortText}
+)
 
 func (p *parser) settling(state, settle node) {
 	settle.only("pay", "state")
 	amount := &shape{kind: intKind, celType: types.IntType}
-	outcome := vars{p.params, p.args, p.answer, p.state}.with("award", amount)
+	outcome := vars{p.params, p.args, asked, p.answer, p.state}.with("award", amount)
 	p.pay = p.expression(settle.get("pay"), outcome, types.IntType)
 
 	updates := settle.get("state")
@@ -132,45 +141,19 @@ func (p *parser) settling(state, settle node) {
 	}
 }
 
-// promptParts cuts a prompt at its {{ holes }}.
-func (p *parser) promptParts(n node, vs vars) []promptPart {
-	rest := n.text()
-	if rest == "" {
-		if n.is(scalar) {
-			n.fail("is empty", "write the question that a model must answer")
-		}
-		return nil
-	}
-	var parts []promptPart
-	n.line = n.textLine()
-	for {
-		text, after, found := strings.Cut(rest, "{{")
-		if !found {
-			return append(parts, promptPart{text: text})
-		}
-		n.line += strings.Count(text, "\n")
-		var hole string
-		if hole, rest, found = strings.Cut(after, "}}"); !found {
-			n.fail("has {{ with no }}", "close the expression")
-			return nil
-		}
-		parts = append(parts, promptPart{text, p.compile(n, hole, vs, types.StringType, types.IntType, types.DoubleType, types.BoolType)})
-		n.line += strings.Count(hole, "\n")
-	}
-}
-
 // expression compiles the CEL at n. It returns nil if n is left out or faulty.
-func (p *parser) expression(n node, vs vars, want *types.Type) *program {
+func (p *parser) expression(n node, vs vars, want ...*types.Type) *program {
 	text := n.text()
 	if !n.is(scalar) {
 		return nil
 	}
 	n.line = n.textLine()
-	return p.compile(n, text, vs, want)
+	return p.compile(n, text, vs, want...)
 }
 
 func (p *parser) compile(n node, text string, vs vars, want ...*types.Type) *program {
-	if p.expressions++; p.expressions > maxExpressions {
+	p.expressions++
+	if p.expressions > maxExpressions {
 		n.fail("is one expression too many", fmt.Sprintf("use at most %d in a template", maxExpressions))
 		return nil
 	}
@@ -180,10 +163,12 @@ func (p *parser) compile(n node, text string, vs vars, want ...*types.Type) *pro
 		n.fail(bad.Problem, bad.Fix)
 		return nil
 	}
-	if p.work += prog.work; p.work > maxWork {
+	p.work += prog.work
+	if p.work > maxWork {
 		n.fail("makes the template as a whole cost too much", "use fewer loops, or give the lists that they read a smaller max")
 		return nil
 	}
+	p.size += programBytes + prog.once*nodeBytes
 	prog.field, prog.line = n.path, n.line
 	return prog
 }

@@ -14,13 +14,32 @@ const ruleHelp = "use exact, normalised or unchecked; or one of within, synonyms
 
 // equivalence gives each field of the answer its rule. There is no default: a
 // field is unchecked only if its author says so.
-func (p *parser) equivalence(n node) {
+func (p *parser) equivalence(n, answer node) {
 	n.only(p.answer.fieldNames()...)
 	for _, f := range p.answer.fields {
 		r := p.rule(n.get(f.name), f)
 		p.objects.hidden[f] = r.kind == uncheckedRule
+		f.takesBounds = f.numeric() && (r.kind == exactRule || r.kind == toleranceRule)
+		r.onlyIf = p.condition(answer.get(f.name).get("only_if"), f)
 		p.rules = append(p.rules, r)
 	}
+}
+
+// condition reads the name of the field on which another depends, and returns its index or -1.
+func (p *parser) condition(n node, field *shape) int {
+	if !n.present() {
+		return -1
+	}
+	i := p.answer.index(n.text())
+	if i < 0 || i >= len(p.rules) || p.rules[i].field.kind != boolKind || p.rules[i].kind != exactRule {
+		n.fail("is not an earlier field that is a bool and is compared by exact", "declare one first, such as happened: bool")
+		return -1
+	}
+	if field.kind == listKind || field.kind == objectKind {
+		n.fail("is not for a list or an object", "give it a default instead")
+	}
+	field.optional = true
+	return i
 }
 
 func (p *parser) rule(n node, field *shape) rule {
@@ -39,8 +58,8 @@ func (p *parser) rule(n node, field *shape) rule {
 	}
 	switch r.kind {
 	case toleranceRule:
-		if !field.numeric() {
-			n.fail("is a rule for numbers, and the field is a "+string(field.kind), "use another rule")
+		if !field.numeric() && !field.temporal() {
+			n.fail("is a rule for numbers and times, and the field is a "+string(field.kind), "use another rule")
 		}
 	case normalisedRule, synonymsRule, principleRule, criteriaRule:
 		if field.kind != textKind {
@@ -67,8 +86,14 @@ func (p *parser) ruleValue(n node, r *rule) {
 	}
 }
 
-// readTolerance reads 2, 5% or [2, 5%].
+// readTolerance reads 2, 5% or [2, 5%]; or for times, 2h.
 func (r *rule) readTolerance(n node) {
+	if r.field.temporal() {
+		if d := n.duration(0, 366*day); d != nil {
+			r.absolute = d.Seconds()
+		}
+		return
+	}
 	bounds := []node{n}
 	if n.is(sequence) {
 		bounds = n.items()

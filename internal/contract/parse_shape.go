@@ -41,11 +41,11 @@ func (p *parser) object(n node, extra ...string) *shape {
 // shape declares one value: either a bare type, or a mapping with a type key.
 func (p *parser) shape(n node, extra ...string) *shape {
 	typeName := n
-	if n.is(mapping) {
+	if n.is(pairs) {
 		typeName = n.get("type")
 	}
 	s := &shape{}
-	s.kind = kind(typeName.required("give a type, such as text").oneOf("text", "bool", "int", "number", "slug", "url", "choice", "list", "object"))
+	s.kind = kind(typeName.required("give a type, such as text").oneOf("text", "bool", "int", "number", "slug", "url", "time", "date", "duration", "zone", "choice", "list", "object"))
 	keys := []string{"min", "max"}
 	switch s.kind {
 	case boolKind:
@@ -63,6 +63,18 @@ func (p *parser) shape(n node, extra ...string) *shape {
 	case slugKind:
 		s.celType = types.StringType
 		s.readBounds(n, 0, 100, maxText)
+	case timeKind, dateKind:
+		s.celType, s.max, keys = types.TimestampType, shortText, []string{"unit"}
+		if s.kind == dateKind {
+			s.celType = types.StringType
+		}
+		if n.get("unit").present() {
+			s.unit = n.get("unit").oneOf("seconds", "milliseconds")
+		}
+	case durationKind:
+		s.celType, keys = types.DurationType, nil
+	case zoneKind:
+		s.celType, s.max, keys = types.StringType, shortText, nil
 	case choiceKind:
 		s.celType, keys = types.StringType, []string{"of"}
 		s.readChoices(n.get("of"))
@@ -75,7 +87,7 @@ func (p *parser) shape(n node, extra ...string) *shape {
 	case objectKind:
 		s, keys = p.object(n.get("fields").required("declare the object's fields")), []string{"fields"}
 	}
-	if n.is(mapping) {
+	if n.is(pairs) {
 		n.only(slices.Concat([]string{"type", "about", "default"}, keys, extra)...)
 	}
 	s.name, s.about = n.key, strings.TrimSpace(n.get("about").text())
@@ -129,7 +141,7 @@ func (s *shape) appendDefault(b []byte, n node) []byte {
 			b = s.item.appendDefault(comma(b), item)
 		}
 		return append(b, ']')
-	case s.celType != types.StringType && plainValue.MatchString(n.text()):
+	case (s.numeric() || s.kind == boolKind) && plainValue.MatchString(n.text()):
 		return append(b, n.text()...)
 	}
 	return appendText(b, n.text())

@@ -162,7 +162,15 @@ func TestLint(t *testing.T) {
 		{"single source", []string{"params: {sites: {type: list, of: url}}"}},
 		{"single source", []string{`sources: params.sites.filter(s, s != "")`}},
 		{"single source", []string{"quorum: 1"}},
-		{"may choose the pages", []string{"sources: params.sites.map(s, s + args.note)"}},
+		{"", []string{`sources: '"http://a.example"'`, "quorum: authority"}},
+		{"lean toward it", []string{"prompt: Over {{ params.zero }}?", "award: answer.n - params.zero"}},
+		{"lean toward it", []string{"sources: params.sites.map(s, s + string([params][0].zero))", "award: params.zero"}},
+		{"very same number", []string{"answer: {n: number}", "equivalence: {n: exact}", "award: 1"}},
+		{"", []string{"answer: {n: number}", "equivalence: {n: exact}", "combine: {n: median}", "award: 1"}},
+		{"to the second", []string{"answer: {n: time}", "equivalence: {n: exact}", "award: 1"}},
+		{"same words", []string{"equivalence: {n: exact, aside: normalised}"}},
+		{"silent on most stories", []string{"sources: [index: params.sites]", `articles: {pattern: '"/*"', words: '"x"', from: today}`}},
+		{"has no words", []string{"sources: [index: params.sites]", "quorum: 2", `articles: {pattern: '"/*"', from: today}`}},
 		{"so wide", []string{"equivalence: {n: {within: 50%}, aside: unchecked}"}},
 		{"does not compare", []string{"equivalence: {n: {predicate: proposed > 0}, aside: unchecked}"}},
 		{"too brief", []string{"equivalence: {n: exact, aside: {principle: similar}}"}},
@@ -171,7 +179,7 @@ func TestLint(t *testing.T) {
 		{"checks no field", []string{"equivalence: {n: unchecked, aside: unchecked}", "award: 1"}},
 		{"one false payout in 100", []string{"risk: 0.01"}},
 	} {
-		got := Lint(must(Parse(edited(c.edits...))))
+		got := Lint(must(Parse(edited(append(c.edits, "pays: every_time")...))))
 		if len(got) != min(len(c.want), 1) || !strings.Contains(fmt.Sprint(got), c.want) {
 			t.Errorf("%q: got %v, want %q", c.edits, got, c.want)
 		}
@@ -181,12 +189,15 @@ func TestLint(t *testing.T) {
 func ExampleReport() {
 	var out strings.Builder
 	Report(&out, "typo.yaml", edited("award: answer.m"))
-	Report(&out, "lone.yaml", edited("quorum: 1"))
+	Report(&out, "lone.yaml", edited("quorum: 1", "pays: once"))
+	Report(&out, "greedy.yaml", edited())
 	fmt.Print(out.String())
 	// Output:
 	// typo.yaml:8: error: award: undefined field 'm'
-	//     fix: here you can read params.sites, params.ns, params.zero, args.note, answer.n
+	//     fix: here you can read params.sites, params.ns, params.zero, args.note, asked, answer.n
 	// lone.yaml:9: warning: quorum: lets a single source decide alone
 	//     fix: use majority
 	// lone.yaml: test is sound
+	// greedy.yaml:8: error: award: is paid again each time that the same thing is asked
+	//     fix: add incident: {began: FIELD, within: 72h} to pay once an incident, or pays: once; or say pays: every_time
 }

@@ -1,38 +1,125 @@
 package contract
 
 import (
+	"slices"
 	"strings"
 	"time"
 
 	"cel.dev/cel-go/cel"
+	"cel.dev/cel-go/common/ast"
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
+	"cel.dev/cel-go/common/types/traits"
 )
 
 // A program is one of a template's CEL expressions, checked and ready to run.
 type program struct {
-	field string
-	line  int
-	ast   *cel.Ast
-	run   cel.Program
-	work  time.Duration // see [Work]
+	field     string
+	line      int
+	tree      *ast.AST
+	run       cel.Program
+	limit     int           // in steps; 0 for one that maps data, and shares its scope's
+	once      int           // the steps that it takes to run each of its parts once
+	work      time.Duration // see [Work]
+	uses      uses
+	names     []string  // that it reads, as in "own", "answer" and "answer.hours"
+	constants []float64 // the numbers that it states
 }
 
-// A scope holds the variables of one evaluation. The type checker has made sure
+// uses says which params and args some expressions read.
+type uses struct{ params, args fieldSet }
+
+func usesOf(programs ...*program) (all uses) {
+	for _, p := range programs {
+		if p != nil {
+			all = uses{all.params | p.uses.params, all.args | p.uses.args}
+		}
+	}
+	return all
+}
+
+// survey notes what p reads. To use an object whole, as [params] does, is to read all of it.
+func (p *program) survey(vs vars) {
+	for _, e := range subexpressions(p.tree) {
+		switch constant := e.AsLiteral().(type) {
+		case types.Int, types.Double:
+			p.constants = append(p.constants, asFloat(constant))
+		}
+		v := slices.IndexFunc(vs, func(v *shape) bool { return v.name == e.AsIdent() })
+		if v < 0 {
+			continue
+		}
+		p.names = append(p.names, vs[v].name)
+		parent, ok := e.Parent()
+		whole := !ok || parent.Kind() != ast.SelectKind
+		for i, f := range vs[v].fields {
+			if whole || parent.AsSelect().FieldName() == f.name {
+				p.note(vs[v].name, i, f)
+			}
+		}
+	}
+}
+
+func (p *program) note(variable string, i int, field *shape) {
+	if p.reads(variable, field.name) {
+		return
+	}
+	p.names = append(p.names, variable+"."+field.name)
+	switch variable {
+	case "params":
+		p.uses.params |= 1 << i
+	case "args":
+		p.uses.args |= 1 << i
+	default:
+		return
+	}
+	p.work += time.Duration(field.unpackingSteps()) * stepTime
+}
+
+// reads reports whether p reads variable.field, or just variable if field is "".
+func (p *program) reads(variable, field string) bool {
+	return p != nil && slices.Contains(p.names, strings.TrimSuffix(variable+"."+field, "."))
+}
+
+// A scope holds the variables of some evaluations. The type checker has made sure
 // that a program reads only those that its caller sets.
 type scope struct {
-	params, args, answer, state *object
-	award, paid, proposed, own  ref.Val
+	terms    *Terms
+	question *Case
+	meter    meter
+
+	params, args               object // as much of them as has been needed
+	answer, state, row         *object
+	award, paid, proposed, own ref.Val
+	rows                       ref.Val
+}
+
+func (s *scope) unpack(u uses) {
+	t := s.terms.template
+	if s.params.shape == nil {
+		values, split := make([]ref.Val, len(t.params.fields)+len(t.args.fields)), len(t.params.fields)
+		s.params, s.args = object{t.params, values[:split]}, object{t.args, values[split:]}
+	}
+	s.terms.params.unpack(&s.params, u.params)
+	if u.args != 0 {
+		s.question.args.unpack(&s.args, u.args)
+	}
 }
 
 func (s *scope) Parent() cel.Activation { return nil }
 
 func (s *scope) ResolveName(name string) (any, bool) {
 	switch name {
+	case meterName:
+		return &s.meter, true
 	case "params":
-		return s.params, true
+		return &s.params, true
 	case "args":
-		return s.args, true
+		return &s.args, true
+	case "asked":
+		return timestamp(s.question.asked), true
+	case "today":
+		return types.String(s.question.day()), true
 	case "answer":
 		return s.answer, true
 	case "state":
@@ -45,11 +132,23 @@ func (s *scope) ResolveName(name string) (any, bool) {
 		return s.proposed, true
 	case "own":
 		return s.own, true
+	case "row":
+		return s.row, true
+	case "rows":
+		return s.rows, true
 	}
 	return nil, false
 }
 
 func (p *program) eval(s *scope) (ref.Val, error) {
+	s.unpack(p.uses)
+	if p.limit > 0 {
+		s.meter.left = p.limit
+	}
+	s.meter.left -= p.once
+	if s.meter.left < 0 {
+		return nil, p.failure(costsTooMuch, "")
+	}
 	v, _, err := p.run.Eval(s)
 	if err != nil {
 		return nil, p.failure(describeFailure(err), "")
@@ -69,9 +168,41 @@ func (p *program) evalInt(s *scope) (int64, error) {
 	return int64(n), nil
 }
 
+// evalTime evaluates a time, or a date.
+func (p *program) evalTime(s *scope) (time.Time, error) {
+	v, err := p.eval(s)
+	if err != nil {
+		return time.Time{}, err
+	}
+	if date, ok := v.(types.String); ok && !isDate(string(date)) {
+		return time.Time{}, p.failure(quote(string(date))+" is not a date", "write it as 2027-01-31")
+	}
+	return timeOf(v).UTC(), nil
+}
+
+// evalTexts evaluates a list of texts, or one.
+func (p *program) evalTexts(s *scope) ([]string, error) {
+	v, err := p.eval(s)
+	if err != nil {
+		return nil, err
+	}
+	values := []ref.Val{v}
+	if list, ok := v.(traits.Lister); ok {
+		values = items(list)
+	}
+	texts := make([]string, len(values))
+	for i, v := range values {
+		text, _ := v.(types.String)
+		texts[i] = string(text)
+	}
+	return texts, nil
+}
+
 func (p *program) failure(problem, fix string) *Error {
 	return &Error{Line: p.line, Field: p.field, Problem: problem, Fix: fix}
 }
+
+const costsTooMuch = "costs too much"
 
 // describeFailure words a CEL error afresh. The library's own message may print
 // a map or an address, and two nodes must never store different reasons.
@@ -81,8 +212,10 @@ func describeFailure(err error) string {
 		{"modulus by zero", "divides by zero"},
 		{"integer overflow", "overflows"},
 		{"no such key", "looks up a key that is not there"},
+		{"no such zone", "names a time zone that does not exist"},
+		{"no such time", "names a date or a time of day that does not exist"},
 		{"index out of", "looks past the end of a list or text"},
-		{"operation cancelled", "costs too much"},
+		{"operation cancelled", costsTooMuch},
 	} {
 		if strings.HasPrefix(err.Error(), f[0]) {
 			return f[1]

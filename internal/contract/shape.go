@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"cel.dev/cel-go/common/types"
@@ -18,15 +19,19 @@ import (
 type kind string
 
 const (
-	boolKind   kind = "bool"
-	intKind    kind = "int"
-	numberKind kind = "number"
-	textKind   kind = "text"
-	slugKind   kind = "slug"
-	urlKind    kind = "url"
-	choiceKind kind = "choice"
-	listKind   kind = "list"
-	objectKind kind = "object"
+	boolKind     kind = "bool"
+	intKind      kind = "int"
+	numberKind   kind = "number"
+	textKind     kind = "text"
+	slugKind     kind = "slug"
+	urlKind      kind = "url"
+	timeKind     kind = "time"
+	dateKind     kind = "date"
+	durationKind kind = "duration"
+	zoneKind     kind = "zone"
+	choiceKind   kind = "choice"
+	listKind     kind = "list"
+	objectKind   kind = "object"
 )
 
 // maxMagnitude keeps every whole number exact in any JSON reader.
@@ -35,14 +40,15 @@ const maxMagnitude = 1e15
 // A shape is the declared type of a value. Every shape is bounded, which is
 // what lets the cost of an expression be known before it runs.
 type shape struct {
-	name     string // of the field that has this shape
-	kind     kind
-	celType  *types.Type
-	about    string
-	min, max float64 // a number's value, a text's characters or a list's items
-	unit     string
-	fallback ref.Val // stands in for a missing value; nil if one is required
-	optional bool    // may be missing even so
+	name        string // of the field that has this shape
+	kind        kind
+	celType     *types.Type
+	about       string
+	min, max    float64 // a number's value, a text's characters or a list's items
+	unit        string
+	fallback    ref.Val // stands in for a missing value; nil if one is required
+	optional    bool    // may be missing even so
+	takesBounds bool    // a number of the answer, which may be an [interval]
 
 	choices []string // of a choice
 	item    *shape   // of a list
@@ -51,6 +57,27 @@ type shape struct {
 }
 
 func (s *shape) numeric() bool { return s.kind == intKind || s.kind == numberKind }
+
+func (s *shape) temporal() bool {
+	return s.kind == timeKind || s.kind == dateKind || s.kind == durationKind
+}
+
+// blank returns what expressions see of a field that does not apply.
+func (s *shape) blank() ref.Val {
+	switch {
+	case s.fallback != nil:
+		return s.fallback
+	case s.kind == boolKind:
+		return types.False
+	case s.numeric():
+		return s.number(0)
+	case s.kind == timeKind:
+		return timestamp(time.Time{})
+	case s.kind == durationKind:
+		return types.Duration{}
+	}
+	return types.String("")
+}
 
 // index returns the position of the named field, or -1.
 func (s *shape) index(name string) int {
@@ -72,6 +99,14 @@ func (s *shape) admit(v ref.Val) *Error {
 		return s.within(float64(v), "")
 	case types.Double:
 		return s.within(float64(v), "")
+	case types.Duration:
+		if v.Duration < 0 || v.Duration > maxDuration {
+			return &Error{Problem: "is out of range", Fix: "keep it from 0s to 200 years"}
+		}
+	case types.Timestamp:
+		if !inCalendar(v.Time) {
+			return &Error{Problem: "is out of range", Fix: "keep it within the years 1 to 9999"}
+		}
 	case types.String:
 		return s.admitText(string(v))
 	case traits.Lister:
@@ -99,8 +134,17 @@ func (s *shape) admitText(text string) *Error {
 			return &Error{Problem: quote(text) + " is not a slug", Fix: "use only letters, digits, - and _"}
 		}
 	case urlKind:
-		if _, ok := hostOf(text); !ok {
+		if parseAddress(text) == nil {
 			return notAnAddress(text)
+		}
+		return s.within(float64(len(text)), " bytes")
+	case dateKind:
+		if !isDate(text) {
+			return &Error{Problem: quote(text) + " is not a date", Fix: "write it as 2027-01-31"}
+		}
+	case zoneKind:
+		if findZone(text) == nil {
+			return &Error{Problem: quote(text) + " is not a time zone", Fix: "use a name such as America/New_York or UTC"}
 		}
 	}
 	return s.within(float64(utf8.RuneCountInString(text)), " characters")

@@ -3,33 +3,91 @@ package contract
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
+	"time"
 )
+
+// maxLinks bounds the links of one case: those that were cited, and those of every appeal.
+const maxLinks = 64
 
 // A Subject names what validators are asked to find out. Questions with the same
 // Key get the same answer from a seat, whatever their thresholds and payouts.
 type Subject struct {
-	Key   [16]byte // of the template, the prompt, the sources and the links
+	Key   [16]byte // of the template, the prompt, the sources, the links and all else that a seat's answer depends on
 	Pages [16]byte // of the sources alone
 }
 
 // Subject returns the case's subject. It fails if [Case.Brief] would.
 func (c *Case) Subject() (Subject, error) {
-	b, err := c.template.brief(c.scope())
+	t, s := c.template, c.scope()
+	b, err := c.brief(s)
 	if err != nil {
 		return Subject{}, err
 	}
 	text := make([]byte, 0, 1024)
-	add := func(s string) { text = append(binary.AppendUvarint(text, uint64(len(s))), s...) }
-	for _, source := range b.Sources {
-		add(source)
+	for i, address := range b.Sources {
+		text = appendCounted(appendCounted(text, address), b.readings[i].selector)
 	}
 	pages := sha256.Sum256(text)
-	text = append(append(append(text[:0], pages[:]...), c.template.digest[:]...), byte(b.Quorum))
-	add(b.Prompt)
+
+	text = append(append(append(text[:0], pages[:]...), t.digest[:]...), byte(b.Quorum))
+	for _, r := range b.readings {
+		text = append(text, byte(slices.Index(t.sources, r.group)))
+	}
+	text = appendTexts(appendCounted(text, b.Prompt), b.Links)
+	if a := b.Articles; a != nil {
+		text = appendTime(appendTime(appendTexts(appendTexts(text, a.Words), a.patterns), a.From), a.Until)
+	}
+	text = c.args.appendSome(s.terms.params.appendSome(text, t.seatUses.params), t.seatUses.args)
+	if t.seatReadsToday {
+		text = append(text, b.Day...)
+	}
+	// What was heard before the earliest moment or the deadline must not answer a question after it.
+	for _, p := range []*program{t.earliest, t.deadline} {
+		if p == nil {
+			continue
+		}
+		moment, err := p.evalTime(s)
+		if err != nil {
+			return Subject{}, err
+		}
+		if c.asked.Before(moment) {
+			moment = time.Time{}
+		}
+		text = appendTime(text, moment)
+	}
 	key := sha256.Sum256(text)
 	return Subject{Key: [16]byte(key[:]), Pages: [16]byte(pages[:])}, nil
 }
 
-// WithLinks returns the same question with more addresses to read. It drops those
-// that the template does not admit.
-func (c *Case) WithLinks(links []string) *Case { return c }
+func appendTime(b []byte, t time.Time) []byte { return binary.AppendVarint(b, t.Unix()) }
+
+func appendTexts(b []byte, texts []string) []byte {
+	b = binary.AppendUvarint(b, uint64(len(texts)))
+	for _, text := range texts {
+		b = appendCounted(b, text)
+	}
+	return b
+}
+
+// WithLinks returns the same question with more addresses to read. It drops those that
+// the template does not admit, those that it reads already, and any after the first 64.
+func (c *Case) WithLinks(links []string) *Case {
+	if c.template.articles == nil || len(links) == 0 {
+		return c
+	}
+	b, err := c.Brief()
+	if err != nil {
+		return c
+	}
+	linked := *c
+	linked.links = b.Links
+	for _, link := range links {
+		known := slices.Contains(linked.links, link) || slices.Contains(b.Sources, link)
+		if !known && len(linked.links) < maxLinks && b.Articles.Admits(link) {
+			linked.links = append(linked.links, link)
+		}
+	}
+	slices.Sort(linked.links)
+	return &linked
+}

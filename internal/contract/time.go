@@ -4,9 +4,98 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"cel.dev/cel-go/common/types"
+	"cel.dev/cel-go/common/types/ref"
 )
 
-const day = 24 * time.Hour
+const (
+	day         = 24 * time.Hour
+	maxDuration = 200 * 365 * day
+)
+
+// A field holds a time in whole seconds and in UTC, so that it has one spelling.
+func timestamp(t time.Time) types.Timestamp {
+	return types.Timestamp{Time: time.Unix(t.Unix(), 0).UTC()}
+}
+
+func inCalendar(t time.Time) bool { return t.UTC().Year() >= 1 && t.UTC().Year() <= 9999 }
+
+func isDate(text string) bool {
+	t, err := time.Parse(time.DateOnly, text)
+	return err == nil && inCalendar(t)
+}
+
+// timeOf returns a time, or the start of a date in UTC.
+func timeOf(v ref.Val) time.Time {
+	if date, ok := v.(types.String); ok {
+		t, _ := time.Parse(time.DateOnly, string(date)) // What is no date is the zero time.
+		return t
+	}
+	return v.(types.Timestamp).Time
+}
+
+// looseLayouts are how models and feeds write times. None has a zone's abbreviation,
+// whose meaning depends on the reader, or a date such as 03/04/2025, which needs a guess.
+var looseLayouts = []string{
+	time.RFC3339, "2006-01-02T15:04Z07:00", "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05", "2006-01-02T15:04",
+	"2006-01-02 15:04:05Z07:00", "2006-01-02 15:04Z07:00", "2006-01-02 15:04:05 Z07:00", time.DateTime, "2006-01-02 15:04", time.DateOnly,
+	"2006/01/02 15:04", "2006/01/02", time.RFC1123Z, "Mon, 02 Jan 2006 15:04:05",
+	"2 January 2006 15:04", "2 January 2006", "2 Jan 2006", "January 2, 2006 15:04", "January 2, 2006", "Jan 2, 2006", "Jan 2 2006",
+}
+
+// readTime reads a time or a date. One that states no offset is in UTC.
+func (m manner) readTime(text string, k kind) (time.Time, bool) {
+	layouts := looseLayouts
+	switch {
+	case m == forgiving:
+		text = strings.TrimSuffix(strings.TrimSuffix(strings.TrimSpace(text), " UTC"), " GMT")
+	case k == dateKind:
+		layouts = []string{time.DateOnly}
+	default:
+		layouts = layouts[:1]
+	}
+	for _, layout := range layouts {
+		if t, err := time.ParseInLocation(layout, text, time.UTC); err == nil {
+			return t, inCalendar(t)
+		}
+	}
+	return time.Time{}, false
+}
+
+// temporal reads raw JSON as a time, a date or a duration. It returns nil if it is not one.
+func (m manner) temporal(s *shape, raw []byte) ref.Val {
+	text := string(raw)
+	if raw[0] == '"' {
+		text = unquote(raw)
+	}
+	if s.kind == durationKind {
+		d, ok := parseDuration(text)
+		if !ok && m == forgiving && strings.ContainsFunc(text, func(r rune) bool { return 'a' <= r && r <= 'z' }) {
+			seconds, isNumber := looseNumber(text, "seconds")
+			d, ok = time.Duration(min(max(seconds, -1), 1+maxDuration.Seconds()))*time.Second, isNumber
+		}
+		if !ok {
+			return nil
+		}
+		return types.Duration{Duration: d.Truncate(time.Second)}
+	}
+	t, ok := m.readTime(text, s.kind)
+	if count, err := strconv.ParseInt(text, 10, 64); err == nil && s.unit != "" { // Since 1970, as feeds count.
+		if s.unit == "milliseconds" {
+			count /= 1000
+		}
+		t = time.Unix(count, 0).UTC()
+		ok = inCalendar(t)
+	}
+	switch {
+	case !ok:
+		return nil
+	case s.kind == dateKind:
+		return types.String(t.Format(time.DateOnly))
+	}
+	return timestamp(t)
+}
 
 // parseDuration reads Go's notation, with whole days before it if need be: 90m, 7d, 1d12h.
 func parseDuration(text string) (time.Duration, bool) {

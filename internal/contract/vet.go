@@ -10,7 +10,7 @@ import (
 )
 
 // functions lists all that an expression may call. What is missing either could
-// differ among nodes (time zones), escapes the type checker (dyn), or can build
+// differ among nodes (the machine's time zones), escapes the type checker (dyn), or can build
 // a huge value in one step (format, replace).
 var functions = []string{
 	operators.Conditional, operators.LogicalAnd, operators.LogicalOr, operators.LogicalNot,
@@ -21,27 +21,39 @@ var functions = []string{
 	"contains", "startsWith", "endsWith", "lowerAscii", "upperAscii", "trim", "substring", "join", "strings.quote",
 	"math.@min", "math.@max", "math.abs", "math.ceil", "math.floor", "math.round",
 	"first", "last", "orValue", "hasValue",
+	"timestamp", "duration", "at", "date", "clock", "weekday", "add_days", "minutes", "hours", "days", "sum", "escape",
 }
 
-// vetSyntax counts loops, and refuses what could make type checking itself slow.
-func vetSyntax(tree *ast.AST) (loops int, bad *Error) {
+// vetSyntax refuses what could make type checking itself slow.
+func vetSyntax(tree *ast.AST) *Error {
+	loops := 0
 	for _, e := range subexpressions(tree) {
 		switch e.Kind() {
 		case ast.ComprehensionKind:
-			if loops++; loops > maxLoops {
-				return 0, refuse(tree, e, "has too many loops to bound its cost", fmt.Sprintf("use at most %d", maxLoops))
+			loops++
+			if loops > maxLoops {
+				return refuse(tree, e, "has too many loops to bound its cost", fmt.Sprintf("use at most %d", maxLoops))
+			}
+		case ast.CallKind:
+			if call := e.AsCall(); call.FunctionName() == "join" && slices.ContainsFunc(call.Args(), isLongOrComputed) {
+				return refuse(tree, e, "joins with a separator whose cost is not bounded", fmt.Sprintf("write it as a constant of up to %d bytes", maxSeparator))
 			}
 		case ast.StructKind:
-			return 0, refuse(tree, e, "builds an object", "use plain values and lists")
+			return refuse(tree, e, "builds an object", "use plain values and lists")
 		case ast.MapKind:
 			for _, entry := range e.AsMap().Entries() {
 				if entry.AsMapEntry().Key().Kind() != ast.LiteralKind {
-					return 0, refuse(tree, e, "computes the key of a map", "write each key as a constant")
+					return refuse(tree, e, "computes the key of a map", "write each key as a constant")
 				}
 			}
 		}
 	}
-	return loops, nil
+	return nil
+}
+
+func isLongOrComputed(separator ast.Expr) bool {
+	text, ok := separator.AsLiteral().(types.String)
+	return !ok || len(text) > maxSeparator
 }
 
 // vetTypes refuses what could differ among nodes, or hide its cost.
@@ -51,7 +63,7 @@ func vetTypes(tree *ast.AST) *Error {
 			return refuse(tree, e, "calls "+e.AsCall().FunctionName()+", which contracts may not use", "see the list of functions in docs/CONTRACTS.md")
 		}
 		if comparesObjects(tree, e) {
-			return refuse(tree, e, "compares whole objects, whose cost cannot be bounded", "compare their fields")
+			return refuse(tree, e, "compares whole objects or maps, whose cost cannot be bounded", "compare their fields")
 		}
 		if e.Kind() == ast.ComprehensionKind && tree.GetType(e.AsComprehension().IterRange().ID()).Kind() != types.ListKind {
 			return refuse(tree, e, "loops over a map, whose order differs among nodes", "loop over a list")
@@ -59,6 +71,8 @@ func vetTypes(tree *ast.AST) *Error {
 		switch t := tree.GetType(e.ID()); t.Kind() {
 		case types.DynKind:
 			return refuse(tree, e, "has a part whose type is unknown", "do not mix types in a list or a call")
+		case types.NullTypeKind, types.BytesKind:
+			return refuse(tree, e, "uses null or bytes, which no field can hold", "use a default, or text")
 		case types.ListKind, types.MapKind:
 			for _, inner := range t.Parameters() {
 				if len(inner.Parameters()) > 0 {
@@ -70,7 +84,7 @@ func vetTypes(tree *ast.AST) *Error {
 	return nil
 }
 
-// comparesObjects finds what CEL would count as one step, however large the objects.
+// comparesObjects finds what the meter would count as one step, however large the objects.
 func comparesObjects(tree *ast.AST, e ast.Expr) bool {
 	switch call := e.AsCall(); call.FunctionName() {
 	case operators.Equals, operators.NotEquals, operators.In:
@@ -80,7 +94,7 @@ func comparesObjects(tree *ast.AST, e ast.Expr) bool {
 }
 
 func holdsObject(t *types.Type) bool {
-	return t.Kind() == types.StructKind || slices.ContainsFunc(t.Parameters(), holdsObject)
+	return t.Kind() == types.StructKind || t.Kind() == types.MapKind || t.Kind() == types.OpaqueKind || slices.ContainsFunc(t.Parameters(), holdsObject)
 }
 
 func subexpressions(tree *ast.AST) []ast.NavigableExpr {

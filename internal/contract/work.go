@@ -1,31 +1,20 @@
 package contract
 
-import (
-	"slices"
-	"time"
-
-	"cel.dev/cel-go/cel"
-	"cel.dev/cel-go/common/ast"
-	"cel.dev/cel-go/common/cost"
-	"cel.dev/cel-go/common/types"
-)
+import "time"
 
 // These are prices, not measurements: every node must charge the same.
-// journal/hostile-input.md has how far off they can be.
 const (
-	stepTime    = 100 * time.Nanosecond
-	copyTime    = 5 * time.Nanosecond   // for each step that is only there because a text may be long
-	rewriteTime = 35 * time.Nanosecond  // the same, where a text is taken apart
-	parseTime   = 50 * time.Microsecond // for each byte
+	stepTime  = 50 * time.Nanosecond
+	parseTime = 50 * time.Microsecond // for each byte
 
 	maxWork = 10 * time.Millisecond // of all a template's expressions, each run once
 )
 
 // Work is about the most time that a template's expressions can take, so that
-// the hall can ration it.
+// the hall can ration it. An expression is stopped when it has used up its price.
 type Work struct {
 	Policy   time.Duration // to check a policy's terms, and make its first state
-	Question time.Duration // all the rest
+	Question time.Duration // all the rest that every node runs
 }
 
 // ParseWork is about the most time that [Parse] can take.
@@ -44,54 +33,43 @@ func (p *parser) divideWork() (w Work) {
 	return w
 }
 
-// workOf prices an expression from two estimates, with texts at their shortest
-// and at their longest. The steps between them mostly copy bytes, and pricing
-// those in full would charge an ordinary list of URLs forty times its due.
-func workOf(env *cel.Env, tree *cel.Ast, vs vars) time.Duration {
-	estimate := func(with cost.Estimator) time.Duration {
-		e, err := env.EstimateCost(tree, with)
-		if err != nil {
-			return maxWork
-		}
-		return time.Duration(min(e.Max, uint64(maxWork)))
+// unpackingSteps returns the most steps that it takes to unpack a value of this shape.
+func (s *shape) unpackingSteps() float64 {
+	steps := 1.0
+	for _, f := range s.fields {
+		steps += f.unpackingSteps()
 	}
-	longest := estimate(longTexts{vs})
-	shortest := min(estimate(shortTexts{vs}), longest)
-	textTime := copyTime
-	if slices.ContainsFunc(subexpressions(tree.NativeRep()), func(e ast.NavigableExpr) bool {
-		return slices.Contains([]string{"substring", "strings.quote"}, e.AsCall().FunctionName())
-	}) {
-		textTime = rewriteTime
+	if s.item != nil {
+		steps += s.max * s.item.unpackingSteps()
 	}
-	return shortest*stepTime + (longest-shortest)*textTime
+	return min(steps, MaxParams*maxFields)
 }
 
-// shortTexts estimates as if every text had one character.
-type shortTexts struct{ vars }
+// What the parts of a parsed template hold, in bytes. TestSizesAreTrue compares them with the heap.
+const (
+	templateBytes    = 4 << 10
+	environmentBytes = 16 << 10 // for each set of variables that its expressions read
+	programBytes     = 2 << 10
+	nodeBytes        = 300 // of an expression
+	sourceByteBytes  = 40  // for its shapes, defaults, synonyms and words
+	termsBytes       = 24
+	caseBytes        = 128
+)
 
-func (vs shortTexts) EstimateSize(node cost.AstNode) *cost.SizeEstimate {
-	if s := vs.lookup(node.Path()); s != nil && s.celType == types.StringType {
-		return &cost.SizeEstimate{Max: 1}
+// Size returns the most memory that the template holds, in bytes.
+func (t *Template) Size() int { return t.size }
+
+// Size returns the memory that the terms hold besides their template, in bytes.
+func (t *Terms) Size() int { return termsBytes + allocated(len(t.params)) }
+
+// Size returns the memory that the case holds besides its terms, in bytes.
+func (c *Case) Size() int {
+	size := caseBytes + allocated(len(c.args))
+	for _, link := range c.links {
+		size += 16 + allocated(len(link))
 	}
-	return vs.vars.EstimateSize(node)
+	return size
 }
 
-// longTexts knows of calls that read a whole text, and that CEL counts as one step.
-type longTexts struct{ vars }
-
-func (vs longTexts) EstimateCallCost(function, overload string, target *cost.AstNode, args []cost.AstNode) *cost.CallEstimate {
-	if !slices.Contains([]string{"size", "int", "double"}, function) {
-		return vs.vars.EstimateCallCost(function, overload, target, args)
-	}
-	if target == nil {
-		target = &args[0]
-	}
-	if (*target).Type().Kind() != types.StringKind {
-		return nil
-	}
-	characters := uint64(MaxParams) // for a text whose length CEL has lost track of
-	if size := (*target).ComputedSize(); size != nil {
-		characters = size.Max
-	}
-	return cost.NewCallEstimate(cost.FixedCostEstimate(characters), nil)
-}
+// allocated allows for the allocator, which rounds a size up by at most an eighth or so.
+func allocated(n int) int { return n + n/7 + 16 }

@@ -24,12 +24,12 @@ func TestOrdinaryTemplatesAreCheap(t *testing.T) {
 }
 
 func TestCheapExpressionsCannotAddUpToACostlyTemplate(t *testing.T) {
-	list := "[" + strings.Repeat("1,", 44) + "1]"
+	list := "[" + strings.Repeat("1,", 39) + "1]"
 	source := "name: x\nsources: '[\"http://a.example\"]'\nprompt: p\nanswer: {a: bool}\nequivalence: {a: exact}\naward: '0'\nrequire:\n"
 	for i := range 60 {
 		source += fmt.Sprintf("  r%d: '%[2]s.all(a, %[2]s.all(b, a + b > 0))'\n", i, list)
 	}
-	if _, err := Parse([]byte(source)); err == nil || !strings.Contains(err.Error(), "line 14: require.r6: makes the template as a whole cost too much") {
+	if _, err := Parse([]byte(source)); err == nil || !strings.Contains(err.Error(), "line 19: require.r11: makes the template as a whole cost too much") {
 		t.Errorf("got %.200v", err)
 	}
 }
@@ -37,12 +37,12 @@ func TestCheapExpressionsCannotAddUpToACostlyTemplate(t *testing.T) {
 // CEL counts each of these as one step, and each reads the whole text.
 func TestReadingALongTextHasItsPrice(t *testing.T) {
 	for _, call := range []string{"size(params.s)", "params.s.size()", "int(params.s)", "double(params.s)"} {
-		template, err := Parse([]byte(`{name: x, params: {s: {type: text, max: 8000}}, sources: '["http://a.example"]', prompt: p, ` +
+		template, err := Parse([]byte(`{name: x, params: {s: {type: text, max: 2000}}, sources: '["http://a.example"]', prompt: p, ` +
 			`answer: {a: bool}, equivalence: {a: exact}, award: '0', require: {r: '[1,2,3,4,5,6,7,8,9,10].all(a, ` + call + ` > a)'}}`))
 		if err != nil {
 			t.Fatal(err)
 		}
-		if template.Work.Policy < 80_000*copyTime {
+		if template.Work.Policy < 80_000/scannedPerStep*stepTime {
 			t.Errorf("%s is priced at %v", call, template.Work.Policy)
 		}
 	}

@@ -21,7 +21,7 @@ const (
 
 const (
 	scalar   = yaml.ScalarNode
-	mapping  = yaml.MappingNode
+	pairs    = yaml.MappingNode
 	sequence = yaml.SequenceNode
 )
 
@@ -102,7 +102,7 @@ func (n node) child(key string, value *yaml.Node, line int) node {
 
 // get returns the value of a key, which need not be present.
 func (n node) get(key string) node {
-	for i := 0; n.is(mapping) && i < len(n.yaml.Content); i += 2 {
+	for i := 0; n.is(pairs) && i < len(n.yaml.Content); i += 2 {
 		if k := n.yaml.Content[i]; k.Value == key {
 			return n.child(key, n.yaml.Content[i+1], k.Line)
 		}
@@ -112,7 +112,7 @@ func (n node) get(key string) node {
 
 // entries returns the values of a mapping in order.
 func (n node) entries() []node {
-	if !n.is(mapping) {
+	if !n.is(pairs) {
 		if n.present() {
 			n.fail("is not a mapping", "write name: value pairs")
 		}

@@ -1,0 +1,198 @@
+package contract
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/web/selector"
+	"github.com/tallyhall/tallyhall/internal/web/source"
+)
+
+const fiveSites = `sources: '["a", "b", "c", "d", "e"].map(s, "https://" + s + ".example/feed")'`
+
+func TestWeighing(t *testing.T) {
+	const wait, nothing, conflict = "", `{"inconclusive":"nothing_reported"}`, `{"inconclusive":"sources_conflict"}`
+	closed := func(hours string) string { return `{"closed":true,"hours":` + hours + `}` }
+	for _, c := range []struct {
+		story, combine, reports string // "open" denies the closure
+		unknown                 int
+		want                    string
+	}{
+		{"two report, and three are silent", "", "53, 54", 0, closed("53")},
+		{"three unread sites could outvote two", "", "53, 54", 3, wait},
+		{"one could not", "", "53, 54", 1, closed("53")},
+		{"one site alone", "", "53", 0, nothing},
+		{"one site, and one unread", "", "53", 1, wait},
+		{"nobody, and one unread", "", "", 1, nothing},
+		{"as many deny it", "", "53, 53, open, open", 0, conflict},
+		{"fewer deny it", "", "53, open, 53", 0, closed("53")},
+		{"more deny it", "", "53, open, open, 53, open", 0, `{"closed":false,"hours":0}`},
+		{"too scattered for one more to help", "", "10, 20, 30, 40", 1, conflict},
+		{"numbers that must agree, and do not", "", "50, 60, 72", 0, conflict},
+		{"bounds alone", "", "more than two days, over 48 hours", 0, closed(`{"over":48}`)},
+		{"a bound bears out a number, but does not prove it", "", "more than two days, 5000", 0, closed(`{"over":48}`)},
+		{"two numbers and a bound", "", "more than two days, 53, 53", 0, closed("53")},
+		{"a bound that contradicts", "", "less than 1 day, 53", 0, conflict},
+		{"all are over 48", "largest", "50, 60, 72", 0, closed("60")},
+		{"one site cannot raise it", "largest", "20, 5000", 0, closed("20")},
+		{"an unread site could raise it", "largest", "50, 60, 72", 1, wait},
+		{"but only within the tolerance", "largest", "53, 54", 1, closed("53")},
+		{"a bound and a number", "largest", "more than two days, 53", 0, closed(`{"at_most":53,"over":48}`)},
+		{"the least", "smallest", "50, 60, 72, 80", 0, closed("60")},
+		{"the middle", "median", "50, 60, 72, 80, 900", 0, closed("72")},
+		{"the interval", "interval", "50, 60, 72, 80, 900", 0, closed(`{"at_least":60,"at_most":80}`)},
+		{"the interval of two", "interval", "50, 60", 0, closed(`{"at_least":50,"at_most":60}`)},
+	} {
+		edits := []string{fiveSites, "quorum: 2", "answer: {closed: bool, hours: {type: number, min: 0, unit: hours}}", "equivalence: {closed: exact, hours: {within: 2}}", "award: 1"}
+		if c.combine != "" {
+			edits = append(edits, "combine: {hours: "+c.combine+"}")
+		}
+		k := editedCase(edits...)
+		var reports []Answer
+		for hours := range strings.SplitSeq(c.reports, ", ") {
+			if hours == "open" {
+				reports = append(reports, k.answer(`{"closed":false,"hours":0}`))
+			} else if hours != "" {
+				reports = append(reports, k.answer(closed(`"`+hours+`"`)))
+			}
+		}
+		for range 2 {
+			got, backing := k.Weigh(reports, 5-len(reports)-c.unknown, c.unknown)
+			if got.String() != c.want || strings.Contains(c.want, "closed") != (len(backing) >= 2) {
+				t.Errorf("%s: got %s on %v, want %s", c.story, got, backing, c.want)
+			}
+			slices.Reverse(reports)
+		}
+	}
+}
+
+func TestABoundIsAwardedWhatAllOfItWouldBe(t *testing.T) {
+	const over, tiers, outside = "answer.n > 48.0 ? 100 : 0", "answer.n > 72.0 ? 200 : answer.n > 48.0 ? 100 : 0", "answer.n < 74.0 || answer.n > 75.0 ? 1 : 0"
+	for _, c := range []struct {
+		award, n string
+		want     Ruling
+	}{
+		{over, "more than two days", Ruling{Award: 100}},
+		{over, "at least 48", Ruling{Note: AcrossThreshold}},
+		{over, "40-50", Ruling{Note: AcrossThreshold}},
+		{over, "up to 2 days", Ruling{}},
+		{tiers, "50 to 80 hours", Ruling{Award: 100}},
+		{outside, "between 70 and 80", Ruling{Note: AcrossThreshold}},
+		{"int(answer.n) * 100000", "48+", Ruling{Award: 4_800_000}},
+	} {
+		k := editedCase("answer: {n: {type: number, min: 0, unit: hours}}", "equivalence: {n: {within: 2}}", "award: '"+c.award+"'")
+		a := k.answer(`{"n":"` + c.n + `"}`)
+		if got, err := k.Rule(a); got != c.want || err != nil || k.Reports(a) != (c.want.Note == "") {
+			t.Errorf("%s under %s: got %+v, %v", a, c.award, got, err)
+		}
+	}
+}
+
+func TestQuantities(t *testing.T) {
+	for _, c := range [][3]string{
+		{"", "$27.2 billion", "27200000000"}, {"billions of dollars", "$27.2 billion", "27.2"}, {"USD million", "1.5bn", "1500"}, {"billion", "27.2", "27.2"},
+		{"°F", "33°F", "33"}, {"degrees Fahrenheit", "33 degrees", "33"}, {"", "33°F", "33"}, {"celsius", "-4 °C", "-4"}, {"celsius", "33°F", ""},
+		{"", "more than 4,000", `{"over":4000}`}, {"", "4,000 or more people", `{"at_least":4000}`}, {"hours", "two to three days", `{"at_least":48,"at_most":72}`},
+		{"", "5m", ""}, {"", "many", ""}, {"", "infinity", ""}, {"", "2025-06-01", ""}, {"", "not more than 5", ""},
+	} {
+		template := editedCase(fmt.Sprintf("answer: {n: {type: number, unit: %q}}", c[0]), "equivalence: {n: exact}", "award: 1").Template()
+		got, _ := template.ParseAnswer([]byte(`{"n":"` + c[1] + `"}`))
+		if strings.TrimSuffix(strings.TrimPrefix(got.String(), `{"n":`), "}") != c[2] {
+			t.Errorf("%q in %q: got %s, want %s", c[1], c[0], got, c[2])
+		}
+	}
+}
+
+func newsCase() *Case {
+	return editedCase(`sources: [index: 'params.sites.map(s, s + "/feed")', index: '"http://a.example/sitemap.xml"']`, "quorum: 2",
+		`articles: {pattern: '["/news/*", "https://live.b.example/[0-9]*/*"]', words: '["port kessa", "shut|clos"]', from: '"2027-01-01"', until: '"2027-01-09"', most: 2}`)
+}
+
+func TestOnlyArticlesCanBeLinked(t *testing.T) {
+	c := newsCase()
+	for link, want := range map[string]bool{
+		"http://a.example/news/kessa-shut": true, "https://www.b.example/news/x/": true, "https://live.b.example/2027/kessa": true,
+		"http://a.example/news/x/comments": false, "http://a.example/search/kessa-shut": false, "http://a.example/news/x?q=shut": false,
+		"http://a.example/news/x?": false, "http://a.example/news/x#c9": false, "http://forum.a.example/news/x": false, "http://z.example/news/x": false,
+		"http://a.example/news/..": false, "http://a.example/news/..%2fsearch": false, "http://a.example/news/%252e": false, "http://a.example/news/x;q=1": false,
+		"http://a.example@z.example/news/x": false, "http://a.example:81/news/x": false, "http://a.example/2027/kessa": false,
+	} {
+		linked := c.WithLinks([]string{link, link})
+		before, after := must(c.Subject()), must(linked.Subject())
+		if got := must(linked.Brief()).Links; (len(got) == 1) != want || (before.Key != after.Key) != want || before.Pages != after.Pages {
+			t.Errorf("%s: got %q", link, got)
+		}
+	}
+	if links := must(editedCase().WithLinks([]string{"http://a.example/news/x"}).Brief()).Links; len(links) > 0 {
+		t.Errorf("a template with no pattern took %q", links)
+	}
+}
+
+func TestEntriesArePickedByWordsAndDates(t *testing.T) {
+	b := must(newsCase().Brief())
+	entry := func(slug, title string, day int) source.Entry {
+		return source.Entry{URL: "http://a.example/news/" + slug, Title: title, Date: time.Date(2027, 1, day, 12, 0, 0, 0, time.UTC)}
+	}
+	first, last := entry("1", "Port Kessa shuts", 1), entry("port-kessa-closure-ends", "", 9)
+	got := b.Articles.Pick([]source.Entry{
+		first, last, last, entry("2", "Port Kessa closed", 0), entry("3", "Port Kessa closed", 10),
+		entry("4", "Port Kessa expands", 5), entry("5", "Airport Kessa closed", 5), {URL: "http://a.example/news/6", Title: "Port Kessa shut"},
+	})
+	if !slices.Equal(got, []source.Entry{last, first}) || b.Sites != 3 || !b.Request(3).List {
+		t.Errorf("got %v from %+v", got, b)
+	}
+}
+
+func TestDataIsMappedWithNoModel(t *testing.T) {
+	c := editedCase("quorum: authority", "prompt:", "answer: {n: number, when: time}", "equivalence: {n: exact, when: exact}", "award: 1", `sources:
+  - data: '"https://quakes.example/week.json"'
+    select: $.features[?@.net == {{ "u" + "s" }}]
+    row: {mag: {type: number, default: 0}, time: {type: time, unit: milliseconds}, depth: {type: number, at: where.2}}
+    where: row.depth < 100.0
+    sort: -row.mag
+    answer: {n: "rows[0].mag", when: "rows[0].time"}`)
+	spec := must(c.Brief()).Request(0).Select
+	quake := func(mag, depth string) string {
+		return `{"net":"us","mag":` + mag + `,"time":1798761600999,"where":[0,0,` + depth + `]}`
+	}
+	for features, want := range map[string]string{
+		strings.Repeat(quake("5", "1")+",", 5000) + quake(`"6.4"`, "9") + "," + quake("null", "1") + "," + quake("7", "600"): `{"n":6.4,"when":"2027-01-01T00:00:00Z"} <nil>`,
+		quake("7", "600"):       `{"inconclusive":"nothing_reported"} <nil>`,
+		quake("7", "null"):      " rows[0].depth: is missing; give it a default, or select only the values that have it",
+		quake(`"strong"`, "10"): ` rows[0].mag: cannot be "\"strong\""; give a value of type number`,
+	} {
+		values := must(must(selector.Compile(spec)).Select([]byte(`{"features":[` + features + `]}`)))
+		a, err := c.Map(0, values)
+		if got := fmt.Sprint(a.String(), " ", err); got != want {
+			t.Errorf("got %s\nwant %s", got, want)
+		}
+	}
+	if got := must(c.Rule(NothingReported)); got.Note != OneAuthority {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestMappingIsMetered(t *testing.T) {
+	c := editedCase(`sources: [{data: params.sites, select: "$[*]", row: {v: {type: int, at: .}}, answer: {n: "size(rows.filter(a, rows.exists(b, b.v > a.v)))"}}]`)
+	if _, err := c.Map(0, slices.Repeat([]any{1.0}, 50_000)); err == nil || !strings.HasSuffix(err.Error(), costsTooMuch) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestASubjectHoldsWhatASeatReadsAndNothingElse(t *testing.T) {
+	template := must(Parse(edited("params: {sites: {type: list, of: url}, place: slug, floor: int, threshold: int}", "prompt: At {{ params.place }}?", "award: answer.n - params.threshold",
+		`sources: [{data: params.sites, select: "$[*]", row: {v: int}, where: row.v > params.floor, answer: {n: size(rows)}}]`)))
+	terms := func(place string, floor, threshold int) *Terms {
+		return must(template.Bind(fmt.Appendf(nil, `{%s,"place":%q,"floor":%d,"threshold":%d}`, sites, place, floor, threshold)))
+	}
+	usual := terms("kessa", 1, 48)
+	for other, same := range map[*Terms]bool{terms("kessa", 1, 72): true, terms("tarn", 1, 48): false, terms("kessa", 2, 48): false} {
+		sameSubject := must(must(usual.Ask(nil)).Subject()) == must(must(other.Ask(nil)).Subject())
+		if sameSubject != same || (usual.Topic() == other.Topic()) != same || (usual.MayBecome(other) == nil) != same {
+			t.Errorf("%s: same subject %t, amendment %v", other.JSON(), sameSubject, usual.MayBecome(other))
+		}
+	}
+}

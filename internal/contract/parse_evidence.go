@@ -1,0 +1,199 @@
+package contract
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"cel.dev/cel-go/common/types"
+
+	"github.com/tallyhall/tallyhall/internal/web/selector"
+)
+
+const (
+	maxGroups   = 8
+	maxArticles = 8
+)
+
+var textsTypes = []*types.Type{types.NewListType(types.StringType), types.StringType}
+
+// evidence reads where to look, and how to weigh what is found.
+func (p *parser) evidence(root node, subject vars) {
+	sources := root.get("sources").required("give an expression for a list of URLs")
+	if sources.is(sequence) {
+		if n := len(sources.items()); n < 1 || n > maxGroups {
+			sources.fail(fmt.Sprintf("lists %d groups", n), fmt.Sprintf("list 1 to %d", maxGroups))
+			return
+		}
+		for _, group := range sources.items() {
+			p.sources = append(p.sources, p.sourceGroup(group, subject))
+		}
+	} else {
+		p.sources = []*sourceGroup{{addresses: p.expression(sources, subject, textsTypes...)}}
+	}
+	switch quorum := root.get("quorum"); {
+	case !quorum.present() || quorum.yaml.Value == "majority":
+	case quorum.yaml.Value == "authority":
+		p.authority = true
+	default:
+		p.quorum = p.expression(quorum, subject, types.IntType)
+	}
+	articles := root.get("articles")
+	if slices.ContainsFunc(p.sources, func(g *sourceGroup) bool { return g.index }) {
+		articles.required("say which of an index's entries to read: give pattern, words and from")
+	}
+	p.articles = p.articleRules(articles, subject)
+	prompt := root.get("prompt")
+	if p.usesModel() {
+		prompt.required("write the question that a model must answer")
+	}
+	if prompt.is(scalar) && prompt.text() == "" {
+		prompt.fail("is empty", "write the question that a model must answer")
+	}
+	p.prompt = p.pattern(prompt, subject)
+	p.combinations(root.get("combine"))
+}
+
+func (t *Template) usesModel() bool {
+	return t.articles != nil || slices.ContainsFunc(t.sources, func(g *sourceGroup) bool { return g.mapping == nil })
+}
+
+func (p *parser) sourceGroup(n node, subject vars) *sourceGroup {
+	g := new(sourceGroup)
+	switch {
+	case n.get("pages").present():
+		n.only("pages")
+		g.addresses = p.expression(n.get("pages"), subject, textsTypes...)
+	case n.get("index").present():
+		n.only("index")
+		g.addresses, g.index = p.expression(n.get("index"), subject, textsTypes...), true
+	case n.get("data").present():
+		n.only("data", "format", "select", "row", "where", "sort", "silent", "answer")
+		g.addresses = p.expression(n.get("data"), subject, textsTypes...)
+		g.format = selector.Format(n.get("format").oneOf("json", "csv", "xml"))
+		g.selector = p.selector(n.get("select").required("give a JSONPath, or an XPath for XML"), g.format, subject)
+		g.mapping = p.mapping(n, subject)
+	default:
+		n.fail("is not a group of sources", "start it with pages, index or data; or write all of sources as one expression, in quotes")
+	}
+	return g
+}
+
+// selector checks a selector with a stand-in for each hole, since a literal cannot change its shape.
+func (p *parser) selector(n node, format selector.Format, subject vars) pattern {
+	parts := p.pattern(n, subject)
+	var sample strings.Builder
+	for _, part := range parts {
+		sample.WriteString(part.text)
+		if part.hole != nil {
+			sample.WriteString("1")
+		}
+	}
+	if _, err := selector.Compile(selector.Spec{Format: format, Path: sample.String()}); err != nil && !n.failed() {
+		n.fail("is not a selector for "+string(format), "write a JSONPath such as $.items[*], or for XML an XPath such as //item; a {{ hole }} brings its own quotes")
+	}
+	return parts
+}
+
+func (p *parser) mapping(n node, subject vars) *mapping {
+	answer := n.get("answer")
+	if !answer.present() {
+		for _, key := range []string{"row", "where", "sort", "silent"} {
+			if n.get(key).present() {
+				answer.fail("is missing", "give an expression for each field of the answer, or leave out "+key)
+			}
+		}
+		return nil
+	}
+	row := n.get("row").required("declare the fields of each selected value, as in row: {mag: number}")
+	m := &mapping{row: p.object(row, "at")}
+	if n.failed() {
+		return m
+	}
+	for _, f := range m.row.fields {
+		m.paths = append(m.paths, splitPath(cmp.Or(row.get(f.name).get("at").text(), f.name)))
+	}
+	one := subject.with("row", m.row)
+	all := subject.with("rows", &shape{kind: listKind, item: m.row, max: maxRows, celType: types.NewListType(m.row.celType)})
+	m.where = p.expression(n.get("where"), one, types.BoolType)
+	m.sort = p.expression(n.get("sort"), one, types.DoubleType, types.IntType, types.TimestampType)
+	m.silent = p.expression(n.get("silent"), all, types.BoolType)
+	answer.only(p.answer.fieldNames()...)
+	for i, f := range p.answer.fields {
+		field := answer.get(f.name)
+		if f.fallback == nil && p.rules[i].kind != uncheckedRule {
+			field.required("give an expression over rows")
+		}
+		m.answer = append(m.answer, p.expression(field, all, f.celType))
+	}
+	return m
+}
+
+func (p *parser) articleRules(n node, subject vars) *articleRules {
+	if !n.present() {
+		return nil
+	}
+	n.only("pattern", "words", "from", "until", "most")
+	return &articleRules{
+		patterns: p.expression(n.get("pattern").required(`give the form of an article's address, as in '"/news/*"'`), subject, textsTypes...),
+		words:    p.expression(n.get("words"), subject, textsTypes...),
+		from:     p.expression(n.get("from").required("give the earliest date of an article, as in add_days(today, -14)"), subject, momentTypes...),
+		until:    p.expression(n.get("until"), subject, momentTypes...),
+		most:     int(n.get("most").number(3, 1, maxArticles)),
+	}
+}
+
+func (p *parser) combinations(n node) {
+	n.only(p.answer.fieldNames()...)
+	for i, f := range p.answer.fields {
+		how := n.get(f.name)
+		if !how.present() {
+			continue
+		}
+		if !f.takesBounds {
+			how.fail("is not a number that is compared by exact or within", "leave it out: sites must then agree on it")
+		}
+		p.rules[i].combination = combination(how.oneOf("largest", "smallest", "median", "interval"))
+	}
+}
+
+// pattern cuts a text at its {{ holes }}.
+func (p *parser) pattern(n node, vs vars) (parts pattern) {
+	rest := n.text()
+	if rest == "" {
+		return nil
+	}
+	n.line = n.textLine()
+	for {
+		text, after, found := strings.Cut(rest, "{{")
+		if !found {
+			return append(parts, patternPart{text: text})
+		}
+		n.line += strings.Count(text, "\n")
+		var hole string
+		if hole, rest, found = strings.Cut(after, "}}"); !found {
+			n.fail("has {{ with no }}", "close the expression")
+			return nil
+		}
+		printable := []*types.Type{types.StringType, types.IntType, types.DoubleType, types.BoolType, types.TimestampType, types.DurationType}
+		parts = append(parts, patternPart{text, p.compile(n, hole, vs, printable...)})
+		n.line += strings.Count(hole, "\n")
+	}
+}
+
+// surveySubject notes which params and args the subject depends on.
+func (p *parser) surveySubject() {
+	brief := slices.Concat([]*program{p.quorum}, p.prompt.holes(), p.articles.programs())
+	var seat []*program
+	for _, g := range p.sources {
+		brief = append(append(brief, g.addresses), g.selector.holes()...)
+		seat = append(seat, g.mapping.programs()...)
+		p.fewestSources += p.fewestItems(g.addresses.tree, g.addresses.tree.Expr())
+	}
+	for _, r := range p.rules {
+		seat = append(seat, r.predicate) // Sites' reports are weighed by it.
+	}
+	p.seatUses, p.subjectUses = usesOf(seat...), usesOf(slices.Concat(brief, seat)...)
+	p.seatReadsToday = slices.ContainsFunc(seat, func(e *program) bool { return e.reads("today", "") })
+}

@@ -1,0 +1,124 @@
+package contract
+
+import (
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"cel.dev/cel-go/common/types/ref"
+)
+
+const amount = `([-+]?(?:[1-9]\d{0,2}(?:,\d{3})+|\d+)(?:\.\d+)?|[a-z]+\b)`
+
+// quantity matches one number, with a hedge before it, and a multiplier and a unit after
+// it. It must not match "2h 30m" or "1,5": a model can be asked again, but a misread
+// number becomes a vote.
+var quantity = regexp.MustCompile(`^(?:(?:about|approx\.?|approximately|around|roughly|nearly|some) )?[~≈]? ?(?:us)?[$€£¥]? ?` + amount +
+	` ?(?:(k|bn|thousand|million|billion|trillion)\b ?)?(?:(?:°|degrees?) ?)?([a-z%]*)\.?$`)
+
+// These match bounds. What they capture is then read as a quantity.
+var (
+	lowerBound = regexp.MustCompile(`^(?:(more than|greater than|longer than|over|above|>)|at least|no less than|>=|≥) ?([^=].*)$`)
+	upperBound = regexp.MustCompile(`^(?:(less than|fewer than|under|below|<)|at most|no more than|up to|<=|≤) ?([^=].*)$`)
+	orMore     = regexp.MustCompile(`^(.*\d)(?:\+| or more)(.*)$|^(.*) or more$`)
+	bothBounds = regexp.MustCompile(`^(?:between |from )?[$€£]?` + amount + `(?: ?[-–] ?| to | and )[$€£]?` + amount + `(.*)$`)
+)
+
+// looseQuantity reads a number, or bounds on one. It returns nil if in doubt.
+func (s *shape) looseQuantity(text string) ref.Val {
+	text = strings.ToLower(strings.TrimSpace(text))
+	n, ok := anyNumber, false
+	lower, upper := lowerBound.FindStringSubmatch(text), upperBound.FindStringSubmatch(text)
+	more, both := orMore.FindStringSubmatch(text), bothBounds.FindStringSubmatch(text)
+	switch {
+	case lower != nil:
+		n.over = lower[1] != ""
+		n.low, ok = looseNumber(lower[2], s.unit)
+	case upper != nil:
+		n.under = upper[1] != ""
+		n.high, ok = looseNumber(upper[2], s.unit)
+	case more != nil:
+		n.low, ok = looseNumber(more[1]+more[2]+more[3], s.unit)
+	case both != nil: // The unit after the second number is the first one's too.
+		low, isLow := looseNumber(both[1]+both[3], s.unit)
+		high, isHigh := looseNumber(both[2]+both[3], s.unit)
+		n.low, n.high, ok = low, high, isLow && isHigh
+	default:
+		n.low, ok = looseNumber(text, s.unit)
+		n.high = n.low
+	}
+	if !ok {
+		return nil
+	}
+	return s.fromInterval(n)
+}
+
+// secondsIn has the units of time, which are converted to a field's own unit.
+var secondsIn = map[string]float64{
+	"s": 1, "sec": 1, "second": 1, "min": 60, "minute": 60,
+	"h": 3600, "hr": 3600, "hour": 3600, "d": 86400, "day": 86400, "week": 604800,
+}
+
+// zerosIn has the multipliers. They are applied to the digits, so that 27.2 billion is exact.
+var zerosIn = map[string]int{"k": 3, "thousand": 3, "million": 6, "bn": 9, "billion": 9, "trillion": 12}
+
+// Each of these might be a multiplier, so it is not ignored as a unit would be.
+var doubtful = []string{"m", "b", "mn", "dozen", "hundred"}
+
+var numberWords = strings.Fields("zero one two three four five six seven eight nine ten eleven twelve")
+
+var sameUnits = map[string]string{"f": "fahrenheit", "c": "celsius", "%": "percent", "usd": "dollar", "eur": "euro", "gbp": "pound"}
+
+// looseNumber reads text such as "53 hours" or "about $1.4 million" as a number of unit.
+func looseNumber(text, unit string) (float64, bool) {
+	match := quantity.FindStringSubmatch(strings.ToLower(strings.TrimSpace(text)))
+	if match == nil {
+		return 0, false
+	}
+	digits := strings.ReplaceAll(match[1], ",", "")
+	if n := slices.Index(numberWords, digits); n >= 0 {
+		digits = strconv.Itoa(n)
+	}
+	wanted, wantedZeros := splitUnit(unit)
+	zeros := 0
+	if match[2] != "" {
+		zeros = zerosIn[match[2]] - wantedZeros
+	}
+	f, err := strconv.ParseFloat(digits+"e"+strconv.Itoa(zeros), 64)
+	if err != nil {
+		return 0, false
+	}
+	given := plainUnit(match[3])
+	from, to := secondsIn[given], secondsIn[wanted]
+	switch {
+	case given == "" || given == wanted || from == to && to > 0 || given == "m" && to == 60:
+		return f, true
+	case from > 0 && to > 0:
+		return f * from / to, true
+	}
+	return f, wanted == "" && !slices.Contains(doubtful, given)
+}
+
+// splitUnit reads a field's unit, such as "hours", "°F" or "billions of dollars".
+func splitUnit(unit string) (name string, zeros int) {
+	for word := range strings.FieldsSeq(strings.ReplaceAll(unit, "°", " ")) {
+		switch word = plainUnit(word); {
+		case zerosIn[word] > 0:
+			zeros = zerosIn[word]
+		case word != "of" && word != "degree":
+			name = word
+		}
+	}
+	return name, zeros
+}
+
+func plainUnit(unit string) string {
+	if same, ok := sameUnits[unit]; ok {
+		return same
+	}
+	if len(unit) > 2 && unit != "celsius" {
+		return strings.TrimSuffix(unit, "s")
+	}
+	return unit
+}

@@ -1,0 +1,190 @@
+package contract
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"iter"
+	"slices"
+	"time"
+
+	"cel.dev/cel-go/common/types"
+)
+
+// Terms are a template with its parameters fixed: one version of one policy.
+type Terms struct {
+	template *Template
+	params   packedFields
+}
+
+// Bind checks params, a JSON object, and fixes them as one policy's terms.
+func (t *Template) Bind(params []byte) (*Terms, error) {
+	terms, err := t.Rebind(params)
+	if err != nil {
+		return nil, err
+	}
+	s := &scope{terms: terms}
+	for _, r := range t.requires {
+		holds, err := r.holds.eval(s)
+		if err != nil {
+			return nil, err
+		}
+		if holds != types.True {
+			return nil, &Error{Field: "params", Problem: "a requirement is not met", Fix: r.text}
+		}
+	}
+	return terms, nil
+}
+
+// Rebind is [Template.Bind] for params that have passed it before. It evaluates nothing.
+func (t *Template) Rebind(params []byte) (*Terms, error) {
+	p, err := decode(t.params, params, MaxParams)
+	if err != nil {
+		return nil, err
+	}
+	return &Terms{template: t, params: packFields(p)}, nil
+}
+
+// Template returns the template that the terms were made from.
+func (t *Terms) Template() *Template { return t.template }
+
+// JSON returns the params in canonical form, without those that have their default.
+func (t *Terms) JSON() []byte {
+	params := newObject(t.template.params)
+	t.params.unpack(params, allFields)
+	return appendJSON(nil, params)
+}
+
+// InitialState returns the policy's state before any outcome, as canonical JSON.
+func (t *Terms) InitialState() ([]byte, error) {
+	return advance(newObject(t.template.state), t.template.initial, &scope{terms: t})
+}
+
+// Topic is a digest of the template, and of the params that say what is asked and where.
+// Policies with one topic have the same subject for the same args.
+func (t *Terms) Topic() [16]byte {
+	digest := sha256.Sum256(t.params.appendSome(slices.Clone(t.template.digest[:]), t.template.subjectUses.params))
+	return [16]byte(digest[:])
+}
+
+// MayBecome checks an amendment. It may not change what is asked or where, since questions
+// about earlier incidents would then be asked in the new way, and it would reach backward.
+func (t *Terms) MayBecome(next *Terms) error {
+	if t.template.digest != next.template.digest {
+		return &Error{Field: "template", Problem: "cannot be amended", Fix: "cancel the policy, and make a new one"}
+	}
+	for i, f := range t.template.params.fields {
+		field := t.template.subjectUses.params & (1 << i)
+		if !slices.Equal(t.params.appendSome(nil, field), next.params.appendSome(nil, field)) {
+			return &Error{Field: "params." + f.name, Problem: "says what is asked or where, so it cannot be amended", Fix: "cancel the policy, and make a new one"}
+		}
+	}
+	return nil
+}
+
+// A Period is a stretch of cover under one version of a policy's terms.
+type Period struct {
+	From, Until time.Time // Until is not included, and is zero if there is no end
+	Terms       *Terms
+}
+
+// A Cover is a policy's periods, oldest first. They do not overlap, but may leave gaps.
+type Cover []Period
+
+// at returns the period that holds t. If none does, it is the last before t, or the first.
+func (c Cover) at(t time.Time) (period int, covered bool) {
+	for i, p := range slices.Backward(c) {
+		if !t.Before(p.From) {
+			return i, p.Until.IsZero() || t.Before(p.Until)
+		}
+	}
+	return 0, false
+}
+
+// A Case is one question on one policy. It holds no state, so the cases of a
+// policy can be judged in any order.
+type Case struct {
+	template *Template
+	cover    Cover
+	current  int // the period when it was asked
+	asked    time.Time
+	args     packedFields
+	links    []string // sorted
+}
+
+// Ask checks a question's args, a JSON object. It evaluates nothing. The case keeps c,
+// which must not be changed afterward.
+func (c Cover) Ask(args []byte, asked time.Time) (*Case, error) {
+	if len(c) == 0 {
+		return nil, &Error{Field: "cover", Problem: "has no period"}
+	}
+	t := c[0].Terms.template
+	a, err := decode(t.args, args, MaxArgs)
+	if err != nil {
+		return nil, err
+	}
+	current, _ := c.at(asked)
+	return &Case{template: t, cover: c, current: current, asked: asked.UTC(), args: packFields(a)}, nil
+}
+
+// Ask is [Cover.Ask] for terms that have always been in force, at no time in particular.
+func (t *Terms) Ask(args []byte) (*Case, error) { return Cover{{Terms: t}}.Ask(args, time.Time{}) }
+
+// Template returns the template that governs the case.
+func (c *Case) Template() *Template { return c.template }
+
+func (c *Case) scope() *scope { return &scope{terms: c.cover[c.current].Terms, question: c} }
+
+// packedFields holds params or args at about the size of their values. Each field is
+// its length and then its bytes, and is empty if it has its default. An expression
+// unpacks the fields that it reads, and nothing keeps them.
+type packedFields string
+
+// A fieldSet has a bit for each field of an object.
+type fieldSet uint32
+
+const allFields fieldSet = 1<<maxFields - 1
+
+func packFields(o *object) packedFields {
+	all, one := make([]byte, 0, 256), make([]byte, 0, 256)
+	for i, f := range o.shape.fields {
+		one = one[:0]
+		if o.has(i) {
+			one = f.pack(one, o.values[i])
+		}
+		all = append(binary.AppendUvarint(all, uint64(len(one))), one...)
+	}
+	return packedFields(all)
+}
+
+// some yields the index and the bytes of each field in a set.
+func (p packedFields) some(set fieldSet) iter.Seq2[int, string] {
+	return func(yield func(int, string) bool) {
+		u := unpacker{rest: string(p)}
+		for i := 0; u.rest != "" && set>>i != 0; i++ {
+			field := u.take(u.count(len(u.rest)))
+			if set&(1<<i) != 0 && !yield(i, field) {
+				return
+			}
+		}
+	}
+}
+
+func (p packedFields) unpack(into *object, set fieldSet) {
+	for i, field := range p.some(set) {
+		if field != "" && into.values[i] == nil {
+			u := unpacker{rest: field, trusted: true}
+			into.values[i] = u.value(into.shape.fields[i])
+		}
+	}
+}
+
+func (p packedFields) appendSome(b []byte, set fieldSet) []byte {
+	for _, field := range p.some(set) {
+		b = appendCounted(b, field)
+	}
+	return b
+}
+
+func appendCounted(b []byte, text string) []byte {
+	return append(binary.AppendUvarint(b, uint64(len(text))), text...)
+}

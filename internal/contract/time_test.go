@@ -1,0 +1,80 @@
+package contract
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func june(day, hour int) time.Time { return time.Date(2027, time.June, day, hour, 0, 0, 0, time.UTC) }
+
+func TestTimeInExpressions(t *testing.T) {
+	template := func(expression string) (*Template, error) {
+		return Parse(edited("params: {sites: {type: list, of: url}, end: time, day: date, grace: duration, zone: zone}", "prompt: '{{ "+expression+" }}'"))
+	}
+	params := []byte(`{` + sites + `,"end":"2027-03-14T23:30:00-05:00","day":"2027-03-14","grace":"1d12h","zone":"America/New_York"}`)
+	for expression, want := range map[string]string{
+		`params.end`: "2027-03-15T04:30:00Z", `params.end + params.grace`: "2027-03-16T16:30:00Z", `params.end - days(2) + minutes(1.5)`: "2027-03-13T04:31:30Z",
+		`date(params.end, "Pacific/Honolulu")`: "2027-03-14", `clock(params.end, params.zone)`: "00:30", `weekday(params.end, "UTC")`: "Monday",
+		`at(params.day, "23:59", params.zone)`: "2027-03-15T03:59:00Z", `add_days(today, -10)`: "2027-05-22", `params.day < today`: "true",
+		`int(timestamp("2027-01-01T01:00:00+01:00"))`: "1798761600", `escape("a b&c/é")`: "a%20b%26c%2F%C3%A9", `sum([1.5, 2.0])`: "3.5",
+
+		`hours(at(add_days(params.day, 1), "00:00", params.zone) - at(params.day, "00:00", params.zone))`: "23", // The clocks go forward.
+	} {
+		c := must(Cover{{Terms: must(must(template(expression)).Bind(params))}}.Ask(nil, june(1, 23)))
+		if got := must(c.Brief()).Prompt; got != want {
+			t.Errorf("%s: got %s, want %s", expression, got, want)
+		}
+	}
+	if _, err := template("asked"); err == nil {
+		t.Error("a prompt can read the moment of asking")
+	}
+}
+
+func TestAnIncidentIsJudgedByTheTermsInForceWhenItBegan(t *testing.T) {
+	template := must(Parse(edited("params: {sites: {type: list, of: url}, payout: int}", "answer: {hit: bool, began: {type: time, only_if: hit}}",
+		"equivalence: {hit: exact, began: {within: 2h}}", "incident: {began: began, within: 72h}", "award: 'answer.hit ? params.payout : 0'",
+		"state: {last: {type: int, initial: 0}}", "settle: {state: {last: params.payout}}")))
+	terms := func(payout int) *Terms {
+		return must(template.Bind(fmt.Appendf(nil, `{%s,"payout":%d}`, sites, payout)))
+	}
+	cover := Cover{{june(2, 0), june(5, 0), terms(100)}, {june(5, 0), june(8, 0), terms(200)}, {june(10, 0), time.Time{}, terms(300)}}
+	c := must(cover.Ask(nil, june(20, 0)))
+	for began, want := range map[time.Time]Ruling{
+		june(1, 23): {Terms: 2, Note: OutsideCover}, june(2, 0): {Award: 100}, june(4, 23): {Award: 100}, june(5, 0): {Award: 200, Terms: 1},
+		june(8, 0): {Terms: 2, Note: OutsideCover}, june(20, 0): {Award: 300, Terms: 2}, june(20, 1): {Terms: 2, Note: BeganAfterAsked},
+	} {
+		a := c.answer(`{"hit":true,"began":"` + began.Format(time.RFC3339) + `"}`)
+		incident, once := c.Incident(a)
+		state, paid, err := c.Settle([]byte(`{"last":0}`), a, want.Award/2)
+		if got := must(c.Rule(a)); got != want || c.Reports(a) != (want.Note != BeganAfterAsked) || !once || incident != (Incident{began.Unix(), 72 * 3600}) {
+			t.Errorf("%v: got %+v, %+v", began, got, incident)
+		}
+		if string(state) != fmt.Sprintf(`{"last":%d}`, want.Award) || paid != want.Award/2 || err != nil {
+			t.Errorf("%v: paid %d, leaving %s, %v", began, paid, state, err)
+		}
+	}
+	if a, b := c.answer(`{"hit":false}`), c.answer(`{"hit":false,"began":"1999-01-01"}`); a.String() != b.String() || must(c.Rule(a)) != (Ruling{Terms: 2}) {
+		t.Errorf("%s differs from %s, though nothing happened", a, b)
+	}
+	if _, err := template.ParseAnswer([]byte(`{"hit":true}`)); err == nil {
+		t.Error("an incident needs no beginning")
+	}
+}
+
+func TestSilenceBecomesNoAtTheDeadline(t *testing.T) {
+	terms := editedCase(`not_before: timestamp("2027-06-02T00:00:00Z")`, `deadline: {at: 'at("2027-06-09", "20:00", "America/New_York")', answer: {n: 7}}`).terms()
+	subjects := make(map[Subject]bool)
+	for asked, want := range map[time.Time][2]int64{june(1, 23): {0, 0}, june(2, 0): {1, 0}, june(9, 23): {1, 0}, june(10, 0): {1, 7}, june(30, 0): {1, 7}} {
+		c := must(Cover{{Terms: terms}}.Ask(nil, asked))
+		report := c.answer(`{"n":1}`)
+		got := [2]int64{must(c.Award(report)), must(c.Award(NothingReported))}
+		if got != want || c.Reports(report) != (want[0] > 0) || c.Reports(c.Resolve(NothingReported)) || c.Resolve(SourcesConflict) == c.template.lapsed {
+			t.Errorf("%v: got %v", asked, got)
+		}
+		subjects[must(c.Subject())] = true
+	}
+	if len(subjects) != 3 {
+		t.Errorf("%d subjects; a hearing must serve only questions on its own side of each moment", len(subjects))
+	}
+}

@@ -1,0 +1,194 @@
+package contract
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"cel.dev/cel-go/common/types/ref"
+)
+
+// A combination says how one number is made of the sites' reports.
+type combination string
+
+const (
+	byAgreement combination = ""         // sites must be within the tolerance of each other
+	byLargest   combination = "largest"  // the most that a quorum of them reach
+	bySmallest  combination = "smallest" // the least that a quorum of them stay within
+	byMedian    combination = "median"
+	byInterval  combination = "interval" // from the one of those two to the other
+)
+
+// Weigh makes one answer of what the sites say. reports has one voice for each site that
+// gives an answer, silent counts the sites that were read and give none, and unknown those
+// that have not been read. backing holds the indexes of the reports that the answer rests on.
+//
+// An answer needs its quorum of sites, and more of them than say otherwise. Silence is not
+// a vote. The answer is the zero value while the unknown sites could still change it.
+func (c *Case) Weigh(reports []Answer, silent, unknown int) (answer Answer, backing []int) {
+	b, err := c.template.listSources(c.scope())
+	if err != nil {
+		return Answer{}, nil
+	}
+	quorum, err := c.template.quorumOf(b.Sites, c.scope())
+	if err != nil {
+		return Answer{}, nil
+	}
+	reports = slices.Clone(reports)
+	var voices []int
+	for i := range reports {
+		reports[i], err = c.template.adopt(reports[i])
+		if err == nil && reports[i].Inconclusive() == "" {
+			voices = append(voices, i)
+		}
+	}
+	if len(voices)+unknown < quorum {
+		return NothingReported, nil
+	}
+	centre, backing := c.bestBacked(reports, voices)
+	against := len(voices) - len(backing)
+	switch {
+	case len(backing) >= quorum && len(backing) > against+unknown:
+	case unknown == 0, len(voices) >= quorum && len(backing)+unknown < max(quorum, against+1):
+		return SourcesConflict, nil
+	default:
+		return Answer{}, nil
+	}
+	backers := make([]Answer, len(backing))
+	for i, voice := range backing {
+		backers[i] = reports[voice]
+	}
+	answer = c.template.combine(reports[centre], backers, quorum, unknown)
+	if answer.Inconclusive() != "" || answer.IsZero() {
+		return answer, nil
+	}
+	return answer, backing
+}
+
+// bestBacked returns the report that most others back. Of equals it takes the middle one.
+func (c *Case) bestBacked(reports []Answer, voices []int) (centre int, backing []int) {
+	var best []int
+	backers := func(centre int) []int {
+		return slices.DeleteFunc(slices.Clone(voices), func(i int) bool { return !c.backs(reports[i], reports[centre]) })
+	}
+	most := 0
+	for _, i := range voices {
+		switch n := len(backers(i)); {
+		case n > most:
+			best, most = []int{i}, n
+		case n == most:
+			best = append(best, i)
+		}
+	}
+	if len(best) == 0 {
+		return 0, nil
+	}
+	candidates := make([]Answer, len(best))
+	for i, voice := range best {
+		candidates[i] = reports[voice]
+	}
+	centre = best[c.Median(candidates, nil)]
+	return centre, backers(centre)
+}
+
+// backs reports whether one site's report bears out another's. "More than two days" bears
+// out 53 hours, and 53 hours bears out "more than two days".
+func (c *Case) backs(report, centre Answer) bool {
+	for i := range c.template.rules {
+		r := &c.template.rules[i]
+		own, proposed := report.body.checked.values[i], centre.body.checked.values[i]
+		switch {
+		case r.kind == uncheckedRule, r.judged(), r.combination != byAgreement:
+		case r.field.takesBounds && (isInterval(own) || isInterval(proposed)):
+			if !r.overlap(spanOf(own), spanOf(proposed)) {
+				return false
+			}
+		default:
+			if agree, _ := r.agrees(c, proposed, own); !agree {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func isInterval(v ref.Val) bool {
+	_, ok := v.(interval)
+	return ok
+}
+
+func (r *rule) overlap(a, b interval) bool {
+	low, high := max(a.first(r.field), b.first(r.field)), min(a.last(r.field), b.last(r.field))
+	return low <= high || within(low, high, r.tolerance(low, high))
+}
+
+// combine returns centre with its numbers made from all the reports that back it.
+func (t *Template) combine(centre Answer, backers []Answer, quorum, unknown int) Answer {
+	worded := &object{t.result, slices.Clone(centre.body.worded.values)}
+	for i := range t.rules {
+		r := &t.rules[i]
+		if !r.field.takesBounds || worded.get(i) == nil {
+			continue
+		}
+		spans := make([]interval, len(backers))
+		for j, a := range backers {
+			spans[j] = spanOf(a.body.checked.values[i])
+		}
+		combined := r.combine(spans, quorum)
+		if r.combination != byAgreement && unknown > 0 && !r.isSettled(combined, spans, quorum, unknown) {
+			return Answer{}
+		}
+		if worded.values[i] = r.field.fromInterval(combined); worded.values[i] == nil {
+			return SourcesConflict
+		}
+	}
+	answer, err := t.check(worded)
+	if err != nil {
+		return SourcesConflict
+	}
+	return answer
+}
+
+// isSettled reports whether the unknown sites would leave a number within its tolerance, whatever they said.
+func (r *rule) isSettled(combined interval, spans []interval, quorum, unknown int) bool {
+	for _, extreme := range []float64{r.field.min, r.field.max} {
+		all := append(slices.Repeat([]interval{{low: extreme, high: extreme}}, unknown), spans...)
+		if !r.near(combined, r.combine(all, quorum)) {
+			return false
+		}
+	}
+	return true
+}
+
+// combine makes one number, or one interval, of at least a quorum of them.
+func (r *rule) combine(spans []interval, quorum int) interval {
+	rising := slices.SortedFunc(slices.Values(spans), func(a, b interval) int {
+		return cmp.Or(cmp.Compare(a.first(r.field), b.first(r.field)), cmp.Compare(a.last(r.field), b.last(r.field)))
+	})
+	byHigh := slices.SortedStableFunc(slices.Values(rising), func(a, b interval) int { return cmp.Compare(a.last(r.field), b.last(r.field)) })
+	reached, within, middle := rising[len(spans)-quorum], byHigh[quorum-1], (len(spans)-1)/2
+	switch r.combination {
+	case byLargest: // Each end is the most that a quorum reach, so a number may lie in the interval between.
+		return between(reached, byHigh[len(spans)-quorum])
+	case bySmallest:
+		return between(rising[quorum-1], within)
+	case byMedian:
+		return between(rising[middle], byHigh[middle])
+	case byInterval:
+		return between(rising[min(quorum-1, len(spans)-quorum)], byHigh[max(quorum-1, len(spans)-quorum)])
+	}
+	// Sites that agree: the median of their numbers if a quorum give one, and otherwise the bounds that a quorum vouch for.
+	numbers := slices.DeleteFunc(slices.Clone(rising), func(n interval) bool { return n.low != n.high })
+	if len(numbers) >= quorum {
+		return numbers[(len(numbers)-1)/2]
+	}
+	if reached.first(r.field) > within.last(r.field) || math.IsInf(reached.low, 0) && math.IsInf(within.high, 0) {
+		return between(rising[middle], byHigh[middle])
+	}
+	return between(reached, within)
+}
+
+// between returns the interval from the low end of one to the high end of another.
+func between(from, to interval) interval {
+	return interval{low: from.low, over: from.over, high: to.high, under: to.under}
+}

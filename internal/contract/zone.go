@@ -1,0 +1,46 @@
+package contract
+
+import (
+	"archive/zip"
+	_ "embed"
+	"io/fs"
+	"strings"
+	"sync"
+	"time"
+)
+
+// zoneinfo is release 2025c of the IANA time zone database, which is in the public domain,
+// as Go packs it. The standard library would prefer the machine's copy, and those differ.
+// Results depend on this file, so replacing it changes the protocol.
+//
+//go:embed zoneinfo.zip
+var zoneinfo string
+
+// zones loads each zone when it is first used.
+var zones = sync.OnceValue(func() map[string]func() *time.Location {
+	const damaged = "contract: the embedded time zones are damaged: "
+	archive, err := zip.NewReader(strings.NewReader(zoneinfo), int64(len(zoneinfo)))
+	if err != nil {
+		panic(damaged + err.Error())
+	}
+	byName := make(map[string]func() *time.Location)
+	for _, file := range archive.File {
+		byName[file.Name] = sync.OnceValue(func() *time.Location {
+			data, _ := fs.ReadFile(archive, file.Name) // A failure shows below.
+			zone, err := time.LoadLocationFromTZData(file.Name, data)
+			if err != nil {
+				panic(damaged + err.Error())
+			}
+			return zone
+		})
+	}
+	return byName
+})
+
+// findZone returns the zone with a name such as America/New_York or UTC, or nil.
+func findZone(name string) *time.Location {
+	if load := zones()[name]; load != nil {
+		return load()
+	}
+	return nil
+}
