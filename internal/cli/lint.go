@@ -65,7 +65,11 @@ func lint(file string, source []byte) findings {
 	}
 	if err == nil {
 		for _, w := range contract.Lint(t) {
-			found.Warnings = append(found.Warnings, finding(w))
+			if w.Fails {
+				found.Errors = append(found.Errors, finding{w.Line, w.Field, w.Problem, w.Fix})
+			} else {
+				found.Warnings = append(found.Warnings, finding{w.Line, w.Field, w.Problem, w.Fix})
+			}
 		}
 	}
 	return found

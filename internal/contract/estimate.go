@@ -126,7 +126,8 @@ func (x *estimator) loop(loop ast.ComprehensionExpr, outer map[string]extent) (s
 	names[loop.IterVar()], names[loop.AccuVar()] = extent{bytes: over.bytes}, extent{}
 	body := loop.LoopStep()
 	bodySteps, added := x.walk(body, names)
-	turn := x.fixedSteps(body) + x.fixedSteps(loop.LoopCondition())
+	const turnSteps = 4 // to fetch the item, and find the meter
+	turn := turnSteps + x.fixedSteps(body) + x.fixedSteps(loop.LoopCondition())
 	x.charges[body.ID()] = charge{steps: turn}
 	return steps + over.items*(float64(turn)+bodySteps), extent{over.items * added.items, added.bytes}
 }
