@@ -197,7 +197,7 @@ const leadersTried = 8
 
 // leader returns the first seat whose own answer is equivalent to a bar of those that agree.
 func (k *Counter) leader(c Count, centre *position) int {
-	weights, tried := k.weights(c.Agreed.Has), 0
+	weights, tried := k.weights(func(seat int) bool { return seat < c.Seats && c.Agreed.Has(seat) }), 0
 	for seat := range c.Agreed.All {
 		own, support := &k.votes[k.h.Seats[seat].Vote-1], 0
 		tried++

@@ -35,8 +35,8 @@ func TestMalformedBatches(t *testing.T) {
 		"a sender beyond all":          {0x80, 0x80, 0x04, 0, 0},
 		"bytes after the end":          {0, 0, 0, 0},
 		"a number that never ends":     bytes.Repeat([]byte{0xff}, 20),
-		"an exception past the list":   slices.Concat(oneReveal, []byte{2, byte(Differs), 0, 0}),
-		"two exceptions for one":       slices.Concat(oneReveal, []byte{1, byte(Differs), 0, 1, byte(Moved), 0, 0}),
+		"a remark past the list":       slices.Concat(oneReveal, []byte{2, 1, 0, 0}),
+		"two remarks for one":          slices.Concat(oneReveal, []byte{1, 1, 0, 1, 1, 0, 0}),
 		"a request with no signature":  unsigned.pack(nil)[1:],
 		"a list longer than the world": binary.AppendUvarint([]byte{0, 0, hasCommits}, 1<<63),
 	} {

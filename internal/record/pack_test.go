@@ -10,15 +10,15 @@ import (
 func usualBatch() *Batch {
 	b := &Batch{From: 300, Height: 5000, Records: Records{
 		Requests: []Request{signedRequest()},
-		Proposals: []Proposal{{
-			Ballot: 500_000, Answer: []byte(`{"closed":false,"hours":0,"summary":"No closure was ordered."}`),
-			Evidence: []Evidence{{Source: 1, ReadAt: 18e11, Passage: "the port stayed open"}, {Source: 2, ReadAt: 18e11 + 150, Passage: "no closure was ordered"}},
-		}},
-		Shares: []Share{{Height: 5000, Signature: make([]byte, 48)}},
+		Shares:   []Share{{Height: 5000, Signature: make([]byte, 48)}},
 	}}
-	for i := range BallotID(20) {
-		b.Commits = append(b.Commits, Commit{Ballot: 490_000 + 400*i, Commitment: Commitment{byte(i)}})
-		b.Reveals = append(b.Reveals, Reveal{Ballot: 480_000 + 400*i, Vote: Agree, Salt: Salt{byte(i)}})
+	for i := range HearingID(20) {
+		b.Commits = append(b.Commits, CommitTo(490_000+400*i, 300, Vote{0, 1, 53}, Salt{byte(i)}))
+		b.Reveals = append(b.Reveals, Reveal{Hearing: 480_000 + 400*i, Salt: Salt{byte(i)}})
+	}
+	b.Reveals[2].Explanation = &Explanation{
+		Wording:  []byte(`[false,0,"No closure was ordered."]`),
+		Evidence: []Evidence{{Source: 1, ReadAt: 18e11, Passage: "the port stayed open"}, {Source: 2, ReadAt: 18e11 + 150, Passage: "no closure was ordered"}},
 	}
 	return b
 }
@@ -26,11 +26,11 @@ func usualBatch() *Batch {
 func TestABatchComesBackAsItWasAndSharesNoBytes(t *testing.T) {
 	odd := usualBatch()
 	odd.From, odd.Height = math.MaxUint16, math.MaxUint64
-	odd.Commits[3].Ballot, odd.Commits[4].Ballot = math.MaxUint64, 0
-	odd.Proposals[0].Evidence[0].ReadAt = math.MinInt64
-	odd.Reveals[0].Vote, odd.Reveals[1].Vote, odd.Reveals[19].Vote = Moved, 0, 200
+	odd.Commits[3].Hearing, odd.Commits[4].Hearing = math.MaxUint64, 0
+	odd.Reveals[2].Explanation.Evidence[0].ReadAt = math.MinInt64
+	odd.Reveals[0].Mixed, odd.Reveals[19].Mixed = true, true
 	odd.Requests[0].Metadata, odd.Requests[0].Links, odd.Requests[0].Text = []byte("{}"), []string{"http://a.example", "http://b.example"}, make([]byte, 32)
-	odd.Reveals[7].Dissent = &Dissent{}
+	odd.Reveals[7].Explanation = &Explanation{}
 	for _, b := range []*Batch{{}, fullBatch(), usualBatch(), odd} {
 		packed := b.pack(nil)
 		got := unpack(packed)

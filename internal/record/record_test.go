@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 var (
@@ -29,13 +30,15 @@ func signedRequest() Request {
 // fullBatch has one of every record.
 func fullBatch() *Batch {
 	return &Batch{From: 1, Height: 7, Hello: true, Records: Records{
-		Requests:  []Request{signedRequest()},
-		Proposals: []Proposal{{Ballot: 1, Answer: []byte(`{"hours":53}`), Evidence: []Evidence{{Source: 2, ReadAt: 5, Passage: "53 hours"}}}},
-		Commits:   []Commit{{Ballot: 2, Commitment: Commitment{3}}},
-		Reveals:   []Reveal{{Ballot: 3, Vote: Differs, Salt: Salt{4}, Dissent: &Dissent{Field: "hours", Answer: []byte(`{"hours":12}`)}}},
-		Unables:   []Unable{{Ballot: 4, Trouble: NoModel}},
-		Shares:    []Share{{Height: 6, Signature: []byte("share")}},
-		Nonces:    []Nonce{{5}},
+		Requests: []Request{signedRequest()},
+		Commits:  []Commit{CommitTo(2, 1, Vote{3}, Salt{4})},
+		Reveals: []Reveal{{Hearing: 3, Salt: Salt{4}, Mixed: true, Explanation: &Explanation{
+			Wording: []byte(`[12]`), Evidence: []Evidence{{Source: 2, Address: "http://a.example/1", ReadAt: 5, Passage: "12 hours", Cut: true}},
+		}}},
+		Excuses: []Excuse{{Hearing: 4, Trouble: NoModel}},
+		Health:  []Health{{Trouble: NoPages, Backlog: 1500 * time.Millisecond}},
+		Shares:  []Share{{Height: 6, Signature: []byte("share")}},
+		Nonces:  []Nonce{{5}},
 	}}
 }
 
@@ -110,18 +113,29 @@ func TestRequestsAreBounded(t *testing.T) {
 	}
 }
 
-func TestACommitmentBindsVoterBallotProposalAndVote(t *testing.T) {
-	proposal := ProposalDigest(QuestionID{1}, []byte("a"))
-	c := CommitmentFor(1, proposal, 1, Agree, Salt{})
-	if slices.Contains([]Commitment{
-		CommitmentFor(2, proposal, 1, Agree, Salt{}),
-		CommitmentFor(1, ProposalDigest(QuestionID{2}, []byte("a")), 1, Agree, Salt{}),
-		CommitmentFor(1, ProposalDigest(QuestionID{1}, []byte("b")), 1, Agree, Salt{}),
-		CommitmentFor(1, proposal, 2, Agree, Salt{}),
-		CommitmentFor(1, proposal, 1, Differs, Salt{}),
-		CommitmentFor(1, proposal, 1, Agree, Salt{1}),
-	}, c) {
-		t.Error("two different votes share a commitment")
+func TestOnlyItsOwnVoterAndSaltOpenACommitment(t *testing.T) {
+	for _, vote := range []Vote{{}, {0}, {endOfVote, 0}, bytes.Repeat([]byte{7}, leastHidden), make(Vote, MaxVote)} {
+		c := CommitTo(1, 1, vote, Salt{1})
+		if got, opens := c.Open(1, Salt{1}); !opens || !bytes.Equal(got, vote) || len(c.Hidden) > MaxVote+1 {
+			t.Fatalf("%x came back as %x", vote, got)
+		}
+		moved, bent := c, c
+		moved.Hearing++
+		bent.Hidden = slices.Concat([]byte{c.Hidden[0] ^ 1}, c.Hidden[1:])
+		opens := func(c Commit, voter Validator, salt Salt) bool {
+			_, ok := c.Open(voter, salt)
+			return ok
+		}
+		if opens(c, 2, Salt{1}) || opens(c, 1, Salt{2}) || opens(moved, 1, Salt{1}) || opens(bent, 1, Salt{1}) {
+			t.Errorf("%x opens for another voter, salt, hearing or vote", vote)
+		}
+	}
+}
+
+func TestTwoCommitmentsUnderOneSaltShowNothingOfEachOther(t *testing.T) {
+	a, b := CommitTo(1, 1, Vote{1, 48}, Salt{1}), CommitTo(1, 1, Vote{1, 53, 5}, Salt{1})
+	if len(a.Hidden) != len(b.Hidden) || bytes.Equal(a.Hidden[8:], b.Hidden[8:]) {
+		t.Errorf("%x and %x", a.Hidden, b.Hidden)
 	}
 }
 

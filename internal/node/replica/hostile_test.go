@@ -32,9 +32,9 @@ func TestAFloodersRequestsAreNotCheckedAhead(t *testing.T) {
 func FuzzBatch(f *testing.F) {
 	seeds := begin(f)
 	for _, entry := range append(seeds.shares(), seeds.carry(seeds.ask("k")), seeds.entry(1, record.Records{
-		Proposals: []record.Proposal{{Ballot: 1, Answer: []byte(`{"closed":true,"hours":53}`), Evidence: []record.Evidence{{Passage: "p"}}}},
-		Commits:   []record.Commit{{Ballot: 1}}, Reveals: []record.Reveal{{Ballot: 1, Dissent: &record.Dissent{}}},
-		Unables: []record.Unable{{Ballot: 1, Trouble: record.NoPages}}, Nonces: []record.Nonce{{}},
+		Commits: []record.Commit{record.CommitTo(1, 1, record.Vote{1}, record.Salt{})},
+		Reveals: []record.Reveal{{Hearing: 1, Explanation: &record.Explanation{Evidence: []record.Evidence{{Passage: "p"}}}}},
+		Excuses: []record.Excuse{{Hearing: 1, Trouble: record.NoPages}}, Health: []record.Health{{Trouble: record.NoModel}}, Nonces: []record.Nonce{{}},
 	})) {
 		f.Add(entry[ed25519.SignatureSize:])
 	}

@@ -47,10 +47,9 @@ func begin(t testing.TB) *story {
 }
 
 func newStory(t testing.TB) *story {
-	rules, _ := hall.RulesNamed("plain")
 	s := &story{TB: t, disk: vfs.NewCrashableMem(), roots: map[uint64]record.Digest{}}
-	s.genesis = &home.Genesis{Hall: hall.DefaultConfig(make([]hall.Member, validators), rules), CheckpointEvery: 5 * time.Second}
-	s.genesis.Hall.MaxRounds = 1
+	s.genesis = &home.Genesis{Hall: hall.DefaultConfig(make([]hall.Member, validators)), CheckpointEvery: 5 * time.Second}
+	s.genesis.Hall.Patience, s.genesis.Hall.Steering.Deadline = time.Second, 100 // nobody votes, so questions soon end
 	s.genesis.Seal, s.secrets, _ = seal.Deal(validators, rand.NewChaCha8([32]byte{}))
 	for v := range validators {
 		s.keys = append(s.keys, ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(v)}, 32)))
@@ -152,9 +151,6 @@ func TestWhileSealsHaveStoppedNoNewWorkIsTaken(t *testing.T) {
 	s := begin(t)
 	for i := range 2 * maxUnsealed {
 		s.block(s.carry(s.ask(fmt.Sprint(i))))
-	}
-	for s.hall.Open() > 0 {
-		s.block()
 	}
 	waiting := s.collector.Waiting()
 	for range maxUnsealed {

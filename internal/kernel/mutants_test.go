@@ -1,0 +1,79 @@
+package kernel_test
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+var plant = flag.Bool("mutants", false, "plant faults in the kernel one by one, and check that each fails a test")
+
+// mutants are faults, each made by replacing one piece of a file.
+var mutants = map[string][3]string{
+	"floor two_thirds is ignored":         {"certificate/hearing.go", "TwoThirds: t.TwoThirds}", "TwoThirds: false}"},
+	"the last are fixed after the seal":   {"kernel/hearing.go", "h.matter.Draw = *draw", "draw.Last = k.is.Last; h.matter.Draw = *draw"},
+	"twice as many may be drawn last":     {"certificate/hearing.go", "<= ballot.Liars(r.Size())\n}\n\n// Order", "<= 2*ballot.Liars(r.Size())\n}\n\n// Order"},
+	"the bars forget who is drawn last":   {"certificate/hearing.go", "Last: h.Draw.Last.Len()", "Last: 0"},
+	"a repeat keeps the first bars":       {"certificate/hearing.go", "const repeatNines = 3", "const repeatNines = 0"},
+	"a repeat draws afresh":               {"kernel/moves.go", "if k.Deserted(h) {", "if true {"},
+	"a payout needs no sure count":        {"certificate/count.go", "centre.ruling.Award > 0 ||", ""},
+	"a last appeal needs no sure count":   {"certificate/count.go", "filed >= k.q.Limits.Appeals", "filed > k.q.Limits.Appeals"},
+	"a plain count displaces a sure one":  {"certificate/count.go", "k.q.Sure || //", "//"},
+	"a known draw needs no sure count":    {"certificate/count.go", "k.h.Draw.Height < k.q.Began().Height ||", ""},
+	"a bar is one too low":                {"certificate/count.go", "prevails && agreed[r.Seats] >= r.Bar", "prevails && agreed[r.Seats]+1 >= r.Bar"},
+	"seats beyond a rung count on it":     {"certificate/count.go", "prevails && agreed[r.Seats] >= r.Bar", "prevails && agreed[all] >= r.Bar"},
+	"another award agrees":                {"certificate/count.go", "centre.sameRuling(p) && ", ""},
+	"any number agrees":                   {"certificate/count.go", " && k.asCase.Alike(centre.answer, p.answer)", ""},
+	"silence overturns a report":          {"certificate/count.go", "return *k.appealed", "_ = k.appealed"},
+	"an appeal may be no larger":          {"certificate/count.go", "seats = max(seats, count.Seats+1, 2*k.roster.Committee+1)", "seats = 0"},
+	"one model family decides":            {"certificate/count.go", "return operators && families\n", "return operators\n"},
+	"a text needs no agreement":           {"certificate/count.go", "t.Judged() && r.wording() == nil", "false"},
+	"an appeal closes the other window":   {"certificate/question.go", "q.Appeals, q.Windows[a.Side] = append(q.Appeals, a), Moment{}", "q.Appeals, q.Windows = append(q.Appeals, a), [2]Moment{}"},
+	"the sides share their appeals":       {"certificate/question.go", "if q.Appeals[i].Side == side {", "if true {"},
+	"a new answer opens no window":        {"certificate/question.go", "q.stand(r.Decided)", "_ = r"},
+	"a plain answer outlives a lapse":     {"certificate/question.go", "return !passed && !q.Sure", "return false"},
+	"a sure answer dies with a lapse":     {"certificate/question.go", "return !passed && !q.Sure", "return !passed"},
+	"a window needs no proposers":         {"kernel/docket.go", " && e.Spanned > opened.Height", ""},
+	"a window is half as long":            {"kernel/docket.go", "opened.Clock+window &&", "opened.Clock+window/2 &&"},
+	"a dispute is passed over":            {"kernel/docket.go", "return settled // it is reviewed when that changes", "continue"},
+	"a question jumps the line":           {"kernel/docket.go", "if q.is.Record.Outcome() == nil {\n\t\t\treturn", "if q.is.Record.Outcome() == nil {\n\t\t\tcontinue"},
+	"quarantine stops no settling":        {"kernel/docket.go", "if k.host.Books.Held(contract) {", "if false {"},
+	"a reveal needs no close":             {"kernel/hearing.go", "seat.Closed == 0 || ", ""},
+	"a reveal need not open":              {"kernel/hearing.go", "if !opens {", "if !opens && vote == nil {"},
+	"a seat may commit again":             {"kernel/hearing.go", "h.is.Record.Seats[i].Committed > 0 || ", ""},
+	"new keys vote in an old draw":        {"kernel/kernel.go", " || k.is.Keyed[v] > epoch", ""},
+	"a hearing of any age is shared":      {"kernel/question.go", " || k.is.Now.Clock-h.Called().Clock > r.Limits.MaxAge", ""},
+	"an appeal shares the first hearing":  {"kernel/question.go", "if o.Appeal || h == nil", "if h == nil"},
+	"a fault needs no patience":           {"kernel/moves.go", "k.is.Now.Clock >= q.Deadline()", "true"},
+	"a few withholders end a question":    {"kernel/moves.go", "return everyone || q.CanDoWithout()", "return everyone || true"},
+	"a parked question is lost":           {"kernel/shelf.go", "k.is.Census.Shelved++", "_ = r"},
+	"the bars suppose no honest mistakes": {"ballot/ladder.go", "newOdds(p.pool(), Liars(p.Validators), errorRate)", "newOdds(p.pool(), Liars(p.Validators), 0)"},
+	"those drawn last are not":            {"ballot/draw.go", "end := pool", "end := validators"},
+}
+
+func TestEachPlantedFaultFailsATest(t *testing.T) {
+	for name, m := range mutants {
+		t.Run(name, func(t *testing.T) {
+			path := must(filepath.Abs(filepath.Join("..", m[0])))
+			sound := string(must(os.ReadFile(path)))
+			if strings.Count(sound, m[1]) != 1 {
+				t.Fatalf("%s must hold %q once", m[0], m[1])
+			}
+			if !*plant {
+				return
+			}
+			t.Parallel()
+			faulty, overlay := filepath.Join(t.TempDir(), "faulty.go"), filepath.Join(t.TempDir(), "overlay.json")
+			must(0, os.WriteFile(faulty, []byte(strings.Replace(sound, m[1], m[2], 1)), 0o600))
+			must(0, os.WriteFile(overlay, must(json.Marshal(map[string]any{"Replace": map[string]string{path: faulty}})), 0o600))
+			out, _ := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-failfast", "-cpu=1", "-run=FuzzKernel|Bars|Risk|Draw", ".", "../ballot").CombinedOutput()
+			if !strings.Contains(string(out), "--- FAIL") {
+				t.Errorf("no test failed:\n%s", out)
+			}
+		})
+	}
+}
