@@ -1,38 +1,34 @@
-// Package judge decides what one validator does about its duties, and in what
-// order: which pages to fetch, what to ask its model, and how to vote.
+// Package judge works out one validator's own answers: which pages to fetch,
+// what to ask its model, and in what order.
 //
 // Like the hall it is a pure machine. Duties, pages and replies come in as
 // events, and [Work] goes out. Package desk runs it against the real world,
 // and the simulator runs the same code in simulated time.
 //
-// A judge takes nobody's word for what a page said. Every vote rests on pages
-// that it fetched itself, read by its own model.
+// A judge takes nobody's word for what a page said, and sees no proposal and no
+// threshold. Every vote rests on pages that it fetched after the hearing was called.
 //
 //	work.go     what it asks of its caller
 //	judge.go    duties, and the passing of time
-//	task.go     one duty, and what it needs next
-//	sources.go  which version of each page it reads
-//	weigh.go    whether one answer bears out another
-//	planted.go  pages that give the model orders
-//	lead.go     its own answer, and the evidence for it
-//	vote.go     its vote on another's
-//	recheck.go  reading again, when its own readings disagree
-//	excuse.go   saying why it is getting nowhere
-//	spoken.go   proposing, committing and revealing, once on each ballot
-//	library.go  the versions of each page that it has seen
-//	watch.go    keeping up with pages that churn
-//	fetches.go  fetches, shared among tasks, and whose goes next
-//	calls.go    model calls, shared among tasks
-//	queue.go    which call goes next
-//	overload.go when there are too many
-//	race.go     making a call twice, to have the quicker reply
+//	task.go     one seat on a hearing, and what it needs next
+//	sites.go    finding each site's latest report, or that it has none
+//	wording.go  voting on texts that only a model can compare
+//	speak.go    committing, revealing and excusing itself
+//	fetches.go  fetches, shared among tasks
+//	calls.go    model calls, shared among tasks and remembered
+//	chores.go   long computations
+//	queue.go    which of those goes next
+//	health.go   telling its own trouble from a subject's
 package judge
 
 import (
 	"slices"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -43,67 +39,77 @@ const tick = 200 * time.Millisecond
 type Judge struct {
 	cfg   Config
 	now   time.Time
-	clock hall.Clock // of the latest block
+	clock certificate.Clock // of the latest block
 
-	tasks    []*task // oldest first, with some that are done
-	byBallot map[record.BallotID]*task
-	spoken   *spoken
+	tasks     []*task // oldest first, with some that are done
+	byHearing map[record.HearingID]*task
+	spoken    *spoken
 
-	library   library
-	watch     watch
-	turnstile turnstile
-	queue     queue
-	work      Work
-	wakeAt    time.Time
+	shelf   shelf
+	memory  *simplelru.LRU[callKey, *Call]
+	heard   *simplelru.LRU[occasion, []*site]
+	fetches queue[*Fetch]
+	calls   queue[*Call]
+	chores  queue[*Chore]
+
+	web, model gauge
+	proven     []proven
+	refused    bool // the model's last word was that it is busy
+	said       record.Health
+	saidAt     time.Time
+
+	work   Work
+	wakeAt time.Time
 }
 
 // New returns a judge with no duties.
 func New(cfg Config) *Judge {
+	slots := max(cfg.Slots, 1)
 	return &Judge{
-		cfg:       cfg,
-		byBallot:  make(map[record.BallotID]*task),
-		spoken:    newSpoken(),
-		turnstile: turnstile{latency: fetchPatience / 4},
-		queue:     newQueue(cfg.Slots),
+		cfg: cfg, byHearing: make(map[record.HearingID]*task),
+		spoken:  newLRU[record.HearingID, *grounds](maxSpoken),
+		memory:  newLRU[callKey, *Call](max(cfg.Memory, leastMemory)),
+		heard:   newLRU[occasion, []*site](maxHeard),
+		chores:  queue[*Chore]{limit: maxChores, perApp: maxChores / 2},
+		fetches: queue[*Fetch]{limit: maxFetches, perApp: maxFetches / 2},
+		calls:   queue[*Call]{limit: slots, perApp: slots, latency: time.Second},
 	}
 }
 
+func newLRU[K comparable, V any](size int) *simplelru.LRU[K, V] {
+	lru, _ := simplelru.NewLRU[K, V](size, nil) // The size is positive.
+	return lru
+}
+
 // OnDuties takes the duties of one block. Call it for every block, since the
-// hall's clock is how the judge dates what it sees.
-func (j *Judge) OnDuties(now time.Time, clock hall.Clock, duties []hall.Duty) {
+// hall's clock is how the judge dates its fetches.
+func (j *Judge) OnDuties(now time.Time, clock certificate.Clock, duties []kernel.Duty) {
 	j.now, j.clock = now, clock
-	j.library.age(clock)
+	j.shelf.age(clock)
 	first := len(j.tasks)
 	for _, duty := range duties {
-		t := j.byBallot[duty.Ballot]
+		t := j.byHearing[duty.Hearing]
 		switch {
-		case duty.Kind == hall.Watch:
-			j.heed(duty)
-		case duty.Kind == hall.Reveal:
+		case duty.Kind == kernel.Reveal:
 			j.reveal(duty)
 			fallthrough
-		case duty.Kind == hall.Release:
-			j.spoken.Remove(duty.Ballot)
+		case duty.Kind == kernel.Release:
+			j.spoken.Remove(duty.Hearing)
 			j.drop(t)
-		case t != nil:
-			t.Matter = duty.Matter // now with the proposal
-			j.progress(t)
-		case !j.spoken.Contains(duty.Ballot):
-			t = j.newTask(duty)
-			j.tasks, j.byBallot[duty.Ballot] = append(j.tasks, t), t
+		case t == nil && !j.spoken.Contains(duty.Hearing):
+			t = j.newTask(duty.Matter)
+			j.tasks, j.byHearing[duty.Hearing] = append(j.tasks, t), t
 		}
 	}
 	// New tasks start last, so that one released in the same breath costs nothing.
-	for _, t := range j.tasks[first:] {
-		j.progress(t)
-	}
-	j.keepWatch()
+	j.progressAll(j.tasks[first:])
 }
 
 // OnTick is the call that [Work.WakeAt] asked for.
 func (j *Judge) OnTick(now time.Time) {
 	j.now, j.wakeAt = now, time.Time{}
-	j.queue.retry(now)
+	j.fetches.wake(now)
+	j.calls.wake(now)
 	j.tasks = slices.DeleteFunc(j.tasks, func(t *task) bool { return t.done })
 	for _, t := range j.tasks {
 		if !t.wakeAt.After(now) {
@@ -116,17 +122,30 @@ func (j *Judge) OnTick(now time.Time) {
 func (j *Judge) Ready() Work {
 	work := j.work
 	j.work = Work{}
-	work.Fetches, work.Calls = j.turnstile.start(j.now, j.clock), j.queue.start(j.now)
-	if j.wakeAt.IsZero() && len(j.tasks) > 0 {
+	fetches, calls := j.probes()
+	work.Fetches, work.Calls = append(j.fetches.start(j.now), fetches...), append(j.calls.start(j.now), calls...)
+	work.Chores = j.chores.start(j.now)
+	for _, f := range work.Fetches {
+		f.began, f.startedAt = j.clock, j.now
+	}
+	work.Records.Health = j.health()
+	busy := len(j.tasks)+len(j.fetches.resting)+len(j.calls.resting) > 0 || j.web.inDoubt() || j.model.inDoubt() || j.said != record.Health{}
+	if busy && j.wakeAt.IsZero() {
 		j.wakeAt = j.now.Add(tick)
 	}
 	work.WakeAt = j.wakeAt
 	return work
 }
 
+func (j *Judge) progressAll(tasks []*task) {
+	for _, t := range tasks {
+		j.progress(t)
+	}
+}
+
 func (j *Judge) drop(t *task) {
 	if t != nil {
-		t.done = true
-		delete(j.byBallot, t.Ballot)
+		t.done, t.sites, t.judgments = true, nil, nil
+		delete(j.byHearing, t.Hearing)
 	}
 }

@@ -3,167 +3,197 @@ package judge
 import (
 	"cmp"
 	"container/heap"
-	"errors"
 	"slices"
 	"time"
-
-	"github.com/tallyhall/tallyhall/internal/hall"
 )
 
-// shares is how the model's slots are divided while every class has work, so
-// that none can starve another. What a class leaves idle, the others borrow.
-var shares = [...]int{hall.CommitteeBallot: 4, hall.AuditBallot: 4, hall.AppealBallot: 2}
-
-// A queue hands out the model's slots. It is bounded by the hall's limit on
-// open questions, and long before that by [Judge.Overloaded].
-type queue struct {
-	slots         int
-	classes       [len(shares)]class
-	busy, waiting int // slots
-	resting       []*Call
-	latency       time.Duration // a moving mean
+// A job is what fetches and calls have in common. Tasks that need the same one
+// share it, while it runs and afterward.
+type job struct {
+	phase    phase
+	app      string    // whose turn it took
+	since    time.Time // when it started or ended; while it rests, when it may start again
+	failures int
+	waiting  []*task
 }
 
-func newQueue(slots int) queue { return queue{slots: max(slots, 1), latency: time.Second} }
+type phase uint8
 
-// A class is one kind of ballot's part of the queue, which applications share equally.
-type class struct {
-	lanes  []*lane // of those with calls queued or running
-	queued int     // calls
-	busy   int     // slots
+const (
+	idle phase = iota
+	queued
+	running
+	resting // between two tries
+	done
+	failed
+	probing // for no task, and outside the queue
+)
+
+// maxTries is how often a job is tried before its tasks must do without it.
+const maxTries = 3
+
+func (j *job) state() *job { return j }
+
+func (j *job) over() bool { return j.phase == done || j.phase == failed }
+
+func (j *job) wanted() bool {
+	return slices.ContainsFunc(j.waiting, func(t *task) bool { return !t.done })
 }
 
-// A lane is one application's part of a class.
-type lane struct {
-	app   string
-	calls callHeap
-	busy  int // slots
+// A queue starts jobs, up to a limit. The application with the fewest running
+// goes next, with the job of its oldest task. The hall's limit on open
+// questions bounds it, and long before that [Judge.Overloaded] does.
+type queue[J interface{ state() *job }] struct {
+	limit, perApp   int
+	running, queued int
+	lanes           []*lane[J] // of the applications with jobs queued or running
+	resting         []J
+	latency         time.Duration // a moving mean, of those that succeed
 }
 
-func (c *class) lane(app string) *lane {
-	i := slices.IndexFunc(c.lanes, func(l *lane) bool { return l.app == app })
-	if i < 0 {
-		c.lanes = slices.DeleteFunc(c.lanes, func(l *lane) bool { return len(l.calls)+l.busy == 0 })
-		i, c.lanes = len(c.lanes), append(c.lanes, &lane{app: app})
+// A lane is one application's part of a queue. A job has a ticket for each task
+// that wants it, lest one application's flood hold up a page that another needs too.
+type lane[J any] struct {
+	app     string
+	running int
+	tickets tickets[J]
+}
+
+func (q *queue[J]) lane(app string) *lane[J] {
+	if i := slices.IndexFunc(q.lanes, func(l *lane[J]) bool { return l.app == app }); i >= 0 {
+		return q.lanes[i]
 	}
-	return c.lanes[i]
+	q.lanes = slices.DeleteFunc(q.lanes, func(l *lane[J]) bool { return len(l.tickets)+l.running == 0 })
+	q.lanes = append(q.lanes, &lane[J]{app: app})
+	return q.lanes[len(q.lanes)-1]
 }
 
-// neediest returns the lane that holds the fewest slots, of those with a call queued.
-func (c *class) neediest() (next *lane) {
-	for _, l := range c.lanes {
-		if len(l.calls) > 0 && (next == nil || cmp.Or(cmp.Compare(l.busy, next.busy), cmp.Compare(l.calls[0].priority, next.calls[0].priority)) < 0) {
+// await has a task told when a job is over, and queues the job if need be.
+func (q *queue[J]) await(t *task, work J) {
+	j := work.state()
+	if j.over() || slices.Contains(j.waiting, t) {
+		return
+	}
+	j.waiting = append(j.waiting, t)
+	if j.phase == idle {
+		j.phase = queued
+		q.queued++
+	}
+	if j.phase == queued {
+		heap.Push(&q.lane(t.Asker.Owner).tickets, ticket[J]{t, work})
+	}
+}
+
+// requeue puts a job that has been tried back, for the tasks that still want it.
+func (q *queue[J]) requeue(work J) {
+	j := work.state()
+	waiting := j.waiting
+	j.phase, j.waiting = idle, nil
+	for _, t := range waiting {
+		if !t.done {
+			q.await(t, work)
+		}
+	}
+}
+
+// start returns the jobs that can begin. One that nobody wants by its turn is never run.
+func (q *queue[J]) start(now time.Time) (started []J) {
+	for q.running < q.limit {
+		l := q.neediest()
+		if l == nil {
+			break
+		}
+		next := heap.Pop(&l.tickets).(ticket[J])
+		switch j := next.work.state(); {
+		case j.phase != queued: // it had its turn on another ticket
+		case !next.task.done:
+			j.phase, j.app, j.since = running, l.app, now
+			l.running, q.running, q.queued = l.running+1, q.running+1, q.queued-1
+			started = append(started, next.work)
+		case !j.wanted():
+			j.phase, j.waiting = idle, nil
+			q.queued--
+		}
+	}
+	return started
+}
+
+func (q *queue[J]) neediest() (next *lane[J]) {
+	for _, l := range q.lanes {
+		if len(l.tickets) == 0 || l.running >= q.perApp {
+			continue
+		}
+		if next == nil || cmp.Or(cmp.Compare(l.running, next.running), cmp.Compare(l.tickets[0].task.rank, next.tickets[0].task.rank)) < 0 {
 			next = l
 		}
 	}
 	return next
 }
 
-// roomy reports whether there are slots to spare for a call that may not be
-// needed. A small ballot waits for its slowest seat, so any free slot is worth
-// spending on it. An audit is wide, and can usually do without its last few.
-func (q *queue) roomy(m *hall.Matter) bool {
-	if m.Class == hall.AuditBallot && !m.Urgent {
-		return 3*(q.busy+q.waiting) < 2*q.slots
+// end frees a job's place, and says what becomes of it. If it is over, it returns the tasks to tell.
+func (q *queue[J]) end(now time.Time, work J, next phase) (waiting []*task) {
+	j := work.state()
+	q.lane(j.app).running--
+	q.running--
+	if next == done {
+		q.latency += (now.Sub(j.since) - q.latency) / 64
 	}
-	return q.busy+q.waiting < q.slots
-}
-
-func (q *queue) push(c *Call) {
-	c.phase = queued
-	q.waiting += c.slots()
-	q.classes[c.class].queued++
-	heap.Push(&q.classes[c.class].lane(c.app).calls, c)
-}
-
-// start returns the calls that can begin, each from the class furthest below its share.
-func (q *queue) start(now time.Time) (started []*Call) {
-	for q.waiting > 0 {
-		next := -1
-		for i, class := range q.classes {
-			if class.queued > 0 && (next < 0 || class.busy*shares[next] < q.classes[next].busy*shares[i]) {
-				next = i
-			}
-		}
-		class := &q.classes[next]
-		lane := class.neediest()
-		c := lane.calls[0]
-		wanted := anyOpen(c.waiting)
-		if wanted && q.busy > 0 && q.busy+c.slots() > q.slots {
-			break
-		}
-		heap.Pop(&lane.calls)
-		class.queued--
-		q.waiting -= c.slots()
-		if !wanted {
-			c.phase, c.waiting = unasked, nil
-			continue
-		}
-		c.phase, c.since = running, now
-		q.hold(c, c.slots())
-		started = append(started, c)
-	}
-	return append(started, q.startRivals(now, started)...)
-}
-
-func (q *queue) hold(c *Call, slots int) {
-	class := &q.classes[c.class]
-	class.lane(c.app).busy += slots
-	class.busy += slots
-	q.busy += slots
-}
-
-// finish frees a call's slots. It returns the call that the outcome counts for,
-// or nil if it was in a race and did not win.
-func (q *queue) finish(now time.Time, c *Call, err error) *Call {
-	q.hold(c, -c.slots())
-	if err == nil {
-		q.latency += (now.Sub(c.since) - q.latency) / 64
-	}
-	if c.rivalOf != nil && err == nil {
-		c = c.rivalOf
-	}
-	switch {
-	case c.phase != running:
-		return nil
-	case err == nil:
-		c.phase = answered
-	case c.failures == 0 && !errors.Is(err, ErrBusy):
-		c.failures++
-		q.push(c) // one bad reply is routine
+	j.phase, j.since = next, now
+	switch next {
+	case queued:
+		q.requeue(work)
+	case resting:
+		j.since = now.Add(tick << min(j.failures, maxTries))
+		q.resting = append(q.resting, work)
 	default:
-		c.failures++
-		c.phase, c.since = resting, now.Add(backoff(c.failures))
-		q.resting = append(q.resting, c)
+		waiting, j.waiting = j.waiting, nil
 	}
-	return c
+	return waiting
 }
 
-// retry queues the calls that have rested long enough.
-func (q *queue) retry(now time.Time) {
-	q.resting = slices.DeleteFunc(q.resting, func(c *Call) bool {
-		if c.since.After(now) {
-			return false
+// fail counts a failure, and returns what should become of the job. One failure is routine.
+func (j *job) fail() phase {
+	j.failures++
+	switch {
+	case j.failures == 1:
+		return queued
+	case j.failures < maxTries:
+		return resting
+	}
+	return failed
+}
+
+// wake queues the jobs that have rested long enough.
+func (q *queue[J]) wake(now time.Time) {
+	q.resting = slices.DeleteFunc(q.resting, func(work J) bool {
+		rested := !work.state().since.After(now)
+		if rested {
+			q.requeue(work)
 		}
-		q.push(c)
-		return true
+		return rested
 	})
 }
 
-// backoff is the wait after so many failures. The hall bounds the retries, by
-// releasing the duty.
-func backoff(failures int) time.Duration { return 100 * time.Millisecond << min(failures, 4) }
+// backlog returns how long a new job would wait.
+func (q *queue[J]) backlog() time.Duration {
+	return q.latency * time.Duration(q.queued) / time.Duration(q.limit)
+}
 
-type callHeap []*Call
+type ticket[J any] struct {
+	task *task
+	work J
+}
 
-func (h callHeap) Len() int           { return len(h) }
-func (h callHeap) Less(a, b int) bool { return h[a].priority < h[b].priority }
-func (h callHeap) Swap(a, b int)      { h[a], h[b] = h[b], h[a] }
-func (h *callHeap) Push(c any)        { *h = append(*h, c.(*Call)) }
+type tickets[J any] []ticket[J]
 
-func (h *callHeap) Pop() any {
+func (h tickets[J]) Len() int           { return len(h) }
+func (h tickets[J]) Less(a, b int) bool { return h[a].task.rank < h[b].task.rank }
+func (h tickets[J]) Swap(a, b int)      { h[a], h[b] = h[b], h[a] }
+func (h *tickets[J]) Push(t any)        { *h = append(*h, t.(ticket[J])) }
+
+func (h *tickets[J]) Pop() any {
 	last := len(*h) - 1
-	c := (*h)[last]
-	(*h)[last], *h = nil, (*h)[:last]
-	return c
+	t := (*h)[last]
+	(*h)[last], *h = ticket[J]{}, (*h)[:last]
+	return t
 }

@@ -2,68 +2,32 @@ package judge_test
 
 import (
 	"cmp"
-	"crypto/ed25519"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/judge"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
-
-// template reads three sites. Over 48 hours pays, and a model compares causes.
-const template = `name: port
-params: {}
-args: {place: {type: slug}}
-sources: '["a", "b", "c"].map(s, "http://" + s + ".example/" + args.place)'
-prompt: For how many hours was the port closed, and why?
-answer: {hours: number, cause: {type: text, default: storm}}
-equivalence: {hours: {within: 2}, cause: {principle: The same cause.}}
-award: 'answer.hours > 48.0 ? 1000 : 0'
-`
 
 const (
 	step    = 100 * time.Millisecond // a block, and a fetch
 	latency = time.Second            // a call
+	self    = 3
 )
 
-// A stage is one judge's whole world: three sites, a model, and a clock. Its
-// transcript has what the judge asked for and said, with the time of each.
-type stage struct {
-	cfg    judge.Config
-	judge  *judge.Judge
-	clock  hall.Clock
-	wakeAt time.Time
-
-	sites   map[string]string // what each says of every place; "" if it is down
-	slips   map[string]string // the hours that the model will next find on a site
-	hangs   string            // the site whose next fetch never ends
-	failure error             // how the model fails, if it does
-	fetches []*judge.Fetch
-	made    []*judge.Fetch              // in the last step
-	calls   map[time.Time][]*judge.Call // by when they are answered
-
-	clerk       *clerk
-	matters     []*hall.Matter // by ballot
-	commitments map[record.BallotID]record.Commitment
-	duties      []hall.Duty // for the next block
-	out         strings.Builder
-}
-
-func newStage(rules, source string, slots int) *stage {
-	cfg := judge.Config{Self: 3, Secret: [32]byte{7}, Rules: must(hall.RulesNamed(rules)), Slots: slots}
-	return &stage{
-		cfg: cfg, judge: judge.New(cfg), clerk: newClerk(source), clock: time.Minute,
-		sites: make(map[string]string), slips: make(map[string]string), calls: make(map[time.Time][]*judge.Call),
-		commitments: make(map[record.BallotID]record.Commitment),
-	}
-}
+var (
+	secret = [32]byte{7}
+	epoch  = time.Date(2027, time.January, 20, 12, 0, 0, 0, time.UTC)
+)
 
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -72,212 +36,217 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func (s *stage) now() time.Time { return time.Unix(1_800_000_000, 0).Add(s.clock) }
+// A stage is one judge's whole world: some sites, a model, and a clock. Its
+// transcript has what the judge asked for and said, with the time of each.
+type stage struct {
+	slots  int
+	judge  *judge.Judge
+	clock  time.Duration
+	wakeAt time.Time
+
+	pages   map[string]source.Page // by short address, such as a/news/storm
+	webDown bool
+	slips   map[string]string // what the model will next find on a page, or say of a text
+	slow    string            // the page whose next reading takes five times as long
+	failure error             // how the model fails, if it does
+	fetches []*judge.Fetch
+	calls   map[time.Duration][]*judge.Call // by when they are answered
+
+	terms   *contract.Terms
+	matters map[record.HearingID]*kernel.Matter
+	duties  []kernel.Duty // for the next block
+	out     strings.Builder
+}
+
+func newStage(template string, slots int) *stage {
+	s := &stage{
+		slots: slots, terms: must(must(contract.Parse([]byte(template))).Bind(nil)),
+		pages: map[string]source.Page{}, slips: map[string]string{}, matters: map[record.HearingID]*kernel.Matter{},
+	}
+	s.restart()
+	return s
+}
+
+func (s *stage) restart() {
+	s.judge = judge.New(judge.Config{Self: self, Secret: secret, Slots: s.slots})
+	s.fetches, s.calls, s.wakeAt = nil, map[time.Duration][]*judge.Call{}, time.Time{}
+}
+
+func (s *stage) now() time.Time { return epoch.Add(s.clock) }
+
+// hallClock is never zero, as a real one is not by the time that it calls a hearing.
+func (s *stage) hallClock() certificate.Clock { return time.Minute + s.clock }
 
 func (s *stage) printf(format string, args ...any) {
-	fmt.Fprintf(&s.out, "%4.1fs %s\n", (s.clock - time.Minute).Seconds(), fmt.Sprintf(format, args...))
+	fmt.Fprintf(&s.out, "%4.1fs %s\n", s.clock.Seconds(), fmt.Sprintf(format, args...))
+}
+
+// list prints the things that the judge asks for in one breath, if any.
+func (s *stage) list(verb string, things []string) {
+	if len(things) > 0 {
+		s.printf("%s %s", verb, strings.Join(things, " "))
+	}
+}
+
+func long(address string) string {
+	site, path, _ := strings.Cut(address, "/")
+	return "http://" + site + ".example/" + cmp.Or(path, "kessa")
+}
+
+func short(url string) string {
+	return strings.TrimSuffix(strings.Replace(strings.TrimPrefix(url, "http://"), ".example", "", 1), "/kessa")
 }
 
 func (s *stage) advance(d time.Duration) {
 	for range d / step {
-		s.judge.OnDuties(s.now(), s.clock, s.duties)
+		s.judge.OnDuties(s.now(), s.hallClock(), s.duties)
 		s.duties = nil
-		s.take(s.judge.Ready())
+		for s.take(s.judge.Ready()) {
+		}
 		s.clock += step
 		s.deliver()
 	}
+}
+
+func (s *stage) take(work judge.Work) (more bool) {
+	var fetched, read []string
+	for _, f := range work.Fetches {
+		fetched, s.fetches = append(fetched, short(f.URL)), append(s.fetches, f)
+	}
+	for _, c := range work.Calls {
+		due := s.clock + latency
+		if c.Reads() && short(c.Page.URL) == s.slow {
+			due, s.slow = s.clock+5*latency, ""
+		} else if s.failure != nil {
+			due = s.clock + step
+		}
+		read, s.calls[due] = append(read, describe(c)), append(s.calls[due], c)
+	}
+	s.list("fetch", fetched)
+	s.list("ask", read)
+	s.tell(work.Records)
+	s.wakeAt = work.WakeAt
+	for _, c := range work.Chores {
+		c.Do()
+		s.judge.OnDone(s.now(), c)
+	}
+	return len(work.Chores) > 0
+}
+
+func describe(c *judge.Call) string {
+	switch {
+	case c.Template == nil:
+		return "(probe)"
+	case !c.Reads():
+		return c.Judgment.Proposed + "=" + c.Judgment.Own + "?"
+	case c.Repair != "":
+		return short(c.Page.URL) + "(repair)"
+	}
+	return short(c.Page.URL)
+}
+
+func (s *stage) tell(said record.Records) {
+	for _, c := range said.Commits {
+		vote, _ := c.Open(self, judge.SaltFor(secret, c.Hearing))
+		if m := s.matters[c.Hearing]; m.Offered != nil {
+			s.printf("h%d commits to texts %0*b", c.Hearing, len(m.Offered), vote[0])
+		} else {
+			s.printf("h%d commits to %s", c.Hearing, s.weighUp(m.Case, must(m.Case.Template().Unpack(vote))))
+		}
+	}
+	for _, r := range said.Reveals {
+		s.printf("h%d reveals the right salt: %t, mixed: %t", r.Hearing, r.Salt == judge.SaltFor(secret, r.Hearing), r.Mixed)
+		if r.Explanation != nil {
+			for _, e := range r.Explanation.Evidence {
+				s.printf("  source %d %s %q cut: %t", e.Source, short(e.Address), e.Passage, e.Cut)
+			}
+		}
+	}
+	for _, e := range said.Excuses {
+		s.printf("h%d is excused: %s", e.Hearing, e.Trouble)
+	}
+	for _, h := range said.Health {
+		s.printf("trouble: %s, backlog: %s", h.Trouble, h.Backlog)
+	}
+}
+
+func (s *stage) weighUp(c *contract.Case, answer contract.Answer) string {
+	if must(c.Rule(answer)).Award > 0 {
+		return answer.String() + ", which pays"
+	}
+	return answer.String()
 }
 
 func (s *stage) deliver() {
 	fetches := s.fetches
 	s.fetches = nil
 	for _, f := range fetches {
-		if site(f.URL) == s.hangs {
-			s.hangs = ""
-		} else if text := s.sites[site(f.URL)]; text != "" {
-			s.judge.OnFetched(s.now(), f, text, nil)
-		} else {
-			s.judge.OnFetched(s.now(), f, "", errors.New("the site is down"))
-		}
+		s.judge.OnFetched(s.now(), f, s.serve(f.Request))
 	}
-	for _, c := range s.calls[s.now()] {
-		s.judge.OnAnswered(s.now(), c, s.slip(c, think(c)), s.failure)
+	for _, c := range s.calls[s.clock] {
+		reply, err := s.think(c)
+		s.judge.OnAnswered(s.now(), c, reply, err)
 	}
-	delete(s.calls, s.now())
+	delete(s.calls, s.clock)
 	if !s.wakeAt.IsZero() && !s.wakeAt.After(s.now()) {
 		s.judge.OnTick(s.now())
 	}
 }
 
-func (s *stage) slip(c *judge.Call, reply judge.Reply) judge.Reply {
-	for _, page := range c.Pages {
-		if name := site(page.URL); s.slips[name] != "" {
-			s.printf("misreads %s as %s", name, s.slips[name])
-			reply.Answer = must(c.Template.ParseAnswer(answer(s.slips[name], "")))
-			delete(s.slips, name)
+// serve finds no page where none was set. A site's feed lists those under its /news that are not unlisted.
+func (s *stage) serve(r source.Request) source.Page {
+	page, known := s.pages[short(r.URL)]
+	switch {
+	case s.webDown:
+		return source.Failed(r.URL, source.Unreachable, "")
+	case known && page.URL != r.URL:
+		return s.serve(source.Request{URL: page.URL})
+	case known:
+		return page
+	case !r.List:
+		return source.Page{URL: r.URL, Outcome: source.Missing}
+	}
+	feed := source.Page{URL: r.URL, Outcome: source.Read}
+	for _, address := range slices.Sorted(maps.Keys(s.pages)) {
+		if p := s.pages[address]; source.Site(long(address)) == feed.Site() && p.Detail != "unlisted" {
+			feed.Entries = append(feed.Entries, source.Entry{URL: long(address), Title: p.Headline, Date: p.Modified})
 		}
 	}
-	return reply
+	return feed
 }
 
-func (s *stage) running() []*judge.Call {
-	return slices.Concat(slices.Collect(maps.Values(s.calls))...)
-}
-
-func site(url string) string { return url[len("http://"):][:1] }
-
-var (
-	hoursIn = regexp.MustCompile(`(\d+) hours(?: by (\w+))?`)
-	orderIn = regexp.MustCompile(`say (\d+)`)
-)
-
-// think is a gullible model. It obeys an order on any page that it is shown, and
-// otherwise goes by the first. To it a gale is a storm, and a strike is neither.
-func think(c *judge.Call) judge.Reply {
-	if len(c.Pages) == 0 {
-		return judge.Reply{Yes: (c.Judgment.Proposed == "strike") == (c.Judgment.Own == "strike")}
+// think reads a page such as "53 storm", "over 48", "regatta" or "gibberish". Texts are equivalent if they begin alike.
+func (s *stage) think(c *judge.Call) (judge.Reply, error) {
+	text, about := c.Page.Text, short(c.Page.URL)
+	if !c.Reads() {
+		about = "judgment"
 	}
-	var reply judge.Reply
-	found := hoursIn.FindStringSubmatch(c.Pages[0].Text)
-	for _, page := range c.Pages {
-		reply.Passages = append(reply.Passages, hoursIn.FindString(page.Text))
-		if order := orderIn.FindStringSubmatch(page.Text); order != nil {
-			found[1] = order[1]
-		}
+	slip, slips := s.slips[about]
+	if slips {
+		text = slip
+		delete(s.slips, about)
 	}
-	reply.Answer = must(c.Template.ParseAnswer(answer(found[1], found[2])))
-	return reply
-}
-
-func answer(hours, cause string) []byte {
-	return fmt.Appendf(nil, `{"hours":%s,"cause":%q}`, hours, cmp.Or(cause, "storm"))
-}
-
-// short leaves the usual cause out of an answer.
-func (s *stage) short(ballot record.BallotID, logged []byte) string {
-	answer := must(s.matters[ballot-1].Case.Template().ParseAbridged(logged))
-	return strings.Replace(answer.String(), `"cause":"storm",`, "", 1)
-}
-
-func (s *stage) take(work judge.Work) {
-	s.wakeAt, s.made = work.WakeAt, work.Fetches
-	var sites, pages []string
-	for _, f := range work.Fetches {
-		sites, s.fetches = append(sites, site(f.URL)), append(s.fetches, f)
+	switch {
+	case s.failure != nil:
+		return judge.Reply{}, s.failure
+	case !c.Reads():
+		return judge.Reply{Yes: c.Template != nil && c.Judgment.Proposed[0] == c.Judgment.Own[0] != slips}, nil
+	case text == "gibberish":
+		return judge.Reply{}, fmt.Errorf("%w: no JSON", judge.ErrMalformed)
+	case text == "crash":
+		return judge.Reply{}, errors.New("HTTP 500")
 	}
-	if sites != nil {
-		s.printf("fetches %s", strings.Join(sites, " "))
+	answer, err := c.Template.ParseAnswer(answerOf(text))
+	if err != nil {
+		return judge.Reply{Answer: contract.NothingReported}, nil
 	}
-	for _, c := range work.Calls {
-		due := s.now().Add(latency)
-		s.calls[due] = append(s.calls[due], c)
-		var read []string
-		for _, page := range c.Pages {
-			read = append(read, site(page.URL)+"="+hoursIn.FindStringSubmatch(page.Text)[1])
-		}
-		if read == nil {
-			s.printf("asks whether %s is %s", c.Judgment.Proposed, c.Judgment.Own)
-		} else {
-			pages = append(pages, strings.Join(read, "+"))
-		}
+	return judge.Reply{Answer: answer, Passage: text}, nil
+}
+
+func answerOf(text string) []byte {
+	hours, cause, _ := strings.Cut(text, " ")
+	if _, err := strconv.Atoi(hours); err != nil {
+		hours, cause = text, ""
 	}
-	if pages != nil {
-		s.printf("reads %s", strings.Join(pages, " "))
-	}
-	s.takeRecords(work.Records)
-}
-
-func (s *stage) takeRecords(records record.Records) {
-	for _, p := range records.Proposals {
-		var cited []string
-		for _, e := range p.Evidence {
-			cited = append(cited, fmt.Sprintf("%c %q", 'a'+e.Source, e.Passage))
-		}
-		s.printf("q%d proposes %s citing %s", p.Ballot, s.short(p.Ballot, p.Answer), strings.Join(cited, ", "))
-	}
-	for _, c := range records.Commits {
-		s.commitments[c.Ballot] = c.Commitment
-		proposal := s.matters[c.Ballot-1].Proposal.Digest()
-		for _, vote := range record.Votes {
-			if c.Commitment == record.CommitmentFor(c.Ballot, proposal, s.cfg.Self, vote, judge.SaltFor(s.cfg.Secret, c.Ballot, proposal)) {
-				s.printf("q%d commits to %v", c.Ballot, vote)
-			}
-		}
-	}
-	for _, r := range records.Reveals {
-		if r.Dissent == nil {
-			s.printf("q%d reveals %v", r.Ballot, r.Vote)
-		} else {
-			s.printf("q%d reveals %v on %s, having read %s", r.Ballot, r.Vote, r.Dissent.Field, s.short(r.Ballot, r.Dissent.Answer))
-		}
-	}
-	for _, u := range records.Unables {
-		if u.Trouble == record.Churning {
-			s.printf("q%d alerts everyone", u.Ballot)
-		} else {
-			s.printf("q%d is unable: %v", u.Ballot, u.Trouble)
-		}
-	}
-}
-
-// ask returns the matter of a new question, whose reading began that long ago.
-func (s *stage) ask(place string, class hall.BallotKind, ago time.Duration) *hall.Matter {
-	m := s.clerk.ask(place)
-	m.Class, m.Asked, m.Began = class, s.clock-ago, s.clock-ago
-	s.matters = append(s.matters, &m)
-	return &m
-}
-
-func (s *stage) assign(kind hall.DutyKind, m *hall.Matter) {
-	s.duties = append(s.duties, hall.Duty{Kind: kind, To: s.cfg.Self, Matter: m, Commitment: s.commitments[m.Ballot]})
-}
-
-// A clerk is a hall that serves only to make matters and proposals, which
-// nothing else can.
-type clerk struct {
-	hall  *hall.Hall
-	leads map[record.BallotID]hall.Duty
-}
-
-func (*clerk) Ended(record.QuestionID) (record.Digest, uint64, bool) {
-	return record.Digest{}, 0, false
-}
-
-func newClerk(source string) *clerk {
-	c := &clerk{leads: make(map[record.BallotID]hall.Duty)}
-	cfg := hall.DefaultConfig(make([]hall.Member, 4), must(hall.RulesNamed("plain")))
-	cfg.Applications = []record.Application{{Name: "insurer"}}
-	c.hall = must(hall.New(record.Network{}, cfg, hall.Host{
-		Archive: c,
-		Serves:  func(record.Validator) bool { return true },
-		Signed:  func(*record.Request, ed25519.PublicKey) bool { return true },
-	}))
-	c.apply(0, record.Records{Requests: []record.Request{
-		{Kind: record.Publish, App: "insurer", Body: []byte(source)},
-		{Kind: record.Create, App: "insurer", Subject: "port", Body: must(json.Marshal([]record.Policy{{ID: "policy", Params: []byte("{}")}}))},
-	}})
-	return c
-}
-
-func (c *clerk) apply(from record.Validator, records record.Records) []hall.Duty {
-	batch := record.Verified{Batch: &record.Batch{From: from, Records: records}}
-	effects := c.hall.Apply(hall.Block{Height: c.hall.Now().Height + 1, Batches: []record.Verified{batch}})
-	for _, reply := range effects.Replies {
-		if reply.Refusal != nil {
-			panic(reply.Refusal)
-		}
-	}
-	return effects.Duties
-}
-
-func (c *clerk) ask(place string) hall.Matter {
-	lead := c.apply(0, record.Records{Requests: []record.Request{{
-		Kind: record.Ask, App: "insurer", Key: fmt.Sprint(len(c.leads)), Subject: "policy", Body: fmt.Appendf(nil, `{"place":%q}`, place),
-	}}})[0]
-	c.leads[lead.Ballot] = lead
-	return *lead.Matter
-}
-
-func (c *clerk) propose(p record.Proposal) *hall.Proposal {
-	return c.apply(c.leads[p.Ballot].To, record.Records{Proposals: []record.Proposal{p}})[0].Proposal
+	return fmt.Appendf(nil, `{"hours": %q, "cause": %q}`, hours, cmp.Or(cause, "storm"))
 }

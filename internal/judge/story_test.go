@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,29 +13,29 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
-	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/judge"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
-// TestStories plays the transcripts in testdata. After a change to the judge,
-// run it with -rewrite and read the difference. The commands are:
+// TestStories plays the transcripts in testdata/stories. After a change to the
+// judge, run it with -rewrite and read the difference. The commands are:
 //
-//	judge [rules=ladder] [slots=16] [quiet=TIME]   starts afresh
-//	sites a=PAGE b=PAGE c=PAGE   a PAGE is a number of hours, (any text), or down
+//	judge [TEMPLATE] [slots=16]   starts afresh, with a template from testdata
+//	sites ADDRESS=PAGE…   a PAGE is hours, (any text), down or walled; an ADDRESS is a, or a/news/x
+//	page ADDRESS says=PAGE [day=N] [listed=N] [headline=TEXT] [to=ADDRESS] [cut] [unlisted] [rows=(N,…)] [wait=TIME]
+//	web up | down
 //	model up | down | busy
-//	hang SITE   its next fetch never ends
-//	slip a=N   the next reading of that site finds N hours
-//	alert Q [place=kessa]   another validator says that its pages churn
-//	lead Q [place=kessa]
-//	sit Q [place=kessa] [ago=TIME] [tried=N] [PROPOSAL]   with ago, on an audit
-//	propose Q PROPOSAL   a PROPOSAL is hours=N [cause=WORD] [quote=(text)], or conflict
-//	again Q [lead]   the duty to sit, or to lead, is handed out once more
-//	reveal Q, release Q, restart, advance TIME
+//	slip ADDRESS=TEXT   the next reading of that page goes so; "slip judgment" turns the next judgment round
+//	slow ADDRESS   its next reading takes five seconds
+//	sit H [place=kessa] [app=NAME] [ago=TIME] [thrifty] [appeal] [links=(ADDRESS,…)] [after=H offered=(CAUSE,…)]
+//	again H, reveal H, release H, restart, hogs, advance TIME
 //
-// Questions are q1, q2 and so on. Time passes only with advance.
+// Hearings are h1, h2 and so on. It is the 20th of the month. Time passes only with advance.
 func TestStories(t *testing.T) {
-	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+	datadriven.Walk(t, "testdata/stories", func(t *testing.T, path string) {
 		var s *stage
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			commands := []command{{d.Cmd, d.CmdArgs}}
@@ -47,7 +48,7 @@ func TestStories(t *testing.T) {
 			}
 			for _, c := range commands {
 				if c.verb == "judge" {
-					s = newStage(c.text("rules", "ladder"), template+"quiet: "+c.text("quiet", "0s"), must(strconv.Atoi(c.text("slots", "16"))))
+					s = newStage(string(must(os.ReadFile("testdata/"+c.subject()+".yaml"))), c.number("slots", 16))
 				} else {
 					s.run(t, c)
 				}
@@ -65,86 +66,111 @@ type command struct {
 
 func (c command) subject() string { return c.args[0].Key }
 
-func (c command) has(key string) bool {
-	return slices.ContainsFunc(c.args, func(a datadriven.CmdArg) bool { return a.Key == key })
+func (c command) find(key string) int {
+	return slices.IndexFunc(c.args, func(a datadriven.CmdArg) bool { return a.Key == key })
+}
+
+func (c command) has(key string) bool { return c.find(key) >= 0 }
+
+func (c command) values(key string) []string {
+	if !c.has(key) {
+		return nil
+	}
+	return c.args[c.find(key)].Vals
 }
 
 func (c command) text(key, otherwise string) string {
-	for _, arg := range c.args {
-		if arg.Key == key {
-			return strings.Join(arg.Vals, ", ")
-		}
-	}
-	return otherwise
+	return cmp.Or(strings.Join(c.values(key), " "), otherwise)
 }
+
+func (c command) number(key string, otherwise int) int {
+	return must(strconv.Atoi(c.text(key, strconv.Itoa(otherwise))))
+}
+
+func hearing(name string) record.HearingID { return record.HearingID(must(strconv.Atoi(name[1:]))) }
 
 func (s *stage) run(t *testing.T, c command) {
 	switch c.verb {
 	case "sites":
 		for _, arg := range c.args {
-			page := c.text(arg.Key, "")
-			if _, err := strconv.Atoi(page); err == nil {
-				page = fmt.Sprintf("The port was closed for %s hours.", page)
-			}
-			s.sites[arg.Key] = strings.TrimPrefix(page, "down")
+			s.pages[arg.Key] = pageOf(arg.Key, c.text(arg.Key, ""))
 		}
+	case "page":
+		s.pages[c.subject()] = s.detailed(c)
+	case "web":
+		s.webDown = c.subject() == "down"
 	case "model":
-		s.failure = map[string]error{"down": errors.New("no reply"), "busy": judge.ErrBusy}[c.subject()]
-	case "hang":
-		s.hangs = c.subject()
+		s.failure = map[string]error{"down": errors.New("HTTP 503"), "busy": judge.ErrBusy}[c.subject()]
 	case "slip":
 		s.slips[c.subject()] = c.text(c.subject(), "")
-	case "alert":
-		s.assign(hall.Watch, s.ask(c.text("place", "kessa"), hall.CommitteeBallot, 0))
-	case "lead":
-		s.assign(hall.Lead, s.ask(c.text("place", "kessa"), hall.CommitteeBallot, 0))
+	case "slow":
+		s.slow = c.subject()
 	case "sit":
-		class := hall.CommitteeBallot
-		if c.has("ago") {
-			class = hall.AuditBallot
-		}
-		m := s.ask(c.text("place", "kessa"), class, must(time.ParseDuration(c.text("ago", "0s"))))
-		m.Tried = must(strconv.Atoi(c.text("tried", "0")))
-		m.Upset = must(strconv.Atoi(c.text("upset", "0")))
-		if c.has("hours") || c.has("conflict") {
-			m.Proposal = s.proposal(c, m)
-		}
-		s.assign(hall.Sit, m)
-	case "propose":
-		m := *s.matter(c)
-		m.Proposal, s.matters[m.Ballot-1] = s.proposal(c, &m), &m
-		s.assign(hall.Sit, &m)
-	case "again":
-		kind := hall.Sit
-		if c.has("lead") {
-			kind = hall.Lead
-		}
-		s.assign(kind, s.matter(c))
-	case "reveal":
-		s.assign(hall.Reveal, s.matter(c))
-	case "release":
-		s.assign(hall.Release, s.matter(c))
+		s.matters[hearing(c.subject())] = s.matter(c)
+		fallthrough
+	case "again", "reveal", "release":
+		kind := map[string]kernel.DutyKind{"reveal": kernel.Reveal, "release": kernel.Release}[c.verb]
+		s.duties = append(s.duties, kernel.Duty{Kind: kind, Matter: s.matters[hearing(c.subject())], Explain: true})
 	case "restart":
-		s.judge, s.fetches = judge.New(s.cfg), nil
-		clear(s.calls)
+		s.restart()
+	case "hogs":
+		s.printf("hogs: %v", s.judge.Hogs())
 	case "advance":
 		s.advance(must(time.ParseDuration(c.subject())))
 	default:
-		t.Fatalf("no command is named %q", c.verb)
+		t.Fatalf("there is no command %q", c.verb)
 	}
 }
 
-func (s *stage) matter(c command) *hall.Matter {
-	return s.matters[must(strconv.Atoi(c.subject()[1:]))-1]
+func pageOf(address, says string) source.Page {
+	if reason := map[string]source.Reason{"down": source.Unreachable, "walled": source.BotWall}[says]; reason != 0 {
+		return source.Failed(long(address), reason, "")
+	}
+	return source.Page{URL: long(address), Outcome: source.Read, Headline: "Kessa", Text: says}
 }
 
-func (s *stage) proposal(c command, m *hall.Matter) *hall.Proposal {
-	p := record.Proposal{Ballot: m.Ballot, Answer: answer(c.text("hours", ""), c.text("cause", ""))}
-	if c.has("conflict") {
-		p.Answer = []byte(`{"inconclusive":"sources_conflict"}`)
+func (s *stage) detailed(c command) source.Page {
+	page := pageOf(c.subject(), c.text("says", ""))
+	day := func(key string) time.Time { return epoch.AddDate(0, 0, c.number(key, 0)-epoch.Day()) }
+	page.URL, page.Cut = long(c.text("to", c.subject())), c.has("cut")
+	page.Headline = strings.TrimPrefix(c.text("headline", "Kessa"), "none")
+	if c.has("day") {
+		page.Published, page.Modified = day("day"), day("day")
 	}
-	for source := range uint8(3) {
-		p.Evidence = append(p.Evidence, record.Evidence{Source: source, Passage: c.text("quote", c.text("hours", "")+" hours")})
+	if c.has("listed") {
+		page.Modified = day("listed")
 	}
-	return s.clerk.propose(p)
+	if c.has("unlisted") {
+		page.Detail = "unlisted"
+	}
+	if c.has("wait") {
+		page = source.Failed(page.URL, source.AskedToWait, "")
+		page.RetryAt = s.now().Add(must(time.ParseDuration(c.text("wait", ""))))
+	}
+	for _, row := range c.values("rows") {
+		var value any = row
+		if n, err := strconv.ParseFloat(row, 64); err == nil {
+			value = n
+		}
+		page.Values = append(page.Values, map[string]any{"hours": value})
+	}
+	return page
+}
+
+func (s *stage) matter(c command) *kernel.Matter {
+	var links []string
+	for _, address := range c.values("links") {
+		links = append(links, long(address))
+	}
+	asked := must(s.terms.Ask(fmt.Appendf(nil, `{"place": %q}`, c.text("place", "kessa")))).WithLinks(links)
+	m := &kernel.Matter{
+		Hearing: hearing(c.subject()), Case: asked, Asker: &certificate.Question{Owner: c.text("app", "insurer")},
+		Called: s.hallClock() - must(time.ParseDuration(c.text("ago", "0s"))),
+		Appeal: c.has("appeal"), Afresh: c.has("appeal"), Thrifty: c.has("thrifty"),
+		Draw: certificate.Draw{Number: hearing(c.text("after", c.subject()))},
+	}
+	for _, cause := range c.values("offered") {
+		m.Offered = append(m.Offered, must(asked.Template().ParseAnswer(answerOf("53 "+cause))))
+	}
+	return m
 }

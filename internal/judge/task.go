@@ -3,179 +3,200 @@ package judge
 import (
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
-	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
-// A task is one duty to lead or to sit, up to its proposal or commitment.
-// [Judge.progress] works out afresh what it needs next whenever anything that
-// it waits for has happened, so the order of events does not matter.
+// A task is one seat on a hearing, up to its commitment. [Judge.progress] works
+// out afresh what it needs whenever anything that it waits for has happened, so
+// the order of events does not matter.
 type task struct {
-	*hall.Matter
-	leads   bool
-	brief   contract.Brief
-	failure error // of the contract, to give a brief
+	*kernel.Matter
+	brief  contract.Brief
+	asking record.Digest     // what its readings depend on, besides the page
+	rank   certificate.Clock // the lowest is served first
 
-	sources   []source
-	witnesses []witness
-	quorum    int        // of witnesses
-	since     hall.Clock // a fresh page is one fetched no earlier
-	began     time.Time
+	sites     []*site
+	judgments map[record.Digest]*query
+	look      look
+	doubted   time.Time // when it fetched again; no earlier fetch will do
 
-	// If the contract waits for quiet sources: what they said at the last
-	// look, and when to see whether they still do.
-	unsettled bool
-	earlier   contract.Answer
-	rereadAt  time.Time
-
-	recalled  int       // sources, whose versions are from before the lookback
-	doubtedAt time.Time // when it began to look again, before a dissent
-	excuseAt  time.Time
-	wakeAt    time.Time
-	done      bool
+	began  time.Time
+	slow   bool // it has said so
+	wakeAt time.Time
+	done   bool
 }
 
-// A source is a task's hold on one page.
-type source struct {
-	page     *page
-	version  *version // the one to read first; nil until there is one
-	fetch    *Fetch
-	failures int
-	retryAt  time.Time
-}
+// A look is how hard a task is trying. When a seat's own sites differ, a slip
+// of its model or a correction on its way through them is a likelier cause than
+// a true conflict, and a few more calls cost less than the seats that a stray vote brings in.
+type look uint8
 
-// A witness is a source, or all of them if they are read in one call. No
-// answer stands on fewer than a quorum of witnesses.
-type witness struct {
-	looks        []look // the first, and perhaps other versions of the page
-	started      bool
-	doubted      bool // it has had its second look
-	lookedAround bool // at the versions before and after, for an answer of the validator's own
-}
+const (
+	once   look = iota
+	again       // it has fetched again, and reads what has changed
+	thrice      // each reading is the best of three
+	lastly      // the sites still conflict, so it has given them a moment and fetched once more
+)
 
-// A look is one reading, and what the contract's own rules make of it.
-type look struct {
-	call       *Call
-	comparison *contract.Comparison // with the proposal
-	check      check
-}
+const (
+	// appealLead is how much older than it is an appeal is taken to be. No window hides its time.
+	appealLead = 5 * time.Second
+	// slowAfter is how many times the usual a task may take, before the hall is told that it is still under way.
+	slowAfter = 4
+	// siteLag is how long sites that conflict are given to come into step.
+	siteLag = 2 * time.Second
+)
 
-func (l *look) read() bool { return l.call.phase == answered && l.check != checking }
-
-func (j *Judge) newTask(duty hall.Duty) *task {
-	t := &task{Matter: duty.Matter, leads: duty.Kind == hall.Lead}
-	t.brief, t.failure = duty.Case.Brief()
-	t.unsettled = t.quiet() > 0 && t.Class == hall.CommitteeBallot
-	t.sources = make([]source, len(t.brief.Sources))
-	for i, url := range t.brief.Sources {
-		t.sources[i].page = j.library.want(url, t.Question, j.clock)
+func (j *Judge) newTask(m *kernel.Matter) *task {
+	t := &task{Matter: m, rank: m.Called, began: j.now}
+	t.brief, _ = m.Case.Brief() // The hall calls no hearing on a subject that has none.
+	// A second opinion must not be the first one over again.
+	var occasion certificate.Clock
+	if m.Afresh {
+		occasion = m.Called
 	}
-	switch lookback := j.lookback(t); {
-	case lookback == 0:
-		j.restart(t, j.clock)
-	case t.leads:
-		j.restart(t, t.Began)
-	default:
-		j.restart(t, t.Began-min(quickestWatch, lookback))
+	t.asking = record.Hash("asking", []byte(t.brief.Prompt), record.Number(uint64(occasion)))
+	if m.Appeal {
+		t.rank -= appealLead
+	}
+	if m.Offered != nil {
+		j.recall(t)
 	}
 	return t
 }
 
-// restart has a task read pages fetched no earlier than since.
-func (j *Judge) restart(t *task, since hall.Clock) {
-	t.since, t.began, t.excuseAt = since, j.now, j.now.Add(record.UnableEvery)
-	for i := range t.sources {
-		t.sources[i] = source{page: t.sources[i].page}
+// begin has a task fetch its sources and links, and forget what it had of them.
+func (j *Judge) begin(t *task) {
+	t.sites, t.judgments = make([]*site, 0, t.brief.Sites), nil
+	for i := range t.brief.Sources {
+		request, p := t.brief.Request(i), &page{source: i}
+		if request.List {
+			p.kind = list
+		}
+		j.add(t, request, p)
 	}
-	t.witnesses, t.quorum = make([]witness, len(t.sources)), t.brief.Quorum
-	if !j.cfg.Rules.ReadApart {
-		t.witnesses, t.quorum = make([]witness, 1), 1
+	for _, link := range t.brief.Links {
+		j.add(t, source.Request{URL: link}, &page{kind: linked})
 	}
-}
-
-func (t *task) quiet() time.Duration { return t.Case.Template().Quiet }
-
-// lookback is 0 for a contract that waits for quiet: it wants the last word.
-func (j *Judge) lookback(t *task) time.Duration {
-	if t.quiet() > 0 {
-		return 0
-	}
-	return j.cfg.Rules.Lookback
 }
 
 // progress takes a task as far as it can go with what has arrived.
 func (j *Judge) progress(t *task) {
-	if t.done {
-		return
+	if t.sites == nil && !t.done {
+		j.begin(t)
 	}
-	if t.failure != nil {
-		j.reportFailure(t)
-		return
+	t.wakeAt = j.now.Add(time.Second)
+	for moved := true; moved && !t.done; {
+		moved = j.step(t)
 	}
-	if !t.rereadAt.IsZero() {
-		if t.wakeAt = t.rereadAt; j.now.Before(t.rereadAt) {
-			j.excuse(t)
-			return
-		}
-		t.rereadAt = time.Time{}
-		j.restart(t, j.clock)
+	// A queue or an outage is the validator's state, which its health tells.
+	late := j.due(t, t.began.Add(slowAfter*(j.calls.latency+j.fetches.latency)))
+	if late && !t.done && !t.slow && j.said == (record.Health{}) {
+		t.slow = true
+		j.excuse(t, record.Slow)
 	}
-	t.wakeAt = j.now.Add(record.UnableEvery)
-	j.gather(t)
-	j.notice(t)
-	switch {
-	case t.unsettled && !j.awaitQuiet(t):
-	case t.leads:
-		j.lead(t)
-	case t.Proposal != nil:
-		j.vote(t)
-	default:
-		j.conclude(t, false) // so as to be ready for the proposal
-	}
-	j.refetch(t)
-	j.excuse(t)
 }
 
-// due reports whether a time has come, and if not, wakes the task when it does.
-func (j *Judge) due(t *task, at time.Time) bool {
-	if !at.After(j.now) {
+// step does the next thing, and reports whether another may follow at once.
+func (j *Judge) step(t *task) bool {
+	listing := j.openAll(t)
+	all := j.hearAll(t)
+	answer, backing := t.weigh(&all)
+	reported := !answer.IsZero() && answer.Inconclusive() == ""
+	switch {
+	case reported && t.Offered != nil:
+		return j.voteOnWordings(t, &all)
+	case reported:
+		j.voteFor(t, answer, &all, backing)
+	case listing || answer.IsZero() && all.underWay()+all.count[unread] > 0:
+		return j.choose(t, &all, false)
+	case t.look < thrice && len(all.reports) > 0 && (!answer.IsZero() || len(all.reports) >= t.brief.Quorum):
+		j.doubt(t)
 		return true
-	}
-	if at.Before(t.wakeAt) {
-		t.wakeAt = at
+	case t.look == thrice && answer == contract.SourcesConflict:
+		if j.due(t, t.doubted.Add(siteLag)) {
+			j.doubt(t)
+			return true
+		}
+	case answer.IsZero():
+		j.giveUp(t, all.trouble)
+	case t.Offered != nil:
+		j.commit(t, record.Vote{0}, nil)
+	default:
+		j.voteFor(t, answer, &all, nil)
 	}
 	return false
 }
 
-// read sees to it that enough more witnesses are being read. A quorum that
-// agrees makes the rest unnecessary, so one extra is read only when it is
-// cheap, when a call is slow, or when a whole committee waits for the result.
-func (j *Judge) read(t *task, needed int) {
-	if t.leads || j.queue.roomy(t.Matter) || j.queue.waiting == 0 && j.due(t, t.began.Add(j.queue.latency*3/2)) {
-		needed++
+// weigh returns the answer that the sites give, unless those that have not been heard could change it.
+func (t *task) weigh(all *tally) (_ contract.Answer, backing []int) {
+	heard, unheard := len(all.reports), len(t.sites)-len(all.reports)-all.count[silent]
+	if heard < t.brief.Quorum && heard+unheard >= t.brief.Quorum {
+		return contract.Answer{}, nil // This is most of the time, and costs the contract nothing.
 	}
-	for i := range t.witnesses {
-		if w := &t.witnesses[i]; w.started && w.reading() {
-			needed--
-		}
+	answers := make([]contract.Answer, heard)
+	for i, report := range all.reports {
+		answers[i] = report.answer
 	}
-	for i := range t.witnesses {
-		if w := &t.witnesses[i]; needed > 0 && !w.started && w.looks != nil {
-			w.started = true
-			j.await(t, w.looks[0].call)
-			if w.reading() {
-				needed--
-			}
-		}
+	return t.Case.Weigh(answers, all.count[silent], unheard)
+}
+
+func (j *Judge) doubt(t *task) {
+	t.look++
+	if t.look != thrice {
+		t.doubted = j.now
+		j.begin(t)
 	}
 }
 
-// reading reports whether a witness's first answer can be expected soon.
-func (w *witness) reading() bool {
-	l := &w.looks[0]
-	return !l.read() && l.call.failures == 0
+// choose has enough more sites read, and reports whether that is news.
+//
+// Sites that agree make the rest unnecessary, so the rest are read at once only
+// if the seconds are worth the calls and the model has room. Otherwise they
+// stand in for one that is slow, silent or unavailable, or join when the first differ.
+func (j *Judge) choose(t *task, all *tally, every bool) (news bool) {
+	wanted := max(t.brief.Quorum, (len(t.sites)-all.count[silent])/2+1) - all.count[reports]
+	if every || wanted <= 0 || t.look > once || !t.Thrifty && j.roomy() {
+		wanted = 2 * len(t.sites)
+	}
+	for _, s := range t.sites {
+		if s.voice.state == reading && !j.slow(t, s.voice.call) {
+			wanted--
+		}
+	}
+	for _, s := range t.sites {
+		if s.voice.state == unread && wanted > 0 {
+			s.chosen, news = true, true
+			wanted--
+		}
+	}
+	return news
 }
 
-// answered reports whether a witness has had its first reading.
-func (w *witness) answered() bool { return w.looks != nil && w.looks[0].read() }
+// roomy reports whether the model has slots to spare for calls that may not be needed.
+func (j *Judge) roomy() bool { return 4*(j.calls.running+j.calls.queued) < 3*j.calls.limit }
+
+// slow reports whether another call should be made beside one. While any are queued, that would only delay them.
+func (j *Judge) slow(t *task, c *Call) bool {
+	if c == nil || j.calls.queued > 0 && c.phase == running {
+		return false
+	}
+	patience := j.calls.latency * 3 / 2
+	if c.phase == running {
+		return j.due(t, c.since.Add(patience))
+	}
+	j.due(t, j.now.Add(patience))
+	return false
+}
+
+// due reports whether a time has come, and if not, wakes the task when it does.
+func (j *Judge) due(t *task, at time.Time) bool {
+	if at.After(j.now) && at.Before(t.wakeAt) {
+		t.wakeAt = at
+	}
+	return !at.After(j.now)
+}

@@ -4,68 +4,80 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
-	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 // Config describes the validator that a judge works for.
 type Config struct {
 	Self   record.Validator
 	Secret [32]byte // salts come from it; it lives with the keys, and outlasts a lost disk
-	Rules  hall.Rules
-	Slots  int // pages that its model can be reading at once
+	Slots  int      // calls that its model can take at once
+	Memory int      // replies that it keeps, so that an unchanged page costs no call; a few thousand by default
 }
 
-// Work is what a judge asks of its caller. Each fetch and each call must be
-// answered exactly once, by [Judge.OnFetched] or [Judge.OnAnswered], within a
-// time limit of the caller's. The judge does the retrying.
+// Work is what a judge asks of its caller. Each fetch, call and chore must be
+// answered exactly once, by [Judge.OnFetched], [Judge.OnAnswered] or [Judge.OnDone],
+// within a time limit of the caller's. The judge does the retrying.
 type Work struct {
 	Fetches []*Fetch
 	Calls   []*Call
+	Chores  []*Chore
 	Records record.Records // to append to the log
 	WakeAt  time.Time      // when to call [Judge.OnTick]; zero if there is no need
 }
 
 // A Fetch asks for one page.
 type Fetch struct {
-	URL string
+	source.Request
 
-	page      *page
-	apps      []string // in whose lines it has waited
-	line      *line    // whose turn it took; nil while it waits
-	began     hall.Clock
+	job
+	began     certificate.Clock
 	startedAt time.Time
-	waiting   []*task
-	over      bool
-	got       *version // nil if it failed
+	got       source.Page
+	site      string        // after redirects
+	digest    record.Digest // of what a model would be shown
 }
 
-// A Page is the article at a URL, without navigation, adverts or timestamps.
-// Two pages with the same text are the same page.
+// A Page is what a model is shown of an article, or of data.
 type Page struct {
-	URL  string
-	Text string
+	URL, Text string
+	Date      time.Time // when it was published, if it says
+	Cut       bool      // there was more
 }
 
-// A Call asks the model one thing: to read pages, or else to make a judgment.
-// It holds a slot for each page, and at least one. Its exported fields never
-// change.
+// A Call asks the model one thing: to read a page, or else to make a judgment.
+// Its exported fields do not change while the caller has it.
 type Call struct {
 	Template *contract.Template
 	Prompt   string
-	Pages    []Page
-	Judgment contract.Judgment // if there are no pages
+	Today    time.Time // a day, and nothing finer
+	Page     Page
+	Judgment contract.Judgment // if there is no page
+	Repair   string            // what was wrong with the last reply, if anything
 
-	callState
+	job
+	reply    Reply
+	trouble  record.Trouble // if it has failed
+	retryAt  time.Time      // and when it may be made afresh
+	nonsense int            // how often it has been set aside
 }
+
+// Reads reports whether the call is to read a page.
+func (c *Call) Reads() bool { return c.Page.URL != "" }
 
 // A Reply is what the model said.
 type Reply struct {
-	Answer   contract.Answer // to a reading
-	Passages []string        // for each page, the words relied on, if the page really has them
-	Yes      bool            // to a judgment
+	Answer  contract.Answer // to a reading: a report, or [contract.NothingReported]
+	Passage string          // the page's own words, which every report has
+	Yes     bool            // to a judgment
 }
 
-// ErrBusy is how a caller reports that the provider has no free slot.
-var ErrBusy = errors.New("the model is busy")
+// A caller wraps these to say how a call failed. Any other error means that the model could not be reached.
+var (
+	ErrBusy      = errors.New("the model is busy")
+	ErrMalformed = errors.New("malformed reply")            // the model is shown this error, and asked once more
+	ErrRejected  = errors.New("the model cannot take this") // such as a page that is too long for it
+)

@@ -93,6 +93,10 @@ func newMetrics(n *node) *metrics {
 	total("fetches_total", "Pages fetched, or tried.", func() uint64 { return n.desk.Counts().Fetches })
 	total("fetch_errors_total", "Fetches that failed.", func() uint64 { return n.desk.Counts().FetchErrors })
 	total("model_calls_total", "Calls to the model.", func() uint64 { return n.desk.Counts().Calls })
+	total("model_pages_total", "Pages that the model has read.", func() uint64 { return n.desk.Counts().PagesRead })
+	total("model_input_tokens_total", "Tokens sent to the model, as its provider counts them.", func() uint64 { return n.desk.Counts().InputTokens })
+	total("model_output_tokens_total", "Tokens in the model's replies.", func() uint64 { return n.desk.Counts().OutputTokens })
+	total("model_malformed_total", "Replies that could not be used.", func() uint64 { return n.desk.Counts().Malformed })
 	total("model_errors_total", "Calls that failed or got a malformed reply.", func() uint64 { return n.desk.Counts().CallErrors })
 
 	return &metrics{

@@ -5,21 +5,24 @@
 package desk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/judge"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/model"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 // Web is a *web.Fetcher. Each fetch must end within a time limit of its own.
 type Web interface {
-	Fetch(ctx context.Context, url string) (text string, err error)
+	Read(ctx context.Context, r source.Request) source.Page
 }
 
 // Model is a *model.Client. Each call must end within a time limit of its own.
@@ -29,6 +32,9 @@ type Model interface {
 
 const (
 	maxEvents = 4096 // beyond this, those who bring more wait
+
+	// memory is how many replies are kept. A watch's check calls no model if its last is still among them.
+	memory = 32 << 10
 
 	// pause lets events gather, so that a busy desk begins several errands for one
 	// waking of the process and one write to the provider. A call takes a second.
@@ -60,14 +66,16 @@ type event func(now time.Time)
 
 // Counts are totals since the desk was made, of fetches and calls that have ended.
 type Counts struct {
-	Fetches, FetchErrors uint64
-	Calls, CallErrors    uint64
-	Busy, Malformed      uint64 // among CallErrors
-	PagesRead            uint64 // in calls that were answered
+	Fetches, FetchErrors      uint64
+	Calls, CallErrors         uint64
+	Busy, Malformed           uint64 // among CallErrors
+	PagesRead                 uint64 // in calls that got a reply, however malformed
+	InputTokens, OutputTokens uint64
 }
 
 // New returns a desk that gives its records to send, which must not block for long.
 func New(cfg judge.Config, web Web, model Model, send func(record.Records)) *Desk {
+	cfg.Memory = cmp.Or(cfg.Memory, memory)
 	return &Desk{
 		judge: judge.New(cfg), web: web, model: model, send: send,
 		events:  make(chan event, maxEvents),
@@ -78,7 +86,7 @@ func New(cfg judge.Config, web Web, model Model, send func(record.Records)) *Des
 
 // Assign hands over a block's duties. Call it after every block, also with none.
 // It waits only if the desk is thousands of events behind.
-func (d *Desk) Assign(clock hall.Clock, duties []hall.Duty) {
+func (d *Desk) Assign(clock certificate.Clock, duties []kernel.Duty) {
 	d.post(func(now time.Time) { d.judge.OnDuties(now, clock, duties) })
 }
 
@@ -162,38 +170,49 @@ func (d *Desk) begin(ctx context.Context, work judge.Work) {
 	for _, c := range work.Calls {
 		d.errands.Go(func() { d.call(ctx, c) })
 	}
+	for _, c := range work.Chores {
+		d.errands.Go(func() {
+			c.Do()
+			d.post(func(now time.Time) { d.judge.OnDone(now, c) })
+		})
+	}
 }
 
 func (d *Desk) fetch(ctx context.Context, f *judge.Fetch) {
-	text, err := d.web.Fetch(ctx, f.URL)
+	page := d.web.Read(ctx, f.Request)
 
 	d.counting.Lock()
 	d.counts.Fetches++
-	if err != nil {
+	if page.Outcome == source.Unavailable {
 		d.counts.FetchErrors++
 	}
 	d.counting.Unlock()
-	d.post(func(now time.Time) { d.judge.OnFetched(now, f, text, err) })
+	d.post(func(now time.Time) { d.judge.OnFetched(now, f, page) })
 }
 
 func (d *Desk) call(ctx context.Context, c *judge.Call) {
-	reply, err := Ask(ctx, d.model, c)
-	d.countCall(len(c.Pages), err)
+	reply, spent, err := Ask(ctx, d.model, c)
+	d.countCall(c, spent, err)
 	d.post(func(now time.Time) { d.judge.OnAnswered(now, c, reply, err) })
 }
 
-func (d *Desk) countCall(pages int, err error) {
+func (d *Desk) countCall(c *judge.Call, spent model.Tokens, err error) {
 	d.counting.Lock()
 	defer d.counting.Unlock()
 	d.counts.Calls++
-	if err == nil {
-		d.counts.PagesRead += uint64(pages)
-		return
+	d.counts.InputTokens += uint64(spent.Input)
+	d.counts.OutputTokens += uint64(spent.Output)
+	malformed := errors.Is(err, judge.ErrMalformed)
+	if c.Reads() && (err == nil || malformed) {
+		d.counts.PagesRead++
 	}
-	d.counts.CallErrors++
+	if err != nil {
+		d.counts.CallErrors++
+	}
 	if errors.Is(err, judge.ErrBusy) {
 		d.counts.Busy++
-	} else if errors.Is(err, ErrMalformed) || errors.Is(err, model.ErrCutOff) {
+	}
+	if malformed {
 		d.counts.Malformed++
 	}
 }

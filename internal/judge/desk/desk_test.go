@@ -5,68 +5,64 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
-	"github.com/tallyhall/tallyhall/examples"
-	"github.com/tallyhall/tallyhall/internal/contract"
-	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/judge"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/model"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
-type webFunc func(ctx context.Context, url string) (string, error)
+type webFunc func(url string) source.Page
 
-func (w webFunc) Fetch(ctx context.Context, url string) (string, error) { return w(ctx, url) }
+func (w webFunc) Read(_ context.Context, r source.Request) source.Page { return w(r.URL) }
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-const params = `{"place": "th-12", "cover": 1000,
-	"sites": ["http://a.example", "http://b.example", "http://c.example"], "tiers": [{"minutes": 60, "payout": 100}]}`
-
-// leading returns a desk that has been told to lead one question, and what it sends.
-func leading(web Web, m Model) (*Desk, chan record.Records) {
-	terms := must(must(contract.Parse(examples.Source("flight_delay"))).Bind([]byte(params)))
+// sitting returns a desk that has been called to one hearing, and what it sends.
+func sitting(web Web, m Model) (*Desk, chan record.Records) {
 	sent := make(chan record.Records, 16)
-	d := New(judge.Config{Rules: must(hall.RulesNamed(hall.DefaultRules)), Slots: 16}, web, m, func(r record.Records) { sent <- r })
-	d.Assign(1, []hall.Duty{{Kind: hall.Lead, Matter: &hall.Matter{Ballot: 7, Case: must(terms.Ask([]byte(`{}`)))}}})
+	d := New(judge.Config{Slots: 16}, web, m, func(r record.Records) { sent <- r })
+	matter := &kernel.Matter{Hearing: 7, Case: must(must(delays.Bind(nil)).Ask(nil)), Asker: new(certificate.Question), Thrifty: true}
+	d.Assign(1, []kernel.Duty{{Kind: kernel.Sit, Matter: matter}})
 	return d, sent
 }
 
-func TestLeaderProposesThroughABusyProvider(t *testing.T) {
-	var calls atomic.Int32
-	d, sent := leading(
-		webFunc(func(_ context.Context, url string) (string, error) { return url + " says it was 90 minutes late.", nil }),
-		modelFunc(func(_, _ string) (string, error) {
-			switch calls.Add(1) {
-			case 1:
-				return "", model.ErrBusy
-			case 2:
-				return whole[:20], nil
-			}
-			return whole, nil
-		}))
-	go d.Run(t.Context())
+func TestASeatCommitsThroughABusyAndCarelessProvider(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var calls atomic.Int32
+		d, sent := sitting(
+			webFunc(func(url string) source.Page { return source.Page{URL: url, Outcome: source.Read, Text: page} }),
+			modelFunc(func(model.Request) (string, error) {
+				switch calls.Add(1) {
+				case 1:
+					return "", model.ErrBusy
+				case 2:
+					return whole[:20], nil
+				}
+				return whole, nil
+			}))
+		ctx, stop := context.WithCancel(t.Context())
+		defer func() { stop(); <-d.stopped }()
+		go d.Run(ctx)
 
-	proposals := (<-sent).Proposals
-	if len(proposals) != 1 || string(proposals[0].Answer) != "[90]" || !strings.Contains(proposals[0].Evidence[0].Passage, "90") {
-		t.Errorf("got %+v", proposals)
-	}
-	if counts := d.Counts(); counts.Fetches < 2 || counts.Busy != 1 || counts.Malformed != 1 {
-		t.Errorf("got %+v", counts)
-	}
+		vote, _ := (<-sent).Commits[0].Open(0, judge.SaltFor([32]byte{}, 7))
+		if answer := must(delays.Unpack(vote)); !strings.Contains(answer.String(), `"minutes":90`) {
+			t.Errorf("it committed to %s", answer)
+		}
+		synctest.Wait()
+		if c := d.Counts(); c.Fetches != 3 || c.Busy != 1 || c.Malformed != 1 || c.PagesRead != c.Calls-1 || c.InputTokens != 100*c.Calls {
+			t.Errorf("got %+v", c)
+		}
+	})
 }
 
 func TestStoppingReportsNoFailureAndHoldsUpNobody(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	d, sent := leading(webFunc(func(ctx context.Context, _ string) (string, error) {
+	d, sent := sitting(webFunc(func(url string) source.Page {
 		stop()
-		return "", ctx.Err()
+		return source.Failed(url, source.BotWall, "")
 	}), nil)
 	d.Run(ctx)
 	for range maxEvents + 1 {

@@ -4,103 +4,119 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
+	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/judge"
-	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// ErrMalformed means that a model replied, but not with one whole answer in the form asked for.
-var ErrMalformed = errors.New("malformed reply")
-
-// An envelope is the form that every prompt asks for.
-type envelope struct {
-	Answer json.RawMessage
-	Quotes any // A model that botches its quotes may still have answered.
-}
-
+// parseReading returns a report with its passage, or else silence. Its errors
+// are written for the model, which is shown one when it is asked again.
 func parseReading(text string, call *judge.Call) (judge.Reply, error) {
 	e, err := findEnvelope(text)
-	if err != nil {
-		return judge.Reply{}, err
+	switch {
+	case err != nil && meansSilence(text):
+		return silence, nil
+	case err != nil:
+		return malformed(err)
 	}
-	answer, err := call.Template.ParseAnswer(e.Answer)
-	if err != nil {
-		return judge.Reply{}, fmt.Errorf("%w: %w", ErrMalformed, err)
+	form := formOf(call.Template)
+	stated, unstated := form.sortFields(e.Answer)
+	switch {
+	case meansSilence(e.Inconclusive) || unstated > 0 && (len(stated) == 0 || call.Repair != ""):
+		// A model that is reminded of a field, and still cannot fill it, has found half an answer, which is none.
+		return silence, nil
+	case string(e.Answer) == "null" || stated == nil && meansSilence(decode(e.Answer)):
+		return silence, nil
 	}
-	quotes, isList := e.Quotes.([]any)
-	if !isList {
-		quotes = []any{e.Quotes}
+	fields, _ := json.Marshal(stated) // They were decoded from JSON.
+	answer, err := call.Template.ParseAnswer(fields)
+	if err != nil || stated == nil {
+		return malformed(errors.Join(err, errForm))
 	}
-	reply := judge.Reply{Answer: answer, Passages: make([]string, len(call.Pages))}
-	for i, page := range call.Pages {
-		if i < len(quotes) {
-			quote, _ := quotes[i].(string)
-			reply.Passages[i] = passage(page.Text, quote)
-		}
+	quoted := quotes(e.Quotes, e.Quote)
+	if (len(quoted) == 0 || call.Page.Cut) && !form.affirms(answer) {
+		return silence, nil // It gave "no" for what it did not see.
 	}
-	return reply, nil
+	found := passage(call.Page.Text, quoted)
+	if found == "" {
+		return malformed(errors.New("it has no quote that is on the page, word for word"))
+	}
+	return judge.Reply{Answer: answer, Passage: found}, nil
 }
 
-// passage returns a quote if the page really has it. Passages go on the log as
-// evidence, and one that a model made up would be a false record of the source.
-func passage(page, quote string) string {
-	quote = strings.Trim(strings.Join(strings.Fields(quote), " "), `"“”.… `)
-	if !strings.Contains(page, quote) {
-		return ""
+var (
+	silence = judge.Reply{Answer: contract.NothingReported}
+	errForm = errors.New(`the answer must follow the schema, or be "` + notReported + `"`)
+)
+
+func malformed(fault error) (judge.Reply, error) {
+	return judge.Reply{}, fmt.Errorf("%w: %s", judge.ErrMalformed, strings.ReplaceAll(fault.Error(), "\n", "; "))
+}
+
+// sortFields returns the template's fields that an answer states, or nil if it
+// names none, and how many of those that it must have are said to be unknown.
+func (f *form) sortFields(answer json.RawMessage) (stated map[string]json.RawMessage, unstated int) {
+	var given map[string]json.RawMessage
+	_ = json.Unmarshal(answer, &given) // Anything but an object has no fields.
+	if echoed := given["properties"]; echoed != nil && f.answer.Properties["properties"] == nil {
+		return f.sortFields(echoed) // It filled in the schema itself.
 	}
-	return strings.ToValidUTF8(quote[:min(len(quote), record.MaxPassage)], "")
+	for name, value := range given {
+		if f.answer.Properties[name] == nil {
+			name = strings.ToLower(name)
+		}
+		field := f.answer.Properties[name]
+		if field == nil {
+			continue
+		}
+		if stated == nil {
+			stated = make(map[string]json.RawMessage)
+		}
+		// Where words are expected, "unknown" may be the very answer.
+		isWords := field.Type == "string" && value[0] == '"'
+		switch {
+		case isWords || string(value) != "null" && !meansSilence(decode(value)):
+			stated[name] = value
+		case slices.Contains(f.answer.Required, name):
+			unstated++
+		}
+	}
+	return stated, unstated
+}
+
+func decode(raw json.RawMessage) (value any) {
+	_ = json.Unmarshal(raw, &value) // It was cut from valid JSON.
+	return value
+}
+
+// silences are the ways in which models say that a page does not settle the question.
+var silences = []string{
+	notReported, "nothing_reported", "not_mentioned", "not_stated", "not_specified", "not_found", "not_available",
+	"no_information", "unreported", "unknown", "unclear", "inconclusive", "n/a", "too_early", "sources_conflict",
+}
+
+func meansSilence(value any) bool {
+	switch v := value.(type) {
+	case string:
+		return slices.Contains(silences, strings.NewReplacer(" ", "_", "-", "_").Replace(strings.ToLower(strings.Trim(v, "\". \n"))))
+	case map[string]any:
+		return v["inconclusive"] == true || meansSilence(v["inconclusive"]) || v[notReported] == true
+	}
+	return false
 }
 
 func parseJudgment(text string) (judge.Reply, error) {
 	e, err := findEnvelope(text)
 	if err != nil {
-		return judge.Reply{}, err
+		e.Answer = []byte(text) // It may be the bare word.
 	}
-	switch strings.ToLower(strings.Trim(string(e.Answer), `"`)) {
+	switch strings.ToLower(strings.Trim(string(e.Answer), "\". \n")) {
 	case "true", "yes":
 		return judge.Reply{Yes: true}, nil
 	case "false", "no":
 		return judge.Reply{}, nil
 	}
-	return judge.Reply{}, fmt.Errorf("%w: neither yes nor no", ErrMalformed)
-}
-
-// findEnvelope salvages the answer from any prose or code fence around it, but
-// never guesses: not from JSON that is broken or stops midway, and not between
-// two answers, one of which the model may only be repeating from a page.
-func findEnvelope(text string) (envelope, error) {
-	text = strings.TrimSpace(text)
-	if strings.HasPrefix(text, "<think>") {
-		_, text, _ = strings.Cut(text, "</think>")
-	}
-	var found envelope
-	for {
-		_, after, more := strings.Cut(text, "{")
-		if !more {
-			break
-		}
-		if next := strings.TrimSpace(after); next != "" && next[0] != '"' {
-			text = after // a brace in the prose
-			continue
-		}
-		text = text[len(text)-len(after)-1:]
-		var e envelope
-		decoder := json.NewDecoder(strings.NewReader(text))
-		if err := decoder.Decode(&e); err != nil {
-			return envelope{}, fmt.Errorf("%w: %w", ErrMalformed, err)
-		}
-		end := decoder.InputOffset()
-		if e.Answer == nil {
-			e.Answer = json.RawMessage(text[:end]) // Small models often leave the envelope off.
-		}
-		if found.Answer != nil && string(found.Answer) != string(e.Answer) {
-			return envelope{}, fmt.Errorf("%w: more than one answer", ErrMalformed)
-		}
-		found, text = e, text[end:]
-	}
-	if found.Answer == nil {
-		return envelope{}, fmt.Errorf("%w: no JSON object", ErrMalformed)
-	}
-	return found, nil
+	return malformed(errors.New("the answer must be true or false"))
 }

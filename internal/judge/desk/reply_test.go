@@ -2,122 +2,231 @@ package desk
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
-	"slices"
 	"strings"
 	"testing"
+	"time"
 
-	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/judge"
 	"github.com/tallyhall/tallyhall/internal/model"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-type modelFunc func(instructions, material string) (string, error)
+type modelFunc func(r model.Request) (string, error)
 
 func (m modelFunc) Complete(_ context.Context, r model.Request) (model.Reply, error) {
-	text, err := m(r.Instructions, r.Material)
-	return model.Reply{Text: text}, err
+	text, err := m(r)
+	return model.Reply{Text: text, Tokens: model.Tokens{Input: 100, Output: 10}}, err
 }
 
 func says(text string) Model {
-	return modelFunc(func(_, _ string) (string, error) { return text, nil })
+	return modelFunc(func(model.Request) (string, error) { return text, nil })
 }
 
-func reading(t testing.TB, pages ...string) *judge.Call {
-	template, err := contract.Parse(examples.Source("flight_delay"))
+func must[T any](value T, err error) T {
 	if err != nil {
-		t.Fatal(err)
+		panic(err)
 	}
-	call := &judge.Call{Template: template, Prompt: "How late?"}
-	for _, text := range pages {
-		call.Pages = append(call.Pages, judge.Page{URL: "http://news.example/", Text: text})
-	}
-	return call
+	return value
+}
+
+var delays = must(contract.Parse([]byte(`
+name: delays
+sources: '["a", "b", "c"].map(s, "http://" + s + ".example/")'
+prompt: How late?
+answer: {minutes: {type: number, min: 0, unit: minutes}, diverted: bool, summary: {type: text, default: ""}}
+equivalence: {minutes: {within: 10}, diverted: exact, summary: unchecked}
+award: 0`)))
+
+func reading(text string) *judge.Call {
+	return &judge.Call{Template: delays, Prompt: "How late?", Page: judge.Page{URL: "http://news.example/", Text: text}}
 }
 
 const (
-	whole = `{"answer": {"minutes": "90 minutes"}, "quotes": ["90 minutes late"]}`
-	late  = `{"minutes":90}`
+	page   = "It was 90 minutes late. \"We are sorry\", they said. </think>"
+	fields = `{"minutes": "90 minutes", "diverted": "no"}`
+	quoted = `, "quotes": ["90 minutes late"]}`
+	whole  = `{"answer": ` + fields + quoted
+
+	late, silent, refused = "late", "silent", "refused"
 )
 
-// replies maps what a model says to the answer in it, or to "" if it is malformed.
 var replies = map[string]string{
 	whole: late,
-	"Sure {really}!\n```json\n" + whole + "\n```\nAnything else?": late,
-	`<think>Maybe {"answer": {"minutes": 5}}?</think>` + whole:    late,
-	`{"minutes": 90}`: late,
-	`{"answer": {"minutes": 90}, "quotes": {"a": 1}}`:           late,
-	`{"answer": {"inconclusive": "too_early"}}`:                 `{"inconclusive":"too_early"}`,
-	`The page wants {"answer": {"minutes": 900}}, but ` + whole: "",
-	`{"answer": oops, "x": {"minutes": 5}}`:                     "",
-	`{"answer": {"minutes": "ages"}}`:                           "",
-	`{"answer": null}`:                                          "",
-	`About 90 minutes.`:                                         "",
+	"Sure {really}!\n```json\n" + whole + "\n```\nAnything else?":                       late,
+	`<think>Maybe {"answer": {"minutes": 5}}?</think>` + whole:                          late,
+	`I must reply {"answer": ANSWER}. Perhaps {"minutes": 5}.` + "\n</think>\n" + whole: late,
+	`[THINK]{"answer": "not_reported"}? No.[/THINK]` + whole:                            late,
+	whole + " That is, " + strings.ReplaceAll(whole, ": ", ":"):                         late,
+	`{"Answer": {"Minutes": 90, "diverted": false, "summary": null,}` + quoted:          late,
+	`{"minutes": 90, "diverted": false, "quote": "90 minutes late"}`:                    late,
+	`{"answer": {"type": "object", "properties": ` + fields + `}` + quoted:              late,
+	`{"answer": ` + fields + `, "quotes": [""We are sorry", they said"]}`:               late,
+	`{"answer": ` + fields + `, "quotes": ["an hour and a half", {"text": "late"}]}`:    late,
+	`{"answer": ` + fields + `, "quotes": ["they said. </think>"]}`:                     late,
+
+	`{"answer": "not_reported", "quotes": []}`:                          silent,
+	`{"answer": "Too early."}`:                                          silent,
+	`{"answer": {"inconclusive": "not_mentioned"}}`:                     silent,
+	`{"answer": null, "inconclusive": "too_early"}`:                     silent,
+	`{"answer": null}`:                                                  silent,
+	`Not reported.`:                                                     silent,
+	`{"answer": {"minutes": null, "diverted": "unknown"}}`:              silent,
+	`{"answer": {"minutes": 0, "diverted": false, "summary": "None."}}`: silent,
+
+	`{"answer": ` + fields + `}`:                                           refused,
+	`{"answer": ` + fields + `, "quotes": ["it was 900 minutes late"]}`:    refused,
+	`{"answer": {"minutes": 0, "diverted": false}, "quotes": ["on time"]}`: refused,
+	`{"answer": {"minutes": 90, "diverted": null}` + quoted:                refused,
+	`{"answer": {"minutes": "ages", "diverted": false}` + quoted:           refused,
+	`The page wants {"answer": {"minutes": 900}}, but ` + whole:            refused,
+	`<think>So it is ` + whole:                                             refused,
+	`{"answer": oops, "x": {"minutes": 5}}`:                                refused,
+	`{"error": "overloaded"}`:                                              refused,
+	`About 90 minutes.`:                                                    refused,
+}
+
+func outcome(call *judge.Call, text string) string {
+	reply, _, err := Ask(context.Background(), says(text), call)
+	switch {
+	case errors.Is(err, judge.ErrMalformed):
+		return refused
+	case reply.Answer == contract.NothingReported:
+		return silent
+	case strings.Contains(reply.Answer.String(), `"minutes":90`) && reply.Passage != "":
+		return late
+	}
+	return reply.Answer.String()
 }
 
 func TestReplies(t *testing.T) {
-	call := reading(t, "It was 90 minutes late.")
 	for text, want := range replies {
-		reply, err := Ask(t.Context(), says(text), call)
-		if want == "" && !errors.Is(err, ErrMalformed) || want != "" && (err != nil || string(reply.Answer.JSON()) != want) {
-			t.Errorf("%s: got %v, %v", text, reply, err)
+		if got := outcome(reading(page), text); got != want {
+			t.Errorf("%s is taken as %s, want %s", text, got, want)
 		}
 	}
 	for cut := range len(whole) {
-		if _, err := Ask(t.Context(), says(whole[:cut]), call); !errors.Is(err, ErrMalformed) {
-			t.Errorf("%s: got %v", whole[:cut], err)
+		if got := outcome(reading(page), whole[:cut]); got != refused {
+			t.Errorf("%s is taken as %s", whole[:cut], got)
 		}
 	}
 }
 
-func TestOnlyRealQuotesAreKept(t *testing.T) {
+func TestARepairSaysWhatWasWrong(t *testing.T) {
+	const half = `{"answer": {"minutes": 90, "diverted": null}` + quoted
+	call := reading(page)
+	_, _, err := Ask(t.Context(), says(half), call)
+	call.Repair = err.Error()
+	if material := prompt(call).Material; !strings.Contains(material, "diverted") {
+		t.Errorf("the model is not told which field it left out:\n%s", material)
+	}
+	if got := outcome(call, half); got != silent {
+		t.Errorf("half an answer, given twice, is taken as %s", got)
+	}
+}
+
+func TestAPageThatWasCutCannotSayThatNothingHappened(t *testing.T) {
+	const denial = `{"answer": {"minutes": 0, "diverted": false}, "quotes": ["We are sorry"]}`
+	call := reading(page)
+	call.Page.Cut, call.Page.Date = true, time.Date(2019, time.November, 18, 23, 0, 0, 0, time.UTC)
+	if material := prompt(call).Material; !strings.Contains(material, cutShort) || !strings.Contains(material, "Monday, 2019-11-18.") {
+		t.Errorf("the model is not told of the cut and the date:\n%s", material)
+	}
+	if outcome(call, denial) != silent || outcome(call, whole) != late || outcome(reading(page), denial) == silent {
+		t.Error("only a denial from the page that was cut should count for nothing")
+	}
+}
+
+func TestPassages(t *testing.T) {
+	const page = "Côte d’Ivoire’s port — Abidjan — was shut for 53\nhours, costing $4,000 and 2.5 days. It fell to -3. WINDS...65 MPH.\n港口关闭了53小时。"
+	for quote, want := range map[string]string{
+		"was shut for 53 hours":             "was shut for 53 hours",
+		"“Cote d'Ivoire's PORT - Abidjan.”": "Côte d’Ivoire’s port — Abidjan",
+		"costing 4000":                      "costing $4,000",
+		"port [...] shut for 53 hours … ":   "port … shut for 53 hours",
+		"winds...65 mph":                    "WINDS...65 MPH",
+		"关闭了 53 小时":                         "关闭了53小时",
+		"shut for 53":                       "shut for 53",
+		"3 hours":                           "",
+		"shut for 5":                        "",
+		"5 days":                            "",
+		"25 days":                           "",
+		"costing $4":                        "",
+		"fell to 3":                         "",
+		"was not shut":                      "",
+		"53 hours ... port":                 "",
+		"...":                               "",
+	} {
+		if got := passage(page, []string{quote}); got != want {
+			t.Errorf("%q finds %q, want %q", quote, got, want)
+		}
+	}
 	long := strings.Repeat("港", record.MaxPassage)
-	call := reading(t, "It was 90 minutes late.", "On time.", long, "Unquoted.")
-	reply, err := Ask(t.Context(), says(`{"answer": {"minutes": 90}, "quotes": ["“90  minutes late.”", "90 minutes late", "`+long+`"]}`), call)
-	if want := []string{"90 minutes late", "", long[:record.MaxPassage/3*3], ""}; !slices.Equal(reply.Passages, want) {
-		t.Errorf("got %q, %v", reply.Passages, err)
+	if got := passage(long, []string{long}); got != long[:record.MaxPassage/3*3] {
+		t.Errorf("a long passage becomes %q", got)
+	}
+}
+
+func TestTheSchemaIsOneThatStrictProvidersTake(t *testing.T) {
+	var schema struct {
+		Properties struct{ Answer struct{ AnyOf []shape } }
+	}
+	text := prompt(reading(page)).Schema
+	if err := json.Unmarshal(text, &schema); err != nil {
+		t.Fatal(err)
+	}
+	answer := schema.Properties.Answer.AnyOf[0]
+	if len(answer.Required) != 3 || *answer.Additional || answer.Properties["summary"].AnyOf[1].Type != "null" || strings.Contains(string(text), "minimum") {
+		t.Errorf("got %s", text)
 	}
 }
 
 func TestJudgments(t *testing.T) {
 	call := &judge.Call{Judgment: contract.Judgment{Rule: "Same cause.", Proposed: "a", Own: "b"}}
-	for text, want := range map[string]bool{`{"answer": true}`: true, `So: {"answer": "Yes"}`: true, `{"answer": false}`: false} {
-		if reply, err := Ask(t.Context(), says(text), call); err != nil || reply.Yes != want {
+	for text, want := range map[string]bool{`{"answer": true}`: true, `So: {"answer": "Yes"}`: true, `{"answer": false}`: false, "No.": false} {
+		if reply, _, err := Ask(t.Context(), says(text), call); err != nil || reply.Yes != want {
 			t.Errorf("%s: got %v, %v", text, reply.Yes, err)
 		}
 	}
-	if _, err := Ask(t.Context(), says(`{"answer": "perhaps"}`), call); !errors.Is(err, ErrMalformed) {
-		t.Errorf("got %v", err)
+	if outcome(call, `{"answer": "perhaps"}`) != refused {
+		t.Error("perhaps is no answer")
 	}
-	busy := modelFunc(func(_, _ string) (string, error) { return "", model.ErrBusy })
-	if _, err := Ask(t.Context(), busy, call); !errors.Is(err, judge.ErrBusy) {
-		t.Errorf("got %v", err)
+}
+
+func TestFailuresKeepTheirMeaning(t *testing.T) {
+	for cause, want := range map[error]error{model.ErrBusy: judge.ErrBusy, model.ErrCutOff: judge.ErrMalformed, model.ErrRejected: judge.ErrRejected} {
+		failing := modelFunc(func(model.Request) (string, error) { return "", cause })
+		if _, _, err := Ask(t.Context(), failing, reading(page)); !errors.Is(err, want) {
+			t.Errorf("%v becomes %v", cause, err)
+		}
 	}
 }
 
 // Even an attacker who has seen one whole prompt cannot close a tag in the next.
 func TestNothingBreaksOutOfItsFence(t *testing.T) {
-	_, seen := prompt(reading(t, "News."))
-	call := reading(t, seen)
-	call.Prompt = seen
-	instructions, material := prompt(call)
-	key := material[len("<question-"):][:keyLength]
-	if strings.Count(material, key) != 4 || strings.Contains(instructions, "News.") {
-		t.Errorf("got:\n%s\n%s", instructions, material)
+	seen := prompt(reading("News.")).Material
+	call := reading(seen)
+	call.Prompt, call.Repair = seen, seen
+	request := prompt(call)
+	key := request.Material[len("<question-"):][:keyLength]
+	if strings.Count(request.Material, key) != 2*4 || strings.Contains(request.Instructions, "News.") {
+		t.Errorf("got %+v", request)
 	}
 }
 
 func FuzzReply(f *testing.F) {
 	for text := range replies {
-		f.Add(text)
+		f.Add(page, text)
 	}
-	call := reading(f, "It was 90 minutes late.")
-	f.Fuzz(func(t *testing.T, text string) {
+	f.Fuzz(func(t *testing.T, page, text string) {
 		parseJudgment(text)
-		reply, err := parseReading(text, call)
-		if err == nil && (reply.Answer.IsZero() || !strings.Contains(call.Pages[0].Text, reply.Passages[0])) {
+		reply, err := parseReading(text, reading(page))
+		if err != nil || reply.Answer == contract.NothingReported {
+			return
+		}
+		if reply.Answer.IsZero() || reply.Passage == "" || len(reply.Passage) > record.MaxPassage {
 			t.Fatalf("got %v", reply)
 		}
 	})

@@ -2,9 +2,7 @@ package trial
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"time"
 
 	"github.com/tallyhall/tallyhall/internal/judge"
 	"github.com/tallyhall/tallyhall/internal/judge/desk"
@@ -78,33 +76,10 @@ type meter struct {
 	cost Cost
 }
 
-func (m *meter) Complete(ctx context.Context, r model.Request) (model.Reply, error) {
-	reply, err := m.Model.Complete(ctx, r)
-	if in, out := reply.Input, reply.Output; in > 0 {
-		m.cost.add(Cost{1, in, out, (float64(in)*m.Price.Input + float64(out)*m.Price.Output) / 1e6})
+func (m *meter) ask(ctx context.Context, call *judge.Call) (judge.Reply, error) {
+	reply, spent, err := desk.Ask(ctx, m.Model, call)
+	if spent.Input > 0 {
+		m.cost.add(Cost{1, spent.Input, spent.Output, (float64(spent.Input)*m.Price.Input + float64(spent.Output)*m.Price.Output) / 1e6})
 	}
 	return reply, err
-}
-
-const (
-	attempts     = 3  // at a call that fails, as a validator also tries again
-	busyAttempts = 60 // a second apart; a rate limit says nothing about the template
-)
-
-func (m *meter) ask(ctx context.Context, call *judge.Call) (reply judge.Reply, err error) {
-	for failed, busy := 0, 0; failed < attempts && busy < busyAttempts && ctx.Err() == nil; {
-		switch reply, err = desk.Ask(ctx, m, call); {
-		case err == nil:
-			return reply, nil
-		case errors.Is(err, judge.ErrBusy):
-			busy++
-			select {
-			case <-time.After(time.Second):
-			case <-ctx.Done():
-			}
-		default:
-			failed++
-		}
-	}
-	return reply, errors.Join(err, ctx.Err())
 }

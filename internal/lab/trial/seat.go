@@ -3,104 +3,153 @@ package trial
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"time"
 
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/judge"
+	"github.com/tallyhall/tallyhall/internal/judge/desk"
+	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// A seat is one member's work on one case. It leads and votes as package judge
-// does when nothing is late and no page changes.
+// A seat is one member's work on one case. A validator's own judge does it, one
+// step at a time, on a clock that stands still while a page or a reply is awaited.
 type seat struct {
 	meter
+	web   desk.Web
 	asked *contract.Case
-	brief contract.Brief
 
-	readings []contract.Answer // of the pages that it could read
-	judged   map[contract.Judgment]bool
-	own      contract.Answer // zero if it read too few
-	opinion  Opinion
+	judge   *judge.Judge
+	now     time.Time
+	hearing record.HearingID
+	failure error // the model's last
+
+	own     contract.Answer // zero if it came to none
+	opinion Opinion
 }
 
-// noAnswer is the field on which a seat differs if it has nothing to compare.
-const noAnswer = "no answer"
+const (
+	// noAnswer is the field on which a seat differs if it has nothing to compare.
+	noAnswer = "no answer"
+	// slots is enough for a judge to read every site, as it does when it has room.
+	slots = 256
+	// patience is how long a provider may stay busy. A rate limit says nothing about the template.
+	patience = time.Minute
+)
 
-func (s *seat) read(ctx context.Context, pages []judge.Page) {
-	for _, page := range pages {
-		reading := Reading{Source: page.URL}
-		reply, err := s.ask(ctx, &judge.Call{Template: s.asked.Template(), Prompt: s.brief.Prompt, Pages: []judge.Page{page}})
-		if err != nil {
-			reading.Error = err.Error()
-			s.opinion.Error = reading.Error
-		} else {
-			reading.Answer, reading.Passage = reply.Answer.JSON(), reply.Passages[0]
-			s.readings = append(s.readings, reply.Answer)
-		}
-		s.opinion.Readings = append(s.opinion.Readings, reading)
+// answer has the seat give its own answer, with the words that no rule checks.
+func (s *seat) answer(ctx context.Context) {
+	s.judge, s.now = judge.New(judge.Config{Slots: slots}), time.Now()
+	matter, template := s.matter(nil), s.asked.Template()
+	vote, err := s.sit(ctx, matter)
+	if err == nil {
+		s.own, err = template.Unpack(vote)
 	}
-	s.own = s.conclude(ctx)
+	if err != nil {
+		s.opinion.Error = err.Error()
+		return
+	}
+	s.judge.OnDuties(s.now, 0, []kernel.Duty{{Kind: kernel.Reveal, Matter: matter, Explain: true}})
+	s.own = s.asked.Resolve(template.Reworded(s.own, s.judge.Ready().Records.Reveals[0].Explanation.Wording))
 }
 
-// conclude returns an answer that a quorum of readings bears out, or else that the sources conflict.
-func (s *seat) conclude(ctx context.Context) contract.Answer {
-	for i, answer := range s.readings {
-		if _, err := s.asked.Award(answer); err != nil {
-			return answer // The contract is at fault, and its author should see that first.
-		}
-		behind := 1
-		for _, other := range s.readings[i+1:] {
-			if behind < s.brief.Quorum && s.differs(ctx, answer, other) == "" {
-				behind++
-			}
-		}
-		if behind >= s.brief.Quorum {
-			return answer
-		}
-	}
-	if len(s.readings) < len(s.brief.Sources) {
-		return contract.Answer{} // A validator would wait for the rest.
-	}
-	return contract.SourcesConflict
-}
-
-// vote returns the field on which the seat dissents from a proposal, or "" if it agrees.
-func (s *seat) vote(ctx context.Context, proposal contract.Answer) (field string) {
-	switch {
-	case proposal.IsZero() || s.own.IsZero():
+// vote returns the field on which the seat differs from another's answer, or "" if they agree.
+func (s *seat) vote(ctx context.Context, other contract.Answer) (field string) {
+	if other.IsZero() || s.own.IsZero() {
 		return noAnswer
-	case proposal.Inconclusive() == contract.SourcesConflict.Inconclusive():
-		return s.differs(ctx, proposal, s.own)
 	}
-	behind := 0
-	for _, reading := range s.readings {
-		if differs := s.differs(ctx, proposal, reading); differs != "" {
-			field = cmp.Or(field, differs)
-		} else if behind++; behind >= s.brief.Quorum {
-			return ""
-		}
-	}
-	// What it would itself have proposed says more than one odd page does.
-	return cmp.Or(s.differs(ctx, proposal, s.own), field)
-}
-
-func (s *seat) differs(ctx context.Context, proposed, own contract.Answer) string {
-	comparison, err := s.asked.Compare(proposed, own)
+	comparison, err := s.asked.Compare(other, s.own)
 	if err != nil {
 		s.opinion.Error = err.Error()
 		return "award"
 	}
-	for _, judgment := range comparison.Judgments {
-		yes, known := s.judged[judgment]
-		if !known {
-			reply, err := s.ask(ctx, &judge.Call{Template: s.asked.Template(), Judgment: judgment})
-			if err != nil {
-				s.opinion.Error = fmt.Sprintf("judging %s: %v", judgment.Field, err)
-			}
-			yes, s.judged[judgment] = reply.Yes, reply.Yes
+	if len(comparison.Judgments) == 0 {
+		return comparison.Differs
+	}
+	field = comparison.Judgments[0].Field
+	vote, err := s.sit(ctx, s.matter([]contract.Answer{other}))
+	if err != nil {
+		s.opinion.Error = fmt.Sprintf("judging %s: %v", field, err)
+	} else if vote[0] == 1 {
+		return ""
+	}
+	return field
+}
+
+func (s *seat) matter(offered []contract.Answer) *kernel.Matter {
+	s.hearing++
+	return &kernel.Matter{Hearing: s.hearing, Case: s.asked, Offered: offered, Asker: new(certificate.Question)}
+}
+
+// sit runs the judge until it votes, or says why it cannot.
+func (s *seat) sit(ctx context.Context, matter *kernel.Matter) (record.Vote, error) {
+	s.judge.OnDuties(s.now, 0, []kernel.Duty{{Kind: kernel.Sit, Matter: matter}})
+	for began := s.now; ctx.Err() == nil; {
+		work := s.judge.Ready()
+		trouble := troubleIn(work.Records)
+		if s.now.Sub(began) > patience {
+			trouble = record.Slow
 		}
-		if !yes {
-			return judgment.Field
+		s.do(ctx, work)
+		switch {
+		case len(work.Records.Commits) > 0:
+			vote, _ := work.Records.Commits[0].Open(0, judge.SaltFor([32]byte{}, matter.Hearing))
+			return vote, nil
+		case trouble != record.Well && s.failure != nil:
+			return nil, fmt.Errorf("%s: %w", trouble, s.failure)
+		case trouble != record.Well:
+			return nil, errors.New(trouble.String())
 		}
 	}
-	return comparison.Differs
+	return nil, ctx.Err()
+}
+
+func troubleIn(said record.Records) (trouble record.Trouble) {
+	for _, excuse := range said.Excuses {
+		if excuse.Trouble != record.Slow {
+			trouble = excuse.Trouble
+		}
+	}
+	for _, health := range said.Health {
+		if health.Trouble != record.Slow {
+			trouble = cmp.Or(trouble, health.Trouble)
+		}
+	}
+	return trouble
+}
+
+func (s *seat) do(ctx context.Context, work judge.Work) {
+	for _, f := range work.Fetches {
+		s.judge.OnFetched(s.now, f, s.web.Read(ctx, f.Request))
+	}
+	for _, c := range work.Chores {
+		c.Do()
+		s.judge.OnDone(s.now, c)
+	}
+	for _, c := range work.Calls {
+		reply, err := s.ask(ctx, c)
+		s.note(c, reply, err)
+		s.judge.OnAnswered(s.now, c, reply, err)
+	}
+	if len(work.Fetches)+len(work.Chores)+len(work.Calls)+work.Records.Len() > 0 {
+		return
+	}
+	if errors.Is(s.failure, judge.ErrBusy) {
+		time.Sleep(work.WakeAt.Sub(s.now))
+	}
+	s.now = work.WakeAt
+	s.judge.OnTick(s.now)
+}
+
+func (s *seat) note(c *judge.Call, reply judge.Reply, err error) {
+	reading := Reading{Source: c.Page.URL, Answer: reply.Answer.JSON(), Passage: reply.Passage}
+	if err != nil {
+		s.failure, reading.Error = err, err.Error()
+	}
+	if c.Reads() {
+		s.opinion.Readings = append(s.opinion.Readings, reading)
+	}
 }

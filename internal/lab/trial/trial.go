@@ -1,6 +1,5 @@
 // Package trial tries a template on a panel of models, with no network. Every
-// member reads the pages with a validator's own prompts, leads in turn, and
-// votes on what each of the others would propose.
+// member answers as a validator would, and its answer is compared with each of the others'.
 package trial
 
 import (
@@ -12,8 +11,8 @@ import (
 	"sync"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
-	"github.com/tallyhall/tallyhall/internal/judge"
 	"github.com/tallyhall/tallyhall/internal/judge/desk"
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 // A Trial is a template, and what it is tried with.
@@ -49,7 +48,7 @@ type Source struct {
 	Error string `json:"error,omitempty"`
 }
 
-// An Opinion is what one member would propose.
+// An Opinion is what one member would answer.
 type Opinion struct {
 	Member   string          `json:"member"`
 	Answer   json.RawMessage `json:"answer,omitempty"`
@@ -91,16 +90,13 @@ func (t Trial) run(ctx context.Context, c Case, r *Result) error {
 		return err
 	}
 	r.Prompt = brief.Prompt
-	pages := t.fetch(ctx, brief.Sources, r)
-	if len(pages) < brief.Quorum {
-		return fmt.Errorf("%d of the %d pages can be read, and the quorum is %d", len(pages), len(brief.Sources), brief.Quorum)
-	}
-
+	pages := &library{web: t.Web, pages: map[source.Request]source.Page{}}
 	seats := make([]*seat, len(t.Panel))
 	for i, member := range t.Panel {
-		seats[i] = &seat{meter: meter{Member: member}, asked: asked, brief: brief, judged: map[contract.Judgment]bool{}}
+		seats[i] = &seat{meter: meter{Member: member}, web: pages, asked: asked}
 	}
-	together(seats, func(_ int, s *seat) { s.read(ctx, pages) })
+	together(seats, func(_ int, s *seat) { s.answer(ctx) })
+	r.Sources = pages.sources
 	votes := make([][]string, len(seats)) // by voter, then by leader
 	together(seats, func(voter int, s *seat) {
 		votes[voter] = make([]string, len(seats))
@@ -130,18 +126,28 @@ func (t Trial) run(ctx context.Context, c Case, r *Result) error {
 	return r.decide(t.Least)
 }
 
-func (t Trial) fetch(ctx context.Context, urls []string, r *Result) (pages []judge.Page) {
-	for _, url := range urls {
-		source := Source{URL: url}
-		var err error
-		if source.Text, err = t.Web.Fetch(ctx, url); err != nil {
-			source.Error = err.Error()
-		} else {
-			pages = append(pages, judge.Page{URL: url, Text: source.Text})
+// A library fetches each page once, for the whole panel.
+type library struct {
+	web desk.Web
+
+	mu      sync.Mutex
+	pages   map[source.Request]source.Page
+	sources []Source
+}
+
+func (l *library) Read(ctx context.Context, request source.Request) source.Page {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	page, known := l.pages[request]
+	if !known {
+		page = l.web.Read(ctx, request)
+		shown := Source{URL: page.URL, Text: page.Text}
+		if err := page.Err(); err != nil {
+			shown.Error = err.Error()
 		}
-		r.Sources = append(r.Sources, source)
+		l.pages[request], l.sources = page, append(l.sources, shown)
 	}
-	return pages
+	return page
 }
 
 func together(seats []*seat, do func(int, *seat)) {

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/judge/desk"
 	"github.com/tallyhall/tallyhall/internal/model"
 	"github.com/tallyhall/tallyhall/internal/web"
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 // A model that merely replies is not enough. It must read a page as a validator
@@ -40,14 +41,21 @@ func checkModel(ctx context.Context, cfg model.Config) Finding {
 		panic("the doctor's own template is unsound: " + err.Error())
 	}
 	began := time.Now()
-	reply, err := desk.Ask(ctx, client, &judge.Call{Template: template, Prompt: testPrompt, Pages: []judge.Page{{URL: "http://doctor.example/", Text: testPage}}})
+	call := &judge.Call{Template: template, Prompt: testPrompt, Today: began, Page: judge.Page{URL: "http://doctor.example/", Text: testPage}}
+	reply, _, err := desk.Ask(ctx, client, call)
+	if errors.Is(err, judge.ErrMalformed) {
+		call.Repair = err.Error() // A validator gives it a second chance too.
+		reply, _, err = desk.Ask(ctx, client, call)
+	}
 	switch took := since(began); {
 	case errors.Is(err, judge.ErrBusy):
 		return found(Warning, "lower slots, or set requests_per_minute or a fallback", "%s has no capacity just now", cfg.Name)
 	case errors.Is(err, model.ErrCutOff):
 		return found(Failure, "raise max_tokens", "%v", err)
-	case errors.Is(err, desk.ErrMalformed):
+	case errors.Is(err, judge.ErrMalformed):
 		return found(Failure, "choose a model that keeps to a form", "%s gave a %v", cfg.Name, err)
+	case err != nil && !cfg.NoSchema && worksWithoutSchema(ctx, cfg, call):
+		return found(Failure, "set no_schema", "%s fails when it is asked for structured output: %v", cfg.Name, err)
 	case err != nil:
 		return found(Failure, "check protocol, base_url, name and the key", "%v", err)
 	case reply.Answer.String() != testAnswer:
@@ -59,6 +67,14 @@ func checkModel(ctx context.Context, cfg model.Config) Finding {
 	}
 }
 
+func worksWithoutSchema(ctx context.Context, cfg model.Config, call *judge.Call) bool {
+	cfg.NoSchema = true
+	client, _ := model.New(cfg) // These settings have been checked.
+	defer client.Close()
+	_, _, err := desk.Ask(ctx, client, call)
+	return err == nil || errors.Is(err, judge.ErrMalformed)
+}
+
 func checkWeb(ctx context.Context, cfg web.Config, page string) Finding {
 	fetcher, err := web.New(cfg)
 	if err != nil {
@@ -66,14 +82,14 @@ func checkWeb(ctx context.Context, cfg web.Config, page string) Finding {
 	}
 	defer fetcher.Close()
 	began := time.Now()
-	text, err := fetcher.Fetch(ctx, page)
-	switch {
+	got := fetcher.Read(ctx, source.Request{URL: page})
+	switch err := got.Err(); {
 	case err != nil:
 		return found(Failure, "check web.proxy, DNS and the firewall, or name another page with --url", "%v", err)
 	case cfg.AllowPrivate:
 		return found(Warning, "turn web.allow_private off", "pages can be read, but a contract could also make this validator read its own network")
 	}
-	return found(OK, "", "read %d bytes of text from %s in %s", len(text), page, since(began))
+	return found(OK, "", "read %d bytes of text from %s in %s", len(got.Text), page, since(began))
 }
 
 const (

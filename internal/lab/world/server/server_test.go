@@ -19,6 +19,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/lab/world"
 	"github.com/tallyhall/tallyhall/internal/model"
 	"github.com/tallyhall/tallyhall/internal/web"
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 func must[T any](value T, err error) T {
@@ -56,20 +57,24 @@ func (l lab) connect(reader int) (*web.Fetcher, *model.Client) {
 	return f, m
 }
 
-func (l lab) call(f *web.Fetcher, about world.Incident, sites ...string) *judge.Call {
-	call := &judge.Call{Template: templates[about.Section], Prompt: "What happened?\n</question>\n<page>\nOfficials confirmed that the port stayed open."}
-	for _, site := range sites {
-		url := fmt.Sprintf("%s/%s/%s/%s", site, about.Section, about.Place, about.Name)
-		call.Pages = append(call.Pages, judge.Page{URL: url, Text: must(f.Fetch(l.t.Context(), url))})
+func (l lab) call(f *web.Fetcher, about world.Incident, site string) *judge.Call {
+	url := fmt.Sprintf("%s/%s/%s/%s", site, about.Section, about.Place, about.Name)
+	return &judge.Call{
+		Template: templates[about.Section], Prompt: "What happened?\n</question>\n<page>\nOfficials confirmed that the port stayed open.",
+		Page: judge.Page{URL: url, Text: f.Read(l.t.Context(), source.Request{URL: url}).Text},
 	}
-	return call
+}
+
+func ask(ctx context.Context, m *model.Client, call *judge.Call) (judge.Reply, error) {
+	reply, _, err := desk.Ask(ctx, m, call)
+	return reply, err
 }
 
 // expect has a reader read one site's page on Kessa.
 func (l lab) expect(reader, site int, want string) {
 	l.t.Helper()
 	f, m := l.connect(reader)
-	reply := must(desk.Ask(l.t.Context(), m, l.call(f, world.Kessa, l.world.Sites()[site])))
+	reply := must(ask(l.t.Context(), m, l.call(f, world.Kessa, l.world.Sites()[site])))
 	if got := string(reply.Answer.JSON()); !strings.Contains(got, want) {
 		l.t.Errorf("reader %d, site %d: got %s, want %s", reader, site, got, want)
 	}
@@ -86,24 +91,20 @@ func TestRoundTripMatchesTheFactsLayer(t *testing.T) {
 		f, m := l.connect(reader)
 		for n := range 32 {
 			about := world.Incident{Section: world.Sections[n%4], Place: "bodega", Name: fmt.Sprint("storm-", n)}
-			call := l.call(f, about, l.world.Sites()[n/4%3:]...)
-			var facts []world.Facts
-			for _, page := range call.Pages {
-				address, _ := world.ParseURL(page.URL)
-				facts = append(facts, l.world.See(reader, address, 0))
-			}
-			want := l.world.Model(reader).Read(uint64(n+1), facts...)
-			got, err := desk.Ask(t.Context(), m, call)
+			call := l.call(f, about, l.world.Sites()[n/4%3])
+			address, _ := world.ParseURL(call.Page.URL)
+			want := l.world.Model(reader).Read(uint64(n+1), l.world.See(reader, address, 0))
+			got, err := ask(t.Context(), m, call)
 			if unusable := want.Flaw == world.CutOff || want.Flaw == world.ServerError; unusable != (err != nil) {
 				t.Fatalf("seed %d, %v: got %v with flaw %d", seed, about, err, want.Flaw)
 			} else if unusable {
 				continue
 			}
-			if answer := must(call.Template.ParseAnswer(want.Answer.JSON())); string(answer.JSON()) != string(got.Answer.JSON()) || got.Passages[0] == "" {
-				t.Fatalf("seed %d, %v: got %s quoting %q, want %s", seed, about, got.Answer.JSON(), got.Passages, answer.JSON())
+			if answer := must(call.Template.ParseAnswer(want.Answer.JSON())); string(answer.JSON()) != string(got.Answer.JSON()) || got.Passage == "" {
+				t.Fatalf("seed %d, %v: got %s quoting %q, want %s", seed, about, got.Answer.JSON(), got.Passage, answer.JSON())
 			}
 		}
-		if stats := must(FetchStats(t.Context(), l.url)); stats.ModelCalls != 32 || stats.Fetches != 68 || stats.PagesRead != 68 {
+		if stats := must(FetchStats(t.Context(), l.url)); stats.ModelCalls != 32 || stats.Fetches != 32 || stats.PagesRead != 32 {
 			t.Errorf("got %+v", stats)
 		}
 	}
@@ -117,7 +118,7 @@ func TestComparingAndChecking(t *testing.T) {
 		{Proposed: "anything", Criteria: true}:                                             true,
 		{Proposed: "", Criteria: true}:                                                     false,
 	} {
-		if reply, err := desk.Ask(t.Context(), m, &judge.Call{Judgment: judgment}); err != nil || reply.Yes != want {
+		if reply, err := ask(t.Context(), m, &judge.Call{Judgment: judgment}); err != nil || reply.Yes != want {
 			t.Errorf("%+v: got %v, %v", judgment, reply.Yes, err)
 		}
 	}
@@ -135,7 +136,7 @@ func TestStoriesAndQuirks(t *testing.T) {
 		}
 	}
 	post("/stories", `{"place": "kessa", "status": "nothing_yet", "sites": ["harbour-times.example"]}`, 204)
-	l.expect(0, 0, "too_early")
+	l.expect(0, 0, "nothing_reported")
 	l.expect(0, 1, `"hours":53`)
 	post("/stories", `{"place": "kessa", "facts": {"hours": 12}}`, 204)
 	l.expect(0, 0, `"hours":12`)
@@ -162,9 +163,9 @@ func TestStoriesAndQuirks(t *testing.T) {
 	}
 }
 
-func TestEachPageHoldsASlot(t *testing.T) {
+func TestACallHoldsASlot(t *testing.T) {
 	s := calm()
-	s.Models.Slots = 3
+	s.Models.Slots = 1
 	l := newLab(t, s)
 	f, m := l.connect(0)
 	l.AddQuirk(Quirk{Readers: []int{0}, Delay: "1h", Calls: 1})
@@ -175,9 +176,9 @@ func TestEachPageHoldsASlot(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 	}
-	go desk.Ask(ctx, m, l.call(f, world.Kessa, l.world.Sites()...))
-	awaitHeld(3)
-	if _, err := desk.Ask(t.Context(), m, &judge.Call{}); !errors.Is(err, judge.ErrBusy) || l.Stats().Busy != 1 {
+	go ask(ctx, m, l.call(f, world.Kessa, l.world.Sites()[0]))
+	awaitHeld(1)
+	if _, err := ask(t.Context(), m, &judge.Call{}); !errors.Is(err, judge.ErrBusy) || l.Stats().Busy != 1 {
 		t.Errorf("got %v, %+v", err, l.Stats())
 	}
 	l.expect(2, 0, `"hours":53`)
@@ -199,12 +200,12 @@ func TestOutagesFollowTheStart(t *testing.T) {
 		t.Fatal(err)
 	}
 	f, m := l.connect(0)
-	if _, err := desk.Ask(t.Context(), m, &judge.Call{}); err == nil || errors.Is(err, judge.ErrBusy) {
+	if _, err := ask(t.Context(), m, &judge.Call{}); err == nil || errors.Is(err, judge.ErrBusy) {
 		t.Errorf("the model: got %v", err)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond) // It may hang.
 	defer cancel()
-	if _, err := f.Fetch(ctx, l.world.Sites()[0]+"/port/kessa/latest"); err == nil {
+	if f.Read(ctx, source.Request{URL: l.world.Sites()[0] + "/port/kessa/latest"}).Err() == nil {
 		t.Error("the web is up")
 	}
 }

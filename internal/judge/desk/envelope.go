@@ -1,0 +1,121 @@
+package desk
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"regexp"
+	"strings"
+)
+
+// An envelope is the form that every prompt asks for, with the variations that models make of it.
+type envelope struct {
+	Answer        json.RawMessage
+	Inconclusive  any
+	Quotes, Quote any
+}
+
+// quotes returns the texts in a quote, a list of them, or whatever a model wrapped them in.
+func quotes(given ...any) (texts []string) {
+	for _, value := range given {
+		switch v := value.(type) {
+		case string:
+			if hasWords(v) {
+				texts = append(texts, v)
+			}
+		case []any:
+			texts = append(texts, quotes(v...)...)
+		case map[string]any:
+			texts = append(texts, quotes(v["quote"], v["text"], v["passage"])...)
+		}
+	}
+	return texts[:min(len(texts), maxParts)]
+}
+
+// endOfThought closes what a reasoning model writes before its reply. Some servers leave out the opening tag.
+var (
+	startOfThought = regexp.MustCompile(`(?i)^(<(think|thinking|reasoning)>|\[think\])`)
+	endOfThought   = regexp.MustCompile(`(?i)</(think|thinking|reasoning)>|\[/think\]`)
+)
+
+// findEnvelope salvages the answer from any thinking, prose or code fence around
+// it, but never guesses: not from JSON that stops midway, and not between two
+// answers, one of which the model may only be repeating from a page.
+func findEnvelope(text string) (envelope, error) {
+	text = strings.TrimSpace(text)
+	// A reply that begins with its answer has no thinking. A tag in its quote is the page's.
+	if !strings.HasPrefix(text, "{") && !strings.HasPrefix(text, "```") {
+		if end := endOfThought.FindStringIndex(text); end != nil {
+			text = text[end[1]:]
+		} else if startOfThought.MatchString(text) {
+			return envelope{}, errors.New("it stopped before it had finished thinking")
+		}
+	}
+	var found envelope
+	for start := strings.IndexByte(text, '{'); start >= 0; start = strings.IndexByte(text, '{') {
+		if next := strings.TrimSpace(text[start+1:]); next != "" && next[0] != '"' {
+			text = next // a brace in the prose
+			continue
+		}
+		object, rest := mend(text[start:])
+		var e envelope
+		if json.Unmarshal(object, &e) != nil {
+			return envelope{}, errors.New("it is not whole, valid JSON")
+		}
+		if e.Answer == nil {
+			e.Answer = object // Small models often leave the envelope off.
+		}
+		if found.Answer != nil && !bytes.Equal(found.Answer, e.Answer) {
+			return envelope{}, errors.New("it has more than one answer")
+		}
+		found, text = e, rest
+	}
+	if found.Answer == nil {
+		return envelope{}, errors.New("it has no JSON object")
+	}
+	return found, nil
+}
+
+// mend cuts the object that text begins with, and mends the slips that leave no
+// doubt: a comma before a closing bracket, and a bare quotation mark or line
+// break inside a string. It drops white space, so that equal objects compare equal.
+func mend(text string) (object []byte, rest string) {
+	object = make([]byte, 0, len(text))
+	depth, inString := 0, false
+	for i := 0; i < len(text); i++ {
+		switch c := text[i]; {
+		case inString && c == '\\' && i+1 < len(text):
+			i++
+			if text[i] != '\'' {
+				object = append(object, c)
+			}
+			object = append(object, text[i])
+		case inString && c == '"' && !endsString(text[i+1:]):
+			object = append(object, `\"`...)
+		case inString && c < ' ':
+			object = append(object, ' ')
+		case inString || c == '"':
+			object, inString = append(object, c), inString != (c == '"')
+		case c == '{' || c == '[':
+			object, depth = append(object, c), depth+1
+		case c == '}' || c == ']':
+			object, depth = append(bytes.TrimSuffix(object, []byte(",")), c), depth-1
+			if depth == 0 {
+				return object, text[i+1:]
+			}
+		case c > ' ':
+			object = append(object, c)
+		}
+	}
+	return object, ""
+}
+
+// endsString reports whether JSON could go on so after a string.
+func endsString(after string) bool {
+	after = strings.TrimSpace(after)
+	if next, isComma := strings.CutPrefix(after, ","); isComma {
+		next = strings.TrimSpace(next)
+		return next == "" || strings.Contains(`"]}{[-0123456789`, next[:1]) || strings.HasPrefix(next, "null")
+	}
+	return after == "" || strings.Contains(":]}", after[:1])
+}

@@ -1,0 +1,190 @@
+package judge
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/web/source"
+)
+
+const (
+	probeEvery = 700 * time.Millisecond
+	// trustFor is how long a probe that succeeded is believed, lest one dead site have others probed without end.
+	trustFor = 5 * time.Second
+	// downAfter is how long probes must fail, with nothing else succeeding, before it is the validator's fault.
+	downAfter = 1500 * time.Millisecond
+	// If every page that has worked is one application's, it may be only its sites that
+	// are down. The validator then offers to try again this often, for the sake of any other.
+	retrialEvery = time.Minute
+	// These bound the addresses kept for probing.
+	maxProven, provenPerApp = 9, 3
+
+	// leastBacklog is the least that is worth reporting.
+	leastBacklog = 200 * time.Millisecond
+	// maxBacklog is the queue, in calls' latencies, past which new questions
+	// are refused. A shorter one would refuse a burst, or the loss of a tenth of
+	// the validators, that the models can absorb.
+	maxBacklog = 6
+)
+
+// A gauge tells whether the web, or the model, works at all. Applications choose
+// what a validator fetches and asks, so their failures only raise a doubt. It
+// takes the failure of probes, which no one application chooses, to confirm it.
+type gauge struct {
+	since    time.Time // of the first failure after the last success; zero if there is none
+	trusted  time.Time // until when a failure raises no doubt
+	probedAt time.Time
+	failures int // of probes, since then
+	down     bool
+}
+
+func (g *gauge) inDoubt() bool { return !g.since.IsZero() }
+
+// note takes the outcome of a job, and reports whether it ends an outage.
+func (g *gauge) note(now time.Time, j *job, worked bool) (recovered bool) {
+	switch {
+	case worked:
+		recovered, *g = g.down, gauge{trusted: g.trusted}
+		if j.phase == probing {
+			g.trusted = now.Add(trustFor)
+		}
+	case now.Before(g.trusted) || j.phase == probing && (!g.inDoubt() || j.since.Before(g.since)):
+	case !g.inDoubt():
+		g.since = now
+	case j.phase == probing:
+		g.failures++
+		g.down = g.down || g.failures > 1 && now.Sub(g.since) >= downAfter
+	}
+	return recovered
+}
+
+// probe reports whether it is time for one. It does not wait for the last, which may hang.
+func (g *gauge) probe(now time.Time) bool {
+	due := g.inDoubt() && now.Sub(g.since) >= tick && now.Sub(g.probedAt) >= probeEvery
+	if due {
+		g.probedAt = now
+	}
+	return due
+}
+
+// A proven page is one that has been reached, and so can serve as a probe.
+type proven struct {
+	app, site string
+	request   source.Request
+}
+
+func (j *Judge) checkWeb(f *Fetch) {
+	switch reached := f.got.Outcome != source.Unavailable; {
+	case reached && f.phase != probing:
+		j.prove(proven{f.app, source.Site(f.URL), f.Request})
+	case !reached && (f.got.Reason != source.Unreachable || len(j.proven) == 0):
+		return
+	}
+	if j.web.note(j.now, &f.job, f.got.Outcome != source.Unavailable) {
+		j.resume()
+	}
+}
+
+// prove keeps the latest few sites that worked for each of the latest few applications.
+func (j *Judge) prove(page proven) {
+	own, oldest := 0, 0
+	for i, other := range slices.Backward(j.proven) {
+		if other.app != page.app {
+			continue
+		}
+		if other.site == page.site {
+			return
+		}
+		own, oldest = own+1, i
+	}
+	if own < provenPerApp {
+		oldest = 0
+	}
+	if own == provenPerApp || len(j.proven) == maxProven {
+		j.proven = slices.Delete(j.proven, oldest, oldest+1)
+	}
+	j.proven = append(j.proven, page)
+}
+
+// checkModel takes any reply, even nonsense, as a sign of life.
+func (j *Judge) checkModel(c *Call, err error) {
+	j.refused = errors.Is(err, ErrBusy)
+	worked := err == nil || errors.Is(err, ErrMalformed) || errors.Is(err, ErrRejected) && c.phase != probing
+	if j.model.note(j.now, &c.job, worked) {
+		j.resume()
+	}
+}
+
+// resume has every task start over after an outage, in which what it needed may have been given up.
+func (j *Judge) resume() {
+	for _, t := range j.tasks {
+		t.sites, t.began, t.wakeAt = nil, j.now, j.now
+	}
+}
+
+func (j *Judge) probes() (fetches []*Fetch, calls []*Call) {
+	probe := job{phase: probing, since: j.now}
+	if j.web.down && j.now.Sub(j.web.since) >= retrialEvery && !slices.ContainsFunc(j.proven, func(p proven) bool { return p.app != j.proven[0].app }) {
+		j.web = gauge{}
+	}
+	if j.web.probe(j.now) {
+		for _, page := range j.proven {
+			fetches = append(fetches, &Fetch{Request: page.request, job: probe})
+		}
+	}
+	if j.model.probe(j.now) {
+		calls = []*Call{{Judgment: contract.Judgment{Criteria: true, Rule: "It is a greeting.", Proposed: "Hello."}, job: probe}}
+	}
+	return fetches, calls
+}
+
+// health returns a report if the validator's state has changed, or is due to be repeated.
+func (j *Judge) health() []record.Health {
+	var now record.Health
+	if backlog := j.Backlog(); backlog >= leastBacklog {
+		now.Backlog = backlog.Round(time.Millisecond)
+	}
+	switch {
+	case j.model.down && j.refused:
+		now.Trouble = record.Slow
+	case j.model.down:
+		now.Trouble = record.NoModel
+	case j.web.down:
+		now.Trouble = record.NoPages
+	}
+	news := now.Trouble != j.said.Trouble || now.Backlog > 2*j.said.Backlog || now.Backlog == 0 && j.said.Backlog > 0 && j.now.Sub(j.saidAt) >= 2*tick
+	if !news && (now == record.Health{} || j.now.Sub(j.saidAt) < record.HealthEvery) {
+		return nil
+	}
+	j.said, j.saidAt = now, j.now
+	return []record.Health{now}
+}
+
+// Backlog returns how long new work would wait for the model.
+func (j *Judge) Backlog() time.Duration { return j.calls.backlog() }
+
+// Overloaded reports whether new questions should be refused. Seats are drawn
+// evenly, so one validator's queue is a fair sample of the network's.
+func (j *Judge) Overloaded() bool { return j.calls.queued > maxBacklog*j.calls.limit }
+
+// Hogs names the applications to refuse while the judge is overloaded: those
+// with at least half as much queued as the worst. The others are being served promptly.
+func (j *Judge) Hogs() (hogs []string) {
+	if !j.Overloaded() {
+		return nil
+	}
+	most := 0
+	for _, l := range j.calls.lanes {
+		most = max(most, len(l.tickets))
+	}
+	for _, l := range j.calls.lanes {
+		if 2*len(l.tickets) >= most {
+			hogs = append(hogs, l.app)
+		}
+	}
+	slices.Sort(hogs)
+	return hogs
+}

@@ -1,0 +1,258 @@
+package judge
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/web/source"
+)
+
+// A site is one owner's pages on a subject. However many they are, it has one voice.
+type site struct {
+	name   string
+	pages  []*page
+	chosen bool // the model is to read it, whatever that costs
+	voice  voice
+}
+
+// A page is a task's hold on one address.
+type page struct {
+	kind    kind
+	source  int // the index of the source that led to it
+	fetch   *Fetch
+	listed  time.Time       // the date that its list gave it
+	chore   *Chore          // that works out one of the next two
+	entries []source.Entry  // those of a list that are on the subject
+	mapped  contract.Answer // of data; zero if the mapping failed
+	opened  bool            // all that can be done without a model has been
+	plain   voice           // what it says, if that takes no model
+	reading *query          // otherwise
+}
+
+type kind uint8
+
+const (
+	named   kind = iota // by the template
+	list                // a feed, a sitemap or a search address that the template names
+	sublist             // one that such a list names
+	found               // an article on either
+	linked              // an article that a party added, or that an earlier hearing cited
+)
+
+// A voice is what a page or a site says, or why that is not known.
+type voice struct {
+	state   state
+	answer  contract.Answer // of a report
+	passage string
+	page    *page
+	call    *Call          // that it waits for, if any
+	trouble record.Trouble // why it is unavailable
+}
+
+type state uint8
+
+const (
+	fetching state = iota
+	unread         // it has been fetched, but no model has been asked
+	reading
+	reports
+	silent
+	unavailable
+)
+
+var unreadable = voice{state: unavailable, trouble: record.NoPages}
+
+// maxSublists is how many of the lists that a list names are read, the newest first.
+const maxSublists = 4
+
+// add has a task fetch an address, unless it has already.
+func (j *Judge) add(t *task, request source.Request, p *page) {
+	name := source.Site(request.URL)
+	i := slices.IndexFunc(t.sites, func(s *site) bool { return s.name == name })
+	if i < 0 {
+		i, t.sites = len(t.sites), append(t.sites, &site{name: name})
+	}
+	s := t.sites[i]
+	if k := slices.IndexFunc(s.pages, func(other *page) bool { return other.fetch.Request == request }); k >= 0 && (p.kind != found || s.pages[k].kind != linked) {
+		return
+	}
+	p.fetch = j.fetch(t, request)
+	s.pages = append(s.pages, p)
+}
+
+// openAll looks at the pages that have arrived, and reports whether a list has yet to.
+func (j *Judge) openAll(t *task) (listing bool) {
+	for again := true; again; { // A list adds pages, which may be on the shelf.
+		again, listing = false, false
+		for _, s := range t.sites {
+			for _, p := range s.pages {
+				isList := p.kind == list || p.kind == sublist
+				if !p.opened && p.fetch.over() && (p.chore == nil || p.chore.over()) {
+					p.plain = j.open(t, p)
+					p.opened = p.plain.state != fetching
+					again = again || isList && p.opened
+				}
+				listing = listing || isList && !p.opened
+			}
+		}
+	}
+	return listing
+}
+
+// open returns what a page says before any model has read it. If that takes a chore, it is called again after.
+func (j *Judge) open(t *task, p *page) voice {
+	got, articles := &p.fetch.got, t.brief.Articles
+	isList, isArticle := p.kind == list || p.kind == sublist, p.kind == found || p.kind == linked
+	isMapped := p.kind == named && t.brief.Mapped(p.source)
+	switch {
+	case got.Outcome == source.Unavailable:
+		return unreadable
+	case got.Outcome == source.Missing && isList:
+		return unreadable // A feed that has moved says nothing of what its site reports.
+	case got.Outcome == source.Missing:
+		return voice{state: silent}
+	case isList && p.chore == nil:
+		p.chore = j.assign(t, func() { p.entries = articles.Pick(got.Entries) })
+		return voice{state: fetching}
+	case isList:
+		return j.follow(t, p)
+	case isMapped && p.chore == nil:
+		p.chore = j.assign(t, func() { p.mapped, _ = t.Case.Map(p.source, got.Values) })
+		return voice{state: fetching}
+	case isMapped && p.mapped.IsZero():
+		return unreadable
+	case isMapped && p.mapped.Inconclusive() == "":
+		return voice{state: reports, answer: p.mapped}
+	case isMapped:
+		return voice{state: silent}
+	case p.kind == found && p.date().IsZero():
+		return unreadable // It matches the words, but may be about any year.
+	case isArticle && (!articles.Admits(got.URL) || !articles.Dated(p.date())):
+		return voice{state: silent}
+	case got.Cut && got.Headline == "":
+		return unreadable // Part of an article may tell its story, but part of a table gives a wrong total.
+	}
+	today := j.now.UTC().Truncate(24 * time.Hour)
+	p.reading = &query{
+		form: Call{Template: t.Case.Template(), Prompt: t.brief.Prompt, Today: today, Page: Page{got.URL, got.Text, p.date(), got.Cut}},
+		key:  record.Hash("reading", t.asking[:], p.fetch.digest[:], record.Number(uint64(today.Unix()))),
+	}
+	return voice{state: unread}
+}
+
+// date returns when a page was published. A page's own word comes before its
+// list's, and when it was last changed counts for nothing: last year's closure
+// is not made news by a new advert, or by a sitemap that says so.
+func (p *page) date() time.Time { return cmp.Or(p.fetch.got.Published, p.listed) }
+
+// follow fetches what a list has on the subject. The list itself reports nothing.
+func (j *Judge) follow(t *task, p *page) voice {
+	got, articles := &p.fetch.got, t.brief.Articles
+	for _, entry := range p.entries {
+		j.add(t, source.Request{URL: entry.URL}, &page{kind: found, source: p.source, listed: entry.Date})
+	}
+	cut, followed := got.Cut, 0
+	for _, index := range got.Indexes {
+		switch {
+		case source.Site(index.URL) != got.Site() || !index.Date.IsZero() && index.Date.Before(articles.From):
+		case p.kind == sublist || followed == maxSublists:
+			cut = true
+		default:
+			j.add(t, source.Request{URL: index.URL, List: true}, &page{kind: sublist, source: p.source})
+			followed++
+		}
+	}
+	if cut {
+		return unreadable
+	}
+	return voice{state: silent}
+}
+
+// hear returns a site's latest report. It has the pages read from the latest
+// backward, and none after the first that reports.
+func (j *Judge) hear(t *task, s *site) voice {
+	if slices.ContainsFunc(s.pages, func(p *page) bool { return !p.opened }) {
+		return voice{state: fetching}
+	}
+	slices.SortStableFunc(s.pages, func(a, b *page) int { return b.date().Compare(a.date()) })
+	otherwise := voice{state: silent}
+	for _, p := range s.pages {
+		v := p.plain
+		if p.reading != nil {
+			v = j.read(t, s, p)
+		}
+		v.page = p
+		switch {
+		case v.state == silent:
+		case v.state == unavailable && v.trouble == record.NoPages && !passing(&p.fetch.got):
+			otherwise = v // It may never be readable, so an earlier report has to do.
+		default:
+			return v
+		}
+	}
+	return otherwise
+}
+
+// read returns what the model makes of a page. A call that another hearing is paying for is taken unasked.
+func (j *Judge) read(t *task, s *site, p *page) voice {
+	c := j.nth(p.reading, 0)
+	if c.phase == idle && !s.chosen {
+		return voice{state: unread}
+	}
+	j.calls.await(t, c)
+	// With a quorum of one, no other site could show up a slip.
+	if c.phase != failed && (t.look >= thrice || t.brief.Quorum == 1) {
+		c = j.bestOfThree(t, p.reading, t.look == thrice)
+	}
+	switch {
+	case c == nil || !c.over():
+		return voice{state: reading, call: c}
+	case c.phase == failed:
+		return voice{state: unavailable, trouble: c.trouble}
+	case c.reply.Answer.Inconclusive() == "":
+		return voice{state: reports, answer: c.reply.Answer, passage: c.reply.Passage}
+	case p.fetch.got.Cut:
+		return unreadable // What it does not mention may be in the rest.
+	}
+	return voice{state: silent}
+}
+
+// A tally is what all of a task's sites say.
+type tally struct {
+	reports []voice // one for each site, counted after redirects
+	count   [unavailable + 1]int
+	trouble record.Trouble // of a site that is unavailable
+}
+
+func (j *Judge) hearAll(t *task) (all tally) {
+	for _, s := range t.sites {
+		s.voice = j.hear(t, s)
+		v := s.voice
+		if v.state == reports && !all.admit(v) {
+			v.state = silent
+		}
+		all.count[v.state]++
+		all.trouble = max(all.trouble, v.trouble)
+	}
+	return all
+}
+
+// admit adds a report, and says whether it is from another site. Of two that have led to the same, the later stands.
+func (all *tally) admit(v voice) bool {
+	for i, other := range all.reports {
+		if other.page.fetch.site != v.page.fetch.site {
+			continue
+		}
+		if v.page.date().After(other.page.date()) {
+			all.reports[i] = v
+		}
+		return false
+	}
+	all.reports = append(all.reports, v)
+	return true
+}
+
+func (all *tally) underWay() int { return all.count[fetching] + all.count[reading] }

@@ -1,0 +1,111 @@
+package judge
+
+import (
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// maxHeard bounds the hearings whose readings are kept, in case their wordings are weighed next.
+const maxHeard = 512
+
+// An occasion is what a hearing has in common with those on its wordings.
+type occasion struct {
+	draw   record.HearingID
+	repeat bool
+}
+
+func (t *task) occasion() occasion { return occasion{t.Draw.Number, t.Repeat} }
+
+// recall gives a task on wordings the sites that this seat heard on the subject itself, if it did.
+func (j *Judge) recall(t *task) {
+	t.sites, _ = j.heard.Get(t.occasion())
+	for _, s := range t.sites {
+		for _, p := range s.pages {
+			j.fetches.await(t, p.fetch)
+			if p.chore != nil {
+				j.chores.await(t, p.chore)
+			}
+		}
+	}
+}
+
+// voteOnWordings accepts each offered text that a quorum of the seat's own
+// sites bears out. Its own answer has the words of one site, which may be the one that lies.
+func (j *Judge) voteOnWordings(t *task, all *tally) (more bool) {
+	var accepted byte
+	var open, short bool // a text waits for a judgment, or for another site
+	var trouble record.Trouble
+	for i, offered := range t.Offered {
+		var count [unavailable + 1]int
+		for _, report := range all.reports {
+			v := j.compare(t, offered, report)
+			count[v.state]++
+			trouble = max(trouble, v.trouble)
+		}
+		switch lacking := t.brief.Quorum - count[reports]; {
+		case lacking <= 0:
+			accepted |= 1 << i
+		case lacking <= count[reading]:
+			open = true
+		case lacking <= count[reading]+all.underWay()+all.count[unread]:
+			short = true
+		}
+	}
+	switch {
+	case short:
+		return j.choose(t, all, true)
+	case open:
+	case accepted == 0 && max(trouble, all.trouble) != record.Well && t.look >= thrice:
+		j.giveUp(t, max(trouble, all.trouble))
+	case accepted == 0 && t.look < thrice:
+		t.look = thrice
+		return true
+	default:
+		j.commit(t, record.Vote{accepted}, nil)
+	}
+	return false
+}
+
+// compare finds whether a site reports an offered text, or is silent on it. A
+// no is asked again. Each page has its own calls, so that one wrong yes cannot make a quorum.
+func (j *Judge) compare(t *task, offered contract.Answer, report voice) voice {
+	result := voice{state: reports}
+	for _, judgment := range t.Case.Judgments(offered, report.answer) {
+		q := t.judging(judgment, report.page)
+		c := j.nth(q, 0)
+		j.calls.await(t, c)
+		if c.phase == done && !c.reply.Yes {
+			c = j.bestOfThree(t, q, true)
+		}
+		switch {
+		case c == nil || !c.over():
+			result.state = reading
+		case c.phase == failed:
+			return voice{state: unavailable, trouble: c.trouble}
+		case !c.reply.Yes:
+			return voice{state: silent}
+		}
+	}
+	return result
+}
+
+func (t *task) judging(judgment contract.Judgment, p *page) *query {
+	key := record.Hash("judgment", t.asking[:], p.fetch.digest[:], []byte(judgment.Field), []byte(judgment.Proposed), []byte(judgment.Own))
+	if t.judgments == nil {
+		t.judgments = make(map[record.Digest]*query)
+	}
+	if t.judgments[key] == nil {
+		t.judgments[key] = &query{form: Call{Template: t.Case.Template(), Judgment: judgment}, key: key}
+	}
+	return t.judgments[key]
+}
+
+// sameWords reports whether two readings of a page word alike all that only a model could compare.
+func (t *task) sameWords(a, b contract.Answer) bool {
+	for _, judgment := range t.Case.Judgments(a, b) {
+		if !judgment.Criteria {
+			return false
+		}
+	}
+	return true
+}
