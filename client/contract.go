@@ -18,6 +18,8 @@ type Template struct {
 // that creates a contract may always ask and appeal on it.
 type Policy struct {
 	ID         string          `json:"id"`
+	Cover      Cover           `json:"cover,omitzero" required:"false"`
+	Watch      *Schedule       `json:"watch,omitempty"`
 	Params     json.RawMessage `json:"params"`
 	Askers     []string        `json:"askers,omitempty" doc:"Other applications that may ask and appeal."`
 	Appellants []string        `json:"appellants,omitempty" doc:"Other applications that may only appeal."`

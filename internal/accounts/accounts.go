@@ -55,19 +55,20 @@ type Books struct {
 
 // state is the part of a snapshot that is small enough to encode at once.
 type state struct {
-	Now        Now
-	Accounts   map[string]*account
-	Holders    waste     // of requests signed by holders, who have no accounts
-	Open       int       // questions in memory
-	Carried    []carried // oldest first
-	NextExpiry int64     // no cover ends sooner
-	Emergency  emergency
+	Now       Now
+	Accounts  map[string]*account
+	Holders   waste     // of requests signed by holders, who have no accounts
+	Open      int       // questions in memory
+	Carried   []carried // oldest first
+	NextDue   int64     // nothing on the agenda is due sooner
+	Checks    int       // a day, by all watches
+	Emergency emergency
 }
 
 // New returns the books of a network on whose log nothing has happened yet.
 func New(settings Settings, host Host) *Books {
 	b := &Books{host: host, contracts: newTable(), carried: map[batchID]bool{}}
-	b.state = state{Accounts: map[string]*account{}, NextExpiry: never, Emergency: newEmergency()}
+	b.state = state{Accounts: map[string]*account{}, NextDue: never, Emergency: newEmergency()}
 	if host.Shelf == nil {
 		b.ownShelf = newTable()
 		b.host.Shelf = b.ownShelf
@@ -102,5 +103,5 @@ func (b *Books) Begin(now Now, questions Questions) {
 	b.Now = now
 	b.forgetBatches()
 	b.forgetVotes()
-	b.shelveExpired()
+	b.workThroughAgenda(questions)
 }

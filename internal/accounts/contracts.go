@@ -3,16 +3,12 @@ package accounts
 import (
 	"bytes"
 	"crypto/ed25519"
-	"fmt"
 	"iter"
 	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/record"
 )
-
-// expiriesPerBlock spreads the work when a whole book ends at midnight.
-const expiriesPerBlock = 1000
 
 // A Contract is one policy: a template, the parties, and the history of its terms.
 //
@@ -32,6 +28,7 @@ type Contract struct {
 	Public     bool
 	Waiting    time.Duration // from the start of cover until it pays
 	History    []Revision    // oldest first; only ever appended to
+	Watch      *Schedule
 	Positions  uint64        // handed out so far
 	HolderOwes time.Duration // a debt against the holder's ration
 	Origin     [8]byte       // a digest of the policy that asked for it, to tell a repeat from a clash
@@ -50,10 +47,8 @@ func (c *Contract) mayAsk(app string) bool {
 }
 
 func decodeContract(id string, encoded []byte) *Contract {
-	c := &Contract{ID: id}
-	if err := record.Decode(encoded, c); err != nil {
-		panic(fmt.Sprintf("accounts: a stored contract must decode: %s: %v", id, err))
-	}
+	c := decode[Contract](encoded)
+	c.ID = id
 	return c
 }
 
@@ -150,31 +145,21 @@ func (b *Books) store(c *Contract) {
 // storeRevised is store, for a contract whose cover may now end at another time.
 func (b *Books) storeRevised(c *Contract) {
 	b.store(c)
-	if end := c.End(); end > b.Now.Unix && end != never {
-		b.host.Shelf.Put(append(appendTime(expirySection.key(), end), c.ID...), []byte{1})
-		b.NextExpiry = min(b.NextExpiry, end)
+	switch end := c.End(); {
+	case end <= b.Now.Unix:
+		b.leave(c)
+	case end != never:
+		b.schedule(end, expireChore, c.ID)
 	}
+	b.join(c)
 }
 
-// shelveExpired moves out of memory the contracts whose cover has ended.
-func (b *Books) shelveExpired() {
-	if b.NextExpiry > b.Now.Unix {
-		return
-	}
-	var due [][]byte
-	start := appendTime(nil, b.NextExpiry)
-	b.NextExpiry = never
-	for key := range b.under(expirySection.key(), start) {
-		if end, _ := cutTime(key); end > b.Now.Unix || len(due) == expiriesPerBlock {
-			b.NextExpiry = end
-			break
-		}
-		due = append(due, bytes.Clone(key))
-	}
-	for _, key := range due {
-		_, id := cutTime(key)
-		b.host.Shelf.Delete(append(expirySection.key(), key...))
-		b.store(b.Contract(string(id))) // it stays if it has been renewed
+// expire moves a contract out of memory and ends its watch, unless it has been renewed.
+func (b *Books) expire(s *shift, id string) {
+	if c := b.Contract(id); c.End() <= b.Now.Unix {
+		s.work += shelfWork
+		b.store(c)
+		b.leave(c)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/strictjson"
 )
@@ -21,6 +22,7 @@ type draft struct {
 	record.Policy
 	index  int // in its request
 	origin [8]byte
+	topic  string // known once its params are bound
 }
 
 func (d *draft) refusal(code RefusalCode, field, format string, args ...any) *Refusal {
@@ -43,12 +45,12 @@ func (b *Books) considerCreate(v *visit) (Action, *Refusal) {
 	now, room := b.Now.Unix, maxKept-v.account.Kept
 	return v.costly(func() (Action, *Refusal) {
 		made := make([]*Contract, len(drafts))
-		for i, d := range drafts {
-			v.work += policyWork + template.parsed.Work.Policy
+		for i := range drafts {
+			v.work += policyWork
 			if v.work > maxCreateWork {
 				return Refuse(Invalid, "contracts", "this template's are costly to make; send at most %d at a time", i)
 			}
-			c, refusal := d.contract(v, template, now)
+			c, refusal := drafts[i].contract(v, template, now)
 			if refusal != nil {
 				return nil, refusal
 			}
@@ -57,9 +59,11 @@ func (b *Books) considerCreate(v *visit) (Action, *Refusal) {
 		if room < 0 {
 			return nil, hoarding
 		}
+		v.lastly = func() *Refusal { return b.roomToWatch(v.account, made...) }
 		return func() {
-			for _, c := range made {
+			for i, c := range made {
 				b.storeRevised(c)
+				b.host.Shelf.Put(append(topicSection.key(drafts[i].topic), c.ID...), []byte{1})
 			}
 		}, nil
 	})
@@ -122,9 +126,9 @@ func (d *draft) contract(v *visit, template *Template, now int64) (*Contract, *R
 		c.Holder = key
 	}
 	if d.Cover.Waiting != "" {
-		waiting, err := time.ParseDuration(d.Cover.Waiting)
-		if err != nil || waiting < 0 || waiting > maxWaiting {
-			return nil, d.refusal(Invalid, "cover.waiting", `write a duration of up to ten years, like "72h"`)
+		waiting, ok := contract.ParseDuration(d.Cover.Waiting)
+		if !ok || waiting < 0 || waiting > maxWaiting {
+			return nil, d.refusal(Invalid, "cover.waiting", `write a duration of up to ten years, like "72h" or "14d"`)
 		}
 		c.Waiting = waiting
 	}
@@ -139,6 +143,13 @@ func (d *draft) contract(v *visit, template *Template, now int64) (*Contract, *R
 	if err != nil {
 		return nil, d.refusal(Invalid, "params", "%v", err)
 	}
-	c.History = []Revision{first}
+	c.History, d.topic = []Revision{first}, topicOf(c.Owner, template, terms)
+	if d.Watch != nil {
+		var refused *Refusal
+		c.Watch, refused = v.scheduleOf(d.Watch, template, terms)
+		if refused != nil {
+			return nil, d.refusal(refused.Code, refused.Field, "%s", refused.Detail)
+		}
+	}
 	return c, nil
 }

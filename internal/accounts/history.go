@@ -57,6 +57,13 @@ func (c *Contract) Params(revision int) []byte {
 	return c.History[revision].Params
 }
 
+func (c *Contract) paramBytes() (n int) {
+	for i := range c.History {
+		n += len(c.History[i].Params)
+	}
+	return n
+}
+
 // State returns the state that an incident under one revision is settled against.
 func (c *Contract) State(revision int) []byte { return c.term(revision).State }
 
@@ -144,6 +151,9 @@ func (b *Books) considerRevise(v *visit) (Action, *Refusal) {
 		case size > room:
 			return nil, hoarding
 		}
+		if v.Kind == record.Renew {
+			v.lastly = func() *Refusal { return b.roomToWatch(v.account, c) }
+		}
 		return func() { b.storeRevised(c) }, nil
 	})
 }
@@ -207,8 +217,14 @@ func (c *Contract) giveTerms(v *visit, template *Template, r *Revision, changed 
 		}
 		r.Params = params
 	}
-	v.work += 2 * template.parsed.Work.Policy
+	before, err := v.bind(template, old)
+	if err != nil {
+		return refusal(Invalid, "params", "%v", err)
+	}
 	terms, err := v.bind(template, params)
+	if err == nil {
+		err = before.MayBecome(terms)
+	}
 	if err == nil && r.Kind == record.Renew {
 		r.State, err = terms.InitialState()
 	}

@@ -32,8 +32,16 @@ type Ask struct {
 	Version int   // the length of the policy's history then
 	Size    int   // the bytes that it is charged for while it is in memory
 
+	Sure bool // even a "no" needs a sure count, since nobody is there to appeal it
+	// A Check is a watch's. It has no position, window or result, shares no earlier
+	// hearing, waits for its own Patience, and ends with [Books.Checked].
+	Check    bool
+	Patience time.Duration
+
 	Case *contract.Case `cbor:"-"`
 }
+
+func (a *Ask) id() record.QuestionID { return record.QuestionFor(a.App, a.Key) }
 
 // An Appeal is one that its signer is entitled to file.
 type Appeal struct {
@@ -129,14 +137,14 @@ func (b *Books) considerOpening(v *visit, c *Contract, ask *Ask) (Action, *Refus
 	}
 	template := b.Template(c.Template)
 	return v.costly(func() (Action, *Refusal) {
-		v.work += time.Duration(len(ask.Args)+len(c.Params(ask.Version-1))) * byteWork
-		asCase, err := c.caseOf(template, ask)
+		asCase, size, err := c.caseOf(template, ask)
+		v.work += time.Duration(len(ask.Args)+c.paramBytes())*byteWork + time.Duration(size)*heldByteWork
 		if err != nil {
 			return Refuse(Invalid, "args", "%v", err)
 		}
 		ask.detach()
-		ask.Case, ask.Size = asCase, ask.bytes()+caseBytes(c, ask, asCase)
-		v.work += template.parsed.Work.Question + time.Duration(ask.Size)*heldByteWork
+		ask.Case, ask.Size = asCase, ask.bytes()+size
+		v.work += template.parsed.Work.Question
 		v.bound = c.binding(template, ask.Version-1)
 		return func() {
 			b.Resumed(ask)

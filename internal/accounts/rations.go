@@ -59,6 +59,7 @@ func (r ration) charge(debt, now, work time.Duration) time.Duration {
 // usage is what an application has used of the network.
 type usage struct {
 	Asking, Building time.Duration // debts
+	Checks, Sweeps   int           // its watches' checks a day, and its sweeps under way
 	Kept             int           // bytes of templates and contracts
 	Open, OpenBytes  int           // questions in memory
 	// Owed is when its lost appeals will have been forgiven. Each adds its

@@ -24,6 +24,7 @@ type visit struct {
 
 	probing  bool                      // leave the costly part undone,
 	deferred func() (Action, *Refusal) // and here
+	lastly   func() *Refusal           // looks up what only the costly part could name
 }
 
 // costly does the part of a request that parses or evaluates what the sender
@@ -34,7 +35,14 @@ func (v *visit) costly(part func() (Action, *Refusal)) (Action, *Refusal) {
 		v.deferred = part
 		return nil, nil
 	}
-	return part()
+	apply, refusal := part()
+	if v.lastly != nil && refusal == nil {
+		refusal = v.lastly()
+	}
+	if refusal != nil {
+		return nil, refusal
+	}
+	return apply, nil
 }
 
 // Take takes a batch's requests, and returns a reply to each; none if the batch is a repeat.
@@ -100,17 +108,21 @@ func (b *Books) hear(carrier record.Validator, v *visit) (Action, *Refusal) {
 
 // Vet returns what the next block would say to a request, its signature aside.
 func (b *Books) Vet(r *record.Request, questions Questions) *Refusal {
-	return b.VetApart(r, questions)()
+	return b.VetApart(r, questions)(func(look func()) { look() })
 }
 
-// VetApart is [Books.Vet] in two steps. The first only looks things up. The
-// second does all that is costly, and may run beside later blocks.
-func (b *Books) VetApart(r *record.Request, questions Questions) (finish func() *Refusal) {
+// VetApart is [Books.Vet] in two steps. The first only looks things up. The second
+// does all that is costly, and may run beside later blocks: if it must look
+// something up after all, it calls locked, which keeps them out meanwhile.
+func (b *Books) VetApart(r *record.Request, questions Questions) (finish func(locked func(look func())) *Refusal) {
 	v := &visit{Request: r, digest: r.Digest(), height: b.Now.Height + 1, questions: questions, probing: true}
 	refusal := b.probe(v)
-	return func() *Refusal {
+	return func(locked func(look func())) *Refusal {
 		if v.deferred != nil {
 			_, refusal = v.deferred()
+		}
+		if v.lastly != nil && refusal == nil {
+			locked(func() { refusal = v.lastly() })
 		}
 		return refusal
 	}
@@ -174,8 +186,10 @@ func (b *Books) consider(v *visit) (Action, *Refusal) {
 		return b.once(v, b.considerErase)
 	case record.Amend, record.Renew, record.Cancel:
 		return b.once(v, b.considerRevise)
+	case record.Watch:
+		return b.once(v, b.considerWatch)
 	default:
-		return Refuse(Invalid, "kind", "this network takes no request to %s", v.Kind)
+		return b.once(v, b.considerAskAll)
 	}
 }
 

@@ -7,32 +7,61 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
+// Notes say why a final outcome is paid less than its award.
+const (
+	NoteAlreadyPaid = "already_paid"    // its incident has had as much before
+	NoteDifference  = "paid_difference" // its incident has had a smaller award before
+)
+
 // Case rebuilds a question's case exactly as it was when it was asked.
 func (b *Books) Case(ask *Ask) (*contract.Case, error) {
 	c := b.Contract(ask.Contract)
-	return c.caseOf(b.Template(c.Template), ask)
+	asCase, _, err := c.caseOf(b.Template(c.Template), ask)
+	return asCase, err
 }
 
-func (c *Contract) caseOf(template *Template, ask *Ask) (*contract.Case, error) {
-	terms, err := template.parsed.Rebind(c.Params(ask.Version - 1))
-	if err != nil {
-		return nil, err
+// caseOf also returns the bytes of memory that the case holds.
+func (c *Contract) caseOf(template *Template, ask *Ask) (asCase *contract.Case, size int, err error) {
+	const periodBytes = 56
+	cover := make(contract.Cover, ask.Version)
+	var terms *contract.Terms
+	for i, span := range c.Spans(ask.Version) {
+		if params := c.History[i].Params; params != nil {
+			terms, err = template.parsed.Rebind(params)
+			if err != nil {
+				return nil, size, err
+			}
+			size += terms.Size()
+		}
+		if ask.Check { // it finds facts for many policies, so no one policy's threshold may divide it
+			span = Span{}
+		}
+		cover[i], size = span.period(terms), size+periodBytes
 	}
-	asCase, err := terms.Ask(ask.Args)
+	asCase, err = cover.Ask(ask.Args, time.UnixMilli(ask.Unix).UTC())
 	if err != nil {
-		return nil, err
+		return nil, size, err
 	}
-	return asCase.WithLinks(ask.Links), nil
+	asCase = asCase.WithLinks(ask.Links)
+	return asCase, size + asCase.Size(), nil
 }
 
-func caseBytes(c *Contract, ask *Ask, _ *contract.Case) int {
-	return 8 * (len(ask.Args) + len(c.Params(ask.Version-1)))
+func (s Span) period(terms *contract.Terms) contract.Period {
+	p := contract.Period{From: time.UnixMilli(s.From).UTC(), Terms: terms}
+	if s.Until != never {
+		p.Until = time.UnixMilli(max(s.Until, s.From)).UTC()
+	}
+	return p
 }
 
 // bind checks params, and charges for that.
 func (v *visit) bind(template *Template, params []byte) (*contract.Terms, error) {
-	v.work += time.Duration(len(params)) * byteWork
-	return template.parsed.Bind(params)
+	v.work += template.parsed.Work.Policy + time.Duration(len(params))*byteWork
+	terms, err := template.parsed.Bind(params)
+	if err == nil {
+		v.work += time.Duration(terms.Size()) * heldByteWork
+	}
+	return terms, err
 }
 
 // Binding names the template and the params of one revision of a question's contract.
@@ -48,23 +77,43 @@ func (c *Contract) binding(template *Template, revision int) record.Binding {
 // A Settlement is what a final outcome comes to.
 type Settlement struct {
 	Paid int64
-	Note string // "", or a short code for why it is less than the award
+	Note string // "", or why less was due than the award
 }
 
 // Settle applies a final outcome to its policy. An error means that the contract
 // failed, and nothing has changed.
+//
+// An incident pays once. It is matched here, as each outcome becomes final, and
+// not when it is asked or accepted, so claims in flight together cannot each be the first.
 func (b *Books) Settle(ask *Ask, answer contract.Answer) (Settlement, error) {
 	ruling, err := ask.Case.Rule(answer)
 	if err != nil {
 		return Settlement{}, err
 	}
+	incident, once := ask.Case.Incident(answer)
+	once = once && ruling.Award > 0
+	var earlier event
+	if once {
+		earlier = b.eventOf(ask.Contract, incident)
+	}
+	if once && earlier.Award >= ruling.Award {
+		b.noteAward(ask.Contract, earlier, incident, ruling.Award)
+		return Settlement{Note: NoteAlreadyPaid}, nil
+	}
+
 	c := b.Contract(ask.Contract)
 	term := c.term(ruling.Terms)
-	state, paid, err := ask.Case.Settle(term.State, ask.Case.Resolve(answer), ruling.Award)
+	state, paid, err := ask.Case.Settle(term.State, answer, ruling.Award-earlier.Award)
 	if err != nil {
 		return Settlement{}, err
 	}
 	term.State = state
 	b.store(c)
+	if once {
+		b.noteAward(c.ID, earlier, incident, ruling.Award)
+	}
+	if earlier.Award > 0 {
+		return Settlement{Paid: paid, Note: NoteDifference}, nil
+	}
 	return Settlement{Paid: paid}, nil
 }

@@ -3,9 +3,12 @@ package accounts
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"iter"
 
 	"github.com/google/btree"
+
+	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // A Shelf is an ordered key-value store. Reads see all earlier writes. It must
@@ -23,14 +26,18 @@ type Shelf interface {
 type section byte
 
 const (
-	expiredSection  section = 'c' // contract id: a contract whose cover has ended
-	erasureSection  section = 'e' // contract id, question, author: when its texts were erased
-	incidentSection section = 'i' // contract id, name, beginning: an incident that has been paid
+	expiredSection  section = 'c' // contract: one whose cover has ended
+	erasureSection  section = 'e' // contract, question, author: when its texts were erased
+	incidentSection section = 'i' // contract, beginning: an [event]
+	memberSection   section = 'm' // owner, subject, contract: a policy that shares a watch, and its last [claim]
 	requestSection  section = 'r' // application, idempotency key: the digest of a request that was taken
-	expirySection   section = 'x' // time, contract id: its cover ends then
+	sweepSection    section = 's' // application, idempotency key: a [Sweep]
+	topicSection    section = 't' // topic, contract: a policy that a sweep would include
+	watchSection    section = 'w' // owner, subject: a [Watch]
+	agendaSection   section = 'x' // time, chore, name: see agenda.go
 )
 
-// key ends each name with a zero byte, which no name but the last may hold.
+// key ends each name with a zero byte, which only the last name, or one of a fixed length, may hold.
 func (s section) key(names ...string) []byte {
 	key := append(make([]byte, 0, 64), 'a', byte(s))
 	for _, name := range names {
@@ -46,6 +53,20 @@ func appendTime(key []byte, unix int64) []byte {
 
 func cutTime(key []byte) (unix int64, rest []byte) {
 	return int64(binary.BigEndian.Uint64(key) ^ 1<<63), key[8:]
+}
+
+func (b *Books) put(key []byte, value any) { b.host.Shelf.Put(key, record.Encode(value)) }
+
+// decode reads what the books stored themselves. It returns nil for nil.
+func decode[T any](encoded []byte) *T {
+	if encoded == nil {
+		return nil
+	}
+	value := new(T)
+	if err := record.Decode(encoded, value); err != nil {
+		panic(fmt.Sprintf("accounts: what was stored must decode: a %T: %v", value, err))
+	}
+	return value
 }
 
 // under yields the entries whose keys begin with prefix, without it, from prefix+start on.

@@ -126,9 +126,9 @@ func (s *server) vet(ctx context.Context, r *record.Request) error {
 // foretell returns what the next block would say to r. Blocks wait while the hall
 // is lent, so all that the sender could make costly is done after that.
 func (s *server) foretell(r *record.Request) *hall.Refusal {
-	var finish func() *hall.Refusal
+	var finish func(locked func(look func())) *hall.Refusal
 	s.backend.Read(func(h *hall.Hall) { finish = h.VetApart(r) })
-	return finish()
+	return finish(func(look func()) { s.backend.Read(func(*hall.Hall) { look() }) })
 }
 
 // admit turns new questions away while the validator is overloaded. One that is

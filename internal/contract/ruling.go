@@ -227,7 +227,11 @@ func (c *Case) moment(p *program) time.Time {
 type Incident struct {
 	Began  int64 // in seconds since 1970
 	Within int64
+	Slack  int64 // by how much two agreed answers may differ on one beginning
 }
+
+// PaysOnce reports whether a policy pays only once for an incident, or once in all.
+func (t *Template) PaysOnce() bool { return t.pays == oncePerIncident || t.pays == onceInAll }
 
 // Incident returns the incident that an answer is about, and whether the template pays
 // for it only once. A policy that pays once in all has one incident, the zero value.
@@ -238,7 +242,7 @@ func (c *Case) Incident(a Answer) (in Incident, once bool) {
 		return Incident{}, t.pays == onceInAll
 	}
 	began, _ := c.began(a)
-	return Incident{Began: began.Unix(), Within: int64(t.sameWithin / time.Second)}, true
+	return Incident{Began: began.Unix(), Within: int64(t.sameWithin / time.Second), Slack: int64(2 * t.rules[t.began].absolute)}, true
 }
 
 // Settle applies a final outcome to the policy's state, under the terms that its ruling

@@ -70,7 +70,7 @@ func (m manner) temporal(s *shape, raw []byte) ref.Val {
 		text = unquote(raw)
 	}
 	if s.kind == durationKind {
-		d, ok := parseDuration(text)
+		d, ok := ParseDuration(text)
 		if !ok && m == forgiving && strings.ContainsFunc(text, func(r rune) bool { return 'a' <= r && r <= 'z' }) {
 			seconds, isNumber := looseNumber(text, "seconds")
 			d, ok = time.Duration(min(max(seconds, -1), 1+maxDuration.Seconds()))*time.Second, isNumber
@@ -97,8 +97,8 @@ func (m manner) temporal(s *shape, raw []byte) ref.Val {
 	return timestamp(t)
 }
 
-// parseDuration reads Go's notation, with whole days before it if need be: 90m, 7d, 1d12h.
-func parseDuration(text string) (time.Duration, bool) {
+// ParseDuration reads Go's notation, with whole days before it if need be: 90m, 7d, 1d12h.
+func ParseDuration(text string) (time.Duration, bool) {
 	count, rest, found := strings.Cut(text, "d")
 	if !found {
 		d, err := time.ParseDuration(text)

@@ -47,7 +47,7 @@ func TestAnIncidentIsJudgedByTheTermsInForceWhenItBegan(t *testing.T) {
 		a := c.answer(`{"hit":true,"began":"` + began.Format(time.RFC3339) + `"}`)
 		incident, once := c.Incident(a)
 		state, paid, err := c.Settle([]byte(`{"last":0}`), a, want.Award/2)
-		if got := must(c.Rule(a)); got != want || c.Reports(a) != (want.Note != BeganAfterAsked) || !once || incident != (Incident{began.Unix(), 72 * 3600}) {
+		if got := must(c.Rule(a)); got != want || c.Reports(a) != (want.Note != BeganAfterAsked) || !once || incident != (Incident{began.Unix(), 72 * 3600, incident.Slack}) {
 			t.Errorf("%v: got %+v, %+v", began, got, incident)
 		}
 		if string(state) != fmt.Sprintf(`{"last":%d}`, want.Award) || paid != want.Award/2 || err != nil {

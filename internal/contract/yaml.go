@@ -201,7 +201,7 @@ func (n node) duration(least, most time.Duration) *time.Duration {
 	if !n.present() {
 		return nil
 	}
-	d, ok := parseDuration(n.text())
+	d, ok := ParseDuration(n.text())
 	if !ok || d < least || d > most {
 		n.fail("cannot be "+quote(n.yaml.Value), fmt.Sprintf("give a time from %v to %v, written as 30s, 5m, 2h or 7d", least, most))
 	}

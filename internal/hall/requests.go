@@ -11,10 +11,10 @@ import (
 const maxJoined = 32
 
 // Vet returns what the next block would say to a request, its signature aside.
-func (h *Hall) Vet(r *record.Request) *Refusal { return h.VetApart(r)() }
+func (h *Hall) Vet(r *record.Request) *Refusal { return h.books.Vet(r, intake{h}) }
 
 // VetApart is [Hall.Vet] in two steps, of which the second may run beside Apply.
-func (h *Hall) VetApart(r *record.Request) (finish func() *Refusal) {
+func (h *Hall) VetApart(r *record.Request) (finish func(locked func(look func())) *Refusal) {
 	return h.books.VetApart(r, intake{h})
 }
 

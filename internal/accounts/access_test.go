@@ -1,0 +1,203 @@
+package accounts_test
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+func (s *stage) addingKey(signer, name string, scopes record.Scopes, life time.Duration) record.Request {
+	key := record.Key{Name: name, Public: publicOf(name), Scopes: scopes}
+	if life != 0 {
+		key.Expires = s.now.Unix + life.Milliseconds()
+	}
+	return s.requestBy("insurer", signer, record.AddKey, "", string(must(json.Marshal(key))))
+}
+
+func (s *stage) revoking(signer, name string) record.Request {
+	return s.requestBy("insurer", signer, record.RevokeKey, hex.EncodeToString(publicOf(name)), "")
+}
+
+func TestAKeyIsRotatedWithNoDowntime(t *testing.T) {
+	s := newStage(t)
+	s.create("p", "")
+	s.want(accounts.Conflict, s.revoking("insurer", "insurer"))
+	add := s.addingKey("insurer", "second", record.AllScopes, 0)
+	s.want(taken, add)
+	ask := s.request("insurer", record.Ask, "p", "{}")
+	s.want(taken, ask)
+	s.want(taken, s.revoking("second", "insurer"))
+	s.want(accounts.Unsigned, s.request("insurer", record.Ask, "p", "{}"))
+
+	ask.Sign(network, keyOf("second"))
+	s.want(taken, ask)
+	if len(s.drain()) != 1 {
+		t.Error("a retry under the new key asked again")
+	}
+	s.books.Adopt(s.settings)
+	s.want(accounts.Unsigned, s.request("insurer", record.Ask, "p", "{}"))
+}
+
+func TestARevokedKeyCannotBeReplayedBackIn(t *testing.T) {
+	s := newStage(t)
+	add := s.addingKey("insurer", "stolen", record.AllScopes, 0)
+	for _, r := range []record.Request{add, s.revoking("insurer", "stolen"), add} {
+		s.want(taken, r)
+	}
+	if keys := s.books.Keys("insurer"); len(keys) != 1 {
+		t.Errorf("its keys are %v", keys)
+	}
+}
+
+func TestATokenHasItsScopesUntilItExpires(t *testing.T) {
+	s := newStage(t)
+	s.create("p", "")
+	s.want(taken, s.addingKey("insurer", "desk", record.ScopeAsk, time.Hour))
+	s.want(taken, s.addingKey("insurer", "deploy", record.ScopeManage, time.Hour))
+	id := s.want(taken, s.requestBy("insurer", "desk", record.Ask, "p", "{}")).Question
+	s.want(accounts.Forbidden, s.requestBy("insurer", "desk", record.Appeal, id.String(), ""))
+	s.want(accounts.Forbidden, s.requestBy("insurer", "desk", record.Cancel, "p", "{}"))
+	s.want(accounts.Forbidden, s.addingKey("deploy", "longer", record.ScopeManage, 2*time.Hour))
+	s.want(accounts.Forbidden, s.addingKey("deploy", "wider", record.AllScopes, time.Minute))
+	s.want(accounts.Forbidden, s.revoking("deploy", "insurer"))
+	s.want(taken, s.revoking("desk", "desk"))
+	s.pass(time.Hour)
+	s.want(accounts.Unsigned, s.requestBy("insurer", "deploy", record.Cancel, "p", "{}"))
+}
+
+func TestANewKeyInTheSettingsShutsOutAThief(t *testing.T) {
+	s := newStage(t)
+	s.want(taken, s.addingKey("insurer", "thief", record.AllScopes, 0))
+	s.settings.Applications = slices.Clone(s.settings.Applications)
+	s.settings.Applications[0].Key = publicOf("fresh")
+	s.books.Adopt(s.settings)
+	if keys := s.books.Keys("insurer"); len(keys) != 1 || !keys[0].Public.Equal(publicOf("fresh")) {
+		t.Errorf("its keys are %v", keys)
+	}
+}
+
+func TestKeepersAreThreeUnlessNamedAndOutlastAnyWhoLeave(t *testing.T) {
+	s := newStage(t)
+	if keepers := s.books.Keepers("insurer"); len(keepers) != 3 {
+		t.Errorf("by default they are %v", keepers)
+	}
+	s.want(accounts.Invalid, s.request("insurer", record.Configure, "", `{"keepers":[1,7]}`))
+	s.want(taken, s.request("insurer", record.Configure, "", `{"keepers":[1,2]}`))
+	s.settings.Gone = func(v record.Validator) bool { return v == 2 }
+	s.books.Adopt(s.settings)
+	if keepers := s.books.Keepers("insurer"); len(keepers) != 2 || keepers[0] != 1 || keepers[1] == 2 {
+		t.Errorf("after one has left they are %v", keepers)
+	}
+}
+
+func TestTheOwnerErasesAnyTextAndOthersTheirOwn(t *testing.T) {
+	s := newStage(t)
+	s.create("p", `"askers":["claimant"]`)
+	id := s.ask("p").ID
+	s.want(accounts.Forbidden, s.request("stranger", record.Erase, "p", id.String()))
+	s.want(taken, s.request("claimant", record.Erase, "p", id.String()))
+	if s.books.ErasedAt("p", id, "claimant") != s.now.Unix || s.books.ErasedAt("p", id, "insurer") != 0 {
+		t.Error("the claimant did not erase just its own")
+	}
+	s.want(taken, s.request("insurer", record.Erase, "p", id.String()))
+	if s.books.ErasedAt("p", id, "claimant") != s.now.Unix || s.books.ErasedAt("p", id, "insurer") != s.now.Unix {
+		t.Error("the owner did not erase all")
+	}
+}
+
+func voteOf(v record.Validator, action record.OrderAction, target string, serial uint64) record.Request {
+	return record.Request{Kind: record.Order, Body: record.OrderBody{Validator: v, Action: action, Target: target, Serial: serial}.Encode()}
+}
+
+func (s *stage) order(action record.OrderAction, target string, voters ...record.Validator) {
+	s.t.Helper()
+	serial := s.books.Serial(action, target)
+	for _, v := range voters {
+		s.pass(time.Second)
+		if refusal := s.carry(v, voteOf(v, action, target, serial))[0].Refusal; refusal != nil {
+			s.t.Fatal(refusal)
+		}
+	}
+}
+
+func TestOverTwoThirdsSuspendAnApplicationAndLoseNothing(t *testing.T) {
+	s := newStage(t)
+	s.create("p", `"askers":["claimant"]`)
+	s.pass(10 * day)
+	acknowledged := s.request("insurer", record.Ask, "p", "{}")
+	s.want(taken, acknowledged)
+
+	s.order(record.Suspend, "insurer", 0, 1, 2, 3, 3)
+	s.carry(3, voteOf(4, record.Suspend, "insurer", 0))
+	if orders := s.books.Orders(); s.books.Suspended("insurer") || len(orders) != 1 || len(orders[0].Votes) != 4 || orders[0].Needed != 5 {
+		t.Fatalf("four of seven, one of them twice and once in another's name, made %+v", orders)
+	}
+	s.order(record.Suspend, "insurer", 4, 5)
+	s.want(accounts.Forbidden, s.request("insurer", record.Ask, "p", "{}"))
+	s.want(accounts.Forbidden, s.request("claimant", record.Ask, "p", "{}"))
+	s.want(accounts.Forbidden, s.creating("q", ""))
+	s.want(taken, acknowledged)
+	if paid := s.settle(s.drain()[0], day, 60).Paid; paid != 100 {
+		t.Errorf("its open claim was paid %d", paid)
+	}
+
+	s.order(record.Resume, "insurer", 2, 3, 4, 5, 6)
+	for v := range record.Validator(7) {
+		s.carry(v, voteOf(v, record.Suspend, "insurer", 0))
+	}
+	s.ask("p")
+	if orders := s.books.Orders(); len(orders) != 0 {
+		t.Errorf("the old votes counted again: %+v", orders)
+	}
+}
+
+func TestAQuarantineHoldsOneContract(t *testing.T) {
+	s := newStage(t)
+	s.create("p", "")
+	s.create("q", "")
+	s.order(record.Quarantine, "p", 0, 1)
+	s.pass(2 * day)
+	s.order(record.Quarantine, "p", 2, 3, 4)
+	if s.books.Held("p") {
+		t.Fatal("votes of two days ago counted")
+	}
+	s.order(record.Quarantine, "p", 0, 1)
+	s.want(accounts.Forbidden, s.request("insurer", record.Ask, "p", "{}"))
+	s.ask("q")
+	s.order(record.Release, "p", 0, 1, 2, 3, 4)
+	s.ask("p")
+}
+
+func TestNamesAreBoundForGood(t *testing.T) {
+	s := newStage(t)
+	enrol := func(by, name string, key []byte) record.Request {
+		return s.request(by, record.Enrol, "", string(must(json.Marshal(record.Application{Name: name, Key: key}))))
+	}
+	key := publicOf("broker")
+	s.want(accounts.Forbidden, enrol("claimant", "broker", key))
+	s.want(accounts.Invalid, enrol("insurer", "broker", make([]byte, len(key))))
+	s.want(accounts.Invalid, enrol("insurer", accounts.Watcher, key))
+	s.want(taken, enrol("insurer", "broker", key))
+	s.want(taken, enrol("insurer", "broker", key))
+	s.want(accounts.Conflict, enrol("insurer", "claimant", key))
+
+	if bound := s.want(taken, s.request("insurer", record.Publish, "", closure)).Bound; bound.Template != "closure" {
+		t.Errorf("publishing again is bound to %v", bound)
+	}
+	s.want(accounts.Conflict, s.request("broker", record.Publish, "", closure))
+	s.want(accounts.Conflict, s.request("broker", record.Publish, "", closure+"version: 2\n"))
+	s.want(accounts.Conflict, s.request("insurer", record.Publish, "", closure+"risk: 0.001\n"))
+	s.want(accounts.Invalid, s.request("broker", record.Publish, "", "name: broken"))
+
+	const kessa = `{"id":"a","params":{"place":"kessa"}}`
+	s.want(accounts.NotFound, s.request("broker", record.Create, "atlantis", "[]"))
+	s.want(accounts.Invalid, s.request("broker", record.Create, "closure", `[`+kessa+`,{"id":"b","params":{}}]`))
+	s.want(accounts.Conflict, s.request("broker", record.Create, "closure", `[`+kessa+`,{"id":"a","params":{"place":"orvik"}}]`))
+	s.want(taken, s.request("insurer", record.Create, "closure", `[`+kessa+`]`))
+	s.want(accounts.Conflict, s.request("broker", record.Create, "closure", `[`+kessa+`]`))
+}

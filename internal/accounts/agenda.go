@@ -1,0 +1,116 @@
+package accounts
+
+import (
+	"bytes"
+	"time"
+)
+
+// The agenda lists, on the shelf and by time, all that the books must do unasked.
+// It is part of the state, so each entry is done exactly once, crash or no crash.
+//
+// A block works through it for agendaWork at most, by the prices that rations use.
+// What is left waits for the next, as when a whole book of policies ends at midnight.
+const agendaWork = 50 * time.Millisecond
+
+// A chore is what an entry on the agenda is for.
+type chore byte
+
+const (
+	expireChore chore = 'e' // a contract's id: its cover may have ended
+	checkChore  chore = 'c' // a watch's key: it is due to check its subject
+	claimChore  chore = 'o' // a watch's key: it has claims to open
+	askAllChore chore = 'a' // a sweep's key: it has questions to ask
+)
+
+// A shift is one block's work on the agenda.
+type shift struct {
+	questions Questions
+	work      time.Duration
+}
+
+func (s *shift) over() bool { return s.work >= agendaWork }
+
+func agendaKey(at int64, what chore, name string) []byte {
+	return append(append(appendTime(agendaSection.key(), at), byte(what)), name...)
+}
+
+// schedule adds an entry, which is done in a later block at the earliest. Each chore
+// looks at how things stand by then, so an entry that is out of date does no harm.
+func (b *Books) schedule(at int64, what chore, name string) {
+	at = max(at, b.Now.Unix+1)
+	b.host.Shelf.Put(agendaKey(at, what, name), []byte{1})
+	b.NextDue = min(b.NextDue, at)
+}
+
+func (b *Books) workThroughAgenda(questions Questions) {
+	s := &shift{questions: questions}
+	for b.NextDue <= b.Now.Unix && !s.over() {
+		for _, entry := range b.dueEntries() {
+			at, rest := cutTime(entry)
+			if s.over() {
+				b.NextDue = min(b.NextDue, at)
+				return
+			}
+			what, name := chore(rest[0]), string(rest[1:])
+			b.host.Shelf.Delete(agendaKey(at, what, name))
+			s.work += shelfWork
+			b.do(s, at, what, name)
+		}
+	}
+}
+
+// dueEntries returns some of the entries that are due, and moves NextDue past them.
+func (b *Books) dueEntries() (due [][]byte) {
+	const atOnce = 256
+	start := appendTime(nil, b.NextDue)
+	b.NextDue = never
+	for entry := range b.under(agendaSection.key(), start) {
+		if at, _ := cutTime(entry); at > b.Now.Unix || len(due) == atOnce {
+			b.NextDue = at
+			break
+		}
+		due = append(due, bytes.Clone(entry))
+	}
+	return due
+}
+
+func (b *Books) do(s *shift, at int64, what chore, name string) {
+	switch what {
+	case expireChore:
+		b.expire(s, name)
+	case checkChore:
+		b.check(s, name, at)
+	case claimChore:
+		b.openClaims(s, name)
+	case askAllChore:
+		b.askMore(s, name)
+	}
+}
+
+// open opens a question that no request on the log asks for.
+func (b *Books) open(s *shift, c *Contract, ask *Ask) *Refusal {
+	ask.ID, ask.Request = ask.id(), ask.Submission.Request(c.ID).Digest()
+	ask.Contract, ask.Owner = c.ID, c.Owner
+	if _, _, asked := s.questions.Asked(ask.ID, b.Now.Height); asked {
+		return nil
+	}
+	v := &visit{questions: s.questions, work: shelfWork}
+	apply, refusal := b.considerOpening(v, c, ask)
+	s.work += v.work
+	if apply != nil {
+		v.payer.Asking = asking.charge(v.payer.Asking, b.Now.Clock, v.work)
+		apply()
+	}
+	return refusal
+}
+
+// page returns the first rows under a prefix whose keys come after a cursor.
+func (b *Books) page(prefix []byte, after string, most int) (rows []row) {
+	for key, value := range b.under(prefix, append([]byte(after), 0)) {
+		rows = append(rows, row{Key: bytes.Clone(key), Value: bytes.Clone(value)})
+		if len(rows) == most {
+			break
+		}
+	}
+	return rows
+}

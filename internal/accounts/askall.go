@@ -1,0 +1,113 @@
+package accounts
+
+import (
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+const (
+	// maxSweeps bounds one application's sweeps that are under way.
+	maxSweeps = 100
+	// sweepsReachBack is how long after its cover has ended a policy is still
+	// included, since an incident may be reported well after it began.
+	sweepsReachBack = 30 * 24 * time.Hour
+)
+
+// A Sweep asks one question of every policy that an application has on a
+// subject, some hundreds in each block. The key of each question is the sweep's,
+// a slash, and the policy's id. It lives on the shelf.
+type Sweep struct {
+	record.Submission
+	Contract string // the policy that named the subject
+	Topic    string
+	Cursor   string // the last policy that it has dealt with
+	Asked    int
+	Skipped  int // policies that are quarantined, or long expired
+	Done     bool
+}
+
+// topicOf names all that an owner's policies must share, for the same args to have the same subject.
+func topicOf(owner string, template *Template, terms *contract.Terms) string {
+	topic := terms.Topic()
+	digest := record.Hash("topic", []byte(owner), template.digest[:], topic[:])
+	return string(digest[:16])
+}
+
+// Sweep returns a copy of the sweep that an application started under a key, or nil.
+func (b *Books) Sweep(app, key string) *Sweep {
+	return decode[Sweep](b.host.Shelf.Get(sweepSection.key(app, key)))
+}
+
+func (b *Books) considerAskAll(v *visit) (Action, *Refusal) {
+	c, refusal := b.ownContract(v)
+	switch {
+	case refusal != nil:
+		return nil, refusal
+	case v.Text != nil:
+		return Refuse(Invalid, "statement", "a statement belongs to one claim; leave it out")
+	case v.account.Sweeps >= maxSweeps:
+		return Refuse(Full, "application", "it has %d such requests under way; retry when some are done", maxSweeps)
+	}
+	template := b.Template(c.Template)
+	return v.costly(func() (Action, *Refusal) {
+		terms, err := v.bind(template, c.Params(len(c.History)-1))
+		if err == nil {
+			_, err = terms.Ask(v.Body)
+		}
+		if err != nil {
+			return Refuse(Invalid, "args", "%v", err)
+		}
+		sweep := Sweep{Submission: v.Submission(), Contract: c.ID, Topic: topicOf(c.Owner, template, terms)}
+		return func() {
+			v.account.Sweeps++
+			b.put(sweepSection.key(v.App, v.Key), sweep)
+			b.schedule(b.Now.Unix, askAllChore, v.App+"\x00"+v.Key)
+		}, nil
+	})
+}
+
+func (b *Books) askMore(s *shift, name string) {
+	key := sweepSection.key(name)
+	sweep := decode[Sweep](b.host.Shelf.Get(key))
+	defer b.put(key, sweep)
+	policies := b.page(topicSection.key(sweep.Topic), sweep.Cursor, policiesAtOnce)
+	for _, policy := range policies {
+		if s.over() {
+			b.schedule(b.Now.Unix, askAllChore, name)
+			return
+		}
+		if b.askOne(s, sweep, b.Contract(string(policy.Key))) != nil {
+			b.schedule(b.Now.Unix+retryAfter.Milliseconds(), askAllChore, name)
+			return
+		}
+		sweep.Cursor = string(policy.Key)
+	}
+	if len(policies) == policiesAtOnce {
+		b.schedule(b.Now.Unix, askAllChore, name)
+		return
+	}
+	sweep.Done = true
+	b.Accounts[sweep.App].Sweeps--
+}
+
+// askOne returns a refusal only if there is no room yet.
+func (b *Books) askOne(s *shift, sweep *Sweep, c *Contract) *Refusal {
+	if b.Held(c.ID) || c.End() < b.Now.Unix-sweepsReachBack.Milliseconds() {
+		s.work += shelfWork
+		sweep.Skipped++
+		return nil
+	}
+	ask := &Ask{Submission: sweep.Submission}
+	ask.Key += "/" + c.ID
+	switch refusal := b.open(s, c, ask); {
+	case refusal == nil:
+		sweep.Asked++
+	case refusal.Code == Invalid:
+		sweep.Skipped++
+	default:
+		return refusal
+	}
+	return nil
+}

@@ -1,0 +1,214 @@
+package accounts_test
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+const plainEnd = "sources: '[\"http://a.example\", \"http://b.example\"]'\nanswer: {a: bool}\nequivalence: {a: exact}\naward: '0'\n"
+
+// costly returns a template that loops at the place given: "require" or "prompt".
+func costly(name, where string) string {
+	list := "[" + strings.Repeat("1,", 29) + "1]"
+	loop := list + ".all(a, " + list + ".all(b, a + b > 0))"
+	if where == "prompt" {
+		return "name: " + name + "\n" + plainEnd + "prompt: '" + strings.Repeat("{{"+loop+"}}", 3) + "'\n"
+	}
+	return fmt.Sprintf("name: %s\n%sprompt: p\nrequire: {a: '%[3]s', b: '%[3]s', c: '%[3]s'}\n", name, plainEnd, loop)
+}
+
+func blanks(n int) string {
+	list := make([]string, n)
+	for i := range list {
+		list[i] = fmt.Sprintf(`{"id":"p%d","params":{}}`, i)
+	}
+	return "[" + strings.Join(list, ",") + "]"
+}
+
+// trusting takes every request as signed unless its signature says "forged", and counts the checks.
+func trusting(t testing.TB) (s *stage, checks *int) {
+	s, checks = bareStage(t), new(int)
+	s.host.Signed = func(r *record.Request, _ ed25519.PublicKey) bool {
+		*checks++
+		return string(r.Signature) != "forged"
+	}
+	s.books = accounts.New(s.settings, s.host)
+	s.want(taken, s.request("insurer", record.Publish, "", closure))
+	s.create("kessa", "")
+	return s, checks
+}
+
+// flood has validator 3 carry n requests in one block, and counts the replies by their code.
+func (s *stage) flood(n int, request func(i int) record.Request) map[accounts.RefusalCode]int {
+	s.pass(time.Second)
+	requests := make([]record.Request, n)
+	for i := range requests {
+		requests[i] = request(i)
+	}
+	codes := map[accounts.RefusalCode]int{}
+	for _, reply := range s.carry(3, requests...) {
+		codes[codeOf(reply.Refusal)]++
+	}
+	return codes
+}
+
+func asks(app, contract, args string) func(int) record.Request {
+	return func(i int) record.Request {
+		return record.Request{Kind: record.Ask, App: app, Key: fmt.Sprint(contract, i), Subject: contract, Body: []byte(args)}
+	}
+}
+
+func TestAttackOneRequestForManyCostlyPolicies(t *testing.T) {
+	s, _ := trusting(t)
+	s.want(taken, s.request("stranger", record.Publish, "", costly("slow", "require")))
+	s.want(accounts.Invalid, s.request("stranger", record.Create, "slow", blanks(9000)))
+	s.want(taken, s.request("stranger", record.Create, "slow", blanks(20)))
+}
+
+func TestAttackAFloodOfCostlyQuestions(t *testing.T) {
+	s, _ := trusting(t)
+	s.want(taken, s.request("stranger", record.Publish, "", costly("slow", "prompt")))
+	s.want(taken, s.request("stranger", record.Create, "slow", blanks(1)))
+	if codes := s.flood(8000, asks("stranger", "p0", "{}")); codes[taken] > 2000 || codes[accounts.Full] < 6000 {
+		t.Errorf("most should have been told to retry: %v", codes)
+	}
+	s.ask("kessa")
+}
+
+// Anyone can copy a signed request. One that was refused is the costliest to hear again.
+func TestAttackReplayingARefusedTemplate(t *testing.T) {
+	s, _ := trusting(t)
+	broken := s.request("insurer", record.Publish, "", costly("slow", "require")+"quorum: nonsense\n")
+	if codes := s.flood(500, func(int) record.Request { return broken }); codes[accounts.Invalid] > 50 {
+		t.Errorf("it was parsed %d times", codes[accounts.Invalid])
+	}
+	s.want(taken, s.request("insurer", record.Publish, "", costly("slow", "require")))
+}
+
+func TestAttackAFloodOfForgeries(t *testing.T) {
+	for _, app := range []string{"insurer", record.HolderName(publicOf("nobody"))} {
+		s, checks := trusting(t)
+		forged := record.Request{Kind: record.Ask, App: app, Key: "k", Subject: "kessa", Body: []byte("{}"), Signature: []byte("forged")}
+		s.flood(100_000, func(int) record.Request { return forged })
+		if *checks > 25_000 {
+			t.Errorf("%d signatures of %s were checked", *checks, app)
+		}
+		if s.carry(3, s.request("stranger", record.Publish, "", costly("a", "prompt")))[0].Refusal != nil {
+			t.Error("the flood silenced another application")
+		}
+		s.ask("kessa")
+	}
+}
+
+// Malformed arguments cost the most to refuse, and no honest validator carries them.
+func TestAttackParsingForFree(t *testing.T) {
+	s, _ := trusting(t)
+	junk := `{"incident":"x"` + strings.Repeat(" ", 8000)
+	if codes := s.flood(20_000, asks("insurer", "kessa", junk)); codes[accounts.Invalid] > 10_000 || codes[accounts.Unsigned] == 0 {
+		t.Errorf("the carrier was heard to the end: %v", codes)
+	}
+	s.ask("kessa")
+}
+
+// Every validator sees signed requests on the log. One sends an old request of
+// the insurer's to an honest node, over and over, and that node carries each copy.
+func TestAttackSilencingAnApplicationWithItsOwnRequests(t *testing.T) {
+	s, _ := trusting(t)
+	old := s.request("insurer", record.Ask, "kessa", "{}")
+	id := s.want(taken, old).Question
+	if codes := s.flood(50_000, func(int) record.Request { return old }); codes[accounts.Unsigned] == 0 {
+		t.Error("the copies were all checked")
+	}
+	for _, reply := range s.carry(3, s.request("insurer", record.Appeal, id.String(), ""), s.request("insurer", record.Ask, "kessa", "{}")) {
+		if reply.Refusal != nil {
+			t.Errorf("a new %s was refused: %v", reply.Kind, reply.Refusal)
+		}
+	}
+}
+
+// A proposer repeats an honest validator's batch, so that its sender will seem to waste the hall's time.
+func TestAttackFramingACarrier(t *testing.T) {
+	s := newStage(t)
+	batch := record.Verified{Batch: &record.Batch{Records: record.Records{Requests: []record.Request{s.creating("p", "")}}}}
+	s.books.Take(batch, s)
+	s.pass(time.Second)
+	if replies := s.books.Take(batch, s); replies != nil {
+		t.Errorf("the repeat was heard: %v", replies)
+	}
+}
+
+func TestAttackHoardingMemory(t *testing.T) {
+	s, _ := trusting(t)
+	for i := 0; ; i++ {
+		s.pass(time.Second)
+		if refusal := s.carry(0, s.request("stranger", record.Publish, "", fmt.Sprintf("name: t%d\nprompt: p\n%s", i, plainEnd)))[0].Refusal; refusal != nil {
+			break
+		}
+	}
+	names := strings.Repeat(`"`+strings.Repeat("n", 120)+`",`, 2000) + `"n"`
+	codes := s.flood(20, func(i int) record.Request {
+		return s.request("stranger", record.Create, "t0", fmt.Sprintf(`[{"id":"p%d","params":{},"askers":[%s]}]`, i, names))
+	})
+	if codes[accounts.Forbidden] < 10 {
+		t.Errorf("the application may keep ever more: %v", codes)
+	}
+	s.create("another", "")
+}
+
+func heapInUse() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
+// Defaults make "{}" stand for 32 values, so these params and args are far larger parsed than written.
+func TestMemoryIsChargedAsItIsHeld(t *testing.T) {
+	var flags []string
+	for i := range 32 {
+		flags = append(flags, fmt.Sprintf("f%d: {type: bool, default: false}", i))
+	}
+	list := "{type: list, max: 256, of: {type: object, fields: {" + strings.Join(flags, ",") + "}}}"
+	items := "[" + strings.Repeat("{},", 255) + "{}]"
+	fat := fmt.Sprintf(`{"a":%s,"b":%[1]s,"c":%[1]s}`, items)
+
+	s, _ := trusting(t)
+	s.want(taken, s.request("stranger", record.Publish, "", fmt.Sprintf("name: fat\nprompt: p\nparams: {a: %s, b: %[1]s, c: %[1]s}\nargs: {a: %[1]s, b: %[1]s, c: %[1]s}\n%s", list, plainEnd)))
+	account := s.books.Accounts["stranger"]
+	for what, request := range map[string]func(i int) record.Request{
+		"contracts": func(i int) record.Request {
+			return s.request("stranger", record.Create, "fat", fmt.Sprintf(`[{"id":"p%d","params":%s}]`, i, fat))
+		},
+		"questions": asks("stranger", "first", fat),
+	} {
+		s.want(taken, s.request("stranger", record.Create, "fat", `[{"id":"first","params":`+fat+`}]`))
+		heap, charged := heapInUse(), account.Kept+account.OpenBytes
+		if codes := s.flood(300, request); codes[taken] != 300 {
+			t.Fatalf("%s: %v", what, codes)
+		}
+		heap, charged = heapInUse()-heap, account.Kept+account.OpenBytes-charged
+		if t.Logf("%s hold %d bytes, and are charged %d", what, heap, charged); heap > charged*5/4 {
+			t.Errorf("%s hold more than they are charged for", what)
+		}
+	}
+}
+
+func TestOpenQuestionsAreBoundedInBytes(t *testing.T) {
+	s, _ := trusting(t)
+	s.books.Accounts["insurer"].OpenBytes = 256<<20 - 10_000
+	if codes := s.flood(100, asks("insurer", "kessa", `{"incident":"x"`+strings.Repeat(" ", 5000)+"}")); codes[taken] != 2 {
+		t.Errorf("got %v", codes)
+	}
+	for _, ask := range slices.Clone(s.drain()) {
+		s.books.Ended(ask)
+	}
+	s.ask("kessa")
+}

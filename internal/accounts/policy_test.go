@@ -1,0 +1,211 @@
+package accounts_test
+
+import (
+	"bytes"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+func TestCoverBeginsWhenThePolicyIsMadeUnlessThePayerSaysOtherwise(t *testing.T) {
+	s := newStage(t)
+	s.pass(10 * day)
+	s.create("late", "")
+	s.create("loaded", `"cover":{"from":`+in(0)+`}`)
+	s.create("waiting", `"cover":{"from":`+in(0)+`,"waiting":"5d","until":`+in(20*day)+`}`)
+	s.pass(30 * day)
+	s.pays(0, "late", 9*day, 60)
+	s.pays(100, "late", 11*day, 60)
+	s.pays(100, "loaded", 9*day, 60)
+	s.pays(0, "waiting", 4*day, 60)
+	s.pays(100, "waiting", 19*day, 60)
+	s.pays(0, "waiting", 25*day, 60)
+}
+
+func TestAnIncidentIsJudgedByTheTermsInForceWhenItBegan(t *testing.T) {
+	s := newStage(t)
+	s.create("p", "")
+	s.pass(10 * day)
+	open := s.ask("p")
+	s.want(taken, s.request("insurer", record.Amend, "p", `{"params":{"payout":7}}`))
+	s.want(taken, s.request("insurer", record.Cancel, "p", `{"from":`+in(20*day)+`}`))
+	s.want(taken, s.request("insurer", record.Amend, "p", `{"params":{"threshold":10},"from":`+in(15*day)+`}`))
+	s.pass(30 * day)
+
+	if paid := s.settle(open, day, 60).Paid; paid != 100 {
+		t.Errorf("a claim that was open during the amendment was paid %d", paid)
+	}
+	s.pays(100, "p", 5*day, 60)
+	s.pays(0, "p", 11*day, 20)
+	s.pays(7, "p", 11*day, 60)
+	s.pays(7, "p", 16*day, 20)
+	s.pays(0, "p", 21*day, 60)
+	last := s.ask("p")
+	if first, second := s.books.Binding(last, 0), s.books.Binding(last, 1); first == second || first != s.books.Binding(open, 0) {
+		t.Errorf("the terms are bound as %v and %v", first, second)
+	}
+}
+
+func TestARenewalHasCoverOfItsOwn(t *testing.T) {
+	s := newStage(t)
+	s.create("p", `"params":{"place":"kessa","cover":100},"cover":{"until":`+in(20*day)+`,"waiting":"1d"}`)
+	s.want(taken, s.request("insurer", record.Renew, "p", `{"until":`+in(40*day)+`}`))
+	s.pass(50 * day)
+	if s.books.InMemory() != 0 {
+		t.Error("an expired policy is still in memory")
+	}
+	s.want(taken, s.request("insurer", record.Renew, "p", `{"until":`+in(90*day)+`}`))
+	s.pass(10 * day)
+	s.pays(100, "p", 20*day, 60) // no waiting, since there was no gap
+	s.pays(0, "p", 30*day, 60)
+	s.pays(100, "p", 5*day, 60)
+	s.pays(0, "p", 45*day, 60)
+	s.pays(0, "p", 50*day+time.Hour, 60) // waiting again
+	s.pays(100, "p", 55*day, 60)
+	if ids := slices.Collect(s.books.ContractIDs("")); s.books.InMemory() != 1 || len(ids) != 1 {
+		t.Errorf("after its renewal the books list %v", ids)
+	}
+}
+
+func TestBadChangesAreRefusedAndChangeNothing(t *testing.T) {
+	s := newStage(t)
+	s.create("p", `"cover":{"until":`+in(20*day)+`},"askers":["claimant"]`)
+	s.create("open", "")
+	s.pass(10 * day)
+	before := record.Encode(s.books.Contract("p"))
+	for _, bad := range []struct {
+		kind record.Kind
+		body string
+		want accounts.RefusalCode
+	}{
+		{record.Amend, `{"params":{"payout":1},"from":` + in(9*day) + `}`, accounts.Invalid},
+		{record.Amend, `{"until":` + in(9*day) + `}`, accounts.Invalid},
+		{record.Amend, `{"params":{"place":"orvik"}}`, accounts.Invalid},
+		{record.Amend, `{"params":{"payout":-1}}`, accounts.Invalid},
+		{record.Amend, `{"params":[]}`, accounts.Invalid},
+		{record.Amend, `{"askers":["stranger"]}`, accounts.Invalid},
+		{record.Amend, `{}`, accounts.Invalid},
+		{record.Amend, `{"params":{"payout":1},"version":2}`, accounts.Conflict},
+		{record.Amend, `{"params":{"payout":1},"from":` + in(21*day) + `}`, accounts.Conflict},
+		{record.Cancel, `{"from":` + in(9*day) + `}`, accounts.Invalid},
+		{record.Renew, `{}`, accounts.Invalid},
+		{record.Renew, `{"from":` + in(15*day) + `,"until":` + in(50*day) + `}`, accounts.Invalid},
+		{record.Watch, `{"every":"1ms"}`, accounts.Invalid},
+		{record.Watch, `{"every":"1m","args":{"incident":7}}`, accounts.Invalid},
+	} {
+		s.want(bad.want, s.request("insurer", bad.kind, "p", bad.body))
+	}
+	s.want(accounts.Forbidden, s.request("claimant", record.Cancel, "p", "{}"))
+	s.want(accounts.Conflict, s.request("insurer", record.Renew, "open", `{"until":`+in(50*day)+`}`))
+	s.want(accounts.Invalid, s.creating("q", `"cover":{"until":`+in(day)+`}`))
+	if !bytes.Equal(record.Encode(s.books.Contract("p")), before) {
+		t.Error("the policy changed")
+	}
+}
+
+func TestAReplayedAmendmentDoesNothing(t *testing.T) {
+	s := newStage(t)
+	create := s.creating("p", "")
+	low := s.request("insurer", record.Amend, "p", `{"params":{"payout":1}}`)
+	for _, r := range []record.Request{create, low, s.request("insurer", record.Amend, "p", `{"params":{"payout":500}}`), low, create} {
+		s.want(taken, r)
+	}
+	s.pass(10 * day)
+	s.pays(500, "p", day, 60)
+}
+
+func TestAnIncidentPaysOnce(t *testing.T) {
+	s := newStage(t)
+	s.create("p", "")
+	s.create("other", "")
+	s.pass(30 * day)
+	first, second := s.ask("p"), s.ask("p")
+	if a, b := s.settle(second, day, 60), s.settle(first, day+time.Hour, 60); a.Paid != 100 || b != (accounts.Settlement{Note: accounts.NoteAlreadyPaid}) {
+		t.Errorf("two claims in flight together were paid %+v and %+v", a, b)
+	}
+	s.pays(100, "other", day, 60)
+	s.pays(100, "p", day, 120) // it has grown into the next tier
+	s.pays(0, "p", day, 120)
+	s.pays(0, "p", day, 60)
+
+	// The hours run from the first beginning, and one at their very edge falls on one side only.
+	s.pays(0, "p", 4*day-time.Hour/2, 60)
+	s.pays(0, "p", 4*day+time.Hour/2, 60)
+	s.pays(100, "p", 4*day+6*time.Hour, 60)
+}
+
+func TestTheTenThousandthIncidentPaysOnce(t *testing.T) {
+	s := newStage(t)
+	s.forgetful = false
+	s.create("p", `"cover":{"from":"0002-01-01T00:00:00Z"}`)
+	ask, size := s.ask("p"), len(record.Encode(s.books.Contract("p")))
+	for _, want := range []int64{100, 0} {
+		for i := range 10_000 {
+			if got := must(s.books.Settle(ask, closed(ask, -4*day*time.Duration(i), 60))); got.Paid != want {
+				t.Fatalf("incident %d was paid %d, want %d", i, got.Paid, want)
+			}
+		}
+	}
+	if grown := len(record.Encode(s.books.Contract("p"))) - size; grown > 10 {
+		t.Errorf("the policy grew by %d bytes", grown)
+	}
+}
+
+func TestAHolderAsksWithinARationAndAlwaysAppeals(t *testing.T) {
+	s := newStage(t)
+	s.create("p", fmt.Sprintf(`"holder":%q`, hex.EncodeToString(publicOf("ada"))))
+	s.create("anothers", "")
+	ada := record.HolderName(publicOf("ada"))
+	s.want(accounts.Unsigned, s.requestBy(ada, "insurer", record.Ask, "p", "{}"))
+	s.want(accounts.Forbidden, s.requestBy(ada, "ada", record.Ask, "anothers", "{}"))
+	s.want(accounts.Forbidden, s.requestBy(ada, "ada", record.Cancel, "p", "{}"))
+	for range 6 {
+		s.want(taken, s.requestBy(ada, "ada", record.Ask, "p", "{}"))
+	}
+	s.want(accounts.Full, s.requestBy(ada, "ada", record.Ask, "p", "{}"))
+
+	// The payer uses up all that it can, and is then suspended.
+	id := s.ask("p").ID.String()
+	for _, code := range []accounts.RefusalCode{taken, taken, accounts.NoAllowance} {
+		s.want(code, s.request("insurer", record.Appeal, id, ""))
+	}
+	s.want(taken, s.request("insurer", record.Cancel, "p", "{}"))
+	s.order(record.Suspend, "insurer", 0, 1, 2, 3, 4)
+	s.want(taken, s.requestBy(ada, "ada", record.Appeal, id, ""))
+	if len(s.appeals) != 3 || !s.appeals[0].Payer || s.appeals[2].Payer {
+		t.Errorf("the sides are wrong: %+v", s.appeals)
+	}
+	s.want(accounts.Forbidden, s.request("stranger", record.Appeal, id, ""))
+
+	s.order(record.Resume, "insurer", 0, 1, 2, 3, 4)
+	s.pass(10 * time.Minute)
+	s.want(taken, s.requestBy(ada, "ada", record.Ask, "p", "{}"))
+}
+
+func TestContractsArePrivateUnlessMadePublic(t *testing.T) {
+	s := newStage(t)
+	s.create("p", `"appellants":["claimant"]`)
+	if c := s.books.Contract("p"); c.ReadableBy("stranger") || c.ReadableBy("") || !c.ReadableBy("claimant") || !c.ReadableBy("insurer") {
+		t.Error("the wrong parties can read it")
+	}
+	s.want(taken, s.request("insurer", record.Amend, "p", `{"public":true}`))
+	if c := s.books.Contract("p"); !c.ReadableBy("") || len(c.History) != 1 {
+		t.Errorf("once made public it is %+v", c)
+	}
+}
+
+func TestContractsAreListedInOrderWhereverTheyAreKept(t *testing.T) {
+	s := newStage(t)
+	for i, id := range []string{"a", "a-1", "a.", "ab", "b", "c"} {
+		s.create(id, `"cover":{"until":`+in(time.Duration(1+i%2*10)*day)+`}`)
+	}
+	s.pass(2 * day)
+	if got := fmt.Sprint(slices.Collect(s.books.ContractIDs("a-"))); got != "[a-1 a. ab b c]" || s.books.InMemory() != 3 {
+		t.Errorf("got %s, with %d in memory", got, s.books.InMemory())
+	}
+}

@@ -1,0 +1,205 @@
+package accounts_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+const everyMinute = `"watch":{"every":"1m"}`
+
+// report is what the sources say, for a watch's checks: a closure that began a day after dawn.
+type report struct {
+	hours, sureHours float64 // as an ordinary count finds it, and a sure one; 0 for nothing reported
+}
+
+func steady(hours float64) report { return report{hours, hours} }
+
+// watchFor answers every check for some minutes, and returns the claims that were opened.
+func (s *stage) watchFor(minutes int, r report) (checks int, claims []*accounts.Ask) {
+	s.t.Helper()
+	for range 12 * minutes {
+		s.pass(5 * time.Second)
+		for _, ask := range s.drain() {
+			if !ask.Check {
+				claims = append(claims, ask)
+				continue
+			}
+			found, hours := accounts.Finding{Answer: contract.NothingReported, Sure: ask.Sure}, r.hours
+			if ask.Sure {
+				hours = r.sureHours
+			}
+			if hours > 0 {
+				found.Answer = closed(ask, day, hours)
+			}
+			checks++
+			s.books.Checked(ask, found)
+			s.books.Ended(ask)
+		}
+	}
+	return checks, claims
+}
+
+func (s *stage) wantClaims(want string, minutes int, r report) []*accounts.Ask {
+	s.t.Helper()
+	_, claims := s.watchFor(minutes, r)
+	var ids []string
+	for _, claim := range claims {
+		ids = append(ids, claim.Contract)
+		if !claim.Sure {
+			s.t.Error("a watch's claim would settle for an ordinary count")
+		}
+	}
+	if got := strings.Join(ids, " "); got != want {
+		s.t.Fatalf("on %+v the watch claimed for %q, want %q", r, got, want)
+	}
+	return claims
+}
+
+func watchedStage(t *testing.T) *stage {
+	s := newStage(t)
+	s.create("high", everyMinute+`,"params":{"place":"kessa","threshold":72}`)
+	s.create("low", everyMinute)
+	s.create("unwatched", "")
+	s.pass(2 * day)
+	s.create("late", everyMinute)
+	return s
+}
+
+func TestAWatchClaimsForEachCoveredPolicyOnce(t *testing.T) {
+	s := watchedStage(t)
+	before := string(record.Encode(s.books.Contract("low")))
+	if checks, claims := s.watchFor(5, steady(0)); checks < 5 || checks > 6 || claims != nil || string(record.Encode(s.books.Contract("low"))) != before {
+		t.Fatalf("three policies with no news had %d checks and %d claims in five minutes", checks, len(claims))
+	}
+	s.wantClaims("", 3, steady(30))
+	first := s.wantClaims("low", 3, steady(53))
+	s.wantClaims("", 3, steady(60)) // its claim is still in its window
+	s.wantClaims("high", 3, steady(80))
+	s.wantClaims("", 3, steady(0))
+	s.wantClaims("", 3, steady(80))
+	second := s.wantClaims("high low", 3, steady(120))
+	if a, b := s.settle(first[0], day, 53), s.settle(second[1], day, 120); a.Paid != 100 || b.Paid != 100 {
+		t.Errorf("the two tiers were paid %+v and %+v", a, b)
+	}
+
+	s.create("loaded", everyMinute+`,"cover":{"from":`+in(0)+`}`)
+	s.wantClaims("loaded", 3, steady(120))
+}
+
+func TestAWatchPassesOverWhatWasClaimedByHand(t *testing.T) {
+	s := watchedStage(t)
+	s.pays(100, "low", day, 53)
+	s.wantClaims("", 3, steady(53))
+}
+
+func TestOnlyASureCountSettlesAWatch(t *testing.T) {
+	s := watchedStage(t)
+	s.wantClaims("", 5, report{hours: 90, sureHours: 0})
+	s.wantClaims("low", 2, report{hours: 12, sureHours: 53})
+}
+
+func TestACloseCallDoesNotPayByLuck(t *testing.T) {
+	s := watchedStage(t)
+	s.wantClaims("", 2, steady(47.5))
+	for i := range 20 { // a sure count would sometimes pay, if it were called for
+		s.wantClaims("", 1, report{hours: 47 + float64(i%3)*0.7, sureHours: 48.1})
+	}
+	s.wantClaims("low", 4, steady(49)) // a correction, though within the tolerance
+}
+
+func TestAWatchSaysWhenItCannotRead(t *testing.T) {
+	s := watchedStage(t)
+	s.watchFor(1, steady(0))
+	s.pass(time.Minute)
+	check := s.drain()[0]
+	s.pass(time.Minute)
+	if len(s.drain()) != 0 {
+		t.Error("a second check began while the first was waiting")
+	}
+	s.books.Checked(check, accounts.Finding{Trouble: "a.example is down"})
+	if w := s.books.WatchOf(s.books.Contract("low")); w.Trouble != "a.example is down" {
+		t.Errorf("the watch is %+v", w)
+	}
+	s.watchFor(2, steady(0))
+	if w := s.books.WatchOf(s.books.Contract("low")); w.Trouble != "" {
+		t.Errorf("the watch is still %+v", w)
+	}
+}
+
+func TestAClaimThatAFaultOrAQuarantineStoppedIsOpenedLater(t *testing.T) {
+	s := watchedStage(t)
+	s.order(record.Quarantine, "high", 0, 1, 2, 3, 4)
+	lost := s.wantClaims("low", 3, steady(80))[0]
+	s.books.Undetermined(lost, true)
+	again := s.wantClaims("low", 3, steady(80))[0]
+	s.books.Undetermined(again, false)
+	s.order(record.Release, "high", 0, 1, 2, 3, 4)
+	s.wantClaims("high", 3, steady(80))
+}
+
+func TestAWatchEndsWithItsCoverAndReturnsWithARenewal(t *testing.T) {
+	s := newStage(t)
+	s.create("p", everyMinute+`,"cover":{"until":`+in(5*time.Minute)+`}`)
+	for _, step := range []struct {
+		then   record.Request
+		checks int
+	}{
+		{s.request("insurer", record.Renew, "p", `{"until":`+in(day)+`}`), 5},
+		{s.request("insurer", record.Watch, "p", `{"every":"5m"}`), 10},
+		{s.request("insurer", record.Watch, "p", `null`), 2},
+		{s.request("insurer", record.Cancel, "p", `{}`), 0},
+	} {
+		if checks, _ := s.watchFor(10, steady(0)); checks < step.checks-1 || checks > step.checks {
+			t.Errorf("before %s %s there were %d checks, want %d", step.then.Kind, step.then.Body, checks, step.checks)
+		}
+		s.want(taken, step.then)
+	}
+	if s.books.Checks != 0 {
+		t.Errorf("%d checks a day are still counted", s.books.Checks)
+	}
+}
+
+func book(n, places int, more string) string {
+	list := make([]string, n)
+	for i := range list {
+		list[i] = fmt.Sprintf(`{"id":"p%d","params":{"place":"port-%d"}%s}`, i, i%places, more)
+	}
+	return "[" + strings.Join(list, ",") + "]"
+}
+
+func TestAScheduleThatWouldFloodTheNetworkIsRefused(t *testing.T) {
+	s := newStage(t)
+	s.want(accounts.Invalid, s.request("insurer", record.Create, "closure", book(600, 600, `,"watch":{"every":"5s"}`)))
+	if s.books.InMemory() != 0 {
+		t.Error("some were made")
+	}
+	s.want(taken, s.request("insurer", record.Create, "closure", book(600, 6, `,"watch":{"every":"5s"}`)))
+}
+
+func TestOneRequestAsksEveryPolicyOnASubject(t *testing.T) {
+	s := newStage(t)
+	policies := strings.SplitAfter(strings.Trim(book(3000, 2, ""), "[]"), "}},")
+	for i := 0; i < len(policies); i += 1000 {
+		s.want(taken, s.request("insurer", record.Create, "closure", "["+strings.TrimSuffix(strings.Join(policies[i:i+1000], ""), ",")+"]"))
+	}
+	s.want(taken, s.request("stranger", record.Create, "closure", `[{"id":"theirs","params":{"place":"port-0"}}]`))
+	s.want(accounts.Forbidden, s.request("stranger", record.AskAll, "p0", "{}"))
+	s.want(accounts.Invalid, s.request("insurer", record.AskAll, "p0", `{"incident":7}`))
+	all := s.request("insurer", record.AskAll, "p0", `{"incident":"storm"}`)
+	for range 10 {
+		s.want(taken, all)
+	}
+	asked := s.drain()
+	if sweep := s.books.Sweep("insurer", all.Key); len(asked) != 1500 || !sweep.Done || sweep.Asked != 1500 {
+		t.Fatalf("%d were asked, and the sweep is %+v", len(asked), sweep)
+	}
+	if ask := s.asked[record.QuestionFor("insurer", all.Key+"/p2")]; ask == nil || ask.Contract != "p2" {
+		t.Errorf("its question on p2 is %+v", ask)
+	}
+}

@@ -1,0 +1,252 @@
+package accounts
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"iter"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/strictjson"
+)
+
+// The bounds of a schedule, and of all of them together.
+const (
+	MinEvery = 5 * time.Second
+	MaxEvery = 7 * 24 * time.Hour
+
+	maxChecks        = 100 * secondsADay // a day, by one application
+	maxNetworkChecks = 4 * maxChecks
+	secondsADay      = 24 * 60 * 60
+)
+
+// A Schedule is how one policy is watched.
+type Schedule struct {
+	_       struct{} `cbor:",toarray"`
+	Every   time.Duration
+	Args    []byte
+	Subject [16]byte
+}
+
+// A Watch hears one subject on a schedule, for all of an application's policies
+// that share it. It lives on the shelf. Times are in Unix milliseconds.
+//
+//	check ──news──▶ sure check ──▶ finding ──▶ a claim on each policy that it would pay
+//
+// checks.go has the first steps, and claims.go the last.
+type Watch struct {
+	Owner    string
+	Subject  [16]byte
+	Policies map[time.Duration]int // how many ask for each schedule; the shortest applies
+
+	Due      int64
+	Checking int64  // when the check under way began; 0 if there is none
+	Checked  int64  // when a check last gave an answer
+	Trouble  string // why the latest one gave none; "" if it did
+
+	Finding []byte // the answer that a sure count last settled, as JSON
+	Found   int64  // when
+	Doubt   doubt
+	Claims  progress
+}
+
+// Every returns how often the watch checks.
+func (w *Watch) Every() (every time.Duration) {
+	for asked := range w.Policies {
+		if every == 0 || asked < every {
+			every = asked
+		}
+	}
+	return every
+}
+
+func checksADay(every time.Duration) int {
+	if every == 0 {
+		return 0
+	}
+	return int((secondsADay*time.Second + every - 1) / every)
+}
+
+func watchName(owner string, subject [16]byte) string {
+	return owner + "\x00" + hex.EncodeToString(subject[:])
+}
+
+func (w *Watch) name() string { return watchName(w.Owner, w.Subject) }
+
+func (b *Books) watch(name string) *Watch {
+	return decode[Watch](b.host.Shelf.Get(watchSection.key(name)))
+}
+
+func (b *Books) keepWatch(w *Watch) { b.put(watchSection.key(w.name()), w) }
+
+// WatchOf returns a copy of the watch that a contract shares, or nil if it has none or has expired.
+func (b *Books) WatchOf(c *Contract) *Watch {
+	if c.Watch == nil || b.host.Shelf.Get(c.memberKey()) == nil {
+		return nil
+	}
+	return b.watch(watchName(c.Owner, c.Watch.Subject))
+}
+
+// Watches yields copies of an application's watches, by subject, from one in hexadecimal on.
+func (b *Books) Watches(owner, from string) iter.Seq[*Watch] {
+	return func(yield func(*Watch) bool) {
+		for _, value := range b.under(watchSection.key(owner), []byte(from)) {
+			if !yield(decode[Watch](value)) {
+				return
+			}
+		}
+	}
+}
+
+// Members returns the ids of the first few policies that share a watch.
+func (b *Books) Members(w *Watch, most int) (ids []string) {
+	for _, member := range b.page(memberSection.key(w.name()), "", most) {
+		ids = append(ids, string(member.Key))
+	}
+	return ids
+}
+
+func (c *Contract) memberKey() []byte {
+	return append(memberSection.key(watchName(c.Owner, c.Watch.Subject)), c.ID...)
+}
+
+// scheduleOf checks what an application asks for. It is costly.
+func (v *visit) scheduleOf(wanted *record.Schedule, template *Template, terms *contract.Terms) (*Schedule, *Refusal) {
+	every, ok := contract.ParseDuration(wanted.Every)
+	if !ok || every < MinEvery || every > MaxEvery || every%time.Second != 0 {
+		return nil, refusal(Invalid, "watch.every", `write whole seconds, from %v to 7d, like "1m"`, MinEvery)
+	}
+	if !template.parsed.PaysOnce() {
+		return nil, refusal(Invalid, "watch", "%s does not pay an incident once, so a watch would claim it again and again", template.Name)
+	}
+	s := &Schedule{Every: every, Args: []byte("{}")}
+	var compact bytes.Buffer
+	if json.Compact(&compact, wanted.Args) == nil {
+		s.Args = compact.Bytes()
+	}
+	v.work += template.parsed.Work.Question + 2*shelfWork
+	var subject contract.Subject
+	asCase, err := terms.Ask(s.Args)
+	if err == nil {
+		subject, err = asCase.Subject()
+	}
+	if err != nil {
+		return nil, refusal(Invalid, "watch.args", "%v", err)
+	}
+	// Policies share a watch only if silence means the same to them at the same time.
+	times := appendTime(appendTime(nil, asCase.Earliest().Unix()), asCase.Deadline().Unix())
+	digest := record.Hash("watch", subject.Key[:], times)
+	s.Subject = [16]byte(digest[:])
+	return s, nil
+}
+
+// roomToWatch refuses schedules that would flood the network. It needs the
+// subjects, and so is known only after the costly part of a request.
+func (b *Books) roomToWatch(owner *account, contracts ...*Contract) *Refusal {
+	added, shortest := 0, map[[16]byte]time.Duration{}
+	for _, c := range contracts {
+		if c.Watch == nil {
+			continue
+		}
+		every, seen := shortest[c.Watch.Subject]
+		if w := b.watch(watchName(c.Owner, c.Watch.Subject)); !seen && w != nil {
+			every = w.Every()
+		}
+		if every == 0 || c.Watch.Every < every {
+			added, every = added+checksADay(c.Watch.Every)-checksADay(every), c.Watch.Every
+		}
+		shortest[c.Watch.Subject] = every
+	}
+	if room := min(maxChecks-owner.Checks, maxNetworkChecks-b.Checks); added > max(room, 0) {
+		return refusal(Invalid, "watch.every", "this would add %d checks a day, and the application has room for %d; check less often", added, max(room, 0))
+	}
+	return nil
+}
+
+func (b *Books) considerWatch(v *visit) (Action, *Refusal) {
+	c, refusal := b.ownContract(v)
+	if refusal != nil {
+		return nil, refusal
+	}
+	var wanted *record.Schedule
+	if err := strictjson.Unmarshal(v.Body, &wanted); err != nil {
+		return Refuse(Invalid, "body", `send a JSON object like {"every": "1m"}, or null to stop: %v`, err)
+	}
+	if wanted != nil && c.End() <= b.Now.Unix {
+		return Refuse(Conflict, "contract", "its cover ended at %s; renew it first", timeText(c.End()))
+	}
+	if wanted != nil && v.account.Kept+len(wanted.Args) > maxKept {
+		return nil, hoarding
+	}
+	template, before := b.Template(c.Template), *c
+	return v.costly(func() (Action, *Refusal) {
+		c.Watch = nil
+		if wanted != nil {
+			terms, err := v.bind(template, c.Params(len(c.History)-1))
+			if err != nil {
+				return Refuse(Invalid, "params", "%v", err)
+			}
+			c.Watch, refusal = v.scheduleOf(wanted, template, terms)
+			if refusal != nil {
+				return nil, refusal
+			}
+		}
+		v.lastly = func() *Refusal { return b.roomToWatch(v.account, c) }
+		return func() { b.changeWatch(&before, c) }, nil
+	})
+}
+
+// changeWatch keeps what a watch knows of a policy, if only its schedule changes.
+func (b *Books) changeWatch(before, c *Contract) {
+	b.store(c)
+	if w := b.WatchOf(before); w != nil && c.Watch != nil && c.Watch.Subject == w.Subject {
+		b.recount(w, c.Watch.Every, +1)
+		b.recount(w, before.Watch.Every, -1)
+		return
+	}
+	b.leave(before)
+	b.join(c)
+}
+
+// join adds a policy to the watch on its subject, if it asks for one and is not there yet.
+func (b *Books) join(c *Contract) {
+	if c.Watch == nil || c.End() <= b.Now.Unix || b.host.Shelf.Get(c.memberKey()) != nil {
+		return
+	}
+	w := b.watch(watchName(c.Owner, c.Watch.Subject))
+	if w == nil {
+		w = &Watch{Owner: c.Owner, Subject: c.Watch.Subject, Policies: map[time.Duration]int{}}
+	}
+	b.put(c.memberKey(), claim{})
+	w.Claims.Again = w.Finding != nil // its cover may reach back to what has been found
+	b.recount(w, c.Watch.Every, +1)
+}
+
+func (b *Books) leave(c *Contract) {
+	if w := b.WatchOf(c); w != nil {
+		b.host.Shelf.Delete(c.memberKey())
+		b.recount(w, c.Watch.Every, -1)
+	}
+}
+
+// recount adds a policy to a watch's count or takes one away, and keeps the watch while it has any.
+func (b *Books) recount(w *Watch, every time.Duration, n int) {
+	before := w.Every()
+	w.Policies[every] += n
+	if w.Policies[every] == 0 {
+		delete(w.Policies, every)
+	}
+	added := checksADay(w.Every()) - checksADay(before)
+	b.Accounts[w.Owner].Checks += added
+	b.Checks += added
+	if len(w.Policies) == 0 {
+		b.host.Shelf.Delete(watchSection.key(w.name()))
+		return
+	}
+	if w.Every() != before {
+		b.scheduleCheck(w)
+	}
+	b.keepWatch(w)
+}
