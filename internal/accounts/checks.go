@@ -18,6 +18,8 @@ const Watcher = "tallyhall:watch"
 const (
 	// A check waits out faults for one turn of its schedule, within these bounds.
 	minCheckPatience, maxCheckPatience = 30 * time.Second, 5 * time.Minute
+	// abandonAfter gives up on a check whose policy was quarantined while it was under way.
+	abandonAfter = 2 * maxCheckPatience
 
 	// An answer within the tolerance of the finding is noise, or a small correction.
 	// It is heard surely once nearStreak checks running have given it, and at most
@@ -51,7 +53,7 @@ func (b *Books) check(s *shift, name string, at int64) {
 	if w.Claims.Again {
 		b.startClaims(w)
 	}
-	if w.Checking == 0 {
+	if w.Checking == 0 || b.Now.Unix > w.Checking+abandonAfter.Milliseconds() {
 		b.openCheck(s, w)
 	}
 	b.keepWatch(w)
@@ -91,7 +93,7 @@ func (b *Books) Checked(ask *Ask, found Finding) {
 	subject, _, _ := strings.Cut(rest, "/")
 	w := b.watch(owner + "\x00" + subject)
 	if w == nil || w.Checking != ask.Unix {
-		return // its policies have all gone meanwhile
+		return // it was abandoned, or its policies have all gone
 	}
 	w.Checking, w.Trouble = 0, found.Trouble
 	if !found.Answer.IsZero() {

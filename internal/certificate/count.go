@@ -169,7 +169,7 @@ func (k *Counter) needsSure(centre *position, upholds bool) bool {
 		centre.failure != nil || // it ends the question, with no appeal
 		k.q.Sure || // it displaces a sure count
 		k.h.Draw.Height < k.q.Began().Height || // its seats may have been known to whoever asked
-		k.asCase.Template().AuditAll
+		k.q.Limits.Sure || k.asCase.Template().AuditAll
 }
 
 func (k *Counter) lastOfItsSide(stage int) bool {

@@ -80,6 +80,8 @@ type Limits struct {
 	Patience Clock    // for which the first answer, and each appeal, may wait out faults
 	MaxAge   Clock    // of a hearing that it may share
 	Thrifty  bool     // model calls matter more to it than seconds
+	Sure     bool     // even a "no" needs a sure count, since a watch asked it and nobody is there to appeal
+	Check    bool     // it is a watch's check, which gets no position, window or result
 }
 
 // MaxRounds returns the most rounds that a question can have.

@@ -29,7 +29,7 @@ func (h intake) ConsiderAsk(ask *accounts.Ask) (accounts.Action, *Refusal) {
 	return func() {
 		h.kernel.Ask(certificate.Question{
 			ID: ask.ID, Request: ask.Request, Contract: ask.Contract, Owner: ask.Owner, Version: ask.Version,
-			Submission: ask.Submission, Limits: h.cfg.Limits(ask.Case.Template()),
+			Submission: ask.Submission, Limits: h.limits(ask),
 		}, ask.Case, ask.Size)
 	}, nil
 }
@@ -59,7 +59,7 @@ type ledger struct{ *accounts.Books }
 func askOf(q *certificate.Question, c *contract.Case, size int) *accounts.Ask {
 	return &accounts.Ask{
 		ID: q.ID, Request: q.Request, Contract: q.Contract, Owner: q.Owner, Submission: q.Submission,
-		Unix: q.Asked.Unix, Version: q.Version, Size: size, Case: c,
+		Unix: q.Asked.Unix, Version: q.Version, Size: size, Sure: q.Limits.Sure, Check: q.Limits.Check, Case: c,
 	}
 }
 

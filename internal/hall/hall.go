@@ -10,6 +10,7 @@
 //	config.go    what the validators agreed on
 //	clock.go     the network's own time
 //	books.go     how the books and the kernel see each other
+//	watches.go   what is asked by a watch, and what it is told
 //	queries.go   looking things up
 //	snapshot.go  saving and restoring the state
 package hall
@@ -108,6 +109,7 @@ func (h *Hall) Apply(block Block) Effects {
 	out.Effects = h.kernel.End(block.Proposer)
 
 	h.refund(out.Notices, out.Ended)
+	h.tellWatches(out.Checked, out.Ended)
 	for _, reply := range out.Replies {
 		out.NeedsSeal = out.NeedsSeal || reply.Refusal == nil
 	}

@@ -138,6 +138,10 @@ func (k *Kernel) settle(q *Question) {
 // end hands a question over to be sealed and kept, and lets those behind it go on.
 func (k *Kernel) end(q *Question, status certificate.Status) {
 	r := &q.is.Record
+	if r.Limits.Check {
+		k.endCheck(q)
+		return
+	}
 	if r.Status == certificate.Pending {
 		k.is.Census.Pending--
 	} else {

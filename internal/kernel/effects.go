@@ -13,6 +13,7 @@ type Effects struct {
 	Duties  []Duty                  // in order, for the validators that the host serves
 	Notices []Notice                // in order
 	Ended   []*certificate.Question // in order; the kernel has forgotten them, so archive them before the next block
+	Checked []*certificate.Question // watches' checks that are over; nothing is kept of them
 	// NeedsSeal is set when a result or a draw depends on the seal of this height. Every node must then sign it.
 	NeedsSeal bool
 }
@@ -41,6 +42,9 @@ func (k NoticeKind) String() string {
 }
 
 func (k *Kernel) notify(kind NoticeKind, q *Question, appeal int) {
+	if q.is.Record.Limits.Check {
+		return
+	}
 	notice := Notice{Kind: kind, Question: q.copy(), Appeal: appeal}
 	if kind == Parked {
 		notice.Trouble = q.hearing.is.Trouble

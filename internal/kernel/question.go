@@ -36,6 +36,11 @@ func (k *Kernel) Ask(asked certificate.Question, c *contract.Case, size int) {
 	asked.Asked = k.is.Now
 	q := &Question{is: questionState{Record: asked, Size: size}, asked: c}
 	k.questions[asked.ID] = q
+	if asked.Limits.Check {
+		k.is.Census.Checks++
+		k.hear(q)
+		return
+	}
 	k.is.Census.Pending++
 	if c.Template().InOrder {
 		k.place(q)
@@ -110,6 +115,8 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 	case round.Count.Verdict == certificate.Open:
 		round.Count.Verdict = otherwise
 	case round.Count.Verdict != certificate.Passed:
+	case q.is.Record.Limits.Check && !template.TextMatters(): // nobody will read its text
+		failure = counter.Find(&round)
 	case round.NextOffer(template) != nil:
 		q.is.Passed = &round
 		k.wait(q, k.weighWordings(q, &round))
@@ -127,6 +134,8 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 		q.is.Record.Cause, q.is.Record.Reason = whyNoAnswer(&h.is.Record, tally, trouble)
 		k.end(q, certificate.Undetermined)
 	case round.Count.Verdict == certificate.Repeated:
+	case q.is.Record.Limits.Check:
+		k.endCheck(q)
 	case round.Appeal == 0:
 		k.admit(q)
 	default:
@@ -144,6 +153,13 @@ func (k *Kernel) weighWordings(q *Question, r *certificate.Round) *Hearing {
 	}
 	o := origin{Asker: q.asker(), Cited: q.is.Record.Cited(), Appeal: r.Appeal > 0, Parent: r.Hearing}
 	return k.call(certificate.Hearing{Subject: subject, Draw: r.Hearing.Draw, Repeat: r.Hearing.Repeat, Offered: offered}, o, q.asked, true)
+}
+
+// endCheck hands a check back to its watch. It never had a position, so it can pay nothing.
+func (k *Kernel) endCheck(q *Question) {
+	k.is.Census.Checks--
+	k.forget(q)
+	k.out.Checked = append(k.out.Checked, &q.is.Record)
 }
 
 func (k *Kernel) fail(q *Question, err error) {

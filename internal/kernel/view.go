@@ -31,6 +31,7 @@ func (k *Kernel) Now() certificate.Moment { return k.is.Now }
 type Census struct {
 	Pending, Accepted int // each is one of the two
 	Disputed          int // the accepted that are under appeal
+	Checks            int // watches' checks, which are neither
 	Shelved, Parked   int // those on disk, and those of them whose hearings are there too
 }
 
@@ -235,7 +236,7 @@ func (k *Kernel) Record(id record.QuestionID) *certificate.Question {
 func (k *Kernel) Open(id record.QuestionID) *Open { return k.open(k.peek(id)) }
 
 func (k *Kernel) open(q *Question) *Open {
-	if q == nil {
+	if q == nil || q.is.Record.Limits.Check {
 		return nil
 	}
 	o := &Open{Question: q.copy(), Held: k.Held(q)}
@@ -288,7 +289,7 @@ func (k *Kernel) OnDocket(contract string, from uint64) iter.Seq[*Open] {
 // in memory come first. The caller must neither change nor keep them.
 func (k *Kernel) Records(yield func(*certificate.Question) bool) {
 	for _, q := range k.questions {
-		if !yield(&q.is.Record) {
+		if !q.is.Record.Limits.Check && !yield(&q.is.Record) {
 			return
 		}
 	}
@@ -298,7 +299,7 @@ func (k *Kernel) Records(yield func(*certificate.Question) bool) {
 		}
 		var q questionState
 		decode(value, &q)
-		if !yield(&q.Record) {
+		if !q.Record.Limits.Check && !yield(&q.Record) {
 			return
 		}
 	}
