@@ -37,7 +37,7 @@ func contractTryCommand() *cobra.Command {
 		Use:   "try FILE",
 		Short: "Try a template on a panel of models and saved pages, with no network",
 		Long: `Try puts each of a template's cases to a panel of models. Every member reads the
-pages, leads in turn, and votes on the others' proposals. It shows how often they
+pages and answers as a validator would. It shows how often they
 would agree, which field splits them, and the cost.
 
 The stub models only match words. They show that a template runs, and what its
@@ -51,7 +51,7 @@ It exits 0 if every case ends as expected, and 1 if not.`,
 	flags := cmd.Flags()
 	flags.StringVar(&f.cases, "cases", "", "the cases to try (default cases/FILE, beside FILE)")
 	flags.StringVar(&f.pages, "pages", "", "the saved pages, as HOST/PATH.html (default pages, beside FILE)")
-	flags.BoolVar(&f.fetch, "fetch", false, "fetch pages that are not saved yet, and save their text")
+	flags.BoolVar(&f.fetch, "fetch", false, "fetch pages that are not saved yet, and save them")
 	flags.StringVar(&f.models, "models", "", "a YAML list of real models, to use in place of the stubs")
 	flags.IntVar(&f.stubs, "stubs", 7, "how many stub models")
 	flags.Float64Var(&f.least, "agreement", 0.8, "the share of votes that must agree, or a case is split")

@@ -88,10 +88,19 @@ func (f *Fetcher) Read(ctx context.Context, request source.Request) source.Page 
 	return page
 }
 
-// Fetch returns only the text that [Fetcher.Read] finds.
-func (f *Fetcher) Fetch(ctx context.Context, address string) (string, error) {
-	page := f.Read(ctx, source.Request{URL: address})
-	return page.Text, page.Err()
+// Download returns a page as its site sent it, for a person to keep. Validators use [Fetcher.Read].
+func (f *Fetcher) Download(ctx context.Context, address string) (body []byte, contentType string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, f.timeout)
+	defer cancel()
+	d, err := f.follow(ctx, address, forPage)
+	switch {
+	case err != nil:
+		return nil, "", err
+	case !d.hasPage():
+		return nil, "", fmt.Errorf("HTTP %d", d.status)
+	}
+	defer d.release()
+	return unpack(d.body, d.contentType, f.maxBytes)
 }
 
 func isRefusal(status int) bool {

@@ -35,12 +35,6 @@ func Parse(request source.Request, body []byte, contentType string) source.Page 
 	return parse(context.Background(), request, body, contentType)
 }
 
-// Extract returns only the text that [Parse] finds.
-func Extract(body []byte, contentType string) (string, error) {
-	page := Parse(source.Request{}, body, contentType)
-	return page.Text, page.Err()
-}
-
 func parse(ctx context.Context, request source.Request, body []byte, contentType string) source.Page {
 	page, err := decode(ctx, request, body, contentType)
 	if err != nil {

@@ -41,7 +41,7 @@ var extractions = []struct{ name, contentType, page, want string }{
 
 func TestExtract(t *testing.T) {
 	for _, c := range extractions {
-		if got, err := Extract([]byte(c.page), c.contentType); got != c.want || err != nil {
+		if got, err := extract([]byte(c.page), c.contentType); got != c.want || err != nil {
 			t.Errorf("%s: got %q, %v; want %q", c.name, got, err, c.want)
 		}
 	}
@@ -66,7 +66,7 @@ func TestNothingToRead(t *testing.T) {
 		{"application/json", `{"cut": [1, 2`, source.Unreadable},
 		{"application/xhtml+xml", strings.Repeat("<b>", 1e4) + "deep", source.Unreadable},
 	} {
-		if _, err := Extract([]byte(c.page), c.contentType); !errors.Is(err, c.want) {
+		if _, err := extract([]byte(c.page), c.contentType); !errors.Is(err, c.want) {
 			t.Errorf("%.80s: got %v, want %v", c.page, err, c.want)
 		}
 	}
@@ -126,11 +126,11 @@ func FuzzExtract(f *testing.F) {
 		f.Add(p.page, p.contentType)
 	}
 	f.Fuzz(func(t *testing.T, page []byte, contentType string) {
-		text, err := Extract(page, contentType)
+		text, err := extract(page, contentType)
 		if (text == "") == (err == nil) || len(text) > MaxText || !utf8.ValidString(text) {
 			t.Fatalf("got %q, %v", text, err)
 		}
-		if again, _ := Extract(page, contentType); again != text {
+		if again, _ := extract(page, contentType); again != text {
 			t.Fatalf("got %q, then %q", text, again)
 		}
 	})
@@ -147,4 +147,9 @@ func BenchmarkExtract(b *testing.B) {
 	for b.Loop() {
 		Extract(page, "text/html; charset=utf-8")
 	}
+}
+
+func extract(body []byte, contentType string) (string, error) {
+	page := Parse(source.Request{}, body, contentType)
+	return page.Text, page.Err()
 }

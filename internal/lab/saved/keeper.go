@@ -2,36 +2,51 @@ package saved
 
 import (
 	"context"
-	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/tallyhall/tallyhall/internal/web"
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
-// A Keeper fetches the pages that a directory lacks, and saves their text there.
+// A Keeper fetches the pages that a directory lacks, and saves them there.
 type Keeper struct {
 	Dir string
 	Web *web.Fetcher
 }
 
-// Fetch returns what a validator would make of a page.
-func (k Keeper) Fetch(ctx context.Context, address string) (string, error) {
-	text, err := Pages{os.DirFS(k.Dir)}.Fetch(ctx, address)
-	if !errors.Is(err, fs.ErrNotExist) {
-		return text, err
+// Read returns what a validator would make of a page.
+func (k Keeper) Read(ctx context.Context, request source.Request) source.Page {
+	pages := Pages{os.DirFS(k.Dir)}
+	if page := pages.Read(ctx, request); page.Outcome != source.Missing {
+		return page
 	}
-	name, err := filepath.Localize(fileOf(Name(address), ".txt"))
+	body, contentType, err := k.Web.Download(ctx, request.URL)
 	if err != nil {
-		return "", err
+		return k.Web.Read(ctx, request) // It tells a page that is missing from one that is unavailable.
 	}
-	if text, err = k.Web.Fetch(ctx, address); err != nil {
-		return "", err
+	if err := k.save(request.URL, body, contentType); err != nil {
+		return source.Failed(request.URL, source.Unreadable, err.Error())
 	}
-	file := filepath.Join(k.Dir, name)
+	return pages.Read(ctx, request)
+}
+
+func (k Keeper) save(address string, body []byte, contentType string) error {
+	name := Name(address)
+	for _, kind := range kinds {
+		if _, subtype, _ := strings.Cut(kind.contentType, "/"); strings.Contains(contentType, subtype) {
+			name = fileOf(name, kind.extension)
+			break
+		}
+	}
+	local, err := filepath.Localize(name)
+	if err != nil {
+		return err
+	}
+	file := filepath.Join(k.Dir, local)
 	if err := os.MkdirAll(filepath.Dir(file), 0o755); err != nil {
-		return "", err
+		return err
 	}
-	return text, os.WriteFile(file, []byte(text+"\n"), 0o644)
+	return os.WriteFile(file, body, 0o644)
 }

@@ -68,13 +68,4 @@ func (p Pages) Read(_ context.Context, request source.Request) source.Page {
 	return web.Parse(request, body, contentType)
 }
 
-// Fetch returns only a page's text.
-func (p Pages) Fetch(_ context.Context, address string) (string, error) {
-	body, contentType, err := p.File(address)
-	if err != nil {
-		return "", err
-	}
-	return web.Extract(body, contentType)
-}
-
 func fileOf(name, extension string) string { return strings.TrimSuffix(name, extension) + extension }

@@ -8,6 +8,7 @@ import (
 	"testing/fstest"
 
 	"github.com/tallyhall/tallyhall/internal/web"
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 func TestFilesStandForURLs(t *testing.T) {
@@ -24,8 +25,8 @@ func TestFilesStandForURLs(t *testing.T) {
 		"http://a.example/x?id=1/2": "query", "http://a.example:8080/x": "port",
 		"http://a.example/../other.example/away": "", "http://../x": "", ":": "",
 	} {
-		if got, err := pages.Fetch(t.Context(), url); got != want || (err != nil) != (want == "") {
-			t.Errorf("%s: got %q, %v; want %q", url, got, err, want)
+		if got := pages.Read(t.Context(), source.Request{URL: url}); got.Text != want || (got.Outcome == source.Missing) != (want == "") {
+			t.Errorf("%s: got %+v; want %q", url, got, want)
 		}
 	}
 }
@@ -35,8 +36,8 @@ func TestAKeeperFetchesOnce(t *testing.T) {
 	fetcher, _ := web.New(web.Config{AllowPrivate: true})
 	keeper := Keeper{t.TempDir(), fetcher}
 	for range 2 {
-		if text, err := keeper.Fetch(t.Context(), site.URL+"/a/b.json?c"); text != "News." {
-			t.Errorf("got %q, %v", text, err)
+		if got := keeper.Read(t.Context(), source.Request{URL: site.URL + "/a/b.json?c"}); got.Text != "News." {
+			t.Errorf("got %+v", got)
 		}
 		site.Close()
 	}

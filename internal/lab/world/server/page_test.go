@@ -13,6 +13,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
 	"github.com/tallyhall/tallyhall/internal/web"
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 // calm returns a scenario in which nothing is slow or goes wrong.
@@ -27,7 +28,8 @@ func calm() *scenario.Scenario {
 func visit(t *testing.T, site string, facts world.Facts, n int) (html, text string) {
 	var page bytes.Buffer
 	writePage(&page, site, facts, dice.New(int64(n)), time.Unix(int64(n)*99_991, 0))
-	text, err := web.Extract(page.Bytes(), "text/html")
+	got := web.Parse(source.Request{}, page.Bytes(), "text/html")
+	text, err := got.Text, got.Err()
 	if err != nil || page.Len() < 5_000 || page.Len() > 20_000 {
 		t.Fatalf("%d bytes, %v", page.Len(), err)
 	}
@@ -87,7 +89,7 @@ func BenchmarkServePage(b *testing.B) {
 func BenchmarkServeCompletion(b *testing.B) {
 	var page bytes.Buffer
 	writePage(&page, "harbour-times.example", world.Facts{Incident: world.Kessa}, 0, time.Now())
-	text, _ := web.Extract(page.Bytes(), "text/html")
+	text := web.Parse(source.Request{}, page.Bytes(), "text/html").Text
 	body, _ := json.Marshal(map[string][]message{"messages": {
 		{"system", string(bytes.Repeat([]byte("word "), 220))},
 		{"user", "<page-K>\nhttp://harbour-times.example/port/kessa/latest\n" + text + "\n</page-K>\n"},
