@@ -29,7 +29,7 @@ func awkwardPages() (pages []awkwardPage) {
 
 func TestAwkwardPages(t *testing.T) {
 	for _, p := range awkwardPages() {
-		if got, err := Extract(p.page, p.contentType); got+"\n" != string(p.want) {
+		if got, err := extract(p.page, p.contentType); got+"\n" != string(p.want) {
 			t.Errorf("%s: got %v\n%s\nwant\n%s", p.file, err, got, p.want)
 		}
 	}

@@ -145,7 +145,7 @@ func BenchmarkExtract(b *testing.B) {
 	b.SetBytes(int64(len(page)))
 	b.ReportAllocs()
 	for b.Loop() {
-		Extract(page, "text/html; charset=utf-8")
+		extract(page, "text/html; charset=utf-8")
 	}
 }
 
