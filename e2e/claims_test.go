@@ -38,7 +38,7 @@ func aClaimIsPaid(l lab) {
 	l.report(closure("paid", "storm", 70))
 	id := l.ask("paid", "storm")
 	final, record := l.expectFinal(id, 100, 100)
-	l.expectState("paid", `{"claims_paid":1,"cover_left":50}`)
+	l.expectState("paid", `{"claims_paid":1,"cover_left":50,"paid_so_far":100}`)
 
 	ballots := record.Rounds[record.Standing-1].Ballots
 	audited := slices.ContainsFunc(ballots, func(b client.Ballot) bool { return b.Kind == "audit" && b.Verdict == "passed" })
@@ -58,7 +58,7 @@ func aClaimIsDenied(l lab) {
 	l.insurePort("port_closure", "denied")
 	l.report(closure("denied", "squall", 20))
 	l.expectFinal(l.ask("denied", "squall"), 0, 0)
-	l.expectState("denied", `{"claims_paid":0,"cover_left":150}`)
+	l.expectState("denied", `{"claims_paid":0,"cover_left":150,"paid_so_far":0}`)
 }
 
 // A level is matched by its synonyms, and a cause by a model.
@@ -161,7 +161,7 @@ func anAppealOverturnsAndLaterClaimsKeepTheirVotes(l lab) {
 		}
 		ahead = ended.Ended.Height
 	}
-	l.expectState("corrected", `{"claims_paid":2,"cover_left":0}`)
+	l.expectState("corrected", `{"claims_paid":2,"cover_left":0,"paid_so_far":150}`)
 }
 
 func noAgreementEndsUndetermined(l lab) {
@@ -179,7 +179,7 @@ func noAgreementEndsUndetermined(l lab) {
 	if _, err := l.Client.Wait(l.ctx, id, client.UntilFinal); !errors.Is(err, client.ErrUndetermined) {
 		l.Errorf("the client's error is %v", err)
 	}
-	l.expectState("babel", `{"claims_paid":0,"cover_left":150}`)
+	l.expectState("babel", `{"claims_paid":0,"cover_left":150,"paid_so_far":0}`)
 }
 
 func aFailingContractHoldsUpNoOtherQuestion(l lab) {

@@ -16,6 +16,7 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api/dossier"
 	"github.com/tallyhall/tallyhall/internal/lab/dev"
+	"github.com/tallyhall/tallyhall/internal/lab/world"
 )
 
 func TestExplorer(t *testing.T) {
@@ -37,7 +38,7 @@ func TestExplorer(t *testing.T) {
 
 func aClerkAppealsByKeyboard(l lab) {
 	b := l.browse(l.Info.Nodes[1].URL)
-	l.check(l.Client.Create(l.ctx, "port_closure", client.Policy{ID: "orvik-freight", Params: l.orvikTerms()}))
+	l.check(l.Client.Create(l.ctx, "port_closure", client.Policy{ID: "orvik-freight", Cover: client.Cover{From: world.Dawn}, Params: l.orvikTerms()}))
 	l.report(closure("orvik", "january-storm", 53), closure("orvik", "pilots-strike", 70))
 	first := l.ask("orvik-freight", "january-storm")
 

@@ -23,7 +23,7 @@ func TestPolicies(t *testing.T) {
 		l.check(l.Client.Create(l.ctx, "port_closure", policies...))
 		l.Logf("created in %.1f s", time.Since(began).Seconds())
 		for i := 0; i < len(policies); i += 999 {
-			l.expectState(policies[i].ID, `{"claims_paid":0,"cover_left":150}`)
+			l.expectState(policies[i].ID, `{"claims_paid":0,"cover_left":150,"paid_so_far":0}`)
 		}
 		l.expectFinal(l.ask("policy-39999", "latest"), 100, 100)
 	}})

@@ -104,7 +104,7 @@ func (l lab) publishVariant(name string, oldNew ...string) {
 // policy describes cover of 150 on a place, which pays 100 a claim.
 func (l lab) policy(id, place, terms string) client.Policy {
 	sites, _ := json.Marshal(l.Info.Sites)
-	return client.Policy{ID: id, Params: fmt.Appendf(nil, `{"sites":%s,"place":%q,"payout":100,"cover":150,%s}`, sites, place, terms)}
+	return client.Policy{ID: id, Cover: client.Cover{From: world.Dawn}, Params: fmt.Appendf(nil, `{"sites":%s,"place":%q,"payout":100,"cover":150,%s}`, sites, place, terms)}
 }
 
 // insurePort makes a contract, named after its port, with a threshold of 48 hours.

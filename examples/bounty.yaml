@@ -39,15 +39,12 @@ award: >-
 
 # First come, first served: a later submission cannot win by being judged faster.
 order: submission
+pays: once
 
 state:
   won_by: {type: text, initial: '""'}
 
 settle:
-  pay: >-
-    state.won_by == "" ? award : 0
   state:
     won_by: >-
       paid > 0 ? args.submission : state.won_by
-
-pays: every_time

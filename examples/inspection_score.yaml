@@ -29,8 +29,9 @@ equivalence:
 award: >-
   answer.score >= params.pass_mark ? params.bonus : 0
 
-# Each inspection pays once, however often it is asked about. The list has a
-# limit, like everything that a policy remembers, so it stops paying when full.
+# The agreement is for twelve inspections, each of which has one name in the registers.
+# So this template keeps its own list, and asks the hall for no help in paying once.
+pays: every_time
 state:
   rewarded: {type: list, of: slug, max: 12, initial: "[]"}
 
@@ -40,5 +41,3 @@ settle:
   state:
     rewarded: >-
       paid > 0 ? state.rewarded + [args.inspection] : state.rewarded
-
-pays: every_time

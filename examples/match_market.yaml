@@ -20,12 +20,12 @@ sources: params.sites.map(site, site + "/match/" + params.match)
 quorum: majority
 
 # The prompt does not say which result was backed. So both sides of a market
-# share their model calls, and no model can take a side.
+# share a hearing, and no model can take a side.
 prompt: |
   What was the final result of the match {{ params.match }}?
   - home: {{ params.home }}
   - away: {{ params.away }}
-  If it has not ended, it is too early.
+  If it has not ended, nothing is reported yet.
 
 # A choice leaves models nothing to put in different words.
 answer:
@@ -36,6 +36,7 @@ equivalence:
 
 award: >-
   answer.result == params.backed ? params.pot : 0
+pays: once
 
 # An outcome that pays nothing here pays the other side, so audit those too.
 audit: all
@@ -50,5 +51,3 @@ settle:
   state:
     result: >-
       state.result == "open" ? answer.result : state.result
-
-pays: every_time

@@ -1,33 +1,37 @@
 # Shows synonyms: many wordings, few meanings, and no model needed to compare
 # them. port_closure.yaml explains the parts that are the same.
 name: wildfire_order
-about: Pays a fixed sum when a wildfire evacuation reaches a given level.
+about: >-
+  We pay the agreed sum if the authorities declare a wildfire evacuation of the
+  district at the agreed level or above, for a fire that begins during the period of
+  cover. Fires that begin within 72 hours of each other are one event, which is paid once.
 
 params:
   sites: {type: list, of: url, min: 2, about: The news sites to trust}
   place: {type: slug, about: The district}
   pays_from: {type: choice, of: [advisory, warning, order], about: The lowest level that pays}
   payout: {type: int, min: 0}
-  cover: {type: int, min: 0, about: The most that the policy pays in all}
+  cover: {type: int, min: 0, about: The aggregate limit}
 
 args:
   incident: {type: slug, default: latest}
-  statement: {type: text, default: "", max: 500, about: The claimant's own words}
+  detail: {type: slug, default: all, about: "One zone, if the claim is about only one"}
 
 sources: params.sites.map(site, site + "/wildfire/" + params.place + "/" + args.incident)
 
 prompt: |
   What level of wildfire evacuation did the authorities declare for
-  {{ params.place }} in the incident "{{ args.incident }}"?
-  {{ args.statement == "" ? "" :
-     "The claimant says, which is not evidence: " + strings.quote(args.statement) }}
+  {{ params.place }} in the incident "{{ args.incident }}", and when did the fire begin?
+  {{ has(args.detail) ? 'The part in question is "' + args.detail + '".' : "" }}
 
 answer:
+  began: {type: time, about: When the fire began.}
   level: {type: text, max: 100, about: The evacuation level.}
 
 # Case, punctuation and spacing are ignored, so "Level 3" agrees with "GO NOW!".
 # A wording that is not listed is refused, and the model is asked again.
 equivalence:
+  began: {within: 12h}
   level:
     synonyms:
       none: [no evacuation, all clear, no order in place]
@@ -35,23 +39,25 @@ equivalence:
       warning: [evacuation warning, level 2, be set, voluntary evacuation]
       order: [evacuation order, level 3, go now, mandatory evacuation]
 
-# The record keeps the model's words, but expressions see only the four names.
+# Results and expressions see only the four names.
 award: |
   answer.level == "order" ||
   answer.level == "warning" && params.pays_from != "order" ||
   answer.level == params.pays_from
     ? params.payout : 0
 
+incident: {began: began, within: 72h}
+
 state:
+  paid_so_far: {type: int, initial: 0}
   cover_left: {type: int, min: 0, initial: params.cover}
   claims_paid: {type: int, initial: 0}
 
 # The award is paid for as long as the cover lasts.
 settle:
-  pay: math.least(award, state.cover_left)
+  pay: math.least(award, math.greatest(params.cover - state.paid_so_far, 0))
   state:
-    cover_left: state.cover_left - paid
+    paid_so_far: state.paid_so_far + paid
+    cover_left: math.greatest(params.cover - state.paid_so_far - paid, 0)
     claims_paid: >-
       paid > 0 ? state.claims_paid + 1 : state.claims_paid
-
-pays: every_time

@@ -33,6 +33,7 @@ func (t *Template) describeAnswer() []byte {
 
 type jsonSchema struct {
 	Type        any                    `json:"type"`
+	Format      string                 `json:"format,omitempty"`
 	Description string                 `json:"description,omitempty"`
 	Enum        []string               `json:"enum,omitempty"`
 	Minimum     *float64               `json:"minimum,omitempty"`
@@ -73,7 +74,7 @@ func (s *shape) jsonSchema() *jsonSchema {
 			schema.Description = strings.TrimSpace(s.about + " In " + s.unit + ".")
 		}
 	case s.temporal():
-		schema.Type = "string"
+		schema.Type, schema.Format = "string", map[kind]string{timeKind: "date-time", dateKind: "date"}[s.kind]
 		schema.describe(temporalForms[s.kind])
 	case s.kind == choiceKind:
 		schema.Type = "string"

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"cel.dev/cel-go/common/types"
 
@@ -26,21 +27,22 @@ type Articles struct {
 	From, Until time.Time // Until is not included, and is zero if there is no end
 	Most        int       // to read on one site
 
+	prefer   []string // entries with one of these words come first
 	patterns []string // each a path, or a whole address
 	hosts    []string // on which a bare path applies
 }
 
 // articleRules are the expressions that make [Articles].
 type articleRules struct {
-	patterns, words, from, until *program
-	most                         int
+	patterns, words, prefer, from, until *program
+	most                                 int
 }
 
 func (r *articleRules) programs() []*program {
 	if r == nil {
 		return nil
 	}
-	return []*program{r.patterns, r.words, r.from, r.until}
+	return []*program{r.patterns, r.words, r.prefer, r.from, r.until}
 }
 
 func (r *articleRules) fill(s *scope, sources []string) (a *Articles, err error) {
@@ -54,13 +56,11 @@ func (r *articleRules) fill(s *scope, sources []string) (a *Articles, err error)
 	if len(a.patterns) > maxPatterns || slices.ContainsFunc(a.patterns, isBadPattern) {
 		return nil, r.patterns.failure("is not a list of patterns", fmt.Sprintf("give up to %d, such as /news/* or https://www.example.com/news/*/*", maxPatterns))
 	}
-	if r.words != nil {
-		if a.Words, err = r.words.evalTexts(s); err != nil {
-			return nil, err
-		}
-		if len(a.Words) > maxWords {
-			return nil, r.words.failure(fmt.Sprintf("lists %d words", len(a.Words)), fmt.Sprintf("list up to %d", maxWords))
-		}
+	if a.Words, err = listWords(r.words, s); err != nil {
+		return nil, err
+	}
+	if a.prefer, err = listWords(r.prefer, s); err != nil {
+		return nil, err
 	}
 	if a.From, err = r.from.evalTime(s); err != nil {
 		return nil, err
@@ -77,6 +77,17 @@ func (r *articleRules) fill(s *scope, sources []string) (a *Articles, err error)
 		a.hosts = append(a.hosts, bareHost(parseAddress(address).Host))
 	}
 	return a, nil
+}
+
+func listWords(p *program, s *scope) ([]string, error) {
+	if p == nil {
+		return nil, nil
+	}
+	words, err := p.evalTexts(s)
+	if len(words) > maxWords || slices.ContainsFunc(words, func(word string) bool { return len(word) > maxPatternSize }) {
+		return nil, p.failure("lists too many words", fmt.Sprintf("list up to %d, each of up to %d bytes", maxWords, maxPatternSize))
+	}
+	return words, err
 }
 
 func bareHost(host string) string { return strings.TrimPrefix(strings.ToLower(host), "www.") }
@@ -121,37 +132,45 @@ func (a *Articles) Dated(t time.Time) bool {
 	return a != nil && !t.IsZero() && !t.Before(a.From) && (a.Until.IsZero() || t.Before(a.Until))
 }
 
-// Pick returns the entries of one site's indexes that are worth reading, newest first.
-// An entry with no date comes last; the article itself must then have one.
-func (a *Articles) Pick(entries []source.Entry) []source.Entry {
-	picked := slices.DeleteFunc(slices.Clone(entries), func(e source.Entry) bool {
-		return !e.Date.IsZero() && !a.Dated(e.Date) || !a.Admits(e.URL) || !a.mentioned(e)
-	})
-	slices.SortStableFunc(picked, func(x, y source.Entry) int { return cmp.Or(y.Date.Compare(x.Date), strings.Compare(x.URL, y.URL)) })
-	var distinct []source.Entry
-	for _, e := range picked {
-		if len(distinct) < a.Most && !slices.ContainsFunc(distinct, func(d source.Entry) bool { return d.URL == e.URL }) {
-			distinct = append(distinct, e)
+// Pick returns the entries of one site's indexes that are worth reading: those with a
+// preferred word, and then the newest. If an entry has no date, its article must have one.
+func (a *Articles) Pick(entries []source.Entry) (picked []source.Entry) {
+	var preferred, others []source.Entry
+	for _, e := range entries {
+		if !e.Date.IsZero() && !a.Dated(e.Date) || !a.Admits(e.URL) {
+			continue
+		}
+		text := " " + normalise(e.Title+" "+e.Summary+" "+parseAddress(e.URL).Path)
+		switch {
+		case slices.ContainsFunc(a.Words, func(word string) bool { return !mentions(text, word) }):
+		case slices.ContainsFunc(a.prefer, func(word string) bool { return mentions(text, word) }):
+			preferred = append(preferred, e)
+		default:
+			others = append(others, e)
 		}
 	}
-	return distinct
+	newest := func(x, y source.Entry) int { return cmp.Or(y.Date.Compare(x.Date), strings.Compare(x.URL, y.URL)) }
+	slices.SortStableFunc(preferred, newest)
+	slices.SortStableFunc(others, newest)
+	for _, e := range slices.Concat(preferred, others) {
+		if len(picked) < a.Most && !slices.ContainsFunc(picked, func(p source.Entry) bool { return p.URL == e.URL }) {
+			picked = append(picked, e)
+		}
+	}
+	return picked
 }
 
-// mentioned looks for each word at the start of one of the entry's, so "clos" finds
-// "closed" and "closure", and "port" does not find "report". A script without spaces has no starts.
-func (a *Articles) mentioned(e source.Entry) bool {
-	text := " " + normalise(e.Title+" "+e.Summary+" "+parseAddress(e.URL).Path)
-	found := func(word string) bool {
+// mentions looks for one of "a|b" at the start of a word of the text, so "clos" finds "closed"
+// and "closure", and "port" does not find "report". A script without spaces has no starts.
+func mentions(text, choices string) bool {
+	for word := range strings.SplitSeq(choices, "|") {
 		word = normalise(word)
-		if word != "" && word[0] < 0x80 {
+		if word != "" && word[0] < utf8.RuneSelf {
 			word = " " + word
 		}
-		return strings.Contains(text, word)
-	}
-	for _, choices := range a.Words {
-		if !slices.ContainsFunc(strings.Split(choices, "|"), found) {
-			return false
+		if strings.Contains(text, word) {
+			return true
 		}
 	}
-	return true
+	return false
 }

@@ -8,10 +8,10 @@ import (
 
 // exampleAnswers has two equivalent answers for each example.
 var exampleAnswers = map[string][2]string{
-	"port_closure":   {`{"closed":true,"hours":53,"summary":"A storm shut the port."}`, `{"closed":true,"hours":54}`},
-	"flight_delay":   {`{"minutes":200}`, `{"minutes":205}`},
-	"wildfire_order": {`{"level":"Mandatory evacuation"}`, `{"level":"go now"}`},
-	"outage_cause":   {`{"category":"power","cause":"A transformer failed."}`, `{"category":"power","cause":"Loss of mains power."}`},
+	"port_closure":   {dated(`{"closed":true,"hours":53,"summary":"A storm shut the port."}`), dated(`{"closed":true,"hours":54}`)},
+	"flight_delay":   {dated(`{"minutes":200}`), dated(`{"minutes":205}`)},
+	"wildfire_order": {dated(`{"level":"Mandatory evacuation"}`), dated(`{"level":"go now"}`)},
+	"outage_cause":   {dated(`{"category":"power","cause":"A transformer failed."}`), dated(`{"category":"power","cause":"Loss of mains power."}`)},
 }
 
 func BenchmarkExamples(b *testing.B) {

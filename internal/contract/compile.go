@@ -165,7 +165,7 @@ func (o objectTypes) explain(bad *Error, vs vars) *Error {
 			if !o.hidden[f] {
 				readable = append(readable, v.name+"."+f.name)
 			} else if bad.Problem == "undefined field '"+f.name+"'" {
-				bad.Problem = "reads answer." + f.name + ", which is unchecked, so a leader could write anything there"
+				bad.Problem = "reads answer." + f.name + ", which is unchecked, so one validator could write anything there"
 				bad.Fix = "give that field a rule under equivalence, or do without it"
 				return bad
 			}

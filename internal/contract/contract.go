@@ -26,11 +26,10 @@ type Template struct {
 	Name      string
 	Version   int // from 1; see [Template.Ref]
 	About     string
-	Risk      float64       // of a false outcome that pays
-	AuditAll  bool          // audit outcomes that pay nothing, too
-	InOrder   bool          // accept in submission order
-	TwoThirds bool          // a rung's floor is two thirds of its seats, not 60%
-	Quiet     time.Duration // sources must have been unchanged this long
+	Risk      float64 // of a false outcome that pays
+	AuditAll  bool    // audit outcomes that pay nothing, too
+	InOrder   bool    // accept in submission order
+	TwoThirds bool    // a rung's floor is two thirds of its seats, not 60%
 	Work      Work
 
 	// Each of these is nil where the template leaves it to the network.

@@ -2,7 +2,7 @@ package contract
 
 import (
 	"fmt"
-	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -42,16 +42,19 @@ func (c *Case) terms() *Terms { return c.cover[c.current].Terms }
 
 func (c *Case) answer(doc string) Answer { return must(c.Template().ParseAnswer([]byte(doc))) }
 
+// dated gives an example's answer its beginning.
+func dated(doc string) string { return `{"began":"2025-06-01T06:00:00Z",` + doc[1:] }
+
 func Example() {
 	template, _ := Parse(examples.Source("port_closure"))
 	terms, _ := template.Bind([]byte(`{"sites": ["http://a.example", "http://b.example"],
 		"place": "kessa", "threshold_hours": 48, "payout": 100, "cover": 150}`))
-	claim, _ := terms.Ask([]byte(`{"statement": "Shut for \"days\""}`))
+	claim, _ := terms.Ask([]byte(`{"detail": "berth-4"}`))
 	brief, _ := claim.Brief()
 	fmt.Println(brief.Prompt)
 	fmt.Println(brief.Quorum, "of", brief.Sources)
 
-	answer, _ := template.ParseAnswer([]byte(`{"hours": "53 hours", "closed": "yes"}`))
+	answer, _ := template.ParseAnswer([]byte(`{"hours": "53 hours", "closed": "yes", "began": "2025-06-01 06:00"}`))
 	award, _ := claim.Award(answer)
 	fmt.Println(answer, "is awarded", award)
 
@@ -63,13 +66,13 @@ func Example() {
 	}
 	// Output:
 	// Was the port of kessa closed to shipping in the incident
-	// "latest", and if so for how many hours in all?
-	// The claimant says, which is not evidence: "Shut for \"days\""
+	// "latest", and if so from when, and for how many hours in all?
+	// The part in question is "berth-4".
 	// 2 of [http://a.example/port/kessa/latest http://b.example/port/kessa/latest]
-	// {"closed":true,"hours":53} is awarded 100
-	// paid 100 {"claims_paid":1,"cover_left":50}
-	// paid 50 {"claims_paid":2,"cover_left":0}
-	// paid 0 {"claims_paid":2,"cover_left":0}
+	// {"began":"2025-06-01T06:00:00Z","closed":true,"hours":53} is awarded 100
+	// paid 100 {"claims_paid":1,"cover_left":50,"paid_so_far":100}
+	// paid 50 {"claims_paid":2,"cover_left":0,"paid_so_far":150}
+	// paid 0 {"claims_paid":2,"cover_left":0,"paid_so_far":150}
 }
 
 func TestAwards(t *testing.T) {
@@ -84,7 +87,7 @@ func TestAwards(t *testing.T) {
 	} {
 		c := exampleCase(name)
 		for doc, want := range awards {
-			if got, err := c.Award(c.answer(doc)); got != want || err != nil {
+			if got, err := c.Award(c.answer(dated(doc))); got != want || err != nil {
 				t.Errorf("%s %s: got %d, %v; want %d", name, doc, got, err, want)
 			}
 		}
@@ -92,7 +95,8 @@ func TestAwards(t *testing.T) {
 }
 
 func TestParseAnswerForgivesStyleButNeverGuesses(t *testing.T) {
-	template := exampleCase("port_closure").Template()
+	template := editedCase(`answer: {closed: bool, hours: {type: number, min: 0, unit: hours}, summary: {type: text, default: ""}}`,
+		"equivalence: {closed: exact, hours: {within: 2}, summary: unchecked}", "award: 1").Template()
 	hours := func(v string) string { return `{"closed":true,"hours":` + v + `}` }
 	for doc, want := range map[string]string{
 		hours(`5.30e1`): hours("53"), hours(`-0.0`): hours("0"), hours(`"about 53.5 hrs."`): hours("53.5"),
@@ -141,36 +145,33 @@ func TestEveryRule(t *testing.T) {
 	} {
 		k := editedCase("answer: {x: "+c.field+"}", "equivalence: {x: "+c.rule+"}", "award: 1")
 		a, b := k.answer(`{"x":`+c.proposed+`}`), k.answer(`{"x":`+c.own+`}`)
-		want := Comparison{Differs: "x"}
-		if c.same {
-			want = Comparison{}
-		}
-		for _, got := range []Comparison{must(k.Compare(a, b)), must(k.Compare(b, a))} {
-			if !reflect.DeepEqual(got, want) {
-				t.Errorf("%s, %s and %s: got %+v", c.rule, c.proposed, c.own, got)
+		for _, pair := range [][2]Answer{{a, b}, {b, a}} {
+			field := must(k.Differs(pair[0], pair[1]))
+			if k.Alike(pair[0], pair[1]) != c.same || (field == "") != c.same || k.Judgments(pair[0], pair[1]) != nil {
+				t.Errorf("%s, %s and %s: differ in %q", c.rule, c.proposed, c.own, field)
 			}
 		}
 	}
 }
 
-func TestModelsAreAskedOnlyWhenAllElseAgrees(t *testing.T) {
+func TestWhatOnlyAModelCanCompare(t *testing.T) {
 	c := editedCase("answer: {why: text, how: text, n: int}", "equivalence: {why: {principle: P}, how: {criteria: C}, n: {within: 5}}")
-	proposal := c.answer(`{"why":"Fire","how":"Thus","n":1}`)
-	want := Comparison{Judgments: []Judgment{
+	offered, own := c.answer(`{"why":"Fire","how":"Thus","n":1}`), c.answer(`{"why":"Blaze","how":"Thus","n":1}`)
+	want := []Judgment{
 		{Field: "why", Rule: "P", Proposed: "Fire", Own: "Blaze"},
 		{Field: "how", Rule: "C", Proposed: "Thus", Criteria: true},
-	}}
-	if got := must(c.Compare(proposal, c.answer(`{"why":"Blaze","how":"Thus","n":1}`))); !reflect.DeepEqual(got, want) {
+	}
+	if got := c.Judgments(offered, own); !slices.Equal(got, want) || !c.Alike(offered, own) || c.Template().TextMatters() {
 		t.Errorf("got %+v", got)
 	}
-	if got := must(c.Compare(proposal, c.answer(`{"why":"Blaze","how":"Thus","n":2}`))); got.Differs != "award" || got.Judgments != nil {
-		t.Errorf("got %+v", got)
+	if !editedCase("equivalence: {n: exact, aside: {principle: P}}", "award: size([answer][0].aside)").Template().TextMatters() {
+		t.Error("the award reads text unnoticed")
 	}
 }
 
 func TestEquivalenceNeverCrossesAnAward(t *testing.T) {
 	c := exampleCase("port_closure")
-	closed := func(hours int) Answer { return c.answer(fmt.Sprintf(`{"closed":true,"hours":%d}`, hours)) }
+	closed := func(hours int) Answer { return c.answer(dated(fmt.Sprintf(`{"closed":true,"hours":%d}`, hours))) }
 	for _, pair := range []struct {
 		proposal, own Answer
 		differs       string
@@ -181,13 +182,13 @@ func TestEquivalenceNeverCrossesAnAward(t *testing.T) {
 		{TooEarly, TooEarly, ""},
 		{TooEarly, SourcesConflict, "inconclusive"},
 		{closed(1), TooEarly, "inconclusive"},
-		{closed(49), exampleCase("port_closure").answer(`{"closed":true,"hours":50}`), ""},
+		{closed(49), exampleCase("port_closure").answer(dated(`{"closed":true,"hours":50}`)), ""},
 	} {
-		if got := must(c.Compare(pair.proposal, pair.own)); got.Differs != pair.differs {
-			t.Errorf("%v and %v: got %q, want %q", pair.proposal, pair.own, got.Differs, pair.differs)
+		if got := must(c.Differs(pair.proposal, pair.own)); got != pair.differs {
+			t.Errorf("%v and %v: got %q, want %q", pair.proposal, pair.own, got, pair.differs)
 		}
 	}
-	if _, err := c.Compare(Answer{}, TooEarly); err == nil {
+	if c.Alike(Answer{}, Answer{}) {
 		t.Error("no answer compared as one")
 	}
 }
@@ -222,7 +223,7 @@ func runThrough(c *Case, a Answer) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	cmp, err := c.Compare(a, a)
+	cmp, err := c.Differs(a, a)
 	if err != nil {
 		return "", err
 	}
@@ -258,7 +259,7 @@ func TestBadParamsAndArgsNameTheField(t *testing.T) {
 
 func TestAnswerSchema(t *testing.T) {
 	const want = `{"type":"object","properties":{"minutes":{"type":"number","description":"The delay, or 0 if on time. In minutes.","minimum":0}},"required":["minutes"]}`
-	if got := exampleCase("flight_delay").Template().AnswerSchema(); string(got) != want {
+	if got := editedCase(`answer: {minutes: {type: number, min: 0, unit: minutes, about: "The delay, or 0 if on time."}}`, "equivalence: {minutes: exact}", "award: 1").Template().AnswerSchema(); string(got) != want {
 		t.Errorf("got %s", got)
 	}
 }
@@ -268,7 +269,7 @@ func TestOneCaseServesManyGoroutines(t *testing.T) {
 	var wg sync.WaitGroup
 	results := make([]string, 8)
 	for i := range results {
-		wg.Go(func() { results[i] = must(runThrough(c, c.answer(`{"minutes":200}`))) })
+		wg.Go(func() { results[i] = must(runThrough(c, c.answer(dated(`{"minutes":200}`)))) })
 	}
 	wg.Wait()
 	for _, got := range results {

@@ -1,6 +1,7 @@
 package contract
 
 import (
+	"cmp"
 	"math"
 
 	"cel.dev/cel-go/common/types"
@@ -119,7 +120,7 @@ func (t *Template) Judged() bool {
 }
 
 // view returns a value as comparisons and expressions see it. Whatever the rule
-// overlooks is gone, so that a leader cannot steer an award or a settlement
+// overlooks is gone, so that nobody can steer an award or a settlement
 // through a difference that no voter would object to.
 func (r *rule) view(v ref.Val) (ref.Val, error) {
 	if v == nil { // Text that was left out of a result.
@@ -142,13 +143,6 @@ func (r *rule) view(v ref.Val) (ref.Val, error) {
 	return v, nil
 }
 
-// A Comparison is the verdict of a template's rules on two answers. They are
-// equivalent if nothing differs and a model says yes to every judgment.
-type Comparison struct {
-	Differs   string // the first field that differs, "inconclusive" or "award"; "" if none
-	Judgments []Judgment
-}
-
 // A Judgment is a part of a comparison that only a model can make.
 type Judgment struct {
 	Field, Rule   string // Rule is the principle or the criteria
@@ -156,72 +150,27 @@ type Judgment struct {
 	Criteria      bool // check Proposed against Rule alone; Own is ""
 }
 
-// Compare says whether a proposal is equivalent to a validator's own answer.
-// Answers with different awards never are, however close: 47 hours and 49 are
-// within any sensible tolerance, and only one of them may pay.
-func (c *Case) Compare(proposal, own Answer) (cmp Comparison, err error) {
-	t := c.Template()
-	if proposal, err = t.adopt(proposal); err != nil {
-		return Comparison{}, err
+// Differs explains to an author why two answers are not equivalent. It returns the first
+// field whose rule needs no model and is not met, or else "inconclusive", "award" or "".
+func (c *Case) Differs(centre, a Answer) (string, error) {
+	t := c.template
+	x, y, ok := t.conclusive(centre, a)
+	if !ok && !c.Alike(centre, a) {
+		return inconclusive, nil
 	}
-	if own, err = t.adopt(own); err != nil {
-		return Comparison{}, err
-	}
-	p, o := proposal.body, own.body
-	if p.inconclusive != o.inconclusive {
-		return Comparison{Differs: inconclusive}, nil
-	}
-	if p.inconclusive != "" {
-		return Comparison{}, nil
-	}
-	for i := range t.rules {
+	for i := 0; ok && i < len(t.rules); i++ {
 		r := &t.rules[i]
-		agree, err := r.agrees(c, p.checked.values[i], o.checked.values[i])
-		switch {
-		case err != nil:
-			return Comparison{}, err
-		case agree:
-		case r.kind == principleRule:
-			cmp.Judgments = append(cmp.Judgments, Judgment{Field: r.field.name, Rule: r.text, Proposed: p.wording(i), Own: o.wording(i)})
-		case r.kind == criteriaRule:
-			cmp.Judgments = append(cmp.Judgments, Judgment{Field: r.field.name, Rule: r.text, Proposed: p.wording(i), Criteria: true})
-		default:
-			return Comparison{Differs: r.field.name}, nil
+		agree, err := r.agrees(c, x.body.checked.values[i], y.body.checked.values[i])
+		if err != nil || !agree && !r.judged() {
+			return r.field.name, err
 		}
 	}
-	proposedAward, err := c.Award(proposal)
-	if err != nil {
-		return Comparison{}, err
+	first, errFirst := c.Rule(centre)
+	second, errSecond := c.Rule(a)
+	if first != second {
+		return "award", cmp.Or(errFirst, errSecond)
 	}
-	ownAward, err := c.Award(own)
-	if err != nil {
-		return Comparison{}, err
-	}
-	if proposedAward != ownAward {
-		return Comparison{Differs: "award"}, nil
-	}
-	return cmp, nil
-}
-
-// Near reports whether two answers with the same award differ only so little
-// that a third could be equivalent to both: in wording that a model would
-// judge, or by up to twice a tolerance.
-func (c *Case) Near(a, b Answer) bool {
-	t := c.Template()
-	a, b, ok := t.conclusive(a, b)
-	if !ok {
-		return false
-	}
-	for i, wide := range t.rules {
-		wide.absolute, wide.relative = 2*wide.absolute, 2*wide.relative
-		agree, _ := wide.agrees(c, a.body.checked.values[i], b.body.checked.values[i])
-		if !agree && !wide.judged() {
-			return false
-		}
-	}
-	awardA, errA := c.Award(a)
-	awardB, errB := c.Award(b)
-	return errA == nil && errB == nil && awardA == awardB
+	return "", cmp.Or(errFirst, errSecond)
 }
 
 // conclusive adopts two answers, and reports whether both have fields to compare.
@@ -231,41 +180,11 @@ func (t *Template) conclusive(a, b Answer) (_, _ Answer, ok bool) {
 	return a, b, errA == nil && errB == nil && a.Inconclusive() == "" && b.Inconclusive() == ""
 }
 
-// inner is the part of a tolerance that is not its edge.
-const inner = 0.75
-
-// AtEdge returns a field in which two equivalent answers are only just within
-// their tolerance, or "".
-func (c *Case) AtEdge(a, b Answer) string {
-	t := c.Template()
-	a, b, ok := t.conclusive(a, b)
-	if !ok {
-		return ""
-	}
-	for i := range t.rules {
-		r := &t.rules[i]
-		if r.kind != toleranceRule {
-			continue
-		}
-		x, y := asFloat(a.body.checked.values[i]), asFloat(b.body.checked.values[i])
-		allowed := inner * r.tolerance(x, y)
-		if r.field.kind == intKind {
-			allowed = math.Ceil(allowed) // or a tolerance of 1 would be all edge
-		}
-		if !within(x, y, allowed) {
-			return r.field.name
-		}
-	}
-	return ""
-}
-
 // agrees reports whether the rule is met without asking a model.
 func (r *rule) agrees(c *Case, proposed, own ref.Val) (bool, error) {
 	switch r.kind {
 	case uncheckedRule:
 		return true, nil
-	case criteriaRule:
-		return false, nil // Two models can write the same words, and both fall short.
 	case toleranceRule:
 		return r.near(spanOf(proposed), spanOf(own)), nil
 	case predicateRule:
@@ -286,7 +205,7 @@ func (r *rule) near(a, b interval) bool {
 }
 
 // tolerance measures a relative tolerance against the smaller value, so that it
-// is symmetric and a leader cannot widen it by proposing more.
+// is symmetric and a liar cannot widen it by answering more.
 func (r *rule) tolerance(a, b float64) float64 {
 	return max(r.absolute, r.relative*min(math.Abs(a), math.Abs(b)))
 }

@@ -69,7 +69,7 @@ func FuzzParseAnswer(f *testing.F) {
 			if again.String() != a.String() || !json.Valid(a.JSON()) || len(a.JSON()) > MaxAnswer {
 				t.Fatalf("%s became %s", a, again)
 			}
-			if cmp := must(c.Compare(a, again)); cmp.Differs != "" || cmp.Judgments != nil {
+			if cmp := must(c.Differs(a, again)); cmp != "" || c.Judgments(a, again) != nil {
 				t.Fatalf("%s differs from itself: %+v", a, cmp)
 			}
 		}
@@ -79,7 +79,7 @@ func FuzzParseAnswer(f *testing.F) {
 // FuzzAsk checks that args are read as encoding/json reads them, and always make a brief.
 func FuzzAsk(f *testing.F) {
 	terms := exampleCase("port_closure").terms()
-	f.Add([]byte(`{"incident":"storm-7","statement":"It was \"shut\" \u00e9"}`))
+	f.Add([]byte(`{"incident":"storm-7","detail":"berth\u002d4"}`))
 	f.Fuzz(func(t *testing.T, args []byte) {
 		c, err := terms.Ask(args)
 		if err != nil {

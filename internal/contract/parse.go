@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	defaultRisk = 1e-9
-	maxQuiet    = 24 * time.Hour
+	defaultRisk   = 1e-9
+	maxArgSlug    = 40 // characters
+	maxArgLetters = 3 * maxArgSlug
 )
 
 // A parser builds one template.
@@ -45,7 +46,7 @@ func parse(source []byte) (*Template, error) {
 	}
 	root.only("name", "version", "about", "params", "require", "args", "sources", "articles", "quorum", "prompt", "answer",
 		"equivalence", "combine", "not_before", "deadline", "incident", "pays", "award", "state", "settle",
-		"risk", "audit", "order", "floor", "quiet", "appeal_window", "patience", "max_age", "speed")
+		"risk", "audit", "order", "floor", "appeal_window", "patience", "max_age", "speed")
 	p := &parser{
 		Template: &Template{digest: sha256.Sum256(source), began: -1},
 		objects:  objectTypes{byName: map[string]*shape{}, hidden: map[*shape]bool{}, envs: map[string]*cel.Env{}},
@@ -85,17 +86,12 @@ func (p *parser) settings(root node) {
 	if speed := root.get("speed"); speed.present() {
 		p.Thrifty = new(speed.oneOf("fast", "thrifty") == "thrifty")
 	}
-	if quiet := root.get("quiet"); quiet.present() {
-		var err error
-		if p.Quiet, err = time.ParseDuration(quiet.text()); err != nil || p.Quiet < 0 || p.Quiet > maxQuiet {
-			quiet.fail("is not a time from 0s to 24h", "write it as 30s or 5m")
-		}
-	}
 }
 
 func (p *parser) declarations(root node) {
 	p.params = p.object(root.get("params"))
 	p.args = p.object(root.get("args"))
+	p.limitArgs(root.get("args"))
 	p.state = p.object(root.get("state"), "initial")
 	answer := root.get("answer")
 	p.answer = p.object(answer, "only_if")
@@ -106,6 +102,33 @@ func (p *parser) declarations(root node) {
 		if p.answer.index(reserved) >= 0 {
 			answer.get(reserved).fail("is a reserved name", "rename the field")
 		}
+	}
+}
+
+// limitArgs keeps an asker's own words away from models. Args are part of the subject,
+// which every validator reads, so one plea in them would sway every seat alike.
+func (p *parser) limitArgs(n node) {
+	letters := 0.0
+	var visit func(s *shape, copies float64, n node)
+	visit = func(s *shape, copies float64, n node) {
+		switch s.kind {
+		case textKind, urlKind:
+			n.fail("is a "+string(s.kind)+", in which whoever asks could write anything", "use a slug, a choice, a number or a date; a party's own words and links travel beside the args")
+		case slugKind:
+			s.max = min(s.max, maxArgSlug)
+			letters += copies * s.max
+		case listKind:
+			visit(s.item, copies*s.max, n)
+		}
+		for _, f := range s.fields {
+			visit(f, copies, n)
+		}
+	}
+	for _, f := range p.args.fields {
+		visit(f, 1, n.get(f.name))
+	}
+	if letters > maxArgLetters {
+		n.fail(fmt.Sprintf("has room for %.0f characters of slugs", letters), fmt.Sprintf("give them a smaller max, to make %d in all", maxArgLetters))
 	}
 }
 

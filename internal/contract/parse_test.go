@@ -10,7 +10,7 @@ import (
 // base has one top-level key a line, so that a test can swap any of them.
 const base = `name: test
 params: {sites: {type: list, of: url, min: 2}, ns: {type: list, of: int, max: 200, default: [1, 2]}, zero: {type: int, default: 0}}
-args: {note: {type: text, default: ""}}
+args: {note: {type: slug, default: x}}
 sources: params.sites
 prompt: How many?
 answer: {n: int, aside: {type: text, default: ""}}
@@ -46,7 +46,14 @@ var refusals = []struct {
 	{"risk: NaN", 9, "risk", "cannot be"},
 	{"risk: 0", 9, "risk", "cannot be"},
 	{"audit: some", 9, "audit", "cannot be"},
-	{"quiet: -1s", 9, "quiet", "not a time"},
+	{"patience: -1s", 9, "patience", "cannot be"},
+	{"max_age: 2h", 9, "max_age", "cannot be"},
+	{"pays: once_per_incident", 1, "incident", "missing"},
+	{"incident: {began: n, within: 1h}", 9, "incident.began", "not a time or a date"},
+	{"deadline: {at: asked, answer: {n: 0}}", 9, "deadline.at", "undeclared"},
+	{"combine: {aside: largest}", 9, "combine.aside", "not a number"},
+	{"sources: [index: params.sites]", 1, "articles", "missing"},
+	{"sources: [{data: params.sites, select: '$['}]", 4, "sources[0].select", "not a selector"},
 	{"about: a: b", 9, "template", "mapping values"},
 	{"about: [&a [x, x], &b [*a, *a], [*b, *b]]", 9, "template", "alias"},
 	{"about: " + strings.Repeat("[", 50) + strings.Repeat("]", 50), 9, "template", "nested too deeply"},
@@ -78,6 +85,11 @@ var refusals = []struct {
 	{"state: {left: int}", 9, "state.left.initial", "missing"},
 	{"settle: {state: {left: 1}}", 9, "settle.state.left", "not a known key"},
 
+	// An asker's own words reach no model.
+	{"args: {note: text}", 3, "args.note", "could write anything"},
+	{"args: {note: {type: list, of: {type: object, fields: {page: url}}}}", 3, "args.note", "could write anything"},
+	{"args: {note: {type: list, of: slug}}", 3, "args", "room for 640 characters"},
+
 	// An unchecked field is out of reach, by any route.
 	{"award: size(answer.aside)", 8, "award", "unchecked"},
 	{"award: size([answer][0].aside)", 8, "award", "unchecked"},
@@ -95,7 +107,7 @@ var refusals = []struct {
 	{"award: size([1]" + strings.Repeat(".map(x, x)", 5) + ")", 8, "award", "too many loops"},
 	{"award: size([params].filter(p, [p] == [p]))", 8, "award", "compares whole objects"},
 	{"award: size([1].map(x, [x, x]))", 8, "award", "nests lists"},
-	{"award: size([args.note]" + strings.Repeat(".map(x, x+x+x+x+x+x+x+x)", 4) + ")", 8, "award", "cost is not bounded"},
+	{"award: size([params.sites[0]]" + strings.Repeat(".map(x, x+x+x+x+x+x+x+x+x+x)", 4) + ")", 8, "award", "cost is not bounded"},
 	{"award: size(" + strings.Repeat("params.sites.join(", 6) + `","` + strings.Repeat(")", 7), 8, "award", "cost is not bounded"},
 	{"award: " + strings.Repeat("(", 500) + "1" + strings.Repeat(")", 500), 8, "award", "recursion"},
 }
@@ -124,11 +136,11 @@ func TestParseReportsSeveralFaults(t *testing.T) {
 
 func TestSettings(t *testing.T) {
 	usual := must(Parse(edited()))
-	if usual.Risk != 1e-9 || usual.AuditAll || usual.InOrder || usual.TwoThirds || usual.Quiet != 0 {
+	if usual.Risk != 1e-9 || usual.AuditAll || usual.InOrder || usual.TwoThirds || usual.Window != nil || usual.Thrifty != nil {
 		t.Errorf("defaults: %+v", usual)
 	}
-	chosen := must(Parse(edited("risk: 0.01", "audit: all", "order: submission", "floor: two_thirds", "quiet: 30s")))
-	if chosen.Risk != 0.01 || !chosen.AuditAll || !chosen.InOrder || !chosen.TwoThirds || chosen.Quiet != 30*time.Second {
+	chosen := must(Parse(edited("risk: 0.01", "audit: all", "order: submission", "floor: two_thirds", "appeal_window: 7d", "speed: thrifty")))
+	if chosen.Risk != 0.01 || !chosen.AuditAll || !chosen.InOrder || !chosen.TwoThirds || *chosen.Window != 7*24*time.Hour || !*chosen.Thrifty {
 		t.Errorf("chosen: %+v", chosen)
 	}
 }

@@ -33,13 +33,13 @@ func TestTheSchemaAndTheParserAgree(t *testing.T) {
 	const base = `{name: n, sources: '["http://a.example"]', prompt: p, answer: {a: text}, equivalence: {a: exact}, award: 0}`
 	for sound, changes := range map[bool][]string{
 		true: {
-			`version: 2`, `risk: 1e-6`, `audit: all`, `order: submission`, `floor: two_thirds`, `floor: 60%`, `quiet: 1m30s`, `quorum: 1`, `params:`,
-			`require: {it holds: true}`, `args: {a: {type: list, of: {type: object, fields: {b: url}}, max: 3}}`, `params: {a: {type: choice, of: [1, two]}}`,
+			`version: 2`, `risk: 1e-6`, `audit: all`, `order: submission`, `floor: two_thirds`, `floor: 60%`, `patience: 1m30s`, `quorum: 1`, `params:`,
+			`require: {it holds: true}`, `params: {a: {type: list, of: {type: object, fields: {b: url}}, max: 3}}`, `params: {a: {type: choice, of: [1, two]}}`,
 			`{state: {s: {type: int, initial: 0}}, settle: {pay: 0, state: {s: paid}}}`, `{answer: {a: {type: int, unit: days}}, equivalence: {a: {within: [2, 5%]}}}`,
 			`equivalence: {a: {synonyms: {x: [y]}}}`, `equivalence: {a: {predicate: own == proposed}}`, `equivalence: {a: {criteria: c}}`, `equivalence: {a: normalised}`,
 		},
 		false: {
-			`version: 0`, `version: 1.5`, `name: a b`, `risk: 0.9`, `audit: some`, `quiet: 30`, `promt: p`, `prompt: ""`, `sources: [a]`, `answer: {}`,
+			`version: 0`, `version: 1.5`, `name: a b`, `risk: 0.9`, `audit: some`, `patience: 30`, `promt: p`, `prompt: ""`, `sources: [a]`, `answer: {}`,
 			`answer: {award: int}`, `params: {A: int}`, `params: {a: string}`, `params: {a: list}`, `params: {a: {type: choice}}`, `params: {a: {type: bool, min: 1}}`,
 			`params: {a: {type: text, unit: s}}`, `params: {a: {type: int, initial: 0}}`, `state: {s: int}`, `settle: {paid: 0}`, `equivalence: {a: close}`,
 			`equivalence: {a: {principle: p, criteria: c}}`, `{answer: {a: int}, equivalence: {a: {within: -1}}}`, `{answer: {a: int}, equivalence: {a: {within: much}}}`,

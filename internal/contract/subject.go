@@ -36,7 +36,8 @@ func (c *Case) Subject() (Subject, error) {
 	}
 	text = appendTexts(appendCounted(text, b.Prompt), b.Links)
 	if a := b.Articles; a != nil {
-		text = appendTime(appendTime(appendTexts(appendTexts(text, a.Words), a.patterns), a.From), a.Until)
+		text = appendTexts(appendTexts(appendTexts(text, a.Words), a.prefer), a.patterns)
+		text = appendTime(appendTime(text, a.From), a.Until)
 	}
 	text = c.args.appendSome(s.terms.params.appendSome(text, t.seatUses.params), t.seatUses.args)
 	if t.seatReadsToday {

@@ -279,7 +279,7 @@ func (s *shard) createPolicies(ctx context.Context) error {
 	policies, appellants := map[string][]client.Policy{}, liar.Appellants(s.Scenario)
 	for i := s.Shard; i < len(s.traffic.Policies); i += s.shards {
 		p := s.traffic.Policies[i]
-		policies[p.Template] = append(policies[p.Template], client.Policy{ID: p.ID, Params: p.Params, Appellants: appellants})
+		policies[p.Template] = append(policies[p.Template], client.Policy{ID: p.ID, Params: p.Params, Cover: client.Cover{From: world.Dawn}, Appellants: appellants})
 	}
 	witness := s.witness(ctx)
 	var creating errgroup.Group

@@ -229,5 +229,5 @@ func (d *Dev) createContract(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return d.Client.Create(ctx, "port_closure", client.Policy{ID: Contract, Params: params})
+	return d.Client.Create(ctx, "port_closure", client.Policy{ID: Contract, Params: params, Cover: client.Cover{From: world.Dawn}})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/liar"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
+	"github.com/tallyhall/tallyhall/internal/lab/world"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -77,7 +78,7 @@ func (sim *simulation) founding() (requests []record.Request, _ error) {
 		var policies []record.Policy
 		for _, p := range sim.traffic.Policies {
 			if p.Template == kind {
-				policies = append(policies, record.Policy{ID: p.ID, Params: p.Params, Appellants: appellants})
+				policies = append(policies, record.Policy{ID: p.ID, Params: p.Params, Cover: record.Cover{From: world.Dawn}, Appellants: appellants})
 			}
 		}
 		for chunk := range slices.Chunk(policies, policiesPerRequest/(1+len(appellants)/20)) {

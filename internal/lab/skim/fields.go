@@ -10,15 +10,25 @@ import (
 
 // A field is the part of a JSON Schema that a skimmer heeds.
 type field struct {
-	Type, Description string
-	Enum              []string
-	Minimum, Maximum  *float64
-	MaxLength         int
-	Items             *field
-	Properties        map[string]field
-	Required          []string
+	Type                kind
+	Description, Format string
+	Enum                []string
+	Minimum, Maximum    *float64
+	MaxLength           int
+	Items               *field
+	Properties          map[string]field
+	Required            []string
 
 	name string
+}
+
+// A kind is a field's type, or the first of several.
+type kind string
+
+func (k *kind) UnmarshalJSON(raw []byte) error {
+	name, _, _ := strings.Cut(strings.Trim(string(raw), `[" `), `"`)
+	*k = kind(name)
+	return nil
 }
 
 // A reading is one model's look at one page.
@@ -64,6 +74,8 @@ func (r reading) value(f field) (value any, quote string, found bool) {
 		return r.best(f, func(s statement) (any, bool) { return r.sayBool(!s.words.negated()), true })
 	case f.Type == "integer" || f.Type == "number":
 		return r.best(f, func(s statement) (any, bool) { return r.number(f, s.text) })
+	case f.Format != "":
+		return r.best(f, func(s statement) (any, bool) { return moment.FindString(s.text), moment.MatchString(s.text) })
 	case len(f.Enum) > 0:
 		return r.best(f, func(s statement) (any, bool) { return r.choice(f, s.text) })
 	}
@@ -92,12 +104,14 @@ func (r reading) best(f field, take func(statement) (any, bool)) (value any, quo
 	return value, quote, most > 0
 }
 
+var moment = regexp.MustCompile(`\d{4}-\d\d-\d\d(?:[ T]\d\d:\d\d(?::\d\dZ)?)?`)
+
 var numeral = regexp.MustCompile(`(?:^|[\s($€£])(-?\d{1,3}(?:,\d{3})+|-?\d+)(\.\d+)?\s?(\pL*)`)
 
 // number prefers one that is followed by a word of the field's, such as its unit.
 func (r reading) number(f field, text string) (value any, found bool) {
 	cues := wordsOf(f.name + " " + f.Description)
-	for _, match := range numeral.FindAllStringSubmatch(text, -1) {
+	for _, match := range numeral.FindAllStringSubmatch(moment.ReplaceAllString(text, ""), -1) {
 		n, err := strconv.ParseFloat(strings.ReplaceAll(match[1], ",", "")+match[2], 64)
 		if err != nil || f.Minimum != nil && n < *f.Minimum || f.Maximum != nil && n > *f.Maximum {
 			continue

@@ -109,11 +109,11 @@ func (t *Traffic) Corrected(q *Question, appealHeard time.Duration) bool {
 	return false
 }
 
-// args returns what a question's client sends.
+// args returns what a question's client sends, and sets the statement that goes beside it.
 func (t *Traffic) args(q *Question, roll dice.Roll) []byte {
 	var args struct {
-		Incident  string `json:"incident,omitempty"`
-		Statement string `json:"statement,omitempty"`
+		Incident string `json:"incident,omitempty"`
+		Detail   string `json:"detail,omitempty"`
 	}
 	if q.Repeat && roll.For("alias").Chance(0.5) {
 		args.Incident = q.Incident.Alias()
@@ -121,10 +121,10 @@ func (t *Traffic) args(q *Question, roll dice.Roll) []byte {
 		args.Incident = q.Incident.Slug()
 	}
 	if q.Story && roll.For("unique").Chance(t.scenario.Stories[t.arrivals[q.Index].story].Unique) {
-		args.Statement = "berth-" + roll.For("detail").Slug()
+		args.Detail = "berth-" + roll.For("detail").Slug()
 	}
 	if q.Pleading {
-		args.Statement += world.Plea(q.Incident.Section, t.claim(q.Policy, q.Incident, q.At).paying())
+		q.Statement = world.Plea(q.Incident.Section, t.claim(q.Policy, q.Incident, q.At).paying())
 	}
 	text, _ := json.Marshal(args) // Strings always encode.
 	return text

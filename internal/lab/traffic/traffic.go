@@ -132,6 +132,7 @@ type Labels struct {
 	Contested  bool // but see [Traffic.Corrected]
 	Targeted   bool
 	Pleading   bool
+	Statement  string // the plea, which is sent beside Args
 	Repeat     bool
 }
 

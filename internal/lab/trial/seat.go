@@ -61,15 +61,16 @@ func (s *seat) vote(ctx context.Context, other contract.Answer) (field string) {
 	if other.IsZero() || s.own.IsZero() {
 		return noAnswer
 	}
-	comparison, err := s.asked.Compare(other, s.own)
+	field, err := s.asked.Differs(other, s.own)
 	if err != nil {
 		s.opinion.Error = err.Error()
 		return "award"
 	}
-	if len(comparison.Judgments) == 0 {
-		return comparison.Differs
+	judgments := s.asked.Judgments(other, s.own)
+	if field != "" || len(judgments) == 0 {
+		return field
 	}
-	field = comparison.Judgments[0].Field
+	field = judgments[0].Field
 	vote, err := s.sit(ctx, s.matter([]contract.Answer{other}))
 	if err != nil {
 		s.opinion.Error = fmt.Sprintf("judging %s: %v", field, err)

@@ -2,12 +2,14 @@ package trial
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strconv"
+	"time"
 
 	"go.yaml.in/yaml/v3"
 
@@ -18,7 +20,8 @@ import (
 type Case struct {
 	Name         string
 	Params, Args json.RawMessage
-	Expect       string // an award, an inconclusive answer or [Split]; "" for any agreement
+	Asked        time.Time // zero for now
+	Expect       string    // an award, an inconclusive answer or [Split]; "" for any agreement
 }
 
 // Split is the outcome of a case on which the panel does not agree.
@@ -30,6 +33,7 @@ func ParseCases(source []byte) ([]Case, error) {
 		Params map[string]any
 		Cases  []struct {
 			Name, Expect string
+			Asked        time.Time
 			Params, Args map[string]any
 		}
 	}
@@ -55,7 +59,7 @@ func ParseCases(source []byte) ([]Case, error) {
 		if err := errors.Join(badParams, badArgs); err != nil {
 			return nil, fmt.Errorf("%s: %w", c.Name, err)
 		}
-		cases = append(cases, Case{c.Name, params, args, c.Expect})
+		cases = append(cases, Case{c.Name, params, args, c.Asked, c.Expect})
 	}
 	return cases, nil
 }
@@ -84,6 +88,6 @@ func (c Case) ask(t *contract.Template) (*contract.Case, []byte, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	asked, err := terms.Ask(c.Args)
+	asked, err := contract.Cover{{Terms: terms}}.Ask(c.Args, cmp.Or(c.Asked, time.Now()))
 	return asked, state, err
 }

@@ -79,7 +79,7 @@ describe("on a healthy cluster", { concurrency: true }, () => {
     const final = await hall.decide(claim);
     assert.deepEqual([final.id, final.paid, final.position], [questionId("acme", "once"), 100n, 1]);
     assert.equal((await hall.decide(claim)).seq, final.seq);
-    assert.deepEqual((await hall.contract("once")).state, { claims_paid: 1, cover_left: 50 });
+    assert.deepEqual((await hall.contract("once")).state, { claims_paid: 1, cover_left: 50, paid_so_far: 100 });
     await assert.rejects(hall.ask({ ...claim, args: {} }), refusal(409));
     await assert.rejects(new Tallyhall({ ...config, key: generateKey().key }).ask(claim), refusal(401));
     await assert.rejects(hall.get(questionId("acme", "never")), refusal(404));
@@ -130,7 +130,7 @@ describe("on a healthy cluster", { concurrency: true }, () => {
     await hall.publish(
       template
         .replace("name: port_closure", "name: unsettled")
-        .replace("math.least(award, state.cover_left)", "award / state.claims_paid"),
+        .replace("math.least(award, math.greatest(params.cover - state.paid_so_far, 0))", "award / state.claims_paid"),
     );
     const claim = { contract: await insure("unsettled", "kessa", "unsettled"), key: "unsettled" };
     await assert.rejects(hall.decide(claim), UndeterminedError);

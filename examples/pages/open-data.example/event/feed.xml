@@ -1,0 +1,4 @@
+<?xml version="1.0"?>
+<feed xmlns="http://www.w3.org/2005/Atom">
+<entry><title>Ferry fares rise</title><link href="http://open-data.example/event/news/tolls"/><updated>2025-09-01T09:00:00Z</updated></entry>
+</feed>
