@@ -26,10 +26,10 @@ func (h *Hall) Books() *accounts.Books { return h.books }
 func (h *Hall) Shut() bool { return h.steering.Swamped() || h.clock.lagging() }
 
 // Vet returns what the next block would say to a request, its signature aside.
-func (h *Hall) Vet(r *record.Request) *Refusal { return h.VetApart(r)() }
+func (h *Hall) Vet(r *record.Request) *Refusal { return h.books.Vet(r, intake{h}) }
 
 // VetApart is [Hall.Vet] in two steps, of which the second may run beside Apply.
-func (h *Hall) VetApart(r *record.Request) (finish func() *Refusal) {
+func (h *Hall) VetApart(r *record.Request) (finish func(locked func(look func())) *Refusal) {
 	return h.books.VetApart(r, intake{h})
 }
 
