@@ -26,12 +26,12 @@ be kept and a few that must not. We again studied half, and scored the other hal
 |---|---|---|---|---|
 | go-readability | 0.866 | 0.889 | 29 | 189, 25 |
 | go-trafilatura, whose own test this is | 0.905 | 0.913 | 15 | 327, 48 |
-| ours | 0.890 | 0.938 | 12, and 4 with an error | 306, 38 |
+| ours | 0.889 | 0.938 | 12, and 4 with an error | 305, 38 |
 
 | time for a page, on one core of a busy machine | the lab's pages | news pages |
 |---|---|---|
 | the old reader | 0.04 ms | 2.1 ms |
-| ours | LABMS ms | 1.9 ms |
+| ours | 0.26 ms | 1.9 ms |
 | go-readability | 2.1 ms | 5.3 ms |
 | go-trafilatura | 21 ms | 18 ms |
 
@@ -52,7 +52,7 @@ expect a little less on others. Most of what it adds to the benchmark's text is 
 - An `<article>` with the headline need not hold the article. Some hold only the summary.
 
 **Still weak.** A page that sends its headline and summary, and leaves the rest to a script or a subscription, is read as a short
-article, and not marked `cut`. Live entries in a class called `comment` are taken for readers' comments. Walls are known by their
+article, and marked `cut` only if its markup owns to a paywall. Live entries in a class called `comment` are taken for readers' comments. Walls are known by their
 vendors' marks and by phrases, mostly English, and were tried only on pages that we wrote.
 
 ## Bombs

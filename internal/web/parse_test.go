@@ -74,11 +74,12 @@ func TestNothingToRead(t *testing.T) {
 
 func TestCuttingIsNeverSilent(t *testing.T) {
 	for contentType, body := range map[string]string{
-		"text/html":             strings.Repeat("港", MaxText),
-		"application/xhtml+xml": "<p>News." + strings.Repeat("<b>", 1000) + "More.",
-		"application/json":      strings.Repeat("1234567\n", MaxText/8+1),
-		"text/xml":              "<r>" + strings.Repeat("<a>1234</a>", MaxText/8+1) + "</r>",
-		"text/csv":              strings.Repeat("kessa,6.4\n", MaxText),
+		"text/html":                strings.Repeat("港", MaxText),
+		"application/xhtml+xml":    "<p>News." + strings.Repeat("<b>", 1000) + "More.",
+		"application/json":         strings.Repeat("1234567\n", MaxText/8+1),
+		"text/xml":                 "<r>" + strings.Repeat("<a>1234</a>", MaxText/8+1) + "</r>",
+		"text/html; charset=utf-8": `<script type="application/ld+json">{"isAccessibleForFree": "False"}</script><h1>Storm</h1><p>It began on Monday.`,
+		"text/csv":                 strings.Repeat("kessa,6.4\n", MaxText),
 	} {
 		page := Parse(source.Request{}, []byte(body), contentType)
 		if page.Err() != nil || !page.Cut || len(page.Text) > MaxText || !utf8.ValidString(page.Text) {

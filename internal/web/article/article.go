@@ -20,8 +20,11 @@ type Article struct {
 	Headline            string
 	Text                string // the headline, and then a paragraph or a table's row to a line
 	Published, Modified time.Time
-	Cut                 bool // the page nests so deeply that its end was not read
+	Cut                 bool // it is only a preview, or nests so deeply that its end was not read
 }
+
+// maxPreview is the most that a paywall is taken to show, in bytes. Many send the whole article all the same.
+const maxPreview = 2000
 
 // Read returns the article on a page in UTF-8. If the page is a wall or a shell,
 // the error is that [source.Reason].
@@ -37,6 +40,7 @@ func Read(page []byte) (Article, error) {
 	if err := o.obstacle(page, a); err != nil {
 		return Article{}, err
 	}
+	a.Cut = a.Cut || o.head.isForSubscribers && len(a.Text) <= maxPreview
 	a.Published, a.Modified = o.dates(chosen)
 	return a, nil
 }

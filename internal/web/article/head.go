@@ -20,8 +20,9 @@ type head struct {
 	published, modified [places]time.Time
 	tries               int // to read one
 
-	isArticle bool
-	scripts   bool
+	isForSubscribers bool
+	isArticle        bool
+	scripts          bool
 }
 
 // The places where a date may be stated, the most trusted first.
@@ -73,7 +74,10 @@ func (h *head) readScript(script []byte, isLinkedData bool) {
 	}
 	h.keepFirst(&h.published[place], valueAfter(script, `"datePublished"`))
 	h.keepFirst(&h.modified[place], valueAfter(script, `"dateModified"`))
+	h.isForSubscribers = h.isForSubscribers || isLinkedData && notFree.Match(script)
 }
+
+var notFree = regexp.MustCompile(`"isAccessibleForFree"\s*:\s*"?[Ff]alse`)
 
 var quotedValue = regexp.MustCompile(`^\s*:\s*"([^"]{0,60})"`)
 
