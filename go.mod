@@ -4,6 +4,7 @@ go 1.26.8
 
 require (
 	cel.dev/cel-go v0.33.4
+	filippo.io/age v1.3.2
 	github.com/antchfx/xmlquery v1.6.0
 	github.com/antchfx/xpath v1.4.1
 	github.com/cockroachdb/datadriven v1.0.3-0.20250407164829-2945557346d5
@@ -30,6 +31,8 @@ require (
 	golang.org/x/sys v0.50.0
 	golang.org/x/time v0.12.0
 )
+
+require filippo.io/hpke v0.4.0 // indirect
 
 require (
 	github.com/jolestar/go-commons-pool/v2 v2.1.2 // indirect

@@ -91,7 +91,7 @@ func found(t *testing.T) (_ founders, step string) {
 	}
 	f.run("init ada --dir ada --addr host:1 --family other", "error: already holds a validator's keys")
 
-	charter := "found charter shared --name harbour --time 2025-06-01T12:00:00Z --appeal-window 1s --admin admin=" + f.run("app keygen admin.key", "") + " "
+	charter := "found charter shared --name harbour --time 2025-06-01T12:00:00Z --set appeal_window=1s --admin admin=" + f.run("app keygen admin.key", "") + " "
 	f.run(charter+strings.Join(cards[:3], " "), "error: 4 to 4096 validators, not 3")
 	f.run(charter+strings.Join(cards, " ")+" "+cards[0], "error: the cards of ada and ada have the same name")
 	f.run(charter+strings.Join(cards, " ")+" ada/settings.json", "error: not a validator's card")

@@ -17,14 +17,14 @@ import (
 func stepCommand(away *[]string) *cobra.Command {
 	return asOperator(&cobra.Command{
 		Use:   "step FOLDER --dir DIR --charter ID",
-		Short: "Speak in the open round; after the last, give DIR its share and make it ready to run",
+		Short: "By hand: speak in the open round; after the last, give DIR its share and make it ready to run",
 	}, func(p printer, dir string, folder *founding.Folder) error {
 		stepped, err := founding.Step(dir, folder, *away...)
 		if err != nil {
 			return err
 		}
 		return p.print(stageOf(folder, nil), func() {
-			if folder.Change != nil && folder.Round() == founding.Dealing {
+			if folder.Change != nil && (folder.Round() == founding.Dealing || !folder.Change.Reshares()) {
 				describeChange(p.out, folder.Ceremony)
 			}
 			fmt.Fprintln(p.out, afterStep(stepped, dir, folder))
@@ -40,6 +40,8 @@ func afterStep(stepped founding.Stepped, dir string, folder *founding.Folder) st
 		return fmt.Sprintf("%s has no say in the round %q. Step again once it is closed.", stepped.Name, folder.Round())
 	case h == nil:
 		return fmt.Sprintf("These keys leave with epoch %d. Keep the node running until it stops by itself, and then destroy %s and its backups.", folder.Change.Epoch, dir)
+	case folder.Change != nil && !folder.Change.Reshares():
+		return fmt.Sprintf("Epoch %d is signed, and leaves every share as it is.", folder.Change.Epoch)
 	case h.First.Digest != folder.Conclusion().Epoch.Digest:
 		return fmt.Sprintf("%s holds its share of epoch %d. Its node needs no restart.", stepped.Name, folder.Change.Epoch)
 	case folder.Change != nil:
@@ -52,7 +54,7 @@ func afterStep(stepped founding.Stepped, dir string, folder *founding.Folder) st
 func closeCommand() *cobra.Command {
 	return onFolder(&cobra.Command{
 		Use:   "close FOLDER",
-		Short: "End the open round with the messages that have come; one person does this",
+		Short: "By hand: end the open round with the messages that have come; one person does this",
 	}, func(p printer, folder *founding.Folder) error {
 		minutes, missing := folder.Gather()
 		if err := folder.Close(minutes); err != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/cli/explain"
 	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/founding"
+	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
@@ -24,12 +25,12 @@ func init() { register(groupRun, changeCommand) }
 
 func changeCommand() *cobra.Command {
 	cmd := parent("change", "Change a network's validators or settings together with its other operators",
-		proposeCommand(), changeStatusCommand(), changeStepCommand(), closeCommand(), mendCommand(), submitCommand())
+		proposeCommand(), changeJoinCommand(), changeStatusCommand(), settingsCommand(), mendCommand(), changeStepCommand(), closeCommand(), submitCommand())
 	cmd.Long = `Change a running network through a FOLDER that all its operators can read and write.
 
-One of them proposes the change, and the others read it with status. In each of four
-rounds every operator, old or new, runs step, and then one runs close. After a last
-step, anyone submits it. Until then nothing has changed. See docs/OPERATING.md.`
+One of them proposes the change, and each runs join, which does the rest. For a folder that
+is carried by hand, step, close and submit take the same steps one at a time.
+See docs/OPERATING.md.`
 	return cmd
 }
 
@@ -41,7 +42,10 @@ func proposeCommand() *cobra.Command {
 		Use:   "propose FOLDER --dir DIR",
 		Short: "Write the charter of the next epoch; the same change always gives the same",
 		Long: `Write the charter of the epoch after the newest that the validator in DIR has seen, and
-print its id. Each flag may be given several times. With none, only the shares are renewed.`,
+print its id. Each flag may be given several times.
+
+A change that keeps the validators and their keys needs only their signatures. Any
+other also gives out new shares of the seal's key.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			if change.Add, err = readCards(add); err != nil {
@@ -62,11 +66,43 @@ print its id. Each flag may be given several times. With none, only the shares a
 	flags.StringSliceVar(&change.Remove, "remove", nil, "a validator that is to leave")
 	flags.StringArrayVar(&replace, "replace", nil, "a new card, for the validator of the same name")
 	flags.StringToStringVar(&change.Move, "move", nil, "a validator, and its new HOST:PORT")
-	flags.StringToStringVar(&change.Set, "set", nil, "committee, appeal_window, max_appeals, max_rounds, max_open or outage_limit, and its new value")
+	flags.StringToStringVar(&change.Set, "set", nil, "a setting and its new value; tallyhall change settings lists them")
+	flags.IntVar(&change.Upgrade, "upgrade", 0, "the version of the rules to switch to, once all run a release that knows it")
+	flags.BoolVar(&change.Reshare, "reshare", false, "renew the shares of the seal's key, though the validators stay the same")
 	flags.StringToStringVar(&change.Admins, "admin", nil, "an application that may enrol others, and its new public key")
 	flags.StringSliceVar(&change.DropAdmins, "drop-admin", nil, "an administrator that is to sign nothing more")
 	jsonFlag(cmd)
 	require(cmd, "dir")
+	return cmd
+}
+
+func settingsCommand() *cobra.Command {
+	var dir string
+	cmd := dirFlag(&cobra.Command{
+		Use:   "settings --dir DIR",
+		Short: "List the network's settings, as of the newest epoch that the validator has seen",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			h, err := home.Load(dir)
+			if err != nil {
+				return err
+			}
+			chain, _, err := h.Epochs()
+			if err != nil {
+				return err
+			}
+			values := map[string]string{}
+			for name, setting := range founding.Settings(&chain.Last().Hall) {
+				values[name] = fmt.Sprint(reflect.ValueOf(setting).Elem())
+			}
+			return printerOf(cmd).print(values, func() {
+				for _, name := range slices.Sorted(maps.Keys(values)) {
+					fmt.Fprintf(cmd.OutOrStdout(), "%s=%s\n", name, values[name])
+				}
+			})
+		},
+	}, &dir)
+	jsonFlag(cmd)
 	return cmd
 }
 
@@ -128,7 +164,12 @@ func describeChange(w io.Writer, c *founding.Ceremony) {
 		}
 	}
 	describeAdmins(w, before.Hall.Applications, after.Hall.Applications)
-	fmt.Fprintln(w, "  give every validator a new share of the seal's key, which stays the same")
+	if after.Version != before.Version {
+		fmt.Fprintf(w, "  switch from version %d of the rules to version %d, and halt every node that does not know it\n", before.Version, after.Version)
+	}
+	if c.Change.Reshares() {
+		fmt.Fprintln(w, "  give every validator a new share of the seal's key, which stays the same")
+	}
 	fmt.Fprintf(w, "There would be %d validators, where there are %d. The log would need %d of them, and any %d could seal.\n",
 		after.Size(), before.Size(), after.Supermajority(), seal.Threshold(after.Size()))
 	runs := map[string]int{}
@@ -166,7 +207,7 @@ func submitCommand() *cobra.Command {
 	var timeout time.Duration
 	cmd := &cobra.Command{
 		Use:   "submit FOLDER --node URL",
-		Short: "Hand a signed change to a node, and wait until its epoch has begun; anyone can",
+		Short: "By hand: give a signed change to a node, and wait until its epoch has begun; anyone can",
 	}
 	cmd.Flags().StringSliceVar(&nodes, "node", nil, "the URL of a node that is staying")
 	cmd.Flags().DurationVar(&timeout, "timeout", 2*time.Minute, "when to give up")

@@ -27,8 +27,9 @@ func doctorCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "doctor --dir DIR",
 		Short: "Check a validator's model, web access, peers, share, clock and disk",
-		Long: `Doctor checks what a validator needs, whether or not it is running. It makes one call
-to each model. Run it as the validator's user, and with the same environment.
+		Long: `Doctor checks what a validator needs, whether or not it is running, and also before it
+has joined a network. It makes one call to each model.
+Run it as the validator's user, and with the same environment.
 
 It exits 0 if the validator can work, also with warnings, and 1 if not.`,
 		Args: cobra.NoArgs,
@@ -56,7 +57,11 @@ It exits 0 if the validator can work, also with warnings, and 1 if not.`,
 }
 
 func examineValidator(cmd *cobra.Command, dir, page string) []doctor.Finding {
-	h, err := home.Load(dir)
+	load := home.Load
+	if _, err := os.Stat(filepath.Join(dir, home.KeysFile)); errors.Is(err, os.ErrNotExist) {
+		load = home.LoadSettings
+	}
+	h, err := load(dir)
 	if err != nil {
 		return []doctor.Finding{{Check: "settings", Verdict: doctor.Failure, Detail: err.Error()}}
 	}

@@ -15,58 +15,78 @@ import (
 func init() { register(groupRun, foundCommand) }
 
 func foundCommand() *cobra.Command {
-	cmd := parent("found", "Found a network together with other operators", charterCommand(), stepCommand(new([]string)), closeCommand(), mendCommand(), foundStatusCommand())
+	cmd := parent("found", "Found a network together with other operators",
+		foundJoinCommand(), foundStatusCommand(), mendCommand(), charterCommand(), stepCommand(new([]string)), closeCommand())
 	cmd.Long = `Found a network through a FOLDER that all its operators can read and write.
 
-One of them writes the charter. In each of four rounds every founder runs step, and
-then one runs close. A last step makes a validator ready to run. See docs/OPERATING.md.`
+Each runs join, which does everything. For a folder that is carried by hand, charter, step
+and close take the same steps one at a time. See docs/OPERATING.md.`
 	return cmd
 }
 
+// charterFlags are all that founders must agree on, besides their cards.
+type charterFlags struct {
+	name, when       string
+	admins, settings map[string]string
+}
+
+func (c *charterFlags) flags(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&c.name, "name", "", "the network's name")
+	flags.StringVar(&c.when, "time", "", "when the network begins (default: when the first founder comes)")
+	flags.StringToStringVar(&c.admins, "admin", nil, "an application that may enrol others, and its public key")
+	flags.StringToStringVar(&c.settings, "set", nil, "a setting and its value, such as appeal_window=2h")
+	jsonFlag(cmd)
+	require(cmd, "name", "admin")
+}
+
+// usualConfig returns the settings of a network of this size that has chosen none.
+func usualConfig(validators int) hall.Config {
+	rules, _ := hall.RulesNamed(hall.DefaultRules) // which exist
+	return hall.DefaultConfig(make([]hall.Member, validators), rules)
+}
+
+func (c *charterFlags) charter(cmd *cobra.Command, cards []string) (charter founding.Charter, err error) {
+	charter = founding.Charter{Name: c.name, Hall: usualConfig(len(cards)), CheckpointEvery: time.Minute}
+	if c.when != "" {
+		charter.Time, err = time.Parse(time.RFC3339, c.when)
+		if err != nil || charter.Time.After(time.Now()) {
+			return charter, misused(cmd, errors.New("--time is a moment that has passed, such as 2026-01-02T15:00:00Z"))
+		}
+	}
+	if err := founding.Set(&charter.Hall, c.settings); err != nil {
+		return charter, misused(cmd, err)
+	}
+	for name, text := range c.admins {
+		admin, err := founding.Admin(name, text)
+		if err != nil {
+			return charter, misused(cmd, err)
+		}
+		charter.Hall.Applications = append(charter.Hall.Applications, admin)
+	}
+	charter.Cards, err = readCards(cards)
+	return charter, err
+}
+
 func charterCommand() *cobra.Command {
-	charter := founding.Charter{CheckpointEvery: time.Minute}
-	var when, rulesName string
-	var admins map[string]string
-	var window time.Duration
+	var terms charterFlags
 	cmd := &cobra.Command{
-		Use:   "charter FOLDER CARD... --name NAME --time TIME --admin APP=KEY",
-		Short: "Put the founders' cards and settings into a charter; the same ones always give the same",
+		Use:   "charter FOLDER CARD... --name NAME --admin APP=KEY",
+		Short: "By hand: put the founders' cards and settings into a charter, and print its id",
 		Args:  cobra.MinimumNArgs(2),
-		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			if charter.Time, err = time.Parse(time.RFC3339, when); err != nil || charter.Time.After(time.Now()) {
-				return misused(cmd, errors.New("--time is a moment that has passed, such as 2026-01-02T15:00:00Z"))
-			}
-			rules, err := hall.RulesNamed(rulesName)
+		RunE: func(cmd *cobra.Command, args []string) error {
+			charter, err := terms.charter(cmd, args[1:])
 			if err != nil {
-				return misused(cmd, err)
-			}
-			charter.Hall = hall.DefaultConfig(make([]hall.Member, len(args[1:])), rules)
-			charter.Hall.AppealWindow = window
-			for name, text := range admins {
-				admin, err := founding.Admin(name, text)
-				if err != nil {
-					return misused(cmd, err)
-				}
-				charter.Hall.Applications = append(charter.Hall.Applications, admin)
-			}
-			if charter.Cards, err = readCards(args[1:]); err != nil {
 				return err
 			}
-			folder, err := founding.Convene(args[0], charter)
+			folder, err := founding.Meet(args[0], charter)
 			if err != nil {
 				return err
 			}
 			return printerOf(cmd).print(stageOf(folder, nil), func() { fmt.Fprintln(cmd.OutOrStdout(), folder.ID) })
 		},
 	}
-	flags := cmd.Flags()
-	flags.StringVar(&charter.Name, "name", "", "the network's name")
-	flags.StringVar(&when, "time", "", "when the network begins; choose it once all the cards are in")
-	flags.StringToStringVar(&admins, "admin", nil, "an application that may enrol others, and its public key")
-	flags.StringVar(&rulesName, "rules", hall.DefaultRules, "ladder or plain")
-	flags.DurationVar(&window, "appeal-window", hall.DefaultConfig(nil, hall.Rules{}).AppealWindow, "how long an outcome is open to appeal")
-	jsonFlag(cmd)
-	require(cmd, "name", "time", "admin")
+	terms.flags(cmd)
 	return cmd
 }
 

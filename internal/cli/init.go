@@ -15,19 +15,25 @@ func init() { register(groupRun, initCommand) }
 
 func initCommand() *cobra.Command {
 	var dir, addr string
+	var encrypt bool
 	var member hall.Member
 	var settings home.Settings
 	cmd := &cobra.Command{
 		Use:   "init NAME --dir DIR --addr HOST:PORT --family FAMILY",
 		Short: "Make a validator's keys, and its public card",
 		Long: `Make a validator's keys and settings in DIR. They never leave it. Give the other
-operators DIR/NAME.card, and then see: tallyhall found, or tallyhall change`,
+operators DIR/NAME.card, and then see: tallyhall found join, or tallyhall change join`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			member.Operator = cmp.Or(member.Operator, args[0])
 			founder, err := founding.NewFounder(args[0], member, addr)
 			if err != nil {
 				return err
+			}
+			if encrypt {
+				if err := home.NewVault(dir); err != nil {
+					return err
+				}
 			}
 			card, err := founding.Init(dir, founder, settings)
 			if err != nil {
@@ -48,6 +54,7 @@ operators DIR/NAME.card, and then see: tallyhall found, or tallyhall change`,
 	flags.StringVar(&settings.Web.Proxy, "proxy", "", "a proxy to fetch pages through")
 	flags.StringVar(&settings.Web.Contact, "web-contact", "", "where a site's owner can reach you, such as mailto:ops@example.com; it goes in the User-Agent")
 	flags.IntVar(&settings.Slots, "slots", 64, "how many pages its model can read at once")
+	flags.BoolVar(&encrypt, "encrypt", false, "encrypt its keys, with the passphrase in the file that $"+home.PassphraseVariable+" names")
 	jsonFlag(cmd)
 	require(cmd, "dir", "addr", "family")
 	return cmd

@@ -57,8 +57,9 @@ func Run(program *cobra.Command) int {
 
 func root() *cobra.Command {
 	root := &cobra.Command{
-		Use:   "tallyhall",
-		Short: "One final answer to a judgment question, that no single model, source or operator decided",
+		Use:     "tallyhall",
+		Version: version(),
+		Short:   "One final answer to a judgment question, that no single model, source or operator decided",
 		Long: `Tallyhall gives one final answer to a judgment question, that no single model,
 source or operator decided. To see it work, run: tallyhall demo`,
 	}

@@ -112,9 +112,9 @@ func read(file []byte) (*Epoch, []Signature, error) {
 		return nil, nil, fmt.Errorf("not an epoch's document: %w", err)
 	}
 	e := &Epoch{Digest: d.Digest()}
-	if common.Version != Version {
+	if unknown := CheckVersion(common.Version); unknown != nil {
 		e.Version, e.Number, e.Previous, e.Validators = common.Version, common.Number, common.Previous, common.Validators
-		return e, d.Signatures, fmt.Errorf("epoch %d is of version %d: %w, only those of version %d; run a release that does", e.Number, e.Version, ErrUnknownRules, Version)
+		return e, d.Signatures, fmt.Errorf("epoch %d: %w", e.Number, unknown)
 	} else if err := strictjson.Unmarshal(d.Epoch, e); err != nil {
 		return nil, nil, fmt.Errorf("not an epoch's document: %w", err)
 	}

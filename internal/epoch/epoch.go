@@ -21,10 +21,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
 
-// Version numbers all that nodes must compute alike. A change that could give
-// another state from the same log needs a new one.
-const Version = 1
-
 // An Epoch is a set of validators with its settings. It is never modified.
 //
 // Hall.Members, Validators and Seal.Members are indexed by validator. A number
@@ -133,10 +129,12 @@ func (e *Epoch) Check() error {
 // Allows reports why next cannot follow e, whoever signs it. It does not look
 // at the seal's new shares, so a draft can be checked before they exist.
 func (e *Epoch) Allows(next *Epoch) error {
-	if err := cmp.Or(e.precedes(next), next.Check()); err != nil {
+	if err := cmp.Or(e.precedes(next), CheckVersion(next.Version), next.Check()); err != nil {
 		return err
 	}
 	switch {
+	case next.Version < e.Version:
+		return fmt.Errorf("it goes back to version %d of the rules, which may not know the state of version %d", next.Version, e.Version)
 	case next.Seal.Key != e.Seal.Key:
 		return errors.New("it changes the seal's public key, which would void every proof")
 	case next.Hall.Rules != e.Hall.Rules:

@@ -10,7 +10,7 @@ import (
 // signed, three honest validators would hold shares, and a seal needs four.
 func TestAClerkCannotPassOffTheCheatedAsAbsent(t *testing.T) {
 	w := found(t, 7)
-	w.propose(Change{})
+	w.propose(Change{Reshare: true})
 	w.hold(tricks{"v000": func(m *message) { wrong(5)(m); wrong(6)(m) }})
 	w.speak(nil)
 	w.check(os.Remove(w.MessageFile("v005")))
@@ -53,7 +53,7 @@ func TestAClerkCannotTakeTheSharesAwayWithTheFolder(t *testing.T) {
 // Its node could not read the share, while the same user's doctor would find it.
 func TestAStepIsRefusedToAnyoneButTheDirectorysOwner(t *testing.T) {
 	w := found(t, 4)
-	w.propose(Change{})
+	w.propose(Change{Reshare: true})
 	if os.Chown(w.dirs["v002"], os.Geteuid()+1, -1) != nil {
 		t.Skip("only root could write in another's directory")
 	}

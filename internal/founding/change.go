@@ -17,7 +17,7 @@ import (
 // A Change is the charter of a network's next epoch. It lists only what will
 // differ, so that a person can read all of it.
 type Change struct {
-	Version  int    `json:"version"`
+	Version  int    `json:"version"` // of the rules before it
 	Network  string `json:"network"`
 	Epoch    uint64 `json:"epoch"`    // that it would begin
 	Previous string `json:"previous"` // the digest of the one before
@@ -27,16 +27,22 @@ type Change struct {
 	Remove  []string          `json:"remove,omitempty"`  // by name
 	Move    map[string]string `json:"move,omitempty"`    // new addresses, by name
 	Set     map[string]string `json:"set,omitempty"`     // see [Settings]
+	Upgrade int               `json:"upgrade,omitempty"` // to this version of the rules
+	Reshare bool              `json:"reshare,omitempty"` // even if the validators and their keys stay
 
 	Admins     map[string]string `json:"admins,omitempty"` // new administrators, or new keys for them, in hexadecimal
 	DropAdmins []string          `json:"drop_admins,omitempty"`
 }
 
+// Reshares reports whether the change gives out new shares of the seal's key. One that
+// does not has only the last round of a ceremony, in which the validators sign.
+func (c Change) Reshares() bool { return c.Reshare || len(c.Add)+len(c.Replace)+len(c.Remove) > 0 }
+
 // encode returns the charter's file. The same change to the same epoch, in
 // whatever order it is put, gives the same bytes.
 func (c Change) encode(h History) ([]byte, error) {
 	last := h.Chain.Last()
-	c.Version, c.Network, c.Epoch, c.Previous = home.Version, h.Network().String(), last.Number+1, last.Digest.String()
+	c.Version, c.Network, c.Epoch, c.Previous = last.Version, h.Network().String(), last.Number+1, last.Digest.String()
 	c.Add, c.Replace = slices.SortedFunc(slices.Values(c.Add), byName), slices.SortedFunc(slices.Values(c.Replace), byName)
 	c.Remove, c.DropAdmins = slices.Sorted(slices.Values(c.Remove)), slices.Sorted(slices.Values(c.DropAdmins))
 	return json.MarshalIndent(c, "", "\t")
@@ -45,6 +51,9 @@ func (c Change) encode(h History) ([]byte, error) {
 func parseChange(file []byte) (c Change, err error) {
 	return c, cmp.Or(home.CheckVersion(file), strictjson.Unmarshal(file, &c))
 }
+
+// replaced ends the name of a validator's old keys, in the change that gives it new ones.
+const replaced = "~old"
 
 // beginChange returns the ceremony of a change, before its first round.
 func beginChange(charter []byte, h History) (*Ceremony, error) {
@@ -85,9 +94,12 @@ func beginChange(charter []byte, h History) (*Ceremony, error) {
 		if c.Draft.Holds(v, p.key) {
 			continue
 		} else if c.Draft.Has(v) {
-			p.name += "~old"
+			p.name += replaced
 		}
 		c.addParty(p)
+	}
+	if !change.Reshares() {
+		c.skipToSigning()
 	}
 	return c, nil
 }
@@ -102,6 +114,7 @@ func (c Change) draft(chain epoch.Chain) (*epoch.Epoch, error) {
 		}
 		numbers[NameOf(before, v)] = v
 	}
+	next.Version = cmp.Or(c.Upgrade, next.Version)
 	var refusal error
 	edit := func(name string, do func(v record.Validator)) {
 		if v, ok := numbers[name]; !ok {
@@ -132,7 +145,7 @@ func (c Change) draft(chain epoch.Chain) (*epoch.Epoch, error) {
 		}
 		next.Add(card.Member, card.Validator)
 	}
-	if err := cmp.Or(checkAddrs(next), c.set(&next.Hall), c.appoint(&next.Hall), before.Allows(next)); err != nil {
+	if err := cmp.Or(checkAddrs(next), Set(&next.Hall, c.Set), c.appoint(&next.Hall), before.Allows(next)); err != nil {
 		return nil, err
 	}
 	return next, nil

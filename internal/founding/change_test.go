@@ -190,7 +190,7 @@ func TestTwoJoinAndOneLeavesThoughSomeMisbehave(t *testing.T) {
 // A whole deal of another secret passes every check of its pieces.
 func TestADealerCannotMoveTheKey(t *testing.T) {
 	w := found(t, 4)
-	w.propose(Change{})
+	w.propose(Change{Reshare: true})
 	liar, err := attend(w.dirs["v000"], w.Folder)
 	w.check(err)
 	liar.secret = seal.Secret{31: 7}

@@ -30,7 +30,7 @@ type Charter struct {
 // Encode returns the charter's file. The same settings and cards, in whatever
 // order, give the same bytes.
 func (c Charter) Encode() ([]byte, error) {
-	c.Version, c.Time, c.Hall.Members = home.Version, c.Time.UTC(), nil
+	c.Version, c.Time, c.Hall.Members = cmp.Or(c.Version, home.Version), c.Time.UTC(), nil
 	c.Cards = slices.SortedFunc(slices.Values(c.Cards), byName)
 	c.Hall.Applications = slices.SortedFunc(slices.Values(c.Hall.Applications), func(a, b record.Application) int {
 		return cmp.Compare(a.Name, b.Name)
@@ -66,7 +66,7 @@ func (c Charter) check() error {
 }
 
 func (c Charter) genesis(group seal.Group, minutes string) *home.Genesis {
-	g := &home.Genesis{Name: c.Name, Minutes: minutes, Time: c.Time, Hall: c.Hall, Seal: group, Pace: c.Pace, CheckpointEvery: c.CheckpointEvery}
+	g := &home.Genesis{Version: c.Version, Name: c.Name, Minutes: minutes, Time: c.Time, Hall: c.Hall, Seal: group, Pace: c.Pace, CheckpointEvery: c.CheckpointEvery}
 	for _, card := range c.Cards {
 		g.Hall.Members, g.Validators = append(g.Hall.Members, card.Member), append(g.Validators, card.Validator)
 	}

@@ -130,6 +130,15 @@ func (c *Ceremony) concludeChange(o *Conclusion, minutes string) error {
 	return c.History.Chain.Last().Allows(&next)
 }
 
+// skipToSigning concludes a change that leaves every share as it is.
+func (c *Ceremony) skipToSigning() {
+	next := *c.Draft
+	document := next.Document()
+	next.Digest = document.Digest()
+	c.conclusion = &Conclusion{Network: c.History.Network(), PublicKey: next.Seal.Key, Epoch: &next, members: next.Seal.Members, document: document}
+	c.minutes = make([][]*message, Signing)
+}
+
 // combine sums the deals that count into the public side of the shared key.
 func (c *Ceremony) combine(o *Conclusion, numbers int) seal.Group {
 	sum := make([]kyber.Point, c.threshold())

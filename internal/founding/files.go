@@ -1,6 +1,7 @@
 package founding
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -23,7 +24,24 @@ func read(path string, limit int) ([]byte, error) {
 }
 
 // publish writes a file whole, and never through a link that another left in its place.
-func publish(path string, content []byte) error {
+func publish(path string, content []byte) error { return publishBy(os.Rename, path, content) }
+
+// publishFirst is publish, but gives [os.ErrExist] if a different file is there.
+func publishFirst(path string, content []byte) error {
+	return publishBy(func(draft, path string) error {
+		err := os.Link(draft, path)
+		if err == nil {
+			return nil
+		} else if !exists(path, "") {
+			return os.Rename(draft, path) // on a file system without links
+		} else if theirs, _ := read(path, len(content)); bytes.Equal(theirs, content) {
+			return nil
+		}
+		return fmt.Errorf("%s: %w", path, os.ErrExist)
+	}, path, content)
+}
+
+func publishBy(name func(draft, path string) error, path string, content []byte) error {
 	file, err := os.CreateTemp(filepath.Dir(path), ".new-")
 	if err != nil {
 		return err
@@ -33,7 +51,7 @@ func publish(path string, content []byte) error {
 	if err := errors.Join(err, file.Chmod(0o644), file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return os.Rename(file.Name(), path)
+	return name(file.Name(), path)
 }
 
 func exists(dir, name string) bool {

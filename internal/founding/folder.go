@@ -76,7 +76,7 @@ func convene(dir, name string, charter []byte, beside map[string][]byte) (*Folde
 		err = cmp.Or(err, publish(filepath.Join(dir, name), file))
 	}
 	if err == nil {
-		err = publish(filepath.Join(dir, name), charter)
+		err = publishFirst(filepath.Join(dir, name), charter)
 	}
 	if err != nil {
 		return nil, err
@@ -97,6 +97,14 @@ func Open(dir string) (*Folder, error) {
 	if f.Ceremony, err = begin(charter); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	if err := f.catchUp(); err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+// catchUp checks the minutes that have come since it last looked.
+func (f *Folder) catchUp() error {
 	for f.Round() < Done {
 		minutes, err := f.read(f.minutesFile(), (f.maxMessage()+8)*len(f.parties))
 		if errors.Is(err, os.ErrNotExist) {
@@ -105,14 +113,14 @@ func Open(dir string) (*Folder, error) {
 			err = f.Admit(minutes)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", f.minutesFile(), err)
+			return fmt.Errorf("%s: %w", f.minutesFile(), err)
 		}
 	}
 	if f.Change != nil && f.Round() == Signing {
-		document, _ := read(filepath.Join(dir, epochFile(int(f.Change.Epoch))), epoch.MaxDocument)
+		document, _ := read(filepath.Join(f.Dir, epochFile(int(f.Change.Epoch))), epoch.MaxDocument)
 		f.adopt(document) // see [operator.completeCopy]
 	}
-	return f, nil
+	return nil
 }
 
 func (f *Folder) read(path string, limit int) ([]byte, error) {
@@ -158,6 +166,9 @@ func (f *Folder) Post(name string, message []byte) error {
 	return publish(f.MessageFile(name), message)
 }
 
+// Silent is why a party is missing, if it has posted nothing.
+const Silent = "it has not spoken"
+
 // Gather returns the minutes that would close the open round now, and says of
 // each party whom they leave out why.
 func (f *Folder) Gather() (minutes []byte, missing map[string]string) {
@@ -168,7 +179,7 @@ func (f *Folder) Gather() (minutes []byte, missing map[string]string) {
 		}
 		signed, err := read(f.MessageFile(p.name), f.maxMessage())
 		if errors.Is(err, os.ErrNotExist) {
-			missing[p.name] = "it has not spoken"
+			missing[p.name] = Silent
 		} else if err != nil {
 			missing[p.name] = err.Error()
 		} else if m, err := f.open(signed); err != nil {

@@ -124,12 +124,12 @@ func Init(dir string, f *Founder, settings home.Settings) (string, error) {
 }
 
 func (f *Founder) save(dir string) error {
-	return home.WritePrivate(filepath.Join(dir, home.FounderFile), f)
+	return home.WriteSecret(dir, home.FounderFile, f)
 }
 
 func load(dir string) (*Founder, error) {
 	f := &Founder{Signed: map[string]string{}}
-	if err := home.ReadPrivate(filepath.Join(dir, home.FounderFile), f); err != nil {
+	if err := home.ReadSecret(dir, home.FounderFile, f); err != nil {
 		return nil, fmt.Errorf("read the keys that tallyhall init made: %w", err)
 	}
 	return f, nil

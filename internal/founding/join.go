@@ -16,6 +16,8 @@ func (o *operator) finish() (*home.Home, error) {
 	switch {
 	case !o.holds:
 		return nil, nil
+	case o.Change != nil && !o.Change.Reshares():
+		return o.home, nil
 	case o.founder == nil, joined && o.Change != nil:
 		return o.home, o.keepShare()
 	case joined:

@@ -112,6 +112,12 @@ func (o *operator) say() ([]byte, error) {
 		}
 		return message, nil
 	}
+	if !o.Change.Reshares() {
+		if err := o.keepCopy(); err != nil {
+			return nil, err
+		}
+		return o.speak()
+	}
 	err := o.canOpen()
 	if err == nil && o.Round() == Signing {
 		err = o.readyToSign()

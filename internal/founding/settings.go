@@ -2,37 +2,55 @@ package founding
 
 import (
 	"encoding/hex"
+	"encoding/json"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
-	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// Settings returns those that a change can set, by name. Each is an *int or a *time.Duration.
+// Settings returns a pointer to each setting that a change can set: every number,
+// duration and switch in c. One inside a group is named like steering.step.
 func Settings(c *hall.Config) map[string]any {
-	return map[string]any{
-		"committee": &c.Committee, "appeal_window": &c.AppealWindow, "max_appeals": &c.MaxAppeals,
-		"max_rounds": &c.MaxRounds, "max_open": &c.MaxOpen, "outage_limit": &c.OutageLimit,
+	settings := map[string]any{}
+	collect(settings, "", reflect.ValueOf(c).Elem())
+	return settings
+}
+
+func collect(settings map[string]any, prefix string, group reflect.Value) {
+	for field, value := range group.Fields() {
+		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+		switch {
+		case field.Anonymous && name == "" && value.Kind() == reflect.Struct:
+			collect(settings, prefix, value)
+		case name == "" || name == "-":
+		case value.Kind() == reflect.Struct:
+			collect(settings, prefix+name+".", value)
+		case value.CanInt(), value.CanUint(), value.CanFloat(), value.Kind() == reflect.Bool:
+			settings[prefix+name] = value.Addr().Interface()
+		}
 	}
 }
 
-func (c Change) set(config *hall.Config) (err error) {
+// Set gives settings new values, as an operator would write them.
+func Set(config *hall.Config, values map[string]string) (err error) {
 	settings := Settings(config)
-	for _, name := range slices.Sorted(maps.Keys(c.Set)) {
+	for _, name := range slices.Sorted(maps.Keys(values)) {
 		switch setting := settings[name].(type) {
-		case *int:
-			*setting, err = strconv.Atoi(c.Set[name])
-		case *time.Duration:
-			*setting, err = time.ParseDuration(c.Set[name])
-		default:
+		case nil:
 			return fmt.Errorf("%q is not a setting that can be changed; these are: %v", name, slices.Sorted(maps.Keys(settings)))
+		case *time.Duration:
+			*setting, err = time.ParseDuration(values[name])
+		default:
+			err = json.Unmarshal([]byte(values[name]), setting)
 		}
 		if err != nil {
-			return fmt.Errorf("%s cannot be %q: a count is written like 7, and a time like 30s", name, c.Set[name])
+			return fmt.Errorf("%s cannot be %q: a count is written like 7, a share like 0.25, a time like 30s, and a switch as true or false", name, values[name])
 		}
 	}
 	return nil

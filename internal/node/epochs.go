@@ -44,7 +44,7 @@ func (n *node) keepPost() error {
 	share, ok := h.Share(e.Seal.Members[h.Settings.Self])
 	if warned := n.shareless.Swap(!ok); !ok {
 		if !warned {
-			n.logger.Warn("no share of the seal's key; if this is the latest epoch, finish the change with tallyhall change step", "epoch", e.Number)
+			n.logger.Warn("no share of the seal's key; if this is the latest epoch, finish the change with tallyhall change join", "epoch", e.Number)
 		}
 		return nil
 	}

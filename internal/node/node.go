@@ -15,7 +15,7 @@
 //	each block      follow.go work.go epochs.go upgrade.go checkpoints.go
 //	too far behind  rescue.go
 //	when it breaks  damage.go forks.go halt.go
-//	what it serves  serve.go backend.go metrics.go
+//	what it serves  serve.go backend.go metrics.go commands.go
 package node
 
 import (
@@ -25,6 +25,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -69,6 +70,7 @@ type node struct {
 	moved       atomic.Pointer[time.Time] // when it last applied a block, or else started
 	forks       chan *seal.Fork           // the first that is found
 	comparisons peerLimiter
+	backingUp   sync.Mutex
 
 	signed      func()                    // lets the outbox go on, once the block being applied has its share
 	proposals   chan order.Block          // the latest
@@ -207,6 +209,7 @@ func (n *node) run(parent context.Context) error {
 	parts.Go(func() error { n.desk.Run(ctx); return nil })
 	parts.Go(func() error { n.webhooks.Run(ctx, api.Feed(backend{n})); return nil })
 	parts.Go(func() error { return n.serveAPI(ctx) })
+	parts.Go(func() error { return n.serveCommands(ctx) })
 	if settings.Pprof != "" {
 		parts.Go(func() error { return serve(ctx, settings.Pprof, profiler(), "", "") })
 	}

@@ -16,7 +16,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// A Change describes the next epoch of a cluster.
+// A Change describes the next epoch of a cluster, which always has new shares.
 type Change struct {
 	Add     []Newcomer
 	Replace map[int]Newcomer // new keys, in a new directory, by validator
@@ -52,7 +52,7 @@ func (c *Cluster) Change(change Change) (*founding.Folder, []*Node, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	before, charter := chain.Last(), founding.Change{Set: change.Set, Move: map[string]string{}}
+	before, charter := chain.Last(), founding.Change{Reshare: true, Set: change.Set, Move: map[string]string{}}
 	newcomers := map[int]Newcomer{}
 	maps.Copy(newcomers, change.Replace)
 	for i, newcomer := range change.Add {

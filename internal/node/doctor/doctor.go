@@ -35,7 +35,7 @@ func found(verdict Verdict, fix, format string, args ...any) Finding {
 }
 
 // Examine makes every check. page is a URL that the validator should be able
-// to read, on a server whose clock is trusted.
+// to read, on a server whose clock is trusted. Before a founding, h has only its settings.
 func Examine(ctx context.Context, h *home.Home, page string) []Finding {
 	type check struct {
 		name string
@@ -49,10 +49,15 @@ func Examine(ctx context.Context, h *home.Home, page string) []Finding {
 		}
 		checks = append(checks, check{name, func() Finding { return checkModel(ctx, cfg) }})
 	}
+	checks = append(checks, check{"web", func() Finding { return checkWeb(ctx, h.Settings.Web, page) }})
+	if h.Genesis == nil {
+		checks = append(checks, check{"address", func() Finding { return checkAddress(ctx, h) }})
+	} else {
+		checks = append(checks,
+			check{"peers", func() Finding { return checkPeers(ctx, h) }},
+			check{"share", func() Finding { return checkShare(h) }})
+	}
 	checks = append(checks, []check{
-		{"web", func() Finding { return checkWeb(ctx, h.Settings.Web, page) }},
-		{"peers", func() Finding { return checkPeers(ctx, h) }},
-		{"share", func() Finding { return checkShare(h) }},
 		{"clock", func() Finding { return checkClock(ctx, h.Settings.Web, page) }},
 		{"disk", func() Finding { return checkDisk(h) }},
 	}...)

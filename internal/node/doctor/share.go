@@ -26,7 +26,7 @@ func checkShare(h *home.Home) Finding {
 		return found(Failure, "destroy this directory and its backups", "these keys are no validator's in epoch %d", current.Number)
 	}
 	if _, held := h.Share(current.Seal.Members[self]); !held {
-		return found(Failure, "run tallyhall change step in the folder of each change that it missed, oldest first",
+		return found(Failure, "run tallyhall change join in the folder of each change that it missed, oldest first",
 			"it has no share of the seal's key in epoch %d, the newest that it has seen", current.Number)
 	}
 	return found(OK, "", "it is validator %d, one of %d in epoch %d, and holds its share of the seal's key", self, current.Size(), current.Number)

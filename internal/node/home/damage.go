@@ -16,7 +16,7 @@ import (
 
 const damageMark = "DAMAGED"
 
-func (h *Home) damagedDir() string { return filepath.Join(h.Data(), "damaged") }
+func (h *Home) damagedDir() string { return filepath.Join(h.Data(), damagedDir) }
 
 // MarkDamaged has the next [Home.SetAsideDamaged] move a database away.
 func MarkDamaged(d *durable.Damage) error {

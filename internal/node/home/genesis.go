@@ -18,7 +18,7 @@ import (
 // A Genesis founds a network. Every validator has the same file, byte for
 // byte, and its digest is the network's id.
 type Genesis struct {
-	Version int    `json:"version"` // of the rules; Encode sets it
+	Version int    `json:"version"` // of the rules; the newest, unless it is set
 	Name    string `json:"name,omitempty"`
 	Minutes string `json:"minutes,omitempty"` // the digest of the ceremony that made the seal's key; none if it was dealt
 
@@ -40,7 +40,7 @@ type Validator = epoch.Validator
 
 // Encode returns the genesis file, and the id of the network that it founds.
 func (g *Genesis) Encode() ([]byte, record.Network, error) {
-	g.Version = Version
+	g.Version = cmp.Or(g.Version, Version)
 	if err := g.check(); err != nil {
 		return nil, record.Network{}, err
 	}

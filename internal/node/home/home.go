@@ -11,6 +11,8 @@
 //	webhooks.json   those that applications have set here; private
 //	evidence/       against validators that it has seen sign twice
 //	fork.json       evidence that the network has sealed two histories, if it ever does
+//	vault.age       if the keys and shares are encrypted, the key to them, under a passphrase
+//	control.json    private; how commands reach the running node
 //	data/           the log, results and checkpoints
 //
 // Only data may be lost or rolled back: the network can give all of it back.
@@ -41,6 +43,13 @@ const (
 	genesisFile   = "genesis.json"
 	admissionFile = "admission.json"
 	epochsFile    = "epochs.json"
+	lockFile      = "lock"
+	controlFile   = "control.json"
+
+	dataDir    = "data"
+	damagedDir = "damaged" // in the data
+	// StagingDir is where, in the data, a backup is put together.
+	StagingDir = "staging"
 )
 
 // A Home is what a validator knows before it reads the log.
@@ -69,7 +78,10 @@ type Keys struct {
 }
 
 // Data is the directory of all that the validator can lose.
-func (h *Home) Data() string { return filepath.Join(h.Dir, "data") }
+func (h *Home) Data() string { return filepath.Join(h.Dir, dataDir) }
+
+// ControlFile is where a running node says how its operator's commands can reach it.
+func (h *Home) ControlFile() string { return filepath.Join(h.Dir, controlFile) }
 
 // WebhooksFile is outside Data, since no other node could give it back.
 func (h *Home) WebhooksFile() string { return filepath.Join(h.Dir, "webhooks.json") }
@@ -89,7 +101,7 @@ func Create(dir string, genesis []byte, settings Settings, keys Keys) (*Home, er
 		return nil, err
 	}
 	err := errors.Join(
-		WritePrivate(filepath.Join(dir, KeysFile), keys),
+		WriteSecret(dir, KeysFile, keys),
 		WritePrivate(filepath.Join(dir, SettingsFile), settings),
 		durable.Replace(filepath.Join(dir, genesisFile), genesis, 0o644),
 	)
@@ -119,7 +131,7 @@ func Load(dir string) (*Home, error) {
 	}
 	err = errors.Join(
 		ReadPrivate(filepath.Join(dir, SettingsFile), &h.Settings),
-		ReadPrivate(filepath.Join(dir, KeysFile), &h.Keys),
+		ReadSecret(dir, KeysFile, &h.Keys),
 		h.loadAdmission(),
 	)
 	if err != nil {
@@ -131,13 +143,22 @@ func Load(dir string) (*Home, error) {
 	return h, nil
 }
 
+// LoadSettings reads only the operator's settings, which are there before any network is.
+func LoadSettings(dir string) (*Home, error) {
+	h := &Home{Dir: dir}
+	if err := ReadPrivate(filepath.Join(dir, SettingsFile), &h.Settings); err != nil {
+		return nil, fmt.Errorf("%s is not a validator's directory: %w", dir, err)
+	}
+	return h, nil
+}
+
 // SaveSettings keeps changed settings for the next run.
 func (h *Home) SaveSettings() error {
 	return WritePrivate(filepath.Join(h.Dir, SettingsFile), h.Settings)
 }
 
 // SaveKeys keeps changed bearers for the next run.
-func (h *Home) SaveKeys() error { return WritePrivate(filepath.Join(h.Dir, KeysFile), h.Keys) }
+func (h *Home) SaveKeys() error { return WriteSecret(h.Dir, KeysFile, h.Keys) }
 
 func (h *Home) check() error {
 	self, keys := h.Settings.Self, &h.Keys

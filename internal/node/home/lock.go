@@ -36,4 +36,4 @@ func (h *Home) Holder() int {
 	return int(lock.Pid)
 }
 
-func (h *Home) lockFile() string { return filepath.Join(h.Dir, "lock") }
+func (h *Home) lockFile() string { return filepath.Join(h.Dir, lockFile) }

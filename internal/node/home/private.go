@@ -20,10 +20,7 @@ func WritePrivate(path string, v any) error {
 
 // ReadPrivate reads a JSON file, unless others could have read it too.
 func ReadPrivate(path string, v any) error {
-	if info, err := os.Stat(path); err == nil && info.Mode().Perm()&0o077 != 0 {
-		return fmt.Errorf("%s holds secrets, and is open to other users; run chmod 600 on it", path)
-	}
-	file, err := os.ReadFile(path)
+	file, err := readPrivate(path)
 	if err != nil {
 		return err
 	}
@@ -31,4 +28,11 @@ func ReadPrivate(path string, v any) error {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
+}
+
+func readPrivate(path string) ([]byte, error) {
+	if info, err := os.Stat(path); err == nil && info.Mode().Perm()&0o077 != 0 {
+		return nil, fmt.Errorf("%s holds secrets, and is open to other users; run chmod 600 on it", path)
+	}
+	return os.ReadFile(path)
 }

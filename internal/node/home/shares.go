@@ -3,6 +3,7 @@ package home
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -19,18 +20,24 @@ type keptShare struct {
 	Secret seal.Secret `json:"secret"`
 }
 
-func (h *Home) sharesDir() string { return filepath.Join(h.Dir, "shares") }
+const sharesDir = "shares"
 
-func (h *Home) shareFile(key seal.PublicKey) string {
-	return filepath.Join(h.sharesDir(), fmt.Sprintf("%x.json", key[:16]))
+func shareFile(key seal.PublicKey) string {
+	return filepath.Join(sharesDir, fmt.Sprintf("%x.json", key[:16]))
+}
+
+// shareFiles are named as within dir.
+func shareFiles(dir string) []string {
+	names, _ := fs.Glob(os.DirFS(dir), sharesDir+"/*") // fails only for a bad pattern
+	return names
 }
 
 // KeepShare makes a share for an epoch durable. The node may be running.
 func (h *Home) KeepShare(epoch uint64, secret seal.Secret) error {
-	if err := errors.Join(os.MkdirAll(h.sharesDir(), 0o700), durable.SyncDir(h.Dir)); err != nil {
+	if err := errors.Join(os.MkdirAll(filepath.Join(h.Dir, sharesDir), 0o700), durable.SyncDir(h.Dir)); err != nil {
 		return err
 	}
-	return WritePrivate(h.shareFile(secret.Public()), keptShare{epoch, secret})
+	return WriteSecret(h.Dir, shareFile(secret.Public()), keptShare{epoch, secret})
 }
 
 // Share returns the secret of a public share, if the validator has it. One that
@@ -40,7 +47,7 @@ func (h *Home) Share(key seal.PublicKey) (seal.Secret, bool) {
 		return secret.(seal.Secret), true
 	}
 	kept := keptShare{Secret: h.Keys.Seal} // unless there is a file for it
-	_ = ReadPrivate(h.shareFile(key), &kept)
+	_ = ReadSecret(h.Dir, shareFile(key), &kept)
 	if kept.Secret == (seal.Secret{}) || kept.Secret.Public() != key {
 		return seal.Secret{}, false
 	}
@@ -59,16 +66,15 @@ func (h *Home) ForgetShares(epoch uint64, keep seal.PublicKey) error {
 		return nil
 	}
 	h.shares.Clear()
-	files, err := os.ReadDir(h.sharesDir())
-	if errors.Is(err, os.ErrNotExist) {
-		err = nil
-	}
-	for _, file := range files {
+	var err error
+	for _, name := range shareFiles(h.Dir) {
 		var kept keptShare
-		path := filepath.Join(h.sharesDir(), file.Name())
-		if ReadPrivate(path, &kept) == nil && kept.Epoch <= epoch && kept.Secret.Public() != keep {
-			err = errors.Join(err, destroy(path))
+		if ReadSecret(h.Dir, name, &kept) == nil && kept.Epoch <= epoch && kept.Secret.Public() != keep {
+			err = errors.Join(err, destroy(filepath.Join(h.Dir, name)))
 		}
+	}
+	if h.Keys.Seal != (seal.Secret{}) && h.Keys.Seal.Public() == keep {
+		return err // No change has reshared the key yet.
 	}
 	return errors.Join(err, destroy(filepath.Join(h.Dir, FounderFile)), h.forgetFirstShare())
 }
@@ -78,17 +84,21 @@ func (h *Home) forgetFirstShare() error {
 		return nil
 	}
 	var keys Keys // as they are on disk, where the operator may have added a bearer
-	path := filepath.Join(h.Dir, KeysFile)
-	if err := ReadPrivate(path, &keys); err != nil {
+	if err := ReadSecret(h.Dir, KeysFile, &keys); err != nil {
 		return err
 	}
+	keys.Seal, h.Keys.Seal = seal.Secret{}, seal.Secret{}
+	return replaceSecret(filepath.Join(h.Dir, KeysFile), func() error { return WriteSecret(h.Dir, KeysFile, keys) })
+}
+
+// replaceSecret blanks a file of secrets, once write has put another in its place.
+func replaceSecret(path string, write func() error) error {
 	old, err := openToOverwrite(path)
 	if err != nil {
 		return err
 	}
 	defer old.Close()
-	keys.Seal, h.Keys.Seal = seal.Secret{}, seal.Secret{}
-	if err := WritePrivate(path, keys); err != nil {
+	if err := write(); err != nil {
 		return err
 	}
 	return overwrite(old)

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// Version is that of the rules that this program knows.
+	// Version is the newest of the rules that this program knows.
 	Version = epoch.Version
 	// Format numbers the layout of all that is in a validator's data directory.
 	Format = 1
@@ -27,10 +27,7 @@ func CheckVersion(file []byte) error {
 	if err := json.Unmarshal(file, &head); err != nil {
 		return err
 	}
-	if head.Version != Version {
-		return fmt.Errorf("its rules are of version %d, and this program knows only version %d; run a release that knows them", head.Version, Version)
-	}
-	return nil
+	return epoch.CheckVersion(head.Version)
 }
 
 // CheckFormat refuses data in a format that this program does not know, before

@@ -1,0 +1,164 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyhall/tallyhall/internal/durable"
+	"github.com/tallyhall/tallyhall/internal/node/control"
+	"github.com/tallyhall/tallyhall/internal/node/home"
+)
+
+func init() { register(groupRun, backupCommand, restoreCommand, keysCommand) }
+
+// dirFlag gives a command the validator's directory.
+func dirFlag(cmd *cobra.Command, dir *string) *cobra.Command {
+	cmd.Flags().StringVar(dir, "dir", "", "the validator's directory")
+	require(cmd, "dir")
+	return cmd
+}
+
+func backupCommand() *cobra.Command {
+	var dir string
+	var noData, unencrypted bool
+	cmd := dirFlag(&cobra.Command{
+		Use:   "backup FILE --dir DIR",
+		Short: "Save a validator's keys, settings and data as one file, whether or not it is running",
+		Long: `Backup saves all of a validator's directory as one file. A node that is running goes on.
+
+The file holds the validator's keys, so it is encrypted with the passphrase in the file that
+$` + home.PassphraseVariable + ` names. FILE is replaced only once the new backup is whole.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			err := writeWhole(args[0], !unencrypted, func(w io.Writer) error { return archive(cmd.Context(), dir, !noData, w) })
+			if errors.Is(err, home.ErrNoPassphrase) {
+				return misused(cmd, fmt.Errorf("a backup holds keys: %w, or give --unencrypted", err))
+			} else if err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Saved %s. Keep it on another machine, and destroy backups from before the last change of validators.\n", args[0])
+			return nil
+		},
+	}, &dir)
+	cmd.Flags().BoolVar(&noData, "no-data", false, "leave out the log and the results, which peers can give back")
+	cmd.Flags().BoolVar(&unencrypted, "unencrypted", false, "write a plain .tar.zst, if you protect it some other way")
+	return cmd
+}
+
+// archive has the node write the backup if it is running, and otherwise keeps it from starting.
+func archive(ctx context.Context, dir string, withData bool, w io.Writer) error {
+	h, err := home.LoadSettings(dir)
+	if err != nil {
+		return err
+	}
+	if _, err := os.Stat(h.Data()); !withData || errors.Is(err, os.ErrNotExist) {
+		return h.Archive(w, "")
+	}
+	backup, err := control.Open(ctx, dir, control.Backup, nil)
+	if err == nil {
+		defer backup.Close()
+		_, err = io.Copy(w, backup)
+		return err
+	} else if !errors.Is(err, control.ErrNotRunning) {
+		return fmt.Errorf("%w\nA node that is stopped can always be backed up", err)
+	}
+	lock, err := h.Lock()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	return h.Archive(w, h.Data())
+}
+
+// writeWhole gives a private file its name only once it is all on the disk.
+func writeWhole(path string, encrypted bool, write func(io.Writer) error) error {
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+"-*.new")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	defer file.Close()
+	if encrypted {
+		err = writeEncrypted(file, write)
+	} else {
+		err = write(file)
+	}
+	if err := errors.Join(err, file.Sync()); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(file.Name(), path), durable.SyncDir(filepath.Dir(path)))
+}
+
+func writeEncrypted(file io.Writer, write func(io.Writer) error) error {
+	w, err := home.Encrypting(file)
+	if err != nil {
+		return err
+	}
+	return errors.Join(write(w), w.Close())
+}
+
+func restoreCommand() *cobra.Command {
+	var dir string
+	return dirFlag(&cobra.Command{
+		Use:   "restore FILE --dir DIR",
+		Short: "Put a backup into a new directory, or its data into one that has lost that",
+		Long: `Restore puts a backup into DIR. If DIR still has its keys, only the data is restored.
+It replaces no file. Make sure that the old node is off before you start this one.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			backup, err := os.Open(args[0])
+			if err != nil {
+				return err
+			}
+			defer backup.Close()
+			onlyData, err := home.Restore(backup, dir)
+			if err != nil {
+				return err
+			}
+			if onlyData {
+				fmt.Fprintf(cmd.OutOrStdout(), "Restored the data, and kept the keys and settings that %s had.\n", dir)
+			} else {
+				fmt.Fprintln(cmd.OutOrStdout(), "Restored. If validators have changed since the backup, run tallyhall change join in the folder of each change, oldest first.")
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "The node catches up before it votes or answers:\n  tallyhall node --dir %s\n", dir)
+			return nil
+		},
+	}, &dir)
+}
+
+func keysCommand() *cobra.Command {
+	cmd := parent("keys", "Encrypt a validator's keys on its disk, or decrypt them",
+		rewriteKeysCommand("encrypt", "Encrypt the keys and shares; the node and your commands then need the passphrase", home.Encrypt),
+		rewriteKeysCommand("decrypt", "Keep the keys and shares in plain files again", home.Decrypt))
+	cmd.Long = cmd.Short + ".\n\nThe passphrase is in the file that $" + home.PassphraseVariable + " names. To change it, decrypt with\nthe old one and encrypt with the new. The node must be stopped."
+	return cmd
+}
+
+func rewriteKeysCommand(verb, short string, rewrite func(dir string) error) *cobra.Command {
+	var dir string
+	return dirFlag(&cobra.Command{
+		Use: verb + " --dir DIR", Short: short, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			h, err := home.LoadSettings(dir)
+			if err != nil {
+				return err
+			}
+			lock, err := h.Lock()
+			if err != nil {
+				return fmt.Errorf("stop the node first: %w", err)
+			}
+			defer lock.Close()
+			if err := rewrite(dir); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "The keys in %s are %sed.\n", dir, verb)
+			return nil
+		},
+	}, &dir)
+}

@@ -1,0 +1,23 @@
+package cli
+
+import (
+	"fmt"
+	"runtime/debug"
+
+	"github.com/tallyhall/tallyhall/internal/epoch"
+	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// version names the release, and all that decides whom and what it can work with.
+func version() string {
+	release := "(devel)"
+	if build, ok := debug.ReadBuildInfo(); ok && build.Main.Version != "" {
+		release = build.Main.Version
+	}
+	rules := fmt.Sprint(epoch.Version)
+	if epoch.OldestVersion < epoch.Version {
+		rules = fmt.Sprintf("%d to %d", epoch.OldestVersion, epoch.Version)
+	}
+	return fmt.Sprintf("%s (rules %s, data format %d, records %d)", release, rules, home.Format, record.Version)
+}

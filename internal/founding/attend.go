@@ -1,0 +1,127 @@
+package founding
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	leastPause = 200 * time.Millisecond // between two looks at a folder
+	pauseRatio = 4                      // or this many times as long as a look takes
+)
+
+// Meet is [Convene] for founders who each write the charter. If it has no time,
+// it takes that of the charter in dir, or else the present.
+func Meet(dir string, charter Charter) (folder *Folder, err error) {
+	if !charter.Time.IsZero() {
+		return Convene(dir, charter)
+	}
+	for range 2 { // another founder may write one just after this has looked
+		charter.Time = time.Now().Truncate(time.Second)
+		if file, err := read(filepath.Join(dir, charterFile), maxCharter); err == nil {
+			theirs, _ := parseCharter(file) // Convene refuses one that differs
+			charter.Time = theirs.Time
+		}
+		if time.Until(charter.Time) > time.Minute {
+			return nil, fmt.Errorf("the charter in %s is dated %s, which is yet to come", dir, charter.Time)
+		}
+		if folder, err = Convene(dir, charter); err == nil {
+			break
+		}
+	}
+	return folder, err
+}
+
+// Attend takes every step of a ceremony for the validator in dir. It waits for all
+// the others but those who are away, and tells waiting whom it lacks, and why,
+// whenever that changes. It is safe to stop it and call it again.
+//
+// There is no clerk. Whoever sees that all have spoken closes the round, and all
+// who do so at once write the same minutes.
+func Attend(ctx context.Context, dir string, folder *Folder, away []string, waiting func(Round, map[string]string)) (Stepped, error) {
+	self, err := attend(dir, folder)
+	if err != nil {
+		return Stepped{}, err
+	}
+	awayHolders, err := folder.holdersAmong(away)
+	if err != nil {
+		return Stepped{}, err
+	}
+	var told string
+	for {
+		began := time.Now()
+		if err := cmp.Or(ctx.Err(), folder.catchUp()); err != nil {
+			return Stepped{}, err
+		} else if folder.Round() == Done {
+			return Step(dir, folder)
+		}
+		minutes, missing := folder.Gather()
+		_, silent := missing[self.name]
+		maps.DeleteFunc(missing, func(name, _ string) bool { return slices.Contains(away, name) || strings.HasSuffix(name, replaced) })
+		switch {
+		case silent:
+			_, err = Step(dir, folder, awayHolders...)
+		case len(missing) == 0:
+			err = folder.closeFirst(minutes)
+		default:
+			if state := fmt.Sprint(folder.Round(), missing); state != told {
+				told = state
+				waiting(folder.Round(), missing)
+			}
+			err = pause(ctx, max(leastPause, pauseRatio*time.Since(began)))
+		}
+		if err != nil {
+			return Stepped{}, err
+		}
+	}
+}
+
+func (c *Ceremony) holdersAmong(names []string) (holders []string, _ error) {
+	for _, name := range names {
+		s := slices.IndexFunc(c.parties, func(p party) bool { return p.name == name })
+		if s < 0 {
+			return nil, fmt.Errorf("the charter names no validator %q", name)
+		} else if c.parties[s].holds {
+			holders = append(holders, name)
+		}
+	}
+	return holders, nil
+}
+
+// closeFirst ends the open round, unless another has just done so. Then theirs count.
+func (f *Folder) closeFirst(minutes []byte) error {
+	path := f.minutesFile()
+	if err := f.Admit(minutes); err != nil {
+		return err
+	}
+	f.files[filepath.Base(path)] = minutes
+	err := publishFirst(path, minutes)
+	if !errors.Is(err, os.ErrExist) {
+		return err
+	}
+	theirs, err := Open(f.Dir)
+	if err != nil {
+		return err
+	} else if theirs.ID != f.ID {
+		return errors.New("the charter in the folder has been swapped for another")
+	}
+	*f = *theirs
+	return nil
+}
+
+func pause(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,56 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/tallyhall/tallyhall/internal/epoch"
+	"github.com/tallyhall/tallyhall/internal/node/control"
+	"github.com/tallyhall/tallyhall/internal/node/home"
+)
+
+// serveCommands takes the commands of this validator's own operator.
+func (n *node) serveCommands(ctx context.Context) error {
+	defer n.backingUp.Lock() // for good, since the databases are about to be closed
+	return control.Serve(ctx, n.home, map[string]control.Handler{
+		control.Backup: n.backUp,
+		control.HandIn: control.JSON(n.handIn),
+		control.Rules:  control.JSON(func(context.Context, struct{}) (int, error) { return epoch.Version, nil }),
+	})
+}
+
+// backUp writes a backup from copies of the databases, which share their files and
+// so take little time or room. The log's is the later, so it holds every block that the store's needs.
+func (n *node) backUp(_ context.Context, _ []byte, w io.Writer) error {
+	if !n.backingUp.TryLock() {
+		return errors.New("another backup is being taken")
+	}
+	defer n.backingUp.Unlock()
+	staged := &home.Home{Dir: filepath.Join(n.home.Data(), home.StagingDir)}
+	if err := os.RemoveAll(staged.Dir); err != nil {
+		return err
+	}
+	defer os.RemoveAll(staged.Dir)
+	if err := errors.Join(staged.CheckFormat(), n.store.Backup(staged.StoreDir()), n.log.Backup(staged.LogDir())); err != nil {
+		return err
+	}
+	return n.home.Archive(w, staged.Data())
+}
+
+// handIn returns once the epoch in a document has begun.
+func (n *node) handIn(ctx context.Context, document []byte) (number uint64, _ error) {
+	next, err := epoch.Read(document)
+	if err != nil {
+		return 0, err
+	}
+	if err := (backend{n}).HandIn(ctx, next.Number, document); err != nil {
+		return 0, err
+	}
+	if began, err := epoch.Read(n.documents()[next.Number-1]); err != nil || began.Digest != next.Digest {
+		return 0, errors.New("another change has begun in its place; propose it again")
+	}
+	return next.Number, nil
+}

@@ -1,0 +1,211 @@
+package home
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"filippo.io/age"
+
+	"github.com/tallyhall/tallyhall/internal/durable"
+	"github.com/tallyhall/tallyhall/internal/strictjson"
+)
+
+// A directory that has a vault keeps its keys and shares encrypted, in age's format.
+// The vault is the key to those files, and is itself locked by a passphrase, which
+// is slow to try on purpose and so is tried only once.
+
+// PassphraseVariable names the file that holds the passphrase.
+const PassphraseVariable = "TALLYHALL_PASSPHRASE_FILE"
+
+const (
+	vaultFile = "vault.age"
+	ageHeader = "age-encryption.org/"
+)
+
+// ErrNoPassphrase means that [PassphraseVariable] is not set.
+var ErrNoPassphrase = errors.New("set $" + PassphraseVariable + " to the name of a file that holds the passphrase")
+
+var unlocked sync.Map // *age.X25519Identity, by the content of its vault
+
+func passphrase() (string, error) {
+	path := os.Getenv(PassphraseVariable)
+	if path == "" {
+		return "", ErrNoPassphrase
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return "", fmt.Errorf("read the passphrase: %w", err)
+	}
+	return strings.TrimRight(string(text), "\r\n"), nil
+}
+
+// Encrypting returns a writer that encrypts with the passphrase. It must be closed.
+func Encrypting(w io.Writer) (io.WriteCloser, error) {
+	words, err := passphrase()
+	if err != nil {
+		return nil, err
+	}
+	recipient, err := age.NewScryptRecipient(words)
+	if err != nil {
+		return nil, err
+	}
+	return age.Encrypt(w, recipient)
+}
+
+func decrypting(r io.Reader) (io.Reader, error) {
+	words, err := passphrase()
+	if err != nil {
+		return nil, fmt.Errorf("it is encrypted: %w", err)
+	}
+	identity, err := age.NewScryptIdentity(words)
+	if err != nil {
+		return nil, err
+	}
+	plain, err := age.Decrypt(r, identity)
+	if _, wrong := errors.AsType[*age.NoIdentityMatchError](err); wrong {
+		return nil, errors.New("the passphrase is wrong")
+	}
+	return plain, err
+}
+
+// NewVault has all secrets that are written in dir from now on encrypted.
+func NewVault(dir string) error {
+	if key, err := openVault(dir); key != nil || err != nil {
+		return err
+	}
+	key, err := age.GenerateX25519Identity()
+	if err != nil {
+		return err
+	}
+	var vault bytes.Buffer
+	w, err := Encrypting(&vault)
+	if err != nil {
+		return err
+	}
+	_, err = io.WriteString(w, key.String()+"\n")
+	if err := errors.Join(err, w.Close(), os.MkdirAll(dir, 0o700)); err != nil {
+		return err
+	}
+	unlocked.Store(vault.String(), key)
+	return durable.Replace(filepath.Join(dir, vaultFile), vault.Bytes(), 0o600)
+}
+
+// openVault returns nil if dir has none.
+func openVault(dir string) (*age.X25519Identity, error) {
+	path := filepath.Join(dir, vaultFile)
+	vault, err := os.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if key, ok := unlocked.Load(string(vault)); ok {
+		return key.(*age.X25519Identity), nil
+	}
+	plain, err := decrypting(bytes.NewReader(vault))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	text, err := io.ReadAll(plain)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	key, err := age.ParseX25519Identity(strings.TrimSpace(string(text)))
+	if err == nil {
+		unlocked.Store(string(vault), key)
+	}
+	return key, err
+}
+
+// WriteSecret is [WritePrivate] for a file in dir that is encrypted if dir has a vault.
+func WriteSecret(dir, name string, v any) error {
+	path := filepath.Join(dir, name)
+	key, err := openVault(dir)
+	if err != nil {
+		return err
+	} else if key == nil {
+		return WritePrivate(path, v)
+	}
+	var file bytes.Buffer
+	w, err := age.Encrypt(&file, key.Recipient())
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(json.NewEncoder(w).Encode(v), w.Close()); err != nil {
+		return err
+	}
+	return durable.Replace(path, file.Bytes(), 0o600)
+}
+
+// ReadSecret reads what [WriteSecret] wrote, with a vault or without.
+func ReadSecret(dir, name string, v any) error {
+	path := filepath.Join(dir, name)
+	file, err := readPrivate(path)
+	if err != nil {
+		return err
+	}
+	if bytes.HasPrefix(file, []byte(ageHeader)) {
+		file, err = decrypt(dir, file)
+	}
+	if err == nil {
+		err = strictjson.Unmarshal(file, v)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+func decrypt(dir string, file []byte) ([]byte, error) {
+	key, err := openVault(dir)
+	if err != nil {
+		return nil, err
+	} else if key == nil {
+		return nil, fmt.Errorf("it is encrypted, and %s is missing", vaultFile)
+	}
+	plain, err := age.Decrypt(bytes.NewReader(file), key)
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(plain)
+}
+
+// Encrypt encrypts the keys and shares in dir, and overwrites the plain ones.
+func Encrypt(dir string) error {
+	if err := NewVault(dir); err != nil {
+		return err
+	}
+	return rewriteSecrets(dir, func(name string, secret json.RawMessage) error { return WriteSecret(dir, name, secret) })
+}
+
+// Decrypt undoes [Encrypt].
+func Decrypt(dir string) error {
+	err := rewriteSecrets(dir, func(name string, secret json.RawMessage) error {
+		return WritePrivate(filepath.Join(dir, name), secret)
+	})
+	if err != nil {
+		return err
+	}
+	return destroy(filepath.Join(dir, vaultFile))
+}
+
+func rewriteSecrets(dir string, write func(name string, secret json.RawMessage) error) error {
+	for _, name := range append(shareFiles(dir), KeysFile, FounderFile) {
+		var secret json.RawMessage
+		err := ReadSecret(dir, name, &secret)
+		if err == nil {
+			err = replaceSecret(filepath.Join(dir, name), func() error { return write(name, secret) })
+		}
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
