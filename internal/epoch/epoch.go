@@ -57,6 +57,11 @@ func (e *Epoch) Holds(v record.Validator, key ed25519.PublicKey) bool {
 	return e.Has(v) && e.Validators[v].Key.Equal(key)
 }
 
+// Name is what operators call a validator. Those of a dealt network have only numbers.
+func (e *Epoch) Name(v record.Validator) string {
+	return cmp.Or(e.Validators[v].Name, fmt.Sprint("v", v))
+}
+
 // Members returns the numbers of the validators, in order.
 func (e *Epoch) Members() (members []record.Validator) {
 	for v := range record.Validator(min(len(e.Validators), math.MaxUint16)) {

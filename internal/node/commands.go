@@ -18,6 +18,8 @@ func (n *node) serveCommands(ctx context.Context) error {
 	return control.Serve(ctx, n.home, map[string]control.Handler{
 		control.Backup: n.backUp,
 		control.HandIn: control.JSON(n.handIn),
+		control.Vote:   control.JSON(n.voteForOrder),
+		control.Orders: control.JSON(n.orders),
 		control.Rules:  control.JSON(func(context.Context, struct{}) (int, error) { return epoch.Version, nil }),
 	})
 }

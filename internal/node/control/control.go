@@ -18,6 +18,7 @@ import (
 	"strings"
 
 	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // ErrNotRunning means that no node runs in the directory.
@@ -25,12 +26,25 @@ var ErrNotRunning = errors.New("its node is not running")
 
 // The commands.
 const (
-	Backup = "backup" // the reply is the archive
-	HandIn = "hand-in"
-	Rules  = "rules" // the newest version that the running program knows
-	Order  = "order"
-	Orders = "orders"
+	Backup = "backup"  // the reply is the archive
+	HandIn = "hand-in" // an epoch's document; the reply is its number, once it has begun
+	Rules  = "rules"   // the reply is the newest version that the running program knows
+	Vote   = "vote"    // for an [Order]; the reply is how far that has come
+	Orders = "orders"  // the reply lists them
 )
+
+// An Order is an emergency order, with its votes so far.
+type Order struct {
+	Action record.OrderAction `json:"action"`
+	Target string             `json:"target"`
+	// Serial tells it from earlier and later orders on its target. Nil means the next.
+	Serial *uint64 `json:"serial"`
+
+	Carried bool     `json:"carried"`
+	Votes   int      `json:"votes,omitempty"`
+	Needed  int      `json:"needed,omitempty"`
+	Missing []string `json:"missing,omitempty"` // validators, by name
+}
 
 // A Handler carries out one command. If it fails after it has begun to reply, the
 // caller sees the reply break off.
