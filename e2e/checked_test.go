@@ -23,8 +23,9 @@ type checkedLoad struct {
 	checker *check.Checker
 	began   time.Time
 
-	stop   func() // returns once every claim has ended
-	claims atomic.Int64
+	stop    func() // returns once every claim has ended
+	claims  atomic.Int64
+	earlier int // claims that had ended before it began
 
 	mu    sync.Mutex
 	final []*client.Record // in the order that clients learned of them
@@ -45,6 +46,7 @@ func (f founders) startLoad(later ...check.Set) *checkedLoad {
 		f.check(f.Client.Create(f.ctx, "port_closure", policy))
 		l.setup.Contracts[policy.ID] = check.Policy{Template: "port_closure", Params: policy.Params}
 	}
+	l.earlier = int(f.Cluster.Nodes[0].Status(f.ctx).Ended)
 	config := f.config
 	config.Nodes, config.Observe, l.checker = nil, l.observe, check.New(l.setup)
 	for _, place := range f.places {
@@ -72,12 +74,13 @@ func (f founders) startLoad(later ...check.Set) *checkedLoad {
 	return l
 }
 
-func (l *checkedLoad) claim(i int) {
+// claim follows one to its end, and returns its acknowledgement.
+func (l *checkedLoad) claim(i int) *client.Question {
 	key, contract := fmt.Sprint("claim-", i), fmt.Sprint("busy-", i%len(l.setup.Contracts))
 	id := record.QuestionFor(l.config.App, key).String()
 	ctx := context.WithValue(l.ctx, claimKey{}, check.Event{Question: id, Contract: contract})
 	began := time.Now()
-	_, err := l.client.Ask(ctx, contract, key, nil)
+	acknowledged, err := l.client.Ask(ctx, contract, key, nil)
 	if err == nil && i%20 == 0 {
 		if _, err = l.client.Wait(ctx, id, client.UntilAccepted); err == nil {
 			l.client.Appeal(ctx, id, "appeal-"+key, "look again") // It may come too late.
@@ -98,6 +101,7 @@ func (l *checkedLoad) claim(i int) {
 	} else if l.ctx.Err() == nil {
 		l.Errorf("%s: %v", key, err)
 	}
+	return acknowledged
 }
 
 func (l *checkedLoad) observe(ctx context.Context, x client.Exchange) {
@@ -150,7 +154,7 @@ func (l *checkedLoad) audit() {
 		l.checker.ReadNode(l.ctx, l.client, n.Index, detail)
 	}
 	findings := l.checker.Findings()
-	if got, asked := len(findings.Outcomes), int(l.claims.Load()); got != asked || len(findings.Ledgers) != len(l.Cluster.Nodes) {
+	if got, asked := len(findings.Outcomes), l.earlier+int(l.claims.Load()); got != asked || len(findings.Ledgers) != len(l.Cluster.Nodes) {
 		l.Errorf("the checker knows of %d claims out of %d, and of %d nodes", got, asked, len(findings.Ledgers))
 	}
 	verdict := check.Conclude(l.setup, findings)

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/hex"
@@ -25,7 +26,8 @@ import (
 // founders run the commands of docs/OPERATING.md, each on a directory of its own.
 type founders struct {
 	lab
-	root string
+	root    string
+	program string // if not the usual
 
 	world  string // its URL
 	places []cluster.Place
@@ -36,14 +38,18 @@ type founders struct {
 // error's text, the command must succeed.
 func (f founders) run(command, want string) string {
 	f.Helper()
-	cmd := exec.CommandContext(f.ctx, program, strings.Fields(command)...)
-	cmd.Dir, cmd.Env = f.root, append(os.Environ(), "MODEL_KEY=unused")
-	out, err := cmd.CombinedOutput()
+	out, err := f.command(command).CombinedOutput()
 	want, fails := strings.CutPrefix(want, "error: ")
 	if fails != (err != nil) || !strings.Contains(string(out), want) {
 		f.Fatalf("tallyhall %s: %v; want %q in:\n%s", command, err, want, out)
 	}
 	return strings.TrimSpace(string(out))
+}
+
+func (f founders) command(line string) *exec.Cmd {
+	cmd := exec.CommandContext(f.ctx, cmp.Or(f.program, program), strings.Fields(line)...)
+	cmd.Dir, cmd.Env = f.root, append(os.Environ(), "MODEL_KEY=unused")
+	return cmd
 }
 
 func (f founders) path(name ...string) string { return filepath.Join(f.root, filepath.Join(name...)) }
@@ -69,14 +75,11 @@ func (f founders) adopt(dir string, machine int) *cluster.Node {
 	return n
 }
 
-// found founds a network of seven, of whom one cheats and one is absent. It
-// starts all but the cheat, and leaves three machines spare.
-func found(t *testing.T) (_ founders, step string) {
-	const machines = 10
+// prepare starts the simulated world, and finds ports for some machines.
+func prepare(t *testing.T, machines int) founders {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
-	names := []string{"ada", "ben", "cho", "dia", "eli", "late", "liar"}
-	honest, w := names[:5], world.Dev(machines)
+	w := world.Dev(machines)
 	f := founders{lab: lab{t, &dev.Dev{World: server.New(w), Info: dev.Info{Sites: w.Sites()}, Cluster: new(cluster.Cluster)}, ctx}, root: t.TempDir()}
 	listener, err := cluster.Listen()
 	f.check(err)
@@ -84,6 +87,15 @@ func found(t *testing.T) (_ founders, step string) {
 	f.world = "http://" + listener.Addr().String()
 	f.places, err = cluster.Loopback(machines, 0)
 	f.check(err)
+	return f
+}
+
+// found founds a network of seven by hand, of whom one cheats and one is absent.
+// It starts all but the cheat, and leaves three machines spare.
+func found(t *testing.T) (_ founders, step string) {
+	f := prepare(t, 10)
+	names := []string{"ada", "ben", "cho", "dia", "eli", "late", "liar"}
+	honest := names[:5]
 
 	var cards []string
 	for v, name := range names {
@@ -111,7 +123,7 @@ func found(t *testing.T) (_ founders, step string) {
 	f.run(strings.Replace(step, "step", "mend", 1)+"ada --for late --helpers ada,ben", "error: exactly 4 validators")
 	published, err := os.ReadFile(f.path("genesis.json"))
 	f.check(err)
-	genesis, network, err := home.ParseGenesis(published)
+	_, network, err := home.ParseGenesis(published)
 	f.check(err)
 
 	// The liar's deal does not count, so the founder that missed every round needs no help.
@@ -119,8 +131,15 @@ func found(t *testing.T) (_ founders, step string) {
 		f.run(step+name, fmt.Sprintf("validator %d of the network %s", v, network))
 		f.adopt(name, v)
 	}
+	f.launch()
+	return f, step
+}
+
+// launch starts the founders' nodes, and publishes a template as the administrator.
+func (f *founders) launch() {
+	ctx, genesis, network := f.ctx, f.Cluster.Nodes[0].Home.Genesis, f.Cluster.Nodes[0].Home.Network
 	f.Cluster.Genesis = genesis
-	t.Cleanup(f.Cluster.Stop)
+	f.Cleanup(f.Cluster.Stop)
 	f.check(f.Cluster.Start())
 	f.check(f.Cluster.WaitReady(ctx))
 
@@ -134,7 +153,6 @@ func found(t *testing.T) (_ founders, step string) {
 	f.check(err)
 	_, err = f.Client.Publish(ctx, examples.Source("port_closure"))
 	f.check(err)
-	return f, step
 }
 
 func TestOperatorsFoundAndRunANetwork(t *testing.T) {

@@ -98,4 +98,7 @@ func TestANodeThatIsBehindIsAliveButNotReady(t *testing.T) {
 	n.mu.Unlock()
 	n.expect(1, "GET /readyz", "", 503, "behind the log")
 	n.expect(1, "GET /healthz", "", 200, "ok")
+	for _, list := range []string{"questions", "questions?status=final", "contracts", "history", "validators"} {
+		n.expect(1, "GET /v1/"+list, "", 503, "catching up") // An empty list would look complete.
+	}
 }

@@ -35,7 +35,7 @@ func (n *node) scrub(ctx context.Context) error {
 		began = time.Now()
 		return ctx.Err()
 	}
-	for {
+	for pass := 0; ; pass++ {
 		if err := n.replica.Scrub(ctx, rest); err != nil {
 			return err
 		}
@@ -43,6 +43,9 @@ func (n *node) scrub(ctx context.Context) error {
 			return err
 		}
 		n.metrics.scrubs.Inc()
+		if pass == 0 {
+			n.logger.Info("all the data has been read, and found sound")
+		}
 		sleep(ctx, scrubPause)
 		if ctx.Err() != nil {
 			return ctx.Err()
