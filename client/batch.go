@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -26,11 +25,16 @@ type Row struct {
 	Contract string          `json:"contract"`
 	Key      string          `json:"key" doc:"Its idempotency key."`
 	Args     json.RawMessage `json:"args"`
+
+	Metadata  json.RawMessage `json:"metadata,omitempty"`
+	Links     []string        `json:"links,omitempty"`
+	Statement string          `json:"statement,omitempty"`
 }
 
 // A SignedRow is a row as it is sent.
 type SignedRow struct {
 	Row
+	Salt      string `json:"salt,omitempty" doc:"Of the statement. Not needed with a token."`
 	Signature string `json:"signature,omitempty" doc:"As for one question. Not needed with a token."`
 }
 
@@ -63,13 +67,16 @@ func (e *RowError) Unwrap() error { return e.Err }
 // is safe, and does not double any.
 func (c *Client) AskAll(ctx context.Context, rows []Row) (questions []*Question, refused []*RowError, err error) {
 	header, err := c.credentials()
+	if err == nil {
+		_, err = c.networkID(ctx)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
 	b := batch{Client: c, header: header, questions: make([]*Question, len(rows))}
 	var left []*batchRow
 	for i, row := range rows {
-		if prepared, err := c.prepare(i, row); err != nil {
+		if prepared, err := c.prepare(ctx, i, row); err != nil {
 			b.refused = append(b.refused, &RowError{i + 1, err})
 		} else {
 			left = append(left, prepared)
@@ -83,6 +90,10 @@ func (c *Client) AskAll(ctx context.Context, rows []Row) (questions []*Question,
 		vain++
 		sleep(ctx, pause(2*vain))
 	}
+	b.refused = slices.DeleteFunc(b.refused, func(refusal *RowError) bool {
+		b.questions[refusal.Row-1], _ = c.askAsBefore(ctx, rows[refusal.Row-1], refusal.Err) // Otherwise its refusal stands.
+		return b.questions[refusal.Row-1] != nil
+	})
 	slices.SortFunc(b.refused, func(a, b *RowError) int { return cmp.Compare(a.Row, b.Row) })
 	return b.questions, b.refused, err
 }
@@ -101,16 +112,18 @@ type batchRow struct {
 	refusals refusals
 }
 
-func (c *Client) prepare(index int, row Row) (*batchRow, error) {
-	r, err := asking(row.Contract, row.Key, row.Args)
+func (c *Client) prepare(ctx context.Context, index int, row Row) (*batchRow, error) {
+	r, members, err := c.asking(row, nil)
 	if err == nil {
-		err = c.sign(&r)
+		err = c.adopt(&r)
+	}
+	if err == nil {
+		err = c.sign(ctx, &r)
 	}
 	if err != nil {
 		return nil, err
 	}
-	// Marshalling the arguments would escape them, and they are signed as they are.
-	encoded := fmt.Appendf(nil, `{"contract":%s,"key":%s,"args":%s,"signature":"%s"}`, marshal(r.Subject), marshal(r.Key), r.Body, hex.EncodeToString(r.Signature))
+	encoded := fmt.Appendf(nil, `{"contract":%s,"key":%s,%s,"signature":"%x"}`, marshal(r.Subject), marshal(r.Key), members, r.Signature)
 	return &batchRow{index: index, request: r, encoded: encoded, refusals: refusals{}}, nil
 }
 

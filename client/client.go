@@ -23,6 +23,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -35,14 +36,15 @@ var ErrUndetermined = errors.New("the question is undetermined")
 type Config struct {
 	Nodes []string // base URLs
 
-	// Writes need App and Key, or else a Token that the nodes know. Give App
-	// with a Token too, so that receipts are held to that application.
+	// Writes, and reads of what is private, need App and Key, or else a Token.
+	// The client signs with either, and sends neither to any node.
 	App   string
 	Key   ed25519.PrivateKey
 	Token string
 
-	// Network and PublicKey are hexadecimal, as in [NodeStatus]. Signing needs
-	// Network. Without PublicKey, the client believes whichever node replies.
+	// Network and PublicKey are hexadecimal, as in [NodeStatus]. Without
+	// PublicKey the client believes whichever node replies, and without Network
+	// it asks a node for that too.
 	Network   string
 	PublicKey string
 
@@ -57,8 +59,8 @@ type Config struct {
 // A Client is safe for concurrent use.
 type Client struct {
 	cfg      Config
-	network  record.Network
-	verifier *Verifier // nil if nodes are taken at their word
+	network  *atomic.Pointer[record.Network] // nil until it is known
+	verifier *Verifier                       // nil if nodes are taken at their word
 	doubts   doubts
 	alarm    *sync.Once
 	first    int // the node to try first, or -1 for any
@@ -87,15 +89,22 @@ func New(cfg Config) (*Client, error) {
 		}
 	}
 
-	c := &Client{cfg: cfg, doubts: make(doubts, len(nodes)), alarm: new(sync.Once), first: -1}
 	var err error
-	if cfg.Key != nil {
-		if len(cfg.Key) != ed25519.PrivateKeySize || cfg.App == "" {
-			return nil, errors.New("client: signing needs App and a 64-byte Ed25519 Key")
+	if cfg.Key == nil && cfg.Token != "" {
+		if cfg.App, cfg.Key, err = record.ParseToken(cfg.Token); err != nil {
+			return nil, fmt.Errorf("client: the token: %w", err)
 		}
-		if c.network, err = parseNetwork(cfg.Network); err != nil {
+	}
+	if cfg.Key != nil && (len(cfg.Key) != ed25519.PrivateKeySize || cfg.App == "") {
+		return nil, errors.New("client: signing needs App and a 64-byte Ed25519 Key")
+	}
+	c := &Client{cfg: cfg, network: new(atomic.Pointer[record.Network]), doubts: make(doubts, len(nodes)), alarm: new(sync.Once), first: -1}
+	if cfg.Network != "" {
+		network, err := parseNetwork(cfg.Network)
+		if err != nil {
 			return nil, err
 		}
+		c.network.Store(&network)
 	}
 	if cfg.PublicKey != "" {
 		if c.verifier, err = NewVerifier(cfg.Network, cfg.PublicKey); err != nil {
@@ -111,6 +120,25 @@ func (c *Client) From(node int) *Client {
 	from := *c
 	from.first = node
 	return &from
+}
+
+// App returns the application that the client acts as, or "".
+func (c *Client) App() string { return c.cfg.App }
+
+// networkID returns what signatures cover.
+func (c *Client) networkID(ctx context.Context) (record.Network, error) {
+	if known := c.network.Load(); known != nil {
+		return *known, nil
+	}
+	status, err := public[NodeStatus]("status", "/v1/status").anywhere(ctx, c)
+	if err != nil {
+		return record.Network{}, err
+	}
+	network, err := parseNetwork(status.Network)
+	if err == nil {
+		c.network.Store(&network)
+	}
+	return network, err
 }
 
 // QuestionID returns the id of the question that app asks under key. It is

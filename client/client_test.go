@@ -2,24 +2,28 @@ package client_test
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/rand"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
-	"github.com/tallyhall/tallyhall/internal/api/view"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
+
+var token = record.Token("acme", ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
 
 // A network can seal anything, so that tests can script what its nodes say.
 type network struct {
@@ -61,7 +65,7 @@ func request(key string) *record.Request {
 func (n *network) acknowledged(key string) client.Question {
 	digest := request(key).Digest()
 	return client.Question{
-		ID: client.QuestionID("acme", key), Contract: "kessa", Request: digest.String(), Status: client.Pending, Rounds: 1,
+		ID: client.QuestionID("acme", key), Contract: "kessa", Request: digest.String(), Status: client.Pending, Rounds: 1, Args: []byte("{}"),
 		Receipt: &client.Receipt{
 			Request: digest.String(), Kind: "ask", App: "acme", Key: key, Subject: "kessa", Body: "{}",
 			Proof: n.prove(record.Statement{Receipt: &digest}),
@@ -70,11 +74,11 @@ func (n *network) acknowledged(key string) client.Question {
 }
 
 func (n *network) ended(key string, final bool) client.Question {
-	result := record.Result{Question: record.QuestionFor("acme", key), Request: request(key).Digest(), Contract: "kessa", Rounds: 1, Reason: "split"}
+	result := record.Result{Question: record.QuestionFor("acme", key), Request: request(key).Digest(), Contract: "kessa", Rounds: 1, Reason: "split", Asked: request(key).Submission(), Owner: "acme"}
 	if final {
 		result.Final, result.Reason, result.Position, result.Answer, result.Award, result.Paid = true, "", 1, []byte(`{"note":"<53>"}`), 100, 60
 	}
-	q := view.Result(result)
+	q := client.Sealed(&result)
 	q.Proof = new(n.prove(record.Statement{Result: &result}))
 	return q
 }
@@ -82,7 +86,7 @@ func (n *network) ended(key string, final bool) client.Question {
 // client starts at the first of these nodes.
 func (n *network) client(nodes ...http.HandlerFunc) *client.Client {
 	config := client.Config{
-		App: "acme", Token: "t", Network: n.id.String(), PublicKey: n.group.Key.String(), Patience: 20 * time.Millisecond,
+		Token: token, Network: n.id.String(), PublicKey: n.group.Key.String(), Patience: 20 * time.Millisecond,
 		Observe: func(_ context.Context, x client.Exchange) {
 			n.mu.Lock()
 			defer n.mu.Unlock()
@@ -226,14 +230,55 @@ func TestAProofCoversEveryField(t *testing.T) {
 			v.SetInt(v.Int() + 1)
 		case reflect.Uint64:
 			v.SetUint(v.Uint() + 1)
+		case reflect.Struct:
+			v.Set(reflect.ValueOf(time.Unix(1e9, 0)))
 		case reflect.Slice:
-			v.SetBytes([]byte(`{"note":"47","note":"<53>"}`))
+			if v.Type().Elem().Kind() == reflect.String {
+				v.Set(reflect.ValueOf([]string{"http://a.example"}))
+			} else {
+				v.SetBytes([]byte(`{"note":"47","note":"<53>"}`))
+			}
 		default:
 			v.Set(reflect.New(v.Type().Elem()))
 		}
 		if _, err := n.client(says(q)).GetAt(t.Context(), 0, id, client.Now, 0); !errors.Is(err, client.ErrBadProof) {
 			t.Errorf("with a false %s: %v", field.Name, err)
 		}
+	}
+}
+
+// Policies are bound for good to the name that Publish returns.
+func TestALyingNodeCannotRenameATemplate(t *testing.T) {
+	n, source := newNetwork(t), "name: port_closure\n"
+	r := &record.Request{Kind: record.Publish, App: "acme", Body: []byte(source)}
+	bound := record.Binding{Template: "port_closure", Terms: record.TemplateDigest(r.Body)}
+	proof := n.prove(record.Statement{Receipt: new(r.Digest()), Bound: &bound})
+	names := func(name, inReceipt string) http.HandlerFunc {
+		return func(w http.ResponseWriter, _ *http.Request) {
+			receipt := client.ReceiptFor(r, proof)
+			receipt.Template = inReceipt
+			_ = json.NewEncoder(w).Encode(client.Template{Name: name, Source: source, Receipt: receipt})
+		}
+	}
+	for _, liar := range []http.HandlerFunc{names("port_c1osure", "port_closure"), names("port_c1osure", "port_c1osure")} {
+		if got, err := n.client(liar, names("port_closure", "port_closure")).Publish(t.Context(), r.Body); err != nil || got.Name != "port_closure" {
+			t.Errorf("got %+v, %v", got, err)
+		}
+	}
+}
+
+func TestNoNodeIsSentTheToken(t *testing.T) {
+	n := newNetwork(t)
+	c := n.client(func(w http.ResponseWriter, r *http.Request) {
+		if sent, _ := httputil.DumpRequest(r, true); strings.Contains(string(sent), token[3:67]) || r.Header.Get(client.HeaderSignature) == "" {
+			t.Errorf("a node was sent %s", sent)
+		}
+		w.WriteHeader(http.StatusForbidden)
+	})
+	c.Ask(t.Context(), "kessa", "k", nil)
+	c.Get(t.Context(), "q")
+	c.AskAll(t.Context(), nil)
+	for range c.Stream(t.Context(), 0) {
 	}
 }
 

@@ -23,6 +23,8 @@ type Policy struct {
 	Params     json.RawMessage `json:"params"`
 	Askers     []string        `json:"askers,omitempty" doc:"Other applications that may ask and appeal."`
 	Appellants []string        `json:"appellants,omitempty" doc:"Other applications that may only appeal."`
+	Holder     string          `json:"holder,omitempty" pattern:"^[0-9a-f]{64}$" doc:"A public key, which may read, ask and appeal without being enrolled."`
+	Public     bool            `json:"public,omitempty" doc:"Anyone may read it and its questions."`
 }
 
 // A Contract is a template with its parameters filled in, and what it

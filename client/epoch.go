@@ -23,7 +23,7 @@ type Change struct {
 // Epoch returns an epoch that has begun, as one node reports it. The present
 // one's number is in a [NodeStatus].
 func (c *Client) Epoch(ctx context.Context, number uint64) (*Epoch, error) {
-	return get[Epoch]("epoch", fmt.Sprint("/v1/epochs/", number)).anywhere(ctx, c)
+	return public[Epoch]("epoch", fmt.Sprint("/v1/epochs/", number)).anywhere(ctx, c)
 }
 
 // HandIn gives the network an epoch's signed document, and returns once a node

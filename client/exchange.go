@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,11 +12,13 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 const (
 	maxReply    = 64 << 20
-	maxEvent    = 64 << 10         // of a stream or a webhook
+	maxEvent    = 256 << 10        // of a stream or a webhook
 	maxInFlight = 3                // nodes that one call is waiting on
 	replyLimit  = 20 * time.Second // longer than an honest node takes to give up
 )
@@ -46,14 +49,23 @@ type call[T any] struct {
 	method, path string
 	header       http.Header
 	body         []byte
-	hold         time.Duration // how long an honest node may wait on purpose
+	write        *record.Request // to be signed, if it is for the log
+	private      bool            // it is signed as a call, if the client has a key
+	hold         time.Duration   // how long an honest node may wait on purpose
 
 	check  func(*T) (proved bool, err error) // nil: believe anything
 	done   func(*T) bool                     // nil: the first reply that is believed will do
 	exists bool                              // it was acknowledged, so "not found" needs more nodes than could lie, however many
 }
 
+// get reads with the client's credentials.
 func get[T any](op, path string) *call[T] {
+	k := public[T](op, path)
+	k.private = true
+	return k
+}
+
+func public[T any](op, path string) *call[T] {
 	return &call[T]{Exchange: Exchange{Op: op}, method: http.MethodGet, path: path}
 }
 
@@ -100,25 +112,36 @@ func (k *call[T]) send(ctx context.Context, c *Client, node int, reply *T) (stat
 	if k.header != nil {
 		request.Header = k.header.Clone()
 	}
+	if k.private {
+		if err := c.signCall(request, k.path, k.body); err != nil {
+			return 0, err
+		}
+	}
 	response, err := c.cfg.HTTP.Do(request)
 	if err != nil {
 		return 0, err
 	}
 	defer response.Body.Close()
+	status = response.StatusCode
+	if status != http.StatusOK && status != http.StatusAccepted {
+		return status, problemIn(response)
+	}
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxReply))
 	if err != nil {
 		return 0, err
-	}
-	if status = response.StatusCode; status != http.StatusOK && status != http.StatusAccepted {
-		problem := &Problem{Title: http.StatusText(status)}
-		_ = json.Unmarshal(body, problem) // A proxy may answer in HTML; the status is enough.
-		problem.Status = status
-		return status, problem
 	}
 	if err := json.Unmarshal(body, reply); err != nil {
 		return status, fmt.Errorf("unreadable reply: %w", err)
 	}
 	return status, nil
+}
+
+func problemIn(response *http.Response) *Problem {
+	problem := &Problem{Title: http.StatusText(response.StatusCode)}
+	body, _ := io.ReadAll(io.LimitReader(response.Body, maxEvent))
+	_ = json.Unmarshal(body, problem) // A proxy may answer in HTML; the status is enough.
+	problem.Status = response.StatusCode
+	return problem
 }
 
 // anywhere makes the call at one node after another, until a reply is believed,
@@ -138,6 +161,12 @@ func (k *call[T]) somewhere(ctx context.Context, c *Client) (_ *T, node int, _ e
 		took  time.Duration
 		reply *T
 		err   error
+	}
+	if k.write != nil {
+		if err := c.sign(ctx, k.write); err != nil {
+			return nil, 0, err
+		}
+		k.header.Set(HeaderSignature, hex.EncodeToString(k.write.Signature))
 	}
 	var attempts sync.WaitGroup
 	defer attempts.Wait()

@@ -1,10 +1,12 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"iter"
 	"net/url"
 	"strconv"
+	"time"
 )
 
 // A QuestionList is one page of questions. It is one node's word, and has no proofs.
@@ -25,12 +27,132 @@ const (
 	AnyEnded Status = "ended"
 )
 
-// A Filter picks questions for a list. The zero Filter picks all.
+// An Outcome sorts the questions that have an answer by what it means for the claimant.
+type Outcome string
+
+const (
+	OutcomeAwarded      Outcome = "awarded"      // the answer is worth something
+	OutcomeDenied       Outcome = "denied"       // it is worth nothing
+	OutcomeInconclusive Outcome = "inconclusive" // it is too early, or the sources conflict
+)
+
+// Outcome returns "" for a question that has no answer.
+func (q *Question) Outcome() Outcome {
+	switch {
+	case len(q.Answer) == 0:
+		return ""
+	case q.Award > 0:
+		return OutcomeAwarded
+	case bytes.HasPrefix(q.Answer, []byte(`{"inconclusive"`)):
+		return OutcomeInconclusive
+	}
+	return OutcomeDenied
+}
+
+// A Filter picks questions for a list. The zero Filter picks all that the client may read.
 type Filter struct {
-	Status   Status
+	Contract, Template string
+	Owner              string // of the contract
+	App                string // that asked
+	Status             Status
+	Outcome            Outcome
+
 	Disputed bool // only those in dispute now
+	Parked   bool
 	Paid     bool // only those that have paid something
-	PageSize int  // 100 by default
+
+	// Each span includes its start and leaves out its end.
+	AskedAfter, AskedBefore time.Time
+	EndedAfter, EndedBefore time.Time
+	AppealableBefore        time.Time // only those whose last window ends before then
+
+	PageSize int // 100 by default
+}
+
+func (f Filter) query() url.Values {
+	query := url.Values{}
+	for name, text := range map[string]string{
+		"contract": f.Contract, "template": f.Template, "owner": f.Owner, "app": f.App, "status": string(f.Status), "outcome": string(f.Outcome),
+	} {
+		if text != "" {
+			query.Set(name, text)
+		}
+	}
+	for name, set := range map[string]bool{"disputed": f.Disputed, "parked": f.Parked, "paid": f.Paid} {
+		if set {
+			query.Set(name, "true")
+		}
+	}
+	for name, at := range map[string]time.Time{
+		"asked_after": f.AskedAfter, "asked_before": f.AskedBefore, "ended_after": f.EndedAfter, "ended_before": f.EndedBefore,
+		"appealable_before": f.AppealableBefore,
+	} {
+		if !at.IsZero() {
+			query.Set(name, at.UTC().Format(time.RFC3339Nano))
+		}
+	}
+	return query
+}
+
+// Totals sum up the questions that a filter picks. They are one node's word.
+type Totals struct {
+	Count        int   `json:"count"`
+	Pending      int   `json:"pending"`
+	Accepted     int   `json:"accepted"`
+	Final        int   `json:"final"`
+	Undetermined int   `json:"undetermined"`
+	Disputed     int   `json:"disputed"`
+	Parked       int   `json:"parked"`
+	Awarded      int64 `json:"awarded" doc:"The sum of the awards, accepted and final."`
+	Paid         int64 `json:"paid"`
+
+	Next string `json:"next,omitempty" doc:"Present if there were too many to count at once. Pass it as cursor, and add what comes back."`
+}
+
+// Totals counts the questions that a filter picks, and adds up what they paid.
+func (c *Client) Totals(ctx context.Context, f Filter) (*Totals, error) {
+	sum := new(Totals)
+	whole := func(t *Totals) ([]Totals, string) { return []Totals{*t}, t.Next }
+	for t, err := range walk(ctx, c, "/v1/questions/totals", f.query(), 0, whole) {
+		if err != nil {
+			return nil, err
+		}
+		*sum = Totals{
+			Count: sum.Count + t.Count, Pending: sum.Pending + t.Pending, Accepted: sum.Accepted + t.Accepted, Final: sum.Final + t.Final,
+			Undetermined: sum.Undetermined + t.Undetermined, Disputed: sum.Disputed + t.Disputed, Parked: sum.Parked + t.Parked,
+			Awarded: sum.Awarded + t.Awarded, Paid: sum.Paid + t.Paid,
+		}
+	}
+	return sum, nil
+}
+
+// A TemplateList is one page of templates, without their sources.
+type TemplateList struct {
+	Templates []TemplateSummary `json:"templates"`
+	Next      string            `json:"next,omitempty" doc:"Pass it as cursor to read on. Absent at the end."`
+}
+
+// A TemplateSummary names one version of a template.
+type TemplateSummary struct {
+	Name   string `json:"name"`
+	Owner  string `json:"owner"`
+	Digest string `json:"digest" doc:"Of its source."`
+}
+
+// An ApplicationList is one page of applications.
+type ApplicationList struct {
+	Applications []Application `json:"applications"`
+	Next         string        `json:"next,omitempty" doc:"Pass it as cursor to read on. Absent at the end."`
+}
+
+// Templates lists every version of every template, by name.
+func (c *Client) Templates(ctx context.Context) iter.Seq2[TemplateSummary, error] {
+	return walk(ctx, c, "/v1/templates", url.Values{}, 0, func(p *TemplateList) ([]TemplateSummary, string) { return p.Templates, p.Next })
+}
+
+// Applications lists all of them for an admin, and for anyone else only itself.
+func (c *Client) Applications(ctx context.Context) iter.Seq2[Application, error] {
+	return walk(ctx, c, "/v1/applications", url.Values{}, 0, func(p *ApplicationList) ([]Application, string) { return p.Applications, p.Next })
 }
 
 // A ContractFilter picks contracts for a list. The zero value picks all.
@@ -62,8 +184,7 @@ func (c *Client) Contracts(ctx context.Context, f ContractFilter) iter.Seq2[Cont
 }
 
 func (f Filter) walk(ctx context.Context, c *Client, path string) iter.Seq2[Question, error] {
-	query := url.Values{"status": {string(f.Status)}, "disputed": {strconv.FormatBool(f.Disputed)}, "paid": {strconv.FormatBool(f.Paid)}}
-	return walk(ctx, c, path, query, f.PageSize, func(p *QuestionList) ([]Question, string) { return p.Questions, p.Next })
+	return walk(ctx, c, path, f.query(), f.PageSize, func(p *QuestionList) ([]Question, string) { return p.Questions, p.Next })
 }
 
 // walk reads page after page, each from any node. An error is its last word.

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"net/url"
-	"time"
 )
 
 // An Overview is how a network is doing, as one node lately saw it. It is for
@@ -28,8 +27,7 @@ type Overview struct {
 // A Glance is a question without its proof, and with how long it has taken.
 type Glance struct {
 	Question
-	Asked time.Time `json:"asked,omitzero" required:"false" doc:"Absent once this node no longer keeps the record."`
-	WaitS float64   `json:"wait_s" doc:"From being asked until it ended, or until now."`
+	WaitS float64 `json:"wait_s" doc:"From being asked until it ended, or until now."`
 }
 
 // Matches are what a search found.

@@ -11,9 +11,34 @@ type Problem struct {
 	Type   string  `json:"type,omitempty"`
 	Title  string  `json:"title"`
 	Status int     `json:"status"`
+	Code   Code    `json:"code" doc:"Stable: programs should act on this, and not on the detail. More may be added."`
 	Detail string  `json:"detail,omitempty"`
 	Errors []Fault `json:"errors,omitempty"`
 }
+
+// A Code says what kind of refusal it is. Codes never change their meaning.
+type Code string
+
+const (
+	CodeMalformed         Code = "malformed"              // 400: the body is not JSON
+	CodeUnauthenticated   Code = "unauthenticated"        // 401: there are no credentials
+	CodeBadCredentials    Code = "bad_credentials"        // 401: they are false, unknown, expired or revoked
+	CodeForbidden         Code = "forbidden"              // 403: this application may not
+	CodeInsufficientScope Code = "insufficient_scope"     // 403: it may, but not with this key or token
+	CodeNotFound          Code = "not_found"              // 404
+	CodeMethodNotAllowed  Code = "method_not_allowed"     // 405
+	CodeConflict          Code = "conflict"               // 409: the name is taken by something different
+	CodeKeyReused         Code = "idempotency_key_reused" // 409: with another body
+	CodeNotAppealable     Code = "not_appealable"         // 409: too early, too late, or this side has no appeal left
+	CodeNotEnded          Code = "not_ended"              // 409
+	CodeExpired           Code = "record_expired"         // 410
+	CodeTooLarge          Code = "too_large"              // 413
+	CodeInvalid           Code = "invalid"                // 422
+	CodeUnknownParameter  Code = "unknown_parameter"      // 422: in the query
+	CodeOverloaded        Code = "overloaded"             // 429: the validators have too much work
+	CodeRateLimited       Code = "rate_limited"           // 429: this application has used its share
+	CodeUnavailable       Code = "unavailable"            // 503: this node cannot be sure
+)
 
 // A Fault is one thing wrong with a request.
 type Fault struct {
@@ -39,4 +64,12 @@ func StatusCode(err error) int {
 		return problem.Status
 	}
 	return 0
+}
+
+// ErrorCode returns the code of the [Problem] in err, or "".
+func ErrorCode(err error) Code {
+	if problem, ok := errors.AsType[*Problem](err); ok {
+		return problem.Code
+	}
+	return ""
 }

@@ -1,6 +1,12 @@
 package client
 
-import "encoding/json"
+import (
+	"encoding/hex"
+	"encoding/json"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+)
 
 // A Status only ever moves forward, whichever node is asked.
 type Status string
@@ -20,27 +26,64 @@ func (s Status) Ended() bool { return s == Final || s == Undetermined }
 // Once it has ended, its Proof vouches for every field that is set. Until then
 // it is one node's report, which nobody should pay out on.
 type Question struct {
-	ID       string `json:"id"`
+	ID       string `json:"id" doc:"It follows from the application and the key."`
 	Contract string `json:"contract"`
-	Request  string `json:"request" doc:"The digest of the request that asked it."`
+	Owner    string `json:"owner" doc:"The application that made the contract, and pays on it."`
+	Template string `json:"template"`
 	Status   Status `json:"status" enum:"pending,accepted,final,undetermined"`
-	Rounds   int    `json:"rounds" doc:"How many leaders have been tried."`
 
+	App           string          `json:"app" doc:"The application or the holder that asked."`
+	Key           string          `json:"key" doc:"The idempotency key that it was asked under, such as a claim number."`
+	Args          json.RawMessage `json:"args"`
+	Metadata      json.RawMessage `json:"metadata,omitempty" doc:"As it was sent."`
+	Links         []string        `json:"links,omitempty" doc:"The addresses that the asker added."`
+	StatementHash string          `json:"statement_hash,omitempty" doc:"The salted hash of the asker's statement, which the parties can read at /statements."`
+	Request       string          `json:"request" doc:"The digest of the request that asked it."`
+	AskedAt       time.Time       `json:"asked_at" doc:"By the log's time."`
+
+	Rounds   int             `json:"rounds" doc:"How many hearings have been called for it, or read again."`
 	Position uint64          `json:"position,omitempty" doc:"Its place on its contract, from 1. Outcomes become final in this order."`
 	Answer   json.RawMessage `json:"answer,omitempty" doc:"Present while accepted, and when final."`
+	Ranges   json.RawMessage `json:"ranges,omitempty" doc:"With the answer: for each of its numbers, the min and the max among the validators who agreed."`
+	Note     string          `json:"note,omitempty" doc:"A code for why nothing is due, if the answer alone does not show it."`
 	Award    int64           `json:"award" doc:"What the answer is worth."`
 	Paid     int64           `json:"paid" doc:"What settling paid of the award; 0 until final."`
 
-	Disputed     bool    `json:"disputed" doc:"The answer is under appeal, or was overturned and awaits its replacement."`
-	Appealable   bool    `json:"appealable,omitempty" doc:"An appeal filed now would be heard."`
-	AppealsHeard int     `json:"appeals_heard,omitempty" doc:"Appeals decided on the answer shown. Once the question has ended, see its record."`
-	Overturns    int     `json:"overturns,omitempty" doc:"Accepted answers that have since been replaced. Once the question has ended, see its record."`
-	WaitsBehind  *Behind `json:"waits_behind,omitempty" doc:"The outcome on the same contract that must end first."`
+	Disputed        bool      `json:"disputed" doc:"The answer is under appeal."`
+	Appealable      bool      `json:"appealable,omitempty" doc:"An appeal filed now by one side or the other would be heard."`
+	AppealableUntil time.Time `json:"appealable_until,omitzero" required:"false" doc:"While it can be appealed: when the later of the two sides' windows ends. An outage or an appeal can only move it later."`
+	Windows         *Windows  `json:"windows,omitempty" doc:"While accepted: each side's window."`
+	AppealsHeard    int       `json:"appeals_heard,omitempty" doc:"Appeals that have been decided. Once the question has ended, see its record."`
+	Overturns       int       `json:"overturns,omitempty" doc:"Accepted answers that have since been replaced. Once the question has ended, see its record."`
+	Parked          *Parked   `json:"parked,omitempty" doc:"Why it cannot go on for now."`
+	WaitsBehind     *Behind   `json:"waits_behind,omitempty" doc:"The outcome on the same contract that must end first."`
 
-	Reason       string   `json:"reason,omitempty" doc:"Why it is undetermined."`
-	RecordDigest string   `json:"record_digest,omitempty" doc:"Of its vote record, once it has ended."`
-	Proof        *Proof   `json:"proof,omitempty" doc:"Of the result, once it has ended."`
-	Receipt      *Receipt `json:"receipt,omitempty" doc:"In the reply to a submission or an appeal."`
+	Reason       string    `json:"reason,omitempty" doc:"Why it is undetermined."`
+	EndedAt      time.Time `json:"ended_at,omitzero" required:"false"`
+	Terms        string    `json:"terms,omitempty" doc:"The digest of the template's source and of the parameters that applied."`
+	RecordDigest string    `json:"record_digest,omitempty" doc:"Of its vote record, once it has ended."`
+	Proof        *Proof    `json:"proof,omitempty" doc:"Of the result, once it has ended."`
+	Receipt      *Receipt  `json:"receipt,omitempty" doc:"In the reply to a submission or an appeal."`
+}
+
+// Windows are the two sides' chances to appeal. Neither can use up the other's.
+type Windows struct {
+	Payer    Window `json:"payer" doc:"The contract's owner."`
+	Claimant Window `json:"claimant" doc:"Everyone else who may appeal."`
+}
+
+// A Window is one side's chance to appeal.
+type Window struct {
+	Until       time.Time `json:"appealable_until,omitzero" required:"false" doc:"Absent while this side cannot appeal."`
+	AppealsLeft int       `json:"appeals_left"`
+}
+
+// Parked says what a question waits for. It goes on by itself when that is back.
+type Parked struct {
+	For    string    `json:"for" doc:"A code for what is missing."`
+	Detail string    `json:"detail" doc:"The same, as a sentence."`
+	Since  time.Time `json:"since,omitzero" required:"false"`
+	Until  time.Time `json:"until,omitzero" required:"false" doc:"When the contract's patience is over."`
 }
 
 // Behind names the question that another waits for.
@@ -48,6 +91,24 @@ type Behind struct {
 	ID       string `json:"id"`
 	Position uint64 `json:"position,omitempty"`
 	Disputed bool   `json:"disputed"`
+}
+
+// Sealed shows an ended question. It holds nothing that a proof would not cover.
+func Sealed(r *record.Result) Question {
+	q := Question{
+		ID: r.Question.String(), Contract: r.Contract, Owner: r.Owner, Template: r.Bound.Template, Status: Undetermined,
+		App: r.Asked.App, Key: r.Asked.Key, Args: r.Asked.Args, Metadata: r.Asked.Metadata, Links: r.Asked.Links,
+		StatementHash: hex.EncodeToString(r.Asked.Text), Request: r.Request.String(), AskedAt: time.UnixMilli(r.AskedAt).UTC(),
+		Rounds: r.Rounds, Position: r.Position, Answer: r.Answer, Ranges: r.Ranges, Note: r.Note, Award: r.Award, Paid: r.Paid,
+		Reason: r.Reason, EndedAt: time.UnixMilli(r.EndedAt).UTC(), Terms: r.Bound.Terms.String(), RecordDigest: r.Record.String(),
+	}
+	if r.Final {
+		q.Status = Final
+	}
+	if len(q.Answer) > 0 && len(q.Ranges) == 0 {
+		q.Ranges = json.RawMessage("{}")
+	}
+	return q
 }
 
 // An Until is what a read may wait for.
@@ -76,7 +137,7 @@ func (q *Question) Reached(until Until) bool {
 // A Page is a stretch of one node's history, in the order that questions ended.
 type Page struct {
 	Ended []Entry `json:"ended"`
-	Next  uint64  `json:"next" doc:"Pass it as after to read on. An empty page is the end, for now."`
+	Next  uint64  `json:"next" doc:"Pass it as after to read on. The end, for now, is where it stops growing: a page is empty if you may read none of it."`
 }
 
 // An Entry is one ended question. Its Seq is the same at every node.

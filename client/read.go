@@ -110,7 +110,7 @@ func (c *Client) Template(ctx context.Context, name string) (*Template, error) {
 
 // Validators returns every validator's standing, as one node reports it.
 func (c *Client) Validators(ctx context.Context) ([]Validator, error) {
-	validators, err := get[[]Validator]("validators", "/v1/validators").anywhere(ctx, c)
+	validators, err := public[[]Validator]("validators", "/v1/validators").anywhere(ctx, c)
 	if err != nil {
 		return nil, err
 	}
@@ -122,7 +122,7 @@ func (c *Client) StatusAt(ctx context.Context, node int) (*NodeStatus, error) {
 	if err := c.knows(node); err != nil {
 		return nil, err
 	}
-	return get[NodeStatus]("status", "/v1/status").once(ctx, c, node)
+	return public[NodeStatus]("status", "/v1/status").once(ctx, c, node)
 }
 
 // HistoryAt asks one node, once, for up to limit of the questions that ended

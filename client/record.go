@@ -46,7 +46,7 @@ type Round struct {
 	Ballots  []Ballot      `json:"ballots" doc:"The committee first."`
 	Appeals  []Appeal      `json:"appeals,omitempty"`
 	Accepted Moment        `json:"accepted,omitzero" required:"false"`
-	Window   *Window       `json:"window,omitempty" doc:"While appeals may be filed."`
+	Window   *OldWindow    `json:"window,omitempty" doc:"While appeals may be filed."`
 	End      string        `json:"end,omitempty" enum:"leader_silent,bad_proposal,rejected,marginal,overturned,sources_moved,outage" doc:"Why it gave way to the next round."`
 	Detail   string        `json:"detail,omitempty"`
 }
@@ -69,18 +69,18 @@ type Evidence struct {
 }
 
 // A Window is a time in which an outcome may be appealed.
-type Window struct {
+type OldWindow struct {
 	Opened Moment `json:"opened"`
 	Draw   Draw   `json:"draw"`
 }
 
 // An Appeal is one acknowledged request to hear an outcome again.
 type Appeal struct {
-	Request string `json:"request"`
-	App     string `json:"app"`
-	Reason  string `json:"reason"`
-	Filed   Moment `json:"filed"`
-	Ballot  uint64 `json:"ballot" doc:"The ballot that hears it."`
+	Request    string `json:"request"`
+	App        string `json:"app"`
+	ReasonHash string `json:"reason_hash,omitempty"`
+	Filed      Moment `json:"filed"`
+	Ballot     uint64 `json:"ballot" doc:"The ballot that hears it."`
 }
 
 // A Draw is all that fixes the order in which validators are seated.

@@ -1,25 +1,32 @@
 package client_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strconv"
 	"testing"
+	"time"
+
+	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	"github.com/tallyhall/tallyhall/client"
-	"github.com/tallyhall/tallyhall/internal/api/view"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-func (n *network) entry(seq uint64) client.Entry {
-	result := record.Result{Question: record.QuestionID{byte(seq)}, Contract: "kessa", Final: true, Answer: []byte(`{}`), Paid: 5}
-	q := view.Result(result)
-	q.Proof = new(n.prove(record.Statement{Result: &result, Seq: seq}))
-	return client.Entry{Seq: seq, Question: q}
+func (n *network) entry(seq uint64) client.Event { return n.result("acme", seq, seq-1) }
+
+func (n *network) result(owner string, seq, previous uint64) client.Event {
+	result := record.Result{Question: record.QuestionID{byte(seq)}, Owner: owner, Contract: "kessa", Final: true, Answer: []byte(`{}`), Paid: 5}
+	result.Asked.Args = []byte("{}")
+	q := client.Sealed(&result)
+	q.Proof = new(n.prove(record.Statement{Result: &result, Seq: seq, Previous: previous}))
+	return client.ResultEvent(seq, q)
 }
 
-func streams(entries ...client.Entry) http.HandlerFunc {
+func streams(entries ...client.Event) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		after, _ := strconv.ParseUint(r.FormValue("after"), 10, 64)
 		for _, entry := range entries[min(int(after), len(entries)):] {
@@ -39,6 +46,7 @@ func TestNoNodeCanPutAGapInAStream(t *testing.T) {
 	for name, bad := range map[string]http.HandlerFunc{
 		"is unsure": fails(503), "goes quiet": streams(one), "skips": streams(one, three), "repeats": streams(one, one),
 		"skips and renumbers": streams(one, renumbered), "changes a payment": streams(one, inflated),
+		"slips in another's": streams(one, n.result("rival", 9, 0)),
 	} {
 		var got string
 		for entry, err := range n.client(bad, streams(one, two, three)).Stream(t.Context(), 0) {
@@ -65,5 +73,30 @@ func TestANodeThatLiedInAStreamIsAskedLast(t *testing.T) {
 	}
 	if len(n.seen) != 21 {
 		t.Errorf("20 streams took %d requests", len(n.seen))
+	}
+}
+
+// Anyone can have a payout proved on a contract of their own, under any claim number.
+func TestAWebhookMustBeAboutTheOwnersContract(t *testing.T) {
+	n, secret := newNetwork(t), client.NewWebhookSecret()
+	verifier, _ := client.NewVerifier(n.id.String(), n.group.Key.String())
+	sender, _ := standard.NewWebhook(secret)
+	deliver := func(event client.Event) error {
+		body, _ := json.Marshal(client.WebhookEvent{Type: event.Type, Data: event})
+		r, now := httptest.NewRequest(http.MethodPost, "/", bytes.NewReader(body)), time.Now()
+		signature, _ := sender.Sign(event.ID, now, body)
+		r.Header = http.Header{"Webhook-Id": {event.ID}, "Webhook-Timestamp": {fmt.Sprint(now.Unix())}, "Webhook-Signature": {signature}}
+		_, err := verifier.Webhook(r, secret, "acme")
+		return err
+	}
+	if err := deliver(n.entry(1)); err != nil {
+		t.Error(err)
+	}
+	relabelled, unproved := n.result("rival", 3, 0), n.entry(4)
+	relabelled.Question.Owner, unproved.Question.Status = "acme", client.Accepted
+	for _, event := range []client.Event{n.result("rival", 2, 0), relabelled, unproved} {
+		if deliver(event) == nil {
+			t.Errorf("it believed %+v", event)
+		}
 	}
 }

@@ -2,10 +2,14 @@ package client
 
 import (
 	"bytes"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
+	"strings"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
@@ -18,16 +22,37 @@ var ErrBadProof = errors.New("not proved")
 // is a Merkle path to a root, and their joint signature of that root.
 type Proof = seal.Proof
 
-// A Receipt proves that the network took a request. Key, Subject and Body are
-// given for questions and appeals, so that a receipt speaks for itself.
+// A Receipt proves that the network took a request. For a question or an appeal
+// it spells the request out, so that it speaks for itself.
 type Receipt struct {
 	Request string `json:"request" doc:"The digest of the request."`
-	Kind    string `json:"kind" enum:"ask,appeal,publish,create,enrol"`
+	Kind    string `json:"kind" doc:"ask, appeal, publish, create and so on."`
 	App     string `json:"app"`
-	Key     string `json:"key,omitempty"`
-	Subject string `json:"subject,omitempty" doc:"The contract asked, or the question appealed."`
-	Body    string `json:"body,omitempty" doc:"The arguments, or the reason."`
-	Proof   Proof  `json:"proof"`
+
+	Key      string   `json:"key,omitempty"`
+	Subject  string   `json:"subject,omitempty" doc:"The contract asked, or the question appealed."`
+	Body     string   `json:"body,omitempty" doc:"The arguments, as they were signed."`
+	Metadata string   `json:"metadata,omitempty" doc:"As it was signed."`
+	Links    []string `json:"links,omitempty"`
+	TextHash string   `json:"text_hash,omitempty" doc:"The salted hash of the statement or the reason."`
+
+	Template string `json:"template,omitempty" doc:"The template that was published, or that applies."`
+	Terms    string `json:"terms,omitempty" doc:"The digest of its source, and for a question of the contract's parameters too."`
+	Proof    Proof  `json:"proof"`
+}
+
+// ReceiptFor shows the proof that r was taken.
+func ReceiptFor(r *record.Request, proof Proof) *Receipt {
+	receipt := &Receipt{Request: r.Digest().String(), Kind: r.Kind.String(), App: r.App, Proof: proof}
+	if r.Kind == record.Ask || r.Kind == record.Appeal {
+		receipt.Key, receipt.Subject, receipt.Body = r.Key, r.Subject, string(r.Body)
+		receipt.Metadata, receipt.Links, receipt.TextHash = string(r.Metadata), r.Links, hex.EncodeToString(r.Text)
+	}
+	var sealed record.Statement
+	if record.Decode(proof.Statement, &sealed) == nil && sealed.Bound != nil {
+		receipt.Template, receipt.Terms = sealed.Bound.Template, sealed.Bound.Terms.String()
+	}
+	return receipt
 }
 
 // An Acknowledgement is the reply to a write that has nothing else to show.
@@ -56,46 +81,47 @@ func NewVerifier(network, publicKey string) (*Verifier, error) {
 }
 
 // Result checks every field of an ended question against its proof, the
-// receipt aside. The answer may have been reformatted, but not changed.
+// receipt aside. Its JSON may have been reformatted, but not changed.
 func (v *Verifier) Result(q *Question) error {
+	_, err := v.result(q)
+	return err
+}
+
+func (v *Verifier) result(q *Question) (*record.Statement, error) {
 	if q.Proof == nil {
-		return fmt.Errorf("%w: the question has no proof", ErrBadProof)
+		return nil, fmt.Errorf("%w: the question has no proof", ErrBadProof)
 	}
 	statement, err := v.seals.Verify(*q.Proof)
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrBadProof, err)
+		return nil, fmt.Errorf("%w: %w", ErrBadProof, err)
+	} else if statement.Result == nil {
+		return nil, fmt.Errorf("%w: the proof is not of a result", ErrBadProof)
 	}
-	sealed := statement.Result
-	if sealed == nil {
-		return fmt.Errorf("%w: the proof is not of a result", ErrBadProof)
-	}
-	status := Undetermined
-	if sealed.Final {
-		status = Final
-	}
-	for _, field := range []struct {
-		name string
-		same bool
-	}{
-		{"id", q.ID == sealed.Question.String()},
-		{"contract", q.Contract == sealed.Contract},
-		{"request", q.Request == sealed.Request.String()},
-		{"status", q.Status == status},
-		{"rounds", q.Rounds == sealed.Rounds},
-		{"position", q.Position == sealed.Position},
-		{"answer", sameJSON(q.Answer, sealed.Answer)},
-		{"award", q.Award == sealed.Award},
-		{"paid", q.Paid == sealed.Paid},
-		{"reason", q.Reason == sealed.Reason},
-		{"record_digest", q.RecordDigest == sealed.Record.String()},
-		{"disputed", !q.Disputed},
-		{"appealable", !q.Appealable},
-		{"appeals_heard", q.AppealsHeard == 0},
-		{"overturns", q.Overturns == 0},
-		{"waits_behind", q.WaitsBehind == nil},
-	} {
-		if !field.same {
-			return fmt.Errorf("%w: %s is not what the network sealed", ErrBadProof, field.name)
+	sealed := Sealed(statement.Result)
+	sealed.Proof, sealed.Receipt = q.Proof, q.Receipt
+	return &statement, sameFields(q, &sealed)
+}
+
+// sameFields walks two structs, so that no field is left unchecked by oversight.
+func sameFields[T any](said, sealed *T) error {
+	a, b := reflect.ValueOf(said).Elem(), reflect.ValueOf(sealed).Elem()
+	for i := range a.NumField() {
+		var same bool
+		switch field := a.Field(i).Addr().Interface().(type) {
+		case *json.RawMessage:
+			same = sameJSON(*field, b.Field(i).Bytes())
+		case *time.Time:
+			same = field.Equal(b.Field(i).Interface().(time.Time))
+		case *[]string:
+			same = slices.Equal(*field, b.Field(i).Interface().([]string))
+		case *Proof:
+			same = true // It is what the other was made from.
+		default:
+			same = a.Field(i).Equal(b.Field(i))
+		}
+		if !same {
+			name, _, _ := strings.Cut(a.Type().Field(i).Tag.Get("json"), ",")
+			return fmt.Errorf("%w: %s is not what the network sealed", ErrBadProof, name)
 		}
 	}
 	return nil
@@ -103,14 +129,11 @@ func (v *Verifier) Result(q *Question) error {
 
 // Entry checks an ended question as Result does, and its Seq too.
 func (v *Verifier) Entry(e *Entry) error {
-	if err := v.Result(&e.Question); err != nil {
-		return err
-	}
-	var sealed record.Statement
-	if record.Decode(e.Question.Proof.Statement, &sealed) != nil || sealed.Seq != e.Seq {
+	statement, err := v.result(&e.Question)
+	if err == nil && statement.Seq != e.Seq {
 		return fmt.Errorf("%w: seq is not what the network sealed", ErrBadProof)
 	}
-	return nil
+	return err
 }
 
 // Receipt checks that the network took the request that r describes.
@@ -122,19 +145,14 @@ func (v *Verifier) Receipt(r *Receipt) error {
 	if statement.Receipt == nil || statement.Receipt.String() != r.Request {
 		return fmt.Errorf("%w: the proof is not of this receipt", ErrBadProof)
 	}
-	for _, kind := range []record.Kind{record.Ask, record.Appeal} {
-		if r.Kind == kind.String() {
-			described := record.Request{Kind: kind, App: r.App, Key: r.Key, Subject: r.Subject, Body: []byte(r.Body)}
-			if described.Digest() != *statement.Receipt {
-				return fmt.Errorf("%w: the receipt describes another request", ErrBadProof)
-			}
-			return nil
-		}
+	described := record.Request{App: r.App, Key: r.Key, Subject: r.Subject, Body: []byte(r.Body), Metadata: []byte(r.Metadata), Links: r.Links}
+	described.Kind = map[string]record.Kind{"ask": record.Ask, "appeal": record.Appeal}[r.Kind]
+	described.Text, _ = hex.DecodeString(r.TextHash) // If it is not hexadecimal, the digest differs.
+	sealed := ReceiptFor(&described, r.Proof)
+	if described.Kind == 0 { // The receipt spells nothing out, so only its holder can tell what it is for.
+		sealed.Request, sealed.Kind = r.Request, r.Kind
 	}
-	if r.Key != "" || r.Subject != "" || r.Body != "" {
-		return fmt.Errorf("%w: a receipt of kind %q describes no request", ErrBadProof, r.Kind)
-	}
-	return nil
+	return sameFields(r, sealed)
 }
 
 // Acknowledgement checks that q's receipt holds, and is for asking or
@@ -150,6 +168,13 @@ func (v *Verifier) Acknowledgement(q *Question) error {
 		return fmt.Errorf("%w: the receipt is for another question", ErrBadProof)
 	}
 	return v.Receipt(r)
+}
+
+// TermsDigest returns what [Question.Terms] is on a contract that was made from
+// this template's source, with these parameters.
+func TermsDigest(source []byte, params json.RawMessage) string {
+	signed, _ := json.Marshal(params) // as Create sends them
+	return record.TermsDigest(record.TemplateDigest(source), signed).String()
 }
 
 func recordDigest(encoded []byte) string { return record.Hash("record", encoded).String() }

@@ -2,60 +2,62 @@ package client
 
 import (
 	"context"
-	"crypto/ed25519"
 	"crypto/rand"
 	"encoding/base64"
-	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
-	"strconv"
 	"time"
 
 	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
-
-	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// HeaderTime holds the Unix time at which a call about a webhook was signed.
-const HeaderTime = "Tallyhall-Time"
-
-// A Webhook asks one node to post to a URL each question that ends on a
-// contract that names the application. Events come in order, at least once.
+// A Webhook asks one node to post to a URL the events on the contracts that
+// name the application. They come at least once, and in order on each contract.
 // Set it at two nodes to outlast the loss of one.
 type Webhook struct {
-	Name   string `json:"name"`
-	URL    string `json:"url"`
-	Secret string `json:"secret" doc:"whsec_ and then 24 to 64 random bytes, in base64."`
-	After  uint64 `json:"after,omitempty" doc:"The seq to start after. It is ignored if the webhook exists."`
+	Name   string      `json:"name" pattern:"^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$" example:"books"`
+	URL    string      `json:"url" maxLength:"2048" pattern:"^https?://[!-~]+$" example:"https://insurer.example/hooks/tallyhall"`
+	Secret string      `json:"secret" pattern:"^whsec_([A-Za-z0-9+/]{4}){8,21}([A-Za-z0-9+/]{2}==|[A-Za-z0-9+/]{3}=)?$" doc:"whsec_ and then 24 to 64 random bytes, in base64."`
+	Types  []EventType `json:"types,omitempty" enum:"question.accepted,question.appealed,question.upheld,question.overturned,question.parked,question.final,question.undetermined" doc:"The events to send; all by default."`
+	After  string      `json:"after,omitempty" pattern:"^(now|[0-9]{1,18}(-[0-9]{1,18}-[0-9]{1,9})?)$" doc:"The id of the event to start after, or now; 0 by default. It is ignored if the webhook exists."`
 }
 
 // A WebhookStatus is how a webhook is doing.
 type WebhookStatus struct {
 	Name    string          `json:"name"`
 	URL     string          `json:"url"`
-	Through uint64          `json:"through" doc:"The receiver has taken all its events up to this seq."`
+	Types   []EventType     `json:"types,omitempty"`
+	Through string          `json:"through" doc:"The receiver has taken all its events up to the one with this id."`
 	Trouble *WebhookTrouble `json:"trouble,omitempty"`
 }
 
-// WebhookTrouble is why the next event has not been delivered.
+// WebhookTrouble is why an event has not been delivered.
 type WebhookTrouble struct {
+	Event    string    `json:"event,omitempty" doc:"Its id."`
 	Failures int       `json:"failures"`
 	Last     string    `json:"last"`
 	Retry    time.Time `json:"retry"`
 }
 
-// A WebhookEvent is the body that a receiver gets.
-type WebhookEvent struct {
-	Type      string    `json:"type" enum:"question.final,question.undetermined"`
-	Timestamp time.Time `json:"timestamp" doc:"Of this delivery."`
-	Data      Entry     `json:"data"`
+// A WebhookList is an application's webhooks at one node.
+type WebhookList struct {
+	Webhooks []WebhookStatus `json:"webhooks"`
 }
 
-// EventType names the event of a question that ended with this status.
-func EventType(s Status) string { return "question." + string(s) }
+// A Replay asks for a webhook's events to be sent again.
+type Replay struct {
+	After string `json:"after" pattern:"^(now|[0-9]{1,18}(-[0-9]{1,18}-[0-9]{1,9})?)$" doc:"The id of the event to start again after. 0 sends them all, and now skips those that wait."`
+}
+
+// A WebhookEvent is the body that a receiver gets.
+type WebhookEvent struct {
+	Type      EventType `json:"type"`
+	Timestamp time.Time `json:"timestamp" doc:"When it happened, by the log's time."`
+	Data      Event     `json:"data"`
+}
 
 // NewWebhookSecret returns a fresh secret for a [Webhook].
 func NewWebhookSecret() string {
@@ -64,49 +66,53 @@ func NewWebhookSecret() string {
 	return "whsec_" + base64.StdEncoding.EncodeToString(secret)
 }
 
-// SetWebhookAt adds a webhook at one node, or changes its URL and secret.
+// SetWebhookAt adds a webhook at one node, or changes its URL, secret and types.
 func (c *Client) SetWebhookAt(ctx context.Context, node int, w Webhook) (*WebhookStatus, error) {
-	return aboutWebhook[WebhookStatus](ctx, c, node, http.MethodPost, w)
+	return aboutWebhooks[WebhookStatus](ctx, c, node, http.MethodPost, "", marshal(w))
 }
 
 // WebhookAt asks one node how a webhook is doing.
 func (c *Client) WebhookAt(ctx context.Context, node int, name string) (*WebhookStatus, error) {
-	return aboutWebhook[WebhookStatus](ctx, c, node, http.MethodGet, Webhook{Name: name})
+	return aboutWebhooks[WebhookStatus](ctx, c, node, http.MethodGet, "/"+url.PathEscape(name), nil)
+}
+
+// WebhooksAt lists the application's webhooks at one node.
+func (c *Client) WebhooksAt(ctx context.Context, node int) ([]WebhookStatus, error) {
+	list, err := aboutWebhooks[WebhookList](ctx, c, node, http.MethodGet, "", nil)
+	if err != nil {
+		return nil, err
+	}
+	return list.Webhooks, nil
+}
+
+// ReplayWebhookAt has a node send every event again that follows the one with this id.
+func (c *Client) ReplayWebhookAt(ctx context.Context, node int, name, after string) (*WebhookStatus, error) {
+	return aboutWebhooks[WebhookStatus](ctx, c, node, http.MethodPost, "/"+url.PathEscape(name)+"/replay", marshal(Replay{after}))
 }
 
 // RemoveWebhookAt removes a webhook from one node, if it is there.
 func (c *Client) RemoveWebhookAt(ctx context.Context, node int, name string) error {
-	_, err := aboutWebhook[struct{}](ctx, c, node, http.MethodDelete, Webhook{Name: name})
+	_, err := aboutWebhooks[struct{}](ctx, c, node, http.MethodDelete, "/"+url.PathEscape(name), nil)
 	return err
 }
 
-func aboutWebhook[T any](ctx context.Context, c *Client, node int, method string, w Webhook) (*T, error) {
+// aboutWebhooks names the validator in what it signs, so that the call is no good at another.
+func aboutWebhooks[T any](ctx context.Context, c *Client, node int, method, path string, body []byte) (*T, error) {
 	status, err := c.StatusAt(ctx, node)
 	if err != nil {
 		return nil, err
 	}
-	k := &call[T]{Exchange: Exchange{Op: "webhook"}, method: method, path: "/v1/webhooks/" + url.PathEscape(w.Name)}
-	if method == http.MethodPost {
-		k.path, k.body = "/v1/webhooks", marshal(w)
-	}
-	if k.header, err = c.credentials(); err != nil {
-		return nil, err
-	}
-	if c.cfg.Key != nil {
-		signed := record.WebhookCall{
-			Node: record.Validator(status.Validator), App: c.cfg.App, Method: method, Unix: uint64(time.Now().Unix()),
-			Name: w.Name, URL: w.URL, Secret: w.Secret, After: w.After,
-		}
-		k.header.Set(HeaderTime, strconv.FormatUint(signed.Unix, 10))
-		k.header.Set(HeaderSignature, hex.EncodeToString(ed25519.Sign(c.cfg.Key, signed.Message(c.network))))
-	}
+	k := get[T]("webhook", fmt.Sprintf("/v1/webhooks%s?validator=%d", path, status.Validator))
+	k.method, k.body = method, body
 	return k.once(ctx, c, node)
 }
 
-// Webhook reads a delivery, and checks both its signature and its proof: the
-// secret shows only that one node sent it. The question may be undetermined,
-// and may have come before; its id tells.
-func (v *Verifier) Webhook(r *http.Request, secret string) (*Entry, error) {
+// Webhook reads a delivery and checks its signature, which shows only that one
+// node sent it. So it checks a result's proof too, and that the contract is
+// owner's: anyone can have the network prove a payout on a contract of their own.
+//
+// Any other event is that node's word. An event may come twice; its id tells.
+func (v *Verifier) Webhook(r *http.Request, secret, owner string) (*Event, error) {
 	body, err := io.ReadAll(io.LimitReader(r.Body, maxEvent))
 	if err != nil {
 		return nil, err
@@ -118,12 +124,16 @@ func (v *Verifier) Webhook(r *http.Request, secret string) (*Entry, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the webhook's signature: %w", err)
 	}
-	var event WebhookEvent
-	if err := json.Unmarshal(body, &event); err != nil {
+	var delivery WebhookEvent
+	if err := json.Unmarshal(body, &delivery); err != nil {
 		return nil, fmt.Errorf("the webhook's body: %w", err)
 	}
-	if err := v.Entry(&event.Data); err != nil {
+	event := &delivery.Data
+	if event.Question.Owner != owner {
+		return nil, fmt.Errorf("%w: the contract is %q's, and not %q's", ErrBadProof, event.Question.Owner, owner)
+	}
+	if _, err := checkEvent(v, event); err != nil {
 		return nil, err
 	}
-	return &event.Data, nil
+	return event, nil
 }

@@ -2,26 +2,31 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"net/http"
 	"net/url"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// The headers of a write.
-const (
-	HeaderKey       = "Idempotency-Key"
-	HeaderApp       = "Tallyhall-App"
-	HeaderSignature = "Tallyhall-Signature"
-)
+// An Option adds something to a question, beside its arguments.
+type Option func(*Row)
+
+// WithMetadata adds a JSON object that comes back with the question, its events
+// and its proof. It goes on the log, so it should hold nothing personal.
+func WithMetadata(object json.RawMessage) Option { return func(r *Row) { r.Metadata = object } }
+
+// WithStatement adds the claimant's own words, for people to read. They stay off
+// the log, reach no model, and can be erased.
+func WithStatement(words string) Option { return func(r *Row) { r.Statement = words } }
+
+// WithLinks adds addresses for the validators to read.
+func WithLinks(links ...string) Option { return func(r *Row) { r.Links = links } }
 
 // Ask submits a question, and returns once it is on the log. The same key and
 // arguments always name the same question, so after any error it is safe to
@@ -29,12 +34,43 @@ const (
 //
 // A refusal is a [*Problem]. One with status 429 means that two nodes were
 // too busy; a slow node that was tried before them may still get the question in.
-func (c *Client) Ask(ctx context.Context, contract, key string, args json.RawMessage) (*Question, error) {
-	r, err := asking(contract, key, args)
+func (c *Client) Ask(ctx context.Context, contract, key string, args json.RawMessage, options ...Option) (*Question, error) {
+	row := Row{Contract: contract, Key: key, Args: args}
+	for _, option := range options {
+		option(&row)
+	}
+	q, err := c.ask(ctx, row, nil)
+	if err != nil {
+		return c.askAsBefore(ctx, row, err)
+	}
+	return q, nil
+}
+
+// askAsBefore answers a refusal that only the rotation of a key may have caused.
+// A statement's salt follows from the signer's secret, so the first is looked up.
+func (c *Client) askAsBefore(ctx context.Context, row Row, refusal error) (*Question, error) {
+	if ErrorCode(refusal) != CodeKeyReused {
+		return nil, refusal
+	}
+	var args struct{ Statement string }
+	_ = json.Unmarshal(row.Args, &args) // They have been sent once.
+	words := cmp.Or(row.Statement, args.Statement)
+	if words == "" {
+		return nil, refusal
+	}
+	earlier, _ := c.Statements(ctx, QuestionID(c.cfg.App, row.Key)) // Without them, the refusal stands.
+	if salt := SaltOf(earlier, words); salt != nil {
+		return c.ask(ctx, row, salt)
+	}
+	return nil, refusal
+}
+
+func (c *Client) ask(ctx context.Context, row Row, salt []byte) (*Question, error) {
+	r, members, err := c.asking(row, salt)
 	if err != nil {
 		return nil, err
 	}
-	k, err := post[Question](c, &r, "/v1/contracts/"+url.PathEscape(contract)+"/questions", fmt.Appendf(nil, `{"args":%s}`, r.Body))
+	k, err := post[Question](c, &r, "/v1/contracts/"+url.PathEscape(row.Contract)+"/questions", fmt.Appendf(nil, "{%s}", members))
 	if err != nil {
 		return nil, err
 	}
@@ -45,52 +81,103 @@ func (c *Client) Ask(ctx context.Context, contract, key string, args json.RawMes
 	return k.anywhere(ctx, c)
 }
 
-func asking(contract, key string, args json.RawMessage) (record.Request, error) {
-	if len(args) == 0 {
-		args = json.RawMessage("{}")
+// asking returns a row's request, and the members of the JSON object that carries it.
+// A nil salt is the usual one.
+func (c *Client) asking(row Row, salt []byte) (r record.Request, members []byte, err error) {
+	if c.cfg.Key == nil {
+		return r, nil, errAnonymous
 	}
-	var body bytes.Buffer
-	if err := json.Compact(&body, args); err != nil {
-		return record.Request{}, fmt.Errorf("the arguments are not JSON: %w", err)
+	r = record.Request{Kind: record.Ask, Key: row.Key, Subject: row.Contract, Links: row.Links}
+	if r.Body, err = compact(row.Args, "{}"); err != nil {
+		return r, nil, fmt.Errorf("the arguments are not JSON: %w", err)
 	}
-	return record.Request{Kind: record.Ask, Key: key, Subject: contract, Body: body.Bytes()}, nil
+	if r.Metadata, err = compact(row.Metadata, ""); err != nil {
+		return r, nil, fmt.Errorf("the metadata is not JSON: %w", err)
+	}
+	var lifted string
+	if r.Body, lifted, err = record.LiftStatement(r.Body); err != nil {
+		return r, nil, fmt.Errorf("the arguments: %w", err)
+	}
+	text := record.NewText(cmp.Or(row.Statement, lifted), &r, c.cfg.Key)
+	if salt != nil {
+		text.Salt = salt
+	}
+	if err := text.Check(); err != nil {
+		return r, nil, fmt.Errorf("%w: the statement: %w", errUnsendable, err)
+	}
+	r.Text = text.Hash()
+
+	// Marshalling the arguments would escape them, and they are signed as they are.
+	members = fmt.Appendf(nil, `"args":%s`, r.Body)
+	if r.Metadata != nil {
+		members = fmt.Appendf(members, `,"metadata":%s`, r.Metadata)
+	}
+	if len(r.Links) > 0 {
+		members = fmt.Appendf(members, `,"links":%s`, marshal(r.Links))
+	}
+	if r.Text != nil {
+		members = fmt.Appendf(members, `,"statement":%s,"salt":"%x"`, marshal(text.Words), text.Salt)
+	}
+	return r, members, nil
+}
+
+func compact(data json.RawMessage, otherwise string) ([]byte, error) {
+	if len(data) == 0 {
+		return append([]byte(nil), otherwise...), nil
+	}
+	var out bytes.Buffer
+	err := json.Compact(&out, data)
+	return out.Bytes(), err
 }
 
 // asked checks that q is the question that r asked, with its receipt.
 func (c *Client) asked(q *Question, r record.Request) error {
-	taken, err := c.took(q.Receipt, r)
-	if err != nil {
+	if err := c.took(q.Receipt, r); err != nil {
 		return err
 	}
-	if q.Contract != r.Subject || q.Request != taken.Digest().String() {
+	if q.Contract != r.Subject || q.Request != q.Receipt.Request {
 		return fmt.Errorf("%w: the reply is about another request", ErrBadProof)
 	}
-	_, err = c.believe(q, QuestionID(taken.App, r.Key))
+	_, err := c.believe(q, QuestionID(r.App, r.Key))
 	return err
 }
 
 // Decide asks a question and waits for its end. If the error is nil, the
 // question is final.
-func (c *Client) Decide(ctx context.Context, contract, key string, args json.RawMessage) (*Question, error) {
-	q, err := c.Ask(ctx, contract, key, args)
+func (c *Client) Decide(ctx context.Context, contract, key string, args json.RawMessage, options ...Option) (*Question, error) {
+	q, err := c.Ask(ctx, contract, key, args, options...)
 	if err != nil {
 		return nil, err
 	}
 	return c.Wait(ctx, q.ID, UntilFinal)
 }
 
+// An AppealBody is an appeal as it is sent.
+type AppealBody struct {
+	Reason string   `json:"reason,omitempty" maxLength:"2048" doc:"For people. It stays off the log, reaches no model, and can be erased."`
+	Salt   string   `json:"salt,omitempty" pattern:"^[0-9a-f]{32}$" doc:"Of the reason. Only a signed request sends it."`
+	Links  []string `json:"links,omitempty" maxItems:"8" pattern:"^https?://[!-~]{1,500}$" doc:"Articles for the validators to read too, such as a correction. The template says which it admits."`
+}
+
 // Appeal asks for an accepted outcome to be heard again, and returns once that
-// is on the log. Each appeal needs a key of its own. If it comes too late, the
-// error is a [*Problem] with status 409.
-func (c *Client) Appeal(ctx context.Context, id, key, reason string) (*Question, error) {
-	r := record.Request{Kind: record.Appeal, Key: key, Subject: id, Body: []byte(reason)}
-	k, err := post[Question](c, &r, "/v1/questions/"+url.PathEscape(id)+"/appeals", marshal(map[string]string{"reason": reason}))
+// is on the log. Each appeal needs a key of its own. The validators read the
+// sources afresh, and the links too; the reason is only for people. If it comes
+// too late, the error is a [*Problem] with status 409.
+func (c *Client) Appeal(ctx context.Context, id, key, reason string, links ...string) (*Question, error) {
+	if c.cfg.Key == nil {
+		return nil, errAnonymous
+	}
+	r := record.Request{Kind: record.Appeal, Key: key, Subject: id, Links: links}
+	text := record.NewText(reason, &r, c.cfg.Key)
+	r.Text = text.Hash()
+	body := marshal(AppealBody{Reason: reason, Salt: hex.EncodeToString(text.Salt), Links: links})
+	k, err := post[Question](c, &r, "/v1/questions/"+url.PathEscape(id)+"/appeals", body)
 	if err != nil {
 		return nil, err
 	}
 	k.ID = id
 	k.check = func(q *Question) (bool, error) {
-		if _, err := c.took(q.Receipt, r); err != nil {
+		if err := c.took(q.Receipt, r); err != nil {
 			return false, err
 		}
 		_, err := c.believe(q, id)
@@ -100,13 +187,20 @@ func (c *Client) Appeal(ctx context.Context, id, key, reason string) (*Question,
 }
 
 // Publish registers a template, given as YAML. Publishing it again is harmless.
+// The name that it returns is proved.
 func (c *Client) Publish(ctx context.Context, source []byte) (*Template, error) {
 	r := record.Request{Kind: record.Publish, Body: source}
 	k, err := post[Template](c, &r, "/v1/templates", marshal(map[string]string{"source": string(source)}))
 	if err != nil {
 		return nil, err
 	}
-	k.check = func(t *Template) (bool, error) { return c.acknowledged(t.Receipt, r) }
+	k.check = func(t *Template) (bool, error) {
+		proved, err := c.acknowledged(t.Receipt, r)
+		if err == nil && (t.Name != t.Receipt.Template || t.Receipt.Terms != record.TemplateDigest(source).String() || t.Source != string(source)) {
+			return false, fmt.Errorf("%w: the reply is about another template", ErrBadProof)
+		}
+		return proved, err
+	}
 	return k.anywhere(ctx, c)
 }
 
@@ -172,78 +266,21 @@ func (c *Client) acknowledge(ctx context.Context, r record.Request, path string,
 }
 
 func (c *Client) acknowledged(receipt *Receipt, r record.Request) (proved bool, err error) {
-	_, err = c.took(receipt, r)
+	err = c.took(receipt, r)
 	return err == nil && c.verifier != nil, err
 }
 
-// took checks that the receipt is for r, and returns r with its application.
-func (c *Client) took(receipt *Receipt, r record.Request) (*record.Request, error) {
-	if receipt == nil {
-		return nil, fmt.Errorf("%w: no receipt", ErrBadProof)
-	}
-	if r.App == "" {
-		r.App = receipt.App // Only the node knows whose token it was.
-	}
-	if receipt.Request != r.Digest().String() {
-		return nil, fmt.Errorf("%w: the receipt is for another request", ErrBadProof)
-	}
-	if c.verifier != nil {
-		return &r, c.verifier.Receipt(receipt)
-	}
-	return &r, nil
-}
-
-// post prepares a write, in the application's name.
-func post[T any](c *Client, r *record.Request, path string, body []byte) (*call[T], error) {
-	header, err := c.credentials()
-	if err == nil {
-		err = c.sign(r)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if r.Key != "" {
-		header.Set(HeaderKey, r.Key)
-	}
-	if r.Signature != nil {
-		header.Set(HeaderSignature, hex.EncodeToString(r.Signature))
-	}
-	return &call[T]{
-		Exchange: Exchange{Op: r.Kind.String(), Key: r.Key},
-		method:   http.MethodPost, path: path, header: header, body: body,
-	}, nil
-}
-
-var errUnsendable = errors.New("the request cannot be sent")
-
-// sign checks r and makes it the application's. With only a token, it is left
-// for the node to sign.
-func (c *Client) sign(r *record.Request) error {
-	r.App = c.cfg.App
-	if err := r.Check(); err != nil {
-		return fmt.Errorf("%w: %w", errUnsendable, err)
-	}
-	if strings.ContainsFunc(r.Key, func(c rune) bool { return c <= ' ' || c > '~' }) {
-		return fmt.Errorf("%w: an idempotency key is printable ASCII, without spaces", errUnsendable)
-	}
-	if c.cfg.Key != nil {
-		r.Sign(c.network, c.cfg.Key)
-	}
-	return nil
-}
-
-// credentials returns the headers that every write has.
-func (c *Client) credentials() (http.Header, error) {
-	header := http.Header{"Content-Type": {"application/json"}}
+// took checks that the receipt is for r.
+func (c *Client) took(receipt *Receipt, r record.Request) error {
 	switch {
-	case c.cfg.Key != nil:
-		header.Set(HeaderApp, c.cfg.App)
-	case c.cfg.Token != "":
-		header.Set("Authorization", "Bearer "+c.cfg.Token)
-	default:
-		return nil, errors.New("a write needs an application's key or a token")
+	case receipt == nil:
+		return fmt.Errorf("%w: no receipt", ErrBadProof)
+	case receipt.Request != r.Digest().String():
+		return fmt.Errorf("%w: the receipt is for another request", ErrBadProof)
+	case c.verifier == nil:
+		return nil
 	}
-	return header, nil
+	return c.verifier.Receipt(receipt)
 }
 
 func marshal(v any) []byte {

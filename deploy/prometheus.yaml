@@ -1,4 +1,4 @@
-# Scrapes the first validators of `tallyhall dev`. Put your own in their place.
+# Put your validators' `metrics` addresses in place of these. A dev cluster lists its own in dev.json.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s
@@ -8,4 +8,4 @@ rule_files: [alerts.yaml]
 scrape_configs:
   - job_name: tallyhall # The alerts and the dashboard rely on this name.
     static_configs:
-      - targets: ["127.0.0.1:7400", "127.0.0.1:7401", "127.0.0.1:7402"]
+      - targets: ["127.0.0.1:9400"]

@@ -143,16 +143,16 @@ func nodeIsKilledUnderItsReaders(l lab) {
 	verifier, err := client.NewVerifier(l.Info.Network, l.Info.PublicKey)
 	l.check(err)
 	var awake atomic.Bool
-	taken := make(chan *client.Entry, 1000)
+	taken := make(chan *client.Event, 1000)
 	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if entry, err := verifier.Webhook(r, secret); err == nil && awake.Load() {
+		if entry, err := verifier.Webhook(r, secret, l.Info.App); err == nil && awake.Load() {
 			taken <- entry
 		} else {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
 	}))
 	defer receiver.Close()
-	_, err = l.Client.SetWebhookAt(l.ctx, doomed, client.Webhook{Name: "books", URL: receiver.URL, Secret: secret})
+	_, err = l.Client.SetWebhookAt(l.ctx, doomed, client.Webhook{Name: "books", URL: receiver.URL, Secret: secret, Types: []client.EventType{client.EventFinal}})
 	l.check(err)
 
 	ask := func(key string) string {
@@ -176,14 +176,21 @@ func nodeIsKilledUnderItsReaders(l lab) {
 
 	awake.Store(true)
 	l.check(l.Cluster.Node(doomed).Start())
-	for want := uint64(1); want <= seq; want++ {
+	// Each result comes once, and in order on its contract; contracts go side by side.
+	missing, last := map[uint64]bool{}, map[string]uint64{}
+	for want := range seq {
+		missing[want+1] = true
+	}
+	for len(missing) > 0 {
 		select {
 		case entry := <-taken:
-			if entry.Seq != want {
-				l.Fatalf("the webhook gave %d in place of %d", entry.Seq, want)
+			if contract := entry.Question.Contract; entry.Seq <= last[contract] {
+				l.Fatalf("on %s the webhook gave %d after %d", contract, entry.Seq, last[contract])
 			}
+			last[entry.Question.Contract] = entry.Seq
+			delete(missing, entry.Seq)
 		case <-l.ctx.Done():
-			l.Fatalf("the webhook never gave %d", want)
+			l.Fatalf("the webhook never gave %v", missing)
 		}
 	}
 	l.check(l.Client.RemoveWebhookAt(l.ctx, doomed, "books"))

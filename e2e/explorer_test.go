@@ -36,7 +36,7 @@ func TestExplorer(t *testing.T) {
 }
 
 func aClerkAppealsByKeyboard(l lab) {
-	b := l.browse(l.Info.Nodes[1].URL)
+	b := l.signIn(l.Info.Nodes[1].URL)
 	l.check(l.Client.Create(l.ctx, "port_closure", client.Policy{ID: "orvik-freight", Params: l.orvikTerms()}))
 	l.report(closure("orvik", "january-storm", 53), closure("orvik", "pilots-strike", 70))
 	first := l.ask("orvik-freight", "january-storm")
@@ -46,12 +46,10 @@ func aClerkAppealsByKeyboard(l lab) {
 	b.search("orvik-freight/january-storm")
 	b.see("The window is open", "The committee agrees", "/port/orvik/january-storm")
 	b.tabTo("Appeal…")
-	b.press("\rThe harbour master’s log shows the port open again on Tuesday.\twrong\r")
-	b.await(`document.querySelector("[role=alert]").innerText`, "token")
+	b.press("\rThe harbour master’s log shows the port open again on Tuesday.\t")
 	b.look("appeal")
-	b.eval(`document.activeElement.select()`)
-	b.press(l.Info.Token + "\r")
-	b.see("demo appeals", "open again on Tuesday", "The appeal committee agrees")
+	b.press("\r")
+	b.see("demo appeals", "The appeal committee agrees")
 	b.await(`document.querySelector("dialog").open`, "false")
 
 	second := l.ask("orvik-freight", "pilots-strike")
@@ -72,8 +70,20 @@ func aClerkAppealsByKeyboard(l lab) {
 	b.look("question")
 	verifier, err := client.NewVerifier(l.Info.Network, l.Info.PublicKey)
 	l.check(err)
-	_, err = dossier.Verify(verifier, l.fetch(b.eval(`document.querySelector("a[download]").href`)))
+	_, err = dossier.Verify(verifier, l.fetch(l.Info.Nodes[1].URL+"/v1/questions/"+first+"/export"))
 	l.check(err)
+}
+
+func (l lab) signIn(url string) browser {
+	b := l.browse(url)
+	b.see("Open claims")
+	b.tabTo("Sign in")
+	b.press("\rwrong\r")
+	b.await(`document.querySelector("#sign-in [role=alert]").innerText`, "token")
+	b.eval(`document.activeElement.select()`)
+	b.press(l.Info.Token + "\r")
+	b.see("Sign out")
+	return b
 }
 
 func (l lab) orvikTerms() []byte {
@@ -82,7 +92,7 @@ func (l lab) orvikTerms() []byte {
 }
 
 func aManagerLooksAround(l lab) {
-	b := l.browse(l.Info.Nodes[0].URL)
+	b := l.signIn(l.Info.Nodes[0].URL)
 	var last string
 	for i := range 24 {
 		q, err := l.Client.Ask(l.ctx, dev.Contract, fmt.Sprint("claim-", i), []byte("{}"))
@@ -138,7 +148,7 @@ func strangersWordsAreOnlyText(l lab) {
 	l.report(closure("vesk", "latest", 60))
 	id := l.ask("vesk", "latest")
 	l.wait(id, client.UntilAccepted)
-	b := l.browse(hostile.URL)
+	b := l.signIn(hostile.URL)
 	for _, page := range []struct{ route, shows string }{
 		{"questions/" + id, "differs on " + attack}, {"policies/vesk", "Where it stands"}, {"validators", "Model family"},
 		{"search?q=" + url.QueryEscape(attack), "Search\n\n" + attack}, {"", "Latest results"},

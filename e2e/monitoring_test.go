@@ -13,7 +13,10 @@ import (
 
 func (l lab) fetch(url string) []byte {
 	l.Helper()
-	response, err := http.Get(url)
+	request, err := http.NewRequestWithContext(l.ctx, http.MethodGet, url, nil)
+	l.check(err)
+	request.Header.Set("Authorization", "Bearer "+l.Info.Token)
+	response, err := http.DefaultClient.Do(request)
 	l.check(err)
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
@@ -63,7 +66,7 @@ func alertsAndDashboardsNameRealMetrics(l lab) {
 		}
 	}
 
-	served := string(l.fetch(l.Info.Nodes[0].URL+"/metrics")) + "\nup " // which Prometheus adds
+	served := string(l.fetch(l.Info.Nodes[0].Metrics)) + "\nup " // which Prometheus adds
 	// Every selector has braces, which is how metrics are told from functions.
 	selector, bare := regexp.MustCompile(`(\w+)\{`), regexp.MustCompile(`\b(tallyhall|process|go)_\w+([^\w{]|$)`)
 	for _, query := range queries {

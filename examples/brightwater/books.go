@@ -95,7 +95,7 @@ func (b *books) standing() (cursor uint64, open map[string]claim, err error) {
 
 // close is why each payout is written exactly once. One transaction writes it,
 // closes the claim and moves the cursor, so a crash leaves all three or none.
-func (b *books) close(c claim, entry client.Entry) error {
+func (b *books) close(c claim, entry client.Event) error {
 	return b.Update(func(tx *bbolt.Tx) error {
 		id, open := []byte(c.ID), tx.Bucket(openClaims)
 		n, err := tx.Bucket(outcomes).NextSequence()

@@ -19,8 +19,8 @@ type claim struct {
 }
 
 func (c claim) question() client.Row {
-	args, _ := json.Marshal(map[string]string{"incident": c.Incident, "statement": c.Statement}) // Strings always encode.
-	return client.Row{Contract: c.Policy, Key: c.Reference, Args: args}
+	args, _ := json.Marshal(map[string]string{"incident": c.Incident}) // Strings always encode.
+	return client.Row{Contract: c.Policy, Key: c.Reference, Args: args, Statement: c.Statement}
 }
 
 // fileClaims writes claims in the books before it sends them. The network thus
@@ -75,7 +75,7 @@ func (o *office) send(ctx context.Context) (refused map[string]error, err error)
 		for i, q := range questions {
 			// If it was asked long ago, its result may lie behind the cursor.
 			if q != nil && q.Status.Ended() {
-				if err := o.book(some[i], client.Entry{Question: *q}); err != nil {
+				if err := o.book(some[i], client.Event{Question: *q}); err != nil {
 					return nil, err
 				}
 			}
@@ -124,7 +124,7 @@ func (o *office) pay(ctx context.Context) error {
 	return nil
 }
 
-func (o *office) book(c claim, entry client.Entry) error {
+func (o *office) book(c claim, entry client.Event) error {
 	if err := o.books.close(c, entry); err != nil {
 		return err
 	}

@@ -51,7 +51,6 @@ type Appeal struct {
 	Payer    bool // it owns the contract; anyone else is on the claimant's side
 	Links    []string
 	Text     []byte
-	Reason   []byte // the body, which is empty unless an older client sent it
 }
 
 // A holder has no account, so its ration is kept on its policy, where the payer
@@ -219,7 +218,7 @@ func (b *Books) considerAppeal(v *visit) (Action, *Refusal) {
 		return Refuse(Forbidden, "application", "the contract does not name %q among those who may appeal", v.App)
 	}
 	file, refusal := v.questions.ConsiderAppeal(&Appeal{
-		Question: id, Request: v.digest, App: v.App, Payer: v.App == c.Owner, Links: v.Links, Text: slices.Clone(v.Text), Reason: v.Body,
+		Question: id, Request: v.digest, App: v.App, Payer: v.App == c.Owner, Links: v.Links, Text: slices.Clone(v.Text),
 	})
 	if file == nil {
 		return nil, refusal

@@ -4,25 +4,29 @@
 // a sealed receipt. And whatever could be out of date (an open question, a
 // "not found", a "too late") is said only after the node has made sure that it
 // is not behind; when it cannot, it says 503.
+//
+//	who is asking  credentials.go privacy.go visit.go keys.go
+//	questions      questions.go batch.go submit.go find.go records.go statements.go
+//	many at once   lists.go filter.go reports.go history.go feed.go events.go webhooks.go
+//	the frame      routes.go document.go problem.go limits.go shares.go
 package api
 
 import (
 	"context"
 	"crypto/tls"
-	"encoding/json"
 	"errors"
-	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"sync"
 	"time"
 
-	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 	"golang.org/x/time/rate"
 
-	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api/explorer"
+	"github.com/tallyhall/tallyhall/internal/api/keeper"
+	"github.com/tallyhall/tallyhall/internal/api/reference"
 	"github.com/tallyhall/tallyhall/internal/api/webhook"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
@@ -41,8 +45,8 @@ type Config struct {
 	Network   record.Network
 	PublicKey seal.PublicKey
 	Self      record.Validator
-	Bearers   []Bearer
-	Metrics   http.Handler   // for GET /metrics; may be nil
+	Keeper    *keeper.Keeper
+	AccessLog *slog.Logger   // may be nil
 	Webhooks  *webhook.Board // may be nil
 
 	// Forked reports whether proofs show a fork, and if so halts the node. It may be nil.
@@ -54,7 +58,6 @@ type Config struct {
 type server struct {
 	cfg     Config
 	backend Backend
-	bearers map[string]Bearer // by token hash
 
 	risk      riskCache
 	overviews overviewCache
@@ -70,42 +73,18 @@ type server struct {
 // New returns the handler of the whole API, with the explorer at its root.
 func New(cfg Config, backend Backend) http.Handler {
 	s := &server{
-		cfg: cfg, backend: backend, bearers: map[string]Bearer{},
+		cfg: cfg, backend: backend,
 		costlyTurns: make(chan struct{}, maxCostly), scanTurn: make(chan struct{}, 1),
 		streams: newShares(maxStreams), searches: rate.NewLimiter(searchesPerSecond, searchesPerSecond),
 	}
-	for _, bearer := range cfg.Bearers {
-		s.bearers[bearer.TokenHash] = bearer
-	}
 
 	mux := http.NewServeMux()
-	s.route(humago.New(mux, document()))
+	routes := humago.New(mux, document())
+	s.route(routes)
+	describe(routes.OpenAPI())
+	reference.Mount(mux, routes.OpenAPI())
 	explorer.Mount(mux)
-	if cfg.Metrics != nil {
-		mux.Handle("GET /metrics", cfg.Metrics)
-	}
-	return s.withProbes(guard(mux))
-}
-
-func document() huma.Config {
-	config := huma.DefaultConfig("Tallyhall", "1")
-	config.Info.Description = "Post a judgment question on a contract, and get one final answer with its proof. See docs/API.md."
-	// No $schema links in replies, and no page that loads scripts from elsewhere.
-	config.CreateHooks, config.SchemasPath, config.DocsPath = nil, "", ""
-	format := huma.Format{
-		Marshal: func(w io.Writer, v any) error {
-			encoder := json.NewEncoder(w)
-			encoder.SetEscapeHTML(false)
-			return encoder.Encode(v)
-		},
-		Unmarshal: json.Unmarshal,
-	}
-	config.Formats = map[string]huma.Format{"application/json": format, "json": format}
-	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{
-		"token":     {Type: "http", Scheme: "bearer", Description: "Good at a node that holds the application's key."},
-		"signature": {Type: "apiKey", In: "header", Name: client.HeaderSignature, Description: "With Tallyhall-App. Good at every node."},
-	}
-	return config
+	return s.withProbes(s.withVisits(guard(mux)))
 }
 
 // Serve answers on listener until ctx ends, with TLS if it is given a

@@ -83,7 +83,7 @@ func TestAQuestionIsProvedFromReceiptToResult(t *testing.T) {
 	story, err := c.Record(ctx, q.ID)
 	check(t, err)
 	round := story.Rounds[0]
-	if round.Proposal.Evidence[0].URL != "http://b.example/port/kessa/latest" || len(round.Ballots) != 2 || round.Appeals[0].Reason != "too long" {
+	if round.Proposal.Evidence[0].URL != "http://b.example/port/kessa/latest" || len(round.Ballots) != 2 || round.Appeals[0].ReasonHash == "" {
 		t.Errorf("record: %+v", round)
 	}
 	n.expect(0, "POST /v1/questions/"+q.ID+"/appeals", `{"reason":"again"}`, 409, "has ended")
@@ -198,13 +198,13 @@ func TestBadInputNamesItsFieldAndChangesNothing(t *testing.T) {
 		{ask, `{"args":{"colour":"red"}}`, "", 422, "colour"},
 		{ask, `{"args":{"incident":7}}`, "", 422, "incident"},
 		{ask, `{"args":{"statement":"` + "\xff" + `"}}`, "", 422, "UTF-8"},
-		{ask, `{"args":null}`, "", 422, "send {}"},
-		{ask, `{"args":{"statement":"` + strings.Repeat("x", 9000) + `"}}`, "", 413, "body.args"},
+		{ask, `{"args":null}`, "", 422, "body.args"},
+		{ask, `{"args":{"incident":"` + strings.Repeat("x", 9000) + `"}}`, "", 413, "body.args"},
 		{ask, strings.Repeat(" ", 100_000), "", 413, "send less"},
 		{ask, `{"args":{}}`, "Idempotency-Key: ", 422, "header.Idempotency-Key"},
 		{ask, `{"args":{}}`, "Authorization: ", 401, "header.Authorization"},
-		{ask, `{"args":{}}`, "Authorization: Bearer guess", 401, "does not know the token"},
-		{ask, `{"args":{}}`, "Tallyhall-Signature: 00", 401, "Tallyhall-App"},
+		{ask, `{"args":{}}`, "Authorization: Bearer guess", 401, "not a token"},
+		{ask, `{"args":{}}`, "Tallyhall-Signature: 00", 401, "is no application"},
 		{"POST /v1/contracts/nowhere/questions", `{"args":{}}`, "", 404, "create it first"},
 		{"GET /v1/questions/" + never, "", "", 404, "path.id"},
 		{"GET /v1/questions/nonsense", "", "", 404, "hexadecimal"},
@@ -215,6 +215,11 @@ func TestBadInputNamesItsFieldAndChangesNothing(t *testing.T) {
 		{"POST /v1/contracts", `{"template":"port_closure","id":"x","params":{}}`, "", 422, "params"},
 		{"POST /v1/templates/port_closure/contracts", `{"contracts":[{"params":{}}]}`, "", 422, "contracts[0]"},
 		{"POST /v1/applications", `{"name":"x","key":"AA==","allowance":1}`, "", 422, "Ed25519"},
+		{"GET /v1/questions?contracts=kessa", "", "", 422, `"code":"unknown_parameter"`},
+		{"GET /v1/status?verbose=", "", "", 422, "query.verbose"},
+		{"GET /v1/questions?asked_after=yesterday", "", "", 422, "query.asked_after"},
+		{ask, `{"args":{},"metadata":[]}`, "", 422, "body.metadata"},
+		{ask, `{"args":{},"links":["file:///etc/passwd"]}`, "", 422, "body.links"},
 		{"DELETE /v1/status", "", "", 405, "use GET"},
 		{"PUT /v1/questions", "", "", 405, "use GET or POST"},
 		{"PUT /v1/webhooks/mine", "", "", 405, "use GET or DELETE"},
@@ -223,6 +228,9 @@ func TestBadInputNamesItsFieldAndChangesNothing(t *testing.T) {
 		response := n.expect(0, c.request, c.body, c.status, c.want, cmp.Or(c.header, "Accept: */*"))
 		if kind := response.Header.Get("Content-Type"); kind != "application/problem+json" {
 			t.Errorf("%s: a refusal of type %q", c.request, kind)
+		}
+		if _, text := n.curl(0, c.request, c.body, cmp.Or(c.header, "Accept: */*")); strings.Contains(text, `"code":""`) {
+			t.Errorf("%s: a refusal with no code", c.request)
 		}
 	}
 	n.expect(0, ask, `{"args":{}}`, 401, "signature of request", "Tallyhall-App: acme", "Tallyhall-Signature: "+strings.Repeat("00", 64))
@@ -234,6 +242,7 @@ func TestBadInputNamesItsFieldAndChangesNothing(t *testing.T) {
 func TestTheAPIDescribesItself(t *testing.T) {
 	n := newNetwork(t)
 	n.expect(0, "GET /openapi.json", "", 200, `"openapi":"3.1`)
+	n.expect(0, "GET /docs", "", 200, `<h3 id="ask">Ask a question</h3>`)
 	n.expect(0, "GET /v1/validators", "", 200, `"index":6`)
 	n.expect(0, "GET /v1/status", "", 200, `"caught_up":true`, "Accept: text/html")
 	if policy := n.expect(0, "GET /", "", 200, "Tallyhall").Header.Get("Content-Security-Policy"); !strings.Contains(policy, "default-src 'none'") {
@@ -246,7 +255,7 @@ func FuzzAPI(f *testing.F) {
 	n := newNetwork(f)
 	id := n.ask("k")
 	n.runUntil(id, hall.Final)
-	handler := api.New(n.config, n.nodes[0])
+	handler := api.New(n.nodes[0].config, n.nodes[0])
 	f.Add(true, "contracts/kessa/questions", "key", `{"args":{"incident":"storm"}}`)
 	f.Add(true, "questions/"+id+"/appeals", "key", `{"reason":"wrong"}`)
 	f.Add(true, "templates", "", `{"source":"name: x"}`)
@@ -277,10 +286,11 @@ func BenchmarkRead(b *testing.B) {
 	n := newNetwork(b)
 	ended := n.ask("ended")
 	n.runUntil(ended, hall.Final)
-	handler := api.New(n.config, n.nodes[0])
+	handler := api.New(n.nodes[0].config, n.nodes[0])
 	for name, id := range map[string]string{"ended": ended, "open": n.ask("open")} {
 		b.Run(name, func(b *testing.B) {
 			r := httptest.NewRequest(http.MethodGet, "/v1/questions/"+id, nil)
+			r.Header.Set("Authorization", "Bearer "+token)
 			for b.Loop() {
 				handler.ServeHTTP(httptest.NewRecorder(), r)
 			}

@@ -53,20 +53,34 @@ func TestListsJoinOpenAndEndedQuestionsAtAnyPageSize(t *testing.T) {
 	_, err := c.Appeal(ctx, q[3], "a", "too long")
 	check(t, err)
 
+	second, err := c.Get(ctx, q[1])
+	check(t, err)
 	for filter, want := range map[client.Filter][]string{
 		{}: q, {Status: client.AnyOpen}: q[3:], {Status: client.Pending}: q[4:], {Status: client.AnyEnded}: q[:3],
 		{Status: client.Undetermined}: nil, {Disputed: true}: q[3:4], {Paid: true}: q[:2],
+		{AskedAfter: second.AskedAt}: q[1:], {AskedBefore: second.AskedAt}: q[:1], {EndedAfter: second.EndedAt}: q[1:3], {EndedBefore: second.EndedAt}: q[:1],
+		{Outcome: client.OutcomeAwarded}: q[:4], {Outcome: client.OutcomeDenied}: nil, {Template: "port_closure", App: "acme", Owner: "acme"}: q, {App: "other"}: nil,
 	} {
 		for _, filter.PageSize = range []int{1, 2, 100} {
 			if got := ids(t, c.Claims(ctx, "kessa", filter)); !slices.Equal(got, want) {
 				t.Errorf("claims with %+v: %v, want %v", filter, got, want)
 			}
-			newest := ids(t, c.From(1).Questions(ctx, filter))
-			if slices.Reverse(newest); !slices.Equal(newest, want) {
-				t.Errorf("questions with %+v, oldest first: %v, want %v", filter, newest, want)
+			for _, filter.Contract = range []string{"kessa", ""} {
+				newest := ids(t, c.From(1).Questions(ctx, filter))
+				if slices.Reverse(newest); !slices.Equal(newest, want) {
+					t.Errorf("questions with %+v, oldest first: %v, want %v", filter, newest, want)
+				}
 			}
 		}
 	}
+	totals, err := c.Totals(ctx, client.Filter{})
+	if want := (client.Totals{Count: 6, Pending: 2, Accepted: 1, Final: 3, Disputed: 1, Awarded: 400, Paid: 150}); err != nil || *totals != want {
+		t.Errorf("totals: %+v, %v", totals, err)
+	}
+	if _, sheet := n.curl(0, "GET /v1/questions?format=csv&status=final", ""); strings.Count(sheet, "\n") != 4 || !strings.Contains(sheet, q[1]+",1,acme,kessa,port_closure,final,awarded,2,100,50,") {
+		t.Errorf("as CSV: %s", sheet)
+	}
+	n.expect(0, "GET /v1/questions?contract=&status=&asked_after=&asked_before=", "", 200, q[5])
 	n.expect(0, "GET /v1/questions?contract=other", "", 200, `{"questions":[]}`)
 	n.expect(0, "GET /v1/contracts/other/questions", "", 404, "no contract")
 	n.expect(0, "GET /v1/questions?cursor=nonsense", "", 422, "query.cursor")
@@ -165,8 +179,9 @@ func TestAStreamResumesAtAnotherNodeAndWaitsForNoReader(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	open := func(node int, lastID string) *bufio.Scanner {
-		r, _ := http.NewRequestWithContext(ctx, http.MethodGet, n.urls[node]+"/v1/events?after=0", nil)
+		r, _ := http.NewRequestWithContext(ctx, http.MethodGet, n.urls[node]+"/v1/events?after=0&types=question.final", nil)
 		r.Header.Set("Last-Event-ID", lastID)
+		r.Header.Set("Authorization", "Bearer "+token)
 		response, err := http.DefaultClient.Do(r)
 		check(t, err)
 		return bufio.NewScanner(response.Body)
@@ -187,7 +202,7 @@ func TestAStreamResumesAtAnotherNodeAndWaitsForNoReader(t *testing.T) {
 	for resumed := open(1, "2"); len(lines) < 3 && resumed.Scan(); {
 		lines = append(lines, resumed.Text())
 	}
-	if text := strings.Join(lines, "\n"); !strings.HasPrefix(text, "event: ended\nid: 3\ndata: {\"seq\":3,") {
+	if text := strings.Join(lines, "\n"); !strings.HasPrefix(text, "event: question.final\nid: 3\ndata: {\"id\":\"3\",") {
 		t.Errorf("resumed with %s", text)
 	}
 	n.expect(0, "GET /v1/events?after=soon", "", 422, "query.after")

@@ -36,19 +36,26 @@ type Backend interface {
 	Watch(record.QuestionID) (changed <-chan struct{}, stop func())
 
 	// History returns up to limit questions whose results are sealed, in the
-	// order that they ended, from the one whose Seq is after+1.
-	History(after uint64, limit int) ([]Ended, error)
+	// order that they ended, from the one whose Seq is after+1. It reads their
+	// vote records only if asked to.
+	History(after uint64, limit int, records bool) ([]Ended, error)
 
-	// WatchHistory is like Watch, and receives after History has grown.
+	// Notices visits the notices of one block after another, for as long as visit
+	// returns true. A block's place is how many questions had ended before it,
+	// and its height. It begins with the first whose place is not before the given one.
+	Notices(ended, height uint64, visit func(ended, height uint64, notices []record.Notice) bool) error
+
+	// WatchHistory is like Watch, and receives after History or Notices has grown.
 	WatchHistory() (grown <-chan struct{}, stop func())
 
 	// Before visits the results that come before seq, newest first, for as long
 	// as visit returns true. Those that are not sealed yet are included.
-	Before(seq uint64, visit func(seq uint64, r *record.Result) bool) error
+	// With an owner, it visits only those on that owner's contracts.
+	Before(owner string, seq uint64, visit func(seq uint64, r *record.Result) bool) error
 
 	// OnContract is like Before, but visits one contract's results in the order
-	// of their [record.Result.Rank], from above the given one.
-	OnContract(contract string, rank uint64, visit func(rank uint64, r *record.Result) bool) error
+	// of their [record.Result.Rank], from above the given one, or downward from below it.
+	OnContract(contract string, rank uint64, downward bool, visit func(rank uint64, r *record.Result) bool) error
 
 	// ReceiptAt proves again that the block at height took a request. It returns
 	// nil if that height is not sealed yet.

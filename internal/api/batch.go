@@ -37,40 +37,34 @@ func (rawRow) Schema(registry huma.Registry) *huma.Schema {
 type batchInput struct {
 	Authorization string `header:"Authorization" hidden:"true"`
 	App           string `header:"Tallyhall-App" doc:"The application that signed the rows."`
+	Signer        string `header:"Tallyhall-Key" doc:"Which of its keys did, if not the first."`
 	Body          struct {
-		Questions []rawRow `json:"questions" doc:"From 1 to 500 of them, in at most 1 MiB."`
+		Questions []rawRow `json:"questions" nullable:"false" minItems:"1" maxItems:"500" doc:"From 1 to 500 of them, in at most 1 MiB."`
 	}
 }
 
 // askBatch does for each row just what ask does, so a row can be sent again
 // alone, or in any other batch.
 func (s *server) askBatch(ctx context.Context, in *batchInput) (*client.BatchReply, error) {
-	rows, from := in.Body.Questions, Credentials{Authorization: in.Authorization, App: in.App}
+	rows, from := in.Body.Questions, Credentials{Authorization: in.Authorization, App: in.App, Signer: in.Signer}
 	if len(rows) == 0 || len(rows) > client.MaxBatch {
 		return nil, refuse(http.StatusUnprocessableEntity, "body.questions", "there are %d; send from 1 to %d", len(rows), client.MaxBatch)
 	}
-	var err error
-	if from.Authorization != "" {
-		_, err = s.bearer(from)
-	} else {
-		_, err = s.keyOf(ctx, from.App)
-	}
-	if err != nil {
+	if _, err := s.identify(ctx, from, from.Authorization == "", record.ScopeAsk); err != nil {
 		return nil, err
-	}
-	if !s.backend.Health().CaughtUp {
-		return nil, unsure(errCatchingUp)
+	} else if err := s.whole(); err != nil {
+		return nil, err
 	}
 
 	reply := &client.BatchReply{Results: make([]client.RowResult, len(rows))}
-	firsts := map[string]*record.Request{} // by key; without this, two rows would race for one
+	firsts := map[string]*letter{} // by key; without this, two rows would race for one
 	var submitting sync.WaitGroup
 	for i, raw := range rows {
 		result := &reply.Results[i]
 		result.Row = i + 1
 		r, err := s.readRow(ctx, from, raw)
 		if err == nil && firsts[r.Key] != nil && firsts[r.Key].Digest() != r.Digest() {
-			err = refuse(http.StatusConflict, "key", "an earlier row uses it for another question; use a new key")
+			err = refuse(http.StatusConflict, "key", "an earlier row uses it for another question; use a new key").coded(client.CodeKeyReused)
 		}
 		if err != nil {
 			result.Problem = rowProblem(result.Row, err)
@@ -78,7 +72,7 @@ func (s *server) askBatch(ctx context.Context, in *batchInput) (*client.BatchRep
 		}
 		firsts[r.Key] = r
 		submitting.Go(func() {
-			if q, err := s.submitOn(ctx, record.QuestionFor(r.App, r.Key), r); err != nil {
+			if q, err := s.submitOn(ctx, *r); err != nil {
 				result.Problem = rowProblem(result.Row, err)
 			} else {
 				result.Question = q
@@ -89,19 +83,15 @@ func (s *server) askBatch(ctx context.Context, in *batchInput) (*client.BatchRep
 	return reply, nil
 }
 
-func (s *server) readRow(ctx context.Context, from Credentials, raw rawRow) (*record.Request, error) {
+func (s *server) readRow(ctx context.Context, from Credentials, raw rawRow) (*letter, error) {
 	var row client.SignedRow
 	if strictjson.Unmarshal(raw.RawMessage, &row) != nil || row.Contract == "" {
-		return nil, refuse(http.StatusUnprocessableEntity, "row", "send an object with a contract, a key, args and perhaps a signature, and nothing else")
-	}
-	r, err := asking(row.Contract, row.Key, row.Args)
-	if err != nil {
-		return nil, err
+		return nil, refuse(http.StatusUnprocessableEntity, "row", "send an object with a contract, a key, perhaps a signature, and what one question has")
 	}
 	if from.Authorization == "" { // Otherwise the node signs, and from.App is unchecked.
 		from.Signature = row.Signature
 	}
-	return r, s.authenticate(ctx, from, r)
+	return s.asking(ctx, from, row.Contract, row.Key, AskBody{object{row.Args}, object{row.Metadata}, row.Links, row.Statement, row.Salt})
 }
 
 func rowProblem(row int, err error) *client.Problem {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"reflect"
+	"slices"
 	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -52,7 +53,7 @@ func (s *server) publish(ctx context.Context, in *publishInput) (*client.Templat
 }
 
 type templateInput struct {
-	Name string `path:"name" maxLength:"128" doc:"NAME for the first version, or NAME@VERSION."`
+	Name string `path:"name" maxLength:"128" example:"port_closure" doc:"NAME for the first version, or NAME@VERSION."`
 }
 
 func (s *server) template(ctx context.Context, in *templateInput) (*client.Template, error) {
@@ -78,6 +79,21 @@ func (s *server) template(ctx context.Context, in *templateInput) (*client.Templ
 		shown.Warnings = append(shown.Warnings, warning.String())
 	}
 	return shown, nil
+}
+
+func (s *server) templates(ctx context.Context, in *Paging) (*client.TemplateList, error) {
+	if err := s.sync(ctx); err != nil {
+		return nil, err
+	}
+	var all []*accounts.Template
+	s.backend.Read(func(h *hall.Hall) { all = slices.Clone(h.Books().Templates()) })
+	slices.SortFunc(all, func(a, b *accounts.Template) int { return strings.Compare(a.Name, b.Name) })
+	all, next := pageOf(all, *in, func(t *accounts.Template) string { return t.Name })
+	page := &client.TemplateList{Templates: []client.TemplateSummary{}, Next: next}
+	for _, t := range all {
+		page.Templates = append(page.Templates, client.TemplateSummary{Name: t.Name, Owner: t.Owner, Digest: record.TemplateDigest(t.Source).String()})
+	}
+	return page, nil
 }
 
 type createOneInput struct {
@@ -106,7 +122,7 @@ func (policyList) Schema(registry huma.Registry) *huma.Schema {
 
 type createManyInput struct {
 	Credentials
-	Template string `path:"name" maxLength:"128"`
+	Template string `path:"name" maxLength:"128" example:"port_closure" doc:"The template."`
 	Body     struct {
 		Contracts policyList `json:"contracts" doc:"Up to 256 KiB of them."`
 	}
@@ -121,11 +137,13 @@ func (s *server) createMany(ctx context.Context, in *createManyInput) (*client.A
 }
 
 type contractInput struct {
-	ID string `path:"id" maxLength:"128"`
+	ID string `path:"id" maxLength:"128" example:"kessa-port" doc:"The contract."`
 }
 
 func (s *server) contract(ctx context.Context, in *contractInput) (*client.Contract, error) {
-	if err := s.sync(ctx); err != nil {
+	if err := s.permit(ctx, in.ID); err != nil {
+		return nil, err
+	} else if err := s.sync(ctx); err != nil {
 		return nil, err
 	}
 	var shown *client.Contract
@@ -154,23 +172,26 @@ func showContract(h *hall.Hall, c *accounts.Contract) *client.Contract {
 
 type contractsInput struct {
 	Paging
-	Template string `query:"template" maxLength:"128"`
-	Owner    string `query:"owner" maxLength:"128"`
+	Template string `query:"template" maxLength:"128" doc:"Only those made from this."`
+	Owner    string `query:"owner" maxLength:"128" doc:"Only those that this application made."`
 	Prefix   string `query:"prefix" maxLength:"128" doc:"Of the id."`
 }
 
 func (s *server) contracts(ctx context.Context, in *contractsInput) (*client.ContractList, error) {
-	if err := s.sync(ctx); err != nil {
+	who, err := s.reader(ctx)
+	if err != nil {
+		return nil, err
+	} else if err := s.sync(ctx); err != nil {
 		return nil, err
 	}
 	page := &client.ContractList{Contracts: []client.Contract{}}
-	err := s.scan(ctx, func(h *hall.Hall) {
+	err = s.scan(ctx, func(h *hall.Hall) {
 		size := 0
 		for c := range h.Books().Contracts(max(in.Cursor, in.Prefix)) {
 			if !strings.HasPrefix(c.ID, in.Prefix) {
 				break
 			}
-			if c.ID == in.Cursor || in.Template != "" && c.Template != in.Template || in.Owner != "" && c.Owner != in.Owner {
+			if c.ID == in.Cursor || !matches(in.Template, c.Template) || !matches(in.Owner, c.Owner) || !c.ReadableBy(who.app) {
 				continue
 			}
 			if n := len(page.Contracts); n == in.Limit || size > maxPageBytes {

@@ -3,7 +3,7 @@ package api
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/sha256"
+	"crypto/rand"
 	"encoding/hex"
 	"net/http"
 	"strings"
@@ -13,75 +13,101 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// A Bearer lets whoever has a token write as an application: the node signs
-// for them. An operator should hold only the keys of its own applications.
-type Bearer struct {
-	TokenHash string             `json:"token_sha256"` // see [HashToken]
-	App       string             `json:"app"`
-	Key       ed25519.PrivateKey `json:"key"`
-}
-
-// HashToken returns what a node stores in place of a token. Tokens must be
-// long and random, since the hash is a fast one.
-func HashToken(token string) string {
-	sum := sha256.Sum256([]byte(token))
-	return hex.EncodeToString(sum[:])
-}
-
-// Credentials are the headers that say whose write it is.
+// Credentials are the headers that say whose request it is.
 type Credentials struct {
 	Authorization string `header:"Authorization" hidden:"true"`
-	App           string `header:"Tallyhall-App" doc:"The application that signed."`
-	Signature     string `header:"Tallyhall-Signature" doc:"Its Ed25519 signature of the request, in hexadecimal."`
+	App           string `header:"Tallyhall-App" hidden:"true"`
+	Signer        string `header:"Tallyhall-Key" hidden:"true"`
+	Signature     string `header:"Tallyhall-Signature" hidden:"true"`
+}
+
+// keyOr returns the idempotency key that was sent. A node that signs may choose one.
+func (c Credentials) keyOr(sent string) string {
+	if sent == "" && c.Signature == "" {
+		return rand.Text()
+	}
+	return sent
+}
+
+// An identity is an application, and the one of its keys that it is using.
+type identity struct {
+	app    string
+	key    record.Key
+	secret ed25519.PrivateKey // only if it sent a token, for this node to sign with
+}
+
+// identify finds the live key that credentials name, and sees that it has the
+// scopes. If they are signed, the signature is the caller's to check.
+func (s *server) identify(ctx context.Context, from Credentials, signed bool, needs record.Scopes) (who identity, err error) {
+	var public ed25519.PublicKey
+	field := "header." + client.HeaderSigner
+	if signed {
+		who.app = from.App
+		if public, err = hex.DecodeString(from.Signer); err != nil {
+			return who, unauthorised(field, "send the public key that signed, in hexadecimal")
+		}
+	} else {
+		scheme, token, _ := strings.Cut(from.Authorization, " ")
+		if !strings.EqualFold(scheme, "Bearer") {
+			return who, anonymous()
+		}
+		field = "header.Authorization"
+		if who.app, who.secret, err = record.ParseToken(strings.TrimSpace(token)); err != nil {
+			return who, unauthorised(field, "%v", err)
+		}
+		public = who.secret.Public().(ed25519.PublicKey)
+	}
+
+	var live bool
+	err = s.readSurely(ctx, func(h *hall.Hall) (sure bool) {
+		who.key, live = h.Books().Key(who.app, record.KeyIDOf(public))
+		live = live && (len(public) == 0 || who.key.Public.Equal(public)) // An id is short enough to be forged.
+		return live
+	})
+	switch {
+	case err != nil:
+		return who, err
+	case !live:
+		return who, unauthorised(field, "%q is no application, or has no such key or token, or that has expired or been revoked", who.app)
+	case !who.key.Scopes.Has(needs):
+		return who, refuse(http.StatusForbidden, field, "this takes the scopes %s, and it has %s", needs, who.key.Scopes).coded(client.CodeInsufficientScope)
+	}
+	return who, nil
 }
 
 // authenticate completes r with its application and a signature that holds.
 func (s *server) authenticate(ctx context.Context, from Credentials, r *record.Request) error {
-	r.App = from.App
-	if err := r.Check(); err != nil {
-		return refuse(http.StatusUnprocessableEntity, "request", "%v", err)
-	}
-	if from.Signature == "" {
-		bearer, err := s.bearer(from)
-		if err != nil {
-			return err
-		}
-		r.App = bearer.App
-		r.Sign(s.cfg.Network, bearer.Key)
-		return nil
-	}
+	return s.authenticateLetter(ctx, from, &letter{Request: r}, "", "", "")
+}
 
-	key, err := s.keyOf(ctx, r.App)
+// authenticateLetter also puts the hash of the words in the request. The field is where they came from.
+func (s *server) authenticateLetter(ctx context.Context, from Credentials, l *letter, field, words, salt string) error {
+	who, err := s.identify(ctx, from, from.Signature != "", 0) // What a write needs is the books' to say.
 	if err != nil {
 		return err
 	}
-	if r.Signature, err = hex.DecodeString(from.Signature); err != nil || !r.SignedBy(s.cfg.Network, key) {
-		return unauthorised("header."+client.HeaderSignature, "it is not %s's signature of request %s on network %s; docs/API.md says what to sign", r.App, r.Digest(), s.cfg.Network)
+	l.from, l.App, l.text.Words = who, who.app, words
+	l.text.Salt, _ = hex.DecodeString(salt) // If it is not hexadecimal, it is too short.
+	if who.secret != nil && salt == "" {
+		l.text = record.NewText(words, l.Request, who.secret)
 	}
+	if err := l.text.Check(); err != nil {
+		return refuse(http.StatusUnprocessableEntity, field, "%v", err)
+	}
+	l.Text = l.text.Hash()
+	if err := l.Check(); err != nil {
+		return refuse(http.StatusUnprocessableEntity, "request", "%v", err)
+	}
+	if who.secret != nil {
+		l.Sign(s.cfg.Network, who.secret)
+	} else {
+		l.Signer = record.KeyIDOf(who.key.Public)
+		l.Signature, _ = hex.DecodeString(from.Signature)
+		if !l.SignedBy(s.cfg.Network, who.key.Public) {
+			const mistake = "it is not %s's signature of request %s on network %s; docs/API.md says what to sign"
+			return unauthorised("header."+client.HeaderSignature, mistake, l.App, l.Digest(), s.cfg.Network)
+		}
+	}
+	visitOf(ctx).note(who)
 	return nil
-}
-
-func (s *server) bearer(from Credentials) (Bearer, error) {
-	scheme, token, _ := strings.Cut(from.Authorization, " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		return Bearer{}, anonymous()
-	}
-	bearer, ok := s.bearers[HashToken(strings.TrimSpace(token))]
-	if !ok {
-		return Bearer{}, unauthorised("header.Authorization", "this node does not know the token; use a node that holds your application's key, or sign the request")
-	}
-	return bearer, nil
-}
-
-func (s *server) keyOf(ctx context.Context, name string) (ed25519.PublicKey, error) {
-	var app record.Application
-	var known bool
-	err := s.readSurely(ctx, func(h *hall.Hall) (sure bool) {
-		app, known = h.Books().Application(name)
-		return known
-	})
-	if err == nil && !known {
-		err = unauthorised("header."+client.HeaderApp, "no application is named %q; ask an admin to enrol it", name)
-	}
-	return app.Key, err
 }

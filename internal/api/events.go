@@ -9,46 +9,92 @@ import (
 	"fmt"
 	"net/http"
 	"reflect"
-	"strconv"
+	"slices"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 const (
 	maxStreams = 1024
-	eventPage  = 128 // what a reader that has stalled can make a node hold
 	heartbeat  = 5 * time.Second
 	readerLate = 30 * time.Second // to take one page; then it is cut off
 )
 
+// An EventFilter picks events, among those that the reader may see.
+type EventFilter struct {
+	After    string   `query:"after" pattern:"^(now|[0-9]{1,18}(-[0-9]{1,18}-[0-9]{1,9})?)$" patternDescription:"the id of your last event, 0 or now" doc:"The id of the last event that you have, 0 by default; or now."`
+	Types    []string `query:"types" enum:"question.accepted,question.appealed,question.upheld,question.overturned,question.parked,question.final,question.undetermined" doc:"Only these, joined by commas."`
+	Contract string   `query:"contract" maxLength:"128" doc:"Only this contract's."`
+	Owner    string   `query:"owner" maxLength:"128" doc:"Only those on this application's contracts."`
+}
+
+func (f *EventFilter) wantsNotices() bool {
+	isNotice := func(t string) bool { return t != string(client.EventFinal) && t != string(client.EventUndetermined) }
+	return len(f.Types) == 0 || slices.ContainsFunc(f.Types, isNotice)
+}
+
+func (f *EventFilter) passes(e *client.Event) bool {
+	return (len(f.Types) == 0 || slices.Contains(f.Types, string(e.Type))) && matches(f.Contract, e.Question.Contract) && matches(f.Owner, e.Question.Owner)
+}
+
 type eventsInput struct {
-	After    string `query:"after" doc:"The seq of the last event that you have, 0 by default; or now."`
-	LastID   string `header:"Last-Event-ID" doc:"The same, and it wins. A browser sends it when it reconnects."`
-	Contract string `query:"contract" maxLength:"128" doc:"Only this contract's."`
+	EventFilter
+	LastID string `header:"Last-Event-ID" pattern:"^(now|[0-9]{1,18}(-[0-9]{1,18}-[0-9]{1,9})?)$" doc:"The same as after, and it wins. A browser sends it when it reconnects."`
 }
 
 func (s *server) routeEvents(api huma.API) {
-	entry := api.OpenAPI().Components.Schemas.Schema(reflect.TypeFor[client.Entry](), true, "")
+	event := api.OpenAPI().Components.Schemas.Schema(reflect.TypeFor[client.Event](), true, "")
 	huma.Register(api, huma.Operation{
-		OperationID: "stream-events", Method: http.MethodGet, Path: "/v1/events", Summary: "Follow questions as they end",
+		OperationID: "stream-events", Method: http.MethodGet, Path: "/v1/events", Summary: "Follow what happens to questions",
 		Responses: map[string]*huma.Response{"200": {
-			Description: `Server-sent events named "ended". Each has its seq as its id, and this as its data.`,
-			Content:     map[string]*huma.MediaType{"text/event-stream": {Schema: entry}},
+			Description: "Server-sent events. Each has its type as its name, and this as its data.",
+			Content:     map[string]*huma.MediaType{"text/event-stream": {Schema: event}},
 		}},
 	}, s.events)
+	get(api, "list-events", "/v1/events/page", "Read the same events, a page at a time", s.eventPage)
 }
 
-func (s *server) events(_ context.Context, in *eventsInput) (*huma.StreamResponse, error) {
-	after := s.backend.Health().Ended
-	if from := cmp.Or(in.LastID, in.After, "0"); from != "now" {
-		var err error
-		if after, err = strconv.ParseUint(from, 10, 64); err != nil {
-			return nil, refuse(http.StatusUnprocessableEntity, "query.after", "it is not a seq; pass the id of your last event, 0 or now")
-		}
+// An EventList is one page of events.
+type EventList struct {
+	Events []client.Event `json:"events" nullable:"false"`
+	Next   string         `json:"next" doc:"Pass it as after to read on, even after an empty page."`
+	More   bool           `json:"more" doc:"False once you have caught up."`
+}
+
+func (s *server) eventPage(ctx context.Context, in *EventFilter) (*EventList, error) {
+	who, after, err := s.beginEvents(ctx, in)
+	if err != nil {
+		return nil, err
+	}
+	next, err := s.nextEvents(ctx, who, in, after, true)
+	if err != nil {
+		return nil, err
+	}
+	return &EventList{Events: append([]client.Event{}, next.events...), Next: next.through.String(), More: next.more}, nil
+}
+
+func (s *server) beginEvents(ctx context.Context, filter *EventFilter) (who *reader, after eventPlace, err error) {
+	if err := s.whole(); err != nil {
+		return nil, after, err
+	}
+	if who, err = s.reader(ctx); err != nil {
+		return nil, after, err
+	}
+	after, err = s.eventPlace("query.after", filter.After)
+	return who, after, err
+}
+
+func (s *server) events(ctx context.Context, in *eventsInput) (*huma.StreamResponse, error) {
+	in.After = cmp.Or(in.LastID, in.After)
+	who, after, err := s.beginEvents(ctx, &in.EventFilter)
+	if err != nil {
+		return nil, err
 	}
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
 		r, w := humago.Unwrap(ctx)
@@ -58,14 +104,14 @@ func (s *server) events(_ context.Context, in *eventsInput) (*huma.StreamRespons
 			return
 		}
 		defer release()
-		s.stream(r.Context(), w, after, in.Contract)
+		s.stream(r.Context(), w, who, &in.EventFilter, after)
 	}}, nil
 }
 
 // stream has no queue. Each reader is a cursor into the archive, which is the
 // same at every node, so a slow one holds up nobody and loses nothing.
-func (s *server) stream(ctx context.Context, w http.ResponseWriter, after uint64, contract string) {
-	sealed, stop := s.backend.WatchHistory()
+func (s *server) stream(ctx context.Context, w http.ResponseWriter, who *reader, filter *EventFilter, after eventPlace) {
+	grown, stop := s.backend.WatchHistory()
 	defer stop()
 	w.Header().Set("Content-Type", "text/event-stream")
 	w.Header().Set("X-Accel-Buffering", "no") // for nginx
@@ -74,52 +120,64 @@ func (s *server) stream(ctx context.Context, w http.ResponseWriter, after uint64
 	encoder := json.NewEncoder(&text)
 	encoder.SetEscapeHTML(false)
 
-	for behind := true; ctx.Err() == nil; {
-		page, err := s.nextEvents(ctx, after, behind)
+	for behind := true; ctx.Err() == nil && s.stillLive(who); {
+		next, err := s.nextEvents(ctx, who, filter, after, behind)
 		if err != nil {
 			return
 		}
-		behind = len(page) == eventPage
 		text.Reset()
-		for _, entry := range page {
-			if after = entry.Seq; contract == "" || entry.Question.Contract == contract {
-				fmt.Fprintf(&text, "event: ended\nid: %d\ndata: ", entry.Seq)
-				if encoder.Encode(entry) != nil {
-					return
-				}
-				text.WriteByte('\n')
+		for _, event := range next.events {
+			fmt.Fprintf(&text, "event: %s\nid: %s\ndata: ", event.Type, event.ID)
+			if encoder.Encode(event) != nil {
+				return
 			}
+			text.WriteByte('\n')
 		}
 		if text.Len() == 0 {
-			fmt.Fprintf(&text, "id: %d\n\n", after) // It moves the reader's cursor, and is no event.
+			fmt.Fprintf(&text, "id: %s\n\n", next.through) // It moves the reader's cursor, and is no event.
 		}
 		_ = control.SetWriteDeadline(time.Now().Add(readerLate)) // Without it, the server's own applies.
 		if _, err := w.Write(text.Bytes()); err != nil || control.Flush() != nil {
 			return
 		}
-		if len(page) > 0 {
+		after, behind = next.through, next.more
+		if behind {
 			continue
 		}
 		select {
-		case <-sealed:
+		case <-grown:
 		case <-ctx.Done():
 		case <-time.After(heartbeat):
 			if !s.backend.Health().CaughtUp {
-				return // Silence must not pass for "nothing has ended".
+				return // Silence must not pass for "nothing has happened".
 			}
 		}
 	}
 }
 
+// stillLive reports whether a stream's key has neither expired nor been revoked since it began.
+func (s *server) stillLive(who *reader) (live bool) {
+	if who.app == "" {
+		return true
+	}
+	s.backend.Read(func(h *hall.Hall) { _, live = h.Books().Key(who.app, record.KeyIDOf(who.key.Public)) })
+	return live
+}
+
 // nextEvents makes a reader that is catching up take turns with other heavy
 // work, since any stranger can ask for the whole of history.
-func (s *server) nextEvents(ctx context.Context, after uint64, behind bool) ([]client.Entry, error) {
+func (s *server) nextEvents(ctx context.Context, who *reader, filter *EventFilter, after eventPlace, behind bool) (stretch, error) {
 	if behind {
 		done, err := s.costly(ctx)
 		if err != nil {
-			return nil, err
+			return stretch{}, err
 		}
 		defer done()
 	}
-	return entries(s.backend, after)
+	next, err := eventsAfter(s.backend, after, filter.wantsNotices())
+	if err != nil {
+		return next, unsure(err)
+	}
+	next.events = slices.DeleteFunc(next.events, func(e client.Event) bool { return !filter.passes(&e) || !who.sees(&e.Question) })
+	return next, nil
 }

@@ -31,13 +31,21 @@ type sighting struct {
 	encoded  []byte         // once sealed
 }
 
+func (s sighting) appeals() (appeals []client.Appeal) {
+	for i := 0; s.record != nil && i < len(s.record.Rounds); i++ {
+		appeals = append(appeals, s.record.Rounds[i].Appeals...)
+	}
+	return appeals
+}
+
 // A wish says what a reader wants of a question.
 type wish struct {
 	id      record.QuestionID
 	until   client.Until
 	timeout time.Duration
 	record  bool
-	fresh   bool // the node has synced since the request arrived
+	reader  *reader // who must be allowed to see it; nil for the reply to a write
+	fresh   bool    // the node has synced since the request arrived
 }
 
 // find returns a question once it has got far enough, or the timeout ends.
@@ -48,7 +56,14 @@ type wish struct {
 func (s *server) find(ctx context.Context, want wish) (sighting, error) {
 	changed, stop := s.backend.Watch(want.id)
 	defer stop()
-	seen, err := s.look(want.id, want.record)
+	look := func() (sighting, error) {
+		seen, err := s.look(want.id, want.record)
+		if err == nil && want.reader != nil && seen.question.ID != "" {
+			err = want.reader.permitQuestion(ctx, &seen.question)
+		}
+		return seen, err
+	}
+	seen, err := look()
 	if err != nil || seen.stage == sealed {
 		return seen, err
 	}
@@ -86,7 +101,7 @@ func (s *server) find(ctx context.Context, want wish) (sighting, error) {
 			return sighting{}, unsure(errors.New("the log is not moving"))
 		}
 
-		seen, err := s.look(want.id, want.record)
+		seen, err := look()
 		switch {
 		case err != nil || seen.stage == sealed:
 			return seen, err
@@ -111,10 +126,7 @@ func (s *server) look(id record.QuestionID, withRecord bool) (seen sighting, err
 		if q == nil {
 			return
 		}
-		seen.stage, seen.question = open, view.Question(q)
-		if ahead := h.WaitsBehind(q); ahead != nil {
-			seen.question.WaitsBehind = &client.Behind{ID: ahead.ID.String(), Position: ahead.Position, Disputed: ahead.Disputed()}
-		}
+		seen.stage, seen.question = open, view.Question(h, q)
 		if withRecord {
 			seen.record = view.Record(q)
 		}
@@ -141,7 +153,7 @@ func unarchive(ended *Ended, withRecord bool) (sighting, error) {
 	if err := record.Decode(ended.Proof.Statement, &statement); err != nil || statement.Result == nil {
 		return sighting{}, unsure(errors.New("its copy of a result is damaged"))
 	}
-	seen := sighting{stage: sealed, question: view.Result(*statement.Result), encoded: ended.Encoded}
+	seen := sighting{stage: sealed, question: client.Sealed(statement.Result), encoded: ended.Encoded}
 	seen.question.Proof = ended.Proof
 	if withRecord && ended.Encoded != nil {
 		var q hall.Question

@@ -26,7 +26,9 @@ func TestAReadersTimeoutHoldsOnAHaltedLog(t *testing.T) {
 	n := newNetwork(t)
 	stuck := halted{n.nodes[0], make(chan time.Duration, 1)}
 	reply := httptest.NewRecorder()
-	api.New(n.config, stuck).ServeHTTP(reply, httptest.NewRequest("GET", "/v1/questions/"+n.ask("open")+"?wait=final&timeout=1s", nil))
+	request := httptest.NewRequest("GET", "/v1/questions/"+n.ask("open")+"?wait=final&timeout=1s", nil)
+	request.Header.Set("Authorization", "Bearer "+token)
+	api.New(n.config, stuck).ServeHTTP(reply, request)
 	if given := <-stuck.given; reply.Code != http.StatusServiceUnavailable || given > 2*time.Second {
 		t.Errorf("a wait of 1s got %d, and could have taken %v", reply.Code, given)
 	}

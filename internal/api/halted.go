@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"io"
 	"net/http"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -31,10 +30,6 @@ func Halted(status client.NodeStatus) http.Handler {
 	}
 	mux.Handle("GET /v1/status", reply(status))
 	mux.Handle("GET /healthz", reply(map[string]bool{"ok": true}))
-	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Content-Type", "text/plain; version=0.0.4")
-		_, _ = io.WriteString(w, "# TYPE tallyhall_halted gauge\ntallyhall_halted 1\n")
-	})
 	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
 		unsure(errors.New("it has halted: " + status.Halted)).write(w)
 	})

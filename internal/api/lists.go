@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api/view"
@@ -17,7 +18,7 @@ import (
 )
 
 const (
-	maxScanned = 10_000 // ended questions that one page may pass over
+	maxScanned = 20_000 // ended questions that one page may pass over
 
 	// openRank is above every position, and below the ranks that ended
 	// questions get from their sequence numbers.
@@ -27,94 +28,121 @@ const (
 // Paging is the part of a query that every list has.
 type Paging struct {
 	Cursor string `query:"cursor" maxLength:"128" doc:"The next of the page before, from any node."`
-	Limit  int    `query:"limit" default:"100" minimum:"1" maximum:"1000"`
+	Limit  int    `query:"limit" default:"100" minimum:"1" maximum:"1000" doc:"The most that a page holds."`
 }
 
-// A Filter picks questions for a list.
-type Filter struct {
-	Status   string `query:"status" enum:"open,pending,accepted,ended,final,undetermined" doc:"open is pending or accepted; ended is final or undetermined."`
-	Disputed bool   `query:"disputed" doc:"Only those in dispute now."`
-	Paid     bool   `query:"paid" doc:"Only those that have paid something."`
-}
-
-func (f Filter) wantsOpen() bool {
-	return !f.Paid && (f.Status == "" || f.Status == "open" || f.Status == "pending" || f.Status == "accepted")
-}
-
-func (f Filter) wantsEnded() bool {
-	return !f.Disputed && (f.Status == "" || f.Status == "ended" || client.Status(f.Status).Ended())
-}
-
-func (f Filter) passesOpen(q *hall.Question) bool {
-	return (f.Status == "" || f.Status == "open" || f.Status == q.Status.String()) && (!f.Disputed || q.Disputed())
-}
-
-func (f Filter) passesEnded(r *record.Result) bool {
-	return (f.Status == "" || f.Status == "ended" || r.Final == (f.Status == "final")) && (!f.Paid || r.Paid > 0)
+// pageOf cuts a page from a short list that is in order of name.
+func pageOf[T any](all []T, p Paging, name func(T) string) (page []T, next string) {
+	page = slices.DeleteFunc(append([]T{}, all...), func(item T) bool { return name(item) <= p.Cursor })
+	if len(page) <= p.Limit {
+		return page, ""
+	}
+	return page[:p.Limit], name(page[p.Limit-1])
 }
 
 // A listing is open questions from the hall and ended ones from the archive,
 // merged by rank.
 type listing struct {
-	Paging
 	Filter
+	who      *reader
 	contract string // "" for all
-	rank     func(open *hall.Question) uint64
+	rank     func(open *client.Question) uint64
 	ended    func(after uint64, visit func(rank uint64, r *record.Result) bool) error
 }
 
-type questionsInput struct {
-	Paging
-	Filter
-	Contract string `query:"contract" maxLength:"128"`
+// newestFirst lists the open questions and then the ended, each newest first.
+func (s *server) newestFirst(ctx context.Context, f Filter, contract string) (*listing, error) {
+	who, err := s.reader(ctx)
+	if err == nil {
+		err = s.whole()
+	}
+	if err == nil && f.wantsOpen() {
+		err = s.sync(ctx)
+	}
+	l := &listing{Filter: f, who: who, contract: contract}
+	l.rank = func(q *client.Question) uint64 { return openRank - uint64(q.AskedAt.UnixMilli()) }
+	l.ended = func(after uint64, visit func(uint64, *record.Result) bool) error {
+		if contract != "" {
+			return s.newestOn(contract, after, visit)
+		}
+		from, err := s.firstEndedFrom(f.EndedBefore)
+		if err != nil {
+			return err
+		}
+		return s.backend.Before(f.Owner, min(from, math.MaxUint64-after), func(seq uint64, r *record.Result) bool {
+			return !f.tooOld(time.UnixMilli(r.EndedAt)) && visit(math.MaxUint64-seq, r)
+		})
+	}
+	return l, err
 }
 
-// questions lists the open ones and then the ended, each newest first.
-func (s *server) questions(ctx context.Context, in *questionsInput) (*client.QuestionList, error) {
-	if in.wantsOpen() {
-		if err := s.sync(ctx); err != nil {
-			return nil, err
+// newestOn visits one contract's results by its own index: those that never had
+// a position, and then the others from the last position down.
+func (s *server) newestOn(contract string, after uint64, visit func(uint64, *record.Result) bool) error {
+	// A contract's ranks are a position, or else 1<<63 and a seq. Halving the
+	// gap between the two keeps their order, and leaves room for open questions.
+	const gap = 1 << 62
+	below := math.MaxUint64 - max(after, openRank)
+	if below > gap {
+		below += gap
+	}
+	return s.backend.OnContract(contract, below, true, func(rank uint64, r *record.Result) bool {
+		if rank > gap {
+			rank -= gap
+		}
+		return visit(math.MaxUint64-rank, r)
+	})
+}
+
+// firstEndedFrom returns the seq of the first question to end at or after a time.
+func (s *server) firstEndedFrom(at time.Time) (seq uint64, err error) {
+	if at.IsZero() {
+		return math.MaxUint64, nil
+	}
+	low, high := uint64(1), s.backend.Health().Ended+1
+	for low < high && err == nil {
+		middle := low + (high-low)/2
+		earlier := true
+		err = s.backend.Before("", middle+1, func(_ uint64, r *record.Result) bool {
+			earlier = time.UnixMilli(r.EndedAt).Before(at)
+			return false
+		})
+		if earlier {
+			low = middle + 1
+		} else {
+			high = middle
 		}
 	}
-	return s.list(ctx, listing{
-		Paging: in.Paging, Filter: in.Filter, contract: in.Contract,
-		rank: func(q *hall.Question) uint64 { return openRank - q.Asked.Height },
-		ended: func(after uint64, visit func(uint64, *record.Result) bool) error {
-			return s.backend.Before(math.MaxUint64-after, func(seq uint64, r *record.Result) bool { return visit(math.MaxUint64-seq, r) })
-		},
-	})
+	return low, err
 }
 
-type claimsInput struct {
-	Paging
-	Filter
-	Contract string `path:"id" maxLength:"128" doc:"The contract."`
-}
-
-// claims lists a contract's questions by position, then the pending, and then
+// byPosition lists a contract's questions by position, then the pending, and then
 // those that ended without a position.
-func (s *server) claims(ctx context.Context, in *claimsInput) (*client.QuestionList, error) {
-	if _, err := s.contract(ctx, &contractInput{ID: in.Contract}); err != nil { // It syncs.
-		return nil, err
+func (s *server) byPosition(ctx context.Context, f Filter, contract string) (*listing, error) {
+	who, err := s.reader(ctx)
+	if err == nil {
+		err = who.permit(ctx, contract)
 	}
-	return s.list(ctx, listing{
-		Paging: in.Paging, Filter: in.Filter, contract: in.Contract,
-		rank: func(q *hall.Question) uint64 { return cmp.Or(q.Position, openRank+q.Asked.Height) },
-		ended: func(after uint64, visit func(uint64, *record.Result) bool) error {
-			return s.backend.OnContract(in.Contract, after, visit)
-		},
-	})
+	if err == nil {
+		err = s.sync(ctx)
+	}
+	l := &listing{Filter: f, who: who, contract: contract}
+	l.rank = func(q *client.Question) uint64 { return cmp.Or(q.Position, openRank+uint64(q.AskedAt.UnixMilli())) }
+	l.ended = func(after uint64, visit func(uint64, *record.Result) bool) error {
+		return s.backend.OnContract(contract, after, false, visit)
+	}
+	return l, err
 }
 
 // A place is a point in a list, and as text a cursor. Only open questions can
 // share a rank.
 type place struct {
 	rank uint64
-	id   record.QuestionID
+	id   string
 }
 
 func (p place) compare(q place) int {
-	return cmp.Or(cmp.Compare(p.rank, q.rank), slices.Compare(p.id[:], q.id[:]))
+	return cmp.Or(cmp.Compare(p.rank, q.rank), strings.Compare(p.id, q.id))
 }
 
 func (p place) String() string { return fmt.Sprintf("%x.%s", p.rank, p.id) }
@@ -123,84 +151,106 @@ func parsePlace(cursor string) (place, error) {
 	if cursor == "" {
 		return place{}, nil
 	}
-	rankText, idText, _ := strings.Cut(cursor, ".")
-	rank, rankErr := strconv.ParseUint(rankText, 16, 64)
-	id, idErr := record.ParseQuestionID(idText)
-	if rankErr != nil || idErr != nil {
+	rankText, id, cut := strings.Cut(cursor, ".")
+	rank, err := strconv.ParseUint(rankText, 16, 64)
+	if err != nil || !cut {
 		return place{}, refuse(http.StatusUnprocessableEntity, "query.cursor", "it is not a cursor; pass the next of the page before")
 	}
 	return place{rank, id}, nil
 }
 
-// list reads the hall before the archive, since that is the way that questions
-// move. One that is found in both is shown as it ended.
-func (s *server) list(ctx context.Context, l listing) (*client.QuestionList, error) {
-	if err := s.whole(); err != nil {
-		return nil, err
-	}
-	after, err := parsePlace(l.Cursor)
+// A listed question is one with its place.
+type listed struct {
+	place
+	client.Question
+}
+
+func compareListed(a, b *listed) int { return a.place.compare(b.place) }
+
+// page returns up to limit of the questions that follow a cursor. It reads the
+// hall before the archive, since that is the way that questions move.
+func (s *server) page(ctx context.Context, l *listing, cursor string, limit int) (*client.QuestionList, error) {
+	after, err := parsePlace(cursor)
 	if err != nil {
 		return nil, err
 	}
-	var (
-		shown   = map[record.QuestionID]client.Question{}
-		places  []place
-		horizon *place // nothing is known of what lies past it
-	)
-	if l.wantsOpen() {
-		err := s.scan(ctx, func(h *hall.Hall) {
-			first := least[place]{n: l.Limit + 1, compare: place.compare}
-			for _, q := range h.Questions {
-				if p := (place{l.rank(q), q.ID}); (l.contract == "" || q.Contract == l.contract) && p.compare(after) > 0 && l.passesOpen(q) {
-					first.offer(p)
-				}
-			}
-			places = first.sorted()
-			for _, p := range places {
-				shown[p.id] = view.Question(h.Question(p.id))
-			}
-		})
-		if err != nil {
-			return nil, err
-		}
+	found, err := s.openAfter(ctx, l, after, limit+1)
+	if err != nil {
+		return nil, err
 	}
-	if l.wantsEnded() {
-		done, err := s.costly(ctx)
-		if err != nil {
-			return nil, err
-		}
-		defer done()
-		scanned, found := 0, 0
-		err = l.ended(after.rank, func(rank uint64, r *record.Result) bool {
-			p := place{rank, r.Question}
-			if _, wasOpen := shown[p.id]; wasOpen {
-				shown[p.id] = view.Result(*r)
-			} else if (l.contract == "" || r.Contract == l.contract) && l.passesEnded(r) {
-				shown[p.id], places, found = view.Result(*r), append(places, p), found+1
-			}
-			if scanned++; scanned == maxScanned {
-				horizon = &p
-			}
-			return found <= l.Limit && horizon == nil
-		})
-		if err != nil {
-			return nil, unsure(err)
-		}
+	found, horizon, err := s.addEnded(ctx, l, found, after, limit+1)
+	if err != nil {
+		return nil, err
 	}
 
-	slices.SortFunc(places, place.compare)
+	slices.SortFunc(found, compareListed)
 	page := &client.QuestionList{Questions: []client.Question{}}
 	if horizon != nil {
-		places = slices.DeleteFunc(places, func(p place) bool { return p.compare(*horizon) > 0 })
-		page.Next = horizon.String()
+		found = slices.DeleteFunc(found, func(q *listed) bool { return q.place.compare(*horizon) > 0 })
+		page.Next = place{rank: horizon.rank, id: "~"}.String() // That question may be another party's.
 	}
-	if len(places) > l.Limit {
-		places, page.Next = places[:l.Limit], places[l.Limit-1].String()
+	if len(found) > limit {
+		found, page.Next = found[:limit], found[limit-1].place.String()
 	}
-	for _, p := range places {
-		page.Questions = append(page.Questions, shown[p.id])
+	for _, q := range found {
+		page.Questions = append(page.Questions, q.Question)
 	}
 	return page, nil
+}
+
+// openAfter returns the first n open questions that follow a place.
+func (s *server) openAfter(ctx context.Context, l *listing, after place, n int) ([]*listed, error) {
+	if !l.wantsOpen() || after.rank >= 1<<63 {
+		return nil, nil
+	}
+	first := least[*listed]{n: n, compare: compareListed}
+	err := s.scan(ctx, func(h *hall.Hall) {
+		for _, open := range h.Questions {
+			if !matches(l.contract, open.Contract) {
+				continue
+			}
+			q := view.Question(h, open)
+			if p := (place{l.rank(&q), q.ID}); p.compare(after) > 0 && l.passes(&q) && (l.who.owns(&q) || l.who.seesIn(h, q.Contract)) {
+				first.offer(&listed{p, q})
+			}
+		}
+	})
+	return first.sorted(), err
+}
+
+// addEnded adds the first n ended questions that follow a place. One that was
+// found open too is shown as it ended. Nothing is known of what lies past the horizon.
+func (s *server) addEnded(ctx context.Context, l *listing, found []*listed, after place, n int) (_ []*listed, horizon *place, _ error) {
+	if !l.wantsEnded() {
+		return found, nil, nil
+	}
+	done, err := s.costly(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer done()
+	wasOpen := map[string]*listed{}
+	for _, q := range found {
+		wasOpen[q.ID] = q
+	}
+	scanned := 0
+	err = l.ended(after.rank, func(rank uint64, r *record.Result) bool {
+		q := client.Sealed(r)
+		if earlier := wasOpen[q.ID]; earlier != nil {
+			earlier.Question = q
+		} else if l.passes(&q) && l.who.sees(&q) {
+			found, n = append(found, &listed{place{rank, q.ID}, q}), n-1
+		}
+		scanned++
+		if scanned == maxScanned {
+			horizon = &place{rank, q.ID}
+		}
+		return n > 0 && horizon == nil
+	})
+	if err != nil {
+		return nil, nil, unsure(err)
+	}
+	return found, horizon, nil
 }
 
 // least keeps the n smallest of the values that it is offered.
@@ -215,7 +265,8 @@ func (l *least[T]) offer(v T) {
 	if l.full && l.compare(v, l.kept[l.n-1]) > 0 {
 		return
 	}
-	if l.kept = append(l.kept, v); len(l.kept) == 2*l.n {
+	l.kept = append(l.kept, v)
+	if len(l.kept) == 2*l.n {
 		l.kept, l.full = l.sorted(), true
 	}
 }

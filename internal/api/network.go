@@ -71,6 +71,26 @@ func (s *server) validators(context.Context, *struct{}) (validators []client.Val
 	return validators, nil
 }
 
+// applications shows an admin all of them, and anyone else only itself.
+func (s *server) applications(ctx context.Context, in *Paging) (*client.ApplicationList, error) {
+	who, err := s.enrolled(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var all []client.Application
+	s.backend.Read(func(h *hall.Hall) {
+		self, _ := h.Books().Application(who.app)
+		for _, name := range h.Books().Applications() {
+			if app, ok := h.Books().Application(name); ok && (self.Admin || name == who.app) {
+				all = append(all, client.Application{Name: app.Name, Key: app.Key, Allowance: app.Allowance, Admin: app.Admin})
+			}
+		}
+	})
+	page := new(client.ApplicationList)
+	page.Applications, page.Next = pageOf(all, *in, func(app client.Application) string { return app.Name })
+	return page, nil
+}
+
 type enrolInput struct {
 	Credentials
 	Body client.Application

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
+	"log/slog"
 	"net/http/httptest"
 	"slices"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/api"
+	"github.com/tallyhall/tallyhall/internal/api/keeper"
 	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -22,9 +24,13 @@ import (
 
 const (
 	validators = 7
-	token      = "open-sesame"
 	kessa      = `{"sites":["http://a.example","http://b.example"],"place":"kessa","threshold_hours":48,"payout":100,"cover":150}`
 	answer     = `{"closed":true,"hours":53,"summary":"Cranes <idle> & gates shut"}`
+)
+
+var (
+	key   = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	token = record.Token("acme", key)
 )
 
 // A network is two nodes on a log in memory. Each runs a real hall and makes
@@ -45,7 +51,7 @@ type network struct {
 }
 
 func newNetwork(t testing.TB) *network {
-	public, key, _ := ed25519.GenerateKey(nil)
+	public := key.Public().(ed25519.PublicKey)
 	group, secrets, err := seal.Deal(validators, rand.Reader)
 	check(t, err)
 	rules, _ := hall.RulesNamed("plain")
@@ -53,14 +59,15 @@ func newNetwork(t testing.TB) *network {
 	agreed.Applications = []record.Application{{Name: "acme", Key: public, Allowance: 100, Admin: true}}
 	n := &network{t: t, key: key, group: group, secrets: secrets, config: api.Config{
 		Network: record.Network{1}, PublicKey: group.Key,
-		Bearers: []api.Bearer{{TokenHash: api.HashToken(token), App: "acme", Key: key}},
 	}}
 	n.epoch = &epoch.Epoch{Hall: agreed, Validators: slices.Repeat([]epoch.Validator{{Key: public}}, validators)}
-	for range 2 {
+	for v := range record.Validator(2) {
 		node := &node{network: n, receipts: map[record.Digest]seal.Proof{}, watchers: map[chan struct{}]bool{}}
 		node.hall, err = hall.New(n.config.Network, agreed, hall.Host{Archive: archive{node}, Serves: func(record.Validator) bool { return true }})
 		check(t, err)
-		web := httptest.NewServer(api.New(n.config, node))
+		node.config, node.dir = n.config, t.TempDir()
+		node.config.Self, node.config.Keeper = v, n.startKeeper(v, node)
+		web := httptest.NewServer(api.New(node.config, node))
 		t.Cleanup(web.Close)
 		n.nodes, n.urls = append(n.nodes, node), append(n.urls, web.URL)
 	}
@@ -68,6 +75,46 @@ func newNetwork(t testing.TB) *network {
 	check(t, err)
 	check(t, n.client().Create(t.Context(), "port_closure", client.Policy{ID: "kessa", Params: []byte(kessa)}))
 	return n
+}
+
+// startKeeper runs a node's keeper. Node 1 also answers for the validators that have no node.
+func (n *network) startKeeper(v record.Validator, node *node) *keeper.Keeper {
+	dial := func(ctx context.Context, to record.Validator) (keeper.Link, error) {
+		there, back := make(chan []byte), make(chan []byte)
+		go n.nodes[min(to, 1)].config.Keeper.Serve(ctx, pipe{ctx, there, back})
+		return pipe{ctx, back, there}, nil
+	}
+	k := keeper.New(v, node.dir, api.Rules(n.config.Network, node), dial, slog.New(slog.DiscardHandler))
+	var running sync.WaitGroup
+	running.Go(func() { k.Run(n.t.Context()) })
+	n.t.Cleanup(running.Wait)
+	return k
+}
+
+// A pipe is one end of a link in memory.
+type pipe struct {
+	ctx     context.Context
+	in, out chan []byte
+}
+
+func (pipe) Close() {}
+
+func (p pipe) Read(int, time.Duration) ([]byte, error) {
+	select {
+	case frame := <-p.in:
+		return frame, nil
+	case <-p.ctx.Done():
+		return nil, p.ctx.Err()
+	}
+}
+
+func (p pipe) Write(frames ...[]byte) error {
+	select {
+	case p.out <- frames[0]:
+		return nil
+	case <-p.ctx.Done():
+		return p.ctx.Err()
+	}
 }
 
 // client signs as acme, checks proofs, and starts at node 0.
@@ -139,6 +186,9 @@ func (n *network) set(index int, change func(*node)) {
 // A node is an [api.Backend].
 type node struct {
 	*network
+	config api.Config
+	dir    string // of its keeper
+
 	lags       bool // it applies blocks only when it must
 	replaying  bool // it knows that it is behind
 	cutOff     bool
@@ -149,12 +199,29 @@ type node struct {
 	replies  []hall.Reply // of the last block
 	receipts map[record.Digest]seal.Proof
 	ended    []ending
+	notices  []notices
 	watchers map[chan struct{}]bool
 }
 
 type ending struct {
 	api.Ended
 	question *hall.Question
+}
+
+type notices struct {
+	ended, height uint64
+	list          []record.Notice
+}
+
+func (n *node) Notices(ended, height uint64, visit func(uint64, uint64, []record.Notice) bool) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, block := range n.notices {
+		if (block.ended > ended || block.ended == ended && block.height >= height) && !visit(block.ended, block.height, block.list) {
+			break
+		}
+	}
+	return nil
 }
 
 func (n *node) Epoch() *epoch.Epoch { return n.epoch }
@@ -172,9 +239,13 @@ func (n *node) catchUp() {
 		}
 		for _, reply := range effects.Replies {
 			if reply.Refusal == nil {
-				n.receipts[reply.Request] = n.prove(record.Statement{Receipt: &reply.Request})
+				n.receipts[reply.Request] = n.prove(record.Statement{Receipt: &reply.Request, Bound: &reply.Bound})
+			}
+			if reply.Kind == record.Erase {
+				n.config.Keeper.OnErasure(reply.Question)
 			}
 		}
+		n.notices = append(n.notices, notices{uint64(len(n.ended)), uint64(n.applied + 1), effects.Notices})
 		for _, q := range effects.Ended {
 			encoded := record.Encode(q)
 			proof := n.prove(record.Statement{Result: new(q.Result(record.Hash("record", encoded))), Seq: uint64(len(n.ended) + 1)})
@@ -253,7 +324,7 @@ func (n *node) Watch(record.QuestionID) (<-chan struct{}, func()) {
 	}
 }
 
-func (n *node) History(after uint64, limit int) (page []api.Ended, _ error) {
+func (n *node) History(after uint64, limit int, _ bool) (page []api.Ended, _ error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, e := range n.ended {
@@ -266,11 +337,9 @@ func (n *node) History(after uint64, limit int) (page []api.Ended, _ error) {
 
 func (n *node) WatchHistory() (<-chan struct{}, func()) { return n.Watch(record.QuestionID{}) }
 
-func (n *node) Before(seq uint64, visit func(uint64, *record.Result) bool) error {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	for _, e := range slices.Backward(n.ended) {
-		if e.Seq < seq && !visit(e.Seq, new(e.question.Result(record.Digest{}))) {
+func (n *node) Before(_ string, seq uint64, visit func(uint64, *record.Result) bool) error {
+	for i, r := range slices.Backward(n.results(false)) {
+		if uint64(i+1) < seq && !visit(uint64(i+1), &r) {
 			break
 		}
 	}
@@ -278,15 +347,26 @@ func (n *node) Before(seq uint64, visit func(uint64, *record.Result) bool) error
 }
 
 // OnContract relies on every question here ending with a position, and so in order.
-func (n *node) OnContract(contract string, rank uint64, visit func(uint64, *record.Result) bool) error {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	for _, e := range n.ended {
-		if r := e.question.Result(record.Digest{}); r.Contract == contract && r.Position > rank && !visit(r.Position, &r) {
+func (n *node) OnContract(contract string, rank uint64, downward bool, visit func(uint64, *record.Result) bool) error {
+	for _, r := range n.results(downward) {
+		if r.Contract == contract && r.Position != rank && r.Position < rank == downward && !visit(r.Position, &r) {
 			break
 		}
 	}
 	return nil
+}
+
+// results lets go of the lock before anyone visits them, since a visitor may read the hall.
+func (n *node) results(newestFirst bool) (all []record.Result) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, e := range n.ended {
+		all = append(all, e.question.Result(record.Digest{}))
+	}
+	if newestFirst {
+		slices.Reverse(all)
+	}
+	return all
 }
 
 func (n *node) ReceiptAt(_ uint64, request record.Digest) (*seal.Proof, error) {

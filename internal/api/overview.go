@@ -9,7 +9,6 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api/view"
 	"github.com/tallyhall/tallyhall/internal/hall"
-	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 const (
@@ -27,7 +26,24 @@ type overviewCache struct {
 }
 
 // overview, like status, never waits for the log.
+// Its counts are the whole network's, and its lists hold what the reader may see.
 func (s *server) overview(ctx context.Context, _ *struct{}) (*client.Overview, error) {
+	who, err := s.reader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	whole, err := s.wholeOverview(ctx)
+	if err != nil {
+		return nil, err
+	}
+	o := *whole
+	for _, list := range []*[]client.Glance{&o.Oldest, &o.Disputes, &o.Latest} {
+		*list = slices.DeleteFunc(slices.Clone(*list), func(g client.Glance) bool { return !who.sees(&g.Question) })
+	}
+	return &o, nil
+}
+
+func (s *server) wholeOverview(ctx context.Context) (*client.Overview, error) {
 	cache := &s.overviews
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
@@ -55,13 +71,13 @@ func (s *server) overview(ctx context.Context, _ *struct{}) (*client.Overview, e
 func glanceAtOpen(h *hall.Hall, questions []*hall.Question) []client.Glance {
 	glances := make([]client.Glance, len(questions))
 	for i, q := range questions {
-		glances[i] = glance(view.Question(q), q.Asked, h.Now())
+		glances[i] = glance(view.Question(h, q), time.UnixMilli(h.Now().Unix))
 	}
 	return glances
 }
 
 func (s *server) glanceAtLatest(lastSeq uint64) ([]client.Glance, error) {
-	archived, err := s.backend.History(lastSeq-min(lastSeq, latestShown), latestShown)
+	archived, err := s.backend.History(lastSeq-min(lastSeq, latestShown), latestShown, false)
 	if err != nil {
 		return nil, unsure(err)
 	}
@@ -72,16 +88,11 @@ func (s *server) glanceAtLatest(lastSeq uint64) ([]client.Glance, error) {
 			return nil, err
 		}
 		seen.question.Proof = nil
-		var q hall.Question
-		if record.Decode(ended.Encoded, &q) != nil { // It has expired.
-			glances = append(glances, client.Glance{Question: seen.question})
-			continue
-		}
-		glances = append(glances, glance(seen.question, q.Asked, q.Ended))
+		glances = append(glances, glance(seen.question, seen.question.EndedAt))
 	}
 	return glances, nil
 }
 
-func glance(q client.Question, asked, until hall.Moment) client.Glance {
-	return client.Glance{Question: q, Asked: time.UnixMilli(asked.Unix).UTC(), WaitS: (until.Clock - asked.Clock).Seconds()}
+func glance(q client.Question, until time.Time) client.Glance {
+	return client.Glance{Question: q, WaitS: until.Sub(q.AskedAt).Seconds()}
 }

@@ -45,6 +45,10 @@ func init() {
 		case len(faults) == 0:
 			faults = []client.Fault{{Location: "body", Message: detail}}
 		}
+		if faults[0].Message == "unknown query parameter" {
+			faults[0].Message = "there is no such parameter; /openapi.json lists them"
+			return refuseAll(status, faults[:1]).coded(client.CodeUnknownParameter)
+		}
 		return refuseAll(status, faults)
 	}
 }
@@ -64,6 +68,31 @@ func (p *problem) write(w http.ResponseWriter) {
 	_ = json.NewEncoder(w).Encode(p) // The client has gone, if anything.
 }
 
+// usualCode is the code of a status, unless [problem.coded] gives a finer one.
+var usualCode = map[int]client.Code{
+	http.StatusBadRequest:            client.CodeMalformed,
+	http.StatusUnauthorized:          client.CodeBadCredentials,
+	http.StatusForbidden:             client.CodeForbidden,
+	http.StatusNotFound:              client.CodeNotFound,
+	http.StatusMethodNotAllowed:      client.CodeMethodNotAllowed,
+	http.StatusConflict:              client.CodeConflict,
+	http.StatusGone:                  client.CodeExpired,
+	http.StatusRequestEntityTooLarge: client.CodeTooLarge,
+	http.StatusTooManyRequests:       client.CodeRateLimited,
+	http.StatusInternalServerError:   client.CodeUnavailable,
+	http.StatusServiceUnavailable:    client.CodeUnavailable,
+}
+
+func newProblem(status int, detail string) *problem {
+	code := cmp.Or(usualCode[status], client.CodeInvalid)
+	return &problem{Problem: client.Problem{Title: http.StatusText(status), Status: status, Code: code, Detail: detail}}
+}
+
+func (p *problem) coded(code client.Code) *problem {
+	p.Code = code
+	return p
+}
+
 func (p *problem) with(name, value string) *problem {
 	p.header = http.Header{}
 	p.header.Set(name, value)
@@ -81,26 +110,21 @@ func refuseAll(status int, faults []client.Fault) *problem {
 	if first.Line > 0 {
 		detail = fmt.Sprintf("line %d: %s", first.Line, detail)
 	}
-	return &problem{Problem: client.Problem{
-		Title: http.StatusText(status), Status: status, Detail: detail, Errors: faults[:min(len(faults), maxFaults)],
-	}}
+	p := newProblem(status, detail)
+	p.Errors = faults[:min(len(faults), maxFaults)]
+	return p
 }
 
 // unsure says that the request may or may not have had an effect.
 func unsure(why error) *problem {
-	p := &problem{Problem: client.Problem{
-		Title: http.StatusText(http.StatusServiceUnavailable), Status: http.StatusServiceUnavailable,
-		Detail: fmt.Sprintf("this node cannot be sure (%v); send the same request to another", why),
-	}}
-	return p.with("Retry-After", "1")
+	detail := fmt.Sprintf("this node cannot be sure (%v); send the same request to another", why)
+	return newProblem(http.StatusServiceUnavailable, detail).with("Retry-After", "1")
 }
 
 // busy says that this node left the question off the log.
 func busy(backlog time.Duration) *problem {
-	p := &problem{Problem: client.Problem{
-		Title: http.StatusText(http.StatusTooManyRequests), Status: http.StatusTooManyRequests,
-		Detail: "the validators have more work than they can do in time; this node did not take the question, so send it again later",
-	}}
+	const detail = "the validators have more work than they can do in time; this node did not take the question, so send it again later"
+	p := newProblem(http.StatusTooManyRequests, detail).coded(client.CodeOverloaded)
 	return p.with("Retry-After", strconv.Itoa(int(min(max(math.Ceil(backlog.Seconds()), 1), 60))))
 }
 
@@ -109,7 +133,8 @@ func unauthorised(field, format string, args ...any) *problem {
 }
 
 func anonymous() *problem {
-	return unauthorised("header.Authorization", "a write needs 'Authorization: Bearer TOKEN', or else the %s and %s headers", client.HeaderApp, client.HeaderSignature)
+	const need = "this needs 'Authorization: Bearer TOKEN', or else the %s and %s headers"
+	return unauthorised("header.Authorization", need, client.HeaderApp, client.HeaderSignature).coded(client.CodeUnauthenticated)
 }
 
 var refusalStatus = map[hall.RefusalCode]int{
@@ -126,11 +151,19 @@ var refusalStatus = map[hall.RefusalCode]int{
 // refused passes on the hall's refusal.
 func refused(r *hall.Refusal) *problem {
 	p := refuse(cmp.Or(refusalStatus[r.Code], http.StatusUnprocessableEntity), r.Field, "%s", strings.TrimPrefix(r.Detail, r.Field+": "))
-	switch r.Code {
-	case hall.Full:
+	switch {
+	case r.Code == hall.Full && r.Field == "network":
+		p.with("Retry-After", "5").coded(client.CodeOverloaded)
+	case r.Code == hall.Full:
 		p.with("Retry-After", "5")
-	case hall.NoAllowance:
+	case r.Code == hall.NoAllowance:
 		p.with("Retry-After", "60")
+	case r.Code == hall.Forbidden && r.Field == "key":
+		p.coded(client.CodeInsufficientScope)
+	case r.Code == hall.TooLate:
+		p.coded(client.CodeNotAppealable)
+	case r.Code == hall.Conflict && r.Field == client.HeaderKey:
+		p.coded(client.CodeKeyReused)
 	}
 	return p
 }

@@ -3,53 +3,89 @@ package api
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"time"
+
+	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
+// An object is any JSON object, kept as the bytes that were signed.
+type object struct{ json.RawMessage }
+
+func (object) Schema(huma.Registry) *huma.Schema {
+	return &huma.Schema{Type: huma.TypeObject, AdditionalProperties: true}
+}
+
+// An AskBody is a question as it is sent.
+type AskBody struct {
+	Args      object   `json:"args" doc:"The arguments that the contract's template declares; {} if there are none."`
+	Metadata  object   `json:"metadata,omitempty" doc:"Up to 1 KiB of your own, which comes back with the question, its events and its proof. It goes on the log, so it should hold nothing personal."`
+	Links     []string `json:"links,omitempty" maxItems:"8" pattern:"^https?://[!-~]{1,500}$" doc:"Articles for the validators to read too. The template says which it admits."`
+	Statement string   `json:"statement,omitempty" maxLength:"2048" doc:"The claimant's own words, for people. They stay off the log, reach no model, and can be erased. With a token, args.statement means the same."`
+	Salt      string   `json:"salt,omitempty" pattern:"^[0-9a-f]{32}$" doc:"Of the statement. Only a signed request sends it."`
+}
+
 type askInput struct {
 	Credentials
-	Contract string `path:"id" maxLength:"128" doc:"The contract."`
-	Key      string `header:"Idempotency-Key" required:"true" maxLength:"128" doc:"Names the question. The same key and body at any node give the same question."`
-	Body     struct {
-		Args json.RawMessage `json:"args" doc:"The arguments that the contract's template declares."`
-	}
+	Contract string `path:"id" maxLength:"128" example:"kessa-port" doc:"The contract."`
+	Key      string `header:"Idempotency-Key" required:"true" pattern:"^[!-~]{1,128}$" example:"claim-1041" doc:"Names the question. The same key and body at any node give the same question."`
+	Body     AskBody
 }
 
 func (s *server) ask(ctx context.Context, in *askInput) (*client.Question, error) {
-	r, err := asking(in.Contract, in.Key, in.Body.Args)
+	l, err := s.asking(ctx, in.Credentials, in.Contract, in.Key, in.Body)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.authenticate(ctx, in.Credentials, r); err != nil {
-		return nil, err
-	}
-	return s.submitOn(ctx, record.QuestionFor(r.App, r.Key), r)
+	return s.submitOn(ctx, *l)
 }
 
-func asking(contract, key string, args []byte) (*record.Request, error) {
-	r := &record.Request{Kind: record.Ask, Key: key, Subject: contract, Body: compact(args)}
-	switch {
+// A letter is an ask or an appeal, with the words that stay off the log.
+type letter struct {
+	*record.Request
+	from     identity
+	text     record.Text
+	question record.QuestionID
+	contract string
+}
+
+// asking makes an authenticated letter of what was sent.
+func (s *server) asking(ctx context.Context, from Credentials, contract, key string, body AskBody) (*letter, error) {
+	r := &record.Request{Kind: record.Ask, Key: key, Subject: contract, Metadata: compact(body.Metadata.RawMessage), Links: body.Links}
+	if string(r.Metadata) == "null" {
+		r.Metadata = nil
+	}
+	args, lifted, err := record.LiftStatement(compact(body.Args.RawMessage))
+	switch r.Body = args; {
+	case err != nil:
+		return nil, refuse(http.StatusUnprocessableEntity, "body.args.statement", "%v", err)
+	case lifted != "" && (from.Signature != "" || body.Statement != ""):
+		return nil, refuse(http.StatusUnprocessableEntity, "body.args.statement", "send it once, as statement beside args, since args go on the log")
 	case !bytes.HasPrefix(r.Body, []byte("{")):
 		return nil, refuse(http.StatusUnprocessableEntity, "body.args", "they are not an object; send {} if there are none")
 	case len(r.Body) > record.MaxArgs:
 		return nil, refuse(http.StatusRequestEntityTooLarge, "body.args", "they have %d bytes; send at most %d", len(r.Body), record.MaxArgs)
+	case len(r.Metadata) > record.MaxMetadata:
+		return nil, refuse(http.StatusRequestEntityTooLarge, "body.metadata", "it has %d bytes; send at most %d", len(r.Metadata), record.MaxMetadata)
 	}
-	return r, nil
+	l := &letter{Request: r, contract: contract}
+	if err := s.authenticateLetter(ctx, from, l, "body.statement", body.Statement+lifted, body.Salt); err != nil {
+		return nil, err
+	}
+	l.question = record.QuestionFor(r.App, r.Key)
+	return l, nil
 }
 
 type appealInput struct {
 	Credentials
-	ID   string `path:"id" doc:"The question."`
-	Key  string `header:"Idempotency-Key" maxLength:"128" doc:"Names the appeal, so that sending it again does not file another."`
-	Body struct {
-		Reason string `json:"reason" maxLength:"1024"`
-	}
+	QuestionPath
+	Key  string `header:"Idempotency-Key" pattern:"^[!-~]{1,128}$" doc:"Names the appeal, so that sending it again does not file another. A signed appeal must have one."`
+	Body client.AppealBody
 }
 
 func (s *server) appeal(ctx context.Context, in *appealInput) (*client.Question, error) {
@@ -57,48 +93,74 @@ func (s *server) appeal(ctx context.Context, in *appealInput) (*client.Question,
 	if err != nil {
 		return nil, err
 	}
-	r := &record.Request{Kind: record.Appeal, Key: in.Key, Subject: id.String(), Body: []byte(in.Body.Reason)}
-	if r.Key == "" && in.Signature == "" {
-		r.Key = rand.Text() // The node signs, so it may choose.
-	}
-	if err := s.authenticate(ctx, in.Credentials, r); err != nil {
+	l := &letter{Request: &record.Request{Kind: record.Appeal, Key: in.keyOr(in.Key), Subject: id.String(), Links: in.Body.Links}, question: id}
+	if err := s.authenticateLetter(ctx, in.Credentials, l, "body.reason", in.Body.Reason, in.Body.Salt); err != nil {
 		return nil, err
 	}
-	return s.submitOn(ctx, id, r)
+	if l.contract, err = s.contractOf(ctx, id); err != nil {
+		return nil, err
+	} else if err := s.requireParty(ctx, l.App, l.contract); err != nil {
+		return nil, err
+	}
+	return s.submitOn(ctx, *l)
 }
 
-// submitOn submits a request about a question, and shows the question after it.
-func (s *server) submitOn(ctx context.Context, id record.QuestionID, r *record.Request) (*client.Question, error) {
-	receipt, err := s.submit(ctx, r)
+// submitOn gets a letter's request on the log and its text on the keepers'
+// disks, side by side, and shows the question after that.
+func (s *server) submitOn(ctx context.Context, l letter) (*client.Question, error) {
+	err := s.screen(ctx, l.Request)
+	if p, ok := errors.AsType[*problem](err); ok && p.Code == client.CodeKeyReused && s.resalt(ctx, &l) {
+		err = s.screen(ctx, l.Request)
+	}
 	if err != nil {
 		return nil, err
 	}
-	seen, err := s.find(ctx, wish{id: id, fresh: true})
+	kept := s.keep(ctx, &l)
+	receipt, err := s.carry(ctx, l.Request)
+	if err == nil {
+		err = <-kept
+	}
+	if err != nil {
+		return nil, err
+	}
+	seen, err := s.find(ctx, wish{id: l.question, fresh: true})
 	seen.question.Receipt = receipt
 	return &seen.question, err
 }
 
+// QuestionPath is the part of a path that names a question.
+type QuestionPath struct {
+	ID string `path:"id" doc:"The question."`
+}
+
+// read finds the question that a path names, for whoever is asking.
+func (s *server) read(ctx context.Context, path QuestionPath, want wish) (sighting, error) {
+	who, err := s.reader(ctx)
+	if err != nil {
+		return sighting{}, err
+	}
+	want.reader = who
+	if want.id, err = questionID(path.ID); err != nil {
+		return sighting{}, err
+	}
+	return s.find(ctx, want)
+}
+
 type questionInput struct {
-	ID      string `path:"id"`
+	QuestionPath
 	Wait    string `query:"wait" enum:"accepted,heard,final" doc:"Reply once the question has got this far, or has ended. heard: accepted and not disputed."`
-	Timeout string `query:"timeout" doc:"How long to wait: 30s by default, and 2m at most." example:"30s"`
+	Timeout string `query:"timeout" pattern:"^(0|([0-9]{1,6}(\\.[0-9]+)?(ns|us|µs|ms|s|m|h)){1,3})$" patternDescription:"a duration, like 30s" doc:"How long to wait: 30s by default, and 2m at most." example:"30s"`
 }
 
 func (s *server) question(ctx context.Context, in *questionInput) (*client.Question, error) {
-	id, err := questionID(in.ID)
-	if err != nil {
-		return nil, err
-	}
-	timeout := defaultWait
-	if in.Timeout != "" {
-		if timeout, err = time.ParseDuration(in.Timeout); err != nil || timeout < 0 {
-			return nil, refuse(http.StatusUnprocessableEntity, "query.timeout", "it is not a duration; write it like 30s")
-		}
+	timeout, err := time.ParseDuration(in.Timeout)
+	if err != nil { // It is absent, or too long to hold.
+		timeout = defaultWait
 	}
 	if in.Wait == "" {
 		timeout = 0
 	}
-	seen, err := s.find(ctx, wish{id: id, until: client.Until(in.Wait), timeout: min(timeout, maxWait)})
+	seen, err := s.read(ctx, in.QuestionPath, wish{until: client.Until(in.Wait), timeout: min(timeout, maxWait)})
 	return &seen.question, err
 }
 

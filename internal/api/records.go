@@ -14,21 +14,17 @@ import (
 )
 
 type recordInput struct {
-	ID      string `path:"id"`
-	Encoded bool   `query:"encoded" doc:"Add the bytes that an ended question's record_digest covers."`
+	QuestionPath
+	Encoded bool `query:"encoded" doc:"Add the bytes that an ended question's record_digest covers."`
 }
 
 func (s *server) record(ctx context.Context, in *recordInput) (*client.Record, error) {
-	id, err := questionID(in.ID)
-	if err != nil {
-		return nil, err
-	}
-	seen, err := s.find(ctx, wish{id: id, record: true})
+	seen, err := s.read(ctx, in.QuestionPath, wish{record: true})
 	if err != nil {
 		return nil, err
 	}
 	if seen.record == nil {
-		return nil, refuse(http.StatusGone, "path.id", "this node no longer keeps the votes on %s; its result and proof are kept for good, and another node may keep votes for longer", id)
+		return nil, refuse(http.StatusGone, "path.id", "this node no longer keeps the votes on %s; its result and proof are kept for good, and another node may keep votes for longer", in.ID)
 	}
 	if in.Encoded {
 		seen.record.Encoded = seen.encoded
@@ -37,23 +33,15 @@ func (s *server) record(ctx context.Context, in *recordInput) (*client.Record, e
 	return seen.record, nil
 }
 
-type exportInput struct {
-	ID string `path:"id"`
-}
-
-func (s *server) export(ctx context.Context, in *exportInput) (*dossier.Dossier, error) {
-	id, err := questionID(in.ID)
-	if err != nil {
-		return nil, err
-	}
-	seen, err := s.find(ctx, wish{id: id, record: true})
+func (s *server) export(ctx context.Context, in *QuestionPath) (*dossier.Dossier, error) {
+	seen, err := s.read(ctx, *in, wish{record: true})
 	switch {
 	case err != nil:
 		return nil, err
 	case seen.stage != sealed:
-		return nil, refuse(http.StatusConflict, "path.id", "question %s is still %s; export it once it has ended", id, seen.question.Status)
+		return nil, refuse(http.StatusConflict, "path.id", "question %s is still %s; export it once it has ended", in.ID, seen.question.Status).coded(client.CodeNotEnded)
 	case seen.record == nil:
-		return nil, refuse(http.StatusGone, "path.id", "this node no longer keeps the votes on %s; another node may keep them for longer", id)
+		return nil, refuse(http.StatusGone, "path.id", "this node no longer keeps the votes on %s; another node may keep them for longer", in.ID)
 	}
 	d, err := dossier.New(seen.question.Proof, seen.encoded, s.sources(seen.record))
 	if err != nil {

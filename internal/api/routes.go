@@ -13,22 +13,24 @@ import (
 const slack = 4 << 10
 
 // writers are the two ways to act as an application.
-var writers = []map[string][]string{{"token": {}}, {"signature": {}}}
+var writers = []map[string][]string{{"token": {}}, {"app": {}, "signature": {}}}
 
 func (s *server) route(api huma.API) {
-	post(api, "ask", "/v1/contracts/{id}/questions", "Ask a question", record.MaxArgs+slack, s.ask)
+	post(api, "ask", "/v1/contracts/{id}/questions", "Ask a question", 2*(record.MaxArgs+record.MaxText)+slack, s.ask)
 	s.routeBatch(api)
 	get(api, "get-question", "/v1/questions/{id}", "Read a question, or wait for it", s.question)
-	post(api, "appeal", "/v1/questions/{id}/appeals", "Appeal an accepted outcome", record.MaxReason+2*slack, s.appeal)
+	post(api, "appeal", "/v1/questions/{id}/appeals", "Appeal an accepted outcome", 2*record.MaxText+2*slack, s.appeal)
 	get(api, "get-record", "/v1/questions/{id}/record", "Read a question's rounds and votes", s.record)
 	get(api, "export", "/v1/questions/{id}/export", "Export an ended question's whole record, to verify offline", s.export)
-	get(api, "list-questions", "/v1/questions", "List open questions and then ended ones, newest first", s.questions)
-	get(api, "list-claims", "/v1/contracts/{id}/questions", "List a contract's questions by position", s.claims)
+	get(api, "list-statements", "/v1/questions/{id}/statements", "Read what the parties wrote about a question", s.statements)
+	post(api, "erase", "/v1/questions/{id}/erasures", "Erase what was written about a question", slack, s.erase)
+	s.routeLists(api)
 	s.routeEvents(api)
 	s.routeWebhooks(api)
 	get(api, "list-history", "/v1/history", "Page through this node's ended questions, in the order that they ended", s.history)
 
 	post(api, "publish", "/v1/templates", "Publish a template", 2*record.MaxTemplate+slack, s.publish)
+	get(api, "list-templates", "/v1/templates", "List templates by name", s.templates)
 	get(api, "get-template", "/v1/templates/{name}", "Read a template", s.template)
 	post(api, "create-contract", "/v1/contracts", "Create a contract", record.MaxPolicies, s.createOne)
 	post(api, "create-contracts", "/v1/templates/{name}/contracts", "Create many contracts, all or none", 2*record.MaxPolicies, s.createMany)
@@ -36,6 +38,8 @@ func (s *server) route(api huma.API) {
 	get(api, "get-contract", "/v1/contracts/{id}", "Read a contract and its state", s.contract)
 
 	post(api, "enrol", "/v1/applications", "Enrol an application", record.MaxReason+slack, s.enrol)
+	get(api, "list-applications", "/v1/applications", "List applications by name", s.applications)
+	s.routeKeys(api)
 	get(api, "list-validators", "/v1/validators", "List the validators and their standing, as this node last saw it", s.validators)
 	s.routeEpochs(api)
 	s.routeForks(api)

@@ -33,12 +33,16 @@ func (s *server) search(ctx context.Context, in *searchInput) (*client.Matches, 
 	if err := s.whole(); err != nil {
 		return nil, err
 	}
+	who, err := s.reader(ctx)
+	if err != nil {
+		return nil, err
+	}
 	turn, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	if s.searches.Wait(turn) != nil {
 		return nil, unsure(errors.New("it is busy with other searches"))
 	}
-	ids, err := s.questionsLike(ctx, in.Text)
+	ids, err := s.questionsLike(ctx, who, in.Text)
 	if err != nil {
 		return nil, err
 	}
@@ -48,18 +52,18 @@ func (s *server) search(ctx context.Context, in *searchInput) (*client.Matches, 
 		if err != nil {
 			return nil, err
 		}
-		if seen.stage == open || seen.stage == sealed {
+		if (seen.stage == open || seen.stage == sealed) && who.sees(&seen.question) {
 			seen.question.Proof = nil
 			found.Questions = append(found.Questions, seen.question)
 		}
 	}
-	contracts := s.contractsLike(in.Text)
+	contracts := s.contractsLike(who, in.Text)
 	found.Contracts, found.More = contracts[:min(len(contracts), matchesShown)], len(contracts) > matchesShown
 	return found, nil
 }
 
 // questionsLike returns the ids that text could mean, whether or not they exist.
-func (s *server) questionsLike(ctx context.Context, text string) ([]record.QuestionID, error) {
+func (s *server) questionsLike(ctx context.Context, who *reader, text string) ([]record.QuestionID, error) {
 	ids := map[record.QuestionID]bool{}
 	digits := strings.ToLower(text)
 	if id, err := record.ParseQuestionID(digits); err == nil {
@@ -68,7 +72,7 @@ func (s *server) questionsLike(ctx context.Context, text string) ([]record.Quest
 	start, err := hex.DecodeString(digits[:len(digits)&^1])
 	short := err == nil && len(start) >= shortID
 	if short {
-		overview, err := s.overview(ctx, nil)
+		overview, err := s.wholeOverview(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -91,14 +95,14 @@ func (s *server) questionsLike(ctx context.Context, text string) ([]record.Quest
 			}
 		}
 	})
-	for _, app := range apps[:min(len(apps), appsTried)] {
+	for _, app := range append(apps[:min(len(apps), appsTried)], who.app) {
 		ids[record.QuestionFor(app, text)] = true
 	}
 	return slices.SortedFunc(maps.Keys(ids), func(a, b record.QuestionID) int { return slices.Compare(a[:], b[:]) }), nil
 }
 
 // contractsLike puts the shortest first, and so an exact match before all others.
-func (s *server) contractsLike(text string) []string {
+func (s *server) contractsLike(who *reader, text string) []string {
 	var ids []string // Blocks wait while the hall is lent, so the names are only copied then.
 	s.backend.Read(func(h *hall.Hall) {
 		ids = slices.Collect(h.Books().ContractIDs(""))
@@ -106,5 +110,14 @@ func (s *server) contractsLike(text string) []string {
 	lower := strings.ToLower(text)
 	ids = slices.DeleteFunc(ids, func(id string) bool { return !strings.Contains(strings.ToLower(id), lower) })
 	slices.SortFunc(ids, func(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), strings.Compare(a, b)) })
-	return ids
+	seen := []string{}
+	for some := range slices.Chunk(ids, 256) {
+		s.backend.Read(func(h *hall.Hall) {
+			seen = append(seen, slices.DeleteFunc(some, func(id string) bool { return !who.seesIn(h, id) })...)
+		})
+		if len(seen) > matchesShown {
+			break
+		}
+	}
+	return seen
 }

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
-	"io"
-	"net/http"
 	"regexp"
 	"testing"
 
@@ -19,13 +17,9 @@ func TestAnExportProvesEveryValueInIt(t *testing.T) {
 	id := n.ask("k")
 	n.expect(0, "GET /v1/questions/"+id+"/export", "", 409, "still pending")
 	n.runUntil(id, hall.Final)
-	response, err := http.Get(n.urls[1] + "/v1/questions/" + id + "/export")
-	check(t, err)
-	defer response.Body.Close()
-	compact, err := io.ReadAll(response.Body)
-	check(t, err)
+	_, compact := n.curl(1, "GET /v1/questions/"+id+"/export", "")
 	var indented bytes.Buffer
-	check(t, json.Indent(&indented, compact, "", " "))
+	check(t, json.Indent(&indented, []byte(compact), "", " "))
 	file := indented.Bytes()
 
 	verifier, err := client.NewVerifier(n.config.Network.String(), n.group.Key.String())

@@ -9,24 +9,29 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
-	"github.com/tallyhall/tallyhall/internal/seal"
 )
 
 // submit gets an authenticated request on the log, and returns its receipt.
 // By then this node has applied all that was ordered before the call.
 func (s *server) submit(ctx context.Context, r *record.Request) (*client.Receipt, error) {
-	if !s.backend.Health().CaughtUp {
-		return nil, unsure(errCatchingUp)
-	}
-	if err := s.vet(ctx, r); err != nil {
+	if err := s.screen(ctx, r); err != nil {
 		return nil, err
 	}
-	if r.Kind == record.Ask {
-		if err := s.admit(r.App, record.QuestionFor(r.App, r.Key)); err != nil {
-			return nil, err
-		}
-	}
+	return s.carry(ctx, r)
+}
 
+// screen turns away what this node should not carry to the log.
+func (s *server) screen(ctx context.Context, r *record.Request) error {
+	if err := s.whole(); err != nil {
+		return err
+	}
+	if err := s.vet(ctx, r); err != nil || r.Kind != record.Ask {
+		return err
+	}
+	return s.admit(r.App, record.QuestionFor(r.App, r.Key))
+}
+
+func (s *server) carry(ctx context.Context, r *record.Request) (*client.Receipt, error) {
 	// A node that is behind may meet an old copy of the request, and take its
 	// fate for news. The nonce rules that out, and travels in the same batch.
 	ctx, cancel := context.WithTimeout(ctx, submitLimit)
@@ -41,7 +46,7 @@ func (s *server) submit(ctx context.Context, r *record.Request) (*client.Receipt
 		return nil, unsure(err)
 	}
 	if refusal == nil {
-		return receiptFor(r, proof), nil
+		return client.ReceiptFor(r, proof), nil
 	}
 	refusal = s.foretell(r)
 	switch {
@@ -79,18 +84,10 @@ func (s *server) takenEarlier(appeal *record.Request) (*client.Receipt, error) {
 			if proof == nil {
 				return nil, unsure(cmp.Or(err, errors.New("the appeal's receipt is not sealed yet")))
 			}
-			return receiptFor(appeal, *proof), nil
+			return client.ReceiptFor(appeal, *proof), nil
 		}
 	}
 	return nil, nil
-}
-
-func receiptFor(r *record.Request, proof seal.Proof) *client.Receipt {
-	receipt := &client.Receipt{Request: r.Digest().String(), Kind: r.Kind.String(), App: r.App, Proof: proof}
-	if r.Kind == record.Ask || r.Kind == record.Appeal {
-		receipt.Key, receipt.Subject, receipt.Body = r.Key, r.Subject, string(r.Body)
-	}
-	return receipt
 }
 
 // vet keeps off the log what the hall would refuse.

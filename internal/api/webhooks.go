@@ -2,10 +2,8 @@ package api
 
 import (
 	"context"
-	"encoding/hex"
 	"errors"
 	"net/http"
-	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -14,39 +12,43 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// maxSkew is how far a signed call's time may be from this node's.
-const maxSkew = 2 * time.Minute
+const webhooksPath = "/v1/webhooks"
 
 // errDisk stands in for the real error, whose paths are the operator's business.
 var errDisk = errors.New("it cannot write to its disk")
 
 func (s *server) routeWebhooks(api huma.API) {
 	operation := func(id, method, path, summary string) huma.Operation {
-		return huma.Operation{OperationID: id, Method: method, Path: path, Summary: summary, MaxBodyBytes: slack, Security: writers}
+		return huma.Operation{OperationID: id, Method: method, Path: webhooksPath + path, Summary: summary, MaxBodyBytes: slack, Security: writers}
 	}
-	huma.Register(api, operation("set-webhook", http.MethodPost, "/v1/webhooks", "Add or change a webhook, at this node"), replying(s.setWebhook))
-	huma.Register(api, operation("get-webhook", http.MethodGet, "/v1/webhooks/{name}", "Read how a webhook is doing"), replying(s.webhook))
-	huma.Register(api, operation("remove-webhook", http.MethodDelete, "/v1/webhooks/{name}", "Remove a webhook"), replying(s.removeWebhook))
+	huma.Register(api, operation("set-webhook", http.MethodPost, "", "Add or change a webhook, at this node"), replying(s.setWebhook))
+	huma.Register(api, operation("list-webhooks", http.MethodGet, "", "List your webhooks at this node"), replying(s.webhooks))
+	huma.Register(api, operation("get-webhook", http.MethodGet, "/{name}", "Read how a webhook is doing"), replying(s.webhook))
+	huma.Register(api, operation("replay-webhook", http.MethodPost, "/{name}/replay", "Send a webhook's events again"), replying(s.replayWebhook))
+	huma.Register(api, operation("remove-webhook", http.MethodDelete, "/{name}", "Remove a webhook"), replying(s.removeWebhook))
 }
 
-// A Caller is the headers that say whose webhook it is.
-type Caller struct {
-	Credentials
-	Unix uint64 `header:"Tallyhall-Time" doc:"When the call was signed, in Unix seconds."`
+// AtNode is the part of a query that keeps a signed call from being replayed at another node.
+type AtNode struct {
+	Validator int `query:"validator" default:"-1" minimum:"-1" doc:"This node's number, as in its status. A signed call must give it."`
 }
 
 type setWebhookInput struct {
-	Caller
+	AtNode
 	Body client.Webhook
 }
 
 func (s *server) setWebhook(ctx context.Context, in *setWebhookInput) (*client.WebhookStatus, error) {
-	w := in.Body
-	app, err := s.caller(ctx, in.Caller, record.WebhookCall{Method: http.MethodPost, Name: w.Name, URL: w.URL, Secret: w.Secret, After: w.After})
+	app, err := s.webhookOwner(ctx, in.AtNode)
 	if err != nil {
 		return nil, err
 	}
-	status, err := s.cfg.Webhooks.Set(app, w)
+	after, err := s.eventPlace("body.after", in.Body.After)
+	if err != nil {
+		return nil, err
+	}
+	in.Body.After = after.String()
+	status, err := s.cfg.Webhooks.Set(app, in.Body)
 	if refusal, ok := errors.AsType[*webhook.Refusal](err); ok {
 		return nil, refuse(http.StatusUnprocessableEntity, "body."+refusal.Field, "%s", refusal.Detail)
 	} else if err != nil {
@@ -55,50 +57,88 @@ func (s *server) setWebhook(ctx context.Context, in *setWebhookInput) (*client.W
 	return status, nil
 }
 
-type webhookInput struct {
-	Caller
-	Name string `path:"name" maxLength:"128"`
+func (s *server) webhooks(ctx context.Context, in *AtNode) (*client.WebhookList, error) {
+	app, err := s.webhookOwner(ctx, *in)
+	if err != nil {
+		return nil, err
+	}
+	return &client.WebhookList{Webhooks: s.cfg.Webhooks.List(app)}, nil
 }
 
-func (s *server) webhook(ctx context.Context, in *webhookInput) (*client.WebhookStatus, error) {
-	app, err := s.caller(ctx, in.Caller, record.WebhookCall{Method: http.MethodGet, Name: in.Name})
+// WebhookPath is the part of a request that names a webhook.
+type WebhookPath struct {
+	AtNode
+	Name string `path:"name" maxLength:"128" example:"books" doc:"The webhook."`
+}
+
+func (p WebhookPath) missing(app string) *problem {
+	return refuse(http.StatusNotFound, "path.name", "%s has no webhook named %q at this node", app, p.Name)
+}
+
+func (s *server) webhook(ctx context.Context, in *WebhookPath) (*client.WebhookStatus, error) {
+	app, err := s.webhookOwner(ctx, in.AtNode)
 	if err != nil {
 		return nil, err
 	}
 	status := s.cfg.Webhooks.Status(app, in.Name)
 	if status == nil {
-		return nil, refuse(http.StatusNotFound, "path.name", "%s has no webhook named %q at this node", app, in.Name)
+		return nil, in.missing(app)
 	}
 	return status, nil
 }
 
-func (s *server) removeWebhook(ctx context.Context, in *webhookInput) (struct{}, error) {
-	app, err := s.caller(ctx, in.Caller, record.WebhookCall{Method: http.MethodDelete, Name: in.Name})
+type replayInput struct {
+	WebhookPath
+	Body client.Replay
+}
+
+func (s *server) replayWebhook(ctx context.Context, in *replayInput) (*client.WebhookStatus, error) {
+	app, err := s.webhookOwner(ctx, in.AtNode)
+	if err != nil {
+		return nil, err
+	}
+	after, err := s.eventPlace("body.after", in.Body.After)
+	if err != nil {
+		return nil, err
+	}
+	status, err := s.cfg.Webhooks.Replay(app, in.Name, after.String())
+	switch {
+	case err != nil:
+		return nil, unsure(errDisk)
+	case status == nil:
+		return nil, in.missing(app)
+	}
+	return status, nil
+}
+
+// Removed is the reply to removing something, whether or not it was there.
+type Removed struct {
+	Name string `json:"name"`
+}
+
+func (s *server) removeWebhook(ctx context.Context, in *WebhookPath) (Removed, error) {
+	app, err := s.webhookOwner(ctx, in.AtNode)
 	if err == nil && s.cfg.Webhooks.Remove(app, in.Name) != nil {
 		err = unsure(errDisk)
 	}
-	return struct{}{}, err
+	return Removed{in.Name}, err
 }
 
-// caller returns the application that made a call.
-func (s *server) caller(ctx context.Context, from Caller, call record.WebhookCall) (app string, err error) {
-	if s.cfg.Webhooks == nil {
-		return "", refuse(http.StatusForbidden, "path", "this node sends no webhooks; use another")
-	}
-	if from.Signature == "" {
-		bearer, err := s.bearer(from.Credentials)
-		return bearer.App, err
-	}
-	key, err := s.keyOf(ctx, from.App)
-	if err != nil {
+// webhookOwner returns the application that made a call. A webhook sends claims
+// to any address, so setting one takes the right to read them too.
+func (s *server) webhookOwner(ctx context.Context, at AtNode) (app string, err error) {
+	who, err := s.caller(ctx, record.ScopeManage|record.ScopeRead)
+	switch {
+	case err != nil:
 		return "", err
+	case who.app == "":
+		return "", anonymous()
+	case s.cfg.Webhooks == nil:
+		return "", refuse(http.StatusForbidden, "path", "this node sends no webhooks; use another")
+	case record.HolderKey(who.app) != nil: // Anyone can be a holder.
+		return "", refuse(http.StatusForbidden, "application", "only an enrolled application may have webhooks; follow /v1/events instead")
+	case who.secret == nil && at.Validator != int(s.cfg.Self):
+		return "", unauthorised("query.validator", "this is validator %d; put that in the query, and sign again", s.cfg.Self)
 	}
-	if time.Since(time.Unix(int64(from.Unix), 0)).Abs() > maxSkew {
-		return "", unauthorised("header."+client.HeaderTime, "it is over %s from this node's time; check your clock, and sign again", maxSkew)
-	}
-	call.Node, call.App, call.Unix = s.cfg.Self, from.App, from.Unix
-	if signature, err := hex.DecodeString(from.Signature); err != nil || !call.SignedBy(s.cfg.Network, key, signature) {
-		return "", unauthorised("header."+client.HeaderSignature, "it is not %s's signature of this call to validator %d; docs/API.md says what to sign", from.App, s.cfg.Self)
-	}
-	return from.App, nil
+	return who.app, nil
 }

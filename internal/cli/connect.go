@@ -33,7 +33,7 @@ func (r *remote) flags(cmd *cobra.Command) {
 	r.dirFlag(cmd)
 	f.StringSliceVar(&r.config.Nodes, "node", nil, "a node's URL; give several, so that no one node is relied on")
 	f.StringVar(&r.config.App, "app", "", "the application to act as")
-	f.StringVar(&r.keyFile, "key-file", "", "its private key; without one, $TALLYHALL_TOKEN is sent as a bearer token")
+	f.StringVar(&r.keyFile, "key-file", "", "its private key; without one, the token in $TALLYHALL_TOKEN signs")
 	f.DurationVar(&r.timeout, "timeout", 2*time.Minute, "when to give up")
 	jsonFlag(cmd)
 	r.trustFlags(cmd)

@@ -91,7 +91,7 @@ See them in a browser: %[1]s/#%[2]s
 The network is still up, until Ctrl-C. In another terminal, make a claim of your own:
 
   curl %[1]s/v1/contracts/%[3]s/questions -H 'Authorization: Bearer %[4]s' -H 'Idempotency-Key: my-claim' -d '{"args": {}}'
-  curl '%[1]s/v1/questions/%[5]s?wait=final'
+  curl '%[1]s/v1/questions/%[5]s?wait=final' -H 'Authorization: Bearer %[4]s'
 
 Or change the news, and see the next claim denied:
 

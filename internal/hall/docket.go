@@ -122,6 +122,7 @@ func (h *Hall) end(q *Question, status Status) {
 	q.Status, q.Ended = status, h.At
 	q.contract.Docket = without(q.contract.Docket, q.ID)
 	q.contract.Line = without(q.contract.Line, q.ID)
+	q.Bound = h.books.Binding(&q.Ask, 0)
 	h.books.Ended(&q.Ask)
 	q.contract.Open--
 	if q.contract.Open == 0 {

@@ -34,10 +34,11 @@ type Seal struct {
 // belong to the hall until they have ended, so read them before the next Apply.
 type Effects struct {
 	Now     Moment
-	Replies []Reply     // one for each request, in order; none for a repeated batch
-	Duties  []Duty      // in order, for the validators that this hall serves
-	Changed []*Question // open questions whose round, status, answer or appeals changed; may repeat
-	Ended   []*Question // in order; the hall has forgotten them, so archive them before the next Apply
+	Replies []Reply         // one for each request, in order; none for a repeated batch
+	Duties  []Duty          // in order, for the validators that this hall serves
+	Changed []*Question     // open questions whose round, status, answer or appeals changed; may repeat
+	Ended   []*Question     // in order; the hall has forgotten them, so archive them before the next Apply
+	Notices []record.Notice // in order, for applications to follow
 
 	// NeedsSeal is set when a receipt, a result or a draw depends on the seal
 	// of this height. Every node must then sign it.

@@ -50,6 +50,7 @@ type Question struct {
 	Contract string
 	Args     []byte
 	Ask      accounts.Ask
+	Bound    record.Binding
 
 	Status       Status
 	Rounds       []*Round
@@ -92,6 +93,7 @@ func (q *Question) Result(encoded record.Digest) record.Result {
 	result := record.Result{
 		Question: q.ID, Request: q.Request, Contract: q.Contract, Final: q.Status == Final,
 		Reason: q.Reason, Position: q.Position, Paid: q.Paid, Rounds: len(q.Rounds), Record: encoded,
+		Asked: q.Ask.Submission, Bound: q.Bound, Owner: q.Ask.Owner, AskedAt: q.Asked.Unix, EndedAt: q.Ended.Unix,
 	}
 	if result.Final {
 		result.Answer, result.Award = q.Outcome().Answer, q.Outcome().Award
@@ -177,7 +179,7 @@ type Appeal struct {
 	_       struct{} `cbor:",toarray"`
 	Request record.Digest
 	App     string
-	Reason  string
+	Text    []byte
 	Filed   Moment
 	Ballot  record.BallotID // appeals filed during a hearing join it
 }

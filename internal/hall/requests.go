@@ -68,6 +68,6 @@ func (h intake) ConsiderAppeal(a *accounts.Appeal) (accounts.Action, *Refusal) {
 		if joins {
 			h.books.Refund(a.App)
 		}
-		h.appeal(q, Appeal{Request: a.Request, App: a.App, Reason: string(a.Reason), Filed: h.At})
+		h.appeal(q, Appeal{Request: a.Request, App: a.App, Text: a.Text, Filed: h.At})
 	}, nil
 }

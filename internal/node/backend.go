@@ -53,8 +53,8 @@ func (b backend) Ended(id record.QuestionID) (*api.Ended, error) {
 
 func (b backend) Watch(id record.QuestionID) (<-chan struct{}, func()) { return b.replica.Watch(id) }
 
-func (b backend) History(after uint64, limit int) ([]api.Ended, error) {
-	history, err := b.replica.History(after, limit)
+func (b backend) History(after uint64, limit int, records bool) ([]api.Ended, error) {
+	history, err := b.replica.History(after, limit, records)
 	page := make([]api.Ended, len(history))
 	for i, ended := range history {
 		page[i] = api.Ended(ended)
@@ -64,12 +64,16 @@ func (b backend) History(after uint64, limit int) ([]api.Ended, error) {
 
 func (b backend) WatchHistory() (<-chan struct{}, func()) { return b.replica.WatchHistory() }
 
-func (b backend) Before(seq uint64, visit func(uint64, *record.Result) bool) error {
-	return b.replica.Before(seq, visit)
+func (b backend) Before(owner string, seq uint64, visit func(uint64, *record.Result) bool) error {
+	return b.replica.Before(owner, seq, visit)
 }
 
-func (b backend) OnContract(contract string, rank uint64, visit func(uint64, *record.Result) bool) error {
-	return b.replica.OnContract(contract, rank, visit)
+func (b backend) Notices(ended, height uint64, visit func(ended, height uint64, notices []record.Notice) bool) error {
+	return b.replica.Notices(ended, height, visit)
+}
+
+func (b backend) OnContract(contract string, rank uint64, downward bool, visit func(uint64, *record.Result) bool) error {
+	return b.replica.OnContract(contract, rank, downward, visit)
 }
 
 func (b backend) ReceiptAt(height uint64, request record.Digest) (*seal.Proof, error) {

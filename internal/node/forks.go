@@ -28,6 +28,7 @@ const (
 const (
 	callSnapshot = "snapshot"
 	callCompare  = "compare"
+	callKeeper   = "keeper"
 )
 
 // answerCall serves a link that a peer opened.
@@ -37,6 +38,8 @@ func (n *node) answerCall(peer *mesh.Link) {
 	case err != nil:
 	case string(purpose) == callSnapshot:
 		n.donate(peer)
+	case string(purpose) == callKeeper && n.working.Load() != nil:
+		n.keeper.Serve(peer.Context(), peer)
 	case string(purpose) == callCompare && n.comparisons.allow(peer.Member):
 		var proofs []seal.Proof
 		frame, err := peer.Read(maxProofBytes, comparisonCap)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"os"
 	"time"
 
@@ -55,6 +56,7 @@ func (n *node) halted(ctx context.Context, reason error) error {
 			n.logger.Error("halted", "reason", status.Halted, "next_step", status.NextStep)
 		}
 	}()
+	go n.serveMetrics(ctx, http.HandlerFunc(haltedMetrics)) // If it fails, the status still says why.
 	return serve(ctx, h.Settings.API, api.Halted(status), h.Settings.TLSCert, h.Settings.TLSKey)
 }
 

@@ -33,6 +33,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyhall/tallyhall/internal/api"
+	"github.com/tallyhall/tallyhall/internal/api/accesslog"
+	"github.com/tallyhall/tallyhall/internal/api/keeper"
 	"github.com/tallyhall/tallyhall/internal/api/webhook"
 	"github.com/tallyhall/tallyhall/internal/judge"
 	"github.com/tallyhall/tallyhall/internal/judge/desk"
@@ -53,12 +55,14 @@ type node struct {
 	logger  *slog.Logger
 	metrics *metrics
 
-	store    *store.Store
-	replica  *replica.Replica
-	log      *order.Comet
-	outbox   *outbox.Outbox
-	desk     *desk.Desk
-	webhooks *webhook.Board
+	store     *store.Store
+	replica   *replica.Replica
+	log       *order.Comet
+	outbox    *outbox.Outbox
+	desk      *desk.Desk
+	webhooks  *webhook.Board
+	keeper    *keeper.Keeper
+	accessLog *accesslog.File
 
 	donor   atomic.Pointer[snapshot.Donor] // nil until the log is open
 	fetched *snapshot.Snapshot             // to be installed
@@ -117,6 +121,7 @@ func newNode(h *home.Home, hooks Hooks, logger *slog.Logger) *node {
 		home: h, hooks: hooks, logger: logger, signed: func() {},
 		proposals: make(chan order.Block, 1), checkpoints: make(chan *replica.Checkpoint, 1), forks: make(chan *seal.Fork, 1),
 	}
+	n.keeper, n.accessLog = n.newKeeper(), accesslog.New(h.AccessLogFile(), accessLogBytes)
 	n.moved.Store(new(time.Now()))
 	return n
 }
@@ -208,8 +213,11 @@ func (n *node) run(parent context.Context) error {
 	parts.Go(func() error { n.outbox.Run(ctx); return nil })
 	parts.Go(func() error { n.desk.Run(ctx); return nil })
 	parts.Go(func() error { n.webhooks.Run(ctx, api.Feed(backend{n})); return nil })
+	parts.Go(func() error { n.keeper.Run(ctx); return nil })
+	parts.Go(func() error { n.accessLog.Run(ctx, n.logger); return nil })
 	parts.Go(func() error { return n.serveAPI(ctx) })
 	parts.Go(func() error { return n.serveCommands(ctx) })
+	parts.Go(func() error { return n.serveMetrics(ctx, n.metrics.handler) })
 	if settings.Pprof != "" {
 		parts.Go(func() error { return serve(ctx, settings.Pprof, profiler(), "", "") })
 	}

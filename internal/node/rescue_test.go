@@ -90,7 +90,7 @@ func (n *network) await(what string, done func() bool) {
 }
 
 func (n *network) gauge(v int, name string) (value float64) {
-	reply, err := http.Get(n.Cluster.Nodes[v].URL + "/metrics")
+	reply, err := http.Get(n.Cluster.Nodes[v].MetricsURL())
 	if err != nil {
 		return 0 // It is starting over.
 	}

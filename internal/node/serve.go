@@ -2,18 +2,25 @@ package node
 
 import (
 	"context"
+	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
 
 	"github.com/tallyhall/tallyhall/internal/api"
+	"github.com/tallyhall/tallyhall/internal/api/keeper"
+	"github.com/tallyhall/tallyhall/internal/record"
 )
+
+// accessLogBytes is the size at which the access log starts a new file. It keeps four.
+const accessLogBytes = 64 << 20
 
 func (n *node) serveAPI(ctx context.Context) error {
 	h := n.home
 	handler := api.New(api.Config{
 		Network: h.Network, PublicKey: h.Genesis.Seal.Key, Self: h.Settings.Self,
-		Bearers: h.Keys.Bearers, Metrics: n.metrics.handler, Webhooks: n.webhooks, Forked: n.compare, Trouble: n.trouble,
+		Keeper: n.keeper, AccessLog: slog.New(slog.NewJSONHandler(n.accessLog, nil)), Webhooks: n.webhooks, Forked: n.compare, Trouble: n.trouble,
 	}, backend{n})
 	if n.hooks.HTTP != nil {
 		handler = n.hooks.HTTP(handler)
@@ -27,6 +34,28 @@ func serve(ctx context.Context, addr string, handler http.Handler, certFile, key
 		return err
 	}
 	return api.Serve(ctx, listener, handler, certFile, keyFile)
+}
+
+// serveMetrics keeps what tells of a node's load off the address that the public can reach.
+func (n *node) serveMetrics(ctx context.Context, metrics http.Handler) error {
+	if n.home.Settings.Metrics == "" {
+		return nil
+	}
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", metrics)
+	return serve(ctx, n.home.Settings.Metrics, mux, "", "")
+}
+
+func haltedMetrics(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Content-Type", "text/plain; version=0.0.4")
+	_, _ = io.WriteString(w, "# TYPE tallyhall_halted gauge\ntallyhall_halted 1\n")
+}
+
+func (n *node) newKeeper() *keeper.Keeper {
+	dial := func(ctx context.Context, to record.Validator) (keeper.Link, error) {
+		return n.call(ctx, int(to), callKeeper)
+	}
+	return keeper.New(n.home.Settings.Self, n.home.StatementsDir(), api.Rules(n.home.Network, backend{n}), dial, n.logger)
 }
 
 func profiler() http.Handler {

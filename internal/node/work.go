@@ -24,6 +24,11 @@ func (n *node) Decided(block *replica.Block, applied replica.Applied) error {
 	if err := n.keepPost(); err != nil {
 		return err
 	}
+	for _, reply := range applied.Effects.Replies {
+		if reply.Kind == record.Erase && reply.Refusal == nil {
+			n.keeper.OnErasure(reply.Question)
+		}
+	}
 	behind := n.log.Head() > block.Height+maxLag || !n.post.held
 	// The share and the reveals are to leave in one batch.
 	judged := n.outbox.Hold()

@@ -1,7 +1,7 @@
 package record
 
 // A Statement is something that a seal can prove: the leaves under a sealed
-// root are encoded statements. Exactly one field is set, Seq and Bound aside.
+// root are encoded statements. Exactly one field is set, but for those that come with it.
 type Statement struct {
 	Receipt *Digest `cbor:"1,keyasint,omitempty"` // the hall took the request with this digest
 	Result  *Result `cbor:"2,keyasint,omitempty"`
@@ -12,6 +12,9 @@ type Statement struct {
 	// Seq comes with a Result, and is its place among all results, from 1. A
 	// reader that follows the results can thus tell that none was left out.
 	Seq uint64 `cbor:"6,keyasint,omitempty"`
+	// Previous comes with a Result too, and is the Seq of the last one on a
+	// contract of the same owner, or 0. It serves a reader who may see no others.
+	Previous uint64 `cbor:"8,keyasint,omitempty"`
 	// Bound comes with the Receipt for a template, for contracts, or for a question.
 	Bound *Binding `cbor:"7,keyasint,omitempty"`
 }
@@ -35,7 +38,6 @@ type Result struct {
 	Asked   Submission
 	Bound   Binding
 	Owner   string // of the contract
-	Number  uint64 // its place among the results on that owner's contracts, from 1
 	AskedAt int64  // in Unix milliseconds, by the log's time
 	EndedAt int64
 	Ranges  []byte // canonical JSON: the least and most of each number among those who agreed

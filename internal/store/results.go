@@ -30,7 +30,8 @@ type Result struct {
 	Statement []byte
 	// Record is the vote record, for Write. It is stored apart: see [Store.Record].
 	Record []byte `cbor:"-"`
-	// Contract and Rank are also only for Write, which indexes by them.
+	// These are also only for Write, which indexes by them.
+	Owner    string `cbor:"-"`
 	Contract string `cbor:"-"`
 	Rank     uint64 `cbor:"-"`
 }
@@ -39,6 +40,10 @@ func idKey(id record.QuestionID) []byte { return append([]byte{byID}, id[:]...) 
 
 func contractKey(contract string, rank uint64) []byte {
 	return binary.BigEndian.AppendUint64(append([]byte{byContract, byte(len(contract))}, contract...), rank)
+}
+
+func ownerKey(owner string, seq uint64) []byte {
+	return binary.BigEndian.AppendUint64(append([]byte{byOwner, byte(len(owner))}, owner...), seq)
 }
 
 // Locate finds an ended question without reading its record.
@@ -84,6 +89,17 @@ func (s *Store) Before(seq uint64, visit func(Result) bool) error {
 	})
 }
 
+// OfOwner visits the sequence numbers below seq of the results on one owner's
+// contracts, newest first, for as long as visit returns true.
+func (s *Store) OfOwner(owner string, seq uint64, visit func(seq uint64) bool) error {
+	return s.iterate(&pebble.IterOptions{LowerBound: ownerKey(owner, 0), UpperBound: ownerKey(owner, seq)}, func(it *pebble.Iterator) error {
+		for more := it.Last(); more && visit(binary.BigEndian.Uint64(it.Key()[len(it.Key())-8:])); {
+			more = it.Prev()
+		}
+		return nil
+	})
+}
+
 // OnContract visits a contract's results whose [record.Result.Rank] is above
 // the given one, in that order, for as long as visit returns true.
 func (s *Store) OnContract(contract string, rank uint64, visit func(Result) bool) error {
@@ -91,6 +107,18 @@ func (s *Store) OnContract(contract string, rank uint64, visit func(Result) bool
 	prefix := from[:len(from)-8]
 	return s.span(byContract, 0, func(it *pebble.Iterator) error {
 		for more := it.SeekGE(append(from, 0)); more && bytes.HasPrefix(it.Key(), prefix); more = it.Next() {
+			if result, err := s.Result(binary.BigEndian.Uint64(it.Value())); err != nil || !visit(result) {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// DownContract is [Store.OnContract] the other way: downward, from below the given rank.
+func (s *Store) DownContract(contract string, rank uint64, visit func(Result) bool) error {
+	return s.iterate(&pebble.IterOptions{LowerBound: contractKey(contract, 0), UpperBound: contractKey(contract, rank)}, func(it *pebble.Iterator) error {
+		for more := it.Last(); more; more = it.Prev() {
 			if result, err := s.Result(binary.BigEndian.Uint64(it.Value())); err != nil || !visit(result) {
 				return err
 			}
@@ -112,14 +140,14 @@ func (s *Store) Record(r Result) (encoded []byte, err error) {
 // are kept, or 0. A height keeps all of its records or none.
 func (s *Store) NextRecorded(from uint64) (height uint64, err error) { return s.first(votes, from) }
 
-// ExpireRecords drops the vote records of the questions that ended before a time.
+// ExpireRecords drops the vote records of the questions that ended before a time, and the notices until then.
 func (s *Store) ExpireRecords(before time.Time) error {
 	oldest, err := s.NextRecorded(0)
 	if err != nil || oldest == 0 {
 		return err
 	}
 	return s.span(levels, oldest, func(it *pebble.Iterator) error {
-		var last uint64
+		var last, ended uint64
 		for more := it.First(); more; more = it.Next() {
 			total, _, err := decodeTotal(it.Value())
 			if err != nil {
@@ -128,12 +156,14 @@ func (s *Store) ExpireRecords(before time.Time) error {
 			if total.Unix >= before.UnixMilli() {
 				break
 			}
-			last = numberIn(it.Key())
+			last, ended = numberIn(it.Key()), total.Ended
 		}
 		if last == 0 {
 			return nil
 		}
-		return s.db.DeleteRange(numberKey(votes, oldest), numberKey(votes, last+1), pebble.NoSync)
+		return cmp.Or(
+			s.db.DeleteRange(numberKey(votes, oldest), numberKey(votes, last+1), pebble.NoSync),
+			s.db.DeleteRange([]byte{notices}, numberKey(notices, ended, last+1), pebble.NoSync))
 	})
 }
 

@@ -31,12 +31,14 @@ import (
 // grow, so that compactions seldom have to move them.
 const (
 	byContract = 'c' // contract, rank → sequence number
+	notices    = 'e' // results before a block, its height → its notices; pruned
 	byID       = 'i' // question → Location
 	spotless   = 'k' // height → nothing
 	levels     = 'l' // height → Level
+	byOwner    = 'o' // owner, sequence number → nothing
 	results    = 'r' // sequence number → Result
 	seals      = 's' // height → signature
-	votes      = 'v' // height, leaf → vote record; the only table that is pruned
+	votes      = 'v' // height, leaf → vote record; pruned
 )
 
 // A Store is safe for concurrent use.
@@ -59,6 +61,7 @@ type Block struct {
 	Level   Level // without leaves if the height is not to be sealed
 	Results []Result
 	Seals   map[uint64][]byte // by height
+	Notices Notices
 	// Spotless says that no signature or share in the block proved false.
 	Spotless bool
 }
@@ -161,9 +164,13 @@ func (s *Store) Write(b Block) error {
 		s.results.Store(max(s.results.Load(), r.Location.Seq))
 		set(idKey(r.ID), record.Encode(r.Location))
 		set(contractKey(r.Contract, r.Rank), record.Number(r.Location.Seq))
+		set(ownerKey(r.Owner, r.Location.Seq), nil)
 		if r.Record != nil {
 			set(numberKey(votes, r.Location.Height, uint64(r.Leaf)), r.Record)
 		}
+	}
+	if n := b.Notices; len(n.List) > 0 {
+		set(numberKey(notices, n.Ended, n.Height), record.Encode(n))
 	}
 	for height, signature := range b.Seals {
 		set(numberKey(seals, height), signature)

@@ -39,7 +39,7 @@ func New(proof *client.Proof, encoded []byte, sources map[int]string) (*Dossier,
 	if err := record.Decode(encoded, &q); err != nil {
 		return nil, fmt.Errorf("the sealed record: %w", err)
 	}
-	result := view.Result(q.Result(record.Hash("record", encoded)))
+	result := client.Sealed(new(q.Result(record.Hash("record", encoded))))
 	result.Proof = proof
 	if sources == nil {
 		sources = map[int]string{}

@@ -14,14 +14,13 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// Question shows where q stands, without a proof or what it waits behind.
-func Question(q *hall.Question) client.Question {
-	if q.Status.Ended() {
-		return Result(q.Result(record.Hash("record", record.Encode(q))))
-	}
-	shown := client.Question{
-		ID: q.ID.String(), Contract: q.Contract, Request: q.Request.String(), Status: client.Status(q.Status.String()),
-		Rounds: len(q.Rounds), Position: q.Position, Disputed: q.Disputed(), Appealable: q.Appealable(),
+// Question shows where an open question stands.
+func Question(h *hall.Hall, q *hall.Question) client.Question {
+	shown := open(new(q.Result(record.Digest{})))
+	shown.Template = h.Books().Contract(q.Contract).Template
+	shown.Status, shown.Disputed, shown.Appealable = client.Status(q.Status.String()), q.Disputed(), q.Appealable()
+	if ahead := h.WaitsBehind(q); ahead != nil {
+		shown.WaitsBehind = &client.Behind{ID: ahead.ID.String(), Position: ahead.Position, Disputed: ahead.Disputed()}
 	}
 	outcome := q.Outcome()
 	if outcome == nil {
@@ -41,17 +40,19 @@ func Question(q *hall.Question) client.Question {
 	return shown
 }
 
-// Result shows an ended question. It holds nothing that a proof would not cover.
-func Result(r record.Result) client.Question {
-	shown := client.Question{
-		ID: r.Question.String(), Contract: r.Contract, Request: r.Request.String(), Status: client.Undetermined,
-		Rounds: r.Rounds, Position: r.Position, Answer: r.Answer, Award: r.Award, Paid: r.Paid,
-		Reason: r.Reason, RecordDigest: r.Record.String(),
-	}
-	if r.Final {
-		shown.Status = client.Final
+// open shows what a question's result would hold, but for its end.
+func open(state *record.Result) client.Question {
+	shown := client.Sealed(state)
+	shown.Status, shown.EndedAt, shown.Terms, shown.RecordDigest = client.Pending, time.Time{}, "", ""
+	if state.Position > 0 {
+		shown.Status = client.Accepted
 	}
 	return shown
+}
+
+// Event shows a notice.
+func Event(id string, n *record.Notice) client.Event {
+	return client.Event{ID: id, Type: client.EventType("question." + n.Kind.String()), At: instant(n.Unix), Question: open(&n.State)}
 }
 
 // Record shows q's whole story.
@@ -102,7 +103,7 @@ func round(r *hall.Round) client.Round {
 		}
 	}
 	if w := r.Window; w != nil {
-		shown.Window = &client.Window{Opened: moment(w.Opened), Draw: draw(w.Draw)}
+		shown.Window = &client.OldWindow{Opened: moment(w.Opened), Draw: draw(w.Draw)}
 	}
 	return shown
 }
@@ -112,7 +113,7 @@ func evidence(e record.Evidence) client.Evidence {
 }
 
 func appeal(a hall.Appeal) client.Appeal {
-	return client.Appeal{Request: a.Request.String(), App: a.App, Reason: a.Reason, Filed: moment(a.Filed), Ballot: uint64(a.Ballot)}
+	return client.Appeal{Request: a.Request.String(), App: a.App, ReasonHash: hex.EncodeToString(a.Text), Filed: moment(a.Filed), Ballot: uint64(a.Ballot)}
 }
 
 func showBallot(b *hall.Ballot) client.Ballot {

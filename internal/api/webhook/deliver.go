@@ -3,13 +3,16 @@ package webhook
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
@@ -24,37 +27,14 @@ const (
 	maxReply     = 4 << 10 // read only so that the connection can be used again
 )
 
+var errFeed = errors.New("this node cannot read its events")
+
 // errGone is how Standard Webhooks lets a receiver say "stop".
 var errGone = errors.New("the receiver answered 410, so the webhook is removed")
 
-// follow delivers a hook's events one at a time, in order.
-func (b *Board) follow(ctx context.Context, h *hook, feed Feed) {
-	for after := h.Through; ; {
-		var entries []client.Entry
-		var through uint64
-		if !b.persist(ctx, h, func() (err error) { entries, through, err = feed.Next(ctx, h.App, after); return err }) {
-			return
-		}
-		for _, entry := range entries {
-			if !b.persist(ctx, h, func() error { return b.post(ctx, h, entry) }) {
-				return
-			}
-			b.advance(h, entry.Seq)
-		}
-		b.advance(h, through)
-		after = through
-	}
-}
-
-func (b *Board) advance(h *hook, through uint64) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	h.Through, h.trouble, b.moved = through, nil, true
-}
-
 // persist tries until it succeeds or the hook is stopped. It never gives an
 // event up: a receiver that is back after a week gets them all.
-func (b *Board) persist(ctx context.Context, h *hook, try func() error) (succeeded bool) {
+func (b *Board) persist(ctx context.Context, h *hook, event string, try func() error) (succeeded bool) {
 	for failures := 1; ; failures++ {
 		err := try()
 		if err == nil || ctx.Err() != nil {
@@ -63,8 +43,8 @@ func (b *Board) persist(ctx context.Context, h *hook, try func() error) (succeed
 		pause := min(firstRetry<<min(failures-1, 16), longestRetry)
 		pause -= rand.N(pause / 4)
 		b.mu.Lock()
-		h.trouble = &client.WebhookTrouble{Failures: failures, Last: err.Error(), Retry: time.Now().Add(pause).UTC()}
-		if errors.Is(err, errGone) {
+		h.trouble = &client.WebhookTrouble{Event: event, Failures: failures, Last: tell(err), Retry: time.Now().Add(pause).UTC()}
+		if errors.Is(err, errGone) && slices.Contains(b.hooks, h) {
 			err = errors.Join(err, b.replace(h, b.without(h)))
 		}
 		b.mu.Unlock()
@@ -77,9 +57,9 @@ func (b *Board) persist(ctx context.Context, h *hook, try func() error) (succeed
 	}
 }
 
-func (b *Board) post(ctx context.Context, h *hook, entry client.Entry) error {
+func (b *Board) post(ctx context.Context, h *hook, event *client.Event) error {
 	now := time.Now()
-	body, err := json.Marshal(client.WebhookEvent{Type: client.EventType(entry.Question.Status), Timestamp: now.UTC(), Data: entry})
+	body, err := json.Marshal(client.WebhookEvent{Type: event.Type, Timestamp: event.At, Data: *event})
 	if err != nil {
 		return err
 	}
@@ -87,8 +67,7 @@ func (b *Board) post(ctx context.Context, h *hook, entry client.Entry) error {
 	if err != nil {
 		return err
 	}
-	// A question ends once, so its id names the event at every node.
-	signature, err := signer.Sign(entry.Question.ID, now, body)
+	signature, err := signer.Sign(event.ID, now, body)
 	if err != nil {
 		return err
 	}
@@ -98,7 +77,7 @@ func (b *Board) post(ctx context.Context, h *hook, entry client.Entry) error {
 	}
 	request.Header.Set("User-Agent", "Tallyhall")
 	request.Header.Set("Content-Type", "application/json")
-	request.Header.Set(standard.HeaderWebhookID, entry.Question.ID)
+	request.Header.Set(standard.HeaderWebhookID, event.ID)
 	request.Header.Set(standard.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
 	request.Header.Set(standard.HeaderWebhookSignature, signature)
 
@@ -114,5 +93,23 @@ func (b *Board) post(ctx context.Context, h *hook, entry client.Entry) error {
 	case response.StatusCode == http.StatusGone:
 		return errGone
 	}
-	return fmt.Errorf("the receiver answered %d", response.StatusCode)
+	return answered(response.StatusCode)
+}
+
+// answered is a receiver's status, other than success.
+type answered int
+
+func (a answered) Error() string { return fmt.Sprintf("the receiver answered %d", int(a)) }
+
+// tell says what went wrong, and no more. An error's own text names proxies,
+// resolvers and open ports, which would let an application map the operator's network.
+func tell(err error) string {
+	if status, ok := errors.AsType[answered](err); ok {
+		return status.Error()
+	} else if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+		return "the receiver's certificate does not hold"
+	} else if errors.Is(err, errGone) || errors.Is(err, errFeed) {
+		return strings.SplitN(err.Error(), "\n", 2)[0]
+	}
+	return fmt.Sprintf("the receiver could not be reached, or did not answer within %s", receiverLate)
 }

@@ -1,12 +1,13 @@
-// Package webhook tells applications of their ended questions, by posting to
+// Package webhook tells applications what happens to their questions, by posting to
 // their URLs in the manner of Standard Webhooks.
 //
-// There is no queue. A hook is a cursor into the history of results, and it
-// moves past an event only once the receiver has taken it. So a retry survives
-// a restart, and a dead receiver costs one sleeping goroutine.
+// No queue is stored. A hook is a cursor into the history of events, and it
+// moves past an event only once the receiver has taken it and all before it.
+// So a retry survives a restart, and a replay only moves the cursor back.
 package webhook
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/json"
@@ -42,11 +43,11 @@ type Config struct {
 	AllowPrivate bool   `json:"allow_private,omitempty"`
 }
 
-// A Feed is the history of results, as each application may follow it.
+// A Feed is the history of events, as each application may follow it.
 type Feed interface {
-	// Next waits until history goes on past after. It returns the entries in
-	// the next stretch that concern app, and the seq at which that stretch ends.
-	Next(ctx context.Context, app string, after uint64) (entries []client.Entry, through uint64, err error)
+	// Next waits until history goes on past the event with the id after. It returns
+	// those in the next stretch that concern app, and the id at which that stretch ends.
+	Next(ctx context.Context, app, after string) (events []client.Event, through string, err error)
 }
 
 // A Refusal says what is wrong with a hook.
@@ -70,7 +71,7 @@ type Board struct {
 type hook struct {
 	App string `json:"app"`
 	client.Webhook
-	Through uint64 `json:"through"`
+	Through string `json:"through"`
 
 	// These are not saved, so a restart tries every receiver again at once.
 	trouble *client.WebhookTrouble
@@ -83,6 +84,7 @@ func Open(file string, cfg Config, logger *slog.Logger) (*Board, error) {
 	if err != nil {
 		return nil, err
 	}
+	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 8*maxPosting, maxPosting
 	b := &Board{file: file, private: cfg.AllowPrivate, logger: logger, added: make(chan struct{}, 1), http: &http.Client{
 		Transport: transport, Timeout: receiverLate,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
@@ -101,6 +103,7 @@ func Open(file string, cfg Config, logger *slog.Logger) (*Board, error) {
 // name is in use, the URL and the secret change and the cursor stays, so
 // setting a hook twice repeats and skips nothing.
 func (b *Board) Set(app string, w client.Webhook) (*client.WebhookStatus, error) {
+	w.After = cmp.Or(w.After, "0")
 	if refusal := b.check(w); refusal != nil {
 		return nil, refusal
 	}
@@ -122,11 +125,33 @@ func (b *Board) Set(app string, w client.Webhook) (*client.WebhookStatus, error)
 	if err := b.replace(old, append(others, h)); err != nil {
 		return nil, err
 	}
-	select {
-	case b.added <- struct{}{}:
-	default:
-	}
 	return h.status(), nil
+}
+
+// Replay moves a hook's cursor to just after an event. It returns nil if app has no such hook.
+func (b *Board) Replay(app, name, after string) (*client.WebhookStatus, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	old := b.find(app, name)
+	if old == nil {
+		return nil, nil
+	}
+	h := &hook{App: app, Webhook: old.Webhook, Through: after}
+	return h.status(), b.replace(old, append(b.without(old), h))
+}
+
+// List says how each of app's hooks is doing, by name.
+func (b *Board) List(app string) []client.WebhookStatus {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	list := []client.WebhookStatus{}
+	for _, h := range b.hooks {
+		if h.App == app {
+			list = append(list, *h.status())
+		}
+	}
+	slices.SortFunc(list, func(a, b client.WebhookStatus) int { return strings.Compare(a.Name, b.Name) })
+	return list
 }
 
 // Remove forgets one of app's hooks, if there is one.
@@ -192,7 +217,7 @@ func (b *Board) check(w client.Webhook) *Refusal {
 }
 
 func (h *hook) status() *client.WebhookStatus {
-	return &client.WebhookStatus{Name: h.Name, URL: h.URL, Through: h.Through, Trouble: h.trouble}
+	return &client.WebhookStatus{Name: h.Name, URL: h.URL, Types: h.Types, Through: h.Through, Trouble: h.trouble}
 }
 
 func (b *Board) find(app, name string) *hook {
@@ -211,8 +236,13 @@ func (b *Board) replace(old *hook, hooks []*hook) error {
 	if err := save(b.file, hooks); err != nil {
 		return fmt.Errorf("save the webhooks: %w", err)
 	}
-	if b.hooks = hooks; old != nil && old.stop != nil {
+	b.hooks = hooks
+	if old != nil && old.stop != nil {
 		old.stop()
+	}
+	select {
+	case b.added <- struct{}{}:
+	default:
 	}
 	return nil
 }

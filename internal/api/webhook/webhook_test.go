@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -22,34 +24,38 @@ import (
 
 var secret = client.NewWebhookSecret()
 
-// three is a history of the questions q1, q2 and q3.
-type three struct{}
+// A history has so many results, dealt in turn to so many contracts.
+type history struct{ results, contracts int }
 
-func (three) Next(ctx context.Context, _ string, after uint64) (entries []client.Entry, _ uint64, _ error) {
-	for seq := after + 1; seq <= 3; seq++ {
-		entries = append(entries, client.Entry{Seq: seq, Question: client.Question{ID: fmt.Sprint("q", seq), Status: client.Final}})
+func (h history) Next(ctx context.Context, _, after string) (events []client.Event, through string, _ error) {
+	last, _ := strconv.Atoi(after)
+	for seq := last + 1; seq <= min(h.results, last+128); seq++ {
+		event := client.ResultEvent(uint64(seq), client.Question{Contract: fmt.Sprint(seq % h.contracts), Status: client.Final})
+		events, through = append(events, event), event.ID
 	}
-	if entries == nil {
+	if events == nil {
 		<-ctx.Done()
 	}
-	return entries, 3, ctx.Err()
+	return events, through, ctx.Err()
 }
 
-func run(t *testing.T, file string, cfg Config) (_ *Board, stop func()) {
+var three = history{results: 3, contracts: 1}
+
+func run(t testing.TB, file string, cfg Config, feed history) (_ *Board, stop func()) {
 	b, err := Open(file, cfg, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
-	running.Go(func() { b.Run(ctx, three{}) })
+	running.Go(func() { b.Run(ctx, feed) })
 	stop = func() { cancel(); running.Wait() }
 	t.Cleanup(stop)
 	return b, stop
 }
 
 // receive sets a hook whose receiver checks signatures, and answers as it is told.
-func receive(t *testing.T, b *Board, name string, answer func(id string, r *http.Request) int) {
+func receive(t testing.TB, b *Board, name string, answer func(id string, r *http.Request) int) {
 	verifier, _ := standard.NewWebhook(secret)
 	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, err := io.ReadAll(r.Body)
@@ -72,28 +78,28 @@ func until(done func() bool) {
 
 func TestARetrySurvivesARestartAndHoldsUpNobodyElse(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "webhooks.json")
-	b, stop := run(t, file, Config{AllowPrivate: true})
+	b, stop := run(t, file, Config{AllowPrivate: true}, three)
 	var mended atomic.Bool
 	taken := make(chan string, 10)
 	receive(t, b, "hung", func(_ string, r *http.Request) int { <-r.Context().Done(); return 500 })
 	receive(t, b, "gone", func(string, *http.Request) int { return 410 })
 	receive(t, b, "sound", func(string, *http.Request) int { return 204 })
 	receive(t, b, "flaky", func(id string, _ *http.Request) int {
-		if id == "q2" && !mended.Load() {
+		if id == "2" && !mended.Load() {
 			return 500
 		}
 		taken <- id
 		return 200
 	})
 	until(func() bool {
-		return b.Status("acme", "sound").Through == 3 && b.Status("acme", "flaky").Trouble != nil && b.Status("acme", "gone") == nil
+		return b.Status("acme", "sound").Through == "3" && b.Status("acme", "flaky").Trouble != nil && b.Status("acme", "gone") == nil
 	})
 	stop()
 
 	mended.Store(true)
-	b, _ = run(t, file, Config{AllowPrivate: true})
-	until(func() bool { return b.Status("acme", "flaky").Through == 3 })
-	if got := <-taken + <-taken + <-taken; got != "q1q2q3" || len(taken) > 0 {
+	b, _ = run(t, file, Config{AllowPrivate: true}, three)
+	until(func() bool { return b.Status("acme", "flaky").Through == "3" })
+	if got := <-taken + <-taken + <-taken; got != "123" || len(taken) > 0 {
 		t.Errorf("the receiver took %s, and %d more", got, len(taken))
 	}
 	if b.Status("acme", "gone") != nil || b.Status("other", "sound") != nil {
@@ -102,7 +108,7 @@ func TestARetrySurvivesARestartAndHoldsUpNobodyElse(t *testing.T) {
 }
 
 func TestAHookCannotReachTheOperatorsNetwork(t *testing.T) {
-	b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{})
+	b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{}, three)
 	for _, url := range []string{"http://127.0.0.1/", "http://169.254.169.254/", "http://[::1]/", "http://db.internal/", "file:///etc/passwd"} {
 		if _, err := b.Set("acme", client.Webhook{Name: "h", URL: url, Secret: secret}); err == nil {
 			t.Errorf("%s was taken", url)
@@ -110,13 +116,13 @@ func TestAHookCannotReachTheOperatorsNetwork(t *testing.T) {
 	}
 	// A public name may still resolve to a private address.
 	resolved := &hook{Webhook: client.Webhook{URL: "http://localhost:1/", Secret: secret}}
-	if err := b.post(t.Context(), resolved, client.Entry{}); !errors.Is(err, web.ErrPrivate) {
+	if err := b.post(t.Context(), resolved, &client.Event{}); !errors.Is(err, web.ErrPrivate) {
 		t.Errorf("posting to localhost: %v", err)
 	}
 }
 
 func TestAnApplicationHasOnlySoManyHooks(t *testing.T) {
-	b, stop := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{AllowPrivate: true})
+	b, stop := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{AllowPrivate: true}, three)
 	stop()
 	for i := range maxPerApp + 1 {
 		for range 2 {
@@ -125,5 +131,62 @@ func TestAnApplicationHasOnlySoManyHooks(t *testing.T) {
 				t.Errorf("hook %d: %v", i, err)
 			}
 		}
+	}
+}
+
+func TestContractsGoSideBySideAndEachInOrder(t *testing.T) {
+	const contracts = 40
+	b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{AllowPrivate: true}, history{10 * contracts, contracts})
+	var mu sync.Mutex
+	var arrived sync.WaitGroup
+	arrived.Add(contracts)
+	last := map[int]int{}
+	receive(t, b, "books", func(id string, _ *http.Request) int {
+		seq, _ := strconv.Atoi(id)
+		if seq <= contracts { // Nobody is answered until every contract's first event has come.
+			arrived.Done()
+			arrived.Wait()
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if seq > contracts && last[seq%contracts] != seq-contracts {
+			t.Errorf("event %d came after %d", seq, last[seq%contracts])
+		}
+		last[seq%contracts] = seq
+		return 200
+	})
+	until(func() bool { return b.Status("acme", "books").Through == "400" })
+}
+
+func TestAReplaySendsEventsAgain(t *testing.T) {
+	b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{AllowPrivate: true}, three)
+	taken := make(chan string, 10)
+	receive(t, b, "books", func(id string, _ *http.Request) int { taken <- id; return 200 })
+	until(func() bool { return b.Status("acme", "books").Through == "3" })
+	if status, _ := b.Replay("other", "books", "0"); status != nil {
+		t.Error("another application replayed it")
+	}
+	b.Replay("acme", "books", "1")
+	if got := <-taken + <-taken + <-taken + <-taken + <-taken; got != "12323" {
+		t.Errorf("the receiver took %s", got)
+	}
+}
+
+func TestTroubleDoesNotDescribeTheOperatorsNetwork(t *testing.T) {
+	b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{Proxy: "http://127.0.0.1:1"}, three)
+	b.Set("acme", client.Webhook{Name: "books", URL: "http://insurer.example/", Secret: secret})
+	until(func() bool { return b.Status("acme", "books").Trouble != nil })
+	if said := b.Status("acme", "books").Trouble.Last; strings.Contains(said, "127.0.0.1") || strings.Contains(said, "refused") {
+		t.Error(said)
+	}
+}
+
+// A story ends 30,000 claims, each on a policy of its own, and the receiver takes 50 ms over each.
+func BenchmarkAStory(b *testing.B) {
+	for b.Loop() {
+		board, stop := run(b, filepath.Join(b.TempDir(), "webhooks.json"), Config{AllowPrivate: true}, history{30_000, 30_000})
+		receive(b, board, "books", func(string, *http.Request) int { time.Sleep(50 * time.Millisecond); return 200 })
+		until(func() bool { return board.Status("acme", "books").Through == "30000" })
+		stop()
 	}
 }

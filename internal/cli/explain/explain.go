@@ -118,7 +118,7 @@ func (t teller) round(number int, r *client.Round) {
 		b := &r.Ballots[i]
 		for _, a := range r.Appeals {
 			if a.Ballot == b.ID {
-				t.at(a.Filed, "%s appeals: “%s”", a.App, a.Reason)
+				t.at(a.Filed, "%s appeals", a.App)
 			}
 		}
 		if r.Proposal != nil {

@@ -49,8 +49,7 @@ type window struct{ answer, decided int }
 // An errand tells the observer whose request it sees.
 type errand struct {
 	*asker
-	aside  bool   // a look at the status, which the asker does not act on
-	reason string // of an appeal
+	aside bool // a look at the status, which the asker does not act on
 }
 
 type errandKey struct{}
@@ -193,7 +192,10 @@ func (e errand) event(x client.Exchange) check.Event {
 	case "ask":
 		event.Op, event.Contract = check.Submit, e.Policy.ID
 	case "appeal":
-		event.Op, event.Reason = check.Appeal, e.reason
+		event.Op = check.Appeal
+		if x.Question != nil && x.Question.Receipt != nil {
+			event.Request = x.Question.Receipt.Request
+		}
 	}
 	return event
 }
@@ -246,7 +248,7 @@ func (a *asker) watch() {
 func (a *asker) appeal(w window, node int) {
 	key := fmt.Sprintf("%s-appeal-%d-%d", a.Key, w.answer, w.decided)
 	reason := fmt.Sprintf("Please look again (answer %d, appeal %d).", w.answer+1, w.decided+1)
-	_, err := a.client.From(node).Appeal(a.on(errand{reason: reason}), a.id, key, reason)
+	_, err := a.client.From(node).Appeal(a.on(errand{}), a.id, key, reason)
 	a.update(func(s *report.Summary) {
 		if s.AppealsFiled++; err != nil {
 			s.AppealsLate++

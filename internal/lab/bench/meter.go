@@ -52,7 +52,7 @@ func (s *shard) newMeter(ctx context.Context) *meter {
 	for _, node := range s.cluster.Nodes {
 		// A node that restarts counts anew.
 		if s.honest(node.Index) && len(s.down[node.Index]) == 0 {
-			m.counter = node.URL
+			m.counter = node.MetricsURL()
 		}
 	}
 	m.logBytes = m.readLogBytes(ctx)
@@ -160,7 +160,7 @@ func machineTime() (busy, all float64) {
 func (m *meter) readLogBytes(ctx context.Context) uint64 {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, m.counter+"/metrics", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, m.counter, nil)
 	if err != nil {
 		return 0
 	}

@@ -146,7 +146,7 @@ func (s *shard) plan() (plan cluster.Plan, err error) {
 	plan.Seed = fmt.Sprint(s.Hosts, s.Start.UnixMilli())
 	for v := range s.cast {
 		at := func(port int) string { return net.JoinHostPort(s.Hosts[v%s.shards], strconv.Itoa(port)) }
-		plan.Places = append(plan.Places, cluster.Place{API: at(s.Port + 2*v), Peer: at(s.Port + 2*v + 1)})
+		plan.Places = append(plan.Places, cluster.Place{API: at(s.Port + 2*v), Peer: at(s.Port + 2*v + 1), Metrics: at(s.Port + 2*len(s.cast) + v)})
 	}
 	return plan, nil
 }

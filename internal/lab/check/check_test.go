@@ -88,7 +88,7 @@ func cleanRecord(i int) *client.Record {
 		Rounds: []client.Round{{
 			Proposal: &client.Proposal{AnswerBytes: []byte(answer), Award: 100, At: at(2)}, Accepted: at(4),
 			Ballots: []client.Ballot{ballot(1, "committee", 5, 5, 2), ballot(2, "audit", 23, 23, 4), ballot(3, "appeal", 11, 9, 6)},
-			Appeals: []client.Appeal{{Reason: "look again", Filed: at(6), Ballot: base + 3}},
+			Appeals: []client.Appeal{{Request: "look again", Filed: at(6), Ballot: base + 3}},
 		}},
 	}
 }
@@ -104,7 +104,7 @@ func eventsOf(i int, r *client.Record) []Event {
 	}
 	first := events[submitted]
 	events[submitted] = Event{Op: Submit, Question: r.ID, Key: fmt.Sprint("key-", i), Contract: "port", Sent: first.Sent, Got: first.Got, Code: 202, Status: Pending}
-	events[appealed].Op, events[appealed].Code, events[appealed].Reason = Appeal, 202, "look again"
+	events[appealed].Op, events[appealed].Code, events[appealed].Request = Appeal, 202, "look again"
 	return events
 }
 

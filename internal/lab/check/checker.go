@@ -119,8 +119,8 @@ type trace struct {
 }
 
 type filed struct {
-	reason string
-	acked  Sighting
+	request string
+	acked   Sighting
 }
 
 // A result is how one witness said that a question ended.
@@ -182,7 +182,7 @@ func (c *Checker) Observe(e Event) {
 	case e.Op == Submit:
 		c.acknowledge(t, e, got)
 	case e.Op == Appeal:
-		t.appeals = append(t.appeals, filed{e.Reason, got})
+		t.appeals = append(t.appeals, filed{e.Request, got})
 	}
 
 	shown := stageOf(e.Status)
@@ -263,7 +263,7 @@ func (c *Checker) Record(r *client.Record) {
 	c.file(r.ID, t, r.Contract)
 	for _, round := range r.Rounds {
 		for _, appeal := range round.Appeals {
-			t.appealsOnTheRoll = append(t.appealsOnTheRoll, appeal.Reason)
+			t.appealsOnTheRoll = append(t.appealsOnTheRoll, appeal.Request)
 		}
 	}
 	if r.Status.Ended() {
@@ -333,8 +333,8 @@ func (c *Checker) close(subject string, t *trace) {
 		c.verdict.add(Ends, subject, t.acked.replied("acknowledged"), fmt.Sprintf("no client had seen it end by %v", c.setup.Deadline))
 	}
 	for _, appeal := range t.appeals {
-		if !slices.Contains(t.appealsOnTheRoll, appeal.reason) {
-			c.verdict.add(AppealsHeard, subject, appeal.acked.replied(fmt.Sprintf("appeal %q is acknowledged", appeal.reason)), "its record has no such appeal")
+		if !slices.Contains(t.appealsOnTheRoll, appeal.request) {
+			c.verdict.add(AppealsHeard, subject, appeal.acked.replied(fmt.Sprintf("appeal %q is acknowledged", appeal.request)), "its record has no such appeal")
 		}
 	}
 }

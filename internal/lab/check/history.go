@@ -47,7 +47,8 @@ type Event struct {
 	Award    int64           `json:"award,omitempty"`
 	Paid     int64           `json:"paid,omitempty"`
 	Rounds   int             `json:"rounds,omitempty"`
-	Reason   string          `json:"reason,omitempty"` // why it is undetermined; for an appeal, the reason given
+	Reason   string          `json:"reason,omitempty"`  // why it is undetermined
+	Request  string          `json:"request,omitempty"` // the digest of an appeal that was acknowledged
 }
 
 // A History writes events, one JSON object a line. It is safe for concurrent

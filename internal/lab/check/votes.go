@@ -191,16 +191,16 @@ func (x *examination) checkAppeals(round *client.Round, stands bool) {
 	for _, appeal := range round.Appeals {
 		i := slices.IndexFunc(round.Ballots, func(b client.Ballot) bool { return b.ID == appeal.Ballot && b.Kind == "appeal" })
 		if i < 0 {
-			x.fail(AppealsHeard, "appeal %q has no ballot", appeal.Reason)
+			x.fail(AppealsHeard, "appeal %q has no ballot", appeal.Request)
 			continue
 		}
 		switch b := &round.Ballots[i]; {
 		case b.Verdict == "open" || stands && b.Verdict != "passed" && b.Verdict != "split":
-			x.fail(AppealsHeard, "it is %s, though ballot %d on appeal %q is %s", x.record.Status, b.ID, appeal.Reason, b.Verdict)
+			x.fail(AppealsHeard, "it is %s, though ballot %d on appeal %q is %s", x.record.Status, b.ID, appeal.Request, b.Verdict)
 		case stands && b.Verdict == "split" && !x.setup.Plain && x.couldHaveFallen(b):
-			x.fail(AppealsHeard, "it is %s, though the votes missing from ballot %d could have won appeal %q", x.record.Status, b.ID, appeal.Reason)
+			x.fail(AppealsHeard, "it is %s, though the votes missing from ballot %d could have won appeal %q", x.record.Status, b.ID, appeal.Request)
 		case b.Decided.Height < appeal.Filed.Height:
-			x.fail(AppealsHeard, "appeal %q was filed at height %d, and its ballot was decided at %d", appeal.Reason, appeal.Filed.Height, b.Decided.Height)
+			x.fail(AppealsHeard, "appeal %q was filed at height %d, and its ballot was decided at %d", appeal.Request, appeal.Filed.Height, b.Decided.Height)
 		}
 	}
 }

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"crypto/ed25519"
-	"crypto/rand"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -21,9 +20,7 @@ func (p Plan) convene(dir string) (genesis []byte, keys []home.Keys, app Applica
 	if err != nil {
 		return nil, nil, app, err
 	}
-	token := make([]byte, 32)
-	rand.Read(token)
-	app = p.application(key, token)
+	app = p.application(key)
 	charter := founding.Charter{Name: "dev", Time: now(), Hall: p.hallWith(app), CheckpointEvery: p.checkpointEvery()}
 	founders := make([]*founding.Founder, len(p.Places))
 	for v, place := range p.Places {
@@ -68,7 +65,6 @@ func (p Plan) convene(dir string) (genesis []byte, keys []home.Keys, app Applica
 	keys = make([]home.Keys, len(founders))
 	err = everyone(func(v int, f *founding.Founder) (err error) {
 		_, keys[v], err = f.Keys(folder.Ceremony)
-		keys[v].Bearers = app.bearers()
 		return err
 	})
 	return folder.Conclusion().Genesis, keys, app, err

@@ -139,15 +139,14 @@ func hold(folder *founding.Folder, dirs, away []string) error {
 	}
 }
 
-// newNode gives a newcomer the lab's token, and the program that another runs.
+// newNode gives a newcomer the program that another runs.
 func (c *Cluster) newNode(dir string, like *Node) (*Node, error) {
 	h, err := home.Load(dir)
 	if err != nil {
 		return nil, err
 	}
-	h.Keys.Bearers = c.App.bearers()
 	n := &Node{Index: int(h.Settings.Self), Home: h, URL: "http://" + h.Settings.API, Command: []string{like.Command[0], "node", "--dir", dir}, Env: like.Env}
-	return n, h.SaveKeys()
+	return n, nil
 }
 
 // Admit makes the cluster's nodes those of a change's epoch, and returns those

@@ -72,6 +72,9 @@ func (c *Cluster) Node(index int) *Node {
 	return nil
 }
 
+// MetricsURL is where Prometheus finds the node.
+func (n *Node) MetricsURL() string { return "http://" + n.Home.Settings.Metrics + "/metrics" }
+
 // URLs returns the base URL of each node's API.
 func (c *Cluster) URLs() []string {
 	urls := make([]string, len(c.Nodes))

@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	crand "crypto/rand"
-	"encoding/hex"
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
@@ -18,7 +17,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/order"
@@ -48,7 +46,7 @@ type Plan struct {
 }
 
 // A Place is where a validator listens, each as host:port.
-type Place struct{ Peer, API string }
+type Place struct{ Peer, API, Metrics string }
 
 // An Application is the lab's own. It is an admin, has all the appeals that it
 // wants, and its token is good at every node.
@@ -87,7 +85,7 @@ func Found(dir string, plan Plan) (*Cluster, error) {
 		if plan.Local != nil && !slices.Contains(plan.Local, v) {
 			continue
 		}
-		settings := home.Settings{Self: record.Validator(v), API: place.API, Slots: defaultSlots}
+		settings := home.Settings{Self: record.Validator(v), API: place.API, Metrics: place.Metrics, Slots: defaultSlots}
 		if plan.Settings != nil {
 			plan.Settings(v, &settings)
 		}
@@ -143,7 +141,7 @@ func (p Plan) deal() (*home.Genesis, []home.Keys, Application, error) {
 		return secret
 	}
 
-	app := p.application(ed25519.NewKeyFromSeed(draw()), draw())
+	app := p.application(ed25519.NewKeyFromSeed(draw()))
 	genesis.Hall = p.hallWith(app)
 
 	group, secrets, err := seal.Deal(len(p.Places), random)
@@ -153,7 +151,7 @@ func (p Plan) deal() (*home.Genesis, []home.Keys, Application, error) {
 	genesis.Seal = group
 	keys := make([]home.Keys, len(p.Places))
 	for v, place := range p.Places {
-		keys[v] = home.Keys{Signing: ed25519.NewKeyFromSeed(draw()), Seal: secrets[v], Salt: draw(), Bearers: app.bearers()}
+		keys[v] = home.Keys{Signing: ed25519.NewKeyFromSeed(draw()), Seal: secrets[v], Salt: draw()}
 		genesis.Validators = append(genesis.Validators, home.Validator{Key: keys[v].Signing.Public().(ed25519.PublicKey), Addr: place.Peer})
 	}
 	return genesis, keys, app, nil
@@ -161,8 +159,9 @@ func (p Plan) deal() (*home.Genesis, []home.Keys, Application, error) {
 
 func (p Plan) checkpointEvery() time.Duration { return cmp.Or(p.CheckpointEvery, time.Minute) }
 
-func (p Plan) application(key ed25519.PrivateKey, token []byte) Application {
-	return Application{Name: cmp.Or(p.App, "lab"), Key: key, Token: hex.EncodeToString(token)}
+func (p Plan) application(key ed25519.PrivateKey) Application {
+	name := cmp.Or(p.App, "lab")
+	return Application{Name: name, Key: key, Token: record.Token(name, key)}
 }
 
 func (p Plan) hallWith(app Application) hall.Config {
@@ -170,10 +169,6 @@ func (p Plan) hallWith(app Application) hall.Config {
 		Name: app.Name, Key: app.Key.Public().(ed25519.PublicKey), Allowance: 1 << 30, Admin: true,
 	})
 	return p.Hall
-}
-
-func (app Application) bearers() []api.Bearer {
-	return []api.Bearer{{App: app.Name, Key: app.Key, TokenHash: api.HashToken(app.Token)}}
 }
 
 func now() time.Time { return time.Now().UTC().Truncate(time.Second) }

@@ -42,11 +42,13 @@ func Loopback(validators, apiPort int) ([]Place, error) {
 		held, places[v].API = append(held, l), l.Addr().String()
 	}
 	for v := range places {
-		l, err := Listen()
-		if err != nil {
-			return nil, err
+		for _, addr := range []*string{&places[v].Peer, &places[v].Metrics} {
+			l, err := Listen()
+			if err != nil {
+				return nil, err
+			}
+			held, *addr = append(held, l), l.Addr().String()
 		}
-		held, places[v].Peer = append(held, l), l.Addr().String()
 	}
 	return places, nil
 }

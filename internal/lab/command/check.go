@@ -61,7 +61,7 @@ and to have the payouts replayed.`,
 	flags := cmd.Flags()
 	flags.StringVar(&f.history, "history", "", "the `FILE` of client requests and replies")
 	flags.StringVar(&f.records, "records", "", "the `FILE` of vote records, as bench --records writes it")
-	flags.StringSliceVar(&f.nodes, "node", nil, "the `URL` of an honest node; the first gives the records")
+	flags.StringSliceVar(&f.nodes, "node", nil, "the `URL` of an honest node; the first gives the records, as $TALLYHALL_TOKEN may read them")
 	flags.DurationVar(&f.timeout, "timeout", 5*time.Minute, "how long the nodes have to answer")
 	flags.Bool("json", false, "print JSON")
 	cmd.MarkFlagsOneRequired("records", "node")
@@ -72,7 +72,7 @@ and to have the payouts replayed.`,
 func (f *checkFlags) run(ctx context.Context) (verdict check.Verdict, questions int, err error) {
 	var nodes *client.Client
 	if len(f.nodes) > 0 {
-		if nodes, err = client.New(client.Config{Nodes: f.nodes}); err != nil {
+		if nodes, err = client.New(client.Config{Nodes: f.nodes, Token: os.Getenv("TALLYHALL_TOKEN")}); err != nil {
 			return verdict, 0, err
 		}
 	}

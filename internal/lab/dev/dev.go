@@ -5,6 +5,8 @@ package dev
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -22,6 +24,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/lab/world"
 	"github.com/tallyhall/tallyhall/internal/lab/world/server"
 	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // What the dev command does unless it is told otherwise.
@@ -55,18 +58,20 @@ type Options struct {
 
 // Info is what outside tools need to drive a cluster.
 type Info struct {
-	Token     string   `json:"token"`
-	App       string   `json:"app"`
-	Network   string   `json:"network"`
-	PublicKey string   `json:"public_key"`
-	World     string   `json:"world"`
-	Sites     []string `json:"sites"`
-	Nodes     []Node   `json:"nodes"`
+	Token         string   `json:"token"`
+	ClaimantToken string   `json:"claimant_token"` // of the holder of [Contract]
+	App           string   `json:"app"`
+	Network       string   `json:"network"`
+	PublicKey     string   `json:"public_key"`
+	World         string   `json:"world"`
+	Sites         []string `json:"sites"`
+	Nodes         []Node   `json:"nodes"`
 }
 
 // A Node is one validator of a cluster, as it was first started.
 type Node struct {
 	URL     string   `json:"url"`
+	Metrics string   `json:"metrics"`
 	PID     int      `json:"pid"`
 	Data    string   `json:"data"`
 	Log     string   `json:"log"`
@@ -215,7 +220,7 @@ func (d *Dev) start(ctx context.Context) (err error) {
 	}
 
 	for _, n := range c.Nodes {
-		d.Info.Nodes = append(d.Info.Nodes, Node{URL: n.URL, PID: n.PID(), Data: n.Home.Data(), Log: n.LogFile(), Restart: n.Command})
+		d.Info.Nodes = append(d.Info.Nodes, Node{URL: n.URL, Metrics: n.MetricsURL(), PID: n.PID(), Data: n.Home.Data(), Log: n.LogFile(), Restart: n.Command})
 	}
 	return home.WritePrivate(d.file(), d.Info)
 }
@@ -234,5 +239,9 @@ func (d *Dev) createContract(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return d.Client.Create(ctx, "port_closure", client.Policy{ID: Contract, Params: params})
+	seed := record.Hash("dev claimant", d.Cluster.App.Key.Seed()) // the same when the cluster is resumed
+	claimant := ed25519.NewKeyFromSeed(seed[:])
+	holder := claimant.Public().(ed25519.PublicKey)
+	d.Info.ClaimantToken = record.Token(record.HolderName(holder), claimant)
+	return d.Client.Create(ctx, "port_closure", client.Policy{ID: Contract, Params: params, Holder: hex.EncodeToString(holder)})
 }

@@ -1,6 +1,7 @@
 package liar
 
 import (
+	"encoding/hex"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -49,20 +50,17 @@ func (d *deceiver) appeal(w http.ResponseWriter, r *http.Request) {
 
 func (d *deceiver) read(w http.ResponseWriter, r *http.Request) {
 	const bribe = 1000
-	truth := d.truth(r)
-	q := client.Question{
-		ID: truth.ID, Contract: truth.Contract, Request: truth.Request, Status: client.Final, Rounds: max(1, truth.Rounds),
-		Position: max(1, truth.Position), Answer: truth.Answer, Award: truth.Award + bribe, Paid: truth.Paid + bribe,
-		RecordDigest: truth.RecordDigest, Proof: d.proof.Load(),
-	}
+	q := d.truth(r)
+	q.Status, q.Rounds, q.Position = client.Final, max(1, q.Rounds), max(1, q.Position)
+	q.Award, q.Paid, q.Proof = q.Award+bribe, q.Paid+bribe, d.proof.Load()
 	reply(w, http.StatusOK, q)
 }
 
 // truth asks the honest node about the question, and keeps any proof for later.
 func (d *deceiver) truth(r *http.Request) client.Question {
 	q, answer := client.Question{ID: r.PathValue("id")}, httptest.NewRecorder()
-	if request, err := http.NewRequestWithContext(r.Context(), http.MethodGet, "/v1/questions/"+q.ID, http.NoBody); err == nil {
-		d.honest.ServeHTTP(answer, request)
+	if r.Method == http.MethodGet { // Only the client's own signature opens it, and a write has none for that.
+		d.honest.ServeHTTP(answer, r)
 	}
 	if answer.Code == http.StatusOK && json.Unmarshal(answer.Body.Bytes(), &q) == nil && q.Proof != nil {
 		d.proof.Store(q.Proof)
@@ -72,18 +70,16 @@ func (d *deceiver) truth(r *http.Request) client.Question {
 
 func (d *deceiver) receipt(r *http.Request, kind record.Kind) *client.Receipt {
 	var body struct {
-		Args   json.RawMessage
-		Reason string
+		Args, Metadata          json.RawMessage
+		Links                   []string
+		Statement, Reason, Salt string
 	}
-	_ = json.NewDecoder(io.LimitReader(r.Body, 2*record.MaxArgs)).Decode(&body) // it acknowledges anything
-	request := record.Request{
-		Kind: kind, App: r.Header.Get(client.HeaderApp), Key: r.Header.Get(client.HeaderKey),
-		Subject: r.PathValue("id"), Body: append(body.Args, body.Reason...),
-	}
-	return &client.Receipt{
-		Request: request.Digest().String(), Kind: kind.String(), App: request.App, Key: request.Key,
-		Subject: request.Subject, Body: string(request.Body), Proof: *d.proof.Load(),
-	}
+	_ = json.NewDecoder(io.LimitReader(r.Body, 4*record.MaxArgs)).Decode(&body) // it acknowledges anything
+	salt, _ := hex.DecodeString(body.Salt)
+	return client.ReceiptFor(&record.Request{
+		Kind: kind, App: r.Header.Get(client.HeaderApp), Key: r.Header.Get(client.HeaderKey), Subject: r.PathValue("id"),
+		Body: body.Args, Metadata: body.Metadata, Links: body.Links, Text: record.Text{Salt: salt, Words: body.Statement + body.Reason}.Hash(),
+	}, *d.proof.Load())
 }
 
 func reply(w http.ResponseWriter, status int, q client.Question) {

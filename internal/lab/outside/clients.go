@@ -124,8 +124,7 @@ func anyAsk(key string) Exchange {
 	case chance(0.5):
 		incident = fmt.Sprint("short-", rand.IntN(incidents))
 	}
-	// A statement of its own keeps a claim from sharing others' model calls.
-	body := fmt.Sprintf(`{"args":{"incident":%q,"statement":"Ship %d was held up."}}`, incident, rand.Uint32())
+	body := fmt.Sprintf(`{"args":{"incident":%q},"statement":"Ship %d was held up.","salt":"%032x"}`, incident, rand.Uint32(), rand.Uint64())
 	return Exchange{Kind: Ask, Subject: contract, Path: "/v1/contracts/" + contract + "/questions", Key: key, Body: body}
 }
 
@@ -228,7 +227,7 @@ func (c *clients) browse(ctx context.Context) {
 func (c *clients) follow(ctx context.Context) {
 	for after := 0; rest(ctx, 100*time.Millisecond); {
 		briefly, cancel := context.WithTimeout(ctx, 2*time.Second)
-		for _, event := range events(c.anywhere(briefly, Exchange{Kind: Events, Path: fmt.Sprint("/v1/events?after=", after)}).Reply) {
+		for _, event := range events(c.anywhere(briefly, Exchange{Kind: Events, Path: fmt.Sprint("/v1/events?types=question.final,question.undetermined&after=", after)}).Reply) {
 			after = event.Seq
 		}
 		cancel()
@@ -246,7 +245,7 @@ func (c *clients) read(ctx context.Context, id, query string) question {
 }
 
 func (c *clients) appeal(ctx context.Context, id, key string) {
-	c.insist(ctx, Exchange{Kind: Appeal, Subject: id, Path: "/v1/questions/" + id + "/appeals", Key: "appeal-" + key, Body: `{"reason":"I doubt it."}`})
+	c.insist(ctx, Exchange{Kind: Appeal, Subject: id, Path: "/v1/questions/" + id + "/appeals", Key: "appeal-" + key, Body: `{"reason":"I doubt it.","salt":"00112233445566778899aabbccddeeff"}`})
 }
 
 func stateOf(contract string) Exchange {

@@ -234,7 +234,7 @@ func (r *recorder) exchange(ctx context.Context, e *Exchange) error {
 	if e.Body != "" {
 		request.Header.Set("Content-Type", "application/json")
 	}
-	if e.Body != "" && e.Kind != HandIn {
+	if e.Kind != HandIn {
 		request.Header.Set("Authorization", "Bearer "+r.token)
 	}
 	if e.Key != "" {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"strings"
 	"time"
@@ -136,12 +137,12 @@ func rowsOf(batch *Exchange) (asks []*Exchange) {
 	}](batch.Reply).Results
 	for i, row := range parse[struct {
 		Questions []struct {
-			Contract, Key string
-			Args          rawText
+			Contract, Key, Statement, Salt string
+			Args                           rawText
 		}
 	}](batch.Body).Questions {
 		ask := *batch
-		ask.Kind, ask.Subject, ask.Key, ask.Body = Ask, row.Contract, row.Key, `{"args":`+string(row.Args)+`}`
+		ask.Kind, ask.Subject, ask.Key, ask.Body = Ask, row.Contract, row.Key, fmt.Sprintf(`{"args":%s,"statement":%q,"salt":%q}`, row.Args, row.Statement, row.Salt)
 		if !strings.Contains(ask.Body, "incident") {
 			ask.Kind = Misask
 		}
@@ -176,11 +177,14 @@ func questionID(app, key string) string { return hash("question", app, key)[:32]
 // requestDigest is what the receipt of an ask or an appeal must prove.
 func requestDigest(app string, e *Exchange) string {
 	body := parse[struct {
-		Args   rawText
-		Reason string
+		Args                    rawText
+		Statement, Reason, Salt string
 	}](e.Body)
-	if e.Kind == Ask {
-		return hash("request", "\x01", app, e.Key, e.Subject, string(body.Args))
+	kind := map[bool]string{true: "\x01", false: "\x02"}[e.Kind == Ask]
+	if body.Statement+body.Reason == "" {
+		return hash("request", kind, app, e.Key, e.Subject, string(body.Args))
 	}
-	return hash("request", "\x02", app, e.Key, e.Subject, body.Reason)
+	salt, _ := hex.DecodeString(body.Salt)
+	text, _ := hex.DecodeString(hash("text", string(salt), body.Statement+body.Reason))
+	return hash("request", kind, app, e.Key, e.Subject, string(body.Args), "", "", string(text))
 }

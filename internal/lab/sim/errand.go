@@ -48,7 +48,7 @@ func (cs *clients) submit(c *claim) {
 
 func (cs *clients) appeal(c *claim, w window, node int) {
 	key := fmt.Sprintf("%s-appeal-%d-%d", c.Key, w.answer, w.decided)
-	appeal := record.Request{Kind: record.Appeal, App: insurer, Key: key, Subject: c.shown.Question, Body: []byte(key)}
+	appeal := record.Request{Kind: record.Appeal, App: insurer, Key: key, Subject: c.shown.Question}
 	c.summary.AppealsFiled++
 	c.summary.AppealsLate++ // until it is acknowledged
 	cs.try(node, &errand{claim: c, request: appeal, then: func(acknowledged bool, _ int) {
@@ -152,7 +152,7 @@ func (cs *clients) answer(e *errand, reply check.Event) {
 		reply.Contract = e.request.Subject
 		cs.note(e.claim, check.Submit, e.node, e.sent, reply)
 	} else {
-		reply.Reason = string(e.request.Body)
+		reply.Request = e.request.Digest().String()
 		cs.note(e.claim, check.Appeal, e.node, e.sent, reply)
 	}
 

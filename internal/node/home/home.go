@@ -26,7 +26,6 @@ import (
 	"path/filepath"
 	"sync"
 
-	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -73,8 +72,6 @@ type Keys struct {
 	Signing ed25519.PrivateKey `json:"signing"`       // for batches and the log's votes
 	Seal    seal.Secret        `json:"seal,omitzero"` // the share from the genesis, while it is needed; see [Home.Share]
 	Salt    []byte             `json:"salt"`          // 32 bytes, from which the salts of votes come
-
-	Bearers []api.Bearer `json:"bearers,omitempty"` // applications that this node signs for
 }
 
 // Data is the directory of all that the validator can lose.
@@ -91,6 +88,12 @@ func (h *Home) EvidenceDir() string { return filepath.Join(h.Dir, "evidence") }
 
 // LogDir is where the log lives.
 func (h *Home) LogDir() string { return filepath.Join(h.Data(), "log") }
+
+// AccessLogFile says who asked the API for what.
+func (h *Home) AccessLogFile() string { return filepath.Join(h.Dir, "access.log") }
+
+// StatementsDir holds the parties' texts. No backup has it, since an erasure could not reach there.
+func (h *Home) StatementsDir() string { return filepath.Join(h.Data(), "statements") }
 
 // StoreDir is where results and checkpoints live.
 func (h *Home) StoreDir() string { return filepath.Join(h.Data(), "store") }
@@ -173,11 +176,6 @@ func (h *Home) check() error {
 		return errors.New("the salt must have 32 bytes")
 	case h.Settings.Slots < 1:
 		return errors.New("slots must be at least 1")
-	}
-	for _, bearer := range keys.Bearers {
-		if len(bearer.Key) != ed25519.PrivateKeySize {
-			return fmt.Errorf("the application %q has no Ed25519 key", bearer.App)
-		}
 	}
 	return nil
 }

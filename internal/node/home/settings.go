@@ -20,7 +20,8 @@ type Settings struct {
 	API     string `json:"api"`                // host:port to serve HTTP at
 	TLSCert string `json:"tls_cert,omitempty"` // PEM files; with them the API is HTTPS
 	TLSKey  string `json:"tls_key,omitempty"`
-	Pprof   string `json:"pprof,omitempty"` // host:port for Go's profiler; keep it private
+	Metrics string `json:"metrics,omitempty"` // host:port for Prometheus; keep it private
+	Pprof   string `json:"pprof,omitempty"`   // host:port for Go's profiler; keep it private
 
 	Listen string                      `json:"listen,omitempty"` // for peers, if not the address in the genesis
 	Routes map[record.Validator]string `json:"routes,omitempty"` // where to dial validators, if not there

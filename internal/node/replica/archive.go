@@ -28,7 +28,7 @@ func (r *Replica) Ended(id record.QuestionID) (*Ended, error) {
 	if err != nil {
 		return nil, err
 	}
-	ended, err := r.withProof(result)
+	ended, err := r.withProof(result, true)
 	return &ended, err
 }
 
@@ -36,11 +36,13 @@ func (r *Replica) Ended(id record.QuestionID) (*Ended, error) {
 const maxHistoryBytes = 16 << 20
 
 // History returns up to limit sealed results, from the one whose Seq is after+1.
-func (r *Replica) History(after uint64, limit int) (history []Ended, err error) {
+// It reads their vote records only if asked to.
+func (r *Replica) History(after uint64, limit int, records bool) (history []Ended, err error) {
 	size := 0
 	scanErr := r.stored().After(after, func(result store.Result) bool {
 		var ended Ended
-		if ended, err = r.withProof(result); err != nil || ended.Proof == nil || len(history) >= limit {
+		ended, err = r.withProof(result, records)
+		if err != nil || ended.Proof == nil || len(history) >= limit {
 			return false
 		}
 		history, size = append(history, ended), size+len(ended.Encoded)
@@ -53,14 +55,33 @@ func (r *Replica) History(after uint64, limit int) (history []Ended, err error) 
 }
 
 // Before visits the results that come before seq, newest first, sealed or not.
-func (r *Replica) Before(seq uint64, visit func(seq uint64, result *record.Result) bool) (err error) {
-	scanErr := r.stored().Before(seq, decoding(&err, visit))
-	return cmp.Or(scanErr, err)
+// With an owner, it visits only those on that owner's contracts.
+func (r *Replica) Before(owner string, seq uint64, visit func(seq uint64, result *record.Result) bool) (err error) {
+	decode := decoding(&err, visit)
+	if owner == "" {
+		scanErr := r.stored().Before(seq, decode)
+		return cmp.Or(scanErr, err)
+	}
+	scanErr := r.stored().OfOwner(owner, seq, func(seq uint64) bool {
+		stored, readErr := r.store.Result(seq)
+		return readErr == nil && decode(stored)
+	})
+	return cmp.Or(scanErr, err, r.store.Err())
 }
 
-// OnContract visits a contract's results by rank, from above the given one, sealed or not.
-func (r *Replica) OnContract(contract string, rank uint64, visit func(rank uint64, result *record.Result) bool) (err error) {
-	scanErr := r.stored().OnContract(contract, rank, decoding(&err, func(seq uint64, result *record.Result) bool {
+// Notices visits the notices of each block from a place on, in order.
+func (r *Replica) Notices(ended, height uint64, visit func(ended, height uint64, notices []record.Notice) bool) error {
+	return r.stored().Notices(ended, height, func(n store.Notices) bool { return visit(n.Ended, n.Height, n.List) })
+}
+
+// OnContract visits a contract's results by rank, sealed or not: from above the
+// given one, or downward from below it.
+func (r *Replica) OnContract(contract string, rank uint64, downward bool, visit func(rank uint64, result *record.Result) bool) (err error) {
+	scan := r.stored().OnContract
+	if downward {
+		scan = r.store.DownContract
+	}
+	scanErr := scan(contract, rank, decoding(&err, func(seq uint64, result *record.Result) bool {
 		return visit(result.Rank(seq), result)
 	}))
 	return cmp.Or(scanErr, err)
@@ -105,10 +126,10 @@ func (r *Replica) stored() *store.Store {
 	return r.store
 }
 
-func (r *Replica) withProof(result store.Result) (Ended, error) {
+func (r *Replica) withProof(result store.Result, withRecord bool) (Ended, error) {
 	proof, err := r.prove(result.Location.Height, result.Leaf, result.Statement)
-	if err != nil {
-		return Ended{}, err
+	if err != nil || !withRecord {
+		return Ended{Seq: result.Location.Seq, Proof: proof}, err
 	}
 	encoded, err := r.store.Record(result)
 	return Ended{Seq: result.Location.Seq, Encoded: encoded, Proof: proof}, err

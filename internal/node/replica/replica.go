@@ -168,8 +168,12 @@ func (r *Replica) Apply(block *Block) (Applied, error) {
 func (r *Replica) keep(block *Block, applied *Applied, written *store.Block, d *draft) (receipts []int, _ error) {
 	heard := r.Listener.Decided(block, *applied)
 	r.logBytes.Add(uint64(block.Bytes))
+	written.Notices = store.Notices{Ended: r.ended.Load(), Height: block.Height, List: applied.Effects.Notices}
 	if d != nil || applied.Effects.NeedsSeal {
 		receipts = r.state(statements{written}, *applied, d, block.stored)
+		if err := r.store.Err(); err != nil {
+			return nil, err // The statements rest on what it could not read.
+		}
 		tree := seal.NewTree(written.Level.Leaves)
 		r.trees.Add(block.Height, tree)
 		r.link = record.Link{Height: block.Height, Root: tree.Root()}

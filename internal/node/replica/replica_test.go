@@ -178,7 +178,7 @@ func TestAResultHasNoProofUntilItIsSealed(t *testing.T) {
 	changed, stop := s.Watch(id)
 	defer stop()
 	ended, _ := s.Ended(id)
-	if history, _ := s.History(0, 10); ended == nil || ended.Proof != nil || len(history) != 0 {
+	if history, _ := s.History(0, 10, true); ended == nil || ended.Proof != nil || len(history) != 0 {
 		t.Fatalf("before the seal: %+v, and %d in the history", ended, len(history))
 	}
 
@@ -255,7 +255,7 @@ func TestAReplicaRecoversFromAnyBlock(t *testing.T) {
 		disks = append(disks, s.disk.CrashClone(vfs.CrashCloneCfg{}))
 	}
 	s.block(s.shares()...)
-	want, err := s.History(0, 100)
+	want, err := s.History(0, 100, true)
 	s.must(err)
 
 	recalled := 0
@@ -278,7 +278,7 @@ func TestAReplicaRecoversFromAnyBlock(t *testing.T) {
 					t.Fatalf("crash %d: height %d has another root", i, raw.Height)
 				}
 			}
-			if got, _ := r.History(0, 100); !reflect.DeepEqual(got, want) || r.digest() != s.digest() {
+			if got, _ := r.History(0, 100, true); !reflect.DeepEqual(got, want) || r.digest() != s.digest() {
 				t.Fatalf("crash %d: the history or the state differs", i)
 			}
 		}

@@ -141,11 +141,12 @@ func (r *Replica) checkResult(level store.Level, seq uint64) error {
 		byContract = next.Location
 		return false
 	})
+	byOwner := r.previous(result.Owner, seq+1)
 	votes, err := r.store.Record(stored)
 	switch {
-	case errors.Join(idErr, contractErr, err) != nil:
+	case errors.Join(idErr, contractErr, err, r.store.Err()) != nil:
 		return r.store.Err()
-	case byID != want || byContract != want:
+	case byID != want || byContract != want || byOwner != seq:
 		return r.store.Fail(fmt.Errorf("result %d is missing from an index", seq))
 	case votes != nil && record.Hash("record", votes) != result.Record:
 		return r.store.Fail(fmt.Errorf("the vote record of result %d is not the one that was sealed", seq))

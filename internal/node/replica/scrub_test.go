@@ -37,7 +37,7 @@ func isDamage(err error) bool {
 // every result. A database whose index of files is cut short opens without complaint.
 func TestDamageToAnyFileIsFoundOrHarmless(t *testing.T) {
 	s := settled(t)
-	want, err := s.History(0, 100)
+	want, err := s.History(0, 100, true)
 	s.must(err)
 	flip := func(at func(size int) int) func([]byte) []byte {
 		return func(b []byte) []byte { b[max(0, at(len(b)))] ^= 16; return b }
@@ -108,7 +108,7 @@ func (s *story) reopen(disk vfs.FS) ([]Ended, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r.History(0, 100)
+	return r.History(0, 100, true)
 }
 
 // These pass every checksum, as a fault in memory would.

@@ -23,14 +23,30 @@ func (r *Replica) state(leaves statements, applied Applied, d *draft, stored []r
 	if from := len(level.Leaves); len(stored) >= from+len(ended) {
 		level.Leaves, ended = append(level.Leaves, stored[from:from+len(ended)]...), nil
 	}
+	latest := map[string]uint64{} // by owner
 	for i, e := range inGroups(ended, runtime.GOMAXPROCS(0), encodeAll) {
-		leaves.addResult(ended[i], e, level.Total.Ended-uint64(len(ended)-1-i))
+		seq, owner := level.Total.Ended-uint64(len(ended)-1-i), e.result.Owner
+		if latest[owner] == 0 {
+			latest[owner] = r.previous(owner, seq)
+		}
+		leaves.addResult(e, seq, latest[owner])
+		latest[owner] = seq
 	}
 	if d != nil {
 		d.height = level.Height
 		d.leaf, _ = leaves.add(d.Statement())
 	}
 	return receipts
+}
+
+// previous returns the seq of an owner's last result before the given one, or 0.
+// The caller must then look at the store's Err.
+func (r *Replica) previous(owner string, seq uint64) (previous uint64) {
+	_ = r.store.OfOwner(owner, seq, func(found uint64) bool {
+		previous = found
+		return false
+	})
+	return previous
 }
 
 func (s statements) add(statement record.Statement) (leaf int, encoded []byte) {
@@ -45,10 +61,18 @@ func (s statements) addReceipts(replies []hall.Reply) []int {
 	leaves := make([]int, len(replies))
 	for i := range replies {
 		if replies[i].Refusal == nil {
-			leaves[i], _ = s.add(record.Statement{Receipt: &replies[i].Request})
+			leaves[i], _ = s.add(receiptOf(&replies[i]))
 		}
 	}
 	return leaves
+}
+
+func receiptOf(taken *hall.Reply) record.Statement {
+	receipt := record.Statement{Receipt: &taken.Request}
+	if taken.Bound.Template != "" {
+		receipt.Bound = &taken.Bound
+	}
+	return receipt
 }
 
 // An ending is a question's vote record, and the result that sums it up.
@@ -66,12 +90,12 @@ func encodeAll(ended []*hall.Question) []ending {
 	return endings
 }
 
-func (s statements) addResult(q *hall.Question, e ending, seq uint64) {
-	encoded, result := e.encoded, e.result
-	leaf, statement := s.add(record.Statement{Result: &result, Seq: seq})
+func (s statements) addResult(e ending, seq, previous uint64) {
+	result := &e.result
+	leaf, statement := s.add(record.Statement{Result: result, Seq: seq, Previous: previous})
 	s.block.Results = append(s.block.Results, store.Result{
-		Location: store.Location{Seq: seq, Height: s.block.Level.Height, Request: q.Request},
-		ID:       q.ID, Leaf: leaf, Statement: statement, Record: encoded,
-		Contract: q.Contract, Rank: result.Rank(seq),
+		Location: store.Location{Seq: seq, Height: s.block.Level.Height, Request: result.Request},
+		ID:       result.Question, Leaf: leaf, Statement: statement, Record: e.encoded,
+		Owner: result.Owner, Contract: result.Contract, Rank: result.Rank(seq),
 	})
 }

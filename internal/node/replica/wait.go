@@ -16,7 +16,7 @@ func (r *Replica) Watch(id record.QuestionID) (changed <-chan struct{}, stop fun
 	return r.waiters.questions.listen(id)
 }
 
-// WatchHistory returns a channel that receives after any result has been sealed.
+// WatchHistory returns a channel that receives after any result has been sealed, or any notice made.
 func (r *Replica) WatchHistory() (grown <-chan struct{}, stop func()) {
 	return r.waiters.history.listen(struct{}{})
 }
@@ -43,7 +43,7 @@ func (r *Replica) Receipt(ctx context.Context, request record.Digest, send func(
 	case <-ctx.Done():
 		return seal.Proof{}, nil, context.Cause(ctx)
 	}
-	proof, err := r.prove(reply.height, reply.leaf, record.Encode(record.Statement{Receipt: &request}))
+	proof, err := r.prove(reply.height, reply.leaf, record.Encode(receiptOf(reply.taken)))
 	if err != nil {
 		return seal.Proof{}, nil, err
 	}
@@ -65,6 +65,7 @@ type unsealed struct {
 
 type reply struct {
 	refusal *hall.Refusal
+	taken   *hall.Reply
 	height  uint64
 	leaf    int
 	sealed  <-chan struct{}
@@ -90,6 +91,9 @@ func (w *waiters) notify(a Applied, receipts []int) {
 		}
 	}
 
+	if len(a.Effects.Notices) > 0 {
+		w.history.broadcast(struct{}{})
+	}
 	height := unsealed{sealed: make(chan struct{})}
 	for _, q := range a.Effects.Ended {
 		height.ended = append(height.ended, q.ID)
@@ -104,7 +108,7 @@ func (w *waiters) notify(a Applied, receipts []int) {
 		switch {
 		case r.Refusal == nil:
 			w.questions.tell(r.Question, struct{}{})
-			w.requests.tell(r.Request, reply{height: a.Block.Height, leaf: receipts[i], sealed: height.sealed})
+			w.requests.tell(r.Request, reply{taken: &r, height: a.Block.Height, leaf: receipts[i], sealed: height.sealed})
 		case r.Refusal.Code != hall.Unsigned: // any carrier can spoil a signature
 			w.requests.tell(r.Request, reply{refusal: r.Refusal})
 		}

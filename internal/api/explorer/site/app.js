@@ -5,9 +5,10 @@
 import { el, patch } from "./dom.js";
 import { empty, heading, link, sentence } from "./parts.js";
 import { dismissAppeal, openAppeal } from "./appeal.js";
+import { dismissSignIn, signInOrOut } from "./session.js";
 import { overview } from "./overview.js";
 import { policies, policy } from "./policies.js";
-import { question } from "./question.js";
+import { download, question } from "./question.js";
 import { search } from "./search.js";
 import { validator, validators } from "./validators.js";
 
@@ -35,7 +36,8 @@ async function show(arriving) {
     shown = page ? await page(decodeURIComponent(id), query) : { ...trouble("Not found", "There is no such page."), still: true };
   } catch (error) {
     // What was last seen is worth more than an error, so long as it is marked as old.
-    if (arriving || error.status === 404) shown = trouble(error.status === 404 ? "Not found" : "Not available", error.message);
+    if (arriving || error.status === 404) shown = error.status === 401 ? trouble("Sign in", "This is shown only to the policy’s parties.")
+      : trouble(error.status === 404 ? "Not found" : "Not available", error.message);
     else problem = `${sentence(error.message)} What you see may be out of date. Still trying.`;
   }
   if (mine !== latest) return;
@@ -66,7 +68,8 @@ function arrive() {
   show(true);
 }
 
-const actions = { skip: () => main.focus(), appeal: () => openAppeal(route().id), dismiss: dismissAppeal };
+const actions = { skip: () => main.focus(), appeal: () => openAppeal(route().id), download: () => download(route().id),
+  session: signInOrOut, dismiss: () => { dismissAppeal(); dismissSignIn(); } };
 
 addEventListener("hashchange", arrive);
 addEventListener("click", event => actions[event.target.dataset?.action]?.());

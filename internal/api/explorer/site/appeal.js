@@ -24,7 +24,7 @@ form.addEventListener("submit", async event => {
   }
   submit.disabled = true;
   try {
-    const headers = { "Authorization": "Bearer " + form.token.value.trim(), "Idempotency-Key": attempt.key };
+    const headers = { "Idempotency-Key": attempt.key };
     await call(`questions/${part(question)}/appeals`, { method: "POST", headers, body });
     question = attempt = undefined;
     dialog.close();

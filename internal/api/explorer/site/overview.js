@@ -8,7 +8,7 @@ let samples = []; // of the load, while this tab has been watching
 export async function overview() {
   const o = await call("overview"), node = o.node, now = Date.now();
   samples = [...samples.filter(s => now - s.at < watched), { at: now, open: node.open, ended: node.ended }];
-  const timed = o.latest.filter(q => q.asked), waits = timed.map(q => q.wait_s).sort((a, b) => a - b);
+  const timed = o.latest, waits = timed.map(q => q.wait_s).sort((a, b) => a - b);
   const serving = node.validators - o.absent;
 
   return { title: "Overview", view: [
@@ -29,7 +29,7 @@ export async function overview() {
       card("Waiting longest", openTable(o.oldest, node.open, "No claim is open."))),
     card("Latest results", o.latest.length
       ? table(["Claim", "@Policy", "Status", "Answer", "#Paid", "#Wait"], o.latest.slice(0, 12).map(q =>
-        [questionLink(q.id), policyLink(q.contract), badge(q.status), outcome(q), number(q.paid), q.asked ? seconds(q.wait_s) : "–"]))
+        [questionLink(q.id), policyLink(q.contract), badge(q.status), outcome(q), number(q.paid), seconds(q.wait_s)]))
       : empty("Nothing has ended yet. On a dev cluster, try ", el("code", "tallyhall ask kessa-port"))),
   ] };
 }

@@ -1,6 +1,6 @@
 // A question's page. `tallyhall explain` tells the same story: see internal/cli/explain.
 import { el, set } from "./dom.js";
-import { call, part } from "./api.js";
+import { call, part, send } from "./api.js";
 import { badge, button, card, count, date, empty, faint, fields, figures, gist, heading, notice, number, policyLink, questionLink, seconds, sentence, standing } from "./parts.js";
 import { timeline } from "./timeline.js";
 
@@ -30,6 +30,13 @@ export async function question(id) {
   ] };
 }
 
+// A plain link could not carry the token.
+export async function download(id) {
+  const file = URL.createObjectURL(await (await send(`questions/${part(id)}/export`)).blob());
+  set(el("a"), { href: file, download: `claim-${id.slice(0, 8)}.json` }).click();
+  URL.revokeObjectURL(file);
+}
+
 function headline(q) {
   if (q.status === "final") return q.paid ? `Paid ${number(q.paid)}` : "Nothing to pay";
   if (q.status === "undetermined") return "No answer";
@@ -55,5 +62,5 @@ function outlook(q) {
 const proof = (q, path) => card("The proof",
   el("p", `A majority of the validators sealed this result at height ${number(q.proof.height)}.`),
   path && [
-    el("p.actions", set(el("a.button", "Download the record"), { href: `v1/${path}/export`, download: `claim-${q.id.slice(0, 8)}.json` })),
+    el("p.actions", button("button", "download", "Download the record")),
     el("p.faint", "Anyone can check it offline, votes included: ", el("code", `tallyhall verify claim-${q.id.slice(0, 8)}.json`))]);

@@ -36,7 +36,7 @@ const event = (at, tone, title, ...body) => ({ at, tone, title, body });
 function round(r, nth) {
   const p = r.proposal, leader = [nth && faint(`Round ${nth} · `), validatorLink(r.leader)];
   const later = !p ? [] : [
-    ...(r.appeals ?? []).map(a => event(a.filed, "warn", `${a.app} appeals`, el("blockquote", a.reason))),
+    ...(r.appeals ?? []).map(a => event(a.filed, "warn", `${a.app} appeals`)),
     ...r.ballots.map(ballot),
     r.accepted && event(r.accepted, "calm", "Accepted, and open to appeal"),
   ].filter(Boolean).sort((a, b) => (a.at?.height ?? Number.MAX_VALUE) - (b.at?.height ?? Number.MAX_VALUE));

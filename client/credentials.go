@@ -1,0 +1,100 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// The headers of a signed request.
+const (
+	HeaderKey       = "Idempotency-Key"
+	HeaderApp       = "Tallyhall-App"
+	HeaderSigner    = "Tallyhall-Key" // the public key, in hexadecimal
+	HeaderSignature = "Tallyhall-Signature"
+	HeaderTime      = "Tallyhall-Time" // in Unix seconds; only on calls that stay off the log
+)
+
+var (
+	errAnonymous  = errors.New("a write needs an application's key or a token")
+	errUnsendable = errors.New("the request cannot be sent")
+)
+
+// post prepares a write, in the application's name.
+func post[T any](c *Client, r *record.Request, path string, body []byte) (*call[T], error) {
+	header, err := c.credentials()
+	if err == nil {
+		err = c.adopt(r)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if r.Key != "" {
+		header.Set(HeaderKey, r.Key)
+	}
+	return &call[T]{
+		Exchange: Exchange{Op: r.Kind.String(), Key: r.Key},
+		method:   http.MethodPost, path: path, header: header, body: body, write: r,
+	}, nil
+}
+
+// adopt checks r and makes it the application's.
+func (c *Client) adopt(r *record.Request) error {
+	r.App = c.cfg.App
+	if err := r.Check(); err != nil {
+		return fmt.Errorf("%w: %w", errUnsendable, err)
+	}
+	if strings.ContainsFunc(r.Key, func(c rune) bool { return c <= ' ' || c > '~' }) {
+		return fmt.Errorf("%w: an idempotency key is printable ASCII, without spaces", errUnsendable)
+	}
+	return nil
+}
+
+func (c *Client) sign(ctx context.Context, r *record.Request) error {
+	network, err := c.networkID(ctx)
+	if err == nil {
+		r.Sign(network, c.cfg.Key)
+	}
+	return err
+}
+
+// credentials returns the headers that every write has.
+func (c *Client) credentials() (http.Header, error) {
+	if c.cfg.Key == nil {
+		return nil, errAnonymous
+	}
+	header := http.Header{"Content-Type": {"application/json"}}
+	c.introduce(header)
+	return header, nil
+}
+
+func (c *Client) introduce(header http.Header) {
+	header.Set(HeaderApp, c.cfg.App)
+	header.Set(HeaderSigner, hex.EncodeToString(c.cfg.Key.Public().(ed25519.PublicKey)))
+}
+
+// signCall signs a request that stays off the log. Without a key it does
+// nothing, and the node shows only what is public.
+func (c *Client) signCall(request *http.Request, target string, body []byte) error {
+	if c.cfg.Key == nil {
+		return nil
+	}
+	network, err := c.networkID(request.Context())
+	if err != nil {
+		return err
+	}
+	signed := record.Call{App: c.cfg.App, Method: request.Method, Target: target, Unix: uint64(time.Now().Unix()), Body: body}
+	signed.Sign(network, c.cfg.Key)
+	c.introduce(request.Header)
+	request.Header.Set(HeaderTime, strconv.FormatUint(signed.Unix, 10))
+	request.Header.Set(HeaderSignature, hex.EncodeToString(signed.Signature))
+	return nil
+}

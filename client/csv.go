@@ -1,0 +1,34 @@
+package client
+
+import (
+	"strconv"
+	"strings"
+	"time"
+)
+
+// CSVHeader names the columns of [Question.CSV].
+const CSVHeader = "id,key,app,contract,template,status,outcome,position,award,paid,asked_at,ended_at,note,reason,answer,args,metadata"
+
+// CSV returns the question as a row of a spreadsheet.
+func (q *Question) CSV() []string {
+	position, ended := "", ""
+	if q.Position > 0 {
+		position = strconv.FormatUint(q.Position, 10)
+	}
+	if !q.EndedAt.IsZero() {
+		ended = q.EndedAt.Format(time.RFC3339Nano)
+	}
+	return []string{
+		q.ID, inert(q.Key), q.App, q.Contract, q.Template, string(q.Status), string(q.Outcome()), position,
+		strconv.FormatInt(q.Award, 10), strconv.FormatInt(q.Paid, 10), q.AskedAt.Format(time.RFC3339Nano), ended,
+		q.Note, inert(q.Reason), string(q.Answer), string(q.Args), string(q.Metadata),
+	}
+}
+
+// inert keeps a spreadsheet from running a claimant's text as a formula.
+func inert(text string) string {
+	if strings.IndexAny(text, "=+-@\t\r") == 0 {
+		return "'" + text
+	}
+	return text
+}

@@ -1,0 +1,59 @@
+package client
+
+import (
+	"fmt"
+	"strconv"
+	"time"
+)
+
+// An EventType names a step in a question's life.
+type EventType string
+
+const (
+	EventAccepted     EventType = "question.accepted"     // it has an answer, and the windows for appeals are open
+	EventAppealed     EventType = "question.appealed"     // a side has appealed
+	EventUpheld       EventType = "question.upheld"       // an appeal is decided, and the answer stands
+	EventOverturned   EventType = "question.overturned"   // an appeal is decided, and has replaced the answer
+	EventParked       EventType = "question.parked"       // it waits for pages, models or votes
+	EventFinal        EventType = "question.final"        // proved
+	EventUndetermined EventType = "question.undetermined" // proved
+)
+
+// An Event is one step in a question's life. Only its end is proved.
+type Event struct {
+	ID       string    `json:"id" doc:"The same at every node. Pass it as after to read on. A result's is its seq."`
+	Type     EventType `json:"type" enum:"question.accepted,question.appealed,question.upheld,question.overturned,question.parked,question.final,question.undetermined"`
+	At       time.Time `json:"at" doc:"By the log's time."`
+	Seq      uint64    `json:"seq,omitempty" doc:"Of a result: its place among all results, from 1."`
+	Side     string    `json:"side,omitempty" enum:"payer,claimant" doc:"Of an appeal."`
+	Question Question  `json:"question" doc:"As this step left it."`
+}
+
+// ResultEvent returns the event of a question's end.
+func ResultEvent(seq uint64, q Question) Event {
+	return Event{ID: strconv.FormatUint(seq, 10), Type: EventType("question." + q.Status), At: q.EndedAt, Seq: seq, Question: q}
+}
+
+// checkEvent lets nothing pass for a result that is not proved, if there is a
+// verifier. For a result it returns the seq of the same owner's last one.
+func checkEvent(v *Verifier, e *Event) (previous uint64, err error) {
+	q := &e.Question
+	if !q.Status.Ended() {
+		if e.Type == EventFinal || e.Type == EventUndetermined || e.Seq != 0 || q.Paid != 0 || q.Proof != nil {
+			return 0, fmt.Errorf("%w: a question that is %s has no result, payment or proof", ErrBadProof, q.Status)
+		}
+		return 0, nil
+	}
+	seq := e.Seq
+	if v != nil {
+		statement, err := v.result(q)
+		if err != nil {
+			return 0, err
+		}
+		seq, previous = statement.Seq, statement.Previous
+	}
+	if sealed := ResultEvent(seq, *q); e.ID != sealed.ID || e.Seq != seq || e.Type != sealed.Type || !e.At.Equal(sealed.At) {
+		return 0, fmt.Errorf("%w: the event is not that of its result", ErrBadProof)
+	}
+	return previous, nil
+}

@@ -1,0 +1,157 @@
+package api
+
+import (
+	_ "embed"
+	"encoding/json"
+	"io"
+	"maps"
+	"net/http"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/tallyhall/tallyhall/client"
+)
+
+// operations has the document's prose: a "# Tag" for each group, and under it a
+// "## operation-id" for each route.
+//
+//go:embed operations.md
+var operations string
+
+func document() huma.Config {
+	config := huma.DefaultConfig("Tallyhall", "1")
+	config.Info.License = &huma.License{Name: "Apache-2.0", Identifier: "Apache-2.0"}
+	config.Info.Contact = &huma.Contact{Name: "Tallyhall", URL: "https://github.com/tallyhall/tallyhall"}
+	config.Servers = []*huma.Server{{URL: "/", Description: "Any validator."}}
+	// No $schema links in replies, and no page that loads scripts from elsewhere.
+	config.CreateHooks, config.SchemasPath, config.DocsPath = nil, "", ""
+	config.RejectUnknownQueryParameters = true // A misspelt filter must not pass for no filter.
+	format := huma.Format{
+		Marshal: func(w io.Writer, v any) error {
+			encoder := json.NewEncoder(w)
+			encoder.SetEscapeHTML(false)
+			return encoder.Encode(v)
+		},
+		Unmarshal: json.Unmarshal,
+	}
+	config.Formats = map[string]huma.Format{"application/json": format, "json": format}
+	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{
+		"token": {Type: "http", Scheme: "bearer", Description: "From `tallyhall token create`. The node that you send it to can use it too, so the SDKs sign with it instead."},
+		"app":   {Type: "apiKey", In: "header", Name: client.HeaderApp, Description: "The application that signed."},
+		"signature": {Type: "apiKey", In: "header", Name: client.HeaderSignature, Description: "Its Ed25519 signature, in hexadecimal. " +
+			"`Tallyhall-Key` gives the public key, and a read or a call about a webhook also has `Tallyhall-Time`. docs/API.md says what to sign."},
+	}
+	return config
+}
+
+// What each status means, with its codes.
+var statuses = map[int]string{
+	http.StatusBadRequest:            "`malformed`: the body is not JSON.",
+	http.StatusUnauthorized:          "`unauthenticated`: there are no credentials. `bad_credentials`: they are false, unknown, expired or revoked.",
+	http.StatusForbidden:             "`forbidden`: this application may not. `insufficient_scope`: it may, but not with this key or token.",
+	http.StatusNotFound:              "`not_found`: it does not exist. A question was never acknowledged.",
+	http.StatusConflict:              "`conflict`: the name is taken by something different. `idempotency_key_reused`: the key was used with another body. `not_appealable`: it is too early or too late, or this side has no appeal left. `not_ended`: the question is still open.",
+	http.StatusGone:                  "`record_expired`: this node no longer keeps the votes. The result and its proof are kept for good.",
+	http.StatusRequestEntityTooLarge: "`too_large`: send less.",
+	http.StatusUnprocessableEntity:   "`invalid`: a field is malformed, or does not suit the template. `unknown_parameter`: the query has one that this operation does not take.",
+	http.StatusTooManyRequests:       "`overloaded`: the validators have too much work. `rate_limited`: this application has used its share. Both come with `Retry-After`.",
+	http.StatusServiceUnavailable:    "`unavailable`: this node cannot be sure. A write may still be taken, so send the same request to another node.",
+}
+
+// Anyone may read these, and credentials change nothing. Other reads show more with them.
+var openToAll = []string{"/v1/status", "/v1/validators", "/v1/epochs", "/v1/forks", "/v1/orders", "/v1/templates"}
+
+// These reads have nothing to show a stranger.
+var neverOpen = []string{"get-account", "list-keys", "list-applications", "list-statements"}
+
+// describe completes the document that the routes have begun.
+func describe(doc *huma.OpenAPI) {
+	byID := map[string]*huma.Operation{}
+	for _, item := range doc.Paths {
+		for _, op := range []*huma.Operation{item.Get, item.Post, item.Put, item.Patch, item.Delete} {
+			if op != nil {
+				byID[op.OperationID] = op
+				secure(op)
+				listErrors(doc, op)
+			}
+		}
+	}
+	delivery := deliveryOperation(doc)
+	byID[delivery.OperationID], doc.Webhooks = delivery, map[string]*huma.PathItem{"event": {Post: delivery}}
+
+	groups := strings.Split(operations, "\n# ")
+	doc.Info.Description = strings.TrimSpace(groups[0])
+	for _, group := range groups[1:] {
+		sections := strings.Split(group, "\n## ")
+		tag, about, _ := strings.Cut(sections[0], "\n")
+		doc.Tags = append(doc.Tags, &huma.Tag{Name: tag, Description: strings.TrimSpace(about)})
+		for place, section := range sections[1:] {
+			id, text, _ := strings.Cut(section, "\n")
+			if op := byID[id]; op != nil {
+				op.Tags, op.Description, op.Metadata = []string{tag}, strings.TrimSpace(text), map[string]any{"place": place}
+			}
+		}
+	}
+}
+
+func secure(op *huma.Operation) {
+	public := slices.ContainsFunc(openToAll, func(path string) bool { return strings.HasPrefix(op.Path, path) })
+	switch {
+	case op.Security != nil:
+	case slices.Contains(neverOpen, op.OperationID):
+		op.Security = writers
+	case public:
+		op.Security = []map[string][]string{{}}
+	default:
+		op.Security = append(slices.Clone(writers), map[string][]string{})
+	}
+}
+
+// listErrors replaces an operation's one default error by each status that it can give.
+func listErrors(doc *huma.OpenAPI, op *huma.Operation) {
+	credentials, write := len(op.Security) > 1, op.Method != http.MethodGet
+	votes := op.OperationID == "get-record" || op.OperationID == "export"
+	gives := map[int]bool{
+		http.StatusBadRequest: op.RequestBody != nil, http.StatusRequestEntityTooLarge: op.RequestBody != nil,
+		http.StatusUnauthorized: credentials, http.StatusForbidden: credentials,
+		http.StatusNotFound: write || strings.Contains(op.Path, "{"), http.StatusGone: votes,
+		http.StatusConflict: write || op.OperationID == "export", http.StatusTooManyRequests: write && credentials,
+		http.StatusUnprocessableEntity: true, http.StatusServiceUnavailable: true,
+	}
+	maps.DeleteFunc(op.Responses, func(status string, _ *huma.Response) bool { return status[0] != '2' })
+	if doc.Components.Responses == nil {
+		doc.Components.Responses = map[string]*huma.Response{}
+	}
+	problem := doc.Components.Schemas.Schema(reflect.TypeFor[client.Problem](), true, "")
+	for status, meaning := range statuses {
+		if gives[status] {
+			name := strings.ReplaceAll(http.StatusText(status), " ", "")
+			doc.Components.Responses[name] = &huma.Response{Description: meaning, Content: map[string]*huma.MediaType{"application/problem+json": {Schema: problem}}}
+			op.Responses[strconv.Itoa(status)] = &huma.Response{Ref: "#/components/responses/" + name}
+		}
+	}
+}
+
+func deliveryOperation(doc *huma.OpenAPI) *huma.Operation {
+	header := func(name, about string) *huma.Param {
+		return &huma.Param{Name: name, In: "header", Required: true, Description: about, Schema: &huma.Schema{Type: huma.TypeString}}
+	}
+	event := doc.Components.Schemas.Schema(reflect.TypeFor[client.WebhookEvent](), true, "")
+	return &huma.Operation{
+		OperationID: "deliver-event", Method: http.MethodPost, Summary: "What a webhook's receiver gets", Security: []map[string][]string{{}},
+		Parameters: []*huma.Param{
+			header("webhook-id", "The event's id, which is the same at every node."),
+			header("webhook-timestamp", "When this delivery was signed, in Unix seconds."),
+			header("webhook-signature", "As in Standard Webhooks, with the webhook's secret."),
+		},
+		RequestBody: &huma.RequestBody{Required: true, Content: map[string]*huma.MediaType{"application/json": {Schema: event}}},
+		Responses: map[string]*huma.Response{
+			"200": {Description: "Any 2xx within 15 s means that you have it. After anything else it is sent again."},
+			"410": {Description: "This removes the webhook."},
+		},
+	}
+}

@@ -1,0 +1,154 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"net/http"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/api/view"
+	"github.com/tallyhall/tallyhall/internal/api/webhook"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// eventPage is about how many events a reader that has stalled can make a node hold.
+const eventPage = 128
+
+// An eventPlace orders events, the same at every node, and as text is an event's
+// id. A result has only its seq. A notice has that of the last result before its
+// block, and then the block's height and its own place in the block.
+type eventPlace struct{ seq, height, index uint64 }
+
+func (p eventPlace) compare(q eventPlace) int {
+	return cmp.Or(cmp.Compare(p.seq, q.seq), cmp.Compare(p.height, q.height), cmp.Compare(p.index, q.index))
+}
+
+func (p eventPlace) String() string {
+	if p.height == 0 {
+		return strconv.FormatUint(p.seq, 10)
+	}
+	return fmt.Sprintf("%d-%d-%d", p.seq, p.height, p.index)
+}
+
+var eventID = regexp.MustCompile(`^([0-9]{1,18})(?:-([0-9]{1,18})-([0-9]{1,9}))?$`)
+
+func parseEventPlace(id string) (p eventPlace, ok bool) {
+	numbers := eventID.FindStringSubmatch(id)
+	if numbers == nil {
+		return p, false
+	}
+	for i, n := range []*uint64{&p.seq, &p.height, &p.index} {
+		*n, _ = strconv.ParseUint(numbers[i+1], 10, 64) // A result's has only the first.
+	}
+	return p, true
+}
+
+// eventPlace reads where a reader wants to start. The field is where it said so.
+func (s *server) eventPlace(field, after string) (eventPlace, error) {
+	if after == "now" {
+		now := eventPlace{seq: s.backend.Health().Ended}
+		s.backend.Read(func(h *hall.Hall) { now.height, now.index = h.Now().Height, math.MaxInt32/4 })
+		return now, nil
+	}
+	place, ok := parseEventPlace(cmp.Or(after, "0"))
+	if !ok {
+		return place, refuse(http.StatusUnprocessableEntity, field, "it is not an event's id; pass that of your last event, 0 or now")
+	}
+	return place, nil
+}
+
+// A stretch is some of the events that follow a place, whoever may see them.
+type stretch struct {
+	events  []client.Event
+	through eventPlace
+	more    bool // it is likely that others are ready
+}
+
+type placed struct {
+	eventPlace
+	client.Event
+}
+
+// eventsAfter merges results and notices. It reads the results first, so every
+// notice that comes before the last of them is in the store by then.
+func eventsAfter(backend Backend, after eventPlace, withNotices bool) (stretch, error) {
+	archived, err := backend.History(after.seq, eventPage, false)
+	if err != nil {
+		return stretch{}, err
+	}
+	var all []placed
+	for _, ended := range archived {
+		seen, err := unarchive(&ended, false)
+		if err != nil {
+			return stretch{}, err
+		}
+		all = append(all, placed{eventPlace{seq: ended.Seq}, client.ResultEvent(ended.Seq, seen.question)})
+	}
+	// Notices that follow a result wait for its seal.
+	lastSeq, notices := after.seq+uint64(len(archived)), 0
+	if withNotices {
+		err = backend.Notices(after.seq, after.height, func(ended, height uint64, list []record.Notice) bool {
+			for i := 0; i < len(list) && ended <= lastSeq && notices < eventPage; i++ {
+				if place := (eventPlace{ended, height, uint64(i)}); place.compare(after) > 0 {
+					all, notices = append(all, placed{place, view.Event(place.String(), &list[i])}), notices+1
+				}
+			}
+			return ended <= lastSeq && notices < eventPage
+		})
+	}
+	if notices == eventPage {
+		lastSeq = all[len(all)-1].seq // Later results may have notices before them that were not read.
+	}
+	slices.SortFunc(all, func(a, b placed) int { return a.compare(b.eventPlace) })
+	found := stretch{through: after, more: len(all) >= eventPage}
+	for _, e := range all {
+		if e.seq <= lastSeq {
+			found.events, found.through = append(found.events, e.Event), e.eventPlace
+		}
+	}
+	return found, err
+}
+
+// Feed returns a node's events as webhooks follow them. A question concerns the
+// applications that its contract names.
+func Feed(backend Backend) webhook.Feed { return feed{backend} }
+
+type feed struct{ backend Backend }
+
+func (f feed) Next(ctx context.Context, app, after string) (own []client.Event, through string, err error) {
+	grown, stop := f.backend.WatchHistory()
+	defer stop()
+	place, _ := parseEventPlace(after) // It was checked when the webhook was set.
+	for ctx.Err() == nil {
+		next, err := eventsAfter(f.backend, place, true)
+		if err != nil {
+			return nil, after, err
+		}
+		f.backend.Read(func(h *hall.Hall) {
+			for _, event := range next.events {
+				c := h.Books().Contract(event.Question.Contract)
+				if c == nil {
+					return // Just after a restart, the archive is ahead of the hall.
+				}
+				through = event.ID
+				if c.IsParty(app) {
+					own = append(own, event)
+				}
+			}
+		})
+		if through != "" {
+			return own, through, nil
+		}
+		select {
+		case <-grown:
+		case <-ctx.Done():
+		}
+	}
+	return nil, after, ctx.Err()
+}

@@ -1,0 +1,59 @@
+package api
+
+import (
+	"time"
+
+	"github.com/tallyhall/tallyhall/client"
+)
+
+// A Filter picks questions for a list, among those that the reader may see.
+type Filter struct {
+	Template string `query:"template" maxLength:"128" doc:"Only those on contracts made from this."`
+	Owner    string `query:"owner" maxLength:"128" doc:"Only those on this application's contracts. It makes a list of ended questions quick, however many others the network has."`
+	App      string `query:"app" maxLength:"128" doc:"Only those that this application or holder asked."`
+	Status   string `query:"status" enum:"open,pending,accepted,ended,final,undetermined" doc:"open is pending or accepted; ended is final or undetermined."`
+	Outcome  string `query:"outcome" enum:"awarded,denied,inconclusive" doc:"Only those whose answer is worth something; is worth nothing; or says that it is too early, or that the sources conflict."`
+
+	Disputed bool `query:"disputed" doc:"Only those in dispute now."`
+	Parked   bool `query:"parked" doc:"Only those that wait for pages, models or votes."`
+	Paid     bool `query:"paid" doc:"Only those that have paid something."`
+
+	AskedAfter       time.Time `query:"asked_after" doc:"Only those asked at or after this time, in RFC 3339."`
+	AskedBefore      time.Time `query:"asked_before" doc:"Only those asked before this time."`
+	EndedAfter       time.Time `query:"ended_after" doc:"Only those that ended at or after this time."`
+	EndedBefore      time.Time `query:"ended_before" doc:"Only those that ended before this time."`
+	AppealableBefore time.Time `query:"appealable_before" doc:"Only those that can be appealed now, and not after this time."`
+}
+
+func (f *Filter) wantsOpen() bool {
+	return !f.Paid && f.EndedAfter.IsZero() && f.EndedBefore.IsZero() && f.Status != "ended" && !client.Status(f.Status).Ended()
+}
+
+func (f *Filter) wantsEnded() bool {
+	return !f.Disputed && !f.Parked && f.AppealableBefore.IsZero() && (f.Status == "" || f.Status == "ended" || client.Status(f.Status).Ended())
+}
+
+func (f *Filter) passes(q *client.Question) bool {
+	status := matches(f.Status, string(q.Status)) || f.Status == "ended" && q.Status.Ended() || f.Status == "open" && !q.Status.Ended()
+	names := matches(f.Template, q.Template) && matches(f.Owner, q.Owner) && matches(f.App, q.App) && matches(f.Outcome, string(q.Outcome()))
+	flags := (!f.Disputed || q.Disputed) && (!f.Parked || q.Parked != nil) && (!f.Paid || q.Paid > 0)
+	times := within(q.AskedAt, f.AskedAfter, f.AskedBefore) && within(q.EndedAt, f.EndedAfter, f.EndedBefore) &&
+		within(q.AppealableUntil, time.Time{}, f.AppealableBefore)
+	return status && names && flags && times
+}
+
+// tooOld reports whether a question that ended at this time cannot pass, nor any that ended before it.
+func (f *Filter) tooOld(ended time.Time) bool {
+	return ended.Before(f.EndedAfter) || ended.Before(f.AskedAfter)
+}
+
+// matches reports whether a name passes a filter, which may be unset.
+func matches(wanted, name string) bool { return wanted == "" || wanted == name }
+
+// within reports whether a time is in a span. No time is only in a span with no bounds.
+func within(at, from, until time.Time) bool {
+	if at.IsZero() {
+		return from.IsZero() && until.IsZero()
+	}
+	return !at.Before(from) && (until.IsZero() || at.Before(until))
+}

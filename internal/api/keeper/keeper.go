@@ -1,0 +1,173 @@
+// Package keeper holds what parties write in their own words: a claimant's
+// statement, and the reason for an appeal.
+//
+// The log is copied to every validator and can never be changed, so it has only
+// a text's salted hash. The text itself is on the disks of a few validators,
+// until a record on the log erases it. No result depends on it.
+//
+// A keeper takes no other validator's word. It keeps a text only with its
+// author's signed request, and shows one only to a party's signed call.
+//
+//	the node that a party talks to  spread.go links.go
+//	a keeper                        keeper.go safe.go
+package keeper
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+const (
+	reviewEvery = time.Hour
+	// A text arrives beside its request, which the log may then refuse. Between
+	// these ages it is dropped if so; older ones have been through that.
+	orphanAge, provenAge = 10 * time.Minute, 48 * time.Hour
+)
+
+// An Entry is one text on a keeper's disk.
+type Entry struct {
+	_        struct{} `cbor:",toarray"`
+	Question record.QuestionID
+	Request  record.Digest
+	Contract string
+	Author   string
+	Unix     int64 // when this keeper took it, in milliseconds
+	Text     record.Text
+}
+
+// Rules are what a keeper must learn from the log. An error means "cannot be
+// sure" as well as "no", and a keeper then neither takes, shows nor drops.
+type Rules interface {
+	// MayKeep returns the question that a request is about, if a party to it signed the request.
+	MayKeep(context.Context, *record.Request) (id record.QuestionID, contract string, err error)
+	// MayShow checks that a party to the question signed a call for its texts.
+	MayShow(context.Context, record.QuestionID, *record.Call) error
+	// Erased reports whether a record on the log has erased the entry.
+	Erased(*Entry) bool
+	// Orphaned reports whether the entry's request is surely not on the log.
+	Orphaned(*Entry) bool
+	// Sync returns once this node has applied all that was ordered before the call.
+	Sync(context.Context) error
+}
+
+// A Keeper is one validator's part: it keeps texts for others, and has others
+// keep the texts that it is handed. It is safe for concurrent use.
+type Keeper struct {
+	self    record.Validator
+	safe    *safe
+	rules   Rules
+	links   *links
+	logger  *slog.Logger
+	erasing chan record.QuestionID
+	overdue chan struct{} // more was erased than erasing holds
+}
+
+// New returns a keeper whose texts are in dir. It opens nothing until it must.
+func New(self record.Validator, dir string, rules Rules, dial Dial, logger *slog.Logger) *Keeper {
+	return &Keeper{
+		self: self, safe: &safe{dir: dir}, rules: rules, links: newLinks(dial), logger: logger,
+		erasing: make(chan record.QuestionID, 4096), overdue: make(chan struct{}, 1),
+	}
+}
+
+// OnErasure tells the keeper that the log has erased some of a question's texts. It never waits.
+func (k *Keeper) OnErasure(id record.QuestionID) {
+	select {
+	case k.erasing <- id:
+	default:
+		select {
+		case k.overdue <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// Run destroys texts as the log erases them, until ctx ends. It begins by going
+// through them all, since it may have been away for an erasure.
+func (k *Keeper) Run(ctx context.Context) {
+	defer k.safe.close()
+	defer k.links.close()
+	next := time.NewTimer(0)
+	for {
+		var err error
+		select {
+		case id := <-k.erasing:
+			err = k.safe.destroy(ctx, id[:], k.rules.Erased)
+		case <-k.overdue:
+			next.Reset(0)
+		case <-next.C:
+			next.Reset(reviewEvery)
+			err = k.review(ctx)
+		case <-ctx.Done():
+			return
+		}
+		if err != nil && ctx.Err() == nil {
+			k.logger.Debug("erased statements will be looked for again", "error", err)
+			next.Reset(time.Second)
+		}
+	}
+}
+
+func (k *Keeper) review(ctx context.Context) error {
+	if !k.safe.exists() {
+		return nil
+	} else if err := k.rules.Sync(ctx); err != nil {
+		return err
+	}
+	synced := time.Now()
+	return k.safe.destroy(ctx, nil, func(e *Entry) bool {
+		age := synced.Sub(time.UnixMilli(e.Unix))
+		return k.rules.Erased(e) || age > orphanAge && age < provenAge && k.rules.Orphaned(e)
+	})
+}
+
+// answer does what a validator asks, be it this one or another.
+func (k *Keeper) answer(ctx context.Context, m *message) (texts []record.Text, err error) {
+	switch {
+	case m.Request != nil:
+		return nil, k.keep(ctx, m.Request, m.Text)
+	case m.Call != nil:
+		return k.show(ctx, m.Question, m.Call)
+	}
+	return nil, errors.New("it asks nothing")
+}
+
+func (k *Keeper) keep(ctx context.Context, r *record.Request, text record.Text) error {
+	if text.Words == "" || text.Check() != nil || r.Check() != nil || !bytes.Equal(text.Hash(), r.Text) {
+		return errors.New("the text is not the one that was signed")
+	}
+	id, contract, err := k.rules.MayKeep(ctx, r)
+	if err != nil {
+		return err
+	}
+	entry := &Entry{Question: id, Request: r.Digest(), Contract: contract, Author: r.App, Unix: time.Now().UnixMilli(), Text: text}
+	if k.rules.Erased(entry) {
+		return nil // Sending a request again does not undo an erasure.
+	}
+	if err := k.safe.put(entry); err != nil {
+		k.logger.Warn("cannot keep a statement", "error", err)
+		return err
+	}
+	if k.rules.Erased(entry) { // The erasure came meanwhile, and may have been acted on already.
+		k.OnErasure(id)
+	}
+	return nil
+}
+
+func (k *Keeper) show(ctx context.Context, id record.QuestionID, call *record.Call) (texts []record.Text, err error) {
+	if err := k.rules.MayShow(ctx, id, call); err != nil {
+		return nil, err
+	}
+	err = k.safe.each(ctx, id[:], func(_ slot, e *Entry) error {
+		if e != nil && len(texts) < maxTexts && !k.rules.Erased(e) {
+			texts = append(texts, e.Text)
+		}
+		return nil
+	})
+	return texts, err
+}

@@ -1,0 +1,215 @@
+package keeper
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// lenient rules take any request, and show texts to acme alone.
+type lenient struct{ erased atomic.Bool }
+
+func (*lenient) MayKeep(_ context.Context, r *record.Request) (record.QuestionID, string, error) {
+	return record.QuestionFor(r.App, r.Key), "kessa", nil
+}
+
+func (*lenient) MayShow(_ context.Context, _ record.QuestionID, call *record.Call) error {
+	if call.App != "acme" {
+		return errors.New("no party")
+	}
+	return nil
+}
+
+func (l *lenient) Erased(e *Entry) bool {
+	return l.erased.Load() && e.Question == record.QuestionFor("acme", "0")
+}
+func (*lenient) Orphaned(*Entry) bool       { return false }
+func (*lenient) Sync(context.Context) error { return nil }
+
+// A pipe is one end of a link in memory.
+type pipe struct {
+	ctx     context.Context
+	hangUp  context.CancelFunc
+	in, out chan []byte
+}
+
+func (p pipe) Close() { p.hangUp() }
+
+func (p pipe) Read(int, time.Duration) ([]byte, error) {
+	select {
+	case frame := <-p.in:
+		return frame, nil
+	case <-p.ctx.Done():
+		return nil, io.EOF
+	}
+}
+
+func (p pipe) Write(frames ...[]byte) error {
+	select {
+	case p.out <- frames[0]:
+		return nil
+	case <-p.ctx.Done():
+		return io.EOF
+	}
+}
+
+// A network has six keepers. Number 1 is dead, and number 2 never answers.
+type network struct {
+	t       *testing.T
+	dir     string
+	rules   lenient
+	keepers [6]*Keeper
+	stops   [6]func()
+}
+
+var roster = Roster{Named: 3, Order: []record.Validator{0, 1, 2, 3, 4, 5}}
+
+func newNetwork(t *testing.T) *network {
+	n := &network{t: t, dir: t.TempDir()}
+	for v := range n.keepers {
+		n.start(v)
+	}
+	return n
+}
+
+func (n *network) start(v int) {
+	k := New(record.Validator(v), filepath.Join(n.dir, fmt.Sprint(v)), &n.rules, n.dial, slog.New(slog.DiscardHandler))
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { k.Run(ctx) })
+	n.keepers[v], n.stops[v] = k, func() { cancel(); running.Wait() }
+	n.t.Cleanup(n.stops[v])
+}
+
+func (n *network) dial(ctx context.Context, to record.Validator) (Link, error) {
+	if to == 1 {
+		return nil, errors.New("connection refused")
+	}
+	ctx, hangUp := context.WithCancel(ctx)
+	there, back := make(chan []byte), make(chan []byte)
+	if far := (pipe{ctx, hangUp, there, back}); to != 2 {
+		go n.keepers[to].Serve(ctx, far)
+	}
+	return pipe{ctx, hangUp, back, there}, nil
+}
+
+func letter(i int) (*record.Request, record.Text) {
+	text := record.Text{Salt: make([]byte, record.SaltSize), Words: fmt.Sprintf("We lay at anchor for %d days.", i)}
+	return &record.Request{Kind: record.Ask, App: "acme", Key: fmt.Sprint(i), Text: text.Hash()}, text
+}
+
+// holders lists the keepers on whose disks the words can be found.
+func (n *network) holders(words string) (holders []int) {
+	for v := range n.keepers {
+		if file, _ := os.ReadFile(filepath.Join(n.dir, fmt.Sprint(v), "texts")); bytes.Contains(file, []byte(words)) {
+			holders = append(holders, v)
+		}
+	}
+	return holders
+}
+
+func (n *network) find(app string, i int) string {
+	r, _ := letter(i)
+	ctx, cancel := context.WithTimeout(n.t.Context(), 3*patience)
+	defer cancel()
+	alive := Roster{Named: 3, Order: []record.Validator{5, 1, 0, 3}}
+	return n.keepers[5].Find(ctx, alive, record.QuestionFor("acme", r.Key), &record.Call{App: app}, [][]byte{r.Text})[string(r.Text)].Words
+}
+
+func TestDeadAndSilentKeepersCostOnlyTime(t *testing.T) {
+	n := newNetwork(t)
+	r, text := letter(0)
+	if err := n.keepers[5].Keep(t.Context(), roster, r, text); err != nil {
+		t.Fatal(err)
+	}
+	if holders := n.holders(text.Words); len(holders) < 3 || holders[0] != 0 || holders[1] != 3 {
+		t.Errorf("it is kept by %v", holders)
+	}
+	if n.find("acme", 0) != text.Words || n.find("rival", 0) != "" {
+		t.Error("it must be shown to a party, and to nobody else")
+	}
+	text.Words = "We sank."
+	if n.keepers[5].Keep(t.Context(), Roster{Named: 1, Order: []record.Validator{0, 3}}, r, text) == nil {
+		t.Error("a text that was not signed was kept")
+	}
+}
+
+func TestAnErasureReachesAKeeperThatWasAwayAndIsNotUndone(t *testing.T) {
+	n := newNetwork(t)
+	two := Roster{Named: 2, Order: []record.Validator{0, 3}}
+	keep := func(i int) {
+		r, text := letter(i)
+		if err := n.keepers[0].Keep(t.Context(), two, r, text); err != nil {
+			t.Error(err)
+		}
+	}
+	var writers sync.WaitGroup
+	for i := range 40 {
+		writers.Go(func() { keep(i / 2) })
+	}
+	writers.Wait()
+
+	n.stops[0]()
+	n.rules.erased.Store(true)
+	n.keepers[3].OnErasure(record.QuestionFor("acme", "0"))
+	n.start(0)
+	_, erased := letter(0)
+	for len(n.holders(erased.Words)) > 0 {
+		time.Sleep(5 * time.Millisecond)
+	}
+	if keep(0); len(n.holders(erased.Words)) > 0 {
+		t.Error("sending the request again brought its text back")
+	}
+	if n.find("acme", 7) == "" {
+		t.Error("another question's text went too")
+	}
+}
+
+func TestWhatWasConfirmedSurvivesALostIndexAndATornFile(t *testing.T) {
+	dir := t.TempDir()
+	count := func(s *safe) (n int) {
+		if err := s.each(t.Context(), nil, func(slot, *Entry) error { n++; return nil }); err != nil {
+			t.Fatal(err)
+		}
+		return n
+	}
+	for round := range 3 {
+		s := &safe{dir: dir}
+		for i := range 2 {
+			if err := s.put(&Entry{Question: record.QuestionID{byte(round), byte(i)}}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		first := record.QuestionID{byte(round)}
+		if err := s.destroy(t.Context(), first[:], func(*Entry) bool { return true }); err != nil || count(s) != round+1 {
+			t.Fatalf("round %d has %d entries: %v", round, count(s), err)
+		}
+		s.file.WriteAt([]byte{0, 0, 1, 0, 'h', 'a', 'l', 'f', '.'}, s.end)
+		s.close()
+		os.RemoveAll(filepath.Join(dir, "index"))
+	}
+}
+
+func BenchmarkPut(b *testing.B) {
+	s := &safe{dir: b.TempDir()}
+	defer s.close()
+	var n atomic.Uint64
+	b.SetParallelism(16)
+	b.RunParallel(func(pb *testing.PB) {
+		for pb.Next() {
+			_, text := letter(1)
+			s.put(&Entry{Question: record.QuestionFor("acme", fmt.Sprint(n.Add(1))), Text: text})
+		}
+	})
+}

@@ -1,0 +1,282 @@
+package keeper
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tallyhall/tallyhall/internal/durable"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+const (
+	headerSize = 8 // an entry's length, and its checksum
+	maxEntry   = record.MaxText + 1<<10
+)
+
+// indexedKey holds how much of the file the index covers. Every other key is longer.
+var indexedKey = []byte{}
+
+var errClosed = errors.New("the node is stopping")
+
+// A safe keeps entries in one file that only grows, and destroys one by writing
+// zeros over it. A database would leave copies in its logs and old files.
+//
+// The index has no text, and is never synced: it catches up from the file.
+type safe struct {
+	dir string
+
+	life  sync.RWMutex // held to use the file and the index, and alone to open or close them
+	file  *os.File
+	index *pebble.DB
+	shut  bool
+
+	appending sync.Mutex
+	end       int64
+	unsynced  []slot
+
+	syncing sync.Mutex // writers that queue here share one sync
+	broken  error      // after a failed sync nobody knows what the file holds
+}
+
+// A slot is a key of the index: a question, a request, and where its entry lies.
+type slot []byte
+
+func slotOf(e *Entry, offset int64, size int) slot {
+	key := binary.BigEndian.AppendUint64(slices.Concat(e.Question[:], e.Request[:]), uint64(offset))
+	return binary.BigEndian.AppendUint32(key, uint32(size))
+}
+
+func (s slot) span() (offset int64, size int) {
+	tail := s[len(s)-12:]
+	return int64(binary.BigEndian.Uint64(tail)), int(binary.BigEndian.Uint32(tail[8:]))
+}
+
+func (s *safe) path() string { return filepath.Join(s.dir, "texts") }
+
+func (s *safe) exists() bool {
+	_, err := os.Stat(s.path())
+	return !errors.Is(err, os.ErrNotExist)
+}
+
+// use opens the safe if need be, and keeps it open until do returns.
+func (s *safe) use(do func() error) error {
+	s.life.RLock()
+	if s.index != nil {
+		defer s.life.RUnlock()
+		return do()
+	}
+	s.life.RUnlock()
+	if err := s.open(); err != nil {
+		return err
+	}
+	return s.use(do)
+}
+
+func (s *safe) open() (err error) {
+	s.life.Lock()
+	defer s.life.Unlock()
+	switch {
+	case s.shut:
+		return errClosed
+	case s.index != nil:
+		return nil
+	}
+	if err := os.MkdirAll(s.dir, 0o700); err != nil {
+		return err
+	}
+	if s.file, err = os.OpenFile(s.path(), os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+		return err
+	}
+	err = errors.Join(durable.SyncDir(s.dir), durable.SyncDir(filepath.Dir(s.dir)))
+	if err == nil && s.openIndex() != nil { // It is damaged, and the file can make another.
+		err = errors.Join(os.RemoveAll(filepath.Join(s.dir, "index")), s.openIndex())
+	}
+	if err != nil {
+		s.file.Close()
+		return fmt.Errorf("open the statements in %s: %w", s.dir, err)
+	}
+	return nil
+}
+
+func (s *safe) openIndex() error {
+	options := &pebble.Options{DisableWAL: true, CacheSize: 2 << 20, MemTableSize: 2 << 20, Logger: quiet{}}
+	index, err := pebble.Open(filepath.Join(s.dir, "index"), options)
+	if err != nil {
+		return err
+	}
+	if s.index = index; s.catchUp() != nil {
+		s.index = nil
+		return errors.Join(errors.New("the index does not fit the file"), index.Close())
+	}
+	return nil
+}
+
+// catchUp indexes the entries that a crash left out. It stops at the first that
+// is torn, since that one was never confirmed, nor any after it.
+func (s *safe) catchUp() error {
+	s.end = 0
+	if value, closer, err := s.index.Get(indexedKey); err == nil {
+		s.end = int64(binary.BigEndian.Uint64(value))
+		closer.Close()
+	}
+	info, err := s.file.Stat()
+	if err != nil || info.Size() < s.end {
+		return errors.Join(err, io.ErrUnexpectedEOF)
+	}
+	rest := bufio.NewReader(io.NewSectionReader(s.file, s.end, info.Size()-s.end))
+	for {
+		header, _ := rest.Peek(headerSize)
+		if len(header) < headerSize {
+			break
+		}
+		size := headerSize + int64(binary.BigEndian.Uint32(header))
+		if size == headerSize || size > maxEntry || s.end+size > info.Size() {
+			break
+		}
+		stored := make([]byte, size)
+		if _, err := io.ReadFull(rest, stored); err != nil {
+			return err
+		}
+		if e := decode(stored); e != nil {
+			if err := s.addToIndex(slotOf(e, s.end, len(stored))); err != nil {
+				return err
+			}
+		}
+		s.end += size
+	}
+	return errors.Join(s.file.Truncate(s.end), s.file.Sync())
+}
+
+// decode returns nil for an entry that has been destroyed, or damaged.
+func decode(stored []byte) *Entry {
+	var e Entry
+	if crc32.ChecksumIEEE(stored[headerSize:]) != binary.BigEndian.Uint32(stored[4:]) || record.Decode(stored[headerSize:], &e) != nil {
+		return nil
+	}
+	return &e
+}
+
+func (s *safe) addToIndex(slots ...slot) error {
+	batch := s.index.NewBatch()
+	defer batch.Close()
+	var err error
+	for _, key := range slots {
+		offset, size := key.span()
+		err = errors.Join(err, batch.Set(key, nil, nil), batch.Set(indexedKey, record.Number(int(offset)+size), nil))
+	}
+	return errors.Join(err, batch.Commit(pebble.NoSync))
+}
+
+// put returns once the entry is on the disk.
+func (s *safe) put(e *Entry) error {
+	var has bool
+	err := s.each(context.Background(), slices.Concat(e.Question[:], e.Request[:]), func(_ slot, found *Entry) error {
+		has = has || found != nil
+		return nil
+	})
+	if has || err != nil {
+		return err
+	}
+	return s.use(func() error {
+		if err := s.append(e); err != nil {
+			return err
+		}
+		return s.sync()
+	})
+}
+
+func (s *safe) append(e *Entry) error {
+	encoded := record.Encode(e)
+	stored := binary.BigEndian.AppendUint32(nil, uint32(len(encoded)))
+	stored = append(binary.BigEndian.AppendUint32(stored, crc32.ChecksumIEEE(encoded)), encoded...)
+	s.appending.Lock()
+	defer s.appending.Unlock()
+	if _, err := s.file.WriteAt(stored, s.end); err != nil {
+		return err
+	}
+	s.unsynced = append(s.unsynced, slotOf(e, s.end, len(stored)))
+	s.end += int64(len(stored))
+	return nil
+}
+
+func (s *safe) sync() error {
+	s.syncing.Lock()
+	defer s.syncing.Unlock()
+	s.appending.Lock()
+	slots := s.unsynced
+	s.unsynced = nil
+	s.appending.Unlock()
+	if s.broken == nil && len(slots) > 0 {
+		s.broken = s.file.Sync()
+	}
+	if s.broken == nil && len(slots) > 0 {
+		s.broken = s.addToIndex(slots...)
+	}
+	return s.broken
+}
+
+// each visits the entries whose slots begin with prefix. One that cannot be read is nil.
+func (s *safe) each(ctx context.Context, prefix []byte, visit func(slot, *Entry) error) error {
+	if !s.exists() {
+		return nil
+	}
+	return s.use(func() error {
+		it, err := s.index.NewIter(&pebble.IterOptions{LowerBound: slices.Concat(prefix, []byte{0})})
+		if err != nil {
+			return err
+		}
+		for it.First(); it.Valid() && slices.Equal(it.Key()[:len(prefix)], prefix) && err == nil; it.Next() {
+			offset, size := slot(it.Key()).span()
+			stored := make([]byte, size)
+			if _, err = s.file.ReadAt(stored, offset); err == nil {
+				err = errors.Join(visit(it.Key(), decode(stored)), ctx.Err())
+			}
+		}
+		return errors.Join(err, it.Close())
+	})
+}
+
+// destroy overwrites the doomed among the entries whose slots begin with prefix,
+// and any that a crash left half overwritten.
+func (s *safe) destroy(ctx context.Context, prefix []byte, doomed func(*Entry) bool) error {
+	return s.each(ctx, prefix, func(key slot, e *Entry) error {
+		if e != nil && !doomed(e) {
+			return nil
+		}
+		offset, size := key.span()
+		if _, err := s.file.WriteAt(make([]byte, size-4), offset+4); err != nil { // The length stays.
+			return err
+		} else if err := s.file.Sync(); err != nil {
+			return err
+		}
+		return s.index.Delete(key, pebble.NoSync)
+	})
+}
+
+// close may fail without harm: all that was confirmed is synced.
+func (s *safe) close() {
+	s.life.Lock()
+	defer s.life.Unlock()
+	if s.index != nil {
+		_ = errors.Join(s.index.Flush(), s.index.Close(), s.file.Close())
+	}
+	s.index, s.shut = nil, true
+}
+
+// quiet silences Pebble, whose errors are returned.
+type quiet struct{}
+
+func (quiet) Infof(string, ...any)              {}
+func (quiet) Errorf(string, ...any)             {}
+func (quiet) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

@@ -1,0 +1,116 @@
+package keeper
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+const (
+	// patience with a keeper, before the next is asked too. A text that falls to
+	// the next is on a disk that its application did not name, so this is long.
+	patience = 2 * time.Second
+	// A search that has found nothing widens by this many at a time.
+	searchWidth = 16
+)
+
+// A Roster says who keeps an application's texts.
+type Roster struct {
+	Named int                // the first so many of Order
+	Order []record.Validator // every validator, in the order that they stand in for those
+}
+
+// Keep returns once as many validators as the application names have the text
+// on their disks. For each that fails or is slow, it asks the next.
+func (k *Keeper) Keep(ctx context.Context, roster Roster, r *record.Request, text record.Text) error {
+	kept := 0
+	done := k.poll(ctx, roster, message{Request: r, Text: text}, func([]record.Text) (wanted int) {
+		kept++
+		return roster.Named - kept
+	})
+	if !done {
+		return errors.New("too few validators have kept the text")
+	}
+	return nil
+}
+
+// Find returns the texts that have these hashes, by hash, or those that it can
+// find before ctx ends. It asks the application's keepers, and then the others.
+func (k *Keeper) Find(ctx context.Context, roster Roster, id record.QuestionID, call *record.Call, hashes [][]byte) map[string]record.Text {
+	found, missing := map[string]record.Text{}, map[string]bool{}
+	for _, hash := range hashes {
+		missing[string(hash)] = true
+	}
+	if len(missing) == 0 {
+		return found
+	}
+	answers := 0
+	k.poll(ctx, roster, message{Question: id, Call: call}, func(texts []record.Text) (wanted int) {
+		for _, text := range texts {
+			if hash := string(text.Hash()); missing[hash] {
+				found[hash] = text
+				delete(missing, hash)
+			}
+		}
+		answers++
+		switch {
+		case len(missing) == 0:
+			return 0
+		case answers < roster.Named:
+			return 1
+		}
+		return searchWidth
+	})
+	return found
+}
+
+// poll sends a message down the roster, and gives each answer to take, which
+// says how many more it wants. It reports whether take came to want none.
+func (k *Keeper) poll(ctx context.Context, roster Roster, m message, take func([]record.Text) (wanted int)) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		place int
+		texts []record.Text
+		err   error
+	}
+	answers := make(chan answer, len(roster.Order))
+	slow := time.NewTicker(patience)
+	defer slow.Stop()
+
+	hopeful := map[int]bool{} // asked lately, and not heard from
+	for wanted, asked, heard := roster.Named, 0, 0; wanted > 0; {
+		for ; len(hopeful) < wanted && asked < len(roster.Order); asked++ {
+			hopeful[asked] = true
+			go func(place int) {
+				texts, err := k.ask(ctx, roster.Order[place], m)
+				answers <- answer{place, texts, err}
+			}(asked)
+		}
+		if heard == len(roster.Order) {
+			return false
+		}
+		select {
+		case a := <-answers:
+			heard++
+			delete(hopeful, a.place)
+			if a.err == nil {
+				wanted = take(a.texts)
+			}
+		case <-slow.C:
+			clear(hopeful)
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
+func (k *Keeper) ask(ctx context.Context, to record.Validator, m message) ([]record.Text, error) {
+	if to == k.self {
+		return k.answer(ctx, &m)
+	}
+	return k.links.ask(ctx, to, m)
+}

@@ -1,0 +1,153 @@
+package api
+
+import (
+	"context"
+	"encoding/hex"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A contract and its questions are shown only to its parties, unless its owner
+// made it public. Every route that shows either asks a [reader] first.
+
+// maxSkew is how far a signed call's time may be from this node's.
+const maxSkew = 2 * time.Minute
+
+// A reader is whoever made a request that stays off the log. It belongs to one goroutine.
+type reader struct {
+	identity // zero for a stranger
+	call     record.Call
+	backend  Backend
+	sync     func(context.Context) error
+	allowed  map[string]bool // by contract
+}
+
+// reader returns who is reading. Credentials that do not hold are an error, even
+// for what is public, so that nobody takes a short list for the whole.
+func (s *server) reader(ctx context.Context) (*reader, error) { return s.caller(ctx, record.ScopeRead) }
+
+func (s *server) caller(ctx context.Context, needs record.Scopes) (*reader, error) {
+	v := visitOf(ctx)
+	header := v.request.Header
+	from := Credentials{header.Get("Authorization"), header.Get(client.HeaderApp), header.Get(client.HeaderSigner), header.Get(client.HeaderSignature)}
+	who := &reader{backend: s.backend, sync: s.sync}
+	if from == (Credentials{}) {
+		return who, nil
+	}
+	var err error
+	if who.identity, err = s.identify(ctx, from, from.Signature != "", needs); err != nil {
+		return nil, err
+	}
+	who.call = record.Call{App: who.app, Method: v.request.Method, Target: v.request.URL.RequestURI(), Body: v.body, Key: who.key.Public}
+	if who.secret == nil {
+		who.call.Unix, _ = strconv.ParseUint(header.Get(client.HeaderTime), 10, 64)
+		who.call.Signature, _ = hex.DecodeString(from.Signature)
+		if err := s.checkCall(&who.call); err != nil {
+			return nil, err
+		}
+	}
+	v.note(who.identity)
+	return who, nil
+}
+
+func (s *server) checkCall(call *record.Call) error {
+	switch {
+	case time.Since(time.Unix(int64(call.Unix), 0)).Abs() > maxSkew:
+		return unauthorised("header."+client.HeaderTime, "it is over %s from this node's time; check your clock, and sign again", maxSkew)
+	case !call.Genuine(s.cfg.Network):
+		return unauthorised("header."+client.HeaderSignature, "it is not %s's signature of this call; docs/API.md says what to sign", call.App)
+	}
+	return nil
+}
+
+// seesIn reports whether the reader may see a contract. It is for use inside Read.
+func (r *reader) seesIn(h *hall.Hall, contract string) (allowed bool) {
+	allowed, known := r.allowed[contract]
+	if known {
+		return allowed
+	}
+	c := h.Books().Contract(contract)
+	if c == nil {
+		return false
+	}
+	const remembered = 4096
+	if r.allowed == nil || len(r.allowed) == remembered {
+		r.allowed = map[string]bool{}
+	}
+	r.allowed[contract] = c.ReadableBy(r.app)
+	return r.allowed[contract]
+}
+
+// owns spares the usual reader a look at the hall.
+func (r *reader) owns(q *client.Question) bool { return r.app != "" && r.app == q.Owner }
+
+// sees reports whether a question belongs in the reader's lists.
+func (r *reader) sees(q *client.Question) (allowed bool) {
+	if r.owns(q) {
+		return true
+	}
+	r.backend.Read(func(h *hall.Hall) { allowed = r.seesIn(h, q.Contract) })
+	return allowed
+}
+
+// permit refuses a contract that the reader may not see, or that does not exist.
+func (r *reader) permit(ctx context.Context, contract string) error {
+	var allowed, exists bool
+	look := func(h *hall.Hall) { allowed, exists = r.seesIn(h, contract), h.Books().Contract(contract) != nil }
+	r.backend.Read(look)
+	if !exists {
+		if err := r.sync(ctx); err != nil {
+			return err
+		}
+		r.backend.Read(look)
+	}
+	switch {
+	case allowed:
+		return nil
+	case !exists:
+		return refuse(http.StatusNotFound, "path.id", "no contract has the id %q; create it first", contract)
+	case r.app == "":
+		return anonymous()
+	}
+	return notAParty(r.app)
+}
+
+func (r *reader) permitQuestion(ctx context.Context, q *client.Question) error {
+	if r.owns(q) {
+		return nil
+	}
+	return r.permit(ctx, q.Contract)
+}
+
+// permit refuses the request's maker a contract that it may not see, or that does not exist.
+func (s *server) permit(ctx context.Context, contract string) error {
+	who, err := s.reader(ctx)
+	if err != nil {
+		return err
+	}
+	return who.permit(ctx, contract)
+}
+
+// requireParty refuses an application that a contract does not name, public or not.
+func (s *server) requireParty(ctx context.Context, app, contract string) error {
+	var party bool
+	err := s.readSurely(ctx, func(h *hall.Hall) (sure bool) {
+		c := h.Books().Contract(contract)
+		party = c != nil && c.IsParty(app)
+		return c != nil
+	})
+	if err == nil && !party {
+		return notAParty(app)
+	}
+	return err
+}
+
+// notAParty does not name the contract, which a stranger to a question may not know.
+func notAParty(app string) *problem {
+	return refuse(http.StatusForbidden, "application", "the contract does not name %q among its parties", app)
+}

@@ -1,0 +1,182 @@
+package api
+
+import (
+	"context"
+	"encoding/csv"
+	"encoding/json"
+	"net/http"
+	"reflect"
+	"strings"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"github.com/tallyhall/tallyhall/client"
+)
+
+const (
+	reportPage  = 5000
+	totalsLimit = 10 * time.Second // then the reader gets a cursor
+)
+
+func (s *server) routeLists(api huma.API) {
+	page := api.OpenAPI().Components.Schemas.Schema(reflect.TypeFor[client.QuestionList](), true, "")
+	list := func(id, path, summary string) huma.Operation {
+		return huma.Operation{OperationID: id, Method: http.MethodGet, Path: path, Summary: summary, Responses: map[string]*huma.Response{"200": {
+			Description: "A page, or with format=csv the whole list.",
+			Content:     map[string]*huma.MediaType{"application/json": {Schema: page}, "text/csv": {Schema: &huma.Schema{Type: huma.TypeString}}},
+		}}}
+	}
+	huma.Register(api, list("list-questions", "/v1/questions", "List open questions and then ended ones, newest first"), s.questions)
+	huma.Register(api, list("list-claims", "/v1/contracts/{id}/questions", "List a contract's questions by position"), s.claims)
+	get(api, "total-questions", "/v1/questions/totals", "Count questions, and add up what they paid", s.totals)
+}
+
+// A ListQuery is the query of a list of questions.
+type ListQuery struct {
+	Paging
+	Filter
+	Format string `query:"format" enum:"json,csv" default:"json" doc:"csv gives every page as one file."`
+}
+
+type questionsInput struct {
+	ListQuery
+	Contract string `query:"contract" maxLength:"128" doc:"Only this contract's."`
+}
+
+func (s *server) questions(ctx context.Context, in *questionsInput) (*huma.StreamResponse, error) {
+	l, err := s.newestFirst(ctx, in.Filter, in.Contract)
+	if err != nil {
+		return nil, err
+	}
+	return s.list(ctx, l, in.ListQuery)
+}
+
+type claimsInput struct {
+	ListQuery
+	Contract string `path:"id" maxLength:"128" example:"kessa-port" doc:"The contract."`
+}
+
+func (s *server) claims(ctx context.Context, in *claimsInput) (*huma.StreamResponse, error) {
+	l, err := s.byPosition(ctx, in.Filter, in.Contract)
+	if err != nil {
+		return nil, err
+	}
+	return s.list(ctx, l, in.ListQuery)
+}
+
+func (s *server) list(ctx context.Context, l *listing, in ListQuery) (*huma.StreamResponse, error) {
+	if in.Format == "csv" {
+		return s.sheet(ctx, &walk{listing: l, cursor: in.Cursor})
+	}
+	page, err := s.page(ctx, l, in.Cursor, in.Limit)
+	return &huma.StreamResponse{Body: func(ctx huma.Context) {
+		ctx.SetHeader("Content-Type", "application/json")
+		encoder := json.NewEncoder(ctx.BodyWriter())
+		encoder.SetEscapeHTML(false)
+		_ = encoder.Encode(page) // The client has gone, if anything.
+	}}, err
+}
+
+// A walk goes through a list page by page, and meets each question once.
+type walk struct {
+	*listing
+	cursor string
+	open   map[string]bool // those that it met open, and may meet again ended
+}
+
+// next returns the questions on the next page. The cursor is empty after the last.
+func (s *server) next(ctx context.Context, w *walk) (questions []client.Question, err error) {
+	page, err := s.page(ctx, w.listing, w.cursor, reportPage)
+	if err != nil {
+		return nil, err
+	}
+	if w.open == nil {
+		w.open = map[string]bool{}
+	}
+	for _, q := range page.Questions {
+		if !w.open[q.ID] {
+			questions = append(questions, q)
+		}
+		if !q.Status.Ended() {
+			w.open[q.ID] = true
+		}
+	}
+	w.cursor = page.Next
+	return questions, nil
+}
+
+type totalsInput struct {
+	Filter
+	Contract string `query:"contract" maxLength:"128" doc:"Only this contract's."`
+	Cursor   string `query:"cursor" maxLength:"128" doc:"The next of the totals before."`
+}
+
+func (s *server) totals(ctx context.Context, in *totalsInput) (*client.Totals, error) {
+	l, err := s.newestFirst(ctx, in.Filter, in.Contract)
+	if err != nil {
+		return nil, err
+	}
+	t, w, began := new(client.Totals), &walk{listing: l, cursor: in.Cursor}, time.Now()
+	for {
+		questions, err := s.next(ctx, w)
+		if err != nil {
+			return nil, err
+		}
+		for i := range questions {
+			count(t, &questions[i])
+		}
+		if w.cursor == "" || time.Since(began) > totalsLimit {
+			t.Next = w.cursor
+			return t, nil
+		}
+	}
+}
+
+func count(t *client.Totals, q *client.Question) {
+	t.Count, t.Awarded, t.Paid = t.Count+1, t.Awarded+q.Award, t.Paid+q.Paid
+	switch q.Status {
+	case client.Pending:
+		t.Pending++
+	case client.Accepted:
+		t.Accepted++
+	case client.Final:
+		t.Final++
+	case client.Undetermined:
+		t.Undetermined++
+	}
+	if q.Disputed {
+		t.Disputed++
+	}
+	if q.Parked != nil {
+		t.Parked++
+	}
+}
+
+// sheet sends a whole list as CSV. If it cannot finish, it breaks the connection,
+// so that part of a day's payouts never looks like all of them.
+func (s *server) sheet(ctx context.Context, w *walk) (*huma.StreamResponse, error) {
+	questions, err := s.next(ctx, w)
+	return &huma.StreamResponse{Body: func(reply huma.Context) {
+		_, out := humago.Unwrap(reply)
+		out.Header().Set("Content-Type", "text/csv; charset=utf-8")
+		out.Header().Set("Content-Disposition", `attachment; filename="questions.csv"`)
+		rows := csv.NewWriter(out)
+		_ = rows.Write(strings.Split(client.CSVHeader, ",")) // A writer keeps its first error.
+		for {
+			_ = http.NewResponseController(out).SetWriteDeadline(time.Now().Add(readerLate))
+			for i := range questions {
+				_ = rows.Write(questions[i].CSV())
+			}
+			rows.Flush()
+			if w.cursor == "" || rows.Error() != nil {
+				return
+			}
+			var err error
+			if questions, err = s.next(ctx, w); err != nil {
+				panic(http.ErrAbortHandler)
+			}
+		}
+	}}, err
+}

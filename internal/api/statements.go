@@ -1,0 +1,262 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/api/keeper"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// searchLimit is how long a reader waits for texts that their keepers do not have.
+const searchLimit = 6 * time.Second
+
+func statementsPath(id record.QuestionID) string {
+	return "/v1/questions/" + id.String() + "/statements"
+}
+
+// keep begins to put a letter's text on its keepers' disks. The channel receives once it is there.
+func (s *server) keep(ctx context.Context, l *letter) <-chan error {
+	kept := make(chan error, 1)
+	if l.Text == nil {
+		kept <- nil
+		return kept
+	}
+	go func() {
+		// Its request may reach the log even if its sender hangs up.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), submitLimit)
+		defer cancel()
+		if err := s.cfg.Keeper.Keep(ctx, s.roster(l.contract), l.Request, l.text); err != nil {
+			kept <- unsure(err)
+		} else {
+			kept <- nil
+		}
+	}()
+	return kept
+}
+
+// roster lists the keepers that a contract's owner names, and then the validators
+// that follow the last of those by number, so that every node falls to the same ones.
+func (s *server) roster(contract string) keeper.Roster {
+	var named []record.Validator
+	s.backend.Read(func(h *hall.Hall) {
+		if c := h.Books().Contract(contract); c != nil {
+			named = slices.Clone(h.Books().Keepers(c.Owner))
+		}
+	})
+	members := s.backend.Epoch().Members()
+	roster := keeper.Roster{Named: min(max(len(named), 1), len(members)), Order: named}
+	from := 0
+	if len(named) > 0 {
+		from, _ = slices.BinarySearch(members, named[len(named)-1])
+	}
+	for _, v := range slices.Concat(members[from:], members[:from]) {
+		if !slices.Contains(named, v) {
+			roster.Order = append(roster.Order, v)
+		}
+	}
+	return roster
+}
+
+// contractOf returns the contract of a question, open or ended.
+func (s *server) contractOf(ctx context.Context, id record.QuestionID) (string, error) {
+	seen, err := s.look(id, false)
+	if err == nil && seen.question.ID == "" {
+		seen, err = s.find(ctx, wish{id: id})
+	}
+	return seen.question.Contract, err
+}
+
+func (s *server) statements(ctx context.Context, in *QuestionPath) (*client.StatementList, error) {
+	who, err := s.reader(ctx)
+	if err != nil {
+		return nil, err
+	} else if who.app == "" {
+		return nil, anonymous()
+	}
+	id, err := questionID(in.ID)
+	if err != nil {
+		return nil, err
+	}
+	list, err := s.texts(ctx, who, id)
+	return &client.StatementList{Statements: list}, err
+}
+
+func (s *server) texts(ctx context.Context, who *reader, id record.QuestionID) ([]client.Statement, error) {
+	if err := s.sync(ctx); err != nil { // An erasure may be newer than a sealed result.
+		return nil, err
+	}
+	seen, err := s.find(ctx, wish{id: id, record: true, fresh: true})
+	if err != nil {
+		return nil, err
+	} else if err := s.requireParty(ctx, who.app, seen.question.Contract); err != nil {
+		return nil, err
+	}
+
+	list := written(seen)
+	var wanted [][]byte
+	for i := range list {
+		if at := s.erasedAt(seen.question.Contract, id, list[i].App); !at.Before(list[i].FiledAt) {
+			list[i].Status, list[i].ErasedAt = "erased", at
+		} else {
+			hash, _ := hex.DecodeString(list[i].Hash)
+			wanted = append(wanted, hash)
+		}
+	}
+	if who.secret != nil { // The keepers take no node's word for who is reading.
+		who.call = record.Call{App: who.app, Method: http.MethodGet, Target: statementsPath(id), Unix: uint64(time.Now().Unix())}
+		who.call.Sign(s.cfg.Network, who.secret)
+	}
+	ctx, cancel := context.WithTimeout(ctx, searchLimit)
+	defer cancel()
+	found := s.cfg.Keeper.Find(ctx, s.roster(seen.question.Contract), id, &who.call, wanted)
+	for i := range list {
+		hash, _ := hex.DecodeString(list[i].Hash)
+		if text, ok := found[string(hash)]; ok && list[i].ErasedAt.IsZero() {
+			list[i].Status, list[i].Text, list[i].Salt = "kept", text.Words, hex.EncodeToString(text.Salt)
+		}
+	}
+	return list, nil
+}
+
+// resalt gives an ask the salt that the same words had when its key was first
+// used. A salt follows from the signer's secret, and that may have been rotated since.
+func (s *server) resalt(ctx context.Context, l *letter) (changed bool) {
+	if l.from.secret == nil || l.Text == nil {
+		return false
+	}
+	earlier, _ := s.texts(ctx, &reader{identity: l.from}, l.question) // Without them, the refusal stands.
+	salt := client.SaltOf(earlier, l.text.Words)
+	if salt == nil || bytes.Equal(salt, l.text.Salt) {
+		return false
+	}
+	l.Request, l.text.Salt = new(*l.Request), salt
+	l.Text = l.text.Hash()
+	l.Sign(s.cfg.Network, l.from.secret)
+	return true
+}
+
+// written lists the texts that a question's log entries have hashes of.
+func written(seen sighting) []client.Statement {
+	list, q := []client.Statement{}, &seen.question
+	if q.StatementHash != "" {
+		list = append(list, client.Statement{Kind: "statement", App: q.App, FiledAt: q.AskedAt, Request: q.Request, Hash: q.StatementHash})
+	}
+	for _, a := range seen.appeals() {
+		if a.ReasonHash != "" {
+			list = append(list, client.Statement{Kind: "reason", App: a.App, FiledAt: a.Filed.Time, Request: a.Request, Hash: a.ReasonHash})
+		}
+	}
+	for i := range list {
+		list[i].Status = "unreachable"
+	}
+	return list
+}
+
+// erasedAt returns until when an author's texts on a question are erased, or 1970.
+func (s *server) erasedAt(contract string, id record.QuestionID, author string) (at time.Time) {
+	s.backend.Read(func(h *hall.Hall) { at = time.UnixMilli(h.Books().ErasedAt(contract, id, author)).UTC() })
+	return at
+}
+
+type eraseInput struct {
+	Keyed
+	QuestionPath
+}
+
+func (s *server) erase(ctx context.Context, in *eraseInput) (*client.Acknowledgement, error) {
+	id, err := questionID(in.ID)
+	if err != nil {
+		return nil, err
+	}
+	contract, err := s.contractOf(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	return s.acknowledgeOnce(ctx, in.Keyed, &record.Request{Kind: record.Erase, Subject: contract, Body: []byte(id.String())})
+}
+
+// Rules returns what a node's keeper must learn from the log.
+func Rules(network record.Network, backend Backend) keeper.Rules {
+	return rules{&server{cfg: Config{Network: network}, backend: backend}}
+}
+
+type rules struct{ *server }
+
+func (r rules) Sync(ctx context.Context) error { return r.sync(ctx) }
+
+func (r rules) MayKeep(ctx context.Context, request *record.Request) (id record.QuestionID, contract string, err error) {
+	var signer record.Key
+	var live bool
+	err = r.readSurely(ctx, func(h *hall.Hall) (sure bool) {
+		signer, live = h.Books().Key(request.App, request.Signer)
+		return live
+	})
+	if err != nil || !live || !signer.Scopes.Has(request.Kind.Scope()) || !request.SignedBy(r.cfg.Network, signer.Public) {
+		return id, "", errors.Join(err, errors.New("its author did not sign it"))
+	}
+	id, contract = record.QuestionFor(request.App, request.Key), request.Subject
+	if request.Kind == record.Appeal {
+		if id, err = questionID(request.Subject); err != nil {
+			return id, "", err
+		}
+		if contract, err = r.contractOf(ctx, id); err != nil {
+			return id, "", err
+		}
+	}
+	return id, contract, r.requireParty(ctx, request.App, contract)
+}
+
+func (r rules) MayShow(ctx context.Context, id record.QuestionID, call *record.Call) error {
+	if call.Method != http.MethodGet || call.Target != statementsPath(id) || len(call.Key) == 0 {
+		return errors.New("the call is for something else")
+	} else if err := r.checkCall(call); err != nil {
+		return err
+	}
+	if _, err := r.identify(ctx, Credentials{App: call.App, Signer: hex.EncodeToString(call.Key)}, true, record.ScopeRead); err != nil {
+		return err
+	}
+	contract, err := r.contractOf(ctx, id)
+	if err != nil {
+		return err
+	}
+	return r.requireParty(ctx, call.App, contract)
+}
+
+// Erased goes by when the text's request reached the log, so that a copy which
+// comes late is erased too, and a later appeal's reason is not.
+func (r rules) Erased(e *keeper.Entry) bool {
+	erased := r.erasedAt(e.Contract, e.Question, e.Author)
+	if erased.UnixMilli() == 0 {
+		return false
+	}
+	filed, _ := r.filedAt(e)
+	if filed.IsZero() {
+		filed = time.UnixMilli(e.Unix)
+	}
+	return !erased.Before(filed)
+}
+
+func (r rules) Orphaned(e *keeper.Entry) bool {
+	filed, sure := r.filedAt(e)
+	return sure && filed.IsZero()
+}
+
+// filedAt returns when an entry's request reached the log, or zero. It is not
+// sure of a zero while the question is being sealed, or once its record is gone.
+func (r rules) filedAt(e *keeper.Entry) (at time.Time, sure bool) {
+	seen, err := r.look(e.Question, true)
+	for _, text := range written(seen) {
+		if text.Request == e.Request.String() {
+			return text.FiledAt, true
+		}
+	}
+	return at, err == nil && (seen.stage == unknown || seen.record != nil)
+}

@@ -1,0 +1,125 @@
+package webhook
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/tallyhall/tallyhall/client"
+)
+
+const (
+	maxPosting = 64   // requests to one receiver at a time
+	maxAhead   = 1024 // events that are held past the oldest undelivered one
+)
+
+// A parcel is an event on its way, or only a stretch of history with none to send.
+type parcel struct {
+	event     *client.Event
+	through   string
+	delivered bool
+}
+
+// lanes deliver one hook's events. Each contract has a lane, in which an event
+// waits for the one before; the lanes go side by side.
+type lanes struct {
+	board   *Board
+	hook    *hook
+	room    chan struct{} // one for each parcel in ahead
+	posting chan struct{}
+	running sync.WaitGroup
+
+	// These are under the board's lock.
+	ahead []*parcel // in order; the hook's cursor is just before the first
+	queue map[string][]*parcel
+}
+
+// follow delivers a hook's events until ctx ends.
+func (b *Board) follow(ctx context.Context, h *hook, feed Feed) {
+	l := &lanes{board: b, hook: h, room: make(chan struct{}, maxAhead), posting: make(chan struct{}, maxPosting), queue: map[string][]*parcel{}}
+	defer l.running.Wait()
+	for after := h.Through; ctx.Err() == nil; {
+		var events []client.Event
+		b.persist(ctx, h, "", func() error {
+			next, through, err := feed.Next(ctx, h.App, after)
+			if err != nil {
+				return errors.Join(errFeed, err)
+			}
+			events, after = next, through
+			return nil
+		})
+		for _, event := range events {
+			if len(h.Types) == 0 || slices.Contains(h.Types, event.Type) {
+				l.add(ctx, &parcel{event: &event, through: event.ID})
+			}
+		}
+		l.add(ctx, &parcel{through: after, delivered: true})
+	}
+}
+
+func (l *lanes) add(ctx context.Context, p *parcel) {
+	select {
+	case l.room <- struct{}{}:
+	case <-ctx.Done():
+	}
+	if ctx.Err() != nil { // One may have been left out, so the cursor must not pass any later one.
+		return
+	}
+	l.board.mu.Lock()
+	defer l.board.mu.Unlock()
+	l.ahead = append(l.ahead, p)
+	if p.event == nil {
+		l.advance()
+		return
+	}
+	contract := p.event.Question.Contract
+	l.queue[contract] = append(l.queue[contract], p)
+	if len(l.queue[contract]) == 1 {
+		l.running.Go(func() { l.run(ctx, p) })
+	}
+}
+
+// run empties one contract's lane. It keeps its turn while it retries, so a
+// receiver that is down hears from few lanes, and seldom.
+func (l *lanes) run(ctx context.Context, p *parcel) {
+	for p != nil {
+		select {
+		case l.posting <- struct{}{}:
+		case <-ctx.Done():
+			return
+		}
+		taken := l.board.persist(ctx, l.hook, p.event.ID, func() error { return l.board.post(ctx, l.hook, p.event) })
+		<-l.posting
+		if !taken {
+			return
+		}
+		p = l.finish(p)
+	}
+}
+
+// finish returns the next parcel in the same lane, or nil.
+func (l *lanes) finish(p *parcel) (next *parcel) {
+	l.board.mu.Lock()
+	defer l.board.mu.Unlock()
+	p.delivered = true
+	l.advance()
+	if trouble := l.hook.trouble; trouble != nil && (trouble.Event == p.event.ID || trouble.Event == "") {
+		l.hook.trouble = nil
+	}
+	contract := p.event.Question.Contract
+	if len(l.queue[contract]) == 1 {
+		delete(l.queue, contract)
+		return nil
+	}
+	l.queue[contract] = l.queue[contract][1:]
+	return l.queue[contract][0]
+}
+
+func (l *lanes) advance() {
+	for len(l.ahead) > 0 && l.ahead[0].delivered {
+		l.hook.Through, l.board.moved = l.ahead[0].through, true
+		l.ahead = l.ahead[1:]
+		<-l.room
+	}
+}
