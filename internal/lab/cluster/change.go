@@ -16,7 +16,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// A Change describes the next epoch of a cluster.
+// A Change describes the next epoch of a cluster, which always has new shares.
 type Change struct {
 	Add     []Newcomer
 	Replace map[int]Newcomer // new keys, in a new directory, by validator
@@ -52,7 +52,7 @@ func (c *Cluster) Change(change Change) (*founding.Folder, []*Node, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	before, charter := chain.Last(), founding.Change{Set: change.Set, Move: map[string]string{}}
+	before, charter := chain.Last(), founding.Change{Reshare: true, Set: change.Set, Move: map[string]string{}}
 	newcomers := map[int]Newcomer{}
 	maps.Copy(newcomers, change.Replace)
 	for i, newcomer := range change.Add {
@@ -139,15 +139,14 @@ func hold(folder *founding.Folder, dirs, away []string) error {
 	}
 }
 
-// newNode gives a newcomer the lab's token, and the program that another runs.
+// newNode gives a newcomer the program that another runs.
 func (c *Cluster) newNode(dir string, like *Node) (*Node, error) {
 	h, err := home.Load(dir)
 	if err != nil {
 		return nil, err
 	}
-	h.Keys.Bearers = c.App.bearers()
 	n := &Node{Index: int(h.Settings.Self), Home: h, URL: "http://" + h.Settings.API, Command: []string{like.Command[0], "node", "--dir", dir}, Env: like.Env}
-	return n, h.SaveKeys()
+	return n, nil
 }
 
 // Admit makes the cluster's nodes those of a change's epoch, and returns those
