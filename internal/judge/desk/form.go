@@ -49,7 +49,7 @@ func formOf(template *contract.Template) *form {
 	}
 	f.schema = object(map[string]*shape{
 		"answer": {AnyOf: []*shape{f.answer.strict(), {Type: "string", Enum: []string{notReported}}}},
-		"quotes": {Type: "array", Items: &shape{Type: "string"}},
+		"quote":  {Type: "string"},
 	}).json()
 	forms.Add(template, f)
 	return f
