@@ -25,13 +25,13 @@ import (
 //
 //	judge [TEMPLATE] [slots=16]   starts afresh, with a template from testdata
 //	sites ADDRESS=PAGE…   a PAGE is hours, (any text), down or walled; an ADDRESS is a, or a/news/x
-//	page ADDRESS says=PAGE [day=N] [listed=N] [headline=TEXT] [to=ADDRESS] [cut] [unlisted] [rows=(N,…)] [wait=TIME]
+//	page ADDRESS says=PAGE [day=N] [listed=N] [headline=TEXT] [to=ADDRESS] [cut] [unlisted] [rows=(N,…)] [lists=(ADDRESS,…)] [wait=TIME]
 //	web up | down
 //	model up | down | busy
 //	slip ADDRESS=TEXT   the next reading of that page goes so; "slip judgment" turns the next judgment round
 //	slow ADDRESS   its next reading takes five seconds
 //	sit H [place=kessa] [app=NAME] [ago=TIME] [thrifty] [appeal] [links=(ADDRESS,…)] [after=H offered=(CAUSE,…)]
-//	again H, reveal H, release H, restart, hogs, advance TIME
+//	again H, reveal H, release H, restart, hogs, advance TIME, quietly TIME
 //
 // Hearings are h1, h2 and so on. It is the 20th of the month. Time passes only with advance.
 func TestStories(t *testing.T) {
@@ -117,6 +117,11 @@ func (s *stage) run(t *testing.T, c command) {
 		s.printf("hogs: %v", s.judge.Hogs())
 	case "advance":
 		s.advance(must(time.ParseDuration(c.subject())))
+	case "quietly":
+		before := s.out.String()
+		s.advance(must(time.ParseDuration(c.subject())))
+		s.out.Reset()
+		s.out.WriteString(before + "  ...\n")
 	default:
 		t.Fatalf("there is no command %q", c.verb)
 	}
@@ -146,6 +151,9 @@ func (s *stage) detailed(c command) source.Page {
 	if c.has("wait") {
 		page = source.Failed(page.URL, source.AskedToWait, "")
 		page.RetryAt = s.now().Add(must(time.ParseDuration(c.text("wait", ""))))
+	}
+	for _, list := range c.values("lists") {
+		page.Indexes = append(page.Indexes, source.Entry{URL: long(list)})
 	}
 	for _, row := range c.values("rows") {
 		var value any = row
