@@ -87,7 +87,7 @@ func (n *node) path() string {
 
 // explore goes breadth first, and visits each state once. Every step starts from a restored snapshot.
 func (s size) explore() (states, transitions int, err error) {
-	first := newWorld(members(4, 1), 1, toy, certificate.Limits{Window: window, Appeals: s.appeals, Patience: patience, MaxAge: window})
+	first := newWorld(members(4, false), 1, toy, certificate.Limits{Window: window, Appeals: s.appeals, Patience: patience, MaxAge: window})
 	seen, frontier := map[record.Digest]bool{}, []*node{{world: first, snapshot: first.snapshot()}}
 	var mu sync.Mutex
 	for len(frontier) > 0 && err == nil {

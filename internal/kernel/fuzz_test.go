@@ -58,7 +58,7 @@ func pick[T any](p *player, from ...T) T { return from[p.below(len(from))] }
 func play(seed uint64, nudges []byte) (*world, error) {
 	p := &player{random: rand.New(rand.NewPCG(seed, 0)), nudges: nudges, matters: map[record.HearingID]*kernel.Matter{}, opinions: map[record.HearingID]opinion{}}
 	limits := certificate.Limits{Window: pick(p, window, window/10), Appeals: pick(p, 2, 2, 1, 0), Patience: patience, MaxAge: pick(p, 0, window/2)}
-	p.world = newWorld(members(pick(p, 4, 7, 16, 40, 40, 40, 100), pick(p, 1, 2, 4)), 5, nil, limits)
+	p.world = newWorld(members(pick(p, 4, 7, 16, 40, 40, 40, 100), !p.oneIn(3)), 5, nil, limits)
 	contracts := pick(p, []string{"low", "high"}, []string{"strict"}, []string{"ordered"}, []string{"worded", "low"})
 	for range 80 {
 		censored := p.proposer

@@ -110,10 +110,11 @@ type attempt struct {
 	side certificate.Side
 }
 
-func members(validators, families int) []certificate.Member {
+// members are of one model family, or else three in five of them are.
+func members(validators int, mixed bool) []certificate.Member {
 	members := make([]certificate.Member, validators)
 	for v := range members {
-		members[v] = certificate.Member{Operator: fmt.Sprint(v), Family: fmt.Sprint(v % families)}
+		members[v] = certificate.Member{Operator: fmt.Sprint(v), Family: fmt.Sprint(mixed && v%5 >= 3)}
 	}
 	return members
 }
