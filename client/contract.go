@@ -1,6 +1,9 @@
 package client
 
-import "encoding/json"
+import (
+	"encoding/json"
+	"time"
+)
 
 // A Template is one version of a published kind of contract. Its name is bound
 // to its source for good.
@@ -18,13 +21,13 @@ type Template struct {
 // that creates a contract may always ask and appeal on it.
 type Policy struct {
 	ID         string          `json:"id"`
-	Cover      Cover           `json:"cover,omitzero" required:"false"`
-	Watch      *Schedule       `json:"watch,omitempty"`
 	Params     json.RawMessage `json:"params"`
 	Askers     []string        `json:"askers,omitempty" doc:"Other applications that may ask and appeal."`
 	Appellants []string        `json:"appellants,omitempty" doc:"Other applications that may only appeal."`
 	Holder     string          `json:"holder,omitempty" pattern:"^[0-9a-f]{64}$" doc:"A public key, which may read, ask and appeal without being enrolled."`
 	Public     bool            `json:"public,omitempty" doc:"Anyone may read it and its questions."`
+	Cover      Cover           `json:"cover,omitzero" required:"false"`
+	Watch      *Schedule       `json:"watch,omitempty"`
 }
 
 // A Contract is a template with its parameters filled in, and what it
@@ -39,4 +42,13 @@ type Contract struct {
 	Appellants []string        `json:"appellants,omitempty"`
 	Positions  uint64          `json:"positions" doc:"Outcomes accepted so far."`
 	Docket     []string        `json:"docket" doc:"The oldest accepted outcomes that have yet to end, at most 100."`
+
+	Status      PolicyStatus `json:"status" enum:"upcoming,waiting,active,expired,cancelled" doc:"Whatever it is, a claim can be made: an incident is judged by the terms in force when it began."`
+	Version     int          `json:"version" doc:"The length of its history. params and state are those in force now."`
+	MadeAt      time.Time    `json:"made_at"`
+	Cover       Cover        `json:"cover" doc:"From its first start to its latest end. Its history shows any gaps."`
+	Holder      string       `json:"holder,omitempty"`
+	Public      bool         `json:"public"`
+	Quarantined bool         `json:"quarantined,omitempty" doc:"The validators hold its questions, and take no new ones."`
+	Watch       *Watch       `json:"watch,omitempty"`
 }

@@ -58,12 +58,15 @@ type Question struct {
 	Parked          *Parked   `json:"parked,omitempty" doc:"Why it cannot go on for now."`
 	WaitsBehind     *Behind   `json:"waits_behind,omitempty" doc:"The outcome on the same contract that must end first."`
 
-	Reason       string    `json:"reason,omitempty" doc:"Why it is undetermined."`
-	EndedAt      time.Time `json:"ended_at,omitzero" required:"false"`
-	Terms        string    `json:"terms,omitempty" doc:"The digest of the template's source and of the parameters that applied."`
-	RecordDigest string    `json:"record_digest,omitempty" doc:"Of its vote record, once it has ended."`
-	Proof        *Proof    `json:"proof,omitempty" doc:"Of the result, once it has ended."`
-	Receipt      *Receipt  `json:"receipt,omitempty" doc:"In the reply to a submission or an appeal."`
+	Reason        string    `json:"reason,omitempty" doc:"Why it is undetermined."`
+	EndedAt       time.Time `json:"ended_at,omitzero" required:"false"`
+	Terms         string    `json:"terms,omitempty" doc:"The digest of the template's source and of the parameters that applied."`
+	PolicyVersion int       `json:"policy_version,omitempty" doc:"The revision of the policy that those parameters are from."`
+	PolicyMadeAt  time.Time `json:"policy_made_at,omitzero" required:"false"`
+	CoverFrom     time.Time `json:"cover_from,omitzero" required:"false" doc:"When the policy's cover began. The payer may have signed a start before it was made."`
+	RecordDigest  string    `json:"record_digest,omitempty" doc:"Of its vote record, once it has ended."`
+	Proof         *Proof    `json:"proof,omitempty" doc:"Of the result, once it has ended."`
+	Receipt       *Receipt  `json:"receipt,omitempty" doc:"In the reply to a submission or an appeal."`
 }
 
 // Windows are the two sides' chances to appeal. Neither can use up the other's.
@@ -101,6 +104,9 @@ func Sealed(r *record.Result) Question {
 		StatementHash: hex.EncodeToString(r.Asked.Text), Request: r.Request.String(), AskedAt: time.UnixMilli(r.AskedAt).UTC(),
 		Rounds: r.Rounds, Position: r.Position, Answer: r.Answer, Ranges: r.Ranges, Note: r.Note, Award: r.Award, Paid: r.Paid,
 		Reason: r.Reason, EndedAt: time.UnixMilli(r.EndedAt).UTC(), Terms: r.Bound.Terms.String(), RecordDigest: r.Record.String(),
+	}
+	if b := r.Bound; b.Version > 0 {
+		q.PolicyVersion, q.PolicyMadeAt, q.CoverFrom = b.Version, time.UnixMilli(b.MadeAt).UTC(), time.UnixMilli(b.CoverFrom).UTC()
 	}
 	if r.Final {
 		q.Status = Final

@@ -14,6 +14,7 @@ import (
 
 const (
 	maxParties = 2_048 // applications named on one contract
+	lastYear   = 9999
 	maxWaiting = 10 * 365 * 24 * time.Hour
 )
 
@@ -133,6 +134,9 @@ func (d *draft) contract(v *visit, template *Template, now int64) (*Contract, *R
 		c.Waiting = waiting
 	}
 	first := Revision{Kind: record.Create, At: now, From: unixOr(d.Cover.From, now), Until: unixOr(d.Cover.Until, never), Params: d.Params}
+	if from := time.UnixMilli(first.From).UTC(); !from.After(time.Time{}) || from.Year() > lastYear {
+		return nil, d.refusal(Invalid, "cover.from", "give a time between the years 1 and %d", lastYear)
+	}
 	if first.Until <= first.From+c.Waiting.Milliseconds() {
 		return nil, d.refusal(Invalid, "cover.until", "the cover would end before it begins; give a later end, or an earlier cover.from")
 	}

@@ -144,7 +144,7 @@ func (b *Books) considerOpening(v *visit, c *Contract, ask *Ask) (Action, *Refus
 		ask.detach()
 		ask.Case, ask.Size = asCase, ask.bytes()+size
 		v.work += template.parsed.Work.Question
-		v.bound = c.binding(template, ask.Version-1)
+		v.bound = c.Binding(template, ask.Version-1)
 		return func() {
 			b.Resumed(ask)
 			open()

@@ -67,11 +67,15 @@ func (v *visit) bind(template *Template, params []byte) (*contract.Terms, error)
 // Binding names the template and the params of one revision of a question's contract.
 func (b *Books) Binding(ask *Ask, revision int) record.Binding {
 	c := b.Contract(ask.Contract)
-	return c.binding(b.Template(c.Template), revision)
+	return c.Binding(b.Template(c.Template), revision)
 }
 
-func (c *Contract) binding(template *Template, revision int) record.Binding {
-	return record.Binding{Template: template.Name, Terms: record.TermsDigest(template.digest, c.Params(revision))}
+// Binding is [Books.Binding], given the contract's template.
+func (c *Contract) Binding(template *Template, revision int) record.Binding {
+	return record.Binding{
+		Template: template.Name, Terms: record.TermsDigest(template.digest, c.Params(revision)),
+		Version: revision + 1, MadeAt: c.History[0].At, CoverFrom: c.History[0].From,
+	}
 }
 
 // A Settlement is what a final outcome comes to.

@@ -164,6 +164,7 @@ func showContract(h *hall.Hall, c *accounts.Contract) *client.Contract {
 		ID: c.ID, Template: c.Template, Owner: c.Owner, Params: c.Params(current), State: c.State(current),
 		Askers: c.Askers, Appellants: c.Appellants, Positions: c.Positions, Docket: []string{},
 	}
+	showLife(shown, h.Books(), c)
 	for _, id := range docket[:min(len(docket), maxDocketShown)] {
 		shown.Docket = append(shown.Docket, id.String())
 	}

@@ -16,9 +16,11 @@ import (
 func init() { register(groupUse, contractCommand) }
 
 func contractCommand() *cobra.Command {
-	return parent("contract", "Write, try and publish templates, and make contracts from them",
+	cmd := parent("contract", "Write, try and publish templates; make, change and watch policies",
 		contractNewCommand(), contractLintCommand(), contractTryCommand(), contractSchemaCommand(),
 		contractPublishCommand(), contractCreateCommand(), contractShowCommand())
+	cmd.AddCommand(policyCommands()...)
+	return cmd
 }
 
 func contractPublishCommand() *cobra.Command {
@@ -53,7 +55,7 @@ func contractPublishCommand() *cobra.Command {
 
 func contractCreateCommand() *cobra.Command {
 	var one client.Policy
-	var from string
+	var from, every string
 	cmd := online(&cobra.Command{
 		Use:   "create TEMPLATE[@VERSION] {ID PARAMS | --from FILE}",
 		Short: "Make contracts from a published template",
@@ -68,6 +70,9 @@ func contractCreateCommand() *cobra.Command {
 			return nil
 		},
 	}, func(ctx context.Context, s session, args []string) (err error) {
+		if every != "" {
+			one.Watch = &client.Schedule{Every: every}
+		}
 		policies := []client.Policy{one}
 		if from != "" {
 			policies, err = readPolicies(from)
@@ -93,6 +98,7 @@ func contractCreateCommand() *cobra.Command {
 	cmd.Flags().StringVar(&from, "from", "", `a JSON array of {"id": …, "params": {…}}, or - for standard input`)
 	cmd.Flags().StringSliceVar(&one.Askers, "asker", nil, "another application that may ask and appeal")
 	cmd.Flags().StringSliceVar(&one.Appellants, "appellant", nil, "another application that may only appeal")
+	policyFlags(cmd, &one, &every)
 	cmd.MarkFlagsMutuallyExclusive("from", "asker")
 	cmd.MarkFlagsMutuallyExclusive("from", "appellant")
 	return cmd
@@ -132,6 +138,7 @@ func contractShowCommand() *cobra.Command {
 			explain.Printf(s.out, "%s, made by %s from %s", c.ID, c.Owner, c.Template)
 			explain.Printf(s.out, "params    %s", c.Params)
 			explain.Printf(s.out, "state     %s", c.State)
+			s.showLife(c)
 			explain.Printf(s.out, "accepted  %d", c.Positions)
 			if len(c.Docket) > 0 {
 				explain.Printf(s.out, "waiting   %s", strings.Join(c.Docket, " "))

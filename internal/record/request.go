@@ -49,7 +49,7 @@ type kindRules struct {
 
 var kinds = map[Kind]kindRules{
 	Ask:       {"ask", MaxArgs, true, ScopeAsk},
-	Appeal:    {"appeal", MaxReason, true, ScopeAppeal},
+	Appeal:    {"appeal", 0, true, ScopeAppeal},
 	Publish:   {"publish", MaxTemplate, false, ScopeManage},
 	Create:    {"create", MaxPolicies, false, ScopeManage},
 	Enrol:     {"enrol", MaxReason, false, ScopeManage},

@@ -50,6 +50,11 @@ type Binding struct {
 	_        struct{} `cbor:",toarray"`
 	Template string
 	Terms    Digest // a [TermsDigest] for a question, and otherwise the [TemplateDigest]
+
+	// Only a question's has these. A payer may sign a cover that begins before the
+	// policy was made, and whoever is handed a proof should be able to see that.
+	Version           int   // of the policy's terms, from 1
+	MadeAt, CoverFrom int64 // in Unix milliseconds
 }
 
 // TemplateDigest identifies a template by its source.

@@ -61,7 +61,7 @@ func spam(l *Liar) conduct {
 		watch: func(news *News) {
 			for i := l.rank; i < len(news.windows); i += spammers {
 				id := news.windows[i].String()
-				appeal := record.Request{Kind: record.Appeal, App: app, Key: fmt.Sprint(id, "-", news.height), Subject: id, Body: []byte("We disagree.")}
+				appeal := record.Request{Kind: record.Appeal, App: app, Key: fmt.Sprint(id, "-", news.height), Subject: id}
 				appeal.Sign(l.network, key)
 				l.lies.Requests = append(l.lies.Requests, appeal)
 			}

@@ -1,0 +1,182 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/cli/explain"
+	"github.com/tallyhall/tallyhall/internal/contract"
+)
+
+// A timeFlag is a moment, a date (at midnight UTC), or a time from now such as +30d.
+type timeFlag struct{ to *time.Time }
+
+func (f timeFlag) Type() string { return "time" }
+
+func (f timeFlag) String() string {
+	if f.to.IsZero() {
+		return ""
+	}
+	return f.to.Format(time.RFC3339)
+}
+
+func (f timeFlag) Set(text string) error {
+	if after, ok := contract.ParseDuration(strings.TrimPrefix(text, "+")); ok && strings.HasPrefix(text, "+") {
+		*f.to = time.Now().Add(after).UTC().Truncate(time.Second)
+		return nil
+	}
+	for _, layout := range []string{time.RFC3339, time.DateOnly} {
+		if t, err := time.Parse(layout, text); err == nil {
+			*f.to = t
+			return nil
+		}
+	}
+	return errors.New("write it like 2027-01-31, 2027-01-31T12:00:00Z or +30d")
+}
+
+// policyFlags adds to `contract create` what a policy has besides its params.
+func policyFlags(cmd *cobra.Command, p *client.Policy, every *string) {
+	f := cmd.Flags()
+	f.Var(timeFlag{&p.Cover.From}, "cover-from", "when cover begins, which may be in the past (default now)")
+	f.Var(timeFlag{&p.Cover.Until}, "cover-until", "when cover ends (default never)")
+	f.StringVar(&p.Cover.Waiting, "waiting", "", "a waiting period at the start of cover, such as 14d")
+	f.StringVar(every, "watch", "", "have the network check this often, such as 1m, and claim by itself")
+	for _, name := range []string{"cover-from", "cover-until", "waiting", "watch"} {
+		cmd.MarkFlagsMutuallyExclusive("from", name)
+	}
+}
+
+func policyCommands() []*cobra.Command {
+	return []*cobra.Command{amendCommand(), renewCommand(), cancelCommand(), policyHistoryCommand(),
+		contractWatchCommand(), unwatchCommand(), watchesCommand(), sweepCommand()}
+}
+
+// revising completes a command that changes the policy ID, and then shows its history.
+func revising(cmd *cobra.Command, send func(ctx context.Context, s session, id, key string, params []byte) error) *cobra.Command {
+	var key string
+	cmd.Flags().StringVar(&key, "key", "", "the idempotency key; sending it again changes nothing more (default random)")
+	return online(cmd, func(ctx context.Context, s session, args []string) (err error) {
+		var params []byte
+		if len(args) > 1 {
+			params, err = jsonArgument("PARAMS", args[1])
+		}
+		if err == nil {
+			err = send(ctx, s, args[0], cmp.Or(key, rand.Text()), params)
+		}
+		if err != nil {
+			return err
+		}
+		return s.showHistory(ctx, args[0])
+	})
+}
+
+func amendCommand() *cobra.Command {
+	var change client.Amendment
+	var public bool
+	cmd := &cobra.Command{
+		Use:   "amend ID [PARAMS]",
+		Short: "Change a policy's terms, from now on",
+		Long:  "An incident is judged by the terms in force when it began, so nothing that has begun is affected.",
+		Example: `  tallyhall contract amend kessa-port '{"payout": 300000}'
+  tallyhall contract amend kessa-port --until 2028-01-01`,
+		Args: cobra.RangeArgs(1, 2),
+	}
+	cmd.Flags().Var(timeFlag{&change.From}, "from", "when it takes effect (default now)")
+	cmd.Flags().Var(timeFlag{&change.Until}, "until", "a new end of cover")
+	cmd.Flags().BoolVar(&public, "public", false, "let anyone read the policy and its questions, or with =false stop that")
+	return revising(cmd, func(ctx context.Context, s session, id, key string, params []byte) error {
+		change.Params = params
+		if cmd.Flags().Changed("public") {
+			change.Public = &public
+		}
+		return s.Amend(ctx, id, key, change)
+	})
+}
+
+func renewCommand() *cobra.Command {
+	var renewal client.Renewal
+	cmd := &cobra.Command{
+		Use:     "renew ID [PARAMS] --until TIME",
+		Short:   "Give a policy another period of cover, with a fresh state",
+		Example: "  tallyhall contract renew kessa-port --until 2029-01-01",
+		Args:    cobra.RangeArgs(1, 2),
+	}
+	cmd.Flags().Var(timeFlag{&renewal.From}, "from", "when the new period begins (default when the last one ends)")
+	cmd.Flags().Var(timeFlag{&renewal.Until}, "until", "when it ends")
+	cmd.MarkFlagsOneRequired("until")
+	return revising(cmd, func(ctx context.Context, s session, id, key string, params []byte) error {
+		renewal.Params = params
+		return s.Renew(ctx, id, key, renewal)
+	})
+}
+
+func cancelCommand() *cobra.Command {
+	var cancellation client.Cancellation
+	cmd := &cobra.Command{
+		Use:     "cancel ID",
+		Short:   "End a policy's cover; incidents that have begun stay covered",
+		Example: "  tallyhall contract cancel kessa-port --from +30d",
+		Args:    cobra.ExactArgs(1),
+	}
+	cmd.Flags().Var(timeFlag{&cancellation.From}, "from", "when cover ends (default now)")
+	return revising(cmd, func(ctx context.Context, s session, id, key string, _ []byte) error {
+		return s.Cancel(ctx, id, key, cancellation)
+	})
+}
+
+func policyHistoryCommand() *cobra.Command {
+	return online(&cobra.Command{
+		Use:   "history ID",
+		Short: "Show every revision of a policy",
+		Args:  cobra.ExactArgs(1),
+	}, func(ctx context.Context, s session, args []string) error { return s.showHistory(ctx, args[0]) })
+}
+
+var pastTense = map[string]string{"create": "created", "amend": "amended", "renew": "renewed", "cancel": "cancelled"}
+
+func (s session) showHistory(ctx context.Context, id string) error {
+	revisions, err := s.PolicyHistory(ctx, id)
+	if err != nil {
+		return err
+	}
+	return s.print(client.PolicyHistory{Revisions: revisions}, func() {
+		for i, r := range revisions {
+			effect := "judges no incident"
+			if r.Covers != nil {
+				effect = "covers " + spanText(r.Covers.From, r.Covers.Until)
+			} else if r.Kind == "cancel" {
+				effect = "no cover from " + r.From.Format(time.RFC3339)
+			}
+			explain.Printf(s.out, "version %d, %s %s: %s", r.Version, pastTense[r.Kind], r.At.Format(time.RFC3339), effect)
+			if r.Params != nil && (i == 0 || string(r.Params) != string(revisions[i-1].Params)) {
+				explain.Printf(s.out, "  %s", r.Params)
+			}
+		}
+	})
+}
+
+func spanText(from, until time.Time) string {
+	if until.IsZero() {
+		return fmt.Sprintf("from %s, with no end", from.Format(time.RFC3339))
+	}
+	return fmt.Sprintf("from %s until %s", from.Format(time.RFC3339), until.Format(time.RFC3339))
+}
+
+// showLife is the part of `contract show` that has to do with time.
+func (s session) showLife(c *client.Contract) {
+	explain.Printf(s.out, "cover     %s, %s (version %d)", c.Status, spanText(c.Cover.From, c.Cover.Until), c.Version)
+	if c.Watch != nil {
+		explain.Printf(s.out, "watch     %s", watchText(c.Watch))
+	}
+	if c.Quarantined {
+		explain.Printf(s.out, "held      the validators have quarantined it")
+	}
+}
