@@ -70,7 +70,7 @@ func TestEachPlantedFaultFailsATest(t *testing.T) {
 			faulty, overlay := filepath.Join(t.TempDir(), "faulty.go"), filepath.Join(t.TempDir(), "overlay.json")
 			must(0, os.WriteFile(faulty, []byte(strings.Replace(sound, m[1], m[2], 1)), 0o600))
 			must(0, os.WriteFile(overlay, must(json.Marshal(map[string]any{"Replace": map[string]string{path: faulty}})), 0o600))
-			out, _ := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-failfast", "-cpu=1", "-run=FuzzKernel|Bars|Risk|Draw", ".", "../ballot").CombinedOutput()
+			out, _ := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-failfast", "-cpu=1", "-run=FuzzKernel|Family|Bars|Risk|Draw", ".", "../ballot").CombinedOutput()
 			if !strings.Contains(string(out), "--- FAIL") {
 				t.Errorf("no test failed:\n%s", out)
 			}

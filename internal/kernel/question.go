@@ -170,6 +170,9 @@ func (k *Kernel) fail(q *Question, err error) {
 // whyNoAnswer says what a hearing that reached no bar shows.
 func whyNoAnswer(h *certificate.Hearing, t certificate.Tally, trouble record.Trouble) (certificate.Cause, string) {
 	count := fmt.Sprintf("%d of the %d who answered were of one mind", t.Agreed.Len(), t.Revealed)
+	if t.Revealed == 0 {
+		count = "nobody answered"
+	}
 	switch {
 	case t.Verdict == certificate.Split || t.Hopeless:
 		return certificate.Disagreement, "the validators disagreed: " + count

@@ -1,7 +1,9 @@
 package kernel_test
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -58,6 +60,35 @@ func TestVerifyRejectsARecordThatDoesNotFollow(t *testing.T) {
 					t.Errorf("seed %d: %s can be changed", seed, name)
 				}
 			}
+		}
+	}
+}
+
+func TestOneModelFamilyCannotDecideAlone(t *testing.T) {
+	alone := 0
+	for tries := 0; alone == 0; tries++ {
+		w := newWorld(members(40, true), 5, nil, certificate.Limits{Window: window, Patience: patience})
+		everySeat := func(act func(record.Validator)) func() {
+			return func() {
+				for _, v := range w.k.Hearing(1).Order(5) {
+					act(v)
+				}
+				w.k.Close(w.k.Hearing(1), 0)
+				w.k.Decide(w.k.Hearing(1))
+			}
+		}
+		blocks := append(slices.Repeat([]func(){func() {}}, tries), // each height has another seal
+			func() { w.ask("low", "gale") },
+			func() { w.seal(); w.k.Seat(w.k.Hearing(1), 5) },
+			everySeat(func(v record.Validator) { w.commit(1, v, voteFor(policies["low"].template, 31)) }),
+			everySeat(func(v record.Validator) { w.reveal(1, v) }))
+		for _, act := range blocks {
+			if _, err := w.block(time.Second, act); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if w.k.Open(w.asked[0]).Status == certificate.Pending {
+			alone++
 		}
 	}
 }

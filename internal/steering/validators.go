@@ -132,13 +132,16 @@ func (s *Steering) Swamped() bool {
 func (s *Steering) drawLast() {
 	roster := s.k.Roster()
 	last, room := make([]bool, len(s.is.Validators)), ballot.Liars(roster.Size())
-	for _, away := range []bool{true, false} {
+	put := func(goesLast func(*Validator) bool) {
 		for i := range s.is.Validators {
-			if v := &s.is.Validators[i]; room > 0 && roster.Has(record.Validator(i)) && v.Away == away && (v.Away || v.Benched) {
+			if room > 0 && !last[i] && roster.Has(record.Validator(i)) && goesLast(&s.is.Validators[i]) {
 				last[i], room = true, room-1
 			}
 		}
 	}
+	// While nearly all are away, it would only raise the bars for when they are back.
+	put(func(v *Validator) bool { return v.Away && !s.dark() })
+	put(func(v *Validator) bool { return v.Benched })
 	s.k.DrawLast(ballot.SetOf(len(last), func(v int) bool { return last[v] }))
 }
 

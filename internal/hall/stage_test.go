@@ -1,0 +1,207 @@
+package hall_test
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+const blockTime = 500 * time.Millisecond
+
+const template = `
+name: %s
+about: For tests.
+params: {threshold: number}
+args: {incident: {type: slug, default: latest}}
+sources: '["http://a.example/" + args.incident, "http://b.example/" + args.incident]'
+prompt: How long was it closed?
+answer: {hours: number%s}
+equivalence: {hours: {within: 2}%s}
+award: 'answer.hours > params.threshold ? 100 : 0'
+pays: every_time
+%s
+`
+
+// A conduct is what a validator does when it is called.
+type conduct struct {
+	answer string // JSON, or else a way of not answering: see [stage.sit]
+	mixed  bool
+}
+
+// A stage plays the log and the validators for one hall. A duty is done in the next
+// block, a reading takes one more, and a seal comes once over half have signed.
+//
+// A twin is restored from each block's snapshot and applies the next, and must not differ.
+type stage struct {
+	t       testing.TB
+	cfg     hall.Config
+	hall    *hall.Hall
+	now     time.Time
+	conduct []conduct
+	down    []bool
+
+	coming   [2][]record.Batch // for the next block, and the one after
+	change   *hall.Change
+	unsealed []uint64
+	ended    map[record.QuestionID]*certificate.Question
+}
+
+func newStage(t testing.TB, cfg hall.Config) *stage {
+	n := len(cfg.Members)
+	cfg.Applications = []record.Application{{Name: "payer", Allowance: 100}, {Name: "claimant", Allowance: 100}}
+	s := &stage{
+		t: t, cfg: cfg, now: time.Unix(1_800_000_000, 0), conduct: make([]conduct, n), down: make([]bool, n),
+		ended: map[record.QuestionID]*certificate.Question{},
+	}
+	s.hall = must(hall.New(record.Network{}, cfg, s.host()))
+	publish := func(name, field, rule, more string, policies ...string) {
+		s.request(record.Request{Kind: record.Publish, App: "payer", Body: fmt.Appendf(nil, template, name, field, rule, more)})
+		for _, id := range policies {
+			threshold := map[bool]int{true: 60, false: 48}[id == "over-60"]
+			policy := fmt.Appendf(nil, `[{"id": %q, "params": {"threshold": %d}, "appellants": ["claimant"]}]`, id, threshold)
+			s.request(record.Request{Kind: record.Create, App: "payer", Subject: name, Body: policy})
+		}
+	}
+	publish("plain", "", "", "", "over-48", "over-60")
+	publish("ordered", "", "", "order: submission", "in-order")
+	publish("worded", ", cause: text", ", cause: {principle: They name the same cause.}", "", "worded")
+	for _, reply := range s.block().Replies {
+		if reply.Refusal != nil {
+			t.Fatal(reply.Refusal)
+		}
+	}
+	return s
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// host takes every request to be signed. Real signatures are package record's to test.
+func (s *stage) host() hall.Host {
+	return hall.Host{Archive: s, Serves: func(record.Validator) bool { return true }, Signed: func(*record.Request, ed25519.PublicKey) bool { return true }}
+}
+
+func (s *stage) Ended(id record.QuestionID) (record.Digest, uint64, bool) {
+	if q := s.ended[id]; q != nil {
+		return q.Request, q.Ended.Height, true
+	}
+	return record.Digest{}, 0, false
+}
+
+func (s *stage) say(later int, v record.Validator, records record.Records) {
+	s.coming[later] = append(s.coming[later], record.Batch{From: v, Height: s.hall.Now().Height, Records: records})
+}
+
+func (s *stage) request(r record.Request) {
+	s.say(0, record.Validator(len(s.down)-1), record.Records{Requests: []record.Request{r}})
+}
+
+func sealOf(height uint64) (record.Digest, bool) {
+	return record.Hash("seal", record.Number(height)), true
+}
+
+func (s *stage) block() hall.Effects {
+	s.now = s.now.Add(blockTime)
+	height := s.hall.Now().Height + 1
+	block := hall.Block{Height: height, Time: s.now, Proposer: record.Validator(height % uint64(len(s.down))), Change: s.change}
+	for _, batch := range s.coming[0] {
+		if !s.down[batch.From] {
+			block.Batches = append(block.Batches, record.Verified{Batch: &batch})
+		}
+	}
+	for _, height := range s.unsealed {
+		seed, _ := sealOf(height)
+		block.Seals = append(block.Seals, hall.Seal{Height: height, Seed: seed})
+	}
+	s.coming, s.unsealed, s.change = [2][]record.Batch{s.coming[1]}, nil, nil
+
+	twin := must(hall.Restore(record.Network{}, s.hall.Config(), s.host(), s.hall.Snapshot()))
+	effects := s.hall.Apply(block)
+	if twin.Apply(block); !bytes.Equal(twin.Snapshot(), s.hall.Snapshot()) {
+		s.t.Fatalf("at height %d, a hall that was restored went another way", height)
+	}
+	for _, q := range effects.Ended {
+		s.ended[q.ID] = q
+		if err := certificate.Verify(q, certificate.Context{Case: s.hall.Case(q), Roster: s.hall.Roster, Seal: sealOf}); err != nil {
+			s.t.Fatal(err)
+		}
+	}
+	s.act(effects)
+	return effects
+}
+
+func (s *stage) act(effects hall.Effects) {
+	if effects.NeedsSeal {
+		s.unsealed = append(s.unsealed, effects.Now.Height)
+	}
+	for i, c := range s.conduct {
+		switch v := record.Validator(i); {
+		case c.answer == "no-model":
+			s.say(0, v, record.Records{Health: []record.Health{{Trouble: record.NoModel}}})
+		case c.answer == "swamped":
+			s.say(0, v, record.Records{Health: []record.Health{{Backlog: time.Minute}}})
+		case effects.NeedsSeal:
+			s.say(0, v, record.Records{Health: []record.Health{{}}}) // with its share
+		}
+	}
+	for _, duty := range effects.Duties {
+		s.do(duty)
+	}
+}
+
+func (s *stage) do(duty hall.Duty) {
+	salt, c := record.Salt{byte(duty.To)}, s.conduct[duty.To]
+	switch {
+	case s.down[duty.To]:
+	case duty.Kind == hall.Sit:
+		s.sit(duty, c, salt)
+	case duty.Kind == hall.Reveal && c.answer != "withhold":
+		s.say(0, duty.To, record.Records{Reveals: []record.Reveal{{Hearing: duty.Hearing, Salt: salt, Mixed: c.mixed}}})
+	}
+}
+
+func (s *stage) sit(duty hall.Duty, c conduct, salt record.Salt) {
+	t := duty.Case.Template()
+	var vote record.Vote
+	switch c.answer {
+	case "silent", "no-model", "swamped":
+		return
+	case "no-pages":
+		s.say(1, duty.To, record.Records{Excuses: []record.Excuse{{Hearing: duty.Hearing, Trouble: record.NoPages}}})
+		return
+	case "nothing", "withhold":
+		vote = t.Pack(contract.NothingReported)
+	default:
+		vote = t.Pack(must(t.ParseAnswer([]byte(c.answer))))
+	}
+	if duty.Offered != nil {
+		own := vote
+		vote = record.Vote{0}
+		for bit, offered := range duty.Offered {
+			if bytes.Equal(t.Pack(offered), own) {
+				vote[0] |= 1 << bit
+			}
+		}
+	}
+	s.say(1, duty.To, record.Records{Commits: []record.Commit{record.CommitTo(duty.Hearing, duty.To, vote, salt)}})
+}
+
+// behave changes a validator's conduct, and has it take up all that it owes.
+func (s *stage) behave(v record.Validator, c conduct) {
+	s.down[v], s.conduct[v] = c.answer == "down", c
+	s.say(0, v, record.Records{Health: []record.Health{{}}})
+	for _, duty := range s.hall.Duties(v) {
+		s.do(duty)
+	}
+}
