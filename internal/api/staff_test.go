@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
-	"io"
-	"net/http"
 	"regexp"
 	"testing"
 
@@ -19,13 +17,9 @@ func TestAnExportProvesEveryValueInIt(t *testing.T) {
 	id := n.ask("k")
 	n.expect(0, "GET /v1/questions/"+id+"/export", "", 409, "still pending")
 	n.runUntil(id, hall.Final)
-	response, err := http.Get(n.urls[1] + "/v1/questions/" + id + "/export")
-	check(t, err)
-	defer response.Body.Close()
-	compact, err := io.ReadAll(response.Body)
-	check(t, err)
+	_, compact := n.curl(1, "GET /v1/questions/"+id+"/export", "")
 	var indented bytes.Buffer
-	check(t, json.Indent(&indented, compact, "", " "))
+	check(t, json.Indent(&indented, []byte(compact), "", " "))
 	file := indented.Bytes()
 
 	verifier, err := client.NewVerifier(n.config.Network.String(), n.group.Key.String())
@@ -98,4 +92,7 @@ func TestANodeThatIsBehindIsAliveButNotReady(t *testing.T) {
 	n.mu.Unlock()
 	n.expect(1, "GET /readyz", "", 503, "behind the log")
 	n.expect(1, "GET /healthz", "", 200, "ok")
+	for _, list := range []string{"questions", "questions?status=final", "contracts", "history", "validators"} {
+		n.expect(1, "GET /v1/"+list, "", 503, "catching up") // An empty list would look complete.
+	}
 }
