@@ -238,5 +238,5 @@ func (d *Dev) createContract(ctx context.Context) error {
 	claimant := ed25519.NewKeyFromSeed(seed[:])
 	holder := claimant.Public().(ed25519.PublicKey)
 	d.Info.ClaimantToken = record.Token(record.HolderName(holder), claimant)
-	return d.Client.Create(ctx, "port_closure", client.Policy{ID: Contract, Params: params, Holder: hex.EncodeToString(holder)})
+	return d.Client.Create(ctx, "port_closure", client.Policy{ID: Contract, Params: params, Cover: client.Cover{From: world.Dawn}, Holder: hex.EncodeToString(holder)})
 }
