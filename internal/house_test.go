@@ -22,7 +22,10 @@ var mayKnow = map[string]string{
 	"contract":       "web/source web/selector",
 	"ballot":         "",
 	"accounts":       "record contract strictjson",
-	"hall":           "record accounts contract ballot",
+	"certificate":    "record contract ballot",
+	"kernel":         "record contract ballot certificate",
+	"steering":       "record ballot certificate kernel",
+	"hall":           "record accounts contract ballot certificate kernel steering",
 	"judge":          "record contract certificate kernel web/source",
 	"judge/desk":     "record contract certificate kernel judge web model",
 	"web":            "config",
@@ -44,9 +47,9 @@ var mayKnow = map[string]string{
 	"api/accesslog":  "",
 	"api/keeper":     "record durable",
 	"api/webhook":    "client web durable",
-	"api":            "record accounts contract ballot hall seal epoch client strictjson",
+	"api":            "record accounts contract ballot certificate kernel steering hall seal epoch client strictjson",
 	"founding":       "record ballot hall seal epoch order node/home strictjson",
-	"node":           "record accounts contract ballot hall seal epoch client judge web model config durable order store api strictjson",
+	"node":           "record accounts contract ballot certificate kernel steering hall seal epoch client judge web model config durable order store api strictjson",
 }
 
 // These stand outside a node, and may know anything.
@@ -54,7 +57,7 @@ var outside = []string{"lab", "cli", "cmd", "e2e", "examples", "scenarios"}
 
 // Pure packages give the same output for the same input, on every node and in
 // the simulator.
-var pure = []string{"record", "contract", "ballot", "accounts", "hall", "judge", "web/source", "web/selector", "web/bound", "web/article", "web/index", "web/date", "web/robots"}
+var pure = []string{"record", "contract", "ballot", "accounts", "certificate", "kernel", "steering", "hall", "judge", "web/source", "web/selector", "web/bound", "web/article", "web/index", "web/date", "web/robots"}
 
 func TestPackagesKnowOnlyWhatTheyMay(t *testing.T) {
 	eachFile(t, func(pkg, name string, file *ast.File) {
