@@ -229,6 +229,9 @@ func (p *parser) checkTogether(s *Scenario) {
 	if !slices.Contains(Speeds, s.Cluster.Speed) {
 		p.fail("cluster.speed", "must be one of %s", strings.Join(Speeds, ", "))
 	}
+	if s.Faults.Tactic != "" && !slices.Contains(Tactics, s.Faults.Tactic) {
+		p.fail("faults.tactic", "must be one of %s", strings.Join(words(Tactics), ", "))
+	}
 	checkLatency := func(key string, l Latency) {
 		if l.P99 < l.Median || l.Median == 0 && l.P99 > 0 {
 			p.fail(key, "no log-normal has a median of %v and a p99 of %v", l.Median, l.P99)

@@ -136,6 +136,7 @@ type Faults struct {
 	Paused Paused             `yaml:"paused"`
 	Liars  map[string]float64 `yaml:"liars" is:"share"` // by Behaviour
 	Events []Event            `yaml:"events"`
+	Tactic Tactic             `yaml:"tactic,omitempty"`
 }
 
 // Paused describes the ever-changing set of stopped validators.
