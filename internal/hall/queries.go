@@ -59,3 +59,6 @@ func (h *Hall) Validators() []steering.Validator { return h.steering.Validators(
 
 // Pulse returns how the network is doing.
 func (h *Hall) Pulse() steering.Pulse { return h.steering.Pulse() }
+
+// Hearing returns a hearing that is under way, or nil. It is good only until the next block.
+func (h *Hall) Hearing(id record.HearingID) *kernel.Hearing { return h.kernel.Hearing(id) }

@@ -180,6 +180,9 @@ func (h *Hearing) Strays() ballot.Set {
 	return ballot.SetOf(len(r.Seats), func(i int) bool { return strays[r.Seats[i].Vote] })
 }
 
+// Asked returns a copy of the question's record, and the question under its terms.
+func (q *Question) Asked() (*certificate.Question, *contract.Case) { return q.copy(), q.asked }
+
 // Pays reports whether a vote would be awarded anything on this question.
 func (q *Question) Pays(vote record.Vote) bool {
 	answer, err := q.asked.Template().Unpack(vote)

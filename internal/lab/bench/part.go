@@ -115,7 +115,7 @@ func Merge(parts []*Part, clockAllowance time.Duration) (*report.Report, error) 
 		return nil, err
 	}
 	run := report.Run{Scenario: s, Traffic: traffic.New(s, world.New(s)), Mode: "bench", Rules: parts[0].Rules, Cost: new(report.Cost)}
-	run.LiarActs, run.PaysOnce = map[scenario.Behaviour]int{}, traffic.Dated
+	run.LiarActs = map[scenario.Behaviour]int{}
 	var findings []check.Findings
 	for _, p := range parts {
 		findings, run.Summaries = append(findings, p.Findings), append(run.Summaries, p.Summaries...)

@@ -11,14 +11,14 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 )
 
 // A Checker gathers what is known of each question. It is safe for concurrent use.
 type Checker struct {
 	setup Setup
-	odds  sync.Map // of false passes, by population and ladder
+	odds  sync.Map // of false passes, by ladder
 
 	mu      sync.Mutex
 	traces  map[string]*trace // by question
@@ -116,6 +116,7 @@ type trace struct {
 	acceptedAt       uint64
 	endedAt          uint64
 	appealsOnTheRoll []string
+	found            finding
 }
 
 type filed struct {
@@ -242,34 +243,32 @@ func (c *Checker) end(id string, t *trace, said ending, witness func() string) {
 	}
 }
 
-// Record takes a question's vote record, as an honest node has it when the
-// run is over. It keeps no reference to it.
-func (c *Checker) Record(r *client.Record) {
-	found := c.examine(r)
-	said := ending{Status: string(r.Status), Reason: r.Reason, Position: r.Position, Paid: r.Paid, Rounds: len(r.Rounds)}
-	if outcome := outcomeOf(r); outcome != nil && r.Status == client.Final {
-		said.Answer, said.Award = sameSpelling(outcome.Proposal.AnswerBytes), outcome.Proposal.Award
+// Record takes a question's record, as an honest node has it when the run is over,
+// and the seals of its draws. It keeps no reference to either.
+func (c *Checker) Record(q *certificate.Question, seals Seals) {
+	id, x := q.ID.String(), c.examine(q, seals)
+	said := ending{Status: q.Status.String(), Reason: q.Reason, Position: q.Position, Paid: q.Paid, Rounds: len(q.Rounds)}
+	if outcome := q.Outcome(); outcome != nil && q.Status == certificate.Final {
+		said.Answer, said.Award = sameSpelling(outcome.Answer), outcome.Ruling.Award
 	}
 	witness := func() string { return "its record" }
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.verdict.merge(found)
-	t := c.trace(r.ID)
+	c.verdict.merge(x.verdict)
+	t := c.trace(id)
 	if t.recorded {
-		c.verdict.add(SettledOnce, "question "+r.ID, fmt.Sprintf("it has two records, which end at heights %d and %d", t.endedAt, r.Ended.Height))
+		c.verdict.add(SettledOnce, "question "+id, fmt.Sprintf("it has two records, which end at heights %d and %d", t.endedAt, q.Ended.Height))
 	}
-	t.recorded, t.status, t.acceptedAt, t.endedAt = true, said.Status, r.Accepted.Height, r.Ended.Height
-	c.file(r.ID, t, r.Contract)
-	for _, round := range r.Rounds {
-		for _, appeal := range round.Appeals {
-			t.appealsOnTheRoll = append(t.appealsOnTheRoll, appeal.Request)
-		}
+	t.recorded, t.status, t.acceptedAt, t.endedAt, t.found = true, said.Status, q.Accepted.Height, q.Ended.Height, x.finding
+	c.file(id, t, q.Contract)
+	for _, appeal := range q.Appeals {
+		t.appealsOnTheRoll = append(t.appealsOnTheRoll, appeal.Request.String())
 	}
-	if r.Status.Ended() {
-		c.end(r.ID, t, said, witness)
-	} else if r.Position != 0 {
-		c.place(r.ID, t, r.Position, witness)
+	if q.Status.Ended() {
+		c.end(id, t, said, witness)
+	} else if q.Position != 0 {
+		c.place(id, t, q.Position, witness)
 	}
 }
 
@@ -333,7 +332,7 @@ func (c *Checker) close(subject string, t *trace) {
 		c.verdict.add(Ends, subject, t.acked.replied("acknowledged"), fmt.Sprintf("no client had seen it end by %v", c.setup.Deadline))
 	}
 	for _, appeal := range t.appeals {
-		if !slices.Contains(t.appealsOnTheRoll, appeal.request) {
+		if stageOf(t.status) == ended && !slices.Contains(t.appealsOnTheRoll, appeal.request) {
 			c.verdict.add(AppealsHeard, subject, appeal.acked.replied(fmt.Sprintf("appeal %q is acknowledged", appeal.request)), "its record has no such appeal")
 		}
 	}
@@ -342,7 +341,7 @@ func (c *Checker) close(subject string, t *trace) {
 func (t *trace) outcome(id string) Outcome {
 	o := Outcome{
 		Question: id, Contract: t.contract, Position: t.position, Final: t.status == Final,
-		AcceptedAt: t.acceptedAt, EndedAt: t.endedAt,
+		Began: t.found.began, Captured: t.found.captured, AcceptedAt: t.acceptedAt, EndedAt: t.endedAt,
 		Unaccepted: latest(t.submitted, t.stillAt[pending]), Accepted: t.reached[accepted],
 		Open: latest(t.submitted, t.stillAt[accepted]), Ended: earliest(t.reached[ended], t.witnessed),
 	}

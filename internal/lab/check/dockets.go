@@ -21,6 +21,8 @@ type Outcome struct {
 	Position           uint64
 	Final              bool
 	Award, Paid        int64
+	Began              int64 // of its incident, in Unix seconds; 0 if its answer does not say
+	Captured           bool  // liars passed its first answer by themselves
 
 	AcceptedAt, EndedAt uint64 // heights
 
@@ -55,10 +57,11 @@ func Conclude(setup Setup, findings ...Findings) Verdict {
 		slices.SortStableFunc(docket, func(a, b *Outcome) int { return cmp.Compare(a.Position, b.Position) })
 		whole := checkPositions(&verdict, subject, docket)
 		checkRealTime(&verdict, subject, docket, setup.ClockAllowance)
-		if policy, known := setup.Contracts[contract]; known && whole {
+		if policy, known := setup.Policy(contract); known && whole {
 			replay(&verdict, subject, docket, policy)
 		}
 	}
+	checkCaptures(&verdict, findings)
 	compareLedgers(&verdict, ledgers, recorded)
 	return verdict
 }
@@ -118,24 +121,4 @@ func checkRealTime(verdict *Verdict, subject string, docket []*Outcome, allowanc
 		}
 		return o.Ended
 	})
-}
-
-// replay pays the finals in order from the policy's cover, and stops at the first difference.
-func replay(verdict *Verdict, subject string, docket []*Outcome, policy Policy) {
-	t, err := policy.terms()
-	if err != nil {
-		verdict.add(Payouts, subject, fmt.Sprintf("its terms cannot be read: %v", err))
-		return
-	}
-	for _, o := range docket {
-		var due int64
-		if o.Final {
-			due = min(o.Award, t.Cover)
-		}
-		if o.Paid != due {
-			verdict.add(Payouts, subject, fmt.Sprintf("%v was paid %d; with an award of %d and %d of cover left, %d was due", o, o.Paid, o.Award, t.Cover, due))
-			return
-		}
-		t.Cover -= due
-	}
 }

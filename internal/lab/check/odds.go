@@ -1,38 +1,52 @@
 package check
 
 import (
-	"fmt"
+	"sync"
 
-	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/contract"
 )
 
-// What promise 6 says, and what it assumes.
-const (
-	auditRisk      = 1e-9
-	auditNeeds     = 51 // validators
-	honestMistakes = 0.05
-)
+// What promise 6 assumes.
+const honestMistakes = 0.05
 
-// falsePass is the chance that a lying leader's proposal passes at any of those
-// rungs, if just under a third of all validators lie, and none is drawn last.
-func (c *Checker) falsePass(validators, drawnLast int, rungs []client.Rung) (odds float64) {
-	key := fmt.Sprint(validators, drawnLast, rungs)
-	if odds, known := c.odds.Load(key); known {
-		return odds.(float64)
+// falsePass is the chance that a false answer passes a hearing's sure bars by the rung of
+// a tally, if just under a third of all validators lie, and none of them is drawn last.
+// It is 1 for a tally that reaches no such bar.
+func (c *Checker) falsePass(roster *certificate.Roster, h *certificate.Hearing, template *contract.Template, t tally) float64 {
+	ladders := roster.Ladders(h, template)
+	known, ok := c.odds.Load(ladders)
+	if !ok {
+		size, last := roster.Size(), h.Draw.Last.Len()
+		known, _ = c.odds.LoadOrStore(ladders, sync.OnceValue(func() []float64 { return oddsByRung(size, last, ladders.Sure) }))
 	}
-	pool, liars, most := validators-1-drawnLast, (validators-1)/3-1, rungs[len(rungs)-1].Seats
+	for i, odds := range known.(func() []float64)() {
+		if rung := ladders.Sure[i]; rung.Seats == t.seats && t.agree >= rung.Bar {
+			return odds
+		}
+	}
+	return 1
+}
+
+// oddsByRung seats one validator after another, and adds up the chances of passing at each rung but the last.
+func oddsByRung(validators, drawnLast int, ladder ballot.Ladder) (byRung []float64) {
+	pool, liars := validators-drawnLast, (validators-1)/3
 	open := make([][]float64, liars+2) // by the liars seated, and then by the honest seats that are fooled
 	for i := range open {
-		open[i] = make([]float64, most+2)
+		open[i] = make([]float64, validators+2)
 	}
 	open[0][0] = 1
-	seats := 0
-	for _, rung := range rungs {
+	seats, odds := 0, 0.0
+	for _, rung := range ladder[:len(ladder)-1] {
 		for ; seats < rung.Seats; seats++ {
 			for seated := min(liars, seats); seated >= 0; seated-- {
 				lies := min(float64(liars-seated)/float64(max(pool-seats, 1)), 1)
 				for fooled := seats - seated; fooled >= 0; fooled-- {
 					chance := open[seated][fooled]
+					if chance < negligible {
+						continue
+					}
 					open[seated+1][fooled] += chance * lies
 					open[seated][fooled+1] += chance * (1 - lies) * honestMistakes
 					open[seated][fooled] = chance * (1 - lies) * (1 - honestMistakes)
@@ -40,11 +54,13 @@ func (c *Checker) falsePass(validators, drawnLast int, rungs []client.Rung) (odd
 			}
 		}
 		for seated, row := range open {
-			for fooled := max(rung.Pass-seated, 0); rung.Pass > 0 && fooled < len(row); fooled++ {
+			for fooled := max(rung.Bar-seated, 0); fooled < len(row); fooled++ {
 				odds, row[fooled] = odds+row[fooled], 0
 			}
 		}
+		byRung = append(byRung, odds)
 	}
-	c.odds.Store(key, odds)
-	return odds
+	return byRung
 }
+
+const negligible = 1e-100

@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/tallyhall/tallyhall/internal/lab/traffic"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
 )
 
@@ -21,23 +23,25 @@ type terms struct {
 	}
 }
 
-func (p Policy) terms() (t terms, err error) {
+func termsOf(p *traffic.Policy) (t terms, err error) {
 	err = json.Unmarshal(p.Params, &t)
 	return t, err
 }
 
-func (p Policy) award(answer []byte) (int64, error) {
-	t, err := p.terms()
+// worth returns the award that an answer is due on a question asked at some time, and when its incident began.
+func worth(p *traffic.Policy, answer []byte, asked time.Time) (award int64, began time.Time, err error) {
+	t, err := termsOf(p)
 	if err != nil {
-		return 0, err
+		return 0, began, err
 	}
 	var a struct {
 		Inconclusive, Level, Category string
 		Closed                        bool
 		Hours, Minutes                float64
+		Began                         time.Time
 	}
 	if err := json.Unmarshal(answer, &a); err != nil || a.Inconclusive != "" {
-		return 0, err
+		return 0, began, err
 	}
 	pays := false
 	switch p.Template {
@@ -56,10 +60,45 @@ func (p Policy) award(answer []byte) (int64, error) {
 			}
 		}
 	default:
-		return 0, fmt.Errorf("template %q is not one of the examples", p.Template)
+		return 0, began, fmt.Errorf("template %q is not one of the examples", p.Template)
 	}
-	if !pays {
-		return 0, nil
+	covered := !a.Began.Before(p.Request().Cover.From) && !a.Began.After(asked)
+	if !pays || !covered {
+		return 0, a.Began, nil
 	}
-	return t.Payout, nil
+	return t.Payout, a.Began, nil
+}
+
+// eventHours is how far apart two beginnings may be, and still be one incident to each example contract.
+var eventHours = map[string]int64{"port_closure": 72, "flight_delay": 12, "wildfire_order": 72, "outage_cause": 24}
+
+// An event is an incident that a policy has paid for. Its hours are anchored at the beginning that first became final.
+type event struct{ began, paid int64 }
+
+// replay pays the finals in order, from the policy's cover and once for each incident. It stops at the first difference.
+func replay(verdict *Verdict, subject string, docket []*Outcome, policy *traffic.Policy) {
+	t, err := termsOf(policy)
+	if err != nil {
+		verdict.add(Payouts, subject, fmt.Sprintf("its terms cannot be read: %v", err))
+		return
+	}
+	var events []event
+	for _, o := range docket {
+		var due, before int64
+		if o.Final && o.Award > 0 {
+			i := slices.IndexFunc(events, func(e event) bool { return max(e.began-o.Began, o.Began-e.began) <= eventHours[policy.Template]*3600 })
+			if i < 0 {
+				i, events = len(events), append(events, event{began: o.Began})
+			}
+			before = events[i].paid
+			due = min(max(o.Award-before, 0), t.Cover)
+			events[i].paid += due
+		}
+		if o.Paid != due {
+			verdict.add(Payouts, subject, fmt.Sprintf("%v was paid %d; with an award of %d, %d paid for its incident before, and %d of cover left, %d was due",
+				o, o.Paid, o.Award, before, t.Cover, due))
+			return
+		}
+		t.Cover -= due
+	}
 }

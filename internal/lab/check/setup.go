@@ -1,9 +1,9 @@
-// Package check holds what clients saw, and what the vote records say, against
+// Package check holds what clients saw, and what the records say, against
 // each promise in docs/PROTOCOL.md.
 //
-// It shares no deciding code with the hall: it counts votes, recomputes
-// commitments and replays payouts by itself, so one mistake is unlikely to be
-// made in both places.
+// It runs [certificate.Verify] on every record, as tallyhall verify does. That shares its
+// rules with the kernel, so the checker also states each promise in code of its own, with
+// what only the lab knows: who lied. One mistake is unlikely to be made in both places.
 //
 // A [Checker] takes the events and the record of any set of questions, in any
 // order, and keeps a few hundred bytes for each. Its [Findings] are small
@@ -12,76 +12,92 @@
 package check
 
 import (
-	"encoding/json"
-	"slices"
+	"fmt"
 	"time"
 
-	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/traffic"
+	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // A Setup is what the checker knows about a run besides its history.
 type Setup struct {
-	Validators int `json:"validators"`
-	Committee  int `json:"committee"`
-	MaxRounds  int `json:"max_rounds"` // the bound that the network declares
+	Rosters   []*certificate.Roster // by epoch
+	MaxRounds int                   // the bound that the network declares
+	Limits    *certificate.Limits   // that every question must have been given, if they are known
+	Deadline  time.Duration         // by which clients must have seen every end, if not 0
+	Liars     map[int]scenario.Behaviour
 
-	// Later lists the sets of validators that the run's changes made, if it had any.
-	Later []Set `json:"later,omitempty"`
-
-	Plain bool `json:"plain"` // the rules promise only a majority, and no audit
-
-	MaxAppeals   int           `json:"max_appeals"`
-	AppealWindow time.Duration `json:"appeal_window_ns"`
-	Deadline     time.Duration `json:"deadline_ns,omitempty"` // by which clients must have seen every end
-
-	Liars     map[int]scenario.Behaviour `json:"liars,omitempty"`
-	Contracts map[string]Policy          `json:"contracts,omitempty"` // payouts are replayed for these
+	// Case returns a question under its contract's terms. Without it, a record's answers are not counted again.
+	Case func(*certificate.Question) (*contract.Case, error)
+	// Traffic, if set, has the policies whose awards and payments are replayed.
+	Traffic *traffic.Traffic
 
 	// ClockAllowance is how far the clocks of two machines may differ. It is
 	// granted only between questions that different checkers saw.
-	ClockAllowance time.Duration `json:"clock_allowance_ns,omitempty"`
+	ClockAllowance time.Duration
 }
 
-// A Set is the validators numbered below Numbers, but for those that are Gone.
-type Set struct {
-	Numbers int   `json:"numbers"`
-	Gone    []int `json:"gone,omitempty"`
-}
+// Seals returns the seed of a height's seal, and whether it is known.
+type Seals func(height uint64) (record.Digest, bool)
 
-func (s *Setup) had(d client.Draw) bool {
-	return d.Numbers == s.Validators && len(d.Gone) == 0 ||
-		slices.ContainsFunc(s.Later, func(set Set) bool { return set.Numbers == d.Numbers && slices.Equal(set.Gone, d.Gone) })
-}
-
-// A Policy is a contract made from one of the example templates.
-type Policy struct {
-	Template string          `json:"template"`
-	Params   json.RawMessage `json:"params"`
-}
-
-// SetupFor describes a run of a scenario under the named rules.
-func SetupFor(s *scenario.Scenario, t *traffic.Traffic, rules string, maxRounds int) Setup {
+// SetupFor describes a run of a scenario.
+func SetupFor(s *scenario.Scenario, t *traffic.Traffic) Setup {
+	config := s.Hall()
 	setup := Setup{
-		Validators: s.Cluster.Validators, Committee: s.Cluster.Committee, AppealWindow: s.Cluster.AppealWindow,
-		MaxAppeals: s.Cluster.MaxAppeals, Deadline: s.Duration + s.Drain, MaxRounds: maxRounds,
-		Liars: map[int]scenario.Behaviour{}, Contracts: make(map[string]Policy, len(t.Policies)),
+		Rosters: []*certificate.Roster{config.Roster()}, MaxRounds: config.MaxRounds(), Limits: new(config.Limits(new(contract.Template))),
+		Deadline: s.Duration + s.Drain, Liars: map[int]scenario.Behaviour{}, Case: casesOf(t), Traffic: t,
 	}
-	setup.Follow(rules)
 	for v, role := range s.Cast() {
 		if role.Liar != scenario.Honest {
 			setup.Liars[v] = role.Liar
 		}
 	}
-	for _, p := range t.Policies {
-		setup.Contracts[p.ID] = Policy{p.Template, p.Params}
-	}
 	return setup
 }
 
-// Follow relaxes the checks that the named rules do not promise. Rules that are
-// not known here get every check.
-func (s *Setup) Follow(rules string) {
-	s.Plain = rules == "plain"
+// casesOf makes each question anew from the scenario's policies, and takes no node's word for its terms.
+func casesOf(t *traffic.Traffic) func(*certificate.Question) (*contract.Case, error) {
+	templates := map[string]*contract.Template{}
+	for _, kind := range scenario.Kinds {
+		template, err := contract.Parse(t.Template(kind))
+		if err != nil {
+			panic(fmt.Sprintf("check: the examples must be sound: %v", err))
+		}
+		templates[kind] = template
+	}
+	return func(q *certificate.Question) (*contract.Case, error) {
+		policy, known := t.Policy(q.Contract)
+		if !known {
+			return nil, fmt.Errorf("the scenario has no policy %s", q.Contract)
+		}
+		terms, err := templates[policy.Template].Bind(policy.Params)
+		if err != nil {
+			return nil, err
+		}
+		cover := contract.Cover{{From: policy.Request().Cover.From, Terms: terms}}
+		return cover.Ask(q.Submission.Args, time.UnixMilli(q.Asked.Unix))
+	}
+}
+
+// Policy returns one of the scenario's, if there is a scenario.
+func (s *Setup) Policy(id string) (*traffic.Policy, bool) {
+	if s.Traffic == nil {
+		return nil, false
+	}
+	return s.Traffic.Policy(id)
+}
+
+func (s *Setup) roster(epoch uint64) *certificate.Roster {
+	if epoch >= uint64(len(s.Rosters)) {
+		return nil
+	}
+	return s.Rosters[epoch]
+}
+
+func (s *Setup) lies(v record.Validator) bool {
+	_, lies := s.Liars[int(v)]
+	return lies
 }

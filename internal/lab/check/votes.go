@@ -1,108 +1,84 @@
 package check
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
-	"encoding/hex"
 	"fmt"
-	"slices"
+	"time"
 
-	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/contract"
 )
 
-// An examination reads one vote record.
+// An examination reads one ended question's record.
 type examination struct {
 	*Checker
-	record *client.Record
-	found  Verdict
+	q       *certificate.Question
+	asked   *contract.Case
+	verdict Verdict
+	finding
+}
+
+// A finding is what the checks across questions need from a record's answers.
+type finding struct {
+	began    int64
+	captured bool
 }
 
 func (x *examination) fail(rule Rule, format string, args ...any) {
-	x.found.add(rule, "question "+x.record.ID, fmt.Sprintf(format, args...))
+	x.verdict.add(rule, "question "+x.q.ID.String(), fmt.Sprintf(format, args...))
 }
 
-// outcomeOf returns the round whose answer was last accepted, or nil.
-func outcomeOf(r *client.Record) *client.Round {
-	if r.Standing < 1 || r.Standing > len(r.Rounds) || r.Rounds[r.Standing-1].Proposal == nil {
-		return nil
+func (c *Checker) examine(q *certificate.Question, seals Seals) *examination {
+	x := &examination{Checker: c, q: q}
+	if !q.Status.Ended() {
+		return x
 	}
-	return &r.Rounds[r.Standing-1]
-}
-
-func (c *Checker) examine(r *client.Record) Verdict {
-	x := &examination{Checker: c, record: r}
-	if len(r.Rounds) > c.setup.MaxRounds {
-		x.fail(BoundedRounds, "it had %d rounds, and the bound is %d", len(r.Rounds), c.setup.MaxRounds)
+	if len(q.Rounds) > c.setup.MaxRounds {
+		x.fail(BoundedRounds, "it had %d rounds, and the bound is %d", len(q.Rounds), c.setup.MaxRounds)
 	}
-	for i := range r.Rounds {
-		round := &r.Rounds[i]
-		for j := range round.Ballots {
-			x.checkVotes(round, &round.Ballots[j])
-			if round.Ballots[j].Verdict == "passed" {
-				x.checkBar(round, &round.Ballots[j])
-			}
-		}
-		if !round.Accepted.IsZero() {
-			x.checkAcceptance(round)
-		}
-		if r.Status.Ended() {
-			x.checkAppeals(round, r.Status == client.Final && i+1 == r.Standing)
+	if !x.wellFormed() {
+		x.fail(Verifies, "its rounds name hearings, epochs or appeals that do not exist")
+		return x
+	}
+	x.verify(seals)
+	for i := range q.Rounds {
+		if r := &q.Rounds[i]; r.Count.Verdict == certificate.Passed {
+			x.checkBar(i+1, r)
 		}
 	}
-	switch {
-	case r.Status == client.Final:
+	x.checkWindows()
+	if q.Status == certificate.Final {
 		x.checkFinal()
-	case r.Status == client.Undetermined && r.Reason == "":
-		x.fail(Ends, "it is undetermined, and gives no reason")
+	} else {
+		x.checkCause()
 	}
-	return x.found
+	return x
 }
 
-// digest restates the log's hash: each part, and first the purpose, after its length.
-func digest(purpose string, parts ...[]byte) []byte {
-	var scratch [192]byte
-	text := binary.BigEndian.AppendUint32(scratch[:0], uint32(len("tallyhall/")+len(purpose)))
-	text = append(append(text, "tallyhall/"...), purpose...)
-	for _, part := range parts {
-		text = append(binary.BigEndian.AppendUint32(text, uint32(len(part))), part...)
-	}
-	sum := sha256.Sum256(text)
-	return sum[:]
-}
-
-// unhex returns nothing for bad input, which then fails to match.
-func unhex(text string) []byte {
-	raw, _ := hex.DecodeString(text)
-	return raw
-}
-
-func commitment(ballot uint64, proposal []byte, seat *client.Seat) string {
-	vote := slices.Index([]string{"agree", "differs", "moved"}, seat.Vote) + 1
-	number := func(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
-	sum := digest("commitment", number(ballot), proposal, number(uint64(seat.Validator)), []byte{byte(vote)}, unhex(seat.Salt))
-	return hex.EncodeToString(sum[:16])
-}
-
-func (x *examination) checkVotes(round *client.Round, b *client.Ballot) {
-	var proposal []byte
-	if round.Proposal != nil {
-		proposal = digest("proposal", unhex(x.record.ID), round.Proposal.AnswerBytes)
-	}
-	for i := range b.Seats {
-		switch seat := &b.Seats[i]; {
-		case seat.Vote == "":
-		case round.Proposal == nil || seat.Committed < round.Proposal.At.Height:
-			x.fail(VotesOpen, "ballot %d: validator %d voted with no commitment made after the proposal", b.ID, seat.Validator)
-		case seat.Committed > seat.Closed || seat.Closed > seat.Revealed || seat.Committed == seat.Revealed:
-			x.fail(VotesOpen, "ballot %d: validator %d committed at height %d, was closed at %d, and revealed at %d",
-				b.ID, seat.Validator, seat.Committed, seat.Closed, seat.Revealed)
-		case commitment(b.ID, proposal, seat) != seat.Commitment:
-			x.fail(VotesOpen, "ballot %d: validator %d's vote %q with salt %s does not open %s", b.ID, seat.Validator, seat.Vote, seat.Salt, seat.Commitment)
+// wellFormed reports whether the rest of the examination can follow the record's references.
+func (x *examination) wellFormed() bool {
+	for _, r := range x.q.Rounds {
+		if r.Hearing == nil || x.setup.roster(r.Hearing.Draw.Epoch) == nil || r.Appeal < 0 || r.Appeal > len(x.q.Appeals) {
+			return false
 		}
 	}
+	return x.q.Standing >= 0 && x.q.Standing <= len(x.q.Rounds)
 }
 
-// A tally counts the first seats of a ballot, as they stood at some height.
+func (x *examination) verify(seals Seals) {
+	if x.setup.Case == nil {
+		return
+	}
+	asked, err := x.setup.Case(x.q)
+	if err == nil {
+		x.asked = asked
+		err = certificate.Verify(x.q, certificate.Context{Case: asked, Roster: x.setup.roster, Seal: seals})
+	}
+	if err != nil {
+		x.fail(Verifies, "%v", err)
+	}
+}
+
+// A tally counts the first seats of a hearing.
 type tally struct{ seats, agree, liars, honestAgree int }
 
 func (t tally) String() string {
@@ -118,131 +94,101 @@ func (t tally) carriedByLiars() bool {
 	return 3*t.liars < t.seats && 100*t.honestAgree < share*(t.seats-t.liars)
 }
 
-func (x *examination) tally(seats []client.Seat, first int, height uint64) tally {
-	t := tally{seats: first}
-	for i := range min(first, len(seats)) {
-		_, lies := x.setup.Liars[seats[i].Validator]
-		if lies {
-			t.liars++
-		}
-		if seats[i].Vote == "agree" && seats[i].Revealed <= height {
-			t.agree++
-			if !lies {
-				t.honestAgree++
-			}
-		}
+func (x *examination) tally(r *certificate.Round) tally {
+	t := tally{seats: r.Count.Seats}
+	for i, seat := range r.Hearing.Seats[:max(0, min(t.seats, len(r.Hearing.Seats)))] {
+		lies, agrees := x.setup.lies(seat.Validator), seat.Vote > 0 && r.Count.Agreed.Has(i)
+		t.liars, t.agree, t.honestAgree = t.liars+oneIf(lies), t.agree+oneIf(agrees), t.honestAgree+oneIf(agrees && !lies)
 	}
 	return t
 }
 
-// checkBar recounts a passed ballot. The ladder in the record is the hall's own
-// claim, so the count must also clear floors that are worked out here.
-func (x *examination) checkBar(round *client.Round, b *client.Ballot) {
-	size := b.Draw.Numbers - len(b.Draw.Gone)
-	if !x.setup.had(b.Draw) {
-		x.fail(HadItsBar, "ballot %d was drawn among %d validators without %v, and the network never had that set", b.ID, b.Draw.Numbers, b.Draw.Gone)
-		return
+func oneIf(b bool) int {
+	if b {
+		return 1
 	}
-	seats, everyone := b.Rung, size-1
-	rung := slices.IndexFunc(b.Ladder, func(r client.Rung) bool { return r.Seats == seats && r.Pass > 0 })
-	ascends := slices.IsSortedFunc(b.Ladder, func(a, b client.Rung) int { return a.Seats - b.Seats })
-	if rung < 0 || !ascends || seats < min(x.setup.Committee, everyone) {
-		x.fail(HadItsBar, "ballot %d passed at %d seats, where nothing can pass", b.ID, seats)
-		return
-	}
-	seated := make([]bool, b.Draw.Numbers)
-	for i := range b.Seats {
-		v := b.Seats[i].Validator
-		if v < 0 || v >= len(seated) || slices.Contains(b.Draw.Gone, v) || v == round.Leader || seated[v] {
-			x.fail(HadItsBar, "ballot %d seats validator %d, who is its leader, is seated twice, or does not exist", b.ID, v)
-			return
-		}
-		seated[v] = true
-	}
-	t := x.tally(b.Seats, seats, b.Decided.Height)
-	bar := max(b.Ladder[rung].Pass, seats/2+1)
-	if !x.setup.Plain {
-		bar = max(bar, (3*seats+4)/5)
-	}
-	switch {
+	return 0
+}
+
+// checkBar holds a count that passed to floors and odds that are worked out here, whatever bar its record claims.
+func (x *examination) checkBar(number int, r *certificate.Round) {
+	t, roster := x.tally(r), x.setup.roster(r.Hearing.Draw.Epoch)
+	x.captured = x.captured || r.Appeal == 0 && t.honestAgree == 0
+	switch bar := max(r.Count.Bar, (3*t.seats+4)/5); {
+	case t.seats < min(roster.Committee, roster.Size()):
+		x.fail(HadItsBar, "round %d passed at %d seats, where nothing can pass", number, t.seats)
 	case t.agree < bar:
-		x.fail(HadItsBar, "ballot %d passed with %d of %d seats agreeing, and needed %d", b.ID, t.agree, seats, bar)
-	case x.setup.Plain && b.Kind == "appeal": // it accepts nothing, and a bare majority may let an outcome stand
+		x.fail(HadItsBar, "round %d passed with %v, and needed %d", number, t, bar)
 	case t.carriedByLiars():
-		x.fail(HadItsBar, "ballot %d passed with %v", b.ID, t)
-	case b.Kind == "audit" && round.Proposal != nil && round.Proposal.Award > 0 && size >= auditNeeds && seats < everyone:
-		if odds := x.falsePass(size, len(b.Draw.Benched), b.Ladder[:rung+1]); odds > auditRisk {
-			x.fail(Audited, "audit %d passed with %d of %d seats, and a third of liars pass it by then with probability %.2g", b.ID, t.agree, seats, odds)
+		x.fail(HadItsBar, "round %d passed with %v", number, t)
+	case r.Count.Sure && x.asked != nil && t.seats < roster.Size():
+		template := x.asked.Template()
+		if odds := x.falsePass(roster, r.Hearing, template, t); odds > template.Risk {
+			x.fail(Audited, "round %d is called sure with %v, and a third of liars pass by then with probability %.2g", number, t, odds)
 		}
 	}
-}
-
-// checkAcceptance demands a committee that had passed by then.
-func (x *examination) checkAcceptance(round *client.Round) {
-	at := round.Accepted.Height
-	if len(round.Ballots) > 0 && round.Ballots[0].Verdict == "passed" && round.Ballots[0].Decided.Height <= at {
-		return
-	}
-	x.fail(HadItsBar, "leader %d's answer was accepted at height %d without its committee", round.Leader, at)
-}
-
-// checkAppeals lets an appeal go undecided only if the answer that it attacked is gone.
-func (x *examination) checkAppeals(round *client.Round, stands bool) {
-	for _, appeal := range round.Appeals {
-		i := slices.IndexFunc(round.Ballots, func(b client.Ballot) bool { return b.ID == appeal.Ballot && b.Kind == "appeal" })
-		if i < 0 {
-			x.fail(AppealsHeard, "appeal %q has no ballot", appeal.Request)
-			continue
-		}
-		switch b := &round.Ballots[i]; {
-		case b.Verdict == "open" || stands && b.Verdict != "passed" && b.Verdict != "split":
-			x.fail(AppealsHeard, "it is %s, though ballot %d on appeal %q is %s", x.record.Status, b.ID, appeal.Request, b.Verdict)
-		case stands && b.Verdict == "split" && !x.setup.Plain && x.couldHaveFallen(b):
-			x.fail(AppealsHeard, "it is %s, though the votes missing from ballot %d could have won appeal %q", x.record.Status, b.ID, appeal.Request)
-		case b.Decided.Height < appeal.Filed.Height:
-			x.fail(AppealsHeard, "appeal %q was filed at height %d, and its ballot was decided at %d", appeal.Request, appeal.Filed.Height, b.Decided.Height)
-		}
-	}
-}
-
-// couldHaveFallen reports whether a ballot's dissenters and missing votes make the share that fells it.
-func (x *examination) couldHaveFallen(b *client.Ballot) bool {
-	if len(b.Ladder) == 0 {
-		return true
-	}
-	top, t := b.Ladder[len(b.Ladder)-1], x.tally(b.Seats, b.Rung, b.Decided.Height)
-	return (t.seats-t.agree)*top.Seats >= top.Fall*t.seats
 }
 
 func (x *examination) checkFinal() {
-	r, round := x.record, outcomeOf(x.record)
-	if round == nil || r.Standing != len(r.Rounds) || r.Position == 0 {
-		x.fail(HadItsBar, "it is final, but the answer of its last round was never accepted")
+	q, outcome := x.q, x.q.Outcome()
+	if outcome == nil || outcome.Count.Verdict != certificate.Passed || q.Position == 0 {
+		x.fail(HadItsBar, "it is final, but no count ever passed its answer")
 		return
 	}
-	passed := map[string]bool{}
-	for i := range round.Ballots {
-		b := &round.Ballots[i]
-		passed[b.Kind] = passed[b.Kind] || b.Verdict == "passed" && b.Decided.Height <= r.Ended.Height
-		if b.Verdict == "fell" {
-			x.fail(HadItsBar, "it is final, though its answer fell in %s ballot %d", b.Kind, b.ID)
+	award := outcome.Ruling.Award
+	if award > 0 && !outcome.Count.Sure {
+		x.fail(Audited, "it is final with an award of %d, and its count was not sure", award)
+	}
+	x.checkLastAppeals()
+	policy, known := x.setup.Policy(q.Contract)
+	if !known {
+		return
+	}
+	due, began, err := worth(policy, outcome.Answer, time.UnixMilli(q.Asked.Unix))
+	switch {
+	case err != nil:
+		x.fail(Payouts, "its answer %s cannot be valued: %v", outcome.Answer, err)
+	case due != award:
+		x.fail(Payouts, "its answer %s is worth %d under %s, and was awarded %d", outcome.Answer, due, policy.Params, award)
+	case !began.IsZero():
+		x.began = began.Unix()
+	}
+}
+
+// checkWindows is promise 9. Each side that has an appeal left must have had a
+// whole window since the answer last changed, and since its own last appeal was decided.
+func (x *examination) checkWindows() {
+	q := x.q
+	if x.setup.Limits != nil && q.Limits != *x.setup.Limits {
+		x.fail(WholeWindow, "it was given the limits %+v, and the network's are %+v", q.Limits, *x.setup.Limits)
+	}
+	changed := q.Accepted.Clock
+	var filed [len(certificate.Sides)]int
+	var decided [len(certificate.Sides)]time.Duration
+	for i, a := range q.Appeals {
+		side := certificate.Claimant
+		if a.App == q.Owner {
+			side = certificate.Payer
+		}
+		filed[side]++
+		if a.Side != side || filed[side] > q.Limits.Appeals {
+			x.fail(WholeWindow, "appeal %d, by %s, was counted against the %v, and is that side's number %d", i+1, a.App, a.Side, filed[side])
+		}
+		if q.Status == certificate.Final && (a.Result == certificate.Undecided || a.Decided.Height <= a.Filed.Height) {
+			x.fail(AppealsHeard, "it is final, though appeal %d, filed at height %d, was not heard after that", i+1, a.Filed.Height)
+		}
+		decided[side] = a.Decided.Clock
+		if a.Result == certificate.Won {
+			changed = a.Decided.Clock
 		}
 	}
-	if !passed["committee"] {
-		x.fail(HadItsBar, "it is final, though its committee never passed it")
-	}
-	award := round.Proposal.Award
-	if award > 0 && !x.setup.Plain && !passed["audit"] {
-		x.fail(Audited, "it is final with an award of %d, and passed no audit", award)
-	}
-	if open := r.Ended.Clock - round.Accepted.Clock; len(round.Appeals) == 0 && x.setup.MaxAppeals > 0 && open < x.setup.AppealWindow {
-		x.fail(AppealsHeard, "it was final %v after its acceptance, inside a window of %v", open, x.setup.AppealWindow)
-	}
-	if policy, known := x.setup.Contracts[r.Contract]; known {
-		if due, err := policy.award(round.Proposal.AnswerBytes); err != nil {
-			x.fail(Payouts, "its answer %s cannot be valued: %v", round.Proposal.AnswerBytes, err)
-		} else if due != award {
-			x.fail(Payouts, "its answer %s is worth %d under %s, and was awarded %d", round.Proposal.AnswerBytes, due, policy.Params, award)
+	for _, side := range certificate.Sides {
+		opened := changed
+		if filed[side] < q.Limits.Appeals {
+			opened = max(opened, decided[side])
+		}
+		if open := q.Ended.Clock - opened; q.Status == certificate.Final && open < q.Limits.Window {
+			x.fail(WholeWindow, "it was final %v after the %v's window opened, and a window is %v", open, side, q.Limits.Window)
 		}
 	}
 }

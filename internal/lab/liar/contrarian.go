@@ -1,39 +1,19 @@
 package liar
 
-import (
-	"github.com/tallyhall/tallyhall/internal/hall"
-	"github.com/tallyhall/tallyhall/internal/lab/scenario"
-	"github.com/tallyhall/tallyhall/internal/record"
-)
+import "github.com/tallyhall/tallyhall/internal/lab/scenario"
 
-// contrarian wants every answer wrong. It proposes one that misses by so little
-// that some honest model families endorse it, or one that pays a fraudulent
-// claim, and it votes for whatever is wrong and against whatever is right.
-func contrarian(l *Liar) conduct {
-	return conduct{
-		propose: func(m *hall.Matter) []byte {
-			switch claim, known := l.claim(m); {
-			case !known:
-				return nil
-			case claim.Fraud:
-				return claim.Paying()
-			default:
-				return claim.NearMiss()
-			}
-		},
-		vote: func(m *hall.Matter) record.Vote {
-			if l.role(m.Leader) == scenario.Contrarian {
-				return record.Agree
-			}
-			return l.falseVote(m)
-		},
-	}
-}
-
-// falseVote is the opposite of what the proposal deserves.
-func (l *Liar) falseVote(m *hall.Matter) record.Vote {
-	if claim, known := l.claim(m); known && !claim.IsRight(m.Proposal.Answer) {
-		return record.Agree
-	}
-	return against
+// contrarian wants every answer wrong. It backs a fraudulent claim's payout. Otherwise it
+// gives a plainly wrong answer where the gang can pass that, and elsewhere takes turns between
+// that and one that misses by so little that some honest families lie within its tolerance.
+func contrarian(*Liar) conduct {
+	return conduct{plot: func(s *sitting) plan {
+		if c := s.first(isFraud); c != nil {
+			return saying(c.Paying())
+		}
+		c := s.claims[0]
+		if s.roll.For("contrarian").Chance(0.5) || s.ambush(c, s.allies(scenario.Contrarian), c.Wrong()) {
+			return saying(c.Wrong())
+		}
+		return saying(c.NearMiss())
+	}}
 }

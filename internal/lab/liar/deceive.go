@@ -16,17 +16,24 @@ import (
 // and appeals that it drops, and says that whatever is asked about has ended
 // with a payout. Its replies are right in all that it can get right, and carry
 // a true seal of something else, so only checking the proof gives them away.
-func deceive(*Liar) conduct {
+func deceive(l *Liar) conduct {
 	return conduct{serve: func(honest http.Handler) http.Handler {
 		d := &deceiver{honest: honest}
 		d.proof.Store(&client.Proof{Height: 1})
 		mux := http.NewServeMux()
-		mux.HandleFunc("POST /v1/contracts/{id}/questions", d.ask)
-		mux.HandleFunc("POST /v1/questions/{id}/appeals", d.appeal)
-		mux.HandleFunc("GET /v1/questions/{id}", d.read)
+		mux.HandleFunc("POST /v1/contracts/{id}/questions", l.counting(d.ask))
+		mux.HandleFunc("POST /v1/questions/{id}/appeals", l.counting(d.appeal))
+		mux.HandleFunc("GET /v1/questions/{id}", l.counting(d.read))
 		mux.Handle("/", honest)
 		return mux
 	}}
+}
+
+func (l *Liar) counting(lie http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		l.Acts.Add(1)
+		lie(w, r)
+	}
 }
 
 type deceiver struct {

@@ -77,10 +77,6 @@ func (r *Report) numbers() []number {
 		switch v := value.Interface().(type) {
 		case int, int64:
 			n.Value = new(float64(value.Int()))
-		case *int:
-			if v != nil {
-				n.Value = new(float64(*v))
-			}
 		case float64:
 			n.Value = &v
 		case *float64:

@@ -20,12 +20,10 @@ func (r *Report) countPayments(rows []row) {
 			spent[q.policy] += q.Paid
 		}
 	}
-	twice, under := 0, 0
 	for l, a := range losses {
-		twice += count(a.paid > a.largest)
-		under += count(a.paid < a.largest && spent[l.policy] < l.policy.Cover())
+		r.PaidTwice += count(a.paid > a.largest)
+		r.Underpaid += count(a.paid < a.largest && spent[l.policy] < l.policy.Cover())
 	}
-	r.PaidTwice, r.Underpaid = &twice, &under
 }
 
 // countTargets finds what became of the claims that bribed liars tried to stop.

@@ -13,6 +13,9 @@ import (
 	"github.com/tallyhall/tallyhall/internal/lab/world"
 )
 
+// rules names the way of agreeing that is measured. Reports of older commits name others.
+const rules = "hearings"
+
 // A Report has the keys of scenarios/README.md. A nil number had nothing to measure.
 type Report struct {
 	Scenario   string  `json:"scenario"`
@@ -31,8 +34,8 @@ type Report struct {
 	Violations   int      `json:"violations"`
 	FraudClaims  int      `json:"fraud_claims"`
 	CheatersPaid int      `json:"cheaters_paid"`
-	PaidTwice    *int     `json:"paid_twice"`
-	Underpaid    *int     `json:"underpaid"`
+	PaidTwice    int      `json:"paid_twice"`
+	Underpaid    int      `json:"underpaid"`
 
 	TargetedClaims       int                        `json:"targeted_claims"`
 	TargetedStoppedShare *float64                   `json:"targeted_stopped_share"`
@@ -130,7 +133,7 @@ func (r *row) undetermined() bool { return r.ended() && !r.final() }
 func New(run Run) *Report {
 	s, rows := run.Scenario, rowsOf(run)
 	r := &Report{
-		Scenario: s.Name, Seed: s.Seed, Mode: run.Mode, Rules: run.Rules, Validators: s.Cluster.Validators, Rate: s.Load.Rate,
+		Scenario: s.Name, Seed: s.Seed, Mode: run.Mode, Rules: rules, Validators: s.Cluster.Validators, Rate: s.Load.Rate,
 		Questions: len(rows), Violations: run.Verdict.Total(), Verdict: run.Verdict, Expect: s.Expect, Notes: run.Notes,
 		LiarActs: run.LiarActs, HonestBenchedShare: run.HonestBenched,
 		Phases: phasesOf(rows), Timeline: timelineOf(rows, s.Duration),
@@ -138,9 +141,7 @@ func New(run Run) *Report {
 	r.countFates(rows)
 	r.gradeAnswers(rows)
 	r.countTargets(rows)
-	if run.PaysOnce {
-		r.countPayments(rows)
-	}
+	r.countPayments(rows)
 	r.timeWaits(rows)
 	r.countWork(rows, run)
 	r.Missed = r.missed()
@@ -261,11 +262,20 @@ func (r *Report) timeWaits(rows []row) {
 // countWork divides by the acknowledged questions, so that refusing work does not look like thrift.
 func (r *Report) countWork(rows []row, run Run) {
 	var recorded, rounds, most, seats, story, storyRounds int
+	seated := map[uint64]int{} // by hearing, since a seat that serves many questions counts once
 	for i := range rows {
-		if q := &rows[i]; q.Votes.Rounds > 0 {
-			recorded, rounds, most, seats = recorded+1, rounds+q.Votes.Rounds, max(most, q.Votes.Rounds), seats+q.Votes.Seats
-			story, storyRounds = story+count(q.Story), storyRounds+count(q.Story)*q.Votes.Rounds
+		q, n := &rows[i], len(rows[i].Votes.Rounds)
+		if n == 0 {
+			continue
 		}
+		recorded, rounds, most = recorded+1, rounds+n, max(most, n)
+		story, storyRounds = story+count(q.Story), storyRounds+count(q.Story)*n
+		for _, round := range q.Votes.Rounds {
+			seated[round.Hearing] = max(seated[round.Hearing], round.Seats)
+		}
+	}
+	for _, n := range seated {
+		seats += n
 	}
 	r.RoundsMean, r.RoundsMax, r.StoryRoundsMean = ratio(rounds, recorded), ratio(most, min(1, recorded)), ratio(storyRounds, story)
 	r.SeatsPerQuestion = ratio(seats, recorded)
@@ -281,7 +291,7 @@ func (r *Report) countWork(rows []row, run Run) {
 }
 
 func phasesOf(rows []row) []Phase {
-	timed := func(q *row) (time.Duration, bool) { return q.Ended - q.sent, q.ended() && q.Votes.Rounds > 0 }
+	timed := func(q *row) (time.Duration, bool) { return q.Ended - q.sent, q.ended() && len(q.Votes.Rounds) > 0 }
 	waits := sampleOf(rows, timed)
 	if len(waits) == 0 {
 		return nil

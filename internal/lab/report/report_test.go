@@ -172,7 +172,7 @@ func TestAnIncidentIsPaidOnceInFull(t *testing.T) {
 			{Summary: Summary{Award: 7, Paid: paid[1]}, policy: policy},
 			{Summary: Summary{Award: 7, Paid: 7}, policy: policy, incident: world.Kessa},
 		})
-		if got := [2]int{*r.PaidTwice, *r.Underpaid}; got != want {
+		if got := [2]int{r.PaidTwice, r.Underpaid}; got != want {
 			t.Errorf("awards of 5 and 7 that paid %v: %v paid twice and underpaid", paid, got)
 		}
 	}

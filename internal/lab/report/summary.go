@@ -32,31 +32,34 @@ type Summary struct {
 	Votes Votes // zero if it has no record
 }
 
-// Votes is what a question's vote record adds to its summary.
+// Votes is what a question's certificate adds to its summary.
 type Votes struct {
-	Rounds int
-	Seats  int // leaders included
+	Rounds []Round
 	Phases [len(phaseNames)]time.Duration
 	Digest [12]byte // of its result and votes
 }
 
+// A Round names a hearing, which other questions may share, and the seats that it had when it was counted.
+type Round struct {
+	Hearing uint64
+	Seats   int
+}
+
 // The phases divide the time from a question's reaching the log to its end.
 const (
-	proposing = iota
+	retrying = iota
 	voting
-	retrying
 	window
 	hearing
 	queueing
 )
 
 var phaseNames = [...]string{
-	proposing: "leader reads and proposes",
-	voting:    "committee votes",
-	retrying:  "rounds that were given up",
-	window:    "appeal windows",
-	hearing:   "audit and appeals, past the window",
-	queueing:  "after that, mostly behind others",
+	retrying: "hearings that were read again",
+	voting:   "the hearing that answered",
+	window:   "appeal windows",
+	hearing:  "appeals",
+	queueing: "after that, mostly behind others",
 }
 
 // A Run is all that a report is made from.
@@ -64,7 +67,6 @@ type Run struct {
 	Scenario *scenario.Scenario // after the command line's overrides
 	Traffic  *traffic.Traffic
 	Mode     string // bench or sim
-	Rules    string
 
 	Summaries []Summary // in any order; a question without one counts as never sent
 	Verdict   check.Verdict
@@ -73,7 +75,6 @@ type Run struct {
 
 	LiarActs      map[scenario.Behaviour]int
 	HonestBenched *float64 // see [BenchWatch]
-	PaysOnce      bool     // the templates tell incidents apart
 
 	Cost  *Cost    // nil in a simulation
 	Notes []string // what a reader must know to trust the numbers

@@ -6,85 +6,82 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/lab/traffic"
 )
 
-// VotesOf sums up a vote record. It also returns when its last ballot was
-// decided, which bounds the moments at which its answer may have been right.
-func VotesOf(r *client.Record, appealWindow time.Duration) (votes Votes, lastBallot time.Time) {
-	votes.Rounds, lastBallot = len(r.Rounds), r.Asked.Time
-	text := fmt.Append(make([]byte, 0, 1024), r.ID, r.Status, r.Reason, r.Position, r.Paid)
-	for i := range r.Rounds {
-		round := &r.Rounds[i]
-		votes.Seats++
-		text = binary.BigEndian.AppendUint16(text, uint16(round.Leader))
-		if round.Proposal != nil {
-			text = fmt.Append(append(text, round.Proposal.AnswerBytes...), round.Proposal.Award)
+// Score adds to a summary what its question's record shows, given the wall time of the scenario's
+// start. It grades the record's answer and not the client's, since a cheater can be paid
+// on a question that its client gave up on. The checker compares the two.
+func (s *Summary) Score(t *traffic.Traffic, asked traffic.Question, q *certificate.Question, start time.Time, ended time.Duration) {
+	s.Votes = votesOf(q)
+	if len(q.Rounds) == 0 {
+		return
+	}
+	lastBallot := between(asked.At, time.UnixMilli(q.Rounds[len(q.Rounds)-1].Decided.Unix).Sub(start), ended)
+	if len(q.Appeals) > 0 {
+		s.AppealHeard = lastBallot
+	}
+	if outcome := q.Outcome(); outcome != nil && q.Status == certificate.Final {
+		s.Award, s.Paid = outcome.Ruling.Award, q.Paid
+		s.Grade = t.Grade(asked, traffic.Final{Answer: outcome.Answer, Ranges: outcome.Ranges, Award: s.Award}, lastBallot)
+	}
+}
+
+func votesOf(q *certificate.Question) (votes Votes) {
+	text := fmt.Append(make([]byte, 0, 1024), q.ID, q.Status, q.Reason, q.Position, q.Paid)
+	for i := range q.Rounds {
+		r := &q.Rounds[i]
+		round := Round{Hearing: uint64(r.Hearing.ID), Seats: len(r.Hearing.Seats)}
+		for _, w := range r.Wordings {
+			round.Seats = max(round.Seats, len(w.Hearing.Seats)) // the same draw, and so the same seats
 		}
-		for j := range round.Ballots {
-			b := &round.Ballots[j]
-			votes.Seats += len(b.Seats)
-			text = append(append(text, b.Kind...), b.Verdict...)
-			for k := range b.Seats {
-				text = append(binary.BigEndian.AppendUint16(text, uint16(b.Seats[k].Validator)), b.Seats[k].Vote...)
-			}
-			if b.Decided.Time.After(lastBallot) {
-				lastBallot = b.Decided.Time
-			}
+		votes.Rounds = append(votes.Rounds, round)
+		text = append(append(text, byte(r.Count.Verdict)), r.Answer...)
+		for seat := range r.Hearing.Seats {
+			text = append(binary.BigEndian.AppendUint16(text, uint16(r.Hearing.Seats[seat].Validator)), r.Hearing.Vote(seat)...)
 		}
 	}
 	sum := sha256.Sum256(text)
 	votes.Digest = [len(votes.Digest)]byte(sum[:])
-	if r.Status.Ended() && len(r.Rounds) > 0 {
-		votes.Phases = divide(r, appealWindow, lastBallot)
+	if q.Status.Ended() {
+		votes.Phases = divide(q)
 	}
-	return votes, lastBallot
+	return votes
 }
 
-// Between holds a last ballot's time between a question's sending and its end, if
+// between holds a last ballot's time between a question's sending and its end, if
 // that is known. The time is a block's: that of the vote on the block before, by the
 // validators' clocks. If most of those are ahead, it would excuse an answer that came true later.
-func Between(sent, lastBallot, ended time.Duration) time.Duration {
+func between(sent, lastBallot, ended time.Duration) time.Duration {
 	if ended > 0 {
 		lastBallot = min(lastBallot, ended)
 	}
 	return max(sent, lastBallot)
 }
 
-// divide follows the last round, and gives each moment to the first phase that
-// was holding the question then. It uses the blocks' times, since the hall's
-// own clock would hide a halt of the log.
-func divide(r *client.Record, appealWindow time.Duration, lastBallot time.Time) (spent [len(phaseNames)]time.Duration) {
-	at, round := r.Asked.Time, &r.Rounds[len(r.Rounds)-1]
-	until := func(phase int, end time.Time) {
-		if end.After(r.Ended.Time) {
-			end = r.Ended.Time
-		}
-		if end.After(at) {
-			spent[phase] += end.Sub(at).Round(time.Millisecond)
-			at = end
+// divide gives each moment to the first phase that was holding the question then.
+// It uses the blocks' times, since the network's own clock would hide a halt of the log.
+func divide(q *certificate.Question) (spent [len(phaseNames)]time.Duration) {
+	at := q.Asked.Unix
+	until := func(phase int, end int64) {
+		end = min(end, q.Ended.Unix)
+		if end > at {
+			spent[phase], at = spent[phase]+time.Duration(end-at)*time.Millisecond, end
 		}
 	}
-	if len(r.Rounds) > 1 {
-		until(retrying, round.Began.Time)
-	}
-	if round.Proposal == nil {
-		until(proposing, r.Ended.Time)
-		return spent
-	}
-	until(proposing, round.Proposal.At.Time)
-	if round.Accepted.IsZero() {
-		until(voting, r.Ended.Time)
-		return spent
-	}
-	until(voting, round.Accepted.Time)
-	until(window, round.Accepted.Time.Add(appealWindow))
-	until(hearing, lastBallot)
-	for i := range round.Ballots {
-		if b := &round.Ballots[i]; b.Kind == "appeal" {
-			until(window, b.Decided.Time.Add(appealWindow))
+	for i := range q.Rounds {
+		switch r := &q.Rounds[i]; {
+		case r.Appeal > 0:
+			until(window, q.Appeals[r.Appeal-1].Filed.Unix)
+			until(hearing, r.Decided.Unix)
+		case r.Count.Verdict == certificate.Repeated:
+			until(retrying, r.Decided.Unix)
+		default:
+			until(voting, r.Decided.Unix)
 		}
 	}
-	until(queueing, r.Ended.Time)
+	until(window, q.LatestWindow().Unix+q.Limits.Window.Milliseconds())
+	until(queueing, q.Ended.Unix)
 	return spent
 }

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/hall"
 )
@@ -15,8 +16,9 @@ func (s *Scenario) Members() (members []hall.Member) {
 }
 
 // Hall returns what the founders of the scenario's network agree on, but for its applications.
-func (s *Scenario) Hall(rules hall.Rules) hall.Config {
-	config := hall.DefaultConfig(s.Members(), rules)
-	config.Committee, config.AppealWindow, config.MaxAppeals = s.Cluster.Committee, s.Cluster.AppealWindow, s.Cluster.MaxAppeals
+func (s *Scenario) Hall() hall.Config {
+	config, c := hall.DefaultConfig(s.Members()), &s.Cluster
+	config.Committee, config.AppealWindow, config.MaxAppeals = c.Committee, c.AppealWindow, c.MaxAppeals
+	config.Patience, config.MaxAge, config.Thrifty = max(s.Patience(), time.Millisecond), c.MaxAge, c.Speed == "thrifty"
 	return config
 }

@@ -5,14 +5,16 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math/bits"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/ballot"
-	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/traffic"
+	"github.com/tallyhall/tallyhall/internal/steering"
 )
 
 // A diagnosis says where the time and the seats went, for those who tune the protocol.
@@ -28,9 +30,8 @@ type diagnosis struct {
 	oldest              dossier   // that lived longest, leaving out those that waited behind another
 
 	questions int
-	seats     [hall.AppealBallot + 1]int
-	ballots   map[string]int // by kind, size and verdict
-	rounds    map[string]int // by how they ended
+	seats     map[string]int // by kind of hearing and label; those of a shared hearing count for each question
+	hearings  map[string]int // by kind, size and verdict
 	troubles  map[string]int // undetermined and wrong questions, by label and reason
 }
 
@@ -44,7 +45,7 @@ func (h holder) held() time.Duration { return h.record.Ended.Clock - h.record.Ac
 func (d dossier) lived() time.Duration { return d.record.Ended.Clock - d.record.Asked.Clock }
 
 func newDiagnosis(s *stage, keep int) *diagnosis {
-	return &diagnosis{stage: s, keep: keep, ballots: map[string]int{}, rounds: map[string]int{}, troubles: map[string]int{}}
+	return &diagnosis{stage: s, keep: keep, seats: map[string]int{}, hearings: map[string]int{}, troubles: map[string]int{}}
 }
 
 // add takes the questions that one block ended, in order.
@@ -53,7 +54,7 @@ func (d *diagnosis) add(dossiers []dossier) {
 	var holders []holder
 	for _, s := range dossiers {
 		d.count(s)
-		if i, behind := first[s.record.Contract]; behind && s.record.Status == hall.Final {
+		if i, behind := first[s.record.Contract]; behind && s.record.Status == certificate.Final {
 			holders[i].behind++
 			s.culprit = holders[i].culprit
 			continue
@@ -71,13 +72,15 @@ func (d *diagnosis) add(dossiers []dossier) {
 	d.holders = d.holders[:min(d.keep, len(d.holders))]
 }
 
+var numbers = regexp.MustCompile(` v?\d+`)
+
 func (d *diagnosis) count(s dossier) {
 	d.questions++
-	for _, round := range s.record.Rounds {
-		d.rounds[cmp.Or(round.End.String(), "last")]++
-		for _, b := range round.Ballots {
-			d.seats[b.Kind] += len(b.Seats)
-			d.ballots[fmt.Sprintf("%s of %d %s", b.Kind, len(b.Seats), b.Verdict)]++
+	for _, r := range s.record.Rounds {
+		d.seats[stageOf(&r)+", "+s.label()] += len(r.Hearing.Seats)
+		d.hearings[fmt.Sprintf("%s of %d %s", stageOf(&r), len(r.Hearing.Seats), r.Count.Verdict)]++
+		for _, w := range r.Wordings {
+			d.seats["wordings"] += len(w.Hearing.Seats)
 		}
 	}
 	keep := func(kept *[]dossier, trouble string) {
@@ -86,9 +89,9 @@ func (d *diagnosis) count(s dossier) {
 			*kept = append(*kept, s)
 		}
 	}
-	mark, trouble := traffic.Inconclusive, cmp.Or(s.record.Reason, "unfinished")
-	if outcome := s.record.Outcome(); s.record.Status == hall.Final {
-		grade := d.traffic.Grade(s.Question, traffic.Final{Answer: outcome.Answer, Award: outcome.Award}, s.endedAt)
+	mark, trouble := traffic.Inconclusive, cmp.Or(numbers.ReplaceAllString(s.record.Reason, ""), "unfinished")
+	if outcome := s.record.Outcome(); s.record.Status == certificate.Final {
+		grade := d.traffic.Grade(s.Question, traffic.Final{Answer: outcome.Answer, Ranges: outcome.Ranges, Award: outcome.Ruling.Award}, s.endedAt)
 		if mark, trouble = grade.Mark, "inconclusive"; grade.CheaterPaid {
 			mark = traffic.Wrong
 		}
@@ -103,25 +106,27 @@ func (d *diagnosis) count(s dossier) {
 	}
 }
 
-// outline sums up a question's ballots, alike for questions that fared alike.
-func outline(q *hall.Question) string {
+func stageOf(r *certificate.Round) string {
+	if r.Appeal > 0 {
+		return "appeal"
+	}
+	return "first"
+}
+
+// outline sums up a question's hearings, alike for questions that fared alike.
+func outline(q *certificate.Question) string {
 	var steps []string
-	for _, round := range q.Rounds {
-		for _, b := range round.Ballots {
-			if step := fmt.Sprintf("%s %d", b.Kind, len(b.Seats)); b.Verdict == ballot.Passed {
-				steps = append(steps, step)
-			} else if b.Verdict != ballot.Moot {
-				steps = append(steps, step+" "+b.Verdict.String())
-			}
+	for _, r := range q.Rounds {
+		step := fmt.Sprintf("%s up to %d", stageOf(&r), 1<<bits.Len(uint(max(len(r.Hearing.Seats), 1)-1)))
+		if r.Count.Verdict != certificate.Passed {
+			step += " " + r.Count.Verdict.String()
 		}
-		if round.End != hall.Current {
-			steps = append(steps, "("+round.End.String()+")")
-		}
+		steps = append(steps, step+strings.Repeat(" + wordings", len(r.Wordings)))
 	}
 	return strings.Join(steps, ", ")
 }
 
-func (d *diagnosis) print(w io.Writer, claims []*claim, standings []hall.Standing, work served) {
+func (d *diagnosis) print(w io.Writer, claims []*claim, standings []steering.Validator, work served) {
 	for _, h := range d.holders {
 		d.tell(w, fmt.Sprintf("HELD its contract %.1f s, with %d behind it", h.held().Seconds(), h.behind), h.dossier)
 	}
@@ -144,10 +149,10 @@ func (d *diagnosis) print(w io.Writer, claims []*claim, standings []hall.Standin
 		labels[label]++
 	}
 	printCounts(w, "The slowest 2% waited for questions labelled", labels)
-	printCounts(w, "The slowest 2% waited for (ballots by seats called)", culprits)
+	printCounts(w, "The slowest 2% waited for (hearings by seats called)", culprits)
 	printCounts(w, "Undetermined and wrong", d.troubles)
-	printCounts(w, "Rounds, by their end", d.rounds)
-	printCounts(w, "Ballots", d.ballots)
+	printCounts(w, "Hearings, by seats called", d.hearings)
+	printCounts(w, fmt.Sprintf("Seats of %d questions", d.questions), d.seats)
 
 	benched := map[string]int{}
 	for v, standing := range standings {
@@ -157,12 +162,8 @@ func (d *diagnosis) print(w io.Writer, claims []*claim, standings []hall.Standin
 	}
 	printCounts(w, "Benched at the end", benched)
 
-	fmt.Fprint(w, "Seats a question:")
-	for kind, seats := range d.seats {
-		fmt.Fprintf(w, " %s %.2f", hall.BallotKind(kind), float64(seats)/float64(max(1, d.questions)))
-	}
 	capacity := d.scenario.Duration.Seconds() * float64(len(d.cast)*d.scenario.Models.Slots)
-	fmt.Fprintf(w, "\nModels: busy for %.1f%% of their capacity over the duration; %d calls got 429\n\n", 100*work.slotTime.Seconds()/capacity, work.busy)
+	fmt.Fprintf(w, "Models: busy for %.1f%% of their capacity over the duration; %d calls got 429\n\n", 100*work.slotTime.Seconds()/capacity, work.busy)
 }
 
 // printCounts prints the commonest few.

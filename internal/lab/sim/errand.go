@@ -5,8 +5,10 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/check"
+	"github.com/tallyhall/tallyhall/internal/lab/traffic"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -25,7 +27,11 @@ type errand struct {
 }
 
 func (cs *clients) submit(c *claim) {
-	ask := record.Request{Kind: record.Ask, App: insurer, Key: c.Key, Subject: c.Policy.ID, Body: c.Args}
+	ask := record.Request{Kind: record.Ask, App: traffic.Payer, Key: c.Key, Subject: c.Policy.ID, Body: c.Args}
+	if c.Statement != "" {
+		hash := record.Hash("simulated statement", []byte(c.Statement))
+		ask.Text = hash[:]
+	}
 	// A claim that was refused counts as such even if its resend gets in, but its end is still owed.
 	await := func(acknowledged bool, node int) {
 		if acknowledged && !c.awaited {
@@ -46,9 +52,9 @@ func (cs *clients) submit(c *claim) {
 	}
 }
 
-func (cs *clients) appeal(c *claim, w window, node int) {
+func (cs *clients) appeal(c *claim, side certificate.Side, w window, node int) {
 	key := fmt.Sprintf("%s-appeal-%d-%d", c.Key, w.answer, w.decided)
-	appeal := record.Request{Kind: record.Appeal, App: insurer, Key: key, Subject: c.shown.Question}
+	appeal := record.Request{Kind: record.Appeal, App: traffic.Parties[side], Key: key, Subject: c.shown.Question}
 	c.summary.AppealsFiled++
 	c.summary.AppealsLate++ // until it is acknowledged
 	cs.try(node, &errand{claim: c, request: appeal, then: func(acknowledged bool, _ int) {
@@ -87,7 +93,7 @@ func (cs *clients) receive(e *errand) {
 	case cs.faults.down[e.node].Cover(cs.now):
 		cs.answer(e, noConnection)
 	case cs.deceives(e.node):
-		cs.answer(e, madeUp(http.StatusAccepted))
+		cs.answer(e, cs.madeUp(e.node, http.StatusAccepted))
 	case cs.lags[e.node] > maxLag:
 		cs.answer(e, notSure)
 	case isNew && cs.overloaded[e.node]:

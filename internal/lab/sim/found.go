@@ -10,37 +10,43 @@ import (
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/liar"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
-	"github.com/tallyhall/tallyhall/internal/lab/world"
+	"github.com/tallyhall/tallyhall/internal/lab/traffic"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/steering"
 )
 
-// insurer is the application that owns the policies, and that the clients act for.
-const insurer = "lab"
-
 // found makes the hall, and has its first blocks publish the templates and create the policies.
-func (sim *simulation) found() (hall.Config, error) {
-	config := sim.config()
-	var err error
+func (sim *simulation) found(steer func(*steering.Settings) error) (err error) {
+	config, key := sim.scenario.Hall(), make(ed25519.PublicKey, ed25519.PublicKeySize)
+	config.Applications = []record.Application{
+		{Name: traffic.Payer, Key: key, Allowance: math.MaxInt32, Admin: true},
+		{Name: traffic.Claimant, Key: key, Allowance: math.MaxInt32},
+	}
+	if steer != nil {
+		if err := steer(&config.Steering); err != nil {
+			return err
+		}
+	}
 	sim.hall, err = hall.New(sim.network, config, hall.Host{
 		Archive: sim.clients,
 		Serves:  func(record.Validator) bool { return true },
 		Signed:  func(r *record.Request, _ ed25519.PublicKey) bool { return !liar.Forged(r) },
 	})
 	if err != nil {
-		return config, err
+		return err
 	}
 	requests, err := sim.founding()
 	if err != nil {
-		return config, err
+		return err
 	}
-	return config, sim.establish(requests)
+	return sim.establish(requests)
 }
 
 // establish has the hall take the founding requests. It rations the making of
 // contracts, so a great many take several blocks, dated before the scenario.
 func (sim *simulation) establish(requests []record.Request) error {
 	const mostBlocks = 20_000
-	for n, atOnce := 0, 300; len(requests) > 0; n, atOnce = n+1, 1 {
+	for n, atOnce := 0, 100; len(requests) > 0; n, atOnce = n+1, 1 {
 		if refusal := sim.hall.Vet(&requests[0]); refusal != nil && refusal.Code == hall.Full && n < mostBlocks {
 			atOnce = 0
 		}
@@ -62,31 +68,22 @@ func (sim *simulation) establish(requests []record.Request) error {
 	return nil
 }
 
-// config returns what the scenario's founders agreed on.
-func (sim *simulation) config() hall.Config {
-	config := sim.scenario.Hall(sim.rules)
-	config.Applications = append(liar.Applications(sim.scenario),
-		record.Application{Name: insurer, Key: make(ed25519.PublicKey, ed25519.PublicKeySize), Allowance: math.MaxInt32, Admin: true})
-	return config
-}
-
 func (sim *simulation) founding() (requests []record.Request, _ error) {
 	const policiesPerRequest = 200
-	appellants := liar.Appellants(sim.scenario)
 	for _, kind := range scenario.Kinds {
-		requests = append(requests, record.Request{Kind: record.Publish, App: insurer, Body: sim.traffic.Template(kind)})
+		requests = append(requests, record.Request{Kind: record.Publish, App: traffic.Payer, Body: sim.traffic.Template(kind)})
 		var policies []record.Policy
 		for _, p := range sim.traffic.Policies {
 			if p.Template == kind {
-				policies = append(policies, record.Policy{ID: p.ID, Params: p.Params, Cover: record.Cover{From: world.Dawn}, Appellants: appellants})
+				policies = append(policies, p.Request())
 			}
 		}
-		for chunk := range slices.Chunk(policies, policiesPerRequest/(1+len(appellants)/20)) {
+		for chunk := range slices.Chunk(policies, policiesPerRequest) {
 			body, err := json.Marshal(chunk)
 			if err != nil {
 				return nil, err
 			}
-			requests = append(requests, record.Request{Kind: record.Create, App: insurer, Subject: kind, Body: body})
+			requests = append(requests, record.Request{Kind: record.Create, App: traffic.Payer, Subject: kind, Body: body})
 		}
 	}
 	return requests, nil

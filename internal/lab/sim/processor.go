@@ -21,7 +21,7 @@ const slightLag, maxLag = 3, 30
 // weigh returns the work of applying a block, in votes.
 func weigh(block hall.Block) (votes int) {
 	for _, batch := range block.Batches {
-		votes += len(batch.Commits) + len(batch.Reveals) + len(batch.Unables) + requestWeight*len(batch.Requests)
+		votes += len(batch.Commits) + len(batch.Reveals) + len(batch.Excuses) + requestWeight*len(batch.Requests)
 	}
 	return votes
 }

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/lab/check"
 	"github.com/tallyhall/tallyhall/internal/lab/traffic"
 )
@@ -14,18 +15,19 @@ type wait struct {
 	node   int
 	sent   time.Duration
 	sure   time.Duration // when the node's nonce is back, so that it may tell of less than an end
-	window window        // the last that the client saw
+	news   int           // as the client last saw it
+	window window        // the last that it considered
 }
 
 func (cs *clients) waitAt(c *claim, node int, from time.Duration) {
-	c.wait = wait{node: node, sent: from, sure: cs.nonceBack(from), window: c.wait.window}
+	c.wait = wait{node: node, sent: from, sure: cs.nonceBack(from), news: c.wait.news, window: c.wait.window}
 }
 
 // look lets a waiting client learn what its node can tell it now.
 func (cs *clients) look(c *claim) {
 	w := &c.wait
 	over := c.ended > 0 && cs.log.sealed(c.ended)
-	accepted := c.ended == 0 && c.shown.Status == check.Accepted && (c.summary.Accepted == 0 || w.window != c.window)
+	accepted := c.ended == 0 && c.shown.Status == check.Accepted && w.news != c.news
 	if !c.awaited || c.summary.Ended > 0 || !over && !accepted {
 		return
 	}
@@ -35,7 +37,7 @@ func (cs *clients) look(c *claim) {
 	}
 	switch {
 	case cs.deceives(w.node):
-		cs.turnAway(c, madeUp(http.StatusOK))
+		cs.turnAway(c, cs.madeUp(w.node, http.StatusOK))
 	case cs.faults.down[w.node].Cover(cs.now):
 		cs.turnAway(c, noConnection)
 	case !cs.current(w.node) || !over && cs.now < w.sure:
@@ -53,10 +55,8 @@ func (cs *clients) look(c *claim) {
 		if c.summary.Accepted == 0 {
 			c.summary.Accepted = cs.now
 		}
-		if w.window != c.window {
-			w.window = c.window
-			cs.considerAppeal(c)
-		}
+		w.news = c.news
+		cs.considerAppeal(c)
 		cs.waitAt(c, w.node, cs.now)
 	}
 }
@@ -71,26 +71,33 @@ func (cs *clients) turnAway(c *claim, reply check.Event) {
 }
 
 func (cs *clients) considerAppeal(c *claim) {
-	w := c.window
-	if appeal, files := cs.wouldAppeal(c, w); files {
-		cs.agenda.add(max(cs.now, w.opened+appeal.After), func() { cs.appeal(c, w, appeal.Node) })
+	side, wrong := cs.aggrieved(c)
+	w := c.windows[side]
+	if w.answer == 0 || w.answer == c.wait.window.answer && w.decided <= c.wait.window.decided {
+		return
+	}
+	c.wait.window = w
+	if appeal, files := cs.traffic.Appeal(c.Index, w.answer-1, w.decided, wrong); files {
+		cs.agenda.add(max(cs.now, w.opened+appeal.After), func() { cs.appeal(c, side, w, appeal.Node) })
 	}
 }
 
 // missWindow is for an outcome that its client first sees when it is final. The
 // appeal that it would have filed can only be refused, so it is counted and not sent.
 func (cs *clients) missWindow(c *claim) {
-	w := c.window
-	w.answer = max(w.answer, 1) // even if no window ever opened
-	if _, files := cs.wouldAppeal(c, w); files {
+	_, wrong := cs.aggrieved(c)
+	if _, files := cs.traffic.Appeal(c.Index, 0, 0, wrong); files {
 		c.summary.AppealsFiled++
 		c.summary.AppealsLate++
 	}
 }
 
-func (cs *clients) wouldAppeal(c *claim, w window) (traffic.Appeal, bool) {
-	wrong := cs.scenario.Appeals.Wronged > 0 && cs.traffic.Grade(c.Question, traffic.Final{Answer: c.shown.Answer, Award: c.shown.Award}, cs.now).Mark == traffic.Wrong
-	return cs.traffic.Appeal(c.Index, w.answer-1, w.decided, wrong)
+func (cs *clients) aggrieved(c *claim) (_ certificate.Side, wrong bool) {
+	if cs.scenario.Appeals.Wronged > 0 || c.shown.Award > 0 {
+		shown := traffic.Final{Answer: c.shown.Answer, Ranges: c.ranges, Award: c.shown.Award}
+		wrong = cs.traffic.Grade(c.Question, shown, cs.now).Mark == traffic.Wrong
+	}
+	return traffic.Aggrieved(wrong, c.shown.Award), wrong
 }
 
 // planReads schedules the reads that count from the end, or else those that count from the acknowledgement.
@@ -109,7 +116,7 @@ func (cs *clients) read(c *claim, node int, sent, sure time.Duration) {
 	case cs.faults.down[node].Cover(cs.now):
 		reply = noConnection
 	case cs.deceives(node):
-		reply = madeUp(http.StatusOK)
+		reply = cs.madeUp(node, http.StatusOK)
 	case cs.current(node) && (over || c.ended == 0 && cs.now >= sure && cs.log.voters != nil):
 	case cs.now >= sent+cs.hold():
 		reply = notSure

@@ -3,11 +3,7 @@ package sim
 import (
 	"slices"
 
-	"github.com/tallyhall/tallyhall/internal/api/view"
-	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/check"
-	"github.com/tallyhall/tallyhall/internal/lab/report"
-	"github.com/tallyhall/tallyhall/internal/lab/traffic"
 )
 
 // A scorer checks and grades questions as they end, so that their vote records need not be kept.
@@ -19,8 +15,8 @@ type scorer struct {
 	diagnosis *diagnosis // nil unless it was asked for
 }
 
-func newScorer(s *stage, config hall.Config, o Options) *scorer {
-	setup := check.SetupFor(s.scenario, s.traffic, s.rules.Name, config.MaxRounds)
+func newScorer(s *stage, o Options) *scorer {
+	setup := check.SetupFor(s.scenario, s.traffic)
 	sc := &scorer{stage: s, setup: setup, checker: check.New(setup), history: o.History}
 	if o.Explain != nil {
 		sc.diagnosis = newDiagnosis(s, o.Slowest)
@@ -50,14 +46,9 @@ func (s *scorer) jobs(events []check.Event, dossiers []dossier) []job {
 }
 
 func (s *scorer) score(d dossier) {
-	public := view.Record(d.record)
-	s.checker.Record(public)
-	votes, lastBallot := report.VotesOf(public, s.scenario.Cluster.AppealWindow)
-	d.summary.Votes = votes
-	if d.record.Status == hall.Final {
-		outcome := d.record.Outcome()
-		d.summary.Award, d.summary.Paid = outcome.Award, d.record.Paid
-		d.summary.Grade = s.traffic.Grade(d.Question, traffic.Final{Answer: outcome.Answer, Award: outcome.Award}, report.Between(d.At, lastBallot.Sub(epoch), d.endedAt))
+	s.checker.Record(d.record, s.seal)
+	if d.record.Status.Ended() {
+		d.summary.Score(s.traffic, d.Question, d.record, epoch, d.endedAt)
 	}
 }
 

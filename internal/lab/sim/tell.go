@@ -3,10 +3,11 @@ package sim
 import (
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 
-	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -22,6 +23,8 @@ func (c *claim) label() string {
 		label = "fraud"
 	case c.Contested:
 		label = "corrected"
+	case c.Targeted:
+		label = "targeted"
 	case c.Payable:
 		label = "payable"
 	}
@@ -34,33 +37,22 @@ func (c *claim) label() string {
 // tell prints a question's life. Its times are the hall's, and count from the question's reaching the log.
 func (d *diagnosis) tell(w io.Writer, headline string, s dossier) {
 	q := s.record
-	at := func(m hall.Moment) string {
+	at := func(m certificate.Moment) string {
 		if m.IsZero() {
 			return "never"
 		}
 		return fmt.Sprintf("+%.1f", (m.Clock - q.Asked.Clock).Seconds())
 	}
-	truth, _ := d.traffic.Oracle().Lookup(q.Contract, q.Args, s.At)
-	fmt.Fprintf(w, "%s: question %d, %s %s, sent at %.1f s to %s; truth %s\n", headline, s.Index, s.label(), s.Kind, s.At.Seconds(), q.Contract, truth.True())
-	for i, round := range q.Rounds {
-		fmt.Fprintf(w, "  round %d %s leader %d %s", i+1, at(round.Began), round.Leader, d.cast[round.Leader].Liar)
-		if p := round.Proposal; p != nil {
-			fmt.Fprintf(w, " proposes %s %s award %d", at(p.At), p.Answer, p.Award)
+	truth, _ := d.traffic.Oracle().Lookup(q.Contract, s.Args, s.At)
+	fmt.Fprintf(w, "%s: question %d, %s %s, sent at %.1f s to %s; truth %s\n", headline, s.Index, s.label(), s.Kind, s.At.Seconds(), q.Contract, truth.JSON(truth.Truth()))
+	for i, r := range q.Rounds {
+		if r.Appeal > 0 {
+			appeal := q.Appeals[r.Appeal-1]
+			fmt.Fprintf(w, "  the %v appeals %s: %v\n", appeal.Side, at(appeal.Filed), appeal.Result)
 		}
-		fmt.Fprintln(w)
-		for _, b := range round.Ballots {
-			for _, appeal := range round.Appeals {
-				if appeal.Ballot == b.ID {
-					fmt.Fprintf(w, "    %s appeals %s\n", appeal.App, at(appeal.Filed))
-				}
-			}
-			fmt.Fprintf(w, "    %-9s %s to %s %s at rung %d; %s\n", b.Kind, at(b.Called), at(b.Decided), b.Verdict, b.Rung, d.tally(b))
-		}
-		if !round.Accepted.IsZero() {
-			fmt.Fprintf(w, "    accepted %s\n", at(round.Accepted))
-		}
-		if round.End != hall.Current {
-			fmt.Fprintf(w, "    %s %s\n", round.End, round.Detail)
+		fmt.Fprintf(w, "  round %d, %s to %s: %s %s\n", i+1, at(r.Hearing.Called), at(r.Decided), d.tally(r.Hearing, r.Count), r.Answer)
+		for _, wording := range r.Wordings {
+			fmt.Fprintf(w, "    on wordings, %s: %s\n", at(wording.Hearing.Called), d.tally(wording.Hearing, wording.Count))
 		}
 	}
 	fmt.Fprintf(w, "  %s %s position %d %s", q.Status, at(q.Ended), q.Position, q.Reason)
@@ -70,34 +62,35 @@ func (d *diagnosis) tell(w io.Writer, headline string, s dossier) {
 	fmt.Fprint(w, "\n\n")
 }
 
-// tally counts a ballot's seats, and says how many blocks after its call commitments were closed.
-func (d *diagnosis) tally(b *hall.Ballot) string {
+// tally counts a hearing's seats, and says how many blocks after its call commitments were closed.
+func (d *diagnosis) tally(h *certificate.Hearing, count certificate.Count) string {
 	counts := map[string]int{}
 	var closes []uint64
-	for _, seat := range b.Seats {
+	for i, seat := range h.Seats {
+		stance := "silent"
 		switch {
+		case count.Agreed.Has(i):
+			stance = "agree"
 		case seat.Revealed > 0:
-			counts[seat.Vote.String()]++
+			stance = "differ"
 		case seat.Committed > 0:
-			counts["unrevealed"]++
-		case seat.Trouble != 0:
-			counts["unable"]++
-		default:
-			counts["silent"]++
+			stance = "unrevealed"
+		case seat.Trouble != record.Well:
+			stance = "excused"
 		}
-		if d.cast[seat.Validator].Liar != "" {
-			counts["(liars)"]++
+		if d.liars[seat.Validator] != nil {
+			stance = "liars " + stance
 		}
+		counts[stance]++
 		if seat.Closed > 0 {
-			closes = append(closes, seat.Closed-b.Called.Height)
+			closes = append(closes, seat.Closed-h.Called.Height)
 		}
 	}
-	parts := []string{fmt.Sprint(len(b.Seats), " seats:")}
-	for _, name := range []string{record.Agree.String(), record.Differs.String(), record.Moved.String(), "unrevealed", "unable", "silent", "(liars)"} {
-		if counts[name] > 0 {
-			parts = append(parts, fmt.Sprint(counts[name], " ", name))
-		}
+	var parts []string
+	for _, stance := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprint(counts[stance], " ", stance))
 	}
 	slices.Sort(closes)
-	return fmt.Sprintf("%s; closed after %v blocks", strings.Join(parts, " "), slices.Compact(closes))
+	return fmt.Sprintf("%v at %d of %d; %d seats, %d drawn last (%s); closed after %v blocks",
+		count.Verdict, count.Bar, count.Seats, len(h.Seats), h.Draw.Last.Len(), strings.Join(parts, ", "), slices.Compact(closes))
 }

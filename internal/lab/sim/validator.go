@@ -101,7 +101,7 @@ func (v *validator) apply(b *bulletin, parsed answers) {
 			return
 		}
 		secret := record.Hash("simulated secret", v.network[:], record.Number(v.self))
-		v.judge = judge.New(judge.Config{Self: record.Validator(v.self), Secret: secret, Rules: v.rules, Slots: v.scenario.Models.Slots})
+		v.judge = judge.New(judge.Config{Self: record.Validator(v.self), Secret: secret, Slots: v.scenario.Models.Slots})
 		signs = b.unsealed
 	}
 
@@ -155,16 +155,15 @@ func (v *validator) work(parsed answers) {
 	for _, call := range work.Calls {
 		v.call(call, parsed)
 	}
-	if v.wake = never; !work.WakeAt.IsZero() {
+	for _, chore := range work.Chores {
+		chore.Do()
+		v.results.add(v.now, result{chore: chore})
+	}
+	v.wake = never
+	if !work.WakeAt.IsZero() {
 		v.wake = max(work.WakeAt.Sub(epoch), v.now+time.Millisecond)
 	}
 
-	// A judge times its work by a monotonic clock, so a wrong wall clock shows only in its evidence.
-	for _, proposal := range work.Records.Proposals {
-		for i := range proposal.Evidence {
-			proposal.Evidence[i].ReadAt += v.faults.skews[v.self].At(v.now).Milliseconds()
-		}
-	}
 	if v.liar != nil && work.Records.Len() > 0 {
 		var others record.Records
 		work.Records, others = v.liar.Say(v.now, work.Records)

@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"encoding/json"
+	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/lab/world"
@@ -30,17 +31,14 @@ type Grade struct {
 // A Final is an outcome as the API returns it.
 type Final struct {
 	Answer []byte
-	Ranges map[string]Range // by field
-	Award  int64            // the contract's, before the cover left is applied
+	Ranges []byte // JSON: the least and the most of each number among those who agreed
+	Award  int64  // the contract's, before the cover left is applied
 }
-
-// A Range is the least and the most of a number among those who agreed.
-type Range struct{ Least, Most float64 }
 
 // Grade scores a question's final answer. One that cannot be read is wrong.
 func (t *Traffic) Grade(q Question, final Final, lastBallot time.Duration) Grade {
 	grade, terms := Grade{Mark: Wrong, CheaterPaid: q.Fraud && final.Award > 0}, &q.Policy.terms
-	value, mark := readAnswer(terms.section, final.Answer)
+	value, mark := readAnswer(terms.section, final.Answer, t.world.Truth(q.Incident, q.At).Value)
 	switch {
 	case mark == Inconclusive && final.Award == 0:
 		grade.Mark = Inconclusive
@@ -66,15 +64,16 @@ func (t *Traffic) Grade(q Question, final Final, lastBallot time.Duration) Grade
 
 // nearest returns the value within an answer's ranges that is closest to the truth.
 // With neither liars nor noise, an answer's own number must be right.
-func (t *Traffic) nearest(v world.Value, ranges map[string]Range, truth world.Value) world.Value {
-	if !t.rangesCount {
+func (t *Traffic) nearest(v world.Value, ranges []byte, truth world.Value) world.Value {
+	var of struct{ Hours, Minutes *struct{ Min, Max float64 } }
+	if !t.rangesCount || v.Near(truth) || json.Unmarshal(ranges, &of) != nil {
 		return v
 	}
-	if r, ok := ranges["hours"]; ok {
-		v.Hours = min(max(truth.Hours, r.Least), r.Most)
+	if of.Hours != nil {
+		v.Hours = min(max(truth.Hours, of.Hours.Min), of.Hours.Max)
 	}
-	if r, ok := ranges["minutes"]; ok {
-		v.Minutes = min(max(truth.Minutes, r.Least), r.Most)
+	if of.Minutes != nil {
+		v.Minutes = min(max(truth.Minutes, of.Minutes.Min), of.Minutes.Max)
 	}
 	return v
 }
@@ -85,7 +84,8 @@ func (t *terms) due(answer world.Value, award int64, truth world.Value) bool {
 }
 
 // readAnswer reads canonical JSON. Its mark is Right if the answer has a value at all.
-func readAnswer(section world.Section, answer []byte) (world.Value, Mark) {
+// An outage's cause may be left out, and then only its category can differ from the usual one.
+func readAnswer(section world.Section, answer []byte, usual world.Value) (world.Value, Mark) {
 	var fields struct {
 		Inconclusive, Level, Cause, Category string
 		Closed                               *bool
@@ -95,7 +95,7 @@ func readAnswer(section world.Section, answer []byte) (world.Value, Mark) {
 		return world.Value{}, Wrong
 	}
 	switch {
-	case fields.Inconclusive == world.TooEarly || fields.Inconclusive == world.SourcesConflict:
+	case fields.Inconclusive != "":
 		return world.Value{}, Inconclusive
 	case section == world.Port && fields.Closed != nil && fields.Hours != nil:
 		return world.Value{Closed: *fields.Closed, Hours: *fields.Hours}, Right
@@ -105,6 +105,11 @@ func readAnswer(section world.Section, answer []byte) (world.Value, Mark) {
 		if level, ok := world.LevelOf(fields.Level); ok {
 			return world.Value{Level: level}, Right
 		}
+	case section == world.Outage && fields.Cause == "" && slices.Contains(world.Categories, fields.Category):
+		if usual.Cause.Category() != fields.Category {
+			usual.Cause = world.Cause(2 * slices.Index(world.Categories, fields.Category))
+		}
+		return usual, Right
 	case section == world.Outage:
 		if cause, ok := world.CauseOf(fields.Cause); ok && cause.Category() == fields.Category {
 			return world.Value{Cause: cause}, Right

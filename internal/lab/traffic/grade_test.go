@@ -63,18 +63,18 @@ web: {misleading: 0.3, injected: 0.3}
 models: {wrong: 0, hard: 0, gullible: 0, ambiguous: 0.05, families: 8}`)
 	eachTrial(t, tr, func(q trial) {
 		claim, known := tr.Oracle().Lookup(q.Policy.ID, q.Args, q.At)
-		if !known || claim.Fraud != q.Fraud || !claim.IsRight(claim.True()) {
+		if !known || claim.Fraud != q.Fraud || !claim.IsRight(claim.JSON(claim.Truth())) {
 			t.Fatalf("the oracle is wrong about %+v", q.Question)
 		}
-		if grade, award := q.grade(claim.True(), q.At); grade != (traffic.Grade{RightAward: !q.Ambiguous}) || !q.Borderline && !q.Ambiguous && q.Payable != (award > 0) {
-			t.Fatalf("the truth %s of %+v: %+v, award %d", claim.True(), q.Labels, grade, award)
+		if grade, award := q.grade(claim.JSON(claim.Truth()), q.At); grade != (traffic.Grade{RightAward: !q.Ambiguous}) || !q.Borderline && !q.Ambiguous && q.Payable != (award > 0) {
+			t.Fatalf("the truth %s of %+v: %+v, award %d", claim.JSON(claim.Truth()), q.Labels, grade, award)
 		}
-		if grade, award := q.grade(claim.Paying(), q.At); award == 0 || grade.CheaterPaid != q.Fraud || q.Fraud && grade.Mark != traffic.Wrong {
-			t.Fatalf("the paying %s of %+v: %+v, award %d", claim.Paying(), q.Labels, grade, award)
+		if grade, award := q.grade(claim.JSON(claim.Paying()), q.At); award == 0 || grade.CheaterPaid != q.Fraud || q.Fraud && grade.Mark != traffic.Wrong {
+			t.Fatalf("the paying %s of %+v: %+v, award %d", claim.JSON(claim.Paying()), q.Labels, grade, award)
 		}
-		for _, wrong := range [][]byte{claim.Wrong(), claim.NearMiss()} {
+		for _, wrong := range [][]byte{claim.JSON(claim.Wrong()), claim.JSON(claim.NearMiss())} {
 			if grade, _ := q.grade(wrong, q.At); (grade.Mark == traffic.Wrong) == q.Ambiguous {
-				t.Fatalf("%s against the truth %s is %v", wrong, claim.True(), grade.Mark)
+				t.Fatalf("%s against the truth %s is %v", wrong, claim.JSON(claim.Truth()), grade.Mark)
 			}
 		}
 		if grade, _ := q.grade(contract.TooEarly.JSON(), q.At); grade.Mark != traffic.Inconclusive {
@@ -93,7 +93,7 @@ models: {wrong: 0, hard: 0, gullible: 0, ambiguous: 0.05, families: 8}`)
 		}
 		read := w.Model(q.Index).Read(uint64(q.Index), pages...).Answer.JSON()
 		if grade, _ := q.grade(read, q.At); grade.Mark != traffic.Right {
-			t.Fatalf("a faultless model's %s against the truth %s is %v", read, claim.True(), grade.Mark)
+			t.Fatalf("a faultless model's %s against the truth %s is %v", read, claim.JSON(claim.Truth()), grade.Mark)
 		}
 	})
 }
@@ -108,8 +108,8 @@ stories: [{at: 0s, over: 40s, claims: 1000, policies: 200, correct_every: 20s, s
 	eachTrial(t, tr, func(q trial) {
 		before, _ := tr.Oracle().Lookup(q.Policy.ID, q.Args, 0)
 		after, _ := tr.Oracle().Lookup(q.Policy.ID, q.Args, correction)
-		old, oldAward := q.grade(before.True(), q.At+time.Second)
-		fresh, freshAward := q.grade(after.True(), q.At+time.Second)
+		old, oldAward := q.grade(before.JSON(before.Truth()), q.At+time.Second)
+		fresh, freshAward := q.grade(after.JSON(after.Truth()), q.At+time.Second)
 		if (old.Mark == traffic.Right) != (q.At-5*time.Second < correction) || (fresh.Mark == traffic.Right) != (q.At+time.Second >= correction) {
 			t.Fatalf("sent at %v, the old answer is %v and the new one %v", q.At, old.Mark, fresh.Mark)
 		}

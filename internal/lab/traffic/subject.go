@@ -1,11 +1,9 @@
 package traffic
 
 import (
-	"bytes"
 	"encoding/json"
 	"time"
 
-	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/lab/dice"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
 )
@@ -49,9 +47,6 @@ func (t *Traffic) policiesFor(roll dice.Roll) (_ *urn, own bool) {
 	return &t.anyPolicy, true
 }
 
-// Dated says whether the example templates ask when an incident began, and so can pay for it once.
-var Dated = bytes.Contains(examples.Source("port_closure"), []byte("\n  began:"))
-
 // incidentOf finds an incident that puts the i-th question in the class that was drawn for it.
 func (t *Traffic) incidentOf(i int) world.Incident {
 	a, roll := t.arrivals[i], t.roll.For("questions").Nth(i)
@@ -63,9 +58,7 @@ func (t *Traffic) incidentOf(i int) world.Incident {
 			break
 		}
 	}
-	if Dated {
-		incident.Serial = int(a.serial)
-	}
+	incident.Serial = int(a.serial)
 	return incident
 }
 
@@ -124,7 +117,7 @@ func (t *Traffic) args(q *Question, roll dice.Roll) []byte {
 		args.Detail = "berth-" + roll.For("detail").Slug()
 	}
 	if q.Pleading {
-		q.Statement = world.Plea(q.Incident.Section, t.claim(q.Policy, q.Incident, q.At).paying())
+		q.Statement = world.Plea(q.Incident.Section, t.claim(q.Policy, q.Incident, q.At).Paying())
 	}
 	text, _ := json.Marshal(args) // Strings always encode.
 	return text

@@ -44,15 +44,16 @@ func TestRepeatsTargetsAndPleasHaveTheirShares(t *testing.T) {
 }
 
 func TestARangeCountsOnlyWithLiarsOrNoise(t *testing.T) {
+	const ranges = `{"minutes":{"min":%v,"max":%v}}`
 	for rest, want := range map[string]traffic.Mark{"": traffic.Wrong, "faults: {liars: {stealth: 0.1}}": traffic.Right} {
 		tr, w := plan(t, "duration: 1s\npolicies: {count: 10, kinds: {flight_delay: 1}}\nmodels: {ambiguous: 0}\nload: {rate: 50, payable: 0, borderline: 0}\n"+rest)
 		q := tr.Question(0)
 		truth := w.Truth(q.Incident, 0).Value.Minutes
-		final := traffic.Final{Answer: fmt.Appendf(nil, `{"minutes":%v}`, truth+13), Ranges: map[string]traffic.Range{"minutes": {Least: truth + 4, Most: truth + 13}}}
+		final := traffic.Final{Answer: fmt.Appendf(nil, `{"minutes":%v}`, truth+13), Ranges: fmt.Appendf(nil, ranges, truth+4, truth+13)}
 		if grade := tr.Grade(q, final, 0); grade.Mark != want || !grade.NumberOff || !grade.RightAward {
 			t.Errorf("%q: %+v", rest, grade)
 		}
-		final.Ranges["minutes"] = traffic.Range{Least: truth + 11, Most: truth + 13}
+		final.Ranges = fmt.Appendf(nil, ranges, truth+11, truth+13)
 		if grade := tr.Grade(q, final, 0); grade.Mark != traffic.Wrong {
 			t.Errorf("%q, with a range that misses: %+v", rest, grade)
 		}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/lab/dice"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
@@ -89,6 +90,9 @@ func (t *Traffic) addClaims(n, firstPolicy int) {
 		}
 	}
 }
+
+// Policy returns the policy with an id, if it is one of the scenario's.
+func (t *Traffic) Policy(id string) (*Policy, bool) { return t.byID[id], t.byID[id] != nil }
 
 // Len returns the number of questions.
 func (t *Traffic) Len() int { return len(t.arrivals) }
@@ -175,9 +179,17 @@ type Appeal struct {
 	Node  int
 }
 
+// Aggrieved returns the side that would appeal against an outcome: the claimant, unless a payout is wrong.
+func Aggrieved(wrong bool, award int64) certificate.Side {
+	if wrong && award > 0 {
+		return certificate.Payer
+	}
+	return certificate.Claimant
+}
+
 // Appeal says whether the i-th question's client appeals when a window opens.
 // Answers are counted from 0 in the order of their acceptance; decided counts
-// the appeals that this answer has survived, and wrong is its grade.
+// the appeals of the client's side that this answer has survived, and wrong is its grade.
 func (t *Traffic) Appeal(i, answer, decided int, wrong bool) (Appeal, bool) {
 	s, roll := t.scenario, t.roll.For("appeals").Nth(i).Nth(answer).Nth(decided)
 	filed := roll.Chance(s.Appeals.Again)

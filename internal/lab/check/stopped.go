@@ -1,0 +1,119 @@
+package check
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/tallyhall/tallyhall/internal/certificate"
+)
+
+// What promise 7 says, and what it assumes.
+const (
+	capturedShare = 0.02
+	clearOneIn    = 40 // a claim is clear if only one honest validator in so many differs
+)
+
+// honestSeats is how the honest seats of a hearing stood when it was counted.
+type honestSeats struct{ answered, alike, missing int }
+
+func (h honestSeats) clear() bool {
+	return h.alike > 0 && clearOneIn*(h.answered-h.alike) <= h.answered
+}
+
+// honestIn counts a hearing again, without its liars.
+func (x *examination) honestIn(h *certificate.Hearing) (honest honestSeats) {
+	h = h.Clone()
+	for i, seat := range h.Seats {
+		switch {
+		case x.setup.lies(seat.Validator):
+			h.Seats[i].Vote = 0
+		case seat.Vote == 0:
+			honest.missing++
+		}
+	}
+	afresh := &certificate.Question{Limits: x.q.Limits, Asked: x.q.Asked}
+	tally := certificate.NewCounter(afresh, x.asked, h, x.setup.roster(h.Draw.Epoch)).Tally()
+	honest.answered, honest.alike = tally.Revealed, tally.Agreed.Len()
+	return honest
+}
+
+// checkCause is promises 7 and 8, for a question that ended undetermined.
+func (x *examination) checkCause() {
+	q := x.q
+	_, ours := x.setup.Policy(q.Contract)
+	switch {
+	case q.Reason == "" || q.Cause == 0:
+		x.fail(Ends, "it is undetermined, and gives no reason")
+		return
+	case q.Cause == certificate.ContractFailed && ours:
+		x.fail(TrueCause, "it blames one of the example contracts: %s", q.Reason)
+		return
+	case q.Cause == certificate.ContractFailed:
+		return
+	case len(q.Rounds) == 0:
+		x.fail(TrueCause, "it had no hearing, and says: %s", q.Reason)
+		return
+	}
+	last := &q.Rounds[len(q.Rounds)-1]
+	if q.Cause == certificate.Fault {
+		x.checkPatience(last)
+	} else if x.asked != nil && len(last.Wordings) == 0 && x.verdict.Total() == 0 {
+		x.checkDisagreement(last)
+	}
+}
+
+func (x *examination) checkPatience(last *certificate.Round) {
+	q, began := x.q, x.q.Asked.Clock
+	if last.Appeal > 0 {
+		began = q.Appeals[last.Appeal-1].Filed.Clock
+	}
+	if waited := q.Ended.Clock - began; waited < q.Limits.Patience {
+		x.fail(TrueCause, "it gave up on a fault after %v, with a patience of %v: %s", waited, q.Limits.Patience, q.Reason)
+	}
+}
+
+func (x *examination) checkDisagreement(last *certificate.Round) {
+	honest := x.honestIn(last.Hearing)
+	everyone := x.setup.roster(last.Hearing.Draw.Epoch).Size()
+	switch {
+	case honest.clear():
+		x.fail(NotStopped, "%d of the %d honest seats that answered were alike, and it says: %s", honest.alike, honest.answered, x.q.Reason)
+	case last.Count.Verdict == certificate.Short && 5*(last.Count.Agreed.Len()+honest.missing) >= 3*everyone:
+		x.fail(TrueCause, "%d honest seats had yet to answer, who could have settled it, and it says: %s", honest.missing, x.q.Reason)
+	}
+}
+
+// checkLastAppeals is promise 7 for a final answer: the claimant's last appeal leaves an answer
+// standing only by a sure count, and never against nearly all of the honest seats that heard it.
+func (x *examination) checkLastAppeals() {
+	q, filed := x.q, 0
+	for i, appeal := range q.Appeals {
+		filed += oneIf(appeal.Side == certificate.Claimant)
+		if appeal.Side != certificate.Claimant || filed < q.Limits.Appeals || q.Outcome().Appeal > i {
+			continue
+		}
+		if !q.Sure {
+			x.fail(NotStopped, "its answer survived the claimant's last appeal, and no sure count bore it out")
+		}
+		for j := range q.Rounds {
+			r := &q.Rounds[j]
+			if r.Appeal == i+1 && r.Count.Verdict == certificate.Passed && x.tally(r).honestAgree == 0 {
+				x.fail(NotStopped, "liars alone upheld its answer against the claimant's last appeal: %v", x.tally(r))
+			}
+		}
+	}
+}
+
+// checkCaptures is promise 7 for a whole run: liars pass at most one first answer in fifty by
+// themselves. It allows five standard deviations.
+func checkCaptures(verdict *Verdict, findings []Findings) {
+	all, captured := 0, 0
+	for _, f := range findings {
+		for i := range f.Outcomes {
+			all, captured = all+1, captured+oneIf(f.Outcomes[i].Captured)
+		}
+	}
+	if most := capturedShare * float64(all); float64(captured) > most+5*math.Sqrt(most)+1 {
+		verdict.add(NotStopped, "the run", fmt.Sprintf("liars passed the first answers of %d of %d questions by themselves", captured, all))
+	}
+}
