@@ -50,7 +50,7 @@ func (c *Checker) ReadNodeInSteps(ctx context.Context, nodes *client.Client, nod
 				}
 				for i := range page.Ended {
 					if r := page.Ended[i].Record; r != nil {
-						c.Record(r)
+						c.Served(r)
 					}
 					if !yield(&page.Ended[i].Question, nil) {
 						return

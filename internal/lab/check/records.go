@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 )
 
 // recordsAtOnce is large because a node must wait for the log before it may
@@ -35,15 +36,14 @@ type Witness struct {
 // Every reply is also held to the order of real time, so a stale one still shows.
 //
 // After a failure it reads no further pass, and the checker gets what there is.
-func (c *Checker) ReadRecords(ctx context.Context, w Witness, ids []string, use func(int, *client.Record) error) (err error) {
+func (c *Checker) ReadRecords(ctx context.Context, w Witness, ids []string, use func(int, *client.Record, *certificate.Question) error) (err error) {
 	readings := make([]*reading, len(ids))
 	for i, id := range ids {
 		readings[i] = &reading{index: i, id: id}
 	}
 	keep := func(r *reading) error {
-		c.Record(r.record)
 		defer func() { r.record = nil }()
-		return use(r.index, r.record)
+		return use(r.index, r.record, c.Served(r.record))
 	}
 	for again := true; again; {
 		var pass errgroup.Group

@@ -62,7 +62,7 @@ func (f *benchFlags) run(cmd *cobra.Command) (err error) {
 	if len(o.Hosts) > 1 && (o.Out == "" || f.files != report.Files{}) {
 		return cli.BadInput(errors.New("a shard writes only its part: give it --out, and give --report and --html to bench merge"))
 	}
-	o.Rules, o.Progress = f.rules, cmd.ErrOrStderr()
+	o.Progress = cmd.ErrOrStderr()
 	if f.records != "" {
 		file, err := os.Create(f.records)
 		if err != nil {

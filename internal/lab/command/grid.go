@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyhall/tallyhall/internal/cli"
-	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/grid"
 	"github.com/tallyhall/tallyhall/internal/lab/report"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
@@ -86,17 +85,13 @@ func loadGrid(file, only string, overrides scenario.Overrides) (chosen []*scenar
 }
 
 func runGrid(cmd *cobra.Command, all []*scenario.Scenario, asJSON bool) error {
-	rules, err := hall.RulesNamed(hall.DefaultRules)
-	if err != nil {
-		return err
-	}
 	heap.Tune(cmd.Context(), simGrowth, simLimit)
 	out, missed := cmd.OutOrStdout(), 0
 	if !asJSON {
 		fmt.Fprintln(out, "| variation | p50, s | p99 of those taken, s | story p99, s | story rounds | seats | calls | fetches | undetermined | refused | missed |")
 		fmt.Fprintln(out, "|---|---|---|---|---|---|---|---|---|---|---|")
 	}
-	err = grid.Run(cmd.Context(), all, sim.Options{Rules: rules, LogDelay: time.Second}, func(r *report.Report) {
+	err := grid.Run(cmd.Context(), all, sim.Options{LogDelay: time.Second}, func(r *report.Report) {
 		if len(r.Missed) > 0 {
 			missed++
 		}

@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyhall/tallyhall/internal/cli"
-	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/check"
 	"github.com/tallyhall/tallyhall/internal/lab/report"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
@@ -18,7 +17,6 @@ type scenarioFlags struct {
 	file      string
 	overrides scenario.Overrides
 	seed      int64
-	rules     string
 	history   string
 	files     report.Files
 
@@ -40,7 +38,6 @@ func (f *scenarioFlags) registerInputs(cmd *cobra.Command) {
 	flags.Float64Var(&f.overrides.Rate, "rate", 0, "scale the traffic to this many questions a second")
 	flags.DurationVar(&f.overrides.Duration, "duration", 0, "stop the arrivals after this long")
 	flags.Int64Var(&f.seed, "seed", 0, "use this seed in place of the scenario's")
-	flags.StringVar(&f.rules, "rules", hall.DefaultRules, "the `NAME` of the rules, such as plain or ladder")
 }
 
 func registerReportFlags(cmd *cobra.Command, files *report.Files) {
@@ -61,9 +58,6 @@ func (f *scenarioFlags) load() (*scenario.Scenario, error) {
 	s, err := scenario.ReadFile(f.file)
 	if err == nil {
 		s, err = s.With(f.overrides)
-	}
-	if err == nil {
-		_, err = hall.RulesNamed(f.rules)
 	}
 	if err != nil {
 		return nil, cli.BadInput(err)

@@ -5,16 +5,19 @@ import (
 	"fmt"
 	"os"
 	"runtime/pprof"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallyhall/tallyhall/internal/cli"
-	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/report"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/sim"
 	"github.com/tallyhall/tallyhall/internal/node/heap"
+	"github.com/tallyhall/tallyhall/internal/steering"
+	"github.com/tallyhall/tallyhall/internal/strictjson"
 )
 
 // The heap of a simulation: see [heap.Tune].
@@ -26,7 +29,7 @@ const (
 func simCommand() *cobra.Command {
 	var flags scenarioFlags
 	var options sim.Options
-	var profile string
+	var profile, steer string
 	cmd := &cobra.Command{
 		Use:   "sim --scenario FILE",
 		Short: "Run a scenario in simulated time",
@@ -44,6 +47,7 @@ checks the promises, and reports. One seed always gives one record_digest.`,
 					options.Explain = cmd.ErrOrStderr()
 				}
 			}
+			options.Steer = func(settings *steering.Settings) error { return adjust(settings, steer) }
 			if profile != "" {
 				stop, err := profileCPU(profile)
 				if err != nil {
@@ -59,6 +63,7 @@ checks the promises, and reports. One seed always gives one record_digest.`,
 	cmd.Flags().DurationVar(&options.LogDelay, "log-delay", time.Second, "a record takes 0.5 to 1.5 times this to reach the log")
 	cmd.Flags().DurationVar(&options.VoteCost, "vote-cost", 0, "what one vote takes a median machine to apply, such as 3us; slower machines fall behind")
 	cmd.Flags().IntVar(&options.Slowest, "slowest", 0, "say where the time went, with the stories of `N` slow, undetermined and wrong questions")
+	cmd.Flags().StringVar(&steer, "steer", "", "change the settings of steering, as in spare=0,first_spell=30s")
 	cmd.Flags().StringVar(&profile, "cpuprofile", "", "write a CPU profile to `FILE`")
 	return cmd
 }
@@ -66,9 +71,6 @@ checks the promises, and reports. One seed always gives one record_digest.`,
 func simulate(cmd *cobra.Command, flags *scenarioFlags, options sim.Options) error {
 	s, err := flags.load()
 	if err != nil {
-		return err
-	}
-	if options.Rules, err = hall.RulesNamed(flags.rules); err != nil {
 		return err
 	}
 	history, finish, err := flags.openHistory()
@@ -89,10 +91,24 @@ func simulate(cmd *cobra.Command, flags *scenarioFlags, options sim.Options) err
 	return err
 }
 
+// adjust applies a list of NAME=VALUE, by the settings' names in JSON.
+func adjust(settings *steering.Settings, changes string) error {
+	for change := range strings.FieldsFuncSeq(changes, func(r rune) bool { return r == ',' }) {
+		name, value, _ := strings.Cut(change, "=")
+		if d, err := time.ParseDuration(value); err == nil {
+			value = strconv.FormatInt(int64(d), 10)
+		}
+		if err := strictjson.Unmarshal(fmt.Appendf(nil, "{%q: %s}", name, value), settings); err != nil {
+			return cli.BadInput(fmt.Errorf("--steer %s: %w", change, err))
+		}
+	}
+	return nil
+}
+
 // replay spells out the defaults too, so that the command outlives a change to them.
 func replay(flags *scenarioFlags, s *scenario.Scenario, delay time.Duration) string {
-	command := fmt.Sprintf("tallyhall-lab sim --scenario %q --seed %d --rules %s --log-delay %s", flags.file, s.Seed, flags.rules, delay)
-	for _, name := range []string{"validators", "rate", "duration", "vote-cost"} {
+	command := fmt.Sprintf("tallyhall-lab sim --scenario %q --seed %d --log-delay %s", flags.file, s.Seed, delay)
+	for _, name := range []string{"validators", "rate", "duration", "vote-cost", "steer"} {
 		if flag := flags.cmd.Flag(name); flag.Changed {
 			command += fmt.Sprintf(" --%s %s", name, flag.Value)
 		}

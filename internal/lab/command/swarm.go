@@ -13,14 +13,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyhall/tallyhall/internal/cli"
-	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/swarm"
 )
 
 func swarmCommand() *cobra.Command {
 	var from int64
 	var count int
-	var rulesName, reports string
+	var reports string
 	var show, asJSON bool
 	cmd := &cobra.Command{
 		Use:   "swarm",
@@ -32,14 +31,10 @@ commands that replay it.`,
 		Example: "  tallyhall-lab sim swarm --from 1 --count 300\n  tallyhall-lab sim swarm --from 42 --count 1 --show",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			rules, err := hall.RulesNamed(rulesName)
-			if err != nil {
-				return cli.BadInput(err)
-			}
-			tally := swarmTally{out: cmd.OutOrStdout(), rules: rulesName, reports: json.NewEncoder(io.Discard), missed: map[string]int{}}
+			tally := swarmTally{out: cmd.OutOrStdout(), reports: json.NewEncoder(io.Discard), missed: map[string]int{}}
 			if show {
 				for i := range int64(count) {
-					fmt.Fprint(tally.out, swarm.Draw(from+i).Replay(rulesName))
+					fmt.Fprint(tally.out, swarm.Draw(from+i).Replay())
 				}
 				return nil
 			}
@@ -57,13 +52,12 @@ commands that replay it.`,
 			if os.Getenv("GOGC") == "" {
 				debug.SetGCPercent(400) // each run is small
 			}
-			err = swarm.Run(cmd.Context(), from, count, rules, tally.add)
+			err := swarm.Run(cmd.Context(), from, count, tally.add)
 			return errors.Join(err, tally.conclude())
 		},
 	}
 	cmd.Flags().Int64Var(&from, "from", 1, "the first number")
 	cmd.Flags().IntVar(&count, "count", 100, "how many numbers")
-	cmd.Flags().StringVar(&rulesName, "rules", hall.DefaultRules, "the rules of agreement")
 	cmd.Flags().StringVar(&reports, "reports", "", "write each scenario with its report to `FILE`, as a line of JSON")
 	cmd.Flags().BoolVar(&show, "show", false, "print the scenarios, and run nothing")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print what --reports would write")
@@ -73,7 +67,6 @@ commands that replay it.`,
 
 type swarmTally struct {
 	out     io.Writer
-	rules   string
 	reports *json.Encoder
 	err     error // from writing them
 
@@ -85,7 +78,7 @@ func (t *swarmTally) add(r swarm.Result) {
 	t.runs++
 	if r.Failure != nil {
 		t.failed++
-		fmt.Fprintf(t.out, "FAILED %s: %v\n%s\n", r.Scenario.Name, r.Failure, r.Replay(t.rules))
+		fmt.Fprintf(t.out, "FAILED %s: %v\n%s\n", r.Scenario.Name, r.Failure, r.Replay())
 	}
 	if r.Report != nil {
 		t.questions += r.Report.Questions

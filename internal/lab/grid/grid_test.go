@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/report"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/sim"
@@ -52,9 +51,8 @@ func TestReportsComeInTheGridsOrder(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	rules, _ := hall.RulesNamed(hall.DefaultRules)
 	var names []string
-	err = Run(t.Context(), all, sim.Options{Rules: rules, LogDelay: time.Second}, func(r *report.Report) { names = append(names, r.Scenario) })
+	err = Run(t.Context(), all, sim.Options{LogDelay: time.Second}, func(r *report.Report) { names = append(names, r.Scenario) })
 	if got := strings.Join(names, " "); err != nil || got != "smoke/long smoke/short" {
 		t.Errorf("got %q and %v", got, err)
 	}

@@ -19,7 +19,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
-	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/report"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/sim"
@@ -34,13 +33,13 @@ type Result struct {
 
 // Run plays the trials of count numbers, one on each core, and hands over their
 // results one at a time, as they finish.
-func Run(ctx context.Context, from int64, count int, rules hall.Rules, each func(Result)) error {
+func Run(ctx context.Context, from int64, count int, each func(Result)) error {
 	var group errgroup.Group
 	var turn sync.Mutex
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i := int64(0); i < int64(count) && ctx.Err() == nil; i++ {
 		group.Go(func() error {
-			result := Draw(from+i).Play(ctx, rules)
+			result := Draw(from + i).Play(ctx)
 			turn.Lock()
 			defer turn.Unlock()
 			if ctx.Err() == nil {
@@ -53,7 +52,7 @@ func Run(ctx context.Context, from int64, count int, rules hall.Rules, each func
 }
 
 // Play runs the trial on one core.
-func (t Trial) Play(ctx context.Context, rules hall.Rules) (result Result) {
+func (t Trial) Play(ctx context.Context) (result Result) {
 	result.Trial = t
 	defer func() {
 		if reason := recover(); reason != nil {
@@ -63,7 +62,7 @@ func (t Trial) Play(ctx context.Context, rules hall.Rules) (result Result) {
 	// Going by way of the YAML proves that the file which is printed replays the run.
 	s, err := scenario.Parse(t.Scenario.YAML())
 	if err == nil {
-		result.Report, err = sim.Run(ctx, s, sim.Options{Rules: rules, LogDelay: t.LogDelay, Cores: 1})
+		result.Report, err = sim.Run(ctx, s, sim.Options{LogDelay: t.LogDelay, Cores: 1})
 	}
 	if result.Failure = err; err == nil {
 		result.Failure = failureOf(s, result.Report)
@@ -71,7 +70,7 @@ func (t Trial) Play(ctx context.Context, rules hall.Rules) (result Result) {
 	if errors.Is(result.Failure, errCheated) && foolsTheHonest(s) {
 		// The world is to blame only if the same liars and faults fail without it.
 		t.Scenario = withoutFooling(*s)
-		if result.Failure = t.Play(ctx, rules).Failure; result.Failure != nil {
+		if result.Failure = t.Play(ctx).Failure; result.Failure != nil {
 			result.Failure = fmt.Errorf("also without what excused this world: %w", result.Failure)
 		}
 	}
@@ -95,7 +94,8 @@ func failureOf(s *scenario.Scenario, r *report.Report) error {
 // cheatersAllowed is the most that a network which only just kept to its
 // published risk would pay, in all but one of 10,000 runs.
 func cheatersAllowed(s *scenario.Scenario, claims int) (allowed int) {
-	expected := float64(claims) * ballot.Reach(s.Cluster.Validators, s.Cluster.Committee)
+	population := ballot.Population{Validators: s.Cluster.Validators, Committee: s.Cluster.Committee}
+	expected := float64(claims) * ballot.LaddersFor(population, ballot.Strictness{Nines: 9}).SureRisk
 	// The chance of k or more is at most expected^k / k!.
 	for more := expected; more > 1e-4 && allowed < claims; more *= expected / float64(allowed+1) {
 		allowed++
@@ -124,7 +124,7 @@ func withoutFooling(s scenario.Scenario) *scenario.Scenario {
 }
 
 // Replay returns shell commands that write the trial's file, and run it.
-func (t Trial) Replay(rules string) string {
-	return fmt.Sprintf("cat > %[1]s.yaml <<EOF\n%[2]sEOF\ntallyhall-lab sim --scenario %[1]s.yaml --rules %[3]s --log-delay %[4]s --slowest 3\n",
-		t.Scenario.Name, t.Scenario.YAML(), rules, t.LogDelay)
+func (t Trial) Replay() string {
+	return fmt.Sprintf("cat > %[1]s.yaml <<EOF\n%[2]sEOF\ntallyhall-lab sim --scenario %[1]s.yaml --log-delay %[3]s --slowest 3\n",
+		t.Scenario.Name, t.Scenario.YAML(), t.LogDelay)
 }

@@ -7,17 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 )
-
-func rules(t *testing.T) hall.Rules {
-	rules, err := hall.RulesNamed(hall.DefaultRules)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return rules
-}
 
 // TestSwarm runs few trials under the race detector, which is ten times slower.
 // So scripts/check runs it once more without.
@@ -26,9 +17,9 @@ func TestSwarm(t *testing.T) {
 	if testing.Short() || racing {
 		count = 4
 	}
-	err := Run(t.Context(), 1, count, rules(t), func(r Result) {
+	err := Run(t.Context(), 1, count, func(r Result) {
 		if r.Failure != nil {
-			t.Errorf("%s: %v\n%s", r.Scenario.Name, r.Failure, r.Replay(hall.DefaultRules))
+			t.Errorf("%s: %v\n%s", r.Scenario.Name, r.Failure, r.Replay())
 		} else if r.Report.Questions < 500 {
 			t.Errorf("%s had only %d questions", r.Scenario.Name, r.Report.Questions)
 		}
@@ -60,7 +51,7 @@ func TestPastFailures(t *testing.T) {
 			if trial.Scenario, err = scenario.Parse(source); err != nil {
 				t.Fatal(err)
 			}
-			if err := trial.Play(t.Context(), rules(t)).Failure; err != nil {
+			if err := trial.Play(t.Context()).Failure; err != nil {
 				t.Error(err)
 			}
 		})
