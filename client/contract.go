@@ -13,6 +13,7 @@ type Template struct {
 	Owner    string   `json:"owner"`
 	Source   string   `json:"source" doc:"YAML."`
 	Risk     float64  `json:"risk" doc:"The risk of a false payout that it asks for."`
+	Reach    Reach    `json:"reach" doc:"What a network of this size really reaches for it."`
 	Warnings []string `json:"warnings,omitempty"`
 	Receipt  *Receipt `json:"receipt,omitempty" doc:"In the reply to publishing it."`
 }

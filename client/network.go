@@ -19,36 +19,37 @@ type NodeStatus struct {
 
 	Epoch         uint64  `json:"epoch" doc:"How many times the validators or the settings below have changed."`
 	Validators    int     `json:"validators"`
-	Rules         string  `json:"rules"`
 	Committee     int     `json:"committee"`
-	MaxRounds     int     `json:"max_rounds"`
-	MaxAppeals    int     `json:"max_appeals"`
-	AppealWindowS float64 `json:"appeal_window_s"`
-	LeastRisk     float64 `json:"least_risk" doc:"The least risk of a false outcome that a network of this size can reach."`
+	MaxRounds     int     `json:"max_rounds" doc:"The most that a question can have, those of its appeals included."`
+	MaxAppeals    int     `json:"max_appeals" doc:"For each side."`
+	AppealWindowS float64 `json:"appeal_window_s" doc:"Of a template that names none."`
+	PatienceS     float64 `json:"patience_s" doc:"The same."`
+	LeastRisk     float64 `json:"least_risk" doc:"The least risk of a false payout that a network of this size can reach."`
+	Reach         Reach   `json:"reach" doc:"What it reaches for a template that asks for the usual risk, 1e-9."`
+}
+
+// A Reach is the worst that a third of the validators can do by lying. A network
+// that is too small for a template's risk reaches less than was asked.
+type Reach struct {
+	FalsePayout  float64 `json:"false_payout" doc:"The chance that an award which is not owed is paid, and that a wrong no survives the claimant's last appeal."`
+	WrongNo      float64 `json:"wrong_no" doc:"The chance that a clear claim gets a wrong no, which its claimant can appeal."`
+	Undetermined float64 `json:"undetermined" doc:"The chance that a clear claim gets no answer."`
 }
 
 // A Validator is one member of the network, with its standing.
 type Validator struct {
-	Index      int          `json:"index" doc:"Its number, for good. Those who have left leave gaps."`
-	Name       string       `json:"name,omitempty"`
-	Key        []byte       `json:"key" doc:"Its Ed25519 public key."`
-	Operator   string       `json:"operator"`
-	Family     string       `json:"family" doc:"Of its model."`
-	Joining    bool         `json:"joining" doc:"It is new, and is drawn last until it has caught up."`
-	Benched    bool         `json:"benched" doc:"It is drawn last."`
-	Absent     bool         `json:"absent"`
-	Agreed     uint64       `json:"agreed"`
-	Lost       uint64       `json:"lost"`
-	Missed     uint64       `json:"missed"`
-	Misconduct []Misconduct `json:"misconduct,omitempty"`
-}
+	Index    int    `json:"index" doc:"Its number, for good. Those who have left leave gaps."`
+	Name     string `json:"name,omitempty"`
+	Key      []byte `json:"key" doc:"Its Ed25519 public key."`
+	Operator string `json:"operator"`
+	Family   string `json:"family" doc:"Of its model."`
 
-// Misconduct is something that no honest validator does, with the evidence.
-type Misconduct struct {
-	Kind     string `json:"kind"`
-	Height   uint64 `json:"height"`
-	Ballot   uint64 `json:"ballot,omitempty"`
-	Evidence []byte `json:"evidence,omitempty"`
+	Absent      bool   `json:"absent" doc:"It is off the log, or well behind."`
+	Trouble     string `json:"trouble,omitempty" doc:"Why it says that it cannot work."`
+	Benched     bool   `json:"benched" doc:"It is drawn last, for having been marked far more often than others."`
+	Sat         uint64 `json:"sat" doc:"Its seats in hearings that passed."`
+	Marked      uint64 `json:"marked" doc:"Those in which its answer was outside the tolerance, or it gave none."`
+	FalseShares uint64 `json:"false_shares,omitempty" doc:"Its shares of seals that proved false, which no honest validator's do."`
 }
 
 // An Application is a party that may sign requests.

@@ -16,7 +16,8 @@ type Overview struct {
 	Benched  int `json:"benched"`
 	Absent   int `json:"absent"`
 
-	Seats    int     `json:"seats" doc:"Called to ballots that are undecided."`
+	Parked   int     `json:"parked" doc:"Of the pending and the disputed."`
+	Hearings int     `json:"hearings" doc:"That are under way."`
 	BacklogS float64 `json:"backlog_s" doc:"How long new work would queue for this node's model."`
 
 	Oldest   []Glance `json:"oldest" doc:"The open questions that have waited longest."`

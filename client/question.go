@@ -45,7 +45,7 @@ type Question struct {
 	Position uint64          `json:"position,omitempty" doc:"Its place on its contract, from 1. Outcomes become final in this order."`
 	Answer   json.RawMessage `json:"answer,omitempty" doc:"Present while accepted, and when final."`
 	Ranges   json.RawMessage `json:"ranges,omitempty" doc:"With the answer: for each of its numbers, the min and the max among the validators who agreed."`
-	Note     string          `json:"note,omitempty" doc:"A code for why nothing is due, if the answer alone does not show it."`
+	Note     string          `json:"note,omitempty" doc:"Codes for why less is due than the answer alone suggests, such as already_paid, joined by commas."`
 	Award    int64           `json:"award" doc:"What the answer is worth."`
 	Paid     int64           `json:"paid" doc:"What settling paid of the award; 0 until final."`
 
@@ -58,7 +58,8 @@ type Question struct {
 	Parked          *Parked   `json:"parked,omitempty" doc:"Why it cannot go on for now."`
 	WaitsBehind     *Behind   `json:"waits_behind,omitempty" doc:"The outcome on the same contract that must end first."`
 
-	Reason        string    `json:"reason,omitempty" doc:"Why it is undetermined."`
+	Cause         string    `json:"cause,omitempty" enum:"disagreement,contract_failed,fault" doc:"Why it is undetermined: validators disagreed, the contract itself failed, or a fault outlasted its patience."`
+	Reason        string    `json:"reason,omitempty" doc:"The same, as a sentence."`
 	EndedAt       time.Time `json:"ended_at,omitzero" required:"false"`
 	Terms         string    `json:"terms,omitempty" doc:"The digest of the template's source and of the parameters that applied."`
 	PolicyVersion int       `json:"policy_version,omitempty" doc:"The revision of the policy that those parameters are from."`
@@ -83,7 +84,7 @@ type Window struct {
 
 // Parked says what a question waits for. It goes on by itself when that is back.
 type Parked struct {
-	For    string    `json:"for" doc:"A code for what is missing."`
+	For    string    `json:"for" enum:"pages,models,validators,votes,quarantine" doc:"What is missing, or holds it."`
 	Detail string    `json:"detail" doc:"The same, as a sentence."`
 	Since  time.Time `json:"since,omitzero" required:"false"`
 	Until  time.Time `json:"until,omitzero" required:"false" doc:"When the contract's patience is over."`
@@ -94,6 +95,7 @@ type Behind struct {
 	ID       string `json:"id"`
 	Position uint64 `json:"position,omitempty"`
 	Disputed bool   `json:"disputed"`
+	Parked   bool   `json:"parked"`
 }
 
 // Sealed shows an ended question. It holds nothing that a proof would not cover.
@@ -103,7 +105,7 @@ func Sealed(r *record.Result) Question {
 		App: r.Asked.App, Key: r.Asked.Key, Args: r.Asked.Args, Metadata: r.Asked.Metadata, Links: r.Asked.Links,
 		StatementHash: hex.EncodeToString(r.Asked.Text), Request: r.Request.String(), AskedAt: time.UnixMilli(r.AskedAt).UTC(),
 		Rounds: r.Rounds, Position: r.Position, Answer: r.Answer, Ranges: r.Ranges, Note: r.Note, Award: r.Award, Paid: r.Paid,
-		Reason: r.Reason, EndedAt: time.UnixMilli(r.EndedAt).UTC(), Terms: r.Bound.Terms.String(), RecordDigest: r.Record.String(),
+		Cause: r.Cause, Reason: r.Reason, EndedAt: time.UnixMilli(r.EndedAt).UTC(), Terms: r.Bound.Terms.String(), RecordDigest: r.Record.String(),
 	}
 	if b := r.Bound; b.Version > 0 {
 		q.PolicyVersion, q.PolicyMadeAt, q.CoverFrom = b.Version, time.UnixMilli(b.MadeAt).UTC(), time.UnixMilli(b.CoverFrom).UTC()

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/url"
 	"time"
@@ -96,6 +97,19 @@ func (c *Client) EncodedRecord(ctx context.Context, q *Question) ([]byte, error)
 		return nil, err
 	}
 	return r.Encoded, nil
+}
+
+// Export returns the file that holds an ended question's whole record, for
+// `tallyhall verify`. It asks another node if check returns an error, as it should
+// for a file that is false. Check is given the client's verifier, which may be nil.
+func (c *Client) Export(ctx context.Context, id string, check func(*Verifier, []byte) error) ([]byte, error) {
+	k := get[json.RawMessage]("export", "/v1/questions/"+url.PathEscape(id)+"/export")
+	k.ID, k.check = id, func(file *json.RawMessage) (bool, error) { return false, check(c.verifier, *file) }
+	file, err := k.anywhere(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	return *file, nil
 }
 
 // Contract returns a contract with its state, as one node reports it.

@@ -80,6 +80,15 @@ func NewVerifier(network, publicKey string) (*Verifier, error) {
 	return &Verifier{seal.NewWitness(seals)}, nil
 }
 
+// Statement returns whatever a proof proves.
+func (v *Verifier) Statement(proof Proof) (record.Statement, error) {
+	statement, err := v.seals.Verify(proof)
+	if err != nil {
+		err = fmt.Errorf("%w: %w", ErrBadProof, err)
+	}
+	return statement, err
+}
+
 // Result checks every field of an ended question against its proof, the
 // receipt aside. Its JSON may have been reformatted, but not changed.
 func (v *Verifier) Result(q *Question) error {
@@ -91,9 +100,9 @@ func (v *Verifier) result(q *Question) (*record.Statement, error) {
 	if q.Proof == nil {
 		return nil, fmt.Errorf("%w: the question has no proof", ErrBadProof)
 	}
-	statement, err := v.seals.Verify(*q.Proof)
+	statement, err := v.Statement(*q.Proof)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrBadProof, err)
+		return nil, err
 	} else if statement.Result == nil {
 		return nil, fmt.Errorf("%w: the proof is not of a result", ErrBadProof)
 	}
@@ -138,9 +147,9 @@ func (v *Verifier) Entry(e *Entry) error {
 
 // Receipt checks that the network took the request that r describes.
 func (v *Verifier) Receipt(r *Receipt) error {
-	statement, err := v.seals.Verify(r.Proof)
+	statement, err := v.Statement(r.Proof)
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrBadProof, err)
+		return err
 	}
 	if statement.Receipt == nil || statement.Receipt.String() != r.Request {
 		return fmt.Errorf("%w: the proof is not of this receipt", ErrBadProof)

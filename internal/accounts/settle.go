@@ -20,6 +20,12 @@ func (b *Books) Case(ask *Ask) (*contract.Case, error) {
 	return asCase, err
 }
 
+// Case is [Books.Case] for one who has only a policy's history and its template.
+func (c *Contract) Case(parsed *contract.Template, ask *Ask) (*contract.Case, error) {
+	asCase, _, err := c.caseOf(&Template{parsed: parsed}, ask)
+	return asCase, err
+}
+
 // caseOf also returns the bytes of memory that the case holds.
 func (c *Contract) caseOf(template *Template, ask *Ask) (asCase *contract.Case, size int, err error) {
 	const periodBytes = 56

@@ -59,7 +59,7 @@ type server struct {
 	cfg     Config
 	backend Backend
 
-	risk      riskCache
+	reaches   reachCache
 	overviews overviewCache
 
 	// What any stranger can ask for must not crowd out the log.

@@ -61,6 +61,10 @@ type Backend interface {
 	// nil if that height is not sealed yet.
 	ReceiptAt(height uint64, request record.Digest) (*seal.Proof, error)
 
+	// SealAt proves something under the seal of a height, which seeded its draws. It
+	// returns nil if that height is not sealed.
+	SealAt(height uint64) (*seal.Proof, error)
+
 	// Epoch returns the epoch that the hall is in. It may be called inside Read.
 	Epoch() *epoch.Epoch
 
@@ -78,7 +82,7 @@ type Backend interface {
 // An Ended is a question as the archive keeps it.
 type Ended struct {
 	Seq     uint64      // its place among all ended questions, from 1; only History must set it
-	Encoded []byte      // of the [hall.Question]; nil once this node no longer keeps it
+	Encoded []byte      // of the [certificate.Question]; nil once this node no longer keeps it
 	Proof   *seal.Proof // of its result; nil until that is sealed
 }
 

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"reflect"
 	"slices"
@@ -17,7 +18,10 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-const maxDocketShown = 100
+const (
+	maxDocketShown       = 100
+	promisedUndetermined = 1e-6
+)
 
 type publishInput struct {
 	Credentials
@@ -72,6 +76,12 @@ func (s *server) template(ctx context.Context, in *templateInput) (*client.Templ
 		return nil, refuse(http.StatusNotFound, "path.name", "no template is named %q; publish it first", in.Name)
 	}
 	shown := &client.Template{Name: t.Name, Owner: t.Owner, Source: string(t.Source), Risk: t.Parsed().Risk}
+	shown.Reach = s.reach(shown.Risk, t.Parsed().TwoThirds)
+	if reach := shown.Reach; reach.FalsePayout > shown.Risk || reach.Undetermined > promisedUndetermined {
+		const tooSmall = "a network of %d validators is too small for all that is promised: if a third lie, a false payout passes with a " +
+			"chance of %.2g, where this template asks for %g, and a clear claim ends undetermined with a chance of %.2g"
+		shown.Warnings = append(shown.Warnings, fmt.Sprintf(tooSmall, s.backend.Epoch().Size(), reach.FalsePayout, shown.Risk, reach.Undetermined))
+	}
 	for _, version := range versions {
 		shown.Versions = append(shown.Versions, version.Name)
 	}
@@ -159,14 +169,17 @@ func (s *server) contract(ctx context.Context, in *contractInput) (*client.Contr
 }
 
 func showContract(h *hall.Hall, c *accounts.Contract) *client.Contract {
-	current, docket := c.RevisionAt(h.Books().Now.Unix), h.Docket(c.ID)
+	current := c.RevisionAt(h.Books().Now.Unix)
 	shown := &client.Contract{
 		ID: c.ID, Template: c.Template, Owner: c.Owner, Params: c.Params(current), State: c.State(current),
 		Askers: c.Askers, Appellants: c.Appellants, Positions: c.Positions, Docket: []string{},
 	}
 	showLife(shown, h.Books(), c)
-	for _, id := range docket[:min(len(docket), maxDocketShown)] {
-		shown.Docket = append(shown.Docket, id.String())
+	for q := range h.Docket(c.ID, 0) {
+		if len(shown.Docket) == maxDocketShown {
+			break
+		}
+		shown.Docket = append(shown.Docket, q.ID.String())
 	}
 	return shown
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 )
 
 // A Filter picks questions for a list, among those that the reader may see.
@@ -40,6 +41,12 @@ func (f *Filter) passes(q *client.Question) bool {
 	times := within(q.AskedAt, f.AskedAfter, f.AskedBefore) && within(q.EndedAt, f.EndedAfter, f.EndedBefore) &&
 		within(q.AppealableUntil, time.Time{}, f.AppealableBefore)
 	return status && names && flags && times
+}
+
+// mayPass rules out most open questions that do not pass, before the work of showing them.
+func (f *Filter) mayPass(q *certificate.Question) bool {
+	status := f.Status == "open" || matches(f.Status, q.Status.String())
+	return status && matches(f.Owner, q.Owner) && (!f.Disputed || q.Disputed())
 }
 
 // tooOld reports whether a question that ended at this time cannot pass, nor any that ended before it.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api/view"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -27,15 +28,8 @@ const (
 type sighting struct {
 	stage    stage
 	question client.Question
-	record   *client.Record // if it was asked for, and is still kept
-	encoded  []byte         // once sealed
-}
-
-func (s sighting) appeals() (appeals []client.Appeal) {
-	for i := 0; s.record != nil && i < len(s.record.Rounds); i++ {
-		appeals = append(appeals, s.record.Rounds[i].Appeals...)
-	}
-	return appeals
+	record   *certificate.Question // if it was asked for, and is still kept
+	encoded  []byte                // once sealed
 }
 
 // A wish says what a reader wants of a question.
@@ -123,12 +117,12 @@ func (s *server) find(ctx context.Context, want wish) (sighting, error) {
 func (s *server) look(id record.QuestionID, withRecord bool) (seen sighting, err error) {
 	s.backend.Read(func(h *hall.Hall) {
 		q := h.Question(id)
-		if q == nil {
+		if q == nil || q.Limits.Check {
 			return
 		}
 		seen.stage, seen.question = open, view.Question(h, q)
 		if withRecord {
-			seen.record = view.Record(q)
+			seen.record = q.Question
 		}
 	})
 	if seen.stage == open {
@@ -156,11 +150,11 @@ func unarchive(ended *Ended, withRecord bool) (sighting, error) {
 	seen := sighting{stage: sealed, question: client.Sealed(statement.Result), encoded: ended.Encoded}
 	seen.question.Proof = ended.Proof
 	if withRecord && ended.Encoded != nil {
-		var q hall.Question
+		var q certificate.Question
 		if record.Hash("record", ended.Encoded) != statement.Result.Record || record.Decode(ended.Encoded, &q) != nil {
 			return sighting{}, unsure(fmt.Errorf("its copy of the record of %s is damaged", seen.question.ID))
 		}
-		seen.record = view.Record(&q)
+		seen.record = &q
 	}
 	return seen, nil
 }

@@ -48,13 +48,17 @@ func (s *server) history(ctx context.Context, in *historyInput) (*client.Page, e
 		if !who.sees(&seen.question) {
 			continue
 		}
-		switch detail {
-		case client.Results:
-			seen.question.Proof = nil
-		case client.Records:
-			size += len(ended.Encoded)
+		entry := client.Entry{Seq: ended.Seq, Question: seen.question}
+		if detail == client.Results {
+			entry.Question.Proof = nil
 		}
-		page.Ended = append(page.Ended, client.Entry{Seq: ended.Seq, Question: seen.question, Record: seen.record})
+		if seen.record != nil {
+			size += len(ended.Encoded)
+			if entry.Record, err = s.showRecord(seen.record); err != nil {
+				return nil, err
+			}
+		}
+		page.Ended = append(page.Ended, entry)
 	}
 	return page, nil
 }

@@ -12,8 +12,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
-	"github.com/tallyhall/tallyhall/internal/api/view"
-	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -46,7 +45,7 @@ type listing struct {
 	Filter
 	who      *reader
 	contract string // "" for all
-	rank     func(open *client.Question) uint64
+	rank     func(open *certificate.Question) uint64
 	ended    func(after uint64, visit func(rank uint64, r *record.Result) bool) error
 }
 
@@ -60,7 +59,7 @@ func (s *server) newestFirst(ctx context.Context, f Filter, contract string) (*l
 		err = s.sync(ctx)
 	}
 	l := &listing{Filter: f, who: who, contract: contract}
-	l.rank = func(q *client.Question) uint64 { return openRank - uint64(q.AskedAt.UnixMilli()) }
+	l.rank = func(q *certificate.Question) uint64 { return openRank - q.Asked.Height }
 	l.ended = func(after uint64, visit func(uint64, *record.Result) bool) error {
 		if contract != "" {
 			return s.newestOn(contract, after, visit)
@@ -127,7 +126,7 @@ func (s *server) byPosition(ctx context.Context, f Filter, contract string) (*li
 		err = s.sync(ctx)
 	}
 	l := &listing{Filter: f, who: who, contract: contract}
-	l.rank = func(q *client.Question) uint64 { return cmp.Or(q.Position, openRank+uint64(q.AskedAt.UnixMilli())) }
+	l.rank = func(q *certificate.Question) uint64 { return cmp.Or(q.Position, openRank+q.Asked.Height) }
 	l.ended = func(after uint64, visit func(uint64, *record.Result) bool) error {
 		return s.backend.OnContract(contract, after, false, visit)
 	}
@@ -198,26 +197,6 @@ func (s *server) page(ctx context.Context, l *listing, cursor string, limit int)
 	return page, nil
 }
 
-// openAfter returns the first n open questions that follow a place.
-func (s *server) openAfter(ctx context.Context, l *listing, after place, n int) ([]*listed, error) {
-	if !l.wantsOpen() || after.rank >= 1<<63 {
-		return nil, nil
-	}
-	first := least[*listed]{n: n, compare: compareListed}
-	err := s.scan(ctx, func(h *hall.Hall) {
-		for _, open := range h.Questions {
-			if !matches(l.contract, open.Contract) {
-				continue
-			}
-			q := view.Question(h, open)
-			if p := (place{l.rank(&q), q.ID}); p.compare(after) > 0 && l.passes(&q) && (l.who.owns(&q) || l.who.seesIn(h, q.Contract)) {
-				first.offer(&listed{p, q})
-			}
-		}
-	})
-	return first.sorted(), err
-}
-
 // addEnded adds the first n ended questions that follow a place. One that was
 // found open too is shown as it ended. Nothing is known of what lies past the horizon.
 func (s *server) addEnded(ctx context.Context, l *listing, found []*listed, after place, n int) (_ []*listed, horizon *place, _ error) {
@@ -251,27 +230,4 @@ func (s *server) addEnded(ctx context.Context, l *listing, found []*listed, afte
 		return nil, nil, unsure(err)
 	}
 	return found, horizon, nil
-}
-
-// least keeps the n smallest of the values that it is offered.
-type least[T any] struct {
-	n       int
-	compare func(a, b T) int
-	kept    []T
-	full    bool // kept[n-1] is then the most that can still matter
-}
-
-func (l *least[T]) offer(v T) {
-	if l.full && l.compare(v, l.kept[l.n-1]) > 0 {
-		return
-	}
-	l.kept = append(l.kept, v)
-	if len(l.kept) == 2*l.n {
-		l.kept, l.full = l.sorted(), true
-	}
-}
-
-func (l *least[T]) sorted() []T {
-	slices.SortFunc(l.kept, l.compare)
-	return l.kept[:min(len(l.kept), l.n)]
 }

@@ -19,8 +19,9 @@ func (s *server) status(context.Context, *struct{}) (*client.NodeStatus, error) 
 	status := &client.NodeStatus{
 		Network: s.cfg.Network.String(), PublicKey: s.cfg.PublicKey.String(), Validator: int(s.cfg.Self),
 		CaughtUp: health.CaughtUp, Overloaded: health.Overloaded, Ended: health.Ended,
-		Epoch: current.Number, Validators: agreed.Size(), Rules: agreed.Rules.Name, Committee: agreed.Committee, MaxRounds: agreed.MaxRounds,
-		MaxAppeals: agreed.MaxAppeals, AppealWindowS: agreed.AppealWindow.Seconds(), LeastRisk: s.leastRisk(),
+		Epoch: current.Number, Validators: agreed.Size(), Committee: agreed.Committee, MaxRounds: agreed.MaxRounds(),
+		MaxAppeals: agreed.MaxAppeals, AppealWindowS: agreed.AppealWindow.Seconds(), PatienceS: agreed.Patience.Seconds(),
+		LeastRisk: s.reach(0, false).FalsePayout, Reach: s.reach(usualRisk, false),
 	}
 	if s.cfg.Trouble != nil {
 		status.Trouble, status.NextStep = s.cfg.Trouble()
@@ -29,24 +30,27 @@ func (s *server) status(context.Context, *struct{}) (*client.NodeStatus, error) 
 	return status, nil
 }
 
-// A riskCache spares working out the least risk more than once an epoch.
-type riskCache struct {
+const usualRisk = 1e-9
+
+// A reachCache spares working out the same odds more than once an epoch.
+type reachCache struct {
 	mu    sync.Mutex
 	of    *epoch.Epoch
-	least float64
+	known map[ballot.Strictness]client.Reach
 }
 
-// leastRisk is 1 under rules whose bars do not follow the risk.
-func (s *server) leastRisk() float64 {
-	s.risk.mu.Lock()
-	defer s.risk.mu.Unlock()
-	if current := s.backend.Epoch(); current != s.risk.of {
-		s.risk.of, s.risk.least = current, 1
-		if current.Hall.Rules.Climb {
-			s.risk.least = ballot.Reach(current.Size(), current.Hall.Committee)
-		}
+// reach returns what the network can promise a template that asks for a risk.
+func (s *server) reach(risk float64, twoThirds bool) client.Reach {
+	cache, strictness := &s.reaches, ballot.Strictness{Nines: ballot.NinesOf(risk), TwoThirds: twoThirds}
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	if current := s.backend.Epoch(); current != cache.of {
+		cache.of, cache.known = current, map[ballot.Strictness]client.Reach{}
 	}
-	return s.risk.least
+	if _, known := cache.known[strictness]; !known {
+		cache.known[strictness] = client.Reach(cache.of.Hall.Reach(risk, twoThirds))
+	}
+	return cache.known[strictness]
 }
 
 func (s *server) validators(context.Context, *struct{}) (validators []client.Validator, _ error) {
@@ -54,16 +58,15 @@ func (s *server) validators(context.Context, *struct{}) (validators []client.Val
 		return nil, err
 	}
 	s.backend.Read(func(h *hall.Hall) {
-		current, standings := s.backend.Epoch(), h.Standings()
+		current, standings := s.backend.Epoch(), h.Validators()
 		for _, v := range current.Members() {
 			member, known, standing := current.Hall.Members[v], current.Validators[v], standings[v]
 			shown := client.Validator{
 				Index: int(v), Name: known.Name, Key: known.Key, Operator: member.Operator, Family: member.Family,
-				Joining: standing.Joining, Benched: standing.Benched, Absent: standing.Absent,
-				Agreed: standing.Agreed, Lost: standing.Lost, Missed: standing.Missed,
+				Benched: standing.Benched, Absent: standing.Absent, Sat: standing.Sat, Marked: standing.Marked, FalseShares: standing.FalseShares,
 			}
-			for _, m := range standing.Misconduct {
-				shown.Misconduct = append(shown.Misconduct, client.Misconduct{Kind: m.Kind, Height: m.Height, Ballot: uint64(m.Ballot), Evidence: m.Evidence})
+			if standing.Health.Trouble != record.Well {
+				shown.Trouble = standing.Health.Trouble.String()
 			}
 			validators = append(validators, shown)
 		}

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -8,6 +10,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api/view"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 )
 
@@ -56,10 +59,10 @@ func (s *server) wholeOverview(ctx context.Context) (*client.Overview, error) {
 	}
 	o := &client.Overview{Node: *status, BacklogS: s.backend.Health().Backlog.Seconds()}
 	s.backend.Read(func(h *hall.Hall) {
-		census, pulse := h.Census(oldestShown), h.Pulse()
-		o.Pending, o.Accepted, o.Disputed = census.Pending, census.Accepted, census.Disputed
-		o.Benched, o.Absent, o.Seats = pulse.Benched, pulse.Absent, pulse.Seats
-		o.Oldest, o.Disputes = glanceAtOpen(h, census.Oldest), glanceAtOpen(h, census.Disputes)
+		census, pulse := h.Census(), h.Pulse()
+		o.Pending, o.Accepted, o.Disputed, o.Parked = census.Pending, census.Accepted-census.Disputed, census.Disputed, census.Parked
+		o.Benched, o.Absent, o.Hearings = pulse.Benched, pulse.Absent, pulse.Hearings
+		o.Oldest, o.Disputes = glanceAtOldest(h, func(*certificate.Question) bool { return true }), glanceAtOldest(h, (*certificate.Question).Disputed)
 	})
 	if o.Latest, err = s.glanceAtLatest(status.Ended); err != nil {
 		return nil, err
@@ -68,10 +71,19 @@ func (s *server) wholeOverview(ctx context.Context) (*client.Overview, error) {
 	return o, nil
 }
 
-func glanceAtOpen(h *hall.Hall, questions []*hall.Question) []client.Glance {
-	glances := make([]client.Glance, len(questions))
-	for i, q := range questions {
-		glances[i] = glance(view.Question(h, q), time.UnixMilli(h.Now().Unix))
+// glanceAtOldest looks only at the questions that are in memory.
+func glanceAtOldest(h *hall.Hall, wanted func(*certificate.Question) bool) []client.Glance {
+	oldest := least[*certificate.Question]{n: oldestShown, compare: func(a, b *certificate.Question) int {
+		return cmp.Or(cmp.Compare(a.Asked.Height, b.Asked.Height), bytes.Compare(a.ID[:], b.ID[:]))
+	}}
+	for q := range h.InMemory {
+		if !q.Limits.Check && wanted(q) && oldest.wants(q) {
+			oldest.offer(q)
+		}
+	}
+	glances := []client.Glance{}
+	for _, q := range oldest.sorted() {
+		glances = append(glances, glance(view.Question(h, h.Question(q.ID)), time.UnixMilli(h.Now().Unix)))
 	}
 	return glances
 }

@@ -1,14 +1,15 @@
 package api
 
 import (
+	"cmp"
 	"context"
-	"maps"
+	"fmt"
 	"net/http"
-	"slices"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api/dossier"
 	"github.com/tallyhall/tallyhall/internal/api/view"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/hall"
 )
@@ -26,11 +27,11 @@ func (s *server) record(ctx context.Context, in *recordInput) (*client.Record, e
 	if seen.record == nil {
 		return nil, refuse(http.StatusGone, "path.id", "this node no longer keeps the votes on %s; its result and proof are kept for good, and another node may keep votes for longer", in.ID)
 	}
-	if in.Encoded {
-		seen.record.Encoded = seen.encoded
+	shown, err := s.showRecord(seen.record)
+	if err == nil && in.Encoded {
+		shown.Encoded = seen.encoded
 	}
-	view.Cite(seen.record, s.sources(seen.record))
-	return seen.record, nil
+	return shown, err
 }
 
 func (s *server) export(ctx context.Context, in *QuestionPath) (*dossier.Dossier, error) {
@@ -43,34 +44,40 @@ func (s *server) export(ctx context.Context, in *QuestionPath) (*dossier.Dossier
 	case seen.record == nil:
 		return nil, refuse(http.StatusGone, "path.id", "this node no longer keeps the votes on %s; another node may keep them for longer", in.ID)
 	}
-	d, err := dossier.New(seen.question.Proof, seen.encoded, s.sources(seen.record))
+	asked, err := s.caseOf(seen.record)
 	if err != nil {
-		return nil, unsure(err)
+		return nil, err
 	}
-	return d, nil
+	var grounds dossier.Grounds
+	s.backend.Read(func(h *hall.Hall) { grounds = dossier.GroundsOf(h, seen.record) })
+	var seals []client.Proof
+	for _, height := range dossier.SealsNeeded(seen.record) {
+		proof, err := s.backend.SealAt(height)
+		if proof == nil {
+			return nil, unsure(cmp.Or(err, fmt.Errorf("it lacks the seal of height %d", height)))
+		}
+		seals = append(seals, *proof)
+	}
+	return dossier.New(seen.question.Proof, seen.record, asked, grounds, seals), nil
 }
 
-// sources works out which pages a question sent its validators to. A contract
-// that fails at this has none.
-func (s *server) sources(r *client.Record) map[int]string {
-	var template *contract.Template
-	var params []byte
+func (s *server) showRecord(q *certificate.Question) (*client.Record, error) {
+	asked, err := s.caseOf(q)
+	if err != nil {
+		return nil, err
+	}
+	return view.Record(q, asked), nil
+}
+
+// caseOf returns a question under the terms that it was asked on.
+func (s *server) caseOf(q *certificate.Question) (asked *contract.Case, _ error) {
 	s.backend.Read(func(h *hall.Hall) {
-		if c := h.Books().Contract(r.Contract); c != nil {
-			template, params = h.Books().Template(c.Template).Parsed(), c.Params(0)
+		if h.Now().Height >= q.Ended.Height { // Just after a restart, the archive is ahead of the hall.
+			asked = h.Case(q)
 		}
 	})
-	if template == nil {
-		return nil
+	if asked == nil {
+		return nil, unsure(errCatchingUp)
 	}
-	terms, err := template.Bind(params)
-	if err != nil {
-		return nil
-	}
-	asked, err := terms.Ask(r.Args)
-	if err != nil {
-		return nil
-	}
-	brief, _ := asked.Brief()
-	return maps.Collect(slices.All(brief.Sources))
+	return asked, nil
 }

@@ -89,10 +89,18 @@ func (s *server) questionsLike(ctx context.Context, who *reader, text string) ([
 		if !short {
 			return
 		}
-		for id := range h.Questions {
-			if len(ids) < matchesShown && bytes.HasPrefix(id[:], start) {
-				ids[id] = true
+		for q := range h.InMemory {
+			if len(ids) < matchesShown && bytes.HasPrefix(q.ID[:], start) {
+				ids[q.ID] = true
 			}
+		}
+		var from record.QuestionID
+		copy(from[:], start)
+		for q := range h.Shelved(from) {
+			if len(ids) >= matchesShown || !bytes.HasPrefix(q.ID[:], start) {
+				break
+			}
+			ids[q.ID] = true
 		}
 	})
 	for _, app := range append(apps[:min(len(apps), appsTried)], who.app) {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -11,6 +12,8 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api/keeper"
+	"github.com/tallyhall/tallyhall/internal/api/view"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -149,7 +152,7 @@ func written(seen sighting) []client.Statement {
 	if q.StatementHash != "" {
 		list = append(list, client.Statement{Kind: "statement", App: q.App, FiledAt: q.AskedAt, Request: q.Request, Hash: q.StatementHash})
 	}
-	for _, a := range seen.appeals() {
+	for _, a := range view.Appeals(cmp.Or(seen.record, new(certificate.Question))) {
 		if a.ReasonHash != "" {
 			list = append(list, client.Statement{Kind: "reason", App: a.App, FiledAt: a.Filed.Time, Request: a.Request, Hash: a.ReasonHash})
 		}

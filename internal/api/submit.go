@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -71,23 +72,19 @@ func (s *server) takenEarlier(appeal *record.Request) (*client.Receipt, error) {
 	if ended == nil || ended.Encoded == nil {
 		return nil, nil
 	}
-	var q hall.Question
+	var q certificate.Question
 	if err := record.Decode(ended.Encoded, &q); err != nil {
 		return nil, unsure(err)
 	}
-	for _, round := range q.Rounds {
-		for _, filed := range round.Appeals {
-			if filed.Request != appeal.Digest() {
-				continue
-			}
-			proof, err := s.backend.ReceiptAt(filed.Filed.Height, filed.Request)
-			if proof == nil {
-				return nil, unsure(cmp.Or(err, errors.New("the appeal's receipt is not sealed yet")))
-			}
-			return client.ReceiptFor(appeal, *proof), nil
-		}
+	i := slices.IndexFunc(q.Appeals, func(filed certificate.Appeal) bool { return filed.Request == appeal.Digest() })
+	if i < 0 {
+		return nil, nil
 	}
-	return nil, nil
+	proof, err := s.backend.ReceiptAt(q.Appeals[i].Filed.Height, appeal.Digest())
+	if proof == nil {
+		return nil, unsure(cmp.Or(err, errors.New("the appeal's receipt is not sealed yet")))
+	}
+	return client.ReceiptFor(appeal, *proof), nil
 }
 
 // vet keeps off the log what the hall would refuse.

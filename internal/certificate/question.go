@@ -16,6 +16,7 @@ package certificate
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -366,10 +367,11 @@ func (q *Question) Result(encoded record.Digest) record.Result {
 	result := record.Result{
 		Question: q.ID, Request: q.Request, Contract: q.Contract, Final: q.Status == Final,
 		Reason: q.Reason, Position: q.Position, Paid: q.Paid, Rounds: len(q.Rounds), Record: encoded,
-		Asked: q.Submission, Bound: q.Bound, Owner: q.Owner, AskedAt: q.Asked.Unix, EndedAt: q.Ended.Unix, Note: q.Note,
+		Asked: q.Submission, Bound: q.Bound, Owner: q.Owner, AskedAt: q.Asked.Unix, EndedAt: q.Ended.Unix, Cause: q.Cause.String(),
 	}
 	if outcome := q.Outcome(); result.Final {
 		result.Answer, result.Ranges, result.Award = outcome.Answer, outcome.Ranges, outcome.Ruling.Award
+		result.Note = strings.Trim(outcome.Ruling.Note+","+q.Note, ",")
 	}
 	return result
 }

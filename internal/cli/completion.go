@@ -79,7 +79,7 @@ func offer(known []string, typed string) (offered []string) {
 
 // flagChoices are the values of flags that mean the same on every command.
 var flagChoices = map[string][]string{
-	"wait":  {"accepted", "heard", "final"},
+	"wait": {"accepted", "heard", "final"},
 }
 
 // completeFlags teaches a command, and those under it, the values of its flags.

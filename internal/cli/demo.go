@@ -80,7 +80,7 @@ with its own model, and none takes another's word.
 	for _, v := range slices.Sorted(maps.Keys(wordings)) {
 		explain.Printf(out, "%7s  %s", fmt.Sprint("v", v), wordings[v])
 	}
-	fmt.Fprint(out, "\nEach voter committed to its vote before any was revealed. This is the sealed record:\n\n")
+	fmt.Fprint(out, "\nEach validator committed to its own answer before any was revealed. This is the sealed record:\n\n")
 	explain.Story(out, story)
 
 	url := d.Info.Nodes[0].URL

@@ -3,13 +3,13 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api/dossier"
-	"github.com/tallyhall/tallyhall/internal/api/view"
 	"github.com/tallyhall/tallyhall/internal/cli/explain"
 )
 
@@ -20,7 +20,8 @@ func exportCommand() *cobra.Command {
 		Use:   "export ID [FILE]",
 		Short: "Save a question's whole record as one file that verifies offline",
 		Long: `Export waits for a question to end, and writes its result, proof, rounds, passages
-and votes to FILE, or to standard output. An undetermined question exports too.`,
+and votes to FILE, or to standard output, with its template, its terms and the seals
+of its draws. An undetermined question exports too.`,
 		Example: "  tallyhall export 3f9c… claim.json\n  tallyhall verify claim.json --explain",
 		Args:    cobra.RangeArgs(1, 2),
 	}, func(ctx context.Context, s session, args []string) error {
@@ -28,7 +29,7 @@ and votes to FILE, or to standard output. An undetermined question exports too.`
 		if q == nil {
 			return err
 		}
-		d, err := s.dossier(ctx, q)
+		d, err := s.dossier(ctx, q.ID)
 		if err != nil {
 			return err
 		}
@@ -47,15 +48,21 @@ and votes to FILE, or to standard output. An undetermined question exports too.`
 	})
 }
 
-// dossier builds an ended question's record from the bytes that were sealed.
-func (s session) dossier(ctx context.Context, q *client.Question) (*dossier.Dossier, error) {
-	told, err := s.Record(ctx, q.ID)
+// dossier fetches an ended question's whole record, and checks it if the network's key is known.
+func (s session) dossier(ctx context.Context, id string) (*dossier.Dossier, error) {
+	file, err := s.Export(ctx, id, func(verifier *client.Verifier, file []byte) error {
+		if verifier == nil {
+			return nil
+		}
+		d, err := dossier.Verify(verifier, file)
+		if err == nil && d.Result.ID != id {
+			return fmt.Errorf("%w: the file is about question %s", client.ErrBadProof, d.Result.ID)
+		}
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	encoded, err := s.EncodedRecord(ctx, q)
-	if err != nil {
-		return nil, err
-	}
-	return dossier.New(q.Proof, encoded, view.Cited(told))
+	d := new(dossier.Dossier)
+	return d, json.Unmarshal(file, d)
 }

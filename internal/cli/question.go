@@ -18,13 +18,14 @@ import (
 func init() { register(groupUse, askCommand, showCommand, watchCommand, appealCommand, explainCommand) }
 
 func askCommand() *cobra.Command {
-	var key string
+	var key, statement, metadata string
+	var links []string
 	var wait waitFlag
 	cmd := online(&cobra.Command{
 		Use:   "ask CONTRACT [ARGS]",
 		Short: "Ask a question on a contract",
 		Example: `  tallyhall ask kessa-port --wait final
-  tallyhall ask kessa-port '{"statement": "We lay at anchor for two days."}' --key claim-1041`,
+  tallyhall ask kessa-port --key claim-1041 --statement "We lay at anchor for two days."`,
 		Args: cobra.RangeArgs(1, 2),
 	}, func(ctx context.Context, s session, args []string) error {
 		body, err := jsonArgument("ARGS", append(args, "{}")[1])
@@ -32,7 +33,7 @@ func askCommand() *cobra.Command {
 			return err
 		}
 		key = cmp.Or(key, rand.Text())
-		q, err := s.Ask(ctx, args[0], key, body)
+		q, err := s.Ask(ctx, args[0], key, body, client.WithStatement(statement), client.WithMetadata([]byte(metadata)), client.WithLinks(links...))
 		if status := client.StatusCode(err); err != nil && (status == 0 || status == http.StatusTooManyRequests) {
 			// A node that has seen the request may still carry it, and a new key would make a second claim.
 			return fmt.Errorf("%w\nit may yet be taken; to be sure, ask again with --key %s", err, key)
@@ -42,6 +43,9 @@ func askCommand() *cobra.Command {
 		return s.show(ctx, q, wait)
 	})
 	cmd.Flags().StringVar(&key, "key", "", "the idempotency key; asking again with it gives the same question (default random)")
+	cmd.Flags().StringVar(&statement, "statement", "", "the claimant's own words, which stay off the log and reach no model")
+	cmd.Flags().StringVar(&metadata, "metadata", "", "a JSON object that comes back with the result")
+	cmd.Flags().StringArrayVar(&links, "link", nil, "an article for the validators to read too")
 	wait.register(cmd)
 	return cmd
 }
@@ -66,20 +70,22 @@ func showCommand() *cobra.Command {
 
 func appealCommand() *cobra.Command {
 	var key string
+	var links []string
 	var wait waitFlag
 	cmd := online(&cobra.Command{
 		Use:     "appeal ID REASON",
-		Short:   "Have a larger committee hear an accepted outcome again",
+		Short:   "Have more validators, freshly drawn, read the sources as they are now",
 		Example: `  tallyhall appeal 3f9c… "The harbour master corrected the hours." --wait final`,
 		Args:    cobra.ExactArgs(2),
 	}, func(ctx context.Context, s session, args []string) error {
-		q, err := s.Appeal(ctx, args[0], cmp.Or(key, rand.Text()), args[1])
+		q, err := s.Appeal(ctx, args[0], cmp.Or(key, rand.Text()), args[1], links...)
 		if err != nil {
 			return err
 		}
 		return s.show(ctx, q, wait)
 	})
 	cmd.Flags().StringVar(&key, "key", "", "the idempotency key (default random)")
+	cmd.Flags().StringArrayVar(&links, "link", nil, "an article for them to read too, such as a correction")
 	wait.register(cmd)
 	return cmd
 }
@@ -167,7 +173,8 @@ func explainCommand() *cobra.Command {
 			return err
 		}
 		return s.print(story, func() {
-			explain.Story(s.out, story)
+			statements, _ := s.Statements(ctx, q.ID) // Only a party may read them.
+			explain.Story(s.out, story, statements...)
 			if !story.Status.Ended() {
 				explain.Outlook(s.out, q)
 			}
@@ -175,17 +182,16 @@ func explainCommand() *cobra.Command {
 	})
 }
 
-// story returns a question's record. For one that has ended, it is rebuilt from
-// the bytes that were sealed, and only the sources' addresses are a node's word.
+// story returns a question's record. For one that has ended, all of it is proved.
 func (s session) story(ctx context.Context, q *client.Question) (*client.Record, error) {
 	if !q.Status.Ended() {
 		return s.Record(ctx, q.ID)
 	}
-	d, err := s.dossier(ctx, q)
+	d, err := s.dossier(ctx, q.ID)
 	if err != nil {
 		return nil, err
 	}
-	return d.Story(), nil
+	return d.Record, nil
 }
 
 // A waitFlag is --wait.

@@ -21,8 +21,9 @@ func verifyCommand() *cobra.Command {
 		Use:   "verify FILE",
 		Short: "Check a saved result, acknowledgement or exported record, offline",
 		Long: `Verify checks a reply of the API, what a command printed with --json, or a record
-from export with all its votes, against the network's public key. It talks to no
-node. FILE may be - for standard input.
+from export with all its votes, against the network's public key. Of a record, it also
+works out every draw, bar and count again. It talks to no node.
+FILE may be - for standard input.
 
 It exits 0 if the file is proved, 3 if what is proved is that the question is
 undetermined, and 5 if the file is not proved.`,
@@ -64,8 +65,6 @@ type proved struct {
 	Receipt *client.Receipt  `json:"receipt,omitempty"`
 	Result  *client.Question `json:"result,omitempty"`
 	Record  *client.Record   `json:"record,omitempty"`
-
-	story *client.Record // with the sources' addresses, which are not proved
 }
 
 func verify(verifier *client.Verifier, data []byte) (p proved, err error) {
@@ -74,7 +73,7 @@ func verify(verifier *client.Verifier, data []byte) (p proved, err error) {
 		if err != nil {
 			return p, err
 		}
-		return proved{Result: &d.Result, Record: d.Record, story: d.Story()}, nil
+		return proved{Result: &d.Result, Record: d.Record}, nil
 	}
 	var q client.Question
 	if err := json.Unmarshal(data, &q); err != nil {
@@ -98,14 +97,14 @@ func verify(verifier *client.Verifier, data []byte) (p proved, err error) {
 }
 
 func (p proved) tell(out io.Writer, story bool) {
-	if story && p.story != nil {
-		explain.Story(out, p.story)
+	if story && p.Record != nil {
+		explain.Story(out, p.Record)
 		fmt.Fprintln(out)
 	}
 	switch r := p.Receipt; {
 	case r == nil:
 	case r.Subject != "":
-		explain.Printf(out, "proved at height %d: the network took %s's %s on %s, with key %s and %s", r.Proof.Height, r.App, r.Kind, r.Subject, r.Key, r.Body)
+		explain.Printf(out, "proved at height %d: the network took %s's %s on %s, with key %s %s", r.Proof.Height, r.App, r.Kind, r.Subject, r.Key, r.Body)
 	default:
 		explain.Printf(out, "proved at height %d: the network took request %s", r.Proof.Height, r.Request)
 	}
@@ -115,6 +114,6 @@ func (p proved) tell(out io.Writer, story bool) {
 		explain.Printf(out, "no result is proved: a receipt says nothing of a status or an answer")
 	}
 	if p.Record != nil {
-		explain.Printf(out, "so is its record, with every round, passage and vote; only the sources' addresses are the exporting node's word")
+		explain.Printf(out, "so is its record, with its template and terms; its draws, bars, commitments, counts and windows were worked out again, and hold")
 	}
 }

@@ -51,6 +51,14 @@ func (h *Hall) Docket(contract string, from uint64) iter.Seq[*Open] {
 // millions, most of them on disk. The caller must neither change nor keep them.
 func (h *Hall) Questions(yield func(*certificate.Question) bool) { h.kernel.Records(yield) }
 
+// InMemory yields those of [Hall.Questions] that are not on disk.
+func (h *Hall) InMemory(yield func(*certificate.Question) bool) { h.kernel.InMemory(yield) }
+
+// Shelved yields the others in order of id, from one on, so that a reader can take them a piece at a time.
+func (h *Hall) Shelved(from record.QuestionID) iter.Seq[*certificate.Question] {
+	return h.kernel.Shelved(from)
+}
+
 // Duties returns all that a validator still owes, for a judge that is starting.
 func (h *Hall) Duties(v record.Validator) []Duty { return h.kernel.Duties(v) }
 

@@ -291,19 +291,36 @@ func (k *Kernel) OnDocket(contract string, from uint64) iter.Seq[*Open] {
 // Records yields the record of every open question, in no order, for lists. Those
 // in memory come first. The caller must neither change nor keep them.
 func (k *Kernel) Records(yield func(*certificate.Question) bool) {
+	for _, some := range []iter.Seq[*certificate.Question]{k.InMemory, k.Shelved(record.QuestionID{})} {
+		for q := range some {
+			if !yield(q) {
+				return
+			}
+		}
+	}
+}
+
+// InMemory is the first part of [Kernel.Records].
+func (k *Kernel) InMemory(yield func(*certificate.Question) bool) {
 	for _, q := range k.questions {
-		if !q.is.Record.Limits.Check && !yield(&q.is.Record) {
+		if !yield(&q.is.Record) {
 			return
 		}
 	}
-	for key, value := range k.host.Shelf.From([]byte(questionTable)) {
-		if !bytes.HasPrefix(key, []byte(questionTable)) {
-			return
-		}
-		var q questionState
-		decode(value, &q)
-		if !q.Record.Limits.Check && !yield(&q.Record) {
-			return
+}
+
+// Shelved is the other part, in order of id, from one on.
+func (k *Kernel) Shelved(from record.QuestionID) iter.Seq[*certificate.Question] {
+	return func(yield func(*certificate.Question) bool) {
+		for key, value := range k.host.Shelf.From(questionKey(from)) {
+			if !bytes.HasPrefix(key, []byte(questionTable)) {
+				return
+			}
+			var q questionState
+			decode(value, &q)
+			if !yield(&q.Record) {
+				return
+			}
 		}
 	}
 }

@@ -80,6 +80,8 @@ func (b backend) ReceiptAt(height uint64, request record.Digest) (*seal.Proof, e
 	return b.replica.ReceiptAt(height, request)
 }
 
+func (b backend) SealAt(height uint64) (*seal.Proof, error) { return b.replica.SealAt(height) }
+
 func (b backend) Health() api.Health {
 	hogs := b.desk.Hogs()
 	return api.Health{CaughtUp: b.caughtUp(), Overloaded: len(hogs) > 0, Hogs: hogs, Backlog: b.desk.Backlog(), Ended: b.replica.EndedCount()}

@@ -15,6 +15,8 @@ type Statement struct {
 	// Previous comes with a Result too, and is the Seq of the last one on a
 	// contract of the same owner, or 0. It serves a reader who may see no others.
 	Previous uint64 `cbor:"8,keyasint,omitempty"`
+	// Grounds does too: the digest of the terms and the rosters that its record is checked against.
+	Grounds *Digest `cbor:"9,keyasint,omitempty"`
 	// Bound comes with the Receipt for a template, for contracts, or for a question.
 	Bound *Binding `cbor:"7,keyasint,omitempty"`
 }
@@ -41,7 +43,8 @@ type Result struct {
 	AskedAt int64  // in Unix milliseconds, by the log's time
 	EndedAt int64
 	Ranges  []byte // canonical JSON: the least and most of each number among those who agreed
-	Note    string // why nothing is due, if the answer alone does not show it
+	Note    string // codes for why less is due than the answer alone suggests, joined by commas
+	Cause   string // a code for its Reason
 }
 
 // A Binding says which rules applied, so that no node can pass off one template

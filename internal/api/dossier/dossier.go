@@ -1,10 +1,11 @@
 // Package dossier puts an ended question's whole record in one file, which
 // anyone who has the network's public key can check without a node.
 //
-// The seal covers the result, the result holds the digest of the encoded
-// record, and all that is readable in the file follows from those bytes. So a
-// file is checked by making it again from its proof and its bytes, and
-// comparing. No field can be left unchecked by oversight.
+// The seal covers the result. The result holds the digests of the encoded record
+// and of its grounds, and all that is readable in the file follows from those. So
+// a file is checked by making it again and comparing, and no field can be left
+// unchecked by oversight. Then its draws, bars, commitments, counts and windows
+// are worked out afresh, so that even the seal is not taken on trust for those.
 package dossier
 
 import (
@@ -13,38 +14,45 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api/view"
-	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/seal"
 )
 
-const format = "tallyhall-dossier/1"
+const format = "tallyhall-dossier/2"
 
 // A Dossier is a question's result, with every round, passage and vote.
 type Dossier struct {
-	Format  string          `json:"format"`
-	Result  client.Question `json:"result"`
-	Record  *client.Record  `json:"record"`
-	Encoded []byte          `json:"encoded" doc:"The bytes that the result's record_digest covers."`
-
-	// The addresses follow from the contract, which the record only names.
-	Sources map[int]string `json:"unproved_sources" doc:"Each source's address, by its index. This alone is the exporting node's word."`
+	Format string          `json:"format"`
+	Result client.Question `json:"result"`
+	Record *client.Record  `json:"record"`
+	Grounds
+	Seals   []client.Proof `json:"seals" doc:"Of each height that seeded one of its draws, lowest first."`
+	Encoded []byte         `json:"encoded" doc:"The bytes that the result's record_digest covers."`
 }
 
-// New makes the dossier of an encoded record. It checks nothing.
-func New(proof *client.Proof, encoded []byte, sources map[int]string) (*Dossier, error) {
-	var q hall.Question
-	if err := record.Decode(encoded, &q); err != nil {
-		return nil, fmt.Errorf("the sealed record: %w", err)
-	}
+// New makes the dossier of an ended question. It checks nothing.
+func New(proof *client.Proof, q *certificate.Question, c *contract.Case, grounds Grounds, seals []client.Proof) *Dossier {
+	encoded := record.Encode(q)
 	result := client.Sealed(new(q.Result(record.Hash("record", encoded))))
 	result.Proof = proof
-	if sources == nil {
-		sources = map[int]string{}
+	return &Dossier{Format: format, Result: result, Record: view.Record(q, c), Grounds: grounds, Seals: append([]client.Proof{}, seals...), Encoded: encoded}
+}
+
+// SealsNeeded returns the heights whose seals seeded a question's draws, lowest first.
+func SealsNeeded(q *certificate.Question) (heights []uint64) {
+	for _, r := range q.Rounds {
+		if draw := r.Hearing.Draw; draw.Seed != (record.Digest{}) {
+			heights = append(heights, draw.Height)
+		}
 	}
-	return &Dossier{Format: format, Result: result, Record: view.Record(&q), Encoded: encoded, Sources: sources}, nil
+	slices.Sort(heights)
+	return slices.Compact(heights)
 }
 
 // Is reports whether a file claims to be a dossier.
@@ -53,8 +61,8 @@ func Is(file []byte) bool {
 	return json.Unmarshal(file, &d) == nil && d.Format == format
 }
 
-// Verify returns a file's dossier if the network sealed all of it, the sources'
-// addresses aside. The file may have been respaced, but not otherwise changed.
+// Verify returns a file's dossier if the network sealed all of it, and its result
+// follows from its votes. The file may have been respaced, but not otherwise changed.
 func Verify(verifier *client.Verifier, file []byte) (*Dossier, error) {
 	var claimed Dossier
 	if err := json.Unmarshal(file, &claimed); err != nil {
@@ -63,13 +71,9 @@ func Verify(verifier *client.Verifier, file []byte) (*Dossier, error) {
 	if err := verifier.Result(&claimed.Result); err != nil {
 		return nil, err
 	}
-	// Only bytes that the network vouched for are ever decoded.
-	if record.Hash("record", claimed.Encoded).String() != claimed.Result.RecordDigest {
-		return nil, fmt.Errorf("%w: the encoded record is not the one that was sealed", client.ErrBadProof)
-	}
-	sealed, err := New(claimed.Result.Proof, claimed.Encoded, claimed.Sources)
+	sealed, err := claimed.remake(verifier)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", client.ErrBadProof, err)
 	}
 	again, err := json.Marshal(sealed)
 	if err != nil {
@@ -79,6 +83,47 @@ func Verify(verifier *client.Verifier, file []byte) (*Dossier, error) {
 		return nil, fmt.Errorf("%w: %w", client.ErrBadProof, err)
 	}
 	return sealed, nil
+}
+
+// remake decodes, parses and runs only what the network has vouched for.
+func (d *Dossier) remake(verifier *client.Verifier) (*Dossier, error) {
+	statement, err := verifier.Statement(*d.Result.Proof)
+	if err != nil {
+		return nil, err
+	}
+	var q certificate.Question
+	if record.Hash("record", d.Encoded) != statement.Result.Record || record.Decode(d.Encoded, &q) != nil {
+		return nil, errors.New("the encoded record is not the one that was sealed")
+	} else if err := d.Grounds.check(&statement); err != nil {
+		return nil, err
+	}
+	asked, err := d.caseOf(&q)
+	if err != nil {
+		return nil, fmt.Errorf("the question does not fit its template: %w", err)
+	}
+	seeds, err := d.seeds(verifier, SealsNeeded(&q))
+	if err != nil {
+		return nil, err
+	}
+	seed := func(height uint64) (record.Digest, bool) { return seeds[height], seeds[height] != record.Digest{} }
+	if err := certificate.Verify(&q, certificate.Context{Case: asked, Roster: d.roster, Seal: seed}); err != nil {
+		return nil, fmt.Errorf("the network sealed a record that breaks its own rules: %w", err)
+	}
+	return New(d.Result.Proof, &q, asked, d.Grounds, d.Seals), nil
+}
+
+func (d *Dossier) seeds(verifier *client.Verifier, heights []uint64) (map[uint64]record.Digest, error) {
+	if !slices.EqualFunc(d.Seals, heights, func(p client.Proof, height uint64) bool { return p.Height == height }) {
+		return nil, fmt.Errorf("its draws need the seals of the heights %v", heights)
+	}
+	seeds := map[uint64]record.Digest{}
+	for _, proof := range d.Seals {
+		if _, err := verifier.Statement(proof); err != nil {
+			return nil, fmt.Errorf("the seal of height %d: %w", proof.Height, err)
+		}
+		seeds[proof.Height] = seal.Signature(proof.Signature).Seed()
+	}
+	return seeds, nil
 }
 
 // compare goes token by token, which leaves no room for an added key, or for a
@@ -100,13 +145,4 @@ func compare(file, sealed []byte) error {
 			return fmt.Errorf("line %d says %.80q where the sealed record says %.80q", line, fmt.Sprint(got), fmt.Sprint(want))
 		}
 	}
-}
-
-// Story returns the record, with the sources' addresses filled in.
-func (d *Dossier) Story() *client.Record {
-	var q hall.Question
-	_ = record.Decode(d.Encoded, &q) // New has done so once.
-	story := view.Record(&q)
-	view.Cite(story, d.Sources)
-	return story
 }

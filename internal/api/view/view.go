@@ -3,173 +3,120 @@
 package view
 
 import (
-	"encoding/hex"
 	"encoding/json"
-	"iter"
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
-	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// Question shows where an open question stands.
-func Question(h *hall.Hall, q *hall.Question) client.Question {
-	shown := open(new(q.Result(record.Digest{})))
-	shown.Template = h.Books().Contract(q.Contract).Template
-	shown.Status, shown.Disputed, shown.Appealable = client.Status(q.Status.String()), q.Disputed(), q.Appealable()
-	if ahead := h.WaitsBehind(q); ahead != nil {
-		shown.WaitsBehind = &client.Behind{ID: ahead.ID.String(), Position: ahead.Position, Disputed: ahead.Disputed()}
+// Question shows where an open question stands, and what it waits for.
+func Question(h *hall.Hall, o *hall.Open) client.Question {
+	shown := open(new(standing(h, o)))
+	if o.Held {
+		shown.Parked = &client.Parked{For: "quarantine", Detail: "the validators have put its contract in quarantine"}
 	}
-	outcome := q.Outcome()
-	if outcome == nil {
+	if o.Behind == (record.QuestionID{}) {
 		return shown
 	}
-	shown.Answer, shown.Award = outcome.Answer, outcome.Award
-	for _, b := range q.Rounds[q.OutcomeRound-1].Ballots {
-		if b.Kind == hall.AppealBallot && b.Verdict != ballot.Open {
-			shown.AppealsHeard++
-		}
-	}
-	for _, r := range q.Rounds[:q.OutcomeRound-1] {
-		if !r.Accepted.IsZero() {
-			shown.Overturns++
-		}
+	if ahead := h.Question(o.Behind); ahead != nil {
+		shown.WaitsBehind = &client.Behind{ID: ahead.ID.String(), Position: ahead.Position, Disputed: ahead.Disputed(), Parked: !ahead.Parked.IsZero()}
 	}
 	return shown
 }
 
-// open shows what a question's result would hold, but for its end.
-func open(state *record.Result) client.Question {
-	shown := client.Sealed(state)
-	shown.Status, shown.EndedAt, shown.Terms, shown.RecordDigest = client.Pending, time.Time{}, "", ""
-	if state.Position > 0 {
-		shown.Status = client.Accepted
+// Notices returns those of the block that the hall has just applied, ready to be stored.
+func Notices(h *hall.Hall, effects hall.Effects) (notices []record.Notice) {
+	now := effects.Now
+	for _, n := range effects.Notices {
+		q := n.Question
+		if q.Limits.Check {
+			continue
+		}
+		o := &hall.Open{Question: q, Trouble: n.Trouble}
+		if n.Trouble != record.Well {
+			o.Parked = now
+		}
+		for side, opened := range q.Windows {
+			if end := opened.Clock + q.Limits.Window; !opened.IsZero() && end >= now.Clock {
+				o.AppealableUntil[side] = unixOf(now, end)
+			}
+		}
+		notice := record.Notice{Kind: n.Kind.String(), Unix: now.Unix, Standing: standing(h, o)}
+		if n.Appeal > 0 {
+			notice.Side = q.Appeals[n.Appeal-1].Side.String()
+		}
+		notices = append(notices, notice)
 	}
-	return shown
+	return notices
 }
 
 // Event shows a notice.
 func Event(id string, n *record.Notice) client.Event {
-	return client.Event{ID: id, Type: client.EventType("question." + n.Kind.String()), At: instant(n.Unix), Question: open(&n.State)}
+	return client.Event{ID: id, Type: client.EventType("question." + n.Kind), At: instant(n.Unix), Side: n.Side, Question: open(&n.Standing)}
 }
 
-// Record shows q's whole story.
-func Record(q *hall.Question) *client.Record {
-	return &client.Record{
-		ID: q.ID.String(), Request: q.Request.String(), App: q.App, Contract: q.Contract, Args: ifJSON(q.Args),
-		Status: client.Status(q.Status.String()), Standing: q.OutcomeRound, Position: q.Position, Paid: q.Paid, Reason: q.Reason,
-		Asked: moment(q.Asked), Accepted: moment(q.Accepted), Ended: moment(q.Ended), Rounds: each(q.Rounds, round),
+func standing(h *hall.Hall, o *hall.Open) record.Standing {
+	s := record.Standing{State: o.Result(record.Digest{}), Disputed: o.Disputed()}
+	s.State.Bound.Template = h.Books().Contract(o.Contract).Template
+	if o.Status == certificate.Accepted {
+		outcome := o.Outcome()
+		s.State.Answer, s.State.Ranges, s.State.Award, s.State.Note = outcome.Answer, outcome.Ranges, outcome.Ruling.Award, outcome.Ruling.Note
+	} else {
+		s.State.Position = 0 // A template may give it one before it is accepted.
 	}
-}
-
-// Cite fills in the address of each piece of evidence, by its source's index.
-func Cite(r *client.Record, sources map[int]string) {
-	for e := range evidenceOf(r) {
-		e.URL = sources[e.Source]
+	for _, side := range certificate.Sides {
+		s.Windows[side] = record.Window{Until: o.AppealableUntil[side], Left: o.AppealsLeft(side)}
 	}
-}
-
-// Cited is the inverse of [Cite].
-func Cited(r *client.Record) map[int]string {
-	sources := map[int]string{}
-	for e := range evidenceOf(r) {
-		sources[e.Source] = e.URL
-	}
-	return sources
-}
-
-func evidenceOf(r *client.Record) iter.Seq[*client.Evidence] {
-	return func(yield func(*client.Evidence) bool) {
-		for _, round := range r.Rounds {
-			for i := 0; round.Proposal != nil && i < len(round.Proposal.Evidence); i++ {
-				if !yield(&round.Proposal.Evidence[i]) {
-					return
-				}
-			}
+	for _, a := range o.Appeals {
+		if a.Result != certificate.Undecided {
+			s.Heard++
+		}
+		if a.Result == certificate.Won {
+			s.Overturns++
 		}
 	}
+	if !o.Parked.IsZero() {
+		s.Trouble, s.Since, s.Until = o.Trouble, o.Parked.Unix, unixOf(h.Now(), o.Began().Clock+o.Limits.Patience)
+	}
+	return s
 }
 
-func round(r *hall.Round) client.Round {
-	shown := client.Round{
-		Leader: int(r.Leader), Began: moment(r.Began), Reading: r.Reading, Ballots: each(r.Ballots, showBallot),
-		Appeals: each(r.Appeals, appeal), Accepted: moment(r.Accepted), End: r.End.String(), Detail: r.Detail,
+// unixOf returns when the network's clock will read so much, if the log does not stop.
+func unixOf(now hall.Moment, clock hall.Clock) int64 {
+	return now.Unix + (clock - now.Clock).Milliseconds()
+}
+
+// What a parked question waits for, by its trouble.
+var awaited = [record.Troubles + 1]string{
+	record.Well: "votes", record.NoPages: "pages", record.NoModel: "models", record.Nonsense: "models",
+	record.Slow: "votes", record.Offline: "validators", record.Troubles: "votes",
+}
+
+func open(s *record.Standing) client.Question {
+	shown := client.Sealed(&s.State)
+	shown.Status, shown.EndedAt, shown.Terms, shown.RecordDigest = client.Pending, time.Time{}, "", ""
+	shown.Disputed, shown.AppealsHeard, shown.Overturns = s.Disputed, s.Heard, s.Overturns
+	if s.Since != 0 {
+		shown.Parked = &client.Parked{For: awaited[min(s.Trouble, record.Troubles)], Detail: s.Trouble.String(), Since: instant(s.Since), Until: instant(s.Until)}
 	}
-	if p := r.Proposal; p != nil {
-		shown.Proposal = &client.Proposal{
-			Answer: ifJSON(p.Answer), AnswerBytes: p.Answer, Award: p.Award, Evidence: each(p.Evidence, evidence), At: moment(p.At),
-		}
+	if len(s.State.Answer) == 0 {
+		return shown
 	}
-	if w := r.Window; w != nil {
-		shown.Window = &client.OldWindow{Opened: moment(w.Opened), Draw: draw(w.Draw)}
-	}
+	payer, claimant := s.Windows[certificate.Payer], s.Windows[certificate.Claimant]
+	shown.Status, shown.Windows = client.Accepted, &client.Windows{Payer: window(payer), Claimant: window(claimant)}
+	shown.AppealableUntil = window(record.Window{Until: max(payer.Until, claimant.Until)}).Until
+	shown.Appealable = !shown.AppealableUntil.IsZero()
 	return shown
 }
 
-func evidence(e record.Evidence) client.Evidence {
-	return client.Evidence{Source: int(e.Source), ReadAt: instant(e.ReadAt), Passage: e.Passage}
-}
-
-func appeal(a hall.Appeal) client.Appeal {
-	return client.Appeal{Request: a.Request.String(), App: a.App, ReasonHash: hex.EncodeToString(a.Text), Filed: moment(a.Filed), Ballot: uint64(a.Ballot)}
-}
-
-func showBallot(b *hall.Ballot) client.Ballot {
-	return client.Ballot{
-		ID: uint64(b.ID), Kind: b.Kind.String(), Draw: draw(b.Draw), Ladder: each(b.Ladder, rung), Seats: each(b.Seats, seat),
-		Newest: b.Newest, Verdict: b.Verdict.String(), Rung: b.Rung, Called: moment(b.Called), Decided: moment(b.Decided),
-		Due: b.Due, Stalled: b.Stalled,
+func window(w record.Window) client.Window {
+	if w.Until == 0 {
+		return client.Window{AppealsLeft: w.Left}
 	}
-}
-
-func rung(r ballot.Rung) client.Rung {
-	return client.Rung{Seats: r.Seats, Pass: r.Pass, Fall: r.Fall, Rare: r.Rare}
-}
-
-func draw(d hall.Draw) client.Draw {
-	shown := client.Draw{Height: d.Height, Benched: numbers(d.Last), Numbers: d.Numbers, Gone: numbers(d.Gone)}
-	if d.Seed != (record.Digest{}) {
-		shown.Seed = d.Seed.String()
-	}
-	return shown
-}
-
-func numbers(set ballot.Set) (shown []int) {
-	for v := range 8 * len(set) {
-		if set.Has(v) {
-			shown = append(shown, v)
-		}
-	}
-	return shown
-}
-
-func seat(s hall.Seat) client.Seat {
-	shown := client.Seat{
-		Validator: int(s.Validator), Committed: s.Committed, Closed: s.Closed, Revealed: s.Revealed,
-		Since: s.Since, Due: s.Due, Overdue: s.Overdue,
-	}
-	if s.Committed != 0 {
-		shown.Commitment = hex.EncodeToString(s.Commitment[:])
-	}
-	if s.Vote != 0 {
-		shown.Vote, shown.Salt = s.Vote.String(), hex.EncodeToString(s.Salt[:])
-	}
-	if s.Dissent != nil {
-		shown.Dissent = &client.Dissent{Field: s.Dissent.Field, Answer: ifJSON(s.Dissent.Answer)}
-	}
-	if s.Trouble != 0 {
-		shown.Trouble = s.Trouble.String()
-	}
-	return shown
-}
-
-func moment(m hall.Moment) client.Moment {
-	if m.IsZero() {
-		return client.Moment{}
-	}
-	return client.Moment{Height: m.Height, Clock: m.Clock, Time: instant(m.Unix)}
+	return client.Window{Until: instant(w.Until), AppealsLeft: w.Left}
 }
 
 // instant keeps a liar's timestamp within the years that JSON can show.
@@ -178,18 +125,10 @@ func instant(unixMilli int64) time.Time {
 	return time.UnixMilli(min(max(unixMilli, 0), endOf9999)).UTC()
 }
 
-// ifJSON drops what a liar passed off as JSON, which would spoil a whole reply.
+// ifJSON drops what is not JSON, which would spoil a whole reply.
 func ifJSON(data []byte) json.RawMessage {
 	if !json.Valid(data) {
 		return nil
 	}
 	return data
-}
-
-func each[T, U any](in []T, show func(T) U) []U {
-	out := make([]U, len(in))
-	for i, v := range in {
-		out[i] = show(v)
-	}
-	return out
 }

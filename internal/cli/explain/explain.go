@@ -10,6 +10,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 
 	"github.com/tallyhall/tallyhall/client"
@@ -32,57 +33,72 @@ func Safe(text string) string {
 
 // Status says in one line where a question stands.
 func Status(q *client.Question) string {
-	var detail string
+	var details []string
+	add := func(format string, args ...any) { details = append(details, fmt.Sprintf(format, args...)) }
 	switch q.Status {
 	case client.Pending:
-		detail = fmt.Sprintf("round %d", q.Rounds)
+		add("round %d", q.Rounds)
 	case client.Accepted:
-		detail = fmt.Sprintf("position %d, award %d, %s", q.Position, q.Award, q.Answer)
-		if q.Disputed {
-			detail += ", disputed"
-		}
-		if q.WaitsBehind != nil {
-			detail += fmt.Sprintf(", waits behind position %d", q.WaitsBehind.Position)
-		}
+		add("position %d, award %d, %s", q.Position, q.Award, q.Answer)
 	case client.Final:
-		detail = fmt.Sprintf("position %d, award %d, paid %d, %s", q.Position, q.Award, q.Paid, q.Answer)
+		add("position %d, award %d, paid %d, %s", q.Position, q.Award, q.Paid, q.Answer)
 	case client.Undetermined:
-		detail = q.Reason
+		add("%s", q.Reason)
 	}
-	return Safe(fmt.Sprintf("%-9s %s", q.Status, detail))
+	if q.Note != "" {
+		add("%s", words(q.Note))
+	}
+	if q.Disputed {
+		add("disputed")
+	}
+	if q.Parked != nil {
+		add("parked because %s", q.Parked.Detail)
+	}
+	if q.WaitsBehind != nil {
+		add("waits behind position %d", q.WaitsBehind.Position)
+	}
+	return Safe(fmt.Sprintf("%-9s %s", q.Status, strings.Join(details, ", ")))
 }
 
-var endings = map[string]string{
-	"leader_silent": "the leader proposed nothing in time",
-	"bad_proposal":  "the contract could make no award of the proposal",
-	"rejected":      "the committee did not pass the proposal",
-	"overturned":    "the answer was overturned",
-	"sources_moved": "the sources changed under the leader, so they are read afresh",
-	"marginal":      "many of the committee only just disagreed, so another leader tries",
-	"outage":        "the validators could not work",
-}
+// words spells out a note's codes.
+func words(note string) string { return strings.NewReplacer("_", " ", ",", ", ").Replace(note) }
 
 // A teller writes one record.
 type teller struct {
-	w     io.Writer
-	asked client.Moment
+	w io.Writer
+	*client.Record
+	statements []client.Statement
 }
 
-// Story writes every round of a record: what was proposed and why, and who
-// voted how. Times are the hall's, counted from the submission.
-func Story(w io.Writer, r *client.Record) {
-	t := teller{w, r.Asked}
+// Story writes every round of a record: who was drawn, what they answered and
+// why, and who won each appeal. It quotes the parties, if it is given their words.
+// Times are the network's, counted from the submission.
+func Story(w io.Writer, r *client.Record, statements ...client.Statement) {
+	t := teller{w, r, statements}
 	Printf(w, "Question %s on %s", r.ID, r.Contract)
-	t.at(r.Asked, "asked by %s with %s", r.App, r.Args)
+	t.at(r.Asked, "asked by %s as %s, with %s", r.App, r.Key, r.Args)
+	t.quote(r.Request)
+	filed := 0
 	for i := range r.Rounds {
+		round := &r.Rounds[i]
+		for ; filed < min(round.Appeal, len(r.Appeals)); filed++ {
+			t.filing(&r.Appeals[filed])
+		}
 		fmt.Fprintln(w)
-		t.round(i+1, &r.Rounds[i])
+		t.round(i+1, round)
+		t.upshot(round)
+	}
+	for ; filed < len(r.Appeals); filed++ {
+		t.filing(&r.Appeals[filed])
+		t.note("that appeal has not had its turn")
 	}
 	fmt.Fprintln(w)
-	switch r.Status {
-	case client.Final:
+	switch {
+	case r.Status == client.Final && r.Note != "":
+		t.at(r.Ended, "final at position %d, and paid %d: %s", r.Position, r.Paid, words(r.Note))
+	case r.Status == client.Final:
 		t.at(r.Ended, "final at position %d, and paid %d", r.Position, r.Paid)
-	case client.Undetermined:
+	case r.Status == client.Undetermined:
 		t.at(r.Ended, "undetermined: %s", r.Reason)
 	default:
 		t.note("still %s", r.Status)
@@ -95,105 +111,150 @@ func Outlook(w io.Writer, q *client.Question) {
 	if q.Disputed {
 		t.note("it is disputed, and cannot be final until that is decided")
 	}
+	if p := q.Parked; p != nil && p.Until.IsZero() {
+		t.note("it is parked because %s", p.Detail)
+	} else if p != nil {
+		t.note("it is parked because %s; it goes on by itself, and waits until %s at most", p.Detail, p.Until.Format(time.RFC3339))
+	}
 	if ahead := q.WaitsBehind; ahead != nil && ahead.Disputed {
 		t.note("it waits behind the dispute over %s", ahead.ID)
 	} else if ahead != nil {
 		t.note("it waits behind %s", ahead.ID)
 	}
-	if q.Appealable {
+	if q.Appealable && q.Windows != nil {
+		t.window("payer", q.Windows.Payer)
+		t.window("claimant", q.Windows.Claimant)
 		t.note("to appeal: tallyhall appeal %s REASON", q.ID)
 	}
 }
 
+func (t teller) window(side string, w client.Window) {
+	if !w.Until.IsZero() {
+		t.note("the %s may appeal until %s, and has %d left", side, w.Until.Format(time.RFC3339), w.AppealsLeft)
+	}
+}
+
+func (t teller) filing(a *client.Appeal) {
+	fmt.Fprintln(t.w)
+	t.at(a.Filed, "%s appeals, as the %s", a.App, a.Side)
+	t.quote(a.Request)
+	for _, link := range a.Links {
+		t.note("  adds %s", link)
+	}
+}
+
+func (t teller) quote(request string) {
+	for _, s := range t.statements {
+		if s.Request == request && s.Text != "" {
+			t.note("  “%s”", s.Text)
+		} else if s.Request == request {
+			t.note("  (its words are %s)", s.Status)
+		}
+	}
+}
+
 func (t teller) round(number int, r *client.Round) {
+	if r.Leader < 0 {
+		Printf(t.w, "Round %d, not yet drawn", number)
+		return
+	}
 	Printf(t.w, "Round %d, led by v%d", number, r.Leader)
+	if r.Shared {
+		t.note("it shares a hearing that an earlier question called")
+	}
+	if len(r.Seats) > 0 && r.Seats[0].Validator != r.Leader {
+		t.note("v%d was drawn first, but the lead passed on", r.Seats[0].Validator)
+	}
 	if p := r.Proposal; p != nil {
-		t.at(p.At, "v%d proposes %s, worth %d", r.Leader, p.Answer, p.Award)
-		for _, e := range p.Evidence {
-			t.note("  %s", cmp.Or(e.URL, fmt.Sprintf("source %d", e.Source)))
-			t.note("    “%s”", e.Passage)
-		}
+		t.note("%s", strings.TrimSuffix(fmt.Sprintf("v%d proposes %s, worth %d: %s", r.Leader, p.Answer, p.Award, words(p.Note)), ": "))
 	}
-	for i := range r.Ballots {
-		b := &r.Ballots[i]
-		for _, a := range r.Appeals {
-			if a.Ballot == b.ID {
-				t.at(a.Filed, "%s appeals", a.App)
-			}
-		}
-		if r.Proposal != nil {
-			t.ballot(b)
-		}
-		if i == 0 && !r.Accepted.IsZero() {
-			t.at(r.Accepted, "accepted, and open to appeal")
-		}
+	for _, e := range r.Evidence {
+		t.note("  %s", cmp.Or(e.URL, fmt.Sprintf("source %d", e.Source)))
+		t.note("    “%s”", e.Passage)
 	}
-	if r.End != "" {
-		t.note("%s", strings.TrimSuffix(cmp.Or(endings[r.End], r.End)+": "+r.Detail, ": "))
+	t.at(r.Decided, "%s", verdict(&r.Hearing))
+	t.answers(&r.Hearing)
+	for i := range r.Wordings {
+		t.note("on its wording, %s", verdict(&r.Wordings[i]))
 	}
 }
 
-func (t teller) ballot(b *client.Ballot) {
-	var agree, unheard []string
-	var dissents []client.Seat
-	for _, seat := range b.Seats {
+func verdict(h *client.Hearing) string {
+	count := fmt.Sprintf("%d of the %d who answered agree, of %d seats called", h.Agreed, h.Reveals, len(h.Seats))
+	switch h.Verdict {
+	case "passed":
+		kind := map[bool]string{true: "a sure count", false: "an ordinary count"}[h.Sure]
+		return fmt.Sprintf("the count passed: %s (%s takes %d of %d)", count, kind, h.Bar, h.Rung)
+	case "split":
+		return "the validators are split: " + count
+	case "short":
+		return "the count fell short: " + count
+	case "repeated":
+		return "the count fell short, so the same validators read again: " + count
+	}
+	return fmt.Sprintf("of %d seats called, %d have committed and %d revealed", len(h.Seats), h.Commitments, h.Reveals)
+}
+
+// answers shows how the seats' answers spread, those that agree first.
+func (t teller) answers(h *client.Hearing) {
+	type group struct {
+		label, about string
+		seats        []string
+	}
+	var groups []*group
+	for _, seat := range h.Seats {
+		label, about := "differ", string(seat.Answer)
 		switch {
-		case seat.Vote == "agree":
-			agree = append(agree, fmt.Sprintf("v%d", seat.Validator))
-		case seat.Vote != "":
-			dissents = append(dissents, seat)
-		case seat.Trouble != "":
-			unheard = append(unheard, fmt.Sprintf("v%d (%s)", seat.Validator, seat.Trouble))
-		default:
-			unheard = append(unheard, fmt.Sprintf("v%d", seat.Validator))
+		case seat.Agrees:
+			label = "agree"
+		case seat.Revealed == 0:
+			label, about = "unheard", seat.Trouble
+		case h.Verdict == "open":
+			label = "answer"
 		}
+		i := slices.IndexFunc(groups, func(g *group) bool { return g.label == label && g.about == about })
+		if i < 0 {
+			i, groups = len(groups), append(groups, &group{label: label, about: about})
+		}
+		groups[i].seats = append(groups[i].seats, fmt.Sprint("v", seat.Validator))
 	}
-
-	verdict := b.Verdict
-	if verdict == "open" || verdict == "moot" {
-		verdict = "is " + verdict
-	}
-	t.at(b.Decided, "the %s %s: %d for and %d against, of %d seats called%s", b.Kind, verdict, len(agree), len(dissents), len(b.Seats), bar(b))
-	for line := range slices.Chunk(agree, 16) {
-		t.note("  for      %s", strings.Join(line, " "))
-	}
-	for _, seat := range dissents {
-		t.note("  against  v%d%s", seat.Validator, grounds(seat))
-	}
-	for line := range slices.Chunk(unheard, 16) {
-		t.note("  no vote  %s", strings.Join(line, " "))
+	slices.SortStableFunc(groups, func(a, b *group) int {
+		return cmp.Or(cmp.Compare(a.label, b.label), cmp.Compare(len(b.seats), len(a.seats)))
+	})
+	for _, g := range groups {
+		for line := range slices.Chunk(g.seats, 16) {
+			t.note("  %-7s %s", g.label, strings.TrimSpace(strings.Join(line, " ")+"  "+g.about))
+		}
 	}
 }
 
-// bar says what the deciding rung asked for.
-func bar(b *client.Ballot) string {
-	for _, rung := range b.Ladder {
-		switch {
-		case rung.Seats != b.Rung:
-		case b.Verdict == "passed":
-			return fmt.Sprintf(" (%d of %d pass it)", rung.Pass, rung.Seats)
-		case b.Verdict == "fell":
-			return fmt.Sprintf(" (%d of %d fell it)", rung.Fall, rung.Seats)
+// upshot says what a round did to the question, and who won if it heard an appeal.
+func (t teller) upshot(r *client.Round) {
+	if r.Verdict == "repeated" || r.Decided.IsZero() || r.Appeal > len(t.Appeals) {
+		return
+	}
+	if r.Appeal < 1 {
+		if !t.Accepted.IsZero() {
+			t.at(t.Accepted, "accepted, and open to appeal")
 		}
+		return
 	}
-	return ""
-}
-
-func grounds(seat client.Seat) string {
-	var text string
-	if seat.Dissent != nil {
-		text = fmt.Sprintf(", on %s, having read %s", seat.Dissent.Field, seat.Dissent.Answer)
+	switch a := t.Appeals[r.Appeal-1]; {
+	case a.Result == "won":
+		t.at(a.Decided, "the %s won the appeal: this answer replaces the one before", a.Side)
+	case a.Result == "lost":
+		t.at(a.Decided, "the %s lost the appeal: the answer stands", a.Side)
+	case t.Status == client.Undetermined && a.Decided.Height == t.Ended.Height:
+		t.at(a.Decided, "nobody won the appeal: it reached no count, and the answer was not sure enough to stand")
+	default:
+		t.at(a.Decided, "nobody won the appeal: it reached no count, so the sure answer stands")
 	}
-	if seat.Vote == "moved" {
-		text += ", and saw the sources change"
-	}
-	return text
 }
 
 func (t teller) at(m client.Moment, format string, args ...any) {
 	when := ""
 	if !m.IsZero() {
-		when = fmt.Sprintf("%.1fs", (m.Clock - t.asked.Clock).Seconds())
+		when = fmt.Sprintf("%.1fs", (m.Clock - t.Asked.Clock).Seconds())
 	}
 	Printf(t.w, "%7s  %s", when, fmt.Sprintf(format, args...))
 }

@@ -113,6 +113,15 @@ func (r *Replica) ReceiptAt(height uint64, request record.Digest) (*seal.Proof, 
 	return r.prove(height, leaf, statement)
 }
 
+// SealAt proves a height's total, which every sealed height has as its second leaf.
+func (r *Replica) SealAt(height uint64) (*seal.Proof, error) {
+	level, err := r.stored().Level(height)
+	if err != nil {
+		return nil, err
+	}
+	return r.prove(height, 1, record.Encode(record.Statement{Total: &level.Total}))
+}
+
 // EndedCount returns how many questions have ended.
 func (r *Replica) EndedCount() uint64 {
 	r.stored()

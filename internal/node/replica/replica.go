@@ -22,6 +22,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/tallyhall/tallyhall/internal/api/view"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -168,7 +169,7 @@ func (r *Replica) Apply(block *Block) (Applied, error) {
 func (r *Replica) keep(block *Block, applied *Applied, written *store.Block, d *draft) (receipts []int, _ error) {
 	heard := r.Listener.Decided(block, *applied)
 	r.logBytes.Add(uint64(block.Bytes))
-	written.Notices = store.Notices{Ended: r.ended.Load(), Height: block.Height, List: applied.Effects.Notices}
+	written.Notices = store.Notices{Ended: r.ended.Load(), Height: block.Height, List: view.Notices(r.hall, applied.Effects)}
 	if d != nil || applied.Effects.NeedsSeal {
 		receipts = r.state(statements{written}, *applied, d, block.stored)
 		if err := r.store.Err(); err != nil {

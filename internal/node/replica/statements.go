@@ -3,6 +3,7 @@ package replica
 import (
 	"runtime"
 
+	"github.com/tallyhall/tallyhall/internal/api/dossier"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -25,7 +26,7 @@ func (r *Replica) state(leaves statements, applied Applied, d *draft, stored []r
 		level.Leaves, ended = append(level.Leaves, stored[from:from+len(ended)]...), nil
 	}
 	latest := map[string]uint64{} // by owner
-	for i, e := range inGroups(ended, runtime.GOMAXPROCS(0), encodeAll) {
+	for i, e := range inGroups(ended, runtime.GOMAXPROCS(0), r.encodeAll) {
 		seq, owner := level.Total.Ended-uint64(len(ended)-1-i), e.result.Owner
 		if latest[owner] == 0 {
 			latest[owner] = r.previous(owner, seq)
@@ -80,20 +81,21 @@ func receiptOf(taken *hall.Reply) record.Statement {
 type ending struct {
 	encoded []byte
 	result  record.Result
+	grounds record.Digest
 }
 
-func encodeAll(ended []*certificate.Question) []ending {
+func (r *Replica) encodeAll(ended []*certificate.Question) []ending {
 	endings := make([]ending, len(ended))
 	for i, q := range ended {
 		encoded := record.Encode(q)
-		endings[i] = ending{encoded, q.Result(record.Hash("record", encoded))}
+		endings[i] = ending{encoded, q.Result(record.Hash("record", encoded)), dossier.Digest(r.hall, q)}
 	}
 	return endings
 }
 
 func (s statements) addResult(e ending, seq, previous uint64) {
 	result := &e.result
-	leaf, statement := s.add(record.Statement{Result: result, Seq: seq, Previous: previous})
+	leaf, statement := s.add(record.Statement{Result: result, Seq: seq, Previous: previous, Grounds: &e.grounds})
 	s.block.Results = append(s.block.Results, store.Result{
 		Location: store.Location{Seq: seq, Height: s.block.Level.Height, Request: result.Request},
 		ID:       result.Question, Leaf: leaf, Statement: statement, Record: e.encoded,

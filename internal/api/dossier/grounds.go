@@ -1,0 +1,135 @@
+package dossier
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// Grounds are what a record is checked against, besides the seals of its draws.
+// A result is sealed with their digest, so an exporting node cannot choose them.
+type Grounds struct {
+	Source  string   `json:"template_source" doc:"YAML."`
+	Terms   Terms    `json:"terms"`
+	Rosters []Roster `json:"rosters" doc:"The validators of each epoch that its draws were in."`
+}
+
+// Terms are a policy's history, as it was when the question was asked.
+type Terms struct {
+	_         struct{}  `cbor:",toarray"`
+	WaitingMS int64     `json:"waiting_ms" doc:"From the start of cover until it pays."`
+	History   []Stretch `json:"history"`
+}
+
+// A Stretch is one step in that history. Times are in Unix milliseconds.
+type Stretch struct {
+	_      struct{} `cbor:",toarray"`
+	Kind   string   `json:"kind"`
+	At     int64    `json:"made_ms" doc:"When it reached the log."`
+	From   int64    `json:"from_ms"`
+	Until  int64    `json:"until_ms"`
+	Params string   `json:"params,omitempty" doc:"JSON, as it was signed. Absent if they did not change."`
+}
+
+// A Roster is the validators of one epoch, by number.
+type Roster struct {
+	Epoch     uint64               `json:"epoch"`
+	Committee int                  `json:"committee"`
+	Members   []certificate.Member `json:"members"`
+}
+
+// GroundsOf gathers the grounds of a question that the hall has ended.
+func GroundsOf(h *hall.Hall, q *certificate.Question) (g Grounds) {
+	c := h.Books().Contract(q.Contract)
+	g.Source, g.Terms, g.Rosters = string(h.Books().Template(c.Template).Source), termsOf(c, q), []Roster{}
+	for _, epoch := range epochsOf(q) {
+		roster := h.Roster(epoch)
+		g.Rosters = append(g.Rosters, Roster{epoch, roster.Committee, roster.Members})
+	}
+	return g
+}
+
+func termsOf(c *accounts.Contract, q *certificate.Question) Terms {
+	terms := Terms{WaitingMS: c.Waiting.Milliseconds()}
+	for _, r := range c.History[:q.Version] {
+		terms.History = append(terms.History, Stretch{Kind: r.Kind.String(), At: r.At, From: r.From, Until: r.Until, Params: string(r.Params)})
+	}
+	return terms
+}
+
+func epochsOf(q *certificate.Question) (epochs []uint64) {
+	for _, r := range q.Rounds {
+		epochs = append(epochs, r.Hearing.Draw.Epoch)
+	}
+	slices.Sort(epochs)
+	return slices.Compact(epochs)
+}
+
+// rosterDigests spares every result the hashing of hundreds of members. A roster never changes.
+var rosterDigests sync.Map
+
+// Digest returns the digest of the grounds of a question that the hall has just ended.
+func Digest(h *hall.Hall, q *certificate.Question) record.Digest {
+	var rosters []record.Digest
+	for _, epoch := range epochsOf(q) {
+		roster := h.Roster(epoch)
+		digest, known := rosterDigests.Load(roster)
+		if !known {
+			digest, _ = rosterDigests.LoadOrStore(roster, Roster{epoch, roster.Committee, roster.Members}.digest())
+		}
+		rosters = append(rosters, digest.(record.Digest))
+	}
+	return digestOf(termsOf(h.Books().Contract(q.Contract), q), rosters)
+}
+
+func (r Roster) digest() record.Digest { return record.Hash("roster", record.Encode(r)) }
+
+func digestOf(terms Terms, rosters []record.Digest) record.Digest {
+	return record.Hash("grounds", record.Encode(rosters), record.Encode(&terms))
+}
+
+// check holds the grounds to what was sealed with a result.
+func (g *Grounds) check(sealed *record.Statement) error {
+	var rosters []record.Digest
+	for _, r := range g.Rosters {
+		rosters = append(rosters, r.digest())
+	}
+	source := record.TemplateDigest([]byte(g.Source))
+	applied := func(s Stretch) bool { return record.TermsDigest(source, []byte(s.Params)) == sealed.Result.Bound.Terms }
+	switch {
+	case sealed.Grounds == nil || *sealed.Grounds != digestOf(g.Terms, rosters):
+		return errors.New("the terms or the validators are not those that were sealed")
+	case !slices.ContainsFunc(g.Terms.History, applied):
+		return errors.New("the template is not the one that was sealed")
+	}
+	return nil
+}
+
+// caseOf rebuilds a question's case, as the books did when it was asked.
+func (g *Grounds) caseOf(q *certificate.Question) (*contract.Case, error) {
+	template, err := contract.Parse([]byte(g.Source))
+	if err != nil {
+		return nil, err
+	}
+	policy := accounts.Contract{Waiting: time.Duration(g.Terms.WaitingMS) * time.Millisecond}
+	for _, s := range g.Terms.History {
+		policy.History = append(policy.History, accounts.Revision{At: s.At, From: s.From, Until: s.Until, Params: append([]byte(nil), s.Params...)})
+	}
+	return policy.Case(template, &accounts.Ask{Submission: q.Submission, Unix: q.Asked.Unix, Version: q.Version})
+}
+
+func (g *Grounds) roster(epoch uint64) *certificate.Roster {
+	for _, r := range g.Rosters {
+		if r.Epoch == epoch {
+			return certificate.NewRoster(r.Members, r.Committee)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,141 @@
+package view
+
+import (
+	"encoding/hex"
+	"slices"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// Record shows a question's whole story. Its case makes the votes readable.
+func Record(q *certificate.Question, c *contract.Case) *client.Record {
+	limits := q.Limits
+	shown := &client.Record{
+		ID: q.ID.String(), Request: q.Request.String(), App: q.Submission.App, Key: q.Submission.Key, Contract: q.Contract, Args: ifJSON(q.Submission.Args),
+		Limits: client.Limits{WindowS: limits.Window.Seconds(), Appeals: limits.Appeals, PatienceS: limits.Patience.Seconds(), MaxAgeS: limits.MaxAge.Seconds()},
+		Status: client.Status(q.Status.String()), Standing: q.Standing, Sure: q.Sure, Position: q.Position, Paid: q.Paid,
+		Note: q.Note, Cause: q.Cause.String(), Reason: q.Reason,
+		Asked: moment(q.Asked), Accepted: moment(q.Accepted), Ended: moment(q.Ended), Rounds: []client.Round{}, Appeals: Appeals(q),
+	}
+	brief, _ := c.Brief() // A contract that fails at this has no sources.
+	for i := range q.Rounds {
+		r := round(&q.Rounds[i], c, brief.Sources)
+		r.Shared = r.Called.Height < q.Asked.Height
+		shown.Rounds = append(shown.Rounds, r)
+	}
+	return shown
+}
+
+// Appeals shows those of a question.
+func Appeals(q *certificate.Question) []client.Appeal {
+	shown := []client.Appeal{}
+	for _, a := range q.Appeals {
+		shown = append(shown, client.Appeal{
+			Request: a.Request.String(), App: a.App, Side: a.Side.String(), ReasonHash: hex.EncodeToString(a.Text), Links: a.Links,
+			Filed: moment(a.Filed), Result: a.Result.String(), Decided: moment(a.Decided),
+		})
+	}
+	return shown
+}
+
+func round(r *certificate.Round, c *contract.Case, sources []string) client.Round {
+	h, passed := r.Hearing, r.Count.Verdict == certificate.Passed
+	shown := client.Round{Appeal: r.Appeal, Hearing: hearing(h, r.Count), Upholds: passed && r.Count.Upholds, Decided: moment(r.Decided)}
+	for _, w := range r.Wordings {
+		wording := hearing(w.Hearing, w.Count)
+		for _, author := range w.Hearing.Offered {
+			wording.Offered = append(wording.Offered, int(h.Seats[author].Validator))
+		}
+		shown.Wordings = append(shown.Wordings, wording)
+	}
+	proposals := make([]client.Proposal, len(h.Votes))
+	for i, vote := range h.Votes {
+		if answer, err := c.Template().Unpack(vote); err == nil {
+			ruling, _ := c.Rule(answer) // If that fails, the answer is worth nothing.
+			proposals[i] = client.Proposal{Answer: c.Resolve(answer).JSON(), Award: ruling.Award, Note: ruling.Note}
+		}
+	}
+	for i, seat := range h.Seats {
+		if seat.Vote > 0 {
+			shown.Seats[i].Answer, shown.Seats[i].Award = proposals[seat.Vote-1].Answer, proposals[seat.Vote-1].Award
+		}
+	}
+
+	leader := 0
+	if passed {
+		leader = r.Leader()
+		shown.Leader = int(h.Seats[leader].Validator)
+	}
+	switch {
+	case r.Answer != nil:
+		shown.Proposal = &client.Proposal{Answer: r.Answer, Ranges: ifJSON(r.Ranges), Award: r.Ruling.Award, Note: r.Ruling.Note}
+	case len(h.Seats) > 0 && h.Seats[leader].Vote > 0:
+		shown.Proposal = &proposals[h.Seats[leader].Vote-1]
+	}
+	shown.Evidence = evidence(r, leader, sources)
+	return shown
+}
+
+// evidence returns the leader's or, if it gave none, that of the first seat that agrees and did.
+func evidence(r *certificate.Round, leader int, sources []string) []client.Evidence {
+	shown := []client.Evidence{}
+	for _, seat := range slices.AppendSeq([]int{leader}, r.Count.Agreed.All) {
+		given := r.Hearing.Explanation(seat)
+		if given == nil || len(given.Evidence) == 0 {
+			continue
+		}
+		for _, e := range given.Evidence {
+			if e.Address == "" && int(e.Source) < len(sources) {
+				e.Address = sources[e.Source]
+			}
+			shown = append(shown, client.Evidence{
+				Validator: int(r.Hearing.Seats[seat].Validator), Source: int(e.Source), URL: e.Address, ReadAt: instant(e.ReadAt), Passage: e.Passage, Cut: e.Cut,
+			})
+		}
+		break
+	}
+	return shown
+}
+
+func hearing(h *certificate.Hearing, count certificate.Count) client.Hearing {
+	shown := client.Hearing{
+		Number: uint64(h.ID), Called: moment(h.Called), Draw: draw(h.Draw), Repeat: h.Repeat, Leader: -1, Seats: make([]client.Seat, len(h.Seats)),
+		Agreed: count.Agreed.Len(), Verdict: count.Verdict.String(), Rung: count.Seats, Bar: count.Bar, Sure: count.Sure,
+	}
+	for i, s := range h.Seats {
+		seat := client.Seat{Validator: int(s.Validator), Committed: s.Committed, Closed: s.Closed, Revealed: s.Revealed, Agrees: count.Agreed.Has(i)}
+		if s.Committed > 0 {
+			seat.Commitment = hex.EncodeToString(s.Commitment[:])
+			shown.Commitments++
+		}
+		if s.Vote > 0 {
+			seat.Vote, seat.Salt = h.Vote(i), hex.EncodeToString(s.Salt[:])
+			shown.Reveals++
+		} else if s.Trouble != record.Well {
+			seat.Trouble = s.Trouble.String()
+		}
+		shown.Seats[i] = seat
+	}
+	if len(h.Seats) > 0 {
+		shown.Leader = int(h.Seats[0].Validator)
+	}
+	return shown
+}
+
+func draw(d certificate.Draw) client.Draw {
+	shown := client.Draw{Height: d.Height, Epoch: d.Epoch, Last: slices.Collect(d.Last.All)}
+	if d.Seed != (record.Digest{}) {
+		shown.Seed = d.Seed.String()
+	}
+	return shown
+}
+
+func moment(m certificate.Moment) client.Moment {
+	if m.IsZero() {
+		return client.Moment{}
+	}
+	return client.Moment{Height: m.Height, Clock: m.Clock, Time: instant(m.Unix)}
+}
