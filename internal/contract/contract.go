@@ -54,6 +54,7 @@ type Template struct {
 	rules     []rule // one for each field of answer, in the same order
 
 	earliest, deadline *program // either may be nil
+	premature          *program // nil if any report settles the question
 	lapsed             Answer   // what silence means after the deadline
 	pays               payment
 	began              int // the field of answer that dates an incident, or -1

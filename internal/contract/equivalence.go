@@ -55,7 +55,7 @@ func (r *rule) exact() bool {
 func (t *Template) TextMatters() bool { return t.textMatters }
 
 func (t *Template) readsText() bool {
-	for _, p := range append([]*program{t.award, t.pay}, t.update...) {
+	for _, p := range append([]*program{t.award, t.premature, t.pay}, t.update...) {
 		for i := range t.rules {
 			if p != nil && t.rules[i].judged() && p.reads("answer", t.rules[i].field.name) {
 				return true

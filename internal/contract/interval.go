@@ -115,23 +115,3 @@ func (n interval) appendJSON(b []byte) []byte {
 	}
 	return append(b, '}')
 }
-
-// probes returns values in n at which an award must be tried, to know the least that it
-// comes to: both ends, and each threshold between them with its neighbours.
-func (n interval) probes(s *shape, thresholds []float64) []ref.Val {
-	first, last := n.first(s), n.last(s)
-	points := []float64{first, last}
-	for _, f := range thresholds {
-		if first <= f && f <= last {
-			points = append(points, max(s.next(f, -1), first), f, min(s.next(f, 1), last))
-		}
-	}
-	slices.Sort(points)
-	var values []ref.Val
-	for _, f := range slices.Compact(points) {
-		if v := s.number(f); v != nil {
-			values = append(values, v)
-		}
-	}
-	return values
-}

@@ -45,7 +45,7 @@ func parse(source []byte) (*Template, error) {
 		return nil, err
 	}
 	root.only("name", "version", "about", "params", "require", "args", "sources", "articles", "quorum", "prompt", "answer",
-		"equivalence", "combine", "not_before", "deadline", "incident", "pays", "award", "state", "settle",
+		"equivalence", "combine", "not_before", "too_early_if", "deadline", "incident", "pays", "award", "state", "settle",
 		"risk", "audit", "order", "floor", "appeal_window", "patience", "max_age", "speed")
 	p := &parser{
 		Template: &Template{digest: sha256.Sum256(source), began: -1},
@@ -64,6 +64,9 @@ func parse(source []byte) (*Template, error) {
 	}
 	p.surveySubject()
 	p.answerSchema, p.Work, p.textMatters = p.describeAnswer(), p.divideWork(), p.readsText()
+	if p.Work.Question > maxQuestionWork {
+		return nil, p.award.failure("with the predicates, costs too much to work out for every vote", "use fewer loops, or give the lists and texts that they read a smaller max")
+	}
 	p.size += templateBytes + len(p.objects.envs)*environmentBytes + len(source)*sourceByteBytes
 	return p.Template, nil
 }

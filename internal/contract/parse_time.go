@@ -27,6 +27,7 @@ var momentTypes = []*types.Type{types.TimestampType, types.StringType}
 // timing reads when a question can be answered, and how often it pays.
 func (p *parser) timing(root node, question vars) {
 	p.earliest = p.expression(root.get("not_before"), question, types.TimestampType)
+	p.premature = p.expression(root.get("too_early_if"), vars{p.params, p.args, asked, p.answer}, types.BoolType)
 	if deadline := root.get("deadline"); deadline.present() {
 		deadline.only("at", "answer")
 		p.deadline = p.expression(deadline.get("at").required("give the moment from which silence is an answer"), question, types.TimestampType)

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"cel.dev/cel-go/common/types"
-	"cel.dev/cel-go/common/types/ref"
-	"cel.dev/cel-go/common/types/traits"
 )
 
 // A Ruling is what an answer means for one question. Answers with different rulings
@@ -26,6 +24,7 @@ const (
 	BeganAfterAsked = "began_after_asked" // so it is not what the question was about
 	Undated         = "incident_undated"  // the answer does not say when it began
 	AcrossThreshold = "across_threshold"  // a number is known only by bounds, and may or may not pay
+	NotYet          = "too_early"         // the template says that these facts do not settle it yet
 	OneAuthority    = "one_authority"     // the template lets one site decide alone
 )
 
@@ -47,7 +46,11 @@ func (c *Case) Award(a Answer) (int64, error) {
 // rule also returns the scope in which the award was worked out, or nil if no terms applied.
 func (c *Case) rule(a Answer) (Ruling, *scope, error) {
 	ruling := Ruling{Terms: c.current}
-	a, err := c.template.adopt(c.Resolve(a))
+	resolved := c.Resolve(a)
+	if resolved == TooEarly && a.Inconclusive() == "" {
+		ruling.Note = NotYet
+	}
+	a, err := c.template.adopt(resolved)
 	if err != nil || a.Inconclusive() != "" {
 		return ruling, nil, err
 	}
@@ -82,89 +85,6 @@ func (t *Template) awardIn(s *scope) (int64, error) {
 	return award, err
 }
 
-// maxProbes bounds how often an award is worked out for one answer.
-const maxProbes = 32
-
-// leastAward is what is owed wherever an answer's numbers lie within their bounds, and
-// leaves that reading of the answer in s. An award changes where a number meets a
-// threshold, so it is tried around every number that the expression reads or states.
-func (c *Case) leastAward(s *scope) (least int64, note string, err error) {
-	t := c.template
-	thresholds := t.award.numbers(s)
-	readings := []*object{s.answer}
-	for i, v := range s.answer.values {
-		n, ok := v.(interval)
-		if !ok {
-			continue
-		}
-		probes := n.probes(t.rules[i].field, thresholds)
-		if !t.award.reads("answer", t.rules[i].field.name) {
-			probes = probes[:1]
-		}
-		if len(readings)*len(probes) > maxProbes {
-			probes, note = probes[:1], AcrossThreshold
-		}
-		readings = eachWith(readings, i, probes)
-	}
-	s.answer = readings[0]
-	if note != "" { // Too vague to be sure of anything.
-		return 0, note, nil
-	}
-	awards := make([]int64, len(readings))
-	for i, reading := range readings {
-		s.answer = reading
-		awards[i], err = t.awardIn(s)
-		if err != nil && i == 0 {
-			return 0, "", err
-		}
-		if err != nil { // An award that grows with the number may overflow at the far end.
-			awards[i] = awards[0]
-		}
-	}
-	least = slices.Min(awards)
-	s.answer = readings[slices.Index(awards, least)]
-	if least == 0 && slices.Max(awards) > 0 {
-		note = AcrossThreshold
-	}
-	return least, note, nil
-}
-
-// eachWith returns a copy of each object for each value of its field i.
-func eachWith(objects []*object, i int, values []ref.Val) (copies []*object) {
-	for _, o := range objects {
-		for _, v := range values {
-			changed := &object{o.shape, slices.Clone(o.values)}
-			changed.values[i] = v
-			copies = append(copies, changed)
-		}
-	}
-	return copies
-}
-
-// numbers returns those that p states, and those in the params and args that it reads.
-func (p *program) numbers(s *scope) []float64 {
-	s.unpack(p.uses)
-	numbers := slices.Clone(p.constants)
-	var collect func(v ref.Val)
-	collect = func(v ref.Val) {
-		switch v := v.(type) {
-		case types.Int, types.Double:
-			numbers = append(numbers, asFloat(v))
-		case *object:
-			for i := range v.values {
-				collect(v.get(i))
-			}
-		case traits.Lister:
-			for _, item := range items(v) {
-				collect(item)
-			}
-		}
-	}
-	collect(&s.params)
-	collect(&s.args)
-	return numbers
-}
-
 // began returns when an answer's incident began, or else when the question was asked.
 func (c *Case) began(a Answer) (_ time.Time, dated bool) {
 	t := c.template
@@ -177,13 +97,13 @@ func (c *Case) began(a Answer) (_ time.Time, dated bool) {
 func (c *Case) afterAsking(t time.Time) bool { return !c.asked.IsZero() && t.After(c.asked) }
 
 // Resolve says what an answer comes to at the time that this question was asked. Before
-// the earliest moment, any answer is too early. So is "nothing reported" until the
-// deadline, and from then on it is the answer that the template gives for that.
+// the earliest moment, any answer is too early, as is one that the template says so of. So is
+// "nothing reported" until the deadline, and from then on it is the template's answer for that.
 func (c *Case) Resolve(a Answer) Answer {
 	switch {
 	case a.IsZero():
 		return a
-	case c.asked.Before(c.Earliest()):
+	case c.asked.Before(c.Earliest()), c.isPremature(a):
 		return TooEarly
 	case a != NothingReported:
 		return a
@@ -191,6 +111,27 @@ func (c *Case) Resolve(a Answer) Answer {
 		return c.template.lapsed
 	}
 	return TooEarly
+}
+
+// isPremature applies too_early_if. A number that is known by its bounds is taken at its least.
+func (c *Case) isPremature(a Answer) bool {
+	t := c.template
+	if t.premature == nil {
+		return false
+	}
+	a, err := t.adopt(a)
+	if err != nil || a.Inconclusive() != "" {
+		return false
+	}
+	s := c.scope()
+	s.answer = &object{t.answer, slices.Clone(a.body.checked.values)}
+	for i, v := range s.answer.values {
+		if n, ok := v.(interval); ok {
+			s.answer.values[i] = n.probes(t.rules[i].field, nil)[0]
+		}
+	}
+	v, err := t.premature.eval(s)
+	return err != nil || v == types.True // If it fails, the question can at least be asked again.
 }
 
 // Reports says whether an answer rests on reports of this question's incident, and
@@ -243,60 +184,4 @@ func (c *Case) Incident(a Answer) (in Incident, once bool) {
 	}
 	began, _ := c.began(a)
 	return Incident{Began: began.Unix(), Within: int64(t.sameWithin / time.Second), Slack: int64(2 * t.rules[t.began].absolute)}, true
-}
-
-// Settle applies a final outcome to the policy's state, under the terms that its ruling
-// names. award is what is still due. It returns the next state and what is paid, which is
-// never more. An answer that is inconclusive or not covered pays and changes nothing.
-func (c *Case) Settle(state []byte, a Answer, award int64) (next []byte, paid int64, err error) {
-	t := c.template
-	_, s, err := c.rule(a)
-	if err != nil {
-		return nil, 0, err
-	}
-	if s == nil {
-		return slices.Clone(state), 0, nil
-	}
-	s.award = types.Int(award)
-	if s.state, err = decode(t.state, state, MaxState); err != nil {
-		return nil, 0, err
-	}
-	paid = award
-	if t.pay != nil {
-		if paid, err = t.pay.evalInt(s); err != nil {
-			return nil, 0, err
-		}
-	}
-	if paid < 0 || paid > award {
-		return nil, 0, &Error{Field: "settle.pay", Problem: fmt.Sprintf("is %d", paid), Fix: fmt.Sprintf("pay from 0 up to the award, %d", award)}
-	}
-	s.paid = types.Int(paid)
-	if next, err = advance(s.state, t.update, s); err != nil {
-		return nil, 0, err
-	}
-	return next, paid, nil
-}
-
-// advance returns state as JSON, with each field that has a program replaced by
-// its value. Every program sees the old state, so their order does not matter.
-func advance(state *object, programs []*program, s *scope) ([]byte, error) {
-	next := object{shape: state.shape, values: slices.Clone(state.values)}
-	for i, p := range programs {
-		if p == nil {
-			continue
-		}
-		v, err := p.eval(s)
-		if err != nil {
-			return nil, err
-		}
-		if bad := state.shape.fields[i].admit(v); bad != nil {
-			return nil, p.failure(bad.Problem, bad.Fix)
-		}
-		next.values[i] = v
-	}
-	out := appendJSON(make([]byte, 0, 64), &next)
-	if len(out) > MaxState {
-		return nil, tooLarge("state", MaxState)
-	}
-	return out, nil
 }

@@ -78,3 +78,21 @@ func TestSilenceBecomesNoAtTheDeadline(t *testing.T) {
 		t.Errorf("%d subjects; a hearing must serve only questions on its own side of each moment", len(subjects))
 	}
 }
+
+func TestAPriceThatIsNotYetReachedLeavesTheQuestionOpen(t *testing.T) {
+	terms := editedCase(`too_early_if: answer.n < 3000 && asked < timestamp("2027-06-10T00:00:00Z")`, "award: 'answer.n >= 3000 ? 1 : 0'").terms()
+	for _, c := range []struct {
+		asked time.Time
+		price string
+		want  Ruling
+	}{
+		{june(5, 0), "3000", Ruling{Award: 1}}, {june(5, 0), "2999", Ruling{Note: NotYet}},
+		{june(5, 0), `"over 2000"`, Ruling{Note: NotYet}}, {june(10, 0), "2999", Ruling{}},
+	} {
+		k := must(Cover{{Terms: terms}}.Ask(nil, c.asked))
+		a := k.answer(`{"n":` + c.price + `}`)
+		if got := must(k.Rule(a)); got != c.want || (k.Resolve(a) == TooEarly) != (c.want.Note == NotYet) {
+			t.Errorf("%s on %v: got %+v", a, c.asked, got)
+		}
+	}
+}

@@ -7,7 +7,8 @@ const (
 	stepTime  = 50 * time.Nanosecond
 	parseTime = 50 * time.Microsecond // for each byte
 
-	maxWork = 10 * time.Millisecond // of all a template's expressions, each run once
+	maxWork         = 10 * time.Millisecond // of all a template's expressions, each run once
+	maxQuestionWork = 100 * time.Millisecond
 )
 
 // Work is about the most time that a template's expressions can take, so that
@@ -29,8 +30,30 @@ func (p *parser) divideWork() (w Work) {
 	for _, initial := range p.initial {
 		w.Policy += initial.work
 	}
-	w.Question = p.work - w.Policy
+	var comparing []*program
+	for _, r := range p.rules {
+		comparing = append(comparing, r.predicate)
+	}
+	ruling := workOf(p.award, p.premature, p.earliest, p.deadline)
+	w.Question = p.work - w.Policy + rulings*max(ruling-ordinaryRuling, 0) + comparisons*max(workOf(comparing...)-ordinaryComparison, 0)
 	return w
+}
+
+// A question needs a ruling for each different answer, and more comparisons still, and an
+// author's own sites can make every seat's answer differ. The votes themselves cost about
+// as much as ordinary expressions do, so it is the excess that is charged so many times.
+const (
+	rulings, ordinaryRuling         = 400, 20 * time.Microsecond
+	comparisons, ordinaryComparison = 400 * maxPredicateCentres, time.Microsecond
+)
+
+func workOf(programs ...*program) (work time.Duration) {
+	for _, p := range programs {
+		if p != nil {
+			work += p.work
+		}
+	}
+	return work
 }
 
 // unpackingSteps returns the most steps that it takes to unpack a value of this shape.

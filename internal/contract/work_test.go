@@ -34,6 +34,17 @@ func TestCheapExpressionsCannotAddUpToACostlyTemplate(t *testing.T) {
 	}
 }
 
+func TestWhatRunsForEveryVoteIsChargedForEveryVote(t *testing.T) {
+	const loop = "size(params.ns.filter(n, n > 1))"
+	once, often := must(Parse(edited("prompt: '{{ "+loop+" }}'"))), must(Parse(edited("award: "+loop)))
+	if often.Work.Question < 100*once.Work.Question {
+		t.Errorf("an award is priced at %v, and a prompt at %v", often.Work.Question, once.Work.Question)
+	}
+	if _, err := Parse(edited("equivalence: {n: {predicate: '" + loop + " > own'}, aside: unchecked}")); err == nil {
+		t.Error("a costly predicate is accepted")
+	}
+}
+
 // CEL counts each of these as one step, and each reads the whole text.
 func TestReadingALongTextHasItsPrice(t *testing.T) {
 	for _, call := range []string{"size(params.s)", "params.s.size()", "int(params.s)", "double(params.s)"} {

@@ -1,0 +1,119 @@
+package contract
+
+import (
+	"slices"
+
+	"cel.dev/cel-go/common/types"
+	"cel.dev/cel-go/common/types/ref"
+	"cel.dev/cel-go/common/types/traits"
+)
+
+// Any liar can vote for an interval, so the work of trying an award all over one is bounded.
+const (
+	maxProbes     = 64
+	maxProbeSteps = 4000
+)
+
+// leastAward is what is owed wherever an answer's numbers lie within their bounds, and
+// leaves that reading of the answer in s. An award changes where a number meets a
+// threshold, so it is tried around every number that the expression reads or states.
+func (c *Case) leastAward(s *scope) (least int64, note string, err error) {
+	t := c.template
+	thresholds := t.award.numbers(s)
+	readings := []*object{s.answer}
+	for i, v := range s.answer.values {
+		n, ok := v.(interval)
+		if !ok {
+			continue
+		}
+		probes := n.probes(t.rules[i].field, thresholds)
+		if !t.award.reads("answer", t.rules[i].field.name) {
+			probes = probes[:1]
+		}
+		if len(readings)*len(probes) > maxProbes {
+			probes, note = probes[:1], AcrossThreshold
+		}
+		readings = eachWith(readings, i, probes)
+	}
+	s.answer = readings[0]
+	if note != "" { // Too vague to be sure of anything.
+		return 0, note, nil
+	}
+	awards, steps := make([]int64, len(readings)), 0
+	for i, reading := range readings {
+		if steps > max(maxProbeSteps, t.award.limit) {
+			return 0, AcrossThreshold, nil
+		}
+		s.answer = reading
+		awards[i], err = t.awardIn(s)
+		steps += t.award.limit - s.meter.left
+		if err != nil && i == 0 {
+			return 0, "", err
+		}
+		if err != nil { // An award that grows with the number may overflow at the far end.
+			awards[i] = awards[0]
+		}
+	}
+	least = slices.Min(awards)
+	s.answer = readings[slices.Index(awards, least)]
+	if least == 0 && slices.Max(awards) > 0 {
+		note = AcrossThreshold
+	}
+	return least, note, nil
+}
+
+// eachWith returns a copy of each object for each value of its field i.
+func eachWith(objects []*object, i int, values []ref.Val) (copies []*object) {
+	for _, o := range objects {
+		for _, v := range values {
+			changed := &object{o.shape, slices.Clone(o.values)}
+			changed.values[i] = v
+			copies = append(copies, changed)
+		}
+	}
+	return copies
+}
+
+// numbers returns those that p states, and those in the params and args that it reads.
+func (p *program) numbers(s *scope) []float64 {
+	s.unpack(p.uses)
+	numbers := slices.Clone(p.constants)
+	var collect func(v ref.Val)
+	collect = func(v ref.Val) {
+		switch v := v.(type) {
+		case types.Int, types.Double:
+			numbers = append(numbers, asFloat(v))
+		case *object:
+			for i := range v.values {
+				collect(v.get(i))
+			}
+		case traits.Lister:
+			for _, item := range items(v) {
+				collect(item)
+			}
+		}
+	}
+	collect(&s.params)
+	collect(&s.args)
+	return numbers
+}
+
+// probes returns values in n at which an award must be tried, to know the least that it
+// comes to: both ends, and each threshold between them with its neighbours.
+func (n interval) probes(s *shape, thresholds []float64) []ref.Val {
+	first, last := n.first(s), n.last(s)
+	points := []float64{first, last}
+	for _, f := range thresholds {
+		if first <= f && f <= last {
+			points = append(points, max(s.next(f, -1), first), f, min(s.next(f, 1), last))
+		}
+	}
+	slices.Sort(points)
+	var values []ref.Val
+	for _, f := range slices.Compact(points) {
+		if v := s.number(f); v != nil {
+			values = append(values, v)
+		}
+	}
+	return values
+}
