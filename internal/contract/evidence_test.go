@@ -35,6 +35,7 @@ func TestWeighing(t *testing.T) {
 		{"bounds alone", "", "more than two days, over 48 hours", 0, closed(`{"over":48}`)},
 		{"a bound bears out a number, but does not prove it", "", "more than two days, 5000", 0, closed(`{"over":48}`)},
 		{"two numbers and a bound", "", "more than two days, 53, 53", 0, closed("53")},
+		{"a vague bound does not hide a difference", "", "more than 1 hour, 20, 90", 0, closed(`{"at_least":20,"at_most":90}`)},
 		{"a bound that contradicts", "", "less than 1 day, 53", 0, conflict},
 		{"all are over 48", "largest", "50, 60, 72", 0, closed("60")},
 		{"one site cannot raise it", "largest", "20, 5000", 0, closed("20")},

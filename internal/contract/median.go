@@ -118,12 +118,17 @@ func (t *Template) Ranges(answers []Answer) []byte {
 	out := []byte{'{'}
 	for _, i := range t.answer.sorted {
 		r := &t.rules[i]
-		if len(conclusive) == 0 || r.kind == uncheckedRule || !r.field.numeric() {
+		if r.kind == uncheckedRule || !r.field.numeric() {
 			continue
 		}
 		var numbers []float64
 		for _, answer := range conclusive {
-			numbers = append(numbers, spanOf(answer.values[i]).bounds()...)
+			if r.applies(answer) {
+				numbers = append(numbers, spanOf(answer.values[i]).bounds()...)
+			}
+		}
+		if len(numbers) == 0 {
+			continue
 		}
 		out = append(appendText(comma(out), r.field.name), `:{"max":`...)
 		out = append(appendNumber(out, slices.Max(numbers)), `,"min":`...)

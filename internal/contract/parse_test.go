@@ -100,6 +100,7 @@ var refusals = []struct {
 	// Nothing may differ among nodes.
 	{`award: "{1: 1, 2: 2}.map(k, k)[0]"`, 8, "award", "loops over a map"},
 	{`award: timestamp("2027-01-01T00:00:00Z").getHours("Local")`, 8, "award", "may not use"},
+	{`award: size(string(timestamp("2027-01-01T00:00:00+01:00") + days(180)))`, 8, "award", "not a constant in UTC"},
 	{`award: size("%.99f".format([1.5]))`, 8, "award", "may not use"},
 
 	// Nor take long.

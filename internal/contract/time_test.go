@@ -17,7 +17,8 @@ func TestTimeInExpressions(t *testing.T) {
 		`params.end`: "2027-03-15T04:30:00Z", `params.end + params.grace`: "2027-03-16T16:30:00Z", `params.end - days(2) + minutes(1.5)`: "2027-03-13T04:31:30Z",
 		`date(params.end, "Pacific/Honolulu")`: "2027-03-14", `clock(params.end, params.zone)`: "00:30", `weekday(params.end, "UTC")`: "Monday",
 		`at(params.day, "23:59", params.zone)`: "2027-03-15T03:59:00Z", `add_days(today, -10)`: "2027-05-22", `params.day < today`: "true",
-		`int(timestamp("2027-01-01T01:00:00+01:00"))`: "1798761600", `escape("a b&c/é")`: "a%20b%26c%2F%C3%A9", `sum([1.5, 2.0])`: "3.5",
+		`int(timestamp("2027-01-01T00:00:00Z"))`: "1798761600", `string(timestamp(1798761600))`: "2027-01-01T00:00:00Z",
+		`escape("a b&c/é")`: "a%20b%26c%2F%C3%A9", `sum([1.5, 2.0])`: "3.5",
 
 		`hours(at(add_days(params.day, 1), "00:00", params.zone) - at(params.day, "00:00", params.zone))`: "23", // The clocks go forward.
 	} {

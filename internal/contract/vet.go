@@ -3,6 +3,7 @@ package contract
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"cel.dev/cel-go/common/ast"
 	"cel.dev/cel-go/common/operators"
@@ -62,6 +63,9 @@ func vetTypes(tree *ast.AST) *Error {
 		if e.Kind() == ast.CallKind && !slices.Contains(functions, e.AsCall().FunctionName()) {
 			return refuse(tree, e, "calls "+e.AsCall().FunctionName()+", which contracts may not use", "see the list of functions in docs/CONTRACTS.md")
 		}
+		if e.AsCall().FunctionName() == "timestamp" && !slices.ContainsFunc(e.AsCall().Args(), func(arg ast.Expr) bool { return isUniversal(tree, arg) }) {
+			return refuse(tree, e, "reads a time that is not a constant in UTC", `write timestamp("2027-01-31T18:00:00Z"), or use at(date, clock, zone) or a field of type time`)
+		}
 		if comparesObjects(tree, e) {
 			return refuse(tree, e, "compares whole objects or maps, whose cost cannot be bounded", "compare their fields")
 		}
@@ -82,6 +86,13 @@ func vetTypes(tree *ast.AST) *Error {
 		}
 	}
 	return nil
+}
+
+// isUniversal reports whether timestamp(arg) is the same on every machine. Go takes any
+// other offset that the machine's own zone has to mean that zone, with its summer time.
+func isUniversal(tree *ast.AST, arg ast.Expr) bool {
+	text, _ := arg.AsLiteral().(types.String)
+	return strings.HasSuffix(string(text), "Z") || tree.GetType(arg.ID()).Kind() == types.IntKind
 }
 
 // comparesObjects finds what the meter would count as one step, however large the objects.

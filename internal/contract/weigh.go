@@ -180,7 +180,11 @@ func (r *rule) combine(spans []interval, quorum int) interval {
 	// Sites that agree: the median of their numbers if a quorum give one, and otherwise the bounds that a quorum vouch for.
 	numbers := slices.DeleteFunc(slices.Clone(rising), func(n interval) bool { return n.low != n.high })
 	if len(numbers) >= quorum {
-		return numbers[(len(numbers)-1)/2]
+		median := numbers[(len(numbers)-1)/2]
+		// A vague bound backs any number, and must not make two that differ pass for one.
+		if len(numbers) == len(spans) || r.near(median, numbers[0]) && r.near(median, numbers[len(numbers)-1]) {
+			return median
+		}
 	}
 	if reached.first(r.field) > within.last(r.field) || math.IsInf(reached.low, 0) && math.IsInf(within.high, 0) {
 		return between(rising[middle], byHigh[middle])
