@@ -17,7 +17,8 @@ func TestTimeInExpressions(t *testing.T) {
 		`params.end`: "2027-03-15T04:30:00Z", `params.end + params.grace`: "2027-03-16T16:30:00Z", `params.end - days(2) + minutes(1.5)`: "2027-03-13T04:31:30Z",
 		`date(params.end, "Pacific/Honolulu")`: "2027-03-14", `clock(params.end, params.zone)`: "00:30", `weekday(params.end, "UTC")`: "Monday",
 		`at(params.day, "23:59", params.zone)`: "2027-03-15T03:59:00Z", `add_days(today, -10)`: "2027-05-22", `params.day < today`: "true",
-		`int(timestamp("2027-01-01T01:00:00+01:00"))`: "1798761600", `escape("a b&c/é")`: "a%20b%26c%2F%C3%A9", `sum([1.5, 2.0])`: "3.5",
+		`int(timestamp("2027-01-01T00:00:00Z"))`: "1798761600", `string(timestamp(1798761600))`: "2027-01-01T00:00:00Z",
+		`escape("a b&c/é")`: "a%20b%26c%2F%C3%A9", `sum([1.5, 2.0])`: "3.5",
 
 		`hours(at(add_days(params.day, 1), "00:00", params.zone) - at(params.day, "00:00", params.zone))`: "23", // The clocks go forward.
 	} {
@@ -76,5 +77,23 @@ func TestSilenceBecomesNoAtTheDeadline(t *testing.T) {
 	}
 	if len(subjects) != 3 {
 		t.Errorf("%d subjects; a hearing must serve only questions on its own side of each moment", len(subjects))
+	}
+}
+
+func TestAPriceThatIsNotYetReachedLeavesTheQuestionOpen(t *testing.T) {
+	terms := editedCase(`too_early_if: answer.n < 3000 && asked < timestamp("2027-06-10T00:00:00Z")`, "award: 'answer.n >= 3000 ? 1 : 0'").terms()
+	for _, c := range []struct {
+		asked time.Time
+		price string
+		want  Ruling
+	}{
+		{june(5, 0), "3000", Ruling{Award: 1}}, {june(5, 0), "2999", Ruling{Note: NotYet}},
+		{june(5, 0), `"over 2000"`, Ruling{Note: NotYet}}, {june(10, 0), "2999", Ruling{}},
+	} {
+		k := must(Cover{{Terms: terms}}.Ask(nil, c.asked))
+		a := k.answer(`{"n":` + c.price + `}`)
+		if got := must(k.Rule(a)); got != c.want || (k.Resolve(a) == TooEarly) != (c.want.Note == NotYet) {
+			t.Errorf("%s on %v: got %+v", a, c.asked, got)
+		}
 	}
 }
