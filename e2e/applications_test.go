@@ -57,27 +57,38 @@ func (l lab) expectOutput(cmd *exec.Cmd, exit int, want ...string) {
 
 func brightwaterSamples(l lab) {
 	brightwater := l.brightwater()
-	l.expectOutput(brightwater("import", "../examples/brightwater/policies.csv"), 0, "3 policies")
-	early, err := l.Client.Ask(l.ctx, "blue-gull", "BW-1040", []byte(`{"incident":"latest","statement":""}`))
+	l.expectOutput(brightwater("import", "../examples/brightwater/policies.csv"), 0, "4 policies")
+	early, err := l.Client.Ask(l.ctx, "corvid-steel", "BW-1040", []byte(`{"incident":"latest"}`))
 	l.check(err)
-	l.wait(early.ID, client.UntilAccepted)
-	l.expectOutput(brightwater("claim", "../examples/brightwater/claims.csv"), 0, "4 claims")
-	l.expectOutput(brightwater("pay"), 0, "acme-freight: pay 250000", "acme-freight: pay 150000", "blue-gull: pay 40000", "corvid-steel: pay 0")
+	l.wait(early.ID, client.UntilFinal)
+
+	follow := brightwater("follow")
+	out, err := follow.StdoutPipe()
+	l.check(err)
+	l.check(follow.Start())
+	first, _ := bufio.NewReader(out).ReadString('\n')
+	follow.Process.Kill()
+	follow.Wait()
+	if !strings.HasPrefix(first, "watch:") || !strings.HasSuffix(first, "on acme-freight: pay 250000\n") {
+		l.Fatalf("with no claim filed, it booked %q", first)
+	}
+	l.expectOutput(brightwater("claim", "../examples/brightwater/claims.csv"), 0, "3 claims")
+	l.expectOutput(brightwater("pay"), 0, "blue-gull: pay 40000", "blue-gull: pay 0 (already_paid)", "dory-lines: pay 0 (outside_cover)")
 
 	// The books hear of a claim only after their cursor has passed its result.
 	late := filepath.Join(l.TempDir(), "late.csv")
-	l.check(os.WriteFile(late, []byte("claim,policy,incident,statement\nBW-1040,blue-gull,,\n"), 0o600))
-	l.expectOutput(brightwater("claim", late), 0, "BW-1040 on blue-gull: pay 40000")
+	l.check(os.WriteFile(late, []byte("claim,policy,incident,statement\nBW-1040,corvid-steel,,\n"), 0o600))
+	l.expectOutput(brightwater("claim", late), 0, "BW-1040 on corvid-steel: pay 0")
 	l.expectOutput(brightwater("pay"), 0, "")
 }
 
 func brightwaterIsKilled(l lab) {
 	const policies, claims = 20, 60
 	brightwater := l.brightwater()
-	policyRows := "policy,port,threshold_hours,payout,cover,sites\nstray,\"kessa,48,100,150,\nsiteless,kessa,48,100,150,\n"
+	policyRows := "policy,port,threshold_hours,payout,cover,sites,from,until,watch\nstray,\"kessa,48,100,150,,,,\nsiteless,kessa,48,100,150,,,,\n"
 	claimRows := "claim,policy,incident,statement\nlost,no-such-policy,,\nshort,bw-0\n"
 	for i := range policies {
-		policyRows += fmt.Sprintf("bw-%d,kessa,48,100,150,%s\n", i, strings.Join(l.Info.Sites, " "))
+		policyRows += fmt.Sprintf("bw-%d,kessa,48,100,150,%s,2025-01-01,,\n", i, strings.Join(l.Info.Sites, " "))
 	}
 	for i := range claims {
 		claimRows += fmt.Sprintf("claim-%d,bw-%d,,\n", i, i%policies)

@@ -94,7 +94,7 @@ func (o *office) send(ctx context.Context) (refused map[string]error, err error)
 
 // pay follows the network's results from where the books stop. The stream
 // proves each result and its place, so no node can add one or leave one out.
-func (o *office) pay(ctx context.Context) error {
+func (o *office) pay(ctx context.Context, forEver bool) error {
 	refused, err := o.send(ctx)
 	if err != nil {
 		return err
@@ -103,21 +103,24 @@ func (o *office) pay(ctx context.Context) error {
 		fmt.Fprintln(os.Stderr, why)
 	}
 	cursor, open, err := o.books.standing()
-	if err != nil || len(open) == 0 {
+	if err != nil || len(open) == 0 && !forEver {
 		return err
 	}
 	for entry, err := range o.network.Stream(ctx, cursor) {
 		if err != nil {
 			return err
 		}
-		c, ours := open[entry.Question.ID]
-		if !ours {
+		c, filed := open[entry.Question.ID]
+		if q := entry.Question; q.App == client.Watcher {
+			c = claim{ID: q.ID, Reference: "watch:" + q.Key, Policy: q.Contract}
+		} else if !filed {
 			continue
 		}
 		if err := o.book(c, entry); err != nil {
 			return err
 		}
-		if delete(open, c.ID); len(open) == 0 {
+		delete(open, c.ID)
+		if len(open) == 0 && !forEver {
 			break
 		}
 	}
@@ -128,9 +131,12 @@ func (o *office) book(c claim, entry client.Event) error {
 	if err := o.books.close(c, entry); err != nil {
 		return err
 	}
-	if q := entry.Question; q.Status == client.Final {
+	switch q := entry.Question; {
+	case q.Status == client.Final && q.Note != "":
+		fmt.Printf("%s on %s: pay %d (%s)\n", c.Reference, q.Contract, q.Paid, q.Note)
+	case q.Status == client.Final:
 		fmt.Printf("%s on %s: pay %d\n", c.Reference, q.Contract, q.Paid)
-	} else {
+	default:
 		fmt.Printf("%s on %s: undetermined (%s); a person must look at it\n", c.Reference, q.Contract, q.Reason)
 	}
 	return nil

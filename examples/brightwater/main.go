@@ -2,8 +2,9 @@
 // safe to kill at any moment. README.md shows how to run it.
 //
 //	brightwater import policies.csv   create the policies
-//	brightwater claim claims.csv      file the claims
-//	brightwater pay                   book each outcome once, until no claim is open
+//	brightwater follow                book each outcome once, those of the network's own claims too
+//	brightwater claim claims.csv      file claims by hand, for policies that are not watched
+//	brightwater pay                   follow, but only until no claim filed by hand is open
 //	brightwater report                print the payouts
 package main
 
@@ -21,7 +22,7 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 )
 
-var errUsage = errors.New("usage: brightwater [-network FILE] [-books FILE] import CSV | claim CSV | pay | report")
+var errUsage = errors.New("usage: brightwater [-network FILE] [-books FILE] import CSV | follow | claim CSV | pay | report")
 
 func main() {
 	networkFile := flag.String("network", ".tallyhall/dev.json", "the network and the application, in the form of dev.json")
@@ -29,7 +30,7 @@ func main() {
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
-	if err := run(ctx, *networkFile, *booksFile, flag.Arg(0), flag.Arg(1)); err != nil {
+	if err := run(ctx, *networkFile, *booksFile, flag.Arg(0), flag.Arg(1)); err != nil && ctx.Err() == nil {
 		fmt.Fprintln(os.Stderr, "brightwater:", err)
 		os.Exit(1)
 	}
@@ -59,8 +60,8 @@ func run(ctx context.Context, networkFile, booksFile, command, file string) (err
 		return o.importPolicies(ctx, file)
 	case command == "claim" && file != "":
 		return o.fileClaims(ctx, file)
-	case command == "pay":
-		return o.pay(ctx)
+	case command == "pay" || command == "follow":
+		return o.pay(ctx, command == "follow")
 	}
 	return errUsage
 }

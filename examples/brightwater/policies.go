@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/examples"
@@ -22,7 +23,7 @@ const (
 // harmless, so after a crash the remedy is to run it again.
 func (o *office) importPolicies(ctx context.Context, file string) error {
 	bad := badRows{}
-	rows, err := readSheet(file, bad, "policy", "port", "threshold_hours", "payout", "cover", "sites")
+	rows, err := readSheet(file, bad, "policy", "port", "threshold_hours", "payout", "cover", "sites", "from", "until", "watch")
 	if err != nil {
 		return err
 	}
@@ -64,5 +65,22 @@ func policyIn(cells []string) (client.Policy, error) {
 	params, err := json.Marshal(map[string]any{
 		"place": cells[1], "threshold_hours": hours, "payout": payout, "cover": cover, "sites": strings.Fields(cells[5]),
 	})
-	return client.Policy{ID: cells[0], Params: params}, err
+	policy := client.Policy{ID: cells[0], Params: params}
+	from, fromErr := dateIn(cells[6])
+	until, untilErr := dateIn(cells[7])
+	if errors.Join(fromErr, untilErr) != nil {
+		return policy, errors.New("from and until must be dates like 2027-01-31, or empty")
+	}
+	policy.Cover = client.Cover{From: from, Until: until}
+	if every := cells[8]; every != "" {
+		policy.Watch = &client.Schedule{Every: every}
+	}
+	return policy, err
+}
+
+func dateIn(cell string) (time.Time, error) {
+	if cell == "" {
+		return time.Time{}, nil
+	}
+	return time.Parse(time.DateOnly, cell)
 }

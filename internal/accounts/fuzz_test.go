@@ -44,7 +44,8 @@ func FuzzBooks(f *testing.F) {
 	f.Add(line(record.Order, 0, 0, "", string(voteOf(0, record.Quarantine, "p", 0).Body)) + line(record.Enrol, 0, 0, "", `{"name":"x"}`))
 	f.Add(line(record.Appeal, 3, 0, record.QuestionFor("insurer", "0").String(), "") + line(record.Erase, 3, 0, "p", record.QuestionFor("insurer", "0").String()))
 
-	// Parsing a template would take most of each run, so one stage serves many.
+	// Parsing a template would take most of each run, so one stage serves many,
+	// and a failure may need the inputs before it too.
 	var s *stage
 	runs := 0
 	f.Fuzz(func(t *testing.T, script string) {

@@ -164,7 +164,7 @@ func TestAHolderAsksWithinARationAndAlwaysAppeals(t *testing.T) {
 	s.want(accounts.Unsigned, s.requestBy(ada, "insurer", record.Ask, "p", "{}"))
 	s.want(accounts.Forbidden, s.requestBy(ada, "ada", record.Ask, "anothers", "{}"))
 	s.want(accounts.Forbidden, s.requestBy(ada, "ada", record.Cancel, "p", "{}"))
-	for range 6 {
+	for range 20 {
 		s.want(taken, s.requestBy(ada, "ada", record.Ask, "p", "{}"))
 	}
 	s.want(accounts.Full, s.requestBy(ada, "ada", record.Ask, "p", "{}"))

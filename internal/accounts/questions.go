@@ -56,15 +56,15 @@ type Appeal struct {
 // A holder has no account, so its ration is kept on its policy, where the payer
 // cannot use it up: holderBurst questions at once, and then one every holderEvery.
 const (
-	holderEvery = 10 * time.Minute
-	holderBurst = 6
+	holderEvery = 3 * time.Minute
+	holderBurst = 20
 
 	// holderAppealWork is charged to the owner's ration for questions, or a payer
 	// could name itself holder of a million policies and appeal without limit.
 	holderAppealWork = 25 * time.Millisecond
 )
 
-var holderRation = refusal(Full, "holder", "a holder may ask %d times in an hour; retry in ten minutes", holderBurst)
+var holderRation = refusal(Full, "holder", "a holder may ask %d times in an hour; retry in three minutes", holderBurst)
 
 func (b *Books) holderRationed(c *Contract) bool {
 	return c.HolderOwes > b.Now.Clock+(holderBurst-1)*holderEvery
