@@ -119,8 +119,8 @@ func (l *checkedLoad) observe(ctx context.Context, x client.Exchange) {
 		e.Status, e.Position, e.Answer, e.Reason = string(q.Status), q.Position, q.Answer, q.Reason
 		e.Award, e.Paid, e.Rounds = q.Award, q.Paid, q.Rounds
 	}
-	if e.Op == check.Appeal {
-		e.Reason = "look again"
+	if e.Op == check.Appeal && x.Question != nil && x.Question.Receipt != nil {
+		e.Request = x.Question.Receipt.Request
 	}
 	l.checker.Observe(e)
 }

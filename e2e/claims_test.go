@@ -16,21 +16,17 @@ import (
 
 func TestClaims(t *testing.T) {
 	sideBySide(t)
-	for _, rules := range []string{"plain", "ladder"} {
-		t.Run(rules, func(t *testing.T) {
-			together(t, start(t, rules), map[string]func(lab){
-				"paid":            aClaimIsPaid,
-				"denied":          aClaimIsDenied,
-				"worded apart":    differentWordsAgree,
-				"wrong leader":    aWrongLeaderIsRotatedOut,
-				"overturned":      anAppealOverturnsAndLaterClaimsKeepTheirVotes,
-				"undetermined":    noAgreementEndsUndetermined,
-				"failed contract": aFailingContractHoldsUpNoOtherQuestion,
-				"bad input":       badInputChangesNothing,
-				"monitored":       alertsAndDashboardsNameRealMetrics,
-			})
-		})
-	}
+	together(t, start(t), map[string]func(lab){
+		"paid":            aClaimIsPaid,
+		"denied":          aClaimIsDenied,
+		"worded apart":    differentWordsAgree,
+		"wrong leader":    aWrongLeaderCostsNoRound,
+		"overturned":      anAppealOverturnsAndLaterClaimsKeepTheirVotes,
+		"undetermined":    noAgreementEndsUndetermined,
+		"failed contract": aFailingContractHoldsUpNoOtherQuestion,
+		"bad input":       badInputChangesNothing,
+		"monitored":       alertsAndDashboardsNameRealMetrics,
+	})
 }
 
 func aClaimIsPaid(l lab) {
@@ -40,10 +36,8 @@ func aClaimIsPaid(l lab) {
 	final, record := l.expectFinal(id, 100, 100)
 	l.expectState("paid", `{"claims_paid":1,"cover_left":50,"paid_so_far":100}`)
 
-	ballots := record.Rounds[record.Standing-1].Ballots
-	audited := slices.ContainsFunc(ballots, func(b client.Ballot) bool { return b.Kind == "audit" && b.Verdict == "passed" })
-	if audited != l.Cluster.Genesis.Hall.Rules.Audit {
-		l.Errorf("audited: %v", audited)
+	if !record.Rounds[record.Standing-1].Sure {
+		l.Error("it was paid without a sure count")
 	}
 	for node := range l.Info.Nodes {
 		again, err := l.Client.From(node).Ask(l.ctx, "paid", "paid/storm", []byte(`{"incident": "storm"}`))
@@ -75,8 +69,8 @@ func differentWordsAgree(l lab) {
 		wordings := map[string]bool{}
 		for _, reply := range l.World.Replies(place) {
 			var parsed struct{ Answer struct{ Level, Cause string } }
-			agreed := slices.ContainsFunc(round.Ballots[0].Seats, func(s client.Seat) bool { return s.Validator == reply.Reader && s.Vote == "agree" })
-			if (agreed || reply.Reader == round.Leader) && json.Unmarshal([]byte(reply.Text), &parsed) == nil {
+			agreed := slices.ContainsFunc(round.Seats, func(s client.Seat) bool { return s.Validator == reply.Reader && s.Agrees })
+			if agreed && json.Unmarshal([]byte(reply.Text), &parsed) == nil {
 				wordings[parsed.Answer.Level+parsed.Answer.Cause] = true
 			}
 		}
@@ -89,7 +83,7 @@ func differentWordsAgree(l lab) {
 // Leaders are drawn at random, so the test asks until a wrong one has led. Each
 // validator misreads a port of its own, since one that misread them all would
 // be benched before its turn came.
-func aWrongLeaderIsRotatedOut(l lab) {
+func aWrongLeaderCostsNoRound(l lab) {
 	port := func(reader int) string { return fmt.Sprint("misread-", reader) }
 	for reader := range l.Info.Nodes {
 		l.insurePort("port_closure", port(reader))
@@ -97,7 +91,7 @@ func aWrongLeaderIsRotatedOut(l lab) {
 	}
 	for batch, rotated := 0, false; !rotated; batch++ {
 		if batch == 8 {
-			l.Fatal("no wrong leader was rotated out, in 168 claims")
+			l.Fatal("the lead never passed on from a wrong leader, in 168 claims")
 		}
 		var stories []server.Story
 		for i := range 21 {
@@ -110,18 +104,16 @@ func aWrongLeaderIsRotatedOut(l lab) {
 		}
 		for i, id := range ids {
 			_, record := l.expectFinal(id, 0, 0)
-			rotated = rotated || slices.ContainsFunc(record.Rounds, func(r client.Round) bool {
-				return r.Leader == i%len(l.Info.Nodes) && r.Proposal != nil && r.Proposal.Award == 100 && r.End == "rejected"
-			})
+			round := record.Rounds[0]
+			first := round.Seats[0]
+			rotated = rotated || first.Validator == i%len(l.Info.Nodes) && first.Award == 100 && round.Leader != first.Validator && round.Verdict == "passed"
 		}
 	}
 }
 
-// The contract waits for quiet sources, and so goes by their last word. Others
-// are judged by what the sources said when the question was asked.
+// An appeal reads the sources as they are when it is filed, so a correction counts.
 func anAppealOverturnsAndLaterClaimsKeepTheirVotes(l lab) {
-	l.publishVariant("last_word", "risk: 1e-9", "risk: 1e-9\nquiet: 1s")
-	l.insurePort("last_word", "corrected")
+	l.insurePort("port_closure", "corrected")
 	l.report(closure("corrected", "first", 70), closure("corrected", "second", 80), closure("corrected", "third", 90))
 
 	first := l.ask("corrected", "first")
@@ -144,18 +136,15 @@ func anAppealOverturnsAndLaterClaimsKeepTheirVotes(l lab) {
 		l.Errorf("once heard it is %+v", heard)
 	}
 	q, record := l.expectFinal(first, 0, 0)
-	fell := slices.ContainsFunc(record.Rounds, func(r client.Round) bool {
-		return slices.ContainsFunc(r.Ballots, func(b client.Ballot) bool { return b.Kind == "appeal" && b.Verdict == "fell" })
-	})
-	if !fell || q.Position != 1 {
-		l.Errorf("the appeal fell it: %v; its position: %d", fell, q.Position)
+	if won := record.Appeals[0]; won.Result != "won" || won.Side != "payer" || q.Position != 1 {
+		l.Errorf("the appeal: %+v; its position: %d", won, q.Position)
 	}
 
 	// The cover that the first claim gave up goes to the others, in their order.
 	ahead := record.Ended.Height
 	for i, accepted := range later {
 		q, ended := l.expectFinal(accepted.ID, 100, []int64{100, 50}[i])
-		votes := func(r *client.Record) []client.Seat { return r.Rounds[len(r.Rounds)-1].Ballots[0].Seats }
+		votes := func(r *client.Record) []client.Seat { return r.Rounds[len(r.Rounds)-1].Seats }
 		if q.Position != uint64(i+2) || ended.Ended.Height < ahead || q.Rounds != len(accepted.Rounds) || !reflect.DeepEqual(votes(ended), votes(accepted)) {
 			l.Errorf("the claim at position %d lost its place or its votes", accepted.Position)
 		}
@@ -173,7 +162,7 @@ func noAgreementEndsUndetermined(l lab) {
 	q, _ := l.wait(id, client.UntilFinal)
 	status, err := l.Client.StatusAt(l.ctx, 0)
 	l.check(err)
-	if q.Status != client.Undetermined || q.Reason == "" || q.Answer != nil || q.Rounds > status.MaxRounds {
+	if q.Status != client.Undetermined || q.Cause != "disagreement" || q.Answer != nil || q.Rounds > status.MaxRounds {
 		l.Errorf("it ended as %+v", q)
 	}
 	if _, err := l.Client.Wait(l.ctx, id, client.UntilFinal); !errors.Is(err, client.ErrUndetermined) {
@@ -205,7 +194,7 @@ func badInputChangesNothing(l lab) {
 	refused(422, "colour", err)
 	_, err = l.Client.Ask(l.ctx, "nowhere", "bad", nil)
 	refused(404, "nowhere", err)
-	stranger, err := client.New(client.Config{Nodes: l.Cluster.URLs(), Token: "guess"})
+	stranger, err := client.New(client.Config{Nodes: l.Cluster.URLs(), Token: "th_" + strings.Repeat("00", 32) + "_" + l.Info.App})
 	l.check(err)
 	_, err = stranger.Ask(l.ctx, "strict", "bad", nil)
 	refused(401, "token", err)

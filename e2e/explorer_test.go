@@ -45,12 +45,12 @@ func aClerkAppealsByKeyboard(l lab) {
 	// She knows it by the key that it was filed under.
 	b.see("Open claims")
 	b.search("orvik-freight/january-storm")
-	b.see("The window is open", "The committee agrees", "/port/orvik/january-storm")
+	b.see("The window is open", "The validators agree", "/port/orvik/january-storm")
 	b.tabTo("Appeal…")
 	b.press("\rThe harbour master’s log shows the port open again on Tuesday.\t")
 	b.look("appeal")
 	b.press("\r")
-	b.see("demo appeals", "The appeal committee agrees")
+	b.see("demo appeals, as the payer", "open again on Tuesday", "The payer lost the appeal")
 	b.await(`document.querySelector("dialog").open`, "false")
 
 	second := l.ask("orvik-freight", "pilots-strike")
@@ -151,7 +151,7 @@ func strangersWordsAreOnlyText(l lab) {
 	l.wait(id, client.UntilAccepted)
 	b := l.signIn(hostile.URL)
 	for _, page := range []struct{ route, shows string }{
-		{"questions/" + id, "differs on " + attack}, {"policies/vesk", "Where it stands"}, {"validators", "Model family"},
+		{"questions/" + id, "could not answer: " + attack}, {"policies/vesk", "Where it stands"}, {"validators", "Model family"},
 		{"search?q=" + url.QueryEscape(attack), "Search\n\n" + attack}, {"", "Latest results"},
 	} {
 		b.visit(page.route)
@@ -178,7 +178,7 @@ func spoil(key string, v any) any {
 		case "answer", "args", "params", "state":
 			v[attack] = map[string]any{"onclick": attack}
 		case "seats":
-			v["vote"], v["dissent"] = "differs", map[string]any{"field": attack, "answer": map[string]any{"hours": attack}}
+			v["trouble"] = attack
 		}
 	case string:
 		switch key {

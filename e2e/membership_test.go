@@ -196,8 +196,8 @@ func (f founders) expectValidators(want string) {
 // votedBy holds for a claim in which the validator revealed a vote.
 func votedBy(n *cluster.Node) func(*client.Record) bool {
 	return func(r *client.Record) bool {
-		return slices.ContainsFunc(r.Rounds[len(r.Rounds)-1].Ballots[0].Seats, func(s client.Seat) bool {
-			return s.Validator == int(n.Home.Settings.Self) && s.Vote != ""
+		return slices.ContainsFunc(r.Rounds[len(r.Rounds)-1].Seats, func(s client.Seat) bool {
+			return s.Validator == int(n.Home.Settings.Self) && s.Revealed > 0
 		})
 	}
 }

@@ -17,7 +17,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api"
-	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -43,7 +43,7 @@ func TestNoRouteShowsAPrivateClaimToAStranger(t *testing.T) {
 	n := newNetwork(t)
 	rival := n.enrol("rival")
 	var ids []string
-	for _, status := range []hall.Status{hall.Final, hall.Accepted} {
+	for _, status := range []certificate.Status{certificate.Final, certificate.Accepted} {
 		q, err := n.client().Ask(t.Context(), "kessa", "secret-"+status.String(), nil, client.WithStatement("secret words"))
 		check(t, err)
 		n.runUntil(q.ID, status)
@@ -131,7 +131,7 @@ func TestTokensHaveScopesExpireAndAreRevoked(t *testing.T) {
 	n.expect(1, "GET /v1/questions/"+id, "", 403, "insufficient_scope", bearer(asks))
 	check(t, c.RevokeKey(ctx, readKey.PublicKey))
 	n.expect(1, "GET /v1/questions/"+id, "", 401, "bad_credentials", bearer(reads))
-	n.runUntil(id, hall.Final)
+	n.runUntil(id, certificate.Final)
 	n.expect(1, ask, `{"args":{}}`, 401, "expired", bearer(asks))
 }
 
@@ -169,7 +169,7 @@ func TestWordsStayOffTheLogUntilTheyAreErased(t *testing.T) {
 	n.expect(1, ask, `{"args":{"incident":"latest"},"metadata":{"ref":7},"statement":"Our cook fell ill."}`, 202, "statement_hash")
 	n.expect(1, ask, `{"args":{"incident":"latest"},"metadata":{"ref":7},"statement":"Our cook is well."}`, 409, "idempotency_key_reused")
 	id := client.QuestionID("acme", "k")
-	n.runUntil(id, hall.Accepted)
+	n.runUntil(id, certificate.Accepted)
 	_, err := c.Appeal(ctx, id, "a", "The cook was ashore.")
 	check(t, err)
 	texts := func() (said string) {
@@ -197,7 +197,7 @@ func TestWordsStayOffTheLogUntilTheyAreErased(t *testing.T) {
 		}
 	}
 
-	n.runUntil(id, hall.Final)
+	n.runUntil(id, certificate.Final)
 	check(t, c.Erase(ctx, "kessa", id))
 	for onDisk() {
 		time.Sleep(5 * time.Millisecond)

@@ -15,7 +15,7 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/api"
-	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 )
 
 // curl sends a request as a person would: with the token, and no content type.
@@ -68,27 +68,26 @@ func TestAQuestionIsProvedFromReceiptToResult(t *testing.T) {
 		final, _ := c.GetAt(ctx, 1, q.ID, client.UntilFinal, time.Minute)
 		waited <- final
 	}()
-	n.runUntil(q.ID, hall.Accepted)
+	n.runUntil(q.ID, certificate.Accepted)
 	n.expect(1, "GET /v1/questions/"+q.ID+"?wait=final&timeout=10ms", "", 200, `"status":"accepted"`)
 	appealed, err := c.Appeal(ctx, q.ID, "a", "too long")
 	check(t, err)
 	if !appealed.Disputed || appealed.Position != 1 {
 		t.Errorf("appealed: %+v", appealed)
 	}
-	n.runUntil(q.ID, hall.Final)
+	n.runUntil(q.ID, certificate.Final)
 	if final := <-waited; final == nil || final.Paid != 100 || string(final.Answer) != answer {
 		t.Fatalf("ended as %+v", final)
 	}
 
 	story, err := c.Record(ctx, q.ID)
 	check(t, err)
-	round := story.Rounds[0]
-	if round.Proposal.Evidence[0].URL != "http://b.example/port/kessa/latest" || len(round.Ballots) != 2 || round.Appeals[0].ReasonHash == "" {
-		t.Errorf("record: %+v", round)
+	if first := story.Rounds[0]; first.Evidence[0].URL != "http://b.example/port/kessa/latest" || !first.Sure || len(story.Rounds) != 2 || story.Appeals[0].Result != "lost" {
+		t.Errorf("record: %+v", story)
 	}
 	n.expect(0, "POST /v1/questions/"+q.ID+"/appeals", `{"reason":"again"}`, 409, "has ended")
 	n.expect(1, "GET /v1/contracts/kessa", "", 200, `"cover_left":50`)
-	n.expect(1, "GET /v1/history?detail=records", "", 200, `"vote":"agree"`)
+	n.expect(1, "GET /v1/history?detail=records", "", 200, `"agrees":true`)
 	n.expect(1, "GET /v1/history?after=1", "", 200, `{"ended":[],"next":1}`)
 }
 
@@ -97,7 +96,7 @@ func TestAKeyNamesOneQuestionAtEveryNode(t *testing.T) {
 	id := n.ask("k")
 	n.expect(1, ask, `{ "args": { } }`, 202, id)
 	n.expect(1, ask, `{"args":{"incident":"other"}}`, 409, "new key")
-	n.runUntil(id, hall.Final)
+	n.runUntil(id, certificate.Final)
 	n.expect(1, ask, `{"args":{}}`, 202, `"status":"final"`)
 	n.expect(1, ask, `{"args":{"incident":"other"}}`, 409, "new key")
 }
@@ -108,13 +107,13 @@ func TestANodeThatLagsNeverAnswersFromItsPast(t *testing.T) {
 
 	id := n.ask("first")
 	n.expect(1, "GET /v1/questions/"+id, "", 200, `"status":"pending"`)
-	n.runUntil(id, hall.Accepted)
+	n.runUntil(id, certificate.Accepted)
 	n.expect(1, "GET /v1/questions/"+id+"/record", "", 200, `"status":"accepted"`)
-	n.runUntil(id, hall.Final)
+	n.runUntil(id, certificate.Final)
 	n.expect(1, "GET /v1/questions/"+id, "", 200, `"status":"final"`)
 
 	id = n.ask("second")
-	n.runUntil(id, hall.Accepted)
+	n.runUntil(id, certificate.Accepted)
 	n.expect(1, "POST /v1/questions/"+id+"/appeals", `{"reason":"r"}`, 202, `"disputed":true`)
 
 	n.expect(0, "POST /v1/contracts", `{"template":"port_closure","id":"new","params":`+kessa+`}`, 202, "receipt")
@@ -124,12 +123,12 @@ func TestANodeThatLagsNeverAnswersFromItsPast(t *testing.T) {
 func TestACutOffNodeServesOnlyWhatHasEnded(t *testing.T) {
 	n := newNetwork(t)
 	ended := n.ask("ended")
-	n.runUntil(ended, hall.Final)
+	n.runUntil(ended, certificate.Final)
 	open := n.ask("open")
 	n.set(1, func(node *node) { node.cutOff = true })
 
 	n.expect(1, "GET /v1/questions/"+ended, "", 200, `"proof"`)
-	n.expect(1, "GET /v1/status", "", 200, `"max_rounds":12`)
+	n.expect(1, "GET /v1/status", "", 200, `"max_rounds":24`)
 	for _, path := range []string{"questions/" + open, "questions/" + client.QuestionID("acme", "never"), "contracts/kessa", "contracts/none", "templates/none"} {
 		n.expect(1, "GET /v1/"+path, "", 503, "another")
 	}
@@ -140,7 +139,7 @@ func TestACutOffNodeServesOnlyWhatHasEnded(t *testing.T) {
 func TestOverloadRefusesOnlyNewQuestions(t *testing.T) {
 	n := newNetwork(t)
 	id := n.ask("known")
-	n.runUntil(id, hall.Accepted)
+	n.runUntil(id, certificate.Accepted)
 	n.set(0, func(node *node) { node.overloaded = true })
 
 	if after := n.expect(0, ask, `{"args":{}}`, 429, "later").Header.Get("Retry-After"); after != "3" {
@@ -254,7 +253,7 @@ func TestTheAPIDescribesItself(t *testing.T) {
 func FuzzAPI(f *testing.F) {
 	n := newNetwork(f)
 	id := n.ask("k")
-	n.runUntil(id, hall.Final)
+	n.runUntil(id, certificate.Final)
 	handler := api.New(n.nodes[0].config, n.nodes[0])
 	f.Add(true, "contracts/kessa/questions", "key", `{"args":{"incident":"storm"}}`)
 	f.Add(true, "questions/"+id+"/appeals", "key", `{"reason":"wrong"}`)
@@ -285,7 +284,7 @@ func FuzzAPI(f *testing.F) {
 func BenchmarkRead(b *testing.B) {
 	n := newNetwork(b)
 	ended := n.ask("ended")
-	n.runUntil(ended, hall.Final)
+	n.runUntil(ended, certificate.Final)
 	handler := api.New(n.nodes[0].config, n.nodes[0])
 	for name, id := range map[string]string{"ended": ended, "open": n.ask("open")} {
 		b.Run(name, func(b *testing.B) {

@@ -14,7 +14,7 @@ import (
 	"testing"
 
 	"github.com/tallyhall/tallyhall/client"
-	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 )
 
 var update = flag.Bool("update", false, "write docs/openapi.json")
@@ -46,7 +46,7 @@ func TestListsJoinOpenAndEndedQuestionsAtAnyPageSize(t *testing.T) {
 	n := newNetwork(t)
 	c, ctx := n.client(), t.Context()
 	var q []string // three final, of which two pay; one disputed; two pending
-	for i, status := range []hall.Status{hall.Final, hall.Final, hall.Final, hall.Accepted, hall.Pending, hall.Pending} {
+	for i, status := range []certificate.Status{certificate.Final, certificate.Final, certificate.Final, certificate.Accepted, certificate.Pending, certificate.Pending} {
 		q = append(q, n.ask(fmt.Sprint(i)))
 		n.runUntil(q[i], status)
 	}
@@ -161,10 +161,10 @@ func TestABatchOfTheLargestSizeIsTaken(t *testing.T) {
 func TestAnAppealThatWasTakenIsAcknowledgedAfterTheEnd(t *testing.T) {
 	n := newNetwork(t)
 	c, id := n.client(), n.ask("k")
-	n.runUntil(id, hall.Accepted)
+	n.runUntil(id, certificate.Accepted)
 	_, err := c.Appeal(t.Context(), id, "a", "too long")
 	check(t, err)
-	n.runUntil(id, hall.Final)
+	n.runUntil(id, certificate.Final)
 
 	if q, err := c.From(1).Appeal(t.Context(), id, "a", "too long"); err != nil || q.Status != client.Final {
 		t.Errorf("sent again: %+v, %v", q, err)
@@ -192,7 +192,7 @@ func TestAStreamResumesAtAnotherNodeAndWaitsForNoReader(t *testing.T) {
 	defer stop()
 	for seq := range uint64(3) {
 		id := n.ask(fmt.Sprint(seq))
-		n.runUntil(id, hall.Final)
+		n.runUntil(id, certificate.Final)
 		if entry, err, _ := next(); err != nil || entry.Seq != seq+1 || entry.Question.ID != id {
 			t.Fatalf("event %d: %+v, %v", seq+1, entry, err)
 		}

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -15,7 +16,10 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/api"
+	"github.com/tallyhall/tallyhall/internal/api/dossier"
 	"github.com/tallyhall/tallyhall/internal/api/keeper"
+	"github.com/tallyhall/tallyhall/internal/api/view"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -25,12 +29,15 @@ import (
 const (
 	validators = 7
 	kessa      = `{"sites":["http://a.example","http://b.example"],"place":"kessa","threshold_hours":48,"payout":100,"cover":150}`
-	answer     = `{"closed":true,"hours":53,"summary":"Cranes <idle> & gates shut"}`
+	answer     = `{"began":"2001-09-01T00:00:00Z","closed":true,"hours":53,"summary":"Cranes <idle> & gates shut"}`
 )
 
 var (
 	key   = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	token = record.Token("acme", key)
+	// Every claim pays here, however often one closure is claimed.
+	template = []byte(strings.Replace(string(examples.Source("port_closure")), "incident: {began: began, within: 72h}", "pays: every_time", 1))
+	always   = client.Cover{From: time.Unix(0, 0)}
 )
 
 // A network is two nodes on a log in memory. Each runs a real hall and makes
@@ -48,21 +55,22 @@ type network struct {
 	mu     sync.Mutex // guards the log and every node
 	log    []hall.Block
 	duties []hall.Duty
+	seals  map[uint64]seal.Signature
+	says   string // the answer that every validator gives; "" if their models are down
 }
 
 func newNetwork(t testing.TB) *network {
 	public := key.Public().(ed25519.PublicKey)
 	group, secrets, err := seal.Deal(validators, rand.Reader)
 	check(t, err)
-	rules, _ := hall.RulesNamed("plain")
-	agreed := hall.DefaultConfig(make([]hall.Member, validators), rules)
+	agreed := hall.DefaultConfig(make([]hall.Member, validators))
 	agreed.Applications = []record.Application{{Name: "acme", Key: public, Allowance: 100, Admin: true}}
-	n := &network{t: t, key: key, group: group, secrets: secrets, config: api.Config{
+	n := &network{t: t, key: key, group: group, secrets: secrets, seals: map[uint64]seal.Signature{}, says: answer, config: api.Config{
 		Network: record.Network{1}, PublicKey: group.Key,
 	}}
 	n.epoch = &epoch.Epoch{Hall: agreed, Validators: slices.Repeat([]epoch.Validator{{Key: public}}, validators)}
 	for v := range record.Validator(2) {
-		node := &node{network: n, receipts: map[record.Digest]seal.Proof{}, watchers: map[chan struct{}]bool{}}
+		node := &node{network: n, receipts: map[record.Digest]seal.Proof{}, totals: map[uint64]seal.Proof{}, watchers: map[chan struct{}]bool{}}
 		node.hall, err = hall.New(n.config.Network, agreed, hall.Host{Archive: archive{node}, Serves: func(record.Validator) bool { return true }})
 		check(t, err)
 		node.config, node.dir = n.config, t.TempDir()
@@ -71,9 +79,9 @@ func newNetwork(t testing.TB) *network {
 		t.Cleanup(web.Close)
 		n.nodes, n.urls = append(n.nodes, node), append(n.urls, web.URL)
 	}
-	_, err = n.client().Publish(t.Context(), examples.Source("port_closure"))
+	_, err = n.client().Publish(t.Context(), template)
 	check(t, err)
-	check(t, n.client().Create(t.Context(), "port_closure", client.Policy{ID: "kessa", Params: []byte(kessa)}))
+	check(t, n.client().Create(t.Context(), "port_closure", client.Policy{ID: "kessa", Params: []byte(kessa), Cover: always}))
 	return n
 }
 
@@ -130,11 +138,12 @@ func (n *network) clientFor(app string, key ed25519.PrivateKey) *client.Client {
 func (n *network) append(batches ...*record.Batch) {
 	height := uint64(len(n.log) + 1)
 	block := hall.Block{Height: height, Time: time.Unix(1e9, 0).Add(time.Duration(height) * 100 * time.Millisecond), Proposer: record.Validator(height % validators)}
-	if height > 1 {
-		block.Seals = []hall.Seal{{Height: height - 1, Seed: record.Hash("test", record.Number(height))}}
+	if signature, sealed := n.seals[height-1]; sealed {
+		block.Seals = []hall.Seal{{Height: height - 1, Seed: signature.Seed()}}
 	}
 	for v := range record.Validator(validators) {
-		batches = append(batches, &record.Batch{From: v})
+		health := record.Health{Trouble: map[bool]record.Trouble{true: record.NoModel}[n.says == ""]}
+		batches = append(batches, &record.Batch{From: v, Records: record.Records{Health: []record.Health{health}}})
 	}
 	for _, batch := range batches {
 		batch.Height = height - 1
@@ -148,32 +157,39 @@ func (n *network) append(batches ...*record.Batch) {
 	}
 }
 
-// runUntil has every validator agree, until node 0 shows the question that far on.
-func (n *network) runUntil(id string, status hall.Status) {
+// runUntil has every validator work, until node 0 shows the question that far on.
+func (n *network) runUntil(id string, status certificate.Status) {
+	n.run(id, func(q *hall.Open) bool { return q.Status >= status })
+}
+
+func (n *network) run(id string, done func(*hall.Open) bool) {
 	qid, _ := record.ParseQuestionID(id)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for range 1000 {
-		if q := n.nodes[0].hall.Question(qid); q == nil || q.Status >= status {
+		if q := n.nodes[0].hall.Question(qid); q == nil || done(q) {
 			return
 		}
 		var batches []*record.Batch
 		for _, d := range n.duties {
-			batch := &record.Batch{From: d.To}
+			batch, t := &record.Batch{From: d.To}, d.Case.Template()
 			switch {
-			case d.Kind == hall.Lead:
-				batch.Proposals = []record.Proposal{{Ballot: d.Ballot, Answer: []byte(answer), Evidence: []record.Evidence{{Source: 1, Passage: "shut for 53 hours"}}}}
-			case d.Kind == hall.Sit && d.Proposal != nil:
-				batch.Commits = []record.Commit{{Ballot: d.Ballot, Commitment: record.CommitmentFor(d.Ballot, d.Proposal.Digest(), d.To, record.Agree, record.Salt{})}}
+			case d.Kind == hall.Sit && n.says != "":
+				said, err := t.ParseAnswer([]byte(n.says))
+				check(n.t, err)
+				batch.Commits = []record.Commit{record.CommitTo(d.Hearing, d.To, t.Pack(said), record.Salt{})}
 			case d.Kind == hall.Reveal:
-				batch.Reveals = []record.Reveal{{Ballot: d.Ballot, Vote: record.Agree}}
+				batch.Reveals = []record.Reveal{{Hearing: d.Hearing}}
+				if d.Explain {
+					batch.Reveals[0].Explanation = &record.Explanation{Wording: []byte(n.says), Evidence: []record.Evidence{{Source: 1, Passage: "shut for 53 hours"}}}
+				}
 			}
 			batches = append(batches, batch)
 		}
 		n.duties = nil
 		n.append(batches...)
 	}
-	n.t.Fatalf("%s never became %s", id, status)
+	n.t.Fatalf("%s never got that far", id)
 }
 
 // set changes a node's circumstances.
@@ -198,6 +214,7 @@ type node struct {
 	applied  int
 	replies  []hall.Reply // of the last block
 	receipts map[record.Digest]seal.Proof
+	totals   map[uint64]seal.Proof
 	ended    []ending
 	notices  []notices
 	watchers map[chan struct{}]bool
@@ -205,7 +222,7 @@ type node struct {
 
 type ending struct {
 	api.Ended
-	question *hall.Question
+	question *certificate.Question
 }
 
 type notices struct {
@@ -237,19 +254,9 @@ func (n *node) catchUp() {
 		if n == n.nodes[0] {
 			n.duties = append(n.duties, effects.Duties...)
 		}
-		for _, reply := range effects.Replies {
-			if reply.Refusal == nil {
-				n.receipts[reply.Request] = n.prove(record.Statement{Receipt: &reply.Request, Bound: &reply.Bound})
-			}
-			if reply.Kind == record.Erase {
-				n.config.Keeper.OnErasure(reply.Question)
-			}
-		}
-		n.notices = append(n.notices, notices{uint64(len(n.ended)), uint64(n.applied + 1), effects.Notices})
-		for _, q := range effects.Ended {
-			encoded := record.Encode(q)
-			proof := n.prove(record.Statement{Result: new(q.Result(record.Hash("record", encoded))), Seq: uint64(len(n.ended) + 1)})
-			n.ended = append(n.ended, ending{api.Ended{Seq: uint64(len(n.ended) + 1), Encoded: encoded, Proof: &proof}, q})
+		n.notices = append(n.notices, notices{uint64(len(n.ended)), effects.Now.Height, view.Notices(n.hall, effects)})
+		if effects.NeedsSeal {
+			n.seal(effects)
 		}
 	}
 	for watcher := range n.watchers {
@@ -260,16 +267,52 @@ func (n *node) catchUp() {
 	}
 }
 
-func (n *node) prove(statement record.Statement) seal.Proof {
-	height, encoded := uint64(n.applied+1), record.Encode(statement)
-	tree := seal.NewTree([]record.Digest{seal.Leaf(encoded)})
-	collector, _ := seal.NewCollector(n.config.Network, n.group)
-	collector.Expect(height, tree.Root())
-	for v := range seal.Threshold(validators) {
-		collector.Add(record.Validator(v), n.secrets[v].Sign(n.config.Network, height, tree.Root()))
+// seal proves all that a block states, under one root.
+func (n *node) seal(effects hall.Effects) {
+	var statements [][]byte
+	var leaves []record.Digest
+	var proved []func(seal.Proof)
+	state := func(statement record.Statement, use func(seal.Proof)) {
+		statements, proved = append(statements, record.Encode(statement)), append(proved, use)
+		leaves = append(leaves, seal.Leaf(record.Encode(statement)))
 	}
-	seals, _, _ := collector.Combine(height + 1)
-	return tree.Prove(height, seals[0].Signature, 0, encoded)
+	height := effects.Now.Height
+	state(record.Statement{Total: &record.Total{Unix: effects.Now.Unix}}, func(p seal.Proof) { n.totals[height] = p })
+	for _, reply := range effects.Replies {
+		if reply.Refusal == nil {
+			state(record.Statement{Receipt: &reply.Request, Bound: &reply.Bound}, func(p seal.Proof) { n.receipts[reply.Request] = p })
+		}
+		if reply.Kind == record.Erase {
+			n.config.Keeper.OnErasure(reply.Question)
+		}
+	}
+	for i, q := range effects.Ended {
+		encoded, seq := record.Encode(q), uint64(len(n.ended)+i+1)
+		result := record.Statement{Result: new(q.Result(record.Hash("record", encoded))), Seq: seq, Previous: seq - 1, Grounds: new(dossier.Digest(n.hall, q))}
+		state(result, func(p seal.Proof) {
+			n.ended = append(n.ended, ending{api.Ended{Seq: seq, Encoded: encoded, Proof: &p}, q})
+		})
+	}
+
+	tree := seal.NewTree(leaves)
+	if _, sealed := n.seals[height]; !sealed {
+		collector, _ := seal.NewCollector(n.config.Network, n.group)
+		collector.Expect(height, tree.Root())
+		for v := range seal.Threshold(validators) {
+			collector.Add(record.Validator(v), n.secrets[v].Sign(n.config.Network, height, tree.Root()))
+		}
+		seals, _, _ := collector.Combine(height + 1)
+		n.seals[height] = seals[0].Signature
+	}
+	for leaf, use := range proved {
+		use(tree.Prove(height, n.seals[height], leaf, statements[leaf]))
+	}
+}
+
+func (n *node) SealAt(height uint64) (*seal.Proof, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return new(n.totals[height]), nil
 }
 
 func (n *node) Submit(_ context.Context, r *record.Request) (seal.Proof, *hall.Refusal, error) {

@@ -5,18 +5,24 @@ import (
 	"encoding/json"
 	"errors"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api/dossier"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 )
 
 func TestAnExportProvesEveryValueInIt(t *testing.T) {
 	n := newNetwork(t)
 	id := n.ask("k")
 	n.expect(0, "GET /v1/questions/"+id+"/export", "", 409, "still pending")
-	n.runUntil(id, hall.Final)
+	n.runUntil(id, certificate.Accepted)
+	_, err := n.client().Appeal(t.Context(), id, "a", "No.")
+	check(t, err)
+	n.runUntil(id, certificate.Final)
 	_, compact := n.curl(1, "GET /v1/questions/"+id+"/export", "")
 	var indented bytes.Buffer
 	check(t, json.Indent(&indented, []byte(compact), "", " "))
@@ -24,7 +30,7 @@ func TestAnExportProvesEveryValueInIt(t *testing.T) {
 
 	verifier, err := client.NewVerifier(n.config.Network.String(), n.group.Key.String())
 	check(t, err)
-	if d, err := dossier.Verify(verifier, file); err != nil || d.Result.Paid != 100 || d.Record.Rounds[0].Ballots[0].Seats[0].Vote != "agree" {
+	if d, err := dossier.Verify(verifier, file); err != nil || d.Result.Paid != 100 || !d.Record.Rounds[0].Seats[0].Agrees {
 		t.Fatalf("got %+v, %v", d, err)
 	}
 	rejects := func(what string, forged []byte) {
@@ -34,8 +40,7 @@ func TestAnExportProvesEveryValueInIt(t *testing.T) {
 	}
 
 	// Change the first character of each value in turn.
-	proved, _, _ := bytes.Cut(file, []byte(`"unproved_sources"`))
-	values := regexp.MustCompile(`(?m)^ *(?:"\w+": "?|")([\w+/])`).FindAllSubmatchIndex(proved, -1)
+	values := regexp.MustCompile(`(?m)^ *(?:"\w+": "?|")([\w+/#{])`).FindAllSubmatchIndex(file, -1)
 	for _, at := range values {
 		forged := bytes.Clone(file)
 		forged[at[2]] = map[bool]byte{true: '2', false: '1'}[file[at[2]] == '1']
@@ -44,7 +49,7 @@ func TestAnExportProvesEveryValueInIt(t *testing.T) {
 	if len(values) < 100 {
 		t.Errorf("only %d values were tried", len(values))
 	}
-	rejects("a repeated key", bytes.Replace(file, []byte(`"vote": "agree"`), []byte(`"vote": "differs", "vote": "agree"`), 1))
+	rejects("a repeated key", bytes.Replace(file, []byte(`"agrees": true`), []byte(`"agrees": false, "agrees": true`), 1))
 	rejects("an added key", bytes.Replace(file, []byte(`"vote":`), []byte(`"note": "bribed", "vote":`), 1))
 
 	other := newNetwork(t)
@@ -53,12 +58,42 @@ func TestAnExportProvesEveryValueInIt(t *testing.T) {
 	rejects("the network", file)
 }
 
+// A majority that seals whatever it likes still cannot pass off a count that did not happen.
+func TestAnExportIsCountedAgainWhateverWasSealed(t *testing.T) {
+	for name, forge := range map[string]func(*certificate.Question){
+		"nothing": func(*certificate.Question) {},
+		"a chosen seat": func(q *certificate.Question) {
+			seats := q.Rounds[0].Hearing.Seats
+			seats[0], seats[1] = seats[1], seats[0]
+		},
+		"a lower bar":      func(q *certificate.Question) { q.Rounds[0].Count.Bar-- },
+		"a larger award":   func(q *certificate.Question) { q.Rounds[0].Ruling.Award++ },
+		"a short window":   func(q *certificate.Question) { q.Ended = q.Accepted },
+		"an unopened vote": func(q *certificate.Question) { q.Rounds[0].Hearing.Seats[0].Salt[0]++ },
+	} {
+		n := newNetwork(t)
+		id := n.ask("k")
+		n.runUntil(id, certificate.Final)
+		n.set(0, func(node *node) {
+			q := node.ended[0].question
+			forge(q)
+			node.ended = nil
+			node.seal(hall.Effects{Now: hall.Moment{Height: 1e6}, Effects: kernel.Effects{Ended: []*certificate.Question{q}}})
+		})
+		_, file := n.curl(0, "GET /v1/questions/"+id+"/export", "")
+		verifier, _ := client.NewVerifier(n.config.Network.String(), n.group.Key.String())
+		if _, err := dossier.Verify(verifier, []byte(file)); (err == nil) != (name == "nothing") || err != nil && !strings.Contains(err.Error(), "its own rules") {
+			t.Errorf("with %s: %v", name, err)
+		}
+	}
+}
+
 func TestTheOverviewCountsAndTimesQuestions(t *testing.T) {
 	n := newNetwork(t)
 	ended := n.ask("ended")
-	n.runUntil(ended, hall.Final)
+	n.runUntil(ended, certificate.Final)
 	disputed := n.ask("disputed")
-	n.runUntil(disputed, hall.Accepted)
+	n.runUntil(disputed, certificate.Accepted)
 	_, err := n.client().Appeal(t.Context(), disputed, "a", "No.")
 	check(t, err)
 	pending := n.ask("pending")
@@ -74,7 +109,7 @@ func TestTheOverviewCountsAndTimesQuestions(t *testing.T) {
 func TestSearchFindsByIDKeyAndName(t *testing.T) {
 	n := newNetwork(t)
 	ended := n.ask("claim-1")
-	n.runUntil(ended, hall.Final)
+	n.runUntil(ended, certificate.Final)
 	open := n.ask("claim-2")
 	for text, want := range map[string]string{
 		"claim-1": ended, ended[:8]: ended, open: open, open[:9]: open,

@@ -12,17 +12,17 @@ export async function overview() {
   const serving = node.validators - o.absent;
 
   return { title: "Overview", view: [
-    heading(`Validator ${node.validator} · height ${number(node.height)} · ${node.rules} rules`, "Overview"),
+    heading(`Validator ${node.validator} · height ${number(node.height)}`, "Overview"),
     el("div",
       !node.caught_up && notice("bad", "This node is behind the log, or the log has halted. What it shows may be out of date."),
       node.overloaded && notice("warn", "This node is refusing new claims until it has caught up with its work. Open claims and appeals carry on.")),
     figures(
       ["Open claims", number(node.open), `${number(o.pending)} being judged, ${number(o.accepted)} accepted`],
       ["Usual wait", waits.length ? seconds(waits[waits.length >> 1]) : "–", waits.length ? `slowest of the last ${waits.length}: ${seconds(waits.at(-1))}` : "nothing has ended yet"],
-      ["Disputes", number(o.disputed), "under appeal, or overturned", o.disputed ? "warn" : "plain"],
+      ["Disputes", number(o.disputed), "under appeal", o.disputed ? "warn" : "plain"],
       ["Validators", link("validators", `${serving} of ${node.validators}`), `present, and ${o.benched} benched`, o.absent || o.benched ? "warn" : "plain"]),
     el("div.columns.even",
-      card("Load, in open claims", loadChart(), el("p.faint", `${pace()} · ${count(o.seats, "seat")} called · model queue ${seconds(o.backlog_s)}`)),
+      card("Load, in open claims", loadChart(), el("p.faint", `${pace()} · ${count(o.hearings, "hearing")} under way · model queue ${seconds(o.backlog_s)}`)),
       card("Waits", waitChart(timed.toReversed()), el("p.faint", `From claim to result, for the last ${timed.length}. ${number(node.ended)} have ended in all.`))),
     el("div.columns.even",
       card("In dispute", openTable(o.disputes, o.disputed, "No answer is being disputed.")),

@@ -18,8 +18,8 @@ export const button = (kind, action, text) => set(el(kind, text), { "data-action
 
 const tones = {
   final: "good", passed: "good", serving: "good", accepted: "calm",
-  disputed: "warn", split: "warn", absent: "warn", joining: "calm", lapsed: "warn",
-  undetermined: "bad", fell: "bad", benched: "bad",
+  disputed: "warn", split: "warn", absent: "warn", troubled: "warn", repeated: "warn",
+  undetermined: "bad", short: "bad", benched: "bad",
 };
 export const tone = word => Object.hasOwn(tones, word) ? tones[word] : "plain";
 export const badge = word => el("span.badge." + tone(word), word);

@@ -1,0 +1,122 @@
+package api_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/api"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/hall"
+)
+
+func (n *network) say(answer string) { n.set(0, func(*node) { n.says = answer }) }
+
+func TestEachStepIsAnEventAndEachSideHasItsWindow(t *testing.T) {
+	n := newNetwork(t)
+	c, ctx := n.client(), t.Context()
+	public, token := client.NewHolder()
+	holder := n.clientWith(token)
+	check(t, c.Create(ctx, "port_closure", client.Policy{ID: "held", Params: []byte(kessa), Cover: always, Holder: public}))
+	heard := func(q *hall.Open) bool { return !q.Disputed() }
+
+	n.say("")
+	q, err := holder.Ask(ctx, "held", "claim-7", nil, client.WithMetadata([]byte(`{"file":7}`)))
+	check(t, err)
+	n.run(q.ID, func(q *hall.Open) bool { return !q.Parked.IsZero() })
+	n.expect(1, "GET /v1/questions?parked=true", "", 200, `"parked":{"for":"models"`)
+	n.say(answer)
+	n.runUntil(q.ID, certificate.Accepted)
+	n.expect(1, "GET /v1/questions/"+q.ID, "", 200, `"ranges":{`)
+	n.expect(1, "GET /v1/questions?appealable_before=2100-01-01T00:00:00Z", "", 200, q.ID)
+
+	n.say(strings.Replace(answer, "53", "31", 1))
+	appealed, err := c.Appeal(ctx, q.ID, "a", "It was 31 hours.")
+	check(t, err)
+	if w := appealed.Windows; !w.Payer.Until.IsZero() || w.Payer.AppealsLeft != 1 || w.Claimant.AppealsLeft != 2 || !appealed.AppealableUntil.Equal(w.Claimant.Until) {
+		t.Errorf("during the payer's appeal, the windows are %+v", w)
+	}
+	n.run(q.ID, heard)
+	_, err = holder.Appeal(ctx, q.ID, "b", "It was not.")
+	check(t, err)
+	n.runUntil(q.ID, certificate.Final)
+
+	var steps []string
+	for e, err := range holder.Events(ctx, "0") {
+		check(t, err)
+		if e.Question.Key != "claim-7" || string(e.Question.Metadata) != `{"file":7}` || e.Question.Template != "port_closure" {
+			t.Errorf("%s lacks what was asked: %+v", e.Type, e.Question)
+		}
+		if e.Type == client.EventAccepted && e.Question.AppealableUntil.Sub(e.At) != 5*time.Second {
+			t.Errorf("accepted at %s, it can be appealed until %s", e.At, e.Question.AppealableUntil)
+		}
+		steps = append(steps, strings.Join(strings.Fields(fmt.Sprint(e.Type[len("question."):], " ", e.Side, " ", e.Question.Award)), " "))
+		if e.Seq > 0 {
+			break
+		}
+	}
+	want := "parked 0, accepted 100, appealed payer 100, overturned payer 0, appealed claimant 0, upheld claimant 0, final 0"
+	if got := strings.Join(steps, ", "); got != want {
+		t.Errorf("the events are %s", got)
+	}
+}
+
+func TestPagesOfEventsAreTheSameAtEveryNodeAndLeaveNoneOut(t *testing.T) {
+	n := newNetwork(t)
+	var rows []client.Row
+	for i := range 400 { // Their notices and results fill several pages each, and overlap.
+		rows = append(rows, client.Row{Contract: "kessa", Key: fmt.Sprint(i)})
+	}
+	for some := range slices.Chunk(rows, 200) {
+		asked, _, err := n.client().AskAll(t.Context(), some)
+		check(t, err)
+		for _, q := range asked {
+			n.runUntil(q.ID, certificate.Accepted)
+		}
+	}
+	for _, row := range rows {
+		n.runUntil(client.QuestionID("acme", row.Key), certificate.Final)
+	}
+
+	steps := map[string]string{}
+	for page, node := (api.EventList{More: true}), 0; page.More; node = 1 - node {
+		_, text := n.curl(node, "GET /v1/events/page?after="+page.Next, "")
+		page = api.EventList{}
+		check(t, json.Unmarshal([]byte(text), &page))
+		for _, e := range page.Events {
+			steps[e.Question.Key] += string(e.Type[len("question"):])
+		}
+	}
+	for _, row := range rows {
+		if steps[row.Key] != ".accepted.final" {
+			t.Fatalf("claim %s had the events %q", row.Key, steps[row.Key])
+		}
+	}
+}
+
+func TestListsReachTheQuestionsThatWaitOnDisk(t *testing.T) {
+	n := newNetwork(t)
+	c, ctx := n.client(), t.Context()
+	patient := strings.Replace(string(template), "name: port_closure", "name: patient\nappeal_window: 2h", 1)
+	published, err := c.Publish(ctx, []byte(patient))
+	check(t, err)
+	if published.Reach.FalsePayout <= published.Risk || !strings.Contains(fmt.Sprint(published.Warnings), "7 validators is too small") {
+		t.Errorf("published as %+v", published)
+	}
+	check(t, c.Create(ctx, "patient", client.Policy{ID: "slow", Params: []byte(kessa), Cover: always}))
+	var want []string
+	for i := range 5 {
+		q, err := c.Ask(ctx, "slow", fmt.Sprint(i), nil)
+		check(t, err)
+		n.runUntil(q.ID, certificate.Status(min(4-i, 1))) // The last stays pending.
+		want = append(want, q.ID)
+	}
+	if got := ids(t, c.Claims(ctx, "slow", client.Filter{PageSize: 2})); !slices.Equal(got, want) || n.nodes[0].hall.Census().Shelved != 4 {
+		t.Errorf("listed %v", got)
+	}
+	n.expect(1, "GET /v1/search?q="+want[1][:8], "", 200, `"waits_behind":{"id":"`+want[0])
+}
