@@ -61,7 +61,8 @@ func TestWeighing(t *testing.T) {
 			}
 		}
 		for range 2 {
-			got, backing := k.Weigh(reports, 5-len(reports)-c.unknown, c.unknown)
+			brief, _ := k.Brief()
+			got, backing := k.Weigh(reports, brief.Quorum, c.unknown)
 			if got.String() != c.want || strings.Contains(c.want, "closed") != (len(backing) >= 2) {
 				t.Errorf("%s: got %s on %v, want %s", c.story, got, backing, c.want)
 			}

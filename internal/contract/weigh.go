@@ -20,23 +20,16 @@ const (
 )
 
 // Weigh makes one answer of what the sites say. reports has one voice for each site that
-// gives an answer, silent counts the sites that were read and give none, and unknown those
-// that have not been read. backing holds the indexes of the reports that the answer rests on.
+// gives an answer, quorum is the brief's, and unknown counts the sites that
+// have not been read. backing holds the indexes of the reports that the answer rests on.
 //
 // An answer needs its quorum of sites, and more of them than say otherwise. Silence is not
 // a vote. The answer is the zero value while the unknown sites could still change it.
-func (c *Case) Weigh(reports []Answer, silent, unknown int) (answer Answer, backing []int) {
-	b, err := c.template.listSources(c.scope())
-	if err != nil {
-		return Answer{}, nil
-	}
-	quorum, err := c.template.quorumOf(b.Sites, c.scope())
-	if err != nil {
-		return Answer{}, nil
-	}
+func (c *Case) Weigh(reports []Answer, quorum, unknown int) (answer Answer, backing []int) {
 	reports = slices.Clone(reports)
 	var voices []int
 	for i := range reports {
+		var err error
 		reports[i], err = c.template.adopt(reports[i])
 		if err == nil && reports[i].Inconclusive() == "" {
 			voices = append(voices, i)

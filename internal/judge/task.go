@@ -142,7 +142,7 @@ func (t *task) weigh(all *tally) (_ contract.Answer, backing []int) {
 	for i, report := range all.reports {
 		answers[i] = report.answer
 	}
-	return t.Case.Weigh(answers, all.count[silent], unheard)
+	return t.Case.Weigh(answers, t.brief.Quorum, unheard)
 }
 
 func (j *Judge) doubt(t *task) {

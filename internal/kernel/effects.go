@@ -101,10 +101,9 @@ type Matter struct {
 func (h *Hearing) describe(asked *contract.Case) *Matter {
 	r, o := &h.is.Record, &h.is.Origin
 	m := &Matter{
-		Hearing: r.ID, Case: asked.WithLinks(o.Cited), Called: r.Called.Clock, Appeal: o.Appeal, Afresh: o.Appeal || r.Repeat,
+		Hearing: r.ID, Case: asked.WithLinks(o.Cited), Subject: o.Subject, Called: r.Called.Clock, Appeal: o.Appeal, Afresh: o.Appeal || r.Repeat,
 		Thrifty: o.Asker.Limits.Thrifty, Asker: o.Asker, Draw: r.Draw, Roster: h.roster, Repeat: r.Repeat,
 	}
-	m.Subject, _ = m.Case.Subject() // it had one when the hearing was called
 	for _, seat := range r.Offered {
 		answer, _ := asked.Template().Unpack(o.Parent.Vote(seat)) // it was admitted
 		m.Offered = append(m.Offered, answer)

@@ -58,6 +58,7 @@ func (k *Kernel) hear(q *Question) {
 		k.fail(q, err)
 		return
 	}
+	o.Subject = subject
 	h := k.shared[subject.Key]
 	if o.Appeal || h == nil || k.is.Now.Clock-h.Called().Clock > r.Limits.MaxAge {
 		h = k.call(certificate.Hearing{Subject: subject.Key, Draw: k.draw()}, o, q.asked, !o.Appeal)
@@ -119,7 +120,7 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 		failure = counter.Find(&round)
 	case round.NextOffer(template) != nil:
 		q.is.Passed = &round
-		k.wait(q, k.weighWordings(q, &round))
+		k.wait(q, k.weighWordings(q, &round, h.Subject()))
 		return
 	case round.Unworded(template):
 		round.Count.Verdict = certificate.Short
@@ -144,14 +145,14 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 }
 
 // weighWordings returns the hearing on the texts that a round offers next. It is by the same draw.
-func (k *Kernel) weighWordings(q *Question, r *certificate.Round) *Hearing {
+func (k *Kernel) weighWordings(q *Question, r *certificate.Round, of contract.Subject) *Hearing {
 	offered := r.NextOffer(q.asked.Template())
 	key := record.Hash("wordings", record.Number(r.Hearing.ID), record.Encode(offered))
 	subject := [16]byte(key[:])
 	if h := k.shared[subject]; h != nil {
 		return h
 	}
-	o := origin{Asker: q.asker(), Cited: q.is.Record.Cited(), Appeal: r.Appeal > 0, Parent: r.Hearing}
+	o := origin{Asker: q.asker(), Cited: q.is.Record.Cited(), Subject: of, Appeal: r.Appeal > 0, Parent: r.Hearing}
 	return k.call(certificate.Hearing{Subject: subject, Draw: r.Hearing.Draw, Repeat: r.Hearing.Repeat, Offered: offered}, o, q.asked, true)
 }
 
