@@ -160,7 +160,7 @@ func (j *Judge) doubt(t *task) {
 // stand in for one that is slow, silent or unavailable, or join when the first differ.
 func (j *Judge) choose(t *task, all *tally, every bool) (news bool) {
 	wanted := max(t.brief.Quorum, (len(t.sites)-all.count[silent])/2+1) - all.count[reports]
-	if every || wanted <= 0 || t.look > once || !t.Thrifty && j.roomy() {
+	if every || wanted <= 0 || t.look > once || !t.Thrifty && (t.Appeal || j.roomy()) {
 		wanted = 2 * len(t.sites)
 	}
 	for _, s := range t.sites {
@@ -178,7 +178,7 @@ func (j *Judge) choose(t *task, all *tally, every bool) (news bool) {
 }
 
 // roomy reports whether the model has slots to spare for calls that may not be needed.
-func (j *Judge) roomy() bool { return 4*(j.calls.running+j.calls.queued) < 3*j.calls.limit }
+func (j *Judge) roomy() bool { return 20*(j.calls.running+j.calls.queued) < 19*j.calls.limit }
 
 // slow reports whether another call should be made beside one. While any are queued, that would only delay them.
 func (j *Judge) slow(t *task, c *Call) bool {

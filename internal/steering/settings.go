@@ -39,7 +39,7 @@ type Settings struct {
 // Defaults returns the settings that the scenarios were measured with.
 func Defaults() Settings {
 	return Settings{
-		Deadline: 200, Grace: 100, Caution: 5, Spare: 3, UrgentSpare: 12, BusyDocket: 32, RecallPayouts: 20 * time.Second,
+		Deadline: 250, Grace: 100, Caution: 5, Spare: 0, UrgentSpare: 16, BusyDocket: 32, RecallPayouts: 20 * time.Second,
 		Repeats: 4, BenchShare: 5, FirstSpell: time.Minute, MostLive: 150, MostBacklog: 500,
 	}
 }

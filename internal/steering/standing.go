@@ -15,7 +15,7 @@ const (
 	fewestSeats = 8  // that a review must have to go on; with fewer, they are kept for the next
 	scoreMemory = 48 // reviews
 	// mostInAReview keeps one pause or restart, which misses every seat for a moment, from benching anyone.
-	mostInAReview = wholeScore / 2
+	mostInAReview = wholeScore / 3
 	wholeScore    = 1_000_000
 	farMoreOften  = 3 // than the middle validator
 	longestSpell  = time.Hour
