@@ -18,7 +18,7 @@ type Shelf interface {
 	Get(key []byte) []byte // nil if there is none; no value is empty
 	Put(key, value []byte)
 	Delete(key []byte)
-	From(key []byte) iter.Seq2[[]byte, []byte] // all at or after key, in order
+	From(key []byte) iter.Seq2[[]byte, []byte] // in order, from key on; it may stop where the first two bytes change
 }
 
 // A section is one kind of thing on the shelf. Every key begins with 'a' and

@@ -29,7 +29,7 @@ func (n *node) saveCheckpoints(ctx context.Context) error {
 
 // save makes a checkpoint durable, and only then lets go of what is old.
 func (n *node) save(checkpoint *replica.Checkpoint) error {
-	if err := n.store.SaveCheckpoint(checkpoint.Pieces()...); err != nil {
+	if err := n.replica.Save(checkpoint); err != nil {
 		return err
 	}
 	n.metrics.checkpointBytes.Set(float64(checkpoint.Size))

@@ -86,7 +86,7 @@ func (n *node) newAsker(members []order.Member) (*snapshot.Asker, error) {
 // nothing, and a crash between them leaves a log that is stranded as before.
 func (n *node) install(s *snapshot.Snapshot, log order.Config) error {
 	n.logger.Info("installing a snapshot", "height", s.Checkpoint.Height)
-	if err := n.store.SaveCheckpoint(s.Checkpoint.Pieces()...); err != nil {
+	if err := n.store.AdoptCheckpoint(s.Checkpoint.Height, s.Checkpoint.Pieces()...); err != nil {
 		return err
 	}
 	return order.Join(log, s.Checkpoint.Height, s.Anchor)

@@ -5,34 +5,95 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/tallyhall/tallyhall/internal/store/pebblefs"
+	"github.com/tallyhall/tallyhall/internal/store/shelf"
 )
 
 // A checkpoint is tens of megabytes and soon replaced, so it has a file of its
 // own. The file is a zstd frame, whose checksum shows any damage.
 const checkpointFile = "checkpoint.zst"
 
-// SaveCheckpoint makes durable all that was written so far, and then replaces
-// the checkpoint by these pieces, joined. Writes may go on meanwhile, but not
-// another SaveCheckpoint.
-func (s *Store) SaveCheckpoint(pieces ...[]byte) error {
-	if err := s.flush(); err != nil {
+const shelfDir = "shelf"
+
+// A checkpoint and its shelf must change together. So the new checkpoint is first
+// written under its height, and the shelf then moves to that height in one step.
+// Whoever finds the two at one height gives the checkpoint its proper name.
+const stagedPrefix = "checkpoint-"
+
+func (s *Store) staged(height uint64) string {
+	return s.fs.PathJoin(s.dir, fmt.Sprint(stagedPrefix, height, ".new"))
+}
+
+func (s *Store) promote(height uint64) error {
+	return pebblefs.Rename(s.fs, s.staged(height), s.fs.PathJoin(s.dir, checkpointFile))
+}
+
+func (s *Store) openShelf() (err error) {
+	s.Shelf, err = shelf.Open(s.fs, s.fs.PathJoin(s.dir, shelfDir), s, func(err error) { s.Halt(err) })
+	if err != nil {
 		return err
 	}
-	path := s.fs.PathJoin(s.dir, checkpointFile)
-	if err := s.writeCompressed(path+".new", pieces); err != nil {
+	height, _ := s.Shelf.Saved()
+	names, err := s.fs.List(s.dir)
+	for _, name := range names {
+		if path := s.fs.PathJoin(s.dir, name); path == s.staged(height) {
+			err = errors.Join(err, s.promote(height))
+		} else if strings.HasPrefix(name, stagedPrefix) {
+			err = errors.Join(err, s.fs.Remove(path))
+		}
+	}
+	return s.Fail(err)
+}
+
+// SaveCheckpoint makes durable all that was written so far, and then replaces the checkpoint
+// by these pieces, joined, and the shelf by that which was cut with them. Writes may go
+// on meanwhile, but not another SaveCheckpoint.
+func (s *Store) SaveCheckpoint(cut *shelf.Layer, pieces ...[]byte) error {
+	if err := s.stage(cut.Height(), pieces); err != nil {
+		return err
+	}
+	s.saving.Lock()
+	defer s.saving.Unlock()
+	if err := s.Shelf.Save(cut); err != nil {
+		return err
+	}
+	return s.Fail(s.promote(cut.Height()))
+}
+
+// AdoptCheckpoint is SaveCheckpoint for a peer's, whose shelf has just arrived. It
+// takes effect when the store is next opened, and no other may be saved before that.
+func (s *Store) AdoptCheckpoint(height uint64, pieces ...[]byte) error {
+	if err := s.stage(height, pieces); err != nil {
+		return err
+	}
+	return s.Shelf.Adopt()
+}
+
+func (s *Store) stage(height uint64, pieces [][]byte) error {
+	if err := s.Flush(); err != nil {
+		return err
+	}
+	draft := s.fs.PathJoin(s.dir, stagedPrefix+"draft.new")
+	if err := s.writeCompressed(draft, pieces); err != nil {
 		return s.Fail(err)
 	}
-	if err := s.fs.Rename(path+".new", path); err != nil {
-		return s.Fail(err)
+	return s.Fail(pebblefs.Rename(s.fs, draft, s.staged(height)))
+}
+
+// OpenState returns the newest checkpoint that was saved, and its shelf; or nil for both.
+func (s *Store) OpenState() (io.ReadCloser, *shelf.View, error) {
+	s.saving.Lock()
+	defer s.saving.Unlock()
+	saved, err := s.openCheckpoint()
+	if saved == nil {
+		return nil, nil, err
 	}
-	dir, err := s.fs.OpenDir(s.dir)
-	if err != nil {
-		return s.Fail(err)
-	}
-	return s.Fail(errors.Join(dir.Sync(), dir.Close()))
+	return saved, s.Shelf.View(), nil
 }
 
 func (s *Store) writeCompressed(path string, pieces [][]byte) error {
@@ -51,9 +112,9 @@ func (s *Store) writeCompressed(path string, pieces [][]byte) error {
 	return errors.Join(err, encoder.Close(), f.Sync(), f.Close())
 }
 
-// OpenCheckpoint returns a reader of the newest checkpoint that was saved, or
+// openCheckpoint returns a reader of the newest checkpoint that was saved, or
 // nil. It stays good when a newer one takes its place.
-func (s *Store) OpenCheckpoint() (io.ReadCloser, error) {
+func (s *Store) openCheckpoint() (io.ReadCloser, error) {
 	f, err := s.fs.Open(s.fs.PathJoin(s.dir, checkpointFile))
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, nil
@@ -89,7 +150,7 @@ func (r checkpointReader) Close() error {
 
 // Checkpoint returns the whole of the newest checkpoint that was saved, or nil.
 func (s *Store) Checkpoint() ([]byte, error) {
-	r, err := s.OpenCheckpoint()
+	r, err := s.openCheckpoint()
 	if r == nil {
 		return nil, err
 	}
@@ -104,12 +165,21 @@ func (s *Store) Backup(dir string) error {
 		return err
 	}
 	// The checkpoint comes first, so that the results cannot be older.
+	if err := s.backUpState(dir); err != nil {
+		return err
+	}
+	if err := s.Flush(); err != nil {
+		return err
+	}
+	return s.db.Checkpoint(s.fs.PathJoin(dir, "results"))
+}
+
+func (s *Store) backUpState(dir string) error {
+	s.saving.Lock()
+	defer s.saving.Unlock()
 	err := vfs.LinkOrCopy(s.fs, s.fs.PathJoin(s.dir, checkpointFile), s.fs.PathJoin(dir, checkpointFile))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	if err := s.flush(); err != nil {
-		return err
-	}
-	return s.db.Checkpoint(s.fs.PathJoin(dir, "results"))
+	return s.Shelf.Backup(s.fs.PathJoin(dir, shelfDir))
 }

@@ -1,5 +1,5 @@
 // Package store keeps on disk what a node has forgotten: ended questions, the
-// leaves and seals that prove them, and the newest checkpoint.
+// leaves and seals that prove them, and the newest checkpoint with its shelf.
 //
 // All of it can be had again from the log or from peers, so nothing is synced as
 // it is written and there is no write-ahead log. One rule makes that safe: a
@@ -12,11 +12,10 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"math"
 	"math/rand/v2"
-	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -25,6 +24,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/store/pebblefs"
+	"github.com/tallyhall/tallyhall/internal/store/shelf"
 )
 
 // Every key starts with its table. The large values are under keys that only
@@ -46,6 +46,8 @@ type Store struct {
 	// Halt is for a reader that meets a failure, and can neither report it nor go
 	// on. It must not return. Ending the process is as safe here as any crash.
 	Halt func(error)
+	// Shelf is as of the checkpoint when the store opens. The replica alone changes it.
+	Shelf *shelf.Shelf
 
 	fs   vfs.FS
 	dir  string
@@ -54,6 +56,7 @@ type Store struct {
 	fail context.CancelCauseFunc
 
 	results atomic.Uint64 // about how many it holds
+	saving  sync.Mutex    // held while the checkpoint and the shelf on disk differ
 }
 
 // A Block is what one height adds.
@@ -70,17 +73,10 @@ type Block struct {
 func Open(fs vfs.FS, dir string) (*Store, error) {
 	s := &Store{Halt: func(err error) { panic(err) }, fs: fs, dir: dir}
 	s.fate, s.fail = context.WithCancelCause(context.Background())
-	options := &pebble.Options{
-		FS: pebblefs.MarkersLast(fs), DisableWAL: true, FormatMajorVersion: pebble.FormatNewest, Logger: quiet{},
-		CacheSize: cacheBytes,
-		// Every node writes the same bytes, and with one size all would flush at once.
-		MemTableSize: 16<<20 + rand.Uint64N(8<<20),
-		EventListener: &pebble.EventListener{
-			// Pebble would retry these forever.
-			BackgroundError: func(err error) { s.Fail(err) },
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.Fail(info.Details) },
-		},
-	}
+	options := pebblefs.Options(fs, s.Fail)
+	options.CacheSize = cacheBytes
+	// Every node writes the same bytes, and with one size all would flush at once.
+	options.MemTableSize = 16<<20 + rand.Uint64N(8<<20)
 	options.Levels[0].FilterPolicy = newIDFilter()
 	// Vote records get files of their own, or merging the rest would rewrite them.
 	// The rest do not: files that need no merging stay as small as they began.
@@ -90,13 +86,12 @@ func Open(fs vfs.FS, dir string) (*Store, error) {
 		}
 		return pebble.SpanPolicy{}, end, nil
 	}
-	// Opening takes time for each file, and only so many stay open.
-	for level := range options.TargetFileSizes {
-		options.TargetFileSizes[level] = 16 << 20 << min(level, 2)
-	}
 	var err error
 	if s.db, err = pebble.Open(fs.PathJoin(dir, "results"), options); err != nil {
 		return nil, s.Fail(err)
+	}
+	if err := s.openShelf(); err != nil {
+		return nil, err
 	}
 	count, err := s.last(results, math.MaxUint64)
 	s.results.Store(count)
@@ -122,13 +117,14 @@ func (s *Store) Fail(err error) error {
 // Close writes out what is in memory and releases the files. A store that has
 // failed is left as it is, since Pebble would wait for the disk to recover.
 func (s *Store) Close() error {
-	if err := s.flush(); err != nil {
+	if err := s.Flush(); err != nil {
 		return err
 	}
-	return s.db.Close()
+	return errors.Join(s.Shelf.Close(), s.db.Close())
 }
 
-func (s *Store) flush() error {
+// Flush makes durable the blocks that have been written.
+func (s *Store) Flush() error {
 	if err := s.Err(); err != nil {
 		return err
 	}
@@ -248,15 +244,3 @@ func numberKey(table byte, numbers ...uint64) []byte {
 }
 
 func numberIn(key []byte) uint64 { return binary.BigEndian.Uint64(key[1:]) }
-
-// quiet silences Pebble, whose errors reach us as events.
-type quiet struct{}
-
-func (quiet) Infof(string, ...any)  {}
-func (quiet) Errorf(string, ...any) {}
-
-// Fatalf must not return: Pebble no longer knows what is on the disk.
-func (quiet) Fatalf(format string, args ...any) {
-	fmt.Fprintf(os.Stderr, "the store's disk failed: "+format+"\n", args...)
-	os.Exit(1)
-}

@@ -144,7 +144,7 @@ func TestPowerLossKeepsAllBelowTheCheckpoint(t *testing.T) {
 	for height := uint64(1); height <= blocks; height++ {
 		must(t, s.Write(block(height)))
 		if height%checkpointEvery == 0 {
-			must(t, s.SaveCheckpoint([]byte{byte(height)}))
+			must(t, s.SaveCheckpoint(s.Shelf.Cut(height), []byte{byte(height)}))
 			saved.Store(height)
 		}
 	}
@@ -178,7 +178,7 @@ func TestAFullDiskEndsTheStore(t *testing.T) {
 	})))
 	must(t, s.Write(block(1)))
 	full.Store(true)
-	if err := s.SaveCheckpoint([]byte{1}); err == nil || !strings.Contains(err.Error(), "no space left") {
+	if err := s.SaveCheckpoint(s.Shelf.Cut(1), []byte{1}); err == nil || !strings.Contains(err.Error(), "no space left") {
 		t.Errorf("saving a checkpoint: got %v", err)
 	}
 	<-s.Done()
@@ -193,7 +193,7 @@ func TestADamagedCheckpointIsRefused(t *testing.T) {
 	disk := vfs.NewMem()
 	s := open(t, disk)
 	defer s.db.Close()
-	must(t, s.SaveCheckpoint([]byte("the whole hall")))
+	must(t, s.SaveCheckpoint(s.Shelf.Cut(1), []byte("the whole hall")))
 	file, err := disk.UnsafeGetFileDataBuffer(disk.PathJoin(dir, checkpointFile))
 	must(t, err)
 	file[bytes.Index(file, []byte("hall"))] = 'b'

@@ -192,7 +192,7 @@ func (f *follower) apply(block *replica.Block) {
 		f.saving.Lock()
 		go func() {
 			defer f.saving.Unlock()
-			must(0, f.store.SaveCheckpoint(checkpoint.Pieces()...))
+			must(0, f.Save(checkpoint))
 		}()
 	}
 	f.Rest()

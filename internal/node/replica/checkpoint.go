@@ -14,6 +14,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
+	"github.com/tallyhall/tallyhall/internal/store/shelf"
 )
 
 // A Checkpoint is a replica after one block, and the network's word for it.
@@ -25,6 +26,8 @@ import (
 type Checkpoint struct {
 	Label
 	Content [][]byte // in pieces: a summary, and then the hall's snapshot
+
+	cut *shelf.Layer // nil if it came from a peer
 }
 
 // A Label describes a checkpoint's content. It can be checked before the
@@ -35,17 +38,21 @@ type Label struct {
 	Height  uint64
 	Size    uint64
 	Sum     record.Digest // SHA-256
-	Proof   seal.Proof    // of [Label.Statement]
+	Shelf   shelf.Summary
+	Proof   seal.Proof // of [Label.Statement]
 }
 
 const maxLabelBytes = 4 << 10
 
 // Statement returns the leaf that vouches for the content.
 func (l Label) Statement() record.Statement {
-	return record.Statement{State: new(record.Hash("checkpoint", record.Number(l.Height), record.Number(l.Size), l.Sum[:]))}
+	return record.Statement{State: new(record.Hash("checkpoint", record.Number(l.Height), record.Number(l.Size), l.Sum[:], record.Encode(l.Shelf)))}
 }
 
-// Pieces returns what to give [store.Store.SaveCheckpoint].
+// Save makes durable a checkpoint that this replica took. It may run beside Apply.
+func (r *Replica) Save(c *Checkpoint) error { return r.store.SaveCheckpoint(c.cut, c.Pieces()...) }
+
+// Pieces returns the checkpoint as a store keeps it.
 func (c *Checkpoint) Pieces() [][]byte {
 	label := record.Encode(c.Label)
 	return slices.Concat([][]byte{binary.BigEndian.AppendUint32(nil, uint32(len(label))), label}, c.Content)
@@ -91,16 +98,20 @@ type draft struct {
 const (
 	// leastReplay is the log, in bytes, that is never worth a checkpoint by itself.
 	leastReplay = 32 << 20
+	// leastUnsaved is the same for changes to the shelf, which wait in memory for one.
+	leastUnsaved = 32 << 20
 	// mostEncoding is how long nodes are given to encode one.
 	mostEncoding = 3 * time.Second
 )
 
 // checkpointDue reports whether an interval has ended, or the log has grown by twice
 // what a checkpoint takes. That keeps a restart short when the network is busy, and
-// checkpoints a small part of a node's work however large the hall is.
+// checkpoints a small part of a node's work however large the hall is. One is also due
+// once the shelf's changes take more memory than it would.
 func (r *Replica) checkpointDue(before, now hall.Moment) bool {
 	every := r.genesis.CheckpointEvery
-	return now.Clock/every > before.Clock/every || r.logBytes.Load()-r.last.logBytes > max(2*r.last.size, leastReplay)
+	return now.Clock/every > before.Clock/every || r.logBytes.Load()-r.last.logBytes > max(2*r.last.size, leastReplay) ||
+		r.store.Shelf.Unsaved() > max(r.last.size, leastUnsaved)
 }
 
 // Rest does what can wait until a block's duties are on their way: it takes the
@@ -114,7 +125,7 @@ func (r *Replica) Rest() {
 func (r *Replica) take() *draft {
 	now := r.hall.Now()
 	d := &draft{taken: now.Clock, encoded: make(chan struct{})}
-	d.Network, d.Height = r.network, now.Height
+	d.Network, d.Height, d.cut = r.network, now.Height, r.store.Shelf.Cut(now.Height)
 	first := record.Encode(summary{
 		Link: r.link, Shares: r.collector.Snapshot(), Ended: r.ended.Load(), LogBytes: r.logBytes.Load(),
 		Epoch: r.Epoch().Document, First: r.Epoch().First,
@@ -132,6 +143,7 @@ func (d *draft) encode(first []byte, rest iter.Seq[[]byte]) {
 		d.Size += uint64(len(piece))
 	}
 	d.Sum = record.Digest(sum.Sum(nil))
+	d.Shelf, _ = d.cut.Summary() // After an error the store has failed, and no statement is made.
 }
 
 // dueDraft returns the draft whose statement goes under the next block's root,
@@ -163,12 +175,16 @@ func (r *Replica) sealedCheckpoint(seals map[uint64][]byte) (*Checkpoint, error)
 }
 
 func (r *Replica) restore(saved []byte, host hall.Host) error {
-	if err := r.checkCheckpoint(bytes.NewReader(saved)); err != nil {
+	label, err := r.checkCheckpoint(bytes.NewReader(saved))
+	if err != nil {
+		return err
+	}
+	if err := r.checkShelf(label); err != nil {
 		return err
 	}
 	var s summary
 	content := bytes.NewBuffer(saved)
-	label, err := ReadLabel(content)
+	_, err = ReadLabel(content)
 	if err == nil {
 		saved, err = record.DecodeFirst(content.Bytes(), &s)
 	}

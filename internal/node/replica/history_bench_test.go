@@ -195,7 +195,7 @@ func (h *history) applyPeak(blocks int) {
 		var err error
 		h.time("apply ms", time.Millisecond, func() { applied, err = h.Apply(block) })
 		if h.must(err); applied.Checkpoint != nil {
-			h.must(h.store.SaveCheckpoint(applied.Checkpoint.Pieces()...))
+			h.must(h.Save(applied.Checkpoint))
 		}
 	}
 }

@@ -86,7 +86,7 @@ type Applied struct {
 	// Sign is the root to sign a share of, if this height needs a seal.
 	Sign *record.Link
 	// Checkpoint, if not nil, has just been sealed, and should be saved. Skipping
-	// one costs only a longer replay.
+	// one costs a longer replay, and keeps the shelf's changes in memory until the next.
 	Checkpoint *Checkpoint
 }
 
@@ -97,6 +97,7 @@ func Open(network record.Network, genesis *home.Genesis, self record.Validator, 
 	r.trees, _ = lru.New[uint64, *seal.Tree](recentTrees) // fails only for a size below 1
 	host := hall.Host{
 		Archive: archive{r},
+		Shelf:   s.Shelf,
 		Serves:  func(v record.Validator) bool { return v == self },
 		Signed:  func(request *record.Request, key ed25519.PublicKey) bool { return r.signed(r.applying, request, key) },
 	}
@@ -112,6 +113,7 @@ func Open(network record.Network, genesis *home.Genesis, self record.Validator, 
 	case err != nil:
 	case saved == nil:
 		r.hall, err = hall.New(network, genesis.Hall, host)
+		err = cmp.Or(err, r.checkShelf(Label{}))
 	default:
 		err = r.restore(saved, host)
 	}

@@ -129,7 +129,7 @@ func (s *story) block(entries ...[]byte) Applied {
 		s.roots[applied.Sign.Height] = applied.Sign.Root
 	}
 	if applied.Checkpoint != nil {
-		s.must(s.store.SaveCheckpoint(applied.Checkpoint.Pieces()...))
+		s.must(s.Save(applied.Checkpoint))
 	}
 	return applied
 }
@@ -144,7 +144,7 @@ func (s *story) verify(proof seal.Proof) record.Statement {
 func (r *Replica) digest() record.Digest {
 	d := r.take()
 	<-d.encoded
-	return d.Sum
+	return *d.Statement().State
 }
 
 func TestWhileSealsHaveStoppedNoNewWorkIsTaken(t *testing.T) {
@@ -242,11 +242,7 @@ func TestAReplicaRecoversFromAnyBlock(t *testing.T) {
 		}
 		s.block(entries...)
 		if i%2 == 0 {
-			checkpoint, err := s.store.Checkpoint()
-			s.must(err)
-			if checkpoint != nil {
-				s.must(s.store.SaveCheckpoint(checkpoint)) // as if Pebble had flushed by itself
-			}
+			s.must(s.store.Flush()) // as Pebble may by itself
 		}
 		disks = append(disks, s.disk.CrashClone(vfs.CrashCloneCfg{}))
 	}

@@ -24,34 +24,52 @@ import (
 
 // checkCheckpoint makes sure that a checkpoint is the one that the network sealed,
 // and that the store has not gone back to before it.
-func (r *Replica) checkCheckpoint(saved io.Reader) error {
+func (r *Replica) checkCheckpoint(saved io.Reader) (Label, error) {
 	label, err := ReadLabel(saved)
 	if err != nil {
-		return r.store.Fail(fmt.Errorf("its checkpoint cannot be read: %w", err))
+		return label, r.store.Fail(fmt.Errorf("its checkpoint cannot be read: %w", err))
 	}
 	if label.Network != r.network {
-		return fmt.Errorf("the data directory belongs to network %s, not %s", label.Network, r.network)
+		return label, fmt.Errorf("the data directory belongs to network %s, not %s", label.Network, r.network)
 	}
 	sum := sha256.New()
 	if _, err := io.Copy(sum, saved); err != nil {
-		return err
+		return label, err
 	}
 	_, err = r.verifier.Verify(label.Proof)
 	if err != nil || record.Digest(sum.Sum(nil)) != label.Sum || !bytes.Equal(label.Proof.Statement, record.Encode(label.Statement())) {
-		return r.store.Fail(errors.New("its checkpoint is not one that was sealed"))
+		return label, r.store.Fail(errors.New("its checkpoint is not one that was sealed"))
 	}
-	return r.checkHeight(label.Proof.Height)
+	return label, r.checkHeight(label.Proof.Height)
 }
 
-// Scrub checks the checkpoint and every sealed height once. It begins at a random
+// checkShelf makes sure that the shelf is that of a checkpoint, as far as can be told without reading its rows.
+func (r *Replica) checkShelf(label Label) error {
+	if height, summary := r.store.Shelf.Saved(); height != label.Height || summary != label.Shelf {
+		return r.store.Fail(fmt.Errorf("its shelf, of height %d, is not that of its checkpoint, of height %d", height, label.Height))
+	}
+	return nil
+}
+
+// scrubState holds the checkpoint, and every row of its shelf, to the seal.
+func (r *Replica) scrubState(ctx context.Context, rest func(context.Context) error) error {
+	saved, rows, err := r.store.OpenState()
+	if saved == nil {
+		return err
+	}
+	defer rows.Close()
+	label, err := r.checkCheckpoint(saved)
+	if err := errors.Join(err, saved.Close()); err != nil {
+		return err
+	}
+	return rows.Check(label.Shelf, func() error { return rest(ctx) })
+}
+
+// Scrub checks the checkpoint, its shelf and every sealed height once. It begins at a random
 // one, so that a node that is often restarted still gets to them all. It calls
 // rest between heights, and stops at its error.
 func (r *Replica) Scrub(ctx context.Context, rest func(context.Context) error) error {
-	saved, err := r.store.OpenCheckpoint()
-	if saved != nil {
-		err = errors.Join(r.checkCheckpoint(saved), saved.Close())
-	}
-	if err != nil {
+	if err := r.scrubState(ctx, rest); err != nil {
 		return err
 	}
 	last, err := r.store.LastSealed()

@@ -51,10 +51,12 @@ func TestDamageToAnyFileIsFoundOrHarmless(t *testing.T) {
 		"it is removed":             func([]byte) []byte { return nil },
 	}
 	files := []string{"store/checkpoint.zst"}
-	names, err := s.disk.List("store/results")
-	s.must(err)
-	for _, name := range names {
-		files = append(files, "store/results/"+name)
+	for _, dir := range []string{"store/results/", "store/shelf/"} {
+		names, err := s.disk.List(dir)
+		s.must(err)
+		for _, name := range names {
+			files = append(files, dir+name)
+		}
 	}
 	found := 0
 	for _, file := range files {
@@ -107,6 +109,9 @@ func (s *story) reopen(disk vfs.FS) ([]Ended, error) {
 	r, err := Open(s.network, s.genesis, 0, db)
 	if err != nil {
 		return nil, err
+	}
+	if rows := r.scrubState(s.Context(), tireless); rows != nil {
+		return nil, rows
 	}
 	return r.History(0, 100, true)
 }

@@ -2,11 +2,13 @@ package snapshot
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/node/replica"
@@ -14,14 +16,15 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 	"github.com/tallyhall/tallyhall/internal/store"
+	"github.com/tallyhall/tallyhall/internal/store/shelf"
 )
 
 const (
 	// FirstTurn is how long a donor is listened to, unless the network proves slow.
 	FirstTurn   = 10 * time.Second
 	longestTurn = 5 * time.Minute
-	// A checkpoint must come whole from one donor, who gets a further turn for
-	// each so many bytes of it.
+	// A checkpoint and its shelf must come whole from one donor, who gets a further turn for
+	// each so many bytes of them.
 	bytesPerTurn = 16 << 20
 	rest         = 100 * time.Millisecond // between donors
 )
@@ -181,5 +184,33 @@ func (t *transfer) readCheckpoint(label replica.Label) (*Snapshot, error) {
 	if sha256.Sum256(content) != label.Sum {
 		return nil, fmt.Errorf("%w: its checkpoint is not the one that was sealed", errLie)
 	}
+	if err := t.readShelf(label); err != nil {
+		return nil, err
+	}
 	return &Snapshot{Checkpoint: &replica.Checkpoint{Label: label, Content: [][]byte{content}}, Anchor: anchor}, nil
+}
+
+// readShelf leaves the checkpoint's shelf beside the store's own. The donor must
+// keep up its pace all the way, so one that stalls does not get the whole time.
+func (t *transfer) readShelf(label replica.Label) error {
+	arrival, err := t.Store.Shelf.Receive(label.Height, label.Shelf)
+	if err != nil {
+		return err
+	}
+	for renewed := uint64(math.MaxUint64); err == nil && arrival.Left() > 0; {
+		if renewed-arrival.Left() >= bytesPerTurn {
+			renewed = arrival.Left()
+			t.alarm.Reset(t.Turn)
+		}
+		var piece []byte
+		piece, err = t.link.Read(int(min(maxResultBytes, arrival.Left())), 0)
+		if err == nil {
+			err = arrival.Take(piece)
+		}
+	}
+	err = cmp.Or(err, arrival.Close())
+	if errors.Is(err, shelf.ErrNotSealed) {
+		return fmt.Errorf("%w: %w", errLie, err)
+	}
+	return err
 }

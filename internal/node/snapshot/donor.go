@@ -12,6 +12,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/node/replica"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/store"
+	"github.com/tallyhall/tallyhall/internal/store/shelf"
 )
 
 // All askers share one allowance, in the order that they come. Liars who ask
@@ -58,11 +59,12 @@ func (d *Donor) Serve(ctx context.Context, link Link) error {
 	if err := errors.Join(record.Decode(frame, &g.want), g.spend(chunkBytes)); err != nil {
 		return err
 	}
-	saved, err := d.store.OpenCheckpoint()
+	saved, rows, err := d.store.OpenState()
 	if saved == nil {
 		return errors.Join(errNothingNewer, err)
 	}
 	defer saved.Close()
+	defer rows.Close()
 	label, err := replica.ReadLabel(saved)
 	if err != nil || label.Height < g.want.Least {
 		return errors.Join(errNothingNewer, err)
@@ -70,7 +72,10 @@ func (d *Donor) Serve(ctx context.Context, link Link) error {
 	if err := g.sendHistory(label.Proof.Height); err != nil {
 		return err
 	}
-	return g.sendCheckpoint(label, saved)
+	if err := g.sendCheckpoint(label, saved); err != nil {
+		return err
+	}
+	return g.sendShelf(rows)
 }
 
 func (g gift) sendHistory(through uint64) error {
@@ -158,6 +163,18 @@ func (g gift) sendCheckpoint(label replica.Label, content io.Reader) error {
 		}
 	}
 	return nil
+}
+
+func (g gift) sendShelf(rows *shelf.View) error {
+	for {
+		piece, err := rows.Next()
+		if piece == nil {
+			return err
+		}
+		if err := g.send(piece); err != nil {
+			return err
+		}
+	}
 }
 
 func (g gift) send(frame []byte) error {

@@ -1,19 +1,21 @@
 // Package snapshot brings a node to where the pruned log begins.
 //
-// A snapshot has three parts, and none is taken on a peer's word:
+// A snapshot has four parts, and none is taken on a peer's word:
 //
 //   - The history: every sealed height with its results. Each root covers a link
 //     to the root before and a count of the results, so nothing can be changed,
 //     added or left out. It is stored as it is checked, and a transfer that is
 //     cut short goes on from there, with any peer.
 //   - A checkpoint, whose height, size and digest the network has sealed.
+//   - The checkpoint's shelf, whose size and sum are sealed with it.
 //   - The log's block at that height, with the commit that decided it.
 //
 // Epochs change none of this. The seal's key stays the same, the checkpoint names
 // its own epoch, and the log learns by itself who could decide its block.
 //
 // The asker sends a want. The donor answers with a heading and its results for
-// each height, a last heading with the label, the anchor, and the content.
+// each height, a last heading with the label, the anchor, the content, and
+// the shelf.
 package snapshot
 
 import (
@@ -23,7 +25,8 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// A Snapshot has been verified, and the history up to it is in the store.
+// A Snapshot has been verified, and the history up to it is in the store. So is its
+// shelf, for [store.Store.AdoptCheckpoint].
 type Snapshot struct {
 	Checkpoint *replica.Checkpoint
 	Anchor     []byte

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 	"github.com/tallyhall/tallyhall/internal/store"
+	"github.com/tallyhall/tallyhall/internal/store/shelf"
 )
 
 const (
@@ -44,6 +46,7 @@ func newPast(t testing.TB) *past {
 	content := bytes.Repeat([]byte("hall"), chunkBytes/3)
 	p := &past{TB: t, key: group.Key, checkpoint: &replica.Checkpoint{Content: [][]byte{content}}}
 	p.checkpoint.Label = replica.Label{Height: checkpointHeight, Size: uint64(len(content)), Sum: sha256.Sum256(content)}
+	p.checkpoint.Shelf, _ = p.shelve(p.open(vfs.NewMem())).Summary()
 	var link record.Link
 	for i := range uint64(heights) {
 		height := 2 * (i + 1)
@@ -77,11 +80,24 @@ func (p *past) must(err error) {
 	}
 }
 
+var disks sync.Map // of each open store
+
 func (p *past) open(disk vfs.FS) *store.Store {
 	s, err := store.Open(disk, "store")
 	p.must(err)
-	p.Cleanup(func() { s.Close() })
+	disks.Store(s, disk)
+	p.Cleanup(func() { s.Close(); disks.Delete(s) })
 	return s
+}
+
+// The shelf has three rows, which take two frames.
+var shelved = map[string][]byte{"aa1": bytes.Repeat([]byte("one"), chunkBytes/5), "aa2": bytes.Repeat([]byte("two"), chunkBytes/5), "qq1": []byte("three")}
+
+func (p *past) shelve(s *store.Store) *shelf.Layer {
+	for key, value := range shelved {
+		s.Shelf.Put([]byte(key), value)
+	}
+	return s.Shelf.Cut(checkpointHeight)
 }
 
 func anchor(height uint64) ([]byte, error) { return record.Number(height), nil }
@@ -91,7 +107,7 @@ func (p *past) donor() *Donor {
 	for _, b := range p.blocks {
 		p.must(s.Write(b))
 	}
-	p.must(s.SaveCheckpoint(p.checkpoint.Pieces()...))
+	p.must(s.SaveCheckpoint(p.shelve(s), p.checkpoint.Pieces()...))
 	return NewDonor(s, anchor)
 }
 
@@ -190,6 +206,18 @@ func (p *past) rescue(a *Asker, recordsFrom uint64) {
 			}
 		}
 	}
+	p.must(a.Store.AdoptCheckpoint(checkpointHeight, got.Checkpoint.Pieces()...))
+	disk, _ := disks.Load(a.Store)
+	restarted := p.open(disk.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{}))
+	rows := map[string][]byte{}
+	for _, table := range []string{"aa", "qq"} {
+		for key, value := range restarted.Shelf.From([]byte(table)) {
+			rows[string(key)] = value
+		}
+	}
+	if _, summary := restarted.Shelf.Saved(); summary != p.checkpoint.Shelf || !reflect.DeepEqual(rows, shelved) {
+		p.Fatalf("got a shelf of %d rows, and %v", len(rows), summary)
+	}
 }
 
 func editLevel(frame []byte, edit func(*level)) []byte {
@@ -233,7 +261,7 @@ func TestNoLieGetsThrough(t *testing.T) {
 				p := *p
 				p.TB = t
 				liar := peer{Donor: donor, edit: func(frames [][]byte) [][]byte { return lie(frames, i) }}
-				p.rescue(p.asker(p.open(vfs.NewMem()), liar, peer{Donor: donor}), 0)
+				p.rescue(p.asker(p.open(vfs.NewCrashableMem()), liar, peer{Donor: donor}), 0)
 			})
 		}
 	}
@@ -243,7 +271,7 @@ func TestADonorThatStallsLosesItsTurn(t *testing.T) {
 	p := newPast(t)
 	donor := p.donor()
 	trickler := peer{Donor: donor, stalls: true, edit: func(frames [][]byte) [][]byte { return frames[:min(4, len(frames)-1)] }}
-	a := p.asker(p.open(vfs.NewMem()), trickler, peer{Donor: donor})
+	a := p.asker(p.open(vfs.NewCrashableMem()), trickler, peer{Donor: donor})
 	a.Turn = 50 * time.Millisecond
 	p.rescue(a, 0)
 }
@@ -252,7 +280,7 @@ func TestAnOldCheckpointIsRefused(t *testing.T) {
 	p := newPast(t)
 	donor := p.donor()
 	stale := peer{Donor: donor, edit: func([][]byte) [][]byte { return answer(donor, record.Encode(want{})) }}
-	if _, err := p.asker(p.open(vfs.NewMem()), stale).takeTurn(t.Context(), 0, checkpointHeight+1); !errors.Is(err, errLie) {
+	if _, err := p.asker(p.open(vfs.NewCrashableMem()), stale).takeTurn(t.Context(), 0, checkpointHeight+1); !errors.Is(err, errLie) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -261,7 +289,7 @@ func TestExpiredRecordsAreGivenUpOnceAnHonestDonorLacksThem(t *testing.T) {
 	p := newPast(t)
 	donor, third := p.donor(), p.blocks[2].Level
 	p.must(donor.store.ExpireRecords(time.UnixMilli(third.Total.Unix)))
-	p.rescue(p.asker(p.open(vfs.NewMem()), peer{Donor: donor}, peer{Donor: donor}), third.Height)
+	p.rescue(p.asker(p.open(vfs.NewCrashableMem()), peer{Donor: donor}, peer{Donor: donor}), third.Height)
 }
 
 func TestATransferSurvivesAPowerLossAfterAnyFrame(t *testing.T) {
@@ -275,7 +303,7 @@ func TestATransferSurvivesAPowerLossAfterAnyFrame(t *testing.T) {
 			t.Fatalf("%d frames made a snapshot", i)
 		}
 		if i%2 == 0 {
-			p.must(s.SaveCheckpoint()) // as if Pebble had flushed by itself
+			p.must(s.Flush()) // as if Pebble had flushed by itself
 		}
 		p.rescue(p.asker(p.open(disk.CrashClone(vfs.CrashCloneCfg{})), peer{Donor: donor}), 0)
 	}
@@ -297,6 +325,6 @@ func FuzzFrames(f *testing.F) {
 			frames[i%uint(len(frames))] = frame
 			return frames
 		}}
-		p.rescue(p.asker(p.open(vfs.NewMem()), liar, peer{Donor: donor}), 0)
+		p.rescue(p.asker(p.open(vfs.NewCrashableMem()), liar, peer{Donor: donor}), 0)
 	})
 }

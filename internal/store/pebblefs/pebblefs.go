@@ -1,4 +1,4 @@
-// Package pebblefs closes a gap in how Pebble survives a power loss.
+// Package pebblefs sets Pebble up, and closes a gap in how it survives a power loss.
 //
 // Pebble creates a manifest, then a marker that names it, and only then syncs
 // their directory. A disk that keeps the marker's entry and loses the
@@ -6,7 +6,6 @@
 package pebblefs
 
 import (
-	"errors"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,11 +18,7 @@ type markersLast struct{ vfs.FS }
 
 func (fs markersLast) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if strings.HasPrefix(fs.PathBase(name), "marker.") {
-		dir, err := fs.OpenDir(fs.PathDir(name))
-		if err != nil {
-			return nil, err
-		}
-		if err := errors.Join(dir.Sync(), dir.Close()); err != nil {
+		if err := SyncDir(fs, fs.PathDir(name)); err != nil {
 			return nil, err
 		}
 	}

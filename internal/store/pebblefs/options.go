@@ -1,0 +1,56 @@
+package pebblefs
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Options are for a database that is durable only as far as it has been flushed. Its failures go to fail.
+func Options(fs vfs.FS, fail func(error) error) *pebble.Options {
+	options := &pebble.Options{
+		FS: MarkersLast(fs), DisableWAL: true, FormatMajorVersion: pebble.FormatNewest, Logger: quiet{},
+		EventListener: &pebble.EventListener{
+			// Pebble would retry these forever.
+			BackgroundError: func(err error) { fail(err) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { fail(info.Details) },
+		},
+	}
+	// Opening takes time for each file, and only so many stay open.
+	for level := range options.TargetFileSizes {
+		options.TargetFileSizes[level] = 16 << 20 << min(level, 2)
+	}
+	return options
+}
+
+// quiet silences Pebble, whose errors reach us as events.
+type quiet struct{}
+
+func (quiet) Infof(string, ...any)  {}
+func (quiet) Errorf(string, ...any) {}
+
+// Fatalf must not return: Pebble no longer knows what is on the disk.
+func (quiet) Fatalf(format string, args ...any) {
+	fmt.Fprintf(os.Stderr, "the store's disk failed: "+format+"\n", args...)
+	os.Exit(1)
+}
+
+// Rename gives a file another name in its directory, durably.
+func Rename(fs vfs.FS, from, to string) error {
+	if err := fs.Rename(from, to); err != nil {
+		return err
+	}
+	return SyncDir(fs, fs.PathDir(to))
+}
+
+// SyncDir makes durable the names that a directory has gained or lost.
+func SyncDir(fs vfs.FS, path string) error {
+	dir, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

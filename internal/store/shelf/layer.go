@@ -1,0 +1,153 @@
+package shelf
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/google/btree"
+)
+
+// A row without a value has been deleted.
+type row struct{ key, value []byte }
+
+// A Layer is what changed between two checkpoints.
+type Layer struct {
+	rows  *btree.BTreeG[row]
+	bytes uint64
+
+	summed chan struct{} // closed once the rest is known
+	mark   mark
+	err    error
+}
+
+// rowBytes is the memory that a row takes beside its key and value.
+const rowBytes = 96
+
+func newLayer() *Layer {
+	const degree = 32
+	return &Layer{rows: btree.NewG(degree, func(a, b row) bool { return bytes.Compare(a.key, b.key) < 0 }), summed: make(chan struct{})}
+}
+
+func (l *Layer) set(key, value []byte) {
+	l.bytes += uint64(rowBytes + len(key) + len(value))
+	old, replaced := l.rows.ReplaceOrInsert(row{bytes.Clone(key), value})
+	if replaced {
+		l.bytes -= uint64(rowBytes + len(key) + len(old.value))
+	}
+}
+
+// firstBefore returns its first row from a key on, if that comes before the best so far.
+func (l *Layer) firstBefore(from []byte, best row) row {
+	l.rows.AscendRange(row{key: from}, best, func(r row) bool {
+		best = r
+		return false
+	})
+	return best
+}
+
+func find(layers []*Layer, key []byte) (value []byte, changed bool) {
+	for _, l := range layers {
+		if r, found := l.rows.Get(row{key: key}); found {
+			return r.value, true
+		}
+	}
+	return nil, false
+}
+
+// Cut ends the present layer at a checkpoint's height, and returns it at once. It is for the writer.
+func (s *Shelf) Cut(height uint64) *Layer {
+	s.relaying.Lock()
+	defer s.relaying.Unlock()
+	layers := *s.layers.Load()
+	s.layers.Store(new(slices.Concat([]*Layer{newLayer()}, layers)))
+	l, below, before := layers[0], layers[1:], s.mark.Load()
+	s.users.Go(func() {
+		defer close(l.summed)
+		if len(below) > 0 {
+			<-below[0].summed
+			before = &below[0].mark
+		}
+		l.mark = *before
+		l.mark.Height = height
+		l.err = s.Fail(s.sumUp(l, below))
+	})
+	return l
+}
+
+// sumUp takes out of the sum each row that a layer replaces, and puts in its own.
+func (s *Shelf) sumUp(l *Layer, below []*Layer) error {
+	it, err := s.iterate(s.db, firstKey, nil)
+	if err != nil {
+		return err
+	}
+	l.rows.Ascend(func(r row) bool {
+		old, changed := find(below, r.key)
+		if !changed {
+			old, err = seek(it, r.key)
+		}
+		if !bytes.Equal(old, r.value) {
+			l.mark.remove(row{r.key, old})
+			l.mark.add(r)
+		}
+		return err == nil
+	})
+	return cmp.Or(err, it.Close())
+}
+
+// Summary returns that of the whole shelf, as it was when the layer was cut. It waits
+// until that is known. After an error the keeper has failed.
+func (l *Layer) Summary() (Summary, error) {
+	<-l.summed
+	return l.mark.summary(), l.err
+}
+
+// Height returns that at which the layer was cut.
+func (l *Layer) Height() uint64 {
+	<-l.summed
+	return l.mark.Height
+}
+
+// Save makes a layer durable with all those below it, or none of them. Only one
+// may run at a time, and only on a layer that is newer than the disk.
+func (s *Shelf) Save(l *Layer) error {
+	if _, err := l.Summary(); err != nil {
+		return err
+	}
+	layers := *s.layers.Load()
+	layers = layers[slices.Index(layers, l):]
+	var size uint64
+	for _, saved := range layers {
+		size += saved.bytes
+	}
+	batch := s.db.NewBatchWithSize(int(size))
+	defer batch.Close()
+	for i, saved := range layers {
+		saved.rows.Ascend(func(r row) bool {
+			if _, replaced := find(layers[:i], r.key); !replaced {
+				write(batch, r)
+			}
+			return true
+		})
+	}
+	if err := s.commit(batch, &l.mark); err != nil {
+		return err
+	}
+	s.relaying.Lock()
+	defer s.relaying.Unlock()
+	layers = *s.layers.Load()
+	s.layers.Store(new(slices.Clone(layers[:slices.Index(layers, l)])))
+	return nil
+}
+
+func write(batch *pebble.Batch, r row) {
+	if r.value == nil {
+		_ = batch.Delete(r.key, nil) // only a batch with an index can fail
+		return
+	}
+	op := batch.SetDeferred(len(r.key), len(r.value)+checksumBytes)
+	copy(op.Key, r.key)
+	r.appendChecked(op.Value[:0])
+	_ = op.Finish()
+}
