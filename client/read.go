@@ -78,6 +78,13 @@ func (c *Client) Record(ctx context.Context, id string) (*Record, error) {
 	return k.anywhere(ctx, c)
 }
 
+// RecordWithBytes is [Client.Record], with the sealed bytes of a question that has ended. It does not check them.
+func (c *Client) RecordWithBytes(ctx context.Context, id string) (*Record, error) {
+	k := get[Record]("record", "/v1/questions/"+url.PathEscape(id)+"/record?encoded=true")
+	k.ID = id
+	return k.anywhere(ctx, c)
+}
+
 // EncodedRecord returns the exact bytes of an ended question's vote record,
 // checked against its RecordDigest.
 func (c *Client) EncodedRecord(ctx context.Context, q *Question) ([]byte, error) {

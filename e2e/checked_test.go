@@ -34,17 +34,16 @@ type checkedLoad struct {
 
 type claimKey struct{}
 
-// startLoad is told the sets of validators that the test will make.
-func (f founders) startLoad(later ...check.Set) *checkedLoad {
-	agreed := f.Cluster.Genesis.Hall
-	l := &checkedLoad{founders: f, began: time.Now(), setup: check.Setup{
-		Validators: agreed.Size(), Later: later, Committee: agreed.Committee, MaxRounds: agreed.MaxRounds,
-		MaxAppeals: agreed.MaxAppeals, AppealWindow: agreed.AppealWindow, Contracts: map[string]check.Policy{},
-	}}
-	for i := range 3 {
+const busyPolicies = 3
+
+func (f founders) startLoad() *checkedLoad {
+	policies := map[string]check.Policy{}
+	l := &checkedLoad{founders: f, began: time.Now(), setup: check.Setup{MaxRounds: f.Cluster.Genesis.Hall.MaxRounds()}}
+	l.setup.Policies = func(id string) (check.Policy, bool) { return policies[id], policies[id].Params != nil }
+	for i := range busyPolicies {
 		policy := f.policy(fmt.Sprint("busy-", i), "kessa", `"threshold_hours":24`)
 		f.check(f.Client.Create(f.ctx, "port_closure", policy))
-		l.setup.Contracts[policy.ID] = check.Policy{Template: "port_closure", Params: policy.Params}
+		policies[policy.ID] = check.Policy{Template: "port_closure", Params: policy.Params, From: policy.Cover.From}
 	}
 	l.earlier = int(f.Cluster.Nodes[0].Status(f.ctx).Ended)
 	config := f.config
@@ -76,7 +75,7 @@ func (f founders) startLoad(later ...check.Set) *checkedLoad {
 
 // claim follows one to its end, and returns its acknowledgement.
 func (l *checkedLoad) claim(i int) *client.Question {
-	key, contract := fmt.Sprint("claim-", i), fmt.Sprint("busy-", i%len(l.setup.Contracts))
+	key, contract := fmt.Sprint("claim-", i), fmt.Sprint("busy-", i%busyPolicies)
 	id := record.QuestionFor(l.config.App, key).String()
 	ctx := context.WithValue(l.ctx, claimKey{}, check.Event{Question: id, Contract: contract})
 	began := time.Now()
@@ -146,13 +145,13 @@ func (l *checkedLoad) audit() {
 	l.Helper()
 	l.stop()
 	l.check(l.ctx.Err())
-	for i, n := range l.Cluster.Nodes {
-		detail := client.Proofs
-		if i == len(l.Cluster.Nodes)-1 { // the newest, which has the old records from its peers
-			detail = client.Records
-		}
-		l.checker.ReadNode(l.ctx, l.client, n.Index, detail)
+	var nodes []int
+	for _, n := range l.Cluster.Nodes {
+		nodes = append(nodes, n.Index)
 	}
+	newest := &check.Fetcher{Nodes: l.client.From(nodes[len(nodes)-1])} // which has the old records from its peers
+	witness := check.Witness{Record: newest.Fetch, Now: func() time.Duration { return time.Since(l.began) }}
+	l.check(l.checker.Audit(l.ctx, l.client, nodes, client.Proofs, witness))
 	findings := l.checker.Findings()
 	if got, asked := len(findings.Outcomes), l.earlier+int(l.claims.Load()); got != asked || len(findings.Ledgers) != len(l.Cluster.Nodes) {
 		l.Errorf("the checker knows of %d claims out of %d, and of %d nodes", got, asked, len(findings.Ledgers))

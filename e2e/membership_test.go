@@ -11,7 +11,6 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/epoch"
-	"github.com/tallyhall/tallyhall/internal/lab/check"
 	"github.com/tallyhall/tallyhall/internal/lab/cluster"
 )
 
@@ -23,7 +22,7 @@ func TestOperatorsChangeANetworkUnderLoad(t *testing.T) {
 	f.run(step+"liar", "validator 6")
 	ada, ben, cho, late, liar := f.Cluster.Node(0), f.Cluster.Node(1), f.Cluster.Node(2), f.Cluster.Node(5), f.adopt("liar", 6)
 	f.check(liar.Start())
-	load := f.startLoad(check.Set{Numbers: 9, Gone: []int{6}})
+	load := f.startLoad()
 	defer load.stop()
 	early := load.awaitClaim(func(*client.Record) bool { return true })
 	f.run("export "+early+" early.json --node "+ada.URL+" --network "+f.config.Network+" --public-key "+f.config.PublicKey, "")

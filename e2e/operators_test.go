@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
-	"github.com/tallyhall/tallyhall/internal/lab/check"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 )
 
@@ -128,7 +127,7 @@ func TestOperatorsFollowTheGuide(t *testing.T) {
 	f.run(f.as("acme", "contract create port_closure first "+string(f.policy("first", "kessa", `"threshold_hours":24`).Params)), "")
 	f.run(f.as("acme", "ask first --wait final"), "final")
 
-	load := f.startLoad(check.Set{Numbers: 5}, check.Set{Numbers: 6})
+	load := f.startLoad()
 	defer load.stop()
 	anyClaim := func(*client.Record) bool { return true }
 	early := load.awaitClaim(anyClaim)

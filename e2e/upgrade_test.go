@@ -13,7 +13,6 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/epoch"
-	"github.com/tallyhall/tallyhall/internal/lab/check"
 	"github.com/tallyhall/tallyhall/internal/lab/cluster"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
@@ -66,7 +65,7 @@ func TestARollingUpgradeSwitchesTheRulesAtAnEpoch(t *testing.T) {
 		old.check(n.WaitReady(old.ctx))
 	}
 
-	load := old.startLoad(check.Set{Numbers: 7})
+	load := old.startLoad()
 	defer load.stop()
 	anyClaim := func(*client.Record) bool { return true }
 	early := load.awaitClaim(anyClaim)

@@ -97,7 +97,7 @@ func (d *Dossier) remake(verifier *client.Verifier) (*Dossier, error) {
 	} else if err := d.Grounds.check(&statement); err != nil {
 		return nil, err
 	}
-	asked, err := d.caseOf(&q)
+	asked, err := d.CaseOf(&q)
 	if err != nil {
 		return nil, fmt.Errorf("the question does not fit its template: %w", err)
 	}
@@ -106,7 +106,7 @@ func (d *Dossier) remake(verifier *client.Verifier) (*Dossier, error) {
 		return nil, err
 	}
 	seed := func(height uint64) (record.Digest, bool) { return seeds[height], seeds[height] != record.Digest{} }
-	if err := certificate.Verify(&q, certificate.Context{Case: asked, Roster: d.roster, Seal: seed}); err != nil {
+	if err := certificate.Verify(&q, certificate.Context{Case: asked, Roster: d.RosterOf, Seal: seed}); err != nil {
 		return nil, fmt.Errorf("the network sealed a record that breaks its own rules: %w", err)
 	}
 	return New(d.Result.Proof, &q, asked, d.Grounds, d.Seals), nil

@@ -112,8 +112,8 @@ func (g *Grounds) check(sealed *record.Statement) error {
 	return nil
 }
 
-// caseOf rebuilds a question's case, as the books did when it was asked.
-func (g *Grounds) caseOf(q *certificate.Question) (*contract.Case, error) {
+// CaseOf rebuilds a question's case, as the books did when it was asked.
+func (g *Grounds) CaseOf(q *certificate.Question) (*contract.Case, error) {
 	template, err := contract.Parse([]byte(g.Source))
 	if err != nil {
 		return nil, err
@@ -125,7 +125,8 @@ func (g *Grounds) caseOf(q *certificate.Question) (*contract.Case, error) {
 	return policy.Case(template, &accounts.Ask{Submission: q.Submission, Unix: q.Asked.Unix, Version: q.Version})
 }
 
-func (g *Grounds) roster(epoch uint64) *certificate.Roster {
+// RosterOf returns the validators of an epoch, or nil.
+func (g *Grounds) RosterOf(epoch uint64) *certificate.Roster {
 	for _, r := range g.Rosters {
 		if r.Epoch == epoch {
 			return certificate.NewRoster(r.Members, r.Committee)

@@ -40,10 +40,9 @@ const (
 )
 
 // Options describe one shard of a run. All shards need the same Scenario,
-// Rules, Hosts, Bare, Port and Start.
+// Hosts, Bare, Port and Start.
 type Options struct {
 	Scenario *scenario.Scenario
-	Rules    string
 
 	Hosts []string  // one for each shard; none for a run on this machine alone
 	Shard int       // this machine's index in Hosts
@@ -179,7 +178,7 @@ func (s *shard) play(ctx context.Context) (*Part, error) {
 	s.settle(ctx, deadline)
 	part := &Part{
 		Shard: s.Shard, Shards: s.shards, Bare: s.Bare, Network: s.cluster.Network.String(),
-		Scenario: s.Scenario.YAML(), Rules: s.Rules, MaxRounds: s.cluster.Genesis.Hall.MaxRounds,
+		Scenario: s.Scenario.YAML(),
 	}
 	part.World, part.Usage = meter.worldStats(ctx), meter.usage(ctx, load)
 	part.LiarActs = s.liarActs()

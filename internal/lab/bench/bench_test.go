@@ -17,7 +17,6 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 )
 
@@ -55,7 +54,7 @@ func smoke(t *testing.T) Options {
 			}
 		}
 	})
-	return Options{Scenario: s, Rules: hall.DefaultRules, Program: program, Progress: t.Output()}
+	return Options{Scenario: s, Program: program, Progress: t.Output()}
 }
 
 func TestSmoke(t *testing.T) {

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/api/dossier"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/lab/check"
 	"github.com/tallyhall/tallyhall/internal/lab/report"
-	"github.com/tallyhall/tallyhall/internal/lab/traffic"
 )
 
 // settle restarts the dead, and waits for questions that no client is waiting
@@ -54,9 +54,12 @@ func (s *shard) examineRecords(ctx context.Context, askers []*asker) []report.Su
 		summaries[i], ids[i] = a.summary, a.id
 	}
 	var writing sync.Mutex
-	witness := check.Witness{Record: s.witness(ctx).Record, Now: s.now}
-	err := s.checker.ReadRecords(ctx, witness, ids, func(i int, r *client.Record) error {
-		s.score(&summaries[i], askers[i], r)
+	fetcher := &check.Fetcher{Nodes: s.witness(ctx), Lean: true}
+	witness := check.Witness{Record: fetcher.Fetch, Now: s.now}
+	err := s.checker.ReadRecords(ctx, witness, ids, func(i int, r *dossier.Dossier, q *certificate.Question) error {
+		if q.Status.Ended() {
+			summaries[i].Score(s.traffic, askers[i].Question, q, s.start, summaries[i].Ended)
+		}
 		if s.Records == nil {
 			return nil
 		}
@@ -68,18 +71,4 @@ func (s *shard) examineRecords(ctx context.Context, askers []*asker) []report.Su
 		s.note("some vote records could not be read or saved: %v", err)
 	}
 	return summaries
-}
-
-// score grades the record's answer and not the client's, since a cheater can
-// be paid on a question that its client gave up on. The checker compares the two.
-func (s *shard) score(summary *report.Summary, a *asker, r *client.Record) {
-	var lastBallot time.Time
-	summary.Votes, lastBallot = report.VotesOf(r, s.Scenario.Cluster.AppealWindow)
-	if r.Status != client.Final || r.Standing < 1 || r.Standing > len(r.Rounds) {
-		return
-	}
-	if p := r.Rounds[r.Standing-1].Proposal; p != nil {
-		summary.Award, summary.Paid = p.Award, r.Paid
-		summary.Grade = s.traffic.Grade(a.Question, traffic.Final{Answer: p.AnswerBytes, Award: p.Award}, report.Between(a.At, lastBallot.Sub(s.start), summary.Ended))
-	}
 }

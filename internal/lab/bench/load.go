@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/lab/check"
 	"github.com/tallyhall/tallyhall/internal/lab/report"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
@@ -20,9 +21,10 @@ import (
 // A load sends a shard's questions on schedule, and never waits for an answer to send the next.
 type load struct {
 	*shard
-	client *client.Client
-	askers []*asker
-	busy   sync.WaitGroup
+	client   *client.Client // the payer's
+	claimant *client.Client
+	askers   []*asker
+	busy     sync.WaitGroup
 
 	sent, acked, ended, refused atomic.Int64
 	starved                     atomic.Int64 // requests that failed for want of our own sockets
@@ -38,12 +40,13 @@ type asker struct {
 
 	mu       sync.Mutex
 	summary  report.Summary
-	node     int      // the last that gave it a good reply
-	windows  []window // that it has seen open
-	watching bool     // for the end of a dispute
+	node     int         // the last that gave it a good reply
+	windows  []window    // that it has seen open
+	left     map[int]int // its side's appeals, when it first saw each answer
+	watching bool        // for the end of a dispute
 }
 
-// A window is named by the answers that fell before it, and the appeals that its answer has survived.
+// A window is named by the answers that fell before it, and the appeals of its side that its answer has survived.
 type window struct{ answer, decided int }
 
 // An errand tells the observer whose request it sees.
@@ -56,7 +59,9 @@ type errandKey struct{}
 
 func (s *shard) newLoad() *load {
 	observe := func(ctx context.Context, x client.Exchange) { ctx.Value(errandKey{}).(errand).observe(x) }
-	return &load{shard: s, client: s.newClient(observe)}
+	claimants := s.clients
+	claimants.App, claimants.Key = traffic.Claimant, claimantsKey
+	return &load{shard: s, client: s.newClient(observe), claimant: newClient(claimants, observe)}
 }
 
 // run returns when every client is done, or ctx has ended.
@@ -66,7 +71,7 @@ func (l *load) run(ctx context.Context) {
 	}
 	loaded := l.loaded()
 	for i := slices.Index(loaded, l.Shard); i < l.traffic.Len(); i += len(loaded) {
-		a := &asker{load: l, Question: l.traffic.Question(i), ctx: ctx, summary: report.Summary{Index: i}}
+		a := &asker{load: l, Question: l.traffic.Question(i), ctx: ctx, left: map[int]int{}, summary: report.Summary{Index: i}}
 		a.id, a.node = client.QuestionID(l.clients.App, a.Key), a.Node
 		if !sleepUntil(ctx, l.start.Add(a.At)) {
 			break
@@ -139,7 +144,11 @@ func (a *asker) ask() {
 }
 
 func (a *asker) submit(node int, e errand) error {
-	_, err := a.client.From(node).Ask(a.on(e), a.Policy.ID, a.Key, a.Args)
+	var options []client.Option
+	if a.Statement != "" {
+		options = append(options, client.WithStatement(a.Statement))
+	}
+	_, err := a.client.From(node).Ask(a.on(e), a.Policy.ID, a.Key, a.Args, options...)
 	return err
 }
 
@@ -214,20 +223,35 @@ func (a *asker) react(node int, q *client.Question, now time.Duration) {
 	}
 	if q.Disputed {
 		a.watch()
+	}
+	wrong := a.traffic.Grade(a.Question, traffic.Final{Answer: q.Answer, Ranges: q.Ranges, Award: q.Award}, now).Mark == traffic.Wrong
+	side := traffic.Aggrieved(wrong, q.Award)
+	w, isNew := a.newWindow(q, side)
+	if !isNew {
 		return
 	}
-	// An outcome that is first seen when it is final had a window too. Its appeal is simply late.
-	w := window{q.Overturns, q.AppealsHeard}
-	for _, seen := range a.windows {
-		if q.Status == client.Final || seen == w {
-			return
-		}
-	}
 	a.windows = append(a.windows, w)
-	wrong := a.traffic.Grade(a.Question, traffic.Final{Answer: q.Answer, Award: q.Award}, now).Mark == traffic.Wrong
 	if appeal, ok := a.traffic.Appeal(a.Index, w.answer, w.decided, wrong); ok {
-		a.later(now+appeal.After, func() { a.appeal(w, appeal.Node) })
+		a.later(now+appeal.After, func() { a.appeal(side, w, appeal.Node) })
 	}
+}
+
+// newWindow returns a side's window, and whether it is one that the asker has yet to consider. An outcome
+// that is first seen when its window has closed had one too, and its appeal is simply late.
+func (a *asker) newWindow(q *client.Question, side certificate.Side) (_ window, isNew bool) {
+	if q.Windows == nil {
+		return window{}, len(a.windows) == 0
+	}
+	ours := q.Windows.Claimant
+	if side == certificate.Payer {
+		ours = q.Windows.Payer
+	}
+	if _, seen := a.left[q.Overturns]; !seen {
+		a.left[q.Overturns] = ours.AppealsLeft
+	}
+	w := window{q.Overturns, a.left[q.Overturns] - ours.AppealsLeft}
+	beingHeard := q.Disputed && ours.Until.IsZero()
+	return w, ours.AppealsLeft > 0 && w.decided >= 0 && !beingHeard && !slices.Contains(a.windows, w)
 }
 
 // watch waits for a dispute to be decided, since the next window opens then.
@@ -245,12 +269,17 @@ func (a *asker) watch() {
 	})
 }
 
-func (a *asker) appeal(w window, node int) {
+func (a *asker) appeal(side certificate.Side, w window, node int) {
 	key := fmt.Sprintf("%s-appeal-%d-%d", a.Key, w.answer, w.decided)
 	reason := fmt.Sprintf("Please look again (answer %d, appeal %d).", w.answer+1, w.decided+1)
-	_, err := a.client.From(node).Appeal(a.on(errand{}), a.id, key, reason)
+	appellant := a.claimant
+	if side == certificate.Payer {
+		appellant = a.client
+	}
+	_, err := appellant.From(node).Appeal(a.on(errand{}), a.id, key, reason)
 	a.update(func(s *report.Summary) {
-		if s.AppealsFiled++; err != nil {
+		s.AppealsFiled++
+		if err != nil {
 			s.AppealsLate++
 		}
 	})

@@ -54,7 +54,7 @@ func (s *shard) write(change func(*logbook)) {
 
 // runName is the same for two commands only if they run the same shard of the same run.
 func (s *shard) runName() string {
-	return record.Hash("bench run", fmt.Append(s.Scenario.YAML(), s.Rules, s.Hosts, s.Bare, s.Shard, s.Port, s.Start.UnixMilli())).String()
+	return record.Hash("bench run", fmt.Append(s.Scenario.YAML(), s.Hosts, s.Bare, s.Shard, s.Port, s.Start.UnixMilli())).String()
 }
 
 func (s *shard) logbookFile() string {

@@ -1,7 +1,9 @@
 package bench
 
 import (
+	"bytes"
 	"context"
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,15 +20,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyhall/tallyhall/client"
-	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/check"
 	"github.com/tallyhall/tallyhall/internal/lab/cluster"
-	"github.com/tallyhall/tallyhall/internal/lab/liar"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/traffic"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
 	"github.com/tallyhall/tallyhall/internal/lab/world/server"
 	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // A network is all that a shard starts, and its ways to reach the validators.
@@ -108,7 +109,7 @@ func (s *shard) prepare(ctx context.Context) error {
 // readScenario takes a while at full size, so it is done while the validators start.
 func (s *shard) readScenario() {
 	s.traffic = traffic.New(s.Scenario, world.New(s.Scenario))
-	s.checker = check.New(check.SetupFor(s.Scenario, s.traffic, s.Rules, s.cluster.Genesis.Hall.MaxRounds))
+	s.checker = check.New(check.SetupFor(s.Scenario, s.traffic))
 }
 
 func (s *shard) announceStart(ctx context.Context) error {
@@ -124,17 +125,17 @@ func (s *shard) announceStart(ctx context.Context) error {
 	return os.Rename(draft, s.startFile())
 }
 
+// claimantsKey is no secret. The lab's liars do not use it.
+var claimantsKey = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize))
+
 // plan returns the network that every shard must found alike.
 func (s *shard) plan() (plan cluster.Plan, err error) {
-	rules, err := hall.RulesNamed(s.Rules)
-	if err != nil {
-		return plan, err
-	}
 	for v := s.Shard; v < len(s.cast); v += s.shards {
 		plan.Local = append(plan.Local, v)
 	}
-	plan.Hall = s.Scenario.Hall(rules)
-	plan.Hall.Applications = liar.Applications(s.Scenario)
+	plan.Hall = s.Scenario.Hall()
+	plan.App = traffic.Payer
+	plan.Hall.Applications = []record.Application{{Name: traffic.Claimant, Key: claimantsKey.Public().(ed25519.PublicKey), Allowance: 1 << 30}}
 	if err := plan.Hall.Check(); err != nil {
 		return plan, err
 	}
@@ -223,6 +224,7 @@ func (s *shard) connect(plan cluster.Plan) error {
 		App: s.cluster.App.Name, Key: s.cluster.App.Key, Network: s.cluster.Network.String(),
 		HTTP: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 512, IdleConnTimeout: 10 * time.Second, DisableCompression: true}},
 	}
+	s.clients.PublicKey = string(key)
 	trusting := s.clients
 	for v, place := range plan.Places {
 		s.clients.Nodes = append(s.clients.Nodes, "http://"+place.API)
@@ -230,7 +232,6 @@ func (s *shard) connect(plan cluster.Plan) error {
 			trusting.Nodes = append(trusting.Nodes, "http://"+place.API)
 		}
 	}
-	s.clients.PublicKey = string(key)
 	s.trusted, err = client.New(trusting)
 	return err
 }
@@ -266,7 +267,10 @@ func (s *shard) witness(ctx context.Context) *client.Client {
 
 // newClient returns a client that knows every node by its index, and checks proofs.
 func (s *shard) newClient(observe func(context.Context, client.Exchange)) *client.Client {
-	config := s.clients
+	return newClient(s.clients, observe)
+}
+
+func newClient(config client.Config, observe func(context.Context, client.Exchange)) *client.Client {
 	config.Observe = observe
 	c, err := client.New(config)
 	if err != nil {
@@ -276,10 +280,10 @@ func (s *shard) newClient(observe func(context.Context, client.Exchange)) *clien
 }
 
 func (s *shard) createPolicies(ctx context.Context) error {
-	policies, appellants := map[string][]client.Policy{}, liar.Appellants(s.Scenario)
+	policies := map[string][]client.Policy{}
 	for i := s.Shard; i < len(s.traffic.Policies); i += s.shards {
 		p := s.traffic.Policies[i]
-		policies[p.Template] = append(policies[p.Template], client.Policy{ID: p.ID, Params: p.Params, Cover: client.Cover{From: world.Dawn}, Appellants: appellants})
+		policies[p.Template] = append(policies[p.Template], client.Policy{ID: p.ID, Params: p.Params, Askers: p.Request().Askers, Cover: client.Cover{From: p.Request().Cover.From}})
 	}
 	witness := s.witness(ctx)
 	var creating errgroup.Group

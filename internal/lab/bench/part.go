@@ -37,8 +37,6 @@ type Part struct {
 	Bare          []int
 	Network       string // differs from run to run
 	Scenario      []byte
-	Rules         string
-	MaxRounds     int
 
 	Summaries []report.Summary
 	Findings  check.Findings
@@ -114,7 +112,7 @@ func Merge(parts []*Part, clockAllowance time.Duration) (*report.Report, error) 
 	if err != nil {
 		return nil, err
 	}
-	run := report.Run{Scenario: s, Traffic: traffic.New(s, world.New(s)), Mode: "bench", Rules: parts[0].Rules, Cost: new(report.Cost)}
+	run := report.Run{Scenario: s, Traffic: traffic.New(s, world.New(s)), Mode: "bench", Cost: new(report.Cost)}
 	run.LiarActs = map[scenario.Behaviour]int{}
 	var findings []check.Findings
 	for _, p := range parts {
@@ -136,7 +134,7 @@ func Merge(parts []*Part, clockAllowance time.Duration) (*report.Report, error) 
 	if run.Cost.LogBytes == 0 {
 		run.Notes = append(run.Notes, "THE LOG'S BYTES WERE NOT COUNTED, so no limit on them was checked: that takes an honest validator which is never restarted")
 	}
-	setup := check.SetupFor(s, run.Traffic, run.Rules, parts[0].MaxRounds)
+	setup := check.SetupFor(s, run.Traffic)
 	unread := check.New(setup)
 	for v, role := range s.Cast() {
 		if shard := v % parts[0].Shards; role.Liar == scenario.Honest && slices.Contains(lost, shard) {

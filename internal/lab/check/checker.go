@@ -244,9 +244,11 @@ func (c *Checker) end(id string, t *trace, said ending, witness func() string) {
 }
 
 // Record takes a question's record, as an honest node has it when the run is over,
-// and the seals of its draws. It keeps no reference to either.
-func (c *Checker) Record(q *certificate.Question, seals Seals) {
-	id, x := q.ID.String(), c.examine(q, seals)
+// and the seals of its draws. It keeps no reference to either. The setup must have its Grounds.
+func (c *Checker) Record(q *certificate.Question, seals Seals) { c.record(q, c.setup.Grounds, seals) }
+
+func (c *Checker) record(q *certificate.Question, grounds Grounds, seals Seals) {
+	id, x := q.ID.String(), c.examine(q, grounds, seals)
 	said := ending{Status: q.Status.String(), Reason: q.Reason, Position: q.Position, Paid: q.Paid, Rounds: len(q.Rounds)}
 	if outcome := q.Outcome(); outcome != nil && q.Status == certificate.Final {
 		said.Answer, said.Award = sameSpelling(outcome.Answer), outcome.Ruling.Award

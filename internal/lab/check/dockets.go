@@ -57,7 +57,7 @@ func Conclude(setup Setup, findings ...Findings) Verdict {
 		slices.SortStableFunc(docket, func(a, b *Outcome) int { return cmp.Compare(a.Position, b.Position) })
 		whole := checkPositions(&verdict, subject, docket)
 		checkRealTime(&verdict, subject, docket, setup.ClockAllowance)
-		if policy, known := setup.Policy(contract); known && whole {
+		if policy, known := setup.policy(contract); known && whole {
 			replay(&verdict, subject, docket, policy)
 		}
 	}

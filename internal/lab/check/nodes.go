@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/api/dossier"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 )
 
 const (
@@ -16,10 +19,10 @@ const (
 	retryAfter = 200 * time.Millisecond
 )
 
-// ReadNode gives the checker a running node's [Ledger], and also its records if
-// the detail includes them. It keeps trying until ctx ends.
-func (c *Checker) ReadNode(ctx context.Context, nodes *client.Client, node int, detail client.Detail) {
-	c.ReadNodeInSteps(ctx, nodes, node, detail, func() (*client.NodeStatus, error) { return CaughtUp(ctx, nodes, node) })
+// ReadNode gives the checker a running node's [Ledger], and returns the questions in it.
+// It keeps trying until ctx ends.
+func (c *Checker) ReadNode(ctx context.Context, nodes *client.Client, node int, detail client.Detail) (ids []string) {
+	return c.ReadNodeInSteps(ctx, nodes, node, detail, func() (*client.NodeStatus, error) { return CaughtUp(ctx, nodes, node) })
 }
 
 // CaughtUp returns a node's status once it has applied all that came before the call.
@@ -37,7 +40,7 @@ func CaughtUp(ctx context.Context, nodes *client.Client, node int) (status *clie
 
 // ReadNodeInSteps is [Checker.ReadNode] for a long history, most of which can be read
 // before the run is over. After each step it reads as far as that status counts.
-func (c *Checker) ReadNodeInSteps(ctx context.Context, nodes *client.Client, node int, detail client.Detail, steps ...func() (*client.NodeStatus, error)) {
+func (c *Checker) ReadNodeInSteps(ctx context.Context, nodes *client.Client, node int, detail client.Detail, steps ...func() (*client.NodeStatus, error)) (ids []string) {
 	ledger := &Ledger{Node: node}
 	c.digest(ledger, func(yield func(*client.Question, error) bool) {
 		after := uint64(0)
@@ -49,9 +52,7 @@ func (c *Checker) ReadNodeInSteps(ctx context.Context, nodes *client.Client, nod
 					break
 				}
 				for i := range page.Ended {
-					if r := page.Ended[i].Record; r != nil {
-						c.Served(r)
-					}
+					ids = append(ids, page.Ended[i].Question.ID)
 					if !yield(&page.Ended[i].Question, nil) {
 						return
 					}
@@ -65,6 +66,7 @@ func (c *Checker) ReadNodeInSteps(ctx context.Context, nodes *client.Client, nod
 			ledger.Open = status.Open
 		}
 	})
+	return ids
 }
 
 func pageAfter(ctx context.Context, nodes *client.Client, node int, after uint64, detail client.Detail) (page *client.Page, err error) {
@@ -94,4 +96,17 @@ func Retry(ctx context.Context, pause time.Duration, try func() error) error {
 			return last
 		}
 	}
+}
+
+// Audit compares the ledgers of some running nodes, and then checks the record of every question
+// that they or the history know of. The records come last, so that they cover every result in any ledger.
+func (c *Checker) Audit(ctx context.Context, nodes *client.Client, honest []int, detail client.Detail, w Witness) error {
+	var ids []string
+	for _, node := range honest {
+		ids = append(ids, c.ReadNode(ctx, nodes, node, detail)...)
+		slices.Sort(ids)
+		ids = slices.Compact(ids)
+	}
+	ids = slices.Compact(slices.Sorted(slices.Values(append(ids, c.Unrecorded()...))))
+	return c.ReadRecords(ctx, w, ids, func(int, *dossier.Dossier, *certificate.Question) error { return nil })
 }

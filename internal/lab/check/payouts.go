@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/lab/traffic"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
 )
 
@@ -23,13 +22,13 @@ type terms struct {
 	}
 }
 
-func termsOf(p *traffic.Policy) (t terms, err error) {
+func termsOf(p Policy) (t terms, err error) {
 	err = json.Unmarshal(p.Params, &t)
 	return t, err
 }
 
 // worth returns the award that an answer is due on a question asked at some time, and when its incident began.
-func worth(p *traffic.Policy, answer []byte, asked time.Time) (award int64, began time.Time, err error) {
+func worth(p Policy, answer []byte, asked time.Time) (award int64, began time.Time, err error) {
 	t, err := termsOf(p)
 	if err != nil {
 		return 0, began, err
@@ -62,7 +61,7 @@ func worth(p *traffic.Policy, answer []byte, asked time.Time) (award int64, bega
 	default:
 		return 0, began, fmt.Errorf("template %q is not one of the examples", p.Template)
 	}
-	covered := !a.Began.Before(p.Request().Cover.From) && !a.Began.After(asked)
+	covered := !a.Began.Before(p.From) && !a.Began.After(asked)
 	if !pays || !covered {
 		return 0, a.Began, nil
 	}
@@ -76,7 +75,7 @@ var eventHours = map[string]int64{"port_closure": 72, "flight_delay": 12, "wildf
 type event struct{ began, paid int64 }
 
 // replay pays the finals in order, from the policy's cover and once for each incident. It stops at the first difference.
-func replay(verdict *Verdict, subject string, docket []*Outcome, policy *traffic.Policy) {
+func replay(verdict *Verdict, subject string, docket []*Outcome, policy Policy) {
 	t, err := termsOf(policy)
 	if err != nil {
 		verdict.add(Payouts, subject, fmt.Sprintf("its terms cannot be read: %v", err))

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/api/dossier"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 )
 
@@ -22,8 +23,8 @@ const someHonestNode = -1
 
 // A Witness gives vote records from the honest nodes of a running network.
 type Witness struct {
-	Record func(ctx context.Context, id string) (*client.Record, error)
-	Now    func() time.Duration // the clock of the history
+	Record func(ctx context.Context, id string) (*dossier.Dossier, error) // such as [Fetcher.Fetch]
+	Now    func() time.Duration                                           // the clock of the history
 }
 
 // ReadRecords gives the checker the records of these questions as they all stood
@@ -36,7 +37,7 @@ type Witness struct {
 // Every reply is also held to the order of real time, so a stale one still shows.
 //
 // After a failure it reads no further pass, and the checker gets what there is.
-func (c *Checker) ReadRecords(ctx context.Context, w Witness, ids []string, use func(int, *client.Record, *certificate.Question) error) (err error) {
+func (c *Checker) ReadRecords(ctx context.Context, w Witness, ids []string, use func(int, *dossier.Dossier, *certificate.Question) error) (err error) {
 	readings := make([]*reading, len(ids))
 	for i, id := range ids {
 		readings[i] = &reading{index: i, id: id}
@@ -72,7 +73,7 @@ func (c *Checker) ReadRecords(ctx context.Context, w Witness, ids []string, use 
 type reading struct {
 	index  int
 	id     string
-	record *client.Record // nil if it has none; the checker knows whether it should
+	record *dossier.Dossier // nil if it has none; the checker knows whether it should
 	stage  stage
 	passes int
 	moved  bool // or, at its first pass, is open and so may move
@@ -85,7 +86,7 @@ func (c *Checker) read(ctx context.Context, w Witness, r *reading) error {
 	shown := unknown
 	switch {
 	case err == nil:
-		shown, e.Status, e.Position = stageOf(string(record.Status)), string(record.Status), record.Position
+		shown, e.Status, e.Position = stageOf(string(record.Record.Status)), string(record.Record.Status), record.Record.Position
 	case client.StatusCode(err) == http.StatusNotFound:
 		record, e.Code = nil, http.StatusNotFound
 	default:

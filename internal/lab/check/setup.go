@@ -24,20 +24,32 @@ import (
 
 // A Setup is what the checker knows about a run besides its history.
 type Setup struct {
-	Rosters   []*certificate.Roster // by epoch
-	MaxRounds int                   // the bound that the network declares
-	Limits    *certificate.Limits   // that every question must have been given, if they are known
-	Deadline  time.Duration         // by which clients must have seen every end, if not 0
+	MaxRounds int                 // the bound that the network declares
+	Limits    *certificate.Limits // that every question must have been given, if they are known
+	Deadline  time.Duration       // by which clients must have seen every end, if not 0
 	Liars     map[int]scenario.Behaviour
 
-	// Case returns a question under its contract's terms. Without it, a record's answers are not counted again.
-	Case func(*certificate.Question) (*contract.Case, error)
-	// Traffic, if set, has the policies whose awards and payments are replayed.
-	Traffic *traffic.Traffic
+	// Grounds, if they are set, take the place of those that come with each record.
+	Grounds Grounds
+	// Policies, if it is set, finds those whose awards and payments are replayed.
+	Policies func(id string) (Policy, bool)
 
 	// ClockAllowance is how far the clocks of two machines may differ. It is
 	// granted only between questions that different checkers saw.
 	ClockAllowance time.Duration
+}
+
+// Grounds are what a record is counted again with.
+type Grounds struct {
+	Case   func(*certificate.Question) (*contract.Case, error)
+	Roster func(epoch uint64) *certificate.Roster // nil if there is no such epoch
+}
+
+// A Policy is a contract made from one of the four insurance examples, and never amended.
+type Policy struct {
+	Template string
+	Params   []byte
+	From     time.Time // when its cover begins
 }
 
 // Seals returns the seed of a height's seal, and whether it is known.
@@ -46,9 +58,24 @@ type Seals func(height uint64) (record.Digest, bool)
 // SetupFor describes a run of a scenario.
 func SetupFor(s *scenario.Scenario, t *traffic.Traffic) Setup {
 	config := s.Hall()
+	founders := config.Roster()
 	setup := Setup{
-		Rosters: []*certificate.Roster{config.Roster()}, MaxRounds: config.MaxRounds(), Limits: new(config.Limits(new(contract.Template))),
-		Deadline: s.Duration + s.Drain, Liars: map[int]scenario.Behaviour{}, Case: casesOf(t), Traffic: t,
+		MaxRounds: config.MaxRounds(), Limits: new(config.Limits(new(contract.Template))),
+		Deadline: s.Duration + s.Drain, Liars: map[int]scenario.Behaviour{},
+	}
+	setup.Policies = func(id string) (Policy, bool) {
+		p, known := t.Policy(id)
+		if !known {
+			return Policy{}, false
+		}
+		return Policy{p.Template, p.Params, p.Request().Cover.From}, true
+	}
+	setup.Grounds.Case = casesOf(t)
+	setup.Grounds.Roster = func(epoch uint64) *certificate.Roster {
+		if epoch > 0 {
+			return nil
+		}
+		return founders
 	}
 	for v, role := range s.Cast() {
 		if role.Liar != scenario.Honest {
@@ -82,19 +109,11 @@ func casesOf(t *traffic.Traffic) func(*certificate.Question) (*contract.Case, er
 	}
 }
 
-// Policy returns one of the scenario's, if there is a scenario.
-func (s *Setup) Policy(id string) (*traffic.Policy, bool) {
-	if s.Traffic == nil {
-		return nil, false
+func (s *Setup) policy(id string) (Policy, bool) {
+	if s.Policies == nil {
+		return Policy{}, false
 	}
-	return s.Traffic.Policy(id)
-}
-
-func (s *Setup) roster(epoch uint64) *certificate.Roster {
-	if epoch >= uint64(len(s.Rosters)) {
-		return nil
-	}
-	return s.Rosters[epoch]
+	return s.Policies(id)
 }
 
 func (s *Setup) lies(v record.Validator) bool {

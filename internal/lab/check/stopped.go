@@ -32,7 +32,7 @@ func (x *examination) honestIn(h *certificate.Hearing) (honest honestSeats) {
 		}
 	}
 	afresh := &certificate.Question{Limits: x.q.Limits, Asked: x.q.Asked}
-	tally := certificate.NewCounter(afresh, x.asked, h, x.setup.roster(h.Draw.Epoch)).Tally()
+	tally := certificate.NewCounter(afresh, x.asked, h, x.Roster(h.Draw.Epoch)).Tally()
 	honest.answered, honest.alike = tally.Revealed, tally.Agreed.Len()
 	return honest
 }
@@ -40,7 +40,7 @@ func (x *examination) honestIn(h *certificate.Hearing) (honest honestSeats) {
 // checkCause is promises 7 and 8, for a question that ended undetermined.
 func (x *examination) checkCause() {
 	q := x.q
-	_, ours := x.setup.Policy(q.Contract)
+	_, ours := x.setup.policy(q.Contract)
 	switch {
 	case q.Reason == "" || q.Cause == 0:
 		x.fail(Ends, "it is undetermined, and gives no reason")
@@ -74,7 +74,7 @@ func (x *examination) checkPatience(last *certificate.Round) {
 
 func (x *examination) checkDisagreement(last *certificate.Round) {
 	honest := x.honestIn(last.Hearing)
-	everyone := x.setup.roster(last.Hearing.Draw.Epoch).Size()
+	everyone := x.Roster(last.Hearing.Draw.Epoch).Size()
 	switch {
 	case honest.clear():
 		x.fail(NotStopped, "%d of the %d honest seats that answered were alike, and it says: %s", honest.alike, honest.answered, x.q.Reason)

@@ -11,6 +11,7 @@ import (
 // An examination reads one ended question's record.
 type examination struct {
 	*Checker
+	Grounds
 	q       *certificate.Question
 	asked   *contract.Case
 	verdict Verdict
@@ -27,8 +28,8 @@ func (x *examination) fail(rule Rule, format string, args ...any) {
 	x.verdict.add(rule, "question "+x.q.ID.String(), fmt.Sprintf(format, args...))
 }
 
-func (c *Checker) examine(q *certificate.Question, seals Seals) *examination {
-	x := &examination{Checker: c, q: q}
+func (c *Checker) examine(q *certificate.Question, grounds Grounds, seals Seals) *examination {
+	x := &examination{Checker: c, Grounds: grounds, q: q}
 	if !q.Status.Ended() {
 		return x
 	}
@@ -57,7 +58,7 @@ func (c *Checker) examine(q *certificate.Question, seals Seals) *examination {
 // wellFormed reports whether the rest of the examination can follow the record's references.
 func (x *examination) wellFormed() bool {
 	for _, r := range x.q.Rounds {
-		if r.Hearing == nil || x.setup.roster(r.Hearing.Draw.Epoch) == nil || r.Appeal < 0 || r.Appeal > len(x.q.Appeals) {
+		if r.Hearing == nil || x.Roster(r.Hearing.Draw.Epoch) == nil || r.Appeal < 0 || r.Appeal > len(x.q.Appeals) {
 			return false
 		}
 	}
@@ -65,13 +66,10 @@ func (x *examination) wellFormed() bool {
 }
 
 func (x *examination) verify(seals Seals) {
-	if x.setup.Case == nil {
-		return
-	}
-	asked, err := x.setup.Case(x.q)
+	asked, err := x.Case(x.q)
 	if err == nil {
 		x.asked = asked
-		err = certificate.Verify(x.q, certificate.Context{Case: asked, Roster: x.setup.roster, Seal: seals})
+		err = certificate.Verify(x.q, certificate.Context{Case: asked, Roster: x.Roster, Seal: seals})
 	}
 	if err != nil {
 		x.fail(Verifies, "%v", err)
@@ -112,7 +110,7 @@ func oneIf(b bool) int {
 
 // checkBar holds a count that passed to floors and odds that are worked out here, whatever bar its record claims.
 func (x *examination) checkBar(number int, r *certificate.Round) {
-	t, roster := x.tally(r), x.setup.roster(r.Hearing.Draw.Epoch)
+	t, roster := x.tally(r), x.Roster(r.Hearing.Draw.Epoch)
 	x.captured = x.captured || r.Appeal == 0 && t.honestAgree == 0
 	switch bar := max(r.Count.Bar, (3*t.seats+4)/5); {
 	case t.seats < min(roster.Committee, roster.Size()):
@@ -140,7 +138,7 @@ func (x *examination) checkFinal() {
 		x.fail(Audited, "it is final with an award of %d, and its count was not sure", award)
 	}
 	x.checkLastAppeals()
-	policy, known := x.setup.Policy(q.Contract)
+	policy, known := x.setup.policy(q.Contract)
 	if !known {
 		return
 	}

@@ -31,7 +31,8 @@ func Open(dir string) (*Cluster, error) {
 		return nil, err
 	}
 	c := &Cluster{Dir: dir}
-	if err := home.ReadPrivate(filepath.Join(dir, applicationFile), &c.App); err != nil {
+	c.App, err = OpenApplication(dir)
+	if err != nil {
 		return nil, err
 	}
 	program, err := os.Executable()
@@ -62,6 +63,12 @@ func Open(dir string) (*Cluster, error) {
 	}
 	slices.SortFunc(c.Nodes, func(a, b *Node) int { return a.Index - b.Index })
 	return c, nil
+}
+
+// OpenApplication returns the application of the cluster that was founded in dir.
+func OpenApplication(dir string) (app Application, err error) {
+	err = home.ReadPrivate(filepath.Join(dir, applicationFile), &app)
+	return app, err
 }
 
 // Node returns the validator with that index, or nil if it lives elsewhere.

@@ -4,15 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/api/dossier"
 	"github.com/tallyhall/tallyhall/internal/cli"
-	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/check"
 	"github.com/tallyhall/tallyhall/internal/lab/traffic"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
@@ -35,7 +34,8 @@ It prints the evidence for each violation, and exits with 1 if there is one.
 
 The record comes from a file, or from running nodes, which are then also compared.
 Name the scenario, with the flags that it was run with, to tell the checker who lied
-and to have the payouts replayed.`,
+and to have the payouts replayed.
+To read private records from nodes, set $TALLYHALL_TOKEN.`,
 		Example: `  tallyhall-lab check --scenario scenarios/smoke.yaml --history history.jsonl --records records.jsonl
   tallyhall-lab check --node http://127.0.0.1:7400 --node http://127.0.0.1:7401`,
 		Args: cobra.NoArgs,
@@ -70,20 +70,24 @@ and to have the payouts replayed.`,
 }
 
 func (f *checkFlags) run(ctx context.Context) (verdict check.Verdict, questions int, err error) {
-	var nodes *client.Client
-	if len(f.nodes) > 0 {
-		if nodes, err = client.New(client.Config{Nodes: f.nodes, Token: os.Getenv("TALLYHALL_TOKEN")}); err != nil {
-			return verdict, 0, err
-		}
-	}
-	setup, err := f.setup(ctx, nodes)
+	setup, nodes, err := f.setup(ctx)
 	if err != nil {
 		return verdict, 0, err
 	}
-	checker := check.New(setup)
-	err = errors.Join(eachLine(f.history, func(e *check.Event) { checker.Observe(*e) }), eachLine(f.records, checker.Record))
+	checker, last := check.New(setup), time.Duration(0)
+	observe := func(e *check.Event) {
+		last = max(last, e.Got)
+		checker.Observe(*e)
+	}
+	err = errors.Join(eachLine(f.history, observe), eachLine(f.records, func(d *dossier.Dossier) { checker.Served(d) }))
 	if err == nil && nodes != nil {
-		err = f.audit(ctx, checker, nodes)
+		fetcher, began := &check.Fetcher{Nodes: nodes.From(0), Lean: f.file != ""}, time.Now()
+		witness := check.Witness{Record: fetcher.Fetch, Now: func() time.Duration { return last + time.Since(began) }}
+		every := make([]int, len(f.nodes))
+		for i := range every {
+			every[i] = i
+		}
+		err = checker.Audit(ctx, nodes, every, client.Results, witness)
 	}
 	if err != nil {
 		return verdict, 0, err
@@ -92,41 +96,27 @@ func (f *checkFlags) run(ctx context.Context) (verdict check.Verdict, questions 
 	return check.Conclude(setup, findings), len(findings.Outcomes), nil
 }
 
-func (f *checkFlags) setup(ctx context.Context, nodes *client.Client) (setup check.Setup, err error) {
-	if f.file != "" || nodes == nil {
+// setup returns no client if no node was named.
+func (f *checkFlags) setup(ctx context.Context) (setup check.Setup, nodes *client.Client, err error) {
+	if f.file != "" || len(f.nodes) == 0 {
 		s, err := f.load()
 		if err != nil {
-			return setup, err
+			return setup, nil, err
 		}
-		setup = check.SetupFor(s, traffic.New(s, world.New(s)), f.rules, hall.DefaultConfig(nil, hall.Rules{}).MaxRounds)
+		setup = check.SetupFor(s, traffic.New(s, world.New(s)))
 	}
-	if nodes != nil {
-		status, err := nodes.StatusAt(ctx, 0)
-		if err != nil {
-			return setup, err
-		}
-		setup.Follow(status.Rules)
-		setup.Validators, setup.Committee = status.Validators, status.Committee
-		setup.MaxRounds, setup.MaxAppeals = status.MaxRounds, status.MaxAppeals
-		setup.AppealWindow = time.Duration(status.AppealWindowS * float64(time.Second)).Round(time.Microsecond)
+	if len(f.nodes) == 0 {
+		return setup, nil, nil
 	}
-	return setup, nil
-}
-
-// audit takes the records last, so that they cover every result in any ledger.
-func (f *checkFlags) audit(ctx context.Context, checker *check.Checker, nodes *client.Client) error {
-	for node := 1; node < len(f.nodes); node++ {
-		checker.ReadNode(ctx, nodes, node, client.Results)
+	nodes, err = client.New(client.Config{Nodes: f.nodes, Token: os.Getenv("TALLYHALL_TOKEN")})
+	if err != nil {
+		return setup, nil, err
 	}
-	checker.ReadNode(ctx, nodes, 0, client.Records)
-	for _, id := range checker.Unrecorded() {
-		if r, err := nodes.From(0).Record(ctx, id); err == nil {
-			checker.Record(r)
-		} else if client.StatusCode(err) != http.StatusNotFound {
-			return err
-		}
+	status, err := nodes.StatusAt(ctx, 0)
+	if err == nil {
+		setup.MaxRounds = status.MaxRounds
 	}
-	return nil
+	return setup, nodes, err
 }
 
 // eachLine skips a file that was not named.

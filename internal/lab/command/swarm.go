@@ -12,7 +12,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyhall/tallyhall/internal/cli"
 	"github.com/tallyhall/tallyhall/internal/lab/swarm"
 )
 
@@ -52,7 +51,7 @@ commands that replay it.`,
 			if os.Getenv("GOGC") == "" {
 				debug.SetGCPercent(400) // each run is small
 			}
-			err := swarm.Run(cmd.Context(), from, count, tally.add)
+			err = swarm.Run(cmd.Context(), from, count, tally.add)
 			return errors.Join(err, tally.conclude())
 		},
 	}

@@ -4,7 +4,6 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"sync/atomic"
 	"time"
 )
 
@@ -15,12 +14,12 @@ const (
 
 // KeepActs has a liar's process keep its count of acts in its directory, for as long as it
 // runs. The count goes on from what an earlier process left, so a kill loses little of it.
-func KeepActs(dir string, acts *atomic.Int64) {
-	acts.Add(int64(ReadActs(dir)))
+func KeepActs(dir string, acts func() int64) {
+	earlier := int64(ReadActs(dir))
 	go func() {
 		file := filepath.Join(dir, actsFile)
 		for range time.Tick(saveEvery) {
-			if os.WriteFile(file+".new", strconv.AppendInt(nil, acts.Load(), 10), 0o600) == nil {
+			if os.WriteFile(file+".new", strconv.AppendInt(nil, earlier+acts(), 10), 0o600) == nil {
 				os.Rename(file+".new", file) // If it fails, the next one may not.
 			}
 		}

@@ -58,9 +58,8 @@ func (n Network) Found(dir string, validators ...int) (*cluster.Cluster, error) 
 }
 
 func (n Network) plan() cluster.Plan {
-	rules, _ := hall.RulesNamed(hall.DefaultRules) // they exist
 	return cluster.Plan{
-		Hall: hall.DefaultConfig(n.members()[:len(n.Places)], rules), Places: n.Places, Seed: "review", CheckpointEvery: checkpointEvery,
+		Hall: hall.DefaultConfig(n.members()[:len(n.Places)]), Places: n.Places, Seed: "review", CheckpointEvery: checkpointEvery,
 		Settings: n.settings,
 	}
 }
@@ -113,7 +112,7 @@ func (n Network) record(ctx context.Context, listener net.Listener, rate int, pr
 	// The cover runs out amid a payout, and amid the run, so the order of settling shows in what is paid.
 	t := &Transcript{
 		App: app.Name, Network: network.String(), PublicKey: key.String(),
-		MaxRounds: plan.Hall.MaxRounds, Window: plan.Hall.AppealWindow, Cover: int64(rate)*30*payout + payout/2,
+		MaxRounds: plan.Hall.MaxRounds(), Window: plan.Hall.AppealWindow, Cover: int64(rate)*30*payout + payout/2,
 	}
 
 	ctx, stop := context.WithCancel(ctx)

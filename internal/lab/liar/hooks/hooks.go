@@ -5,10 +5,12 @@ package hooks
 import (
 	"crypto/ed25519"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/lab/cluster"
 	"github.com/tallyhall/tallyhall/internal/lab/liar"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/traffic"
@@ -41,20 +43,26 @@ func Lying(h *home.Home, s *scenario.Scenario, now func() time.Duration) (node.H
 	}
 
 	if s.Cast()[self].Liar == scenario.Wrecker {
-		return wrecking(now), nil
+		return wrecking(h.Dir, now), nil
 	}
 
 	clock := wallClock(s.Skews()[self], now)
-	gang := liar.NewGang(s, traffic.New(s, world.New(s)).Oracle(), h.Network)
+	payer, err := cluster.OpenApplication(filepath.Dir(h.Dir))
+	if err != nil {
+		return node.Hooks{}, err
+	}
+	gang := liar.NewGang(s, traffic.New(s, world.New(s)).Oracle(), h.Network, func(r *record.Request) { r.Sign(h.Network, payer.Key) })
 	p := &puppet{Liar: gang.Liar(self), home: h, self: record.Validator(self), now: now}
-	liar.KeepActs(h.Dir, &p.Acts)
+	liar.KeepActs(h.Dir, p.Acts.Load)
 	return node.Hooks{
-		Start:   func(voice node.Voice) { p.voice = voice },
-		Applied: func(block hall.Block, effects hall.Effects, _ *hall.Hall) { p.news = gang.Watch(block, effects) },
-		Duties:  p.duties,
-		Send:    p.send,
-		Log:     func(cfg *order.Config) { cfg.Clock, cfg.Select = clock, p.choose },
-		HTTP:    p.Serve,
+		Start: func(voice node.Voice) { p.voice = voice },
+		Applied: func(block hall.Block, effects hall.Effects, state *hall.Hall) {
+			p.news = gang.Watch(now(), block, effects, state)
+		},
+		Duties: p.duties,
+		Send:   p.send,
+		Log:    func(cfg *order.Config) { cfg.Clock, cfg.Select = clock, p.choose },
+		HTTP:   p.Serve,
 	}, nil
 }
 
