@@ -48,12 +48,11 @@ func (j *Judge) nth(q *query, n int) *Call {
 }
 
 // bestOfThree returns the call that another bears out, or else the first, or
-// nil until it can tell. Unless it is in a hurry, it makes the third call only
-// if two do not suffice.
+// nil until it can tell. It makes the third call only if two do not suffice.
 //
 // The best of three stands, never the most agreeable. To turn a true reading
 // into a false one takes two slips alike, so a liar gains next to nothing.
-func (j *Judge) bestOfThree(t *task, q *query, hurry bool) *Call {
+func (j *Judge) bestOfThree(t *task, q *query) *Call {
 	for a := range q.calls {
 		for b := range a {
 			if t.sayAlike(j.nth(q, b), j.nth(q, a)) {
@@ -63,7 +62,7 @@ func (j *Judge) bestOfThree(t *task, q *query, hurry bool) *Call {
 	}
 	best := q.calls[0]
 	for n, c := range q.calls {
-		if !c.over() && (n < 2 || hurry || best != nil) {
+		if !c.over() && (n < 2 || best != nil) {
 			j.calls.await(t, c)
 			best = nil
 		}

@@ -205,7 +205,7 @@ func (j *Judge) read(t *task, s *site, p *page) voice {
 	j.calls.await(t, c)
 	// With a quorum of one, no other site could show up a slip.
 	if c.phase != failed && (t.look >= thrice || t.brief.Quorum == 1) {
-		c = j.bestOfThree(t, p.reading, t.look == thrice)
+		c = j.bestOfThree(t, p.reading)
 	}
 	switch {
 	case c == nil || !c.over():

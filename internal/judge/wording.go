@@ -75,7 +75,7 @@ func (j *Judge) compare(t *task, offered contract.Answer, report voice) voice {
 		c := j.nth(q, 0)
 		j.calls.await(t, c)
 		if c.phase == done && !c.reply.Yes {
-			c = j.bestOfThree(t, q, true)
+			c = j.bestOfThree(t, q)
 		}
 		switch {
 		case c == nil || !c.over():
