@@ -17,13 +17,12 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
-	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/dev"
 )
 
 func TestApplications(t *testing.T) {
 	sideBySide(t)
-	together(t, start(t, hall.DefaultRules), map[string]func(lab){
+	together(t, start(t), map[string]func(lab){
 		"Brightwater books each payout once, however it is killed": brightwaterIsKilled,
 		"Brightwater's own samples":                                brightwaterSamples,
 		"a webhook and a stream outlast their node":                nodeIsKilledUnderItsReaders,

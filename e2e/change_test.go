@@ -10,7 +10,6 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/founding"
-	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/cluster"
 	"github.com/tallyhall/tallyhall/internal/lab/world/server"
 	"github.com/tallyhall/tallyhall/internal/node/home"
@@ -22,7 +21,7 @@ func TestOperatorsRecoverFromMishaps(t *testing.T) {
 	sideBySide(t)
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	d := start(t, hall.DefaultRules)
+	d := start(t)
 	c, f := d.Cluster, founders{lab: lab{t, d, ctx}, root: d.Cluster.Dir}
 	robbed, absent, restored, moved := c.Node(0), c.Node(1), c.Node(2), c.Node(3)
 	defer robbed.Stop()

@@ -7,13 +7,11 @@ import (
 	"testing"
 
 	"github.com/rogpeppe/go-internal/testscript"
-
-	"github.com/tallyhall/tallyhall/internal/hall"
 )
 
 func TestCommands(t *testing.T) {
 	sideBySide(t)
-	d := start(t, hall.DefaultRules)
+	d := start(t)
 	testscript.Run(t, testscript.Params{
 		Dir: "testdata",
 		Setup: func(env *testscript.Env) error {

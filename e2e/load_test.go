@@ -8,13 +8,12 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
-	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/cluster"
 )
 
 func TestPolicies(t *testing.T) {
 	sideBySide(t)
-	together(t, start(t, hall.DefaultRules), map[string]func(lab){"40,000": func(l lab) {
+	together(t, start(t), map[string]func(lab){"40,000": func(l lab) {
 		policies := make([]client.Policy, 40_000)
 		for i := range policies {
 			policies[i] = l.policy(fmt.Sprint("policy-", i), "kessa", fmt.Sprintf(`"threshold_hours":%d`, i%40))
@@ -31,11 +30,7 @@ func TestPolicies(t *testing.T) {
 
 func TestKill(t *testing.T) {
 	sideBySide(t)
-	for _, rules := range []string{"plain", "ladder"} {
-		t.Run(rules, func(t *testing.T) {
-			together(t, start(t, rules), map[string]func(lab){"under load": nothingAcknowledgedIsLost})
-		})
-	}
+	together(t, start(t), map[string]func(lab){"under load": nothingAcknowledgedIsLost})
 }
 
 // While claims pour in, two validators are killed and restarted, and then all seven at once.

@@ -59,9 +59,9 @@ func sideBySide(t *testing.T) {
 	}
 }
 
-func start(t *testing.T, rules string) *dev.Dev {
+func start(t *testing.T) *dev.Dev {
 	d, err := dev.Start(t.Context(), dev.Options{
-		Dir: t.TempDir(), Rules: rules, Program: program, AppealWindow: 8 * time.Second, CheckpointEvery: 5 * time.Second,
+		Dir: t.TempDir(), Program: program, AppealWindow: 8 * time.Second, CheckpointEvery: 5 * time.Second,
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -183,8 +183,9 @@ func (f founders) expectValidators(want string) {
 	f.check(err)
 	var names []string
 	for _, v := range validators {
-		if names = append(names, v.Name); len(v.Misconduct) > 0 {
-			f.Errorf("%s is convicted of %s", v.Name, v.Misconduct[0].Kind)
+		names = append(names, v.Name)
+		if v.FalseShares > 0 {
+			f.Errorf("%s is convicted of a false share", v.Name)
 		}
 	}
 	if got := strings.Join(names, " "); got != want {

@@ -26,6 +26,11 @@ export class RefusedError extends Error {
   constructor(readonly problem: Problem) {
     super(`${problem.status} ${problem.title}: ${problem.detail ?? ""}`);
   }
+
+  /** Stable, unlike the message: act on this. */
+  get code(): string {
+    return this.problem.code;
+  }
 }
 
 /** The question has ended, and will never have an answer. */

@@ -1,7 +1,8 @@
-export { Tallyhall, type Config, type RowResult } from "./client.js";
+export { Tallyhall, type RowResult } from "./client.js";
+export type { Config } from "./session.js";
 export { BadProofError, ForkError, GaveUpError, RefusedError, UndeterminedError } from "./errors.js";
 export type { components, operations, paths } from "./openapi.js";
-export { generateKey, questionId } from "./signing.js";
-export type { StreamOptions } from "./stream.js";
+export { generateHolder, generateKey, questionId, templateDigest, termsDigest } from "./signing.js";
+export type { EventOptions, StreamOptions } from "./stream.js";
 export type * from "./types.js";
 export { Verifier } from "./verifier.js";

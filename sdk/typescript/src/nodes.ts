@@ -13,7 +13,8 @@ const grudge = 60_000; // how long a node that was shown wrong is asked last
 export interface Call<Reply, T> {
   path: string;
   method?: string;
-  headers?: Record<string, string>;
+  /** A function is called for each attempt, since a signed call is good only for a while. */
+  headers?: Record<string, string> | (() => Record<string, string> | undefined);
   body?: string;
   /** How long an honest node may wait on purpose. */
   hold?: number;
@@ -100,7 +101,7 @@ export class Nodes {
     try {
       const response = await this.fetch(node + path, {
         method,
-        headers,
+        headers: typeof headers === "function" ? headers() : headers,
         body,
         redirect: "error",
         signal: attempt.signal,
@@ -195,7 +196,7 @@ export async function* pieces(response: Response): AsyncGenerator<string> {
   for (let piece = await reader?.read(); piece && !piece.done; piece = await reader?.read()) yield piece.value;
 }
 
-async function readBounded(response: Response): Promise<string> {
+export async function readBounded(response: Response): Promise<string> {
   let text = "";
   for await (const piece of pieces(response)) {
     if ((text += piece).length > maxReply) throw new Error("the reply is too long");
@@ -203,10 +204,10 @@ async function readBounded(response: Response): Promise<string> {
   return text;
 }
 
-function problemIn(text: string, { status, statusText }: Response): Problem {
+export function problemIn(text: string, { status, statusText }: Response): Problem {
   try {
-    return { title: statusText, ...JSON.parse(text), status };
+    return { title: statusText, code: "", ...JSON.parse(text), status };
   } catch {
-    return { title: statusText, status }; // A proxy may answer in HTML.
+    return { title: statusText, code: "", status }; // A proxy may answer in HTML.
   }
 }

@@ -4,7 +4,27 @@
  */
 
 export interface paths {
-    "/v1/applications": {
+    "/v1/account": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /**
+         * Read whose credentials these are, and what they may do
+         * @description Use it to check a token, as a page that signs people in would.
+         */
+        get: operations["get-account"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/account/keepers": {
         parameters: {
             query?: never;
             header?: never;
@@ -13,7 +33,34 @@ export interface paths {
         };
         get?: never;
         put?: never;
-        /** Enrol an application */
+        /**
+         * Name the validators that keep your claimants' statements
+         * @description By default, three validators that follow from the application's name keep its statements. If one is down, the next by number stands in. Texts that are kept already stay where they are.
+         */
+        post: operations["set-keepers"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/applications": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /**
+         * List applications by name
+         * @description An admin sees them all, and any other application only itself.
+         */
+        get: operations["list-applications"];
+        put?: never;
+        /**
+         * Enrol an application
+         * @description Only an admin may. An admin cannot read the contracts of those that it enrols.
+         */
         post: operations["enrol"];
         delete?: never;
         options?: never;
@@ -28,10 +75,16 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        /** List contracts by id */
+        /**
+         * List contracts by id
+         * @description Lists the contracts that you may read.
+         */
         get: operations["list-contracts"];
         put?: never;
-        /** Create a contract */
+        /**
+         * Create a contract
+         * @description Replies once the contract is on the log. Creating the same one again changes nothing. To sign, use the form that takes many.
+         */
         post: operations["create-contract"];
         delete?: never;
         options?: never;
@@ -46,8 +99,71 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        /** Read a contract and its state */
+        /**
+         * Read a contract and its state
+         * @description Shows its terms, and the state that its final outcomes have left.
+         */
         get: operations["get-contract"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/contracts/{id}/amendments": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /**
+         * Amend a policy, from now on
+         * @description An incident is judged by the terms in force when it began, so an amendment affects nothing that has begun, and one dated in the past is refused. The parties cannot change, and nor can a parameter that says what is asked or where. What has been paid stays paid.
+         */
+        post: operations["amend"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/contracts/{id}/cancellations": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /**
+         * Cancel a policy, from now on
+         * @description Ends the cover. Claims can still be made on incidents that began before.
+         */
+        post: operations["cancel"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/contracts/{id}/history": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /**
+         * Read every revision of a policy
+         * @description The `terms` of a result is that of the revision that it was judged by.
+         */
+        get: operations["get-policy-history"];
         put?: never;
         post?: never;
         delete?: never;
@@ -63,12 +179,84 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        /** List a contract's questions by position */
+        /**
+         * List a contract's questions by position
+         * @description Lists by position, open ones included; then the pending; then those that ended without a position.
+         */
         get: operations["list-claims"];
         put?: never;
-        /** Ask a question */
+        /**
+         * Ask a question
+         * @description Replies once the question is on the log, with a receipt that proves it. The same key and body name the same question at every node, for good. The same key with another body gets 409.
+         *
+         *     A `statement` stays off the log: the reply waits until the validators that the contract's owner names have it on their disks.
+         */
         post: operations["ask"];
         delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/contracts/{id}/renewals": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /**
+         * Renew a policy
+         * @description Adds a period of cover after the last, with a fresh state. A policy that has expired or was cancelled can be renewed, and the gap stays uncovered.
+         */
+        post: operations["renew"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/contracts/{id}/sweeps": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /**
+         * Ask every policy that shares this one's subject
+         * @description Asks one question on each of your policies with this one's template and subject, some hundreds in each block. They share hearings, and each has its own result. Each question's key is the sweep's, a slash, and the policy's id.
+         */
+        post: operations["start-sweep"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/contracts/{id}/watch": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /**
+         * Have the network check a policy, and claim by itself
+         * @description The template must pay an incident once. A schedule that would take your watches past 100 checks a second is refused.
+         */
+        post: operations["watch"];
+        /**
+         * Stop checking a policy
+         * @description Claims that the watch has opened go on. To sign it, the body of the request is `null`.
+         */
+        delete: operations["unwatch"];
         options?: never;
         head?: never;
         patch?: never;
@@ -83,7 +271,10 @@ export interface paths {
         };
         get?: never;
         put?: never;
-        /** Hand in a change that the validators have signed, and wait until it has begun */
+        /**
+         * Hand in a change that the validators have signed, and wait until it has begun
+         * @description Needs no credentials, and may be repeated.
+         */
         post: operations["hand-in-epoch"];
         delete?: never;
         options?: never;
@@ -98,7 +289,10 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        /** Read an epoch that has begun, with its signed document */
+        /**
+         * Read an epoch that has begun, with its signed document
+         * @description Each change of the validators or the settings begins an epoch. The network's id and public key never change, so every proof stays valid.
+         */
         get: operations["get-epoch"];
         put?: never;
         post?: never;
@@ -115,8 +309,31 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        /** Follow questions as they end */
+        /**
+         * Follow what happens to questions
+         * @description Streams the events on the contracts that you may read. To act on each exactly once, store its id in the same transaction as what you do about it, and pass that as `after`. An idle stream sends an `id` line every five seconds.
+         */
         get: operations["stream-events"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/events/page": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /**
+         * Read the same events, a page at a time
+         * @description For a client that would rather poll. Keep asking with `next` as `after`; when `more` is false, wait a little first.
+         */
+        get: operations["list-events"];
         put?: never;
         post?: never;
         delete?: never;
@@ -134,7 +351,10 @@ export interface paths {
         };
         get?: never;
         put?: never;
-        /** Show this node two seals that contradict each other, which halts the network */
+        /**
+         * Show this node two seals that contradict each other, which halts the network
+         * @description Needs no credentials, since only the network's own key can make the evidence. The SDKs do this by themselves.
+         */
         post: operations["report-fork"];
         delete?: never;
         options?: never;
@@ -149,11 +369,58 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        /** Page through this node's ended questions, in the order that they ended */
+        /**
+         * Page through this node's ended questions, in the order that they ended
+         * @description Gives the ended questions that you may read, with their proofs or their whole records, as this node has them. It is for audits.
+         */
         get: operations["list-history"];
         put?: never;
         post?: never;
         delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/keys": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /**
+         * List your keys and tokens
+         * @description Lists the public halves of those that have not expired or been revoked.
+         */
+        get: operations["list-keys"];
+        put?: never;
+        /**
+         * Add a key, or a token
+         * @description Make the key pair yourself, and send the public half. It can have no more scopes, and no longer a life, than the key that adds it. To rotate with no downtime, add the new key, deploy it, and then revoke the old one.
+         */
+        post: operations["add-key"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/keys/{public_key}": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        post?: never;
+        /**
+         * Revoke a key, or a token
+         * @description Any key may revoke itself. The last key with every scope and no expiry cannot be revoked.
+         */
+        delete: operations["revoke-key"];
         options?: never;
         head?: never;
         patch?: never;
@@ -166,7 +433,10 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        /** Read the load, the waits and the disputes, as this node lately saw them */
+        /**
+         * Read the load, the waits and the disputes, as this node lately saw them
+         * @description The counts are the whole network's. The lists hold only the questions that you may read.
+         */
         get: operations["get-overview"];
         put?: never;
         post?: never;
@@ -183,11 +453,37 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        /** List open questions and then ended ones, newest first */
+        /**
+         * List open questions and then ended ones, newest first
+         * @description Lists the questions that you may read. Lists have no proofs. While a page has a `next`, pass it as `cursor`, to any node; a page can be short, or empty, and not be the last. To see each result exactly once, follow the events.
+         */
         get: operations["list-questions"];
         put?: never;
-        /** Ask many questions, each taken or refused on its own */
+        /**
+         * Ask many questions, each taken or refused on its own
+         * @description Does for each row just what asking it alone would, so any row can be sent again, alone or in another batch. Send again the rows whose problem is 429 or 503. Rows reach the log in no particular order.
+         */
         post: operations["ask-batch"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/questions/totals": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /**
+         * Count questions, and add up what they paid
+         * @description Takes the same filters as the list.
+         */
+        get: operations["total-questions"];
+        put?: never;
+        post?: never;
         delete?: never;
         options?: never;
         head?: never;
@@ -201,7 +497,10 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        /** Read a question, or wait for it */
+        /**
+         * Read a question, or wait for it
+         * @description With `wait`, replies once the question has got that far or has ended, or else with 200 when the timeout does, so look at `status`. A 404 means that it was never acknowledged. A node that cannot be sure gives 503.
+         */
         get: operations["get-question"];
         put?: never;
         post?: never;
@@ -220,8 +519,31 @@ export interface paths {
         };
         get?: never;
         put?: never;
-        /** Appeal an accepted outcome */
+        /**
+         * Appeal an accepted outcome
+         * @description Has a larger hearing, freshly drawn, read the sources as they are now, with the `links` that you add. The contract's owner appeals as the payer, and every other party as the claimant. Each side has its own window and its own appeals.
+         */
         post: operations["appeal"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/questions/{id}/erasures": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /**
+         * Erase what was written about a question
+         * @description Puts a record on the log at which the keepers overwrite what has been written so far. The contract's owner erases everyone's texts, and another party its own. The result and its proof are not affected.
+         */
+        post: operations["erase"];
         delete?: never;
         options?: never;
         head?: never;
@@ -235,7 +557,10 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        /** Export an ended question's whole record, to verify offline */
+        /**
+         * Export an ended question's whole record, to verify offline
+         * @description Gives one file with the result, its proof, the record, the seals of its draws, the template and the terms. `tallyhall verify` recomputes it all without a node.
+         */
         get: operations["export"];
         put?: never;
         post?: never;
@@ -252,8 +577,31 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        /** Read a question's rounds and votes */
+        /**
+         * Read a question's rounds and votes
+         * @description Shows every round: its leader, proposal, evidence, seats, commitments, reveals and verdict. The record of an open question is one node's word.
+         */
         get: operations["get-record"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/questions/{id}/statements": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /**
+         * Read what the parties wrote about a question
+         * @description Shows the asker's statement and each appeal's reason, fetched from the validators that keep them. Only the contract's parties may read these, even if it is public.
+         */
+        get: operations["list-statements"];
         put?: never;
         post?: never;
         delete?: never;
@@ -269,7 +617,10 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        /** Look for questions and contracts */
+        /**
+         * Look for questions and contracts
+         * @description Finds only what you may read.
+         */
         get: operations["search"];
         put?: never;
         post?: never;
@@ -286,8 +637,31 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        /** Read how this node and its network are doing */
+        /**
+         * Read how this node and its network are doing
+         * @description Never waits for the log, so it can tell of a log that has halted.
+         */
         get: operations["get-status"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/sweeps/{key}": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /**
+         * Read how far a sweep has got
+         * @description It is `done` once every question has been asked.
+         */
+        get: operations["get-sweep"];
         put?: never;
         post?: never;
         delete?: never;
@@ -303,9 +677,16 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        get?: never;
+        /**
+         * List templates by name
+         * @description Lists every version of every template, without its source.
+         */
+        get: operations["list-templates"];
         put?: never;
-        /** Publish a template */
+        /**
+         * Publish a template
+         * @description The reply has lint warnings, and the risks that a network of this size really reaches. Its receipt proves the name. Publishing the same source again changes nothing.
+         */
         post: operations["publish"];
         delete?: never;
         options?: never;
@@ -320,7 +701,10 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        /** Read a template */
+        /**
+         * Read a template
+         * @description A name stands for its source for good.
+         */
         get: operations["get-template"];
         put?: never;
         post?: never;
@@ -339,7 +723,10 @@ export interface paths {
         };
         get?: never;
         put?: never;
-        /** Create many contracts, all or none */
+        /**
+         * Create many contracts, all or none
+         * @description An error names the contract at fault by its index, from 0. Creating the same ones again changes nothing.
+         */
         post: operations["create-contracts"];
         delete?: never;
         options?: never;
@@ -354,8 +741,31 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        /** List the validators and their standing, as this node last saw it */
+        /**
+         * List the validators and their standing, as this node last saw it
+         * @description A validator that is benched or absent is drawn last.
+         */
         get: operations["list-validators"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/watches": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /**
+         * List your watches, and how each is doing
+         * @description A watch that cannot read its sources is `failing`, and says why. It keeps trying.
+         */
+        get: operations["list-watches"];
         put?: never;
         post?: never;
         delete?: never;
@@ -371,9 +781,16 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        get?: never;
+        /**
+         * List your webhooks at this node
+         * @description Each comes with how far it has got, and its trouble if it has any.
+         */
+        get: operations["list-webhooks"];
         put?: never;
-        /** Add or change a webhook, at this node */
+        /**
+         * Add or change a webhook, at this node
+         * @description Sends the events on every contract that names your application. Posting the same name again changes the URL, the secret and the types, and keeps its place.
+         */
         post: operations["set-webhook"];
         delete?: never;
         options?: never;
@@ -388,37 +805,124 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        /** Read how a webhook is doing */
+        /**
+         * Read how a webhook is doing
+         * @description Shows how far it has got, and why it is stuck if it is.
+         */
         get: operations["get-webhook"];
         put?: never;
         post?: never;
-        /** Remove a webhook */
+        /**
+         * Remove a webhook
+         * @description It is harmless to remove one that is not there.
+         */
         delete: operations["remove-webhook"];
         options?: never;
         head?: never;
         patch?: never;
         trace?: never;
     };
+    "/v1/webhooks/{name}/replay": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /**
+         * Send a webhook's events again
+         * @description Moves the webhook's place, so that it sends again every event after the one that you name.
+         */
+        post: operations["replay-webhook"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
 }
-export type webhooks = Record<string, never>;
+export interface webhooks {
+    event: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /**
+         * What a webhook's receiver gets
+         * @description Events come at least once, so drop repeats by `webhook-id`. Those on one contract come one at a time and in order, and up to 64 contracts go side by side. A failed delivery is tried again for ever, at least every five minutes.
+         */
+        post: operations["deliver-event"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+}
 export interface components {
     schemas: {
+        Account: {
+            admin: boolean;
+            /** @description Whose credentials these are. A holder's name is holder: and its public key. */
+            app: string;
+            /** @description The validators that keep the statements made on its contracts. */
+            keepers: number[] | null;
+            /** @description The one that made this call. */
+            key: components["schemas"]["Key"];
+        };
         Acknowledgement: {
             receipt: components["schemas"]["Receipt"];
         };
-        Appeal: {
-            app: string;
+        Amendment: {
+            /**
+             * Format: date-time
+             * @description Never in the past. Leave it out to mean now.
+             */
+            from?: string;
+            /** @description Those that change. Those that say what is asked or where cannot. */
+            params?: unknown;
+            /** @description Whether anyone may read the policy and its questions. It takes effect at once. */
+            public?: boolean;
+            /**
+             * Format: date-time
+             * @description A new end of cover.
+             */
+            until?: string;
             /**
              * Format: int64
-             * @description The ballot that hears it.
+             * @description Refuse the change unless this is still the policy's version.
              */
-            ballot: number;
-            filed: components["schemas"]["Moment"];
-            reason: string;
-            request: string;
+            version?: number;
         };
-        AppealInputBody: {
-            reason: string;
+        Appeal: {
+            app: string;
+            decided?: components["schemas"]["Moment"];
+            filed: components["schemas"]["Moment"];
+            links?: string[] | null;
+            /** @description The parties can read the reason itself at /statements. */
+            reason_hash?: string;
+            request: string;
+            /**
+             * @description For the appellant. won: its hearing gave another answer. lost: it bore the answer out. lapsed: it reached no count.
+             * @enum {string}
+             */
+            result: "open" | "won" | "lost" | "lapsed";
+            /** @enum {string} */
+            side: "payer" | "claimant";
+        };
+        AppealBody: {
+            /** @description Articles for the validators to read too, such as a correction. The template says which it admits. */
+            links?: string[] | null;
+            /** @description For people. It stays off the log, reaches no model, and can be erased. */
+            reason?: string;
+            /** @description Of the reason. Only a signed request sends it. */
+            salt?: string;
         };
         Application: {
             /** @description It may enrol others. */
@@ -432,41 +936,30 @@ export interface components {
             key: string;
             name: string;
         };
-        AskInputBody: {
-            /** @description The arguments that the contract's template declares. */
-            args: unknown;
+        ApplicationList: {
+            applications: components["schemas"]["Application"][] | null;
+            /** @description Pass it as cursor to read on. Absent at the end. */
+            next?: string;
         };
-        Ballot: {
-            called: components["schemas"]["Moment"];
-            decided?: components["schemas"]["Moment"];
-            draw: components["schemas"]["Draw"];
-            /** Format: int64 */
-            due_ns?: number;
-            /** Format: int64 */
-            id: number;
-            /** @enum {string} */
-            kind: "committee" | "audit" | "appeal";
-            ladder: components["schemas"]["Rung"][] | null;
-            /**
-             * Format: int64
-             * @description Seats from this index on came with the latest call.
-             */
-            newest: number;
-            /**
-             * Format: int64
-             * @description The seats of the rung that decided it.
-             */
-            rung?: number;
-            /** @description Those called so far, in the order drawn. */
-            seats: components["schemas"]["Seat"][] | null;
-            /** Format: int64 */
-            stalled_ns?: number;
-            /** @enum {string} */
-            verdict: "open" | "passed" | "fell" | "split" | "lapsed" | "moot";
+        AskBody: {
+            /** @description The arguments that the contract's template declares; {} if there are none. */
+            args: {
+                [key: string]: unknown;
+            };
+            /** @description Articles for the validators to read too. The template says which it admits. */
+            links?: string[] | null;
+            /** @description Up to 1 KiB of your own, which comes back with the question, its events and its proof. It goes on the log, so it should hold nothing personal. */
+            metadata?: {
+                [key: string]: unknown;
+            };
+            /** @description Of the statement. Only a signed request sends it. */
+            salt?: string;
+            /** @description The claimant's own words, for people. They stay off the log, reach no model, and can be erased. With a token, args.statement means the same. */
+            statement?: string;
         };
         BatchInputBody: {
             /** @description From 1 to 500 of them, in at most 1 MiB. */
-            questions: components["schemas"]["SignedRow"][] | null;
+            questions: components["schemas"]["SignedRow"][];
         };
         BatchReply: {
             results: components["schemas"]["RowResult"][] | null;
@@ -474,8 +967,21 @@ export interface components {
         Behind: {
             disputed: boolean;
             id: string;
+            parked: boolean;
             /** Format: int64 */
             position?: number;
+        };
+        Cancellation: {
+            /**
+             * Format: date-time
+             * @description Never in the past. Leave it out to mean now.
+             */
+            from?: string;
+            /**
+             * Format: int64
+             * @description Refuse the change unless this is still the policy's version.
+             */
+            version?: number;
         };
         Change: {
             /** @description The file that over two thirds of the old validators and of the new have signed. */
@@ -484,9 +990,14 @@ export interface components {
         Contract: {
             appellants?: string[] | null;
             askers?: string[] | null;
+            /** @description From its first start to its latest end. Its history shows any gaps. */
+            cover: components["schemas"]["Cover"];
             /** @description The oldest accepted outcomes that have yet to end, at most 100. */
             docket: string[] | null;
+            holder?: string;
             id: string;
+            /** Format: date-time */
+            made_at: string;
             owner: string;
             params: unknown;
             /**
@@ -494,13 +1005,44 @@ export interface components {
              * @description Outcomes accepted so far.
              */
             positions: number;
+            public: boolean;
+            /** @description The validators hold its questions, and take no new ones. */
+            quarantined?: boolean;
             state: unknown;
+            /**
+             * @description Whatever it is, a claim can be made: an incident is judged by the terms in force when it began.
+             * @enum {string}
+             */
+            status: "upcoming" | "waiting" | "active" | "expired" | "cancelled";
             template: string;
+            /**
+             * Format: int64
+             * @description The length of its history. params and state are those in force now.
+             */
+            version: number;
+            watch?: components["schemas"]["Watch"];
         };
         ContractList: {
             contracts: components["schemas"]["Contract"][] | null;
             /** @description Pass it as cursor to read on. Absent at the end. */
             next?: string;
+        };
+        Cover: {
+            /**
+             * Format: date-time
+             * @description When cover begins: when the policy is made, unless this says otherwise. It may be in the past.
+             */
+            from?: string;
+            /**
+             * Format: date-time
+             * @description When it ends. Leave it out for cover with no end.
+             */
+            until?: string;
+            /**
+             * @description A waiting period: incidents that begin this soon after the start of cover are not covered.
+             * @example 14d
+             */
+            waiting?: string;
         };
         CreateManyInputBody: {
             /** @description Up to 256 KiB of them. */
@@ -511,15 +1053,15 @@ export interface components {
             appellants?: string[] | null;
             /** @description Other applications that may ask and appeal. */
             askers?: string[] | null;
+            cover?: components["schemas"]["Cover"];
+            /** @description A public key, which may read, ask and appeal without being enrolled. */
+            holder?: string;
             id: string;
             params: unknown;
+            /** @description Anyone may read it and its questions. */
+            public?: boolean;
             template: string;
-        };
-        Dissent: {
-            /** @description The voter's own. */
-            answer?: unknown;
-            /** @description The first field that differed, or award. */
-            field: string;
+            watch?: components["schemas"]["Schedule"];
         };
         Dossier: {
             /** @description The bytes that the result's record_digest covers. */
@@ -527,24 +1069,27 @@ export interface components {
             format: string;
             record: components["schemas"]["Record"];
             result: components["schemas"]["Question"];
-            /** @description Each source's address, by its index. This alone is the exporting node's word. */
-            unproved_sources: {
-                [key: string]: string;
-            };
+            /** @description The validators of each epoch that its draws were in. */
+            rosters: components["schemas"]["Roster"][] | null;
+            /** @description Of each height that seeded one of its draws, lowest first. */
+            seals: components["schemas"]["Proof"][] | null;
+            /** @description YAML. */
+            template_source: string;
+            terms: components["schemas"]["Terms"];
         };
         Draw: {
-            benched?: number[] | null;
-            gone?: number[] | null;
+            /**
+             * Format: int64
+             * @description Whose validators it is among.
+             */
+            epoch: number;
             /**
              * Format: int64
              * @description Whose seal it uses.
              */
             height: number;
-            /**
-             * Format: int64
-             * @description It is among the validators numbered below this, but for those that were gone.
-             */
-            numbers: number;
+            /** @description The validators that are drawn last, as benched or away. */
+            last?: number[] | null;
             /** @description Absent until that seal is known. */
             seed?: string;
         };
@@ -568,7 +1113,39 @@ export interface components {
             /** Format: int64 */
             number: number;
         };
+        Event: {
+            /**
+             * Format: date-time
+             * @description By the log's time.
+             */
+            at: string;
+            /** @description The same at every node. Pass it as after to read on. A result's is its seq. */
+            id: string;
+            /** @description As this step left it. */
+            question: components["schemas"]["Question"];
+            /**
+             * Format: int64
+             * @description Of a result: its place among all results, from 1.
+             */
+            seq?: number;
+            /**
+             * @description Of an appeal.
+             * @enum {string}
+             */
+            side?: "payer" | "claimant";
+            /** @enum {string} */
+            type: "question.accepted" | "question.appealed" | "question.upheld" | "question.overturned" | "question.parked" | "question.final" | "question.undetermined";
+        };
+        EventList: {
+            events: components["schemas"]["Event"][];
+            /** @description False once you have caught up. */
+            more: boolean;
+            /** @description Pass it as after to read on, even after an empty page. */
+            next: string;
+        };
         Evidence: {
+            /** @description The model was not shown all of the page. */
+            cut?: boolean;
             passage: string;
             /** Format: date-time */
             read_at: string;
@@ -578,6 +1155,8 @@ export interface components {
              */
             source: number;
             url?: string;
+            /** Format: int64 */
+            validator: number;
         };
         Fault: {
             /**
@@ -597,37 +1176,77 @@ export interface components {
         Glance: {
             /** @description Present while accepted, and when final. */
             answer?: unknown;
-            /** @description An appeal filed now would be heard. */
+            /** @description The application or the holder that asked. */
+            app: string;
+            /** @description An appeal filed now by one side or the other would be heard. */
             appealable?: boolean;
             /**
+             * Format: date-time
+             * @description While it can be appealed: when the later of the two sides' windows ends. An outage or an appeal can only move it later.
+             */
+            appealable_until?: string;
+            /**
              * Format: int64
-             * @description Appeals decided on the answer shown. Once the question has ended, see its record.
+             * @description Appeals that have been decided. Once the question has ended, see its record.
              */
             appeals_heard?: number;
+            args: unknown;
             /**
              * Format: date-time
-             * @description Absent once this node no longer keeps the record.
+             * @description By the log's time.
              */
-            asked?: string;
+            asked_at: string;
             /**
              * Format: int64
              * @description What the answer is worth.
              */
             award: number;
+            /**
+             * @description Why it is undetermined: validators disagreed, the contract itself failed, or a fault outlasted its patience.
+             * @enum {string}
+             */
+            cause?: "disagreement" | "contract_failed" | "fault";
             contract: string;
-            /** @description The answer is under appeal, or was overturned and awaits its replacement. */
+            /**
+             * Format: date-time
+             * @description When the policy's cover began. The payer may have signed a start before it was made.
+             */
+            cover_from?: string;
+            /** @description The answer is under appeal. */
             disputed: boolean;
+            /** Format: date-time */
+            ended_at?: string;
+            /** @description It follows from the application and the key. */
             id: string;
+            /** @description The idempotency key that it was asked under, such as a claim number. */
+            key: string;
+            /** @description The addresses that the asker added. */
+            links?: string[] | null;
+            /** @description As it was sent. */
+            metadata?: unknown;
+            /** @description Codes for why less is due than the answer alone suggests, such as already_paid, joined by commas. */
+            note?: string;
             /**
              * Format: int64
              * @description Accepted answers that have since been replaced. Once the question has ended, see its record.
              */
             overturns?: number;
+            /** @description The application that made the contract, and pays on it. */
+            owner: string;
             /**
              * Format: int64
              * @description What settling paid of the award; 0 until final.
              */
             paid: number;
+            /** @description Why it cannot go on for now. */
+            parked?: components["schemas"]["Parked"];
+            /** Format: date-time */
+            policy_made_at?: string;
+            /**
+             * Format: int64
+             * @description The revision of the policy that those parameters are from.
+             */
+            policy_version?: number;
             /**
              * Format: int64
              * @description Its place on its contract, from 1. Outcomes become final in this order.
@@ -635,7 +1254,9 @@ export interface components {
             position?: number;
             /** @description Of the result, once it has ended. */
             proof?: components["schemas"]["Proof"];
-            /** @description Why it is undetermined. */
+            /** @description With the answer: for each of its numbers, the min and the max among the validators who agreed. */
+            ranges?: unknown;
+            /** @description The same, as a sentence. */
             reason?: string;
             /** @description In the reply to a submission or an appeal. */
             receipt?: components["schemas"]["Receipt"];
@@ -645,11 +1266,16 @@ export interface components {
             request: string;
             /**
              * Format: int64
-             * @description How many leaders have been tried.
+             * @description How many hearings have been called for it, or read again.
              */
             rounds: number;
+            /** @description The salted hash of the asker's statement, which the parties can read at /statements. */
+            statement_hash?: string;
             /** @enum {string} */
             status: "pending" | "accepted" | "final" | "undetermined";
+            template: string;
+            /** @description The digest of the template's source and of the parameters that applied. */
+            terms?: string;
             /**
              * Format: double
              * @description From being asked until it ended, or until now.
@@ -657,6 +1283,96 @@ export interface components {
             wait_s: number;
             /** @description The outcome on the same contract that must end first. */
             waits_behind?: components["schemas"]["Behind"];
+            /** @description While accepted: each side's window. */
+            windows?: components["schemas"]["Windows"];
+        };
+        Hearing: {
+            /**
+             * Format: int64
+             * @description How many of those agree with the middle answer; 0 until there is a verdict.
+             */
+            agreed: number;
+            /**
+             * Format: int64
+             * @description of which so many had to agree.
+             */
+            bar?: number;
+            called: components["schemas"]["Moment"];
+            /**
+             * Format: int64
+             * @description How many seats have committed to an answer.
+             */
+            commitments: number;
+            draw: components["schemas"]["Draw"];
+            /** Format: int64 */
+            hearing: number;
+            /**
+             * Format: int64
+             * @description The first validator drawn, unless the lead passed on to the next whose answer reached the bar; -1 until the draw is known.
+             */
+            leader: number;
+            /** @description On wordings: the validators whose texts it weighed. */
+            offered?: number[] | null;
+            /** @description Its draw had read the sources before. */
+            repeat?: boolean;
+            /**
+             * Format: int64
+             * @description How many have revealed it.
+             */
+            reveals: number;
+            /**
+             * Format: int64
+             * @description It was decided among the first so many seats,
+             */
+            rung?: number;
+            /** @description Those called so far, in the order drawn. */
+            seats: components["schemas"]["Seat"][] | null;
+            /** @description It passed a bar that a third of liars reach only with the contract's risk. */
+            sure?: boolean;
+            /**
+             * @description split: honest validators were on both sides. short: no bar was reached. repeated: no bar was reached, so the same draw read again.
+             * @enum {string}
+             */
+            verdict: "open" | "passed" | "split" | "short" | "repeated";
+        };
+        Keepers: {
+            /** @description Their numbers. */
+            keepers: number[];
+        };
+        Key: {
+            /**
+             * Format: date-time
+             * @description Absent if it never does.
+             */
+            expires_at?: string;
+            /** @description For people, and for the access log. */
+            name?: string;
+            /** @description Ed25519, in hexadecimal. */
+            public_key: string;
+            /** @description manage is for every write but asks and appeals. */
+            scopes: ("read" | "ask" | "appeal" | "manage")[];
+        };
+        KeyList: {
+            keys: components["schemas"]["Key"][] | null;
+        };
+        Limits: {
+            /** Format: double */
+            appeal_window_s: number;
+            /**
+             * Format: int64
+             * @description For each side.
+             */
+            appeals: number;
+            /**
+             * Format: double
+             * @description Of a hearing that it may share.
+             */
+            max_age_s: number;
+            /**
+             * Format: double
+             * @description How long the first answer, and each appeal, may wait out a fault.
+             */
+            patience_s: number;
         };
         Matches: {
             contracts: string[] | null;
@@ -664,30 +1380,30 @@ export interface components {
             more: boolean;
             questions: components["schemas"]["Question"][] | null;
         };
-        Misconduct: {
-            /** Format: int64 */
-            ballot?: number;
-            evidence?: string;
-            /** Format: int64 */
-            height: number;
-            kind: string;
+        Member: {
+            family: string;
+            gone?: boolean;
+            operator: string;
         };
         Moment: {
             /**
              * Format: int64
-             * @description The hall's own time, which stands still while the log does.
+             * @description The network's own time, which stands still while the log does. Windows go by it.
              */
             clock_ns: number;
             /** Format: int64 */
             height: number;
             /**
              * Format: date-time
-             * @description The block's time; only for people.
+             * @description The block's time.
              */
             time: string;
         };
         NodeStatus: {
-            /** Format: double */
+            /**
+             * Format: double
+             * @description Of a template that names none.
+             */
             appeal_window_s: number;
             caught_up: boolean;
             /** Format: int64 */
@@ -707,12 +1423,18 @@ export interface components {
             height: number;
             /**
              * Format: double
-             * @description The least risk of a false outcome that a network of this size can reach.
+             * @description The least risk of a false payout that a network of this size can reach.
              */
             least_risk: number;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description For each side.
+             */
             max_appeals: number;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description The most that a question can have, those of its appeals included.
+             */
             max_rounds: number;
             /** @description The network's id, which every signature covers. */
             network: string;
@@ -725,9 +1447,15 @@ export interface components {
             open: number;
             /** @description New questions are being refused with 429. */
             overloaded: boolean;
+            /**
+             * Format: double
+             * @description The same.
+             */
+            patience_s: number;
             /** @description The key that proofs are checked against. Get it from the founders, not from a node that you doubt. */
             public_key: string;
-            rules: string;
+            /** @description What it reaches for a template that asks for the usual risk, 1e-9. */
+            reach: components["schemas"]["Reach"];
             /** @description Why a node that has not halted is not caught up. */
             trouble?: string;
             /**
@@ -757,36 +1485,68 @@ export interface components {
             disputed: number;
             /** @description The disputed questions that have waited longest. */
             disputes: components["schemas"]["Glance"][] | null;
+            /**
+             * Format: int64
+             * @description That are under way.
+             */
+            hearings: number;
             /** @description The last questions to end, newest first. */
             latest: components["schemas"]["Glance"][] | null;
             node: components["schemas"]["NodeStatus"];
             /** @description The open questions that have waited longest. */
             oldest: components["schemas"]["Glance"][] | null;
-            /** Format: int64 */
-            pending: number;
             /**
              * Format: int64
-             * @description Called to ballots that are undecided.
+             * @description Of the pending and the disputed.
              */
-            seats: number;
+            parked: number;
+            /** Format: int64 */
+            pending: number;
         };
         Page: {
             ended: components["schemas"]["Entry"][] | null;
             /**
              * Format: int64
-             * @description Pass it as after to read on. An empty page is the end, for now.
+             * @description Pass it as after to read on. The end, for now, is where it stops growing: a page is empty if you may read none of it.
              */
             next: number;
+        };
+        Parked: {
+            /** @description The same, as a sentence. */
+            detail: string;
+            /**
+             * @description What is missing, or holds it.
+             * @enum {string}
+             */
+            for: "pages" | "models" | "validators" | "votes" | "quarantine";
+            /** Format: date-time */
+            since?: string;
+            /**
+             * Format: date-time
+             * @description When the contract's patience is over.
+             */
+            until?: string;
         };
         Policy: {
             /** @description Other applications that may only appeal. */
             appellants?: string[] | null;
             /** @description Other applications that may ask and appeal. */
             askers?: string[] | null;
+            cover?: components["schemas"]["Cover"];
+            /** @description A public key, which may read, ask and appeal without being enrolled. */
+            holder?: string;
             id: string;
             params: unknown;
+            /** @description Anyone may read it and its questions. */
+            public?: boolean;
+            watch?: components["schemas"]["Schedule"];
+        };
+        PolicyHistory: {
+            revisions: components["schemas"]["Revision"][] | null;
         };
         Problem: {
+            /** @description Stable: programs should act on this, and not on the detail. More may be added. */
+            code: string;
             detail?: string;
             errors?: components["schemas"]["Fault"][] | null;
             /** Format: int64 */
@@ -805,12 +1565,11 @@ export interface components {
         };
         Proposal: {
             answer: unknown;
-            /** @description The answer exactly as commitments bind it. */
-            answer_bytes: string;
-            at: components["schemas"]["Moment"];
             /** Format: int64 */
             award: number;
-            evidence: components["schemas"]["Evidence"][] | null;
+            note?: string;
+            /** @description If it passed: the min and the max of each number among those who agreed. */
+            ranges?: unknown;
         };
         PublishInputBody: {
             /** @description The template, as YAML. */
@@ -819,32 +1578,77 @@ export interface components {
         Question: {
             /** @description Present while accepted, and when final. */
             answer?: unknown;
-            /** @description An appeal filed now would be heard. */
+            /** @description The application or the holder that asked. */
+            app: string;
+            /** @description An appeal filed now by one side or the other would be heard. */
             appealable?: boolean;
             /**
+             * Format: date-time
+             * @description While it can be appealed: when the later of the two sides' windows ends. An outage or an appeal can only move it later.
+             */
+            appealable_until?: string;
+            /**
              * Format: int64
-             * @description Appeals decided on the answer shown. Once the question has ended, see its record.
+             * @description Appeals that have been decided. Once the question has ended, see its record.
              */
             appeals_heard?: number;
+            args: unknown;
+            /**
+             * Format: date-time
+             * @description By the log's time.
+             */
+            asked_at: string;
             /**
              * Format: int64
              * @description What the answer is worth.
              */
             award: number;
+            /**
+             * @description Why it is undetermined: validators disagreed, the contract itself failed, or a fault outlasted its patience.
+             * @enum {string}
+             */
+            cause?: "disagreement" | "contract_failed" | "fault";
             contract: string;
-            /** @description The answer is under appeal, or was overturned and awaits its replacement. */
+            /**
+             * Format: date-time
+             * @description When the policy's cover began. The payer may have signed a start before it was made.
+             */
+            cover_from?: string;
+            /** @description The answer is under appeal. */
             disputed: boolean;
+            /** Format: date-time */
+            ended_at?: string;
+            /** @description It follows from the application and the key. */
             id: string;
+            /** @description The idempotency key that it was asked under, such as a claim number. */
+            key: string;
+            /** @description The addresses that the asker added. */
+            links?: string[] | null;
+            /** @description As it was sent. */
+            metadata?: unknown;
+            /** @description Codes for why less is due than the answer alone suggests, such as already_paid, joined by commas. */
+            note?: string;
             /**
              * Format: int64
              * @description Accepted answers that have since been replaced. Once the question has ended, see its record.
              */
             overturns?: number;
+            /** @description The application that made the contract, and pays on it. */
+            owner: string;
             /**
              * Format: int64
              * @description What settling paid of the award; 0 until final.
              */
             paid: number;
+            /** @description Why it cannot go on for now. */
+            parked?: components["schemas"]["Parked"];
+            /** Format: date-time */
+            policy_made_at?: string;
+            /**
+             * Format: int64
+             * @description The revision of the policy that those parameters are from.
+             */
+            policy_version?: number;
             /**
              * Format: int64
              * @description Its place on its contract, from 1. Outcomes become final in this order.
@@ -852,7 +1656,9 @@ export interface components {
             position?: number;
             /** @description Of the result, once it has ended. */
             proof?: components["schemas"]["Proof"];
-            /** @description Why it is undetermined. */
+            /** @description With the answer: for each of its numbers, the min and the max among the validators who agreed. */
+            ranges?: unknown;
+            /** @description The same, as a sentence. */
             reason?: string;
             /** @description In the reply to a submission or an appeal. */
             receipt?: components["schemas"]["Receipt"];
@@ -862,80 +1668,229 @@ export interface components {
             request: string;
             /**
              * Format: int64
-             * @description How many leaders have been tried.
+             * @description How many hearings have been called for it, or read again.
              */
             rounds: number;
+            /** @description The salted hash of the asker's statement, which the parties can read at /statements. */
+            statement_hash?: string;
             /** @enum {string} */
             status: "pending" | "accepted" | "final" | "undetermined";
+            template: string;
+            /** @description The digest of the template's source and of the parameters that applied. */
+            terms?: string;
             /** @description The outcome on the same contract that must end first. */
             waits_behind?: components["schemas"]["Behind"];
+            /** @description While accepted: each side's window. */
+            windows?: components["schemas"]["Windows"];
         };
         QuestionList: {
             /** @description Pass it as cursor to read on, even after a short page. Absent at the end. */
             next?: string;
             questions: components["schemas"]["Question"][] | null;
         };
+        Reach: {
+            /**
+             * Format: double
+             * @description The chance that an award which is not owed is paid, and that a wrong no survives the claimant's last appeal.
+             */
+            false_payout: number;
+            /**
+             * Format: double
+             * @description The chance that a clear claim gets no answer.
+             */
+            undetermined: number;
+            /**
+             * Format: double
+             * @description The chance that a clear claim gets a wrong no, which its claimant can appeal.
+             */
+            wrong_no: number;
+        };
         Receipt: {
             app: string;
-            /** @description The arguments, or the reason. */
+            /** @description The arguments, as they were signed. */
             body?: string;
             key?: string;
-            /** @enum {string} */
-            kind: "ask" | "appeal" | "publish" | "create" | "enrol";
+            /** @description ask, appeal, publish, create and so on. */
+            kind: string;
+            links?: string[] | null;
+            /** @description As it was signed. */
+            metadata?: string;
             proof: components["schemas"]["Proof"];
             /** @description The digest of the request. */
             request: string;
             /** @description The contract asked, or the question appealed. */
             subject?: string;
+            /** @description The template that was published, or that applies. */
+            template?: string;
+            /** @description The digest of its source, and for a question of the contract's parameters too. */
+            terms?: string;
+            /** @description The salted hash of the statement or the reason. */
+            text_hash?: string;
         };
         Record: {
             accepted?: components["schemas"]["Moment"];
             app: string;
+            /** @description In the order that they were filed, and are heard. */
+            appeals: components["schemas"]["Appeal"][] | null;
             args: unknown;
             asked: components["schemas"]["Moment"];
+            /** @enum {string} */
+            cause?: "disagreement" | "contract_failed" | "fault";
             contract: string;
             /** @description On request, for an ended question: the bytes that record_digest covers. */
             encoded?: string;
             ended?: components["schemas"]["Moment"];
             id: string;
+            key: string;
+            limits: components["schemas"]["Limits"];
+            /** @description Why less was paid than awarded. */
+            note?: string;
             /** Format: int64 */
             paid: number;
             /** Format: int64 */
             position?: number;
             reason?: string;
             request: string;
+            /** @description Oldest first. The last may be under way. */
             rounds: components["schemas"]["Round"][] | null;
             /**
              * Format: int64
-             * @description The round whose answer was last accepted, from 1.
+             * @description The round whose answer stands, from 1.
              */
             standing?: number;
             /** @enum {string} */
             status: "pending" | "accepted" | "final" | "undetermined";
+            /** @description A sure count gave or upheld that answer. */
+            sure: boolean;
         };
-        "ReplyStruct {}Body": Record<string, never>;
-        Round: {
-            accepted?: components["schemas"]["Moment"];
-            appeals?: components["schemas"]["Appeal"][] | null;
-            /** @description The committee first. */
-            ballots: components["schemas"]["Ballot"][] | null;
-            began: components["schemas"]["Moment"];
-            detail?: string;
+        Removed: {
+            name: string;
+        };
+        Renewal: {
             /**
-             * @description Why it gave way to the next round.
-             * @enum {string}
+             * Format: date-time
+             * @description By default the end of cover, or now if that has passed. After a gap, the waiting period runs again.
              */
-            end?: "leader_silent" | "bad_proposal" | "rejected" | "marginal" | "overturned" | "sources_moved" | "outage";
-            /** Format: int64 */
-            leader: number;
-            proposal?: components["schemas"]["Proposal"];
+            from?: string;
+            /** @description Those that change. */
+            params?: unknown;
+            /**
+             * Format: date-time
+             * @description When the new period ends.
+             */
+            until: string;
             /**
              * Format: int64
-             * @description The hall's time when its validators began to read.
+             * @description Refuse the change unless this is still the policy's version.
              */
-            reading_ns: number;
-            /** @description While appeals may be filed. */
-            window?: components["schemas"]["Window"];
+            version?: number;
+        };
+        Replay: {
+            /** @description The id of the event to start again after. 0 sends them all, and now skips those that wait. */
+            after: string;
+        };
+        Revision: {
+            /**
+             * Format: date-time
+             * @description When it reached the log.
+             */
+            at: string;
+            /** @description The incidents that it judges, after the waiting period and later changes. Absent if there are none. */
+            covers?: components["schemas"]["Span"];
+            /**
+             * Format: date-time
+             * @description When it takes effect.
+             */
+            from: string;
+            /** @enum {string} */
+            kind: "create" | "amend" | "renew" | "cancel";
+            params?: unknown;
+            /** @description Of the period of cover that it began, which the amendments after it share. */
+            state?: unknown;
+            /** @description The digest that a result under these terms has. */
+            terms?: string;
+            /**
+             * Format: date-time
+             * @description The end of cover that it gave.
+             */
+            until?: string;
+            /**
+             * Format: int64
+             * @description From 1.
+             */
+            version: number;
+        };
+        Roster: {
+            /** Format: int64 */
+            committee: number;
+            /** Format: int64 */
+            epoch: number;
+            members: components["schemas"]["Member"][] | null;
+        };
+        Round: {
+            /**
+             * Format: int64
+             * @description How many of those agree with the middle answer; 0 until there is a verdict.
+             */
+            agreed: number;
+            /**
+             * Format: int64
+             * @description The appeal that it heard, from 1. Absent if it sought the first answer.
+             */
+            appeal?: number;
+            /**
+             * Format: int64
+             * @description of which so many had to agree.
+             */
+            bar?: number;
+            called: components["schemas"]["Moment"];
+            /**
+             * Format: int64
+             * @description How many seats have committed to an answer.
+             */
+            commitments: number;
+            decided?: components["schemas"]["Moment"];
+            draw: components["schemas"]["Draw"];
+            /** @description What the leader says that it relied on, or else what a seat that agrees does. */
+            evidence: components["schemas"]["Evidence"][] | null;
+            /** Format: int64 */
+            hearing: number;
+            /**
+             * Format: int64
+             * @description The first validator drawn, unless the lead passed on to the next whose answer reached the bar; -1 until the draw is known.
+             */
+            leader: number;
+            /** @description On wordings: the validators whose texts it weighed. */
+            offered?: number[] | null;
+            /** @description The leader's answer, once that is revealed. */
+            proposal?: components["schemas"]["Proposal"];
+            /** @description Its draw had read the sources before. */
+            repeat?: boolean;
+            /**
+             * Format: int64
+             * @description How many have revealed it.
+             */
+            reveals: number;
+            /**
+             * Format: int64
+             * @description It was decided among the first so many seats,
+             */
+            rung?: number;
+            /** @description Those called so far, in the order drawn. */
+            seats: components["schemas"]["Seat"][] | null;
+            /** @description Its hearing was called before this question was asked. */
+            shared?: boolean;
+            /** @description It passed a bar that a third of liars reach only with the contract's risk. */
+            sure?: boolean;
+            /** @description Its answer is equivalent to the one under appeal. */
+            upholds?: boolean;
+            /**
+             * @description split: honest validators were on both sides. short: no bar was reached. repeated: no bar was reached, so the same draw read again.
+             * @enum {string}
+             */
+            verdict: "open" | "passed" | "split" | "short" | "repeated";
+            /** @description Hearings by the same draw, on text that only a model can compare. */
+            wordings?: components["schemas"]["Hearing"][] | null;
         };
         RowResult: {
             /** @description Otherwise. After a 429 or a 503, send the row again. */
@@ -948,17 +1903,25 @@ export interface components {
              */
             row: number;
         };
-        Rung: {
-            /** Format: int64 */
-            fall: number;
-            /** Format: int64 */
-            pass: number;
-            /** Format: int64 */
-            rare: number;
-            /** Format: int64 */
-            seats: number;
+        Schedule: {
+            /** @description The arguments to ask with; {} by default. */
+            args?: unknown;
+            /**
+             * @description From 5s to 7d.
+             * @example 1m
+             */
+            every: string;
         };
         Seat: {
+            /** @description With the middle answer, once there is a verdict. */
+            agrees?: boolean;
+            /** @description The same, readable. It has only the fields that are compared. */
+            answer?: unknown;
+            /**
+             * Format: int64
+             * @description What that answer would be worth.
+             */
+            award?: number;
             /**
              * Format: int64
              * @description The height at which it was first allowed to reveal.
@@ -970,37 +1933,113 @@ export interface components {
              * @description The height at which its commitment reached the log.
              */
             committed?: number;
-            dissent?: components["schemas"]["Dissent"];
-            /** Format: int64 */
-            due_ns?: number;
-            overdue?: boolean;
             /**
              * Format: int64
              * @description The height at which it did.
              */
             revealed?: number;
             salt?: string;
-            /** Format: int64 */
-            since_ns?: number;
-            /** @description Why it said that it could not vote. */
+            /** @description Why it said that it could not answer yet. */
             trouble?: string;
             /** Format: int64 */
             validator: number;
-            /** @enum {string} */
-            vote?: "agree" | "differs" | "moved";
+            /** @description Its answer, packed as the commitment binds it. On wordings, a bit for each text. */
+            vote?: string;
         };
         SignedRow: {
             args: unknown;
             contract: string;
             /** @description Its idempotency key. */
             key: string;
+            links?: string[] | null;
+            metadata?: unknown;
+            /** @description Of the statement. Not needed with a token. */
+            salt?: string;
             /** @description As for one question. Not needed with a token. */
             signature?: string;
+            statement?: string;
+        };
+        Span: {
+            /** Format: date-time */
+            from: string;
+            /**
+             * Format: date-time
+             * @description Absent if there is no end.
+             */
+            until?: string;
+        };
+        Statement: {
+            /** @description Its author. */
+            app: string;
+            /** Format: date-time */
+            erased_at?: string;
+            /** Format: date-time */
+            filed_at: string;
+            /** @description Of the salt and the text, as on the log. */
+            hash: string;
+            /** @enum {string} */
+            kind: "statement" | "reason";
+            /** @description The digest of the ask or the appeal that it came with. */
+            request: string;
+            salt?: string;
+            /**
+             * @description unreachable: no validator that answered has it.
+             * @enum {string}
+             */
+            status: "kept" | "erased" | "unreachable";
+            text?: string;
+        };
+        StatementList: {
+            statements: components["schemas"]["Statement"][] | null;
+        };
+        Stretch: {
+            /** Format: int64 */
+            from_ms: number;
+            kind: string;
+            /**
+             * Format: int64
+             * @description When it reached the log.
+             */
+            made_ms: number;
+            /** @description JSON, as it was signed. Absent if they did not change. */
+            params?: string;
+            /** Format: int64 */
+            until_ms: number;
+        };
+        Sweep: {
+            /**
+             * Format: int64
+             * @description Questions so far.
+             */
+            asked: number;
+            /** @description The policy that named the subject. */
+            contract: string;
+            /** @description Every question has been asked. They may not have ended. */
+            done: boolean;
+            /** @description Each question's key is this, a slash, and its policy's id. */
+            key: string;
+            /**
+             * Format: int64
+             * @description Policies that are quarantined, or whose cover ended over 30 days ago.
+             */
+            skipped: number;
+        };
+        SweepBody: {
+            /** @description The arguments that the template declares; {} if there are none. */
+            args: {
+                [key: string]: unknown;
+            };
+            /** @description Up to 1 KiB of your own, which comes back with each question. */
+            metadata?: {
+                [key: string]: unknown;
+            };
         };
         Template: {
             /** @description NAME for the first version, and NAME@VERSION for the others. */
             name: string;
             owner: string;
+            /** @description What a network of this size really reaches for it. */
+            reach: components["schemas"]["Reach"];
             /** @description In the reply to publishing it. */
             receipt?: components["schemas"]["Receipt"];
             /**
@@ -1014,12 +2053,60 @@ export interface components {
             versions?: string[] | null;
             warnings?: string[] | null;
         };
-        Validator: {
-            absent: boolean;
+        TemplateList: {
+            /** @description Pass it as cursor to read on. Absent at the end. */
+            next?: string;
+            templates: components["schemas"]["TemplateSummary"][] | null;
+        };
+        TemplateSummary: {
+            /** @description Of its source. */
+            digest: string;
+            name: string;
+            owner: string;
+        };
+        Terms: {
+            history: components["schemas"]["Stretch"][] | null;
+            /**
+             * Format: int64
+             * @description From the start of cover until it pays.
+             */
+            waiting_ms: number;
+        };
+        Totals: {
             /** Format: int64 */
-            agreed: number;
-            /** @description It is drawn last. */
+            accepted: number;
+            /**
+             * Format: int64
+             * @description The sum of the awards, accepted and final.
+             */
+            awarded: number;
+            /** Format: int64 */
+            count: number;
+            /** Format: int64 */
+            disputed: number;
+            /** Format: int64 */
+            final: number;
+            /** @description Present if there were too many to count at once. Pass it as cursor, and add what comes back. */
+            next?: string;
+            /** Format: int64 */
+            paid: number;
+            /** Format: int64 */
+            parked: number;
+            /** Format: int64 */
+            pending: number;
+            /** Format: int64 */
+            undetermined: number;
+        };
+        Validator: {
+            /** @description It is off the log, or well behind. */
+            absent: boolean;
+            /** @description It is drawn last, for having been marked far more often than others. */
             benched: boolean;
+            /**
+             * Format: int64
+             * @description Its shares of seals that proved false, which no honest validator's do.
+             */
+            false_shares?: number;
             /** @description Of its model. */
             family: string;
             /**
@@ -1027,40 +2114,99 @@ export interface components {
              * @description Its number, for good. Those who have left leave gaps.
              */
             index: number;
-            /** @description It is new, and is drawn last until it has caught up. */
-            joining: boolean;
             /** @description Its Ed25519 public key. */
             key: string;
-            /** Format: int64 */
-            lost: number;
-            misconduct?: components["schemas"]["Misconduct"][] | null;
-            /** Format: int64 */
-            missed: number;
-            name?: string;
-            operator: string;
-        };
-        Webhook: {
             /**
              * Format: int64
-             * @description The seq to start after. It is ignored if the webhook exists.
+             * @description Those in which its answer was outside the tolerance, or it gave none.
              */
-            after?: number;
+            marked: number;
+            name?: string;
+            operator: string;
+            /**
+             * Format: int64
+             * @description Its seats in hearings that passed.
+             */
+            sat: number;
+            /** @description Why it says that it cannot work. */
+            trouble?: string;
+        };
+        Watch: {
+            /**
+             * Format: date-time
+             * @description When a check last gave an answer.
+             */
+            checked_at?: string;
+            /**
+             * Format: int64
+             * @description How many it has opened.
+             */
+            claims?: number;
+            /** @description The shortest schedule that its policies ask for. */
+            every: string;
+            /** @description The latest report that a sure count settled. */
+            finding?: unknown;
+            /** Format: date-time */
+            found_at?: string;
+            /** Format: date-time */
+            next_at: string;
+            /**
+             * Format: int64
+             * @description How many share it. Only the list of watches has this and what follows.
+             */
+            policies?: number;
+            /** @description The first few of them. */
+            some?: string[] | null;
+            /**
+             * @description failing: its latest check gave no answer.
+             * @enum {string}
+             */
+            status: "starting" | "ok" | "failing";
+            /** @description A digest of what is asked, and where. */
+            subject: string;
+            /** @description Why it is failing. */
+            trouble?: string;
+        };
+        WatchList: {
+            /** @description The cursor of the next page. */
+            next?: string;
+            watches: components["schemas"]["Watch"][] | null;
+        };
+        Webhook: {
+            /** @description The id of the event to start after, or now; 0 by default. It is ignored if the webhook exists. */
+            after?: string;
+            /** @example books */
             name: string;
             /** @description whsec_ and then 24 to 64 random bytes, in base64. */
             secret: string;
+            /** @description The events to send; all by default. */
+            types?: ("question.accepted" | "question.appealed" | "question.upheld" | "question.overturned" | "question.parked" | "question.final" | "question.undetermined")[] | null;
+            /** @example https://insurer.example/hooks/tallyhall */
             url: string;
+        };
+        WebhookEvent: {
+            data: components["schemas"]["Event"];
+            /**
+             * Format: date-time
+             * @description When it happened, by the log's time.
+             */
+            timestamp: string;
+            type: string;
+        };
+        WebhookList: {
+            webhooks: components["schemas"]["WebhookStatus"][] | null;
         };
         WebhookStatus: {
             name: string;
-            /**
-             * Format: int64
-             * @description The receiver has taken all its events up to this seq.
-             */
-            through: number;
+            /** @description The receiver has taken all its events up to the one with this id. */
+            through: string;
             trouble?: components["schemas"]["WebhookTrouble"];
+            types?: string[] | null;
             url: string;
         };
         WebhookTrouble: {
+            /** @description Its id. */
+            event?: string;
             /** Format: int64 */
             failures: number;
             last: string;
@@ -1068,11 +2214,113 @@ export interface components {
             retry: string;
         };
         Window: {
-            draw: components["schemas"]["Draw"];
-            opened: components["schemas"]["Moment"];
+            /**
+             * Format: date-time
+             * @description Absent while this side cannot appeal.
+             */
+            appealable_until?: string;
+            /** Format: int64 */
+            appeals_left: number;
+        };
+        Windows: {
+            /** @description Everyone else who may appeal. */
+            claimant: components["schemas"]["Window"];
+            /** @description The contract's owner. */
+            payer: components["schemas"]["Window"];
         };
     };
-    responses: never;
+    responses: {
+        /** @description `malformed`: the body is not JSON. */
+        BadRequest: {
+            headers: {
+                [name: string]: unknown;
+            };
+            content: {
+                "application/problem+json": components["schemas"]["Problem"];
+            };
+        };
+        /** @description `conflict`: the name is taken by something different. `idempotency_key_reused`: the key was used with another body. `not_appealable`: it is too early or too late, or this side has no appeal left. `not_ended`: the question is still open. */
+        Conflict: {
+            headers: {
+                [name: string]: unknown;
+            };
+            content: {
+                "application/problem+json": components["schemas"]["Problem"];
+            };
+        };
+        /** @description `forbidden`: this application may not. `insufficient_scope`: it may, but not with this key or token. */
+        Forbidden: {
+            headers: {
+                [name: string]: unknown;
+            };
+            content: {
+                "application/problem+json": components["schemas"]["Problem"];
+            };
+        };
+        /** @description `record_expired`: this node no longer keeps the votes. The result and its proof are kept for good. */
+        Gone: {
+            headers: {
+                [name: string]: unknown;
+            };
+            content: {
+                "application/problem+json": components["schemas"]["Problem"];
+            };
+        };
+        /** @description `not_found`: it does not exist. A question was never acknowledged. */
+        NotFound: {
+            headers: {
+                [name: string]: unknown;
+            };
+            content: {
+                "application/problem+json": components["schemas"]["Problem"];
+            };
+        };
+        /** @description `too_large`: send less. */
+        RequestEntityTooLarge: {
+            headers: {
+                [name: string]: unknown;
+            };
+            content: {
+                "application/problem+json": components["schemas"]["Problem"];
+            };
+        };
+        /** @description `unavailable`: this node cannot be sure. A write may still be taken, so send the same request to another node. */
+        ServiceUnavailable: {
+            headers: {
+                [name: string]: unknown;
+            };
+            content: {
+                "application/problem+json": components["schemas"]["Problem"];
+            };
+        };
+        /** @description `overloaded`: the validators have too much work. `rate_limited`: this application has used its share. Both come with `Retry-After`. */
+        TooManyRequests: {
+            headers: {
+                [name: string]: unknown;
+            };
+            content: {
+                "application/problem+json": components["schemas"]["Problem"];
+            };
+        };
+        /** @description `unauthenticated`: there are no credentials. `bad_credentials`: they are false, unknown, expired or revoked. */
+        Unauthorized: {
+            headers: {
+                [name: string]: unknown;
+            };
+            content: {
+                "application/problem+json": components["schemas"]["Problem"];
+            };
+        };
+        /** @description `invalid`: a field is malformed, or does not suit the template. `unknown_parameter`: the query has one that this operation does not take. */
+        UnprocessableEntity: {
+            headers: {
+                [name: string]: unknown;
+            };
+            content: {
+                "application/problem+json": components["schemas"]["Problem"];
+            };
+        };
+    };
     parameters: never;
     requestBodies: never;
     headers: never;
@@ -1080,15 +2328,99 @@ export interface components {
 }
 export type $defs = Record<string, never>;
 export interface operations {
-    enrol: {
+    "get-account": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Account"];
+                };
+            };
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            422: components["responses"]["UnprocessableEntity"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
+    "set-keepers": {
         parameters: {
             query?: never;
             header?: {
-                /** @description The application that signed. */
-                "Tallyhall-App"?: string;
-                /** @description Its Ed25519 signature of the request, in hexadecimal. */
-                "Tallyhall-Signature"?: string;
+                /** @description Names the write, so that sending it again does nothing more. A signed one must have it. */
+                "Idempotency-Key"?: string;
             };
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Keepers"];
+            };
+        };
+        responses: {
+            /** @description Accepted */
+            202: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Acknowledgement"];
+                };
+            };
+            400: components["responses"]["BadRequest"];
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            404: components["responses"]["NotFound"];
+            409: components["responses"]["Conflict"];
+            413: components["responses"]["RequestEntityTooLarge"];
+            422: components["responses"]["UnprocessableEntity"];
+            429: components["responses"]["TooManyRequests"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
+    "list-applications": {
+        parameters: {
+            query?: {
+                /** @description The next of the page before, from any node. */
+                cursor?: string;
+                /** @description The most that a page holds. */
+                limit?: number;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["ApplicationList"];
+                };
+            };
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            422: components["responses"]["UnprocessableEntity"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
+    enrol: {
+        parameters: {
+            query?: never;
+            header?: never;
             path?: never;
             cookie?: never;
         };
@@ -1107,15 +2439,15 @@ export interface operations {
                     "application/json": components["schemas"]["Acknowledgement"];
                 };
             };
-            /** @description Error */
-            default: {
-                headers: {
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/problem+json": components["schemas"]["Problem"];
-                };
-            };
+            400: components["responses"]["BadRequest"];
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            404: components["responses"]["NotFound"];
+            409: components["responses"]["Conflict"];
+            413: components["responses"]["RequestEntityTooLarge"];
+            422: components["responses"]["UnprocessableEntity"];
+            429: components["responses"]["TooManyRequests"];
+            503: components["responses"]["ServiceUnavailable"];
         };
     };
     "list-contracts": {
@@ -1123,8 +2455,11 @@ export interface operations {
             query?: {
                 /** @description The next of the page before, from any node. */
                 cursor?: string;
+                /** @description The most that a page holds. */
                 limit?: number;
+                /** @description Only those made from this. */
                 template?: string;
+                /** @description Only those that this application made. */
                 owner?: string;
                 /** @description Of the id. */
                 prefix?: string;
@@ -1144,26 +2479,16 @@ export interface operations {
                     "application/json": components["schemas"]["ContractList"];
                 };
             };
-            /** @description Error */
-            default: {
-                headers: {
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/problem+json": components["schemas"]["Problem"];
-                };
-            };
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            422: components["responses"]["UnprocessableEntity"];
+            503: components["responses"]["ServiceUnavailable"];
         };
     };
     "create-contract": {
         parameters: {
             query?: never;
-            header?: {
-                /** @description The application that signed. */
-                "Tallyhall-App"?: string;
-                /** @description Its Ed25519 signature of the request, in hexadecimal. */
-                "Tallyhall-Signature"?: string;
-            };
+            header?: never;
             path?: never;
             cookie?: never;
         };
@@ -1182,15 +2507,15 @@ export interface operations {
                     "application/json": components["schemas"]["Acknowledgement"];
                 };
             };
-            /** @description Error */
-            default: {
-                headers: {
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/problem+json": components["schemas"]["Problem"];
-                };
-            };
+            400: components["responses"]["BadRequest"];
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            404: components["responses"]["NotFound"];
+            409: components["responses"]["Conflict"];
+            413: components["responses"]["RequestEntityTooLarge"];
+            422: components["responses"]["UnprocessableEntity"];
+            429: components["responses"]["TooManyRequests"];
+            503: components["responses"]["ServiceUnavailable"];
         };
     };
     "get-contract": {
@@ -1198,6 +2523,7 @@ export interface operations {
             query?: never;
             header?: never;
             path: {
+                /** @description The contract. */
                 id: string;
             };
             cookie?: never;
@@ -1213,30 +2539,94 @@ export interface operations {
                     "application/json": components["schemas"]["Contract"];
                 };
             };
-            /** @description Error */
-            default: {
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            404: components["responses"]["NotFound"];
+            422: components["responses"]["UnprocessableEntity"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
+    amend: {
+        parameters: {
+            query?: never;
+            header?: {
+                /** @description Names the write, so that sending it again does nothing more. A signed one must have it. */
+                "Idempotency-Key"?: string;
+            };
+            path: {
+                /** @description The contract. */
+                id: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Amendment"];
+            };
+        };
+        responses: {
+            /** @description Accepted */
+            202: {
                 headers: {
                     [name: string]: unknown;
                 };
                 content: {
-                    "application/problem+json": components["schemas"]["Problem"];
+                    "application/json": components["schemas"]["Acknowledgement"];
                 };
             };
+            400: components["responses"]["BadRequest"];
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            404: components["responses"]["NotFound"];
+            409: components["responses"]["Conflict"];
+            413: components["responses"]["RequestEntityTooLarge"];
+            422: components["responses"]["UnprocessableEntity"];
+            429: components["responses"]["TooManyRequests"];
+            503: components["responses"]["ServiceUnavailable"];
         };
     };
-    "list-claims": {
+    cancel: {
         parameters: {
-            query?: {
-                /** @description The next of the page before, from any node. */
-                cursor?: string;
-                limit?: number;
-                /** @description open is pending or accepted; ended is final or undetermined. */
-                status?: "open" | "pending" | "accepted" | "ended" | "final" | "undetermined";
-                /** @description Only those in dispute now. */
-                disputed?: boolean;
-                /** @description Only those that have paid something. */
-                paid?: boolean;
+            query?: never;
+            header?: {
+                /** @description Names the write, so that sending it again does nothing more. A signed one must have it. */
+                "Idempotency-Key"?: string;
             };
+            path: {
+                /** @description The contract. */
+                id: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Cancellation"];
+            };
+        };
+        responses: {
+            /** @description Accepted */
+            202: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Acknowledgement"];
+                };
+            };
+            400: components["responses"]["BadRequest"];
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            404: components["responses"]["NotFound"];
+            409: components["responses"]["Conflict"];
+            413: components["responses"]["RequestEntityTooLarge"];
+            422: components["responses"]["UnprocessableEntity"];
+            429: components["responses"]["TooManyRequests"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
+    "get-policy-history": {
+        parameters: {
+            query?: never;
             header?: never;
             path: {
                 /** @description The contract. */
@@ -1252,28 +2642,82 @@ export interface operations {
                     [name: string]: unknown;
                 };
                 content: {
-                    "application/json": components["schemas"]["QuestionList"];
+                    "application/json": components["schemas"]["PolicyHistory"];
                 };
             };
-            /** @description Error */
-            default: {
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            404: components["responses"]["NotFound"];
+            422: components["responses"]["UnprocessableEntity"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
+    "list-claims": {
+        parameters: {
+            query?: {
+                /** @description The next of the page before, from any node. */
+                cursor?: string;
+                /** @description The most that a page holds. */
+                limit?: number;
+                /** @description Only those on contracts made from this. */
+                template?: string;
+                /** @description Only those on this application's contracts. It makes a list of ended questions quick, however many others the network has. */
+                owner?: string;
+                /** @description Only those that this application or holder asked. */
+                app?: string;
+                /** @description open is pending or accepted; ended is final or undetermined. */
+                status?: "open" | "pending" | "accepted" | "ended" | "final" | "undetermined";
+                /** @description Only those whose answer is worth something; is worth nothing; or says that it is too early, or that the sources conflict. */
+                outcome?: "awarded" | "denied" | "inconclusive";
+                /** @description Only those in dispute now. */
+                disputed?: boolean;
+                /** @description Only those that wait for pages, models or votes. */
+                parked?: boolean;
+                /** @description Only those that have paid something. */
+                paid?: boolean;
+                /** @description Only those asked at or after this time, in RFC 3339. */
+                asked_after?: string;
+                /** @description Only those asked before this time. */
+                asked_before?: string;
+                /** @description Only those that ended at or after this time. */
+                ended_after?: string;
+                /** @description Only those that ended before this time. */
+                ended_before?: string;
+                /** @description Only those that can be appealed now, and not after this time. */
+                appealable_before?: string;
+                /** @description csv gives every page as one file. */
+                format?: "json" | "csv";
+            };
+            header?: never;
+            path: {
+                /** @description The contract. */
+                id: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description A page, or with format=csv the whole list. */
+            200: {
                 headers: {
                     [name: string]: unknown;
                 };
                 content: {
-                    "application/problem+json": components["schemas"]["Problem"];
+                    "application/json": components["schemas"]["QuestionList"];
+                    "text/csv": string;
                 };
             };
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            404: components["responses"]["NotFound"];
+            422: components["responses"]["UnprocessableEntity"];
+            503: components["responses"]["ServiceUnavailable"];
         };
     };
     ask: {
         parameters: {
             query?: never;
             header: {
-                /** @description The application that signed. */
-                "Tallyhall-App"?: string;
-                /** @description Its Ed25519 signature of the request, in hexadecimal. */
-                "Tallyhall-Signature"?: string;
                 /** @description Names the question. The same key and body at any node give the same question. */
                 "Idempotency-Key": string;
             };
@@ -1285,7 +2729,7 @@ export interface operations {
         };
         requestBody: {
             content: {
-                "application/json": components["schemas"]["AskInputBody"];
+                "application/json": components["schemas"]["AskBody"];
             };
         };
         responses: {
@@ -1298,15 +2742,165 @@ export interface operations {
                     "application/json": components["schemas"]["Question"];
                 };
             };
-            /** @description Error */
-            default: {
+            400: components["responses"]["BadRequest"];
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            404: components["responses"]["NotFound"];
+            409: components["responses"]["Conflict"];
+            413: components["responses"]["RequestEntityTooLarge"];
+            422: components["responses"]["UnprocessableEntity"];
+            429: components["responses"]["TooManyRequests"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
+    renew: {
+        parameters: {
+            query?: never;
+            header?: {
+                /** @description Names the write, so that sending it again does nothing more. A signed one must have it. */
+                "Idempotency-Key"?: string;
+            };
+            path: {
+                /** @description The contract. */
+                id: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Renewal"];
+            };
+        };
+        responses: {
+            /** @description Accepted */
+            202: {
                 headers: {
                     [name: string]: unknown;
                 };
                 content: {
-                    "application/problem+json": components["schemas"]["Problem"];
+                    "application/json": components["schemas"]["Acknowledgement"];
                 };
             };
+            400: components["responses"]["BadRequest"];
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            404: components["responses"]["NotFound"];
+            409: components["responses"]["Conflict"];
+            413: components["responses"]["RequestEntityTooLarge"];
+            422: components["responses"]["UnprocessableEntity"];
+            429: components["responses"]["TooManyRequests"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
+    "start-sweep": {
+        parameters: {
+            query?: never;
+            header: {
+                /** @description Names the sweep, and begins the key of each of its questions. */
+                "Idempotency-Key": string;
+            };
+            path: {
+                /** @description The contract. */
+                id: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["SweepBody"];
+            };
+        };
+        responses: {
+            /** @description Accepted */
+            202: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Acknowledgement"];
+                };
+            };
+            400: components["responses"]["BadRequest"];
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            404: components["responses"]["NotFound"];
+            409: components["responses"]["Conflict"];
+            413: components["responses"]["RequestEntityTooLarge"];
+            422: components["responses"]["UnprocessableEntity"];
+            429: components["responses"]["TooManyRequests"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
+    watch: {
+        parameters: {
+            query?: never;
+            header?: {
+                /** @description Names the write, so that sending it again does nothing more. A signed one must have it. */
+                "Idempotency-Key"?: string;
+            };
+            path: {
+                /** @description The contract. */
+                id: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Schedule"];
+            };
+        };
+        responses: {
+            /** @description Accepted */
+            202: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Acknowledgement"];
+                };
+            };
+            400: components["responses"]["BadRequest"];
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            404: components["responses"]["NotFound"];
+            409: components["responses"]["Conflict"];
+            413: components["responses"]["RequestEntityTooLarge"];
+            422: components["responses"]["UnprocessableEntity"];
+            429: components["responses"]["TooManyRequests"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
+    unwatch: {
+        parameters: {
+            query?: never;
+            header?: {
+                /** @description Names the write, so that sending it again does nothing more. A signed one must have it. */
+                "Idempotency-Key"?: string;
+            };
+            path: {
+                /** @description The contract. */
+                id: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description Accepted */
+            202: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Acknowledgement"];
+                };
+            };
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            404: components["responses"]["NotFound"];
+            409: components["responses"]["Conflict"];
+            422: components["responses"]["UnprocessableEntity"];
+            429: components["responses"]["TooManyRequests"];
+            503: components["responses"]["ServiceUnavailable"];
         };
     };
     "hand-in-epoch": {
@@ -1331,15 +2925,12 @@ export interface operations {
                     "application/json": components["schemas"]["Epoch"];
                 };
             };
-            /** @description Error */
-            default: {
-                headers: {
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/problem+json": components["schemas"]["Problem"];
-                };
-            };
+            400: components["responses"]["BadRequest"];
+            404: components["responses"]["NotFound"];
+            409: components["responses"]["Conflict"];
+            413: components["responses"]["RequestEntityTooLarge"];
+            422: components["responses"]["UnprocessableEntity"];
+            503: components["responses"]["ServiceUnavailable"];
         };
     };
     "get-epoch": {
@@ -1363,27 +2954,25 @@ export interface operations {
                     "application/json": components["schemas"]["Epoch"];
                 };
             };
-            /** @description Error */
-            default: {
-                headers: {
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/problem+json": components["schemas"]["Problem"];
-                };
-            };
+            404: components["responses"]["NotFound"];
+            422: components["responses"]["UnprocessableEntity"];
+            503: components["responses"]["ServiceUnavailable"];
         };
     };
     "stream-events": {
         parameters: {
             query?: {
-                /** @description The seq of the last event that you have, 0 by default; or now. */
+                /** @description The id of the last event that you have, 0 by default; or now. */
                 after?: string;
+                /** @description Only these, joined by commas. */
+                types?: ("question.accepted" | "question.appealed" | "question.upheld" | "question.overturned" | "question.parked" | "question.final" | "question.undetermined")[] | null;
                 /** @description Only this contract's. */
                 contract?: string;
+                /** @description Only those on this application's contracts. */
+                owner?: string;
             };
             header?: {
-                /** @description The same, and it wins. A browser sends it when it reconnects. */
+                /** @description The same as after, and it wins. A browser sends it when it reconnects. */
                 "Last-Event-ID"?: string;
             };
             path?: never;
@@ -1391,24 +2980,52 @@ export interface operations {
         };
         requestBody?: never;
         responses: {
-            /** @description Server-sent events named "ended". Each has its seq as its id, and this as its data. */
+            /** @description Server-sent events. Each has its type as its name, and this as its data. */
             200: {
                 headers: {
                     [name: string]: unknown;
                 };
                 content: {
-                    "text/event-stream": components["schemas"]["Entry"];
+                    "text/event-stream": components["schemas"]["Event"];
                 };
             };
-            /** @description Error */
-            default: {
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            422: components["responses"]["UnprocessableEntity"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
+    "list-events": {
+        parameters: {
+            query?: {
+                /** @description The id of the last event that you have, 0 by default; or now. */
+                after?: string;
+                /** @description Only these, joined by commas. */
+                types?: ("question.accepted" | "question.appealed" | "question.upheld" | "question.overturned" | "question.parked" | "question.final" | "question.undetermined")[] | null;
+                /** @description Only this contract's. */
+                contract?: string;
+                /** @description Only those on this application's contracts. */
+                owner?: string;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
                 headers: {
                     [name: string]: unknown;
                 };
                 content: {
-                    "application/problem+json": components["schemas"]["Problem"];
+                    "application/json": components["schemas"]["EventList"];
                 };
             };
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            422: components["responses"]["UnprocessableEntity"];
+            503: components["responses"]["ServiceUnavailable"];
         };
     };
     "report-fork": {
@@ -1433,15 +3050,12 @@ export interface operations {
                     "application/json": components["schemas"]["Fork"];
                 };
             };
-            /** @description Error */
-            default: {
-                headers: {
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/problem+json": components["schemas"]["Problem"];
-                };
-            };
+            400: components["responses"]["BadRequest"];
+            404: components["responses"]["NotFound"];
+            409: components["responses"]["Conflict"];
+            413: components["responses"]["RequestEntityTooLarge"];
+            422: components["responses"]["UnprocessableEntity"];
+            503: components["responses"]["ServiceUnavailable"];
         };
     };
     "list-history": {
@@ -1469,15 +3083,103 @@ export interface operations {
                     "application/json": components["schemas"]["Page"];
                 };
             };
-            /** @description Error */
-            default: {
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            422: components["responses"]["UnprocessableEntity"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
+    "list-keys": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
                 headers: {
                     [name: string]: unknown;
                 };
                 content: {
-                    "application/problem+json": components["schemas"]["Problem"];
+                    "application/json": components["schemas"]["KeyList"];
                 };
             };
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            422: components["responses"]["UnprocessableEntity"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
+    "add-key": {
+        parameters: {
+            query?: never;
+            header?: {
+                /** @description Names the write, so that sending it again does nothing more. A signed one must have it. */
+                "Idempotency-Key"?: string;
+            };
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Key"];
+            };
+        };
+        responses: {
+            /** @description Accepted */
+            202: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Acknowledgement"];
+                };
+            };
+            400: components["responses"]["BadRequest"];
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            404: components["responses"]["NotFound"];
+            409: components["responses"]["Conflict"];
+            413: components["responses"]["RequestEntityTooLarge"];
+            422: components["responses"]["UnprocessableEntity"];
+            429: components["responses"]["TooManyRequests"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
+    "revoke-key": {
+        parameters: {
+            query?: never;
+            header?: {
+                /** @description Names the write, so that sending it again does nothing more. A signed one must have it. */
+                "Idempotency-Key"?: string;
+            };
+            path: {
+                /** @description In hexadecimal. */
+                public_key: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description Accepted */
+            202: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Acknowledgement"];
+                };
+            };
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            404: components["responses"]["NotFound"];
+            409: components["responses"]["Conflict"];
+            422: components["responses"]["UnprocessableEntity"];
+            429: components["responses"]["TooManyRequests"];
+            503: components["responses"]["ServiceUnavailable"];
         };
     };
     "get-overview": {
@@ -1498,15 +3200,10 @@ export interface operations {
                     "application/json": components["schemas"]["Overview"];
                 };
             };
-            /** @description Error */
-            default: {
-                headers: {
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/problem+json": components["schemas"]["Problem"];
-                };
-            };
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            422: components["responses"]["UnprocessableEntity"];
+            503: components["responses"]["ServiceUnavailable"];
         };
     };
     "list-questions": {
@@ -1514,13 +3211,37 @@ export interface operations {
             query?: {
                 /** @description The next of the page before, from any node. */
                 cursor?: string;
+                /** @description The most that a page holds. */
                 limit?: number;
+                /** @description Only those on contracts made from this. */
+                template?: string;
+                /** @description Only those on this application's contracts. It makes a list of ended questions quick, however many others the network has. */
+                owner?: string;
+                /** @description Only those that this application or holder asked. */
+                app?: string;
                 /** @description open is pending or accepted; ended is final or undetermined. */
                 status?: "open" | "pending" | "accepted" | "ended" | "final" | "undetermined";
+                /** @description Only those whose answer is worth something; is worth nothing; or says that it is too early, or that the sources conflict. */
+                outcome?: "awarded" | "denied" | "inconclusive";
                 /** @description Only those in dispute now. */
                 disputed?: boolean;
+                /** @description Only those that wait for pages, models or votes. */
+                parked?: boolean;
                 /** @description Only those that have paid something. */
                 paid?: boolean;
+                /** @description Only those asked at or after this time, in RFC 3339. */
+                asked_after?: string;
+                /** @description Only those asked before this time. */
+                asked_before?: string;
+                /** @description Only those that ended at or after this time. */
+                ended_after?: string;
+                /** @description Only those that ended before this time. */
+                ended_before?: string;
+                /** @description Only those that can be appealed now, and not after this time. */
+                appealable_before?: string;
+                /** @description csv gives every page as one file. */
+                format?: "json" | "csv";
+                /** @description Only this contract's. */
                 contract?: string;
             };
             header?: never;
@@ -1529,24 +3250,20 @@ export interface operations {
         };
         requestBody?: never;
         responses: {
-            /** @description OK */
+            /** @description A page, or with format=csv the whole list. */
             200: {
                 headers: {
                     [name: string]: unknown;
                 };
                 content: {
                     "application/json": components["schemas"]["QuestionList"];
+                    "text/csv": string;
                 };
             };
-            /** @description Error */
-            default: {
-                headers: {
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/problem+json": components["schemas"]["Problem"];
-                };
-            };
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            422: components["responses"]["UnprocessableEntity"];
+            503: components["responses"]["ServiceUnavailable"];
         };
     };
     "ask-batch": {
@@ -1555,6 +3272,8 @@ export interface operations {
             header?: {
                 /** @description The application that signed the rows. */
                 "Tallyhall-App"?: string;
+                /** @description Which of its keys did, if not the first. */
+                "Tallyhall-Key"?: string;
             };
             path?: never;
             cookie?: never;
@@ -1574,15 +3293,70 @@ export interface operations {
                     "application/json": components["schemas"]["BatchReply"];
                 };
             };
-            /** @description Error */
-            default: {
+            400: components["responses"]["BadRequest"];
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            404: components["responses"]["NotFound"];
+            409: components["responses"]["Conflict"];
+            413: components["responses"]["RequestEntityTooLarge"];
+            422: components["responses"]["UnprocessableEntity"];
+            429: components["responses"]["TooManyRequests"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
+    "total-questions": {
+        parameters: {
+            query?: {
+                /** @description Only those on contracts made from this. */
+                template?: string;
+                /** @description Only those on this application's contracts. It makes a list of ended questions quick, however many others the network has. */
+                owner?: string;
+                /** @description Only those that this application or holder asked. */
+                app?: string;
+                /** @description open is pending or accepted; ended is final or undetermined. */
+                status?: "open" | "pending" | "accepted" | "ended" | "final" | "undetermined";
+                /** @description Only those whose answer is worth something; is worth nothing; or says that it is too early, or that the sources conflict. */
+                outcome?: "awarded" | "denied" | "inconclusive";
+                /** @description Only those in dispute now. */
+                disputed?: boolean;
+                /** @description Only those that wait for pages, models or votes. */
+                parked?: boolean;
+                /** @description Only those that have paid something. */
+                paid?: boolean;
+                /** @description Only those asked at or after this time, in RFC 3339. */
+                asked_after?: string;
+                /** @description Only those asked before this time. */
+                asked_before?: string;
+                /** @description Only those that ended at or after this time. */
+                ended_after?: string;
+                /** @description Only those that ended before this time. */
+                ended_before?: string;
+                /** @description Only those that can be appealed now, and not after this time. */
+                appealable_before?: string;
+                /** @description Only this contract's. */
+                contract?: string;
+                /** @description The next of the totals before. */
+                cursor?: string;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
                 headers: {
                     [name: string]: unknown;
                 };
                 content: {
-                    "application/problem+json": components["schemas"]["Problem"];
+                    "application/json": components["schemas"]["Totals"];
                 };
             };
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            422: components["responses"]["UnprocessableEntity"];
+            503: components["responses"]["ServiceUnavailable"];
         };
     };
     "get-question": {
@@ -1595,6 +3369,7 @@ export interface operations {
             };
             header?: never;
             path: {
+                /** @description The question. */
                 id: string;
             };
             cookie?: never;
@@ -1610,26 +3385,18 @@ export interface operations {
                     "application/json": components["schemas"]["Question"];
                 };
             };
-            /** @description Error */
-            default: {
-                headers: {
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/problem+json": components["schemas"]["Problem"];
-                };
-            };
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            404: components["responses"]["NotFound"];
+            422: components["responses"]["UnprocessableEntity"];
+            503: components["responses"]["ServiceUnavailable"];
         };
     };
     appeal: {
         parameters: {
             query?: never;
             header?: {
-                /** @description The application that signed. */
-                "Tallyhall-App"?: string;
-                /** @description Its Ed25519 signature of the request, in hexadecimal. */
-                "Tallyhall-Signature"?: string;
-                /** @description Names the appeal, so that sending it again does not file another. */
+                /** @description Names the appeal, so that sending it again does not file another. A signed appeal must have one. */
                 "Idempotency-Key"?: string;
             };
             path: {
@@ -1640,7 +3407,7 @@ export interface operations {
         };
         requestBody: {
             content: {
-                "application/json": components["schemas"]["AppealInputBody"];
+                "application/json": components["schemas"]["AppealBody"];
             };
         };
         responses: {
@@ -1653,15 +3420,48 @@ export interface operations {
                     "application/json": components["schemas"]["Question"];
                 };
             };
-            /** @description Error */
-            default: {
+            400: components["responses"]["BadRequest"];
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            404: components["responses"]["NotFound"];
+            409: components["responses"]["Conflict"];
+            413: components["responses"]["RequestEntityTooLarge"];
+            422: components["responses"]["UnprocessableEntity"];
+            429: components["responses"]["TooManyRequests"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
+    erase: {
+        parameters: {
+            query?: never;
+            header?: {
+                /** @description Names the write, so that sending it again does nothing more. A signed one must have it. */
+                "Idempotency-Key"?: string;
+            };
+            path: {
+                /** @description The question. */
+                id: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description Accepted */
+            202: {
                 headers: {
                     [name: string]: unknown;
                 };
                 content: {
-                    "application/problem+json": components["schemas"]["Problem"];
+                    "application/json": components["schemas"]["Acknowledgement"];
                 };
             };
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            404: components["responses"]["NotFound"];
+            409: components["responses"]["Conflict"];
+            422: components["responses"]["UnprocessableEntity"];
+            429: components["responses"]["TooManyRequests"];
+            503: components["responses"]["ServiceUnavailable"];
         };
     };
     export: {
@@ -1669,6 +3469,7 @@ export interface operations {
             query?: never;
             header?: never;
             path: {
+                /** @description The question. */
                 id: string;
             };
             cookie?: never;
@@ -1684,15 +3485,13 @@ export interface operations {
                     "application/json": components["schemas"]["Dossier"];
                 };
             };
-            /** @description Error */
-            default: {
-                headers: {
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/problem+json": components["schemas"]["Problem"];
-                };
-            };
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            404: components["responses"]["NotFound"];
+            409: components["responses"]["Conflict"];
+            410: components["responses"]["Gone"];
+            422: components["responses"]["UnprocessableEntity"];
+            503: components["responses"]["ServiceUnavailable"];
         };
     };
     "get-record": {
@@ -1703,6 +3502,7 @@ export interface operations {
             };
             header?: never;
             path: {
+                /** @description The question. */
                 id: string;
             };
             cookie?: never;
@@ -1718,15 +3518,40 @@ export interface operations {
                     "application/json": components["schemas"]["Record"];
                 };
             };
-            /** @description Error */
-            default: {
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            404: components["responses"]["NotFound"];
+            410: components["responses"]["Gone"];
+            422: components["responses"]["UnprocessableEntity"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
+    "list-statements": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                /** @description The question. */
+                id: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
                 headers: {
                     [name: string]: unknown;
                 };
                 content: {
-                    "application/problem+json": components["schemas"]["Problem"];
+                    "application/json": components["schemas"]["StatementList"];
                 };
             };
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            404: components["responses"]["NotFound"];
+            422: components["responses"]["UnprocessableEntity"];
+            503: components["responses"]["ServiceUnavailable"];
         };
     };
     search: {
@@ -1750,15 +3575,10 @@ export interface operations {
                     "application/json": components["schemas"]["Matches"];
                 };
             };
-            /** @description Error */
-            default: {
-                headers: {
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/problem+json": components["schemas"]["Problem"];
-                };
-            };
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            422: components["responses"]["UnprocessableEntity"];
+            503: components["responses"]["ServiceUnavailable"];
         };
     };
     "get-status": {
@@ -1779,26 +3599,69 @@ export interface operations {
                     "application/json": components["schemas"]["NodeStatus"];
                 };
             };
-            /** @description Error */
-            default: {
+            422: components["responses"]["UnprocessableEntity"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
+    "get-sweep": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                /** @description The idempotency key that started it. */
+                key: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
                 headers: {
                     [name: string]: unknown;
                 };
                 content: {
-                    "application/problem+json": components["schemas"]["Problem"];
+                    "application/json": components["schemas"]["Sweep"];
                 };
             };
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            404: components["responses"]["NotFound"];
+            422: components["responses"]["UnprocessableEntity"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
+    "list-templates": {
+        parameters: {
+            query?: {
+                /** @description The next of the page before, from any node. */
+                cursor?: string;
+                /** @description The most that a page holds. */
+                limit?: number;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["TemplateList"];
+                };
+            };
+            422: components["responses"]["UnprocessableEntity"];
+            503: components["responses"]["ServiceUnavailable"];
         };
     };
     publish: {
         parameters: {
             query?: never;
-            header?: {
-                /** @description The application that signed. */
-                "Tallyhall-App"?: string;
-                /** @description Its Ed25519 signature of the request, in hexadecimal. */
-                "Tallyhall-Signature"?: string;
-            };
+            header?: never;
             path?: never;
             cookie?: never;
         };
@@ -1817,15 +3680,15 @@ export interface operations {
                     "application/json": components["schemas"]["Template"];
                 };
             };
-            /** @description Error */
-            default: {
-                headers: {
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/problem+json": components["schemas"]["Problem"];
-                };
-            };
+            400: components["responses"]["BadRequest"];
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            404: components["responses"]["NotFound"];
+            409: components["responses"]["Conflict"];
+            413: components["responses"]["RequestEntityTooLarge"];
+            422: components["responses"]["UnprocessableEntity"];
+            429: components["responses"]["TooManyRequests"];
+            503: components["responses"]["ServiceUnavailable"];
         };
     };
     "get-template": {
@@ -1849,27 +3712,17 @@ export interface operations {
                     "application/json": components["schemas"]["Template"];
                 };
             };
-            /** @description Error */
-            default: {
-                headers: {
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/problem+json": components["schemas"]["Problem"];
-                };
-            };
+            404: components["responses"]["NotFound"];
+            422: components["responses"]["UnprocessableEntity"];
+            503: components["responses"]["ServiceUnavailable"];
         };
     };
     "create-contracts": {
         parameters: {
             query?: never;
-            header?: {
-                /** @description The application that signed. */
-                "Tallyhall-App"?: string;
-                /** @description Its Ed25519 signature of the request, in hexadecimal. */
-                "Tallyhall-Signature"?: string;
-            };
+            header?: never;
             path: {
+                /** @description The template. */
                 name: string;
             };
             cookie?: never;
@@ -1889,15 +3742,15 @@ export interface operations {
                     "application/json": components["schemas"]["Acknowledgement"];
                 };
             };
-            /** @description Error */
-            default: {
-                headers: {
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/problem+json": components["schemas"]["Problem"];
-                };
-            };
+            400: components["responses"]["BadRequest"];
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            404: components["responses"]["NotFound"];
+            409: components["responses"]["Conflict"];
+            413: components["responses"]["RequestEntityTooLarge"];
+            422: components["responses"]["UnprocessableEntity"];
+            429: components["responses"]["TooManyRequests"];
+            503: components["responses"]["ServiceUnavailable"];
         };
     };
     "list-validators": {
@@ -1918,28 +3771,75 @@ export interface operations {
                     "application/json": components["schemas"]["Validator"][] | null;
                 };
             };
-            /** @description Error */
-            default: {
+            422: components["responses"]["UnprocessableEntity"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
+    "list-watches": {
+        parameters: {
+            query?: {
+                /** @description The next of the page before, from any node. */
+                cursor?: string;
+                /** @description The most that a page holds. */
+                limit?: number;
+                /** @description Only those whose latest check gave no answer. */
+                failing?: boolean;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
                 headers: {
                     [name: string]: unknown;
                 };
                 content: {
-                    "application/problem+json": components["schemas"]["Problem"];
+                    "application/json": components["schemas"]["WatchList"];
                 };
             };
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            422: components["responses"]["UnprocessableEntity"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
+    "list-webhooks": {
+        parameters: {
+            query?: {
+                /** @description This node's number, as in its status. A signed call must give it. */
+                validator?: number;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["WebhookList"];
+                };
+            };
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            422: components["responses"]["UnprocessableEntity"];
+            503: components["responses"]["ServiceUnavailable"];
         };
     };
     "set-webhook": {
         parameters: {
-            query?: never;
-            header?: {
-                /** @description The application that signed. */
-                "Tallyhall-App"?: string;
-                /** @description Its Ed25519 signature of the request, in hexadecimal. */
-                "Tallyhall-Signature"?: string;
-                /** @description When the call was signed, in Unix seconds. */
-                "Tallyhall-Time"?: number;
+            query?: {
+                /** @description This node's number, as in its status. A signed call must give it. */
+                validator?: number;
             };
+            header?: never;
             path?: never;
             cookie?: never;
         };
@@ -1958,29 +3858,26 @@ export interface operations {
                     "application/json": components["schemas"]["WebhookStatus"];
                 };
             };
-            /** @description Error */
-            default: {
-                headers: {
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/problem+json": components["schemas"]["Problem"];
-                };
-            };
+            400: components["responses"]["BadRequest"];
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            404: components["responses"]["NotFound"];
+            409: components["responses"]["Conflict"];
+            413: components["responses"]["RequestEntityTooLarge"];
+            422: components["responses"]["UnprocessableEntity"];
+            429: components["responses"]["TooManyRequests"];
+            503: components["responses"]["ServiceUnavailable"];
         };
     };
     "get-webhook": {
         parameters: {
-            query?: never;
-            header?: {
-                /** @description The application that signed. */
-                "Tallyhall-App"?: string;
-                /** @description Its Ed25519 signature of the request, in hexadecimal. */
-                "Tallyhall-Signature"?: string;
-                /** @description When the call was signed, in Unix seconds. */
-                "Tallyhall-Time"?: number;
+            query?: {
+                /** @description This node's number, as in its status. A signed call must give it. */
+                validator?: number;
             };
+            header?: never;
             path: {
+                /** @description The webhook. */
                 name: string;
             };
             cookie?: never;
@@ -1996,29 +3893,22 @@ export interface operations {
                     "application/json": components["schemas"]["WebhookStatus"];
                 };
             };
-            /** @description Error */
-            default: {
-                headers: {
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/problem+json": components["schemas"]["Problem"];
-                };
-            };
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            404: components["responses"]["NotFound"];
+            422: components["responses"]["UnprocessableEntity"];
+            503: components["responses"]["ServiceUnavailable"];
         };
     };
     "remove-webhook": {
         parameters: {
-            query?: never;
-            header?: {
-                /** @description The application that signed. */
-                "Tallyhall-App"?: string;
-                /** @description Its Ed25519 signature of the request, in hexadecimal. */
-                "Tallyhall-Signature"?: string;
-                /** @description When the call was signed, in Unix seconds. */
-                "Tallyhall-Time"?: number;
+            query?: {
+                /** @description This node's number, as in its status. A signed call must give it. */
+                validator?: number;
             };
+            header?: never;
             path: {
+                /** @description The webhook. */
                 name: string;
             };
             cookie?: never;
@@ -2031,17 +3921,90 @@ export interface operations {
                     [name: string]: unknown;
                 };
                 content: {
-                    "application/json": components["schemas"]["ReplyStruct {}Body"];
+                    "application/json": components["schemas"]["Removed"];
                 };
             };
-            /** @description Error */
-            default: {
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            404: components["responses"]["NotFound"];
+            409: components["responses"]["Conflict"];
+            422: components["responses"]["UnprocessableEntity"];
+            429: components["responses"]["TooManyRequests"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
+    "replay-webhook": {
+        parameters: {
+            query?: {
+                /** @description This node's number, as in its status. A signed call must give it. */
+                validator?: number;
+            };
+            header?: never;
+            path: {
+                /** @description The webhook. */
+                name: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Replay"];
+            };
+        };
+        responses: {
+            /** @description OK */
+            200: {
                 headers: {
                     [name: string]: unknown;
                 };
                 content: {
-                    "application/problem+json": components["schemas"]["Problem"];
+                    "application/json": components["schemas"]["WebhookStatus"];
                 };
+            };
+            400: components["responses"]["BadRequest"];
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            404: components["responses"]["NotFound"];
+            409: components["responses"]["Conflict"];
+            413: components["responses"]["RequestEntityTooLarge"];
+            422: components["responses"]["UnprocessableEntity"];
+            429: components["responses"]["TooManyRequests"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
+    "deliver-event": {
+        parameters: {
+            query?: never;
+            header: {
+                /** @description The event's id, which is the same at every node. */
+                "webhook-id": string;
+                /** @description When this delivery was signed, in Unix seconds. */
+                "webhook-timestamp": string;
+                /** @description As in Standard Webhooks, with the webhook's secret. */
+                "webhook-signature": string;
+            };
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["WebhookEvent"];
+            };
+        };
+        responses: {
+            /** @description Any 2xx within 15 s means that you have it. After anything else it is sent again. */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content?: never;
+            };
+            /** @description This removes the webhook. */
+            410: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content?: never;
             };
         };
     };

@@ -2,9 +2,23 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { hex } from "@scure/base";
-import type { Webhook } from "./types.js";
 
-const kinds = { ask: 1, appeal: 2, publish: 3, create: 4, enrol: 5 };
+const kinds = {
+  ask: 1,
+  appeal: 2,
+  publish: 3,
+  create: 4,
+  enrol: 5,
+  add_key: 6,
+  revoke_key: 7,
+  configure: 8,
+  erase: 9,
+  amend: 11,
+  renew: 12,
+  cancel: 13,
+  watch: 14,
+  ask_all: 15,
+};
 const utf8 = new TextEncoder();
 
 /** What an application signs. */
@@ -14,6 +28,16 @@ export interface Request {
   key?: string;
   subject?: string;
   body?: string;
+  metadata?: string;
+  links?: string[] | null;
+  /** The salted hash of a statement or a reason, in hexadecimal. */
+  text_hash?: string;
+}
+
+/** A party's own words, which stay off the log, with their salt in hexadecimal. */
+export interface Text {
+  words: string;
+  salt: string;
 }
 
 export function hash(purpose: string, ...parts: (string | Uint8Array)[]): Uint8Array {
@@ -31,8 +55,33 @@ export function eightBytes(n: number): Uint8Array {
   return bytes;
 }
 
-export function digest({ kind, app, key = "", subject = "", body = "" }: Request): string {
-  return hex.encode(hash("request", Uint8Array.of(kinds[kind]), app, key, subject, body));
+export function digest({
+  kind,
+  app,
+  key = "",
+  subject = "",
+  body = "",
+  metadata = "",
+  links,
+  text_hash = "",
+}: Request): string {
+  const beside =
+    metadata || links?.length || text_hash ? [metadata, (links ?? []).join(" "), hex.decode(text_hash)] : [];
+  return hex.encode(hash("request", Uint8Array.of(kinds[kind]), app, key, subject, body, ...beside));
+}
+
+export function textHash({ words, salt }: Text): string {
+  return hex.encode(hash("text", hex.decode(salt), words));
+}
+
+/** What a receipt for a template binds. */
+export function templateDigest(source: string): string {
+  return hex.encode(hash("template", source));
+}
+
+/** What a result's `terms` are, on a contract that was made from this source with these parameters. */
+export function termsDigest(source: string, params: unknown): string {
+  return hex.encode(hash("terms", hash("template", source), JSON.stringify(params)));
 }
 
 /** The id of the question that app asks under key. It is known before any node replies. */
@@ -46,34 +95,53 @@ export function generateKey(): { key: string; publicKey: Uint8Array } {
   return { key: hex.encode(secretKey), publicKey };
 }
 
+/** A key for a policy's holder: `publicKey` for the policy's `holder`, and `token` for the holder. */
+export function generateHolder(): { publicKey: string; token: string } {
+  const { key, publicKey } = generateKey();
+  return { publicKey: hex.encode(publicKey), token: `th_${key}` };
+}
+
 /** Signs for one application on one network. */
 export class Signer {
+  readonly app: string;
+  readonly publicKey: string;
   readonly #network: Uint8Array;
   readonly #key: Uint8Array;
 
-  constructor(network: string, key: string) {
+  /** Without an application, it signs as the holder whose key this is. */
+  constructor(network: string, key: string, app?: string) {
     this.#network = hex.decode(network);
     this.#key = hex.decode(key.trim());
     if (this.#key.length !== 32) throw new TypeError("an application's key is 64 hexadecimal digits");
+    this.publicKey = hex.encode(ed25519.getPublicKey(this.#key));
+    this.app = app ?? `holder:${this.publicKey}`;
+  }
+
+  /** A token is a key, so it signs here and is never sent. */
+  static ofToken(network: string, token: string): Signer {
+    const [, key, app] = /^th_([0-9a-f]{64})(?:_(.+))?$/.exec(token.trim()) ?? [];
+    if (!key) throw new TypeError("that is not a token; `tallyhall token create` makes one");
+    return new Signer(network, key, app);
+  }
+
+  /** The salt follows from the key, so the same words sent again make the same request. */
+  salt({ kind, key = "", subject = "" }: Omit<Request, "app">): string {
+    return hex.encode(hash("salt", this.#key, Uint8Array.of(kinds[kind]), key, subject).subarray(0, 16));
   }
 
   request(request: Request): string {
     return this.#sign("request signature", hex.decode(digest(request)));
   }
 
-  webhookCall(validator: number, app: string, method: string, unix: number, hook: Partial<Webhook>): string {
-    const { name = "", url = "", secret = "", after = 0 } = hook;
-    return this.#sign(
-      "webhook call",
-      eightBytes(validator),
-      app,
-      method,
-      eightBytes(unix),
-      name,
-      url,
-      secret,
-      eightBytes(after),
-    );
+  /** The headers that every signed request has. */
+  headers(): Record<string, string> {
+    return { "Content-Type": "application/json", "Tallyhall-App": this.app, "Tallyhall-Key": this.publicKey };
+  }
+
+  /** The headers of a read, or of a call about a webhook. The target is the path from /v1 on, with its query. */
+  call(method: string, target: string, body = "", unix = Math.floor(Date.now() / 1000)): Record<string, string> {
+    const signature = this.#sign("call", this.app, method, target, eightBytes(unix), body);
+    return { ...this.headers(), "Tallyhall-Time": String(unix), "Tallyhall-Signature": signature };
   }
 
   #sign(purpose: string, ...parts: (string | Uint8Array)[]): string {

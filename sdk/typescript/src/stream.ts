@@ -1,21 +1,39 @@
-import { createParser } from "eventsource-parser";
-import { BadProofError, ForkError } from "./errors.js";
-import { backoff, pieces, sleep, within, type Nodes } from "./nodes.js";
-import type { CallOptions, Ended, ReportedEntry } from "./types.js";
+import { createParser, type EventSourceMessage } from "eventsource-parser";
+import { BadProofError, ForkError, RefusedError } from "./errors.js";
+import { backoff, pieces, problemIn, readBounded, Refusals, sleep, within, type Nodes } from "./nodes.js";
+import type { Signer } from "./signing.js";
+import type { CallOptions, Event } from "./types.js";
 import type { Verifier } from "./verifier.js";
 
-const maxEvent = 64 << 10;
+const maxEvent = 256 << 10;
 
-export interface StreamOptions extends CallOptions {
-  /** The `seq` of the last question that you have. */
-  after?: number;
+interface FollowOptions extends CallOptions {
   /** Hears why the stream left a node. */
   onFailure?(error: unknown, node: string): void;
 }
 
-export async function* follow(nodes: Nodes, verifier: Verifier, options: StreamOptions): AsyncGenerator<Ended> {
-  let { after = 0 } = options;
-  let failures = 0;
+export interface StreamOptions extends FollowOptions {
+  /** The `seq` of the last result that you have. */
+  after?: number;
+}
+
+export interface EventOptions extends FollowOptions {
+  /** The `id` of the last event that you have, or "now". */
+  after?: string;
+  types?: Event["type"][];
+  contract?: string;
+  owner?: string;
+}
+
+/** Follows events from one node after another. If check throws, the node is left. */
+export async function* follow(
+  { nodes, verifier, signer }: { nodes: Nodes; verifier: Verifier; signer?: Signer },
+  options: EventOptions,
+  check?: (event: Event) => void,
+): AsyncGenerator<Event> {
+  let { after = "0" } = options;
+  const { types = [], contract = "", owner = "" } = options;
+  let [failures, refusals] = [0, new Refusals(nodes.urls.length)];
   for (const node of nodes.tour()) {
     options.signal?.throwIfAborted();
     const visit = within(options.signal);
@@ -23,21 +41,25 @@ export async function* follow(nodes: Nodes, verifier: Verifier, options: StreamO
     const leaveIfQuiet = () => setTimeout(visit.end, 3 * nodes.patience);
     let quiet = leaveIfQuiet();
     try {
-      const response = await nodes.fetch(`${node}/v1/events?after=${after}`, {
-        redirect: "error",
-        signal: visit.signal,
-      });
-      if (!response.ok) throw new Error(`the node answered ${response.status}`);
-      for await (const entry of entriesIn(response)) {
-        const question = verifier.result(entry.question.proof);
-        if (question.seq !== after + 1) throw new BadProofError(`result ${question.seq} does not follow ${after}`);
-        [after, failures] = [question.seq, 0];
+      const target = `/v1/events?${new URLSearchParams({ after, types: types.join(), contract, owner })}`;
+      const headers = signer?.call("GET", target);
+      const response = await nodes.fetch(node + target, { headers, redirect: "error", signal: visit.signal });
+      if (!response.ok) throw new RefusedError(problemIn(await readBounded(response), response));
+      refusals = new Refusals(nodes.urls.length);
+      for await (const { id, data } of messagesIn(response)) {
+        if (after === "now" && id) after = id; // The next node must begin where this one did.
+        if (!data) continue;
+        const event = verifier.event(JSON.parse(data));
+        check?.(event);
+        [after, failures] = [event.id, 0];
         clearTimeout(quiet);
-        yield question;
+        yield event;
         quiet = leaveIfQuiet();
       }
     } catch (error) {
       if (error instanceof ForkError) throw await nodes.raiseAlarm(error);
+      if (error instanceof RefusedError && error.problem.status !== 429 && refusals.settled(error.problem, node))
+        throw error;
       if (error instanceof BadProofError) nodes.doubt(node);
       if (!visit.signal.aborted) options.onFailure?.(error, node);
     } finally {
@@ -48,14 +70,16 @@ export async function* follow(nodes: Nodes, verifier: Verifier, options: StreamO
   }
 }
 
-async function* entriesIn(response: Response): AsyncGenerator<ReportedEntry> {
-  const events: string[] = [];
-  const parser = createParser({ onEvent: ({ data }) => events.push(data) });
+async function* messagesIn(response: Response): AsyncGenerator<EventSourceMessage> {
+  const messages: EventSourceMessage[] = [];
+  const parser = createParser({ onEvent: (message) => messages.push(message) });
   let unparsed = 0;
   for await (const piece of pieces(response)) {
+    const heartbeat = /^id: (\S+)\n\n/.exec(piece); // which the parser takes for no message
+    if (heartbeat) messages.push({ id: heartbeat[1], data: "" });
     parser.feed(piece);
-    unparsed = events.length > 0 ? 0 : unparsed + piece.length;
+    unparsed = messages.length > 0 ? 0 : unparsed + piece.length;
     if (unparsed > maxEvent) throw new Error("an event is too long");
-    for (const data of events.splice(0)) yield JSON.parse(data);
+    yield* messages.splice(0);
   }
 }

@@ -4,6 +4,12 @@ import type { components, operations } from "./openapi.js";
 
 type Schemas = components["schemas"];
 
+export type Account = Schemas["Account"];
+export type Key = Schemas["Key"];
+export type Statement = Schemas["Statement"];
+export type TemplateSummary = Schemas["TemplateSummary"];
+export type Totals = Schemas["Totals"];
+export type Amendment = Schemas["Amendment"];
 export type Application = Schemas["Application"];
 export type BatchReply = Schemas["BatchReply"];
 export type Contract = Schemas["Contract"];
@@ -23,17 +29,37 @@ export type WebhookStatus = Schemas["WebhookStatus"];
 
 /** A question as one node reports it. Nobody should pay on it. */
 export type Reported = Schemas["Question"];
-export type ReportedEntry = Schemas["Entry"];
+export type ReportedEvent = Schemas["Event"];
 
-type Query<Op extends keyof operations> = Omit<NonNullable<operations[Op]["parameters"]["query"]>, "cursor">;
+type Query<Op extends keyof operations> = Omit<NonNullable<operations[Op]["parameters"]["query"]>, "cursor" | "format">;
 export type QuestionFilter = Query<"list-questions">;
+export type TotalsFilter = Query<"total-questions">;
 export type ClaimFilter = Query<"list-claims">;
 export type ContractFilter = Query<"list-contracts">;
 
 /** A question that has not ended. It is one node's word. */
 export type Open = Omit<Reported, "status" | "paid" | "proof" | "receipt"> & { status: "pending" | "accepted" };
 
-interface Sealed extends Pick<Reported, "id" | "contract" | "request" | "rounds"> {
+type Asked =
+  | "id"
+  | "contract"
+  | "owner"
+  | "template"
+  | "app"
+  | "key"
+  | "args"
+  | "metadata"
+  | "links"
+  | "statement_hash"
+  | "request";
+
+interface Sealed extends Pick<Reported, Asked | "rounds"> {
+  asked_at: Date;
+  ended_at: Date;
+  /** The digest of the template's source and the parameters that applied: see `termsDigest`. */
+  terms: string;
+  /** The `seq` of the last result on a contract of the same owner, or 0. */
+  previous: number;
   /** Its place among all ended questions, from 1, at every node. */
   seq: number;
   /** Its place on its contract, from 1; 0 if no answer was ever accepted. */
@@ -46,6 +72,9 @@ interface Sealed extends Pick<Reported, "id" | "contract" | "request" | "rounds"
 export interface Final extends Sealed {
   status: "final";
   answer: unknown;
+  ranges: Record<string, { min: number; max: number }>;
+  /** Codes for why less is due than the answer alone suggests, joined by commas. */
+  note: string;
   award: bigint;
   paid: bigint;
 }
@@ -53,11 +82,15 @@ export interface Final extends Sealed {
 /** It has no `paid`, so code that forgets to look at `status` does not compile. */
 export interface Undetermined extends Sealed {
   status: "undetermined";
+  cause: NonNullable<Reported["cause"]>;
   reason: string;
 }
 
 export type Ended = Final | Undetermined;
 export type Question = Open | Ended;
+
+/** One step in a question's life. Only its end is proved. */
+export type Event = Omit<ReportedEvent, "question"> & { question: Question };
 
 /** A question, with the proof that a request about it is on the log. */
 export type Acknowledged = Question & { receipt: Receipt };
@@ -70,6 +103,12 @@ export interface Row {
   contract: string;
   key: string;
   args?: Record<string, unknown>;
+  /** It comes back with the result. It goes on the log, so it should hold nothing personal. */
+  metadata?: Record<string, unknown>;
+  /** Articles for the validators to read too. */
+  links?: string[];
+  /** The claimant's own words. They stay off the log, reach no model, and can be erased. */
+  statement?: string;
 }
 
 export interface CallOptions {

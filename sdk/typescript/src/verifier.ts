@@ -4,14 +4,17 @@ import { decode } from "cborg";
 import { Webhook } from "standardwebhooks";
 import { BadProofError, ForkError } from "./errors.js";
 import { digest, eightBytes, hash, type Request } from "./signing.js";
-import type { Ended, Proof, Receipt, ReportedEntry } from "./types.js";
+import type { Ended, Event, Proof, Question, Receipt, Reported, ReportedEvent, Undetermined } from "./types.js";
 
 const suite = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
 const maxDepth = 30;
 const recentSeals = 4096;
 
 /** A statement is a CBOR map, with these keys among others. */
-const field = { receipt: 1, result: 2, seq: 6 };
+const field = { receipt: 1, result: 2, seq: 6, bound: 7, previous: 8 };
+
+type Binding = [template: string, terms: Uint8Array, ...more: unknown[]];
+type Bytes = Uint8Array | null;
 
 type SealedResult = [
   id: Uint8Array,
@@ -20,12 +23,22 @@ type SealedResult = [
   final: boolean,
   reason: string,
   position: number,
-  answer: Uint8Array,
+  answer: Bytes,
   award: number | bigint,
   paid: number | bigint,
   rounds: number,
   record: Uint8Array,
+  asked: [app: string, key: string, args: Bytes, metadata: Bytes, links: string[] | null, text: Bytes],
+  bound: Binding,
+  owner: string,
+  askedAt: number,
+  endedAt: number,
+  ranges: Bytes,
+  note: string,
+  cause: Undetermined["cause"],
 ];
+
+const json = (bytes: Bytes) => (bytes?.length ? JSON.parse(new TextDecoder().decode(bytes)) : undefined);
 
 /** Checks proofs offline. All the proofs of one height cost one pairing. */
 export class Verifier {
@@ -49,43 +62,85 @@ export class Verifier {
     const statement = this.#open(proof);
     const result = statement.get(field.result) as SealedResult | undefined;
     if (!proof || !result) throw new BadProofError("the proof is not of a result");
-    const [id, request, contract, final, reason, position, answer, award, paid, rounds, record] = result;
+    const [id, request, contract, final, reason, position, answer, award, paid, rounds, record, ...rest] = result;
+    const [[app, key, args, metadata, links, text], [template, terms], owner, askedAt, endedAt, ranges, note, cause] =
+      rest;
     const sealed = {
       id: hex.encode(id),
       request: hex.encode(request),
       record_digest: hex.encode(record),
       seq: statement.get(field.seq) as number,
+      previous: (statement.get(field.previous) ?? 0) as number,
       contract,
+      owner,
+      template,
+      terms: hex.encode(terms),
+      app,
+      key,
+      args: json(args),
+      metadata: json(metadata),
+      links: links ?? undefined,
+      statement_hash: text?.length ? hex.encode(text) : undefined,
+      asked_at: new Date(askedAt),
+      ended_at: new Date(endedAt),
       position,
       rounds,
       proof,
     };
-    if (!final) return { ...sealed, status: "undetermined", reason };
+    if (!final) return { ...sealed, status: "undetermined", cause, reason };
     return {
       ...sealed,
       status: "final",
-      answer: JSON.parse(new TextDecoder().decode(answer)),
+      answer: json(answer),
+      ranges: json(ranges) ?? {},
+      note,
       award: BigInt(award),
       paid: BigInt(paid),
     };
   }
 
-  /** Checks that the network took a request: by default, the question or appeal that the receipt describes. */
-  receipt(receipt: Receipt | undefined, request: Request | undefined = receipt): Receipt {
-    const taken = this.#open(receipt?.proof).get(field.receipt);
-    if (!receipt || !request || !(taken instanceof Uint8Array) || hex.encode(taken) !== digest(request)) {
-      throw new BadProofError("the receipt is for another request");
+  /** Returns an open question as it was reported, and an ended one only as it was sealed. */
+  question(reported: Reported): Question {
+    const { status, proof, paid: _paid, receipt: _receipt, ...open } = reported;
+    return status === "pending" || status === "accepted" ? { ...open, status } : this.result(proof);
+  }
+
+  /** Lets nothing pass for a result that is not proved. Any other event is one node's word. */
+  event(reported: ReportedEvent): Event {
+    const question = this.question(reported.question);
+    if (question.status === "final" || question.status === "undetermined") {
+      const { seq, status, ended_at } = question;
+      return { id: String(seq), seq, type: `question.${status}`, at: ended_at.toISOString(), question };
     }
-    return receipt;
+    if (reported.type === "question.final" || reported.type === "question.undetermined") {
+      throw new BadProofError("the event has no result");
+    }
+    return { ...reported, seq: undefined, question };
   }
 
   /**
-   * Checks a webhook's signature and its proof, given the body exactly as it
-   * came. The same question may come more than once.
+   * Checks that the network took a request: by default, the question or appeal that
+   * the receipt describes. The template and the terms that it returns are as sealed.
    */
-  webhook(body: string, headers: Record<string, string>, secret: string): Ended {
-    const event = new Webhook(secret).verify(body, headers) as { data?: ReportedEntry };
-    return this.result(event.data?.question.proof);
+  receipt(receipt: Receipt | undefined, request = receipt as Request | undefined): Receipt {
+    const statement = this.#open(receipt?.proof);
+    const [taken, bound] = [statement.get(field.receipt), statement.get(field.bound) as Binding | undefined];
+    if (!receipt || !request || !(taken instanceof Uint8Array) || hex.encode(taken) !== digest(request)) {
+      throw new BadProofError("the receipt is for another request");
+    }
+    return { ...receipt, template: bound?.[0], terms: bound && hex.encode(bound[1]) };
+  }
+
+  /**
+   * Checks a webhook's signature, given the body exactly as it came, and a result's
+   * proof. The contract must be `owner`'s, since anyone can have the network prove a
+   * payout on a contract of their own. The same event may come more than once.
+   */
+  webhook(body: string, headers: Record<string, string>, secret: string, owner: string): Event {
+    const event = this.event((new Webhook(secret).verify(body, headers) as { data: ReportedEvent }).data);
+    if (event.question.owner !== owner)
+      throw new BadProofError(`the contract is ${event.question.owner}'s, not ${owner}'s`);
+    return event;
   }
 
   #open(proof: Proof | undefined): Map<number, unknown> {

@@ -10,18 +10,23 @@ import { setTimeout } from "node:timers/promises";
 import {
   BadProofError,
   GaveUpError,
+  generateHolder,
   generateKey,
   questionId,
   RefusedError,
   Tallyhall,
+  termsDigest,
   UndeterminedError,
   Verifier,
 } from "../src/index.js";
-import type { Config, Ended } from "../src/index.js";
+import type { Config, Ended, Event, Policy } from "../src/index.js";
 import { startCluster, type Cluster } from "./cluster.js";
 
 const { key, publicKey } = generateKey();
-const template = readFileSync("../../examples/port_closure.yaml", "utf8");
+// Every claim pays under this one, however often the same closure is claimed.
+const template = readFileSync("../../examples/port_closure.yaml", "utf8")
+  .replace("name: port_closure", "name: generous")
+  .replace(/^incident: .*/m, "pays: every_time");
 let cluster: Cluster;
 let config: Config;
 let hall: Tallyhall;
@@ -33,23 +38,24 @@ before(async () => {
     network: cluster.network,
     publicKey: cluster.public_key,
   };
-  await new Tallyhall({ ...network, app: cluster.app, token: cluster.token }).enrol({
+  await new Tallyhall({ ...network, token: cluster.token }).enrol({
     name: "acme",
     publicKey,
     allowance: 100,
   });
   config = { ...network, app: "acme", key, timeout: 240_000 };
   hall = new Tallyhall(config);
+  await hall.publish(template);
 });
 after(() => cluster.stop());
 
 /** Makes a contract that pays 100 a claim, and 150 in all. */
-async function insure(id: string, place = "kessa", from = "port_closure") {
-  await hall.create(from, [
-    { id, params: { sites: cluster.sites, place, threshold_hours: 48, payout: 100, cover: 150 } },
-  ]);
+async function insure(id: string, more: Partial<Policy> = {}, from = "generous") {
+  await hall.create(from, [{ id, params: terms(), cover: { from: "2000-01-01T00:00:00Z" }, ...more }]);
   return id;
 }
+
+const terms = () => ({ sites: cluster.sites, place: "kessa", threshold_hours: 48, payout: 100, cover: 150 });
 
 /** A client whose first replies are rewritten, as a lying node would. */
 function deceived(lies: number, lie: (body: string) => string | Response) {
@@ -75,14 +81,76 @@ const refusal = (status: number) => (error: unknown) =>
 
 describe("on a healthy cluster", { concurrency: true }, () => {
   test("a signed claim is decided once, and proved", async () => {
-    const claim = { contract: await insure("once"), key: "once", args: { statement: "<é> & \u2028 🌊" } };
+    const claim = {
+      contract: await insure("once"),
+      key: "once",
+      args: { statement: "<é> & \u2028 🌊" },
+      metadata: { file: "<é>" },
+    };
     const final = await hall.decide(claim);
     assert.deepEqual([final.id, final.paid, final.position], [questionId("acme", "once"), 100n, 1]);
+    assert.deepEqual(
+      [final.key, final.args, final.metadata, final.terms],
+      ["once", {}, claim.metadata, termsDigest(template, terms())],
+    );
+    assert.ok(final.ranges.hours!.min > 48 && final.asked_at < final.ended_at);
+    assert.equal((await hall.statements(final.id))[0]?.text, claim.args.statement);
+    await hall.erase("once", final.id);
+    assert.equal((await hall.statements(final.id))[0]?.status, "erased");
     assert.equal((await hall.decide(claim)).seq, final.seq);
     assert.deepEqual((await hall.contract("once")).state, { claims_paid: 1, cover_left: 50, paid_so_far: 100 });
     await assert.rejects(hall.ask({ ...claim, args: {} }), refusal(409));
     await assert.rejects(new Tallyhall({ ...config, key: generateKey().key }).ask(claim), refusal(401));
     await assert.rejects(hall.get(questionId("acme", "never")), refusal(404));
+  });
+
+  test("a holder reads and appeals what a stranger cannot see", async () => {
+    const { publicKey, token } = generateHolder();
+    const [holder, stranger] = [token, cluster.token].map(
+      (token) => new Tallyhall({ ...config, key: undefined, token }),
+    );
+    const { id } = await hall.ask({ contract: await insure("held", { holder: publicKey }), key: "held" });
+    await assert.rejects(stranger!.get(id), refusal(403));
+    assert.equal((await stranger!.totals({ contract: "held" })).count, 0);
+    const steps = [];
+    for await (const { type, side } of holder!.events({ signal: AbortSignal.timeout(240_000) })) {
+      steps.push([type, side].join(" ").trim());
+      if (type === "question.accepted") await holder!.appeal(id, "a", "It was longer.");
+      if (type === "question.final") break;
+    }
+    assert.deepEqual(steps, [
+      "question.accepted",
+      "question.appealed claimant",
+      "question.upheld claimant",
+      "question.final",
+    ]);
+  });
+
+  test("a token has its scopes, sends a claim again as it was, and is revoked", async () => {
+    const claim = { contract: await insure("scoped"), key: "scoped", statement: "We lay at anchor." };
+    const expires_at = new Date(Date.now() + 3600_000).toISOString();
+    const [{ token, key }, first] = await Promise.all([
+      hall.createToken({ name: "shop", scopes: ["ask", "read"], expires_at }),
+      hall.ask(claim),
+    ]);
+    const shop = new Tallyhall({
+      ...config,
+      key: undefined,
+      token,
+      fetch: (url, init) => (assert.ok(!JSON.stringify(init).includes(token.slice(3, 67))), fetch(url, init)),
+    });
+    assert.equal((await shop.ask(claim)).request, first.request);
+    await assert.rejects(shop.cancel("scoped", "c"), { code: "insufficient_scope" });
+    await hall.amend("scoped", "a", { params: { payout: 50 } });
+    await hall.revokeKey(key.public_key);
+    await assert.rejects(shop.account(), { code: "bad_credentials" });
+  });
+
+  test("a node cannot rename a template", async () => {
+    assert.equal(
+      (await deceived(1, (body) => body.replaceAll(`"generous"`, `"gener0us"`)).publish(template)).name,
+      "generous",
+    );
   });
 
   test("anyone can read the epoch, and nobody can make one up", async () => {
@@ -129,10 +197,10 @@ describe("on a healthy cluster", { concurrency: true }, () => {
   test("an undetermined question is never a success", async () => {
     await hall.publish(
       template
-        .replace("name: port_closure", "name: unsettled")
+        .replace("name: generous", "name: unsettled")
         .replace("math.least(award, math.greatest(params.cover - state.paid_so_far, 0))", "award / state.claims_paid"),
     );
-    const claim = { contract: await insure("unsettled", "kessa", "unsettled"), key: "unsettled" };
+    const claim = { contract: await insure("unsettled", {}, "unsettled"), key: "unsettled" };
     await assert.rejects(hall.decide(claim), UndeterminedError);
     const question = await hall.get(questionId("acme", claim.key));
     assert.equal(question.status, "undetermined");
@@ -181,16 +249,17 @@ describe("on a healthy cluster", { concurrency: true }, () => {
     await hall.wait(id, "final");
     assert.equal((await hall.appeal(id, "a", "too long")).status, "final");
     await assert.rejects(hall.appeal(id, "b", "too late"), refusal(409));
-    assert.equal((await hall.record(id)).rounds?.[0]?.appeals?.length, 1);
+    assert.equal((await hall.record(id)).appeals?.length, 1);
   });
 
   test("a webhook is retried until it is taken, and proves itself", async (t) => {
     const [secret, node] = [`whsec_${randomBytes(32).toString("base64")}`, cluster.nodes[0]!.url];
-    const deliveries: Ended[] = [];
+    const deliveries: Event[] = [];
     const receiver = createServer(async (request, response) => {
       const [body, headers] = [await text(request), request.headers as Record<string, string>];
-      assert.throws(() => hall.verifier.webhook(body + " ", headers, secret));
-      response.writeHead(deliveries.push(hall.verifier.webhook(body, headers, secret)) === 1 ? 500 : 204).end();
+      assert.throws(() => hall.verifier.webhook(body + " ", headers, secret, "acme"));
+      assert.throws(() => hall.verifier.webhook(body, headers, secret, "rival"), BadProofError);
+      response.writeHead(deliveries.push(hall.verifier.webhook(body, headers, secret, "acme")) === 1 ? 500 : 204).end();
     }).listen(0, "127.0.0.1");
     t.after(() => receiver.close().closeAllConnections());
     await once(receiver, "listening");
@@ -201,9 +270,16 @@ describe("on a healthy cluster", { concurrency: true }, () => {
       secret,
     });
     const { id, seq } = await hall.decide({ contract: await insure("hooked"), key: "hooked" });
-    while ((await hall.webhook(node, "books")).through < seq) await setTimeout(100);
-    assert.equal(deliveries[0]?.id, deliveries[1]?.id);
-    assert.ok(deliveries.some((q) => q.id === id));
+    const times = (event: string | undefined) => deliveries.filter((e) => e.id === event).length;
+    while (times(String(seq)) < 1 || times(deliveries[0]?.id) < 2) await setTimeout(100);
+    assert.deepEqual(
+      [...new Set(deliveries.filter((e) => e.question.id === id).map((e) => e.type))],
+      ["question.accepted", "question.final"],
+    );
+    const before = times(String(seq));
+    await hall.replayWebhook(node, "books", String(seq - 1));
+    while (times(String(seq)) === before) await setTimeout(100);
+    assert.equal((await hall.webhooks(node)).length, 1);
     await hall.removeWebhook(node, "books");
     await assert.rejects(hall.webhook(node, "books"), refusal(404));
   });
@@ -222,7 +298,8 @@ describe("when nodes fail", () => {
 
     let seq = 0;
     for await (const question of watched.stream({ signal: AbortSignal.timeout(240_000) })) {
-      assert.equal(question.seq, ++seq);
+      assert.equal(question.previous, seq);
+      seq = question.seq;
       if (waiting.delete(question.id) && waiting.size === 2) {
         process.kill(cluster.nodes.find((node) => node.url === streaming)!.pid, "SIGKILL");
         await hall.askAll([
@@ -237,7 +314,7 @@ describe("when nodes fail", () => {
   test("a node that leaves a result out of a stream is left", async () => {
     const results: Ended[] = [];
     for await (const question of hall.stream()) if (results.push(question) === 2) break;
-    const renumbered = `data: ${JSON.stringify({ seq: 1, question: { proof: results[1]!.proof } })}\n\n`;
+    const renumbered = `data: ${JSON.stringify({ id: "1", question: { status: "final", proof: results[1]!.proof } })}\n\n`;
     let lies = 1;
     const client = new Tallyhall({
       ...config,

@@ -1,0 +1,207 @@
+// All that an application does besides asking: templates, policies, keys and webhooks.
+// What it reads is one node's word.
+import { base64, hex } from "@scure/base";
+import { BadProofError } from "./errors.js";
+import { fitting, part, type Draft, type Session } from "./session.js";
+import { generateKey, templateDigest } from "./signing.js";
+import type * as api from "./types.js";
+import type { CallOptions } from "./types.js";
+
+const maxPoliciesBytes = 256 << 10;
+const allScopes: api.Key["scopes"] = ["read", "ask", "appeal", "manage"];
+
+export class Office {
+  readonly #session: Session;
+
+  constructor(session: Session) {
+    this.#session = session;
+  }
+
+  /** Publishes a template, given as YAML. The name that it returns is proved. */
+  async publish(source: string, options?: CallOptions): Promise<api.Template> {
+    const request = this.#session.adopt({ kind: "publish", body: source });
+    const believe = (reply: api.Template) => {
+      const receipt = this.#session.verifier.receipt(reply.receipt, request);
+      if (reply.name !== receipt.template || receipt.terms !== templateDigest(source)) {
+        throw new BadProofError("the reply is about another template");
+      }
+      return { ...reply, source, receipt };
+    };
+    return this.#session.write(request, { path: "/v1/templates", body: JSON.stringify({ source }) }, believe, options);
+  }
+
+  template(name: string, options?: CallOptions): Promise<api.Template> {
+    return this.#session.read(`/v1/templates/${part(name)}`, options);
+  }
+
+  templates(options?: CallOptions): AsyncGenerator<api.TemplateSummary> {
+    return this.#session.list("/v1/templates", "templates", {}, options);
+  }
+
+  /** Makes any number of contracts, in requests that are each taken whole or not at all. */
+  async create(template: string, policies: api.Policy[], options?: CallOptions): Promise<void> {
+    const [path, signal] = [`/v1/templates/${part(template)}/contracts`, this.#session.signal(options)];
+    for (const left = policies.map((policy) => JSON.stringify(policy)); left.length > 0;) {
+      const body = `[${left.splice(0, fitting(left, maxPoliciesBytes)).join()}]`;
+      await this.#session.acknowledge(
+        { kind: "create", subject: template, body },
+        { path, body: `{"contracts":${body}}` },
+        { signal },
+      );
+    }
+  }
+
+  contract(id: string, options?: CallOptions): Promise<api.Contract> {
+    return this.#session.read(`/v1/contracts/${part(id)}`, options);
+  }
+
+  contracts(filter: api.ContractFilter = {}, options?: CallOptions): AsyncGenerator<api.Contract> {
+    return this.#session.list("/v1/contracts", "contracts", filter, options);
+  }
+
+  /** Changes a policy from now on, and never backward. Like the next two, it happens once for each key. */
+  amend(id: string, key: string, change: api.Amendment, options?: CallOptions): Promise<void> {
+    return this.#revise({ kind: "amend", key, subject: id }, "amendments", change, options);
+  }
+
+  renew(id: string, key: string, change: api.Amendment, options?: CallOptions): Promise<void> {
+    return this.#revise({ kind: "renew", key, subject: id }, "renewals", change, options);
+  }
+
+  cancel(id: string, key: string, change: api.Amendment = {}, options?: CallOptions): Promise<void> {
+    return this.#revise({ kind: "cancel", key, subject: id }, "cancellations", change, options);
+  }
+
+  async #revise(
+    draft: Draft & { subject: string },
+    route: string,
+    change: object,
+    options?: CallOptions,
+  ): Promise<void> {
+    const body = JSON.stringify(change);
+    await this.#session.acknowledge(
+      { ...draft, body },
+      { path: `/v1/contracts/${part(draft.subject)}/${route}`, body },
+      options,
+    );
+  }
+
+  /** Lets another application sign requests. Only an admin may. */
+  async enrol(app: Omit<api.Application, "key"> & { publicKey: Uint8Array }, options?: CallOptions): Promise<void> {
+    const body = JSON.stringify({
+      name: app.name,
+      key: base64.encode(app.publicKey),
+      allowance: app.allowance,
+      admin: app.admin || undefined,
+    });
+    await this.#session.acknowledge({ kind: "enrol", body }, { path: "/v1/applications", body }, options);
+  }
+
+  /** Lists all of them for an admin, and for anyone else only itself. */
+  applications(options?: CallOptions): AsyncGenerator<api.Application> {
+    return this.#session.list("/v1/applications", "applications", {}, options);
+  }
+
+  /** Says whose credentials these are, and what they may do. */
+  account(options?: CallOptions): Promise<api.Account> {
+    return this.#session.read("/v1/account", options);
+  }
+
+  async keys(options?: CallOptions): Promise<api.Key[]> {
+    return (await this.#session.read<{ keys: api.Key[] }>("/v1/keys", options)).keys;
+  }
+
+  /** Lets another key sign too. It can have no more scopes, and no longer a life, than the client's own. */
+  async addKey(key: api.Key, options?: CallOptions): Promise<void> {
+    const signed = JSON.stringify({
+      name: key.name || undefined,
+      public: base64.encode(hex.decode(key.public_key)),
+      scopes: allScopes.filter((scope) => key.scopes.includes(scope)),
+      expires: key.expires_at ? Date.parse(key.expires_at) : undefined,
+    });
+    await this.#session.acknowledge(
+      { kind: "add_key", key: crypto.randomUUID(), body: signed },
+      { path: "/v1/keys", body: JSON.stringify(key) },
+      options,
+    );
+  }
+
+  /** Makes a token. Its secret is made here, and no node learns it. */
+  async createToken(
+    terms: Omit<api.Key, "public_key">,
+    options?: CallOptions,
+  ): Promise<{ token: string; key: api.Key }> {
+    const { key: secret, publicKey } = generateKey();
+    const key = { ...terms, public_key: hex.encode(publicKey) };
+    await this.addKey(key, options);
+    return { token: `th_${secret}_${this.#session.author.app}`, key };
+  }
+
+  /** Ends a key or a token, given its public key in hexadecimal. */
+  async revokeKey(publicKey: string, options?: CallOptions): Promise<void> {
+    const revocation = { kind: "revoke_key", key: crypto.randomUUID(), subject: publicKey } as const;
+    await this.#session.acknowledge(revocation, { path: `/v1/keys/${part(publicKey)}`, method: "DELETE" }, options);
+  }
+
+  /** Names the validators that keep the statements made on the application's contracts. */
+  async setKeepers(keepers: number[], options?: CallOptions): Promise<void> {
+    const body = JSON.stringify({ keepers });
+    await this.#session.acknowledge(
+      { kind: "configure", key: crypto.randomUUID(), body },
+      { path: "/v1/account/keepers", body },
+      options,
+    );
+  }
+
+  // A webhook lives at one node, which is named by its URL.
+
+  setWebhook(node: string, hook: api.Webhook, options?: CallOptions): Promise<api.WebhookStatus> {
+    return this.#session.callAt(node, { path: "/v1/webhooks", method: "POST", body: JSON.stringify(hook) }, options);
+  }
+
+  webhook(node: string, name: string, options?: CallOptions): Promise<api.WebhookStatus> {
+    return this.#session.callAt(node, { path: `/v1/webhooks/${part(name)}` }, options);
+  }
+
+  async webhooks(node: string, options?: CallOptions): Promise<api.WebhookStatus[]> {
+    return (await this.#session.callAt<{ webhooks: api.WebhookStatus[] }>(node, { path: "/v1/webhooks" }, options))
+      .webhooks;
+  }
+
+  /** Has the node send every event again that follows the one with this id. */
+  replayWebhook(node: string, name: string, after: string, options?: CallOptions): Promise<api.WebhookStatus> {
+    return this.#session.callAt(
+      node,
+      { path: `/v1/webhooks/${part(name)}/replay`, method: "POST", body: JSON.stringify({ after }) },
+      options,
+    );
+  }
+
+  async removeWebhook(node: string, name: string, options?: CallOptions): Promise<void> {
+    await this.#session.callAt(node, { path: `/v1/webhooks/${part(name)}`, method: "DELETE" }, options);
+  }
+
+  status(options?: CallOptions): Promise<api.NodeStatus> {
+    return this.#session.read("/v1/status", options);
+  }
+
+  /** Lists the validators of the present epoch. */
+  validators(options?: CallOptions): Promise<api.Validator[]> {
+    return this.#session.read("/v1/validators", options);
+  }
+
+  /** Returns an epoch that has begun. The present one's number is in the status. */
+  epoch(number: number, options?: CallOptions): Promise<api.Epoch> {
+    return this.#session.read(`/v1/epochs/${number}`, options);
+  }
+
+  /** Hands in a change that the validators have signed, and resolves once it has begun. It needs no credentials. */
+  handIn(document: Uint8Array, options?: CallOptions): Promise<api.Epoch> {
+    const [headers, body] = [
+      { "Content-Type": "application/json" },
+      JSON.stringify({ document: base64.encode(document) }),
+    ];
+    const call = { path: "/v1/epochs", method: "POST", headers, body, believe: (reply: api.Epoch) => reply };
+    return this.#session.nodes.anywhere(call, this.#session.signal(options));
+  }
+}

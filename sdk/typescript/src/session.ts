@@ -1,0 +1,141 @@
+// How requests are signed and sent, whatever they are about.
+import { Nodes } from "./nodes.js";
+import { Signer, type Request } from "./signing.js";
+import type { CallOptions, Receipt } from "./types.js";
+import { Verifier } from "./verifier.js";
+
+export interface Config {
+  /** Base URLs. Give several, so that no one node is relied on. */
+  nodes: string[];
+  /** The network's id and public key, in hexadecimal, from its founders. */
+  network: string;
+  publicKey: string;
+  /** Writes and private reads need a `token`, or else `app` and its `key` (64 hexadecimal digits). Neither is ever sent. */
+  app?: string;
+  key?: string;
+  token?: string;
+  /** Milliseconds with one node before another is asked too; 3,000 by default. */
+  patience?: number;
+  /** Milliseconds for a call that has no signal; two minutes by default. Streams have no limit. */
+  timeout?: number;
+  fetch?: typeof fetch;
+}
+
+/** A request before it is the application's. */
+export type Draft = Omit<Request, "app">;
+
+/** Where and how a write is sent. */
+export interface Envelope {
+  path: string;
+  body?: string;
+  method?: string;
+}
+
+export class Session {
+  readonly verifier: Verifier;
+  readonly nodes: Nodes;
+  readonly signer?: Signer;
+  readonly #timeout: number;
+
+  constructor(config: Config) {
+    const { network, key, app, token } = config;
+    if (key && !app) throw new TypeError("a key needs the name of its application");
+    this.verifier = new Verifier(network, config.publicKey);
+    this.nodes = new Nodes(config.nodes, config.patience ?? 3000, config.fetch ?? ((url, init) => fetch(url, init)));
+    this.signer = key ? new Signer(network, key, app) : token ? Signer.ofToken(network, token) : undefined;
+    this.#timeout = config.timeout ?? 120_000;
+  }
+
+  /** The signer, for what cannot be done without one. */
+  get author(): Signer {
+    if (!this.signer) throw new TypeError("this needs an application's key or a token");
+    return this.signer;
+  }
+
+  signal(options?: CallOptions): AbortSignal {
+    return options?.signal ?? AbortSignal.timeout(this.#timeout);
+  }
+
+  /** The part of a call that reads with the application's credentials, if there are any. */
+  reading(path: string) {
+    return { path, headers: () => this.signer?.call("GET", path) };
+  }
+
+  read<T>(path: string, options?: CallOptions): Promise<T> {
+    return this.nodes.anywhere({ ...this.reading(path), believe: (reply: T) => reply }, this.signal(options));
+  }
+
+  /** Reads page after page, each from any node. */
+  async *pages<Page extends { next?: string }>(
+    list: string,
+    filter: object,
+    options?: CallOptions,
+  ): AsyncGenerator<Page> {
+    const given = Object.entries(filter).filter(([, value]) => value !== undefined);
+    for (let cursor: string | undefined = ""; cursor !== undefined;) {
+      const page: Page = await this.read(`${list}?${new URLSearchParams([...given, ["cursor", cursor]])}`, options);
+      yield page;
+      cursor = page.next || undefined;
+    }
+  }
+
+  /** Yields the items that each page has under a name. */
+  async *list<T>(path: string, name: string, filter: object, options?: CallOptions): AsyncGenerator<T> {
+    for await (const page of this.pages(path, filter, options)) yield* (page as Record<string, T[] | null>)[name] ?? [];
+  }
+
+  adopt(draft: Draft): Request {
+    if ("key" in draft && !/^[!-~]{1,128}$/.test(draft.key ?? "")) {
+      throw new TypeError("an idempotency key is 1 to 128 characters of printable ASCII, without spaces");
+    }
+    return { ...draft, app: this.author.app };
+  }
+
+  write<Reply, T>(request: Request, to: Envelope, believe: (reply: Reply) => T, options?: CallOptions): Promise<T> {
+    const headers: Record<string, string> = {
+      ...this.author.headers(),
+      "Tallyhall-Signature": this.author.request(request),
+    };
+    if (request.key) headers["Idempotency-Key"] = request.key;
+    return this.nodes.anywhere({ method: "POST", ...to, headers, believe }, this.signal(options));
+  }
+
+  /** Makes a write whose reply proves only its receipt. */
+  acknowledge(draft: Draft, to: Envelope, options?: CallOptions): Promise<Receipt> {
+    const request = this.adopt(draft);
+    return this.write(
+      request,
+      to,
+      (reply: { receipt?: Receipt }) => this.verifier.receipt(reply.receipt, request),
+      options,
+    );
+  }
+
+  /** Calls one node, by its URL. The call names that node's validator, so it is no good at another. */
+  async callAt<T>(node: string, { path, body, method = "GET" }: Envelope, options?: CallOptions): Promise<T> {
+    const [only, signal] = [new Nodes([node], this.nodes.patience, this.nodes.fetch), this.signal(options)];
+    const validator = await only.anywhere(
+      { path: "/v1/status", believe: (status: { validator: number }) => status.validator },
+      signal,
+    );
+    const [target, author] = [`${path}?validator=${validator}`, this.author];
+    const headers = () => author.call(method, target, body);
+    return only.anywhere({ path: target, method, body, headers, believe: (reply: T) => reply }, signal);
+  }
+}
+
+/** Escapes one part of a path as Go does, so that a node sees the target that was signed. */
+export function part(text: string): string {
+  return encodeURIComponent(text).replace(/[!'()*]/g, (c) => `%${c.charCodeAt(0).toString(16).toUpperCase()}`);
+}
+
+export function bytes(text: string): number {
+  return new TextEncoder().encode(text).length;
+}
+
+/** How many of the first items fit in a JSON array of at most limit bytes; at least one. */
+export function fitting(items: string[], limit: number): number {
+  let size = "[".length;
+  const over = items.findIndex((item) => (size += bytes(item) + ",".length) > limit);
+  return over < 0 ? items.length : Math.max(over, 1);
+}

@@ -1,0 +1,58 @@
+// Every SDK passes these same vectors.
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { BadProofError, questionId, templateDigest, termsDigest, Verifier } from "../src/index.js";
+import { digest, Signer, textHash } from "../src/signing.js";
+
+const vectors = JSON.parse(readFileSync("../../docs/vectors.json", "utf8"));
+const signer = Signer.ofToken(vectors.network, vectors.tokens[0].token);
+const verifier = () => new Verifier(vectors.network, vectors.public_key);
+
+test("tokens", () => {
+  for (const { token, app, public_key } of vectors.tokens) {
+    const { app: named, publicKey } = Signer.ofToken(vectors.network, token);
+    assert.deepEqual([named, publicKey], [app, public_key]);
+  }
+});
+
+test("requests", () => {
+  for (const v of vectors.requests) {
+    if (v.text) assert.deepEqual([signer.salt(v), textHash({ words: v.text, salt: v.salt })], [v.salt, v.text_hash]);
+    if (v.question_id) assert.equal(questionId(v.app, v.key), v.question_id);
+    assert.deepEqual([digest(v), signer.request(v)], [v.digest, v.signature], v.kind);
+  }
+});
+
+test("calls", () => {
+  for (const v of vectors.calls)
+    assert.equal(signer.call(v.method, v.target, v.body, v.time)["Tallyhall-Signature"], v.signature);
+});
+
+test("digests of terms", () => {
+  const { source, params, template_digest, terms_digest } = vectors.terms;
+  assert.deepEqual([templateDigest(source), termsDigest(source, JSON.parse(params))], [template_digest, terms_digest]);
+});
+
+test("receipts", () => {
+  for (const receipt of vectors.receipts) {
+    const proved = verifier().receipt({ ...receipt, template: "another" });
+    assert.deepEqual([proved.template, proved.terms], [receipt.template, receipt.terms]);
+  }
+});
+
+test("results", () => {
+  for (const { seq, previous, question } of vectors.results) {
+    const proved: Record<string, unknown> = { paid: 0, award: 0, ...verifier().result(question.proof) };
+    for (const [name, want] of Object.entries({ ...question, seq, previous, disputed: undefined })) {
+      const got = proved[name];
+      if (got instanceof Date) assert.equal(got.getTime(), Date.parse(want as string), name);
+      else assert.deepEqual(typeof got === "bigint" ? Number(got) : got, want, name);
+    }
+  }
+});
+
+test("false proofs", () => {
+  for (const { why, proof } of vectors.false_proofs) assert.throws(() => verifier().result(proof), BadProofError, why);
+  for (const key of vectors.false_public_keys) assert.throws(() => new Verifier(vectors.network, key));
+});
