@@ -3,7 +3,9 @@ package node
 import (
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,20 +17,21 @@ import (
 )
 
 // Each side of a fork follows its own log, and would never see the other's seals.
-// So nodes keep showing each other their newest. Whoever is ahead can tell whether
-// the two are of one history, and if not, it tells everyone, and halts.
+// So nodes keep exchanging their newest. Whoever is ahead can tell whether the two
+// are of one history, and if not, it shows everyone the evidence, and halts.
 
 const (
 	compareEvery  = 5 * time.Second
-	comparisonCap = 3 * time.Second // for one call
+	comparisonCap = 3 * time.Second // for one exchange
 	maxProofBytes = 256 << 10       // two of them
+	// severalPeers are asked when a fork is likeliest: at a start, and when the node fails.
+	severalPeers = 4
 )
 
 // What a peer calls for is its first frame.
 const (
 	callSnapshot = "snapshot"
 	callCompare  = "compare"
-	callKeeper   = "keeper"
 )
 
 // answerCall serves a link that a peer opened.
@@ -38,14 +41,9 @@ func (n *node) answerCall(peer *mesh.Link) {
 	case err != nil:
 	case string(purpose) == callSnapshot:
 		n.donate(peer)
-	case string(purpose) == callKeeper && n.working.Load() != nil:
-		n.keeper.Serve(peer.Context(), peer)
 	case string(purpose) == callCompare && n.comparisons.allow(peer.Member):
-		var proofs []seal.Proof
-		frame, err := peer.Read(maxProofBytes, comparisonCap)
-		if err == nil && record.Decode(frame, &proofs) == nil && len(proofs) <= 2 {
-			n.compare(proofs...)
-		}
+		n.hearSeals(peer)
+		n.showSeals(peer)
 	}
 }
 
@@ -61,71 +59,97 @@ func (n *node) call(ctx context.Context, member int, purpose string) (*mesh.Link
 	return link, nil
 }
 
+// showSeals sends the evidence of a fork, or else the newest seal. Errors are
+// ignored here: a peer may be down, and if the store has failed the node is stopping.
+func (n *node) showSeals(peer *mesh.Link) {
+	var proofs []seal.Proof
+	if fork := n.fork.Load(); fork != nil {
+		proofs = []seal.Proof{fork.One, fork.Other}
+	} else if newest, _ := n.replica.Newest(); newest != nil {
+		proofs = []seal.Proof{*newest}
+	}
+	_ = peer.Write(record.Encode(proofs))
+}
+
+func (n *node) hearSeals(peer *mesh.Link) {
+	var proofs []seal.Proof
+	frame, err := peer.Read(maxProofBytes, comparisonCap)
+	if err == nil && record.Decode(frame, &proofs) == nil && len(proofs) <= 2 {
+		n.compare(proofs...)
+	}
+}
+
 // compare raises the alarm if proofs from elsewhere show a fork, and reports whether they do.
 func (n *node) compare(proofs ...seal.Proof) bool {
-	fork, _ := n.replica.Contradict(proofs...) // if the store has failed, the node is stopping
+	fork, _ := n.replica.Contradict(proofs...)
 	if fork == nil || n.home.Settings.Excuses(fork) {
 		return false
 	}
-	select {
-	case n.forks <- fork:
-	default: // one is enough
+	if n.fork.CompareAndSwap(nil, fork) {
+		close(n.forked)
 	}
 	return true
 }
 
+// exchangeSeals compares with up to this many peers at once, chosen at random.
+func (n *node) exchangeSeals(ctx context.Context, most int) {
+	ctx, cancel := context.WithTimeout(ctx, comparisonCap)
+	defer cancel()
+	members := n.replica.Epoch().Members()
+	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	peers := slices.DeleteFunc(members, func(v record.Validator) bool { return v == n.home.Settings.Self })
+	var calls sync.WaitGroup
+	for _, v := range peers[:min(most, len(peers))] {
+		calls.Go(func() {
+			if peer, err := n.call(ctx, int(v), callCompare); err == nil {
+				defer peer.Close()
+				n.showSeals(peer)
+				n.hearSeals(peer)
+			}
+		})
+	}
+	calls.Wait()
+}
+
 // watchForForks ends the node's life with the first fork that is found.
 func (n *node) watchForForks(ctx context.Context) error {
-	for {
+	var exchanges sync.WaitGroup
+	defer exchanges.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for peers := severalPeers; ; peers = 1 {
+		exchanges.Go(func() { n.exchangeSeals(ctx, peers) })
 		select {
 		case <-time.After(compareEvery):
-			peers := n.peers()
-			if newest, _ := n.replica.Newest(); newest != nil && len(peers) > 0 {
-				go n.show(ctx, peers[rand.N(len(peers))], *newest)
-			}
-		case fork := <-n.forks:
-			return errors.Join(fork, n.home.KeepFork(fork))
+		case <-n.forked:
+			return n.fork.Load()
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
 }
 
-// spread shows a fork to every peer. It follows the end of all other work.
-func (n *node) spread(ctx context.Context, fork *seal.Fork) {
-	var calls sync.WaitGroup
-	for _, peer := range n.peers() {
-		calls.Go(func() { n.show(ctx, peer, fork.One, fork.Other) })
+// blameFork follows the end of all other work. A fork may first show as some other
+// failure, such as a block that does not fit, so it asks peers before it believes that
+// cause. If there is a fork, it keeps the evidence and shows it to everyone.
+func (n *node) blameFork(ctx context.Context, cause error) error {
+	if n.fork.Load() == nil {
+		n.exchangeSeals(ctx, severalPeers)
 	}
-	calls.Wait()
-}
-
-func (n *node) show(ctx context.Context, peer int, proofs ...seal.Proof) {
-	ctx, cancel := context.WithTimeout(ctx, comparisonCap)
-	defer cancel()
-	link, err := n.call(ctx, peer, callCompare)
-	if err != nil {
-		return
+	fork := n.fork.Load()
+	if fork == nil {
+		return cause
 	}
-	defer link.Close()
-	if link.Write(record.Encode(proofs)) == nil {
-		_, _ = link.Read(0, comparisonCap) // It hangs up once it has read them.
-	}
-}
-
-func (n *node) peers() (peers []int) {
-	for _, v := range n.replica.Epoch().Members() {
-		if v != n.home.Settings.Self {
-			peers = append(peers, int(v))
-		}
-	}
-	return peers
+	err := n.home.KeepFork(fork)
+	n.exchangeSeals(ctx, math.MaxInt)
+	return errors.Join(fork, err)
 }
 
 // A peerLimiter bounds the seals that any one peer can have a node check.
 type peerLimiter struct{ limiters sync.Map }
 
 func (p *peerLimiter) allow(peer int) bool {
-	limiter, _ := p.limiters.LoadOrStore(peer, rate.NewLimiter(rate.Every(compareEvery/2), 3))
+	const burst = 4
+	limiter, _ := p.limiters.LoadOrStore(peer, rate.NewLimiter(rate.Every(compareEvery/2), burst))
 	return limiter.(*rate.Limiter).Allow()
 }

@@ -4,6 +4,9 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -84,5 +87,36 @@ func TestTwoSealsForOneHeightHaltEveryNodeUntilOperatorsExcuseThem(t *testing.T)
 	n.agree(0, 1, 2, 3)
 	if status := n.report(0, *fork); status != http.StatusUnprocessableEntity {
 		t.Errorf("a fork that was excused got %d", status)
+	}
+}
+
+// Three of four machines are put back whole, as they were, and cannot know it. They
+// make a second history while the fourth is down. Nobody reports anything.
+func TestNodesFindASecondHistoryByThemselves(t *testing.T) {
+	n := start(t)
+	n.ask(1)
+	n.agree(0, 1, 2, 3)
+	forgetful, copies := n.Cluster.Nodes[1:], t.TempDir()
+	n.Cluster.Stop()
+	for _, v := range forgetful {
+		n.must(exec.Command("cp", "-a", v.Home.Dir, copies).Run())
+	}
+	n.must(n.Cluster.Start())
+	n.ask(3)
+	n.agree(0)
+	n.Cluster.Stop()
+
+	for _, v := range forgetful {
+		n.must(os.RemoveAll(v.Home.Dir))
+		n.must(exec.Command("cp", "-a", filepath.Join(copies, filepath.Base(v.Home.Dir)), v.Home.Dir).Run())
+		n.must(v.Start())
+	}
+	var err error // A client that remembered the first history would raise the alarm itself.
+	n.Client, err = client.New(client.Config{Nodes: n.Cluster.URLs()[1:], App: n.Info.App, Token: n.Info.Token})
+	n.must(err)
+	n.ask(1)
+	n.must(n.Cluster.Nodes[0].Start())
+	for v := range n.Cluster.Nodes {
+		n.await("a halt", func() bool { return n.status(v).Fork != nil })
 	}
 }

@@ -79,13 +79,15 @@ func (n *node) trouble() (trouble, nextStep string) {
 
 // tellTrouble keeps a node that is stuck from being silent.
 func (n *node) tellTrouble(ctx context.Context) error {
-	for ctx.Err() == nil {
-		sleep(ctx, longSilence)
+	var told time.Time
+	var advised string
+	for sleep(ctx, longSilence); ctx.Err() == nil; sleep(ctx, longSilence) {
 		trouble, next := n.trouble()
-		if trouble != "" && ctx.Err() == nil {
+		if trouble != "" && (next != advised || time.Since(told) >= reminders) {
 			n.logger.Warn("not working", "reason", trouble, "next_step", next)
-			sleep(ctx, reminders-longSilence)
+			told = time.Now()
 		}
+		advised = next
 	}
 	return ctx.Err()
 }

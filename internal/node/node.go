@@ -72,7 +72,8 @@ type node struct {
 
 	rebuilding  atomic.Bool               // damaged data has been set aside, and it has not caught up since
 	moved       atomic.Pointer[time.Time] // when it last applied a block, or else started
-	forks       chan *seal.Fork           // the first that is found
+	fork        atomic.Pointer[seal.Fork] // the first that is found
+	forked      chan struct{}             // closed by then
 	comparisons peerLimiter
 	backingUp   sync.Mutex
 
@@ -119,7 +120,7 @@ func Run(ctx context.Context, h *home.Home, hooks Hooks) error {
 func newNode(h *home.Home, hooks Hooks, logger *slog.Logger) *node {
 	n := &node{
 		home: h, hooks: hooks, logger: logger, signed: func() {},
-		proposals: make(chan order.Block, 1), checkpoints: make(chan *replica.Checkpoint, 1), forks: make(chan *seal.Fork, 1),
+		proposals: make(chan order.Block, 1), checkpoints: make(chan *replica.Checkpoint, 1), forked: make(chan struct{}),
 	}
 	n.keeper, n.accessLog = n.newKeeper(), accesslog.New(h.AccessLogFile(), accessLogBytes)
 	n.moved.Store(new(time.Now()))
@@ -176,14 +177,13 @@ func (n *node) live(ctx context.Context) (err error) {
 	n.desk = desk.New(judge.Config{
 		Self: h.Settings.Self, Secret: [32]byte(h.Keys.Salt), Slots: h.Settings.Slots,
 	}, pages, reader, n.outbox.Say)
-	err = n.run(ctx)
-	if fork, ok := errors.AsType[*seal.Fork](err); ok {
-		n.spread(ctx, fork)
-	}
-	if errors.Is(err, ErrRemoved) || errors.Is(err, order.ErrRemoved) {
+	switch err := n.run(ctx); {
+	case err == nil:
+		return nil
+	case errors.Is(err, ErrRemoved), errors.Is(err, order.ErrRemoved):
 		return n.leave()
-	} else if !errors.Is(err, errRescued) {
-		return err
+	case !errors.Is(err, errRescued):
+		return n.blameFork(ctx, err)
 	}
 	if err := log.Close(); err != nil {
 		return err

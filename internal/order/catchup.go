@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cometbft/cometbft/types"
+
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
 
@@ -107,5 +109,22 @@ func (g *gossip) ingest(f frame) (news bool, err error) {
 	if f.at().height != state.LastBlockHeight+1 {
 		return false, nil
 	}
+	if g.isOfAnotherHistory(f, d.block, state.LastBlockID) {
+		return false, nil
+	}
 	return ingestBlock(g.consensus, g.executor, state, d)
+}
+
+// isOfAnotherHistory reports whether a block was decided, and yet does not follow
+// this node's last. Its sender may be the honest one, and must not be banned: the
+// node's owner finds the fork, and proves it to all, by comparing notes with that peer.
+func (g *gossip) isOfAnotherHistory(f frame, block *types.Block, last types.BlockID) bool {
+	if block.LastBlockID.Equals(last) {
+		return false
+	}
+	_, err := g.chain.prove(f.at().height, f.body())
+	if err == nil && !g.sawFork.Swap(true) {
+		g.cfg.Logger.Error("a peer has shown a decided block of another history", "height", block.Height)
+	}
+	return err == nil
 }

@@ -55,6 +55,8 @@ type Comet struct {
 	pool    *pool
 	missing atomic.Int64 // the last height that this node wanted, and a peer had pruned
 
+	sawFork atomic.Bool
+
 	mesh    *mesh.Mesh
 	conduct *conduct
 	gossip  *gossip

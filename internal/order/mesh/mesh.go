@@ -184,7 +184,8 @@ func (m *Mesh) admit(link *Link) {
 	if link.Member == Stranger {
 		from.key, limit = Key{}, strangersLinks
 	}
-	links := append(m.inbound[from], link)
+	// Short calls that are over must not push out a long one.
+	links := append(slices.DeleteFunc(m.inbound[from], func(l *Link) bool { return l.Context().Err() != nil }), link)
 	if len(links) > limit {
 		links[0].Close()
 		links = slices.Delete(links, 0, 1)
