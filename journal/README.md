@@ -35,6 +35,9 @@ that has it. "The design" is the plan that came before the code, with its rough 
 | [founding](founding.md) | Operators generate the seal's key together, through a shared folder. |
 | [membership](membership.md) | What the hall and the node do when an epoch begins. Open ballots keep their bars, and the new set signs what is unsealed. |
 | [resharing](resharing.md) | A change reshares the key in the founding's rounds. Pieces are encrypted to old shares, so destroying one destroys it. |
+| [operators](operators.md) | Each deal proves its secret. One command waits for all, with no clerk, and settings and rules change by signatures alone. |
+| [damage](damage.md) | Hold the store to the seals, set a damaged database aside, and start afresh in the same process. |
+| [two-histories](two-histories.md) | Nodes exchange their newest seals, and any two that contradict each other halt them all. |
 | [storage](storage.md) | Sync nothing but the checkpoint, and encode that while later blocks are applied. |
 | [snapshots](snapshots.md) | Prune the log, and let a node that is far behind verify history forward from any peer. |
 | [changing-the-log](changing-the-log.md) | The log checks a change itself, and a signed header proves which of several signed changes won. Says what past keys can forge. |

@@ -45,6 +45,13 @@ that merely lagged was stranded; keep `keep_log` well above the time that a snap
 now drops all requests but new appeals, which could otherwise miss their windows. Nothing could be acknowledged anyway.
 Only the questions already open can then add heights.
 
-**Not done.** A large history was not transferred. By the 1.5 ms that a seal takes to check, a day of ten blocks a second
+**Not done.** By the 1.5 ms that a seal takes to check, a day of ten blocks a second
 costs 22 minutes on one core, and at 32 MB/s ten million vote records of 2.4 kB take 14; neither donors nor cores are used
 side by side. If every node loses its store, the results below the log's base are gone.
+
+## A million results
+
+`go test ./e2e -run Rejoin -rejoin 1000000 -timeout 1h -v` has four real validators settle a million claims, at 2,000 a second, and
+then wipes one. On one shared machine of 32 cores, over loopback, it was voting again **53 s** after its start, with a store of 623 MB and some
+4,400 heights. It took 2 s to find itself stranded, 48 s to fetch the history and the checkpoint, and 4 s to catch up from there. Each
+record had only four validators' votes, and a million results that came slowly would have many more seals to check.

@@ -28,37 +28,6 @@ const (
 	severalPeers = 4
 )
 
-// What a peer calls for is its first frame.
-const (
-	callSnapshot = "snapshot"
-	callCompare  = "compare"
-)
-
-// answerCall serves a link that a peer opened.
-func (n *node) answerCall(peer *mesh.Link) {
-	purpose, err := peer.Read(len(callSnapshot), comparisonCap)
-	switch {
-	case err != nil:
-	case string(purpose) == callSnapshot:
-		n.donate(peer)
-	case string(purpose) == callCompare && n.comparisons.allow(peer.Member):
-		n.hearSeals(peer)
-		n.showSeals(peer)
-	}
-}
-
-func (n *node) call(ctx context.Context, member int, purpose string) (*mesh.Link, error) {
-	link, err := n.log.Call(ctx, member)
-	if err != nil {
-		return nil, err
-	}
-	if err := link.Write([]byte(purpose)); err != nil {
-		link.Close()
-		return nil, err
-	}
-	return link, nil
-}
-
 // showSeals sends the evidence of a fork, or else the newest seal. Errors are
 // ignored here: a peer may be down, and if the store has failed the node is stopping.
 func (n *node) showSeals(peer *mesh.Link) {

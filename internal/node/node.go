@@ -15,7 +15,7 @@
 //	each block      follow.go work.go epochs.go upgrade.go checkpoints.go
 //	too far behind  rescue.go
 //	when it breaks  damage.go forks.go halt.go
-//	what it serves  serve.go backend.go metrics.go commands.go orders.go
+//	what it serves  serve.go backend.go metrics.go commands.go orders.go calls.go
 package node
 
 import (

@@ -26,6 +26,9 @@ import (
 // has signed would be worse than none.
 var notBackedUp = []string{lockFile, controlFile, "signed", "node.log"}
 
+// backedUpData leaves out the parties' statements, since an erasure could not reach a backup.
+var backedUpData = []string{".", "format", "store", "log"}
+
 // Archive writes a backup. Its data is taken from the directory data, which must
 // be still, or is left out if that is empty.
 func (h *Home) Archive(w io.Writer, data string) error {
@@ -35,11 +38,12 @@ func (h *Home) Archive(w io.Writer, data string) error {
 	}
 	archive := tar.NewWriter(compressed)
 	err = addTree(archive, h.Dir, "", func(name string) bool {
-		return !strings.HasPrefix(name, dataDir) && !slices.Contains(notBackedUp, name)
+		return !strings.HasPrefix(name, dataDir) && !strings.HasPrefix(name, "access.log") && !slices.Contains(notBackedUp, name)
 	})
 	if err == nil && data != "" {
 		err = addTree(archive, data, dataDir, func(name string) bool {
-			return !slices.Contains([]string{damagedDir, StagingDir}, name)
+			top, _, _ := strings.Cut(name, "/")
+			return slices.Contains(backedUpData, top)
 		})
 	}
 	if err != nil {

@@ -37,7 +37,7 @@ func TestARestoreNeverRollsAnythingBack(t *testing.T) {
 	results := rand.Text()
 	old := directory(t, map[string]string{
 		SettingsFile: "{}", KeysFile: "old", genesisFile: "ours", "shares/old.json": "{}", "signed": "7",
-		"data/store/results": results, "data/damaged/store": "spoilt",
+		"data/store/results": results, "data/damaged/store": "spoilt", "data/statements/one": "private",
 	})
 	var backup bytes.Buffer
 	noError(t, old.Archive(&backup, old.Data()))
@@ -45,7 +45,7 @@ func TestARestoreNeverRollsAnythingBack(t *testing.T) {
 	fresh := directory(t, nil)
 	_, err := Restore(bytes.NewReader(backup.Bytes()), fresh.Dir)
 	noError(t, err)
-	if fresh.content(KeysFile) != "old" || fresh.content("data/store/results") != results || fresh.content("signed")+fresh.content("data/damaged/store") != "" {
+	if fresh.content(KeysFile) != "old" || fresh.content("data/store/results") != results || fresh.content("signed")+fresh.content("data/damaged/store")+fresh.content("data/statements/one") != "" {
 		t.Error("a new directory did not get just what it should")
 	}
 
