@@ -42,10 +42,13 @@ $` + home.PassphraseVariable + ` names. FILE is replaced only once the new backu
 			} else if err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "Saved %s. Keep it on another machine, and destroy backups from before the last change of validators.\n", args[0])
-			return nil
+			p := printerOf(cmd)
+			return p.print(map[string]any{"file": args[0], "encrypted": !unencrypted}, func() {
+				fmt.Fprintf(p.out, "Saved %s. Keep it on another machine, and destroy backups from before the last change of validators.\n", args[0])
+			})
 		},
 	}, &dir)
+	jsonFlag(cmd)
 	cmd.Flags().BoolVar(&noData, "no-data", false, "leave out the log and the results, which peers can give back")
 	cmd.Flags().BoolVar(&unencrypted, "unencrypted", false, "write a plain .tar.zst, if you protect it some other way")
 	return cmd
@@ -105,7 +108,7 @@ func writeEncrypted(file io.Writer, write func(io.Writer) error) error {
 
 func restoreCommand() *cobra.Command {
 	var dir string
-	return dirFlag(&cobra.Command{
+	cmd := dirFlag(&cobra.Command{
 		Use:   "restore FILE --dir DIR",
 		Short: "Put a backup into a new directory, or its data into one that has lost that",
 		Long: `Restore puts a backup into DIR. If DIR still has its keys, only the data is restored.
@@ -121,15 +124,18 @@ It replaces no file. Make sure that the old node is off before you start this on
 			if err != nil {
 				return err
 			}
+			restored := "Restored. If validators have changed since the backup, run tallyhall change join in the folder of each change, oldest first."
 			if onlyData {
-				fmt.Fprintf(cmd.OutOrStdout(), "Restored the data, and kept the keys and settings that %s had.\n", dir)
-			} else {
-				fmt.Fprintln(cmd.OutOrStdout(), "Restored. If validators have changed since the backup, run tallyhall change join in the folder of each change, oldest first.")
+				restored = "Restored the data, and kept the keys and settings that were there."
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "The node catches up before it votes or answers:\n  tallyhall node --dir %s\n", dir)
-			return nil
+			p := printerOf(cmd)
+			return p.print(map[string]any{"dir": dir, "only_data": onlyData}, func() {
+				fmt.Fprintf(p.out, "%s\nThe node catches up before it votes or answers:\n  tallyhall node --dir %s\n", restored, dir)
+			})
 		},
 	}, &dir)
+	jsonFlag(cmd)
+	return cmd
 }
 
 func keysCommand() *cobra.Command {
@@ -142,7 +148,7 @@ func keysCommand() *cobra.Command {
 
 func rewriteKeysCommand(verb, short string, rewrite func(dir string) error) *cobra.Command {
 	var dir string
-	return dirFlag(&cobra.Command{
+	cmd := dirFlag(&cobra.Command{
 		Use: verb + " --dir DIR", Short: short, Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			h, err := home.LoadSettings(dir)
@@ -157,8 +163,10 @@ func rewriteKeysCommand(verb, short string, rewrite func(dir string) error) *cob
 			if err := rewrite(dir); err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "The keys in %s are %sed.\n", dir, verb)
-			return nil
+			p := printerOf(cmd)
+			return p.print(map[string]any{"dir": dir, "encrypted": verb == "encrypt"}, func() { fmt.Fprintf(p.out, "The keys in %s are %sed.\n", dir, verb) })
 		},
 	}, &dir)
+	jsonFlag(cmd)
+	return cmd
 }

@@ -112,7 +112,7 @@ func (n Newcomer) init(dir, name string, complete func(*home.Settings)) (foundin
 	if err != nil {
 		return founding.Card{}, err
 	}
-	settings := home.Settings{API: n.API, Slots: defaultSlots}
+	settings := home.Settings{API: n.API, Metrics: n.Metrics, Slots: defaultSlots}
 	complete(&settings)
 	_, err = founding.Init(dir, f, settings)
 	return f.Card, err

@@ -22,9 +22,9 @@ import (
 // A backup is a tar archive of a validator's directory, compressed by zstd, whose
 // checksum shows damage.
 
-// notBackedUp belong to one run or one machine. An old mark of what the validator
+// notBackedUp belong to one run or one machine, or are added apart. An old mark of what the validator
 // has signed would be worse than none.
-var notBackedUp = []string{lockFile, controlFile, "signed", "node.log"}
+var notBackedUp = []string{lockFile, controlFile, "signed", "*.log", "*.log.*", "*.new", dataDir + "*"}
 
 // backedUpData leaves out the parties' statements, since an erasure could not reach a backup.
 var backedUpData = []string{".", "format", "store", "log"}
@@ -38,7 +38,10 @@ func (h *Home) Archive(w io.Writer, data string) error {
 	}
 	archive := tar.NewWriter(compressed)
 	err = addTree(archive, h.Dir, "", func(name string) bool {
-		return !strings.HasPrefix(name, dataDir) && !strings.HasPrefix(name, "access.log") && !slices.Contains(notBackedUp, name)
+		return !slices.ContainsFunc(notBackedUp, func(pattern string) bool {
+			matched, _ := path.Match(pattern, name) // The patterns are sound.
+			return matched
+		})
 	})
 	if err == nil && data != "" {
 		err = addTree(archive, data, dataDir, func(name string) bool {
@@ -59,7 +62,7 @@ func addTree(archive *tar.Writer, dir, under string, wanted func(name string) bo
 			return err
 		case entry.IsDir() && !wanted(name):
 			return fs.SkipDir
-		case entry.IsDir(), !wanted(name), strings.HasSuffix(name, ".new"):
+		case entry.IsDir(), !wanted(name):
 			return nil
 		}
 		return addFile(archive, filepath.Join(dir, name), path.Join(under, name))
