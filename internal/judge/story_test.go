@@ -171,9 +171,10 @@ func (s *stage) matter(c command) *kernel.Matter {
 		links = append(links, long(address))
 	}
 	asked := must(s.terms.Ask(fmt.Appendf(nil, `{"place": %q}`, c.text("place", "kessa")))).WithLinks(links)
+	called := s.hallClock() - must(time.ParseDuration(c.text("ago", "0s")))
 	m := &kernel.Matter{
-		Hearing: hearing(c.subject()), Case: asked, Asker: &certificate.Question{Owner: c.text("app", "insurer")},
-		Called: s.hallClock() - must(time.ParseDuration(c.text("ago", "0s"))),
+		Hearing: hearing(c.subject()), Case: asked, Asker: &certificate.Question{Owner: c.text("app", "insurer"), Asked: certificate.Moment{Clock: called}},
+		Called: called,
 		Appeal: c.has("appeal"), Afresh: c.has("appeal"), Thrifty: c.has("thrifty"),
 		Draw: certificate.Draw{Number: hearing(c.text("after", c.subject()))},
 	}

@@ -17,7 +17,7 @@ type task struct {
 	*kernel.Matter
 	brief  contract.Brief
 	asking record.Digest     // what its readings depend on, besides the page
-	rank   certificate.Clock // the lowest is served first
+	rank   certificate.Clock // when its question was asked; the lowest is served first
 
 	sites     []*site
 	judgments map[record.Digest]*query
@@ -43,8 +43,6 @@ const (
 )
 
 const (
-	// appealLead is how much older than it is an appeal is taken to be. No window hides its time.
-	appealLead = 5 * time.Second
 	// slowAfter is how many times the usual a task may take, before the hall is told that it is still under way.
 	slowAfter = 4
 	// siteLag is how long sites that conflict are given to come into step.
@@ -52,7 +50,7 @@ const (
 )
 
 func (j *Judge) newTask(m *kernel.Matter) *task {
-	t := &task{Matter: m, rank: m.Called, began: j.now}
+	t := &task{Matter: m, rank: m.Asker.Asked.Clock, began: j.now}
 	t.brief, _ = m.Case.Brief() // The hall calls no hearing on a subject that has none.
 	// A second opinion must not be the first one over again.
 	var occasion certificate.Clock
@@ -60,9 +58,6 @@ func (j *Judge) newTask(m *kernel.Matter) *task {
 		occasion = m.Called
 	}
 	t.asking = record.Hash("asking", []byte(t.brief.Prompt), record.Number(uint64(occasion)))
-	if m.Appeal {
-		t.rank -= appealLead
-	}
 	if m.Offered != nil {
 		j.recall(t)
 	}

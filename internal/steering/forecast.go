@@ -16,8 +16,8 @@ type want struct {
 func (s *Steering) forecast(v *survey, waiting []*kernel.Question) (w want) {
 	for _, q := range waiting {
 		t := q.Tally()
-		if paid, known := s.is.Paid[v.Subject().Pages]; t.Revealed == 0 && known && !v.Appeal() && !v.OnWordings() && q.Pays(paid.Vote) {
-			t.Needs = t.Ladders.Sure
+		if t.Revealed == 0 && s.startsSure(v, q) {
+			t.Needs = t.Ladders.Sure.From(t.Needs[0].Seats)
 		}
 		o := s.outlook(v, &t)
 		enough, covered := o.suffice(v, &t)
@@ -30,14 +30,23 @@ func (s *Steering) forecast(v *survey, waiting []*kernel.Question) (w want) {
 	return w
 }
 
+// startsSure reports whether to call enough seats for a sure count at once. That saves
+// a call, and on pages that are changing it has everyone read at the same moment.
+func (s *Steering) startsSure(v *survey, q *kernel.Question) bool {
+	paid, known := s.is.Paid[v.Subject().Pages]
+	return q.Repeats() > 0 || known && !v.Appeal() && !v.OnWordings() && q.Pays(paid.Vote)
+}
+
 // spare returns the percent of seats that a call should be able to do without.
 func (s *Steering) spare(v *survey, q *kernel.Question) int {
 	_, judged := v.Template()
 	switch {
 	case v.Limits().Thrifty || s.pressed():
 		return 0
-	case judged || v.Appeal() && s.k.Docket(q) > s.settings.BusyDocket:
-		return s.settings.UrgentSpare
+	case v.Appeal() && s.k.Docket(q) > s.settings.BusyDocket:
+		return s.settings.AppealSpare
+	case judged:
+		return s.settings.TextSpare
 	}
 	return s.settings.Spare
 }

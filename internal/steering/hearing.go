@@ -193,7 +193,9 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 	}
 	switch {
 	case s.readsAgain(v, want, waiting[0]):
-		s.k.Repeat(h)
+		if v.expected() <= v.count[answered]/4 {
+			s.k.Repeat(h)
+		}
 	case s.dropsText(v, want, waiting[0]):
 		s.k.GiveUp(h, record.Well)
 	case want.hopeless:
@@ -239,13 +241,14 @@ const justShort = 2
 // readsAgain reports whether the same draw should read the subject again. While a correction passes
 // through the sites, seats differ by when they looked. More of them would differ too, but a moment later all agree.
 func (s *Steering) readsAgain(v *survey, want want, q *kernel.Question) bool {
-	if !q.MayRepeat() || q.Repeats() >= s.settings.Repeats || v.expected() > v.count[answered]/4 {
+	if !q.MayRepeat() || q.Repeats() >= s.settings.Repeats || q.Repeats() > 0 && v.Seats() > 2*wideCall {
 		return false
 	}
 	t := q.Tally()
 	wide := want.seats > max(v.Seats(), min(wideCall, v.Validators()-1))
-	return (wide || want.hopeless) && 2*v.mixed > v.count[answered] ||
-		want.hopeless && v.expected() == 0 && q.Repeats() == 0 && t.Agreed.Len()+justShort >= t.Needs.Top().Bar && 2*t.Agreed.Len() > t.Revealed+1
+	outOfStep := (wide || want.hopeless) && 2*v.mixed > v.count[answered]
+	slipped := want.hopeless && q.Repeats() == 0 && t.Agreed.Len()+justShort >= t.Needs.Top().Bar && 2*t.Agreed.Len() > t.Revealed+1
+	return outOfStep || slipped
 }
 
 // dropsText reports whether to stop weighing texts that are not finding favour. The first is
