@@ -156,7 +156,7 @@ func TestAWatchThatCannotReadSaysSo(t *testing.T) {
 		}
 		c, err := l.Client.Contract(l.ctx, "blind")
 		l.check(err)
-		if !strings.Contains(c.Watch.Trouble, "pages") {
+		if !strings.Contains(c.Watch.Trouble, "sources could not be read") {
 			l.Errorf("its watch is %+v", c.Watch)
 		}
 	}})

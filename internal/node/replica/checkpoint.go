@@ -84,12 +84,13 @@ type summary struct {
 	LogBytes uint64
 	Epoch    []byte // the document of the present one; empty for the genesis
 	First    uint64
+	Due      hall.Clock // when the checkpoint's statement is
 }
 
 // A draft is a checkpoint that is not sealed yet.
 type draft struct {
 	Checkpoint
-	taken   hall.Clock
+	due     hall.Clock    // when its statement becomes a leaf
 	encoded chan struct{} // closed once the checkpoint lacks only its proof
 	height  uint64        // under whose root its statement is, once that is fixed
 	leaf    int
@@ -100,8 +101,10 @@ const (
 	leastReplay = 32 << 20
 	// leastUnsaved is the same for changes to the shelf, which wait in memory for one.
 	leastUnsaved = 32 << 20
-	// mostEncoding is how long nodes are given to encode one.
-	mostEncoding = 3 * time.Second
+	// Nodes are given leastEncoding to encode one, and encodingAByte more for each that it is
+	// likely to have. That is several times what they need, so a large book makes none stand still.
+	leastEncoding = 3 * time.Second
+	encodingAByte = 20 * time.Nanosecond
 )
 
 // checkpointDue reports whether an interval has ended, or the log has grown by twice
@@ -118,17 +121,20 @@ func (r *Replica) checkpointDue(before, now hall.Moment) bool {
 // checkpoint, if one is due. Otherwise the next Apply will.
 func (r *Replica) Rest() {
 	if r.due {
-		r.due, r.taken, r.last.logBytes = false, r.take(), r.logBytes.Load()
+		r.due, r.taken = false, r.take()
+		r.last.logBytes = r.logBytes.Load()
 	}
 }
 
 func (r *Replica) take() *draft {
 	now := r.hall.Now()
-	d := &draft{taken: now.Clock, encoded: make(chan struct{})}
+	likelySize := r.last.size + r.logBytes.Load() - r.last.logBytes
+	allowed := min(r.genesis.CheckpointEvery/6, leastEncoding) + time.Duration(likelySize)*encodingAByte
+	d := &draft{due: now.Clock + allowed, encoded: make(chan struct{})}
 	d.Network, d.Height, d.cut = r.network, now.Height, r.store.Shelf.Cut(now.Height)
 	first := record.Encode(summary{
 		Link: r.link, Shares: r.collector.Snapshot(), Ended: r.ended.Load(), LogBytes: r.logBytes.Load(),
-		Epoch: r.Epoch().Document, First: r.Epoch().First,
+		Epoch: r.Epoch().Document, First: r.Epoch().First, Due: d.due,
 	})
 	go d.encode(first, r.hall.Freeze())
 	return d
@@ -149,7 +155,7 @@ func (d *draft) encode(first []byte, rest iter.Seq[[]byte]) {
 // dueDraft returns the draft whose statement goes under the next block's root,
 // if any. Only a node that is replaying, or starved, has to wait for it.
 func (r *Replica) dueDraft() (d *draft) {
-	if r.taken != nil && r.hall.Now().Clock >= r.taken.taken+min(r.genesis.CheckpointEvery/6, mostEncoding) {
+	if r.taken != nil && r.hall.Now().Clock >= r.taken.due {
 		d, r.taken = r.taken, nil
 		<-d.encoded
 		r.last.size = d.Size
@@ -203,7 +209,7 @@ func (r *Replica) restore(saved []byte, host hall.Host) error {
 	r.ended.Store(s.Ended)
 	r.logBytes.Store(s.LogBytes)
 	r.last.logBytes = s.LogBytes
-	r.taken = &draft{Checkpoint: Checkpoint{Label: label}, taken: r.hall.Now().Clock, encoded: make(chan struct{})}
+	r.taken = &draft{Checkpoint: Checkpoint{Label: label}, due: s.Due, encoded: make(chan struct{})}
 	close(r.taken.encoded)
 	return r.collector.Restore(s.Shares)
 }
