@@ -177,16 +177,11 @@ func (b *batch) send(ctx context.Context, rows []*batchRow) (left []*batchRow, e
 }
 
 // CreateEach is like [Client.Create], but leaves out the policies that are
-// refused and makes the rest. While the network is busy, it waits. After an
-// error, call it again.
+// refused and makes the rest. After an error, call it again.
 func (c *Client) CreateEach(ctx context.Context, template string, policies []Policy) (refused []*RowError, err error) {
 	var create func(first int, some []Policy) error
 	create = func(first int, some []Policy) error {
 		err := c.Create(ctx, template, some...)
-		for StatusCode(err) == http.StatusTooManyRequests {
-			sleep(ctx, time.Second)
-			err = c.Create(ctx, template, some...)
-		}
 		_, unencodable := errors.AsType[*json.MarshalerError](err)
 		switch status := StatusCode(err); {
 		case !unencodable && !errors.Is(err, errUnsendable) && status != http.StatusConflict && status != http.StatusUnprocessableEntity:

@@ -7,7 +7,9 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"net/url"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -205,8 +207,9 @@ func (c *Client) Publish(ctx context.Context, source []byte) (*Template, error) 
 }
 
 // Create makes contracts from a template, any number of them. They go in
-// requests of some hundreds, each taken whole or not at all. Creating the same
-// contract again is harmless, so after an error call Create again.
+// requests of some hundreds, each taken whole or not at all, and while the network is
+// busy it waits. Creating the same contract again is harmless, so after an error call
+// Create again.
 func (c *Client) Create(ctx context.Context, template string, policies ...Policy) error {
 	lists, err := pack(policies)
 	if err != nil {
@@ -217,7 +220,13 @@ func (c *Client) Create(ctx context.Context, template string, policies ...Policy
 	for _, list := range lists {
 		group.Go(func() error {
 			r := record.Request{Kind: record.Create, Subject: template, Body: list}
-			return c.acknowledge(ctx, r, "/v1/templates/"+url.PathEscape(template)+"/contracts", fmt.Appendf(nil, `{"contracts":%s}`, list))
+			for {
+				err := c.acknowledge(ctx, r, "/v1/templates/"+url.PathEscape(template)+"/contracts", fmt.Appendf(nil, `{"contracts":%s}`, list))
+				if StatusCode(err) != http.StatusTooManyRequests || ctx.Err() != nil {
+					return err
+				}
+				sleep(ctx, time.Second)
+			}
 		})
 	}
 	return group.Wait()

@@ -27,7 +27,8 @@ func (t *Template) Parsed() *contract.Template { return t.parsed }
 
 func (t *Template) binding() record.Binding { return record.Binding{Template: t.Name, Terms: t.digest} }
 
-// A template's compiled form is far larger than its source.
+// templateBytes is the least that a template is charged. It is more than most hold,
+// which also bounds the time that a starting node takes to parse them all again.
 func templateBytes(source []byte) int { return 1<<20 + 256*len(source) }
 
 type templates struct {
@@ -95,7 +96,7 @@ func (b *Books) considerPublish(v *visit) (Action, *Refusal) {
 		}
 		v.bound = t.binding()
 		return func() {
-			v.account.Kept += templateBytes(t.Source)
+			v.account.Kept += max(templateBytes(t.Source), len(t.Source)+parsed.Size())
 			b.templates.add(t)
 		}, nil
 	})

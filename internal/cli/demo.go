@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -16,7 +15,6 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/cli/explain"
 	"github.com/tallyhall/tallyhall/internal/lab/dev"
-	"github.com/tallyhall/tallyhall/internal/lab/world"
 	"github.com/tallyhall/tallyhall/internal/lab/world/server"
 )
 
@@ -27,8 +25,8 @@ func demoCommand() *cobra.Command {
 	var exit bool
 	cmd := &cobra.Command{
 		Use:   "demo",
-		Short: "Start a local network, and watch it settle a claim",
-		Long:  "Demo is `tallyhall dev` with a first claim, told as it happens. The network stays up.",
+		Short: "Start a local network, and see a breaking story pay its policies",
+		Long:  "Demo is `tallyhall dev` with a story, told as it happens: a port closes, a watch notices,\nthe policies on it are paid once, and false claims are denied. The network stays up.",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			ctx, out := cmd.Context(), cmd.OutOrStdout()
@@ -36,7 +34,7 @@ func demoCommand() *cobra.Command {
 			d, err := dev.Start(ctx, options)
 			if err == nil {
 				defer d.Stop()
-				err = settleKessa(ctx, out, d)
+				err = tellStory(ctx, out, d)
 			}
 			if ctx.Err() != nil {
 				return nil // interrupted
@@ -48,47 +46,44 @@ func demoCommand() *cobra.Command {
 		},
 	}
 	devFlags(cmd, &options)
-	cmd.Flags().BoolVar(&exit, "exit", false, "stop the network once the claim has ended")
+	cmd.Flags().BoolVar(&exit, "exit", false, "stop the network once the story has ended")
 	return cmd
 }
 
-func settleKessa(ctx context.Context, out io.Writer, d *dev.Dev) error {
-	ctx, cancel := context.WithTimeout(ctx, 3*time.Minute)
+func tellStory(ctx context.Context, out io.Writer, d *dev.Dev) error {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Minute)
 	defer cancel()
-	fmt.Fprintf(out, `
-The policy %s pays if the port of Kessa was closed for more than 48 hours.
-A shipper claims on it. Each of the %d validators that is called reads %d news sites
-with its own model, and none takes another's word.
-
-`, dev.Contract, len(d.Info.Nodes), len(d.Info.Sites))
-
-	s, sent := session{d.Client, printer{out: out}}, time.Now()
-	q, err := s.Ask(ctx, dev.Contract, rand.Text(), nil)
+	told := newDemo(ctx, out, d)
+	if err := told.insure(ctx); err != nil {
+		return err
+	}
+	claims, err := told.breakStory(ctx)
 	if err != nil {
 		return err
 	}
-	if q, err = s.watch(ctx, q, sent); err != nil {
-		return err
-	}
-	story, err := s.story(ctx, q)
+	q := &claims[0]
+	story, err := told.story(ctx, q)
 	if err != nil {
 		return err
 	}
 
 	fmt.Fprint(out, "\nThe models put it in different words, and the contract says which answers are the same:\n\n")
-	wordings := firstAnswers(d.World.Replies(world.Kessa.Place))
+	wordings := lastAnswers(d.World.Replies(told.port()))
 	for _, v := range slices.Sorted(maps.Keys(wordings)) {
 		explain.Printf(out, "%7s  %s", fmt.Sprint("v", v), wordings[v])
 	}
-	fmt.Fprint(out, "\nEach validator committed to its own answer before any was revealed. This is the sealed record:\n\n")
+	fmt.Fprint(out, "\nEach validator committed to its own answer before any was revealed. This is one claim's sealed record:\n\n")
 	explain.Story(out, story)
+	if err := told.tryItOn(ctx); err != nil {
+		return err
+	}
 
 	url := d.Info.Nodes[0].URL
 	fmt.Fprintf(out, `
-The result and this record were checked against the network's public key.
-See them in a browser: %[1]s/#%[2]s
+Each result, and that record, was checked against the network's public key.
+See the record in a browser: %[1]s/#%[2]s
 
-The network is still up, until Ctrl-C. In another terminal, make a claim of your own:
+The network is still up, until Ctrl-C. In another terminal, make a claim of your own on the port of Kessa:
 
   curl %[1]s/v1/contracts/%[3]s/questions -H 'Authorization: Bearer %[4]s' -H 'Idempotency-Key: my-claim' -d '{"args": {}}'
   curl '%[1]s/v1/questions/%[5]s?wait=final' -H 'Authorization: Bearer %[4]s'
@@ -101,16 +96,16 @@ Or change the news, and see the next claim denied:
 	return nil
 }
 
-// firstAnswers picks each validator's first whole answer, as its model wrote it.
-func firstAnswers(replies []server.Reply) map[int]json.RawMessage {
-	first := map[int]json.RawMessage{}
+// lastAnswers picks each validator's latest whole answer, as its model wrote it.
+func lastAnswers(replies []server.Reply) map[int]json.RawMessage {
+	last := map[int]json.RawMessage{}
 	for _, reply := range replies {
 		var parsed struct{ Answer json.RawMessage }
-		if first[reply.Reader] == nil && json.Unmarshal([]byte(reply.Text), &parsed) == nil {
-			first[reply.Reader] = parsed.Answer
+		if json.Unmarshal([]byte(reply.Text), &parsed) == nil {
+			last[reply.Reader] = parsed.Answer
 		}
 	}
-	return first
+	return last
 }
 
 // dirOption is what another command needs to find this cluster.
