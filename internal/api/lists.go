@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	maxScanned = 20_000 // ended questions that one page may pass over
+	maxScanned = 20_000 // questions on disk, open or ended, that one page may pass over
+	horizonID  = "~"    // in a place, after every id
 
 	// openRank is above every position, and below the ranks that ended
 	// questions get from their sequence numbers.
@@ -173,20 +174,23 @@ func (s *server) page(ctx context.Context, l *listing, cursor string, limit int)
 	if err != nil {
 		return nil, err
 	}
-	found, err := s.openAfter(ctx, l, after, limit+1)
+	found, horizon, err := s.openAfter(ctx, l, after, limit+1)
 	if err != nil {
 		return nil, err
 	}
-	found, horizon, err := s.addEnded(ctx, l, found, after, limit+1)
+	found, endedHorizon, err := s.addEnded(ctx, l, found, after, limit+1)
 	if err != nil {
 		return nil, err
 	}
 
+	if horizon == nil || endedHorizon != nil && endedHorizon.compare(*horizon) < 0 {
+		horizon = endedHorizon
+	}
 	slices.SortFunc(found, compareListed)
 	page := &client.QuestionList{Questions: []client.Question{}}
 	if horizon != nil {
 		found = slices.DeleteFunc(found, func(q *listed) bool { return q.place.compare(*horizon) > 0 })
-		page.Next = place{rank: horizon.rank, id: "~"}.String() // That question may be another party's.
+		page.Next = place{rank: horizon.rank, id: horizonID}.String() // That question may be another party's.
 	}
 	if len(found) > limit {
 		found, page.Next = found[:limit], found[limit-1].place.String()

@@ -1,10 +1,10 @@
 package api
 
 import (
+	"bytes"
+	"cmp"
 	"context"
-	"errors"
 	"slices"
-	"time"
 
 	"github.com/tallyhall/tallyhall/internal/api/view"
 	"github.com/tallyhall/tallyhall/internal/certificate"
@@ -12,73 +12,143 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
+// Blocks wait while the shelf is read, so it is read in pieces: of so many questions, or of so many entries in an index.
 const (
-	shelfPiece = 1000             // questions that are read from the disk while blocks wait
-	shelfLimit = 15 * time.Second // for all of them
+	questionsAtOnce = 200
+	stubsAtOnce     = 5000
 )
 
-// openAfter returns the first n open questions that follow a place.
-func (s *server) openAfter(ctx context.Context, l *listing, after place, n int) ([]*listed, error) {
-	if !l.wantsOpen() || after.rank >= 1<<63 {
-		return nil, nil
-	}
-	first := least[*listed]{n: n, compare: compareListed}
-	err := s.eachOpen(ctx, func(h *hall.Hall, open *certificate.Question) {
-		if !matches(l.contract, open.Contract) || !l.mayPass(open) || l.who.app != open.Owner && !l.who.seesIn(h, open.Contract) {
-			return
-		}
-		candidate := &listed{place: place{l.rank(open), open.ID.String()}}
-		if candidate.place.compare(after) <= 0 || !first.wants(candidate) {
-			return
-		}
-		candidate.Question = view.Question(h, h.Question(open.ID))
-		if l.passes(&candidate.Question) {
-			first.offer(candidate)
-		}
-	})
-	return first.sorted(), err
+// An openPage gathers the first open questions that follow a place. The hall is let go between pieces
+// of the shelf, so one that is just then coming off it may be missed, but none comes twice.
+type openPage struct {
+	*listing
+	after place
+	first least[*listed]
+	met   map[record.QuestionID]bool // in memory
 }
 
-// eachOpen visits the open questions. It lets go of the hall between pieces of the
-// shelf, so one that is just then coming off it may be missed, but none comes twice.
-func (s *server) eachOpen(ctx context.Context, visit func(*hall.Hall, *certificate.Question)) error {
-	met, shelved := map[record.QuestionID]bool{}, false
-	inMemory := func(h *hall.Hall) {
+// openAfter returns the first n open questions that follow a place. Nothing is known of what lies past the horizon.
+func (s *server) openAfter(ctx context.Context, l *listing, after place, n int) (_ []*listed, horizon *place, _ error) {
+	if !l.wantsOpen() || after.rank >= 1<<63 {
+		return nil, nil, nil
+	}
+	p := &openPage{l, after, least[*listed]{n: n, compare: compareListed}, map[record.QuestionID]bool{}}
+	var shelved bool
+	err := s.scan(ctx, func(h *hall.Hall) {
 		shelved = h.Census().Shelved > 0
 		for q := range h.InMemory {
+			p.consider(h, q)
 			if shelved {
-				met[q.ID] = true
-			}
-			if !q.Limits.Check {
-				visit(h, q)
+				p.met[q.ID] = true
 			}
 		}
-	}
-	if err := s.scan(ctx, inMemory); err != nil || !shelved {
-		return err
+	})
+	if err != nil || !shelved {
+		return p.first.sorted(), nil, err
 	}
 	done, err := s.costly(ctx)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	defer done()
-	for from, more, began := (record.QuestionID{}), true, time.Now(); more; {
-		if ctx.Err() != nil || time.Since(began) > shelfLimit {
-			return unsure(errors.New("too many questions are open to list them; filter for those that have ended, or follow the events"))
-		}
+	if l.contract == "" {
+		horizon = s.addNewestShelved(p)
+	} else {
+		horizon = s.addShelvedOnContract(p)
+	}
+	return p.first.sorted(), horizon, nil
+}
+
+func (p *openPage) consider(h *hall.Hall, open *certificate.Question) {
+	if open.Limits.Check || p.met[open.ID] || !matches(p.contract, open.Contract) || !p.mayPass(open) ||
+		p.who.app != open.Owner && !p.who.seesIn(h, open.Contract) {
+		return
+	}
+	candidate := &listed{place: place{p.rank(open), open.ID.String()}}
+	if candidate.place.compare(p.after) <= 0 || !p.first.wants(candidate) {
+		return
+	}
+	candidate.Question = view.Question(h, h.Question(open.ID))
+	if p.passes(&candidate.Question) {
+		p.first.offer(candidate)
+	}
+}
+
+// addNewestShelved reads the shelf in the list's own order. It gives up only between two heights.
+func (s *server) addNewestShelved(p *openPage) (horizon *place) {
+	height := openRank - min(p.after.rank, openRank)
+	from, _ := record.ParseQuestionID(p.after.id) // or else the first
+	if p.after.id == horizonID && height > 0 {
+		height--
+	}
+	for scanned, more := 0, true; more; {
+		more = false
 		s.backend.Read(func(h *hall.Hall) {
-			read := 0
-			for q := range h.Shelved(from) {
-				read++
-				if read > shelfPiece {
-					from = q.ID
-					break
-				} else if !met[q.ID] && !q.Limits.Check {
-					visit(h, q)
+			for q := range h.Shelved(height, from) {
+				if scanned >= maxScanned && q.Asked.Height < height {
+					horizon = &place{openRank - height, horizonID}
+					return
+				}
+				height, from, scanned = q.Asked.Height, q.ID, scanned+1
+				if scanned%questionsAtOnce == 0 {
+					more = true
+					return
+				} else if !p.first.wants(&listed{place: place{p.rank(q), q.ID.String()}}) {
+					return
+				}
+				p.consider(h, q)
+			}
+		})
+	}
+	return horizon
+}
+
+// addShelvedOnContract picks from the contract's index, and then reads only those that it has picked.
+func (s *server) addShelvedOnContract(p *openPage) (horizon *place) {
+	type pick struct {
+		rank uint64
+		id   record.QuestionID
+	}
+	next := least[pick]{n: maxScanned, compare: func(a, b pick) int {
+		return cmp.Or(cmp.Compare(a.rank, b.rank), bytes.Compare(a.id[:], b.id[:]))
+	}}
+	first := p.after.rank
+	if p.after.id == horizonID {
+		first++
+	}
+	var from hall.Stub
+	for scanned, more := 0, true; more; {
+		more = false
+		s.backend.Read(func(h *hall.Hall) {
+			var ranked certificate.Question
+			for from = range h.ShelvedOn(p.contract, from) {
+				scanned++
+				if scanned%stubsAtOnce == 0 {
+					more = true
+					return
+				}
+				ranked.Position, ranked.Asked.Height = from.Position, from.Asked
+				if candidate := (pick{p.rank(&ranked), from.ID}); candidate.rank >= first && next.wants(candidate) {
+					next.offer(candidate)
 				}
 			}
-			more = read > shelfPiece
 		})
+	}
+	picks := next.sorted()
+	for some := range slices.Chunk(picks, questionsAtOnce) {
+		if !p.first.wants(&listed{place: place{rank: some[0].rank}}) {
+			return nil
+		}
+		s.backend.Read(func(h *hall.Hall) {
+			for _, picked := range some {
+				if q := h.Record(picked.id); q != nil {
+					p.consider(h, q)
+				}
+			}
+		})
+	}
+	if len(picks) == maxScanned {
+		return &place{max(picks[len(picks)-1].rank-1, first), horizonID} // The last rank may have more.
 	}
 	return nil
 }

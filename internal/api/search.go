@@ -94,13 +94,11 @@ func (s *server) questionsLike(ctx context.Context, who *reader, text string) ([
 				ids[q.ID] = true
 			}
 		}
-		var from record.QuestionID
-		copy(from[:], start)
-		for q := range h.Shelved(from) {
-			if len(ids) >= matchesShown || !bytes.HasPrefix(q.ID[:], start) {
+		for id := range h.ShelvedIDs(start) {
+			if len(ids) >= matchesShown {
 				break
 			}
-			ids[q.ID] = true
+			ids[id] = true
 		}
 	})
 	for _, app := range append(apps[:min(len(apps), appsTried)], who.app) {

@@ -61,6 +61,7 @@ type (
 	Matter   = kernel.Matter
 	Notice   = kernel.Notice
 	Open     = kernel.Open
+	Stub     = kernel.Stub
 
 	Reply       = accounts.Reply
 	Refusal     = accounts.Refusal

@@ -54,10 +54,23 @@ func (h *Hall) Questions(yield func(*certificate.Question) bool) { h.kernel.Reco
 // InMemory yields those of [Hall.Questions] that are not on disk.
 func (h *Hall) InMemory(yield func(*certificate.Question) bool) { h.kernel.InMemory(yield) }
 
-// Shelved yields the others in order of id, from one on, so that a reader can take them a piece at a time.
-func (h *Hall) Shelved(from record.QuestionID) iter.Seq[*certificate.Question] {
-	return h.kernel.Shelved(from)
+// Shelved yields the others, newest first, from a height and an id on, so that a reader can take them a piece at a time.
+func (h *Hall) Shelved(height uint64, from record.QuestionID) iter.Seq[*certificate.Question] {
+	return h.kernel.Shelved(height, from)
 }
+
+// ShelvedIDs yields those of their ids that begin with some bytes.
+func (h *Hall) ShelvedIDs(start []byte) iter.Seq[record.QuestionID] {
+	return h.kernel.ShelvedIDs(start)
+}
+
+// ShelvedOn yields stubs of those on one contract, from one on.
+func (h *Hall) ShelvedOn(contract string, from Stub) iter.Seq[Stub] {
+	return h.kernel.ShelvedOn(contract, from)
+}
+
+// Record is a cheaper [Hall.Question], without what the question waits for.
+func (h *Hall) Record(id record.QuestionID) *certificate.Question { return h.kernel.Record(id) }
 
 // Duties returns all that a validator still owes, for a judge that is starting.
 func (h *Hall) Duties(v record.Validator) []Duty { return h.kernel.Duties(v) }

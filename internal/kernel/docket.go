@@ -35,7 +35,7 @@ func (q *Question) place() place { return place{q.is.Record.Contract, q.is.Recor
 func (k *Kernel) place(q *Question) {
 	r := &q.is.Record
 	r.Position = k.host.Books.Place(r.Contract)
-	if k.is.Dockets[r.Contract] == nil {
+	if k.loadDocket(r.Contract) == nil {
 		k.is.Dockets[r.Contract] = &docket{Head: r.Position, Admitted: r.Position - 1}
 	}
 	k.is.Dockets[r.Contract].Last, k.placed[q.place()] = r.Position, q
@@ -53,7 +53,7 @@ func (k *Kernel) admit(q *Question) {
 }
 
 func (k *Kernel) admitInOrder(contract string) {
-	for d := k.is.Dockets[contract]; d.Admitted < d.Last; d.Admitted++ {
+	for d := k.loadDocket(contract); d.Admitted < d.Last; d.Admitted++ {
 		q := k.peekAt(place{contract, d.Admitted + 1})
 		if q == nil {
 			continue
@@ -72,7 +72,7 @@ func (k *Kernel) admitInOrder(contract string) {
 
 // review has a question looked at when this block ends, if it is the head of its docket.
 func (k *Kernel) review(q *Question) {
-	if d := k.is.Dockets[q.is.Record.Contract]; d.Head == q.is.Record.Position {
+	if k.peekDocket(q.is.Record.Contract).Head == q.is.Record.Position {
 		k.setTimer(q.is.Record.Contract, k.is.Now.Clock)
 	}
 }
@@ -199,9 +199,10 @@ type timer struct {
 }
 
 func (k *Kernel) setTimer(contract string, due certificate.Clock) {
-	if d := k.is.Dockets[contract]; d.Due != due {
+	d := k.loadDocket(contract)
+	if d.Due != due {
 		d.Due = due
-		heap.Push(&k.timers, timer{due, contract})
+		k.arm(contract, d)
 	}
 }
 

@@ -15,7 +15,7 @@
 //
 //	effects.go   duties and notices
 //	view.go      what others may see
-//	shelf.go     keeping on disk what will not be needed for a while
+//	shelf*.go    keeping on disk what will not be needed for a while
 //	snapshot.go  saving and restoring the state
 package kernel
 
@@ -64,6 +64,7 @@ type Kernel struct {
 	placed  map[place]*Question
 	undrawn []*Hearing // awaiting their seals, oldest first
 	timers  timers
+	stirred []string // contracts whose dockets may have to go on the shelf, or get a timer
 	touched []*Hearing
 	out     Effects
 }
@@ -75,10 +76,11 @@ type state struct {
 	Last        ballot.Set            // who is drawn last from now on
 	LastHearing record.HearingID
 
-	Dockets map[string]*docket // of the contracts that have a position open
-	Turns   []turn             // the latest proposers, newest first
-	Elapsed elapsed
-	Census  Census
+	Dockets        map[string]*docket // of the contracts that have a position open
+	ShelvedDockets int                // the others
+	Turns          []turn             // the latest proposers, newest first
+	Elapsed        elapsed
+	Census         Census
 }
 
 // New returns the kernel of a network on whose log nothing has happened yet.
@@ -102,7 +104,9 @@ func (k *Kernel) Begin(now certificate.Moment) {
 // End finishes a block. Its records have all counted before any window closes.
 func (k *Kernel) End(proposer record.Validator) Effects {
 	k.noteTurn(proposer)
+	k.loadDue()
 	k.settleDue()
+	k.restDockets()
 	out := k.out
 	k.out = Effects{}
 	return out

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
@@ -17,14 +18,19 @@ type Shelf interface {
 	Get(key []byte) []byte
 	Put(key, value []byte)
 	Delete(key []byte)
-	From(key []byte) iter.Seq2[[]byte, []byte]
+	From(key []byte) iter.Seq2[[]byte, []byte] // it may stop where the first two bytes change
 }
 
-// The kernel's tables on the shelf. A question or a hearing is either there or in memory.
+// The kernel's tables on the shelf. A question, a hearing or a docket is either there or in memory.
+// Questions are most of it. They are kept in the order of asking, so the disk seldom has to move
+// them, and in a table that sorts last, where it expects large values.
 const (
-	questionTable = "kq" // id → question
-	placeTable    = "kd" // contract, position → id
-	hearingTable  = "kh" // id → parked hearing
+	questionTable = "qq" // address → question
+	idTable       = "ki" // id → the height in its address
+	placeTable    = "kp" // contract, position, and the address if that is 0 → address
+	docketTable   = "kd" // contract → docket
+	timerTable    = "kt" // due, contract → nothing
+	hearingTable  = "qh" // id → parked hearing
 	lineTable     = "kl" // line, until, id → id
 )
 
@@ -34,13 +40,27 @@ const (
 	nearPlaces = 4096
 )
 
-func questionKey(id record.QuestionID) []byte { return append([]byte(questionTable), id[:]...) }
+func (q *Question) stub() Stub {
+	return Stub{q.is.Record.ID, q.is.Record.Asked.Height, q.is.Record.Position}
+}
+
+// address puts the newest questions first.
+func (s Stub) address() []byte { return append(record.Number(^s.Asked), s.ID[:]...) }
+
+func questionKey(address []byte) []byte { return append([]byte(questionTable), address...) }
+func idKey(id record.QuestionID) []byte { return append([]byte(idTable), id[:]...) }
 func hearingKey(id record.HearingID) []byte {
 	return append([]byte(hearingTable), record.Number(id)...)
 }
 
-func placeKey(p place) []byte {
-	return binary.BigEndian.AppendUint64(append([]byte(placeTable+p.contract), 0), p.position)
+func placesOf(contract string) []byte { return append([]byte(placeTable+contract), 0) }
+
+func (s Stub) placeKey(contract string) []byte {
+	key := binary.BigEndian.AppendUint64(placesOf(contract), s.Position)
+	if s.Position == 0 {
+		key = append(key, s.address()...)
+	}
+	return key
 }
 
 func decode(data []byte, into any) {
@@ -54,23 +74,26 @@ func (k *Kernel) peek(id record.QuestionID) *Question {
 	if q := k.questions[id]; q != nil || k.is.Census.Shelved == 0 {
 		return q
 	}
-	data := k.host.Shelf.Get(questionKey(id))
-	if data == nil {
-		return nil
+	if height := k.host.Shelf.Get(idKey(id)); height != nil {
+		return k.read(slices.Concat(height, id[:]))
 	}
-	q := new(Question)
-	decode(data, &q.is)
-	return q
+	return nil
 }
 
 func (k *Kernel) peekAt(p place) *Question {
 	if q := k.placed[p]; q != nil || k.is.Census.Shelved == 0 {
 		return q
 	}
-	if id := k.host.Shelf.Get(placeKey(p)); id != nil {
-		return k.peek(record.QuestionID(id))
+	if address := k.host.Shelf.Get(Stub{Position: p.position}.placeKey(p.contract)); address != nil {
+		return k.read(address)
 	}
 	return nil
+}
+
+func (k *Kernel) read(address []byte) *Question {
+	q := new(Question)
+	decode(k.host.Shelf.Get(questionKey(address)), &q.is)
+	return q
 }
 
 // load brings a question into memory, unless it is there.
@@ -79,10 +102,9 @@ func (k *Kernel) load(q *Question) {
 	if k.questions[r.ID] == q {
 		return
 	}
-	k.host.Shelf.Delete(questionKey(r.ID))
-	if r.Position > 0 {
-		k.host.Shelf.Delete(placeKey(q.place()))
-	}
+	k.host.Shelf.Delete(questionKey(q.stub().address()))
+	k.host.Shelf.Delete(idKey(r.ID))
+	k.host.Shelf.Delete(q.stub().placeKey(r.Contract))
 	k.is.Census.Shelved--
 	k.host.Books.Load(r, q.is.Size)
 	k.remember(q)
@@ -105,13 +127,14 @@ func (k *Kernel) forget(q *Question) {
 func (k *Kernel) rest(q *Question) {
 	r := &q.is.Record
 	if q.hearing != nil || r.Status.Ended() ||
-		q.is.Waits == 0 && r.Limits.Window <= nearTime && r.Position-k.is.Dockets[r.Contract].Head <= nearPlaces {
+		q.is.Waits == 0 && r.Limits.Window <= nearTime && r.Position-k.peekDocket(r.Contract).Head <= nearPlaces {
 		return
 	}
-	k.host.Shelf.Put(questionKey(r.ID), record.Encode(&q.is))
-	if r.Position > 0 {
-		k.host.Shelf.Put(placeKey(q.place()), bytes.Clone(r.ID[:]))
-	}
+	address := q.stub().address()
+	k.host.Shelf.Put(questionKey(address), record.Encode(&q.is))
+	k.host.Shelf.Put(idKey(r.ID), address[:8])
+	k.host.Shelf.Put(q.stub().placeKey(r.Contract), address)
+	k.stirred = append(k.stirred, r.Contract)
 	k.is.Census.Shelved++
 	k.forget(q)
 }
@@ -168,8 +191,8 @@ func (k *Kernel) Resume(line Line, upTo certificate.Clock, most int) (resumed in
 	}
 	prefix := append([]byte(lineTable), byte(line))
 	var keys [][]byte
-	for key := range k.host.Shelf.From(prefix) {
-		if len(keys) == most || !bytes.HasPrefix(key, prefix) || certificate.Clock(binary.BigEndian.Uint64(key[len(prefix):])) > upTo {
+	for key := range k.under(prefix, nil) {
+		if len(keys) == most || certificate.Clock(binary.BigEndian.Uint64(key[len(prefix):])) > upTo {
 			break
 		}
 		keys = append(keys, bytes.Clone(key))

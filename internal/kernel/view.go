@@ -74,7 +74,7 @@ func (k *Kernel) Held(q *Question) bool { return k.host.Books.Held(q.is.Record.C
 
 // Docket returns how many positions are open on a question's contract, gaps included.
 func (k *Kernel) Docket(q *Question) int {
-	if d := k.is.Dockets[q.is.Record.Contract]; d != nil {
+	if d := k.peekDocket(q.is.Record.Contract); d != nil {
 		return int(d.Last - d.Head + 1)
 	}
 	return 0
@@ -243,7 +243,7 @@ func (k *Kernel) open(q *Question) *Open {
 		return nil
 	}
 	o := &Open{Question: q.copy(), Held: k.Held(q)}
-	if d := k.is.Dockets[o.Contract]; o.Position > 0 && o.Position > d.Head {
+	if d := k.peekDocket(o.Contract); o.Position > 0 && o.Position > d.Head {
 		if head := k.peekAt(place{o.Contract, d.Head}); head != nil {
 			o.Behind = head.is.Record.ID
 		}
@@ -276,7 +276,7 @@ func (k *Kernel) open(q *Question) *Open {
 // OnDocket yields a contract's open questions that have positions, in order, from a position on.
 func (k *Kernel) OnDocket(contract string, from uint64) iter.Seq[*Open] {
 	return func(yield func(*Open) bool) {
-		d := k.is.Dockets[contract]
+		d := k.peekDocket(contract)
 		if d == nil {
 			return
 		}
@@ -288,10 +288,10 @@ func (k *Kernel) OnDocket(contract string, from uint64) iter.Seq[*Open] {
 	}
 }
 
-// Records yields the record of every open question, in no order, for lists. Those
+// Records yields the record of every open question, in no order. Those
 // in memory come first. The caller must neither change nor keep them.
 func (k *Kernel) Records(yield func(*certificate.Question) bool) {
-	for _, some := range []iter.Seq[*certificate.Question]{k.InMemory, k.Shelved(record.QuestionID{})} {
+	for _, some := range []iter.Seq[*certificate.Question]{k.InMemory, k.Shelved(k.is.Now.Height, record.QuestionID{})} {
 		for q := range some {
 			if !yield(q) {
 				return
@@ -305,22 +305,6 @@ func (k *Kernel) InMemory(yield func(*certificate.Question) bool) {
 	for _, q := range k.questions {
 		if !yield(&q.is.Record) {
 			return
-		}
-	}
-}
-
-// Shelved is the other part, in order of id, from one on.
-func (k *Kernel) Shelved(from record.QuestionID) iter.Seq[*certificate.Question] {
-	return func(yield func(*certificate.Question) bool) {
-		for key, value := range k.host.Shelf.From(questionKey(from)) {
-			if !bytes.HasPrefix(key, []byte(questionTable)) {
-				return
-			}
-			var q questionState
-			decode(value, &q)
-			if !yield(&q.Record) {
-				return
-			}
 		}
 	}
 }

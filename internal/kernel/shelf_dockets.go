@@ -1,0 +1,101 @@
+package kernel
+
+import (
+	"bytes"
+	"container/heap"
+	"encoding/binary"
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A docket follows its head to the shelf, and its timer with it. So a million
+// contracts that are all waiting take no memory, and no time at a checkpoint.
+
+func docketKey(contract string) []byte { return []byte(docketTable + contract) }
+
+func timerKey(due certificate.Clock, contract string) []byte {
+	return append(binary.BigEndian.AppendUint64([]byte(timerTable), uint64(due)), contract...)
+}
+
+// peekDocket returns a contract's docket, or nil. It must be loaded before it is changed.
+func (k *Kernel) peekDocket(contract string) *docket {
+	if d := k.is.Dockets[contract]; d != nil || k.is.ShelvedDockets == 0 {
+		return d
+	}
+	data := k.host.Shelf.Get(docketKey(contract))
+	if data == nil {
+		return nil
+	}
+	d := new(docket)
+	decode(data, d)
+	return d
+}
+
+// loadDocket returns a contract's docket in memory, or nil if it has none.
+func (k *Kernel) loadDocket(contract string) *docket {
+	d := k.peekDocket(contract)
+	if d == nil || k.is.Dockets[contract] == d {
+		return d
+	}
+	k.host.Shelf.Delete(docketKey(contract))
+	k.is.Dockets[contract] = d
+	k.is.ShelvedDockets--
+	if d.Due > 0 {
+		k.host.Shelf.Delete(timerKey(d.Due, contract))
+	}
+	k.arm(contract, d)
+	return d
+}
+
+// arm starts a docket's timer if that is due in this block. Otherwise restDockets will, here or on the shelf.
+func (k *Kernel) arm(contract string, d *docket) {
+	k.stirred = append(k.stirred, contract)
+	if 0 < d.Due && d.Due <= k.is.Now.Clock {
+		heap.Push(&k.timers, timer{d.Due, contract})
+	}
+}
+
+// loadDue loads the dockets whose timers are due, as many as a block can settle.
+func (k *Kernel) loadDue() {
+	if k.is.ShelvedDockets == 0 {
+		return
+	}
+	var contracts []string
+	end := timerKey(k.is.Now.Clock+1, "")
+	for key := range k.host.Shelf.From([]byte(timerTable)) {
+		if len(contracts) == mostSettled || bytes.Compare(key, end) >= 0 {
+			break
+		}
+		contracts = append(contracts, string(key[len(end):]))
+	}
+	for _, contract := range contracts {
+		k.loadDocket(contract)
+	}
+}
+
+// restDockets ends a block. Of the dockets that it has stirred, those whose heads are not in memory go on the shelf.
+func (k *Kernel) restDockets() {
+	slices.Sort(k.stirred)
+	for _, contract := range slices.Compact(k.stirred) {
+		d := k.is.Dockets[contract]
+		switch {
+		case d == nil:
+		case k.placed[place{contract, d.Head}] == nil:
+			k.shelveDocket(contract, d)
+		case d.Due > 0:
+			heap.Push(&k.timers, timer{d.Due, contract})
+		}
+	}
+	k.stirred = nil
+}
+
+func (k *Kernel) shelveDocket(contract string, d *docket) {
+	k.host.Shelf.Put(docketKey(contract), record.Encode(d))
+	if d.Due > 0 {
+		k.host.Shelf.Put(timerKey(d.Due, contract), []byte{1})
+	}
+	delete(k.is.Dockets, contract)
+	k.is.ShelvedDockets++
+}
