@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"flag"
 	"fmt"
 	"io"
 	"io/fs"
@@ -11,6 +12,8 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -18,24 +21,30 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 	"github.com/tallyhall/tallyhall/internal/store"
 )
 
 const (
-	perBlock    = 250     // questions, as at the peak
+	perBlock    = 2000    // questions, in a block each second
+	policies    = 100_000 // on
+	ports       = 500
 	oldHeights  = 1 << 32 // where the made-up history lies, clear of the story's heights
 	recordBytes = 2400    // of which a third, like commitments and salts, does not compress
 )
 
-// Cost should stay flat as history grows. The larger case writes about 12 GB to
-// the temporary directory, and takes some minutes. Without cgo, as in the
-// binary, Pebble's cache and tables count in the heap:
+var largeHistory = flag.Uint64("history", 10_000_000, "the results, and the questions in their windows, of the larger history")
+
+// Cost should stay flat as history grows, and as more questions wait in their windows. The
+// results are made up, but each waiting question is asked and heard. The larger case writes
+// about 16 GB to the temporary directory, and takes a quarter of an hour. Without cgo, as
+// in the binary, Pebble's cache and tables count in the heap:
 //
-//	CGO_ENABLED=0 go test ./internal/node/replica -run - -bench History -benchtime 1x -cpu 2 -timeout 1h
+//	CGO_ENABLED=0 go test ./internal/node/replica -run - -bench History -benchtime 1x -cpu 4 -timeout 1h
 func BenchmarkHistory(b *testing.B) {
-	small, large := newHistory(b, 100_000), newHistory(b, 10_000_000)
+	small, large := newHistory(b, 100_000), newHistory(b, *largeHistory)
 	for range 5 { // in turn, so that a busy machine slows both alike
 		small.measure()
 		large.measure()
@@ -61,17 +70,63 @@ type history struct {
 
 func newHistory(b *testing.B, results uint64) *history {
 	h := &history{story: newStory(b), dir: b.TempDir(), results: results, samples: map[string][]float64{}}
-	h.genesis.CheckpointEvery = 20 * time.Second
-	h.restart()
-	h.makeUp()
-	h.stop()
-	h.note("disk bytes a question", float64(bytesIn(h.dir))/float64(results))
+	h.patient(time.Duration(results/perBlock) * time.Second)
+	h.genesis.CheckpointEvery, h.genesis.Hall.MaxAge = 20*time.Second, time.Second
 	h.restart()
 	h.ended.Store(results)
-	h.found()
+	var making sync.WaitGroup
+	making.Go(h.makeUp)
+	h.insure()
+	h.fill()
+	making.Wait()
 	h.applyPeak(40)
+	clear(h.samples)
+	h.note("questions waiting", float64(h.hall.Open()))
 	h.stop()
+	h.note("disk bytes a result", float64(bytesIn(filepath.Join(h.dir, "results")))/float64(results))
+	h.note("disk bytes one waiting", float64(bytesIn(filepath.Join(h.dir, "shelf")))/float64(results))
 	return h
+}
+
+func (h *history) insure() {
+	h.found()
+	for made := 0; made < policies; {
+		var some []string
+		for ; len(some) < 1000; made++ {
+			some = append(some, strings.Replace(policy(fmt.Sprint("p", made)), "kessa", fmt.Sprint("port", made%ports), 1))
+		}
+		h.apply(h.carry(h.request(record.Create, fmt.Sprint(made), "port_closure", "["+strings.Join(some, ",")+"]")))
+	}
+}
+
+// asks are unsigned. Those of one block are on a tenth as many ports, so they share hearings.
+func (h *history) asks() []record.Request {
+	asks := make([]record.Request, perBlock)
+	for i := range asks {
+		policy := (len(h.log)*perBlock/10+i/10)%ports + ports*rand.N(policies/ports)
+		asks[i] = record.Request{Kind: record.Ask, App: "app", Key: fmt.Sprint(len(h.log), "-", i), Subject: fmt.Sprint("p", policy), Body: []byte("{}")}
+	}
+	return asks
+}
+
+// fill asks until the first windows close. It saves time by taking the requests for signed.
+func (h *history) fill() {
+	var saving sync.WaitGroup
+	defer saving.Wait()
+	for range h.results / perBlock {
+		block, asks := h.Inspect(h.next(h.votes(nil)...)), h.asks()
+		block.Batches = append(block.Batches, record.Verified{Batch: &record.Batch{From: 1, Height: block.Height - 1, Records: record.Records{Requests: asks}}})
+		for i := range asks {
+			block.prechecks[identify(&asks[i], h.genesis.Validators[0].Key)] = &precheck{signed: true}
+		}
+		applied, err := h.Apply(block)
+		h.must(err)
+		h.log = append(h.log, order.Block{})
+		if applied.Checkpoint != nil {
+			saving.Wait()
+			saving.Go(func() { h.must(h.Save(applied.Checkpoint)) })
+		}
+	}
 }
 
 func (h *history) note(name string, sample float64) {
@@ -104,7 +159,7 @@ func (h *history) stop() {
 func (h *history) measure() {
 	before := heap()
 	h.time("restart ms", time.Millisecond, h.restart)
-	h.applyPeak(200)
+	h.applyPeak(40)
 	for range 10_000 {
 		id := oldQuestion(1 + rand.N(h.results))
 		h.time("read µs", time.Microsecond, func() {
@@ -114,6 +169,14 @@ func (h *history) measure() {
 		})
 	}
 	h.readOverHTTP(5_000)
+	for range 2_000 {
+		id := record.QuestionFor("app", fmt.Sprint(len(h.log)-10-rand.N(int(h.results/perBlock)-10), "-", rand.N(perBlock)))
+		h.time("read a waiting one µs", time.Microsecond, func() {
+			if h.hall.Question(id) == nil {
+				h.Fatal(id, " is not open")
+			}
+		})
+	}
 	clear(h.log[:len(h.log)-40]) // all below the checkpoint
 	h.note("heap MB", heap()-before)
 	h.stop()
@@ -166,9 +229,9 @@ func (h *history) makeUp() {
 	for seq, height := uint64(1), uint64(oldHeights); seq <= h.results; height++ {
 		block := store.Block{Level: store.Level{Height: height}, Seals: map[uint64][]byte{height: make([]byte, len(seal.Signature{}))}}
 		leaves := statements{&block}
-		for ; len(block.Results) < perBlock; seq++ {
+		for ; len(block.Results) < 250; seq++ {
 			r := store.Result{Location: store.Location{Seq: seq, Height: height}, ID: oldQuestion(seq), Record: make([]byte, recordBytes)}
-			r.Contract, r.Rank = fmt.Sprint("policy-", seq%40_000), seq
+			r.Contract, r.Rank = fmt.Sprint("policy-", seq%policies), seq
 			random.Read(r.Location.Request[:])
 			random.Read(r.Record[:recordBytes/3])
 			leaves.add(record.Statement{Receipt: &r.Location.Request})
@@ -182,21 +245,32 @@ func (h *history) makeUp() {
 	}
 }
 
-// applyPeak applies blocks of new questions, which end a few blocks later.
+// applyPeak applies blocks in each of which about as many questions are asked, accepted and made final.
 func (h *history) applyPeak(blocks int) {
 	for range blocks {
-		asks := make([]record.Request, perBlock)
+		asks := h.asks()
 		for i := range asks {
-			asks[i] = h.ask(fmt.Sprint(len(h.log), "-", i))
+			asks[i].Sign(h.network, h.keys[0])
 		}
-		h.log = append(h.log, h.next(append(h.shares(), h.carry(asks...))...))
-		block := h.Inspect(h.log[len(h.log)-1])
-		var applied Applied
-		var err error
-		h.time("apply ms", time.Millisecond, func() { applied, err = h.Apply(block) })
-		if h.must(err); applied.Checkpoint != nil {
-			h.must(h.Save(applied.Checkpoint))
+		h.apply(h.carry(asks...))
+	}
+}
+
+func (h *history) apply(entry []byte) {
+	h.log = append(h.log, h.next(append(h.votes(nil), entry)...))
+	block := h.Inspect(h.log[len(h.log)-1])
+	var applied Applied
+	var err error
+	h.time("apply ms", time.Millisecond, func() { applied, err = h.Apply(block) })
+	h.must(err)
+	h.note("ended in a block", float64(len(applied.Effects.Ended)))
+	for _, reply := range applied.Effects.Replies {
+		if reply.Refusal != nil {
+			h.Fatal(reply.Refusal)
 		}
+	}
+	if applied.Checkpoint != nil {
+		h.must(h.Save(applied.Checkpoint))
 	}
 }
 
