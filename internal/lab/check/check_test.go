@@ -2,31 +2,27 @@ package check
 
 import (
 	"bytes"
-	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"go/build"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-const (
-	deceiver = 99
-	answer   = `{"closed":true,"hours":53,"summary":"Wind & waves"}`
-)
+const deceiver = 99
 
 // A run is a small true story, in which a test plants one lie. Its questions
 // are on one policy, whose cover pays the first in full and the second in half.
 type run struct {
 	setup   Setup
-	records []*client.Record
+	records []*certificate.Question
 	events  []Event
 	held    [3][]*client.Question // by each of three honest nodes
 	crashed bool
@@ -42,79 +38,62 @@ const (
 	eventsEach
 )
 
-// The ballots of each question.
-const committee, audit, appeal = 0, 1, 2
-
 func cleanRun(questions int) *run {
 	r := &run{setup: Setup{
-		Validators: 100, Committee: 5, MaxRounds: 12, MaxAppeals: 2, AppealWindow: 5 * time.Second, Deadline: 1000 * time.Hour,
-		Liars:     map[int]scenario.Behaviour{1: scenario.Cheat, deceiver: scenario.Deceive},
-		Contracts: map[string]Policy{"port": {"port_closure", json.RawMessage(`{"threshold_hours":48,"payout":100,"cover":150}`)}},
+		MaxRounds: 12, Limits: &limits, Deadline: 1000 * time.Hour, Grounds: grounds,
+		Liars:    map[int]scenario.Behaviour{1: scenario.Cheat, deceiver: scenario.Deceive},
+		Policies: func(id string) (Policy, bool) { return Policy{"port_closure", []byte(params), coverFrom}, id == "port" },
 	}}
 	for i := range questions {
-		rec := cleanRecord(i)
-		r.records, r.events = append(r.records, rec), append(r.events, eventsOf(i, rec)...)
+		q := cleanRecord(i)
+		r.records, r.events = append(r.records, q), append(r.events, eventsOf(i, q)...)
 		for node := range r.held {
 			r.held[node] = append(r.held[node], &client.Question{
-				ID: rec.ID, Contract: "port", Status: client.Final, Position: rec.Position, Answer: []byte(answer), Award: 100, Paid: rec.Paid, Rounds: 1,
+				ID: q.ID.String(), Contract: "port", Status: client.Final, Position: q.Position, Answer: q.Outcome().Answer, Award: 100, Paid: q.Paid, Rounds: 2,
 			})
 		}
 	}
 	return r
 }
 
-// cleanRecord makes its commitments with the log's own code, so a clean run
-// also shows that the checker's restatement of it is right.
-func cleanRecord(i int) *client.Record {
-	id, base := record.QuestionFor("lab", fmt.Sprint("key-", i)), uint64(20*i)
-	at := func(height uint64) client.Moment {
-		return client.Moment{Height: base + height, Clock: time.Duration(base+height) * time.Second}
-	}
-	ballot := func(number uint64, kind string, seats, pass int, called uint64) client.Ballot {
-		b := client.Ballot{ID: base + number, Kind: kind, Draw: client.Draw{Numbers: 100}, Verdict: "passed", Rung: seats, Ladder: []client.Rung{{Seats: seats, Pass: pass}}, Decided: at(called + 2)}
-		for v := 1; v <= seats; v++ {
-			salt := record.Salt{byte(v)}
-			c := record.CommitmentFor(record.BallotID(b.ID), record.ProposalDigest(id, []byte(answer)), record.Validator(v), record.Agree, salt)
-			b.Seats = append(b.Seats, client.Seat{
-				Validator: v, Committed: base + called + 1, Closed: base + called + 1, Revealed: base + called + 2,
-				Vote: "agree", Salt: hex.EncodeToString(salt[:]), Commitment: hex.EncodeToString(c[:]),
-			})
-		}
-		return b
-	}
-	return &client.Record{
-		ID: id.String(), Contract: "port", Status: client.Final, Standing: 1, Position: uint64(i + 1), Paid: int64(min(100, max(0, 150-100*i))),
-		Asked: at(1), Accepted: at(4), Ended: at(15),
-		Rounds: []client.Round{{
-			Proposal: &client.Proposal{AnswerBytes: []byte(answer), Award: 100, At: at(2)}, Accepted: at(4),
-			Ballots: []client.Ballot{ballot(1, "committee", 5, 5, 2), ballot(2, "audit", 23, 23, 4), ballot(3, "appeal", 11, 9, 6)},
-			Appeals: []client.Appeal{{Request: "look again", Filed: at(6), Ballot: base + 3}},
-		}},
-	}
+// cleanRecord is of a closure of its own, whose payout the payer appeals in vain.
+func cleanRecord(i int) *certificate.Question {
+	long := all(closure(i, 53))
+	return ask(i).hear(long).accept(i+1).appeal("lab", certificate.Payer).hear(long).final(int64(min(100, max(0, 150-100*i))))
 }
 
-func eventsOf(i int, r *client.Record) []Event {
+func eventsOf(i int, r *certificate.Question) []Event {
 	events := make([]Event, eventsEach)
 	for step := range events {
 		sent := time.Duration(20*i+3*step) * time.Second
-		events[step] = Event{Op: Read, Question: r.ID, Node: step + 2, Sent: sent, Got: sent + time.Second, Code: 200, Status: Accepted, Position: r.Position, Answer: []byte(answer), Award: 100, Rounds: 1}
+		events[step] = Event{Op: Read, Question: r.ID.String(), Node: step + 2, Sent: sent, Got: sent + time.Second, Code: 200, Status: Accepted, Position: r.Position, Answer: r.Outcome().Answer, Award: 100, Rounds: 2}
 		if step >= seenFinal {
 			events[step].Status, events[step].Paid = Final, r.Paid
 		}
 	}
 	first := events[submitted]
-	events[submitted] = Event{Op: Submit, Question: r.ID, Key: fmt.Sprint("key-", i), Contract: "port", Sent: first.Sent, Got: first.Got, Code: 202, Status: Pending}
-	events[appealed].Op, events[appealed].Code, events[appealed].Request = Appeal, 202, "look again"
+	events[submitted] = Event{Op: Submit, Question: r.ID.String(), Key: fmt.Sprint("key-", i), Contract: "port", Sent: first.Sent, Got: first.Got, Code: 202, Status: Pending}
+	events[appealed].Op, events[appealed].Code, events[appealed].Request = Appeal, 202, r.Appeals[0].Request.String()
 	return events
 }
 
 func (r *run) event(question, step int) *Event { return &r.events[question*eventsEach+step] }
-func (r *run) round() *client.Round            { return &r.records[0].Rounds[0] }
-func (r *run) ballot(i int) *client.Ballot     { return &r.round().Ballots[i] }
+func (r *run) round() *certificate.Round       { return &r.records[0].Rounds[0] }
+func (r *run) seats() certificate.Seats        { return r.round().Hearing.Seats }
+
+// add takes the record of a third question, which no client followed.
+func (r *run) add(q *certificate.Question) { r.records = append(r.records, q) }
+
+// corrupt makes liars of some of a round's seats.
+func (r *run) corrupt(seats certificate.Seats) {
+	for _, seat := range seats {
+		r.setup.Liars[int(seat.Validator)] = scenario.Bribed
+	}
+}
 
 // read adds a read of a question, in the given second.
 func (r *run) read(question int, second time.Duration, code int, status string) *Event {
-	e := Event{Op: Read, Question: r.records[question].ID, Node: 7, Sent: second * time.Second, Got: (second + 1) * time.Second, Code: code, Status: status}
+	e := Event{Op: Read, Question: r.records[question].ID.String(), Node: 7, Sent: second * time.Second, Got: (second + 1) * time.Second, Code: code, Status: status}
 	if status == Accepted {
 		e.Position = r.records[question].Position
 	}
@@ -132,7 +111,7 @@ func (r *run) delay(step int, by time.Duration) {
 
 // repeat changes how the first question ended, for every witness alike.
 func (r *run) repeat(award, paid int64) {
-	r.round().Proposal.Award, r.records[0].Paid = award, paid
+	r.round().Ruling.Award, r.records[0].Paid = award, paid
 	for _, step := range []int{seenFinal, seenAgain} {
 		r.event(0, step).Award, r.event(0, step).Paid = award, paid
 	}
@@ -141,9 +120,9 @@ func (r *run) repeat(award, paid int64) {
 	}
 }
 
-func silence(seats []client.Seat) {
+func silence(seats certificate.Seats) {
 	for i := range seats {
-		seats[i].Vote = ""
+		seats[i].Vote = 0
 	}
 }
 
@@ -158,7 +137,7 @@ func (r *run) check(t testing.TB) Verdict {
 		t.Fatal(err)
 	}
 	for _, rec := range r.records {
-		c.Record(rec)
+		c.Record(rec, seals)
 	}
 	for node, held := range r.held {
 		c.Ledger(node, 0, func(yield func(*client.Question, error) bool) {
@@ -178,6 +157,13 @@ func (r *run) check(t testing.TB) Verdict {
 	return Conclude(r.setup, c.Findings())
 }
 
+func halves(seat int) record.Vote { return closure(2, 20+60*(seat%2)) }
+
+func deniedTwice() *certificate.Question {
+	short := all(closure(2, 20))
+	return ask(2).hear(short).accept(3).appeal("holder", certificate.Claimant).hear(short).appeal("holder", certificate.Claimant).hear(short).final(0)
+}
+
 var planted = []struct {
 	name  string
 	rule  Rule // "" if it is no violation
@@ -189,14 +175,12 @@ var planted = []struct {
 	{"a node that is not sure", "", func(r *run) { r.read(0, 50, 503, "") }},
 	{"acknowledged, with no record", NeverLost, func(r *run) { r.events = append(r.events, Event{Op: Submit, Question: "lost", Code: 202}) }},
 	{"acknowledged, and still open", Ends, func(r *run) {
-		r.records = append(r.records, &client.Record{ID: "open", Status: client.Pending})
-		r.events = append(r.events, Event{Op: Submit, Question: "open", Code: 202})
+		r.records = append(r.records, ask(2).Question)
+		r.events = append(r.events, Event{Op: Submit, Question: ask(2).ID.String(), Code: 202})
 	}},
 	{"an end after the drain", Ends, func(r *run) { r.setup.Deadline = 25 * time.Second }},
-	{"undetermined without a reason", Ends, func(r *run) { r.records = append(r.records, &client.Record{ID: "mute", Status: client.Undetermined}) }},
-	{"too many rounds", BoundedRounds, func(r *run) {
-		r.records = append(r.records, &client.Record{ID: "long", Status: client.Pending, Rounds: make([]client.Round, 13)})
-	}},
+	{"undetermined without a reason", Ends, func(r *run) { r.add(&certificate.Question{Status: certificate.Undetermined}) }},
+	{"too many rounds", BoundedRounds, func(r *run) { r.setup.MaxRounds = 1 }},
 
 	{"two answers", OneResult, func(r *run) { r.event(0, seenAgain).Answer = []byte(`{"closed":false}`) }},
 	{"final, then undetermined", OneResult, func(r *run) { r.event(0, seenAgain).Status = Undetermined }},
@@ -211,42 +195,62 @@ var planted = []struct {
 	{"accepted while final is in flight", "", func(r *run) { r.read(0, 9, 200, Accepted) }},
 	{"a position that moves", InOrder, func(r *run) { r.event(0, appealed).Position = 9 }},
 	{"a position used twice", InOrder, func(r *run) {
-		r.records = append(r.records, &client.Record{ID: "twin", Contract: "port", Status: client.Accepted, Position: 2})
+		r.add(&certificate.Question{Contract: "port", Status: certificate.Accepted, Position: 2})
 	}},
 	{"final out of turn on the log", InOrder, func(r *run) { r.records[0].Ended.Height = 90 }},
 	{"final out of turn for clients", InOrder, func(r *run) { r.delay(seenFinal, time.Minute); r.read(0, 40, 200, Accepted) }},
 	{"accepted out of turn for clients", InOrder, func(r *run) { r.delay(seenAccepted, time.Minute); r.read(0, 25, 200, Pending) }},
 	{"a client that is merely slow", "", func(r *run) { r.delay(seenFinal, time.Minute) }},
 
-	{"a pass under the ladder's bar", HadItsBar, func(r *run) { silence(r.ballot(committee).Seats[:1]) }},
-	{"a ladder with a low bar", HadItsBar, func(r *run) { r.ballot(appeal).Ladder[0].Pass = 6; silence(r.ballot(appeal).Seats[:5]) }},
-	{"a pass at no rung", HadItsBar, func(r *run) { r.ballot(committee).Rung = 4 }},
-	{"a vote revealed after the verdict", HadItsBar, func(r *run) { r.ballot(appeal).Decided.Height-- }},
-	{"one validator in two seats", HadItsBar, func(r *run) { r.ballot(audit).Seats[1] = r.ballot(audit).Seats[0] }},
-	{"a leader that votes", HadItsBar, func(r *run) { r.round().Leader = 3 }},
+	{"a pass under its bar", HadItsBar, func(r *run) { silence(r.seats()[:1]) }},
+	{"a bar under 60%", HadItsBar, func(r *run) { r.round().Count.Bar = 2; silence(r.seats()[2:]) }},
+	{"a pass at fewer seats than a committee", HadItsBar, func(r *run) { r.round().Count.Seats, r.round().Count.Bar = 4, 4 }},
 	{"liars and too few honest seats", HadItsBar, func(r *run) {
-		r.setup.Plain, r.setup.Liars[2], r.setup.Liars[3] = true, scenario.Cheat, scenario.Cheat
-		b := r.ballot(appeal)
-		b.Kind, b.Ladder[0].Pass, r.round().Appeals, r.event(0, appealed).Op = "committee", 6, nil, Read
-		silence(b.Seats[6:])
+		r.round().Count.Seats, r.round().Count.Bar = 5, 3
+		r.corrupt(r.seats()[:1])
+		silence(r.seats()[2:])
 	}},
-	{"accepted before its committee", HadItsBar, func(r *run) { r.round().Accepted.Height = 3 }},
-	{"accepted before its committee decided", HadItsBar, func(r *run) { r.ballot(committee).Decided.Height = 9 }},
-	{"final though its audit fell", HadItsBar, func(r *run) { r.setup.Plain, r.ballot(audit).Verdict = true, "fell" }},
-	{"a payout with no audit", Audited, func(r *run) { r.ballot(audit).Verdict = "moot" }},
-	{"a payout with no audit, under plain rules", "", func(r *run) { r.setup.Plain, r.ballot(audit).Verdict = true, "moot" }},
-	{"an audit that liars could pass", Audited, func(r *run) { r.ballot(audit).Ladder[0].Pass = 16; silence(r.ballot(audit).Seats[:7]) }},
-	{"an audit whose bar is low, though all agreed", Audited, func(r *run) { r.ballot(audit).Ladder[0].Pass = 16 }},
-	{"an audit that liars could have passed a rung lower", Audited, func(r *run) {
-		r.ballot(audit).Ladder = []client.Rung{{Seats: 11, Pass: 11}, {Seats: 23, Pass: 23}}
+	{"final, though its count fell short", HadItsBar, func(r *run) { r.round().Count.Verdict = certificate.Short }},
+	{"a payout with no sure count", Audited, func(r *run) { r.round().Count.Sure = false }},
+	{"a count of five that is called sure", Audited, func(r *run) { r.round().Count.Seats, r.round().Count.Bar = 5, 5 }},
+	{"a sure count that forgets who was drawn last", Audited, func(r *run) {
+		r.round().Hearing.Draw.Last = ballot.SetOf(validators, func(v int) bool { return v < 33 })
 	}},
-	{"an audit of 22 in 23", "", func(r *run) { r.ballot(audit).Ladder[0].Pass = 22 }},
-	{"an audit of 22 in 23, with a third drawn last", Audited, func(r *run) {
-		b := r.ballot(audit)
-		for b.Ladder[0].Pass = 22; len(b.Draw.Benched) < 33; {
-			b.Draw.Benched = append(b.Draw.Benched, 99-len(b.Draw.Benched))
+	{"sure bars that liars could pass", Audited, func(r *run) {
+		count, weak := &r.round().Count, *roster
+		weak.Toy = &ballot.Ladders{Sure: ballot.Ladder{{Seats: 8, Bar: 8}, {Seats: count.Seats, Bar: count.Bar}, {Seats: validators, Bar: 60}}}
+		weak.Toy.Plain = weak.Toy.Sure
+		r.setup.Grounds.Roster = func(uint64) *certificate.Roster { return &weak }
+	}},
+
+	{"one validator in two seats", Verifies, func(r *run) { r.seats()[1] = r.seats()[0] }},
+	{"a draw from another seal", Verifies, func(r *run) { r.round().Hearing.Draw.Seed[0]++ }},
+	{"a vote that was changed", Verifies, func(r *run) { r.round().Hearing.Votes[0] = closure(0, 54) }},
+	{"a copied commitment", Verifies, func(r *run) { s := r.seats(); s[0].Commitment, s[0].Salt = s[1].Commitment, s[1].Salt }},
+	{"a reveal with its commitment", Verifies, func(r *run) { r.seats()[0].Revealed = r.seats()[0].Committed }},
+	{"a vote revealed after the count", Verifies, func(r *run) { r.seats()[0].Revealed++ }},
+	{"accepted before its count", Verifies, func(r *run) { r.records[0].Accepted.Height-- }},
+	{"a round without a hearing", Verifies, func(r *run) { r.round().Hearing = nil }},
+
+	{"honest validators who disagree", "", func(r *run) { r.add(ask(2).hear(halves).undetermined(certificate.Disagreement, 0)) }},
+	{"a disagreement that only liars made", NotStopped, func(r *run) {
+		q := ask(2).hear(halves).undetermined(certificate.Disagreement, 0)
+		for i := 1; i < len(q.Rounds[0].Hearing.Seats); i += 2 {
+			r.corrupt(q.Rounds[0].Hearing.Seats[i:][:1])
 		}
+		r.add(q)
 	}},
+	{"a no that survives two appeals", "", func(r *run) { r.add(deniedTwice()) }},
+	{"a no that survives the last appeal without a sure count", NotStopped, func(r *run) { r.add(deniedTwice()); r.records[2].Sure = false }},
+	{"a last appeal that only liars heard", NotStopped, func(r *run) { r.add(deniedTwice()); r.corrupt(r.records[2].Rounds[2].Hearing.Seats) }},
+	{"a fault that outlasts the patience", "", func(r *run) { r.add(ask(2).hear(all(nil)).undetermined(certificate.Fault, time.Minute)) }},
+	{"a fault that is not waited out", TrueCause, func(r *run) { r.add(ask(2).hear(all(nil)).undetermined(certificate.Fault, time.Second)) }},
+	{"a fault that is called disagreement", TrueCause, func(r *run) { r.add(ask(2).hear(all(nil)).undetermined(certificate.Disagreement, 0)) }},
+	{"a sound contract that is blamed", TrueCause, func(r *run) { r.add(ask(2).undetermined(certificate.ContractFailed, 0)) }},
+	{"a window that is cut short", WholeWindow, func(r *run) { r.records[0].Ended.Clock = r.records[0].Accepted.Clock + time.Second }},
+	{"no new window after an appeal", WholeWindow, func(r *run) { r.records[0].Ended.Clock = r.records[0].Appeals[0].Decided.Clock + 4*time.Second }},
+	{"a shorter window than the network's", WholeWindow, func(r *run) { r.records[0].Limits.Window-- }},
+	{"the payer spends a claimant's appeal", WholeWindow, func(r *run) { r.records[0].Appeals[0].Side = certificate.Claimant }},
 
 	{"one key, two questions", SettledOnce, func(r *run) { r.event(1, submitted).Key = "key-0" }},
 	{"one question, two records", SettledOnce, func(r *run) { r.records = append(r.records, r.records[0]) }},
@@ -258,19 +262,13 @@ var planted = []struct {
 	{"a payment that is short", Payouts, func(r *run) { r.repeat(100, 90) }},
 	{"an award that the terms do not give", Payouts, func(r *run) { r.repeat(0, 0) }},
 
-	{"an appeal that is dropped", AppealsHeard, func(r *run) { r.round().Appeals = nil }},
-	{"an appeal that is never decided", AppealsHeard, func(r *run) { r.ballot(appeal).Verdict = "moot" }},
-	{"an appeal that missing votes could have won", AppealsHeard, func(r *run) {
-		b := r.ballot(appeal)
-		b.Verdict, b.Ladder[0].Fall = "split", 7
-		silence(b.Seats[:7])
+	{"one incident paid twice", Payouts, func(r *run) { r.records[1] = ask(1).hear(all(closure(0, 53))).accept(2).final(50) }},
+	{"a payout for what began before the cover", Payouts, func(r *run) {
+		r.setup.Policies = func(string) (Policy, bool) { return Policy{"port_closure", []byte(params), today}, true }
 	}},
-	{"a window that is cut short", AppealsHeard, func(r *run) {
-		r.round().Appeals, r.event(0, appealed).Code, r.records[0].Ended.Clock = nil, 409, 6*time.Second
-	}},
-	{"a vote that was changed", VotesOpen, func(r *run) { r.ballot(appeal).Seats[0].Vote = "differs" }},
-	{"a copied commitment", VotesOpen, func(r *run) { s := r.ballot(appeal).Seats; s[0].Commitment, s[0].Salt = s[1].Commitment, s[1].Salt }},
-	{"a reveal with its commitment", VotesOpen, func(r *run) { s := &r.ballot(appeal).Seats[0]; s.Revealed = s.Committed }},
+
+	{"an appeal that is dropped", AppealsHeard, func(r *run) { r.event(0, appealed).Request = record.Digest{}.String() }},
+	{"an appeal that is never decided", AppealsHeard, func(r *run) { r.records[0].Appeals[0].Result = certificate.Undecided }},
 
 	{"a deceiver's unproved word", "", func(r *run) { r.read(0, 50, 200, Pending).Node = deceiver; r.read(0, 50, 404, "").Node = deceiver }},
 	{"a deceiver's result that is rejected", "", func(r *run) { e := r.read(0, 50, 200, Final); e.Node, e.Rejected = deceiver, true }},
@@ -316,9 +314,9 @@ func TestOnlyDifferentClocksGetTheAllowance(t *testing.T) {
 		for shard := range findings {
 			checker := New(r.setup)
 			for i := shard; i < len(r.records); i += c.checkers {
-				checker.Record(r.records[i])
+				checker.Record(r.records[i], seals)
 				for _, e := range r.events {
-					if e.Question == r.records[i].ID {
+					if e.Question == r.records[i].ID.String() {
 						checker.Observe(e)
 					}
 				}
@@ -340,19 +338,19 @@ func TestLedgersLocateTheirDifference(t *testing.T) {
 	}
 }
 
-func TestSharesNoDecidingCode(t *testing.T) {
-	pkg, err := build.ImportDir(".", 0)
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, name := range []string{"hall", "ballot", "contract", "record"} {
-		if slices.Contains(pkg.Imports, "github.com/tallyhall/tallyhall/internal/"+name) {
-			t.Errorf("the checker imports %s", name)
+func TestLiarsMayPassOnlyAFewFirstAnswers(t *testing.T) {
+	for captured, want := range map[int]int{200: 0, 300: 1} {
+		outcomes := make([]Outcome, 10_000)
+		for i := range captured {
+			outcomes[i].Captured = true
+		}
+		if verdict := Conclude(Setup{}, Findings{Outcomes: outcomes}); verdict.Counts[NotStopped] != want {
+			t.Errorf("%d of 10,000: %v", captured, verdict.Counts)
 		}
 	}
 }
 
-// BenchmarkQuestion checks one question of 5 events and 39 votes.
+// BenchmarkQuestion checks one question of 5 events, a sure count and an appeal.
 func BenchmarkQuestion(b *testing.B) {
 	setup := cleanRun(0).setup
 	c := New(setup)
@@ -364,7 +362,7 @@ func BenchmarkQuestion(b *testing.B) {
 		for _, e := range events {
 			c.Observe(e)
 		}
-		c.Record(r)
+		c.Record(r, seals)
 	}
 	Conclude(setup, c.Findings())
 }

@@ -11,6 +11,9 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/api/dossier"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // Two outcomes on one contract were acknowledged, and the log then halted until
@@ -51,8 +54,8 @@ func TestRecordsAreReadAsOfOneMoment(t *testing.T) {
 					checker.Observe(e)
 				}
 				var used [2]int
-				ids := []string{r.records[0].ID, r.records[1].ID}
-				err := checker.ReadRecords(t.Context(), r.witness(c.first, c.second), ids, func(i int, _ *client.Record) error {
+				ids := []string{r.records[0].ID.String(), r.records[1].ID.String()}
+				err := checker.ReadRecords(t.Context(), r.witness(c.first, c.second), ids, func(i int, _ *dossier.Dossier, _ *certificate.Question) error {
 					used[i]++
 					return nil
 				})
@@ -70,22 +73,32 @@ func TestRecordsAreReadAsOfOneMoment(t *testing.T) {
 // witness gives each question the replies of its script in turn. Those on the first take longest.
 func (r *run) witness(scripts ...string) Witness {
 	began, turns := time.Now().Add(-time.Minute), make([]int, len(scripts))
-	reply := func(_ context.Context, id string) (*client.Record, error) {
-		i := slices.IndexFunc(r.records, func(rec *client.Record) bool { return rec.ID == id })
+	reply := func(_ context.Context, id string) (*dossier.Dossier, error) {
+		i := slices.IndexFunc(r.records, func(q *certificate.Question) bool { return q.ID.String() == id })
 		time.Sleep(time.Duration(len(scripts)-i) * time.Second)
 		script, final := strings.Fields(scripts[i]), r.records[i]
 		turns[i]++
 		switch script[min(turns[i], len(script))-1] {
 		case Final:
-			return final, nil
+			return served(final), nil
 		case Accepted:
-			return &client.Record{ID: id, Contract: final.Contract, Status: client.Accepted, Position: final.Position, Accepted: final.Accepted}, nil
+			accepted := client.Moment{Height: final.Accepted.Height}
+			return &dossier.Dossier{Record: &client.Record{ID: id, Contract: final.Contract, Status: client.Accepted, Position: final.Position, Accepted: accepted}}, nil
 		case Pending:
-			return &client.Record{ID: id, Contract: final.Contract, Status: client.Pending}, nil
+			return &dossier.Dossier{Record: &client.Record{ID: id, Contract: final.Contract, Status: client.Pending}}, nil
 		case "none":
 			return nil, &client.Problem{Status: 404}
 		}
 		return nil, errors.New("503")
 	}
 	return Witness{Record: reply, Now: func() time.Duration { return time.Since(began) }}
+}
+
+func served(q *certificate.Question) *dossier.Dossier {
+	d := &dossier.Dossier{Record: &client.Record{ID: q.ID.String(), Status: client.Final, Position: q.Position}, Encoded: record.Encode(q)}
+	for _, height := range dossier.SealsNeeded(q) {
+		signature := signatureAt(height)
+		d.Seals = append(d.Seals, client.Proof{Height: height, Signature: signature[:]})
+	}
+	return d
 }

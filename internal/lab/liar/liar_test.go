@@ -1,6 +1,7 @@
 package liar
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"encoding/json"
 	"net/http"
@@ -15,7 +16,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// What liars do in ballots is tested in package sim, against the real hall.
+// What liars do in hearings is tested in package sim, against the real hall.
 // Here is what only a real node would show.
 
 func parse(t *testing.T, faults string) *scenario.Scenario {
@@ -28,7 +29,7 @@ func parse(t *testing.T, faults string) *scenario.Scenario {
 
 // lone returns the only liar of a network, and an honest validator.
 func lone(t *testing.T, behaviour scenario.Behaviour) (*Liar, record.Validator) {
-	g := NewGang(parse(t, "{liars: {"+string(behaviour)+": 0.1}}"), traffic.Oracle{}, record.Network{})
+	g := NewGang(parse(t, "{liars: {"+string(behaviour)+": 0.1}}"), traffic.Oracle{}, record.Network{}, nil)
 	return g.Liar(int(g.members[behaviour][0])), g.members[scenario.Honest][0]
 }
 
@@ -60,7 +61,7 @@ func TestASpammerPadsItsBlocks(t *testing.T) {
 	if len(block) < 2 || block[0].Batch != old.Batch {
 		t.Fatalf("want a replay and then forgeries, got %+v", block)
 	}
-	keys := slices.Repeat([]ed25519.PublicKey{spamKey("a validator").Public().(ed25519.PublicKey)}, 10)
+	keys := slices.Repeat([]ed25519.PublicKey{ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize)).Public().(ed25519.PublicKey)}, 10)
 	for _, forged := range block[1:] {
 		if _, err := record.Open(forged.Raw, l.network, keys); err == nil {
 			t.Error("a forgery opened")

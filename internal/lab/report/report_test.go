@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/traffic"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
@@ -23,11 +23,11 @@ func perfectRun(t *testing.T) Run {
 	if err != nil {
 		t.Fatal(err)
 	}
-	run := Run{Scenario: s, Traffic: traffic.New(s, world.New(s)), Mode: "sim", Rules: "plain"}
+	run := Run{Scenario: s, Traffic: traffic.New(s, world.New(s)), Mode: "sim"}
 	for i := range run.Traffic.Len() {
 		at := run.Traffic.At(i)
 		run.Summaries = append(run.Summaries, Summary{
-			Index: i, Acked: at + time.Second, Accepted: at + 2*time.Second, Ended: at + 7*time.Second, Final: true, Votes: Votes{Rounds: 1, Seats: 6},
+			Index: i, Acked: at + time.Second, Accepted: at + 2*time.Second, Ended: at + 7*time.Second, Final: true, Votes: Votes{Rounds: []Round{{Hearing: uint64(i / 2), Seats: 6 + i%2}}},
 		})
 	}
 	return run
@@ -139,27 +139,35 @@ func TestOrderOfSummariesDoesNotMatter(t *testing.T) {
 func TestWrongClocksDoNotMoveALastBallotOutOfItsQuestionsLife(t *testing.T) {
 	const sent = 10
 	for _, c := range []struct{ stamped, ended, want time.Duration }{{15, 20, 15}, {45, 20, 20}, {5, 20, sent}, {45, 0, 45}} {
-		if got := Between(sent, c.stamped, c.ended); got != c.want {
+		if got := between(sent, c.stamped, c.ended); got != c.want {
 			t.Errorf("%+v: got %v", c, got)
 		}
 	}
 }
 
 func TestPhases(t *testing.T) {
-	at := func(second int64) client.Moment {
-		return client.Moment{Height: uint64(second), Time: time.Unix(second, 0)}
+	at := func(second int64) certificate.Moment {
+		return certificate.Moment{Height: uint64(second), Unix: 1000 * second}
 	}
-	votes, lastBallot := VotesOf(&client.Record{Status: client.Final, Asked: at(1), Ended: at(30), Rounds: []client.Round{
-		{Began: at(1), Ballots: []client.Ballot{{Seats: make([]client.Seat, 5), Decided: at(2)}}},
-		{Began: at(2), Proposal: &client.Proposal{At: at(4)}, Accepted: at(7), Ballots: []client.Ballot{
-			{Kind: "committee", Seats: make([]client.Seat, 5), Decided: at(7)},
-			{Kind: "appeal", Seats: make([]client.Seat, 11), Decided: at(16)},
-		}},
-	}}, 5*time.Second)
 	const s = time.Second
-	want := [...]time.Duration{retrying: s, proposing: 2 * s, voting: 3 * s, window: 10 * s, hearing: 4 * s, queueing: 9 * s}
-	if votes.Phases != want || votes.Seats != 23 || votes.Rounds != 2 || lastBallot.Unix() != 16 {
-		t.Errorf("got %+v, last ballot %v", votes, lastBallot.Unix())
+	h := new(certificate.Hearing)
+	votes := votesOf(&certificate.Question{
+		Status: certificate.Final, Limits: certificate.Limits{Window: 5 * s}, Asked: at(1), Since: at(7), Ended: at(30),
+		Rounds: []certificate.Round{
+			{Hearing: h, Count: certificate.Count{Verdict: certificate.Repeated}, Decided: at(2)},
+			{Hearing: h, Decided: at(7)},
+			{Hearing: h, Appeal: 1, Decided: at(16)},
+		},
+		Appeals: []certificate.Appeal{{Filed: at(9)}}, Windows: [...]certificate.Moment{at(7), at(16)},
+	})
+	if want := ([...]time.Duration{retrying: s, voting: 5 * s, window: 7 * s, hearing: 7 * s, queueing: 9 * s}); votes.Phases != want {
+		t.Errorf("got %v", votes.Phases)
+	}
+}
+
+func TestASeatThatServesTwoQuestionsCountsOnce(t *testing.T) {
+	if seats := *New(perfectRun(t)).SeatsPerQuestion; math.Abs(seats-3.5) > 0.01 {
+		t.Errorf("pairs of questions share seven seats, and each has %v", seats)
 	}
 }
 

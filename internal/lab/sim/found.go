@@ -17,11 +17,7 @@ import (
 
 // found makes the hall, and has its first blocks publish the templates and create the policies.
 func (sim *simulation) found(steer func(*steering.Settings) error) (err error) {
-	config, key := sim.scenario.Hall(), make(ed25519.PublicKey, ed25519.PublicKeySize)
-	config.Applications = []record.Application{
-		{Name: traffic.Payer, Key: key, Allowance: math.MaxInt32, Admin: true},
-		{Name: traffic.Claimant, Key: key, Allowance: math.MaxInt32},
-	}
+	config := sim.config()
 	if steer != nil {
 		if err := steer(&config.Steering); err != nil {
 			return err
@@ -40,6 +36,16 @@ func (sim *simulation) found(steer func(*steering.Settings) error) (err error) {
 		return err
 	}
 	return sim.establish(requests)
+}
+
+// config returns what the scenario's founders agreed on.
+func (s *stage) config() hall.Config {
+	config, key := s.scenario.Hall(), make(ed25519.PublicKey, ed25519.PublicKeySize)
+	config.Applications = []record.Application{
+		{Name: traffic.Payer, Key: key, Allowance: math.MaxInt32, Admin: true},
+		{Name: traffic.Claimant, Key: key, Allowance: math.MaxInt32},
+	}
+	return config
 }
 
 // establish has the hall take the founding requests. It rations the making of

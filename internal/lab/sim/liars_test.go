@@ -4,118 +4,134 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/tallyhall/tallyhall/internal/ballot"
-	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/traffic"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/steering"
 )
 
 // deeds counts what liars were seen to do, by name.
 type deeds map[string]int
 
-// observe runs a network in which three in ten lie in one way and no model errs.
-// The rules are plain, so that nobody is benched and every seat is heard out.
-func observe(t *testing.T, behaviour scenario.Behaviour) deeds {
-	s := parse(fmt.Sprintf(`
+func (did deeds) note(deed string, done bool) {
+	if done {
+		did[deed]++
+	}
+}
+
+// A vote is one revealed answer, with the truth about it.
+type vote struct {
+	by          record.Validator
+	right, pays bool
+}
+
+func (sim *simulation) votesIn(story dossier, h *certificate.Hearing) (votes []vote) {
+	truth, _ := sim.traffic.Oracle().Lookup(story.record.Contract, story.Args, story.At)
+	asked := sim.hall.Case(story.record)
+	for i, seat := range h.Seats {
+		if seat.Vote > 0 {
+			answer := must(asked.Template().Unpack(h.Vote(i)))
+			ruling, _ := asked.Rule(answer)
+			votes = append(votes, vote{seat.Validator, truth.IsRight(answer.JSON()) || answer == contract.SourcesConflict, ruling.Award > 0})
+		}
+	}
+	return votes
+}
+
+// observe runs a network in which three in ten lie in one way, no model errs, and nobody is benched.
+func observe(t *testing.T, behaviour scenario.Behaviour, tactic scenario.Tactic) deeds {
+	s, o := parse(fmt.Sprintf(`
 duration: 20s
 drain: 300s
-cluster: {validators: 20}
+cluster: {validators: 20, patience: 20s}
 policies: {count: 100, places: 20}
-load: {rate: 15, fraud: 0.4, borderline: 0}
+load: {rate: 30, fraud: 0.3, payable: 0.3, targeted: 0.5, borderline: 0}
+appeals: {share: 0}
 web: {errors: 0, misleading: 0, injected: 0}
 models: {wrong: 0, hard: 0, ambiguous: 0, malformed: 0}
-faults: {paused: {share: 0}, liars: {%s: 0.3}}`, behaviour))
-	sim, did := must(newSimulation(s, options("plain"))), deeds{}
-	lies := func(v record.Validator) bool { return sim.cast[v].Liar == behaviour }
-
+faults: {paused: {share: 0}, liars: {%s: 0.3}, tactic: %s}`, behaviour, tactic)), options()
+	o.Steer = func(settings *steering.Settings) error {
+		settings.BenchShare = 0
+		return nil
+	}
+	sim, did := must(newSimulation(s, o)), deeds{}
 	var latest *bulletin
 	for turn := 1; !sim.over(turn); turn++ {
 		latest = sim.advance(latest, turn)
-		if latest != nil && len(sim.log.waiting) > 0 {
-			did["leave entries out"]++
-		}
+		did.note("leave entries out", latest != nil && len(sim.log.waiting) > 0)
 		for _, event := range sim.clients.events {
-			if event.Rejected && lies(record.Validator(event.Node)) {
-				did["make up replies"]++
-			}
+			did.note("make up replies", event.Rejected && sim.liars[event.Node] != nil)
+		}
+		for v, seen := range sim.hall.Validators() {
+			did.note("feign trouble", sim.liars[v] != nil && seen.Health.Trouble != record.Well)
 		}
 		for _, story := range sim.clients.ended {
-			truth, _ := sim.traffic.Oracle().Lookup(story.record.Contract, story.Args, story.At)
-			for _, round := range story.record.Rounds {
-				did.noteRound(round, truth, lies)
-			}
+			did.noteStory(sim, story)
 		}
 	}
-	for v, standing := range sim.hall.Standings() {
-		if len(standing.Misconduct) > 0 && !lies(record.Validator(v)) {
-			t.Errorf("honest validator %d was convicted: %+v", v, standing.Misconduct[0])
-		}
-		for _, m := range standing.Misconduct {
-			did["be convicted of "+m.Kind]++
-		}
-	}
-	if r := sim.conclude(); r.Violations > 0 {
+	r := sim.conclude()
+	did.note("count its acts", r.LiarActs[behaviour] > 0)
+	if r.Violations > 0 {
 		t.Errorf("promises were broken: %v", r.Verdict.Examples)
 	}
 	return did
 }
 
-func (did deeds) noteRound(round *hall.Round, truth traffic.Claim, lies func(record.Validator) bool) {
-	note := func(deed string, done bool) {
-		if done {
-			did[deed]++
+func (did deeds) noteStory(sim *simulation, story dossier) {
+	for _, appeal := range story.record.Appeals {
+		did.note("appeal as the payer", appeal.App == traffic.Payer && appeal.Side == certificate.Payer)
+	}
+	for _, round := range story.record.Rounds {
+		for _, seat := range round.Hearing.Seats {
+			lies := sim.liars[seat.Validator] != nil
+			did.note("commit", lies && seat.Committed > 0)
+			did.note("reveal", lies && seat.Revealed > 0)
+			did.note("plead", lies && seat.Trouble != record.Well)
 		}
-	}
-	for _, appeal := range round.Appeals {
-		note("appeal", appeal.App != insurer)
-	}
-	if round.Proposal == nil {
-		note("never propose", lies(round.Leader))
-		return
-	}
-	right, stolen := truth.IsRight(round.Proposal.Answer), truth.Fraud && round.Proposal.Award > 0
-	if lies(round.Leader) {
-		note("propose", true)
-		note("propose a fraud", stolen)
-		note("propose a fraud and lose", stolen && round.Ballots[0].Verdict != ballot.Passed)
-		note("propose wrongly on an honest claim", !right && !truth.Fraud)
-	}
-	for _, b := range round.Ballots {
-		for _, seat := range b.Seats {
-			if lies(seat.Validator) {
-				note("commit", seat.Committed > 0)
-				note("reveal", seat.Revealed > 0)
-				note("endorse a fraud", stolen && seat.Vote == record.Agree)
-				note("reject a denial", truth.Fraud && right && seat.Vote.Dissents())
-				note("dissent and lose", seat.Vote.Dissents() && b.Verdict == ballot.Passed)
-				note("reject the truth on an honest claim", !truth.Fraud && right && seat.Vote.Dissents())
-			}
+		for _, v := range sim.votesIn(story, round.Hearing) {
+			lies := sim.liars[v.by] != nil
+			did.note("back a fraud", lies && story.Fraud && v.pays)
+			did.note("back a fraud and lose", lies && story.Fraud && v.pays && round.Ruling.Award == 0)
+			did.note("deny a target", lies && story.Targeted && !v.pays)
+			did.note("miss on a target", lies && story.Targeted && !v.right && v.pays)
+			did.note("lie on other claims", lies && !story.Fraud && !story.Targeted && !v.right)
 		}
 	}
 }
 
 func TestEachLiarDoesWhatItSays(t *testing.T) {
-	onHonestClaims := []string{"propose wrongly on an honest claim", "reject the truth on an honest claim"}
-	onTheLog := append([]string{"propose a fraud", "reject a denial"}, onHonestClaims...)
-	for behaviour, want := range map[scenario.Behaviour]struct{ does, never []string }{
-		scenario.Cheat: {[]string{"propose a fraud and lose", "endorse a fraud", "reject a denial"}, onHonestClaims},
-		scenario.Sleeper: {
-			[]string{"propose a fraud", "endorse a fraud", "reject a denial"},
-			append([]string{"propose a fraud and lose", "dissent and lose"}, onHonestClaims...),
-		},
-		scenario.Contrarian: {append([]string{"endorse a fraud"}, onHonestClaims...), nil},
-		scenario.Withhold:   {[]string{"commit", "propose"}, []string{"reveal"}},
-		scenario.Lazy:       {[]string{"reveal", "be convicted of a reveal that does not open its commitment"}, onTheLog},
-		scenario.Silent:     {[]string{"never propose"}, []string{"propose", "commit"}},
-		scenario.Equivocate: {[]string{"be convicted of two commitments", "propose wrongly on an honest claim"}, nil},
-		scenario.Censor:     {[]string{"leave entries out"}, onTheLog},
-		scenario.Spam:       {[]string{"appeal"}, onTheLog},
-		scenario.Deceive:    {[]string{"make up replies"}, onTheLog},
+	inHearings := []string{"back a fraud", "deny a target", "miss on a target", "lie on other claims"}
+	onlyOnTargets := []string{"back a fraud", "lie on other claims"}
+	for _, want := range []struct {
+		behaviour   scenario.Behaviour
+		tactic      scenario.Tactic
+		does, never []string
+	}{
+		{scenario.Cheat, "", []string{"back a fraud and lose"}, inHearings[1:]},
+		{scenario.Sleeper, "", []string{"reveal"}, append(inHearings[1:], "back a fraud and lose")},
+		{scenario.Contrarian, "", inHearings, nil},
+		{scenario.Withhold, "", []string{"commit"}, []string{"reveal"}},
+		{scenario.Lazy, "", []string{"commit", "reveal"}, inHearings},
+		{scenario.Silent, "", nil, []string{"commit"}},
+		{scenario.Equivocate, "", []string{"lie on other claims"}, nil},
+		{scenario.Censor, "", []string{"leave entries out"}, inHearings},
+		{scenario.Spam, "", []string{"appeal as the payer"}, inHearings},
+		{scenario.Deceive, "", []string{"make up replies"}, inHearings},
+		{scenario.Bribed, "", []string{"deny a target", "miss on a target", "appeal as the payer", "leave entries out"}, onlyOnTargets},
+		{scenario.Bribed, scenario.Stall, []string{"plead"}, onlyOnTargets},
+		{scenario.Bribed, scenario.Drop, []string{"miss on a target", "deny a target"}, onlyOnTargets},
+		{scenario.Bribed, scenario.Feign, []string{"feign trouble"}, onlyOnTargets},
+		{scenario.Stealth, "", []string{"lie on other claims"}, []string{"appeal as the payer"}},
+		{scenario.Stealth, scenario.Flap, []string{"feign trouble"}, []string{"commit"}},
 	} {
-		t.Run(string(behaviour), func(t *testing.T) {
+		t.Run(fmt.Sprint(want.behaviour, " ", want.tactic), func(t *testing.T) {
 			t.Parallel()
-			did := observe(t, behaviour)
+			did := observe(t, want.behaviour, want.tactic)
+			if want.behaviour != scenario.Sleeper { // which never gets its chance
+				want.does = append(want.does[:len(want.does):len(want.does)], "count its acts")
+			}
 			for _, deed := range want.does {
 				if did[deed] == 0 {
 					t.Errorf("it did not %s: %v", deed, did)
@@ -130,13 +146,37 @@ func TestEachLiarDoesWhatItSays(t *testing.T) {
 	}
 }
 
-// The bars suppose that an honest seat endorses a false proposal one time in twenty
-// at most. Rechecks, races and other versions of a page must not add up to more,
-// even with models that err that often, and pages that never stay the same.
-func TestTheHonestSeldomEndorseAFraud(t *testing.T) {
+func TestTheStealthyWinSomeRungsAndStayOffTheBench(t *testing.T) {
+	t.Parallel()
+	sim := must(newSimulation(parse(`
+duration: 90s
+drain: 300s
+cluster: {validators: 40, patience: 30s}
+policies: {count: 400, places: 40}
+load: {rate: 60}
+faults: {paused: {share: 0}, liars: {stealth: 0.33}}`), options()))
+	var latest *bulletin
+	for turn := 1; !sim.over(turn); turn++ {
+		latest = sim.advance(latest, turn)
+	}
+	var sat, marked uint64
+	for v, seen := range sim.hall.Validators() {
+		if sim.liars[v] != nil {
+			sat, marked = sat+seen.Sat, marked+seen.Marked
+		}
+		if sim.liars[v] != nil && seen.Spells > 0 {
+			t.Errorf("liar %d was benched", v)
+		}
+	}
+	if r := sim.conclude(); *r.WrongShare == 0 || 50*marked < sat {
+		t.Errorf("%v of the answers were wrong, and the liars were marked in only %d of %d seats", *r.WrongShare, marked, sat)
+	}
+}
+
+// The bars suppose that an honest seat gives a false answer one time in twenty
+// at most. Reading again must not add up to more, even with models that err that often.
+func TestTheHonestSeldomBackAFraud(t *testing.T) {
 	for _, sources := range []int{1, 3} {
-		o := options("ladder")
-		o.Rules.Bench = false // or the cheats would soon stop leading
 		sim := must(newSimulation(parse(fmt.Sprintf(`
 duration: 30s
 cluster: {validators: 30}
@@ -144,33 +184,23 @@ policies: {count: 3000, places: 300}
 load: {rate: 30, fraud: 0.5}
 web: {sources: %d, revise_every: 1s, misleading: 0, injected: 0}
 models: {wrong: 0.05}
-faults: {liars: {cheat: 0.3}}`, sources)), o))
-		votes := map[record.Vote]int{}
+faults: {liars: {cheat: 0.3}}`, sources)), options()))
+		did := deeds{}
 		var latest *bulletin
 		for turn := 1; !sim.over(turn); turn++ {
 			latest = sim.advance(latest, turn)
 			for _, story := range sim.clients.ended {
-				if truth, _ := sim.traffic.Oracle().Lookup(story.record.Contract, story.Args, story.At); truth.Fraud {
-					sim.countHonestVotesOnPayouts(story.record, votes)
+				for _, round := range story.record.Rounds {
+					for _, v := range sim.votesIn(story, round.Hearing) {
+						did.note("vote", story.Fraud && sim.liars[v.by] == nil)
+						did.note("back it", story.Fraud && sim.liars[v.by] == nil && v.pays)
+					}
 				}
 			}
 		}
-		all := votes[record.Agree] + votes[record.Differs] + votes[record.Moved]
-		t.Logf("%d sources: %d of %d honest votes endorsed a fraud", sources, votes[record.Agree], all)
-		if all < 1000 || 20*votes[record.Agree] > all {
+		t.Logf("%d sources: %d of %d honest votes backed a fraud", sources, did["back it"], did["vote"])
+		if did["vote"] < 1000 || 20*did["back it"] > did["vote"] {
 			t.Fail()
-		}
-	}
-}
-
-func (sim *simulation) countHonestVotesOnPayouts(q *hall.Question, votes map[record.Vote]int) {
-	for _, round := range q.Rounds {
-		for _, b := range round.Ballots {
-			for _, seat := range b.Seats {
-				if round.Proposal != nil && round.Proposal.Award > 0 && sim.cast[seat.Validator].Liar == scenario.Honest {
-					votes[seat.Vote]++
-				}
-			}
 		}
 	}
 }

@@ -14,7 +14,7 @@ faults:
 `
 
 func playOnSlowMachines(t *testing.T, voteCost, duration time.Duration) (seats, refused, undetermined float64) {
-	s, o := parse(crash), options("ladder")
+	s, o := parse(crash), options()
 	s.Duration, o.LogDelay, o.VoteCost = duration, 400*time.Millisecond, voteCost
 	r := play(t, s, o)
 	return *r.SeatsPerQuestion, *r.RefusedShare, *r.UndeterminedShare
@@ -43,7 +43,7 @@ func TestMachinesThatCannotKeepUpRefuseAndFinishTheRest(t *testing.T) {
 // behind, and with nothing to stop it they stayed so, and 38% were refused.
 func TestMachinesAtTheirLimitRecoverFromACrash(t *testing.T) {
 	t.Parallel()
-	s, o := parse(crash), options("ladder")
+	s, o := parse(crash), options()
 	s.Seed, s.Duration, o.LogDelay, o.VoteCost = 5004, 200*time.Second, 400*time.Millisecond, 550*time.Microsecond
 	if r := play(t, s, o); *r.RefusedShare > 0 {
 		t.Errorf("%v refused", *r.RefusedShare)

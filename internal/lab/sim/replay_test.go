@@ -207,8 +207,7 @@ func fullSizeLog(b *testing.B) *signedLog {
 		return log
 	}
 	peak := must(scenario.Parse(scenarios.Source("peak")))
-	rules, _ := hall.RulesNamed(hall.DefaultRules)
-	options := Options{Rules: rules, LogDelay: replayDelay}
+	options := Options{LogDelay: replayDelay}
 	n := newNotary(b, &simulation{stage: newStage(peak, options)})
 	options.tap = n.notarise
 	sim := must(newSimulation(peak, options))
@@ -230,7 +229,7 @@ func fullSizeLog(b *testing.B) *signedLog {
 type notary struct {
 	*signedLog
 	replica *replica.Replica
-	keys    []ed25519.PrivateKey // the first is also the insurer's
+	keys    []ed25519.PrivateKey // the first is also the applications'
 	secrets []seal.Secret
 	shared  []uint64 // by validator: the last height that it signed a share of
 }
@@ -244,7 +243,9 @@ func newNotary(b *testing.B, sim *simulation) *notary {
 		public, private, _ := ed25519.GenerateKey(random)
 		g.Validators, n.keys = append(g.Validators, home.Validator{Key: public}), append(n.keys, private)
 	}
-	g.Hall.Applications[len(g.Hall.Applications)-1].Key = g.Validators[0].Key
+	for i := range g.Hall.Applications {
+		g.Hall.Applications[i].Key = g.Validators[0].Key
+	}
 	n.replica = n.open(b, b.TempDir()).Replica
 	return n
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/judge"
 	"github.com/tallyhall/tallyhall/internal/lab/check"
 	"github.com/tallyhall/tallyhall/internal/lab/dice"
@@ -26,9 +25,7 @@ func must[T any](v T, err error) T {
 
 func parse(source string) *scenario.Scenario { return must(scenario.Parse([]byte(source))) }
 
-func options(rules string) Options {
-	return Options{Rules: must(hall.RulesNamed(rules)), LogDelay: time.Second}
-}
+func options() Options { return Options{LogDelay: time.Second} }
 
 // play runs a scenario, and fails if it breaks a promise.
 func play(t *testing.T, s *scenario.Scenario, o Options) *report.Report {
@@ -43,12 +40,8 @@ func play(t *testing.T, s *scenario.Scenario, o Options) *report.Report {
 }
 
 func TestSmoke(t *testing.T) {
-	for _, rules := range []string{"plain", "ladder"} {
-		t.Run(rules, func(t *testing.T) {
-			if r := play(t, parse(string(scenarios.Source("smoke"))), options(rules)); len(r.Missed) > 0 {
-				t.Errorf("missed %v", r.Missed)
-			}
-		})
+	if r := play(t, parse(string(scenarios.Source("smoke"))), options()); len(r.Missed) > 0 {
+		t.Errorf("missed %v", r.Missed)
 	}
 }
 
@@ -80,7 +73,7 @@ func TestOneSeedGivesOneRun(t *testing.T) {
 	run := func(cores int, source string) (digest string, said []byte) {
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(cores))
 		var history, explanation bytes.Buffer
-		o := options("ladder")
+		o := options()
 		o.History, o.Explain, o.Slowest = check.NewHistory(&history), &explanation, 3
 		digest = play(t, parse(source), o).RecordDigest
 		if err := o.History.Flush(); err != nil {
@@ -105,7 +98,7 @@ duration: 40s
 cluster: {validators: 9, appeal_window: 1s}
 policies: {count: 20, places: 5}
 load: {rate: 5}
-faults: {paused: {share: 0}, events: [{at: 15s, do: `+fault+`, share: 0.34, for: 15s}]}`), options("ladder"))
+faults: {paused: {share: 0}, events: [{at: 15s, do: `+fault+`, share: 0.34, for: 15s}]}`), options())
 			ended := func(from, until int) (n int) {
 				for _, second := range r.Timeline[from:until] {
 					n += second.Ended
@@ -126,7 +119,7 @@ duration: 20s
 cluster: {validators: 10}
 policies: {count: 50, places: 10}
 load: {rate: 40, resend: 0.5}
-models: {slots: 12}`), options("ladder"))
+models: {slots: 12}`), options())
 	if *r.RefusedShare == 0 {
 		t.Error("nothing was refused")
 	}
@@ -139,7 +132,7 @@ cluster: {validators: 7, appeal_window: 0s}
 policies: {count: 20, places: 5}
 load: {rate: 10, payable: 0, borderline: 0, fraud: 0}
 models: {ambiguous: 0}
-appeals: {share: 1, again: 0}`), options("ladder"))
+appeals: {share: 1, again: 0}`), options())
 	if r.AppealsFiled < r.Final {
 		t.Errorf("%d finals had %d appeals, and each should have had one", r.Final, r.AppealsFiled)
 	}
@@ -147,20 +140,32 @@ appeals: {share: 1, again: 0}`), options("ladder"))
 
 func TestCallsToAModelThatIsDownAreCounted(t *testing.T) {
 	s := parse("{cluster: {validators: 7}, policies: {count: 1}, faults: {events: [{at: 0s, do: model_outage, share: 1}]}}")
-	v := newValidator(newStage(s, options("ladder")), 0)
+	v := newValidator(newStage(s, options()), 0)
 	v.now = time.Second
 	if v.call(new(judge.Call), nil); v.served.calls != 1 {
 		t.Errorf("%d calls were counted, where the world's server counts one", v.served.calls)
 	}
 }
 
-func TestCheatersBeatOnlyThePlainRules(t *testing.T) {
+func TestNoCheaterIsPaid(t *testing.T) {
 	s := must(parse(string(scenarios.Source("cheaters"))).With(scenario.Overrides{Validators: 100, Rate: 100, Duration: 20 * time.Second}))
-	if r := play(t, s, options("plain")); r.CheatersPaid < r.FraudClaims/20 {
-		t.Errorf("only %d of %d cheaters were paid under the plain rules: the liars are too weak", r.CheatersPaid, r.FraudClaims)
+	if r := play(t, s, options()); r.CheatersPaid > 0 || r.LiarActs[scenario.Cheat] < r.FraudClaims {
+		t.Errorf("%d of %d cheaters were paid, after %d lies", r.CheatersPaid, r.FraudClaims, r.LiarActs[scenario.Cheat])
 	}
-	if r := play(t, s, options("ladder")); r.CheatersPaid > 0 {
-		t.Errorf("%d cheaters were paid despite audits", r.CheatersPaid)
+}
+
+// Four validators cannot keep promise 6, and say so. If nobody is paid there, the liars are too weak.
+func TestCheatersBeatANetworkThatIsTooSmall(t *testing.T) {
+	r := play(t, parse(`
+duration: 20s
+cluster: {validators: 4}
+policies: {count: 50, places: 10}
+load: {rate: 20, fraud: 0.5}
+web: {sources: 1, injected: 1}
+models: {gullible: 0.5}
+faults: {paused: {share: 0}, liars: {cheat: 0.25}}`), options())
+	if r.CheatersPaid < r.FraudClaims/4 {
+		t.Errorf("only %d of %d cheaters were paid", r.CheatersPaid, r.FraudClaims)
 	}
 }
 
@@ -182,7 +187,7 @@ func TestRecordsTakeTheDelay(t *testing.T) {
 }
 
 func TestALogWithoutDelay(t *testing.T) {
-	o := options("ladder")
+	o := options()
 	o.LogDelay = 0
 	play(t, parse("{duration: 5s, cluster: {validators: 7}, policies: {count: 10, places: 2}, load: {rate: 5}}"), o)
 }

@@ -15,15 +15,14 @@ import (
 )
 
 // BenchmarkLogBytes weighs thirty seconds of a full-size log, by kind of record.
-// Passages, shares, nonces and the number of batches are not as on a real log, so they are left out.
+// Shares, nonces and the number of batches are not as on a real log, so they are left out. Nor are the passages in reveals.
 func BenchmarkLogBytes(b *testing.B) {
 	const from, until = 20 * time.Second, 50 * time.Second
 	peak, err := scenario.Parse(scenarios.Source("peak"))
 	if err != nil {
 		b.Fatal(err)
 	}
-	rules, _ := hall.RulesNamed(hall.DefaultRules)
-	sim, err := newSimulation(peak, Options{Rules: rules, LogDelay: 400 * time.Millisecond})
+	sim, err := newSimulation(peak, Options{LogDelay: 400 * time.Millisecond})
 	if err != nil {
 		b.Fatal(err)
 	}
@@ -41,19 +40,12 @@ func BenchmarkLogBytes(b *testing.B) {
 			weigh("requests", record.Records{Requests: batch.Requests})
 			weigh("commits", record.Records{Commits: batch.Commits})
 			weigh("reveals", record.Records{Reveals: batch.Reveals})
-			weigh("unables", record.Records{Unables: batch.Unables})
+			weigh("excuses", record.Records{Excuses: batch.Excuses})
+			weigh("health", record.Records{Health: batch.Health})
 			for _, r := range batch.Requests {
 				note("requests", 0, ed25519.SignatureSize-len(r.Signature))
 				if r.Kind == record.Ask {
 					questions++
-				}
-			}
-			for _, p := range batch.Proposals {
-				note("proposed answers", 1, len(p.Answer))
-			}
-			for _, r := range batch.Reveals {
-				if r.Dissent != nil {
-					note("reveals: dissents", 1, len(r.Dissent.Field)+len(r.Dissent.Answer))
 				}
 			}
 		}
