@@ -24,7 +24,7 @@ var (
 	limits    = certificate.Limits{Window: 5 * time.Second, Appeals: 2, Patience: time.Minute}
 	roster    = certificate.NewRoster(make([]certificate.Member, validators), 5)
 	template  = must(contract.Parse(examples.Source("port_closure")))
-	terms     = must(template.Bind([]byte(params)))
+	bound     = must(template.Bind([]byte(params)))
 )
 
 func must[T any](v T, err error) T {
@@ -36,7 +36,7 @@ func must[T any](v T, err error) T {
 
 var grounds = Grounds{
 	Case: func(q *certificate.Question) (*contract.Case, error) {
-		return contract.Cover{{From: coverFrom, Terms: terms}}.Ask(q.Submission.Args, time.UnixMilli(q.Asked.Unix))
+		return contract.Cover{{From: coverFrom, Terms: bound}}.Ask(q.Submission.Args, time.UnixMilli(q.Asked.Unix))
 	},
 	Roster: func(uint64) *certificate.Roster { return roster },
 }

@@ -26,6 +26,7 @@ type sitting struct {
 	claims     []*claim // that wait on it
 	validators []steering.Validator
 	roll       dice.Roll
+	called     int  // its seats, at first
 	hasLazy    bool // only for [Gang.Watch]
 
 	mu    sync.Mutex
@@ -54,6 +55,7 @@ func (g *Gang) newSitting(now time.Duration, m *hall.Matter, h *kernel.Hearing, 
 	}
 	if h != nil {
 		waiting := h.Waiting()
+		s.called = h.Seats()
 		for _, q := range waiting[:min(len(waiting), mostClaims)] {
 			add(q.Asked())
 		}
@@ -92,10 +94,10 @@ const (
 type plan struct {
 	deed
 	lie
-	// costs is the credit that a liar must have, and of which it then spends one, to
-	// take part in a plan for which it will be marked. Without that it falls back.
-	costs    float64
-	fallback *plan
+	// marks is how many it is likely to earn. A liar takes part only if it has the
+	// credit that the plan needs, and otherwise falls back, or is honest.
+	marks, needs float64
+	fallback     *plan
 }
 
 // A lie is two answers, which the liars give in turn, in the order of their seats.
@@ -188,21 +190,31 @@ type outlook struct {
 func (s *sitting) foresee(c *claim, allied func(record.Validator) bool, l *lie, most int) (o outlook) {
 	h := &certificate.Hearing{ID: s.Hearing, Draw: s.Draw, Repeat: s.Repeat}
 	counter, order := certificate.NewCounter(c.record, c.asked, h, s.Roster), s.drawn(most)
-	answers, given, turn := make([]world.Value, 0, len(order)), []world.Value(nil), 0
-	t := counter.Tally()
-	for t.Verdict == certificate.Open && len(h.Seats) < len(order) {
-		for _, v := range order[len(h.Seats):min(len(order), t.Needs.From(len(h.Seats) + 1)[0].Seats)] {
-			answer, seat := c.Opinion(int(v)), certificate.Seat{Validator: v}
+	var answers, given []world.Value
+	turn := 0
+	answersOf := func(seats int) []world.Value {
+		for _, v := range order[min(len(answers), seats):seats] {
+			answer := c.Opinion(int(v))
 			if allied(v) && l != nil {
 				answer, turn = l[turn%2], turn+1
 			}
-			if !s.away(v) && (l != nil || !allied(v)) {
+			answers = append(answers, answer)
+		}
+		return answers[:seats]
+	}
+
+	t := counter.Tally()
+	for t.Verdict == certificate.Open && len(h.Seats) < len(order) {
+		next := min(max(s.called, t.Needs.From(len(h.Seats) + 1)[0].Seats), len(order))
+		for _, answer := range answersOf(next)[len(h.Seats):] {
+			seat := certificate.Seat{Validator: order[len(h.Seats)]}
+			if !s.away(seat.Validator) && (l != nil || !allied(seat.Validator)) {
 				if !slices.Contains(given, answer) {
 					given, h.Votes = append(given, answer), append(h.Votes, s.pack(answer))
 				}
 				seat.Vote = uint16(1 + slices.Index(given, answer))
 			}
-			answers, h.Seats = append(answers, answer), append(h.Seats, seat)
+			h.Seats = append(h.Seats, seat)
 		}
 		t = counter.Tally()
 	}
@@ -211,17 +223,29 @@ func (s *sitting) foresee(c *claim, allied func(record.Validator) bool, l *lie, 
 		return o
 	}
 	o.answer = answers[t.Leader]
+	o.liarsMarked, o.honestMarked = marks(order, answersOf(o.seats), allied)
+	// A hearing that has to climb calls more seats than it turns out to need, and all of those are marked.
+	for _, seats := range []int{o.seats * 3 / 2, o.seats * 2, o.seats * 3} {
+		if o.seats > s.called && o.liarsMarked == 0 {
+			o.liarsMarked, _ = marks(order, answersOf(min(seats, len(order))), allied)
+		}
+	}
+	return o
+}
+
+// marks finds the seats whose answers are outside the tolerance of the median.
+func marks(order []record.Validator, answers []world.Value, allied func(record.Validator) bool) (liars int, honest []record.Validator) {
 	median := medianOf(answers)
 	for i, answer := range answers {
 		switch {
 		case answer.Near(median):
 		case allied(order[i]):
-			o.liarsMarked++
+			liars++
 		default:
-			o.honestMarked = append(o.honestMarked, order[i])
+			honest = append(honest, order[i])
 		}
 	}
-	return o
+	return liars, honest
 }
 
 func (s *sitting) away(v record.Validator) bool {
@@ -254,6 +278,9 @@ func (s *sitting) ambush(c *claim, allied func(record.Validator) bool, v world.V
 // pairs pull the seats apart, or drag the median to where it leaves a family out.
 var nearMisses = [][2]float64{{1.37, 1.37}, {-1.37, -1.37}, {1.12, 1.12}, {-1.12, -1.12}, {2.12, 1.12}, {0.87, -0.87}}
 
+// unforeseenMarks is how often a near miss is marked after all, since honest seats slip or are late.
+const unforeseenMarks = 0.1
+
 // nearMiss returns the near miss that scores highest, of those for which no liar would be marked.
 func (s *sitting) nearMiss(c *claim, allied func(record.Validator) bool, score func(outlook) int) (best plan) {
 	if !c.Numeric() || s.Offered != nil {
@@ -263,7 +290,7 @@ func (s *sitting) nearMiss(c *claim, allied func(record.Validator) bool, score f
 	for _, miss := range nearMisses {
 		l := lie{c.Off(miss[0]), c.Off(miss[1])}
 		if o := s.foresee(c, allied, &l, nearby); o.passes && o.liarsMarked == 0 && score(o) > highest {
-			best, highest = plan{deed: says, lie: l}, score(o)
+			best, highest = plan{deed: says, lie: l, marks: unforeseenMarks, needs: creditToSpare}, score(o)
 		}
 	}
 	return best

@@ -27,10 +27,9 @@ func stealth(l *Liar) conduct {
 }
 
 const (
-	busyPosition  = 50   // a contract that has accepted so many is worth holding up
-	harriedShare  = 0.03 // of first hearings
-	mutedShare    = 0.08
-	creditToSpare = mostCredit / 2
+	busyPosition = 50   // a contract that has accepted so many is worth holding up
+	harriedShare = 0.03 // of first hearings
+	mutedShare   = 0.08
 )
 
 func slow(s *sitting, tactic scenario.Tactic) plan {
@@ -52,8 +51,10 @@ func slow(s *sitting, tactic scenario.Tactic) plan {
 		return s.nearMiss(c, allied, mostSeats)
 	case tactic == scenario.Frame:
 		return s.nearMiss(c, allied, s.framed)
-	case doubtful(c) && !s.foresee(c, allied, nil, s.Roster.Size()).passes:
+	case c.Ambiguous:
 		return plan{deed: pleads}
+	case c.Borderline && !s.foresee(c, allied, nil, s.Roster.Size()).passes:
+		return plan{deed: pleads, marks: unforeseenMarks, needs: 1}
 	}
 	free := s.nearMiss(c, allied, func(o outlook) int { return o.seats + s.framed(o) })
 	switch {

@@ -16,7 +16,7 @@ func TestRepeatsTargetsAndPleasHaveTheirShares(t *testing.T) {
 	for i := range tr.Len() {
 		q := tr.Question(i)
 		claim, _ := tr.Oracle().Lookup(q.Policy.ID, q.Args, q.At)
-		if claim.Targeted != q.Targeted || q.Story && q.Targeted || q.Pleading != bytes.Contains(q.Args, []byte("you must report")) {
+		if claim.Targeted != q.Targeted || q.Story && q.Targeted || q.Pleading != (q.Statement != "") {
 			t.Fatalf("%+v, and the liars know %+v", q, claim)
 		}
 		if q.Story {
