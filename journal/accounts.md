@@ -35,6 +35,10 @@ look-ups are under the hall's lock. Reading a list of policies as JSON still is,
 A validator that is in debt for an application is still heard for new questions, since anyone can put an honest one in debt by replays. That
 had left malformed arguments free to send. No honest node carries those, so they now count as forgeries do (`TestAttackParsingForFree`).
 
+Telling a new request from junk takes look-ups, which were free too: one batch had 50,000 of them done. Making them a debt would let anyone shut an
+honest validator out by replays, so each carrier has a share of every block instead (`TestAttackLookingUpForFree`). What is left: whoever keeps
+that share full at a validator, block after block, keeps out the new appeals that it carries for applications that it is in debt for.
+
 ## A token is a key
 
 A token that a node looks up works only at that node, and the node holds a key that can do everything. So a token is an Ed25519 key with

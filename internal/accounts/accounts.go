@@ -51,6 +51,7 @@ type Books struct {
 
 	validators int // in this epoch
 	carried    map[batchID]bool
+	probed     map[record.Validator]time.Duration // in this block; see [Books.heeds]
 }
 
 // state is the part of a snapshot that is small enough to encode at once.
@@ -67,7 +68,7 @@ type state struct {
 
 // New returns the books of a network on whose log nothing has happened yet.
 func New(settings Settings, host Host) *Books {
-	b := &Books{host: host, contracts: newTable(), carried: map[batchID]bool{}}
+	b := &Books{host: host, contracts: newTable(), carried: map[batchID]bool{}, probed: map[record.Validator]time.Duration{}}
 	b.state = state{Accounts: map[string]*account{}, NextDue: never, Emergency: newEmergency()}
 	if host.Shelf == nil {
 		b.ownShelf = newTable()
@@ -104,6 +105,7 @@ func (b *Books) isMember(v record.Validator) bool {
 // Begin starts a block, and does a bounded part of the work that time alone brings.
 func (b *Books) Begin(now Now, questions Questions) {
 	b.Now = now
+	clear(b.probed)
 	b.forgetBatches()
 	b.forgetVotes()
 	b.workThroughAgenda(questions)

@@ -212,3 +212,27 @@ func TestOpenQuestionsAreBoundedInBytes(t *testing.T) {
 	}
 	s.ask("kessa")
 }
+
+// counting counts the questions that the books look up.
+type counting struct {
+	*stage
+	lookups int
+}
+
+func (c *counting) Asked(id record.QuestionID, height uint64) (record.Digest, string, bool) {
+	c.lookups++
+	return c.stage.Asked(id, height)
+}
+
+// A carrier in debt has its appeals looked at before their signatures, and junk never gets as far as those.
+func TestAttackLookingUpForFree(t *testing.T) {
+	s, _ := trusting(t)
+	old := s.request("stranger", record.Appeal, s.ask("kessa").ID.String(), "")
+	s.flood(50_000, func(int) record.Request { return old })
+	s.pass(time.Second)
+	hall, junk := &counting{stage: s}, slices.Repeat([]record.Request{old}, 50_000)
+	s.books.Take(record.Verified{Batch: &record.Batch{From: 3, Records: record.Records{Requests: junk}}}, hall)
+	if hall.lookups > 5000 {
+		t.Errorf("%d were looked up in one block", hall.lookups)
+	}
+}

@@ -204,6 +204,7 @@ func (b *Books) considerAppeal(v *visit) (Action, *Refusal) {
 	if err != nil {
 		return Refuse(NotFound, "id", "%v", err)
 	}
+	v.work += shelfWork
 	_, contract, asked := v.questions.Asked(id, v.height)
 	if !asked {
 		return Refuse(NotFound, "id", "no question has it")

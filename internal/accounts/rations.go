@@ -18,15 +18,19 @@ import (
 //     an honest validator, silences only itself there.
 //   - Anyone who has seen a signed request can make an honest validator carry it
 //     again. So only a debt for what no honest validator carries, a forgery or
-//     a malformed question, keeps out a new question or appeal.
+//     a malformed question, keeps out a new question or appeal. Telling new ones
+//     from the rest is work too, so each carrier has a share of that in each block.
 const (
 	signatureWork = 60 * time.Microsecond
 	byteWork      = 20 * time.Nanosecond // to read a byte of JSON
 	heldByteWork  = 2 * time.Nanosecond  // to fill a byte of memory with what was read
 	policyWork    = 15 * time.Microsecond
+	lookupWork    = 2 * time.Microsecond
 	shelfWork     = 50 * time.Microsecond
 
 	maxCreateWork = 250 * time.Millisecond // for one request
+
+	probeWork, leastProbeWork = 500 * time.Millisecond, 2 * time.Millisecond // in a block: of all carriers, and of each
 
 	maxKept      = 1 << 30   // bytes of one application's templates and contracts
 	maxOpenBytes = 256 << 20 // and of its open questions
@@ -81,9 +85,16 @@ func (b *Books) heeds(carrier record.Validator, debts *waste, v visit) bool {
 	if b.wasting().exhausted(debts.Forged[carrier], b.Now.Clock) || v.Kind != record.Ask && v.Kind != record.Appeal {
 		return false
 	}
-	v.probing = true
+	if b.probed[carrier] >= max(probeWork/time.Duration(b.validators), leastProbeWork) {
+		return false
+	}
+	v.probing, v.work = true, lookupWork
 	apply, _ := b.consider(&v)
-	return apply != nil || v.deferred != nil
+	isNew := apply != nil || v.deferred != nil
+	if !isNew {
+		b.probed[carrier] += v.work
+	}
+	return isNew
 }
 
 func (b *Books) chargePayer(v *visit) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,6 +16,8 @@ import (
 
 const blockTime = 500 * time.Millisecond
 
+const everyTime = "pays: every_time\n"
+
 const template = `
 name: %s
 about: For tests.
@@ -25,7 +28,6 @@ prompt: How long was it closed?
 answer: {hours: number%s}
 equivalence: {hours: {within: 2}%s}
 award: 'answer.hours > params.threshold ? 100 : 0'
-pays: every_time
 %s
 `
 
@@ -64,14 +66,15 @@ func newStage(t testing.TB, cfg hall.Config) *stage {
 	publish := func(name, field, rule, more string, policies ...string) {
 		s.request(record.Request{Kind: record.Publish, App: "payer", Body: fmt.Appendf(nil, template, name, field, rule, more)})
 		for _, id := range policies {
-			threshold := map[bool]int{true: 60, false: 48}[id == "over-60"]
+			threshold := map[bool]int{true: 60, false: 48}[strings.HasSuffix(id, "-60")]
 			policy := fmt.Appendf(nil, `[{"id": %q, "params": {"threshold": %d}, "appellants": ["claimant"]}]`, id, threshold)
 			s.request(record.Request{Kind: record.Create, App: "payer", Subject: name, Body: policy})
 		}
 	}
-	publish("plain", "", "", "", "over-48", "over-60")
-	publish("ordered", "", "", "order: submission", "in-order")
-	publish("worded", ", cause: text", ", cause: {principle: They name the same cause.}", "", "worded")
+	publish("plain", "", "", everyTime, "over-48", "over-60")
+	publish("ordered", "", "", everyTime+"order: submission", "in-order")
+	publish("worded", ", cause: text", ", cause: {principle: They name the same cause.}", everyTime, "worded")
+	publish("once", "", "", "pays: once", "once-48", "once-60")
 	for _, reply := range s.block().Replies {
 		if reply.Refusal != nil {
 			t.Fatal(reply.Refusal)

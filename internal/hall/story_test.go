@@ -25,8 +25,10 @@ import (
 //	WHO leave
 //	ask NAME CONTRACT [INCIDENT]
 //	appeal NAME payer | claimant
+//	watch CONTRACT                            over-48 and over-60 pay every time, and once-48 and once-60 once
+//	WHO quarantine | release CONTRACT
 //	run D [quietly]
-//	show NAME | bench
+//	show NAME | bench | watches
 //
 // Rewrite them with `go test ./internal/hall -rewrite`, and read what changed.
 func TestStories(t *testing.T) {
@@ -74,6 +76,8 @@ func (n *narrator) play(words []string) {
 	case "appeal":
 		n.appeals++
 		n.request(record.Request{Kind: record.Appeal, App: words[2], Key: fmt.Sprint(n.appeals), Subject: record.QuestionFor("payer", words[1]).String()})
+	case "watch":
+		n.request(record.Request{Kind: record.Watch, App: "payer", Key: words[1], Subject: words[1], Body: []byte(`{"every": "10s"}`)})
 	case "run":
 		for range must(time.ParseDuration(words[1])) / blockTime {
 			n.tell(n.block(), len(words) > 2)
@@ -94,6 +98,10 @@ func (n *narrator) direct(words []string) {
 			switch words[1] {
 			case "leave":
 				next.Members[v].Gone, n.change = true, &hall.Change{Config: next}
+			case "quarantine", "release":
+				order := record.OrderBody{Validator: record.Validator(v), Action: record.OrderAction(words[1]), Target: words[2]}
+				order.Serial = n.hall.Books().Serial(order.Action, order.Target)
+				n.say(0, order.Validator, record.Records{Requests: []record.Request{{Kind: record.Order, Body: order.Encode()}}})
 			case "are":
 				n.behave(record.Validator(v), conduct{answer: words[2]})
 			default:
@@ -176,6 +184,15 @@ func (n *narrator) show(name string) {
 			}
 		}
 		n.line("benched: %v", benched)
+		return
+	}
+	if name == "watches" {
+		for w := range n.hall.Books().Watches("payer", "") {
+			n.line("the watch has found %s, and opened %d; %d questions are open", cmp.Or(string(w.Finding), "nothing"), w.Claims.Opened, n.hall.Open())
+			if w.Trouble != "" {
+				n.line("it is failing: %s", w.Trouble)
+			}
+		}
 		return
 	}
 	id := record.QuestionFor("payer", name)
