@@ -119,9 +119,9 @@ func TestReportsAreFoundAndWeighed(t *testing.T) {
 			p.insure(tomorrow)
 			l.expectAnswer(l.claim("orlo", "before"), tooEarly, 0)
 			p.publish(1, closedFor(53))
-			l.expectAnswer(l.claim("orlo", "one site"), tooEarly, 0)
+			l.expectAnswer(l.claim("orlo", "one"), tooEarly, 0)
 			p.publish(3, closedFor(53))
-			l.expectAnswer(l.claim("orlo", "two sites"), `"closed":true`, 100)
+			l.expectAnswer(l.claim("orlo", "two"), `"closed":true`, 100)
 		},
 		"denied when one site alone claims it, however often": func(l lab) {
 			p := l.press("tarn")
