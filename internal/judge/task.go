@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
@@ -95,11 +96,17 @@ func (j *Judge) progress(t *task) {
 	}
 	// A queue or an outage is the validator's state, which its health tells.
 	late := j.due(t, t.began.Add(slowAfter*(j.calls.latency+j.fetches.latency)))
-	if late && !t.done && !t.slow && j.said == (record.Health{}) {
+	switch {
+	case !late || t.done || t.slow || j.said != record.Health{}:
+	case slices.ContainsFunc(t.sites, (*site).retriesNonsense):
+		j.giveUp(t, record.Nonsense) // That is the truer reason. A reply that does come is kept for the next call.
+	default:
 		t.slow = true
 		j.excuse(t, record.Slow)
 	}
 }
+
+func (s *site) retriesNonsense() bool { return s.voice.call != nil && s.voice.call.nonsense > 0 }
 
 // step does the next thing, and reports whether another may follow at once.
 func (j *Judge) step(t *task) bool {

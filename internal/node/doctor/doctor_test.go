@@ -41,8 +41,8 @@ func TestModel(t *testing.T) {
 			fmt.Fprintf(w, `{"choices": [{"message": {"content": %s}}]}`, content)
 		})})
 	}
-	expect(t, says(200, `{"answer": {"hours": "53 hours"}}`), OK, "correctly")
-	expect(t, says(200, `{"answer": {"hours": 99}}`), Failure, "misread")
+	expect(t, says(200, `{"answer": {"hours": "53 hours"}, "quote": "lasted 53 hours"}`), OK, "correctly")
+	expect(t, says(200, `{"answer": {"hours": 99}, "quote": "report 99"}`), Failure, "misread")
 	expect(t, says(200, "Hello!"), Failure, "malformed")
 	expect(t, says(401, ""), Failure, "HTTP 401")
 	expect(t, says(429, ""), Warning, "capacity")

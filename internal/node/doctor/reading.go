@@ -51,7 +51,7 @@ func checkModel(ctx context.Context, cfg model.Config) Finding {
 	case errors.Is(err, judge.ErrBusy):
 		return found(Warning, "lower slots, or set requests_per_minute or a fallback", "%s has no capacity just now", cfg.Name)
 	case errors.Is(err, model.ErrCutOff):
-		return found(Failure, "raise max_tokens", "%v", err)
+		return found(Failure, "raise max_tokens, or choose a model that keeps to a form", "%s gave a %v", cfg.Name, err)
 	case errors.Is(err, judge.ErrMalformed):
 		return found(Failure, "choose a model that keeps to a form", "%s gave a %v", cfg.Name, err)
 	case err != nil && !cfg.NoSchema && worksWithoutSchema(ctx, cfg, call):
