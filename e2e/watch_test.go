@@ -39,7 +39,7 @@ func TestAWatchedBook(t *testing.T) {
 	l := lab{t, d, ctx}
 
 	owed := l.loadBook()
-	for l.watchesThat(func(w client.Watch) bool { return w.Status != "ok" }) > 0 {
+	for l.watchesThat(func(w client.Watch) bool { return w.Status == "starting" }) > 0 {
 		time.Sleep(*bookEvery / 5)
 	}
 	for range *bookQuiet {

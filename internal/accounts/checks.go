@@ -21,6 +21,10 @@ const (
 	// abandonAfter gives up on a check whose policy was quarantined while it was under way.
 	abandonAfter = 2 * maxCheckPatience
 
+	// A subject on which validators keep splitting is checked half as often each time, within
+	// these bounds. Such a hearing is the costliest, and each is a chance to pay by luck.
+	maxDoublings, longestRest = 6, time.Hour
+
 	// An answer within the tolerance of the finding is noise, or a small correction.
 	// It is heard surely once nearStreak checks running have given it, and at most
 	// maxNear times for one finding, or a close call would pay in the end by luck.
@@ -32,15 +36,17 @@ type doubt struct {
 	Answer  []byte // packed
 	Streak  int
 	Tries   int
+	Splits  int  // checks running on which the validators disagreed
 	Confirm bool // the next check needs a sure count
 }
 
 // scheduleCheck spreads the watches over their period by subject. So those of
 // different applications on one subject fall in one block, and share its hearing.
-func (b *Books) scheduleCheck(w *Watch) {
+func (b *Books) scheduleCheck(w *Watch, rest time.Duration) {
 	every := w.Every().Milliseconds()
 	phase := int64(binary.BigEndian.Uint32(w.Subject[:]))
-	w.Due = b.Now.Unix + every - ((b.Now.Unix+phase)%every+every)%every
+	after := b.Now.Unix + rest.Milliseconds()
+	w.Due = after + every - ((after+phase)%every+every)%every
 	b.schedule(w.Due, checkChore, w.name())
 }
 
@@ -49,7 +55,7 @@ func (b *Books) check(s *shift, name string, at int64) {
 	if w == nil || w.Due != at {
 		return
 	}
-	b.scheduleCheck(w)
+	b.scheduleCheck(w, 0)
 	if w.Claims.Again {
 		b.startClaims(w)
 	}
@@ -84,6 +90,7 @@ func (b *Books) openCheck(s *shift, w *Watch) {
 type Finding struct {
 	Answer  contract.Answer // zero if there was none
 	Sure    bool
+	Split   bool   // there was none because the validators disagreed
 	Trouble string // why there was none, in words for the watch's owner
 }
 
@@ -96,8 +103,13 @@ func (b *Books) Checked(ask *Ask, found Finding) {
 		return // it was abandoned, or its policies have all gone
 	}
 	w.Checking, w.Trouble = 0, found.Trouble
-	if !found.Answer.IsZero() {
-		w.Checked = b.Now.Unix
+	switch {
+	case found.Split:
+		rest := min(w.Every()<<min(w.Doubt.Splits, maxDoublings), longestRest) - w.Every()
+		w.Doubt.Splits++
+		b.scheduleCheck(w, max(rest, 0))
+	case !found.Answer.IsZero():
+		w.Checked, w.Doubt.Splits = b.Now.Unix, 0
 		b.weigh(w, ask.Case, found)
 	}
 	b.keepWatch(w)

@@ -132,6 +132,21 @@ func TestAWatchSaysWhenItCannotRead(t *testing.T) {
 	}
 }
 
+func TestASubjectThatSplitsTheValidatorsIsCheckedLessAndLessOften(t *testing.T) {
+	s, checks := watchedStage(t), 0
+	for range 3 * 60 {
+		for _, ask := range s.drain() {
+			checks++
+			s.books.Checked(ask, accounts.Finding{Split: true, Trouble: "the validators disagreed"})
+		}
+		s.pass(time.Minute)
+	}
+	if checks > 10 {
+		t.Errorf("it was checked %d times in three hours", checks)
+	}
+	s.wantClaims("low", 62, steady(53))
+}
+
 func TestAClaimThatAFaultOrAQuarantineStoppedIsOpenedLater(t *testing.T) {
 	s := watchedStage(t)
 	s.order(record.Quarantine, "high", 0, 1, 2, 3, 4)

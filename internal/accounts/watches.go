@@ -246,7 +246,7 @@ func (b *Books) recount(w *Watch, every time.Duration, n int) {
 		return
 	}
 	if w.Every() != before {
-		b.scheduleCheck(w)
+		b.scheduleCheck(w, 0)
 	}
 	b.keepWatch(w)
 }
