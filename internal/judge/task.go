@@ -117,6 +117,9 @@ func (j *Judge) step(t *task) bool {
 	switch {
 	case reported && t.Offered != nil:
 		return j.voteOnWordings(t, &all)
+	case reported && t.look < thrice && !t.quorumStates(answer, &all):
+		t.look = thrice // Numbers that are combined need not agree, so nothing else would show up a slip.
+		return true
 	case reported:
 		j.voteFor(t, answer, &all, backing)
 	case listing || answer.IsZero() && all.underWay()+all.count[unread] > 0:
@@ -150,6 +153,17 @@ func (t *task) weigh(all *tally) (_ contract.Answer, backing []int) {
 		answers[i] = report.answer
 	}
 	return t.Case.Weigh(answers, t.brief.Quorum, unheard)
+}
+
+// quorumStates reports whether a quorum of sites each give the answer by themselves.
+func (t *task) quorumStates(answer contract.Answer, all *tally) bool {
+	lacking := t.brief.Quorum
+	for _, report := range all.reports {
+		if t.Case.Alike(answer, report.answer) {
+			lacking--
+		}
+	}
+	return lacking <= 0
 }
 
 func (j *Judge) doubt(t *task) {
