@@ -23,9 +23,8 @@ type checkedLoad struct {
 	checker *check.Checker
 	began   time.Time
 
-	stop    func() // returns once every claim has ended
-	claims  atomic.Int64
-	earlier int // claims that had ended before it began
+	stop   func() // returns once every claim has ended
+	claims atomic.Int64
 
 	mu    sync.Mutex
 	final []*client.Record // in the order that clients learned of them
@@ -45,7 +44,6 @@ func (f founders) startLoad() *checkedLoad {
 		f.check(f.Client.Create(f.ctx, "port_closure", policy))
 		policies[policy.ID] = check.Policy{Template: "port_closure", Params: policy.Params, From: policy.Cover.From}
 	}
-	l.earlier = int(f.Cluster.Nodes[0].Status(f.ctx).Ended)
 	config := f.config
 	config.Nodes, config.Observe, l.checker = nil, l.observe, check.New(l.setup)
 	for _, place := range f.places {
@@ -153,7 +151,7 @@ func (l *checkedLoad) audit() {
 	witness := check.Witness{Record: newest.Fetch, Now: func() time.Duration { return time.Since(l.began) }}
 	l.check(l.checker.Audit(l.ctx, l.client, nodes, client.Proofs, witness))
 	findings := l.checker.Findings()
-	if got, asked := len(findings.Outcomes), l.earlier+int(l.claims.Load()); got != asked || len(findings.Ledgers) != len(l.Cluster.Nodes) {
+	if got, asked := len(findings.Outcomes), int(l.claims.Load()); got != asked || len(findings.Ledgers) != len(l.Cluster.Nodes) {
 		l.Errorf("the checker knows of %d claims out of %d, and of %d nodes", got, asked, len(findings.Ledgers))
 	}
 	verdict := check.Conclude(l.setup, findings)

@@ -25,7 +25,7 @@ func TestOperatorsChangeANetworkUnderLoad(t *testing.T) {
 	load := f.startLoad()
 	defer load.stop()
 	early := load.awaitClaim(func(*client.Record) bool { return true })
-	f.run("export "+early+" early.json --node "+ada.URL+" --network "+f.config.Network+" --public-key "+f.config.PublicKey, "")
+	f.run(f.as("admin", "export "+early+" early.json"), "")
 
 	cards := f.initialise("nia", "nia", 7) + " --add " + f.initialise("oli", "oli", 8)
 	f.refuseBadChanges()

@@ -127,9 +127,6 @@ func TestOperatorsFollowTheGuide(t *testing.T) {
 	f.run(f.as("acme", "contract create port_closure first "+string(f.policy("first", "kessa", `"threshold_hours":24`).Params)), "")
 	f.run(f.as("acme", "ask first --wait final"), "final")
 
-	for f.Cluster.Node(0).Status(f.ctx).Ended == 0 { // which the load takes for its start
-		f.check(f.ctx.Err())
-	}
 	load := f.startLoad()
 	defer load.stop()
 	anyClaim := func(*client.Record) bool { return true }

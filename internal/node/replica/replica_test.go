@@ -150,7 +150,7 @@ func (r *Replica) digest() record.Digest {
 func TestWhileSealsHaveStoppedNoNewWorkIsTaken(t *testing.T) {
 	s := begin(t)
 	for i := range 2 * maxUnsealed {
-		s.block(s.carry(s.ask(fmt.Sprint(i))))
+		s.block(s.carry(s.ask(fmt.Sprint(i)), s.ask("0"))) // The hall soon refuses new ones, but a repeat gets a receipt.
 	}
 	waiting := s.collector.Waiting()
 	for range maxUnsealed {
