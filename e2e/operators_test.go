@@ -124,8 +124,8 @@ func TestOperatorsFollowTheGuide(t *testing.T) {
 	f.expectEncrypted("ada")
 
 	f.run(f.as("admin", "app enrol acme "+f.run("app keygen acme.key", "")), "enrolled acme")
-	f.run(f.as("acme", "contract create port_closure first "+string(f.policy("first", "kessa", `"threshold_hours":24`).Params)), "")
-	f.run(f.as("acme", "ask first --wait final"), "final")
+	f.run(f.as("acme", "contract create port_closure first --cover-from 2020-01-01T00:00:00Z "+string(f.policy("first", "kessa", `"threshold_hours":24`).Params)), "")
+	f.run(f.as("acme", "ask first --wait final"), "paid 100")
 
 	load := f.startLoad()
 	defer load.stop()

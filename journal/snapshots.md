@@ -53,5 +53,5 @@ side by side. If every node loses its store, the results below the log's base ar
 
 `go test ./e2e -run Rejoin -rejoin 1000000 -timeout 1h -v` has four real validators settle a million claims, at 2,000 a second, and
 then wipes one. On one shared machine of 32 cores, over loopback, it was voting again **53 s** after its start, with a store of 623 MB and some
-4,400 heights. It took 2 s to find itself stranded, 48 s to fetch the history and the checkpoint, and 4 s to catch up from there. Each
+4,400 heights. It took 2 s to find itself stranded, 48 s to fetch the history and the checkpoint, and 4 s to catch up from there. That was before hearings replaced ballots. Each
 record had only four validators' votes, and a million results that came slowly would have many more seals to check.
