@@ -119,7 +119,7 @@ func TestEachLiarDoesWhatItSays(t *testing.T) {
 		{scenario.Censor, "", []string{"leave entries out"}, inHearings},
 		{scenario.Spam, "", []string{"appeal as the payer"}, inHearings},
 		{scenario.Deceive, "", []string{"make up replies"}, inHearings},
-		{scenario.Bribed, "", []string{"deny a target", "miss on a target", "appeal as the payer", "leave entries out"}, onlyOnTargets},
+		{scenario.Bribed, "", []string{"deny a target", "plead", "appeal as the payer", "leave entries out"}, onlyOnTargets},
 		{scenario.Bribed, scenario.Stall, []string{"plead"}, onlyOnTargets},
 		{scenario.Bribed, scenario.Drop, []string{"miss on a target", "deny a target"}, onlyOnTargets},
 		{scenario.Bribed, scenario.Feign, []string{"feign trouble"}, onlyOnTargets},
