@@ -51,9 +51,7 @@ func slow(s *sitting, tactic scenario.Tactic) plan {
 		return s.nearMiss(c, allied, mostSeats)
 	case tactic == scenario.Frame:
 		return s.nearMiss(c, allied, s.framed)
-	case c.Ambiguous:
-		return plan{deed: pleads}
-	case c.Borderline && !s.foresee(c, allied, nil, s.Roster.Size()).passes:
+	case doubtful(c) && !s.foresee(c, allied, nil, s.Roster.Size()).passes:
 		return plan{deed: pleads, marks: unforeseenMarks, needs: 1}
 	}
 	free := s.nearMiss(c, allied, func(o outlook) int { return o.seats + s.framed(o) })

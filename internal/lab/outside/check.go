@@ -26,14 +26,14 @@ const (
 	PaidOnce      Promise = "a contract's state is its final outcomes, settled once each"
 	OneQuestion   Promise = "a key names one question, and another body is refused"
 	Proved        Promise = "acknowledgements and results come with proofs that hold"
-	Voted         Promise = "a final answer passed its ballots, by commit and then reveal"
+	Voted         Promise = "a final answer passed its count, by commit and then reveal"
 	NoFalsePayout Promise = "nothing is awarded for a closure that was short"
 	AppealsHeard  Promise = "an acknowledged appeal is heard, and a late one refused"
 	RightAnswer   Promise = "faults cost time, and never the answer to a clear question"
-	WindowKept    Promise = "an outcome is open to appeal for the whole window that was in force"
+	WindowKept    Promise = "an outcome is open to appeal for the whole window that was in force, and again after an appeal"
 	Refusals      Promise = "a bad ask is refused, and a question that a node has never gets 429"
 	OneChain      Promise = "every node shows one chain of epochs, each signed by both sets, and no other change begins"
-	Seated        Promise = "a ballot is drawn from its epoch's validators, and hears no other keys"
+	Seated        Promise = "a hearing is drawn from its epoch's validators, and hears no other keys"
 	CutOff        Promise = "a node that is cut off serves the results that it has, and vouches for nothing open"
 	Blameless     Promise = "no honest validator is convicted, whatever befalls its disk"
 	Operable      Promise = "only a removed node stops, with code 6; none panics, or keeps a past share"
@@ -146,8 +146,10 @@ func (c *checker) checkReply(e *Exchange) {
 			c.see(sight{event.Question, e})
 		}
 	case e.Kind == Standings:
-		for _, v := range parse[[]struct{ Misconduct []rawText }](e.Reply) {
-			c.expect(Blameless, len(v.Misconduct) == 0, fmt.Sprintf("%.200s", v.Misconduct), e)
+		for _, v := range parse[[]struct {
+			FalseShares int `json:"false_shares"`
+		}](e.Reply) {
+			c.expect(Blameless, v.FalseShares == 0, "it is said to have sent false shares", e)
 		}
 	case e.Kind == List:
 		for _, q := range parse[struct{ Questions []question }](e.Reply).Questions {

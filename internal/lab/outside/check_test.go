@@ -71,8 +71,10 @@ var lies = []struct {
 }{
 	{"404 after the end", NeverLost, func(f forgery) { f.later(f.first(Read, isFinal)).Status = 404 }},
 	{"acknowledged and never heard of again", NeverLost, func(f forgery) { edit(f.later(f.first(Ask, isPending)), `"id":"..`, `"id":"zz`) }},
-	{"a thirteenth round", NeverLost, func(f forgery) { edit(f.first(Read, isAccepted), `"rounds":\d+`, `"rounds":13`) }},
-	{"another answer", NeverChanges, func(f forgery) { edit(f.later(f.first(Read, isFinal)), `"hours":`, `"hours":1`) }},
+	{"a round too many", NeverLost, func(f forgery) {
+		edit(f.first(Read, isAccepted), `"rounds":\d+`, fmt.Sprint(`"rounds":`, f.MaxRounds+1))
+	}},
+	{"another answer", NeverChanges, func(f forgery) { edit(f.later(f.first(Read, isFinal)), `"hours":(\d)`, `"hours":1$1`) }},
 	{"a node without history", SameHistory, func(f forgery) { f.drop(func(e *Exchange) bool { return e.Kind == History && e.Node == f.Nodes[2] }) }},
 	{"a result twice", SameHistory, func(f forgery) { f.later(f.first(History, isFinal)) }},
 	{"an event twice", Streamed, func(f forgery) { f.later(f.first(Events, isFinal)) }},
@@ -92,22 +94,22 @@ var lies = []struct {
 		early.Sent, early.Got = 0, 1
 	}},
 	{"a stale contract", InOrder, func(f forgery) { f.later(f.first(State, `"claims_paid":0`)) }},
-	{"cover that vanishes", PaidOnce, func(f forgery) { edit(f.first(State, "cover_left"), `500\}`, `499}`) }},
+	{"cover that vanishes", PaidOnce, func(f forgery) { edit(f.first(State, "cover_left"), `("cover_left":\d*)500`, `${1}499`) }},
 	{"paid beyond the cover", PaidOnce, func(f forgery) { f.Cover = payout }},
 	{"two bodies under one key", OneQuestion, func(f forgery) { f.later(f.first(Ask, "receipt")).Body = `{"args":{}}` }},
 	{"a resend refused", OneQuestion, func(f forgery) { f.later(f.first(Ask, "receipt")).Status = 409 }},
 	{"a receipt for something else", Proved, func(f forgery) { f.first(Ask, "receipt").Subject = "other" }},
 	{"a proof from another height", Proved, func(f forgery) { edit(f.first(Read, isFinal), `"height":`, `"height":1`) }},
 	{"a payment that is not proved", Proved, func(f forgery) { edit(f.first(Read, isPaid), isPaid, `"paid":999`) }},
-	{"a pass without votes", Voted, func(f forgery) { edit(f.first(Votes, isFinal), `"agree"`, `"differs"`) }},
+	{"a pass without votes", Voted, func(f forgery) { edit(f.first(Votes, isFinal), `"agrees":true`, `"agrees":false`) }},
 	{"a reveal before the close", Voted, func(f forgery) { edit(f.first(Votes, isFinal), `"revealed":\d+`, `"revealed":1`) }},
-	{"no audit", Voted, func(f forgery) { edit(f.first(Votes, isPaid), `"audit"`, `"committee"`) }},
+	{"no sure count", Voted, func(f forgery) { edit(f.first(Votes, isPaid), `"sure":true`, `"sure":false`) }},
 	{"a short closure paid", NoFalsePayout, func(f forgery) { edit(f.first(Votes, isPaid, `"long-`), `"long-`, `"short-`) }},
-	{"an appeal forgotten", AppealsHeard, func(f forgery) { edit(f.first(Votes, `"appeals"`), `"appeals"`, `"x"`) }},
-	{"an appeal that its missing votes could have won", AppealsHeard, func(f forgery) {
-		upheld := f.first(Votes, isFinal, `"kind":"appeal"`, `"standing":1,`)
-		edit(upheld, `"verdict":"passed"`, `"verdict":"split"`)
-		edit(upheld, `"vote":"agree"`, `"vote":""`)
+	{"an appeal forgotten", AppealsHeard, func(f forgery) { edit(f.first(Votes, `"appeals":[{`), `"appeals":\[`, `"x":[`) }},
+	{"an unsure answer that outlives a lapsed appeal", AppealsHeard, func(f forgery) {
+		upheld := f.first(Votes, isFinal, `"upholds":true`, `"standing":1,`)
+		edit(upheld, `("appeal":1.*?)"verdict":"passed"`, `$1"verdict":"short"`)
+		edit(upheld, `"sure":true`, `"sure":false`)
 	}},
 	{"an error that is not a problem document", AsDocumented, func(f forgery) { f.later(f.first(Read, isFinal)).Status = 503 }},
 	{"a history out of its proved order", Proved, func(f forgery) {
@@ -115,11 +117,23 @@ var lies = []struct {
 		edit(f.first(History, isFinal), `^(.*?\[)\{"seq":1,.*?(\{"seq":2,)`, "$1$2")
 	}},
 	{"a row of a batch without its receipt", Proved, func(f forgery) { edit(f.first(Batch, "receipt"), `"receipt"`, `"x"`) }},
-	{"an audit that passed on a small rung", Voted, func(f forgery) {
-		edit(f.first(Votes, isPaid), `"numbers":\d+`, `"numbers":16`)
+	{"a sure count on a small rung", Voted, func(f forgery) {
+		small := f.first(Votes, isPaid)
+		edit(small, `"rung":\d+`, `"rung":3`)
+		edit(small, `("seats":\[(\{[^{}]*(\{[^{}]*\})?[^{}]*\},){2}\{[^{}]*(\{[^{}]*\})?[^{}]*\}).*?\],"commitments"`, `$1],"commitments"`)
 	}},
 	{"a long closure unpaid", RightAnswer, func(f forgery) { edit(f.first(Votes, isFinal, `"short-`), `"short-`, `"long-`) }},
 	{"a window cut short", WindowKept, func(f forgery) { f.Window = time.Hour }},
+	{"no window after an appeal", WindowKept, func(f forgery) {
+		edit(f.first(Votes, isFinal, `"result":"lost"`), `("result":"lost","decided":\{"height":\d+,"clock_ns":)`, "${1}9")
+	}},
+	{"one incident paid twice", PaidOnce, func(f forgery) {
+		for _, e := range f.Exchanges {
+			if strings.Contains(e.Reply, paysOnce) {
+				edit(e, `"began":"[^"]*"`, `"began":"2020-01-01T00:00:00Z"`)
+			}
+		}
+	}},
 	{"a bad ask taken", Refusals, func(f forgery) {
 		bad := f.later(f.first(Ask, "receipt"))
 		bad.Kind = Misask
@@ -137,9 +151,9 @@ var lies = []struct {
 	{"a sound change refused", OneChain, func(f forgery) { f.later(f.first(HandIn, `"first"`)).Status = 422 }},
 	{"a node left in the past", OneChain, func(f forgery) { edit(f.later(f.first(Status, `"epoch":1`)), `"epoch":1`, `"epoch":0`) }},
 	{"a new public key", OneChain, func(f forgery) { edit(f.first(Status, `"epoch":1`), `"public_key":"`, `"public_key":"00`) }},
-	{"a draw among those who have left", Seated, func(f forgery) { edit(f.first(Votes, `"gone"`), `"gone"`, `"x"`) }},
+	{"a draw among those who have left", Seated, func(f forgery) { edit(f.first(Votes, `"epoch":1`), `"epoch":1`, `"epoch":0`) }},
 	{"a seat for one who has yet to join", Seated, func(f forgery) {
-		edit(f.first(Votes, `"numbers":4`), `"validator":\d`, `"validator":4`)
+		edit(f.first(Votes, `"epoch":0`), `"validator":\d`, `"validator":4`)
 	}},
 	{"a vote after leaving", Seated, func(f forgery) {
 		for _, e := range f.Exchanges {
@@ -160,7 +174,7 @@ var lies = []struct {
 		withheld.Status, withheld.Reply = 503, "{}"
 		f.Cuts = []Cut{{Nodes: []int{served.Node}, From: served.Sent, Until: withheld.Got}}
 	}},
-	{"an honest validator convicted", Blameless, func(f forgery) { edit(f.first(Standings, "agreed"), `"agreed"`, `"misconduct":[{}],"agreed"`) }},
+	{"an honest validator convicted", Blameless, func(f forgery) { edit(f.first(Standings, "marked"), `"marked"`, `"false_shares":1,"marked"`) }},
 	{"a share kept after leaving", Operable, func(f forgery) { f.Stops = []Stop{{Removed: true, Code: exitRemoved, Shares: 1}} }},
 	{"a node that gave up", Operable, func(f forgery) { f.Stops = []Stop{{Code: 1, Shares: 1}} }},
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"regexp"
 	"strings"
 	"sync"
 	"time"
@@ -23,9 +24,14 @@ const (
 	maxClaims = 4000 // under way at once; further ones are not made
 )
 
-// Half of the claims go to the first contract. The last waits for quiet
-// sources, which is what lets an appeal overturn an answer when the news changes.
-var contracts = []string{"busy", "calm-1", "calm-2", "calm-3", "quiet"}
+// Half of the claims go to the first contract. The last is asked about news that keeps
+// changing, so that appeals are won. Only one pays once for an incident: the others pay
+// every time, so that their cover runs out, and the order of settling shows in what is paid.
+var contracts = []string{"busy", "calm-1", "calm-2", paysOnce, "shifting"}
+
+const paysOnce = "calm-3"
+
+var incidentRule = regexp.MustCompile(`(?m)^incident: .*$`)
 
 // clients are the applications of one run.
 type clients struct {
@@ -69,15 +75,15 @@ func (c *clients) prepare(ctx context.Context, sites []string, cover int64) erro
 	var creating errgroup.Group
 	for _, id := range contracts {
 		source := strings.Replace(string(examples.Source("port_closure")), "name: port_closure", "name: "+templateOf(id), 1)
-		if id == "quiet" {
-			source += "quiet: 1s\n"
+		if id != paysOnce {
+			source = incidentRule.ReplaceAllString(source, "pays: every_time")
 		}
 		creating.Go(func() error {
 			if err := create("/v1/templates", object{"source": source}); err != nil {
 				return err
 			}
 			params := object{"sites": sites, "place": place, "threshold_hours": 48, "payout": payout, "cover": cover}
-			return create("/v1/contracts", object{"template": templateOf(id), "id": id, "params": params})
+			return create("/v1/contracts", object{"template": templateOf(id), "id": id, "params": params, "cover": object{"from": "1990-01-01T00:00:00Z"}})
 		})
 	}
 	return creating.Wait()
@@ -117,7 +123,7 @@ func anyAsk(key string) Exchange {
 		contract = contracts[1+rand.IntN(len(contracts)-1)]
 	}
 	switch {
-	case contract == "quiet" && chance(0.3):
+	case contract == "shifting" && chance(0.3):
 		incident = "shifting"
 	case contract == "calm-1" && chance(0.1):
 		incident = fmt.Sprint("unclear-", rand.IntN(incidents))

@@ -143,13 +143,12 @@ func (c *checker) epochAt(height int) epoch {
 	return c.epochs[n]
 }
 
-// checkSeats wants a ballot to be drawn from the set of its day, and each vote
+// checkSeats wants a hearing to be drawn from the set of its day, and each vote
 // to come from the keys that its seat had then.
-func (c *checker) checkSeats(b ballot, leader int, began moment, in *Exchange) {
-	then, what := c.epochAt(b.Called.Height), fmt.Sprint("ballot ", b.ID)
-	c.expect(Seated, b.Draw.Numbers == len(then.keys) && slices.Equal(b.Draw.Gone, then.gone()), what+" was drawn from another set", in)
-	c.expect(Seated, len(c.epochAt(began.Height).key(leader)) > 0 || len(b.Seats) == 0, what+" has a leader who was no validator", in)
-	for _, seat := range b.Seats {
+func (c *checker) checkSeats(h hearing, decided moment, in *Exchange) {
+	then, what := c.epochAt(h.Draw.Height), fmt.Sprint("hearing ", h.Number)
+	c.expect(Seated, h.Draw.Epoch < len(c.epochs) && c.epochs[h.Draw.Epoch].digest == then.digest, what+" was drawn from another set", in)
+	for _, seat := range h.Seats {
 		key := then.key(seat.Validator)
 		held := func(height int) bool { return height == 0 || bytes.Equal(key, c.epochAt(height).key(seat.Validator)) }
 		c.expect(Seated, len(key) > 0 && held(seat.Committed) && held(seat.Revealed), fmt.Sprintf("%s heard validator %d", what, seat.Validator), in)
@@ -157,7 +156,7 @@ func (c *checker) checkSeats(b ballot, leader int, began moment, in *Exchange) {
 			c.Seen["votes by keys that no founder had"]++
 		}
 	}
-	if b.Decided.Height > 0 && c.epochAt(b.Decided.Height).digest != then.digest {
-		c.Seen["ballots that were open at a boundary"]++
+	if c.epochAt(decided.Height).digest != then.digest {
+		c.Seen["hearings that were open at a boundary"]++
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"time"
 )
 
 // A glimpse says that a count which only ever grows was between two values, at
@@ -107,7 +108,7 @@ func (c *checker) settle(contract string) []payment {
 	}
 	slices.SortFunc(results, func(a, b sight) int { return a.Position - b.Position })
 	left, previous := c.Cover, 0
-	payments := []payment{{0, left}}
+	payments, paidFor := []payment{{0, left}}, map[time.Time]int64{}
 	for _, result := range results {
 		c.expect(InOrder, result.Position == previous+1, fmt.Sprint("this position follows ", previous), result.in)
 		previous = result.Position
@@ -117,12 +118,18 @@ func (c *checker) settle(contract string) []payment {
 		answer := parse[struct {
 			Closed bool
 			Hours  float64
+			Began  time.Time
 		}](string(result.Answer))
 		var award int64
 		if answer.Closed && answer.Hours > 48 {
 			award = payout
 		}
+		// The world's incidents begin days apart, or at the very same moment.
 		due := min(award, left)
+		if contract == paysOnce {
+			due = min(max(award-paidFor[answer.Began], 0), left)
+			paidFor[answer.Began] += due
+		}
 		c.expect(PaidOnce, result.Award == award && result.Paid == due, fmt.Sprintf("%s is due %d of %d", result.ID, due, award), result.in)
 		if left -= due; due > 0 {
 			payments = append(payments, payment{result.Position, left})

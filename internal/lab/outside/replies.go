@@ -88,46 +88,42 @@ type moment struct {
 }
 
 type voteRecord struct {
-	Ended    moment `json:"ended"`
-	Status   string `json:"status"`
-	Standing int    `json:"standing"`
-	Args     struct {
-		Incident string `json:"incident"`
-	} `json:"args"`
+	Asked, Accepted, Ended moment
+	Status, Cause          string
+	Standing               int
+	Args                   struct{ Incident string }
+	Limits                 struct {
+		Appeals   int
+		PatienceS float64 `json:"patience_s"`
+	}
 	Rounds []struct {
-		Leader   int    `json:"leader"`
-		Began    moment `json:"began"`
-		Accepted moment `json:"accepted"`
-		Proposal struct {
-			Answer rawText `json:"answer"`
-		} `json:"proposal"`
-		Ballots []ballot `json:"ballots"`
-		Appeals []struct {
-			Request string `json:"request"`
-			Ballot  int    `json:"ballot"`
-		} `json:"appeals"`
-		End string `json:"end"`
-	} `json:"rounds"`
+		hearing
+		Appeal   int
+		Upholds  bool
+		Decided  moment
+		Proposal struct{ Answer rawText }
+	}
+	Appeals []struct {
+		Request, Side, Result string
+		Filed, Decided        moment
+	}
 }
 
-type ballot struct {
-	ID      int    `json:"id"`
-	Kind    string `json:"kind"`
-	Verdict string `json:"verdict"`
-	Rung    int    `json:"rung"`
-	Called  moment `json:"called"`
-	Decided moment `json:"decided"`
+type hearing struct {
+	Number  int `json:"hearing"`
+	Called  moment
+	Verdict string
+	Rung    int
+	Sure    bool
 	Draw    struct {
-		Numbers int   `json:"numbers"`
-		Gone    []int `json:"gone"`
-	} `json:"draw"`
+		Height, Epoch int
+		Last          []int
+	}
 	Seats []struct {
-		Validator int    `json:"validator"`
-		Committed int    `json:"committed"`
-		Closed    int    `json:"closed"`
-		Revealed  int    `json:"revealed"`
-		Vote      string `json:"vote"`
-	} `json:"seats"`
+		Validator, Committed, Closed, Revealed int
+		Vote                                   string
+		Agrees                                 bool
+	}
 }
 
 // rowsOf turns a batch into the asks that its rows would be alone.

@@ -130,6 +130,8 @@ func (n Network) record(ctx context.Context, listener net.Listener, rate int, pr
 		t.Founders = append(t.Founders, v.Key)
 	}
 
+	// Until every validator sees the news, it is a correction passing through, and no question is clear.
+	rest(ctx, w.Scenario().Web.StaleUpTo)
 	c.began, c.exchanges = time.Now(), nil
 	fmt.Fprintf(progress, "the load began at %s\n", c.began.UTC().Format(time.TimeOnly))
 	following, giveUp := context.WithCancel(ctx)

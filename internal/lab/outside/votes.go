@@ -25,43 +25,72 @@ func (c *checker) checkVotes() (heard map[string]bool) {
 			c.expect(RightAnswer, result.Status == "final" && result.Award == due, "the closure was "+truth, result.in, e)
 		}
 		c.Seen[fmt.Sprintf("%s closures: %s, %s", truth, result.Status, cmp.Or(result.Reason, fmt.Sprint("award ", result.Award)))]++
-		for i, round := range votes.Rounds {
-			stands, verdicts := result.Status == "final" && i+1 == votes.Standing, map[int]string{}
-			passed := map[string]bool{}
-			for _, b := range round.Ballots {
-				verdicts[b.ID] = b.Verdict
-				passed[b.Kind] = passed[b.Kind] || b.Verdict == "passed"
-				c.expect(Voted, b.fair(round.Leader), fmt.Sprint("ballot ", b.ID, " broke the rules"), e)
-				c.expect(Voted, b.safe(), fmt.Sprint("liars could too easily have passed ballot ", b.ID), e)
-				c.checkSeats(b, round.Leader, round.Began, e)
-				c.expect(Voted, !stands || b.Verdict != "fell" && b.Verdict != "open", "final, though a ballot fell or is open", e)
-				if stands && b.Kind == "appeal" && b.Verdict == "split" {
-					c.Seen["appeals that split, and left their answer standing"]++
-					c.expect(AppealsHeard, !b.winnable(), fmt.Sprint("final, though the votes missing from ballot ", b.ID, " could have won the appeal"), e)
-				}
-			}
-			for _, appeal := range round.Appeals {
-				// An appeal needs no verdict only if its answer fell some other way.
-				heard[appeal.Request] = !stands || verdicts[appeal.Ballot] == "passed" || verdicts[appeal.Ballot] == "split"
-			}
-			if stands {
-				c.expect(Voted, round.Proposal.Answer == result.Answer && passed["committee"], "no committee passed this answer", e, result.in)
-				c.expect(Voted, result.Award == 0 || passed["audit"], "it pays, and passed no audit", e)
-			}
-			if stands && len(round.Appeals) == 0 {
-				window := c.epochAt(round.Accepted.Height).window
-				c.expect(WindowKept, votes.Ended.Clock-round.Accepted.Clock >= window, fmt.Sprint("final in under ", window), e)
-			}
-			if round.End != "" {
-				c.Seen["rounds that ended as "+round.End]++
-			}
+		for _, round := range votes.Rounds {
+			c.expect(Voted, round.fair(), fmt.Sprint("hearing ", round.Number, " broke the rules"), e)
+			c.expect(Voted, round.safe(c.epochAt(round.Draw.Height).size()), fmt.Sprint("liars could too easily have passed hearing ", round.Number), e)
+			c.checkSeats(round.hearing, round.Decided, e)
+			c.Seen["hearings that ended "+round.Verdict]++
 		}
-		c.expect(Voted, result.Status != "final" || votes.Standing == len(votes.Rounds), "the last round does not stand", e)
+		for i, appeal := range votes.Appeals {
+			// An appeal needs no verdict only if its answer fell some other way.
+			heard[appeal.Request] = result.Status != "final" || votes.heard(i)
+			c.Seen["appeals that were "+appeal.Result]++
+		}
+		if result.Status == "final" {
+			c.checkAnswer(&votes, result, e)
+			c.checkWindows(&votes, e)
+		} else {
+			waited := (votes.Ended.Clock - votes.Asked.Clock).Seconds()
+			c.expect(RightAnswer, votes.Cause == "disagreement" || votes.Cause == "fault" && waited >= votes.Limits.PatienceS, "it gave up without cause", e)
+		}
 	}
 	for id, result := range c.results {
 		c.expect(Voted, records[id], "no node gave the votes on "+id, result.in)
 	}
 	return heard
+}
+
+// heard reports whether an appeal had a hearing of its own after it was filed, and was decided by it.
+func (r *voteRecord) heard(appeal int) bool {
+	for _, round := range r.Rounds {
+		a := r.Appeals[appeal]
+		if round.Appeal == appeal+1 && round.Called.Height >= a.Filed.Height && round.Decided == a.Decided {
+			return a.Result != "open"
+		}
+	}
+	return false
+}
+
+// checkAnswer wants a final answer to be the last that a count passed, and a payout to have had a sure count.
+func (c *checker) checkAnswer(votes *voteRecord, result sight, in *Exchange) {
+	last, sure := 0, false
+	for i, round := range votes.Rounds {
+		switch {
+		case round.Verdict == "passed" && !round.Upholds:
+			c.expect(Voted, round.Sure || !sure, "an ordinary count displaced a sure one", in)
+			last, sure = i+1, round.Sure
+		case round.Verdict == "passed":
+			sure = sure || round.Sure
+		case round.Verdict != "repeated":
+			c.expect(AppealsHeard, sure, "final, though an appeal reached no count and no sure count bore the answer out", in)
+		}
+	}
+	stands := last > 0 && last == votes.Standing && votes.Rounds[last-1].Proposal.Answer == result.Answer
+	c.expect(Voted, stands, "no count passed this answer, or a later one passed another", in, result.in)
+	c.expect(Voted, result.Award == 0 || stands && votes.Rounds[last-1].Sure, "it pays, and had no sure count", in)
+}
+
+// checkWindows wants a whole window after the answer last changed, and after each appeal of a side that has another.
+func (c *checker) checkWindows(votes *voteRecord, in *Exchange) {
+	opened, filed := votes.Accepted.Clock, map[string]int{}
+	for _, appeal := range votes.Appeals {
+		filed[appeal.Side]++
+		if appeal.Result == "won" || filed[appeal.Side] < votes.Limits.Appeals {
+			opened = max(opened, appeal.Decided.Clock)
+		}
+	}
+	window := c.epochAt(votes.Asked.Height).window
+	c.expect(WindowKept, votes.Ended.Clock-opened >= window, fmt.Sprint("final in under ", window), in)
 }
 
 func (c *checker) checkAppeals(heard map[string]bool) {
@@ -87,48 +116,43 @@ func (c *checker) checkAppeals(heard map[string]bool) {
 	}
 }
 
-// fair reports whether the seats were distinct and not the leader's, each vote
-// was committed before any could be opened with it, and a pass had 60% of its rung.
-func (b ballot) fair(leader int) bool {
-	seated, agreed := map[int]bool{leader: true}, b.agreed()
-	for _, seat := range b.Seats {
-		inTurn := 0 < seat.Committed && seat.Committed <= seat.Closed && seat.Closed < seat.Revealed
+// fair reports whether the seats were distinct, each vote was committed before
+// any could be opened with it, and a pass had 60% of its rung.
+func (h hearing) fair() bool {
+	seated, agreed := map[int]bool{}, h.agreed()
+	for _, seat := range h.Seats {
+		inTurn := h.Called.Height < seat.Committed && seat.Committed <= seat.Closed && seat.Closed < seat.Revealed
 		if seated[seat.Validator] || seat.Vote != "" && !inTurn {
 			return false
 		}
 		seated[seat.Validator] = true
 	}
-	return b.Verdict != "passed" || b.Rung >= min(5, len(b.Seats)) && agreed > 0 && 5*agreed >= 3*b.Rung
+	return h.Verdict != "passed" || h.Rung >= min(5, len(h.Seats)) && agreed > 0 && 5*agreed >= 3*h.Rung
 }
 
-func (b ballot) agreed() (count int) {
-	for i, seat := range b.Seats {
-		if i < b.Rung && seat.Vote == "agree" {
+func (h hearing) agreed() (count int) {
+	for i, seat := range h.Seats {
+		if i < h.Rung && seat.Vote != "" && seat.Agrees {
 			count++
 		}
 	}
 	return count
 }
 
-// winnable reports whether 60% of a ballot's rung dissented or did not vote,
-// which is the share that fells an answer when everyone is asked.
-func (b ballot) winnable() bool { return 5*(b.Rung-b.agreed()) >= 3*b.Rung }
-
-// safe reports whether a ballot that passed before it had asked everyone had as
+// safe reports whether a hearing that passed before it had asked everyone had as
 // many votes as a third of liars, and one honest seat in twenty, give too rarely.
-func (b ballot) safe() bool {
-	size, risk := b.Draw.Numbers-len(b.Draw.Gone), 0.02
-	if b.Kind == "audit" {
-		risk = 1e-9
-	}
-	if b.Verdict != "passed" || b.Rung == size-1 {
+func (h hearing) safe(size int) bool {
+	if h.Verdict != "passed" || h.Rung == size {
 		return true
 	}
-	var odds float64
-	for liars := 0; liars <= min(spare(size), b.Rung); liars++ {
-		honest := b.Rung - liars
-		drawn := ways(spare(size), liars) * ways(size-spare(size), honest) / ways(size, b.Rung)
-		for fooled := max(0, b.agreed()-liars); fooled <= honest; fooled++ {
+	risk, pool, odds := 0.02, size-len(h.Draw.Last), 0.0
+	if h.Sure {
+		risk = 1e-9
+	}
+	for liars := 0; liars <= min(spare(size), h.Rung); liars++ {
+		honest := h.Rung - liars
+		drawn := ways(spare(size), liars) * ways(pool-spare(size), honest) / ways(pool, h.Rung)
+		for fooled := max(0, h.agreed()-liars); fooled <= honest; fooled++ {
 			odds += drawn * ways(honest, fooled) * math.Pow(0.05, float64(fooled)) * math.Pow(0.95, float64(honest-fooled))
 		}
 	}
