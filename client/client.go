@@ -122,6 +122,9 @@ func (c *Client) From(node int) *Client {
 	return &from
 }
 
+// NodeCount says how many nodes the client knows. Methods number them from 0.
+func (c *Client) NodeCount() int { return len(c.cfg.Nodes) }
+
 // App returns the application that the client acts as, or "".
 func (c *Client) App() string { return c.cfg.App }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strconv"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -30,7 +31,7 @@ func (s *server) routeWebhooks(api huma.API) {
 
 // AtNode is the part of a query that keeps a signed call from being replayed at another node.
 type AtNode struct {
-	Validator int `query:"validator" default:"-1" minimum:"-1" doc:"This node's number, as in its status. A signed call must give it."`
+	Validator string `query:"validator" pattern:"^[0-9]{1,5}$" doc:"This node's number, as in its status. A signed call must give it."`
 }
 
 type setWebhookInput struct {
@@ -137,7 +138,7 @@ func (s *server) webhookOwner(ctx context.Context, at AtNode) (app string, err e
 		return "", refuse(http.StatusForbidden, "path", "this node sends no webhooks; use another")
 	case record.HolderKey(who.app) != nil: // Anyone can be a holder.
 		return "", refuse(http.StatusForbidden, "application", "only an enrolled application may have webhooks; follow /v1/events instead")
-	case who.secret == nil && at.Validator != int(s.cfg.Self):
+	case who.secret == nil && at.Validator != strconv.Itoa(int(s.cfg.Self)):
 		return "", unauthorised("query.validator", "this is validator %d; put that in the query, and sign again", s.cfg.Self)
 	}
 	return who.app, nil

@@ -79,7 +79,9 @@ func offer(known []string, typed string) (offered []string) {
 
 // flagChoices are the values of flags that mean the same on every command.
 var flagChoices = map[string][]string{
-	"wait": {"accepted", "heard", "final"},
+	"wait":    {"accepted", "heard", "final"},
+	"scope":   client.AllScopes(),
+	"outcome": {"awarded", "denied", "inconclusive"},
 }
 
 // completeFlags teaches a command, and those under it, the values of its flags.

@@ -34,7 +34,7 @@ func (r *remote) flags(cmd *cobra.Command) {
 	f.StringSliceVar(&r.config.Nodes, "node", nil, "a node's URL; give several, so that no one node is relied on")
 	f.StringVar(&r.config.App, "app", "", "the application to act as")
 	f.StringVar(&r.keyFile, "key-file", "", "its private key; without one, the token in $TALLYHALL_TOKEN signs")
-	f.DurationVar(&r.timeout, "timeout", 2*time.Minute, "when to give up")
+	f.DurationVar(&r.timeout, "timeout", 2*time.Minute, "when to give up; 0 for never")
 	jsonFlag(cmd)
 	r.trustFlags(cmd)
 }
@@ -111,9 +111,20 @@ func online(cmd *cobra.Command, run func(ctx context.Context, s session, args []
 		if err != nil {
 			return err
 		}
-		ctx, cancel := context.WithTimeoutCause(cmd.Context(), r.timeout, fmt.Errorf("gave up after %s", r.timeout))
-		defer cancel()
+		ctx := cmd.Context()
+		if r.timeout > 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeoutCause(ctx, r.timeout, fmt.Errorf("gave up after %s", r.timeout))
+			defer cancel()
+		}
 		return withExitCode(run(ctx, session{c, printerOf(cmd)}, args))
 	}
 	return cmd
+}
+
+// withoutTimeout makes an [online] command run until it is stopped, unless told otherwise.
+func withoutTimeout(cmd *cobra.Command) {
+	timeout := cmd.Flag("timeout")
+	timeout.DefValue = "0s"
+	cobra.CheckErr(timeout.Value.Set(timeout.DefValue))
 }

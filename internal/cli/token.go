@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/cli/explain"
+)
+
+func init() { register(groupUse, tokenCommand) }
+
+func tokenCommand() *cobra.Command {
+	return parent("token", "Make, list and revoke an application's tokens and keys",
+		tokenCreateCommand(), tokenListCommand(), tokenRevokeCommand(), tokenHolderCommand())
+}
+
+func tokenCreateCommand() *cobra.Command {
+	var scopes []string
+	var life time.Duration
+	cmd := online(&cobra.Command{
+		Use:     "create NAME",
+		Short:   "Make a token and print it; no node learns it, so it cannot be shown again",
+		Example: "  export TALLYHALL_TOKEN=$(tallyhall token create claims-desk --scope read,appeal --expires 720h)",
+		Args:    cobra.ExactArgs(1),
+	}, func(ctx context.Context, s session, args []string) error {
+		var expires time.Time
+		if life != 0 {
+			expires = time.Now().Add(life).UTC().Truncate(time.Millisecond)
+		}
+		token, key, err := s.NewToken(ctx, args[0], scopes, expires)
+		if err != nil {
+			return err
+		}
+		return s.print(struct {
+			client.Key
+			Token string `json:"token"`
+		}{key, token}, func() { fmt.Fprintln(s.out, token) })
+	})
+	cmd.Flags().StringSliceVar(&scopes, "scope", []string{"read"}, "what it may do: "+strings.Join(client.AllScopes(), ", "))
+	cmd.Flags().DurationVar(&life, "expires", 90*24*time.Hour, "how long it lasts; 0 for ever")
+	return cmd
+}
+
+func tokenListCommand() *cobra.Command {
+	return online(&cobra.Command{
+		Use:   "list",
+		Short: "List the tokens and keys that may sign now",
+		Args:  cobra.NoArgs,
+	}, func(ctx context.Context, s session, _ []string) error {
+		keys, err := s.Keys(ctx)
+		if err != nil {
+			return err
+		}
+		return table(s.printer, each(keys), []string{"NAME", "SCOPES", "EXPIRES", "PUBLIC KEY"}, func(k client.Key) []any {
+			return []any{k.Name, strings.Join(k.Scopes, ","), k.ExpiresAt, k.PublicKey}
+		})
+	})
+}
+
+func tokenRevokeCommand() *cobra.Command {
+	return online(&cobra.Command{
+		Use:   "revoke NAME|PUBLIC-KEY",
+		Short: "End a token or a key, at every node",
+		Args:  cobra.ExactArgs(1),
+	}, func(ctx context.Context, s session, args []string) error {
+		keys, err := s.Keys(ctx)
+		if err != nil {
+			return err
+		}
+		keys = slices.DeleteFunc(keys, func(k client.Key) bool { return k.Name != args[0] && k.PublicKey != args[0] })
+		if len(keys) != 1 {
+			return fmt.Errorf("%d keys go by %q; `tallyhall token list` gives their public keys", len(keys), args[0])
+		}
+		return s.revoke(ctx, keys[0])
+	})
+}
+
+func (s session) revoke(ctx context.Context, key client.Key) error {
+	if err := s.RevokeKey(ctx, key.PublicKey); err != nil {
+		return err
+	}
+	return s.print(key, func() { explain.Printf(s.out, "revoked %s", cmp.Or(key.Name, key.PublicKey)) })
+}
+
+func tokenHolderCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "holder",
+		Short: "Make a token for a policy's holder, and the public key to put in the policy",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			public, token := client.NewHolder()
+			p := printerOf(cmd)
+			return p.print(map[string]string{"public_key": public, "token": token}, func() {
+				fmt.Fprintf(p.out, "for the policy  --holder %s\nfor its holder  %s\n", public, token)
+			})
+		},
+	}
+	jsonFlag(cmd)
+	return cmd
+}
