@@ -234,5 +234,6 @@ func referenceCommands(l lab) {
 	}
 	script = strings.NewReplacer("http://127.0.0.1:7400", l.Info.Nodes[0].URL, dev.DefaultDir, l.Cluster.Dir).Replace(script)
 	l.expectOutput(exec.CommandContext(l.ctx, "sh", "-ec", script), 0,
-		`"paid": 250000`, `[2,null,"row 2: contract: none is named`, `"create"`, `[1,"final",250000]`, `{"questions":[`, "event: ended\nid: 1\n")
+		`"create"`, `"paid": 1000`, `[2,null,"row 2: contract: none is named`, `["statement","kept","We lay`, `"erase"`,
+		`[1,"final",1000]`, `{"count":2,"paid":1000}`, "claim-1041,acme-7,final,1000", "event: question.final\nid: ")
 }

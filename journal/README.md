@@ -54,6 +54,9 @@ that has it. "The design" is the plan that came before the code, with its rough 
 | [extraction](extraction.md) | Extract a page in one pass with no tree, fence it off in the prompt, and call models over HTTP/2. |
 | [authors](authors.md) | A bare template name is always version 1. `try` runs stubs that read the author's real pages. |
 | [api](api.md) | No reply is older than its request, and an ended question holds only what its proof covers. |
+| [access](access.md) | A token is a key on the log, and reads are signed, so that no node holds a secret that opens another. |
+| [statements](statements.md) | Keep free text with a few validators, and only its salted hash on the log. Erase by overwriting. |
+| [events](events.md) | Number events by the log, and deliver webhooks in a lane for each contract: 30,000 in 25 s. |
 | [refusals](refusals.md) | A refusal cannot be proved, so want it from more nodes than could lie, and ask last those who were shown wrong. |
 | [applications](applications.md) | Seal each result's number, so that a stream cannot skip. Streams and webhooks are cursors, not queues. |
 | [explorer](explorer.md) | Plain modules on the public API. An export is verified by making it again. |

@@ -7,8 +7,8 @@ have: a lagging node can meet an *earlier* copy, carried by another node, and re
 So a write sends a nonce beside the request, which costs no extra wait. The one exception to "catch up, then refuse" is an
 appeal. Catching up takes as long as asking the log, and the window is running, so the log decides.
 
-**An ended question holds only what its proof covers.** Showing the asker, the arguments or the number of appeals there
-would have been handy, but a client could not check them. They are in the record, whose digest is sealed. A test walks
+**An ended question holds only what its proof covers.** Books are kept by the asker's key, arguments, metadata and times, so
+those are sealed in the result, with the template and the terms. The rest is in the record, whose digest is sealed. A test walks
 the fields of `client.Question` by reflection and falsifies each, so a new field without a check fails it.
 
 **A slow node is joined, not abandoned.** An acknowledgement takes two trips through the log, one for the request and one
@@ -26,8 +26,3 @@ aside (`go test -bench Read ./internal/api`, one run on a busy machine). At 50 a
 **What the demo found.** It prints the client's time beside the hall's, and a 5 s window took 8.9 s. An idle log makes a
 block a second, while the hall's clock stepped by at most 0.5 s. Letting only empty blocks step further changed nothing,
 since a block's time is that of the votes on the one before. With a cap of at least 1.25 s for every block it took 5.6 s.
-
-**What the overturning test found.** Under the ladder rules a voter judges by the version of the page that the leader
-quoted, if it saw that version itself, and reuses its own reading of it. So a later correction does not overturn an answer,
-and among 7 validators an appeal has almost nobody new to ask. The test uses a contract with `quiet`, which goes by the
-sources' last word.

@@ -30,7 +30,8 @@ func (k *Keeper) Keep(ctx context.Context, roster Roster, r *record.Request, tex
 		kept++
 		return roster.Named - kept
 	})
-	if !done {
+	// An application may name so many that none is left to stand in.
+	if all := len(roster.Order); !done && kept < all-(all-1)/3 {
 		return errors.New("too few validators have kept the text")
 	}
 	return nil
