@@ -77,6 +77,9 @@ func describe(doc *huma.OpenAPI) {
 				byID[op.OperationID] = op
 				secure(op)
 				listErrors(doc, op)
+				for _, param := range op.Parameters {
+					param.Schema.PatternDescription = "" // It has served for the error's words, and is not OpenAPI.
+				}
 			}
 		}
 	}

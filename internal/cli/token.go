@@ -34,6 +34,13 @@ func tokenCreateCommand() *cobra.Command {
 		if life != 0 {
 			expires = time.Now().Add(life).UTC().Truncate(time.Millisecond)
 		}
+		account, err := s.Account(ctx)
+		if err != nil {
+			return err
+		}
+		if own := account.Key.ExpiresAt; !own.IsZero() && expires.After(own) {
+			expires = own
+		}
 		token, key, err := s.NewToken(ctx, args[0], scopes, expires)
 		if err != nil {
 			return err
@@ -44,7 +51,7 @@ func tokenCreateCommand() *cobra.Command {
 		}{key, token}, func() { fmt.Fprintln(s.out, token) })
 	})
 	cmd.Flags().StringSliceVar(&scopes, "scope", []string{"read"}, "what it may do: "+strings.Join(client.AllScopes(), ", "))
-	cmd.Flags().DurationVar(&life, "expires", 90*24*time.Hour, "how long it lasts; 0 for ever")
+	cmd.Flags().DurationVar(&life, "expires", 90*24*time.Hour, "how long it lasts, if the key that makes it does; 0 for ever")
 	return cmd
 }
 

@@ -139,6 +139,9 @@ func TestDeadAndSilentKeepersCostOnlyTime(t *testing.T) {
 	if n.find("acme", 0) != text.Words || n.find("rival", 0) != "" {
 		t.Error("it must be shown to a party, and to nobody else")
 	}
+	if err := n.keepers[5].Keep(t.Context(), Roster{Named: 4, Order: []record.Validator{0, 1, 3, 4}}, r, text); err != nil {
+		t.Errorf("with every validator named, and one dead: %v", err)
+	}
 	text.Words = "We sank."
 	if n.keepers[5].Keep(t.Context(), Roster{Named: 1, Order: []record.Validator{0, 3}}, r, text) == nil {
 		t.Error("a text that was not signed was kept")

@@ -3810,7 +3810,7 @@ export interface operations {
         parameters: {
             query?: {
                 /** @description This node's number, as in its status. A signed call must give it. */
-                validator?: number;
+                validator?: string;
             };
             header?: never;
             path?: never;
@@ -3837,7 +3837,7 @@ export interface operations {
         parameters: {
             query?: {
                 /** @description This node's number, as in its status. A signed call must give it. */
-                validator?: number;
+                validator?: string;
             };
             header?: never;
             path?: never;
@@ -3873,7 +3873,7 @@ export interface operations {
         parameters: {
             query?: {
                 /** @description This node's number, as in its status. A signed call must give it. */
-                validator?: number;
+                validator?: string;
             };
             header?: never;
             path: {
@@ -3904,7 +3904,7 @@ export interface operations {
         parameters: {
             query?: {
                 /** @description This node's number, as in its status. A signed call must give it. */
-                validator?: number;
+                validator?: string;
             };
             header?: never;
             path: {
@@ -3937,7 +3937,7 @@ export interface operations {
         parameters: {
             query?: {
                 /** @description This node's number, as in its status. A signed call must give it. */
-                validator?: number;
+                validator?: string;
             };
             header?: never;
             path: {
