@@ -39,7 +39,7 @@ func TestAWatchedBook(t *testing.T) {
 	l := lab{t, d, ctx}
 
 	owed := l.loadBook()
-	for l.watchesThat(func(w client.Watch) bool { return w.Status != "ok" }) > 0 {
+	for l.watchesThat(func(w client.Watch) bool { return w.Status == "starting" }) > 0 {
 		time.Sleep(*bookEvery / 5)
 	}
 	for range *bookQuiet {
@@ -156,7 +156,7 @@ func TestAWatchThatCannotReadSaysSo(t *testing.T) {
 		}
 		c, err := l.Client.Contract(l.ctx, "blind")
 		l.check(err)
-		if !strings.Contains(c.Watch.Trouble, "pages") {
+		if !strings.Contains(c.Watch.Trouble, "sources could not be read") {
 			l.Errorf("its watch is %+v", c.Watch)
 		}
 	}})

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
@@ -90,11 +91,17 @@ func (j *Judge) progress(t *task) {
 	}
 	// A queue or an outage is the validator's state, which its health tells.
 	late := j.due(t, t.began.Add(slowAfter*(j.calls.latency+j.fetches.latency)))
-	if late && !t.done && !t.slow && j.said == (record.Health{}) {
+	switch {
+	case !late || t.done || t.slow || j.said != record.Health{}:
+	case slices.ContainsFunc(t.sites, (*site).retriesNonsense):
+		j.giveUp(t, record.Nonsense) // That is the truer reason. A reply that does come is kept for the next call.
+	default:
 		t.slow = true
 		j.excuse(t, record.Slow)
 	}
 }
+
+func (s *site) retriesNonsense() bool { return s.voice.call != nil && s.voice.call.nonsense > 0 }
 
 // step does the next thing, and reports whether another may follow at once.
 func (j *Judge) step(t *task) bool {
@@ -105,6 +112,9 @@ func (j *Judge) step(t *task) bool {
 	switch {
 	case reported && t.Offered != nil:
 		return j.voteOnWordings(t, &all)
+	case reported && t.look < thrice && !t.quorumStates(answer, &all):
+		t.look = thrice // Numbers that are combined need not agree, so nothing else would show up a slip.
+		return true
 	case reported:
 		j.voteFor(t, answer, &all, backing)
 	case listing || answer.IsZero() && all.underWay()+all.count[unread] > 0:
@@ -138,6 +148,17 @@ func (t *task) weigh(all *tally) (_ contract.Answer, backing []int) {
 		answers[i] = report.answer
 	}
 	return t.Case.Weigh(answers, t.brief.Quorum, unheard)
+}
+
+// quorumStates reports whether a quorum of sites each give the answer by themselves.
+func (t *task) quorumStates(answer contract.Answer, all *tally) bool {
+	lacking := t.brief.Quorum
+	for _, report := range all.reports {
+		if t.Case.Alike(answer, report.answer) {
+			lacking--
+		}
+	}
+	return lacking <= 0
 }
 
 func (j *Judge) doubt(t *task) {
