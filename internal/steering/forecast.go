@@ -40,13 +40,14 @@ func (s *Steering) startsSure(v *survey, q *kernel.Question) bool {
 // spare returns the percent of seats that a call should be able to do without.
 func (s *Steering) spare(v *survey, q *kernel.Question) int {
 	_, judged := v.Template()
+	busy := s.k.Docket(q) > s.settings.BusyDocket
 	switch {
 	case v.Limits().Thrifty || s.pressed():
 		return 0
-	case v.Appeal() && s.k.Docket(q) > s.settings.BusyDocket:
+	case busy && v.Appeal():
 		return s.settings.AppealSpare
-	case judged:
-		return s.settings.TextSpare
+	case busy || judged:
+		return s.settings.UrgentSpare
 	}
 	return s.settings.Spare
 }
