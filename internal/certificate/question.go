@@ -205,6 +205,20 @@ func (q *Question) Outcome() *Round {
 	return &q.Rounds[q.Standing-1]
 }
 
+// Joined yields, in order, the hearings of each round that was called before the question was asked, for another.
+func (q *Question) Joined(yield func(*Hearing) bool) {
+	for _, r := range q.Rounds {
+		if r.Hearing.Called.Height >= q.Asked.Height || !yield(r.Hearing) {
+			return
+		}
+		for _, w := range r.Wordings {
+			if !yield(w.Hearing) {
+				return
+			}
+		}
+	}
+}
+
 // Stage returns the number of the appeal whose turn it is, or 0 if there is none.
 func (q *Question) Stage() int {
 	for i := range q.Appeals {

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/tallyhall/tallyhall/internal/node/replica"
 )
@@ -33,9 +32,9 @@ func (n *node) save(checkpoint *replica.Checkpoint) error {
 		return err
 	}
 	n.metrics.checkpointBytes.Set(float64(checkpoint.Size))
-	keepLog, keepRecords := n.home.Settings.Retention()
+	keepLog, _ := n.home.Settings.Retention()
 	if err := n.log.Prune(checkpoint.Height, keepLog); err != nil {
 		return fmt.Errorf("prune the log: %w", err)
 	}
-	return n.store.ExpireRecords(time.UnixMilli(n.replica.Now().Unix).Add(-keepRecords))
+	return nil
 }

@@ -73,6 +73,7 @@ func newMetrics(n *node) *metrics {
 	gauge("epoch", "The number of the present epoch; the genesis is 0.", func() float64 { return float64(n.replica.Epoch().Number) })
 	gauge("share_missing", "1 while this validator lacks its share of the seal's key for the present epoch.", func() float64 { return oneIf(n.shareless.Load()) })
 	inHall("disputed_questions", "Accepted questions under appeal.", func(h *hall.Hall) float64 { return float64(h.Census().Disputed) })
+	inHall("shelved_questions", "Open questions that wait on disk.", func(h *hall.Hall) float64 { return float64(h.Census().Shelved) })
 	inHall("parked_questions", "Questions that are waiting out a fault.", func(h *hall.Hall) float64 { return float64(h.Census().Parked) })
 	inHall("benched", "1 while this validator is benched.", func(h *hall.Hall) float64 {
 		all := h.Validators()

@@ -12,7 +12,7 @@
 // pruned past that, it fetches a snapshot and starts again from there.
 //
 //	starting        node.go log.go hooks.go
-//	each block      follow.go work.go epochs.go upgrade.go checkpoints.go
+//	each block      follow.go work.go epochs.go upgrade.go checkpoints.go records.go
 //	too far behind  rescue.go
 //	when it breaks  damage.go forks.go halt.go
 //	what it serves  serve.go backend.go metrics.go commands.go orders.go calls.go
@@ -157,7 +157,7 @@ func (n *node) live(ctx context.Context) (err error) {
 	if n.replica, err = replica.Open(h.Network, h.Genesis, h.Settings.Self, n.store); err != nil {
 		return err
 	}
-	n.replica.Listener, n.metrics = n, newMetrics(n)
+	n.replica.Listener, n.replica.Cold, n.metrics = n, n.coldRecords(), newMetrics(n)
 	cfg, err := n.logConfig()
 	if err != nil {
 		return err
@@ -205,6 +205,7 @@ func (n *node) run(parent context.Context) error {
 	parts.Go(func() error { return n.applyBlocks(ctx, blocks, previews) })
 	parts.Go(func() error { return n.previewBlocks(ctx, previews) })
 	parts.Go(func() error { return n.saveCheckpoints(ctx) })
+	parts.Go(func() error { return n.retireRecords(ctx) })
 	parts.Go(func() error { return n.rescue(ctx) })
 	parts.Go(func() error { return n.scrub(ctx) })
 	parts.Go(func() error { return n.awaitRebuilt(ctx) })

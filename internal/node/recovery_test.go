@@ -41,7 +41,9 @@ type network struct {
 	results map[string]*client.Question // as first seen
 }
 
-func start(t *testing.T) *network {
+func start(t *testing.T) *network { return startWithWindow(t, time.Second) }
+
+func startWithWindow(t *testing.T, window time.Duration) *network {
 	if testing.Short() {
 		t.Skip("starts processes")
 	}
@@ -49,7 +51,7 @@ func start(t *testing.T) *network {
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
 	t.Cleanup(cancel)
 	n := &network{T: t, ctx: ctx, results: map[string]*client.Question{}}
-	n.options = dev.Options{Dir: t.TempDir(), Validators: 4, AppealWindow: time.Second, CheckpointEvery: 2 * time.Second}
+	n.options = dev.Options{Dir: t.TempDir(), Validators: 4, AppealWindow: window, CheckpointEvery: 2 * time.Second}
 	n.up()
 	t.Cleanup(func() {
 		n.Stop()

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -177,4 +178,18 @@ func TestVoteRecordsExpireAndResultsDoNot(t *testing.T) {
 		return client.StatusCode(err) == http.StatusGone
 	})
 	n.agree(0, 1, 2, 3)
+}
+
+func TestVoteRecordsAreStillServedFromColdStorage(t *testing.T) {
+	n := start(t)
+	n.refit(func(s *home.Settings) { s.KeepRecords, s.ColdRecords = config.Duration(time.Second), t.TempDir() })
+	n.ask(1)
+	n.agree(0)
+	var files []string
+	n.await("a cold file", func() bool {
+		files, _ = filepath.Glob(filepath.Join(n.Cluster.Nodes[0].Home.Settings.ColdRecords, "*.sst"))
+		return len(files) > 0
+	})
+	_, err := n.Client.From(0).EncodedRecord(n.ctx, n.results[n.asked[0]])
+	n.must(err)
 }

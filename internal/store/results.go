@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -30,6 +29,8 @@ type Result struct {
 	Statement []byte
 	// Record is the vote record, for Write. It is stored apart: see [Store.Record].
 	Record []byte `cbor:"-"`
+	// Shared are the parts of it that other records are likely to have, in order.
+	Shared []*Part `cbor:"-"`
 	// These are also only for Write, which indexes by them.
 	Owner    string `cbor:"-"`
 	Contract string `cbor:"-"`
@@ -124,46 +125,6 @@ func (s *Store) DownContract(contract string, rank uint64, visit func(Result) bo
 			}
 		}
 		return nil
-	})
-}
-
-// Record returns a result's vote record, or nil if it is no longer kept.
-func (s *Store) Record(r Result) (encoded []byte, err error) {
-	_, err = s.get(numberKey(votes, r.Location.Height, uint64(r.Leaf)), func(value []byte) error {
-		encoded = bytes.Clone(value)
-		return nil
-	})
-	return encoded, err
-}
-
-// NextRecorded returns the first height, from this one on, whose vote records
-// are kept, or 0. A height keeps all of its records or none.
-func (s *Store) NextRecorded(from uint64) (height uint64, err error) { return s.first(votes, from) }
-
-// ExpireRecords drops the vote records of the questions that ended before a time, and the notices until then.
-func (s *Store) ExpireRecords(before time.Time) error {
-	oldest, err := s.NextRecorded(0)
-	if err != nil || oldest == 0 {
-		return err
-	}
-	return s.span(levels, oldest, func(it *pebble.Iterator) error {
-		var last, ended uint64
-		for more := it.First(); more; more = it.Next() {
-			total, _, err := decodeTotal(it.Value())
-			if err != nil {
-				return err
-			}
-			if total.Unix >= before.UnixMilli() {
-				break
-			}
-			last, ended = numberIn(it.Key()), total.Ended
-		}
-		if last == 0 {
-			return nil
-		}
-		return cmp.Or(
-			s.db.DeleteRange(numberKey(votes, oldest), numberKey(votes, last+1), pebble.NoSync),
-			s.db.DeleteRange([]byte{notices}, numberKey(notices, ended, last+1), pebble.NoSync))
 	})
 }
 

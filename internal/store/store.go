@@ -39,6 +39,7 @@ const (
 	results    = 'r' // sequence number → Result
 	seals      = 's' // height → signature
 	votes      = 'v' // height, leaf → vote record; pruned
+	parts      = 'w' // era, digest → what vote records share; pruned
 )
 
 // A Store is safe for concurrent use.
@@ -57,6 +58,10 @@ type Store struct {
 
 	results atomic.Uint64 // about how many it holds
 	saving  sync.Mutex    // held while the checkpoint and the shelf on disk differ
+
+	writing  sync.Mutex
+	written  writtenParts
+	expiring sync.RWMutex // so that no record loses its parts while it is read
 }
 
 // A Block is what one height adds.
@@ -83,6 +88,8 @@ func Open(fs vfs.FS, dir string) (*Store, error) {
 	options.Experimental.SpanPolicyFunc = func(key []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
 		if len(key) == 0 || key[0] < votes {
 			end = []byte{votes}
+		} else if key[0] == votes {
+			end = []byte{parts}
 		}
 		return pebble.SpanPolicy{}, end, nil
 	}
@@ -144,6 +151,8 @@ func (s *Store) Write(b Block) error {
 	if err := s.Err(); err != nil {
 		return err
 	}
+	s.writing.Lock()
+	defer s.writing.Unlock()
 	batch := s.db.NewBatch()
 	defer batch.Close()
 	var err error
@@ -162,7 +171,7 @@ func (s *Store) Write(b Block) error {
 		set(contractKey(r.Contract, r.Rank), record.Number(r.Location.Seq))
 		set(ownerKey(r.Owner, r.Location.Seq), nil)
 		if r.Record != nil {
-			set(numberKey(votes, r.Location.Height, uint64(r.Leaf)), r.Record)
+			s.writeRecord(r, set)
 		}
 	}
 	if n := b.Notices; len(n.List) > 0 {

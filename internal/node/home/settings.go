@@ -41,6 +41,8 @@ type Settings struct {
 	// KeepRecords is how long the votes on an ended question are kept. Its result
 	// is kept for good. The default is 30 days.
 	KeepRecords config.Duration `json:"keep_records,omitempty"`
+	// ColdRecords is a directory to which votes are then moved. Without one they are dropped.
+	ColdRecords string `json:"cold_records,omitempty"`
 
 	// ExcuseForksThrough is the height up to which another history's seals raise no
 	// alarm. Operators set it together, once they have chosen which history to keep.

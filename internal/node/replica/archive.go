@@ -141,7 +141,20 @@ func (r *Replica) withProof(result store.Result, withRecord bool) (Ended, error)
 		return Ended{Seq: result.Location.Seq, Proof: proof}, err
 	}
 	encoded, err := r.store.Record(result)
+	if encoded == nil && err == nil && r.Cold != nil {
+		encoded = r.coldRecord(result)
+	}
 	return Ended{Seq: result.Location.Seq, Encoded: encoded, Proof: proof}, err
+}
+
+// coldRecord returns nil unless cold storage has the very record that was sealed. A result is served without it.
+func (r *Replica) coldRecord(result store.Result) []byte {
+	var sealed record.Statement
+	encoded, err := r.Cold.Record(result)
+	if err != nil || record.Decode(result.Statement, &sealed) != nil || sealed.Result == nil || sealed.Result.Record != record.Hash("record", encoded) {
+		return nil
+	}
+	return encoded
 }
 
 // prove returns nil if the height is not sealed yet.

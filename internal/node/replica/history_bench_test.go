@@ -3,12 +3,9 @@ package replica
 import (
 	"flag"
 	"fmt"
-	"io"
 	"io/fs"
 	"maps"
 	"math/rand/v2"
-	"net/http"
-	"net/http/httptest"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -19,8 +16,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tallyhall/tallyhall/internal/api"
-	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
@@ -168,7 +163,6 @@ func (h *history) measure() {
 			}
 		})
 	}
-	h.readOverHTTP(5_000)
 	for range 2_000 {
 		id := record.QuestionFor("app", fmt.Sprint(len(h.log)-10-rand.N(int(h.results/perBlock)-10), "-", rand.N(perBlock)))
 		h.time("read a waiting one µs", time.Microsecond, func() {
@@ -180,38 +174,6 @@ func (h *history) measure() {
 	clear(h.log[:len(h.log)-40]) // all below the checkpoint
 	h.note("heap MB", heap()-before)
 	h.stop()
-}
-
-// readOnly is as much of a node as it takes to serve an ended question.
-type readOnly struct {
-	api.Backend
-	replica *Replica
-}
-
-func (b readOnly) Read(read func(*hall.Hall)) { b.replica.Read(read) }
-
-func (b readOnly) Watch(id record.QuestionID) (<-chan struct{}, func()) { return b.replica.Watch(id) }
-
-func (b readOnly) Ended(id record.QuestionID) (*api.Ended, error) {
-	ended, err := b.replica.Ended(id)
-	return (*api.Ended)(ended), err
-}
-
-// readOverHTTP times what a client on the same machine waits, up to the reply's last byte.
-func (h *history) readOverHTTP(times int) {
-	server := httptest.NewServer(api.New(api.Config{Network: h.network}, readOnly{replica: h.Replica}))
-	defer server.Close()
-	for range times {
-		url := server.URL + "/v1/questions/" + oldQuestion(1+rand.N(h.results)).String()
-		h.time("read over HTTP µs", time.Microsecond, func() {
-			reply, err := server.Client().Get(url)
-			h.must(err)
-			defer reply.Body.Close()
-			if body, err := io.ReadAll(reply.Body); err != nil || reply.StatusCode != http.StatusOK {
-				h.Fatal(string(body), err)
-			}
-		})
-	}
 }
 
 func heap() (megabytes float64) {

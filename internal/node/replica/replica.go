@@ -39,6 +39,8 @@ type Replica struct {
 	*Inspector
 	// Listener, if set before the first block, hears from within Apply.
 	Listener Listener
+	// Cold, if set as early, is where to look for the vote records that the store has let go.
+	Cold *store.Cold
 
 	genesis  *home.Genesis
 	store    *store.Store

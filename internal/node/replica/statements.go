@@ -81,14 +81,21 @@ func receiptOf(taken *hall.Reply) record.Statement {
 type ending struct {
 	encoded []byte
 	result  record.Result
+	shared  []*store.Part
 	grounds record.Digest
 }
 
 func (r *Replica) encodeAll(ended []*certificate.Question) []ending {
-	endings := make([]ending, len(ended))
+	endings, parts := make([]ending, len(ended)), map[*certificate.Hearing]*store.Part{}
 	for i, q := range ended {
 		encoded := record.Encode(q)
-		endings[i] = ending{encoded, q.Result(record.Hash("record", encoded)), dossier.Digest(r.hall, q)}
+		endings[i] = ending{encoded: encoded, result: q.Result(record.Hash("record", encoded)), grounds: dossier.Digest(r.hall, q)}
+		for h := range q.Joined {
+			if parts[h] == nil {
+				parts[h] = store.NewPart(record.Encode(h))
+			}
+			endings[i].shared = append(endings[i].shared, parts[h])
+		}
 	}
 	return endings
 }
@@ -98,7 +105,7 @@ func (s statements) addResult(e ending, seq, previous uint64) {
 	leaf, statement := s.add(record.Statement{Result: result, Seq: seq, Previous: previous, Grounds: &e.grounds})
 	s.block.Results = append(s.block.Results, store.Result{
 		Location: store.Location{Seq: seq, Height: s.block.Level.Height, Request: result.Request},
-		ID:       result.Question, Leaf: leaf, Statement: statement, Record: e.encoded,
+		ID:       result.Question, Leaf: leaf, Statement: statement, Record: e.encoded, Shared: e.shared,
 		Owner: result.Owner, Contract: result.Contract, Rank: result.Rank(seq),
 	})
 }

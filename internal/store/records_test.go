@@ -1,0 +1,84 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// sharing is a block whose records all hold the same two hearings.
+func sharing(height uint64) Block {
+	b := block(height)
+	for i := range b.Results {
+		b.Results[i].Record = fmt.Appendf(nil, "%d a hearing %d an appeal.", height, i)
+		b.Results[i].Shared = []*Part{NewPart([]byte("a hearing")), NewPart([]byte("absent")), NewPart([]byte("an appeal"))}
+	}
+	return b
+}
+
+func (s *Store) count(table byte) (rows int) {
+	s.span(table, 0, func(it *pebble.Iterator) error {
+		for more := it.First(); more; more = it.Next() {
+			rows++
+		}
+		return nil
+	})
+	return rows
+}
+
+// kept returns the first height whose records can be read, and fails unless all later ones are whole.
+func kept(t *testing.T, through uint64, read func(Result) ([]byte, error)) (first uint64) {
+	t.Helper()
+	first = math.MaxUint64
+	for height := uint64(1); height <= through; height++ {
+		for _, r := range sharing(height).Results {
+			got, err := read(r)
+			if got != nil {
+				first = min(first, height)
+			}
+			if err != nil || height >= first && !bytes.Equal(got, r.Record) {
+				t.Fatalf("height %d has %q, %v", height, got, err)
+			}
+		}
+	}
+	return first
+}
+
+func TestASharedPartIsKeptOnceAnEraAndExpiresWithIt(t *testing.T) {
+	const heights = 3*eraHeights - 1
+	s := open(t, vfs.NewMem())
+	defer s.Close()
+	for height := range uint64(heights) {
+		must(t, s.Write(sharing(height+1)))
+	}
+	for _, c := range []struct{ before, parts int }{{1, 6}, {eraHeights, 6}, {eraHeights + 9, 4}, {heights, 2}} {
+		must(t, s.ExpireRecords(time.UnixMilli(int64(c.before))))
+		if first := kept(t, heights, s.Record); first != uint64(c.before) || s.count(parts) != c.parts {
+			t.Errorf("after %d, records are kept from %d, with %d parts", c.before, first, s.count(parts))
+		}
+	}
+}
+
+func TestRecordsAreDroppedOnlyOnceTheyAreInColdStorage(t *testing.T) {
+	s, disk := open(t, vfs.NewMem()), vfs.NewCrashableMem()
+	defer s.Close()
+	for height := range uint64(30) {
+		must(t, s.Write(sharing(height+1)))
+	}
+	if _, err := s.MoveRecords(t.Context(), time.UnixMilli(9), Cold{disk, "away"}); err == nil || s.Err() != nil || kept(t, 30, s.Record) != 1 {
+		t.Fatalf("with no cold disk: %v, and the store has %v", err, s.Err())
+	}
+	for _, before := range []int64{9, 9, 21} {
+		_, err := s.MoveRecords(t.Context(), time.UnixMilli(before), Cold{disk, ""})
+		must(t, err)
+	}
+	cold := Cold{disk.CrashClone(vfs.CrashCloneCfg{}), ""}
+	if warm, moved := kept(t, 30, s.Record), kept(t, 20, cold.Record); warm != 21 || moved != 1 {
+		t.Errorf("the store has records from %d, and cold storage from %d", warm, moved)
+	}
+}
