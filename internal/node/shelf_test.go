@@ -1,9 +1,12 @@
 package node_test
 
 import (
+	"fmt"
 	"os"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/config"
@@ -14,12 +17,17 @@ import (
 func (n *network) waiting(v int) {
 	n.Helper()
 	n.must(n.Cluster.Nodes[v].WaitReady(n.ctx))
+	var reading errgroup.Group // together, since each read waits for the log
 	for _, id := range n.asked {
-		q, err := n.Client.GetAt(n.ctx, v, id, client.UntilAccepted, time.Minute)
-		if err != nil || q.Status != client.Accepted {
-			n.Fatalf("validator %d has %+v, %v", v, q, err)
-		}
+		reading.Go(func() error {
+			q, err := n.Client.GetAt(n.ctx, v, id, client.UntilAccepted, time.Minute)
+			if err == nil && q.Status != client.Accepted {
+				return fmt.Errorf("validator %d has %+v", v, q)
+			}
+			return err
+		})
 	}
+	n.must(reading.Wait())
 	if shelved := int(n.gauge(v, "shelved_questions")); shelved != len(n.asked) {
 		n.Fatalf("validator %d has %d of %d questions on disk", v, shelved, len(n.asked))
 	}

@@ -257,6 +257,9 @@ func (n *notary) notarise(block hall.Block) hall.Block {
 	signing.SetLimit(runtime.GOMAXPROCS(0))
 	for i, batch := range batches {
 		owed := n.owed(batch)
+		if batch.Hello {
+			batch.Height = block.Height - 1 // A real node would know how far the log has come.
+		}
 		signing.Go(func() error { raw.Entries[i] = n.sign(*batch, owed); return nil })
 	}
 	signing.Wait()
@@ -303,6 +306,7 @@ func (n *notary) sign(batch record.Batch, owed []record.Link) []byte {
 	batch.Requests, batch.Shares = slices.Clone(batch.Requests), nil
 	for i := range batch.Requests {
 		batch.Requests[i].Sign(n.Network, n.keys[0])
+		batch.Requests[i].Signer = record.Request{}.Signer // The simulated hall knows no key by its id.
 	}
 	for _, link := range owed {
 		batch.Shares = append(batch.Shares, n.secrets[batch.From].Sign(n.Network, link.Height, link.Root))
