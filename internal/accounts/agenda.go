@@ -10,7 +10,7 @@ import (
 //
 // A block works through it for agendaWork at most, by the prices that rations use.
 // What is left waits for the next, as when a whole book of policies ends at midnight.
-const agendaWork = 50 * time.Millisecond
+const agendaWork = 100 * time.Millisecond
 
 // A chore is what an entry on the agenda is for.
 type chore byte

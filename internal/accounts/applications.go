@@ -38,6 +38,10 @@ func (b *Books) Application(name string) (record.Application, bool) {
 	return record.Application{}, false
 }
 
+func dropped(app string) *Refusal {
+	return refusal(Forbidden, "application", "the validators have dropped %q from the network", app)
+}
+
 // Applications lists the name of every application that was ever enrolled, in order.
 func (b *Books) Applications() []string { return slices.Sorted(maps.Keys(b.Accounts)) }
 

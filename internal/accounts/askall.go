@@ -73,6 +73,7 @@ func (b *Books) askMore(s *shift, name string) {
 	sweep := decode[Sweep](b.host.Shelf.Get(key))
 	defer b.put(key, sweep)
 	policies := b.page(topicSection.key(sweep.Topic), sweep.Cursor, policiesAtOnce)
+	s.work += time.Duration(len(policies)) * lookupWork
 	for _, policy := range policies {
 		if s.over() {
 			b.schedule(b.Now.Unix, askAllChore, name)

@@ -26,9 +26,10 @@ type progress struct {
 // A claim is the last one that a watch opened on a policy. An award reaches the
 // policy's events only when it is final, and a window may be days long.
 type claim struct {
-	_            struct{} `cbor:",toarray"`
-	Question     record.QuestionID
-	Began, Award int64
+	_            struct{}          `cbor:",toarray"`
+	Found        int64             // when the finding that it is for was
+	Question     record.QuestionID // zero once it has ended
+	Began, Award int64             // the same
 }
 
 func (b *Books) startClaims(w *Watch) {
@@ -47,12 +48,14 @@ func (b *Books) openClaims(s *shift, name string) {
 	}
 	defer b.keepWatch(w)
 	members := b.page(memberSection.key(name), w.Claims.Cursor, policiesAtOnce)
+	s.work += time.Duration(len(members)) * lookupWork
 	for _, member := range members {
 		if s.over() {
 			b.schedule(b.Now.Unix, claimChore, name)
 			return
 		}
 		id := string(member.Key)
+		s.work += lookupWork
 		if b.Held(id) {
 			w.Claims.Again = true
 		} else if b.claimOn(s, w, b.Contract(id), decode[claim](member.Value)) != nil {
@@ -70,6 +73,9 @@ func (b *Books) openClaims(s *shift, name string) {
 
 // claimOn opens a policy's claim, if one is due. A refusal means that there is no room yet.
 func (b *Books) claimOn(s *shift, w *Watch, c *Contract, last *claim) *Refusal {
+	if last.Found == w.Found {
+		return nil
+	}
 	template, owner := b.Template(c.Template), b.Accounts[c.Owner]
 	if asking.exhausted(owner.Asking, b.Now.Clock) {
 		return rationed
@@ -82,14 +88,14 @@ func (b *Books) claimOn(s *shift, w *Watch, c *Contract, last *claim) *Refusal {
 		Unix:       b.Now.Unix, Version: len(c.History), Sure: true,
 	}
 	incident, award := c.worth(template, ask, w.Finding)
-	sameAsLast := max(incident.Began-last.Began, last.Began-incident.Began) <= incident.Within
-	if award == 0 || sameAsLast && award <= last.Award || award <= b.eventOf(c.ID, incident).Award {
+	likeOpenClaim := max(incident.Began-last.Began, last.Began-incident.Began) <= incident.Within
+	if award == 0 || likeOpenClaim && award <= last.Award || award <= b.eventOf(c.ID, incident).Award {
 		return nil
 	}
 	if refusal := b.open(s, c, ask); refusal != nil {
 		return refusal
 	}
-	b.put(c.memberKey(), claim{Question: ask.ID, Began: incident.Began, Award: award})
+	b.put(c.memberKey(), claim{Found: w.Found, Question: ask.ID, Began: incident.Began, Award: award})
 	w.Claims.Opened++
 	return nil
 }
@@ -114,16 +120,29 @@ func (c *Contract) worth(template *Template, ask *Ask, finding []byte) (incident
 
 // Undetermined takes the news that a question has ended with no answer. If it was a
 // watch's claim and a fault ended it, the watch opens another, since nobody else would.
-func (b *Books) Undetermined(ask *Ask, byFault bool) {
-	if ask.App != Watcher || !byFault {
+func (b *Books) Undetermined(ask *Ask, byFault bool) { b.claimEnded(ask, byFault) }
+
+// claimEnded leaves it to the policy's events to say what it has had. The claim's own
+// hearing may have found less than the watch did, and a later finding deserves another.
+func (b *Books) claimEnded(ask *Ask, retry bool) {
+	if ask.App != Watcher {
 		return
 	}
 	c := b.Contract(ask.Contract)
 	w := b.WatchOf(c)
-	if w == nil || decode[claim](b.host.Shelf.Get(c.memberKey())).Question != ask.ID {
+	if w == nil {
 		return
 	}
-	b.put(c.memberKey(), claim{})
-	w.Claims.Again = true
-	b.keepWatch(w)
+	last := decode[claim](b.host.Shelf.Get(c.memberKey()))
+	if last.Question != ask.ID {
+		return
+	}
+	if retry {
+		last.Found = 0
+	}
+	b.put(c.memberKey(), claim{Found: last.Found})
+	if last.Found != w.Found {
+		w.Claims.Again = true
+		b.keepWatch(w)
+	}
 }

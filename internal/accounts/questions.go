@@ -158,6 +158,10 @@ func (b *Books) roomFor(ask *Ask, payer *account) *Refusal {
 		return suspended(ask.App)
 	case b.Suspended(ask.Owner):
 		return suspended(ask.Owner)
+	case payer.Dropped:
+		return dropped(payer.Name)
+	case b.Accounts[ask.Owner].Kept > maxKept+maxKept/4: // a contract's state can grow with each answer
+		return hoarding
 	case b.Held(ask.Contract):
 		return refusal(Forbidden, "contract", "the validators have quarantined it; ask again once they release it")
 	case payer.Open >= 4*(b.settings.MaxOpen-b.Open) || payer.OpenBytes >= maxOpenBytes:

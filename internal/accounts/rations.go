@@ -26,7 +26,7 @@ const (
 	heldByteWork  = 2 * time.Nanosecond  // to fill a byte of memory with what was read
 	policyWork    = 15 * time.Microsecond
 	lookupWork    = 2 * time.Microsecond
-	shelfWork     = 50 * time.Microsecond
+	shelfWork     = 20 * time.Microsecond
 
 	maxCreateWork = 250 * time.Millisecond // for one request
 

@@ -148,7 +148,7 @@ func (b *Books) identify(v *visit) *Refusal {
 	case v.account == nil && record.HolderKey(v.App) == nil:
 		return refusal(Forbidden, "application", "none is named %.128q; have an administrator enrol it", v.App)
 	case v.account != nil && v.account.Dropped:
-		return refusal(Forbidden, "application", "the validators have dropped %q from the network", v.App)
+		return dropped(v.App)
 	}
 	var live bool
 	v.key, live = b.Key(v.App, v.Signer)

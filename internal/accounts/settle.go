@@ -91,11 +91,12 @@ type Settlement struct {
 }
 
 // Settle applies a final outcome to its policy. An error means that the contract
-// failed, and nothing has changed.
+// failed, and the policy has not changed.
 //
 // An incident pays once. It is matched here, as each outcome becomes final, and
 // not when it is asked or accepted, so claims in flight together cannot each be the first.
 func (b *Books) Settle(ask *Ask, answer contract.Answer) (Settlement, error) {
+	defer b.claimEnded(ask, false)
 	ruling, err := ask.Case.Rule(answer)
 	if err != nil {
 		return Settlement{}, err

@@ -92,6 +92,18 @@ func TestAWatchClaimsForEachCoveredPolicyOnce(t *testing.T) {
 	s.wantClaims("loaded", 3, steady(120))
 }
 
+func TestAClaimThatWasDeniedByACorrectionIsOpenedAgainIfThatIsUndone(t *testing.T) {
+	s := watchedStage(t)
+	first := s.wantClaims("low", 3, steady(53))[0]
+	s.wantClaims("", 3, steady(31))
+	s.wantClaims("", 3, steady(53)) // the first is still in its window
+	s.settle(first, day, 31)
+	second := s.wantClaims("low", 3, steady(53))[0]
+	s.settle(second, day, 31)
+	s.create("joins", everyMinute) // so all are held against the finding again
+	s.wantClaims("", 3, steady(53))
+}
+
 func TestAWatchPassesOverWhatWasClaimedByHand(t *testing.T) {
 	s := watchedStage(t)
 	s.pays(100, "low", day, 53)

@@ -1,12 +1,15 @@
 package api_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/examples"
 )
 
 func TestAPolicyIsAmendedRenewedAndCancelledAndItsHistoryIsReadable(t *testing.T) {
@@ -53,4 +56,22 @@ func TestASweepAsksEveryPolicyOnASubject(t *testing.T) {
 	}
 	n.expect(1, "GET /v1/questions/"+client.QuestionID("acme", "storm/twin"), "", 200, `"contract":"twin"`)
 	n.expect(1, "GET /v1/sweeps/calm", "", 404, "no sweep")
+}
+
+func TestAWatchIsShownToItsOwnerAndOnItsPolicy(t *testing.T) {
+	n := newNetwork(t)
+	c, ctx := n.client(), t.Context()
+	_, err := c.Publish(ctx, bytes.Replace(examples.Source("port_closure"), []byte("name: port_closure"), []byte("name: once"), 1))
+	check(t, err)
+	check(t, c.Create(ctx, "once", client.Policy{ID: "watched", Params: []byte(kessa)}))
+	n.expect(0, "POST /v1/contracts/watched/watch", `{"every":"10ms"}`, 422, "from 5s to 7d")
+	check(t, c.Watch(ctx, "watched", client.Schedule{Every: "7d"}))
+	n.expect(1, "GET /v1/contracts/watched", "", 200, `"every":"168h0m0s"`)
+	n.expect(1, "GET /v1/watches", "", 200, `"policies":1,"some":["watched"]`)
+	n.expect(1, "GET /v1/watches?failing=true", "", 200, `"watches":[]`)
+	if _, text := n.curl(1, "GET /v1/watches", "", bearer(n.enrol("rival"))); strings.Contains(text, "watched") {
+		t.Errorf("another application sees %s", text)
+	}
+	check(t, c.Unwatch(ctx, "watched"))
+	n.expect(1, "GET /v1/watches", "", 200, `"watches":[]`)
 }

@@ -119,7 +119,7 @@ func sweepCommand() *cobra.Command {
 			return fmt.Errorf("%w\nthe sweep goes on; to follow it, run this again with --key %s", err, key)
 		}
 		return s.print(sweep, func() {
-			explain.Printf(s.out, "asked %d policies and skipped %d; each question's key is %s/POLICY", sweep.Asked, sweep.Skipped, key)
+			explain.Printf(s.out, "policies asked: %d, skipped: %d; each question's key is %s/POLICY", sweep.Asked, sweep.Skipped, key)
 		})
 	})
 	cmd.Flags().StringVar(&key, "key", "", "the idempotency key (default random)")

@@ -38,9 +38,20 @@ type Inspector struct {
 	preview   atomic.Pointer[preview]
 	responses responses
 	passed    *lru.Cache[signature, pass]
-	apps      sync.Map                          // name → the key that the hall last asked about
-	wary      [hall.MaxValidators]atomic.Uint64 // by validator: until which height
+	keys      *lru.Cache[signer, ed25519.PublicKey] // those that the hall lately asked about
+	wary      [hall.MaxValidators]atomic.Uint64     // by validator: until which height
 }
+
+// A signer is one of an application's keys and tokens, or a holder.
+type signer struct {
+	app string
+	key record.KeyID
+}
+
+// recentSigners is a bound, since anyone can make up a holder's name.
+const recentSigners = 1 << 14
+
+func signerOf(r *record.Request) signer { return signer{r.App, r.Signer} }
 
 // A pass is good for one entry, in one epoch.
 type pass struct {
@@ -80,7 +91,8 @@ type signedRequest struct {
 // NewInspector returns an inspector for the network of this genesis.
 func NewInspector(network record.Network, genesis *home.Genesis) *Inspector {
 	passed, _ := lru.New[signature, pass](recentEntries) // fails only for a size below 1
-	in := &Inspector{network: network, passed: passed}
+	keys, _ := lru.New[signer, ed25519.PublicKey](recentSigners)
+	in := &Inspector{network: network, passed: passed, keys: keys}
 	in.responses.offered = map[record.Validator]uint64{}
 	in.ahead.Store(begun(genesis.Epoch(network), nil, 0))
 	return in
@@ -170,8 +182,8 @@ func (in *Inspector) checkRequests(b *Block, cores int) map[signedRequest]*prech
 	prechecks := map[signedRequest]*precheck{}
 	for _, batch := range b.Batches {
 		for i := 0; i < len(batch.Requests) && len(jobs) < maxAhead && b.Height > in.wary[batch.From].Load(); i++ {
-			if key, known := in.apps.Load(batch.Requests[i].App); known {
-				v := &precheck{request: &batch.Requests[i], key: key.(ed25519.PublicKey), carrier: batch.From}
+			if key, known := in.keys.Get(signerOf(&batch.Requests[i])); known {
+				v := &precheck{request: &batch.Requests[i], key: key, carrier: batch.From}
 				if id := identify(v.request, v.key); prechecks[id] == nil {
 					prechecks[id], jobs = v, append(jobs, v)
 					signings = append(signings, v.request.Signing(in.network, v.key))
@@ -190,7 +202,7 @@ func (in *Inspector) signed(b *Block, request *record.Request, key ed25519.Publi
 	if v := b.prechecks[identify(request, key)]; v != nil {
 		v.asked, signed = true, v.signed
 	} else {
-		in.apps.Store(request.App, key)
+		in.keys.Add(signerOf(request), key)
 		signed = b.stored != nil || request.SignedBy(in.network, key)
 	}
 	if !signed {
