@@ -115,7 +115,10 @@ func makeVectors(t *testing.T) *vectors {
 	}
 	const source, params = "name: port_closure\n", `{"place":"kessa","payout":100}`
 	template := record.TemplateDigest([]byte(source))
-	bound := record.Binding{Template: "port_closure", Terms: record.TermsDigest(template, []byte(params))}
+	bound := record.Binding{
+		Template: "port_closure", Terms: record.TermsDigest(template, []byte(params)),
+		Version: 2, MadeAt: 1_790_000_000_000, CoverFrom: 1_780_000_000_000,
+	}
 	v.Terms = object{"source": source, "params": params, "template_digest": template.String(), "terms_digest": bound.Terms.String()}
 
 	id := record.QuestionFor("acme_mutual", "claim-2").String()

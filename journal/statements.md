@@ -16,6 +16,7 @@ a file and overwrites an entry in place, and a test searches the disk for the wo
 Otherwise one liar could fill its disk, or read everything.
 
 **A dead keeper costs time only.** The next by number stands in, at once if the first refuses and after 2 s if it is silent. That is long on purpose: a stand-in
-is a disk that the application did not name.
+is a disk that the application did not name. On 7 real validators an ask took 0.2 s with a keeper killed, and 2.0 s, every time, with one
+frozen. So a node now remembers who was silent, and still asks that one but does not wait for it.
 
 **Not done:** copying a text again when a keeper is lost.

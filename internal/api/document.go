@@ -79,6 +79,7 @@ func describe(doc *huma.OpenAPI) {
 				listErrors(doc, op)
 				for _, param := range op.Parameters {
 					param.Schema.PatternDescription = "" // It has served for the error's words, and is not OpenAPI.
+					param.AllowEmptyValue = param.In == "query" && !param.Required
 				}
 			}
 		}

@@ -10,7 +10,7 @@ import (
 const maxPageBytes = 4 << 20
 
 type historyInput struct {
-	After  uint64 `query:"after" doc:"The seq of the last question that you have."`
+	After  uint64 `query:"after" maximum:"1000000000000000" doc:"The seq of the last question that you have."`
 	Limit  int    `query:"limit" default:"100" minimum:"1" maximum:"5000" doc:"A page may be shorter, to keep it small."`
 	Detail string `query:"detail" default:"proofs" enum:"results,proofs,records" doc:"results leaves out proofs; records adds every vote that this node still keeps."`
 }

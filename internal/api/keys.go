@@ -28,7 +28,7 @@ func (s *server) routeKeys(api huma.API) {
 // Keyed are the headers of a write that happens once for each idempotency key.
 type Keyed struct {
 	Credentials
-	Key string `header:"Idempotency-Key" pattern:"^[!-~]{1,128}$" doc:"Names the write, so that sending it again does nothing more. A signed one must have it."`
+	Key string `header:"Idempotency-Key" pattern:"^[!-~]{0,128}$" doc:"Names the write, so that sending it again does nothing more. A signed one must have it."`
 }
 
 // acknowledgeOnce makes a write under its idempotency key.

@@ -17,6 +17,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -63,6 +64,7 @@ type Keeper struct {
 	rules   Rules
 	links   *links
 	logger  *slog.Logger
+	silent  sync.Map // the validators that outlasted its patience, and have not answered since
 	erasing chan record.QuestionID
 	overdue chan struct{} // more was erased than erasing holds
 }

@@ -136,6 +136,10 @@ func TestDeadAndSilentKeepersCostOnlyTime(t *testing.T) {
 	if holders := n.holders(text.Words); len(holders) < 3 || holders[0] != 0 || holders[1] != 3 {
 		t.Errorf("it is kept by %v", holders)
 	}
+	began := time.Now()
+	if err := n.keepers[5].Keep(t.Context(), roster, r, text); err != nil || time.Since(began) >= patience {
+		t.Errorf("the silent one was waited for again: %v", err)
+	}
 	if n.find("acme", 0) != text.Words || n.find("rival", 0) != "" {
 		t.Error("it must be shown to a party, and to nobody else")
 	}

@@ -82,9 +82,16 @@ func (k *Keeper) poll(ctx context.Context, roster Roster, m message, take func([
 	defer slow.Stop()
 
 	hopeful := map[int]bool{} // asked lately, and not heard from
+	// One that was lately silent is asked, but not waited for. That is so of only a
+	// few, or after a stall everyone would be asked.
+	givenUp := 0
 	for wanted, asked, heard := roster.Named, 0, 0; wanted > 0; {
 		for ; len(hopeful) < wanted && asked < len(roster.Order); asked++ {
-			hopeful[asked] = true
+			if _, silent := k.silent.Load(roster.Order[asked]); silent && givenUp < roster.Named {
+				givenUp++
+			} else {
+				hopeful[asked] = true
+			}
 			go func(place int) {
 				texts, err := k.ask(ctx, roster.Order[place], m)
 				answers <- answer{place, texts, err}
@@ -98,9 +105,13 @@ func (k *Keeper) poll(ctx context.Context, roster Roster, m message, take func([
 			heard++
 			delete(hopeful, a.place)
 			if a.err == nil {
+				k.silent.Delete(roster.Order[a.place])
 				wanted = take(a.texts)
 			}
 		case <-slow.C:
+			for place := range hopeful {
+				k.silent.Store(roster.Order[place], true)
+			}
 			clear(hopeful)
 		case <-ctx.Done():
 			return false

@@ -64,12 +64,46 @@ export class Office {
     return this.#revise({ kind: "amend", key, subject: id }, "amendments", change, options);
   }
 
-  renew(id: string, key: string, change: api.Amendment, options?: CallOptions): Promise<void> {
+  renew(id: string, key: string, change: api.Renewal, options?: CallOptions): Promise<void> {
     return this.#revise({ kind: "renew", key, subject: id }, "renewals", change, options);
   }
 
-  cancel(id: string, key: string, change: api.Amendment = {}, options?: CallOptions): Promise<void> {
+  cancel(id: string, key: string, change: api.Cancellation = {}, options?: CallOptions): Promise<void> {
     return this.#revise({ kind: "cancel", key, subject: id }, "cancellations", change, options);
+  }
+
+  /** Every revision of a policy, oldest first. */
+  async policyHistory(id: string, options?: CallOptions): Promise<api.Revision[]> {
+    return (await this.#session.read<{ revisions: api.Revision[] }>(`/v1/contracts/${part(id)}/history`, options))
+      .revisions;
+  }
+
+  /** Has the network check a policy on a schedule, and open its claim when it would pay. */
+  watch(id: string, schedule: api.Schedule, options?: CallOptions): Promise<void> {
+    return this.#revise({ kind: "watch", key: crypto.randomUUID(), subject: id }, "watch", schedule, options);
+  }
+
+  async unwatch(id: string, options?: CallOptions): Promise<void> {
+    const stop = { kind: "watch", key: crypto.randomUUID(), subject: id, body: "null" } as const;
+    await this.#session.acknowledge(stop, { path: `/v1/contracts/${part(id)}/watch`, method: "DELETE" }, options);
+  }
+
+  watches(filter: { failing?: boolean } = {}, options?: CallOptions): AsyncGenerator<api.Watch> {
+    return this.#session.list("/v1/watches", "watches", filter, options);
+  }
+
+  /** Asks every policy of the application's that shares this one's template and subject, once for each key. */
+  async startSweep(id: string, key: string, args: object = {}, options?: CallOptions): Promise<void> {
+    const body = JSON.stringify(args);
+    await this.#session.acknowledge(
+      { kind: "ask_all", key, subject: id, body },
+      { path: `/v1/contracts/${part(id)}/sweeps`, body: `{"args":${body}}` },
+      options,
+    );
+  }
+
+  sweep(key: string, options?: CallOptions): Promise<api.Sweep> {
+    return this.#session.read(`/v1/sweeps/${part(key)}`, options);
   }
 
   async #revise(

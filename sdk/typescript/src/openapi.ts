@@ -951,7 +951,7 @@ export interface components {
             /** @description Up to 1 KiB of your own, which comes back with the question, its events and its proof. It goes on the log, so it should hold nothing personal. */
             metadata?: {
                 [key: string]: unknown;
-            };
+            } | null;
             /** @description Of the statement. Only a signed request sends it. */
             salt?: string;
             /** @description The claimant's own words, for people. They stay off the log, reach no model, and can be erased. With a token, args.statement means the same. */

@@ -10,6 +10,12 @@ export type Statement = Schemas["Statement"];
 export type TemplateSummary = Schemas["TemplateSummary"];
 export type Totals = Schemas["Totals"];
 export type Amendment = Schemas["Amendment"];
+export type Renewal = Schemas["Renewal"];
+export type Cancellation = Schemas["Cancellation"];
+export type Revision = Schemas["Revision"];
+export type Schedule = Schemas["Schedule"];
+export type Watch = Schemas["Watch"];
+export type Sweep = Schemas["Sweep"];
 export type Application = Schemas["Application"];
 export type BatchReply = Schemas["BatchReply"];
 export type Contract = Schemas["Contract"];
@@ -58,6 +64,11 @@ interface Sealed extends Pick<Reported, Asked | "rounds"> {
   ended_at: Date;
   /** The digest of the template's source and the parameters that applied: see `termsDigest`. */
   terms: string;
+  /** The revision of the policy that those parameters are from. */
+  policy_version: number;
+  policy_made_at: Date;
+  /** The payer may have signed a start of cover before the policy was made. */
+  cover_from: Date;
   /** The `seq` of the last result on a contract of the same owner, or 0. */
   previous: number;
   /** Its place among all ended questions, from 1, at every node. */

@@ -13,7 +13,7 @@ const recentSeals = 4096;
 /** A statement is a CBOR map, with these keys among others. */
 const field = { receipt: 1, result: 2, seq: 6, bound: 7, previous: 8 };
 
-type Binding = [template: string, terms: Uint8Array, ...more: unknown[]];
+type Binding = [template: string, terms: Uint8Array, version: number, madeAt: number, coverFrom: number];
 type Bytes = Uint8Array | null;
 
 type SealedResult = [
@@ -63,8 +63,8 @@ export class Verifier {
     const result = statement.get(field.result) as SealedResult | undefined;
     if (!proof || !result) throw new BadProofError("the proof is not of a result");
     const [id, request, contract, final, reason, position, answer, award, paid, rounds, record, ...rest] = result;
-    const [[app, key, args, metadata, links, text], [template, terms], owner, askedAt, endedAt, ranges, note, cause] =
-      rest;
+    const [[app, key, args, metadata, links, text], bound, owner, askedAt, endedAt, ranges, note, cause] = rest;
+    const [template, terms, version, madeAt, coverFrom] = bound;
     const sealed = {
       id: hex.encode(id),
       request: hex.encode(request),
@@ -75,6 +75,9 @@ export class Verifier {
       owner,
       template,
       terms: hex.encode(terms),
+      policy_version: version,
+      policy_made_at: new Date(madeAt),
+      cover_from: new Date(coverFrom),
       app,
       key,
       args: json(args),

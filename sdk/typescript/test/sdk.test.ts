@@ -242,6 +242,21 @@ describe("on a healthy cluster", { concurrency: true }, () => {
     );
   });
 
+  test("a policy is watched, amended, swept and cancelled", async () => {
+    const contract = await insure("lived", {}, "port_closure");
+    await hall.watch(contract, { every: "1h" });
+    assert.equal((await all(hall.watches())).length, 1);
+    await hall.unwatch(contract);
+    await hall.amend(contract, "raise", { params: { payout: 120 } });
+    await hall.cancel(contract, "cancel");
+    assert.deepEqual(
+      (await hall.policyHistory(contract)).map((revision) => revision.kind),
+      ["create", "amend", "cancel"],
+    );
+    await hall.startSweep(contract, "sweep");
+    assert.equal((await hall.sweep("sweep")).contract, contract);
+  });
+
   test("an appeal can be sent again, even after the end", async () => {
     const { id } = await hall.ask({ contract: await insure("appealed"), key: "appealed" });
     await hall.wait(id, "accepted");
