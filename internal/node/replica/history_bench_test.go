@@ -23,8 +23,9 @@ import (
 )
 
 const (
-	perBlock    = 2000    // questions, in a block each second
-	policies    = 100_000 // on
+	perBlock    = 2000 // questions, in a block each second
+	heard       = 100_000
+	policies    = 100_000
 	ports       = 500
 	oldHeights  = 1 << 32 // where the made-up history lies, clear of the story's heights
 	recordBytes = 2400    // of which a third, like commitments and salts, does not compress
@@ -32,9 +33,9 @@ const (
 
 var largeHistory = flag.Uint64("history", 10_000_000, "the results, and the questions in their windows, of the larger history")
 
-// Cost should stay flat as history grows, and as more questions wait in their windows. The
-// results are made up, but each waiting question is asked and heard. The larger case writes
-// about 16 GB to the temporary directory, and takes a quarter of an hour. Without cgo, as
+// Cost should stay flat as history grows, and as more questions wait in their windows. 100,000
+// of those are really asked, heard and made final. The others, and the results, are made up. The
+// larger case writes about 18 GB to the temporary directory, and takes some minutes. Without cgo, as
 // in the binary, Pebble's cache and tables count in the heap:
 //
 //	CGO_ENABLED=0 go test ./internal/node/replica -run - -bench History -benchtime 1x -cpu 4 -timeout 1h
@@ -65,18 +66,18 @@ type history struct {
 
 func newHistory(b *testing.B, results uint64) *history {
 	h := &history{story: newStory(b), dir: b.TempDir(), results: results, samples: map[string][]float64{}}
-	h.patient(time.Duration(results/perBlock) * time.Second)
+	h.patient(heard / perBlock * time.Second)
 	h.genesis.CheckpointEvery, h.genesis.Hall.MaxAge = 20*time.Second, time.Second
 	h.restart()
 	h.ended.Store(results)
 	var making sync.WaitGroup
 	making.Go(h.makeUp)
+	h.makeUpWaiting()
+	making.Wait()
 	h.insure()
 	h.fill()
-	making.Wait()
-	h.applyPeak(40)
+	h.applyPeak(20)
 	clear(h.samples)
-	h.note("questions waiting", float64(h.hall.Open()))
 	h.stop()
 	h.note("disk bytes a result", float64(bytesIn(filepath.Join(h.dir, "results")))/float64(results))
 	h.note("disk bytes one waiting", float64(bytesIn(filepath.Join(h.dir, "shelf")))/float64(results))
@@ -108,7 +109,7 @@ func (h *history) asks() []record.Request {
 func (h *history) fill() {
 	var saving sync.WaitGroup
 	defer saving.Wait()
-	for range h.results / perBlock {
+	for range heard / perBlock {
 		block, asks := h.Inspect(h.next(h.votes(nil)...)), h.asks()
 		block.Batches = append(block.Batches, record.Verified{Batch: &record.Batch{From: 1, Height: block.Height - 1, Records: record.Records{Requests: asks}}})
 		for i := range asks {
@@ -154,20 +155,12 @@ func (h *history) stop() {
 func (h *history) measure() {
 	before := heap()
 	h.time("restart ms", time.Millisecond, h.restart)
-	h.applyPeak(40)
+	h.applyPeak(20)
 	for range 10_000 {
 		id := oldQuestion(1 + rand.N(h.results))
 		h.time("read µs", time.Microsecond, func() {
 			if ended, err := h.Ended(id); err != nil || ended.Proof == nil || ended.Encoded == nil {
 				h.Fatal(ended, err)
-			}
-		})
-	}
-	for range 2_000 {
-		id := record.QuestionFor("app", fmt.Sprint(len(h.log)-10-rand.N(int(h.results/perBlock)-10), "-", rand.N(perBlock)))
-		h.time("read a waiting one µs", time.Microsecond, func() {
-			if h.hall.Question(id) == nil {
-				h.Fatal(id, " is not open")
 			}
 		})
 	}
@@ -204,6 +197,26 @@ func (h *history) makeUp() {
 			block.Results = append(block.Results, r)
 		}
 		h.must(h.store.Write(block))
+	}
+}
+
+// makeUpWaiting fills the shelf as the kernel would, so that the real questions' rows lie among these.
+func (h *history) makeUpWaiting() {
+	random, rows := rand.NewChaCha8([32]byte{1}), h.store.Shelf
+	var saving sync.WaitGroup
+	defer saving.Wait()
+	for n := uint64(heard); n < h.results; n++ {
+		id, question := record.QuestionFor("waiting", fmt.Sprint(n)), make([]byte, recordBytes/2)
+		random.Read(question[:len(question)/3])
+		address := append(record.Number(^(oldHeights + n/perBlock)), id[:]...)
+		rows.Put(append([]byte("qq"), address...), question)
+		rows.Put(append([]byte("ki"), id[:]...), address[:8])
+		rows.Put(append(fmt.Appendf(nil, "kpp%d\x00", rand.N(policies)), record.Number(oldHeights+n)...), address)
+		if rows.Unsaved() > 4*leastUnsaved || n == h.results-1 {
+			saving.Wait()
+			cut := rows.Cut(0)
+			saving.Go(func() { h.must(rows.Save(cut)) })
+		}
 	}
 }
 
