@@ -100,11 +100,14 @@ const (
 	// leastReplay is the log, in bytes, that is never worth a checkpoint by itself.
 	leastReplay = 32 << 20
 	// leastUnsaved is the same for changes to the shelf, which wait in memory for one.
-	leastUnsaved = 32 << 20
+	leastUnsaved = 96 << 20
 	// Nodes are given leastEncoding to encode one, and encodingAByte more for each that it is
 	// likely to have. That is several times what they need, so a large book makes none stand still.
 	leastEncoding = 3 * time.Second
 	encodingAByte = 20 * time.Nanosecond
+	// The same goes for each changed row of the shelf. It has a limit, since more rows change meanwhile.
+	summingARow = 30 * time.Microsecond
+	mostSumming = 12 * time.Second
 )
 
 // checkpointDue reports whether an interval has ended, or the log has grown by twice
@@ -132,6 +135,7 @@ func (r *Replica) take() *draft {
 	allowed := min(r.genesis.CheckpointEvery/6, leastEncoding) + time.Duration(likelySize)*encodingAByte
 	d := &draft{due: now.Clock + allowed, encoded: make(chan struct{})}
 	d.Network, d.Height, d.cut = r.network, now.Height, r.store.Shelf.Cut(now.Height)
+	d.due += min(time.Duration(d.cut.Rows())*summingARow, mostSumming)
 	first := record.Encode(summary{
 		Link: r.link, Shares: r.collector.Snapshot(), Ended: r.ended.Load(), LogBytes: r.logBytes.Load(),
 		Epoch: r.Epoch().Document, First: r.Epoch().First, Due: d.due,

@@ -212,7 +212,7 @@ func (h *history) makeUpWaiting() {
 		rows.Put(append([]byte("qq"), address...), question)
 		rows.Put(append([]byte("ki"), id[:]...), address[:8])
 		rows.Put(append(fmt.Appendf(nil, "kpp%d\x00", rand.N(policies)), record.Number(oldHeights+n)...), address)
-		if rows.Unsaved() > 4*leastUnsaved || n == h.results-1 {
+		if rows.Unsaved() > leastUnsaved || n == h.results-1 {
 			saving.Wait()
 			cut := rows.Cut(0)
 			saving.Go(func() { h.must(rows.Save(cut)) })

@@ -103,6 +103,9 @@ func (l *Layer) Summary() (Summary, error) {
 	return l.mark.summary(), l.err
 }
 
+// Rows counts those that were changed or deleted in it.
+func (l *Layer) Rows() int { return l.rows.Len() }
+
 // Height returns that at which the layer was cut.
 func (l *Layer) Height() uint64 {
 	<-l.summed

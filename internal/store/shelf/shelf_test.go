@@ -249,3 +249,14 @@ func FuzzPieces(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkSum(b *testing.B) {
+	for _, size := range []int{24, 3000} {
+		b.Run(fmt.Sprint(size, " bytes"), func(b *testing.B) {
+			m, r := new(mark), row{make([]byte, 26), make([]byte, size)}
+			for b.Loop() {
+				m.add(r)
+			}
+		})
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/binary"
+	"sync"
 
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -38,33 +39,45 @@ func (m *mark) summary() Summary {
 	return Summary{Bytes: m.Bytes, Digest: record.Hash("shelf", m.Sum[:])}
 }
 
-// Four numbers are added in each word. Their top bits are left out of the addition, so that no carry crosses over.
-const topBits = 0x8000_8000_8000_8000
-
 func (m *mark) add(r row) {
 	if r.value != nil {
 		m.Bytes += r.packedBytes()
-		m.Sum.combine(r, func(a, b uint64) uint64 { return (a&^topBits + b&^topBits) ^ (a^b)&topBits })
+		m.Sum.add(r, false)
 	}
 }
 
 func (m *mark) remove(r row) {
 	if r.value != nil {
 		m.Bytes -= r.packedBytes()
-		m.Sum.combine(r, func(a, b uint64) uint64 { return ((a | topBits) - b&^topBits) ^ (a^^b)&topBits })
+		m.Sum.add(r, true)
 	}
 }
 
-// combine stretches a row by AES in counter mode, under its SHA-256, since processors do both quickly.
-func (s *sum) combine(r row, operation func(a, b uint64) uint64) {
+var (
+	stretches = sync.Pool{New: func() any { return new(sum) }}
+	zeros     sum
+)
+
+// add stretches a row by AES in counter mode, under its SHA-256, since processors do both quickly.
+func (s *sum) add(r row, negated bool) {
+	stretched := stretches.Get().(*sum)
+	defer stretches.Put(stretched)
 	hash := sha256.New()
-	hash.Write(r.appendHead([]byte("tallyhall shelf row\x00")))
+	hash.Write(r.appendHead(append(stretched[:0], "tallyhall shelf row\x00"...)))
 	hash.Write(r.value)
-	block, _ := aes.NewCipher(hash.Sum(nil)) // fails only for a key of another size
-	var stretched sum
-	cipher.NewCTR(block, make([]byte, aes.BlockSize)).XORKeyStream(stretched[:], stretched[:])
+	block, _ := aes.NewCipher(hash.Sum(stretched[:0])) // fails only for a key of another size
+	cipher.NewCTR(block, zeros[:aes.BlockSize]).XORKeyStream(stretched[:], zeros[:])
+
+	// Four numbers are added in each word. Their top bits are left out, so that no carry crosses over.
+	// To subtract, the sum is inverted before and after: a - b = ^(^a + b).
+	const tops = 0x8000_8000_8000_8000
+	var invert uint64
+	if negated {
+		invert = ^invert
+	}
 	for i := 0; i < len(s); i += 8 {
-		binary.LittleEndian.PutUint64(s[i:], operation(binary.LittleEndian.Uint64(s[i:]), binary.LittleEndian.Uint64(stretched[i:])))
+		a, b := binary.LittleEndian.Uint64(s[i:])^invert, binary.LittleEndian.Uint64(stretched[i:])
+		binary.LittleEndian.PutUint64(s[i:], (a&^tops+b&^tops)^(a^b)&tops^invert)
 	}
 }
 
