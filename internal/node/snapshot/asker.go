@@ -26,7 +26,10 @@ const (
 	// A checkpoint and its shelf must come whole from one donor, who gets a further turn for
 	// each so many bytes of them.
 	bytesPerTurn = 16 << 20
-	rest         = 100 * time.Millisecond // between donors
+	// A shelf can be far larger, and a lie in it shows only at its end. So it is first
+	// wanted this many times as fast, and half as fast after each donor that falls behind.
+	firstHaste = 8
+	rest       = 100 * time.Millisecond // between donors
 )
 
 var (
@@ -53,14 +56,15 @@ type Asker struct {
 	// KeepRecords is how far back vote records are wanted.
 	KeepRecords time.Duration
 
-	slow     map[int]bool   // the donors whose turns, at this length, ran out with nothing to show
+	slow     map[int]bool // the donors whose turns, at this length, ran out with nothing to show
+	haste    uint64
 	recorded map[int]uint64 // for each donor that withheld vote records, the height from which it has them
 }
 
 // Fetch returns a snapshot at or above the height that least reports, or nil as
 // soon as least reports 0. It fails only if ctx ends or the store fails.
 func (a *Asker) Fetch(ctx context.Context, least func() uint64) (*Snapshot, error) {
-	a.slow, a.recorded = map[int]bool{}, map[int]uint64{}
+	a.slow, a.recorded, a.haste = map[int]bool{}, map[int]uint64{}, firstHaste
 	for turn := 0; least() > 0; turn++ {
 		donor := a.Donors[turn%len(a.Donors)]
 		snapshot, err := a.takeTurn(ctx, donor, least())
@@ -89,7 +93,7 @@ type transfer struct {
 	last  record.Link // the highest sealed height in the store
 	ended uint64      // results up to there
 
-	pastHistory bool
+	pastHistory, atShelf bool
 }
 
 func (a *Asker) takeTurn(ctx context.Context, donor int, least uint64) (*Snapshot, error) {
@@ -118,6 +122,9 @@ func (a *Asker) takeTurn(ctx context.Context, donor int, least uint64) (*Snapsho
 func (a *Asker) noteSlow(t *transfer) {
 	if t.last.Height == t.want.After || t.pastHistory {
 		a.slow[t.donor] = true
+	}
+	if t.atShelf {
+		a.haste /= 2
 	}
 	if len(a.slow) > a.Liars {
 		clear(a.slow)
@@ -193,12 +200,13 @@ func (t *transfer) readCheckpoint(label replica.Label) (*Snapshot, error) {
 // readShelf leaves the checkpoint's shelf beside the store's own. The donor must
 // keep up its pace all the way, so one that stalls does not get the whole time.
 func (t *transfer) readShelf(label replica.Label) error {
+	t.atShelf = true
 	arrival, err := t.Store.Shelf.Receive(label.Height, label.Shelf)
 	if err != nil {
 		return err
 	}
 	for renewed := uint64(math.MaxUint64); err == nil && arrival.Left() > 0; {
-		if renewed-arrival.Left() >= bytesPerTurn {
+		if renewed-arrival.Left() >= max(t.haste, 1)*bytesPerTurn {
 			renewed = arrival.Left()
 			t.alarm.Reset(t.Turn)
 		}

@@ -276,6 +276,18 @@ func TestADonorThatStallsLosesItsTurn(t *testing.T) {
 	p.rescue(a, 0)
 }
 
+func TestADonorThatStallsInTheShelfLosesItsTurnAndSlowsThePace(t *testing.T) {
+	p := newPast(t)
+	donor := p.donor()
+	staller := peer{Donor: donor, stalls: true, edit: func(frames [][]byte) [][]byte { return frames[:len(frames)-1] }}
+	a := p.asker(p.open(vfs.NewCrashableMem()), staller, peer{Donor: donor})
+	a.Turn = 200 * time.Millisecond
+	p.rescue(a, 0)
+	if a.haste == firstHaste {
+		t.Error("a slow link would never be enough")
+	}
+}
+
 func TestAnOldCheckpointIsRefused(t *testing.T) {
 	p := newPast(t)
 	donor := p.donor()
