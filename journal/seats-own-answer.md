@@ -40,9 +40,10 @@ which takes "the largest number that a quorum reach" lets sites disagree. With 5
 pages can move the seat's answer.
 
 A test on seven real validators hung once in three runs. We then ran 400 such claims. Three ended undetermined, and one waited on
-a validator whose model kept inventing a closure on a page of other news. A seat now reads again whenever fewer than a quorum of
-its sites state its answer by themselves. Of another 400, none ended undetermined, and one still waited on seats
-whose models made no sense of a page.
+a validator whose model kept inventing a closure on a page of other news. We first had a seat read again when fewer than a quorum of
+its sites stated its answer by themselves. Of another 400, none ended undetermined, and one still waited on seats whose models made no sense
+of a page. But a slip of 60 to 51 agrees with the site that says 50. So a seat now reads again whenever its answer rests on a report that differs from it.
+If the slip and the site that it happens to agree with are read first, and settle the answer, it still goes unnoticed.
 
 ## Whose trouble is it?
 

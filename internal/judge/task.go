@@ -112,7 +112,7 @@ func (j *Judge) step(t *task) bool {
 	switch {
 	case reported && t.Offered != nil:
 		return j.voteOnWordings(t, &all)
-	case reported && t.look < thrice && !t.quorumStates(answer, &all):
+	case reported && t.look < thrice && t.combined(answer, &all, backing):
 		t.look = thrice // Numbers that are combined need not agree, so nothing else would show up a slip.
 		return true
 	case reported:
@@ -150,15 +150,9 @@ func (t *task) weigh(all *tally) (_ contract.Answer, backing []int) {
 	return t.Case.Weigh(answers, t.brief.Quorum, unheard)
 }
 
-// quorumStates reports whether a quorum of sites each give the answer by themselves.
-func (t *task) quorumStates(answer contract.Answer, all *tally) bool {
-	lacking := t.brief.Quorum
-	for _, report := range all.reports {
-		if t.Case.Alike(answer, report.answer) {
-			lacking--
-		}
-	}
-	return lacking <= 0
+// combined reports whether an answer rests on a report that differs from it.
+func (t *task) combined(answer contract.Answer, all *tally, backing []int) bool {
+	return slices.ContainsFunc(backing, func(i int) bool { return !t.Case.Alike(answer, all.reports[i].answer) })
 }
 
 func (j *Judge) doubt(t *task) {
