@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -40,6 +41,8 @@ type safe struct {
 	file  *os.File
 	index *pebble.DB
 	shut  bool
+
+	damaged atomic.Bool // the index has proved so, and is to be made again
 
 	appending sync.Mutex
 	end       int64
@@ -72,7 +75,7 @@ func (s *safe) exists() bool {
 // use opens the safe if need be, and keeps it open until do returns.
 func (s *safe) use(do func() error) error {
 	s.life.RLock()
-	if s.index != nil {
+	if s.index != nil && !s.damaged.Load() {
 		defer s.life.RUnlock()
 		return do()
 	}
@@ -89,8 +92,11 @@ func (s *safe) open() (err error) {
 	switch {
 	case s.shut:
 		return errClosed
-	case s.index != nil:
+	case s.index != nil && !s.damaged.Load():
 		return nil
+	case s.index != nil:
+		_ = errors.Join(s.index.Close(), s.file.Close()) // All that was confirmed is synced.
+		s.index = nil
 	}
 	if err := os.MkdirAll(s.dir, 0o700); err != nil {
 		return err
@@ -99,7 +105,8 @@ func (s *safe) open() (err error) {
 		return err
 	}
 	err = errors.Join(durable.SyncDir(s.dir), durable.SyncDir(filepath.Dir(s.dir)))
-	if err == nil && s.openIndex() != nil { // It is damaged, and the file can make another.
+	if err == nil && (s.damaged.Load() || s.openIndex() != nil) { // The file can make another.
+		s.damaged.Store(false)
 		err = errors.Join(os.RemoveAll(filepath.Join(s.dir, "index")), s.openIndex())
 	}
 	if err != nil {
@@ -111,6 +118,7 @@ func (s *safe) open() (err error) {
 
 func (s *safe) openIndex() error {
 	options := &pebble.Options{DisableWAL: true, CacheSize: 2 << 20, MemTableSize: 2 << 20, Logger: quiet{}}
+	options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) { s.damaged.Store(true) }}
 	index, err := pebble.Open(filepath.Join(s.dir, "index"), options)
 	if err != nil {
 		return err
