@@ -25,6 +25,10 @@ deleting would end the network's history. The store and the log are set aside ap
 
 The file `data/format` held a bare `1`, and one flipped bit made it another release's, which the node refuses to touch. It now has a checksum.
 
+**What a sweep found.** Harming every file of the log at many random places showed that Pebble 2.1.7 itself panics while it reports a damaged file
+of large values, which is where nearly all of a busy log's bytes are. Other damage there gave an empty block, with the error kept for a `Close` that we did not check. The log now takes both for damage. The index of the parties' statements
+had Pebble's default, which ends the process; it is now made again from its file. The few cases that we had chosen by hand met none of these.
+
 **Measured.** The review's script now finds the claim final at every look, and the node whole again 0.4 s after it found the damage.
 In `bench` at 10 validators, with one `corrupt` event every 8 s for twelve in all, there was no violation, and each node caught up
 in 0.3 to 1.1 s. Those stores were tiny. A large one takes as long as [a wiped node](snapshots.md#a-million-results).

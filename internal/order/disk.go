@@ -136,15 +136,30 @@ func (d *disk) get(k []byte) ([]byte, error) {
 	if d.db == nil {
 		return nil, ErrClosed
 	}
-	value, closer, err := d.db.Get(k)
+	value, err := d.read(k)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, err
 	} else if err != nil {
 		d.blow(err)
 		return nil, context.Cause(d.fate)
 	}
-	defer closer.Close()
-	return bytes.Clone(value), nil
+	return value, nil
+}
+
+// read is Pebble's Get, made safe against damage to a file of large values. Pebble 2.1
+// then either panics, or gives an empty value and keeps the error for Close.
+func (d *disk) read(k []byte) (value []byte, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("a value cannot be read: %v", cause)
+		}
+	}()
+	value, closer, err := d.db.Get(k)
+	if err != nil {
+		return nil, err
+	}
+	value = bytes.Clone(value)
+	return value, closer.Close()
 }
 
 // find is get for a key that may be missing.

@@ -1,0 +1,76 @@
+package order
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyhall/tallyhall/internal/durable"
+)
+
+// Whatever befalls a file, the disk gives each block as it was written or not at
+// all. It never fails in a way that its owner would take for a disk that is full.
+func TestDamageToAnyFileOfTheLogIsCalledDamage(t *testing.T) {
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	open := func(dir string) (*disk, error) {
+		return openDisk(Config{Dir: dir, Logger: slog.New(slog.DiscardHandler), Watch: unwatched{}}, vfs.Default)
+	}
+	content := func(height int64) []byte { return bytes.Repeat([]byte{byte(height)}, 100*int(height)) }
+	sound := t.TempDir()
+	d, err := open(sound)
+	check(err)
+	for height := int64(1); height <= 25; height++ {
+		check(errors.Join(d.appendBlock(content(height)), d.sync()))
+		if height%10 == 0 {
+			check(d.db.Flush())
+		}
+	}
+	check(d.close())
+
+	random := rand.New(rand.NewPCG(1, 2))
+	files, _ := os.ReadDir(filepath.Join(sound, "blocks"))
+	for _, file := range files {
+		for try := range 24 {
+			dir := t.TempDir()
+			check(os.CopyFS(dir, os.DirFS(sound)))
+			path := filepath.Join(dir, "blocks", file.Name())
+			harmed, _ := os.ReadFile(path)
+			if len(harmed) == 0 {
+				break
+			} else if try == 0 {
+				harmed = harmed[:len(harmed)/2]
+			} else {
+				harmed[random.IntN(len(harmed))] ^= 1 << random.IntN(8)
+			}
+			check(os.WriteFile(path, harmed, 0o600))
+
+			d, err := open(dir)
+			for height := int64(1); err == nil && height <= d.height(); height++ {
+				var block []byte
+				block, err = d.block(height)
+				if errors.Is(err, ErrPruned) || errors.Is(err, pebble.ErrNotFound) { // which readBlock calls damage
+					err = nil
+				} else if err == nil && !bytes.Equal(block, content(height)) {
+					t.Errorf("%s, try %d: block %d has changed", file.Name(), try, height)
+				}
+			}
+			if err == nil {
+				check(d.close())
+			} else if _, damaged := errors.AsType[*durable.Damage](err); !damaged {
+				t.Errorf("%s, try %d: %v", file.Name(), try, err)
+			}
+		}
+	}
+}
