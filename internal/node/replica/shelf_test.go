@@ -209,3 +209,23 @@ func TestReadersSeeEveryShelvedQuestionWhileCheckpointsAreSaved(t *testing.T) {
 	}
 	others.Wait()
 }
+
+func TestACheckpointDoesNotGrowWithTheContractsThatWait(t *testing.T) {
+	const contracts = 300
+	s := waiting(t)
+	var policies []string
+	var asks []record.Request
+	for i := range contracts {
+		id := fmt.Sprint("a-policy-with-a-long-name-", i)
+		policies, asks = append(policies, policy(id)), append(asks, s.request(record.Ask, id, id, "{}"))
+	}
+	s.block(s.carry(s.request(record.Create, "many", "port_closure", "["+strings.Join(policies, ",")+"]")))
+	before := len(s.hall.Snapshot())
+	s.block(s.carry(asks...))
+	for range 120 { // and until the hearings have been forgotten
+		s.block(s.votes(nil)...)
+	}
+	if grown := len(s.hall.Snapshot()) - before; s.hall.Census().Shelved < contracts || grown > 10*contracts {
+		t.Errorf("it has grown by %d bytes, with %+v", grown, s.hall.Census())
+	}
+}
