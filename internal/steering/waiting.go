@@ -102,13 +102,29 @@ func (s *Steering) wait(v *survey, p *plan, waiting []*kernel.Question) bool {
 		s.k.Park(h, queued, until, trouble)
 	case s.unreadable(v, waiting):
 		s.k.Park(h, timed, min(s.now.Clock+max(age/2, soonestRetry), until), trouble)
-	case s.now.Clock >= p.Stuck.Clock+2*s.timeToCommit(h):
+	case s.now.Clock >= p.Stuck.Clock+s.parksAfter(v):
 		s.k.Park(h, timed, min(s.now.Clock+min(max(age/8, soonestRetry), latestRetry), until), trouble)
 	default:
 		s.k.Demand()
 		p.Alarm = s.now.Clock + checkEvery
 	}
 	return true
+}
+
+// leastLastChance gives a seat the time to say that it is slow. It goes by its own model,
+// and the usual time to commit is far shorter where most answers are remembered.
+const leastLastChance = 10 * time.Second
+
+func (s *Steering) lastChance(h *kernel.Hearing) Clock {
+	return max(2*s.timeToCommit(h), leastLastChance)
+}
+
+// parksAfter is how long a hearing that is stuck keeps its seats. Those that are silent must have had their last chance.
+func (s *Steering) parksAfter(v *survey) Clock {
+	if v.count[silent] > 0 {
+		return s.lastChance(v.Hearing) + s.timeToCommit(v.Hearing)
+	}
+	return 2 * s.timeToCommit(v.Hearing)
 }
 
 // missing returns the commonest trouble among those who have not answered, and how many of
@@ -118,12 +134,14 @@ func (s *Steering) missing(v *survey, stuck certificate.Moment) (commonest recor
 	withholding := 0
 	for i, stance := range v.stances[:v.Seats()] {
 		seat := v.Seat(i)
-		validator, lastChance := &s.is.Validators[seat.Validator], s.timeToCommit(v.Hearing)
+		validator := &s.is.Validators[seat.Validator]
 		switch {
 		case stance == away:
 			troubles[s.trouble(v.Hearing, seat)]++
 		case stance != silent:
-		case validator.Heard >= stuck.Height && s.now.Clock >= max(stuck.Clock, validator.Returned)+lastChance:
+		case seat.Committed == 0 && validator.Health.Backlog > 0:
+			troubles[record.Slow]++
+		case validator.Heard >= stuck.Height && s.now.Clock >= max(stuck.Clock, validator.Returned)+s.lastChance(v.Hearing):
 			withholding++
 		default:
 			troubles[record.Slow]++

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -151,7 +152,8 @@ func freePorts(t *testing.T, n int) int {
 		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
 		return err != nil || listener.Close() != nil
 	}
-	for first, port := 23000, 23000; port < 30000; port++ {
+	from := 23000 + rand.IntN(6000) // so that two runs at once seldom meet
+	for first, port := from, from; port < 30000; port++ {
 		if taken(port) {
 			first = port + 1
 		} else if port-first+1 == n {

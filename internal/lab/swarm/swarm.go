@@ -67,11 +67,13 @@ func (t Trial) Play(ctx context.Context) (result Result) {
 	if result.Failure = err; err == nil {
 		result.Failure = failureOf(s, result.Report)
 	}
-	if errors.Is(result.Failure, errCheated) && foolsTheHonest(s) {
+	if tamed := withoutFooling(s); errors.Is(result.Failure, errCheated) && len(tamed) > 0 {
 		// The world is to blame only if the same liars and faults fail without it.
-		t.Scenario = withoutFooling(*s)
-		if result.Failure = t.Play(ctx).Failure; result.Failure != nil {
-			result.Failure = fmt.Errorf("also without what excused this world: %w", result.Failure)
+		result.Failure = nil
+		for _, t.Scenario = range tamed {
+			if err := t.Play(ctx).Failure; err != nil {
+				result.Failure = fmt.Errorf("also without what excused this world: %w", err)
+			}
 		}
 	}
 	return result
@@ -102,24 +104,27 @@ func cheatersAllowed(s *scenario.Scenario, claims int) (allowed int) {
 	return allowed
 }
 
-// foolsTheHonest reports whether the world is far outside the risk's assumption,
-// that honest validators seldom endorse a false answer: the only source lies,
-// models often err, or a sixth of them or more share one mistake.
-func foolsTheHonest(s *scenario.Scenario) bool {
-	return s.Web.Sources == 1 && s.Web.Misleading+s.Web.Injected > 0 ||
-		s.Models.Wrong > 0.05 || s.Models.Hard > 0 && s.Models.Families < 4
-}
-
-// withoutFooling takes out of a world just what [foolsTheHonest] objects to.
-func withoutFooling(s scenario.Scenario) *scenario.Scenario {
+// withoutFooling returns a world without what is far outside the risk's assumption, that honest
+// validators seldom give a false answer; or nothing, if it has no such thing. That is when the only
+// source lies, models often err, or a sixth of them or more share one mistake. It is also when a site
+// that misleads and one that is injected can make a quorum together, and then each must be harmless alone.
+func withoutFooling(s *scenario.Scenario) []*scenario.Scenario {
+	tamed := *s
 	if s.Web.Sources == 1 {
-		s.Web.Misleading, s.Web.Injected = 0, 0
+		tamed.Web.Misleading, tamed.Web.Injected = 0, 0
 	}
 	if s.Models.Families < 4 {
-		s.Models.Hard = 0
+		tamed.Models.Hard = 0
 	}
-	s.Models.Wrong = min(s.Models.Wrong, 0.05)
-	return &s
+	tamed.Models.Wrong = min(s.Models.Wrong, 0.05)
+	switch misled, injected := tamed, tamed; {
+	case tamed.Web != s.Web || tamed.Models != s.Models:
+		return []*scenario.Scenario{&tamed}
+	case s.Web.Sources <= 3 && s.Web.Misleading > 0 && s.Web.Injected > 0 && s.Models.Gullible > 0:
+		misled.Web.Injected, injected.Web.Misleading = 0, 0
+		return []*scenario.Scenario{&misled, &injected}
+	}
+	return nil
 }
 
 // Replay returns shell commands that write the trial's file, and run it.
