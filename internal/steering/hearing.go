@@ -44,7 +44,9 @@ func (s *Steering) steer(h *kernel.Hearing) {
 		return
 	}
 	p, known := s.is.Plans[h.ID()]
-	if known && !p.Over {
+	if !known {
+		p.Entered = s.now.Clock
+	} else if !p.Over {
 		s.is.Live--
 	}
 	s.timeSeats(h)
@@ -192,7 +194,10 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 		s.close(h)
 	}
 	switch {
-	case s.readsAgain(v, want, waiting[0]):
+	case s.now.Clock >= p.limit(waiting):
+		trouble, _ := s.missing(v, s.now)
+		s.k.GiveUp(h, trouble)
+	case s.now.Clock < deadline(waiting) && s.readsAgain(v, want, waiting[0]):
 		if v.expected() <= v.count[answered]/4 {
 			s.k.Repeat(h)
 		}
@@ -210,6 +215,7 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 	if p.Alarm == never {
 		p.Alarm = s.now.Clock + 1
 	}
+	p.Alarm = min(p.Alarm, p.limit(waiting))
 }
 
 // close asks for two explanations, unless every seat must agree anyway.

@@ -56,6 +56,7 @@ type state struct {
 type plan struct {
 	_        struct{} `cbor:",toarray"`
 	Alarm    Clock    // when to look at it again unasked
+	Entered  Clock    // when it was drawn, or last resumed
 	Excused  ballot.Set
 	Assessed int  // seats that have been counted toward their validators' standing
 	Passed   bool // for some question

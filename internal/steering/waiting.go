@@ -52,6 +52,18 @@ func deadline(waiting []*kernel.Question) Clock {
 	return soonest
 }
 
+// lastTry is the time that a hearing is given, if it begins or is resumed with little or no patience left.
+const lastTry = 15 * time.Second
+
+// limit is when the first of some questions must end its stage, even if seats are still at work.
+// Slowness is a fault like any other, and queues, repeats and wordings all come out of one patience.
+func (p *plan) limit(waiting []*kernel.Question) Clock {
+	if waiting[0].CanDoWithout() {
+		return deadline(waiting)
+	}
+	return max(deadline(waiting), p.Entered+lastTry)
+}
+
 // queues parks a hearing that has no seats yet, if the network cannot take it on now.
 func (s *Steering) queues(h *kernel.Hearing, waiting []*kernel.Question) bool {
 	shortHanded := s.is.Present < ballot.Strictness{}.Floor(s.k.Roster().Size())
