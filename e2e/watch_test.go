@@ -20,6 +20,7 @@ var (
 	bookStories    = flag.Int("book.stories", 3, "at how many places a story breaks")
 	bookEvery      = flag.Duration("book.every", 5*time.Second, "how often they are checked")
 	bookQuiet      = flag.Int("book.quiet", 2, "for how many checks nothing happens first")
+	bookReworded   = flag.Duration("book.reworded", time.Minute, "how often the sites reword each page, news or no news")
 	bookCrash      = flag.Bool("book.crash", true, "kill every validator once the first claim is accepted")
 )
 
@@ -29,7 +30,7 @@ var (
 //	go test ./e2e -run WatchedBook -v -timeout 0 -book.validators 7 -book.places 4000 -book.every 1m -book.stories 40 -book.crash=false
 func TestAWatchedBook(t *testing.T) {
 	sideBySide(t)
-	d, err := dev.Start(t.Context(), dev.Options{Dir: t.TempDir(), Program: program, Validators: *bookValidators})
+	d, err := dev.Start(t.Context(), dev.Options{Dir: t.TempDir(), Program: program, Validators: *bookValidators, ReviseEvery: *bookReworded})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -51,8 +51,9 @@ type Options struct {
 	Port            int // of the first API, the others following; 0 for free ports
 	AppealWindow    time.Duration
 	CheckpointEvery time.Duration
-	Pages           string // a directory of saved pages to serve, besides the examples'
-	Program         string // the tallyhall binary; by default, this program
+	ReviseEvery     time.Duration // how often the sites reword each page; every minute by default
+	Pages           string        // a directory of saved pages to serve, besides the examples'
+	Program         string        // the tallyhall binary; by default, this program
 }
 
 // Info is what outside tools need to drive a cluster.
@@ -106,6 +107,8 @@ func Start(ctx context.Context, options Options) (*Dev, error) {
 	}
 
 	w := world.Dev(len(c.Nodes))
+	web := &w.Scenario().Web
+	web.ReviseEvery = cmp.Or(options.ReviseEvery, web.ReviseEvery)
 	d := &Dev{Cluster: c, World: server.New(w), Info: Info{
 		Token: c.App.Token, App: c.App.Name, Network: c.Network.String(), PublicKey: c.Genesis.Seal.Key.String(),
 		World: "http://" + listener.Addr().String(), Sites: w.Sites(),
