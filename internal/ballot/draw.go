@@ -12,12 +12,17 @@ type Set []byte
 
 // SetOf returns the set of those among validators for which in holds.
 func SetOf(validators int, in func(v int) bool) Set {
-	var s Set
+	s := make(Set, (validators+7)/8)
 	for v := range validators {
 		if in(v) {
-			s = append(s, make(Set, v/8+1-len(s))...)
 			s[v/8] |= 1 << (v % 8)
 		}
+	}
+	for len(s) > 0 && s[len(s)-1] == 0 {
+		s = s[:len(s)-1]
+	}
+	if len(s) == 0 {
+		return nil
 	}
 	return s
 }
@@ -34,6 +39,14 @@ func (s Set) All(yield func(int) bool) {
 			}
 		}
 	}
+}
+
+// Below counts those in the set whose numbers are under n.
+func (s Set) Below(n int) int {
+	if n/8 >= len(s) {
+		return s.Len()
+	}
+	return s[:n/8].Len() + bits.OnesCount8(s[n/8]&(1<<(n%8)-1))
 }
 
 // Len counts those in the set.

@@ -73,16 +73,14 @@ func (p *position) sameRuling(o *position) bool {
 func NewCounter(q *Question, c *contract.Case, h *Hearing, roster *Roster) *Counter {
 	k := &Counter{q: q, asCase: c, h: h, roster: roster, ladders: roster.Ladders(h, c.Template())}
 	if outcome := q.Outcome(); outcome != nil {
-		k.appealed = new(k.position(outcome.Hearing.Vote(outcome.Leader())))
+		answer, _ := c.Template().Unpack(outcome.Hearing.Vote(outcome.Leader())) // it was admitted
+		k.appealed = new(k.position(answer))
 	}
 	return k
 }
 
-func (k *Counter) position(vote []byte) (p position) {
-	p.answer, p.failure = k.asCase.Template().Unpack(vote)
-	if p.failure != nil {
-		return p
-	}
+func (k *Counter) position(answer contract.Answer) position {
+	p := position{answer: answer}
 	// Feeds roll over and pages vanish. Only a report can overturn a report.
 	if k.appealed != nil && k.asCase.Reports(k.appealed.answer) && !k.asCase.Reports(p.answer) {
 		return *k.appealed
@@ -97,8 +95,8 @@ func (k *Counter) equivalent(centre, p *position) bool {
 
 // weights returns how many of the seats in a set gave each vote.
 func (k *Counter) weights(in func(seat int) bool) []int {
-	for _, vote := range k.h.Votes[len(k.votes):] {
-		k.votes = append(k.votes, k.position(vote))
+	for _, answer := range k.h.Answers(k.asCase.Template())[len(k.votes):] {
+		k.votes = append(k.votes, k.position(answer))
 	}
 	weights := make([]int, len(k.votes))
 	for i := range k.h.Seats {
@@ -111,17 +109,18 @@ func (k *Counter) weights(in func(seat int) bool) []int {
 
 // middle returns the vote that is the median of those with the commonest ruling.
 func (k *Counter) middle(weights []int) int {
-	byRuling, commonest := make(map[contract.Ruling]int), 0
+	var commonest contract.Ruling
+	byRuling := make(map[contract.Ruling]int)
 	for i := range k.votes {
-		byRuling[k.votes[i].ruling] += weights[i]
-		if byRuling[k.votes[i].ruling] > byRuling[k.votes[commonest].ruling] {
-			commonest = i
+		ruling := k.votes[i].ruling
+		byRuling[ruling] += weights[i]
+		if byRuling[ruling] > byRuling[commonest] {
+			commonest = ruling
 		}
 	}
-	var class, classWeights []int
-	var answers []contract.Answer
+	class, answers, classWeights := make([]int, 0, len(weights)), make([]contract.Answer, 0, len(weights)), make([]int, 0, len(weights))
 	for i := range k.votes {
-		if k.votes[i].ruling == k.votes[commonest].ruling {
+		if k.votes[i].ruling == commonest {
 			class, classWeights, answers = append(class, i), append(classWeights, weights[i]), append(answers, k.votes[i].answer)
 		}
 	}
@@ -215,22 +214,13 @@ func (k *Counter) leader(c Count, centre *position) int {
 
 // weigh holds the seats that agree against the bars.
 func (t *Tally) weigh(h *Hearing, roster *Roster, leastSeats int, needsSure bool) {
-	agreed, revealed := make([]int, len(h.Seats)+1), make([]int, len(h.Seats)+1) // among the first so many seats
-	for i := range h.Seats {
-		agreed[i+1], revealed[i+1] = agreed[i], revealed[i]
-		if t.Agreed.Has(i) {
-			agreed[i+1]++
-		}
-		if h.Seats[i].Vote > 0 {
-			revealed[i+1]++
-		}
-	}
-	all := len(h.Seats)
-	t.Revealed, t.Needs = revealed[all], t.Ladders.Plain.From(leastSeats)
+	all, agreed := len(h.Seats), t.Agreed
+	revealed := ballot.SetOf(all, func(i int) bool { return h.Seats[i].Vote > 0 })
+	t.Revealed, t.Needs = revealed.Len(), t.Ladders.Plain.From(leastSeats)
 	if needsSure {
 		t.Needs = t.Ladders.Sure.From(leastSeats)
 	}
-	t.Hopeless = all == roster.Size() && agreed[all]+all-t.Revealed < t.Needs.Top().Bar
+	t.Hopeless = all == roster.Size() && agreed.Len()+all-t.Revealed < t.Needs.Top().Bar
 
 	decide := func(l ballot.Ladder, verdict Verdict, reaches func(ballot.Rung) bool) bool {
 		i := slices.IndexFunc(l, func(r ballot.Rung) bool { return r.Seats <= all && reaches(r) })
@@ -241,14 +231,14 @@ func (t *Tally) weigh(h *Hearing, roster *Roster, leastSeats int, needsSure bool
 	}
 	// Where opinion is even, some small rung would pass by luck. So the answers
 	// beyond a rung must not put those who agree under the floor.
-	prevails := agreed[all] >= ballot.Strictness{}.Floor(t.Revealed)
+	prevails := agreed.Len() >= ballot.Strictness{}.Floor(t.Revealed)
 	passes := func(r ballot.Rung) bool {
-		return prevails && agreed[r.Seats] >= r.Bar && (r.Seats == roster.Size() || roster.spans(h, t.Agreed, r.Seats))
+		return prevails && agreed.Below(r.Seats) >= r.Bar && (r.Seats == roster.Size() || roster.spans(h, t.Agreed, r.Seats))
 	}
 	t.Sure = decide(t.Ladders.Sure.From(leastSeats), Passed, passes)
 	if !t.Sure && !decide(t.Needs, Passed, passes) {
 		decide(t.Ladders.Split, Split, func(r ballot.Rung) bool {
-			return min(agreed[r.Seats], revealed[r.Seats]-agreed[r.Seats]) >= r.Bar
+			return min(agreed.Below(r.Seats), revealed.Below(r.Seats)-agreed.Below(r.Seats)) >= r.Bar
 		})
 	}
 }

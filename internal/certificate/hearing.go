@@ -1,6 +1,7 @@
 package certificate
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
@@ -115,6 +116,8 @@ type Hearing struct {
 	Seats    Seats         // those called so far, in the order drawn
 	Votes    []record.Vote // each that was revealed, once
 	Accounts []Account     // by the order in which they came
+
+	answers []contract.Answer // the first of Votes, unpacked
 }
 
 // A Seat is one validator's part in a hearing. It commits; the commitments are
@@ -145,6 +148,35 @@ func (h *Hearing) Vote(seat int) record.Vote {
 	return nil
 }
 
+// Take returns a vote's place among the hearing's Votes, from 1, and adds it if it is
+// new. It returns 0 if the vote has not the form of an answer.
+func (h *Hearing) Take(t *contract.Template, vote record.Vote) int {
+	if i := slices.IndexFunc(h.Votes, func(known record.Vote) bool { return bytes.Equal(known, vote) }); i >= 0 {
+		return i + 1
+	}
+	if h.Offered == nil {
+		answer, err := t.Unpack(vote)
+		if err != nil {
+			return 0
+		}
+		h.answers = append(h.Answers(t), answer)
+	} else if len(vote) != 1 || vote[0]>>len(h.Offered) != 0 {
+		return 0
+	}
+	h.Votes = append(h.Votes, vote)
+	return len(h.Votes)
+}
+
+// Answers returns the hearing's Votes, unpacked. It is not for one on wordings.
+func (h *Hearing) Answers(t *contract.Template) []contract.Answer {
+	answers := h.answers
+	for _, vote := range h.Votes[len(answers):] {
+		answer, _ := t.Unpack(vote) // it was taken
+		answers = append(slices.Clip(answers), answer)
+	}
+	return answers
+}
+
 // Explanation returns what a seat gave for its answer, or nil.
 func (h *Hearing) Explanation(seat int) *record.Explanation {
 	for _, a := range h.Accounts {
@@ -158,6 +190,7 @@ func (h *Hearing) Explanation(seat int) *record.Explanation {
 // Clone returns a copy that stays as it is while the hearing goes on.
 func (h *Hearing) Clone() *Hearing {
 	c := *h
+	c.answers = nil
 	c.Seats, c.Votes, c.Accounts = slices.Clone(h.Seats), slices.Clip(h.Votes), slices.Clip(h.Accounts)
 	return &c
 }

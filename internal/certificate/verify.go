@@ -175,8 +175,9 @@ func (c Context) checkHearing(h *Hearing, counted Moment) (*Roster, error) {
 			given[s.Vote-1] = true
 		}
 	}
+	retaken := Hearing{Offered: h.Offered}
 	for i, vote := range h.Votes {
-		if !given[i] || !h.Admits(c.Case.Template(), vote) {
+		if !given[i] || retaken.Take(c.Case.Template(), vote) != i+1 {
 			return nil, fmt.Errorf("vote %d is no seat's answer", i+1)
 		}
 	}
@@ -186,13 +187,4 @@ func (c Context) checkHearing(h *Hearing, counted Moment) (*Roster, error) {
 		}
 	}
 	return roster, nil
-}
-
-// Admits reports whether a vote has the right form for the hearing.
-func (h *Hearing) Admits(t *contract.Template, vote record.Vote) bool {
-	if h.Offered != nil {
-		return len(vote) == 1 && vote[0]>>len(h.Offered) == 0
-	}
-	_, err := t.Unpack(vote)
-	return err == nil
 }

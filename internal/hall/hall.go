@@ -11,6 +11,7 @@
 //	clock.go     the network's own time
 //	books.go     how the books and the kernel see each other
 //	watches.go   what is asked by a watch, and what it is told
+//	votes.go     handing a block's votes to the kernel
 //	queries.go   looking things up
 //	snapshot.go  saving and restoring the state
 package hall
@@ -49,6 +50,7 @@ type Hall struct {
 	books    *accounts.Books
 	kernel   *kernel.Kernel
 	steering *steering.Steering
+	votes    votes
 }
 
 // New returns the hall of a network on whose log nothing has happened yet.
@@ -102,9 +104,11 @@ func (h *Hall) Apply(block Block) Effects {
 	for _, batch := range block.Batches {
 		if h.kernel.Roster().Has(batch.From) {
 			out.Replies = append(out.Replies, h.books.Take(batch, intake{h})...)
-			h.takeVotes(batch.Batch)
+			h.steering.Hear(batch.Batch)
+			h.votes.add(batch.Batch)
 		}
 	}
+	h.votes.handTo(h.kernel)
 	h.steering.Steer()
 	out.Effects = h.kernel.End(block.Proposer)
 
@@ -117,19 +121,6 @@ func (h *Hall) Apply(block Block) Effects {
 		h.clock.Unsealed = append(h.clock.Unsealed, now)
 	}
 	return out
-}
-
-func (h *Hall) takeVotes(batch *record.Batch) {
-	h.steering.Hear(batch)
-	for _, reveal := range batch.Reveals {
-		h.kernel.Reveal(batch.From, reveal)
-	}
-	for _, commit := range batch.Commits {
-		h.kernel.Commit(batch.From, commit)
-	}
-	for _, excuse := range batch.Excuses {
-		h.kernel.Excuse(batch.From, excuse)
-	}
 }
 
 func (h *Hall) change(c *Change) {

@@ -64,8 +64,7 @@ type Duty struct {
 	Kind DutyKind
 	To   record.Validator
 	*Matter
-	Explain bool            // for Reveal: add the wording and the evidence
-	Own     contract.Answer // for Sit on wordings: the seat's own answer, if it has revealed one
+	Explain bool // for Reveal: add the wording and the evidence
 }
 
 // A DutyKind says what to do about a matter.
@@ -118,11 +117,7 @@ func (k *Kernel) assign(h *Hearing, seat int, kind DutyKind) {
 }
 
 func (h *Hearing) duty(seat int, kind DutyKind) Duty {
-	duty := Duty{Kind: kind, To: h.is.Record.Seats[seat].Validator, Matter: h.matter, Explain: h.is.Steps[seat].Explain}
-	if parent := h.is.Origin.Parent; kind == Sit && parent != nil && seat < len(parent.Seats) && parent.Seats[seat].Vote > 0 {
-		duty.Own, _ = h.matter.Case.Template().Unpack(parent.Vote(seat)) // it was admitted
-	}
-	return duty
+	return Duty{Kind: kind, To: h.is.Record.Seats[seat].Validator, Matter: h.matter, Explain: h.is.Steps[seat].Explain}
 }
 
 // owed returns what a seat has yet to do, if anything.

@@ -1,7 +1,6 @@
 package kernel
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
@@ -16,7 +15,9 @@ type Hearing struct {
 	roster  *certificate.Roster
 	matter  *Matter
 	waiting []*Question
-	changes int                  // to its seats, so that counts and copies can be reused
+	seated  []record.Validator   // as in its seats, but quick to search
+	counts  int                  // calls and reveals, so that a tally can be reused until the next
+	changes int                  // of any kind, so that a copy can be
 	copy    *certificate.Hearing // as of copied changes
 	copied  int
 	touched bool
@@ -77,6 +78,9 @@ func (k *Kernel) enter(h *Hearing, asked *contract.Case) {
 	r := &h.is.Record
 	h.roster, k.hearings[r.ID] = k.is.Rosters[r.Draw.Epoch], h
 	h.matter = h.describe(asked)
+	for i := range r.Seats {
+		h.seated = append(h.seated, r.Seats[i].Validator)
+	}
 	if h.is.Shared {
 		k.shared[r.Subject] = h
 	}
@@ -135,12 +139,8 @@ func (k *Kernel) seatOf(id record.HearingID, v record.Validator) (*Hearing, int,
 	if h == nil || k.void(v, h.is.Record.Draw.Epoch) {
 		return nil, 0, false
 	}
-	for i := range h.is.Record.Seats {
-		if h.is.Record.Seats[i].Validator == v {
-			return h, i, true
-		}
-	}
-	return nil, 0, false
+	i := slices.Index(h.seated, v)
+	return h, i, i >= 0
 }
 
 // Commit takes a seat's first commitment. Any other is ignored.
@@ -169,14 +169,12 @@ func (k *Kernel) Reveal(from record.Validator, r record.Reveal) {
 	if !opens {
 		return
 	}
-	index := slices.IndexFunc(hearing.Votes, func(known record.Vote) bool { return bytes.Equal(known, vote) })
-	if index < 0 {
-		if !hearing.Admits(h.matter.Case.Template(), vote) {
-			return
-		}
-		index, hearing.Votes = len(hearing.Votes), append(hearing.Votes, vote)
+	place := hearing.Take(h.matter.Case.Template(), vote)
+	if place == 0 {
+		return
 	}
-	seat.Vote, seat.Salt, seat.Revealed = uint16(index+1), r.Salt, k.is.Now.Height
+	seat.Vote, seat.Salt, seat.Revealed = uint16(place), r.Salt, k.is.Now.Height
+	h.counts++
 	step.Hidden, step.Mixed = nil, r.Mixed
 	if step.Explain && r.Explanation != nil && r.Explanation.Fits() {
 		hearing.Accounts = append(hearing.Accounts, certificate.Account{Seat: i, Explanation: r.Explanation})

@@ -36,7 +36,8 @@ func (k *Kernel) Seat(h *Hearing, seats int) {
 		r.Seats, h.is.Steps = append(r.Seats, certificate.Seat{Validator: v}), append(h.is.Steps, step{Since: k.is.Now.Clock})
 		k.assign(h, len(r.Seats)-1, Sit)
 	}
-	h.changes++
+	h.seated = append(h.seated, called...)
+	h.changes, h.counts = h.changes+1, h.counts+1
 }
 
 // Close closes the commitments that a hearing has, so that those seats may

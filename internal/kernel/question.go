@@ -18,7 +18,7 @@ type Question struct {
 	asked   *contract.Case
 	hearing *Hearing // that it waits on, unless that is parked
 	counter *certificate.Counter
-	tally   *certificate.Tally // as of the hearing's tallied changes
+	tally   *certificate.Tally // as of the hearing's tallied counts
 	tallied int
 }
 
@@ -86,7 +86,7 @@ func (h *Hearing) attach(q *Question) {
 func (q *Question) Tally() certificate.Tally {
 	h := q.hearing
 	switch {
-	case q.tally != nil && q.tallied == h.changes:
+	case q.tally != nil && q.tallied == h.counts:
 	case q.is.Passed != nil:
 		q.tally = new(certificate.TallyWordings(&h.is.Record, h.roster, q.asked.Template()))
 	default:
@@ -95,7 +95,7 @@ func (q *Question) Tally() certificate.Tally {
 		}
 		q.tally = new(q.counter.Tally())
 	}
-	q.tallied = h.changes
+	q.tallied = h.counts
 	return *q.tally
 }
 

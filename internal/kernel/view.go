@@ -125,6 +125,9 @@ func (h *Hearing) WasParked() bool { return !h.is.Parked.IsZero() }
 // Waiting returns the questions that it has yet to decide.
 func (h *Hearing) Waiting() []*Question { return slices.Clone(h.waiting) }
 
+// Awaited reports whether there are any.
+func (h *Hearing) Awaited() bool { return len(h.waiting) > 0 }
+
 // Seats counts those that have been called.
 func (h *Hearing) Seats() int { return len(h.is.Record.Seats) }
 
@@ -167,10 +170,7 @@ func (h *Hearing) Strays() ballot.Set {
 		// Its author stands by the first text, whatever it has voted.
 		return ballot.SetOf(len(r.Seats), func(i int) bool { return strays[r.Seats[i].Vote] || i == r.Offered[0] && sides[0] > sides[1] })
 	}
-	answers := make([]contract.Answer, len(r.Votes))
-	for i := 0; i < len(answers) && len(answers) > 1; i++ {
-		answers[i], _ = c.Template().Unpack(r.Votes[i]) // it was admitted
-	}
+	answers := r.Answers(c.Template())
 	if len(answers) > 1 {
 		median := c.Median(answers, weights)
 		for i := range answers {

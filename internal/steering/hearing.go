@@ -34,6 +34,7 @@ type survey struct {
 	mixed    int // answers whose sites were out of step
 	excuses  int // seats that have given up on this one subject
 	nextDue  Clock
+	awaits   uint64 // see [plan]
 }
 
 func (v *survey) expected() int { return v.count[awaited] + v.count[hidden] }
@@ -51,10 +52,10 @@ func (s *Steering) steer(h *kernel.Hearing) {
 	}
 	s.timeSeats(h)
 	s.decide(h, &p)
-	if waiting := h.Waiting(); len(waiting) > 0 {
-		s.advance(h, &p, waiting)
+	if h.Awaited() {
+		s.advance(h, &p, h.Waiting())
 	}
-	if len(h.Waiting()) == 0 && s.k.Hearing(h.ID()) != nil {
+	if !h.Awaited() && s.k.Hearing(h.ID()) != nil {
 		s.windDown(h, &p)
 	}
 	if s.k.Hearing(h.ID()) == nil {
@@ -102,8 +103,10 @@ func (s *Steering) timeToReveal() Clock {
 // commit. That is more likely a slow subject than slow validators, and others would be as slow.
 const allSlow = 3
 
+// survey returns one that holds until the next is made.
 func (s *Steering) survey(h *kernel.Hearing) *survey {
-	v := &survey{Hearing: h, stances: make([]stance, h.Seats()), nextDue: never}
+	v := &s.latest
+	*v = survey{Hearing: h, stances: append(v.stances[:0], make([]stance, h.Seats())...), nextDue: never}
 	toCommit, toReveal, heard := s.timeToCommit(h), s.timeToReveal(), 0
 	for i := range v.stances {
 		if seat := h.Seat(i); seat.Committed > 0 || seat.Trouble != record.Well {
@@ -131,7 +134,7 @@ func (s *Steering) survey(h *kernel.Hearing) *survey {
 		if v.stances[i] <= hidden && s.now.Clock >= due {
 			v.stances[i] = silent
 		} else if v.stances[i] <= hidden {
-			v.nextDue = min(v.nextDue, due)
+			v.nextDue, v.awaits = min(v.nextDue, due), v.awaits|bitOf(seat.Validator)
 		}
 		v.unclosed += oneIf(seat.Committed > 0 && seat.Closed == 0)
 		v.count[v.stances[i]]++
@@ -190,7 +193,8 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 	}
 	v := s.survey(h)
 	want := s.forecast(v, waiting)
-	if v.unclosed > 0 && (want.covered || v.count[awaited] == 0) {
+	closes, seats := v.unclosed > 0 && (want.covered || v.count[awaited] == 0), h.Seats()
+	if closes {
 		s.close(h)
 	}
 	switch {
@@ -211,7 +215,10 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 		return
 	}
 	// Questions that share the hearing may be left, and need another look.
-	p.Alarm = s.survey(h).nextDue
+	if closes || h.Seats() > seats {
+		v = s.survey(h)
+	}
+	p.Alarm, p.Awaits = v.nextDue, v.awaits
 	if p.Alarm == never {
 		p.Alarm = s.now.Clock + 1
 	}
@@ -221,7 +228,7 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 // close asks for two explanations, unless every seat must agree anyway.
 func (s *Steering) close(h *kernel.Hearing) {
 	switch {
-	case h.OnWordings() || len(h.Waiting()) == 0:
+	case h.OnWordings() || !h.Awaited():
 		s.k.Close(h, 0)
 	case h.Seats() <= s.k.Roster().Committee:
 		s.k.Close(h, 1)
@@ -282,7 +289,7 @@ func (s *Steering) windDown(h *kernel.Hearing, p *plan) {
 		v = s.survey(h)
 	}
 	if p.Passed && v.expected() > 0 {
-		p.Alarm = v.nextDue
+		p.Alarm, p.Awaits = v.nextDue, v.awaits
 		return
 	}
 	s.assess(h, p)
@@ -291,7 +298,7 @@ func (s *Steering) windDown(h *kernel.Hearing, p *plan) {
 	if joined == 1 && h.Seats() <= 2*s.k.Roster().Committee && !h.OnWordings() {
 		keep /= repays
 	}
-	p.Over, p.Alarm = true, h.Called().Clock+keep
+	p.Over, p.Alarm, p.Awaits = true, h.Called().Clock+keep, 0
 	if !shared || s.now.Clock >= p.Alarm || len(s.is.Plans) > 2*s.mostLive() {
 		s.k.Retire(h)
 	}

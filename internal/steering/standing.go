@@ -79,7 +79,7 @@ func (s *Steering) Convict(v record.Validator) {
 func (s *Steering) review() {
 	var scores []int
 	room, least := ballot.Liars(s.k.Roster().Size()), wholeScore*s.settings.BenchShare/100
-	for v := range s.members {
+	for _, v := range s.members {
 		if v.NewSeats >= fewestSeats {
 			v.Score += (min(wholeScore*v.NewMarks/v.NewSeats, mostInAReview) - v.Score) / scoreMemory
 			v.NewSeats, v.NewMarks = 0, 0
@@ -96,7 +96,7 @@ func (s *Steering) review() {
 	}
 	slices.Sort(scores)
 	bar := max(farMoreOften*scores[len(scores)/2], least)
-	for v := range s.members {
+	for _, v := range s.members {
 		if s.settings.BenchShare > 0 && room > 0 && !v.Benched && v.Score > bar {
 			v.Benched, v.BenchedUntil = true, s.now.Clock+min(s.settings.FirstSpell<<min(v.Spells, 12), longestSpell)
 			v.Spells, room = v.Spells+1, room-1

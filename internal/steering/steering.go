@@ -33,6 +33,7 @@ type Steering struct {
 	settings Settings
 	is       state
 	now      certificate.Moment
+	latest   survey
 }
 
 type state struct {
@@ -57,6 +58,7 @@ type plan struct {
 	_        struct{} `cbor:",toarray"`
 	Alarm    Clock    // when to look at it again unasked
 	Entered  Clock    // when it was drawn, or last resumed
+	Awaits   uint64   // the bits of the validators that it expects, so that few are looked at when one leaves
 	Excused  ballot.Set
 	Assessed int  // seats that have been counted toward their validators' standing
 	Passed   bool // for some question
@@ -100,9 +102,9 @@ func (s *Steering) Change(settings Settings, newKeys []record.Validator) {
 // Steer makes this block's moves, once all of its records are in.
 func (s *Steering) Steer() {
 	s.now = s.k.Now()
-	someoneLeft := s.callRoll()
+	leavers := s.callRoll()
 	s.resume()
-	for hearings := s.due(someoneLeft); len(hearings) > 0; hearings = s.k.Touched() {
+	for hearings := s.due(leavers); len(hearings) > 0; hearings = s.k.Touched() {
 		for _, h := range hearings {
 			s.steer(h)
 		}
@@ -121,22 +123,25 @@ func (s *Steering) Steer() {
 }
 
 // due returns, oldest first, the hearings that have had news, or whose alarms have come.
-func (s *Steering) due(someoneLeft bool) (hearings []*kernel.Hearing) {
+func (s *Steering) due(leavers uint64) (hearings []*kernel.Hearing) {
 	var ids []record.HearingID
 	for _, h := range s.k.Touched() {
 		ids = append(ids, h.ID())
 	}
 	for id, p := range s.is.Plans {
-		if p.Alarm <= s.now.Clock || someoneLeft && !p.Over && s.seatsLeaver(s.k.Hearing(id)) {
+		if p.Alarm <= s.now.Clock || p.Awaits&leavers != 0 && s.seatsLeaver(s.k.Hearing(id)) {
 			ids = append(ids, id)
 		}
 	}
 	slices.Sort(ids)
+	hearings = make([]*kernel.Hearing, 0, len(ids))
 	for _, id := range slices.Compact(ids) {
 		hearings = append(hearings, s.k.Hearing(id))
 	}
 	return hearings
 }
+
+func bitOf(v record.Validator) uint64 { return 1 << (v % 64) }
 
 func (s *Steering) seatsLeaver(h *kernel.Hearing) bool {
 	for i := range h.Seats() {

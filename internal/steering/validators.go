@@ -67,17 +67,17 @@ const (
 	healthLapses = 3 * record.HealthEvery
 )
 
-// callRoll finds who is away, and reports whether anyone has just gone. Everyone signs
+// callRoll finds who is away, and returns the bits of those who have just gone. Everyone signs
 // each seal, so a validator that stops is noticed within a couple of steps, well before
 // any deadline. It is measured against the middle of the network: when all are slow, nobody is.
-func (s *Steering) callRoll() (someoneLeft bool) {
+func (s *Steering) callRoll() (leavers uint64) {
 	grace := max(percent(s.is.Step.Usual, s.settings.Grace), leastGrace)
 	for len(s.is.RollCalls) > 0 && s.now.Clock >= s.is.RollCalls[0].SealedClock+grace && s.now.Height >= s.is.RollCalls[0].SealedHeight+graceBlocks {
 		s.is.RollCall, s.is.RollCalls = s.is.RollCalls[0].Height, s.is.RollCalls[1:]
 	}
 	var backlogs []Clock
 	s.is.Present = 0
-	for v := range s.members {
+	for number, v := range s.members {
 		if s.now.Clock > v.Reported+healthLapses {
 			v.Health = record.Health{}
 		}
@@ -86,7 +86,7 @@ func (s *Steering) callRoll() (someoneLeft bool) {
 		v.Away = v.Trouble() != record.Well
 		switch {
 		case v.Away && !wasAway:
-			v.Left, someoneLeft = s.now.Height, true
+			v.Left, leavers = s.now.Height, leavers|bitOf(number)
 		case wasAway && !v.Away:
 			v.Returned = s.now.Clock
 		}
@@ -100,13 +100,13 @@ func (s *Steering) callRoll() (someoneLeft bool) {
 		slices.Sort(backlogs)
 		s.is.Pressure = min(backlogs[len(backlogs)/2], longestDelay)
 	}
-	return someoneLeft
+	return leavers
 }
 
-func (s *Steering) members(yield func(*Validator) bool) {
+func (s *Steering) members(yield func(record.Validator, *Validator) bool) {
 	roster := s.k.Roster()
 	for v := range s.is.Validators {
-		if roster.Has(record.Validator(v)) && !yield(&s.is.Validators[v]) {
+		if roster.Has(record.Validator(v)) && !yield(record.Validator(v), &s.is.Validators[v]) {
 			return
 		}
 	}
@@ -157,7 +157,7 @@ type Pulse struct {
 // Pulse returns the network's pulse.
 func (s *Steering) Pulse() Pulse {
 	p := Pulse{Hearings: s.is.Live, Step: s.is.Step.Usual, Pressure: s.is.Pressure, Misses: float64(s.is.Misses.chance()) / certain}
-	for v := range s.members {
+	for _, v := range s.members {
 		switch {
 		case v.Absent:
 			p.Absent++

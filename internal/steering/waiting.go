@@ -166,7 +166,7 @@ func (s *Steering) missing(v *survey, stuck certificate.Moment) (commonest recor
 		worthWaiting += n
 	}
 	if v.Seats() < v.Validators() && v.excuses == 0 {
-		for validator := range s.members {
+		for _, validator := range s.members {
 			troubles[validator.Trouble()]++
 		}
 	}
