@@ -14,16 +14,17 @@ import (
 
 // A program is one of a template's CEL expressions, checked and ready to run.
 type program struct {
-	field     string
-	line      int
-	tree      *ast.AST
-	run       cel.Program
-	limit     int           // in steps; 0 for one that maps data, and shares its scope's
-	once      int           // the steps that it takes to run each of its parts once
-	work      time.Duration // see [Work]
-	uses      uses
-	names     []string  // that it reads, as in "own", "answer" and "answer.hours"
-	constants []float64 // the numbers that it states
+	field      string
+	line       int
+	tree       *ast.AST
+	run        cel.Program
+	limit      int           // in steps; 0 for one that maps data, and shares its scope's
+	once       int           // the steps that it takes to run each of its parts once
+	work       time.Duration // see [Work]
+	uses       uses
+	readsClock bool      // it reads when the question was asked
+	names      []string  // that it reads, as in "own", "answer" and "answer.hours"
+	constants  []float64 // the numbers that it states
 }
 
 // uses says which params and args some expressions read.
@@ -58,6 +59,7 @@ func (p *program) survey(vs vars) {
 			}
 		}
 	}
+	p.readsClock = p.reads("asked", "") || p.reads("today", "")
 }
 
 func (p *program) note(variable string, i int, field *shape) {

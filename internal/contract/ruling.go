@@ -43,8 +43,8 @@ func (c *Case) Award(a Answer) (int64, error) {
 	return ruling.Award, err
 }
 
-// rule also returns the scope in which the award was worked out, or nil if no terms applied.
-func (c *Case) rule(a Answer) (Ruling, *scope, error) {
+// rule also returns the reading of the answer that the award is for, or nil if no terms applied.
+func (c *Case) rule(a Answer) (_ Ruling, reading *object, _ error) {
 	ruling := Ruling{Terms: c.current}
 	resolved := c.Resolve(a)
 	if resolved == TooEarly && a.Inconclusive() == "" {
@@ -64,17 +64,34 @@ func (c *Case) rule(a Answer) (Ruling, *scope, error) {
 		ruling.Note = OutsideCover
 		return ruling, nil, nil
 	}
-	s := c.scope()
-	s.terms, s.answer, ruling.Terms = c.cover[period].Terms, a.body.checked, period
+	ruling.Terms, reading = period, a.body.checked
 	if a.body.bounded {
+		s := c.scopeOf(period, reading)
 		ruling.Award, ruling.Note, err = c.leastAward(s)
+		reading = s.answer
 	} else {
-		ruling.Award, err = c.template.awardIn(s)
+		ruling.Award, err = c.exactAward(period, a)
 	}
 	if ruling.Award > 0 && !dated && c.template.pays == oncePerIncident {
 		ruling.Award, ruling.Note = 0, Undated
 	}
-	return ruling, s, err
+	return ruling, reading, err
+}
+
+// scopeOf returns the scope of an answer, under the terms of one period.
+func (c *Case) scopeOf(period int, answer *object) *scope {
+	return &scope{terms: c.cover[period].Terms, question: c, answer: answer}
+}
+
+func (c *Case) exactAward(period int, a Answer) (int64, error) {
+	t := c.template
+	work := func() (int64, error) { return t.awardIn(c.scopeOf(period, a.body.checked)) }
+	if t.award.readsClock {
+		return work()
+	}
+	input := appendCounted(make([]byte, 0, 2*maxMemoInput), a.body.packed)
+	input = c.args.appendSome(c.cover[period].Terms.params.appendSome(input, t.award.uses.params), t.award.uses.args)
+	return awards.recall(t, input, work)
 }
 
 func (t *Template) awardIn(s *scope) (int64, error) {

@@ -12,13 +12,14 @@ import (
 // never more. An answer that is inconclusive or not covered pays and changes nothing.
 func (c *Case) Settle(state []byte, a Answer, award int64) (next []byte, paid int64, err error) {
 	t := c.template
-	_, s, err := c.rule(a)
+	ruling, reading, err := c.rule(a)
 	if err != nil {
 		return nil, 0, err
 	}
-	if s == nil {
+	if reading == nil {
 		return slices.Clone(state), 0, nil
 	}
+	s := c.scopeOf(ruling.Terms, reading)
 	s.award = types.Int(award)
 	if s.state, err = decode(t.state, state, MaxState); err != nil {
 		return nil, 0, err

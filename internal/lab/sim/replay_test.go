@@ -37,6 +37,7 @@ import (
 var (
 	keptLog       = flag.String("log", "", "keep the full-size log in this file, and use it if it is there")
 	replayProfile = flag.String("replayprofile", "", "write a CPU profile of the timed blocks to this file")
+	replayHeap    = flag.String("replayheap", "", "write a profile of the heap after the last block to this file")
 )
 
 // The part of peak that is timed, and how fast blocks come at full size.
@@ -56,6 +57,9 @@ func BenchmarkReplicaAtPeak(b *testing.B) {
 	first := log.index(replayFrom)
 	heap.Tune(b.Context(), heap.NodeGrowth, heap.NodeLimit)
 	var cpu time.Duration
+	var start, before, after runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&start)
 	watch := stopwatch{laps: map[string]time.Duration{}}
 	for b.Loop() {
 		r := log.open(b, b.TempDir())
@@ -63,6 +67,7 @@ func BenchmarkReplicaAtPeak(b *testing.B) {
 			r.apply(r.Inspect(block))
 		}
 		runtime.GC()
+		runtime.ReadMemStats(&before)
 		if *replayProfile != "" {
 			pprof.StartCPUProfile(must(os.Create(*replayProfile)))
 		}
@@ -79,7 +84,15 @@ func BenchmarkReplicaAtPeak(b *testing.B) {
 		}
 		cpu += cpuTime()
 		pprof.StopCPUProfile()
+		runtime.GC()
+		runtime.ReadMemStats(&after)
+		if *replayHeap != "" {
+			must(0, pprof.WriteHeapProfile(must(os.Create(*replayHeap))))
+		}
+		runtime.KeepAlive(r)
 	}
+	b.ReportMetric(float64(after.HeapAlloc-start.HeapAlloc)/1e6, "live-MB")
+	b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/1e6/(replayUntil-replayFrom).Seconds(), "allocated-MB/s")
 	blocks := float64(b.N * len(log.Blocks[first:]))
 	b.ReportMetric(cpu.Seconds()/float64(b.N)/(replayUntil-replayFrom).Seconds(), "cores")
 	for name, took := range watch.laps {

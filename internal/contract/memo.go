@@ -1,0 +1,58 @@
+package contract
+
+import (
+	"hash/maphash"
+	"sync"
+)
+
+// A memo remembers what a pure function of a template and a few bytes has given
+// lately. It has a fixed size, and a new entry takes the place of any other in its
+// slot. So it can change how long a call takes, and nothing else.
+type memo[V any] [1 << 15]memoSlot[V]
+
+type memoSlot[V any] struct {
+	sync.Mutex
+	key   memoKey
+	value V
+}
+
+type memoKey struct {
+	template *Template
+	length   uint8
+	input    [maxMemoInput]byte
+}
+
+// maxMemoInput also bounds the values that a memo keeps in memory.
+const maxMemoInput = 63
+
+var memoSeed = maphash.MakeSeed()
+
+// recall returns what work gives for the input, and may not call it. Failures are not kept.
+func (m *memo[V]) recall(t *Template, input []byte, work func() (V, error)) (V, error) {
+	if len(input) > maxMemoInput {
+		return work()
+	}
+	key := memoKey{template: t, length: uint8(len(input))}
+	copy(key.input[:], input)
+	slot := &m[(maphash.Bytes(memoSeed, input)+uint64(t.digest[0]))%uint64(len(m))]
+	slot.Lock()
+	value, known := slot.value, slot.key == key
+	slot.Unlock()
+	if known {
+		return value, nil
+	}
+	value, err := work()
+	if err == nil {
+		slot.Lock()
+		slot.key, slot.value = key, value
+		slot.Unlock()
+	}
+	return value, err
+}
+
+// One vote is read when it is revealed, and again for each question that it
+// answers and each move that is weighed. Many policies have the same threshold.
+var (
+	unpacked memo[Answer] // by the vote
+	awards   memo[int64]  // by the vote, and the params and args that the award reads
+)
