@@ -33,6 +33,8 @@ The full peak has about four times as many questions, and was not measured.
 
 ## Cost as history grows
 
+The benchmark has since gained waiting questions and lost its reads over HTTP; [the shelf](shelf.md#cost-as-more-questions-wait) has its present figures.
+
 `CGO_ENABLED=0 go test ./internal/node/replica -run - -bench History -benchtime 1x -cpu 2 -timeout 1h` measures the two
 sizes in turn. The history is made up: 250 results a height, each with a 2.4 kB vote record of which a third does not
 compress. Each store gains 260,000 results as it is measured. Two runs, on a shared machine with the files in its page cache;
