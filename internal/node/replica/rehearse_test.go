@@ -47,8 +47,8 @@ func TestAReplayBlamesAFalseShareAgain(t *testing.T) {
 		t.Fatalf("blamed %v", blamed)
 	}
 	s.block(append([][]byte{s.falseShares(), s.carry(s.ask("b"))}, s.shares()[1:]...)...)
-	r, err := Open(s.network, s.genesis, 0, s.store)
-	s.must(err)
+	s.must(s.store.Flush())
+	r := s.open(s.disk.CrashClone(vfs.CrashCloneCfg{}))
 	var applied Applied
 	for _, raw := range s.log {
 		block, err := r.InspectLate(raw)

@@ -93,6 +93,7 @@ type Applied struct {
 }
 
 // Open returns the replica as of the store's checkpoint. It reports the duties of self.
+// The store must just have been opened, since the replica takes over its shelf.
 func Open(network record.Network, genesis *home.Genesis, self record.Validator, s *store.Store) (*Replica, error) {
 	r := &Replica{Inspector: NewInspector(network, genesis), Listener: deaf{}, genesis: genesis, store: s, waiters: newWaiters()}
 	r.epoch.Store(r.ahead.Load())
