@@ -199,7 +199,7 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 	}
 	switch {
 	case s.now.Clock >= p.limit(waiting):
-		trouble, _ := s.missing(v, s.now)
+		trouble, _ := s.missing(v, p)
 		s.k.GiveUp(h, trouble)
 	case s.now.Clock < deadline(waiting) && s.readsAgain(v, want, waiting[0]):
 		if v.expected() <= v.count[answered]/4 {

@@ -60,9 +60,10 @@ type plan struct {
 	Entered  Clock    // when it was drawn, or last resumed
 	Awaits   uint64   // the bits of the validators that it expects, so that few are looked at when one leaves
 	Excused  ballot.Set
-	Assessed int  // seats that have been counted toward their validators' standing
-	Passed   bool // for some question
-	Over     bool // it is kept only to be shared
+	Withheld ballot.Set // the seats that have had their last chance
+	Assessed int        // seats that have been counted toward their validators' standing
+	Passed   bool       // for some question
+	Over     bool       // it is kept only to be shared
 	Stuck    certificate.Moment
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
-	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -94,7 +93,8 @@ func (s *Steering) wait(v *survey, p *plan, waiting []*kernel.Question) bool {
 	if p.Stuck.IsZero() {
 		p.Stuck = s.now
 	}
-	trouble, worthWaiting := s.missing(v, p.Stuck)
+	s.findWithholders(v, p)
+	trouble, worthWaiting := s.missing(v, p)
 	withheld := h.Seats() == h.Validators() && !slices.ContainsFunc(waiting, func(q *kernel.Question) bool {
 		t := q.Tally()
 		return t.Agreed.Len()+worthWaiting >= t.Needs.Top().Bar
@@ -114,7 +114,7 @@ func (s *Steering) wait(v *survey, p *plan, waiting []*kernel.Question) bool {
 		s.k.Park(h, queued, until, trouble)
 	case s.unreadable(v, waiting):
 		s.k.Park(h, timed, min(s.now.Clock+max(age/2, soonestRetry), until), trouble)
-	case s.now.Clock >= p.Stuck.Clock+s.parksAfter(v):
+	case s.now.Clock >= p.Stuck.Clock+s.parksAfter(v, p):
 		s.k.Park(h, timed, min(s.now.Clock+min(max(age/8, soonestRetry), latestRetry), until), trouble)
 	default:
 		s.k.Demand()
@@ -131,31 +131,41 @@ func (s *Steering) lastChance(h *kernel.Hearing) Clock {
 	return max(2*s.timeToCommit(h), leastLastChance)
 }
 
-// parksAfter is how long a hearing that is stuck keeps its seats. Those that are silent must have had their last chance.
-func (s *Steering) parksAfter(v *survey) Clock {
-	if v.count[silent] > 0 {
-		return s.lastChance(v.Hearing) + s.timeToCommit(v.Hearing)
+// findWithholders notes the seats that have stayed silent through their last chance, though on the log
+// and with no queue. Going away afterward earns no other, or a few who took turns would be waited for without end.
+func (s *Steering) findWithholders(v *survey, p *plan) {
+	p.Withheld = ballot.SetOf(v.Seats(), func(i int) bool {
+		seat := v.Seat(i)
+		validator := &s.is.Validators[seat.Validator]
+		able := validator.Heard >= p.Stuck.Height && (seat.Committed > 0 || validator.Health.Backlog == 0)
+		return p.Withheld.Has(i) || v.stances[i] == silent && able && s.now.Clock >= max(p.Stuck.Clock, validator.Returned)+s.lastChance(v.Hearing)
+	})
+}
+
+// mostChances is how many last chances a hearing stays in memory for, while its silent seats come and go.
+const mostChances = 6
+
+// parksAfter is how long a hearing that is stuck keeps its seats. Parking forgets who has had a last chance.
+func (s *Steering) parksAfter(v *survey, p *plan) Clock {
+	if v.count[silent] > 0 || p.Withheld.Len() > 0 {
+		return mostChances * s.lastChance(v.Hearing)
 	}
 	return 2 * s.timeToCommit(v.Hearing)
 }
 
 // missing returns the commonest trouble among those who have not answered, and how many of
 // the seats are worth waiting for: all but those seen to be running through one more deadline.
-func (s *Steering) missing(v *survey, stuck certificate.Moment) (commonest record.Trouble, worthWaiting int) {
+func (s *Steering) missing(v *survey, p *plan) (commonest record.Trouble, worthWaiting int) {
 	var troubles [record.Troubles]int
 	withholding := 0
 	for i, stance := range v.stances[:v.Seats()] {
 		seat := v.Seat(i)
-		validator := &s.is.Validators[seat.Validator]
 		switch {
+		case stance > answered && p.Withheld.Has(i):
+			withholding++
 		case stance == away:
 			troubles[s.trouble(v.Hearing, seat)]++
-		case stance != silent:
-		case seat.Committed == 0 && validator.Health.Backlog > 0:
-			troubles[record.Slow]++
-		case validator.Heard >= stuck.Height && s.now.Clock >= max(stuck.Clock, validator.Returned)+s.lastChance(v.Hearing):
-			withholding++
-		default:
+		case stance == silent:
 			troubles[record.Slow]++
 		}
 	}
