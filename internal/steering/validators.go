@@ -18,6 +18,7 @@ type Validator struct {
 	Away     bool   // it is absent, or in trouble
 	Left     uint64 // the height at which it last went away
 	Returned Clock  // when it last came back, or started
+	Started  Clock
 
 	Standing
 }
@@ -40,7 +41,7 @@ func (s *Steering) Hear(batch *record.Batch) {
 		v.Heard = max(v.Heard, batch.Height)
 	}
 	if batch.Hello {
-		v.Returned, v.Health = now.Clock, record.Health{}
+		v.Started, v.Returned, v.Health = now.Clock, now.Clock, record.Health{}
 	}
 	if n := len(batch.Health); n > 0 && batch.Health[n-1].Trouble < record.Offline {
 		v.Health, v.Reported = batch.Health[n-1], now.Clock

@@ -138,19 +138,28 @@ func (s *Steering) findWithholders(v *survey, p *plan) {
 		seat := v.Seat(i)
 		validator := &s.is.Validators[seat.Validator]
 		able := validator.Heard >= p.Stuck.Height && (seat.Committed > 0 || validator.Health.Backlog == 0)
-		return p.Withheld.Has(i) || v.stances[i] == silent && able && s.now.Clock >= max(p.Stuck.Clock, validator.Returned)+s.lastChance(v.Hearing)
+		since := max(p.Stuck.Clock, validator.Returned)
+		if validator.Left > p.Stuck.Height {
+			// It had its duty before it went, and needs only a moment to say that it is slow.
+			since = max(p.Stuck.Clock, validator.Started, validator.Returned+s.timeToReveal()-s.lastChance(v.Hearing))
+		}
+		return p.Withheld.Has(i) || v.stances[i] == silent && able && s.now.Clock >= since+s.lastChance(v.Hearing)
 	})
 }
 
 // mostChances is how many last chances a hearing stays in memory for, while its silent seats come and go.
 const mostChances = 6
 
-// parksAfter is how long a hearing that is stuck keeps its seats. Parking forgets who has had a last chance.
+// parksAfter is how long a hearing that is stuck keeps its seats. Parking forgets who has had
+// a last chance, but it is also how a seat that has excused itself comes to be called again.
 func (s *Steering) parksAfter(v *survey, p *plan) Clock {
-	if v.count[silent] > 0 || p.Withheld.Len() > 0 {
-		return mostChances * s.lastChance(v.Hearing)
+	switch {
+	case v.count[silent] == 0 && p.Withheld.Len() == 0:
+		return 2 * s.timeToCommit(v.Hearing)
+	case v.excuses > 0:
+		return s.lastChance(v.Hearing) + s.timeToReveal()
 	}
-	return 2 * s.timeToCommit(v.Hearing)
+	return mostChances * s.lastChance(v.Hearing)
 }
 
 // missing returns the commonest trouble among those who have not answered, and how many of
