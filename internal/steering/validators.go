@@ -19,6 +19,7 @@ type Validator struct {
 	Left     uint64 // the height at which it last went away
 	Returned Clock  // when it last came back, or started
 	Started  Clock
+	Hindered Clock // when it was last away, or had a queue
 
 	Standing
 }
@@ -90,6 +91,9 @@ func (s *Steering) callRoll() (leavers uint64) {
 			v.Left, leavers = s.now.Height, leavers|bitOf(number)
 		case wasAway && !v.Away:
 			v.Returned = s.now.Clock
+		}
+		if v.Away || v.Health.Backlog > 0 {
+			v.Hindered = s.now.Clock
 		}
 		if !v.Away {
 			s.is.Present++

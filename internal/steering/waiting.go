@@ -135,15 +135,14 @@ func (s *Steering) lastChance(h *kernel.Hearing) Clock {
 // and with no queue. Going away afterward earns no other, or a few who took turns would be waited for without end.
 func (s *Steering) findWithholders(v *survey, p *plan) {
 	p.Withheld = ballot.SetOf(v.Seats(), func(i int) bool {
-		seat := v.Seat(i)
-		validator := &s.is.Validators[seat.Validator]
-		able := validator.Heard >= p.Stuck.Height && (seat.Committed > 0 || validator.Health.Backlog == 0)
-		since := max(p.Stuck.Clock, validator.Returned)
+		validator := &s.is.Validators[v.Seat(i).Validator]
+		hadDuty := max(p.Stuck.Clock, validator.Returned)
 		if validator.Left > p.Stuck.Height {
-			// It had its duty before it went, and needs only a moment to say that it is slow.
-			since = max(p.Stuck.Clock, validator.Started, validator.Returned+s.timeToReveal()-s.lastChance(v.Hearing))
+			hadDuty = max(p.Stuck.Clock, validator.Started)
 		}
-		return p.Withheld.Has(i) || v.stances[i] == silent && able && s.now.Clock >= since+s.lastChance(v.Hearing)
+		// One that is just back, or just through its queue, needs a moment to say that it is slow.
+		due := max(hadDuty+s.lastChance(v.Hearing), validator.Hindered+s.timeToReveal())
+		return p.Withheld.Has(i) || v.stances[i] == silent && validator.Heard >= p.Stuck.Height && s.now.Clock >= due
 	})
 }
 
