@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
@@ -52,8 +54,7 @@ func TestAtABoundaryOldKeysAndOldSharesStopCounting(t *testing.T) {
 			break
 		}
 	}
-	again, err := Open(s.network, s.genesis, 0, s.store)
-	s.must(err)
+	again := s.open(s.disk.CrashClone(vfs.CrashCloneCfg{}))
 	for _, block := range s.log[again.Now().Height:] {
 		_, err := again.Apply(again.Inspect(block))
 		s.must(err)
