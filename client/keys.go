@@ -56,7 +56,7 @@ type KeyList struct {
 
 // Keepers names the validators that keep statements.
 type Keepers struct {
-	Keepers []int `json:"keepers" nullable:"false" minItems:"1" maxItems:"16" uniqueItems:"true" minimum:"0" maximum:"65535" doc:"Their numbers."`
+	Keepers []int `json:"keepers" nullable:"false" minItems:"1" maxItems:"16" minimum:"0" maximum:"65535" doc:"Their numbers, each once."`
 }
 
 // Account returns who the client is, as one node reports it.

@@ -77,10 +77,7 @@ func describe(doc *huma.OpenAPI) {
 				byID[op.OperationID] = op
 				secure(op)
 				listErrors(doc, op)
-				for _, param := range op.Parameters {
-					param.Schema.PatternDescription = "" // It has served for the error's words, and is not OpenAPI.
-					param.AllowEmptyValue = param.In == "query" && !param.Required
-				}
+				describeInput(doc, op)
 			}
 		}
 	}
@@ -99,6 +96,31 @@ func describe(doc *huma.OpenAPI) {
 				op.Tags, op.Description, op.Metadata = []string{tag}, strings.TrimSpace(text), map[string]any{"place": place}
 			}
 		}
+	}
+}
+
+// describeInput admits that an empty parameter, or an optional field that is null, counts as absent.
+func describeInput(doc *huma.OpenAPI, op *huma.Operation) {
+	for _, param := range op.Parameters {
+		param.Schema.PatternDescription = "" // It has served for the error's words, and is not OpenAPI.
+		param.AllowEmptyValue = param.In == "query" && !param.Required
+	}
+	var admitNull func(*huma.Schema)
+	admitNull = func(s *huma.Schema) {
+		if s == nil {
+			return
+		}
+		if s.Ref != "" {
+			s = doc.Components.Schemas.SchemaFromRef(s.Ref)
+		}
+		admitNull(s.Items)
+		for name, field := range s.Properties {
+			field.Nullable = field.Nullable || field.Type != "" && !slices.Contains(s.Required, name)
+			admitNull(field)
+		}
+	}
+	if op.RequestBody != nil {
+		admitNull(op.RequestBody.Content["application/json"].Schema)
 	}
 }
 

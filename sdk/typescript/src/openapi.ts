@@ -884,21 +884,21 @@ export interface components {
              * Format: date-time
              * @description Never in the past. Leave it out to mean now.
              */
-            from?: string;
+            from?: string | null;
             /** @description Those that change. Those that say what is asked or where cannot. */
             params?: unknown;
             /** @description Whether anyone may read the policy and its questions. It takes effect at once. */
-            public?: boolean;
+            public?: boolean | null;
             /**
              * Format: date-time
              * @description A new end of cover.
              */
-            until?: string;
+            until?: string | null;
             /**
              * Format: int64
              * @description Refuse the change unless this is still the policy's version.
              */
-            version?: number;
+            version?: number | null;
         };
         Appeal: {
             app: string;
@@ -920,13 +920,13 @@ export interface components {
             /** @description Articles for the validators to read too, such as a correction. The template says which it admits. */
             links?: string[] | null;
             /** @description For people. It stays off the log, reaches no model, and can be erased. */
-            reason?: string;
+            reason?: string | null;
             /** @description Of the reason. Only a signed request sends it. */
-            salt?: string;
+            salt?: string | null;
         };
         Application: {
             /** @description It may enrol others. */
-            admin?: boolean;
+            admin?: boolean | null;
             /**
              * Format: int64
              * @description Appeals that it may lose in an hour.
@@ -953,9 +953,9 @@ export interface components {
                 [key: string]: unknown;
             } | null;
             /** @description Of the statement. Only a signed request sends it. */
-            salt?: string;
+            salt?: string | null;
             /** @description The claimant's own words, for people. They stay off the log, reach no model, and can be erased. With a token, args.statement means the same. */
-            statement?: string;
+            statement?: string | null;
         };
         BatchInputBody: {
             /** @description From 1 to 500 of them, in at most 1 MiB. */
@@ -976,12 +976,12 @@ export interface components {
              * Format: date-time
              * @description Never in the past. Leave it out to mean now.
              */
-            from?: string;
+            from?: string | null;
             /**
              * Format: int64
              * @description Refuse the change unless this is still the policy's version.
              */
-            version?: number;
+            version?: number | null;
         };
         Change: {
             /** @description The file that over two thirds of the old validators and of the new have signed. */
@@ -1032,17 +1032,17 @@ export interface components {
              * Format: date-time
              * @description When cover begins: when the policy is made, unless this says otherwise. It may be in the past.
              */
-            from?: string;
+            from?: string | null;
             /**
              * Format: date-time
              * @description When it ends. Leave it out for cover with no end.
              */
-            until?: string;
+            until?: string | null;
             /**
              * @description A waiting period: incidents that begin this soon after the start of cover are not covered.
              * @example 14d
              */
-            waiting?: string;
+            waiting?: string | null;
         };
         CreateManyInputBody: {
             /** @description Up to 256 KiB of them. */
@@ -1055,11 +1055,11 @@ export interface components {
             askers?: string[] | null;
             cover?: components["schemas"]["Cover"];
             /** @description A public key, which may read, ask and appeal without being enrolled. */
-            holder?: string;
+            holder?: string | null;
             id: string;
             params: unknown;
             /** @description Anyone may read it and its questions. */
-            public?: boolean;
+            public?: boolean | null;
             template: string;
             watch?: components["schemas"]["Schedule"];
         };
@@ -1336,7 +1336,7 @@ export interface components {
             verdict: "open" | "passed" | "split" | "short" | "repeated";
         };
         Keepers: {
-            /** @description Their numbers. */
+            /** @description Their numbers, each once. */
             keepers: number[];
         };
         Key: {
@@ -1344,9 +1344,9 @@ export interface components {
              * Format: date-time
              * @description Absent if it never does.
              */
-            expires_at?: string;
+            expires_at?: string | null;
             /** @description For people, and for the access log. */
-            name?: string;
+            name?: string | null;
             /** @description Ed25519, in hexadecimal. */
             public_key: string;
             /** @description manage is for every write but asks and appeals. */
@@ -1534,11 +1534,11 @@ export interface components {
             askers?: string[] | null;
             cover?: components["schemas"]["Cover"];
             /** @description A public key, which may read, ask and appeal without being enrolled. */
-            holder?: string;
+            holder?: string | null;
             id: string;
             params: unknown;
             /** @description Anyone may read it and its questions. */
-            public?: boolean;
+            public?: boolean | null;
             watch?: components["schemas"]["Schedule"];
         };
         PolicyHistory: {
@@ -1771,7 +1771,7 @@ export interface components {
              * Format: date-time
              * @description By default the end of cover, or now if that has passed. After a gap, the waiting period runs again.
              */
-            from?: string;
+            from?: string | null;
             /** @description Those that change. */
             params?: unknown;
             /**
@@ -1783,7 +1783,7 @@ export interface components {
              * Format: int64
              * @description Refuse the change unless this is still the policy's version.
              */
-            version?: number;
+            version?: number | null;
         };
         Replay: {
             /** @description The id of the event to start again after. 0 sends them all, and now skips those that wait. */
@@ -1954,10 +1954,10 @@ export interface components {
             links?: string[] | null;
             metadata?: unknown;
             /** @description Of the statement. Not needed with a token. */
-            salt?: string;
+            salt?: string | null;
             /** @description As for one question. Not needed with a token. */
-            signature?: string;
-            statement?: string;
+            signature?: string | null;
+            statement?: string | null;
         };
         Span: {
             /** Format: date-time */
@@ -2032,7 +2032,7 @@ export interface components {
             /** @description Up to 1 KiB of your own, which comes back with each question. */
             metadata?: {
                 [key: string]: unknown;
-            };
+            } | null;
         };
         Template: {
             /** @description NAME for the first version, and NAME@VERSION for the others. */
@@ -2174,7 +2174,7 @@ export interface components {
         };
         Webhook: {
             /** @description The id of the event to start after, or now; 0 by default. It is ignored if the webhook exists. */
-            after?: string;
+            after?: string | null;
             /** @example books */
             name: string;
             /** @description whsec_ and then 24 to 64 random bytes, in base64. */
