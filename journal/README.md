@@ -48,6 +48,7 @@ that has it. "The design" is the plan that came before the code, with its rough 
 
 | page | decision |
 |---|---|
+| [watches](watches.md) | A check goes through the kernel like a question, and leaves nothing behind. 40,000 policies checked each minute are paid within 71 s of a story. |
 | [accounts](accounts.md) | Keep each policy as bytes, so that it holds what it is charged for. A token is a key, the parties never change, and an incident is anchored where it was first paid. |
 | [reading-pages](reading-pages.md) | Keep our own reader, which now weighs class names only after the whole page: two libraries lose more pages, at 8 to 80 times the CPU on the lab's. Count a document's parts before decoding it. |
 | [metering](metering.md) | Meter every expression, with its price as its limit, and keep terms packed. With a note for cel-go. |
