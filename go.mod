@@ -32,7 +32,13 @@ require (
 	golang.org/x/time v0.12.0
 )
 
-require filippo.io/hpke v0.4.0 // indirect
+require (
+	filippo.io/hpke v0.4.0 // indirect
+	github.com/google/orderedcode v0.0.1 // indirect
+	github.com/lib/pq v1.12.3 // indirect
+	github.com/minio/highwayhash v1.0.4 // indirect
+	github.com/rs/cors v1.11.1 // indirect
+)
 
 require (
 	github.com/jolestar/go-commons-pool/v2 v2.1.2 // indirect

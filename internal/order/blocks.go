@@ -89,6 +89,9 @@ func (c *Comet) Block(ctx context.Context, height uint64) (Block, error) {
 
 // readBlock trusts the disk's checksums: the block was verified when written.
 func (c *Comet) readBlock(height int64) (Block, error) {
+	if c.stock != nil {
+		return c.stock.readBlock(height)
+	}
 	data, err := c.disk.block(height)
 	if errors.Is(err, pebble.ErrNotFound) {
 		c.disk.blow(err) // the height is neither pruned nor yet to come

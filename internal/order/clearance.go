@@ -144,7 +144,11 @@ func (c *Comet) reviveHaltedLog() {
 		}
 		revived = now.height
 		for _, vote := range c.signer.clearOnly(c.chain.id, now.height) {
-			c.consensus.AddVote(vote, "")
+			if c.stock != nil {
+				c.stock.cast(vote)
+			} else {
+				c.consensus.AddVote(vote, "")
+			}
 		}
 	}
 }

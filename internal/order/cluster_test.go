@@ -89,7 +89,9 @@ func (c *cluster) start(nodes ...int) {
 			c.t.Fatal(err)
 		}
 		c.nodes[i] = node
-		c.watchVotes(node)
+		if !useStock {
+			c.watchVotes(node)
+		}
 	}
 }
 

@@ -35,6 +35,9 @@ type Comet struct {
 	fail  context.CancelCauseFunc
 	close func() error
 
+	stock    *stock // nil unless the trial is on
+	proposed atomic.Int64
+
 	consensus *consensus.State
 	executor  *sm.BlockExecutor
 	events    *types.EventBus
@@ -79,7 +82,9 @@ func open(cfg Config, fs vfs.FS) (_ *Comet, err error) {
 		return nil, errors.Join(err, c.mesh.Close())
 	}
 	c.ctx, c.fail = context.WithCancelCause(c.disk.fate)
-	if err = c.assemble(); err == nil {
+	if useStock {
+		err = c.startStock()
+	} else if err = c.assemble(); err == nil {
 		err = c.start()
 	}
 	if err != nil {

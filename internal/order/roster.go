@@ -62,6 +62,9 @@ func (r *roster) with(members []Member) *roster {
 		}
 	}
 	r.turns, r.set = r.shuffle("proposers"), types.NewValidatorSet(list)
+	if useStock {
+		r.turns = r.byAddress()
+	}
 	return r
 }
 
