@@ -35,7 +35,7 @@ func (o *operator) finish() (*home.Home, error) {
 	if err != nil {
 		return nil, err
 	}
-	return h, order.Found(h.LogDir())
+	return h, order.Found(h.MarkFile())
 }
 
 func (o *operator) found(settings home.Settings) (*home.Home, error) {

@@ -63,7 +63,10 @@ func (n *node) halted(ctx context.Context, reason error) error {
 // trouble says why a node that has not halted is not working, and what to do.
 func (n *node) trouble() (trouble, nextStep string) {
 	still := time.Since(*n.moved.Load())
-	switch {
+	switch barred := n.log.Barred(); {
+	case barred != nil && still >= longSilence:
+		return fmt.Sprintf("the log has halted, and this node may not help to restart it: %v", barred),
+			`Start every node that still has its data. If the log stays halted, run tallyhall recover: see "A third or more are lost" in docs/OPERATING.md.`
 	case n.caughtUp():
 		return "", ""
 	case n.rebuilding.Load():

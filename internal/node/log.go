@@ -19,19 +19,27 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-func (n *node) logConfig() (order.Config, error) {
-	h := n.home
+// LogConfig describes a validator's log, with nobody yet to listen to it.
+func LogConfig(h *home.Home) (order.Config, error) {
 	g, err := newGuide(h)
 	if err != nil {
 		return order.Config{}, err
 	}
-	cfg := order.Config{
-		Dir: h.LogDir(), Network: h.Network.String(), Genesis: h.Genesis.Time, Pace: h.Genesis.Pace,
+	return order.Config{
+		Dir: h.LogDir(), Mark: h.MarkFile(), Network: h.Network.String(), Genesis: h.Genesis.Time, Pace: h.Genesis.Pace,
 		Members: g.members(g.begun[0]), Follow: g.follow, Contacts: g.contacts(),
 		Self: int(h.Settings.Self), Key: h.Keys.Signing, Peers: h.Settings.Peers, Listen: cmp.Or(h.Settings.Listen, g.address()),
-		Logger: n.logger, Check: n.replica.Check, Serve: n.answerCall, Watch: n.metrics, SignedTwice: n.keepEvidence,
-		Gather: n.gather, Proposed: func(b order.Block) { replace(n.proposals, b) },
+	}, nil
+}
+
+func (n *node) logConfig() (order.Config, error) {
+	cfg, err := LogConfig(n.home)
+	if err != nil {
+		return cfg, err
 	}
+	cfg.Logger, cfg.Watch, cfg.SignedTwice = n.logger, n.metrics, n.keepEvidence
+	cfg.Check, cfg.Serve, cfg.Gather = n.replica.Check, n.answerCall, n.gather
+	cfg.Proposed = func(b order.Block) { replace(n.proposals, b) }
 	if n.hooks.Log != nil {
 		n.hooks.Log(&cfg)
 	}

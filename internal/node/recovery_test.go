@@ -22,7 +22,7 @@ import (
 
 // The test binary is also the validators' program.
 func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && os.Args[1] == "node" {
+	if len(os.Args) > 1 && (os.Args[1] == "node" || os.Args[1] == "recover") {
 		os.Exit(cli.Main())
 	}
 	if len(os.Args) > 2 && os.Args[1] == "rigged" {

@@ -28,15 +28,14 @@ func (c *Comet) Stranded() bool {
 	return c.missing.Load() == now.height && time.Since(now.heightSince) > strandedAfter
 }
 
-func (c *Comet) onPruned(height int64) {
-	if height == c.progress.get().height {
-		c.missing.Store(height)
-	}
-}
-
 // Anchor returns a block with the commit that proves it, which is all that
 // another node needs to take up the log from there. See [Join].
-func (c *Comet) Anchor(height uint64) ([]byte, error) { return c.disk.block(int64(height)) }
+func (c *Comet) Anchor(height uint64) ([]byte, error) {
+	if height > c.Head() {
+		return nil, fmt.Errorf("block %d is yet to come", height)
+	}
+	return c.disk.decided(int64(height))
+}
 
 // CheckAnchor returns an error unless the log decided this block at this height.
 // It also refuses a true one until this node has learned the epochs up to there,
@@ -70,26 +69,17 @@ func Join(cfg Config, height uint64, anchor []byte) error {
 	return join(cfg, vfs.Default, int64(height), anchor)
 }
 
-func join(cfg Config, fs vfs.FS, height int64, anchor []byte) (err error) {
-	if err := cfg.complete(); err != nil {
-		return err
-	}
-	d, err := openDisk(cfg, fs)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, d.close()) }()
-	c, err := openChain(cfg, d)
-	if err != nil {
-		return err
-	}
-	if _, err := c.prove(height, anchor); err != nil {
-		return fmt.Errorf("the anchor at height %d: %w", height, err)
-	}
-	if d.height() >= height {
-		return nil
-	}
-	return d.startAt(height, anchor)
+func join(cfg Config, fs vfs.FS, height int64, anchor []byte) error {
+	return withClosed(cfg, fs, func(c closed) error {
+		last, err := c.chain.prove(height, anchor)
+		if err != nil {
+			return fmt.Errorf("the anchor at height %d: %w", height, err)
+		}
+		if c.disk.stored() >= height {
+			return nil
+		}
+		return c.disk.startAt(last, stateAfter(c.cfg, c.chain, &last))
+	})
 }
 
 // Call opens a link to a member's [Config.Serve]. It is closed when ctx ends.

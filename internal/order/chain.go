@@ -28,7 +28,7 @@ var (
 //
 // It grows by handovers alone, whether from the node's own consensus or from a
 // stranger. Each is on the disk before it is used, and before the block that
-// decided it. So the chain may run ahead of the blocks but never lags them, and
+// decided it is applied. So the chain may run ahead of the blocks but never lags them, and
 // neither a crash nor pruning needs any care.
 //
 // Whatever validators must agree on has to be asked for by height, since they
@@ -39,14 +39,16 @@ type chain struct {
 	disk   *disk
 	grown  func()
 
+	recoveries recoveries
+
 	growing sync.Mutex
 	rosters atomic.Pointer[[]*roster] // by epoch
 }
 
 // openChain checks the disk's handovers afresh, from the genesis on.
-func openChain(cfg Config, d *disk) (*chain, error) {
+func openChain(cfg Config, d *disk, done recoveries) (*chain, error) {
 	genesis := newRoster(cfg)
-	c := &chain{id: genesis.chainID, follow: cfg.Follow, disk: d, grown: func() {}}
+	c := &chain{id: genesis.chainID, follow: cfg.Follow, disk: d, recoveries: done, grown: func() {}}
 	c.rosters.Store(&[]*roster{genesis})
 	for {
 		data, err := d.handover(c.latest().epoch + 1)
@@ -157,6 +159,9 @@ func (c *chain) vouch(h *types.SignedHeader) error {
 	if !bytes.Equal(h.AppHash, c.after(h.Height-1).digest) {
 		return errUnknownEpoch
 	}
+	if c.recoveries.undo(h.Commit.ToProto()) {
+		return errors.New("it is of a history that a recovery has given up")
+	}
 	return c.at(h.Height).verify(h.Commit)
 }
 
@@ -198,7 +203,7 @@ func (c *chain) learn(h handover) error {
 	return nil
 }
 
-// onBlock must see each decided block before the disk does.
+// onBlock must see each decided block before it is applied.
 func (c *chain) onBlock(block *types.Block, commit *types.Commit) error {
 	if h, ok := handoverOf(block, commit); ok {
 		return c.learn(h)

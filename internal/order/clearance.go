@@ -7,34 +7,16 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
-	"time"
-
-	"github.com/tallyhall/tallyhall/internal/durable"
 )
 
 // ErrDisplaced means that another node has started with this validator's key.
 var ErrDisplaced = errors.New("another node has taken over this validator's key")
 
-const foundedFile = "founded"
-
-// Found marks dir as belonging to a key that has not voted yet, which is what
-// tells it from a wiped disk. The mark lets it vote at its first height without
-// first proving that it has never done so. That is height 1 for a founder, and
-// the first of its epoch for a newcomer, whom it also lets revive a halted log.
-func Found(dir string) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	return durable.Replace(filepath.Join(dir, foundedFile), nil, 0o600)
-}
-
 // A clearance decides at which heights a starting node may sign.
 //
-// An old disk looks intact, so the node assumes that its key has signed at
+// An old copy of the mark looks intact, so the node assumes that its key has signed at
 // every height that exists. It offers a fresh nonce, and signs only above the
 // block that holds it: that block was made after any earlier run had ended.
 //
@@ -109,46 +91,4 @@ func (c *clearance) granted() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.nonce == nil
-}
-
-// reviveHaltedLog makes the one exception to the clearance's rule, and returns
-// once this node needs none.
-//
-// With a third of the validators waiting for their nonces, no block can come to
-// hold them. So a node may sign at a single height if the log has stood still
-// there, over two thirds say that they are stuck at that same height, and its
-// disk remembers signing. A rolled-back disk passes that test too: unless a
-// peer shows it a vote that it forgot, it counts as faulty for that height.
-//
-// A newcomer's disk need only bear its mark. Every newcomer starts behind the
-// log, and meanwhile a single faulty member could halt that for good.
-func (c *Comet) reviveHaltedLog() {
-	_, err := os.Stat(filepath.Join(c.cfg.Dir, foundedFile))
-	founded := err == nil
-	var revived int64
-	moving := time.Now() // when the log last seemed alive
-	for !c.clearance.granted() && sleep(c.ctx, 50*time.Millisecond) {
-		now := c.progress.get()
-		roster := c.chain.at(now.height)
-		from, _ := c.chain.tenure(c.cfg.Self, c.public())
-		first := founded && now.height == from
-		intact := c.signer.hasSigned() || founded && from > 1
-		// Those who have left may say anything about a height that is long decided.
-		open := c.servesIn(roster) && c.chain.after(now.height-1) == c.chain.latest()
-		if !open || !first && !(now.halted() && intact) {
-			moving = time.Now()
-			continue
-		}
-		if now.height == revived || 1+c.courier.rollCall(now.height, moving) < roster.supermajority() {
-			continue
-		}
-		revived = now.height
-		for _, vote := range c.signer.clearOnly(c.chain.id, now.height) {
-			if c.stock != nil {
-				c.stock.cast(vote)
-			} else {
-				c.consensus.AddVote(vote, "")
-			}
-		}
-	}
 }

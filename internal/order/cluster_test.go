@@ -2,12 +2,16 @@ package order
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
+	"path/filepath"
 	"reflect"
 	"sync"
 	"testing"
@@ -15,7 +19,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	cmted "github.com/cometbft/cometbft/crypto/ed25519"
-	"github.com/cometbft/cometbft/libs/events"
 	"github.com/cometbft/cometbft/types"
 )
 
@@ -40,8 +43,8 @@ func newCluster(t testing.TB, size int) *cluster {
 	for i := range members {
 		public, private, _ := ed25519.GenerateKey(nil)
 		members[i] = Member{Key: public, Addr: freeAddr(t)}
-		cfg := Config{Dir: t.TempDir(), Network: "test", Genesis: genesis, Members: members, Self: i, Key: private, Pace: 20 * time.Millisecond, Follow: followDecree}
-		if err := Found(cfg.Dir); err != nil {
+		cfg := Config{Dir: t.TempDir(), Mark: newMark(t), Network: "test", Genesis: genesis, Members: members, Self: i, Key: private, Pace: 20 * time.Millisecond, Follow: followDecree}
+		if err := Found(cfg.Mark); err != nil {
 			t.Fatal(err)
 		}
 		c.configs, c.disks = append(c.configs, cfg), append(c.disks, vfs.NewCrashableMem())
@@ -49,6 +52,8 @@ func newCluster(t testing.TB, size int) *cluster {
 	t.Cleanup(func() { c.stop(c.all()...) })
 	return c
 }
+
+func newMark(t testing.TB) string { return filepath.Join(t.TempDir(), "signed") }
 
 var ports struct {
 	sync.Mutex
@@ -89,9 +94,7 @@ func (c *cluster) start(nodes ...int) {
 			c.t.Fatal(err)
 		}
 		c.nodes[i] = node
-		if !useStock {
-			c.watchVotes(node)
-		}
+		c.watchVotes(node)
 	}
 }
 
@@ -101,17 +104,27 @@ func (c *cluster) watchVotes(node *Comet) {
 		key  string
 		slot slot
 	}
-	source := private(node.consensus, "evsw").Interface().(events.EventSwitch)
-	source.AddListenerForEvent("test", types.EventVote, func(data events.EventData) {
-		v := data.(*types.Vote)
-		if !bytes.Equal(v.ValidatorAddress, cmted.PubKey(node.public()).Address()) || node.Err() != nil {
-			return
+	votes, err := node.engine.node.EventBus().SubscribeUnbuffered(context.Background(), "test", types.EventQueryVote)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	go func() {
+		for {
+			select {
+			case <-votes.Canceled():
+				return
+			case event := <-votes.Out():
+				v := event.Data().(types.EventDataVote).Vote
+				if !bytes.Equal(v.ValidatorAddress, cmted.PubKey(node.public()).Address()) || node.Err() != nil {
+					continue
+				}
+				at := use{string(node.public()), slot{v.Height, v.Round, v.Type}}
+				if first, _ := c.votes.LoadOrStore(at, v.BlockID.Key()); first != v.BlockID.Key() {
+					c.t.Errorf("signed twice: %+v", at)
+				}
+			}
 		}
-		at := use{string(node.public()), slot{v.Height, v.Round, v.Type}}
-		if first, _ := c.votes.LoadOrStore(at, v.BlockID.Key()); first != v.BlockID.Key() {
-			c.t.Errorf("signed twice: %+v", at)
-		}
-	})
+	}()
 }
 
 // run starts every node, and waits until all of them vote.
@@ -125,7 +138,7 @@ func (c *cluster) run() *cluster {
 func (c *cluster) stop(nodes ...int) {
 	for _, i := range nodes {
 		if c.nodes[i] != nil {
-			if err := c.nodes[i].Close(); err != nil {
+			if err := c.nodes[i].Close(); err != nil && !errors.Is(err, errNoPower) {
 				c.t.Error(err)
 			}
 			c.nodes[i] = nil
@@ -141,11 +154,13 @@ func (c *cluster) image(node int) vfs.FS {
 	})
 }
 
-// cutPower stops nodes and discards what they had not synced. Their links end
-// first, so that nothing leaves a node after the instant of its image.
+var errNoPower = errors.New("the power is off")
+
+// cutPower stops nodes and discards what their stores had not synced. Their links
+// and disks end first, so that nothing leaves a node after the instant of its image.
 func (c *cluster) cutPower(nodes ...int) {
 	for _, i := range nodes {
-		c.nodes[i].fail(ErrClosed)
+		c.nodes[i].disk.end(errNoPower)
 	}
 	time.Sleep(time.Millisecond)
 	for _, i := range nodes {
@@ -154,9 +169,34 @@ func (c *cluster) cutPower(nodes ...int) {
 	c.stop(nodes...)
 }
 
+// wipe leaves a node nothing but its key.
 func (c *cluster) wipe(node int) {
+	c.restore(node, vfs.NewCrashableMem())
+	c.configs[node].Mark = newMark(c.t)
+}
+
+// restore replaces a node's data by a backup, and leaves its mark.
+func (c *cluster) restore(node int, backup vfs.FS) {
 	c.stop(node)
-	c.disks[node], c.configs[node].Dir = vfs.NewCrashableMem(), c.t.TempDir()
+	c.disks[node] = backup
+	if err := os.RemoveAll(filepath.Join(c.configs[node].Dir, walDir)); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// copyMark returns the name of a copy of a node's mark.
+func (c *cluster) copyMark(node int) string {
+	name := newMark(c.t)
+	file, err := os.ReadFile(c.configs[node].Mark)
+	if err = cmp.Or(err, os.WriteFile(name, file, 0o600)); err != nil {
+		c.t.Fatal(err)
+	}
+	return name
+}
+
+func (c *cluster) hasSigned(node int) bool {
+	height, _ := c.nodes[node].signer.signed()
+	return height > 0
 }
 
 func (c *cluster) await(what string, done func() bool) {
@@ -179,7 +219,7 @@ func (c *cluster) String() (s string) {
 	for i, node := range c.nodes {
 		if node != nil {
 			now := node.progress.get()
-			s += fmt.Sprintf("node %d: %v %v voting=%v err=%v\n", i, now.position, now.step, node.Voting(), node.Err())
+			s += fmt.Sprintf("node %d: %v %v voting=%v peers=%d barred=%v err=%v\n", i, now.position, now.step, node.Voting(), len(node.tunnels.linked()), node.Barred(), node.Err())
 		}
 	}
 	return s

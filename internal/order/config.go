@@ -24,9 +24,12 @@ type Member struct {
 // and the members' keys must be the same on every validator. Choose Network and
 // Genesis after the members: they shuffle the proposers and the peer graph.
 type Config struct {
-	// Dir holds everything that the log writes. It may be lost or rolled back.
-	// Call Found on it once, when the key is new.
-	Dir     string
+	// Dir holds the log's data. It may be lost or rolled back.
+	Dir string
+	// Mark is the file that says how far Key has signed. Keep it with that key, and
+	// never restore it from a copy. Call Found on it once, when the key is new.
+	Mark string
+
 	Network string
 	Genesis time.Time
 	Members []Member // at the genesis, by number
@@ -50,7 +53,7 @@ type Config struct {
 
 	// Peers is how many peers a node keeps when all is well. The default is 6.
 	Peers int
-	// Pace is the least time between blocks. The default is 100 ms. An idle
+	// Pace is the least time between blocks. The default is 50 ms. An idle
 	// log adds an empty block about once a second.
 	Pace time.Duration
 	// Logger may be nil.
@@ -73,7 +76,7 @@ type Config struct {
 	Serve func(*mesh.Link)
 
 	// SignedTwice, if set, is given the first evidence against each key that this
-	// run sees. Consensus waits for it.
+	// run sees.
 	SignedTwice func(DoubleSignature)
 
 	// Watch, if set, is told how the log is faring.
@@ -121,8 +124,8 @@ func (cfg *Config) complete() error {
 		return err
 	}
 	switch {
-	case cfg.Dir == "" || cfg.Network == "" || cfg.Genesis.IsZero():
-		return errors.New("the log needs a directory, a network and a genesis time")
+	case cfg.Dir == "" || cfg.Mark == "" || cfg.Network == "" || cfg.Genesis.IsZero():
+		return errors.New("the log needs a directory, a mark, a network and a genesis time")
 	case cfg.Self < 0 || len(cfg.Key) != ed25519.PrivateKeySize:
 		return errors.New("the log needs a member's number and private key")
 	case cfg.Self < len(cfg.Members) && cfg.Members[cfg.Self].Key.Equal(cfg.Key.Public()):
@@ -133,7 +136,7 @@ func (cfg *Config) complete() error {
 		return errors.New("a member that is not a founder needs an address to listen at")
 	}
 	cfg.Peers = cmp.Or(cfg.Peers, 6)
-	cfg.Pace = cmp.Or(cfg.Pace, 100*time.Millisecond)
+	cfg.Pace = cmp.Or(cfg.Pace, 50*time.Millisecond)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	cfg.Watch = cmp.Or[Watcher](cfg.Watch, unwatched{})
 	if cfg.Clock == nil {

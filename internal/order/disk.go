@@ -2,6 +2,7 @@ package order
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -15,40 +16,35 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	dbm "github.com/cometbft/cometbft-db"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/store"
+	"github.com/cometbft/cometbft/types"
 
-	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/store/pebblefs"
 )
 
-// Keys start with one of these. Blocks sort first and arrive in order, so
-// compaction has little reason to write an old one again.
+// Keys start with one of these.
 const (
-	blockPrefix  = 'b' // height: a decided block with its commit
-	epochPrefix  = 'e' // number: the handover that began an epoch; never pruned
-	signedPrefix = 's' // the last thing that this validator signed
-	notesPrefix  = 'w' // height, sequence: what consensus heard at an open height
+	blockPrefix = 'b' // CometBFT's block store
+	statePrefix = 's' // CometBFT's state store
+	epochPrefix = 'e' // number: the handover that began an epoch; never pruned
 )
 
-// A disk holds the decided blocks, and the notes from which consensus resumes
-// an open height.
+// A disk holds CometBFT's blocks and states, and the chain of epochs.
 //
-// Everything goes through one Pebble log, so a crash leaves some prefix of
-// what was written. It is synced only before a signed message leaves the node.
-// That makes the message, everything that led to it and every earlier block
-// durable at once. A newer block may be lost, even on all nodes; but two thirds
-// have durably locked on it, so it is decided again just the same.
+// Everything goes through one Pebble log, so a crash leaves some prefix of what
+// was written. CometBFT keeps its write-ahead log beside it, in plain files.
 type disk struct {
 	*fuse
 	watch Watcher
 	open  sync.RWMutex // held for reading while db is in use
 	db    *pebble.DB   // nil once closed
-	base  atomic.Int64 // blocks below this height are gone
 
-	mu     sync.Mutex
-	head   int64
-	notes  bytes.Buffer // not yet written
-	signed []byte       // not yet written, or nil
-	chunks int64        // of notes written at height head+1
+	blocks *store.BlockStore // for reading; the node has one of its own
+	states sm.Store
+	base   atomic.Int64 // blocks below this height are gone
+	head   atomic.Int64 // the newest block that has been applied; one more may be saved
 }
 
 func openDisk(cfg Config, fs vfs.FS) (*disk, error) {
@@ -61,16 +57,23 @@ func openDisk(cfg Config, fs vfs.FS) (*disk, error) {
 	if err != nil {
 		return nil, err
 	}
-	base, head, err := d.numbers([]byte{blockPrefix})
-	if err == nil {
-		_, d.chunks, err = d.numbers(key(notesPrefix, head+1))
+	if err := d.load(); err != nil {
+		d.blow(err)
+		return nil, errors.Join(context.Cause(d.fate), d.close())
 	}
-	if err != nil {
-		return nil, errors.Join(durable.Failure(d.dir, err), d.close())
-	}
-	d.head = head
-	d.base.Store(max(base, 1))
 	return d, nil
+}
+
+func (d *disk) load() (err error) {
+	defer catch(&err)
+	d.blocks, d.states = store.NewBlockStore(d.section(blockPrefix)), sm.NewStore(d.section(statePrefix), sm.StoreOptions{})
+	state, err := d.states.Load()
+	d.head.Store(state.LastBlockHeight)
+	d.base.Store(max(d.blocks.Base(), 1))
+	if ahead := d.blocks.Height() - state.LastBlockHeight; err == nil && ahead != 0 && ahead != 1 {
+		return fmt.Errorf("it has blocks up to %d, and the state after %d", d.blocks.Height(), state.LastBlockHeight)
+	}
+	return cmp.Or(context.Cause(d.fate), err)
 }
 
 // diskOptions suit large values that are written once and never changed. They
@@ -84,8 +87,10 @@ func diskOptions(fs vfs.FS) *pebble.Options {
 	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		// Pruning frees whole files, so none is ever worth rewriting.
-		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 1 << 10, MaxBlobReferenceDepth: 100, TargetGarbageRatio: 1}
+		// Pruning frees most files whole, so few are worth rewriting.
+		return pebble.ValueSeparationPolicy{
+			Enabled: true, MinimumSize: 1 << 10, MaxBlobReferenceDepth: 100, TargetGarbageRatio: 0.5, RewriteMinimumAge: time.Hour,
+		}
 	}
 	return options
 }
@@ -96,22 +101,6 @@ func key(prefix byte, numbers ...int64) []byte {
 		k = binary.BigEndian.AppendUint64(k, uint64(n))
 	}
 	return k
-}
-
-// numbers returns the lowest and the highest number that follow prefix in a key, or zeros.
-func (d *disk) numbers(prefix []byte) (first, last int64, err error) {
-	end := binary.BigEndian.AppendUint64(bytes.Clone(prefix), math.MaxUint64)
-	it, err := d.db.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: end})
-	if err != nil {
-		return 0, 0, err
-	}
-	if it.First() {
-		first = int64(binary.BigEndian.Uint64(it.Key()[len(prefix):]))
-	}
-	if it.Last() {
-		last = int64(binary.BigEndian.Uint64(it.Key()[len(prefix):]))
-	}
-	return first, last, it.Close()
 }
 
 // write applies all that fill puts in a batch, or none of it.
@@ -128,7 +117,11 @@ func (d *disk) write(durability *pebble.WriteOptions, fill func(*pebble.Batch) e
 	return d.attempt(func() error { return errors.Join(batch.Commit(durability), batch.Close()) })
 }
 
-func (d *disk) timed(began time.Time, synced bool) { d.watch.Wrote(time.Since(began), synced) }
+// timedWrite is a write that consensus waits for.
+func (d *disk) timedWrite(durability *pebble.WriteOptions, fill func(*pebble.Batch) error) error {
+	defer func(began time.Time) { d.watch.Wrote(time.Since(began), durability.Sync) }(time.Now())
+	return d.write(durability, fill)
+}
 
 func (d *disk) get(k []byte) ([]byte, error) {
 	d.open.RLock()
@@ -171,60 +164,84 @@ func (d *disk) find(k []byte) ([]byte, error) {
 	return value, err
 }
 
-func (d *disk) height() int64 {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.head
+func (d *disk) height() int64 { return d.head.Load() }
+
+// stored is the height of the newest block that the disk had when it was opened.
+func (d *disk) stored() int64 { return d.blocks.Height() }
+
+// lacks says why a block that was saved cannot be read.
+func (d *disk) lacks(height int64) error {
+	d.open.RLock()
+	defer d.open.RUnlock()
+	switch {
+	case height < d.base.Load():
+		return fmt.Errorf("reading block %d: %w", height, ErrPruned)
+	case d.db == nil:
+		return ErrClosed
+	}
+	d.blow(fmt.Errorf("block %d is missing", height))
+	return context.Cause(d.fate)
 }
 
-// block returns an encoded decided block.
-func (d *disk) block(height int64) ([]byte, error) {
-	data, err := d.get(key(blockPrefix, height))
-	if height < d.base.Load() {
-		err = ErrPruned
+// block returns a block as its proposer encoded it.
+func (d *disk) block(height int64) (encoded []byte, err error) {
+	meta := d.blocks.LoadBlockMeta(height)
+	if meta == nil || height < d.base.Load() {
+		return nil, d.lacks(height)
 	}
-	if err != nil {
-		return nil, fmt.Errorf("reading block %d: %w", height, err)
-	}
-	return data, nil
-}
-
-// appendBlock stores the next block, and drops the notes that led to it.
-func (d *disk) appendBlock(decided []byte) error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	defer d.timed(time.Now(), false)
-	err := d.write(pebble.NoSync, func(batch *pebble.Batch) error {
-		err := batch.Set(key(blockPrefix, d.head+1), decided, nil)
-		for chunk := range d.chunks {
-			err = errors.Join(err, batch.Delete(key(notesPrefix, d.head+1, chunk+1), nil))
+	for i := range int(meta.BlockID.PartSetHeader.Total) {
+		part := d.blocks.LoadBlockPart(height, i)
+		if part == nil {
+			return nil, d.lacks(height)
 		}
-		return err
-	})
-	if err != nil {
-		return fmt.Errorf("writing block %d: %w", d.head+1, err)
+		encoded = append(encoded, part.Bytes...)
 	}
-	d.head, d.chunks = d.head+1, 0
-	d.notes.Reset()
-	return nil
+	return encoded, nil
 }
 
-// prune drops the blocks below a height, which must not be above the head.
-func (d *disk) prune(height int64) error {
+// decided returns a block with the commit that proves it.
+func (d *disk) decided(height int64) ([]byte, error) {
+	block, err := d.block(height)
+	if err != nil {
+		return nil, err
+	}
+	commit := d.blocks.LoadSeenCommit(height)
+	if commit == nil {
+		return nil, d.lacks(height)
+	}
+	return pair(encode(commit.ToProto()), block), nil
+}
+
+// saveGenesis gives a disk with no block its first state. CometBFT would make
+// its own, with the proposers in the order of their keys.
+func (d *disk) saveGenesis(state sm.State) (err error) {
+	defer catch(&err)
+	return d.states.Save(state)
+}
+
+// prune drops the blocks below a height, which must not be above the head, from
+// the store that the node serves its peers from.
+func (d *disk) prune(served *store.BlockStore, height int64) (err error) {
+	defer func() { err = cmp.Or(context.Cause(d.fate), err) }()
+	defer catch(&err)
 	base := d.base.Swap(height)
-	return d.write(pebble.NoSync, func(batch *pebble.Batch) error {
-		return batch.DeleteRange(key(blockPrefix, base), key(blockPrefix, height), nil)
-	})
+	longAfter := sm.State{LastBlockHeight: math.MaxInt64, LastBlockTime: time.Unix(1<<35, 0)} // so that nothing is kept for evidence
+	if _, _, err := served.PruneBlocks(height, longAfter); err != nil {
+		return err
+	}
+	return d.states.PruneStates(base, height, height)
 }
 
-// startAt replaces all blocks and notes by one block above them. The epochs and
-// the last signature stay. The disk must then be closed.
-func (d *disk) startAt(height int64, decided []byte) error {
+// startAt replaces all blocks and states by one of each, in one write. The epochs
+// stay. The disk must then be closed.
+func (d *disk) startAt(last decided, state sm.State) error {
+	blocks, states := dbm.NewMemDB(), dbm.NewMemDB()
+	store.NewBlockStore(blocks).SaveBlock(last.block, types.NewPartSetFromData(last.raw, types.BlockPartSizeBytes), last.commit)
+	if err := sm.NewStore(states, sm.StoreOptions{}).Bootstrap(state); err != nil {
+		return err
+	}
 	return d.write(pebble.Sync, func(batch *pebble.Batch) error {
-		return errors.Join(
-			batch.DeleteRange(key(blockPrefix), key(blockPrefix+1), nil),
-			batch.DeleteRange(key(notesPrefix), key(notesPrefix+1), nil),
-			batch.Set(key(blockPrefix, height), decided, nil))
+		return errors.Join(d.section(blockPrefix).replace(batch, blocks), d.section(statePrefix).replace(batch, states))
 	})
 }
 
@@ -235,57 +252,6 @@ func (d *disk) saveHandover(epoch int64, data []byte) error {
 
 // handover returns what saveHandover stored, or nil.
 func (d *disk) handover(epoch int64) ([]byte, error) { return d.find(key(epochPrefix, epoch)) }
-
-// Write adds to the notes on the open height. They are durable after sync.
-func (d *disk) Write(note []byte) (int, error) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.notes.Write(note)
-}
-
-// setSigned records the last thing signed. It is durable after sync.
-func (d *disk) setSigned(record []byte) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.signed = record
-}
-
-// lastSigned returns what setSigned last made durable, or nil.
-func (d *disk) lastSigned() ([]byte, error) { return d.find(key(signedPrefix)) }
-
-func (d *disk) sync() error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	defer d.timed(time.Now(), true)
-	err := d.write(pebble.Sync, func(batch *pebble.Batch) error {
-		err := batch.Set(key(notesPrefix, d.head+1, d.chunks+1), d.notes.Bytes(), nil)
-		if d.signed != nil {
-			err = errors.Join(err, batch.Set(key(signedPrefix), d.signed, nil))
-		}
-		return err
-	})
-	if err != nil {
-		return fmt.Errorf("writing notes on height %d: %w", d.head+1, err)
-	}
-	d.chunks, d.signed = d.chunks+1, nil
-	d.notes.Reset()
-	return nil
-}
-
-// readNotes returns the durable notes on the open height.
-func (d *disk) readNotes() ([]byte, error) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	var notes []byte
-	for chunk := range d.chunks {
-		data, err := d.get(key(notesPrefix, d.head+1, chunk+1))
-		if err != nil {
-			return nil, durable.Failure(d.dir, fmt.Errorf("reading notes on height %d: %w", d.head+1, err))
-		}
-		notes = append(notes, data...)
-	}
-	return notes, nil
-}
 
 // close must wait until consensus, the only writer, has stopped.
 func (d *disk) close() error {

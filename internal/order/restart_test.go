@@ -75,12 +75,13 @@ func TestAnyNodesMayLosePower(t *testing.T) {
 func TestAnOldOrEmptyDiskSignsOnlyAboveItsNonce(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
-	founding := c.image(0)
+	founding, foundingMark := c.image(0), c.copyMark(0)
 	c.run().order(0)
-	old := c.image(0)
+	old, oldMark := c.image(0), c.copyMark(0)
 	for _, lose := range []func(){
-		func() { c.disks[0] = old },
-		func() { c.disks[0] = founding },
+		func() { c.restore(0, c.image(0)) },
+		func() { c.restore(0, old); c.configs[0].Mark = oldMark },
+		func() { c.restore(0, founding); c.configs[0].Mark = foundingMark },
 		func() { c.wipe(0) },
 	} {
 		c.order(c.all()...)
@@ -95,7 +96,7 @@ func TestAnEmptyDiskCannotReviveAHaltedLog(t *testing.T) {
 	t.Parallel()
 	for name, empty := range map[string]func(*cluster){
 		"wiped":       func(c *cluster) { c.wipe(0) },
-		"as it began": func(c *cluster) { c.disks[0] = vfs.NewCrashableMem() },
+		"as it began": func(c *cluster) { c.wipe(0); _ = Found(c.configs[0].Mark) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -109,7 +110,7 @@ func TestAnEmptyDiskCannotReviveAHaltedLog(t *testing.T) {
 				return c.nodes[0].Head() == c.nodes[2].Head() && c.nodes[0].progress.get().halted()
 			})
 			time.Sleep(time.Second)
-			if c.nodes[0].signer.hasSigned() {
+			if c.hasSigned(0) {
 				t.Fatal("an empty disk signed without its nonce on the log")
 			}
 			c.start(1) // An intact disk can.
@@ -124,13 +125,21 @@ func TestANodeFarBehindCanReviveTheLog(t *testing.T) {
 	c := newCluster(t, 4).run()
 	c.order(c.all()...)
 	c.stop(0)
-	for c.nodes[1].Head() < maxServedBlocks+10 {
+	for c.nodes[1].Head() < 74 {
 		c.order(1)
 	}
 	c.stop(1)
 	c.start(0)
 	c.order(0)
 	c.agree(0, 2, 3)
+}
+
+// moveStore renames the log's directory on a disk, if it is there.
+func moveStore(disk vfs.FS, from, to string) error {
+	if _, err := disk.Stat(from); err != nil {
+		return nil
+	}
+	return disk.Rename(from, to)
 }
 
 func TestTheNewerTwinTakesOverAndTheOlderStops(t *testing.T) {
@@ -144,8 +153,12 @@ func TestTheNewerTwinTakesOverAndTheOlderStops(t *testing.T) {
 			c := newCluster(t, 4).run()
 			c.order(c.all()...)
 			twin := c.configs[0]
-			twin.Listen = freeAddr(t)
-			c.configs, c.disks, c.nodes = append(c.configs, twin), append(c.disks, disk(c)), append(c.nodes, nil)
+			twin.Listen, twin.Mark, twin.Dir = freeAddr(t), c.copyMark(0), t.TempDir()
+			copied := disk(c)
+			if err := moveStore(copied, c.configs[0].Dir, twin.Dir); err != nil {
+				t.Fatal(err)
+			}
+			c.configs, c.disks, c.nodes = append(c.configs, twin), append(c.disks, copied), append(c.nodes, nil)
 			c.start(4)
 			c.await("the takeover", func() bool {
 				c.busy(1, 2, 3)
@@ -156,7 +169,7 @@ func TestTheNewerTwinTakesOverAndTheOlderStops(t *testing.T) {
 			}
 			older := c.nodes[0]
 			c.stop(0, 1)
-			if last, from := older.signer.last.Slot.Height, c.nodes[4].clearance.heldAt+1; last >= from {
+			if last, from := older.signer.mark.Last.Height, c.nodes[4].clearance.heldAt+1; last >= from {
 				t.Errorf("one twin signed at height %d, and the other may from %d", last, from)
 			}
 			c.order(4)

@@ -2,9 +2,7 @@ package order
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/ed25519"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -22,68 +20,59 @@ var (
 	errNotCleared    = errors.New("not cleared to sign at this height")
 )
 
-// A slot is a place for one signature. Signing two things in a slot is the
-// fault that could fork the log.
-type slot struct {
-	Height int64
-	Round  int32
-	Step   cmtproto.SignedMsgType // 0 for a proposal, then prevote and precommit
-}
-
-func (s slot) compare(t slot) int {
-	return cmp.Or(cmp.Compare(s.Height, t.Height), cmp.Compare(s.Round, t.Round), cmp.Compare(s.Step, t.Step))
-}
-
-// A signature is the disk's record of the last slot used.
-type signature struct {
-	Slot  slot
-	Block []byte
-	Time  time.Time
-	Bytes []byte
-}
-
 // A signer holds the key for consensus. It uses slots in increasing order, and
-// only at heights for which it was cleared, because an old disk does not know
-// the last slot used. See clearance.
+// only at heights for which it was cleared, because its mark may be old. See clearance.
 type signer struct {
-	key   ed25519.PrivateKey
-	disk  *disk
-	stamp func(*cmtproto.Vote) time.Time
+	cfg   Config
+	voter voter
+	fail  func(error)
 
 	mu          sync.Mutex
-	last        signature
+	mark        mark
 	from, until int64 // the heights cleared
-	forgotten   int64 // a height at which the key signed something that the disk lacks
+	forgotten   int64 // a height at which the key signed something that the mark lacks
+	// While consensus replays its write-ahead log, it asks again for what it asked
+	// before. If it asks for the mark's last signature, it has forgotten nothing.
+	replaying, remembers bool
 	// withheld are the newest votes refused for want of clearance. Consensus
 	// asks for a vote only once, so a halted log needs these to move again.
 	withheld []cmtproto.Vote
 }
 
-func newSigner(key ed25519.PrivateKey, d *disk, stamp func(*cmtproto.Vote) time.Time) (*signer, error) {
-	s := &signer{key: key, disk: d, stamp: stamp}
-	record, err := d.lastSigned()
-	if record != nil {
-		err = json.Unmarshal(record, &s.last)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("reading the last signature: %w", err)
-	}
-	return s, nil
+// A voter hears of each vote, on consensus's goroutine, and gives it its time.
+type voter interface {
+	onVoting(*cmtproto.Vote) time.Time
+}
+
+func newSigner(cfg Config, m mark, v voter, fail func(error)) *signer {
+	return &signer{cfg: cfg, voter: v, fail: fail, mark: m, replaying: true}
+}
+
+// endReplay must be called before any peer is heard.
+func (s *signer) endReplay() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.replaying = false
 }
 
 func (s *signer) GetPubKey() (crypto.PubKey, error) {
-	return cmted.PubKey(s.key.Public().(ed25519.PublicKey)), nil
+	return cmted.PubKey(s.cfg.Key.Public().(ed25519.PublicKey)), nil
 }
 
-func (s *signer) SignProposal(chainID string, p *cmtproto.Proposal) (err error) {
+func (s *signer) SignProposal(chainID string, p *cmtproto.Proposal) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	p.Signature, err = s.sign(slot{p.Height, p.Round, 0}, p.BlockID, p.Timestamp, types.ProposalSignBytes(chainID, p))
-	return err
+	at := slot{p.Height, p.Round, 0}
+	s.remembers = s.remembers || s.replaying && at == s.mark.Last
+	if err := s.allows(at); err != nil {
+		return err
+	}
+	p.Signature = ed25519.Sign(s.cfg.Key, types.ProposalSignBytes(chainID, p))
+	return s.note(at, nil)
 }
 
 func (s *signer) SignVote(chainID string, v *cmtproto.Vote) error {
-	v.Timestamp = s.stamp(v)
+	v.Timestamp = s.voter.onVoting(v)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	err := s.signVote(chainID, v)
@@ -94,32 +83,57 @@ func (s *signer) SignVote(chainID string, v *cmtproto.Vote) error {
 	return err
 }
 
-func (s *signer) signVote(chainID string, v *cmtproto.Vote) (err error) {
+func (s *signer) signVote(chainID string, v *cmtproto.Vote) error {
 	at := slot{v.Height, v.Round, v.Type}
-	if at == s.last.Slot && bytes.Equal(encode(&v.BlockID), s.last.Block) {
-		// A replay after a crash asks again, and gets the very same vote.
-		v.Timestamp, v.Signature = s.last.Time, s.last.Bytes
-		return nil
+	if at.compare(s.mark.Last) <= 0 {
+		return s.repeat(at, v)
 	}
-	v.Signature, err = s.sign(at, v.BlockID, v.Timestamp, types.VoteSignBytes(chainID, v))
+	if err := s.allows(at); err != nil {
+		return err
+	}
+	v.Signature = ed25519.Sign(s.cfg.Key, types.VoteSignBytes(chainID, v))
+	return s.note(at, v)
+}
+
+// repeat gives a vote that is asked for again the very signature that it had.
+func (s *signer) repeat(at slot, v *cmtproto.Vote) error {
+	for _, old := range s.mark.votes() {
+		if (slot{old.Height, old.Round, old.Type}) == at && bytes.Equal(encode(&old.BlockID), encode(&v.BlockID)) {
+			v.Timestamp, v.Signature = old.Timestamp, old.Signature
+			s.remembers = s.remembers || s.replaying && at == s.mark.Last
+			return nil
+		}
+	}
+	return errSignedAlready
+}
+
+func (s *signer) allows(at slot) error {
+	switch {
+	case at.compare(s.mark.Last) <= 0:
+		return errSignedAlready
+	case at.Height < s.from || at.Height > s.until || at.Height == s.forgotten:
+		return errNotCleared
+	}
+	return nil
+}
+
+// note makes a slot's use durable. If it fails, the signature must not leave.
+func (s *signer) note(at slot, vote *cmtproto.Vote) error {
+	defer func(began time.Time) { s.cfg.Watch.Wrote(time.Since(began), true) }(time.Now())
+	s.mark = s.mark.after(at, vote)
+	err := s.mark.save(s.cfg.Mark)
+	if err != nil {
+		s.mark.Votes = nil
+		s.fail(err)
+	}
 	return err
 }
 
-func (s *signer) sign(at slot, block cmtproto.BlockID, t time.Time, message []byte) ([]byte, error) {
-	if at.compare(s.last.Slot) <= 0 {
-		return nil, errSignedAlready
-	}
-	if at.Height < s.from || at.Height > s.until || at.Height == s.forgotten {
-		return nil, errNotCleared
-	}
-	next := signature{at, encode(&block), t, ed25519.Sign(s.key, message)}
-	record, err := json.Marshal(next)
-	if err != nil {
-		return nil, err
-	}
-	s.last = next
-	s.disk.setSigned(record)
-	return next.Bytes, nil
+// mayPropose reports whether a proposal would be signed.
+func (s *signer) mayPropose(at position) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.allows(slot{at.height, at.round, 0}) == nil
 }
 
 // clearAbove allows every height above this one.
@@ -138,7 +152,7 @@ func (s *signer) revoke() {
 
 // clearOnly allows one height, unless a later one is or was allowed, and
 // returns the votes withheld at it.
-func (s *signer) clearOnly(chainID string, height int64) (votes []*types.Vote) {
+func (s *signer) clearOnly(chainID string, height int64) (votes []*cmtproto.Vote) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if height <= s.from || height <= s.until {
@@ -146,30 +160,62 @@ func (s *signer) clearOnly(chainID string, height int64) (votes []*types.Vote) {
 	}
 	s.from, s.until = height, height
 	for _, v := range s.withheld {
-		if v.Height != height || s.signVote(chainID, &v) != nil {
-			continue
-		}
-		if vote, err := types.VoteFromProto(&v); err == nil {
-			votes = append(votes, vote)
+		if v.Height == height && s.signVote(chainID, &v) == nil {
+			votes = append(votes, &v)
 		}
 	}
 	s.withheld = nil
 	return votes
 }
 
-// hasSigned is false for a disk that is new or was wiped.
-func (s *signer) hasSigned() bool {
+// doubt says why this node cannot be sure that signing at a height contradicts
+// nothing that its key has signed, or returns nil. The key first served at from.
+func (s *signer) doubt(height, from int64) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.last.Bytes != nil
+	m := s.mark
+	switch {
+	case m.lost:
+		return errors.New("the mark of how far its key has signed is lost")
+	case s.forgotten >= height:
+		return fmt.Errorf("a peer has a vote of its key at height %d, which its mark lacks", s.forgotten)
+	case m.Last.Height > height:
+		return fmt.Errorf("its key has signed at height %d, and no peer has given it the blocks after %d", m.Last.Height, height-1)
+	case m.Last.Height == height && m.Locked && !s.remembers:
+		return fmt.Errorf("its key has voted for a block at height %d, and its data is older than that vote", height)
+	case m.Last.Height > 0:
+		return nil
+	case len(m.Recoveries) > 0:
+		from = m.Recoveries[len(m.Recoveries)-1].Height + 1
+	case from > 1:
+		// Every newcomer starts behind the log, and meanwhile a single faulty
+		// member could halt that for good.
+		return nil
+	}
+	if height != from {
+		return fmt.Errorf("its mark shows no vote since height %d, and may be a copy from then", from)
+	}
+	return nil
 }
 
-// witness looks at a valid vote under this key. One beyond the last slot used
-// proves that the disk was rolled back, or that the key runs elsewhere too.
+// signed returns the height of the key's last signature, and the votes kept from there.
+func (s *signer) signed() (height int64, votes []*cmtproto.Vote) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.mark.Last.Height, s.mark.votes()
+}
+
+// hasNotSigned reports whether a vote is beyond the last slot used.
+func (s *signer) hasNotSigned(v *types.Vote) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slot{v.Height, v.Round, v.Type}.compare(s.mark.Last) > 0
+}
+
+// witness takes a valid vote under this key that it has not signed, which proves
+// that the mark was rolled back, or that the key runs elsewhere too.
 func (s *signer) witness(v *types.Vote) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if (slot{v.Height, v.Round, v.Type}).compare(s.last.Slot) > 0 {
-		s.forgotten = v.Height
-	}
+	s.forgotten = max(s.forgotten, v.Height)
 }

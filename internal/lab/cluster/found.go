@@ -94,7 +94,7 @@ func Found(dir string, plan Plan) (*Cluster, error) {
 			if err != nil {
 				return err
 			}
-			return order.Found(h.LogDir())
+			return order.Found(h.MarkFile())
 		})
 	}
 	if err := founding.Wait(); err != nil {

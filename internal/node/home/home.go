@@ -9,6 +9,7 @@
 //	admission.json  for one who joined later, the epochs up to that which let it in
 //	epochs.json     those that the node has seen begin; it writes them again if they are lost
 //	webhooks.json   those that applications have set here; private
+//	signed          how far its key has voted; never restore it from a copy
 //	evidence/       against validators that it has seen sign twice
 //	fork.json       evidence that the network has sealed two histories, if it ever does
 //	vault.age       if the keys and shares are encrypted, the key to them, under a passphrase
@@ -85,6 +86,10 @@ func (h *Home) WebhooksFile() string { return filepath.Join(h.Dir, "webhooks.jso
 
 // EvidenceDir is outside Data too, since this node may be the only witness.
 func (h *Home) EvidenceDir() string { return filepath.Join(h.Dir, "evidence") }
+
+// MarkFile says how far the signing key has voted on the log. It is outside Data, so
+// that it shows when Data is old, and must never be restored from a copy.
+func (h *Home) MarkFile() string { return filepath.Join(h.Dir, "signed") }
 
 // LogDir is where the log lives.
 func (h *Home) LogDir() string { return filepath.Join(h.Data(), "log") }

@@ -5,8 +5,10 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"net"
+	"path/filepath"
 	"reflect"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -47,8 +49,8 @@ func found(t *testing.T, size int) (configs []order.Config) {
 		defer l.Close()
 		public, private, _ := ed25519.GenerateKey(nil)
 		members[i] = order.Member{Key: public, Addr: l.Addr().String()}
-		cfg := order.Config{Dir: t.TempDir(), Network: "test", Genesis: genesis, Members: members, Self: i, Key: private}
-		if err := order.Found(cfg.Dir); err != nil {
+		cfg := order.Config{Dir: t.TempDir(), Mark: filepath.Join(t.TempDir(), "signed"), Network: "test", Genesis: genesis, Members: members, Self: i, Key: private}
+		if err := order.Found(cfg.Mark); err != nil {
 			t.Fatal(err)
 		}
 		configs = append(configs, cfg)
@@ -63,7 +65,8 @@ func TestTheLogOutlastsWreckersAndBlamesThemAlone(t *testing.T) {
 	var honest []*order.Comet
 	for i, cfg := range found(t, 7) {
 		if wreckers[i] {
-			if _, err := Start(ctx, &cfg, func() bool { return true }); err != nil {
+			w := &Wrecker{Begun: func() bool { return true }, Acts: new(atomic.Int64)}
+			if err := w.Start(ctx, &cfg); err != nil {
 				t.Fatal(err)
 			}
 		} else {

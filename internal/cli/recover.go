@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyhall/tallyhall/internal/node"
+	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/node/recovery"
+)
+
+func init() { register(groupRun, recoverCommand) }
+
+func recoverCommand() *cobra.Command {
+	var dir string
+	var run recovery.Run
+	cmd := dirFlag(&cobra.Command{
+		Use:   "recover FOLDER --dir DIR",
+		Short: "With the other operators, restart a log that halted when a third or more lost their data",
+		Long: `Recover restarts the log from the newest block that any operator still has. It needs
+the signatures of over two thirds of the validators, and works when only one has its data.
+
+Stop your node, and run it with a new FOLDER that all the operators share. It waits for
+the others, and shows who is missing. When it has finished, start your node again.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			h, err := home.Load(dir)
+			if err != nil {
+				return err
+			}
+			lock, err := h.Lock()
+			if err != nil {
+				return fmt.Errorf("stop the node first: %w", err)
+			}
+			defer lock.Close()
+			if err := h.CheckFormat(); err != nil {
+				return err
+			}
+			if run.Log, err = node.LogConfig(h); err != nil {
+				return err
+			}
+			run.Folder = args[0]
+			run.Waiting = func(what string, members []int) {
+				fmt.Fprintf(cmd.ErrOrStderr(), "Waiting for the %s of validators %v.\n", what, members)
+			}
+			plan, err := run.Do(cmd.Context())
+			if errors.Is(err, recovery.ErrLoss) {
+				return fmt.Errorf("%w\nResults that were given as final may be in them. Look for a newer disk or backup first; if there is none, give --accept-loss", err)
+			} else if err != nil {
+				return err
+			}
+			return printerOf(cmd).print(plan, func() {
+				fmt.Fprintf(cmd.OutOrStdout(), "Recovered: the log goes on after block %d. Start the node.\n", plan.Height)
+			})
+		},
+	}, &dir)
+	cmd.Flags().IntSliceVar(&run.Without, "without", nil, "numbers of validators that will take no part, and whose data is given up")
+	cmd.Flags().BoolVar(&run.AcceptLoss, "accept-loss", false, "go on even though blocks that were decided are on no disk any more")
+	cmd.Flags().Bool("json", false, "print the recovery as JSON")
+	return cmd
+}

@@ -1,0 +1,174 @@
+// Package recovery takes one operator through the recovery of a halted log. The
+// operators share a folder, which they need not trust:
+//
+//	holding-N.json      what validator N has of the log
+//	plan.json           the block to go on from, drafted by whoever comes first
+//	endorsement-N.json  validator N's signature of the plan
+//
+// [order.Recovery] says what a recovery is, and checks every step.
+package recovery
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/durable"
+	"github.com/tallyhall/tallyhall/internal/order"
+)
+
+const (
+	planFile     = "plan.json"
+	pollInterval = 500 * time.Millisecond
+	// maxFileBytes leaves room for a block and the handovers of many epochs.
+	maxFileBytes = 256 << 20
+)
+
+// ErrLoss means that going on would give up blocks that may have been decided.
+var ErrLoss = errors.New("blocks would be lost")
+
+// A Run is one operator's part in one recovery. Its node must be stopped throughout.
+type Run struct {
+	Log    order.Config
+	Folder string
+	// Without are the members that will take no part. They are not waited for, and what they hold does not count.
+	Without []int
+	// AcceptLoss allows giving up blocks that nobody has any more.
+	AcceptLoss bool
+	// Waiting is told whenever those who are waited for change.
+	Waiting func(what string, members []int)
+
+	waitingFor string
+}
+
+// Do returns once this validator may be started again. It may be interrupted and repeated.
+func (r *Run) Do(ctx context.Context) (plan order.Recovery, err error) {
+	holdings, err := r.gather(ctx)
+	if err != nil {
+		return plan, err
+	}
+	if plan, err = r.agree(holdings); err != nil {
+		return plan, err
+	}
+	if signed := highestSigned(holdings); signed > plan.Height+1 && !r.AcceptLoss {
+		return plan, fmt.Errorf("%w: the newest that anyone holds is %d, but validators say that they voted at height %d", ErrLoss, plan.Height, signed)
+	}
+	own, err := order.Endorse(r.Log, plan, holdings)
+	if err != nil {
+		return plan, fmt.Errorf("%w; start again in a new folder", err)
+	}
+	if err := r.write(fmt.Sprintf("endorsement-%d.json", r.Log.Self), own); err != nil {
+		return plan, err
+	}
+	for {
+		missing, err := order.Recover(r.Log, plan, holdings, readAll[order.Endorsement](r.Folder, "endorsement-*.json"))
+		if !errors.Is(err, order.ErrTooFew) {
+			return plan, err
+		}
+		if err := r.wait(ctx, "endorsements", missing); err != nil {
+			return plan, err
+		}
+	}
+}
+
+// gather posts what this member holds, and waits until all the others have.
+func (r *Run) gather(ctx context.Context) ([]order.Holding, error) {
+	own, err := order.Survey(r.Log)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.write(fmt.Sprintf("holding-%d.json", r.Log.Self), own); err != nil {
+		return nil, err
+	}
+	for {
+		holdings := readAll[order.Holding](r.Folder, "holding-*.json")
+		holdings = slices.DeleteFunc(holdings, func(h order.Holding) bool { return slices.Contains(r.Without, h.Member) })
+		_, members, err := order.Plan(r.Log, holdings)
+		if err != nil {
+			return nil, err
+		}
+		missing := slices.DeleteFunc(members, func(member int) bool {
+			return slices.Contains(r.Without, member) || slices.ContainsFunc(holdings, func(h order.Holding) bool { return h.Member == member })
+		})
+		if len(missing) == 0 {
+			return holdings, nil
+		}
+		if err := r.wait(ctx, "holdings", missing); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// agree returns the folder's plan, and drafts that if nobody has.
+func (r *Run) agree(holdings []order.Holding) (order.Recovery, error) {
+	plan, _, err := order.Plan(r.Log, holdings)
+	if err != nil {
+		return plan, err
+	}
+	draft := fmt.Sprintf("draft-%d.json", r.Log.Self)
+	if err := r.write(draft, plan); err != nil {
+		return plan, err
+	}
+	// A link appears whole, and never replaces another's.
+	err = os.Link(filepath.Join(r.Folder, draft), filepath.Join(r.Folder, planFile))
+	if err = errors.Join(err, os.Remove(filepath.Join(r.Folder, draft))); err != nil && !errors.Is(err, fs.ErrExist) {
+		return plan, err
+	}
+	return read[order.Recovery](filepath.Join(r.Folder, planFile))
+}
+
+func highestSigned(holdings []order.Holding) (height int64) {
+	for _, h := range holdings {
+		height = max(height, h.Signed)
+	}
+	return height
+}
+
+func (r *Run) wait(ctx context.Context, what string, members []int) error {
+	if now := fmt.Sprint(what, members); now != r.waitingFor {
+		r.waitingFor = now
+		r.Waiting(what, members)
+	}
+	select {
+	case <-ctx.Done():
+		return fmt.Errorf("still waiting for the %s of validators %v: %w", what, members, ctx.Err())
+	case <-time.After(pollInterval):
+		return nil
+	}
+}
+
+func (r *Run) write(name string, value any) error {
+	file, err := json.Marshal(value)
+	if err = errors.Join(err, os.MkdirAll(r.Folder, 0o755)); err != nil {
+		return err
+	}
+	return durable.Replace(filepath.Join(r.Folder, name), file, 0o644)
+}
+
+func read[T any](path string) (value T, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return value, err
+	}
+	defer file.Close()
+	err = json.NewDecoder(io.LimitReader(file, maxFileBytes)).Decode(&value)
+	return value, err
+}
+
+// readAll passes over what cannot be read: its writer is then shown as missing.
+func readAll[T any](folder, pattern string) (values []T) {
+	names, _ := fs.Glob(os.DirFS(folder), pattern) // The patterns are sound.
+	for _, name := range names {
+		if value, err := read[T](filepath.Join(folder, name)); err == nil {
+			values = append(values, value)
+		}
+	}
+	return values
+}

@@ -1,0 +1,110 @@
+package node_test
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyhall/tallyhall/internal/config"
+	"github.com/tallyhall/tallyhall/internal/node/home"
+)
+
+// recover runs every operator's command at once, and returns the first complaint.
+func (n *network) recover(flags ...string) error {
+	folder := n.TempDir()
+	var operators errgroup.Group
+	for _, v := range n.Cluster.Nodes {
+		v.Stop()
+	}
+	for _, v := range n.Cluster.Nodes {
+		command := exec.CommandContext(n.ctx, os.Args[0], append([]string{"recover", folder, "--dir", v.Home.Dir}, flags...)...)
+		operators.Go(func() error {
+			said, err := command.CombinedOutput()
+			if err != nil {
+				return complaint(said)
+			}
+			return nil
+		})
+	}
+	return operators.Wait()
+}
+
+type complaint string
+
+func (c complaint) Error() string { return string(c) }
+
+func (n *network) startAll() {
+	for _, v := range n.Cluster.Nodes {
+		n.must(v.Start())
+	}
+}
+
+func TestTheNetworkIsRecoveredFromOneDisk(t *testing.T) {
+	n := start(t)
+	n.refit(func(s *home.Settings) { s.KeepLog = config.Duration(time.Second) })
+	n.ask(10)
+	n.agree(3)
+	n.prunePast(3) // so that the others need a snapshot, which only one node can give
+	n.ask(5)
+	for _, v := range n.Cluster.Nodes[:3] {
+		n.must(errors.Join(v.Wipe(), os.Remove(v.Home.MarkFile())))
+	}
+	n.startAll()
+	n.await("a node to say what is needed", func() bool { return strings.Contains(n.status(0).NextStep, "tallyhall recover") })
+
+	n.must(n.recover())
+	n.startAll()
+	n.ask(5)
+	n.agree(0, 1, 2, 3)
+}
+
+func TestOldDisksWaitForThoseThatAreCurrent(t *testing.T) {
+	n := start(t)
+	v := n.Cluster.Nodes
+	for _, old := range v[:3] {
+		old.Kill()
+		n.must(errors.Join(old.Backup(), old.Start(), old.WaitReady(n.ctx)))
+	}
+	n.ask(10)
+	n.agree(3)
+	v[3].Kill()
+	for _, old := range v[:3] {
+		n.must(old.Rollback())
+	}
+	for _, old := range v[:3] {
+		n.must(old.Start())
+	}
+	n.await("their refusal", func() bool { return strings.Contains(n.status(0).Trouble, "no peer has given it the blocks") })
+
+	n.must(n.recover())
+	n.startAll()
+	n.ask(5)
+	n.agree(0, 1, 2, 3)
+}
+
+func TestARecoveryGivesUpNoBlockUnlessItIsToldTo(t *testing.T) {
+	n := start(t)
+	for _, v := range n.Cluster.Nodes {
+		v.Kill()
+		n.must(errors.Join(v.Backup(), v.Start(), v.WaitReady(n.ctx)))
+	}
+	n.ask(1)
+	n.agree(0, 1, 2, 3)
+	for _, v := range n.Cluster.Nodes {
+		v.Kill()
+	}
+	for _, v := range n.Cluster.Nodes {
+		n.must(v.Rollback())
+	}
+	if err := n.recover(); err == nil || !strings.Contains(err.Error(), "--accept-loss") {
+		t.Fatalf("with old disks alone: %v", err)
+	}
+	n.must(n.recover("--accept-loss"))
+	n.startAll()
+	n.await("the log to run again", func() bool { return n.status(0).CaughtUp })
+}

@@ -1,0 +1,103 @@
+package order
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
+	"github.com/tallyhall/tallyhall/internal/durable"
+)
+
+// A slot is a place for one signature. Signing two things in a slot is the
+// fault that could fork the log.
+type slot struct {
+	Height int64                  `json:"height"`
+	Round  int32                  `json:"round"`
+	Step   cmtproto.SignedMsgType `json:"step"` // 0 for a proposal, then prevote and precommit
+}
+
+func (s slot) compare(t slot) int {
+	return cmp.Or(cmp.Compare(s.Height, t.Height), cmp.Compare(s.Round, t.Round), cmp.Compare(s.Step, t.Step))
+}
+
+// A mark says how far a key has signed. It is kept beside that key, and not with
+// the log's data, so that it tells an old disk from a current one. It is durable
+// before each signature leaves the signer.
+//
+// A mark that was rolled back together with the data cannot be told from a true
+// one. See [Comet.reviveHaltedLog] for what that can and cannot do.
+type mark struct {
+	Last   slot      `json:"last"`            // zero if it has signed nothing since its founding, or a recovery
+	Time   time.Time `json:"time,omitzero"`   // of the latest vote
+	Votes  [][]byte  `json:"votes,omitempty"` // the newest few at that height
+	Locked bool      `json:"locked"`          // it has precommitted a block at that height
+
+	Recoveries recoveries `json:"recoveries,omitempty"`
+
+	lost bool // there was no file, so nothing is known
+}
+
+// Found writes the mark of a key that has not voted yet, unless it has one. That
+// lets it vote at its first height without first proving that it never has:
+// height 1 for a founder, and the first of its epoch for a newcomer.
+func Found(markFile string) error {
+	if _, err := os.Stat(markFile); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return mark{}.save(markFile)
+}
+
+func readMark(cfg Config) (m mark, err error) {
+	file, err := os.ReadFile(cfg.Mark)
+	if errors.Is(err, fs.ErrNotExist) {
+		return mark{lost: true}, nil
+	} else if err != nil {
+		return m, fmt.Errorf("reading how far the key has signed: %w", err)
+	}
+	if err := json.Unmarshal(file, &m); err != nil {
+		cfg.Logger.Warn("the mark of what this key has signed is damaged, and counts as lost", "file", cfg.Mark, "error", err)
+		return mark{lost: true}, nil
+	}
+	return m, nil
+}
+
+func (m mark) save(markFile string) error {
+	file, err := json.Marshal(m)
+	if err == nil {
+		err = durable.Replace(markFile, file, 0o600)
+	}
+	if err != nil {
+		return fmt.Errorf("noting a signature (if the disk is full, make room and start the node again): %w", err)
+	}
+	return nil
+}
+
+// after returns the mark with a later slot used, for a vote or else for a proposal.
+func (m mark) after(at slot, vote *cmtproto.Vote) mark {
+	const kept = 4 // two rounds
+	if at.Height > m.Last.Height {
+		m.Votes, m.Locked = nil, false
+	}
+	m.Last, m.lost = at, false
+	if vote != nil {
+		m.Votes, m.Time = append(m.Votes[max(0, len(m.Votes)-kept+1):len(m.Votes):len(m.Votes)], encode(vote)), vote.Timestamp
+		m.Locked = m.Locked || vote.Type == cmtproto.PrecommitType && len(vote.BlockID.Hash) > 0
+	}
+	return m
+}
+
+// votes returns those that it has kept.
+func (m mark) votes() (votes []*cmtproto.Vote) {
+	for _, data := range m.Votes {
+		if vote := new(cmtproto.Vote); vote.Unmarshal(data) == nil {
+			votes = append(votes, vote)
+		}
+	}
+	return votes
+}

@@ -1,0 +1,263 @@
+package order
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
+	"github.com/tallyhall/tallyhall/internal/durable"
+)
+
+// A Recovery restarts a log that has halted because a third or more of its members
+// have lost what they signed. It is their operators' word that the log goes on
+// from one block, and that whatever was signed above it until now is void.
+//
+// Each operator stops its node and makes a [Survey] of what it holds. One [Plan]s
+// from those, and each [Endorse]s that plan, unless it holds a later block. With
+// over two thirds of the endorsements, each can [Recover] and start its node. The
+// log keeps its name and its members, and those who lack blocks get them as ever.
+type Recovery struct {
+	Log    string    `json:"log"`
+	Height int64     `json:"height"` // of the last block that stands
+	Block  []byte    `json:"block"`  // its hash
+	Time   time.Time `json:"time"`   // votes above that height from before this time are void
+}
+
+// A Holding is what one member has of the log. Only its block is proved.
+type Holding struct {
+	Member int   `json:"member"`
+	Height int64 `json:"height"` // of its newest block
+	// Signed is the highest height at which its key has signed, if it knows.
+	Signed   int64     `json:"signed"`
+	SignedAt time.Time `json:"signed_at,omitzero"`
+
+	Anchor    []byte   `json:"anchor,omitempty"`    // that block, with its commit
+	Handovers [][]byte `json:"handovers,omitempty"` // of every epoch
+}
+
+// An Endorsement is a member's signature of a recovery.
+type Endorsement struct {
+	Member    int    `json:"member"`
+	Signature []byte `json:"signature"`
+}
+
+// ErrTooFew means that a recovery needs more endorsements.
+var ErrTooFew = errors.New("too few members have endorsed the recovery")
+
+// clockSlack is how far the operators' clocks may differ.
+const clockSlack = 10 * time.Minute
+
+func (r Recovery) message() []byte {
+	return fmt.Appendf(nil, "tallyhall log recovery %s %d %x %d", r.Log, r.Height, r.Block, r.Time.UnixNano())
+}
+
+// recoveries are those that a node has taken part in.
+type recoveries []Recovery
+
+// void reports whether a vote is from a history that was given up. A liar may
+// have kept enough of those to pass for a decision.
+func (all recoveries) void(height int64, signed time.Time) bool {
+	return slices.ContainsFunc(all, func(r Recovery) bool { return height > r.Height && signed.Before(r.Time) })
+}
+
+// undo reports whether a commit is from such a history. Liars may date their own
+// votes as they like, but they are under a third.
+func (all recoveries) undo(commit *cmtproto.Commit) bool {
+	void := 0
+	for _, s := range commit.Signatures {
+		if s.BlockIdFlag == cmtproto.BlockIDFlagCommit && all.void(commit.Height, s.Timestamp) {
+			void++
+		}
+	}
+	return void > 0 && 3*void >= len(commit.Signatures)
+}
+
+// A closed log is its files, while no node runs on them.
+type closed struct {
+	cfg   Config
+	disk  *disk
+	chain *chain
+	mark  mark
+}
+
+func withClosed(cfg Config, fs vfs.FS, use func(closed) error) (err error) {
+	if err := cfg.complete(); err != nil {
+		return err
+	}
+	c := closed{cfg: cfg}
+	if c.mark, err = readMark(cfg); err != nil {
+		return err
+	}
+	if c.disk, err = openDisk(cfg, fs); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, c.disk.close()) }()
+	if c.chain, err = openChain(cfg, c.disk, c.mark.Recoveries); err != nil {
+		return err
+	}
+	return use(c)
+}
+
+// Survey says what a closed log holds.
+func Survey(cfg Config) (h Holding, err error) {
+	err = withClosed(cfg, vfs.Default, func(c closed) error {
+		h, err = c.survey()
+		return err
+	})
+	return h, err
+}
+
+func (c closed) survey() (h Holding, err error) {
+	h = Holding{Member: c.cfg.Self, Height: c.disk.stored(), Signed: c.mark.Last.Height, SignedAt: c.mark.Time}
+	for epoch := range c.chain.latest().epoch {
+		handover, failed := c.disk.handover(epoch + 1)
+		h.Handovers, err = append(h.Handovers, handover), errors.Join(err, failed)
+	}
+	if err == nil && h.Height > 0 {
+		h.Anchor, err = c.disk.decided(h.Height)
+	}
+	if err != nil || h.Height == 0 {
+		return h, err
+	}
+	// The newest block may have begun an epoch that was not yet noted.
+	last, err := decodeDecided(h.Anchor)
+	if err != nil {
+		return h, err
+	}
+	if handover, ok := handoverOf(last.block, last.commit); ok && !c.chain.knows(h.Height, handover.document()) {
+		h.Handovers = append(h.Handovers, handover.encode())
+	}
+	return h, nil
+}
+
+// highest returns a recovery, with no time, from the highest block that is proved.
+// A holding that proves nothing is passed over, since anyone may have written it.
+func (c closed) highest(holdings []Holding) (best Recovery, err error) {
+	own, err := c.survey()
+	best.Log = c.chain.id
+	for _, h := range append(slices.Clip(holdings), own) {
+		for _, data := range h.Handovers {
+			if handover, err := decodeHandover(data); err == nil {
+				_ = c.chain.learn(handover) // If it is false, so is the block that needs it.
+			}
+		}
+		if h.Height <= best.Height {
+			continue
+		}
+		if last, err := c.chain.prove(h.Height, h.Anchor); err == nil {
+			best.Height, best.Block = h.Height, last.commit.BlockID.Hash
+		}
+	}
+	return best, err
+}
+
+// Plan drafts a recovery from the highest block that any member holds, and lists
+// the members who may endorse it.
+func Plan(cfg Config, holdings []Holding) (r Recovery, members []int, err error) {
+	err = withClosed(cfg, vfs.Default, func(c closed) error {
+		r, err = c.plan(holdings)
+		members = c.voters(r)
+		return err
+	})
+	return r, members, err
+}
+
+func (c closed) voters(r Recovery) []int {
+	return slices.Sorted(slices.Values(c.chain.at(r.Height + 1).turns))
+}
+
+func (c closed) plan(holdings []Holding) (Recovery, error) {
+	r, err := c.highest(holdings)
+	now := c.cfg.Clock().Round(0).UTC()
+	r.Time = now
+	for _, h := range holdings {
+		if !h.SignedAt.Before(r.Time) && h.SignedAt.Before(now.Add(clockSlack)) {
+			r.Time = h.SignedAt.Add(time.Millisecond) // That member's clock is ahead.
+		}
+	}
+	return r, err
+}
+
+// Endorse signs a recovery, unless it would give up a block that this member or
+// any of the holdings has. The log must stay closed until it is recovered.
+func Endorse(cfg Config, r Recovery, holdings []Holding) (e Endorsement, err error) {
+	err = withClosed(cfg, vfs.Default, func(c closed) error {
+		e, err = c.endorse(r, holdings)
+		return err
+	})
+	return e, err
+}
+
+func (c closed) endorse(r Recovery, holdings []Holding) (e Endorsement, err error) {
+	if err := c.check(r, holdings); err != nil {
+		return e, err
+	}
+	if r.Time.After(c.cfg.Clock().Add(clockSlack)) {
+		return e, fmt.Errorf("the recovery is dated %s, which is yet to come", r.Time.Format(time.RFC3339))
+	}
+	return Endorsement{c.cfg.Self, ed25519.Sign(c.cfg.Key, r.message())}, nil
+}
+
+func (c closed) check(r Recovery, holdings []Holding) error {
+	best, err := c.highest(holdings)
+	switch {
+	case err != nil:
+		return err
+	case r.Log != best.Log:
+		return errors.New("the recovery is of another network")
+	case r.Height < max(best.Height, c.disk.stored()):
+		return fmt.Errorf("the recovery starts from block %d, but block %d is held", r.Height, max(best.Height, c.disk.stored()))
+	case r.Height > best.Height || !bytes.Equal(r.Block, best.Block):
+		return fmt.Errorf("the recovery starts from a block %d that nobody has shown", r.Height)
+	case !c.mark.Time.Before(r.Time):
+		return errors.New("this validator has voted since the recovery was planned")
+	}
+	return nil
+}
+
+// Recover frees a closed log's key to sign above the recovery's block. With too few
+// endorsements it gives [ErrTooFew], and the members whose are missing. Doing it
+// again changes nothing.
+func Recover(cfg Config, r Recovery, holdings []Holding, endorsements []Endorsement) (missing []int, err error) {
+	err = withClosed(cfg, vfs.Default, func(c closed) error {
+		missing, err = c.recover(r, holdings, endorsements)
+		return err
+	})
+	return missing, err
+}
+
+func (c closed) recover(r Recovery, holdings []Holding, endorsements []Endorsement) (missing []int, err error) {
+	if slices.ContainsFunc(c.mark.Recoveries, func(done Recovery) bool { return bytes.Equal(done.message(), r.message()) }) {
+		return nil, nil
+	}
+	if err := c.check(r, holdings); err != nil {
+		return nil, err
+	}
+	members := c.chain.at(r.Height + 1)
+	missing = c.voters(r)
+	for _, e := range endorsements {
+		i := slices.Index(missing, e.Member)
+		if i >= 0 && members.keys[e.Member].VerifySignature(r.message(), e.Signature) {
+			missing = slices.Delete(missing, i, i+1)
+		}
+	}
+	if signers := members.size() - len(missing); signers < members.supermajority() {
+		return missing, fmt.Errorf("%w: %d of %d have, and it needs %d", ErrTooFew, signers, members.size(), members.supermajority())
+	}
+	// The write-ahead log goes first, or consensus could replay void votes.
+	if err := os.RemoveAll(filepath.Join(c.cfg.Dir, walDir)); err != nil {
+		return nil, err
+	}
+	if err := durable.SyncDir(c.cfg.Dir); err != nil {
+		return nil, err
+	}
+	return nil, mark{Time: c.mark.Time, Recoveries: append(c.mark.Recoveries, r)}.save(c.cfg.Mark)
+}

@@ -1,0 +1,69 @@
+package order
+
+import (
+	"time"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+)
+
+// reviveHaltedLog makes the one exception to the clearance's rule, and returns
+// once this node needs none.
+//
+// With a third of the validators waiting for their nonces, no block can come to
+// hold them. So a node may sign at a single height if the log has stood still
+// there, over two thirds say that they are stuck at that same height, and its
+// mark shows that it would contradict nothing. That is so after any plain restart.
+// It is not so for an old disk, unless nothing was decided since: a later block
+// was signed by over two thirds, whose marks all bar them. The log then waits
+// for a current disk, or for a [Recovery].
+//
+// A node whose mark was rolled back with its data passes too. Unless a peer shows
+// it a vote that it forgot, it counts as faulty for that height.
+func (c *Comet) reviveHaltedLog() {
+	var revived, repeated int64
+	moving := time.Now() // when the log last seemed alive
+	for !c.clearance.granted() && sleep(c.ctx, 50*time.Millisecond) {
+		now := c.progress.get()
+		signed, votes := c.signer.signed()
+		if signed == now.height && repeated != now.height {
+			repeated = now.height
+			c.cast(votes) // Everyone may have lost them, and they cannot be signed again.
+		}
+
+		roster := c.chain.at(now.height)
+		from, _ := c.chain.tenure(c.cfg.Self, c.public())
+		first := signed == 0 && now.height == from
+		// Those who have left may say anything about a height that is long decided.
+		open := c.servesIn(roster) && c.chain.after(now.height-1) == c.chain.latest()
+		if !open || !first && !now.halted() || c.signer.doubt(now.height, from) != nil {
+			moving = time.Now()
+			continue
+		}
+		if now.height == revived || 1+c.courier.rollCall(now.height, moving) < roster.supermajority() {
+			continue
+		}
+		revived = now.height
+		c.cast(c.signer.clearOnly(c.chain.id, now.height))
+	}
+}
+
+// cast gives consensus votes of this node's that it has not asked for just now.
+func (c *Comet) cast(votes []*cmtproto.Vote) {
+	for _, v := range votes {
+		if vote, err := types.VoteFromProto(v); err == nil {
+			_, _ = c.engine.consensus.AddVote(vote, "") // It only queues the vote.
+		}
+	}
+}
+
+// Barred says why this node may not help to restart the log where it has halted,
+// or returns nil. If that is so of a third of the members, they need a [Recovery].
+func (c *Comet) Barred() error {
+	now := c.progress.get()
+	if c.clearance.granted() || !now.halted() {
+		return nil
+	}
+	from, _ := c.chain.tenure(c.cfg.Self, c.public())
+	return c.signer.doubt(now.height, from)
+}

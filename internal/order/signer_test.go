@@ -1,0 +1,92 @@
+package order
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+	"time"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+)
+
+type punctual struct{}
+
+func (punctual) onVoting(*cmtproto.Vote) time.Time { return time.Now().UTC() }
+
+// restarts returns a function that starts a signer from one mark, again and again.
+func restarts(t *testing.T) func() *signer {
+	cfg := newCluster(t, 1).configs[0]
+	if err := cfg.complete(); err != nil {
+		t.Fatal(err)
+	}
+	return func() *signer {
+		m, err := readMark(cfg)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return newSigner(cfg, m, punctual{}, func(err error) { t.Error(err) })
+	}
+}
+
+func voteFor(step cmtproto.SignedMsgType, height int64, block string) *cmtproto.Vote {
+	return &cmtproto.Vote{Type: step, Height: height, BlockID: cmtproto.BlockID{Hash: bytes.Repeat([]byte(block), 32)}}
+}
+
+func expect(t *testing.T, s *signer, v *cmtproto.Vote, want error) {
+	t.Helper()
+	if err := s.SignVote("test", v); !errors.Is(err, want) {
+		t.Fatalf("height %d: got %v, want %v", v.Height, err, want)
+	}
+}
+
+func TestTheSignerUsesEachSlotOnce(t *testing.T) {
+	t.Parallel()
+	restart := restarts(t)
+	vote := func(height int64, block string) *cmtproto.Vote { return voteFor(cmtproto.PrevoteType, height, block) }
+	s, first, again := restart(), vote(5, "a"), vote(5, "a")
+	s.clearAbove(4)
+	expect(t, s, vote(4, "a"), errNotCleared)
+	expect(t, s, first, nil)
+
+	s = restart()
+	s.clearOnly("test", 5)
+	expect(t, s, vote(5, "b"), errSignedAlready)
+	expect(t, s, again, nil)
+	if !bytes.Equal(first.Signature, again.Signature) {
+		t.Error("a replayed vote differs from the first")
+	}
+	expect(t, s, vote(6, "a"), errNotCleared)
+
+	// A peer shows a vote that the mark lacks, which rules out the exception.
+	s.witness(&types.Vote{Type: cmtproto.PrevoteType, Height: 7})
+	s.clearOnly("test", 7)
+	expect(t, s, vote(7, "a"), errNotCleared)
+}
+
+func TestOnlyASignerThatHasForgottenNothingMayRevive(t *testing.T) {
+	t.Parallel()
+	restart := restarts(t)
+	sure := func(s *signer, what string, want map[int64]bool) {
+		t.Helper()
+		for height, want := range want {
+			if doubt := s.doubt(height, 1); (doubt == nil) != want {
+				t.Errorf("%s, at height %d: %v", what, height, doubt)
+			}
+		}
+	}
+	s := restart()
+	sure(s, "a founder", map[int64]bool{1: true, 2: false})
+	s.clearAbove(4)
+	expect(t, s, voteFor(cmtproto.PrevoteType, 5, "a"), nil)
+	sure(restart(), "after a prevote", map[int64]bool{4: false, 5: true, 6: true})
+
+	expect(t, s, voteFor(cmtproto.PrecommitType, 5, "a"), nil)
+	s = restart()
+	s.endReplay()
+	expect(t, s, voteFor(cmtproto.PrecommitType, 5, "a"), nil)
+	sure(s, "locked, with no record of it", map[int64]bool{4: false, 5: false, 6: true})
+	s = restart()
+	expect(t, s, voteFor(cmtproto.PrecommitType, 5, "a"), nil)
+	sure(s, "locked, and having replayed that", map[int64]bool{5: true})
+}
