@@ -29,7 +29,10 @@ that has it. "The design" is the plan that came before the code, with its rough 
 
 | page | decision |
 |---|---|
-| [ordering](ordering.md) | Keep CometBFT's consensus, replace the rest of its node, and take entries straight to the next proposers instead of flooding them. |
+| [ordering](ordering.md) | Take entries straight to the next proposers instead of flooding them. The first log, with gossip and stores of our own. |
+| [stock-or-ours](stock-or-ours.md) | A stock CometBFT node met the limits at 400 validators, and replaced ours at a price of 5 s. |
+| [recovery](recovery.md) | A mark beside the keys keeps old disks from reviving the log. Operators restart it together, from one disk if need be. |
+| [note-for-cometbft](note-for-cometbft.md) | The faults that are CometBFT's, and what we do about each. |
 | [restarts](restarts.md) | A starting node signs only above a fresh nonce of its own, with one exception for a halted log. A judge remembers what it has said until the ballot is done with it. |
 | [closing-the-log](closing-the-log.md) | Halt consensus between two steps, and only then stop it. CometBFT's own way could hang for ever. |
 | [seals](seals.md) | Every node combines every seal, so there is no single combiner to wait for or to trust. |

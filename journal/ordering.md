@@ -1,5 +1,7 @@
 # Ordering: CometBFT's consensus, without the rest of its node
 
+> The gossip and stores described here have since been replaced by [a stock CometBFT node](stock-or-ours.md).
+
 **Problem.** A claim takes 6 to 14 steps on the log, so the time from `Append` to `Block` is the product's main cost.
 The design's own trial of a stock CometBFT node took about 1 s a step at 400 validators. Its source shows where time
 goes that consensus does not need: each hop polls and then waits for a flush timer; every vote is announced to every

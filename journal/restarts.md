@@ -1,5 +1,7 @@
 # Restarts: never sign twice, even from an old disk
 
+> The nonce stays. The exception for a halted log proved unsafe, and [recovery](recovery.md) has what replaced it.
+
 **Problem.** A third of liars plus one honest node that signs twice can fork the log. A record of the last signature
 stops that only while the disk is current, and an old disk looks intact.
 

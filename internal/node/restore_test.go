@@ -72,6 +72,9 @@ func TestOldDisksWaitForThoseThatAreCurrent(t *testing.T) {
 	}
 	n.ask(10)
 	n.agree(3)
+	v[0].Kill()
+	v[1].Kill()
+	n.await("the last blocks to reach the disk that stays", func() bool { return n.gauge(3, "log_height") >= n.gauge(2, "log_height") })
 	v[3].Kill()
 	for _, old := range v[:3] {
 		n.must(old.Rollback())

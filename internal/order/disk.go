@@ -70,10 +70,27 @@ func (d *disk) load() (err error) {
 	state, err := d.states.Load()
 	d.head.Store(state.LastBlockHeight)
 	d.base.Store(max(d.blocks.Base(), 1))
-	if ahead := d.blocks.Height() - state.LastBlockHeight; err == nil && ahead != 0 && ahead != 1 {
-		return fmt.Errorf("it has blocks up to %d, and the state after %d", d.blocks.Height(), state.LastBlockHeight)
+	if err == nil {
+		err = d.checkWhole(state)
 	}
 	return cmp.Or(context.Cause(d.fate), err)
+}
+
+// checkWhole looks for what consensus will need. Each state refers to older
+// records, which damage can take away with no checksum failing.
+func (d *disk) checkWhole(state sm.State) error {
+	head := state.LastBlockHeight
+	if ahead := d.blocks.Height() - head; ahead != 0 && ahead != 1 {
+		return fmt.Errorf("it has blocks up to %d, and the state after %d", d.blocks.Height(), head)
+	}
+	if head == 0 {
+		return nil
+	}
+	_, err := d.states.LoadConsensusParams(head + 1)
+	for height := head; height <= head+epochDelay && err == nil; height++ {
+		_, err = d.states.LoadValidators(height)
+	}
+	return err
 }
 
 // diskOptions suit large values that are written once and never changed. They
@@ -222,7 +239,12 @@ func (d *disk) saveGenesis(state sm.State) (err error) {
 // prune drops the blocks below a height, which must not be above the head, from
 // the store that the node serves its peers from.
 func (d *disk) prune(served *store.BlockStore, height int64) (err error) {
-	defer func() { err = cmp.Or(context.Cause(d.fate), err) }()
+	defer func() {
+		if err != nil && !errors.Is(err, ErrClosed) {
+			d.blow(err) // A record that should be there is not.
+			err = context.Cause(d.fate)
+		}
+	}()
 	defer catch(&err)
 	base := d.base.Swap(height)
 	longAfter := sm.State{LastBlockHeight: math.MaxInt64, LastBlockTime: time.Unix(1<<35, 0)} // so that nothing is kept for evidence

@@ -20,6 +20,8 @@ import (
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 	"github.com/cometbft/cometbft/version"
+
+	"github.com/tallyhall/tallyhall/internal/durable"
 )
 
 var diskConfig = Config{Dir: "log", Logger: slog.New(slog.DiscardHandler), Watch: unwatched{}}
@@ -49,7 +51,7 @@ func (d *disk) save(height int64, size int) (err error) {
 	defer catch(&err)
 	last, state := made(height, size)
 	d.blocks.SaveBlock(last.block, types.NewPartSetFromData(last.raw, types.BlockPartSizeBytes), last.commit)
-	return d.states.Save(state)
+	return d.states.Bootstrap(state)
 }
 
 // live takes a disk through blocks, flushes, pruning, a restart and a join. It
@@ -178,5 +180,19 @@ func TestADiskThatFillsAtEachWriteSaysSo(t *testing.T) {
 		if err := checkRemains(disk.CrashClone(vfs.CrashCloneCfg{}), promised.Load()); err != nil {
 			t.Fatalf("after %d writes: %v", room, err)
 		}
+	}
+}
+
+func TestAStateThatRefersToALostRecordIsDamage(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1).run()
+	c.flow(0, 5)
+	err := c.nodes[0].disk.section(statePrefix).DeleteSync([]byte("validatorsKey:1"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	_ = c.nodes[0].Close() // Consensus may have met the damage already.
+	if c.nodes[0], err = open(c.configs[0], c.disks[0]); !errors.As(err, new(*durable.Damage)) {
+		t.Errorf("opening it gives %v", err)
 	}
 }

@@ -1,0 +1,21 @@
+# A note for CometBFT's maintainers
+
+We embed v0.40.1. These are the faults that we think are CometBFT's, with what we do about each. The first is a matter of
+security, and should go to its maintainers in private. None has been sent yet.
+
+1. **One proposer can stop every validator.** `State.voteTime` takes `ProposalBlock.Time` plus a millisecond, even when that block
+   has failed validation and the vote is for nil. With a block dated 9999-12-31T23:59:59.999999999Z the vote's time cannot be encoded,
+   and signing it panics: "timestamp … after 10000-01-01". We saw that with our own copy of that rule, and have read but not run the
+   original. *Suggested:* use a block's time only in a vote for that block. Our signer does (`TestABlockAtTheEndOfTimeSetsNoClock`).
+2. **A small block can be costly to decode.** Two bytes make an empty `CommitSig`, so a proposed block of 4 MB holds two million, and
+   `addProposalBlockPart` decodes them under the lock of consensus. Block sync counts signatures before it decodes, and consensus does not.
+   We hold back the last part of such a block (`TestAnUnfitBlockNeverReachesConsensusWhole`).
+3. **A padded block cannot be synced.** Consensus accepts any encoding of a block, and commits to the hash of its parts. Block sync
+   encodes the block afresh, gets other parts, and blames the peers that served it. We found this by reading, and refuse such blocks.
+4. **A block may name any validator as its proposer.** We refuse one that does (`TestABlockMustNameItsRealProposer`).
+5. **A forged vote costs its sender nothing.** `tryAddVote` only logs it, and does not tell the reactor. We check one vote in 16 ourselves.
+6. **Stopping can hang.** If consensus has panicked, block sync waits in `IngestVerifiedBlock` until consensus is stopped, and the switch
+   stops its reactors in no fixed order. We stop consensus first. [closing-the-log](closing-the-log.md) has another such case.
+7. **`MaxDataBytes` keeps 3.3 kB for each validator,** whatever kinds of key the chain allows. That is 1.3 MB of a block at 400 validators.
+8. **A debug line is built after every prevote,** whether or not it is logged. At 400 validators it was 22% of all that a node allocated
+   ([node CPU](node-cpu.md)).
