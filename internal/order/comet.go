@@ -71,6 +71,9 @@ func open(cfg Config, fs vfs.FS) (_ *Comet, err error) {
 	if err = c.assemble(); err == nil {
 		err = c.start()
 	}
+	if isDiskFailure(err) {
+		c.disk.blow(err)
+	}
 	if err != nil {
 		c.fail(err) // An earlier cause stays: CometBFT passes errors on as mere text.
 		return nil, errors.Join(fmt.Errorf("starting the log in %s: %w", cfg.Dir, c.Err()), c.mesh.Close(), c.disk.close())

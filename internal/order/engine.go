@@ -3,7 +3,7 @@ package order
 import (
 	"errors"
 	"fmt"
-	"log/slog"
+	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
@@ -56,7 +56,7 @@ func engineConfig(cfg Config) *config.Config {
 
 func newEngine(c *Comet, app *app) (_ *engine, err error) {
 	defer catch(&err)
-	e := &engine{Comet: c, config: engineConfig(c.cfg), guard: newGuard(c), log: cometLogger{c.cfg.Logger, new(atomic.Value)}}
+	e := &engine{Comet: c, config: engineConfig(c.cfg), guard: newGuard(c), log: cometLogger{c.disk.fuse, new(atomic.Value)}}
 	c.engine = e // The app needs it for a block that was saved and not yet applied.
 	genesis := func() (*types.GenesisDoc, error) { return genesisOf(c.cfg, c.chain), nil }
 	e.node, err = node.NewNode(e.config, c.signer, &p2p.NodeKey{PrivKey: c.tunnels.key}, proxy.NewLocalClientCreator(app),
@@ -141,7 +141,7 @@ func (e *engine) start() (err error) {
 	}
 	go func() {
 		e.consensus.Wait()
-		e.fail(fmt.Errorf("consensus stopped: %v", e.log.lastError.Load()))
+		e.fail(fmt.Errorf("consensus stopped (if the disk is full, make room and start the node again): %v", e.log.lastError.Load()))
 	}()
 	return nil
 }
@@ -181,8 +181,10 @@ func (e *engine) followSteps(steps types.Subscription) {
 }
 
 // A cometLogger keeps CometBFT quiet: most of what it calls an error is a peer's doing.
+// But when its write-ahead log cannot be written, it only logs that, and goes on
+// without voting. So an error of the file system blows the fuse.
 type cometLogger struct {
-	logger    *slog.Logger
+	*fuse
 	lastError *atomic.Value // of consensus, for when it stops; nil for other modules
 }
 
@@ -199,7 +201,17 @@ func (l cometLogger) With(fields ...any) cmtlog.Logger {
 
 func (l cometLogger) Error(message string, fields ...any) {
 	l.logger.Debug(message, fields...)
+	for _, field := range fields {
+		if err, ok := field.(error); ok && isDiskFailure(err) {
+			l.blow(err)
+		}
+	}
 	if l.lastError != nil {
 		l.lastError.Store(fmt.Sprint(message, " ", fields[:min(2, len(fields))]))
 	}
+}
+
+func isDiskFailure(err error) bool {
+	_, ofFile := errors.AsType[*fs.PathError](err)
+	return ofFile && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrClosed)
 }
