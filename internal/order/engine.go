@@ -1,6 +1,7 @@
 package order
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -123,7 +124,7 @@ func mendWAL(file string, head int64) error {
 // start replays the open height, which may decide a block, and then runs.
 func (e *engine) start() (err error) {
 	defer catch(&err)
-	steps, err := e.node.EventBus().SubscribeUnbuffered(e.ctx, "order", types.EventQueryNewRoundStep)
+	steps, err := e.node.EventBus().SubscribeUnbuffered(context.Background(), "order", types.EventQueryNewRoundStep)
 	if err != nil {
 		return err
 	}
