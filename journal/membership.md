@@ -2,7 +2,7 @@
 
 Operators sign an epoch's document ([resharing](resharing.md)), and the log marks the block at which it takes effect. This page is
 about what the hall and the node do then, with questions open and batches in flight.
-[The rules](../docs/PROTOCOL.md#epochs) are short, and `internal/hall/testdata/stories/epoch_*` shows them.
+[The rules](../docs/PROTOCOL.md#changes-of-validators) are short, and `internal/hall/testdata/stories/epoch_*` shows them.
 
 ## Measured
 

@@ -97,7 +97,7 @@ func (j *Judge) OnDuties(now time.Time, clock certificate.Clock, duties []kernel
 			j.spoken.Remove(duty.Hearing)
 			j.drop(t)
 		case t == nil && !j.spoken.Contains(duty.Hearing):
-			t = j.newTask(duty.Matter)
+			t = j.newTask(duty)
 			j.tasks, j.byHearing[duty.Hearing] = append(j.tasks, t), t
 		}
 	}

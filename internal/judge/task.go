@@ -25,6 +25,7 @@ type task struct {
 	look      look
 	doubted   time.Time // when it fetched again; no earlier fetch will do
 
+	spare  bool // the hearing can probably do without it
 	began  time.Time
 	slow   bool // it has said so
 	wakeAt time.Time
@@ -50,8 +51,9 @@ const (
 	siteLag = 2 * time.Second
 )
 
-func (j *Judge) newTask(m *kernel.Matter) *task {
-	t := &task{Matter: m, rank: m.Asker.Asked.Clock, began: j.now}
+func (j *Judge) newTask(duty kernel.Duty) *task {
+	m := duty.Matter
+	t := &task{Matter: m, spare: duty.Spare, rank: m.Asker.Asked.Clock, began: j.now}
 	t.brief, _ = m.Case.Brief() // The hall calls no hearing on a subject that has none.
 	// A second opinion must not be the first one over again.
 	var occasion certificate.Clock
@@ -170,7 +172,7 @@ func (j *Judge) doubt(t *task) {
 // stand in for one that is slow, silent or unavailable, or join when the first differ.
 func (j *Judge) choose(t *task, all *tally, every bool) (news bool) {
 	wanted := max(t.brief.Quorum, (len(t.sites)-all.count[silent])/2+1) - all.count[reports]
-	if every || wanted <= 0 || t.look > once || !t.Thrifty && (t.Appeal || j.roomy()) {
+	if every || wanted <= 0 || t.look > once || !t.Thrifty && (t.Appeal || !t.spare && j.roomy()) {
 		wanted = 2 * len(t.sites)
 	}
 	for _, s := range t.sites {

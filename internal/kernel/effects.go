@@ -64,6 +64,7 @@ type Duty struct {
 	Kind DutyKind
 	To   record.Validator
 	*Matter
+	Spare   bool // for Sit: its seconds are not worth extra model calls
 	Explain bool // for Reveal: add the wording and the evidence
 }
 
@@ -117,7 +118,8 @@ func (k *Kernel) assign(h *Hearing, seat int, kind DutyKind) {
 }
 
 func (h *Hearing) duty(seat int, kind DutyKind) Duty {
-	return Duty{Kind: kind, To: h.is.Record.Seats[seat].Validator, Matter: h.matter, Explain: h.is.Steps[seat].Explain}
+	step := &h.is.Steps[seat]
+	return Duty{Kind: kind, To: h.is.Record.Seats[seat].Validator, Matter: h.matter, Spare: step.Spare, Explain: step.Explain}
 }
 
 // owed returns what a seat has yet to do, if anything.

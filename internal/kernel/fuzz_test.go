@@ -184,7 +184,7 @@ func (p *player) move(h *kernel.Hearing) {
 	}
 	switch roll := p.below(100); {
 	case roll < 45:
-		p.k.Seat(h, h.Seats()+pick(p, 3, 5, 6, 12, 100))
+		p.k.Seat(h, h.Seats()+pick(p, 3, 5, 6, 12, 100), 0)
 	case roll < 48:
 		p.k.Repeat(h)
 	case roll < 54:

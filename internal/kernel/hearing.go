@@ -50,6 +50,7 @@ type step struct {
 	_       struct{}          `cbor:",toarray"`
 	Since   certificate.Clock // when it was last asked to commit, or to reveal
 	Hidden  []byte
+	Spare   bool
 	Explain bool
 	Mixed   bool
 }

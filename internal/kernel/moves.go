@@ -25,7 +25,8 @@ func (k *Kernel) Demand() { k.out.NeedsSeal = true }
 func (k *Kernel) movable(h *Hearing) bool { return k.hearings[h.ID()] == h && h.Drawn() }
 
 // Seat calls the next validators of a hearing's draw, until it has so many seats.
-func (k *Kernel) Seat(h *Hearing, seats int) {
+// Those from spare on are told that the hearing can probably do without them.
+func (k *Kernel) Seat(h *Hearing, seats, spare int) {
 	r := &h.is.Record
 	if !k.movable(h) || seats <= len(r.Seats) {
 		return
@@ -33,7 +34,8 @@ func (k *Kernel) Seat(h *Hearing, seats int) {
 	called := h.roster.Order(r.Draw, seats)[len(r.Seats):]
 	r.Seats, h.is.Steps = slices.Grow(r.Seats, len(called)), slices.Grow(h.is.Steps, len(called))
 	for _, v := range called {
-		r.Seats, h.is.Steps = append(r.Seats, certificate.Seat{Validator: v}), append(h.is.Steps, step{Since: k.is.Now.Clock})
+		h.is.Steps = append(h.is.Steps, step{Since: k.is.Now.Clock, Spare: len(r.Seats) >= spare})
+		r.Seats = append(r.Seats, certificate.Seat{Validator: v})
 		k.assign(h, len(r.Seats)-1, Sit)
 	}
 	h.seated = append(h.seated, called...)

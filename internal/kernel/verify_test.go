@@ -79,7 +79,7 @@ func TestOneModelFamilyCannotDecideAlone(t *testing.T) {
 		}
 		blocks := append(slices.Repeat([]func(){func() {}}, tries), // each height has another seal
 			func() { w.ask("low", "gale") },
-			func() { w.seal(); w.k.Seat(w.k.Hearing(1), 5) },
+			func() { w.seal(); w.k.Seat(w.k.Hearing(1), 5, 0) },
 			everySeat(func(v record.Validator) { w.commit(1, v, voteFor(policies["low"].template, 31)) }),
 			everySeat(func(v record.Validator) { w.reveal(1, v) }))
 		for _, act := range blocks {

@@ -107,11 +107,8 @@ func (h *Hearing) Offered() int { return len(h.is.Record.Offered) }
 // Subject returns what it is about.
 func (h *Hearing) Subject() contract.Subject { return h.matter.Subject }
 
-// Template returns the name of its template, and whether a model compares that template's answers.
-func (h *Hearing) Template() (name string, judged bool) {
-	t := h.matter.Case.Template()
-	return t.Name, t.Judged()
-}
+// Template returns the name of its template.
+func (h *Hearing) Template() string { return h.matter.Case.Template().Name }
 
 // Limits returns those of the question that called it.
 func (h *Hearing) Limits() certificate.Limits { return h.is.Origin.Asker.Limits }

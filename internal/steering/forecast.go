@@ -9,6 +9,7 @@ import (
 // A want is what a hearing's questions need of it, taken together.
 type want struct {
 	seats    int  // in all; no more than it has, if those should do or if no more could help
+	needed   int  // of those, the ones that are not spare
 	covered  bool // for some question, the commitments already made could decide
 	hopeless bool // for some question, nothing could
 }
@@ -22,7 +23,9 @@ func (s *Steering) forecast(v *survey, waiting []*kernel.Question) (w want) {
 		o := s.outlook(v, &t)
 		enough, covered := o.suffice(v, &t)
 		if !enough {
-			o.caution, o.agree = s.settings.Caution, o.agree-s.spare(v, q)*certain/100
+			o.caution = s.settings.Caution
+			w.needed = max(w.needed, s.next(v, &t, o))
+			o.agree -= s.spare(v, q) * certain / 100
 			w.seats = max(w.seats, s.next(v, &t, o))
 		}
 		w.covered, w.hopeless = w.covered || covered, w.hopeless || t.Hopeless
@@ -39,15 +42,11 @@ func (s *Steering) startsSure(v *survey, q *kernel.Question) bool {
 
 // spare returns the percent of seats that a call should be able to do without.
 func (s *Steering) spare(v *survey, q *kernel.Question) int {
-	_, judged := v.Template()
-	busy := s.k.Docket(q) > s.settings.BusyDocket
 	switch {
 	case v.Limits().Thrifty || s.pressed():
 		return 0
-	case busy && v.Appeal():
+	case v.Appeal() && s.k.Docket(q) > s.settings.BusyDocket:
 		return s.settings.AppealSpare
-	case busy || judged:
-		return s.settings.UrgentSpare
 	}
 	return s.settings.Spare
 }

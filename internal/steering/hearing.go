@@ -70,7 +70,7 @@ func (s *Steering) steer(h *kernel.Hearing) {
 
 // reading returns the gauge for a hearing's kind of work.
 func (s *Steering) reading(h *kernel.Hearing) *gauge {
-	name, _ := h.Template()
+	name := h.Template()
 	if s.is.Reading[name] == nil {
 		s.is.Reading[name] = &gauge{Usual: firstReading}
 	}
@@ -210,7 +210,7 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 	case want.hopeless:
 		s.k.GiveUp(h, record.Slow) // only those that are hopeless, or out of patience
 	case want.seats > h.Seats() && !s.unreadable(v, waiting):
-		s.seat(v, p, want.seats)
+		s.seat(v, p, want)
 	case v.expected() == 0 && s.wait(v, p, waiting):
 		return
 	}
@@ -237,12 +237,17 @@ func (s *Steering) close(h *kernel.Hearing) {
 	}
 }
 
-func (s *Steering) seat(v *survey, p *plan, seats int) {
-	called := v.Seats()
+func (s *Steering) seat(v *survey, p *plan, want want) {
+	called, seats, spare := v.Seats(), want.seats, want.needed
+	if !s.settings.LeanSpares {
+		spare = seats
+	} else if seats > wideCall {
+		spare = 0 // it can do without two in five
+	}
 	s.lookAhead(v, seats)
 	p.Excused = ballot.SetOf(seats, func(i int) bool { return p.Excused.Has(i) || i >= called && v.stances[i] == away })
 	p.Stuck = certificate.Moment{}
-	s.k.Seat(v.Hearing, seats)
+	s.k.Seat(v.Hearing, seats, spare)
 }
 
 // wideCall is as many seats as it is worth calling before asking whether the pages were moving.
