@@ -1,0 +1,143 @@
+"""Puts questions on the log, one by one or in batches."""
+
+import re
+import time
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from typing import Any
+
+from . import openapi as api
+from .errors import BadProofError, GaveUpError, RefusedError
+from .models import Acknowledged, Row
+from .nodes import Call, Refusals, backoff
+from .session import Session, packs, part
+from .signing import Kind, compact, question_id, text_hash
+
+MAX_BATCH = 500
+MAX_BATCH_BYTES = (1 << 20) - len('{"questions":}')
+BATCHES_AT_ONCE = 4
+
+RowResult = Acknowledged | RefusedError | ValueError | TypeError
+
+
+class Submission:
+    """A row's request, and the body that carries it. A statement among the arguments is taken out."""
+
+    def __init__(self, session: Session, row: Row, salt: str = "") -> None:
+        args = dict(row.args)
+        lifted = args.pop("statement", "")
+        self.session, self.row, self.words = session, row, row.statement or lifted
+        if not isinstance(self.words, str) or isinstance(row.links, str):
+            raise TypeError("a statement is a string, and links are a list")
+        self.sent: dict[str, object] = {"args": args}
+        if row.metadata is not None:
+            self.sent["metadata"] = row.metadata
+        if row.links:
+            self.sent["links"] = list(row.links)
+        if self.words:
+            salt = salt or session.author.salt(Kind.ASK, row.key, row.contract)
+            self.sent |= {"statement": self.words, "salt": salt}
+        self.request = session.request(
+            Kind.ASK,
+            row.key,
+            row.contract,
+            compact(args),
+            metadata="" if row.metadata is None else compact(row.metadata),
+            links=row.links,
+            text_hash=text_hash(self.words, salt),
+        )
+        self.id = question_id(self.request.app, row.key)
+
+    def send(self) -> Acknowledged:
+        path = f"/v1/contracts/{part(self.row.contract)}/questions"
+        return self.session.write(self.request, path, compact(self.sent), self.believe)
+
+    def send_as_before(self, refusal: RefusedError) -> Acknowledged:
+        """A salt follows from the signer's key, so after a rotation the first one is looked up."""
+        if self.words and refusal.code == "idempotency_key_reused":
+            with suppress(RefusedError):
+                for first in statements(self.session, self.id)[:1]:
+                    if first["kind"] == "statement" and first.get("text") == self.words:
+                        return Submission(self.session, self.row, first["salt"]).send()
+        raise refusal
+
+    def in_batch(self) -> str:
+        signature = self.session.author.sign(self.request)
+        text = compact({"contract": self.row.contract, "key": self.row.key, **self.sent, "signature": signature})
+        if len(text.encode()) > MAX_BATCH_BYTES // 2:
+            raise ValueError("the row is too large")
+        return text
+
+    def believe(self, reported: api.Question) -> Acknowledged:
+        question = self.session.verifier.question(reported)
+        if (question.id, question.request, question.contract) != (self.id, self.request.digest.hex(), self.row.contract):
+            raise BadProofError("the reply is about another request")
+        return Acknowledged(question, self.session.receipt(reported, self.request))
+
+
+def statements(session: Session, id: str) -> list[api.Statement]:
+    def believe(reply: Any) -> list[api.Statement]:
+        texts: list[api.Statement] = reply["statements"] or []
+        if any(s.get("text") and text_hash(s["text"], s["salt"]) != s["hash"] for s in texts):
+            raise BadProofError("a text does not have its hash")
+        return texts
+
+    return session.read(f"/v1/questions/{part(id)}/statements", believe)
+
+
+def ask_all(session: Session, rows: Sequence[Row]) -> list[RowResult]:
+    results: dict[int, RowResult] = {}
+    sound: list[tuple[int, Submission, str]] = []
+    author = session.author
+    for i, row in enumerate(rows):
+        try:
+            submission = Submission(session, row)
+            sound.append((i, submission, submission.in_batch()))
+        except (ValueError, TypeError) as error:
+            results[i] = error
+
+    def send(batch: range) -> None:
+        left = [(*sound[n], Refusals(len(session.nodes.urls))) for n in batch]
+
+        vain, deadline = 0, session.deadline()
+        while left:
+            body = f'{{"questions":[{",".join(text for _, _, text, _ in left)}]}}'
+            reader = _BatchReader([submission for _, submission, _, _ in left])
+            node, outcomes = session.nodes.anywhere(Call("POST", "/v1/questions", reader, author.headers, body), deadline)
+            for (i, submission, _, refusals), outcome in zip(left, outcomes, strict=True):
+                if isinstance(outcome, Acknowledged):
+                    results[i] = outcome
+                elif outcome.status != 429 and refusals.settled(outcome.status, node):
+                    try:
+                        results[i] = submission.send_as_before(outcome)
+                    except RefusedError as error:
+                        results[i] = error
+            again = [entry for entry in left if entry[0] not in results]
+            vain, deadline = (vain + 1, deadline) if len(again) == len(left) else (0, session.deadline())
+            if time.monotonic() > deadline:
+                raise GaveUpError(f"time ran out with {len(again)} rows of a batch not taken")
+            left = again
+            time.sleep(backoff(2 * vain))
+
+    with ThreadPoolExecutor(BATCHES_AT_ONCE) as pool:
+        list(pool.map(send, packs([text for _, _, text in sound], MAX_BATCH, MAX_BATCH_BYTES)))
+    return [results[i] for i in range(len(rows))]
+
+
+class _BatchReader:
+    """Checks a node's reply to a batch, row by row."""
+
+    def __init__(self, sent: list[Submission]) -> None:
+        self._sent = sent
+
+    def __call__(self, reply: Any, node: str) -> tuple[str, list[Acknowledged | RefusedError]]:
+        outcomes: list[Acknowledged | RefusedError] = []
+        for submission, result in zip(self._sent, reply["results"], strict=True):
+            if result.get("question"):
+                outcomes.append(submission.believe(result["question"]))
+                continue
+            # The detail counts the rows of one request, not the caller's.
+            detail = re.sub(r"^row \d+: ", "", result["problem"].get("detail", ""))
+            outcomes.append(RefusedError(result["problem"] | {"detail": detail, "status": int(result["problem"]["status"])}))
+        return node, outcomes

@@ -1,0 +1,203 @@
+"""The client."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from typing import Any, Literal, Self, Unpack, cast, overload
+from uuid import uuid4
+
+import httpx
+
+from . import asking
+from . import openapi as api
+from .errors import BadProofError, RefusedError, UndeterminedError
+from .models import Acknowledged, Ended, Event, Filter, Final, Open, Question, Receipt, Row, Undetermined
+from .nodes import Call, Nodes
+from .office import Office
+from .policies import Policies
+from .session import Session, part
+from .signing import Kind, Signer, compact, text_hash
+from .stream import follow
+from .verifier import Verifier
+
+
+class Tallyhall(Policies, Office):
+    """Knows several nodes, and relies on none of them. Every write is safe to repeat. Threads may share it.
+
+    Args:
+        nodes: Base URLs. Give several, so that no one node is relied on.
+        network, public_key: The network's id and public key, in hexadecimal, from its founders.
+        token, app, key: Writes and private reads need a token, or else an application and its key. Neither is sent.
+        patience: Seconds with one node before another is asked too.
+        timeout: Seconds before a call gives up; for a bulk call, seconds without progress. Streams have no limit.
+        http: For proxies and certificates. It is closed with the client.
+    """
+
+    def __init__(
+        self,
+        nodes: Sequence[str],
+        *,
+        network: str,
+        public_key: str,
+        token: str | None = None,
+        app: str | None = None,
+        key: str | None = None,
+        patience: float = 3,
+        timeout: float = 120,
+        http: httpx.Client | None = None,
+    ) -> None:
+        if key and not app:
+            raise ValueError("a key needs the name of its application")
+        signer = Signer(network, key, app) if key else Signer.of_token(network, token) if token else None
+        self.verifier = Verifier(network, public_key)
+        http = http or httpx.Client(limits=httpx.Limits(max_connections=None, max_keepalive_connections=32))
+        self._session = Session(Nodes(nodes, patience, http), self.verifier, signer, timeout)
+
+    def close(self) -> None:
+        self._session.nodes.http.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def ask(
+        self,
+        contract: str,
+        key: str,
+        args: Mapping[str, Any] | None = None,
+        *,
+        metadata: Mapping[str, Any] | None = None,
+        links: Sequence[str] = (),
+        statement: str = "",
+    ) -> Acknowledged:
+        """Returns once the question is on the log. `Row` says what each argument is."""
+        submission = asking.Submission(self._session, Row(contract, key, args or {}, metadata, links, statement))
+        try:
+            return submission.send()
+        except RefusedError as refusal:
+            return submission.send_as_before(refusal)
+
+    def decide(
+        self,
+        contract: str,
+        key: str,
+        args: Mapping[str, Any] | None = None,
+        *,
+        metadata: Mapping[str, Any] | None = None,
+        links: Sequence[str] = (),
+        statement: str = "",
+        timeout: float | None = None,
+    ) -> Final:
+        """Asks a question and waits for its end. It returns only a proved, final answer."""
+        asked = self.ask(contract, key, args, metadata=metadata, links=links, statement=statement)
+        return self.wait(asked.id, timeout=timeout)
+
+    def ask_all(self, rows: Iterable[Row]) -> list[asking.RowResult]:
+        """Asks any number of questions, which reach the log in no particular order.
+
+        Each row's place in the result has its question, or the error that it alone met.
+        If this raises, send them all again.
+        """
+        return asking.ask_all(self._session, list(rows))
+
+    def appeal(self, id: str, key: str, reason: str = "", *, links: Sequence[str] = ()) -> Acknowledged:
+        """Asks for an accepted outcome to be heard again. Each appeal needs a key of its own.
+
+        The validators read the sources afresh, and the links too; the reason is only for people.
+        """
+        salt = self._session.author.salt(Kind.APPEAL, key, id)
+        request = self._session.request(Kind.APPEAL, key, id, links=links, text_hash=text_hash(reason, salt))
+        sent = {"reason": reason, "links": list(links)} | ({"salt": salt} if reason else {})
+
+        def believe(reply: api.Question) -> Acknowledged:
+            return Acknowledged(self._believe(reply, id), self._session.receipt(reply, request))
+
+        return self._session.write(request, f"/v1/questions/{part(id)}/appeals", compact(sent), believe)
+
+    def get(self, id: str) -> Question:
+        """Returns a question as it stands, whatever its status."""
+        return self._session.read(f"/v1/questions/{part(id)}", lambda reply: self._believe(reply, id))
+
+    @overload
+    def wait(self, id: str, until: Literal["final"] = "final", *, timeout: float | None = None) -> Final: ...
+    @overload
+    def wait(self, id: str, until: Literal["accepted", "heard"], *, timeout: float | None = None) -> Open | Final: ...
+    def wait(self, id: str, until: str = "final", *, timeout: float | None = None) -> Open | Final:
+        """Waits until a question has got this far. If it ends with no answer, this raises UndeterminedError."""
+        session, hold = self._session, self._session.nodes.patience
+        path = f"/v1/questions/{part(id)}?wait={until}&timeout={round(1000 * hold)}ms"
+
+        def believe(reply: api.Question, node: str) -> Question | None:
+            q = self._believe(reply, id)
+            early = isinstance(q, Open) and (q.status == "pending" or until == "final" or (until == "heard" and q.disputed))
+            return None if early else q
+
+        # Liars must not talk a client out of a question that was acknowledged.
+        call = Call("GET", path, believe, lambda: session.credentials(path), hold=hold, exists=True)
+        question = session.nodes.anywhere(call, session.deadline(timeout))
+        if isinstance(question, Undetermined):
+            raise UndeterminedError(question)
+        return question
+
+    def stream(self, after: int = 0) -> Iterator[Ended]:
+        """Yields every question that ends on the application's own contracts: each once, in order and proved.
+
+        `after` is the `seq` of the last that you have. It moves to another node when one fails, lies,
+        skips or goes quiet.
+        """
+        owner = self._session.author.app
+
+        def check(event: Event) -> None:
+            nonlocal after
+            q = event.question
+            if isinstance(q, Open) or not q.previous <= after < q.seq or q.owner != owner:
+                raise BadProofError(f"event {event.id} is not the next result after {after}")
+            after = q.seq
+
+        results = {"owner": owner, "types": "question.final,question.undetermined"}
+        return (cast(Ended, event.question) for event in follow(self._session, str(after), results, check))
+
+    def events(self, after: str = "0", *, types: Sequence[str] = (), contract: str = "", owner: str = "") -> Iterator[Event]:
+        """Yields what happens to every question that the client may read, after an event's id or "now".
+
+        Results are proved. The other events are one node's word, and a node could leave any
+        event out, so keep books by `stream`.
+        """
+        return follow(self._session, after, {"types": ",".join(types), "contract": contract, "owner": owner})
+
+    def statements(self, id: str) -> list[api.Statement]:
+        """Returns what the parties wrote about a question. Only they may read it."""
+        return asking.statements(self._session, id)
+
+    def erase(self, contract: str, id: str) -> Receipt:
+        """Has the validators destroy what was written about a question: all of it for the owner, or else one's own."""
+        request = self._session.request(Kind.ERASE, uuid4().hex, contract, id)
+        return self._session.acknowledge(request, f"/v1/questions/{part(id)}/erasures")
+
+    # What follows is one node's word. It is for looking, and not for paying.
+
+    def record(self, id: str) -> api.Record:
+        return cast(api.Record, self._session.look(f"/v1/questions/{part(id)}/record"))
+
+    def questions(self, **filters: Unpack[Filter]) -> Iterator[api.Question]:
+        """Lists open questions and then ended ones, each newest first."""
+        return self._session.items("/v1/questions", "questions", filters)
+
+    def claims(self, contract: str) -> Iterator[api.Question]:
+        """Lists a contract's questions by position, and then those that have none."""
+        return self._session.items(f"/v1/contracts/{part(contract)}/questions", "questions", {})
+
+    def totals(self, **filters: Unpack[Filter]) -> api.Totals:
+        """Counts the questions that a filter picks, and adds up what they paid."""
+        total: Counter[str] = Counter()
+        for page in self._session.pages("/v1/questions/totals", filters):
+            total.update({name: n for name, n in page.items() if isinstance(n, int)})
+        return cast(api.Totals, dict(total))
+
+    def _believe(self, reported: api.Question, id: str) -> Question:
+        """Checks that reported is the question that was meant, and is proved if it claims to have ended."""
+        question = self.verifier.question(reported)
+        if question.id != id:
+            raise BadProofError(f"the reply is about question {question.id}")
+        return question

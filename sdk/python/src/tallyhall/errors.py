@@ -1,0 +1,49 @@
+"""All that a call can raise, besides ValueError and TypeError for arguments that can never be sent."""
+
+from .models import Undetermined
+from .openapi import Problem, Proof
+
+
+class TallyhallError(Exception):
+    """The base of the others."""
+
+
+class BadProofError(TallyhallError):
+    """A reply claims something that the network did not seal."""
+
+
+class ForkError(TallyhallError):
+    """Two proofs both hold, and contradict each other: the network has sealed two histories.
+
+    From then on the verifier raises this for every proof. Stop acting on results, and tell the operators.
+    """
+
+    def __init__(self, one: Proof, other: Proof) -> None:
+        super().__init__(
+            "the network has sealed two histories: "
+            f"its seals of the heights {one['height']} and {other['height']} contradict each other"
+        )
+        self.evidence = {"one": one, "other": other}
+
+
+class RefusedError(TallyhallError):
+    """A node's refusal. The client raises one only once enough nodes have given it."""
+
+    def __init__(self, problem: Problem) -> None:
+        super().__init__(f"{problem['status']} {problem.get('title', '')}: {problem.get('detail', '')}")
+        self.problem = problem
+        self.status = problem["status"]
+        self.code = problem.get("code", "")
+        """Stable, unlike the message: act on this."""
+
+
+class UndeterminedError(TallyhallError):
+    """The question has ended, and will never have an answer."""
+
+    def __init__(self, question: Undetermined) -> None:
+        super().__init__(f"question {question.id} is undetermined: {question.reason}")
+        self.question = question
+
+
+class GaveUpError(TallyhallError, TimeoutError):
+    """Time ran out. A write may still be taken, and it is safe to send it again."""

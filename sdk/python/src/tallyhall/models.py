@@ -1,0 +1,153 @@
+"""What the client takes and gives.
+
+Whatever is proved is a frozen object, read from the sealed statement itself. Whatever is one
+node's word stays a dictionary, of a type in `tallyhall.openapi`.
+"""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from datetime import datetime
+from typing import Any, Literal, TypedDict
+
+from . import openapi as api
+
+
+@dataclass(frozen=True)
+class Row:
+    """One question to ask. The same key and arguments always name the same question."""
+
+    contract: str
+    key: str
+    args: Mapping[str, Any] = field(default_factory=dict)
+    metadata: Mapping[str, Any] | None = None
+    """It comes back with the result. It goes on the log, so it should hold nothing personal."""
+    links: Sequence[str] = ()
+    """Articles for the validators to read too."""
+    statement: str = ""
+    """The claimant's own words. They stay off the log, reach no model, and can be erased."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Open:
+    """A question that has not ended. It is one node's word, so it has no `paid`."""
+
+    id: str
+    status: Literal["pending", "accepted"]
+    contract: str
+    owner: str
+    key: str
+    request: str
+    disputed: bool
+    reported: api.Question = field(repr=False)
+    """All that the node said, such as the answer so far and the deadline for appeals."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Sealed:
+    """What every proved result has."""
+
+    id: str
+    seq: int
+    """Its place among all ended questions, from 1, at every node."""
+    previous: int
+    """The `seq` of the last result on a contract of the same owner, or 0."""
+    contract: str
+    owner: str
+    template: str
+    terms: str
+    """The digest of the template's source and the parameters that applied: see `terms_digest`."""
+    policy_version: int
+    policy_made_at: datetime
+    cover_from: datetime
+    app: str
+    key: str
+    args: dict[str, Any]
+    metadata: dict[str, Any] | None
+    links: list[str]
+    statement_hash: str
+    request: str
+    asked_at: datetime
+    ended_at: datetime
+    position: int
+    """Its place on its contract, from 1; 0 if no answer was ever accepted."""
+    rounds: int
+    record_digest: str
+    proof: api.Proof = field(repr=False)
+
+
+@dataclass(frozen=True, kw_only=True)
+class Final(Sealed):
+    """A proved answer. Pay `paid`."""
+
+    status: Literal["final"] = "final"
+    answer: dict[str, Any]
+    ranges: dict[str, dict[str, float]]
+    note: str
+    """Codes for why less is due than the answer alone suggests, joined by commas."""
+    award: int
+    paid: int
+
+
+@dataclass(frozen=True, kw_only=True)
+class Undetermined(Sealed):
+    """It has no `paid`, so code that forgets to look at `status` fails its type check."""
+
+    status: Literal["undetermined"] = "undetermined"
+    cause: str
+    reason: str
+
+
+Ended = Final | Undetermined
+Question = Open | Ended
+
+
+@dataclass(frozen=True)
+class Receipt:
+    """The proof that a request is on the log, with the template and the terms that it was bound to, if any."""
+
+    request: str
+    template: str
+    terms: str
+    proof: api.Proof = field(repr=False)
+
+
+@dataclass(frozen=True)
+class Acknowledged:
+    """A question, with the proof that a request about it is on the log."""
+
+    question: Question
+    receipt: Receipt
+
+    @property
+    def id(self) -> str:
+        return self.question.id
+
+
+@dataclass(frozen=True)
+class Event:
+    """One step in a question's life. Only its end is proved."""
+
+    id: str
+    type: str
+    at: datetime
+    question: Question
+    side: str | None = None
+
+
+class Filter(TypedDict, total=False):
+    """Picks questions for a list. Each span includes its start and leaves out its end."""
+
+    contract: str
+    template: str
+    owner: str
+    app: str
+    status: Literal["pending", "accepted", "final", "undetermined", "open", "ended"]
+    outcome: Literal["awarded", "denied", "inconclusive"]
+    disputed: bool
+    parked: bool
+    paid: bool
+    asked_after: datetime
+    asked_before: datetime
+    ended_after: datetime
+    ended_before: datetime
+    appealable_before: datetime

@@ -1,0 +1,191 @@
+"""How a call finds a node that will answer it truly."""
+
+import json
+import logging
+import math
+import queue
+import random
+import threading
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import Any, Generic, TypeVar, cast
+
+import httpx
+
+from .errors import BadProofError, ForkError, GaveUpError, RefusedError
+from .openapi import Problem
+
+T = TypeVar("T")
+log = logging.getLogger("tallyhall")
+
+MAX_IN_FLIGHT = 3
+REPLY_LIMIT = 20.0  # seconds; longer than an honest node takes to give up
+REPORT_LIMIT = 3.0
+MAX_REPLY = 64 << 20
+MAX_WITNESSES = 8  # to one refusal; where a third lie, that many in a row come once in 6,500 calls
+GRUDGE = 60.0  # how long a node that was shown wrong is asked last
+
+
+@dataclass(frozen=True)
+class Call(Generic[T]):
+    """A request that any node can answer."""
+
+    method: str
+    path: str
+    believe: Callable[[Any, str], T | None]
+    """Takes the reply and its node. It raises if that is not to be believed, and returns None to ask again."""
+    headers: Callable[[], dict[str, str]] = dict
+    """Called for each attempt, since a signed read is good only for a while."""
+    body: str = ""
+    hold: float = 0
+    """How long an honest node may wait on purpose."""
+    exists: bool = False
+    """It was acknowledged, so "not found" needs more nodes than could lie, however many."""
+
+
+class Refusals:
+    """No refusal can be proved, so none counts until more nodes have given it than could be lying."""
+
+    def __init__(self, among: int, exists: bool = False) -> None:
+        self._among, self._exists = among, exists
+        self._nodes: defaultdict[int, set[str]] = defaultdict(set)
+
+    def settled(self, status: int, node: str) -> bool:
+        if not 400 <= status < 500 or status == 408:
+            return False
+        self._nodes[status].add(node)
+        return len(self._nodes[status]) >= min(self._among, max(2, self._needed(status)))
+
+    def nodes(self) -> set[str]:
+        """All who have refused."""
+        return set().union(*self._nodes.values())
+
+    def _needed(self, status: int) -> int:
+        if status == 429:
+            return 2  # Asking many more would add to the load.
+        beyond_liars = self._among // 3 + 1
+        return beyond_liars if status == 404 and self._exists else min(beyond_liars, MAX_WITNESSES)
+
+
+class Nodes:
+    def __init__(self, urls: Sequence[str], patience: float, http: httpx.Client) -> None:
+        self.urls = list(dict.fromkeys(url.rstrip("/") for url in urls))
+        if not self.urls or not all(url.startswith(("http://", "https://")) for url in self.urls):
+            raise ValueError("give a list of at least one node's URL")
+        self.patience, self.http = patience, http
+        self._doubted: dict[str, float] = {}  # until when, for a false proof or for refusing what another then did
+        self._alarm_lock = threading.Lock()
+        self._alarm_raised = False
+
+    def doubt(self, node: str) -> None:
+        self._doubted[node] = time.monotonic() + GRUDGE
+
+    def raise_alarm(self, fork: ForkError) -> None:
+        """The first time, logs a fork and shows it to every node, each of which halts."""
+
+        def tell(node: str) -> None:
+            with suppress(Exception):
+                self._once(node, report, REPORT_LIMIT)
+
+        report = Call("POST", "/v1/forks", lambda reply, node: True, body=json.dumps(fork.evidence))
+        with self._alarm_lock:
+            if self._alarm_raised:
+                return
+            self._alarm_raised = True
+            log.critical("%s: %s", fork, report.body)
+            with ThreadPoolExecutor(64) as pool:
+                pool.map(tell, self.urls)
+
+    def tour(self) -> Iterator[str]:
+        """Visits every node in a random order, the doubted last, again and again."""
+        while True:
+            now = time.monotonic()
+            yield from sorted(self.urls, key=lambda url: (self._doubted.get(url, -math.inf) > now, random.random()))
+
+    def anywhere(self, call: Call[T], deadline: float) -> T:
+        """Makes the call at one node after another, until a reply is believed or enough nodes refuse.
+
+        A slow node is not abandoned, only joined by the next, so each attempt has a thread.
+        """
+        replies: queue.SimpleQueue[tuple[str, T | Exception | None]] = queue.SimpleQueue()
+        refusals, tour = Refusals(len(self.urls), call.exists), self.tour()
+        in_flight, hasty = 0, 0  # hasty: attempts in a row that came back at once, and in vain
+        began = next_at = time.monotonic()
+        last: Exception | None = None
+
+        while (now := time.monotonic()) < deadline:
+            if now >= next_at:
+                # When several nodes are slow it is the network, and each copy of a request slows it more.
+                next_at = now + self.patience * 2 ** min(in_flight, 2) + call.hold / 10
+                if in_flight < MAX_IN_FLIGHT:
+                    in_flight, began = in_flight + 1, now
+                    threading.Thread(target=self._attempt, args=(next(tour), call, replies), daemon=True).start()
+            try:
+                node, outcome = replies.get(timeout=min(next_at, deadline) - now)
+            except queue.Empty:
+                continue
+            if isinstance(outcome, ForkError):
+                raise outcome
+            if isinstance(outcome, RefusedError) and refusals.settled(outcome.status, node):
+                raise outcome
+            if isinstance(outcome, Exception):
+                last = outcome
+            elif outcome is not None:
+                for other in refusals.nodes() - {node}:
+                    self.doubt(other)
+                return outcome
+            in_flight -= 1
+            hasty = 0 if time.monotonic() - began > self.patience / 2 else hasty + 1
+            next_at = time.monotonic() + backoff(hasty)
+        raise GaveUpError("time ran out" + (f"; the last failure was: {last}" if last else "")) from last
+
+    def _attempt(self, node: str, call: Call[T], replies: "queue.SimpleQueue[tuple[str, T | Exception | None]]") -> None:
+        try:
+            replies.put((node, self._once(node, call, call.hold + REPLY_LIMIT)))
+        except Exception as error:  # A hostile reply can fail in any way, and costs only this attempt.
+            self.note(node, error)
+            replies.put((node, error))
+
+    def note(self, node: str, error: Exception) -> None:
+        """Acts on what a failure shows about a node, or about the network."""
+        log.debug("%s failed: %r", node, error)
+        if isinstance(error, ForkError):
+            self.raise_alarm(error)
+        if isinstance(error, BadProofError):
+            self.doubt(node)
+
+    def _once(self, node: str, call: Call[T], limit: float) -> T | None:
+        deadline = time.monotonic() + limit
+        headers = {"Content-Type": "application/json", "Accept-Encoding": "identity"} | call.headers()
+        with self.http.stream(
+            call.method, node + call.path, headers=headers, content=call.body, timeout=limit, follow_redirects=False
+        ) as response:
+            check_status(response, deadline)
+            return call.believe(json.loads(_read(response, deadline) or "{}"), node)
+
+
+def check_status(response: httpx.Response, deadline: float) -> None:
+    if response.is_success:
+        return
+    problem = {"title": response.reason_phrase, "code": ""}
+    with suppress(ValueError, TypeError):  # A proxy may answer in HTML.
+        problem |= json.loads(_read(response, deadline))
+    raise RefusedError(cast(Problem, problem | {"status": response.status_code}))
+
+
+def _read(response: httpx.Response, deadline: float) -> bytearray:
+    body = bytearray()
+    for piece in response.iter_bytes():
+        body += piece
+        if len(body) > MAX_REPLY or time.monotonic() > deadline:
+            raise httpx.ReadError("the reply is too long, or too slow")
+    return body
+
+
+def backoff(failures: int) -> float:
+    """Keeps a client from spinning while every node fails at once."""
+    return 0 if failures < 3 else 0.015 * (1 << min(failures - 3, 5)) * (1 + random.random())

@@ -1,0 +1,103 @@
+"""Applications, keys, webhooks and the network. What this reads is one node's word."""
+
+from base64 import b64encode
+from collections.abc import Iterator, Sequence
+from datetime import datetime
+from typing import Literal, cast, get_args
+from uuid import uuid4
+
+from . import openapi as api
+from .models import Receipt
+from .nodes import Call
+from .session import Session, part
+from .signing import Kind, compact, generate_key
+
+Scope = Literal["read", "ask", "appeal", "manage"]
+
+
+class Office:
+    _session: Session
+
+    def enrol(self, name: str, public_key: str, *, allowance: int, admin: bool = False) -> Receipt:
+        """Lets another application sign requests, and lose so many appeals an hour. Only an admin may."""
+        application = {"name": name, "key": _base64(public_key), "allowance": allowance}
+        body = compact(application | {"admin": True} if admin else application)
+        return self._session.acknowledge(self._session.request(Kind.ENROL, body=body), "/v1/applications", body)
+
+    def applications(self) -> Iterator[api.Application]:
+        """Lists all of them for an admin, and for anyone else only itself."""
+        return self._session.items("/v1/applications", "applications", {})
+
+    def account(self) -> api.Account:
+        """Says whose credentials these are, and what they may do."""
+        return cast(api.Account, self._session.look("/v1/account"))
+
+    def keys(self) -> list[api.Key]:
+        return list(self._session.look("/v1/keys", "keys"))
+
+    def add_key(self, public_key: str, scopes: Sequence[Scope], *, name: str = "", expires_at: datetime | None = None) -> Receipt:
+        """Lets another key sign too. It can have no more scopes, and no longer a life, than the client's own."""
+        named: dict[str, object] = {"name": name} if name else {}
+        signed = named | {"public": _base64(public_key), "scopes": [s for s in get_args(Scope) if s in scopes]}
+        sent = named | {"public_key": public_key, "scopes": list(scopes)}
+        if expires_at:
+            sent["expires_at"] = whole = expires_at.replace(microsecond=0)
+            signed["expires"] = 1000 * int(whole.timestamp())
+        request = self._session.request(Kind.ADD_KEY, uuid4().hex, body=compact(signed))
+        return self._session.acknowledge(request, "/v1/keys", compact(sent))
+
+    def create_token(self, name: str, scopes: Sequence[Scope], *, expires_at: datetime | None = None) -> tuple[str, str]:
+        """Returns a new token, and the public key by which to revoke it. No node learns its secret."""
+        secret, public_key = generate_key()
+        self.add_key(public_key, scopes, name=name, expires_at=expires_at)
+        return f"th_{secret}_{self._session.author.app}", public_key
+
+    def revoke_key(self, public_key: str) -> Receipt:
+        """Ends a key or a token."""
+        request = self._session.request(Kind.REVOKE_KEY, uuid4().hex, public_key)
+        return self._session.acknowledge(request, f"/v1/keys/{part(public_key)}", method="DELETE")
+
+    def set_keepers(self, keepers: Sequence[int]) -> Receipt:
+        """Names the validators that keep the statements made on the application's contracts."""
+        request = self._session.request(Kind.CONFIGURE, uuid4().hex, body=compact({"keepers": list(keepers)}))
+        return self._session.acknowledge(request, "/v1/account/keepers", request.body)
+
+    # A webhook lives at one node, which is named by its URL.
+
+    def set_webhook(self, node: str, hook: api.Webhook) -> api.WebhookStatus:
+        return cast(api.WebhookStatus, self._session.call_at(node, "POST", "/v1/webhooks", compact(hook)))
+
+    def webhook(self, node: str, name: str) -> api.WebhookStatus:
+        return cast(api.WebhookStatus, self._session.call_at(node, "GET", f"/v1/webhooks/{part(name)}"))
+
+    def webhooks(self, node: str) -> list[api.WebhookStatus]:
+        return list(self._session.call_at(node, "GET", "/v1/webhooks")["webhooks"] or ())
+
+    def replay_webhook(self, node: str, name: str, after: str) -> api.WebhookStatus:
+        """Has the node send every event again that follows the one with this id."""
+        status = self._session.call_at(node, "POST", f"/v1/webhooks/{part(name)}/replay", compact({"after": after}))
+        return cast(api.WebhookStatus, status)
+
+    def remove_webhook(self, node: str, name: str) -> None:
+        self._session.call_at(node, "DELETE", f"/v1/webhooks/{part(name)}")
+
+    def status(self) -> api.NodeStatus:
+        return cast(api.NodeStatus, self._session.look("/v1/status"))
+
+    def validators(self) -> list[api.Validator]:
+        """Lists the validators of the present epoch."""
+        return self._session.read("/v1/validators", list)
+
+    def epoch(self, number: int) -> api.Epoch:
+        """Returns an epoch that has begun. The present one's number is in the status."""
+        return cast(api.Epoch, self._session.look(f"/v1/epochs/{number}"))
+
+    def hand_in(self, document: bytes) -> api.Epoch:
+        """Hands in a change that the validators have signed, and returns once it has begun."""
+        body = compact({"document": b64encode(document).decode()})
+        call = Call("POST", "/v1/epochs", lambda reply, _: cast(api.Epoch, reply), body=body)
+        return self._session.nodes.anywhere(call, self._session.deadline())
+
+
+def _base64(hexadecimal: str) -> str:
+    return b64encode(bytes.fromhex(hexadecimal)).decode()

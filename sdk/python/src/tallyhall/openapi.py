@@ -1,0 +1,787 @@
+"""The shapes of the API. scripts/check-python makes this file from docs/openapi.json: do not edit it."""
+
+from __future__ import annotations
+
+from typing import Any, Literal, NotRequired, TypeAlias, TypedDict
+
+
+Amendment = TypedDict(
+    "Amendment",
+    {
+        "from": NotRequired[str],
+        "params": NotRequired[Any],
+        "public": NotRequired[bool],
+        "until": NotRequired[str],
+        "version": NotRequired[int],
+    },
+)
+
+
+Link: TypeAlias = str
+
+
+class AppealBody(TypedDict):
+    links: NotRequired[list[Link] | None]
+    reason: NotRequired[str]
+    salt: NotRequired[str]
+
+
+class Application(TypedDict):
+    admin: NotRequired[bool]
+    allowance: int
+    key: str
+    name: str
+
+
+class ApplicationList(TypedDict):
+    applications: list[Application] | None
+    next: NotRequired[str]
+
+
+class AskBody(TypedDict):
+    args: dict[str, Any]
+    links: NotRequired[list[Link] | None]
+    metadata: NotRequired[dict[str, Any] | None]
+    salt: NotRequired[str]
+    statement: NotRequired[str]
+
+
+class Behind(TypedDict):
+    disputed: bool
+    id: str
+    parked: bool
+    position: NotRequired[int]
+
+
+Cancellation = TypedDict(
+    "Cancellation",
+    {
+        "from": NotRequired[str],
+        "version": NotRequired[int],
+    },
+)
+
+
+class Change(TypedDict):
+    document: str
+
+
+Cover = TypedDict(
+    "Cover",
+    {
+        "from": NotRequired[str],
+        "until": NotRequired[str],
+        "waiting": NotRequired[str],
+    },
+)
+
+
+class Draw(TypedDict):
+    epoch: int
+    height: int
+    last: NotRequired[list[int] | None]
+    seed: NotRequired[str]
+
+
+class Epoch(TypedDict):
+    document: NotRequired[str]
+    first: int
+    number: int
+
+
+class Evidence(TypedDict):
+    cut: NotRequired[bool]
+    passage: str
+    read_at: str
+    source: int
+    url: NotRequired[str]
+    validator: int
+
+
+class Fault(TypedDict):
+    line: NotRequired[int]
+    location: NotRequired[str]
+    message: str
+
+
+Keeper: TypeAlias = int
+
+
+class Keepers(TypedDict):
+    keepers: list[Keeper]
+
+
+class Key(TypedDict):
+    expires_at: NotRequired[str]
+    name: NotRequired[str]
+    public_key: str
+    scopes: list[Literal["read", "ask", "appeal", "manage"]]
+
+
+class KeyList(TypedDict):
+    keys: list[Key] | None
+
+
+class Limits(TypedDict):
+    appeal_window_s: float
+    appeals: int
+    max_age_s: float
+    patience_s: float
+
+
+class Member(TypedDict):
+    family: str
+    gone: NotRequired[bool]
+    operator: str
+
+
+class Moment(TypedDict):
+    clock_ns: int
+    height: int
+    time: str
+
+
+Parked = TypedDict(
+    "Parked",
+    {
+        "detail": str,
+        "for": Literal["pages", "models", "validators", "votes", "quarantine"],
+        "since": NotRequired[str],
+        "until": NotRequired[str],
+    },
+)
+
+
+class Problem(TypedDict):
+    code: str
+    detail: NotRequired[str]
+    errors: NotRequired[list[Fault] | None]
+    status: int
+    title: str
+    type: NotRequired[str]
+
+
+class Proof(TypedDict):
+    height: int
+    index: int
+    path: str
+    signature: str
+    statement: str
+
+
+class Proposal(TypedDict):
+    answer: Any
+    award: int
+    note: NotRequired[str]
+    ranges: NotRequired[Any]
+
+
+class PublishInputBody(TypedDict):
+    source: str
+
+
+class Reach(TypedDict):
+    false_payout: float
+    undetermined: float
+    wrong_no: float
+
+
+class Receipt(TypedDict):
+    app: str
+    body: NotRequired[str]
+    key: NotRequired[str]
+    kind: str
+    links: NotRequired[list[str] | None]
+    metadata: NotRequired[str]
+    proof: Proof
+    request: str
+    subject: NotRequired[str]
+    template: NotRequired[str]
+    terms: NotRequired[str]
+    text_hash: NotRequired[str]
+
+
+class Removed(TypedDict):
+    name: str
+
+
+Renewal = TypedDict(
+    "Renewal",
+    {
+        "from": NotRequired[str],
+        "params": NotRequired[Any],
+        "until": str,
+        "version": NotRequired[int],
+    },
+)
+
+
+class Replay(TypedDict):
+    after: str
+
+
+class Roster(TypedDict):
+    committee: int
+    epoch: int
+    members: list[Member] | None
+
+
+class Schedule(TypedDict):
+    args: NotRequired[Any]
+    every: str
+
+
+class Seat(TypedDict):
+    agrees: NotRequired[bool]
+    answer: NotRequired[Any]
+    award: NotRequired[int]
+    closed: NotRequired[int]
+    commitment: NotRequired[str]
+    committed: NotRequired[int]
+    revealed: NotRequired[int]
+    salt: NotRequired[str]
+    trouble: NotRequired[str]
+    validator: int
+    vote: NotRequired[str]
+
+
+class SignedRow(TypedDict):
+    args: Any
+    contract: str
+    key: str
+    links: NotRequired[list[str] | None]
+    metadata: NotRequired[Any]
+    salt: NotRequired[str]
+    signature: NotRequired[str]
+    statement: NotRequired[str]
+
+
+Span = TypedDict(
+    "Span",
+    {
+        "from": str,
+        "until": NotRequired[str],
+    },
+)
+
+
+class Statement(TypedDict):
+    app: str
+    erased_at: NotRequired[str]
+    filed_at: str
+    hash: str
+    kind: Literal["statement", "reason"]
+    request: str
+    salt: NotRequired[str]
+    status: Literal["kept", "erased", "unreachable"]
+    text: NotRequired[str]
+
+
+class StatementList(TypedDict):
+    statements: list[Statement] | None
+
+
+class Stretch(TypedDict):
+    from_ms: int
+    kind: str
+    made_ms: int
+    params: NotRequired[str]
+    until_ms: int
+
+
+class Sweep(TypedDict):
+    asked: int
+    contract: str
+    done: bool
+    key: str
+    skipped: int
+
+
+class SweepBody(TypedDict):
+    args: dict[str, Any]
+    metadata: NotRequired[dict[str, Any]]
+
+
+class Template(TypedDict):
+    name: str
+    owner: str
+    reach: Reach
+    receipt: NotRequired[Receipt]
+    risk: float
+    source: str
+    versions: NotRequired[list[str] | None]
+    warnings: NotRequired[list[str] | None]
+
+
+class TemplateSummary(TypedDict):
+    digest: str
+    name: str
+    owner: str
+
+
+class Terms(TypedDict):
+    history: list[Stretch] | None
+    waiting_ms: int
+
+
+class Totals(TypedDict):
+    accepted: int
+    awarded: int
+    count: int
+    disputed: int
+    final: int
+    next: NotRequired[str]
+    paid: int
+    parked: int
+    pending: int
+    undetermined: int
+
+
+class Validator(TypedDict):
+    absent: bool
+    benched: bool
+    false_shares: NotRequired[int]
+    family: str
+    index: int
+    key: str
+    marked: int
+    name: NotRequired[str]
+    operator: str
+    sat: int
+    trouble: NotRequired[str]
+
+
+class Watch(TypedDict):
+    checked_at: NotRequired[str]
+    claims: NotRequired[int]
+    every: str
+    finding: NotRequired[Any]
+    found_at: NotRequired[str]
+    next_at: str
+    policies: NotRequired[int]
+    some: NotRequired[list[str] | None]
+    status: Literal["starting", "ok", "failing"]
+    subject: str
+    trouble: NotRequired[str]
+
+
+class WatchList(TypedDict):
+    next: NotRequired[str]
+    watches: list[Watch] | None
+
+
+class Webhook(TypedDict):
+    after: NotRequired[str]
+    name: str
+    secret: str
+    types: NotRequired[
+        list[
+            Literal[
+                "question.accepted",
+                "question.appealed",
+                "question.upheld",
+                "question.overturned",
+                "question.parked",
+                "question.final",
+                "question.undetermined",
+            ]
+        ]
+        | None
+    ]
+    url: str
+
+
+class WebhookTrouble(TypedDict):
+    event: NotRequired[str]
+    failures: int
+    last: str
+    retry: str
+
+
+class Window(TypedDict):
+    appealable_until: NotRequired[str]
+    appeals_left: int
+
+
+class Windows(TypedDict):
+    claimant: Window
+    payer: Window
+
+
+class Account(TypedDict):
+    admin: bool
+    app: str
+    keepers: list[int] | None
+    key: Key
+
+
+class Acknowledgement(TypedDict):
+    receipt: Receipt
+
+
+class Appeal(TypedDict):
+    app: str
+    decided: NotRequired[Moment]
+    filed: Moment
+    links: NotRequired[list[str] | None]
+    reason_hash: NotRequired[str]
+    request: str
+    result: Literal["open", "won", "lost", "lapsed"]
+    side: Literal["payer", "claimant"]
+
+
+class BatchInputBody(TypedDict):
+    questions: list[SignedRow]
+
+
+class Contract(TypedDict):
+    appellants: NotRequired[list[str] | None]
+    askers: NotRequired[list[str] | None]
+    cover: Cover
+    docket: list[str] | None
+    holder: NotRequired[str]
+    id: str
+    made_at: str
+    owner: str
+    params: Any
+    positions: int
+    public: bool
+    quarantined: NotRequired[bool]
+    state: Any
+    status: Literal["upcoming", "waiting", "active", "expired", "cancelled"]
+    template: str
+    version: int
+    watch: NotRequired[Watch]
+
+
+class ContractList(TypedDict):
+    contracts: list[Contract] | None
+    next: NotRequired[str]
+
+
+class CreateOneInputBody(TypedDict):
+    appellants: NotRequired[list[str] | None]
+    askers: NotRequired[list[str] | None]
+    cover: NotRequired[Cover]
+    holder: NotRequired[str]
+    id: str
+    params: Any
+    public: NotRequired[bool]
+    template: str
+    watch: NotRequired[Schedule]
+
+
+class Fork(TypedDict):
+    one: Proof
+    other: Proof
+
+
+class Glance(TypedDict):
+    answer: NotRequired[Any]
+    app: str
+    appealable: NotRequired[bool]
+    appealable_until: NotRequired[str]
+    appeals_heard: NotRequired[int]
+    args: Any
+    asked_at: str
+    award: int
+    cause: NotRequired[Literal["disagreement", "contract_failed", "fault"]]
+    contract: str
+    cover_from: NotRequired[str]
+    disputed: bool
+    ended_at: NotRequired[str]
+    id: str
+    key: str
+    links: NotRequired[list[str] | None]
+    metadata: NotRequired[Any]
+    note: NotRequired[str]
+    overturns: NotRequired[int]
+    owner: str
+    paid: int
+    parked: NotRequired[Parked]
+    policy_made_at: NotRequired[str]
+    policy_version: NotRequired[int]
+    position: NotRequired[int]
+    proof: NotRequired[Proof]
+    ranges: NotRequired[Any]
+    reason: NotRequired[str]
+    receipt: NotRequired[Receipt]
+    record_digest: NotRequired[str]
+    request: str
+    rounds: int
+    statement_hash: NotRequired[str]
+    status: Literal["pending", "accepted", "final", "undetermined"]
+    template: str
+    terms: NotRequired[str]
+    wait_s: float
+    waits_behind: NotRequired[Behind]
+    windows: NotRequired[Windows]
+
+
+class Hearing(TypedDict):
+    agreed: int
+    bar: NotRequired[int]
+    called: Moment
+    commitments: int
+    draw: Draw
+    hearing: int
+    leader: int
+    offered: NotRequired[list[int] | None]
+    repeat: NotRequired[bool]
+    reveals: int
+    rung: NotRequired[int]
+    seats: list[Seat] | None
+    sure: NotRequired[bool]
+    verdict: Literal["open", "passed", "split", "short", "repeated"]
+
+
+class NodeStatus(TypedDict):
+    appeal_window_s: float
+    caught_up: bool
+    committee: int
+    ended: int
+    epoch: int
+    fork: NotRequired[Fork]
+    halted: NotRequired[str]
+    height: int
+    least_risk: float
+    max_appeals: int
+    max_rounds: int
+    network: str
+    next_step: NotRequired[str]
+    open: int
+    overloaded: bool
+    patience_s: float
+    public_key: str
+    reach: Reach
+    trouble: NotRequired[str]
+    validator: int
+    validators: int
+
+
+class Overview(TypedDict):
+    absent: int
+    accepted: int
+    backlog_s: float
+    benched: int
+    disputed: int
+    disputes: list[Glance] | None
+    hearings: int
+    latest: list[Glance] | None
+    node: NodeStatus
+    oldest: list[Glance] | None
+    parked: int
+    pending: int
+
+
+class Policy(TypedDict):
+    appellants: NotRequired[list[str] | None]
+    askers: NotRequired[list[str] | None]
+    cover: NotRequired[Cover]
+    holder: NotRequired[str]
+    id: str
+    params: Any
+    public: NotRequired[bool]
+    watch: NotRequired[Schedule]
+
+
+class Question(TypedDict):
+    answer: NotRequired[Any]
+    app: str
+    appealable: NotRequired[bool]
+    appealable_until: NotRequired[str]
+    appeals_heard: NotRequired[int]
+    args: Any
+    asked_at: str
+    award: int
+    cause: NotRequired[Literal["disagreement", "contract_failed", "fault"]]
+    contract: str
+    cover_from: NotRequired[str]
+    disputed: bool
+    ended_at: NotRequired[str]
+    id: str
+    key: str
+    links: NotRequired[list[str] | None]
+    metadata: NotRequired[Any]
+    note: NotRequired[str]
+    overturns: NotRequired[int]
+    owner: str
+    paid: int
+    parked: NotRequired[Parked]
+    policy_made_at: NotRequired[str]
+    policy_version: NotRequired[int]
+    position: NotRequired[int]
+    proof: NotRequired[Proof]
+    ranges: NotRequired[Any]
+    reason: NotRequired[str]
+    receipt: NotRequired[Receipt]
+    record_digest: NotRequired[str]
+    request: str
+    rounds: int
+    statement_hash: NotRequired[str]
+    status: Literal["pending", "accepted", "final", "undetermined"]
+    template: str
+    terms: NotRequired[str]
+    waits_behind: NotRequired[Behind]
+    windows: NotRequired[Windows]
+
+
+class QuestionList(TypedDict):
+    next: NotRequired[str]
+    questions: list[Question] | None
+
+
+Revision = TypedDict(
+    "Revision",
+    {
+        "at": str,
+        "covers": NotRequired[Span],
+        "from": str,
+        "kind": Literal["create", "amend", "renew", "cancel"],
+        "params": NotRequired[Any],
+        "state": NotRequired[Any],
+        "terms": NotRequired[str],
+        "until": NotRequired[str],
+        "version": int,
+    },
+)
+
+
+class Round(TypedDict):
+    agreed: int
+    appeal: NotRequired[int]
+    bar: NotRequired[int]
+    called: Moment
+    commitments: int
+    decided: NotRequired[Moment]
+    draw: Draw
+    evidence: list[Evidence] | None
+    hearing: int
+    leader: int
+    offered: NotRequired[list[int] | None]
+    proposal: NotRequired[Proposal]
+    repeat: NotRequired[bool]
+    reveals: int
+    rung: NotRequired[int]
+    seats: list[Seat] | None
+    shared: NotRequired[bool]
+    sure: NotRequired[bool]
+    upholds: NotRequired[bool]
+    verdict: Literal["open", "passed", "split", "short", "repeated"]
+    wordings: NotRequired[list[Hearing] | None]
+
+
+class RowResult(TypedDict):
+    problem: NotRequired[Problem]
+    question: NotRequired[Question]
+    row: int
+
+
+class TemplateList(TypedDict):
+    next: NotRequired[str]
+    templates: list[TemplateSummary] | None
+
+
+class WebhookStatus(TypedDict):
+    name: str
+    through: str
+    trouble: NotRequired[WebhookTrouble]
+    types: NotRequired[list[str] | None]
+    url: str
+
+
+class BatchReply(TypedDict):
+    results: list[RowResult] | None
+
+
+class CreateManyInputBody(TypedDict):
+    contracts: list[Policy]
+
+
+class Event(TypedDict):
+    at: str
+    id: str
+    question: Question
+    seq: NotRequired[int]
+    side: NotRequired[Literal["payer", "claimant"]]
+    type: Literal[
+        "question.accepted",
+        "question.appealed",
+        "question.upheld",
+        "question.overturned",
+        "question.parked",
+        "question.final",
+        "question.undetermined",
+    ]
+
+
+class EventList(TypedDict):
+    events: list[Event]
+    more: bool
+    next: str
+
+
+class Matches(TypedDict):
+    contracts: list[str] | None
+    more: bool
+    questions: list[Question] | None
+
+
+class PolicyHistory(TypedDict):
+    revisions: list[Revision] | None
+
+
+class Record(TypedDict):
+    accepted: NotRequired[Moment]
+    app: str
+    appeals: list[Appeal] | None
+    args: Any
+    asked: Moment
+    cause: NotRequired[Literal["disagreement", "contract_failed", "fault"]]
+    contract: str
+    encoded: NotRequired[str]
+    ended: NotRequired[Moment]
+    id: str
+    key: str
+    limits: Limits
+    note: NotRequired[str]
+    paid: int
+    position: NotRequired[int]
+    reason: NotRequired[str]
+    request: str
+    rounds: list[Round] | None
+    standing: NotRequired[int]
+    status: Literal["pending", "accepted", "final", "undetermined"]
+    sure: bool
+
+
+class WebhookEvent(TypedDict):
+    data: Event
+    timestamp: str
+    type: str
+
+
+class WebhookList(TypedDict):
+    webhooks: list[WebhookStatus] | None
+
+
+class Dossier(TypedDict):
+    encoded: str
+    format: str
+    record: Record
+    result: Question
+    rosters: list[Roster] | None
+    seals: list[Proof] | None
+    template_source: str
+    terms: Terms
+
+
+class Entry(TypedDict):
+    question: Question
+    record: NotRequired[Record]
+    seq: int
+
+
+class Page(TypedDict):
+    ended: list[Entry] | None
+    next: int

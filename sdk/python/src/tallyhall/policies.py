@@ -1,0 +1,128 @@
+"""Templates, and the life of a policy. What this reads is one node's word."""
+
+import re
+from collections.abc import Iterable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, cast
+from uuid import uuid4
+
+from . import openapi as api
+from .errors import BadProofError, RefusedError
+from .models import Receipt
+from .session import Session, packs, part
+from .signing import Kind, compact, template_digest
+
+MAX_POLICIES_BYTES = 256 << 10
+REQUESTS_AT_ONCE = 4
+
+
+class Policies:
+    _session: Session
+
+    def publish(self, source: str) -> api.Template:
+        """Publishes a template, given as YAML. The name that it returns is proved."""
+        request = self._session.request(Kind.PUBLISH, body=source)
+
+        def believe(reply: api.Template) -> api.Template:
+            receipt = self._session.receipt(reply, request)
+            if (receipt.template, receipt.terms) != (reply["name"], template_digest(source)):
+                raise BadProofError("the reply is about another template")
+            reply["source"] = source
+            return reply
+
+        return self._session.write(request, "/v1/templates", compact({"source": source}), believe)
+
+    def template(self, name: str) -> api.Template:
+        return cast(api.Template, self._session.look(f"/v1/templates/{part(name)}"))
+
+    def templates(self) -> Iterator[api.TemplateSummary]:
+        return self._session.items("/v1/templates", "templates", {})
+
+    def create(self, template: str, policies: Iterable[api.Policy]) -> None:
+        """Makes any number of contracts, in requests that are each taken whole or not at all.
+
+        After any error it is safe to send them all again. `create_each` leaves out the bad ones instead.
+        """
+        texts = [compact(policy) for policy in policies]
+        with ThreadPoolExecutor(REQUESTS_AT_ONCE) as pool:
+            list(pool.map(lambda rows: self._create(template, texts, rows), _requests(texts)))
+
+    def create_each(self, template: str, policies: Iterable[api.Policy]) -> dict[int, RefusedError]:
+        """Makes all the contracts that can be made, and returns why each other one was refused, by its index."""
+        texts = [compact(policy) for policy in policies]
+        refused: dict[int, RefusedError] = {}
+
+        def create(rows: range) -> None:
+            left = [rows]
+            while left:
+                rows = left.pop()
+                try:
+                    self._create(template, texts, rows)
+                except RefusedError as error:
+                    if error.status not in (409, 413, 422):
+                        raise
+                    blame = re.match(r"contracts\[(\d+)\]\.?", error.problem.get("detail", ""))
+                    if len(rows) == 1:
+                        error.problem["detail"] = error.problem.get("detail", "")[blame.end() if blame else 0 :]
+                        refused[rows[0]] = RefusedError(error.problem)
+                        continue
+                    # The suspect is tried alone, so a node that blames the wrong one loses no policy.
+                    i = min(int(blame[1]), len(rows) - 1) if blame else len(rows) // 2
+                    left += filter(None, (rows[i + 1 :], rows[i : i + 1], rows[:i]))
+
+        with ThreadPoolExecutor(REQUESTS_AT_ONCE) as pool:
+            list(pool.map(create, _requests(texts)))
+        return dict(sorted(refused.items()))
+
+    def _create(self, template: str, texts: list[str], rows: range) -> None:
+        body = f"[{','.join(texts[i] for i in rows)}]"
+        request = self._session.request(Kind.CREATE, subject=template, body=body)
+        self._session.acknowledge(request, f"/v1/templates/{part(template)}/contracts", f'{{"contracts":{body}}}')
+
+    def contract(self, id: str) -> api.Contract:
+        return cast(api.Contract, self._session.look(f"/v1/contracts/{part(id)}"))
+
+    def contracts(self, *, template: str = "", owner: str = "", prefix: str = "") -> Iterator[api.Contract]:
+        filters = {"template": template, "owner": owner, "prefix": prefix}
+        return self._session.items("/v1/contracts", "contracts", filters)
+
+    def amend(self, id: str, key: str, change: api.Amendment) -> Receipt:
+        """Changes a policy from now on, and never backward. Like the next two, it happens once for each key."""
+        return self._revise(Kind.AMEND, id, key, "amendments", change)
+
+    def renew(self, id: str, key: str, change: api.Renewal) -> Receipt:
+        return self._revise(Kind.RENEW, id, key, "renewals", change)
+
+    def cancel(self, id: str, key: str, change: api.Cancellation | None = None) -> Receipt:
+        return self._revise(Kind.CANCEL, id, key, "cancellations", change or {})
+
+    def policy_history(self, id: str) -> list[api.Revision]:
+        """Every revision of a policy, oldest first."""
+        return list(self._session.look(f"/v1/contracts/{part(id)}/history", "revisions"))
+
+    def watch(self, id: str, schedule: api.Schedule) -> Receipt:
+        """Has the network check a policy on a schedule, and open its claim when it would pay."""
+        return self._revise(Kind.WATCH, id, uuid4().hex, "watch", schedule)
+
+    def unwatch(self, id: str) -> Receipt:
+        request = self._session.request(Kind.WATCH, uuid4().hex, id, "null")
+        return self._session.acknowledge(request, f"/v1/contracts/{part(id)}/watch", method="DELETE")
+
+    def watches(self, *, failing: bool = False) -> Iterator[api.Watch]:
+        return self._session.items("/v1/watches", "watches", {"failing": failing})
+
+    def start_sweep(self, id: str, key: str, args: Mapping[str, Any] | None = None) -> Receipt:
+        """Asks every policy of the application's that shares this one's template and subject, once for each key."""
+        request = self._session.request(Kind.ASK_ALL, key, id, compact(args or {}))
+        return self._session.acknowledge(request, f"/v1/contracts/{part(id)}/sweeps", f'{{"args":{request.body}}}')
+
+    def sweep(self, key: str) -> api.Sweep:
+        return cast(api.Sweep, self._session.look(f"/v1/sweeps/{part(key)}"))
+
+    def _revise(self, kind: Kind, id: str, key: str, route: str, change: object) -> Receipt:
+        request = self._session.request(kind, key, id, compact(change))
+        return self._session.acknowledge(request, f"/v1/contracts/{part(id)}/{route}", request.body)
+
+
+def _requests(texts: list[str]) -> Iterator[range]:
+    return packs(texts, len(texts), MAX_POLICIES_BYTES)

@@ -1,0 +1,111 @@
+"""How requests are signed and sent, whatever they are about."""
+
+import re
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from datetime import datetime
+from typing import Any, TypeVar
+from urllib.parse import quote, urlencode
+
+from .models import Receipt
+from .nodes import Call, Nodes
+from .signing import Kind, Request, Signer, timestamp
+from .verifier import Verifier
+
+T = TypeVar("T")
+PAGE_SIZE = 1000
+UNKEYED = (Kind.PUBLISH, Kind.CREATE, Kind.ENROL)
+
+
+class Session:
+    def __init__(self, nodes: Nodes, verifier: Verifier, signer: Signer | None, timeout: float) -> None:
+        self.nodes, self.verifier, self.signer, self.timeout = nodes, verifier, signer, timeout
+
+    @property
+    def author(self) -> Signer:
+        """The signer, for what cannot be done without one."""
+        if not self.signer:
+            raise ValueError("this needs an application's key or a token")
+        return self.signer
+
+    def deadline(self, timeout: float | None = None) -> float:
+        return time.monotonic() + (self.timeout if timeout is None else timeout)
+
+    def credentials(self, path: str) -> dict[str, str]:
+        """The headers of a read, which has the application's credentials if there are any."""
+        return self.signer.call("GET", path) if self.signer else {}
+
+    def read(self, path: str, believe: Callable[[Any], T]) -> T:
+        call = Call("GET", path, lambda reply, node: believe(reply), lambda: self.credentials(path))
+        return self.nodes.anywhere(call, self.deadline())
+
+    def look(self, path: str, name: str | None = None) -> Any:
+        """Returns one node's word, or the list that it has under a name."""
+        return self.read(path, lambda reply: list(reply[name] or ()) if name else reply)
+
+    def pages(self, path: str, filters: Mapping[str, object]) -> Iterator[Any]:
+        """Reads page after page, each from any node."""
+        page = self.read(path + query(filters), dict)
+        yield page
+        while page.get("next"):
+            page = self.read(path + query({**filters, "cursor": page["next"]}), dict)
+            yield page
+
+    def items(self, path: str, name: str, filters: Mapping[str, object]) -> Iterator[Any]:
+        for page in self.pages(path, {**filters, "limit": PAGE_SIZE}):
+            yield from page.get(name) or ()
+
+    def request(self, kind: Kind, key: str = "", subject: str = "", body: str = "", **beside: Any) -> Request:
+        if kind not in UNKEYED and not re.fullmatch("[!-~]{1,128}", key):
+            raise ValueError("an idempotency key is 1 to 128 characters of printable ASCII, without spaces")
+        return Request(kind, self.author.app, key, subject, body, **beside)
+
+    def write(self, request: Request, path: str, body: str, believe: Callable[[Any], T], method: str = "POST") -> T:
+        headers = self.author.headers() | {"Tallyhall-Signature": self.author.sign(request)}
+        if request.key:
+            headers["Idempotency-Key"] = request.key
+        call = Call(method, path, lambda reply, node: believe(reply), lambda: headers, body)
+        return self.nodes.anywhere(call, self.deadline())
+
+    def receipt(self, reply: Any, request: Request) -> Receipt:
+        return self.verifier.receipt(reply.get("receipt", {}).get("proof"), request)
+
+    def acknowledge(self, request: Request, path: str, body: str = "", method: str = "POST") -> Receipt:
+        """Makes a write whose reply proves only its receipt."""
+        return self.write(request, path, body, lambda reply: self.receipt(reply, request), method)
+
+    def call_at(self, node: str, method: str, path: str, body: str = "") -> Any:
+        """Calls one node, by its URL. The call names that node's validator, so it is no good at another."""
+        only, deadline, author = Nodes([node], self.nodes.patience, self.nodes.http), self.deadline(), self.author
+        number = only.anywhere(Call("GET", "/v1/status", lambda status, _: int(status["validator"])), deadline)
+        target = path + query({"validator": number})
+        call = Call(method, target, lambda reply, _: reply, lambda: author.call(method, target, body), body)
+        return only.anywhere(call, deadline)
+
+
+def part(text: str) -> str:
+    """Escapes one part of a path."""
+    return quote(text, safe="")
+
+
+def query(parameters: Mapping[str, object]) -> str:
+    """Writes a query, with its question mark, leaving out what is None, false or empty."""
+
+    def written(value: object) -> object:
+        return timestamp(value) if isinstance(value, datetime) else "true" if value is True else value
+
+    given = {name: written(v) for name, v in parameters.items() if v is not None and v is not False and v != ""}
+    return "?" + urlencode(given) if given else ""
+
+
+def packs(items: Sequence[str], most: int, limit: int) -> Iterator[range]:
+    """Cuts JSON values into runs that each have so many at most, and fit in an array of limit bytes."""
+    start, size = 0, len("[")
+    for i, item in enumerate(items):
+        needs = len(item.encode()) + len(",")
+        if i > start and (size + needs > limit or i - start == most):
+            yield range(start, i)
+            start, size = i, len("[")
+        size += needs
+    if items:
+        yield range(start, len(items))

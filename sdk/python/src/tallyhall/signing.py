@@ -1,0 +1,150 @@
+"""What is hashed and signed. docs/API.md defines each of these."""
+
+import hashlib
+import json
+import re
+import secrets
+import time
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from datetime import datetime
+from enum import IntEnum
+from functools import cached_property
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+
+class Kind(IntEnum):
+    ASK = 1
+    APPEAL = 2
+    PUBLISH = 3
+    CREATE = 4
+    ENROL = 5
+    ADD_KEY = 6
+    REVOKE_KEY = 7
+    CONFIGURE = 8
+    ERASE = 9
+    AMEND = 11
+    RENEW = 12
+    CANCEL = 13
+    WATCH = 14
+    ASK_ALL = 15
+
+
+@dataclass(frozen=True)
+class Request:
+    """What an application signs."""
+
+    kind: Kind
+    app: str
+    key: str = ""
+    subject: str = ""
+    body: str = ""
+    metadata: str = ""
+    links: Sequence[str] = ()
+    text_hash: str = ""
+
+    @cached_property
+    def digest(self) -> bytes:
+        parts: list[str | bytes] = [bytes([self.kind]), self.app, self.key, self.subject, self.body]
+        if self.metadata or self.links or self.text_hash:
+            parts += [self.metadata, " ".join(self.links), bytes.fromhex(self.text_hash)]
+        return hash_of("request", *parts)
+
+
+def hash_of(purpose: str, *parts: str | bytes) -> bytes:
+    total = hashlib.sha256()
+    for part in (f"tallyhall/{purpose}", *parts):
+        data = part.encode() if isinstance(part, str) else part
+        total.update(len(data).to_bytes(4) + data)
+    return total.digest()
+
+
+def timestamp(moment: datetime) -> str:
+    if moment.utcoffset() is None:
+        raise ValueError(f"{moment} needs a time zone")
+    return moment.isoformat()
+
+
+def _plain(value: object) -> object:
+    if isinstance(value, datetime):
+        return timestamp(value)
+    if isinstance(value, Mapping):
+        return dict(value)
+    raise TypeError(f"a {type(value).__name__} cannot be sent as JSON")
+
+
+compact = json.JSONEncoder(separators=(",", ":"), ensure_ascii=False, allow_nan=False, default=_plain).encode
+"""Writes JSON as it is both signed and sent."""
+
+
+def text_hash(words: str, salt: str) -> str:
+    return hash_of("text", bytes.fromhex(salt), words).hex() if words else ""
+
+
+def template_digest(source: str) -> str:
+    """What a receipt for a template binds."""
+    return hash_of("template", source).hex()
+
+
+def terms_digest(source: str, params: Mapping[str, object]) -> str:
+    """What a result's `terms` are, on a contract that was made from this source with these parameters."""
+    return hash_of("terms", hash_of("template", source), compact(params)).hex()
+
+
+def question_id(app: str, key: str) -> str:
+    """The id of the question that app asks under key. It is known before any node replies."""
+    return hash_of("question", app, key)[:16].hex()
+
+
+def generate_key() -> tuple[str, str]:
+    """Returns a new key to keep, and its public half for an admin to enrol."""
+    seed = secrets.token_bytes(32)
+    return seed.hex(), Ed25519PrivateKey.from_private_bytes(seed).public_key().public_bytes_raw().hex()
+
+
+def generate_holder() -> tuple[str, str]:
+    """Returns a token for a policy's holder, and the public key to give as the policy's `holder`."""
+    key, public_key = generate_key()
+    return f"th_{key}", public_key
+
+
+class Signer:
+    """Signs for one application on one network. Without an application, it signs as the holder of the key."""
+
+    def __init__(self, network: str, key: str, app: str | None = None) -> None:
+        if not re.fullmatch("[0-9a-fA-F]{64}", key.strip()):
+            raise ValueError("an application's key is 64 hexadecimal digits")
+        self._network = bytes.fromhex(network)
+        self._seed = bytes.fromhex(key)
+        self._key = Ed25519PrivateKey.from_private_bytes(self._seed)
+        self.public_key = self._key.public_key().public_bytes_raw().hex()
+        self.app = app or f"holder:{self.public_key}"
+
+    @classmethod
+    def of_token(cls, network: str, token: str) -> "Signer":
+        """A token is a key, so it signs here and is never sent."""
+        parts = re.fullmatch("th_([0-9a-f]{64})(?:_(.+))?", token.strip())
+        if not parts:
+            raise ValueError("that is not a token; `tallyhall token create` makes one")
+        return cls(network, parts[1], parts[2])
+
+    def salt(self, kind: Kind, key: str, subject: str) -> str:
+        """The salt follows from the key, so the same words sent again make the same request."""
+        return hash_of("salt", self._seed, bytes([kind]), key, subject)[:16].hex()
+
+    def sign(self, request: Request) -> str:
+        return self._sign("request signature", request.digest)
+
+    def headers(self) -> dict[str, str]:
+        """The headers that every signed request has."""
+        return {"Tallyhall-App": self.app, "Tallyhall-Key": self.public_key}
+
+    def call(self, method: str, target: str, body: str = "", unix: int | None = None) -> dict[str, str]:
+        """The headers of a read, or of a call about a webhook. The target is the path from /v1 on, with its query."""
+        unix = int(time.time()) if unix is None else unix
+        signature = self._sign("call", self.app, method, target, unix.to_bytes(8), body)
+        return self.headers() | {"Tallyhall-Time": str(unix), "Tallyhall-Signature": signature}
+
+    def _sign(self, purpose: str, *parts: str | bytes) -> str:
+        return self._key.sign(hash_of(purpose, self._network, *parts)).hex()

@@ -1,0 +1,180 @@
+"""Checks proofs offline."""
+
+import json
+import threading
+from base64 import b64decode
+from collections import OrderedDict
+from collections.abc import Mapping
+from datetime import UTC, datetime, timedelta
+from functools import lru_cache
+from typing import Any
+
+import cbor2
+from py_arkworks_bls12381 import GT, G1Point, G2Point
+from standardwebhooks.webhooks import Webhook, WebhookVerificationError
+
+from . import openapi as api
+from .errors import BadProofError, ForkError
+from .models import Ended, Event, Final, Open, Question, Receipt, Undetermined
+from .signing import Request, hash_of
+
+SUITE = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_"
+MAX_DEPTH = 30
+RECENT_SEALS = 4096
+
+# A statement is a CBOR map, with these keys among others.
+RECEIPT, RESULT, SEQ, BOUND, PREVIOUS = 1, 2, 6, 7, 8
+
+
+class Verifier:
+    """All the proofs of one height cost one pairing. It is safe to share between threads.
+
+    The network's id and public key are hexadecimal. Get them from its founders, not from a node.
+    """
+
+    def __init__(self, network: str, public_key: str) -> None:
+        self._network = bytes.fromhex(network)
+        self._key = G2Point.from_compressed_bytes(bytes.fromhex(public_key))
+        # Under a key at infinity, anything could be proved.
+        if len(self._network) != 32 or self._key == G2Point.identity():
+            raise ValueError("that is not a network's id and public key")
+        self._signed = lru_cache(RECENT_SEALS)(self._pair)
+        self._lock = threading.Lock()
+        # The root under which each recent height, question and place among the results was sealed.
+        self._seen: OrderedDict[tuple[str, object], tuple[bytes, api.Proof]] = OrderedDict()
+        self._fork: tuple[api.Proof, api.Proof] | None = None
+
+    def result(self, proof: api.Proof) -> Ended:
+        """Returns the result as the network sealed it, whatever a node wrote beside the proof."""
+        statement = self._open(proof)
+        if RESULT not in statement:
+            raise BadProofError("the proof is not of a result")
+        id, request, contract, final, reason, position, answer, award, paid, rounds, record, *rest = statement[RESULT]
+        (app, key, args, metadata, links, text), bound, owner, asked_at, ended_at, ranges, note, cause = rest
+        template, terms, version, made_at, cover_from = bound
+        sealed: dict[str, Any] = {
+            "id": id.hex(),
+            "seq": statement[SEQ],
+            "previous": statement.get(PREVIOUS, 0),
+            "contract": contract,
+            "owner": owner,
+            "template": template,
+            "terms": terms.hex(),
+            "policy_version": version,
+            "policy_made_at": _moment(made_at),
+            "cover_from": _moment(cover_from),
+            "app": app,
+            "key": key,
+            "args": json.loads(args or "{}"),
+            "metadata": json.loads(metadata or "null"),
+            "links": list(links or ()),
+            "statement_hash": (text or b"").hex(),
+            "request": request.hex(),
+            "asked_at": _moment(asked_at),
+            "ended_at": _moment(ended_at),
+            "position": position,
+            "rounds": rounds,
+            "record_digest": record.hex(),
+            "proof": proof,
+        }
+        if not final:
+            return Undetermined(**sealed, cause=cause, reason=reason)
+        return Final(**sealed, answer=json.loads(answer), ranges=json.loads(ranges or "{}"), note=note, award=award, paid=paid)
+
+    def question(self, reported: api.Question) -> Question:
+        """Returns an open question as it was reported, and an ended one only as it was sealed."""
+        status = reported["status"]
+        if status == "pending" or status == "accepted":
+            if reported.get("paid") or "proof" in reported:
+                raise BadProofError(f"a question that is {status} has no payment or proof")
+            return Open(
+                id=reported["id"],
+                status=status,
+                contract=reported["contract"],
+                owner=reported["owner"],
+                key=reported["key"],
+                request=reported["request"],
+                disputed=reported["disputed"],
+                reported=reported,
+            )
+        if "proof" not in reported:
+            raise BadProofError("the result has no proof")
+        return self.result(reported["proof"])
+
+    def event(self, reported: api.Event) -> Event:
+        """Lets nothing pass for a result that is not proved. Any other event is one node's word."""
+        question = self.question(reported["question"])
+        if not isinstance(question, Open):
+            return Event(str(question.seq), f"question.{question.status}", question.ended_at, question)
+        if reported["type"] in ("question.final", "question.undetermined"):
+            raise BadProofError("the event has no result")
+        at = datetime.fromisoformat(reported["at"])
+        return Event(reported["id"], reported["type"], at, question, reported.get("side"))
+
+    def receipt(self, proof: api.Proof, request: Request) -> Receipt:
+        """Checks that the network took a request. The template and the terms that it returns are as sealed."""
+        statement = self._open(proof)
+        if statement.get(RECEIPT) != request.digest:
+            raise BadProofError("the receipt is for another request")
+        template, terms, *_ = statement.get(BOUND, ("", b""))
+        return Receipt(request.digest.hex(), template, terms.hex(), proof)
+
+    def webhook(self, body: bytes | str, headers: Mapping[str, str], secret: str, owner: str) -> Event:
+        """Checks a webhook's signature, given the body exactly as it came, and a result's proof.
+
+        The contract must be `owner`'s, since anyone can have the network prove a payout on a
+        contract of their own. The same event may come more than once.
+        """
+        try:
+            event = self.event(Webhook(secret).verify(body, dict(headers))["data"])
+        except (WebhookVerificationError, LookupError, TypeError) as error:
+            raise BadProofError(f"the delivery does not hold: {error}") from error
+        if event.question.owner != owner:
+            raise BadProofError(f"the contract is {event.question.owner}'s, not {owner}'s")
+        return event
+
+    def _open(self, proof: api.Proof) -> dict[int, Any]:
+        try:
+            encoded = b64decode(proof["statement"], validate=True)
+            root = _root(encoded, b64decode(proof["path"] or "", validate=True), proof["index"])
+            message = hash_of("seal", self._network, proof["height"].to_bytes(8), root)
+            if not self._signed(message, proof["signature"]):
+                raise ValueError("its seal does not cover its statement")
+        except (ValueError, LookupError, TypeError, AttributeError, OverflowError) as error:
+            raise BadProofError(f"the proof does not hold: {error}") from error
+        statement: dict[int, Any] = cbor2.loads(encoded)
+        self._witness(proof.copy(), root, statement)
+        return statement
+
+    def _pair(self, message: bytes, signature: str) -> bool:
+        point = G1Point.from_compressed_bytes(b64decode(signature, validate=True))
+        return GT.pairing_check([point, G1Point.hash_to_curve(message, SUITE)], [-G2Point(), self._key])
+
+    def _witness(self, proof: api.Proof, root: bytes, statement: dict[int, Any]) -> None:
+        topics: list[tuple[str, object]] = [("height", proof["height"])]
+        if RESULT in statement:
+            topics += [("question", statement[RESULT][0]), ("seq", statement[SEQ])]
+        with self._lock:
+            for topic in topics:
+                earlier_root, earlier = self._seen.setdefault(topic, (root, proof))
+                if earlier_root != root and not self._fork:
+                    self._fork = (earlier, proof)
+            while len(self._seen) > 4 * RECENT_SEALS:
+                self._seen.popitem(last=False)
+            if self._fork:
+                raise ForkError(*self._fork)
+
+
+def _root(statement: bytes, path: bytes, index: int) -> bytes:
+    depth, spare = divmod(len(path), 32)
+    if spare or depth > MAX_DEPTH or not 0 <= index < 1 << depth:
+        raise ValueError("its path does not fit its index")
+    node = hash_of("leaf", statement)
+    for level in range(depth):
+        sibling = path[32 * level : 32 * (level + 1)]
+        node = hash_of("branch", sibling, node) if index >> level & 1 else hash_of("branch", node, sibling)
+    return node
+
+
+def _moment(milliseconds: int) -> datetime:
+    return datetime(1970, 1, 1, tzinfo=UTC) + timedelta(milliseconds=milliseconds)

@@ -1,0 +1,149 @@
+"""The client against a running network. One of the nodes that it is given is dead."""
+
+import os
+import queue
+import threading
+from base64 import b64encode
+from collections.abc import Iterator
+from datetime import UTC, datetime, timedelta
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from itertools import islice
+from typing import Any
+
+import pytest
+from conftest import ROOT
+
+import tallyhall
+from tallyhall import Acknowledged, BadProofError, Final, Policy, RefusedError, Row, Tallyhall
+
+SOURCE = (ROOT / "examples/port_closure.yaml").read_text(encoding="utf-8")
+NOW = datetime.now(UTC)
+
+
+def connect(dev: Any, **credentials: Any) -> Tallyhall:
+    nodes = [node["url"] for node in dev["nodes"]] + ["http://127.0.0.1:1"]
+    return Tallyhall(nodes, network=dev["network"], public_key=dev["public_key"], **credentials)
+
+
+@pytest.fixture
+def hall(dev: Any) -> Iterator[Tallyhall]:
+    with connect(dev, token=dev["token"]) as hall:
+        yield hall
+
+
+def policy(dev: Any, id: str) -> Policy:
+    params = {"place": "kessa", "threshold_hours": 48, "payout": 1000, "cover": 5000, "sites": dev["sites"]}
+    return {"id": id, "params": params, "cover": {"from": "2025-01-01T00:00:00Z"}}
+
+
+def test_a_claim_is_asked_appealed_paid_and_reconciled(dev: Any, hall: Tallyhall) -> None:
+    token, holder = tallyhall.generate_holder()
+    terms = policy(dev, "held")
+    terms["holder"] = holder
+    hall.create(hall.publish(SOURCE)["name"], [terms])
+    claimant = connect(dev, token=token)
+
+    asked = claimant.ask("held", "claim/1", statement="We lay at anchor <é> & 🌊", metadata={"desk": "nørth"})
+    claimant.wait(asked.id, "accepted")
+    hall.appeal(asked.id, "appeal-1", "The port was open.")
+    result = hall.wait(asked.id)
+    assert (result.paid, result.key, result.metadata) == (1000, "claim/1", {"desk": "nørth"})
+    assert result.terms == tallyhall.terms_digest(SOURCE, terms["params"])
+    assert hall.record(asked.id)["appeals"] != []
+    assert [s["text"] for s in hall.statements(asked.id)] == ["We lay at anchor <é> & 🌊", "The port was open."]
+    hall.erase("held", asked.id)
+
+    assert next(q for q in hall.stream() if q.contract == "held") == result
+    assert next(hall.events(contract="held")).type == "question.accepted"
+    assert [q["key"] for q in hall.questions(contract="held", paid=True, ended_after=NOW - timedelta(1))] == ["claim/1"]
+    assert [q["id"] for q in hall.claims("held")] == [asked.id]
+    assert hall.totals(contract="held")["paid"] == 1000
+    with pytest.raises(RefusedError, match="401"):
+        connect(dev).get(asked.id)
+
+
+def test_forty_thousand_policies_load_without_the_bad_ones(dev: Any, hall: Tallyhall) -> None:
+    book = [policy(dev, f"book-{n:05}") for n in range(40_000)]
+    book[7]["params"] = book[39_000]["params"] = {"place": "kessa"}
+    refused = hall.create_each("port_closure", book)
+    assert {i: error.code for i, error in refused.items()} == {7: "invalid", 39_000: "invalid"}
+    assert hall.contract("book-39999")["template"] == "port_closure"
+    assert sum(1 for _ in hall.contracts(prefix="book-0")) == 9_999
+
+
+def test_a_bad_row_costs_the_others_nothing(dev: Any, hall: Tallyhall) -> None:
+    hall.create("port_closure", (policy(dev, f"row-{n}") for n in range(600)))
+    *good, missing, unsendable = hall.ask_all(
+        [*(Row(f"row-{n}", f"row-{n}") for n in range(600)), Row("no-such", "row-x"), Row("row-0", "no spaces")]
+    )
+    assert all(isinstance(result, Acknowledged) for result in good)
+    assert isinstance(missing, RefusedError) and missing.code == "not_found"
+    assert isinstance(unsendable, ValueError)
+    results = islice((q for q in hall.stream() if q.key.startswith("row-")), 600)
+    assert sum(q.paid for q in results if isinstance(q, Final)) == 600_000
+
+
+def test_a_key_is_rotated_and_an_old_claim_can_still_be_sent_again(dev: Any, hall: Tallyhall) -> None:
+    key, public_key = tallyhall.generate_key()
+    hall.enrol("acme", public_key, allowance=5)
+    old = connect(dev, app="acme", key=key)
+    old.create("port_closure", [policy(dev, "acme-1")])
+    first = old.ask("acme-1", "claim-1", statement="In my own words.")
+
+    token, _ = old.create_token("next", ["manage", "ask", "read", "appeal"])
+    new = connect(dev, token=token)
+    new.revoke_key(public_key)
+    assert new.ask("acme-1", "claim-1", statement="In my own words.").id == first.id
+    with pytest.raises(RefusedError, match="401"):
+        old.ask("acme-1", "claim-2")
+
+    reader, _ = new.create_token("reader", ["read"], expires_at=NOW + timedelta(1))
+    with pytest.raises(RefusedError, match="403"):
+        connect(dev, token=reader).ask("acme-1", "claim-3")
+    new.set_keepers([0, 1, 2])
+    assert new.account()["app"] == "acme" and len(new.keys()) == 2
+    assert any(hall.applications()) and any(hall.templates())
+    assert len(hall.validators()) == hall.status()["validators"]
+
+
+def test_the_life_of_a_policy(dev: Any, hall: Tallyhall) -> None:
+    hall.create("port_closure", [policy(dev, "life")])
+    hall.amend("life", "life-1", {"params": {"payout": 2000}, "until": (NOW + timedelta(30)).isoformat()})
+    hall.renew("life", "life-2", {"until": (NOW + timedelta(60)).isoformat()})
+    hall.watch("life", {"every": "1h"})
+    assert any("life" in (watch.get("some") or ()) for watch in hall.watches())
+    hall.unwatch("life")
+    hall.cancel("life", "life-3")
+    assert [revision["kind"] for revision in hall.policy_history("life")] == ["create", "amend", "renew", "cancel"]
+
+    lone = policy(dev, "swept")
+    lone["params"]["place"] = "nowhere"
+    hall.create("port_closure", [lone])
+    hall.start_sweep("swept", "sweep-1")
+    assert hall.sweep("sweep-1")["contract"] == "swept"
+
+
+def test_a_webhook_is_verified(dev: Any, hall: Tallyhall) -> None:
+    deliveries: queue.SimpleQueue[tuple[bytes, dict[str, str]]] = queue.SimpleQueue()
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            deliveries.put((self.rfile.read(int(self.headers["Content-Length"])), dict(self.headers)))
+            self.send_response(204)
+            self.end_headers()
+
+    node, secret = dev["nodes"][0]["url"], "whsec_" + b64encode(os.urandom(24)).decode()
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        url = f"http://127.0.0.1:{server.server_port}"
+        hall.set_webhook(node, {"name": "books", "url": url, "secret": secret, "types": ["question.final"]})
+        hall.decide("kessa-port", "hooked")
+        body, headers = deliveries.get(timeout=120)
+        assert [hook["name"] for hook in hall.webhooks(node)] == ["books"]
+        hall.remove_webhook(node, "books")
+        server.shutdown()
+
+    assert isinstance(hall.verifier.webhook(body, headers, secret, dev["app"]).question, Final)
+    for forged, owner in ((body + b" ", dev["app"]), (body, "another")):
+        with pytest.raises(BadProofError):
+            hall.verifier.webhook(forged, headers, secret, owner)

@@ -1,0 +1,79 @@
+"""Every SDK passes these same vectors."""
+
+import json
+from datetime import datetime
+from typing import Any
+
+import pytest
+from conftest import ROOT
+
+from tallyhall import BadProofError, Verifier, question_id, template_digest, terms_digest
+from tallyhall.signing import Kind, Request, Signer, text_hash
+
+VECTORS = json.loads((ROOT / "docs/vectors.json").read_text(encoding="utf-8"))
+SIGNER = Signer.of_token(VECTORS["network"], VECTORS["tokens"][0]["token"])
+
+
+def verifier() -> Verifier:
+    return Verifier(VECTORS["network"], VECTORS["public_key"])
+
+
+def request_in(v: dict[str, Any]) -> Request:
+    parts = {name: v[name] for name in ("key", "subject", "body", "metadata", "links", "text_hash") if v.get(name)}
+    return Request(Kind[v["kind"].upper()], v["app"], **parts)
+
+
+@pytest.mark.parametrize("v", VECTORS["tokens"])
+def test_tokens(v: Any) -> None:
+    signer = Signer.of_token(VECTORS["network"], v["token"])
+    assert (signer.app, signer.public_key) == (v["app"], v["public_key"])
+
+
+@pytest.mark.parametrize("v", VECTORS["requests"])
+def test_requests(v: Any) -> None:
+    request = request_in(v)
+    if v.get("text"):
+        assert SIGNER.salt(request.kind, request.key, request.subject) == v["salt"]
+        assert text_hash(v["text"], v["salt"]) == v["text_hash"]
+    if v.get("question_id"):
+        assert question_id(v["app"], v["key"]) == v["question_id"]
+    assert (request.digest.hex(), SIGNER.sign(request)) == (v["digest"], v["signature"])
+
+
+@pytest.mark.parametrize("v", VECTORS["calls"])
+def test_calls(v: Any) -> None:
+    assert SIGNER.call(v["method"], v["target"], v["body"], v["time"])["Tallyhall-Signature"] == v["signature"]
+
+
+def test_digests_of_terms() -> None:
+    v = VECTORS["terms"]
+    assert template_digest(v["source"]) == v["template_digest"]
+    assert terms_digest(v["source"], json.loads(v["params"])) == v["terms_digest"]
+
+
+@pytest.mark.parametrize("v", VECTORS["receipts"])
+def test_receipts(v: Any) -> None:
+    proved = verifier().receipt(v["proof"], request_in(v))
+    assert (proved.template, proved.terms) == (v.get("template", ""), v.get("terms", ""))
+    with pytest.raises(BadProofError):
+        verifier().receipt(v["proof"], request_in(v | {"key": "another"}))
+
+
+@pytest.mark.parametrize("v", VECTORS["results"])
+def test_results(v: Any) -> None:
+    proved = {"paid": 0, "award": 0, "disputed": False} | vars(verifier().result(v["question"]["proof"]))
+    for name, want in (v["question"] | {"seq": v["seq"], "previous": v["previous"]}).items():
+        got: object = proved[name]
+        assert got == (datetime.fromisoformat(want) if isinstance(got, datetime) else want), name
+
+
+@pytest.mark.parametrize("v", VECTORS["false_proofs"], ids=lambda v: v["why"])
+def test_false_proofs(v: Any) -> None:
+    with pytest.raises(BadProofError):
+        verifier().result(v["proof"])
+
+
+@pytest.mark.parametrize("key", VECTORS["false_public_keys"])
+def test_false_public_keys(key: str) -> None:
+    with pytest.raises(ValueError):
+        Verifier(VECTORS["network"], key)
