@@ -8,14 +8,17 @@ import (
 // A Template is one version of a published kind of contract. Its name is bound
 // to its source for good.
 type Template struct {
-	Name     string   `json:"name" doc:"NAME for the first version, and NAME@VERSION for the others."`
-	Versions []string `json:"versions,omitempty" doc:"The names of all its versions that this node knows, oldest first."`
-	Owner    string   `json:"owner"`
-	Source   string   `json:"source" doc:"YAML."`
-	Risk     float64  `json:"risk" doc:"The risk of a false payout that it asks for."`
-	Reach    Reach    `json:"reach" doc:"What a network of this size really reaches for it."`
-	Warnings []string `json:"warnings,omitempty"`
-	Receipt  *Receipt `json:"receipt,omitempty" doc:"In the reply to publishing it."`
+	Name       string   `json:"name" doc:"NAME for the first version, and NAME@VERSION for the others."`
+	Versions   []string `json:"versions,omitempty" doc:"The names of all its versions that this node knows, oldest first."`
+	Owner      string   `json:"owner"`
+	Source     string   `json:"source" doc:"YAML."`
+	Risk       float64  `json:"risk" doc:"The risk of a false payout that it asks for."`
+	Reach      Reach    `json:"reach" doc:"What a network of this size really reaches for it."`
+	About      string   `json:"about,omitempty" doc:"Its promise, in its author's words."`
+	Args       []Arg    `json:"args,omitempty" doc:"What a question on it may bring."`
+	TakesLinks bool     `json:"takes_links,omitempty" doc:"The parties may add articles for validators to read."`
+	Warnings   []string `json:"warnings,omitempty"`
+	Receipt    *Receipt `json:"receipt,omitempty" doc:"In the reply to publishing it."`
 }
 
 // A Policy asks for one contract to be made from a template. The application

@@ -30,7 +30,8 @@ type Record struct {
 	Rounds   []Round  `json:"rounds" doc:"Oldest first. The last may be under way."`
 	Appeals  []Appeal `json:"appeals" doc:"In the order that they were filed, and are heard."`
 
-	Encoded []byte `json:"encoded,omitempty" doc:"On request, for an ended question: the bytes that record_digest covers."`
+	Summary *Summary `json:"summary,omitempty" doc:"Absent from an export, and from history."`
+	Encoded []byte   `json:"encoded,omitempty" doc:"On request, for an ended question: the bytes that record_digest covers."`
 }
 
 // Limits are fixed when a question is asked, by its template or else by the network.

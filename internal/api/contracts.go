@@ -76,6 +76,10 @@ func (s *server) template(ctx context.Context, in *templateInput) (*client.Templ
 		return nil, refuse(http.StatusNotFound, "path.name", "no template is named %q; publish it first", in.Name)
 	}
 	shown := &client.Template{Name: t.Name, Owner: t.Owner, Source: string(t.Source), Risk: t.Parsed().Risk}
+	shown.About, shown.TakesLinks = t.Parsed().About, t.Parsed().TakesLinks()
+	for _, arg := range t.Parsed().Args() {
+		shown.Args = append(shown.Args, client.Arg(arg))
+	}
 	shown.Reach = s.reach(shown.Risk, t.Parsed().TwoThirds)
 	if reach := shown.Reach; reach.FalsePayout > shown.Risk || reach.Undetermined > promisedUndetermined {
 		const tooSmall = "a network of %d validators is too small for all that is promised: if a third lie, a false payout passes with a " +
@@ -199,23 +203,23 @@ func (s *server) contracts(ctx context.Context, in *contractsInput) (*client.Con
 		return nil, err
 	}
 	page := &client.ContractList{Contracts: []client.Contract{}}
-	err = s.scan(ctx, func(h *hall.Hall) {
-		size := 0
-		for c := range h.Books().Contracts(max(in.Cursor, in.Prefix)) {
-			if !strings.HasPrefix(c.ID, in.Prefix) {
-				break
-			}
-			if c.ID == in.Cursor || !matches(in.Template, c.Template) || !matches(in.Owner, c.Owner) || !c.ReadableBy(who.app) {
-				continue
-			}
-			if n := len(page.Contracts); n == in.Limit || size > maxPageBytes {
-				page.Next = page.Contracts[n-1].ID
-				break
-			}
-			shown := showContract(h, c)
-			page.Contracts = append(page.Contracts, *shown)
-			size += len(shown.Params) + len(shown.State) + record.MaxName*(len(c.Askers)+len(c.Appellants))
+	size := 0
+	err = s.eachContract(ctx, max(in.Cursor, in.Prefix), func(h *hall.Hall, id string) bool {
+		if !strings.HasPrefix(id, in.Prefix) {
+			return false
 		}
+		c := h.Books().Contract(id)
+		if id == in.Cursor || !matches(in.Template, c.Template) || !matches(in.Owner, c.Owner) || !c.ReadableBy(who.app) {
+			return true
+		}
+		if n := len(page.Contracts); n == in.Limit || size > maxPageBytes {
+			page.Next = page.Contracts[n-1].ID
+			return false
+		}
+		shown := showContract(h, c)
+		page.Contracts = append(page.Contracts, *shown)
+		size += len(shown.Params) + len(shown.State) + record.MaxName*(len(c.Askers)+len(c.Appellants))
+		return true
 	})
 	return page, err
 }

@@ -27,11 +27,16 @@ func (s *server) record(ctx context.Context, in *recordInput) (*client.Record, e
 	if seen.record == nil {
 		return nil, refuse(http.StatusGone, "path.id", "this node no longer keeps the votes on %s; its result and proof are kept for good, and another node may keep votes for longer", in.ID)
 	}
-	shown, err := s.showRecord(seen.record)
-	if err == nil && in.Encoded {
+	asked, err := s.caseOf(seen.record)
+	if err != nil {
+		return nil, err
+	}
+	shown := view.Record(seen.record, asked)
+	shown.Summary = view.Summary(shown, asked, seen.record.Submission.Links)
+	if in.Encoded {
 		shown.Encoded = seen.encoded
 	}
-	return shown, err
+	return shown, nil
 }
 
 func (s *server) export(ctx context.Context, in *QuestionPath) (*dossier.Dossier, error) {

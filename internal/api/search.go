@@ -17,10 +17,10 @@ import (
 )
 
 const (
-	// A search visits every contract while the hall stands still, so a node
-	// makes only this many a second.
+	// A search may visit every contract, so a node makes only this many a second.
 	searchesPerSecond = 5
 	matchesShown      = 25
+	contractsStride   = 2000
 	appsTried         = 200
 	shortID           = 4 // bytes of a question's id that are enough to look for it
 )
@@ -57,7 +57,10 @@ func (s *server) search(ctx context.Context, in *searchInput) (*client.Matches, 
 			found.Questions = append(found.Questions, seen.question)
 		}
 	}
-	contracts := s.contractsLike(who, in.Text)
+	contracts, err := s.contractsLike(ctx, who, in.Text)
+	if err != nil {
+		return nil, err
+	}
 	found.Contracts, found.More = contracts[:min(len(contracts), matchesShown)], len(contracts) > matchesShown
 	return found, nil
 }
@@ -107,23 +110,49 @@ func (s *server) questionsLike(ctx context.Context, who *reader, text string) ([
 	return slices.SortedFunc(maps.Keys(ids), func(a, b record.QuestionID) int { return slices.Compare(a[:], b[:]) }), nil
 }
 
-// contractsLike puts the shortest first, and so an exact match before all others.
-func (s *server) contractsLike(who *reader, text string) []string {
-	var ids []string // Blocks wait while the hall is lent, so the names are only copied then.
-	s.backend.Read(func(h *hall.Hall) {
-		ids = slices.Collect(h.Books().ContractIDs(""))
-	})
-	lower := strings.ToLower(text)
-	ids = slices.DeleteFunc(ids, func(id string) bool { return !strings.Contains(strings.ToLower(id), lower) })
-	slices.SortFunc(ids, func(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), strings.Compare(a, b)) })
-	seen := []string{}
-	for some := range slices.Chunk(ids, 256) {
-		s.backend.Read(func(h *hall.Hall) {
-			seen = append(seen, slices.DeleteFunc(some, func(id string) bool { return !who.seesIn(h, id) })...)
-		})
-		if len(seen) > matchesShown {
-			break
+// contractsLike finds those whose ids begin with text, which is quick, and then, if there
+// is room, those that have it anywhere. It puts the shortest first, and so an exact match.
+func (s *server) contractsLike(ctx context.Context, who *reader, text string) ([]string, error) {
+	found, lower := []string{}, strings.ToLower(text)
+	take := func(h *hall.Hall, id string) (room bool) {
+		if who.seesIn(h, id) {
+			found = append(found, id)
 		}
+		return len(found) <= matchesShown
 	}
-	return seen
+	err := s.eachContract(ctx, text, func(h *hall.Hall, id string) bool { return strings.HasPrefix(id, text) && take(h, id) })
+	if err == nil && len(found) <= matchesShown {
+		err = s.eachContract(ctx, "", func(h *hall.Hall, id string) bool {
+			return !strings.Contains(strings.ToLower(id), lower) || strings.HasPrefix(id, text) || take(h, id)
+		})
+	}
+	slices.SortFunc(found, func(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), strings.Compare(a, b)) })
+	return found, err
+}
+
+// eachContract visits the contracts' ids in order, from one on, until visit returns false. Blocks
+// wait while the hall is lent, and there may be a million, so it gives the hall back after each stride.
+func (s *server) eachContract(ctx context.Context, from string, visit func(h *hall.Hall, id string) bool) error {
+	done, err := s.costly(ctx)
+	if err != nil {
+		return err
+	}
+	defer done()
+	for more := true; more; {
+		if err := ctx.Err(); err != nil {
+			return unsure(err)
+		}
+		more = false
+		s.backend.Read(func(h *hall.Hall) {
+			visited := 0
+			for id := range h.Books().ContractIDs(from) {
+				from, more = id, visited == contractsStride
+				if more || !visit(h, id) {
+					return
+				}
+				visited++
+			}
+		})
+	}
+	return nil
 }

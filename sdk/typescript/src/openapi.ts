@@ -941,6 +941,15 @@ export interface components {
             /** @description Pass it as cursor to read on. Absent at the end. */
             next?: string;
         };
+        Arg: {
+            about?: string;
+            choices?: string[] | null;
+            default?: unknown;
+            name: string;
+            required: boolean;
+            /** @description As the template names it, such as slug or number. */
+            type: string;
+        };
         AskBody: {
             /** @description The arguments that the contract's template declares; {} if there are none. */
             args: {
@@ -1157,6 +1166,19 @@ export interface components {
             url?: string;
             /** Format: int64 */
             validator: number;
+        };
+        Factor: {
+            field: string;
+            /** Format: double */
+            line?: number;
+            /** @description For a choice. */
+            paying?: string[] | null;
+            /**
+             * @description For a number that pays on one side of a line.
+             * @enum {string}
+             */
+            side?: "over" | "from" | "under" | "up to";
+            unit?: string;
         };
         Fault: {
             /**
@@ -1760,6 +1782,8 @@ export interface components {
             standing?: number;
             /** @enum {string} */
             status: "pending" | "accepted" | "final" | "undetermined";
+            /** @description Absent from an export, and from history. */
+            summary?: components["schemas"]["Summary"];
             /** @description A sure count gave or upheld that answer. */
             sure: boolean;
         };
@@ -2006,6 +2030,18 @@ export interface components {
             /** Format: int64 */
             until_ms: number;
         };
+        Summary: {
+            /** @description The fields of the answer that decide its award. */
+            factors?: components["schemas"]["Factor"][] | null;
+            /** @description Those that were added, and that the template does not admit. */
+            ignored_links?: string[] | null;
+            /** @description What the validators were asked. */
+            question: string;
+            /** @description The parties may add articles for validators to read. */
+            takes_links: boolean;
+            /** @description One sentence: where it stands, a colon, and the reason. Its wording may change. */
+            why: string;
+        };
         Sweep: {
             /**
              * Format: int64
@@ -2035,6 +2071,10 @@ export interface components {
             } | null;
         };
         Template: {
+            /** @description Its promise, in its author's words. */
+            about?: string;
+            /** @description What a question on it may bring. */
+            args?: components["schemas"]["Arg"][] | null;
             /** @description NAME for the first version, and NAME@VERSION for the others. */
             name: string;
             owner: string;
@@ -2049,6 +2089,8 @@ export interface components {
             risk: number;
             /** @description YAML. */
             source: string;
+            /** @description The parties may add articles for validators to read. */
+            takes_links?: boolean;
             /** @description The names of all its versions that this node knows, oldest first. */
             versions?: string[] | null;
             warnings?: string[] | null;

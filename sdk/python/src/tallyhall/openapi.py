@@ -38,6 +38,15 @@ class ApplicationList(TypedDict):
     next: NotRequired[str]
 
 
+class Arg(TypedDict):
+    about: NotRequired[str]
+    choices: NotRequired[list[str] | None]
+    default: NotRequired[Any]
+    name: str
+    required: bool
+    type: str
+
+
 class AskBody(TypedDict):
     args: dict[str, Any]
     links: NotRequired[list[Link] | None]
@@ -96,6 +105,14 @@ class Evidence(TypedDict):
     source: int
     url: NotRequired[str]
     validator: int
+
+
+class Factor(TypedDict):
+    field: str
+    line: NotRequired[float]
+    paying: NotRequired[list[str] | None]
+    side: NotRequired[Literal["over", "from", "under", "up to"]]
+    unit: NotRequired[str]
 
 
 class Fault(TypedDict):
@@ -289,6 +306,14 @@ class Stretch(TypedDict):
     until_ms: int
 
 
+class Summary(TypedDict):
+    factors: NotRequired[list[Factor] | None]
+    ignored_links: NotRequired[list[str] | None]
+    question: str
+    takes_links: bool
+    why: str
+
+
 class Sweep(TypedDict):
     asked: int
     contract: str
@@ -303,12 +328,15 @@ class SweepBody(TypedDict):
 
 
 class Template(TypedDict):
+    about: NotRequired[str]
+    args: NotRequired[list[Arg] | None]
     name: str
     owner: str
     reach: Reach
     receipt: NotRequired[Receipt]
     risk: float
     source: str
+    takes_links: NotRequired[bool]
     versions: NotRequired[list[str] | None]
     warnings: NotRequired[list[str] | None]
 
@@ -752,6 +780,7 @@ class Record(TypedDict):
     rounds: list[Round] | None
     standing: NotRequired[int]
     status: Literal["pending", "accepted", "final", "undetermined"]
+    summary: NotRequired[Summary]
     sure: bool
 
 

@@ -1,0 +1,174 @@
+package view
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/contract"
+)
+
+// Summary puts a record into words. links are those that the question was asked with.
+// An export has no summary, so that better wording never spoils an old one.
+func Summary(r *client.Record, c *contract.Case, links []string) *client.Summary {
+	brief, _ := c.Brief() // A contract that fails at this asks nothing.
+	s := &client.Summary{Question: strings.Join(strings.Fields(brief.Prompt), " "), TakesLinks: c.Template().TakesLinks()}
+	for _, a := range r.Appeals {
+		links = slices.Concat(links, a.Links)
+	}
+	for _, link := range links {
+		if !slices.Contains(brief.Sources, link) && (brief.Articles == nil || !brief.Articles.Admits(link)) {
+			s.IgnoredLinks = append(s.IgnoredLinks, link)
+		}
+	}
+
+	switch {
+	case r.Status == client.Undetermined:
+		s.Why = "No answer: " + r.Reason + "."
+	case r.Standing == 0:
+		s.Why = "Being judged: no answer has had enough validators behind it yet."
+	default:
+		round := &r.Rounds[r.Standing-1]
+		answer, _ := c.Template().ParseResult(round.Proposal.Answer) // It has been counted.
+		for _, f := range c.Factors(answer) {
+			s.Factors = append(s.Factors, client.Factor(f))
+		}
+		s.Why = cmp.Or(inconclusive(r, c, answer), verdict(r, round.Proposal.Award)+": "+reason(r, round, s.Factors)) + "."
+	}
+	return s
+}
+
+// inconclusive returns "" for an answer that says yes or no.
+func inconclusive(r *client.Record, c *contract.Case, a contract.Answer) string {
+	switch {
+	case a.Inconclusive() == "":
+		return ""
+	case a.Inconclusive() == contract.SourcesConflict.Inconclusive():
+		return "Not settled yet: the sources contradict each other"
+	case r.Asked.Time.Before(c.Earliest()):
+		return "Too early to say: this cannot be answered before " + day(c.Earliest())
+	}
+	return "Too early to say: the sources had not yet reported enough to settle this"
+}
+
+func verdict(r *client.Record, award int64) string {
+	switch {
+	case r.Status == client.Final && r.Paid > 0:
+		return "Paid " + amount(r.Paid)
+	case r.Status == client.Final:
+		return "Not paid"
+	case award > 0:
+		return "Awarded " + amount(award) + " so far"
+	}
+	return "Nothing awarded so far"
+}
+
+func reason(r *client.Record, round *client.Round, factors []client.Factor) string {
+	p := round.Proposal
+	noted := func(note string) bool { return slices.Contains(strings.Split(p.Note+","+r.Note, ","), note) }
+	facts, terms := finding(p.Answer, factors)
+	report := reporters(round.Evidence) + " " + facts
+	switch {
+	case noted(contract.OutsideCover):
+		return report + ", but the incident falls outside this policy’s period of cover"
+	case noted(contract.BeganAfterAsked):
+		return report + ", but the incident began after this claim was made"
+	case noted(contract.Undated):
+		return report + ", but not when the incident began"
+	case noted(contract.AcrossThreshold):
+		return report + ", which is too vague to show that this policy pays"
+	case noted(accounts.NoteAlreadyPaid):
+		return report + ", but this policy has settled that incident already"
+	case noted(accounts.NoteDifference):
+		return report + ", which is worth " + amount(p.Award) + " less what was settled on that incident before"
+	case r.Status == client.Final && r.Paid < p.Award:
+		return report + ", which is worth " + amount(p.Award) + " before this policy’s limits"
+	case terms != "":
+		return report + ", and this policy pays " + terms
+	case p.Award > 0:
+		return report + ", which this policy pays for"
+	}
+	return report + ", which this policy does not pay for"
+}
+
+func reporters(evidence []client.Evidence) string {
+	var addresses []string
+	for _, e := range evidence {
+		addresses = append(addresses, e.URL)
+	}
+	words := []string{"the validators find", "one site reports", "two sites report", "three sites report", "four sites report", "five sites report"}
+	n := contract.CountSites(addresses)
+	if n < len(words) {
+		return words[n]
+	}
+	return fmt.Sprintf("%d sites report", n)
+}
+
+// finding words what the answer says. If one field is known to tip the award, it
+// gives just that, with the values of it that pay.
+func finding(answer json.RawMessage, factors []client.Factor) (facts, terms string) {
+	var values map[string]any
+	_ = json.Unmarshal(answer, &values) // It has been parsed before.
+	var all []string
+	for _, f := range factors {
+		v, given := values[f.Field]
+		switch {
+		case !given:
+		case f.Side != "":
+			return fact(f, v), f.Side + " " + decimal(f.Line)
+		case len(f.Paying) > 0:
+			return fact(f, v), "for “" + strings.Join(f.Paying, "” or “") + "”"
+		default:
+			all = append(all, fact(f, v))
+		}
+	}
+	return cmp.Or(strings.Join(all, " and "), "the answer shown"), ""
+}
+
+func fact(f client.Factor, v any) string {
+	name := strings.ReplaceAll(f.Field, "_", " ")
+	var measure string
+	switch v := v.(type) {
+	case bool:
+		return "“" + name + ": " + map[bool]string{true: "yes", false: "no"}[v] + "”"
+	case string:
+		if moment, err := time.Parse(time.RFC3339, v); err == nil {
+			v = day(moment)
+		}
+		return "“" + name + ": " + v + "”"
+	case float64:
+		measure = decimal(v)
+	case map[string]any:
+		var bounds []string
+		for _, bound := range []string{"at_least", "over", "at_most", "under"} {
+			if n, stated := v[bound].(float64); stated {
+				bounds = append(bounds, strings.ReplaceAll(bound, "_", " ")+" "+decimal(n))
+			}
+		}
+		measure = strings.Join(bounds, " and ")
+	}
+	switch {
+	case measure == "":
+		return "the " + name + " shown"
+	case f.Unit != "":
+		return measure + " " + f.Unit
+	}
+	return name + " " + measure
+}
+
+func decimal(n float64) string { return strconv.FormatFloat(n, 'f', -1, 64) }
+
+func day(t time.Time) string { return t.UTC().Format("2 January 2006, 15:04 UTC") }
+
+func amount(n int64) string {
+	if n < 1000 {
+		return strconv.FormatInt(n, 10)
+	}
+	return fmt.Sprintf("%s,%03d", amount(n/1000), n%1000)
+}

@@ -1,0 +1,69 @@
+package view
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/contract"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func TestOneTrueSentenceSaysWhy(t *testing.T) {
+	const (
+		sites     = `{"sites":["https://a.example","https://b.example"],"place":"kessa","cover":5000,`
+		port      = sites + `"threshold_hours":48,"payout":1000}`
+		closed    = `{"closed":true,"began":"2026-03-01T00:00:00Z","hours":`
+		threshold = "answer.hours > params.threshold_hours"
+	)
+	for _, story := range []struct {
+		template, params, test, answer, note string
+		paid                                 int64
+		want                                 string
+	}{
+		{answer: closed + `31}`, want: "Not paid: two sites report 31 hours, and this policy pays over 48."},
+		{answer: closed + `53}`, paid: 1000, want: "Paid 1,000: two sites report 53 hours, and this policy pays over 48."},
+		{answer: closed + `53}`, paid: 400, want: "Paid 400: two sites report 53 hours, which is worth 1,000 before this policy’s limits."},
+		{answer: closed + `53}`, note: "already_paid", want: "Not paid: two sites report 53 hours, but this policy has settled that incident already."},
+		{answer: `{"closed":true,"began":"2024-03-01T00:00:00Z","hours":53}`, want: "Not paid: two sites report “closed: yes” and 53 hours, but the incident falls outside this policy’s period of cover."},
+		{answer: `{"closed":false,"hours":0}`, want: "Not paid: two sites report “closed: no” and 0 hours, which this policy does not pay for."},
+		{answer: `{"inconclusive":"too_early"}`, want: "Too early to say: the sources had not yet reported enough to settle this."},
+		{answer: `{"inconclusive":"sources_conflict"}`, want: "Not settled yet: the sources contradict each other."},
+		{test: "answer.hours < params.threshold_hours", answer: closed + `53}`, want: "Not paid: two sites report 53 hours, and this policy pays under 48."},
+
+		// No line is named unless it is the whole truth.
+		{test: threshold + " * 2.0", answer: closed + `53}`, want: "Not paid: two sites report “closed: yes” and 53 hours, which this policy does not pay for."},
+		{test: threshold + " && answer.hours < 50.0", answer: closed + `53}`, want: "Not paid: two sites report “closed: yes” and 53 hours, which this policy does not pay for."},
+
+		{template: "flight_delay", params: sites + `"tiers":[{"minutes":120,"payout":100},{"minutes":240,"payout":300}]}`,
+			answer: `{"began":"2026-03-01T00:00:00Z","minutes":95}`, want: "Not paid: two sites report 95 minutes, and this policy pays from 120."},
+		{template: "wildfire_order", params: sites + `"pays_from":"warning","payout":1000}`, answer: `{"began":"2026-03-01T00:00:00Z","level":"advisory"}`,
+			want: "Not paid: two sites report “level: advisory”, and this policy pays for “warning” or “order”."},
+	} {
+		if story.template == "" {
+			story.template, story.params = "port_closure", port
+		}
+		source := string(must(os.ReadFile("../../../examples/" + story.template + ".yaml")))
+		if story.test != "" {
+			source = strings.Replace(source, threshold, story.test, 1)
+		}
+		template, from := must(contract.Parse([]byte(source))), time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
+		c := must(contract.Cover{{From: from, Terms: must(template.Bind([]byte(story.params)))}}.Ask([]byte("{}"), from.AddDate(1, 0, 0)))
+		ruling := must(c.Rule(must(template.ParseResult([]byte(story.answer)))))
+		r := &client.Record{Status: client.Final, Standing: 1, Paid: story.paid, Note: story.note, Rounds: []client.Round{{
+			Proposal: &client.Proposal{Answer: []byte(story.answer), Award: ruling.Award, Note: ruling.Note},
+			Evidence: []client.Evidence{{URL: "https://a.example/1"}, {URL: "https://a.example/2"}, {URL: "https://b.example/1"}},
+		}}}
+		if got := Summary(r, c, nil).Why; got != story.want {
+			t.Errorf("got  %s\nwant %s", got, story.want)
+		}
+	}
+}

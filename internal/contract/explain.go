@@ -1,0 +1,132 @@
+package contract
+
+import (
+	"encoding/json"
+	"slices"
+
+	"cel.dev/cel-go/common/types"
+	"cel.dev/cel-go/common/types/ref"
+
+	"github.com/tallyhall/tallyhall/internal/web/source"
+)
+
+// Nothing here decides anything. It tells people what a template asks for, and why an answer is worth what it is.
+
+// maxLines bounds the work of looking for where an award begins.
+const maxLines = 32
+
+// A Factor is a field of the answer that the award reads. What it says of paying
+// was found by working out the award with other values, and the other fields as they are.
+type Factor struct {
+	Field, Unit string
+
+	// A number pays on one side of a line. Side is "" if there is no such single line.
+	Side string // "over", "from", "under" or "up to"
+	Line float64
+
+	Paying []string // the choices that pay
+}
+
+// Factors returns what decides the award of an answer, under the terms that apply to it.
+func (c *Case) Factors(a Answer) (factors []Factor) {
+	t := c.template
+	_, s, err := c.rule(a)
+	for i, r := range t.rules {
+		if !t.award.reads("answer", r.field.name) {
+			continue
+		}
+		f := Factor{Field: r.field.name, Unit: r.field.unit}
+		if s != nil && err == nil {
+			if r.field.numeric() {
+				f.Side, f.Line = c.line(s, i)
+			}
+			for _, choice := range slices.Concat(r.field.choices, r.names) {
+				if c.paysWith(s, i, types.String(choice)) {
+					f.Paying = append(f.Paying, choice)
+				}
+			}
+		}
+		factors = append(factors, f)
+	}
+	return factors
+}
+
+func (c *Case) paysWith(s *scope, i int, v ref.Val) bool {
+	given := s.answer
+	defer func() { s.answer = given }()
+	s.answer = eachWith([]*object{given}, i, []ref.Val{v})[0]
+	award, err := c.template.awardIn(s)
+	return err == nil && award > 0
+}
+
+// line tries field i at each number that the terms state, and on both sides of it.
+// It gives a line only if paying changes just once, and exactly at one of them.
+func (c *Case) line(s *scope, i int) (side string, line float64) {
+	field := c.template.rules[i].field
+	stated := slices.Compact(slices.Sorted(slices.Values(c.template.award.numbers(s))))
+	if len(stated) > maxLines {
+		return "", 0
+	}
+	tried := []float64{asFloat(s.answer.get(i))}
+	for _, n := range stated {
+		tried = append(tried, field.next(n, -1), n, field.next(n, 1))
+	}
+	tried = slices.DeleteFunc(tried, func(n float64) bool { return field.number(n) == nil || n < field.min || n > field.max })
+	tried = slices.Compact(slices.Sorted(slices.Values(tried)))
+
+	paid := false
+	for j, n := range tried {
+		pays := c.paysWith(s, i, field.number(n))
+		if j > 0 && pays != paid {
+			below := tried[j-1]
+			switch {
+			case side != "" || field.next(below, 1) != n:
+				return "", 0
+			case pays && slices.Contains(stated, below):
+				side, line = "over", below
+			case pays:
+				side, line = "from", n
+			case slices.Contains(stated, below):
+				side, line = "up to", below
+			default:
+				side, line = "under", n
+			}
+		}
+		paid = pays
+	}
+	return side, line
+}
+
+// CountSites returns how many different sites some addresses are on.
+func CountSites(addresses []string) int {
+	sites := map[string]bool{}
+	for _, address := range addresses {
+		if parseAddress(address) != nil {
+			sites[source.Site(address)] = true
+		}
+	}
+	return len(sites)
+}
+
+// An Arg is one of the arguments that a question may bring.
+type Arg struct {
+	Name, Type, About string
+	Choices           []string
+	Default           json.RawMessage // nil if there is none
+	Required          bool
+}
+
+// Args lists the template's arguments as it declares them.
+func (t *Template) Args() (args []Arg) {
+	for _, f := range t.args.fields {
+		arg := Arg{Name: f.name, Type: string(f.kind), About: f.about, Choices: slices.Clone(f.choices), Required: f.fallback == nil && !f.optional}
+		if f.fallback != nil {
+			arg.Default = appendJSON(nil, f.fallback)
+		}
+		args = append(args, arg)
+	}
+	return args
+}
+
+// TakesLinks reports whether the parties may add articles for validators to read.
+func (t *Template) TakesLinks() bool { return t.articles != nil }
