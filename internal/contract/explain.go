@@ -30,13 +30,14 @@ type Factor struct {
 // Factors returns what decides the award of an answer, under the terms that apply to it.
 func (c *Case) Factors(a Answer) (factors []Factor) {
 	t := c.template
-	_, s, err := c.rule(a)
+	ruling, reading, err := c.rule(a)
 	for i, r := range t.rules {
 		if !t.award.reads("answer", r.field.name) {
 			continue
 		}
 		f := Factor{Field: r.field.name, Unit: r.field.unit}
-		if s != nil && err == nil {
+		if reading != nil && err == nil {
+			s := c.scopeOf(ruling.Terms, reading)
 			if r.field.numeric() {
 				f.Side, f.Line = c.line(s, i)
 			}
@@ -49,6 +50,12 @@ func (c *Case) Factors(a Answer) (factors []Factor) {
 		factors = append(factors, f)
 	}
 	return factors
+}
+
+// UnderOlderTerms reports whether the policy had changed between an answer's incident and the question.
+func (c *Case) UnderOlderTerms(a Answer) bool {
+	ruling, _, _ := c.rule(a)
+	return c.cover[ruling.Terms].Terms.params != c.cover[c.current].Terms.params
 }
 
 func (c *Case) paysWith(s *scope, i int, v ref.Val) bool {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -39,7 +40,7 @@ func Summary(r *client.Record, c *contract.Case, links []string) *client.Summary
 		for _, f := range c.Factors(answer) {
 			s.Factors = append(s.Factors, client.Factor(f))
 		}
-		s.Why = cmp.Or(inconclusive(r, c, answer), verdict(r, round.Proposal.Award)+": "+reason(r, round, s.Factors)) + "."
+		s.Why = cmp.Or(inconclusive(r, c, answer), verdict(r, round.Proposal.Award)+": "+reason(r, round, s.Factors, c.UnderOlderTerms(answer))) + "."
 	}
 	return s
 }
@@ -69,10 +70,10 @@ func verdict(r *client.Record, award int64) string {
 	return "Nothing awarded so far"
 }
 
-func reason(r *client.Record, round *client.Round, factors []client.Factor) string {
+func reason(r *client.Record, round *client.Round, factors []client.Factor, olderTerms bool) string {
 	p := round.Proposal
 	noted := func(note string) bool { return slices.Contains(strings.Split(p.Note+","+r.Note, ","), note) }
-	facts, terms := finding(p.Answer, factors)
+	facts, terms := finding(p, factors)
 	report := reporters(round.Evidence) + " " + facts
 	switch {
 	case noted(contract.OutsideCover):
@@ -89,6 +90,8 @@ func reason(r *client.Record, round *client.Round, factors []client.Factor) stri
 		return report + ", which is worth " + amount(p.Award) + " less what was settled on that incident before"
 	case r.Status == client.Final && r.Paid < p.Award:
 		return report + ", which is worth " + amount(p.Award) + " before this policy’s limits"
+	case terms != "" && olderTerms:
+		return report + ", and the terms in force at the time pay " + terms
 	case terms != "":
 		return report + ", and this policy pays " + terms
 	case p.Award > 0:
@@ -112,12 +115,16 @@ func reporters(evidence []client.Evidence) string {
 
 // finding words what the answer says. If one field is known to tip the award, it
 // gives just that, with the values of it that pay.
-func finding(answer json.RawMessage, factors []client.Factor) (facts, terms string) {
+func finding(p *client.Proposal, factors []client.Factor) (facts, terms string) {
 	var values map[string]any
-	_ = json.Unmarshal(answer, &values) // It has been parsed before.
+	var ranges map[string]struct{ Min, Max float64 }
+	_, _ = json.Unmarshal(p.Answer, &values), json.Unmarshal(p.Ranges, &ranges) // What is missing goes unsaid.
 	var all []string
 	for _, f := range factors {
 		v, given := values[f.Field]
+		if n, number := v.(float64); number && ranges[f.Field].Min < ranges[f.Field].Max {
+			v = roughly(n, ranges[f.Field].Min, ranges[f.Field].Max, f.Line)
+		}
 		switch {
 		case !given:
 		case f.Side != "":
@@ -129,6 +136,18 @@ func finding(answer json.RawMessage, factors []client.Factor) (facts, terms stri
 		}
 	}
 	return cmp.Or(strings.Join(all, " and "), "the answer shown"), ""
+}
+
+// A rough number is one that the validators who agreed did not all read alike.
+type rough float64
+
+// roughly rounds a number, unless that would take it out of what they read, or onto or over the line.
+func roughly(n, least, most, line float64) rough {
+	whole := math.Round(n)
+	if whole < least || whole > most || cmp.Compare(whole, line) != cmp.Compare(n, line) {
+		return rough(n)
+	}
+	return rough(whole)
 }
 
 func fact(f client.Factor, v any) string {
@@ -144,6 +163,8 @@ func fact(f client.Factor, v any) string {
 		return "“" + name + ": " + v + "”"
 	case float64:
 		measure = decimal(v)
+	case rough:
+		measure = "about " + decimal(float64(v))
 	case map[string]any:
 		var bounds []string
 		for _, bound := range []string{"at_least", "over", "at_most", "under"} {

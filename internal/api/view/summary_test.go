@@ -25,12 +25,15 @@ func TestOneTrueSentenceSaysWhy(t *testing.T) {
 		threshold = "answer.hours > params.threshold_hours"
 	)
 	for _, story := range []struct {
-		template, params, test, answer, note string
-		paid                                 int64
-		want                                 string
+		template, params, test, answer, ranges, note string
+		paid                                         int64
+		want                                         string
 	}{
 		{answer: closed + `31}`, want: "Not paid: two sites report 31 hours, and this policy pays over 48."},
 		{answer: closed + `53}`, paid: 1000, want: "Paid 1,000: two sites report 53 hours, and this policy pays over 48."},
+		{answer: closed + `30.75}`, ranges: `{"hours":{"min":30,"max":32}}`, want: "Not paid: two sites report about 31 hours, and this policy pays over 48."},
+		{answer: closed + `48.25}`, ranges: `{"hours":{"min":48,"max":49}}`, paid: 1000, want: "Paid 1,000: two sites report about 48.25 hours, and this policy pays over 48."},
+		{answer: `{"closed":true,"began":"2026-01-15T00:00:00Z","hours":53}`, want: "Not paid: two sites report 53 hours, and the terms in force at the time pay over 60."},
 		{answer: closed + `53}`, paid: 400, want: "Paid 400: two sites report 53 hours, which is worth 1,000 before this policy’s limits."},
 		{answer: closed + `53}`, note: "already_paid", want: "Not paid: two sites report 53 hours, but this policy has settled that incident already."},
 		{answer: `{"closed":true,"began":"2024-03-01T00:00:00Z","hours":53}`, want: "Not paid: two sites report “closed: yes” and 53 hours, but the incident falls outside this policy’s period of cover."},
@@ -56,10 +59,13 @@ func TestOneTrueSentenceSaysWhy(t *testing.T) {
 			source = strings.Replace(source, threshold, story.test, 1)
 		}
 		template, from := must(contract.Parse([]byte(source))), time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
-		c := must(contract.Cover{{From: from, Terms: must(template.Bind([]byte(story.params)))}}.Ask([]byte("{}"), from.AddDate(1, 0, 0)))
+		amended, first := from.AddDate(0, 1, 0), strings.Replace(story.params, ":48", ":60", 1)
+		c := must(contract.Cover{
+			{From: from, Until: amended, Terms: must(template.Bind([]byte(first)))}, {From: amended, Terms: must(template.Bind([]byte(story.params)))},
+		}.Ask([]byte("{}"), from.AddDate(1, 0, 0)))
 		ruling := must(c.Rule(must(template.ParseResult([]byte(story.answer)))))
 		r := &client.Record{Status: client.Final, Standing: 1, Paid: story.paid, Note: story.note, Rounds: []client.Round{{
-			Proposal: &client.Proposal{Answer: []byte(story.answer), Award: ruling.Award, Note: ruling.Note},
+			Proposal: &client.Proposal{Answer: []byte(story.answer), Ranges: []byte(story.ranges), Award: ruling.Award, Note: ruling.Note},
 			Evidence: []client.Evidence{{URL: "https://a.example/1"}, {URL: "https://a.example/2"}, {URL: "https://b.example/1"}},
 		}}}
 		if got := Summary(r, c, nil).Why; got != story.want {
