@@ -48,6 +48,7 @@ type Books struct {
 	templates templates
 	contracts *table // those whose cover has yet to end; the others are on the shelf
 	ownShelf  *table // nil if the host has one
+	recent    recent
 
 	validators int // in this epoch
 	carried    map[batchID]bool

@@ -62,11 +62,20 @@ func contractBytes(id string, encoded []byte) int {
 
 // Contract returns a copy of a contract, or nil.
 func (b *Books) Contract(id string) *Contract {
+	c, _ := b.load(id)
+	return c
+}
+
+// load also returns the size of the contract as it is stored.
+func (b *Books) load(id string) (_ *Contract, bytes int) {
+	if d := b.recent.get(id); d != nil {
+		return new(d.copy()), d.bytes
+	}
 	encoded := b.stored(id)
 	if encoded == nil {
-		return nil
+		return nil, 0
 	}
-	return decodeContract(id, encoded)
+	return decodeContract(id, encoded), len(encoded)
 }
 
 func (b *Books) stored(id string) []byte {
@@ -128,18 +137,18 @@ func (b *Books) allStored(from string) iter.Seq2[[]byte, []byte] {
 // that. It is whole in either place, so a late claim is heard like any other.
 func (b *Books) store(c *Contract) {
 	owner, id, encoded := b.Accounts[c.Owner], []byte(c.ID), record.Encode(c)
-	before := b.contracts.Get(id)
-	owner.Kept -= contractBytes(c.ID, before)
+	b.recent.update(c, len(encoded))
 	if c.End() <= b.Now.Unix {
+		owner.Kept -= contractBytes(c.ID, b.contracts.Get(id))
 		b.contracts.Delete(id)
 		b.host.Shelf.Put(expiredSection.key(c.ID), encoded)
 		return
 	}
+	before := b.contracts.swap(id, encoded)
 	if before == nil && len(c.History) > 1 { // it has been renewed
 		b.host.Shelf.Delete(expiredSection.key(c.ID))
 	}
-	b.contracts.Put(id, encoded)
-	owner.Kept += contractBytes(c.ID, encoded)
+	owner.Kept += contractBytes(c.ID, encoded) - contractBytes(c.ID, before)
 }
 
 // storeRevised is store, for a contract whose cover may now end at another time.

@@ -86,12 +86,12 @@ func (b *Books) payerOf(ask *Ask) *account {
 }
 
 func (b *Books) findContract(v *visit, id string) (*Contract, *Refusal) {
-	encoded := b.stored(id)
-	if encoded == nil {
+	c, bytes := b.load(id)
+	if c == nil {
 		return nil, refusal(NotFound, "contract", "none is named %q; create it first", id)
 	}
-	v.work += time.Duration(len(encoded)) * heldByteWork
-	return decodeContract(id, encoded), nil
+	v.work, v.contractBytes = v.work+time.Duration(bytes)*heldByteWork, bytes
+	return c, nil
 }
 
 func (b *Books) considerAsk(v *visit) (Action, *Refusal) {
@@ -118,6 +118,7 @@ func (b *Books) considerAsk(v *visit) (Action, *Refusal) {
 		return nil, refusal
 	}
 	return func() {
+		b.recent.add(c, v.contractBytes)
 		b.chargeHolder(v, c)
 		open()
 	}, nil

@@ -22,6 +22,8 @@ type visit struct {
 	work  time.Duration // the price of what considering it does, and of what its action would do
 	bound record.Binding
 
+	contractBytes int // of the one that it names, as that is stored
+
 	probing  bool                      // leave the costly part undone,
 	deferred func() (Action, *Refusal) // and here
 	lastly   func() *Refusal           // looks up what only the costly part could name

@@ -104,9 +104,13 @@ func (t *table) Get(key []byte) []byte {
 	return found.Value
 }
 
-func (t *table) Put(key, value []byte) {
+func (t *table) Put(key, value []byte) { t.swap(key, value) }
+
+// swap is Put, and returns the value that was there.
+func (t *table) swap(key, value []byte) []byte {
 	both := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
-	t.tree.ReplaceOrInsert(row{Key: both[:len(key):len(key)], Value: both[len(key):]})
+	old, _ := t.tree.ReplaceOrInsert(row{Key: both[:len(key):len(key)], Value: both[len(key):]})
+	return old.Value
 }
 
 func (t *table) Delete(key []byte) { t.tree.Delete(row{Key: key}) }
