@@ -74,6 +74,16 @@ type Block struct {
 	Spotless bool
 }
 
+// size is about what the block takes in a batch, which would otherwise be copied each time that it doubled.
+func (b *Block) size() int {
+	const perResult, perNotice = 320, 400
+	size := len(b.Level.Leaves)*len(record.Digest{}) + len(b.Notices.List)*perNotice
+	for i := range b.Results {
+		size += len(b.Results[i].Statement) + len(b.Results[i].Record) + perResult
+	}
+	return size
+}
+
 // Open opens the store in dir, or makes one. The real disk is [vfs.Default].
 func Open(fs vfs.FS, dir string) (*Store, error) {
 	s := &Store{Halt: func(err error) { panic(err) }, fs: fs, dir: dir}
@@ -153,7 +163,7 @@ func (s *Store) Write(b Block) error {
 	}
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	batch := s.db.NewBatch()
+	batch := s.db.NewBatchWithSize(b.size())
 	defer batch.Close()
 	var err error
 	set := func(key, value []byte) { err = errors.Join(err, batch.Set(key, value, nil)) }

@@ -4,6 +4,7 @@ package view
 
 import (
 	"encoding/json"
+	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
@@ -30,6 +31,7 @@ func Question(h *hall.Hall, o *hall.Open) client.Question {
 // Notices returns those of the block that the hall has just applied, ready to be stored.
 func Notices(h *hall.Hall, effects hall.Effects) (notices []record.Notice) {
 	now := effects.Now
+	notices = slices.Grow(notices, len(effects.Notices))
 	for _, n := range effects.Notices {
 		q := n.Question
 		if q.Limits.Check {
