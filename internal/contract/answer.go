@@ -3,6 +3,8 @@ package contract
 import (
 	"bytes"
 	"strings"
+
+	"cel.dev/cel-go/common/types/ref"
 )
 
 // maxReply bounds what ParseAnswer reads, which may include fields that it drops.
@@ -19,11 +21,12 @@ type answerBody struct {
 	json         string
 	packed       string // see [Template.Pack]
 	class        string // equal in answers that may be alike
+	weighed      string // the packed fields that the award reads
 	bounded      bool   // some number is an [interval]
 	inconclusive string
 	template     *Template
 	worded       *object // as the model put it
-	checked      *object // as rules and expressions see it: see rule.view
+	checked      object  // as rules and expressions see it: see rule.view
 }
 
 // Validators can agree on these as on any other answer. They are awarded nothing.
@@ -108,7 +111,8 @@ func (s *shape) missedBy(doc []byte) (missed bool) {
 
 // check makes an answer of values that fit their fields. It takes worded for its own.
 func (t *Template) check(worded *object) (_ Answer, err error) {
-	checked, bounded := newObject(t.answer), false
+	body := &answerBody{template: t, worded: worded, checked: object{t.answer, make([]ref.Val, len(t.rules))}}
+	checked := &body.checked
 	for i := range t.rules {
 		r, v := &t.rules[i], worded.get(i)
 		switch applies := r.applies(checked); {
@@ -121,14 +125,13 @@ func (t *Template) check(worded *object) (_ Answer, err error) {
 		if checked.values[i], err = r.view(v); err != nil {
 			return Answer{}, err
 		}
-		bounded = bounded || isInterval(checked.values[i])
+		body.bounded = body.bounded || isInterval(checked.values[i])
 	}
-	canonical := appendJSON(make([]byte, 0, 256), worded)
-	packed, class := t.pack(worded, checked)
-	if len(packed) > MaxAnswer || len(canonical) > maxReply {
+	body.encode()
+	if len(body.packed) > MaxAnswer || len(body.json) > maxReply {
 		return Answer{}, tooLarge("answer", MaxAnswer)
 	}
-	return Answer{&answerBody{json: string(canonical), packed: packed, class: class, bounded: bounded, template: t, worded: worded, checked: checked}}, nil
+	return Answer{body}, nil
 }
 
 // parseInconclusive returns the zero Answer if doc does not claim to be inconclusive.

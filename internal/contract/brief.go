@@ -116,11 +116,12 @@ func (t *Template) listSources(s *scope) (b Brief, _ error) {
 	}
 	sites := make([]string, 0, maxSources)
 	for i, address := range b.Sources {
-		if parseAddress(address) == nil {
+		u := parseAddress(address)
+		if u == nil {
 			bad := notAnAddress(address)
 			return Brief{}, b.readings[i].group.addresses.failure(bad.Problem, bad.Fix)
 		}
-		if site := source.Site(address); !slices.Contains(sites, site) {
+		if site := source.SiteOf(u); !slices.Contains(sites, site) {
 			sites = append(sites, site)
 		}
 	}

@@ -69,6 +69,7 @@ type Template struct {
 	subjectUses    uses // all that a seat's answer depends on
 	seatUses       uses // the part of that which does not show in the brief
 	seatReadsToday bool
+	awardReads     fieldSet // of the answer
 	fewestSources  int
 	textMatters    bool
 	answerSchema   []byte

@@ -51,13 +51,13 @@ func (c *Case) Median(answers []Answer, weights []int) int {
 type weighted struct {
 	Answer
 	index, weight int
+	value         float64 // of the field that they are being sorted by
 	distance      float64 // from the medians, in tolerances
 }
 
 // heaviestClass also returns the weight of all the answers. A tie goes to the earliest.
 func (t *Template) heaviestClass(answers []Answer, weights []int) (class []weighted, total int) {
 	all := make([]weighted, 0, len(answers))
-	classWeight := make(map[string]int)
 	for i, a := range answers {
 		weight := 1
 		if weights != nil {
@@ -66,11 +66,14 @@ func (t *Template) heaviestClass(answers []Answer, weights []int) (class []weigh
 		total += weight
 		if a, err := t.adopt(a); err == nil {
 			all = append(all, weighted{Answer: a, index: i, weight: weight})
-			classWeight[a.body.class] += weight
 		}
 	}
-	if len(all) == 0 {
-		return nil, total
+	if !slices.ContainsFunc(all, func(w weighted) bool { return w.body.class != all[0].body.class }) {
+		return all, total
+	}
+	classWeight := make(map[string]int)
+	for _, w := range all {
+		classWeight[w.body.class] += w.weight
 	}
 	heaviest := slices.MaxFunc(all, func(a, b weighted) int {
 		return cmp.Compare(classWeight[a.body.class], classWeight[b.body.class])
@@ -89,16 +92,18 @@ func (t *Template) orderByDistance(class []weighted) {
 		if r.exact() || r.kind == uncheckedRule || !r.field.numeric() && !r.field.temporal() {
 			continue
 		}
-		value := func(w weighted) float64 { return asFloat(w.body.checked.values[i]) }
-		slices.SortFunc(class, func(a, b weighted) int { return cmp.Compare(value(a), value(b)) })
+		for j := range class {
+			class[j].value = asFloat(class[j].body.checked.values[i])
+		}
+		slices.SortFunc(class, func(a, b weighted) int { return cmp.Compare(a.value, b.value) })
 		middle := 0
 		for below := class[0].weight; 2*below < total; below += class[middle].weight {
 			middle++
 		}
-		median := value(class[middle])
+		median := class[middle].value
 		unit := max(r.tolerance(median, median), 1e-9)
 		for j := range class {
-			class[j].distance = max(class[j].distance, math.Abs(value(class[j])-median)/unit)
+			class[j].distance = max(class[j].distance, math.Abs(class[j].value-median)/unit)
 		}
 	}
 	slices.SortFunc(class, func(a, b weighted) int {
@@ -112,7 +117,7 @@ func (t *Template) Ranges(answers []Answer) []byte {
 	var conclusive []*object
 	for _, a := range answers {
 		if a, err := t.adopt(a); err == nil && a.Inconclusive() == "" {
-			conclusive = append(conclusive, a.body.checked)
+			conclusive = append(conclusive, &a.body.checked)
 		}
 	}
 	out := []byte{'{'}

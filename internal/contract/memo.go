@@ -54,5 +54,5 @@ func (m *memo[V]) recall(t *Template, input []byte, work func() (V, error)) (V, 
 // answers and each move that is weighed. Many policies have the same threshold.
 var (
 	unpacked memo[Answer] // by the vote
-	awards   memo[int64]  // by the vote, and the params and args that the award reads
+	awards   memo[int64]  // by all that the award reads
 )

@@ -33,24 +33,32 @@ func (t *Template) Pack(a Answer) []byte {
 	return []byte(a.body.packed)
 }
 
-// pack also returns the answer's class: the bytes of the fields that must be equal.
-func (t *Template) pack(worded, checked *object) (packed, class string) {
-	all, exact := make([]byte, 1, 32), make([]byte, 1, 32)
+// encode works out an answer's texts from its values. They share one allocation.
+func (b *answerBody) encode() {
+	t := b.template
+	all, exact, weighed := make([]byte, 1, 256), make([]byte, 1, 32), make([]byte, 0, 32)
 	for i := range t.rules {
-		switch r, start := &t.rules[i], len(all); {
-		case r.kind == uncheckedRule || !r.applies(checked):
-		case r.judged() && worded.values[i] == nil:
+		r, start := &t.rules[i], len(all)
+		switch {
+		case r.kind == uncheckedRule || !r.applies(&b.checked):
+		case r.judged() && b.worded.values[i] == nil:
 			all = append(all, 0)
 		case r.judged():
-			all = r.field.pack(append(all, 1), worded.values[i])
+			all = r.field.pack(append(all, 1), b.worded.values[i])
 		default:
-			all = r.field.pack(all, checked.values[i])
-			if r.exact() {
-				exact = append(exact, all[start:]...)
-			}
+			all = r.field.pack(all, b.checked.values[i])
+		}
+		if r.exact() {
+			exact = append(exact, all[start:]...)
+		}
+		if t.awardReads&(1<<i) != 0 {
+			weighed = append(binary.AppendUvarint(weighed, uint64(len(all)-start)), all[start:]...)
 		}
 	}
-	return string(all), string(exact)
+	packed := len(all)
+	texts := unpacker{rest: string(appendJSON(append(append(all, exact...), weighed...), b.worded))}
+	b.packed, b.class, b.weighed = texts.take(packed), texts.take(len(exact)), texts.take(len(weighed))
+	b.json = texts.rest
 }
 
 func (s *shape) pack(b []byte, v ref.Val) []byte {

@@ -63,12 +63,24 @@ func parse(source []byte) (*Template, error) {
 		return nil, errors.Join(*root.errors...)
 	}
 	p.surveySubject()
+	p.surveyAward()
 	p.answerSchema, p.Work, p.textMatters = p.describeAnswer(), p.divideWork(), p.readsText()
 	if p.Work.Question > maxQuestionWork {
 		return nil, p.award.failure("with the predicates, costs too much to work out for every vote", "use fewer loops, or give the lists and texts that they read a smaller max")
 	}
 	p.size += templateBytes + len(p.objects.envs)*environmentBytes + len(source)*sourceByteBytes
 	return p.Template, nil
+}
+
+func (p *parser) surveyAward() {
+	for i, f := range p.answer.fields {
+		if p.award.reads("answer", f.name) {
+			p.awardReads |= 1 << i
+		}
+	}
+	if !p.lapsed.IsZero() && p.lapsed.Inconclusive() == "" {
+		p.lapsed.body.encode() // It was made before the award.
+	}
 }
 
 func (p *parser) settings(root node) {

@@ -64,7 +64,7 @@ func (c *Case) rule(a Answer) (_ Ruling, reading *object, _ error) {
 		ruling.Note = OutsideCover
 		return ruling, nil, nil
 	}
-	ruling.Terms, reading = period, a.body.checked
+	ruling.Terms, reading = period, &a.body.checked
 	if a.body.bounded {
 		s := c.scopeOf(period, reading)
 		ruling.Award, ruling.Note, err = c.leastAward(s)
@@ -85,11 +85,11 @@ func (c *Case) scopeOf(period int, answer *object) *scope {
 
 func (c *Case) exactAward(period int, a Answer) (int64, error) {
 	t := c.template
-	work := func() (int64, error) { return t.awardIn(c.scopeOf(period, a.body.checked)) }
+	work := func() (int64, error) { return t.awardIn(c.scopeOf(period, &a.body.checked)) }
 	if t.award.readsClock {
 		return work()
 	}
-	input := appendCounted(make([]byte, 0, 2*maxMemoInput), a.body.packed)
+	input := appendCounted(make([]byte, 0, 2*maxMemoInput), a.body.weighed)
 	input = c.args.appendSome(c.cover[period].Terms.params.appendSome(input, t.award.uses.params), t.award.uses.args)
 	return awards.recall(t, input, work)
 }

@@ -121,6 +121,11 @@ func Site(address string) string {
 	if err != nil {
 		return ""
 	}
+	return SiteOf(u)
+}
+
+// SiteOf is [Site] for an address that has been parsed.
+func SiteOf(u *url.URL) string {
 	host := strings.ToLower(strings.TrimSuffix(u.Hostname(), "."))
 	if _, err := netip.ParseAddr(host); err == nil {
 		return u.Host
