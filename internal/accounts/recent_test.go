@@ -1,0 +1,36 @@
+package accounts_test
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// Books that are restored before every block remember no contract from the block before.
+func TestBooksThatRememberContractsAgreeWithThoseThatForget(t *testing.T) {
+	story := func(forgetful bool) []byte {
+		s := newStage(t)
+		s.forgetful = forgetful
+		s.create("p", `"cover":{"until":`+in(100*day)+`}`)
+		for n := range 20 { // until the contract is too large to be remembered
+			s.pass(4 * day)
+			open := s.ask("p")
+			s.books.Contract("p").History[0].State = []byte("a reader's own copy")
+			s.want(taken, s.request("insurer", record.Amend, "p", fmt.Sprintf(`{"params":{"payout":%d}}`, n+1)))
+			s.books.Place("p")
+			s.settle(open, s.now.Clock-day, 60)
+		}
+		s.create("q", `"cover":{"until":`+in(100*day)+`}`)
+		s.ask("q")
+		s.pass(100 * day)
+		s.books.Place("q")
+		s.want(taken, s.request("insurer", record.Renew, "q", `{"until":`+in(300*day)+`}`))
+		s.pays(100, "q", 90*day, 60)
+		return s.snapshot()
+	}
+	if !bytes.Equal(story(true), story(false)) {
+		t.Error("the two give different snapshots")
+	}
+}
