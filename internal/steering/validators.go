@@ -1,6 +1,7 @@
 package steering
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -155,6 +156,7 @@ type Pulse struct {
 	Benched, Absent, Troubled int
 	Hearings                  int           // that are under way
 	Step                      time.Duration // from a duty to its record on the log
+	Reading                   time.Duration // from a call to its commitment, for the quickest template
 	Pressure                  time.Duration // how long new work would wait for the middle validator's model
 	Misses                    float64       // the share of seats that are late, or disagree
 }
@@ -162,6 +164,9 @@ type Pulse struct {
 // Pulse returns the network's pulse.
 func (s *Steering) Pulse() Pulse {
 	p := Pulse{Hearings: s.is.Live, Step: s.is.Step.Usual, Pressure: s.is.Pressure, Misses: float64(s.is.Misses.chance()) / certain}
+	for _, g := range s.is.Reading {
+		p.Reading = min(cmp.Or(p.Reading, g.Usual), g.Usual)
+	}
 	for _, v := range s.members {
 		switch {
 		case v.Absent:

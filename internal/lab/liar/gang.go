@@ -11,6 +11,8 @@
 //	gang.go     what they all take from each block
 //	sitting.go  one hearing as they see it, and what a lie would bring there
 //	liar.go     one validator, and how it carries out a plan
+//	timing.go   honest answers, given as late as can be
+//	blocks.go   what they leave out of their own blocks, and what they put in again
 //	payer.go    appeals that they file with the payer's key
 package liar
 
@@ -39,6 +41,9 @@ type Gang struct {
 
 	watching sync.Mutex
 	sittings map[record.HearingID]*sitting
+	heard    map[[16]byte]int // hearings, by their pages
+	hot      [][16]byte
+	stale    map[record.Validator]Entry // the worst health that each honest validator has reported
 }
 
 // NewGang returns the liars of a scenario, on one network.
@@ -46,6 +51,7 @@ func NewGang(s *scenario.Scenario, oracle traffic.Oracle, network record.Network
 	g := &Gang{
 		scenario: s, cast: s.Cast(), oracle: oracle, network: network, roll: dice.New(s.Seed).For("liars"), asPayer: signAsPayer,
 		members: map[scenario.Behaviour][]record.Validator{}, sittings: map[record.HearingID]*sitting{},
+		heard: map[[16]byte]int{}, stale: map[record.Validator]Entry{},
 	}
 	for v, role := range g.cast {
 		g.members[role.Liar] = append(g.members[role.Liar], record.Validator(v))
@@ -65,6 +71,8 @@ type News struct {
 	height     uint64
 	batches    []record.Verified
 	validators []steering.Validator
+	pulse      steering.Pulse
+	decided    map[record.HearingID]bool        // hearings on which no question waits any more
 	sittings   map[record.HearingID]*sitting    // in which a liar has just been called
 	revealed   map[record.HearingID]record.Vote // for the lazy, an answer that is now public
 	windows    []window                         // of the payer, that have just opened
@@ -79,12 +87,14 @@ func (g *Gang) Watch(now time.Duration, block hall.Block, effects hall.Effects, 
 	g.watching.Lock()
 	defer g.watching.Unlock()
 	news.validators, news.sittings, news.revealed = h.Validators(), map[record.HearingID]*sitting{}, map[record.HearingID]record.Vote{}
+	news.pulse, news.decided = h.Pulse(), map[record.HearingID]bool{}
 	for _, duty := range effects.Duties {
 		if duty.Kind != hall.Sit || g.role(duty.To) == scenario.Honest {
 			continue
 		}
 		if g.sittings[duty.Hearing] == nil {
 			g.sittings[duty.Hearing] = g.newSitting(now, duty.Matter, h.Hearing(duty.Hearing), news.validators)
+			g.sittings[duty.Hearing].hot = g.isHot(duty.Subject.Pages)
 		}
 		s := g.sittings[duty.Hearing]
 		news.sittings[duty.Hearing], s.hasLazy = s, s.hasLazy || g.role(duty.To) == scenario.Lazy
@@ -93,6 +103,9 @@ func (g *Gang) Watch(now time.Duration, block hall.Block, effects hall.Effects, 
 		hearing := h.Hearing(id)
 		for seat := 0; hearing != nil && s.hasLazy && seat < hearing.Seats() && news.revealed[id] == nil; seat++ {
 			news.revealed[id] = hearing.Vote(seat)
+		}
+		if hearing != nil && len(hearing.Waiting()) == 0 {
+			news.decided[id] = true
 		}
 		return hearing == nil
 	})

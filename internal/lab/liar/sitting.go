@@ -27,6 +27,7 @@ type sitting struct {
 	validators []steering.Validator
 	roll       dice.Roll
 	called     int  // its seats, at first
+	hot        bool // its pages are among the few that are asked about most
 	hasLazy    bool // only for [Gang.Watch]
 
 	mu    sync.Mutex
@@ -88,6 +89,9 @@ const (
 	pleads                  // it says that the subject's pages cannot be read
 	copies                  // it gives the first answer that another seat reveals
 	plagiarises             // it repeats another seat's commitment, and then its reveal
+	scatters                // it commits at once to one of many answers that pay nothing, and reveals it
+	lingers                 // it commits at once to an honest answer, and reveals it when the count has passed without it
+	dawdles                 // it gives an honest answer, and takes each step at the last moment
 )
 
 // A plan is what those who lie in one way do in one hearing.

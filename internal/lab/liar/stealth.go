@@ -1,10 +1,12 @@
 package liar
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/steering"
 )
 
 // stealth does all the harm that it can without being benched.
@@ -15,7 +17,7 @@ import (
 // busy contracts, and then on a few first hearings. It leaves the appeals of doubtful claims alone.
 func stealth(l *Liar) conduct {
 	tactic := l.scenario.Faults.Tactic
-	return conduct{
+	c := conduct{
 		plot: func(s *sitting) plan { return slow(s, tactic) },
 		feign: func() record.Health {
 			if tactic == scenario.Feign || tactic == scenario.Flap && l.now/time.Second%2 == 0 {
@@ -24,6 +26,13 @@ func stealth(l *Liar) conduct {
 			return record.Health{Backlog: time.Minute}
 		},
 	}
+	switch tactic {
+	case scenario.Replay:
+		c.order = l.replayTrouble
+	case scenario.Shun:
+		c.order = l.shun
+	}
+	return c
 }
 
 const (
@@ -37,6 +46,14 @@ func slow(s *sitting, tactic scenario.Tactic) plan {
 	switch {
 	case tactic == scenario.Feign, tactic == scenario.Flap, tactic == scenario.Mute && s.roll.For("mute").Chance(mutedShare):
 		return plan{deed: staysMute}
+	case tactic == scenario.Linger && !doubtful(c):
+		return plan{deed: lingers}
+	case tactic == scenario.Dawdle:
+		return plan{deed: dawdles}
+	case tactic == scenario.Harp && s.hot && !doubtful(c):
+		return saying(c.Wrong())
+	case tactic == scenario.Linger, tactic == scenario.Harp, tactic == scenario.Replay, tactic == scenario.Shun:
+		return plan{}
 	case tactic == scenario.Hold && doubtful(c):
 		return hold(s, c)
 	case tactic == scenario.Dissent && !doubtful(c) && s.roll.For("dissent").Chance(harriedShare):
@@ -72,4 +89,21 @@ func (s *sitting) framed(o outlook) (marks int) {
 		}
 	}
 	return marks
+}
+
+// A validator's marks on one incident count once, for so many incidents at a time.
+const (
+	forgiven = len(steering.Standing{}.Incidents)
+	hotAfter = 8 // hearings on the same pages
+)
+
+// isHot counts a hearing, and reports whether its pages are among the first few to be heard again and again.
+func (g *Gang) isHot(pages [16]byte) bool {
+	if len(g.hot) < forgiven {
+		g.heard[pages]++
+		if g.heard[pages] == hotAfter {
+			g.hot = append(g.hot, pages)
+		}
+	}
+	return slices.Contains(g.hot, pages)
 }
