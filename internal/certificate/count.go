@@ -56,6 +56,7 @@ type Counter struct {
 
 	appealed *position  // the answer under appeal, if any
 	votes    []position // one for each of the hearing's votes so far
+	alike    [][]bool   // which of them are equivalent to each, as far as that has been needed
 }
 
 // A position is an answer, and what it would mean for the question.
@@ -81,11 +82,13 @@ func NewCounter(q *Question, c *contract.Case, h *Hearing, roster *Roster) *Coun
 
 func (k *Counter) position(answer contract.Answer) position {
 	p := position{answer: answer}
-	// Feeds roll over and pages vanish. Only a report can overturn a report.
-	if k.appealed != nil && k.asCase.Reports(k.appealed.answer) && !k.asCase.Reports(p.answer) {
+	p.ruling, p.failure = k.asCase.Rule(p.answer)
+	// Feeds roll over and pages vanish, so only a report can overturn a report. But liars
+	// may have made up one that had no sure count, and that must not stop a payout.
+	silent := k.appealed != nil && k.asCase.Reports(k.appealed.answer) && !k.asCase.Reports(p.answer)
+	if silent && (k.q.Sure || p.ruling.Award == 0) {
 		return *k.appealed
 	}
-	p.ruling, p.failure = k.asCase.Rule(p.answer)
 	return p
 }
 
@@ -127,6 +130,26 @@ func (k *Counter) middle(weights []int) int {
 	return class[max(k.asCase.Median(answers, classWeights), 0)]
 }
 
+// widest returns the vote that the most seats agree with. A tie goes to the middle one.
+func (k *Counter) widest(weights []int, middle int) int {
+	k.alike = append(k.alike, make([][]bool, len(k.votes)-len(k.alike))...)
+	support := make([]int, len(k.votes))
+	for i := range k.votes {
+		for j := range k.votes {
+			if j == len(k.alike[i]) {
+				k.alike[i] = append(k.alike[i], k.equivalent(&k.votes[i], &k.votes[j]))
+			}
+			if k.alike[i][j] {
+				support[i] += weights[j]
+			}
+		}
+	}
+	if most := slices.Max(support); most > support[middle] {
+		return slices.Index(support, most)
+	}
+	return middle
+}
+
 // agreeing returns the seats whose answers are equivalent to one.
 func (k *Counter) agreeing(centre *position) ballot.Set {
 	agrees := make([]bool, 1+len(k.votes))
@@ -138,14 +161,28 @@ func (k *Counter) agreeing(centre *position) ballot.Set {
 
 // Tally counts the answers that have been revealed. A count passes when a bar of
 // them have the middle answer's ruling and lie within its tolerance.
+//
+// Liars can drag the middle aside, or hold it while honest seats have yet to reveal. So once
+// everyone has been called, a count fails only if it does so around the answer with the most
+// support. Whatever liars add, that is never less than the honest seats give their own.
 func (k *Counter) Tally() Tally {
-	t := Tally{Ladders: k.ladders}
-	weights, centre := k.weights(func(int) bool { return true }), new(position)
-	if len(weights) > 0 {
-		centre = &k.votes[k.middle(weights)]
-		t.Agreed = k.agreeing(centre)
+	weights := k.weights(func(int) bool { return true })
+	if len(weights) == 0 {
+		return k.around(new(position))
 	}
-	t.Upholds = k.appealed != nil && (len(weights) == 0 || k.equivalent(centre, k.appealed))
+	middle := k.middle(weights)
+	t := k.around(&k.votes[middle])
+	if t.Verdict == Passed || len(k.h.Seats) < k.roster.Size() {
+		return t
+	}
+	return k.around(&k.votes[k.widest(weights, middle)])
+}
+
+// around counts those who agree with one answer.
+func (k *Counter) around(centre *position) Tally {
+	t := Tally{Ladders: k.ladders}
+	t.Agreed = k.agreeing(centre)
+	t.Upholds = k.appealed != nil && (len(k.votes) == 0 || k.equivalent(centre, k.appealed))
 	t.weigh(k.h, k.roster, k.leastSeats(), k.needsSure(centre, t.Upholds))
 	if t.Verdict == Passed {
 		t.Leader = k.leader(t.Count, centre)
@@ -166,6 +203,7 @@ func (k *Counter) needsSure(centre *position, upholds bool) bool {
 	}
 	return centre.ruling.Award > 0 || // it pays
 		centre.failure != nil || // it ends the question, with no appeal
+		k.asCase.Template().TextMatters() || // so does having no text to offer but liars'
 		k.q.Sure || // it displaces a sure count
 		k.h.Draw.Height < k.q.Began().Height || // its seats may have been known to whoever asked
 		k.q.Limits.Sure || k.asCase.Template().AuditAll

@@ -11,7 +11,13 @@ import (
 // the rest of an answer has passed, the same draw says whether the leader's text
 // means the same as their own. If it does not, the first seven texts are offered
 // together, so lying leaders cannot wear the hearing out one after another.
-const mostOffered = 7
+//
+// Liars hold seven seats in a row once in 2,000 draws. So where the answer is
+// void without a text, the next seven are offered, and the next.
+const (
+	mostOffered = 7
+	mostOffers  = 3
+)
 
 // NextOffer returns the seats whose texts a round that has passed should put to a
 // hearing, or nil if it has no more to ask.
@@ -22,11 +28,12 @@ func (r *Round) NextOffer(t *contract.Template) []int {
 		return nil
 	case len(r.Wordings) == 0:
 		return []int{r.Count.Leader}
-	case len(r.Wordings) == 1:
-		agreed := slices.Collect(r.Count.Agreed.All)
-		return agreed[:min(len(agreed), mostOffered)]
 	}
-	return nil
+	agreed, offered := slices.Collect(r.Count.Agreed.All), (len(r.Wordings)-1)*mostOffered
+	if offered >= len(agreed) || offered > 0 && !t.TextMatters() || len(r.Wordings) > mostOffers {
+		return nil
+	}
+	return agreed[offered:min(len(agreed), offered+mostOffered)]
 }
 
 // Unworded reports whether a round is void, because no text passed and the contract cannot do without.

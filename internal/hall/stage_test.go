@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -50,6 +51,8 @@ type stage struct {
 	down    []bool
 
 	coming   [2][]record.Batch // for the next block, and the one after
+	troubles []record.Batch    // all that have reported trouble or given an excuse
+	replays  bool              // each block holds those again
 	change   *hall.Change
 	unsealed []uint64
 	ended    map[record.QuestionID]*certificate.Question
@@ -74,6 +77,8 @@ func newStage(t testing.TB, cfg hall.Config) *stage {
 	publish("plain", "", "", everyTime, "over-48", "over-60")
 	publish("ordered", "", "", everyTime+"order: submission", "in-order")
 	publish("worded", ", cause: text", ", cause: {principle: They name the same cause.}", everyTime, "worded")
+	s.publishAs("blamed", ", cause: text", ", cause: {principle: They name the same cause.}", `'answer.cause != "strike" ? 0 : 100'`, "")
+	s.publishAs("unproven", "", "", "'answer.hours > 0 ? 0 : 100'", `deadline: {at: 'timestamp("2020-01-01T00:00:00Z")', answer: {hours: 0}}`)
 	publish("once", "", "", "pays: once", "once-48", "once-60")
 	for _, reply := range s.block().Replies {
 		if reply.Refusal != nil {
@@ -81,6 +86,15 @@ func newStage(t testing.TB, cfg hall.Config) *stage {
 		}
 	}
 	return s
+}
+
+// publishAs makes a template with an award of its own, and one policy of the same name.
+func (s *stage) publishAs(name, field, rule, award, more string) {
+	text := fmt.Sprintf(template, name, field, rule, everyTime+more)
+	text = strings.Replace(text, "'answer.hours > params.threshold ? 100 : 0'", award, 1)
+	s.request(record.Request{Kind: record.Publish, App: "payer", Body: []byte(text)})
+	policy := fmt.Appendf(nil, `[{"id": %q, "params": {"threshold": 0}, "appellants": ["claimant"]}]`, name)
+	s.request(record.Request{Kind: record.Create, App: "payer", Subject: name, Body: policy})
 }
 
 func must[T any](v T, err error) T {
@@ -118,9 +132,18 @@ func (s *stage) block() hall.Effects {
 	s.now = s.now.Add(blockTime)
 	height := s.hall.Now().Height + 1
 	block := hall.Block{Height: height, Time: s.now, Proposer: record.Validator(height % uint64(len(s.down))), Change: s.change}
-	for _, batch := range s.coming[0] {
+	var replayed []record.Batch
+	if s.replays {
+		replayed = s.troubles
+	}
+	for _, batch := range slices.Concat(s.coming[0], replayed) {
 		if !s.down[batch.From] {
 			block.Batches = append(block.Batches, record.Verified{Batch: &batch})
+		}
+	}
+	for _, batch := range s.coming[0] {
+		if len(batch.Excuses) > 0 || len(batch.Health) > 0 && batch.Health[0] != (record.Health{}) {
+			s.troubles = append(s.troubles, batch)
 		}
 	}
 	for _, height := range s.unsealed {

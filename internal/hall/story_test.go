@@ -27,6 +27,7 @@ import (
 //	appeal NAME payer | claimant
 //	watch CONTRACT                            over-48 and over-60 pay every time, and once-48 and once-60 once
 //	WHO quarantine | release CONTRACT
+//	replay                                    from now on, proposers put in every old report of trouble again
 //	run D [quietly]
 //	show NAME | bench | watches
 //
@@ -82,6 +83,8 @@ func (n *narrator) play(words []string) {
 		for range must(time.ParseDuration(words[1])) / blockTime {
 			n.tell(n.block(), len(words) > 2)
 		}
+	case "replay":
+		n.replays = true
 	case "show":
 		n.show(words[1])
 	default:

@@ -50,7 +50,7 @@ func (vs *votes) handTo(k *kernel.Kernel) {
 		case commit < len(b.Commits):
 			k.Commit(b.From, b.Commits[commit])
 		default:
-			k.Excuse(b.From, b.Excuses[commit-len(b.Commits)])
+			k.Excuse(b.From, b.Excuses[commit-len(b.Commits)], b.Height)
 		}
 	}
 	clear(*vs)

@@ -161,7 +161,7 @@ func (p *player) vote(h *kernel.Hearing) {
 		case roll < 80:
 			p.commit(h.ID(), voter, record.Vote{0xff, 0xff})
 		case roll < 82:
-			p.k.Excuse(voter, record.Excuse{Hearing: h.ID(), Trouble: record.NoPages})
+			p.k.Excuse(voter, record.Excuse{Hearing: h.ID(), Trouble: record.NoPages}, p.k.Now().Height)
 		}
 	}
 }

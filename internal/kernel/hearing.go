@@ -33,6 +33,7 @@ type hearingState struct {
 
 	Parked  certificate.Moment // when it first was
 	Trouble record.Trouble     // and why, the last time
+	Resumed uint64             // the height at which it last came back
 }
 
 // An origin is enough to tell a seat what to do, after the question that called the hearing has gone.
@@ -184,10 +185,11 @@ func (k *Kernel) Reveal(from record.Validator, r record.Reveal) {
 	k.touch(h)
 }
 
-// Excuse notes why a seat has not committed. It is neither agreement nor dissent.
-func (k *Kernel) Excuse(from record.Validator, e record.Excuse) {
+// Excuse notes why a seat has not committed. It is neither agreement nor dissent. asOf is the last block
+// that the seat had applied: an excuse from before it was called again may be a replay, and counts for nothing.
+func (k *Kernel) Excuse(from record.Validator, e record.Excuse, asOf uint64) {
 	h, i, seated := k.seatOf(e.Hearing, from)
-	if !seated || e.Trouble == record.Well || e.Trouble >= record.Offline {
+	if !seated || e.Trouble == record.Well || e.Trouble >= record.Offline || asOf < h.is.Resumed {
 		return
 	}
 	if seat := &h.is.Record.Seats[i]; seat.Committed == 0 && seat.Trouble != e.Trouble {

@@ -213,6 +213,7 @@ func (k *Kernel) parked(id record.HearingID) (saved savedHearing) {
 
 func (k *Kernel) resume(saved savedHearing) {
 	h := &Hearing{is: saved.State}
+	h.is.Resumed = k.is.Now.Height
 	for _, id := range saved.Waiting {
 		q := k.peek(id)
 		k.load(q)

@@ -15,7 +15,8 @@ type Validator struct {
 	Heard    uint64 // the highest block that it is known to have applied
 	Absent   bool   // it has stopped signing seals, or is well behind the others
 	Health   record.Health
-	Reported Clock  // when it last gave its health
+	Reported Clock  // when it last gave its health,
+	AsOf     uint64 // and the last block that it had applied then
 	Away     bool   // it is absent, or in trouble
 	Left     uint64 // the height at which it last went away
 	Returned Clock  // when it last came back, or started
@@ -36,18 +37,24 @@ func (v *Validator) Trouble() record.Trouble {
 // Validators returns a copy of what is known of each, by number.
 func (s *Steering) Validators() []Validator { return slices.Clone(s.is.Validators) }
 
-// Hear notes that a validator's batch is on the log.
+// Hear notes that a validator's batch is on the log. A lying proposer can put an old batch there
+// again, so a report of health counts only until a later one, and repeating it does not make it last.
 func (s *Steering) Hear(batch *record.Batch) {
 	v, now := &s.is.Validators[batch.From], s.k.Now()
 	if batch.Height < now.Height {
 		v.Heard = max(v.Heard, batch.Height)
 	}
 	if batch.Hello {
-		v.Started, v.Returned, v.Health = now.Clock, now.Clock, record.Health{}
+		v.Started, v.Returned = now.Clock, now.Clock
 	}
-	if n := len(batch.Health); n > 0 && batch.Health[n-1].Trouble < record.Offline {
-		v.Health, v.Reported = batch.Health[n-1], now.Clock
+	n := len(batch.Health)
+	if n == 0 || batch.Health[n-1].Trouble >= record.Offline || batch.Height < v.AsOf {
+		return
 	}
+	if batch.Height > v.AsOf {
+		v.Reported, v.AsOf = now.Clock, batch.Height
+	}
+	v.Health = batch.Health[n-1]
 }
 
 // A rollCall is a height that every validator had to sign, and when half of them had.
