@@ -61,6 +61,7 @@ The trial could not change its members, prune or join. These parts came after it
 
 No private field is reached, and no log text is matched. Two things lean on more than CometBFT documents: the state machine is taken
 from what `ConfigureRPC` returns, so that the application can read the round, and the timeouts in its settings are changed between steps.
+We also turn on its `adaptive_sync`, which it calls experimental, so that consensus runs while blocks are fetched.
 
 **What got worse.** The newcomers of one epoch propose in a row, in the order of their keys, where ours slotted them in. Blocks are fetched
 more slowly, since block sync takes in one every 50 ms. Its write-ahead log takes up to 1 GB. And the package is no shorter: it went from 4,200 lines

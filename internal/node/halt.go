@@ -77,7 +77,7 @@ func (n *node) trouble() (trouble, nextStep string) {
 		return "it is catching up", "Wait."
 	}
 	return fmt.Sprintf("no block has come for %s: it is cut off, or a third of the validators are down or may not vote", still.Round(time.Second)),
-		`Run tallyhall doctor, which says who can be reached. If disks were lost or restored, see "A lost disk" in docs/OPERATING.md.`
+		`Run tallyhall doctor, which says who can be reached. If disks were lost or restored, see "A third or more are lost" in docs/OPERATING.md.`
 }
 
 // tellTrouble keeps a node that is stuck from being silent.

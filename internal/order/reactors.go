@@ -41,6 +41,11 @@ const (
 	signatureCost = 2 << 10 // for one that is checked, or answered
 )
 
+// syncWindow is how far ahead a peer is believed to be. Block sync keeps a busy
+// goroutine for each height that any peer claims. Peers repeat their claims each
+// second, in which it takes in twenty blocks.
+const syncWindow = 32
+
 const linkKey = "link"
 
 var errNoTunnel = errors.New("the peer came through no tunnel")
@@ -135,9 +140,12 @@ func (r guardedSync) Receive(e p2p.Envelope) {
 	g := r.guard
 	switch m := e.Message.(type) {
 	case *bcproto.StatusResponse:
-		if open := g.disk.height() + 1; m.Base > open {
+		open := g.disk.height() + 1
+		if m.Base > open {
 			g.missing.Store(open)
+			return
 		}
+		m.Height = min(m.Height, open+syncWindow)
 	case *bcproto.BlockRequest:
 		if meta := g.disk.blocks.LoadBlockMeta(m.Height); meta != nil && g.conduct.chargeServed(linkOf(e.Src), meta.BlockSize) != nil {
 			return

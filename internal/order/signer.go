@@ -120,7 +120,7 @@ func (s *signer) allows(at slot) error {
 // note makes a slot's use durable. If it fails, the signature must not leave.
 func (s *signer) note(at slot, vote *cmtproto.Vote) error {
 	defer func(began time.Time) { s.cfg.Watch.Wrote(time.Since(began), true) }(time.Now())
-	s.mark = s.mark.after(at, vote)
+	s.mark, s.remembers = s.mark.after(at, vote), true
 	err := s.mark.save(s.cfg.Mark)
 	if err != nil {
 		s.mark.Votes = nil
