@@ -59,6 +59,7 @@ that has it. "The design" is the plan that came before the code, with its rough 
 | [reading-pages](reading-pages.md) | Keep our own reader, which now weighs class names only after the whole page: two libraries lose more pages, at 8 to 80 times the CPU on the lab's. Count a document's parts before decoding it. |
 | [metering](metering.md) | Meter every expression, with its price as its limit, and keep terms packed. With a note for cel-go. |
 | [the-template-language](the-template-language.md) | Bounds are values, data is read into typed rows, and an incident is dated by what validators find. |
+| [thirty-rules](thirty-rules.md) | An independent review wrote 7 of 30 real rules as worded. Letting an official site come before the press made it 27. |
 | [contracts](contracts.md) | Templates are typed CEL whose cost is bounded before it runs. Forgive a model's style, and never guess. |
 | [extraction](extraction.md) | Extract a page in one pass with no tree, fence it off in the prompt, and call models over HTTP/2. |
 | [authors](authors.md) | A bare template name is always version 1. `try` runs stubs that read the author's real pages. |

@@ -30,4 +30,4 @@ We read 30 of 2,000 rules of prediction markets, drawn with Python's `random.sam
 field at an index of an array, for exchanges' candles; a deadline whose answer is any answer, for "Other" and "50-50"; and `too_early_if`, for markets
 that resolve Yes at once and No only at the end. [RECIPES.md](../docs/RECIPES.md) has their common forms, and what still cannot be written: broadcasts,
 maps, pages that need a script or a login, and an order of precedence among sources. That reading was by the language's author, so it is no measure
-of what a newcomer can express.
+of what a newcomer can express. [An independent review](thirty-rules.md) measured that, and the order of precedence came of it.

@@ -28,6 +28,7 @@ type Brief struct {
 	Sites     int      // how many different sites they are on
 	Quorum    int      // how many sites must report an answer
 	Authority bool     // the one site decides alone
+	Primary   string   // a site whose report is the answer, so that the quorum counts only if it is silent; or ""
 	Links     []string // articles that the parties have added
 
 	// Articles says which entries of an index, and which links, may be read. It is nil if none may.
@@ -81,7 +82,14 @@ func (c *Case) brief(s *scope) (Brief, error) {
 		return Brief{}, err
 	}
 	b.Day, b.Authority, b.Links = c.day(), t.authority, slices.Clone(c.links)
-	if b.Quorum, err = t.quorumOf(b.Sites, s); err != nil {
+	voters := b.Sites
+	if t.primary != nil {
+		voters--
+		if b.Primary, err = t.primaryOf(b, s); err != nil {
+			return Brief{}, err
+		}
+	}
+	if b.Quorum, err = t.quorumOf(voters, s); err != nil {
 		return Brief{}, err
 	}
 	if b.Articles, err = t.articles.fill(s, b.Sources); err != nil {
@@ -127,6 +135,21 @@ func (t *Template) listSources(s *scope) (b Brief, _ error) {
 	}
 	b.Sites = len(sites)
 	return b, nil
+}
+
+func (t *Template) primaryOf(b Brief, s *scope) (site string, _ error) {
+	addresses, err := t.primary.evalTexts(s)
+	if err != nil {
+		return "", err
+	}
+	site = source.Site(addresses[0])
+	switch {
+	case !slices.ContainsFunc(b.Sources, func(address string) bool { return source.Site(address) == site }):
+		return "", t.primary.failure("is not on the site of any source", "give the address of one of the sources")
+	case b.Sites == 1:
+		return "", t.primary.failure("is the only site", "list others too, or say quorum: authority")
+	}
+	return site, nil
 }
 
 func (t *Template) quorumOf(sites int, s *scope) (int, error) {

@@ -50,6 +50,7 @@ type Template struct {
 	articles  *articleRules // nil if there is no index, and links are not taken
 	quorum    *program      // nil for a majority
 	authority bool
+	primary   *program // nil if no site comes before the others
 	prompt    pattern
 	rules     []rule // one for each field of answer, in the same order
 

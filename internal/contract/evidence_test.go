@@ -198,3 +198,49 @@ func TestASubjectHoldsWhatASeatReadsAndNothingElse(t *testing.T) {
 		}
 	}
 }
+
+func TestAPrimarySite(t *testing.T) {
+	first, second := editedCase(fiveSites, `primary: '"https://www.a.example"'`), editedCase(fiveSites, `primary: '"https://b.example/x"'`)
+	if brief := must(first.Brief()); brief.Primary != "a.example" || brief.Quorum != 3 {
+		t.Errorf("the primary site is %q, and the quorum of the other four is %d", brief.Primary, brief.Quorum)
+	}
+	if note := must(second.Rule(NothingReported)).Note; note != OneAuthority {
+		t.Errorf("the note is %q", note)
+	}
+	for want, edits := range map[string][]string{
+		"is not on the site of any source": {fiveSites, `primary: '"https://z.example"'`},
+		"is the only site":                 {`sources: '"https://a.example"'`, `primary: '"https://a.example"'`},
+		"ask for 1 to 4 sites":             {fiveSites, `primary: '"https://a.example"'`, "quorum: 5"},
+		"has no other sites":               {fiveSites, `primary: '"https://a.example"'`, "quorum: authority"},
+	} {
+		if _, err := briefOf(edited(edits...), "{"+sites+"}"); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func TestThePrimarySiteIsPartOfTheSubject(t *testing.T) {
+	template := must(Parse(edited(fiveSites, "params: {official: url}", "primary: params.official")))
+	subject := func(site string) Subject {
+		return must(must(must(template.Bind([]byte(`{"official":"https://` + site + `.example"}`))).Ask(nil)).Subject())
+	}
+	if subject("a").Key == subject("b").Key {
+		t.Error("questions that trust different sites share a hearing")
+	}
+}
+
+func briefOf(source []byte, params string) (Brief, error) {
+	template, err := Parse(source)
+	if err != nil {
+		return Brief{}, err
+	}
+	terms, err := template.Bind([]byte(params))
+	if err != nil {
+		return Brief{}, err
+	}
+	asked, err := terms.Ask(nil)
+	if err != nil {
+		return Brief{}, err
+	}
+	return asked.Brief()
+}

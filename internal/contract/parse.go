@@ -44,7 +44,7 @@ func parse(source []byte) (*Template, error) {
 	if err != nil {
 		return nil, err
 	}
-	root.only("name", "version", "about", "params", "require", "args", "sources", "articles", "quorum", "prompt", "answer",
+	root.only("name", "version", "about", "params", "require", "args", "sources", "articles", "quorum", "primary", "prompt", "answer",
 		"equivalence", "combine", "not_before", "too_early_if", "deadline", "incident", "pays", "award", "state", "settle",
 		"risk", "audit", "order", "floor", "appeal_window", "patience", "max_age", "speed")
 	p := &parser{

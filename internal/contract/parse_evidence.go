@@ -39,6 +39,13 @@ func (p *parser) evidence(root node, subject vars) {
 	default:
 		p.quorum = p.expression(quorum, subject, types.IntType)
 	}
+	switch primary := root.get("primary"); {
+	case !primary.present():
+	case p.authority:
+		primary.fail("has no other sites to come before", "leave it out, or give quorum a number")
+	default:
+		p.primary = p.expression(primary, subject, types.StringType)
+	}
 	articles := root.get("articles")
 	if slices.ContainsFunc(p.sources, func(g *sourceGroup) bool { return g.index }) {
 		articles.required("say which of an index's entries to read: give pattern, words and from")
@@ -185,7 +192,7 @@ func (p *parser) pattern(n node, vs vars) (parts pattern) {
 
 // surveySubject notes which params and args the subject depends on.
 func (p *parser) surveySubject() {
-	brief := slices.Concat([]*program{p.quorum}, p.prompt.holes(), p.articles.programs())
+	brief := slices.Concat([]*program{p.quorum, p.primary}, p.prompt.holes(), p.articles.programs())
 	var seat []*program
 	for _, g := range p.sources {
 		brief = append(append(brief, g.addresses), g.selector.holes()...)

@@ -31,7 +31,7 @@ const (
 // Rule returns the ruling on an answer, once it is resolved.
 func (c *Case) Rule(a Answer) (Ruling, error) {
 	ruling, _, err := c.rule(a)
-	if c.template.authority {
+	if c.template.authority || c.template.primary != nil {
 		ruling.Note = strings.TrimPrefix(ruling.Note+","+OneAuthority, ",")
 	}
 	return ruling, err

@@ -34,6 +34,9 @@ func (c *Case) Subject() (Subject, error) {
 	for _, r := range b.readings {
 		text = append(text, byte(slices.Index(t.sources, r.group)))
 	}
+	if b.Primary != "" {
+		text = appendCounted(text, b.Primary)
+	}
 	text = appendTexts(appendCounted(text, b.Prompt), b.Links)
 	if a := b.Articles; a != nil {
 		text = appendTexts(appendTexts(appendTexts(text, a.Words), a.prefer), a.patterns)

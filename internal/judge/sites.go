@@ -203,8 +203,8 @@ func (j *Judge) read(t *task, s *site, p *page) voice {
 		return voice{state: unread}
 	}
 	j.calls.await(t, c)
-	// With a quorum of one, no other site could show up a slip.
-	if c.phase != failed && (t.look >= thrice || t.brief.Quorum == 1) {
+	// Where one site decides alone, no other could show up a slip.
+	if c.phase != failed && (t.look >= thrice || t.brief.Quorum == 1 || t.isPrimary(s)) {
 		c = j.bestOfThree(t, p.reading)
 	}
 	switch {
@@ -220,15 +220,38 @@ func (j *Judge) read(t *task, s *site, p *page) voice {
 	return voice{state: silent}
 }
 
-// A tally is what all of a task's sites say.
+// A tally is what is said by the sites on which a task's answer depends.
 type tally struct {
+	sites   []*site
+	quorum  int
 	reports []voice // one for each site, counted after redirects
 	count   [unavailable + 1]int
 	trouble record.Trouble // of a site that is unavailable
 }
 
-func (j *Judge) hearAll(t *task) (all tally) {
-	for _, s := range t.sites {
+// hearAll hears the primary site alone, if the template has one, and the others only once that has had nothing to say.
+func (j *Judge) hearAll(t *task) tally {
+	for i, s := range t.sites {
+		if !t.isPrimary(s) {
+			continue
+		}
+		if alone := j.hearEach(t, t.sites[i:i+1], 1); s.voice.state != silent && !s.isBorrowed() {
+			return alone
+		}
+	}
+	return j.hearEach(t, t.sites, t.brief.Quorum)
+}
+
+func (t *task) isPrimary(s *site) bool { return t.brief.Primary != "" && s.name == t.brief.Primary }
+
+// isBorrowed reports whether a site's report is an article that redirects to another site, which a party may have arranged.
+func (s *site) isBorrowed() bool {
+	return s.voice.state == reports && s.voice.page.kind != named && s.voice.page.fetch.site != s.name
+}
+
+func (j *Judge) hearEach(t *task, sites []*site, quorum int) tally {
+	all := tally{sites: sites, quorum: quorum}
+	for _, s := range sites {
 		s.voice = j.hear(t, s)
 		v := s.voice
 		if v.state == reports && !all.admit(v) {

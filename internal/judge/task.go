@@ -121,7 +121,7 @@ func (j *Judge) step(t *task) bool {
 		j.voteFor(t, answer, &all, backing)
 	case listing || answer.IsZero() && all.underWay()+all.count[unread] > 0:
 		return j.choose(t, &all, false)
-	case t.look < thrice && len(all.reports) > 0 && (!answer.IsZero() || len(all.reports) >= t.brief.Quorum):
+	case t.look < thrice && len(all.reports) > 0 && (!answer.IsZero() || len(all.reports) >= all.quorum):
 		j.doubt(t)
 		return true
 	case t.look == thrice && answer == contract.SourcesConflict:
@@ -141,15 +141,15 @@ func (j *Judge) step(t *task) bool {
 
 // weigh returns the answer that the sites give, unless those that have not been heard could change it.
 func (t *task) weigh(all *tally) (_ contract.Answer, backing []int) {
-	heard, unheard := len(all.reports), len(t.sites)-len(all.reports)-all.count[silent]
-	if heard < t.brief.Quorum && heard+unheard >= t.brief.Quorum {
+	heard, unheard := len(all.reports), len(all.sites)-len(all.reports)-all.count[silent]
+	if heard < all.quorum && heard+unheard >= all.quorum {
 		return contract.Answer{}, nil // This is most of the time, and costs the contract nothing.
 	}
 	answers := make([]contract.Answer, heard)
 	for i, report := range all.reports {
 		answers[i] = report.answer
 	}
-	return t.Case.Weigh(answers, t.brief.Quorum, unheard)
+	return t.Case.Weigh(answers, all.quorum, unheard)
 }
 
 // combined reports whether an answer rests on a report that differs from it.
@@ -171,16 +171,16 @@ func (j *Judge) doubt(t *task) {
 // if the seconds are worth the calls and the model has room. Otherwise they
 // stand in for one that is slow, silent or unavailable, or join when the first differ.
 func (j *Judge) choose(t *task, all *tally, every bool) (news bool) {
-	wanted := max(t.brief.Quorum, (len(t.sites)-all.count[silent])/2+1) - all.count[reports]
+	wanted := max(all.quorum, (len(all.sites)-all.count[silent])/2+1) - all.count[reports]
 	if every || wanted <= 0 || t.look > once || !t.Thrifty && (t.Appeal || !t.spare && j.roomy()) {
-		wanted = 2 * len(t.sites)
+		wanted = 2 * len(all.sites)
 	}
-	for _, s := range t.sites {
+	for _, s := range all.sites {
 		if s.voice.state == reading && !j.slow(t, s.voice.call) {
 			wanted--
 		}
 	}
-	for _, s := range t.sites {
+	for _, s := range all.sites {
 		if s.voice.state == unread && wanted > 0 {
 			s.chosen, news = true, true
 			wanted--

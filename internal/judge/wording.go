@@ -42,7 +42,7 @@ func (j *Judge) voteOnWordings(t *task, all *tally) (more bool) {
 			count[v.state]++
 			trouble = max(trouble, v.trouble)
 		}
-		switch lacking := t.brief.Quorum - count[reports]; {
+		switch lacking := all.quorum - count[reports]; {
 		case lacking <= 0:
 			accepted |= 1 << i
 		case lacking <= count[reading]:

@@ -30,11 +30,11 @@ const Split = "split"
 // ParseCases reads a file of cases. Each has the file's params, but for those that it gives itself.
 func ParseCases(source []byte) ([]Case, error) {
 	var file struct {
-		Params map[string]any
+		Params fields
 		Cases  []struct {
 			Name, Expect string
 			Asked        time.Time
-			Params, Args map[string]any
+			Params, Args fields
 		}
 	}
 	if err := decodeStrictly(source, &file); err != nil {
@@ -64,7 +64,24 @@ func ParseCases(source []byte) ([]Case, error) {
 	return cases, nil
 }
 
-func merge(objects ...map[string]any) ([]byte, error) {
+// fields are params or args. A date among them stays as it was written, where YAML would make it a time.
+type fields map[string]any
+
+func (f *fields) UnmarshalYAML(n *yaml.Node) error {
+	keepDates(n)
+	return n.Decode((*map[string]any)(f))
+}
+
+func keepDates(n *yaml.Node) {
+	if n.ShortTag() == "!!timestamp" {
+		n.Tag = "!!str"
+	}
+	for _, child := range n.Content {
+		keepDates(child)
+	}
+}
+
+func merge(objects ...fields) ([]byte, error) {
 	all := map[string]any{}
 	for _, object := range objects {
 		maps.Copy(all, object)

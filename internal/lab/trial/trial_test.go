@@ -99,3 +99,14 @@ func TestAPanelOfProviders(t *testing.T) {
 		t.Error(told(r))
 	}
 }
+
+func TestACaseMayLeaveItsDatesUnquoted(t *testing.T) {
+	cases, err := ParseCases([]byte("params: {day: 2027-01-31}\ncases: [{args: {days: [2027-02-01], at: 2027-01-31T18:00:00-05:00}, asked: 2027-03-01}]"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	got := string(cases[0].Params) + string(cases[0].Args) + cases[0].Asked.Format("Jan 2")
+	if want := `{"day":"2027-01-31"}{"at":"2027-01-31T18:00:00-05:00","days":["2027-02-01"]}Mar 1`; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
