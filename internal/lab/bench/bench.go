@@ -71,8 +71,8 @@ func (o *Options) check() error {
 		return fmt.Errorf("--shard is %d, but --hosts names %d machines", o.Shard, len(o.Hosts))
 	case len(o.Hosts) > validators:
 		return fmt.Errorf("%d machines cannot share %d validators", len(o.Hosts), validators)
-	case o.Port < 1 || o.Port+2*validators > 1<<16:
-		return fmt.Errorf("%d validators need %d ports from --port on", validators, 2*validators)
+	case o.Port < 1 || o.Port+3*validators > 1<<16:
+		return fmt.Errorf("%d validators need %d ports from --port on", validators, 3*validators)
 	case slices.ContainsFunc(o.Bare, func(i int) bool { return i < 0 || i >= len(o.Hosts) }):
 		return fmt.Errorf("--bare names a shard that is not among the %d", len(o.Hosts))
 	case len(o.loaded()) == 0:

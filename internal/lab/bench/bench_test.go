@@ -109,7 +109,7 @@ func TestABareShardResumes(t *testing.T) {
 	options := smoke(t)
 	options.Scenario.Duration, options.Scenario.Faults.Events = 10*time.Second, nil
 	options.Hosts, options.Bare = slices.Repeat([]string{"127.0.0.1"}, 4), []int{3}
-	options.Port, options.Start, options.Out = freePorts(t, 14), time.Now().Add(20*time.Second), t.TempDir()
+	options.Port, options.Start, options.Out = freePorts(t, 21), time.Now().Add(20*time.Second), t.TempDir()
 	var running sync.WaitGroup
 	for i := range options.Hosts {
 		options := options

@@ -44,7 +44,7 @@ and its own --shard. Then gather their files for bench merge. See docs/BENCHMARK
 	flags.IntVar(&f.options.Shard, "shard", 0, "this machine's index in --hosts, from 0")
 	flags.IntSliceVar(&f.options.Bare, "bare", nil, "the `SHARDS` that carry no clients; one that is killed resumes when its command is run again")
 	flags.DurationVar(&f.options.Recovery, "recovery", bench.RecoveryLimit, "how long to wait at the end for a validator that is behind")
-	flags.IntVar(&f.options.Port, "port", 7000, "with --hosts, the first port; each validator of the network takes two")
+	flags.IntVar(&f.options.Port, "port", 7000, "with --hosts, the first port; each validator of the network takes three")
 	flags.StringVar(&f.start, "start", "", "the `TIME` of the first arrivals, in Unix seconds or RFC 3339")
 	flags.StringVar(&f.options.Out, "out", "", "write this shard's part to `DIR`, for bench merge")
 	cmd.AddCommand(benchMergeCommand())

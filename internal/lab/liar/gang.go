@@ -92,8 +92,9 @@ func (g *Gang) Watch(now time.Duration, block hall.Block, effects hall.Effects, 
 		if duty.Kind != hall.Sit || g.role(duty.To) == scenario.Honest {
 			continue
 		}
-		if g.sittings[duty.Hearing] == nil {
-			g.sittings[duty.Hearing] = g.newSitting(now, duty.Matter, h.Hearing(duty.Hearing), news.validators)
+		// Questions that join a hearing later may make it climb, and are a reason to think again.
+		if s, hearing := g.sittings[duty.Hearing], h.Hearing(duty.Hearing); s == nil || hearing != nil && joined(hearing) != s.joined {
+			g.sittings[duty.Hearing] = g.newSitting(now, duty.Matter, hearing, news.validators)
 			g.sittings[duty.Hearing].hot = g.isHot(duty.Subject.Pages)
 		}
 		s := g.sittings[duty.Hearing]

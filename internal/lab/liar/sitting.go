@@ -28,6 +28,7 @@ type sitting struct {
 	roll       dice.Roll
 	called     int  // its seats, at first
 	hot        bool // its pages are among the few that are asked about most
+	joined     int  // the questions that had, by then
 	hasLazy    bool // only for [Gang.Watch]
 
 	mu    sync.Mutex
@@ -56,7 +57,7 @@ func (g *Gang) newSitting(now time.Duration, m *hall.Matter, h *kernel.Hearing, 
 	}
 	if h != nil {
 		waiting := h.Waiting()
-		s.called = h.Seats()
+		s.called, s.joined = h.Seats(), joined(h)
 		for _, q := range waiting[:min(len(waiting), mostClaims)] {
 			add(q.Asked())
 		}
@@ -65,6 +66,11 @@ func (g *Gang) newSitting(now time.Duration, m *hall.Matter, h *kernel.Hearing, 
 		add(m.Asker, m.Case)
 	}
 	return s
+}
+
+func joined(h *kernel.Hearing) int {
+	_, questions := h.Sharing()
+	return questions
 }
 
 // first returns the first claim of some kind, or nil.

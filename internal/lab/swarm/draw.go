@@ -41,7 +41,12 @@ func Draw(number int64) Trial {
 	d.load()
 	d.web()
 	d.models()
-	d.faults()
+	if number < Wider {
+		d.faults(scenario.Behaviours[:firstBehaviours])
+	} else {
+		d.faults(scenario.Behaviours)
+		d.widen()
+	}
 	d.Drain = drainFor(d.Scenario, delay)
 	return Trial{d.Scenario, delay}
 }
@@ -218,7 +223,7 @@ func (d drawing) models() {
 
 // faults draws at least one event, and all are over when arrivals stop. The
 // pauses go on through the drain, so they spare over two thirds.
-func (d drawing) faults() {
+func (d drawing) faults(behaviours []scenario.Behaviour) {
 	f, n := &d.Faults, d.Cluster.Validators
 	most := (n - 1) / 3
 	vary(d, &f.Paused.Share, orZero(d, round(float64(d.count(1, most))/float64(n))))
@@ -248,11 +253,26 @@ func (d drawing) faults() {
 	}
 }
 
-// What a number draws from. Adding to these would change every number's scenario.
-var (
-	behaviours = scenario.Behaviours[:10]
-	faults     = []scenario.Fault{
-		scenario.Kill, scenario.Wipe, scenario.Rollback, scenario.Pause,
-		scenario.Partition, scenario.ModelOutage, scenario.WebOutage, scenario.ClockSkew,
-	}
+// A number always gives the same scenario, so keys and liars that came later are drawn only from Wider on.
+const (
+	Wider = 100_000
+
+	firstBehaviours = 10
 )
+
+var faults = []scenario.Fault{
+	scenario.Kill, scenario.Wipe, scenario.Rollback, scenario.Pause,
+	scenario.Partition, scenario.ModelOutage, scenario.WebOutage, scenario.ClockSkew,
+}
+
+func (d drawing) widen() {
+	vary(d, &d.Cluster.MaxAge, d.lasting(sec, 120*sec))
+	vary(d, &d.Cluster.Speed, "thrifty")
+	vary(d, &d.Load.Targeted, d.between(0, 1))
+	vary(d, &d.Load.Pleading, d.between(0, 1))
+	vary(d, &d.Load.Repeat, d.share(0.01, 0.5))
+	vary(d, &d.Web.Silent, d.share(0.01, 0.5))
+	vary(d, &d.Models.Noise, d.between(0, 0.5))
+	vary(d, &d.Models.Sticky, d.between(0, 1))
+	vary(d, &d.Faults.Tactic, scenario.Tactics[d.IntN(len(scenario.Tactics))])
+}

@@ -12,12 +12,15 @@ import (
 
 // TestSwarm runs few trials under the race detector, which is ten times slower.
 // So scripts/check runs it once more without.
-func TestSwarm(t *testing.T) {
-	count := 200
+func TestSwarm(t *testing.T) { try(t, 1, 200) }
+
+func TestTheWiderSwarm(t *testing.T) { try(t, Wider, 60) }
+
+func try(t *testing.T, from int64, count int) {
 	if testing.Short() || racing {
 		count = 4
 	}
-	err := Run(t.Context(), 1, count, func(r Result) {
+	err := Run(t.Context(), from, count, func(r Result) {
 		if r.Failure != nil {
 			t.Errorf("%s: %v\n%s", r.Scenario.Name, r.Failure, r.Replay())
 		} else if r.Report.Questions < 500 {
