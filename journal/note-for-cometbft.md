@@ -18,6 +18,7 @@ security, and should go to its maintainers in private. None has been sent yet.
    stops its reactors in no fixed order. We stop consensus first. [closing-the-log](closing-the-log.md) has another such case.
 7. **A peer that claims a great height costs CPU.** Block sync starts a goroutine for each height up to its limit, and each polls for a
    peer. With three such liars among 15, that was 8% of a node's CPU, besides scheduling. We believe a peer to be at most 32 blocks ahead.
+   It also queues up to 1,000 blocks for a peer that asks and does not read. We allow 32, and 4 MB a second.
 8. **A write-ahead log that cannot be flushed is only logged,** and the node goes on without voting. We stop it.
 9. **`MaxDataBytes` keeps 3.3 kB for each validator,** whatever kinds of key the chain allows. That is 1.3 MB of a block at 400 validators.
 10. **A debug line is built after every prevote,** whether or not it is logged. At 400 validators it was 22% of all that a node allocated

@@ -18,8 +18,8 @@ const (
 	// What one member may cost a node each second, in bytes. An honest peer uses
 	// under half of it at the peak of 400 validators.
 	messageRate = 16 << 20
-	// servedRate is how fast one member may fetch old blocks.
-	servedRate = 32 << 20
+	// servedRate is how fast one member may fetch blocks. It has other peers to ask too.
+	servedRate = 4 << 20
 )
 
 // errJunk marks what no honest peer sends, however late, slow or misled it is.

@@ -37,8 +37,9 @@ var channelLimits = map[byte]int{
 
 // What a message costs its sender, in bytes of its allowance, besides its size.
 const (
-	noteCost      = 64      // for one that sets a bit
-	signatureCost = 2 << 10 // for one that is checked, or answered
+	noteCost      = 64       // for one that sets a bit
+	signatureCost = 2 << 10  // for one that is checked, or answered
+	requestCost   = 64 << 10 // for a block, which is served only after the whole state is read
 )
 
 // syncWindow is how far ahead a peer is believed to be. Block sync keeps a busy
@@ -111,7 +112,8 @@ type guardedSync struct {
 
 func (r guardedSync) GetChannels() []*p2p.ChannelDescriptor {
 	channels := r.Reactor.GetChannels()
-	channels[0].RecvMessageCapacity = maxDecidedBytes
+	// A peer that asks for blocks and does not read them could otherwise hold a thousand in memory.
+	channels[0].RecvMessageCapacity, channels[0].SendQueueCapacity = maxDecidedBytes, syncWindow
 	return channels
 }
 
@@ -147,7 +149,7 @@ func (r guardedSync) Receive(e p2p.Envelope) {
 		}
 		m.Height = min(m.Height, open+syncWindow)
 	case *bcproto.BlockRequest:
-		if meta := g.disk.blocks.LoadBlockMeta(m.Height); meta != nil && g.conduct.chargeServed(linkOf(e.Src), meta.BlockSize) != nil {
+		if meta := g.disk.blocks.LoadBlockMeta(m.Height); meta != nil && g.conduct.chargeServed(linkOf(e.Src), meta.BlockSize+requestCost) != nil {
 			return
 		}
 	case *bcproto.BlockResponse:
