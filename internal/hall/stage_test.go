@@ -49,6 +49,7 @@ type stage struct {
 	now     time.Time
 	conduct []conduct
 	down    []bool
+	alone   bool // there is no twin
 
 	coming   [2][]record.Batch // for the next block, and the one after
 	troubles []record.Batch    // all that have reported trouble or given an excuse
@@ -152,11 +153,7 @@ func (s *stage) block() hall.Effects {
 	}
 	s.coming, s.unsealed, s.change = [2][]record.Batch{s.coming[1]}, nil, nil
 
-	twin := must(hall.Restore(record.Network{}, s.hall.Config(), s.host(), s.hall.Snapshot()))
-	effects := s.hall.Apply(block)
-	if twin.Apply(block); !bytes.Equal(twin.Snapshot(), s.hall.Snapshot()) {
-		s.t.Fatalf("at height %d, a hall that was restored went another way", height)
-	}
+	effects := s.apply(block)
 	for _, q := range effects.Ended {
 		s.ended[q.ID] = q
 		if err := certificate.Verify(q, certificate.Context{Case: s.hall.Case(q), Roster: s.hall.Roster, Seal: sealOf}); err != nil {
@@ -165,6 +162,37 @@ func (s *stage) block() hall.Effects {
 	}
 	s.act(effects)
 	return effects
+}
+
+func (s *stage) apply(block hall.Block) hall.Effects {
+	if s.alone {
+		return s.hall.Apply(block)
+	}
+	twin := must(hall.Restore(record.Network{}, s.hall.Config(), s.host(), s.hall.Snapshot()))
+	effects := s.hall.Apply(block)
+	if twin.Apply(block); !bytes.Equal(twin.Snapshot(), s.hall.Snapshot()) {
+		s.t.Fatalf("at height %d, a hall that was restored went another way", block.Height)
+	}
+	return effects
+}
+
+// mustTake applies a block with these requests, and with any that were made before.
+func (s *stage) mustTake(requests ...record.Request) hall.Effects {
+	s.t.Helper()
+	s.say(0, 0, record.Records{Requests: requests})
+	effects := s.block()
+	for _, reply := range effects.Replies {
+		if reply.Refusal != nil {
+			s.t.Fatal(reply.Refusal)
+		}
+	}
+	return effects
+}
+
+func (s *stage) allAnswer(answer string) {
+	for v := range s.conduct {
+		s.conduct[v].answer = answer
+	}
 }
 
 func (s *stage) act(effects hall.Effects) {
