@@ -59,6 +59,7 @@ type Books struct {
 type state struct {
 	Now       Now
 	Accounts  map[string]*account
+	Voters    waste     // of votes for emergency orders
 	Holders   waste     // of requests signed by holders, who have no accounts
 	Open      int       // questions in memory
 	Carried   []carried // oldest first

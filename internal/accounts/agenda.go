@@ -87,6 +87,13 @@ func (b *Books) do(s *shift, at int64, what chore, name string) {
 	}
 }
 
+// fetch returns a contract, and counts its size toward the shift.
+func (b *Books) fetch(s *shift, id string) *Contract {
+	c, bytes := b.load(id)
+	s.work += time.Duration(bytes) * heldByteWork
+	return c
+}
+
 // open opens a question that no request on the log asks for.
 func (b *Books) open(s *shift, c *Contract, ask *Ask) *Refusal {
 	ask.ID, ask.Request = ask.id(), ask.Submission.Request(c.ID).Digest()

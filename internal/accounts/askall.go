@@ -79,7 +79,7 @@ func (b *Books) askMore(s *shift, name string) {
 			b.schedule(b.Now.Unix, askAllChore, name)
 			return
 		}
-		if b.askOne(s, sweep, b.Contract(string(policy.Key))) != nil {
+		if b.askOne(s, sweep, b.fetch(s, string(policy.Key))) != nil {
 			b.schedule(b.Now.Unix+retryAfter.Milliseconds(), askAllChore, name)
 			return
 		}

@@ -69,7 +69,7 @@ func (b *Books) check(s *shift, name string, at int64) {
 func (b *Books) openCheck(s *shift, w *Watch) {
 	var refused *Refusal
 	for _, id := range b.Members(w, len(b.Emergency.Contracts)+1) {
-		c := b.Contract(id)
+		c := b.fetch(s, id)
 		refused = b.open(s, c, &Ask{
 			Submission: record.Submission{App: Watcher, Key: fmt.Sprintf("%s/%x/%d", w.Owner, w.Subject, b.Now.Height), Args: c.Watch.Args},
 			Check:      true, Sure: w.Doubt.Confirm,

@@ -58,7 +58,7 @@ func (b *Books) openClaims(s *shift, name string) {
 		s.work += lookupWork
 		if b.Held(id) {
 			w.Claims.Again = true
-		} else if b.claimOn(s, w, b.Contract(id), decode[claim](member.Value)) != nil {
+		} else if b.claimOn(s, w, b.fetch(s, id), decode[claim](member.Value)) != nil {
 			b.schedule(b.Now.Unix+retryAfter.Milliseconds(), claimChore, name)
 			return
 		}

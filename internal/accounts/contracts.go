@@ -165,7 +165,8 @@ func (b *Books) storeRevised(c *Contract) {
 
 // expire moves a contract out of memory and ends its watch, unless it has been renewed.
 func (b *Books) expire(s *shift, id string) {
-	if c := b.Contract(id); c.End() <= b.Now.Unix {
+	c := b.fetch(s, id)
+	if c.End() <= b.Now.Unix {
 		s.work += shelfWork
 		b.store(c)
 		b.leave(c)

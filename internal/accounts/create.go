@@ -133,6 +133,9 @@ func (d *draft) contract(v *visit, template *Template, now int64) (*Contract, *R
 		}
 		c.Waiting = waiting
 	}
+	if d.Params == nil { // In a history that would mean "as before", and there is nothing before.
+		d.Params = []byte("{}")
+	}
 	first := Revision{Kind: record.Create, At: now, From: unixOr(d.Cover.From, now), Until: unixOr(d.Cover.Until, never), Params: d.Params}
 	if from := time.UnixMilli(first.From).UTC(); !from.After(time.Time{}) || from.Year() > lastYear {
 		return nil, d.refusal(Invalid, "cover.from", "give a time between the years 1 and %d", lastYear)

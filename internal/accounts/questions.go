@@ -144,13 +144,20 @@ func (b *Books) considerOpening(v *visit, c *Contract, ask *Ask) (Action, *Refus
 		}
 		ask.detach()
 		ask.Case, ask.Size = asCase, ask.bytes()+size
-		v.work += template.parsed.Work.Question
+		v.work = max(v.work+template.parsed.Work.Question+linkWork(ask.Links), leastQuestionWork)
 		v.bound = c.Binding(template, ask.Version-1)
 		return func() {
 			b.Resumed(ask)
 			open()
 		}, nil
 	})
+}
+
+func linkWork(links []string) (work time.Duration) {
+	for _, link := range links {
+		work += time.Duration(len(link)) * linkByteWork
+	}
+	return work
 }
 
 func (b *Books) roomFor(ask *Ask, payer *account) *Refusal {
@@ -165,15 +172,21 @@ func (b *Books) roomFor(ask *Ask, payer *account) *Refusal {
 		return hoarding
 	case b.Held(ask.Contract):
 		return refusal(Forbidden, "contract", "the validators have quarantined it; ask again once they release it")
-	case payer.Open >= 4*(b.settings.MaxOpen-b.Open) || payer.OpenBytes >= maxOpenBytes:
-		// Its limit shrinks with the room left, so one application can fill
-		// four fifths of the hall and no more.
+	case b.full(payer):
 		return refusal(Full, "application", "it has %d questions open; retry when some have ended", payer.Open)
 	case asking.exhausted(payer.Asking, b.Now.Clock):
 		return rationed
 	}
 	return nil
 }
+
+// full has a limit that shrinks with the room left, so one application can fill four fifths of the hall and no more.
+func (b *Books) full(payer *account) bool {
+	return payer.Open >= 4*(b.settings.MaxOpen-b.Open) || payer.OpenBytes >= maxOpenBytes
+}
+
+// Full reports whether the application that pays for a question has all that it may have in memory.
+func (b *Books) Full(ask *Ask) bool { return b.full(b.payerOf(ask)) }
 
 // detach copies what an ask shares with its batch, all of which it would otherwise keep in memory.
 func (a *Ask) detach() {

@@ -28,6 +28,10 @@ const (
 	lookupWork    = 2 * time.Microsecond
 	shelfWork     = 20 * time.Microsecond
 
+	// leastQuestionWork is what any question takes to be checked, sealed and stored, even one that fails at once.
+	leastQuestionWork = 50 * time.Microsecond
+	linkByteWork      = 100 * time.Nanosecond // to hold a byte of a link against a template's patterns
+
 	maxCreateWork = 250 * time.Millisecond // for one request
 
 	probeWork, leastProbeWork = 500 * time.Millisecond, 2 * time.Millisecond // in a block: of all carriers, and of each
@@ -51,8 +55,11 @@ var (
 	building = ration{oneIn: 4, grace: 20 * time.Second}
 )
 
+// WasteGrace is how far ahead a carrier's debt may run before it goes unheeded.
+const WasteGrace = 40 * time.Second
+
 // wasting lets all validators together waste a quarter of the hall's time.
-func (b *Books) wasting() ration { return ration{oneIn: 4 * b.validators, grace: 40 * time.Second} }
+func (b *Books) wasting() ration { return ration{oneIn: 4 * b.validators, grace: WasteGrace} }
 
 func (r ration) exhausted(debt, now time.Duration) bool { return debt > now+r.grace }
 

@@ -53,7 +53,10 @@ func refusal(code RefusalCode, field, format string, args ...any) *Refusal {
 }
 
 var (
-	forged     = &Refusal{Unsigned, "signature", "it was not made by this application's key, for this network"}
+	forged = &Refusal{Unsigned, "signature", "it was not made by this application's key, for this network"}
+	// A carrier can spoil a request and keep its digest, as by adding an empty link.
+	malformed = &Refusal{Unsigned, "signature", "it was not checked, since this copy of the request is malformed"}
+
 	unknownKey = &Refusal{Unsigned, "signature", "its key is not this application's, has expired or was revoked"}
 	unheeded   = &Refusal{Unsigned, "signature", "it was not checked, since this validator has carried too much to no effect; send it to another"}
 	rationed   = &Refusal{Full, "application", "it has used its share of the network's time; retry in a few seconds"}

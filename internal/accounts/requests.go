@@ -83,8 +83,11 @@ func questionOf(r *record.Request) (id record.QuestionID) {
 // hear considers a request on the log, and charges for that. Nothing that the
 // sender wrote is parsed until its carrier's debts and its signature have passed.
 func (b *Books) hear(carrier record.Validator, v *visit) (Action, *Refusal) {
+	if v.Check() != nil {
+		return nil, malformed
+	}
 	if v.Kind == record.Order {
-		return b.considerOrder(v, func(voter record.Validator) bool { return voter == carrier })
+		return b.hearOrder(carrier, v)
 	}
 	if refusal := b.identify(v); refusal != nil {
 		return nil, refusal
@@ -108,6 +111,15 @@ func (b *Books) hear(carrier record.Validator, v *visit) (Action, *Refusal) {
 	return apply, refusal
 }
 
+// hearOrder needs no signature but that of the batch. Its carrier has a ration for all that it votes for.
+func (b *Books) hearOrder(carrier record.Validator, v *visit) (Action, *Refusal) {
+	if b.wasting().exhausted(b.Voters.Wasted[carrier], b.Now.Clock) {
+		return nil, unheeded
+	}
+	b.chargeCarrier(carrier, &b.Voters, shelfWork+time.Duration(len(b.Emergency.Votes))*byteWork, false)
+	return b.considerOrder(v, func(voter record.Validator) bool { return voter == carrier })
+}
+
 // Vet returns what the next block would say to a request, its signature aside.
 func (b *Books) Vet(r *record.Request, questions Questions) *Refusal {
 	return b.VetApart(r, questions)(func(look func()) { look() })
@@ -128,6 +140,22 @@ func (b *Books) VetApart(r *record.Request, questions Questions) (finish func(lo
 		}
 		return refusal
 	}
+}
+
+// Waste returns what a validator would owe for carrying a request now, and in whose
+// name: nothing if the request is new. It owes that long, and may owe up to [WasteGrace].
+func (b *Books) Waste(r *record.Request, questions Questions) (debtor string, debt time.Duration) {
+	v := &visit{Request: r, digest: r.Digest(), height: b.Now.Height + 1, questions: questions, probing: true}
+	if b.identify(v) != nil {
+		return "", 0
+	}
+	if apply, _ := b.consider(v); apply != nil || v.deferred != nil {
+		return "", 0
+	}
+	if v.account != nil {
+		debtor = v.App
+	}
+	return debtor, b.wasting().charge(0, 0, signatureWork+v.work)
 }
 
 func (b *Books) probe(v *visit) (refusal *Refusal) {

@@ -33,6 +33,11 @@ func (h *Hall) VetApart(r *record.Request) (finish func(locked func(look func())
 	return h.books.VetApart(r, intake{h})
 }
 
+// Waste returns what a validator would owe for carrying a request that is not new, and in whose name.
+func (h *Hall) Waste(r *record.Request) (debtor string, debt Clock) {
+	return h.books.Waste(r, intake{h})
+}
+
 // Census counts the questions that have not ended.
 func (h *Hall) Census() kernel.Census { return h.kernel.Census() }
 
