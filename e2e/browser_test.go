@@ -99,7 +99,7 @@ func (b browser) await(script string, want ...string) {
 	}
 }
 
-func (b browser) see(want ...string) { b.Helper(); b.await("document.body.innerText", want...) }
+func (b browser) see(want ...string) { b.Helper(); b.await("document.body?.innerText", want...) }
 
 // tabTo presses Tab until the focus is on something that says text.
 func (b browser) tabTo(text string) {
@@ -112,12 +112,41 @@ func (b browser) tabTo(text string) {
 	b.Fatalf("the keyboard cannot reach %q", text)
 }
 
-// look checks that the page fits a phone and a desk. With $TALLYHALL_SCREENSHOTS
-// it saves a picture of each in that directory.
+// violations lists what axe finds wrong. It is run from outside, since the page's policy allows no other script.
+const violations = `window.found = undefined, axe.run().then(
+	r => window.found = "done" + r.violations.map(v => "\n" + v.help + ": " + v.nodes[0].html).join(""), e => window.found = "done: " + e)`
+
+// audit needs the file that $TALLYHALL_AXE names, which scripts/check-explorer fetches.
+func (b browser) audit(name string) {
+	b.Helper()
+	file := os.Getenv("TALLYHALL_AXE")
+	if file == "" {
+		return
+	}
+	if b.eval("typeof axe") == "undefined" {
+		_, err := chromedp.Run(b.tab, chromedp.Evaluate[bool](string(b.read(file))+";true"))
+		b.check(err)
+	}
+	b.eval("(" + violations + ")")
+	b.await("window.found", "done")
+	if found := b.eval("window.found"); found != "done" {
+		b.Errorf("axe on %s%s", name, strings.TrimPrefix(found, "done"))
+	}
+}
+
+// look checks that the page fits a phone and a desk, and passes axe, in the dark and in the light.
+// With $TALLYHALL_SCREENSHOTS it saves a picture of each in that directory.
 func (b browser) look(name string) {
 	b.Helper()
-	for _, width := range []int64{360, 1200} {
+	b.await(`document.querySelector("main").ariaBusy`, "null")
+	for _, screen := range []struct {
+		width  int64
+		scheme string
+	}{{360, "dark"}, {1200, "light"}} {
+		width := screen.width
 		b.do(chromedp.EmulateViewport(width, 800))
+		b.eval(fmt.Sprintf("document.documentElement.style.colorScheme = %q", screen.scheme))
+		b.audit(fmt.Sprint(name, " at ", width))
 		if over := b.eval("document.documentElement.scrollWidth - document.documentElement.clientWidth"); over != "0" {
 			b.Errorf("%s is %s pixels too wide for a screen of %d", name, over, width)
 		}

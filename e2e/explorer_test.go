@@ -17,6 +17,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/api/dossier"
 	"github.com/tallyhall/tallyhall/internal/lab/dev"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
+	"github.com/tallyhall/tallyhall/internal/lab/world/server"
 )
 
 func TestExplorer(t *testing.T) {
@@ -24,66 +25,108 @@ func TestExplorer(t *testing.T) {
 	if findBrowser() == "" {
 		t.Skip("there is no Chromium here; install it, or name one in $TALLYHALL_BROWSER")
 	}
-	d, err := dev.Start(t.Context(), dev.Options{Dir: t.TempDir(), Program: program, AppealWindow: 20 * time.Second})
+	d, err := dev.Start(t.Context(), dev.Options{Dir: t.TempDir(), Program: program, AppealWindow: 30 * time.Second})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(d.Stop)
+	if _, err := d.Client.Publish(t.Context(), []byte(reported)); err != nil {
+		t.Fatal(err)
+	}
 	together(t, d, map[string]func(lab){
-		"a clerk appeals by keyboard":    aClerkAppealsByKeyboard,
-		"a manager looks around":         aManagerLooksAround,
-		"strangers' words are only text": strangersWordsAreOnlyText,
+		"a clerk appeals by keyboard":             aClerkAppealsByKeyboard,
+		"a holder wins an appeal with links":      aHolderWinsAnAppealWithLinks,
+		"a manager looks around":                  aManagerLooksAround,
+		"strangers' words are only text":          strangersWordsAreOnlyText,
+		"a result that is not sealed is shown up": aResultThatIsNotSealedIsShownUp,
 	})
 }
 
 func aClerkAppealsByKeyboard(l lab) {
-	b := l.signIn(l.Info.Nodes[1].URL)
+	b := l.signIn(l.Info.Nodes[1].URL, l.Info.Token)
 	l.check(l.Client.Create(l.ctx, "port_closure", client.Policy{ID: "orvik-freight", Cover: client.Cover{From: world.Dawn}, Params: l.orvikTerms()}))
 	l.report(closure("orvik", "january-storm", 53), closure("orvik", "pilots-strike", 70))
 	first := l.ask("orvik-freight", "january-storm")
 
 	// She knows it by the key that it was filed under.
-	b.see("Open claims")
 	b.search("orvik-freight/january-storm")
-	b.see("The window is open", "The validators agree", "/port/orvik/january-storm")
+	b.see("Was the port of orvik closed", "Awarded 250,000 so far", "and this policy pays over 48.", "Time left to appeal", "/port/orvik/january-storm")
 	b.tabTo("Appeal…")
-	b.press("\rThe harbour master’s log shows the port open again on Tuesday.\t")
-	b.look("appeal")
-	b.press("\r")
-	b.see("demo appeals, as the payer", "open again on Tuesday", "The payer lost the appeal")
-	b.await(`document.querySelector("dialog").open`, "false")
-
+	b.press("\rThe harbour master’s log shows the port open again on Tuesday.\t\r")
+	b.await(`document.querySelector("#appeal").open`, "false")
 	second := l.ask("orvik-freight", "pilots-strike")
-	b.visit("questions/" + second)
-	b.see("It waits behind " + first[:8])
+	b.see("demo appealed, as the payer", "open again on Tuesday", "The payer lost the appeal")
+
+	b.visit("claims/" + second)
+	b.see("It waits behind an earlier claim")
 	b.look("waiting")
 
 	// The page is live, and its changes do not take the focus away.
 	b.tabTo("orvik-freight")
-	b.see("Paid 150,000", "less than the award")
+	b.see("Paid 150,000:", "which is worth 250,000 before this policy’s limits.")
 	b.press("\r")
-	b.await(`[...document.querySelectorAll("tbody tr")].map(row => row.innerText.replace(/\s+/g, " ")).join("|")`,
-		"1 "+first[:8]+" final", "250,000 250,000|2 "+second[:8]+" final", "250,000 150,000")
+	b.await(rows, "orvik-freight/pilots-strike Paid 150,000", "|orvik-freight/january-storm Paid 250,000")
+	b.check(l.Client.Amend(l.ctx, "orvik-freight", "orvik-freight/1", client.Amendment{Params: []byte(`{"threshold_hours":36}`)}))
+	b.check(l.Client.Watch(l.ctx, "orvik-freight", client.Schedule{Every: "1h"}))
+	b.see("threshold hours: 48 → 36", "Checked every")
 	b.look("policy")
+	b.visit("watches")
+	b.await(rows, "orvik-freight")
+	b.look("watches")
 
-	b.visit("questions/" + first)
-	b.see("Paid 250,000", "Download the record")
-	b.look("question")
+	b.visit("claims/" + first)
+	b.see("Paid 250,000:", "Proof checked", "pays over 48")
+	b.await(`document.querySelector(".seats").checkVisibility()`, "false")
+	b.tabTo("2 rounds of voting")
+	b.press("\r")
+	b.see("Round 2, on appeal 1")
+	b.look("claim")
 	verifier, err := client.NewVerifier(l.Info.Network, l.Info.PublicKey)
 	l.check(err)
 	_, err = dossier.Verify(verifier, l.fetch(l.Info.Nodes[1].URL+"/v1/questions/"+first+"/export"))
 	l.check(err)
 }
 
-func (l lab) signIn(url string) browser {
+const rows = `[...document.querySelectorAll("tbody tr")].map(row => row.innerText.replace(/\s+/g, " ")).join("|")`
+
+func aHolderWinsAnAppealWithLinks(l lab) {
+	p := l.press("orlo")
+	holder, token := client.NewHolder()
+	params, _ := json.Marshal(map[string]any{
+		"sites": p.sites, "place": p.place, "since": time.Now().AddDate(0, 0, -14).Truncate(time.Second), "deadline": time.Now().Add(tomorrow).Truncate(time.Second),
+	})
+	l.check(l.Client.Create(l.ctx, "reported", client.Policy{ID: "orlo", Params: params, Holder: holder}))
+	b := l.signIn(l.Info.Nodes[3].URL, token)
+	b.see("There are no claims yet")
+
+	b.visit("policies/orlo")
+	b.see("Terms now")
+	b.tabTo("New claim")
+	b.press("\rCLM-7")
+	b.see("Links to reports")
+	b.press("\t\tWe lay at anchor.")
+	b.look("ask")
+	b.press("\t\r")
+	b.see("CLM-7 Too early", "Too early to say:", "This is not a denial", "Claimant (you)")
+
+	links := p.publish(1, closedFor(53)) + " " + p.publish(3, closedFor(53))
+	b.tabTo("Appeal…")
+	b.press("\rTwo papers have it now.\t" + links + "\t\r")
+	b.see("We lay at anchor.", "orlo-paper-3.example", "The claimant won the appeal", "Paid 100: two sites report", "Proof checked")
+
+	b.visit("claims/" + l.ask(dev.Contract, "latest"))
+	b.see("Not yours to see")
+}
+
+func (l lab) signIn(url, token string) browser {
 	b := l.browse(url)
-	b.see("Open claims")
+	b.see("The claims desk")
 	b.tabTo("Sign in")
 	b.press("\rwrong\r")
 	b.await(`document.querySelector("#sign-in [role=alert]").innerText`, "token")
 	b.eval(`document.activeElement.select()`)
-	b.press(l.Info.Token + "\r")
-	b.see("Sign out")
+	b.press(token + "\r")
+	b.see("Sign out", "Export CSV")
 	return b
 }
 
@@ -93,40 +136,51 @@ func (l lab) orvikTerms() []byte {
 }
 
 func aManagerLooksAround(l lab) {
-	b := l.signIn(l.Info.Nodes[0].URL)
-	var last string
-	for i := range 24 {
-		q, err := l.Client.Ask(l.ctx, dev.Contract, fmt.Sprint("claim-", i), []byte("{}"))
-		l.check(err)
-		last = q.ID
-	}
-	b.see(last[:8]+"\tkessa-port\tfinal", "slowest of the last")
-	b.look("overview")
+	b := l.signIn(l.Info.Nodes[0].URL, l.Info.Token)
+	l.insurePort("port_closure", "tarn-harbour")
+	l.report(closure("tarn-harbour", "gale", 31), closure("tarn-harbour", "storm", 60), server.Story{Place: "tarn-harbour", Incident: "fog", Status: "nothing_yet"})
+	denied, early := l.ask("tarn-harbour", "gale"), l.ask("tarn-harbour", "fog")
+	l.ask("tarn-harbour", "storm")
+	b.visit("queues")
+	b.await(`document.querySelector(".queue")?.innerText`, "Windows about to close", "tarn-harbour/gale", "Closes in")
+	b.look("queues")
 
-	b.search(last[:8])
-	b.see(last)
+	b.visit("claims")
+	b.see("Export CSV")
+	b.eval(`document.querySelector("main [name=policy]").focus()`)
+	b.press("tarn-harbour\r")
+	b.await(`document.querySelector(".figures").innerText.replace(/\s+/g, " ")`, "Claims 3 3 final Paid 100")
+	b.await(rows, "tarn-harbour/gale Denied 0", "tarn-harbour/fog Too early tarn-harbour", "tarn-harbour/storm Paid 100")
+	b.look("claims")
+	b.tabTo("Denied")
+	b.press("\r")
+	b.await(`document.querySelectorAll("tbody tr").length + " " + `+rows, "1 tarn-harbour/gale")
+
+	b.search(denied[:8])
+	b.see("Not paid:", "sites report", "hours, and this policy pays over 48.")
+	b.look("denied")
+	b.visit("claims/" + early)
+	b.see("Too early to say:", "This is not a denial", "Ask again…")
+	b.look("early")
+
 	b.search("v3")
 	b.see("Run by operator-", "None is on record")
 	b.search("no such thing")
 	b.see("found nothing")
-	b.visit("validators")
-	b.see("v6", "serving")
-	b.look("validators")
-	b.visit("policies")
-	b.see("kessa-port\tport_closure")
-	b.visit("questions/" + strings.Repeat("0", len(last)))
-	b.see("Not found")
+	for _, page := range []struct{ route, shows string }{
+		{"validators", "v6"}, {"network", "Usual wait"}, {"policies?q=HARBOUR", "tarn-harbour"}, {"claims/" + strings.Repeat("0", len(denied)), "Not found"},
+	} {
+		b.visit(page.route)
+		b.see(page.shows)
+		b.look(page.route[:6])
+	}
 }
 
-const attack = `<img src=x onerror="window.owned=1"><script>window.owned=1</script>`
-
-// No stub model writes markup, so a proxy plays the hostile pages and models:
-// it spoils every string that a stranger could have chosen.
-func strangersWordsAreOnlyText(l lab) {
-	node, err := url.Parse(l.Info.Nodes[2].URL)
+// meddle serves a node's explorer, and lets change alter each reply of its API, by the last part of its path.
+func (l lab) meddle(node int, change func(name string, reply any) any) (site string, down *atomic.Bool) {
+	target, err := url.Parse(l.Info.Nodes[node].URL)
 	l.check(err)
-	var down atomic.Bool
-	proxy := httputil.NewSingleHostReverseProxy(node)
+	proxy, down := httputil.NewSingleHostReverseProxy(target), new(atomic.Bool)
 	hostile := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if down.Load() {
 			http.Error(w, "gone", http.StatusBadGateway)
@@ -141,27 +195,73 @@ func strangersWordsAreOnlyText(l lab) {
 		var reply any
 		_ = json.Unmarshal(honest.Body.Bytes(), &reply)
 		w.WriteHeader(honest.Code)
-		_ = json.NewEncoder(w).Encode(spoil(path.Base(r.URL.Path), reply))
+		_ = json.NewEncoder(w).Encode(change(path.Base(r.URL.Path), reply))
 	}))
 	l.Cleanup(hostile.Close)
+	return hostile.URL, down
+}
 
-	l.insurePort("port_closure", "vesk")
+func aResultThatIsNotSealedIsShownUp(l lab) {
+	l.insurePort("port_closure", "holm")
+	l.report(closure("holm", "inflated", 12), closure("holm", "forged", 13), closure("holm", "honest", 14))
+	inflated, forged, honest := l.ask("holm", "inflated"), l.ask("holm", "forged"), l.ask("holm", "honest")
+	site, _ := l.meddle(4, func(name string, reply any) any {
+		q, _ := reply.(map[string]any)
+		proof, sealed := q["proof"].(map[string]any)
+		if sealed && name == inflated {
+			q["paid"] = 100
+		}
+		if sealed && name == forged {
+			proof["height"] = 1
+		}
+		return reply
+	})
+	b := l.signIn(site, l.Info.Token)
+	b.visit("claims/" + inflated)
+	b.see("Do not act on", "differs from what the network sealed, in: paid")
+	b.look("disproved")
+	b.visit("claims/" + forged)
+	b.see("Do not act on", "its seal does not cover its statement")
+
+	// With the founders' key, even a node that is of another network is found out.
+	b.visit("claims/" + honest)
+	b.see("Proof checked", "the key that this node gives")
+	b.tabTo("Use the founders’ key…")
+	b.press("\r" + l.Info.Network + "\t" + l.Info.PublicKey + "\t\r")
+	b.see("Proof checked", "the key that you gave")
+	b.tabTo("Change it…")
+	b.press("\r")
+	b.eval(`document.activeElement.select()`)
+	b.press(strings.Repeat("0", 64) + "\r")
+	b.see("Do not act on")
+}
+
+const attack = `<img src=x onerror="window.owned=1"><script>window.owned=1</script>`
+
+// No stub model writes markup, so a proxy plays the hostile pages and models:
+// it spoils every string that a stranger could have chosen.
+func strangersWordsAreOnlyText(l lab) {
+	site, down := l.meddle(2, spoil)
+	l.publishVariant("long_window", "risk: 1e-9", "risk: 1e-9\nappeal_window: 1h") // Once it ended, its proof would give the proxy away.
+	l.insurePort("long_window", "vesk")
 	l.report(closure("vesk", "latest", 60))
+	b := l.signIn(site, l.Info.Token)
 	id := l.ask("vesk", "latest")
 	l.wait(id, client.UntilAccepted)
-	b := l.signIn(hostile.URL)
 	for _, page := range []struct{ route, shows string }{
-		{"questions/" + id, "could not answer: " + attack}, {"policies/vesk", "Where it stands"}, {"validators", "Model family"},
-		{"search?q=" + url.QueryEscape(attack), "Search\n\n" + attack}, {"", "Latest results"},
+		{"claims/" + id, "How the validators answered"}, {"policies/vesk", "Where it stands"}, {"validators", "Model family"},
+		{"search?q=" + url.QueryEscape(attack), "Search\n\n" + attack}, {"claims", "Export CSV"},
 	} {
 		b.visit(page.route)
-		b.see(page.shows, attack)
-		b.look("hostile-" + strings.FieldsFunc(page.route+"/overview", func(r rune) bool { return r == '/' || r == '?' })[0])
+		b.see(page.shows)
+		b.eval(`document.querySelectorAll(".rounds").forEach(rounds => rounds.open = true)`)
+		b.see(attack)
+		b.look("hostile-" + strings.FieldsFunc(page.route, func(r rune) bool { return r == '/' || r == '?' })[0])
 		b.await(`[window.owned, document.querySelectorAll("main img, main script, [href^=javascript]").length, document.body.innerText.includes("\u202e")]`, ",0,false")
 	}
 
 	down.Store(true)
-	b.see("What you see may be out of date", "Latest results")
+	b.see("What you see may be out of date", "Export CSV")
 }
 
 func spoil(key string, v any) any {
@@ -184,7 +284,7 @@ func spoil(key string, v any) any {
 		switch key {
 		case "url":
 			return "javascript:window.owned=1"
-		case "passage", "summary", "reason", "detail", "app", "owner", "operator", "family", "place", "rules":
+		case "passage", "summary", "reason", "detail", "app", "owner", "operator", "family", "place", "key", "why", "question", "about", "unit":
 			return attack + "\u202e" + strings.Repeat("W", 200)
 		}
 	}

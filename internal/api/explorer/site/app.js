@@ -1,78 +1,125 @@
 // Routes, and keeps the page that is showing alive.
 //
-// A page is a function of the route that returns { title, view, still }. It is
-// called again every so often, unless it says that it will stay still.
+// A page is a function of the route that fetches what it needs, and returns { title, view, still, every }.
+// It is called again every so many milliseconds, unless it will stay still. Its view may be
+// a function, which is called again when something that it asked for lazily has come.
 import { el, patch } from "./dom.js";
-import { empty, heading, link, sentence } from "./parts.js";
-import { dismissAppeal, openAppeal } from "./appeal.js";
-import { dismissSignIn, signInOrOut } from "./session.js";
+import { download, failedLoad, forgetLoads, query as queryOf, session } from "./api.js";
+import { button, empty, heading, link, sentence, tick } from "./parts.js";
+import { openAppeal } from "./appeal.js";
+import { openAsk } from "./ask.js";
+import { claim } from "./claim.js";
+import { claims } from "./claims.js";
 import { overview } from "./overview.js";
-import { policies, policy } from "./policies.js";
-import { download, question } from "./question.js";
+import { policies, policy, watches } from "./policies.js";
+import { openTrust } from "./proof.js";
+import { queues } from "./queues.js";
 import { search } from "./search.js";
+import { signInOrOut, welcome } from "./session.js";
 import { validator, validators } from "./validators.js";
 
-const refreshEvery = 1000;
+const refreshEvery = 2000;
 const pages = new Map(Object.entries({
-  "": overview, "search": search, "questions/": question,
-  "policies": policies, "policies/": policy, "validators": validators, "validators/": validator,
+  "": (id, query) => session.token ? claims(id, query) : welcome(),
+  claims, "claims/": claim, "questions/": claim, queues, policies, "policies/": policy,
+  watches, network: overview, validators, "validators/": validator, search,
 }));
 const main = document.querySelector("main"), stale = document.getElementById("stale"), searchForm = document.getElementById("search");
 
 function route() {
   const [path, query] = location.hash.replace(/^#\/?/, "").split("?");
   const [section, id] = path.split("/");
-  return { section, id, page: pages.get(id ? section + "/" : section), query: new URLSearchParams(query) };
+  return { path, section, id, page: pages.get(id ? section + "/" : section), query: new URLSearchParams(query) };
 }
 
-const trouble = (title, detail) => ({ title, view: [heading("", title), empty(sentence(detail), " ", link("", "Back to the overview"))] });
+function trouble({ status, message }) {
+  const [title, detail, ...next] =
+    status === 401 && session.token ? ["Signed out", "Your token has expired, or has been revoked.", button("button.primary", "session", "Sign out")]
+    : status === 401 ? ["Sign in", "This is shown only to a policy’s parties.", button("button.primary", "session", "Sign in")]
+    : [{ 403: "Not yours to see", 404: "Not found" }[status] ?? "Not available", sentence(message), link("claims", "Back to the claims")];
+  return { title, view: [heading("", title), empty(detail), el("p.actions", next)] };
+}
 
 let latest = 0; // Only the latest call of show may touch the page.
+let shown, shownPath, failure;
+
+function draw() {
+  document.title = `${shown.title} · Tallyhall`;
+  patch(main, el("main", typeof shown.view === "function" ? shown.view() : shown.view));
+  const error = failure ?? failedLoad(), warning = error ? `${sentence(error.message).replace(/\.?$/, ".")} What you see may be out of date.` : "";
+  if (stale.textContent !== warning) stale.textContent = warning;
+}
 
 async function show(arriving) {
-  const mine = ++latest, { page, id = "", query } = route();
-  let shown, problem = "";
+  const mine = ++latest, { path, page, id = "", query } = route();
   try {
-    shown = page ? await page(decodeURIComponent(id), query) : { ...trouble("Not found", "There is no such page."), still: true };
+    if (!page) throw Object.assign(new Error("There is no such page."), { status: 404 });
+    const fresh = await page(decodeURIComponent(id), query);
+    if (mine !== latest) return;
+    [shown, failure] = [fresh, undefined];
   } catch (error) {
+    if (mine !== latest) return;
     // What was last seen is worth more than an error, so long as it is marked as old.
-    if (arriving || error.status === 404) shown = error.status === 401 ? trouble("Sign in", "This is shown only to the policy’s parties.")
-      : trouble(error.status === 404 ? "Not found" : "Not available", error.message);
-    else problem = `${sentence(error.message)} What you see may be out of date. Still trying.`;
+    failure = arriving || [401, 403, 404].includes(error.status) ? undefined : error;
+    if (!failure) shown = { ...trouble(error), still: error.status < 500 && error.status !== 429 };
   }
-  if (mine !== latest) return;
-  if (stale.textContent !== problem) stale.textContent = problem;
-  if (shown) {
-    document.title = `${shown.title} · Tallyhall`;
-    if (arriving) main.replaceChildren();
-    patch(main, el("main", shown.view));
-  }
-  if (arriving && mine > 1) {
-    main.focus({ preventScroll: true });
-    scrollTo(0, 0);
-  }
-  if (!shown?.still) setTimeout(refresh, refreshEvery, mine);
+  const moved = path !== shownPath; // and not just to another filter, which keeps the focus
+  if (moved) main.replaceChildren();
+  main.ariaBusy = null;
+  draw();
+  if (arriving) for (const form of main.querySelectorAll("form:not(:focus-within)")) form.reset();
+  if (moved && shownPath !== undefined) main.focus({ preventScroll: true });
+  if (moved || arriving && query.has("after")) scrollTo(0, 0);
+  shownPath = path;
+  if (!shown.still) setTimeout(refresh, shown.every ?? refreshEvery, mine);
 }
 
 // A list holds still under the keyboard, lest Enter open a row that has just taken another's place.
+const paused = () => document.hidden || main.querySelector("tbody :focus-visible");
+
 function refresh(mine) {
   if (mine !== latest) return;
-  if (document.hidden || main.querySelector("tbody :focus-visible")) setTimeout(refresh, refreshEvery, mine);
+  if (paused()) setTimeout(refresh, refreshEvery, mine);
   else show();
 }
 
+const dismiss = () => document.querySelector("dialog[open]")?.close();
+
 function arrive() {
-  for (const a of document.querySelectorAll(".bar nav a")) a.ariaCurrent = a.hash === "#/" + route().section ? "page" : null;
-  if (route().section !== "search") searchForm.reset();
-  dismissAppeal();
+  const { section } = route(), current = { "": session.token && "claims", questions: "claims" }[section] ?? section;
+  for (const a of document.querySelectorAll("#sections a")) a.ariaCurrent = a.hash === "#/" + current ? "page" : null;
+  if (section !== "search") searchForm.reset();
+  main.ariaBusy = true;
+  dismiss();
+  forgetLoads();
   show(true);
 }
 
-const actions = { skip: () => main.focus(), appeal: () => openAppeal(route().id), download: () => download(route().id),
-  session: signInOrOut, dismiss: () => { dismissAppeal(); dismissSignIn(); } };
+async function save(control) {
+  control.disabled = true;
+  await download(control.dataset.path, control.dataset.name).catch(error => alert("The file could not be made. " + sentence(error.message)));
+  control.disabled = false;
+}
 
+const actions = {
+  skip: () => main.focus(), session: signInOrOut, trust: openTrust, download: save, dismiss,
+  ask: control => openAsk(control.dataset.policy, control.dataset.args),
+  appeal: control => openAppeal(control.dataset.claim, control.dataset.links === "true"),
+};
+
+// A form in a page holds that page's filters, which live in the address so that they can be shared.
+function filter(event) {
+  event.preventDefault();
+  const form = event.target.closest("form");
+  location.hash = `#/${route().path}?${queryOf(Object.fromEntries(new FormData(form)))}`;
+}
+
+main.addEventListener("change", filter);
+main.addEventListener("submit", filter);
 addEventListener("hashchange", arrive);
-addEventListener("click", event => actions[event.target.dataset?.action]?.());
+addEventListener("changed", () => show());
+addEventListener("loaded", () => main.ariaBusy || paused() && !shown.still || draw());
+addEventListener("click", event => actions[event.target.dataset?.action]?.(event.target));
 addEventListener("keydown", event => {
   if (event.key !== "/" || event.target.matches("input, textarea")) return;
   event.preventDefault();
@@ -81,6 +128,7 @@ addEventListener("keydown", event => {
 });
 searchForm.addEventListener("submit", event => {
   event.preventDefault();
-  location.hash = "#/search?" + new URLSearchParams({ q: searchForm.text.value.trim() });
+  location.hash = "#/search?" + queryOf({ q: searchForm.text.value.trim() });
 });
+setInterval(tick, 500);
 arrive();

@@ -1,7 +1,7 @@
 // The only file that makes elements. Every string becomes a text node here,
 // and nothing is ever parsed as HTML.
 
-const drawn = new Set(["svg", "rect", "line", "polyline", "polygon", "title"]);
+const drawn = new Set(["svg", "rect", "line", "polyline", "polygon", "text", "title"]);
 
 // Direction overrides could make "paid 0" read as something else.
 const tame = text => String(text).replace(/[\u202a-\u202e\u2066-\u2069]/g, "\ufffd");
@@ -18,8 +18,9 @@ export function el(kind, ...children) {
   return node;
 }
 
+// set leaves out attributes that are undefined or false.
 export function set(node, attributes) {
-  for (const [name, value] of Object.entries(attributes)) node.setAttribute(name, value);
+  for (const [name, value] of Object.entries(attributes)) if (value !== undefined && value !== false) node.setAttribute(name, value);
   return node;
 }
 
@@ -34,7 +35,7 @@ export function patch(old, fresh) {
     else if (was.nodeName !== child.nodeName || !(was instanceof Element)) was.replaceWith(child);
     else {
       for (const name of was.getAttributeNames()) if (name !== "open" && !child.hasAttribute(name)) was.removeAttribute(name);
-      for (const name of child.getAttributeNames()) was.setAttribute(name, child.getAttribute(name));
+      for (const name of child.getAttributeNames()) if (name !== "open") was.setAttribute(name, child.getAttribute(name));
       patch(was, child);
     }
   });

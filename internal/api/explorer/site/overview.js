@@ -1,6 +1,7 @@
 import { el, set } from "./dom.js";
 import { call } from "./api.js";
-import { badge, card, count, empty, faint, figures, heading, link, notice, number, outcome, policyLink, questionLink, seconds, standing, table, tone } from "./parts.js";
+import { card, count, faint, figures, heading, link, notice, number, seconds } from "./parts.js";
+import { standing } from "./standing.js";
 
 const watched = 120_000;
 let samples = []; // of the load, while this tab has been watching
@@ -11,34 +12,20 @@ export async function overview() {
   const timed = o.latest, waits = timed.map(q => q.wait_s).sort((a, b) => a - b);
   const serving = node.validators - o.absent;
 
-  return { title: "Overview", view: [
-    heading(`Validator ${node.validator} · height ${number(node.height)}`, "Overview"),
+  return { title: "Network", every: 1000, view: [
+    heading(`Validator ${node.validator} · height ${number(node.height)}`, "Network"),
     el("div",
       !node.caught_up && notice("bad", "This node is behind the log, or the log has halted. What it shows may be out of date."),
       node.overloaded && notice("warn", "This node is refusing new claims until it has caught up with its work. Open claims and appeals carry on.")),
     figures(
       ["Open claims", number(node.open), `${number(o.pending)} being judged, ${number(o.accepted)} accepted`],
-      ["Usual wait", waits.length ? seconds(waits[waits.length >> 1]) : "–", waits.length ? `slowest of the last ${waits.length}: ${seconds(waits.at(-1))}` : "nothing has ended yet"],
+      ["Usual wait", waits.length ? seconds(waits[waits.length >> 1]) : "–", waits.length ? `slowest of the last ${waits.length}: ${seconds(waits.at(-1))}` : "none that you may read has ended"],
       ["Disputes", number(o.disputed), "under appeal", o.disputed ? "warn" : "plain"],
       ["Validators", link("validators", `${serving} of ${node.validators}`), `present, and ${o.benched} benched`, o.absent || o.benched ? "warn" : "plain"]),
     el("div.columns.even",
       card("Load, in open claims", loadChart(), el("p.faint", `${pace()} · ${count(o.hearings, "hearing")} under way · model queue ${seconds(o.backlog_s)}`)),
-      card("Waits", waitChart(timed.toReversed()), el("p.faint", `From claim to result, for the last ${timed.length}. ${number(node.ended)} have ended in all.`))),
-    el("div.columns.even",
-      card("In dispute", openTable(o.disputes, o.disputed, "No answer is being disputed.")),
-      card("Waiting longest", openTable(o.oldest, node.open, "No claim is open."))),
-    card("Latest results", o.latest.length
-      ? table(["Claim", "@Policy", "Status", "Answer", "#Paid", "#Wait"], o.latest.slice(0, 12).map(q =>
-        [questionLink(q.id), policyLink(q.contract), badge(q.status), outcome(q), number(q.paid), seconds(q.wait_s)]))
-      : empty("Nothing has ended yet. On a dev cluster, try ", el("code", "tallyhall ask kessa-port"))),
+      card("Waits", waitChart(timed.toReversed()), el("p.faint", `From claim to result, for the last ${timed.length} that you may read. ${number(node.ended)} have ended in all.`))),
   ] };
-}
-
-function openTable(questions, total, none) {
-  const shown = questions.slice(0, 5);
-  return !total ? empty(none) : [
-    table(["Claim", "@Policy", "Status", "#Open for"], shown.map(q => [questionLink(q.id), policyLink(q.contract), badge(standing(q)), seconds(q.wait_s)])),
-    total > shown.length && el("p.faint", `and ${number(total - shown.length)} more`)];
 }
 
 function pace() {
@@ -67,6 +54,6 @@ function loadChart() {
 function waitChart(questions) {
   const top = roundUp(Math.max(0, ...questions.map(q => q.wait_s))), width = 100 / Math.max(questions.length, 30);
   return chart("The wait of each of the latest claims", `${number(top)} s`, questions.map((q, i) => set(
-    el("rect." + tone(q.status), el("title", `${q.contract}: ${q.status} after ${seconds(q.wait_s)}`)),
+    el("rect." + standing(q).tone, el("title", `${q.contract}: ${q.status} after ${seconds(q.wait_s)}`)),
     { x: i * width, width: width * 0.7, y: 100 - 100 * q.wait_s / top, height: 100 * q.wait_s / top })));
 }

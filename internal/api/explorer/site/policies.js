@@ -1,39 +1,99 @@
-// The API calls a policy a contract, and a claim a question.
+// Policies, which the API calls contracts, and their watches.
 import { el } from "./dom.js";
-import { call, part } from "./api.js";
-import { badge, card, empty, faint, fields, heading, number, outcome, pager, policyLink, questionLink, standing, table, tabs, value } from "./parts.js";
+import { call, lazily, part, query as queryOf, session, template } from "./api.js";
+import { fill, totals, viewFilter, viewTabs } from "./claims.js";
+import { badge, button, card, claimLink, date, day, empty, faint, fields, figures, gist, heading, input, link, masthead, moment, notice, number, pager, party, policyLink, select, table, tabs, value, words } from "./parts.js";
+import { amount, finding, standingBadge } from "./standing.js";
 
-const page = query => "limit=50" + (query.has("after") ? "&cursor=" + part(query.get("after")) : "");
+const pageSize = 25;
+const tones = { active: "good", upcoming: "calm", waiting: "calm", ok: "good", failing: "bad" };
+const status = ({ status }) => badge(status === "ok" ? "watching" : status, tones[status]);
+const tidy = duration => duration.replace(/(?<=[hm])0[ms]/g, ""); // 1h0m0s is 1h
+const period = ({ from, until }, show = day) => `${from ? show(from) : "Always"}${until ? " to " + show(until) : " onward"}`;
+
+// find takes the ids that begin with the text, which is quick among a million. Only if none does, it looks inside them.
+async function find(query) {
+  const [text, kind, cursor] = [query.get("q")?.trim(), query.get("template"), query.get("after")];
+  const page = await call("contracts?" + queryOf({ prefix: text, template: kind, cursor, limit: pageSize }));
+  if (page.contracts.length || !text || cursor) return page;
+  const { contracts: ids, more } = await call("search?q=" + part(text));
+  const contracts = await Promise.all(ids.map(id => call("contracts/" + part(id))));
+  return { contracts: contracts.filter(c => !kind || c.template === kind), more };
+}
 
 export async function policies(_, query) {
-  const { contracts, next } = await call("contracts?" + page(query));
-  return { title: "Policies", view: [
-    heading("Each is a template with its terms filled in", "Policies"),
-    card("", contracts.length
-      ? table(["@Policy", "@Template", "@Owner", "State", "#Accepted"], contracts.map(c =>
-        [policyLink(c.id), c.template, c.owner, el("span.gist", value(c.state)), number(c.positions)]))
-      : empty("There are none yet. ", el("code", "tallyhall contract create"), " makes one."),
-    pager("policies", query, next)),
+  const [{ contracts, next, more }, { templates }] = await Promise.all([find(query), call("templates?limit=1000")]);
+  return { title: "Policies", still: true, view: [
+    heading(!session.token && "Only the public ones, until you sign in", "Policies"),
+    el("div.filters", el("form",
+      input(query, "q", "Policy", { type: "search", placeholder: "Any part of its id" }),
+      select(query, "template", "Template", { "": "Any", ...Object.fromEntries(templates.map(t => [t.name, t.name])) }), el("button", "Search"))),
+    el("div", contracts.length
+      ? table(["@Policy", "Status", "@Template", "Cover", "State"], contracts.map(c =>
+        [policyLink(c.id), [status(c), " ", c.watch && status(c.watch)], c.template, faint(period(c.cover)), gist(c.state, true)]))
+      : query.size ? empty("No policy matches.") : empty("There are none yet. ", el("code", "tallyhall contract create"), " makes one.")),
+    more && el("p.faint", "There are more. Type more of the id."),
+    pager("policies", query, next),
   ] };
 }
 
-const filters = new Map([["", ""], ["open", "&status=open"], ["disputed", "&disputed=true"], ["paid", "&paid=true"], ["undetermined", "&status=undetermined"]]);
-
 export async function policy(id, query) {
   const route = "policies/" + part(id), path = "contracts/" + part(id);
-  const [c, { questions, next }] = await Promise.all([call(path), call(`${path}/questions?${page(query)}${filters.get(query.get("show")) ?? ""}`)]);
-  return { title: c.id, view: [
-    heading("Policy", c.id, el("p.faint", `Made by ${c.owner}, from the template ${c.template}`)),
-    el("div.columns.even",
-      card("Terms", fields(c.params)),
-      card("Where it stands", fields(c.state),
-        fields({ answers_accepted: c.positions, may_ask: [c.owner, ...c.askers ?? []], ...c.appellants && { may_only_appeal: c.appellants } }))),
-    card("Claims, in the order that they settle",
-      tabs(route, query.get("show"), [...filters.keys()].map(name => [name, name || "all"])),
-      questions.length
-        ? table(["Position", "Claim", "Status", "Answer", "#Award", "#Paid"], questions.map(q =>
-          [q.position ?? faint("–"), questionLink(q.id), badge(standing(q)), outcome(q), q.answer ? number(q.award) : "–", q.status === "final" ? number(q.paid) : "–"]))
-        : empty("There are none."),
-      pager(route, query, next)),
+  const [c, { revisions }, { questions, next }] = await Promise.all([
+    call(path), call(path + "/history"), fill("questions", { contract: id, ...viewFilter(query) }, query.get("after"), 10)]);
+  const { about } = await template(c.template);
+  return { title: c.id, view: () => {
+    const sum = lazily("totals", () => totals({ contract: id })), show = n => sum ? number(n(sum)) : "…";
+    return [
+      masthead(heading(link("policies", "Policies"), [el("bdi", c.id), " ", status(c)]), session.may("ask") && button("button.primary", "ask", "New claim", { policy: id })),
+      el("p.question", about),
+      el("div", c.quarantined && notice("bad", "The validators have quarantined this policy. They hold its claims, and take no new ones.")),
+      figures(
+        ["Paid", show(t => t.paid), "in all its periods"], ["Claims", show(t => t.count), `${show(t => t.pending + t.accepted)} open`],
+        ["Cover from", day(c.cover.from), c.cover.waiting && `after waiting ${c.cover.waiting}`], ["Cover until", c.cover.until ? day(c.cover.until) : "No end", `version ${c.version}`]),
+      card("Claims", viewTabs(route, query),
+        el("div", questions.length ? table(["@Claim", "Status", "#Amount", "Finding", "Asked"], questions.map(q =>
+          [claimLink(q), standingBadge(q), amount(q), finding(q), faint(moment(q.asked_at))])) : empty("There are none.")),
+        pager(route, query, next)),
+      el("div.columns.even",
+        el("div", card("Terms now", fields(c.params)), card("Where it stands", fields(c.state)), card("Parties", parties(c))),
+        el("div", card("Watch", c.watch ? watchFields(c.watch) : empty("It is not watched, so it pays only when someone asks.")),
+          card("History", el("ol.timeline", revisions.map((r, i) => revision(r, revisions.slice(0, i))).reverse())))),
+    ];
+  } };
+}
+
+const parties = c => fields({
+  payer: c.owner, holder: c.holder && party("holder:" + c.holder), may_ask: c.askers, may_appeal: c.appellants,
+  readable_by: c.public ? "anyone" : "these parties only", template: c.template,
+});
+
+const watchFields = w => fields({
+  status: status(w), trouble: w.trouble, checked_every: tidy(w.every), last_checked: w.checked_at, next_check: w.next_at,
+  latest_finding: w.finding && gist(w.finding, true), found: w.found_at,
+});
+
+const kinds = { create: ["Created", "good"], amend: ["Amended", "calm"], renew: ["Renewed", "good"], cancel: ["Cancelled", "bad"] };
+
+function revision(r, earlier) {
+  const [title, tone] = kinds[r.kind], before = earlier.findLast(e => e.params)?.params;
+  const changed = before && r.params ? Object.keys({ ...before, ...r.params }).filter(name => value(before[name]) !== value(r.params[name])) : [];
+  const shown = v => v === undefined ? "its default" : value(v);
+  return el("li." + tone, el("h3", `${title}, as version ${r.version} `, el("time", moment(r.at))),
+    changed.map(name => el("p", `${words(name)}: ${shown(before[name])} → `, el("b", shown(r.params[name])))),
+    el("p.faint", r.covers ? `It judges incidents that begin from ${period(r.covers, moment)}.` : r.kind === "cancel" ? `Cover ends on ${date(r.from)}.` : "It judges no incidents."));
+}
+
+export async function watches(_, query) {
+  const { watches, next } = await call("watches?" + queryOf({ failing: query.get("show") === "failing", cursor: query.get("after"), limit: pageSize }));
+  const policiesOf = ({ some = [], policies = 0 }) => [some[0] && policyLink(some[0]), policies > 1 && faint(` and ${number(policies - 1)} more`)];
+  return { title: "Watches", every: 5000, view: [
+    heading("Each checks the news on a schedule, and opens a claim when one would pay", "Watches"),
+    tabs("watches", query, { "": "All", failing: "Failing" }),
+    el("div", watches.length ? table(["@Policies", "Status", "#Every", "Latest finding", "Last checked", "#Claims"], watches.map(w => [
+      policiesOf(w), status(w), tidy(w.every), w.trouble ? el("span.gist", w.trouble) : w.finding ? gist(w.finding, true) : el("span.gist.faint", "nothing yet"),
+      w.checked_at && faint(moment(w.checked_at)), number(w.claims ?? 0)]))
+      : query.size ? empty("None is failing.") : empty("There are none. ", el("code", "tallyhall contract watch"), " starts one.")),
+    pager("watches", query, next),
   ] };
 }

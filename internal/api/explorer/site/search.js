@@ -1,6 +1,7 @@
 import { el } from "./dom.js";
 import { call, part } from "./api.js";
-import { badge, card, empty, heading, outcome, policyLink, questionLink, standing, table } from "./parts.js";
+import { claimTable } from "./claims.js";
+import { card, empty, heading, policyLink } from "./parts.js";
 import { validatorTable } from "./validators.js";
 
 export async function search(_, query) {
@@ -8,16 +9,14 @@ export async function search(_, query) {
   const [{ questions, contracts, more }, all] = await Promise.all([call("search?q=" + part(text)), call("validators")]);
   const validators = all.filter(v => lower === "v" + v.index || [v.operator, v.family].some(name => name.toLowerCase().includes(lower)));
 
-  const routes = [...questions.map(q => "questions/" + part(q.id)), ...contracts.map(id => "policies/" + part(id)), ...validators.map(v => "validators/" + v.index)];
+  const routes = [...questions.map(q => "claims/" + part(q.id)), ...contracts.map(id => "policies/" + part(id)), ...validators.map(v => "validators/" + v.index)];
   if (routes.length === 1 && new URLSearchParams(location.hash.split("?")[1]).get("q") === text) location.replace("#/" + routes[0]);
 
   return { title: "Search", still: true, view: [
     heading("Search", el("bdi", text)),
-    !routes.length && card("", empty("This node found nothing. Try a claim’s whole id, the key that it was filed under, part of a policy’s name, or a validator such as v3. ",
-      "The first eight digits of an id find only open and recent claims.")),
-    questions.length > 0 && card("Claims", table(["Claim", "@Policy", "Status", "Answer"],
-      questions.map(q => [questionLink(q.id), policyLink(q.contract), badge(standing(q)), outcome(q)]))),
-    contracts.length > 0 && card("Policies", el("ul.names", contracts.map(id => el("li", policyLink(id)))), more && el("p.faint", "There are more. Type more of the name.")),
+    !routes.length && empty("This node found nothing that you may read. Try a whole claim number, part of a policy’s id, or a validator such as v3."),
+    questions.length > 0 && card("Claims", claimTable(questions)),
+    contracts.length > 0 && card("Policies", el("ul.names", contracts.map(id => el("li", policyLink(id)))), more && el("p.faint", "There are more. Type more of the id.")),
     validators.length > 0 && card("Validators", validatorTable(validators)),
   ] };
 }

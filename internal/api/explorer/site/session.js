@@ -1,26 +1,36 @@
 // Signing in. A stranger sees only the network, and the policies that are public.
+import { el } from "./dom.js";
 import { call, session } from "./api.js";
-import { sentence } from "./parts.js";
+import { onSubmit, open } from "./dialog.js";
+import { button, link, party } from "./parts.js";
 
-const dialog = document.getElementById("sign-in"), form = dialog.querySelector("form"), problem = form.querySelector("[role=alert]");
-if (session.token) document.getElementById("session").textContent = "Sign out";
+const form = document.querySelector("#sign-in form");
 
-export const dismissSignIn = () => dialog.close();
+function showWho() {
+  document.getElementById("session").textContent = "Sign out";
+  document.getElementById("who").append(el("bdi", party(session.app)));
+}
+
+if (session.token) showWho();
 
 export function signInOrOut() {
-  if (!session.token) return dialog.showModal();
-  session.token = "";
+  if (!session.token) return open(form);
+  sessionStorage.removeItem("session");
   location.reload();
 }
 
-form.addEventListener("submit", async event => {
-  event.preventDefault();
+onSubmit(form, async () => {
   const token = form.token.value.trim();
-  try {
-    await call("account", { headers: { Authorization: "Bearer " + token } });
-    session.token = token;
-    location.reload();
-  } catch (error) {
-    problem.textContent = sentence(error.message);
-  }
+  if (!/^th_[!-~]+$/.test(token)) throw new Error("That is not a token. A token begins with th_.");
+  const { app, key } = await call("account", { headers: { Authorization: "Bearer " + token } });
+  sessionStorage.setItem("session", JSON.stringify(Object.assign(session, { token, app, scopes: key.scopes })));
+  form.reset();
+  showWho();
+  dispatchEvent(new Event("hashchange")); // The same page, with other eyes.
 });
+
+export const welcome = () => ({ title: "Claims desk", still: true, view: el("div.welcome",
+  el("h1", "The claims desk"),
+  el("p", "Follow every claim from the question to its proof, see why it was decided as it was, and appeal it in time."),
+  el("p.faint", "Policies and claims are private to their parties, so this needs a token from your application’s administrator."),
+  el("p.actions", button("button.primary", "session", "Sign in with a token"), link("network", "See how the network is doing"))) });

@@ -3,26 +3,27 @@ import { call } from "./api.js";
 import { badge, card, count, empty, figures, heading, notice, number, table, tabs, validatorLink } from "./parts.js";
 
 const standing = v => v.absent ? "absent" : v.trouble ? "troubled" : v.benched ? "benched" : "serving";
+const tones = { serving: "good", absent: "warn", troubled: "warn", benched: "bad" };
 const agreement = v => v.sat ? `${(100 * (v.sat - v.marked) / v.sat).toFixed(1)}%` : "–";
 const troubled = v => standing(v) !== "serving" || v.false_shares;
 
 export const validatorTable = list => table(["Validator", "Standing", "@Operator", "@Model family", "#With the others", "#Seats", "#Marked"], list.map(v => [
-  validatorLink(v.index), [badge(standing(v)), " ", v.false_shares && el("span.badge.bad", "misconduct")], v.operator, v.family,
+  validatorLink(v.index), [badge(standing(v), tones[standing(v)]), " ", v.false_shares && el("span.badge.bad", "misconduct")], v.operator, v.family,
   [v.sat > 0 && set(el("progress"), { max: v.sat, value: v.sat - v.marked, "aria-hidden": true }), agreement(v)], number(v.sat), number(v.marked)]));
 
 export async function validators(_, query) {
   const all = await call("validators"), distinct = key => new Set(all.map(v => v[key])).size;
   const shown = query.get("show") === "troubled" ? all.filter(troubled) : all;
   const those = (label, test, note) => [label, all.filter(test).length, note, all.some(test) ? "warn" : "plain"];
-  return { title: "Validators", view: [
+  return { title: "Validators", every: 5000, view: [
     heading(`${count(distinct("operator"), "operator")} · ${count(distinct("family"), "model family", "model families")}`, "Validators"),
     figures(
       ["Serving", all.filter(v => standing(v) === "serving").length, `of ${all.length}`],
       those("Absent", v => v.absent, "not heard on the log"),
       those("Benched", v => v.benched, "drawn last, for a poor record"),
       those("Misconduct", v => v.false_shares, "proved by their own signatures")),
-    card("", tabs("validators", query.get("show"), [["", "all"], ["troubled", "in trouble"]]),
-      shown.length ? validatorTable(shown) : empty("Every validator is in good standing.")),
+    tabs("validators", query, { "": "All", troubled: "In trouble" }),
+    shown.length ? validatorTable(shown) : empty("Every validator is in good standing."),
   ] };
 }
 
@@ -30,7 +31,7 @@ export async function validator(index) {
   const v = (await call("validators")).find(v => String(v.index) === index);
   if (!v) throw Object.assign(new Error("There is no such validator, or it has left the network."), { status: 404 });
   return { title: "v" + v.index, view: [
-    heading("Validator", ["v" + v.index, " ", badge(standing(v))], el("p.faint", `Run by ${v.operator}, with a model of ${v.family}`)),
+    heading("Validator", ["v" + v.index, " ", badge(standing(v), tones[standing(v)])], el("p.faint", `Run by ${v.operator}, with a model of ${v.family}`)),
     el("div",
       v.trouble && notice("warn", `It says that ${v.trouble}.`),
       v.benched && notice("warn", "It often differed from the others, or gave no answer, so for a while it is drawn last. That is for speed: no promise rests on it."),

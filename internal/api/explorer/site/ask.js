@@ -1,0 +1,84 @@
+// The form for a new claim. Its fields are the arguments of the policy's template.
+import { el, set } from "./dom.js";
+import { call, part, post, query, template } from "./api.js";
+import { linksIn, offerLinks, onSubmit, open, safeToRepeat } from "./dialog.js";
+import { sentence, value, words } from "./parts.js";
+
+const form = document.querySelector("#ask form");
+const [about, argsBox, suggestions] = ["ask-about", "ask-args", "ask-policies"].map(id => document.getElementById(id));
+const inputTypes = { int: "number", number: "number", date: "date", time: "datetime-local", url: "url" };
+const typingPause = 250;
+let shown; // the template whose fields are in the form
+let typing;
+
+export async function openAsk(policy = "", args = "{}") {
+  form.reset();
+  form.policy.value = policy;
+  show(undefined);
+  open(form);
+  if (!policy) return;
+  form.key.focus();
+  await loadFields(JSON.parse(args)).catch(() => {}); // It is tried again when the form is sent.
+}
+
+function show(t, given = {}) {
+  shown = t;
+  about.replaceChildren(el("span", t?.about));
+  argsBox.replaceChildren(...(t?.args ?? []).map(arg => field(arg, given[arg.name])));
+  offerLinks(form, t?.takes_links ?? false);
+}
+
+// loadFields reports whether the form has changed.
+async function loadFields(given) {
+  const id = form.policy.value.trim(), t = await template((await call("contracts/" + part(id))).template);
+  const changed = id === form.policy.value.trim() && t !== shown;
+  if (changed) show(t, given);
+  return changed;
+}
+
+function field(arg, given) {
+  const choices = arg.type === "bool" ? ["true", "false"] : arg.choices;
+  const control = choices ? el("select", ["", ...choices].map(c => set(el("option", { true: "yes", false: "no" }[c] ?? c), { value: c })))
+    : set(el("input"), { type: inputTypes[arg.type] ?? "text", step: arg.type === "number" && "any", autocomplete: "off", autocapitalize: "off" });
+  set(control, { name: "args." + arg.name, required: arg.required && "" });
+  if (given !== undefined) control.value = arg.type === "time" ? localTime(given) : typeof given === "object" ? JSON.stringify(given) : given;
+  const usual = arg.default !== undefined && !inputTypes[arg.type] && value(arg.default);
+  const hints = [arg.about?.replace(/\.?$/, "."), isCompound(arg) && "Write it as JSON.", !arg.required && (usual ? `Leave it empty for “${usual}”.` : "Optional.")];
+  return el("label", sentence(words(arg.name)), el("small", hints.filter(Boolean).join(" ")), control);
+}
+
+const isCompound = arg => arg.type === "list" || arg.type === "object";
+const localTime = time => new Date(Date.parse(time) - 60_000 * new Date(time).getTimezoneOffset()).toJSON()?.slice(0, 16);
+
+function typed(arg, text) {
+  if (arg.type === "time") return new Date(text).toISOString();
+  if (arg.type === "int" || arg.type === "number") return Number(text);
+  try {
+    return arg.type === "bool" || isCompound(arg) ? JSON.parse(text) : text;
+  } catch {
+    throw Object.assign(new Error(`${words(arg.name)} is not JSON.`), { status: 422 });
+  }
+}
+
+form.policy.addEventListener("input", () => {
+  clearTimeout(typing);
+  typing = setTimeout(async () => {
+    const prefix = form.policy.value.trim(), { contracts = [] } = await call("contracts?" + query({ prefix, limit: 8 })).catch(() => ({}));
+    suggestions.replaceChildren(...contracts.map(c => set(el("option"), { value: c.id })));
+    if (contracts[0]?.id === prefix) await loadFields().catch(() => {});
+  }, typingPause);
+});
+
+onSubmit(form, async () => {
+  if (await loadFields() && shown.args) throw Object.assign(new Error("Check this policy’s own fields, and file the claim again."), { status: 422 });
+  const args = Object.fromEntries((shown.args ?? []).flatMap(arg => {
+    const text = form.elements["args." + arg.name].value.trim();
+    return text ? [[arg.name, typed(arg, text)]] : [];
+  }));
+  const body = JSON.stringify({ args, links: linksIn(form), statement: form.statement.value.trim() || undefined });
+  const { id } = await post(`contracts/${part(form.policy.value.trim())}/questions`, form.key.value, body).catch(error => {
+    if (error.code === "idempotency_key_reused") error.message = "Another claim has that number already.";
+    throw error;
+  });
+  location.hash = "#/claims/" + part(id);
+}, safeToRepeat);

@@ -1,0 +1,94 @@
+// A claim's page: its number, the question, why, and then the grounds.
+import { el, set } from "./dom.js";
+import { call, lazily, part, session } from "./api.js";
+import { button, card, claimLink, count, countdown, date, empty, faint, fields, heading, link, masthead, moment, notice, number, outsideLink, party, policyLink, sentence } from "./parts.js";
+import { check, proofCard } from "./proof.js";
+import { spread } from "./spread.js";
+import { sideOf, standing, standingBadge } from "./standing.js";
+import { history, rounds } from "./timeline.js";
+
+const unless = status => error => { if (error.status !== status) throw error; };
+const hasEnded = q => q.status === "final" || q.status === "undetermined";
+
+export async function claim(id) {
+  const path = "questions/" + part(id), read = () => Promise.all([call(path), call(path + "/record").catch(unless(410))]); // Votes expire.
+  let [q, record] = await read();
+  if (record && record.status !== q.status) [q, record] = await read(); // It moved on between the two.
+  const proof = hasEnded(q) ? await check(id, q, record) : undefined;
+  if (proof?.trouble) return { title: "Not proved", still: true, view: disproved(proof) };
+
+  const summary = record?.summary, inStep = record?.status === q.status;
+  const written = q.statement_hash || record?.appeals.some(a => a.reason_hash);
+  const statements = () => written && session.token ? lazily("statements", () => call(path + "/statements").catch(unless(403)))?.statements : []; // Only a party may read them.
+  const round = record && (record.rounds[record.standing - 1] ?? record.rounds.findLast(r => r.reveals > 0));
+
+  return { title: q.key, every: 1000, still: hasEnded(q) && (inStep || !record), view: () => [
+    masthead(heading([link("claims", "Claims"), " / ", policyLink(q.contract)], [el("bdi", q.key), " ", standingBadge(q)]), buttons(q, summary)),
+    el("p.question", summary?.question),
+    set(el("div", verdict(q, inStep ? summary.why : plainly(q)), outlook(q, summary)), { role: "status" }),
+    el("div.columns.story",
+      el("div.side",
+        el("div.first", q.windows && windows(q)),
+        el("div", proof && proofCard(q, record && path)),
+        el("div", q.answer && !q.answer.inconclusive && card(hasEnded(q) ? "The answer" : "The answer so far", fields(q.answer))),
+        details(q)),
+      el("div", !record ? card("What happened", empty("This node no longer keeps the votes. The result and its proof are kept for good.")) : [
+        el("div", round?.evidence.length > 0 && card("What the sources say", round.evidence.map(passage))),
+        el("div", round && card("How the validators answered", spread(round, summary.factors))),
+        card("What happened", history(record, statements()), rounds(record))])),
+  ] };
+}
+
+const disproved = proof => [
+  heading(link("claims", "Claims"), "Not proved"),
+  set(notice("bad", el("b", "Do not act on this node’s result for this claim. "), sentence(proof.trouble), ". Look at it on another validator, and tell the operators."), { role: "alert" }),
+  el("p.actions", button("button", "trust", "Change the network’s key…")),
+];
+
+// plainly stands in for the record's sentence.
+const plainly = q => `${standing(q).label}${q.paid > 0 ? " " + number(q.paid) : ""}${q.reason ? ": " + q.reason : ""}.`;
+
+function verdict(q, why) {
+  const [, lead, rest] = /^([^:]*:?)(.*)$/s.exec(why), unsettled = q.answer?.inconclusive;
+  return el("div.verdict." + standing(q).tone, el("p.why", el("b", lead), rest),
+    unsettled && el("p", "This is not a denial. Ask again, under a new claim number, once there is more news."),
+    q.status === "undetermined" && el("p", "This is not a denial. Nothing was decided, and the claim can be made again under a new number."));
+}
+
+function outlook(q, summary) {
+  const ahead = q.waits_behind;
+  return [
+    q.disputed && notice("warn", "It is under appeal. More validators are reading the sources again, so this answer may change."),
+    q.parked && notice("warn", `It is parked because ${q.parked.detail}. It goes on by itself`, q.parked.until && `, or gives up on ${date(q.parked.until)}`, "."),
+    ahead && notice(ahead.disputed || ahead.parked ? "warn" : "calm", "It waits behind ", claimLink({ id: ahead.id, key: "an earlier claim" }),
+      ahead.disputed ? ", which is under appeal." : ahead.parked ? ", which is parked." : ".", " A policy settles its claims in order, since each draws on the cover that the others leave."),
+    summary?.ignored_links && notice("warn", `Validators do not read ${summary.ignored_links.join(" or ")}, since this policy does not admit it as a source.`),
+  ];
+}
+
+function buttons(q, summary) {
+  const unsettled = q.status === "undetermined" || q.status === "final" && q.answer.inconclusive;
+  return [
+    session.may("appeal") && q.windows?.[sideOf(q)].appealable_until && button("button.primary", "appeal", "Appeal…", { claim: q.id, links: summary?.takes_links }),
+    session.may("ask") && unsettled && button("button.primary", "ask", "Ask again…", { policy: q.contract, args: JSON.stringify(q.args, (_, v) => typeof v === "bigint" ? String(v) : v) }),
+  ];
+}
+
+const windows = q => card("Time left to appeal", el("dl.windows", ["claimant", "payer"].map(side => {
+  const { appealable_until: until, appeals_left: left } = q.windows[side];
+  return el("div", el("dt", sentence(side), session.token && side === sideOf(q) && " (you)"),
+    el("dd.value", until ? countdown(until) : faint(left && q.disputed ? "On hold" : "Closed")),
+    el("dd.faint", until ? moment(until) : left && q.disputed ? "while the appeal is heard" : ""),
+    el("dd.faint", (until || !left) && `${left ? count(left, "appeal") : "no appeals"} left`));
+})));
+
+const details = q => card("The claim",
+  fields({ policy: policyLink(q.contract), template: q.template, asked_by: party(q.app), asked: q.asked_at, ended: q.ended_at }),
+  fields(q.args), fields(q.metadata),
+  fields({
+    links: q.links?.map(outsideLink), award: q.answer && q.award, paid: q.status === "final" ? q.paid : undefined, position: q.position,
+    terms: q.policy_version && `version ${q.policy_version}`, id: el("code", q.id),
+  }));
+
+const passage = e => el("figure.passage", e.passage ? el("blockquote", e.passage) : el("p.faint", "No passage was quoted."),
+  el("figcaption", e.url ? outsideLink(e.url) : `source ${e.source}`, e.cut && " · only part of the page was read"));

@@ -1,0 +1,96 @@
+// The list of claims, which the API calls questions.
+import { el, set } from "./dom.js";
+import { call, lazily, query as queryOf, session } from "./api.js";
+import { amended, button, claimLink, count, empty, faint, figures, heading, input, link, masthead, moment, number, pager, policyLink, select, table, tabs } from "./parts.js";
+import { amount, finding, standingBadge } from "./standing.js";
+
+const pageSize = 25;
+const mostCalls = 5; // for one page or one sum, each of which a node may cut short
+
+const views = new Map([
+  ["", ["All", {}]], ["open", ["Open", { status: "open" }]], ["paid", ["Paid", { paid: true }]],
+  ["denied", ["Denied", { outcome: "denied" }]], ["early", ["Too early or unclear", { outcome: "inconclusive" }]],
+  ["disputed", ["Under appeal", { disputed: true }]], ["parked", ["Parked", { parked: true }]], ["undetermined", ["No answer", { status: "undetermined" }]],
+]);
+export const viewTabs = (route, query) => tabs(route, query, Object.fromEntries([...views].map(([show, [label]]) => [show, label])));
+export const viewFilter = query => views.get(query.get("show") ?? "")?.[1];
+
+const filterNames = ["policy", "template", "app", "from", "to"];
+
+// filterOf turns the page's query into the API's. Days are the reader's own, and both ends count.
+function filterOf(query) {
+  const text = name => query.get(name)?.trim(), by = query.get("by") === "ended" ? "ended" : "asked";
+  const midnight = (name, daysOn) => {
+    const day = new Date(text(name) + "T00:00");
+    day.setDate(day.getDate() + daysOn);
+    return day.toJSON();
+  };
+  return {
+    ...viewFilter(query), contract: text("policy"), template: text("template"), app: text("app"),
+    [by + "_after"]: midnight("from", 0), [by + "_before"]: midnight("to", 1),
+  };
+}
+
+// fill reads on past short pages.
+export async function fill(path, filter, cursor, limit = pageSize) {
+  const questions = [];
+  for (let calls = 0; calls === 0 || cursor && questions.length < limit && calls < mostCalls; calls++) {
+    const page = await call(`${path}?${queryOf({ ...filter, cursor, limit: limit - questions.length })}`);
+    questions.push(...page.questions);
+    cursor = page.next;
+  }
+  return { questions, next: cursor };
+}
+
+// totals has a next if it has not counted them all.
+export async function totals(filter) {
+  const sum = {};
+  for (let calls = 0; calls === 0 || sum.next && calls < mostCalls; calls++) {
+    const { next, ...some } = await call("questions/totals?" + queryOf({ ...filter, cursor: sum.next }));
+    for (const [name, n] of Object.entries(some)) sum[name] = (sum[name] ?? 0n) + BigInt(n);
+    sum.next = next;
+  }
+  return sum;
+}
+
+export const claimTable = (questions, [lastHead, last] = ["Asked", q => faint(moment(q.asked_at))]) =>
+  table(["@Claim", "Status", "#Amount", "@Policy", "Finding", lastHead],
+    questions.map(q => [claimLink(q), standingBadge(q), amount(q), policyLink(q.contract), finding(q), last(q)]));
+
+export async function claims(_, query) {
+  const filter = filterOf(query), filtered = filterNames.filter(name => query.get(name)).length;
+  const sum = () => lazily("totals", () => totals(filter));
+  sum();
+  const { questions, next } = await fill("questions", filter, query.get("after"));
+
+  return { title: "Claims", view: () => [
+    masthead(heading(!session.token && "Only those on public policies, until you sign in", "Claims"),
+      button("button", "download", "Export CSV", { path: "questions?" + queryOf({ ...filter, format: "csv" }), name: "claims.csv" }),
+      session.may("ask") && button("button.primary", "ask", "New claim")),
+    totalFigures(sum()),
+    viewTabs("claims", query),
+    filters(query, filtered),
+    el("div", questions.length ? claimTable(questions, query.get("by") === "ended" ? ["Ended", q => q.ended_at && faint(moment(q.ended_at))] : undefined)
+      : empty(next ? "None among the latest. There are older ones to look through." : query.size ? "No claim matches." : "There are no claims yet.")),
+    pager("claims", query, next),
+  ] };
+}
+
+function totalFigures(t) {
+  const show = n => t ? number(n(t)) + (t.next ? "+" : "") : "…";
+  return figures(
+    ["Claims", show(t => t.count), t ? `${number(t.final)} final` : "counting"],
+    ["Paid", show(t => t.paid), t ? `of ${number(t.awarded)} awarded` : "counting"],
+    ["Open", show(t => t.pending + t.accepted), t ? `${number(t.disputed)} under appeal, ${number(t.parked)} parked` : "counting"],
+    ["No answer", show(t => t.undetermined), "for a person to decide"]);
+}
+
+const filters = (query, active) => set(el("details.filters",
+  el("summary", active ? count(active, "filter") : "Filters"),
+  el("form",
+    set(el("input"), { type: "hidden", name: "show", value: query.get("show") ?? "" }),
+    input(query, "policy", "Policy"), input(query, "template", "Template"), input(query, "app", "Asked by"),
+    select(query, "by", "Date", { "": "Asked", ended: "Ended" }),
+    input(query, "from", "From", { type: "date" }), input(query, "to", "To", { type: "date" }),
+    active > 0 && link(amended("claims", query, Object.fromEntries(filterNames.map(name => [name, ""]))), "Clear"))),
+{ open: matchMedia("(min-width: 44rem)").matches && "" });

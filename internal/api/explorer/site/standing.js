@@ -1,0 +1,27 @@
+// Where a claim stands, in the words and colours that every page uses.
+import { el } from "./dom.js";
+import { session } from "./api.js";
+import { badge, faint, gist, number } from "./parts.js";
+
+export function standing(q) {
+  const is = (label, tone) => ({ label, tone }), unsettled = q.answer?.inconclusive;
+  if (q.status === "undetermined") return is("No answer", "warn");
+  if (q.parked) return is("Parked", "warn");
+  if (q.disputed) return is("Under appeal", "warn");
+  if (q.status === "pending") return is("Being judged", "plain");
+  if (unsettled) return is(unsettled === "sources_conflict" ? "Sources conflict" : "Too early", "later");
+  if (q.status === "accepted") return is(q.award > 0 ? "Awarded, not final" : "Denied, not final", "calm");
+  return q.paid > 0 ? is("Paid", "good") : q.award > 0 ? is("Nothing due", "plain") : is("Denied", "bad");
+}
+
+export const sideOf = q => q.owner === session.app ? "payer" : "claimant";
+
+export const standingBadge = q => badge(standing(q).label, standing(q).tone);
+
+// amount is what was paid, or faintly what has been awarded so far. Too early has none, not even 0.
+export const amount = q => !q.answer || q.answer.inconclusive ? "" : q.paid > 0 ? el("b", number(q.paid)) : faint(number(q.status === "final" ? 0 : q.award));
+
+export function finding(q) {
+  const trouble = q.reason ?? q.parked?.detail;
+  return trouble ? el("span.gist", trouble) : q.answer ? gist(q.answer, true) : el("span.gist.faint", "validators are reading the sources");
+}
