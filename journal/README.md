@@ -70,6 +70,8 @@ that has it. "The design" is the plan that came before the code, with its rough 
 | [events](events.md) | Number events by the log, and deliver webhooks in a lane for each contract: 30,000 in 25 s. |
 | [refusals](refusals.md) | A refusal cannot be proved, so want it from more nodes than could lie, and ask last those who were shown wrong. |
 | [applications](applications.md) | Seal each result's number, so that a stream cannot skip. Streams and webhooks are cursors, not queues. |
+| [claims-desk](claims-desk.md) | The sentence of why comes from trying the award, and not from reading it. The browser checks proofs with the SDK's own verifier. |
+| [python-sdk](python-sdk.md) | A blocking client with a thread for each attempt. What is proved is an object, and what is not is a dictionary. |
 | [explorer](explorer.md) | Plain modules on the public API. An export is verified by making it again. |
 
 ## Speed

@@ -1,6 +1,7 @@
 import { el, set } from "./dom.js";
 import { call } from "./api.js";
-import { card, count, faint, figures, heading, link, notice, number, seconds } from "./parts.js";
+import { claimTable } from "./claims.js";
+import { card, count, empty, faint, figures, heading, link, notice, number, seconds } from "./parts.js";
 import { standing } from "./standing.js";
 
 const watched = 120_000;
@@ -25,6 +26,7 @@ export async function overview() {
     el("div.columns.even",
       card("Load, in open claims", loadChart(), el("p.faint", `${pace()} · ${count(o.hearings, "hearing")} under way · model queue ${seconds(o.backlog_s)}`)),
       card("Waits", waitChart(timed.toReversed()), el("p.faint", `From claim to result, for the last ${timed.length} that you may read. ${number(node.ended)} have ended in all.`))),
+    card("Waiting longest", o.oldest.length ? claimTable(o.oldest.slice(0, 5), ["#Open for", q => seconds(q.wait_s)]) : empty("No claim that you may read is open.")),
   ] };
 }
 
