@@ -1,8 +1,7 @@
 import { el, set } from "./dom.js";
 import { call } from "./api.js";
 import { claimTable } from "./claims.js";
-import { card, count, empty, faint, figures, heading, link, notice, number, seconds } from "./parts.js";
-import { standing } from "./standing.js";
+import { card, count, faint, figures, heading, link, notice, number, seconds } from "./parts.js";
 
 const watched = 120_000;
 let samples = []; // of the load, while this tab has been watching
@@ -26,7 +25,7 @@ export async function overview() {
     el("div.columns.even",
       card("Load, in open claims", loadChart(), el("p.faint", `${pace()} · ${count(o.hearings, "hearing")} under way · model queue ${seconds(o.backlog_s)}`)),
       card("Waits", waitChart(timed.toReversed()), el("p.faint", `From claim to result, for the last ${timed.length} that you may read. ${number(node.ended)} have ended in all.`))),
-    card("Waiting longest", o.oldest.length ? claimTable(o.oldest.slice(0, 5), ["#Open for", q => seconds(q.wait_s)]) : empty("No claim that you may read is open.")),
+    o.oldest.length > 0 && card("Waiting longest", claimTable(o.oldest.slice(0, 5), ["#Open for", q => seconds(q.wait_s)])),
   ] };
 }
 
@@ -56,6 +55,6 @@ function loadChart() {
 function waitChart(questions) {
   const top = roundUp(Math.max(0, ...questions.map(q => q.wait_s))), width = 100 / Math.max(questions.length, 30);
   return chart("The wait of each of the latest claims", `${number(top)} s`, questions.map((q, i) => set(
-    el("rect." + standing(q).tone, el("title", `${q.contract}: ${q.status} after ${seconds(q.wait_s)}`)),
+    el(q.status === "final" ? "rect.calm" : "rect.warn", el("title", `${q.contract}: ${q.status} after ${seconds(q.wait_s)}`)),
     { x: i * width, width: width * 0.7, y: 100 - 100 * q.wait_s / top, height: 100 * q.wait_s / top })));
 }

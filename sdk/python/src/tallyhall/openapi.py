@@ -8,11 +8,11 @@ from typing import Any, Literal, NotRequired, TypeAlias, TypedDict
 Amendment = TypedDict(
     "Amendment",
     {
-        "from": NotRequired[str],
+        "from": NotRequired[str | None],
         "params": NotRequired[Any],
-        "public": NotRequired[bool],
-        "until": NotRequired[str],
-        "version": NotRequired[int],
+        "public": NotRequired[bool | None],
+        "until": NotRequired[str | None],
+        "version": NotRequired[int | None],
     },
 )
 
@@ -22,12 +22,12 @@ Link: TypeAlias = str
 
 class AppealBody(TypedDict):
     links: NotRequired[list[Link] | None]
-    reason: NotRequired[str]
-    salt: NotRequired[str]
+    reason: NotRequired[str | None]
+    salt: NotRequired[str | None]
 
 
 class Application(TypedDict):
-    admin: NotRequired[bool]
+    admin: NotRequired[bool | None]
     allowance: int
     key: str
     name: str
@@ -51,8 +51,8 @@ class AskBody(TypedDict):
     args: dict[str, Any]
     links: NotRequired[list[Link] | None]
     metadata: NotRequired[dict[str, Any] | None]
-    salt: NotRequired[str]
-    statement: NotRequired[str]
+    salt: NotRequired[str | None]
+    statement: NotRequired[str | None]
 
 
 class Behind(TypedDict):
@@ -65,8 +65,8 @@ class Behind(TypedDict):
 Cancellation = TypedDict(
     "Cancellation",
     {
-        "from": NotRequired[str],
-        "version": NotRequired[int],
+        "from": NotRequired[str | None],
+        "version": NotRequired[int | None],
     },
 )
 
@@ -78,9 +78,9 @@ class Change(TypedDict):
 Cover = TypedDict(
     "Cover",
     {
-        "from": NotRequired[str],
-        "until": NotRequired[str],
-        "waiting": NotRequired[str],
+        "from": NotRequired[str | None],
+        "until": NotRequired[str | None],
+        "waiting": NotRequired[str | None],
     },
 )
 
@@ -129,8 +129,8 @@ class Keepers(TypedDict):
 
 
 class Key(TypedDict):
-    expires_at: NotRequired[str]
-    name: NotRequired[str]
+    expires_at: NotRequired[str | None]
+    name: NotRequired[str | None]
     public_key: str
     scopes: list[Literal["read", "ask", "appeal", "manage"]]
 
@@ -225,10 +225,10 @@ class Removed(TypedDict):
 Renewal = TypedDict(
     "Renewal",
     {
-        "from": NotRequired[str],
+        "from": NotRequired[str | None],
         "params": NotRequired[Any],
         "until": str,
-        "version": NotRequired[int],
+        "version": NotRequired[int | None],
     },
 )
 
@@ -268,9 +268,9 @@ class SignedRow(TypedDict):
     key: str
     links: NotRequired[list[str] | None]
     metadata: NotRequired[Any]
-    salt: NotRequired[str]
-    signature: NotRequired[str]
-    statement: NotRequired[str]
+    salt: NotRequired[str | None]
+    signature: NotRequired[str | None]
+    statement: NotRequired[str | None]
 
 
 Span = TypedDict(
@@ -324,7 +324,7 @@ class Sweep(TypedDict):
 
 class SweepBody(TypedDict):
     args: dict[str, Any]
-    metadata: NotRequired[dict[str, Any]]
+    metadata: NotRequired[dict[str, Any] | None]
 
 
 class Template(TypedDict):
@@ -399,7 +399,7 @@ class WatchList(TypedDict):
 
 
 class Webhook(TypedDict):
-    after: NotRequired[str]
+    after: NotRequired[str | None]
     name: str
     secret: str
     types: NotRequired[
@@ -491,10 +491,10 @@ class CreateOneInputBody(TypedDict):
     appellants: NotRequired[list[str] | None]
     askers: NotRequired[list[str] | None]
     cover: NotRequired[Cover]
-    holder: NotRequired[str]
+    holder: NotRequired[str | None]
     id: str
     params: Any
-    public: NotRequired[bool]
+    public: NotRequired[bool | None]
     template: str
     watch: NotRequired[Schedule]
 
@@ -606,10 +606,10 @@ class Policy(TypedDict):
     appellants: NotRequired[list[str] | None]
     askers: NotRequired[list[str] | None]
     cover: NotRequired[Cover]
-    holder: NotRequired[str]
+    holder: NotRequired[str | None]
     id: str
     params: Any
-    public: NotRequired[bool]
+    public: NotRequired[bool | None]
     watch: NotRequired[Schedule]
 
 
