@@ -2,7 +2,6 @@ package contract
 
 import (
 	"fmt"
-	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -124,12 +123,12 @@ func (t *Template) listSources(s *scope) (b Brief, _ error) {
 	}
 	sites := make([]string, 0, maxSources)
 	for i, address := range b.Sources {
-		u := parseAddress(address)
-		if u == nil {
+		site, ok := siteOf(address)
+		if !ok {
 			bad := notAnAddress(address)
 			return Brief{}, b.readings[i].group.addresses.failure(bad.Problem, bad.Fix)
 		}
-		if site := source.SiteOf(u); !slices.Contains(sites, site) {
+		if !slices.Contains(sites, site) {
 			sites = append(sites, site)
 		}
 	}
@@ -211,13 +210,4 @@ func (p pattern) holes() (holes []*program) {
 		holes = append(holes, part.hole)
 	}
 	return holes
-}
-
-// parseAddress returns nil unless address is an http or https URL.
-func parseAddress(address string) *url.URL {
-	u, err := url.Parse(address)
-	if err != nil || len(address) > maxURL || u.Scheme != "http" && u.Scheme != "https" || u.Hostname() == "" || u.User != nil {
-		return nil
-	}
-	return u
 }

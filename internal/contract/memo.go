@@ -18,7 +18,7 @@ type memoSlot[V any] struct {
 
 type memoKey struct {
 	template *Template
-	length   uint8
+	length   uint8 // from 1, so that no key is that of an empty slot
 	input    [maxMemoInput]byte
 }
 
@@ -32,9 +32,9 @@ func (m *memo[V]) recall(t *Template, input []byte, work func() (V, error)) (V, 
 	if len(input) > maxMemoInput {
 		return work()
 	}
-	key := memoKey{template: t, length: uint8(len(input))}
+	key := memoKey{template: t, length: uint8(1 + len(input))}
 	copy(key.input[:], input)
-	slot := &m[(maphash.Bytes(memoSeed, input)+uint64(t.digest[0]))%uint64(len(m))]
+	slot := &m[maphash.Comparable(memoSeed, key)%uint64(len(m))]
 	slot.Lock()
 	value, known := slot.value, slot.key == key
 	slot.Unlock()
@@ -51,8 +51,10 @@ func (m *memo[V]) recall(t *Template, input []byte, work func() (V, error)) (V, 
 }
 
 // One vote is read when it is revealed, and again for each question that it
-// answers and each move that is weighed. Many policies have the same threshold.
+// answers and each move that is weighed. Many policies have the same threshold,
+// and nearly all the same sites.
 var (
 	unpacked memo[Answer] // by the vote
 	awards   memo[int64]  // by all that the award reads
+	origins  memo[string] // the site of an address, by its scheme and host
 )

@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 // Each ruling differs from some earlier one in just one thing that the award reads.
 func TestARememberedAwardIsTheOneThatWouldBeWorkedOut(t *testing.T) {
-	const source = `name: sums
+	const head = `name: sums
 params: {site: {type: url, default: "http://a.example"}, rate: int}
 args: {units: {type: int, default: 1}}
 sources: '[params.site, "http://b.example"]'
@@ -23,7 +25,7 @@ award: `
 		"[answer].map(a, a.second)[0] + params.rate": func(rate, _, _, second, _ int) int { return second + rate },
 		`(asked > timestamp("2027-01-01T12:00:00Z") ? 2 : 1) + answer.first + 10 * args.units`: func(_, units, first, _, day int) int { return min(day, 2) + first + 10*units },
 	} {
-		template := must(Parse([]byte(source + "'" + award + "'")))
+		template := must(Parse([]byte(head + "'" + award + "'")))
 		for n := range 2 * 243 {
 			rate, units, first, second, day := n%3, n/3%3, n/9%3, n/27%3, 1+n/81%3
 			terms := must(template.Bind(fmt.Appendf(nil, `{"rate":%d}`, rate)))
@@ -37,4 +39,19 @@ award: `
 			}
 		}
 	}
+}
+
+func FuzzARememberedSiteIsTheRightOne(f *testing.F) {
+	for _, address := range []string{
+		"http://a.example/b/c.html", "https://news.bbc.co.uk/a", "http://127.0.0.1:80/a", "http://a.example/%zz", "http://a.example/@b.example",
+		"http://u@a.example/", "http:///a", "ftp://a.example/a", "http://[::1/a", "http://a.example#%/a", "http://a.example?://b/c", "http:a://b/c", "",
+	} {
+		f.Add(address)
+	}
+	f.Fuzz(func(t *testing.T, address string) {
+		site, ok := siteOf(address)
+		if ok != (parseAddress(address) != nil) || ok && site != source.Site(address) {
+			t.Errorf("%q is of %q, %v", address, site, ok)
+		}
+	})
 }

@@ -296,7 +296,7 @@ func (t *Template) WithoutText(a Answer) Answer {
 // Reworded returns a with its unchecked fields taken from wording, which is an
 // answer's JSON, abridged or not. It returns a itself if wording does not fit.
 func (t *Template) Reworded(a Answer, wording []byte) Answer {
-	if len(bytes.TrimSpace(wording)) == 0 {
+	if len(bytes.TrimSpace(wording)) == 0 || !slices.ContainsFunc(t.rules, func(r rule) bool { return r.kind == uncheckedRule }) {
 		return a
 	}
 	words, err := t.ParseAbridged(wording)

@@ -134,7 +134,7 @@ func (s *shape) admitText(text string) *Error {
 			return &Error{Problem: quote(text) + " is not a slug", Fix: "use only letters, digits, - and _"}
 		}
 	case urlKind:
-		if parseAddress(text) == nil {
+		if _, ok := siteOf(text); !ok {
 			return notAnAddress(text)
 		}
 		return s.within(float64(len(text)), " bytes")
