@@ -8,6 +8,7 @@ import (
 	"encoding/gob"
 	"errors"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"runtime"
@@ -35,7 +36,7 @@ import (
 )
 
 var (
-	keptLog       = flag.String("log", "", "keep the full-size log in this file, and use it if it is there")
+	keptLog       = flag.String("log", "", "the file of the full-size log; if it is not there, make it and stop")
 	replayProfile = flag.String("replayprofile", "", "write a CPU profile of the timed blocks to this file")
 	replayHeap    = flag.String("replayheap", "", "write a profile of the heap after the last block to this file")
 )
@@ -47,7 +48,8 @@ const (
 )
 
 // BenchmarkReplicaAtPeak has one replica follow a full-size log, with real
-// signatures and seals, and a real disk. Making the log takes two minutes.
+// signatures and seals, and a real disk. Run it twice with -log: the first time makes the
+// log, in two minutes, and leaves gigabytes in memory that would spoil any measure.
 //
 // It reports the cores that keeping up would take, and each stage of a block. A
 // block is inspected and rehearsed during the vote on it; its duties then wait
@@ -219,6 +221,9 @@ func fullSizeLog(b *testing.B) *signedLog {
 		}
 		return log
 	}
+	if *keptLog == "" {
+		b.Skip("name a file for the log, with -log")
+	}
 	peak := must(scenario.Parse(scenarios.Source("peak")))
 	options := Options{LogDelay: replayDelay}
 	n := newNotary(b, &simulation{stage: newStage(peak, options)})
@@ -228,13 +233,13 @@ func fullSizeLog(b *testing.B) *signedLog {
 	for turn := 1; sim.timetable.turns[turn] < replayUntil; turn++ {
 		latest = sim.advance(latest, turn)
 	}
-	if *keptLog != "" {
-		file := must(os.Create(*keptLog))
-		if err := errors.Join(gob.NewEncoder(file).Encode(n.signedLog), file.Close()); err != nil {
-			b.Fatal(err)
-		}
+	file := must(os.Create(*keptLog))
+	if err := errors.Join(gob.NewEncoder(file).Encode(n.signedLog), file.Close()); err != nil {
+		b.Fatal(err)
 	}
-	return n.signedLog
+	fmt.Println("the log is made; run the same command again to measure")
+	b.SkipNow()
+	return nil
 }
 
 // A notary signs all that simulated validators say, and gives the simulated
