@@ -49,6 +49,7 @@ type Books struct {
 	contracts *table // those whose cover has yet to end; the others are on the shelf
 	ownShelf  *table // nil if the host has one
 	recent    recent
+	scratch   []byte // for the contract that is being stored
 
 	validators int // in this epoch
 	carried    map[batchID]bool

@@ -66,6 +66,14 @@ func (b *Books) Contract(id string) *Contract {
 	return c
 }
 
+// Peek is [Books.Contract] for a caller that neither changes it, nor keeps it past the next change to the books.
+func (b *Books) Peek(id string) *Contract {
+	if d := b.recent.get(id); d != nil {
+		return &d.Contract
+	}
+	return b.Contract(id)
+}
+
 // load also returns the size of the contract as it is stored.
 func (b *Books) load(id string) (_ *Contract, bytes int) {
 	if d := b.recent.get(id); d != nil {
@@ -136,12 +144,13 @@ func (b *Books) allStored(from string) iter.Seq2[[]byte, []byte] {
 // store keeps a contract in memory while its cover lasts, and on the shelf after
 // that. It is whole in either place, so a late claim is heard like any other.
 func (b *Books) store(c *Contract) {
-	owner, id, encoded := b.Accounts[c.Owner], []byte(c.ID), record.Encode(c)
+	b.scratch = record.AppendEncoded(b.scratch[:0], c)
+	owner, id, encoded := b.Accounts[c.Owner], []byte(c.ID), b.scratch
 	b.recent.update(c, len(encoded))
 	if c.End() <= b.Now.Unix {
 		owner.Kept -= contractBytes(c.ID, b.contracts.Get(id))
 		b.contracts.Delete(id)
-		b.host.Shelf.Put(expiredSection.key(c.ID), encoded)
+		b.host.Shelf.Put(expiredSection.key(c.ID), bytes.Clone(encoded))
 		return
 	}
 	before := b.contracts.swap(id, encoded)

@@ -72,7 +72,7 @@ func (v *visit) bind(template *Template, params []byte) (*contract.Terms, error)
 
 // Binding names the template and the params of one revision of a question's contract.
 func (b *Books) Binding(ask *Ask, revision int) record.Binding {
-	c := b.Contract(ask.Contract)
+	c := b.Peek(ask.Contract)
 	return c.Binding(b.Template(c.Template), revision)
 }
 

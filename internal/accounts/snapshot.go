@@ -41,9 +41,9 @@ func encodeTemplates(published []*Template, yield func([]byte) bool) bool {
 }
 
 func (t *table) encode(yield func([]byte) bool) bool {
-	var piece []byte
+	var piece, encoded []byte
 	for key, value := range t.From(nil) {
-		encoded := record.Encode(row{Key: key, Value: value})
+		encoded = record.AppendEncoded(encoded[:0], &row{Key: key, Value: value})
 		if len(piece)+len(encoded) > pieceBytes {
 			if !yield(piece) {
 				return false

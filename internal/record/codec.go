@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 
@@ -8,7 +9,7 @@ import (
 )
 
 var (
-	encoder = must(cbor.CoreDetEncOptions().EncMode())
+	encoder = must(cbor.CoreDetEncOptions().UserBufferEncMode())
 	// The decoder checks that the input is whole before it allocates, so a
 	// claimed length cannot be larger than the bytes that came with it.
 	decoder = must(cbor.DecOptions{
@@ -23,6 +24,12 @@ var (
 // Encode returns the deterministic CBOR of one of our own types: equal values
 // give equal bytes on every node.
 func Encode(v any) []byte { return must(encoder.Marshal(v)) }
+
+// AppendEncoded appends what [Encode] returns, for a caller that has a buffer to use again.
+func AppendEncoded(to []byte, v any) []byte {
+	buffer := bytes.NewBuffer(to)
+	return must(buffer, encoder.MarshalToBuffer(v, buffer)).Bytes()
+}
 
 // Decode is the inverse of [Encode].
 func Decode(data []byte, v any) error { return decoder.Unmarshal(data, v) }

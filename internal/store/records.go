@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -50,7 +49,7 @@ type writtenParts struct {
 }
 
 // writeRecord stores a record as a list of its cuts, and then what is left.
-func (s *Store) writeRecord(r Result, set func(key, value []byte)) {
+func (s *Store) writeRecord(r *Result, set func(key, value []byte)) {
 	if era := r.Location.Height / eraHeights; s.written.ids == nil || s.written.era != era {
 		s.written = writtenParts{era, map[partID]bool{}}
 	}
@@ -69,7 +68,8 @@ func (s *Store) writeRecord(r Result, set func(key, value []byte)) {
 			set(partKey(r.Location.Height, part.id), part.bytes)
 		}
 	}
-	set(numberKey(votes, r.Location.Height, uint64(r.Leaf)), slices.Concat(record.Encode(cuts), left, r.Record[done:]))
+	s.scratch = append(append(s.encode(cuts), left...), r.Record[done:]...)
+	set(numberKey(votes, r.Location.Height, uint64(r.Leaf)), s.scratch)
 }
 
 // Record returns a result's vote record, or nil if it is no longer kept here.

@@ -61,6 +61,7 @@ type Store struct {
 
 	writing  sync.Mutex
 	written  writtenParts
+	scratch  []byte       // for the value that is being written
 	expiring sync.RWMutex // so that no record loses its parts while it is read
 }
 
@@ -73,6 +74,9 @@ type Block struct {
 	// Spotless says that no signature or share in the block proved false.
 	Spotless bool
 }
+
+// maxRetainedBatch is the largest batch whose memory serves for the next block too.
+const maxRetainedBatch = 8 << 20
 
 // size is about what the block takes in a batch, which would otherwise be copied each time that it doubled.
 func (b *Block) size() int {
@@ -163,7 +167,7 @@ func (s *Store) Write(b Block) error {
 	}
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	batch := s.db.NewBatchWithSize(b.size())
+	batch := s.db.NewBatchWithSize(b.size(), pebble.WithMaxRetainedSizeBytes(maxRetainedBatch))
 	defer batch.Close()
 	var err error
 	set := func(key, value []byte) { err = errors.Join(err, batch.Set(key, value, nil)) }
@@ -174,10 +178,11 @@ func (s *Store) Write(b Block) error {
 			set(numberKey(spotless, b.Level.Height), nil)
 		}
 	}
-	for _, r := range b.Results {
-		set(numberKey(results, r.Location.Seq), record.Encode(r))
+	for i := range b.Results {
+		r := &b.Results[i]
+		set(numberKey(results, r.Location.Seq), s.encode(r))
 		s.results.Store(max(s.results.Load(), r.Location.Seq))
-		set(idKey(r.ID), record.Encode(r.Location))
+		set(idKey(r.ID), s.encode(&r.Location))
 		set(contractKey(r.Contract, r.Rank), record.Number(r.Location.Seq))
 		set(ownerKey(r.Owner, r.Location.Seq), nil)
 		if r.Record != nil {
@@ -185,7 +190,7 @@ func (s *Store) Write(b Block) error {
 		}
 	}
 	if n := b.Notices; len(n.List) > 0 {
-		set(numberKey(notices, n.Ended, n.Height), record.Encode(n))
+		set(numberKey(notices, n.Ended, n.Height), s.encode(n))
 	}
 	for height, signature := range b.Seals {
 		set(numberKey(seals, height), signature)
@@ -194,6 +199,12 @@ func (s *Store) Write(b Block) error {
 		err = batch.Commit(pebble.NoSync)
 	}
 	return s.Fail(err)
+}
+
+// encode returns bytes that are good until its next call.
+func (s *Store) encode(value any) []byte {
+	s.scratch = record.AppendEncoded(s.scratch[:0], value)
+	return s.scratch
 }
 
 // get lends the value of key to read.

@@ -86,7 +86,7 @@ func Digest(h *hall.Hall, q *certificate.Question) record.Digest {
 		}
 		rosters = append(rosters, digest.(record.Digest))
 	}
-	return digestOf(termsOf(h.Books().Contract(q.Contract), q), rosters)
+	return digestOf(termsOf(h.Books().Peek(q.Contract), q), rosters)
 }
 
 func (r Roster) digest() record.Digest { return record.Hash("roster", record.Encode(r)) }

@@ -62,7 +62,7 @@ func Event(id string, n *record.Notice) client.Event {
 
 func standing(h *hall.Hall, o *hall.Open) record.Standing {
 	s := record.Standing{State: o.Result(record.Digest{}), Disputed: o.Disputed()}
-	s.State.Bound.Template = h.Books().Contract(o.Contract).Template
+	s.State.Bound.Template = h.Books().Peek(o.Contract).Template
 	if o.Status == certificate.Accepted {
 		outcome := o.Outcome()
 		s.State.Answer, s.State.Ranges, s.State.Award, s.State.Note = outcome.Answer, outcome.Ranges, outcome.Ruling.Award, outcome.Ruling.Note

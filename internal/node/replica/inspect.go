@@ -240,5 +240,8 @@ func inGroups[Job, Result any](jobs []Job, cores int, do func([]Job) []Result) [
 	}
 	work(0)
 	others.Wait()
+	if len(groups) == 1 {
+		return groups[0]
+	}
 	return slices.Concat(groups...)
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"runtime"
+	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/api/dossier"
 	"github.com/tallyhall/tallyhall/internal/certificate"
@@ -25,6 +26,7 @@ func (r *Replica) state(leaves statements, applied Applied, d *draft, stored []r
 	if from := len(level.Leaves); len(stored) >= from+len(ended) {
 		level.Leaves, ended = append(level.Leaves, stored[from:from+len(ended)]...), nil
 	}
+	leaves.block.Results = slices.Grow(leaves.block.Results, len(ended))
 	latest := map[string]uint64{} // by owner
 	for i, e := range inGroups(ended, runtime.GOMAXPROCS(0), r.encodeAll) {
 		seq, owner := level.Total.Ended-uint64(len(ended)-1-i), e.result.Owner
