@@ -38,7 +38,9 @@ var wallPhrases = []string{
 var (
 	shellPhrases = []string{"enable javascript", "requires javascript", "javascript is required", "javascript is disabled", "turn on javascript", "javascript enabled"}
 	waiting      = regexp.MustCompile(`(?m)^(loading|please wait|redirecting)[\pL ]{0,30}(\.\.\.|…)$|^loading\.?$|\{\{.*\}\}`)
-	emptyMount   = regexp.MustCompile(`id=["']?(root|app|__next|__nuxt|___gatsby)["']?[^<>]*>\s*</|<app-root[^<>]*>\s*</`)
+	// These two read a whole page. Apart, each starts with fixed text, which is far quicker to search for.
+	emptyMount   = regexp.MustCompile(`id=["']?(root|app|__next|__nuxt|___gatsby)["']?[^<>]*>\s*</`)
+	emptyAppRoot = regexp.MustCompile(`<app-root[^<>]*>\s*</`)
 )
 
 // obstacle returns the reason why a page's text is not what its address stands
@@ -60,7 +62,7 @@ func (o *outline) obstacle(page []byte, a Article) error {
 		return source.BotWall
 	case strings.TrimSpace(body) == "" || isBare && o.head.scripts:
 		return source.EmptyShell
-	case len(body) <= maxShell && (slices.ContainsFunc(shellPhrases, says) || o.head.scripts && (waiting.MatchString(body) || emptyMount.Match(page))):
+	case len(body) <= maxShell && (slices.ContainsFunc(shellPhrases, says) || o.head.scripts && (waiting.MatchString(body) || emptyMount.Match(page) || emptyAppRoot.Match(page))):
 		return source.EmptyShell
 	}
 	return nil

@@ -36,7 +36,7 @@ func Find(text string) time.Time {
 		return time.Time{}
 	}
 	text = strings.ToLower(text)
-	for _, form := range forms {
+	for _, form := range formsFor(text) {
 		for _, at := range form.FindAllStringSubmatchIndex(text, -1) {
 			part := func(name string) string { i := 2 * form.SubexpIndex(name); return text[at[i]:at[i+1]] }
 			year, month, day := number(part("year")), monthOf(part("month")), number(part("day"))
@@ -50,6 +50,16 @@ func Find(text string) time.Time {
 		}
 	}
 	return time.Time{}
+}
+
+// formsFor spares most texts the forms that need a year of four digits, which are all but the last.
+func formsFor(text string) []*regexp.Regexp {
+	for digits := range strings.FieldsFuncSeq(text, func(r rune) bool { return r < '0' || r > '9' }) {
+		if len(digits) >= len("2027") {
+			return forms
+		}
+	}
+	return forms[len(forms)-1:]
 }
 
 // plausible leaves out the years that programs write when they have no date.
