@@ -43,7 +43,7 @@ func (s *Steering) startsSure(v *survey, q *kernel.Question) bool {
 // spare returns the percent of seats that a call should be able to do without.
 func (s *Steering) spare(v *survey, q *kernel.Question) int {
 	switch {
-	case v.Limits().Thrifty || s.pressed():
+	case v.Limits().Thrifty || s.pressed() || s.strained():
 		return 0
 	case v.Appeal() && s.k.Docket(q) > s.settings.BusyDocket:
 		return s.settings.AppealSpare

@@ -13,6 +13,7 @@ import (
 // That buys speed and never safety: the bars suppose that all who are drawn last are honest.
 type Validator struct {
 	Heard    uint64 // the highest block that it is known to have applied
+	Advanced Clock  // when that last rose
 	Absent   bool   // it has stopped signing seals, or is well behind the others
 	Health   record.Health
 	Reported Clock  // when it last gave its health,
@@ -41,8 +42,8 @@ func (s *Steering) Validators() []Validator { return slices.Clone(s.is.Validator
 // again, so a report of health counts only until a later one, and repeating it does not make it last.
 func (s *Steering) Hear(batch *record.Batch) {
 	v, now := &s.is.Validators[batch.From], s.k.Now()
-	if batch.Height < now.Height {
-		v.Heard = max(v.Heard, batch.Height)
+	if batch.Height < now.Height && batch.Height > v.Heard {
+		v.Heard, v.Advanced = batch.Height, now.Clock
 	}
 	if batch.Hello {
 		v.Started, v.Returned = now.Clock, now.Clock
@@ -74,6 +75,7 @@ func (s *Steering) Sealed(height uint64) {
 const (
 	leastGrace   = 750 * time.Millisecond
 	graceBlocks  = 2
+	stillRunning = 2 * time.Second
 	healthLapses = 3 * record.HealthEvery
 )
 
@@ -86,13 +88,14 @@ func (s *Steering) callRoll() (leavers uint64) {
 		s.is.RollCall, s.is.RollCalls = s.is.RollCalls[0].Height, s.is.RollCalls[1:]
 	}
 	var backlogs []Clock
-	s.is.Present = 0
+	s.is.Present, s.is.Stragglers = 0, 0
 	for number, v := range s.members {
 		if s.now.Clock > v.Reported+healthLapses {
 			v.Health = record.Health{}
 		}
 		wasAway := v.Away
 		v.Absent = v.Heard < s.is.RollCall
+		s.is.Stragglers += oneIf(v.Absent && s.now.Clock <= v.Advanced+stillRunning)
 		v.Away = v.Trouble() != record.Well
 		switch {
 		case v.Away && !wasAway:
@@ -130,6 +133,10 @@ func (s *Steering) dark() bool { return 5*s.is.Present < 2*s.k.Roster().Size() }
 
 // pressed reports whether most models have a queue, so that a spare seat would slow the others.
 func (s *Steering) pressed() bool { return s.is.Pressure > s.is.Step.Usual/4 }
+
+// strained reports whether many validators are running but behind the log, for want of processors. Every node
+// applies every vote, so a spare seat then pushes more behind, and those who replace them push more still.
+func (s *Steering) strained() bool { return 10*s.is.Stragglers > s.k.Roster().Size() }
 
 // Swamped reports whether the validators are so far behind with their work that new questions
 // should be refused. A node does that by its own queue too, but a lying one would not.
