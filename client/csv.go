@@ -7,7 +7,7 @@ import (
 )
 
 // CSVHeader names the columns of [Question.CSV].
-const CSVHeader = "id,key,app,contract,template,status,outcome,position,award,paid,asked_at,ended_at,note,reason,answer,args,metadata"
+const CSVHeader = "id,key,app,contract,template,status,outcome,position,award,paid,asked_at,ended_at,note,reason,answer,args,metadata,owner"
 
 // CSV returns the question as a row of a spreadsheet.
 func (q *Question) CSV() []string {
@@ -21,7 +21,7 @@ func (q *Question) CSV() []string {
 	return []string{
 		q.ID, inert(q.Key), q.App, q.Contract, q.Template, string(q.Status), string(q.Outcome()), position,
 		strconv.FormatInt(q.Award, 10), strconv.FormatInt(q.Paid, 10), q.AskedAt.Format(time.RFC3339Nano), ended,
-		q.Note, inert(q.Reason), string(q.Answer), string(q.Args), string(q.Metadata),
+		q.Note, inert(q.Reason), string(q.Answer), string(q.Args), string(q.Metadata), q.Owner,
 	}
 }
 

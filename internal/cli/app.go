@@ -84,7 +84,10 @@ it is revoked, so that your servers can change over one at a time.`,
 			explain.Printf(s.out, "the key in %s signs for %s", args[0], account.App)
 			if !revoke {
 				explain.Printf(s.out, "once nothing uses the old one: tallyhall token revoke %s", old.PublicKey)
+				return
 			}
+			explain.Printf(s.out, "the old one is revoked, but not the keys and tokens that were made with it")
+			explain.Printf(s.out, "if it leaked, revoke those that you do not know: tallyhall token list --app %s --key-file %s", account.App, args[0])
 		})
 	})
 	cmd.Flags().BoolVar(&revoke, "revoke", false, "end the old key at once, as after a leak")

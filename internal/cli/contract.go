@@ -98,9 +98,12 @@ func contractCreateCommand() *cobra.Command {
 	cmd.Flags().StringVar(&from, "from", "", `a JSON array of {"id": …, "params": {…}}, or - for standard input`)
 	cmd.Flags().StringSliceVar(&one.Askers, "asker", nil, "another application that may ask and appeal")
 	cmd.Flags().StringSliceVar(&one.Appellants, "appellant", nil, "another application that may only appeal")
+	cmd.Flags().StringVar(&one.Holder, "holder", "", "the public key of a holder, who may read, ask and appeal; see token holder")
+	cmd.Flags().BoolVar(&one.Public, "public", false, "let anyone read it and its questions")
 	policyFlags(cmd, &one, &every)
-	cmd.MarkFlagsMutuallyExclusive("from", "asker")
-	cmd.MarkFlagsMutuallyExclusive("from", "appellant")
+	for _, name := range []string{"asker", "appellant", "holder", "public"} {
+		cmd.MarkFlagsMutuallyExclusive("from", name)
+	}
 	return cmd
 }
 
@@ -139,10 +142,26 @@ func contractShowCommand() *cobra.Command {
 			explain.Printf(s.out, "params    %s", c.Params)
 			explain.Printf(s.out, "state     %s", c.State)
 			s.showLife(c)
+			s.showParties(c)
 			explain.Printf(s.out, "accepted  %d", c.Positions)
 			if len(c.Docket) > 0 {
 				explain.Printf(s.out, "waiting   %s", strings.Join(c.Docket, " "))
 			}
 		})
 	})
+}
+
+func (s session) showParties(c *client.Contract) {
+	if c.Holder != "" {
+		explain.Printf(s.out, "holder    %s", c.Holder)
+	}
+	if len(c.Askers) > 0 {
+		explain.Printf(s.out, "may ask   %s", strings.Join(c.Askers, " "))
+	}
+	if len(c.Appellants) > 0 {
+		explain.Printf(s.out, "appellant %s", strings.Join(c.Appellants, " "))
+	}
+	if c.Public {
+		explain.Printf(s.out, "public    anyone may read it")
+	}
 }

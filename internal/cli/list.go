@@ -26,10 +26,13 @@ func questionsCommand() *cobra.Command {
 		Use:   "questions",
 		Short: "List questions, add them up, or export them as CSV",
 		Long: `Questions lists the open questions and then the ended ones, each newest first.
-A list is a node's word; show, events and verify check proofs.`,
+A list is a node's word; show, events and verify check proofs.
+
+It has all that you may read, which includes others' public contracts and any that
+name you. For your own books, give your application as --owner.`,
 		Example: `  tallyhall questions --status undetermined
-  tallyhall questions --paid --ended-after 2027-01-04 --ended-before 2027-01-05 --csv > payouts.csv
-  tallyhall questions --template port_closure --totals`,
+  tallyhall questions --owner acme --paid --ended-after 2027-01-04 --ended-before 2027-01-05 --csv > payouts.csv
+  tallyhall questions --owner acme --template port_closure --totals`,
 		Args: cobra.NoArgs,
 	}, func(ctx context.Context, s session, _ []string) error {
 		if totals {

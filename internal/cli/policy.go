@@ -173,6 +173,9 @@ func spanText(from, until time.Time) string {
 // showLife is the part of `contract show` that has to do with time.
 func (s session) showLife(c *client.Contract) {
 	explain.Printf(s.out, "cover     %s, %s (version %d)", c.Status, spanText(c.Cover.From, c.Cover.Until), c.Version)
+	if c.Cover.Waiting != "" {
+		explain.Printf(s.out, "          after a waiting period of %s", c.Cover.Waiting)
+	}
 	if c.Watch != nil {
 		explain.Printf(s.out, "watch     %s", watchText(c.Watch))
 	}
