@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"regexp"
 	"strings"
 	"testing"
@@ -117,6 +118,20 @@ func TestSearchFindsByIDKeyAndName(t *testing.T) {
 	} {
 		n.expect(0, "GET /v1/search?q="+text, "", 200, want)
 	}
+}
+
+// Searches and lists give the hall back every 2,000 contracts, and must lose none at the seams.
+func TestEveryContractIsFoundAmongThousands(t *testing.T) {
+	n := newNetwork(t)
+	var book []client.Policy
+	for i := range 4100 {
+		book = append(book, client.Policy{ID: fmt.Sprintf("book-%04d", i), Params: []byte(kessa)})
+	}
+	check(t, n.client().Create(t.Context(), "port_closure", book...))
+	for _, digits := range []string{"1999", "2000", "2001", "4000", "4099"} {
+		n.expect(0, "GET /v1/search?q="+digits, "", 200, `"contracts":["book-`+digits+`"]`)
+	}
+	n.expect(0, "GET /v1/search?q=book-", "", 200, `"book-0024"],"more":true`)
 }
 
 func TestANodeThatIsBehindIsAliveButNotReady(t *testing.T) {

@@ -23,8 +23,7 @@ async function send(path, request = {}) {
   skew = Math.abs(off) > 3000 ? off : 0;
   if (response.ok) return response;
   const problem = await response.json().catch(() => ({ detail: "This node does not answer." }));
-  const [fault] = problem.errors ?? [], field = /args\.(.+)/.exec(fault?.location)?.[1];
-  const message = (field ? field + ": " : "") + (fault?.message ?? problem.detail ?? problem.title);
+  const message = (problem.errors?.[0]?.message ?? problem.detail ?? problem.title).replace(/^args\./, "");
   throw Object.assign(new Error(message), { status: response.status, code: problem.code });
 }
 

@@ -25,7 +25,7 @@ export async function claim(id) {
   return { title: q.key, every: 1000, still: hasEnded(q) && (inStep || !record), view: () => [
     masthead(heading([link("claims", "Claims"), " / ", policyLink(q.contract)], [el("bdi", q.key), " ", standingBadge(q)]), buttons(q, summary)),
     el("p.question", summary?.question),
-    set(el("div", verdict(q, inStep ? summary.why : plainly(q)), outlook(q, summary)), { role: "status" }),
+    set(el("div", verdict(q, q.parked && !q.answer ? `Parked: ${q.parked.detail}.` : inStep ? summary.why : plainly(q)), outlook(q, summary)), { role: "status" }),
     el("div.columns.story",
       el("div.side",
         el("div.first", q.windows && windows(q)),
@@ -59,7 +59,7 @@ function outlook(q, summary) {
   const ahead = q.waits_behind;
   return [
     q.disputed && notice("warn", "It is under appeal. More validators are reading the sources again, so this answer may change."),
-    q.parked && notice("warn", `It is parked because ${q.parked.detail}. It goes on by itself`, q.parked.until && `, or gives up on ${date(q.parked.until)}`, "."),
+    q.parked && notice("warn", q.answer && `It is parked because ${q.parked.detail}. `, "It goes on by itself when it can", q.parked.until && `, or gives up on ${date(q.parked.until)}`, "."),
     ahead && notice(ahead.disputed || ahead.parked ? "warn" : "calm", "It waits behind ", claimLink({ id: ahead.id, key: "an earlier claim" }),
       ahead.disputed ? ", which is under appeal." : ahead.parked ? ", which is parked." : ".", " A policy settles its claims in order, since each draws on the cover that the others leave."),
     summary?.ignored_links && notice("warn", `Validators do not read ${summary.ignored_links.join(" or ")}, since this policy does not admit it as a source.`),

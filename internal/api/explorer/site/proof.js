@@ -34,7 +34,7 @@ export async function check(id, q, record) {
 
 export const proofCard = (q, path) => card("",
   el("h2.proved", "Proof checked"),
-  el("p", `The validators sealed this answer and amount at height ${number(q.proof.height)}.`),
+  el("p", `The validators sealed this result at height ${number(q.proof.height)}.`),
   el("p.faint", pinned() ? "This browser checked that, with the key that you gave. " : "This browser checked that, with the key that this node gives. ",
     button("button.quiet", "trust", pinned() ? "Change it…" : "Use the founders’ key…")),
   path && [

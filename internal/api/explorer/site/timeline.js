@@ -30,7 +30,7 @@ export function history(record, statements = []) {
 const event = (at, tone, title, ...body) => ({ at, tone, title, body });
 
 const verdicts = {
-  open: ["Answering", "plain"], passed: ["Agreed", "good"], split: ["Split", "warn"], short: ["Too few agreed", "warn"], repeated: ["Read again", "warn"],
+  open: ["Answering", "plain"], passed: ["Agreed", "good"], split: ["Split", "warn"], short: ["Too few answered alike", "warn"], repeated: ["Read again", "warn"],
 };
 const dissentsShown = 20;
 
