@@ -41,7 +41,7 @@ the others, and shows who is missing. When it has finished, start your node agai
 			if run.Log, err = node.LogConfig(h); err != nil {
 				return err
 			}
-			run.Folder = args[0]
+			run.Home, run.Folder = h, args[0]
 			run.Waiting = func(what string, members []int) {
 				fmt.Fprintf(cmd.ErrOrStderr(), "Waiting for the %s of validators %v.\n", what, members)
 			}

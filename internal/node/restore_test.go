@@ -98,16 +98,19 @@ func TestARecoveryGivesUpNoBlockUnlessItIsToldTo(t *testing.T) {
 	}
 	n.ask(1)
 	n.agree(0, 1, 2, 3)
+	n.checkpointed(0)
 	for _, v := range n.Cluster.Nodes {
 		v.Kill()
 	}
-	for _, v := range n.Cluster.Nodes {
+	for _, v := range n.Cluster.Nodes[1:] {
 		n.must(v.Rollback())
 	}
+	n.must(os.RemoveAll(n.Cluster.Nodes[0].Home.LogDir())) // Its results outlast the blocks that made them.
 	if err := n.recover(); err == nil || !strings.Contains(err.Error(), "--accept-loss") {
 		t.Fatalf("with old disks alone: %v", err)
 	}
 	n.must(n.recover("--accept-loss"))
 	n.startAll()
-	n.await("the log to run again", func() bool { return n.status(0).CaughtUp })
+	n.await("the log to run, with none of the lost results", func() bool { return n.said(0, "has been rebuilt") > 0 })
+	n.must(n.Cluster.Nodes[0].WaitReady(n.ctx))
 }

@@ -65,6 +65,9 @@ func (s *Store) Seal(height uint64) (signature []byte, err error) {
 // NextSealed returns the first sealed height from this one on, or 0.
 func (s *Store) NextSealed(from uint64) (height uint64, err error) { return s.first(seals, from) }
 
+// LastApplied returns the highest height of which anything is stored, or 0.
+func (s *Store) LastApplied() (height uint64, err error) { return s.last(levels, math.MaxUint64) }
+
 // LastSealed returns the highest sealed height, or 0. Heights are sealed and
 // written in order, so the store lacks nothing below it.
 func (s *Store) LastSealed() (height uint64, err error) { return s.last(seals, math.MaxUint64) }

@@ -20,8 +20,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tallyhall/tallyhall/internal/durable"
+	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/order"
+	"github.com/tallyhall/tallyhall/internal/store"
 )
 
 const (
@@ -36,6 +40,7 @@ var ErrLoss = errors.New("blocks would be lost")
 
 // A Run is one operator's part in one recovery. Its node must be stopped throughout.
 type Run struct {
+	Home   *home.Home
 	Log    order.Config
 	Folder string
 	// Without are the members that will take no part. They are not waited for, and what they hold does not count.
@@ -45,11 +50,15 @@ type Run struct {
 	// Waiting is told whenever those who are waited for change.
 	Waiting func(what string, members []int)
 
+	applied    int64 // the highest block of which the store has anything
 	waitingFor string
 }
 
 // Do returns once this validator may be started again. It may be interrupted and repeated.
 func (r *Run) Do(ctx context.Context) (plan order.Recovery, err error) {
+	if err := r.lookAtStore(); err != nil {
+		return plan, err
+	}
 	holdings, err := r.gather(ctx)
 	if err != nil {
 		return plan, err
@@ -58,7 +67,7 @@ func (r *Run) Do(ctx context.Context) (plan order.Recovery, err error) {
 		return plan, err
 	}
 	if signed := highestSigned(holdings); signed > plan.Height+1 && !r.AcceptLoss {
-		return plan, fmt.Errorf("%w: the newest that anyone holds is %d, but validators say that they voted at height %d", ErrLoss, plan.Height, signed)
+		return plan, fmt.Errorf("%w: the newest that anyone holds is %d, but validators say that the log had come to height %d", ErrLoss, plan.Height, signed)
 	}
 	own, err := order.Endorse(r.Log, plan, holdings)
 	if err != nil {
@@ -66,6 +75,13 @@ func (r *Run) Do(ctx context.Context) (plan order.Recovery, err error) {
 	}
 	if err := r.write(fmt.Sprintf("endorsement-%d.json", r.Log.Self), own); err != nil {
 		return plan, err
+	}
+	// A store that outlasted its log may hold results of blocks that are given up.
+	if r.applied > plan.Height {
+		reason := fmt.Errorf("it has results up to block %d, and a recovery goes on from block %d", r.applied, plan.Height)
+		if err := home.MarkDamaged(&durable.Damage{Dir: r.Home.StoreDir(), Cause: reason}); err != nil {
+			return plan, err
+		}
 	}
 	for {
 		missing, err := order.Recover(r.Log, plan, holdings, readAll[order.Endorsement](r.Folder, "endorsement-*.json"))
@@ -78,12 +94,27 @@ func (r *Run) Do(ctx context.Context) (plan order.Recovery, err error) {
 	}
 }
 
+// lookAtStore finds out how far the node's results reach. Data that is known to be damaged does not count.
+func (r *Run) lookAtStore() error {
+	if _, err := r.Home.SetAsideDamaged(); err != nil {
+		return err
+	}
+	results, err := store.Open(vfs.Default, r.Home.StoreDir())
+	if err != nil {
+		return err
+	}
+	applied, err := results.LastApplied()
+	r.applied = int64(applied)
+	return errors.Join(err, results.Close())
+}
+
 // gather posts what this member holds, and waits until all the others have.
 func (r *Run) gather(ctx context.Context) ([]order.Holding, error) {
 	own, err := order.Survey(r.Log)
 	if err != nil {
 		return nil, err
 	}
+	own.Signed = max(own.Signed, r.applied) // Either shows how far the log had come.
 	if err := r.write(fmt.Sprintf("holding-%d.json", r.Log.Self), own); err != nil {
 		return nil, err
 	}
