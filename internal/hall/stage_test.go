@@ -49,7 +49,9 @@ type stage struct {
 	now     time.Time
 	conduct []conduct
 	down    []bool
-	alone   bool // there is no twin
+	alone   bool                    // there is no twin
+	mind    func(hall.Duty) conduct // if it is set, it chooses the conduct for each duty
+	tamper  func(*hall.Block)       // what a block's proposer does to it
 
 	coming   [2][]record.Batch // for the next block, and the one after
 	troubles []record.Batch    // all that have reported trouble or given an excuse
@@ -153,6 +155,9 @@ func (s *stage) block() hall.Effects {
 	}
 	s.coming, s.unsealed, s.change = [2][]record.Batch{s.coming[1]}, nil, nil
 
+	if s.tamper != nil {
+		s.tamper(&block)
+	}
 	effects := s.apply(block)
 	for _, q := range effects.Ended {
 		s.ended[q.ID] = q
@@ -216,6 +221,9 @@ func (s *stage) act(effects hall.Effects) {
 
 func (s *stage) do(duty hall.Duty) {
 	salt, c := record.Salt{byte(duty.To)}, s.conduct[duty.To]
+	if s.mind != nil && duty.Kind != hall.Release {
+		c = s.mind(duty)
+	}
 	switch {
 	case s.down[duty.To]:
 	case duty.Kind == hall.Sit:
@@ -234,6 +242,8 @@ func (s *stage) sit(duty hall.Duty, c conduct, salt record.Salt) {
 	case "no-pages":
 		s.say(1, duty.To, record.Records{Excuses: []record.Excuse{{Hearing: duty.Hearing, Trouble: record.NoPages}}})
 		return
+	case "junk":
+		vote = record.Vote{0xff, 0xff}
 	case "nothing", "withhold":
 		vote = t.Pack(contract.NothingReported)
 	default:

@@ -1,0 +1,245 @@
+package hall_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// The kernel's tests show that no steering can break a promise. These attack the real steering,
+// with a third of the validators. Unless one says otherwise, the port was closed for 60 hours.
+
+func TestAttackStoppingAnHonestClaim(t *testing.T) {
+	t.Parallel()
+	for name, liar := range map[string]conduct{
+		"silence":      {answer: "silent"},
+		"junk":         {answer: "junk"},
+		"dissent":      reads(70),
+		"it changed":   {answer: reads(70).answer, mixed: true},
+		"withholding":  {answer: "withhold"},
+		"false outage": {answer: "no-pages"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCrowd(t, 100, noBench)
+			c.divide(liar, reads(60))
+			c.claim(10, 20)
+			c.expectPaid(200)
+		})
+	}
+}
+
+// Honest readings vary by an hour either way. Some liars stand at the edge of the tolerance, to pull
+// the middle answer from the rest, and the others far off, so that a clear question will look divided.
+func TestAttackForgingASplit(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(t, 400, noBench)
+	c.mind = func(d hall.Duty) conduct {
+		switch {
+		case !c.lies(d.To):
+			return reads(59 + float64(c.random.IntN(9))/4)
+		case d.To%3 == 0:
+			return reads(61.5)
+		}
+		return reads(75)
+	}
+	c.claim(10, 20)
+	c.expectPaid(200)
+}
+
+// Liars dissent, and for half a minute keep all that one honest validator in five says off the log.
+// No count can reach 60% meanwhile, but the only dissent is the liars' own, so that is no split.
+func TestAttackCensoringVotesToForgeASplit(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(t, 100, noBench)
+	c.divide(reads(70), reads(60))
+	var held []record.Verified
+	c.tamper = func(b *hall.Block) {
+		b.Batches, held = append(held, b.Batches...), nil
+		b.Batches = slices.DeleteFunc(b.Batches, func(batch record.Verified) bool {
+			censored := !c.lies(batch.From) && batch.From%5 == 0 && c.hall.Now().Clock < 30*time.Second
+			if censored {
+				held = append(held, batch)
+			}
+			return censored
+		})
+	}
+	c.claim(10, 10)
+	c.expectPaid(100)
+}
+
+// The port was open, and only liars' votes reach the log. Silence is not agreement, however long it lasts.
+func TestAttackCensoringAllHonestVotes(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(t, 100, noBench, func(cfg *hall.Config) { cfg.Patience = time.Minute })
+	c.divide(reads(60), conduct{answer: "silent"})
+	c.claim(10, 20)
+	c.expectPaid(0)
+}
+
+// Both sides appeal every answer as often as they can, and liars answer so as to overturn it.
+func TestAttackAppealingARightAnswer(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(t, 100, noBench)
+	c.mind = func(d hall.Duty) conduct {
+		if c.lies(d.To) && d.Appeal {
+			return reads(12)
+		}
+		return reads(60)
+	}
+	for c.claim(1, 25); c.hall.Open() > 0; c.block() {
+		for q := range c.hall.Questions {
+			for _, side := range certificate.Sides {
+				if !q.Windows[side].IsZero() {
+					c.appeal(q.ID, side)
+				}
+			}
+		}
+	}
+	c.expectPaid(25)
+	if n := c.count(func(q *certificate.Question) bool { return len(q.Appeals) != 2*c.cfg.MaxAppeals }); n > 0 {
+		t.Errorf("%d answers were not appealed in full", n)
+	}
+}
+
+// A claim is wrongly denied. Four liars then propose every block for a minute,
+// with times that run ahead, and keep the claimant's appeal out.
+func TestAttackCensoringAnAppeal(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(t, 100)
+	c.divide(reads(12), reads(12))
+	id := c.accept()
+	c.divide(reads(12), reads(60))
+	c.tamper = func(b *hall.Block) { b.Proposer, c.now = b.Proposer%4, c.now.Add(time.Second) }
+	c.run(time.Minute)
+
+	c.tamper = nil // The first honest block would close the window, but its records count first.
+	c.appeal(id, certificate.Claimant)
+	c.expectPaid(1)
+}
+
+// A claim is wrongly denied, and is put right on appeal. The payer then appeals at the end
+// of each window, hoping that the question's patience runs out. No validator is against it.
+func TestAttackAppealingUntilThePatienceIsOver(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(t, 40, func(cfg *hall.Config) { cfg.AppealWindow, cfg.Patience = time.Minute, 20*time.Second })
+	c.divide(reads(12), reads(12))
+	id := c.accept()
+	c.divide(reads(60), reads(60))
+	for _, side := range []certificate.Side{certificate.Claimant, certificate.Payer, certificate.Payer} {
+		c.run(55 * time.Second)
+		c.appeal(id, side)
+	}
+	c.expectPaid(1)
+	if got := c.ended[id].Appeals; len(got) != 3 || got[2].Result != certificate.Lost {
+		t.Errorf("the appeals were %+v", got)
+	}
+}
+
+// Liars dissent from every answer. In their own blocks they hold back all that the
+// honest say, and replay what those said before, to make them look slow or absent.
+func TestAttackFramingHonestValidators(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(t, 40)
+	c.mind = func(d hall.Duty) conduct {
+		if c.lies(d.To) || c.random.IntN(50) == 0 {
+			return reads(70)
+		}
+		return reads(60)
+	}
+	var held, old []record.Verified
+	c.tamper = func(b *hall.Block) {
+		batches := append(held, b.Batches...)
+		b.Proposer, b.Batches, held = record.Validator(c.random.IntN(40)), batches, nil
+		if !c.lies(b.Proposer) {
+			old = batches
+			return
+		}
+		held = slices.DeleteFunc(slices.Clone(batches), func(b record.Verified) bool { return c.lies(b.From) })
+		b.Batches = append(slices.DeleteFunc(slices.Clone(batches), func(b record.Verified) bool { return !c.lies(b.From) }), old...)
+	}
+	for range 240 {
+		c.claim(1, 4)
+		if benched := c.benched(); len(benched) > 0 && !c.lies(record.Validator(slices.Max(benched))) {
+			t.Fatalf("after %v, these are benched: %v", c.hall.Now().Clock, benched)
+		}
+	}
+	// The 27 honest must give 24 answers alike, so four slips may cost an answer. None may give a wrong one.
+	c.finish()
+	for _, q := range c.ended {
+		if q.Status == certificate.Final && string(q.Outcome().Answer) != `{"hours":60}` {
+			t.Errorf("%s became final", q.Outcome().Answer)
+		}
+		if !paid(q) && c.honestSlips(q) < 4 {
+			t.Errorf("a claim was lost without four honest slips: %s", q.Reason)
+		}
+	}
+}
+
+// honestSlips counts the honest seats that answered, and did not agree, in a question's last round.
+func (c *crowd) honestSlips(q *certificate.Question) (n int) {
+	last := q.Rounds[len(q.Rounds)-1]
+	for i, seat := range last.Hearing.Seats {
+		if seat.Vote > 0 && !c.lies(seat.Validator) && !last.Count.Agreed.Has(i) {
+			n++
+		}
+	}
+	return n
+}
+
+// A claim is wrongly denied, and its appeal needs the vote of one validator, which stops at some moment.
+func TestNoPauseLosesAnAppeal(t *testing.T) {
+	t.Parallel()
+	for _, lasts := range []time.Duration{time.Second, 5 * time.Second, 12 * time.Second, 40 * time.Second, 150 * time.Second} {
+		for after := range 8 {
+			t.Run(fmt.Sprint(lasts, " after ", after, " blocks"), func(t *testing.T) {
+				c := newCrowd(t, 7)
+				c.divide(reads(12), reads(12))
+				id := c.accept()
+				c.divide(reads(12), reads(60))
+				c.appeal(id, certificate.Claimant)
+				c.run(time.Duration(after) * blockTime)
+				c.behave(2, conduct{answer: "down"})
+				c.run(lasts)
+				c.behave(2, reads(60))
+				c.expectPaid(1)
+			})
+		}
+	}
+}
+
+// The network's clock stands still while the log does. After an hour's halt no window has closed, and no patience is over.
+func TestAHaltedLogCostsNoWindowAndNoPatience(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(t, 40, func(cfg *hall.Config) { cfg.Patience = 10 * time.Second })
+	c.divide(reads(12), reads(12))
+	denied := c.accept()
+	c.divide(reads(60), reads(60))
+	c.claim(1, 1)
+	c.now = c.now.Add(time.Hour)
+	c.run(3 * time.Second)
+	c.appeal(denied, certificate.Claimant)
+	c.expectPaid(2)
+}
+
+// On a contract that keeps submission order, one question's sources are down
+// for good. Those behind it have their answers, and only wait their turn.
+func TestWaitingInLineCostsNoPatience(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(t, 40, func(cfg *hall.Config) { cfg.Patience = 30 * time.Second })
+	c.mind = func(d hall.Duty) conduct {
+		if d.Hearing == 1 {
+			return conduct{answer: "no-pages"}
+		}
+		return reads(60)
+	}
+	for i := range 10 {
+		c.ask("in-order", fmt.Sprint("i", i))
+	}
+	c.expectPaid(9)
+}

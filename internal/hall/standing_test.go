@@ -1,0 +1,129 @@
+package hall_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+func TestThePersistentlyWrongOrSilentAreBenchedAndReturn(t *testing.T) {
+	t.Parallel()
+	const wrong, silent = 7, 8
+	c := newCrowd(t, 20)
+	c.mind = func(d hall.Duty) conduct {
+		switch d.To {
+		case wrong:
+			return reads(30)
+		case silent:
+			return conduct{answer: "silent"}
+		}
+		return reads(12)
+	}
+	c.claim(80, 3)
+	if benched := c.benched(); !slices.Equal(benched, []int{wrong, silent}) {
+		t.Fatalf("after 40 s these are benched: %v", benched)
+	}
+
+	c.divide(reads(12), reads(12))
+	c.claim(1, 20)
+	whileBenched := c.asked[len(c.asked)-20:]
+	c.claim(200, 3)
+	for _, id := range whileBenched {
+		seats := c.ended[id].Rounds[0].Hearing.Seats
+		if slices.ContainsFunc(seats, func(s certificate.Seat) bool { return s.Validator == wrong || s.Validator == silent }) {
+			t.Errorf("the benched were drawn first: %+v", seats)
+		}
+	}
+	if benched := c.benched(); len(benched) > 0 {
+		t.Errorf("having mended their ways, these are still benched: %v", benched)
+	}
+}
+
+func TestOneMisreadingCountsOnce(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(t, 20)
+	c.mind = func(d hall.Duty) conduct {
+		if d.To == 7 {
+			return reads(30)
+		}
+		return reads(12)
+	}
+	for range 120 {
+		c.ask("over-48", "gale")
+		c.block()
+	}
+	if seen := c.hall.Validators()[7]; seen.Marked != 1 || seen.Benched {
+		t.Errorf("it stands at %+v", seen.Standing)
+	}
+}
+
+// With two operators or families of equal size, one committee in sixteen would be left to one of them alone.
+func TestAgreementSpansOperatorsAndFamilies(t *testing.T) {
+	t.Parallel()
+	for name, member := range map[string]func(group string) hall.Member{
+		"operators": func(group string) hall.Member { return hall.Member{Operator: group} },
+		"families":  func(group string) hall.Member { return hall.Member{Family: group} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCrowd(t, 100, func(cfg *hall.Config) {
+				for v := range cfg.Members {
+					cfg.Members[v] = member(fmt.Sprint(v % 2))
+				}
+			})
+			c.divide(reads(12), reads(12))
+			c.claim(1, 300)
+			c.finish()
+			ofOneKind := func(seats []certificate.Seat) bool {
+				return !slices.ContainsFunc(seats, func(s certificate.Seat) bool { return s.Validator%2 != seats[0].Validator%2 })
+			}
+			for _, q := range c.ended {
+				if r := q.Outcome(); r == nil || ofOneKind(r.Hearing.Seats[:r.Count.Seats]) {
+					t.Errorf("it ended with %+v", q.Rounds[0])
+				}
+			}
+			if c.count(func(q *certificate.Question) bool { return ofOneKind(q.Rounds[0].Hearing.Seats[:5]) }) == 0 {
+				t.Error("no committee was all of one kind, so nothing was tested")
+			}
+		})
+	}
+}
+
+// Seals come late when most validators are far behind the log.
+func TestLateSealsShutTheHallUntilTheyCome(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(t, 30)
+	c.divide(reads(60), reads(60))
+	var late []hall.Seal
+	c.tamper = func(b *hall.Block) { late, b.Seals = append(late, b.Seals...), nil }
+	c.claim(30, 1)
+	shut, taken := c.hall.Shut(), c.hall.Open()
+	c.tamper = func(b *hall.Block) { late, b.Seals = nil, append(late, b.Seals...) }
+	c.block()
+	if !shut || taken == 30 || c.hall.Shut() {
+		t.Errorf("shut while they were late: %v, after %d questions; and afterward: %v", shut, taken, c.hall.Shut())
+	}
+	c.expectPaid(taken)
+}
+
+func TestTwoFifthsCannotShutTheHall(t *testing.T) {
+	t.Parallel()
+	for _, how := range []string{"down", "swamped"} {
+		c := newCrowd(t, 30)
+		for v := range record.Validator(30) {
+			c.behave(v, reads(12))
+			if v < 12 {
+				c.behave(v, conduct{answer: how})
+			}
+		}
+		for range 60 {
+			c.claim(1, 1)
+			if c.hall.Shut() {
+				t.Fatalf("it is shut by those who are %s", how)
+			}
+		}
+	}
+}
