@@ -243,3 +243,30 @@ func TestWaitingInLineCostsNoPatience(t *testing.T) {
 	}
 	c.expectPaid(9)
 }
+
+// Three of seven who bear out a sure answer leave too few to overturn it. That is
+// no reason to cut short a count that those who are still at work would complete.
+func TestAnAppealDoesNotLapseBecauseSomeSeatsAreSlow(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []uint64{1, 4, 16} { // blocks
+		c := newCrowd(t, 7)
+		c.divide(reads(60), reads(60))
+		id := c.accept()
+		due := map[uint64][]record.Verified{}
+		c.tamper = func(b *hall.Block) {
+			b.Batches = slices.DeleteFunc(b.Batches, func(batch record.Verified) bool {
+				slow := batch.From >= 4 && len(batch.Commits)+len(batch.Reveals) > 0
+				if slow {
+					due[b.Height+delay] = append(due[b.Height+delay], batch)
+				}
+				return slow
+			})
+			b.Batches = append(b.Batches, due[b.Height]...)
+		}
+		c.appeal(id, certificate.Payer)
+		c.expectPaid(1)
+		if q := c.ended[id]; q.Appeals[0].Result != certificate.Lost || len(q.Rounds) != 2 {
+			t.Errorf("with three seats %d blocks late, the appeal is %s after %d rounds", delay, q.Appeals[0].Result, len(q.Rounds)-1)
+		}
+	}
+}

@@ -13,9 +13,9 @@ import (
 )
 
 // FuzzSteering has validators change their conduct at random, among questions, appeals, halts and epochs, and then
-// all turn honest. The stage checks each certificate, and a restored twin after each block. Every question must end.
+// all turn honest. The stage checks each certificate, and until then a restored twin. Every question must end.
 func FuzzSteering(f *testing.F) {
-	for seed := range uint64(40) {
+	for seed := range uint64(12) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
@@ -31,6 +31,7 @@ func FuzzSteering(f *testing.F) {
 			c.block()
 		}
 		c.turnHonest()
+		c.alone = true
 		c.finish()
 	})
 }

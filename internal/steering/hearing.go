@@ -193,6 +193,7 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 	}
 	v := s.survey(h)
 	want := s.forecast(v, waiting)
+	want.hopeless = want.hopeless && !(h.Appeal() && s.mayYetPass(v, p, waiting[0]))
 	closes, seats := v.unclosed > 0 && (want.covered || v.count[awaited] == 0), h.Seats()
 	if closes {
 		s.close(h)

@@ -131,6 +131,16 @@ func (s *Steering) lastChance(h *kernel.Hearing) Clock {
 	return max(2*s.timeToCommit(h), leastLastChance)
 }
 
+// mayYetPass reports whether the seats that are on the log, and have not had their last chance, could complete
+// a count. An appeal that can no longer overturn its answer still waits for them, so that it is lost and does not lapse.
+func (s *Steering) mayYetPass(v *survey, p *plan, q *kernel.Question) bool {
+	t, coming := q.Tally(), v.expected()
+	if p.Stuck.IsZero() || s.now.Clock < p.Stuck.Clock+s.lastChance(v.Hearing) {
+		coming += v.count[silent]
+	}
+	return t.Agreed.Len()+coming >= t.Needs.Top().Bar
+}
+
 // findWithholders notes the seats that have stayed silent through their last chance, though on the log
 // and with no queue. Going away afterward earns no other, or a few who took turns would be waited for without end.
 func (s *Steering) findWithholders(v *survey, p *plan) {
