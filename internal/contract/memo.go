@@ -22,7 +22,6 @@ type memoKey struct {
 	input    [maxMemoInput]byte
 }
 
-// maxMemoInput also bounds the values that a memo keeps in memory.
 const maxMemoInput = 63
 
 var memoSeed = maphash.MakeSeed()
@@ -50,11 +49,9 @@ func (m *memo[V]) recall(t *Template, input []byte, work func() (V, error)) (V, 
 	return value, err
 }
 
-// One vote is read when it is revealed, and again for each question that it
-// answers and each move that is weighed. Many policies have the same threshold,
-// and nearly all the same sites.
+// Many policies have the same threshold, and nearly all the same sites. A memo's values
+// must be small whatever the input, which rules out answers: a short vote can unpack into a large one.
 var (
-	unpacked memo[Answer] // by the vote
-	awards   memo[int64]  // by all that the award reads
-	origins  memo[string] // the site of an address, by its scheme and host
+	awards  memo[int64]  // by all that the award reads
+	origins memo[string] // the site of an address, by its scheme and host
 )

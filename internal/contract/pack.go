@@ -128,10 +128,6 @@ func (t *Template) Unpack(b []byte) (Answer, error) {
 	case len(b) == 1 && b[0] > 0 && int(b[0]) <= len(inconclusives):
 		return inconclusives[b[0]-1], nil
 	}
-	return unpacked.recall(t, b, func() (Answer, error) { return t.unpack(b) })
-}
-
-func (t *Template) unpack(b []byte) (Answer, error) {
 	u := unpacker{rest: string(b[1:])}
 	worded := newObject(t.result)
 	for i := range t.rules {
