@@ -83,6 +83,7 @@ that has it. "The design" is the plan that came before the code, with its rough 
 | [busy-contracts](busy-contracts.md) | Finer rungs save seats, which go to the questions that will wait long anyway. Reading ahead of an appeal gained nothing. |
 | [scaling](scaling.md) | A plan for five times the load: applying the log gives way first, and contracts can be split over several logs. |
 | [node-cpu](node-cpu.md) | Check signatures in groups, and do all that can be done while a block is voted on. Huge pages gained nothing. |
+| [cost-of-a-block](cost-of-a-block.md) | The 15 cores were a fault of the benchmark. Remember awards, sites and lately asked contracts; a block under hearings still takes 1.4 cores on a busy machine. |
 | [catching-up](catching-up.md) | Replay only the hall, from a checkpoint that follows the log's bytes. About 15 s after a 20 s outage, not the 10 that we wanted. |
 | [log-bytes](log-bytes.md) | Leave field names off the log, and commitments and salts at 128 bits. The floor is about 890 bytes, so 800 is out of reach. |
 | [desk-cpu](desk-cpu.md) | Stop tuning fetches and model calls: they were a tenth of a core, not the third that we believed. |
