@@ -19,9 +19,10 @@ const MaxEntries = 5000
 
 // In bytes. An entry is only for choosing what to read.
 const (
-	maxAddress = 2048
-	maxTitle   = 400
-	maxSummary = 1000
+	maxAddress   = 2048
+	maxAddresses = 16 << 20 // of one list, once they are absolute
+	maxTitle     = 400
+	maxSummary   = 1000
 )
 
 // ErrNoList means that a document is of no kind that lists pages.
@@ -84,10 +85,15 @@ func parseLines(body []byte) (l list) {
 
 // tidy makes addresses absolute, and joins the entries that share one, as a picture's and a title's do.
 func tidy(listed []source.Entry, base *url.URL) (entries []source.Entry, cut bool) {
-	seen := map[string]int{}
+	seen, room := map[string]int{}, maxAddresses
 	for _, e := range listed {
 		e.URL = resolve(base, e.URL)
-		if e.URL == "" {
+		room -= len(e.URL)
+		if room < 0 {
+			cut = true
+			break
+		}
+		if e.URL == "" || len(e.URL) > maxAddress {
 			continue
 		}
 		i, repeated := seen[e.URL]
@@ -102,7 +108,7 @@ func tidy(listed []source.Entry, base *url.URL) (entries []source.Entry, cut boo
 		kept.Summary, kept.Date = cmp.Or(kept.Summary, shorten(e.Summary, maxSummary)), cmp.Or(kept.Date, e.Date)
 	}
 	if len(entries) <= MaxEntries {
-		return entries, false
+		return entries, cut
 	}
 	slices.SortStableFunc(entries, newestFirst)
 	return slices.Clone(entries[:MaxEntries]), true

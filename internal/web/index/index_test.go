@@ -2,6 +2,7 @@ package index
 
 import (
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -75,6 +76,23 @@ func TestWhatIsNoListIsAnError(t *testing.T) {
 	} {
 		if entries, _, _, err := Parse([]byte(body), "https://news.example"); err == nil {
 			t.Errorf("%s: got %v", body, entries)
+		}
+	}
+}
+
+// Each short line is resolved against the list's own address, which its site can make long by a redirect.
+func TestAListCannotMultiplyItsAddress(t *testing.T) {
+	body := []byte("http://news.example/\n")
+	for i := range maxListed {
+		body = fmt.Appendln(body, i)
+	}
+	for _, length := range []int{2000, 4000} {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, _, cut, err := Parse(body, "http://news.example/"+strings.Repeat("a", length)+"/")
+		runtime.ReadMemStats(&after)
+		if used := (after.TotalAlloc - before.TotalAlloc) >> 20; used > 200 || !cut || err != nil {
+			t.Errorf("%d kB took %d MB; cut: %t, error: %v", len(body)>>10, used, cut, err)
 		}
 	}
 }

@@ -49,7 +49,7 @@ func Compile(spec Spec) (*Selector, error) {
 		return nil, fmt.Errorf("%q is not a format; use json, csv or xml", spec.Format)
 	}
 	s := &Selector{spec}
-	if _, err := s.Select([]byte(sample)); err != nil {
+	if _, err := s.selectWithin(sampleSteps, []byte(sample)); err != nil {
 		return nil, err
 	}
 	return s, nil
@@ -58,7 +58,9 @@ func Compile(spec Spec) (*Selector, error) {
 // Select returns all that matches in a UTF-8 document, as values of the types that
 // encoding/json uses. Arrays, rows and elements keep their order, and an object's
 // members come in the order of their names. A document that stops short is an error.
-func (s *Selector) Select(body []byte) (values []any, err error) {
+func (s *Selector) Select(body []byte) ([]any, error) { return s.selectWithin(maxSteps, body) }
+
+func (s *Selector) selectWithin(steps int, body []byte) (values []any, err error) {
 	// A panic is the only way out of the libraries' loops, and XPath's way to report a wrong type.
 	defer func() {
 		switch problem := recover().(type) {
@@ -69,7 +71,7 @@ func (s *Selector) Select(body []byte) (values []any, err error) {
 			values, err = nil, fmt.Errorf("select: %v", problem)
 		}
 	}()
-	m := &meter{left: maxSteps}
+	m := &meter{left: steps}
 	switch s.spec.Format {
 	case XML:
 		return selectXML(s.spec.Path, body, m)
@@ -96,7 +98,8 @@ func Quote(format Format, text string) (string, error) {
 // A step is about the work of looking at one byte.
 const (
 	maxSteps      = 64_000_000
-	stepsPerVisit = 16 // of a value or a node
+	sampleSteps   = 20_000 // on an empty document. Every node runs that one, when a template is published
+	stepsPerVisit = 16     // of a value or a node
 )
 
 type meter struct{ left int }

@@ -101,3 +101,16 @@ func TestQuotedArgumentsStayText(t *testing.T) {
 		}
 	}
 }
+
+// Every node compiles a template's selectors as it applies a block. Each of these took hours, or never ended.
+func TestAnXPathThatDoublesAtEachStepIsRefused(t *testing.T) {
+	for _, path := range []string{
+		strings.Repeat("(", 60) + "a" + strings.Repeat(")[last()]|a", 60),
+		"/a" + strings.Repeat("/(.,.)", 60),
+		"/a" + strings.Repeat("/\u00a0(.,.)", 60),
+	} {
+		if _, err := Compile(Spec{XML, path}); err == nil {
+			t.Errorf("%.40s was taken", path)
+		}
+	}
+}

@@ -19,8 +19,20 @@ import (
 // unmetered are the library's additions to XPath 1.0 whose work a [navigator] cannot see.
 var unmetered = regexp.MustCompile(`\b(matches|replace|string-join)\s*\(`)
 
+// sequence finds a step such as /(a, b), another addition. The library copies all that comes before it for each part.
+var sequence = regexp.MustCompile(`/\s*\(`)
+
+// maxPredicates is low because one such as [last()] doubles the library's work, before a navigator sees any.
+const maxPredicates = 6
+
 func selectXML(path string, body []byte, m *meter) ([]any, error) {
-	bare := withoutLiterals(path, false)
+	bare := strings.Join(strings.Fields(withoutLiterals(path, false)), " ") // To the library, any of Unicode's spaces is one.
+	if sequence.MatchString(bare) {
+		return nil, errors.New("a step in parentheses is not part of XPath 1.0; join whole paths with |")
+	}
+	if strings.Count(bare, "[") > maxPredicates {
+		return nil, fmt.Errorf("an XPath may have at most %d predicates; join conditions with and", maxPredicates)
+	}
 	if use := unmetered.FindStringSubmatch(bare); use != nil {
 		return nil, fmt.Errorf("%s is not part of XPath 1.0", use[1])
 	}
