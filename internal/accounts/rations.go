@@ -30,7 +30,7 @@ const (
 
 	// leastQuestionWork is what any question takes to be checked, sealed and stored, even one that fails at once.
 	leastQuestionWork = 50 * time.Microsecond
-	linkByteWork      = 100 * time.Nanosecond // to hold a byte of a link against a template's patterns
+	linkByteWork      = 200 * time.Nanosecond // to hold a byte of a link against a template's patterns
 
 	maxCreateWork = 250 * time.Millisecond // for one request
 

@@ -17,7 +17,9 @@ import (
 const (
 	maxPatterns    = 16
 	maxPatternSize = 200
-	maxWords       = 16
+	// What follows a star is tried at every place in a segment, for every link, by every node.
+	maxAfterStars = 256 // bytes, in all patterns
+	maxWords      = 16
 )
 
 // Articles says which pages of the trusted sites are reports of a subject. Those sites also
@@ -55,6 +57,9 @@ func (r *articleRules) fill(s *scope, sources []string) (a *Articles, err error)
 	}
 	if len(a.patterns) > maxPatterns || slices.ContainsFunc(a.patterns, isBadPattern) {
 		return nil, r.patterns.failure("is not a list of patterns", fmt.Sprintf("give up to %d, such as /news/* or https://www.example.com/news/*/*", maxPatterns))
+	}
+	if afterStars(a.patterns) > maxAfterStars {
+		return nil, r.patterns.failure("is too slow to match", fmt.Sprintf("write at most %d bytes after stars, in all", maxAfterStars))
 	}
 	if a.Words, err = listWords(r.words, s); err != nil {
 		return nil, err
@@ -106,6 +111,14 @@ func isBadPattern(pattern string) bool {
 	_, glob := splitPattern(pattern)
 	_, err := path.Match(glob, "")
 	return err != nil || len(pattern) > maxPatternSize || !strings.HasPrefix(glob, "/")
+}
+
+func afterStars(patterns []string) (bytes int) {
+	for _, pattern := range patterns {
+		_, after, _ := strings.Cut(pattern, "*")
+		bytes += len(after)
+	}
+	return bytes
 }
 
 // Admits reports whether an address is that of an article: on a trusted host, of the
