@@ -1,6 +1,10 @@
 package judge
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/web/source"
+)
 
 // maxChores bounds those that run at once, since each keeps a core busy.
 const maxChores = 2
@@ -11,16 +15,19 @@ type Chore struct {
 	Do func() // it touches nothing that the judge does meanwhile, so any goroutine may call it
 
 	job
+	on   *Fetch
+	page source.Page // a copy while it runs, since the fetch may be shed meanwhile
 }
 
-func (j *Judge) assign(t *task, do func()) *Chore {
-	c := &Chore{Do: do}
+func (j *Judge) assign(t *task, on *Fetch, do func(*source.Page)) *Chore {
+	c := &Chore{on: on}
+	c.Do = func() { do(&c.page) }
 	j.chores.await(t, c)
 	return c
 }
 
 // OnDone says that a chore has been done.
 func (j *Judge) OnDone(now time.Time, c *Chore) {
-	j.now = now
+	j.now, c.page = now, source.Page{}
 	j.progressAll(j.chores.end(now, c, done))
 }

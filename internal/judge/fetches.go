@@ -63,6 +63,7 @@ func (j *Judge) OnFetched(now time.Time, f *Fetch, page source.Page) {
 		next = resting
 	}
 	waiting := j.fetches.end(now, f, next)
+	j.bulk.add(f)
 	if next == resting && page.RetryAt.After(f.since) {
 		f.since = page.RetryAt
 	}

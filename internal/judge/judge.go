@@ -15,6 +15,7 @@
 //	wording.go  voting on texts that only a model can compare
 //	speak.go    committing, revealing and excusing itself
 //	fetches.go  fetches, shared among tasks
+//	bulk.go     a bound on the data and the lists that they hold
 //	calls.go    model calls, shared among tasks and remembered
 //	chores.go   long computations
 //	queue.go    which of those goes next
@@ -46,6 +47,7 @@ type Judge struct {
 	spoken    *spoken
 
 	shelf   shelf
+	bulk    bulk
 	memory  *simplelru.LRU[callKey, *Call]
 	heard   *simplelru.LRU[occasion, []*site]
 	fetches queue[*Fetch]
@@ -86,6 +88,7 @@ func newLRU[K comparable, V any](size int) *simplelru.LRU[K, V] {
 func (j *Judge) OnDuties(now time.Time, clock certificate.Clock, duties []kernel.Duty) {
 	j.now, j.clock = now, clock
 	j.shelf.age(clock)
+	j.bulk.age(now)
 	first := len(j.tasks)
 	for _, duty := range duties {
 		t := j.byHearing[duty.Hearing]
@@ -125,6 +128,9 @@ func (j *Judge) Ready() Work {
 	fetches, calls := j.probes()
 	work.Fetches, work.Calls = append(j.fetches.start(j.now), fetches...), append(j.calls.start(j.now), calls...)
 	work.Chores = j.chores.start(j.now)
+	for _, c := range work.Chores {
+		c.page = c.on.got
+	}
 	for _, f := range work.Fetches {
 		f.began, f.startedAt = j.clock, j.now
 	}

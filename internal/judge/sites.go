@@ -24,6 +24,7 @@ type page struct {
 	source  int // the index of the source that led to it
 	fetch   *Fetch
 	listed  time.Time       // the date that its list gave it
+	lister  string          // and that list's site
 	chore   *Chore          // that works out one of the next two
 	entries []source.Entry  // those of a list that are on the subject
 	mapped  contract.Answer // of data; zero if the mapping failed
@@ -76,7 +77,10 @@ func (j *Judge) add(t *task, request source.Request, p *page) {
 		i, t.sites = len(t.sites), append(t.sites, &site{name: name})
 	}
 	s := t.sites[i]
-	if k := slices.IndexFunc(s.pages, func(other *page) bool { return other.fetch.Request == request }); k >= 0 && (p.kind != found || s.pages[k].kind != linked) {
+	same := func(other *page) bool {
+		return other.fetch.Request == request && (p.kind != found || other.kind != linked && (other.kind != found || other.lister == p.lister))
+	}
+	if slices.ContainsFunc(s.pages, same) {
 		return
 	}
 	p.fetch = j.fetch(t, request)
@@ -114,13 +118,15 @@ func (j *Judge) open(t *task, p *page) voice {
 		return unreadable // A feed that has moved says nothing of what its site reports.
 	case got.Outcome == source.Missing:
 		return voice{state: silent}
+	case p.fetch.shed && (isList || isMapped):
+		return unreadable
 	case isList && p.chore == nil:
-		p.chore = j.assign(t, func() { p.entries = articles.Pick(got.Entries) })
+		p.chore = j.assign(t, p.fetch, func(got *source.Page) { p.entries = articles.Pick(got.Entries) })
 		return voice{state: fetching}
 	case isList:
 		return j.follow(t, p)
 	case isMapped && p.chore == nil:
-		p.chore = j.assign(t, func() { p.mapped, _ = t.Case.Map(p.source, got.Values) })
+		p.chore = j.assign(t, p.fetch, func(got *source.Page) { p.mapped, _ = t.Case.Map(p.source, got.Values) })
 		return voice{state: fetching}
 	case isMapped && p.mapped.IsZero():
 		return unreadable
@@ -148,11 +154,22 @@ func (j *Judge) open(t *task, p *page) voice {
 // is not made news by a new advert, or by a sitemap that says so.
 func (p *page) date() time.Time { return cmp.Or(p.fetch.got.Published, p.listed) }
 
+// site returns on whose word a page's report rests. If only a list says when it was published, that is
+// the list's site, which could otherwise borrow a second voice by listing another's old article as news.
+func (p *page) site() string {
+	if p.restsOnList() {
+		return p.lister
+	}
+	return p.fetch.site
+}
+
+func (p *page) restsOnList() bool { return p.kind == found && p.fetch.got.Published.IsZero() }
+
 // follow fetches what a list has on the subject. The list itself reports nothing.
 func (j *Judge) follow(t *task, p *page) voice {
 	got, articles := &p.fetch.got, t.brief.Articles
 	for _, entry := range p.entries {
-		j.add(t, source.Request{URL: entry.URL}, &page{kind: found, source: p.source, listed: entry.Date})
+		j.add(t, source.Request{URL: entry.URL}, &page{kind: found, source: p.source, listed: entry.Date, lister: p.fetch.site})
 	}
 	cut, followed := got.Cut, 0
 	for _, index := range got.Indexes {
@@ -177,7 +194,13 @@ func (j *Judge) hear(t *task, s *site) voice {
 	if slices.ContainsFunc(s.pages, func(p *page) bool { return !p.opened }) {
 		return voice{state: fetching}
 	}
-	slices.SortStableFunc(s.pages, func(a, b *page) int { return b.date().Compare(a.date()) })
+	hearsay := func(p *page) int { // comes last, so that another site's list cannot take this one's voice
+		if p.restsOnList() && p.lister != s.name {
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(s.pages, func(a, b *page) int { return cmp.Or(hearsay(a)-hearsay(b), b.date().Compare(a.date())) })
 	otherwise := voice{state: silent}
 	for _, p := range s.pages {
 		v := p.plain
@@ -246,7 +269,7 @@ func (t *task) isPrimary(s *site) bool { return t.brief.Primary != "" && s.name 
 
 // isBorrowed reports whether a site's report is an article that redirects to another site, which a party may have arranged.
 func (s *site) isBorrowed() bool {
-	return s.voice.state == reports && s.voice.page.kind != named && s.voice.page.fetch.site != s.name
+	return s.voice.state == reports && s.voice.page.kind != named && s.voice.page.site() != s.name
 }
 
 func (j *Judge) hearEach(t *task, sites []*site, quorum int) tally {
@@ -266,7 +289,7 @@ func (j *Judge) hearEach(t *task, sites []*site, quorum int) tally {
 // admit adds a report, and says whether it is from another site. Of two that have led to the same, the later stands.
 func (all *tally) admit(v voice) bool {
 	for i, other := range all.reports {
-		if other.page.fetch.site != v.page.fetch.site {
+		if other.page.site() != v.page.site() {
 			continue
 		}
 		if v.page.date().After(other.page.date()) {

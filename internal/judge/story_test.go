@@ -25,7 +25,7 @@ import (
 //
 //	judge [TEMPLATE] [slots=16]   starts afresh, with a template from testdata
 //	sites ADDRESS=PAGE…   a PAGE is hours, (any text), down or walled; an ADDRESS is a, or a/news/x
-//	page ADDRESS says=PAGE [day=N] [listed=N] [headline=TEXT] [to=ADDRESS] [cut] [unlisted] [rows=(N,…)] [lists=(ADDRESS,…)] [wait=TIME]
+//	page ADDRESS says=PAGE [day=N] [listed=N] [headline=TEXT] [to=ADDRESS] [cut] [unlisted] [rows=(N,…)] [lists=(ADDRESS,…)] [entries=(ADDRESS,…)] [wait=TIME]
 //	web up | down
 //	model up | down | busy
 //	slip ADDRESS=TEXT   the next reading of that page goes so; "slip judgment" turns the next judgment round
@@ -154,6 +154,9 @@ func (s *stage) detailed(c command) source.Page {
 	}
 	for _, list := range c.values("lists") {
 		page.Indexes = append(page.Indexes, source.Entry{URL: long(list)})
+	}
+	for _, entry := range c.values("entries") {
+		page.Entries = append(page.Entries, source.Entry{URL: long(entry), Title: "Kessa", Date: page.Modified})
 	}
 	for _, row := range c.values("rows") {
 		var value any = row

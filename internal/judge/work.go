@@ -39,6 +39,7 @@ type Fetch struct {
 	got       source.Page
 	site      string        // after redirects
 	digest    record.Digest // of what a model would be shown
+	shed      bool          // its values and entries have been let go
 }
 
 // A Page is what a model is shown of an article, or of data.

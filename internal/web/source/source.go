@@ -54,6 +54,39 @@ type Entry struct {
 	Date                time.Time
 }
 
+// Bulk returns about how much memory a page's values and entries take, in bytes.
+func (p *Page) Bulk() (bytes int) {
+	const entryBytes = 96
+	for _, entries := range [][]Entry{p.Entries, p.Indexes} {
+		for _, e := range entries {
+			bytes += entryBytes + len(e.URL) + len(e.Title) + len(e.Summary)
+		}
+	}
+	for _, value := range p.Values {
+		bytes += bulkOf(value)
+	}
+	return bytes
+}
+
+func bulkOf(value any) int {
+	const valueBytes, mapBytes = 40, 300
+	bytes := valueBytes
+	switch value := value.(type) {
+	case string:
+		bytes += len(value)
+	case []any:
+		for _, item := range value {
+			bytes += bulkOf(item)
+		}
+	case map[string]any:
+		bytes += mapBytes
+		for name, member := range value {
+			bytes += valueBytes + len(name) + bulkOf(member)
+		}
+	}
+	return bytes
+}
+
 // An Outcome tells a site that says nothing from one that could not be heard.
 type Outcome uint8
 
