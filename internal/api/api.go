@@ -61,6 +61,7 @@ type server struct {
 
 	reaches   reachCache
 	overviews overviewCache
+	waste     waste
 
 	// What any stranger can ask for must not crowd out the log.
 	costlyTurns chan struct{} // see costly

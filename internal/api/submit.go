@@ -99,8 +99,8 @@ func (s *server) vet(ctx context.Context, r *record.Request) error {
 	refusal := s.foretell(r)
 	switch {
 	case refusal == nil:
-		return nil
-	case r.Kind == record.Appeal && (refusal.Code == hall.NotFound || refusal.Code == hall.TooLate):
+		return s.vetRepeat(r)
+	case r.Kind == record.Appeal && (refusal.Code == hall.NotFound || refusal.Code == hall.TooLate) && s.affords(r):
 		// If this node is behind, the window is running. Finding out would
 		// take as long as letting the log decide.
 		return nil
@@ -111,8 +111,20 @@ func (s *server) vet(ctx context.Context, r *record.Request) error {
 		return err
 	}
 	refusal = s.foretell(r)
-	if refusal != nil {
-		return refused(refusal)
+	if refusal == nil {
+		return s.vetRepeat(r)
+	}
+	if refusal.Code == hall.TooLate {
+		if receipt, err := s.takenEarlier(r); receipt != nil || err != nil {
+			return unsure(errRepeats)
+		}
+	}
+	return refused(refusal)
+}
+
+func (s *server) vetRepeat(r *record.Request) error {
+	if !s.affords(r) {
+		return unsure(errRepeats)
 	}
 	return nil
 }

@@ -17,6 +17,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -134,7 +135,7 @@ func (k *Keeper) answer(ctx context.Context, m *message) (texts []record.Text, e
 	case m.Request != nil:
 		return nil, k.keep(ctx, m.Request, m.Text)
 	case m.Call != nil:
-		return k.show(ctx, m.Question, m.Call)
+		return k.show(ctx, m.Question, m.Call, m.Hashes)
 	}
 	return nil, errors.New("it asks nothing")
 }
@@ -161,13 +162,19 @@ func (k *Keeper) keep(ctx context.Context, r *record.Request, text record.Text) 
 	return nil
 }
 
-func (k *Keeper) show(ctx context.Context, id record.QuestionID, call *record.Call) (texts []record.Text, err error) {
+// show gives only the texts that are asked for, since a party can have junk kept beside them.
+func (k *Keeper) show(ctx context.Context, id record.QuestionID, call *record.Call, hashes [][]byte) (texts []record.Text, err error) {
 	if err := k.rules.MayShow(ctx, id, call); err != nil {
 		return nil, err
 	}
 	err = k.safe.each(ctx, id[:], func(_ slot, e *Entry) error {
-		if e != nil && len(texts) < maxTexts && !k.rules.Erased(e) {
-			texts = append(texts, e.Text)
+		if e == nil || len(texts) == maxTexts {
+			return nil
+		}
+		hash := e.Text.Hash()
+		i := slices.IndexFunc(hashes, func(wanted []byte) bool { return bytes.Equal(wanted, hash) })
+		if i >= 0 && !k.rules.Erased(e) {
+			texts, hashes = append(texts, e.Text), slices.Concat(hashes[:i], hashes[i+1:])
 		}
 		return nil
 	})

@@ -220,3 +220,18 @@ func BenchmarkPut(b *testing.B) {
 		}
 	})
 }
+
+// A party can have any number of reasons kept, for appeals that the log then refuses.
+func TestJunkAboutAQuestionHidesNoStatement(t *testing.T) {
+	n := newNetwork(t)
+	for i := range 20 * maxTexts {
+		r, text := letter(i)
+		r.Key = "7"
+		if err := n.keepers[5].Keep(t.Context(), Roster{Named: 1, Order: []record.Validator{5}}, r, text); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, want := letter(7); n.find("acme", 7) != want.Words {
+		t.Error("the statement was not found")
+	}
+}

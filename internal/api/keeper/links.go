@@ -11,7 +11,7 @@ import (
 
 const (
 	maxMessage  = 32 << 10
-	maxTexts    = 16 // about one question
+	maxTexts    = 17 // about one question
 	maxReply    = maxTexts * maxEntry
 	maxAnswered = 256 // messages of one peer at a time
 	idleLink    = time.Minute
@@ -37,6 +37,7 @@ type message struct {
 	Text     record.Text
 	Question record.QuestionID
 	Call     *record.Call
+	Hashes   [][]byte // of the texts to show
 }
 
 type reply struct {

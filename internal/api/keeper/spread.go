@@ -48,7 +48,7 @@ func (k *Keeper) Find(ctx context.Context, roster Roster, id record.QuestionID, 
 		return found
 	}
 	answers := 0
-	k.poll(ctx, roster, message{Question: id, Call: call}, func(texts []record.Text) (wanted int) {
+	k.poll(ctx, roster, message{Question: id, Call: call, Hashes: hashes}, func(texts []record.Text) (wanted int) {
 		for _, text := range texts {
 			if hash := string(text.Hash()); missing[hash] {
 				found[hash] = text

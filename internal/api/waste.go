@@ -1,0 +1,46 @@
+package api
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// The hall stops hearing a validator that carries too much of an application's to no
+// effect, and counts all holders as one application. Anyone who has seen a signed request
+// can send it here again and again. So a node keeps the same account for itself, and stops
+// a little sooner: what is new must never be lost among repeats that it chose to carry.
+type waste struct {
+	mu      sync.Mutex
+	paidOff map[string]time.Time // by debtor
+}
+
+const wasteGrace = accounts.WasteGrace * 3 / 4
+
+var errRepeats = errors.New("it has lately carried too many repeats")
+
+// affords reports whether this node may carry a request, and counts it if it is not new.
+func (s *server) affords(r *record.Request) bool {
+	var debtor string
+	var debt time.Duration
+	s.backend.Read(func(h *hall.Hall) { debtor, debt = h.Waste(r) })
+	return debt == 0 || s.waste.charge(debtor, debt, time.Now())
+}
+
+func (w *waste) charge(debtor string, debt time.Duration, now time.Time) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	owed := max(w.paidOff[debtor].Sub(now), 0)
+	if owed > wasteGrace {
+		return false
+	}
+	if w.paidOff == nil {
+		w.paidOff = map[string]time.Time{}
+	}
+	w.paidOff[debtor] = now.Add(owed + debt)
+	return true
+}
