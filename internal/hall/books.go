@@ -87,5 +87,6 @@ func (l ledger) Binding(q *certificate.Question) record.Binding {
 	return l.Books.Binding(askOf(q, nil, 0), revision)
 }
 
+func (l ledger) Full(q *certificate.Question) bool        { return l.Books.Full(askOf(q, nil, 0)) }
 func (l ledger) Load(q *certificate.Question, size int)   { l.Resumed(askOf(q, nil, size)) }
 func (l ledger) Unload(q *certificate.Question, size int) { l.Ended(askOf(q, nil, size)) }

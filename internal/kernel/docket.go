@@ -52,22 +52,31 @@ func (k *Kernel) admit(q *Question) {
 	}
 }
 
-func (k *Kernel) admitInOrder(contract string) {
-	for d := k.loadDocket(contract); d.Admitted < d.Last; d.Admitted++ {
+// admitInOrder always deals with one position. If it then runs out of time, it has the next block go on.
+func (k *Kernel) admitInOrder(contract string) (unfinished bool) {
+	d := k.loadDocket(contract)
+	for first := d.Admitted; d.Admitted < d.Last; d.Admitted++ {
+		if d.Admitted > first && k.spent.admitting.over() {
+			k.setTimer(contract, k.is.Now.Clock+1)
+			return true
+		}
 		q := k.peekAt(place{contract, d.Admitted + 1})
 		if q == nil {
+			k.spent.admitting.passGap()
 			continue
 		}
 		if q.is.Record.Outcome() == nil {
-			return
+			return false
 		}
 		k.load(q)
+		k.spent.admitting.takeUp(q)
 		q.is.Record.Accept(k.is.Now)
 		k.is.Census.Pending, k.is.Census.Accepted = k.is.Census.Pending-1, k.is.Census.Accepted+1
 		k.notify(Accepted, q, 0)
 		k.review(q)
 		k.rest(q)
 	}
+	return false
 }
 
 // review has a question looked at when this block ends, if it is the head of its docket.
@@ -77,45 +86,54 @@ func (k *Kernel) review(q *Question) {
 	}
 }
 
-const (
-	mostSettled = 1 << 14     // in a block, so that the end of a long dispute stalls no node
-	heldFor     = time.Second // between looks at a contract in quarantine
-)
+const heldFor = time.Second // between looks at a contract in quarantine
 
 // settleDue makes answers final, in position order, as far as their windows have passed.
 func (k *Kernel) settleDue() {
-	for room := mostSettled; room > 0 && len(k.timers) > 0 && k.timers[0].due <= k.is.Now.Clock; {
+	for !k.spent.settling.over() && len(k.timers) > 0 && k.timers[0].due <= k.is.Now.Clock {
 		timer := heap.Pop(&k.timers).(timer)
 		if d := k.is.Dockets[timer.contract]; d != nil && d.Due == timer.due {
 			d.Due = 0
-			room -= k.settleDocket(timer.contract, d, room)
+			k.moveDocket(timer.contract, d)
 		}
 	}
 }
 
-func (k *Kernel) settleDocket(contract string, d *docket, room int) (settled int) {
+func (k *Kernel) moveDocket(contract string, d *docket) {
 	if k.host.Books.Held(contract) {
 		k.setTimer(contract, k.is.Now.Clock+heldFor)
-		return 0
+		return
 	}
+	unfinished := k.admitInOrder(contract)
+	k.settleDocket(contract, d)
+	if unfinished && d.Head <= d.Last {
+		k.setTimer(contract, k.is.Now.Clock+1)
+	}
+}
+
+func (k *Kernel) settleDocket(contract string, d *docket) {
 	for ; d.Head <= d.Last; d.Head++ {
+		if k.spent.settling.over() {
+			k.setTimer(contract, k.is.Now.Clock+1)
+			return
+		}
 		q := k.peekAt(place{contract, d.Head})
 		if q == nil {
+			k.spent.settling.passGap()
 			continue
 		}
 		r := &q.is.Record
 		if r.Status != certificate.Accepted || r.Disputed() {
-			return settled // it is reviewed when that changes
+			return // it is reviewed when that changes
 		}
-		if opened := r.LatestWindow(); settled == room || !k.is.Elapsed.covers(opened, r.Limits.Window) {
+		if opened := r.LatestWindow(); !k.is.Elapsed.covers(opened, r.Limits.Window) {
 			k.setTimer(contract, max(opened.Clock+r.Limits.Window, k.is.Now.Clock+1))
-			return settled
+			return
 		}
 		k.settle(q)
-		settled++
+		k.spent.settling.takeUp(q)
 	}
 	delete(k.is.Dockets, contract)
-	return settled
 }
 
 func (k *Kernel) settle(q *Question) {

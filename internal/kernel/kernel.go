@@ -14,6 +14,7 @@
 // The rest decides nothing:
 //
 //	effects.go   duties and notices
+//	pace.go      how much of what has waited one block takes up
 //	view.go      what others may see
 //	shelf*.go    keeping on disk what will not be needed for a while
 //	snapshot.go  saving and restoring the state
@@ -40,6 +41,8 @@ type Books interface {
 	Settle(*certificate.Question, *contract.Case, contract.Answer) (paid int64, note string, err error)
 	// Binding names the template and the terms that applied.
 	Binding(*certificate.Question) record.Binding
+	// Full reports whether a question's application has all that it may have in memory.
+	Full(*certificate.Question) bool
 	// Load and Unload say that a question of some size has come back into memory, or left it.
 	Load(q *certificate.Question, size int)
 	Unload(q *certificate.Question, size int)
@@ -66,6 +69,7 @@ type Kernel struct {
 	timers  timers
 	stirred []string // contracts whose dockets may have to go on the shelf, or get a timer
 	touched []*Hearing
+	spent   spent
 	out     Effects
 }
 
@@ -98,7 +102,7 @@ func (k *Kernel) Begin(now certificate.Moment) {
 	if now.Height != k.is.Now.Height+1 || now.Clock <= k.is.Now.Clock {
 		panic(fmt.Sprintf("kernel: blocks must come in order, and time must pass: got %v after %v", now, k.is.Now))
 	}
-	k.is.Now = now
+	k.is.Now, k.spent = now, spent{}
 }
 
 // End finishes a block. Its records have all counted before any window closes.

@@ -170,8 +170,7 @@ func (k *Kernel) Park(h *Hearing, line Line, until certificate.Clock, why record
 	h.is.Trouble = why
 	k.leave(h)
 	k.host.Shelf.Put(hearingKey(h.ID()), record.Encode(h.saved()))
-	key := binary.BigEndian.AppendUint64(append([]byte(lineTable), byte(line)), uint64(until))
-	k.host.Shelf.Put(append(key, record.Number(h.ID())...), record.Number(h.ID()))
+	k.enqueue(h.ID(), line, until)
 	k.is.Census.Parked += len(h.waiting)
 	for _, q := range h.waiting {
 		if first {
@@ -182,6 +181,14 @@ func (k *Kernel) Park(h *Hearing, line Line, until certificate.Clock, why record
 	}
 	h.waiting = nil
 }
+
+func (k *Kernel) enqueue(id record.HearingID, line Line, until certificate.Clock) {
+	key := binary.BigEndian.AppendUint64(append([]byte(lineTable), byte(line)), uint64(until))
+	k.host.Shelf.Put(append(key, record.Number(id)...), record.Number(id))
+}
+
+// postponement moves a hearing back in its line, while its application has no room for its questions.
+const postponement = 2 * time.Second
 
 // Resume is a move: it brings back the first hearings of a line, up to a number and
 // as far as a time, and calls again each seat that still owes them something.
@@ -198,12 +205,21 @@ func (k *Kernel) Resume(line Line, upTo certificate.Clock, most int) (resumed in
 		keys = append(keys, bytes.Clone(key))
 	}
 	for _, key := range keys {
-		id := record.HearingID(binary.BigEndian.Uint64(key[len(key)-8:]))
-		k.resume(k.parked(id))
-		k.host.Shelf.Delete(hearingKey(id))
+		if k.spent.resuming.over() {
+			break
+		}
+		until, id := certificate.Clock(binary.BigEndian.Uint64(key[len(prefix):])), record.HearingID(binary.BigEndian.Uint64(key[len(key)-8:]))
 		k.host.Shelf.Delete(key)
+		saved := k.parked(id)
+		if k.host.Books.Full(&k.peek(saved.Waiting[0]).is.Record) {
+			k.enqueue(id, line, max(until, k.is.Now.Clock)+postponement)
+			continue
+		}
+		k.resume(saved)
+		k.host.Shelf.Delete(hearingKey(id))
+		resumed++
 	}
-	return len(keys)
+	return resumed
 }
 
 func (k *Kernel) parked(id record.HearingID) (saved savedHearing) {
@@ -217,6 +233,7 @@ func (k *Kernel) resume(saved savedHearing) {
 	for _, id := range saved.Waiting {
 		q := k.peek(id)
 		k.load(q)
+		k.spent.resuming.takeUp(q)
 		h.attach(q)
 	}
 	k.is.Census.Parked -= len(h.waiting)

@@ -65,7 +65,7 @@ func (k *Kernel) loadDue() {
 	var contracts []string
 	end := timerKey(k.is.Now.Clock+1, "")
 	for key := range k.host.Shelf.From([]byte(timerTable)) {
-		if len(contracts) == mostSettled || bytes.Compare(key, end) >= 0 {
+		if len(contracts) == mostTakenUp || bytes.Compare(key, end) >= 0 {
 			break
 		}
 		contracts = append(contracts, string(key[len(end):]))

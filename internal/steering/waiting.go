@@ -67,7 +67,10 @@ func (p *plan) limit(waiting []*kernel.Question) Clock {
 func (s *Steering) queues(h *kernel.Hearing, waiting []*kernel.Question) bool {
 	shortHanded := s.is.Present < ballot.Strictness{}.Floor(s.k.Roster().Size())
 	full := s.is.Live >= s.mostLive() || shortHanded && s.pressed()
-	if !full || h.Appeal() || h.WasParked() || s.now.Clock >= deadline(waiting) {
+	if h.Appeal() { // It goes ahead of new questions, but holders' appeals have no ration to bound them.
+		full = s.is.Live >= 2*s.mostLive()
+	}
+	if !full || h.WasParked() || s.now.Clock >= deadline(waiting) {
 		return false
 	}
 	s.k.Park(h, queued, deadline(waiting), record.Slow)
