@@ -1,5 +1,8 @@
 # Checking a run that is too large to gather
 
+This tells of the first design. The checker now works out each record's draws and counts with the same `Verify` as `tallyhall verify`,
+and keeps code of its own for the bars, for promises 7 to 9, and for payments.
+
 **The problem.** A full `peak` run has 270,000 questions. In `smoke`, one question left 1.5 kB of history, before its
 vote record, so `peak` would leave some 400 MB of history alone, on 50 machines. The merged files may take 50 MB.
 
