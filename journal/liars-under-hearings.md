@@ -40,7 +40,8 @@ The first design lost 865 of 1,200 targets to like liars, at 400 validators.
 | `hold` | **51 s**, against a limit of 45 | | |
 | `flap` | **96 s** | | **1.0% refused**, in the first 25 s; then all benched |
 
-`hold` is a [known limit](../docs/LIMITS.md). `drop` and `flap` miss limits that the scenarios, with their mixed liars, meet.
+`hold` is a [known limit](../docs/LIMITS.md). The other two misses were run again after later fixes. `drop` then met its limit, at 37 s.
+`flap` did not: 1.1% were refused, which is enough to put p99 among those never answered, and divided claims waited out their patience, as under `hold`.
 For `flap`, the next thing to try is to keep drawing a validator last when it leaves again soon after it came back.
 
 ## What the swarm found
