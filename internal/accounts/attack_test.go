@@ -34,8 +34,11 @@ func blanks(n int) string {
 }
 
 // trusting takes every request as signed unless its signature says "forged", and counts the checks.
-func trusting(t testing.TB) (s *stage, checks *int) {
+func trusting(t testing.TB) (s *stage, checks *int) { return trustingAmong(t, 7) }
+
+func trustingAmong(t testing.TB, validators int) (s *stage, checks *int) {
 	s, checks = bareStage(t), new(int)
+	s.settings.Members = validators
 	s.host.Signed = func(r *record.Request, _ ed25519.PublicKey) bool {
 		*checks++
 		return string(r.Signature) != "forged"
@@ -77,17 +80,19 @@ func TestAttackAFloodOfCostlyQuestions(t *testing.T) {
 	s, _ := trusting(t)
 	s.want(taken, s.request("stranger", record.Publish, "", costly("slow", "prompt")))
 	s.want(taken, s.request("stranger", record.Create, "slow", blanks(1)))
-	if codes := s.flood(8000, asks("stranger", "p0", "{}")); codes[taken] > 2000 || codes[accounts.Full] < 6000 {
+	if codes := s.flood(8000, asks("stranger", "p0", "{}")); codes[taken] > 1125 || codes[accounts.Full] < 6875 {
 		t.Errorf("most should have been told to retry: %v", codes)
 	}
 	s.ask("kessa")
+	s.pass(time.Second)
+	s.want(taken, s.request("stranger", record.Ask, "p0", "{}"))
 }
 
 // Anyone can copy a signed request. One that was refused is the costliest to hear again.
 func TestAttackReplayingARefusedTemplate(t *testing.T) {
-	s, _ := trusting(t)
+	s, _ := trustingAmong(t, 40)
 	broken := s.request("insurer", record.Publish, "", costly("slow", "require")+"quorum: nonsense\n")
-	if codes := s.flood(500, func(int) record.Request { return broken }); codes[accounts.Invalid] > 50 {
+	if codes := s.flood(500, func(int) record.Request { return broken }); codes[accounts.Invalid] > 10 {
 		t.Errorf("it was parsed %d times", codes[accounts.Invalid])
 	}
 	s.want(taken, s.request("insurer", record.Publish, "", costly("slow", "require")))
@@ -95,10 +100,10 @@ func TestAttackReplayingARefusedTemplate(t *testing.T) {
 
 func TestAttackAFloodOfForgeries(t *testing.T) {
 	for _, app := range []string{"insurer", record.HolderName(publicOf("nobody"))} {
-		s, checks := trusting(t)
+		s, checks := trustingAmong(t, 400)
 		forged := record.Request{Kind: record.Ask, App: app, Key: "k", Subject: "kessa", Body: []byte("{}"), Signature: []byte("forged")}
 		s.flood(100_000, func(int) record.Request { return forged })
-		if *checks > 25_000 {
+		if *checks > 500 {
 			t.Errorf("%d signatures of %s were checked", *checks, app)
 		}
 		if s.carry(3, s.request("stranger", record.Publish, "", costly("a", "prompt")))[0].Refusal != nil {
@@ -150,6 +155,9 @@ func TestAttackHoardingMemory(t *testing.T) {
 	for i := 0; ; i++ {
 		s.pass(time.Second)
 		if refusal := s.carry(0, s.request("stranger", record.Publish, "", fmt.Sprintf("name: t%d\nprompt: p\n%s", i, plainEnd)))[0].Refusal; refusal != nil {
+			if refusal.Code != accounts.Forbidden {
+				t.Fatal(refusal)
+			}
 			break
 		}
 	}
