@@ -34,8 +34,8 @@ that has it. "The design" is the plan that came before the code, with its rough 
 
 | page | decision |
 |---|---|
-| [ordering](ordering.md) | Take entries straight to the next proposers instead of flooding them. The first log, with gossip and stores of our own. |
-| [stock-or-ours](stock-or-ours.md) | A stock CometBFT node met the limits at 400 validators, and replaced ours at a price of 5 s. |
+| [ordering](ordering.md) | Take entries straight to the next proposers instead of flooding them. Keep CometBFT's consensus, and replace the rest of its node. |
+| [stock-or-ours](stock-or-ours.md) | A stock CometBFT node won the trial at 400 validators, replaced ours, and was removed again. |
 | [recovery](recovery.md) | A mark beside the keys keeps old disks from reviving the log. Operators restart it together, from one disk if need be. |
 | [note-for-cometbft](note-for-cometbft.md) | The faults that are CometBFT's, and what we do about each. |
 | [restarts](restarts.md) | A starting node signs only above a fresh nonce of its own, with one exception for a halted log. A judge remembers what it has said until the ballot is done with it. |

@@ -1,7 +1,5 @@
 # Changing who votes in the log
 
-> Since [a stock CometBFT node](stock-or-ours.md) took over, new validators enter consensus by its own updates, and propose in a row.
-
 **Problem.** `order` stored no consensus state, because the validators never changed. Now they must, and a node that is new,
 wiped or far behind has to find out who they are from peers that may lie, after the blocks that said so have been pruned.
 

@@ -1,7 +1,5 @@
 # Closing the log
 
-> This way of stopping went with our own gossip, when [a stock CometBFT node](stock-or-ours.md) replaced it.
-
 **The problem.** Once, in CI, the tests of `internal/order` hung until their timeout. Only the end of the stacks was kept.
 We found a deadlock in `Close` that hangs those tests in that way. Without the rest of the stacks, we cannot prove that it was the one.
 

@@ -11,7 +11,7 @@ An old disk looks just like a current one, so nothing on it can settle this.
 ## The mark
 
 The signer's record moved out of `data/`, to the file `signed` beside the keys. It has the last step signed, the last four votes, and
-whether the key has precommitted a block at that height. It is durable before each signature leaves. When the log has halted, a node may sign at its height only if:
+whether the key has precommitted a block at that height. It is durable before each signature leaves, which costs a second fsync for each vote. When the log has halted, a node may sign at its height only if:
 
 | its mark says | may it sign? |
 |---|---|

@@ -4,6 +4,8 @@
 ([ordering](ordering.md)). It reached private fields by reflection, matched the text of log lines, and was stopped by a panic. An
 independent review found four of its worst faults there. The choice had rested on one run of 40 nodes, with the stock node untuned.
 
+**Outcome.** Ours stays, though the stock node won the trial. [The last section](#why-it-was-removed-again) says why.
+
 **The rule, set beforehand.** Take the stock node if `peak` at 400 validators has a p99 of at most 22 s in one site and at most 40 s
 across three continents, on at most 1.5 cores a validator.
 
@@ -21,7 +23,7 @@ through tunnels, and they differed in speed. The continents were 80, 150 and 200
 | [ours, three continents](../docs/reports/log-ours-continents.json) | 16.2 s | **28.6 s** | 5.6 s | 0.67 | 1,544 MB |
 | [stock, three continents](../docs/reports/log-stock-continents.json) | 18.9 s | **34.5 s** | 7.1 s | 0.98 | 1,556 MB |
 
-None refused a question or broke a promise. **The stock node meets all three limits, so it replaced ours,** in "order: a stock
+None refused a question or broke a promise. **The stock node meets all three limits, so it replaced ours for a time,** in "order: a stock
 CometBFT node replaces our gossip and stores". It costs 4.7 s of the p99 in one site, 6.0 s across continents, and 0.2 to 0.3 cores.
 Its margin in one site is only 1.3 s, and the slowest machine was a limit in both of its runs.
 
@@ -47,25 +49,23 @@ stalled. They still had that fault, which would explain it, but we did not run t
 
 **Our wrong guess** was that stock gossip could not keep up at this size. The first trial had left its packets at 1 kB and its rate at 5 MB a second.
 
-## What was built, beyond the trial
+## What was built on it
 
-The trial could not change its members, prune or join. These parts came after it, and are not in the figures above.
+The trial could not change its members, prune or join, and had a second port. The full build could, and reached no private field. Its
+connections went through our own links, its reactors were wrapped to limit and check each message, and its stores were sections of our Pebble store.
+None of that is in the figures above. It was no shorter than ours: 4,900 lines against 4,200, though with bans, evidence, the mark and recovery.
+The newcomers of one epoch proposed in a row, and block sync took in only one block every 50 ms.
 
-| need | how | what else we considered |
-|---|---|---|
-| one port, no strangers, a name for each peer | CometBFT listens on loopback, and its connections go through our links (`tunnel.go`) | A second port in every validator's address, as in the trial. Anyone could then fill its few slots for handshakes, and a restarted node is refused for a minute as a duplicate. |
-| limits, bans and evidence | its reactors are wrapped, through `node.CustomReactors` (`reactors.go`, `guard.go`) | Its own evidence goes into blocks, where a node that has just joined cannot check it. |
-| a full or damaged disk, backups, joining in one write | its stores are sections of one Pebble store, through its `DBProvider` | Its Pebble needs a build tag, and is an older version than ours. |
-| no empty blocks when idle | after two empty blocks, a proposer waits up to a second for an entry | With no mempool, CometBFT cannot wait by itself. |
-| shuffled proposers | we save the first state ourselves, and from then on repeat CometBFT's arithmetic | |
+## Why it was removed again
 
-No private field is reached, and no log text is matched. Two things lean on more than CometBFT documents: the state machine is taken
-from what `ConfigureRPC` returns, so that the application can read the round, and the timeouts in its settings are changed between steps.
-We also turn on its `adaptive_sync`, which it calls experimental, so that consensus runs while blocks are fetched.
+- **The full build failed at 40 validators.** On three and four machines of 8 cores it made a block only every 0.7 to 1 s, on 0.6 to 0.8 cores a validator.
+  It wrote 5 MB of write-ahead log a second on each node, which filled disks of 8 GB in 100 s, and it halted in both `peak` and `wreckers`. The first
+  design on our own log gave a p99 of 16.7 s on those machines, on 0.31 cores. We did not find out how much of that was the tunnels and wrappers, and
+  how much the stock node. Three runs of `wreckers` at 40 on one overloaded machine had been as slow, and we wrongly put that down to the machine alone.
+- **The trial ran the first design.** Hearings take one more step on the log for each answer and appeal. In `sim`, at the delay that gives the first
+  design 20.0 s, they give 22.9 s. So the stock node would be near 24 s, and miss the rule's 22 s by about 2 s. That is an estimate, not a run.
 
-**What got worse.** The newcomers of one epoch propose in a row, in the order of their keys, where ours slotted them in. Blocks are fetched
-more slowly, since block sync takes in one every 50 ms. Its write-ahead log takes up to 1 GB. And the package is no shorter: it went from 4,200 lines
-to 4,900, since more came for the tunnels, the guard, bans, evidence, the mark and recovery than went with the gossip and stores.
+The commit "order: back to our own gossip and stores" removed it. The mark, recovery, bans and evidence stayed. All that leans on CometBFT's
+insides is now in `seam.go`, and each has a test that fails if an upgrade changes it.
 
-Tests of our own gossip and of how we stopped consensus went with that code. The tests of power loss drop unsynced writes from the store,
-but no longer from the write-ahead log, which CometBFT keeps in plain files.
+**What we would do differently:** run the whole candidate, under the protocol that will ship, before deleting the other.

@@ -28,14 +28,15 @@ func (c *Comet) Stranded() bool {
 	return c.missing.Load() == now.height && time.Since(now.heightSince) > strandedAfter
 }
 
+func (c *Comet) onPruned(height int64) {
+	if height == c.progress.get().height {
+		c.missing.Store(height)
+	}
+}
+
 // Anchor returns a block with the commit that proves it, which is all that
 // another node needs to take up the log from there. See [Join].
-func (c *Comet) Anchor(height uint64) ([]byte, error) {
-	if height > c.Head() {
-		return nil, fmt.Errorf("block %d is yet to come", height)
-	}
-	return c.disk.decided(int64(height))
-}
+func (c *Comet) Anchor(height uint64) ([]byte, error) { return c.disk.block(int64(height)) }
 
 // CheckAnchor returns an error unless the log decided this block at this height.
 // It also refuses a true one until this node has learned the epochs up to there,
@@ -71,14 +72,13 @@ func Join(cfg Config, height uint64, anchor []byte) error {
 
 func join(cfg Config, fs vfs.FS, height int64, anchor []byte) error {
 	return withClosed(cfg, fs, func(c closed) error {
-		last, err := c.chain.prove(height, anchor)
-		if err != nil {
+		if _, err := c.chain.prove(height, anchor); err != nil {
 			return fmt.Errorf("the anchor at height %d: %w", height, err)
 		}
-		if c.disk.stored() >= height {
+		if c.disk.height() >= height {
 			return nil
 		}
-		return c.disk.startAt(last, stateAfter(c.cfg, c.chain, &last))
+		return c.disk.startAt(height, anchor)
 	})
 }
 

@@ -7,58 +7,29 @@ import (
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 )
 
-// An app is all that CometBFT calls: it supplies blocks' contents and hears
+// An app is all that consensus calls: it supplies blocks' contents and hears
 // what happened. The only state to agree on is the chain of epochs.
 //
-// Every method runs on consensus's goroutine, and may read its fields.
+// Every method runs on consensus's goroutine.
 type app struct {
 	abci.BaseApplication
 	*Comet
-	empty int // how many blocks in a row have held nothing
-}
-
-// idleInterval is the time between empty blocks.
-const idleInterval = time.Second
-
-// idle reports whether the proposer of a first round may wait for something to
-// propose. It follows from the log, so the others know to wait for that proposer.
-func (a *app) idle() bool { return a.empty >= 2 }
-
-func (a *app) Info(context.Context, *abci.RequestInfo) (*abci.ResponseInfo, error) {
-	head := a.disk.height()
-	return &abci.ResponseInfo{LastBlockHeight: head, LastBlockAppHash: a.chain.after(head).digest}, nil
-}
-
-// gather waits for the entries of a height's first round.
-func (a *app) gather(height int64) {
-	if a.idle() {
-		ctx, cancel := context.WithTimeout(a.ctx, idleInterval)
-		for ctx.Err() == nil && a.pool.empty() && a.openMotion() == nil {
-			select {
-			case <-a.work:
-			case <-ctx.Done():
-			}
-		}
-		cancel()
-	}
-	if a.cfg.Gather != nil {
-		ctx, cancel := context.WithTimeout(a.ctx, floorOf(a.chain.at(height))-leastTimeout)
-		a.cfg.Gather(ctx, uint64(height))
-		cancel()
-	}
+	address []byte // this validator's, in votes
 }
 
 func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
-	round := a.engine.consensus.Round
-	if round == 0 && a.signer.mayPropose(position{height: req.Height}) {
-		a.gather(req.Height)
+	if a.cfg.Gather != nil && a.round() == 0 {
+		ctx, cancel := context.WithTimeout(a.ctx, a.progress.floor-leastTimeout)
+		a.cfg.Gather(ctx, uint64(req.Height))
+		cancel()
 	}
 	// Rounds may be failing because a backlog makes blocks too slow to spread.
-	share, m := MaxBlockBytes>>min(round, 4), a.openMotion()
+	share, m := MaxBlockBytes>>min(a.round(), 4), a.openMotion()
 	moving := m != nil && m.follows.first <= req.Height
 	if moving {
 		share -= len(m.tx)
@@ -75,10 +46,9 @@ func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposa
 		txs = slices.Insert(txs[:min(len(txs), maxBlockEntries-1)], 0, m.tx)
 	}
 	const framing = 8
-	room := min(req.MaxTxBytes, MaxBlockBytes+framing*maxBlockEntries)
+	room := req.MaxTxBytes
 	for i, tx := range txs {
-		room -= int64(len(tx) + framing)
-		if room < 0 {
+		if room -= int64(len(tx) + framing); room < 0 {
 			txs = txs[:i]
 			break
 		}
@@ -91,7 +61,6 @@ func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposa
 func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
 	numbers := len(a.chain.after(req.Height - 1).members) // Newcomers may send their nonces early.
 	if withinLimits(req.Txs, numbers) && a.namesItsProposer(req) && a.allowsChanges(req.Height, req.Txs) {
-		a.progress.onProposal()
 		if a.cfg.Proposed != nil {
 			a.cfg.Proposed(a.chain.at(req.Height).block(req.Height, req.Time, req.ProposerAddress, req.Txs))
 		}
@@ -115,81 +84,67 @@ func withinLimits(txs [][]byte, members int) bool {
 // namesItsProposer closes a gap: CometBFT lets a block name any validator as
 // its proposer, and readers count distinct proposers to outlast censors.
 func (a *app) namesItsProposer(req *abci.RequestProcessProposal) bool {
-	cs := a.engine.consensus
-	if bytes.Equal(req.ProposerAddress, cs.Validators.GetProposer().Address) {
+	if bytes.Equal(req.ProposerAddress, a.proposer()) {
 		return true
 	}
-	for round := range cs.Round + 1 {
-		if block, ok := cs.Votes.Prevotes(round).TwoThirdsMajority(); ok && bytes.Equal(block.Hash, req.Hash) {
+	for round := range a.round() + 1 {
+		if block, ok := a.prevotes(round).TwoThirdsMajority(); ok && bytes.Equal(block.Hash, req.Hash) {
 			return true // It is proposed again, and was checked the first time.
 		}
 	}
 	return false
 }
 
-// FinalizeBlock follows the saving of a block. Its error stops consensus, and
-// the block is then applied again at the next start.
 func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
-	height := req.Height
-	err := a.noteDecided(height, req.Txs)
-	if err == nil {
-		err = a.clearance.onBlock(height, req.Txs)
-	}
-	if err != nil {
-		a.fail(err)
-		return nil, err
-	}
-	block := a.chain.at(height).block(height, req.Time, req.ProposerAddress, req.Txs)
-	a.disk.head.Store(height)
+	block := a.chain.at(req.Height).block(req.Height, req.Time, req.ProposerAddress, req.Txs)
 	a.recent.add(block)
 	a.cfg.Watch.Decided(block, time.Since(a.progress.get().heightSince))
-	a.pool.onBlock(height, req.Txs)
-	a.engine.guard.onBlock(height)
-	if r := a.chain.at(height + 1); r.epoch > 0 && r.first >= height {
+	a.pool.onBlock(req.Height, req.Txs)
+	if err := a.clearance.onBlock(req.Height, req.Txs); err != nil {
+		a.fail(err)
+	}
+	if r := a.chain.at(req.Height + 1); r.epoch > 0 && r.first >= req.Height {
 		a.progress.fit(r)
 		a.regroup()
-		a.leaveIfPast(height)
+		a.leaveIfPast(req.Height)
 	}
-	a.empty++
-	if len(req.Txs) > 0 {
-		a.empty = 0
-	}
-	a.setTimeouts(position{height: height + 1})
-
-	next := a.chain.after(height)
-	response := &abci.ResponseFinalizeBlock{TxResults: emptyResults(len(req.Txs)), AppHash: next.digest}
-	if next.first == height+epochDelay {
-		for _, v := range next.changes {
-			response.ValidatorUpdates = append(response.ValidatorUpdates, types.TM2PB.ValidatorUpdate(v))
-		}
-	}
-	return response, nil
-}
-
-// noteDecided shows the chain a block, as it was saved.
-func (a *app) noteDecided(height int64, txs [][]byte) error {
-	meta, commit := a.disk.blocks.LoadBlockMeta(height), a.disk.blocks.LoadSeenCommit(height)
-	if meta == nil || commit == nil {
-		return a.disk.lacks(height)
-	}
-	if err := a.chain.onBlock(&types.Block{Header: meta.Header, Data: types.Data{Txs: types.ToTxs(txs)}}, commit); err != nil {
-		return err
-	}
-	a.newest.Store(&types.SignedHeader{Header: &meta.Header, Commit: commit})
-	return nil
+	return &abci.ResponseFinalizeBlock{TxResults: emptyResults(len(req.Txs)), AppHash: a.chain.after(req.Height).digest}, nil
 }
 
 func emptyResults(n int) []*abci.ExecTxResult {
 	return slices.Repeat([]*abci.ExecTxResult{{}}, n)
 }
 
-// setTimeouts prepares for the round that comes next.
-func (a *app) setTimeouts(next position) {
-	var idle time.Duration
-	if next.round == 0 && a.idle() {
-		idle = idleInterval
+func (a *app) onStep(rs cstypes.RoundState) {
+	if rs.Step == cstypes.RoundStepNewHeight {
+		select {
+		case <-a.work: // That was for the last height.
+		default:
+		}
 	}
-	a.progress.setTimeouts(a.engine.config.Consensus, idle, a.courier.silent(next.height, next.turn()))
+	if was := a.progress.get(); rs.Height == was.height && rs.Round > was.round {
+		a.cfg.Watch.RoundFailed()
+	}
+	// Gossip must be ready for a position before peers are told of it.
+	a.gossip.onStep(&rs)
+	a.progress.advance(&rs, a.courier.silent)
+	if rs.Step <= cstypes.RoundStepPropose {
+		a.gossip.announce()
+		signal(a.courier.wake)
+	}
+	if rs.Step == cstypes.RoundStepNewHeight && (a.pool.hasOwn() || a.ownMotion() != nil) {
+		signal(a.work)
+	}
+}
+
+func (a *app) onVote(v *types.Vote) {
+	if bytes.Equal(v.ValidatorAddress, a.address) && a.signer.hasNotSigned(v) {
+		a.signer.witness(v)
+	}
+	if v.Type == cmtproto.PrevoteType {
+		discardBitmap(a.prevotes(v.Round))
+	}
+	a.gossip.onVote(v)
 }
 
 // onVoting returns the time for a vote. The next block's time is the median of
@@ -198,17 +153,24 @@ func (a *app) setTimeouts(next position) {
 // Only the block that is voted for has a say. Consensus has checked that one,
 // while any other bears whatever time its proposer liked.
 func (a *app) onVoting(v *cmtproto.Vote) time.Time {
-	a.setTimeouts(position{v.Height, v.Round + 1})
 	now := a.cfg.Clock().Round(0).UTC()
-	for _, block := range []*types.Block{a.engine.consensus.LockedBlock, a.engine.consensus.ProposalBlock} {
+	for _, block := range a.heldBlocks() {
 		if block.HashesTo(v.BlockID.Hash) && now.Before(block.Time.Add(time.Millisecond)) {
 			now = block.Time.Add(time.Millisecond)
 		}
 	}
 	for _, r := range a.chain.recoveries {
 		if now.Before(r.Time) {
-			now = r.Time
+			now = r.Time // or the vote would be void
 		}
 	}
 	return now
+}
+
+// ReportConflictingVotes hears of two votes whose signatures consensus has checked.
+func (a *app) ReportConflictingVotes(first, second *types.Vote) {
+	r := a.chain.at(first.Height)
+	a.conduct.signedTwice(r, r.index[string(first.ValidatorAddress)],
+		SignedMessage{types.VoteSignBytes(r.chainID, first.ToProto()), first.Signature},
+		SignedMessage{types.VoteSignBytes(r.chainID, second.ToProto()), second.Signature})
 }

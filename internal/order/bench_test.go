@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"sync"
 	"syscall"
@@ -13,6 +14,9 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	cmted "github.com/cometbft/cometbft/crypto/ed25519"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
 )
 
 // BenchmarkLatency measures the time from Append to Block on the same node,
@@ -84,6 +88,60 @@ func measure(b *testing.B, nodes []*Comet, bytesASecond int) {
 	b.ReportMetric(float64(all[len(all)*99/100].Milliseconds()), "p99-ms")
 	b.ReportMetric(float64(elapsed.Milliseconds())/float64(nodes[0].Head()-firstHeight), "ms/block")
 	b.ReportMetric(float64(cpuTime()-firstCPU)/float64(elapsed)/float64(len(nodes)), "cores/node")
+}
+
+// BenchmarkDebugLine measures what consensus does after each prevote of 400 validators.
+func BenchmarkDebugLine(b *testing.B) {
+	var validators []*types.Validator
+	for range 400 {
+		validators = append(validators, types.NewValidator(cmted.GenPrivKey().PubKey(), 1))
+	}
+	prevotes := types.NewVoteSet("log", 1, 0, cmtproto.PrevoteType, types.NewValidatorSet(validators))
+	describe := func(b *testing.B) {
+		for b.Loop() {
+			_ = prevotes.StringShort()
+		}
+	}
+	b.Run("with_bitmap", describe)
+	discardBitmap(prevotes)
+	b.Run("without", describe)
+}
+
+// BenchmarkDisk writes heights of 1 MB as consensus does: the block twice, and two syncs.
+func BenchmarkDisk(b *testing.B) {
+	cfg := diskConfig
+	cfg.Dir = b.TempDir()
+	d, err := openDisk(cfg, vfs.Default)
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer d.close()
+	block, firstCPU, firstWritten := make([]byte, 1<<20), cpuTime(), bytesWritten()
+	rand.Read(block)
+	var heights []time.Duration
+	for b.Loop() {
+		began := time.Now()
+		d.Write(block)
+		err := d.sync()
+		d.Write(block[:64<<10])
+		if err := errors.Join(err, d.sync(), d.appendBlock(block)); err != nil {
+			b.Fatal(err)
+		}
+		heights = append(heights, time.Since(began))
+		time.Sleep(10 * time.Millisecond)
+	}
+	slices.Sort(heights)
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(heights[b.N/2].Seconds()*1e3, "p50-ms")
+	b.ReportMetric(heights[b.N*99/100].Seconds()*1e3, "p99-ms")
+	b.ReportMetric((cpuTime()-firstCPU).Seconds()*1e3/float64(b.N), "cpu-ms/height")
+	b.ReportMetric(float64(bytesWritten()-firstWritten)/float64(b.N*len(block)), "written/byte")
+}
+
+func bytesWritten() int64 {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return int64(usage.Oublock) * 512
 }
 
 func cpuTime() time.Duration {

@@ -90,11 +90,17 @@ func (c *Comet) Block(ctx context.Context, height uint64) (Block, error) {
 // readBlock trusts the disk's checksums: the block was verified when written.
 func (c *Comet) readBlock(height int64) (Block, error) {
 	data, err := c.disk.block(height)
-	if err != nil {
+	if errors.Is(err, pebble.ErrNotFound) {
+		c.disk.blow(err) // the height is neither pruned nor yet to come
+		return Block{}, context.Cause(c.disk.fate)
+	} else if err != nil {
 		return Block{}, err
 	}
 	var b cmtproto.Block
-	if err := b.Unmarshal(data); err != nil {
+	if _, data, err = splitPair(data); err == nil {
+		err = b.Unmarshal(data)
+	}
+	if err != nil {
 		return Block{}, fmt.Errorf("block %d is corrupt: %w", height, err)
 	}
 	return c.chain.at(height).block(height, b.Header.Time, b.Header.ProposerAddress, b.Data.Txs), nil
@@ -120,7 +126,7 @@ func (c *Comet) Prune(height uint64, keep time.Duration) error {
 	if err != nil || old == 0 {
 		return err
 	}
-	return c.disk.prune(c.engine.node.BlockStore(), base+int64(old))
+	return c.disk.prune(base + int64(old))
 }
 
 // Base returns the height below which blocks have been pruned.
@@ -141,8 +147,7 @@ func (c *Comet) Scrub(ctx context.Context, rest func(context.Context) error) err
 	return nil
 }
 
-// Backup makes dir a copy of the log's blocks and epochs. It leaves out the votes
-// on the open height, so the copy is an old disk from the start.
+// Backup makes dir a copy of the log, as a crash just now might have left it.
 func (c *Comet) Backup(dir string) error {
 	c.disk.open.RLock()
 	defer c.disk.open.RUnlock()

@@ -28,7 +28,7 @@ var (
 //
 // It grows by handovers alone, whether from the node's own consensus or from a
 // stranger. Each is on the disk before it is used, and before the block that
-// decided it is applied. So the chain may run ahead of the blocks but never lags them, and
+// decided it. So the chain may run ahead of the blocks but never lags them, and
 // neither a crash nor pruning needs any care.
 //
 // Whatever validators must agree on has to be asked for by height, since they
@@ -203,7 +203,7 @@ func (c *chain) learn(h handover) error {
 	return nil
 }
 
-// onBlock must see each decided block before it is applied.
+// onBlock must see each decided block before the disk does.
 func (c *chain) onBlock(block *types.Block, commit *types.Commit) error {
 	if h, ok := handoverOf(block, commit); ok {
 		return c.learn(h)

@@ -3,7 +3,6 @@ package order
 import (
 	"bytes"
 	"errors"
-	"reflect"
 	"slices"
 	"testing"
 
@@ -125,7 +124,7 @@ func TestALogResumesFromEveryBlockAroundABoundary(t *testing.T) {
 		}
 		p.start(0)
 		node := p.nodes[0]
-		if err := ingest(node, p.anchors[height+1]); err != nil {
+		if _, err := node.gossip.ingest(newFrame(kindDecided, position{height: int64(height + 1)}, p.anchors[height+1])); err != nil {
 			t.Fatalf("from height %d: %v", height, err)
 		}
 		p.block(0, height+1)
@@ -171,25 +170,18 @@ func TestTheShuffleOutlastsAChange(t *testing.T) {
 	members := slices.Concat(genesis.members, rosterByAddress(3, "test").members)
 	members[7], members[20] = Member{}, Member{}
 	r := genesis.next(100, nil, members)
-	set := genesis.validators(r.first - 1)
-	if err := set.UpdateWithChangeSet(r.changes); err != nil {
-		t.Fatal(err)
-	}
-	for height := r.first; height < r.first+300; height++ {
+	set := r.validators(r.first)
+	for turn := r.first - 1; turn < r.first+200; turn++ {
+		if proposer := r.index[string(set.GetProposer().Address)]; proposer != r.proposer(turn) {
+			t.Fatalf("turn %d: CometBFT picks %d, and the roster %d", turn, proposer, r.proposer(turn))
+		}
 		set.IncrementProposerPriority(1)
-		if proposer := r.index[string(set.GetProposer().Address)]; proposer != r.proposer(height-1) {
-			t.Fatalf("height %d: CometBFT picks %d, and the roster %d", height, proposer, r.proposer(height-1))
-		}
-		if derived := r.validators(height); !reflect.DeepEqual(derived.Validators, set.Validators) {
-			t.Fatalf("height %d: a node that joins there has %v, and a running one %v", height, derived, set)
-		}
 	}
 	stayers := func(turns []int) []int {
-		turns = slices.DeleteFunc(slices.Clone(turns), func(i int) bool { return !r.has(i) || !genesis.has(i) })
-		return slices.Concat(turns[slices.Index(turns, 0):], turns[:slices.Index(turns, 0)])
+		return slices.DeleteFunc(slices.Clone(turns), func(i int) bool { return !r.has(i) || !genesis.has(i) })
 	}
-	if settled := r.proposers[settling*r.size():]; !slices.Equal(stayers(settled), stayers(genesis.turns)) || r.supermajority() != 28 {
-		t.Errorf("the order went from %v to %v", genesis.turns, settled)
+	if !slices.Equal(stayers(r.turns), stayers(genesis.turns)) || r.supermajority() != 28 {
+		t.Errorf("the order went from %v to %v", genesis.turns, r.turns)
 	}
 }
 

@@ -59,8 +59,8 @@ func TestAReplacedKeyIsShutOut(t *testing.T) {
 			c.cross(0, c.decree(1, 0, 1, 2, heir))
 			c.awaitRemoval(3)
 			if link, err := old.mesh.Dial(t.Context(), 0, newPeers(old).service()); err == nil {
-				if _, err := link.Read(maxChunkBytes, patience); err == nil {
-					t.Error("the old key was greeted")
+				if _, err := readFrame(link, statusLimits, patience); err == nil {
+					t.Error("the old key was told the node's status")
 				}
 			}
 			c.start(heir)
@@ -210,23 +210,6 @@ func TestAProposerCannotSlipInAForgedOrReplayedChange(t *testing.T) {
 	c.agreeOnEpochs(1, c.all()...)
 }
 
-// stopsFor expects a node to end with an error, as it runs or else when it is started.
-func (c *cluster) stopsFor(node int, want error) {
-	c.t.Helper()
-	var err error
-	if c.nodes[node] == nil {
-		c.nodes[node], err = open(c.configs[node], c.disks[node])
-	}
-	if err == nil {
-		c.await("the stop", func() bool { return c.nodes[node].Err() != nil })
-		err = c.nodes[node].Err()
-	}
-	c.stop(node)
-	if !errors.Is(err, want) {
-		c.t.Fatalf("node %d says %v", node, err)
-	}
-}
-
 func TestANodeStopsAtAnEpochThatItCannotFollow(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
@@ -239,17 +222,23 @@ func TestANodeStopsAtAnEpochThatItCannotFollow(t *testing.T) {
 		return followDecree(earlier, document)
 	}
 	c.run().cross(0, c.decree(1, c.all()...))
-	c.await("the stop", func() bool { return c.nodes[3].Err() != nil })
-	c.stopsFor(3, errOld)
-	c.stopsFor(3, errOld) // A restart does not help.
+	for range 2 { // A restart does not help.
+		c.await("the stop", func() bool { return c.nodes[3].Err() != nil })
+		if err := c.nodes[3].Err(); !errors.Is(err, errOld) {
+			t.Fatalf("it says %v", err)
+		}
+		c.stop(3)
+		c.start(3)
+	}
+	c.stop(3)
 	upgraded.Store(true)
 	c.start(3)
 	c.awaitVoting(3)
 }
 
-// A node saves a block before it applies it. If it cannot do that, each restart
-// tries again while the log is opening.
-func TestARestartThatCannotApplyItsLastBlockStopsWithTheReason(t *testing.T) {
+// Alone, a node has its own votes for a block on disk before it saves the block.
+// If it cannot, each restart decides that block again while the log is opening.
+func TestARestartThatDecidesABlockItCannotSaveStopsWithTheReason(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1)
 	errOld := errors.New("this release does not know those rules")
@@ -266,10 +255,15 @@ func TestARestartThatCannotApplyItsLastBlockStopsWithTheReason(t *testing.T) {
 	}
 	c.await("the stop", func() bool { return c.nodes[0].Err() != nil })
 	head := c.nodes[0].Head()
-	for range 3 {
-		c.stopsFor(0, errOld)
+	for range 2 {
+		c.stop(0)
+		c.start(0)
+		if node := c.nodes[0]; !errors.Is(node.Err(), errOld) || node.Head() != head {
+			t.Fatalf("it stopped at height %d, and opens at %d with %v", head, node.Head(), node.Err())
+		}
 	}
 
+	c.stop(0)
 	c.configs[0].Follow = followDecree
 	c.start(0)
 	if b := c.block(0, head+1+epochDelay); !bytes.Equal(b.Epoch, document) {
@@ -315,7 +309,7 @@ func TestAnOldDiskCatchesUpAcrossBoundariesAndSignsOnlyAboveItsNonce(t *testing.
 	c.cross(2, c.decree(2, 2, 3, 4, 5))
 	c.awaitRemoval(0, 1)
 	c.awaitVoting(5)
-	for _, lose := range []func(){func() { c.restore(4, old) }, func() { c.wipe(4) }} {
+	for _, lose := range []func(){func() { c.disks[4] = old }, func() { c.wipe(4) }} {
 		c.order(4)
 		c.restartForgetful(4, lose)
 	}

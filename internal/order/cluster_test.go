@@ -19,6 +19,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	cmted "github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/libs/events"
 	"github.com/cometbft/cometbft/types"
 )
 
@@ -104,27 +105,17 @@ func (c *cluster) watchVotes(node *Comet) {
 		key  string
 		slot slot
 	}
-	votes, err := node.engine.node.EventBus().SubscribeUnbuffered(context.Background(), "test", types.EventQueryVote)
-	if err != nil {
-		c.t.Fatal(err)
-	}
-	go func() {
-		for {
-			select {
-			case <-votes.Canceled():
-				return
-			case event := <-votes.Out():
-				v := event.Data().(types.EventDataVote).Vote
-				if !bytes.Equal(v.ValidatorAddress, cmted.PubKey(node.public()).Address()) || node.Err() != nil {
-					continue
-				}
-				at := use{string(node.public()), slot{v.Height, v.Round, v.Type}}
-				if first, _ := c.votes.LoadOrStore(at, v.BlockID.Key()); first != v.BlockID.Key() {
-					c.t.Errorf("signed twice: %+v", at)
-				}
-			}
+	source := private(node.consensus, "evsw").Interface().(events.EventSwitch)
+	source.AddListenerForEvent("test", types.EventVote, func(data events.EventData) {
+		v := data.(*types.Vote)
+		if !bytes.Equal(v.ValidatorAddress, cmted.PubKey(node.public()).Address()) || node.Err() != nil {
+			return
 		}
-	}()
+		at := use{string(node.public()), slot{v.Height, v.Round, v.Type}}
+		if first, _ := c.votes.LoadOrStore(at, v.BlockID.Key()); first != v.BlockID.Key() {
+			c.t.Errorf("signed twice: %+v", at)
+		}
+	})
 }
 
 // run starts every node, and waits until all of them vote.
@@ -156,7 +147,7 @@ func (c *cluster) image(node int) vfs.FS {
 
 var errNoPower = errors.New("the power is off")
 
-// cutPower stops nodes and discards what their stores had not synced. Their links
+// cutPower stops nodes and discards what they had not synced. Their links
 // and disks end first, so that nothing leaves a node after the instant of its image.
 func (c *cluster) cutPower(nodes ...int) {
 	for _, i := range nodes {
@@ -179,9 +170,6 @@ func (c *cluster) wipe(node int) {
 func (c *cluster) restore(node int, backup vfs.FS) {
 	c.stop(node)
 	c.disks[node] = backup
-	if err := os.RemoveAll(filepath.Join(c.configs[node].Dir, walDir)); err != nil {
-		c.t.Fatal(err)
-	}
 }
 
 // copyMark returns the name of a copy of a node's mark.
@@ -219,7 +207,7 @@ func (c *cluster) String() (s string) {
 	for i, node := range c.nodes {
 		if node != nil {
 			now := node.progress.get()
-			s += fmt.Sprintf("node %d: %v %v voting=%v peers=%d barred=%v err=%v\n", i, now.position, now.step, node.Voting(), len(node.tunnels.linked()), node.Barred(), node.Err())
+			s += fmt.Sprintf("node %d: %v %v voting=%v barred=%v err=%v\n", i, now.position, now.step, node.Voting(), node.Barred(), node.Err())
 		}
 	}
 	return s

@@ -9,28 +9,37 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	abciclient "github.com/cometbft/cometbft/abci/client"
+	"github.com/cometbft/cometbft/consensus"
+	cmted "github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/proxy"
+	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
 
-// Comet is one validator's view of the log, as a CometBFT node orders it. It is
-// safe for concurrent use.
+// Comet is one validator's view of the log, as CometBFT's consensus state
+// machine orders it. It is safe for concurrent use.
 //
 //	Append ─▶ pool ─▶ courier ─▶ the next proposers' pools
-//	                                           │
-//	peers ◀─▶ tunnels ◀─▶ guard ◀─▶ CometBFT ◀─┘
-//	                                 │    └──▶ signer, once the clearance allows
-//	                                 ▼
-//	                                disk ─▶ Block
+//	                                       │
+//	peers ◀─▶ gossip ◀─▶ consensus ◀───────┘
+//	                      │      └──▶ signer, once the clearance allows
+//	                      ▼
+//	                     disk ─▶ Block
 type Comet struct {
 	cfg   Config
 	ctx   context.Context
 	fail  context.CancelCauseFunc
 	close func() error
 
-	engine    *engine
-	work      chan struct{} // tells a waiting proposer that there is something to propose
+	consensus *consensus.State
+	executor  *sm.BlockExecutor
+	events    *types.EventBus
+	work      chan struct{} // tells consensus that a block is called for
+	closing   atomic.Bool   // tells it to halt
 	progress  *progress
 	signer    *signer
 	clearance *clearance
@@ -41,14 +50,16 @@ type Comet struct {
 	regrouped  chan struct{} // tells peers that the company has changed
 
 	disk    *disk
+	blocks  *blockStore
 	recent  recent
-	newest  atomic.Pointer[types.SignedHeader] // nil before the first block
 	pool    *pool
 	missing atomic.Int64 // the last height that this node wanted, and a peer had pruned
 
+	sawFork atomic.Bool
+
 	mesh    *mesh.Mesh
 	conduct *conduct
-	tunnels *tunnels
+	gossip  *gossip
 	courier *courier
 	callers sync.RWMutex // held for reading while Config.Serve runs
 }
@@ -71,12 +82,9 @@ func open(cfg Config, fs vfs.FS) (_ *Comet, err error) {
 	if err = c.assemble(); err == nil {
 		err = c.start()
 	}
-	if isDiskFailure(err) {
-		c.disk.blow(err)
-	}
 	if err != nil {
-		c.fail(err) // An earlier cause stays: CometBFT passes errors on as mere text.
-		return nil, errors.Join(fmt.Errorf("starting the log in %s: %w", cfg.Dir, c.Err()), c.mesh.Close(), c.disk.close())
+		c.fail(err)
+		return nil, errors.Join(fmt.Errorf("starting the log in %s: %w", cfg.Dir, err), c.mesh.Close(), c.disk.close())
 	}
 	return c, nil
 }
@@ -90,40 +98,83 @@ func (c *Comet) assemble() (err error) {
 	if c.chain, err = openChain(c.cfg, c.disk, mark.Recoveries); err != nil {
 		return err
 	}
-	last, err := c.resume()
+	state, blocks, err := resume(c.cfg, c.chain, c.disk)
 	if err != nil {
 		return err
 	}
-	head := c.disk.height()
+	c.blocks, blocks.fail = blocks, c.fail
+	notes, err := c.disk.readNotes()
+	if err != nil {
+		return err
+	}
+	app := &app{Comet: c, address: cmted.PubKey(c.public()).Address()}
+	c.signer = newSigner(c.cfg, mark, app, c.fail)
+	head := state.LastBlockHeight
 	at := position{height: head + 1}
 	c.recent.head, c.recent.grown = uint64(head), make(chan struct{})
-	c.newest.Store(last)
-	c.progress = newProgress(at, c.chain.at(at.height))
+	c.progress = newProgress(at, c.chain.at(at.height), c.cfg.Pace)
 	c.pool = newPool(c.cfg.Self, c.cfg.Self+1, at.height)
 	c.conduct = newConduct(c.cfg, c.mesh, func() bool { return c.progress.get().halted() })
-	c.tunnels, c.courier = newTunnels(c), newCourier(c)
-	app := &app{Comet: c}
-	c.signer = newSigner(c.cfg, mark, app, c.fail)
+	c.gossip, c.courier = newGossip(c, at), newCourier(c)
 	c.clearance = &clearance{key: c.cfg.Key, chainID: c.chain.id, signer: c.signer, pool: c.pool}
 	c.clearance.offerNonce(head)
 	c.chain.grown = c.onEpoch
 	c.regroup()
 	c.leaveIfPast(head)
-	c.engine, err = newEngine(c, app)
-	return err
+
+	logger := cometLogger{c.cfg.Logger, c.fail}
+	connection := proxy.NewAppConnConsensus(abciclient.NewLocalClient(nil, app), proxy.NopMetrics())
+	c.executor = sm.NewBlockExecutor(stateStore{chain: c.chain}, logger, connection,
+		&mempool.NopMempool{}, sm.EmptyEvidencePool{}, blocks)
+	c.consensus = consensus.NewState(c.progress.config, state, c.executor, blocks, app, app)
+	c.consensus.SetLogger(logger)
+	c.consensus.SetPrivValidator(c.signer)
+	c.events = types.NewEventBusWithBufferCapacity(1024) // Consensus insists on one. Nobody listens.
+	c.consensus.SetEventBus(c.events)
+	c.executor.SetEventBus(types.NopEventBus{})
+	setWriteAheadLog(c.consensus, &notebook{
+		disk: c.disk, encoder: consensus.NewWALEncoder(c.disk), unread: notes, resumed: head, proposed: c.gossip.onProposed,
+	})
+	app.onStep(*c.consensus.GetRoundState())
+	return errors.Join(
+		listen(c.consensus, types.EventNewRoundStep, app.onStep),
+		listen(c.consensus, types.EventVote, app.onVote))
 }
 
+// start runs consensus until it fails or is halted, and only then calls its Stop.
+//
+// Stop is not safe any sooner. It ends the timer first, and a step that then
+// sets a timeout may wait for ever. It also closes the channels on which fetched
+// blocks are yet to be answered. Nor may it come later: nothing else releases
+// those who wait for such an answer.
 func (c *Comet) start() error {
-	if err := c.engine.start(); err != nil {
+	if err := c.events.Start(); err != nil {
 		return err
 	}
+	stopped := make(chan struct{})
+	go discardStatistics(c.consensus, stopped)
+	running, err := c.startConsensus()
+	if err != nil {
+		close(stopped)
+		return errors.Join(err, c.events.Stop())
+	}
+	go func() {
+		defer close(stopped)
+		if running {
+			c.consensus.Wait()
+		}
+		_ = c.consensus.Stop() // It fails only if called twice.
+	}()
 	c.signer.endReplay()
 	c.close = sync.OnceValue(func() error {
 		c.fail(ErrClosed)
-		err := errors.Join(c.mesh.Close(), c.engine.stop())
+		c.closing.Store(true)
+		signal(c.work)
+		err := c.mesh.Close()
+		<-stopped
 		c.callers.Lock()
 		defer c.callers.Unlock()
-		return errors.Join(err, c.disk.close())
+		return errors.Join(err, c.events.Stop(), c.disk.close())
 	})
 
 	peers, inquiries := newPeers(c), newInquiries(c)
@@ -135,6 +186,7 @@ func (c *Comet) start() error {
 	go peers.run()
 	go inquiries.run()
 	go c.courier.run()
+	go c.gossip.catchUp()
 	go c.reviveHaltedLog()
 	return nil
 }

@@ -15,11 +15,11 @@ const (
 	// banTerm is how long a member that sent junk gets no link.
 	banTerm = time.Minute
 
-	// What one member may cost a node each second, in bytes. An honest peer uses
-	// under half of it at the peak of 400 validators.
-	messageRate = 16 << 20
-	// servedRate is how fast one member may fetch blocks. It has other peers to ask too.
-	servedRate = 4 << 20
+	// What one member may cost a node each second, in bytes, without telling it
+	// anything new. An honest peer's repeats come to about a tenth of it.
+	idleRate = 8 << 20
+	// servedRate is how fast one member may fetch old blocks.
+	servedRate = 32 << 20
 )
 
 // errJunk marks what no honest peer sends, however late, slow or misled it is.
@@ -28,7 +28,7 @@ var errJunk = errors.New("junk")
 func junk(reason error) error { return fmt.Errorf("%w: %w", errJunk, reason) }
 
 // conduct answers what other members do wrong. One that sends junk is named and
-// banned. One that sends too much is read more slowly.
+// banned. One that sends too much that is merely useless is read more slowly.
 // One that signs two messages for one step leaves evidence.
 //
 // A ban saves work and guards nothing, so none holds while the log stands still:
@@ -44,8 +44,8 @@ type conduct struct {
 
 // An account is kept by key, so that calling again does not clear it.
 type account struct {
-	messages, served *rate.Limiter
-	signedTwice      bool
+	idle, served *rate.Limiter
+	signedTwice  bool
 }
 
 func newConduct(cfg Config, m *mesh.Mesh, halted func() bool) *conduct {
@@ -57,24 +57,28 @@ func (c *conduct) account(key mesh.Key) *account {
 	defer c.mu.Unlock()
 	if c.accounts[key] == nil {
 		const burst = 2 * maxDecidedBytes
-		c.accounts[key] = &account{messages: rate.NewLimiter(messageRate, burst), served: rate.NewLimiter(servedRate, burst)}
+		c.accounts[key] = &account{idle: rate.NewLimiter(idleRate, burst), served: rate.NewLimiter(servedRate, burst)}
 	}
 	return c.accounts[key]
 }
 
-// charge waits until a peer has paid for a message.
-func (c *conduct) charge(link *mesh.Link, cost int) error {
-	return c.account(link.Key).messages.WaitN(link.Context(), cost)
+// charge waits until a peer has paid for a frame that brought nothing new.
+func (c *conduct) charge(link *mesh.Link, f frame) error {
+	handling := 4 << 10 // A signature check, or a pass over the shelf.
+	if f.kind() == kindVote {
+		handling = 128 // A repeated one costs a hash.
+	}
+	return c.account(link.Key).idle.WaitN(link.Context(), len(f)+handling)
 }
 
 // chargeServed waits until a peer has paid for a block that it asked for.
-func (c *conduct) chargeServed(link *mesh.Link, size int) error {
-	return c.account(link.Key).served.WaitN(link.Context(), size)
+func (c *conduct) chargeServed(link *mesh.Link, f frame) error {
+	return c.account(link.Key).served.WaitN(link.Context(), len(f))
 }
 
 // judge bans a peer if its link ended for junk.
 func (c *conduct) judge(link *mesh.Link, reason error) {
-	if !errors.Is(reason, errJunk) && !errors.Is(reason, mesh.ErrFrameSize) || c.halted() {
+	if !errors.Is(reason, errJunk) || c.halted() {
 		return
 	}
 	fresh := c.mesh.Ban(link.Key, banTerm)

@@ -53,9 +53,8 @@ type Config struct {
 
 	// Peers is how many peers a node keeps when all is well. The default is 6.
 	Peers int
-	// Pace is the least time between blocks. By default it is 100 ms in a small
-	// network, which would else spend its CPU on blocks, and falls to 50 ms at 200
-	// founders. An idle log adds an empty block about once a second.
+	// Pace is the least time between blocks. The default is 100 ms. An idle
+	// log adds an empty block about once a second.
 	Pace time.Duration
 	// Logger may be nil.
 	Logger *slog.Logger
@@ -77,7 +76,7 @@ type Config struct {
 	Serve func(*mesh.Link)
 
 	// SignedTwice, if set, is given the first evidence against each key that this
-	// run sees.
+	// run sees. Consensus waits for it.
 	SignedTwice func(DoubleSignature)
 
 	// Watch, if set, is told how the log is faring.
@@ -137,7 +136,7 @@ func (cfg *Config) complete() error {
 		return errors.New("a member that is not a founder needs an address to listen at")
 	}
 	cfg.Peers = cmp.Or(cfg.Peers, 6)
-	cfg.Pace = cmp.Or(cfg.Pace, max(50*time.Millisecond, 100*time.Millisecond-time.Duration(len(cfg.Members))*time.Millisecond/4))
+	cfg.Pace = cmp.Or(cfg.Pace, 100*time.Millisecond)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	cfg.Watch = cmp.Or[Watcher](cfg.Watch, unwatched{})
 	if cfg.Clock == nil {

@@ -200,20 +200,18 @@ func (c *courier) serve(link *mesh.Link) {
 func (c *courier) receive(link *mesh.Link, f frame) error {
 	switch tx := f.body(); {
 	case f.kind() == kindAsk:
-		return cmp.Or(c.conduct.charge(link, signatureCost), link.Write(newFrame(kindStatus, c.progress.get().position, nil)))
+		return cmp.Or(c.conduct.charge(link, f), link.Write(statusFrame(c.progress.get())))
 	case isChange(tx):
 		if c.openMotion() == nil && c.changes.Allow() {
 			_ = c.move(c.chain.latest(), tx, false) // It may merely be late.
-			signal(c.work)
 		}
 	case !isNonce(tx) && !isEntry(tx):
 		return errMalformed
 	case link.Member != c.cfg.Self && c.admissible(link.Member, tx):
 		_ = c.pool.add(link.Member, f.at().height, tx) // If full, it is offered again.
-		signal(c.work)
 		return nil
 	}
-	return c.conduct.charge(link, len(f)+signatureCost)
+	return c.conduct.charge(link, f)
 }
 
 func (c *courier) admissible(member int, tx []byte) bool {

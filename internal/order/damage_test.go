@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyhall/tallyhall/internal/durable"
@@ -26,14 +27,12 @@ func TestDamageToAnyFileOfTheLogIsCalledDamage(t *testing.T) {
 	open := func(dir string) (*disk, error) {
 		return openDisk(Config{Dir: dir, Logger: slog.New(slog.DiscardHandler), Watch: unwatched{}}, vfs.Default)
 	}
-	content := map[int64][]byte{}
+	content := func(height int64) []byte { return bytes.Repeat([]byte{byte(height)}, 100*int(height)) }
 	sound := t.TempDir()
 	d, err := open(sound)
 	check(err)
 	for height := int64(1); height <= 25; height++ {
-		check(d.save(height, 100*int(height)))
-		content[height], err = d.block(height)
-		check(err)
+		check(errors.Join(d.appendBlock(content(height)), d.sync()))
 		if height%10 == 0 {
 			check(d.db.Flush())
 		}
@@ -61,9 +60,9 @@ func TestDamageToAnyFileOfTheLogIsCalledDamage(t *testing.T) {
 			for height := int64(1); err == nil && height <= d.height(); height++ {
 				var block []byte
 				block, err = d.block(height)
-				if errors.Is(err, ErrPruned) {
+				if errors.Is(err, ErrPruned) || errors.Is(err, pebble.ErrNotFound) { // which readBlock calls damage
 					err = nil
-				} else if err == nil && !bytes.Equal(block, content[height]) {
+				} else if err == nil && !bytes.Equal(block, content(height)) {
 					t.Errorf("%s, try %d: block %d has changed", file.Name(), try, height)
 				}
 			}

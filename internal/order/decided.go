@@ -16,6 +16,10 @@ type decided struct {
 	raw    []byte // the proposer's own encoding of the block, which votes name
 }
 
+func encodeDecided(parts *types.PartSet, commit *types.Commit) []byte {
+	return appendParts(pair(encode(commit.ToProto()), nil), parts)
+}
+
 func appendParts(data []byte, parts *types.PartSet) []byte {
 	data = slices.Grow(data, int(parts.ByteSize()))
 	for i := range int(parts.Total()) {

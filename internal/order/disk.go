@@ -2,7 +2,6 @@ package order
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -16,35 +15,38 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	dbm "github.com/cometbft/cometbft-db"
-	sm "github.com/cometbft/cometbft/state"
-	"github.com/cometbft/cometbft/store"
-	"github.com/cometbft/cometbft/types"
 
+	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/store/pebblefs"
 )
 
-// Keys start with one of these.
+// Keys start with one of these. Blocks sort first and arrive in order, so
+// compaction has little reason to write an old one again.
 const (
-	blockPrefix = 'b' // CometBFT's block store
-	statePrefix = 's' // CometBFT's state store
+	blockPrefix = 'b' // height: a decided block with its commit
 	epochPrefix = 'e' // number: the handover that began an epoch; never pruned
+	notesPrefix = 'w' // height, sequence: what consensus heard at an open height
 )
 
-// A disk holds CometBFT's blocks and states, and the chain of epochs.
+// A disk holds the decided blocks, and the notes from which consensus resumes
+// an open height.
 //
-// Everything goes through one Pebble log, so a crash leaves some prefix of what
-// was written. CometBFT keeps its write-ahead log beside it, in plain files.
+// Everything goes through one Pebble log, so a crash leaves some prefix of
+// what was written. It is synced only before something is signed.
+// That makes everything that led to the signature, and every earlier block,
+// durable at once. A newer block may be lost, even on all nodes; but two thirds
+// have durably locked on it, so it is decided again just the same.
 type disk struct {
 	*fuse
 	watch Watcher
 	open  sync.RWMutex // held for reading while db is in use
 	db    *pebble.DB   // nil once closed
+	base  atomic.Int64 // blocks below this height are gone
 
-	blocks *store.BlockStore // for reading; the node has one of its own
-	states sm.Store
-	base   atomic.Int64 // blocks below this height are gone
-	head   atomic.Int64 // the newest block that has been applied; one more may be saved
+	mu     sync.Mutex
+	head   int64
+	notes  bytes.Buffer // not yet written
+	chunks int64        // of notes written at height head+1
 }
 
 func openDisk(cfg Config, fs vfs.FS) (*disk, error) {
@@ -57,40 +59,16 @@ func openDisk(cfg Config, fs vfs.FS) (*disk, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := d.load(); err != nil {
-		d.blow(err)
-		return nil, errors.Join(context.Cause(d.fate), d.close())
-	}
-	return d, nil
-}
-
-func (d *disk) load() (err error) {
-	defer catch(&err)
-	d.blocks, d.states = store.NewBlockStore(d.section(blockPrefix)), sm.NewStore(d.section(statePrefix), sm.StoreOptions{})
-	state, err := d.states.Load()
-	d.head.Store(state.LastBlockHeight)
-	d.base.Store(max(d.blocks.Base(), 1))
+	base, head, err := d.numbers([]byte{blockPrefix})
 	if err == nil {
-		err = d.checkWhole(state)
+		_, d.chunks, err = d.numbers(key(notesPrefix, head+1))
 	}
-	return cmp.Or(context.Cause(d.fate), err)
-}
-
-// checkWhole looks for what consensus will need. Each state refers to older
-// records, which damage can take away with no checksum failing.
-func (d *disk) checkWhole(state sm.State) error {
-	head := state.LastBlockHeight
-	if ahead := d.blocks.Height() - head; ahead != 0 && ahead != 1 {
-		return fmt.Errorf("it has blocks up to %d, and the state after %d", d.blocks.Height(), head)
+	if err != nil {
+		return nil, errors.Join(durable.Failure(d.dir, err), d.close())
 	}
-	if head == 0 {
-		return nil
-	}
-	_, err := d.states.LoadConsensusParams(head + 1)
-	for height := head; height <= head+epochDelay && err == nil; height++ {
-		_, err = d.states.LoadValidators(height)
-	}
-	return err
+	d.head = head
+	d.base.Store(max(base, 1))
+	return d, nil
 }
 
 // diskOptions suit large values that are written once and never changed. They
@@ -104,10 +82,8 @@ func diskOptions(fs vfs.FS) *pebble.Options {
 	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		// Pruning frees most files whole, so few are worth rewriting.
-		return pebble.ValueSeparationPolicy{
-			Enabled: true, MinimumSize: 1 << 10, MaxBlobReferenceDepth: 100, TargetGarbageRatio: 0.5, RewriteMinimumAge: time.Hour,
-		}
+		// Pruning frees whole files, so none is ever worth rewriting.
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 1 << 10, MaxBlobReferenceDepth: 100, TargetGarbageRatio: 1}
 	}
 	return options
 }
@@ -118,6 +94,22 @@ func key(prefix byte, numbers ...int64) []byte {
 		k = binary.BigEndian.AppendUint64(k, uint64(n))
 	}
 	return k
+}
+
+// numbers returns the lowest and the highest number that follow prefix in a key, or zeros.
+func (d *disk) numbers(prefix []byte) (first, last int64, err error) {
+	end := binary.BigEndian.AppendUint64(bytes.Clone(prefix), math.MaxUint64)
+	it, err := d.db.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: end})
+	if err != nil {
+		return 0, 0, err
+	}
+	if it.First() {
+		first = int64(binary.BigEndian.Uint64(it.Key()[len(prefix):]))
+	}
+	if it.Last() {
+		last = int64(binary.BigEndian.Uint64(it.Key()[len(prefix):]))
+	}
+	return first, last, it.Close()
 }
 
 // write applies all that fill puts in a batch, or none of it.
@@ -134,11 +126,7 @@ func (d *disk) write(durability *pebble.WriteOptions, fill func(*pebble.Batch) e
 	return d.attempt(func() error { return errors.Join(batch.Commit(durability), batch.Close()) })
 }
 
-// timedWrite is a write that consensus waits for.
-func (d *disk) timedWrite(durability *pebble.WriteOptions, fill func(*pebble.Batch) error) error {
-	defer func(began time.Time) { d.watch.Wrote(time.Since(began), durability.Sync) }(time.Now())
-	return d.write(durability, fill)
-}
+func (d *disk) timed(began time.Time, synced bool) { d.watch.Wrote(time.Since(began), synced) }
 
 func (d *disk) get(k []byte) ([]byte, error) {
 	d.open.RLock()
@@ -181,89 +169,60 @@ func (d *disk) find(k []byte) ([]byte, error) {
 	return value, err
 }
 
-func (d *disk) height() int64 { return d.head.Load() }
-
-// stored is the height of the newest block that the disk had when it was opened.
-func (d *disk) stored() int64 { return d.blocks.Height() }
-
-// lacks says why a block that was saved cannot be read.
-func (d *disk) lacks(height int64) error {
-	d.open.RLock()
-	defer d.open.RUnlock()
-	switch {
-	case height < d.base.Load():
-		return fmt.Errorf("reading block %d: %w", height, ErrPruned)
-	case d.db == nil:
-		return ErrClosed
-	}
-	d.blow(fmt.Errorf("block %d is missing", height))
-	return context.Cause(d.fate)
+func (d *disk) height() int64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.head
 }
 
-// block returns a block as its proposer encoded it.
-func (d *disk) block(height int64) (encoded []byte, err error) {
-	meta := d.blocks.LoadBlockMeta(height)
-	if meta == nil || height < d.base.Load() {
-		return nil, d.lacks(height)
+// block returns an encoded decided block.
+func (d *disk) block(height int64) ([]byte, error) {
+	data, err := d.get(key(blockPrefix, height))
+	if height < d.base.Load() {
+		err = ErrPruned
 	}
-	for i := range int(meta.BlockID.PartSetHeader.Total) {
-		part := d.blocks.LoadBlockPart(height, i)
-		if part == nil {
-			return nil, d.lacks(height)
-		}
-		encoded = append(encoded, part.Bytes...)
-	}
-	return encoded, nil
-}
-
-// decided returns a block with the commit that proves it.
-func (d *disk) decided(height int64) ([]byte, error) {
-	block, err := d.block(height)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("reading block %d: %w", height, err)
 	}
-	commit := d.blocks.LoadSeenCommit(height)
-	if commit == nil {
-		return nil, d.lacks(height)
-	}
-	return pair(encode(commit.ToProto()), block), nil
+	return data, nil
 }
 
-// saveGenesis gives a disk with no block its first state. CometBFT would make
-// its own, with the proposers in the order of their keys.
-func (d *disk) saveGenesis(state sm.State) (err error) {
-	defer catch(&err)
-	return d.states.Save(state)
-}
-
-// prune drops the blocks below a height, which must not be above the head, from
-// the store that the node serves its peers from.
-func (d *disk) prune(served *store.BlockStore, height int64) (err error) {
-	defer func() {
-		if err != nil && !errors.Is(err, ErrClosed) {
-			d.blow(err) // A record that should be there is not.
-			err = context.Cause(d.fate)
+// appendBlock stores the next block, and drops the notes that led to it.
+func (d *disk) appendBlock(decided []byte) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	defer d.timed(time.Now(), false)
+	err := d.write(pebble.NoSync, func(batch *pebble.Batch) error {
+		err := batch.Set(key(blockPrefix, d.head+1), decided, nil)
+		for chunk := range d.chunks {
+			err = errors.Join(err, batch.Delete(key(notesPrefix, d.head+1, chunk+1), nil))
 		}
-	}()
-	defer catch(&err)
-	base := d.base.Swap(height)
-	longAfter := sm.State{LastBlockHeight: math.MaxInt64, LastBlockTime: time.Unix(1<<35, 0)} // so that nothing is kept for evidence
-	if _, _, err := served.PruneBlocks(height, longAfter); err != nil {
 		return err
+	})
+	if err != nil {
+		return fmt.Errorf("writing block %d: %w", d.head+1, err)
 	}
-	return d.states.PruneStates(base, height, height)
+	d.head, d.chunks = d.head+1, 0
+	d.notes.Reset()
+	return nil
 }
 
-// startAt replaces all blocks and states by one of each, in one write. The epochs
+// prune drops the blocks below a height, which must not be above the head.
+func (d *disk) prune(height int64) error {
+	base := d.base.Swap(height)
+	return d.write(pebble.NoSync, func(batch *pebble.Batch) error {
+		return batch.DeleteRange(key(blockPrefix, base), key(blockPrefix, height), nil)
+	})
+}
+
+// startAt replaces all blocks and notes by one block above them. The epochs
 // stay. The disk must then be closed.
-func (d *disk) startAt(last decided, state sm.State) error {
-	blocks, states := dbm.NewMemDB(), dbm.NewMemDB()
-	store.NewBlockStore(blocks).SaveBlock(last.block, types.NewPartSetFromData(last.raw, types.BlockPartSizeBytes), last.commit)
-	if err := sm.NewStore(states, sm.StoreOptions{}).Bootstrap(state); err != nil {
-		return err
-	}
+func (d *disk) startAt(height int64, decided []byte) error {
 	return d.write(pebble.Sync, func(batch *pebble.Batch) error {
-		return errors.Join(d.section(blockPrefix).replace(batch, blocks), d.section(statePrefix).replace(batch, states))
+		return errors.Join(
+			batch.DeleteRange(key(blockPrefix), key(blockPrefix+1), nil),
+			batch.DeleteRange(key(notesPrefix), key(notesPrefix+1), nil),
+			batch.Set(key(blockPrefix, height), decided, nil))
 	})
 }
 
@@ -274,6 +233,48 @@ func (d *disk) saveHandover(epoch int64, data []byte) error {
 
 // handover returns what saveHandover stored, or nil.
 func (d *disk) handover(epoch int64) ([]byte, error) { return d.find(key(epochPrefix, epoch)) }
+
+// Write adds to the notes on the open height. They are durable after sync.
+func (d *disk) Write(note []byte) (int, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.notes.Write(note)
+}
+
+// dropNotes durably forgets all that consensus heard at the open height.
+func (d *disk) dropNotes() error {
+	return d.write(pebble.Sync, func(batch *pebble.Batch) error { return batch.DeleteRange(key(notesPrefix), key(notesPrefix+1), nil) })
+}
+
+func (d *disk) sync() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	defer d.timed(time.Now(), true)
+	err := d.write(pebble.Sync, func(batch *pebble.Batch) error {
+		return batch.Set(key(notesPrefix, d.head+1, d.chunks+1), d.notes.Bytes(), nil)
+	})
+	if err != nil {
+		return fmt.Errorf("writing notes on height %d: %w", d.head+1, err)
+	}
+	d.chunks++
+	d.notes.Reset()
+	return nil
+}
+
+// readNotes returns the durable notes on the open height.
+func (d *disk) readNotes() ([]byte, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	var notes []byte
+	for chunk := range d.chunks {
+		data, err := d.get(key(notesPrefix, d.head+1, chunk+1))
+		if err != nil {
+			return nil, durable.Failure(d.dir, fmt.Errorf("reading notes on height %d: %w", d.head+1, err))
+		}
+		notes = append(notes, data...)
+	}
+	return notes, nil
+}
 
 // close must wait until consensus, the only writer, has stopped.
 func (d *disk) close() error {

@@ -2,8 +2,11 @@ package order
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"time"
+
+	"github.com/cometbft/cometbft/types"
 
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
@@ -12,9 +15,18 @@ import (
 type kind byte
 
 const (
-	kindAsk      kind = iota + 1 // asks for a kindStatus
-	kindStatus                   // where the sender is
+	kindStatus   kind = iota + 1 // where the sender is; the body is one byte, 1 if its round has begun
+	kindProposal                 // a signed proposal
+	kindPart                     // one part of the proposed block
+	kindPull                     // asks for the parts of this round's block
+	kindVote                     // a prevote or precommit
+	kindPolka                    // prevotes of two thirds for one block
+	kindWant                     // asks for decided blocks from this height on
+	kindDecided                  // a block and its commit
+	kindServed                   // ends the answer to a kindWant
 	kindOffer                    // a transaction for the receiver to propose
+	kindAsk                      // asks for a kindStatus
+	kindPruned                   // answers a kindWant for a height that the sender no longer has
 	kindInquiry                  // asks for the handovers from an epoch on, whose number stands for the height
 	kindHandover                 // one of them
 	kindNewest                   // ends the answer to a kindInquiry with the sender's newest header and its commit
@@ -26,7 +38,7 @@ type position struct {
 	round  int32
 }
 
-// A frame is what travels on a link that is not a tunnel: a kind, a position and a body.
+// A frame is what travels on a link: a kind, a position and a body.
 type frame []byte
 
 const frameHeaderBytes = 1 + 8 + 4
@@ -36,12 +48,31 @@ var errMalformed = fmt.Errorf("%w: a malformed frame", errJunk)
 // limits are the kinds of frame that a link may carry, and the largest body of each.
 type limits map[kind]int
 
+const (
+	// maxSignedBytes is twice the size of a vote or a proposal.
+	maxSignedBytes = 512
+	// maxPartBytes leaves room for the proof that a part belongs to its block.
+	maxPartBytes = int(types.BlockPartSizeBytes) + 1<<10
+	// maxDecidedBytes leaves room for a commit beside the largest block.
+	maxDecidedBytes = maxEncodedBlockBytes + 512<<10
+)
+
 var (
 	offerLimits   = limits{kindAsk: 0, kindOffer: 1 + MaxEntryBytes}
-	statusLimits  = limits{kindStatus: 0}
+	statusLimits  = limits{kindStatus: 1}
 	inquiryLimits = limits{kindInquiry: 0}
 	epochLimits   = limits{kindHandover: maxHandoverBytes, kindNewest: maxHandoverBytes}
 )
+
+// gossipLimits are for a network with so many members' numbers.
+func gossipLimits(numbers int) limits {
+	const signatureBytes = 128 // with its address and time
+	return limits{
+		kindStatus: 1, kindPull: 0, kindWant: 0, kindServed: 0, kindPruned: 0,
+		kindProposal: maxSignedBytes, kindVote: maxSignedBytes, kindPolka: maxSignedBytes + numbers*signatureBytes,
+		kindPart: maxPartBytes, kindDecided: maxDecidedBytes,
+	}
+}
 
 // of returns the size of the largest frame that begins with this byte.
 func (l limits) of(first byte) int {
@@ -85,8 +116,17 @@ func encode(message interface{ Marshal() ([]byte, error) }) []byte {
 // readFrame refuses a frame that is too large for its kind before reading its body.
 func readFrame(link *mesh.Link, allowed limits, patience time.Duration) (frame, error) {
 	data, err := link.ReadKind(allowed.of, patience)
-	if err != nil {
+	if errors.Is(err, mesh.ErrFrameSize) {
+		return nil, junk(err)
+	} else if err != nil {
 		return nil, err
 	}
 	return parseFrame(data)
+}
+
+func statusFrame(m moment) frame {
+	if m.begun() {
+		return newFrame(kindStatus, m.position, []byte{1})
+	}
+	return newFrame(kindStatus, m.position, []byte{0})
 }

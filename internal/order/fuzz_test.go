@@ -1,92 +1,132 @@
 package order
 
 import (
-	"errors"
-	"reflect"
+	"crypto/ed25519"
 	"runtime"
 	"testing"
 	"time"
 
-	"github.com/cometbft/cometbft/consensus"
-	"github.com/cometbft/cometbft/p2p"
-	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 )
 
-// These fuzzers play against one running node, and hold all the other keys, so
-// that whatever they make gets past the signatures. The node syncs its files at
-// each height, so they are quickest with TMPDIR on a disk in memory.
+// A target is one running node under a fuzzer that holds all the other keys, so
+// that whatever it makes gets past the signatures.
+type target struct {
+	*liar
+	at   position
+	last *types.Commit
+}
 
-// survive waits until the victim has dealt with all that it was told: a vote that
-// is sent last has been counted. It then has the victim take a true block.
-func (l *liar) survive(t *testing.T) {
-	last := l.sign(1, &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: l.height(), Timestamp: time.Now().UTC()})
-	err := l.tellVote(last)
-	for err == nil && l.victim.engine.consensus.GetRoundState().Votes.Precommits(0).GetByIndex(last.ValidatorIndex) == nil {
+func newTarget(f *testing.F) *target {
+	l := newLiar(f, func(cfg *Config) { cfg.Pace = time.Hour }) // No timeout moves it on.
+	l.victim.signer.clearAbove(0)
+	return &target{liar: l, at: position{height: 1}, last: &types.Commit{}}
+}
+
+// sign completes a vote in the name of one of the three members that are not the victim.
+func (z *target) sign(other int, v *cmtproto.Vote) *cmtproto.Vote {
+	member := (z.victim.cfg.Self + 1 + other) % len(z.configs)
+	v.ValidatorAddress = z.victim.chain.latest().keys[member].Address()
+	v.ValidatorIndex, _ = z.state.Validators.GetByAddress(v.ValidatorAddress)
+	v.Signature = ed25519.Sign(z.configs[member].Key, types.VoteSignBytes(z.state.ChainID, v))
+	return v
+}
+
+func (z *target) block(txs ...types.Tx) *types.Block {
+	r := z.victim.chain.latest()
+	block, err := z.state.MakeBlock(z.at.height, txs, z.last, nil, r.keys[r.proposer(z.at.turn())].Address())
+	if err != nil {
+		panic(err)
+	}
+	return block
+}
+
+// decided returns a true block for the open height, with its commit.
+func (z *target) decided() []byte {
+	block := z.block()
+	parts, _ := block.MakePartSet(types.BlockPartSizeBytes)
+	commit := &types.Commit{Height: z.at.height, BlockID: types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}}
+	for range z.configs {
+		commit.Signatures = append(commit.Signatures, types.NewCommitSigAbsent())
+	}
+	for other := range 3 {
+		v := z.sign(other, &cmtproto.Vote{
+			Type: cmtproto.PrecommitType, Height: z.at.height, BlockID: commit.BlockID.ToProto(), Timestamp: block.Time.Add(time.Millisecond),
+		})
+		commit.Signatures[v.ValidatorIndex] = types.CommitSig{
+			BlockIDFlag: types.BlockIDFlagCommit, ValidatorAddress: v.ValidatorAddress, Timestamp: v.Timestamp, Signature: v.Signature,
+		}
+	}
+	return encodeDecided(parts, commit)
+}
+
+// survive waits until the victim has dealt with all that it was told.
+func (z *target) survive(t *testing.T) {
+	for private(z.victim.consensus, "peerMsgQueue").Len() > 0 && z.victim.Err() == nil {
 		runtime.Gosched()
-		err = l.victim.Err()
 	}
-	if err == nil {
-		err = ingest(l.victim, l.decide(l.block()))
-	}
-	if err = errors.Join(err, l.victim.Err()); err != nil {
+	z.victim.consensus.GetLastHeight() // It holds this lock while it acts.
+	if err := z.victim.Err(); err != nil {
 		t.Fatalf("%.300v", err)
 	}
-	l.state, l.last = l.victim.engine.consensus.GetState(), l.victim.newest.Load().Commit
-	if l.height()%1024 == 0 {
-		_ = l.victim.Prune(l.victim.Head(), 0) // The disk is in memory.
+	z.victim.gossip.mu.Lock()
+	defer z.victim.gossip.mu.Unlock()
+	clear(z.victim.gossip.open.fresh)
+}
+
+// advance has the victim take a true block, which it must still be able to.
+func (z *target) advance(t *testing.T) {
+	if z.victim.Head() < uint64(z.at.height) {
+		if err := z.tell(kindDecided, z.at, z.decided()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	z.state, z.last = z.victim.consensus.GetState(), z.victim.blocks.newest.Load().Commit
+	z.at.height++
+	if z.at.height%1024 == 0 {
+		_ = z.victim.Prune(z.victim.Head(), 0) // The disk is in memory.
+	}
+	if next, err := sm.MedianTime(z.last, z.state.LastValidators); err != nil || z.state.LastBlockHeight != z.at.height-1 || next.After(time.Now().Add(time.Hour)) {
+		t.Fatalf("the victim is at height %d, and its next block would be dated %v: %v", z.state.LastBlockHeight, next, err)
 	}
 }
 
-// surviveSometimes lets many messages share one height. A failure may then be that of an earlier input.
-func (l *liar) surviveSometimes(t *testing.T) {
-	l.serial++
-	if l.serial%64 == 0 || l.serial < 64 || l.victim.Err() != nil {
-		l.survive(t)
+// advanceSometimes keeps what the victim holds for one height from growing for ever.
+func (z *target) advanceSometimes(t *testing.T) {
+	z.serial++
+	if z.serial%256 == 0 || z.victim.Head() >= uint64(z.at.height) {
+		z.advance(t)
 	}
-	l.victim.conduct.mu.Lock()
-	defer l.victim.conduct.mu.Unlock()
-	clear(l.victim.conduct.accounts) // or it would be read ever more slowly
 }
 
-// FuzzMessages sends any bytes on any channel, as of the open height.
-func FuzzMessages(f *testing.F) {
-	l := newLiar(f)
-	id := idOfBlock(l.block())
-	for channel, messages := range [][]p2p.Wrapper{
-		{&cmtcons.NewRoundStep{Height: 1, Step: 1, LastCommitRound: -1}, &cmtcons.VoteSetMaj23{Type: cmtproto.PrevoteType, BlockID: id.ToProto()}},
-		{&cmtcons.BlockPart{}, &cmtcons.ProposalPOL{}},
-		{&cmtcons.Vote{Vote: l.vote(0, cmtproto.PrevoteType, id)}},
-		{&cmtcons.VoteSetBits{Type: cmtproto.PrecommitType, BlockID: id.ToProto()}},
-	} {
-		for _, message := range messages {
-			f.Add(byte(channel), encode(message.Wrap().(*cmtcons.Message)))
-		}
-	}
-	f.Fuzz(func(t *testing.T, channel byte, data []byte) {
-		cheapSyncMessage(data)
-		_, _ = decodeHandover(data)
-		var wrapped cmtcons.Message
-		if wrapped.Unmarshal(data) != nil || wrapped.Sum == nil {
-			return
-		}
-		message, _ := wrapped.Unwrap()
-		if height := reflect.ValueOf(message).Elem().FieldByName("Height"); height.IsValid() {
-			height.SetInt(l.height())
-		}
-		_ = l.tell(consensus.StateChannel+channel%4, message.(p2p.Wrapper)) // It may well be junk.
-		l.surviveSometimes(t)
+// FuzzFrames sends any bytes as any kind of frame.
+func FuzzFrames(f *testing.F) {
+	z := newTarget(f)
+	parts, commit := z.decide("entry")
+	part, _ := parts.GetPart(0).ToProto()
+	f.Add(byte(kindStatus), []byte{1})
+	f.Add(byte(kindProposal), z.proposal(commit.BlockID))
+	f.Add(byte(kindPart), encode(part))
+	f.Add(byte(kindVote), encode(z.vote(1, cmtproto.PrevoteType, commit.BlockID).ToProto()))
+	f.Add(byte(kindPolka), polkaFrame(z.votes(3, cmtproto.PrecommitType, commit.BlockID)).body())
+	f.Add(byte(kindDecided), encodeDecided(parts, commit))
+	f.Fuzz(func(t *testing.T, k byte, body []byte) {
+		_ = z.tell(kind(k), z.at, body) // It may well be junk.
+		_, _ = decodeHandover(body)
+		z.survive(t)
+		z.advanceSometimes(t)
 	})
 }
 
 // FuzzSignedVotes has one member sign any vote at all.
 func FuzzSignedVotes(f *testing.F) {
-	l := newLiar(f)
+	z := newTarget(f)
 	for _, when := range []time.Time{{}, time.Now(), endOfTime} {
-		id := idOfBlock(l.block())
+		_, block := z.makeBlock("entry")
 		f.Add(encode(&cmtproto.Vote{Type: cmtproto.PrevoteType, Timestamp: when}))
-		f.Add(encode(&cmtproto.Vote{Type: cmtproto.PrecommitType, Round: 1, Timestamp: when, BlockID: id.ToProto()}))
+		f.Add(encode(&cmtproto.Vote{Type: cmtproto.PrecommitType, Round: 1, Timestamp: when, BlockID: block.ToProto()}))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var v cmtproto.Vote
@@ -94,31 +134,35 @@ func FuzzSignedVotes(f *testing.F) {
 			return
 		}
 		if _, err := types.BlockIDFromProto(&v.BlockID); err == nil { // or else there is nothing to sign
-			v.Height = l.height() - v.Height&1
-			l.sign(0, &v)
+			v.Height = z.at.height
+			z.sign(0, &v)
 		}
-		_ = l.tellVote(&v)
-		l.surviveSometimes(t)
+		_ = z.tell(kindVote, position{z.at.height, max(0, v.Round)}, encode(&v))
+		z.survive(t)
+		z.advanceSometimes(t)
 	})
 }
 
 // FuzzSignedBlocks has the rightful proposer sign any block at all. Each begins
 // as a valid one, and the fuzzer's bytes are laid over its header and its end.
 func FuzzSignedBlocks(f *testing.F) {
-	l := newLiar(f)
+	z := newTarget(f)
 	f.Add([]byte("\x01entry"), []byte{}, []byte{}, int32(-1))
 	f.Add([]byte("\x03{}"), []byte{}, []byte{0x22, 2, 0x08, 1}, int32(0))
 	f.Add([]byte("\x01late"), encode(&cmtproto.Header{Time: endOfTime}), []byte{}, int32(-1))
 	f.Fuzz(func(t *testing.T, tx, header, tail []byte, polRound int32) {
-		valid, block := l.block(tx), &cmtproto.Block{}
-		if block.Unmarshal(encodeBlock(valid)) != nil || block.Header.Unmarshal(header) != nil {
+		valid := z.block(tx)
+		shared, _ := valid.ToProto() // Its hashes are the victim's own, and must not be written over.
+		block := &cmtproto.Block{}
+		if block.Unmarshal(encode(shared)) != nil || block.Header.Unmarshal(header) != nil {
 			return
 		}
 		hash := valid.Hash()
 		if changed, err := types.HeaderFromProto(&block.Header); err == nil {
 			hash = changed.Hash()
 		}
-		_ = l.propose(polRound, hash, append(encode(block), tail...))
-		l.survive(t)
+		_ = z.show(z.at, polRound, hash, append(encode(block), tail...))
+		z.survive(t)
+		z.advance(t)
 	})
 }

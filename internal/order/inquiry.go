@@ -136,7 +136,7 @@ func (q *inquiries) serve(link *mesh.Link) {
 	send := func(k kind, body []byte) bool {
 		return allowance.WaitN(link.Context(), len(body)) == nil && link.Write(newFrame(k, position{}, body)) == nil
 	}
-	newest := q.newest.Load() // first, so that the handovers cover it
+	newest := q.blocks.newest.Load() // first, so that the handovers cover it
 	for epoch := f.at().height; epoch <= q.chain.latest().epoch; epoch++ {
 		if data, _ := q.disk.handover(epoch); data == nil || !send(kindHandover, data) {
 			return

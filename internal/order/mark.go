@@ -1,6 +1,7 @@
 package order
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -60,17 +61,35 @@ func readMark(cfg Config) (m mark, err error) {
 	} else if err != nil {
 		return m, fmt.Errorf("reading how far the key has signed: %w", err)
 	}
-	if err := json.Unmarshal(file, &m); err != nil {
+	whole := file[:max(0, bytes.LastIndexByte(file, '\n'))] // A signature whose line is torn never left.
+	if err := json.Unmarshal(whole[bytes.LastIndexByte(whole, '\n')+1:], &m); err != nil {
 		cfg.Logger.Warn("the mark of what this key has signed is damaged, and counts as lost", "file", cfg.Mark, "error", err)
 		return mark{lost: true}, nil
 	}
 	return m, nil
 }
 
+// save makes the mark its file's only line.
 func (m mark) save(markFile string) error {
-	file, err := json.Marshal(m)
+	return m.write(func(line []byte) error { return durable.Replace(markFile, line, 0o600) })
+}
+
+// add makes the mark its file's last line, which takes one sync where save takes two.
+func (m mark) add(markFile string) error {
+	return m.write(func(line []byte) error {
+		file, err := os.OpenFile(markFile, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+		if err != nil {
+			return err
+		}
+		_, err = file.Write(line)
+		return errors.Join(err, file.Sync(), file.Close())
+	})
+}
+
+func (m mark) write(put func(line []byte) error) error {
+	line, err := json.Marshal(m)
 	if err == nil {
-		err = durable.Replace(markFile, file, 0o600)
+		err = put(append(line, '\n'))
 	}
 	if err != nil {
 		return fmt.Errorf("noting a signature (if the disk is full, make room and start the node again): %w", err)

@@ -1,21 +1,22 @@
 // Package order is the log: one sequence of opaque entries on which all
 // honest validators agree while fewer than a third of them are faulty.
 //
-// It embeds a stock CometBFT node, with every validator voting, and is the only
+// It embeds CometBFT's consensus, with every validator voting, and is the only
 // package that knows so. See Comet for the parts around it.
 //
 // The log holds no application state. A reader takes blocks at its own pace and
 // may read old ones again, so consensus never waits for it. It also says when
 // old blocks may go: see [Comet.Prune].
 //
-//	what callers see   order.go config.go comet.go
-//	running CometBFT   engine.go app.go state.go progress.go
+//	what callers see   order.go config.go
+//	running consensus  comet.go app.go stores.go progress.go seam.go
 //	signing once       signer.go mark.go clearance.go
 //	after a halt       revival.go recovery.go
-//	entries            pool.go courier.go route.go frame.go
-//	peers              roster.go scout.go tunnel.go, and package mesh
-//	faulty peers       reactors.go guard.go conduct.go evidence.go
-//	keeping blocks     disk.go section.go fuse.go blocks.go decided.go anchor.go
+//	entries            pool.go courier.go
+//	peers              roster.go scout.go route.go frame.go, and package mesh
+//	faulty peers       conduct.go evidence.go
+//	votes and blocks   gossip.go peer.go intake.go catchup.go decided.go
+//	keeping blocks     disk.go fuse.go blocks.go anchor.go
 //	changing members   change.go chain.go handover.go company.go inquiry.go
 package order
 

@@ -107,11 +107,11 @@ func (p *pool) setNonce(tx []byte) {
 	p.nonce = tx
 }
 
-// empty reports whether this node has nothing to propose.
-func (p *pool) empty() bool {
+// hasOwn reports whether this node has anything to offer.
+func (p *pool) hasOwn() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.nonce == nil && len(p.queued) == 0
+	return p.nonce != nil || len(p.queues[p.self].txs) > 0
 }
 
 // own returns this node's oldest transactions, until they pass a size.

@@ -8,6 +8,9 @@ import (
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 )
 
+// idleInterval is the time between empty blocks.
+const idleInterval = time.Second
+
 // leastTimeout is what a proposal is allowed in the smallest network. A larger
 // one allows more, and its proposers may spend that much in gathering entries.
 const leastTimeout = 100 * time.Millisecond
@@ -15,16 +18,19 @@ const leastTimeout = 100 * time.Millisecond
 // A moment is where consensus stands.
 type moment struct {
 	position
-	step                               cstypes.RoundStepType
-	heightSince, roundSince, stepSince time.Time
-	roundLimit, proposeLimit           time.Duration // how long this round, and a proposal, may take
+	step                     cstypes.RoundStepType
+	heightSince, roundSince  time.Time
+	roundLimit, proposeLimit time.Duration // how long this round, and a proposal, may take
 }
+
+// begun reports whether the round has stopped waiting for entries.
+func (m moment) begun() bool { return m.step >= cstypes.RoundStepPropose }
 
 // halted reports whether the log has stood still for longer than dead
 // proposers explain. Rounds that come and go show a supermajority at work, but
 // not for ever: faulty validators can lend their votes to empty rounds alone.
 func (m moment) halted() bool {
-	return time.Since(m.roundSince) > idleInterval+m.roundLimit || time.Since(m.heightSince) > 20*time.Second
+	return time.Since(m.roundSince) > time.Second+m.roundLimit || time.Since(m.heightSince) > 20*time.Second
 }
 
 // progress follows consensus for other goroutines, and sets its timeouts.
@@ -34,33 +40,30 @@ func (m moment) halted() bool {
 // votes twice, and the time that recent votes took shows the size, the
 // distances and the load all at once.
 type progress struct {
-	mu     sync.Mutex
-	now    moment
-	floor  time.Duration
-	voting time.Duration // a moving average, from our prevote to a supermajority of precommits
-	voted  time.Time
-	slack  time.Duration // follows the slowest recent block, from when its round began to wait for it
-	idle   bool          // this round's proposer may wait for entries
+	config  *config.ConsensusConfig // read and written on consensus's goroutine only
+	floor   time.Duration
+	voting  time.Duration // a moving average, from our prevote to a supermajority of precommits
+	voted   time.Time
+	awaited time.Time     // when this round began to wait for its block
+	slack   time.Duration // follows the slowest recent block, from awaited to whole
+
+	mu  sync.Mutex
+	now moment
 }
 
-func newProgress(at position, r *roster) *progress {
-	start := time.Now()
-	p := &progress{now: moment{position: at, heightSince: start, roundSince: start, stepSince: start}, floor: floorOf(r), voting: floorOf(r)}
-	p.now.proposeLimit, p.now.roundLimit = p.unit(), p.unit()
+func newProgress(at position, r *roster, pace time.Duration) *progress {
+	p := &progress{
+		config: &config.ConsensusConfig{TimeoutCommit: pace, CreateEmptyBlocksInterval: idleInterval},
+		now:    moment{position: at, heightSince: time.Now(), roundSince: time.Now()},
+	}
+	p.fit(r)
+	p.voting = p.floor
 	return p
 }
 
-func floorOf(r *roster) time.Duration {
-	return leastTimeout + time.Duration(r.size())*time.Millisecond/4
-}
-
-func (p *progress) unit() time.Duration { return p.floor + 2*p.voting + p.slack }
-
 // fit takes up an epoch's size.
 func (p *progress) fit(r *roster) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.floor = floorOf(r)
+	p.floor = leastTimeout + time.Duration(r.size())*time.Millisecond/4
 }
 
 func (p *progress) get() moment {
@@ -69,54 +72,47 @@ func (p *progress) get() moment {
 	return p.now
 }
 
-// onProposal notes how long the round has waited for its block.
-func (p *progress) onProposal() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.now.step == cstypes.RoundStepPropose && !p.idle {
-		// The cap bounds what proposers gain by dawdling.
-		p.slack = max(p.slack, min(3*time.Since(p.now.stepSince)/2, 3*(p.floor+2*p.voting)))
-	}
-}
-
-// advance records a step. Consensus repeats that of precommitting when it has
-// a supermajority of them, but none for one block.
-func (p *progress) advance(at position, step cstypes.RoundStepType) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	repeated := at == p.now.position && step == p.now.step
+// advance records a step, and sets the timeouts that follow it. The proposer
+// of a turn that silent reports is hardly waited for.
+func (p *progress) advance(rs *cstypes.RoundState, silent func(height, turn int64) bool) {
+	at, step := position{rs.Height, rs.Round}, rs.Step
 	switch {
 	case step == cstypes.RoundStepNewHeight:
 		p.voted = time.Time{}
 		p.slack -= p.slack / 8
-	case step == cstypes.RoundStepPrevote && !repeated:
+	case step == cstypes.RoundStepPrevote && !rs.TriggeredTimeoutPrecommit:
 		p.voted = time.Now()
-	case !p.voted.IsZero() && (step == cstypes.RoundStepCommit || repeated):
+		if rs.Proposal != nil && p.now.step == cstypes.RoundStepPropose {
+			// The cap bounds what proposers gain by dawdling.
+			p.slack = max(p.slack, min(3*time.Since(p.awaited)/2, 3*(p.floor+2*p.voting)))
+		}
+	case step == cstypes.RoundStepPropose:
+		p.awaited = time.Now()
+	case !p.voted.IsZero() && (step == cstypes.RoundStepCommit || rs.TriggeredTimeoutPrecommit):
 		// The cap keeps one pause or partition from slowing the blocks after it.
 		p.voting += (min(time.Since(p.voted), 4*p.voting+p.floor, 3*time.Second) - p.voting) / 8
 		p.voted = time.Time{}
 	}
+	unit, c := p.floor+2*p.voting+p.slack, p.config
+	c.TimeoutPropose, c.TimeoutProposeDelta = unit, unit/4
+	c.TimeoutPrevote, c.TimeoutPrevoteDelta = unit/2, unit/8
+	c.TimeoutPrecommit, c.TimeoutPrecommitDelta = unit/8, unit/16
+	next := at.turn()
+	if step >= cstypes.RoundStepPropose {
+		next++
+	}
+	if silent(at.height, next) {
+		c.TimeoutPropose, c.TimeoutProposeDelta = time.Millisecond, unit/16
+	}
+
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	if at.height != p.now.height {
 		p.now.heightSince = time.Now()
 	}
 	if at != p.now.position {
 		p.now.roundSince = time.Now()
 	}
-	p.now.position, p.now.step, p.now.stepSince = at, step, time.Now()
-	p.now.proposeLimit, p.now.roundLimit = p.unit(), p.unit()+time.Duration(at.round)*p.unit()/2
-}
-
-// setTimeouts must be called on consensus's goroutine, which alone reads them.
-// The next proposer is allowed some idle time, or is hardly waited for if it is silent.
-func (p *progress) setTimeouts(c *config.ConsensusConfig, idle time.Duration, silent bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	unit := p.unit()
-	p.idle = idle > 0
-	c.TimeoutPropose, c.TimeoutProposeDelta = unit+idle, unit/4
-	c.TimeoutPrevote, c.TimeoutPrevoteDelta = unit/2, unit/8
-	c.TimeoutPrecommit, c.TimeoutPrecommitDelta = unit/8, unit/16
-	if silent {
-		c.TimeoutPropose, c.TimeoutProposeDelta = time.Millisecond, unit/16
-	}
+	p.now.position, p.now.step = at, step
+	p.now.proposeLimit, p.now.roundLimit = unit, unit+time.Duration(at.round)*unit/2
 }

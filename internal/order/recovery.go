@@ -5,15 +5,11 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
-
-	"github.com/tallyhall/tallyhall/internal/durable"
 )
 
 // A Recovery restarts a log that has halted because a third or more of its members
@@ -116,26 +112,15 @@ func Survey(cfg Config) (h Holding, err error) {
 }
 
 func (c closed) survey() (h Holding, err error) {
-	h = Holding{Member: c.cfg.Self, Height: c.disk.stored(), Signed: c.mark.Last.Height, SignedAt: c.mark.Time}
+	h = Holding{Member: c.cfg.Self, Height: c.disk.height(), Signed: c.mark.Last.Height, SignedAt: c.mark.Time}
 	for epoch := range c.chain.latest().epoch {
 		handover, failed := c.disk.handover(epoch + 1)
 		h.Handovers, err = append(h.Handovers, handover), errors.Join(err, failed)
 	}
 	if err == nil && h.Height > 0 {
-		h.Anchor, err = c.disk.decided(h.Height)
+		h.Anchor, err = c.disk.block(h.Height)
 	}
-	if err != nil || h.Height == 0 {
-		return h, err
-	}
-	// The newest block may have begun an epoch that was not yet noted.
-	last, err := decodeDecided(h.Anchor)
-	if err != nil {
-		return h, err
-	}
-	if handover, ok := handoverOf(last.block, last.commit); ok && !c.chain.knows(h.Height, handover.document()) {
-		h.Handovers = append(h.Handovers, handover.encode())
-	}
-	return h, nil
+	return h, err
 }
 
 // highest returns a recovery, with no time, from the highest block that is proved.
@@ -213,8 +198,8 @@ func (c closed) check(r Recovery, holdings []Holding) error {
 		return err
 	case r.Log != best.Log:
 		return errors.New("the recovery is of another network")
-	case r.Height < max(best.Height, c.disk.stored()):
-		return fmt.Errorf("the recovery starts from block %d, but block %d is held", r.Height, max(best.Height, c.disk.stored()))
+	case r.Height < max(best.Height, c.disk.height()):
+		return fmt.Errorf("the recovery starts from block %d, but block %d is held", r.Height, max(best.Height, c.disk.height()))
 	case r.Height > best.Height || !bytes.Equal(r.Block, best.Block):
 		return fmt.Errorf("the recovery starts from a block %d that nobody has shown", r.Height)
 	case !c.mark.Time.Before(r.Time):
@@ -252,11 +237,8 @@ func (c closed) recover(r Recovery, holdings []Holding, endorsements []Endorseme
 	if signers := members.size() - len(missing); signers < members.supermajority() {
 		return missing, fmt.Errorf("%w: %d of %d have, and it needs %d", ErrTooFew, signers, members.size(), members.supermajority())
 	}
-	// The write-ahead log goes first, or consensus could replay void votes.
-	if err := os.RemoveAll(filepath.Join(c.cfg.Dir, walDir)); err != nil {
-		return nil, err
-	}
-	if err := durable.SyncDir(c.cfg.Dir); err != nil {
+	// The notes go first, or consensus could replay void votes.
+	if err := c.disk.dropNotes(); err != nil {
 		return nil, err
 	}
 	return nil, mark{Time: c.mark.Time, Recoveries: append(c.mark.Recoveries, r)}.save(c.cfg.Mark)

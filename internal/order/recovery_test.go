@@ -257,8 +257,8 @@ func TestWhatARecoveryGaveUpCannotComeBack(t *testing.T) {
 	}
 	d, _ := decodeDecided(kept)
 	vote := d.commit.GetVote(int32(slices.IndexFunc(d.commit.ToProto().Signatures, func(s cmtproto.CommitSig) bool { return len(s.Signature) > 0 })))
-	if err := c.nodes[1].engine.guard.admitVote(nil, vote); !errors.Is(err, errUnwanted) {
-		t.Errorf("a vote for it gets %v", err)
+	if !c.nodes[1].chain.recoveries.void(vote.Height, vote.Timestamp) {
+		t.Error("a vote for it would still count")
 	}
 }
 

@@ -125,21 +125,13 @@ func TestANodeFarBehindCanReviveTheLog(t *testing.T) {
 	c := newCluster(t, 4).run()
 	c.order(c.all()...)
 	c.stop(0)
-	for c.nodes[1].Head() < 74 {
+	for c.nodes[1].Head() < maxServedBlocks+10 {
 		c.order(1)
 	}
 	c.stop(1)
 	c.start(0)
 	c.order(0)
 	c.agree(0, 2, 3)
-}
-
-// moveStore renames the log's directory on a disk, if it is there.
-func moveStore(disk vfs.FS, from, to string) error {
-	if _, err := disk.Stat(from); err != nil {
-		return nil
-	}
-	return disk.Rename(from, to)
 }
 
 func TestTheNewerTwinTakesOverAndTheOlderStops(t *testing.T) {
@@ -153,12 +145,8 @@ func TestTheNewerTwinTakesOverAndTheOlderStops(t *testing.T) {
 			c := newCluster(t, 4).run()
 			c.order(c.all()...)
 			twin := c.configs[0]
-			twin.Listen, twin.Mark, twin.Dir = freeAddr(t), c.copyMark(0), t.TempDir()
-			copied := disk(c)
-			if err := moveStore(copied, c.configs[0].Dir, twin.Dir); err != nil {
-				t.Fatal(err)
-			}
-			c.configs, c.disks, c.nodes = append(c.configs, twin), append(c.disks, copied), append(c.nodes, nil)
+			twin.Listen, twin.Mark = freeAddr(t), c.copyMark(0)
+			c.configs, c.disks, c.nodes = append(c.configs, twin), append(c.disks, disk(c)), append(c.nodes, nil)
 			c.start(4)
 			c.await("the takeover", func() bool {
 				c.busy(1, 2, 3)

@@ -52,7 +52,7 @@ func (c *Comet) reviveHaltedLog() {
 func (c *Comet) cast(votes []*cmtproto.Vote) {
 	for _, v := range votes {
 		if vote, err := types.VoteFromProto(v); err == nil {
-			_, _ = c.engine.consensus.AddVote(vote, "") // It only queues the vote.
+			_, _ = c.consensus.AddVote(vote, "") // It only queues the vote.
 		}
 	}
 }

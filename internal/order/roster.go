@@ -16,8 +16,8 @@ import (
 //
 // Both are shuffled by the network's name and genesis time, which the founder
 // picks once the members are fixed. Keys and documents play no part, so choosing
-// one buys neither a run of blocks nor a place around a victim. After a change,
-// CometBFT keeps the others' order, and lets that epoch's newcomers propose in a row.
+// one buys neither a run of blocks nor a place around a victim. A newcomer's
+// number slots it in, and the others keep their order.
 type roster struct {
 	seed    [sha256.Size]byte
 	chainID string
@@ -30,25 +30,14 @@ type roster struct {
 	members []Member            // by number, with holes
 	keys    []cmted.PubKey      // likewise
 	index   map[string]int      // of members, by their CometBFT address
-	turns   []int               // members, shuffled
-	set     *types.ValidatorSet // as CometBFT has it at the first height
-	changes []*types.Validator  // those that lead to it from the epoch before
-
-	proposers []int // of its first turns; see cycle
+	turns   []int               // members, in the order in which they propose
+	set     *types.ValidatorSet // for checking commits; it knows no proposer
 }
 
 // newRoster returns the roster of the genesis.
 func newRoster(cfg Config) *roster {
 	r := &roster{first: 1, seed: cfg.seed(), chainID: cfg.LogID()}
-	r.setMembers(cfg.Members)
-	r.set = types.NewValidatorSet(r.lacking(&roster{}, power))
-	// CometBFT would rotate equal validators by address. First priorities that differ
-	// by less than their power break every tie our way, and play no part in a supermajority.
-	for _, v := range r.set.Validators {
-		v.ProposerPriority = -int64(slices.Index(r.turns, r.index[string(v.Address)]))
-	}
-	r.begin()
-	return r
+	return r.with(cfg.Members)
 }
 
 // next returns the roster that follows r by a document decided at a height.
@@ -58,60 +47,22 @@ func (r *roster) next(decided int64, document []byte, members []Member) *roster 
 		seed: r.seed, chainID: r.chainID, epoch: r.epoch + 1, first: decided + epochDelay,
 		document: bytes.Clone(document), digest: digest[:],
 	}
-	next.setMembers(members)
-	next.set, next.changes = r.validators(next.first-1), slices.Concat(next.lacking(r, power), r.lacking(next, 0))
-	if err := next.set.UpdateWithChangeSet(next.changes); err != nil {
-		panic(fmt.Sprintf("members that were checked must make a validator set: %v", err))
-	}
-	next.begin()
-	return next
+	return next.with(members)
 }
 
-// power is every validator's.
-const power = 1 << 20
-
-func (r *roster) setMembers(members []Member) {
+func (r *roster) with(members []Member) *roster {
+	const power = 1 << 20
+	var list []*types.Validator
 	r.members, r.keys, r.index = members, make([]cmted.PubKey, len(members)), map[string]int{}
 	for i, m := range members {
 		if r.has(i) {
-			r.keys[i] = cmted.PubKey(m.Key)
-			r.index[string(r.keys[i].Address())] = i
+			key := cmted.PubKey(m.Key)
+			r.keys[i], r.index[string(key.Address())] = key, i
+			list = append(list, types.NewValidator(key, power))
 		}
 	}
-	r.turns = r.shuffle("proposers")
-}
-
-// lacking returns those of r's validators that another roster lacks, with a power.
-func (r *roster) lacking(other *roster, power int64) (validators []*types.Validator) {
-	for _, member := range r.turns {
-		if !other.holds(member, r.members[member].Key) {
-			validators = append(validators, types.NewValidator(r.keys[member], power))
-		}
-	}
-	return validators
-}
-
-// begin takes the set to the first height, and works out who will propose.
-func (r *roster) begin() {
-	r.set.IncrementProposerPriority(1)
-	set := r.set.Copy()
-	for range settling*r.size() + r.size() {
-		r.proposers = append(r.proposers, r.index[string(set.GetProposer().Address)])
-		set.IncrementProposerPriority(1)
-	}
-}
-
-// settling is how many times all validators propose, at most, before their
-// priorities repeat exactly. A change leaves those up to two whole cycles apart.
-const settling = 2
-
-// cycle returns the earliest of this epoch's turns, counted from 0, that is just like a turn.
-func (r *roster) cycle(turn int64) int64 {
-	own, settled := turn-(r.first-1), int64(settling*r.size())
-	if own < settled {
-		return own
-	}
-	return settled + (own-settled)%int64(r.size())
+	r.turns, r.set = r.shuffle("proposers"), types.NewValidatorSet(list)
+	return r
 }
 
 func (r *roster) size() int { return len(r.turns) }
@@ -128,8 +79,7 @@ func (r *roster) holds(member int, key ed25519.PublicKey) bool {
 }
 
 func (r *roster) hasKey(key ed25519.PublicKey) bool {
-	_, ok := r.index[string(cmted.PubKey(key).Address())]
-	return ok
+	return r.set.HasAddress(cmted.PubKey(key).Address())
 }
 
 func (r *roster) shuffle(purpose string) (members []int) {
@@ -161,14 +111,19 @@ func (r *roster) verify(commit *types.Commit) error {
 // to the same proposer, so it is known who is next whichever way a round ends.
 func (p position) turn() int64 { return p.height - 1 + int64(p.round) }
 
-func (r *roster) proposer(turn int64) int { return r.proposers[r.cycle(turn)] }
+func (r *roster) proposer(turn int64) int { return r.turns[turn%int64(r.size())] }
 
-// validators returns CometBFT's validator set for a height of this epoch.
+// validators returns CometBFT's validator set for a height.
+//
+// All have the same power. CometBFT would then rotate them by address, but
+// first priorities that differ by less than that power break every tie our
+// way, and priorities play no part in a supermajority.
 func (r *roster) validators(height int64) *types.ValidatorSet {
 	set := r.set.Copy()
-	for range r.cycle(height - 1) {
-		set.IncrementProposerPriority(1)
+	for _, v := range set.Validators {
+		v.ProposerPriority = -int64(slices.Index(r.turns, r.index[string(v.Address)]))
 	}
+	set.IncrementProposerPriority(int32((height-1)%int64(r.size())) + 1)
 	return set
 }
 

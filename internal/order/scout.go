@@ -12,10 +12,10 @@ import (
 
 const (
 	redialInterval = 200 * time.Millisecond
-	// A node suspects its peers if it takes no step for quietLimit, or gets
+	// A node suspects its peers if it hears nothing new for quietLimit, or gets
 	// no block for stallLimit. A log that is merely slow must not draw scouts,
 	// which would slow it further.
-	quietLimit = idleInterval + time.Second
+	quietLimit = idleInterval + 500*time.Millisecond
 	stallLimit = 10 * time.Second
 
 	maxScouts     = 8 // links beyond its neighbours that this node opened, or is opening
@@ -92,11 +92,8 @@ func (p *peers) keepCalling(member int) (hangUp context.CancelFunc) {
 }
 
 func (p *peers) call(ctx context.Context, member int) {
-	if p.tunnels.linked()[member] {
-		return // It has called us, and CometBFT keeps one connection with each peer.
-	}
 	if link, err := p.mesh.Dial(ctx, member, p.service()); err == nil {
-		p.tunnels.carry(link, p.tunnels.asCaller)
+		p.gossip.talk(link)
 	}
 }
 
@@ -104,14 +101,13 @@ func (p *peers) scout() {
 	var scouts []context.CancelFunc
 	for sleep(p.ctx, redialInterval) {
 		latest := p.chain.latest()
-		open, now := p.tunnels.linked(), p.progress.get()
-		unlinked := slices.DeleteFunc(slices.Clone(latest.turns), func(member int) bool { return member == p.cfg.Self || open[member] })
+		unlinked, news := p.gossip.survey(latest)
 		linked := latest.size() - 1 - len(unlinked)
 		p.mu.Lock()
 		lonely := 2*linked <= len(p.calls)+len(p.callers)
 		p.mu.Unlock()
-		stalled := time.Since(now.stepSince) > quietLimit+p.cfg.Pace || time.Since(now.heightSince) > stallLimit
-		if now.halted() {
+		stalled := time.Since(news) > quietLimit+p.cfg.Pace || time.Since(p.progress.get().heightSince) > stallLimit
+		if p.progress.get().halted() {
 			p.mesh.Pardon()
 		}
 		if len(unlinked) == 0 || !lonely && !stalled || !p.admitted() {
@@ -137,5 +133,18 @@ func (p *peers) serve(link *mesh.Link) {
 		}
 	}
 	p.mu.Unlock()
-	p.tunnels.carry(link, p.tunnels.asCalled)
+	p.gossip.talk(link)
+}
+
+// survey returns the other members with which this node has no gossip link,
+// and when it last had news.
+func (g *gossip) survey(r *roster) (unlinked []int, news time.Time) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, member := range r.turns {
+		if member != g.cfg.Self && !slices.ContainsFunc(g.peers, func(p *peer) bool { return p.link.Member == member }) {
+			unlinked = append(unlinked, member)
+		}
+	}
+	return unlinked, g.news
 }

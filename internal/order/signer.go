@@ -29,6 +29,7 @@ type signer struct {
 
 	mu          sync.Mutex
 	mark        mark
+	noted       int   // signatures in this run
 	from, until int64 // the heights cleared
 	forgotten   int64 // a height at which the key signed something that the mark lacks
 	// While consensus replays its write-ahead log, it asks again for what it asked
@@ -121,19 +122,18 @@ func (s *signer) allows(at slot) error {
 func (s *signer) note(at slot, vote *cmtproto.Vote) error {
 	defer func(began time.Time) { s.cfg.Watch.Wrote(time.Since(began), true) }(time.Now())
 	s.mark, s.remembers = s.mark.after(at, vote), true
-	err := s.mark.save(s.cfg.Mark)
+	const rewriteEvery = 256 // and at the first, which drops a line that a crash has torn
+	write := s.mark.add
+	if s.noted%rewriteEvery == 0 {
+		write = s.mark.save
+	}
+	s.noted++
+	err := write(s.cfg.Mark)
 	if err != nil {
 		s.mark.Votes = nil
 		s.fail(err)
 	}
 	return err
-}
-
-// mayPropose reports whether a proposal would be signed.
-func (s *signer) mayPropose(at position) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.allows(slot{at.height, at.round, 0}) == nil
 }
 
 // clearAbove allows every height above this one.

@@ -3,6 +3,7 @@ package order
 import (
 	"bytes"
 	"errors"
+	"os"
 	"testing"
 	"time"
 
@@ -89,4 +90,23 @@ func TestOnlyASignerThatHasForgottenNothingMayRevive(t *testing.T) {
 	s = restart()
 	expect(t, s, voteFor(cmtproto.PrecommitType, 5, "a"), nil)
 	sure(s, "locked, and having replayed that", map[int64]bool{5: true})
+}
+
+func TestATornLineOfTheMarkIsPassedOver(t *testing.T) {
+	t.Parallel()
+	restart := restarts(t)
+	for height := int64(1); height < 8; height += 3 {
+		s := restart()
+		s.clearAbove(0)
+		for i := range int64(3) {
+			expect(t, s, voteFor(cmtproto.PrevoteType, height+i, "a"), nil)
+		}
+		file, _ := os.ReadFile(s.cfg.Mark)
+		if err := os.WriteFile(s.cfg.Mark, append(file, `{"last":{"hei`...), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if signed, _ := restart().signed(); signed != height+2 {
+			t.Fatalf("having signed at height %d, it remembers %d", height+2, signed)
+		}
+	}
 }

@@ -3,20 +3,22 @@ package wrecker
 import (
 	"context"
 	"crypto/ed25519"
+	"encoding/binary"
+	"errors"
 	"slices"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
-	"github.com/cometbft/cometbft/blocksync"
-	"github.com/cometbft/cometbft/consensus"
-	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmted "github.com/cometbft/cometbft/crypto/ed25519"
-	bcproto "github.com/cometbft/cometbft/proto/tendermint/blocksync"
-	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 )
+
+func encode(message interface{ Marshal() ([]byte, error) }) []byte {
+	data, _ := message.Marshal() // What cannot be encoded goes out as junk.
+	return data
+}
 
 func (w *Wrecker) address() []byte { return cmted.PubKey(w.cfg.Members[w.cfg.Self].Key).Address() }
 
@@ -44,52 +46,49 @@ func (w *Wrecker) vote(step cmtproto.SignedMsgType, height int64, block types.Bl
 
 // doubleVotes contradict whatever the wrecker's own node votes, at one height in
 // four. At the others, its node's votes count.
-func (w *Wrecker) doubleVotes(height int64) (messages []message) {
+func (w *Wrecker) doubleVotes(height int64) (frames [][]byte) {
 	if (height+int64(w.cfg.Self))%4 != 0 {
 		return nil
 	}
 	for _, step := range []cmtproto.SignedMsgType{cmtproto.PrevoteType, cmtproto.PrecommitType} {
-		messages = append(messages, on(consensus.VoteChannel, &cmtcons.Vote{Vote: w.vote(step, height, madeUpBlock())}))
+		frames = append(frames, frame(kindVote, height, encode(w.vote(step, height, madeUpBlock()))))
 	}
-	return messages
+	return frames
 }
 
 // takeTurn proposes a block of its own to each victim, and votes for it there.
-// Half are valid. The others are dated at the end of time, or are costly to decode.
-func (w *Wrecker) takeTurn(ctx context.Context, height int64) {
-	if !w.Begun() {
-		return
-	}
-	valid, err := w.nextBlock(ctx, height)
+// Most are valid. One in three is dated at the end of time.
+func (w *Wrecker) takeTurn(ctx context.Context, height uint64) {
+	valid, err := w.nextBlock(ctx, int64(height))
 	if err != nil {
 		return
 	}
-	for member, victim := range w.victims.Range {
-		block, tail := valid(append([]byte{1}, noise(16)...)), []byte(nil) // tagged as an entry
-		switch (member.(int)/2 + int(height)) % 4 {
-		case 0:
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for member, v := range w.victims {
+		block := valid(append([]byte{1}, noise(16)...)) // tagged as an entry
+		if (member+int(height))%3 == 0 {
 			block.Time = endOfTime
-		case 1:
-			tail = costlyCommit()
 		}
-		go w.strike(victim.(*peer), w.propose(block, tail)...)
+		go w.send(v, w.propose(block)...)
 	}
 	time.Sleep(5 * time.Millisecond) // They set out before the node's own.
 }
 
-func (w *Wrecker) propose(block *types.Block, tail []byte) []message {
-	raw, _ := block.ToProto() // Neither fails for a block that has a header.
-	encoded, _ := raw.Marshal()
-	parts := types.NewPartSetFromData(append(encoded, tail...), types.BlockPartSizeBytes)
+func (w *Wrecker) propose(block *types.Block) [][]byte {
+	parts, err := block.MakePartSet(types.BlockPartSizeBytes)
+	if err != nil {
+		return nil
+	}
 	id := types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}
 	proposal := types.NewProposal(block.Height, 0, -1, id).ToProto()
 	proposal.Signature = ed25519.Sign(w.cfg.Key, types.ProposalSignBytes(block.ChainID, proposal))
-	messages := []message{on(consensus.DataChannel, &cmtcons.Proposal{Proposal: *proposal})}
+	frames := [][]byte{frame(kindProposal, block.Height, encode(proposal))}
 	for i := range int(parts.Total()) {
 		part, _ := parts.GetPart(i).ToProto() // It fails only for nil.
-		messages = append(messages, on(consensus.DataChannel, &cmtcons.BlockPart{Height: block.Height, Part: *part}))
+		frames = append(frames, frame(kindPart, block.Height, encode(part)))
 	}
-	return append(messages, on(consensus.VoteChannel, &cmtcons.Vote{Vote: w.vote(cmtproto.PrevoteType, block.Height, id)}))
+	return append(frames, frame(kindVote, block.Height, encode(w.vote(cmtproto.PrevoteType, block.Height, id))))
 }
 
 // nextBlock returns a maker of valid blocks for a height.
@@ -109,38 +108,34 @@ func (w *Wrecker) nextBlock(ctx context.Context, height int64) (func(tx []byte) 
 	}, err
 }
 
-// fetch gets a decided block and its commit from the wrecker's own node, as a peer that lags would.
-func (w *Wrecker) fetch(ctx context.Context, height int64) (block *types.Block, _ *types.Commit, err error) {
-	ctx, cancel := context.WithTimeout(ctx, beat)
-	defer cancel()
-	heard := make(chan message)
-	own, err := w.call(ctx, w.cfg.Self, func(m message) {
-		select {
-		case heard <- message{m.channel, slices.Clone(m.data)}:
-		case <-ctx.Done():
-		}
-	})
+// fetch asks the wrecker's own node for a decided block.
+func (w *Wrecker) fetch(ctx context.Context, height int64) (*types.Block, *types.Commit, error) {
+	link, err := w.mesh.Dial(ctx, w.cfg.Self, "gossip/"+w.cfg.LogID())
 	if err != nil {
 		return nil, nil, err
 	}
-	own.send(on(consensus.StateChannel, &cmtcons.NewRoundStep{Height: max(2, height), Step: uint32(cstypes.RoundStepPrecommit)}),
-		on(blocksync.BlocksyncChannel, &bcproto.BlockRequest{Height: height}))
-
-	precommits := types.NewVoteSet(w.cfg.LogID(), max(1, height), 0, cmtproto.PrecommitType, w.set)
-	for block == nil || !precommits.IsCommit() {
-		var answer bcproto.Message
-		var said cmtcons.Message
-		select {
-		case <-ctx.Done():
-			return nil, nil, ctx.Err()
-		case m := <-heard:
-			if m.channel == blocksync.BlocksyncChannel && answer.Unmarshal(m.data) == nil && answer.GetBlockResponse() != nil {
-				block, _ = types.BlockFromProto(answer.GetBlockResponse().Block)
-			} else if m.channel == consensus.VoteChannel && said.Unmarshal(m.data) == nil {
-				vote, _ := types.VoteFromProto(said.GetVote().Vote)
-				_, _ = precommits.AddVote(vote) // Those of a later round do not fit, and the wrecker lets its turn pass.
-			}
+	defer link.Close()
+	err = link.Write(frame(kindWant, height, nil))
+	for err == nil {
+		var f []byte
+		if f, err = link.Read(largest, 0); err == nil && f[0] == kindDecided {
+			return decodeDecided(f[headerBytes:])
 		}
 	}
-	return block, precommits.MakeExtendedCommit(types.ABCIParams{}).ToCommit(), nil
+	return nil, nil, err
+}
+
+func decodeDecided(data []byte) (*types.Block, *types.Commit, error) {
+	var rawCommit cmtproto.Commit
+	var rawBlock cmtproto.Block
+	split := 4 + binary.BigEndian.Uint32(data)
+	if err := errors.Join(rawCommit.Unmarshal(data[4:split]), rawBlock.Unmarshal(data[split:])); err != nil {
+		return nil, nil, err
+	}
+	commit, err := types.CommitFromProto(&rawCommit)
+	if err != nil {
+		return nil, nil, err
+	}
+	block, err := types.BlockFromProto(&rawBlock)
+	return block, commit, err
 }

@@ -7,69 +7,55 @@ import (
 	"math/rand/v2"
 	"sync"
 
-	"github.com/cometbft/cometbft/blocksync"
-	"github.com/cometbft/cometbft/consensus"
-	bcproto "github.com/cometbft/cometbft/proto/tendermint/blocksync"
-	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
-	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // emptySignatures is a commit of millions of them, which takes gigabytes to decode.
-var emptySignatures = sync.OnceValue(func() []byte { return bytes.Repeat([]byte{0x22, 0}, 9<<19) })
+var emptySignatures = sync.OnceValue(func() []byte { return bytes.Repeat([]byte{0x22, 0}, largest/2-headerBytes) })
 
-// costlyCommit is as many of those as a block has room for, as a field of a block.
-func costlyCommit() []byte { return field(4, emptySignatures()[:4<<20]) }
-
-func field(number protowire.Number, value []byte) []byte {
-	return protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), value)
-}
-
-// junk returns messages that no honest peer sends.
-func (w *Wrecker) junk(height int64) (messages []message) {
-	channel := channels[rand.N(len(channels))]
+// junk returns frames that no honest peer sends.
+func (w *Wrecker) junk(height int64) (frames [][]byte) {
+	kinds := []byte{kindStatus, kindProposal, kindPart, kindVote, kindPolka, kindDecided, math.MaxUint8}
+	kind := kinds[rand.N(len(kinds))]
 	switch rand.N(5) {
 	case 0:
-		return []message{{channel, emptySignatures()}}
-	case 1:
-		return []message{{channel, emptySignatures()[:1<<(10+rand.N(10))]}}
+		return [][]byte{frame(kind, height, emptySignatures())}
+	case 1: // as large as a decided block may be
+		return [][]byte{frame(kindDecided, height, append([]byte{0, 0x40, 0, 0}, emptySignatures()[:4<<20+2]...))}
 	case 2:
-		return []message{{blocksync.BlocksyncChannel, field(3, field(1, costlyCommit()))}}
+		return [][]byte{frame(kind, height, noise(1+rand.N(400)))}
 	case 3:
-		return []message{{channel, noise(1 + rand.N(400))}}
+		return [][]byte{noise(rand.N(headerBytes))}
 	}
 	for range 10 * len(w.cfg.Members) {
 		forged := w.vote(cmtproto.PrevoteType, height, madeUpBlock())
 		forged.Signature = noise(len(forged.Signature))
-		messages = append(messages, on(consensus.VoteChannel, &cmtcons.Vote{Vote: forged}))
+		frames = append(frames, frame(kindVote, height, encode(forged)))
 	}
-	return messages
+	return frames
 }
 
-// breakFrames attacks the links themselves, with a frame that is huge or malformed.
-func (w *Wrecker) breakFrames(ctx context.Context, member int) {
-	services := []string{"offers/", "gossip/", "epochs/", "calls/"}
-	link, err := w.mesh.Dial(ctx, member, services[rand.N(len(services))]+w.cfg.LogID())
+// offerJunk attacks the link on which a member takes entries.
+func (w *Wrecker) offerJunk(ctx context.Context, member int, height int64) {
+	link, err := w.mesh.Dial(ctx, member, "offers/"+w.cfg.LogID())
 	if err != nil {
 		return
 	}
 	defer link.Close()
-	w.Acts.Add(1)
-	_ = link.Write(append([]byte{byte(rand.N(8))}, emptySignatures()[:1<<rand.N(24)]...)) // It is meant to fail.
+	_ = w.send(&victim{link: link}, frame(kindOffer, height, emptySignatures()[:rand.N(2<<20)])) // It is meant to fail.
 }
 
-// useless returns messages that an honest peer might send too, though not so many.
-func useless(height int64) []message {
-	messages := []message{on(blocksync.BlocksyncChannel, &bcproto.StatusResponse{Base: 1, Height: math.MaxInt64})}
-	for back := range int64(8) {
-		messages = append(messages, on(blocksync.BlocksyncChannel, &bcproto.BlockRequest{Height: max(1, height-1-back)}))
+// useless returns frames that an honest peer might send too, though not so many.
+func useless(height int64) [][]byte {
+	frames := [][]byte{
+		frame(kindWant, max(1, height-8), nil),
+		frame(kindDecided, height-1, emptySignatures()[:256<<10]),
+		frame(kindStatus, math.MaxInt64, []byte{1}),
 	}
-	for round := range int32(50) {
-		messages = append(messages, on(consensus.StateChannel, &cmtcons.VoteSetMaj23{
-			Height: height, Round: 2 + round, Type: cmtproto.PrecommitType, BlockID: cmtproto.BlockID{},
-		}))
+	for range 50 {
+		frames = append(frames, frame(kindPull, height, nil))
 	}
-	return messages
+	return frames
 }
 
 func noise(size int) []byte {

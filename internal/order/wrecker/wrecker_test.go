@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"reflect"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -65,8 +64,7 @@ func TestTheLogOutlastsWreckersAndBlamesThemAlone(t *testing.T) {
 	var honest []*order.Comet
 	for i, cfg := range found(t, 7) {
 		if wreckers[i] {
-			w := &Wrecker{Begun: func() bool { return true }, Acts: new(atomic.Int64)}
-			if err := w.Start(ctx, &cfg); err != nil {
+			if _, err := Start(ctx, &cfg, func() bool { return true }); err != nil {
 				t.Fatal(err)
 			}
 		} else {

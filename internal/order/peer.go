@@ -1,0 +1,179 @@
+package order
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/order/mesh"
+)
+
+const (
+	heartbeat = 250 * time.Millisecond
+	// A peer that sends nothing for this long is dropped.
+	peerPatience = 2 * time.Second
+)
+
+// A peer is the far end of a gossip link. The gossip's mutex guards it.
+type peer struct {
+	link *mesh.Link
+	wake chan struct{}
+
+	at       position // where it last said that it was
+	cursor   int      // items before this were considered at that position
+	pulled   position // the round whose large parts it asked for
+	requests [][]byte // ours, not yet sent
+	wanted   int64    // a height from which it wants blocks, until it is served
+	served   chan struct{}
+}
+
+// request queues a request to the peer. The caller holds the gossip's mutex.
+func (p *peer) request(k kind, at position) {
+	p.requests = append(p.requests, newFrame(k, at, nil))
+	signal(p.wake)
+}
+
+// talk gossips over a link until it fails.
+func (g *gossip) talk(link *mesh.Link) {
+	p := &peer{link: link, wake: make(chan struct{}, 1), served: make(chan struct{}, 1)}
+	g.mu.Lock()
+	g.peers = append(g.peers, p)
+	g.mu.Unlock()
+	go g.speak(p)
+
+	err := g.listen(p)
+	g.conduct.judge(link, err)
+	link.Close()
+	g.cfg.Logger.Debug("lost a peer", "member", link.Member, "reason", err)
+
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.peers = slices.DeleteFunc(g.peers, func(q *peer) bool { return q == p })
+}
+
+// listen acts on a peer's frames until its link fails or one of them is junk.
+func (g *gossip) listen(p *peer) error {
+	var known *roster
+	var allowed limits
+	for {
+		// A polka comes only for a height that this node has announced. The read may
+		// begin before that, so its limit leaves room for the next epoch to be larger.
+		if latest := g.chain.latest(); latest != known {
+			known, allowed = latest, gossipLimits(2*len(latest.members))
+		}
+		f, err := readFrame(p.link, allowed, peerPatience)
+		if err != nil {
+			return err
+		}
+		news, err := g.receive(p, f)
+		if err == nil && !news {
+			err = g.conduct.charge(p.link, f)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (g *gossip) speak(p *peer) {
+	defer p.link.Close()
+	// Votes come in waves. A short rest after each write lets a packet carry
+	// many, and gives the peer time to show that it has them already.
+	rest := time.Millisecond + time.Duration(g.chain.latest().size())*10*time.Microsecond
+	beat := time.NewTicker(heartbeat)
+	defer beat.Stop()
+	var said frame
+	for {
+		frames, wanted := g.outgoing(p)
+		if status := statusFrame(g.progress.get()); !bytes.Equal(status, said) {
+			frames, said = append(frames, status), status
+		}
+		if len(frames) > 0 {
+			if p.link.Write(frames...) != nil {
+				return
+			}
+			time.Sleep(rest)
+		}
+		if wanted > 0 && g.serveBlocks(p.link, wanted) != nil {
+			return
+		}
+		select {
+		case <-p.link.Done():
+			return
+		case <-p.wake:
+		case <-beat.C:
+			said = nil
+		}
+	}
+}
+
+// outgoing returns the frames due to a peer, and the height, if any, from which
+// it wants decided blocks.
+func (g *gossip) outgoing(p *peer) (frames [][]byte, wanted int64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, s := range []*shelf{g.previous, g.open} {
+		if s.height != p.at.height {
+			continue
+		}
+		for _, it := range s.items[p.cursor:] {
+			if usable(it.frame, p.at.round) && (!bulky(it.frame) || p.pulled == p.at) && !slices.Contains(it.holders, p) {
+				frames, it.holders = append(frames, it.frame), append(it.holders, p)
+			}
+		}
+		p.cursor = len(s.items)
+	}
+	frames, p.requests = append(frames, p.requests...), nil
+	wanted, p.wanted = p.wanted, 0
+	return frames, wanted
+}
+
+// receive acts on a frame, and reports whether it gave consensus anything new.
+func (g *gossip) receive(p *peer, f frame) (news bool, err error) {
+	switch f.kind() {
+	case kindStatus:
+		g.onStatus(p, f)
+	case kindWant:
+		g.mu.Lock()
+		p.wanted = f.at().height
+		g.mu.Unlock()
+		signal(p.wake)
+	case kindPull:
+		g.mu.Lock()
+		p.pulled, p.cursor = f.at(), 0
+		g.mu.Unlock()
+		signal(p.wake)
+	case kindPruned:
+		g.onPruned(f.at().height)
+		signal(p.served)
+	case kindServed:
+		signal(p.served)
+	case kindDecided:
+		return g.ingest(f)
+	case kindVote:
+		return g.admitVote(p, f)
+	case kindProposal:
+		return g.admitProposal(p, f)
+	case kindPart:
+		return g.admitPart(p, f)
+	case kindPolka:
+		return g.admitPolka(p, f)
+	default:
+		return false, errMalformed
+	}
+	return false, nil
+}
+
+func (g *gossip) onStatus(p *peer, f frame) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if f.at() != p.at {
+		p.at, p.cursor = f.at(), 0
+		signal(p.wake)
+	}
+	// A node with entries begins the round, and the rest follow, so that all
+	// start waiting for the proposer together.
+	if p.at.height == g.at.height && bytes.Equal(f.body(), []byte{1}) {
+		signal(g.work)
+	}
+}

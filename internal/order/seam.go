@@ -1,0 +1,157 @@
+package order
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"reflect"
+	"slices"
+
+	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/libs/events"
+	cmtlog "github.com/cometbft/cometbft/libs/log"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+)
+
+// CometBFT's consensus state machine runs unmodified, but with our own disk and
+// gossip (journal/stock-or-ours.md has the reasons). This file holds all that
+// leans on more than its documented interface: private fields, the text of two
+// log lines, an experimental call, and the order of its own steps. Each has a
+// test in seam_test.go that fails if an upgrade changes it.
+
+func private[T any](owner *T, name string) reflect.Value {
+	field := reflect.ValueOf(owner).Elem().FieldByName(name)
+	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem()
+}
+
+func setWriteAheadLog(cs *consensus.State, wal consensus.WAL) {
+	private(cs, "wal").Set(reflect.ValueOf(wal))
+}
+
+// listen calls f for each such event, on consensus's goroutine and under its lock.
+func listen[T any](cs *consensus.State, event string, f func(T)) error {
+	source := private(cs, "evsw").Interface().(events.EventSwitch)
+	return source.AddListenerForEvent("order", event, func(data events.EventData) { f(data.(T)) })
+}
+
+// discardStatistics empties a queue that would otherwise fill and block
+// consensus, until stop is closed.
+func discardStatistics(cs *consensus.State, stop <-chan struct{}) {
+	cases := []reflect.SelectCase{
+		{Dir: reflect.SelectRecv, Chan: reflect.ValueOf(stop)},
+		{Dir: reflect.SelectRecv, Chan: private(cs, "statsMsgQueue")},
+	}
+	for {
+		if chosen, _, _ := reflect.Select(cases); chosen == 0 {
+			return
+		}
+	}
+}
+
+// discardBitmap takes from a set of prevotes its picture of who has voted, which
+// only CometBFT's own gossip reads. Consensus would draw it as text after every
+// vote, for a debug line, at a cost that is cubic in the validators for a round.
+// The picture's methods accept nil. Call it on consensus's goroutine.
+func discardBitmap(prevotes *types.VoteSet) { private(prevotes, "votesBitArray").SetZero() }
+
+// ingestBlock moves consensus past a block that was decided without it, through
+// a call that CometBFT marks as experimental. The block follows state.
+func ingestBlock(cs *consensus.State, executor *sm.BlockExecutor, state sm.State, d decided) (news bool, err error) {
+	parts := types.NewPartSetFromData(d.raw, types.BlockPartSizeBytes)
+	// Those who signed this block have checked the commit inside it.
+	candidate, err := consensus.NewIngestCandidate(d.block, parts, d.commit, nil, executor.ValidateBlockSkipLastCommit)
+	if err == nil {
+		err = candidate.Verify(state)
+	}
+	if err != nil {
+		return false, junk(fmt.Errorf("block %d: %w", state.LastBlockHeight+1, err))
+	}
+	err = cs.IngestVerifiedBlock(candidate)
+	if errors.Is(err, consensus.ErrAlreadyIncluded) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// These read consensus's state without its lock, which it holds while it calls
+// the app or the signer. They may be called from there alone.
+
+func (a *app) round() int32                        { return a.consensus.Round }
+func (a *app) proposer() []byte                    { return a.consensus.Validators.GetProposer().Address }
+func (a *app) prevotes(round int32) *types.VoteSet { return a.consensus.Votes.Prevotes(round) }
+
+// heldBlocks are those that consensus can vote for. Either may be nil.
+func (a *app) heldBlocks() []*types.Block {
+	return []*types.Block{a.consensus.LockedBlock, a.consensus.ProposalBlock}
+}
+
+// halt is the panic that ends consensus between two steps. See [Comet.start].
+type halt struct{}
+
+// TxsAvailable ends the wait for entries at the start of a height. Consensus
+// asks for it before every step, and holds no lock then.
+func (a *app) TxsAvailable() <-chan struct{} {
+	if a.closing.Load() {
+		panic(halt{})
+	}
+	return a.work
+}
+
+// unsaved is the panic by which SaveBlock, which can return no error, stops consensus.
+type unsaved struct{ error }
+
+// startConsensus replays the open height on this goroutine, which may decide a
+// block. If that cannot be saved, the log has failed just as it would have while
+// running: consensus never begins, and Err says why.
+func (c *Comet) startConsensus() (running bool, err error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil, unsaved:
+		default:
+			panic(cause)
+		}
+	}()
+	return true, c.consensus.Start()
+}
+
+// Save is where a new epoch's validators enter consensus, which goes on with the
+// very set that it shows here. The usual way, a list of updates, would leave the
+// proposers' priorities to CometBFT, and so undo the shuffle.
+func (s stateStore) Save(state sm.State) error {
+	height := state.LastBlockHeight + epochDelay
+	if r := s.chain.at(height); r.first == height {
+		*state.NextValidators = *r.validators(height)
+	}
+	return nil
+}
+
+// A cometLogger keeps CometBFT quiet: most of what it calls an error is a
+// peer's doing. Its log is also the only place where it says why it stopped.
+type cometLogger struct {
+	logger *slog.Logger
+	fail   func(error)
+}
+
+const (
+	saidOnFailure   = "CONSENSUS FAILURE!!!"
+	saidOnBadReplay = "error on catchup replay; proceeding to start state anyway"
+)
+
+func (cometLogger) Debug(string, ...any)        {}
+func (cometLogger) Info(string, ...any)         {}
+func (cometLogger) Warn(string, ...any)         {}
+func (l cometLogger) With(...any) cmtlog.Logger { return l }
+
+func (l cometLogger) Error(message string, fields ...any) {
+	if slices.Contains(fields, any(halt{})) {
+		return
+	}
+	l.logger.Debug(message, fields...)
+	switch message {
+	case saidOnFailure:
+		l.fail(fmt.Errorf("consensus stopped: %v", fields[1]))
+	case saidOnBadReplay:
+		l.fail(fmt.Errorf("resuming the open height: %v", fields[1]))
+	}
+}

@@ -1,0 +1,142 @@
+package order
+
+import (
+	"bytes"
+	"os"
+	"reflect"
+	"runtime"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cometbft/cometbft/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+)
+
+// Each of these fails if an upgrade of CometBFT changes something that seam.go
+// leans on. Those of stopping it by a panic are in close_test.go.
+
+func TestSeamConsensusWritesToOurNotebookBeforeItSigns(t *testing.T) {
+	t.Parallel()
+	l := newLiar(t, func(cfg *Config) { cfg.Pace = time.Hour })
+	l.victim.signer.clearAbove(0)
+	parts, id := l.makeBlock("an entry for the notes")
+	if err := l.show(position{height: 1}, -1, id.Hash, appendParts(nil, parts)); err != nil {
+		t.Fatal(err)
+	}
+	l.ownVote()
+	if notes, err := l.victim.disk.readNotes(); !bytes.Contains(notes, []byte("an entry for the notes")) {
+		t.Errorf("the block that it voted for is not in its durable notes: %v", err)
+	}
+}
+
+func TestSeamStepsAndVotesAreHeardAsTheyHappen(t *testing.T) {
+	t.Parallel()
+	l := newLiar(t)
+	if err := l.tell(kindVote, position{height: 1}, encode(l.vote(0, cmtproto.PrevoteType, types.BlockID{}).ToProto())); err != nil {
+		t.Fatal(err)
+	}
+	l.await("the vote to be shelved", func() bool {
+		l.victim.gossip.mu.Lock()
+		defer l.victim.gossip.mu.Unlock()
+		return len(l.victim.gossip.open.items) > 0
+	})
+	if err := l.tell(kindDecided, position{height: 1}, encodeDecided(l.decide("entry"))); err != nil || l.victim.progress.get().height != 2 {
+		t.Errorf("after a fetched block it is at %v: %v", l.victim.progress.get().position, err)
+	}
+}
+
+func TestSeamAFetchedBlockIsIngestedOnce(t *testing.T) {
+	t.Parallel()
+	l := newLiar(t)
+	d, _ := decodeDecided(encodeDecided(l.decide("entry")))
+	for _, want := range []bool{true, false} {
+		if news, err := ingestBlock(l.victim.consensus, l.victim.executor, l.state, d); news != want || err != nil {
+			t.Fatalf("got %v, %v; want %v", news, err, want)
+		}
+	}
+	l.find(l.victim.cfg.Self, "entry")
+}
+
+func TestSeamStatisticsNeverBlockConsensus(t *testing.T) {
+	t.Parallel()
+	l := newLiar(t)
+	queue := private(l.victim.consensus, "statsMsgQueue")
+	_ = finish(t, "filling the queue twice over", func() error {
+		for range 2 * queue.Cap() {
+			queue.Send(reflect.Zero(queue.Type().Elem()))
+		}
+		return nil
+	})
+}
+
+func TestSeamPrevotesCountWithoutTheirBitmap(t *testing.T) {
+	t.Parallel()
+	l := newLiar(t)
+	prevotes := l.votes(1, cmtproto.PrevoteType, types.BlockID{})
+	discardBitmap(prevotes)
+	for turn := range int64(2) {
+		if _, err := prevotes.AddVote(l.vote(turn+1, cmtproto.PrevoteType, types.BlockID{})); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if !prevotes.HasTwoThirdsMajority() || prevotes.BitArray() != nil || prevotes.StringShort() == "" {
+		t.Errorf("the prevotes are %v", prevotes)
+	}
+}
+
+func TestSeamTheAppSeesTheRoundAndItsBlock(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	var node atomic.Pointer[Comet]
+	var seen atomic.Bool
+	c.configs[0].Proposed = func(b Block) {
+		if a := (&app{Comet: node.Load()}); a.Comet != nil {
+			held := a.heldBlocks()[1]
+			if held == nil || uint64(held.Height) != b.Height || !bytes.Equal(held.ProposerAddress, a.proposer()) || a.prevotes(a.round()) == nil {
+				t.Errorf("while block %d is proposed, consensus holds %v", b.Height, held)
+			}
+			seen.Store(true)
+		}
+	}
+	node.Store(c.run().nodes[0])
+	c.await("a proposal", seen.Load)
+}
+
+func TestSeamConsensusGoesOnWithTheValidatorsThatWeSave(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4).run()
+	c.cross(0, c.decree(1, 0, 1, 2))
+	state := c.nodes[0].consensus.GetState()
+	height := state.LastBlockHeight + 1
+	if want := c.nodes[0].chain.at(height).validators(height); !reflect.DeepEqual(state.Validators.Validators, want.Validators) {
+		t.Errorf("at height %d it has %v, want %v", height, state.Validators, want)
+	}
+}
+
+func TestSeamAPanicOfConsensusEndsTheLogWithItsReason(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	c.configs[0].Proposed = func(Block) { panic("the reason") }
+	c.start(0)
+	c.await("the end", func() bool { return c.nodes[0].Err() != nil })
+	if err := c.nodes[0].Err(); !strings.Contains(err.Error(), "the reason") {
+		t.Errorf("it says %v", err)
+	}
+}
+
+// Our notebook gives consensus no cause to say this, so its source must show it.
+func TestSeamABadReplayIsStillLoggedInTheseWords(t *testing.T) {
+	start := runtime.FuncForPC(reflect.ValueOf((*consensus.State).OnStart).Pointer())
+	file, _ := start.FileLine(start.Entry())
+	source, err := os.ReadFile(file)
+	if err != nil {
+		t.Skip("CometBFT's source is not at hand:", err)
+	}
+	if !bytes.Contains(source, []byte("Logger.Error("+strconv.Quote(saidOnBadReplay)+`, "err", err)`)) {
+		t.Errorf("%s no longer logs %q", file, saidOnBadReplay)
+	}
+}

@@ -1,0 +1,151 @@
+package order
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/consensus"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyhall/tallyhall/internal/durable"
+)
+
+// This file presents the disk as the three stores that consensus expects.
+// Methods left to an embedded nil interface serve only parts of CometBFT that
+// do not run here.
+
+// A blockStore is asked only about the newest block.
+type blockStore struct {
+	sm.BlockStore
+	disk   *disk
+	chain  *chain
+	fail   func(error)
+	newest atomic.Pointer[types.SignedHeader] // nil before the first
+}
+
+func (s *blockStore) Height() int64                      { return s.disk.height() }
+func (s *blockStore) LoadSeenCommit(int64) *types.Commit { return s.newest.Load().Commit }
+
+func (s *blockStore) LoadBlockMeta(height int64) *types.BlockMeta {
+	newest := s.newest.Load()
+	if newest == nil || height != newest.Height {
+		return nil
+	}
+	return &types.BlockMeta{BlockID: newest.Commit.BlockID, Header: *newest.Header}
+}
+
+func (s *blockStore) SaveBlock(block *types.Block, parts *types.PartSet, commit *types.Commit) {
+	err := s.chain.onBlock(block, commit)
+	if err == nil {
+		err = s.disk.appendBlock(encodeDecided(parts, commit))
+	}
+	if err != nil {
+		s.fail(err)
+		panic(unsaved{err}) // Consensus recovers and stops, or else startConsensus does.
+	}
+	s.newest.Store(&types.SignedHeader{Header: new(block.Header), Commit: commit})
+}
+
+// A stateStore stores nothing: resume can derive the whole state from the
+// chain and the newest block.
+type stateStore struct {
+	sm.Store
+	chain *chain
+}
+
+func (stateStore) SaveFinalizeBlockResponse(int64, *abci.ResponseFinalizeBlock) error { return nil }
+
+func (s stateStore) LoadValidators(height int64) (*types.ValidatorSet, error) {
+	return s.chain.at(height).set, nil
+}
+
+// resume returns the state after the newest block on the disk.
+func resume(cfg Config, c *chain, d *disk) (sm.State, *blockStore, error) {
+	params := *types.DefaultConsensusParams()
+	params.Block.MaxBytes = maxEncodedBlockBytes
+	params.Evidence.MaxBytes = 0 // Nothing here acts on evidence of double votes.
+	height := d.height()
+	state := sm.State{
+		Version:         sm.InitStateVersion,
+		ChainID:         c.id,
+		InitialHeight:   1,
+		ConsensusParams: params,
+		LastBlockTime:   cfg.Genesis.Round(0).UTC(),
+		LastValidators:  types.NewValidatorSet(nil),
+		Validators:      c.at(height + 1).validators(height + 1),
+		NextValidators:  c.at(height + 2).validators(height + 2),
+	}
+	blocks := &blockStore{disk: d, chain: c}
+	if height == 0 {
+		return state, blocks, nil
+	}
+	data, err := d.block(height)
+	if err != nil {
+		return state, nil, err
+	}
+	last, err := c.prove(height, data)
+	if errors.Is(err, errUnknownEpoch) {
+		return state, nil, durable.Failure(cfg.Dir, fmt.Errorf("block %d: %w", height, err)) // epochs are saved first
+	} else if err != nil {
+		return state, nil, fmt.Errorf("block %d is corrupt, or belongs to another network: %w", height, err)
+	}
+	state.LastBlockHeight = height
+	state.LastBlockID = last.commit.BlockID
+	state.LastBlockTime = last.block.Time
+	state.LastValidators = c.at(height).validators(height)
+	state.AppHash = c.after(height).digest
+	state.LastResultsHash = sm.TxResultsHash(emptyResults(len(last.block.Txs)))
+	blocks.newest.Store(&types.SignedHeader{Header: new(last.block.Header), Commit: last.commit})
+	return state, blocks, nil
+}
+
+// A notebook is consensus's write-ahead log. Consensus writes each input before
+// acting on it, and has all of them synced before it asks for a signature. What
+// is signed needs no sync of its own: a replay asks again, and the mark has it.
+type notebook struct {
+	disk    *disk
+	encoder *consensus.WALEncoder // onto the disk
+	unread  []byte                // what the disk held on the open height at the start
+	resumed int64                 // the height of the newest block at the start
+	// proposed receives this node's own proposal, and then its parts.
+	proposed func(*cmtcons.Message)
+}
+
+func (n *notebook) WriteSync(message consensus.WALMessage) error { return n.Write(message) }
+
+func (n *notebook) Write(message consensus.WALMessage) error {
+	switch message.(type) {
+	case types.EventDataRoundState, consensus.EndHeightMessage:
+		return nil // A replay ignores steps, and a block is its own marker.
+	}
+	if err := n.encoder.Encode(&consensus.TimedWALMessage{Msg: message}); err != nil {
+		return err
+	}
+	note, err := consensus.WALToProto(message)
+	if input := note.GetMsgInfo(); input != nil && input.PeerID == "" {
+		n.proposed(&input.Msg)
+	}
+	return err
+}
+
+func (n *notebook) SearchForEndHeight(height int64, _ *consensus.WALSearchOptions) (io.ReadCloser, bool, error) {
+	if height != n.resumed {
+		return nil, false, nil
+	}
+	notes := bytes.NewReader(n.unread)
+	n.unread = nil
+	return io.NopCloser(notes), true, nil
+}
+
+// FlushAndSync is called before signing.
+func (n *notebook) FlushAndSync() error { return n.disk.sync() }
+
+func (*notebook) Start() error  { return nil }
+func (n *notebook) Stop() error { return n.disk.sync() }
+func (*notebook) Wait()         {}
