@@ -45,7 +45,7 @@ address was parsed three times a question, and its site is now remembered by its
 at once that the empty address matched an empty slot.
 
 Sections 3 and 4, and the finer key for awards, were measured together on one log, three times side by side with the code before them. The last
-pair, at the lowest load, is of the code as it was left.
+pair, at the lowest load, is of the code as it was left. Compactions took from 0.9 to 2.2 s in different runs, so the gain in cores is within the noise.
 
 | | before | after |
 |---|---|---|
@@ -58,8 +58,10 @@ pair, at the lowest load, is of the code as it was left.
 ## 5. A whole validator
 
 `tallyhall-lab bench --scenario scenarios/peak.yaml --validators 16` gave 0.32 cores and at most 621 MB a validator before sections 3 and 4, and `7d4b82c` gave
-0.29 cores and 387 MB. The machine was over 90% busy in both. A second pair of runs, on the final code, met a load of 287: both versions missed
-their limits on waits, and we take no figures from them.
+0.29 cores and 387 MB. The machine was over 90% busy in both. Two later pairs of runs, side by side and on the stock log, met loads of 287 and 240, and
+both versions missed their limits on waits. In the last, the machine's disk also filled, which stopped 13 of the new version's validators and left 125 questions
+unfinished. Those runs gave 0.24 and 0.27 cores against 0.16, and 1,056 and 978 MB against 762 and 633. They say little, except that a validator
+now costs more than it did. The final code has not been measured on a quiet machine.
 
 In a profile of one validator, reading pages was 21%, applying blocks 14%, model calls 8% and the API 8%. Copying an open question for a reader
 was under 2%, so we left that. Two patterns that were run over every short page, and the forms of a date, are now tried only where they can match.
