@@ -54,6 +54,7 @@ type Filter struct {
 	Contract, Template string
 	Owner              string // of the contract
 	App                string // that asked
+	Key                string // that it was asked under
 	Status             Status
 	Outcome            Outcome
 
@@ -72,7 +73,8 @@ type Filter struct {
 func (f Filter) query() url.Values {
 	query := url.Values{}
 	for name, text := range map[string]string{
-		"contract": f.Contract, "template": f.Template, "owner": f.Owner, "app": f.App, "status": string(f.Status), "outcome": string(f.Outcome),
+		"contract": f.Contract, "template": f.Template, "owner": f.Owner, "app": f.App, "key": f.Key,
+		"status": string(f.Status), "outcome": string(f.Outcome),
 	} {
 		if text != "" {
 			query.Set(name, text)

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -36,6 +37,7 @@ func TestExplorer(t *testing.T) {
 	together(t, d, map[string]func(lab){
 		"a clerk appeals by keyboard":             aClerkAppealsByKeyboard,
 		"a holder wins an appeal with links":      aHolderWinsAnAppealWithLinks,
+		"a stranger's claim is not in our books":  aStrangersClaimIsNotInOurBooks,
 		"a manager looks around":                  aManagerLooksAround,
 		"strangers' words are only text":          strangersWordsAreOnlyText,
 		"a result that is not sealed is shown up": aResultThatIsNotSealedIsShownUp,
@@ -116,6 +118,28 @@ func aHolderWinsAnAppealWithLinks(l lab) {
 
 	b.visit("claims/" + l.ask(dev.Contract, "latest"))
 	b.see("Not yours to see")
+
+	// The payer's clerk knows it only by the holder's number.
+	clerk := l.signIn(l.Info.Nodes[2].URL, l.Info.Token)
+	clerk.search("CLM-7")
+	clerk.see("Paid 100: two sites report")
+}
+
+func aStrangersClaimIsNotInOurBooks(l lab) {
+	public, private, err := ed25519.GenerateKey(nil)
+	l.check(err)
+	l.check(l.Client.Enrol(l.ctx, client.Application{Name: "rival", Key: public}))
+	rival, err := client.New(client.Config{Nodes: []string{l.Info.Nodes[0].URL}, App: "rival", Key: private, Network: l.Info.Network})
+	l.check(err)
+	l.check(rival.Create(l.ctx, "port_closure", client.Policy{ID: "decoy", Appellants: []string{l.Info.App}, Params: l.orvikTerms()}))
+	_, err = rival.Ask(l.ctx, "decoy", "CLM-8", nil)
+	l.check(err)
+
+	b := l.signIn(l.Info.Nodes[0].URL, l.Info.Token)
+	b.visit("claims?policy=decoy&payer=any")
+	b.await(rows, "CLM-8")
+	b.visit("claims?policy=decoy")
+	b.see("No claim matches.")
 }
 
 func (l lab) signIn(url, token string) browser {
@@ -190,6 +214,9 @@ func (l lab) meddle(node int, change func(name string, reply any) any) (site str
 			proxy.ServeHTTP(w, r)
 			return
 		}
+		query := r.URL.Query()
+		query.Del("owner") // The page has its own name from this proxy, which may have changed it.
+		r.URL.RawQuery = query.Encode()
 		honest := httptest.NewRecorder()
 		proxy.ServeHTTP(honest, r)
 		var reply any

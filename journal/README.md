@@ -62,6 +62,7 @@ that has it. "The design" is the plan that came before the code, with its rough 
 | [metering](metering.md) | Meter every expression, with its price as its limit, and keep terms packed. With a note for cel-go. |
 | [the-template-language](the-template-language.md) | Bounds are values, data is read into typed rows, and an incident is dated by what validators find. |
 | [thirty-rules](thirty-rules.md) | An independent review wrote 7 of 30 real rules as worded. Letting an official site come before the press made it 27. |
+| [first-day](first-day.md) | An independent review ran an insurer's day. No private claim could be read, but a stranger's public one could get into the books. |
 | [contracts](contracts.md) | Templates are typed CEL whose cost is bounded before it runs. Forgive a model's style, and never guess. |
 | [extraction](extraction.md) | Extract a page in one pass with no tree, fence it off in the prompt, and call models over HTTP/2. |
 | [authors](authors.md) | A bare template name is always version 1. `try` runs stubs that read the author's real pages. |

@@ -12,6 +12,7 @@ type Filter struct {
 	Template string `query:"template" maxLength:"128" doc:"Only those on contracts made from this."`
 	Owner    string `query:"owner" maxLength:"128" doc:"Only those on this application's contracts. It makes a list of ended questions quick, however many others the network has."`
 	App      string `query:"app" maxLength:"128" doc:"Only those that this application or holder asked."`
+	Key      string `query:"key" maxLength:"128" doc:"Only those asked under this idempotency key, by anyone."`
 	Status   string `query:"status" enum:"open,pending,accepted,ended,final,undetermined" doc:"open is pending or accepted; ended is final or undetermined."`
 	Outcome  string `query:"outcome" enum:"awarded,denied,inconclusive" doc:"Only those whose answer is worth something; is worth nothing; or says that it is too early, or that the sources conflict."`
 
@@ -36,7 +37,7 @@ func (f *Filter) wantsEnded() bool {
 
 func (f *Filter) passes(q *client.Question) bool {
 	status := matches(f.Status, string(q.Status)) || f.Status == "ended" && q.Status.Ended() || f.Status == "open" && !q.Status.Ended()
-	names := matches(f.Template, q.Template) && matches(f.Owner, q.Owner) && matches(f.App, q.App) && matches(f.Outcome, string(q.Outcome()))
+	names := matches(f.Template, q.Template) && matches(f.Owner, q.Owner) && matches(f.App, q.App) && matches(f.Key, q.Key) && matches(f.Outcome, string(q.Outcome()))
 	flags := (!f.Disputed || q.Disputed) && (!f.Parked || q.Parked != nil) && (!f.Paid || q.Paid > 0)
 	times := within(q.AskedAt, f.AskedAfter, f.AskedBefore) && within(q.EndedAt, f.EndedAfter, f.EndedBefore) &&
 		within(q.AppealableUntil, time.Time{}, f.AppealableBefore)

@@ -62,6 +62,7 @@ func filterFlags(cmd *cobra.Command, filter *client.Filter) {
 	f.StringVar(&filter.Template, "template", "", "only on contracts of this template")
 	f.StringVar(&filter.Owner, "owner", "", "only on this application's contracts")
 	f.StringVar(&filter.App, "asker", "", "only those that this application asked")
+	f.StringVar(&filter.Key, "key", "", "only those asked under this key, by anyone")
 	f.StringVar((*string)(&filter.Status), "status", "", "pending, accepted, final, undetermined, open or ended")
 	f.StringVar((*string)(&filter.Outcome), "outcome", "", "awarded, denied or inconclusive")
 	f.BoolVar(&filter.Disputed, "disputed", false, "only those under appeal")

@@ -2707,6 +2707,8 @@ export interface operations {
                 owner?: string;
                 /** @description Only those that this application or holder asked. */
                 app?: string;
+                /** @description Only those asked under this idempotency key, by anyone. */
+                key?: string;
                 /** @description open is pending or accepted; ended is final or undetermined. */
                 status?: "open" | "pending" | "accepted" | "ended" | "final" | "undetermined";
                 /** @description Only those whose answer is worth something; is worth nothing; or says that it is too early, or that the sources conflict. */
@@ -3261,6 +3263,8 @@ export interface operations {
                 owner?: string;
                 /** @description Only those that this application or holder asked. */
                 app?: string;
+                /** @description Only those asked under this idempotency key, by anyone. */
+                key?: string;
                 /** @description open is pending or accepted; ended is final or undetermined. */
                 status?: "open" | "pending" | "accepted" | "ended" | "final" | "undetermined";
                 /** @description Only those whose answer is worth something; is worth nothing; or says that it is too early, or that the sources conflict. */
@@ -3355,6 +3359,8 @@ export interface operations {
                 owner?: string;
                 /** @description Only those that this application or holder asked. */
                 app?: string;
+                /** @description Only those asked under this idempotency key, by anyone. */
+                key?: string;
                 /** @description open is pending or accepted; ended is final or undetermined. */
                 status?: "open" | "pending" | "accepted" | "ended" | "final" | "undetermined";
                 /** @description Only those whose answer is worth something; is worth nothing; or says that it is too early, or that the sources conflict. */

@@ -15,7 +15,10 @@ const views = new Map([
 export const viewTabs = (route, query) => tabs(route, query, Object.fromEntries([...views].map(([show, [label]]) => [show, label])));
 export const viewFilter = query => views.get(query.get("show") ?? "")?.[1];
 
-const filterNames = ["policy", "template", "app", "from", "to"];
+const filterNames = ["policy", "template", "app", "payer", "from", "to"];
+
+// Anyone can make a policy that is public, or that names you. Its claims must not pass for your own.
+export const ownApp = () => session.token && !session.app.startsWith("holder:") ? session.app : undefined;
 
 // filterOf turns the page's query into the API's. Days are the reader's own, and both ends count.
 function filterOf(query) {
@@ -26,7 +29,7 @@ function filterOf(query) {
     return day.toJSON();
   };
   return {
-    ...viewFilter(query), contract: text("policy"), template: text("template"), app: text("app"),
+    ...viewFilter(query), contract: text("policy"), template: text("template"), app: text("app"), owner: text("payer") === "any" ? undefined : ownApp(),
     [by + "_after"]: midnight("from", 0), [by + "_before"]: midnight("to", 1),
   };
 }
@@ -71,7 +74,7 @@ export async function claims(_, query) {
     viewTabs("claims", query),
     filters(query, filtered),
     el("div", questions.length ? claimTable(questions, query.get("by") === "ended" ? ["Ended", q => q.ended_at && faint(moment(q.ended_at))] : undefined)
-      : empty(next ? "None among the latest. There are older ones to look through." : query.size ? "No claim matches." : "There are no claims yet.")),
+      : empty(next ? "None among the latest. There are older ones to look through." : query.size ? "No claim matches." : ownApp() ? "There are no claims yet on policies that you pay." : "There are no claims yet.")),
     pager("claims", query, next),
   ] };
 }
@@ -90,6 +93,7 @@ const filters = (query, active) => set(el("details.filters",
   el("form",
     set(el("input"), { type: "hidden", name: "show", value: query.get("show") ?? "" }),
     input(query, "policy", "Policy"), input(query, "template", "Template"), input(query, "app", "Asked by"),
+    ownApp() && select(query, "payer", "Paid by", { "": "Us", any: "Anyone" }),
     select(query, "by", "Date", { "": "Asked", ended: "Ended" }),
     input(query, "from", "From", { type: "date" }), input(query, "to", "To", { type: "date" }),
     active > 0 && link(amended("claims", query, Object.fromEntries(filterNames.map(name => [name, ""]))), "Clear"))),

@@ -41,7 +41,7 @@ function queue({ title, about, filter, load, last, more, moreText = "See all" })
   const sum = listed === shown && lazily(title + " in all", () => totals(filter()));
   const size = sum ? number(sum.count) + (sum.next ? "+" : "") : listed === shown || page?.next ? listed + "+" : String(listed);
   return el("section.card.queue",
-    el("div.masthead", el("h2", title, " ", page && badge(size, listed ? "warn" : "plain")), (listed > 0 || page?.next) && link("claims?show=" + more, moreText)),
+    el("div.masthead", el("h2", title, " ", page && badge(size, listed ? "warn" : "plain")), (listed > 0 || page?.next) && link("claims?payer=any&show=" + more, moreText)),
     el("p.faint", !page ? "Looking…" : listed ? about : page.next ? "There are none among the latest." : "There are none."),
     listed > 0 && claimTable(page.questions, last));
 }

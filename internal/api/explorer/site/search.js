@@ -1,12 +1,14 @@
 import { el } from "./dom.js";
 import { call, part } from "./api.js";
-import { claimTable } from "./claims.js";
+import { claimTable, fill, ownApp } from "./claims.js";
 import { card, empty, heading, policyLink } from "./parts.js";
 import { validatorTable } from "./validators.js";
 
 export async function search(_, query) {
   const text = query.get("q") ?? "", lower = text.toLowerCase();
   const [{ questions, contracts, more }, all] = await Promise.all([call("search?q=" + part(text)), call("validators")]);
+  // The number may be one that a holder or a watch chose, which takes a longer look.
+  if (!questions.length && !contracts.length && ownApp()) questions.push(...(await fill("questions", { key: text, owner: ownApp() })).questions);
   const validators = all.filter(v => lower === "v" + v.index || [v.operator, v.family].some(name => name.toLowerCase().includes(lower)));
 
   const routes = [...questions.map(q => "claims/" + part(q.id)), ...contracts.map(id => "policies/" + part(id)), ...validators.map(v => "validators/" + v.index)];

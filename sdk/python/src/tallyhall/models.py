@@ -141,6 +141,7 @@ class Filter(TypedDict, total=False):
     template: str
     owner: str
     app: str
+    key: str
     status: Literal["pending", "accepted", "final", "undetermined", "open", "ended"]
     outcome: Literal["awarded", "denied", "inconclusive"]
     disputed: bool
