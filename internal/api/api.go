@@ -64,9 +64,9 @@ type server struct {
 	waste     waste
 
 	// What any stranger can ask for must not crowd out the log.
-	costlyTurns chan struct{} // see costly
-	scanTurn    chan struct{} // see scan
-	epochTurn   sync.Mutex    // one core, for the signatures on documents that are handed in
+	costlyTurns *turns     // see costly
+	scanTurn    *turns     // see scan
+	epochTurn   sync.Mutex // one core, for the signatures on documents that are handed in
 	streams     *shares
 	searches    *rate.Limiter
 }
@@ -75,7 +75,7 @@ type server struct {
 func New(cfg Config, backend Backend) http.Handler {
 	s := &server{
 		cfg: cfg, backend: backend,
-		costlyTurns: make(chan struct{}, maxCostly), scanTurn: make(chan struct{}, 1),
+		costlyTurns: newTurns(maxCostly), scanTurn: newTurns(1),
 		streams: newShares(maxStreams), searches: rate.NewLimiter(searchesPerSecond, searchesPerSecond),
 	}
 

@@ -19,6 +19,7 @@ import (
 )
 
 const (
+	openBytes            = 1 << 10 // what a page counts for each open question that it had to read
 	maxDocketShown       = 100
 	promisedUndetermined = 1e-6
 )
@@ -218,7 +219,7 @@ func (s *server) contracts(ctx context.Context, in *contractsInput) (*client.Con
 		}
 		shown := showContract(h, c)
 		page.Contracts = append(page.Contracts, *shown)
-		size += len(shown.Params) + len(shown.State) + record.MaxName*(len(c.Askers)+len(c.Appellants))
+		size += len(shown.Params) + len(shown.State) + record.MaxName*(len(c.Askers)+len(c.Appellants)) + openBytes*len(shown.Docket)
 		return true
 	})
 	return page, err

@@ -61,3 +61,40 @@ func TestANodeCarriesNoMoreRepeatsThanTheHallWillHear(t *testing.T) {
 	}
 	t.Error("it carried them all")
 }
+
+// A slow backend holds each page of history until it is let go.
+type slowHistory struct {
+	api.Backend
+	letGo chan struct{}
+}
+
+func (slowHistory) Health() api.Health { return api.Health{CaughtUp: true} }
+
+func (s slowHistory) History(after uint64, _ int, _ bool) ([]api.Ended, error) {
+	if after == 0 {
+		<-s.letGo
+	}
+	return nil, nil
+}
+
+// Publishing and creating wait for the same turns as any stranger's long lists do.
+func TestOneStrangerCannotTakeEveryTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		backend := slowHistory{letGo: make(chan struct{})}
+		defer close(backend.letGo)
+		handler := api.New(api.Config{}, backend)
+		get := func(from, query string) int {
+			r, w := httptest.NewRequest(http.MethodGet, "/v1/history"+query, nil), httptest.NewRecorder()
+			r.RemoteAddr = from
+			handler.ServeHTTP(w, r)
+			return w.Code
+		}
+		for range 1000 {
+			go get("192.0.2.1:1", "")
+		}
+		synctest.Wait()
+		if code := get("192.0.2.2:1", "?after=1"); code != http.StatusOK {
+			t.Errorf("another client got %d", code)
+		}
+	})
+}

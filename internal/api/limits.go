@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"errors"
-	"hash/maphash"
 	"net/http"
 	"time"
 
@@ -27,11 +26,7 @@ var errNoTurn = errors.New("it is busy with other large requests")
 // guard bounds the requests in progress, turns anonymous writes away unread,
 // and gives the mux's own errors the form of every other.
 func guard(mux *http.ServeMux) http.Handler {
-	slots, large := newShares(maxRequests), make(chan struct{}, maxLarge)
-	seed, ownTurns := maphash.MakeSeed(), make([]chan struct{}, 256)
-	for i := range ownTurns {
-		ownTurns[i] = make(chan struct{}, maxLarge*3/4)
-	}
+	slots, large := newShares(maxRequests), newTurns(maxLarge)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store") // A cached read could go backward.
@@ -52,19 +47,14 @@ func guard(mux *http.ServeMux) http.Handler {
 		// A signature covers the body, so a stranger can have any body decoded.
 		// Even a short batch is hundreds of requests.
 		if r.Method == http.MethodPost && (r.ContentLength < 0 || r.ContentLength > smallBody || r.URL.Path == batchPath) {
-			// Each client queues with itself first, so that it cannot hold every turn.
-			own := ownTurns[maphash.Comparable(seed, clientAt(r.RemoteAddr))%uint64(len(ownTurns))]
-			late := time.After(turnLimit)
-			for _, turns := range []chan struct{}{own, large} {
-				select {
-				case turns <- struct{}{}:
-					defer func() { <-turns }()
-				case <-late:
-					unsure(errNoTurn).write(w)
-					return
-				}
+			done, err := large.take(r.Context())
+			if err != nil {
+				unsure(errNoTurn).write(w)
+				return
 			}
+			defer done()
 		}
+
 		// Every body is JSON, and curl -d calls it a form.
 		r.Header.Set("Content-Type", "application/json")
 		mux.ServeHTTP(w, r)
@@ -72,30 +62,18 @@ func guard(mux *http.ServeMux) http.Handler {
 }
 
 // costly waits for a turn to do heavy work, which must not crowd out the log.
-func (s *server) costly(ctx context.Context) (done func(), err error) {
-	ctx, cancel := context.WithTimeout(ctx, turnLimit)
-	defer cancel()
-	select {
-	case s.costlyTurns <- struct{}{}:
-		return func() { <-s.costlyTurns }, nil
-	case <-ctx.Done():
-		return nil, unsure(errNoTurn)
-	}
-}
+func (s *server) costly(ctx context.Context) (done func(), err error) { return s.costlyTurns.take(ctx) }
 
 // scan lends the hall for a pass over all its questions or contracts. No block
 // can be applied meanwhile, so scans take turns, and rest in between: however
 // many are asked for, they get a tenth of the hall's time.
 func (s *server) scan(ctx context.Context, read func(*hall.Hall)) error {
-	ctx, cancel := context.WithTimeout(ctx, turnLimit)
-	defer cancel()
-	select {
-	case s.scanTurn <- struct{}{}:
-	case <-ctx.Done():
-		return unsure(errors.New("it is busy with other lists"))
+	done, err := s.scanTurn.take(ctx)
+	if err != nil {
+		return err
 	}
 	var took time.Duration
-	defer func() { time.AfterFunc(9*took, func() { <-s.scanTurn }) }()
+	defer func() { time.AfterFunc(9*took, done) }()
 	s.backend.Read(func(h *hall.Hall) {
 		began := time.Now()
 		read(h)

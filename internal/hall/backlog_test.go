@@ -120,3 +120,22 @@ func TestAttackAppealingEverythingAtOnce(t *testing.T) {
 		t.Errorf("of %d appeals %d were heard, and %d at once", asked, heard, most)
 	}
 }
+
+// Anyone who may read a contract has its docket walked while blocks wait.
+func TestAttackADocketOfGaps(t *testing.T) {
+	s := newStage(t, hall.DefaultConfig(make([]hall.Member, 4)))
+	s.alone = true
+	s.mustTake(record.Request{Kind: record.Publish, App: "payer", Body: []byte(rich + "order: submission")},
+		record.Request{Kind: record.Create, App: "payer", Subject: "rich", Body: []byte(`[{"id":"gaps"}]`)})
+	s.allAnswer("silent")
+	const gaps = 5000
+	for i := range gaps + 2 { // With a share of 0, one ends as soon as it has its position.
+		s.request(record.Request{Kind: record.Ask, App: "payer", Key: fmt.Sprint(i), Subject: "gaps", Body: fmt.Appendf(nil, `{"share":%d}`, max(1-i, i-gaps, 0))})
+	}
+	s.mustTake()
+	for q := range s.hall.Docket("gaps", 0) {
+		if q.Position > gaps {
+			t.Errorf("it was walked as far as position %d", q.Position)
+		}
+	}
+}

@@ -271,13 +271,14 @@ func (k *Kernel) open(q *Question) *Open {
 }
 
 // OnDocket yields a contract's open questions that have positions, in order, from a position on.
+// It looks no further than nearPlaces, since there may be millions of gaps.
 func (k *Kernel) OnDocket(contract string, from uint64) iter.Seq[*Open] {
 	return func(yield func(*Open) bool) {
 		d := k.peekDocket(contract)
 		if d == nil {
 			return
 		}
-		for position := max(from, d.Head); position <= d.Last; position++ {
+		for position := max(from, d.Head); position <= min(d.Last, max(from, d.Head)+nearPlaces); position++ {
 			if o := k.open(k.peekAt(place{contract, position})); o != nil && !yield(o) {
 				return
 			}
