@@ -270,3 +270,31 @@ func TestAnAppealDoesNotLapseBecauseSomeSeatsAreSlow(t *testing.T) {
 		}
 	}
 }
+
+// The claimant may lose two appeals an hour. One that wins or lapses costs nothing, and gives back no other's.
+func TestOnlyALostAppealUsesTheAllowance(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(t, 40)
+	c.hall.Books().Accounts["claimant"].Allowance = 2
+	divided := func(d hall.Duty) conduct { return reads(float64(12 + 48*(d.To%2))) }
+	all := func(hours float64) func(hall.Duty) conduct { return func(hall.Duty) conduct { return reads(hours) } }
+	for i, appeal := range []struct {
+		mind func(hall.Duty) conduct
+		want []certificate.AppealResult
+	}{
+		{all(12), []certificate.AppealResult{certificate.Lost}},
+		{all(60), []certificate.AppealResult{certificate.Won}},
+		{divided, []certificate.AppealResult{certificate.Lapsed}},
+		{all(12), []certificate.AppealResult{certificate.Lost}},
+		{all(60), nil},
+	} {
+		c.mind = all(12)
+		id := c.accept()
+		c.mind = appeal.mind
+		c.appeal(id, certificate.Claimant)
+		c.finish()
+		if got := c.ended[id].Appeals; len(got) != len(appeal.want) || len(got) > 0 && got[0].Result != appeal.want[0] {
+			t.Errorf("appeal %d came to %+v, want %v", i+1, got, appeal.want)
+		}
+	}
+}
