@@ -243,11 +243,22 @@ func (k *Counter) leader(c Count, centre *position) int {
 				support += weights[i]
 			}
 		}
-		if own == centre || support >= c.Bar {
+		if own == centre || support >= c.Bar && k.sameIncident(own, centre) {
 			return seat
 		}
 	}
 	panic("certificate: the middle answer must be one that agrees")
+}
+
+// sameIncident reports whether an answer that pays begins just when another does. That moment decides
+// whether it has been paid for already, which no ruling can know, so a leader must not choose it.
+func (k *Counter) sameIncident(own, centre *position) bool {
+	if own.ruling.Award == 0 {
+		return true
+	}
+	a, _ := k.asCase.Incident(own.answer)
+	b, _ := k.asCase.Incident(centre.answer)
+	return a == b
 }
 
 // weigh holds the seats that agree against the bars.

@@ -17,6 +17,8 @@ import (
 
 const blockTime = 500 * time.Millisecond
 
+var founded = time.Unix(1_800_000_000, 0).UTC()
+
 const everyTime = "pays: every_time\n"
 
 const template = `
@@ -65,7 +67,7 @@ func newStage(t testing.TB, cfg hall.Config) *stage {
 	n := len(cfg.Members)
 	cfg.Applications = []record.Application{{Name: "payer", Allowance: 100}, {Name: "claimant", Allowance: 100}}
 	s := &stage{
-		t: t, cfg: cfg, now: time.Unix(1_800_000_000, 0), conduct: make([]conduct, n), down: make([]bool, n),
+		t: t, cfg: cfg, now: founded, conduct: make([]conduct, n), down: make([]bool, n),
 		ended: map[record.QuestionID]*certificate.Question{},
 	}
 	s.hall = must(hall.New(record.Network{}, cfg, s.host()))
@@ -82,6 +84,7 @@ func newStage(t testing.TB, cfg hall.Config) *stage {
 	publish("worded", ", cause: text", ", cause: {principle: They name the same cause.}", everyTime, "worded")
 	s.publishAs("blamed", ", cause: text", ", cause: {principle: They name the same cause.}", `'answer.cause != "strike" ? 0 : 100'`, "")
 	s.publishAs("unproven", "", "", "'answer.hours > 0 ? 0 : 100'", `deadline: {at: 'timestamp("2020-01-01T00:00:00Z")', answer: {hours: 0}}`)
+	publish("dated", ", began: time", ", began: {within: 5s}", "incident: {began: began, within: 30s}", "dated")
 	publish("once", "", "", "pays: once", "once-48", "once-60")
 	for _, reply := range s.block().Replies {
 		if reply.Refusal != nil {

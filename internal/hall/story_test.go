@@ -20,7 +20,7 @@ import (
 // TestStories plays the transcripts in testdata. Each line of a story is one of:
 //
 //	network N [window=D] [patience=D] [max_age=D]
-//	WHO answer HOURS [cause=TEXT] [mixed]     WHO is all, or numbers such as 0-12 or 3,5
+//	WHO answer HOURS [cause=TEXT] [began=D] [mixed]   WHO is all, or numbers such as 0-12 or 3,5
 //	WHO are down | silent | withhold | no-model | no-pages | swamped | nothing
 //	WHO leave
 //	ask NAME CONTRACT [INCIDENT]
@@ -108,7 +108,8 @@ func (n *narrator) direct(words []string) {
 			case "are":
 				n.behave(record.Validator(v), conduct{answer: words[2]})
 			default:
-				answer := fmt.Sprintf(`{"hours": %s, "cause": %q}`, words[2], cmp.Or(option(words, "cause"), "gale"))
+				began := founded.Add(must(time.ParseDuration(cmp.Or(option(words, "began"), "0s")))).Format(time.RFC3339)
+				answer := fmt.Sprintf(`{"hours": %s, "cause": %q, "began": %q}`, words[2], cmp.Or(option(words, "cause"), "gale"), began)
 				n.behave(record.Validator(v), conduct{answer, slices.Contains(words, "mixed")})
 			}
 		}
