@@ -32,10 +32,12 @@ type Standing struct {
 
 	NewSeats, NewMarks int        // since its last review
 	Incidents          [16]uint64 // on which it was lately marked
+	Repeats            int        // marks on those again
 }
 
 // assess marks the answers that are outside the tolerance of the median, and each seat
-// that was present when it was called and gave none in time, whatever its excuse.
+// that was present when it was called and gave none in time, whatever its excuse. An answer that
+// comes after others were called in its place is not in time: the harm has been done.
 func (s *Steering) assess(h *kernel.Hearing, p *plan) {
 	from := p.Assessed
 	p.Assessed = h.Seats()
@@ -46,7 +48,7 @@ func (s *Steering) assess(h *kernel.Hearing, p *plan) {
 	strays, incident := h.Strays(), binary.BigEndian.Uint64(pages[:])
 	for i := from; i < h.Seats(); i++ {
 		seat := h.Seat(i)
-		v, marked := &s.is.Validators[seat.Validator], seat.Revealed == 0 || strays.Has(i)
+		v, marked := &s.is.Validators[seat.Validator], seat.Revealed == 0 || p.Late.Has(i) || strays.Has(i)
 		if seat.Revealed == 0 && p.Excused.Has(i) || s.k.Void(h, seat.Validator) {
 			continue
 		}
@@ -57,16 +59,22 @@ func (s *Steering) assess(h *kernel.Hearing, p *plan) {
 	}
 }
 
-// note counts one misreading once, however many claims it touches.
+// repeatsForAMark is how many further marks on one incident count as one. One misreading touches every
+// claim on its pages, so they must count for little. If they were free, liars could hold up a whole story.
+const repeatsForAMark = 8
+
 func (v *Standing) note(marked bool, incident uint64) {
 	if marked && slices.Contains(v.Incidents[:], incident) {
-		return
+		v.Repeats++
+		if v.Repeats%repeatsForAMark != 0 {
+			return
+		}
+	} else if marked {
+		copy(v.Incidents[1:], v.Incidents[:])
+		v.Incidents[0] = incident
 	}
 	v.Sat, v.NewSeats = v.Sat+1, v.NewSeats+1
-	if marked {
-		v.Incidents[v.Marked%uint64(len(v.Incidents))] = incident
-		v.Marked, v.NewMarks = v.Marked+1, v.NewMarks+1
-	}
+	v.Marked, v.NewMarks = v.Marked+uint64(oneIf(marked)), v.NewMarks+oneIf(marked)
 }
 
 // Convict notes a false share of a seal, which no honest validator sends.
