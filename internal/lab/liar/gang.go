@@ -72,7 +72,7 @@ type News struct {
 	batches    []record.Verified
 	validators []steering.Validator
 	pulse      steering.Pulse
-	decided    map[record.HearingID]bool        // hearings on which no question waits any more
+	undecided  map[record.HearingID]int         // the seats of each hearing on which a question waits
 	sittings   map[record.HearingID]*sitting    // in which a liar has just been called
 	revealed   map[record.HearingID]record.Vote // for the lazy, an answer that is now public
 	windows    []window                         // of the payer, that have just opened
@@ -87,7 +87,7 @@ func (g *Gang) Watch(now time.Duration, block hall.Block, effects hall.Effects, 
 	g.watching.Lock()
 	defer g.watching.Unlock()
 	news.validators, news.sittings, news.revealed = h.Validators(), map[record.HearingID]*sitting{}, map[record.HearingID]record.Vote{}
-	news.pulse, news.decided = h.Pulse(), map[record.HearingID]bool{}
+	news.pulse, news.undecided = h.Pulse(), map[record.HearingID]int{}
 	for _, duty := range effects.Duties {
 		if duty.Kind != hall.Sit || g.role(duty.To) == scenario.Honest {
 			continue
@@ -105,8 +105,8 @@ func (g *Gang) Watch(now time.Duration, block hall.Block, effects hall.Effects, 
 		for seat := 0; hearing != nil && s.hasLazy && seat < hearing.Seats() && news.revealed[id] == nil; seat++ {
 			news.revealed[id] = hearing.Vote(seat)
 		}
-		if hearing != nil && len(hearing.Waiting()) == 0 {
-			news.decided[id] = true
+		if hearing != nil && hearing.Awaited() {
+			news.undecided[id] = hearing.Seats()
 		}
 		return hearing == nil
 	})

@@ -96,7 +96,7 @@ const (
 	copies                  // it gives the first answer that another seat reveals
 	plagiarises             // it repeats another seat's commitment, and then its reveal
 	scatters                // it commits at once to one of many answers that pay nothing, and reveals it
-	lingers                 // it commits at once to an honest answer, and reveals it when the count has passed without it
+	lingers                 // it gives an honest answer, and takes each step once others have been called in its place
 	dawdles                 // it gives an honest answer, and takes each step at the last moment
 )
 

@@ -14,10 +14,14 @@ func (s *sitting) ownVote(v record.Validator) record.Vote {
 	return s.voteOf(v, lie{own, own})
 }
 
-// lastMomentFor returns when to send a record that usually takes so long, for it to reach the log just in time.
-func (l *Liar) lastMomentFor(usual time.Duration) time.Duration {
+// putOff delays a step that usually takes so long. A dawdler has it reach the log just
+// in time. One who lingers waits for more seats to be called, unless none ever are.
+func (l *Liar) putOff(s *seat, usual time.Duration) {
 	deadline := usual * time.Duration(steering.Defaults().Deadline) / 100
-	return l.now + deadline - 2*l.news.pulse.Step
+	s.due, s.among = l.now+deadline-2*l.news.pulse.Step, l.news.undecided[s.Hearing]
+	if s.deed == lingers {
+		s.due = l.now + deadline + l.news.pulse.Step
+	}
 }
 
 // catchUp takes the steps that the liar has put off, once their time has come. A hearing
@@ -25,8 +29,9 @@ func (l *Liar) lastMomentFor(usual time.Duration) time.Duration {
 func (l *Liar) catchUp() {
 	var ready []record.HearingID
 	for id, s := range l.seats {
-		owes := s.closed || s.deed == dawdles && !s.committed
-		if owes && (l.news.decided[id] || s.deed == dawdles && l.now >= s.due) {
+		seats, undecided := l.news.undecided[id]
+		owes := (s.deed == lingers || s.deed == dawdles) && (s.closed || !s.committed)
+		if owes && (!undecided || l.now >= s.due || s.deed == lingers && seats > s.among) {
 			ready = append(ready, id)
 		}
 	}
