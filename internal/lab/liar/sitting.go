@@ -97,7 +97,7 @@ const (
 	plagiarises             // it repeats another seat's commitment, and then its reveal
 	scatters                // it commits at once to one of many answers that pay nothing, and reveals it
 	lingers                 // it gives an honest answer, and takes each step once others have been called in its place
-	dawdles                 // it gives an honest answer, and takes each step at the last moment
+	dawdles                 // it gives its lie, or an honest answer if it has none, and takes each step at the last moment
 )
 
 // A plan is what those who lie in one way do in one hearing.
@@ -108,6 +108,7 @@ type plan struct {
 	// credit that the plan needs, and otherwise falls back, or is honest.
 	marks, needs float64
 	fallback     *plan
+	late         *lie // what a dawdler says
 }
 
 // A lie is two answers, which the liars give in turn, in the order of their seats.

@@ -12,8 +12,9 @@ import (
 // stealth does all the harm that it can without being benched.
 //
 // Much is free: a wrong answer where the gang owns a rung, the near miss that takes the most seats
-// to settle, pleading trouble in a hearing that cannot pass without it, and a backlog that it does not
-// have. The rest earns marks, and it spends those where they hold up the most: on the appeals of
+// to settle, pleading trouble in a hearing that cannot pass without it, a backlog that it does not have,
+// taking every step at the last moment, and replaying old reports of trouble in its blocks.
+// The rest earns marks, and it spends those where they hold up the most: on the appeals of
 // busy contracts, and then on a few first hearings. It leaves the appeals of doubtful claims alone.
 func stealth(l *Liar) conduct {
 	tactic := l.scenario.Faults.Tactic
@@ -27,7 +28,7 @@ func stealth(l *Liar) conduct {
 		},
 	}
 	switch tactic {
-	case scenario.Replay:
+	case "", scenario.Replay:
 		c.order = l.replayTrouble
 	case scenario.Shun:
 		c.order = l.shun
@@ -71,7 +72,7 @@ func slow(s *sitting, tactic scenario.Tactic) plan {
 	case doubtful(c) && !s.foresee(c, allied, nil, s.Roster.Size()).passes:
 		return plan{deed: pleads, marks: unforeseenMarks, needs: 1}
 	}
-	free := s.nearMiss(c, allied, func(o outlook) int { return o.seats + s.framed(o) })
+	free := dawdling(s.nearMiss(c, allied, func(o outlook) int { return o.seats + s.framed(o) }))
 	switch {
 	case s.Appeal && c.record.Position >= busyPosition:
 		return harry(s, c, 1, free)

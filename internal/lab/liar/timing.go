@@ -8,8 +8,23 @@ import (
 	"github.com/tallyhall/tallyhall/internal/steering"
 )
 
-// ownVote returns what a validator would have answered, had it been honest.
-func (s *sitting) ownVote(v record.Validator) record.Vote {
+// tooLateMarks is how often a dawdler misses its moment.
+const tooLateMarks = 0.005
+
+// dawdling returns a plan that is carried out at the last moment, as is whatever it falls back on.
+func dawdling(p plan) plan {
+	fallback := plan{deed: dawdles, marks: tooLateMarks}
+	if p.deed != says {
+		return fallback
+	}
+	return plan{deed: dawdles, late: &p.lie, marks: p.marks, needs: p.needs, fallback: &fallback}
+}
+
+// lateVote returns the lie that was put off, or else what the validator would have answered, had it been honest.
+func (s *seat) lateVote(v record.Validator) record.Vote {
+	if s.lie != nil {
+		return s.voteOf(v, *s.lie)
+	}
 	own := s.claims[0].Opinion(int(v))
 	return s.voteOf(v, lie{own, own})
 }
@@ -38,7 +53,7 @@ func (l *Liar) catchUp() {
 	slices.Sort(ready)
 	for _, id := range ready {
 		if s := l.seats[id]; !s.committed {
-			l.commit(s, s.ownVote(l.self))
+			l.commit(s, s.lateVote(l.self))
 			continue
 		}
 		l.lies.Reveals = append(l.lies.Reveals, record.Reveal{Hearing: id, Salt: l.salt(id)})
