@@ -247,7 +247,6 @@ func (s *Steering) seat(v *survey, p *plan, want want) {
 	}
 	s.lookAhead(v, seats)
 	p.Excused = ballot.SetOf(seats, func(i int) bool { return p.Excused.Has(i) || i >= called && v.stances[i] == away })
-	p.Late = ballot.SetOf(called, func(i int) bool { return p.Late.Has(i) || v.stances[i] > answered && !p.Excused.Has(i) })
 	p.Stuck = certificate.Moment{}
 	s.k.Seat(v.Hearing, seats, spare)
 }

@@ -36,8 +36,7 @@ type Standing struct {
 }
 
 // assess marks the answers that are outside the tolerance of the median, and each seat
-// that was present when it was called and gave none in time, whatever its excuse. An answer that
-// comes after others were called in its place is not in time: the harm has been done.
+// that was present when it was called and gave none in time, whatever its excuse.
 func (s *Steering) assess(h *kernel.Hearing, p *plan) {
 	from := p.Assessed
 	p.Assessed = h.Seats()
@@ -48,7 +47,7 @@ func (s *Steering) assess(h *kernel.Hearing, p *plan) {
 	strays, incident := h.Strays(), binary.BigEndian.Uint64(pages[:])
 	for i := from; i < h.Seats(); i++ {
 		seat := h.Seat(i)
-		v, marked := &s.is.Validators[seat.Validator], seat.Revealed == 0 || p.Late.Has(i) || strays.Has(i)
+		v, marked := &s.is.Validators[seat.Validator], seat.Revealed == 0 || strays.Has(i)
 		if seat.Revealed == 0 && p.Excused.Has(i) || s.k.Void(h, seat.Validator) {
 			continue
 		}

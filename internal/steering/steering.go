@@ -61,7 +61,6 @@ type plan struct {
 	Entered  Clock    // when it was drawn, or last resumed
 	Awaits   uint64   // the bits of the validators that it expects, so that few are looked at when one leaves
 	Excused  ballot.Set
-	Late     ballot.Set // the seats that were overdue or away when more had to be called
 	Withheld ballot.Set // the seats that have had their last chance
 	Assessed int        // seats that have been counted toward their validators' standing
 	Passed   bool       // for some question
