@@ -33,7 +33,7 @@ func (s *seat) lateVote(v record.Validator) record.Vote {
 // in time. One who lingers waits for more seats to be called, unless none ever are.
 func (l *Liar) putOff(s *seat, usual time.Duration) {
 	deadline := usual * time.Duration(steering.Defaults().Deadline) / 100
-	s.due, s.among = l.now+deadline-2*l.news.pulse.Step, l.news.undecided[s.Hearing]
+	s.due, s.among = l.now+deadline*9/10-2*l.news.pulse.Step, l.news.undecided[s.Hearing]
 	if s.deed == lingers {
 		s.due = l.now + deadline + l.news.pulse.Step
 	}
