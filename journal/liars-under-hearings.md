@@ -61,4 +61,4 @@ where the first design refused 5%. It is worse than the first design on five of 
 
 - **Unlimited appeals.** Each `spam` liar makes ten, which is what an ordinary application may lose in an hour.
 - **Trying keys.** Nothing that an application sends bears on a draw, so there is nothing to try.
-- **Lies about when an incident began,** aimed at being paid twice or at falling outside the cover.
+- **Lies about when an incident began,** in `sim`. [An independent review](attacking-hearings.md) tried one as a story.
