@@ -32,7 +32,6 @@ type Standing struct {
 
 	NewSeats, NewMarks int        // since its last review
 	Incidents          [16]uint64 // on which it was lately marked
-	Repeats            int        // marks on those again
 }
 
 // assess marks the answers that are outside the tolerance of the median, and each seat
@@ -58,22 +57,16 @@ func (s *Steering) assess(h *kernel.Hearing, p *plan) {
 	}
 }
 
-// repeatsForAMark is how many further marks on one incident count as one. One misreading touches every
-// claim on its pages, so they must count for little. If they were free, liars could hold up a whole story.
-const repeatsForAMark = 8
-
+// note counts one misreading once, however many claims it touches.
 func (v *Standing) note(marked bool, incident uint64) {
 	if marked && slices.Contains(v.Incidents[:], incident) {
-		v.Repeats++
-		if v.Repeats%repeatsForAMark != 0 {
-			return
-		}
-	} else if marked {
-		copy(v.Incidents[1:], v.Incidents[:])
-		v.Incidents[0] = incident
+		return
 	}
 	v.Sat, v.NewSeats = v.Sat+1, v.NewSeats+1
-	v.Marked, v.NewMarks = v.Marked+uint64(oneIf(marked)), v.NewMarks+oneIf(marked)
+	if marked {
+		v.Incidents[v.Marked%uint64(len(v.Incidents))] = incident
+		v.Marked, v.NewMarks = v.Marked+1, v.NewMarks+1
+	}
 }
 
 // Convict notes a false share of a seal, which no honest validator sends.
