@@ -110,7 +110,8 @@ func nothingAcknowledgedIsLost(l lab) {
 			}
 			paid[q.Contract] += q.Paid
 		}
-		if want := map[string]int64{"busy-0": 150, "busy-1": 150, "busy-2": 150}; !reflect.DeepEqual(paid, want) {
+		// Every claim is about one closure, which each policy pays once, whatever the crashes.
+		if want := map[string]int64{"busy-0": 100, "busy-1": 100, "busy-2": 100}; !reflect.DeepEqual(paid, want) {
 			l.Errorf("node %d paid %v, want %v", node, paid, want)
 		}
 	}

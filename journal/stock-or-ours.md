@@ -65,7 +65,7 @@ The newcomers of one epoch proposed in a row, and block sync took in only one bl
 - **The trial ran the first design.** Hearings take one more step on the log for each answer and appeal. In `sim`, at the delay that gives the first
   design 20.0 s, they give 22.9 s. So the stock node would be near 24 s, and miss the rule's 22 s by about 2 s. That is an estimate, not a run.
 
-The commit "order: back to our own gossip and stores" removed it. The mark, recovery, bans and evidence stayed. All that leans on CometBFT's
+The commit "order: back to our own gossip and stores, with the mark and recovery" removed it. The mark, recovery, bans and evidence stayed. All that leans on CometBFT's
 insides is now in `seam.go`, and each has a test that fails if an upgrade changes it.
 
 **What we would do differently:** run the whole candidate, under the protocol that will ship, before deleting the other.
