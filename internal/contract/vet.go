@@ -25,7 +25,7 @@ var functions = []string{
 	"timestamp", "duration", "at", "date", "clock", "weekday", "add_days", "minutes", "hours", "days", "sum", "escape",
 }
 
-// vetSyntax refuses what could make type checking itself slow.
+// vetSyntax refuses what could make type checking itself slow, or hide what an expression reads.
 func vetSyntax(tree *ast.AST) *Error {
 	loops := 0
 	for _, e := range subexpressions(tree) {
@@ -38,6 +38,10 @@ func vetSyntax(tree *ast.AST) *Error {
 		case ast.CallKind:
 			if call := e.AsCall(); call.FunctionName() == "join" && slices.ContainsFunc(call.Args(), isLongOrComputed) {
 				return refuse(tree, e, "joins with a separator whose cost is not bounded", fmt.Sprintf("write it as a constant of up to %d bytes", maxSeparator))
+			}
+		case ast.IdentKind:
+			if strings.HasPrefix(e.AsIdent(), ".") {
+				return refuse(tree, e, "begins a name with a dot", "leave the dot out, and give the loop's variable another name")
 			}
 		case ast.StructKind:
 			return refuse(tree, e, "builds an object", "use plain values and lists")
