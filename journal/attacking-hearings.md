@@ -46,8 +46,11 @@ too late even for that. Three cures were tried, and none was kept.
 **`harp`** uses the rule that marks on one incident count once: the liars contradict every hearing on a story's 16 busiest places. With 1,200
 questions a second and a story of 27,000 claims, both scaled to 100 validators, it took 24 seats and 48 pages a question, against 13 and 37
 for the mixed liars. The p99 wait was 27 s. Counting further marks on an incident as an eighth each got the liars benched, and
-took 21 and 43, with the same wait. That is little, for a risk of benching honest validators over one misreading, so it was removed by
+took 21 and 43, with the same wait. That seemed little, for a risk of benching honest validators over one misreading, so it was removed by
 "steering: one incident counts once again".
+
+A later check at 400 validators speaks for bringing it back. There `harp` took 71 pages a question, with a p99 wait of 46 s. With the
+eighths, on a slightly older build, it took 48 pages and 34 s, and no honest validator was benched.
 
 ## Read, and found sound
 
