@@ -62,10 +62,15 @@ The newcomers of one epoch proposed in a row, and block sync took in only one bl
   It wrote 5 MB of write-ahead log a second on each node, which filled disks of 8 GB in 100 s, and it halted in both `peak` and `wreckers`. The first
   design on our own log gave a p99 of 16.7 s on those machines, on 0.31 cores. We did not find out how much of that was the tunnels and wrappers, and
   how much the stock node. Three runs of `wreckers` at 40 on one overloaded machine had been as slow, and we wrongly put that down to the machine alone.
+- **With room to spare it worked, at a price.** On 10 machines of 8 cores, `peak` at 40 had a p99 of 15.6 s, but took 0.80 cores a validator. Forty
+  validators would no longer have fitted on one machine of 32 cores.
 - **The trial ran the first design.** Hearings take one more step on the log for each answer and appeal. In `sim`, at the delay that gives the first
   design 20.0 s, they give 22.9 s. So the stock node would be near 24 s, and miss the rule's 22 s by about 2 s. That is an estimate, not a run.
 
 The commit "order: back to our own gossip and stores, with the mark and recovery" removed it. The mark, recovery, bans and evidence stayed. All that leans on CometBFT's
 insides is now in `seam.go`, and each has a test that fails if an upgrade changes it.
+
+With ours back, `wreckers` at 40 validators met its limits on one busy machine of 32 cores: a p99 of 19.1 s, none refused, no violation, 0.34 cores and 607 MB.
+Its fuzzers, which sign what they make up, reached 2,000 to 3,200 inputs a second on four workers.
 
 **What we would do differently:** run the whole candidate, under the protocol that will ship, before deleting the other.
