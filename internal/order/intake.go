@@ -183,6 +183,9 @@ func decodePart(f frame) (*types.Part, frame, error) {
 	if err != nil {
 		return nil, nil, junk(err)
 	}
+	if len(part.Bytes) == 0 { // Cutting the block afresh would not give such a part, so nobody could prove it later.
+		return nil, nil, errMalformed
+	}
 	if len(f.body()) != message.Size() {
 		f = newFrame(kindPart, f.at(), encode(&message))
 	}
