@@ -52,6 +52,7 @@ type ration struct {
 
 var (
 	asking   = ration{oneIn: 2, grace: 4 * time.Second}
+	counting = ration{oneIn: 2, grace: 4 * time.Second}
 	building = ration{oneIn: 4, grace: 20 * time.Second}
 )
 
@@ -69,6 +70,7 @@ func (r ration) charge(debt, now, work time.Duration) time.Duration {
 
 // usage is what an application has used of the network.
 type usage struct {
+	Counting         time.Duration // a debt for hearings that were costly to count
 	Asking, Building time.Duration // debts
 	Checks, Sweeps   int           // its watches' checks a day, and its sweeps under way
 	Kept             int           // bytes of templates and contracts
@@ -112,6 +114,17 @@ func (b *Books) chargePayer(v *visit) {
 	default:
 		v.payer.Building = building.charge(v.payer.Building, b.Now.Clock, v.work)
 	}
+}
+
+// PayCount charges for a count that costs far more than its question's price allowed for.
+// It reports false, and charges nothing, while the application owes too much for those.
+func (b *Books) PayCount(ask *Ask, work time.Duration) bool {
+	payer := b.payerOf(ask)
+	if counting.exhausted(payer.Counting, b.Now.Clock) {
+		return false
+	}
+	payer.Counting = counting.charge(payer.Counting, b.Now.Clock, work)
+	return true
 }
 
 func (b *Books) chargeCarrier(carrier record.Validator, debts *waste, work time.Duration, dishonest bool) {

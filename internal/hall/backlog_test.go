@@ -139,3 +139,32 @@ func TestAttackADocketOfGaps(t *testing.T) {
 		}
 	}
 }
+
+// The application's own site tells every seat something else. A count then takes a hundred times
+// a question's price, and any number of questions can share the hearing, each with a count of its own.
+func TestAttackSharingAHearingThatIsCostlyToCount(t *testing.T) {
+	s := newStage(t, hall.DefaultConfig(make([]hall.Member, 120)))
+	s.alone = true
+	s.mind = func(duty hall.Duty) conduct {
+		if duty.Asker.Submission.App == "claimant" {
+			return conduct{answer: `{"hours":53,"cause":"fog"}`}
+		}
+		return conduct{answer: fmt.Sprintf(`{"hours":%d,"cause":"%s"}`, 100+10*int(duty.To), strings.Repeat("𐍈", 490))}
+	}
+	s.mustTake(record.Request{Kind: record.Create, App: "claimant", Subject: "worded", Body: []byte(`[{"id":"other","params":{"threshold":1}}]`)})
+	const asked = 3000
+	for i := range asked {
+		s.request(record.Request{Kind: record.Ask, App: "payer", Key: fmt.Sprint(i), Subject: "worded", Body: []byte("{}")})
+	}
+	s.unverified = true
+	most, other := 0, record.QuestionFor("claimant", "k")
+	for i := 0; i < 1000 && len(s.ended) <= asked; i++ {
+		most = max(most, len(s.block().Ended))
+		if i == 8 {
+			s.request(record.Request{Kind: record.Ask, App: "claimant", Key: "k", Subject: "other", Body: []byte(`{"incident":"x"}`)})
+		}
+	}
+	if len(s.ended) <= asked || most == asked || s.ended[other].Status != certificate.Final {
+		t.Errorf("%d ended, %d of them in one block", len(s.ended), most)
+	}
+}

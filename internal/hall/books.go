@@ -90,3 +90,7 @@ func (l ledger) Binding(q *certificate.Question) record.Binding {
 func (l ledger) Full(q *certificate.Question) bool        { return l.Books.Full(askOf(q, nil, 0)) }
 func (l ledger) Load(q *certificate.Question, size int)   { l.Resumed(askOf(q, nil, size)) }
 func (l ledger) Unload(q *certificate.Question, size int) { l.Ended(askOf(q, nil, size)) }
+
+func (l ledger) PayCount(q *certificate.Question, work Clock) bool {
+	return l.Books.PayCount(askOf(q, nil, 0), work)
+}

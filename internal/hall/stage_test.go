@@ -45,15 +45,16 @@ type conduct struct {
 //
 // A twin is restored from each block's snapshot and applies the next, and must not differ.
 type stage struct {
-	t       testing.TB
-	cfg     hall.Config
-	hall    *hall.Hall
-	now     time.Time
-	conduct []conduct
-	down    []bool
-	alone   bool                    // there is no twin
-	mind    func(hall.Duty) conduct // if it is set, it chooses the conduct for each duty
-	tamper  func(*hall.Block)       // what a block's proposer does to it
+	t          testing.TB
+	cfg        hall.Config
+	hall       *hall.Hall
+	now        time.Time
+	conduct    []conduct
+	down       []bool
+	unverified bool                    // there are too many records to check
+	alone      bool                    // there is no twin
+	mind       func(hall.Duty) conduct // if it is set, it chooses the conduct for each duty
+	tamper     func(*hall.Block)       // what a block's proposer does to it
 
 	coming   [2][]record.Batch // for the next block, and the one after
 	troubles []record.Batch    // all that have reported trouble or given an excuse
@@ -164,6 +165,9 @@ func (s *stage) block() hall.Effects {
 	effects := s.apply(block)
 	for _, q := range effects.Ended {
 		s.ended[q.ID] = q
+		if s.unverified {
+			continue
+		}
 		if err := certificate.Verify(q, certificate.Context{Case: s.hall.Case(q), Roster: s.hall.Roster, Seal: sealOf}); err != nil {
 			s.t.Fatal(err)
 		}

@@ -14,7 +14,7 @@
 // The rest decides nothing:
 //
 //	effects.go   duties and notices
-//	pace.go      how much of what has waited one block takes up
+//	pace.go      how much one block takes up, of what has waited and of costly counts
 //	view.go      what others may see
 //	shelf*.go    keeping on disk what will not be needed for a while
 //	snapshot.go  saving and restoring the state
@@ -22,6 +22,7 @@ package kernel
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/certificate"
@@ -43,6 +44,8 @@ type Books interface {
 	Binding(*certificate.Question) record.Binding
 	// Full reports whether a question's application has all that it may have in memory.
 	Full(*certificate.Question) bool
+	// PayCount charges a question's application for a costly count, unless it owes too much for those.
+	PayCount(*certificate.Question, time.Duration) bool
 	// Load and Unload say that a question of some size has come back into memory, or left it.
 	Load(q *certificate.Question, size int)
 	Unload(q *certificate.Question, size int)

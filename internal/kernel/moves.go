@@ -62,7 +62,7 @@ func (k *Kernel) Close(h *Hearing, explainers int) {
 func (k *Kernel) take(h *Hearing, test func(*Question) bool) (taken []*Question) {
 	if k.movable(h) {
 		h.waiting = slices.DeleteFunc(h.waiting, func(q *Question) bool {
-			take := !k.host.Books.Held(q.is.Record.Contract) && test(q)
+			take := !q.aside && !k.host.Books.Held(q.is.Record.Contract) && test(q)
 			if take {
 				taken = append(taken, q)
 			}

@@ -25,3 +25,36 @@ func (w *work) passGap()  { *w += work(gapWork) }
 func (w *work) takeUp(q *Question) {
 	*w += work(max(q.asked.Template().Work.Question+time.Duration(q.is.Size)*heldByteWork, leastWork))
 }
+
+// A question's price cannot allow for its votes. Its application's own site can make every seat's answer long
+// and different, and each question on a hearing has a count and a record of its own. These price one look at that.
+const (
+	voteByteWork = 2 * time.Nanosecond
+	pairWork     = 5 * time.Nanosecond    // for each two answers
+	dividedWork  = 40 * time.Nanosecond   // and again if no answer has half, since all of them are then compared
+	freeCount    = 100 * time.Microsecond // far more than is usual
+)
+
+// Ration is a move: it charges each question on a hearing that is costly to count, and sets aside those whose
+// applications cannot pay yet. No move takes them until a later Ration. The first is never set aside.
+func (k *Kernel) Ration(h *Hearing) {
+	votes := h.is.Record.Votes
+	pairs := time.Duration(len(votes) * len(votes))
+	price := pairs * pairWork
+	for _, vote := range votes {
+		price += time.Duration(len(vote)) * voteByteWork
+	}
+	for i, q := range h.waiting {
+		q.aside = false
+		switch {
+		case price+pairs*dividedWork <= freeCount || k.Held(q):
+		case !k.host.Books.PayCount(&q.is.Record, price):
+			q.aside = i > 0
+		case 2*q.Tally().Agreed.Len() <= q.Tally().Revealed:
+			k.host.Books.PayCount(&q.is.Record, pairs*dividedWork)
+		}
+	}
+}
+
+// Aside reports whether the last Ration of its hearing set a question aside.
+func (q *Question) Aside() bool { return q.aside }

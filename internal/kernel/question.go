@@ -20,6 +20,7 @@ type Question struct {
 	counter *certificate.Counter
 	tally   *certificate.Tally // as of the hearing's tallied counts
 	tallied int
+	aside   bool // see [Kernel.Ration]
 }
 
 type questionState struct {

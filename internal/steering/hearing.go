@@ -51,6 +51,7 @@ func (s *Steering) steer(h *kernel.Hearing) {
 		s.is.Live--
 	}
 	s.timeSeats(h)
+	s.k.Ration(h)
 	s.decide(h, &p)
 	if h.Awaited() {
 		s.advance(h, &p, h.Waiting())
@@ -166,7 +167,7 @@ func oneIf(b bool) int {
 func (s *Steering) decide(h *kernel.Hearing, p *plan) {
 	decided := false
 	for _, q := range h.Waiting() {
-		if s.k.Held(q) {
+		if s.k.Held(q) || q.Aside() {
 			continue
 		}
 		t := q.Tally()
@@ -186,6 +187,11 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 	waiting = slices.DeleteFunc(waiting, s.k.Held)
 	if len(waiting) == 0 {
 		s.k.Park(h, timed, s.now.Clock+quarantineCheck, record.Well)
+		return
+	}
+	waiting = slices.DeleteFunc(waiting, (*kernel.Question).Aside)
+	if len(waiting) == 0 {
+		p.Alarm = s.now.Clock + 1
 		return
 	}
 	if h.Seats() == 0 && s.queues(h, waiting) {
