@@ -105,4 +105,5 @@ that has it. "The design" is the plan that came before the code, with its rough 
 | [independent-check](independent-check.md) | Hold the documents' promises against a record of plain HTTP clients, with checks written apart from the system. |
 | [second-review](second-review.md) | A second reading of the protocol against its promises: the holes that it found, their fixes, and what is left. |
 | [third-review](third-review.md) | An independent review of the faster protocol and of the tests that changed with it. Liars could wear a claim out; no wrong answer was found. |
+| [one-party-attacks](one-party-attacks.md) | An independent review as one application, one site and one validator. Three calls killed every node, and one feed faked a quorum. |
 | [attacking-hearings](attacking-hearings.md) | An independent review of hearings. Scattered answers, a dragged median and replayed health reports broke promises 7 and 8, and a leader could have an incident paid twice. |

@@ -24,3 +24,5 @@ security, and should go to its maintainers in private. None has been sent yet.
 9. **`MaxDataBytes` keeps 3.3 kB for each validator,** whatever kinds of key the chain allows. That is 1.3 MB of a block at 400 validators.
 10. **A debug line is built after every prevote,** whether or not it is logged. At 400 validators it was 22% of all that a node allocated
    ([node CPU](node-cpu.md)).
+11. **A block may end with an empty part.** `Part.ValidateBasic` accepts it, so a block of a whole number of parts can be proposed with one more.
+   `NewPartSetFromData` then gives another header, and the block cannot be proved from its bytes. We refuse such a part (`TestABlockWithAnEmptyLastPartGetsNoVote`).
