@@ -92,6 +92,7 @@ func TestARollingUpgradeSwitchesTheRulesAtAnEpoch(t *testing.T) {
 		old.check(old.ctx.Err())
 		time.Sleep(50 * time.Millisecond)
 	}
+	old.run("doctor --dir gus --url http://127.0.0.1:1/", "error: it has halted")
 	late := load.awaitClaim(anyClaim)
 	began, err := old.Client.Epoch(old.ctx, 1)
 	old.check(err)

@@ -32,7 +32,7 @@ var mayKnow = map[string]string{
 	"config":         "",
 	"strictjson":     "",
 	"durable":        "",
-	"node/doctor":    "record contract judge web model epoch node/home",
+	"node/doctor":    "record contract judge web model epoch client node/home",
 	"model":          "config",
 	"model/gather":   "",
 	"seal":           "record",

@@ -138,7 +138,7 @@ func (st stage) print(p printer) error {
 		if st.Network == "" {
 			fmt.Fprintf(p.out, "open round  %s\n", st.Round)
 		} else if st.Epoch > 0 {
-			fmt.Fprintf(p.out, "signed      epoch %d, which begins once anyone hands it in with: tallyhall change submit\n", st.Epoch)
+			fmt.Fprintf(p.out, "signed      epoch %d. If a node's status does not show it yet, anyone can hand it in with: tallyhall change submit\n", st.Epoch)
 		} else {
 			fmt.Fprintf(p.out, "network     %s\npublic key  %s\n", st.Network, st.PublicKey)
 		}

@@ -152,7 +152,7 @@ func (a *attendance) begin(cmd *cobra.Command, folder *founding.Folder) (outcome
 	ctx := cmd.Context()
 	_, err := control.Call[int](ctx, a.dir, control.Rules, nil)
 	if errors.Is(err, control.ErrNotRunning) {
-		return fmt.Sprintf("%s is ready for epoch %d. Its node is not running, so it is for another to hand the change in.", a.dir, folder.Change.Epoch), nil
+		return fmt.Sprintf("%s is ready for epoch %d. Its node is not running, so if that epoch has not begun, it is for another to hand the change in.", a.dir, folder.Change.Epoch), nil
 	}
 	if err := a.awaitNewcomers(ctx, cmd.ErrOrStderr(), folder); err != nil {
 		return "", err

@@ -1,6 +1,6 @@
 // Package doctor checks that a validator has what it needs: a model, the web,
 // its peers, its share of the seal's key, a true clock and a disk. It may run
-// beside the validator, and disturbs nothing.
+// beside the validator, which it then asks how it is, and disturbs nothing.
 package doctor
 
 import (
@@ -61,6 +61,9 @@ func Examine(ctx context.Context, h *home.Home, page string) []Finding {
 		{"clock", func() Finding { return checkClock(ctx, h.Settings.Web, page) }},
 		{"disk", func() Finding { return checkDisk(h) }},
 	}...)
+	if h.Holder() != 0 {
+		checks = append(checks, check{"node", func() Finding { return checkNode(ctx, h.Settings) }})
+	}
 
 	findings := make([]Finding, len(checks))
 	var checking sync.WaitGroup

@@ -87,3 +87,18 @@ func TestDisk(t *testing.T) {
 	expect(t, judgeDisk(0.5*gigabyte, 0), Failure, "0.5 GB")
 	expect(t, judgeDisk(50*gigabyte, time.Second), Warning, "takes 1s")
 }
+
+func TestARunningNodeIsAskedHowItIs(t *testing.T) {
+	says := func(code int, status string) Finding {
+		s := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.WriteHeader(code)
+			io.WriteString(w, status)
+		}))
+		defer s.Close()
+		return checkNode(t.Context(), home.Settings{API: s.Listener.Addr().String(), TLSCert: "cert.pem"})
+	}
+	expect(t, says(200, `{"height": 7, "caught_up": true}`), OK, "height 7")
+	expect(t, says(200, `{"trouble": "no block has come"}`), Warning, "no block has come")
+	expect(t, says(200, `{"halted": "it does not know the rules"}`), Failure, "does not know the rules")
+	expect(t, says(500, `{}`), Warning, "no status")
+}

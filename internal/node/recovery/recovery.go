@@ -38,6 +38,8 @@ const (
 // ErrLoss means that going on would give up blocks that may have been decided.
 var ErrLoss = errors.New("blocks would be lost")
 
+var errTooManyLeftOut = errors.New("too many validators are left out: over two thirds must take part")
+
 // A Run is one operator's part in one recovery. Its node must be stopped throughout.
 type Run struct {
 	Home   *home.Home
@@ -163,6 +165,10 @@ func highestSigned(holdings []order.Holding) (height int64) {
 }
 
 func (r *Run) wait(ctx context.Context, what string, members []int) error {
+	members = slices.DeleteFunc(members, func(member int) bool { return slices.Contains(r.Without, member) })
+	if len(members) == 0 {
+		return errTooManyLeftOut
+	}
 	if now := fmt.Sprint(what, members); now != r.waitingFor {
 		r.waitingFor = now
 		r.Waiting(what, members)
