@@ -114,3 +114,25 @@ func TestARecoveryGivesUpNoBlockUnlessItIsToldTo(t *testing.T) {
 	n.await("the log to run, with none of the lost results", func() bool { return n.said(0, "has been rebuilt") > 0 })
 	n.must(n.Cluster.Nodes[0].WaitReady(n.ctx))
 }
+
+func TestARecoveryFromBackupsAloneIsNotTakenForWhole(t *testing.T) {
+	n := start(t)
+	for _, v := range n.Cluster.Nodes {
+		v.Kill()
+		n.must(errors.Join(v.Backup(), v.Start(), v.WaitReady(n.ctx)))
+	}
+	n.ask(1)
+	n.agree(0, 1, 2, 3)
+	for _, v := range n.Cluster.Nodes {
+		v.Kill()
+	}
+	for _, v := range n.Cluster.Nodes {
+		n.must(errors.Join(v.Rollback(), os.Remove(v.Home.MarkFile()))) // No backup has the mark.
+	}
+	if err := n.recover(); err == nil || !strings.Contains(err.Error(), "--accept-loss") {
+		t.Fatalf("with nothing to show how far the log had come: %v", err)
+	}
+	n.must(n.recover("--accept-loss"))
+	n.startAll()
+	n.must(n.Cluster.Nodes[0].WaitReady(n.ctx))
+}

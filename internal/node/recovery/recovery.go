@@ -68,8 +68,8 @@ func (r *Run) Do(ctx context.Context) (plan order.Recovery, err error) {
 	if plan, err = r.agree(holdings); err != nil {
 		return plan, err
 	}
-	if signed := highestSigned(holdings); signed > plan.Height+1 && !r.AcceptLoss {
-		return plan, fmt.Errorf("%w: the newest that anyone holds is %d, but validators say that the log had come to height %d", ErrLoss, plan.Height, signed)
+	if err := checkNothingLost(plan, holdings); err != nil && !r.AcceptLoss {
+		return plan, err
 	}
 	own, err := order.Endorse(r.Log, plan, holdings)
 	if err != nil {
@@ -157,11 +157,21 @@ func (r *Run) agree(holdings []order.Holding) (order.Recovery, error) {
 	return read[order.Recovery](filepath.Join(r.Folder, planFile))
 }
 
-func highestSigned(holdings []order.Holding) (height int64) {
+// checkNothingLost needs a witness of where the log ended: a validator that remembers
+// its last vote. Backups do not, and nothing in them shows how old they are.
+func checkNothingLost(plan order.Recovery, holdings []order.Holding) error {
+	var signed int64
+	var witnessed bool
 	for _, h := range holdings {
-		height = max(height, h.Signed)
+		signed, witnessed = max(signed, h.Signed), witnessed || !h.SignedAt.IsZero()
 	}
-	return height
+	switch {
+	case signed > plan.Height+1:
+		return fmt.Errorf("%w: the newest that anyone holds is %d, but validators say that the log had come to height %d", ErrLoss, plan.Height, signed)
+	case !witnessed:
+		return fmt.Errorf("%w, if there were any after %d: that is the newest that anyone holds, and no validator remembers how far the log had come", ErrLoss, plan.Height)
+	}
+	return nil
 }
 
 func (r *Run) wait(ctx context.Context, what string, members []int) error {
