@@ -107,3 +107,4 @@ that has it. "The design" is the plan that came before the code, with its rough 
 | [third-review](third-review.md) | An independent review of the faster protocol and of the tests that changed with it. Liars could wear a claim out; no wrong answer was found. |
 | [one-party-attacks](one-party-attacks.md) | An independent review as one application, one site and one validator. Three calls killed every node, and one feed faked a quorum. |
 | [attacking-hearings](attacking-hearings.md) | An independent review of hearings. Scattered answers, a dragged median and replayed health reports broke promises 7 and 8, and a leader could have an incident paid twice. |
+| [an-operator-from-the-guide](an-operator-from-the-guide.md) | An independent review founded, backed up, restored, upgraded and recovered a network from the guide. A recovery from backups alone lost results without a word. |

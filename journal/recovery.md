@@ -46,6 +46,7 @@ time, so a node that took part drops those from before the recovery, and any com
 guard, and a vote from before a recovery with one from after it can pass for a double signature.
 
 The marks also say whether anything is lost. If any shows a vote two heights above the block, a sealed result may be gone, and the command stops unless it is given `--accept-loss`.
+It also stops if no mark is left at all, which [a later review](an-operator-from-the-guide.md) found that it did not.
 A store that has outlasted its log, and holds results above the block, is set aside. We do not start from such a store: without its blocks it proves too little.
 
 ## Measured
