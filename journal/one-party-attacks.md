@@ -2,7 +2,7 @@
 
 An independent review tried to stop the network, or to make an honest node crash, hang, run out of memory, diverge or lie, as one
 application or holder, as one web site, and as one validator. It lasted about an hour. The first finding was shown on real processes, and the others by tests.
-Each fix has a test that failed before it, but for the one on repeats, whose test was run only afterward. [SECURITY.md](../docs/SECURITY.md) has the bounds as they now are.
+Each fix has a test that failed before it, but for the one on a node's own account of repeats, whose test was run only afterward. [SECURITY.md](../docs/SECURITY.md) has the bounds as they now are.
 
 ## As an application
 
@@ -46,6 +46,7 @@ The first price was a wrong guess: finding the median of divided answers compare
 - **A carrier could have a good request refused,** by adding an empty link, which did not change its digest.
 - **Votes for emergency orders were free,** and each earned a sealed receipt. They have a ration.
 - **Repeats could get honest nodes ignored.** The hall stops hearing a validator that carries too much to no effect, and counts all holders as one. A node now keeps the same account, and stops sooner.
+- **Repeats could spend another's ration.** 1,200 copies of a large request that had been taken kept its application from cancelling a policy. Only a repeat's carrier pays for it now.
 - **One client could take every turn** for costly requests, and junk reasons for appeals could hide a claimant's statement at its keepers.
 
 ## What held

@@ -69,3 +69,17 @@ func TestAttackSweepingOverLargePolicies(t *testing.T) {
 		t.Errorf("one block read %d MB of policies", read/4)
 	}
 }
+
+// Whoever has seen a request that was taken sends it to all validators but one, again and again.
+func TestAttackSpendingAnothersRationOnRepeats(t *testing.T) {
+	s, _ := trusting(t)
+	s.want(taken, s.request("stranger", record.Publish, "", bare))
+	old := s.request("stranger", record.Create, "bare", blanks(1)+strings.Repeat(" ", 250_000))
+	s.want(taken, old)
+	for carrier := range record.Validator(6) {
+		s.carry(carrier, slices.Repeat([]record.Request{old}, 200)...)
+	}
+	if refusal := s.carry(6, s.request("stranger", record.Cancel, "p0", "{}"))[0].Refusal; refusal != nil {
+		t.Errorf("the policy could not be cancelled: %v", refusal)
+	}
+}

@@ -104,7 +104,9 @@ func (b *Books) hear(carrier record.Validator, v *visit) (Action, *Refusal) {
 		return nil, forged
 	}
 	apply, refusal := b.consider(v)
-	b.chargePayer(v)
+	if isRepeat := apply == nil && refusal == nil; !isRepeat { // which anyone could have sent
+		b.chargePayer(v)
+	}
 	if apply == nil {
 		b.chargeCarrier(carrier, debts, v.work, v.Kind == record.Ask && refusal != nil && refusal.Code == Invalid)
 	}
