@@ -32,7 +32,7 @@ version of the rules. TLS, the systemd unit and the image were not tried.
   would have waited for ever.
 - **Two messages told the operator to hand in a change that had long begun.** Neither command can know, and now neither claims to.
 - **The guide gave no way to rehearse without a model.** The review had to copy settings from a dev cluster. It now has a section on that.
-- **The guide left out** that `restore` needs the passphrase, where the status is, and which of two heights to excuse after a loss.
+- **The guide left out** that `restore` needs the passphrase, where the status is, that the default appeal window is only 5 seconds, and which of two heights to excuse after a loss.
 
 ## What is left
 
