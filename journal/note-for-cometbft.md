@@ -26,3 +26,6 @@ security, and should go to its maintainers in private. None has been sent yet.
    ([node CPU](node-cpu.md)).
 11. **A block may end with an empty part.** `Part.ValidateBasic` accepts it, so a block of a whole number of parts can be proposed with one more.
    `NewPartSetFromData` then gives another header, and the block cannot be proved from its bytes. We refuse such a part (`TestABlockWithAnEmptyLastPartGetsNoVote`).
+12. **A peer that hangs up can crash a node.** With `adaptive_sync`, `blockIngestorRoutine` peeks at a block, checks it, and calls `PopRequest`, which reads
+   `r.getBlock().Time`. If its peer was removed meanwhile that is a nil pointer, which nothing recovers. It [killed a healthy node](promises-under-faults.md#findings),
+   and is a matter of security too. We do not run block sync.

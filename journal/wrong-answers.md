@@ -4,6 +4,8 @@ Both were known from [random scenarios](swarm.md), and neither broke a rule: the
 
 ## An order seconds a false page
 
+> This mend was later removed, and these worlds [pay cheaters again](promises-under-faults.md#the-fault-tests-that-changed).
+
 **Problem.** 2759, 11413, 14339 and 16299 paid cheaters, and so did 20366, in the next 400 numbers. One site reported a
 falsehood, a second told the model to give the same one, and most models obeyed. That is a quorum of two in three. The world
 does as `scenarios/README.md` says: the two faults are drawn apart, and with four evacuation levels they easily coincide.
