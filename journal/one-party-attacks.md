@@ -2,6 +2,7 @@
 
 An independent review tried to stop the network, or to make an honest node crash, hang, run out of memory, diverge or lie, as one
 application or holder, as one web site, and as one validator. It lasted about an hour. The first finding was shown on real processes, and the others by tests.
+The first two attacks were sent to real processes again after their fixes, and all four validators carried on.
 Each fix has a test that failed before it, but for the one on a node's own account of repeats, whose test was run only afterward. [SECURITY.md](../docs/SECURITY.md) has the bounds as they now are.
 
 ## As an application
@@ -31,7 +32,8 @@ the application, and wait while it is in debt.
 | 5 ns | 20.2 s |
 | 5 ns, and 40 ns more if no answer has half | 2.6 s |
 
-The first price was a wrong guess: finding the median of divided answers compares all of them. In 60 s of the scenario `worst` at 100 validators no count was charged. That was not run at 400.
+The first price was a wrong guess: finding the median of divided answers compares all of them. In 60 s of the scenario `worst` at 100 validators no count was charged. That was not run at 400,
+where a third of liars who all answer differently can make a count cost enough to be charged to an honest application.
 
 ## As a site
 
@@ -59,17 +61,17 @@ escapes in the terminal or the explorer; a false alarm of two histories made fro
 
 ## The fuzzers
 
-Each ran for 30 s with four workers, on a machine with a load of about 60 on 32 cores. None failed.
+Each ran for 30 s with four workers, on a machine of 32 cores with a load of about 60, and again after the last fix with a load of 20 to 40. None failed.
 
-| target | what it makes up | inputs |
-|---|---|---|
-| `FuzzHall` | any batch, unsigned, to a whole hall | 56,026 |
-| `FuzzSignedVotes` | signed votes of the log | 48,393 |
-| `FuzzFrames` | frames between validators | 41,631 |
-| `FuzzSignedBlocks` | signed blocks | 35,158 |
-| `FuzzBatch` | signed batches | 31,421 |
+| target | what it makes up | inputs | again |
+|---|---|---|---|
+| `FuzzHall` | any batch, unsigned, to a whole hall | 56,026 | 58,972 |
+| `FuzzSignedVotes` | signed votes of the log | 48,393 | 153,410 |
+| `FuzzFrames` | frames between validators | 41,631 | 76,131 |
+| `FuzzSignedBlocks` | signed blocks | 35,158 | 82,949 |
+| `FuzzBatch` | signed batches | 31,421 | 11,744 |
 
-That is 1,000 to 1,900 a second. `FuzzHall` keeps its hall between inputs, for speed, so a failure may need the inputs before it.
+That is 1,000 to 5,100 a second, but for 390 in the second run of `FuzzBatch`, whose cause we did not find. `FuzzHall` keeps its hall between inputs, for speed, so a failure may need the inputs before it.
 
 ## What is left
 
