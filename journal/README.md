@@ -6,6 +6,8 @@ that has it. "The design" is the plan that came before the code, with its rough 
 
 ## Agreeing on an answer
 
+Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Pages that speak of ballots, proposals and audits are of the first design, which those two replaced.
+
 | page | decision |
 |---|---|
 | [baseline](baseline.md) | Build the plain rules first, and measure everything against them. They pay about one cheater in ten. |
@@ -80,6 +82,7 @@ that has it. "The design" is the plan that came before the code, with its rough 
 
 | page | decision |
 |---|---|
+| [first-design-measured](first-design-measured.md) | Every run of the first design, which had ballots on a leader's proposal. |
 | [bottlenecks](bottlenecks.md) | What stood between us and 400 real validators, in the order found, and what is left. |
 | [distance](distance.md) | On a rig with long round trips, old and new code are equally quick. A longer wait for proposers gained 3%, and was removed. |
 | [busy-contracts](busy-contracts.md) | Finer rungs save seats, which go to the questions that will wait long anyway. Reading ahead of an appeal gained nothing. |

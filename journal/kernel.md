@@ -49,4 +49,4 @@ decide alone. The fuzzer seldom stops a hearing at exactly five seats of one fam
 
 The explorer and the fuzzer check safety under any steering. They say nothing about whether good steering ends a clear claim, and
 they gave the liars only a few distinct answers. The random scenarios and an independent review both found ways to end a clear claim
-as undetermined within an hour ([swarm](swarm.md), attacking-hearings).
+as undetermined within an hour ([swarm](swarm.md), [attacking-hearings](attacking-hearings.md)).

@@ -18,10 +18,10 @@ through tunnels, and they differed in speed. The continents were 80, 150 and 200
 
 | `peak`, 269,702 questions | wait p50 | **wait p99** | acknowledged, p99 | cores | memory |
 |---|---|---|---|---|---|
-| [ours, one site](../docs/reports/log-ours.json) | 9.3 s | **16.0 s** | 3.6 s | 0.89 | 1,517 MB |
-| [stock, one site](../docs/reports/log-stock.json) | 11.4 s | **20.7 s** | 4.2 s | 1.09 | 1,555 MB |
-| [ours, three continents](../docs/reports/log-ours-continents.json) | 16.2 s | **28.6 s** | 5.6 s | 0.67 | 1,544 MB |
-| [stock, three continents](../docs/reports/log-stock-continents.json) | 18.9 s | **34.5 s** | 7.1 s | 0.98 | 1,556 MB |
+| [ours, one site](reports/log-ours.json) | 9.3 s | **16.0 s** | 3.6 s | 0.89 | 1,517 MB |
+| [stock, one site](reports/log-stock.json) | 11.4 s | **20.7 s** | 4.2 s | 1.09 | 1,555 MB |
+| [ours, three continents](reports/log-ours-continents.json) | 16.2 s | **28.6 s** | 5.6 s | 0.67 | 1,544 MB |
+| [stock, three continents](reports/log-stock-continents.json) | 18.9 s | **34.5 s** | 7.1 s | 0.98 | 1,556 MB |
 
 None refused a question or broke a promise. **The stock node meets all three limits, so it replaced ours for a time,** in "order: a stock
 CometBFT node replaces our gossip and stores". It costs 4.7 s of the p99 in one site, 6.0 s across continents, and 0.2 to 0.3 cores.

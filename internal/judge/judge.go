@@ -59,6 +59,7 @@ type Judge struct {
 	refused    bool // the model's last word was that it is busy
 	said       record.Health
 	saidAt     time.Time
+	laboured   time.Time // when it last had a long task under way
 
 	work   Work
 	wakeAt time.Time

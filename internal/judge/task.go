@@ -91,6 +91,9 @@ func (j *Judge) progress(t *task) {
 	for moved := true; moved && !t.done; {
 		moved = j.step(t)
 	}
+	if !t.done && j.now.Sub(t.began) >= record.LongTask {
+		j.laboured = j.now
+	}
 	// A queue or an outage is the validator's state, which its health tells.
 	late := j.due(t, t.began.Add(slowAfter*(j.calls.latency+j.fetches.latency)))
 	switch {

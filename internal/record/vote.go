@@ -138,6 +138,9 @@ func (t Trouble) String() string {
 // and has no backlog. A report that is not repeated lapses.
 const HealthEvery = 2 * time.Second
 
+// LongTask is how long a validator may work on one seat before it must report a backlog, however short its queue.
+const LongTask = 20 * time.Second
+
 // Health is the state of a validator, whatever the subject.
 type Health struct {
 	_       struct{} `cbor:",toarray"`

@@ -130,8 +130,9 @@ func (s *Steering) wait(v *survey, p *plan, waiting []*kernel.Question) bool {
 // and the usual time to commit is far shorter where most answers are remembered.
 const leastLastChance = 10 * time.Second
 
+// lastChance need never outlast a long task, whatever a past burst has done to the gauges: by then an honest seat has spoken.
 func (s *Steering) lastChance(h *kernel.Hearing) Clock {
-	return max(2*s.timeToCommit(h), leastLastChance)
+	return min(max(2*s.timeToCommit(h), leastLastChance), record.LongTask+2*s.timeToReveal())
 }
 
 // mayYetPass reports whether the seats that are on the log, and have not had their last chance, could complete

@@ -64,10 +64,14 @@ func (sim *simulation) establish(requests []record.Request) error {
 		if sim.tap != nil {
 			block = sim.tap(block)
 		}
-		for _, reply := range sim.hall.Apply(block).Replies {
+		effects := sim.hall.Apply(block)
+		for _, reply := range effects.Replies {
 			if reply.Refusal != nil {
 				return reply.Refusal
 			}
+		}
+		if effects.NeedsSeal && len(requests) > 0 { // or the hall's clock would wait for it, and the ration never refill
+			sim.log.sealAtOnce()
 		}
 	}
 	sim.log.awaitSeal()

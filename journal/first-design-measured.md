@@ -1,4 +1,6 @@
-# Performance
+# The first design, measured
+
+These are the figures of the first design, up to `7d4b82c`. [PERFORMANCE.md](../docs/PERFORMANCE.md) has the present ones.
 
 **The number** is the p99 wait from submission to final on [`peak`](../scenarios/peak.yaml), at full size: 400 validator
 processes, 40,000 policies, and 2,000 questions a second plus a story of 30,000, with pauses and appeals. In the two runs of the latest
@@ -13,21 +15,21 @@ code that ran at that size it was **18.7 and 19.7 s**. Five runs of recent code 
 | p99 at most 30 s, with 2 cores and 2 GB a validator | 17.3 to 22.1 s; 4 validators on 8 cores; 1.55 GB (bench) | met |
 | then toward 20 s | under it in three runs of five (bench) | partly |
 | p99 at most 45 s when a tenth lose power | 22.9 and 29.0 s, none refused (bench) | met |
-| p99 at most 45 s with an 80 ms round trip | **62.4 s** (bench, one run); 41.4 s with older code on quieter hosts ([why](../journal/distance.md)) | **missed by 17 s** |
+| p99 at most 45 s with an 80 ms round trip | **62.4 s** (bench, one run); 41.4 s with older code on quieter hosts ([why](distance.md)) | **missed by 17 s** |
 | at most 1 core a validator | 1.00 in three runs; 1.04 and 1.05 in two (bench) | on the line, or 5% over |
-| at most 800 bytes of log a question | 910 to 934 (bench) | missed by 15% ([why](../journal/log-bytes.md)) |
-| cost within 1.5 times from 100,000 to 10 million results, with as many questions waiting | memory 1.0, applying a block 1.1, restart 1.3; **reads 1.6** at p50 and 2.8 at p99 ([Go benchmark](../journal/shelf.md#cost-as-more-questions-wait)) | missed for reads |
+| at most 800 bytes of log a question | 910 to 934 (bench) | missed by 15% ([why](log-bytes.md)) |
+| cost within 1.5 times from 100,000 to 10 million results, with as many questions waiting | memory 1.0, applying a block 1.1, restart 1.3; **reads 1.6** at p50 and 2.8 at p99 ([Go benchmark](shelf.md#cost-as-more-questions-wait)) | missed for reads |
 | one policy takes 500 questions a second | none refused, p99 15.3 s ([bench](reports/one-policy.json), 100 validators) | met |
 
 After a full-size run of `bdf49bf` a node held about 1,470 bytes a question of results and vote records, and 1,810 of log, which is pruned.
-[bottlenecks.md](../journal/bottlenecks.md) says why each miss is a miss, and [scaling.md](../journal/scaling.md) what comes next.
+[bottlenecks.md](bottlenecks.md) says why each miss is a miss, and [scaling.md](scaling.md) what comes next.
 
 ## Full-size runs (bench)
 
 All were on 100 virtual machines of 8 cores and 32 GB, four validators to each, beside that machine's share of the world and the
 load. Traffic went through tunnels, and the hosts were shared. On the busy ones, other tenants took about 3% of a typical machine's
 time and a quarter of the worst one's, and each report notes that a machine was itself a limit. The last two rows are one commit
-on two sets of machines, with two seeds. Each machine runs the first command, and one the second ([more](BENCHMARKS.md)):
+on two sets of machines, with two seeds. Each machine runs the first command, and one the second ([more](../docs/BENCHMARKS.md)):
 
 ```sh
 tallyhall-lab bench --scenario scenarios/peak.yaml --seed 9002 --hosts m0,m1,…,m99 --shard I --start TIME --out results
@@ -44,13 +46,13 @@ tallyhall-lab bench merge gathered/ --report peak.json
 
 **Nothing after `317a3cd` has run at this size on real machines.** The later changes are to close counts, to questions that cannot be
 agreed, and to networks that fall behind. In sim at 400 and in bench at 40 the peak's wait [is about what it was](#every-scenario).
-Before the work in steps 10 to 12 of [bottlenecks.md](../journal/bottlenecks.md), `bdf49bf` gave [21.8](reports/peak-400-seed-503.json),
+Before the work in steps 10 to 12 of [bottlenecks.md](bottlenecks.md), `bdf49bf` gave [21.8](reports/peak-400-seed-503.json),
 [21.0](reports/peak-400-seed-504.json) and [22.4 s](reports/peak-400-seed-505.json) on yet other machines, and older commits [20.7](reports/peak-400-seed-12.json),
 [22.1](reports/peak-400-seed-501.json) and [24.0 s](reports/peak-400-seed-502.json), the last two with too many seats.
 
 ### Power loss, and distance
 
-Ten machines [lost power](BENCHMARKS.md#cutting-a-machines-power) at 54 s, in the middle of the story, and were started again at 75 s. Their
+Ten machines [lost power](../docs/BENCHMARKS.md#cutting-a-machines-power) at 54 s, in the middle of the story, and were started again at 75 s. Their
 validators all caught up, in 11 to 51 s. Seed 1102 ran with `--recovery 45s`, a weaker check, which it did not need. The target for these runs is 45 s, and not the scenario's own limits.
 
 | run | commit | wait p50 | **wait p99** | story p99 | seats | cores | memory | log bytes | checked history | limits missed |
@@ -82,7 +84,7 @@ Each validator judges as much at every size, but applies everyone's votes. Memor
 
 ## Against the baseline (bench)
 
-`peak` at 40 validators on one machine of 32 cores, alternately, three times each. The [baseline](../journal/baseline.md) has the plain rules.
+`peak` at 40 validators on one machine of 32 cores, alternately, three times each. The [baseline](baseline.md) has the plain rules.
 
 | commit | wait p50 | wait p99 | seats | cores | limits missed |
 |---|---|---|---|---|---|
@@ -116,7 +118,7 @@ seeds 9901, 9902 and 9911. Each bench run had a machine of 32 cores. All 60 runs
 - **`peak` has not run at full size on this code.**
 
 One earlier bench run of `peak` failed, at `f7b77ed`: the machine's disk filled, 32 of the 40 validators stopped, and 1,559 questions were left open. Its two
-violations of order [were the checker's](../journal/full-disk.md). All 40 disks show that each pair became final in the same block.
+violations of order [were the checker's](full-disk.md). All 40 disks show that each pair became final in the same block.
 
 The fuller tables below are of older code.
 
@@ -165,7 +167,7 @@ The fuller tables below are of older code.
 | faults | 45.0 to 45.5 (2) | 33.9 (1) | 43.5 to 45.7 (3) | 32.7 (1) |
 | smoke | 23.4 to 23.5 (2) | 13.4 (1) | 23.4 to 25.1 (3) | 13.3 (1) |
 
-The two misses of `withhold` are what those commits mend ([why](../journal/stalled-reveals.md#a-withholder-that-is-paused)). At `f5f54da`
+The two misses of `withhold` are what those commits mend ([why](stalled-reveals.md#a-withholder-that-is-paused)). At `f5f54da`
 their seeds give 26.2 to 27.1 s.
 
 With no story and no liars, a question takes 14.2 seats (sim, 400 validators), and about 15 near saturation.
@@ -173,6 +175,6 @@ With no story and no liars, a question takes 14.2 seats (sim, 400 validators), a
 ## When the world differs (sim)
 
 `tallyhall-lab sim grid` holds 56 variations of the scenarios to their limits, at 100 validators. On one seed 48 met them all, and none had a
-violation or paid a cheater. [The grid](../journal/grid.md) has the table, and the cause of each miss: two sources of which one is false,
+violation or paid a cheater. [The grid](grid.md) has the table, and the cause of each miss: two sources of which one is false,
 a story over a thousand places, four sources, slow models, a committee of eleven, and one seed on which the rule against injections denies claims. `peak` with a skew of 1.2 also misses its
-p50, by 1.7 s ([the floor](../journal/busy-contracts.md#the-floor-under-very-uneven-traffic)).
+p50, by 1.7 s ([the floor](busy-contracts.md#the-floor-under-very-uneven-traffic)).
