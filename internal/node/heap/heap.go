@@ -9,10 +9,10 @@ import (
 	"time"
 )
 
-// A validator at the peak holds half a gigabyte, and must stay within two.
+// A validator at the peak holds up to 800 MB, and must stay within 2.5 GB.
 const (
 	NodeGrowth = 400 // per cent
-	NodeLimit  = 1500 << 20
+	NodeLimit  = 2200 << 20
 )
 
 // Tune lets the heap grow by a percentage between collections, but not past a
