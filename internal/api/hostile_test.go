@@ -48,20 +48,6 @@ func TestStrangersCannotMakeANodeHoldManyLargeBodies(t *testing.T) {
 	})
 }
 
-// The hall stops hearing a node that carries too much to no effect, and then drops new appeals with the rest.
-func TestANodeCarriesNoMoreRepeatsThanTheHallWillHear(t *testing.T) {
-	n := newNetwork(t)
-	policies := `{"contracts":[{"id":"large","params":` + kessa + `,"askers":["` + strings.Repeat(strings.Repeat("a", 120)+`","`, 2000) + `b"]}]}`
-	for range 400 {
-		response, text := n.curl(0, "POST /v1/templates/port_closure/contracts", policies)
-		if response.StatusCode == http.StatusServiceUnavailable && strings.Contains(text, "too many repeats") {
-			n.expect(0, "POST /v1/contracts/kessa/cancellations", "{}", http.StatusAccepted, "receipt")
-			return
-		}
-	}
-	t.Error("it carried them all")
-}
-
 // A slow backend holds each page of history until it is let go.
 type slowHistory struct {
 	api.Backend

@@ -93,11 +93,11 @@ func (s *Steering) timeSeats(h *kernel.Hearing) {
 const leastDeadline = time.Second
 
 func (s *Steering) timeToCommit(h *kernel.Hearing) Clock {
-	return max(percent(s.reading(h).Usual+s.is.Pressure, s.settings.Deadline), leastDeadline)
+	return max(percent(s.reading(h).Usual+s.is.Pressure, s.settings.Deadline), leastDeadline) + s.is.Lag
 }
 
 func (s *Steering) timeToReveal() Clock {
-	return max(percent(s.is.Step.Usual, s.settings.Deadline), leastDeadline)
+	return max(percent(s.is.Step.Usual, s.settings.Deadline), leastDeadline) + s.is.Lag
 }
 
 // allSlow is how many deadlines are allowed while most of a hearing's seats have yet to

@@ -47,7 +47,7 @@ func (s *Steering) assess(h *kernel.Hearing, p *plan) {
 	for i := from; i < h.Seats(); i++ {
 		seat := h.Seat(i)
 		v, marked := &s.is.Validators[seat.Validator], seat.Revealed == 0 || strays.Has(i)
-		if seat.Revealed == 0 && p.Excused.Has(i) || s.k.Void(h, seat.Validator) {
+		if seat.Revealed == 0 && (p.Excused.Has(i) || s.strained()) || s.k.Void(h, seat.Validator) {
 			continue
 		}
 		if i < s.k.Roster().Committee && !v.Benched {

@@ -40,7 +40,7 @@ type state struct {
 	Validators                  []Validator
 	RollCalls                   []rollCall // seals that have come, and are not yet old enough to judge by
 	RollCall                    uint64     // a height that every running validator has signed by now
-	Stragglers                  int        // those of the absent that are still applying blocks
+	Lag                         Clock      // how long roll calls have lately waited for stragglers
 	Present                     int
 	Pressure                    Clock // the middle validator's backlog
 	Reviewed, Resumed, Demanded Clock // when each was last done

@@ -75,6 +75,7 @@ func (s *Steering) Sealed(height uint64) {
 const (
 	leastGrace   = 750 * time.Millisecond
 	graceBlocks  = 2
+	mostGraces   = 5
 	stillRunning = 2 * time.Second
 	healthLapses = 3 * record.HealthEvery
 )
@@ -84,18 +85,23 @@ const (
 // any deadline. It is measured against the middle of the network: when all are slow, nobody is.
 func (s *Steering) callRoll() (leavers uint64) {
 	grace := max(percent(s.is.Step.Usual, s.settings.Grace), leastGrace)
+	s.is.Lag -= s.is.Lag / 8
 	for len(s.is.RollCalls) > 0 && s.now.Clock >= s.is.RollCalls[0].SealedClock+grace && s.now.Height >= s.is.RollCalls[0].SealedHeight+graceBlocks {
-		s.is.RollCall, s.is.RollCalls = s.is.RollCalls[0].Height, s.is.RollCalls[1:]
+		call := s.is.RollCalls[0]
+		if age := s.now.Clock - call.SealedClock; age < mostGraces*grace && s.manyStraggle(call.Height) {
+			s.is.Lag = max(s.is.Lag, age)
+			break
+		}
+		s.is.RollCall, s.is.RollCalls = call.Height, s.is.RollCalls[1:]
 	}
 	var backlogs []Clock
-	s.is.Present, s.is.Stragglers = 0, 0
+	s.is.Present = 0
 	for number, v := range s.members {
 		if s.now.Clock > v.Reported+healthLapses {
 			v.Health = record.Health{}
 		}
 		wasAway := v.Away
 		v.Absent = v.Heard < s.is.RollCall
-		s.is.Stragglers += oneIf(v.Absent && s.now.Clock <= v.Advanced+stillRunning)
 		v.Away = v.Trouble() != record.Well
 		switch {
 		case v.Away && !wasAway:
@@ -119,6 +125,15 @@ func (s *Steering) callRoll() (leavers uint64) {
 	return leavers
 }
 
+// manyStraggle reports whether over a twentieth are applying blocks, and have yet to reach a height.
+func (s *Steering) manyStraggle(height uint64) bool {
+	stragglers := 0
+	for _, v := range s.members {
+		stragglers += oneIf(v.Heard < height && s.now.Clock <= v.Advanced+stillRunning)
+	}
+	return stragglers > max(s.k.Roster().Size()/20, 2)
+}
+
 func (s *Steering) members(yield func(record.Validator, *Validator) bool) {
 	roster := s.k.Roster()
 	for v := range s.is.Validators {
@@ -134,9 +149,9 @@ func (s *Steering) dark() bool { return 5*s.is.Present < 2*s.k.Roster().Size() }
 // pressed reports whether most models have a queue, so that a spare seat would slow the others.
 func (s *Steering) pressed() bool { return s.is.Pressure > s.is.Step.Usual/4 }
 
-// strained reports whether many validators are running but behind the log, for want of processors. Every node
-// applies every vote, so a spare seat then pushes more behind, and those who replace them push more still.
-func (s *Steering) strained() bool { return 10*s.is.Stragglers > s.k.Roster().Size() }
+// strained reports whether many validators are running but behind the log, for want of processors. They are then
+// waited for. Every node applies every vote, so to replace them, or raise the bars by drawing them last, would push more behind.
+func (s *Steering) strained() bool { return s.is.Lag > leastGrace/4 }
 
 // Swamped reports whether the validators are so far behind with their work that new questions
 // should be refused. A node does that by its own queue too, but a lying one would not.

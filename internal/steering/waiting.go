@@ -25,11 +25,20 @@ const (
 
 func (s *Steering) mostLive() int { return s.settings.MostLive * s.k.Roster().Size() }
 
+// room is how many more hearings may be under way. Each makes work for every node, so a
+// network that is short of processors finishes more by having fewer.
+func (s *Steering) room() int {
+	if s.strained() {
+		return s.mostLive()/3 - s.is.Live
+	}
+	return s.mostLive() - s.is.Live
+}
+
 // resume brings back the hearings whose time has come, and then the oldest of the queue, as there is room.
 func (s *Steering) resume() {
 	elapsed := min(s.now.Clock-s.is.Resumed, time.Second)
 	s.is.Resumed = s.now.Clock
-	room := min(int(Clock(s.mostLive())*elapsed/resumeOver)+1, s.mostLive()-s.is.Live)
+	room := min(int(Clock(s.mostLive())*elapsed/resumeOver)+1, s.room())
 	room -= s.k.Resume(queued, s.now.Clock, room)
 	if !s.dark() {
 		room -= s.k.Resume(timed, s.now.Clock, room)
@@ -66,7 +75,7 @@ func (p *plan) limit(waiting []*kernel.Question) Clock {
 // queues parks a hearing that has no seats yet, if the network cannot take it on now.
 func (s *Steering) queues(h *kernel.Hearing, waiting []*kernel.Question) bool {
 	shortHanded := s.is.Present < ballot.Strictness{}.Floor(s.k.Roster().Size())
-	full := s.is.Live >= s.mostLive() || shortHanded && s.pressed()
+	full := s.room() <= 0 || shortHanded && s.pressed()
 	if h.Appeal() { // It goes ahead of new questions, but holders' appeals have no ration to bound them.
 		full = s.is.Live >= 2*s.mostLive()
 	}
@@ -132,7 +141,7 @@ const leastLastChance = 10 * time.Second
 
 // lastChance need never outlast a long task, whatever a past burst has done to the gauges: by then an honest seat has spoken.
 func (s *Steering) lastChance(h *kernel.Hearing) Clock {
-	return min(max(2*s.timeToCommit(h), leastLastChance), record.LongTask+2*s.timeToReveal())
+	return min(max(2*s.timeToCommit(h), leastLastChance), 2*record.LongTask+s.is.Lag)
 }
 
 // mayYetPass reports whether the seats that are on the log, and have not had their last chance, could complete
@@ -156,7 +165,7 @@ func (s *Steering) findWithholders(v *survey, p *plan) {
 		}
 		// One that is just back, or just through its queue, needs a moment to say that it is slow.
 		due := max(hadDuty+s.lastChance(v.Hearing), validator.Hindered+s.timeToReveal())
-		return p.Withheld.Has(i) || v.stances[i] == silent && validator.Heard >= p.Stuck.Height && s.now.Clock >= due
+		return p.Withheld.Has(i) || v.stances[i] == silent && validator.Heard >= p.Stuck.Height && validator.Advanced >= due
 	})
 }
 

@@ -27,7 +27,7 @@ func Tune(ctx context.Context, growth int, limit int64) {
 		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 		for tick := time.Tick(100 * time.Millisecond); ctx.Err() == nil; <-tick {
 			metrics.Read(live)
-			debug.SetMemoryLimit(max(limit, int64(live[0].Value.Uint64())*3/2))
+			debug.SetMemoryLimit(max(limit, int64(live[0].Value.Uint64())*2))
 		}
 	}()
 }
