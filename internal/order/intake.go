@@ -133,7 +133,7 @@ func (g *gossip) admitProposal(p *peer, f frame) (news bool, err error) {
 		return false, nil
 	case proposal:
 		time.AfterFunc(g.progress.get().proposeLimit/2, func() { g.pullFromAll(at) })
-		return true, g.consensus.SetProposal(proposal, fromPeer)
+		return true, g.consensus.SetProposal(new(*proposal), fromPeer) // a copy, since consensus writes to it
 	default:
 		r, done := g.chain.at(at.height), g.chain.recoveries
 		if !done.void(at.height, first.Timestamp) && !done.void(at.height, proposal.Timestamp) {
