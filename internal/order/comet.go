@@ -133,7 +133,7 @@ func (c *Comet) assemble() (err error) {
 	c.consensus.SetEventBus(c.events)
 	c.executor.SetEventBus(types.NopEventBus{})
 	setWriteAheadLog(c.consensus, &notebook{
-		disk: c.disk, encoder: consensus.NewWALEncoder(c.disk), unread: notes, resumed: head, proposed: c.gossip.onProposed,
+		disk: c.disk, encoder: consensus.NewWALEncoder(c.disk), unread: notes, resumed: head, proposed: c.gossip.onProposed, signer: c.signer,
 	})
 	app.onStep(*c.consensus.GetRoundState())
 	return errors.Join(

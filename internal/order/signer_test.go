@@ -110,3 +110,14 @@ func TestATornLineOfTheMarkIsPassedOver(t *testing.T) {
 		}
 	}
 }
+
+func TestNothingIsSignedOnceTheDiskCannotBeSynced(t *testing.T) {
+	s := restarts(t)()
+	s.clearAbove(0)
+	if err := (&notebook{disk: &disk{watch: unwatched{}}, signer: s}).FlushAndSync(); err == nil {
+		t.Fatal("a closed disk was synced")
+	}
+	if err := s.SignProposal("test", &cmtproto.Proposal{Height: 1}); !errors.Is(err, errNotCleared) {
+		t.Errorf("signing a proposal: %v", err)
+	}
+}

@@ -115,6 +115,7 @@ type notebook struct {
 	resumed int64                 // the height of the newest block at the start
 	// proposed receives this node's own proposal, and then its parts.
 	proposed func(*cmtcons.Message)
+	signer   *signer
 }
 
 func (n *notebook) WriteSync(message consensus.WALMessage) error { return n.Write(message) }
@@ -143,8 +144,15 @@ func (n *notebook) SearchForEndHeight(height int64, _ *consensus.WALSearchOption
 	return io.NopCloser(notes), true, nil
 }
 
-// FlushAndSync is called before signing.
-func (n *notebook) FlushAndSync() error { return n.disk.sync() }
+// FlushAndSync is called before signing. Consensus signs a proposal even if it fails,
+// and the mark would then be ahead of the disk, as if that were an old one.
+func (n *notebook) FlushAndSync() error {
+	err := n.disk.sync()
+	if err != nil {
+		n.signer.revoke()
+	}
+	return err
+}
 
 func (*notebook) Start() error  { return nil }
 func (n *notebook) Stop() error { return n.disk.sync() }
