@@ -15,7 +15,7 @@ second design are as strict as those that they replaced. The client and the chec
 | Partitions only delay | brief; 5 | all proofs of one height lead to one root and one signature; no node saved a fork or a double signature |
 | No cheater is paid, and no valid claim is stopped | 6, 7 | each award is the one that the posted story calls for, or its correction after an appeal |
 | A fault costs time, never the answer | 8 | a clear claim is undetermined only if a fault outlasted its patience, and then says so |
-| Each side gets its window and its two appeals | 9 | windows by the record's times; every appeal that got 202 is in the record once; none that reached a running node 1.5 s before its deadline is refused |
+| Each side gets its window and its two appeals | 9 | windows by the record's times; every appeal that got 202 is in the record once; none that reached a connected node 1.5 s before its deadline is refused |
 | One key names one question, and another body gets 409 | [API](../docs/API.md#questions) | the id is worked out afresh; a fifth of claims go to three nodes at once, and a fifth are sent again at the end |
 | `paid` is 0 until final; an incident pays once, within the cover | API, [policies](../docs/POLICIES.md) | every payment is worked out afresh; a contract's state never lacks a payment that a client has seen |
 | A watch claims by itself, once | policies | 20 watched policies, half of them also claimed by hand as the news breaks, are each paid exactly once |
@@ -50,8 +50,10 @@ appealed, by either side or both, up to three times. Every node is read all the 
 | on a stock CometBFT node, first | dead, chaos, busy | 2,547 | the lapse below, and mistakes of the review's own |
 | on a stock node, again | dead, disks, cuts, recover | 2,953 | the crash below, and three more lapses |
 | on our own log, with the lapse mended | all, some twice (13 runs) | 11,397 | no broken promise; findings 3 and 4 |
+| the same, later and longer | chaos among 4 and 7, disks and cuts among 10 | 7,628 | findings 3 and 4 |
+| commit 8ba8f61, "node: leave the collector room for the larger heap that hearings have at the peak" | all nine | 9,184 | findings 4 to 6. Two runs were spoiled by the review, and repeated: see below |
 
-With two of seven dead for 150 s, no clear claim ended undetermined, once the review's own mistake was mended. In the dark run 37 did, all on the impatient policies, after their
+With two of seven dead for 150 s, no clear claim ended undetermined, once the review's own mistake was mended. In the two dark runs 94 did, all on the impatient policies, after their
 patience, and each named the sources or the models. The checker was given five planted faults, and reported each.
 
 ## Findings
@@ -62,11 +64,15 @@ patience, and each named the sources or the models. The checker was given five p
 2. **An appeal lapsed because seats were slow.** Once three of seven had borne out a sure answer, it could not be overturned, so steering read again and then gave up, even with the
    fifth vote one block away. The answer was right, but the appeal cost a second reading, was shown as lapsed, and got its allowance back. Steering now waits for seats that are on the log and could
    complete the count, until their last chance (`TestAnAppealDoesNotLapseBecauseSomeSeatsAreSlow`). In the busy runs since, none of over 1,000 appeals lapsed.
-3. **An appeal can still lapse when validators are down.** One did, with two dead and two mistaken. The dead could not have overturned the answer, so this is as the protocol says. It uses one of that side's two appeals.
-4. **Statements are lost with all three of their keepers' disks.** Ten were, in a run that wiped six of seven. Nothing copies a text again, as [LIMITS.md](../docs/LIMITS.md) says. No result depends on them.
+3. **An appeal can still lapse when validators are down.** Two did, where some were dead and others mistaken. The dead could not have overturned the answer, so this is as the protocol says. It uses one of that side's two appeals.
+4. **Statements are lost with all three of their keepers' disks.** It need not be at once: 90 of 189 were lost among four validators that were wiped one at a time, and 145 in all. Nothing copies a text again, as [LIMITS.md](../docs/LIMITS.md) says. No result depends on them.
+5. **An outage that outlasts the patience can cost a right appeal, and the claim is paid.** A claim was accepted, the report was corrected, and the payer appealed. All sites then hung for 60 s, with a patience of 30 s.
+   The appeal lapsed, and the sure answer became final and was paid. That follows the rule for appeals, but here a fault cost the answer, which promise 8 denies. The payer had a second appeal, and did not use it. It is not mended.
+6. **An appeal sent to a node that is cut off can miss a short window.** One waited 11 s there, and was then refused. It was never acknowledged. A client must move to another node.
 
 **The review's wrong guesses.** Its first runs showed dozens of wrong and undetermined answers. It had asked in the instant that it posted each story, and the sites take two seconds to show one.
-It also expected a window after a side's first appeal when that side had since used its second.
+It also expected a window after a side's first appeal when that side had since used its second. In the last round it judged a process by its first thread. So it ran `recover` before
+the killed nodes had gone, was refused, and left that log halted; and it took a node that was starting itself afresh for dead. Both runs were repeated with that mended, on the same build and seeds, the second one shortened.
 
 ## The fault tests that changed
 
