@@ -82,6 +82,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 
 | page | decision |
 |---|---|
+| [short-of-processors](short-of-processors.md) | At 400 real validators the second design does not hold the peak. Waiting for stragglers, and having fewer hearings under way, only delayed the fall. |
 | [first-design-measured](first-design-measured.md) | Every run of the first design, which had ballots on a leader's proposal. |
 | [bottlenecks](bottlenecks.md) | What stood between us and 400 real validators, in the order found, and what is left. |
 | [distance](distance.md) | On a rig with long round trips, old and new code are equally quick. A longer wait for proposers gained 3%, and was removed. |

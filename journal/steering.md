@@ -26,7 +26,7 @@ refuses nothing, which the story `swamped` shows and no scenario does.
 
 The bench buys pages, and not always seconds. With it, withholders come back all at once, to a network that has forgotten to expect them.
 
-Some rules have no switch, and so no row: waiting three deadlines while most seats are slow, not calling more seats when only the
+The rules for a network that is short of processors were [measured on real machines](short-of-processors.md). Some others have no switch, and so no row: waiting three deadlines while most seats are slow, not calling more seats when only the
 subject's sources are down, dropping the first text early, and stopping the clock while seals are late. Each has a story in
 `internal/hall/testdata` or a test in `internal/lab/sim`, but we have not measured what it is worth.
 
