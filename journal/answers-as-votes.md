@@ -12,13 +12,14 @@ is only a frame around the books, the kernel, and steering that asks for moves".
 
 | | yes or no on a proposal | answers as votes |
 |---|---|---|
-| chosen claims stopped by a third | 72% (by spoiling), 100% (by trying keys) | see `targeted` in [final-runs](final-runs.md): about 1% or less, and none after appeals |
+| chosen claims stopped by a third | 72% (by spoiling), 100% (by trying keys) | see `targeted` in [final-runs](final-runs.md): under 2%, where the limit is 3% |
 | `outage`, clear claims undetermined | 17.4% | none, or a few in 100,000 |
 | `book`, pages a question | 21.4 | 6.4 |
 | `peak` with 0.75 s to the log, p50 / p99 | 11.8 / 20.0 s | 12.7 / 22.9 s |
 | the same, seats and pages a question | 16.4 and 43.3 | 16.9 and 43.5 |
 
 **We chose answers, and they are slower.** No tuning of the old rules could keep promise 7, so the 14% at p99 is its price.
+On real machines the price proved higher: [400 validators did not hold the peak](short-of-processors.md).
 
 ## Our wrong guess: the step is not won back
 
