@@ -40,7 +40,7 @@ var mutants = map[string][3]string{
 	"a window needs no proposers":         {"kernel/docket.go", " && e.Spanned > opened.Height", ""},
 	"a window is half as long":            {"kernel/docket.go", "opened.Clock+window &&", "opened.Clock+window/2 &&"},
 	"a dispute is passed over":            {"kernel/docket.go", "return // it is reviewed when that changes", "continue"},
-	"a question jumps the line":           {"kernel/docket.go", "if q.is.Record.Outcome() == nil {\n\t\t\treturn", "if q.is.Record.Outcome() == nil {\n\t\t\tcontinue"},
+	"a question jumps the line":           {"kernel/docket.go", "if q.is.Record.Outcome() == nil {\n\t\t\treturn false", "if q.is.Record.Outcome() == nil {\n\t\t\tcontinue"},
 	"quarantine stops no settling":        {"kernel/docket.go", "if k.host.Books.Held(contract) {", "if false {"},
 	"a reveal needs no close":             {"kernel/hearing.go", "seat.Closed == 0 || ", ""},
 	"a reveal need not open":              {"kernel/hearing.go", "if !opens {", "if !opens && vote == nil {"},
