@@ -133,7 +133,7 @@ func TestOldDisksDoNotReviveTheLogByThemselves(t *testing.T) {
 	c.await("their refusal", func() bool { return c.barred() == len(old) })
 	time.Sleep(3 * time.Second)
 	for _, i := range old {
-		if log := c.agree(i); len(log) >= len(history) || !reflect.DeepEqual(log, history[:len(log)]) {
+		if log := c.agree(i); len(log) >= len(history) || len(log) > 0 && !reflect.DeepEqual(log, history[:len(log)]) {
 			t.Fatalf("node %d has made a history of its own", i)
 		}
 	}
