@@ -104,3 +104,8 @@ Each was compared with its form at commit 7d4b82c.
 - **The file `signed` is outside the tests' power loss.** It is a real file, where the last signature used to be on the disk that drops unsynced writes. By reading it is synced before each signature leaves, but no test would notice if it were not.
 
 Also without an heir are the old stories of a newcomer that catches up late, and the long run of claims while validators come and go. `e2e/membership_test.go` and the fuzzers cover part of that.
+
+## On the final code
+
+A second reviewer repeated three of the runs at `bb4dc18`, after the last fixes, with new seeds: chaos among 7, disks among 10, and dead. All 2,326 acknowledged
+claims ended, and no promise was broken. The other runs were not repeated.
