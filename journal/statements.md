@@ -19,4 +19,23 @@ Otherwise one liar could fill its disk, or read everything.
 is a disk that the application did not name. On 7 real validators an ask took 0.2 s with a keeper killed, and 2.0 s, every time, with one
 frozen. So a node now remembers who was silent, and still asks that one but does not wait for it.
 
-**Not done:** copying a text again when a keeper is lost.
+## Repair
+
+At first nothing copied a text again. [A review](promises-under-faults.md) wiped four validators one at a time, and lost 90 of 189 statements.
+
+**Whoever holds a text sees to it that its keepers do.** We first meant a keeper to fetch what it lacked. But one with an empty disk does not know
+who stood in for it, so at each start it would have to ask all 400. A holder knows what it has and, from the log, who should have it. A validator with no texts does nothing.
+
+**A keeper's *generation* says when to compare everything.** It is a random number that changes at each start, and whenever the keeper finds damage. A holder asks
+for it once a second. While it stays the same, only new texts are offered. Nothing about a comparison is on a disk, so no rollback can make it wrong.
+The price is 64 bytes a text from each holder after each start, and once an hour. A holder rests ten times as long as it read, so a keeper that feigns losses gains little.
+
+**Neither side trusts the other.** An offer names only requests, which are on the log. Before it copies, a holder waits for a nonce, so that an old disk
+hands nothing to a past keeper and revives nothing erased. The receiver takes a text only if its own log has that hash, and no erasure of it.
+
+**Those who leave cannot repair,** since no peer listens to them. Letting them stay connected would give stolen keys a way in. If all the keepers leave at once, an operator hands the file on.
+
+On the way we found that one damaged length in the file, with the index lost too, cut off every later text. The file is now read past damage.
+
+`go test -v ./internal/node -run TestStatementsOutlast` rolls back, damages and wipes the keepers of four real validators in turn, under load. In one run each had
+every statement 0.2 to 0.8 s after it was ready, and all 66 were read back. That is a small safe; we have not timed a large one.

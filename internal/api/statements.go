@@ -48,12 +48,7 @@ func (s *server) keep(ctx context.Context, l *letter) <-chan error {
 // roster lists the keepers that a contract's owner names, and then the validators
 // that follow the last of those by number, so that every node falls to the same ones.
 func (s *server) roster(contract string) keeper.Roster {
-	var named []record.Validator
-	s.backend.Read(func(h *hall.Hall) {
-		if c := h.Books().Contract(contract); c != nil {
-			named = slices.Clone(h.Books().Keepers(c.Owner))
-		}
-	})
+	named := s.Keepers(s.Owner(contract))
 	members := s.backend.Epoch().Members()
 	roster := keeper.Roster{Named: min(max(len(named), 1), len(members)), Order: named}
 	from := 0
@@ -66,6 +61,22 @@ func (s *server) roster(contract string) keeper.Roster {
 		}
 	}
 	return roster
+}
+
+// Owner implements [keeper.Rules].
+func (s *server) Owner(contract string) (owner string) {
+	s.backend.Read(func(h *hall.Hall) {
+		if c := h.Books().Contract(contract); c != nil {
+			owner = c.Owner
+		}
+	})
+	return owner
+}
+
+// Keepers implements [keeper.Rules].
+func (s *server) Keepers(owner string) (named []record.Validator) {
+	s.backend.Read(func(h *hall.Hall) { named = slices.Clone(h.Books().Keepers(owner)) })
+	return named
 }
 
 // contractOf returns the contract of a question, open or ended.
@@ -250,6 +261,19 @@ func (r rules) Erased(e *keeper.Entry) bool {
 func (r rules) Orphaned(e *keeper.Entry) bool {
 	filed, sure := r.filedAt(e)
 	return sure && filed.IsZero()
+}
+
+func (r rules) Filed(e *keeper.Entry) (bool, error) {
+	seen, err := r.look(e.Question, true)
+	if err != nil {
+		return false, err
+	} else if seen.stage == unsealed {
+		return false, errors.New("its question is being sealed")
+	}
+	filed := slices.ContainsFunc(written(seen), func(text client.Statement) bool {
+		return text.Request == e.Request.String() && text.App == e.Author && text.Hash == hex.EncodeToString(e.Text.Hash())
+	})
+	return filed && seen.question.Contract == e.Contract && e.Text.Check() == nil, nil
 }
 
 // filedAt returns when an entry's request reached the log, or zero. It is not

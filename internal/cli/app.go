@@ -138,7 +138,7 @@ func appKeepersCommand() *cobra.Command {
 		if err := s.SetKeepers(ctx, keepers...); err != nil {
 			return err
 		}
-		return s.print(client.Keepers{Keepers: keepers}, func() { explain.Printf(s.out, "new statements go to validators %s", strings.Join(args, ", ")) })
+		return s.print(client.Keepers{Keepers: keepers}, func() { explain.Printf(s.out, "statements are kept by validators %s", strings.Join(args, ", ")) })
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 
 	"github.com/tallyhall/tallyhall/internal/node/replica"
 	"github.com/tallyhall/tallyhall/internal/seal"
@@ -56,6 +57,9 @@ func (n *node) keepPost() error {
 func (n *node) leave() error {
 	if err := n.home.ForgetShares(math.MaxUint64, seal.PublicKey{}); err != nil {
 		return fmt.Errorf("%w; delete %s, since its shares of the seal's key could not be destroyed: %v", ErrRemoved, n.home.Dir, err)
+	}
+	if _, err := os.Stat(n.home.StatementsDir()); err == nil {
+		n.logger.Warn("this validator kept statements, and may have the last copy of some; hand them on as docs/OPERATING.md says, and then delete them", "dir", n.home.StatementsDir())
 	}
 	return fmt.Errorf("%w; its shares of the seal's key are destroyed, so delete their backups too", ErrRemoved)
 }

@@ -88,6 +88,7 @@ func newMetrics(n *node) *metrics {
 	gauge("caught_up", "1 while this validator is taking duties.", func() float64 { return oneIf(n.caughtUp()) })
 	gauge("halted", "1 once this validator has stopped on purpose; it then has no other metric.", func() float64 { return 0 })
 	gauge("rebuilding", "1 while this validator is replacing damaged data from its peers.", func() float64 { return oneIf(n.rebuilding.Load()) })
+	gauge("unrepaired_keepers", "Validators that may lack statements which this one has, and which they should keep.", func() float64 { return float64(n.keeper.Unrepaired()) })
 	gauge("overloaded", "1 while this validator refuses new questions.", func() float64 { return oneIf(backend{n}.Health().Overloaded) })
 	gauge("model_backlog_seconds", "How long new work would queue for the model.", func() float64 { return n.desk.Backlog().Seconds() })
 	total("log_bytes_total", "Bytes of entries on the log, since the genesis.", n.replica.LogBytes)

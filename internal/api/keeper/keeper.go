@@ -6,10 +6,12 @@
 // until a record on the log erases it. No result depends on it.
 //
 // A keeper takes no other validator's word. It keeps a text only with its
-// author's signed request, and shows one only to a party's signed call.
+// author's signed request or its hash on the log. It shows one only to a party's
+// signed call, and copies one only to a validator that the log names as its keeper.
 //
 //	the node that a party talks to  spread.go links.go
 //	a keeper                        keeper.go safe.go
+//	making up for a lost disk       repair.go inherit.go
 package keeper
 
 import (
@@ -17,6 +19,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -42,6 +45,8 @@ type Entry struct {
 	Text     record.Text
 }
 
+func (e *Entry) label() label { return label{Question: e.Question, Request: e.Request} }
+
 // Rules are what a keeper must learn from the log. An error means "cannot be
 // sure" as well as "no", and a keeper then neither takes, shows nor drops.
 type Rules interface {
@@ -53,6 +58,12 @@ type Rules interface {
 	Erased(*Entry) bool
 	// Orphaned reports whether the entry's request is surely not on the log.
 	Orphaned(*Entry) bool
+	// Filed reports whether the log has the entry's request, with its question, contract, author and hash.
+	Filed(*Entry) (bool, error)
+	// Owner returns the application that owns a contract, or "".
+	Owner(contract string) string
+	// Keepers returns the validators that an owner names.
+	Keepers(owner string) []record.Validator
 	// Sync returns once this node has applied all that was ordered before the call.
 	Sync(context.Context) error
 }
@@ -66,16 +77,20 @@ type Keeper struct {
 	links   *links
 	logger  *slog.Logger
 	silent  sync.Map // the validators that outlasted its patience, and have not answered since
+	owners  sync.Map // of the contracts that have had texts here
+	repairs sync.Map // by validator
 	erasing chan record.QuestionID
 	overdue chan struct{} // more was erased than erasing holds
 }
 
 // New returns a keeper whose texts are in dir. It opens nothing until it must.
 func New(self record.Validator, dir string, rules Rules, dial Dial, logger *slog.Logger) *Keeper {
-	return &Keeper{
+	k := &Keeper{
 		self: self, safe: &safe{dir: dir}, rules: rules, links: newLinks(dial), logger: logger,
 		erasing: make(chan record.QuestionID, 4096), overdue: make(chan struct{}, 1),
 	}
+	k.safe.generation.Store(rand.Uint64())
+	return k
 }
 
 // OnErasure tells the keeper that the log has erased some of a question's texts. It never waits.
@@ -90,11 +105,14 @@ func (k *Keeper) OnErasure(id record.QuestionID) {
 	}
 }
 
-// Run destroys texts as the log erases them, until ctx ends. It begins by going
-// through them all, since it may have been away for an erasure.
+// Run destroys texts as the log erases them, and repairs other keepers, until ctx
+// ends. It begins by going through them all, since it may have been away for an erasure.
 func (k *Keeper) Run(ctx context.Context) {
 	defer k.safe.close()
 	defer k.links.close()
+	var repairing sync.WaitGroup
+	defer repairing.Wait()
+	repairing.Go(func() { k.repairOthers(ctx) })
 	next := time.NewTimer(0)
 	for {
 		var err error
@@ -124,20 +142,27 @@ func (k *Keeper) review(ctx context.Context) error {
 	}
 	synced := time.Now()
 	return k.safe.destroy(ctx, nil, func(e *Entry) bool {
+		k.owners.Store(k.rules.Owner(e.Contract), true)
 		age := synced.Sub(time.UnixMilli(e.Unix))
 		return k.rules.Erased(e) || age > orphanAge && age < provenAge && k.rules.Orphaned(e)
 	})
 }
 
 // answer does what a validator asks, be it this one or another.
-func (k *Keeper) answer(ctx context.Context, m *message) (texts []record.Text, err error) {
+func (k *Keeper) answer(ctx context.Context, m *message) (r reply, err error) {
+	r.Number, r.Generation = m.Number, k.safe.generation.Load()
 	switch {
 	case m.Request != nil:
-		return nil, k.keep(ctx, m.Request, m.Text)
+		err = k.keep(ctx, m.Request, m.Text)
 	case m.Call != nil:
-		return k.show(ctx, m.Question, m.Call, m.Hashes)
+		r.Texts, err = k.show(ctx, m.Question, m.Call, m.Hashes)
+	case len(m.Offered) > 0:
+		r.Lacking, err = k.lacks(m.Offered)
+	case len(m.Copies) > 0:
+		err = k.adopt(ctx, m.Copies)
 	}
-	return nil, errors.New("it asks nothing")
+	r.Done = err == nil
+	return r, err
 }
 
 func (k *Keeper) keep(ctx context.Context, r *record.Request, text record.Text) error {
@@ -152,12 +177,19 @@ func (k *Keeper) keep(ctx context.Context, r *record.Request, text record.Text) 
 	if k.rules.Erased(entry) {
 		return nil // Sending a request again does not undo an erasure.
 	}
-	if err := k.safe.put(entry); err != nil {
+	return k.store(entry)
+}
+
+func (k *Keeper) store(entries ...*Entry) error {
+	if err := k.safe.put(entries...); err != nil {
 		k.logger.Warn("cannot keep a statement", "error", err)
 		return err
 	}
-	if k.rules.Erased(entry) { // The erasure came meanwhile, and may have been acted on already.
-		k.OnErasure(id)
+	for _, e := range entries {
+		k.owners.Store(k.rules.Owner(e.Contract), true)
+		if k.rules.Erased(e) { // The erasure came meanwhile, and may have been acted on already.
+			k.OnErasure(e.Question)
+		}
 	}
 	return nil
 }
@@ -168,6 +200,9 @@ func (k *Keeper) show(ctx context.Context, id record.QuestionID, call *record.Ca
 		return nil, err
 	}
 	err = k.safe.each(ctx, id[:], func(_ slot, e *Entry) error {
+		if e == nil {
+			k.OnErasure(id) // That clears the damage away, and the others then make up for it.
+		}
 		if e == nil || len(texts) == maxTexts {
 			return nil
 		}

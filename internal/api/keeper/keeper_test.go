@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +19,23 @@ import (
 )
 
 // lenient rules take any request, and show texts to acme alone.
-type lenient struct{ erased atomic.Bool }
+type lenient struct {
+	erased, late atomic.Bool // of the first text
+	keepers      atomic.Pointer[[]record.Validator]
+}
+
+func (l *lenient) Filed(e *Entry) (bool, error) {
+	var i int
+	fmt.Sscanf(e.Text.Words, "We lay at anchor for %d", &i)
+	r, text := letter(i)
+	return e.Request == r.Digest() && e.Text.Words == text.Words && (i > 0 || !l.late.Load()), nil
+}
+
+func (*lenient) Owner(string) string { return "acme" }
+
+func (l *lenient) Keepers(string) []record.Validator {
+	return *cmp.Or(l.keepers.Load(), new([]record.Validator))
+}
 
 func (*lenient) MayKeep(_ context.Context, r *record.Request) (record.QuestionID, string, error) {
 	return record.QuestionFor(r.App, r.Key), "kessa", nil
@@ -69,8 +86,10 @@ type network struct {
 	t       *testing.T
 	dir     string
 	rules   lenient
+	mu      sync.Mutex // for those who dial
 	keepers [6]*Keeper
 	stops   [6]func()
+	lives   [6]context.Context
 }
 
 var roster = Roster{Named: 3, Order: []record.Validator{0, 1, 2, 3, 4, 5}}
@@ -88,7 +107,10 @@ func (n *network) start(v int) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { k.Run(ctx) })
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	n.keepers[v], n.stops[v] = k, func() { cancel(); running.Wait() }
+	n.lives[v] = ctx
 	n.t.Cleanup(n.stops[v])
 }
 
@@ -97,6 +119,9 @@ func (n *network) dial(ctx context.Context, to record.Validator) (Link, error) {
 		return nil, errors.New("connection refused")
 	}
 	ctx, hangUp := context.WithCancel(ctx)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	context.AfterFunc(n.lives[to], hangUp)
 	there, back := make(chan []byte), make(chan []byte)
 	if far := (pipe{ctx, hangUp, there, back}); to != 2 {
 		go n.keepers[to].Serve(ctx, far)

@@ -28,8 +28,9 @@ type Link interface {
 // Dial opens a link to a validator, which lasts no longer than ctx.
 type Dial func(ctx context.Context, to record.Validator) (Link, error)
 
-// A message asks a keeper to keep the Text of a Request, or to show the texts
-// on a Question to the signer of a Call.
+// A message asks a keeper to keep the Text of a Request, to show the texts on a
+// Question to the signer of a Call, to say which of those Offered it lacks, or to
+// keep Copies. An empty one asks only for its generation.
 type message struct {
 	_        struct{} `cbor:",toarray"`
 	Number   uint64
@@ -38,20 +39,24 @@ type message struct {
 	Question record.QuestionID
 	Call     *record.Call
 	Hashes   [][]byte // of the texts to show
+	Offered  []label
+	Copies   []Entry
 }
 
 type reply struct {
-	_      struct{} `cbor:",toarray"`
-	Number uint64
-	Done   bool
-	Texts  []record.Text
+	_          struct{} `cbor:",toarray"`
+	Number     uint64
+	Done       bool
+	Texts      []record.Text
+	Lacking    []label
+	Generation uint64 // of its safe
 }
 
 // Serve answers a validator that has dialled this keeper, until the link fails.
 func (k *Keeper) Serve(ctx context.Context, link Link) {
 	var answering sync.WaitGroup
 	defer answering.Wait()
-	var writing sync.Mutex
+	var writing, repairing sync.Mutex
 	turns := make(chan struct{}, maxAnswered)
 	for {
 		frame, err := link.Read(maxMessage, 2*idleLink)
@@ -62,12 +67,16 @@ func (k *Keeper) Serve(ctx context.Context, link Link) {
 		turns <- struct{}{}
 		answering.Go(func() {
 			defer func() { <-turns }()
+			if len(m.Offered)+len(m.Copies) > 0 { // These are costly, and an honest peer sends one at a time.
+				repairing.Lock()
+				defer repairing.Unlock()
+			}
 			ctx, cancel := context.WithTimeout(ctx, answerLimit)
 			defer cancel()
-			texts, err := k.answer(ctx, &m)
+			answer, _ := k.answer(ctx, &m) // It says whether it is done.
 			writing.Lock()
 			defer writing.Unlock()
-			if link.Write(record.Encode(reply{Number: m.Number, Done: err == nil, Texts: texts})) != nil {
+			if link.Write(record.Encode(answer)) != nil {
 				link.Close()
 			}
 		})
@@ -103,7 +112,7 @@ func newLinks(dial Dial) *links {
 var errUnanswered = errors.New("the keeper refused, or cannot be reached")
 
 // ask sends one message, and waits for its reply.
-func (l *links) ask(ctx context.Context, to record.Validator, m message) ([]record.Text, error) {
+func (l *links) ask(ctx context.Context, to record.Validator, m message) (reply, error) {
 	line, answer := l.lineTo(to), make(chan reply, 1)
 	line.mu.Lock()
 	line.sent++
@@ -118,13 +127,13 @@ func (l *links) ask(ctx context.Context, to record.Validator, m message) ([]reco
 			out = nil
 		case r := <-answer:
 			if r.Done {
-				return r.Texts, nil
+				return r, nil
 			}
-			return nil, errUnanswered
+			return reply{}, errUnanswered
 		case <-line.dead:
-			return nil, errUnanswered
+			return reply{}, errUnanswered
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return reply{}, ctx.Err()
 		}
 	}
 }

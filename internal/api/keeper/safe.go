@@ -44,6 +44,9 @@ type safe struct {
 
 	damaged atomic.Bool // the index has proved so, and is to be made again
 
+	// generation changes whenever entries may have been lost. It starts at random, since a stopped node's disk may lose any.
+	generation atomic.Uint64
+
 	appending sync.Mutex
 	end       int64
 	unsynced  []slot
@@ -97,6 +100,7 @@ func (s *safe) open() (err error) {
 	case s.index != nil:
 		_ = errors.Join(s.index.Close(), s.file.Close()) // All that was confirmed is synced.
 		s.index = nil
+		s.generation.Add(1)
 	}
 	if err := os.MkdirAll(s.dir, 0o700); err != nil {
 		return err
@@ -130,40 +134,60 @@ func (s *safe) openIndex() error {
 	return nil
 }
 
-// catchUp indexes the entries that a crash left out. It stops at the first that
-// is torn, since that one was never confirmed, nor any after it.
-func (s *safe) catchUp() error {
-	s.end = 0
-	if value, closer, err := s.index.Get(indexedKey); err == nil {
-		s.end = int64(binary.BigEndian.Uint64(value))
-		closer.Close()
-	}
+// catchUp indexes the entries that a crash left out.
+func (s *safe) catchUp() (err error) {
+	s.end, _ = s.indexedSize() // If that cannot be read, all is indexed again.
 	info, err := s.file.Stat()
 	if err != nil || info.Size() < s.end {
 		return errors.Join(err, io.ErrUnexpectedEOF)
 	}
-	rest := bufio.NewReader(io.NewSectionReader(s.file, s.end, info.Size()-s.end))
-	for {
-		header, _ := rest.Peek(headerSize)
-		if len(header) < headerSize {
-			break
-		}
-		size := headerSize + int64(binary.BigEndian.Uint32(header))
-		if size == headerSize || size > maxEntry || s.end+size > info.Size() {
-			break
-		}
-		stored := make([]byte, size)
-		if _, err := io.ReadFull(rest, stored); err != nil {
-			return err
-		}
-		if e := decode(stored); e != nil {
-			if err := s.addToIndex(slotOf(e, s.end, len(stored))); err != nil {
-				return err
-			}
-		}
-		s.end += size
+	s.end, err = scan(s.file, s.end, info.Size(), func(key slot, _ *Entry) error { return s.addToIndex(key) })
+	if err != nil {
+		return err
 	}
 	return errors.Join(s.file.Truncate(s.end), s.file.Sync())
+}
+
+func (s *safe) indexedSize() (int64, error) {
+	value, closer, err := s.index.Get(indexedKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	defer closer.Close()
+	return int64(binary.BigEndian.Uint64(value)), nil
+}
+
+// scan visits the sound entries between two offsets of a file, and returns where
+// the last one ends. It trusts no length that its checksum does not bear out, so
+// one damaged entry hides no other.
+func scan(file io.ReaderAt, from, to int64, visit func(slot, *Entry) error) (end int64, err error) {
+	rest := bufio.NewReaderSize(io.NewSectionReader(file, from, to-from), 8*maxEntry)
+	end = from
+	for at := from; at < to; {
+		ahead, err := rest.Peek(int(min(maxEntry, to-at)))
+		if err != nil {
+			return end, err
+		} else if len(ahead) < headerSize {
+			break
+		}
+		var e *Entry
+		size := headerSize + int(binary.BigEndian.Uint32(ahead))
+		if size > headerSize && size <= len(ahead) {
+			e = decode(ahead[:size])
+		}
+		if e == nil {
+			size = 1
+		} else if err := visit(slotOf(e, at, size), e); err != nil {
+			return end, err
+		} else {
+			end = at + int64(size)
+		}
+		_, _ = rest.Discard(size) // They have been peeked at.
+		at += int64(size)
+	}
+	return end, nil
 }
 
 // decode returns nil for an entry that has been destroyed, or damaged.
@@ -186,19 +210,33 @@ func (s *safe) addToIndex(slots ...slot) error {
 	return errors.Join(err, batch.Commit(pebble.NoSync))
 }
 
-// put returns once the entry is on the disk.
-func (s *safe) put(e *Entry) error {
-	var has bool
-	err := s.each(context.Background(), slices.Concat(e.Question[:], e.Request[:]), func(_ slot, found *Entry) error {
+func (s *safe) has(l label) (has bool, err error) {
+	err = s.each(context.Background(), slices.Concat(l.Question[:], l.Request[:]), func(_ slot, found *Entry) error {
 		has = has || found != nil
 		return nil
 	})
-	if has || err != nil {
-		return err
+	return has, err
+}
+
+// put returns once the entries are on the disk.
+func (s *safe) put(entries ...*Entry) error {
+	var fresh []*Entry
+	for _, e := range entries {
+		has, err := s.has(e.label())
+		if err != nil {
+			return err
+		} else if !has && !slices.ContainsFunc(fresh, func(f *Entry) bool { return f.label() == e.label() }) {
+			fresh = append(fresh, e)
+		}
+	}
+	if len(fresh) == 0 {
+		return nil
 	}
 	return s.use(func() error {
-		if err := s.append(e); err != nil {
-			return err
+		for _, e := range fresh {
+			if err := s.append(e); err != nil {
+				return err
+			}
 		}
 		return s.sync()
 	})
@@ -245,25 +283,70 @@ func (s *safe) each(ctx context.Context, prefix []byte, visit func(slot, *Entry)
 			return err
 		}
 		for it.First(); it.Valid() && slices.Equal(it.Key()[:len(prefix)], prefix) && err == nil; it.Next() {
-			offset, size := slot(it.Key()).span()
-			stored := make([]byte, size)
-			if _, err = s.file.ReadAt(stored, offset); err == nil {
-				err = errors.Join(visit(it.Key(), decode(stored)), ctx.Err())
+			var e *Entry
+			if e, err = s.read(it.Key()); err == nil {
+				err = errors.Join(visit(it.Key(), e), ctx.Err())
 			}
 		}
 		return errors.Join(err, it.Close())
 	})
 }
 
+func (s *safe) read(key slot) (*Entry, error) {
+	offset, size := key.span()
+	stored := make([]byte, size)
+	_, err := s.file.ReadAt(stored, offset)
+	if errors.Is(err, io.EOF) {
+		s.damaged.Store(true)
+	}
+	return decode(stored), err
+}
+
+// indexed returns the offset before which [safe.page] finds every entry.
+func (s *safe) indexed() (size int64, err error) {
+	err = s.use(func() error {
+		size, err = s.indexedSize()
+		return err
+	})
+	return size, err
+}
+
+// A held entry is one with its slot. It is nil if it cannot be read.
+type held struct {
+	slot
+	*Entry
+}
+
+// page returns the next few entries after a slot, of those that lie at or beyond an offset.
+func (s *safe) page(after slot, from int64, limit int) (page []held, err error) {
+	err = s.use(func() error {
+		it, err := s.index.NewIter(&pebble.IterOptions{LowerBound: slices.Concat(after, []byte{0})})
+		if err != nil {
+			return err
+		}
+		for it.First(); it.Valid() && len(page) < limit && err == nil; it.Next() {
+			if offset, _ := slot(it.Key()).span(); offset >= from {
+				h := held{slot: slices.Clone(it.Key())}
+				h.Entry, err = s.read(h.slot)
+				page = append(page, h)
+			}
+		}
+		return errors.Join(err, it.Close())
+	})
+	return page, err
+}
+
 // destroy overwrites the doomed among the entries whose slots begin with prefix,
-// and any that a crash left half overwritten.
+// and any that are damaged, or that a crash left half overwritten.
 func (s *safe) destroy(ctx context.Context, prefix []byte, doomed func(*Entry) bool) error {
 	return s.each(ctx, prefix, func(key slot, e *Entry) error {
-		if e != nil && !doomed(e) {
+		if e == nil {
+			s.generation.Add(1)
+		} else if !doomed(e) {
 			return nil
 		}
 		offset, size := key.span()
-		if _, err := s.file.WriteAt(make([]byte, size-4), offset+4); err != nil { // The length stays.
+		if _, err := s.file.WriteAt(make([]byte, size), offset); err != nil {
 			return err
 		} else if err := s.file.Sync(); err != nil {
 			return err

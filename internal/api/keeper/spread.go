@@ -93,8 +93,8 @@ func (k *Keeper) poll(ctx context.Context, roster Roster, m message, take func([
 				hopeful[asked] = true
 			}
 			go func(place int) {
-				texts, err := k.ask(ctx, roster.Order[place], m)
-				answers <- answer{place, texts, err}
+				r, err := k.ask(ctx, roster.Order[place], m)
+				answers <- answer{place, r.Texts, err}
 			}(asked)
 		}
 		if heard == len(roster.Order) {
@@ -120,7 +120,7 @@ func (k *Keeper) poll(ctx context.Context, roster Roster, m message, take func([
 	return true
 }
 
-func (k *Keeper) ask(ctx context.Context, to record.Validator, m message) ([]record.Text, error) {
+func (k *Keeper) ask(ctx context.Context, to record.Validator, m message) (reply, error) {
 	if to == k.self {
 		return k.answer(ctx, &m)
 	}

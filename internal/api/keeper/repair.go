@@ -1,0 +1,266 @@
+package keeper
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+const (
+	repairEvery = time.Second
+	repairRest  = 10  // times as long as a pass took, so that a keeper who feigns losses wastes little
+	maxOffered  = 400 // labels in one message
+)
+
+// A label names a text, and tells nothing that is not on the log.
+type label struct {
+	_        struct{} `cbor:",toarray"`
+	Question record.QuestionID
+	Request  record.Digest
+}
+
+// A repair sees to it that one other validator has every text in this safe that it is named to keep.
+//
+// Whoever holds a text repairs, be it a keeper, a stand-in or a past keeper. So
+// one honest copy is enough, and a validator that lost everything need not know
+// what it had, nor whom to ask.
+type repair struct {
+	*Keeper
+	to     record.Validator
+	behind atomic.Bool
+
+	basis basis
+	upTo  int64 // while the basis holds, it has all that it should of the file before this offset
+}
+
+// A basis is all that could, by changing, leave a keeper without a text that it has been offered.
+type basis struct {
+	ours, theirs uint64 // the safes' generations
+	owners       []string
+	since        time.Time
+}
+
+// Unrepaired returns how many validators may lack texts that this one has and they should keep.
+func (k *Keeper) Unrepaired() (n int) {
+	for _, r := range k.repairs.Range {
+		if r.(*repair).behind.Load() {
+			n++
+		}
+	}
+	return n
+}
+
+// repairOthers starts a repair for each keeper of this safe's texts. They run
+// side by side, so that one that is slow holds up no other.
+func (k *Keeper) repairOthers(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	for rest(ctx, repairEvery) {
+		if err := k.inherit(ctx); err != nil && ctx.Err() == nil {
+			k.logger.Debug("inherited statements will be read again", "error", err)
+		}
+		for v := range k.ownersByKeeper() {
+			r := &repair{Keeper: k, to: v}
+			r.behind.Store(true)
+			if _, begun := k.repairs.LoadOrStore(v, r); !begun {
+				running.Go(func() { r.run(ctx) })
+			}
+		}
+	}
+}
+
+// ownersByKeeper lists, for each other validator, the owners that have texts here and name it.
+func (k *Keeper) ownersByKeeper() map[record.Validator][]string {
+	owners := map[record.Validator][]string{}
+	for owner := range k.owners.Range {
+		for _, v := range k.rules.Keepers(owner.(string)) {
+			owners[v] = append(owners[v], owner.(string))
+		}
+	}
+	delete(owners, k.self)
+	for names := range maps.Values(owners) {
+		slices.Sort(names)
+	}
+	return owners
+}
+
+func (r *repair) run(ctx context.Context) {
+	defer r.repairs.Delete(r.to)
+	for {
+		owners := r.ownersByKeeper()[r.to]
+		if len(owners) == 0 {
+			return
+		}
+		worked, err := r.pass(ctx, owners)
+		r.behind.Store(err != nil)
+		if err != nil && ctx.Err() == nil {
+			r.logger.Debug("a keeper's statements will be compared again", "validator", r.to, "error", err)
+		}
+		if !rest(ctx, max(repairEvery, repairRest*worked)) {
+			return
+		}
+	}
+}
+
+// pass offers what is new since the last one, or everything if the basis has
+// changed. It returns how long it spent on this validator's own disk.
+func (r *repair) pass(ctx context.Context, owners []string) (worked time.Duration, err error) {
+	greeting, err := r.send(ctx, message{})
+	if err != nil {
+		return 0, err
+	}
+	now := basis{r.safe.generation.Load(), greeting.Generation, owners, time.Now()}
+	if was := r.basis; was.ours != now.ours || was.theirs != now.theirs || !slices.Equal(was.owners, owners) || time.Since(was.since) > reviewEvery {
+		r.basis, r.upTo = now, 0
+		r.behind.Store(true)
+	}
+	next, err := r.safe.indexed()
+	if err != nil || next == r.upTo {
+		return 0, err
+	}
+
+	var copied int
+	var failed error
+	for after := slot(nil); ; {
+		began := time.Now()
+		page, err := r.safe.page(after, r.upTo, maxOffered)
+		if err != nil {
+			return worked, err
+		} else if len(page) == 0 {
+			break
+		}
+		after = page[len(page)-1].slot
+		page = slices.DeleteFunc(page, func(h held) bool { return h.Entry == nil || !slices.Contains(owners, r.rules.Owner(h.Contract)) })
+		worked += time.Since(began)
+
+		lacking, err := r.offer(ctx, page)
+		if err != nil {
+			return worked, err
+		}
+		var copies []Entry
+		for _, h := range lacking {
+			switch due, err := r.due(h.Entry); {
+			case due:
+				copies = append(copies, *h.Entry)
+			case err != nil || time.Since(time.UnixMilli(h.Unix)) < orphanAge: // Its request may be on its way to the log.
+				offset, _ := h.span()
+				next, failed = min(next, offset), cmp.Or(failed, err)
+			}
+		}
+		if err := r.copy(ctx, copies); err != nil {
+			return worked, err
+		}
+		copied += len(copies)
+	}
+	if copied > 0 {
+		r.logger.Info("copied statements to a keeper that lacked them", "validator", r.to, "statements", copied)
+	}
+	r.upTo = next
+	return worked, failed
+}
+
+// offer returns those of a page that the keeper lacks. If there are any, this
+// node has then seen every erasure and change of keepers that came before.
+func (r *repair) offer(ctx context.Context, page []held) (lacking []held, err error) {
+	if len(page) == 0 {
+		return nil, nil
+	}
+	labels := make([]label, len(page))
+	for i, h := range page {
+		labels[i] = h.label()
+	}
+	answer, err := r.send(ctx, message{Offered: labels})
+	if err != nil {
+		return nil, err
+	}
+	lacking = slices.DeleteFunc(page, func(h held) bool { return !slices.Contains(answer.Lacking, h.label()) })
+	if len(lacking) == 0 {
+		return nil, nil
+	}
+	return lacking, r.rules.Sync(ctx)
+}
+
+// due reports whether the keeper should have an entry.
+func (r *repair) due(e *Entry) (bool, error) {
+	if !slices.Contains(r.rules.Keepers(r.rules.Owner(e.Contract)), r.to) {
+		return false, nil
+	}
+	return r.stands(e)
+}
+
+// stands reports whether the log has an entry's hash, and has not erased it.
+func (k *Keeper) stands(e *Entry) (bool, error) {
+	filed, err := k.rules.Filed(e)
+	return filed && !k.rules.Erased(e), err
+}
+
+func (r *repair) copy(ctx context.Context, entries []Entry) error {
+	for len(entries) > 0 {
+		n := 0
+		for room := maxMessage - maxEntry; room > 0 && n < len(entries); n++ {
+			room -= len(record.Encode(&entries[n]))
+		}
+		if _, err := r.send(ctx, message{Copies: entries[:n]}); err != nil {
+			return err
+		}
+		entries = entries[n:]
+	}
+	return nil
+}
+
+func (r *repair) send(ctx context.Context, m message) (reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*answerLimit)
+	defer cancel()
+	return r.links.ask(ctx, r.to, m)
+}
+
+// lacks answers an offer.
+func (k *Keeper) lacks(offered []label) (lacking []label, err error) {
+	for _, l := range offered {
+		has, err := k.safe.has(l)
+		if err != nil {
+			return nil, err
+		} else if !has {
+			lacking = append(lacking, l)
+		}
+	}
+	return lacking, nil
+}
+
+// adopt keeps those of another validator's entries that this one's own log bears out.
+func (k *Keeper) adopt(ctx context.Context, entries []Entry) error {
+	var sound []*Entry
+	var synced bool
+	for _, e := range entries {
+		e.Unix = time.Now().UnixMilli()
+		stands, err := k.stands(&e)
+		if !stands && !synced { // This node may be a few blocks behind the other.
+			if err := k.rules.Sync(ctx); err != nil {
+				return err
+			}
+			synced = true
+			stands, err = k.stands(&e)
+		}
+		if err != nil {
+			return err
+		} else if stands {
+			sound = append(sound, &e)
+		}
+	}
+	return k.store(sound...)
+}
+
+// rest waits, and reports whether ctx has lasted.
+func rest(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
