@@ -31,9 +31,9 @@ func TestOperatorsRecoverFromMishaps(t *testing.T) {
 	f.check(err)
 
 	// Two tries are signed, and the log takes the second.
-	abandoned, _, err := c.Change(cluster.Change{Remove: []int{robbed.Index}})
+	abandoned, _, err := c.Change(t.Context(), cluster.Change{Remove: []int{robbed.Index}})
 	f.check(err)
-	first, fresh, err := c.Change(cluster.Change{
+	first, fresh, err := c.Change(t.Context(), cluster.Change{
 		Replace: map[int]cluster.Newcomer{robbed.Index: {Member: c.Genesis.Hall.Members[0], Place: places[0]}},
 		Absent:  []int{robbed.Index, absent.Index},
 		Settings: func(v int, s *home.Settings) {
@@ -60,7 +60,7 @@ func TestOperatorsRecoverFromMishaps(t *testing.T) {
 	step(first, absent, "holds its share of epoch 1")
 	f.run("doctor --dir node1", "one of 7 in epoch 1, and holds its share")
 
-	second, _, err := c.Change(cluster.Change{
+	second, _, err := c.Change(t.Context(), cluster.Change{
 		Move: map[int]string{moved.Index: places[1].Peer}, Set: map[string]string{"appeal_window": "1s"},
 	})
 	f.check(err)

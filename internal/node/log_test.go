@@ -22,7 +22,7 @@ func (n *network) propose() (document []byte, newcomer *cluster.Node) {
 	n.must(err)
 	like := n.Cluster.Nodes[0].Home
 	member := hall.Member{Operator: "newcomer", Family: like.Genesis.Hall.Members[0].Family}
-	folder, nodes, err := n.Cluster.Change(cluster.Change{
+	folder, nodes, err := n.Cluster.Change(n.Context(), cluster.Change{
 		Add: []cluster.Newcomer{{Member: member, Place: places[0]}},
 		Settings: func(_ int, s *home.Settings) {
 			s.Web, s.Model, s.KeepLog = like.Settings.Web, like.Settings.Model, like.Settings.KeepLog
@@ -64,7 +64,7 @@ func TestSnapshotsCarryNodesAcrossEpochs(t *testing.T) {
 	n.must(v[4].Start())
 	n.must(v[4].WaitReady(n.ctx))
 
-	folder, _, err := n.Cluster.Change(cluster.Change{Remove: []int{3}})
+	folder, _, err := n.Cluster.Change(t.Context(), cluster.Change{Remove: []int{3}})
 	n.must(err)
 	n.begin(folder.Document(), 0, 1, 2, 4)
 	n.prunePast(0, 1, 2, 4)

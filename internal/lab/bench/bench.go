@@ -11,6 +11,7 @@
 //
 //	setting up  network.go world.go wires.go
 //	the run     bench.go load.go faults.go meter.go liars.go meet.go
+//	a change    replace.go replacement.go
 //	lost power  logbook.go resume.go
 //	afterwards  examine.go compare.go part.go recoveries.go
 package bench
@@ -24,9 +25,11 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/lab/check"
+	"github.com/tallyhall/tallyhall/internal/lab/cluster"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/traffic"
 )
@@ -64,15 +67,21 @@ type Options struct {
 }
 
 func (o *Options) check() error {
-	switch validators := o.Scenario.Cluster.Validators; {
+	validators, newcomers := o.Scenario.Cluster.Validators, len(o.Scenario.Leavers())
+	ports := 3*(validators+newcomers) + min(newcomers, 1)
+	switch {
+	case 3*newcomers >= validators:
+		return fmt.Errorf("one change can replace under a third of the validators, and not %d of %d", newcomers, validators)
+	case newcomers > 0 && (len(o.Bare) > 0 || slices.ContainsFunc(o.Scenario.Cast(), func(r scenario.Role) bool { return r.Liar != scenario.Honest })):
+		return errors.New("the lab cannot replace validators in a run with liars, or with --bare")
 	case len(o.Hosts) == 0 && o.Shard == 0 && len(o.Bare) == 0:
 		return nil
 	case o.Shard < 0 || o.Shard >= len(o.Hosts):
 		return fmt.Errorf("--shard is %d, but --hosts names %d machines", o.Shard, len(o.Hosts))
 	case len(o.Hosts) > validators:
 		return fmt.Errorf("%d machines cannot share %d validators", len(o.Hosts), validators)
-	case o.Port < 1 || o.Port+3*validators > 1<<16:
-		return fmt.Errorf("%d validators need %d ports from --port on", validators, 3*validators)
+	case o.Port < 1 || o.Port+ports > 1<<16:
+		return fmt.Errorf("%d validators need %d ports from --port on", validators, ports)
 	case slices.ContainsFunc(o.Bare, func(i int) bool { return i < 0 || i >= len(o.Hosts) }):
 		return fmt.Errorf("--bare names a shard that is not among the %d", len(o.Hosts))
 	case len(o.loaded()) == 0:
@@ -102,15 +111,19 @@ type shard struct {
 	Options
 	shards  int
 	traffic *traffic.Traffic
-	cast    []scenario.Role
-	down    []scenario.Spans // by validator
+	cast    []scenario.Role  // by validator, newcomers included
+	down    []scenario.Spans // the same
+	leavers []int
 
 	*network
 	checker *check.Checker
 	start   time.Time
 
-	mu   sync.Mutex
-	book logbook
+	replaced atomic.Bool // the newcomers' epoch has begun
+
+	mu        sync.Mutex
+	book      logbook
+	newcomers []*cluster.Node
 }
 
 // Run runs one shard, and leaves no process behind, however it ends.
@@ -119,6 +132,10 @@ func Run(ctx context.Context, options Options) (part *Part, err error) {
 		return nil, err
 	}
 	s := &shard{Options: options, shards: max(1, len(options.Hosts)), cast: options.Scenario.Cast(), down: options.Scenario.Downtime()}
+	s.leavers = s.Scenario.Leavers()
+	for _, v := range s.leavers {
+		s.cast, s.down = append(s.cast, s.cast[v]), append(s.down, nil)
+	}
 	s.Recovery, s.book.Run = cmp.Or(s.Recovery, RecoveryLimit), s.runName()
 	if s.Program == "" {
 		if s.Program, err = os.Executable(); err != nil {
@@ -162,14 +179,22 @@ func (s *shard) play(ctx context.Context) (*Part, error) {
 	watching := background(func() { benched = s.watchBench(timed) })
 	comparison := s.beginComparison(ctx)
 	defer comparison.stop()
+	var tending sync.WaitGroup
+	replacing := background(func() { s.replace(timed, &tending) })
 
 	load.run(timed)
 	sleepUntil(timed, s.start.Add(s.Scenario.Duration))
+	<-replacing
+	for _, n := range s.newcomers {
+		comparison.add(n)
+	}
 	s.meetOrNote(ctx, "drained", s.loaded(), deadline.Add(RecoveryLimit))
 	finish()
 	<-injecting
 	<-metering
 	<-watching
+	tending.Wait()
+	s.write(func(*logbook) { s.cluster.Nodes, s.newcomers = append(s.cluster.Nodes, s.newcomers...), nil })
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
@@ -187,6 +212,7 @@ func (s *shard) play(ctx context.Context) (*Part, error) {
 	}
 	part.Summaries = s.examineRecords(ctx, load.askers)
 	comparison.finish()
+	s.seeOff(ctx)
 
 	// The others need two thirds of the validators for as long as they check.
 	leaving := background(func() { s.leave(ctx) })
@@ -198,6 +224,7 @@ func (s *shard) play(ctx context.Context) (*Part, error) {
 	part.Findings = s.checker.Findings()
 	s.write(func(b *logbook) {
 		part.Notes, part.Outages, part.Restarts, part.Laggards = slices.Clone(b.Notes), b.Outages, slices.Clone(b.Restarts), comparison.laggards
+		part.Replacement = b.Replacement
 	})
 	if s.Out == "" {
 		return part, nil

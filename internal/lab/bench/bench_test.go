@@ -146,6 +146,54 @@ func TestABareShardResumes(t *testing.T) {
 	}
 }
 
+// How soon the epoch begins depends on the machine, so this asks only that it does, with a clean history.
+func TestShardsReplaceValidatorsTogether(t *testing.T) {
+	options := smoke(t)
+	s := options.Scenario
+	s.Duration, s.Drain, s.Faults.Events, s.Faults.Replaced = 15*time.Second, 3*time.Minute, nil, 0.3
+	options.Hosts = []string{"127.0.0.1", "127.0.0.1"}
+	options.Port, options.Start = freePorts(t, 28), time.Now().Add(20*time.Second)
+	parts := make([]*Part, len(options.Hosts))
+	var running sync.WaitGroup
+	for i := range parts {
+		options := options
+		options.Shard, options.Progress = i, t.Output()
+		running.Go(func() {
+			var err error
+			if parts[i], err = Run(t.Context(), options); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	if running.Wait(); t.Failed() {
+		return
+	}
+	r, err := Merge(parts, DefaultClockAllowance)
+	if err != nil {
+		t.Fatal(err)
+	}
+	notes, compared := strings.Join(r.Notes, "\n"), len(parts[0].Findings.Ledgers)+len(parts[1].Findings.Ledgers)
+	if r.Violations > 0 || compared != 7 || !strings.Contains(notes, "2 of 7 validators were replaced") {
+		t.Errorf("%d nodes were compared, with the verdict %v and the notes:\n%s", compared, r.Verdict, notes)
+	}
+}
+
+func TestSaysWhenAChangeShowsLessThanItShould(t *testing.T) {
+	s, err := scenario.Parse([]byte("duration: 60s\ncluster: {validators: 10}\nfaults: {replaced: 0.2}"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for want, seen := range map[string]Replacement{
+		"WERE NOT REPLACED":       {},
+		"AFTER THE LAST QUESTION": {Height: 9, Began: 61 * time.Second, Votes: map[int]int{10: 1, 11: 1}},
+		"1 NEWCOMERS NEVER VOTED": {Height: 9, Began: 30 * time.Second, Votes: map[int]int{11: 5}},
+	} {
+		if notes := replacements(s, []*Part{{Replacement: seen}}); !strings.Contains(strings.Join(notes, "\n"), want) {
+			t.Errorf("got %q, want %q", notes, want)
+		}
+	}
+}
+
 // freePorts returns the first of n ports in a row, below those that the kernel hands out.
 func freePorts(t *testing.T, n int) int {
 	taken := func(port int) bool {

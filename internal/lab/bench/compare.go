@@ -24,6 +24,7 @@ const (
 type comparison struct {
 	*shard
 	nodes *client.Client
+	ctx   context.Context
 	stop  context.CancelFunc
 
 	over              chan struct{} // the run is over, and its records are checked
@@ -39,14 +40,18 @@ type Laggard struct {
 
 func (s *shard) beginComparison(ctx context.Context) *comparison {
 	c := &comparison{shard: s, nodes: s.newClient(nil), over: make(chan struct{})}
-	ctx, c.stop = context.WithCancel(ctx)
+	c.ctx, c.stop = context.WithCancel(ctx)
 	for _, node := range s.cluster.Nodes {
-		if s.honest(node.Index) {
-			c.recovering.Add(1)
-			c.going.Go(func() { c.examine(ctx, node) })
+		if s.honest(node.Index) && !s.leaves(node.Index) {
+			c.add(node)
 		}
 	}
 	return c
+}
+
+func (c *comparison) add(node *cluster.Node) {
+	c.recovering.Add(1)
+	c.going.Go(func() { c.examine(c.ctx, node) })
 }
 
 // finish says that the run is over, and returns once the comparison needs no other machine.

@@ -26,7 +26,7 @@ func (s *shard) settle(ctx context.Context, deadline time.Time) {
 	nodes := s.newClient(nil)
 	var waiting sync.WaitGroup
 	for _, node := range s.cluster.Nodes {
-		if s.honest(node.Index) {
+		if s.honest(node.Index) && !s.leaves(node.Index) {
 			waiting.Go(func() {
 				check.Retry(ctx, pollEvery, func() error { // what is still open at the deadline is for the checker to judge
 					status, err := nodes.StatusAt(ctx, node.Index)
@@ -59,6 +59,7 @@ func (s *shard) examineRecords(ctx context.Context, askers []*asker) []report.Su
 	err := s.checker.ReadRecords(ctx, witness, ids, func(i int, r *dossier.Dossier, q *certificate.Question) error {
 		if q.Status.Ended() {
 			summaries[i].Score(s.traffic, askers[i].Question, q, s.start, summaries[i].Ended)
+			s.write(func(b *logbook) { b.Replacement.count(q, s.founders(), s.start) })
 		}
 		if s.Records == nil {
 			return nil

@@ -37,23 +37,27 @@ func (s *shard) inject(ctx context.Context) {
 	})
 	// Each validator has a goroutine, so that copying one's disk delays no other's fault.
 	for _, node := range s.cluster.Nodes {
-		injecting.Go(func() {
-			v := &victim{Node: node}
-			for _, a := range schedule {
-				if slices.Contains(a.Victims, v.Index) && s.watch(ctx, v, time.After(time.Until(s.start.Add(a.At)))) {
-					s.strike(v, a)
-				}
-			}
-			s.watch(ctx, v, nil)
-			s.noticeCrash(v)
-			v.Resume()
-			if !v.down && v.Status(context.Background()).Halted != "" {
-				v.Kill() // so that it counts as the crash that it is
-				s.noticeCrash(v)
-			}
-		})
+		spares := func(a scenario.Action) bool { return !slices.Contains(a.Victims, node.Index) }
+		injecting.Go(func() { s.afflict(ctx, node, slices.DeleteFunc(slices.Clone(schedule), spares)) })
 	}
 	injecting.Wait()
+}
+
+// afflict strikes one validator with each action in its time, and watches it until ctx ends.
+func (s *shard) afflict(ctx context.Context, node *cluster.Node, actions []scenario.Action) {
+	v := &victim{Node: node}
+	for _, a := range actions {
+		if s.watch(ctx, v, time.After(time.Until(s.start.Add(a.At)))) && !s.hasLeft(node) {
+			s.strike(v, a)
+		}
+	}
+	s.watch(ctx, v, nil)
+	s.noticeCrash(v)
+	v.Resume()
+	if !v.down && v.Status(context.Background()).Halted != "" {
+		v.Kill() // so that it counts as the crash that it is
+		s.noticeCrash(v)
+	}
 }
 
 // watch reports whether the time came before ctx ended. It notices a crash
@@ -110,7 +114,7 @@ func (s *shard) strike(v *victim, action scenario.Action) {
 
 // restart starts a validator that is down, and times it until it has caught up.
 func (s *shard) restart(n *cluster.Node) error {
-	if n.PID() != 0 {
+	if n.PID() != 0 || s.hasLeft(n) {
 		return nil
 	}
 	at := s.now()
@@ -137,7 +141,10 @@ func (s *shard) noticeCrash(v *victim) {
 		return
 	}
 	v.down = true
-	if s.honest(v.Index) {
+	if s.hasLeft(v.Node) {
+		s.write(func(b *logbook) { b.Replacement.Left = append(b.Replacement.Left, s.now()) })
+		s.tell("validator %d has stopped, since it was removed", v.Index)
+	} else if s.honest(v.Index) {
 		lastWords := v.LastWords()
 		s.checker.Crashed(v.Index, lastWords)
 		s.write(func(b *logbook) { b.Crashes = append(b.Crashes, crash{v.Index, lastWords}) })

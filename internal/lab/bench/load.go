@@ -148,7 +148,7 @@ func (a *asker) submit(node int, e errand) error {
 	if a.Statement != "" {
 		options = append(options, client.WithStatement(a.Statement))
 	}
-	_, err := a.client.From(node).Ask(a.on(e), a.Policy.ID, a.Key, a.Args, options...)
+	_, err := a.client.From(a.nodeFor(node)).Ask(a.on(e), a.Policy.ID, a.Key, a.Args, options...)
 	return err
 }
 
@@ -157,14 +157,14 @@ func (a *asker) wait(until client.Until) *client.Question {
 	a.mu.Lock()
 	node := a.node
 	a.mu.Unlock()
-	q, _ := a.client.From(node).Wait(a.on(errand{}), a.id, until) // the history has the errors
+	q, _ := a.client.From(a.nodeFor(node)).Wait(a.on(errand{}), a.id, until) // the history has the errors
 	return q
 }
 
 func (a *asker) look(afterEnd bool) {
 	for _, read := range a.Reads {
 		if read.AfterEnd == afterEnd {
-			a.later(a.now()+read.After, func() { a.client.GetAt(a.on(errand{aside: true}), read.Node, a.id, client.Now, 0) })
+			a.later(a.now()+read.After, func() { a.client.GetAt(a.on(errand{aside: true}), a.nodeFor(read.Node), a.id, client.Now, 0) })
 		}
 	}
 }
@@ -276,7 +276,7 @@ func (a *asker) appeal(side certificate.Side, w window, node int) {
 	if side == certificate.Payer {
 		appellant = a.client
 	}
-	_, err := appellant.From(node).Appeal(a.on(errand{}), a.id, key, reason)
+	_, err := appellant.From(a.nodeFor(node)).Appeal(a.on(errand{}), a.id, key, reason)
 	a.update(func(s *report.Summary) {
 		s.AppealsFiled++
 		if err != nil {

@@ -26,6 +26,8 @@ type logbook struct {
 	Outages  []Outage
 	Restarts []Restart
 	Notes    []string
+
+	Replacement Replacement
 }
 
 type crash struct {

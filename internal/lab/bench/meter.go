@@ -51,7 +51,7 @@ func (s *shard) newMeter(ctx context.Context) *meter {
 	}
 	for _, node := range s.cluster.Nodes {
 		// A node that restarts counts anew.
-		if s.honest(node.Index) && len(s.down[node.Index]) == 0 {
+		if s.honest(node.Index) && s.stays(node.Index) && len(s.down[node.Index]) == 0 {
 			m.counter = node.MetricsURL()
 		}
 	}
@@ -133,7 +133,7 @@ func (m *meter) sample(seconds *Usage) {
 		m.cpu[pid] = stat.CPUTime()
 		return uint64(stat.ResidentMemory())
 	}
-	for _, node := range m.cluster.Nodes {
+	for _, node := range m.nodes() {
 		m.used.MaxRSS = max(m.used.MaxRSS, read(node.PID(), &seconds.ValidatorCores))
 	}
 	for _, w := range m.worlds {

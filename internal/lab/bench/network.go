@@ -37,8 +37,12 @@ type network struct {
 	wires   *wires
 	timing  sync.WaitGroup // of restarts
 
+	local      []int           // the founders on this machine
+	places     []cluster.Place // by validator, newcomers included
+	folderHost *http.Server
+
 	clients client.Config  // for the load: every node, and no trust in any
-	trusted *client.Client // only the honest nodes; see witness
+	trusted *client.Client // only the honest nodes that stay; see witness
 }
 
 func (n *network) stop() {
@@ -48,6 +52,9 @@ func (n *network) stop() {
 	n.timing.Wait()
 	for _, w := range n.worlds {
 		w.stop()
+	}
+	if n.folderHost != nil {
+		n.folderHost.Close()
 	}
 	if n.wires != nil {
 		n.wires.close()
@@ -77,7 +84,10 @@ func (s *shard) prepare(ctx context.Context) error {
 	if err := s.found(); err != nil {
 		return err
 	}
-	s.say("starting %d of %d validators", len(s.cluster.Nodes), len(s.cast))
+	if err := s.hostFolder(); err != nil {
+		return err
+	}
+	s.say("starting %d of %d validators", len(s.cluster.Nodes), s.founders())
 	if err := s.cluster.Start(); err != nil {
 		return err
 	}
@@ -130,26 +140,36 @@ var claimantsKey = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSi
 
 // plan returns the network that every shard must found alike.
 func (s *shard) plan() (plan cluster.Plan, err error) {
-	for v := s.Shard; v < len(s.cast); v += s.shards {
+	for v := s.Shard; v < s.founders(); v += s.shards {
 		plan.Local = append(plan.Local, v)
 	}
+	s.local = plan.Local
 	plan.Hall = s.Scenario.Hall()
 	plan.App = traffic.Payer
 	plan.Hall.Applications = []record.Application{{Name: traffic.Claimant, Key: claimantsKey.Public().(ed25519.PublicKey), Allowance: 1 << 30}}
 	if err := plan.Hall.Check(); err != nil {
 		return plan, err
 	}
-	if len(s.Hosts) == 0 {
-		plan.Places, err = cluster.Loopback(len(s.cast), 0)
+	if s.places, err = s.findPlaces(); err != nil {
 		return plan, err
 	}
-	// The keys must not come from the scenario's seed, which honest nodes may not learn.
-	plan.Seed = fmt.Sprint(s.Hosts, s.Start.UnixMilli())
-	for v := range s.cast {
-		at := func(port int) string { return net.JoinHostPort(s.Hosts[v%s.shards], strconv.Itoa(port)) }
-		plan.Places = append(plan.Places, cluster.Place{API: at(s.Port + 2*v), Peer: at(s.Port + 2*v + 1), Metrics: at(s.Port + 2*len(s.cast) + v)})
+	plan.Places = s.places[:s.founders()]
+	if len(s.Hosts) > 0 {
+		// The keys must not come from the scenario's seed, which honest nodes may not learn.
+		plan.Seed = fmt.Sprint(s.Hosts, s.Start.UnixMilli())
 	}
 	return plan, nil
+}
+
+func (s *shard) findPlaces() (places []cluster.Place, _ error) {
+	if len(s.Hosts) == 0 {
+		return cluster.Loopback(len(s.cast), 0)
+	}
+	for v := range s.cast {
+		at := func(port int) string { return net.JoinHostPort(s.Hosts[s.shardOf(v)], strconv.Itoa(port)) }
+		places = append(places, cluster.Place{API: at(s.Port + 2*v), Peer: at(s.Port + 2*v + 1), Metrics: at(s.Port + 2*len(s.cast) + v)})
+	}
+	return places, nil
 }
 
 // found writes this shard's validators.
@@ -181,18 +201,26 @@ func (s *shard) surround(plan *cluster.Plan) (err error) {
 	if err := s.startWorlds(len(plan.Local)); err != nil {
 		return err
 	}
-	if s.wires, err = layWires(s.Scenario.Partitions(), plan.Places, plan.Local); err != nil {
-		return err
-	}
-	plan.Settings = func(v int, settings *home.Settings) {
-		world := s.worlds[slices.Index(plan.Local, v)%len(s.worlds)].url
-		settings.Web, settings.Model, settings.Slots = server.WebConfig(world, v), server.ModelConfig(world, v), s.Scenario.Models.Slots
-		settings.API, settings.Listen, settings.Routes = listenAt(plan.Places[v].API), listenAt(plan.Places[v].Peer), s.wires.routes(v)
-		if v == plan.Local[0] {
-			settings.Pprof = s.Profile
+	var dialers []int
+	for v := range s.cast {
+		if s.shardOf(v) == s.Shard {
+			dialers = append(dialers, v)
 		}
 	}
-	return nil
+	plan.Settings = s.configure
+	s.wires, err = layWires(s.Scenario.Partitions(), s.places, dialers)
+	return err
+}
+
+// configure completes a local validator's settings. To the world, a newcomer is the reader whose place it takes.
+func (s *shard) configure(v int, settings *home.Settings) {
+	reader := s.founderOf(v)
+	world := s.worlds[slices.Index(s.local, reader)%len(s.worlds)].url
+	settings.Web, settings.Model, settings.Slots = server.WebConfig(world, reader), server.ModelConfig(world, reader), s.Scenario.Models.Slots
+	settings.API, settings.Listen, settings.Routes = listenAt(s.places[v].API), listenAt(s.places[v].Peer), s.wires.routes(v)
+	if v == s.local[0] {
+		settings.Pprof = s.Profile
+	}
 }
 
 // listenAt opens a port to other machines only if they have a way to name it.
@@ -226,9 +254,9 @@ func (s *shard) connect(plan cluster.Plan) error {
 	}
 	s.clients.PublicKey = string(key)
 	trusting := s.clients
-	for v, place := range plan.Places {
+	for v, place := range s.places {
 		s.clients.Nodes = append(s.clients.Nodes, "http://"+place.API)
-		if s.honest(v) {
+		if s.honest(v) && s.stays(v) {
 			trusting.Nodes = append(trusting.Nodes, "http://"+place.API)
 		}
 	}
@@ -254,7 +282,7 @@ func (s *shard) command(v int, dir string) []string {
 func (s *shard) witness(ctx context.Context) *client.Client {
 	place := 0
 	for v := range s.cast {
-		if !s.honest(v) {
+		if !s.honest(v) || !s.stays(v) {
 			continue
 		}
 		if n := s.cluster.Node(v); n != nil && n.CaughtUp(ctx) {

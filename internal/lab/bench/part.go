@@ -50,6 +50,8 @@ type Part struct {
 	Outages  []Outage
 	Restarts []Restart
 	Laggards []Laggard
+
+	Replacement Replacement
 }
 
 // Save writes the part into dir, under a name that no other shard uses.
@@ -130,7 +132,7 @@ func Merge(parts []*Part, clockAllowance time.Duration) (*report.Report, error) 
 			run.Notes = append(run.Notes, fmt.Sprintf("shard %d: %s", p.Shard, note))
 		}
 	}
-	run.Notes = slices.Concat(run.Notes, limits(parts), recoveries(parts))
+	run.Notes = slices.Concat(run.Notes, limits(parts), recoveries(parts), replacements(s, parts))
 	if run.Cost.LogBytes == 0 {
 		run.Notes = append(run.Notes, "THE LOG'S BYTES WERE NOT COUNTED, so no limit on them was checked: that takes an honest validator which is never restarted")
 	}

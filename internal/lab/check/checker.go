@@ -282,6 +282,13 @@ func (c *Checker) Crashed(node int, lastWords string) {
 	c.verdict.add(KeepsRunning, fmt.Sprintf("node %d", node), strings.Split(strings.TrimSpace(lastWords), "\n")...)
 }
 
+// NotReplaced takes the news that some step of the scenario's change of validators failed.
+func (c *Checker) NotReplaced(subject, why string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.verdict.add(Replaces, subject, strings.Split(strings.TrimSpace(why), "\n")...)
+}
+
 // Unrecorded lists the questions that clients saw on the log, and whose record the checker lacks.
 func (c *Checker) Unrecorded() (ids []string) {
 	c.mu.Lock()

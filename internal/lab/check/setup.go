@@ -58,7 +58,10 @@ type Seals func(height uint64) (record.Digest, bool)
 // SetupFor describes a run of a scenario.
 func SetupFor(s *scenario.Scenario, t *traffic.Traffic) Setup {
 	config := s.Hall()
-	founders := config.Roster()
+	rosters := []*certificate.Roster{config.Roster()}
+	if next := s.NextHall(); len(s.Leavers()) > 0 {
+		rosters = append(rosters, next.Roster())
+	}
 	setup := Setup{
 		MaxRounds: config.MaxRounds(), Limits: new(config.Limits(new(contract.Template))),
 		Deadline: s.Duration + s.Drain, Liars: map[int]scenario.Behaviour{},
@@ -72,10 +75,10 @@ func SetupFor(s *scenario.Scenario, t *traffic.Traffic) Setup {
 	}
 	setup.Grounds.Case = casesOf(t)
 	setup.Grounds.Roster = func(epoch uint64) *certificate.Roster {
-		if epoch > 0 {
+		if epoch >= uint64(len(rosters)) {
 			return nil
 		}
-		return founders
+		return rosters[epoch]
 	}
 	for v, role := range s.Cast() {
 		if role.Liar != scenario.Honest {

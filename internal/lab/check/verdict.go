@@ -30,6 +30,7 @@ const (
 	AppealsHeard  Rule = "acknowledged appeals are heard"
 	HonestProofs  Rule = "an honest node's replies can be believed"
 	KeepsRunning  Rule = "an honest node does not stop by itself"
+	Replaces      Rule = "a change of validators takes place"
 )
 
 // A Violation is a broken promise, with the least evidence that shows it.

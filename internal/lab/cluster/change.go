@@ -1,10 +1,12 @@
 package cluster
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 
@@ -28,18 +30,22 @@ type Change struct {
 	Absent []int
 	// Settings completes a newcomer's settings, as [Plan.Settings] does.
 	Settings func(validator int, s *home.Settings)
+	// Shared is where the operators meet, if some are on other machines. Each machine
+	// then makes the same change at once, and nobody may be absent.
+	Shared SharedFolder
 }
 
 // A Newcomer is a validator that has no keys yet.
 type Newcomer struct {
 	hall.Member
 	Place
+	Elsewhere bool // another machine makes its keys, and runs it
 }
 
-// Change holds the ceremony of a change, and plays every operator. Its folder's
+// Change holds the ceremony of a change, and plays every local operator. Its folder's
 // Document is then ready to be handed to a node. It returns the nodes that have
 // new keys, and neither starts them nor adds them to the cluster: see [Cluster.Admit].
-func (c *Cluster) Change(change Change) (*founding.Folder, []*Node, error) {
+func (c *Cluster) Change(ctx context.Context, change Change) (*founding.Folder, []*Node, error) {
 	present := slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return slices.Contains(change.Absent, n.Index) })
 	if len(present) == 0 {
 		return nil, nil, errors.New("a change needs a validator to propose it")
@@ -64,15 +70,14 @@ func (c *Cluster) Change(change Change) (*founding.Folder, []*Node, error) {
 		if v < len(before.Validators) {
 			name, cards = founding.NameOf(before, record.Validator(v)), &charter.Replace
 		}
-		card, err := newcomers[v].init(nodeDir(root, v), name, func(s *home.Settings) {
-			if change.Settings != nil {
-				change.Settings(v, s)
-			}
-		})
+		card, err := change.introduce(ctx, newcomers[v], v, name, nodeDir(root, v))
 		if err != nil {
 			return nil, nil, err
 		}
-		*cards, dirs = append(*cards, card), append(dirs, nodeDir(root, v))
+		*cards = append(*cards, card)
+		if !newcomers[v].Elsewhere {
+			dirs = append(dirs, nodeDir(root, v))
+		}
 	}
 	for _, v := range change.Remove {
 		charter.Remove = append(charter.Remove, founding.NameOf(before, record.Validator(v)))
@@ -95,7 +100,7 @@ func (c *Cluster) Change(change Change) (*founding.Folder, []*Node, error) {
 			away = append(away, founding.NameOf(before, v))
 		}
 	}
-	if err := hold(folder, operators, away); err != nil {
+	if err := change.hold(ctx, folder, operators, away); err != nil {
 		return nil, nil, err
 	}
 	nodes := make([]*Node, len(dirs))
@@ -107,29 +112,56 @@ func (c *Cluster) Change(change Change) (*founding.Folder, []*Node, error) {
 	return folder, nodes, nil
 }
 
-func (n Newcomer) init(dir, name string, complete func(*home.Settings)) (founding.Card, error) {
+// introduce returns a newcomer's card, and first makes its keys if it is to run here.
+func (c Change) introduce(ctx context.Context, n Newcomer, v int, name, dir string) (founding.Card, error) {
+	if n.Elsewhere {
+		file, err := c.Shared.Await(ctx, name+".card")
+		if err != nil {
+			return founding.Card{}, err
+		}
+		return founding.ParseCard(file)
+	}
 	f, err := founding.NewFounder(name, n.Member, n.Peer)
 	if err != nil {
 		return founding.Card{}, err
 	}
 	settings := home.Settings{API: n.API, Metrics: n.Metrics, Slots: defaultSlots}
-	complete(&settings)
-	_, err = founding.Init(dir, f, settings)
-	return f.Card, err
+	if c.Settings != nil {
+		c.Settings(v, &settings)
+	}
+	path, err := founding.Init(dir, f, settings)
+	if err != nil {
+		return founding.Card{}, err
+	}
+	return f.Card, c.share(ctx, path)
+}
+
+func (c Change) share(ctx context.Context, path string) error {
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return c.Shared.Put(ctx, filepath.Base(path), file)
 }
 
 // hold takes every step of a ceremony, for the validators in these directories.
-func hold(folder *founding.Folder, dirs, away []string) error {
+func (c Change) hold(ctx context.Context, folder *founding.Folder, dirs, away []string) error {
 	for {
 		var work errgroup.Group
 		work.SetLimit(runtime.GOMAXPROCS(0))
 		for _, dir := range dirs {
 			work.Go(func() error {
-				_, err := founding.Step(dir, folder, away...)
-				return err
+				stepped, err := founding.Step(dir, folder, away...)
+				if err != nil || !stepped.Spoke {
+					return err
+				}
+				return c.share(ctx, folder.MessageFile(stepped.Name))
 			})
 		}
 		if err := work.Wait(); err != nil || folder.Round() == founding.Done {
+			return err
+		}
+		if err := c.awaitOthers(ctx, folder); err != nil {
 			return err
 		}
 		minutes, _ := folder.Gather()
@@ -137,6 +169,24 @@ func hold(folder *founding.Folder, dirs, away []string) error {
 			return err
 		}
 	}
+}
+
+// awaitOthers fetches every message that the open round lacks, so that all machines write the same minutes.
+func (c Change) awaitOthers(ctx context.Context, folder *founding.Folder) error {
+	if c.Shared == "" {
+		return nil
+	}
+	_, missing := folder.Gather()
+	for name := range missing {
+		message, err := c.Shared.Await(ctx, filepath.Base(folder.MessageFile(name)))
+		if err != nil {
+			return err
+		}
+		if err := folder.Post(name, message); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // newNode gives a newcomer the program that another runs.

@@ -36,6 +36,7 @@ and its own --shard. Then gather their files for bench merge. See docs/BENCHMARK
 		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
 	}
 	f.register(cmd)
+	f.registerReplace(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&f.records, "records", "", "write every vote record to `FILE`, one JSON object a line")
 	flags.StringVar(&f.options.Dir, "dir", "", "keep the validators' logs and disks in `DIR`, which must be new")

@@ -58,6 +58,7 @@ To read private records from nodes, set $TALLYHALL_TOKEN.`,
 		},
 	}
 	f.registerInputs(cmd)
+	f.registerReplace(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&f.history, "history", "", "the `FILE` of client requests and replies")
 	flags.StringVar(&f.records, "records", "", "the `FILE` of vote records, as bench --records writes it")

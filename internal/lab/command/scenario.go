@@ -40,6 +40,11 @@ func (f *scenarioFlags) registerInputs(cmd *cobra.Command) {
 	flags.Int64Var(&f.seed, "seed", 0, "use this seed in place of the scenario's")
 }
 
+// registerReplace is for the commands that know of a change of validators, which sim does not.
+func (f *scenarioFlags) registerReplace(cmd *cobra.Command) {
+	cmd.Flags().Float64Var(&f.overrides.Replaced, "replace", 0, "replace this `SHARE` of the validators with newcomers, a third of the way through")
+}
+
 func registerReportFlags(cmd *cobra.Command, files *report.Files) {
 	cmd.Flags().StringVar(&files.JSON, "report", "", "write the report to `FILE`, as JSON")
 	cmd.Flags().StringVar(&files.HTML, "html", "", "write the report to `FILE`, as one self-contained page")

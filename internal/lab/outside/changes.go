@@ -77,11 +77,11 @@ func (o *operators) changeAmid(ctx context.Context, f fault) error {
 	}
 	var rival *founding.Folder
 	if f.change.rival {
-		if rival, _, err = o.cluster.Change(cluster.Change{Set: map[string]string{"appeal_window": "1s"}}); err != nil {
+		if rival, _, err = o.cluster.Change(ctx, cluster.Change{Set: map[string]string{"appeal_window": "1s"}}); err != nil {
 			return err
 		}
 	}
-	folder, newcomers, err := o.cluster.Change(draft)
+	folder, newcomers, err := o.cluster.Change(ctx, draft)
 	if err != nil {
 		return err
 	}

@@ -137,6 +137,8 @@ type Faults struct {
 	Liars  map[string]float64 `yaml:"liars" is:"share"` // by Behaviour
 	Events []Event            `yaml:"events"`
 	Tactic Tactic             `yaml:"tactic,omitempty"`
+
+	Replaced float64 `yaml:"replaced,omitempty" is:"share"` // by newcomers, in mid-run; see [Scenario.Leavers]
 }
 
 // Paused describes the ever-changing set of stopped validators.
@@ -217,6 +219,7 @@ type Overrides struct {
 	Rate       float64 // questions a second, whatever the number of validators
 	Duration   time.Duration
 	Seed       *int64
+	Replaced   float64
 }
 
 // With returns a copy of the scenario at another size, rate, duration or seed.
@@ -224,7 +227,11 @@ func (s *Scenario) With(o Overrides) (*Scenario, error) {
 	if o.Validators < 0 || o.Duration < 0 || !(o.Rate >= 0) {
 		return nil, &Error{Key: "flags", Problem: "--validators, --rate and --duration must be positive"}
 	}
+	if !(o.Replaced >= 0 && o.Replaced <= 1) {
+		return nil, &Error{Key: "flags", Problem: "--replace must be a share, such as 0.1"}
+	}
 	next := *s
+	next.Faults.Replaced = cmp.Or(o.Replaced, s.Faults.Replaced)
 	next.Load.Steps, next.Stories = slices.Clone(s.Load.Steps), slices.Clone(s.Stories)
 	size := 1.0
 	if o.Validators > 0 {

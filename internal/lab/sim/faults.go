@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -20,6 +21,16 @@ type faults struct {
 // they differ only in how far back the node starts its replay, which is not simulated.
 func planFaults(s *scenario.Scenario) *faults {
 	return &faults{paused: s.Spans(scenario.Pause), down: s.Downtime(), skews: s.Skews(), partitions: s.Partitions()}
+}
+
+// simplifications tells a report's reader of the faults that did less than their names say.
+func simplifications(s *scenario.Scenario) (notes []string) {
+	for _, fault := range []scenario.Fault{scenario.Wipe, scenario.Rollback, scenario.Corrupt} {
+		if slices.ContainsFunc(s.Faults.Events, func(e scenario.Event) bool { return e.Do == fault }) {
+			notes = append(notes, fmt.Sprintf("sim has no disks, so %s acted as kill; only bench tries how a node recovers from it", fault))
+		}
+	}
+	return notes
 }
 
 func (f *faults) running(v int, t time.Duration) bool {
