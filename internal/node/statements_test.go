@@ -155,7 +155,7 @@ func TestStatementsOutlastTheirKeepersLeaving(t *testing.T) {
 	c.awaitMore()
 	c.stop()
 	c.awaitKept(v[3])
-	folder, _, err := n.Cluster.Change(cluster.Change{Remove: []int{3}})
+	folder, _, err := n.Cluster.Change(n.Context(), cluster.Change{Remove: []int{3}})
 	n.must(err)
 	n.begin(folder.Document(), 0, 1, 2, 4)
 	v[3].Stop()

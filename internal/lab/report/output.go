@@ -15,7 +15,7 @@ import (
 )
 
 // ErrMissed means that a run passed one of its scenario's limits.
-var ErrMissed = errors.New("the run passed its limits")
+var ErrMissed = errors.New("the run missed its limits")
 
 // Files names where a report is written. An empty name is skipped.
 type Files struct {
