@@ -47,6 +47,11 @@ guard, and a vote from before a recovery with one from after it can pass for a d
 
 The marks also say whether anything is lost. If any shows a vote two heights above the block, a sealed result may be gone, and the command stops unless it is given `--accept-loss`.
 It also stops if no mark is left at all, which [a later review](an-operator-from-the-guide.md) found that it did not.
+**But marks cannot show that nothing is lost.** One mark was at first taken as a witness. If its validator had been down, or its whole machine had been
+rolled back, the command gave up every later block without a word. We weighed asking for the marks of over two thirds. That covers validators that were down, but
+not machines restored from snapshots, which is the likelier mistake. Only someone who watched the network knows when it halted. So the command now always stops
+once, shows the block's time and age, and goes on only with `--last-block` and that height. An operator can still confirm without looking.
+
 A store that has outlasted its log, and holds results above the block, is set aside. We do not start from such a store: without its blocks it proves too little.
 
 ## Measured
@@ -55,5 +60,7 @@ A store that has outlasted its log, and holds results above the block, is set as
 and gives them backups of random ages. All 100 went on with the history that an intact node had, and no key signed twice. None of them
 needed a recovery, since the votes kept in the marks were enough to finish the open height.
 
-Three tests in `internal/node/restore_test.go` do the same with real processes and the real command. In one, three of four validators
+`TestASignatureLeavesOnlyOnceItsMarkIsOnTheDisk` drops all unsynced writes after each of 300 signatures. It fails without the sync of the file, or that of its directory.
+
+The tests in `internal/node/restore_test.go` do the same with real processes and the real command. In one, three of four validators
 have lost their data and their marks, and the fourth has pruned its log.

@@ -23,7 +23,9 @@ func recoverCommand() *cobra.Command {
 the signatures of over two thirds of the validators, and works when only one has its data.
 
 Stop your node, and run it with a new FOLDER that all the operators share. It waits for
-the others, and shows who is missing. When it has finished, start your node again.`,
+the others, and shows who is missing. It then shows the newest block and its time, and
+stops. If that is when the log halted, run it again with --last-block. When it has
+finished, start your node again.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			h, err := home.Load(dir)
@@ -48,6 +50,9 @@ the others, and shows who is missing. When it has finished, start your node agai
 			plan, err := run.Do(cmd.Context())
 			if errors.Is(err, recovery.ErrLoss) {
 				return fmt.Errorf("%w\nResults that were given as final may be in them. Look for a newer disk or backup first; if there is none, give --accept-loss", err)
+			} else if errors.Is(err, recovery.ErrUnconfirmed) {
+				return fmt.Errorf("%w\nCheck that against your monitoring and the applications. If the log halted then, run this again with --last-block %d.\n"+
+					"If it ran on, results that were given as final would be lost: look for a newer disk, and only if there is none give --accept-loss", err, plan.Height)
 			} else if err != nil {
 				return err
 			}
@@ -57,6 +62,7 @@ the others, and shows who is missing. When it has finished, start your node agai
 		},
 	}, &dir)
 	cmd.Flags().IntSliceVar(&run.Without, "without", nil, "numbers of validators that will take no part, and whose data is given up")
+	cmd.Flags().Int64Var(&run.LastBlock, "last-block", 0, "the height at which you know that the log halted")
 	cmd.Flags().BoolVar(&run.AcceptLoss, "accept-loss", false, "go on even though blocks that were decided are on no disk any more")
 	cmd.Flags().Bool("json", false, "print the recovery as JSON")
 	return cmd

@@ -2,8 +2,10 @@ package node_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -34,6 +36,17 @@ func (n *network) recover(flags ...string) error {
 	return operators.Wait()
 }
 
+// recoverWhole runs the command twice, as operators do who find that it names the block at which the log halted.
+func (n *network) recoverWhole() {
+	n.Helper()
+	err := n.recover()
+	named := regexp.MustCompile(`--last-block (\d+)`).FindStringSubmatch(fmt.Sprint(err))
+	if named == nil {
+		n.Fatalf("it did not ask for the operators' word: %v", err)
+	}
+	n.must(n.recover("--last-block", named[1]))
+}
+
 type complaint string
 
 func (c complaint) Error() string { return string(c) }
@@ -57,7 +70,7 @@ func TestTheNetworkIsRecoveredFromOneDisk(t *testing.T) {
 	n.startAll()
 	n.await("a node to say what is needed", func() bool { return strings.Contains(n.status(0).NextStep, "tallyhall recover") })
 
-	n.must(n.recover())
+	n.recoverWhole()
 	n.startAll()
 	n.ask(5)
 	n.agree(0, 1, 2, 3)
@@ -84,7 +97,7 @@ func TestOldDisksWaitForThoseThatAreCurrent(t *testing.T) {
 	}
 	n.await("their refusal", func() bool { return strings.Contains(n.status(0).Trouble, "no peer has given it the blocks") })
 
-	n.must(n.recover())
+	n.recoverWhole()
 	n.startAll()
 	n.ask(5)
 	n.agree(0, 1, 2, 3)
@@ -135,4 +148,24 @@ func TestARecoveryFromBackupsAloneIsNotTakenForWhole(t *testing.T) {
 	n.must(n.recover("--accept-loss"))
 	n.startAll()
 	n.must(n.Cluster.Nodes[0].WaitReady(n.ctx))
+}
+
+// The one disk that is left is sound, and so is its mark. But its validator had been down while the log went on.
+func TestARecoveryDoesNotTakeTheWordOfAStaleMark(t *testing.T) {
+	n := start(t)
+	v := n.Cluster.Nodes
+	n.ask(1)
+	v[3].Kill()
+	n.ask(5)
+	n.agree(0)
+	reached := fmt.Sprint(int64(n.gauge(0, "log_height")))
+	for _, lost := range v[:3] {
+		n.must(errors.Join(lost.Wipe(), os.Remove(lost.Home.MarkFile())))
+	}
+	if err := n.recover(); err == nil || !strings.Contains(err.Error(), "1 remember their last vote") {
+		t.Fatalf("with nobody's word for where the log ended: %v", err)
+	}
+	if err := n.recover("--last-block", reached); err == nil || !strings.Contains(err.Error(), "blocks would be lost") {
+		t.Fatalf("with the height that the operators saw: %v", err)
+	}
 }

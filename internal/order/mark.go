@@ -10,9 +10,8 @@ import (
 	"os"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
-
-	"github.com/tallyhall/tallyhall/internal/durable"
 )
 
 // A slot is a place for one signature. Signing two things in a slot is the
@@ -51,7 +50,7 @@ func Found(markFile string) error {
 	if _, err := os.Stat(markFile); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return mark{}.save(markFile)
+	return mark{}.save(vfs.Default, markFile)
 }
 
 func readMark(cfg Config) (m mark, err error) {
@@ -70,20 +69,42 @@ func readMark(cfg Config) (m mark, err error) {
 }
 
 // save makes the mark its file's only line.
-func (m mark) save(markFile string) error {
-	return m.write(func(line []byte) error { return durable.Replace(markFile, line, 0o600) })
-}
-
-// add makes the mark its file's last line, which takes one sync where save takes two.
-func (m mark) add(markFile string) error {
+func (m mark) save(disk vfs.FS, markFile string) error {
 	return m.write(func(line []byte) error {
-		file, err := os.OpenFile(markFile, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+		draft, err := disk.Create(markFile+".new", vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		} else if err := appendAndSync(draft, line); err != nil {
+			return err
+		} else if err := disk.Rename(markFile+".new", markFile); err != nil {
+			return err
+		}
+		dir, err := disk.OpenDir(disk.PathDir(markFile))
 		if err != nil {
 			return err
 		}
-		_, err = file.Write(line)
-		return errors.Join(err, file.Sync(), file.Close())
+		return errors.Join(dir.Sync(), dir.Close())
 	})
+}
+
+// add makes the mark its file's last line, which takes one sync where save takes two.
+func (m mark) add(disk vfs.FS, markFile string) error {
+	return m.write(func(line []byte) error {
+		file, err := disk.OpenReadWrite(markFile, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		return appendAndSync(file, line)
+	})
+}
+
+// appendAndSync also closes the file.
+func appendAndSync(file vfs.File, line []byte) error {
+	info, err := file.Stat()
+	if err == nil {
+		_, err = file.WriteAt(line, info.Size())
+	}
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 func (m mark) write(put func(line []byte) error) error {

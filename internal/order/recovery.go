@@ -25,6 +25,9 @@ type Recovery struct {
 	Height int64     `json:"height"` // of the last block that stands
 	Block  []byte    `json:"block"`  // its hash
 	Time   time.Time `json:"time"`   // votes above that height from before this time are void
+
+	// BlockTime is for operators to read. It is not signed, so only [Plan] gives it.
+	BlockTime time.Time `json:"-"`
 }
 
 // A Holding is what one member has of the log. Only its block is proved.
@@ -138,7 +141,7 @@ func (c closed) highest(holdings []Holding) (best Recovery, err error) {
 			continue
 		}
 		if last, err := c.chain.prove(h.Height, h.Anchor); err == nil {
-			best.Height, best.Block = h.Height, last.commit.BlockID.Hash
+			best.Height, best.Block, best.BlockTime = h.Height, last.commit.BlockID.Hash, last.block.Time
 		}
 	}
 	return best, err
@@ -241,5 +244,5 @@ func (c closed) recover(r Recovery, holdings []Holding, endorsements []Endorseme
 	if err := c.disk.dropNotes(); err != nil {
 		return nil, err
 	}
-	return nil, mark{Time: c.mark.Time, Recoveries: append(c.mark.Recoveries, r)}.save(c.cfg.Mark)
+	return nil, mark{Time: c.mark.Time, Recoveries: append(c.mark.Recoveries, r)}.save(vfs.Default, c.cfg.Mark)
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cometbft/cometbft/crypto"
 	cmted "github.com/cometbft/cometbft/crypto/ed25519"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -24,6 +25,7 @@ var (
 // only at heights for which it was cleared, because its mark may be old. See clearance.
 type signer struct {
 	cfg   Config
+	disk  vfs.FS // of the mark
 	voter voter
 	fail  func(error)
 
@@ -46,7 +48,7 @@ type voter interface {
 }
 
 func newSigner(cfg Config, m mark, v voter, fail func(error)) *signer {
-	return &signer{cfg: cfg, voter: v, fail: fail, mark: m, replaying: true}
+	return &signer{cfg: cfg, disk: vfs.Default, voter: v, fail: fail, mark: m, replaying: true}
 }
 
 // endReplay must be called before any peer is heard.
@@ -128,7 +130,7 @@ func (s *signer) note(at slot, vote *cmtproto.Vote) error {
 		write = s.mark.save
 	}
 	s.noted++
-	err := write(s.cfg.Mark)
+	err := write(s.disk, s.cfg.Mark)
 	if err != nil {
 		s.mark.Votes = nil
 		s.fail(err)

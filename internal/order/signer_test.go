@@ -3,10 +3,12 @@ package order
 import (
 	"bytes"
 	"errors"
+	"io"
 	"os"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 )
@@ -119,5 +121,40 @@ func TestNothingIsSignedOnceTheDiskCannotBeSynced(t *testing.T) {
 	}
 	if err := s.SignProposal("test", &cmtproto.Proposal{Height: 1}); !errors.Is(err, errNotCleared) {
 		t.Errorf("signing a proposal: %v", err)
+	}
+}
+
+// The power fails as each signature leaves, and takes all that was not synced. That
+// is done often enough to meet both ways of writing the mark, and each after the other.
+func TestASignatureLeavesOnlyOnceItsMarkIsOnTheDisk(t *testing.T) {
+	t.Parallel()
+	restart, disk := restarts(t), vfs.NewCrashableMem()
+	s := restart()
+	onDisk := s.cfg.Mark
+	s.disk, s.cfg.Mark = disk, "/signed"
+	s.clearAbove(0)
+	expectMark := func(want slot) {
+		t.Helper()
+		file, err := disk.CrashClone(vfs.CrashCloneCfg{}).Open(s.cfg.Mark)
+		if err != nil {
+			t.Fatalf("after signing at %+v: %v", want, err)
+		}
+		left, err := io.ReadAll(file)
+		if err = errors.Join(err, os.WriteFile(onDisk, left, 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		if got := restart().mark.Last; got != want {
+			t.Fatalf("it signed at %+v, and the disk says %+v", want, got)
+		}
+	}
+	for height := int64(1); height <= 100; height++ {
+		if err := s.SignProposal("test", &cmtproto.Proposal{Height: height}); err != nil {
+			t.Fatal(err)
+		}
+		expectMark(slot{height, 0, 0})
+		for _, step := range []cmtproto.SignedMsgType{cmtproto.PrevoteType, cmtproto.PrecommitType} {
+			expect(t, s, voteFor(step, height, "a"), nil)
+			expectMark(slot{height, 0, step})
+		}
 	}
 }

@@ -38,6 +38,9 @@ const (
 // ErrLoss means that going on would give up blocks that may have been decided.
 var ErrLoss = errors.New("blocks would be lost")
 
+// ErrUnconfirmed means that no loss shows, and that the operator has yet to say that the log did end at the plan's block.
+var ErrUnconfirmed = errors.New("nothing on a disk can show that the log went no further")
+
 var errTooManyLeftOut = errors.New("too many validators are left out: over two thirds must take part")
 
 // A Run is one operator's part in one recovery. Its node must be stopped throughout.
@@ -47,6 +50,9 @@ type Run struct {
 	Folder string
 	// Without are the members that will take no part. They are not waited for, and what they hold does not count.
 	Without []int
+	// LastBlock is the operator's word that the log ended there. Marks can show that it went further, but never
+	// that it did not: those that are left may be of validators that had been down, or be copies.
+	LastBlock int64
 	// AcceptLoss allows giving up blocks that nobody has any more.
 	AcceptLoss bool
 	// Waiting is told whenever those who are waited for change.
@@ -68,7 +74,7 @@ func (r *Run) Do(ctx context.Context) (plan order.Recovery, err error) {
 	if plan, err = r.agree(holdings); err != nil {
 		return plan, err
 	}
-	if err := checkNothingLost(plan, holdings); err != nil && !r.AcceptLoss {
+	if err := r.checkNothingLost(plan, holdings); err != nil && !r.AcceptLoss {
 		return plan, err
 	}
 	own, err := order.Endorse(r.Log, plan, holdings)
@@ -154,22 +160,37 @@ func (r *Run) agree(holdings []order.Holding) (order.Recovery, error) {
 	if err = errors.Join(err, os.Remove(filepath.Join(r.Folder, draft))); err != nil && !errors.Is(err, fs.ErrExist) {
 		return plan, err
 	}
-	return read[order.Recovery](filepath.Join(r.Folder, planFile))
+	agreed, err := read[order.Recovery](filepath.Join(r.Folder, planFile))
+	if err == nil && agreed.Height != plan.Height {
+		err = fmt.Errorf("the folder's plan starts from block %d, but the newest that is held is block %d; start again in a new folder", agreed.Height, plan.Height)
+	}
+	agreed.BlockTime = plan.BlockTime
+	return agreed, err
 }
 
-// checkNothingLost needs a witness of where the log ended: a validator that remembers
-// its last vote. Backups do not, and nothing in them shows how old they are.
-func checkNothingLost(plan order.Recovery, holdings []order.Holding) error {
+// checkNothingLost needs a witness of where the log ended, which is a validator that
+// remembers its last vote, and then the operator's word that this witness is not out of date.
+func (r *Run) checkNothingLost(plan order.Recovery, holdings []order.Holding) error {
 	var signed int64
-	var witnessed bool
+	var witnesses int
 	for _, h := range holdings {
-		signed, witnessed = max(signed, h.Signed), witnessed || !h.SignedAt.IsZero()
+		signed = max(signed, h.Signed)
+		if !h.SignedAt.IsZero() {
+			witnesses++
+		}
 	}
+	newest := fmt.Sprintf("the newest block that anyone holds is %d, made at %s, which is %s ago",
+		plan.Height, plan.BlockTime.UTC().Format(time.RFC3339), time.Since(plan.BlockTime).Round(time.Second))
 	switch {
 	case signed > plan.Height+1:
-		return fmt.Errorf("%w: the newest that anyone holds is %d, but validators say that the log had come to height %d", ErrLoss, plan.Height, signed)
-	case !witnessed:
-		return fmt.Errorf("%w, if there were any after %d: that is the newest that anyone holds, and no validator remembers how far the log had come", ErrLoss, plan.Height)
+		return fmt.Errorf("%w: %s, but validators say that the log had come to height %d", ErrLoss, newest, signed)
+	case witnesses == 0:
+		return fmt.Errorf("%w, if there were any more: %s, and no validator remembers how far the log had come", ErrLoss, newest)
+	case r.LastBlock > plan.Height:
+		return fmt.Errorf("%w: %s, but you say that the log had come to height %d", ErrLoss, newest, r.LastBlock)
+	case r.LastBlock < plan.Height:
+		return fmt.Errorf("%w: %s. Of the %d validators that take part, %d remember their last vote, and those may have been down, or restored from a copy",
+			ErrUnconfirmed, newest, len(holdings), witnesses)
 	}
 	return nil
 }
