@@ -231,7 +231,11 @@ func TestAProofCoversEveryField(t *testing.T) {
 		case reflect.Uint64:
 			v.SetUint(v.Uint() + 1)
 		case reflect.Struct:
-			v.Set(reflect.ValueOf(time.Unix(1e9, 0)))
+			if tokens, ok := v.Addr().Interface().(*client.Tokens); ok {
+				tokens.Output++
+			} else {
+				v.Set(reflect.ValueOf(time.Unix(1e9, 0)))
+			}
 		case reflect.Slice:
 			if v.Type().Elem().Kind() == reflect.String {
 				v.Set(reflect.ValueOf([]string{"http://a.example"}))

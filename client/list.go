@@ -98,15 +98,16 @@ func (f Filter) query() url.Values {
 
 // Totals sum up the questions that a filter picks. They are one node's word.
 type Totals struct {
-	Count        int   `json:"count"`
-	Pending      int   `json:"pending"`
-	Accepted     int   `json:"accepted"`
-	Final        int   `json:"final"`
-	Undetermined int   `json:"undetermined"`
-	Disputed     int   `json:"disputed"`
-	Parked       int   `json:"parked"`
-	Awarded      int64 `json:"awarded" doc:"The sum of the awards, accepted and final."`
-	Paid         int64 `json:"paid"`
+	Count        int    `json:"count"`
+	Pending      int    `json:"pending"`
+	Accepted     int    `json:"accepted"`
+	Final        int    `json:"final"`
+	Undetermined int    `json:"undetermined"`
+	Disputed     int    `json:"disputed"`
+	Parked       int    `json:"parked"`
+	Awarded      int64  `json:"awarded" doc:"The sum of the awards, accepted and final."`
+	Paid         int64  `json:"paid"`
+	Tokens       Tokens `json:"tokens" doc:"The sum of what they cost."`
 
 	Next string `json:"next,omitempty" doc:"Present if there were too many to count at once. Pass it as cursor, and add what comes back."`
 }
@@ -122,7 +123,7 @@ func (c *Client) Totals(ctx context.Context, f Filter) (*Totals, error) {
 		*sum = Totals{
 			Count: sum.Count + t.Count, Pending: sum.Pending + t.Pending, Accepted: sum.Accepted + t.Accepted, Final: sum.Final + t.Final,
 			Undetermined: sum.Undetermined + t.Undetermined, Disputed: sum.Disputed + t.Disputed, Parked: sum.Parked + t.Parked,
-			Awarded: sum.Awarded + t.Awarded, Paid: sum.Paid + t.Paid,
+			Awarded: sum.Awarded + t.Awarded, Paid: sum.Paid + t.Paid, Tokens: sum.Tokens.Plus(t.Tokens),
 		}
 	}
 	return sum, nil

@@ -50,6 +50,7 @@ type Validator struct {
 	Sat         uint64 `json:"sat" doc:"Its seats in hearings that passed."`
 	Marked      uint64 `json:"marked" doc:"Those in which its answer was outside the tolerance, or it gave none."`
 	FalseShares uint64 `json:"false_shares,omitempty" doc:"Its shares of seals that proved false, which no honest validator's do."`
+	Tokens      Tokens `json:"tokens" doc:"All that it says its model has spent for applications. It is that validator's own word."`
 }
 
 // An Application is a party that may sign requests.

@@ -14,6 +14,8 @@ type Problem struct {
 	Code   Code    `json:"code" doc:"Stable: programs should act on this, and not on the detail. More may be added."`
 	Detail string  `json:"detail,omitempty"`
 	Errors []Fault `json:"errors,omitempty"`
+
+	RetryAfterS int `json:"retry_after_s,omitempty" doc:"With cap_reached: the seconds until the cap lifts by itself, as in Retry-After."`
 }
 
 // A Code says what kind of refusal it is. Codes never change their meaning.
@@ -23,6 +25,7 @@ const (
 	CodeMalformed         Code = "malformed"              // 400: the body is not JSON
 	CodeUnauthenticated   Code = "unauthenticated"        // 401: there are no credentials
 	CodeBadCredentials    Code = "bad_credentials"        // 401: they are false, unknown, expired or revoked
+	CodeCapReached        Code = "cap_reached"            // 402: this application has spent what its own cap allows
 	CodeForbidden         Code = "forbidden"              // 403: this application may not
 	CodeInsufficientScope Code = "insufficient_scope"     // 403: it may, but not with this key or token
 	CodeNotFound          Code = "not_found"              // 404

@@ -48,6 +48,7 @@ type Question struct {
 	Note     string          `json:"note,omitempty" doc:"Codes for why less is due than the answer alone suggests, such as already_paid, joined by commas."`
 	Award    int64           `json:"award" doc:"What the answer is worth."`
 	Paid     int64           `json:"paid" doc:"What settling paid of the award; 0 until final."`
+	Tokens   Tokens          `json:"tokens" doc:"What its finished rounds cost, by their seats' reports. Of questions that share a hearing, the first to be decided shows its cost."`
 
 	Disputed        bool      `json:"disputed" doc:"The answer is under appeal."`
 	Appealable      bool      `json:"appealable,omitempty" doc:"An appeal filed now by one side or the other would be heard."`
@@ -104,7 +105,7 @@ func Sealed(r *record.Result) Question {
 		ID: r.Question.String(), Contract: r.Contract, Owner: r.Owner, Template: r.Bound.Template, Status: Undetermined,
 		App: r.Asked.App, Key: r.Asked.Key, Args: r.Asked.Args, Metadata: r.Asked.Metadata, Links: r.Asked.Links,
 		StatementHash: hex.EncodeToString(r.Asked.Text), Request: r.Request.String(), AskedAt: time.UnixMilli(r.AskedAt).UTC(),
-		Rounds: r.Rounds, Position: r.Position, Answer: r.Answer, Ranges: r.Ranges, Note: r.Note, Award: r.Award, Paid: r.Paid,
+		Rounds: r.Rounds, Position: r.Position, Answer: r.Answer, Ranges: r.Ranges, Note: r.Note, Award: r.Award, Paid: r.Paid, Tokens: TokensOf(r.Tokens),
 		Cause: r.Cause, Reason: r.Reason, EndedAt: time.UnixMilli(r.EndedAt).UTC(), Terms: r.Bound.Terms.String(), RecordDigest: r.Record.String(),
 	}
 	if b := r.Bound; b.Version > 0 {

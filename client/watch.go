@@ -31,6 +31,7 @@ type Watch struct {
 	Policies int      `json:"policies,omitempty" doc:"How many share it. Only the list of watches has this and what follows."`
 	Some     []string `json:"some,omitempty" doc:"The first few of them."`
 	Claims   uint64   `json:"claims,omitempty" doc:"How many it has opened."`
+	Tokens   Tokens   `json:"tokens,omitzero" required:"false" doc:"What its checks have cost so far. Each claim shows its own."`
 }
 
 // A WatchList is one page of an application's watches.

@@ -67,12 +67,15 @@ type state struct {
 	NextDue   int64     // nothing on the agenda is due sooner
 	Checks    int       // a day, by all watches
 	Emergency emergency
+
+	Unsettled []string                           // applications whose meters have had reports, oldest first
+	Reported  map[record.Validator]record.Tokens // all that each says it has spent
 }
 
 // New returns the books of a network on whose log nothing has happened yet.
 func New(settings Settings, host Host) *Books {
 	b := &Books{host: host, contracts: newTable(), carried: map[batchID]bool{}, probed: map[record.Validator]time.Duration{}}
-	b.state = state{Accounts: map[string]*account{}, NextDue: never, Emergency: newEmergency()}
+	b.state = state{Accounts: map[string]*account{}, NextDue: never, Emergency: newEmergency(), Reported: map[record.Validator]record.Tokens{}}
 	if host.Shelf == nil {
 		b.ownShelf = newTable()
 		b.host.Shelf = b.ownShelf
@@ -111,5 +114,6 @@ func (b *Books) Begin(now Now, questions Questions) {
 	clear(b.probed)
 	b.forgetBatches()
 	b.forgetVotes()
+	b.settleMeters()
 	b.workThroughAgenda(questions)
 }

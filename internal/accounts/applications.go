@@ -24,6 +24,7 @@ var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
 type account struct {
 	record.Application // as it was enrolled
 	usage
+	budget
 	Waste   waste
 	Keys    []record.Key // oldest first
 	Keepers []record.Validator

@@ -50,6 +50,9 @@ func (b *Books) considerAskAll(v *visit) (Action, *Refusal) {
 	case v.account.Sweeps >= maxSweeps:
 		return Refuse(Full, "application", "it has %d such requests under way; retry when some are done", maxSweeps)
 	}
+	if refusal := b.withinCap(v.account); refusal != nil {
+		return nil, refusal
+	}
 	template := b.Template(c.Template)
 	return v.costly(func() (Action, *Refusal) {
 		terms, err := v.bind(template, c.Params(len(c.History)-1))

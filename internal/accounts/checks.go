@@ -67,6 +67,10 @@ func (b *Books) check(s *shift, name string, at int64) {
 
 // openCheck asks the watch's question, on the first of its policies that is not quarantined.
 func (b *Books) openCheck(s *shift, w *Watch) {
+	if owner := b.Accounts[w.Owner]; owner.Cap.PauseWatches && b.cappedUntil(owner, 0) != 0 {
+		w.Trouble = "the check was refused: " + b.atCap(owner).Error()
+		return
+	}
 	var refused *Refusal
 	for _, id := range b.Members(w, len(b.Emergency.Contracts)+1) {
 		c := b.fetch(s, id)
@@ -92,6 +96,7 @@ type Finding struct {
 	Sure    bool
 	Split   bool   // there was none because the validators disagreed
 	Trouble string // why there was none, in words for the watch's owner
+	Tokens  record.Tokens
 }
 
 // Checked takes the end of a check. One that finds nothing new writes nothing for any policy.
@@ -102,7 +107,7 @@ func (b *Books) Checked(ask *Ask, found Finding) {
 	if w == nil || w.Checking != ask.Unix {
 		return // it was abandoned, or its policies have all gone
 	}
-	w.Checking, w.Trouble = 0, found.Trouble
+	w.Checking, w.Trouble, w.Tokens = 0, found.Trouble, w.Tokens.Plus(found.Tokens)
 	switch {
 	case found.Split:
 		rest := min(w.Every()<<min(w.Doubt.Splits, maxDoublings), longestRest) - w.Every()

@@ -109,7 +109,7 @@ func (b *Books) ownContract(v *visit) (*Contract, *Refusal) {
 		return nil, refusal
 	}
 	if c.Owner != v.App {
-		return nil, &Refusal{Forbidden, "application", "only the application that made a contract may change it"}
+		return nil, &Refusal{Code: Forbidden, Field: "application", Detail: "only the application that made a contract may change it"}
 	}
 	return c, b.mayBuild(v.account)
 }

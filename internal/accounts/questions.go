@@ -112,6 +112,11 @@ func (b *Books) considerAsk(v *visit) (Action, *Refusal) {
 	if v.account == nil && b.holderRationed(c) {
 		return nil, holderRation
 	}
+	if v.account != nil {
+		if refusal := b.withinCap(v.account); refusal != nil {
+			return nil, refusal
+		}
+	}
 	ask := &Ask{ID: id, Request: v.digest, Contract: c.ID, Owner: c.Owner, Submission: v.Submission()}
 	open, refusal := b.considerOpening(v, c, ask)
 	if open == nil {
@@ -148,6 +153,7 @@ func (b *Books) considerOpening(v *visit, c *Contract, ask *Ask) (Action, *Refus
 		v.bound = c.Binding(template, ask.Version-1)
 		return func() {
 			b.Resumed(ask)
+			b.meterOf(v.payer).Asked++
 			open()
 		}, nil
 	})

@@ -2,6 +2,7 @@ package accounts
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -25,6 +26,8 @@ type Refusal struct {
 	Code   RefusalCode
 	Field  string // the part of the request at fault
 	Detail string // the problem and its fix
+
+	RetryAfter time.Duration // until a cap lifts by itself
 }
 
 func (r *Refusal) Error() string { return r.Field + ": " + r.Detail }
@@ -40,7 +43,8 @@ const (
 	Conflict // the key or name is taken by something different
 	TooLate  // no appeal can be heard now
 	NoAllowance
-	Full // the application or the network has no room for now
+	Full   // the application or the network has no room for now
+	Capped // the application has spent what it lets itself
 )
 
 // Refuse returns a refusal in the form that considering a request does.
@@ -53,12 +57,12 @@ func refusal(code RefusalCode, field, format string, args ...any) *Refusal {
 }
 
 var (
-	forged = &Refusal{Unsigned, "signature", "it was not made by this application's key, for this network"}
+	forged = refusal(Unsigned, "signature", "it was not made by this application's key, for this network")
 	// A carrier can spoil a request and keep its digest, as by adding an empty link.
-	malformed = &Refusal{Unsigned, "signature", "it was not checked, since this copy of the request is malformed"}
+	malformed = refusal(Unsigned, "signature", "it was not checked, since this copy of the request is malformed")
 
-	unknownKey = &Refusal{Unsigned, "signature", "its key is not this application's, has expired or was revoked"}
-	unheeded   = &Refusal{Unsigned, "signature", "it was not checked, since this validator has carried too much to no effect; send it to another"}
-	rationed   = &Refusal{Full, "application", "it has used its share of the network's time; retry in a few seconds"}
-	hoarding   = &Refusal{Forbidden, "application", "its templates and contracts take all the room that one application may have"}
+	unknownKey = refusal(Unsigned, "signature", "its key is not this application's, has expired or was revoked")
+	unheeded   = refusal(Unsigned, "signature", "it was not checked, since this validator has carried too much to no effect; send it to another")
+	rationed   = refusal(Full, "application", "it has used its share of the network's time; retry in a few seconds")
+	hoarding   = refusal(Forbidden, "application", "its templates and contracts take all the room that one application may have")
 )

@@ -47,9 +47,13 @@ func (v *visit) costly(part func() (Action, *Refusal)) (Action, *Refusal) {
 	return apply, nil
 }
 
-// Take takes a batch's requests, and returns a reply to each; none if the batch is a repeat.
+// Take takes a batch's requests and reports of spending, and returns a reply to each request; none if the batch is a repeat.
 func (b *Books) Take(batch record.Verified, questions Questions) []Reply {
-	if len(batch.Requests) == 0 || !b.isMember(batch.From) || !b.firstCarriage(batch.Batch) {
+	if !b.isMember(batch.From) {
+		return nil
+	}
+	b.readMeters(batch.Batch)
+	if len(batch.Requests) == 0 || !b.firstCarriage(batch.Batch) {
 		return nil
 	}
 	replies := make([]Reply, len(batch.Requests))
@@ -214,6 +218,8 @@ func (b *Books) consider(v *visit) (Action, *Refusal) {
 		return b.once(v, b.considerRevokeKey)
 	case record.Configure:
 		return b.once(v, b.considerConfigure)
+	case record.SetCap:
+		return b.once(v, b.considerCap)
 	case record.Erase:
 		return b.once(v, b.considerErase)
 	case record.Amend, record.Renew, record.Cancel:

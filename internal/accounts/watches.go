@@ -46,6 +46,8 @@ type Watch struct {
 	Checked  int64  // when a check last gave an answer
 	Trouble  string // why the latest one gave none; "" if it did
 
+	Tokens record.Tokens // that its checks have cost
+
 	Finding []byte // the answer that a sure count last settled, as JSON
 	Found   int64  // when
 	Doubt   doubt

@@ -52,6 +52,7 @@ func document() huma.Config {
 var statuses = map[int]string{
 	http.StatusBadRequest:            "`malformed`: the body is not JSON.",
 	http.StatusUnauthorized:          "`unauthenticated`: there are no credentials. `bad_credentials`: they are false, unknown, expired or revoked.",
+	http.StatusPaymentRequired:       "`cap_reached`: this application has spent what its own cap allows. Raise the cap, or wait for `Retry-After`.",
 	http.StatusForbidden:             "`forbidden`: this application may not. `insufficient_scope`: it may, but not with this key or token.",
 	http.StatusNotFound:              "`not_found`: it does not exist. A question was never acknowledged.",
 	http.StatusConflict:              "`conflict`: the name is taken by something different. `idempotency_key_reused`: the key was used with another body. `not_appealable`: it is too early or too late, or this side has no appeal left. `not_ended`: the question is still open.",
@@ -66,7 +67,7 @@ var statuses = map[int]string{
 var openToAll = []string{"/v1/status", "/v1/validators", "/v1/epochs", "/v1/forks", "/v1/orders", "/v1/templates"}
 
 // These reads have nothing to show a stranger.
-var neverOpen = []string{"get-account", "list-keys", "list-applications", "list-statements", "list-watches", "get-sweep"}
+var neverOpen = []string{"get-account", "get-spending", "list-keys", "list-applications", "list-statements", "list-watches", "get-sweep"}
 
 // describe completes the document that the routes have begun.
 func describe(doc *huma.OpenAPI) {
@@ -146,6 +147,7 @@ func listErrors(doc *huma.OpenAPI, op *huma.Operation) {
 		http.StatusUnauthorized: credentials, http.StatusForbidden: credentials,
 		http.StatusNotFound: write || strings.Contains(op.Path, "{"), http.StatusGone: votes,
 		http.StatusConflict: write || op.OperationID == "export", http.StatusTooManyRequests: write && credentials,
+		http.StatusPaymentRequired:     op.OperationID == "ask" || op.OperationID == "start-sweep",
 		http.StatusUnprocessableEntity: true, http.StatusServiceUnavailable: true,
 	}
 	maps.DeleteFunc(op.Responses, func(status string, _ *huma.Response) bool { return status[0] != '2' })

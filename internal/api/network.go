@@ -64,6 +64,7 @@ func (s *server) validators(context.Context, *struct{}) (validators []client.Val
 			shown := client.Validator{
 				Index: int(v), Name: known.Name, Key: known.Key, Operator: member.Operator, Family: member.Family,
 				Benched: standing.Benched, Absent: standing.Absent, Sat: standing.Sat, Marked: standing.Marked, FalseShares: standing.FalseShares,
+				Tokens: client.TokensOf(h.Books().SpentBy(v)),
 			}
 			if standing.Health.Trouble != record.Well {
 				shown.Trouble = standing.Health.Trouble.String()

@@ -16,6 +16,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/hall"
 )
@@ -72,6 +73,7 @@ func (p *problem) write(w http.ResponseWriter) {
 var usualCode = map[int]client.Code{
 	http.StatusBadRequest:            client.CodeMalformed,
 	http.StatusUnauthorized:          client.CodeBadCredentials,
+	http.StatusPaymentRequired:       client.CodeCapReached,
 	http.StatusForbidden:             client.CodeForbidden,
 	http.StatusNotFound:              client.CodeNotFound,
 	http.StatusMethodNotAllowed:      client.CodeMethodNotAllowed,
@@ -145,6 +147,7 @@ var refusalStatus = map[hall.RefusalCode]int{
 	hall.Conflict:    http.StatusConflict,
 	hall.TooLate:     http.StatusConflict,
 	hall.NoAllowance: http.StatusTooManyRequests,
+	accounts.Capped:  http.StatusPaymentRequired,
 	hall.Full:        http.StatusTooManyRequests,
 }
 
@@ -156,6 +159,9 @@ func refused(r *hall.Refusal) *problem {
 		p.with("Retry-After", "5").coded(client.CodeOverloaded)
 	case r.Code == hall.Full:
 		p.with("Retry-After", "5")
+	case r.Code == accounts.Capped:
+		p.RetryAfterS = int(math.Ceil(r.RetryAfter.Seconds()))
+		p.with("Retry-After", strconv.Itoa(p.RetryAfterS))
 	case r.Code == hall.NoAllowance:
 		p.with("Retry-After", "60")
 	case r.Code == hall.Forbidden && r.Field == "key":

@@ -136,6 +136,7 @@ func (s *server) totals(ctx context.Context, in *totalsInput) (*client.Totals, e
 
 func count(t *client.Totals, q *client.Question) {
 	t.Count, t.Awarded, t.Paid = t.Count+1, t.Awarded+q.Award, t.Paid+q.Paid
+	t.Tokens = t.Tokens.Plus(q.Tokens)
 	switch q.Status {
 	case client.Pending:
 		t.Pending++

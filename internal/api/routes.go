@@ -40,6 +40,7 @@ func (s *server) route(api huma.API) {
 	post(api, "enrol", "/v1/applications", "Enrol an application", record.MaxReason+slack, s.enrol)
 	get(api, "list-applications", "/v1/applications", "List applications by name", s.applications)
 	s.routeKeys(api)
+	s.routeSpending(api)
 	s.routePolicies(api)
 	get(api, "list-validators", "/v1/validators", "List the validators and their standing, as this node last saw it", s.validators)
 	s.routeEpochs(api)

@@ -79,6 +79,7 @@ func (s *server) watches(ctx context.Context, in *watchesInput) (*client.WatchLi
 			if in.Failing && w.Trouble == "" {
 				continue
 			}
+			shown.Tokens = client.TokensOf(w.Tokens)
 			for _, n := range w.Policies {
 				shown.Policies += n
 			}

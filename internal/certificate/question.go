@@ -103,6 +103,7 @@ type Question struct {
 	Position uint64 // on its contract, from 1; kept even if the answer is overturned
 	Rounds   []Round
 	Appeals  []Appeal
+	Tokens   record.Tokens // that its seats say they spent, which nobody can verify
 
 	Standing int                // the round whose answer stands, from 1
 	Sure     bool               // a sure count gave or upheld that answer
@@ -381,7 +382,7 @@ func (q *Question) Result(encoded record.Digest) record.Result {
 	result := record.Result{
 		Question: q.ID, Request: q.Request, Contract: q.Contract, Final: q.Status == Final,
 		Reason: q.Reason, Position: q.Position, Paid: q.Paid, Rounds: len(q.Rounds), Record: encoded,
-		Asked: q.Submission, Bound: q.Bound, Owner: q.Owner, AskedAt: q.Asked.Unix, EndedAt: q.Ended.Unix, Cause: q.Cause.String(),
+		Asked: q.Submission, Bound: q.Bound, Owner: q.Owner, AskedAt: q.Asked.Unix, EndedAt: q.Ended.Unix, Cause: q.Cause.String(), Tokens: q.Tokens,
 	}
 	if outcome := q.Outcome(); result.Final {
 		result.Answer, result.Ranges, result.Award = outcome.Answer, outcome.Ranges, outcome.Ruling.Award

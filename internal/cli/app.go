@@ -20,8 +20,9 @@ import (
 func init() { register(groupUse, appCommand) }
 
 func appCommand() *cobra.Command {
-	return parent("app", "Enrol and list applications, rotate their keys and name their keepers",
-		appKeygenCommand(), appEnrolCommand(), appListCommand(), appShowCommand(), appRotateCommand(), appKeepersCommand())
+	return parent("app", "Enrol and list applications, rotate their keys, and see and cap their spending",
+		appKeygenCommand(), appEnrolCommand(), appListCommand(), appShowCommand(), appRotateCommand(), appKeepersCommand(),
+		appSpendingCommand(), appCapCommand())
 }
 
 func appKeygenCommand() *cobra.Command {

@@ -94,3 +94,11 @@ func (l ledger) Unload(q *certificate.Question, size int) { l.Ended(askOf(q, nil
 func (l ledger) PayCount(q *certificate.Question, work Clock) bool {
 	return l.Books.PayCount(askOf(q, nil, 0), work)
 }
+
+// Hire has an appellant pay for its own appeal, so that neither side can run up the other's bill.
+func (l ledger) Hire(q *certificate.Question, called []record.Validator) string {
+	if stage := q.Stage(); stage > 0 {
+		return l.Books.Hire(q.Appeals[stage-1].App, q.Owner, called)
+	}
+	return l.Books.Hire(q.Submission.App, q.Owner, called)
+}

@@ -22,7 +22,7 @@ func (h *Hall) limits(ask *accounts.Ask) certificate.Limits {
 // tellWatches reports how their checks came out, and which of their claims got no answer.
 func (h *Hall) tellWatches(checked, ended []*certificate.Question) {
 	for _, q := range checked {
-		asCase, found := h.Case(q), accounts.Finding{Trouble: q.Reason, Split: q.Cause == certificate.Disagreement}
+		asCase, found := h.Case(q), accounts.Finding{Trouble: q.Reason, Split: q.Cause == certificate.Disagreement, Tokens: q.Tokens}
 		if outcome := q.Outcome(); outcome != nil && q.Reason == "" {
 			found.Answer, _ = asCase.Template().ParseResult(outcome.Answer) // the kernel wrote it
 			found.Sure = q.Sure

@@ -25,6 +25,7 @@ type task struct {
 	look      look
 	doubted   time.Time // when it fetched again; no earlier fetch will do
 
+	payer  string
 	spare  bool // the hearing can probably do without it
 	began  time.Time
 	slow   bool // it has said so
@@ -53,7 +54,7 @@ const (
 
 func (j *Judge) newTask(duty kernel.Duty) *task {
 	m := duty.Matter
-	t := &task{Matter: m, spare: duty.Spare, rank: m.Asker.Asked.Clock, began: j.now}
+	t := &task{Matter: m, payer: duty.Payer, spare: duty.Spare, rank: m.Asker.Asked.Clock, began: j.now}
 	t.brief, _ = m.Case.Brief() // The hall calls no hearing on a subject that has none.
 	// A second opinion must not be the first one over again.
 	var occasion certificate.Clock

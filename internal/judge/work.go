@@ -69,6 +69,14 @@ type Call struct {
 // Reads reports whether the call is to read a page.
 func (c *Call) Reads() bool { return c.Page.URL != "" }
 
+// Seat returns the hearing that a running call was first wanted for, and who pays; nobody for a probe.
+func (c *Call) Seat() (_ record.HearingID, payer string) {
+	if len(c.waiting) == 0 {
+		return 0, ""
+	}
+	return c.waiting[0].Hearing, c.waiting[0].payer
+}
+
 // A Reply is what the model said.
 type Reply struct {
 	Answer  contract.Answer // to a reading: a report, or [contract.NothingReported]

@@ -64,8 +64,9 @@ type Duty struct {
 	Kind DutyKind
 	To   record.Validator
 	*Matter
-	Spare   bool // for Sit: its seconds are not worth extra model calls
-	Explain bool // for Reveal: add the wording and the evidence
+	Payer   string // for Sit: the application that its tokens are spent for
+	Spare   bool   // for Sit: its seconds are not worth extra model calls
+	Explain bool   // for Reveal: add the wording and the evidence
 }
 
 // A DutyKind says what to do about a matter.
@@ -119,7 +120,15 @@ func (k *Kernel) assign(h *Hearing, seat int, kind DutyKind) {
 
 func (h *Hearing) duty(seat int, kind DutyKind) Duty {
 	step := &h.is.Steps[seat]
-	return Duty{Kind: kind, To: h.is.Record.Seats[seat].Validator, Matter: h.matter, Spare: step.Spare, Explain: step.Explain}
+	return Duty{Kind: kind, To: h.is.Record.Seats[seat].Validator, Matter: h.matter, Payer: h.is.Bill.Payer, Spare: step.Spare, Explain: step.Explain}
+}
+
+// client returns the question for which a hearing now works: the oldest that waits on it.
+func (h *Hearing) client() *certificate.Question {
+	if len(h.waiting) == 0 {
+		return h.is.Origin.Asker
+	}
+	return &h.waiting[0].is.Record
 }
 
 // owed returns what a seat has yet to do, if anything.

@@ -6,6 +6,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/spending"
 )
 
 // A Hearing gathers a draw's answers on one subject, for the questions that wait on it.
@@ -30,6 +31,7 @@ type hearingState struct {
 	Origin origin
 	Shared bool // later questions on its subject may join it
 	Joined int  // how many have
+	Bill   spending.Bill
 
 	Parked  certificate.Moment // when it first was
 	Trouble record.Trouble     // and why, the last time
@@ -177,6 +179,7 @@ func (k *Kernel) Reveal(from record.Validator, r record.Reveal) {
 	}
 	seat.Vote, seat.Salt, seat.Revealed = uint16(place), r.Salt, k.is.Now.Height
 	h.counts++
+	h.is.Bill.Note(r.Tokens)
 	step.Hidden, step.Mixed = nil, r.Mixed
 	if step.Explain && r.Explanation != nil && r.Explanation.Fits() {
 		hearing.Accounts = append(hearing.Accounts, certificate.Account{Seat: i, Explanation: r.Explanation})

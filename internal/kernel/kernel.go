@@ -46,6 +46,8 @@ type Books interface {
 	Full(*certificate.Question) bool
 	// PayCount charges a question's application for a costly count, unless it owes too much for those.
 	PayCount(*certificate.Question, time.Duration) bool
+	// Hire says that validators have been called for a question, and returns who pays for their tokens.
+	Hire(q *certificate.Question, called []record.Validator) (payer string)
 	// Load and Unload say that a question of some size has come back into memory, or left it.
 	Load(q *certificate.Question, size int)
 	Unload(q *certificate.Question, size int)

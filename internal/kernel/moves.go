@@ -32,6 +32,7 @@ func (k *Kernel) Seat(h *Hearing, seats, spare int) {
 		return
 	}
 	called := h.roster.Order(r.Draw, seats)[len(r.Seats):]
+	h.is.Bill.Call(k.host.Books.Hire(h.client(), called), len(called))
 	r.Seats, h.is.Steps = slices.Grow(r.Seats, len(called)), slices.Grow(h.is.Steps, len(called))
 	for _, v := range called {
 		h.is.Steps = append(h.is.Steps, step{Since: k.is.Now.Clock, Spare: len(r.Seats) >= spare})

@@ -111,6 +111,7 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 		counter = certificate.NewCounter(&q.is.Record, q.asked, round.Hearing, h.roster)
 	}
 	q.hearing, q.counter, q.tally, q.is.Waits, q.is.Passed = nil, nil, nil, 0, nil
+	q.is.Record.Tokens = q.is.Record.Tokens.Plus(h.is.Bill.Take())
 
 	var failure error
 	switch {

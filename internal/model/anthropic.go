@@ -38,12 +38,16 @@ func (anthropic) decode(body []byte) (Reply, error) {
 		Usage      struct {
 			Input  int `json:"input_tokens"`
 			Output int `json:"output_tokens"`
+			// These are input too, and are left out of the first.
+			Cached   int `json:"cache_creation_input_tokens"`
+			Recalled int `json:"cache_read_input_tokens"`
 		}
 	}
 	if json.Unmarshal(body, &response) != nil || response.StopReason == "" {
 		return Reply{}, errNoReply
 	}
-	reply := Reply{Tokens: Tokens(response.Usage)}
+	usage := response.Usage
+	reply := Reply{Tokens: Tokens{usage.Input + usage.Cached + usage.Recalled, usage.Output}}
 	if response.StopReason != "end_turn" && response.StopReason != "stop_sequence" {
 		return reply, ErrCutOff // It ran out of tokens, or declined to go on.
 	}

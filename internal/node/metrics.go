@@ -24,7 +24,7 @@ type metrics struct {
 	applySeconds, appendSeconds          prometheus.Histogram
 	batches, skipped, seals, falseShares prometheus.Counter
 	final, undetermined                  prometheus.Counter
-	waitSeconds                          prometheus.Histogram
+	waitSeconds, questionTokens          prometheus.Histogram
 	checkpointBytes                      prometheus.Gauge
 
 	syncSeconds, storeSeconds, intervalSeconds, blockBytes prometheus.Histogram
@@ -34,7 +34,7 @@ type metrics struct {
 
 func newMetrics(n *node) *metrics {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), spendingMetrics{n})
 	own := promauto.With(prometheus.WrapRegistererWithPrefix("tallyhall_", registry))
 	counter := func(name, help string) prometheus.Counter {
 		return own.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
@@ -106,13 +106,16 @@ func newMetrics(n *node) *metrics {
 		applySeconds:  seconds("block_apply_seconds", "Time to combine a block's seals, apply it and store its results.", 0.0005),
 		appendSeconds: seconds("append_seconds", "Time from appending a batch to having applied its block.", 0.01),
 		waitSeconds:   seconds("wait_seconds", "Time from a question's reaching the log to its end.", 2),
-		batches:       counter("batches_total", "Entries that counted."),
-		skipped:       counter("skipped_entries_total", "Entries that were malformed, forged or stale."),
-		scrubs:        counter("scrubs_total", "Times that all the data on disk has been read and found sound."),
-		seals:         counter("seals_total", "Heights sealed."),
-		falseShares:   counter("false_shares_total", "Times that a validator was blamed for a seal share."),
-		final:         counter("final_total", "Questions that ended final."),
-		undetermined:  counter("undetermined_total", "Questions that ended undetermined."),
+		questionTokens: own.NewHistogram(prometheus.HistogramOpts{
+			Name: "question_tokens", Help: "Tokens that each ended question cost, input and output together.", Buckets: prometheus.ExponentialBuckets(1000, 2, 14),
+		}),
+		batches:      counter("batches_total", "Entries that counted."),
+		skipped:      counter("skipped_entries_total", "Entries that were malformed, forged or stale."),
+		scrubs:       counter("scrubs_total", "Times that all the data on disk has been read and found sound."),
+		seals:        counter("seals_total", "Heights sealed."),
+		falseShares:  counter("false_shares_total", "Times that a validator was blamed for a seal share."),
+		final:        counter("final_total", "Questions that ended final."),
+		undetermined: counter("undetermined_total", "Questions that ended undetermined."),
 
 		syncSeconds:      seconds("log_sync_seconds", "Time to make the log's disk durable before a vote or a proposal.", 0.0005),
 		storeSeconds:     seconds("log_store_seconds", "Time to hand a block to the log's disk; long only if flushes have fallen behind.", 0.0005),
@@ -137,6 +140,7 @@ func (m *metrics) applied(block *replica.Block, applied replica.Applied, took ti
 	m.falseShares.Add(float64(len(applied.Block.BadShares)))
 	for _, q := range applied.Effects.Ended {
 		m.waitSeconds.Observe((q.Ended.Clock - q.Asked.Clock).Seconds())
+		m.questionTokens.Observe(float64(q.Tokens.Sum()))
 		if q.Status == certificate.Final {
 			m.final.Inc()
 		} else {

@@ -25,6 +25,7 @@ type Records struct {
 	Health   []Health
 	Shares   []Share
 	Nonces   []Nonce
+	Spent    []Spent
 }
 
 // A Share is a validator's part of the seal of one height.
@@ -39,7 +40,7 @@ type Nonce [12]byte
 
 // Len counts the records.
 func (r *Records) Len() int {
-	return len(r.Requests) + len(r.Commits) + len(r.Reveals) + len(r.Excuses) + len(r.Health) + len(r.Shares) + len(r.Nonces)
+	return len(r.Requests) + len(r.Commits) + len(r.Reveals) + len(r.Excuses) + len(r.Health) + len(r.Shares) + len(r.Nonces) + len(r.Spent)
 }
 
 // Add appends more to r.
@@ -51,6 +52,7 @@ func (r *Records) Add(more Records) {
 	r.Health = append(r.Health, more.Health...)
 	r.Shares = append(r.Shares, more.Shares...)
 	r.Nonces = append(r.Nonces, more.Nonces...)
+	r.Spent = append(r.Spent, more.Spent...)
 }
 
 // A Batch is one entry of the log.

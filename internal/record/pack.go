@@ -14,6 +14,7 @@ import (
 // Numbers are varints. Lists and texts start with their length. A hearing, a time
 // or a share's height is given as a step from the one before, so records in order
 // pack best. Reveals are listed bare, and then come those that say more.
+// What a validator has spent has no flag: it is there if any bytes are left.
 const (
 	hasRequests = 1 << iota
 	hasHealth
@@ -31,6 +32,8 @@ func (p *packer) number(n uint64) { p.data = binary.AppendUvarint(p.data, n) }
 func (p *packer) fixed(b ...byte) { p.data = append(p.data, b...) }
 func (p *packer) bytes(b []byte)  { p.number(uint64(len(b))); p.fixed(b...) }
 func (p *packer) text(s string)   { p.number(uint64(len(s))); p.data = append(p.data, s...) }
+
+func (p *packer) tokens(t Tokens) { p.number(t.Input); p.number(t.Output) }
 
 func packStep[N ~uint64 | ~int64](p *packer, last *N, n N) {
 	p.data, *last = binary.AppendVarint(p.data, int64(n-*last)), n
@@ -86,6 +89,7 @@ func (b *Batch) pack(data []byte) []byte {
 	flags |= packList(p, hasReveals, b.Reveals, func(r *Reveal) {
 		packStep(p, &reveal, r.Hearing)
 		p.fixed(r.Salt[:]...)
+		p.tokens(r.Tokens)
 	})
 	if len(b.Reveals) > 0 {
 		p.remarks(b.Reveals)
@@ -99,6 +103,11 @@ func (b *Batch) pack(data []byte) []byte {
 		p.bytes(r.Signature)
 	})
 	flags |= packList(p, hasNonces, b.Nonces, func(r *Nonce) { p.fixed(r[:]...) })
+	packList(p, 0, b.Spent, func(r *Spent) {
+		p.text(r.App)
+		p.number(uint64(r.Since))
+		p.tokens(r.Tokens)
+	})
 	if b.Hello {
 		flags |= isHello
 	}
@@ -114,7 +123,7 @@ func (p *packer) flag(set bool) {
 	}
 }
 
-// remarks gives the way to each reveal that is more than a salt, and then 0.
+// remarks gives the way to each reveal that is more than a salt and its tokens, and then 0.
 func (p *packer) remarks(reveals []Reveal) {
 	var readAt int64
 	for {

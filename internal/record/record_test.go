@@ -32,19 +32,20 @@ func fullBatch() *Batch {
 	return &Batch{From: 1, Height: 7, Hello: true, Records: Records{
 		Requests: []Request{signedRequest()},
 		Commits:  []Commit{CommitTo(2, 1, Vote{3}, Salt{4})},
-		Reveals: []Reveal{{Hearing: 3, Salt: Salt{4}, Mixed: true, Explanation: &Explanation{
+		Reveals: []Reveal{{Hearing: 3, Salt: Salt{4}, Mixed: true, Tokens: Tokens{Input: 4000, Output: 90}, Explanation: &Explanation{
 			Wording: []byte(`[12]`), Evidence: []Evidence{{Source: 2, Address: "http://a.example/1", ReadAt: 5, Passage: "12 hours", Cut: true}},
 		}}},
 		Excuses: []Excuse{{Hearing: 4, Trouble: NoModel}},
 		Health:  []Health{{Trouble: NoPages, Backlog: 1500 * time.Millisecond}},
 		Shares:  []Share{{Height: 6, Signature: []byte("share")}},
 		Nonces:  []Nonce{{5}},
+		Spent:   []Spent{{App: "insurer", Since: time.Hour, Tokens: Tokens{Input: 1 << 40, Output: 7}}},
 	}}
 }
 
 func TestOnlyTheSendersOwnBytesOpen(t *testing.T) {
 	entry := fullBatch().Sign(network, signers[1])
-	if got, err := Open(entry, network, keys); err != nil || !bytes.Equal(Encode(got.Batch), Encode(fullBatch())) || got.Len() != 7 {
+	if got, err := Open(entry, network, keys); err != nil || !bytes.Equal(Encode(got.Batch), Encode(fullBatch())) || got.Len() != 8 {
 		t.Fatalf("got %+v, %v", got.Batch, err)
 	}
 	for name, err := range map[string]error{

@@ -28,6 +28,7 @@ const (
 	Cancel                    // the same
 	Watch                     // subject: a contract's id; body: a [Schedule] as JSON, or null to stop
 	AskAll                    // as Ask, of every policy that shares that contract's subject
+	SetCap                    // subject: empty; body: a [Cap], as JSON
 )
 
 // The most that a request may hold.
@@ -63,6 +64,7 @@ var kinds = map[Kind]kindRules{
 	Cancel:    {"cancel", MaxReason, true, ScopeManage},
 	Watch:     {"watch", MaxChange, true, ScopeManage},
 	AskAll:    {"ask_all", MaxArgs, true, ScopeAsk},
+	SetCap:    {"set_cap", MaxReason, true, ScopeManage},
 }
 
 func (k Kind) String() string { return cmp.Or(kinds[k].name, "unknown") }

@@ -45,6 +45,7 @@ type Result struct {
 	Ranges  []byte // canonical JSON: the least and most of each number among those who agreed
 	Note    string // codes for why less is due than the answer alone suggests, joined by commas
 	Cause   string // a code for its Reason
+	Tokens  Tokens // that its hearings cost
 }
 
 // A Binding says which rules applied, so that no node can pass off one template

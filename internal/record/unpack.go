@@ -97,9 +97,10 @@ func unpack(data []byte) *Batch {
 		u.fixed(r.Commitment[:])
 		r.Hidden = u.bytes()
 	})
-	b.Reveals = unpackList(u, flags&hasReveals != 0, 1+len(Salt{}), func(r *Reveal) {
+	b.Reveals = unpackList(u, flags&hasReveals != 0, 3+len(Salt{}), func(r *Reveal) {
 		r.Hearing = unpackStep(u, &reveal)
 		u.fixed(r.Salt[:])
+		r.Tokens = u.tokens()
 	})
 	if len(b.Reveals) > 0 {
 		u.remarks(b.Reveals)
@@ -111,10 +112,18 @@ func unpack(data []byte) *Batch {
 		r.Height, r.Signature = unpackStep(u, &height), u.bytes()
 	})
 	b.Nonces = unpackList(u, flags&hasNonces != 0, len(Nonce{}), func(r *Nonce) { u.fixed(r[:]) })
-	if u.failed || len(u.rest) > 0 {
+	hasSpent := len(u.rest) > 0
+	b.Spent = unpackList(u, hasSpent, 4, func(r *Spent) {
+		*r = Spent{App: u.text(), Since: time.Duration(min(u.number(), math.MaxInt64)), Tokens: u.tokens()}
+	})
+	if u.failed || len(u.rest) > 0 || hasSpent && b.Spent == nil {
 		return nil
 	}
 	return b
+}
+
+func (u *unpacker) tokens() Tokens {
+	return Tokens{Input: min(u.number(), maxTokens), Output: min(u.number(), maxTokens)}
 }
 
 func (u *unpacker) flag() bool { return u.byte() != 0 }

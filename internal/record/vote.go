@@ -84,6 +84,7 @@ type Reveal struct {
 	// while a correction is passing through them. It decides nothing.
 	Mixed       bool
 	Explanation *Explanation // if it was asked for, and the seat still has it
+	Tokens      Tokens       // that its model spent on this hearing; they decide nothing either
 }
 
 // An Explanation is what a seat says that it relied on. It helps people, and

@@ -17,6 +17,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/model"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/spending"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
@@ -48,6 +49,9 @@ type Desk struct {
 	model Model
 	send  func(record.Records)
 
+	tab   *spending.Tab // like the judge, these two are only for Run
+	clock certificate.Clock
+
 	events  chan event
 	hurry   chan struct{} // ends the pause
 	then    []func()      // only for Run
@@ -77,7 +81,7 @@ type Counts struct {
 func New(cfg judge.Config, web Web, model Model, send func(record.Records)) *Desk {
 	cfg.Memory = cmp.Or(cfg.Memory, memory)
 	return &Desk{
-		judge: judge.New(cfg), web: web, model: model, send: send,
+		judge: judge.New(cfg), web: web, model: model, send: send, tab: spending.NewTab(),
 		events:  make(chan event, maxEvents),
 		hurry:   make(chan struct{}, 1),
 		stopped: make(chan struct{}),
@@ -87,7 +91,10 @@ func New(cfg judge.Config, web Web, model Model, send func(record.Records)) *Des
 // Assign hands over a block's duties. Call it after every block, also with none.
 // It waits only if the desk is thousands of events behind.
 func (d *Desk) Assign(clock certificate.Clock, duties []kernel.Duty) {
-	d.post(func(now time.Time) { d.judge.OnDuties(now, clock, duties) })
+	d.post(func(now time.Time) {
+		d.clock = clock
+		d.judge.OnDuties(now, clock, duties)
+	})
 }
 
 // Then calls done once all that the judge can say at once, to what it has been
@@ -141,7 +148,9 @@ func (d *Desk) Run(ctx context.Context) {
 			return // Errands that failed because we are stopping are no news for the log.
 		}
 		work := d.judge.Ready()
+		d.tab.Report(time.Now(), &work.Records)
 		d.begin(ctx, work)
+		work.WakeAt = cmp.Or(work.WakeAt, d.tab.Due()) // A judge that is at work wakes sooner.
 		if work.WakeAt.IsZero() {
 			alarm.Stop()
 		} else {
@@ -193,7 +202,11 @@ func (d *Desk) fetch(ctx context.Context, f *judge.Fetch) {
 func (d *Desk) call(ctx context.Context, c *judge.Call) {
 	reply, spent, err := Ask(ctx, d.model, c)
 	d.countCall(c, spent, err)
-	d.post(func(now time.Time) { d.judge.OnAnswered(now, c, reply, err) })
+	d.post(func(now time.Time) {
+		hearing, payer := c.Seat()
+		d.tab.Spend(now, d.clock, hearing, payer, record.Tokens{Input: uint64(spent.Input), Output: uint64(spent.Output)})
+		d.judge.OnAnswered(now, c, reply, err)
+	})
 }
 
 func (d *Desk) countCall(c *judge.Call, spent model.Tokens, err error) {

@@ -120,6 +120,7 @@ func Merge(parts []*Part, clockAllowance time.Duration) (*report.Report, error) 
 	for _, p := range parts {
 		findings, run.Summaries = append(findings, p.Findings), append(run.Summaries, p.Summaries...)
 		run.Fetches, run.ModelCalls, run.PagesRead = run.Fetches+p.World.Fetches, run.ModelCalls+p.World.ModelCalls, run.PagesRead+p.World.PagesRead
+		run.Tokens += p.World.Tokens
 		run.Cost.LogBytes, run.Cost.MaxRSS = max(run.Cost.LogBytes, p.Usage.LogBytes), max(run.Cost.MaxRSS, p.Usage.MaxRSS)
 		run.Cost.CoresPerValidator += p.Usage.ValidatorCores / float64(s.Cluster.Validators)
 		for behaviour, acts := range p.LiarActs {

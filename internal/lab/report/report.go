@@ -71,6 +71,7 @@ type Report struct {
 	SeatsPerQuestion      *float64 `json:"seats_per_question"`
 	ModelCallsPerQuestion *float64 `json:"model_calls_per_question"`
 	PagesReadPerQuestion  *float64 `json:"pages_read_per_question"`
+	TokensPerQuestion     *float64 `json:"tokens_per_question,omitempty"`
 	FetchesPerQuestion    *float64 `json:"fetches_per_question"`
 	LogBytesPerQuestion   *float64 `json:"log_bytes_per_question"`
 	CPUCoresPerValidator  *float64 `json:"cpu_cores_per_validator"`
@@ -281,6 +282,9 @@ func (r *Report) countWork(rows []row, run Run) {
 	r.SeatsPerQuestion = ratio(seats, recorded)
 	r.ModelCallsPerQuestion = ratio(run.ModelCalls, r.Acknowledged)
 	r.PagesReadPerQuestion = ratio(run.PagesRead, r.Acknowledged)
+	if run.Tokens > 0 {
+		r.TokensPerQuestion = ratio(run.Tokens, r.Acknowledged)
+	}
 	r.FetchesPerQuestion = ratio(run.Fetches, r.Acknowledged)
 	if cost := run.Cost; cost != nil && cost.LogBytes > 0 {
 		r.LogBytesPerQuestion = ratio(cost.LogBytes, r.Acknowledged)

@@ -72,6 +72,7 @@ type Run struct {
 	Verdict   check.Verdict
 
 	ModelCalls, PagesRead, Fetches uint64 // counted where they were served
+	Tokens                         uint64 // the same; a simulation has no prompts, and counts none
 
 	LiarActs      map[scenario.Behaviour]int
 	HonestBenched *float64 // see [BenchWatch]

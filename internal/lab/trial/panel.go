@@ -3,6 +3,7 @@ package trial
 import (
 	"context"
 	"fmt"
+	"strconv"
 
 	"github.com/tallyhall/tallyhall/internal/judge"
 	"github.com/tallyhall/tallyhall/internal/judge/desk"
@@ -19,6 +20,18 @@ type Member struct {
 
 // A Price is for a million tokens, in any currency.
 type Price struct{ Input, Output float64 }
+
+// Of returns the price of some tokens.
+func (p Price) Of(input, output float64) float64 { return (input*p.Input + output*p.Output) / 1e6 }
+
+// Money writes an amount with three figures or more, however small it is.
+func Money(amount float64) string {
+	places := 2
+	for shown := amount; shown > 0 && shown < 1 && places < 12; shown *= 10 {
+		places++
+	}
+	return strconv.FormatFloat(amount, 'f', places, 64)
+}
 
 // Stubs returns a panel of stub models, each with habits of its own.
 func Stubs(size int) []Member {
@@ -79,7 +92,7 @@ type meter struct {
 func (m *meter) ask(ctx context.Context, call *judge.Call) (judge.Reply, error) {
 	reply, spent, err := desk.Ask(ctx, m.Model, call)
 	if spent.Input > 0 {
-		m.cost.add(Cost{1, spent.Input, spent.Output, (float64(spent.Input)*m.Price.Input + float64(spent.Output)*m.Price.Output) / 1e6})
+		m.cost.add(Cost{1, spent.Input, spent.Output, m.Price.Of(float64(spent.Input), float64(spent.Output))})
 	}
 	return reply, err
 }

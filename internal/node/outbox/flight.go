@@ -135,6 +135,7 @@ func halve(all record.Records) (first, rest record.Records) {
 	first.Commits, rest.Commits = cut(all.Commits, &room)
 	first.Excuses, rest.Excuses = cut(all.Excuses, &room)
 	first.Nonces, rest.Nonces = cut(all.Nonces, &room)
+	first.Spent, rest.Spent = cut(all.Spent, &room)
 	first.Requests, rest.Requests = cut(all.Requests, &room)
 	return first, rest
 }

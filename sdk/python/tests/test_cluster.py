@@ -101,6 +101,10 @@ def test_a_key_is_rotated_and_an_old_claim_can_still_be_sent_again(dev: Any, hal
     with pytest.raises(RefusedError, match="403"):
         connect(dev, token=reader).ask("acme-1", "claim-3")
     new.set_keepers([0, 1, 2])
+    new.set_cap(monthly=10**12, pause_watches=True)
+    assert new.spending()["cap"] == {"monthly": 10**12, "pause_watches": True}
+    new.set_cap()
+    assert new.spending()["cap"] == {}
     assert new.account()["app"] == "acme" and len(new.keys()) == 2
     assert any(hall.applications()) and any(hall.templates())
     assert len(hall.validators()) == hall.status()["validators"]

@@ -217,14 +217,17 @@ export class Tallyhall extends Office {
   /** Counts the questions that a filter picks, and adds up what they paid. */
   async totals(filter: api.TotalsFilter = {}, options?: CallOptions): Promise<Omit<api.Totals, "next">> {
     const sum: Record<string, number> = {};
-    for await (const { next: _next, ...some } of this.#session.pages<api.Totals>(
+    const tokens = { input: 0, output: 0 };
+    for await (const { next: _next, tokens: spent, ...some } of this.#session.pages<api.Totals>(
       "/v1/questions/totals",
       filter,
       options,
     )) {
       for (const [name, n] of Object.entries(some)) sum[name] = (sum[name] ?? 0) + n;
+      tokens.input += spent.input;
+      tokens.output += spent.output;
     }
-    return sum as Omit<api.Totals, "next">;
+    return { ...sum, tokens } as Omit<api.Totals, "next">;
   }
 
   async #ask(row: Row, salt: string | undefined, options?: CallOptions): Promise<Acknowledged> {

@@ -187,6 +187,22 @@ export class Office {
     );
   }
 
+  /** The tokens that validators have spent for the application, and its cap. */
+  spending(options?: CallOptions): Promise<api.Spending> {
+    return this.#session.read("/v1/account/spending", options);
+  }
+
+  /** Replaces the cap, and `{}` removes it. At the cap, new questions are refused with the code `cap_reached`. */
+  async setCap({ daily, monthly, pause_watches }: api.Cap, options?: CallOptions): Promise<void> {
+    // What is signed leaves out all that is zero.
+    const body = JSON.stringify({ daily, monthly, pause_watches }, (_, value) => value || undefined);
+    await this.#session.acknowledge(
+      { kind: "set_cap", key: crypto.randomUUID(), body },
+      { path: "/v1/account/cap", body },
+      options,
+    );
+  }
+
   // A webhook lives at one node, which is named by its URL.
 
   setWebhook(node: string, hook: api.Webhook, options?: CallOptions): Promise<api.WebhookStatus> {

@@ -24,6 +24,26 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/account/cap": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /**
+         * Cap the tokens that you spend in a day or a month
+         * @description Replaces your cap, and `{}` removes it. At the cap, your new questions and sweeps get 402 until the day or the month ends. Near it they may get 429, while those that are open could use up the rest. A cap never stops a question that was acknowledged, an appeal, a holder's or another application's claim, or a watch's claim.
+         */
+        post: operations["set-cap"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/account/keepers": {
         parameters: {
             query?: never;
@@ -38,6 +58,26 @@ export interface paths {
          * @description By default, three validators that follow from the application's name keep its statements. If one is down, the next by number stands in. Texts that are kept already stay where they are.
          */
         post: operations["set-keepers"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/account/spending": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /**
+         * Read how many tokens you have spent, and your cap
+         * @description Counts every model call that validators made for your questions, your appeals, your watches and your holders, two or three seconds after it ends. Each validator reports its own, and no report counts for much more than over a third of them bear out.
+         */
+        get: operations["get-spending"];
+        put?: never;
+        post?: never;
         delete?: never;
         options?: never;
         head?: never;
@@ -992,6 +1032,20 @@ export interface components {
              */
             version?: number | null;
         };
+        Cap: {
+            /**
+             * Format: int64
+             * @description Tokens in a day of UTC, input and output together. Absent, or 0, for no limit.
+             */
+            daily?: number | null;
+            /**
+             * Format: int64
+             * @description The same, in a calendar month.
+             */
+            monthly?: number | null;
+            /** @description At the cap, watches stop checking too, and may miss an incident. Otherwise they go on spending. */
+            pause_watches?: boolean | null;
+        };
         Change: {
             /** @description The file that over two thirds of the old validators and of the new have signed. */
             document: string;
@@ -1298,6 +1352,8 @@ export interface components {
             template: string;
             /** @description The digest of the template's source and of the parameters that applied. */
             terms?: string;
+            /** @description What its finished rounds cost, by their seats' reports. Of questions that share a hearing, the first to be decided shows its cost. */
+            tokens: components["schemas"]["Tokens"];
             /**
              * Format: double
              * @description From being asked until it ended, or until now.
@@ -1571,6 +1627,11 @@ export interface components {
             code: string;
             detail?: string;
             errors?: components["schemas"]["Fault"][] | null;
+            /**
+             * Format: int64
+             * @description With cap_reached: the seconds until the cap lifts by itself, as in Retry-After.
+             */
+            retry_after_s?: number;
             /** Format: int64 */
             status: number;
             title: string;
@@ -1700,6 +1761,8 @@ export interface components {
             template: string;
             /** @description The digest of the template's source and of the parameters that applied. */
             terms?: string;
+            /** @description What its finished rounds cost, by their seats' reports. Of questions that share a hearing, the first to be decided shows its cost. */
+            tokens: components["schemas"]["Tokens"];
             /** @description The outcome on the same contract that must end first. */
             waits_behind?: components["schemas"]["Behind"];
             /** @description While accepted: each side's window. */
@@ -1992,6 +2055,20 @@ export interface components {
              */
             until?: string;
         };
+        Spending: {
+            cap: components["schemas"]["Cap"];
+            /**
+             * Format: date-time
+             * @description Present while it is at its cap: when that lifts by itself.
+             */
+            capped_until?: string;
+            last_month: components["schemas"]["Tokens"];
+            /** @description So far in this calendar month. */
+            month: components["schemas"]["Tokens"];
+            today: components["schemas"]["Tokens"];
+            /** @description Since it was enrolled. */
+            total: components["schemas"]["Tokens"];
+        };
         Statement: {
             /** @description Its author. */
             app: string;
@@ -2114,6 +2191,18 @@ export interface components {
              */
             waiting_ms: number;
         };
+        Tokens: {
+            /**
+             * Format: int64
+             * @description Sent to models: the prompts and the pages.
+             */
+            input: number;
+            /**
+             * Format: int64
+             * @description In their replies.
+             */
+            output: number;
+        };
         Totals: {
             /** Format: int64 */
             accepted: number;
@@ -2136,6 +2225,8 @@ export interface components {
             parked: number;
             /** Format: int64 */
             pending: number;
+            /** @description The sum of what they cost. */
+            tokens: components["schemas"]["Tokens"];
             /** Format: int64 */
             undetermined: number;
         };
@@ -2170,6 +2261,8 @@ export interface components {
              * @description Its seats in hearings that passed.
              */
             sat: number;
+            /** @description All that it says its model has spent for applications. It is that validator's own word. */
+            tokens: components["schemas"]["Tokens"];
             /** @description Why it says that it cannot work. */
             trouble?: string;
         };
@@ -2206,6 +2299,8 @@ export interface components {
             status: "starting" | "ok" | "failing";
             /** @description A digest of what is asked, and where. */
             subject: string;
+            /** @description What its checks have cost so far. Each claim shows its own. */
+            tokens?: components["schemas"]["Tokens"];
             /** @description Why it is failing. */
             trouble?: string;
         };
@@ -2317,6 +2412,15 @@ export interface components {
                 "application/problem+json": components["schemas"]["Problem"];
             };
         };
+        /** @description `cap_reached`: this application has spent what its own cap allows. Raise the cap, or wait for `Retry-After`. */
+        PaymentRequired: {
+            headers: {
+                [name: string]: unknown;
+            };
+            content: {
+                "application/problem+json": components["schemas"]["Problem"];
+            };
+        };
         /** @description `too_large`: send less. */
         RequestEntityTooLarge: {
             headers: {
@@ -2394,6 +2498,42 @@ export interface operations {
             503: components["responses"]["ServiceUnavailable"];
         };
     };
+    "set-cap": {
+        parameters: {
+            query?: never;
+            header?: {
+                /** @description Names the write, so that sending it again does nothing more. A signed one must have it. */
+                "Idempotency-Key"?: string;
+            };
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Cap"];
+            };
+        };
+        responses: {
+            /** @description Accepted */
+            202: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Acknowledgement"];
+                };
+            };
+            400: components["responses"]["BadRequest"];
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            404: components["responses"]["NotFound"];
+            409: components["responses"]["Conflict"];
+            413: components["responses"]["RequestEntityTooLarge"];
+            422: components["responses"]["UnprocessableEntity"];
+            429: components["responses"]["TooManyRequests"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
     "set-keepers": {
         parameters: {
             query?: never;
@@ -2427,6 +2567,30 @@ export interface operations {
             413: components["responses"]["RequestEntityTooLarge"];
             422: components["responses"]["UnprocessableEntity"];
             429: components["responses"]["TooManyRequests"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
+    "get-spending": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Spending"];
+                };
+            };
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            422: components["responses"]["UnprocessableEntity"];
             503: components["responses"]["ServiceUnavailable"];
         };
     };
@@ -2788,6 +2952,7 @@ export interface operations {
             };
             400: components["responses"]["BadRequest"];
             401: components["responses"]["Unauthorized"];
+            402: components["responses"]["PaymentRequired"];
             403: components["responses"]["Forbidden"];
             404: components["responses"]["NotFound"];
             409: components["responses"]["Conflict"];
@@ -2866,6 +3031,7 @@ export interface operations {
             };
             400: components["responses"]["BadRequest"];
             401: components["responses"]["Unauthorized"];
+            402: components["responses"]["PaymentRequired"];
             403: components["responses"]["Forbidden"];
             404: components["responses"]["NotFound"];
             409: components["responses"]["Conflict"];

@@ -18,6 +18,7 @@ const kinds = {
   cancel: 13,
   watch: 14,
   ask_all: 15,
+  set_cap: 16,
 };
 const utf8 = new TextEncoder();
 

@@ -5,6 +5,9 @@ import type { components, operations } from "./openapi.js";
 type Schemas = components["schemas"];
 
 export type Account = Schemas["Account"];
+export type Cap = Schemas["Cap"];
+export type Spending = Schemas["Spending"];
+export type Tokens = Schemas["Tokens"];
 export type Key = Schemas["Key"];
 export type Statement = Schemas["Statement"];
 export type TemplateSummary = Schemas["TemplateSummary"];
@@ -59,7 +62,7 @@ type Asked =
   | "statement_hash"
   | "request";
 
-interface Sealed extends Pick<Reported, Asked | "rounds"> {
+interface Sealed extends Pick<Reported, Asked | "rounds" | "tokens"> {
   asked_at: Date;
   ended_at: Date;
   /** The digest of the template's source and the parameters that applied: see `termsDigest`. */

@@ -36,6 +36,7 @@ type SealedResult = [
   ranges: Bytes,
   note: string,
   cause: Undetermined["cause"],
+  tokens: [input: number, output: number],
 ];
 
 const json = (bytes: Bytes) => (bytes?.length ? JSON.parse(new TextDecoder().decode(bytes)) : undefined);
@@ -63,7 +64,7 @@ export class Verifier {
     const result = statement.get(field.result) as SealedResult | undefined;
     if (!proof || !result) throw new BadProofError("the proof is not of a result");
     const [id, request, contract, final, reason, position, answer, award, paid, rounds, record, ...rest] = result;
-    const [[app, key, args, metadata, links, text], bound, owner, askedAt, endedAt, ranges, note, cause] = rest;
+    const [[app, key, args, metadata, links, text], bound, owner, askedAt, endedAt, ranges, note, cause, tokens] = rest;
     const [template, terms, version, madeAt, coverFrom] = bound;
     const sealed = {
       id: hex.encode(id),
@@ -88,6 +89,7 @@ export class Verifier {
       ended_at: new Date(endedAt),
       position,
       rounds,
+      tokens: { input: tokens[0], output: tokens[1] },
       proof,
     };
     if (!final) return { ...sealed, status: "undetermined", cause, reason };

@@ -362,3 +362,10 @@ describe("when nodes fail", () => {
     await assert.rejects(lost.ask({ contract: "failover", key: "lost" }), GaveUpError);
   });
 });
+
+test("a cap is set, read and removed", async () => {
+  await hall.setCap({ pause_watches: false, monthly: 1e12, daily: 0 });
+  assert.deepEqual((await hall.spending()).cap, { monthly: 1e12 });
+  await hall.setCap({});
+  assert.deepEqual((await hall.spending()).cap, {});
+});

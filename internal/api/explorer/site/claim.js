@@ -1,7 +1,7 @@
 // A claim's page: its number, the question, why, and then the grounds.
 import { el, set } from "./dom.js";
 import { call, lazily, part, session } from "./api.js";
-import { button, card, claimLink, count, countdown, date, empty, faint, fields, heading, link, masthead, moment, notice, number, outsideLink, party, policyLink, sentence } from "./parts.js";
+import { button, card, claimLink, count, countdown, date, empty, faint, fields, heading, link, masthead, moment, notice, number, outsideLink, party, policyLink, sentence, tokens } from "./parts.js";
 import { check, proofCard } from "./proof.js";
 import { spread } from "./spread.js";
 import { sideOf, standing, standingBadge } from "./standing.js";
@@ -87,7 +87,7 @@ const details = q => card("The claim",
   fields(q.args), fields(q.metadata),
   fields({
     links: q.links?.map(outsideLink), award: q.answer && q.award, paid: q.status === "final" ? q.paid : undefined, position: q.position,
-    terms: q.policy_version && `version ${q.policy_version}`, id: el("code", q.id),
+    terms: q.policy_version && `version ${q.policy_version}`, tokens: q.rounds > 0 ? tokens(q.tokens) : undefined, id: el("code", q.id),
   }));
 
 const passage = e => el("figure.passage", e.passage ? el("blockquote", e.passage) : el("p.faint", "No passage was quoted."),

@@ -49,7 +49,7 @@ export async function fill(path, filter, cursor, limit = pageSize) {
 export async function totals(filter) {
   const sum = {};
   for (let calls = 0; calls === 0 || sum.next && calls < mostCalls; calls++) {
-    const { next, ...some } = await call("questions/totals?" + queryOf({ ...filter, cursor: sum.next }));
+    const { next, tokens, ...some } = await call("questions/totals?" + queryOf({ ...filter, cursor: sum.next }));
     for (const [name, n] of Object.entries(some)) sum[name] = (sum[name] ?? 0n) + BigInt(n);
     sum.next = next;
   }

@@ -4,6 +4,7 @@ import { now, part } from "./api.js";
 
 export const number = n => n.toLocaleString("en");
 export const count = (n, one, many = one + "s") => `${number(n)} ${n === 1 ? one : many}`;
+export const tokens = t => t && `${number(t.input)} in, ${number(t.output)} out`;
 export const words = name => name.replaceAll("_", " ");
 export const sentence = text => text.charAt(0).toUpperCase() + text.slice(1);
 export const seconds = s => s < 100 ? `${s.toFixed(1)} s` : s < 6000 ? `${Math.round(s / 60)} min` : `${(s / 3600).toFixed(1)} h`;

@@ -9,7 +9,7 @@ const verifierOf = async ({ network, public_key }) => new (await import("./verif
 let verifier; // One for the whole visit, so that it can notice two seals that contradict each other.
 
 // All that a page shows of a result. Amounts are compared as text, since the SDK's are big integers.
-const shown = ["id", "key", "contract", "owner", "template", "app", "status", "args", "metadata", "links", "answer", "reason"];
+const shown = ["id", "key", "contract", "owner", "template", "app", "status", "args", "metadata", "links", "answer", "reason", "tokens"];
 const numbers = ["award", "paid", "position", "policy_version"], times = ["asked_at", "ended_at"];
 const json = v => JSON.stringify(v ?? null, (_, n) => typeof n === "bigint" ? Number(n) : n);
 

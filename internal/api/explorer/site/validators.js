@@ -37,7 +37,8 @@ export async function validator(index) {
       v.benched && notice("warn", "It often differed from the others, or gave no answer, so for a while it is drawn last. That is for speed: no promise rests on it."),
       v.absent && notice("warn", "Its records have stopped reaching the log.")),
     figures(
-      ["With the others", agreement(v), `of ${count(v.sat, "seat")}`], ["Marked", number(v.marked), "for differing, or giving no answer"]),
+      ["With the others", agreement(v), `of ${count(v.sat, "seat")}`], ["Marked", number(v.marked), "for differing, or giving no answer"],
+      ["Tokens", number(v.tokens.input + v.tokens.output), "spent by its model, on its own word"]),
     card("Misconduct", v.false_shares ? el("p", `It has signed ${count(v.false_shares, "false share")} of a seal.`) : empty("None is on record.")),
   ] };
 }

@@ -127,9 +127,9 @@ let u=i.m;if(u===1){if(typeof f!="bigint")throw new Error("expected bigint (m=1)
 xpected array of ${u} bigints`);for(let l of f)if(typeof l!="bigint")throw new Error("expected array of bigints");return a(c(f))},hashToScalar(f,u){let l=t.Fn.ORDER,h={...i,...s(rc,u),p:l,m:1};return ir(
 f,1,h)[0][0]}})}function sc(t,e){let n=ve(t),r=n.ORDER,o=Oo;for(let m=r-Pe;m%Xe===Oo;m/=Xe)o+=Pe;let i=o,s=Xe<<i-Pe-Pe,c=s*Xe,a=(r-Pe)/c,f=(a-Pe)/Xe,u=c-Pe,l=s,h=n.pow(e,a),b=n.pow(e,(a+Pe)/Xe),p=(m,w)=>{
 let v=h,A=n.pow(w,u),H=n.sqr(A);H=n.mul(H,w);let x=n.mul(m,H);x=n.pow(x,f),x=n.mul(x,A),A=n.mul(x,w),H=n.mul(x,m);let F=n.mul(H,A);x=n.pow(F,l);let P=n.eql(x,n.ONE);A=n.mul(H,b),x=n.mul(F,v),H=n.cmov(
-A,H,P),F=n.cmov(x,F,P);for(let Q=i;Q>Pe;Q--){let ce=Q-Xe;ce=Xe<<ce-Pe;let ae=n.pow(F,ce),xe=n.eql(ae,n.ONE);A=n.mul(H,v),v=n.mul(v,v),ae=n.mul(F,v),H=n.cmov(A,H,xe),F=n.cmov(ae,F,xe)}return{isValid:!n.
+A,H,P),F=n.cmov(x,F,P);for(let Q=i;Q>Pe;Q--){let ae=Q-Xe;ae=Xe<<ae-Pe;let fe=n.pow(F,ae),xe=n.eql(fe,n.ONE);A=n.mul(H,v),v=n.mul(v,v),fe=n.mul(F,v),H=n.cmov(A,H,xe),F=n.cmov(fe,F,xe)}return{isValid:!n.
 is0(w)&&(P||n.is0(m)),value:H}};if(n.ORDER%To===Ao){let m=(n.ORDER-Ao)/To,w=n.sqrt(n.neg(e));p=(v,A)=>{let H=n.sqr(A),x=n.mul(v,A);H=n.mul(H,x);let F=n.pow(H,m);F=n.mul(F,x);let P=n.mul(F,w),Q=n.mul(n.
-sqr(F),A),ce=n.eql(Q,v),ae=n.cmov(P,F,ce);return{isValid:!n.is0(A)&&ce,value:ae}}}return p}function ar(t,e){let n=ve(t);be(e,{},{},"opts");let r=L(e,"A"),o=L(e,"B"),i=L(e,"Z");if(!n.isValidNot0(r)||!n.
+sqr(F),A),ae=n.eql(Q,v),fe=n.cmov(P,F,ae);return{isValid:!n.is0(A)&&ae,value:fe}}}return p}function ar(t,e){let n=ve(t);be(e,{},{},"opts");let r=L(e,"A"),o=L(e,"B"),i=L(e,"Z");if(!n.isValidNot0(r)||!n.
 isValidNot0(o)||!n.isValid(i))throw new Error("mapToCurveSimpleSWU: invalid opts");if(n.eql(i,n.neg(n.ONE))||er(n,i))throw new Error("mapToCurveSimpleSWU: invalid opts");let s=n._invCT;if(s!==void 0&&
 typeof s!="function")throw new TypeError("mapToCurveSimpleSWU: invalid field _invCT");let c=n.mul(o,n.inv(n.mul(i,r))),a=n.add(n.add(n.mul(n.sqr(c),c),n.mul(r,c)),o);if(!er(n,a))throw new Error("mapTo\
 CurveSimpleSWU: invalid opts");let f=sc(n,i);if(!n.isOdd)throw new Error("Field does not have .isOdd()");return u=>{let l,h,b,p,m,w,v,A;l=n.sqr(u),l=n.mul(l,i),h=n.sqr(l),h=n.add(h,l),b=n.add(h,n.ONE),
@@ -144,9 +144,9 @@ Uint8Array.of(4),N,r.toBytes(T))}function H(k){re(k,void 0,"Point");let{publicKe
 (T===2||T===3)){let R=r.fromBytes(N);if(!r.isValid(R))throw new RangeError("bad point: is not on curve, wrong x");let D=xe(R),C;try{C=r.sqrt(D)}catch(z){let ie=z instanceof Error?": "+z.message:"";throw new RangeError(
 "bad point: is not on curve, sqrt error"+ie)}if(r.is0(C))throw new RangeError("bad point: y=0");v();let Z=r.isOdd(C);return(T&1)===1!==Z&&(C=r.neg(C)),{x:R,y:C}}else if(E===g&&T===4){let R=r.BYTES,D=r.
 fromBytes(N.subarray(0,R)),C=r.fromBytes(N.subarray(R,R*2));if(!Se(D,C))throw new RangeError("bad point: is not on curve");if(r.is0(C))throw new RangeError("bad point: y=0");return{x:D,y:C}}else throw new RangeError(
-`bad point: got length ${E}, expected compressed=${y} or uncompressed=${g}`)}let x=b===void 0?A:b,F=h===void 0?H:h,P=r.mul(i.b,fn),Q=r.is0(i.a)?k=>r.ZERO:k=>r.mul(i.a,k),ce=r.eql(i.a,r.neg(r.mul(r.ONE,
-fn))),ae=i.b;function xe(k){let y=r.sqr(k),g=r.mul(y,k);return r.add(r.add(g,r.mul(k,i.a)),i.b)}function Se(k,y){let g=r.sqr(y),E=xe(k);return r.eql(g,E)}if(!Se(i.Gx,i.Gy))throw new Error("bad curve p\
-arams: generator point");let qe=r.mul(r.pow(i.a,fn),fc),fe=r.mul(r.sqr(i.b),BigInt(27));if(r.is0(r.add(qe,fe)))throw new Error("bad curve params: a or b");function ge(k,y,g=!1){if(!r.isValid(y)||g&&r.
+`bad point: got length ${E}, expected compressed=${y} or uncompressed=${g}`)}let x=b===void 0?A:b,F=h===void 0?H:h,P=r.mul(i.b,fn),Q=r.is0(i.a)?k=>r.ZERO:k=>r.mul(i.a,k),ae=r.eql(i.a,r.neg(r.mul(r.ONE,
+fn))),fe=i.b;function xe(k){let y=r.sqr(k),g=r.mul(y,k);return r.add(r.add(g,r.mul(k,i.a)),i.b)}function Se(k,y){let g=r.sqr(y),E=xe(k);return r.eql(g,E)}if(!Se(i.Gx,i.Gy))throw new Error("bad curve p\
+arams: generator point");let qe=r.mul(r.pow(i.a,fn),fc),ce=r.mul(r.sqr(i.b),BigInt(27));if(r.is0(r.add(qe,ce)))throw new Error("bad curve params: a or b");function ge(k,y,g=!1){if(!r.isValid(y)||g&&r.
 is0(y))throw new RangeError(`bad point coordinate ${k}`);return typeof y=="object"&&y!==null?r.create(y):y}function Ae(k){if(!(k instanceof _))throw new Error("Weierstrass Point expected")}function _e(k){
 if(!m||!m.basises)throw new Error("no endo");return cc(k,m.basises,o.ORDER)}function S(k,y,g,E){if(!o.isValid(E))throw new RangeError("invalid scalar: out of range");if(m){let{k1neg:T,k1:N,k2neg:R,k2:D}=_e(
 E),C=new _(r.mul(g.X,m.beta),g.Y,g.Z);k.push(T?g.negate():g,R?C.negate():C),y.push(N,D)}else k.push(g),y.push(E)}let j=new WeakSet;class _{static BASE=new _(i.Gx,i.Gy,r.ONE);static ZERO=new _(r.ZERO,r.
@@ -157,14 +157,14 @@ return we(g,"isLazy"),M.setWindowSize(this,y),g||this.multiply(fn),this}assertVa
 return;let{X:g,Y:E,Z:T}=y,N=r.sqr(T),R=r.mul(r.sqr(E),T),D=r.mul(r.sqr(g),g),C=r.add(r.add(D,Q(r.mul(g,N))),r.mul(i.b,r.mul(N,T)));if(!r.eql(R,C))throw new RangeError("bad point: equation left != righ\
 t");if(!y.isTorsionFree())throw new RangeError("bad point: not in prime-order subgroup");j.add(y)}hasEvenY(){let{y}=this.toAffine();if(!r.isOdd)throw new Error("Field doesn't support isOdd");return!r.
 isOdd(y)}equals(y){Ae(y);let{X:g,Y:E,Z:T}=this,{X:N,Y:R,Z:D}=y,C=r.eql(r.mul(g,D),r.mul(N,T)),Z=r.eql(r.mul(E,D),r.mul(R,T));return C&&Z}negate(){return new _(this.X,r.neg(this.Y),this.Z)}double(){let{
-X:y,Y:g,Z:E}=this;if(ce){let z=r.sqr(y),ie=r.sqr(g),te=r.sqr(E),oe=r.mul(y,g);oe=r.addN(oe,oe);let $=r.mul(y,E);$=r.addN($,$);let K=r.mul(ae,te);K=r.subN(K,$);let ne=r.addN(K,K);return K=r.addN(ne,K),
-ne=r.subN(ie,K),K=r.addN(ie,K),K=r.mul(ne,K),ne=r.mul(ne,oe),oe=r.addN(te,te),te=r.addN(te,oe),$=r.mul(ae,$),$=r.subN($,te),$=r.subN($,z),oe=r.addN($,$),$=r.addN($,oe),oe=r.addN(z,z),z=r.addN(oe,z),z=
+X:y,Y:g,Z:E}=this;if(ae){let z=r.sqr(y),ie=r.sqr(g),te=r.sqr(E),oe=r.mul(y,g);oe=r.addN(oe,oe);let $=r.mul(y,E);$=r.addN($,$);let K=r.mul(fe,te);K=r.subN(K,$);let ne=r.addN(K,K);return K=r.addN(ne,K),
+ne=r.subN(ie,K),K=r.addN(ie,K),K=r.mul(ne,K),ne=r.mul(ne,oe),oe=r.addN(te,te),te=r.addN(te,oe),$=r.mul(fe,$),$=r.subN($,te),$=r.subN($,z),oe=r.addN($,$),$=r.addN($,oe),oe=r.addN(z,z),z=r.addN(oe,z),z=
 r.subN(z,te),z=r.mul(z,$),K=r.add(K,z),z=r.mul(g,E),z=r.addN(z,z),$=r.mul(z,$),ne=r.sub(ne,$),$=r.mul(z,ie),$=r.add($,$),$=r.add($,$),new _(ne,K,$)}let T=r.ZERO,N=r.ZERO,R=r.ZERO,D=r.mul(y,y),C=r.mul(
 g,g),Z=r.mul(E,E),V=r.mul(y,g);return V=r.add(V,V),R=r.mul(y,E),R=r.add(R,R),T=Q(R),N=r.mul(P,Z),N=r.add(T,N),T=r.sub(C,N),N=r.add(C,N),N=r.mul(T,N),T=r.mul(V,T),R=r.mul(P,R),Z=Q(Z),V=r.sub(D,Z),V=Q(V),
 V=r.add(V,R),R=r.add(D,D),D=r.add(R,D),D=r.add(D,Z),D=r.mul(D,V),N=r.add(N,D),Z=r.mul(g,E),Z=r.add(Z,Z),D=r.mul(Z,V),T=r.sub(T,D),R=r.mul(Z,C),R=r.add(R,R),R=r.add(R,R),new _(T,N,R)}add(y){Ae(y);let{X:g,
-Y:E,Z:T}=this,{X:N,Y:R,Z:D}=y;if(ce){let ne=r.mul(g,N),se=r.mul(E,R),le=r.mul(T,D),je=r.addN(g,E),pe=r.addN(N,R);je=r.mul(je,pe),pe=r.addN(ne,se),je=r.subN(je,pe),pe=r.addN(E,T);let W=r.addN(R,D);pe=r.
-mul(pe,W),W=r.addN(se,le),pe=r.subN(pe,W),W=r.addN(g,T);let X=r.addN(N,D);W=r.mul(W,X),X=r.addN(ne,le),X=r.subN(W,X);let Te=r.mul(ae,le);return W=r.subN(X,Te),Te=r.addN(W,W),W=r.addN(W,Te),Te=r.subN(se,
-W),W=r.addN(se,W),X=r.mul(ae,X),se=r.addN(le,le),le=r.addN(se,le),X=r.subN(X,le),X=r.subN(X,ne),se=r.addN(X,X),X=r.addN(se,X),se=r.addN(ne,ne),ne=r.addN(se,ne),ne=r.subN(ne,le),se=r.mul(pe,X),le=r.mul(
+Y:E,Z:T}=this,{X:N,Y:R,Z:D}=y;if(ae){let ne=r.mul(g,N),se=r.mul(E,R),le=r.mul(T,D),je=r.addN(g,E),pe=r.addN(N,R);je=r.mul(je,pe),pe=r.addN(ne,se),je=r.subN(je,pe),pe=r.addN(E,T);let W=r.addN(R,D);pe=r.
+mul(pe,W),W=r.addN(se,le),pe=r.subN(pe,W),W=r.addN(g,T);let X=r.addN(N,D);W=r.mul(W,X),X=r.addN(ne,le),X=r.subN(W,X);let Te=r.mul(fe,le);return W=r.subN(X,Te),Te=r.addN(W,W),W=r.addN(W,Te),Te=r.subN(se,
+W),W=r.addN(se,W),X=r.mul(fe,X),se=r.addN(le,le),le=r.addN(se,le),X=r.subN(X,le),X=r.subN(X,ne),se=r.addN(X,X),X=r.addN(se,X),se=r.addN(ne,ne),ne=r.addN(se,ne),ne=r.subN(ne,le),se=r.mul(pe,X),le=r.mul(
 ne,X),X=r.mul(W,Te),X=r.add(X,le),W=r.mul(je,W),W=r.sub(W,se),Te=r.mul(pe,Te),se=r.mul(je,ne),Te=r.add(Te,se),new _(W,X,Te)}let C=r.ZERO,Z=r.ZERO,V=r.ZERO,z=r.mul(g,N),ie=r.mul(E,R),te=r.mul(T,D),oe=r.
 add(g,E),$=r.add(N,R);oe=r.mul(oe,$),$=r.add(z,ie),oe=r.sub(oe,$),$=r.add(g,T);let K=r.add(N,D);return $=r.mul($,K),K=r.add(z,te),$=r.sub($,K),K=r.add(E,T),C=r.add(R,D),K=r.mul(K,C),C=r.add(ie,te),K=r.
 sub(K,C),V=Q($),C=r.mul(P,te),V=r.add(C,V),C=r.sub(ie,V),V=r.add(ie,V),Z=r.mul(C,V),ie=r.add(z,z),ie=r.add(ie,z),te=Q(te),$=r.mul(P,$),ie=r.add(ie,te),te=r.sub(z,te),te=Q(te),$=r.add($,te),z=r.mul(ie,
@@ -189,17 +189,17 @@ c2:R}=S,{c0:D,c1:C,c2:Z}=j,V=w(T,g),z=w(N,g),ie=w(R,g),te=w(D,E),oe=w(C,M),$=p(A
 W=w(se,pe),X=w(le,M),Te=p(A(m(w(p(le,je),M),X)),W),Cn=m(m(w(p(pe,M),p(se,le)),W),X),$n=p(m(w(p(se,je),pe),W),X);return Object.freeze({c0:Object.freeze({c0:b(p(A(ne),V)),c1:b(p($,z)),c2:b(p(K,ie))}),c1:Object.
 freeze({c0:b(m(m(Te,V),$)),c1:b(m(m(Cn,z),K)),c2:b(m(m($n,ie),ne))})})},F;if(a==="multiplicative")F=(S,j,_,q,M,k)=>H(q,S,j,_,M,k);else if(a==="divisive")F=(S,j,_,q,M,k)=>x(q,_,j,S,M,k);else throw new Error(
 "bls: unknown twist type");let P=s.div(s.ONE,s.mul(s.ONE,Ro));function Q(S,j,_,q){let M=s.sqr(_),k=s.sqr(q),y=s.mulByB(s.mul(k,Tt)),g=s.mul(y,Tt),E=s.sub(s.sub(s.sqr(s.add(_,q)),k),M),T=s.sub(y,M),N=s.
-mul(s.sqr(j),Tt),R=s.neg(E);return S.push([T,N,R]),j=s.mul(s.mul(s.mul(s.sub(M,g),j),_),P),_=s.sub(s.sqr(s.mul(s.add(M,g),P)),s.mul(s.sqr(y),Tt)),q=s.mul(M,E),{Rx:j,Ry:_,Rz:q}}function ce(S,j,_,q,M,k){
+mul(s.sqr(j),Tt),R=s.neg(E);return S.push([T,N,R]),j=s.mul(s.mul(s.mul(s.sub(M,g),j),_),P),_=s.sub(s.sqr(s.mul(s.add(M,g),P)),s.mul(s.sqr(y),Tt)),q=s.mul(M,E),{Rx:j,Ry:_,Rz:q}}function ae(S,j,_,q,M,k){
 let y=s.sub(_,s.mul(k,q)),g=s.sub(j,s.mul(M,q)),E=s.sub(s.mul(y,M),s.mul(g,k)),T=s.neg(y),N=g;S.push([E,T,N]);let R=s.sqr(g),D=s.mul(R,g),C=s.mul(R,j),Z=s.add(s.sub(D,s.mul(C,Ro)),s.mul(s.sqr(y),q));return j=
-s.mul(g,Z),_=s.sub(s.mul(s.sub(C,Z),y),s.mul(D,_)),q=s.mul(q,D),{Rx:j,Ry:_,Rz:q}}let ae=hc(f),xe=S=>{if(!(S instanceof n))throw new TypeError('"point" expected G2 point, got type='+typeof S);let j=S,{
-x:_,y:q}=j.toAffine(),M=_,k=q,y=s.neg(q),g=M,E=k,T=s.ONE,N=[];for(let R of ae){let D=[];({Rx:g,Ry:E,Rz:T}=Q(D,g,E,T)),R&&({Rx:g,Ry:E,Rz:T}=ce(D,g,E,T,M,R===-1?y:k)),N.push(D)}if(l){let R=N[N.length-1];
-l(g,E,T,M,k,ce.bind(null,R))}return N};function Se(S,j=!1){we(j,"withFinalExponent"),Le(S,"pairs",(q,M)=>{if(Le(q,M),q.length!==3)throw new TypeError(`"${M}" expected precompute tuple`);Le(q[0],M+"[0]")});
+s.mul(g,Z),_=s.sub(s.mul(s.sub(C,Z),y),s.mul(D,_)),q=s.mul(q,D),{Rx:j,Ry:_,Rz:q}}let fe=hc(f),xe=S=>{if(!(S instanceof n))throw new TypeError('"point" expected G2 point, got type='+typeof S);let j=S,{
+x:_,y:q}=j.toAffine(),M=_,k=q,y=s.neg(q),g=M,E=k,T=s.ONE,N=[];for(let R of fe){let D=[];({Rx:g,Ry:E,Rz:T}=Q(D,g,E,T)),R&&({Rx:g,Ry:E,Rz:T}=ae(D,g,E,T,M,R===-1?y:k)),N.push(D)}if(l){let R=N[N.length-1];
+l(g,E,T,M,k,ae.bind(null,R))}return N};function Se(S,j=!1){we(j,"withFinalExponent"),Le(S,"pairs",(q,M)=>{if(Le(q,M),q.length!==3)throw new TypeError(`"${M}" expected precompute tuple`);Le(q[0],M+"[0]")});
 let _=c.ONE;if(S.length){let q=S[0][0].length;for(let M=0;M<q;M++){M!==0&&(_=c.sqr(_));for(let[k,y,g]of S)for(let[E,T,N]of k[M])_=F(E,T,N,_,y,g)}}return u&&(_=c.conjugate(_)),j?c.finalExponentiate(_):
 _}function qe(S,j=!0){we(j,"withFinalExponent"),Le(S,"pairs");let _=[];for(let q=0;q<S.length;q++){let M=S[q];be(M,{g1:"object",g2:"object"},{},"pairs["+q+"]");let{g1:k,g2:y}=M;if(!(k instanceof e))throw new TypeError(
 '"pairs['+q+'].g1" expected G1 point, got type='+typeof k);if(!(y instanceof n))throw new TypeError('"pairs['+q+'].g2" expected G2 point, got type='+typeof y);if(k.is0()||y.is0())throw new Error("pair\
-ing is not available for ZERO point");k.assertValidity(),y.assertValidity();let g=k.toAffine();_.push([xe(y),g.x,g.y])}return Se(_,j)}function fe(S,j,_=!0){if(!(S instanceof e))throw new TypeError('"Q\
+ing is not available for ZERO point");k.assertValidity(),y.assertValidity();let g=k.toAffine();_.push([xe(y),g.x,g.y])}return Se(_,j)}function ce(S,j,_=!0){if(!(S instanceof e))throw new TypeError('"Q\
 " expected G1 point, got type='+typeof S);if(!(j instanceof n))throw new TypeError('"P" expected G2 point, got type='+typeof j);return qe([{g1:S,g2:j}],_)}let ge={seed:tr(i.ORDER)},Ae=L(r,"randomBytes")??
-Bt,_e=S=>(S=S===void 0?Ae(ge.seed):S,re(S,ge.seed,"seed"),bo(S,i.ORDER));return Object.freeze(ge),{lengths:ge,Fr:i,Fp12:c,millerLoopBatch:Se,pairing:fe,pairingBatch:qe,calcPairingPrecomputes:xe,randomSecretKey:_e}}
+Bt,_e=S=>(S=S===void 0?Ae(ge.seed):S,re(S,ge.seed,"seed"),bo(S,i.ORDER));return Object.freeze(ge),{lengths:ge,Fr:i,Fp12:c,millerLoopBatch:Se,pairing:ce,pairingBatch:qe,calcPairingPrecomputes:xe,randomSecretKey:_e}}
 function No(t,e,n,r,o,i){let{Fr:s,Fp12:c,pairingBatch:a,randomSecretKey:f,lengths:u}=t;i||(i={fromBytes:ze,fromHex:ze,toBytes:ze,toHex:ze});let l=Object.freeze({...i});function h(x){return x instanceof
 e?x:e.fromBytes(x)}function b(x){return x instanceof n?x:l.fromBytes(x)}let p,m;function w(x){if(x instanceof e)return x;if(re(x,void 0,"publicKey"),p===void 0){let F=e.BASE;p=[F.toBytes(!0).length,F.
 toBytes(!1).length]}if(!p.includes(x.length))throw new RangeError(`"publicKey" expected Uint8Array of length ${p.join(" or ")}, got length=${x.length}`);try{return e.fromBytes(x)}catch{return}}function v(x){
@@ -207,10 +207,10 @@ if(x instanceof n)return x;re(x,void 0,"signature"),m===void 0&&(m=l.toBytes(n.B
 `expected valid message hashed to ${r?"G1":"G2"} curve`);return x}let H=r?(x,F)=>({g1:F,g2:x}):(x,F)=>({g1:x,g2:F});return Object.freeze({lengths:Object.freeze({...u,secretKey:s.BYTES}),keygen(x){let F=f(
 x),P=this.getPublicKey(F);return{secretKey:F,publicKey:P}},getPublicKey(x){let F;try{F=e.Fn.fromBytes(x)}catch(P){throw new Error("invalid private key: "+typeof x,{cause:P})}return e.BASE.multiply(F)},
 sign(x,F,P){if(P!=null)throw new Error("sign() expects 2 arguments");let Q=e.Fn.fromBytes(F);return A(x).assertValidity(),x.multiply(Q)},verify(x,F,P,Q){if(Q!=null)throw new Error("verify() expects 3 \
-arguments");let ce=v(x),ae=w(P),xe=A(F);if(ce===void 0||ae===void 0)return!1;let Se=ae.negate(),qe=e.BASE;try{let fe=a([H(Se,xe),H(qe,ce)]);return c.eql(fe,c.ONE)}catch{return!1}},verifyBatch(x,F){ur(
-F);let P=v(x),Q=F.map(fe=>A(fe.message)),ce=F.map(fe=>w(fe.publicKey));if(P===void 0||ce.includes(void 0))return!1;let ae=ce,xe=new Map;for(let fe=0;fe<ae.length;fe++){let ge=ae[fe],Ae=Q[fe],_e=xe.get(
-Ae);_e===void 0&&(_e=[],xe.set(Ae,_e)),_e.push(ge)}let Se=[],qe=e.BASE;try{for(let[fe,ge]of xe){if(ge.length>1)for(let _e of ge){if(_e.is0())return!1;_e.assertValidity()}let Ae=ge.reduce((_e,S)=>_e.add(
-S));if(ge.length>1&&Ae.is0()){if(fe.is0())return!1;fe.assertValidity();continue}Se.push(H(Ae,fe))}return Se.push(H(qe.negate(),P)),c.eql(a(Se),c.ONE)}catch{return!1}},aggregatePublicKeys(x){ur(x),x=x.
+arguments");let ae=v(x),fe=w(P),xe=A(F);if(ae===void 0||fe===void 0)return!1;let Se=fe.negate(),qe=e.BASE;try{let ce=a([H(Se,xe),H(qe,ae)]);return c.eql(ce,c.ONE)}catch{return!1}},verifyBatch(x,F){ur(
+F);let P=v(x),Q=F.map(ce=>A(ce.message)),ae=F.map(ce=>w(ce.publicKey));if(P===void 0||ae.includes(void 0))return!1;let fe=ae,xe=new Map;for(let ce=0;ce<fe.length;ce++){let ge=fe[ce],Ae=Q[ce],_e=xe.get(
+Ae);_e===void 0&&(_e=[],xe.set(Ae,_e)),_e.push(ge)}let Se=[],qe=e.BASE;try{for(let[ce,ge]of xe){if(ge.length>1)for(let _e of ge){if(_e.is0())return!1;_e.assertValidity()}let Ae=ge.reduce((_e,S)=>_e.add(
+S));if(ge.length>1&&Ae.is0()){if(ce.is0())return!1;ce.assertValidity();continue}Se.push(H(Ae,ce))}return Se.push(H(qe.negate(),P)),c.eql(a(Se),c.ONE)}catch{return!1}},aggregatePublicKeys(x){ur(x),x=x.
 map(P=>h(P));let F=x.reduce((P,Q)=>P.add(Q),e.ZERO);return F.assertValidity(),F.is0()?e.ZERO:F},aggregateSignatures(x){ur(x),x=x.map(P=>b(P));let F=x.reduce((P,Q)=>P.add(Q),n.ZERO);return F.assertValidity(),
 F.is0()?n.ZERO:F},hash(x,F){return re(x),o(x,F===void 0?void 0:{DST:F})},Signature:Object.freeze({...l})})}function bc(t,e,n,r){let{Fp:o,Fr:i,Fp2:s,Fp12:c}=t,a=L(t,"Fp6"),f={Point:e},u={Point:n},l=pc(
 t,e,n,r),{millerLoopBatch:h,pairing:b,pairingBatch:p,calcPairingPrecomputes:m,randomSecretKey:w,lengths:v}=l;return f.Point.BASE.precompute(4),Object.freeze(f),Object.freeze(u),Object.freeze({lengths:Object.
@@ -559,25 +559,25 @@ e instanceof Uint8Array?this.key=e:this.key=Uint8Array.from(e,r=>r.charCodeAt(0)
 TextEncoder,f=a.encode(this.sign(o,s,c));if(!i.split(" ").some(u=>ds(a.encode(u),f)))throw new xt("No matching signature found");return sf(e,c,r)}sign(e,n,r){let o=hs(r),i=Math.floor(n.getTime()/1e3),
 s=cf(new TextEncoder().encode(`${e}.${i}.`),o);return`v1,${Cr.encode(Lr(Dr,this.key,s))}`}endpointVerificationResponse(e){return af(this.key,e,"v1")}verifyEndpointVerificationResponse(e,n){if(!n)throw new xt(
 "Missing challenge response");let r=new globalThis.TextEncoder,o=r.encode(this.endpointVerificationResponse(e));if(!ds(r.encode(n),o))throw new xt("No matching signature found")}};var ut=class extends Error{name="BadProofError"},Ln=class extends Error{constructor(n){super(`the network has sealed two histories: its seals of the heights ${n.one.height} and ${n.other.height} contr\
-adict each other`);this.evidence=n}evidence;name="ForkError"};var ff={ask:1,appeal:2,publish:3,create:4,enrol:5,add_key:6,revoke_key:7,configure:8,erase:9,amend:11,renew:12,cancel:13,watch:14,ask_all:15},uf=new TextEncoder;function kt(t,...e){let n=Jt.create();for(let r of[
-`tallyhall/${t}`,...e]){let o=typeof r=="string"?uf.encode(r):r;n.update(qr(o.length).subarray(4)).update(o)}return n.digest()}function qr(t){let e=new Uint8Array(8);return new DataView(e.buffer).setBigUint64(
-0,BigInt(t)),e}function Es({kind:t,app:e,key:n="",subject:r="",body:o="",metadata:i="",links:s,text_hash:c=""}){let a=i||s?.length||c?[i,(s??[]).join(" "),Oe.decode(c)]:[];return Oe.encode(kt("request",
-Uint8Array.of(ff[t]),e,n,r,o,...a))}var df="BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_",lf=30,Bs=4096,Et={receipt:1,result:2,seq:6,bound:7,previous:8},Dn=t=>t?.length?JSON.parse(new TextDecoder().decode(t)):void 0,_s=class{#n;#r;#t=new Set;#e=new Map;#o;constructor(e,n){
+adict each other`);this.evidence=n}evidence;name="ForkError"};var ff={ask:1,appeal:2,publish:3,create:4,enrol:5,add_key:6,revoke_key:7,configure:8,erase:9,amend:11,renew:12,cancel:13,watch:14,ask_all:15,set_cap:16},uf=new TextEncoder;function kt(t,...e){let n=Jt.
+create();for(let r of[`tallyhall/${t}`,...e]){let o=typeof r=="string"?uf.encode(r):r;n.update(qr(o.length).subarray(4)).update(o)}return n.digest()}function qr(t){let e=new Uint8Array(8);return new DataView(
+e.buffer).setBigUint64(0,BigInt(t)),e}function Es({kind:t,app:e,key:n="",subject:r="",body:o="",metadata:i="",links:s,text_hash:c=""}){let a=i||s?.length||c?[i,(s??[]).join(" "),Oe.decode(c)]:[];return Oe.
+encode(kt("request",Uint8Array.of(ff[t]),e,n,r,o,...a))}var df="BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_",lf=30,Bs=4096,Et={receipt:1,result:2,seq:6,bound:7,previous:8},Dn=t=>t?.length?JSON.parse(new TextDecoder().decode(t)):void 0,_s=class{#n;#r;#t=new Set;#e=new Map;#o;constructor(e,n){
 if(this.#n=Oe.decode(e),this.#r=Ht.G2.Point.fromHex(n),this.#n.length!==32||this.#r.is0())throw new TypeError("that is not a network's id and public key")}result(e){let n=this.#i(e),r=n.get(Et.result);
-if(!e||!r)throw new ut("the proof is not of a result");let[o,i,s,c,a,f,u,l,h,b,p,...m]=r,[[w,v,A,H,x,F],P,Q,ce,ae,xe,Se,qe]=m,[fe,ge,Ae,_e,S]=P,j={id:Oe.encode(o),request:Oe.encode(i),record_digest:Oe.
-encode(p),seq:n.get(Et.seq),previous:n.get(Et.previous)??0,contract:s,owner:Q,template:fe,terms:Oe.encode(ge),policy_version:Ae,policy_made_at:new Date(_e),cover_from:new Date(S),app:w,key:v,args:Dn(A),
-metadata:Dn(H),links:x??void 0,statement_hash:F?.length?Oe.encode(F):void 0,asked_at:new Date(ce),ended_at:new Date(ae),position:f,rounds:b,proof:e};return c?{...j,status:"final",answer:Dn(u),ranges:Dn(
-xe)??{},note:Se,award:BigInt(l),paid:BigInt(h)}:{...j,status:"undetermined",cause:qe,reason:a}}question(e){let{status:n,proof:r,paid:o,receipt:i,...s}=e;return n==="pending"||n==="accepted"?{...s,status:n}:
-this.result(r)}event(e){let n=this.question(e.question);if(n.status==="final"||n.status==="undetermined"){let{seq:r,status:o,ended_at:i}=n;return{id:String(r),seq:r,type:`question.${o}`,at:i.toISOString(),
-question:n}}if(e.type==="question.final"||e.type==="question.undetermined")throw new ut("the event has no result");return{...e,seq:void 0,question:n}}receipt(e,n=e){let r=this.#i(e?.proof),[o,i]=[r.get(
-Et.receipt),r.get(Et.bound)];if(!e||!n||!(o instanceof Uint8Array)||Oe.encode(o)!==Es(n))throw new ut("the receipt is for another request");return{...e,template:i?.[0],terms:i&&Oe.encode(i[1])}}webhook(e,n,r,o){
-let i=this.event(new xs(r).verify(e,n).data);if(i.question.owner!==o)throw new ut(`the contract is ${i.question.owner}'s, not ${o}'s`);return i}#i(e){let n,r;try{if(!e)throw new Error("there is none");
-let o=yn.decode(e.statement);n=hf(o,e),this.#c(e,n),r=Nr(o,{useMaps:!0})}catch(o){throw new ut(`the proof does not hold: ${o.message}`,{cause:o})}return this.#s({...e},Oe.encode(n),r),r}#s(e,n,r){let o=[
-`height ${e.height}`],i=r.get(Et.result);i&&o.push(`question ${Oe.encode(i[0])}`,`seq ${r.get(Et.seq)}`);for(let s of o){let c=this.#e.get(s);c?c.root!==n&&(this.#o??=new Ln({one:c.proof,other:e})):this.#e.
-set(s,{root:n,proof:e})}for(let s of this.#e.keys()){if(this.#e.size<=4*Bs)break;this.#e.delete(s)}if(this.#o)throw this.#o}#c({height:e,signature:n},r){let o=kt("seal",this.#n,qr(e),r),i=Oe.encode(o)+
-n;if(this.#t.has(i))return;let s=Ht.shortSignatures;if(!s.verify(yn.decode(n),s.hash(o,df),this.#r))throw new Error("its seal does not cover its statement");this.#t.size>=Bs&&this.#t.clear(),this.#t.add(
-i)}};function hf(t,e){let n=yn.decode(e.path),r=n.length/32;if(!Number.isInteger(r)||r>lf||!Number.isInteger(e.index)||e.index<0||e.index>=2**r)throw new Error("its path does not fit its index");let o=kt(
-"leaf",t);for(let i=0;i<r;i++){let s=n.subarray(32*i,32*(i+1));o=e.index>>i&1?kt("branch",s,o):kt("branch",o,s)}return o}export{_s as Verifier};
+if(!e||!r)throw new ut("the proof is not of a result");let[o,i,s,c,a,f,u,l,h,b,p,...m]=r,[[w,v,A,H,x,F],P,Q,ae,fe,xe,Se,qe,ce]=m,[ge,Ae,_e,S,j]=P,_={id:Oe.encode(o),request:Oe.encode(i),record_digest:Oe.
+encode(p),seq:n.get(Et.seq),previous:n.get(Et.previous)??0,contract:s,owner:Q,template:ge,terms:Oe.encode(Ae),policy_version:_e,policy_made_at:new Date(S),cover_from:new Date(j),app:w,key:v,args:Dn(A),
+metadata:Dn(H),links:x??void 0,statement_hash:F?.length?Oe.encode(F):void 0,asked_at:new Date(ae),ended_at:new Date(fe),position:f,rounds:b,tokens:{input:ce[0],output:ce[1]},proof:e};return c?{..._,status:"\
+final",answer:Dn(u),ranges:Dn(xe)??{},note:Se,award:BigInt(l),paid:BigInt(h)}:{..._,status:"undetermined",cause:qe,reason:a}}question(e){let{status:n,proof:r,paid:o,receipt:i,...s}=e;return n==="pendi\
+ng"||n==="accepted"?{...s,status:n}:this.result(r)}event(e){let n=this.question(e.question);if(n.status==="final"||n.status==="undetermined"){let{seq:r,status:o,ended_at:i}=n;return{id:String(r),seq:r,
+type:`question.${o}`,at:i.toISOString(),question:n}}if(e.type==="question.final"||e.type==="question.undetermined")throw new ut("the event has no result");return{...e,seq:void 0,question:n}}receipt(e,n=e){
+let r=this.#i(e?.proof),[o,i]=[r.get(Et.receipt),r.get(Et.bound)];if(!e||!n||!(o instanceof Uint8Array)||Oe.encode(o)!==Es(n))throw new ut("the receipt is for another request");return{...e,template:i?.[0],
+terms:i&&Oe.encode(i[1])}}webhook(e,n,r,o){let i=this.event(new xs(r).verify(e,n).data);if(i.question.owner!==o)throw new ut(`the contract is ${i.question.owner}'s, not ${o}'s`);return i}#i(e){let n,r;
+try{if(!e)throw new Error("there is none");let o=yn.decode(e.statement);n=hf(o,e),this.#c(e,n),r=Nr(o,{useMaps:!0})}catch(o){throw new ut(`the proof does not hold: ${o.message}`,{cause:o})}return this.#s(
+{...e},Oe.encode(n),r),r}#s(e,n,r){let o=[`height ${e.height}`],i=r.get(Et.result);i&&o.push(`question ${Oe.encode(i[0])}`,`seq ${r.get(Et.seq)}`);for(let s of o){let c=this.#e.get(s);c?c.root!==n&&(this.#o??=
+new Ln({one:c.proof,other:e})):this.#e.set(s,{root:n,proof:e})}for(let s of this.#e.keys()){if(this.#e.size<=4*Bs)break;this.#e.delete(s)}if(this.#o)throw this.#o}#c({height:e,signature:n},r){let o=kt(
+"seal",this.#n,qr(e),r),i=Oe.encode(o)+n;if(this.#t.has(i))return;let s=Ht.shortSignatures;if(!s.verify(yn.decode(n),s.hash(o,df),this.#r))throw new Error("its seal does not cover its statement");this.#t.
+size>=Bs&&this.#t.clear(),this.#t.add(i)}};function hf(t,e){let n=yn.decode(e.path),r=n.length/32;if(!Number.isInteger(r)||r>lf||!Number.isInteger(e.index)||e.index<0||e.index>=2**r)throw new Error("i\
+ts path does not fit its index");let o=kt("leaf",t);for(let i=0;i<r;i++){let s=n.subarray(32*i,32*(i+1));o=e.index>>i&1?kt("branch",s,o):kt("branch",o,s)}return o}export{_s as Verifier};
 /*! Bundled license information:
 
 @noble/curves/utils.js:

@@ -11,7 +11,10 @@ import (
 	"github.com/tallyhall/tallyhall/internal/lab/world"
 )
 
-const maxRequest = 1 << 20
+const (
+	maxRequest    = 1 << 20
+	bytesPerToken = 4
+)
 
 type (
 	message struct {
@@ -29,6 +32,12 @@ type (
 		Created int64    `json:"created"`
 		Model   string   `json:"model"`
 		Choices []choice `json:"choices"`
+		Usage   usage    `json:"usage"`
+	}
+	usage struct {
+		Input  int `json:"prompt_tokens"`
+		Output int `json:"completion_tokens"`
+		Total  int `json:"total_tokens"`
 	}
 )
 
@@ -69,10 +78,14 @@ func (s *Server) serveCompletion(w http.ResponseWriter, r *http.Request) {
 		refuse(w, http.StatusInternalServerError, "the model crashed")
 		return
 	}
+	text = flaw.Spoil(text)
+	spent := usage{Input: (len(p.instructions) + len(p.material)) / bytesPerToken, Output: 1 + len(text)/bytesPerToken}
+	spent.Total = spent.Input + spent.Output
+	s.meter.count(func(stats *Stats) { stats.Tokens += uint64(spent.Total) })
 	// A reply that is cut off still says "stop": the validator has to notice for itself.
 	writeJSON(w, completion{
 		ID: "stub-" + strconv.FormatUint(nonce, 10), Object: "chat.completion", Created: now.Unix(), Model: "stub",
-		Choices: []choice{{Message: message{"assistant", flaw.Spoil(text)}, FinishReason: "stop"}},
+		Choices: []choice{{Message: message{"assistant", text}, FinishReason: "stop"}}, Usage: spent,
 	})
 }
 

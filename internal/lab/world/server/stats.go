@@ -12,7 +12,8 @@ type Stats struct {
 	FetchesFailed uint64 `json:"fetches_failed"` // among Fetches
 	ModelCalls    uint64 `json:"model_calls"`
 	PagesRead     uint64 `json:"pages_read"`
-	Busy          uint64 `json:"busy"` // calls refused with 429, which are not among ModelCalls
+	Tokens        uint64 `json:"tokens"` // input and output, as the replies say
+	Busy          uint64 `json:"busy"`   // calls refused with 429, which are not among ModelCalls
 
 	// How long after its due time the world got round to a reply. If this is
 	// not small beside the scenario's latencies, a benchmark measured the world.
@@ -30,6 +31,7 @@ func (s *Stats) Add(other Stats) {
 	s.FetchesFailed += other.FetchesFailed
 	s.ModelCalls += other.ModelCalls
 	s.PagesRead += other.PagesRead
+	s.Tokens += other.Tokens
 	s.Busy += other.Busy
 }
 

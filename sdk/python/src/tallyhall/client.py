@@ -191,9 +191,11 @@ class Tallyhall(Policies, Office):
     def totals(self, **filters: Unpack[Filter]) -> api.Totals:
         """Counts the questions that a filter picks, and adds up what they paid."""
         total: Counter[str] = Counter()
+        tokens: Counter[str] = Counter()
         for page in self._session.pages("/v1/questions/totals", filters):
             total.update({name: n for name, n in page.items() if isinstance(n, int)})
-        return cast(api.Totals, dict(total))
+            tokens.update(page["tokens"])
+        return cast(api.Totals, {**total, "tokens": dict(tokens)})
 
     def _believe(self, reported: api.Question, id: str) -> Question:
         """Checks that reported is the question that was meant, and is proved if it claims to have ended."""

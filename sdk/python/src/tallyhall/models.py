@@ -71,6 +71,8 @@ class Sealed:
     position: int
     """Its place on its contract, from 1; 0 if no answer was ever accepted."""
     rounds: int
+    tokens: api.Tokens
+    """What its hearings cost, by their seats' reports."""
     record_digest: str
     proof: api.Proof = field(repr=False)
 

@@ -62,6 +62,16 @@ class Office:
         request = self._session.request(Kind.CONFIGURE, uuid4().hex, body=compact({"keepers": list(keepers)}))
         return self._session.acknowledge(request, "/v1/account/keepers", request.body)
 
+    def spending(self) -> api.Spending:
+        """Returns the tokens that validators have spent for the application, and its cap."""
+        return cast(api.Spending, self._session.look("/v1/account/spending"))
+
+    def set_cap(self, *, daily: int = 0, monthly: int = 0, pause_watches: bool = False) -> Receipt:
+        """Replaces the cap, in tokens; 0 is no limit. At the cap, new questions are refused with the code `cap_reached`."""
+        cap = {"daily": daily, "monthly": monthly, "pause_watches": pause_watches}
+        request = self._session.request(Kind.SET_CAP, uuid4().hex, body=compact({k: v for k, v in cap.items() if v}))
+        return self._session.acknowledge(request, "/v1/account/cap", request.body)
+
     # A webhook lives at one node, which is named by its URL.
 
     def set_webhook(self, node: str, hook: api.Webhook) -> api.WebhookStatus:

@@ -71,6 +71,12 @@ Cancellation = TypedDict(
 )
 
 
+class Cap(TypedDict):
+    daily: NotRequired[int | None]
+    monthly: NotRequired[int | None]
+    pause_watches: NotRequired[bool | None]
+
+
 class Change(TypedDict):
     document: str
 
@@ -173,6 +179,7 @@ class Problem(TypedDict):
     code: str
     detail: NotRequired[str]
     errors: NotRequired[list[Fault] | None]
+    retry_after_s: NotRequired[int]
     status: int
     title: str
     type: NotRequired[str]
@@ -352,6 +359,11 @@ class Terms(TypedDict):
     waiting_ms: int
 
 
+class Tokens(TypedDict):
+    input: int
+    output: int
+
+
 class Totals(TypedDict):
     accepted: int
     awarded: int
@@ -362,6 +374,7 @@ class Totals(TypedDict):
     paid: int
     parked: int
     pending: int
+    tokens: Tokens
     undetermined: int
 
 
@@ -376,6 +389,7 @@ class Validator(TypedDict):
     name: NotRequired[str]
     operator: str
     sat: int
+    tokens: Tokens
     trouble: NotRequired[str]
 
 
@@ -390,6 +404,7 @@ class Watch(TypedDict):
     some: NotRequired[list[str] | None]
     status: Literal["starting", "ok", "failing"]
     subject: str
+    tokens: NotRequired[Tokens]
     trouble: NotRequired[str]
 
 
@@ -541,6 +556,7 @@ class Glance(TypedDict):
     status: Literal["pending", "accepted", "final", "undetermined"]
     template: str
     terms: NotRequired[str]
+    tokens: Tokens
     wait_s: float
     waits_behind: NotRequired[Behind]
     windows: NotRequired[Windows]
@@ -650,6 +666,7 @@ class Question(TypedDict):
     status: Literal["pending", "accepted", "final", "undetermined"]
     template: str
     terms: NotRequired[str]
+    tokens: Tokens
     waits_behind: NotRequired[Behind]
     windows: NotRequired[Windows]
 
@@ -703,6 +720,15 @@ class RowResult(TypedDict):
     problem: NotRequired[Problem]
     question: NotRequired[Question]
     row: int
+
+
+class Spending(TypedDict):
+    cap: Cap
+    capped_until: NotRequired[str]
+    last_month: Tokens
+    month: Tokens
+    today: Tokens
+    total: Tokens
 
 
 class TemplateList(TypedDict):

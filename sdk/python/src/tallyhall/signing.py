@@ -29,6 +29,7 @@ class Kind(IntEnum):
     CANCEL = 13
     WATCH = 14
     ASK_ALL = 15
+    SET_CAP = 16
 
 
 @dataclass(frozen=True)

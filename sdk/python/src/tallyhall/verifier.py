@@ -50,7 +50,7 @@ class Verifier:
         if RESULT not in statement:
             raise BadProofError("the proof is not of a result")
         id, request, contract, final, reason, position, answer, award, paid, rounds, record, *rest = statement[RESULT]
-        (app, key, args, metadata, links, text), bound, owner, asked_at, ended_at, ranges, note, cause = rest
+        (app, key, args, metadata, links, text), bound, owner, asked_at, ended_at, ranges, note, cause, tokens = rest
         template, terms, version, made_at, cover_from = bound
         sealed: dict[str, Any] = {
             "id": id.hex(),
@@ -74,6 +74,7 @@ class Verifier:
             "ended_at": _moment(ended_at),
             "position": position,
             "rounds": rounds,
+            "tokens": {"input": tokens[0], "output": tokens[1]},
             "record_digest": record.hex(),
             "proof": proof,
         }

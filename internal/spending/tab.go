@@ -1,0 +1,82 @@
+package spending
+
+import (
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+const (
+	// ReportEvery is how long a report waits for other records to travel with. It waits twice as long at most.
+	ReportEvery = time.Second
+
+	// maxHearings bounds those whose reveals are awaited. Forgetting one takes nothing off an application's meter.
+	maxHearings = 1 << 14
+)
+
+// A Tab is one validator's count of what its model spends. It is not safe for concurrent use.
+type Tab struct {
+	hearings *simplelru.LRU[record.HearingID, record.Tokens]
+	apps     map[string]*total
+	owed     []*total  // those that have grown since they were reported
+	owedAt   time.Time // when the first of them did
+}
+
+type total struct {
+	record.Spent
+	owed bool
+}
+
+// NewTab returns an empty one.
+func NewTab() *Tab {
+	hearings, _ := simplelru.NewLRU[record.HearingID, record.Tokens](maxHearings, nil) // The size is positive.
+	return &Tab{hearings: hearings, apps: map[string]*total{}}
+}
+
+// Spend counts one call, whatever came of it. The clock is the network's.
+func (t *Tab) Spend(now time.Time, clock time.Duration, hearing record.HearingID, payer string, spent record.Tokens) {
+	if payer == "" || spent.Sum() == 0 {
+		return
+	}
+	before, _ := t.hearings.Peek(hearing)
+	t.hearings.Add(hearing, before.Plus(spent))
+	app := t.apps[payer]
+	if app == nil {
+		app = &total{Spent: record.Spent{App: payer, Since: clock}}
+		t.apps[payer] = app
+	}
+	app.Tokens = app.Tokens.Plus(spent)
+	if len(t.owed) == 0 {
+		t.owedAt = now
+	}
+	if !app.owed {
+		app.owed, t.owed = true, append(t.owed, app)
+	}
+}
+
+// Report adds to some records what each of their reveals cost, and the totals that are due.
+// Tokens go with a reveal, and not a commitment, where they would hint at the hidden answer.
+func (t *Tab) Report(now time.Time, records *record.Records) {
+	for i := range records.Reveals {
+		reveal := &records.Reveals[i]
+		reveal.Tokens, _ = t.hearings.Peek(reveal.Hearing)
+		t.hearings.Remove(reveal.Hearing)
+	}
+	if waited := now.Sub(t.owedAt); waited < ReportEvery || waited < 2*ReportEvery && records.Len() == 0 {
+		return
+	}
+	for _, app := range t.owed {
+		app.owed, records.Spent = false, append(records.Spent, app.Spent)
+	}
+	t.owed = t.owed[:0]
+}
+
+// Due returns when Report must next be called, or the zero time.
+func (t *Tab) Due() time.Time {
+	if len(t.owed) == 0 {
+		return time.Time{}
+	}
+	return t.owedAt.Add(2 * ReportEvery)
+}
