@@ -36,8 +36,7 @@ The options:
 - **Read what has not ended again, until nothing has moved.** A status only grows, so two equal passes show one moment. Chosen: `check.ReadRecords`.
   With nothing open it is one pass, as before. The rules on dockets are unchanged, and each read is now timed, so a stale reply still counts.
 
-Each machine of a sharded run finds a moment of its own, and `tallyhall check` reads a live network in one pass. With questions open, both can
-still raise this false alarm.
+Each machine of a sharded run finds a moment of its own, which raised this false alarm [once more](two-false-alarms.md#the-order).
 
 ## Filling disks on purpose
 

@@ -36,9 +36,9 @@ network now does the same by itself, by allowing a third of `most_live`. **That 
 
 In run 4, 137 validators had fallen behind for good by 140 s, and the bars rose again. No cheater was paid and nothing was paid twice, but the run missed
 nearly every limit. The lab gives a question 90 s of patience, where a template's default is an hour, and waits passed that: 18% of clear claims ended undetermined.
-Its `wrong_share` was 0.00114, against a limit of 0.001. The 210 wrong answers match the counts for both the story and the template `outage_cause`, and we have not found their cause. The checker counted the open questions against
-promise 1. It also reported 16 results as final out of order. Those that it printed were behind one question that it had read as open, while the network was still settling. That looks like
-[a mistake that it has made before](full-disk.md), but we have not confirmed it.
+Its `wrong_share` was 0.00114, against a limit of 0.001. The 210 wrong answers match the counts for both the story and the template `outage_cause`, and were [a mistake of the grader's](two-false-alarms.md). The checker counted the open questions against
+promise 1. It also reported 16 results as final out of order. Those that it printed were behind one question that it had read as open, while the network was still settling. That was
+[the checker's mistake](two-false-alarms.md#the-order).
 
 The cause is the cost of a block: about 180 ms of deciding, in one goroutine, where the first design took 49 ([cost-of-a-block](cost-of-a-block.md)). In a profile of four real
 validators in run 2, the hall was 35% of their CPU: steering and counting 18%, requests 7% and votes 6%. Consensus was 9%, and reading pages 8%. We would try these next, in this order.

@@ -55,7 +55,7 @@ func (s *shard) examineRecords(ctx context.Context, askers []*asker) []report.Su
 	}
 	var writing sync.Mutex
 	fetcher := &check.Fetcher{Nodes: s.witness(ctx), Lean: true}
-	witness := check.Witness{Record: fetcher.Fetch, Now: s.now}
+	witness := check.Witness{Record: fetcher.Fetch, Now: s.now, Height: s.height}
 	err := s.checker.ReadRecords(ctx, witness, ids, func(i int, r *dossier.Dossier, q *certificate.Question) error {
 		if q.Status.Ended() {
 			summaries[i].Score(s.traffic, askers[i].Question, q, s.start, summaries[i].Ended)
@@ -73,3 +73,22 @@ func (s *shard) examineRecords(ctx context.Context, askers []*asker) []report.Su
 	}
 	return summaries
 }
+
+// height returns one that an honest node of this shard has reached, or 0.
+func (s *shard) height(ctx context.Context) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, heightLimit)
+	defer cancel()
+	var highest uint64
+	nodes := s.newClient(nil)
+	for _, node := range s.cluster.Nodes {
+		if !s.honest(node.Index) {
+			continue
+		}
+		if status, err := nodes.StatusAt(ctx, node.Index); err == nil {
+			highest = max(highest, status.Height)
+		}
+	}
+	return highest
+}
+
+const heightLimit = 5 * time.Second

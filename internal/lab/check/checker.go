@@ -105,6 +105,7 @@ type trace struct {
 	submitted Sighting
 	acked     Sighting
 	witnessed Sighting // the reply with its record, if that had ended; no client saw it
+	readAt    uint64   // see [Outcome]
 
 	contract string
 	position uint64
@@ -350,7 +351,7 @@ func (c *Checker) close(subject string, t *trace) {
 func (t *trace) outcome(id string) Outcome {
 	o := Outcome{
 		Question: id, Contract: t.contract, Position: t.position, Final: t.status == Final,
-		Began: t.found.began, Captured: t.found.captured, AcceptedAt: t.acceptedAt, EndedAt: t.endedAt,
+		Began: t.found.began, Captured: t.found.captured, AcceptedAt: t.acceptedAt, EndedAt: t.endedAt, ReadAt: t.readAt,
 		Unaccepted: latest(t.submitted, t.stillAt[pending]), Accepted: t.reached[accepted],
 		Open: latest(t.submitted, t.stillAt[accepted]), Ended: earliest(t.reached[ended], t.witnessed),
 	}

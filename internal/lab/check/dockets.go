@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 )
@@ -25,6 +26,7 @@ type Outcome struct {
 	Captured           bool  // liars passed its first answer by themselves
 
 	AcceptedAt, EndedAt uint64 // heights
+	ReadAt              uint64 // if it has not ended, a height that the log had passed when its record was read
 
 	Unaccepted, Open Sighting // the last requests that found it so; its submission is one
 	Accepted, Ended  Sighting // the first replies that showed it so
@@ -36,16 +38,28 @@ func (o *Outcome) String() string { return fmt.Sprintf("position %d (%s)", o.Pos
 
 // Conclude puts together the findings on all the questions of a run, and
 // checks each contract's docket and each honest node's ledger.
+//
+// Each checker read its records as of one moment, but not the same one as the others. So a
+// record that had not ended is held only against what had happened by the height of its reading.
 func Conclude(setup Setup, findings ...Findings) Verdict {
 	var verdict Verdict
 	var ledgers []Ledger
 	dockets, recorded := map[string][]*Outcome{}, 0
+	unplaced := map[string]uint64{} // by contract, the earliest reading that found a question open and without a position
 	for clock, f := range findings {
 		verdict.merge(f.Verdict)
 		ledgers, recorded = append(ledgers, f.Ledgers...), recorded+len(f.Outcomes)
+		var moment uint64
+		for i := range f.Outcomes {
+			moment = max(moment, f.Outcomes[i].AcceptedAt, f.Outcomes[i].EndedAt)
+		}
 		for i := range f.Outcomes {
 			o := &f.Outcomes[i]
-			if o.clock = clock; o.Position > 0 {
+			o.clock, o.ReadAt = clock, max(o.ReadAt, moment)
+			if o.Position == 0 && o.EndedAt == 0 {
+				unplaced[o.Contract] = min(cmp.Or(unplaced[o.Contract], o.ReadAt), o.ReadAt)
+			}
+			if o.Position > 0 {
 				dockets[o.Contract] = append(dockets[o.Contract], o)
 			} else if o.Paid != 0 {
 				verdict.add(Payouts, "question "+o.Question, fmt.Sprintf("it was never accepted, and was paid %d", o.Paid))
@@ -55,10 +69,10 @@ func Conclude(setup Setup, findings ...Findings) Verdict {
 	for _, contract := range slices.Sorted(maps.Keys(dockets)) {
 		docket, subject := dockets[contract], "contract "+contract
 		slices.SortStableFunc(docket, func(a, b *Outcome) int { return cmp.Compare(a.Position, b.Position) })
-		whole := checkPositions(&verdict, subject, docket)
+		whole := checkPositions(&verdict, subject, docket, unplaced[contract])
 		checkRealTime(&verdict, subject, docket, setup.ClockAllowance)
-		if policy, known := setup.policy(contract); known && whole {
-			replay(&verdict, subject, docket, policy)
+		if policy, known := setup.policy(contract); known {
+			replay(&verdict, subject, docket[:whole], policy)
 		}
 	}
 	checkCaptures(&verdict, findings)
@@ -66,27 +80,50 @@ func Conclude(setup Setup, findings ...Findings) Verdict {
 	return verdict
 }
 
-// checkPositions checks the order on the log, and reports whether the docket is whole.
-func checkPositions(verdict *Verdict, subject string, docket []*Outcome) bool {
+// checkPositions checks the order on the log, and returns how many positions from the first are known
+// well enough to work out their payments. After the height unplaced, if any, one may be missing.
+func checkPositions(verdict *Verdict, subject string, docket []*Outcome, unplaced uint64) (whole int) {
+	whole = len(docket)
 	var slowest *Outcome // of those ahead
+	before := &Outcome{}
+	earliestOpen := uint64(math.MaxUint64) // of their readings
 	for i, o := range docket {
+		skips := o.Position != before.Position+1
 		switch {
-		case o.Position != uint64(i+1) && i > 0:
-			verdict.add(InOrder, subject, fmt.Sprintf("%v follows %v", o, docket[i-1]))
-			return false
-		case o.Position != uint64(i+1):
+		case skips && o.Position > before.Position && unplaced > 0 && o.AcceptedAt > unplaced:
+			whole = min(whole, i)
+		case skips && i > 0:
+			verdict.add(InOrder, subject, fmt.Sprintf("%v follows %v", o, before))
+			return 0
+		case skips:
 			verdict.add(InOrder, subject, fmt.Sprintf("%v is the first", o))
-			return false
-		case i > 0 && o.AcceptedAt < docket[i-1].AcceptedAt:
-			verdict.add(InOrder, subject, fmt.Sprintf("%v was accepted at height %d, and %v at %d", docket[i-1], docket[i-1].AcceptedAt, o, o.AcceptedAt))
-		case i > 0 && o.Final && (slowest.EndedAt == 0 || slowest.EndedAt > o.EndedAt):
-			verdict.add(InOrder, subject, fmt.Sprintf("%v was final at height %d, when %v had not ended", o, o.EndedAt, slowest))
+			return 0
 		}
-		if i == 0 || slowest.EndedAt != 0 && (o.EndedAt == 0 || o.EndedAt > slowest.EndedAt) {
+		switch {
+		case o.AcceptedAt < before.AcceptedAt:
+			verdict.add(InOrder, subject, fmt.Sprintf("%v was accepted at height %d, and %v at %d", before, before.AcceptedAt, o, o.AcceptedAt))
+		case i > 0 && o.Final && slowest.openUntil() >= o.EndedAt:
+			verdict.add(InOrder, subject, fmt.Sprintf("%v was final at height %d, when %v had not ended", o, o.EndedAt, slowest))
+		case o.Final && o.EndedAt > earliestOpen:
+			whole = min(whole, i) // one ahead has ended since it was read, and may have been paid
+		}
+		if i == 0 || o.openUntil() > slowest.openUntil() {
 			slowest = o
 		}
+		if o.EndedAt == 0 {
+			earliestOpen = min(earliestOpen, o.ReadAt)
+		}
+		before = o
 	}
-	return true
+	return whole
+}
+
+// openUntil returns the last height after which it is known not to have ended.
+func (o *Outcome) openUntil() uint64 {
+	if o.EndedAt == 0 {
+		return o.ReadAt
+	}
+	return o.EndedAt - 1
 }
 
 // checkRealTime checks the order that clients saw. Once a position has been

@@ -25,6 +25,8 @@ const someHonestNode = -1
 type Witness struct {
 	Record func(ctx context.Context, id string) (*dossier.Dossier, error) // such as [Fetcher.Fetch]
 	Now    func() time.Duration                                           // the clock of the history
+	// Height returns one that the log has passed, or 0. It is needed only if other checkers read at other moments.
+	Height func(ctx context.Context) uint64
 }
 
 // ReadRecords gives the checker the records of these questions as they all stood
@@ -47,11 +49,15 @@ func (c *Checker) ReadRecords(ctx context.Context, w Witness, ids []string, use 
 		return use(r.index, r.record, c.Served(r.record))
 	}
 	for again := true; again; {
+		var height uint64
+		if w.Height != nil {
+			height = w.Height(ctx)
+		}
 		var pass errgroup.Group
 		pass.SetLimit(recordsAtOnce)
 		for _, r := range readings {
 			pass.Go(func() error {
-				if err := c.read(ctx, w, r); err != nil || r.stage != ended {
+				if err := c.read(ctx, w, r, height); err != nil || r.stage != ended {
 					return err
 				}
 				return keep(r)
@@ -79,7 +85,7 @@ type reading struct {
 	moved  bool // or, at its first pass, is open and so may move
 }
 
-func (c *Checker) read(ctx context.Context, w Witness, r *reading) error {
+func (c *Checker) read(ctx context.Context, w Witness, r *reading, height uint64) error {
 	e := Event{Op: Read, Question: r.id, Node: someHonestNode, Sent: w.Now(), Code: http.StatusOK}
 	record, err := w.Record(ctx, r.id)
 	e.Got = w.Now()
@@ -97,10 +103,10 @@ func (c *Checker) read(ctx context.Context, w Witness, r *reading) error {
 	r.record, r.stage, r.passes = record, max(r.stage, shown), r.passes+1
 	if shown != ended {
 		c.Observe(e)
-		return nil
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.trace(r.id).witnessed = Sighting{true, e.Node, e.Got}
+	t := c.trace(r.id)
+	t.readAt, t.witnessed = height, Sighting{shown == ended, e.Node, e.Got}
 	return nil
 }

@@ -102,3 +102,37 @@ func served(q *certificate.Question) *dossier.Dossier {
 	}
 	return d
 }
+
+// Each shard of a run reads its own questions, at a moment of its own.
+func TestShardsReadAtDifferentMoments(t *testing.T) {
+	ended := cleanRun(2).records[1].Ended.Height
+	for _, c := range []struct {
+		name, first string
+		readAt      uint64
+		want        map[Rule]int
+	}{
+		{"open before the second ended", Accepted, ended - 1, map[Rule]int{Ends: 1}},
+		{"open when the second had ended", Accepted, ended, map[Rule]int{Ends: 1, InOrder: 1, Payouts: 1}},
+		{"pending before the second was accepted", Pending, 2, map[Rule]int{Ends: 1}},
+		{"pending when the second had ended", Pending, ended, map[Rule]int{Ends: 1, InOrder: 1}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := cleanRun(2)
+				r.setup.Deadline = 0
+				witness := r.witness(c.first, Final)
+				witness.Height = func(context.Context) uint64 { return c.readAt }
+				var shards []Findings
+				for i, q := range r.records {
+					checker := New(r.setup)
+					checker.Observe(*r.event(i, submitted))
+					must(0, checker.ReadRecords(t.Context(), witness, []string{q.ID.String()}, func(int, *dossier.Dossier, *certificate.Question) error { return nil }))
+					shards = append(shards, checker.Findings())
+				}
+				if verdict := Conclude(r.setup, shards...); !maps.Equal(verdict.Counts, c.want) {
+					t.Errorf("found %v; want %v", verdict.Examples, c.want)
+				}
+			})
+		})
+	}
+}

@@ -38,7 +38,7 @@ type Final struct {
 // Grade scores a question's final answer. One that cannot be read is wrong.
 func (t *Traffic) Grade(q Question, final Final, lastBallot time.Duration) Grade {
 	grade, terms := Grade{Mark: Wrong, CheaterPaid: q.Fraud && final.Award > 0}, &q.Policy.terms
-	value, mark := readAnswer(terms.section, final.Answer, t.world.Truth(q.Incident, q.At).Value)
+	_, mark := readAnswer(terms.section, final.Answer, world.Value{})
 	switch {
 	case mark == Inconclusive && final.Award == 0:
 		grade.Mark = Inconclusive
@@ -52,6 +52,7 @@ func (t *Traffic) Grade(q Question, final Final, lastBallot time.Duration) Grade
 		}
 		for _, at := range append(t.world.Corrections(q.Incident, from, lastBallot), from) {
 			truth := t.world.Truth(q.Incident, at).Value
+			value, _ := readAnswer(terms.section, final.Answer, truth)
 			due := terms.due(value, final.Award, truth)
 			if due && t.nearest(value, final.Ranges, truth).Near(truth) {
 				grade.Mark = Right
@@ -84,8 +85,8 @@ func (t *terms) due(answer world.Value, award int64, truth world.Value) bool {
 }
 
 // readAnswer reads canonical JSON. Its mark is Right if the answer has a value at all.
-// An outage's cause may be left out, and then only its category can differ from the usual one.
-func readAnswer(section world.Section, answer []byte, usual world.Value) (world.Value, Mark) {
+// An outage's cause may be left out, and then only its category can differ from the truth that it is held against.
+func readAnswer(section world.Section, answer []byte, truth world.Value) (world.Value, Mark) {
 	var fields struct {
 		Inconclusive, Level, Cause, Category string
 		Closed                               *bool
@@ -106,10 +107,10 @@ func readAnswer(section world.Section, answer []byte, usual world.Value) (world.
 			return world.Value{Level: level}, Right
 		}
 	case section == world.Outage && fields.Cause == "" && slices.Contains(world.Categories, fields.Category):
-		if usual.Cause.Category() != fields.Category {
-			usual.Cause = world.Cause(2 * slices.Index(world.Categories, fields.Category))
+		if truth.Cause.Category() != fields.Category {
+			truth.Cause = world.Cause(2 * slices.Index(world.Categories, fields.Category))
 		}
-		return usual, Right
+		return truth, Right
 	case section == world.Outage:
 		if cause, ok := world.CauseOf(fields.Cause); ok && cause.Category() == fields.Category {
 			return world.Value{Cause: cause}, Right

@@ -125,3 +125,25 @@ stories: [{at: 0s, over: 40s, claims: 1000, policies: 200, correct_every: 20s, s
 		t.Error("no correction crossed a threshold")
 	}
 }
+
+// A hearing that is short of time leaves the text out. What is left must be held against the truth of
+// each moment in turn, since under load the answer may be one that came true long after the question.
+func TestAnAnswerWithoutItsTextIsGradedByItsCategory(t *testing.T) {
+	const correction = 20 * time.Second
+	tr, _ := plan(t, `
+policies: {count: 1, kinds: {outage_cause: 1}}
+load: {rate: 0}
+stories: [{at: 0s, over: 10s, claims: 200, policies: 100, correct_every: 20s, settles_after: 20s}]`)
+	eachTrial(t, tr, func(q trial) {
+		before, _ := tr.Oracle().Lookup(q.Policy.ID, q.Args, 0)
+		after, _ := tr.Oracle().Lookup(q.Policy.ID, q.Args, correction)
+		category := after.Truth().Cause.Category()
+		final := traffic.Final{Answer: []byte(`{"category":"` + category + `"}`), Award: after.Award(after.Truth())}
+		if grade := tr.Grade(q.Question, final, correction); grade.Mark != traffic.Right {
+			t.Fatalf("%s is %v once it has come true", final.Answer, grade.Mark)
+		}
+		if grade := tr.Grade(q.Question, final, q.At); (grade.Mark == traffic.Right) != (before.Truth().Cause.Category() == category) {
+			t.Fatalf("%s is %v against %s", final.Answer, grade.Mark, before.JSON(before.Truth()))
+		}
+	})
+}
