@@ -67,7 +67,7 @@ patience, and each named the sources or the models. The checker was given five p
 3. **An appeal can still lapse when validators are down.** Two did, where some were dead and others mistaken. The dead could not have overturned the answer, so this is as the protocol says. It uses one of that side's two appeals.
 4. **Statements are lost with all three of their keepers' disks.** It need not be at once: 90 of 189 were lost among four validators that were wiped one at a time, and 165 in all. Nothing copies a text again, as [LIMITS.md](../docs/LIMITS.md) says. No result depends on them.
 5. **An outage that outlasts the patience can cost a right appeal, and the claim is paid.** A claim was accepted, the report was corrected, and the payer appealed. All sites then hung for 60 s, with a patience of 30 s.
-   The appeal lapsed, and the sure answer became final and was paid. That follows the rule for appeals, but here a fault cost the answer, which promise 8 denies. The payer had a second appeal, and did not use it. It is not mended.
+   The appeal lapsed, and the sure answer became final and was paid. That follows the rule for appeals, but here a fault cost the answer, which promise 8 denies. The payer had a second appeal, and did not use it. It has [since been mended](an-unheard-appeal.md).
 6. **An appeal sent to a node that is cut off can miss a short window.** One waited 11 s there, and was then refused. It was never acknowledged. A client must move to another node.
 
 **The review's wrong guesses.** Its first runs showed dozens of wrong and undetermined answers. It had asked in the instant that it posted each story, and the sites take two seconds to show one.

@@ -29,7 +29,7 @@ type Count struct {
 	Seats   int        // on the rung that decided it,
 	Bar     int        // and that rung's bar
 	Sure    bool       // it passed a bar that liars reach only with the contract's risk
-	Upholds bool       // the answer is equivalent to the one under appeal
+	Upholds bool       // the answer under appeal stands: an equivalent one passed, or none did and enough bore it out
 	Leader  int        // the seat whose answer is taken
 	Agreed  ballot.Set // the seats, by their places in the draw, that agree with the middle answer
 }
@@ -182,14 +182,30 @@ func (k *Counter) Tally() Tally {
 func (k *Counter) around(centre *position) Tally {
 	t := Tally{Ladders: k.ladders}
 	t.Agreed = k.agreeing(centre)
-	t.Upholds = k.appealed != nil && (len(k.votes) == 0 || k.equivalent(centre, k.appealed))
-	t.weigh(k.h, k.roster, k.leastSeats(), k.needsSure(centre, t.Upholds))
+	upholds := k.appealed != nil && (len(k.votes) == 0 || k.equivalent(centre, k.appealed))
+	t.weigh(k.h, k.roster, k.leastSeats(), k.needsSure(centre, upholds))
 	if t.Verdict == Passed {
-		t.Leader = k.leader(t.Count, centre)
-	} else if k.appealed != nil && k.q.Sure && len(k.h.Seats) == k.roster.Size() {
-		t.Hopeless = t.Hopeless || k.roster.Size()-k.agreeing(k.appealed).Len() < k.ladders.Sure.Top().Bar
+		t.Upholds, t.Leader = upholds, k.leader(t.Count, centre)
+	} else if k.q.Sure && k.appealed != nil {
+		k.bearOut(&t)
 	}
 	return t
+}
+
+// bearOut says whether a sure answer outlives an appeal in which nothing has passed. It does if so many gave
+// its award that no other could pass. The missing bear out nothing, so an outage cannot have a corrected answer
+// paid. Nor do liars gain by staying away: where their absence can cost an answer, so could their votes.
+func (k *Counter) bearOut(t *Tally) {
+	top, backers := k.ladders.Sure.Top(), 0
+	for i, weight := range k.weights(func(int) bool { return true }) {
+		if k.votes[i].sameRuling(k.appealed) {
+			backers += weight
+		}
+	}
+	blocks := func(seats, of int) bool { return (of-seats)*top.Seats < top.Bar*of }
+	t.Upholds = blocks(backers, top.Seats) || t.Verdict == Split && blocks(backers, t.Revealed)
+	undecided := !t.Upholds && blocks(backers+top.Seats-t.Revealed, top.Seats)
+	t.Hopeless = t.Hopeless && !undecided || len(k.h.Seats) == top.Seats && blocks(k.agreeing(k.appealed).Len(), top.Seats)
 }
 
 // needsSure reports whether an answer needs a sure count, and not just an ordinary one.

@@ -347,7 +347,7 @@ func (q *Question) Conclude(r Round) (hopeless bool) {
 		q.stand(r.Decided)
 	}
 	q.openWindow(appeal.Side, r.Decided)
-	return !passed && !q.Sure
+	return !passed && !r.Count.Upholds
 }
 
 // LatestWindow returns when the last window opened that must pass before the answer is final.

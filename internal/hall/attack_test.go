@@ -298,3 +298,67 @@ func TestOnlyALostAppealUsesTheAllowance(t *testing.T) {
 		}
 	}
 }
+
+// A claim has been accepted, the report is corrected, and the payer appeals into an outage that outlasts the patience.
+func TestNoOutageHasACorrectedAnswerPaid(t *testing.T) {
+	t.Parallel()
+	for name, outage := range map[string]struct{ third, rest conduct }{
+		"no pages":           {conduct{answer: "no-pages"}, conduct{answer: "no-pages"}},
+		"no models":          {conduct{answer: "no-model"}, conduct{answer: "no-model"}},
+		"only liars can see": {reads(60), conduct{answer: "no-pages"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCrowd(t, 40, func(cfg *hall.Config) { cfg.Patience = 30 * time.Second })
+			c.divide(reads(60), reads(60))
+			id := c.accept()
+			c.divide(outage.third, outage.rest)
+			c.appeal(id, certificate.Payer)
+			c.expectPaid(0)
+			if q := c.ended[id]; q.Cause != certificate.Fault {
+				t.Errorf("it is %s: %s", q.Status, q.Reason)
+			}
+		})
+	}
+}
+
+// The payer appeals a right answer. Whatever a third then do, and though
+// a quarter of the honest misread, the rest bear it out, and nobody waits for the patience.
+func TestAttackMakingAnAppealLapse(t *testing.T) {
+	t.Parallel()
+	for _, liar := range []conduct{{answer: "down"}, {answer: "silent"}, {answer: "no-pages"}, {answer: "withhold"}, reads(12), reads(30)} {
+		c := newCrowd(t, 100, noBench)
+		c.divide(reads(60), reads(60))
+		id := c.accept()
+		c.mind = nil
+		for v := range record.Validator(100) {
+			switch {
+			case c.lies(v):
+				c.behave(v, liar)
+			case v%4 == 0:
+				c.behave(v, reads(12))
+			default:
+				c.behave(v, reads(60))
+			}
+		}
+		c.appeal(id, certificate.Payer)
+		c.expectPaid(1)
+	}
+}
+
+// Too few are left for any count, but they are enough to show that the answer cannot be overturned.
+func TestHalfOfTheModelsCanBearOutARightAnswer(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(t, 100, func(cfg *hall.Config) { cfg.Patience = 30 * time.Second })
+	c.divide(reads(60), reads(60))
+	id := c.accept()
+	c.mind = nil
+	for v := range record.Validator(100) {
+		c.behave(v, reads(60))
+		if v < 57 {
+			c.behave(v, conduct{answer: "no-model"})
+		}
+	}
+	c.run(2 * time.Second)
+	c.appeal(id, certificate.Payer)
+	c.expectPaid(1)
+}

@@ -32,7 +32,7 @@ type NoticeKind uint8
 const (
 	Accepted NoticeKind = iota + 1
 	Appealed
-	Upheld // an appeal was lost, or lapsed against a sure answer
+	Upheld // an appeal was lost, or lapsed against a sure answer that it bore out
 	Overturned
 	Parked // for the first time, on its present hearing
 )

@@ -145,8 +145,8 @@ func (w *world) checkEnding(q *certificate.Question) error {
 			return errors.New("promise 9: it is final with an appeal unheard")
 		case a.Result == certificate.Won:
 			windows, found = append(windows, a.Decided), last
-		case a.Result == certificate.Lapsed && !sureBefore(q, last):
-			return errors.New("promise 7: an answer that was not sure outlived an appeal that reached no count")
+		case a.Result == certificate.Lapsed && !w.outlives(q, last):
+			return errors.New("promises 7 and 8: an answer outlived an appeal that reached no count, and was not sure or not borne out")
 		}
 	}
 	for _, side := range certificate.Sides {
@@ -178,8 +178,8 @@ func (w *world) checkUndetermined(q *certificate.Question) error {
 	r := q.Rounds[len(q.Rounds)-1]
 	everyone := len(r.Hearing.Seats) == w.k.RosterOf(r.Hearing.Draw.Epoch).Size()
 	switch {
-	case sureBefore(q, len(q.Rounds)-1):
-		return errors.New("promise 7: a sure answer was lost to an appeal that reached no count")
+	case w.outlives(q, len(q.Rounds)-1):
+		return errors.New("promise 7: a sure answer was lost to an appeal that bore it out")
 	case q.Cause == certificate.Fault && q.Ended.Clock < began(q, r.Appeal).Clock+patience:
 		return errors.New("promise 8: a fault ended it before its patience did")
 	case q.Cause == certificate.Disagreement && r.Count.Verdict != certificate.Split && !everyone:
@@ -245,6 +245,25 @@ func sureBefore(q *certificate.Question, i int) bool {
 	return standing >= 0 && slices.ContainsFunc(q.Rounds[standing:i], func(r certificate.Round) bool {
 		return r.Count.Verdict == certificate.Passed && r.Count.Sure
 	})
+}
+
+// outlives reports whether the answer before round i was sure, and that round left too few seats for another award.
+func (w *world) outlives(q *certificate.Question, i int) bool {
+	if !sureBefore(q, i) {
+		return false
+	}
+	r, old := &q.Rounds[i], hoursIn(q.Rounds[standingBefore(q, i)].Answer)
+	top, backers, answered := w.ladders(q, r.Hearing).Sure.Top(), 0, 0
+	for _, hours := range must(w.answersIn(q, r.Hearing)) {
+		if math.IsNaN(hours) {
+			continue
+		}
+		answered++
+		if hours == silence || awardOf(q, hours) == awardOf(q, old) {
+			backers++
+		}
+	}
+	return top.Seats-backers < top.Bar || r.Count.Verdict == certificate.Split && (answered-backers)*top.Seats < top.Bar*answered
 }
 
 func (w *world) ladders(q *certificate.Question, h *certificate.Hearing) *ballot.Ladders {

@@ -245,9 +245,9 @@ func (t teller) upshot(r *client.Round) {
 	case a.Result == "lost":
 		t.at(a.Decided, "the %s lost the appeal: the answer stands", a.Side)
 	case t.Status == client.Undetermined && a.Decided.Height == t.Ended.Height:
-		t.at(a.Decided, "nobody won the appeal: it reached no count, and the answer was not sure enough to stand")
+		t.at(a.Decided, "nobody won the appeal: it reached no count, and the answer was not sure, or too few bore it out")
 	default:
-		t.at(a.Decided, "nobody won the appeal: it reached no count, so the sure answer stands")
+		t.at(a.Decided, "nobody won the appeal: it reached no count, but enough bore out the sure answer, so it stands")
 	}
 }
 

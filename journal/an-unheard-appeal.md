@@ -1,0 +1,30 @@
+# An appeal that nobody could hear
+
+**Problem.** [An independent review](promises-under-faults.md) had a claim accepted, corrected the report, and appealed as the payer. All sites then hung for longer
+than the patience. The appeal lapsed, and the sure answer was paid. A fault had cost the answer, which promise 8 denies.
+
+The rule was that an appeal with no count leaves a sure answer standing. It was there so that a third who play dead cannot void a valid claim.
+But it took silence for agreement, which no other rule does.
+
+| option | what is wrong with it |
+|---|---|
+| A lapsed appeal is not spent, and its window opens again | An appellant whose sources never come back holds the contract for ever, and the rounds have no bound. One who misses the new window still pays. |
+| Patience counts only time in which enough validators could work | A site that is gone for good stops the clock for good, and promise 3 holds all later claims behind it. It needs an end, and the end is this same choice. |
+| Any appeal that a fault ends leaves the question undetermined | A third who play dead, with a tenth of the honest mistaken, void a right answer. |
+| **A sure answer stands only if the appeal's own hearing bore it out** | Chosen. The others were rejected by reasoning, and not built. |
+
+"Bore it out" means that so many seats gave its award that no other could reach the last bar: 161 of 400. If the hearing ended early as a split, it is over two fifths of those who answered.
+It is the award that counts, so a story whose number is moving, on one side of the threshold, keeps its answer.
+
+- **Liars gain nothing by staying away.** If under 161 give the award, then the others and the missing are 240, and the liars could have voted with them instead. On a clear claim about 260 give it.
+- **It is in the certificate.** The rule reads only the votes, so `tallyhall verify` checks it, and no steering can have a corrected answer paid by giving up early.
+- **It mends a second case.** If the sources were corrected and validators split on the new number, the old answer used to be paid although nobody gave it.
+
+**What it opened.** An appellant may add links, and a link that hangs made its site unavailable. That used to buy a payer only a delay. Now it would have voided
+the claim, so in an appeal a link that cannot be read is passed over.
+
+**The price.** A right answer that is appealed during an outage of over 60% of the validators, which then outlasts the patience, ends undetermined with the cause `fault`. So would a new question.
+It can be asked again, and a watch does that itself. A payment cannot be taken back.
+
+**Tests.** `TestNoOutageHasACorrectedAnswerPaid` paid in all three of its outages before. `TestAttackMakingAnAppealLapse` pays a right answer under six kinds of lying, with a quarter of
+the honest mistaken. The kernel's oracle states the rule again, and the old rule is now a planted fault.
