@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,6 +20,13 @@ func priceFlags(cmd *cobra.Command, price *trial.Price) {
 	cmd.Flags().Float64Var(&price.Output, "output-price", 0, "of a million tokens in its replies")
 }
 
+func checkPrice(price trial.Price) error {
+	if !(min(price.Input, price.Output) >= 0) || math.IsInf(price.Input+price.Output, 0) {
+		return errors.New("a price is a number, and not a negative one")
+	}
+	return nil
+}
+
 func appSpendingCommand() *cobra.Command {
 	var price trial.Price
 	cmd := online(&cobra.Command{
@@ -27,6 +35,9 @@ func appSpendingCommand() *cobra.Command {
 		Example: "  tallyhall app spending --input-price 1 --output-price 5",
 		Args:    cobra.NoArgs,
 	}, func(ctx context.Context, s session, _ []string) error {
+		if err := checkPrice(price); err != nil {
+			return BadInput(err)
+		}
 		spent, err := s.Spending(ctx)
 		if err != nil {
 			return err

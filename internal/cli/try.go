@@ -11,8 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/cli/explain"
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/saved"
 	"github.com/tallyhall/tallyhall/internal/lab/trial"
 	"github.com/tallyhall/tallyhall/internal/web"
@@ -29,6 +31,9 @@ type tryFlags struct {
 	stubs                int
 	least                float64
 	fetch, verbose       bool
+	price                trial.Price
+	plan                 trial.Plan
+	every                string
 }
 
 func contractTryCommand() *cobra.Command {
@@ -38,15 +43,19 @@ func contractTryCommand() *cobra.Command {
 		Short: "Try a template on a panel of models and saved pages, with no network",
 		Long: `Try puts each of a template's cases to a panel of models. Every member reads the
 pages and answers as a validator would. It shows how often they
-would agree, which field splits them, and the cost.
+would agree, and which field splits them.
+
+It then predicts what a question, and a month of watching, would cost on a network.
+Give your prices for a million tokens to see that in money.
 
 The stub models only match words. They show that a template runs, and what its
 rules make of small differences. Use --models to learn whether its question is clear.
 
 It exits 0 if every case ends as expected, and 1 if not.`,
-		Example: "  tallyhall contract try examples/inspection_score.yaml\n  tallyhall contract try mine.yaml --models panel.yaml --fetch -v",
-		Args:    cobra.ExactArgs(1),
-		RunE:    func(cmd *cobra.Command, args []string) error { return f.try(cmd, args[0]) },
+		Example: "  tallyhall contract try examples/inspection_score.yaml\n  tallyhall contract try mine.yaml --models panel.yaml --fetch -v\n" +
+			"  tallyhall contract try mine.yaml --input-price 1 --output-price 5 --every 10m --changes 4",
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return f.try(cmd, args[0]) },
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&f.cases, "cases", "", "the cases to try (default cases/FILE, beside FILE)")
@@ -56,6 +65,10 @@ It exits 0 if every case ends as expected, and 1 if not.`,
 	flags.IntVar(&f.stubs, "stubs", 7, "how many stub models")
 	flags.Float64Var(&f.least, "agreement", 0.8, "the share of votes that must agree, or a case is split")
 	flags.BoolVarP(&f.verbose, "verbose", "v", false, "show the prompt, each page's text, and each reading of it")
+	priceFlags(cmd, &f.price)
+	flags.IntVar(&f.plan.Validators, "validators", 400, "the size of the network to predict costs for")
+	flags.StringVar(&f.every, "every", "1m", "how often a watch would check")
+	flags.Float64Var(&f.plan.Changes, "changes", 1, "how often in a day the text of a watched subject's pages changes")
 	jsonFlag(cmd)
 	cmd.MarkFlagsMutuallyExclusive("models", "stubs")
 	return cmd
@@ -87,7 +100,11 @@ func (f *tryFlags) try(cmd *cobra.Command, file string) error {
 			r.Tell(p.out, f.verbose)
 		}
 	}
-	if err := p.print(results, func() { trial.Summarise(p.out, results) }); err != nil || failed == 0 {
+	summarise := func() {
+		trial.Summarise(p.out, results)
+		t.Plan.Tell(p.out, results)
+	}
+	if err := p.print(results, summarise); err != nil || failed == 0 {
 		return err
 	}
 	return fmt.Errorf("%d of %d cases did not end as expected; -v shows what the models saw", failed, len(cases))
@@ -109,6 +126,13 @@ func (f *tryFlags) prepare(cmd *cobra.Command, file string) (t trial.Trial, err 
 	if len(t.Panel) < 2 {
 		return t, misused(cmd, errors.New("a panel needs two members or more; give one model copies: 3"))
 	}
+	for i := range t.Panel {
+		t.Panel[i].Price = cmp.Or(t.Panel[i].Price, f.price)
+	}
+	t.Plan, err = f.checkedPlan()
+	if err != nil {
+		return t, misused(cmd, err)
+	}
 	dir := cmp.Or(f.pages, filepath.Join(filepath.Dir(file), pagesDir))
 	t.Web = saved.Pages{os.DirFS(dir)}
 	if f.fetch {
@@ -120,4 +144,18 @@ func (f *tryFlags) prepare(cmd *cobra.Command, file string) (t trial.Trial, err 
 		t.Web = saved.Keeper{Dir: dir, Web: fetcher}
 	}
 	return t, nil
+}
+
+func (f *tryFlags) checkedPlan() (trial.Plan, error) {
+	plan := f.plan
+	plan.Every, _ = contract.ParseDuration(f.every) // What is not one is out of bounds.
+	switch {
+	case plan.Validators < 4 || plan.Validators > hall.MaxValidators:
+		return plan, fmt.Errorf("--validators is from 4 to %d", hall.MaxValidators)
+	case plan.Every < accounts.MinEvery || plan.Every > accounts.MaxEvery:
+		return plan, fmt.Errorf("--every is from %v to 7d, like 1m", accounts.MinEvery)
+	case !(plan.Changes >= 0):
+		return plan, errors.New("--changes cannot be negative")
+	}
+	return plan, checkPrice(f.price)
 }

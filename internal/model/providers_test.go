@@ -192,3 +192,11 @@ func TestBadSettingsAreNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestAnthropicsCachedInputIsInputToo(t *testing.T) {
+	reply, err := anthropic{}.decode([]byte(`{"stop_reason":"end_turn","content":[],
+		"usage":{"input_tokens":10,"cache_creation_input_tokens":200,"cache_read_input_tokens":3000,"output_tokens":7}}`))
+	if err != nil || reply.Tokens != (Tokens{3210, 7}) {
+		t.Errorf("got %+v, %v", reply, err)
+	}
+}

@@ -33,13 +33,13 @@ func (b *Bill) Note(spent record.Tokens) { b.Reports = append(b.Reports, spent.A
 // questions which share it count each token once.
 //
 // Seats that have yet to report are reading too, and are taken to spend what the others
-// did. A few seats may well be mostly liars, so two thirds of the reports are doubted.
+// did. A few seats may well be mostly liars, so four fifths of the reports are doubted.
 func (b *Bill) Take() record.Tokens {
 	if len(b.Reports) == 0 || b.TakenAt == b.Seats+len(b.Reports) {
 		return record.Tokens{}
 	}
 	var sum record.Tokens
-	most := ceiling(b.Reports, 2*len(b.Reports)/3)
+	most := ceiling(b.Reports, 4*len(b.Reports)/5)
 	for _, report := range b.Reports {
 		sum = sum.Plus(report.AtMost(most))
 	}

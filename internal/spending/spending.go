@@ -23,7 +23,7 @@ var leeway = record.Tokens{Input: 16_000, Output: 2_000}
 // largest that is left when so many of the largest are doubted. If no more than
 // those are false, it is within the leeway of an honest report.
 func ceiling(reports []record.Tokens, doubted int) record.Tokens {
-	if doubted >= len(reports) {
+	if doubted >= len(reports) || !slices.ContainsFunc(reports, exceedsLeeway) {
 		return leeway
 	}
 	var room [2][64]uint64
@@ -36,3 +36,5 @@ func ceiling(reports []record.Tokens, doubted int) record.Tokens {
 	vouched := len(reports) - 1 - doubted
 	return leeway.Plus(record.Tokens{Input: inputs[vouched], Output: outputs[vouched]})
 }
+
+func exceedsLeeway(t record.Tokens) bool { return t.Input > leeway.Input || t.Output > leeway.Output }

@@ -87,12 +87,25 @@ func (c *Cost) add(more Cost) {
 type meter struct {
 	Member
 	cost Cost
+	said map[string]said // its latest reading of each page
+	// replays has it give those again, so that a seat can sit once more at no cost to the user.
+	replays bool
+}
+
+type said struct {
+	reply judge.Reply
+	spent model.Tokens
+	err   error
 }
 
 func (m *meter) ask(ctx context.Context, call *judge.Call) (judge.Reply, error) {
-	reply, spent, err := desk.Ask(ctx, m.Model, call)
-	if spent.Input > 0 {
+	s, known := m.said[call.Page.URL]
+	if !known || !m.replays {
+		s.reply, s.spent, s.err = desk.Ask(ctx, m.Model, call)
+		m.said[call.Page.URL] = s
+	}
+	if spent := s.spent; spent.Input > 0 {
 		m.cost.add(Cost{1, spent.Input, spent.Output, m.Price.Of(float64(spent.Input), float64(spent.Output))})
 	}
-	return reply, err
+	return s.reply, s.err
 }

@@ -29,6 +29,8 @@ type seat struct {
 
 	own     contract.Answer // zero if it came to none
 	opinion Opinion
+
+	reading, checking Cost // of its answer, and of the same as a watch's check
 }
 
 const (
@@ -44,7 +46,9 @@ const (
 func (s *seat) answer(ctx context.Context) {
 	s.judge, s.now = judge.New(judge.Config{Slots: slots}), time.Now()
 	matter, template := s.matter(nil), s.asked.Template()
+	matter.Thrifty = template.Thrifty != nil && *template.Thrifty
 	vote, err := s.sit(ctx, matter)
+	s.reading = s.cost
 	if err == nil {
 		s.own, err = template.Unpack(vote)
 	}
@@ -54,6 +58,16 @@ func (s *seat) answer(ctx context.Context) {
 	}
 	s.judge.OnDuties(s.now, 0, []kernel.Duty{{Kind: kernel.Reveal, Matter: matter, Explain: true}})
 	s.own = s.asked.Resolve(template.Reworded(s.own, s.judge.Ready().Records.Reveals[0].Explanation.Wording))
+	s.checking = s.check(ctx)
+}
+
+// check returns what the seat would spend on a watch's check, which is always thrifty.
+func (s *seat) check(ctx context.Context) Cost {
+	again := &seat{meter: meter{Member: s.Member, said: s.said, replays: true}, web: s.web, asked: s.asked, judge: judge.New(judge.Config{Slots: slots}), now: s.now}
+	matter := again.matter(nil)
+	matter.Thrifty = true
+	_, _ = again.sit(ctx, matter) // Only its cost matters.
+	return again.cost
 }
 
 // vote returns the field on which the seat differs from another's answer, or "" if they agree.

@@ -99,12 +99,9 @@ func Summarise(w io.Writer, results []Result) {
 		return
 	}
 	explain.Printf(w, "In all, %s.", agreement(agreed, votes, dissents))
-	each := fmt.Sprintf("A seat on a question costs %.1f model calls, of about %d tokens in and %d out together",
-		float64(cost.Calls)/float64(seats), cost.InputTokens/seats, cost.OutputTokens/seats)
 	if cost.Money > 0 {
-		each += fmt.Sprintf(": %.3g at your prices. This trial cost about %.3g", cost.Money/float64(seats), cost.Money)
+		explain.Printf(w, "At your prices, this trial's calls come to %s.", Money(cost.Money))
 	}
-	explain.Printf(w, "%s.", each)
 }
 
 func agreement(agreed, votes int, dissents map[string]int) string {

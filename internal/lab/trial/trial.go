@@ -21,6 +21,7 @@ type Trial struct {
 	Panel    []Member // two or more
 	Web      desk.Web
 	Least    float64 // the share of votes that must agree, or a case is split
+	Plan     Plan    // for a forecast; there is none if it is zero
 }
 
 // A Result is what the panel made of one case.
@@ -39,6 +40,7 @@ type Result struct {
 	Sources  []Source  `json:"sources,omitempty"`
 	Opinions []Opinion `json:"opinions,omitempty"`
 	Cost     Cost      `json:"cost"` // of the whole panel
+	Forecast *Forecast `json:"forecast,omitempty"`
 }
 
 // A Source is a page as the models saw it.
@@ -93,7 +95,7 @@ func (t Trial) run(ctx context.Context, c Case, r *Result) error {
 	pages := &library{web: t.Web, pages: map[source.Request]source.Page{}}
 	seats := make([]*seat, len(t.Panel))
 	for i, member := range t.Panel {
-		seats[i] = &seat{meter: meter{Member: member}, web: pages, asked: asked}
+		seats[i] = &seat{meter: meter{Member: member, said: map[string]said{}}, web: pages, asked: asked}
 	}
 	together(seats, func(_ int, s *seat) { s.answer(ctx) })
 	r.Sources = pages.sources
@@ -119,6 +121,9 @@ func (t Trial) run(ctx context.Context, c Case, r *Result) error {
 		}
 		r.Opinions = append(r.Opinions, s.opinion)
 		r.Cost.add(s.cost)
+	}
+	if t.Plan != (Plan{}) {
+		r.Forecast = t.Plan.forecast(t.Template, seats)
 	}
 	if fault != nil {
 		return fault

@@ -25,7 +25,7 @@ func must[T any](v T, err error) T {
 }
 
 func example(name string) (Trial, []Case) {
-	return Trial{must(contract.Parse(examples.Source(name))), Stubs(7), saved.Pages{examples.Pages}, 0.8}, must(ParseCases(examples.Cases(name)))
+	return Trial{must(contract.Parse(examples.Source(name))), Stubs(7), saved.Pages{examples.Pages}, 0.8, Plan{}}, must(ParseCases(examples.Cases(name)))
 }
 
 func told(r Result) string {
