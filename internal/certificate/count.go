@@ -64,6 +64,7 @@ type position struct {
 	answer  contract.Answer
 	ruling  contract.Ruling
 	failure error
+	began   int64 // its incident, if it pays for that
 }
 
 func (p *position) sameRuling(o *position) bool {
@@ -83,6 +84,9 @@ func NewCounter(q *Question, c *contract.Case, h *Hearing, roster *Roster) *Coun
 func (k *Counter) position(answer contract.Answer) position {
 	p := position{answer: answer}
 	p.ruling, p.failure = k.asCase.Rule(p.answer)
+	if p.ruling.Award > 0 {
+		p.began = k.asCase.Template().Beginning(p.answer)
+	}
 	// Feeds roll over and pages vanish, so only a report can overturn a report. But liars
 	// may have made up one that had no sure count, and that must not stop a payout.
 	silent := k.appealed != nil && k.asCase.Reports(k.appealed.answer) && !k.asCase.Reports(p.answer)
@@ -248,33 +252,30 @@ func (k *Counter) leastSeats() (seats int) {
 // leadersTried bounds the work of finding a leader. After that, the lead goes to the middle answer.
 const leadersTried = 8
 
-// leader returns the first seat whose own answer is equivalent to a bar of those that agree.
-func (k *Counter) leader(c Count, centre *position) int {
+// leader returns the first seat whose own answer is equivalent to a bar of those that
+// agree, and has their median beginning if it pays for an incident.
+func (k *Counter) leader(c Count, centre *position) (leader int) {
 	weights, tried := k.weights(func(seat int) bool { return seat < c.Seats && c.Agreed.Has(seat) }), 0
+	_, beginnings := k.beginnings(c.Agreed)
 	for seat := range c.Agreed.All {
 		own, support := &k.votes[k.h.Seats[seat].Vote-1], 0
+		if own == centre {
+			leader = seat
+		}
+		if len(beginnings) > 0 && own.began != beginnings[len(beginnings)/2] {
+			continue
+		}
 		tried++
 		for i := 0; i < len(weights) && own != centre && tried <= leadersTried; i++ {
 			if weights[i] > 0 && k.equivalent(own, &k.votes[i]) {
 				support += weights[i]
 			}
 		}
-		if own == centre || support >= c.Bar && k.sameIncident(own, centre) {
+		if own == centre || support >= c.Bar {
 			return seat
 		}
 	}
-	panic("certificate: the middle answer must be one that agrees")
-}
-
-// sameIncident reports whether an answer that pays begins just when another does. That moment decides
-// whether it has been paid for already, which no ruling can know, so a leader must not choose it.
-func (k *Counter) sameIncident(own, centre *position) bool {
-	if own.ruling.Award == 0 {
-		return true
-	}
-	a, _ := k.asCase.Incident(own.answer)
-	b, _ := k.asCase.Incident(centre.answer)
-	return a == b
+	return leader
 }
 
 // weigh holds the seats that agree against the bars.

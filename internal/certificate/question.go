@@ -8,6 +8,7 @@
 //	question.go  a question, its rounds, appeals and windows
 //	hearing.go   a draw, its seats, and their votes
 //	count.go     when a hearing's answers decide a question
+//	beginning.go when they are also enough to say when an incident began
 //	wording.go   text that only a model can compare
 //	verify.go    checking a whole record
 //	seats.go     how seats are encoded

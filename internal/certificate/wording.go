@@ -33,6 +33,12 @@ func (r *Round) NextOffer(t *contract.Template) []int {
 	if offered >= len(agreed) || offered > 0 && !t.TextMatters() || len(r.Wordings) > mostOffers {
 		return nil
 	}
+	// Whoever's text passes takes the lead, so those with the leader's beginning come first.
+	moved := func(seat int) bool {
+		own, _ := t.Unpack(r.Hearing.Vote(seat))
+		return t.Beginning(own) != t.Beginning(answer)
+	}
+	agreed = slices.Concat(slices.DeleteFunc(slices.Clone(agreed), moved), slices.DeleteFunc(agreed, func(seat int) bool { return !moved(seat) }))
 	return agreed[offered:min(len(agreed), offered+mostOffered)]
 }
 

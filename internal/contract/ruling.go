@@ -191,6 +191,16 @@ type Incident struct {
 // PaysOnce reports whether a policy pays only once for an incident, or once in all.
 func (t *Template) PaysOnce() bool { return t.pays == oncePerIncident || t.pays == onceInAll }
 
+// Beginning returns when an answer says that its incident began, in seconds
+// since 1970. It is 0 if it does not say, or the template does not pay by the incident.
+func (t *Template) Beginning(a Answer) int64 {
+	a, err := t.adopt(a)
+	if t.pays != oncePerIncident || err != nil || a.Inconclusive() != "" || a.body.worded.get(t.began) == nil {
+		return 0
+	}
+	return timeOf(a.body.checked.values[t.began]).Unix()
+}
+
 // Incident returns the incident that an answer is about, and whether the template pays
 // for it only once. A policy that pays once in all has one incident, the zero value.
 func (c *Case) Incident(a Answer) (in Incident, once bool) {

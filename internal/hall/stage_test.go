@@ -86,6 +86,7 @@ func newStage(t testing.TB, cfg hall.Config) *stage {
 	s.publishAs("blamed", ", cause: text", ", cause: {principle: They name the same cause.}", `'answer.cause != "strike" ? 0 : 100'`, "")
 	s.publishAs("unproven", "", "", "'answer.hours > 0 ? 0 : 100'", `deadline: {at: 'timestamp("2020-01-01T00:00:00Z")', answer: {hours: 0}}`)
 	publish("dated", ", began: time", ", began: {within: 5s}", "incident: {began: began, within: 30s}", "dated")
+	publish("both", ", began: time, cause: text", ", began: {within: 5s}, cause: {principle: They name the same cause.}", "incident: {began: began, within: 30s}", "dated-and-worded")
 	publish("once", "", "", "pays: once", "once-48", "once-60")
 	for _, reply := range s.block().Replies {
 		if reply.Refusal != nil {
@@ -257,10 +258,10 @@ func (s *stage) sit(duty hall.Duty, c conduct, salt record.Salt) {
 		vote = t.Pack(must(t.ParseAnswer([]byte(c.answer))))
 	}
 	if duty.Offered != nil {
-		own := vote
+		own, _ := t.Unpack(vote)
 		vote = record.Vote{0}
 		for bit, offered := range duty.Offered {
-			if bytes.Equal(t.Pack(offered), own) {
+			if duty.Case.Alike(offered, own) && duty.Case.Judgments(offered, own) == nil {
 				vote[0] |= 1 << bit
 			}
 		}

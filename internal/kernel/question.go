@@ -94,7 +94,7 @@ func (q *Question) Tally() certificate.Tally {
 		if q.counter == nil {
 			q.counter = certificate.NewCounter(&q.is.Record, q.asked, &h.is.Record, h.roster)
 		}
-		q.tally = new(q.counter.Tally())
+		q.tally = new(q.counter.Firm())
 	}
 	q.tallied = h.counts
 	return *q.tally
@@ -104,6 +104,9 @@ func (q *Question) Tally() certificate.Tally {
 // Unless its count has a verdict of its own, it gets the one that is given.
 func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble record.Trouble) {
 	h, tally, counter, template := q.hearing, q.Tally(), q.counter, q.asked.Template()
+	if q.is.Passed == nil && tally.Verdict == certificate.Open {
+		tally = counter.Tally() // Nothing more will come to make its beginning firm.
+	}
 	round := certificate.Round{Appeal: q.is.Record.Stage(), Hearing: h.frozen(), Count: tally.Count}
 	if q.is.Passed != nil {
 		round = *q.is.Passed
@@ -115,7 +118,7 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 
 	var failure error
 	switch {
-	case round.Count.Verdict == certificate.Open:
+	case round.Count.Verdict == certificate.Open, otherwise == certificate.Repeated:
 		round.Count.Verdict = otherwise
 	case round.Count.Verdict != certificate.Passed:
 	case q.is.Record.Limits.Check && !template.TextMatters(): // nobody will read its text

@@ -26,7 +26,6 @@ prompt: How long was it closed?
 answer: {hours: number%s}
 equivalence: {hours: {within: 2}%s}
 award: 'answer.hours > params.threshold ? 100 : 0'
-pays: every_time
 %s
 `
 
@@ -45,14 +44,18 @@ var policies = map[string]*policy{
 
 func init() {
 	for _, p := range policies {
-		name, field, rule, more := "plain", "", "", ""
+		name, field, rule, more := "plain", "", "", "pays: every_time"
 		switch {
 		case p.twoThirds:
-			name, more = "strict", "floor: two_thirds"
+			name, more = "strict", more+"\nfloor: two_thirds"
 		case p.inOrder:
-			name, more = "ordered", "order: submission"
+			name, more = "ordered", more+"\norder: submission"
 		case p.judged:
 			name, field, rule = "worded", ", cause: text", ", cause: {principle: They name the same cause.}"
+		}
+		if p.twoThirds || p.judged {
+			field, rule = field+", began: time", rule+", began: {within: 1m}"
+			more = strings.Replace(more, "pays: every_time", "incident: {began: began, within: 1h}", 1)
 		}
 		p.template = must(contract.Parse(fmt.Appendf(nil, source, name, field, rule, more)))
 		p.terms = must(p.template.Bind(fmt.Appendf(nil, `{"threshold": %g}`, p.threshold)))
@@ -73,7 +76,7 @@ func voteFor(t *contract.Template, hours float64) record.Vote {
 	if hours == silence {
 		return t.Pack(contract.NothingReported)
 	}
-	return t.Pack(must(t.ParseAnswer(fmt.Appendf(nil, `{"hours": %g, "cause": "a gale"}`, hours))))
+	return t.Pack(must(t.ParseAnswer(fmt.Appendf(nil, `{"hours": %g, "cause": "a gale", "began": "2020-01-01T00:00:%02dZ"}`, hours, int(hours)))))
 }
 
 const (

@@ -1,0 +1,83 @@
+package hall_test
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// Closures that begin within 30 s are one incident here. Liars give each beginning 5 s off, which is within the
+// tolerance, so as to have one incident paid twice, or two as one. They are most of a sure count now and then.
+func TestAttackMovingABeginning(t *testing.T) {
+	t.Parallel()
+	for name, liar := range map[string]func(record.Validator) time.Duration{
+		"together": func(record.Validator) time.Duration { return 5 * time.Second },
+		"apart":    func(v record.Validator) time.Duration { return time.Duration(1+v%5) * time.Second },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, contract := range []string{"dated", "dated-and-worded"} {
+				c := newCrowd(t, 100, noBench)
+				c.run(40 * time.Second)
+				c.mind = func(d hall.Duty) conduct {
+					if !c.lies(d.To) {
+						return began(10*time.Second, "gale")
+					}
+					// Some have the right beginning and a wrong text, so that the lead passes to the others.
+					if contract != "dated" && d.To%4 == 0 {
+						return began(10*time.Second, "strike")
+					}
+					return began(10*time.Second+liar(d.To), "gale")
+				}
+				for i := range 300 {
+					c.ask(contract, fmt.Sprint("i", i))
+				}
+				c.finish()
+				if n := c.count(hasHonestBeginning); n != 300 {
+					t.Errorf("on %s, %d of 300 did not end with the honest beginning", contract, 300-n)
+				}
+			}
+		})
+	}
+}
+
+// Honest validators who differ on the beginning, within its tolerance, still get their claim paid, and without a wait.
+func TestBeginningsThatHonestlyDifferStopNoClaim(t *testing.T) {
+	t.Parallel()
+	for _, kinds := range []record.Validator{2, 3, 5} {
+		for _, liar := range []conduct{{answer: "withhold"}, {answer: "down"}, began(0, "gale")} {
+			c := newCrowd(t, 100, noBench)
+			c.run(40 * time.Second)
+			for v := range record.Validator(100) {
+				c.behave(v, began(time.Duration(10+v%kinds)*time.Second, "gale"))
+				if c.lies(v) {
+					c.behave(v, liar)
+				}
+			}
+			for i := range 10 {
+				c.ask("dated", fmt.Sprint("i", i))
+			}
+			c.run(time.Minute)
+			if n := c.count(awarded); n != 10 {
+				t.Errorf("with %d beginnings and liars who %v, %d of 10 were awarded within a minute", kinds, liar, n)
+			}
+		}
+	}
+}
+
+func began(after time.Duration, cause string) conduct {
+	return conduct{answer: fmt.Sprintf(`{"hours": 60, "cause": %q, "began": %q}`, cause, founded.Add(after).Format(time.RFC3339))}
+}
+
+func awarded(q *certificate.Question) bool {
+	return q.Status == certificate.Final && q.Outcome().Ruling.Award > 0
+}
+
+func hasHonestBeginning(q *certificate.Question) bool {
+	return awarded(q) && bytes.Contains(q.Outcome().Answer, []byte(":10Z"))
+}
