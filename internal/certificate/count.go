@@ -18,10 +18,6 @@ const (
 	Repeated         // no bar was reached, and it was read again
 )
 
-func (v Verdict) String() string {
-	return [...]string{"open", "passed", "split", "short", "repeated"}[v]
-}
-
 // A Count is a hearing's answers, added up for one question.
 type Count struct {
 	_       struct{} `cbor:",toarray"`

@@ -11,13 +11,13 @@
 //	beginning.go when they are also enough to say when an incident began
 //	wording.go   text that only a model can compare
 //	verify.go    checking a whole record
+//	summary.go   what others are told of it, which decides nothing
 //	seats.go     how seats are encoded
 package certificate
 
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -48,10 +48,6 @@ const (
 	Undetermined
 )
 
-func (s Status) String() string {
-	return [...]string{"pending", "accepted", "final", "undetermined"}[s]
-}
-
 // Ended reports whether nothing more can happen.
 func (s Status) Ended() bool { return s >= Final }
 
@@ -65,8 +61,6 @@ const (
 
 // Sides lists both.
 var Sides = [...]Side{Payer, Claimant}
-
-func (s Side) String() string { return [...]string{"payer", "claimant"}[s] }
 
 // The most rounds that the first answer, and each appeal, may take.
 const (
@@ -128,10 +122,6 @@ const (
 	ContractFailed                  // one of its expressions did
 	Fault                           // too many answers were missing, for too long
 )
-
-func (c Cause) String() string {
-	return [...]string{"", "disagreement", "contract_failed", "fault"}[c]
-}
 
 // A Round is one hearing, as it stood when it was counted for this question.
 // Other questions may share the hearing, and count it otherwise.
@@ -197,28 +187,12 @@ const (
 	Lapsed                        // its hearing reached no count
 )
 
-func (r AppealResult) String() string { return [...]string{"open", "lost", "won", "lapsed"}[r] }
-
 // Outcome returns the round whose answer stands, or nil.
 func (q *Question) Outcome() *Round {
 	if q.Standing == 0 {
 		return nil
 	}
 	return &q.Rounds[q.Standing-1]
-}
-
-// Joined yields, in order, the hearings of each round that was called before the question was asked, for another.
-func (q *Question) Joined(yield func(*Hearing) bool) {
-	for _, r := range q.Rounds {
-		if r.Hearing.Called.Height >= q.Asked.Height || !yield(r.Hearing) {
-			return
-		}
-		for _, w := range r.Wordings {
-			if !yield(w.Hearing) {
-				return
-			}
-		}
-	}
 }
 
 // Stage returns the number of the appeal whose turn it is, or 0 if there is none.
@@ -376,18 +350,4 @@ func (q *Question) CheckFinal(at Moment) error {
 		return fmt.Errorf("the window that opened at height %d has not passed", q.LatestWindow().Height)
 	}
 	return nil
-}
-
-// Result summarises an ended question, given the digest of its encoding.
-func (q *Question) Result(encoded record.Digest) record.Result {
-	result := record.Result{
-		Question: q.ID, Request: q.Request, Contract: q.Contract, Final: q.Status == Final,
-		Reason: q.Reason, Position: q.Position, Paid: q.Paid, Rounds: len(q.Rounds), Record: encoded,
-		Asked: q.Submission, Bound: q.Bound, Owner: q.Owner, AskedAt: q.Asked.Unix, EndedAt: q.Ended.Unix, Cause: q.Cause.String(), Tokens: q.Tokens,
-	}
-	if outcome := q.Outcome(); result.Final {
-		result.Answer, result.Ranges, result.Award = outcome.Answer, outcome.Ranges, outcome.Ruling.Award
-		result.Note = strings.Trim(outcome.Ruling.Note+","+q.Note, ",")
-	}
-	return result
 }

@@ -15,6 +15,7 @@
 //
 //	effects.go   duties and notices
 //	pace.go      how much one block takes up, of what has waited and of costly counts
+//	timers.go    when to look at a docket again
 //	view.go      what others may see
 //	shelf*.go    keeping on disk what will not be needed for a while
 //	snapshot.go  saving and restoring the state
