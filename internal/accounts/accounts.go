@@ -68,7 +68,7 @@ type state struct {
 	Checks    int       // a day, by all watches
 	Emergency emergency
 
-	Unsettled []string                           // applications whose meters have had reports, oldest first
+	Unsettled []string                           // applications that have had reports of tokens, or long votes, oldest first
 	Reported  map[record.Validator]record.Tokens // all that each says it has spent
 }
 
@@ -114,6 +114,6 @@ func (b *Books) Begin(now Now, questions Questions) {
 	clear(b.probed)
 	b.forgetBatches()
 	b.forgetVotes()
-	b.settleMeters()
+	b.settleAccounts()
 	b.workThroughAgenda(questions)
 }

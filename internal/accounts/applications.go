@@ -25,10 +25,12 @@ type account struct {
 	record.Application // as it was enrolled
 	usage
 	budget
-	Waste   waste
-	Keys    []record.Key // oldest first
-	Keepers []record.Validator
-	Dropped bool // by a change of settings
+	bulk
+	Unsettled bool // it is in [state.Unsettled]
+	Waste     waste
+	Keys      []record.Key // oldest first
+	Keepers   []record.Validator
+	Dropped   bool // by a change of settings
 }
 
 // Application returns an enrolled application, as it was enrolled. [Books.Keys] has its keys now.

@@ -182,6 +182,8 @@ func (b *Books) roomFor(ask *Ask, payer *account) *Refusal {
 		return refusal(Full, "application", "it has %d questions open; retry when some have ended", payer.Open)
 	case asking.exhausted(payer.Asking, b.Now.Clock):
 		return rationed
+	case b.carrying().exhausted(payer.BulkDebt, b.Now.Clock):
+		return bulky
 	}
 	return nil
 }

@@ -9,14 +9,13 @@ import (
 	"github.com/tallyhall/tallyhall/internal/strictjson"
 )
 
-// metersAtOnce is how many meters a block settles. Each takes a sort of all the validators' reports.
-const metersAtOnce = 64
+// settledAtOnce is how many accounts a block settles. Each takes a sort of all the validators' reports.
+const settledAtOnce = 64
 
 // A budget is what an application has spent on models, and what it lets itself spend.
 type budget struct {
-	Meter     spending.Meter
-	Unsettled bool // it is in [state.Unsettled]
-	Cap       record.Cap
+	Meter spending.Meter
+	Cap   record.Cap
 }
 
 // Spending is a budget as its application sees it.
@@ -44,13 +43,14 @@ func (b *Books) today() spending.Day { return spending.DayOf(b.Now.Unix) }
 // meterOf returns an account's meter, ready to be changed today.
 func (b *Books) meterOf(a *account) *spending.Meter {
 	if b.today() > a.Meter.Day {
-		b.settleMeter(a)
+		a.Meter.Settle(b.isMember, b.liars())
 		a.Meter.Turn(b.today())
 	}
 	return &a.Meter
 }
 
-func (b *Books) settleMeter(a *account) { a.Meter.Settle(b.isMember, (b.validators-1)/3) }
+// liars returns the most validators that may be faulty.
+func (b *Books) liars() int { return (b.validators - 1) / 3 }
 
 // Hire notes that validators have been called to work for an application, or else
 // for a holder or a watch on an owner's contract. It returns which of the two pays.
@@ -72,20 +72,27 @@ func (b *Books) readMeters(batch *record.Batch) {
 			continue
 		}
 		b.Reported[batch.From] = b.Reported[batch.From].Plus(more).AtMost(mostReported)
-		if !a.Unsettled {
-			a.Unsettled, b.Unsettled = true, append(b.Unsettled, a.Name)
-		}
+		b.unsettle(a)
+	}
+}
+
+// unsettle has an account's totals worked out afresh, in one of the next blocks.
+func (b *Books) unsettle(a *account) {
+	if !a.Unsettled {
+		a.Unsettled, b.Unsettled = true, append(b.Unsettled, a.Name)
 	}
 }
 
 // mostReported keeps a liar's total within what JSON can show exactly.
 var mostReported = record.Tokens{Input: maxCap, Output: maxCap}
 
-func (b *Books) settleMeters() {
-	n := min(len(b.Unsettled), metersAtOnce)
+func (b *Books) settleAccounts() {
+	n := min(len(b.Unsettled), settledAtOnce)
 	for _, app := range b.Unsettled[:n] {
-		b.settleMeter(b.Accounts[app])
-		b.Accounts[app].Unsettled = false
+		a := b.Accounts[app]
+		a.Meter.Settle(b.isMember, b.liars())
+		b.settleBulk(a)
+		a.Unsettled = false
 	}
 	b.Unsettled = b.Unsettled[n:]
 	if len(b.Unsettled) == 0 {

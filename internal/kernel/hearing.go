@@ -155,6 +155,7 @@ func (k *Kernel) Commit(from record.Validator, c record.Commit) {
 	}
 	seat := &h.is.Record.Seats[i]
 	seat.Committed, seat.Commitment, seat.Trouble, h.is.Steps[i].Hidden = k.is.Now.Height, c.Commitment, record.Well, c.Hidden
+	k.host.Books.PayBytes(h.is.Bill.Payer, from, c.Excess())
 	h.changes++
 	k.touch(h)
 }
@@ -183,6 +184,7 @@ func (k *Kernel) Reveal(from record.Validator, r record.Reveal) {
 	step.Hidden, step.Mixed = nil, r.Mixed
 	if step.Explain && r.Explanation != nil && r.Explanation.Fits() {
 		hearing.Accounts = append(hearing.Accounts, certificate.Account{Seat: i, Explanation: r.Explanation})
+		k.host.Books.PayBytes(h.is.Bill.Payer, from, r.Explanation.Excess())
 	}
 	h.changes++
 	k.touch(h)

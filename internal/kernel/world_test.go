@@ -223,10 +223,12 @@ func (w *world) Settle(q *certificate.Question, c *contract.Case, answer contrac
 	return ruling.Award, "", err
 }
 
-func (w *world) Held(contract string) bool                                 { return w.held[contract] }
-func (w *world) Binding(*certificate.Question) record.Binding              { return record.Binding{} }
-func (w *world) Load(*certificate.Question, int)                           {}
-func (w *world) Full(*certificate.Question) bool                           { return false }
+func (w *world) Held(contract string) bool                    { return w.held[contract] }
+func (w *world) Binding(*certificate.Question) record.Binding { return record.Binding{} }
+func (w *world) Load(*certificate.Question, int)              {}
+func (w *world) Full(*certificate.Question) bool              { return false }
+func (w *world) PayBytes(string, record.Validator, int)       {}
+
 func (w *world) Hire(q *certificate.Question, _ []record.Validator) string { return q.Owner }
 
 func (w *world) PayCount(*certificate.Question, time.Duration) bool { return true }

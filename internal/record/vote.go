@@ -43,6 +43,7 @@ type Commit struct {
 
 const (
 	leastHidden = 16
+	usualHidden = 256
 	endOfVote   = 0x80 // and zeros after it
 )
 
@@ -57,6 +58,9 @@ func CommitTo(hearing HearingID, voter Validator, vote Vote, salt Salt) Commit {
 	c.encipher(c.Hidden, salt)
 	return c
 }
+
+// Excess returns by how many bytes a commitment is longer than any usual one.
+func (c Commit) Excess() int { return len(c.Hidden) - usualHidden }
 
 // Open returns the vote, if this is its voter and its salt.
 func (c Commit) Open(voter Validator, salt Salt) (Vote, bool) {
@@ -113,6 +117,16 @@ func (e *Explanation) Fits() bool {
 		}
 	}
 	return len(e.Wording) <= MaxWording && len(e.Evidence) <= MaxEvidence
+}
+
+// Excess returns by how many bytes an explanation is longer than any usual one.
+func (e *Explanation) Excess() int {
+	const usual = 4 << 10
+	size := len(e.Wording)
+	for _, evidence := range e.Evidence {
+		size += len(evidence.Address) + len(evidence.Passage)
+	}
+	return size - usual
 }
 
 // A Trouble is why a validator cannot vote yet.
