@@ -60,7 +60,7 @@ The p99 is of the questions that were acknowledged. [short-of-processors](short-
 | wreckers | 8.5 | 14.9 | 29.8 | 0.41 | 471 | 0 | 0 | none |
 | smoke | 7.1 | 14.0 | 32.3 | 0.43 | 351 | 0 | 0 | none |
 
-- `brownout` benched 11% of its honest validators at once, and we have not looked into why.
+- `brownout` benched 11% of its honest validators at once, probably [as they came back from its outage](benching-the-honest.md#after-an-outage).
 - `patient` was stopped 13 minutes into its 20, with 3 of one machine's 12,018 questions still open, so it has no report. `large` was not run.
 
 ## Against the first design

@@ -127,3 +127,66 @@ func TestTwoFifthsCannotShutTheHall(t *testing.T) {
 		}
 	}
 }
+
+// A quarter of the validators share a model that, all together, reads one question in five differently
+// from the rest. A quiet network is the harder case, since each review has little to go on.
+func TestAnUnusualModelFamilyIsNotDrivenOut(t *testing.T) {
+	t.Parallel()
+	c := withUnusualFamily(t, 5)
+	for range 1200 {
+		c.claim(1, 1)
+		if benched := c.benched(); len(benched) > 0 {
+			t.Fatalf("after %v these are benched: %v", c.hall.Now().Clock, benched)
+		}
+	}
+	if led := c.count(func(q *certificate.Question) bool { return q.Rounds[0].Hearing.Seats[0].Validator < 10 }); 10*led < len(c.ended) {
+		t.Errorf("a quarter of the validators were drawn first for %d of %d questions", led, len(c.ended))
+	}
+}
+
+func TestLiarsCannotHideInAFamilyOfTheirOwn(t *testing.T) {
+	t.Parallel()
+	c := withUnusualFamily(t, 1)
+	c.claim(160, 8)
+	if benched := c.benched(); !slices.Equal(benched, []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}) {
+		t.Errorf("after 80 s these are benched: %v", benched)
+	}
+}
+
+// withUnusualFamily returns 40 validators, of whom the first ten differ on one question in so many.
+func withUnusualFamily(t *testing.T, oneIn byte) *crowd {
+	c := newCrowd(t, 40, func(cfg *hall.Config) {
+		for v := range 10 {
+			cfg.Members[v].Family = "unusual"
+		}
+	})
+	c.mind = func(d hall.Duty) conduct {
+		if d.To < 10 && d.Asker.ID[0]%oneIn == 0 {
+			return reads(30)
+		}
+		return reads(12)
+	}
+	return c
+}
+
+// A validator's model fails, and it misses a few seconds of seats before it says so. That is nearly enough for the bench.
+// When it is back, much later, it is slow for a moment. The two must not be added up as if they had come together.
+func TestAnOutageIsNotPunishedWhenItIsOver(t *testing.T) {
+	t.Parallel()
+	const victim = 7
+	c := newCrowd(t, 20)
+	for v := range record.Validator(20) {
+		c.behave(v, reads(12))
+	}
+	c.claim(20, 20)
+	for _, phase := range []struct {
+		conduct conduct
+		blocks  int
+	}{{conduct{answer: "silent"}, 18}, {conduct{answer: "no-model"}, 80}, {conduct{answer: "silent"}, 16}, {reads(12), 40}} {
+		c.behave(victim, phase.conduct)
+		c.claim(phase.blocks, 20)
+	}
+	if seen := c.hall.Validators()[victim]; seen.Spells > 0 {
+		t.Errorf("it stands at %+v", seen.Standing)
+	}
+}

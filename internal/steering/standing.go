@@ -18,7 +18,10 @@ const (
 	mostInAReview = wholeScore / 3
 	wholeScore    = 1_000_000
 	farMoreOften  = 3 // than the middle validator
-	longestSpell  = time.Hour
+	// An answer that differs along with most of its model family weighs little, or an unusual model would be
+	// driven out. It weighs enough that liars who declare a family of their own are benched if they always differ.
+	wholeMark, familyMark = 12, 1
+	longestSpell          = time.Hour
 )
 
 // A Standing is how a validator has done in the hearings that passed.
@@ -30,7 +33,7 @@ type Standing struct {
 	Spells       int    // on the bench, lately
 	BenchedUntil Clock
 
-	NewSeats, NewMarks int        // since its last review
+	NewSeats, NewMarks int        // since its last review; marks are by weight
 	Incidents          [16]uint64 // on which it was lately marked
 }
 
@@ -44,6 +47,7 @@ func (s *Steering) assess(h *kernel.Hearing, p *plan) {
 	}
 	pages := h.Subject().Pages
 	strays, incident := h.Strays(), binary.BigEndian.Uint64(pages[:])
+	lean := s.familiesLean(h, strays)
 	for i := from; i < h.Seats(); i++ {
 		seat := h.Seat(i)
 		v, marked := &s.is.Validators[seat.Validator], seat.Revealed == 0 || strays.Has(i)
@@ -53,19 +57,41 @@ func (s *Steering) assess(h *kernel.Hearing, p *plan) {
 		if i < s.k.Roster().Committee && !v.Benched {
 			s.is.Misses.note(marked)
 		}
-		v.note(marked, incident)
+		weight := oneIf(marked) * wholeMark
+		if strays.Has(i) && lean[s.family(seat)] > 0 {
+			weight = familyMark
+		}
+		v.note(weight, incident)
 	}
 }
 
+// familiesLean returns, for each model family, by how many its seats that strayed outnumber those that did not.
+func (s *Steering) familiesLean(h *kernel.Hearing, strays ballot.Set) map[string]int {
+	if strays.Len() == 0 {
+		return nil
+	}
+	lean := map[string]int{}
+	for i := range h.Seats() {
+		if seat := h.Seat(i); seat.Revealed > 0 {
+			lean[s.family(seat)] += 2*oneIf(strays.Has(i)) - 1
+		}
+	}
+	return lean
+}
+
+func (s *Steering) family(seat kernel.Seat) string {
+	return s.k.Roster().Members[seat.Validator].Family
+}
+
 // note counts one misreading once, however many claims it touches.
-func (v *Standing) note(marked bool, incident uint64) {
-	if marked && slices.Contains(v.Incidents[:], incident) {
+func (v *Standing) note(weight int, incident uint64) {
+	if weight > 0 && slices.Contains(v.Incidents[:], incident) {
 		return
 	}
 	v.Sat, v.NewSeats = v.Sat+1, v.NewSeats+1
-	if marked {
+	if weight > 0 {
 		v.Incidents[v.Marked%uint64(len(v.Incidents))] = incident
-		v.Marked, v.NewMarks = v.Marked+1, v.NewMarks+1
+		v.Marked, v.NewMarks = v.Marked+1, v.NewMarks+weight
 	}
 }
 
@@ -81,8 +107,10 @@ func (s *Steering) review() {
 	room, least := ballot.Liars(s.k.Roster().Size()), wholeScore*s.settings.BenchShare/100
 	for _, v := range s.members {
 		if v.NewSeats >= fewestSeats {
-			v.Score += (min(wholeScore*v.NewMarks/v.NewSeats, mostInAReview) - v.Score) / scoreMemory
+			v.Score += (min(wholeScore/wholeMark*v.NewMarks/v.NewSeats, mostInAReview) - v.Score) / scoreMemory
 			v.NewSeats, v.NewMarks = 0, 0
+		} else if v.Away {
+			v.Score -= v.Score / scoreMemory // It is drawn last already, and has no other way to live down its marks.
 		}
 		switch {
 		case v.Benched && s.now.Clock >= v.BenchedUntil:
