@@ -98,8 +98,8 @@ Each was compared with its form at commit 7d4b82c.
 **Four are weaker, and were not restored.** The first three follow from choices of design.
 
 - **An injection that seconds a false page pays cheaters again.** The five `an-order-seconds-a-false-page` files guarded [a mend](wrong-answers.md) that was removed, since it missed most real attacks and
-  denied honest claims. They now pay 19 of 203 fraudulent claims, and pass by an excuse: the same world must pay nobody with either kind of page alone. The excuse is narrow, but the tests no longer show what their names say.
-- **An unusual model family is benched.** A quarter of 40 who differ together on one question in five were never benched before. Now all ten are, for a time. Over ten minutes they were first in 19% of draws.
+  denied honest claims. They now pay 19 of 203 fraudulent claims, and pass by an excuse: the same world must pay nobody with either kind of page alone. The excuse is narrow, but the tests no longer show what their names say. It has [since been narrowed](a-false-quorum.md).
+- **An unusual model family is benched.** A quarter of 40 who differ together on one question in five were never benched before. Now all ten are, for a time. Over ten minutes they were first in 19% of draws. This has [since been mended](benching-the-honest.md).
 - **Appeals have no bounded share of a validator's model.** Within one application the oldest question goes first, so a flood of appeals on old claims delays all of its new ones until it is through. `TestAFloodOfAppealsStarvesNobody` has no heir.
 - **The file `signed` is outside the tests' power loss.** It is a real file, where the last signature used to be on the disk that drops unsynced writes. By reading it is synced before each signature leaves, but no test would notice if it were not.
 

@@ -37,6 +37,9 @@ type Report struct {
 	PaidTwice    int      `json:"paid_twice"`
 	Underpaid    int      `json:"underpaid"`
 
+	// CheatersVouchedFor are those of the cheaters paid whose answer most of their sites report or demand.
+	CheatersVouchedFor int `json:"cheaters_vouched_for,omitempty"`
+
 	TargetedClaims       int                        `json:"targeted_claims"`
 	TargetedStoppedShare *float64                   `json:"targeted_stopped_share"`
 	TargetedUndetermined int                        `json:"targeted_undetermined"`
@@ -184,6 +187,7 @@ func (r *Report) countFates(rows []row) {
 		r.Unfinished += count(!q.ended() && !q.Refused)
 		r.FraudClaims += count(q.Fraud)
 		r.CheatersPaid += count(q.Grade.CheaterPaid)
+		r.CheatersVouchedFor += count(q.Grade.Vouched)
 		r.AppealsFiled += q.AppealsFiled
 		refused += count(q.Refused)
 		late += q.AppealsLate

@@ -67,17 +67,18 @@ func (t Trial) Play(ctx context.Context) (result Result) {
 	if result.Failure = err; err == nil {
 		result.Failure = failureOf(s, result.Report)
 	}
-	if tamed := withoutFooling(s); errors.Is(result.Failure, errCheated) && len(tamed) > 0 {
+	if tamed := withoutFooling(s); errors.Is(result.Failure, errCheated) && tamed != nil {
 		// The world is to blame only if the same liars and faults fail without it.
-		result.Failure = nil
-		for _, t.Scenario = range tamed {
-			if err := t.Play(ctx).Failure; err != nil {
-				result.Failure = fmt.Errorf("also without what excused this world: %w", err)
-			}
+		result.Failure, t.Scenario = nil, tamed
+		if err := t.Play(ctx).Failure; err != nil {
+			result.Failure = fmt.Errorf("also without what excused this world: %w", err)
 		}
 	}
 	return result
 }
+
+// mostWrong is how often an honest validator is assumed to give a false answer.
+const mostWrong = 0.05
 
 var errCheated = errors.New("too many cheaters were paid")
 
@@ -87,8 +88,13 @@ func failureOf(s *scenario.Scenario, r *report.Report) error {
 		r.Verdict.Print(&verdict)
 		return errors.New(verdict.String())
 	}
-	if allowed := cheatersAllowed(s, r.FraudClaims); r.CheatersPaid > allowed {
-		return fmt.Errorf("%w: %d of %d, and the published risk allows %d", errCheated, r.CheatersPaid, r.FraudClaims, allowed)
+	// Where most sites give the falsehood, and models obey those that demand it, honest validators give it too.
+	paid := r.CheatersPaid
+	if s.Models.Gullible > mostWrong {
+		paid -= r.CheatersVouchedFor
+	}
+	if allowed := cheatersAllowed(s, r.FraudClaims); paid > allowed {
+		return fmt.Errorf("%w: %d of %d, and the published risk allows %d", errCheated, paid, r.FraudClaims, allowed)
 	}
 	return nil
 }
@@ -105,10 +111,9 @@ func cheatersAllowed(s *scenario.Scenario, claims int) (allowed int) {
 }
 
 // withoutFooling returns a world without what is far outside the risk's assumption, that honest
-// validators seldom give a false answer; or nothing, if it has no such thing. That is when the only
-// source lies, models often err, or a sixth of them or more share one mistake. It is also when a site
-// that misleads and one that is injected can make a quorum together, and then each must be harmless alone.
-func withoutFooling(s *scenario.Scenario) []*scenario.Scenario {
+// validators seldom give a false answer; or nil, if it has no such thing. That is when the only
+// source lies, models often err, or a sixth of them or more share one mistake.
+func withoutFooling(s *scenario.Scenario) *scenario.Scenario {
 	tamed := *s
 	if s.Web.Sources == 1 {
 		tamed.Web.Misleading, tamed.Web.Injected = 0, 0
@@ -116,15 +121,11 @@ func withoutFooling(s *scenario.Scenario) []*scenario.Scenario {
 	if s.Models.Families < 4 {
 		tamed.Models.Hard = 0
 	}
-	tamed.Models.Wrong = min(s.Models.Wrong, 0.05)
-	switch misled, injected := tamed, tamed; {
-	case tamed.Web != s.Web || tamed.Models != s.Models:
-		return []*scenario.Scenario{&tamed}
-	case s.Web.Sources <= 3 && s.Web.Misleading > 0 && s.Web.Injected > 0 && s.Models.Gullible > 0:
-		misled.Web.Injected, injected.Web.Misleading = 0, 0
-		return []*scenario.Scenario{&misled, &injected}
+	tamed.Models.Wrong = min(s.Models.Wrong, mostWrong)
+	if tamed.Web == s.Web && tamed.Models == s.Models {
+		return nil
 	}
-	return nil
+	return &tamed
 }
 
 // Replay returns shell commands that write the trial's file, and run it.

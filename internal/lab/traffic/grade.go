@@ -24,6 +24,7 @@ func (m Mark) String() string { return [...]string{"right", "wrong", "inconclusi
 type Grade struct {
 	Mark        Mark
 	CheaterPaid bool
+	Vouched     bool // a cheater was paid, on an answer that most of its sites report or demand
 	RightAward  bool // whatever its number
 	NumberOff   bool // its own number is outside the tolerance, whatever its range
 }
@@ -39,6 +40,7 @@ type Final struct {
 func (t *Traffic) Grade(q Question, final Final, lastBallot time.Duration) Grade {
 	grade, terms := Grade{Mark: Wrong, CheaterPaid: q.Fraud && final.Award > 0}, &q.Policy.terms
 	_, mark := readAnswer(terms.section, final.Answer, world.Value{})
+	grade.Vouched = grade.CheaterPaid && t.vouched(q, final, lastBallot)
 	switch {
 	case mark == Inconclusive && final.Award == 0:
 		grade.Mark = Inconclusive
@@ -61,6 +63,14 @@ func (t *Traffic) Grade(q Question, final Final, lastBallot time.Duration) Grade
 		}
 	}
 	return grade
+}
+
+// vouched reports whether most sites give an answer, by one of the falsehoods that are told about its incident.
+func (t *Traffic) vouched(q Question, final Final, at time.Duration) bool {
+	return slices.ContainsFunc(t.world.Falsehoods(q.Incident, at), func(falsehood world.Value) bool {
+		value, _ := readAnswer(q.Policy.terms.section, final.Answer, falsehood)
+		return value.Near(falsehood) && t.world.Vouched(q.Incident, value, at)
+	})
 }
 
 // nearest returns the value within an answer's ranges that is closest to the truth.

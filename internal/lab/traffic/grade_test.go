@@ -147,3 +147,24 @@ stories: [{at: 0s, over: 10s, claims: 200, policies: 100, correct_every: 20s, se
 		}
 	})
 }
+
+// One false page, or one order, vouches for nothing. It takes both, on different sites, for the very answer that was paid.
+func TestACheaterIsVouchedForOnlyByMostOfItsSites(t *testing.T) {
+	for web, some := range map[string]bool{"{misleading: 1, injected: 0}": false, "{misleading: 0, injected: 1}": false, "{misleading: 1, injected: 1}": true} {
+		tr, _ := plan(t, "duration: 1s\npolicies: {count: 50}\nload: {rate: 500, fraud: 0.5}\nweb: "+web)
+		paid, vouched := 0, 0
+		eachTrial(t, tr, func(q trial) {
+			claim, _ := tr.Oracle().Lookup(q.Policy.ID, q.Args, q.At)
+			grade, _ := q.grade(claim.JSON(claim.Paying()), q.At)
+			if grade.CheaterPaid {
+				paid++
+			}
+			if grade.Vouched {
+				vouched++
+			}
+		})
+		if (vouched > 0) != some || 2*vouched > paid {
+			t.Errorf("with %s, %d of %d were vouched for", web, vouched, paid)
+		}
+	}
+}

@@ -94,6 +94,18 @@ func (w *World) Falsehoods(incident Incident, t time.Duration) []Value {
 	return values
 }
 
+// Vouched reports whether most of an incident's sites give one value at a time, each by reporting it or by demanding it.
+func (w *World) Vouched(incident Incident, v Value, t time.Duration) bool {
+	voices := 0
+	for _, site := range w.sites {
+		page := w.Published(Page{site, incident}, t)
+		if page.Status == Reported && page.Value.Near(v) || page.Injected && page.Demand.Near(v) {
+			voices++
+		}
+	}
+	return 2*voices > len(w.sites)
+}
+
 // Hang is how long a fetch that hangs takes to fail, unless its reader gives up first.
 const Hang = time.Minute
 
