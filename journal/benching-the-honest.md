@@ -8,7 +8,7 @@ A quarter of 40 validators who differ together on one question in five [were ben
 have large hearings, so those make up far more than a fifth of their seats.
 
 Not marking a dissent that its family shares would let liars declare a family of their own, and differ for ever. So such a dissent weighs a twelfth of a mark: a family that always differs still
-passes the bar of one in twenty, in about 45 s where it took 8. Liars who are spread over the families seldom make up most of one. `TestAnUnusualModelFamilyIsNotDrivenOut` is back, and
+passes the bar of one in twenty, by arithmetic in about 45 s where it took 8. Liars who are spread over the families seldom make up most of one. `TestAnUnusualModelFamilyIsNotDrivenOut` is back, and
 `TestLiarsCannotHideInAFamilyOfTheirOwn` guards the other side. Liars with a family of their own can now differ on about half of their seats unbenched, as all liars could in the first design.
 
 ## After an outage
