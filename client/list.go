@@ -52,7 +52,7 @@ func (q *Question) Outcome() Outcome {
 // A Filter picks questions for a list. The zero Filter picks all that the client may read.
 type Filter struct {
 	Contract, Template string
-	Owner              string // of the contract
+	Owner              string // of the contract, or "*" for any; by default, the client's own and those that it asked
 	App                string // that asked
 	Key                string // that it was asked under
 	Status             Status

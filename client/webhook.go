@@ -14,14 +14,15 @@ import (
 	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
 )
 
-// A Webhook asks one node to post to a URL the events on the contracts that
-// name the application. They come at least once, and in order on each contract.
+// A Webhook asks one node to post to a URL the events on the application's
+// contracts, and on the questions that it asked. They come at least once, and in order on each contract.
 // Set it at two nodes to outlast the loss of one.
 type Webhook struct {
 	Name   string      `json:"name" pattern:"^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$" example:"books"`
 	URL    string      `json:"url" maxLength:"2048" pattern:"^https?://[!-~]+$" example:"https://insurer.example/hooks/tallyhall"`
 	Secret string      `json:"secret" pattern:"^whsec_([A-Za-z0-9+/]{4}){8,21}([A-Za-z0-9+/]{2}==|[A-Za-z0-9+/]{3}=)?$" doc:"whsec_ and then 24 to 64 random bytes, in base64."`
 	Types  []EventType `json:"types,omitempty" enum:"question.accepted,question.appealed,question.upheld,question.overturned,question.parked,question.final,question.undetermined" doc:"The events to send; all by default."`
+	Payers []string    `json:"payers,omitempty" maxItems:"64" maxLength:"128" doc:"Other applications whose events to send too, on those of their contracts that name you."`
 	After  string      `json:"after,omitempty" pattern:"^(now|[0-9]{1,18}(-[0-9]{1,18}-[0-9]{1,9})?)$" doc:"The id of the event to start after, or now; 0 by default. It is ignored if the webhook exists."`
 }
 
@@ -30,6 +31,7 @@ type WebhookStatus struct {
 	Name    string          `json:"name"`
 	URL     string          `json:"url"`
 	Types   []EventType     `json:"types,omitempty"`
+	Payers  []string        `json:"payers,omitempty"`
 	Through string          `json:"through" doc:"The receiver has taken all its events up to the one with this id."`
 	Trouble *WebhookTrouble `json:"trouble,omitempty"`
 }
@@ -66,7 +68,7 @@ func NewWebhookSecret() string {
 	return "whsec_" + base64.StdEncoding.EncodeToString(secret)
 }
 
-// SetWebhookAt adds a webhook at one node, or changes its URL, secret and types.
+// SetWebhookAt adds a webhook at one node, or changes its URL, secret, types and payers.
 func (c *Client) SetWebhookAt(ctx context.Context, node int, w Webhook) (*WebhookStatus, error) {
 	return aboutWebhooks[WebhookStatus](ctx, c, node, http.MethodPost, "", marshal(w))
 }

@@ -35,7 +35,7 @@ type browser struct {
 
 // browse fails the test if a script throws, or the page's policy is broken.
 func (l lab) browse(site string) browser {
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(findBrowser()), chromedp.DisableGPU,
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(findBrowser()), chromedp.DisableGPU, chromedp.WSURLReadTimeout(patience),
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true))
 	if os.Geteuid() == 0 {
 		options = append(options, chromedp.NoSandbox) // Chromium has none for root.
@@ -88,7 +88,7 @@ func (b browser) search(text string) {
 // await waits until a script gives text that has all of want in it.
 func (b browser) await(script string, want ...string) {
 	b.Helper()
-	deadline := time.Now().Add(time.Minute)
+	deadline := time.Now().Add(patience)
 	for _, text := range want {
 		for got := b.eval(script); !strings.Contains(got, text); got = b.eval(script) {
 			if time.Now().After(deadline) {
@@ -104,7 +104,7 @@ func (b browser) see(want ...string) { b.Helper(); b.await("document.body?.inner
 // tabTo presses Tab until the focus is on something that says text.
 func (b browser) tabTo(text string) {
 	b.Helper()
-	for range 100 {
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline); { // It may not be on the page yet.
 		if b.press("\t"); b.eval("document.activeElement.innerText") == text {
 			return
 		}

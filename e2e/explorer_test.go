@@ -21,21 +21,26 @@ import (
 	"github.com/tallyhall/tallyhall/internal/lab/world/server"
 )
 
+// longWindow is for all that a browser must see or do before a window closes. On a busy machine, each page can take it many seconds.
+const longWindow = "appeal_window: 1h"
+
 func TestExplorer(t *testing.T) {
 	sideBySide(t)
 	if findBrowser() == "" {
 		t.Skip("there is no Chromium here; install it, or name one in $TALLYHALL_BROWSER")
 	}
-	d, err := dev.Start(t.Context(), dev.Options{Dir: t.TempDir(), Program: program, AppealWindow: 30 * time.Second})
+	d, err := dev.Start(t.Context(), dev.Options{Dir: t.TempDir(), Program: program, AppealWindow: 10 * time.Second})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(d.Stop)
-	if _, err := d.Client.Publish(t.Context(), []byte(reported)); err != nil {
-		t.Fatal(err)
-	}
-	together(t, d, map[string]func(lab){
+	setUp := lab{t, d, t.Context()}
+	setUp.publishVariant("long_window", "risk: 1e-9", "risk: 1e-9\n"+longWindow)
+	_, err = d.Client.Publish(t.Context(), []byte(reported+longWindow))
+	setUp.check(err)
+	togetherFor(t, d, 4*patience, map[string]func(lab){
 		"a clerk appeals by keyboard":             aClerkAppealsByKeyboard,
+		"a clerk follows claims to their end":     aClerkFollowsClaimsToTheirEnd,
 		"a holder wins an appeal with links":      aHolderWinsAnAppealWithLinks,
 		"a stranger's claim is not in our books":  aStrangersClaimIsNotInOurBooks,
 		"a manager looks around":                  aManagerLooksAround,
@@ -46,7 +51,7 @@ func TestExplorer(t *testing.T) {
 
 func aClerkAppealsByKeyboard(l lab) {
 	b := l.signIn(l.Info.Nodes[1].URL, l.Info.Token)
-	l.check(l.Client.Create(l.ctx, "port_closure", client.Policy{ID: "orvik-freight", Cover: client.Cover{From: world.Dawn}, Params: l.orvikTerms()}))
+	l.check(l.Client.Create(l.ctx, "long_window", client.Policy{ID: "orvik-freight", Cover: client.Cover{From: world.Dawn}, Params: l.termsAt("orvik")}))
 	l.report(closure("orvik", "january-storm", 53), closure("orvik", "pilots-strike", 70))
 	first := l.ask("orvik-freight", "january-storm")
 
@@ -63,25 +68,40 @@ func aClerkAppealsByKeyboard(l lab) {
 	b.see("It waits behind an earlier claim")
 	b.look("waiting")
 
-	// The page is live, and its changes do not take the focus away.
-	b.tabTo("orvik-freight")
-	b.see("Paid 150,000:", "which is worth 250,000 before this policy’s limits.")
-	b.press("\r")
-	b.await(rows, "orvik-freight/pilots-strike Paid 150,000", "|orvik-freight/january-storm Paid 250,000")
-	b.check(l.Client.Amend(l.ctx, "orvik-freight", "orvik-freight/1", client.Amendment{Params: []byte(`{"threshold_hours":36}`)}))
-	b.check(l.Client.Watch(l.ctx, "orvik-freight", client.Schedule{Every: "1h"}))
-	b.see("threshold hours: 48 → 36", "Checked every")
-	b.look("policy")
-	b.visit("watches")
-	b.await(rows, "orvik-freight")
-	b.look("watches")
-
 	b.visit("claims/" + first)
-	b.see("Paid 250,000:", "Proof checked", "pays over 48")
+	b.see("The payer lost the appeal")
 	b.await(`document.querySelector(".seats").checkVisibility()`, "false")
 	b.tabTo("2 rounds of voting")
 	b.press("\r")
 	b.see("Round 2, on appeal 1")
+	b.look("appealed")
+}
+
+func aClerkFollowsClaimsToTheirEnd(l lab) {
+	b := l.signIn(l.Info.Nodes[1].URL, l.Info.Token)
+	l.check(l.Client.Create(l.ctx, "port_closure", client.Policy{ID: "skarn-freight", Cover: client.Cover{From: world.Dawn}, Params: l.termsAt("skarn")}))
+	l.report(closure("skarn", "january-storm", 53), closure("skarn", "pilots-strike", 70))
+	first := l.ask("skarn-freight", "january-storm")
+	l.wait(first, client.UntilAccepted)
+	second := l.ask("skarn-freight", "pilots-strike")
+
+	// The page is live, and its changes do not take the focus away.
+	b.visit("claims/" + second)
+	b.see("skarn-freight/pilots-strike")
+	b.tabTo("skarn-freight")
+	b.see("Paid 150,000:", "which is worth 250,000 before this policy’s limits.")
+	b.press("\r")
+	b.await(rows, "skarn-freight/pilots-strike Paid 150,000", "|skarn-freight/january-storm Paid 250,000")
+	b.check(l.Client.Amend(l.ctx, "skarn-freight", "skarn-freight/1", client.Amendment{Params: []byte(`{"threshold_hours":36}`)}))
+	b.check(l.Client.Watch(l.ctx, "skarn-freight", client.Schedule{Every: "1h"}))
+	b.see("threshold hours: 48 → 36", "Checked every")
+	b.look("policy")
+	b.visit("watches")
+	b.await(rows, "skarn-freight")
+	b.look("watches")
+
+	b.visit("claims/" + first)
+	b.see("Paid 250,000:", "Proof checked", "pays over 48")
 	b.look("claim")
 	verifier, err := client.NewVerifier(l.Info.Network, l.Info.PublicKey)
 	l.check(err)
@@ -114,7 +134,13 @@ func aHolderWinsAnAppealWithLinks(l lab) {
 	links := p.publish(1, closedFor(53)) + " " + p.publish(3, closedFor(53))
 	b.tabTo("Appeal…")
 	b.press("\rTwo papers have it now.\t" + links + "\t\r")
-	b.see("We lay at anchor.", "orlo-paper-3.example", "The claimant won the appeal", "Paid 100: two sites report", "Proof checked")
+	b.see("We lay at anchor.", "orlo-paper-3.example", "The claimant won the appeal", "Awarded 100 so far")
+
+	brief := l.policy("orlo-brief", "kessa", `"threshold_hours":48`)
+	brief.Holder = holder
+	l.check(l.Client.Create(l.ctx, "port_closure", brief))
+	b.visit("claims/" + l.ask(brief.ID, "latest"))
+	b.see("Proof checked")
 
 	b.visit("claims/" + l.ask(dev.Contract, "latest"))
 	b.see("Not yours to see")
@@ -122,7 +148,7 @@ func aHolderWinsAnAppealWithLinks(l lab) {
 	// The payer's clerk knows it only by the holder's number.
 	clerk := l.signIn(l.Info.Nodes[2].URL, l.Info.Token)
 	clerk.search("CLM-7")
-	clerk.see("Paid 100: two sites report")
+	clerk.see("Awarded 100 so far")
 }
 
 func aStrangersClaimIsNotInOurBooks(l lab) {
@@ -131,12 +157,12 @@ func aStrangersClaimIsNotInOurBooks(l lab) {
 	l.check(l.Client.Enrol(l.ctx, client.Application{Name: "rival", Key: public}))
 	rival, err := client.New(client.Config{Nodes: []string{l.Info.Nodes[0].URL}, App: "rival", Key: private, Network: l.Info.Network})
 	l.check(err)
-	l.check(rival.Create(l.ctx, "port_closure", client.Policy{ID: "decoy", Appellants: []string{l.Info.App}, Params: l.orvikTerms()}))
+	l.check(rival.Create(l.ctx, "port_closure", client.Policy{ID: "decoy", Appellants: []string{l.Info.App}, Params: l.termsAt("orvik")}))
 	_, err = rival.Ask(l.ctx, "decoy", "CLM-8", nil)
 	l.check(err)
 
 	b := l.signIn(l.Info.Nodes[0].URL, l.Info.Token)
-	b.visit("claims?policy=decoy&payer=any")
+	b.visit("claims?policy=decoy&payer=all")
 	b.await(rows, "CLM-8")
 	b.visit("claims?policy=decoy")
 	b.see("No claim matches.")
@@ -154,9 +180,9 @@ func (l lab) signIn(url, token string) browser {
 	return b
 }
 
-func (l lab) orvikTerms() []byte {
+func (l lab) termsAt(place string) []byte {
 	sites, _ := json.Marshal(l.Info.Sites)
-	return fmt.Appendf(nil, `{"sites":%s,"place":"orvik","threshold_hours":48,"payout":250000,"cover":400000}`, sites)
+	return fmt.Appendf(nil, `{"sites":%s,"place":%q,"threshold_hours":48,"payout":250000,"cover":400000}`, sites, place)
 }
 
 func aManagerLooksAround(l lab) {
@@ -165,8 +191,11 @@ func aManagerLooksAround(l lab) {
 	l.report(closure("tarn-harbour", "gale", 31), closure("tarn-harbour", "storm", 60), server.Story{Place: "tarn-harbour", Incident: "fog", Status: "nothing_yet"})
 	denied, early := l.ask("tarn-harbour", "gale"), l.ask("tarn-harbour", "fog")
 	l.ask("tarn-harbour", "storm")
+	l.insurePort("long_window", "tarn-quay")
+	l.report(closure("tarn-quay", "gale", 31))
+	l.ask("tarn-quay", "gale")
 	b.visit("queues")
-	b.await(`document.querySelector(".queue")?.innerText`, "Windows about to close", "tarn-harbour/gale", "Closes in")
+	b.await(`document.querySelector(".queue")?.innerText`, "Windows about to close", "tarn-quay/gale", "Closes in")
 	b.look("queues")
 
 	b.visit("claims")
@@ -269,8 +298,7 @@ const attack = `<img src=x onerror="window.owned=1"><script>window.owned=1</scri
 // it spoils every string that a stranger could have chosen.
 func strangersWordsAreOnlyText(l lab) {
 	site, down := l.meddle(2, spoil)
-	l.publishVariant("long_window", "risk: 1e-9", "risk: 1e-9\nappeal_window: 1h") // Once it ended, its proof would give the proxy away.
-	l.insurePort("long_window", "vesk")
+	l.insurePort("long_window", "vesk") // Once a claim ended, its proof would give the proxy away.
 	l.report(closure("vesk", "latest", 60))
 	b := l.signIn(site, l.Info.Token)
 	id := l.ask("vesk", "latest")

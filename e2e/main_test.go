@@ -73,6 +73,10 @@ func start(t *testing.T) *dev.Dev {
 // together runs stories side by side on one cluster. They spend their time
 // waiting, so t.Parallel's limit of one to a core would only slow them.
 func together(t *testing.T, d *dev.Dev, stories map[string]func(lab)) {
+	togetherFor(t, d, patience, stories)
+}
+
+func togetherFor(t *testing.T, d *dev.Dev, patience time.Duration, stories map[string]func(lab)) {
 	var running sync.WaitGroup
 	for name, story := range stories {
 		running.Go(func() {

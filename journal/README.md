@@ -70,7 +70,8 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [authors](authors.md) | A bare template name is always version 1. `try` runs stubs that read the author's real pages. |
 | [api](api.md) | No reply is older than its request, and an ended question holds only what its proof covers. |
 | [access](access.md) | A token is a key on the log, and reads are signed, so that no node holds a secret that opens another. |
-| [statements](statements.md) | Keep free text with a few validators, and only its salted hash on the log. Erase by overwriting. |
+| [statements](statements.md) | Keep free text with a few validators, and only its salted hash on the log. Erase by overwriting. Whoever holds a text copies it to a keeper that lacks it. |
+| [sharing](sharing.md) | Being named on a policy puts nothing in an application's lists. Workers and the agenda are shared among applications by time. |
 | [events](events.md) | Number events by the log, and deliver webhooks in a lane for each contract: 30,000 in 25 s. |
 | [refusals](refusals.md) | A refusal cannot be proved, so want it from more nodes than could lie, and ask last those who were shown wrong. |
 | [applications](applications.md) | Seal each result's number, so that a stream cannot skip. Streams and webhooks are cursors, not queues. |

@@ -2,6 +2,8 @@ package accounts
 
 import (
 	"bytes"
+	"slices"
+	"strings"
 	"time"
 )
 
@@ -10,7 +12,11 @@ import (
 //
 // A block works through it for agendaWork at most, by the prices that rations use.
 // What is left waits for the next, as when a whole book of policies ends at midnight.
-const agendaWork = 100 * time.Millisecond
+// The applications that have chores due share that time equally.
+const (
+	agendaWork = 100 * time.Millisecond
+	leastShare = agendaWork / 10 // enough to get somewhere with any chore
+)
 
 // A chore is what an entry on the agenda is for.
 type chore byte
@@ -26,9 +32,27 @@ const (
 type shift struct {
 	questions Questions
 	work      time.Duration
+	until     time.Duration // the work at which the present application's turn ends
 }
 
-func (s *shift) over() bool { return s.work >= agendaWork }
+func (s *shift) over() bool { return s.work >= s.until }
+
+// An entry is one chore on the agenda.
+type entry struct {
+	at   int64
+	what chore
+	name string
+}
+
+// owner returns the application whose turn the chore takes. Expiries have a turn of their own.
+func (e entry) owner() (app string) {
+	if e.what != expireChore {
+		app, _, _ = strings.Cut(e.name, "\x00")
+	}
+	return app
+}
+
+func (e entry) long() bool { return e.what == claimChore || e.what == askAllChore }
 
 func agendaKey(at int64, what chore, name string) []byte {
 	return append(append(appendTime(agendaSection.key(), at), byte(what)), name...)
@@ -44,46 +68,73 @@ func (b *Books) schedule(at int64, what chore, name string) {
 
 func (b *Books) workThroughAgenda(questions Questions) {
 	s := &shift{questions: questions}
-	for b.NextDue <= b.Now.Unix && !s.over() {
-		for _, entry := range b.dueEntries() {
-			at, rest := cutTime(entry)
-			if s.over() {
-				b.NextDue = min(b.NextDue, at)
-				return
+	for b.NextDue <= b.Now.Unix && s.work < agendaWork {
+		turns := byOwner(b.dueEntries(s))
+		for i, entries := range turns {
+			share := max((agendaWork-s.work)/time.Duration(len(turns)-i), leastShare)
+			s.until = min(s.work+share, agendaWork)
+			for _, e := range entries {
+				if s.over() {
+					b.NextDue = min(b.NextDue, e.at)
+					break
+				}
+				b.do(s, e)
 			}
-			what, name := chore(rest[0]), string(rest[1:])
-			b.host.Shelf.Delete(agendaKey(at, what, name))
-			s.work += shelfWork
-			b.do(s, at, what, name)
 		}
 	}
 }
 
 // dueEntries returns some of the entries that are due, and moves NextDue past them.
-func (b *Books) dueEntries() (due [][]byte) {
-	const atOnce = 256
+func (b *Books) dueEntries(s *shift) (due []entry) {
+	const atOnce = 4096
 	start := appendTime(nil, b.NextDue)
 	b.NextDue = never
-	for entry := range b.under(agendaSection.key(), start) {
-		if at, _ := cutTime(entry); at > b.Now.Unix || len(due) == atOnce {
+	for key := range b.under(agendaSection.key(), start) {
+		at, rest := cutTime(key)
+		if at > b.Now.Unix || len(due) == atOnce {
 			b.NextDue = at
 			break
 		}
-		due = append(due, bytes.Clone(entry))
+		due = append(due, entry{at, chore(rest[0]), string(rest[1:])})
 	}
+	s.work += time.Duration(len(due)) * lookupWork
 	return due
 }
 
-func (b *Books) do(s *shift, at int64, what chore, name string) {
-	switch what {
+// byOwner groups entries, and keeps their order. Applications with only short
+// chores come first, so that the others get the time that those leave.
+func byOwner(entries []entry) [][]entry {
+	var owners []string
+	own := map[string][]entry{}
+	for _, e := range entries {
+		if own[e.owner()] == nil {
+			owners = append(owners, e.owner())
+		}
+		own[e.owner()] = append(own[e.owner()], e)
+	}
+	var short, long [][]entry
+	for _, owner := range owners {
+		if slices.ContainsFunc(own[owner], entry.long) {
+			long = append(long, own[owner])
+		} else {
+			short = append(short, own[owner])
+		}
+	}
+	return append(short, long...)
+}
+
+func (b *Books) do(s *shift, e entry) {
+	b.host.Shelf.Delete(agendaKey(e.at, e.what, e.name))
+	s.work += shelfWork
+	switch e.what {
 	case expireChore:
-		b.expire(s, name)
+		b.expire(s, e.name)
 	case checkChore:
-		b.check(s, name, at)
+		b.check(s, e.name, e.at)
 	case claimChore:
-		b.openClaims(s, name)
+		b.openClaims(s, e.name)
 	case askAllChore:
-		b.askMore(s, name)
+		b.askMore(s, e.name)
 	}
 }
 

@@ -67,3 +67,21 @@ func BenchmarkAMillionPolicies(b *testing.B) {
 	b.ReportMetric(float64(frozen.Microseconds()), "µs-frozen")
 	b.ReportMetric(encoded.Seconds(), "s-encoding")
 }
+
+func BenchmarkAHoldersPoliciesAmongAMillion(b *testing.B) {
+	s, _ := trusting(b)
+	for batch := range 1000 {
+		s.want(taken, s.request("insurer", record.Create, "closure", strings.ReplaceAll(book(1000, 10, ""), `"id":"`, fmt.Sprintf(`"id":"%d-`, batch))))
+	}
+	s.create("hers", fmt.Sprintf(`"holder":"%x"`, publicOf("ada")))
+	name := record.HolderName(publicOf("ada"))
+	for way, ids := range map[string]iter.Seq[string]{"all": s.books.ContractIDs(""), "index": s.books.HeldBy(publicOf("ada"), "")} {
+		b.Run(way, func(b *testing.B) {
+			for b.Loop() {
+				for id := range ids {
+					s.books.Contract(id).HeldBy(name)
+				}
+			}
+		})
+	}
+}

@@ -43,7 +43,12 @@ func (c *Contract) IsParty(app string) bool {
 func (c *Contract) ReadableBy(app string) bool { return c.Public || c.IsParty(app) }
 
 func (c *Contract) mayAsk(app string) bool {
-	return app == c.Owner || slices.Contains(c.Askers, app) || c.Holder != nil && app == record.HolderName(c.Holder)
+	return app == c.Owner || slices.Contains(c.Askers, app) || c.HeldBy(app)
+}
+
+// HeldBy reports whether app is the name of the contract's holder.
+func (c *Contract) HeldBy(app string) bool {
+	return c.Holder != nil && app == record.HolderName(c.Holder)
 }
 
 func decodeContract(id string, encoded []byte) *Contract {
@@ -111,6 +116,17 @@ func (b *Books) Contracts(from string) iter.Seq[*Contract] {
 func (b *Books) ContractIDs(from string) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for id := range b.allStored(from) {
+			if !yield(string(id)) {
+				return
+			}
+		}
+	}
+}
+
+// HeldBy is [Books.ContractIDs] for the contracts of one holder.
+func (b *Books) HeldBy(holder ed25519.PublicKey, from string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for id := range b.under(holderSection.key(string(holder)), []byte(from)) {
 			if !yield(string(id)) {
 				return
 			}

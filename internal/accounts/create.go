@@ -65,6 +65,9 @@ func (b *Books) considerCreate(v *visit) (Action, *Refusal) {
 			for i, c := range made {
 				b.storeRevised(c)
 				b.host.Shelf.Put(append(topicSection.key(drafts[i].topic), c.ID...), []byte{1})
+				if c.Holder != nil {
+					b.host.Shelf.Put(append(holderSection.key(string(c.Holder)), c.ID...), []byte{1})
+				}
 			}
 		}, nil
 	})

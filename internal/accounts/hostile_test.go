@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -81,5 +82,25 @@ func TestAttackSpendingAnothersRationOnRepeats(t *testing.T) {
 	}
 	if refusal := s.carry(6, s.request("stranger", record.Cancel, "p0", "{}"))[0].Refusal; refusal != nil {
 		t.Errorf("the policy could not be cancelled: %v", refusal)
+	}
+}
+
+func TestAttackDelayingAnothersWatchWithSweeps(t *testing.T) {
+	s := newStage(t)
+	s.forgetful = false
+	s.create("watched", `"watch":{"every":"5s"}`)
+	s.want(taken, s.request("stranger", record.Create, "closure", book(1000, 1, "")))
+	var sweeps []record.Request
+	for range 100 {
+		sweeps = append(sweeps, s.request("stranger", record.AskAll, "p0", "{}"))
+	}
+	s.carry(0, sweeps...)
+	for _, ask := range s.drain() {
+		s.books.Checked(ask, accounts.Finding{Answer: contract.NothingReported})
+	}
+	s.pass(5 * time.Second)
+	opened := s.drain()
+	if len(opened) < 100 || !slices.ContainsFunc(opened, func(ask *accounts.Ask) bool { return ask.Check }) {
+		t.Errorf("the block in which the watch was due should have had its check, among %d questions", len(opened))
 	}
 }

@@ -209,3 +209,17 @@ func TestContractsAreListedInOrderWhereverTheyAreKept(t *testing.T) {
 		t.Errorf("got %s, with %d in memory", got, s.books.InMemory())
 	}
 }
+
+func TestAHoldersPoliciesAreFoundWithoutReadingOthers(t *testing.T) {
+	s := newStage(t)
+	held := func(name string) string { return fmt.Sprintf(`"holder":"%x"`, publicOf(name)) }
+	s.create("c", held("ada"))
+	s.create("b", held("ben"))
+	s.create("a", held("ada")+`,"cover":{"until":`+in(day)+`}`)
+	s.pass(2 * day)
+	for from, want := range map[string]string{"": "[a c]", "b": "[c]"} {
+		if got := fmt.Sprint(slices.Collect(s.books.HeldBy(publicOf("ada"), from))); got != want {
+			t.Errorf("from %q she holds %s", from, got)
+		}
+	}
+}

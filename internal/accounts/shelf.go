@@ -28,6 +28,7 @@ type section byte
 const (
 	expiredSection  section = 'c' // contract: one whose cover has ended
 	erasureSection  section = 'e' // contract, question, author: when its texts were erased
+	holderSection   section = 'h' // holder's key, contract: a policy that it holds
 	incidentSection section = 'i' // contract, beginning: an [event]
 	memberSection   section = 'm' // owner, subject, contract: a policy that shares a watch, and its last [claim]
 	requestSection  section = 'r' // application, idempotency key: the digest of a request that was taken

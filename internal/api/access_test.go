@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -54,7 +55,8 @@ func TestNoRouteShowsAPrivateClaimToAStranger(t *testing.T) {
 	check(t, json.Unmarshal([]byte(text), &doc))
 
 	targets := []string{"/v1/search?q=kessa", "/v1/search?q=secret-final", "/v1/search?q=" + ids[1], "/v1/search?q=" + ids[0][:8],
-		"/v1/questions?contract=kessa", "/v1/questions?owner=acme&format=csv", "/v1/history?detail=records", "/v1/contracts?owner=acme"}
+		"/v1/questions?contract=kessa", "/v1/questions?owner=acme&format=csv", "/v1/history?detail=records", "/v1/contracts?owner=acme",
+		"/v1/contracts?owner=*", "/v1/questions?owner=*", "/v1/questions/totals?owner=*", "/v1/events/page?owner=*"}
 	for path, methods := range doc.Paths {
 		for _, id := range ids {
 			if methods["get"] != nil && path != "/v1/events" {
@@ -91,7 +93,11 @@ func TestAHolderAndThePublicSeeWhatIsTheirs(t *testing.T) {
 	check(t, err)
 	n.ask("private")
 
-	if got := ids(t, n.clientWith(holder).Questions(t.Context(), client.Filter{})); fmt.Sprint(got) != fmt.Sprint([]string{open.ID, held.ID}) {
+	if got := ids(t, n.clientWith(holder).Questions(t.Context(), client.Filter{})); fmt.Sprint(got) != fmt.Sprint([]string{held.ID}) {
+		t.Errorf("the holder lists %v as its own", got)
+	}
+	n.expect(1, "GET /v1/contracts", "", 200, `"id":"held"`, bearer(holder))
+	if got := ids(t, n.clientWith(holder).Questions(t.Context(), client.Filter{Owner: "*"})); fmt.Sprint(got) != fmt.Sprint([]string{open.ID, held.ID}) {
 		t.Errorf("the holder lists %v", got)
 	}
 	n.expect(1, "GET /v1/questions/"+held.ID, "", 200, "held", bearer(holder))
@@ -99,6 +105,43 @@ func TestAHolderAndThePublicSeeWhatIsTheirs(t *testing.T) {
 	n.expect(1, "GET /v1/questions/"+open.ID, "", 200, "open", nobody)
 	n.expect(1, "GET /v1/questions/"+open.ID+"/statements", "", 403, "forbidden", bearer(holder))
 	n.expect(1, "GET /v1/questions/totals", "", 200, `"count":1`, nobody)
+}
+
+func TestBeingNamedPutsNothingInAnApplicationsLists(t *testing.T) {
+	n := newNetwork(t)
+	broker := n.enrol("broker")
+	check(t, n.client().Create(t.Context(), "port_closure",
+		client.Policy{ID: "decoy", Params: []byte(kessa), Askers: []string{"broker"}}, client.Policy{ID: "decoy-public", Params: []byte(kessa), Public: true}))
+	for _, contract := range []string{"decoy", "decoy-public"} {
+		q, err := n.client().Ask(t.Context(), contract, "unwanted-"+contract, nil)
+		check(t, err)
+		n.runUntil(q.ID, certificate.Final)
+	}
+	own, err := n.clientWith(broker).Ask(t.Context(), "decoy", "its-own", nil)
+	check(t, err)
+	n.runUntil(own.ID, certificate.Accepted)
+	_, err = n.client().Ask(t.Context(), "decoy", "unwanted-open", nil)
+	check(t, err)
+
+	for list, unwanted := range map[string]string{"/v1/questions?": "unwanted", "/v1/questions?format=csv&": "unwanted", "/v1/events/page?": "unwanted", "/v1/contracts?": "decoy"} {
+		_, text := n.curl(0, "GET "+list, "", bearer(broker))
+		if strings.Contains(text, unwanted) || unwanted != "decoy" && !strings.Contains(text, "its-own") {
+			t.Errorf("%s gives %.300s", list, text)
+		}
+		n.expect(0, "GET "+list+"owner=acme", "", 200, unwanted, bearer(broker))
+		n.expect(0, "GET "+list+"owner=*", "", 200, unwanted, bearer(broker))
+	}
+	for payer, want := range map[string]string{"nobody": "[its-own]", "acme": "[unwanted-decoy its-own]"} {
+		events, _, err := api.Feed(n.nodes[0]).Next(t.Context(), "broker", []string{payer}, "0")
+		check(t, err)
+		var keys []string
+		for _, event := range events {
+			keys = append(keys, event.Question.Key)
+		}
+		if got := fmt.Sprint(slices.Compact(keys)); got != want {
+			t.Errorf("a webhook that follows %s gets %s", payer, got)
+		}
+	}
 }
 
 func TestASignedReadIsGoodForOneTargetAndAShortTime(t *testing.T) {

@@ -30,6 +30,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/api/webhook"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
+	"github.com/tallyhall/tallyhall/internal/turns"
 )
 
 // How long a client can make a node hold its request.
@@ -64,9 +65,9 @@ type server struct {
 	waste     waste
 
 	// What any stranger can ask for must not crowd out the log.
-	costlyTurns *turns     // see costly
-	scanTurn    *turns     // see scan
-	epochTurn   sync.Mutex // one core, for the signatures on documents that are handed in
+	costlyTurns *turns.Queue // see costly
+	scanTurn    *turns.Queue // see scan
+	epochTurn   sync.Mutex   // one core, for the signatures on documents that are handed in
 	streams     *shares
 	searches    *rate.Limiter
 }

@@ -192,7 +192,7 @@ func showContract(h *hall.Hall, c *accounts.Contract) *client.Contract {
 type contractsInput struct {
 	Paging
 	Template string `query:"template" maxLength:"128" doc:"Only those made from this."`
-	Owner    string `query:"owner" maxLength:"128" doc:"Only those that this application made."`
+	Owner    string `query:"owner" maxLength:"128" doc:"Only those that this application made, or * for all that you may read. Without it, you get those that you made or hold."`
 	Prefix   string `query:"prefix" maxLength:"128" doc:"Of the id."`
 }
 
@@ -204,13 +204,13 @@ func (s *server) contracts(ctx context.Context, in *contractsInput) (*client.Con
 		return nil, err
 	}
 	page := &client.ContractList{Contracts: []client.Contract{}}
-	size := 0
-	err = s.eachContract(ctx, max(in.Cursor, in.Prefix), func(h *hall.Hall, id string) bool {
+	size, owner := 0, who.focus(in.Owner, "")
+	err = s.eachContract(ctx, who, max(in.Cursor, in.Prefix), func(h *hall.Hall, id string) bool {
 		if !strings.HasPrefix(id, in.Prefix) {
 			return false
 		}
 		c := h.Books().Contract(id)
-		if id == in.Cursor || !matches(in.Template, c.Template) || !matches(in.Owner, c.Owner) || !c.ReadableBy(who.app) {
+		if id == in.Cursor || !matches(in.Template, c.Template) || !matches(owner, c.Owner) || !who.reads(c) {
 			return true
 		}
 		if n := len(page.Contracts); n == in.Limit || size > maxPageBytes {

@@ -31,7 +31,7 @@ type EventFilter struct {
 	After    string   `query:"after" pattern:"^(now|[0-9]{1,18}(-[0-9]{1,18}-[0-9]{1,9})?)$" patternDescription:"the id of your last event, 0 or now" doc:"The id of the last event that you have, 0 by default; or now."`
 	Types    []string `query:"types" enum:"question.accepted,question.appealed,question.upheld,question.overturned,question.parked,question.final,question.undetermined" doc:"Only these, joined by commas."`
 	Contract string   `query:"contract" maxLength:"128" doc:"Only this contract's."`
-	Owner    string   `query:"owner" maxLength:"128" doc:"Only those on this application's contracts."`
+	Owner    string   `query:"owner" maxLength:"128" doc:"Only those on this application's contracts, or * for all that you may read. Without it or a contract, you get those on your own contracts and those that you asked."`
 }
 
 func (f *EventFilter) wantsNotices() bool {
@@ -86,6 +86,7 @@ func (s *server) beginEvents(ctx context.Context, filter *EventFilter) (who *rea
 	if who, err = s.reader(ctx); err != nil {
 		return nil, after, err
 	}
+	filter.Owner = who.focus(filter.Owner, filter.Contract)
 	after, err = s.eventPlace("query.after", filter.After)
 	return who, after, err
 }

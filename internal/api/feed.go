@@ -11,10 +11,12 @@ import (
 	"strconv"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/api/view"
 	"github.com/tallyhall/tallyhall/internal/api/webhook"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/turns"
 )
 
 // eventPage is about how many events a reader that has stalled can make a node hold.
@@ -115,40 +117,60 @@ func eventsAfter(backend Backend, after eventPlace, withNotices bool) (stretch, 
 	return found, err
 }
 
-// Feed returns a node's events as webhooks follow them. A question concerns the
-// applications that its contract names.
-func Feed(backend Backend) webhook.Feed { return feed{backend} }
+// feedTurns is how many webhooks read events at a time, and one application has one of those turns at most.
+const feedTurns = 2
 
-type feed struct{ backend Backend }
+// Feed returns a node's events as webhooks follow them.
+func Feed(backend Backend) webhook.Feed { return feed{backend, newTurns(feedTurns)} }
 
-func (f feed) Next(ctx context.Context, app, after string) (own []client.Event, through string, err error) {
+type feed struct {
+	backend Backend
+	turns   *turns.Queue
+}
+
+func (f feed) Next(ctx context.Context, app string, payers []string, after string) (own []client.Event, through string, err error) {
 	grown, stop := f.backend.WatchHistory()
 	defer stop()
 	place, _ := parseEventPlace(after) // It was checked when the webhook was set.
-	for ctx.Err() == nil {
-		next, err := eventsAfter(f.backend, place, true)
-		if err != nil {
-			return nil, after, err
-		}
-		f.backend.Read(func(h *hall.Hall) {
-			for _, event := range next.events {
-				c := h.Books().Contract(event.Question.Contract)
-				if c == nil {
-					return // Just after a restart, the archive is ahead of the hall.
-				}
-				through = event.ID
-				if c.IsParty(app) {
-					own = append(own, event)
-				}
-			}
-		})
-		if through != "" {
-			return own, through, nil
+	for {
+		own, through, err := f.read(ctx, app, payers, place)
+		if through != "" || err != nil {
+			return own, cmp.Or(through, after), err
 		}
 		select {
 		case <-grown:
 		case <-ctx.Done():
+			return nil, after, ctx.Err()
 		}
 	}
-	return nil, after, ctx.Err()
+}
+
+// read takes a turn, since an application can replay the whole of history to each of its webhooks, over and over.
+func (f feed) read(ctx context.Context, app string, payers []string, after eventPlace) (own []client.Event, through string, err error) {
+	done, err := f.turns.Await(ctx, app)
+	if err != nil {
+		return nil, "", err
+	}
+	defer done()
+	next, err := eventsAfter(f.backend, after, true)
+	if err != nil {
+		return nil, "", err
+	}
+	for _, event := range next.events {
+		q := &event.Question
+		concerned := q.Owner == app || q.App == app
+		if !concerned && slices.Contains(payers, q.Owner) {
+			var c *accounts.Contract
+			f.backend.Read(func(h *hall.Hall) { c = h.Books().Contract(q.Contract) })
+			if c == nil {
+				break // Just after a restart, the archive is ahead of the hall.
+			}
+			concerned = c.IsParty(app)
+		}
+		through = event.ID
+		if concerned {
+			own = append(own, event)
+		}
+	}
+	return own, through, nil
 }

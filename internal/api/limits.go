@@ -47,7 +47,7 @@ func guard(mux *http.ServeMux) http.Handler {
 		// A signature covers the body, so a stranger can have any body decoded.
 		// Even a short batch is hundreds of requests.
 		if r.Method == http.MethodPost && (r.ContentLength < 0 || r.ContentLength > smallBody || r.URL.Path == batchPath) {
-			done, err := large.take(r.Context())
+			done, err := takeTurn(r.Context(), large)
 			if err != nil {
 				unsure(errNoTurn).write(w)
 				return
@@ -62,13 +62,15 @@ func guard(mux *http.ServeMux) http.Handler {
 }
 
 // costly waits for a turn to do heavy work, which must not crowd out the log.
-func (s *server) costly(ctx context.Context) (done func(), err error) { return s.costlyTurns.take(ctx) }
+func (s *server) costly(ctx context.Context) (done func(), err error) {
+	return takeTurn(ctx, s.costlyTurns)
+}
 
 // scan lends the hall for a pass over all its questions or contracts. No block
 // can be applied meanwhile, so scans take turns, and rest in between: however
 // many are asked for, they get a tenth of the hall's time.
 func (s *server) scan(ctx context.Context, read func(*hall.Hall)) error {
-	done, err := s.scanTurn.take(ctx)
+	done, err := takeTurn(ctx, s.scanTurn)
 	if err != nil {
 		return err
 	}

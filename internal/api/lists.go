@@ -54,7 +54,7 @@ type listing struct {
 func (s *server) newestFirst(ctx context.Context, f Filter, contract string) (*listing, error) {
 	who, err := s.reader(ctx)
 	if err == nil {
-		err = s.whole()
+		f.Owner, err = who.focus(f.Owner, contract), s.whole()
 	}
 	if err == nil && f.wantsOpen() {
 		err = s.sync(ctx)
@@ -121,6 +121,7 @@ func (s *server) firstEndedFrom(at time.Time) (seq uint64, err error) {
 func (s *server) byPosition(ctx context.Context, f Filter, contract string) (*listing, error) {
 	who, err := s.reader(ctx)
 	if err == nil {
+		f.Owner = who.focus(f.Owner, contract)
 		err = who.permit(ctx, contract)
 	}
 	if err == nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -24,6 +25,7 @@ type reader struct {
 	call     record.Call
 	backend  Backend
 	sync     func(context.Context) error
+	narrow   bool            // it sees only its own: see [reader.focus]
 	allowed  map[string]bool // by contract
 }
 
@@ -65,6 +67,29 @@ func (s *server) checkCall(call *record.Call) error {
 	return nil
 }
 
+// anyOwner, as a filter, asks for all that the reader may see.
+const anyOwner = "*"
+
+// focus readies the reader for a list with these filters, and returns the owner to filter by.
+//
+// Anyone can make a contract that is public, or that names the reader. That gives a
+// right to read it, and no place in the reader's lists, unless it asks for that owner or contract.
+func (r *reader) focus(owner, contract string) string {
+	r.narrow, r.allowed = r.app != "" && owner == "" && contract == "", nil
+	if owner == anyOwner {
+		return ""
+	}
+	return owner
+}
+
+// reads reports whether the reader may see a contract, and wants to.
+func (r *reader) reads(c *accounts.Contract) bool {
+	if r.narrow {
+		return r.app == c.Owner || c.HeldBy(r.app)
+	}
+	return c.ReadableBy(r.app)
+}
+
 // seesIn reports whether the reader may see a contract. It is for use inside Read.
 func (r *reader) seesIn(h *hall.Hall, contract string) (allowed bool) {
 	allowed, known := r.allowed[contract]
@@ -79,12 +104,14 @@ func (r *reader) seesIn(h *hall.Hall, contract string) (allowed bool) {
 	if r.allowed == nil || len(r.allowed) == remembered {
 		r.allowed = map[string]bool{}
 	}
-	r.allowed[contract] = c.ReadableBy(r.app)
+	r.allowed[contract] = r.reads(c)
 	return r.allowed[contract]
 }
 
-// owns spares the usual reader a look at the hall.
-func (r *reader) owns(q *client.Question) bool { return r.app != "" && r.app == q.Owner }
+// owns reports whether the reader pays on a question, or asked it. That spares the usual reader a look at the hall.
+func (r *reader) owns(q *client.Question) bool {
+	return r.app != "" && (r.app == q.Owner || r.app == q.App)
+}
 
 // sees reports whether a question belongs in the reader's lists.
 func (r *reader) sees(q *client.Question) (allowed bool) {

@@ -120,9 +120,9 @@ func (s *server) contractsLike(ctx context.Context, who *reader, text string) ([
 		}
 		return len(found) <= matchesShown
 	}
-	err := s.eachContract(ctx, text, func(h *hall.Hall, id string) bool { return strings.HasPrefix(id, text) && take(h, id) })
+	err := s.eachContract(ctx, who, text, func(h *hall.Hall, id string) bool { return strings.HasPrefix(id, text) && take(h, id) })
 	if err == nil && len(found) <= matchesShown {
-		err = s.eachContract(ctx, "", func(h *hall.Hall, id string) bool {
+		err = s.eachContract(ctx, who, "", func(h *hall.Hall, id string) bool {
 			return !strings.Contains(strings.ToLower(id), lower) || strings.HasPrefix(id, text) || take(h, id)
 		})
 	}
@@ -132,7 +132,8 @@ func (s *server) contractsLike(ctx context.Context, who *reader, text string) ([
 
 // eachContract visits the contracts' ids in order, from one on, until visit returns false. Blocks
 // wait while the hall is lent, and there may be a million, so it gives the hall back after each stride.
-func (s *server) eachContract(ctx context.Context, from string, visit func(h *hall.Hall, id string) bool) error {
+// A holder that wants only its own is spared all others.
+func (s *server) eachContract(ctx context.Context, who *reader, from string, visit func(h *hall.Hall, id string) bool) error {
 	done, err := s.costly(ctx)
 	if err != nil {
 		return err
@@ -144,8 +145,11 @@ func (s *server) eachContract(ctx context.Context, from string, visit func(h *ha
 		}
 		more = false
 		s.backend.Read(func(h *hall.Hall) {
-			visited := 0
-			for id := range h.Books().ContractIDs(from) {
+			visited, ids := 0, h.Books().ContractIDs(from)
+			if holder := record.HolderKey(who.app); holder != nil && who.narrow {
+				ids = h.Books().HeldBy(holder, from)
+			}
+			for id := range ids {
 				from, more = id, visited == contractsStride
 				if more || !visit(h, id) {
 					return

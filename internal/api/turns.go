@@ -2,65 +2,23 @@ package api
 
 import (
 	"context"
-	"sync"
 
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/turns"
 )
 
-// turns lets a few do something at a time. Each client queues with itself first, so
-// that it can neither hold every turn of several, nor make the queue long for others.
-type turns struct {
-	all chan struct{}
+// newTurns returns a queue in which no client can hold every turn of several.
+func newTurns(n int) *turns.Queue { return turns.New(n, max(n*3/4, 1)) }
 
-	mu  sync.Mutex
-	own map[string]*line // by client, while it holds or awaits a turn
-}
-
-type line struct {
-	turns chan struct{}
-	users int
-}
-
-func newTurns(n int) *turns { return &turns{all: make(chan struct{}, n), own: map[string]*line{}} }
-
-// take waits for a turn, for at most turnLimit.
-func (t *turns) take(ctx context.Context) (done func(), err error) {
-	own, leave := t.join(clientOf(visitOf(ctx)))
+// takeTurn waits for a request's turn, for at most turnLimit.
+func takeTurn(ctx context.Context, queue *turns.Queue) (done func(), err error) {
 	ctx, cancel := context.WithTimeout(ctx, turnLimit)
 	defer cancel()
-	select {
-	case own <- struct{}{}:
-	case <-ctx.Done():
-		leave()
+	done, err = queue.Await(ctx, clientOf(visitOf(ctx)))
+	if err != nil {
 		return nil, unsure(errNoTurn)
 	}
-	select {
-	case t.all <- struct{}{}:
-		return func() { <-t.all; <-own; leave() }, nil
-	case <-ctx.Done():
-		<-own
-		leave()
-		return nil, unsure(errNoTurn)
-	}
-}
-
-func (t *turns) join(client string) (own chan struct{}, leave func()) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	l := t.own[client]
-	if l == nil {
-		l = &line{turns: make(chan struct{}, max(cap(t.all)*3/4, 1))}
-		t.own[client] = l
-	}
-	l.users++
-	return l.turns, func() {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		l.users--
-		if l.users == 0 {
-			delete(t.own, client)
-		}
-	}
+	return done, nil
 }
 
 // clientOf names an application once it has proved itself. Anyone can be a holder, so that goes by its address, as a stranger does.

@@ -28,8 +28,8 @@ func questionsCommand() *cobra.Command {
 		Long: `Questions lists the open questions and then the ended ones, each newest first.
 A list is a node's word; show, events and verify check proofs.
 
-It has all that you may read, which includes others' public contracts and any that
-name you. For your own books, give your application as --owner.`,
+It has those on your own contracts, and those that you asked. For the rest of a
+contract that names you or is public, give --contract, or --owner, which may be '*'.`,
 		Example: `  tallyhall questions --status undetermined
   tallyhall questions --owner acme --paid --ended-after 2027-01-04 --ended-before 2027-01-05 --csv > payouts.csv
   tallyhall questions --owner acme --template port_closure --totals`,
@@ -60,7 +60,7 @@ func filterFlags(cmd *cobra.Command, filter *client.Filter) {
 	f := cmd.Flags()
 	f.StringVar(&filter.Contract, "contract", "", "only on this contract")
 	f.StringVar(&filter.Template, "template", "", "only on contracts of this template")
-	f.StringVar(&filter.Owner, "owner", "", "only on this application's contracts")
+	f.StringVar(&filter.Owner, "owner", "", "only on this application's contracts, or * for all that you may read")
 	f.StringVar(&filter.App, "asker", "", "only those that this application asked")
 	f.StringVar(&filter.Key, "key", "", "only those asked under this key, by anyone")
 	f.StringVar((*string)(&filter.Status), "status", "", "pending, accepted, final, undetermined, open or ended")
@@ -158,7 +158,7 @@ func contractListCommand() *cobra.Command {
 		})
 	})
 	cmd.Flags().StringVar(&filter.Template, "template", "", "only of this template")
-	cmd.Flags().StringVar(&filter.Owner, "owner", "", "only this application's")
+	cmd.Flags().StringVar(&filter.Owner, "owner", "", "only this application's, or * for all that you may read")
 	cmd.Flags().StringVar(&filter.Prefix, "prefix", "", "only those whose id starts so")
 	cmd.Flags().IntVar(&limit, "limit", 0, "the most to print (default all)")
 	return cmd

@@ -50,6 +50,7 @@ same secret, to outlast the loss of one.`,
 		}
 		return s.print(hook, func() { explain.Printf(s.out, "set %s, with the secret %s", hook.Name, hook.Secret) })
 	})
+	cmd.Flags().StringSliceVar(&hook.Payers, "payer", nil, "another application whose events to send too, on its contracts that name you")
 	cmd.Flags().StringVar(&hook.After, "after", "now", "the id of the event that a new webhook starts after; 0 for all")
 	typeFlag(cmd, &types)
 	return cmd

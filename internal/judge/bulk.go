@@ -35,9 +35,9 @@ func (b *bulk) add(f *Fetch) {
 	if bytes == 0 {
 		return
 	}
-	i := slices.IndexFunc(b.piles, func(p *pile) bool { return p.app == f.app })
+	i := slices.IndexFunc(b.piles, func(p *pile) bool { return p.app == f.App })
 	if i < 0 {
-		i, b.piles = len(b.piles), append(b.piles, &pile{app: f.app})
+		i, b.piles = len(b.piles), append(b.piles, &pile{app: f.App})
 	}
 	bytes += len(f.got.Text) // which the pile now keeps too
 	own := b.piles[i]

@@ -79,7 +79,7 @@ type proven struct {
 func (j *Judge) checkWeb(f *Fetch) {
 	switch reached := f.got.Outcome != source.Unavailable; {
 	case reached && f.phase != probing:
-		j.prove(proven{f.app, source.Site(f.URL), f.Request})
+		j.prove(proven{f.App, source.Site(f.URL), f.Request})
 	case !reached && (f.got.Reason != source.Unreachable || len(j.proven) == 0):
 		return
 	}

@@ -11,7 +11,7 @@ import (
 // share it, while it runs and afterward.
 type job struct {
 	phase    phase
-	app      string    // whose turn it took
+	App      string    // whose turn it took
 	since    time.Time // when it started or ended; while it rests, when it may start again
 	failures int
 	waiting  []*task
@@ -107,7 +107,7 @@ func (q *queue[J]) start(now time.Time) (started []J) {
 		switch j := next.work.state(); {
 		case j.phase != queued: // it had its turn on another ticket
 		case !next.task.done:
-			j.phase, j.app, j.since = running, l.app, now
+			j.phase, j.App, j.since = running, l.app, now
 			l.running, q.running, q.queued = l.running+1, q.running+1, q.queued-1
 			started = append(started, next.work)
 		case !j.wanted():
@@ -133,7 +133,7 @@ func (q *queue[J]) neediest() (next *lane[J]) {
 // end frees a job's place, and says what becomes of it. If it is over, it returns the tasks to tell.
 func (q *queue[J]) end(now time.Time, work J, next phase) (waiting []*task) {
 	j := work.state()
-	q.lane(j.app).running--
+	q.lane(j.App).running--
 	q.running--
 	if next == done {
 		q.latency += (now.Sub(j.since) - q.latency) / 64

@@ -6,11 +6,14 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/url"
 	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/web/selector"
 	"github.com/tallyhall/tallyhall/internal/web/source"
@@ -105,6 +108,30 @@ func TestOneSiteCannotTakeEveryWorker(t *testing.T) {
 	if !f.bytes.TryAcquire(allBytes) {
 		t.Error("a download's memory was not released")
 	}
+}
+
+// One application has many sites, each with a PDF that takes all the time that it may.
+func TestOneApplicationCannotKeepThePDFWorker(t *testing.T) {
+	f := fetcher(t, Config{})
+	from := func(site string) download { return download{address: &url.URL{Scheme: "https", Host: site}} }
+	synctest.Test(t, func(t *testing.T) {
+		f.pool = newPool()
+		var jobs sync.WaitGroup
+		for i := range 50 {
+			jobs.Go(func() {
+				f.work(For(t.Context(), "greedy"), from(fmt.Sprint("bad-", i, ".example")), pdfLane, func(ctx context.Context) { <-ctx.Done() })
+			})
+		}
+		synctest.Wait()
+		for range 10 {
+			jobs.Go(func() {
+				if err := f.work(For(t.Context(), "honest"), from("port.example"), pdfLane, func(context.Context) { time.Sleep(time.Second) }); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		jobs.Wait()
+	})
 }
 
 func TestDownloadsAreChargedToTheirSite(t *testing.T) {

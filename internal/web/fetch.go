@@ -60,7 +60,7 @@ func New(cfg Config) (*Fetcher, error) {
 	return &Fetcher{
 		transport: transport, allowPrivate: cfg.AllowPrivate, userAgent: cfg.userAgent(), hosts: hosts,
 		maxBytes: min(cmp.Or(cfg.MaxBytes, bound.MaxData), bound.MaxData), timeout: cfg.Timeout.Or(defaultTimeout), rate: cmp.Or(cfg.Rate, defaultRate),
-		bytes: semaphore.NewWeighted(allBytes), pool: newPool(quickWorkers, slowWorkers),
+		bytes: semaphore.NewWeighted(allBytes), pool: newPool(),
 		sites: newCache[*site](knownSites, 1), holds: newCache[time.Time](knownSites, 1),
 		robots: newCache[*robotsFile](robotsBytes, robotsOverhead), copies: newCache[download](copiesBytes, copyOverhead),
 	}, nil

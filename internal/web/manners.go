@@ -30,9 +30,9 @@ const (
 // A site is all the hosts under one registered domain. They share a rate, and a
 // part of the fetcher's memory and workers, since new names cost their owner nothing.
 type site struct {
+	name    string
 	limiter *rate.Limiter
 	bytes   *semaphore.Weighted
-	pool    pool
 }
 
 func (f *Fetcher) siteOf(address *url.URL) *site {
@@ -42,7 +42,7 @@ func (f *Fetcher) siteOf(address *url.URL) *site {
 	}
 	return f.sites.getOrAdd(name, func() *site {
 		burst := int(min(max(perSecond*burstSeconds, 2), 1e6))
-		return &site{rate.NewLimiter(rate.Limit(perSecond), burst), semaphore.NewWeighted(siteBytes), newPool(quickWorkers/2, slowWorkers/2)}
+		return &site{name, rate.NewLimiter(rate.Limit(perSecond), burst), semaphore.NewWeighted(siteBytes)}
 	})
 }
 

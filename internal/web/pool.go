@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/gzip"
-	"golang.org/x/sync/semaphore"
 
+	"github.com/tallyhall/tallyhall/internal/turns"
 	"github.com/tallyhall/tallyhall/internal/web/bound"
 	"github.com/tallyhall/tallyhall/internal/web/pdf"
 	"github.com/tallyhall/tallyhall/internal/web/selector"
@@ -33,15 +33,23 @@ const (
 	quickWorkers = 4
 	slowWorkers  = 2
 
-	parseTimeout = 10 * time.Second // in a lane, with the wait for a worker
+	parseTimeout = 10 * time.Second // on a worker
 )
 
-// A pool has the workers of each lane. A fetcher has one, and each site a smaller
-// one that it must pass first.
-type pool [pdfLane + 1]*semaphore.Weighted
+// A pool has the workers of each lane. Applications share them by time, and so
+// do the sites of one application. No site may have all of several.
+type pool [pdfLane + 1]*turns.Queue
 
-func newPool(quick, slow int64) pool {
-	return pool{semaphore.NewWeighted(quick), semaphore.NewWeighted(slow), semaphore.NewWeighted(1)}
+func newPool() pool {
+	workers := func(n int) *turns.Queue { return turns.New(n, n, max(n/2, 1)) }
+	return pool{workers(quickWorkers), workers(slowWorkers), workers(1)}
+}
+
+type applicationKey struct{}
+
+// For names the application whose turns the reads under a context take.
+func For(ctx context.Context, application string) context.Context {
+	return context.WithValue(ctx, applicationKey{}, application)
 }
 
 // parseInPool releases the download.
@@ -85,20 +93,18 @@ func (f *Fetcher) work(ctx context.Context, d download, in lane, job func(contex
 	if in == pdfLane {
 		timeout = pdf.Timeout
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	application, _ := ctx.Value(applicationKey{}).(string)
+	waiting, cancel := context.WithTimeout(ctx, timeout*3/2) // It outlasts the longest job ahead.
 	defer cancel()
-	sites, all := f.siteOf(d.address).pool[in], f.pool[in]
-	if sites.Acquire(ctx, 1) != nil {
+	release, err := f.pool[in].Await(waiting, application, f.siteOf(d.address).name)
+	if err != nil {
 		return errLate
 	}
-	if all.Acquire(ctx, 1) != nil {
-		sites.Release(1)
-		return errLate
-	}
+	ctx, cancel = context.WithTimeout(ctx, timeout)
+	defer cancel()
 	done := make(chan error, 1)
 	go func() {
-		defer sites.Release(1)
-		defer all.Release(1)
+		defer release()
 		done <- survive(func() { job(ctx) })
 	}()
 	select {

@@ -42,7 +42,7 @@ func (b *Board) follow(ctx context.Context, h *hook, feed Feed) {
 	for after := h.Through; ctx.Err() == nil; {
 		var events []client.Event
 		b.persist(ctx, h, "", func() error {
-			next, through, err := feed.Next(ctx, h.App, after)
+			next, through, err := feed.Next(ctx, h.App, h.Payers, after)
 			if err != nil {
 				return errors.Join(errFeed, err)
 			}

@@ -47,7 +47,8 @@ type Config struct {
 type Feed interface {
 	// Next waits until history goes on past the event with the id after. It returns
 	// those in the next stretch that concern app, and the id at which that stretch ends.
-	Next(ctx context.Context, app, after string) (events []client.Event, through string, err error)
+	// Those are on its own contracts and questions, and on the payers' contracts that name it.
+	Next(ctx context.Context, app string, payers []string, after string) (events []client.Event, through string, err error)
 }
 
 // A Refusal says what is wrong with a hook.
@@ -217,7 +218,7 @@ func (b *Board) check(w client.Webhook) *Refusal {
 }
 
 func (h *hook) status() *client.WebhookStatus {
-	return &client.WebhookStatus{Name: h.Name, URL: h.URL, Types: h.Types, Through: h.Through, Trouble: h.trouble}
+	return &client.WebhookStatus{Name: h.Name, URL: h.URL, Types: h.Types, Payers: h.Payers, Through: h.Through, Trouble: h.trouble}
 }
 
 func (b *Board) find(app, name string) *hook {

@@ -18,6 +18,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/model"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/spending"
+	"github.com/tallyhall/tallyhall/internal/web"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
@@ -188,7 +189,7 @@ func (d *Desk) begin(ctx context.Context, work judge.Work) {
 }
 
 func (d *Desk) fetch(ctx context.Context, f *judge.Fetch) {
-	page := d.web.Read(ctx, f.Request)
+	page := d.web.Read(web.For(ctx, f.App), f.Request)
 
 	d.counting.Lock()
 	d.counts.Fetches++

@@ -2314,6 +2314,8 @@ export interface components {
             after?: string | null;
             /** @example books */
             name: string;
+            /** @description Other applications whose events to send too, on those of their contracts that name you. */
+            payers?: string[] | null;
             /** @description whsec_ and then 24 to 64 random bytes, in base64. */
             secret: string;
             /** @description The events to send; all by default. */
@@ -2335,6 +2337,7 @@ export interface components {
         };
         WebhookStatus: {
             name: string;
+            payers?: string[] | null;
             /** @description The receiver has taken all its events up to the one with this id. */
             through: string;
             trouble?: components["schemas"]["WebhookTrouble"];
@@ -2665,7 +2668,7 @@ export interface operations {
                 limit?: number;
                 /** @description Only those made from this. */
                 template?: string;
-                /** @description Only those that this application made. */
+                /** @description Only those that this application made, or * for all that you may read. Without it, you get those that you made or hold. */
                 owner?: string;
                 /** @description Of the id. */
                 prefix?: string;
@@ -2867,7 +2870,7 @@ export interface operations {
                 limit?: number;
                 /** @description Only those on contracts made from this. */
                 template?: string;
-                /** @description Only those on this application's contracts. It makes a list of ended questions quick, however many others the network has. */
+                /** @description Only those on this application's contracts, or * for all that you may read. Without it or a contract, you get those on your own contracts and those that you asked. Naming an application makes a list of ended questions quick, however many others the network has. */
                 owner?: string;
                 /** @description Only those that this application or holder asked. */
                 app?: string;
@@ -3178,7 +3181,7 @@ export interface operations {
                 types?: ("question.accepted" | "question.appealed" | "question.upheld" | "question.overturned" | "question.parked" | "question.final" | "question.undetermined")[] | null;
                 /** @description Only this contract's. */
                 contract?: string;
-                /** @description Only those on this application's contracts. */
+                /** @description Only those on this application's contracts, or * for all that you may read. Without it or a contract, you get those on your own contracts and those that you asked. */
                 owner?: string;
             };
             header?: {
@@ -3214,7 +3217,7 @@ export interface operations {
                 types?: ("question.accepted" | "question.appealed" | "question.upheld" | "question.overturned" | "question.parked" | "question.final" | "question.undetermined")[] | null;
                 /** @description Only this contract's. */
                 contract?: string;
-                /** @description Only those on this application's contracts. */
+                /** @description Only those on this application's contracts, or * for all that you may read. Without it or a contract, you get those on your own contracts and those that you asked. */
                 owner?: string;
             };
             header?: never;
@@ -3425,7 +3428,7 @@ export interface operations {
                 limit?: number;
                 /** @description Only those on contracts made from this. */
                 template?: string;
-                /** @description Only those on this application's contracts. It makes a list of ended questions quick, however many others the network has. */
+                /** @description Only those on this application's contracts, or * for all that you may read. Without it or a contract, you get those on your own contracts and those that you asked. Naming an application makes a list of ended questions quick, however many others the network has. */
                 owner?: string;
                 /** @description Only those that this application or holder asked. */
                 app?: string;
@@ -3521,7 +3524,7 @@ export interface operations {
             query?: {
                 /** @description Only those on contracts made from this. */
                 template?: string;
-                /** @description Only those on this application's contracts. It makes a list of ended questions quick, however many others the network has. */
+                /** @description Only those on this application's contracts, or * for all that you may read. Without it or a contract, you get those on your own contracts and those that you asked. Naming an application makes a list of ended questions quick, however many others the network has. */
                 owner?: string;
                 /** @description Only those that this application or holder asked. */
                 app?: string;

@@ -29,7 +29,7 @@ function filterOf(query) {
     return day.toJSON();
   };
   return {
-    ...viewFilter(query), contract: text("policy"), template: text("template"), app: text("app"), owner: text("payer") === "any" ? undefined : ownApp(),
+    ...viewFilter(query), contract: text("policy"), template: text("template"), app: text("app"), owner: text("payer") === "all" ? "*" : text("payer") === "any" ? undefined : ownApp(),
     [by + "_after"]: midnight("from", 0), [by + "_before"]: midnight("to", 1),
   };
 }
@@ -93,7 +93,7 @@ const filters = (query, active) => set(el("details.filters",
   el("form",
     set(el("input"), { type: "hidden", name: "show", value: query.get("show") ?? "" }),
     input(query, "policy", "Policy"), input(query, "template", "Template"), input(query, "app", "Asked by"),
-    ownApp() && select(query, "payer", "Paid by", { "": "Us", any: "Anyone" }),
+    ownApp() && select(query, "payer", "Paid by", { "": "Us", any: "Anyone, if we asked", all: "Anyone" }),
     select(query, "by", "Date", { "": "Asked", ended: "Ended" }),
     input(query, "from", "From", { type: "date" }), input(query, "to", "To", { type: "date" }),
     active > 0 && link(amended("claims", query, Object.fromEntries(filterNames.map(name => [name, ""]))), "Clear"))),

@@ -413,9 +413,13 @@ class WatchList(TypedDict):
     watches: list[Watch] | None
 
 
+Payer: TypeAlias = str
+
+
 class Webhook(TypedDict):
     after: NotRequired[str | None]
     name: str
+    payers: NotRequired[list[Payer] | None]
     secret: str
     types: NotRequired[
         list[
@@ -738,6 +742,7 @@ class TemplateList(TypedDict):
 
 class WebhookStatus(TypedDict):
     name: str
+    payers: NotRequired[list[str] | None]
     through: str
     trouble: NotRequired[WebhookTrouble]
     types: NotRequired[list[str] | None]
