@@ -24,23 +24,27 @@ import (
 
 const (
 	perBlock    = 2000 // questions, in a block each second
-	heard       = 100_000
+	few         = 100_000
 	policies    = 100_000
 	ports       = 500
 	oldHeights  = 1 << 32 // where the made-up history lies, clear of the story's heights
 	recordBytes = 2400    // of which a third, like commitments and salts, does not compress
 )
 
-var largeHistory = flag.Uint64("history", 10_000_000, "the results, and the questions in their windows, of the larger history")
+var (
+	largeHistory = flag.Uint64("history", 10_000_000, "the results, and the questions in their windows, of the larger history")
+	largeHeard   = flag.Uint64("heard", few, "how many of those in their windows are really asked and heard")
+)
 
 // Cost should stay flat as history grows, and as more questions wait in their windows. 100,000
-// of those are really asked, heard and made final. The others, and the results, are made up. The
+// of those are really asked, heard and made final. The others, and the results, are made up. That would
+// hide anything that the hall keeps in memory for each, so -heard asks more for real, and takes far longer. The
 // larger case writes about 18 GB to the temporary directory, and takes some minutes. Without cgo, as
 // in the binary, Pebble's cache and tables count in the heap:
 //
 //	CGO_ENABLED=0 go test ./internal/node/replica -run - -bench History -benchtime 1x -cpu 4 -timeout 1h
 func BenchmarkHistory(b *testing.B) {
-	small, large := newHistory(b, 100_000), newHistory(b, *largeHistory)
+	small, large := newHistory(b, few, few), newHistory(b, *largeHistory, *largeHeard)
 	for range 5 { // in turn, so that a busy machine slows both alike
 		small.measure()
 		large.measure()
@@ -50,8 +54,8 @@ func BenchmarkHistory(b *testing.B) {
 			if len(small.samples[name]) < 100 && q > 0.5 {
 				continue
 			}
-			few, many := quantile(small.samples[name], q), quantile(large.samples[name], q)
-			fmt.Printf("%-24s p%.0f %10.2f %10.2f %6.2f times\n", name, 100*q, few, many, many/few)
+			less, more := quantile(small.samples[name], q), quantile(large.samples[name], q)
+			fmt.Printf("%-24s p%.0f %10.2f %10.2f %6.2f times\n", name, 100*q, less, more, more/less)
 		}
 	}
 }
@@ -61,12 +65,14 @@ type history struct {
 	*story
 	dir     string
 	results uint64
+	heard   uint64 // of the questions in their windows
+	saved   uint64 // the height of the last checkpoint that was saved, but for those of fill
 	samples map[string][]float64
 }
 
-func newHistory(b *testing.B, results uint64) *history {
-	h := &history{story: newStory(b), dir: b.TempDir(), results: results, samples: map[string][]float64{}}
-	h.patient(heard / perBlock * time.Second)
+func newHistory(b *testing.B, results, heard uint64) *history {
+	h := &history{story: newStory(b), dir: b.TempDir(), results: results, heard: heard, samples: map[string][]float64{}}
+	h.patient(time.Duration(heard/perBlock) * time.Second)
 	h.genesis.CheckpointEvery, h.genesis.Hall.MaxAge = 20*time.Second, time.Second
 	h.restart()
 	h.ended.Store(results)
@@ -76,7 +82,10 @@ func newHistory(b *testing.B, results uint64) *history {
 	making.Wait()
 	h.insure()
 	h.fill()
-	h.applyPeak(20)
+	// A restart cannot replay the blocks of fill. Stopping at a checkpoint also gives both histories as many to replay.
+	for filled := h.Now().Height; h.saved < filled; {
+		h.applyPeak(1)
+	}
 	clear(h.samples)
 	h.stop()
 	h.note("disk bytes a result", float64(bytesIn(filepath.Join(h.dir, "results")))/float64(results))
@@ -109,7 +118,7 @@ func (h *history) asks() []record.Request {
 func (h *history) fill() {
 	var saving sync.WaitGroup
 	defer saving.Wait()
-	for range heard / perBlock {
+	for range h.heard / perBlock {
 		block, asks := h.Inspect(h.next(h.votes(nil)...)), h.asks()
 		block.Batches = append(block.Batches, record.Verified{Batch: &record.Batch{From: 1, Height: block.Height - 1, Records: record.Records{Requests: asks}}})
 		for i := range asks {
@@ -141,6 +150,8 @@ func (h *history) restart() {
 	h.must(err)
 	h.Replica, err = Open(h.network, h.genesis, 0, db)
 	h.must(err)
+	clear(h.log[:h.saved])
+	h.note("blocks replayed", float64(len(h.log[h.saved:])))
 	for _, block := range h.log[h.Now().Height:] {
 		_, err := h.Apply(h.Inspect(block))
 		h.must(err)
@@ -164,7 +175,6 @@ func (h *history) measure() {
 			}
 		})
 	}
-	clear(h.log[:len(h.log)-40]) // all below the checkpoint
 	h.note("heap MB", heap()-before)
 	h.stop()
 }
@@ -205,7 +215,7 @@ func (h *history) makeUpWaiting() {
 	random, rows := rand.NewChaCha8([32]byte{1}), h.store.Shelf
 	var saving sync.WaitGroup
 	defer saving.Wait()
-	for n := uint64(heard); n < h.results; n++ {
+	for n := h.heard; n < h.results; n++ {
 		id, question := record.QuestionFor("waiting", fmt.Sprint(n)), make([]byte, recordBytes/2)
 		random.Read(question[:len(question)/3])
 		address := append(record.Number(^(oldHeights + n/perBlock)), id[:]...)
@@ -246,6 +256,7 @@ func (h *history) apply(entry []byte) {
 	}
 	if applied.Checkpoint != nil {
 		h.must(h.Save(applied.Checkpoint))
+		h.saved = applied.Checkpoint.Height
 	}
 }
 
