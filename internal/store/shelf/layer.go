@@ -3,6 +3,7 @@ package shelf
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -12,9 +13,32 @@ import (
 // A row without a value has been deleted.
 type row struct{ key, value []byte }
 
+// An entry is a row in a layer. Its head is the start of its key, so that a search
+// seldom has to follow a pointer, which would miss the processor's cache.
+type entry struct {
+	head [2]uint64
+	row
+}
+
+func entryOf(r row) entry {
+	var head [16]byte
+	copy(head[:], r.key)
+	return entry{[2]uint64{binary.BigEndian.Uint64(head[:8]), binary.BigEndian.Uint64(head[8:])}, r}
+}
+
+func (e entry) before(other entry) bool {
+	switch {
+	case e.head[0] != other.head[0]:
+		return e.head[0] < other.head[0]
+	case e.head[1] != other.head[1]:
+		return e.head[1] < other.head[1]
+	}
+	return bytes.Compare(e.key, other.key) < 0
+}
+
 // A Layer is what changed between two checkpoints.
 type Layer struct {
-	rows  *btree.BTreeG[row]
+	rows  *btree.BTreeG[entry]
 	bytes uint64
 
 	summed chan struct{} // closed once the rest is known
@@ -23,16 +47,16 @@ type Layer struct {
 }
 
 // rowBytes is the memory that a row takes beside its key and value.
-const rowBytes = 96
+const rowBytes = 120
 
 func newLayer() *Layer {
 	const degree = 32
-	return &Layer{rows: btree.NewG(degree, func(a, b row) bool { return bytes.Compare(a.key, b.key) < 0 }), summed: make(chan struct{})}
+	return &Layer{rows: btree.NewG(degree, entry.before), summed: make(chan struct{})}
 }
 
 func (l *Layer) set(key, value []byte) {
 	l.bytes += uint64(rowBytes + len(key) + len(value))
-	old, replaced := l.rows.ReplaceOrInsert(row{bytes.Clone(key), value})
+	old, replaced := l.rows.ReplaceOrInsert(entryOf(row{bytes.Clone(key), value}))
 	if replaced {
 		l.bytes -= uint64(rowBytes + len(key) + len(old.value))
 	}
@@ -40,8 +64,8 @@ func (l *Layer) set(key, value []byte) {
 
 // firstBefore returns its first row from a key on, if that comes before the best so far.
 func (l *Layer) firstBefore(from []byte, best row) row {
-	l.rows.AscendRange(row{key: from}, best, func(r row) bool {
-		best = r
+	l.rows.AscendRange(entryOf(row{key: from}), entryOf(best), func(e entry) bool {
+		best = e.row
 		return false
 	})
 	return best
@@ -49,7 +73,7 @@ func (l *Layer) firstBefore(from []byte, best row) row {
 
 func find(layers []*Layer, key []byte) (value []byte, changed bool) {
 	for _, l := range layers {
-		if r, found := l.rows.Get(row{key: key}); found {
+		if r, found := l.rows.Get(entryOf(row{key: key})); found {
 			return r.value, true
 		}
 	}
@@ -82,14 +106,14 @@ func (s *Shelf) sumUp(l *Layer, below []*Layer) error {
 	if err != nil {
 		return err
 	}
-	l.rows.Ascend(func(r row) bool {
+	l.rows.Ascend(func(r entry) bool {
 		old, changed := find(below, r.key)
 		if !changed {
 			old, err = seek(it, r.key)
 		}
 		if !bytes.Equal(old, r.value) {
 			l.mark.remove(row{r.key, old})
-			l.mark.add(r)
+			l.mark.add(r.row)
 		}
 		return err == nil
 	})
@@ -127,9 +151,9 @@ func (s *Shelf) Save(l *Layer) error {
 	batch := s.db.NewBatchWithSize(int(size))
 	defer batch.Close()
 	for i, saved := range layers {
-		saved.rows.Ascend(func(r row) bool {
+		saved.rows.Ascend(func(r entry) bool {
 			if _, replaced := find(layers[:i], r.key); !replaced {
-				write(batch, r)
+				write(batch, r.row)
 			}
 			return true
 		})
