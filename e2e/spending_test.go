@@ -21,6 +21,8 @@ func TestAnApplicationSeesAndCapsItsSpending(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
 	defer cancel()
 	l := lab{t, start(t), ctx}
+	try := exec.CommandContext(ctx, program, "contract", "try", "../examples/port_closure.yaml", "--input-price", "1", "--output-price", "5")
+	l.expectOutput(try, 0, "a question that pays", "30 days of watching", "which cost")
 	l.insurePort("port_closure", "tarn")
 	l.report(closure("tarn", "gale", 31), closure("tarn", "storm", 60))
 	l.check(l.Client.SetCap(ctx, client.Cap{Monthly: 1e9}))

@@ -64,7 +64,7 @@ func (b *Books) Hire(app, owner string, called []record.Validator) (payer string
 func (b *Books) readMeters(batch *record.Batch) {
 	for _, report := range batch.Spent {
 		a := b.Accounts[report.App]
-		if a == nil {
+		if a == nil || report.Since > b.Now.Clock { // A total from the future would shut out all later ones.
 			continue
 		}
 		more := b.meterOf(a).Read(batch.From, report)

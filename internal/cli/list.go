@@ -87,6 +87,7 @@ func (s session) totals(ctx context.Context, filter client.Filter) error {
 		explain.Printf(s.out, "parked     %d", t.Parked)
 		explain.Printf(s.out, "awarded    %d", t.Awarded)
 		explain.Printf(s.out, "paid       %d", t.Paid)
+		explain.Printf(s.out, "tokens     %d in, %d out", t.Tokens.Input, t.Tokens.Output)
 	})
 }
 

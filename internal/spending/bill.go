@@ -43,8 +43,7 @@ func (b *Bill) Take() record.Tokens {
 	for _, report := range b.Reports {
 		sum = sum.Plus(report.AtMost(most))
 	}
-	seats, reports := uint64(b.Seats), uint64(len(b.Reports))
-	more := record.Tokens{Input: sum.Input * seats / reports, Output: sum.Output * seats / reports}.Over(b.Taken)
+	more := scaled(sum, uint64(b.Seats), uint64(len(b.Reports))).Over(b.Taken)
 	b.Taken, b.TakenAt = b.Taken.Plus(more), b.Seats+len(b.Reports)
 	return more
 }

@@ -38,3 +38,8 @@ func ceiling(reports []record.Tokens, doubted int) record.Tokens {
 }
 
 func exceedsLeeway(t record.Tokens) bool { return t.Input > leeway.Input || t.Output > leeway.Output }
+
+// scaled returns what all of something would take, if some of it took t.
+func scaled(t record.Tokens, all, some uint64) record.Tokens {
+	return record.Tokens{Input: t.Input * all / some, Output: t.Output * all / some}
+}

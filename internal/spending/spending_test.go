@@ -158,13 +158,16 @@ func TestQuestionsThatShareAHearingCountEachTokenOnce(t *testing.T) {
 
 func TestATabReportsCallsThatNoVoteCameOf(t *testing.T) {
 	tab, now := NewTab(), time.Unix(1e9, 0)
+	for _, hearing := range []record.HearingID{1, 1, 1, 2, 0} { // The third is still under way at the reveal.
+		tab.Begin(hearing)
+	}
 	tab.Spend(now, 7, 1, "app", in(100))
 	tab.Spend(now, 8, 1, "app", in(20)) // a repair
 	tab.Spend(now, 8, 2, "app", in(500))
 	tab.Spend(now, 8, 0, "", in(9)) // a probe
 	records := record.Records{Reveals: []record.Reveal{{Hearing: 1}}}
 	tab.Report(now, &records)
-	if records.Reveals[0].Tokens != in(120) || records.Spent != nil {
+	if records.Reveals[0].Tokens != in(180) || records.Spent != nil {
 		t.Errorf("at once: %+v", records)
 	}
 	records = record.Records{}

@@ -18,11 +18,20 @@ const (
 
 // A Tab is one validator's count of what its model spends. It is not safe for concurrent use.
 type Tab struct {
-	hearings *simplelru.LRU[record.HearingID, record.Tokens]
+	hearings *simplelru.LRU[record.HearingID, seat]
 	apps     map[string]*total
 	owed     []*total  // those that have grown since they were reported
 	owedAt   time.Time // when the first of them did
 }
+
+// A seat counts the calls for one hearing.
+type seat struct {
+	spent        record.Tokens
+	begun, ended uint64
+}
+
+// expected allows for the calls that are still under way, since a seat votes as soon as it has heard enough.
+func (s seat) expected() record.Tokens { return scaled(s.spent, s.begun, max(s.ended, 1)) }
 
 type total struct {
 	record.Spent
@@ -31,17 +40,25 @@ type total struct {
 
 // NewTab returns an empty one.
 func NewTab() *Tab {
-	hearings, _ := simplelru.NewLRU[record.HearingID, record.Tokens](maxHearings, nil) // The size is positive.
+	hearings, _ := simplelru.NewLRU[record.HearingID, seat](maxHearings, nil) // The size is positive.
 	return &Tab{hearings: hearings, apps: map[string]*total{}}
 }
 
-// Spend counts one call, whatever came of it. The clock is the network's.
+// Begin notes that a call is under way.
+func (t *Tab) Begin(hearing record.HearingID) {
+	s, _ := t.hearings.Peek(hearing)
+	s.begun++
+	t.hearings.Add(hearing, s)
+}
+
+// Spend counts a call that has ended, whatever came of it. The clock is the network's.
 func (t *Tab) Spend(now time.Time, clock time.Duration, hearing record.HearingID, payer string, spent record.Tokens) {
+	if s, awaited := t.hearings.Peek(hearing); awaited {
+		t.hearings.Add(hearing, seat{s.spent.Plus(spent), s.begun, s.ended + 1})
+	}
 	if payer == "" || spent.Sum() == 0 {
 		return
 	}
-	before, _ := t.hearings.Peek(hearing)
-	t.hearings.Add(hearing, before.Plus(spent))
 	app := t.apps[payer]
 	if app == nil {
 		app = &total{Spent: record.Spent{App: payer, Since: clock}}
@@ -61,7 +78,8 @@ func (t *Tab) Spend(now time.Time, clock time.Duration, hearing record.HearingID
 func (t *Tab) Report(now time.Time, records *record.Records) {
 	for i := range records.Reveals {
 		reveal := &records.Reveals[i]
-		reveal.Tokens, _ = t.hearings.Peek(reveal.Hearing)
+		s, _ := t.hearings.Peek(reveal.Hearing)
+		reveal.Tokens = s.expected()
 		t.hearings.Remove(reveal.Hearing)
 	}
 	if waited := now.Sub(t.owedAt); waited < ReportEvery || waited < 2*ReportEvery && records.Len() == 0 {

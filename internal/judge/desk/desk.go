@@ -178,7 +178,9 @@ func (d *Desk) begin(ctx context.Context, work judge.Work) {
 		d.errands.Go(func() { d.fetch(ctx, f) })
 	}
 	for _, c := range work.Calls {
-		d.errands.Go(func() { d.call(ctx, c) })
+		hearing, payer := c.Seat()
+		d.tab.Begin(hearing)
+		d.errands.Go(func() { d.call(ctx, c, hearing, payer) })
 	}
 	for _, c := range work.Chores {
 		d.errands.Go(func() {
@@ -200,11 +202,10 @@ func (d *Desk) fetch(ctx context.Context, f *judge.Fetch) {
 	d.post(func(now time.Time) { d.judge.OnFetched(now, f, page) })
 }
 
-func (d *Desk) call(ctx context.Context, c *judge.Call) {
+func (d *Desk) call(ctx context.Context, c *judge.Call, hearing record.HearingID, payer string) {
 	reply, spent, err := Ask(ctx, d.model, c)
 	d.countCall(c, spent, err)
 	d.post(func(now time.Time) {
-		hearing, payer := c.Seat()
 		d.tab.Spend(now, d.clock, hearing, payer, record.Tokens{Input: uint64(spent.Input), Output: uint64(spent.Output)})
 		d.judge.OnAnswered(now, c, reply, err)
 	})

@@ -74,7 +74,7 @@ type Report struct {
 	SeatsPerQuestion      *float64 `json:"seats_per_question"`
 	ModelCallsPerQuestion *float64 `json:"model_calls_per_question"`
 	PagesReadPerQuestion  *float64 `json:"pages_read_per_question"`
-	TokensPerQuestion     *float64 `json:"tokens_per_question,omitempty"`
+	TokensPerQuestion     *float64 `json:"tokens_per_question"`
 	FetchesPerQuestion    *float64 `json:"fetches_per_question"`
 	LogBytesPerQuestion   *float64 `json:"log_bytes_per_question"`
 	CPUCoresPerValidator  *float64 `json:"cpu_cores_per_validator"`
