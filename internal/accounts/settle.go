@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -118,8 +119,10 @@ func (b *Books) Settle(ask *Ask, answer contract.Answer) (Settlement, error) {
 	if err != nil {
 		return Settlement{}, err
 	}
-	term.State = state
-	b.store(c)
+	if !bytes.Equal(term.State, state) {
+		term.State = state
+		b.store(c)
+	}
 	if once {
 		b.noteAward(c.ID, earlier, incident, ruling.Award)
 	}

@@ -22,9 +22,8 @@ const (
 // NextOffer returns the seats whose texts a round that has passed should put to a
 // hearing, or nil if it has no more to ask.
 func (r *Round) NextOffer(t *contract.Template) []int {
-	answer, _ := t.Unpack(r.Hearing.Vote(r.Count.Leader))
 	switch {
-	case !t.Judged() || r.Count.Upholds || answer.Inconclusive() != "" || r.wording() != nil:
+	case !t.Judged() || r.Count.Upholds || r.wording() != nil || contract.IsInconclusive(r.Hearing.Vote(r.Count.Leader)):
 		return nil
 	case len(r.Wordings) == 0:
 		return []int{r.Count.Leader}
@@ -33,6 +32,7 @@ func (r *Round) NextOffer(t *contract.Template) []int {
 	if offered >= len(agreed) || offered > 0 && !t.TextMatters() || len(r.Wordings) > mostOffers {
 		return nil
 	}
+	answer, _ := t.Unpack(r.Hearing.Vote(r.Count.Leader))
 	// Whoever's text passes takes the lead, so those with the leader's beginning come first.
 	moved := func(seat int) bool {
 		own, _ := t.Unpack(r.Hearing.Vote(seat))

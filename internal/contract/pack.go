@@ -17,6 +17,9 @@ import (
 // order that the template declares them, or else 1 + an index into inconclusives.
 var inconclusives = []Answer{TooEarly, SourcesConflict, NothingReported}
 
+// IsInconclusive reports whether a packed answer is one of those.
+func IsInconclusive(packed []byte) bool { return packed[0] > 0 }
+
 var errUnpackable = &Error{Field: "answer", Problem: "is not a packed answer of this template"}
 
 // Pack returns an answer as a vote holds it: the checked fields alone, in at most

@@ -36,6 +36,8 @@ type hearingState struct {
 	Parked  certificate.Moment // when it first was
 	Trouble record.Trouble     // and why, the last time
 	Resumed uint64             // the height at which it last came back
+
+	Hush Hush
 }
 
 // An origin is enough to tell a seat what to do, after the question that called the hearing has gone.
@@ -52,6 +54,7 @@ type origin struct {
 type step struct {
 	_       struct{}          `cbor:",toarray"`
 	Since   certificate.Clock // when it was last asked to commit, or to reveal
+	Took    certificate.Clock // to do the last of those that it has done
 	Hidden  []byte
 	Spare   bool
 	Explain bool
@@ -111,12 +114,6 @@ func (k *Kernel) unshare(h *Hearing) {
 	}
 }
 
-func (k *Kernel) touch(h *Hearing) {
-	if !h.touched {
-		h.touched, k.touched = true, append(k.touched, h)
-	}
-}
-
 // frozen returns the hearing as it now stands, for a question's record.
 func (h *Hearing) frozen() *certificate.Hearing {
 	if h.copy == nil || h.copied != h.changes {
@@ -153,11 +150,10 @@ func (k *Kernel) Commit(from record.Validator, c record.Commit) {
 	if !seated || h.is.Record.Seats[i].Committed > 0 || len(c.Hidden) > record.MaxVote+1 {
 		return
 	}
-	seat := &h.is.Record.Seats[i]
-	seat.Committed, seat.Commitment, seat.Trouble, h.is.Steps[i].Hidden = k.is.Now.Height, c.Commitment, record.Well, c.Hidden
+	seat, step := &h.is.Record.Seats[i], &h.is.Steps[i]
+	seat.Committed, seat.Commitment, seat.Trouble, step.Hidden = k.is.Now.Height, c.Commitment, record.Well, c.Hidden
 	k.host.Books.PayBytes(h.is.Bill.Payer, from, c.Excess())
-	h.changes++
-	k.touch(h)
+	k.heard(h, step, &h.is.Hush.Commits)
 }
 
 // Reveal counts a vote, if it opens a commitment that has been closed, and has the form of an answer.
@@ -186,8 +182,7 @@ func (k *Kernel) Reveal(from record.Validator, r record.Reveal) {
 		hearing.Accounts = append(hearing.Accounts, certificate.Account{Seat: i, Explanation: r.Explanation})
 		k.host.Books.PayBytes(h.is.Bill.Payer, from, r.Explanation.Excess())
 	}
-	h.changes++
-	k.touch(h)
+	k.heard(h, step, &h.is.Hush.Reveals)
 }
 
 // Excuse notes why a seat has not committed. It is neither agreement nor dissent. asOf is the last block

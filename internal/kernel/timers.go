@@ -1,7 +1,6 @@
 package kernel
 
 import (
-	"cmp"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 )
@@ -28,7 +27,7 @@ func (t timers) Swap(i, j int) { t[i], t[j] = t[j], t[i] }
 func (t *timers) Push(x any)   { *t = append(*t, x.(timer)) }
 
 func (t timers) Less(i, j int) bool {
-	return cmp.Or(cmp.Compare(t[i].due, t[j].due), cmp.Compare(t[i].contract, t[j].contract)) < 0
+	return t[i].due < t[j].due || t[i].due == t[j].due && t[i].contract < t[j].contract
 }
 
 func (t *timers) Pop() any {

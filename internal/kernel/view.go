@@ -135,12 +135,13 @@ type Seat struct {
 	Mixed                       bool
 	Committed, Closed, Revealed uint64            // heights, or 0
 	Since                       certificate.Clock // when it was asked for its present step
+	Took                        certificate.Clock // to do its last
 }
 
 // Seat returns one of those that have been called.
 func (h *Hearing) Seat(i int) Seat {
 	s, step := &h.is.Record.Seats[i], &h.is.Steps[i]
-	return Seat{s.Validator, s.Trouble, step.Mixed, s.Committed, s.Closed, s.Revealed, step.Since}
+	return Seat{s.Validator, s.Trouble, step.Mixed, s.Committed, s.Closed, s.Revealed, step.Since, step.Took}
 }
 
 // Vote returns what a seat revealed, or nil.

@@ -14,12 +14,9 @@ type want struct {
 	hopeless bool // for some question, nothing could
 }
 
-func (s *Steering) forecast(v *survey, waiting []*kernel.Question) (w want) {
+func (s *Steering) forecast(v *survey, p *plan, waiting []*kernel.Question) (w want) {
 	for _, q := range waiting {
-		t := q.Tally()
-		if t.Revealed == 0 && s.startsSure(v, q) {
-			t.Needs = t.Ladders.Sure.From(t.Needs[0].Seats)
-		}
+		t := p.tally(q)
 		o := s.outlook(v, &t)
 		enough, covered := o.suffice(v, &t)
 		if !enough {
@@ -33,11 +30,43 @@ func (s *Steering) forecast(v *survey, waiting []*kernel.Question) (w want) {
 	return w
 }
 
+// tally returns a question's count, with the rungs that are expected to decide it.
+func (p *plan) tally(q *kernel.Question) certificate.Tally {
+	t := q.Tally()
+	if t.Revealed == 0 && p.Sure {
+		t.Needs = t.Ladders.Sure.From(t.Needs[0].Seats)
+	}
+	return t
+}
+
+// hush returns the fewest votes that could call for a move. Most of the cost of a
+// block is in looking at hearings, and each has votes in a dozen blocks.
+func (s *Steering) hush(v *survey, t certificate.Tally) kernel.Hush {
+	var c sum
+	hush := kernel.Hush{Commits: v.count[awaited], Reveals: v.count[hidden] - v.unclosed}
+	for _, r := range t.Needs {
+		if r.Seats > v.Seats() {
+			break
+		}
+		c.extend(v, &t, r.Seats)
+		if c.agreed+c.expected >= r.Bar {
+			hush.Commits, hush.Reveals = min(hush.Commits, r.Bar-c.agreed-c.hidden), min(hush.Reveals, r.Bar-c.agreed)
+		}
+	}
+	if t.Revealed > t.Agreed.Len() {
+		hush.Commits = min(hush.Commits, v.count[awaited]/8)
+	}
+	if t.Revealed == 0 || t.Revealed > t.Agreed.Len() { // The next may show that it pays, or how it divides.
+		hush.Reveals /= 8
+	}
+	return hush
+}
+
 // startsSure reports whether to call enough seats for a sure count at once. That saves
 // a call, and on pages that are changing it has everyone read at the same moment.
-func (s *Steering) startsSure(v *survey, q *kernel.Question) bool {
-	paid, known := s.is.Paid[v.Subject().Pages]
-	return q.Repeats() > 0 || known && !v.Appeal() && !v.OnWordings() && q.Pays(paid.Vote)
+func (s *Steering) startsSure(h *kernel.Hearing, q *kernel.Question) bool {
+	paid, known := s.is.Paid[h.Subject().Pages]
+	return q.Repeats() > 0 || known && !h.Appeal() && !h.OnWordings() && q.Pays(paid.Vote)
 }
 
 // spare returns the percent of seats that a call should be able to do without.

@@ -50,7 +50,9 @@ func (s *Steering) steer(h *kernel.Hearing) {
 	} else if !p.Over {
 		s.is.Live--
 	}
-	s.timeSeats(h)
+	s.timeSeats(h, p.Looked)
+	p.Looked = s.now.Height
+	s.k.Hush(h, kernel.Hush{})
 	s.k.Ration(h)
 	s.decide(h, &p)
 	if h.Awaited() {
@@ -78,14 +80,14 @@ func (s *Steering) reading(h *kernel.Hearing) *gauge {
 	return s.is.Reading[name]
 }
 
-// timeSeats learns from the commitments and reveals of this block.
-func (s *Steering) timeSeats(h *kernel.Hearing) {
+// timeSeats learns from the commitments and reveals since a height.
+func (s *Steering) timeSeats(h *kernel.Hearing, since uint64) {
 	for i := range min(h.Seats(), s.k.Roster().Committee) {
 		switch seat := h.Seat(i); {
-		case seat.Revealed == s.now.Height:
-			s.is.Step.observe(s.now.Clock - seat.Since)
-		case seat.Committed == s.now.Height && seat.Closed == 0 && !h.OnWordings():
-			s.reading(h).observe(s.now.Clock - seat.Since - s.is.Pressure)
+		case seat.Revealed > since:
+			s.is.Step.observe(seat.Took)
+		case seat.Committed > since && seat.Closed == 0 && !h.OnWordings():
+			s.reading(h).observe(seat.Took - s.is.Pressure)
 		}
 	}
 }
@@ -114,12 +116,12 @@ func (s *Steering) survey(h *kernel.Hearing) *survey {
 			heard++
 		}
 	}
-	if 3*heard < h.Seats() {
-		toCommit *= allSlow
-	}
 	for i := range v.stances {
 		seat := h.Seat(i)
 		due := seat.Since + toCommit
+		if s.now.Clock >= due && 3*heard < h.Seats() {
+			due = seat.Since + allSlow*toCommit
+		}
 		switch {
 		case seat.Revealed > 0:
 			v.stances[i] = answered
@@ -194,11 +196,14 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 		p.Alarm = s.now.Clock + 1
 		return
 	}
-	if h.Seats() == 0 && s.queues(h, waiting) {
-		return
+	if h.Seats() == 0 {
+		if s.queues(h, waiting) {
+			return
+		}
+		p.Sure = slices.ContainsFunc(waiting, func(q *kernel.Question) bool { return s.startsSure(h, q) })
 	}
 	v := s.survey(h)
-	want := s.forecast(v, waiting)
+	want := s.forecast(v, p, waiting)
 	want.hopeless = want.hopeless && !(h.Appeal() && s.mayYetPass(v, p, waiting[0]))
 	closes, seats := v.unclosed > 0 && (want.covered || v.count[awaited] == 0), h.Seats()
 	if closes {
@@ -224,6 +229,9 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 	// Questions that share the hearing may be left, and need another look.
 	if closes || h.Seats() > seats {
 		v = s.survey(h)
+	}
+	if left := h.Waiting(); len(left) == 1 {
+		s.k.Hush(h, s.hush(v, p.tally(left[0])))
 	}
 	p.Alarm, p.Awaits = v.nextDue, v.awaits
 	if p.Alarm == never {
@@ -302,6 +310,7 @@ func (s *Steering) windDown(h *kernel.Hearing, p *plan) {
 	}
 	if p.Passed && v.expected() > 0 {
 		p.Alarm, p.Awaits = v.nextDue, v.awaits
+		s.k.Hush(h, kernel.Hush{Commits: v.count[awaited], Reveals: v.count[hidden]})
 		return
 	}
 	s.assess(h, p)

@@ -14,6 +14,7 @@
 package steering
 
 import (
+	"cmp"
 	"iter"
 	"maps"
 	"slices"
@@ -59,10 +60,12 @@ type plan struct {
 	_        struct{} `cbor:",toarray"`
 	Alarm    Clock    // when to look at it again unasked
 	Entered  Clock    // when it was drawn, or last resumed
+	Looked   uint64   // the height of the last look at it
 	Awaits   uint64   // the bits of the validators that it expects, so that few are looked at when one leaves
 	Excused  ballot.Set
 	Withheld ballot.Set // the seats that have had their last chance
 	Assessed int        // seats that have been counted toward their validators' standing
+	Sure     bool       // it was called with enough seats for a sure count
 	Passed   bool       // for some question
 	Over     bool       // it is kept only to be shared
 	Stuck    certificate.Moment
@@ -126,21 +129,14 @@ func (s *Steering) Steer() {
 
 // due returns, oldest first, the hearings that have had news, or whose alarms have come.
 func (s *Steering) due(leavers uint64) (hearings []*kernel.Hearing) {
-	var ids []record.HearingID
-	for _, h := range s.k.Touched() {
-		ids = append(ids, h.ID())
-	}
+	hearings = s.k.Touched()
 	for id, p := range s.is.Plans {
 		if p.Alarm <= s.now.Clock || p.Awaits&leavers != 0 && s.seatsLeaver(s.k.Hearing(id)) {
-			ids = append(ids, id)
+			hearings = append(hearings, s.k.Hearing(id))
 		}
 	}
-	slices.Sort(ids)
-	hearings = make([]*kernel.Hearing, 0, len(ids))
-	for _, id := range slices.Compact(ids) {
-		hearings = append(hearings, s.k.Hearing(id))
-	}
-	return hearings
+	slices.SortFunc(hearings, func(a, b *kernel.Hearing) int { return cmp.Compare(a.ID(), b.ID()) })
+	return slices.Compact(hearings)
 }
 
 func bitOf(v record.Validator) uint64 { return 1 << (v % 64) }
