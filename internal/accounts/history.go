@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/strictjson"
 )
@@ -34,6 +35,8 @@ type Revision struct {
 	// State is what final outcomes have left. A policy and each of its renewals
 	// starts one, which the amendments that follow share.
 	State []byte
+
+	terms *contract.Terms // its Params, once they have been parsed; no part of what is stored
 }
 
 // Open reports whether the cover that r gives has no end.

@@ -23,21 +23,25 @@ func (b *Books) Case(ask *Ask) (*contract.Case, error) {
 
 // Case is [Books.Case] for one who has only a policy's history and its template.
 func (c *Contract) Case(parsed *contract.Template, ask *Ask) (*contract.Case, error) {
-	asCase, _, err := c.caseOf(&Template{parsed: parsed}, ask)
+	own := c.copy()
+	asCase, _, err := own.caseOf(&Template{parsed: parsed}, ask)
 	return asCase, err
 }
 
-// caseOf also returns the bytes of memory that the case holds.
+// caseOf also returns the bytes of memory that the case holds. The contract must be the caller's own copy.
 func (c *Contract) caseOf(template *Template, ask *Ask) (asCase *contract.Case, size int, err error) {
 	const periodBytes = 56
 	cover := make(contract.Cover, ask.Version)
 	var terms *contract.Terms
 	for i, span := range c.Spans(ask.Version) {
-		if params := c.History[i].Params; params != nil {
-			terms, err = template.parsed.Rebind(params)
+		if r := &c.History[i]; r.Params != nil {
+			if r.terms == nil || r.terms.Template() != template.parsed {
+				r.terms, err = template.parsed.Rebind(r.Params)
+			}
 			if err != nil {
 				return nil, size, err
 			}
+			terms = r.terms
 			size += terms.Size()
 		}
 		if ask.Check { // it finds facts for many policies, so no one policy's threshold may divide it

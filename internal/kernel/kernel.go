@@ -63,7 +63,8 @@ type Host struct {
 	Serves func(record.Validator) bool // whose duties to report
 }
 
-// A Kernel is changed only between Begin and End. At other times it is safe for concurrent use.
+// A Kernel is changed only between Begin and End. At other times it is safe for concurrent
+// use. So are Commit, Reveal, Excuse and Prepare, as long as each goroutine has hearings of its own.
 type Kernel struct {
 	host      Host
 	is        state
@@ -76,7 +77,7 @@ type Kernel struct {
 	undrawn []*Hearing // awaiting their seals, oldest first
 	timers  timers
 	stirred []string // contracts whose dockets may have to go on the shelf, or get a timer
-	touched []*Hearing
+	touched touched
 	spent   spent
 	out     Effects
 }

@@ -14,7 +14,6 @@
 package steering
 
 import (
-	"cmp"
 	"iter"
 	"maps"
 	"slices"
@@ -135,7 +134,7 @@ func (s *Steering) due(leavers uint64) (hearings []*kernel.Hearing) {
 			hearings = append(hearings, s.k.Hearing(id))
 		}
 	}
-	slices.SortFunc(hearings, func(a, b *kernel.Hearing) int { return cmp.Compare(a.ID(), b.ID()) })
+	slices.SortFunc(hearings, kernel.ByAge)
 	return slices.Compact(hearings)
 }
 
