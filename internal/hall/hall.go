@@ -1,6 +1,6 @@
 // Package hall is the state machine that every node runs over the same log. Blocks
-// go in; duties and results come out. It has no clock, disk or socket of its own,
-// and neither map order nor the number of cores shapes what it does.
+// go in; duties and results come out. It has no clock, goroutine, disk or socket of
+// its own, and map order never shapes what it does.
 //
 // It is only the frame. Package accounts takes the requests, package kernel takes
 // the votes and decides, and package steering chooses the moves between.
@@ -39,8 +39,6 @@ type Host struct {
 	// Signed checks a request's signature; nil means [record.Request.SignedBy].
 	// A node may have done the work ahead of time.
 	Signed func(*record.Request, ed25519.PublicKey) bool
-	// Cores is how many may work on a block's votes.
-	Cores int
 }
 
 // A Hall holds all open questions and all contracts. Apply must not run at the
@@ -52,6 +50,7 @@ type Hall struct {
 	books    *accounts.Books
 	kernel   *kernel.Kernel
 	steering *steering.Steering
+	votes    votes
 }
 
 // New returns the hall of a network on whose log nothing has happened yet.
@@ -102,15 +101,14 @@ func (h *Hall) Apply(block Block) Effects {
 	}
 	out := Effects{Now: now}
 	h.books.Begin(accounts.Now{Height: now.Height, Clock: now.Clock, Unix: now.Unix}, intake{h})
-	var counted []*record.Batch
 	for _, batch := range block.Batches {
 		if h.kernel.Roster().Has(batch.From) {
 			out.Replies = append(out.Replies, h.books.Take(batch, intake{h})...)
 			h.steering.Hear(batch.Batch)
-			counted = append(counted, batch.Batch)
+			h.votes.add(batch.Batch)
 		}
 	}
-	takeVotes(h.kernel, counted, max(min(h.host.Cores, len(counted)/batchesForACore), 1))
+	h.votes.handTo(h.kernel)
 	h.steering.Steer()
 	out.Effects = h.kernel.End(block.Proposer)
 

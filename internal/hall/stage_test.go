@@ -114,7 +114,7 @@ func must[T any](v T, err error) T {
 
 // host takes every request to be signed. Real signatures are package record's to test.
 func (s *stage) host() hall.Host {
-	return hall.Host{Archive: s, Cores: 3, Serves: func(record.Validator) bool { return true }, Signed: func(*record.Request, ed25519.PublicKey) bool { return true }}
+	return hall.Host{Archive: s, Serves: func(record.Validator) bool { return true }, Signed: func(*record.Request, ed25519.PublicKey) bool { return true }}
 }
 
 func (s *stage) Ended(id record.QuestionID) (record.Digest, uint64, bool) {

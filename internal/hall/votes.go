@@ -3,14 +3,13 @@ package hall
 import (
 	"cmp"
 	"slices"
-	"sync"
 
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// votes are commitments, reveals and excuses. They come by validator, and are handed
-// on by hearing, since most of the cost of one is fetching its hearing from memory.
+// votes gathers a block's commitments, reveals and excuses. They come by validator, and are
+// handed on by hearing, since most of the cost of one is fetching its hearing from memory.
 type votes []vote
 
 type vote struct {
@@ -20,43 +19,30 @@ type vote struct {
 	batch   *record.Batch
 }
 
-const batchesForACore = 16
-
-// takeVotes shares a block's hearings among the cores. No vote bears on another hearing, so that changes no result.
-func takeVotes(k *kernel.Kernel, batches []*record.Batch, cores int) {
-	var others sync.WaitGroup
-	for core := 1; core < cores; core++ {
-		others.Go(func() { shareOf(batches, core, cores).handTo(k) })
+func (vs *votes) add(b *record.Batch) {
+	first := len(*vs)
+	add := func(hearing record.HearingID) {
+		*vs = append(*vs, vote{hearing, uint32(len(*vs)), uint32(len(*vs) - first), b})
 	}
-	shareOf(batches, 0, cores).handTo(k)
-	others.Wait()
+	for i := range b.Reveals {
+		add(b.Reveals[i].Hearing)
+	}
+	for i := range b.Commits {
+		add(b.Commits[i].Hearing)
+	}
+	for i := range b.Excuses {
+		add(b.Excuses[i].Hearing)
+	}
 }
 
-func shareOf(batches []*record.Batch, core, cores int) (vs votes) {
-	for _, b := range batches {
-		index := uint32(0)
-		add := func(hearing record.HearingID) {
-			if int(uint64(hearing)%uint64(cores)) == core {
-				vs = append(vs, vote{hearing, uint32(len(vs)), index, b})
-			}
-			index++
+func (vs *votes) handTo(k *kernel.Kernel) {
+	slices.SortFunc(*vs, func(a, b vote) int {
+		if a.hearing != b.hearing {
+			return cmp.Compare(a.hearing, b.hearing)
 		}
-		for i := range b.Reveals {
-			add(b.Reveals[i].Hearing)
-		}
-		for i := range b.Commits {
-			add(b.Commits[i].Hearing)
-		}
-		for i := range b.Excuses {
-			add(b.Excuses[i].Hearing)
-		}
-	}
-	return vs
-}
-
-func (vs votes) handTo(k *kernel.Kernel) {
-	slices.SortFunc(vs, func(a, b vote) int { return cmp.Or(cmp.Compare(a.hearing, b.hearing), int(a.place)-int(b.place)) })
-	for n, v := range vs {
+		return cmp.Compare(a.place, b.place)
+	})
+	for _, v := range *vs {
 		b, i := v.batch, int(v.index)
 		switch commit := i - len(b.Reveals); {
 		case commit < 0:
@@ -66,8 +52,7 @@ func (vs votes) handTo(k *kernel.Kernel) {
 		default:
 			k.Excuse(b.From, b.Excuses[commit-len(b.Commits)], b.Height)
 		}
-		if n+1 == len(vs) || vs[n+1].hearing != v.hearing {
-			k.Prepare(v.hearing)
-		}
 	}
+	clear(*vs)
+	*vs = (*vs)[:0]
 }

@@ -63,8 +63,7 @@ type Host struct {
 	Serves func(record.Validator) bool // whose duties to report
 }
 
-// A Kernel is changed only between Begin and End. At other times it is safe for concurrent
-// use. So are Commit, Reveal, Excuse and Prepare, as long as each goroutine has hearings of its own.
+// A Kernel is changed only between Begin and End. At other times it is safe for concurrent use.
 type Kernel struct {
 	host      Host
 	is        state
@@ -77,7 +76,7 @@ type Kernel struct {
 	undrawn []*Hearing // awaiting their seals, oldest first
 	timers  timers
 	stirred []string // contracts whose dockets may have to go on the shelf, or get a timer
-	touched touched
+	touched []*Hearing
 	spent   spent
 	out     Effects
 }

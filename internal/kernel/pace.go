@@ -1,11 +1,6 @@
 package kernel
 
-import (
-	"sync"
-	"time"
-
-	"github.com/tallyhall/tallyhall/internal/record"
-)
+import "time"
 
 // Questions are paid for as they are asked, and then any number may wait on disk: behind one
 // answer, in a window, or for a site. Their asker chooses when all of them can go on. So a block
@@ -40,44 +35,23 @@ const (
 	freeCount    = 100 * time.Microsecond // far more than is usual
 )
 
-// price returns what one count of a hearing costs, and what is added if it is divided.
-func (h *Hearing) price() (price, divided time.Duration) {
-	votes := h.is.Record.Votes
-	pairs := time.Duration(len(votes) * len(votes))
-	price = pairs * pairWork
-	for _, vote := range votes {
-		price += time.Duration(len(vote)) * voteByteWork
-	}
-	return price, pairs * dividedWork
-}
-
-// Prepare does a hearing's counts ahead of time, if it has news and they are free. That changes no result.
-func (k *Kernel) Prepare(id record.HearingID) {
-	h := k.hearings[id]
-	if h == nil || !h.touched {
-		return
-	}
-	if price, divided := h.price(); price+divided <= freeCount {
-		for _, q := range h.waiting {
-			if !k.Held(q) {
-				q.Tally()
-			}
-		}
-	}
-}
-
 // Ration is a move: it charges each question on a hearing that is costly to count, and sets aside those whose
 // applications cannot pay yet. No move takes them until a later Ration. The first is never set aside.
 func (k *Kernel) Ration(h *Hearing) {
-	price, divided := h.price()
+	votes := h.is.Record.Votes
+	pairs := time.Duration(len(votes) * len(votes))
+	price := pairs * pairWork
+	for _, vote := range votes {
+		price += time.Duration(len(vote)) * voteByteWork
+	}
 	for i, q := range h.waiting {
 		q.aside = false
 		switch {
-		case price+divided <= freeCount || k.Held(q):
+		case price+pairs*dividedWork <= freeCount || k.Held(q):
 		case !k.host.Books.PayCount(&q.is.Record, price):
 			q.aside = i > 0
 		case 2*q.Tally().Agreed.Len() <= q.Tally().Revealed:
-			k.host.Books.PayCount(&q.is.Record, divided)
+			k.host.Books.PayCount(&q.is.Record, pairs*dividedWork)
 		}
 	}
 }
@@ -103,16 +77,8 @@ func (k *Kernel) heard(h *Hearing, step *step, awaited *int) {
 	}
 }
 
-// touched lists the hearings that have news. It is all that votes on different hearings share.
-type touched struct {
-	sync.Mutex
-	hearings []*Hearing
-}
-
 func (k *Kernel) touch(h *Hearing) {
 	if !h.touched {
-		k.touched.Lock()
-		h.touched, k.touched.hearings = true, append(k.touched.hearings, h)
-		k.touched.Unlock()
+		h.touched, k.touched = true, append(k.touched, h)
 	}
 }

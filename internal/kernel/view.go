@@ -48,11 +48,10 @@ func (k *Kernel) dispute(q *Question, disputed bool) {
 // Census returns the present one.
 func (k *Kernel) Census() Census { return k.is.Census }
 
-// Touched returns, oldest first, the hearings to which something has happened since it was last called.
+// Touched returns, in order, the hearings to which something has happened since it was last called.
 func (k *Kernel) Touched() []*Hearing {
-	touched := k.touched.hearings
-	k.touched.hearings = nil
-	slices.SortFunc(touched, ByAge)
+	touched := k.touched
+	k.touched = nil
 	for _, h := range touched {
 		h.touched = false
 	}
@@ -63,10 +62,9 @@ func (k *Kernel) Touched() []*Hearing {
 func (k *Kernel) Hearing(id record.HearingID) *Hearing { return k.hearings[id] }
 
 // Hearings returns those in memory, oldest first.
-func (k *Kernel) Hearings() []*Hearing { return slices.SortedFunc(maps.Values(k.hearings), ByAge) }
-
-// ByAge orders hearings, oldest first.
-func ByAge(a, b *Hearing) int { return cmp.Compare(a.ID(), b.ID()) }
+func (k *Kernel) Hearings() []*Hearing {
+	return slices.SortedFunc(maps.Values(k.hearings), func(a, b *Hearing) int { return cmp.Compare(a.ID(), b.ID()) })
+}
 
 // Void reports whether a validator has lost its say in a hearing.
 func (k *Kernel) Void(h *Hearing, v record.Validator) bool { return k.void(v, h.is.Record.Draw.Epoch) }

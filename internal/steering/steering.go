@@ -14,6 +14,7 @@
 package steering
 
 import (
+	"cmp"
 	"iter"
 	"maps"
 	"slices"
@@ -134,7 +135,7 @@ func (s *Steering) due(leavers uint64) (hearings []*kernel.Hearing) {
 			hearings = append(hearings, s.k.Hearing(id))
 		}
 	}
-	slices.SortFunc(hearings, kernel.ByAge)
+	slices.SortFunc(hearings, func(a, b *kernel.Hearing) int { return cmp.Compare(a.ID(), b.ID()) })
 	return slices.Compact(hearings)
 }
 

@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"math"
-	"runtime"
 	"slices"
 	"time"
 
@@ -25,7 +24,6 @@ func (sim *simulation) found(steer func(*steering.Settings) error) (err error) {
 		}
 	}
 	sim.hall, err = hall.New(sim.network, config, hall.Host{
-		Cores:   runtime.GOMAXPROCS(0),
 		Archive: sim.clients,
 		Serves:  func(record.Validator) bool { return true },
 		Signed:  func(r *record.Request, _ ed25519.PublicKey) bool { return !liar.Forged(r) },

@@ -16,7 +16,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -33,9 +32,6 @@ import (
 
 // recentTrees is how many heights can be proved without rebuilding their trees.
 const recentTrees = 128
-
-// mostCores is as many as gain from sharing one block's votes.
-const mostCores = 4
 
 // A Replica is safe for concurrent use, except that Rehearse, Apply, Rest and
 // Unsealed belong to one goroutine.
@@ -105,7 +101,6 @@ func Open(network record.Network, genesis *home.Genesis, self record.Validator, 
 	host := hall.Host{
 		Archive: archive{r},
 		Shelf:   s.Shelf,
-		Cores:   min(runtime.GOMAXPROCS(0), mostCores),
 		Serves:  func(v record.Validator) bool { return v == self },
 		Signed:  func(request *record.Request, key ed25519.PublicKey) bool { return r.signed(r.applying, request, key) },
 	}
