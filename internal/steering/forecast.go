@@ -71,10 +71,11 @@ func (s *Steering) startsSure(h *kernel.Hearing, q *kernel.Question) bool {
 
 // spare returns the percent of seats that a call should be able to do without.
 func (s *Steering) spare(v *survey, q *kernel.Question) int {
+	busy := s.k.Docket(q) > s.settings.BusyDocket
 	switch {
-	case v.Limits().Thrifty || s.pressed() || s.strained():
+	case s.strained() || !busy && (v.Limits().Thrifty || s.pressed()) || v.WasParked() && !v.Appeal():
 		return 0
-	case v.Appeal() && s.k.Docket(q) > s.settings.BusyDocket:
+	case busy && v.Appeal():
 		return s.settings.AppealSpare
 	}
 	return s.settings.Spare
@@ -149,6 +150,12 @@ func (o outlook) suffice(v *survey, t *certificate.Tally) (enough, covered bool)
 		c.extend(v, t, r.Seats)
 		enough = enough || c.expected > 0 && o.passes(c, r)
 		covered = covered || c.hidden > 0 && c.agreed+c.hidden >= r.Bar
+	}
+	for _, r := range t.Ladders.Split {
+		if r.Seats == v.Seats() {
+			c.extend(v, t, r.Seats)
+			enough = enough || c.expected > 0 && o.splits(c, r)
+		}
 	}
 	wide := v.Seats() > wideCall && v.expected() > v.Seats()/8
 	// Where opinion is divided, no bar is in sight, and waiting for the slowest would gain nothing.

@@ -254,9 +254,12 @@ func (s *Steering) close(h *kernel.Hearing) {
 
 func (s *Steering) seat(v *survey, p *plan, want want) {
 	called, seats, spare := v.Seats(), want.seats, want.needed
+	if v.OnWordings() && called <= wideCall {
+		seats = min(seats, 2*wideCall)
+	}
 	if !s.settings.LeanSpares {
 		spare = seats
-	} else if seats > wideCall {
+	} else if seats > wideCall || v.WasParked() {
 		spare = 0 // it can do without two in five
 	}
 	s.lookAhead(v, seats)
@@ -284,17 +287,19 @@ func (s *Steering) readsAgain(v *survey, want want, q *kernel.Question) bool {
 	return outOfStep || slipped
 }
 
-// dropsText reports whether to stop weighing texts that are not finding favour. The first is
-// dropped quickly, since others follow. The last are dropped only if liars could not be the cause.
+// dropsText reports whether to stop weighing texts that are not finding favour. The first is dropped
+// quickly, since others follow. The last are dropped once a call is wide enough to outvote a third of liars nine times in ten.
 func (s *Steering) dropsText(v *survey, want want, q *kernel.Question) bool {
-	if !q.CanDoWithout() {
-		return false
-	}
 	t := q.Tally()
-	if v.Offered() == 1 && 2*t.Agreed.Len() < t.Revealed && v.expected() <= t.Revealed {
-		return true
+	switch {
+	case !q.CanDoWithout():
+		return false
+	case v.expected() == 0 && v.Seats() == v.Validators() && t.Revealed >= t.Needs.Top().Bar:
+		return true // This is no outage, and a text is not worth a wait for the last few.
+	case v.Offered() == 1:
+		return want.seats > wideCall || 2*t.Agreed.Len() < t.Revealed && v.expected() <= t.Revealed
 	}
-	return want.seats > v.Seats() && t.Revealed >= wideCall/2 && 3*t.Agreed.Len() < t.Revealed
+	return want.seats > v.Seats() && (v.Seats() > wideCall || t.Revealed >= wideCall/2 && 3*t.Agreed.Len() < t.Revealed)
 }
 
 // repays is how soon, as a share of its max_age, a second question must come for a small hearing to be worth making sure.

@@ -20,7 +20,7 @@ const (
 	soonestRetry    = 2 * time.Second
 	latestRetry     = 30 * time.Second // for validators; sources are given ever longer
 	checkEvery      = 500 * time.Millisecond
-	resumeOver      = 16 * time.Second // as many as may be live are resumed in about this time
+	resumeOver      = 12 * time.Second // as many as may be live are resumed in about this time
 )
 
 func (s *Steering) mostLive() int { return s.settings.MostLive * s.k.Roster().Size() }
