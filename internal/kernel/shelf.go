@@ -158,7 +158,8 @@ func (h *Hearing) saved() savedHearing {
 }
 
 // Park is a move: it puts a hearing and its questions on the shelf, in a line that
-// is in order of until. Its seats keep their places, and waiting uses up no round.
+// is in order of until. Waiting uses up no round, and the draw stays as it is. The last seats are
+// let go if they have not committed, since far fewer may do once the trouble is over.
 func (k *Kernel) Park(h *Hearing, line Line, until certificate.Clock, why record.Trouble) {
 	if !k.movable(h) || len(h.waiting) == 0 {
 		return
@@ -169,6 +170,9 @@ func (k *Kernel) Park(h *Hearing, line Line, until certificate.Clock, why record
 	}
 	h.is.Trouble = why
 	k.leave(h)
+	for n := h.Seats() - 1; n >= 0 && h.is.Record.Seats[n].Committed == 0; n-- {
+		h.is.Record.Seats, h.is.Steps = h.is.Record.Seats[:n], h.is.Steps[:n]
+	}
 	k.host.Shelf.Put(hearingKey(h.ID()), record.Encode(h.saved()))
 	k.enqueue(h.ID(), line, until)
 	k.is.Census.Parked += len(h.waiting)

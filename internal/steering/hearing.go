@@ -87,7 +87,8 @@ func (s *Steering) timeSeats(h *kernel.Hearing, since uint64) {
 		case seat.Revealed > since:
 			s.is.Step.observe(seat.Took)
 		case seat.Committed > since && seat.Closed == 0 && !h.OnWordings():
-			s.reading(h).observe(seat.Took - s.is.Pressure)
+			g := s.reading(h) // A queue may explain a slow seat, but the oldest work passes it by.
+			g.observe(max(seat.Took-s.is.Pressure, min(seat.Took, g.Usual)))
 		}
 	}
 }
@@ -313,7 +314,7 @@ func (s *Steering) windDown(h *kernel.Hearing, p *plan) {
 		s.close(h)
 		v = s.survey(h)
 	}
-	if p.Passed && v.expected() > 0 {
+	if p.Passed && !h.WasParked() && v.expected() > 0 {
 		p.Alarm, p.Awaits = v.nextDue, v.awaits
 		s.k.Hush(h, kernel.Hush{Commits: v.count[awaited], Reveals: v.count[hidden]})
 		return
