@@ -1,7 +1,6 @@
 package kernel
 
 import (
-
 	"github.com/tallyhall/tallyhall/internal/certificate"
 )
 
