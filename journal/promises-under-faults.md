@@ -65,7 +65,7 @@ patience, and each named the sources or the models. The checker was given five p
    fifth vote one block away. The answer was right, but the appeal cost a second reading, was shown as lapsed, and got its allowance back. Steering now waits for seats that are on the log and could
    complete the count, until their last chance (`TestAnAppealDoesNotLapseBecauseSomeSeatsAreSlow`). In the busy runs since, none of over 1,000 appeals lapsed.
 3. **An appeal can still lapse when validators are down.** Two did, where some were dead and others mistaken. The dead could not have overturned the answer, so this is as the protocol says. It uses one of that side's two appeals.
-4. **Statements are lost with all three of their keepers' disks.** It need not be at once: 90 of 189 were lost among four validators that were wiped one at a time, and 165 in all. Nothing copies a text again, as [LIMITS.md](../docs/LIMITS.md) says. No result depends on them.
+4. **Statements are lost with all three of their keepers' disks.** It need not be at once: 90 of 189 were lost among four validators that were wiped one at a time, and 165 in all. Nothing copied a text again. No result depends on them. Keepers [now repair each other](statements.md#repair).
 5. **An outage that outlasts the patience can cost a right appeal, and the claim is paid.** A claim was accepted, the report was corrected, and the payer appealed. All sites then hung for 60 s, with a patience of 30 s.
    The appeal lapsed, and the sure answer became final and was paid. That follows the rule for appeals, but here a fault cost the answer, which promise 8 denies. The payer had a second appeal, and did not use it. It has [since been mended](an-unheard-appeal.md).
 6. **An appeal sent to a node that is cut off can miss a short window.** One waited 11 s there, and was then refused. It was never acknowledged. A client must move to another node.
@@ -101,7 +101,7 @@ Each was compared with its form at commit 7d4b82c.
   denied honest claims. They now pay 19 of 203 fraudulent claims, and pass by an excuse: the same world must pay nobody with either kind of page alone. The excuse is narrow, but the tests no longer show what their names say. It has [since been narrowed](a-false-quorum.md).
 - **An unusual model family is benched.** A quarter of 40 who differ together on one question in five were never benched before. Now all ten are, for a time. Over ten minutes they were first in 19% of draws. This has [since been mended](benching-the-honest.md).
 - **Appeals have no bounded share of a validator's model.** Within one application the oldest question goes first, so a flood of appeals on old claims delays all of its new ones until it is through. `TestAFloodOfAppealsStarvesNobody` has no heir.
-- **The file `signed` is outside the tests' power loss.** It is a real file, where the last signature used to be on the disk that drops unsynced writes. By reading it is synced before each signature leaves, but no test would notice if it were not.
+- **The file `signed` is outside the tests' power loss.** It is a real file, where the last signature used to be on the disk that drops unsynced writes. By reading it is synced before each signature leaves, but no test would have noticed if it were not. [One does now](recovery.md#measured).
 
 Also without an heir are the old stories of a newcomer that catches up late, and the long run of claims while validators come and go. `e2e/membership_test.go` and the fuzzers cover part of that.
 
