@@ -125,7 +125,7 @@ func (h *history) fill() {
 			block.prechecks[identify(&asks[i], h.genesis.Validators[0].Key)] = &precheck{signed: true}
 		}
 		applied, err := h.Apply(block)
-		h.must(err)
+		h.mustTake(applied, err)
 		h.log = append(h.log, order.Block{})
 		if applied.Checkpoint != nil {
 			saving.Wait()
@@ -247,16 +247,20 @@ func (h *history) apply(entry []byte) {
 	var applied Applied
 	var err error
 	h.time("apply ms", time.Millisecond, func() { applied, err = h.Apply(block) })
-	h.must(err)
+	h.mustTake(applied, err)
 	h.note("ended in a block", float64(len(applied.Effects.Ended)))
+	if applied.Checkpoint != nil {
+		h.must(h.Save(applied.Checkpoint))
+		h.saved = applied.Checkpoint.Height
+	}
+}
+
+func (h *history) mustTake(applied Applied, err error) {
+	h.must(err)
 	for _, reply := range applied.Effects.Replies {
 		if reply.Refusal != nil {
 			h.Fatal(reply.Refusal)
 		}
-	}
-	if applied.Checkpoint != nil {
-		h.must(h.Save(applied.Checkpoint))
-		h.saved = applied.Checkpoint.Height
 	}
 }
 
