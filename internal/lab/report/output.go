@@ -73,7 +73,8 @@ func (r *Report) numbers() []number {
 		if !field.IsExported() {
 			continue
 		}
-		n := number{Key: field.Tag.Get("json")}
+		key, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+		n := number{Key: key}
 		switch v := value.Interface().(type) {
 		case int, int64:
 			n.Value = new(float64(value.Int()))
