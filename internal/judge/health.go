@@ -166,24 +166,19 @@ func (j *Judge) health() []record.Health {
 }
 
 // Backlog returns how long new work would wait for the model.
-func (j *Judge) Backlog() time.Duration { return j.calls.backlog() }
+func (j *Judge) Backlog() time.Duration {
+	return j.calls.latency * time.Duration(j.calls.queued) / time.Duration(j.calls.limit)
+}
 
-// Overloaded reports whether new questions should be refused. Seats are drawn
-// evenly, so one validator's queue is a fair sample of the network's.
-func (j *Judge) Overloaded() bool { return j.calls.queued > maxBacklog*j.calls.limit }
-
-// Hogs names the applications to refuse while the judge is overloaded: those
-// with at least half as much queued as the worst. The others are being served promptly.
+// Hogs names the applications whose new questions should be refused, once the queue is too long: those with at least
+// half as much in it as the worst. Seats are drawn evenly, so one validator's queue is a fair sample of the network's.
 func (j *Judge) Hogs() (hogs []string) {
-	if !j.Overloaded() {
+	if j.calls.queued <= maxBacklog*j.calls.limit {
 		return nil
 	}
-	most := 0
+	worst := slices.MaxFunc(j.calls.lanes, func(a, b *lane[*Call]) int { return a.queued() - b.queued() })
 	for _, l := range j.calls.lanes {
-		most = max(most, len(l.tickets))
-	}
-	for _, l := range j.calls.lanes {
-		if 2*len(l.tickets) >= most {
+		if 2*l.queued() >= worst.queued() {
 			hogs = append(hogs, l.app)
 		}
 	}

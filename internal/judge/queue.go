@@ -2,8 +2,8 @@ package judge
 
 import (
 	"cmp"
-	"container/heap"
 	"slices"
+	"sort"
 	"time"
 )
 
@@ -41,11 +41,11 @@ func (j *job) wanted() bool {
 }
 
 // A queue starts jobs, up to a limit. The application with the fewest running
-// goes next, with the job of its oldest task. The hall's limit on open
-// questions bounds it, and long before that [Judge.Overloaded] does.
+// goes next. The hall's limit on open questions bounds it, and long before that [Judge.Hogs] does.
 type queue[J interface{ state() *job }] struct {
 	limit, perApp   int
 	running, queued int
+	starts          int
 	lanes           []*lane[J] // of the applications with jobs queued or running
 	resting         []J
 	latency         time.Duration // a moving mean, of those that succeed
@@ -54,16 +54,35 @@ type queue[J interface{ state() *job }] struct {
 // A lane is one application's part of a queue. A job has a ticket for each task
 // that wants it, lest one application's flood hold up a page that another needs too.
 type lane[J any] struct {
-	app     string
-	running int
-	tickets tickets[J]
+	app              string
+	running, started int
+	lastStart        int         // of the queue's
+	firsts, appeals  []ticket[J] // the oldest question first
+}
+
+type ticket[J any] struct {
+	task *task
+	work J
+}
+
+// appealEvery gives appeals one start in so many, while both they and first hearings wait. So neither can starve the other.
+const appealEvery = 3
+
+func (l *lane[J]) queued() int { return len(l.firsts) + len(l.appeals) }
+
+// line returns the tickets whose turn it is.
+func (l *lane[J]) line() *[]ticket[J] {
+	if len(l.firsts) == 0 || len(l.appeals) > 0 && l.started%appealEvery == 0 {
+		return &l.appeals
+	}
+	return &l.firsts
 }
 
 func (q *queue[J]) lane(app string) *lane[J] {
 	if i := slices.IndexFunc(q.lanes, func(l *lane[J]) bool { return l.app == app }); i >= 0 {
 		return q.lanes[i]
 	}
-	q.lanes = slices.DeleteFunc(q.lanes, func(l *lane[J]) bool { return len(l.tickets)+l.running == 0 })
+	q.lanes = slices.DeleteFunc(q.lanes, func(l *lane[J]) bool { return l.queued()+l.running == 0 })
 	q.lanes = append(q.lanes, &lane[J]{app: app})
 	return q.lanes[len(q.lanes)-1]
 }
@@ -79,9 +98,21 @@ func (q *queue[J]) await(t *task, work J) {
 		j.phase = queued
 		q.queued++
 	}
-	if j.phase == queued {
-		heap.Push(&q.lane(t.Asker.Owner).tickets, ticket[J]{t, work})
+	if j.phase != queued {
+		return
 	}
+	l := q.lane(t.Asker.Owner)
+	line := &l.firsts
+	if t.Appeal {
+		line = &l.appeals
+	}
+	place := sort.Search(len(*line), func(i int) bool { return t.before((*line)[i].task) })
+	*line = slices.Insert(*line, place, ticket[J]{t, work})
+}
+
+// before orders tasks alike at every validator, so that hearings end one by one, and not all late.
+func (t *task) before(other *task) bool {
+	return cmp.Or(cmp.Compare(t.Asker.Asked.Clock, other.Asker.Asked.Clock), cmp.Compare(t.Hearing, other.Hearing)) < 0
 }
 
 // requeue puts a job that has been tried back, for the tasks that still want it.
@@ -98,17 +129,16 @@ func (q *queue[J]) requeue(work J) {
 
 // start returns the jobs that can begin. One that nobody wants by its turn is never run.
 func (q *queue[J]) start(now time.Time) (started []J) {
-	for q.running < q.limit {
-		l := q.neediest()
-		if l == nil {
-			break
-		}
-		next := heap.Pop(&l.tickets).(ticket[J])
+	for l := q.neediest(); l != nil && q.running < q.limit; l = q.neediest() {
+		line := l.line()
+		next := (*line)[0]
+		(*line)[0], *line = ticket[J]{}, (*line)[1:]
 		switch j := next.work.state(); {
 		case j.phase != queued: // it had its turn on another ticket
 		case !next.task.done:
 			j.phase, j.App, j.since = running, l.app, now
-			l.running, q.running, q.queued = l.running+1, q.running+1, q.queued-1
+			q.running, q.queued, q.starts = q.running+1, q.queued-1, q.starts+1
+			l.running, l.started, l.lastStart = l.running+1, l.started+1, q.starts
 			started = append(started, next.work)
 		case !j.wanted():
 			j.phase, j.waiting = idle, nil
@@ -120,10 +150,7 @@ func (q *queue[J]) start(now time.Time) (started []J) {
 
 func (q *queue[J]) neediest() (next *lane[J]) {
 	for _, l := range q.lanes {
-		if len(l.tickets) == 0 || l.running >= q.perApp {
-			continue
-		}
-		if next == nil || cmp.Or(cmp.Compare(l.running, next.running), cmp.Compare(l.tickets[0].task.rank, next.tickets[0].task.rank)) < 0 {
+		if l.queued() > 0 && l.running < q.perApp && (next == nil || cmp.Or(l.running-next.running, l.lastStart-next.lastStart) < 0) {
 			next = l
 		}
 	}
@@ -172,28 +199,4 @@ func (q *queue[J]) wake(now time.Time) {
 		}
 		return rested
 	})
-}
-
-// backlog returns how long a new job would wait.
-func (q *queue[J]) backlog() time.Duration {
-	return q.latency * time.Duration(q.queued) / time.Duration(q.limit)
-}
-
-type ticket[J any] struct {
-	task *task
-	work J
-}
-
-type tickets[J any] []ticket[J]
-
-func (h tickets[J]) Len() int           { return len(h) }
-func (h tickets[J]) Less(a, b int) bool { return h[a].task.rank < h[b].task.rank }
-func (h tickets[J]) Swap(a, b int)      { h[a], h[b] = h[b], h[a] }
-func (h *tickets[J]) Push(t any)        { *h = append(*h, t.(ticket[J])) }
-
-func (h *tickets[J]) Pop() any {
-	last := len(*h) - 1
-	t := (*h)[last]
-	(*h)[last], *h = ticket[J]{}, (*h)[:last]
-	return t
 }

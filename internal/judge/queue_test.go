@@ -5,6 +5,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/datadriven"
 
@@ -87,5 +88,63 @@ func TestFetchesThatNobodyWantsAreNeverMade(t *testing.T) {
 	s.timeOut(hanging)
 	if n := count(s.begin(), "hog"); n > 0 {
 		t.Errorf("%d fetches begin for hearings that are over", n)
+	}
+}
+
+// ask seats the judge on so many hearings of one application, each about another place. Appeals are of claims long past.
+func (s *stage) ask(t *testing.T, kind string, n int) {
+	for range n {
+		h := len(s.matters) + 1
+		line := fmt.Sprintf("sit h%d place=%s-%d", h, kind, h)
+		if kind == "appeal" {
+			line += " appeal ago=50s"
+		}
+		for _, site := range []string{"a", "b", "c"} {
+			address := fmt.Sprintf("%s/%s-%d", site, kind, h)
+			s.pages[address] = pageOf(address, "53")
+		}
+		verb, args, _ := datadriven.ParseLine(line)
+		s.run(t, command{verb, args})
+	}
+}
+
+func (s *stage) slotsOf(kind string) (n int) {
+	for _, calls := range s.calls {
+		for _, c := range calls {
+			if strings.Contains(c.Page.URL, kind) {
+				n++
+			}
+		}
+	}
+	return n
+}
+
+func TestAFloodOfAppealsStarvesNobody(t *testing.T) {
+	s := newStage(string(must(os.ReadFile("testdata/three.yaml"))), 10)
+	s.ask(t, "appeal", 200)
+	s.advance(2500 * time.Millisecond)
+	if got := s.slotsOf("appeal"); got != 10 {
+		t.Errorf("with no other work, appeals hold %d of 10 slots", got)
+	}
+
+	s.ask(t, "question", 200)
+	s.advance(2 * latency)
+	for range 5 {
+		if questions, appeals := s.slotsOf("question"), s.slotsOf("appeal"); questions+appeals != 10 || questions < 6 || appeals < 1 {
+			t.Errorf("new questions hold %d slots, and appeals %d", questions, appeals)
+		}
+		s.advance(latency)
+	}
+}
+
+// After an outage, the questions that waited are older than any appeal. Even a single slot is shared.
+func TestABacklogOfOlderQuestionsStarvesNoAppeal(t *testing.T) {
+	s := newStage(string(must(os.ReadFile("testdata/three.yaml"))), 1)
+	s.ask(t, "question", 200)
+	s.advance(time.Minute)
+	s.ask(t, "appeal", 1)
+	s.advance(10 * latency)
+	if !strings.Contains(s.out.String(), "h201 commits") {
+		t.Error("the appeal still waits")
 	}
 }

@@ -17,8 +17,7 @@ import (
 type task struct {
 	*kernel.Matter
 	brief  contract.Brief
-	asking record.Digest     // what its readings depend on, besides the page
-	rank   certificate.Clock // when its question was asked; the lowest is served first
+	asking record.Digest // what its readings depend on, besides the page
 
 	sites     []*site
 	judgments map[record.Digest]*query
@@ -54,7 +53,7 @@ const (
 
 func (j *Judge) newTask(duty kernel.Duty) *task {
 	m := duty.Matter
-	t := &task{Matter: m, payer: duty.Payer, spare: duty.Spare, rank: m.Asker.Asked.Clock, began: j.now}
+	t := &task{Matter: m, payer: duty.Payer, spare: duty.Spare, began: j.now}
 	t.brief, _ = m.Case.Brief() // The hall calls no hearing on a subject that has none.
 	// A second opinion must not be the first one over again.
 	var occasion certificate.Clock
