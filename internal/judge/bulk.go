@@ -22,12 +22,7 @@ type bulk struct {
 type pile struct {
 	app     string
 	bytes   int
-	fetches []sized
-}
-
-type sized struct {
-	*Fetch
-	bytes int
+	fetches []*Fetch
 }
 
 func (b *bulk) add(f *Fetch) {
@@ -39,9 +34,9 @@ func (b *bulk) add(f *Fetch) {
 	if i < 0 {
 		i, b.piles = len(b.piles), append(b.piles, &pile{app: f.App})
 	}
-	bytes += len(f.got.Text) // which the pile now keeps too
+	f.bytes = bytes + len(f.got.Text) // which the pile now keeps too
 	own := b.piles[i]
-	own.fetches, own.bytes, b.bytes = append(own.fetches, sized{f, bytes}), own.bytes+bytes, b.bytes+bytes
+	own.fetches, own.bytes, b.bytes = append(own.fetches, f), own.bytes+f.bytes, b.bytes+f.bytes
 	for b.bytes > maxBulk {
 		b.shedOldest(slices.MaxFunc(b.piles, func(p, q *pile) int { return p.bytes - q.bytes }))
 	}
@@ -59,7 +54,7 @@ func (b *bulk) age(now time.Time) {
 // shedOldest leaves what tasks have made of a page. For the others it has failed, and is fetched afresh.
 func (b *bulk) shedOldest(p *pile) {
 	f := p.fetches[0]
-	p.fetches[0], p.fetches = sized{}, p.fetches[1:]
+	p.fetches[0], p.fetches = nil, p.fetches[1:]
 	p.bytes, b.bytes = p.bytes-f.bytes, b.bytes-f.bytes
 	f.got.Values, f.got.Entries, f.got.Indexes, f.shed, f.phase = nil, nil, nil, true, failed
 }

@@ -19,10 +19,9 @@ type Chore struct {
 	page source.Page // a copy while it runs, since the fetch may be shed meanwhile
 }
 
-func (j *Judge) assign(t *task, on *Fetch, do func(*source.Page)) *Chore {
+func newChore(on *Fetch, do func(*source.Page)) *Chore {
 	c := &Chore{on: on}
 	c.Do = func() { do(&c.page) }
-	j.chores.await(t, c)
 	return c
 }
 

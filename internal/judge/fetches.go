@@ -1,9 +1,9 @@
 package judge
 
 import (
+	"cmp"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
@@ -19,35 +19,22 @@ const (
 )
 
 // A shelf holds the newest fetch of each page.
-type shelf struct {
-	fresh, stale map[source.Request]*Fetch
-	turned       certificate.Clock
-}
+type shelf map[source.Request]*Fetch
 
-func (s *shelf) age(clock certificate.Clock) {
-	if s.fresh == nil || clock >= s.turned+shelfLife {
-		s.fresh, s.stale, s.turned = make(map[source.Request]*Fetch, len(s.fresh)), s.fresh, clock
-	}
-}
-
-// fetch returns a fetch that is new enough for a task, sharing one if it can.
+// fetch returns a fetch that is new enough for a task, sharing one if it can. It is queued once a task awaits it.
 func (j *Judge) fetch(t *task, request source.Request) *Fetch {
-	f := j.shelf.fresh[request]
-	if f == nil {
-		f = j.shelf.stale[request]
-	}
+	f := cmp.Or(j.fresh[request], j.stale[request])
 	tooOld := f != nil && (f.phase == running || f.phase == done) && (f.began < t.Called || f.startedAt.Before(t.doubted))
 	if f == nil || f.phase == failed || tooOld {
 		f = &Fetch{Request: request}
-		j.shelf.fresh[request] = f
+		j.fresh[request] = f
 	}
-	j.fetches.await(t, f)
 	return f
 }
 
 // OnFetched takes the outcome of a fetch.
 func (j *Judge) OnFetched(now time.Time, f *Fetch, page source.Page) {
-	j.now, f.got = now, page
+	j.now, f.got, f.site = now, page, page.Site()
 	j.checkWeb(f)
 	if f.phase == probing {
 		return
@@ -55,7 +42,7 @@ func (j *Judge) OnFetched(now time.Time, f *Fetch, page source.Page) {
 	next, wait := failed, page.RetryAt.Sub(now)
 	switch {
 	case page.Outcome != source.Unavailable:
-		next, f.site = done, page.Site()
+		next = done
 		f.digest = record.Hash("page", []byte(page.URL), []byte(page.Text), record.Number(uint64(page.Published.Unix())))
 	case page.Reason == source.Unreachable:
 		next = f.fail()

@@ -20,7 +20,7 @@ const (
 	// are down. The validator then offers to try again this often, for the sake of any other.
 	retrialEvery = time.Minute
 	// These bound the addresses kept for probing.
-	maxProven, provenPerApp = 9, 3
+	provenApps, provenSites = 3, 3
 
 	// leastBacklog is the least that is worth reporting.
 	leastBacklog = 200 * time.Millisecond
@@ -70,17 +70,11 @@ func (g *gauge) probe(now time.Time) bool {
 	return due
 }
 
-// A proven page is one that has been reached, and so can serve as a probe.
-type proven struct {
-	app, site string
-	request   source.Request
-}
-
 func (j *Judge) checkWeb(f *Fetch) {
 	switch reached := f.got.Outcome != source.Unavailable; {
 	case reached && f.phase != probing:
-		j.prove(proven{f.App, source.Site(f.URL), f.Request})
-	case !reached && (f.got.Reason != source.Unreachable || len(j.proven) == 0):
+		j.prove(f)
+	case !reached && (f.got.Reason != source.Unreachable || j.proven.Len() == 0):
 		return
 	}
 	if j.web.note(j.now, &f.job, f.got.Outcome != source.Unavailable) {
@@ -88,25 +82,12 @@ func (j *Judge) checkWeb(f *Fetch) {
 	}
 }
 
-// prove keeps the latest few sites that worked for each of the latest few applications.
-func (j *Judge) prove(page proven) {
-	own, oldest := 0, 0
-	for i, other := range slices.Backward(j.proven) {
-		if other.app != page.app {
-			continue
-		}
-		if other.site == page.site {
-			return
-		}
-		own, oldest = own+1, i
+// prove keeps, as probes, the latest few sites that worked for each of the latest few applications.
+func (j *Judge) prove(f *Fetch) {
+	own, _ := j.proven.Get(f.App)
+	if !slices.ContainsFunc(own, func(other *Fetch) bool { return other.site == f.site }) {
+		j.proven.Add(f.App, append(own[max(len(own)+1-provenSites, 0):], f))
 	}
-	if own < provenPerApp {
-		oldest = 0
-	}
-	if own == provenPerApp || len(j.proven) == maxProven {
-		j.proven = slices.Delete(j.proven, oldest, oldest+1)
-	}
-	j.proven = append(j.proven, page)
 }
 
 // checkModel takes any reply, even nonsense, as a sign of life.
@@ -127,12 +108,12 @@ func (j *Judge) resume() {
 
 func (j *Judge) probes() (fetches []*Fetch, calls []*Call) {
 	probe := job{phase: probing, since: j.now}
-	if j.web.down && j.now.Sub(j.web.since) >= retrialEvery && !slices.ContainsFunc(j.proven, func(p proven) bool { return p.app != j.proven[0].app }) {
+	if j.web.down && j.now.Sub(j.web.since) >= retrialEvery && j.proven.Len() == 1 {
 		j.web = gauge{}
 	}
 	if j.web.probe(j.now) {
-		for _, page := range j.proven {
-			fetches = append(fetches, &Fetch{Request: page.request, job: probe})
+		for _, f := range slices.Concat(j.proven.Values()...) {
+			fetches = append(fetches, &Fetch{Request: f.Request, job: probe})
 		}
 	}
 	if j.model.probe(j.now) {

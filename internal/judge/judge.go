@@ -44,10 +44,13 @@ type Judge struct {
 
 	tasks     []*task // oldest first, with some that are done
 	byHearing map[record.HearingID]*task
-	spoken    *spoken
+	// A node that fell behind is handed again all that the log lacks of it, even what is on its way there, and must not do that work twice.
+	spoken *simplelru.LRU[record.HearingID, *grounds] // the hearings on which it has committed
 
-	shelf   shelf
-	bulk    bulk
+	fresh, stale shelf
+	turnAt       certificate.Clock // when the fresh becomes the stale
+	bulk         bulk
+
 	memory  *simplelru.LRU[callKey, *Call]
 	heard   *simplelru.LRU[occasion, []*site]
 	fetches queue[*Fetch]
@@ -55,8 +58,8 @@ type Judge struct {
 	chores  queue[*Chore]
 
 	web, model gauge
-	proven     []proven
-	refused    bool // the model's last word was that it is busy
+	proven     *simplelru.LRU[string, []*Fetch] // by application
+	refused    bool                             // the model's last word was that it is busy
 	said       record.Health
 	saidAt     time.Time
 	laboured   time.Time // when it last had a long task under way
@@ -73,6 +76,7 @@ func New(cfg Config) *Judge {
 		spoken:  newLRU[record.HearingID, *grounds](maxSpoken),
 		memory:  newLRU[callKey, *Call](max(cfg.Memory, leastMemory)),
 		heard:   newLRU[occasion, []*site](maxHeard),
+		proven:  newLRU[string, []*Fetch](provenApps),
 		chores:  queue[*Chore]{limit: maxChores, perApp: maxChores / 2},
 		fetches: queue[*Fetch]{limit: maxFetches, perApp: maxFetches / 2},
 		calls:   queue[*Call]{limit: slots, perApp: slots, latency: time.Second},
@@ -88,7 +92,9 @@ func newLRU[K comparable, V any](size int) *simplelru.LRU[K, V] {
 // hall's clock is how the judge dates its fetches.
 func (j *Judge) OnDuties(now time.Time, clock certificate.Clock, duties []kernel.Duty) {
 	j.now, j.clock = now, clock
-	j.shelf.age(clock)
+	if clock >= j.turnAt {
+		j.fresh, j.stale, j.turnAt = make(shelf, len(j.fresh)), j.fresh, clock+shelfLife
+	}
 	j.bulk.age(now)
 	first := len(j.tasks)
 	for _, duty := range duties {

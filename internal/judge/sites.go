@@ -87,7 +87,7 @@ func (j *Judge) add(t *task, request source.Request, p *page) {
 	s.pages = append(s.pages, p)
 }
 
-// openAll looks at the pages that have arrived, and reports whether a list has yet to.
+// openAll looks at the pages that have arrived, awaits the others, and reports whether a list has yet to.
 func (j *Judge) openAll(t *task) (listing bool) {
 	for again := true; again; { // A list adds pages, which may be on the shelf.
 		again, listing = false, false
@@ -98,6 +98,10 @@ func (j *Judge) openAll(t *task) (listing bool) {
 					p.plain = j.open(t, p)
 					p.opened = p.plain.state != fetching
 					again = again || isList && p.opened
+				}
+				j.fetches.await(t, p.fetch)
+				if p.chore != nil {
+					j.chores.await(t, p.chore)
 				}
 				listing = listing || isList && !p.opened
 			}
@@ -121,12 +125,12 @@ func (j *Judge) open(t *task, p *page) voice {
 	case p.fetch.shed && (isList || isMapped):
 		return unreadable
 	case isList && p.chore == nil:
-		p.chore = j.assign(t, p.fetch, func(got *source.Page) { p.entries = articles.Pick(got.Entries) })
+		p.chore = newChore(p.fetch, func(got *source.Page) { p.entries = articles.Pick(got.Entries) })
 		return voice{state: fetching}
 	case isList:
 		return j.follow(t, p)
 	case isMapped && p.chore == nil:
-		p.chore = j.assign(t, p.fetch, func(got *source.Page) { p.mapped, _ = t.Case.Map(p.source, got.Values) })
+		p.chore = newChore(p.fetch, func(got *source.Page) { p.mapped, _ = t.Case.Map(p.source, got.Values) })
 		return voice{state: fetching}
 	case isMapped && p.mapped.IsZero():
 		return unreadable

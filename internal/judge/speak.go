@@ -3,18 +3,10 @@ package judge
 import (
 	"slices"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
-
-// spoken holds the hearings on which a judge has committed, each with its grounds.
-//
-// A node that fell behind is handed again all that the log still lacks of it,
-// including what is on its way there, and must not do that work twice.
-type spoken = simplelru.LRU[record.HearingID, *grounds]
 
 // maxSpoken bounds the hearings that the judge hears no more of. Forgetting one loses only its explanation.
 const maxSpoken = 1 << 16

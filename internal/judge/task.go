@@ -15,7 +15,7 @@ import (
 // out afresh what it needs whenever anything that it waits for has happened, so
 // the order of events does not matter.
 type task struct {
-	*kernel.Matter
+	kernel.Duty
 	brief  contract.Brief
 	asking record.Digest // what its readings depend on, besides the page
 
@@ -24,8 +24,6 @@ type task struct {
 	look      look
 	doubted   time.Time // when it fetched again; no earlier fetch will do
 
-	payer  string
-	spare  bool // the hearing can probably do without it
 	began  time.Time
 	slow   bool // it has said so
 	wakeAt time.Time
@@ -52,17 +50,16 @@ const (
 )
 
 func (j *Judge) newTask(duty kernel.Duty) *task {
-	m := duty.Matter
-	t := &task{Matter: m, payer: duty.Payer, spare: duty.Spare, began: j.now}
-	t.brief, _ = m.Case.Brief() // The hall calls no hearing on a subject that has none.
+	t := &task{Duty: duty, began: j.now}
+	t.brief, _ = t.Case.Brief() // The hall calls no hearing on a subject that has none.
 	// A second opinion must not be the first one over again.
 	var occasion certificate.Clock
-	if m.Afresh {
-		occasion = m.Called
+	if t.Afresh {
+		occasion = t.Called
 	}
 	t.asking = record.Hash("asking", []byte(t.brief.Prompt), record.Number(uint64(occasion)))
-	if m.Offered != nil {
-		j.recall(t)
+	if t.Offered != nil {
+		t.sites, _ = j.heard.Get(t.occasion()) // those that this seat heard on the subject itself, if it did
 	}
 	return t
 }
@@ -175,7 +172,7 @@ func (j *Judge) doubt(t *task) {
 // stand in for one that is slow, silent or unavailable, or join when the first differ.
 func (j *Judge) choose(t *task, all *tally, every bool) (news bool) {
 	wanted := max(all.quorum, (len(all.sites)-all.count[silent])/2+1) - all.count[reports]
-	if every || wanted <= 0 || t.look > once || !t.Thrifty && (t.Appeal || !t.spare && j.roomy()) {
+	if every || wanted <= 0 || t.look > once || !t.Thrifty && (t.Appeal || !t.Spare && j.roomy()) {
 		wanted = 2 * len(all.sites)
 	}
 	for _, s := range all.sites {

@@ -16,19 +16,6 @@ type occasion struct {
 
 func (t *task) occasion() occasion { return occasion{t.Draw.Number, t.Repeat} }
 
-// recall gives a task on wordings the sites that this seat heard on the subject itself, if it did.
-func (j *Judge) recall(t *task) {
-	t.sites, _ = j.heard.Get(t.occasion())
-	for _, s := range t.sites {
-		for _, p := range s.pages {
-			j.fetches.await(t, p.fetch)
-			if p.chore != nil {
-				j.chores.await(t, p.chore)
-			}
-		}
-	}
-}
-
 // voteOnWordings accepts each offered text that a quorum of the seat's own
 // sites bears out. Its own answer has the words of one site, which may be the one that lies.
 func (j *Judge) voteOnWordings(t *task, all *tally) (more bool) {

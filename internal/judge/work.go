@@ -39,6 +39,7 @@ type Fetch struct {
 	got       source.Page
 	site      string        // after redirects
 	digest    record.Digest // of what a model would be shown
+	bytes     int           // that it counts for, in the judge's bulk
 	shed      bool          // its values and entries have been let go
 }
 
@@ -74,7 +75,7 @@ func (c *Call) Seat() (_ record.HearingID, payer string) {
 	if len(c.waiting) == 0 {
 		return 0, ""
 	}
-	return c.waiting[0].Hearing, c.waiting[0].payer
+	return c.waiting[0].Hearing, c.waiting[0].Payer
 }
 
 // A Reply is what the model said.
