@@ -36,16 +36,11 @@ func (j *job) state() *job { return j }
 
 func (j *job) over() bool { return j.phase == done || j.phase == failed }
 
-func (j *job) wanted() bool {
-	return slices.ContainsFunc(j.waiting, func(t *task) bool { return !t.done })
-}
-
-// A queue starts jobs, up to a limit. The application with the fewest running
-// goes next. The hall's limit on open questions bounds it, and long before that [Judge.Hogs] does.
+// A queue starts jobs, up to a limit. The application with the fewest running goes next, and of equals
+// the one that has waited longest. The hall's limit on open questions bounds it, and long before that [Judge.Hogs] does.
 type queue[J interface{ state() *job }] struct {
 	limit, perApp   int
 	running, queued int
-	starts          int
 	lanes           []*lane[J] // of the applications with jobs queued or running
 	resting         []J
 	latency         time.Duration // a moving mean, of those that succeed
@@ -56,7 +51,7 @@ type queue[J interface{ state() *job }] struct {
 type lane[J any] struct {
 	app              string
 	running, started int
-	lastStart        int         // of the queue's
+	servedAt         time.Time
 	firsts, appeals  []ticket[J] // the oldest question first
 }
 
@@ -137,10 +132,10 @@ func (q *queue[J]) start(now time.Time) (started []J) {
 		case j.phase != queued: // it had its turn on another ticket
 		case !next.task.done:
 			j.phase, j.App, j.since = running, l.app, now
-			q.running, q.queued, q.starts = q.running+1, q.queued-1, q.starts+1
-			l.running, l.started, l.lastStart = l.running+1, l.started+1, q.starts
+			q.running, q.queued = q.running+1, q.queued-1
+			l.running, l.started, l.servedAt = l.running+1, l.started+1, now
 			started = append(started, next.work)
-		case !j.wanted():
+		case !slices.ContainsFunc(j.waiting, func(t *task) bool { return !t.done }):
 			j.phase, j.waiting = idle, nil
 			q.queued--
 		}
@@ -150,7 +145,7 @@ func (q *queue[J]) start(now time.Time) (started []J) {
 
 func (q *queue[J]) neediest() (next *lane[J]) {
 	for _, l := range q.lanes {
-		if l.queued() > 0 && l.running < q.perApp && (next == nil || cmp.Or(l.running-next.running, l.lastStart-next.lastStart) < 0) {
+		if l.queued() > 0 && l.running < q.perApp && (next == nil || cmp.Or(l.running-next.running, l.servedAt.Compare(next.servedAt)) < 0) {
 			next = l
 		}
 	}

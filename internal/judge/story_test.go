@@ -30,7 +30,7 @@ import (
 //	model up | down | busy
 //	slip ADDRESS=TEXT   the next reading of that page goes so; "slip judgment" turns the next judgment round
 //	slow ADDRESS   its next reading takes five seconds
-//	sit H [place=kessa] [app=NAME] [ago=TIME] [thrifty] [appeal] [links=(ADDRESS,…)] [after=H offered=(CAUSE,…)]
+//	sit H [place=kessa] [app=NAME] [ago=TIME] [thrifty] [appeal[=N]] [repeat] [links=(ADDRESS,…)] [after=H offered=(CAUSE,…)]
 //	again H, reveal H, release H, restart, hogs, advance TIME, quietly TIME
 //
 // Hearings are h1, h2 and so on. It is the 20th of the month. Time passes only with advance.
@@ -178,8 +178,11 @@ func (s *stage) matter(c command) *kernel.Matter {
 	m := &kernel.Matter{
 		Hearing: hearing(c.subject()), Case: asked, Asker: &certificate.Question{Owner: c.text("app", "insurer"), Asked: certificate.Moment{Clock: called}},
 		Called: called,
-		Appeal: c.has("appeal"), Afresh: c.has("appeal"), Thrifty: c.has("thrifty"),
+		Appeal: c.has("appeal"), Repeat: c.has("repeat"), Thrifty: c.has("thrifty"),
 		Draw: certificate.Draw{Number: hearing(c.text("after", c.subject()))},
+	}
+	if m.Appeal {
+		m.Stage = c.number("appeal", 1)
 	}
 	for _, cause := range c.values("offered") {
 		m.Offered = append(m.Offered, must(asked.Template().ParseAnswer(answerOf("53 "+cause))))

@@ -52,13 +52,14 @@ const (
 func (j *Judge) newTask(duty kernel.Duty) *task {
 	t := &task{Duty: duty, began: j.now}
 	t.brief, _ = t.Case.Brief() // The hall calls no hearing on a subject that has none.
-	// A second opinion must not be the first one over again.
-	var occasion certificate.Clock
-	if t.Afresh {
-		occasion = t.Called
+	// A second opinion must not be the first one over again. Other questions' appeals of the same number may share it.
+	var repeat certificate.Clock
+	if t.Repeat {
+		repeat = t.Called
 	}
-	t.asking = record.Hash("asking", []byte(t.brief.Prompt), record.Number(uint64(occasion)))
+	t.asking = record.Hash("asking", []byte(t.brief.Prompt), record.Number(uint64(t.Stage)), record.Number(uint64(repeat)))
 	if t.Offered != nil {
+		t.judgments = make(map[record.Digest]*query)
 		t.sites, _ = j.heard.Get(t.occasion()) // those that this seat heard on the subject itself, if it did
 	}
 	return t
@@ -66,7 +67,8 @@ func (j *Judge) newTask(duty kernel.Duty) *task {
 
 // begin has a task fetch its sources and links, and forget what it had of them.
 func (j *Judge) begin(t *task) {
-	t.sites, t.judgments = make([]*site, 0, t.brief.Sites), nil
+	t.sites = make([]*site, 0, t.brief.Sites)
+	clear(t.judgments)
 	for i := range t.brief.Sources {
 		request, p := t.brief.Request(i), &page{source: i}
 		if request.List {
@@ -194,15 +196,12 @@ func (j *Judge) roomy() bool { return 20*(j.calls.running+j.calls.queued) < 19*j
 
 // slow reports whether another call should be made beside one. While any are queued, that would only delay them.
 func (j *Judge) slow(t *task, c *Call) bool {
-	if c == nil || j.calls.queued > 0 && c.phase == running {
+	patience := j.calls.latency * 3 / 2
+	if c == nil || c.phase != running {
+		j.due(t, j.now.Add(patience))
 		return false
 	}
-	patience := j.calls.latency * 3 / 2
-	if c.phase == running {
-		return j.due(t, c.since.Add(patience))
-	}
-	j.due(t, j.now.Add(patience))
-	return false
+	return j.calls.queued == 0 && j.due(t, c.since.Add(patience))
 }
 
 // due reports whether a time has come, and if not, wakes the task when it does.

@@ -1,6 +1,8 @@
 package judge
 
 import (
+	"slices"
+
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -20,14 +22,14 @@ func (t *task) occasion() occasion { return occasion{t.Draw.Number, t.Repeat} }
 // sites bears out. Its own answer has the words of one site, which may be the one that lies.
 func (j *Judge) voteOnWordings(t *task, all *tally) (more bool) {
 	var accepted byte
-	var open, short bool // a text waits for a judgment, or for another site
-	var trouble record.Trouble
+	var open, short bool                  // a text waits for a judgment, or for another site
+	trouble, backed := all.trouble, false // some site bears a text out
 	for i, offered := range t.Offered {
 		var count [unavailable + 1]int
 		for _, report := range all.reports {
 			v := j.compare(t, offered, report)
 			count[v.state]++
-			trouble = max(trouble, v.trouble)
+			trouble, backed = max(trouble, v.trouble), backed || v.state == reports
 		}
 		switch lacking := all.quorum - count[reports]; {
 		case lacking <= 0:
@@ -42,11 +44,11 @@ func (j *Judge) voteOnWordings(t *task, all *tally) (more bool) {
 	case short:
 		return j.choose(t, all, true)
 	case open:
-	case accepted == 0 && max(trouble, all.trouble) != record.Well && t.look >= thrice:
-		j.giveUp(t, max(trouble, all.trouble))
-	case accepted == 0 && t.look < thrice:
+	case accepted == 0 && t.look < thrice && (backed || trouble != record.Well): // Sites that all refuse are no sign of a slip.
 		t.look = thrice
 		return true
+	case accepted == 0 && trouble != record.Well:
+		j.giveUp(t, trouble)
 	default:
 		j.commit(t, record.Vote{accepted}, nil)
 	}
@@ -78,9 +80,6 @@ func (j *Judge) compare(t *task, offered contract.Answer, report voice) voice {
 
 func (t *task) judging(judgment contract.Judgment, p *page) *query {
 	key := record.Hash("judgment", t.asking[:], p.fetch.digest[:], []byte(judgment.Field), []byte(judgment.Proposed), []byte(judgment.Own))
-	if t.judgments == nil {
-		t.judgments = make(map[record.Digest]*query)
-	}
 	if t.judgments[key] == nil {
 		t.judgments[key] = &query{form: Call{Template: t.Case.Template(), Judgment: judgment}, key: key}
 	}
@@ -89,10 +88,5 @@ func (t *task) judging(judgment contract.Judgment, p *page) *query {
 
 // sameWords reports whether two readings of a page word alike all that only a model could compare.
 func (t *task) sameWords(a, b contract.Answer) bool {
-	for _, judgment := range t.Case.Judgments(a, b) {
-		if !judgment.Criteria {
-			return false
-		}
-	}
-	return true
+	return !slices.ContainsFunc(t.Case.Judgments(a, b), func(j contract.Judgment) bool { return !j.Criteria })
 }

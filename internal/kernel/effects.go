@@ -89,7 +89,7 @@ type Matter struct {
 	Subject contract.Subject
 	Called  certificate.Clock // pages must have been fetched no earlier
 	Appeal  bool
-	Afresh  bool              // an appeal or a repeat, for which no earlier reading will do
+	Stage   int               // which of its question's appeals, from 1
 	Offered []contract.Answer // if set, vote on these texts, and do not give an answer
 	Thrifty bool              // model calls matter more than seconds
 
@@ -102,7 +102,7 @@ type Matter struct {
 func (h *Hearing) describe(asked *contract.Case) *Matter {
 	r, o := &h.is.Record, &h.is.Origin
 	m := &Matter{
-		Hearing: r.ID, Case: asked.WithLinks(o.Cited), Subject: o.Subject, Called: r.Called.Clock, Appeal: o.Appeal, Afresh: o.Appeal || r.Repeat,
+		Hearing: r.ID, Case: asked.WithLinks(o.Cited), Subject: o.Subject, Called: r.Called.Clock, Appeal: h.Appeal(), Stage: o.Stage,
 		Thrifty: o.Asker.Limits.Thrifty, Asker: o.Asker, Draw: r.Draw, Roster: h.roster, Repeat: r.Repeat,
 	}
 	for _, seat := range r.Offered {

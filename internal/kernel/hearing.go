@@ -46,7 +46,7 @@ type origin struct {
 	Asker   *certificate.Question // without its rounds and appeals
 	Cited   []string
 	Subject contract.Subject
-	Appeal  bool
+	Stage   int                  // which appeal, or 0
 	Parent  *certificate.Hearing // whose texts it weighs, if it is on wordings
 }
 

@@ -48,7 +48,7 @@ var mutants = map[string][3]string{
 	"a seat may commit again":             {"kernel/hearing.go", "h.is.Record.Seats[i].Committed > 0 || ", ""},
 	"new keys vote in an old draw":        {"kernel/kernel.go", " || k.is.Keyed[v] > epoch", ""},
 	"a hearing of any age is shared":      {"kernel/question.go", " || k.is.Now.Clock-h.Called().Clock > r.Limits.MaxAge", ""},
-	"an appeal shares the first hearing":  {"kernel/question.go", "if o.Appeal || h == nil", "if h == nil"},
+	"an appeal shares the first hearing":  {"kernel/question.go", "if o.Stage > 0 || h == nil", "if h == nil"},
 	"a fault needs no patience":           {"kernel/moves.go", "k.is.Now.Clock >= q.Deadline()", "true"},
 	"a few withholders end a question":    {"kernel/moves.go", "return everyone || q.CanDoWithout()", "return everyone || true"},
 	"a parked question is lost":           {"kernel/shelf.go", "k.is.Census.Shelved++", "_ = r"},

@@ -53,7 +53,7 @@ func (k *Kernel) Ask(asked certificate.Question, c *contract.Case, size int) {
 // comes from the latest hearing on the subject, if that is recent enough. The asker has no choice.
 func (k *Kernel) hear(q *Question) {
 	r := &q.is.Record
-	o := origin{Asker: q.asker(), Cited: r.Cited(), Appeal: r.Stage() > 0}
+	o := origin{Asker: q.asker(), Cited: r.Cited(), Stage: r.Stage()}
 	subject, err := q.asked.WithLinks(o.Cited).Subject()
 	if err != nil {
 		k.fail(q, err)
@@ -61,8 +61,8 @@ func (k *Kernel) hear(q *Question) {
 	}
 	o.Subject = subject
 	h := k.shared[subject.Key]
-	if o.Appeal || h == nil || k.is.Now.Clock-h.Called().Clock > r.Limits.MaxAge {
-		h = k.call(certificate.Hearing{Subject: subject.Key, Draw: k.draw()}, o, q.asked, !o.Appeal)
+	if o.Stage > 0 || h == nil || k.is.Now.Clock-h.Called().Clock > r.Limits.MaxAge {
+		h = k.call(certificate.Hearing{Subject: subject.Key, Draw: k.draw()}, o, q.asked, o.Stage == 0)
 	}
 	k.wait(q, h)
 }
@@ -157,7 +157,7 @@ func (k *Kernel) weighWordings(q *Question, r *certificate.Round, of contract.Su
 	if h := k.shared[subject]; h != nil {
 		return h
 	}
-	o := origin{Asker: q.asker(), Cited: q.is.Record.Cited(), Subject: of, Appeal: r.Appeal > 0, Parent: r.Hearing}
+	o := origin{Asker: q.asker(), Cited: q.is.Record.Cited(), Subject: of, Stage: r.Appeal, Parent: r.Hearing}
 	return k.call(certificate.Hearing{Subject: subject, Draw: r.Hearing.Draw, Repeat: r.Hearing.Repeat, Offered: offered}, o, q.asked, true)
 }
 

@@ -96,7 +96,7 @@ func (h *Hearing) Validators() int { return h.roster.Size() }
 func (h *Hearing) Order(seats int) []record.Validator { return h.roster.Order(h.is.Record.Draw, seats) }
 
 // Appeal reports whether it hears one.
-func (h *Hearing) Appeal() bool { return h.is.Origin.Appeal }
+func (h *Hearing) Appeal() bool { return h.is.Origin.Stage > 0 }
 
 // OnWordings reports whether it weighs texts, and not the subject itself.
 func (h *Hearing) OnWordings() bool { return h.is.Origin.Parent != nil }
