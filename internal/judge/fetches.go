@@ -26,8 +26,16 @@ func (j *Judge) fetch(t *task, request source.Request) *Fetch {
 	f := cmp.Or(j.fresh[request], j.stale[request])
 	tooOld := f != nil && (f.phase == running || f.phase == done) && (f.began < t.Called || f.startedAt.Before(t.doubted))
 	if f == nil || f.phase == failed || tooOld {
-		f = &Fetch{Request: request}
+		f = &Fetch{Request: request, earlier: f.lastRead()}
 		j.fresh[request] = f
+	}
+	return f
+}
+
+// lastRead returns the latest fetch of this page that succeeded, if any.
+func (f *Fetch) lastRead() *Fetch {
+	if f != nil && f.phase != done {
+		return f.earlier
 	}
 	return f
 }
@@ -42,7 +50,7 @@ func (j *Judge) OnFetched(now time.Time, f *Fetch, page source.Page) {
 	next, wait := failed, page.RetryAt.Sub(now)
 	switch {
 	case page.Outcome != source.Unavailable:
-		next = done
+		next, f.earlier = done, nil
 		f.digest = record.Hash("page", []byte(page.URL), []byte(page.Text), record.Number(uint64(page.Published.Unix())))
 	case page.Reason == source.Unreachable:
 		next = f.fail()

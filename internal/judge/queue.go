@@ -29,8 +29,8 @@ const (
 	probing // for no task, and outside the queue
 )
 
-// maxTries is how often a job is tried before its tasks must do without it.
-const maxTries = 3
+// afterFailure says what becomes of a job each time that it fails. The first is routine.
+var afterFailure = [...]phase{queued, resting, failed}
 
 func (j *job) state() *job { return j }
 
@@ -85,7 +85,7 @@ func (q *queue[J]) lane(app string) *lane[J] {
 // await has a task told when a job is over, and queues the job if need be.
 func (q *queue[J]) await(t *task, work J) {
 	j := work.state()
-	if j.over() || slices.Contains(j.waiting, t) {
+	if j.over() || t.done || slices.Contains(j.waiting, t) {
 		return
 	}
 	j.waiting = append(j.waiting, t)
@@ -116,9 +116,7 @@ func (q *queue[J]) requeue(work J) {
 	waiting := j.waiting
 	j.phase, j.waiting = idle, nil
 	for _, t := range waiting {
-		if !t.done {
-			q.await(t, work)
-		}
+		q.await(t, work)
 	}
 }
 
@@ -165,7 +163,7 @@ func (q *queue[J]) end(now time.Time, work J, next phase) (waiting []*task) {
 	case queued:
 		q.requeue(work)
 	case resting:
-		j.since = now.Add(tick << min(j.failures, maxTries))
+		j.since = now.Add(tick << j.failures)
 		q.resting = append(q.resting, work)
 	default:
 		waiting, j.waiting = j.waiting, nil
@@ -173,16 +171,10 @@ func (q *queue[J]) end(now time.Time, work J, next phase) (waiting []*task) {
 	return waiting
 }
 
-// fail counts a failure, and returns what should become of the job. One failure is routine.
+// fail counts a failure, and returns what should become of the job.
 func (j *job) fail() phase {
 	j.failures++
-	switch {
-	case j.failures == 1:
-		return queued
-	case j.failures < maxTries:
-		return resting
-	}
-	return failed
+	return afterFailure[j.failures-1]
 }
 
 // wake queues the jobs that have rested long enough.

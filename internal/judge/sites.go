@@ -112,6 +112,9 @@ func (j *Judge) openAll(t *task) (listing bool) {
 
 // open returns what a page says before any model has read it. If that takes a chore, it is called again after.
 func (j *Judge) open(t *task, p *page) voice {
+	if last := p.fetch.lastRead(); last != nil && last.began >= t.Called {
+		p.fetch = last // A page that could not be fetched once more stands as this hearing first found it.
+	}
 	got, articles := &p.fetch.got, t.brief.Articles
 	isList, isArticle := p.kind == list || p.kind == sublist, p.kind == found || p.kind == linked
 	isMapped := p.kind == named && t.brief.Mapped(p.source)
@@ -293,17 +296,13 @@ func (j *Judge) hearEach(t *task, sites []*site, quorum int) tally {
 
 // admit adds a report, and says whether it is from another site. Of two that have led to the same, the later stands.
 func (all *tally) admit(v voice) bool {
-	for i, other := range all.reports {
-		if other.page.site() != v.page.site() {
-			continue
-		}
-		if v.page.date().After(other.page.date()) {
-			all.reports[i] = v
-		}
-		return false
+	i := slices.IndexFunc(all.reports, func(other voice) bool { return other.page.site() == v.page.site() })
+	if i < 0 {
+		all.reports = append(all.reports, v)
+	} else if v.page.date().After(all.reports[i].page.date()) {
+		all.reports[i] = v
 	}
-	all.reports = append(all.reports, v)
-	return true
+	return i < 0
 }
 
 func (all *tally) underWay() int { return all.count[fetching] + all.count[reading] }

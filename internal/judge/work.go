@@ -34,6 +34,7 @@ type Fetch struct {
 	source.Request
 
 	job
+	earlier   *Fetch // the last of this page that succeeded, until this one has
 	began     certificate.Clock
 	startedAt time.Time
 	got       source.Page
