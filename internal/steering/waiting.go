@@ -159,9 +159,10 @@ func (s *Steering) mayYetPass(v *survey, p *plan, q *kernel.Question) bool {
 func (s *Steering) findWithholders(v *survey, p *plan) {
 	p.Withheld = ballot.SetOf(v.Seats(), func(i int) bool {
 		validator := &s.is.Validators[v.Seat(i).Validator]
-		hadDuty := max(p.Stuck.Clock, validator.Returned)
+		overdue := min(p.Stuck.Clock, v.Seat(i).Since+record.LongTask) // however far a past burst has stretched its deadline
+		hadDuty := max(overdue, validator.Returned)
 		if validator.Left > p.Stuck.Height {
-			hadDuty = max(p.Stuck.Clock, validator.Started)
+			hadDuty = max(overdue, validator.Started)
 		}
 		// One that is just back, or just through its queue, needs a moment to say that it is slow.
 		due := max(hadDuty+s.lastChance(v.Hearing), validator.Hindered+s.timeToReveal())
