@@ -30,7 +30,7 @@ import (
 //	model up | down | busy
 //	slip ADDRESS=TEXT   the next reading of that page goes so; "slip judgment" turns the next judgment round
 //	slow ADDRESS   its next reading takes five seconds
-//	sit H [place=kessa] [app=NAME] [ago=TIME] [thrifty] [appeal[=N]] [repeat] [links=(ADDRESS,…)] [after=H offered=(CAUSE,…)]
+//	sit H [place=kessa] [app=NAME] [ago=TIME] [thrifty] [spare] [appeal[=N]] [repeat] [links=(ADDRESS,…)] [after=H offered=(CAUSE,…)]
 //	again H, reveal H, release H, restart, hogs, advance TIME, quietly TIME
 //
 // Hearings are h1, h2 and so on. It is the 20th of the month. Time passes only with advance.
@@ -110,7 +110,7 @@ func (s *stage) run(t *testing.T, c command) {
 		fallthrough
 	case "again", "reveal", "release":
 		kind := map[string]kernel.DutyKind{"reveal": kernel.Reveal, "release": kernel.Release}[c.verb]
-		s.duties = append(s.duties, kernel.Duty{Kind: kind, Matter: s.matters[hearing(c.subject())], Explain: true})
+		s.duties = append(s.duties, kernel.Duty{Kind: kind, Matter: s.matters[hearing(c.subject())], Spare: c.has("spare"), Explain: true})
 	case "restart":
 		s.restart()
 	case "hogs":

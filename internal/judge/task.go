@@ -169,12 +169,12 @@ func (j *Judge) doubt(t *task) {
 
 // choose has enough more sites read, and reports whether that is news.
 //
-// Sites that agree make the rest unnecessary, so the rest are read at once only
-// if the seconds are worth the calls and the model has room. Otherwise they
-// stand in for one that is slow, silent or unavailable, or join when the first differ.
+// Sites that agree make the rest unnecessary, so the rest are read at once only by a seat that its hearing
+// needs: in an appeal, which holds up its contract's later claims, or if the contract is fast and the model has room.
+// Otherwise they stand in for one that is slow, silent or unavailable, or join when the first differ.
 func (j *Judge) choose(t *task, all *tally, every bool) (news bool) {
 	wanted := max(all.quorum, (len(all.sites)-all.count[silent])/2+1) - all.count[reports]
-	if every || wanted <= 0 || t.look > once || !t.Thrifty && (t.Appeal || !t.Spare && j.roomy()) {
+	if every || wanted <= 0 || t.look > once || !t.Spare && (t.Appeal || !t.Thrifty && j.roomy()) {
 		wanted = 2 * len(all.sites)
 	}
 	for _, s := range all.sites {
