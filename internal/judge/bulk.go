@@ -26,15 +26,15 @@ type pile struct {
 }
 
 func (b *bulk) add(f *Fetch) {
-	bytes := f.got.Bulk()
-	if bytes == 0 {
+	f.bytes = f.got.Bulk()
+	if f.bytes == 0 {
 		return
 	}
 	i := slices.IndexFunc(b.piles, func(p *pile) bool { return p.app == f.App })
 	if i < 0 {
 		i, b.piles = len(b.piles), append(b.piles, &pile{app: f.App})
 	}
-	f.bytes = bytes + len(f.got.Text) // which the pile now keeps too
+	f.bytes += len(f.got.Text) // which the pile now keeps too
 	own := b.piles[i]
 	own.fetches, own.bytes, b.bytes = append(own.fetches, f), own.bytes+f.bytes, b.bytes+f.bytes
 	for b.bytes > maxBulk {

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -36,11 +37,9 @@ func (j *Judge) nth(q *query, n int) *Call {
 	key := callKey{q.form.Template, q.key, n}
 	c, known := j.memory.Get(key)
 	if !known || c.phase == failed && !j.now.Before(c.retryAt) {
-		earlier := c
+		nonsense := cmp.Or(c, &q.form).nonsense // It outlasts the call, so that each rest is longer.
 		c = new(q.form)
-		if known {
-			c.nonsense = earlier.nonsense
-		}
+		c.nonsense = nonsense
 		j.memory.Add(key, c)
 	}
 	q.calls[n] = c

@@ -18,9 +18,6 @@ const (
 	maxRetryWait = 10 * time.Second
 )
 
-// A shelf holds the newest fetch of each page.
-type shelf map[source.Request]*Fetch
-
 // fetch returns a fetch that is new enough for a task, sharing one if it can. It is queued once a task awaits it.
 func (j *Judge) fetch(t *task, request source.Request) *Fetch {
 	f := cmp.Or(j.fresh[request], j.stale[request])

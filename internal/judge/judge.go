@@ -31,6 +31,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 // tick is how often a judge with work in hand looks at its timers.
@@ -47,8 +48,8 @@ type Judge struct {
 	// A node that fell behind is handed again all that the log lacks of it, even what is on its way there, and must not do that work twice.
 	spoken *simplelru.LRU[record.HearingID, *grounds] // the hearings on which it has committed
 
-	fresh, stale shelf
-	turnAt       certificate.Clock // when the fresh becomes the stale
+	fresh, stale map[source.Request]*Fetch // the shelf: the newest fetch of each page
+	turnAt       certificate.Clock         // when the fresh becomes the stale
 	bulk         bulk
 
 	memory  *simplelru.LRU[callKey, *Call]
@@ -93,7 +94,7 @@ func newLRU[K comparable, V any](size int) *simplelru.LRU[K, V] {
 func (j *Judge) OnDuties(now time.Time, clock certificate.Clock, duties []kernel.Duty) {
 	j.now, j.clock = now, clock
 	if clock >= j.turnAt {
-		j.fresh, j.stale, j.turnAt = make(shelf, len(j.fresh)), j.fresh, clock+shelfLife
+		j.fresh, j.stale, j.turnAt = make(map[source.Request]*Fetch, len(j.fresh)), j.fresh, clock+shelfLife
 	}
 	j.bulk.age(now)
 	first := len(j.tasks)

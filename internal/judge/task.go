@@ -87,8 +87,7 @@ func (j *Judge) progress(t *task) {
 		j.begin(t)
 	}
 	t.wakeAt = j.now.Add(time.Second)
-	for moved := true; moved && !t.done; {
-		moved = j.step(t)
+	for !t.done && j.step(t) {
 	}
 	if !t.done && j.now.Sub(t.began) >= record.LongTask {
 		j.laboured = j.now
