@@ -20,9 +20,10 @@ func (s *Steering) forecast(v *survey, p *plan, waiting []*kernel.Question) (w w
 		o := s.outlook(v, &t)
 		enough, covered := o.suffice(v, &t)
 		if !enough {
-			o.caution = s.settings.Caution
+			spare := s.spare(v, q)
+			o.caution = s.settings.Caution * oneIf(spare > 0)
 			w.needed = max(w.needed, s.next(v, &t, o))
-			o.agree -= s.spare(v, q) * certain / 100
+			o.agree -= spare * certain / 100
 			w.seats = max(w.seats, s.next(v, &t, o))
 		}
 		w.covered, w.hopeless = w.covered || covered, w.hopeless || t.Hopeless
