@@ -139,9 +139,11 @@ func (s *Steering) wait(v *survey, p *plan, waiting []*kernel.Question) bool {
 // and the usual time to commit is far shorter where most answers are remembered.
 const leastLastChance = 10 * time.Second
 
-// lastChance need never outlast a long task, whatever a past burst has done to the gauges: by then an honest seat has spoken.
+// longestSilence is how long after its call an honest seat has surely spoken, whatever a past burst has done to the gauges.
+const longestSilence = record.LongTask * 3 / 2
+
 func (s *Steering) lastChance(h *kernel.Hearing) Clock {
-	return min(max(2*s.timeToCommit(h), leastLastChance), 2*record.LongTask+s.is.Lag)
+	return min(max(2*s.timeToCommit(h), leastLastChance), longestSilence+s.is.Lag)
 }
 
 // mayYetPass reports whether the seats that are on the log, and have not had their last chance, could complete
@@ -158,14 +160,15 @@ func (s *Steering) mayYetPass(v *survey, p *plan, q *kernel.Question) bool {
 // and with no queue. Going away afterward earns no other, or a few who took turns would be waited for without end.
 func (s *Steering) findWithholders(v *survey, p *plan) {
 	p.Withheld = ballot.SetOf(v.Seats(), func(i int) bool {
-		validator := &s.is.Validators[v.Seat(i).Validator]
-		overdue := min(p.Stuck.Clock, v.Seat(i).Since+record.LongTask) // however far a past burst has stretched its deadline
-		hadDuty := max(overdue, validator.Returned)
+		seat := v.Seat(i)
+		validator := &s.is.Validators[seat.Validator]
+		back := validator.Returned
 		if validator.Left > p.Stuck.Height {
-			hadDuty = max(overdue, validator.Started)
+			back = validator.Started
 		}
+		due := min(max(p.Stuck.Clock, back)+s.lastChance(v.Hearing), max(seat.Since, validator.Returned)+longestSilence+s.is.Lag)
 		// One that is just back, or just through its queue, needs a moment to say that it is slow.
-		due := max(hadDuty+s.lastChance(v.Hearing), validator.Hindered+s.timeToReveal())
+		due = max(due, validator.Hindered+s.timeToReveal())
 		return p.Withheld.Has(i) || v.stances[i] == silent && validator.Heard >= p.Stuck.Height && validator.Advanced >= due
 	})
 }
