@@ -14,6 +14,7 @@ import (
 type Validator struct {
 	Heard    uint64 // the highest block that it is known to have applied
 	Advanced Clock  // when that last rose
+	Current  Clock  // when it was last not behind the others
 	Absent   bool   // it has stopped signing seals, or is well behind the others
 	Health   record.Health
 	Reported Clock  // when it last gave its health,
@@ -101,7 +102,10 @@ func (s *Steering) callRoll() (leavers uint64) {
 			v.Health = record.Health{}
 		}
 		wasAway := v.Away
-		v.Absent = v.Heard < s.is.RollCall
+		if v.Heard >= s.is.RollCall {
+			v.Current = s.now.Clock
+		}
+		v.Absent = s.now.Clock > v.Current+s.is.Pressure // Any who took its place would have a queue that long.
 		v.Away = v.Trouble() != record.Well
 		switch {
 		case v.Away && !wasAway:
