@@ -20,15 +20,28 @@ func (s *Steering) forecast(v *survey, p *plan, waiting []*kernel.Question) (w w
 		o := s.outlook(v, &t)
 		enough, covered := o.suffice(v, &t)
 		if !enough {
-			spare := s.spare(v, q)
-			o.caution = s.settings.Caution * oneIf(spare > 0)
-			w.needed = max(w.needed, s.next(v, &t, o))
-			o.agree -= spare * certain / 100
-			w.seats = max(w.seats, s.next(v, &t, o))
+			needed, seats := s.call(v, &t, o, s.spare(v, q))
+			w.needed, w.seats = max(w.needed, needed), max(w.seats, seats)
 		}
 		w.covered, w.hopeless = w.covered || covered, w.hopeless || t.Hopeless
 	}
 	return w
+}
+
+// dearestSpares is how many times larger a call may be for its spares. Near the floor, a few more percent would take everyone.
+const dearestSpares = 3
+
+// call returns the seats that should decide, and those that should even without the slowest so many percent.
+func (s *Steering) call(v *survey, t *certificate.Tally, o outlook, spare int) (needed, seats int) {
+	o.caution = s.settings.Caution * oneIf(spare > 0)
+	needed = s.next(v, t, o)
+	for agree := o.agree; spare > 0; spare /= 2 {
+		o.agree = agree - spare*certain/100
+		if seats = s.next(v, t, o); seats <= dearestSpares*needed && seats <= max(needed, 2*wideCall) {
+			return needed, seats
+		}
+	}
+	return needed, needed
 }
 
 // tally returns a question's count, with the rungs that are expected to decide it.

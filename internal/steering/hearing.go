@@ -32,7 +32,8 @@ type survey struct {
 	count    [stances]int
 	unclosed int // commitments
 	mixed    int // answers whose sites were out of step
-	excuses  int // seats that have given up on this one subject
+	excuses  int // seats that have trouble with this one subject,
+	stopped  int // and those of them that have stopped trying
 	nextDue  Clock
 	awaits   uint64 // see [plan]
 }
@@ -130,6 +131,7 @@ func (s *Steering) survey(h *kernel.Hearing) *survey {
 		case s.trouble(h, seat) != record.Well:
 			v.stances[i] = away
 			v.excuses += oneIf(seat.Trouble != record.Well)
+			v.stopped += oneIf(seat.Trouble != record.Well && seat.Trouble != record.Slow)
 		case seat.Closed > 0:
 			v.stances[i], due = hidden, seat.Since+toReveal
 		case seat.Committed > 0:

@@ -55,7 +55,7 @@ func (s *Steering) assess(h *kernel.Hearing, p *plan) {
 			continue
 		}
 		if i < s.k.Roster().Committee && !v.Benched {
-			s.is.Misses.note(marked)
+			s.is.Misses.note(marked && !v.Away) // Forecasts allow for the away by name.
 		}
 		weight := oneIf(marked) * wholeMark
 		if strays.Has(i) && lean[s.family(seat)] > 0 {

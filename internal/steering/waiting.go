@@ -126,7 +126,7 @@ func (s *Steering) wait(v *survey, p *plan, waiting []*kernel.Question) bool {
 		s.k.Park(h, queued, until, trouble)
 	case s.unreadable(v, waiting):
 		s.k.Park(h, timed, min(s.now.Clock+max(age/2, soonestRetry), until), trouble)
-	case s.now.Clock >= p.Stuck.Clock+s.parksAfter(v, p):
+	case s.now.Clock >= p.Stuck.Clock+s.parksAfter(v, p, waiting[0]):
 		s.k.Park(h, timed, min(s.now.Clock+min(max(age/8, soonestRetry), latestRetry), until), trouble)
 	default:
 		s.k.Demand()
@@ -178,8 +178,10 @@ const mostChances = 6
 
 // parksAfter is how long a hearing that is stuck keeps its seats. Parking forgets who has had
 // a last chance, but it is also how a seat that has excused itself comes to be called again.
-func (s *Steering) parksAfter(v *survey, p *plan) Clock {
-	switch {
+func (s *Steering) parksAfter(v *survey, p *plan, q *kernel.Question) Clock {
+	switch t := q.Tally(); {
+	case t.Agreed.Len()+v.stopped >= t.Needs.Top().Bar:
+		return 0
 	case v.count[silent] == 0 && p.Withheld.Len() == 0:
 		return 2 * s.timeToCommit(v.Hearing)
 	case v.excuses > 0:
