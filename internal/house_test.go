@@ -49,7 +49,7 @@ var mayKnow = map[string]string{
 	"api/accesslog":  "",
 	"api/keeper":     "record durable",
 	"api/webhook":    "client web durable",
-	"api":            "record accounts contract ballot certificate hall seal epoch client strictjson turns",
+	"api":            "record accounts contract ballot certificate kernel hall seal epoch client strictjson turns",
 	"founding":       "record ballot hall seal epoch order node/home strictjson",
 	"node":           "record accounts contract ballot certificate kernel steering hall seal epoch client judge web model config durable order store api strictjson",
 }

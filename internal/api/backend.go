@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -15,9 +16,9 @@ import (
 type Backend interface {
 	// Submit appends a request whose signature has been checked, and returns
 	// once the hall has refused it, or has taken it and its receipt is sealed.
-	// It passes over a [hall.Unsigned] refusal, which only shows that some other
+	// It passes over a [accounts.Unsigned] refusal, which only shows that some other
 	// carrier spoiled a copy of the request.
-	Submit(context.Context, *record.Request) (seal.Proof, *hall.Refusal, error)
+	Submit(context.Context, *record.Request) (seal.Proof, *accounts.Refusal, error)
 
 	// Sync returns once this node has applied every block that was ordered
 	// before the call: a nonce made after the call has come back on the log.

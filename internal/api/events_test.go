@@ -11,7 +11,7 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/certificate"
-	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 )
 
 func (n *network) say(answer string) { n.set(0, func(*node) { n.says = answer }) }
@@ -22,12 +22,12 @@ func TestEachStepIsAnEventAndEachSideHasItsWindow(t *testing.T) {
 	public, token := client.NewHolder()
 	holder := n.clientWith(token)
 	check(t, c.Create(ctx, "port_closure", client.Policy{ID: "held", Params: []byte(kessa), Cover: always, Holder: public}))
-	heard := func(q *hall.Open) bool { return !q.Disputed() }
+	heard := func(q *kernel.Open) bool { return !q.Disputed() }
 
 	n.say("")
 	q, err := holder.Ask(ctx, "held", "claim-7", nil, client.WithMetadata([]byte(`{"file":7}`)))
 	check(t, err)
-	n.run(q.ID, func(q *hall.Open) bool { return !q.Parked.IsZero() })
+	n.run(q.ID, func(q *kernel.Open) bool { return !q.Parked.IsZero() })
 	n.expect(1, "GET /v1/questions?parked=true", "", 200, `"parked":{"for":"models"`)
 	n.say(answer)
 	n.runUntil(q.ID, certificate.Accepted)

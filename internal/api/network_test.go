@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/examples"
+	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/api/dossier"
 	"github.com/tallyhall/tallyhall/internal/api/keeper"
@@ -22,6 +23,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
@@ -54,7 +56,7 @@ type network struct {
 
 	mu     sync.Mutex // guards the log and every node
 	log    []hall.Block
-	duties []hall.Duty
+	duties []kernel.Duty
 	seals  map[uint64]seal.Signature
 	says   string // the answer that every validator gives; "" if their models are down
 }
@@ -159,10 +161,10 @@ func (n *network) append(batches ...*record.Batch) {
 
 // runUntil has every validator work, until node 0 shows the question that far on.
 func (n *network) runUntil(id string, status certificate.Status) {
-	n.run(id, func(q *hall.Open) bool { return q.Status >= status })
+	n.run(id, func(q *kernel.Open) bool { return q.Status >= status })
 }
 
-func (n *network) run(id string, done func(*hall.Open) bool) {
+func (n *network) run(id string, done func(*kernel.Open) bool) {
 	qid, _ := record.ParseQuestionID(id)
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -174,11 +176,11 @@ func (n *network) run(id string, done func(*hall.Open) bool) {
 		for _, d := range n.duties {
 			batch, t := &record.Batch{From: d.To}, d.Case.Template()
 			switch {
-			case d.Kind == hall.Sit && n.says != "":
+			case d.Kind == kernel.Sit && n.says != "":
 				said, err := t.ParseAnswer([]byte(n.says))
 				check(n.t, err)
 				batch.Commits = []record.Commit{record.CommitTo(d.Hearing, d.To, t.Pack(said), record.Salt{})}
-			case d.Kind == hall.Reveal:
+			case d.Kind == kernel.Reveal:
 				batch.Reveals = []record.Reveal{{Hearing: d.Hearing}}
 				if d.Explain {
 					batch.Reveals[0].Explanation = &record.Explanation{Wording: []byte(n.says), Evidence: []record.Evidence{{Source: 1, Passage: "shut for 53 hours"}}}
@@ -212,7 +214,7 @@ type node struct {
 
 	hall     *hall.Hall
 	applied  int
-	replies  []hall.Reply // of the last block
+	replies  []accounts.Reply // of the last block
 	receipts map[record.Digest]seal.Proof
 	totals   map[uint64]seal.Proof
 	ended    []ending
@@ -315,7 +317,7 @@ func (n *node) SealAt(height uint64) (*seal.Proof, error) {
 	return new(n.totals[height]), nil
 }
 
-func (n *node) Submit(_ context.Context, r *record.Request) (seal.Proof, *hall.Refusal, error) {
+func (n *node) Submit(_ context.Context, r *record.Request) (seal.Proof, *accounts.Refusal, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.cutOff {

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/api/view"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -116,7 +117,7 @@ func (s *server) addShelvedOnContract(p *openPage) (horizon *place) {
 	if p.after.id == horizonID {
 		first++
 	}
-	var from hall.Stub
+	var from kernel.Stub
 	for scanned, more := 0, true; more; {
 		more = false
 		s.backend.Read(func(h *hall.Hall) {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/certificate"
-	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 )
 
 // There are more than are read at once. Some have positions, some are parked without, and one is in memory.
@@ -32,7 +32,7 @@ func TestListsOfManyShelvedQuestionsAreTheSameAtAnyPageSize(t *testing.T) {
 			n.says = ""
 		}
 		for i, q := range taken {
-			n.run(q.ID, func(q *hall.Open) bool { return q.Status == certificate.Accepted || !q.Parked.IsZero() })
+			n.run(q.ID, func(q *kernel.Open) bool { return q.Status == certificate.Accepted || !q.Parked.IsZero() })
 			asked[""], asked[rows[i].Contract] = append(asked[""], q.ID), append(asked[rows[i].Contract], q.ID)
 		}
 	}

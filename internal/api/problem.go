@@ -18,7 +18,6 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/contract"
-	"github.com/tallyhall/tallyhall/internal/hall"
 )
 
 const maxFaults = 20
@@ -139,36 +138,36 @@ func anonymous() *problem {
 	return unauthorised("header.Authorization", need, client.HeaderApp, client.HeaderSignature).coded(client.CodeUnauthenticated)
 }
 
-var refusalStatus = map[hall.RefusalCode]int{
-	hall.Unsigned:    http.StatusUnauthorized,
-	hall.Forbidden:   http.StatusForbidden,
-	hall.NotFound:    http.StatusNotFound,
-	hall.Invalid:     http.StatusUnprocessableEntity,
-	hall.Conflict:    http.StatusConflict,
-	hall.TooLate:     http.StatusConflict,
-	hall.NoAllowance: http.StatusTooManyRequests,
-	accounts.Capped:  http.StatusPaymentRequired,
-	hall.Full:        http.StatusTooManyRequests,
+var refusalStatus = map[accounts.RefusalCode]int{
+	accounts.Unsigned:    http.StatusUnauthorized,
+	accounts.Forbidden:   http.StatusForbidden,
+	accounts.NotFound:    http.StatusNotFound,
+	accounts.Invalid:     http.StatusUnprocessableEntity,
+	accounts.Conflict:    http.StatusConflict,
+	accounts.TooLate:     http.StatusConflict,
+	accounts.NoAllowance: http.StatusTooManyRequests,
+	accounts.Capped:      http.StatusPaymentRequired,
+	accounts.Full:        http.StatusTooManyRequests,
 }
 
 // refused passes on the hall's refusal.
-func refused(r *hall.Refusal) *problem {
+func refused(r *accounts.Refusal) *problem {
 	p := refuse(cmp.Or(refusalStatus[r.Code], http.StatusUnprocessableEntity), r.Field, "%s", strings.TrimPrefix(r.Detail, r.Field+": "))
 	switch {
-	case r.Code == hall.Full && r.Field == "network":
+	case r.Code == accounts.Full && r.Field == "network":
 		p.with("Retry-After", "5").coded(client.CodeOverloaded)
-	case r.Code == hall.Full:
+	case r.Code == accounts.Full:
 		p.with("Retry-After", "5")
 	case r.Code == accounts.Capped:
 		p.RetryAfterS = int(math.Ceil(r.RetryAfter.Seconds()))
 		p.with("Retry-After", strconv.Itoa(p.RetryAfterS))
-	case r.Code == hall.NoAllowance:
+	case r.Code == accounts.NoAllowance:
 		p.with("Retry-After", "60")
-	case r.Code == hall.Forbidden && r.Field == "key":
+	case r.Code == accounts.Forbidden && r.Field == "key":
 		p.coded(client.CodeInsufficientScope)
-	case r.Code == hall.TooLate:
+	case r.Code == accounts.TooLate:
 		p.coded(client.CodeNotAppealable)
-	case r.Code == hall.Conflict && r.Field == client.HeaderKey:
+	case r.Code == accounts.Conflict && r.Field == client.HeaderKey:
 		p.coded(client.CodeKeyReused)
 	}
 	return p

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -53,7 +54,7 @@ func (s *server) carry(ctx context.Context, r *record.Request) (*client.Receipt,
 	switch {
 	case refusal == nil:
 		return nil, unsure(errors.New("the hall refused a copy of the request, but would take one now"))
-	case refusal.Code == hall.TooLate:
+	case refusal.Code == accounts.TooLate:
 		if receipt, err := s.takenEarlier(r); receipt != nil || err != nil {
 			return receipt, err
 		}
@@ -100,11 +101,11 @@ func (s *server) vet(ctx context.Context, r *record.Request) error {
 	switch {
 	case refusal == nil:
 		return s.vetRepeat(r)
-	case r.Kind == record.Appeal && (refusal.Code == hall.NotFound || refusal.Code == hall.TooLate) && s.affords(r):
+	case r.Kind == record.Appeal && (refusal.Code == accounts.NotFound || refusal.Code == accounts.TooLate) && s.affords(r):
 		// If this node is behind, the window is running. Finding out would
 		// take as long as letting the log decide.
 		return nil
-	case refusal.Code == hall.Invalid || refusal.Code == hall.Full:
+	case refusal.Code == accounts.Invalid || refusal.Code == accounts.Full:
 		return refused(refusal)
 	}
 	if err := s.sync(ctx); err != nil {
@@ -114,7 +115,7 @@ func (s *server) vet(ctx context.Context, r *record.Request) error {
 	if refusal == nil {
 		return s.vetRepeat(r)
 	}
-	if refusal.Code == hall.TooLate {
+	if refusal.Code == accounts.TooLate {
 		if receipt, err := s.takenEarlier(r); receipt != nil || err != nil {
 			return unsure(errRepeats)
 		}
@@ -131,8 +132,8 @@ func (s *server) vetRepeat(r *record.Request) error {
 
 // foretell returns what the next block would say to r. Blocks wait while the hall
 // is lent, so all that the sender could make costly is done after that.
-func (s *server) foretell(r *record.Request) *hall.Refusal {
-	var finish func(locked func(look func())) *hall.Refusal
+func (s *server) foretell(r *record.Request) *accounts.Refusal {
+	var finish func(locked func(look func())) *accounts.Refusal
 	s.backend.Read(func(h *hall.Hall) { finish = h.VetApart(r) })
 	return finish(func(look func()) { s.backend.Read(func(*hall.Hall) { look() }) })
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -39,7 +40,7 @@ func TestAttackStoppingAnHonestClaim(t *testing.T) {
 func TestAttackForgingASplit(t *testing.T) {
 	t.Parallel()
 	c := newCrowd(t, 400, noBench)
-	c.mind = func(d hall.Duty) conduct {
+	c.mind = func(d kernel.Duty) conduct {
 		switch {
 		case !c.lies(d.To):
 			return reads(59 + float64(c.random.IntN(9))/4)
@@ -86,14 +87,14 @@ func TestAttackCensoringAllHonestVotes(t *testing.T) {
 func TestAttackAppealingARightAnswer(t *testing.T) {
 	t.Parallel()
 	c := newCrowd(t, 100, noBench)
-	c.mind = func(d hall.Duty) conduct {
+	c.mind = func(d kernel.Duty) conduct {
 		if c.lies(d.To) && d.Appeal {
 			return reads(12)
 		}
 		return reads(60)
 	}
 	for c.claim(1, 25); c.hall.Open() > 0; c.block() {
-		for q := range c.hall.Questions {
+		for _, q := range openIn(c.hall) {
 			for _, side := range certificate.Sides {
 				if !q.Windows[side].IsZero() {
 					c.appeal(q.ID, side)
@@ -146,7 +147,7 @@ func TestAttackAppealingUntilThePatienceIsOver(t *testing.T) {
 func TestAttackFramingHonestValidators(t *testing.T) {
 	t.Parallel()
 	c := newCrowd(t, 40)
-	c.mind = func(d hall.Duty) conduct {
+	c.mind = func(d kernel.Duty) conduct {
 		if c.lies(d.To) || c.random.IntN(50) == 0 {
 			return reads(70)
 		}
@@ -232,7 +233,7 @@ func TestAHaltedLogCostsNoWindowAndNoPatience(t *testing.T) {
 func TestWaitingInLineCostsNoPatience(t *testing.T) {
 	t.Parallel()
 	c := newCrowd(t, 40, func(cfg *hall.Config) { cfg.Patience = 30 * time.Second })
-	c.mind = func(d hall.Duty) conduct {
+	c.mind = func(d kernel.Duty) conduct {
 		if d.Hearing == 1 {
 			return conduct{answer: "no-pages"}
 		}
@@ -276,10 +277,12 @@ func TestOnlyALostAppealUsesTheAllowance(t *testing.T) {
 	t.Parallel()
 	c := newCrowd(t, 40)
 	c.hall.Books().Accounts["claimant"].Allowance = 2
-	divided := func(d hall.Duty) conduct { return reads(float64(12 + 48*(d.To%2))) }
-	all := func(hours float64) func(hall.Duty) conduct { return func(hall.Duty) conduct { return reads(hours) } }
+	divided := func(d kernel.Duty) conduct { return reads(float64(12 + 48*(d.To%2))) }
+	all := func(hours float64) func(kernel.Duty) conduct {
+		return func(kernel.Duty) conduct { return reads(hours) }
+	}
 	for i, appeal := range []struct {
-		mind func(hall.Duty) conduct
+		mind func(kernel.Duty) conduct
 		want []certificate.AppealResult
 	}{
 		{all(12), []certificate.AppealResult{certificate.Lost}},

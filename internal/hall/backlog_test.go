@@ -49,7 +49,7 @@ func (s *stage) pass(d time.Duration) {
 
 func TestAttackLettingALongDocketGoAtOnce(t *testing.T) {
 	s := hoard(t, hall.DefaultConfig(make([]hall.Member, 4)), "order: submission")
-	s.mind = func(duty hall.Duty) conduct {
+	s.mind = func(duty kernel.Duty) conduct {
 		return conduct{answer: map[bool]string{true: "no-pages", false: `{"hours":53}`}[duty.Hearing == 1]}
 	}
 	asked := s.askMany(1, "head")
@@ -102,7 +102,7 @@ func TestAttackAppealingEverythingAtOnce(t *testing.T) {
 	s := hoard(t, cfg, "appeal_window: 5m")
 	asked := s.askMany(400, "x")
 	s.pass(10 * time.Second)
-	for q := range s.hall.Questions {
+	for _, q := range openIn(s.hall) {
 		s.request(record.Request{Kind: record.Appeal, App: record.HolderName(fuzzHolder), Key: "k", Subject: q.ID.String()})
 	}
 	most := 0
@@ -133,7 +133,7 @@ func TestAttackADocketOfGaps(t *testing.T) {
 		s.request(record.Request{Kind: record.Ask, App: "payer", Key: fmt.Sprint(i), Subject: "gaps", Body: fmt.Appendf(nil, `{"share":%d}`, max(1-i, i-gaps, 0))})
 	}
 	s.mustTake()
-	for q := range s.hall.Docket("gaps", 0) {
+	for q := range s.hall.OnDocket("gaps", 0) {
 		if q.Position > gaps {
 			t.Errorf("it was walked as far as position %d", q.Position)
 		}
@@ -145,7 +145,7 @@ func TestAttackADocketOfGaps(t *testing.T) {
 func TestAttackSharingAHearingThatIsCostlyToCount(t *testing.T) {
 	s := newStage(t, hall.DefaultConfig(make([]hall.Member, 120)))
 	s.alone = true
-	s.mind = func(duty hall.Duty) conduct {
+	s.mind = func(duty kernel.Duty) conduct {
 		if duty.Asker.Submission.App == "claimant" {
 			return conduct{answer: `{"hours":53,"cause":"fog"}`}
 		}

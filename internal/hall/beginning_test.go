@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
-	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -24,7 +24,7 @@ func TestAttackMovingABeginning(t *testing.T) {
 			for _, contract := range []string{"dated", "dated-and-worded"} {
 				c := newCrowd(t, 100, noBench)
 				c.run(40 * time.Second)
-				c.mind = func(d hall.Duty) conduct {
+				c.mind = func(d kernel.Duty) conduct {
 					if !c.lies(d.To) {
 						return began(10*time.Second, "gale")
 					}

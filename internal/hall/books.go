@@ -3,6 +3,7 @@ package hall
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/certificate"
@@ -22,9 +23,9 @@ func (h intake) Asked(id record.QuestionID, height uint64) (request record.Diges
 	return request, "", ok && ended < height
 }
 
-func (h intake) ConsiderAsk(ask *accounts.Ask) (accounts.Action, *Refusal) {
+func (h intake) ConsiderAsk(ask *accounts.Ask) (accounts.Action, *accounts.Refusal) {
 	if h.Shut() {
-		return accounts.Refuse(Full, "network", "its validators are far behind with their work; retry in a few seconds")
+		return accounts.Refuse(accounts.Full, "network", "its validators are far behind with their work; retry in a few seconds")
 	}
 	return func() {
 		h.kernel.Ask(certificate.Question{
@@ -34,19 +35,19 @@ func (h intake) ConsiderAsk(ask *accounts.Ask) (accounts.Action, *Refusal) {
 	}, nil
 }
 
-func (h intake) ConsiderAppeal(a *accounts.Appeal) (accounts.Action, *Refusal) {
-	q, side := h.kernel.Record(a.Question), certificate.Claimant
+func (h intake) ConsiderAppeal(a *accounts.Appeal) (accounts.Action, *accounts.Refusal) {
+	q, side := h.Record(a.Question), certificate.Claimant
 	if a.Payer {
 		side = certificate.Payer
 	}
 	if q == nil {
-		return accounts.Refuse(TooLate, "id", "the question has ended; appeal while it is accepted")
+		return accounts.Refuse(accounts.TooLate, "id", "the question has ended; appeal while it is accepted")
 	}
 	if slices.ContainsFunc(q.Appeals, func(filed certificate.Appeal) bool { return filed.Request == a.Request }) {
 		return nil, nil
 	}
-	if err := h.kernel.MayAppeal(q, side); err != nil {
-		return accounts.Refuse(TooLate, "id", "%v", err)
+	if err := h.MayAppeal(q, side); err != nil {
+		return accounts.Refuse(accounts.TooLate, "id", "%v", err)
 	}
 	return func() {
 		h.kernel.Appeal(a.Question, certificate.Appeal{Request: a.Request, App: a.App, Side: side, Text: a.Text, Links: a.Links})
@@ -91,7 +92,7 @@ func (l ledger) Full(q *certificate.Question) bool        { return l.Books.Full(
 func (l ledger) Load(q *certificate.Question, size int)   { l.Resumed(askOf(q, nil, size)) }
 func (l ledger) Unload(q *certificate.Question, size int) { l.Ended(askOf(q, nil, size)) }
 
-func (l ledger) PayCount(q *certificate.Question, work Clock) bool {
+func (l ledger) PayCount(q *certificate.Question, work time.Duration) bool {
 	return l.Books.PayCount(askOf(q, nil, 0), work)
 }
 

@@ -1,15 +1,19 @@
 package hall
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/certificate"
+)
 
 // A clock keeps the network's own time, by which windows, patience and deadlines run.
 // It follows the log's agreed time, but one block moves it by little more than a block
 // usually takes. So when a halted log resumes, nothing has run out unseen.
 type clock struct {
-	Now      Moment
-	Tick     Clock    // between blocks, lately
-	Beat     Clock    // the same, but hardly moved by one long gap
-	Unsealed []Moment // the heights that await their seals, oldest first
+	Now      certificate.Moment
+	Tick     time.Duration        // between blocks, lately
+	Beat     time.Duration        // the same, but hardly moved by one long gap
+	Unsealed []certificate.Moment // the heights that await their seals, oldest first
 }
 
 const (
@@ -25,8 +29,8 @@ const (
 
 func newClock() clock { return clock{Tick: firstTick, Beat: firstTick} }
 
-func (c *clock) tick(block Block) Moment {
-	unix, elapsed := block.Time.UnixMilli(), Clock(0)
+func (c *clock) tick(block Block) certificate.Moment {
+	unix, elapsed := block.Time.UnixMilli(), time.Duration(0)
 	if !c.Now.IsZero() {
 		most := min(max(2*c.Tick, leastHalt), mostTick)
 		elapsed = time.Duration(min(max(unix-c.Now.Unix, 0), most.Milliseconds())) * time.Millisecond
@@ -40,7 +44,7 @@ func (c *clock) tick(block Block) Moment {
 	}
 	// The clock always moves, so no two blocks share a reading and none reads 0.
 	elapsed = max(min(elapsed, c.headroom()), time.Millisecond)
-	c.Now = Moment{Height: block.Height, Clock: c.Now.Clock + elapsed, Unix: unix}
+	c.Now = certificate.Moment{Height: block.Height, Clock: c.Now.Clock + elapsed, Unix: unix}
 	return c.Now
 }
 
@@ -52,7 +56,7 @@ func (c *clock) sealed(height uint64) {
 
 // headroom is how much further the clock may run. A seal needs over half of the validators to have
 // applied its block, so one that is late shows that most have yet to see what has begun since.
-func (c *clock) headroom() Clock {
+func (c *clock) headroom() time.Duration {
 	if len(c.Unsealed) == 0 {
 		return mostTick
 	}
@@ -65,5 +69,5 @@ func (c *clock) lagging() bool {
 		return false
 	}
 	blocks := c.Now.Height - c.Unsealed[0].Height
-	return blocks > 2*usualSealing && Clock(blocks)*c.Tick > farBehind
+	return blocks > 2*usualSealing && time.Duration(blocks)*c.Tick > farBehind
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -38,7 +39,7 @@ func (c *crowd) lies(v record.Validator) bool { return int(v) < ballot.Liars(len
 
 // divide gives the liars one conduct, and the others another.
 func (c *crowd) divide(liar, honest conduct) {
-	c.mind = func(d hall.Duty) conduct {
+	c.mind = func(d kernel.Duty) conduct {
 		if c.lies(d.To) {
 			return liar
 		}

@@ -38,8 +38,8 @@ type Change struct {
 // Effects are what applying a block asks of the caller: Duties, Notices, the
 // questions that have Ended, and whether this height NeedsSeal.
 type Effects struct {
-	Now     Moment
-	Replies []Reply // one for each request, in order; none for a repeated batch
+	Now     certificate.Moment
+	Replies []accounts.Reply // one for each request, in order; none for a repeated batch
 	kernel.Effects
 }
 
@@ -50,39 +50,5 @@ type Archive interface {
 	Ended(record.QuestionID) (request record.Digest, height uint64, ok bool)
 }
 
-// The hall's callers meet these types of its parts.
-type (
-	Clock  = certificate.Clock
-	Moment = certificate.Moment
-	Member = certificate.Member
-
-	Duty     = kernel.Duty
-	DutyKind = kernel.DutyKind
-	Matter   = kernel.Matter
-	Notice   = kernel.Notice
-	Open     = kernel.Open
-	Stub     = kernel.Stub
-
-	Reply       = accounts.Reply
-	Refusal     = accounts.Refusal
-	RefusalCode = accounts.RefusalCode
-)
-
-// The kinds of duty.
-const (
-	Sit     = kernel.Sit
-	Reveal  = kernel.Reveal
-	Release = kernel.Release
-)
-
-// The kinds of refusal.
-const (
-	Unsigned    = accounts.Unsigned
-	Forbidden   = accounts.Forbidden
-	NotFound    = accounts.NotFound
-	Invalid     = accounts.Invalid
-	Conflict    = accounts.Conflict
-	TooLate     = accounts.TooLate
-	NoAllowance = accounts.NoAllowance
-	Full        = accounts.Full
-)
+// A Member is what a validator declared about itself.
+type Member = certificate.Member

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -86,7 +87,7 @@ func (s *script) schedule() string { return s.object(`"every":"5s"`, `"args":`+s
 
 func (s *script) question() string {
 	ids := []string{record.QuestionID{}.String()}
-	for q := range s.hall.Questions {
+	for _, q := range openIn(s.hall) {
 		ids = append(ids, q.ID.String())
 	}
 	slices.Sort(ids)
@@ -140,7 +141,7 @@ func (s *script) lie() {
 		return
 	}
 	duty, salt := pick(s, duties...), record.Salt{byte(v)}
-	if duty.Kind == hall.Sit {
+	if duty.Kind == kernel.Sit {
 		s.say(0, v, record.Records{Commits: []record.Commit{record.CommitTo(duty.Hearing, v, s.bytes(), salt)}})
 		return
 	}

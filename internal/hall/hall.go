@@ -44,6 +44,7 @@ type Host struct {
 // A Hall holds all open questions and all contracts. Apply must not run at the
 // same time as any other method; the others may run together.
 type Hall struct {
+	*view
 	cfg      Config
 	host     Host
 	clock    clock
@@ -53,6 +54,9 @@ type Hall struct {
 	votes    votes
 }
 
+// A view answers all that callers ask about questions and hearings. Under this name, they cannot replace it.
+type view = kernel.View
+
 // New returns the hall of a network on whose log nothing has happened yet.
 func New(network record.Network, cfg Config, host Host) (*Hall, error) {
 	h, err := newFrame(network, cfg, host)
@@ -61,7 +65,7 @@ func New(network record.Network, cfg Config, host Host) (*Hall, error) {
 	}
 	h.books = accounts.New(cfg.accounts(), h.booksHost())
 	h.kernel = kernel.New(h.kernelHost(), cfg.Roster())
-	h.steering = steering.New(h.kernel, cfg.Steering)
+	h.view, h.steering = &h.kernel.View, steering.New(h.kernel, cfg.Steering)
 	return h, nil
 }
 
@@ -102,7 +106,7 @@ func (h *Hall) Apply(block Block) Effects {
 	out := Effects{Now: now}
 	h.books.Begin(accounts.Now{Height: now.Height, Clock: now.Clock, Unix: now.Unix}, intake{h})
 	for _, batch := range block.Batches {
-		if h.kernel.Roster().Has(batch.From) {
+		if h.Roster().Has(batch.From) {
 			out.Replies = append(out.Replies, h.books.Take(batch, intake{h})...)
 			h.steering.Hear(batch.Batch)
 			h.votes.add(batch.Batch)
@@ -134,7 +138,7 @@ func (h *Hall) change(c *Change) {
 }
 
 // refund returns the allowance for each appeal that was not lost.
-func (h *Hall) refund(notices []Notice, ended []*certificate.Question) {
+func (h *Hall) refund(notices []kernel.Notice, ended []*certificate.Question) {
 	for _, n := range notices {
 		if n.Kind == kernel.Overturned || n.Kind == kernel.Upheld && n.Question.Appeals[n.Appeal-1].Result == certificate.Lapsed {
 			h.books.Refund(n.Question.Appeals[n.Appeal-1].App)

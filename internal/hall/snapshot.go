@@ -51,7 +51,8 @@ func Restore(network record.Network, cfg Config, host Host, snapshot []byte) (*H
 	if err != nil {
 		return nil, fmt.Errorf("restoring the hall: %w", err)
 	}
-	if known := len(h.kernel.Roster().Members); known != len(cfg.Members) {
+	h.view = &h.kernel.View
+	if known := len(h.Roster().Members); known != len(cfg.Members) {
 		return nil, fmt.Errorf("the snapshot has %d validators, and the network %d", known, len(cfg.Members))
 	}
 	return h, nil

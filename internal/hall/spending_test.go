@@ -6,7 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -14,7 +15,7 @@ func TestAnAppellantPaysForItsOwnAppeal(t *testing.T) {
 	c := newCrowd(t, 40)
 	c.alone = false
 	payers := map[bool]string{} // by whether it is an appeal
-	c.mind = func(d hall.Duty) conduct {
+	c.mind = func(d kernel.Duty) conduct {
 		payers[d.Appeal] = d.Payer
 		return reads(31)
 	}
@@ -33,13 +34,13 @@ func TestAttackFillingTheLogWithLongAnswers(t *testing.T) {
 	for _, site := range []bool{true, false} {
 		c := newCrowd(t, 40, noBench)
 		c.unverified = true
-		c.mind = func(d hall.Duty) conduct {
+		c.mind = func(d kernel.Duty) conduct {
 			if site || c.lies(d.To) {
 				return conduct{answer: fmt.Sprintf(`{"hours":%d,"cause":"%s"}`, 100+10*int(d.To), strings.Repeat("𐍈", 490))}
 			}
 			return conduct{answer: `{"hours":53,"cause":"fog"}`}
 		}
-		refusal := func(app string) *hall.Refusal {
+		refusal := func(app string) *accounts.Refusal {
 			return c.hall.Vet(&record.Request{Kind: record.Ask, App: app, Key: "next", Subject: app + "s", Body: []byte("{}")})
 		}
 		for _, app := range []string{"payer", "claimant"} {

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -51,10 +52,10 @@ type stage struct {
 	now        time.Time
 	conduct    []conduct
 	down       []bool
-	unverified bool                    // there are too many records to check
-	alone      bool                    // there is no twin
-	mind       func(hall.Duty) conduct // if it is set, it chooses the conduct for each duty
-	tamper     func(*hall.Block)       // what a block's proposer does to it
+	unverified bool                      // there are too many records to check
+	alone      bool                      // there is no twin
+	mind       func(kernel.Duty) conduct // if it is set, it chooses the conduct for each duty
+	tamper     func(*hall.Block)         // what a block's proposer does to it
 
 	coming   [2][]record.Batch // for the next block, and the one after
 	troubles []record.Batch    // all that have reported trouble or given an excuse
@@ -169,7 +170,7 @@ func (s *stage) block() hall.Effects {
 		if s.unverified {
 			continue
 		}
-		if err := certificate.Verify(q, certificate.Context{Case: s.hall.Case(q), Roster: s.hall.Roster, Seal: sealOf}); err != nil {
+		if err := certificate.Verify(q, certificate.Context{Case: s.hall.Case(q), Roster: s.hall.RosterOf, Seal: sealOf}); err != nil {
 			s.t.Fatal(err)
 		}
 	}
@@ -227,21 +228,21 @@ func (s *stage) act(effects hall.Effects) {
 	}
 }
 
-func (s *stage) do(duty hall.Duty) {
+func (s *stage) do(duty kernel.Duty) {
 	salt, c := record.Salt{byte(duty.To)}, s.conduct[duty.To]
-	if s.mind != nil && duty.Kind != hall.Release {
+	if s.mind != nil && duty.Kind != kernel.Release {
 		c = s.mind(duty)
 	}
 	switch {
 	case s.down[duty.To]:
-	case duty.Kind == hall.Sit:
+	case duty.Kind == kernel.Sit:
 		s.sit(duty, c, salt)
-	case duty.Kind == hall.Reveal && c.answer != "withhold":
+	case duty.Kind == kernel.Reveal && c.answer != "withhold":
 		s.say(0, duty.To, record.Records{Reveals: []record.Reveal{{Hearing: duty.Hearing, Salt: salt, Mixed: c.mixed}}})
 	}
 }
 
-func (s *stage) sit(duty hall.Duty, c conduct, salt record.Salt) {
+func (s *stage) sit(duty kernel.Duty, c conduct, salt record.Salt) {
 	t := duty.Case.Template()
 	var vote record.Vote
 	switch c.answer {
@@ -276,4 +277,9 @@ func (s *stage) behave(v record.Validator, c conduct) {
 	for _, duty := range s.hall.Duties(v) {
 		s.do(duty)
 	}
+}
+
+// openIn returns the record of every open question. Those in memory come first.
+func openIn(h *hall.Hall) []*certificate.Question {
+	return slices.AppendSeq(slices.Collect(h.InMemory), h.Shelved(h.Now().Height, record.QuestionID{}))
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -14,7 +15,7 @@ func TestThePersistentlyWrongOrSilentAreBenchedAndReturn(t *testing.T) {
 	t.Parallel()
 	const wrong, silent = 7, 8
 	c := newCrowd(t, 20)
-	c.mind = func(d hall.Duty) conduct {
+	c.mind = func(d kernel.Duty) conduct {
 		switch d.To {
 		case wrong:
 			return reads(30)
@@ -46,7 +47,7 @@ func TestThePersistentlyWrongOrSilentAreBenchedAndReturn(t *testing.T) {
 func TestOneMisreadingCountsOnce(t *testing.T) {
 	t.Parallel()
 	c := newCrowd(t, 20)
-	c.mind = func(d hall.Duty) conduct {
+	c.mind = func(d kernel.Duty) conduct {
 		if d.To == 7 {
 			return reads(30)
 		}
@@ -160,7 +161,7 @@ func withUnusualFamily(t *testing.T, oneIn byte) *crowd {
 			cfg.Members[v].Family = "unusual"
 		}
 	})
-	c.mind = func(d hall.Duty) conduct {
+	c.mind = func(d kernel.Duty) conduct {
 		if d.To < 10 && d.Asker.ID[0]%oneIn == 0 {
 			return reads(30)
 		}

@@ -129,7 +129,7 @@ func (n *narrator) tell(effects hall.Effects, quietly bool) {
 	if quietly {
 		return
 	}
-	var grown []*hall.Matter
+	var grown []*kernel.Matter
 	for _, duty := range effects.Duties {
 		if n.seats[duty.Hearing] == nil {
 			n.seats[duty.Hearing] = map[record.Validator]bool{}

@@ -141,7 +141,7 @@ func (h *Hearing) owed(seat int) (DutyKind, bool) {
 }
 
 // Duties returns all that a validator still owes, for a judge that is starting.
-func (k *Kernel) Duties(v record.Validator) (duties []Duty) {
+func (k *View) Duties(v record.Validator) (duties []Duty) {
 	for _, h := range k.Hearings() {
 		if _, seat, seated := k.seatOf(h.ID(), v); seated {
 			if kind, owes := h.owed(seat); owes {

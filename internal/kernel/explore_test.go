@@ -221,7 +221,7 @@ func (w *world) abstract() string {
 	}
 	fmt.Fprint(&b, len(w.asked), w.k.Census())
 	for _, id := range w.asked {
-		o := w.k.Open(id)
+		o := w.k.Question(id)
 		if o == nil {
 			fmt.Fprint(&b, "|", w.ended[id].Status, w.ended[id].Position)
 			continue

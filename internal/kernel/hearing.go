@@ -135,7 +135,7 @@ func (k *Kernel) Seal(height uint64, seed record.Digest) {
 }
 
 // seatOf finds a validator's seat in a hearing, if it has one and a say in it.
-func (k *Kernel) seatOf(id record.HearingID, v record.Validator) (*Hearing, int, bool) {
+func (k *View) seatOf(id record.HearingID, v record.Validator) (*Hearing, int, bool) {
 	h := k.hearings[id]
 	if h == nil || k.void(v, h.is.Record.Draw.Epoch) {
 		return nil, 0, false

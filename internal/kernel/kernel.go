@@ -63,17 +63,22 @@ type Host struct {
 	Serves func(record.Validator) bool // whose duties to report
 }
 
-// A Kernel is changed only between Begin and End. At other times it is safe for concurrent use.
-type Kernel struct {
+// A View is a kernel's state, for those who may only look: none of its methods changes anything.
+type View struct {
 	host      Host
 	is        state
 	hearings  map[record.HearingID]*Hearing   // those in memory
 	questions map[record.QuestionID]*Question // the same
+	placed    map[place]*Question             // those of them that have positions
+}
+
+// A Kernel is changed only between Begin and End. At other times it is safe for concurrent use.
+type Kernel struct {
+	View
 
 	// All that follows can be rebuilt.
 	shared  map[[16]byte]*Hearing // by subject
-	placed  map[place]*Question
-	undrawn []*Hearing // awaiting their seals, oldest first
+	undrawn []*Hearing            // awaiting their seals, oldest first
 	timers  timers
 	stirred []string // contracts whose dockets may have to go on the shelf, or get a timer
 	touched []*Hearing
@@ -97,12 +102,10 @@ type state struct {
 
 // New returns the kernel of a network on whose log nothing has happened yet.
 func New(host Host, roster *certificate.Roster) *Kernel {
-	return &Kernel{
-		host:     host,
-		is:       state{Rosters: []*certificate.Roster{roster}, Keyed: make([]uint64, len(roster.Members)), Dockets: map[string]*docket{}},
-		hearings: map[record.HearingID]*Hearing{}, questions: map[record.QuestionID]*Question{},
-		shared: map[[16]byte]*Hearing{}, placed: map[place]*Question{},
-	}
+	k := &Kernel{shared: map[[16]byte]*Hearing{}}
+	k.host, k.is = host, state{Rosters: []*certificate.Roster{roster}, Keyed: make([]uint64, len(roster.Members)), Dockets: map[string]*docket{}}
+	k.hearings, k.questions, k.placed = map[record.HearingID]*Hearing{}, map[record.QuestionID]*Question{}, map[place]*Question{}
+	return k
 }
 
 // Begin starts a block.
@@ -137,9 +140,9 @@ func (k *Kernel) Change(roster *certificate.Roster, newKeys []record.Validator) 
 	}
 }
 
-func (k *Kernel) epoch() uint64 { return uint64(len(k.is.Rosters) - 1) }
+func (k *View) epoch() uint64 { return uint64(len(k.is.Rosters) - 1) }
 
 // void reports whether a validator has lost its say in the draws of an epoch.
-func (k *Kernel) void(v record.Validator, epoch uint64) bool {
+func (k *View) void(v record.Validator, epoch uint64) bool {
 	return epoch != k.epoch() && (!k.Roster().Has(v) || k.is.Keyed[v] > epoch)
 }

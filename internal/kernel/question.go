@@ -204,7 +204,7 @@ var (
 )
 
 // MayAppeal says why an appeal by a side would not be heard now. Nothing that the other side does can cause that.
-func (k *Kernel) MayAppeal(q *certificate.Question, side certificate.Side) error {
+func (k *View) MayAppeal(q *certificate.Question, side certificate.Side) error {
 	switch opened := q.Windows[side]; {
 	case q.Status != certificate.Accepted:
 		return ErrNotAccepted

@@ -70,7 +70,7 @@ func decode(data []byte, into any) {
 }
 
 // peek returns an open question, or nil. It must be loaded before it is changed.
-func (k *Kernel) peek(id record.QuestionID) *Question {
+func (k *View) peek(id record.QuestionID) *Question {
 	if q := k.questions[id]; q != nil || k.is.Census.Shelved == 0 {
 		return q
 	}
@@ -80,7 +80,7 @@ func (k *Kernel) peek(id record.QuestionID) *Question {
 	return nil
 }
 
-func (k *Kernel) peekAt(p place) *Question {
+func (k *View) peekAt(p place) *Question {
 	if q := k.placed[p]; q != nil || k.is.Census.Shelved == 0 {
 		return q
 	}
@@ -90,7 +90,7 @@ func (k *Kernel) peekAt(p place) *Question {
 	return nil
 }
 
-func (k *Kernel) read(address []byte) *Question {
+func (k *View) read(address []byte) *Question {
 	q := new(Question)
 	decode(k.host.Shelf.Get(questionKey(address)), &q.is)
 	return q
@@ -226,7 +226,7 @@ func (k *Kernel) Resume(line Line, upTo certificate.Clock, most int) (resumed in
 	return resumed
 }
 
-func (k *Kernel) parked(id record.HearingID) (saved savedHearing) {
+func (k *View) parked(id record.HearingID) (saved savedHearing) {
 	decode(k.host.Shelf.Get(hearingKey(id)), &saved)
 	return saved
 }

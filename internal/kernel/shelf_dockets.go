@@ -20,7 +20,7 @@ func timerKey(due certificate.Clock, contract string) []byte {
 }
 
 // peekDocket returns a contract's docket, or nil. It must be loaded before it is changed.
-func (k *Kernel) peekDocket(contract string) *docket {
+func (k *View) peekDocket(contract string) *docket {
 	if d := k.is.Dockets[contract]; d != nil || k.is.ShelvedDockets == 0 {
 		return d
 	}

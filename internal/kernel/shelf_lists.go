@@ -20,7 +20,7 @@ type Stub struct {
 
 // Shelved yields the questions on the shelf from a height down, and those of one height in order of id.
 // It begins with the given id, or the next. Watches' checks are among them.
-func (k *Kernel) Shelved(height uint64, from record.QuestionID) iter.Seq[*certificate.Question] {
+func (k *View) Shelved(height uint64, from record.QuestionID) iter.Seq[*certificate.Question] {
 	return func(yield func(*certificate.Question) bool) {
 		for _, value := range k.under([]byte(questionTable), Stub{ID: from, Asked: height}.address()) {
 			var q questionState
@@ -33,7 +33,7 @@ func (k *Kernel) Shelved(height uint64, from record.QuestionID) iter.Seq[*certif
 }
 
 // ShelvedIDs yields the ids on the shelf that begin with some bytes, in order.
-func (k *Kernel) ShelvedIDs(start []byte) iter.Seq[record.QuestionID] {
+func (k *View) ShelvedIDs(start []byte) iter.Seq[record.QuestionID] {
 	return func(yield func(record.QuestionID) bool) {
 		for key := range k.under(append([]byte(idTable), start...), nil) {
 			if !yield(record.QuestionID(key[len(idTable):])) {
@@ -45,7 +45,7 @@ func (k *Kernel) ShelvedIDs(start []byte) iter.Seq[record.QuestionID] {
 
 // ShelvedOn yields one contract's questions on the shelf, from one on: those that have no
 // position, and then the others by position. The zero stub comes before all.
-func (k *Kernel) ShelvedOn(contract string, from Stub) iter.Seq[Stub] {
+func (k *View) ShelvedOn(contract string, from Stub) iter.Seq[Stub] {
 	return func(yield func(Stub) bool) {
 		prefix := placesOf(contract)
 		var start []byte
@@ -62,7 +62,7 @@ func (k *Kernel) ShelvedOn(contract string, from Stub) iter.Seq[Stub] {
 }
 
 // under yields the rows whose keys begin with prefix, from prefix+start on.
-func (k *Kernel) under(prefix, start []byte) iter.Seq2[[]byte, []byte] {
+func (k *View) under(prefix, start []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func([]byte, []byte) bool) {
 		for key, value := range k.host.Shelf.From(append(bytes.Clone(prefix), start...)) {
 			if !bytes.HasPrefix(key, prefix) || !yield(key, value) {

@@ -87,7 +87,7 @@ func TestOneModelFamilyCannotDecideAlone(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if w.k.Open(w.asked[0]).Status == certificate.Pending {
+		if w.k.Question(w.asked[0]).Status == certificate.Pending {
 			alone++
 		}
 	}

@@ -14,10 +14,10 @@ import (
 )
 
 // Roster returns the validators of the present epoch.
-func (k *Kernel) Roster() *certificate.Roster { return k.is.Rosters[k.epoch()] }
+func (k *View) Roster() *certificate.Roster { return k.is.Rosters[k.epoch()] }
 
 // RosterOf returns the validators of an epoch, or nil if it has not begun.
-func (k *Kernel) RosterOf(epoch uint64) *certificate.Roster {
+func (k *View) RosterOf(epoch uint64) *certificate.Roster {
 	if epoch > k.epoch() {
 		return nil
 	}
@@ -25,7 +25,7 @@ func (k *Kernel) RosterOf(epoch uint64) *certificate.Roster {
 }
 
 // Now returns the moment of the latest block.
-func (k *Kernel) Now() certificate.Moment { return k.is.Now }
+func (k *View) Now() certificate.Moment { return k.is.Now }
 
 // A Census counts the questions that have not ended.
 type Census struct {
@@ -46,7 +46,7 @@ func (k *Kernel) dispute(q *Question, disputed bool) {
 }
 
 // Census returns the present one.
-func (k *Kernel) Census() Census { return k.is.Census }
+func (k *View) Census() Census { return k.is.Census }
 
 // Touched returns, in order, the hearings to which something has happened since it was last called.
 func (k *Kernel) Touched() []*Hearing {
@@ -58,11 +58,11 @@ func (k *Kernel) Touched() []*Hearing {
 	return touched
 }
 
-// Hearing returns a hearing that is in memory, or nil.
-func (k *Kernel) Hearing(id record.HearingID) *Hearing { return k.hearings[id] }
+// Hearing returns a hearing that is in memory, or nil. It is good only until the next block.
+func (k *View) Hearing(id record.HearingID) *Hearing { return k.hearings[id] }
 
 // Hearings returns those in memory, oldest first.
-func (k *Kernel) Hearings() []*Hearing {
+func (k *View) Hearings() []*Hearing {
 	return slices.SortedFunc(maps.Values(k.hearings), func(a, b *Hearing) int { return cmp.Compare(a.ID(), b.ID()) })
 }
 
@@ -70,7 +70,7 @@ func (k *Kernel) Hearings() []*Hearing {
 func (k *Kernel) Void(h *Hearing, v record.Validator) bool { return k.void(v, h.is.Record.Draw.Epoch) }
 
 // Held reports whether a question's contract is in quarantine.
-func (k *Kernel) Held(q *Question) bool { return k.host.Books.Held(q.is.Record.Contract) }
+func (k *View) Held(q *Question) bool { return k.host.Books.Held(q.is.Record.Contract) }
 
 // Docket returns how many positions are open on a question's contract, gaps included.
 func (k *Kernel) Docket(q *Question) int {
@@ -226,17 +226,17 @@ func (k *Kernel) Request(id record.QuestionID) (request record.Digest, contract 
 }
 
 // Record returns a copy of an open question's record, without any round that is under way; or nil.
-func (k *Kernel) Record(id record.QuestionID) *certificate.Question {
+func (k *View) Record(id record.QuestionID) *certificate.Question {
 	if q := k.peek(id); q != nil {
 		return q.copy()
 	}
 	return nil
 }
 
-// Open returns a question that has not ended, or nil.
-func (k *Kernel) Open(id record.QuestionID) *Open { return k.open(k.peek(id)) }
+// Question returns a copy of one that has not ended, or nil.
+func (k *View) Question(id record.QuestionID) *Open { return k.open(k.peek(id)) }
 
-func (k *Kernel) open(q *Question) *Open {
+func (k *View) open(q *Question) *Open {
 	if q == nil || q.is.Record.Limits.Check {
 		return nil
 	}
@@ -273,7 +273,7 @@ func (k *Kernel) open(q *Question) *Open {
 
 // OnDocket yields a contract's open questions that have positions, in order, from a position on.
 // It looks no further than nearPlaces, since there may be millions of gaps.
-func (k *Kernel) OnDocket(contract string, from uint64) iter.Seq[*Open] {
+func (k *View) OnDocket(contract string, from uint64) iter.Seq[*Open] {
 	return func(yield func(*Open) bool) {
 		d := k.peekDocket(contract)
 		if d == nil {
@@ -287,20 +287,9 @@ func (k *Kernel) OnDocket(contract string, from uint64) iter.Seq[*Open] {
 	}
 }
 
-// Records yields the record of every open question, in no order. Those
-// in memory come first. The caller must neither change nor keep them.
-func (k *Kernel) Records(yield func(*certificate.Question) bool) {
-	for _, some := range []iter.Seq[*certificate.Question]{k.InMemory, k.Shelved(k.is.Now.Height, record.QuestionID{})} {
-		for q := range some {
-			if !yield(q) {
-				return
-			}
-		}
-	}
-}
-
-// InMemory is the first part of [Kernel.Records].
-func (k *Kernel) InMemory(yield func(*certificate.Question) bool) {
+// InMemory yields the record of each open question that is not on the shelf, in
+// no order. The caller must neither change nor keep them.
+func (k *View) InMemory(yield func(*certificate.Question) bool) {
 	for _, q := range k.questions {
 		if !yield(&q.is.Record) {
 			return

@@ -172,7 +172,7 @@ func (w *world) open() map[record.QuestionID]*kernel.Open {
 	open := map[record.QuestionID]*kernel.Open{}
 	for _, id := range w.asked {
 		if w.ended[id] == nil {
-			open[id] = w.k.Open(id)
+			open[id] = w.k.Question(id)
 		}
 	}
 	return open

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/hall"
@@ -22,7 +23,7 @@ const submitLag = 12
 // backend is the node as an [api.Backend], where its methods are described.
 type backend struct{ *node }
 
-func (b backend) Submit(ctx context.Context, request *record.Request) (seal.Proof, *hall.Refusal, error) {
+func (b backend) Submit(ctx context.Context, request *record.Request) (seal.Proof, *accounts.Refusal, error) {
 	if head, applied := b.log.Head(), b.replica.Now().Height; head > applied+submitLag {
 		return seal.Proof{}, nil, fmt.Errorf("it is %d blocks behind the log", head-applied)
 	}

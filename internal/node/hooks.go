@@ -3,7 +3,9 @@ package node
 import (
 	"net/http"
 
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/node/snapshot"
 	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -20,7 +22,7 @@ type Hooks struct {
 	Applied func(hall.Block, hall.Effects, *hall.Hall)
 	// Duties chooses what the judge is told. It is called after Applied, on the
 	// same goroutine, for every block since the node joined the network.
-	Duties func(now hall.Moment, duties []hall.Duty) []hall.Duty
+	Duties func(now certificate.Moment, duties []kernel.Duty) []kernel.Duty
 	// Send turns a batch into the entries that are appended in its place, by
 	// signing it or anything else. Batches are then never sent again, except
 	// for the greeting, whose Hello and nonce must get through. The hook must

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/node/outbox"
 	"github.com/tallyhall/tallyhall/internal/node/replica"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -87,11 +89,11 @@ func (n *node) work(applied replica.Applied, behind bool) {
 	n.assign(now, duties)
 }
 
-func releases(duties []hall.Duty) []hall.Duty {
-	return slices.DeleteFunc(slices.Clone(duties), func(d hall.Duty) bool { return d.Kind != hall.Release })
+func releases(duties []kernel.Duty) []kernel.Duty {
+	return slices.DeleteFunc(slices.Clone(duties), func(d kernel.Duty) bool { return d.Kind != kernel.Release })
 }
 
-func (n *node) assign(now hall.Moment, duties []hall.Duty) {
+func (n *node) assign(now certificate.Moment, duties []kernel.Duty) {
 	if n.hooks.Duties != nil {
 		duties = n.hooks.Duties(now, duties)
 	}

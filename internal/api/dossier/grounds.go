@@ -50,7 +50,7 @@ func GroundsOf(h *hall.Hall, q *certificate.Question) (g Grounds) {
 	c := h.Books().Contract(q.Contract)
 	g.Source, g.Terms, g.Rosters = string(h.Books().Template(c.Template).Source), termsOf(c, q), []Roster{}
 	for _, epoch := range epochsOf(q) {
-		roster := h.Roster(epoch)
+		roster := h.RosterOf(epoch)
 		g.Rosters = append(g.Rosters, Roster{epoch, roster.Committee, roster.Members})
 	}
 	return g
@@ -79,7 +79,7 @@ var rosterDigests sync.Map
 func Digest(h *hall.Hall, q *certificate.Question) record.Digest {
 	var rosters []record.Digest
 	for _, epoch := range epochsOf(q) {
-		roster := h.Roster(epoch)
+		roster := h.RosterOf(epoch)
 		digest, known := rosterDigests.Load(roster)
 		if !known {
 			digest, _ = rosterDigests.LoadOrStore(roster, Roster{epoch, roster.Committee, roster.Members}.digest())

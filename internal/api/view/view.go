@@ -10,11 +10,12 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // Question shows where an open question stands, and what it waits for.
-func Question(h *hall.Hall, o *hall.Open) client.Question {
+func Question(h *hall.Hall, o *kernel.Open) client.Question {
 	shown := open(new(standing(h, o)))
 	if o.Held {
 		shown.Parked = &client.Parked{For: "quarantine", Detail: "the validators have put its contract in quarantine"}
@@ -37,7 +38,7 @@ func Notices(h *hall.Hall, effects hall.Effects) (notices []record.Notice) {
 		if q.Limits.Check {
 			continue
 		}
-		o := &hall.Open{Question: q, Trouble: n.Trouble}
+		o := &kernel.Open{Question: q, Trouble: n.Trouble}
 		if n.Trouble != record.Well {
 			o.Parked = now
 		}
@@ -60,7 +61,7 @@ func Event(id string, n *record.Notice) client.Event {
 	return client.Event{ID: id, Type: client.EventType("question." + n.Kind), At: instant(n.Unix), Side: n.Side, Question: open(&n.Standing)}
 }
 
-func standing(h *hall.Hall, o *hall.Open) record.Standing {
+func standing(h *hall.Hall, o *kernel.Open) record.Standing {
 	s := record.Standing{State: o.Result(record.Digest{}), Disputed: o.Disputed()}
 	s.State.Bound.Template = h.Books().Peek(o.Contract).Template
 	if o.Status == certificate.Accepted {
@@ -87,7 +88,7 @@ func standing(h *hall.Hall, o *hall.Open) record.Standing {
 }
 
 // unixOf returns when the network's clock will read so much, if the log does not stop.
-func unixOf(now hall.Moment, clock hall.Clock) int64 {
+func unixOf(now certificate.Moment, clock certificate.Clock) int64 {
 	return now.Unix + (clock - now.Clock).Milliseconds()
 }
 

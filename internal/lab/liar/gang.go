@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/lab/dice"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/traffic"
@@ -89,7 +90,7 @@ func (g *Gang) Watch(now time.Duration, block hall.Block, effects hall.Effects, 
 	news.validators, news.sittings, news.revealed = h.Validators(), map[record.HearingID]*sitting{}, map[record.HearingID]record.Vote{}
 	news.pulse, news.undecided = h.Pulse(), map[record.HearingID]int{}
 	for _, duty := range effects.Duties {
-		if duty.Kind != hall.Sit || g.role(duty.To) == scenario.Honest {
+		if duty.Kind != kernel.Sit || g.role(duty.To) == scenario.Honest {
 			continue
 		}
 		// Questions that join a hearing later may make it climb, and are a reason to think again.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
-	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/traffic"
@@ -23,7 +22,7 @@ type window struct {
 }
 
 // payersWindows returns those that a block opened, if any liars have a use for them.
-func (g *Gang) payersWindows(now time.Duration, notices []hall.Notice) (windows []window) {
+func (g *Gang) payersWindows(now time.Duration, notices []kernel.Notice) (windows []window) {
 	if len(g.members[scenario.Spam])+len(g.members[scenario.Bribed])+len(g.members[scenario.Stealth]) == 0 {
 		return nil
 	}

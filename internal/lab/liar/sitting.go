@@ -8,7 +8,6 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
-	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/lab/dice"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
@@ -21,7 +20,7 @@ import (
 // A sitting is a hearing as the gang first saw it. All who lie in one way follow
 // one plan in it, which whoever needs it first works out.
 type sitting struct {
-	*hall.Matter
+	*kernel.Matter
 	gang       *Gang
 	claims     []*claim // that wait on it
 	validators []steering.Validator
@@ -48,7 +47,7 @@ type claim struct {
 const mostClaims = 256
 
 // newSitting goes by the question that called the hearing, if it cannot see who else waits on it.
-func (g *Gang) newSitting(now time.Duration, m *hall.Matter, h *kernel.Hearing, validators []steering.Validator) *sitting {
+func (g *Gang) newSitting(now time.Duration, m *kernel.Matter, h *kernel.Hearing, validators []steering.Validator) *sitting {
 	s := &sitting{Matter: m, gang: g, validators: validators, roll: g.roll.With(uint64(m.Draw.Number))}
 	add := func(q *certificate.Question, asked *contract.Case) {
 		if known, ok := g.oracle.Lookup(q.Contract, q.Submission.Args, max(0, now)); ok {

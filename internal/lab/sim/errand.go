@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/certificate"
-	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/check"
 	"github.com/tallyhall/tallyhall/internal/lab/traffic"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -107,15 +107,15 @@ func (cs *clients) receive(e *errand) {
 	}
 }
 
-var refusalCodes = map[hall.RefusalCode]int{
-	hall.Forbidden: http.StatusForbidden, hall.NotFound: http.StatusNotFound, hall.Invalid: http.StatusUnprocessableEntity,
-	hall.Conflict: http.StatusConflict, hall.TooLate: http.StatusConflict,
-	hall.NoAllowance: http.StatusTooManyRequests, hall.Full: http.StatusTooManyRequests,
+var refusalCodes = map[accounts.RefusalCode]int{
+	accounts.Forbidden: http.StatusForbidden, accounts.NotFound: http.StatusNotFound, accounts.Invalid: http.StatusUnprocessableEntity,
+	accounts.Conflict: http.StatusConflict, accounts.TooLate: http.StatusConflict,
+	accounts.NoAllowance: http.StatusTooManyRequests, accounts.Full: http.StatusTooManyRequests,
 }
 
 // onReply answers the errands that wait on a request: a refusal at once, and a receipt when it is sealed.
-func (cs *clients) onReply(reply hall.Reply, height uint64) {
-	if reply.Refusal != nil && reply.Refusal.Code == hall.Unsigned {
+func (cs *clients) onReply(reply accounts.Reply, height uint64) {
+	if reply.Refusal != nil && reply.Refusal.Code == accounts.Unsigned {
 		return
 	}
 	errands := cs.unanswered[reply.Request]

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/liar"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
@@ -53,7 +54,7 @@ func (s *stage) config() hall.Config {
 func (sim *simulation) establish(requests []record.Request) error {
 	const mostBlocks = 20_000
 	for n, atOnce := 0, 100; len(requests) > 0; n, atOnce = n+1, 1 {
-		if refusal := sim.hall.Vet(&requests[0]); refusal != nil && refusal.Code == hall.Full && n < mostBlocks {
+		if refusal := sim.hall.Vet(&requests[0]); refusal != nil && refusal.Code == accounts.Full && n < mostBlocks {
 			atOnce = 0
 		}
 		batch := &record.Batch{Height: sim.log.height}

@@ -5,8 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/judge"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/lab/dice"
 	"github.com/tallyhall/tallyhall/internal/lab/liar"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -14,15 +15,15 @@ import (
 
 // A bulletin is what the validators learn from one block. It never changes.
 type bulletin struct {
-	now       hall.Moment
-	voters    []bool        // who gets it at once; the others catch up later
-	duties    [][]hall.Duty // by validator
+	now       certificate.Moment
+	voters    []bool          // who gets it at once; the others catch up later
+	duties    [][]kernel.Duty // by validator
 	needsSeal bool
 	votes     int // the work of applying it
 	news      *liar.News
 
 	// A node that has just started waits for its own nonce, and then takes up all that is outstanding.
-	welcomes map[record.Nonce][]hall.Duty
+	welcomes map[record.Nonce][]kernel.Duty
 	unsealed []uint64
 }
 

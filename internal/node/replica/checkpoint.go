@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
@@ -84,15 +85,15 @@ type summary struct {
 	LogBytes uint64
 	Epoch    []byte // the document of the present one; empty for the genesis
 	First    uint64
-	Due      hall.Clock // when the checkpoint's statement is
+	Due      certificate.Clock // when the checkpoint's statement is
 }
 
 // A draft is a checkpoint that is not sealed yet.
 type draft struct {
 	Checkpoint
-	due     hall.Clock    // when its statement becomes a leaf
-	encoded chan struct{} // closed once the checkpoint lacks only its proof
-	height  uint64        // under whose root its statement is, once that is fixed
+	due     certificate.Clock // when its statement becomes a leaf
+	encoded chan struct{}     // closed once the checkpoint lacks only its proof
+	height  uint64            // under whose root its statement is, once that is fixed
 	leaf    int
 }
 
@@ -114,7 +115,7 @@ const (
 // what a checkpoint takes. That keeps a restart short when the network is busy, and
 // checkpoints a small part of a node's work however large the hall is. One is also due
 // once the shelf's changes take more memory than it would.
-func (r *Replica) checkpointDue(before, now hall.Moment) bool {
+func (r *Replica) checkpointDue(before, now certificate.Moment) bool {
 	every := r.genesis.CheckpointEvery
 	return now.Clock/every > before.Clock/every || r.logBytes.Load()-r.last.logBytes > max(2*r.last.size, leastReplay) ||
 		r.store.Shelf.Unsaved() > max(r.last.size, leastUnsaved)

@@ -23,6 +23,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/tallyhall/tallyhall/internal/api/view"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -228,7 +229,7 @@ func (r *Replica) Read(read func(*hall.Hall)) {
 func (r *Replica) LogBytes() uint64 { return r.logBytes.Load() }
 
 // Now returns the moment of the last block applied.
-func (r *Replica) Now() (now hall.Moment) {
+func (r *Replica) Now() (now certificate.Moment) {
 	r.Read(func(h *hall.Hall) { now = h.Now() })
 	return now
 }

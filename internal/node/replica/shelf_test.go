@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/steering"
 	"github.com/tallyhall/tallyhall/internal/store"
@@ -28,7 +29,7 @@ func (s *story) patient(window time.Duration) *story {
 
 // votes are every validator's shares, and all that it owes to hearings. On a subject
 // that is dark, it says that it cannot get the pages.
-func (s *story) votes(dark func(*hall.Matter) bool) (entries [][]byte) {
+func (s *story) votes(dark func(*kernel.Matter) bool) (entries [][]byte) {
 	for v, secret := range s.secrets {
 		var records record.Records
 		for _, link := range s.Unsealed() {
@@ -37,13 +38,13 @@ func (s *story) votes(dark func(*hall.Matter) bool) (entries [][]byte) {
 		for _, d := range s.hall.Duties(record.Validator(v)) {
 			salt := record.Hash("salt", record.Number(d.Hearing), record.Number(v))
 			switch {
-			case d.Kind == hall.Sit && dark != nil && dark(d.Matter):
+			case d.Kind == kernel.Sit && dark != nil && dark(d.Matter):
 				records.Excuses = append(records.Excuses, record.Excuse{Hearing: d.Hearing, Trouble: record.NoPages})
-			case d.Kind == hall.Sit:
+			case d.Kind == kernel.Sit:
 				said, err := d.Case.Template().ParseAnswer([]byte(says))
 				s.must(err)
 				records.Commits = append(records.Commits, record.CommitTo(d.Hearing, d.To, d.Case.Template().Pack(said), record.Salt(salt[:])))
-			case d.Kind == hall.Reveal:
+			case d.Kind == kernel.Reveal:
 				records.Reveals = append(records.Reveals, record.Reveal{Hearing: d.Hearing, Salt: record.Salt(salt[:])})
 				if d.Explain {
 					records.Reveals[len(records.Reveals)-1].Explanation = &record.Explanation{Evidence: []record.Evidence{{Source: 1, Passage: strings.Repeat(salt.String(), 3)}}}
@@ -69,7 +70,7 @@ func TestTheShelfIsRecoveredFromAnyBlock(t *testing.T) {
 		if i == 300 {
 			t.Fatalf("only %d have ended: %+v", s.EndedCount(), s.hall.Census())
 		}
-		entries := s.votes(func(m *hall.Matter) bool { return i < 40 && m.Hearing%4 == 0 })
+		entries := s.votes(func(m *kernel.Matter) bool { return i < 40 && m.Hearing%4 == 0 })
 		if i < asked {
 			entries = append(entries, s.carry(s.request(record.Ask, fmt.Sprint(i), []string{"p", "p1", "p2"}[i%3], "{}"), s.ask("0")))
 		} else if i%5 == 0 {
@@ -194,7 +195,10 @@ func TestReadersSeeEveryShelvedQuestionWhileCheckpointsAreSaved(t *testing.T) {
 			for s.Now().Height < 80 {
 				s.Read(func(h *hall.Hall) {
 					found := 0
-					for range h.Questions {
+					for range h.InMemory {
+						found++
+					}
+					for range h.Shelved(h.Now().Height, record.QuestionID{}) {
 						found++
 					}
 					if found != h.Open() || h.Question(record.QuestionFor("app", "3")) == nil {

@@ -4,9 +4,9 @@ import (
 	"runtime"
 	"slices"
 
+	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/api/dossier"
 	"github.com/tallyhall/tallyhall/internal/certificate"
-	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 	"github.com/tallyhall/tallyhall/internal/store"
@@ -61,7 +61,7 @@ func (s statements) add(statement record.Statement) (leaf int, encoded []byte) {
 }
 
 // addReceipts returns the leaf of each reply that took its request.
-func (s statements) addReceipts(replies []hall.Reply) []int {
+func (s statements) addReceipts(replies []accounts.Reply) []int {
 	leaves := make([]int, len(replies))
 	for i := range replies {
 		if replies[i].Refusal == nil {
@@ -71,7 +71,7 @@ func (s statements) addReceipts(replies []hall.Reply) []int {
 	return leaves
 }
 
-func receiptOf(taken *hall.Reply) record.Statement {
+func receiptOf(taken *accounts.Reply) record.Statement {
 	receipt := record.Statement{Receipt: &taken.Request}
 	if taken.Bound.Template != "" {
 		receipt.Bound = &taken.Bound

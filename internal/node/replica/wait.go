@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
@@ -23,7 +23,7 @@ func (r *Replica) WatchHistory() (grown <-chan struct{}, stop func()) {
 
 // Receipt calls send, and waits until the hall has refused the request, or has
 // taken it and sealed the receipt. Whose copy of the request it was is no matter.
-func (r *Replica) Receipt(ctx context.Context, request record.Digest, send func() error) (seal.Proof, *hall.Refusal, error) {
+func (r *Replica) Receipt(ctx context.Context, request record.Digest, send func() error) (seal.Proof, *accounts.Refusal, error) {
 	replies, stop := r.waiters.requests.listen(request)
 	defer stop()
 	if err := send(); err != nil {
@@ -64,8 +64,8 @@ type unsealed struct {
 }
 
 type reply struct {
-	refusal *hall.Refusal
-	taken   *hall.Reply
+	refusal *accounts.Refusal
+	taken   *accounts.Reply
 	height  uint64
 	leaf    int
 	sealed  <-chan struct{}
@@ -112,7 +112,7 @@ func (w *waiters) notify(a Applied, receipts []int) {
 		case r.Refusal == nil:
 			w.questions.tell(r.Question, struct{}{})
 			w.requests.tell(r.Request, reply{taken: &r, height: a.Block.Height, leaf: receipts[i], sealed: height.sealed})
-		case r.Refusal.Code != hall.Unsigned: // any carrier can spoil a signature
+		case r.Refusal.Code != accounts.Unsigned: // any carrier can spoil a signature
 			w.requests.tell(r.Request, reply{refusal: r.Refusal})
 		}
 	}

@@ -9,7 +9,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/lab/cluster"
 	"github.com/tallyhall/tallyhall/internal/lab/liar"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
@@ -76,7 +78,7 @@ type puppet struct {
 	news  *liar.News // of the block just applied
 }
 
-func (p *puppet) duties(now hall.Moment, duties []hall.Duty) []hall.Duty {
+func (p *puppet) duties(now certificate.Moment, duties []kernel.Duty) []kernel.Duty {
 	honest, lies := p.Hear(p.now(), p.news, duties)
 	if lies.Len() > 0 {
 		batch := record.Batch{From: p.self, Height: now.Height, Records: lies}
