@@ -44,7 +44,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [closing-the-log](closing-the-log.md) | Halt consensus between two steps, and only then stop it. CometBFT's own way could hang for ever. |
 | [seals](seals.md) | Every node combines every seal, so there is no single combiner to wait for or to trust. |
 | [founding](founding.md) | Operators generate the seal's key together, through a shared folder. |
-| [membership](membership.md) | What the hall and the node do when an epoch begins. Open ballots keep their bars, and the new set signs what is unsealed. |
+| [membership](membership.md) | What the hall and the node do when an epoch begins. Open ballots keep their bars, and the new set signs what is unsealed. A tenth of 100 were replaced at the peak, with a clean history. |
 | [resharing](resharing.md) | A change reshares the key in the founding's rounds. Pieces are encrypted to old shares, so destroying one destroys it. |
 | [operators](operators.md) | Each deal proves its secret. One command waits for all, with no clerk, and settings and rules change by signatures alone. |
 | [damage](damage.md) | Hold the store to the seals, set a damaged database aside, and start afresh in the same process. |

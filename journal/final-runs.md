@@ -61,7 +61,7 @@ The p99 is of the questions that were acknowledged. [short-of-processors](short-
 | smoke | 7.1 | 14.0 | 32.3 | 0.43 | 351 | 0 | 0 | none |
 
 - `brownout` benched 11% of its honest validators at once, probably [as they came back from its outage](benching-the-honest.md#after-an-outage).
-- `patient` was stopped 13 minutes into its 20, with 3 of one machine's 12,018 questions still open, so it has no report. `large` was not run.
+- `patient` was stopped 13 minutes into its 20, with 3 of one machine's 12,018 questions still open, so it has no report. Each appeal opens another window of five minutes, so that was no sign of a hang. A later copy with a fifth of the duration, window and drain, on 12 validators, ended by itself after 147 s with a clean report. `large` was not run.
 
 ## Against the first design
 

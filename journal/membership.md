@@ -19,6 +19,39 @@ A network that never changes pays next to nothing. Just before and after the hal
 | the same, bytes allocated | 143.4 MB | 144.8 MB |
 | `sim` of `peak`, 100 validators, seed 1234 | | the same report, byte for byte |
 
+## A tenth replaced at the peak
+
+`tallyhall-lab bench --scenario scenarios/peak.yaml --validators 100 --seed 4101 --replace 0.1`, once, on 15 machines of 8 shared cores, at the commit
+"judge: fewer words for the shelf, and for a task's steps". The load follows the size, so it was 500 questions a second, and a story of 7,500 more from 30 to 90 s.
+Each machine played its own validators' operators, and no key left its machine. [The report](reports/peak-100-replaced-seed-4101.json) has the rest.
+
+| time | |
+|---|---|
+| 40.0 s | the change is proposed: ten leave, and ten join |
+| 52.7 s | the four rounds are over on every machine, and the newcomers are started |
+| 55.5 s | the epoch begins, with 8,068 questions open |
+| 56.3 to 58.9 s | those who were removed stop by themselves |
+| 62.6 to 115.3 s | the newcomers have caught up, each from a peer's snapshot |
+| 63.5 to 118.2 s | each has its first vote counted. They gave 266 to 4,411 each |
+
+**The history was clean.** All 67,337 questions were acknowledged and ended, none with a wrong answer. The checker found no violation, and the 100 validators
+that remained held the same results. **One limit was missed:** the story's p99 was 40.8 s, against 35. The p99 of all questions was 28.1 s, against 30.
+
+We do not know how much of that the change cost, since there was no run without it. The machines were 67 to 92% busy, and the p99 of one second's questions had
+reached 28 s before anything was proposed. Taken every third second, it was 26 to 42 s between the proposal and 70 s, and under 26 s once the story was over.
+The slowest newcomer was on the busiest machine. It had its snapshot in 6 s, and then took 55 s to gain on a log that it could apply little faster than it grew.
+
+**How the machines share a folder.** They had shared nothing but the network under test. Every machine could have held the whole ceremony by itself, since the
+lab's first keys follow from a seed. But that is not what operators do, and it would have cost each machine the work of 110. So the first machine serves the
+folder over HTTP, and each closes a round itself once it has everyone's message. The other way was not built.
+
+**Does the checker see the change?** It takes both sets of validators from the scenario. Told of no change, it found 1,098 violations in the saved records of a run of 16
+validators that had replaced four, and told of it, none. That run also had three validators killed and two cut off as the epoch began. Two of the killed had been
+removed meanwhile, and they stopped within 3 s of their restart.
+
+**A wrong guess.** Every newcomer logged that the next block had been pruned, a minute into a log that is kept for an hour. That was no fault. A network that is founded from a
+seed is dated long ago, and so is its first block. So on many machines newcomers join by a snapshot, as they would in an old network, and on one they replay the log.
+
 ## Choices
 
 None of the rejected ways was built or timed, except where a commit is named.
@@ -95,7 +128,7 @@ above, where a seat got new keys and was then removed. On 150 seeds it then fail
 
 ## Weak
 
-- The simulator and the bench never change their members, so the cost of a boundary at 400 under peak load is not known. Every node
+- The cost of a boundary at 400 under peak load is not known, and the bench cannot yet change a network that has liars. Every node
   then recomputes its bars, looks at every open ballot, checks the document more than once (96 ms each), and signs a few heights again.
 - There is one version of the rules. The document's envelope is meant to outlast it, and a node refuses or stops at another, but
   no program has yet had to run one version up to a boundary and the next after it. The rolling restart was tested with one binary.
