@@ -21,10 +21,11 @@ var mayKnow = map[string]string{
 	"record":         "",
 	"contract":       "web/source web/selector",
 	"ballot":         "",
-	"accounts":       "record contract spending strictjson",
+	"accounts":       "record contract shelving spending strictjson",
+	"shelving":       "record",
 	"spending":       "record",
 	"certificate":    "record contract ballot",
-	"kernel":         "record contract ballot certificate spending",
+	"kernel":         "record contract ballot certificate shelving spending",
 	"steering":       "record ballot certificate kernel",
 	"hall":           "record accounts contract ballot certificate kernel steering",
 	"judge":          "record contract certificate kernel web/source",
@@ -59,7 +60,7 @@ var outside = []string{"lab", "cli", "cmd", "e2e", "examples", "scenarios"}
 
 // Pure packages give the same output for the same input, on every node and in
 // the simulator.
-var pure = []string{"record", "contract", "ballot", "spending", "accounts", "certificate", "kernel", "steering", "hall", "judge", "web/source", "web/selector", "web/bound", "web/article", "web/index", "web/date", "web/robots"}
+var pure = []string{"record", "contract", "ballot", "shelving", "spending", "accounts", "certificate", "kernel", "steering", "hall", "judge", "web/source", "web/selector", "web/bound", "web/article", "web/index", "web/date", "web/robots"}
 
 func TestPackagesKnowOnlyWhatTheyMay(t *testing.T) {
 	eachFile(t, func(pkg, name string, file *ast.File) {

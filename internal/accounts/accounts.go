@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/shelving"
 )
 
 // Now is the moment of a block.
@@ -37,7 +38,7 @@ type Host struct {
 	Signed func(*record.Request, ed25519.PublicKey) bool
 	// Shelf holds what need not be in memory. Its contents are part of the state, and the
 	// caller checkpoints them. If it is nil, the books keep one in memory and in their snapshot.
-	Shelf Shelf
+	Shelf shelving.Shelf
 }
 
 // Books are all that applications have set up, and all that they have used.
@@ -85,7 +86,7 @@ func New(settings Settings, host Host) *Books {
 }
 
 // Shelf returns the shelf that the books use, for the hall to share.
-func (b *Books) Shelf() Shelf { return b.host.Shelf }
+func (b *Books) Shelf() shelving.Shelf { return b.host.Shelf }
 
 // Adopt starts an epoch.
 func (b *Books) Adopt(settings Settings) {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/shelving"
 )
 
 // The agenda lists, on the shelf and by time, all that the books must do unasked.
@@ -89,7 +91,7 @@ func (b *Books) dueEntries(s *shift) (due []entry) {
 	const atOnce = 4096
 	start := appendTime(nil, b.NextDue)
 	b.NextDue = never
-	for key := range b.under(agendaSection.key(), start) {
+	for key := range shelving.Under(b.host.Shelf, agendaSection.key(), start) {
 		at, rest := cutTime(key)
 		if at > b.Now.Unix || len(due) == atOnce {
 			b.NextDue = at
@@ -164,7 +166,7 @@ func (b *Books) open(s *shift, c *Contract, ask *Ask) *Refusal {
 
 // page returns the first rows under a prefix whose keys come after a cursor.
 func (b *Books) page(prefix []byte, after string, most int) (rows []row) {
-	for key, value := range b.under(prefix, append([]byte(after), 0)) {
+	for key, value := range shelving.Under(b.host.Shelf, prefix, append([]byte(after), 0)) {
 		rows = append(rows, row{Key: bytes.Clone(key), Value: bytes.Clone(value)})
 		if len(rows) == most {
 			break

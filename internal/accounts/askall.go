@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/shelving"
 )
 
 const (
@@ -37,7 +38,7 @@ func topicOf(owner string, template *Template, terms *contract.Terms) string {
 
 // Sweep returns a copy of the sweep that an application started under a key, or nil.
 func (b *Books) Sweep(app, key string) *Sweep {
-	return decode[Sweep](b.host.Shelf.Get(sweepSection.key(app, key)))
+	return shelving.Decode[Sweep](b.host.Shelf.Get(sweepSection.key(app, key)))
 }
 
 func (b *Books) considerAskAll(v *visit) (Action, *Refusal) {
@@ -73,7 +74,7 @@ func (b *Books) considerAskAll(v *visit) (Action, *Refusal) {
 
 func (b *Books) askMore(s *shift, name string) {
 	key := sweepSection.key(name)
-	sweep := decode[Sweep](b.host.Shelf.Get(key))
+	sweep := shelving.Decode[Sweep](b.host.Shelf.Get(key))
 	defer b.put(key, sweep)
 	policies := b.page(topicSection.key(sweep.Topic), sweep.Cursor, policiesAtOnce)
 	s.work += time.Duration(len(policies)) * lookupWork

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/shelving"
 )
 
 const (
@@ -58,7 +59,7 @@ func (b *Books) openClaims(s *shift, name string) {
 		s.work += lookupWork
 		if b.Held(id) {
 			w.Claims.Again = true
-		} else if b.claimOn(s, w, b.fetch(s, id), decode[claim](member.Value)) != nil {
+		} else if b.claimOn(s, w, b.fetch(s, id), shelving.Decode[claim](member.Value)) != nil {
 			b.schedule(b.Now.Unix+retryAfter.Milliseconds(), claimChore, name)
 			return
 		}
@@ -133,7 +134,7 @@ func (b *Books) claimEnded(ask *Ask, retry bool) {
 	if w == nil {
 		return
 	}
-	last := decode[claim](b.host.Shelf.Get(c.memberKey()))
+	last := shelving.Decode[claim](b.host.Shelf.Get(c.memberKey()))
 	if last.Question != ask.ID {
 		return
 	}

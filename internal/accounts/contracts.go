@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/shelving"
 )
 
 // A Contract is one policy: a template, the parties, and the history of its terms.
@@ -52,7 +53,7 @@ func (c *Contract) HeldBy(app string) bool {
 }
 
 func decodeContract(id string, encoded []byte) *Contract {
-	c := decode[Contract](encoded)
+	c := shelving.Decode[Contract](encoded)
 	c.ID = id
 	return c
 }
@@ -126,7 +127,7 @@ func (b *Books) ContractIDs(from string) iter.Seq[string] {
 // HeldBy is [Books.ContractIDs] for the contracts of one holder.
 func (b *Books) HeldBy(holder ed25519.PublicKey, from string) iter.Seq[string] {
 	return func(yield func(string) bool) {
-		for id := range b.under(holderSection.key(string(holder)), []byte(from)) {
+		for id := range shelving.Under(b.host.Shelf, holderSection.key(string(holder)), []byte(from)) {
 			if !yield(string(id)) {
 				return
 			}
@@ -137,7 +138,7 @@ func (b *Books) HeldBy(holder ed25519.PublicKey, from string) iter.Seq[string] {
 // allStored merges the contracts in memory with those on the shelf.
 func (b *Books) allStored(from string) iter.Seq2[[]byte, []byte] {
 	return func(yield func(id, encoded []byte) bool) {
-		nextExpired, stop := iter.Pull2(b.under(expiredSection.key(), []byte(from)))
+		nextExpired, stop := iter.Pull2(shelving.Under(b.host.Shelf, expiredSection.key(), []byte(from)))
 		defer stop()
 		key, expired, more := nextExpired()
 		yieldExpired := func(before []byte) bool {

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/shelving"
 )
 
 // An event is all that one policy counts as the same incident: whatever began
@@ -31,8 +32,8 @@ func (e *event) distance(in contract.Incident) (seconds int64, belongs bool) {
 func (b *Books) eventOf(contract string, in contract.Incident) event {
 	nearest, least := event{Anchor: in.Began, First: in.Began, Last: in.Began}, int64(math.MaxInt64)
 	reach := in.Within + in.Slack
-	for _, value := range b.under(incidentSection.key(contract), appendTime(nil, in.Began-reach)) {
-		e := decode[event](value)
+	for _, value := range shelving.Under(b.host.Shelf, incidentSection.key(contract), appendTime(nil, in.Began-reach)) {
+		e := shelving.Decode[event](value)
 		if e.Anchor > in.Began+reach {
 			break
 		}

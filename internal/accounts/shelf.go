@@ -3,23 +3,12 @@ package accounts
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 	"iter"
 
 	"github.com/google/btree"
 
 	"github.com/tallyhall/tallyhall/internal/record"
 )
-
-// A Shelf is an ordered key-value store. Reads see all earlier writes. It must
-// not guess: if it cannot tell, it panics. Nobody changes a key or a value once
-// it has been handed over, and nobody writes while ranging over From.
-type Shelf interface {
-	Get(key []byte) []byte // nil if there is none; no value is empty
-	Put(key, value []byte)
-	Delete(key []byte)
-	From(key []byte) iter.Seq2[[]byte, []byte] // in order, from key on; it may stop where the first two bytes change
-}
 
 // A section is one kind of thing on the shelf. Every key begins with 'a' and
 // then its section, so the hall can share the shelf.
@@ -58,31 +47,7 @@ func cutTime(key []byte) (unix int64, rest []byte) {
 
 func (b *Books) put(key []byte, value any) { b.host.Shelf.Put(key, record.Encode(value)) }
 
-// decode reads what the books stored themselves. It returns nil for nil.
-func decode[T any](encoded []byte) *T {
-	if encoded == nil {
-		return nil
-	}
-	value := new(T)
-	if err := record.Decode(encoded, value); err != nil {
-		panic(fmt.Sprintf("accounts: what was stored must decode: a %T: %v", value, err))
-	}
-	return value
-}
-
-// under yields the entries whose keys begin with prefix, without it, from prefix+start on.
-func (b *Books) under(prefix, start []byte) iter.Seq2[[]byte, []byte] {
-	return func(yield func([]byte, []byte) bool) {
-		for key, value := range b.host.Shelf.From(append(bytes.Clone(prefix), start...)) {
-			rest, ok := bytes.CutPrefix(key, prefix)
-			if !ok || !yield(rest, value) {
-				return
-			}
-		}
-	}
-}
-
-// A table is a [Shelf] in memory. It can be copied at no cost, since copies
+// A table is a [shelving.Shelf] in memory. It can be copied at no cost, since copies
 // share all that neither has changed.
 type table struct{ tree *btree.BTreeG[row] }
 

@@ -27,17 +27,8 @@ func (b *Books) Freeze() iter.Seq[[]byte] {
 	}
 	first := record.Encode(preamble{b.state, len(published), contracts.tree.Len(), shelved.tree.Len()})
 	return func(yield func([]byte) bool) {
-		_ = yield(first) && encodeTemplates(published, yield) && contracts.encode(yield) && shelved.encode(yield)
+		_ = yield(first) && record.EncodeEach(published, yield) && contracts.encode(yield) && shelved.encode(yield)
 	}
-}
-
-func encodeTemplates(published []*Template, yield func([]byte) bool) bool {
-	for _, t := range published {
-		if !yield(record.Encode(t)) {
-			return false
-		}
-	}
-	return true
 }
 
 func (t *table) encode(yield func([]byte) bool) bool {

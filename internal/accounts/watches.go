@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/shelving"
 	"github.com/tallyhall/tallyhall/internal/strictjson"
 )
 
@@ -78,7 +79,7 @@ func watchName(owner string, subject [16]byte) string {
 func (w *Watch) name() string { return watchName(w.Owner, w.Subject) }
 
 func (b *Books) watch(name string) *Watch {
-	return decode[Watch](b.host.Shelf.Get(watchSection.key(name)))
+	return shelving.Decode[Watch](b.host.Shelf.Get(watchSection.key(name)))
 }
 
 func (b *Books) keepWatch(w *Watch) { b.put(watchSection.key(w.name()), w) }
@@ -94,8 +95,8 @@ func (b *Books) WatchOf(c *Contract) *Watch {
 // Watches yields copies of an application's watches, by subject, from one in hexadecimal on.
 func (b *Books) Watches(owner, from string) iter.Seq[*Watch] {
 	return func(yield func(*Watch) bool) {
-		for _, value := range b.under(watchSection.key(owner), []byte(from)) {
-			if !yield(decode[Watch](value)) {
+		for _, value := range shelving.Under(b.host.Shelf, watchSection.key(owner), []byte(from)) {
+			if !yield(shelving.Decode[Watch](value)) {
 				return
 			}
 		}

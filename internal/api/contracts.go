@@ -180,7 +180,7 @@ func showContract(h *hall.Hall, c *accounts.Contract) *client.Contract {
 		Askers: c.Askers, Appellants: c.Appellants, Positions: c.Positions, Docket: []string{},
 	}
 	showLife(shown, h.Books(), c)
-	for q := range h.OnDocket(c.ID, 0) {
+	for q := range h.OnDocket(c.ID) {
 		if len(shown.Docket) == maxDocketShown {
 			break
 		}

@@ -48,7 +48,7 @@ func (s *server) reach(risk float64, twoThirds bool) client.Reach {
 		cache.of, cache.known = current, map[ballot.Strictness]client.Reach{}
 	}
 	if _, known := cache.known[strictness]; !known {
-		cache.known[strictness] = client.Reach(cache.of.Hall.Reach(risk, twoThirds))
+		cache.known[strictness] = client.Reach(ballot.ReachOf(cache.of.Hall.Size(), cache.of.Hall.Committee, strictness))
 	}
 	return cache.known[strictness]
 }

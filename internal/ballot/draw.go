@@ -1,6 +1,7 @@
 package ballot
 
 import (
+	"bytes"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -18,9 +19,7 @@ func SetOf(validators int, in func(v int) bool) Set {
 			s[v/8] |= 1 << (v % 8)
 		}
 	}
-	for len(s) > 0 && s[len(s)-1] == 0 {
-		s = s[:len(s)-1]
-	}
+	s = bytes.TrimRight(s, "\x00")
 	if len(s) == 0 {
 		return nil
 	}

@@ -212,7 +212,7 @@ func (k *Counter) bearOut(t *Tally) {
 func (k *Counter) needsSure(centre *position, upholds bool) bool {
 	stage := k.q.Stage()
 	switch {
-	case stage > 0 && k.lastOfItsSide(stage):
+	case stage > 0 && k.q.AppealsLeft(k.q.Appeals[stage-1].Side) <= 0: // it is its side's last
 		return true
 	case upholds:
 		return false
@@ -223,16 +223,6 @@ func (k *Counter) needsSure(centre *position, upholds bool) bool {
 		k.q.Sure || // it displaces a sure count
 		k.h.Draw.Height < k.q.Began().Height || // its seats may have been known to whoever asked
 		k.q.Limits.Sure || k.asCase.Template().AuditAll
-}
-
-func (k *Counter) lastOfItsSide(stage int) bool {
-	side, filed := k.q.Appeals[stage-1].Side, 0
-	for _, a := range k.q.Appeals[:stage] {
-		if a.Side == side {
-			filed++
-		}
-	}
-	return filed >= k.q.Limits.Appeals
 }
 
 // leastSeats makes an appeal larger than every count that the question has passed.

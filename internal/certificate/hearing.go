@@ -62,9 +62,6 @@ func (r *Roster) MayDrawLast(last ballot.Set) bool {
 
 // Order returns the first so many validators of a draw.
 func (r *Roster) Order(d Draw, seats int) []record.Validator {
-	if r.gone == nil {
-		return ballot.Order[record.Validator](d.Seed, len(r.Members), d.Last, seats)
-	}
 	order := ballot.Order[record.Validator](d.Seed, len(r.Members), d.Last, seats+r.gone.Len())
 	order = slices.DeleteFunc(order, func(v record.Validator) bool { return !r.Has(v) })
 	return order[:min(len(order), seats)]

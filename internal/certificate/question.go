@@ -16,8 +16,10 @@
 package certificate
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -79,9 +81,6 @@ type Limits struct {
 	Sure     bool     // even a "no" needs a sure count, since a watch asked it and nobody is there to appeal
 	Check    bool     // it is a watch's check, which gets no position, window or result
 }
-
-// MaxRounds returns the most rounds that a question can have.
-func (l Limits) MaxRounds() int { return FirstRounds + len(Sides)*l.Appeals*AppealRounds }
 
 // A Question is the whole story of one submission.
 type Question struct {
@@ -197,12 +196,7 @@ func (q *Question) Outcome() *Round {
 
 // Stage returns the number of the appeal whose turn it is, or 0 if there is none.
 func (q *Question) Stage() int {
-	for i := range q.Appeals {
-		if q.Appeals[i].Result == Undecided {
-			return i + 1
-		}
-	}
-	return 0
+	return 1 + slices.IndexFunc(q.Appeals, func(a Appeal) bool { return a.Result == Undecided })
 }
 
 // Disputed reports whether an accepted answer is under appeal.
@@ -281,12 +275,8 @@ func (q *Question) stand(at Moment) {
 
 // openWindow passes over a side whose appeal is waiting: its window opens when that is decided.
 func (q *Question) openWindow(side Side, at Moment) {
-	for i := range q.Appeals {
-		if q.Appeals[i].Side == side && q.Appeals[i].Result == Undecided {
-			return
-		}
-	}
-	if q.AppealsLeft(side) > 0 {
+	waiting := slices.ContainsFunc(q.Appeals, func(a Appeal) bool { return a.Side == side && a.Result == Undecided })
+	if !waiting && q.AppealsLeft(side) > 0 {
 		q.Windows[side] = at
 	}
 }
@@ -327,13 +317,8 @@ func (q *Question) Conclude(r Round) (hopeless bool) {
 
 // LatestWindow returns when the last window opened that must pass before the answer is final.
 func (q *Question) LatestWindow() Moment {
-	latest := q.Since
-	for _, opened := range q.Windows {
-		if opened.Height > latest.Height {
-			latest = opened
-		}
-	}
-	return latest
+	opened := []Moment{q.Since, q.Windows[Payer], q.Windows[Claimant]}
+	return slices.MaxFunc(opened, func(a, b Moment) int { return cmp.Compare(a.Height, b.Height) })
 }
 
 // CheckFinal says why a question may not be final at a moment, as far as that

@@ -20,20 +20,6 @@ func (q *Question) Result(encoded record.Digest) record.Result {
 	return result
 }
 
-// Joined yields, in order, the hearings of each round that was called before the question was asked, for another.
-func (q *Question) Joined(yield func(*Hearing) bool) {
-	for _, r := range q.Rounds {
-		if r.Hearing.Called.Height >= q.Asked.Height || !yield(r.Hearing) {
-			return
-		}
-		for _, w := range r.Wordings {
-			if !yield(w.Hearing) {
-				return
-			}
-		}
-	}
-}
-
 func (s Status) String() string {
 	return [...]string{"pending", "accepted", "final", "undetermined"}[s]
 }

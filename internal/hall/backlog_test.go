@@ -133,7 +133,7 @@ func TestAttackADocketOfGaps(t *testing.T) {
 		s.request(record.Request{Kind: record.Ask, App: "payer", Key: fmt.Sprint(i), Subject: "gaps", Body: fmt.Appendf(nil, `{"share":%d}`, max(1-i, i-gaps, 0))})
 	}
 	s.mustTake()
-	for q := range s.hall.OnDocket("gaps", 0) {
+	for q := range s.hall.OnDocket("gaps") {
 		if q.Position > gaps {
 			t.Errorf("it was walked as far as position %d", q.Position)
 		}

@@ -27,8 +27,6 @@ const (
 	farBehind = 4 * time.Second
 )
 
-func newClock() clock { return clock{Tick: firstTick, Beat: firstTick} }
-
 func (c *clock) tick(block Block) certificate.Moment {
 	unix, elapsed := block.Time.UnixMilli(), time.Duration(0)
 	if !c.Now.IsZero() {

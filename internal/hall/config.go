@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
-	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -51,14 +50,7 @@ func (c Config) accounts() accounts.Settings {
 func (c *Config) Roster() *certificate.Roster { return certificate.NewRoster(c.Members, c.Committee) }
 
 // Size counts the members that have not left.
-func (c *Config) Size() (n int) {
-	for _, m := range c.Members {
-		if !m.Gone {
-			n++
-		}
-	}
-	return n
-}
+func (c *Config) Size() int { return c.Roster().Size() }
 
 // Limits returns those of a question under a template.
 func (c *Config) Limits(t *contract.Template) certificate.Limits {
@@ -69,11 +61,8 @@ func (c *Config) Limits(t *contract.Template) certificate.Limits {
 }
 
 // MaxRounds returns the most rounds that a question can have, those of its appeals included.
-func (c *Config) MaxRounds() int { return certificate.Limits{Appeals: c.MaxAppeals}.MaxRounds() }
-
-// Reach returns what this network can promise a contract that asks for some risk.
-func (c *Config) Reach(risk float64, twoThirds bool) ballot.Reach {
-	return ballot.ReachOf(c.Size(), c.Committee, ballot.Strictness{Nines: ballot.NinesOf(risk), TwoThirds: twoThirds})
+func (c *Config) MaxRounds() int {
+	return certificate.FirstRounds + len(certificate.Sides)*c.MaxAppeals*certificate.AppealRounds
 }
 
 const (

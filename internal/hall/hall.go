@@ -30,15 +30,9 @@ import (
 // A Host is what a hall needs from the node that runs it. None of it may
 // change what the hall decides.
 type Host struct {
-	Archive Archive
-	// Shelf keeps the state that is not in memory, and the host checkpoints it.
-	// If it is nil, the hall keeps one in memory and in its snapshots.
-	Shelf accounts.Shelf
-	// Serves says whose duties to report; nil means nobody's.
-	Serves func(record.Validator) bool
-	// Signed checks a request's signature; nil means [record.Request.SignedBy].
-	// A node may have done the work ahead of time.
-	Signed func(*record.Request, ed25519.PublicKey) bool
+	accounts.Host // its Signed may be nil, which means [record.Request.SignedBy]
+	Archive       Archive
+	Serves        func(record.Validator) bool // whose duties to report; nil means nobody's
 }
 
 // A Hall holds all open questions and all contracts. Apply must not run at the
@@ -63,7 +57,7 @@ func New(network record.Network, cfg Config, host Host) (*Hall, error) {
 	if err != nil {
 		return nil, err
 	}
-	h.books = accounts.New(cfg.accounts(), h.booksHost())
+	h.books = accounts.New(cfg.accounts(), h.host.Host)
 	h.kernel = kernel.New(h.kernelHost(), cfg.Roster())
 	h.view, h.steering = &h.kernel.View, steering.New(h.kernel, cfg.Steering)
 	return h, nil
@@ -76,11 +70,7 @@ func newFrame(network record.Network, cfg Config, host Host) (*Hall, error) {
 	if host.Signed == nil {
 		host.Signed = func(r *record.Request, key ed25519.PublicKey) bool { return r.SignedBy(network, key) }
 	}
-	return &Hall{cfg: cfg, host: host, clock: newClock()}, cfg.Check()
-}
-
-func (h *Hall) booksHost() accounts.Host {
-	return accounts.Host{Signed: h.host.Signed, Shelf: h.host.Shelf}
+	return &Hall{cfg: cfg, host: host, clock: clock{Tick: firstTick, Beat: firstTick}}, cfg.Check()
 }
 
 func (h *Hall) kernelHost() kernel.Host {

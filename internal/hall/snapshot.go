@@ -1,7 +1,6 @@
 package hall
 
 import (
-	"bytes"
 	"fmt"
 	"iter"
 	"slices"
@@ -12,13 +11,9 @@ import (
 	"github.com/tallyhall/tallyhall/internal/steering"
 )
 
-// Snapshot encodes all that the hall knows. Every node gets the same bytes at
-// the same height, whether or not it has been restored along the way.
-func (h *Hall) Snapshot() []byte { return bytes.Join(slices.Collect(h.Freeze()), nil) }
-
-// Freeze returns the snapshot of this moment, in pieces. It only copies what
-// later blocks could change. The encoding, which takes far longer, is done as
-// the pieces are read, and may run beside Apply.
+// Freeze returns the snapshot of this moment, in pieces. Every node gets the same bytes at the same height,
+// whether or not it has been restored along the way. It only copies what later blocks could change.
+// The encoding, which takes far longer, is done as the pieces are read, and may run beside Apply.
 func (h *Hall) Freeze() iter.Seq[[]byte] {
 	parts := []iter.Seq[[]byte]{h.books.Freeze(), h.kernel.Freeze(), h.steering.Freeze(), slices.Values([][]byte{record.Encode(h.clock)})}
 	return func(yield func([]byte) bool) {
@@ -37,7 +32,7 @@ func (h *Hall) Freeze() iter.Seq[[]byte] {
 func Restore(network record.Network, cfg Config, host Host, snapshot []byte) (*Hall, error) {
 	h, err := newFrame(network, cfg, host)
 	if err == nil {
-		h.books, snapshot, err = accounts.Restore(cfg.accounts(), h.booksHost(), snapshot)
+		h.books, snapshot, err = accounts.Restore(cfg.accounts(), h.host.Host, snapshot)
 	}
 	if err == nil {
 		h.kernel, snapshot, err = kernel.Restore(h.kernelHost(), snapshot)

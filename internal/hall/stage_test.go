@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/hall"
@@ -115,7 +116,8 @@ func must[T any](v T, err error) T {
 
 // host takes every request to be signed. Real signatures are package record's to test.
 func (s *stage) host() hall.Host {
-	return hall.Host{Archive: s, Serves: func(record.Validator) bool { return true }, Signed: func(*record.Request, ed25519.PublicKey) bool { return true }}
+	trusting := accounts.Host{Signed: func(*record.Request, ed25519.PublicKey) bool { return true }}
+	return hall.Host{Host: trusting, Archive: s, Serves: func(record.Validator) bool { return true }}
 }
 
 func (s *stage) Ended(id record.QuestionID) (record.Digest, uint64, bool) {
@@ -182,9 +184,9 @@ func (s *stage) apply(block hall.Block) hall.Effects {
 	if s.alone {
 		return s.hall.Apply(block)
 	}
-	twin := must(hall.Restore(record.Network{}, s.hall.Config(), s.host(), s.hall.Snapshot()))
+	twin := must(hall.Restore(record.Network{}, s.hall.Config(), s.host(), snapshotOf(s.hall)))
 	effects := s.hall.Apply(block)
-	if twin.Apply(block); !bytes.Equal(twin.Snapshot(), s.hall.Snapshot()) {
+	if twin.Apply(block); !bytes.Equal(snapshotOf(twin), snapshotOf(s.hall)) {
 		s.t.Fatalf("at height %d, a hall that was restored went another way", block.Height)
 	}
 	return effects
@@ -283,3 +285,5 @@ func (s *stage) behave(v record.Validator, c conduct) {
 func openIn(h *hall.Hall) []*certificate.Question {
 	return slices.AppendSeq(slices.Collect(h.InMemory), h.Shelved(h.Now().Height, record.QuestionID{}))
 }
+
+func snapshotOf(h *hall.Hall) []byte { return bytes.Join(slices.Collect(h.Freeze()), nil) }

@@ -61,8 +61,3 @@ func (j *Judge) OnFetched(now time.Time, f *Fetch, page source.Page) {
 	}
 	j.progressAll(waiting)
 }
-
-// passing reports whether a page that is unavailable may well be back soon, as one behind a paywall will not.
-func passing(page *source.Page) bool {
-	return page.Reason == source.Unreachable || page.Reason == source.AskedToWait
-}

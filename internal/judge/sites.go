@@ -218,7 +218,7 @@ func (j *Judge) hear(t *task, s *site) voice {
 		switch {
 		case v.state == silent:
 		case v.trouble == record.NoPages && p.kind == linked && t.Appeal: // Or a link that hangs could void any answer.
-		case v.state == unavailable && v.trouble == record.NoPages && !passing(&p.fetch.got):
+		case v.state == unavailable && v.trouble == record.NoPages && !p.fetch.got.MayReturn():
 			otherwise = v // It may never be readable, so an earlier report has to do.
 		default:
 			return v

@@ -1,7 +1,6 @@
 package kernel
 
 import (
-	"container/heap"
 	"fmt"
 	"slices"
 	"time"
@@ -89,8 +88,8 @@ const heldFor = time.Second // between looks at a contract in quarantine
 
 // settleDue makes answers final, in position order, as far as their windows have passed.
 func (k *Kernel) settleDue() {
-	for !k.spent.settling.over() && len(k.timers) > 0 && k.timers[0].due <= k.is.Now.Clock {
-		timer := heap.Pop(&k.timers).(timer)
+	for !k.spent.settling.over() && k.timerIsDue() {
+		timer, _ := k.timers.DeleteMin()
 		if d := k.is.Dockets[timer.contract]; d != nil && d.Due == timer.due {
 			d.Due = 0
 			k.moveDocket(timer.contract, d)

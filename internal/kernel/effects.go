@@ -1,7 +1,9 @@
 package kernel
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -57,6 +59,28 @@ func (q *Question) copy() *certificate.Question {
 	r := q.is.Record
 	r.Rounds, r.Appeals = slices.Clip(r.Rounds), slices.Clone(r.Appeals)
 	return &r
+}
+
+// whyNoAnswer says what a hearing that reached no bar shows.
+func whyNoAnswer(h *certificate.Hearing, t certificate.Tally, trouble record.Trouble) (certificate.Cause, string) {
+	count := fmt.Sprintf("%d of the %d who answered were of one mind", t.Agreed.Len(), t.Revealed)
+	if t.Revealed == 0 {
+		count = "nobody answered"
+	}
+	switch {
+	case t.Verdict == certificate.Split || t.Hopeless:
+		return certificate.Disagreement, "the validators disagreed: " + count
+	case trouble != record.Well:
+		return certificate.Fault, fmt.Sprintf("%s, for longer than the contract's patience: %s", trouble, count)
+	}
+	var withheld []string
+	for _, seat := range h.Seats {
+		if seat.Vote == 0 {
+			withheld = append(withheld, fmt.Sprint("v", seat.Validator))
+		}
+	}
+	return certificate.Disagreement, fmt.Sprintf("the validators disagreed: %s, %d were needed, and these withheld their answers: %s",
+		count, t.Needs.Top().Bar, strings.Join(withheld, " "))
 }
 
 // A Duty is work that one validator owes to a hearing.

@@ -226,7 +226,8 @@ func (w *world) abstract() string {
 			fmt.Fprint(&b, "|", w.ended[id].Status, w.ended[id].Position)
 			continue
 		}
-		fmt.Fprint(&b, "|", o.Status, o.Position, o.Sure, o.AppealableUntil[0] > 0, o.AppealableUntil[1] > 0, o.RoundsLeft(), o.Parked.IsZero())
+		mayAppeal := func(side certificate.Side) bool { return w.k.MayAppeal(o.Question, side) == nil }
+		fmt.Fprint(&b, "|", o.Status, o.Position, o.Sure, mayAppeal(certificate.Payer), mayAppeal(certificate.Claimant), o.RoundsLeft(), o.Parked.IsZero())
 		for _, opened := range append(o.Windows[:], o.Since) {
 			if !opened.IsZero() {
 				run(opened, 1)

@@ -18,9 +18,7 @@ type Hearing struct {
 	waiting []*Question
 	seated  []record.Validator   // as in its seats, but quick to search
 	counts  int                  // calls and reveals, so that a tally can be reused until the next
-	changes int                  // of any kind, so that a copy can be
-	copy    *certificate.Hearing // as of copied changes
-	copied  int
+	copy    *certificate.Hearing // of its record, until that changes
 	touched bool
 }
 
@@ -116,8 +114,8 @@ func (k *Kernel) unshare(h *Hearing) {
 
 // frozen returns the hearing as it now stands, for a question's record.
 func (h *Hearing) frozen() *certificate.Hearing {
-	if h.copy == nil || h.copied != h.changes {
-		h.copy, h.copied = h.is.Record.Clone(), h.changes
+	if h.copy == nil {
+		h.copy = h.is.Record.Clone()
 	}
 	return h.copy
 }
@@ -129,7 +127,7 @@ func (k *Kernel) Seal(height uint64, seed record.Digest) {
 		draw := &h.is.Record.Draw
 		draw.Seed, k.undrawn = draw.SeedFrom(seed), k.undrawn[1:]
 		h.matter.Draw = *draw
-		h.changes++
+		h.copy = nil
 		k.touch(h)
 	}
 }
@@ -194,7 +192,7 @@ func (k *Kernel) Excuse(from record.Validator, e record.Excuse, asOf uint64) {
 	}
 	if seat := &h.is.Record.Seats[i]; seat.Committed == 0 && seat.Trouble != e.Trouble {
 		seat.Trouble = e.Trouble
-		h.changes++
+		h.copy = nil
 		k.touch(h)
 	}
 }

@@ -13,11 +13,10 @@
 //
 // The rest decides nothing:
 //
-//	effects.go   duties and notices
+//	effects.go   duties, notices, and why a question got no answer
 //	pace.go      how much one block takes up, of what has waited and of costly counts
-//	timers.go    when to look at a docket again
 //	view.go      what others may see
-//	shelf*.go    keeping on disk what will not be needed for a while
+//	shelf*.go    keeping on disk what will not be needed for a while, and when to look at a docket again
 //	snapshot.go  saving and restoring the state
 package kernel
 
@@ -25,10 +24,13 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/google/btree"
+
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/shelving"
 )
 
 // Books are the contracts, as the kernel needs them. They must be deterministic.
@@ -59,7 +61,7 @@ type Books interface {
 // A Host is what a kernel needs from outside.
 type Host struct {
 	Books  Books
-	Shelf  Shelf
+	Shelf  shelving.Shelf
 	Serves func(record.Validator) bool // whose duties to report
 }
 
@@ -79,7 +81,7 @@ type Kernel struct {
 	// All that follows can be rebuilt.
 	shared  map[[16]byte]*Hearing // by subject
 	undrawn []*Hearing            // awaiting their seals, oldest first
-	timers  timers
+	timers  *btree.BTreeG[timer]
 	stirred []string // contracts whose dockets may have to go on the shelf, or get a timer
 	touched []*Hearing
 	spent   spent
@@ -102,7 +104,8 @@ type state struct {
 
 // New returns the kernel of a network on whose log nothing has happened yet.
 func New(host Host, roster *certificate.Roster) *Kernel {
-	k := &Kernel{shared: map[[16]byte]*Hearing{}}
+	const degree = 32
+	k := &Kernel{shared: map[[16]byte]*Hearing{}, timers: btree.NewG(degree, timer.before)}
 	k.host, k.is = host, state{Rosters: []*certificate.Roster{roster}, Keyed: make([]uint64, len(roster.Members)), Dockets: map[string]*docket{}}
 	k.hearings, k.questions, k.placed = map[record.HearingID]*Hearing{}, map[record.QuestionID]*Question{}, map[place]*Question{}
 	return k

@@ -40,7 +40,7 @@ func (k *Kernel) Seat(h *Hearing, seats, spare int) {
 		k.assign(h, len(r.Seats)-1, Sit)
 	}
 	h.seated = append(h.seated, called...)
-	h.changes, h.counts = h.changes+1, h.counts+1
+	h.copy, h.counts = nil, h.counts+1
 }
 
 // Close closes the commitments that a hearing has, so that those seats may
@@ -53,7 +53,7 @@ func (k *Kernel) Close(h *Hearing, explainers int) {
 		if seat, step := &h.is.Record.Seats[i], &h.is.Steps[i]; seat.Committed > 0 && seat.Closed == 0 {
 			seat.Closed, step.Since, step.Explain = k.is.Now.Height, k.is.Now.Clock, explainers > 0
 			explainers--
-			h.changes++
+			h.copy = nil
 			k.assign(h, i, Reveal)
 		}
 	}
@@ -105,12 +105,7 @@ func (q *Question) MayRepeat() bool { return q.is.Passed == nil && q.is.Record.R
 // Deserted reports whether some of a hearing's validators have left, or have new keys.
 func (k *Kernel) Deserted(h *Hearing) bool {
 	epoch := h.is.Record.Draw.Epoch
-	for v := 0; v < len(h.roster.Members) && epoch != k.epoch(); v++ {
-		if h.roster.Has(record.Validator(v)) && k.void(record.Validator(v), epoch) {
-			return true
-		}
-	}
-	return false
+	return epoch != k.epoch() && slices.ContainsFunc(h.Order(h.Validators()), func(v record.Validator) bool { return k.void(v, epoch) })
 }
 
 // GiveUp stops waiting on a hearing, for those of its questions that may. trouble says

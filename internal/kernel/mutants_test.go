@@ -21,7 +21,7 @@ var mutants = map[string][3]string{
 	"a repeat keeps the first bars":       {"certificate/hearing.go", "const repeatNines = 3", "const repeatNines = 0"},
 	"a repeat draws afresh":               {"kernel/moves.go", "if k.Deserted(h) {", "if true {"},
 	"a payout needs no sure count":        {"certificate/count.go", "centre.ruling.Award > 0 ||", "false ||"},
-	"a last appeal needs no sure count":   {"certificate/count.go", "filed >= k.q.Limits.Appeals", "filed > k.q.Limits.Appeals"},
+	"a last appeal needs no sure count":   {"certificate/count.go", ".Side) <= 0:", ".Side) < 0:"},
 	"a plain count displaces a sure one":  {"certificate/count.go", "k.q.Sure || //", "//"},
 	"a known draw needs no sure count":    {"certificate/count.go", "k.h.Draw.Height < k.q.Began().Height ||", ""},
 	"a bar is one too low":                {"certificate/count.go", "prevails && agreed.Below(r.Seats) >= r.Bar", "prevails && agreed.Below(r.Seats)+1 >= r.Bar"},

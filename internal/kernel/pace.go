@@ -70,7 +70,7 @@ func (k *Kernel) Hush(h *Hearing, hush Hush) { h.is.Hush = hush }
 
 func (k *Kernel) heard(h *Hearing, step *step, awaited *int) {
 	step.Took = k.is.Now.Clock - step.Since
-	h.changes++
+	h.copy = nil
 	*awaited--
 	if *awaited <= 0 {
 		k.touch(h)

@@ -2,9 +2,7 @@ package kernel
 
 import (
 	"errors"
-	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -173,49 +171,19 @@ func (k *Kernel) fail(q *Question, err error) {
 	k.end(q, certificate.Undetermined)
 }
 
-// whyNoAnswer says what a hearing that reached no bar shows.
-func whyNoAnswer(h *certificate.Hearing, t certificate.Tally, trouble record.Trouble) (certificate.Cause, string) {
-	count := fmt.Sprintf("%d of the %d who answered were of one mind", t.Agreed.Len(), t.Revealed)
-	if t.Revealed == 0 {
-		count = "nobody answered"
-	}
-	switch {
-	case t.Verdict == certificate.Split || t.Hopeless:
-		return certificate.Disagreement, "the validators disagreed: " + count
-	case trouble != record.Well:
-		return certificate.Fault, fmt.Sprintf("%s, for longer than the contract's patience: %s", trouble, count)
-	}
-	var withheld []string
-	for _, seat := range h.Seats {
-		if seat.Vote == 0 {
-			withheld = append(withheld, fmt.Sprint("v", seat.Validator))
-		}
-	}
-	return certificate.Disagreement, fmt.Sprintf("the validators disagreed: %s, %d were needed, and these withheld their answers: %s",
-		count, t.Needs.Top().Bar, strings.Join(withheld, " "))
-}
-
-// Why an appeal cannot be heard.
-var (
-	ErrNotAccepted = errors.New("no answer stands yet; appeal once one is accepted")
-	ErrUnderAppeal = errors.New("this side's appeal is being heard already; wait for its verdict")
-	ErrNoneLeft    = errors.New("this side has used all of its appeals")
-	ErrTooLate     = errors.New("this side's appeal window has closed")
-)
-
 // MayAppeal says why an appeal by a side would not be heard now. Nothing that the other side does can cause that.
 func (k *View) MayAppeal(q *certificate.Question, side certificate.Side) error {
 	switch opened := q.Windows[side]; {
 	case q.Status != certificate.Accepted:
-		return ErrNotAccepted
+		return errors.New("no answer stands yet; appeal once one is accepted")
 	case !opened.IsZero() && k.is.Elapsed.covers(opened, q.Limits.Window):
-		return ErrTooLate
+		return errors.New("this side's appeal window has closed")
 	case !opened.IsZero():
 		return nil
 	case q.AppealsLeft(side) > 0:
-		return ErrUnderAppeal
+		return errors.New("this side's appeal is being heard already; wait for its verdict")
 	}
-	return ErrNoneLeft
+	return errors.New("this side has used all of its appeals")
 }
 
 // Appeal files an appeal, if it may be. One that is filed during another waits its turn.

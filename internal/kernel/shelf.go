@@ -3,23 +3,13 @@ package kernel
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
-	"iter"
 	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/shelving"
 )
-
-// A Shelf is the part of the state that lives on disk, in order of its keys. Reads
-// see all earlier writes. It must not guess: if it cannot tell, it panics.
-type Shelf interface {
-	Get(key []byte) []byte
-	Put(key, value []byte)
-	Delete(key []byte)
-	From(key []byte) iter.Seq2[[]byte, []byte] // it may stop where the first two bytes change
-}
 
 // The kernel's tables on the shelf. A question, a hearing or a docket is either there or in memory.
 // Questions are most of it. They are kept in the order of asking, so the disk seldom has to move
@@ -63,12 +53,6 @@ func (s Stub) placeKey(contract string) []byte {
 	return key
 }
 
-func decode(data []byte, into any) {
-	if err := record.Decode(data, into); err != nil {
-		panic(fmt.Sprintf("kernel: the shelf must give back what was put on it: %v", err))
-	}
-}
-
 // peek returns an open question, or nil. It must be loaded before it is changed.
 func (k *View) peek(id record.QuestionID) *Question {
 	if q := k.questions[id]; q != nil || k.is.Census.Shelved == 0 {
@@ -91,9 +75,7 @@ func (k *View) peekAt(p place) *Question {
 }
 
 func (k *View) read(address []byte) *Question {
-	q := new(Question)
-	decode(k.host.Shelf.Get(questionKey(address)), &q.is)
-	return q
+	return &Question{is: *shelving.Decode[questionState](k.host.Shelf.Get(questionKey(address)))}
 }
 
 // load brings a question into memory, unless it is there.
@@ -186,9 +168,10 @@ func (k *Kernel) Park(h *Hearing, line Line, until certificate.Clock, why record
 	h.waiting = nil
 }
 
+func (l Line) prefix() []byte { return append([]byte(lineTable), byte(l)) }
+
 func (k *Kernel) enqueue(id record.HearingID, line Line, until certificate.Clock) {
-	key := binary.BigEndian.AppendUint64(append([]byte(lineTable), byte(line)), uint64(until))
-	k.host.Shelf.Put(append(key, record.Number(id)...), record.Number(id))
+	k.host.Shelf.Put(slices.Concat(line.prefix(), record.Number(uint64(until)), record.Number(id)), record.Number(id))
 }
 
 // postponement moves a hearing back in its line, while its application has no room for its questions.
@@ -200,10 +183,9 @@ func (k *Kernel) Resume(line Line, upTo certificate.Clock, most int) (resumed in
 	if k.is.Census.Parked == 0 || most <= 0 {
 		return 0
 	}
-	prefix := append([]byte(lineTable), byte(line))
 	var keys [][]byte
-	for key := range k.under(prefix, nil) {
-		if len(keys) == most || certificate.Clock(binary.BigEndian.Uint64(key[len(prefix):])) > upTo {
+	for key := range shelving.Under(k.host.Shelf, line.prefix(), nil) {
+		if len(keys) == most || certificate.Clock(binary.BigEndian.Uint64(key)) > upTo {
 			break
 		}
 		keys = append(keys, bytes.Clone(key))
@@ -212,8 +194,8 @@ func (k *Kernel) Resume(line Line, upTo certificate.Clock, most int) (resumed in
 		if k.spent.resuming.over() {
 			break
 		}
-		until, id := certificate.Clock(binary.BigEndian.Uint64(key[len(prefix):])), record.HearingID(binary.BigEndian.Uint64(key[len(key)-8:]))
-		k.host.Shelf.Delete(key)
+		until, id := certificate.Clock(binary.BigEndian.Uint64(key)), record.HearingID(binary.BigEndian.Uint64(key[8:]))
+		k.host.Shelf.Delete(append(line.prefix(), key...))
 		saved := k.parked(id)
 		if k.host.Books.Full(&k.peek(saved.Waiting[0]).is.Record) {
 			k.enqueue(id, line, max(until, k.is.Now.Clock)+postponement)
@@ -226,12 +208,11 @@ func (k *Kernel) Resume(line Line, upTo certificate.Clock, most int) (resumed in
 	return resumed
 }
 
-func (k *View) parked(id record.HearingID) (saved savedHearing) {
-	decode(k.host.Shelf.Get(hearingKey(id)), &saved)
-	return saved
+func (k *View) parked(id record.HearingID) *savedHearing {
+	return shelving.Decode[savedHearing](k.host.Shelf.Get(hearingKey(id)))
 }
 
-func (k *Kernel) resume(saved savedHearing) {
+func (k *Kernel) resume(saved *savedHearing) {
 	h := &Hearing{is: saved.State}
 	h.is.Resumed = k.is.Now.Height
 	for _, id := range saved.Waiting {

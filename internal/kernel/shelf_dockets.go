@@ -2,12 +2,12 @@ package kernel
 
 import (
 	"bytes"
-	"container/heap"
 	"encoding/binary"
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/shelving"
 )
 
 // A docket follows its head to the shelf, and its timer with it. So a million
@@ -24,13 +24,7 @@ func (k *View) peekDocket(contract string) *docket {
 	if d := k.is.Dockets[contract]; d != nil || k.is.ShelvedDockets == 0 {
 		return d
 	}
-	data := k.host.Shelf.Get(docketKey(contract))
-	if data == nil {
-		return nil
-	}
-	d := new(docket)
-	decode(data, d)
-	return d
+	return shelving.Decode[docket](k.host.Shelf.Get(docketKey(contract)))
 }
 
 // loadDocket returns a contract's docket in memory, or nil if it has none.
@@ -49,11 +43,34 @@ func (k *Kernel) loadDocket(contract string) *docket {
 	return d
 }
 
+// A timer is a docket's Due. It is stale if the docket now has another.
+type timer struct {
+	due      certificate.Clock
+	contract string
+}
+
+func (t timer) before(u timer) bool {
+	return t.due < u.due || t.due == u.due && t.contract < u.contract
+}
+
+func (k *Kernel) timerIsDue() bool {
+	first, ok := k.timers.Min()
+	return ok && first.due <= k.is.Now.Clock
+}
+
+func (k *Kernel) setTimer(contract string, due certificate.Clock) {
+	d := k.loadDocket(contract)
+	if d.Due != due {
+		d.Due = due
+		k.arm(contract, d)
+	}
+}
+
 // arm starts a docket's timer if that is due in this block. Otherwise restDockets will, here or on the shelf.
 func (k *Kernel) arm(contract string, d *docket) {
 	k.stirred = append(k.stirred, contract)
 	if 0 < d.Due && d.Due <= k.is.Now.Clock {
-		heap.Push(&k.timers, timer{d.Due, contract})
+		k.timers.ReplaceOrInsert(timer{d.Due, contract})
 	}
 }
 
@@ -85,7 +102,7 @@ func (k *Kernel) restDockets() {
 		case k.placed[place{contract, d.Head}] == nil:
 			k.shelveDocket(contract, d)
 		case d.Due > 0:
-			heap.Push(&k.timers, timer{d.Due, contract})
+			k.timers.ReplaceOrInsert(timer{d.Due, contract})
 		}
 	}
 	k.stirred = nil

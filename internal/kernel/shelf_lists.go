@@ -1,12 +1,13 @@
 package kernel
 
 import (
-	"bytes"
 	"encoding/binary"
 	"iter"
+	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/shelving"
 )
 
 // Millions of questions may be on the shelf, so each list of them can begin anywhere, and be left at any time.
@@ -22,10 +23,8 @@ type Stub struct {
 // It begins with the given id, or the next. Watches' checks are among them.
 func (k *View) Shelved(height uint64, from record.QuestionID) iter.Seq[*certificate.Question] {
 	return func(yield func(*certificate.Question) bool) {
-		for _, value := range k.under([]byte(questionTable), Stub{ID: from, Asked: height}.address()) {
-			var q questionState
-			decode(value, &q)
-			if !yield(&q.Record) {
+		for _, value := range shelving.Under(k.host.Shelf, []byte(questionTable), Stub{ID: from, Asked: height}.address()) {
+			if q := shelving.Decode[questionState](value); !yield(&q.Record) {
 				return
 			}
 		}
@@ -35,8 +34,8 @@ func (k *View) Shelved(height uint64, from record.QuestionID) iter.Seq[*certific
 // ShelvedIDs yields the ids on the shelf that begin with some bytes, in order.
 func (k *View) ShelvedIDs(start []byte) iter.Seq[record.QuestionID] {
 	return func(yield func(record.QuestionID) bool) {
-		for key := range k.under(append([]byte(idTable), start...), nil) {
-			if !yield(record.QuestionID(key[len(idTable):])) {
+		for rest := range shelving.Under(k.host.Shelf, append([]byte(idTable), start...), nil) {
+			if !yield(record.QuestionID(slices.Concat(start, rest))) {
 				return
 			}
 		}
@@ -52,20 +51,9 @@ func (k *View) ShelvedOn(contract string, from Stub) iter.Seq[Stub] {
 		if from != (Stub{}) {
 			start = from.placeKey(contract)[len(prefix):]
 		}
-		for key, address := range k.under(prefix, start) {
-			stub := Stub{record.QuestionID(address[8:]), ^binary.BigEndian.Uint64(address), binary.BigEndian.Uint64(key[len(prefix):])}
+		for key, address := range shelving.Under(k.host.Shelf, prefix, start) {
+			stub := Stub{record.QuestionID(address[8:]), ^binary.BigEndian.Uint64(address), binary.BigEndian.Uint64(key)}
 			if !yield(stub) {
-				return
-			}
-		}
-	}
-}
-
-// under yields the rows whose keys begin with prefix, from prefix+start on.
-func (k *View) under(prefix, start []byte) iter.Seq2[[]byte, []byte] {
-	return func(yield func([]byte, []byte) bool) {
-		for key, value := range k.host.Shelf.From(append(bytes.Clone(prefix), start...)) {
-			if !bytes.HasPrefix(key, prefix) || !yield(key, value) {
 				return
 			}
 		}

@@ -3,7 +3,6 @@ package kernel
 import (
 	"bytes"
 	"cmp"
-	"container/heap"
 	"iter"
 	"slices"
 
@@ -43,12 +42,8 @@ func (k *Kernel) Freeze() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		slices.SortFunc(questions, func(a, b *questionState) int { return bytes.Compare(a.Record.ID[:], b.Record.ID[:]) })
 		slices.SortFunc(hearings, func(a, b *savedHearing) int { return cmp.Compare(a.State.Record.ID, b.State.Record.ID) })
-		_ = yield(record.Encode(&first)) && encodeEach(questions, yield) && encodeEach(hearings, yield)
+		_ = yield(record.Encode(&first)) && record.EncodeEach(questions, yield) && record.EncodeEach(hearings, yield)
 	}
-}
-
-func encodeEach[T any](items []T, yield func([]byte) bool) bool {
-	return !slices.ContainsFunc(items, func(item T) bool { return !yield(record.Encode(item)) })
 }
 
 // Restore returns the kernel that a snapshot starts with, and what follows it. The
@@ -66,7 +61,7 @@ func Restore(host Host, snapshot []byte) (_ *Kernel, rest []byte, err error) {
 	k.is = first.State
 	for contract, d := range k.is.Dockets {
 		if d.Due > 0 {
-			heap.Push(&k.timers, timer{d.Due, contract})
+			k.timers.ReplaceOrInsert(timer{d.Due, contract})
 		}
 	}
 	for range first.Questions {

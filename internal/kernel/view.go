@@ -206,11 +206,8 @@ type Open struct {
 	*certificate.Question
 	Parked  certificate.Moment // since when its present hearing has been, on and off; zero if never
 	Trouble record.Trouble     // why
-	Held    bool               // its contract is in quarantine
 	// Behind is the first question of its contract's docket, if that is another.
 	Behind record.QuestionID
-	// AppealableUntil is when each side's window is expected to close, in Unix milliseconds; 0 if it is closed.
-	AppealableUntil [len(certificate.Sides)]int64
 }
 
 // Request returns the digest of the request that asked a question, if that is open or
@@ -234,21 +231,15 @@ func (k *View) Record(id record.QuestionID) *certificate.Question {
 }
 
 // Question returns a copy of one that has not ended, or nil.
-func (k *View) Question(id record.QuestionID) *Open { return k.open(k.peek(id)) }
-
-func (k *View) open(q *Question) *Open {
+func (k *View) Question(id record.QuestionID) *Open {
+	q := k.peek(id)
 	if q == nil || q.is.Record.Limits.Check {
 		return nil
 	}
-	o := &Open{Question: q.copy(), Held: k.Held(q)}
+	o := &Open{Question: q.copy()}
 	if d := k.peekDocket(o.Contract); o.Position > 0 && o.Position > d.Head {
 		if head := k.peekAt(place{o.Contract, d.Head}); head != nil {
 			o.Behind = head.is.Record.ID
-		}
-	}
-	for _, side := range certificate.Sides {
-		if k.MayAppeal(o.Question, side) == nil {
-			o.AppealableUntil[side] = k.is.Now.Unix + max(o.Windows[side].Clock+o.Limits.Window-k.is.Now.Clock, 0).Milliseconds()
 		}
 	}
 	if q.is.Waits == 0 {
@@ -271,16 +262,16 @@ func (k *View) open(q *Question) *Open {
 	return o
 }
 
-// OnDocket yields a contract's open questions that have positions, in order, from a position on.
-// It looks no further than nearPlaces, since there may be millions of gaps.
-func (k *View) OnDocket(contract string, from uint64) iter.Seq[*Open] {
-	return func(yield func(*Open) bool) {
+// OnDocket yields the records of a contract's open questions that have positions, in order. The caller must
+// neither change nor keep them. It looks no further than nearPlaces, since there may be millions of gaps.
+func (k *View) OnDocket(contract string) iter.Seq[*certificate.Question] {
+	return func(yield func(*certificate.Question) bool) {
 		d := k.peekDocket(contract)
 		if d == nil {
 			return
 		}
-		for position := max(from, d.Head); position <= min(d.Last, max(from, d.Head)+nearPlaces); position++ {
-			if o := k.open(k.peekAt(place{contract, position})); o != nil && !yield(o) {
+		for position := d.Head; position <= min(d.Last, d.Head+nearPlaces); position++ {
+			if q := k.peekAt(place{contract, position}); q != nil && !yield(&q.is.Record) {
 				return
 			}
 		}

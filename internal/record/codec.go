@@ -31,6 +31,16 @@ func AppendEncoded(to []byte, v any) []byte {
 	return must(buffer, encoder.MarshalToBuffer(v, buffer)).Bytes()
 }
 
+// EncodeEach yields the encoding of each item, and reports whether yield wants more.
+func EncodeEach[T any](items []T, yield func([]byte) bool) bool {
+	for _, item := range items {
+		if !yield(Encode(item)) {
+			return false
+		}
+	}
+	return true
+}
+
 // Decode is the inverse of [Encode].
 func Decode(data []byte, v any) error { return decoder.Unmarshal(data, v) }
 

@@ -14,10 +14,19 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
+// appealable is when each side's window is expected to close, in Unix milliseconds; 0 if it is closed.
+type appealable [len(certificate.Sides)]int64
+
 // Question shows where an open question stands, and what it waits for.
 func Question(h *hall.Hall, o *kernel.Open) client.Question {
-	shown := open(new(standing(h, o)))
-	if o.Held {
+	var until appealable
+	for _, side := range certificate.Sides {
+		if h.MayAppeal(o.Question, side) == nil {
+			until[side] = unixOf(h.Now(), max(o.Windows[side].Clock+o.Limits.Window, h.Now().Clock))
+		}
+	}
+	shown := open(new(standing(h, o, until)))
+	if h.Books().Held(o.Contract) {
 		shown.Parked = &client.Parked{For: "quarantine", Detail: "the validators have put its contract in quarantine"}
 	}
 	if o.Behind == (record.QuestionID{}) {
@@ -42,12 +51,13 @@ func Notices(h *hall.Hall, effects hall.Effects) (notices []record.Notice) {
 		if n.Trouble != record.Well {
 			o.Parked = now
 		}
+		var until appealable
 		for side, opened := range q.Windows {
 			if end := opened.Clock + q.Limits.Window; !opened.IsZero() && end >= now.Clock {
-				o.AppealableUntil[side] = unixOf(now, end)
+				until[side] = unixOf(now, end)
 			}
 		}
-		notice := record.Notice{Kind: n.Kind.String(), Unix: now.Unix, Standing: standing(h, o)}
+		notice := record.Notice{Kind: n.Kind.String(), Unix: now.Unix, Standing: standing(h, o, until)}
 		if n.Appeal > 0 {
 			notice.Side = q.Appeals[n.Appeal-1].Side.String()
 		}
@@ -61,7 +71,7 @@ func Event(id string, n *record.Notice) client.Event {
 	return client.Event{ID: id, Type: client.EventType("question." + n.Kind), At: instant(n.Unix), Side: n.Side, Question: open(&n.Standing)}
 }
 
-func standing(h *hall.Hall, o *kernel.Open) record.Standing {
+func standing(h *hall.Hall, o *kernel.Open, until appealable) record.Standing {
 	s := record.Standing{State: o.Result(record.Digest{}), Disputed: o.Disputed()}
 	s.State.Bound.Template = h.Books().Peek(o.Contract).Template
 	if o.Status == certificate.Accepted {
@@ -71,7 +81,7 @@ func standing(h *hall.Hall, o *kernel.Open) record.Standing {
 		s.State.Position = 0 // A template may give it one before it is accepted.
 	}
 	for _, side := range certificate.Sides {
-		s.Windows[side] = record.Window{Until: o.AppealableUntil[side], Left: o.AppealsLeft(side)}
+		s.Windows[side] = record.Window{Until: until[side], Left: o.AppealsLeft(side)}
 	}
 	for _, a := range o.Appeals {
 		if a.Result != certificate.Undecided {

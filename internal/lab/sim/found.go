@@ -27,7 +27,7 @@ func (sim *simulation) found(steer func(*steering.Settings) error) (err error) {
 	sim.hall, err = hall.New(sim.network, config, hall.Host{
 		Archive: sim.clients,
 		Serves:  func(record.Validator) bool { return true },
-		Signed:  func(r *record.Request, _ ed25519.PublicKey) bool { return !liar.Forged(r) },
+		Host:    accounts.Host{Signed: func(r *record.Request, _ ed25519.PublicKey) bool { return !liar.Forged(r) }},
 	})
 	if err != nil {
 		return err

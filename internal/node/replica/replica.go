@@ -22,6 +22,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/api/view"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
@@ -101,9 +102,11 @@ func Open(network record.Network, genesis *home.Genesis, self record.Validator, 
 	r.trees, _ = lru.New[uint64, *seal.Tree](recentTrees) // fails only for a size below 1
 	host := hall.Host{
 		Archive: archive{r},
-		Shelf:   s.Shelf,
 		Serves:  func(v record.Validator) bool { return v == self },
-		Signed:  func(request *record.Request, key ed25519.PublicKey) bool { return r.signed(r.applying, request, key) },
+		Host: accounts.Host{
+			Shelf:  s.Shelf,
+			Signed: func(request *record.Request, key ed25519.PublicKey) bool { return r.signed(r.applying, request, key) },
+		},
 	}
 	var err error
 	if r.collector, err = seal.NewCollector(network, genesis.Seal); err != nil {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"fmt"
 	"reflect"
 	"slices"
@@ -224,12 +225,14 @@ func TestACheckpointDoesNotGrowWithTheContractsThatWait(t *testing.T) {
 		policies, asks = append(policies, policy(id)), append(asks, s.request(record.Ask, id, id, "{}"))
 	}
 	s.block(s.carry(s.request(record.Create, "many", "port_closure", "["+strings.Join(policies, ",")+"]")))
-	before := len(s.hall.Snapshot())
+	before := len(snapshotOf(s.hall))
 	s.block(s.carry(asks...))
 	for range 120 { // and until the hearings have been forgotten
 		s.block(s.votes(nil)...)
 	}
-	if grown := len(s.hall.Snapshot()) - before; s.hall.Census().Shelved < contracts || grown > 10*contracts {
+	if grown := len(snapshotOf(s.hall)) - before; s.hall.Census().Shelved < contracts || grown > 10*contracts {
 		t.Errorf("it has grown by %d bytes, with %+v", grown, s.hall.Census())
 	}
 }
+
+func snapshotOf(h *hall.Hall) []byte { return bytes.Join(slices.Collect(h.Freeze()), nil) }

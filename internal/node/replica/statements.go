@@ -92,7 +92,7 @@ func (r *Replica) encodeAll(ended []*certificate.Question) []ending {
 	for i, q := range ended {
 		encoded := record.Encode(q)
 		endings[i] = ending{encoded: encoded, result: q.Result(record.Hash("record", encoded)), grounds: dossier.Digest(r.hall, q)}
-		for h := range q.Joined {
+		for _, h := range joined(q) {
 			if parts[h] == nil {
 				parts[h] = store.NewPart(record.Encode(h))
 			}
@@ -100,6 +100,20 @@ func (r *Replica) encodeAll(ended []*certificate.Question) []ending {
 		}
 	}
 	return endings
+}
+
+// joined returns, in order, the hearings of each round that was called before a question was asked, for another.
+func joined(q *certificate.Question) (hearings []*certificate.Hearing) {
+	for _, r := range q.Rounds {
+		if r.Hearing.Called.Height >= q.Asked.Height {
+			break
+		}
+		hearings = append(hearings, r.Hearing)
+		for _, w := range r.Wordings {
+			hearings = append(hearings, w.Hearing)
+		}
+	}
+	return hearings
 }
 
 func (s statements) addResult(e ending, seq, previous uint64) {

@@ -144,6 +144,9 @@ func (p Page) Err() error {
 	return fmt.Errorf("%w: %s", err, p.Detail)
 }
 
+// MayReturn reports whether a page that is unavailable may well be back soon, as one behind a paywall will not.
+func (p Page) MayReturn() bool { return p.Reason == Unreachable || p.Reason == AskedToWait }
+
 // Site returns whose page it is, after redirects.
 func (p Page) Site() string { return Site(p.URL) }
 
