@@ -33,7 +33,7 @@ type Count struct {
 // A Tally is a count, with what it would take to decide one that is open.
 type Tally struct {
 	Count
-	Needs    ballot.Ladder // the rungs at which the middle answer can pass
+	Needs    ballot.Ladder // the rungs at which the middle answer can pass, or a sure one be borne out
 	Ladders  *ballot.Ladders
 	Revealed int
 	// Hopeless says that everyone has been called, and that those who are missing
@@ -206,6 +206,10 @@ func (k *Counter) bearOut(t *Tally) {
 	t.Upholds = blocks(backers, top.Seats) || t.Verdict == Split && blocks(backers, t.Revealed)
 	undecided := !t.Upholds && blocks(backers+top.Seats-t.Revealed, top.Seats)
 	t.Hopeless = t.Hopeless && !undecided || len(k.h.Seats) == top.Seats && blocks(k.agreeing(k.appealed).Len(), top.Seats)
+	if undecided { // Steering must call and wait for enough to bear it out, even if they could pass no count.
+		t.Needs = slices.Clone(t.Needs)
+		t.Needs[len(t.Needs)-1].Bar = min(top.Bar, t.Agreed.Len()+top.Seats-top.Bar+1-backers)
+	}
 }
 
 // needsSure reports whether an answer needs a sure count, and not just an ordinary one.

@@ -351,17 +351,54 @@ func TestAttackMakingAnAppealLapse(t *testing.T) {
 // Too few are left for any count, but they are enough to show that the answer cannot be overturned.
 func TestHalfOfTheModelsCanBearOutARightAnswer(t *testing.T) {
 	t.Parallel()
-	c := newCrowd(t, 100, func(cfg *hall.Config) { cfg.Patience = 30 * time.Second })
-	c.divide(reads(60), reads(60))
-	id := c.accept()
-	c.mind = nil
-	for v := range record.Validator(100) {
-		c.behave(v, reads(60))
-		if v < 57 {
-			c.behave(v, conduct{answer: "no-model"})
+	for _, trouble := range []string{"no-model", "no-pages", "down"} {
+		for missing := record.Validator(50); missing < 60; missing++ {
+			c := newCrowd(t, 100, func(cfg *hall.Config) { cfg.Patience = 30 * time.Second })
+			c.divide(reads(60), reads(60))
+			id := c.accept()
+			c.mind = nil
+			for v := range record.Validator(100) {
+				c.behave(v, reads(60))
+				if v < missing {
+					c.behave(v, conduct{answer: trouble})
+				}
+			}
+			c.run(2 * time.Second)
+			c.appeal(id, certificate.Payer)
+			c.expectPaid(1)
 		}
 	}
-	c.run(2 * time.Second)
-	c.appeal(id, certificate.Payer)
-	c.expectPaid(1)
+}
+
+// The payer appeals a right answer while half of the honest have no model, and the liars withhold. With a
+// few who misread, no count can pass. But those who are away could still bear the answer out, so they are waited for.
+func TestAttackAppealingIntoAShortOutage(t *testing.T) {
+	t.Parallel()
+	for _, liar := range []conduct{{answer: "silent"}, {answer: "withhold"}, reads(12), reads(70)} {
+		c := newCrowd(t, 100, noBench)
+		c.divide(reads(60), reads(60))
+		id := c.accept()
+		c.mind = nil
+		for v := range record.Validator(100) {
+			switch {
+			case c.lies(v):
+				c.behave(v, liar)
+			case v < 41:
+				c.behave(v, reads(12))
+			case v < 70:
+				c.behave(v, reads(60))
+			default:
+				c.behave(v, conduct{answer: "no-model"})
+			}
+		}
+		c.appeal(id, certificate.Payer)
+		c.run(3 * time.Minute)
+		for v := record.Validator(70); v < 100; v++ {
+			c.behave(v, reads(60))
+		}
+		c.finish()
+		if q := c.ended[id]; !paid(q) {
+			t.Errorf("with liars who %v, it is %s: %s", liar, q.Status, q.Reason)
+		}
+	}
 }
