@@ -32,6 +32,8 @@ func stealth(l *Liar) conduct {
 		c.order = l.replayTrouble
 	case scenario.Shun:
 		c.order = l.shun
+	case scenario.Straggle:
+		c.feign, c.behind = nil, straggleBy
 	}
 	return c
 }
@@ -45,7 +47,7 @@ const (
 func slow(s *sitting, tactic scenario.Tactic) plan {
 	c, allied := s.claims[0], s.allies(scenario.Stealth)
 	switch {
-	case tactic == scenario.Feign, tactic == scenario.Flap, tactic == scenario.Mute && s.roll.For("mute").Chance(mutedShare):
+	case tactic == scenario.Feign, tactic == scenario.Flap, tactic == scenario.Straggle, tactic == scenario.Mute && s.roll.For("mute").Chance(mutedShare):
 		return plan{deed: staysMute}
 	case tactic == scenario.Linger && !doubtful(c):
 		return plan{deed: lingers}

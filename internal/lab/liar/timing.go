@@ -60,3 +60,32 @@ func (l *Liar) catchUp() {
 		delete(l.seats, id)
 	}
 }
+
+// straggleBy is a little less than the longest that a roll call waits for those who are behind.
+const straggleBy = 3 * time.Second
+
+// A sighting is when a liar applied a block.
+type sighting struct {
+	height uint64
+	at     time.Duration
+}
+
+func (l *Liar) fallBehind() {
+	if l.behind == 0 {
+		return
+	}
+	l.applied = append(l.applied, sighting{l.news.height, l.now})
+	for len(l.applied) > 1 && l.applied[1].at+l.behind <= l.now {
+		l.applied = l.applied[1:]
+	}
+}
+
+// Owns returns the height to put on a batch, given the true one. Nothing else shows how far a validator has got.
+func (l *Liar) Owns(height uint64) uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.applied) == 0 {
+		return height
+	}
+	return l.applied[0].height
+}

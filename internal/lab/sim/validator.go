@@ -178,12 +178,15 @@ func (v *validator) send(records record.Records) {
 	if records.Len() == 0 {
 		return
 	}
-	turn := v.timetable.landing(v.now, v.dice.With(v.draw()))
-	if i := slices.IndexFunc(v.outbox, func(e entry) bool { return e.turn == turn && e.Height == v.height && !e.Hello }); i >= 0 {
+	turn, height := v.timetable.landing(v.now, v.dice.With(v.draw())), v.height
+	if v.liar != nil {
+		height = v.liar.Owns(height)
+	}
+	if i := slices.IndexFunc(v.outbox, func(e entry) bool { return e.turn == turn && e.Height == height && !e.Hello }); i >= 0 {
 		v.outbox[i].Add(records)
 		return
 	}
-	batch := &record.Batch{From: record.Validator(v.self), Height: v.height}
+	batch := &record.Batch{From: record.Validator(v.self), Height: height}
 	batch.Add(records)
 	v.outbox = append(v.outbox, entry{batch, v.now, turn})
 }

@@ -274,5 +274,6 @@ func (d drawing) widen() {
 	vary(d, &d.Web.Silent, d.share(0.01, 0.5))
 	vary(d, &d.Models.Noise, d.between(0, 0.5))
 	vary(d, &d.Models.Sticky, d.between(0, 1))
-	vary(d, &d.Faults.Tactic, scenario.Tactics[d.IntN(len(scenario.Tactics))])
+	tactics := scenario.Tactics[:slices.Index(scenario.Tactics, scenario.Straggle)] // More would change the worlds of past failures.
+	vary(d, &d.Faults.Tactic, tactics[d.IntN(len(tactics))])
 }

@@ -81,7 +81,7 @@ type puppet struct {
 func (p *puppet) duties(now certificate.Moment, duties []kernel.Duty) []kernel.Duty {
 	honest, lies := p.Hear(p.now(), p.news, duties)
 	if lies.Len() > 0 {
-		batch := record.Batch{From: p.self, Height: now.Height, Records: lies}
+		batch := record.Batch{From: p.self, Height: p.Owns(now.Height), Records: lies}
 		_ = p.voice.Append(batch.Sign(p.home.Network, p.home.Keys.Signing)) // a lie that is lost is only silence
 	}
 	return honest
@@ -89,6 +89,7 @@ func (p *puppet) duties(now certificate.Moment, duties []kernel.Duty) []kernel.D
 
 func (p *puppet) send(batch *record.Batch, sign func(*record.Batch) []byte) [][]byte {
 	said, twin := *batch, record.Batch{From: batch.From, Height: batch.Height}
+	said.Height = p.Owns(batch.Height)
 	said.Records, twin.Records = p.Say(p.now(), batch.Records)
 	switch {
 	case twin.Len() == 0:
