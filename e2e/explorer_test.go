@@ -79,10 +79,14 @@ func aClerkAppealsByKeyboard(l lab) {
 
 func aClerkFollowsClaimsToTheirEnd(l lab) {
 	b := l.signIn(l.Info.Nodes[1].URL, l.Info.Token)
-	l.check(l.Client.Create(l.ctx, "port_closure", client.Policy{ID: "skarn-freight", Cover: client.Cover{From: world.Dawn}, Params: l.termsAt("skarn")}))
-	l.report(closure("skarn", "january-storm", 53), closure("skarn", "pilots-strike", 70))
+	l.publishVariant("fair_window", "risk: 1e-9", "risk: 1e-9\nappeal_window: 30s") // for one request, and no page
+	l.check(l.Client.Create(l.ctx, "fair_window", client.Policy{ID: "skarn-freight", Cover: client.Cover{From: world.Dawn}, Params: l.termsAt("skarn")}))
+	l.report(closure("skarn", "january-storm", 31), closure("skarn", "pilots-strike", 70))
 	first := l.ask("skarn-freight", "january-storm")
 	l.wait(first, client.UntilAccepted)
+	l.report(closure("skarn", "january-storm", 53))
+	_, err := l.Client.Appeal(l.ctx, first, "skarn-freight/appeal", "The papers have corrected the hours.")
+	l.check(err)
 	second := l.ask("skarn-freight", "pilots-strike")
 
 	// The page is live, and its changes do not take the focus away.
@@ -101,7 +105,7 @@ func aClerkFollowsClaimsToTheirEnd(l lab) {
 	b.look("watches")
 
 	b.visit("claims/" + first)
-	b.see("Paid 250,000:", "Proof checked", "pays over 48")
+	b.see("Paid 250,000:", "Proof checked", "pays over 48", "won the appeal")
 	b.look("claim")
 	verifier, err := client.NewVerifier(l.Info.Network, l.Info.PublicKey)
 	l.check(err)
