@@ -83,16 +83,26 @@ func (s *Steering) startsSure(h *kernel.Hearing, q *kernel.Question) bool {
 	return q.Repeats() > 0 || known && !h.Appeal() && !h.OnWordings() && q.Pays(paid.Vote)
 }
 
-// spare returns the percent of seats that a call should be able to do without.
+// hotShare says that a contract is hot if it has over one in so many of the network's open answers.
+const hotShare = 32
+
+func (s *Steering) hot(q *kernel.Question) bool {
+	return s.k.Docket(q) > max(s.settings.BusyDocket, s.k.Census().Accepted/hotShare)
+}
+
+// spare returns the percent of seats that a call should be able to do without. They go where they shorten the longest
+// waits: an appeal holds up every answer behind it, and on a hot contract each answer is behind some appeal.
 func (s *Steering) spare(v *survey, q *kernel.Question) int {
-	busy := s.k.Docket(q) > s.settings.BusyDocket
+	hot := oneIf(s.hot(q))
 	switch {
-	case s.strained() || !busy && (v.Limits().Thrifty || s.pressed()) || v.WasParked() && !v.Appeal():
+	case s.strained() || v.WasParked() && !v.Appeal():
 		return 0
-	case busy && v.Appeal():
+	case v.Appeal() && s.k.Docket(q) > s.settings.BusyDocket:
 		return s.settings.AppealSpare
+	case v.Limits().Thrifty || s.pressed():
+		return hot * s.settings.Spare
 	}
-	return s.settings.Spare
+	return max(s.settings.Spare, hot*s.settings.HotSpare)
 }
 
 // An outlook guesses how the seats that have yet to answer will.
@@ -106,7 +116,7 @@ type outlook struct {
 const trust = 6
 
 func (s *Steering) outlook(v *survey, t *certificate.Tally) outlook {
-	misses := min(s.is.Misses.chance(), certain/3) // more than liars could cause is no matter for more seats
+	misses := min(max(s.is.Misses.chance(), certain/100), certain/3) // Someone may always pause, and more than liars could cause is no matter for more seats.
 	o := outlook{agree: certain - misses}
 	if dissents := t.Revealed - t.Agreed.Len(); dissents > 0 {
 		o.seen = t.Revealed + trust

@@ -225,7 +225,7 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 	case want.hopeless:
 		s.k.GiveUp(h, record.Slow) // only those that are hopeless, or out of patience
 	case want.seats > h.Seats() && !s.unreadable(v, waiting):
-		s.seat(v, p, want)
+		s.seat(v, p, want, waiting)
 	case v.expected() == 0 && s.wait(v, p, waiting):
 		return
 	}
@@ -255,15 +255,13 @@ func (s *Steering) close(h *kernel.Hearing) {
 	}
 }
 
-func (s *Steering) seat(v *survey, p *plan, want want) {
+func (s *Steering) seat(v *survey, p *plan, want want, waiting []*kernel.Question) {
 	called, seats, spare := v.Seats(), want.seats, want.needed
 	if v.OnWordings() && called <= wideCall {
 		seats = min(seats, 2*wideCall)
 	}
-	if !s.settings.LeanSpares {
-		spare = seats
-	} else if seats > wideCall || v.WasParked() {
-		spare = 0 // it can do without two in five
+	if seats > wideCall && !v.Appeal() || v.WasParked() || seats > s.settings.LeanAbove && !v.Appeal() && !s.hot(waiting[0]) {
+		spare = 0
 	}
 	s.lookAhead(v, seats)
 	p.Excused = ballot.SetOf(seats, func(i int) bool { return p.Excused.Has(i) || i >= called && v.stances[i] == away })
@@ -286,7 +284,8 @@ func (s *Steering) readsAgain(v *survey, want want, q *kernel.Question) bool {
 	t := q.Tally()
 	wide := want.seats > max(v.Seats(), min(wideCall, v.Validators()-1))
 	outOfStep := (wide || want.hopeless) && 2*v.mixed > v.count[answered]
-	slipped := want.hopeless && q.Repeats() == 0 && t.Agreed.Len()+justShort >= t.Needs.Top().Bar && 2*t.Agreed.Len() > t.Revealed+1
+	stuck := want.hopeless || v.Seats() == v.Validators() && v.expected()+v.count[away] == 0 && t.Revealed > t.Agreed.Len()
+	slipped := stuck && q.Repeats() == 0 && t.Agreed.Len()+justShort >= t.Needs.Top().Bar && 2*t.Agreed.Len() > t.Revealed+1
 	return outOfStep || slipped
 }
 

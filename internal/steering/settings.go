@@ -16,12 +16,13 @@ type Settings struct {
 	// Caution is the margin by which a call should be enough, in tenths of a standard deviation.
 	Caution int `json:"caution"`
 	// Spare is the percent of seats, the slowest, that a fast contract's hearing should be able to do without.
-	// AppealSpare is the same for an appeal that holds up over BusyDocket other answers.
+	// HotSpare is the same on the few busiest contracts, and AppealSpare for an appeal that holds up over BusyDocket other answers.
 	Spare       int `json:"spare"`
+	HotSpare    int `json:"hot_spare"`
 	AppealSpare int `json:"appeal_spare"`
 	BusyDocket  int `json:"busy_docket"`
-	// LeanSpares has spare seats, and all of a wide call, read no more sites than they must.
-	LeanSpares bool `json:"lean_spares"`
+	// LeanAbove is the size of call above which seats read no more sites than they must, as spare seats always do.
+	LeanAbove int `json:"lean_above"`
 	// RecallPayouts is how long an answer that paid is remembered, so that a question on
 	// the same pages, which it would also pay, can start with enough seats for a sure count.
 	RecallPayouts time.Duration `json:"recall_payouts"`
@@ -40,7 +41,7 @@ type Settings struct {
 // Defaults returns the settings that the scenarios were measured with.
 func Defaults() Settings {
 	return Settings{
-		Deadline: 250, Grace: 100, Caution: 5, Spare: 4, LeanSpares: true, AppealSpare: 20, BusyDocket: 32, RecallPayouts: 20 * time.Second,
+		Deadline: 250, Grace: 100, Caution: 5, Spare: 4, HotSpare: 12, LeanAbove: 16, AppealSpare: 25, BusyDocket: 32, RecallPayouts: 20 * time.Second,
 		Repeats: 4, BenchShare: 5, FirstSpell: time.Minute, MostLive: 150, MostBacklog: 500,
 	}
 }
@@ -53,8 +54,8 @@ func (s Settings) Check() error {
 		return errors.New("steering.deadline must be from 100 to 10000 percent")
 	case min(s.Grace, s.MostBacklog, s.Caution, s.BusyDocket, s.Repeats) < 0 || max(s.Grace, s.MostBacklog) > most || s.Caution > 50:
 		return errors.New("steering's numbers cannot be negative; grace and most_backlog are at most 10000, and caution at most 50")
-	case min(s.Spare, s.AppealSpare, s.BenchShare) < 0 || max(s.Spare, s.AppealSpare, s.BenchShare) > 30:
-		return errors.New("steering.spare, appeal_spare and bench_share must be from 0 to 30 percent")
+	case min(s.Spare, s.HotSpare, s.AppealSpare, s.BenchShare) < 0 || max(s.Spare, s.HotSpare, s.AppealSpare, s.BenchShare) > 30:
+		return errors.New("steering.spare, hot_spare, appeal_spare and bench_share must be from 0 to 30 percent")
 	case min(s.RecallPayouts, s.FirstSpell) < 0 || max(s.RecallPayouts, s.FirstSpell) > time.Hour:
 		return errors.New("steering.recall_payouts and first_spell must be from 0 to an hour")
 	case s.MostLive < 1 || s.MostLive > most:

@@ -21,7 +21,9 @@ const (
 	// An answer that differs along with most of its model family weighs little, or an unusual model would be
 	// driven out. It weighs enough that liars who declare a family of their own are benched if they always differ.
 	wholeMark, familyMark = 12, 1
-	longestSpell          = time.Hour
+	// A pause misses every seat for a few seconds, and says little of the next. Only one that keeps coming should bench.
+	absenceMark  = 4
+	longestSpell = time.Hour
 )
 
 // A Standing is how a validator has done in the hearings that passed.
@@ -60,6 +62,8 @@ func (s *Steering) assess(h *kernel.Hearing, p *plan) {
 		weight := oneIf(marked) * wholeMark
 		if strays.Has(i) && lean[s.family(seat)] > 0 {
 			weight = familyMark
+		} else if seat.Revealed == 0 && v.Left >= h.Called().Height {
+			weight = absenceMark
 		}
 		v.note(weight, incident)
 	}
