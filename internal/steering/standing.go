@@ -15,7 +15,7 @@ const (
 	fewestSeats = 8  // that a review must have to go on; with fewer, they are kept for the next
 	scoreMemory = 48 // reviews
 	// mostInAReview keeps one pause or restart, which misses every seat for a moment, from benching anyone.
-	mostInAReview = wholeScore / 3
+	mostInAReview = wholeScore * 3 / 10
 	wholeScore    = 1_000_000
 	farMoreOften  = 3 // than the middle validator
 	// An answer that differs along with most of its model family weighs little, or an unusual model would be
