@@ -126,13 +126,8 @@ func (b *Books) ContractIDs(from string) iter.Seq[string] {
 
 // HeldBy is [Books.ContractIDs] for the contracts of one holder.
 func (b *Books) HeldBy(holder ed25519.PublicKey, from string) iter.Seq[string] {
-	return func(yield func(string) bool) {
-		for id := range shelving.Under(b.host.Shelf, holderSection.key(string(holder)), []byte(from)) {
-			if !yield(string(id)) {
-				return
-			}
-		}
-	}
+	read := func(id, _ []byte) string { return string(id) }
+	return shelving.List(b.host.Shelf, holderSection.key(string(holder)), []byte(from), read)
 }
 
 // allStored merges the contracts in memory with those on the shelf.

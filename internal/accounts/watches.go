@@ -94,13 +94,8 @@ func (b *Books) WatchOf(c *Contract) *Watch {
 
 // Watches yields copies of an application's watches, by subject, from one in hexadecimal on.
 func (b *Books) Watches(owner, from string) iter.Seq[*Watch] {
-	return func(yield func(*Watch) bool) {
-		for _, value := range shelving.Under(b.host.Shelf, watchSection.key(owner), []byte(from)) {
-			if !yield(shelving.Decode[Watch](value)) {
-				return
-			}
-		}
-	}
+	read := func(_, value []byte) *Watch { return shelving.Decode[Watch](value) }
+	return shelving.List(b.host.Shelf, watchSection.key(owner), []byte(from), read)
 }
 
 // Members returns the ids of the first few policies that share a watch.

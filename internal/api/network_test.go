@@ -73,7 +73,8 @@ func newNetwork(t testing.TB) *network {
 	n.epoch = &epoch.Epoch{Hall: agreed, Validators: slices.Repeat([]epoch.Validator{{Key: public}}, validators)}
 	for v := range record.Validator(2) {
 		node := &node{network: n, receipts: map[record.Digest]seal.Proof{}, totals: map[uint64]seal.Proof{}, watchers: map[chan struct{}]bool{}}
-		node.hall, err = hall.New(n.config.Network, agreed, hall.Host{Archive: archive{node}, Serves: func(record.Validator) bool { return true }})
+		books := accounts.Host{Signed: func(r *record.Request, key ed25519.PublicKey) bool { return r.SignedBy(n.config.Network, key) }}
+		node.hall, err = hall.New(agreed, hall.Host{Host: books, Archive: archive{node}, Serves: func(record.Validator) bool { return true }})
 		check(t, err)
 		node.config, node.dir = n.config, t.TempDir()
 		node.config.Self, node.config.Keeper = v, n.startKeeper(v, node)
@@ -290,7 +291,7 @@ func (n *node) seal(effects hall.Effects) {
 	}
 	for i, q := range effects.Ended {
 		encoded, seq := record.Encode(q), uint64(len(n.ended)+i+1)
-		result := record.Statement{Result: new(q.Result(record.Hash("record", encoded))), Seq: seq, Previous: seq - 1, Grounds: new(dossier.Digest(n.hall, q))}
+		result := record.Statement{Result: new(view.Result(q, record.Hash("record", encoded))), Seq: seq, Previous: seq - 1, Grounds: new(dossier.Digest(n.hall, q))}
 		state(result, func(p seal.Proof) {
 			n.ended = append(n.ended, ending{api.Ended{Seq: seq, Encoded: encoded, Proof: &p}, q})
 		})
@@ -406,7 +407,7 @@ func (n *node) results(newestFirst bool) (all []record.Result) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, e := range n.ended {
-		all = append(all, e.question.Result(record.Digest{}))
+		all = append(all, view.Result(e.question, record.Digest{}))
 	}
 	if newestFirst {
 		slices.Reverse(all)

@@ -11,7 +11,7 @@
 //	beginning.go when they are also enough to say when an incident began
 //	wording.go   text that only a model can compare
 //	verify.go    checking a whole record
-//	summary.go   what others are told of it, which decides nothing
+//	names.go     the words for statuses, sides and verdicts
 //	seats.go     how seats are encoded
 package certificate
 

@@ -3,6 +3,7 @@ package contract
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
@@ -87,6 +88,11 @@ func (c *Case) Alike(centre, a Answer) bool {
 		}
 	}
 	return true
+}
+
+// SameWords reports whether two answers word alike all that only a model could compare.
+func (c *Case) SameWords(a, b Answer) bool {
+	return !slices.ContainsFunc(c.Judgments(a, b), func(j Judgment) bool { return !j.Criteria })
 }
 
 // Judgments returns what a model must still say yes to, before a seat whose

@@ -192,7 +192,7 @@ func FuzzEpoch(f *testing.F) {
 		if _, err := seal.NewCollector(network, next.Seal); err != nil {
 			t.Errorf("the epoch passed, and the collector refuses it: %v", err)
 		}
-		h, err := hall.New(network, next.Hall, hall.Host{})
+		h, err := hall.New(next.Hall, hall.Host{})
 		if err != nil {
 			t.Fatalf("the epoch passed, and the hall refuses it: %v", err)
 		}

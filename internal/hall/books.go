@@ -35,13 +35,11 @@ func (h intake) ConsiderAsk(ask *accounts.Ask) (accounts.Action, *accounts.Refus
 	}, nil
 }
 
+// ConsiderAppeal is called only for a question that [intake.Asked] has just found open.
 func (h intake) ConsiderAppeal(a *accounts.Appeal) (accounts.Action, *accounts.Refusal) {
 	q, side := h.Record(a.Question), certificate.Claimant
 	if a.Payer {
 		side = certificate.Payer
-	}
-	if q == nil {
-		return accounts.Refuse(accounts.TooLate, "id", "the question has ended; appeal while it is accepted")
 	}
 	if slices.ContainsFunc(q.Appeals, func(filed certificate.Appeal) bool { return filed.Request == a.Request }) {
 		return nil, nil

@@ -1,6 +1,7 @@
 package hall
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
@@ -47,9 +48,7 @@ func (c *clock) tick(block Block) certificate.Moment {
 }
 
 func (c *clock) sealed(height uint64) {
-	for len(c.Unsealed) > 0 && c.Unsealed[0].Height <= height {
-		c.Unsealed = c.Unsealed[1:]
-	}
+	c.Unsealed = slices.DeleteFunc(c.Unsealed, func(m certificate.Moment) bool { return m.Height <= height })
 }
 
 // headroom is how much further the clock may run. A seal needs over half of the validators to have

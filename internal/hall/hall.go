@@ -5,20 +5,19 @@
 // It is only the frame. Package accounts takes the requests, package kernel takes
 // the votes and decides, and package steering chooses the moves between.
 //
-//	hall.go      the order in which a block is applied
+//	hall.go      the order in which a block is applied, and what callers may ask between blocks
 //	effects.go   what goes in and comes out
 //	config.go    what the validators agreed on
 //	clock.go     the network's own time
 //	books.go     how the books and the kernel see each other
 //	watches.go   what is asked by a watch, and what it is told
 //	votes.go     handing a block's votes to the kernel
-//	queries.go   looking things up
 //	snapshot.go  saving and restoring the state
 package hall
 
 import (
-	"crypto/ed25519"
 	"fmt"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/certificate"
@@ -30,9 +29,9 @@ import (
 // A Host is what a hall needs from the node that runs it. None of it may
 // change what the hall decides.
 type Host struct {
-	accounts.Host // its Signed may be nil, which means [record.Request.SignedBy]
-	Archive       Archive
-	Serves        func(record.Validator) bool // whose duties to report; nil means nobody's
+	accounts.Host
+	Archive Archive
+	Serves  func(record.Validator) bool // whose duties to report
 }
 
 // A Hall holds all open questions and all contracts. Apply must not run at the
@@ -52,25 +51,15 @@ type Hall struct {
 type view = kernel.View
 
 // New returns the hall of a network on whose log nothing has happened yet.
-func New(network record.Network, cfg Config, host Host) (*Hall, error) {
-	h, err := newFrame(network, cfg, host)
-	if err != nil {
+func New(cfg Config, host Host) (*Hall, error) {
+	if err := cfg.Check(); err != nil {
 		return nil, err
 	}
-	h.books = accounts.New(cfg.accounts(), h.host.Host)
+	h := &Hall{cfg: cfg, host: host, clock: clock{Tick: firstTick, Beat: firstTick}}
+	h.books = accounts.New(cfg.accounts(), host.Host)
 	h.kernel = kernel.New(h.kernelHost(), cfg.Roster())
 	h.view, h.steering = &h.kernel.View, steering.New(h.kernel, cfg.Steering)
 	return h, nil
-}
-
-func newFrame(network record.Network, cfg Config, host Host) (*Hall, error) {
-	if host.Serves == nil {
-		host.Serves = func(record.Validator) bool { return false }
-	}
-	if host.Signed == nil {
-		host.Signed = func(r *record.Request, key ed25519.PublicKey) bool { return r.SignedBy(network, key) }
-	}
-	return &Hall{cfg: cfg, host: host, clock: clock{Tick: firstTick, Beat: firstTick}}, cfg.Check()
 }
 
 func (h *Hall) kernelHost() kernel.Host {
@@ -142,3 +131,34 @@ func (h *Hall) refund(notices []kernel.Notice, ended []*certificate.Question) {
 		}
 	}
 }
+
+// Config returns the members and settings that are now in force.
+func (h *Hall) Config() Config { return h.cfg }
+
+// Books returns the applications, templates and contracts. Callers only read them.
+func (h *Hall) Books() *accounts.Books { return h.books }
+
+// Shut reports whether the hall takes no new questions, for want of models or processors.
+func (h *Hall) Shut() bool { return h.steering.Swamped() || h.clock.lagging() }
+
+// Vet returns what the next block would say to a request, its signature aside.
+func (h *Hall) Vet(r *record.Request) *accounts.Refusal { return h.books.Vet(r, intake{h}) }
+
+// VetApart is [Hall.Vet] in two steps, of which the second may run beside Apply.
+func (h *Hall) VetApart(r *record.Request) (finish func(locked func(look func())) *accounts.Refusal) {
+	return h.books.VetApart(r, intake{h})
+}
+
+// Waste returns what a validator would owe for carrying a request that is not new, and in whose name.
+func (h *Hall) Waste(r *record.Request) (debtor string, debt time.Duration) {
+	return h.books.Waste(r, intake{h})
+}
+
+// Open returns how many questions have not ended.
+func (h *Hall) Open() int { return h.Census().Pending + h.Census().Accepted }
+
+// Validators returns a copy of each validator's presence and standing, by number.
+func (h *Hall) Validators() []steering.Validator { return h.steering.Validators() }
+
+// Pulse returns how the network is doing.
+func (h *Hall) Pulse() steering.Pulse { return h.steering.Pulse() }

@@ -29,10 +29,10 @@ func (h *Hall) Freeze() iter.Seq[[]byte] {
 
 // Restore returns the hall that made a snapshot, given the config then in force.
 // The caller must know the snapshot to be genuine, for example by its sealed digest.
-func Restore(network record.Network, cfg Config, host Host, snapshot []byte) (*Hall, error) {
-	h, err := newFrame(network, cfg, host)
+func Restore(cfg Config, host Host, snapshot []byte) (*Hall, error) {
+	h, err := &Hall{cfg: cfg, host: host}, cfg.Check()
 	if err == nil {
-		h.books, snapshot, err = accounts.Restore(cfg.accounts(), h.host.Host, snapshot)
+		h.books, snapshot, err = accounts.Restore(cfg.accounts(), host.Host, snapshot)
 	}
 	if err == nil {
 		h.kernel, snapshot, err = kernel.Restore(h.kernelHost(), snapshot)

@@ -73,7 +73,7 @@ func newStage(t testing.TB, cfg hall.Config) *stage {
 		t: t, cfg: cfg, now: founded, conduct: make([]conduct, n), down: make([]bool, n),
 		ended: map[record.QuestionID]*certificate.Question{},
 	}
-	s.hall = must(hall.New(record.Network{}, cfg, s.host()))
+	s.hall = must(hall.New(cfg, s.host()))
 	publish := func(name, field, rule, more string, policies ...string) {
 		s.request(record.Request{Kind: record.Publish, App: "payer", Body: fmt.Appendf(nil, template, name, field, rule, more)})
 		for _, id := range policies {
@@ -184,7 +184,7 @@ func (s *stage) apply(block hall.Block) hall.Effects {
 	if s.alone {
 		return s.hall.Apply(block)
 	}
-	twin := must(hall.Restore(record.Network{}, s.hall.Config(), s.host(), snapshotOf(s.hall)))
+	twin := must(hall.Restore(s.hall.Config(), s.host(), snapshotOf(s.hall)))
 	effects := s.hall.Apply(block)
 	if twin.Apply(block); !bytes.Equal(snapshotOf(twin), snapshotOf(s.hall)) {
 		s.t.Fatalf("at height %d, a hall that was restored went another way", block.Height)

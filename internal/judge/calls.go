@@ -74,7 +74,7 @@ func (t *task) sayAlike(a, b *Call) bool {
 	case a.phase != done || b.phase != done:
 		return false
 	case a.Reads():
-		return t.Case.Alike(a.reply.Answer, b.reply.Answer) && (t.Offered == nil || t.sameWords(a.reply.Answer, b.reply.Answer))
+		return t.Case.Alike(a.reply.Answer, b.reply.Answer) && (t.Offered == nil || t.Case.SameWords(a.reply.Answer, b.reply.Answer))
 	}
 	return a.reply.Yes == b.reply.Yes
 }

@@ -17,7 +17,6 @@
 //	fetches.go  fetches, shared among tasks
 //	bulk.go     a bound on the data and the lists that they hold
 //	calls.go    model calls, shared among tasks and remembered
-//	chores.go   long computations
 //	queue.go    which of those goes next
 //	health.go   telling its own trouble from a subject's
 package judge
@@ -36,6 +35,9 @@ import (
 
 // tick is how often a judge with work in hand looks at its timers.
 const tick = 200 * time.Millisecond
+
+// maxChores bounds those that run at once, since each keeps a core busy.
+const maxChores = 2
 
 // A Judge is not safe for concurrent use.
 type Judge struct {
@@ -127,6 +129,12 @@ func (j *Judge) OnTick(now time.Time) {
 			j.progress(t)
 		}
 	}
+}
+
+// OnDone says that a chore has been done.
+func (j *Judge) OnDone(now time.Time, c *Chore) {
+	j.now, c.page = now, source.Page{}
+	j.progressAll(j.chores.end(now, c, done))
 }
 
 // Ready returns the work that has gathered since it was last called.

@@ -1,8 +1,6 @@
 package judge
 
 import (
-	"slices"
-
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -84,9 +82,4 @@ func (t *task) judging(judgment contract.Judgment, p *page) *query {
 		t.judgments[key] = &query{form: Call{Template: t.Case.Template(), Judgment: judgment}, key: key}
 	}
 	return t.judgments[key]
-}
-
-// sameWords reports whether two readings of a page word alike all that only a model could compare.
-func (t *task) sameWords(a, b contract.Answer) bool {
-	return !slices.ContainsFunc(t.Case.Judgments(a, b), func(j contract.Judgment) bool { return !j.Criteria })
 }

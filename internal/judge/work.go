@@ -86,6 +86,22 @@ type Reply struct {
 	Yes     bool            // to a judgment
 }
 
+// A Chore is a computation on a page that may take too long for a judge to stop
+// for, such as mapping a week of earthquakes to an answer.
+type Chore struct {
+	Do func() // it touches nothing that the judge does meanwhile, so any goroutine may call it
+
+	job
+	on   *Fetch
+	page source.Page // a copy while it runs, since the fetch may be shed meanwhile
+}
+
+func newChore(on *Fetch, do func(*source.Page)) *Chore {
+	c := &Chore{on: on}
+	c.Do = func() { do(&c.page) }
+	return c
+}
+
 // A caller wraps these to say how a call failed. Any other error means that the model could not be reached.
 var (
 	ErrBusy      = errors.New("the model is busy")

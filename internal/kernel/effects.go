@@ -102,8 +102,6 @@ const (
 	Release                 // the hearing needs nothing more for now; forget that it was ever asked for
 )
 
-func (k DutyKind) String() string { return [...]string{"sit", "reveal", "release"}[k] }
-
 // A Matter describes a hearing to its seats. It never changes once they have it.
 type Matter struct {
 	Hearing record.HearingID

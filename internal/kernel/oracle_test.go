@@ -159,7 +159,7 @@ func (w *world) checkEnding(q *certificate.Question) error {
 			return errors.New("promise 9: it is final before a window has passed")
 		}
 	}
-	if result := q.Result(record.Digest{}); result.Paid != awardOf(q, hoursIn(q.Rounds[found].Answer)) || !bytes.Equal(result.Answer, q.Rounds[found].Answer) {
+	if q.Paid != awardOf(q, hoursIn(q.Rounds[found].Answer)) || !bytes.Equal(q.Outcome().Answer, q.Rounds[found].Answer) {
 		return errors.New("its result is not what its last hearing found")
 	}
 	return nil

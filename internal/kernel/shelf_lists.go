@@ -22,40 +22,25 @@ type Stub struct {
 // Shelved yields the questions on the shelf from a height down, and those of one height in order of id.
 // It begins with the given id, or the next. Watches' checks are among them.
 func (k *View) Shelved(height uint64, from record.QuestionID) iter.Seq[*certificate.Question] {
-	return func(yield func(*certificate.Question) bool) {
-		for _, value := range shelving.Under(k.host.Shelf, []byte(questionTable), Stub{ID: from, Asked: height}.address()) {
-			if q := shelving.Decode[questionState](value); !yield(&q.Record) {
-				return
-			}
-		}
-	}
+	read := func(_, value []byte) *certificate.Question { return &shelving.Decode[questionState](value).Record }
+	return shelving.List(k.host.Shelf, []byte(questionTable), Stub{ID: from, Asked: height}.address(), read)
 }
 
 // ShelvedIDs yields the ids on the shelf that begin with some bytes, in order.
 func (k *View) ShelvedIDs(start []byte) iter.Seq[record.QuestionID] {
-	return func(yield func(record.QuestionID) bool) {
-		for rest := range shelving.Under(k.host.Shelf, append([]byte(idTable), start...), nil) {
-			if !yield(record.QuestionID(slices.Concat(start, rest))) {
-				return
-			}
-		}
-	}
+	read := func(rest, _ []byte) record.QuestionID { return record.QuestionID(slices.Concat(start, rest)) }
+	return shelving.List(k.host.Shelf, append([]byte(idTable), start...), nil, read)
 }
 
 // ShelvedOn yields one contract's questions on the shelf, from one on: those that have no
 // position, and then the others by position. The zero stub comes before all.
 func (k *View) ShelvedOn(contract string, from Stub) iter.Seq[Stub] {
-	return func(yield func(Stub) bool) {
-		prefix := placesOf(contract)
-		var start []byte
-		if from != (Stub{}) {
-			start = from.placeKey(contract)[len(prefix):]
-		}
-		for key, address := range shelving.Under(k.host.Shelf, prefix, start) {
-			stub := Stub{record.QuestionID(address[8:]), ^binary.BigEndian.Uint64(address), binary.BigEndian.Uint64(key)}
-			if !yield(stub) {
-				return
-			}
-		}
+	prefix := placesOf(contract)
+	var start []byte
+	if from != (Stub{}) {
+		start = from.placeKey(contract)[len(prefix):]
 	}
+	return shelving.List(k.host.Shelf, prefix, start, func(position, address []byte) Stub {
+		return Stub{record.QuestionID(address[8:]), ^binary.BigEndian.Uint64(address), binary.BigEndian.Uint64(position)}
+	})
 }

@@ -105,7 +105,7 @@ func (h *Hearing) OnWordings() bool { return h.is.Origin.Parent != nil }
 func (h *Hearing) Offered() int { return len(h.is.Record.Offered) }
 
 // Subject returns what it is about.
-func (h *Hearing) Subject() contract.Subject { return h.matter.Subject }
+func (h *Hearing) Subject() contract.Subject { return h.is.Origin.Subject }
 
 // Template returns the name of its template.
 func (h *Hearing) Template() string { return h.matter.Case.Template().Name }

@@ -47,6 +47,12 @@ const (
 	endOfVote   = 0x80 // and zeros after it
 )
 
+// SaltFor derives the salt of a vote, so that none has to be stored.
+func SaltFor(secret [32]byte, hearing HearingID) Salt {
+	d := Hash("salt", secret[:], Number(hearing))
+	return Salt(d[:len(Salt{})])
+}
+
 // CommitTo hides a vote.
 func CommitTo(hearing HearingID, voter Validator, vote Vote, salt Salt) Commit {
 	size := leastHidden

@@ -32,6 +32,17 @@ func Under(s Shelf, prefix, start []byte) iter.Seq2[[]byte, []byte] {
 	}
 }
 
+// List yields what read makes of each entry that [Under] yields.
+func List[T any](s Shelf, prefix, start []byte, read func(key, value []byte) T) iter.Seq[T] {
+	return func(yield func(T) bool) {
+		for key, value := range Under(s, prefix, start) {
+			if !yield(read(key, value)) {
+				return
+			}
+		}
+	}
+}
+
 // Decode reads a value that its caller stored. It returns nil for nil.
 func Decode[T any](encoded []byte) *T {
 	if encoded == nil {

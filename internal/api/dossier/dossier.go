@@ -39,7 +39,7 @@ type Dossier struct {
 // New makes the dossier of an ended question. It checks nothing.
 func New(proof *client.Proof, q *certificate.Question, c *contract.Case, grounds Grounds, seals []client.Proof) *Dossier {
 	encoded := record.Encode(q)
-	result := client.Sealed(new(q.Result(record.Hash("record", encoded))))
+	result := client.Sealed(new(view.Result(q, record.Hash("record", encoded))))
 	result.Proof = proof
 	return &Dossier{Format: format, Result: result, Record: view.Record(q, c), Grounds: grounds, Seals: append([]client.Proof{}, seals...), Encoded: encoded}
 }

@@ -5,6 +5,7 @@ package view
 import (
 	"encoding/json"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
@@ -71,8 +72,22 @@ func Event(id string, n *record.Notice) client.Event {
 	return client.Event{ID: id, Type: client.EventType("question." + n.Kind), At: instant(n.Unix), Side: n.Side, Question: open(&n.Standing)}
 }
 
+// Result summarises an ended question, given the digest of its encoding. It is what validators seal.
+func Result(q *certificate.Question, encoded record.Digest) record.Result {
+	result := record.Result{
+		Question: q.ID, Request: q.Request, Contract: q.Contract, Final: q.Status == certificate.Final,
+		Reason: q.Reason, Position: q.Position, Paid: q.Paid, Rounds: len(q.Rounds), Record: encoded,
+		Asked: q.Submission, Bound: q.Bound, Owner: q.Owner, AskedAt: q.Asked.Unix, EndedAt: q.Ended.Unix, Cause: q.Cause.String(), Tokens: q.Tokens,
+	}
+	if outcome := q.Outcome(); result.Final {
+		result.Answer, result.Ranges, result.Award = outcome.Answer, outcome.Ranges, outcome.Ruling.Award
+		result.Note = strings.Trim(outcome.Ruling.Note+","+q.Note, ",")
+	}
+	return result
+}
+
 func standing(h *hall.Hall, o *kernel.Open, until appealable) record.Standing {
-	s := record.Standing{State: o.Result(record.Digest{}), Disputed: o.Disputed()}
+	s := record.Standing{State: Result(o.Question, record.Digest{}), Disputed: o.Disputed()}
 	s.State.Bound.Template = h.Books().Peek(o.Contract).Template
 	if o.Status == certificate.Accepted {
 		outcome := o.Outcome()

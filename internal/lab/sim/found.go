@@ -24,7 +24,7 @@ func (sim *simulation) found(steer func(*steering.Settings) error) (err error) {
 			return err
 		}
 	}
-	sim.hall, err = hall.New(sim.network, config, hall.Host{
+	sim.hall, err = hall.New(config, hall.Host{
 		Archive: sim.clients,
 		Serves:  func(record.Validator) bool { return true },
 		Host:    accounts.Host{Signed: func(r *record.Request, _ ed25519.PublicKey) bool { return !liar.Forged(r) }},

@@ -29,7 +29,7 @@ func FuzzGenesis(f *testing.F) {
 			return
 		}
 		_, _ = seal.NewCollector(network, g.Seal)
-		h, err := hall.New(network, g.Hall, hall.Host{})
+		h, err := hall.New(g.Hall, hall.Host{})
 		if err != nil {
 			t.Fatalf("the genesis passed, and the hall refuses it: %v", err)
 		}

@@ -207,7 +207,7 @@ func (r *Replica) restore(saved []byte, host hall.Host) error {
 			return fmt.Errorf("restore the checkpoint of height %d: %w", label.Height, err)
 		}
 	}
-	if r.hall, err = hall.Restore(r.network, r.Epoch().Hall, host, saved); err != nil {
+	if r.hall, err = hall.Restore(r.Epoch().Hall, host, saved); err != nil {
 		return fmt.Errorf("restore the checkpoint of height %d: %w", label.Height, err)
 	}
 	r.link = s.Link

@@ -119,7 +119,7 @@ func Open(network record.Network, genesis *home.Genesis, self record.Validator, 
 	switch {
 	case err != nil:
 	case saved == nil:
-		r.hall, err = hall.New(network, genesis.Hall, host)
+		r.hall, err = hall.New(genesis.Hall, host)
 		err = cmp.Or(err, r.checkShelf(Label{}))
 	default:
 		err = r.restore(saved, host)

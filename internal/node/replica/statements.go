@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/api/dossier"
+	"github.com/tallyhall/tallyhall/internal/api/view"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
@@ -91,7 +92,7 @@ func (r *Replica) encodeAll(ended []*certificate.Question) []ending {
 	endings, parts := make([]ending, len(ended)), map[*certificate.Hearing]*store.Part{}
 	for i, q := range ended {
 		encoded := record.Encode(q)
-		endings[i] = ending{encoded: encoded, result: q.Result(record.Hash("record", encoded)), grounds: dossier.Digest(r.hall, q)}
+		endings[i] = ending{encoded: encoded, result: view.Result(q, record.Hash("record", encoded)), grounds: dossier.Digest(r.hall, q)}
 		for _, h := range joined(q) {
 			if parts[h] == nil {
 				parts[h] = store.NewPart(record.Encode(h))
