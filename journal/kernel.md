@@ -5,7 +5,7 @@ could write any field. Every attack on valid claims came in through a tuning rul
 
 **What we built.** `ballot` has the draws and bars. `certificate` has a question's record, and the rules that need only the record.
 `kernel` has the state, all of it unexported, and a handful of moves. `steering` sees copies and asks for moves. A move that is not
-allowed does nothing. The auditor's list in [PROTOCOL.md](../docs/PROTOCOL.md#checking-it) is about 2,200 lines with comments.
+allowed does nothing. The auditor's list in [PROTOCOL.md](../docs/PROTOCOL.md#checking-it) is about 2,300 lines with comments.
 
 ## Where the lines were drawn
 
@@ -18,6 +18,24 @@ allowed does nothing. The auditor's list in [PROTOCOL.md](../docs/PROTOCOL.md#ch
 - **The kernel cannot tell a seat that is away from one that withholds.** That is steering's word, so promise 8 depends on steering.
   The kernel does refuse to give up before everyone has been asked, or to blame a fault before the patience is over.
 - **Ladders and tallies are shared, not copied.** Steering could write into those slices, which Go's types do not forbid. It does not.
+
+## Taking lines out
+
+The protocol (`ballot`, `certificate`, `kernel`, `steering`, `hall` and `judge`, without tests) had grown past the first design's
+7,180 lines. We took 346 out of the five packages other than `steering`, which left 7,167 in all. At each step five scenarios at 20
+validators gave the same `record_digest` as before. The total is exact, and the parts were counted by hand.
+
+| what | lines |
+|---|---|
+| **Deleted.** The hall's wrappers and aliases (it now embeds the kernel's read-only `View`); the kernel's own copy of the shelf's helpers (`shelving` has the one that is left); a hand-written heap; defaults and methods that only tests used; counters and loops whose results could be derived | about 255 |
+| **Moved**, since another package's job covers them: a question's sealed summary, its windows' closing times and a network's reach to `api/view`; shared hearings to `node/replica`; salts to `record`; one predicate each to `contract` and `web/source` | about 65 |
+| **Headers and imports** of three small files that joined their neighbours | about 25 |
+
+So without the moves the protocol would still be about 50 lines over the first design. The auditor's list shrank only from 2,356
+lines to 2,299, of which 1,748 are code, and misses our aim of about 2,000: nearly all that could go was around the rules, and not in them.
+
+Two larger cuts were left alone. `Verify` (190 lines) is run by no validator while it decides, but it belongs beside the count that
+it shares. `hall/votes.go` (58) could be a plain loop, but its sorting is there for speed, and we did not measure what that would cost.
 
 ## Exploring it
 

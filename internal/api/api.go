@@ -60,7 +60,6 @@ type server struct {
 	cfg     Config
 	backend Backend
 
-	reaches   reachCache
 	overviews overviewCache
 	waste     waste
 

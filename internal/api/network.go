@@ -3,11 +3,10 @@ package api
 import (
 	"context"
 	"encoding/json"
-	"sync"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/api/view"
 	"github.com/tallyhall/tallyhall/internal/ballot"
-	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -32,25 +31,10 @@ func (s *server) status(context.Context, *struct{}) (*client.NodeStatus, error) 
 
 const usualRisk = 1e-9
 
-// A reachCache spares working out the same odds more than once an epoch.
-type reachCache struct {
-	mu    sync.Mutex
-	of    *epoch.Epoch
-	known map[ballot.Strictness]client.Reach
-}
-
 // reach returns what the network can promise a template that asks for a risk.
 func (s *server) reach(risk float64, twoThirds bool) client.Reach {
-	cache, strictness := &s.reaches, ballot.Strictness{Nines: ballot.NinesOf(risk), TwoThirds: twoThirds}
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	if current := s.backend.Epoch(); current != cache.of {
-		cache.of, cache.known = current, map[ballot.Strictness]client.Reach{}
-	}
-	if _, known := cache.known[strictness]; !known {
-		cache.known[strictness] = client.Reach(ballot.ReachOf(cache.of.Hall.Size(), cache.of.Hall.Committee, strictness))
-	}
-	return cache.known[strictness]
+	agreed := &s.backend.Epoch().Hall
+	return view.Reach(agreed.Size(), agreed.Committee, ballot.Strictness{Nines: ballot.NinesOf(risk), TwoThirds: twoThirds})
 }
 
 func (s *server) validators(context.Context, *struct{}) (validators []client.Validator, _ error) {

@@ -2,7 +2,6 @@ package ballot
 
 import (
 	"fmt"
-	"math"
 	"math/big"
 	"math/rand/v2"
 	"slices"
@@ -99,16 +98,6 @@ func TestLiarsPassWithinTheRisk(t *testing.T) {
 		if split := chanceOfPassing(p, l.Split, clearErrorRate); split > splitRisk*float64(len(l.Split)) {
 			t.Errorf("%v: a clear question splits with %g", p, split)
 		}
-	}
-}
-
-func TestWhatNetworksReach(t *testing.T) {
-	if r := ReachOf(400, 5, Strictness{Nines: 9}); r.FalsePayout > 1e-9 || r.WrongNo > 0.02 || r.Undetermined > 1e-6 {
-		t.Errorf("400 validators must keep promises 6 and 7: %+v", r)
-	}
-	// Among 7, the two liars and one slip of the other five leave nobody with a bar.
-	if r := ReachOf(7, 5, Strictness{Nines: 9}); math.Abs(r.Undetermined-(1-math.Pow(39.0/40, 5))) > 1e-9 {
-		t.Errorf("7 validators: %+v", r)
 	}
 }
 

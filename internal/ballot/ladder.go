@@ -4,7 +4,6 @@
 //	draw.go    the order in which validators are seated
 //	ladder.go  the sizes at which a count can pass, and the bar at each
 //	odds.go    the exact chance that liars reach a bar
-//	reach.go   what a network of some size can promise
 package ballot
 
 import (
@@ -55,6 +54,7 @@ type Ladders struct {
 	// PlainRisk and SureRisk are the liars' real chances. In a small network
 	// they exceed what was asked for, since the last rung's bar is never raised.
 	PlainRisk, SureRisk float64
+	BlockRisk           float64 // their chance to leave a clear question with no answer
 }
 
 // A Population is what seats are drawn from.
@@ -112,6 +112,8 @@ func LaddersFor(p Population, s Strictness) *Ladders {
 	l.Plain, l.PlainRisk = p.ladder(s, OrdinaryRisk)
 	l.Sure, l.SureRisk = p.ladder(s, min(s.risk(), OrdinaryRisk))
 	l.Split = p.splits(l.Plain)
+	against := falseAmong(p.Validators, Liars(p.Validators), clearErrorRate)
+	l.BlockRisk = sum(against[p.Validators-l.Sure.Top().Bar+1:]) + splitRisk*float64(len(l.Split))
 	known.Store(key{p, s}, l)
 	return l
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyhall/tallyhall/internal/api/view"
 	"github.com/tallyhall/tallyhall/internal/ballot"
 )
 
@@ -76,7 +77,7 @@ func priceOf(p ballot.Population, risk float64, twoThirds bool) riskPrice {
 	}
 	return riskPrice{
 		Validators: p.Validators, Liars: ballot.Liars(p.Validators), Risk: risk, Reached: l.SureRisk, WrongNo: l.PlainRisk,
-		Undetermined: ballot.ReachOf(p.Validators, p.Committee, strictness).Undetermined,
+		Undetermined: view.Reach(p.Validators, p.Committee, strictness).Undetermined,
 		Plain:        shown(l.Plain), Sure: shown(l.Sure), Split: shown(l.Split),
 	}
 }

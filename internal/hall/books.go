@@ -8,6 +8,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -33,6 +34,20 @@ func (h intake) ConsiderAsk(ask *accounts.Ask) (accounts.Action, *accounts.Refus
 			Submission: ask.Submission, Limits: h.limits(ask),
 		}, ask.Case, ask.Size)
 	}, nil
+}
+
+// limits returns a new question's. What a watch asks is heard afresh, since a
+// hearing from before the news would settle it for good.
+func (h *Hall) limits(ask *accounts.Ask) certificate.Limits {
+	limits := h.cfg.Limits(ask.Case.Template())
+	limits.Sure, limits.Check = ask.Sure, ask.Check
+	if ask.App == accounts.Watcher {
+		limits.MaxAge = 0
+	}
+	if ask.Check {
+		limits.Patience, limits.Thrifty = ask.Patience, true
+	}
+	return limits
 }
 
 // ConsiderAppeal is called only for a question that [intake.Asked] has just found open.
@@ -100,4 +115,37 @@ func (l ledger) Hire(q *certificate.Question, called []record.Validator) string 
 		return l.Books.Hire(q.Appeals[stage-1].App, q.Owner, called)
 	}
 	return l.Books.Hire(q.Submission.App, q.Owner, called)
+}
+
+// refund returns the allowance for each appeal that was not lost.
+func (h *Hall) refund(notices []kernel.Notice, ended []*certificate.Question) {
+	for _, n := range notices {
+		if n.Kind == kernel.Overturned || n.Kind == kernel.Upheld && n.Question.Appeals[n.Appeal-1].Result == certificate.Lapsed {
+			h.books.Refund(n.Question.Appeals[n.Appeal-1].App)
+		}
+	}
+	for _, q := range ended {
+		for _, a := range q.Appeals {
+			if a.Result == certificate.Undecided || a.Result == certificate.Lapsed && a.Decided == q.Ended && q.Status == certificate.Undetermined {
+				h.books.Refund(a.App)
+			}
+		}
+	}
+}
+
+// tellWatches reports how their checks came out, and which of their claims got no answer.
+func (h *Hall) tellWatches(checked, ended []*certificate.Question) {
+	for _, q := range checked {
+		asCase, found := h.Case(q), accounts.Finding{Trouble: q.Reason, Split: q.Cause == certificate.Disagreement, Tokens: q.Tokens}
+		if outcome := q.Outcome(); outcome != nil && q.Reason == "" {
+			found.Answer, _ = asCase.Template().ParseResult(outcome.Answer) // the kernel wrote it
+			found.Sure = q.Sure
+		}
+		h.books.Checked(askOf(q, asCase, 0), found)
+	}
+	for _, q := range ended {
+		if q.Status == certificate.Undetermined {
+			h.books.Undetermined(askOf(q, nil, 0), q.Cause == certificate.Fault)
+		}
+	}
 }

@@ -9,8 +9,7 @@
 //	effects.go   what goes in and comes out
 //	config.go    what the validators agreed on
 //	clock.go     the network's own time
-//	books.go     how the books and the kernel see each other
-//	watches.go   what is asked by a watch, and what it is told
+//	books.go     how the books and the kernel see each other, and what the books are told after a block
 //	votes.go     handing a block's votes to the kernel
 //	snapshot.go  saving and restoring the state
 package hall
@@ -20,7 +19,6 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
-	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/steering"
@@ -114,22 +112,6 @@ func (h *Hall) change(c *Change) {
 	h.books.Adopt(h.cfg.accounts())
 	h.kernel.Change(h.cfg.Roster(), c.NewKeys)
 	h.steering.Change(h.cfg.Steering, c.NewKeys)
-}
-
-// refund returns the allowance for each appeal that was not lost.
-func (h *Hall) refund(notices []kernel.Notice, ended []*certificate.Question) {
-	for _, n := range notices {
-		if n.Kind == kernel.Overturned || n.Kind == kernel.Upheld && n.Question.Appeals[n.Appeal-1].Result == certificate.Lapsed {
-			h.books.Refund(n.Question.Appeals[n.Appeal-1].App)
-		}
-	}
-	for _, q := range ended {
-		for _, a := range q.Appeals {
-			if a.Result == certificate.Undecided || a.Result == certificate.Lapsed && a.Decided == q.Ended && q.Status == certificate.Undetermined {
-				h.books.Refund(a.App)
-			}
-		}
-	}
 }
 
 // Config returns the members and settings that are now in force.

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallyhall/tallyhall/internal/api/view"
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/lab/report"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
@@ -102,7 +103,7 @@ func failureOf(s *scenario.Scenario, r *report.Report) error {
 // cheatersAllowed is the most that a network which only just kept to its
 // published risk would pay, in all but one of 10,000 runs.
 func cheatersAllowed(s *scenario.Scenario, claims int) (allowed int) {
-	expected := float64(claims) * ballot.ReachOf(s.Cluster.Validators, s.Cluster.Committee, ballot.Strictness{Nines: 9}).FalsePayout
+	expected := float64(claims) * view.Reach(s.Cluster.Validators, s.Cluster.Committee, ballot.Strictness{Nines: 9}).FalsePayout
 	// The chance of k or more is at most expected^k / k!.
 	for more := expected; more > 1e-4 && allowed < claims; more *= expected / float64(allowed+1) {
 		allowed++
