@@ -116,7 +116,7 @@ type outlook struct {
 const trust = 6
 
 func (s *Steering) outlook(v *survey, t *certificate.Tally) outlook {
-	misses := min(max(s.is.Misses.chance(), certain/100), certain/3) // Someone may always pause, and more than liars could cause is no matter for more seats.
+	misses := min(s.is.Misses.chance(), certain/3) // more than liars could cause is no matter for more seats
 	o := outlook{agree: certain - misses}
 	if dissents := t.Revealed - t.Agreed.Len(); dissents > 0 {
 		o.seen = t.Revealed + trust

@@ -50,14 +50,15 @@ func (s *Steering) assess(h *kernel.Hearing, p *plan) {
 	pages := h.Subject().Pages
 	strays, incident := h.Strays(), binary.BigEndian.Uint64(pages[:])
 	lean := s.familiesLean(h, strays)
+	manyLeft := 10*s.is.Present < 9*s.k.Roster().Size() // Forecasts allow for them by name, and must not expect as many again.
 	for i := from; i < h.Seats(); i++ {
 		seat := h.Seat(i)
 		v, marked := &s.is.Validators[seat.Validator], seat.Revealed == 0 || strays.Has(i)
 		if seat.Revealed == 0 && (p.Excused.Has(i) || s.strained()) || s.k.Void(h, seat.Validator) {
 			continue
 		}
-		if i < s.k.Roster().Committee && !v.Benched {
-			s.is.Misses.note(marked && !v.Away) // Forecasts allow for the away by name.
+		if i < s.k.Roster().Committee && !v.Benched && !(v.Away && manyLeft) {
+			s.is.Misses.note(marked)
 		}
 		weight := oneIf(marked) * wholeMark
 		if strays.Has(i) && lean[s.family(seat)] > 0 {
