@@ -21,7 +21,7 @@ const (
 	// An answer that differs along with most of its model family weighs little, or an unusual model would be
 	// driven out. It weighs enough that liars who declare a family of their own are benched if they always differ.
 	wholeMark, familyMark = 12, 1
-	// A pause misses every seat for a few seconds, and says little of the next. Only one that keeps coming should bench.
+	// A pause, or a want of processors, misses every seat for a time and says little of the next. But liars can feign both.
 	absenceMark  = 4
 	longestSpell = time.Hour
 )
@@ -54,7 +54,7 @@ func (s *Steering) assess(h *kernel.Hearing, p *plan) {
 	for i := from; i < h.Seats(); i++ {
 		seat := h.Seat(i)
 		v, marked := &s.is.Validators[seat.Validator], seat.Revealed == 0 || strays.Has(i)
-		if seat.Revealed == 0 && (p.Excused.Has(i) || s.strained()) || s.k.Void(h, seat.Validator) {
+		if seat.Revealed == 0 && p.Excused.Has(i) || s.k.Void(h, seat.Validator) {
 			continue
 		}
 		if i < s.k.Roster().Committee && !v.Benched && !(v.Away && manyLeft) {
@@ -63,7 +63,7 @@ func (s *Steering) assess(h *kernel.Hearing, p *plan) {
 		weight := oneIf(marked) * wholeMark
 		if strays.Has(i) && lean[s.family(seat)] > 0 {
 			weight = familyMark
-		} else if seat.Revealed == 0 && v.Left >= h.Called().Height {
+		} else if seat.Revealed == 0 && (v.Left >= h.Called().Height || s.strained()) {
 			weight = absenceMark
 		}
 		v.note(weight, incident)

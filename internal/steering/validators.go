@@ -133,7 +133,7 @@ func (s *Steering) callRoll() (leavers uint64) {
 func (s *Steering) manyStraggle(height uint64) bool {
 	stragglers := 0
 	for _, v := range s.members {
-		stragglers += oneIf(v.Heard < height && s.now.Clock <= v.Advanced+stillRunning)
+		stragglers += oneIf(!v.Benched && v.Heard < height && s.now.Clock <= v.Advanced+stillRunning)
 	}
 	return stragglers > max(s.k.Roster().Size()/20, 2)
 }
