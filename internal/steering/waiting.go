@@ -198,6 +198,7 @@ func (s *Steering) missing(v *survey, p *plan) (commonest record.Trouble, worthW
 	for i, stance := range v.stances[:v.Seats()] {
 		seat := v.Seat(i)
 		switch {
+		case s.k.Void(v.Hearing, seat.Validator): // It has left for good.
 		case stance > answered && p.Withheld.Has(i):
 			withholding++
 		case stance == away:
