@@ -24,6 +24,8 @@ const (
 	// A pause, or a want of processors, misses every seat for a time and says little of the next. But liars can feign both.
 	absenceMark  = 4
 	longestSpell = time.Hour
+	// returnShare lets only one validator in so many off the bench in a review, or liars would all come back together.
+	returnShare = 200
 )
 
 // A Standing is how a validator has done in the hearings that passed.
@@ -110,6 +112,7 @@ func (s *Steering) Convict(v record.Validator) {
 func (s *Steering) review() {
 	var scores []int
 	room, least := ballot.Liars(s.k.Roster().Size()), wholeScore*s.settings.BenchShare/100
+	returns := max(s.k.Roster().Size()/returnShare, 1)
 	for _, v := range s.members {
 		if v.NewSeats >= fewestSeats {
 			v.Score += (min(wholeScore/wholeMark*v.NewMarks/v.NewSeats, mostInAReview) - v.Score) / scoreMemory
@@ -118,8 +121,8 @@ func (s *Steering) review() {
 			v.Score -= v.Score / scoreMemory // It is drawn last already, and has no other way to live down its marks.
 		}
 		switch {
-		case v.Benched && s.now.Clock >= v.BenchedUntil:
-			v.Benched, v.Score, v.NewSeats, v.NewMarks = false, least/2, 0, 0
+		case v.Benched && s.now.Clock >= v.BenchedUntil && returns > 0:
+			v.Benched, v.Score, v.NewSeats, v.NewMarks, returns = false, least/2, 0, 0, returns-1
 		case v.Benched:
 			room--
 		case s.now.Clock >= v.BenchedUntil+longestSpell:
