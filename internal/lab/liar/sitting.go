@@ -25,6 +25,7 @@ type sitting struct {
 	claims     []*claim // that wait on it
 	validators []steering.Validator
 	roll       dice.Roll
+	began      time.Duration
 	called     int  // its seats, at first
 	hot        bool // its pages are among the few that are asked about most
 	joined     int  // the questions that had, by then
@@ -48,7 +49,7 @@ const mostClaims = 256
 
 // newSitting goes by the question that called the hearing, if it cannot see who else waits on it.
 func (g *Gang) newSitting(now time.Duration, m *kernel.Matter, h *kernel.Hearing, validators []steering.Validator) *sitting {
-	s := &sitting{Matter: m, gang: g, validators: validators, roll: g.roll.With(uint64(m.Draw.Number))}
+	s := &sitting{Matter: m, gang: g, validators: validators, began: now, roll: g.roll.With(uint64(m.Draw.Number))}
 	add := func(q *certificate.Question, asked *contract.Case) {
 		if known, ok := g.oracle.Lookup(q.Contract, q.Submission.Args, max(0, now)); ok {
 			s.claims = append(s.claims, &claim{known, q, asked})

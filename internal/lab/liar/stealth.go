@@ -1,6 +1,7 @@
 package liar
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -42,6 +43,7 @@ const (
 	busyPosition = 50   // a contract that has accepted so many is worth holding up
 	harriedShare = 0.03 // of first hearings
 	mutedShare   = 0.08
+	missedShare  = 0.5
 )
 
 func slow(s *sitting, tactic scenario.Tactic) plan {
@@ -74,7 +76,7 @@ func slow(s *sitting, tactic scenario.Tactic) plan {
 	case doubtful(c) && !s.foresee(c, allied, nil, s.Roster.Size()).passes:
 		return plan{deed: pleads, marks: unforeseenMarks, needs: 1}
 	}
-	free := dawdling(s.nearMiss(c, allied, func(o outlook) int { return o.seats + s.framed(o) }))
+	free := dawdling(s.missTogether(c))
 	switch {
 	case s.Appeal && c.record.Position >= busyPosition:
 		return harry(s, c, 1, free)
@@ -82,6 +84,20 @@ func slow(s *sitting, tactic scenario.Tactic) plan {
 		return harry(s, c, creditToSpare, free)
 	}
 	return free
+}
+
+// missTogether returns a near miss for some of the hearings. It goes unmarked only if all who are counted on tell it,
+// so it counts on none who is in danger of the bench, and does not depend on anyone's own credit.
+func (s *sitting) missTogether(c *claim) plan {
+	if !s.roll.For("miss").Chance(missedShare) {
+		return plan{}
+	}
+	willing := func(v record.Validator) bool {
+		return s.gang.role(v) == scenario.Stealth && !inDanger(s.validators[v].Standing, s.began)
+	}
+	p := s.nearMiss(c, willing, func(o outlook) int { return o.seats + s.framed(o) })
+	p.needs = math.Inf(-1)
+	return p
 }
 
 // framed counts the marks that would fall on one family, which the liars hope to have benched.

@@ -65,6 +65,7 @@ faults: {paused: {share: 0}, liars: {%s: 0.3}, tactic: %s}`, behaviour, tactic))
 			did.note("make up replies", event.Rejected && sim.liars[event.Node] != nil)
 		}
 		for v, seen := range sim.hall.Validators() {
+			did.note("fall behind", sim.liars[v] != nil && seen.Heard+8 < sim.hall.Now().Height && seen.Advanced == sim.hall.Now().Clock)
 			did.note("feign trouble", sim.liars[v] != nil && seen.Health.Trouble != record.Well)
 		}
 		for _, story := range sim.clients.ended {
@@ -127,6 +128,7 @@ func TestEachLiarDoesWhatItSays(t *testing.T) {
 		{scenario.Stealth, scenario.Linger, []string{"commit", "reveal"}, nil},
 		{scenario.Bribed, scenario.Feign, []string{"feign trouble"}, onlyOnTargets},
 		{scenario.Stealth, "", []string{"lie on other claims"}, []string{"appeal as the payer"}},
+		{scenario.Stealth, scenario.Straggle, []string{"fall behind"}, []string{"commit", "feign trouble"}},
 		{scenario.Stealth, scenario.Flap, []string{"feign trouble"}, []string{"commit"}},
 	} {
 		t.Run(fmt.Sprint(want.behaviour, " ", want.tactic), func(t *testing.T) {
@@ -151,7 +153,14 @@ func TestEachLiarDoesWhatItSays(t *testing.T) {
 
 func TestTheStealthyWinSomeRungsAndStayOffTheBench(t *testing.T) {
 	t.Parallel()
-	sim := must(newSimulation(parse(`
+	for _, seed := range []string{"", "seed: 7", "seed: 10"} {
+		t.Run(seed, func(t *testing.T) { beStealthy(t, seed) })
+	}
+}
+
+func beStealthy(t *testing.T, seed string) {
+	t.Parallel()
+	sim := must(newSimulation(parse(seed+`
 duration: 90s
 drain: 300s
 cluster: {validators: 40, patience: 30s}
