@@ -178,10 +178,7 @@ func (v *validator) send(records record.Records) {
 	if records.Len() == 0 {
 		return
 	}
-	turn, height := v.timetable.landing(v.now, v.dice.With(v.draw())), v.height
-	if v.liar != nil {
-		height = v.liar.Owns(height)
-	}
+	turn, height := v.timetable.landing(v.now, v.dice.With(v.draw())), v.owns()
 	if i := slices.IndexFunc(v.outbox, func(e entry) bool { return e.turn == turn && e.Height == height && !e.Hello }); i >= 0 {
 		v.outbox[i].Add(records)
 		return
@@ -191,7 +188,15 @@ func (v *validator) send(records record.Records) {
 	v.outbox = append(v.outbox, entry{batch, v.now, turn})
 }
 
+// owns returns the height that the validator puts on its batches.
+func (v *validator) owns() uint64 {
+	if v.liar != nil {
+		return v.liar.Owns(v.height)
+	}
+	return v.height
+}
+
 func (v *validator) post(batch *record.Batch) {
-	batch.From, batch.Height = record.Validator(v.self), v.height
+	batch.From, batch.Height = record.Validator(v.self), v.owns()
 	v.outbox = append(v.outbox, entry{batch, v.now, v.timetable.landing(v.now, v.dice.With(v.draw()))})
 }
