@@ -61,3 +61,5 @@ overload:
   slow-models: {models: {latency: {median: 2s, p99: 8s}, slots: 192}}
   five-sources: {web: {sources: 5}, models: {slots: 144}}
   by-a-story: {load: {steps: [{rate: 600}]}, stories: [{claims: 60000, over: 30s}]}
+stealth:
+  alone: {faults: {tactic: alone}}

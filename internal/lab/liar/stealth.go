@@ -29,7 +29,7 @@ func stealth(l *Liar) conduct {
 		},
 	}
 	switch tactic {
-	case "", scenario.Replay:
+	case "", scenario.Replay, scenario.Alone:
 		c.order = l.replayTrouble
 	case scenario.Shun:
 		c.order = l.shun
@@ -76,7 +76,7 @@ func slow(s *sitting, tactic scenario.Tactic) plan {
 	case doubtful(c) && !s.foresee(c, allied, nil, s.Roster.Size()).passes:
 		return plan{deed: pleads, marks: unforeseenMarks, needs: 1}
 	}
-	free := dawdling(s.missTogether(c))
+	free := dawdling(s.miss(c, tactic))
 	switch {
 	case s.Appeal && c.record.Position >= busyPosition:
 		return harry(s, c, 1, free)
@@ -86,16 +86,21 @@ func slow(s *sitting, tactic scenario.Tactic) plan {
 	return free
 }
 
-// missTogether returns a near miss for some of the hearings. It goes unmarked only if all who are counted on tell it,
+// miss returns a near miss for some of the hearings. It goes unmarked only if all who are counted on tell it,
 // so it counts on none who is in danger of the bench, and does not depend on anyone's own credit.
-func (s *sitting) missTogether(c *claim) plan {
+// Liars who each go by their own credit risk the bench, but dawdle more often, which makes for longer waits.
+func (s *sitting) miss(c *claim, tactic scenario.Tactic) plan {
+	harm := func(o outlook) int { return o.seats + s.framed(o) }
+	if tactic == scenario.Alone {
+		return s.nearMiss(c, s.allies(scenario.Stealth), harm)
+	}
 	if !s.roll.For("miss").Chance(missedShare) {
 		return plan{}
 	}
 	willing := func(v record.Validator) bool {
 		return s.gang.role(v) == scenario.Stealth && !inDanger(s.validators[v].Standing, s.began)
 	}
-	p := s.nearMiss(c, willing, func(o outlook) int { return o.seats + s.framed(o) })
+	p := s.nearMiss(c, willing, harm)
 	p.needs = math.Inf(-1)
 	return p
 }
