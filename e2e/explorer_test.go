@@ -39,13 +39,14 @@ func TestExplorer(t *testing.T) {
 	_, err = d.Client.Publish(t.Context(), []byte(reported+longWindow))
 	setUp.check(err)
 	togetherFor(t, d, 4*patience, map[string]func(lab){
-		"a clerk appeals by keyboard":             aClerkAppealsByKeyboard,
-		"a clerk follows claims to their end":     aClerkFollowsClaimsToTheirEnd,
-		"a holder wins an appeal with links":      aHolderWinsAnAppealWithLinks,
-		"a stranger's claim is not in our books":  aStrangersClaimIsNotInOurBooks,
-		"a manager looks around":                  aManagerLooksAround,
-		"strangers' words are only text":          strangersWordsAreOnlyText,
-		"a result that is not sealed is shown up": aResultThatIsNotSealedIsShownUp,
+		"a clerk appeals by keyboard":              aClerkAppealsByKeyboard,
+		"a clerk follows claims to their end":      aClerkFollowsClaimsToTheirEnd,
+		"a holder wins an appeal with links":       aHolderWinsAnAppealWithLinks,
+		"a holder's links end in a proved payment": aHoldersLinksEndInAProvedPayment,
+		"a stranger's claim is not in our books":   aStrangersClaimIsNotInOurBooks,
+		"a manager looks around":                   aManagerLooksAround,
+		"strangers' words are only text":           strangersWordsAreOnlyText,
+		"a result that is not sealed is shown up":  aResultThatIsNotSealedIsShownUp,
 	})
 }
 
@@ -153,6 +154,32 @@ func aHolderWinsAnAppealWithLinks(l lab) {
 	clerk := l.signIn(l.Info.Nodes[2].URL, l.Info.Token)
 	clerk.search("CLM-7")
 	clerk.see("Awarded 100 so far")
+}
+
+// The claim above never ends, so here is one like it that does. Its appeal is one request, and waits for no page.
+func aHoldersLinksEndInAProvedPayment(l lab) {
+	_, err := l.Client.Publish(l.ctx, []byte(strings.Replace(reported, "name: reported", "name: soon_final", 1)+"appeal_window: 30s"))
+	l.check(err)
+	p := l.press("brenna")
+	public, token := client.NewHolder()
+	params, _ := json.Marshal(map[string]any{
+		"sites": p.sites, "place": p.place, "since": time.Now().AddDate(0, 0, -14).Truncate(time.Second), "deadline": time.Now().Add(tomorrow).Truncate(time.Second),
+	})
+	l.check(l.Client.Create(l.ctx, "soon_final", client.Policy{ID: "brenna", Params: params, Holder: public}))
+	holder, err := client.New(client.Config{Nodes: l.Cluster.URLs(), Token: token, Network: l.Info.Network, PublicKey: l.Info.PublicKey})
+	l.check(err)
+	q, err := holder.Ask(l.ctx, "brenna", "CLM-9", nil, client.WithStatement("We lay at anchor."))
+	l.check(err)
+	l.wait(q.ID, client.UntilAccepted)
+	_, err = holder.Appeal(l.ctx, q.ID, "CLM-9/appeal", "Two papers have it now.", p.publish(1, closedFor(53)), p.publish(3, closedFor(53)))
+	l.check(err)
+
+	b := l.signIn(l.Info.Nodes[3].URL, token)
+	b.visit("claims/" + q.ID)
+	b.see("We lay at anchor.", "brenna-paper-3.example", "The claimant won the appeal", "Paid 100: two sites report", "Proof checked")
+	clerk := l.signIn(l.Info.Nodes[2].URL, l.Info.Token)
+	clerk.search("CLM-9")
+	clerk.see("Paid 100: two sites report")
 }
 
 func aStrangersClaimIsNotInOurBooks(l lab) {
