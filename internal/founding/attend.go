@@ -41,8 +41,8 @@ func Meet(dir string, charter Charter) (folder *Folder, err error) {
 }
 
 // Attend takes every step of a ceremony for the validator in dir. It waits for all
-// the others but those who are away, and tells waiting whom it lacks, and why,
-// whenever that changes. It is safe to stop it and call it again.
+// the others, and for those who are away only if a round needs them. It tells waiting whom it
+// lacks, and why, whenever that changes. It is safe to stop it and call it again.
 //
 // There is no clerk. Whoever sees that all have spoken closes the round, and all
 // who do so at once write the same minutes.
@@ -65,7 +65,7 @@ func Attend(ctx context.Context, dir string, folder *Folder, away []string, wait
 		}
 		minutes, missing := folder.Gather()
 		_, silent := missing[self.name]
-		maps.DeleteFunc(missing, func(name, _ string) bool { return slices.Contains(away, name) || strings.HasSuffix(name, replaced) })
+		folder.excuse(missing, away)
 		switch {
 		case silent:
 			_, err = Step(dir, folder, awayHolders...)
@@ -81,6 +81,16 @@ func Attend(ctx context.Context, dir string, folder *Folder, away []string, wait
 		if err != nil {
 			return Stepped{}, err
 		}
+	}
+}
+
+// excuse takes the replaced and those who are away off the list of the missing, if the round can do without them.
+func (c *Ceremony) excuse(missing map[string]string, away []string) {
+	excused := func(name, why string) bool {
+		return why != "" && (slices.Contains(away, name) || strings.HasSuffix(name, replaced))
+	}
+	if c.enoughSpoke(func(s int) bool { return !excused(c.parties[s].name, missing[c.parties[s].name]) }) == nil {
+		maps.DeleteFunc(missing, excused)
 	}
 }
 

@@ -60,6 +60,21 @@ func TestOneWhoWaitsIsToldForWhom(t *testing.T) {
 	}
 }
 
+func TestThoseCalledAwayAreWaitedForIfTheRoundNeedsThem(t *testing.T) {
+	w := found(t, 4)
+	w.propose(Change{Reshare: true})
+	w.step("v002")
+	ctx, stop := context.WithCancel(t.Context())
+	var told []string
+	_, err := Attend(ctx, w.dirs["v001"], w.Folder, []string{"v000", "v003"}, func(_ Round, missing map[string]string) {
+		told = slices.Sorted(maps.Keys(missing))
+		stop()
+	})
+	if err != context.Canceled || !slices.Equal(told, []string{"v000", "v003"}) {
+		t.Errorf("it was told %v, and ended with %v", told, err)
+	}
+}
+
 func TestSettingsChangeBySignaturesAlone(t *testing.T) {
 	w := found(t, 4)
 	for _, window := range []time.Duration{time.Minute, time.Hour} {

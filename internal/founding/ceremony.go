@@ -170,7 +170,7 @@ func (c *Ceremony) Admit(minutes []byte) error {
 		}
 		said[m.From] = m
 	}
-	if err := c.enoughSpoke(said); err != nil {
+	if err := c.enoughSpoke(func(s int) bool { return said[s] != nil }); err != nil {
 		return err
 	}
 	after := record.Hash("minutes", c.after[:], minutes)

@@ -70,7 +70,7 @@ func (c *Ceremony) holdersNamed(names []string) (ids []partyID, _ error) {
 func (c *Ceremony) threshold() int { return seal.Threshold(c.holders) }
 
 // enoughSpoke checks that over two thirds of each set that has a say have spoken.
-func (c *Ceremony) enoughSpoke(said []*message) error {
+func (c *Ceremony) enoughSpoke(spoke func(s int) bool) error {
 	for _, set := range []struct {
 		name string
 		like party
@@ -78,7 +78,7 @@ func (c *Ceremony) enoughSpoke(said []*message) error {
 	}{{"old validators", party{deals: true}, c.dealers}, {"new validators", party{holds: true}, c.holders}} {
 		count, need := 0, 2*set.size/3+1
 		for s, p := range c.parties {
-			if said[s] != nil && (p.deals && set.like.deals || p.holds && set.like.holds) {
+			if spoke(s) && (p.deals && set.like.deals || p.holds && set.like.holds) {
 				count++
 			}
 		}
