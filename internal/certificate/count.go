@@ -193,12 +193,12 @@ func (k *Counter) around(centre *position) Tally {
 }
 
 // bearOut says whether a sure answer outlives an appeal in which nothing has passed. It does if so many gave
-// its award that no other could pass. The missing bear out nothing, so an outage cannot have a corrected answer
-// paid. Nor do liars gain by staying away: where their absence can cost an answer, so could their votes.
+// its award, for its incident, that no other could pass. The missing bear out nothing, so an outage cannot have a corrected
+// answer paid. Nor do liars gain by staying away: where their absence can cost an answer, so could their votes.
 func (k *Counter) bearOut(t *Tally) {
 	top, backers := k.ladders.Sure.Top(), 0
 	for i, weight := range k.weights(func(int) bool { return true }) {
-		if k.votes[i].sameRuling(k.appealed) {
+		if vote := &k.votes[i]; vote.sameRuling(k.appealed) && k.asCase.Template().SameBeginning(vote.began, k.appealed.began) {
 			backers += weight
 		}
 	}
