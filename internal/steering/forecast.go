@@ -127,7 +127,7 @@ func (s *Steering) outlook(v *survey, t *certificate.Tally) outlook {
 }
 
 // A sum counts the first so many seats.
-type sum struct{ seats, agreed, dissented, hidden, expected int }
+type sum struct{ seats, agreed, dissented, hidden, expected, doubted int }
 
 func (c *sum) extend(v *survey, t *certificate.Tally, seats int) {
 	for ; c.seats < seats; c.seats++ {
@@ -136,6 +136,8 @@ func (c *sum) extend(v *survey, t *certificate.Tally, seats int) {
 			c.agreed++
 		case stance == answered:
 			c.dissented++
+		case stance == doubted:
+			c.doubted++
 		case stance <= hidden:
 			c.expected, c.hidden = c.expected+1, c.hidden+oneIf(stance == hidden)
 		}
@@ -202,7 +204,7 @@ func (s *Steering) next(v *survey, t *certificate.Tally, o outlook) (seats int) 
 			splits = splits[1:]
 		}
 		// Calling everyone can also show that a count is hopeless.
-		if c.agreed+c.expected >= r.Bar || r.Seats == v.Validators() && c.agreed+c.dissented+c.expected >= r.Bar {
+		if most := c.agreed + c.expected + c.doubted; most >= r.Bar || r.Seats == v.Validators() && most+c.dissented >= r.Bar {
 			seats = r.Seats
 		}
 		showsSplits := len(splits) > 0 && splits[0].Seats == r.Seats && 100*splits[0].Bar <= roomForASplit*r.Seats
@@ -221,14 +223,12 @@ func (s *Steering) lookAhead(v *survey, seats int) {
 	if seats <= len(v.stances) {
 		return
 	}
-	if s.is.Present == v.Validators() && !s.k.Deserted(v.Hearing) {
-		v.stances = append(v.stances, make([]stance, seats-len(v.stances))...)
-		return
-	}
 	for _, next := range v.Order(2 * seats)[len(v.stances):] {
 		stance := awaited
 		if s.is.Validators[next].Away || s.k.Void(v.Hearing, next) {
 			stance = away
+		} else if s.is.Validators[next].Benched {
+			stance = doubted
 		}
 		v.stances = append(v.stances, stance)
 	}

@@ -15,7 +15,7 @@ const (
 // and a world-wide network alike. A third of liars cannot move a median far.
 type gauge struct {
 	Usual   Clock
-	Seen    int     // samples so far, up to gaugeMemory
+	Recent  []Clock // the latest samples, oldest first
 	samples []Clock // from the block being applied
 }
 
@@ -25,18 +25,25 @@ const (
 	longestDelay   = 10 * time.Minute
 )
 
-func (g *gauge) observe(delay Clock) { g.samples = append(g.samples, max(delay, 0)) }
+func newGauge(guess Clock) *gauge {
+	return &gauge{Usual: guess, Recent: slices.Repeat([]Clock{guess}, mostFromABlock)}
+}
 
-// settle moves the gauge toward this block's median, further if the block had more samples.
+func (g *gauge) observe(delay Clock) { g.samples = append(g.samples, min(max(delay, 0), longestDelay)) }
+
+// settle keeps an even spread of this block's samples. The median is taken across blocks,
+// since on a quiet network the late have whole blocks to themselves.
 func (g *gauge) settle() {
 	if len(g.samples) == 0 {
 		return
 	}
 	slices.Sort(g.samples)
-	median, weight := min(g.samples[len(g.samples)/2], 4*g.Usual+time.Second, longestDelay), min(len(g.samples), mostFromABlock)
-	g.Seen = min(g.Seen+weight, gaugeMemory)
-	g.Usual += (median - g.Usual) * Clock(weight) / Clock(min(g.Seen+mostFromABlock, gaugeMemory))
-	g.samples = g.samples[:0]
+	kept := min(len(g.samples), mostFromABlock)
+	g.Recent = slices.Clone(g.Recent[max(len(g.Recent)+kept-gaugeMemory, 0):]) // a snapshot may hold the old one
+	for i := range kept {
+		g.Recent = append(g.Recent, g.samples[(2*i+1)*len(g.samples)/(2*kept)])
+	}
+	g.Usual, g.samples = slices.Sorted(slices.Values(g.Recent))[len(g.Recent)/2], g.samples[:0]
 }
 
 // certain is the scale of chances.

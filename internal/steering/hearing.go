@@ -22,6 +22,7 @@ const (
 	answered               // it has revealed
 	silent                 // it is overdue, though present and able as far as anyone knows
 	away                   // it is off the log, or has reported trouble
+	doubted                // it is benched, and yet to be called
 	stances
 )
 
@@ -76,7 +77,7 @@ func (s *Steering) steer(h *kernel.Hearing) {
 func (s *Steering) reading(h *kernel.Hearing) *gauge {
 	name := h.Template()
 	if s.is.Reading[name] == nil {
-		s.is.Reading[name] = &gauge{Usual: firstReading}
+		s.is.Reading[name] = newGauge(firstReading)
 	}
 	return s.is.Reading[name]
 }
@@ -264,7 +265,10 @@ func (s *Steering) seat(v *survey, p *plan, want want, waiting []*kernel.Questio
 		spare = 0
 	}
 	s.lookAhead(v, seats)
-	p.Excused = ballot.SetOf(seats, func(i int) bool { return p.Excused.Has(i) || i >= called && v.stances[i] == away })
+	s.markOverdue(v, p)
+	p.Excused = ballot.SetOf(seats, func(i int) bool {
+		return p.Excused.Has(i) || i >= called && v.stances[i] == away || v.stances[i] == silent
+	})
 	p.Stuck = certificate.Moment{}
 	s.k.Seat(v.Hearing, seats, spare)
 }

@@ -49,8 +49,7 @@ func (s *Steering) assess(h *kernel.Hearing, p *plan) {
 	if !p.Passed || h.WasParked() || from == h.Seats() {
 		return
 	}
-	pages := h.Subject().Pages
-	strays, incident := h.Strays(), binary.BigEndian.Uint64(pages[:])
+	strays := h.Strays()
 	lean := s.familiesLean(h, strays)
 	manyLeft := 10*s.is.Present < 9*s.k.Roster().Size() // Forecasts allow for them by name, and must not expect as many again.
 	for i := from; i < h.Seats(); i++ {
@@ -65,11 +64,34 @@ func (s *Steering) assess(h *kernel.Hearing, p *plan) {
 		weight := oneIf(marked) * wholeMark
 		if strays.Has(i) && lean[s.family(seat)] > 0 {
 			weight = familyMark
-		} else if seat.Revealed == 0 && (v.Left >= h.Called().Height || s.strained()) {
-			weight = absenceMark
+		} else if seat.Revealed == 0 {
+			weight = s.missingMark(h, v)
 		}
-		v.note(weight, incident)
+		v.note(weight, incidentOf(h))
 	}
+}
+
+// markOverdue marks the seats that others are being called to replace. Waiting to see whether
+// they answer after all would let liars linger for free, and bench the mute only after the harm.
+func (s *Steering) markOverdue(v *survey, p *plan) {
+	for i := range v.Seats() {
+		if v.stances[i] == silent && !p.Excused.Has(i) && !v.WasParked() {
+			validator := &s.is.Validators[v.Seat(i).Validator]
+			validator.note(s.missingMark(v.Hearing, validator), incidentOf(v.Hearing))
+		}
+	}
+}
+
+func (s *Steering) missingMark(h *kernel.Hearing, v *Validator) int {
+	if v.Left >= h.Called().Height || s.strained() {
+		return absenceMark
+	}
+	return wholeMark
+}
+
+func incidentOf(h *kernel.Hearing) uint64 {
+	pages := h.Subject().Pages
+	return binary.BigEndian.Uint64(pages[:])
 }
 
 // familiesLean returns, for each model family, by how many its seats that strayed outnumber those that did not.
@@ -118,7 +140,7 @@ func (s *Steering) review() {
 			v.Score += (min(wholeScore/wholeMark*v.NewMarks/v.NewSeats, mostInAReview) - v.Score) / scoreMemory
 			v.NewSeats, v.NewMarks = 0, 0
 		} else if v.Away {
-			v.Score -= v.Score / scoreMemory // It is drawn last already, and has no other way to live down its marks.
+			v.Score -= 2 * v.Score / scoreMemory // It is drawn last already, and its latest marks were probably the start of its trouble.
 		}
 		switch {
 		case v.Benched && s.now.Clock >= v.BenchedUntil && returns > 0:
@@ -133,7 +155,7 @@ func (s *Steering) review() {
 	slices.Sort(scores)
 	bar := max(farMoreOften*scores[len(scores)/2], least)
 	for _, v := range s.members {
-		if s.settings.BenchShare > 0 && room > 0 && !v.Benched && v.Score > bar {
+		if s.settings.BenchShare > 0 && room > 0 && !v.Benched && !v.Away && v.Score > bar {
 			v.Benched, v.BenchedUntil = true, s.now.Clock+min(s.settings.FirstSpell<<min(v.Spells, 12), longestSpell)
 			v.Spells, room = v.Spells+1, room-1
 		}

@@ -22,7 +22,6 @@ type Validator struct {
 	Away     bool   // it is absent, or in trouble
 	Left     uint64 // the height at which it last went away
 	Returned Clock  // when it last came back, or started
-	Started  Clock
 	Hindered Clock // when it was last away, or had a queue
 
 	Standing
@@ -47,7 +46,7 @@ func (s *Steering) Hear(batch *record.Batch) {
 		v.Heard, v.Advanced = batch.Height, now.Clock
 	}
 	if batch.Hello {
-		v.Started, v.Returned = now.Clock, now.Clock
+		v.Returned = now.Clock
 	}
 	n := len(batch.Health)
 	if n == 0 || batch.Health[n-1].Trouble >= record.Offline || batch.Height < v.AsOf {

@@ -135,38 +135,30 @@ func (s *Steering) wait(v *survey, p *plan, waiting []*kernel.Question) bool {
 	return true
 }
 
-// leastLastChance gives a seat the time to say that it is slow. It goes by its own model,
-// and the usual time to commit is far shorter where most answers are remembered.
-const leastLastChance = 10 * time.Second
-
-// longestSilence is how long after its call an honest seat has surely spoken, whatever a past burst has done to the gauges.
-const longestSilence = record.LongTask * 3 / 2
-
-func (s *Steering) lastChance(h *kernel.Hearing) Clock {
-	return min(max(2*s.timeToCommit(h), leastLastChance), longestSilence+s.is.Lag)
-}
+// lastChance is how long after its call an honest seat has surely spoken, if only to say that it is slow.
+// The usual time to commit is no guide to that, since most answers may be remembered ones.
+func (s *Steering) lastChance() Clock { return record.LongTask + s.timeToReveal() }
 
 // mayYetPass reports whether the seats that are on the log, and have not had their last chance, could complete
 // a count. An appeal that can no longer overturn its answer still waits for them, so that it is lost and does not lapse.
 func (s *Steering) mayYetPass(v *survey, p *plan, q *kernel.Question) bool {
 	t, coming := q.Tally(), v.expected()
-	if p.Stuck.IsZero() || s.now.Clock < p.Stuck.Clock+s.lastChance(v.Hearing) {
+	if p.Stuck.IsZero() || s.now.Clock < p.Stuck.Clock+s.lastChance() {
 		coming += v.count[silent]
 	}
 	return t.Agreed.Len()+coming >= t.Needs.Top().Bar
 }
 
 // findWithholders notes the seats that have stayed silent through their last chance, though on the log
-// and with no queue. Going away afterward earns no other, or a few who took turns would be waited for without end.
+// and with no queue for all of it. Going away afterward earns no other.
 func (s *Steering) findWithholders(v *survey, p *plan) {
 	p.Withheld = ballot.SetOf(v.Seats(), func(i int) bool {
 		seat := v.Seat(i)
 		validator := &s.is.Validators[seat.Validator]
-		back := validator.Returned
-		if validator.Left > p.Stuck.Height {
-			back = validator.Started
+		due := max(seat.Since, validator.Returned) + s.lastChance()
+		if seat.Closed > 0 { // Revealing takes no model.
+			due -= record.LongTask / 2
 		}
-		due := min(max(p.Stuck.Clock, back)+s.lastChance(v.Hearing), max(seat.Since, validator.Returned)+longestSilence+s.is.Lag)
 		// One that is just back, or just through its queue, needs a moment to say that it is slow.
 		due = max(due, validator.Hindered+s.timeToReveal())
 		return p.Withheld.Has(i) || v.stances[i] == silent && validator.Heard >= p.Stuck.Height && validator.Advanced >= due
@@ -185,9 +177,9 @@ func (s *Steering) parksAfter(v *survey, p *plan, q *kernel.Question) Clock {
 	case v.count[silent] == 0 && p.Withheld.Len() == 0:
 		return 2 * s.timeToCommit(v.Hearing)
 	case v.excuses > 0:
-		return s.lastChance(v.Hearing) + s.timeToReveal()
+		return s.lastChance() + s.timeToReveal()
 	}
-	return mostChances * s.lastChance(v.Hearing)
+	return mostChances * s.lastChance()
 }
 
 // missing returns the commonest trouble among those who have not answered, and how many of
