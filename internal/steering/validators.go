@@ -22,7 +22,7 @@ type Validator struct {
 	Away     bool   // it is absent, or in trouble
 	Left     uint64 // the height at which it last went away
 	Returned Clock  // when it last came back, or started
-	Hindered Clock // when it was last away, or had a queue
+	Hindered Clock  // when it was last away, or had a queue
 
 	Standing
 }
