@@ -532,3 +532,26 @@ An independent review, which had written none of the code, ran `review` on 7f62f
   With one split it is now paid, unless its lifetime runs out. So the protocol's "not counting the time that its ballots could only wait" says a little too much.
 
 We corrected that sentence, and put the case in the limits. It takes an outage, a wrong reader and two missed audits, and gives no wrong answer. The code is unchanged since this check.
+
+## The tests that changed between 1d4442d and 097d908
+
+An independent review, which had written none of the code, read every change to an existing test, transcript, checker, liar and script in those commits.
+**Four had become weaker, and are restored.** The system passes all four. The restorations are the review's own, and nobody else has checked them.
+
+| what changed | how it was weaker | what it is now |
+|---|---|---|
+| the story `replays`, rewritten in 76ff36c | It passed with the rule against replayed excuses taken out. Before that commit it failed | A further story, whose seats read slowly, fails without the rule |
+| the `stealth` liars, in 88ca286 | They cost more seats, but press less on the scenario's limits. At 400 validators in `sim`, on two seeds, the p99 wait fell from 35.7 and 37.0 s to 32.0 and 32.1 s. Wrong answers fell from 0.52% to 0.36 and 0.38% | The tactic `alone` is the old liars, and is a row of the grid. They meet the limits of 45 s and 0.8% |
+| the API's fuzzing, in 7544994 and e117c4f | It passed a build that gave 503 to every list of questions with a `status` | A request that gets 503 is sent again for a minute, and no check accepts one. That build fails, and the true one passes on seeds 1, 2 and 3 |
+| the explorer's test, in 665c815 and 7ee1d1f | It passed a build whose browser rejected the proof of every claim with a statement | A holder's claim is followed through an appeal with links to its payment and its proof |
+
+So a figure for `stealth` from after 88ca286 is about 4 s better than an earlier one for no merit of the system. To compare them, add `tactic: alone`.
+Dissent on a quarter of the hearings, which once took the p99 wait to 89 s, is not among the tactics. A trial build with it gave 29 s at 100 validators.
+
+The others were not loosened, or not so as to hide a failure.
+
+- **The checker (5fcf545)** was compared with the old one on 300,000 random dockets. Their findings on order differ only in a sharded run with a question still open, and an acknowledged question that is still open fails a run anyway.
+- **The grader (5fcf545)** still needs the right category at some moment of the question's life. It no longer guesses the text. This was checked by reading.
+- **The swarm's excuse (93720b3)** covers a claim, where it covered a world. It no longer replays such a world with one kind of false page alone, but the whole swarm also passes under the old rule.
+- **The hall's stand-in validators** accept a text that is alike, where it had to be equal. The hall's tests pass either way.
+- **The kernel's planted faults** are all still caught. 6ee36a1 only adds tests. The other transcripts of the hall and the judge still tell what their comments say, by reading.
