@@ -125,6 +125,9 @@ func (s *Steering) survey(h *kernel.Hearing) *survey {
 		if s.now.Clock >= due && 3*heard < h.Seats() {
 			due = seat.Since + allSlow*toCommit
 		}
+		if due > seat.Since+record.LongTask { // A past backlog may have stretched the gauge.
+			due = min(due, s.lastChanceEnds(seat))
+		}
 		switch {
 		case seat.Revealed > 0:
 			v.stances[i] = answered

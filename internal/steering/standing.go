@@ -21,7 +21,7 @@ const (
 	// An answer that differs along with most of its model family weighs little, or an unusual model would be
 	// driven out. It weighs enough that liars who declare a family of their own are benched if they always differ.
 	wholeMark, familyMark = 12, 1
-	// A pause, or a want of processors, misses every seat for a time and says little of the next. But liars can feign both.
+	// A pause, a queue or a want of processors misses every seat for a time, and says little of the next. But liars can feign them.
 	absenceMark  = 4
 	longestSpell = time.Hour
 	// returnShare lets only one validator in so many off the bench in a review, or liars would all come back together.
@@ -83,7 +83,7 @@ func (s *Steering) markOverdue(v *survey, p *plan) {
 }
 
 func (s *Steering) missingMark(h *kernel.Hearing, v *Validator) int {
-	if v.Left >= h.Called().Height || s.strained() {
+	if v.Left >= h.Called().Height || s.strained() || s.pressed() {
 		return absenceMark
 	}
 	return wholeMark

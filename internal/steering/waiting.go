@@ -139,6 +139,15 @@ func (s *Steering) wait(v *survey, p *plan, waiting []*kernel.Question) bool {
 // The usual time to commit is no guide to that, since most answers may be remembered ones.
 func (s *Steering) lastChance() Clock { return record.LongTask + s.timeToReveal() }
 
+func (s *Steering) lastChanceEnds(seat kernel.Seat) Clock {
+	v := &s.is.Validators[seat.Validator]
+	end := max(seat.Since, v.Returned) + s.lastChance()
+	if seat.Closed > 0 { // Revealing takes no model.
+		end -= record.LongTask / 2
+	}
+	return max(end, v.Hindered+s.timeToReveal()) // One that is just through its queue needs a moment to say that it is slow.
+}
+
 // mayYetPass reports whether the seats that are on the log, and have not had their last chance, could complete
 // a count. An appeal that can no longer overturn its answer still waits for them, so that it is lost and does not lapse.
 func (s *Steering) mayYetPass(v *survey, p *plan, q *kernel.Question) bool {
@@ -155,13 +164,7 @@ func (s *Steering) findWithholders(v *survey, p *plan) {
 	p.Withheld = ballot.SetOf(v.Seats(), func(i int) bool {
 		seat := v.Seat(i)
 		validator := &s.is.Validators[seat.Validator]
-		due := max(seat.Since, validator.Returned) + s.lastChance()
-		if seat.Closed > 0 { // Revealing takes no model.
-			due -= record.LongTask / 2
-		}
-		// One that is just back, or just through its queue, needs a moment to say that it is slow.
-		due = max(due, validator.Hindered+s.timeToReveal())
-		return p.Withheld.Has(i) || v.stances[i] == silent && validator.Heard >= p.Stuck.Height && validator.Advanced >= due
+		return p.Withheld.Has(i) || v.stances[i] == silent && validator.Heard >= p.Stuck.Height && validator.Advanced >= s.lastChanceEnds(seat)
 	})
 }
 
