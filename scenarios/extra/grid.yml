@@ -62,4 +62,4 @@ overload:
   five-sources: {web: {sources: 5}, models: {slots: 144}}
   by-a-story: {load: {steps: [{rate: 600}]}, stories: [{claims: 60000, over: 30s}]}
 stealth:
-  alone: {faults: {tactic: alone}}
+  together: {faults: {tactic: together}}

@@ -29,7 +29,7 @@ func stealth(l *Liar) conduct {
 		},
 	}
 	switch tactic {
-	case "", scenario.Replay, scenario.Alone:
+	case "", scenario.Replay, scenario.Together:
 		c.order = l.replayTrouble
 	case scenario.Shun:
 		c.order = l.shun
@@ -86,12 +86,11 @@ func slow(s *sitting, tactic scenario.Tactic) plan {
 	return free
 }
 
-// miss returns a near miss for some of the hearings. It goes unmarked only if all who are counted on tell it,
-// so it counts on none who is in danger of the bench, and does not depend on anyone's own credit.
-// Liars who each go by their own credit risk the bench, but dawdle more often, which makes for longer waits.
+// miss returns a near miss, which goes unmarked only if all who are counted on tell it. Liars who each go by their
+// own credit risk the bench, but make for longer waits. Together, they count on none who is in danger, and cost more seats.
 func (s *sitting) miss(c *claim, tactic scenario.Tactic) plan {
 	harm := func(o outlook) int { return o.seats + s.framed(o) }
-	if tactic == scenario.Alone {
+	if tactic != scenario.Together {
 		return s.nearMiss(c, s.allies(scenario.Stealth), harm)
 	}
 	if !s.roll.For("miss").Chance(missedShare) {

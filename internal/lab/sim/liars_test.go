@@ -154,11 +154,12 @@ func TestEachLiarDoesWhatItSays(t *testing.T) {
 func TestTheStealthyWinSomeRungsAndStayOffTheBench(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []string{"", "seed: 7", "seed: 10"} {
-		t.Run(seed, func(t *testing.T) { beStealthy(t, seed) })
+		t.Run("together "+seed, func(t *testing.T) { beStealthy(t, seed, scenario.Together) })
 	}
+	t.Run("each by its own credit", func(t *testing.T) { beStealthy(t, "", "") })
 }
 
-func beStealthy(t *testing.T, seed string) {
+func beStealthy(t *testing.T, seed string, tactic scenario.Tactic) {
 	t.Parallel()
 	sim := must(newSimulation(parse(seed+`
 duration: 90s
@@ -166,7 +167,7 @@ drain: 300s
 cluster: {validators: 40, patience: 30s}
 policies: {count: 400, places: 40}
 load: {rate: 60}
-faults: {paused: {share: 0}, liars: {stealth: 0.33}}`), options()))
+faults: {paused: {share: 0}, liars: {stealth: 0.33}, tactic: `+string(tactic)+"}"), options()))
 	var latest *bulletin
 	for turn := 1; !sim.over(turn); turn++ {
 		latest = sim.advance(latest, turn)
