@@ -20,6 +20,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [when-to-accept](when-to-accept.md) | Accept only when the ballot's whole bar is met. Accepting at a majority gains 0.2 s at the median, and loses up to 3 s at p99. |
 | [reading-sources](reading-sources.md) | Read each source in a call of its own, which proved cheaper as well as safer than one call for all. |
 | [seats-own-answer](seats-own-answer.md) | A seat hears each site's latest report, reads again when they differ, and probes before it blames itself. Six pages a question buy about a second. |
+| [pages-read](pages-read.md) | Three quarters of the pages are the seats' quorums. The third site is read at once where a second is cheapest, and appeals of the same number share their readings. |
 | [grid](grid.md) | The scenarios, varied a thing or two at a time: what was fixed, and why each remaining miss is missed. |
 | [changing-pages](changing-pages.md) | Judge by what the voter itself saw on a page when the question was asked; do not read it afresh or wait for quiet. |
 | [close-calls](close-calls.md) | A divided ballot skips to a size that luck cannot decide. If the dissenters only just disagree, a new leader tries. |

@@ -65,6 +65,17 @@ with 339,000 questions on the shelf, it peaked at 1,513 MB, against a collector'
 too low since the newest were not saved yet. Its reads, writes, sum and saving took about 13% of the replica's time. The run did not reach 600,000 questions or the
 closing of their windows, and a whole node also has a judge and a log.
 
+### Measured again
+
+The benchmark had since broken. Checkpoints had come to be saved later, so its first restart began below the blocks that it kept, and it panicked. It now
+goes on until a checkpoint is saved, which also gives both sizes the same 34 blocks to replay. These runs are with 96 MB of changes to a checkpoint, `-cpu 4`
+and `GOGC=200`, once each, on a machine of 32 cores with a load of 60 to 160.
+
+TABLE
+
+A profile put a seventh of a block's time in comparing the keys of unsaved rows, each of which was a pointer to follow. The tree now holds the first 16 bytes of each
+key. A search among 300,000 rows took 2.1 to 2.7 µs before and 1.3 to 1.7 µs after (`go test ./internal/store/shelf -bench Layer`, three runs of each in turn).
+
 ## Shared hearings, and old records
 
 Each question's record holds its hearings, so that it can be verified alone. On 90 s of `book` at 400 validators, where nearly all are shared, a record
