@@ -66,6 +66,21 @@ now costs more than it did. The final code has not been measured on a quiet mach
 In a profile of one validator, reading pages was 21%, applying blocks 14%, model calls 8% and the API 8%. Copying an open question for a reader
 was under 2%, so we left that. Two patterns that were run over every short page, and the forms of a date, are now tried only where they can match.
 
+## 6. Looking at hearings, and several cores
+
+Steering looked at a hearing in every block that brought it a vote, which is about a dozen times. It now tells the kernel how many more commitments or reveals
+could call for a move, and is not woken by fewer. We then tried two ways to use the machine better. Each pair was run side by side on one log.
+
+| change | deciding, ms a block | cores | |
+|---|---|---|---|
+| fewer looks | 187 to 176 | 1.35 to 1.23 | kept |
+| huge pages for the heap | the same | 7% fewer | not committed, since deciding is what falls behind |
+| votes taken and hearings counted on several cores, with terms parsed once | 191 to 156 | 1.21 to 1.28 | on a busy machine it took 214 ms |
+
+The last was added by "hall: take a block's votes, and count its hearings, on several cores; parse a policy's terms once", and removed by "hall: votes are taken on one core again,
+since several cost more in all, and were slower on a busy machine". The validators that fall behind are those with no idle core, so it would have helped only those that needed no help.
+The parsed terms stayed.
+
 ## What is left
 
 A block still costs nearly twice the cores, and over three times the deciding, that we recorded under the old rules. No function has much of it: the time goes in waiting for memory. Of

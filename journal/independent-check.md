@@ -541,11 +541,10 @@ An independent review, which had written none of the code, read every change to 
 | what changed | how it was weaker | what it is now |
 |---|---|---|
 | the story `replays`, rewritten in 76ff36c | It passed with the rule against replayed excuses taken out. Before that commit it failed | A further story, whose seats read slowly, fails without the rule |
-| the `stealth` liars, in 88ca286 | They cost more seats, but press less on the scenario's limits. At 400 validators in `sim`, on two seeds, the p99 wait fell from 35.7 and 37.0 s to 32.0 and 32.1 s. Wrong answers fell from 0.52% to 0.36 and 0.38% | The tactic `alone` is the old liars, and is a row of the grid. They meet the limits of 45 s and 0.8% |
+| the `stealth` liars, in 88ca286 | They cost more seats, but press less on the scenario's limits. At 400 validators in `sim`, on two seeds, the p99 wait fell from 35.7 and 37.0 s to 32.0 and 32.1 s. Wrong answers fell from 0.52% to 0.36 and 0.38% | The old liars are the default again, and the new ones are the tactic `together`. Both meet the limits of 45 s and 0.8% |
 | the API's fuzzing, in 7544994 and e117c4f | It passed a build that gave 503 to every list of questions with a `status` | A request that gets 503 is sent again for a minute, and no check accepts one. That build fails, and the true one passes on seeds 1, 2 and 3 |
 | the explorer's test, in 665c815 and 7ee1d1f | It passed a build whose browser rejected the proof of every claim with a statement | A holder's claim is followed through an appeal with links to its payment and its proof |
 
-So a figure for `stealth` from after 88ca286 is about 4 s better than an earlier one for no merit of the system. To compare them, add `tactic: alone`.
 Dissent on a quarter of the hearings, which once took the p99 wait to 89 s, is not among the tactics. A trial build with it gave 29 s at 100 validators.
 
 The others were not loosened, or not so as to hide a failure.

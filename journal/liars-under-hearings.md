@@ -40,9 +40,31 @@ The first design lost 865 of 1,200 targets to like liars, at 400 validators.
 | `hold` | **51 s**, against a limit of 45 | | |
 | `flap` | **96 s** | | **1.0% refused**, in the first 25 s; then all benched |
 
-`hold` is a [known limit](../docs/LIMITS.md). The other two misses were run again after later fixes. `drop` then met its limit, at 37 s.
-`flap` did not: 1.1% were refused, which is enough to put p99 among those never answered, and divided claims waited out their patience, as under `hold`.
-For `flap`, the next thing to try is to keep drawing a validator last when it leaves again soon after it came back.
+## Each attack again, on the finished rules
+
+We had changed steering for the peak and for outages, and had not run the single attacks since. When we did, at 100 validators on seed 6001, `flap` and `drop` met
+their limits, but `linger` had gone from 43 s to 111 s. A new attack, `straggle`, took 98 s. The limit for both is 45 s. Each row adds to the one before.
+
+| change | `linger` | `straggle` | `withhold` |
+|---|---|---|---|
+| none | 111 s | 98 s | 32.2 s |
+| a gauge is the median of its last 64 samples | 52 s | 94 s | 32.0 s |
+| a seat is marked as soon as others are called to replace it | 43 s | 78 s | 35.4 s |
+| **a forecast expects nothing of a benched validator** | **39 s** | **54 s** | **31.4 s** |
+| *not kept:* overdue seats also count toward the usual misses | 55 s | 3.9% refused | 30.2 s |
+
+- **The gauge was no median.** It moved toward each block's median. On a quiet network late liars have whole blocks to themselves, so it followed the mean, and they
+  were later again by the new deadline. A step that took 1 s was believed to take 10.
+- **Marks came after the harm.** They were given once a hearing had passed, and a hearing with many mute seats passes last. The third was benched after 34 s of traffic, and is now after 18 s.
+  [An earlier trial](attacking-hearings.md#what-slowed-the-network) of this same rule had lost. We think that it lacked the next one.
+- **Hearings drawn before the benching** still hold the liars. They climbed a few seats at a time, and waited out a deadline at each rung. They now go to a rung that the others can pass.
+
+**Two attacks still miss a limit.** Neither pays a cheater or gives a wrong answer.
+
+- `straggle` is a third who fall silent at once, at the peak's rate. Every hearing of the first 18 s has a third of its seats empty, and no bar is under 60%, so each needs several times its
+  usual seats. Once the third is benched, the other models are about 97% busy, and work that backlog off slowly. Drawing those hearings afresh would cure it, and would give liars a second draw.
+- `hold` gets a borderline claim accepted, and pleads trouble in its appeal. The honest are divided, so the missing third could settle it either way. Promise 8 then says to wait, and promise 3 holds the contract's
+  later claims behind it. A real outage of a third gives the very same log, so no rule can tell the two apart. The p99 was 94 s in `stealth` and 200 s in `targeted`, with a patience of 90 s.
 
 ## What the swarm found
 
@@ -50,11 +72,18 @@ Random scenarios found more in steering than our deliberate attacks did. None of
 
 | fault | cure |
 |---|---|
-| Slow honest seats were named as having withheld a vote, and a clear claim ended in disagreement | A seat that reports a queue is waited for, and a last chance lasts at least 10 s |
+| Slow honest seats were named as having withheld a vote, and a clear claim ended in disagreement | A seat that reports a queue is waited for, and gets a last chance |
 | Queues, repeats and wordings each took their own time, so a question could outlast the run | Patience bounds the whole stage |
 | On machines short of processors, spare seats pushed more nodes behind the log, which called for more spares | No spare seats while over a tenth straggle |
 
-The last cure is partial. On slow machines with a crash, over eight seeds, the share refused went from 15% to 10% on average,
+Later it found two more, once the gauges had changed.
+
+| fault | cure |
+|---|---|
+| An honest seat came back from a web outage, was paused, and was named as withholding a second after it woke | A last chance no longer follows a gauge. It is the 20 s after which an honest validator must say that it is slow, counted from its latest return |
+| After a backlog the usual time to read stayed at 32 s, with no new work to correct it, so appeals waited 80 s for a mute seat | No deadline outlasts the last chance |
+
+The cure for a want of processors is partial. On slow machines with a crash, over eight seeds, the share refused went from 15% to 10% on average,
 where the first design refused 5%. It is worse than the first design on five of the eight, and no better on any.
 
 ## Not tried

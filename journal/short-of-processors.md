@@ -24,8 +24,8 @@ A validator that was a step behind the middle counted as absent, and one that mi
 last are honest, so with a third there, a sure count takes most of the rest. Every node applies every vote, so that pushed more behind.
 
 Now a roll call waits, for up to five graces, while over a twentieth of the validators are applying blocks and have yet to sign. The network is then *strained*: deadlines
-are longer by that wait, no spare seats are called, and a missing answer is not marked. Liars can cause this by signing late. By reading, that gains
-them what switching off the bench would for withholders, and a few seconds a step. No liar in the lab tries it.
+are longer by that wait, no spare seats are called, and a missing answer weighs a third toward the bench. Liars can cause this by signing late,
+which [`straggle`](liars-under-hearings.md) tries. At first such an answer was not marked at all, and they could withhold for free.
 
 ## 3. Too much at once
 
@@ -41,11 +41,9 @@ promise 1. It also reported 16 results as final out of order. Those that it prin
 [the checker's mistake](two-false-alarms.md#the-order).
 
 The cause is the cost of a block: about 180 ms of deciding, in one goroutine, where the first design took 49 ([cost-of-a-block](cost-of-a-block.md)). In a profile of four real
-validators in run 2, the hall was 35% of their CPU: steering and counting 18%, requests 7% and votes 6%. Consensus was 9%, and reading pages 8%. We would try these next, in this order.
-
-1. Open votes, work out subjects and count hearings on several cores. They are about a third of the hall's time, and each hearing's is independent of the others'.
-2. Steer a hearing when its last awaited seat speaks, and not in every block that touches it.
-3. Let steering choose not to draw the absent last, when the higher bars would cost more seats than the absent would waste.
+validators in run 2, the hall was 35% of their CPU: steering and counting 18%, requests 7% and votes 6%. Consensus was 9%, and reading pages 8%. Counting on several cores, and looking at hearings less often,
+[have since been tried](cost-of-a-block.md#6-looking-at-hearings-and-several-cores). They won about 6% of the deciding, which is not enough. We would next let steering choose not to draw
+the absent last, when the higher bars would cost more seats than the absent would waste. Beyond that, nodes must stop applying every vote one by one.
 
 **Wrong guesses.** We knew from the benchmark that a block cost three or four times as much, and took the second core for enough. It is the one goroutine
 on the slowest third of the machines that counts. We should have run at full size as soon as hearings worked, with `sim --vote-cost` set from that benchmark before it.
@@ -62,10 +60,17 @@ In `sim` at 400, `outage` kills 30% of the validators just as 60,000 parked ques
 | 48 s, with new questions behind the parked | none | 273 s |
 | 64 s, likewise | none | some outlast their patience |
 
-None meets both limits. We kept 16 s, which meets both at 100 validators, since a refused question can be asked again and one that outlasts its patience is lost.
+None met both limits, because the pace was not the trouble. Counting the pages showed that about 20 a question went to hearings that had climbed to hundreds of seats as
+the outage began, looking for anyone who could answer, and that came back at that size. A parked hearing now lets go of its last seats if they have not committed. One that is
+resumed has no spare seats, and its seats read no more sites than they must. With that, the pace could be raised to 12 s.
+
+| `outage` at 400 | refused | p99 of the acknowledged | pages a question |
+|---|---|---|---|
+| before, three seeds | 2.7 to 9% | 200 to 237 s | 72 to 82, on two of them |
+| after, seed 5002 | none | 169 s | 35 |
 
 ## A last chance that grew with the gauge
 
 A burst left the usual time to read at 16 s, so a silent seat's last chance was 83 s, and an appeal outlasted the swarm's drain. Leaving seats with a queue out of
-the gauge cured that, and broke three other trials. Instead a validator that has worked on one seat for 20 s now says so, and a last chance is at most twice that. A seat is named
-as withholding only once it has been seen running after its last chance.
+the gauge cured that, and broke three other trials. Instead a validator that has worked on one seat for 20 s now says so, and a last chance is that long and one deadline more, whatever the gauge says.
+A seat is named as withholding only once it has been seen running after its last chance.
