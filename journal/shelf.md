@@ -68,10 +68,16 @@ closing of their windows, and a whole node also has a judge and a log.
 ### Measured again
 
 The benchmark had since broken. Checkpoints had come to be saved later, so its first restart began below the blocks that it kept, and it panicked. It now
-goes on until a checkpoint is saved, which also gives both sizes the same 34 blocks to replay. These runs are with 96 MB of changes to a checkpoint, `-cpu 4`
-and `GOGC=200`, once each, on a machine of 32 cores with a load of 60 to 160.
+goes on until a checkpoint is saved, which also gives both sizes the same 34 blocks to replay. This is one run, with 96 MB of changes to a checkpoint, `-cpu 4`
+and `GOGC=200`, on a busy machine of 32 cores.
 
-TABLE
+| results, and as many waiting | 100,000 | 10 million | times |
+|---|---|---|---|
+| heap | 469 MB | 459 MB | 0.98 |
+| apply a block, p50 and p99 | 300 and 691 ms | 332 and 723 ms | 1.11 and 1.05 |
+| restart | 10.8 s | 12.1 s | 1.12 |
+| read an old result, p50 and p99 | 110 and 318 µs | 192 and 1,489 µs | **1.74 and 4.68** |
+| disk bytes for a result, and for one that waits | 1,766 and 648 | 1,251 and 582 | |
 
 A profile put a seventh of a block's time in comparing the keys of unsaved rows, each of which was a pointer to follow. The tree now holds the first 16 bytes of each
 key. A search among 300,000 rows took 2.1 to 2.7 µs before and 1.3 to 1.7 µs after (`go test ./internal/store/shelf -bench Layer`, three runs of each in turn).
