@@ -24,7 +24,7 @@ import (
 // judge, run it with -rewrite and read the difference. The commands are:
 //
 //	judge [TEMPLATE] [slots=16]   starts afresh, with a template from testdata
-//	sites ADDRESS=PAGE…   a PAGE is hours, (any text), down or walled; an ADDRESS is a, or a/news/x
+//	sites ADDRESS=PAGE…   a PAGE is hours, (any text), down, walled or paywalled; an ADDRESS is a, or a/news/x
 //	page ADDRESS says=PAGE [day=N] [listed=N] [headline=TEXT] [to=ADDRESS] [cut] [unlisted] [rows=(N,…)] [lists=(ADDRESS,…)] [entries=(ADDRESS,…)] [wait=TIME]
 //	web up | down
 //	model up | down | busy
@@ -128,7 +128,7 @@ func (s *stage) run(t *testing.T, c command) {
 }
 
 func pageOf(address, says string) source.Page {
-	if reason := map[string]source.Reason{"down": source.Unreachable, "walled": source.BotWall}[says]; reason != 0 {
+	if reason := map[string]source.Reason{"down": source.Unreachable, "walled": source.BotWall, "paywalled": source.Paywall}[says]; reason != 0 {
 		return source.Failed(long(address), reason, "")
 	}
 	return source.Page{URL: long(address), Outcome: source.Read, Headline: "Kessa", Text: says}

@@ -75,13 +75,17 @@ func (f *Fetcher) Read(ctx context.Context, request source.Request) source.Page 
 		return f.failedDownload(request.URL, err)
 	}
 	request.URL = d.address.String()
-	if d.hasPage() {
+	if d.hasPage() && len(d.body) == 0 {
+		return source.Failed(request.URL, source.Unreachable, "it sent nothing")
+	} else if d.hasPage() {
 		return f.parseInPool(ctx, request, d)
 	}
 	page := source.Failed(request.URL, source.Unreachable, fmt.Sprintf("HTTP %d", d.status))
 	switch {
-	case d.challenged || isRefusal(d.status):
+	case d.challenged || d.status == http.StatusForbidden || d.status == http.StatusUnavailableForLegalReasons:
 		page.Reason = source.BotWall
+	case d.status == http.StatusUnauthorized || d.status == http.StatusPaymentRequired:
+		page.Reason = source.Paywall
 	case d.status == http.StatusNotFound || d.status == http.StatusGone || d.status == http.StatusNoContent:
 		page.Outcome, page.Reason = source.Missing, 0
 	}
@@ -101,14 +105,6 @@ func (f *Fetcher) Download(ctx context.Context, address string) (body []byte, co
 	}
 	defer d.release()
 	return unpack(d.body, d.contentType, f.maxBytes)
-}
-
-func isRefusal(status int) bool {
-	switch status {
-	case http.StatusUnauthorized, http.StatusPaymentRequired, http.StatusForbidden, http.StatusUnavailableForLegalReasons:
-		return true
-	}
-	return false
 }
 
 func (f *Fetcher) failedDownload(address string, err error) source.Page {

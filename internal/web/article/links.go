@@ -38,7 +38,7 @@ func Links(page []byte, address *url.URL) (entries []source.Entry, cut bool, err
 	}
 	// A script that has yet to fill a list leaves only short links, such as "Home".
 	err = o.obstacle(page, Article{Headline: o.headlineText(), Text: o.write(o.headlineText(), chosen)})
-	if err == source.BotWall || err != nil && titles[0] == 0 {
+	if err == source.BotWall || err == source.Paywall || err != nil && titles[0] == 0 {
 		return nil, false, err
 	}
 	return entries, o.cut || len(o.links) > maxLinks, nil

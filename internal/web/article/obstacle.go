@@ -24,14 +24,19 @@ var wallMarks = []string{
 
 var wallTitles = []string{
 	"just a moment", "access denied", "attention required", "403 forbidden", "forbidden", "security check", "request rejected",
-	"one more step", "pardon our interruption", "before you continue", "sign in", "log in", "login", "captcha", "too many requests",
+	"one more step", "pardon our interruption", "before you continue", "captcha", "too many requests",
 }
+
+var (
+	paywallTitles  = []string{"sign in", "log in", "login"}
+	paywallPhrases = []string{"subscribe to continue reading", "sign in to continue", "log in to continue"}
+)
 
 var wallPhrases = []string{
 	"you are human", "you are a human", "you're human", "you’re human", "not a robot", "are you a robot", "you were a bot", "human verification",
 	"checking your browser", "verifying your browser", "enable javascript and cookies", "unusual traffic from", "complete the captcha",
 	"complete the security check", "you have been blocked", "access to this page has been denied", "permission to access this",
-	"subscribe to continue reading", "sign in to continue", "log in to continue", "not available in your region", "unavailable in most european",
+	"not available in your region", "unavailable in most european",
 	"kein roboter", "pas un robot", "eres un robot", "não é um robô", "вы не робот", "人机验证", "ロボットではありません",
 }
 
@@ -55,11 +60,14 @@ func (o *outline) obstacle(page []byte, a Article) error {
 	}
 	says := func(phrase string) bool { return strings.Contains(body, phrase) }
 	has := func(mark string) bool { return bytes.Contains(page, []byte(mark)) }
-	isWall := isWallTitle(a.Headline) || isWallTitle(o.head.title) || slices.ContainsFunc(wallPhrases, says) || slices.ContainsFunc(wallMarks, has)
+	headline, pageTitle := bareTitle(a.Headline), bareTitle(o.head.title)
+	isTitle := func(title string) bool { return title == headline || title == pageTitle }
 	isBare := len(a.Text) == len(a.Headline)
 	switch {
-	case isWall:
+	case slices.ContainsFunc(wallTitles, isTitle) || slices.ContainsFunc(wallPhrases, says) || slices.ContainsFunc(wallMarks, has):
 		return source.BotWall
+	case slices.ContainsFunc(paywallTitles, isTitle) || slices.ContainsFunc(paywallPhrases, says):
+		return source.Paywall
 	case strings.TrimSpace(body) == "" || isBare && o.head.scripts:
 		return source.EmptyShell
 	case len(body) <= maxShell && (slices.ContainsFunc(shellPhrases, says) || o.head.scripts && (waiting.MatchString(body) || emptyMount.Match(page) || emptyAppRoot.Match(page))):
@@ -68,8 +76,8 @@ func (o *outline) obstacle(page []byte, a Article) error {
 	return nil
 }
 
-func isWallTitle(title string) bool {
+func bareTitle(title string) string {
 	title, _, _ = strings.Cut(strings.ToLower(title), " | ")
 	title, _, _ = strings.Cut(title, " - ")
-	return slices.Contains(wallTitles, strings.TrimRight(title, ".…!"))
+	return strings.TrimRight(title, ".…!")
 }

@@ -104,18 +104,20 @@ type Reason uint8
 
 const (
 	Unreachable Reason = iota + 1 // no reply, or the site's own error
-	BotWall                       // a challenge, a demand to log in, or a refusal
+	BotWall                       // a challenge, or a refusal
 	EmptyShell                    // a page that only a script could fill
 	Unreadable                    // too large, damaged, or of a kind that holds no text
 	Robots                        // robots.txt forbids it
 	AskedToWait                   // by the site, or by the operator's rate for it
 	Refused                       // the address is private, or is none
+	Paywall                       // a demand to subscribe, or to log in
 )
 
 func (r Reason) String() string {
 	return [...]string{
 		"", "the site could not be reached", "the site turns programs away", "the page is empty until a script fills it",
 		"the page could not be read", "the site's robots.txt forbids it", "the site must not be asked so soon", "the address is not allowed",
+		"the page is only for subscribers",
 	}[r]
 }
 
@@ -145,7 +147,9 @@ func (p Page) Err() error {
 }
 
 // MayReturn reports whether a page that is unavailable may well be back soon, as one behind a paywall will not.
-func (p Page) MayReturn() bool { return p.Reason == Unreachable || p.Reason == AskedToWait }
+func (p Page) MayReturn() bool {
+	return p.Reason == Unreachable || p.Reason == AskedToWait || p.Reason == BotWall
+}
 
 // Site returns whose page it is, after redirects.
 func (p Page) Site() string { return Site(p.URL) }
