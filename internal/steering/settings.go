@@ -41,7 +41,7 @@ type Settings struct {
 // Defaults returns the settings that the scenarios were measured with.
 func Defaults() Settings {
 	return Settings{
-		Deadline: 250, Grace: 100, Caution: 5, Spare: 4, HotSpare: 12, LeanAbove: 16, AppealSpare: 25, BusyDocket: 32, RecallPayouts: 20 * time.Second,
+		Deadline: 250, Grace: 100, Caution: 5, Spare: 4, HotSpare: 12, LeanAbove: 40, AppealSpare: 25, BusyDocket: 8, RecallPayouts: 20 * time.Second,
 		Repeats: 4, BenchShare: 5, FirstSpell: time.Minute, MostLive: 150, MostBacklog: 500,
 	}
 }
