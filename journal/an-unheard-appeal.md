@@ -13,8 +13,7 @@ But it took silence for agreement, which no other rule does.
 | Any appeal that a fault ends leaves the question undetermined | A third who play dead, with a tenth of the honest mistaken, void a right answer. |
 | **A sure answer stands only if the appeal's own hearing bore it out** | Chosen. The others were rejected by reasoning, and not built. |
 
-"Bore it out" means that so many seats gave its award, for its incident, that no other could reach the last bar: 161 of 400. If the hearing ended early as a split, it is over two fifths of those who answered.
-It is the award that counts, so a story whose number is moving, on one side of the threshold, keeps its answer.
+"Bore it out" means that so many seats agree with it that no other could reach the last bar: 161 of 400. If the hearing ended early as a split, it is over two fifths of those who answered.
 
 - **Liars gain nothing by staying away.** If under 161 give the award, then the others and the missing are 240, and the liars could have voted with them instead. On a clear claim about 260 give it.
 - **It is in the certificate.** The rule reads only the votes, so `tallyhall verify` checks it, and no steering can have a corrected answer paid by giving up early.
@@ -23,9 +22,10 @@ It is the award that counts, so a story whose number is moving, on one side of t
 **What it opened.** An appellant may add links, and a link that hangs made its site unavailable. That used to buy a payer only a delay. Now it would have voided
 the claim, so in an appeal a link that cannot be read is passed over.
 
-**What it missed.** A later review on seven real validators had one closure paid twice. A report had dated it five days late, which made it a second incident. The sites
-corrected that, and the payer appealed while four models were down. The other three gave the old date, with the same award, and so were counted as bearing the false date out.
-We had taken the award for all that an answer means, but the incident decides the payment too. A vote now bears an answer out only if its beginning is within the tolerance (the story `one_incident`).
+**What it missed.** At first a seat bore an answer out if it gave the same award, so that a story whose number was moving would keep its answer. A later review on seven real
+validators had one closure paid twice that way. A report had dated it five days late, the sites corrected that, and the payer appealed while four models were down. The other three gave the old date
+with the same award, and were counted for the false one. We added the incident's beginning to the rule. The next review did the same with a number of days that the settlement reads, and with the winner of a market.
+We had mended the case and not the principle. A seat now bears an answer out only if it agrees with it, in the one sense that every count uses. On `story` and `worst` at 100 validators no more claims ended undetermined than before.
 
 **The price.** A right answer that is appealed during an outage of over 60% of the validators, which then outlasts the patience, ends undetermined with the cause `fault`. So would a new question.
 It can be asked again, and a watch does that itself. A payment cannot be taken back.

@@ -192,20 +192,15 @@ func (k *Counter) around(centre *position) Tally {
 	return t
 }
 
-// bearOut says whether a sure answer outlives an appeal in which nothing has passed. It does if so many gave
-// its award, for its incident, that no other could pass. The missing bear out nothing, so an outage cannot have a corrected
-// answer paid. Nor do liars gain by staying away: where their absence can cost an answer, so could their votes.
+// bearOut says whether a sure answer outlives an appeal in which nothing has passed. It does if so many agree
+// with it that no other could pass. The missing bear out nothing, so an outage cannot have a corrected answer
+// stand. Nor do liars gain by staying away: where their absence can cost an answer, so could their votes.
 func (k *Counter) bearOut(t *Tally) {
-	top, backers := k.ladders.Sure.Top(), 0
-	for i, weight := range k.weights(func(int) bool { return true }) {
-		if vote := &k.votes[i]; vote.sameRuling(k.appealed) && k.asCase.Template().SameBeginning(vote.began, k.appealed.began) {
-			backers += weight
-		}
-	}
+	top, backers := k.ladders.Sure.Top(), k.agreeing(k.appealed).Len()
 	blocks := func(seats, of int) bool { return (of-seats)*top.Seats < top.Bar*of }
 	t.Upholds = blocks(backers, top.Seats) || t.Verdict == Split && blocks(backers, t.Revealed)
 	undecided := !t.Upholds && blocks(backers+top.Seats-t.Revealed, top.Seats)
-	t.Hopeless = t.Hopeless && !undecided || len(k.h.Seats) == top.Seats && blocks(k.agreeing(k.appealed).Len(), top.Seats)
+	t.Hopeless = t.Hopeless && !undecided || len(k.h.Seats) == top.Seats && blocks(backers, top.Seats)
 	if undecided { // Steering must call and wait for enough to bear it out, even if they could pass no count.
 		t.Needs = slices.Clone(t.Needs)
 		t.Needs[len(t.Needs)-1].Bar = min(top.Bar, t.Agreed.Len()+top.Seats-top.Bar+1-backers)

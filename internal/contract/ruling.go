@@ -201,11 +201,6 @@ func (t *Template) Beginning(a Answer) int64 {
 	return timeOf(a.body.checked.values[t.began]).Unix()
 }
 
-// SameBeginning reports whether two results of [Template.Beginning] are within the template's tolerance.
-func (t *Template) SameBeginning(a, b int64) bool {
-	return a == b || a != 0 && b != 0 && max(a-b, b-a) <= int64(t.rules[t.began].absolute)
-}
-
 // Incident returns the incident that an answer is about, and whether the template pays
 // for it only once. A policy that pays once in all has one incident, the zero value.
 func (c *Case) Incident(a Answer) (in Incident, once bool) {

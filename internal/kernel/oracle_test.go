@@ -247,7 +247,7 @@ func sureBefore(q *certificate.Question, i int) bool {
 	})
 }
 
-// outlives reports whether the answer before round i was sure, and that round left too few seats for another award.
+// outlives reports whether the answer before round i was sure, and that round left too few seats for another answer.
 func (w *world) outlives(q *certificate.Question, i int) bool {
 	if !sureBefore(q, i) {
 		return false
@@ -259,7 +259,7 @@ func (w *world) outlives(q *certificate.Question, i int) bool {
 			continue
 		}
 		answered++
-		if hours == silence || awardOf(q, hours) == awardOf(q, old) {
+		if hours == silence || awardOf(q, hours) == awardOf(q, old) && math.Abs(hours-old) <= 2 {
 			backers++
 		}
 	}
