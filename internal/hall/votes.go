@@ -37,10 +37,7 @@ func (vs *votes) add(b *record.Batch) {
 
 func (vs *votes) handTo(k *kernel.Kernel) {
 	slices.SortFunc(*vs, func(a, b vote) int {
-		if a.hearing != b.hearing {
-			return cmp.Compare(a.hearing, b.hearing)
-		}
-		return cmp.Compare(a.place, b.place)
+		return cmp.Or(cmp.Compare(a.hearing, b.hearing), cmp.Compare(a.place, b.place))
 	})
 	for _, v := range *vs {
 		b, i := v.batch, int(v.index)

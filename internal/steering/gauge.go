@@ -62,9 +62,7 @@ func (s share) chance() int { return certain * s.Happened / max(s.Chances, share
 
 func (s *share) note(happened bool) {
 	s.Chances += shareUnit
-	if happened {
-		s.Happened += shareUnit
-	}
+	s.Happened += shareUnit * oneIf(happened)
 }
 
 func (s *share) fade() {

@@ -67,9 +67,7 @@ func (s *Steering) steer(h *kernel.Hearing) {
 		delete(s.is.Plans, h.ID())
 		return
 	}
-	if !p.Over {
-		s.is.Live++
-	}
+	s.is.Live += oneIf(!p.Over)
 	s.is.Plans[h.ID()] = p
 }
 
@@ -240,11 +238,10 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 	if left := h.Waiting(); len(left) == 1 {
 		s.k.Hush(h, s.hush(v, p.tally(left[0])))
 	}
-	p.Alarm, p.Awaits = v.nextDue, v.awaits
-	if p.Alarm == never {
-		p.Alarm = s.now.Clock + 1
+	if v.nextDue == never {
+		v.nextDue = s.now.Clock + 1
 	}
-	p.Alarm = min(p.Alarm, p.limit(waiting))
+	p.Alarm, p.Awaits = min(v.nextDue, p.limit(waiting)), v.awaits
 }
 
 // close asks for two explanations, unless every seat must agree anyway.

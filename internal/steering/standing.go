@@ -67,7 +67,7 @@ func (s *Steering) assess(h *kernel.Hearing, p *plan) {
 		} else if seat.Revealed == 0 {
 			weight = s.missingMark(h, v)
 		}
-		v.note(weight, incidentOf(h))
+		v.note(weight, h)
 	}
 }
 
@@ -77,7 +77,7 @@ func (s *Steering) markOverdue(v *survey, p *plan) {
 	for i := range v.Seats() {
 		if v.stances[i] == silent && !p.Excused.Has(i) && !v.WasParked() {
 			validator := &s.is.Validators[v.Seat(i).Validator]
-			validator.note(s.missingMark(v.Hearing, validator), incidentOf(v.Hearing))
+			validator.note(s.missingMark(v.Hearing, validator), v.Hearing)
 		}
 	}
 }
@@ -87,11 +87,6 @@ func (s *Steering) missingMark(h *kernel.Hearing, v *Validator) int {
 		return absenceMark
 	}
 	return wholeMark
-}
-
-func incidentOf(h *kernel.Hearing) uint64 {
-	pages := h.Subject().Pages
-	return binary.BigEndian.Uint64(pages[:])
 }
 
 // familiesLean returns, for each model family, by how many its seats that strayed outnumber those that did not.
@@ -113,7 +108,8 @@ func (s *Steering) family(seat kernel.Seat) string {
 }
 
 // note counts one misreading once, however many claims it touches.
-func (v *Standing) note(weight int, incident uint64) {
+func (v *Standing) note(weight int, h *kernel.Hearing) {
+	incident := binary.BigEndian.Uint64(new(h.Subject().Pages)[:])
 	if weight > 0 && slices.Contains(v.Incidents[:], incident) {
 		return
 	}

@@ -80,8 +80,7 @@ type payout struct {
 
 // New returns the steering of a kernel on whose log nothing has happened yet.
 func New(k *kernel.Kernel, settings Settings) *Steering {
-	s := &Steering{k: k, is: state{Reading: map[string]*gauge{}, Plans: map[record.HearingID]plan{}, Paid: map[[16]byte]payout{}}}
-	s.is.Step = *newGauge(firstStep)
+	s := &Steering{k: k, is: state{Step: *newGauge(firstStep), Reading: map[string]*gauge{}, Plans: map[record.HearingID]plan{}, Paid: map[[16]byte]payout{}}}
 	s.Change(settings, nil)
 	return s
 }

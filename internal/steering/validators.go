@@ -200,15 +200,9 @@ func (s *Steering) Pulse() Pulse {
 		p.Reading = min(cmp.Or(p.Reading, g.Usual), g.Usual)
 	}
 	for _, v := range s.members {
-		switch {
-		case v.Absent:
-			p.Absent++
-		case v.Away:
-			p.Troubled++
-		}
-		if v.Benched {
-			p.Benched++
-		}
+		p.Absent += oneIf(v.Absent)
+		p.Troubled += oneIf(v.Away && !v.Absent)
+		p.Benched += oneIf(v.Benched)
 	}
 	return p
 }
