@@ -21,7 +21,7 @@ type Validator struct {
 	AsOf     uint64 // and the last block that it had applied then
 	Away     bool   // it is absent, or in trouble
 	Left     uint64 // the height at which it last went away
-	Returned Clock  // when it last came back, or started
+	Returned Clock  // when it last started, or came back from trouble or from more than a short pause
 	Hindered Clock  // when it was last away, or had a queue
 
 	Standing
@@ -77,6 +77,7 @@ const (
 	graceBlocks  = 2
 	mostGraces   = 5
 	stillRunning = 2 * time.Second
+	shortPause   = 5 * time.Second // which every last chance allows for, so that frequent ones cannot renew it
 	healthLapses = 3 * record.HealthEvery
 )
 
@@ -106,10 +107,10 @@ func (s *Steering) callRoll() (leavers uint64) {
 		}
 		v.Absent = s.now.Clock > v.Current+s.is.Pressure // Any who took its place would have a queue that long.
 		v.Away = v.Trouble() != record.Well
-		switch {
-		case v.Away && !wasAway:
+		if v.Away && !wasAway {
 			v.Left, leavers = s.now.Height, leavers|bitOf(number)
-		case wasAway && !v.Away:
+		}
+		if v.Health.Trouble != record.Well || s.now.Clock > v.Current+shortPause {
 			v.Returned = s.now.Clock
 		}
 		if v.Away || v.Health.Backlog > 0 {

@@ -137,15 +137,15 @@ func (s *Steering) wait(v *survey, p *plan, waiting []*kernel.Question) bool {
 
 // lastChance is how long after its call an honest seat has surely spoken, if only to say that it is slow.
 // The usual time to commit is no guide to that, since most answers may be remembered ones.
-func (s *Steering) lastChance() Clock { return record.LongTask + s.timeToReveal() }
+func (s *Steering) lastChance() Clock { return record.LongTask + shortPause + s.timeToReveal() }
 
 func (s *Steering) lastChanceEnds(seat kernel.Seat) Clock {
 	v := &s.is.Validators[seat.Validator]
 	end := max(seat.Since, v.Returned) + s.lastChance()
 	if seat.Closed > 0 { // Revealing takes no model.
-		end -= record.LongTask / 2
+		end -= record.LongTask * 3 / 4
 	}
-	return max(end, v.Hindered+s.timeToReveal()) // One that is just through its queue needs a moment to say that it is slow.
+	return max(end, v.Hindered+record.HealthEvery+s.timeToReveal()) // One that is just back may yet report that it is slow.
 }
 
 // mayYetPass reports whether the seats that are on the log, and have not had their last chance, could complete
