@@ -10,7 +10,8 @@ will say, and try each lie on the real count before they tell it. `bribed` and `
 to one, so that it can be measured alone; [BENCHMARKS.md](../docs/BENCHMARKS.md) describes each.
 
 **A wrong guess:** that a liar who foresees the count also foresees its marks. The first stealthy liars were benched. Steering calls more
-seats than they expected, so about a quarter of their near misses were marked, and marks arrive late. They now spend from a budget.
+seats than they expected, so about a quarter of their near misses were marked, and marks arrive late. They now spend from a budget. Even so one or two
+of them are benched on most seeds, and a test that none is had passed by luck. It now holds only the tactic `together` to that, on three seeds.
 
 ## Each attack alone
 
@@ -82,6 +83,7 @@ Later it found two more, once the gauges had changed.
 |---|---|
 | An honest seat came back from a web outage, was paused, and was named as withholding a second after it woke | A last chance no longer follows a gauge. It is the 20 s after which an honest validator must say that it is slow, counted from its latest return |
 | After a backlog the usual time to read stayed at 32 s, with no new work to correct it, so appeals waited 80 s for a mute seat | No deadline outlasts the last chance |
+| Mute liars who paused for 3 s in every 11 then never used their last chance up, and hearings waited out their patience | Every last chance allows for a pause of 5 s, and one that short does not renew it |
 
 The cure for a want of processors is partial. On slow machines with a crash, over eight seeds, the share refused went from 15% to 10% on average,
 where the first design refused 5%. It is worse than the first design on five of the eight, and no better on any.

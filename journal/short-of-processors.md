@@ -72,5 +72,5 @@ resumed has no spare seats, and its seats read no more sites than they must. Wit
 ## A last chance that grew with the gauge
 
 A burst left the usual time to read at 16 s, so a silent seat's last chance was 83 s, and an appeal outlasted the swarm's drain. Leaving seats with a queue out of
-the gauge cured that, and broke three other trials. Instead a validator that has worked on one seat for 20 s now says so, and a last chance is that long and one deadline more, whatever the gauge says.
+the gauge cured that, and broke three other trials. Instead a validator that has worked on one seat for 20 s now says so, and a last chance is that long, a short pause and one deadline, whatever the gauge says.
 A seat is named as withholding only once it has been seen running after its last chance.

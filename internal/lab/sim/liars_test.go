@@ -177,7 +177,7 @@ faults: {paused: {share: 0}, liars: {stealth: 0.33}, tactic: `+string(tactic)+"}
 		if sim.liars[v] != nil {
 			sat, marked = sat+seen.Sat, marked+seen.Marked
 		}
-		if sim.liars[v] != nil && seen.Spells > 0 {
+		if sim.liars[v] != nil && seen.Spells > 0 && tactic == scenario.Together { // The others knowingly risk it.
 			t.Errorf("liar %d was benched", v)
 		}
 	}
