@@ -554,3 +554,49 @@ The others were not loosened, or not so as to hide a failure.
 - **The swarm's excuse (93720b3)** covers a claim, where it covered a world. It no longer replays such a world with one kind of false page alone, but the whole swarm also passes under the old rule.
 - **The hall's stand-in validators** accept a text that is alike, where it had to be equal. The hall's tests pass either way.
 - **The kernel's planted faults** are all still caught. 6ee36a1 only adds tests. The other transcripts of the hall and the judge still tell what their comments say, by reading.
+
+## Faults under load, with the second design finished
+
+Two independent reviews, which had written none of the code, listed the promises afresh. The first wrote a client, a web, stub models and a checker that share no code with the project, and stopped at its first finding.
+The second extended them. They run the `tallyhall` program as operators would, record every exchange, and know what is true. They are not in this repository; the stories named below keep their findings.
+
+| promise | what the record must show |
+|---|---|
+| 1, 2, 5 | Every acknowledged question ends, with the same result and record at every node. No height has two seals, and no node halts or finds a double signature. |
+| 3 | No status or state goes backward. Positions have no gaps, and become final in order. |
+| 4, 6, 7 | Each count has its bar of revealed answers. Each award is the one that the pages bear out, and has a sure count if it pays. |
+| 8 | A question is undetermined only by a fault, after its whole patience. A staged fault changes no answer and no payment, and the reason names it. |
+| 9 | Nothing is final before its windows have passed. No acknowledged appeal is lost, and none is refused within its window. |
+| [Policies](../docs/POLICIES.md) | An incident pays once, within the cover, by the terms in force when it began. Each watched policy is paid exactly once. |
+| [API](../docs/API.md) | One key names one question. Events have no gaps, and exports verify. Statements are on all three keepers' disks, and erased ones are on none. |
+| [Cost](../docs/COST.md), [operating](../docs/OPERATING.md) | A bill never falls or passes what was spent, and a cap stops no holder or appeal. Nodes return by themselves, and `recover` refuses a stale disk. |
+
+Seven networks ran side by side on ten cores, each at about two to three claims a second, with appeals and five readers. Nodes kept 15 s of log. This is the only run on 1b6d2fa, and **it passed.**
+
+| validators | faults | acknowledged | requests | undetermined | snapshots restored |
+|---|---|---|---|---|---|
+| 4 | kills and pauses of up to all, partitions, empty and old disks, the three keepers wiped in turn, outages of models and the web, `recover` | 1,472 | 41,505 | 39 | 8 |
+| 7 | the same, and one model that turns every answer round | 1,549 | 48,408 | 66 | 12 |
+| 10 | the same as on 7 | 1,435 | 48,069 | 22 | 14 |
+| 7 | eight outages with appeals filed into them, most with kills, wipes or a recovery meanwhile | 634 | 27,106 | 65 | 11 |
+| 7 | restores while questions are parked, a backup, flipped bits, erasures that a keeper misses, one-way cuts, every disk wiped in turn | 1,871 | 54,435 | 152 | 19 |
+| 7 | the outage of finding 1 | 137 | 8,489 | 13 | 0 |
+| 7 | 400 trials of 28 kinds of changed report, with no fault, with four models failing, or with pages failing in seven ways | 799 | 26,717 | 173 | 0 |
+
+Every undetermined question had a patience of 20 s, which a fault outlasted. The checker caught all 24 lies that were planted in true records.
+Of the 400 trials, 203 ended as they do with no fault, and 166 were undetermined. **The other 31 paid a corrected award,** as finding 4 explains.
+
+1. **Mended: an outage during an appeal had one incident paid twice** (097d908). Seats that gave another date, with the same award, were counted for the false one. The story is `one_incident`.
+2. **Mended: that was one case of a wider fault** (4c3600b). With four of seven models down, the other three all corrected nine days to two, and nine became final. The settlement read the days, so it paid 900 and not 200.
+   A claimant could lose in the same way, and a market could keep the wrong winner. Now [only a seat that agrees](an-unheard-appeal.md) bears an answer out. The story is `lapsed_appeals`.
+3. **Mended: a correction that came back blank was passed over** (4c3600b), like one behind a paywall, and the site's older report was paid. So was one that got a 403. Both are now waited for. The judge's story is `finding`.
+4. **Left, and in the limits: an appeal does not wait for a cited article or an added link that is down,** if the feed is up and does not list it. The appeal is lost in seconds, however long the patience. This is an exception to promise 8.
+
+**Later runs.** Steering changed twice more, and the whole check ran once after each change. Both passed: bfcd9da with 7,358 acknowledged and 63 snapshots restored, and 472814a with 7,874 and 64.
+In them 34 and 31 trials met finding 4. A change to the spare seats of thrifty contracts, 5ade5b8, came after the last run.
+
+**Earlier runs.** On 4c3600b the first six rows passed at their first try. The trials failed there twice, and once on a110639, with findings 2 and 3. Their first run also showed faults in the tool, which were mended before the next:
+trials shared hosts, so that one's fault slowed the others, and the checker did not know that a seat which finds nothing counts for the answer under appeal. Nobody else has checked those changes.
+
+**Not checked:** more than ten validators, so neither the bounds of promises 6 and 7 nor a count that stops short of a large draw; load near the peak; validators that lie in the protocol; power loss, full disks and wrong clocks;
+changes of validators and upgrades; batches, sweeps, webhooks and the SDKs. Seals' signatures were checked only by `tallyhall verify`, on 100 results a network.
