@@ -29,7 +29,7 @@ func TestListsOfManyShelvedQuestionsAreTheSameAtAnyPageSize(t *testing.T) {
 		taken, _, err := c.AskAll(ctx, rows)
 		check(t, err)
 		if batch == 2 {
-			n.says = ""
+			n.say("")
 		}
 		for i, q := range taken {
 			n.run(q.ID, func(q *kernel.Open) bool { return q.Status == certificate.Accepted || !q.Parked.IsZero() })
