@@ -22,6 +22,9 @@ But it took silence for agreement, which no other rule does.
 **What it opened.** An appellant may add links, and a link that hangs made its site unavailable. That used to buy a payer only a delay. Now it would have voided
 the claim, so in an appeal a link that cannot be read is passed over.
 
+**Still open.** The same goes for an article that an earlier hearing cited. If it has left the feed, was corrected in place, and is down just when the appeal reads it, the old answer stands and is paid.
+An independent review staged that. The cure that we would try next is to tell cited addresses from added ones, and to wait for a cited one only where the seat would otherwise find nothing at all.
+
 **What it missed.** At first a seat bore an answer out if it gave the same award, so that a story whose number was moving would keep its answer. A later review on seven real
 validators had one closure paid twice that way. A report had dated it five days late, the sites corrected that, and the payer appealed while four models were down. The other three gave the old date
 with the same award, and were counted for the false one. We added the incident's beginning to the rule. The next review did the same with a number of days that the settlement reads, and with the winner of a market.
