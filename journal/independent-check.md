@@ -600,3 +600,6 @@ trials shared hosts, so that one's fault slowed the others, and the checker did 
 
 **Not checked:** more than ten validators, so neither the bounds of promises 6 and 7 nor a count that stops short of a large draw; load near the peak; validators that lie in the protocol; power loss, full disks and wrong clocks;
 changes of validators and upgrades; batches, sweeps, webhooks and the SDKs. Seals' signatures were checked only by `tallyhall verify`, on 100 results a network.
+
+After two more small changes to steering, we ran that review's tool once more ourselves, on 16c45e5. All seven networks passed, with 7,489 questions acknowledged, and with the same
+exception for a cited article or an added link that is down.

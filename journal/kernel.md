@@ -31,7 +31,7 @@ validators gave the same `record_digest` as before. The total is exact, and the 
 | **Moved**, since another package's job covers them: a question's sealed summary, its windows' closing times and a network's reach to `api/view`; shared hearings to `node/replica`; salts to `record`; one predicate each to `contract` and `web/source` | about 65 |
 | **Headers and imports** of three small files that joined their neighbours | about 25 |
 
-So without the moves the protocol would still be about 50 lines over the first design. The auditor's list shrank only from 2,356
+Later fixes brought the total to 7,179. Without the moves the protocol would still be about 65 lines over the first design. The auditor's list shrank only from 2,356
 lines to 2,299, of which 1,748 are code, and misses our aim of about 2,000: nearly all that could go was around the rules, and not in them.
 
 Two larger cuts were left alone. `Verify` (190 lines) is run by no validator while it decides, but it belongs beside the count that
@@ -52,15 +52,15 @@ timer only whether it has run out is kept. These took 27 minutes on about four c
 | two questions on one docket | 195,633 | 3,902,841 |
 | two questions in order of submission | 192,320 | 3,858,384 |
 
-They are six slices, and not their product, which would not fit. They were run before the independent review's changes to the
-count; the two smaller explorations in the ordinary tests run on every change.
+They are six slices, and not their product, which would not fit. They passed again, with slightly other counts, on the final
+kernel. The two smaller explorations in the ordinary tests run on every change.
 
 The fuzzer plays 80 blocks among 4 to 100 validators with the real ladders, epochs, quarantine, censors, restarts and junk votes.
 [final-runs](final-runs.md) has its long run.
 
 ## Planted faults
 
-There are 39, the three that the old tests missed among them, and each fails a test. One survived at first: letting one model family
+There are 40, the three that the old tests missed among them, and each fails a test. One survived at first: letting one model family
 decide alone. The fuzzer seldom stops a hearing at exactly five seats of one family, so that rule now has a test of its own.
 
 ## What none of this found
