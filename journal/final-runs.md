@@ -46,7 +46,10 @@ majority of a very small network reads again. The first two seeds of `sim` are f
 | messy | 4 of 8 cores | 8.5 | 16.2 | 32.8 | 0.39 | 1011 | 0 | 0 | none |
 | patient | 1 of 32, shared | 334.8 | 526.4 | 28.6 | 0.34 | 1104 | 0 | 0 | `accepted_p99_s` 114.6 |
 | appeals | 4 of 8 cores | 12.6 | 19.1 | 47.3 | 0.45 | 1182 | 0 | 0 | none |
+| overload | 1 of 32, shared | 26.2 | 47.7 | 20.9 | 0.34 | 837 | 0 | 0 | none |
 | faults | 1 of 32, shared | 9.8 | 31.9 | 32.1 | 0.31 | 679 | 0 | 0 | none |
+| outage | 1 of 32, shared | 38.5 | 139.8 | 24.3 | 0.24 | 587 | 0 | 0 | none |
+| brownout | 1 of 32, shared | 7.8 | 16.0 | 29.6 | 0.36 | 420 | 0 | 0 | none |
 | withhold | 4 of 8 cores | 8.6 | 17.6 | 34.9 | 0.40 | 1140 | 0 | 0 | none |
 | third | 4 of 8 cores | 8.6 | 15.9 | 35.1 | 0.40 | 1008 | 0 | 0 | none |
 | worst | 4 of 8 cores | 9.6 | 18.2 | 34.3 | 0.48 | 1489 | 0 | 0 | none |
@@ -55,6 +58,7 @@ majority of a very small network reads again. The first two seeds of `sim` are f
 | wronged | 1 of 32, shared | 8.3 | 17.4 | 24.7 | 0.23 | 401 | 0 | 0 | none |
 | stealth | 1 of 32, shared | 11.1 | 23.4 | 17.7 | 0.22 | 622 | 0 | 0 | none |
 | wreckers | 1 of 32, shared | 8.5 | 15.3 | 30.7 | 0.30 | 490 | 0 | 0 | none |
+| smoke | 1 of 32, shared | 7.0 | 14.2 | 31.6 | 0.37 | 339 | 0 | 0 | none |
 
 `patient` ran while the machine had a load of about 100, which probably explains its miss. It was not run again. `thrifty` and `large` were not run, and `peak` and `book` are below.
 
