@@ -11,7 +11,7 @@ to one, so that it can be measured alone; [BENCHMARKS.md](../docs/BENCHMARKS.md)
 
 **A wrong guess:** that a liar who foresees the count also foresees its marks. The first stealthy liars were benched. Steering calls more
 seats than they expected, so about a quarter of their near misses were marked, and marks arrive late. They now spend from a budget. Even so one or two
-of them are benched on most seeds, and a test that none is had passed by luck. It now holds only the tactic `together` to that, on three seeds.
+of them are benched on most seeds, and a test that none is had passed by luck. It now holds only the tactic `together` to that, on three seeds, and lets one of the thirteen others be benched.
 
 ## Each attack alone
 

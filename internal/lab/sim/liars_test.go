@@ -154,12 +154,12 @@ func TestEachLiarDoesWhatItSays(t *testing.T) {
 func TestTheStealthyWinSomeRungsAndStayOffTheBench(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []string{"", "seed: 7", "seed: 10"} {
-		t.Run("together "+seed, func(t *testing.T) { beStealthy(t, seed, scenario.Together) })
+		t.Run("together "+seed, func(t *testing.T) { beStealthy(t, seed, scenario.Together, 0) })
 	}
-	t.Run("each by its own credit", func(t *testing.T) { beStealthy(t, "", "") })
+	t.Run("each by its own credit", func(t *testing.T) { beStealthy(t, "", "", 1) }) // They knowingly risk the bench.
 }
 
-func beStealthy(t *testing.T, seed string, tactic scenario.Tactic) {
+func beStealthy(t *testing.T, seed string, tactic scenario.Tactic, mostBenched uint64) {
 	t.Parallel()
 	sim := must(newSimulation(parse(seed+`
 duration: 90s
@@ -172,14 +172,17 @@ faults: {paused: {share: 0}, liars: {stealth: 0.33}, tactic: `+string(tactic)+"}
 	for turn := 1; !sim.over(turn); turn++ {
 		latest = sim.advance(latest, turn)
 	}
-	var sat, marked uint64
+	var sat, marked, benched uint64
 	for v, seen := range sim.hall.Validators() {
 		if sim.liars[v] != nil {
 			sat, marked = sat+seen.Sat, marked+seen.Marked
 		}
-		if sim.liars[v] != nil && seen.Spells > 0 && tactic == scenario.Together { // The others knowingly risk it.
-			t.Errorf("liar %d was benched", v)
+		if sim.liars[v] != nil && seen.Spells > 0 {
+			benched++
 		}
+	}
+	if benched > mostBenched {
+		t.Errorf("%d liars were benched", benched)
 	}
 	if r := sim.conclude(); *r.WrongShare == 0 || 50*marked < sat {
 		t.Errorf("%v of the answers were wrong, and the liars were marked in only %d of %d seats", *r.WrongShare, marked, sat)
