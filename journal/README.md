@@ -111,6 +111,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [wrong-answers](wrong-answers.md) | A page that gives the model orders cannot help a payout, and a number at the edge of the tolerance goes back for another leader. |
 | [independent-check](independent-check.md) | Hold the documents' promises against a record of plain HTTP clients, with checks written apart from the system. |
 | [promises-under-faults](promises-under-faults.md) | An independent review held the promises against a record of clients while real validators failed, and checked the fault tests that changed. Four are weaker. |
+| [outside-checks](outside-checks.md) | Keep the list of promises and its outside checker in the repository. Lists each run, and the bug behind each row that broke. |
 | [an-unheard-appeal](an-unheard-appeal.md) | A sure answer outlives an appeal only if that appeal bore it out, so no outage has a corrected answer paid. |
 | [a-sure-beginning](a-sure-beginning.md) | A count that pays waits until its incident's beginning is sure too. Matching by ranges would let one liar deny a claim. |
 | [a-false-quorum](a-false-quorum.md) | No check of passages stops whoever writes on two sites of three. The swarm now excuses those claims alone, and not their worlds. |
