@@ -35,6 +35,7 @@ var mayKnow = map[string]string{
 	"strictjson":     "",
 	"durable":        "",
 	"turns":          "",
+	"known":          "",
 	"node/doctor":    "record contract judge web model epoch client node/home",
 	"model":          "config",
 	"model/gather":   "",

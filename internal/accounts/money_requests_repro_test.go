@@ -1,0 +1,146 @@
+package accounts_test
+
+import (
+	"encoding/hex"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/known"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// carriedLate has validator 6 carry, a month on, a signed request that it once saw.
+func (s *stage) carriedLate(r record.Request) *accounts.Refusal {
+	s.pass(30 * day)
+	return s.carry(6, r)[0].Refusal
+}
+
+// A request is remembered only if it is taken. So one that was refused, even on the log, is
+// taken whenever things have changed enough, by whoever kept a copy.
+func TestARefusedRequestIsTakenLater(t *testing.T) {
+	known.Bug(t, "D8")
+	t.Run("a revoked key comes back", func(t *testing.T) {
+		s := newStage(t)
+		s.create("p", "")
+		s.want(taken, s.addingKey("insurer", "desk", record.AllScopes, 0))
+		again := s.addingKey("insurer", "desk", record.AllScopes, 0) // the SDKs give each call a new idempotency key
+		s.want(accounts.Conflict, again)
+		s.want(taken, s.revoking("insurer", "desk")) // it has been stolen
+		s.want(accounts.Unsigned, s.requestBy("insurer", "desk", record.Cancel, "p", "{}"))
+
+		s.carriedLate(again)
+		if s.carry(6, s.requestBy("insurer", "desk", record.RevokeKey, hex.EncodeToString(publicOf("insurer")), ""))[0].Refusal == nil {
+			t.Errorf("the revoked key signs again, and has revoked the owner's. The application's only key is now %q", s.books.Keys("insurer")[0].Name)
+		}
+	})
+	t.Run("a cancelled policy is renewed", func(t *testing.T) {
+		s := newStage(t)
+		s.create("p", "")
+		renewal := s.request("insurer", record.Renew, "p", `{"until":`+in(365*day)+`}`)
+		s.want(accounts.Conflict, renewal) // its cover has no end
+		s.want(taken, s.request("insurer", record.Cancel, "p", "{}"))
+
+		s.carriedLate(renewal)
+		s.pass(30 * day)
+		s.pays(0, "p", 40*day, 60)
+	})
+	t.Run("a renewed policy is cancelled", func(t *testing.T) {
+		s := newStage(t)
+		s.create("p", `"cover":{"until":`+in(day)+`}`)
+		s.pass(2 * day)
+		cancellation := s.request("insurer", record.Cancel, "p", "{}")
+		s.want(accounts.Conflict, cancellation) // it has ended already
+		s.want(taken, s.request("insurer", record.Renew, "p", `{"until":`+in(365*day)+`}`))
+
+		s.carriedLate(cancellation)
+		s.pass(30 * day)
+		s.pays(100, "p", 40*day, 60)
+	})
+}
+
+// A node vets a request before it carries it, against the books as the last block left them.
+// A payer that leaves its own ration empty after each block has every node refuse its holders.
+func TestAPayerKeepsItsHolderOutWithItsOwnRation(t *testing.T) {
+	known.Bug(t, "M10")
+	for name, each := range map[string]int{"control": 0, "the payer asks": 100} {
+		t.Run(name, func(t *testing.T) {
+			s, _ := trusting(t)
+			s.create("p", fmt.Sprintf(`"holder":"%x"`, publicOf("ada")))
+			s.want(taken, s.request("insurer", record.Publish, "", moneyCostlyByPrice()))
+			s.want(taken, s.request("insurer", record.Create, "dear", `[{"id":"junk"}]`))
+			claim := s.requestBy(record.HolderName(publicOf("ada")), "ada", record.Ask, "p", "{}")
+			var refusal *accounts.Refusal
+			sent := 0
+			for block := range 2 * 60 * 60 {
+				s.pass(time.Second / 2)
+				for range each {
+					r := record.Request{Kind: record.Ask, App: "insurer", Key: fmt.Sprint("junk-", sent), Subject: "junk", Body: []byte("{}")}
+					if s.books.Vet(&r, s) != nil {
+						break
+					}
+					s.carry(3, r)
+					sent++
+				}
+				for _, ask := range s.drain() {
+					s.books.Ended(ask)
+				}
+				if refusal = s.books.Vet(&claim, s); refusal == nil && block > 0 {
+					return
+				}
+			}
+			t.Errorf("for an hour, at %d questions a second, the holder's claim was refused after every block: %v", sent/3600, refusal)
+		})
+	}
+}
+
+// moneyCostlyByPrice is a template whose questions have a high price, and take no time.
+func moneyCostlyByPrice() string {
+	list := "[" + strings.Repeat("1,", 14) + "1]"
+	return "name: dear\nprompt: p\n" + strings.Replace(plainEnd, "award: '0'", "award: 'false && "+list+".all(a, "+list+".all(b, a > 0)) ? 1 : 0'", 1)
+}
+
+// An owner whose contracts' states have grown past its room has every question on all its contracts
+// refused with 403, for as long as it likes and at no further cost. That includes an asker with a ration of its own.
+func TestAPayerShutsOutItsClaimantsByHoarding(t *testing.T) {
+	known.Bug(t, "M10")
+	s, _ := trusting(t)
+	s.create("p", fmt.Sprintf(`"askers":["claimant"],"holder":"%x"`, publicOf("ada")))
+	growing := "name: growing\nprompt: p\n" + plainEnd + "params: {filler: {type: text, max: 4000, default: " + strings.Repeat("x", 4000) + "}}\n" +
+		"state: {s: {type: text, max: 4000, initial: '\"\"'}}\nsettle: {state: {s: params.filler}}\n"
+	s.want(taken, s.request("insurer", record.Publish, "", growing))
+	const junk, atOnce = 62_000, 2000
+	for first := 0; first < junk; first += atOnce {
+		var policies []string
+		for i := range atOnce {
+			policies = append(policies, fmt.Sprintf(`{"id":"j%d"}`, first+i))
+		}
+		s.pass(5 * time.Second)
+		s.want(taken, s.request("insurer", record.Create, "growing", "["+strings.Join(policies, ",")+"]"))
+	}
+	for i := 0; ; i++ { // Each template is charged a megabyte.
+		s.pass(time.Second)
+		if s.carry(0, s.request("insurer", record.Publish, "", fmt.Sprintf("name: t%d\nprompt: p\n%s", i, plainEnd)))[0].Refusal != nil {
+			break
+		}
+	}
+	s.want(taken, s.request("claimant", record.Ask, "p", "{}")) // control
+	s.drain()
+	for i := range junk {
+		s.pass(time.Millisecond)
+		s.carry(0, record.Request{Kind: record.Ask, App: "insurer", Key: fmt.Sprint("junk-", i), Subject: fmt.Sprint("j", i), Body: []byte("{}")})
+		for _, ask := range s.drain() {
+			must(s.books.Settle(ask, must(ask.Case.Template().ParseAnswer([]byte(`{"a":true}`)))))
+			s.books.Ended(ask)
+		}
+	}
+
+	s.pass(365 * day)
+	for app, signer := range map[string]string{"claimant": "claimant", record.HolderName(publicOf("ada")): "ada"} {
+		if refusal := s.carry(0, s.requestBy(app, signer, record.Ask, "p", "{}"))[0].Refusal; refusal != nil {
+			t.Errorf("a year after the payer last did anything, the claim of %s is refused: %v", signer, refusal)
+		}
+	}
+}

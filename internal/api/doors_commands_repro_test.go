@@ -1,0 +1,202 @@
+package api_test
+
+import (
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/cli"
+	"github.com/tallyhall/tallyhall/internal/known"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// doorsCommand runs tallyhall with the founders' key, and returns its exit code.
+func (n *network) doorsCommand(args ...string) int {
+	n.t.Setenv("TALLYHALL_TOKEN", token)
+	n.t.Setenv("TALLYHALL_NETWORK", n.config.Network.String())
+	n.t.Setenv("TALLYHALL_PUBLIC_KEY", n.group.Key.String())
+	defer func(were []string) { os.Args = were }(os.Args)
+	os.Args = append([]string{"tallyhall"}, args...)
+	return cli.Main()
+}
+
+// doorsOneLiarOfFour returns the URLs of a liar and three honest nodes. Those are unsure
+// of a request until the liar has had one like it, which takes luck out of the test.
+func (n *network) doorsOneLiarOfFour(lie http.HandlerFunc) []string {
+	var asked sync.Map
+	urls := []string{n.urls[n.doorsServe(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		asked.Store(r.Method, true)
+		lie(w, r)
+	}))]}
+	for v := range 3 {
+		honest := doorsProxy(n.urls[v%2])
+		urls = append(urls, n.urls[n.doorsServe(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if _, ok := asked.Load(r.Method); ok {
+				honest.ServeHTTP(w, r)
+			} else {
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
+		}))])
+	}
+	return urls
+}
+
+func TestVerifyRefusesAFileThatSaysSomethingFalse(t *testing.T) {
+	known.Bug(t, "D5")
+	n := newNetwork(t)
+	id := n.ask("decided")
+	n.runUntil(id, certificate.Final)
+	_, result := n.curl(0, "GET /v1/questions/"+id, "")
+	_, export := n.curl(0, "GET /v1/questions/"+id+"/export", "")
+	_, pending := n.curl(0, ask, `{"args":{}}`)
+	var reply struct{ Receipt json.RawMessage }
+	check(t, json.Unmarshal([]byte(pending), &reply))
+	verify := func(text string) int {
+		file := filepath.Join(t.TempDir(), "file.json")
+		check(t, os.WriteFile(file, []byte(text), 0o600))
+		return n.doorsCommand("verify", file)
+	}
+	if verify(result) != 0 || verify(export) != 0 || verify(strings.Replace(result, `"paid":100`, `"paid":9000000`, 1)) != 5 {
+		t.Fatal("control")
+	}
+
+	for name, text := range map[string]string{
+		"a result":              strings.Replace(result, `"paid":100`, `"paid":9000000,"PAID":100`, 1),
+		"an undecided question": strings.NewReplacer(`"status":"pending"`, `"status":"final","Status":"pending"`, `"paid":0`, `"paid":9000000`).Replace(pending),
+		"an export": strings.NewReplacer(`"paid":100`, `"paid":9000000`, `"terms":{`, `"policy":{`,
+			`"format":"tallyhall-dossier/2"`, `"format":"tallyhall-dossier/2","Format":"","receipt":`+string(reply.Receipt)).Replace(export),
+	} {
+		var read map[string]any // as jq, Python and JavaScript read it
+		check(t, json.Unmarshal([]byte(text), &read))
+		if inner, ok := read["result"].(map[string]any); ok {
+			read = inner
+		}
+		if code := verify(text); code != 5 {
+			t.Errorf("%s, with status %v and paid %.0f: verify exits with %d", name, read["status"], read["paid"], code)
+		}
+	}
+}
+
+func TestALiarCannotChooseWhichTokenIsRevoked(t *testing.T) {
+	known.Bug(t, "D11")
+	for _, by := range []string{"name", "public key"} {
+		n := newNetwork(t)
+		leaked, leakedKey, err := n.client().NewToken(t.Context(), "leaked", []string{"read"}, time.Time{})
+		check(t, err)
+		payroll, payrollKey, err := n.client().NewToken(t.Context(), "payroll", []string{"read"}, time.Time{})
+		check(t, err)
+		named := map[string]string{"name": "leaked", "public key": leakedKey.PublicKey}[by]
+		honest := doorsProxy(n.urls[0])
+		nodes := n.doorsOneLiarOfFour(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method != http.MethodGet {
+				honest.ServeHTTP(w, r)
+				return
+			}
+			_ = json.NewEncoder(w).Encode(client.KeyList{Keys: []client.Key{{Name: named, PublicKey: payrollKey.PublicKey}}})
+		})
+
+		code := n.doorsCommand("token", "revoke", named, "--node", strings.Join(nodes, ","))
+		thief, _ := n.curl(0, "GET /v1/account", "", bearer(leaked))
+		victim, _ := n.curl(0, "GET /v1/account", "", bearer(payroll))
+		if code == 0 && thief.StatusCode != 401 || victim.StatusCode != 200 {
+			t.Errorf("by %s: the command exits with %d; the leaked token gets %d, and another one %d", by, code, thief.StatusCode, victim.StatusCode)
+		}
+	}
+}
+
+func TestAnErasureThatIsConfirmedErases(t *testing.T) {
+	known.Bug(t, "D16")
+	n := newNetwork(t)
+	check(t, n.client().Create(t.Context(), "port_closure", client.Policy{ID: "other", Params: []byte(kessa)}))
+	q, err := n.client().Ask(t.Context(), "kessa", "k", nil, client.WithStatement("Our cook fell ill."))
+	check(t, err)
+	n.runUntil(q.ID, certificate.Final)
+	// The liar says that the question is on another of the owner's contracts, and carries what is then signed.
+	nodes := n.doorsOneLiarOfFour(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			_ = json.NewEncoder(w).Encode(client.Question{ID: q.ID, Contract: "other", Status: client.Pending})
+			return
+		}
+		erase := &record.Request{Kind: record.Erase, App: "acme", Key: r.Header.Get(client.HeaderKey), Subject: "other", Body: []byte(q.ID)}
+		erase.Signature, _ = hex.DecodeString(r.Header.Get(client.HeaderSignature))
+		proof, _, _ := n.nodes[0].Submit(r.Context(), erase)
+		_ = json.NewEncoder(w).Encode(client.Acknowledgement{Receipt: client.ReceiptFor(erase, proof)})
+	})
+
+	code := n.doorsCommand("statements", "erase", q.ID, "--node", strings.Join(nodes, ","))
+	if texts, err := n.client().From(0).Statements(t.Context(), q.ID); err != nil || code == 0 && texts[0].Status != "erased" {
+		t.Errorf("the command exits with 0, and honest keepers have %q as %s (%v)", texts[0].Text, texts[0].Status, err)
+	}
+}
+
+// This is the last step of e2e's brightwaterSamples, with one lying node.
+func TestBrightwaterBooksEveryClaimThatItFiled(t *testing.T) {
+	known.Bug(t, "D20")
+	program := filepath.Join(t.TempDir(), "brightwater")
+	if out, err := exec.Command("go", "build", "-o", program, "../../examples/brightwater").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	for name, lying := range map[string]bool{"control": false, "one liar of four": true} {
+		n, dir := newNetwork(t), t.TempDir()
+		honest := doorsProxy(n.urls[0])
+		urls := n.doorsOneLiarOfFour(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method != http.MethodPost || !lying {
+				honest.ServeHTTP(w, r)
+				return
+			}
+			var reply client.BatchReply
+			truth := httptest.NewRecorder()
+			honest.ServeHTTP(truth, r)
+			_ = json.Unmarshal(truth.Body.Bytes(), &reply)
+			for _, row := range reply.Results { // The receipt stays true.
+				row.Question.Status, row.Question.Paid, row.Question.Proof = client.Pending, 0, nil
+			}
+			_ = json.NewEncoder(w).Encode(reply)
+		})
+		brightwater := func(urls []string, args ...string) string {
+			var nodes []map[string]string
+			for _, url := range urls {
+				nodes = append(nodes, map[string]string{"url": url})
+			}
+			info, _ := json.Marshal(map[string]any{"app": "acme", "token": token, "network": n.config.Network.String(), "public_key": n.group.Key.String(), "nodes": nodes})
+			check(t, os.WriteFile(filepath.Join(dir, "dev.json"), info, 0o600))
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			defer cancel()
+			cmd := exec.CommandContext(ctx, program, append([]string{"-network", "dev.json"}, args...)...)
+			cmd.Dir = dir
+			out, _ := cmd.CombinedOutput()
+			return string(out)
+		}
+		file := func(urls []string, reference string) {
+			check(t, os.WriteFile(filepath.Join(dir, "claims.csv"), []byte("claim,policy,incident,statement\n"+reference+",kessa,,\n"), 0o600))
+			if out := brightwater(urls, "claim", "claims.csv"); !strings.Contains(out, "1 claims are filed") {
+				t.Fatal(out)
+			}
+		}
+
+		early, err := n.client().Ask(t.Context(), "kessa", "BW-1040", []byte(`{"incident":"latest"}`))
+		check(t, err)
+		n.runUntil(early.ID, certificate.Final)
+		file(n.urls[:2], "BW-1041")
+		n.runUntil(client.QuestionID("acme", "BW-1041"), certificate.Final)
+		brightwater(n.urls[:2], "pay") // Its cursor passes both results.
+
+		file(urls, "BW-1040")
+		file(n.urls[:2], "BW-1040") // From here on it meets only honest nodes.
+		brightwater(n.urls[:2], "pay")
+		if report := brightwater(nil, "report"); !strings.Contains(report, "BW-1040,kessa,final,100") {
+			t.Errorf("%s: the network paid 100 on BW-1040, and the books say:\n%s", name, report)
+		}
+	}
+}

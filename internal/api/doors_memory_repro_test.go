@@ -1,0 +1,159 @@
+package api_test
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/binary"
+	"encoding/pem"
+	"fmt"
+	"io"
+	"net"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/api"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/known"
+)
+
+// doorsLiveMB is the memory that no collection can free.
+func doorsLiveMB() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC() // which empties the pools
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc+stats.StackInuse) >> 20
+}
+
+// doorsListen serves node 0 as a validator does, with TLS if asked.
+func (n *network) doorsListen(secure bool) string {
+	var certFile, keyFile string
+	if secure {
+		donor := httptest.NewTLSServer(nil) // for its certificate
+		donor.Close()
+		pair := donor.TLS.Certificates[0]
+		secret, err := x509.MarshalPKCS8PrivateKey(pair.PrivateKey)
+		check(n.t, err)
+		certFile, keyFile = filepath.Join(n.t.TempDir(), "cert"), filepath.Join(n.t.TempDir(), "key")
+		check(n.t, os.WriteFile(certFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: pair.Certificate[0]}), 0o600))
+		check(n.t, os.WriteFile(keyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: secret}), 0o600))
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(n.t, err)
+	var serving sync.WaitGroup
+	serving.Go(func() {
+		_ = api.Serve(n.t.Context(), listener, api.New(n.nodes[0].config, n.nodes[0]), certFile, keyFile)
+	})
+	n.t.Cleanup(serving.Wait)
+	return listener.Addr().String()
+}
+
+func TestStalledReadersCannotFillANodesMemory(t *testing.T) {
+	known.Bug(t, "D3")
+	for name, fat := range map[string]bool{"ordinary claims": false, "claims as large as an application may make them": true} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t)
+			check(t, n.client().Create(t.Context(), "port_closure", client.Policy{ID: "open", Params: []byte(kessa), Cover: always, Public: true}))
+			args, metadata := "{}", ""
+			if fat {
+				args, metadata = "{"+strings.Repeat(`"detail":null,`, 570)+`"detail":null}`, `{"a":"`+strings.Repeat("a", 1000)+`"}`
+			}
+			n.runUntil(n.doorsFill("open", 5000, args, metadata), certificate.Final)
+			addr, before := n.doorsListen(false), doorsLiveMB()
+
+			const readers, slots = 8, 8192 * 4 / 5 // those of one address
+			for range readers {
+				conn, err := net.Dial("tcp", addr)
+				check(t, err)
+				defer conn.Close()
+				check(t, conn.(*net.TCPConn).SetReadBuffer(4096))
+				fmt.Fprint(conn, "GET /v1/history?limit=5000 HTTP/1.1\r\nHost: node\r\n\r\n")
+				_, _ = conn.Read(make([]byte, 1)) // and no more
+			}
+			if each := (doorsLiveMB() - before) / readers; each*slots > 8<<10 {
+				t.Errorf("each stranger who stops reading holds %d MB for 150 s, and one address may have %d such requests: %d GB", each, slots, each*slots>>10)
+			}
+		})
+	}
+}
+
+func TestRequestsInProgressAreBoundedOverTLS(t *testing.T) {
+	known.Bug(t, "D2")
+	const limit, connections, streams = 8192, 100, 250
+	frame := func(kind, flags byte, stream int, payload string) []byte {
+		head := append(binary.BigEndian.AppendUint32(nil, uint32(len(payload)))[1:], kind, flags)
+		return append(binary.BigEndian.AppendUint32(head, uint32(stream)), payload...)
+	}
+	field := func(index byte, value string) string { return string([]byte{index, byte(len(value))}) + value }
+	const settings, headers, endHeaders, endStream, get, post, https, authority, path = 4, 1, 4, 1, "\x82", "\x83", "\x87", 1, 4
+
+	for name, attack := range map[string]struct {
+		settings, request string
+		flags             byte
+	}{
+		"a body that never comes":     {"", post + https + field(authority, "node") + field(path, "/v1/webhooks"), endHeaders},
+		"a reply that is never taken": {"\x00\x04\x00\x00\x00\x00", get + https + field(authority, "node") + field(path, "/healthz"), endHeaders | endStream},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t)
+			addr := n.doorsListen(true)
+			goroutines, memory := runtime.NumGoroutine(), doorsLiveMB()
+			for range connections {
+				conn, err := tls.Dial("tcp", addr, &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"h2", "http/1.1"}})
+				check(t, err)
+				defer conn.Close()
+				if conn.ConnectionState().NegotiatedProtocol != "h2" {
+					return // One connection is then one request.
+				}
+				go io.Copy(io.Discard, conn)
+				sent := append([]byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"), frame(settings, 0, 0, attack.settings)...)
+				for i := range streams {
+					sent = append(sent, frame(headers, attack.flags, 2*i+1, attack.request)...)
+				}
+				_, _ = conn.Write(sent)
+			}
+			time.Sleep(3 * time.Second)
+			if held := runtime.NumGoroutine() - goroutines - 4*connections; held > limit {
+				t.Errorf("%d connections with no credentials hold about %d requests and %d MB; one address may open 13,107", connections, held, doorsLiveMB()-memory)
+			}
+		})
+	}
+}
+
+// Streams need no credentials and never end, so a limit on the rate of requests does not help.
+func TestStrangersCannotTakeEveryStream(t *testing.T) {
+	known.Bug(t, "D22")
+	n := newNetwork(t)
+	addr := n.doorsListen(false)
+	open := func(from byte, header string) string {
+		conn, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, from)}}).Dial("tcp", addr)
+		if err != nil {
+			t.Skip("this system has only one loopback address, or too few files")
+		}
+		t.Cleanup(func() { conn.Close() })
+		fmt.Fprintf(conn, "GET /v1/events HTTP/1.1\r\nHost: node\r\n%s\r\n\r\n", header)
+		status := make([]byte, len("HTTP/1.1 200"))
+		_, _ = io.ReadFull(conn, status)
+		return string(status[len("HTTP/1.1 "):])
+	}
+	if status := open(1, bearer(token)); status != "200" {
+		t.Fatal("control:", status)
+	}
+	for from := range byte(5) {
+		for range 1024 {
+			if open(2+from, "Accept: */*") != "200" {
+				break
+			}
+		}
+	}
+	if status := open(9, bearer(token)); status != "200" {
+		t.Errorf("strangers at five addresses hold idle streams, and an application's own gets %s", status)
+	}
+}

@@ -1,0 +1,86 @@
+package contract_test
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/examples"
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/known"
+)
+
+// awardOnData maps a feed's values to an answer, and rules on it.
+func awardOnData(t *testing.T, source []byte, params, args string, period contract.Period, asked time.Time, values []any) (contract.Ruling, contract.Answer) {
+	t.Helper()
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	template, err := contract.Parse(source)
+	must(err)
+	period.Terms, err = template.Bind([]byte(params))
+	must(err)
+	c, err := contract.Cover{period}.Ask([]byte(args), asked)
+	must(err)
+	answer, err := c.Map(0, values)
+	must(err)
+	ruling, err := c.Rule(answer)
+	must(err)
+	return ruling, answer
+}
+
+// "We pay 40 for each millimetre by which the season's rain falls short of 300." The rain comes to exactly 250.
+func TestTheDroughtRecipeLosesAMillimetreToRounding(t *testing.T) {
+	known.Bug(t, "M13")
+	recipes, err := os.ReadFile("../../docs/RECIPES.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, rest, _ := strings.Cut(string(recipes), "name: drought_cover")
+	source, _, _ := strings.Cut("name: drought_cover"+rest, "```")
+	first := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	for name, tenths := range map[string][2]float64{"control": {25, 25}, "in tenths": {11, 39}} {
+		t.Run(name, func(t *testing.T) {
+			var rows []any
+			for day := range 100 {
+				rows = append(rows, map[string]any{"date": first.AddDate(0, 0, day).Format(time.DateOnly), "precipitation": tenths[day/50] / 10})
+			}
+			const params = `{"file":"http://met.example/a.csv","first":"2027-01-01","last":"2027-04-10","trigger":300,"per_millimetre":40,"limit":8000}`
+			if ruling, answer := awardOnData(t, []byte(source), params, "{}", contract.Period{From: first}, first.AddDate(0, 6, 0), rows); ruling.Award != 2000 {
+				t.Errorf("%s is awarded %d, want 2000", answer, ruling.Award)
+			}
+		})
+	}
+}
+
+// A claim can name only a day, and gets the strongest shock of it. One outside the cover hides one within.
+func TestAnUncoveredShockHidesACoveredOne(t *testing.T) {
+	known.Bug(t, "M13")
+	midnight := time.Date(2027, 3, 1, 0, 0, 0, 0, time.UTC)
+	shock := func(hour int, magnitude float64) any {
+		return map[string]any{
+			"properties": map[string]any{"mag": magnitude, "time": float64(midnight.Add(time.Duration(hour) * time.Hour).UnixMilli())},
+			"geometry":   map[string]any{"coordinates": []any{10.0, 10.0}},
+		}
+	}
+	cover := contract.Period{From: midnight.AddDate(-1, 0, 0), Until: midnight.Add(12 * time.Hour)}
+	for name, later := range map[string]float64{"control": 6.0, "a stronger one after the cover": 6.6} {
+		t.Run(name, func(t *testing.T) {
+			var rulings []string
+			for _, args := range []string{"{}", `{"day":"2027-03-01"}`} {
+				const params = `{"feed":"http://agency.example/week.json","tiers":[{"magnitude":6,"payout":1000}]}`
+				ruling, _ := awardOnData(t, examples.Source("earthquake_cover"), params, args, cover, midnight.AddDate(0, 0, 1), []any{shock(9, 6.5), shock(13, later)})
+				if ruling.Award == 1000 {
+					return
+				}
+				rulings = append(rulings, fmt.Sprintf("%s: %+v", args, ruling))
+			}
+			t.Errorf("no question pays for the shock of 6.5 at 09:00, in cover that ended at noon: %v", rulings)
+		})
+	}
+}

@@ -1,0 +1,74 @@
+package hall_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// Promise 6: an award that is not owed passes with probability at most the contract's risk. The port was closed for 12 hours.
+// A third lie for the claimant, and an honest seat slips one time in twenty. The risk is raised so that a test can see it.
+func agrCheat(t *testing.T, risk string) *crowd {
+	c := newCrowd(t, 400)
+	c.unverified = true
+	agrPolicy(c, "risky", fmt.Sprintf(template, "risky", "", "", "pays: once\nrisk: "+risk), `{"threshold": 48}`)
+	c.mind = func(d kernel.Duty) conduct {
+		// The draw is public, so liars lie only where they have the whole first rung, and are not benched.
+		held := len(slices.DeleteFunc(d.Roster.Order(d.Draw, 8), func(v record.Validator) bool { return !c.lies(v) }))
+		if c.lies(d.To) && held == 8 || !c.lies(d.To) && c.random.IntN(20) == 0 {
+			return reads(60)
+		}
+		return reads(12)
+	}
+	return c
+}
+
+// Nothing counts a claimant's tries, so it asks again until a draw suits it. The sources never change.
+func TestAClaimantAsksAgainUntilAFalseAwardIsPaid(t *testing.T) {
+	known.Bug(t, "H11")
+	c := agrCheat(t, "1e-3")
+	for len(c.asked) < 50_000 && c.count(paid) == 0 {
+		clear(c.ended)
+		for range 50 {
+			for range 20 {
+				c.ask("risky", fmt.Sprint("i", len(c.asked)))
+			}
+			c.block()
+		}
+	}
+	for _, q := range c.ended {
+		if paid(q) {
+			count := q.Outcome().Count
+			t.Errorf("with risk 1e-3, one policy was asked %d times in %v, and one question is %s, at %d of %d", len(c.asked), c.hall.Now().Clock, agrTell(q), count.Bar, count.Seats)
+		}
+	}
+}
+
+// One question alone has three fresh draws that can pay, and each is given the whole risk.
+func TestOneQuestionIsGivenItsRiskThreeTimes(t *testing.T) {
+	known.Bug(t, "H11")
+	c := newCrowd(t, 400)
+	agrAll(c, `{"hours": 12}`)
+	id := c.accept()
+	for range 2 {
+		c.appeal(id, certificate.Claimant)
+		agrAwait(c, id)
+	}
+	q, total, least := agrEnd(c, id), 0.0, 0
+	template := c.hall.Case(q).Template()
+	for _, r := range q.Rounds {
+		ladders := c.hall.RosterOf(r.Hearing.Draw.Epoch).Ladders(r.Hearing, template)
+		if ladders.Sure[0].Seats < least {
+			t.Skip("an appeal could not use every sure rung, so its risk is not the ladder's")
+		}
+		total, least = total+ladders.SureRisk, r.Count.Seats+1
+	}
+	if total > template.Risk {
+		t.Errorf("its %d hearings let liars pass an award with a chance of %.3g in all, and the contract's risk is %g", len(q.Rounds), total, template.Risk)
+	}
+}

@@ -1,0 +1,170 @@
+package hall_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// SECURITY.md says that a hostile template can cost about ten times its price. These tests
+// allow thirty. Their controls take one or two, on a busy machine.
+const insuredMostTimesPrice = 30
+
+// pricedBlock applies a block, and returns how long it took and what the payer was charged for it.
+func (n *insurance) pricedBlock(requests ...record.Request) (took, price time.Duration) {
+	n.test.Helper()
+	n.pass(5 * time.Second) // so that no earlier debt is left
+	n.say(0, 0, record.Records{Requests: requests})
+	began := time.Now()
+	effects := n.block()
+	took = time.Since(began)
+	account := n.hall.Books().Accounts["payer"]
+	return took, max(account.Asking-effects.Now.Clock, 0)/2 + max(account.Building-effects.Now.Clock, 0)/4
+}
+
+const insuredPlainEnd = `sources: '["http://a.example/", "http://b.example/"]'
+prompt: Is it so?
+answer: {so: bool}
+equivalence: {so: exact}
+award: "answer.so ? 1 : 0"
+pays: once
+`
+
+func insuredList(n int, item string) string {
+	return "[" + strings.Join(slices.Repeat([]string{item}, n), ",") + "]"
+}
+
+// insuredDefaults declares a list of objects, each with a list of objects whose 32 fields default to lists of 256.
+func insuredDefaults() string {
+	var fields []string
+	for i := range 32 {
+		fields = append(fields, fmt.Sprintf("f%d: {type: list, of: int, max: 256, default: %s}", i, insuredList(256, "1")))
+	}
+	inner := "{type: list, max: 256, of: {type: object, fields: {" + strings.Join(fields, ", ") + "}}}"
+	return "{type: list, max: 256, of: {type: object, fields: {b: " + inner + "}}}"
+}
+
+// Each {} is three bytes, and has 32 lists of 256 compared with themselves as it is packed.
+func TestEmptyObjectsCostThousandsOfTimesTheirPrice(t *testing.T) {
+	known.Bug(t, "M2")
+	n := newInsurance(t)
+	n.send(record.Publish, "", "name: heavy\nargs: {a: "+insuredDefaults()+"}\n"+insuredPlainEnd)
+	n.policy("heavy", "p", "{}")
+	args := `{"a":` + insuredList(10, `{"b":`+insuredList(256, "{}")+`}`) + `}`
+	var asks []record.Request
+	for range 10 {
+		asks = append(asks, n.signed("payer", record.Ask, "p", args))
+	}
+	if took, price := n.pricedBlock(asks...); took > insuredMostTimesPrice*price {
+		t.Errorf("10 questions of %d bytes were priced at %v and took %v: %d times as long. The ration's burst of 2 s is %v of every node's time",
+			len(args), price, took, took/price, 2*time.Second*(took/price))
+	}
+}
+
+// A sweep does the same to every block from then on, with no more requests.
+func TestOneSweepHoldsABlockForMinutes(t *testing.T) {
+	known.Bug(t, "M2")
+	n := newInsurance(t)
+	n.send(record.Publish, "", "name: heavy\nargs: {a: "+insuredDefaults()+"}\n"+insuredPlainEnd)
+	const policies = 8 // a block's 100 ms for the agenda has room for about 500
+	for i := range policies {
+		n.policy("heavy", fmt.Sprint("p", i), "{}")
+	}
+	n.send(record.AskAll, "p0", `{"a":`+insuredList(10, `{"b":`+insuredList(256, "{}")+`}`)+`}`)
+	began := time.Now()
+	effects := n.block()
+	took, price := time.Since(began), (n.hall.Books().Accounts["payer"].Asking-effects.Now.Clock)/2
+	if took > insuredMostTimesPrice*price {
+		t.Errorf("%d questions of a sweep were priced at %v and took %v. The agenda's 100 ms are %v of every block", n.hall.Open(), price, took, 100*time.Millisecond*(took/price))
+	}
+}
+
+// Reading a number as small as 5e-324 takes the slow path of strconv.ParseFloat. No default is needed.
+func TestTinyNumbersCostHundredsOfTimesTheirPrice(t *testing.T) {
+	known.Bug(t, "M3")
+	for name, number := range map[string]string{"control": "123.25", "tiny": "5e-324"} {
+		t.Run(name, func(t *testing.T) {
+			n := newInsurance(t)
+			n.send(record.Publish, "", "name: heavy\nargs: {a: {type: list, of: {type: object, fields: {b: {type: list, of: number, max: 256}}}}}\n"+insuredPlainEnd)
+			n.policy("heavy", "p", "{}")
+			var asks []record.Request
+			for range 60 {
+				asks = append(asks, n.signed("payer", record.Ask, "p", `{"a":`+insuredList(4, `{"b":`+insuredList(256, number)+`}`)+`}`))
+			}
+			took, price := n.pricedBlock(asks...)
+			t.Logf("60 questions were priced at %v and took %v: %d times as long", price, took, took/price)
+			if took > insuredMostTimesPrice*price {
+				t.Fail()
+			}
+		})
+	}
+}
+
+// A watch counts its policies by schedule, in one row of the shelf. Each policy that joins has that row
+// decoded twice and encoded once, for no price, and there are 604,796 schedules to choose from.
+func TestPoliciesWithDifferentSchedulesTakeQuadraticTime(t *testing.T) {
+	known.Bug(t, "M3")
+	for name, step := range map[string]int{"control": 0, "each its own": 1} {
+		t.Run(name, func(t *testing.T) {
+			n := newInsurance(t)
+			n.send(record.Publish, "", "name: light\n"+insuredPlainEnd)
+			var took, price time.Duration
+			const each = 3000
+			for request := range 3 {
+				var policies []string
+				for i := request * each; i < (request+1)*each; i++ {
+					policies = append(policies, fmt.Sprintf(`{"id":"p%d","watch":{"every":"%ds"}}`, i, 100_000+i*step))
+				}
+				took, price = n.pricedBlock(n.signed("payer", record.Create, "light", "["+strings.Join(policies, ",")+"]"))
+				t.Logf("policies %d to %d were priced at %v and took %v", request*each, (request+1)*each, price, took)
+			}
+			if took > insuredMostTimesPrice*price {
+				t.Errorf("that is %d times as long", took/price)
+			}
+		})
+	}
+}
+
+// "One block admits, settles and resumes at most about 2 s of waiting work each." A question that comes back
+// from the shelf has all of its policy's params parsed again, but is counted by their size once they are packed.
+func TestSavedUpQuestionsOnALongHistoryAreLetGoAtOnce(t *testing.T) {
+	known.Bug(t, "M3")
+	n := newInsurance(t)
+	n.unverified = true
+	n.send(record.Publish, "", "name: long\nparams: {a: number, b: int}\norder: submission\nargs: {x: {type: int, default: 0}}\n"+
+		strings.Replace(insuredPlainEnd, "Is it so?", "Is {{ args.x }} so?", 1))
+	n.policy("long", "p", `{"a":1.`+strings.Repeat("0", 16_000)+`,"b":0}`)
+	for i := range 13 {
+		n.send(record.Amend, "p", fmt.Sprintf(`{"params":{"b":%d}}`, i))
+	}
+	n.mind = func(duty kernel.Duty) conduct {
+		return conduct{answer: map[bool]string{true: "no-pages", false: `{"so":false}`}[duty.Hearing == 1]}
+	}
+	n.send(record.Ask, "p", `{"x":1}`) // its site is down, and the rest wait behind it
+	for range 360 {                    // three minutes
+		for range 45 { // within the ration
+			n.request(n.signed("payer", record.Ask, "p", "{}"))
+		}
+		n.block()
+	}
+	waiting := n.hall.Open()
+	n.pass(5 * time.Second)
+
+	n.mind = nil
+	n.allAnswer(`{"so":false}`)
+	var slowest time.Duration
+	for i := 0; i < 1000 && n.hall.Open() > 0; i++ {
+		began := time.Now()
+		n.block()
+		slowest = max(slowest, time.Since(began))
+	}
+	if slowest > 10*time.Second || n.hall.Open() > 0 {
+		t.Errorf("with %d questions waiting, the slowest block took %v, and %d are still open", waiting, slowest, n.hall.Open())
+	}
+}

@@ -1,0 +1,205 @@
+package hall_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/known"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// The example says: "A watch names none, and so asks about the latest closure."
+func TestTheExamplePortReportsCannotBeWatched(t *testing.T) {
+	known.Bug(t, "M11")
+	n := newInsurance(t)
+	n.publishExample("port_reports")
+	n.policy("port_reports", "p", `{"feeds":`+insuredSites+`,"articles":["/news/*"],"port":"Kessa","payout":5000}`)
+	n.send(record.Watch, "p", `{"every":"1m"}`)
+}
+
+// The pages count the hours of a closure as they pass, and it ends at 50. Every validator agrees at every check.
+func TestAWatchMissesAClosureThatEndsJustOverTheThreshold(t *testing.T) {
+	known.Bug(t, "M11")
+	for name, c := range map[string]struct{ firstSeen, last int }{"control": {46, 51}, "ends at 50 hours": {46, 50}, "seen from its first hour": {1, 50}} {
+		t.Run(name, func(t *testing.T) {
+			n := newInsurance(t)
+			n.publishExample("port_closure")
+			n.policy("port_closure", "p", insuredPort, insuredWatch)
+			for hours := c.firstSeen; hours <= c.last; hours++ {
+				n.skipTo(insuredDay + time.Duration(hours)*time.Hour)
+				n.reportFor(time.Minute, insuredClosure(insuredDay, float64(hours)))
+			}
+			n.pass(30 * time.Minute)
+			if n.paidOn("p") != 5000 {
+				t.Errorf("after %d hours, on a threshold of 48, %d was paid; the watch has %s", c.last, n.paidOn("p"), n.findingOf("p"))
+			}
+		})
+	}
+}
+
+// A delay is announced before the flight is due to leave. The finding is worth nothing then, and is never looked at again.
+func TestAWatchMissesADelayThatWasAnnouncedAhead(t *testing.T) {
+	known.Bug(t, "M11")
+	for name, announced := range map[string]time.Duration{"control": time.Hour, "announced ahead": -2 * time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			n := newInsurance(t)
+			n.publishExample("flight_delay")
+			n.policy("flight_delay", "p", `{"sites":`+insuredSites+`,"place":"th204","cover":100000,"tiers":[{"minutes":120,"payout":500}]}`, insuredWatch)
+			delayed := `{"began":` + insuredAt(insuredDay) + `,"minutes":240}`
+			n.skipTo(insuredDay + announced)
+			n.reportFor(2*time.Minute, delayed)
+			n.skipTo(insuredDay + 8*time.Hour)
+			n.reportFor(10*time.Minute, delayed)
+			if n.paidOn("p") != 500 {
+				t.Errorf("%d was paid; the watch has %s", n.paidOn("p"), n.findingOf("p"))
+			}
+		})
+	}
+}
+
+// The sites are out of step for the seconds in which the watch's claim is heard, and then agree again.
+func TestAWatchGivesUpAfterAnInconclusiveClaim(t *testing.T) {
+	known.Bug(t, "M11")
+	for name, meanwhile := range map[string]string{"control": insuredClosure(insuredDay, 60), "the sources conflict": `{"inconclusive":"sources_conflict"}`} {
+		t.Run(name, func(t *testing.T) {
+			n := newInsurance(t)
+			n.publishExample("port_closure")
+			n.policy("port_closure", "p", insuredPort, insuredWatch)
+			n.skipTo(5 * insuredDay)
+			n.allAnswer(insuredClosure(insuredDay, 60))
+			for i := 0; i < 100 && n.hall.Open() == 0; i++ {
+				n.block()
+			}
+			n.reportFor(3*time.Second, meanwhile)
+			n.reportFor(30*time.Minute, insuredClosure(insuredDay, 60))
+			if n.paidOn("p") != 5000 {
+				t.Errorf("%d was paid; the watch has %s", n.paidOn("p"), n.findingOf("p"))
+			}
+		})
+	}
+}
+
+// insuredPrice is the recipe "A price at any moment", with a model in place of the data mapping.
+const insuredPrice = `name: price_reached
+params: {symbol: slug, end: time, target: number}
+sources: '"https://api.exchange.example/" + params.symbol + "/" + string(int(params.end))'
+prompt: What was the highest price?
+quorum: authority
+answer: {highest: number}
+equivalence: {highest: {within: 0.1%}}
+too_early_if: answer.highest < params.target && asked <= params.end + minutes(1)
+max_age: 0s
+award: "answer.highest >= params.target ? 100 : 0"
+pays: once
+audit: all
+`
+
+// "All of your policies on one subject share one check, however their thresholds differ."
+// But the check is resolved under the terms of whichever policy has the first id.
+func TestOnePolicysTermsBlindAWatchForTheOthers(t *testing.T) {
+	known.Bug(t, "M11")
+	t.Run("too_early_if", func(t *testing.T) {
+		for name, other := range map[string]string{"control": "z-5000", "the other is first": "a-5000"} {
+			t.Run(name, func(t *testing.T) {
+				n := newInsurance(t)
+				n.send(record.Publish, "", insuredPrice)
+				for id, target := range map[string]int{"m-3000": 3000, other: 5000} {
+					n.policy("price_reached", id, fmt.Sprintf(`{"symbol":"eth","end":%s,"target":%d}`, insuredAt(30*insuredDay), target),
+						insuredWatch, `"cover":{"until":`+insuredAt(30*insuredDay)+`}`)
+				}
+				n.reportFor(10*time.Minute, `{"highest":3500}`)
+				finding := n.findingOf("m-3000")
+				n.skipTo(31 * insuredDay)
+				n.pass(time.Minute)
+				if n.paidOn("m-3000") != 100 {
+					t.Errorf("the price reached 3500, and the target of 3000 was paid %d; the watch had %s", n.paidOn("m-3000"), finding)
+				}
+			})
+		}
+	})
+	t.Run("an amended deadline", func(t *testing.T) {
+		for name, closes := range map[string]string{"control": "2027-03-31", "later": "2099-12-31", "earlier": "2027-01-31"} {
+			t.Run(name, func(t *testing.T) {
+				n := newInsurance(t)
+				n.publishExample("event_market")
+				n.policy("event_market", "a-other", insuredMarket("yes", "2027-03-31"), insuredWatch)
+				n.policy("event_market", "no", insuredMarket("no", "2027-03-31"), insuredWatch)
+				n.offer(record.Amend, "a-other", `{"params":{"closes":"`+closes+`"}}`)
+				n.skipTo(30 * insuredDay)
+				n.pass(2 * time.Minute)
+				n.skipTo(80 * insuredDay)
+				n.pass(10 * time.Minute)
+				if n.paidOn("no") != 1000 {
+					t.Errorf("nothing happened by the deadline, and No was paid %d; the watch has %s", n.paidOn("no"), n.findingOf("no"))
+				}
+			})
+		}
+	})
+}
+
+// A closure cannot reach 48 hours until two days after it begins. So a watch misses every one that
+// begins in the last two days of cover, and an owner who sees one begin has only to cancel.
+func TestAWatchMissesACoveredClosureWhenTheCoverEnds(t *testing.T) {
+	known.Bug(t, "M11")
+	for name, c := range map[string]struct {
+		until  time.Duration
+		cancel bool
+	}{"control": {365 * insuredDay, false}, "the cover runs out": {2 * insuredDay, false}, "the owner cancels": {365 * insuredDay, true}} {
+		t.Run(name, func(t *testing.T) {
+			n := newInsurance(t)
+			n.publishExample("port_closure")
+			n.policy("port_closure", "p", insuredPort, insuredWatch, `"cover":{"until":`+insuredAt(c.until)+`}`)
+			n.skipTo(insuredDay + 20*time.Hour)
+			n.reportFor(time.Minute, insuredClosure(insuredDay, 20))
+			if c.cancel {
+				n.send(record.Cancel, "p", "{}")
+			}
+			n.skipTo(insuredDay + 60*time.Hour)
+			n.reportFor(10*time.Minute, insuredClosure(insuredDay, 60))
+			if n.paidOn("p") != 5000 {
+				t.Errorf("a covered closure of 60 hours was paid %d; there is %s", n.paidOn("p"), n.findingOf("p"))
+			}
+		})
+	}
+}
+
+// A pass over a watch's policies starts again from the first, at every check, if a policy has joined
+// or is in quarantine. In a book that takes longer than one check to go through, the last are never reached.
+func TestAWatchNeverReachesTheEndOfALargeBook(t *testing.T) {
+	known.Bug(t, "M11")
+	for _, name := range []string{"control", "one policy is quarantined", "a policy is sold every five seconds"} {
+		t.Run(name, func(t *testing.T) {
+			n := newInsurance(t)
+			n.publishExample("port_closure")
+			const everyFive = `"watch":{"every":"5s"}`
+			high := strings.Replace(insuredPort, ":48,", ":96,", 1)
+			for first := 0; first < 40_000; first += 1000 {
+				var policies []string
+				for i := range 1000 {
+					policies = append(policies, fmt.Sprintf(`{"id":"p%05d","params":%s,%s}`, first+i, high, everyFive))
+				}
+				n.send(record.Create, "port_closure", "["+strings.Join(policies, ",")+"]")
+			}
+			n.policy("port_closure", "z-owed", insuredPort, everyFive)
+			for v := record.Validator(0); v < 16 && name == "one policy is quarantined"; v++ {
+				order := record.OrderBody{Validator: v, Action: record.Quarantine, Target: "p00007"}
+				n.say(0, v, record.Records{Requests: []record.Request{{Kind: record.Order, Body: order.Encode()}}})
+			}
+			n.skipTo(5 * insuredDay)
+			n.allAnswer(insuredClosure(insuredDay, 60))
+			for i := 0; i < 24 && n.paidOn("z-owed") == 0; i++ {
+				n.pass(5*time.Second - blockTime)
+				if strings.Contains(name, "sold") {
+					n.policy("port_closure", fmt.Sprint("new-", i), high, everyFive)
+				} else {
+					n.block()
+				}
+			}
+			if w := n.hall.Books().WatchOf(n.hall.Books().Contract("z-owed")); n.paidOn("z-owed") != 5000 {
+				t.Errorf("after two minutes the last policy has no claim, and the pass is at %q; the watch has %s", w.Claims.Cursor, n.findingOf("z-owed"))
+			}
+		})
+	}
+}

@@ -1,0 +1,113 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/known"
+	"github.com/tallyhall/tallyhall/internal/lab/check"
+)
+
+// An overloadTally is what became of the claims of a run that are not contested.
+type overloadTally struct {
+	acknowledged, refused int
+	outOfPatience         []*claim
+	longestWait           time.Duration
+	all                   []*claim
+}
+
+// tallyOverload plays a scenario to its end. The lab's checker must find nothing, as it does today.
+func tallyOverload(t *testing.T, source string) (tally overloadTally) {
+	t.Helper()
+	sim := must(newSimulation(parse(source), options()))
+	var latest *bulletin
+	for turn := 1; !sim.over(turn); turn++ {
+		latest = sim.advance(latest, turn)
+	}
+	if r := sim.conclude(); r.Violations > 0 {
+		t.Fatalf("%d violations", r.Violations)
+	}
+	for _, c := range sim.clients.claims {
+		switch {
+		case c.Contested:
+		case c.summary.Acked == 0:
+			tally.refused++
+		default:
+			tally.acknowledged, tally.all = tally.acknowledged+1, append(tally.all, c)
+			tally.longestWait = max(tally.longestWait, c.summary.Ended-c.At)
+			if c.shown.Status == check.Undetermined && strings.Contains(c.shown.Reason, "patience") {
+				tally.outOfPatience = append(tally.outOfPatience, c)
+			}
+		}
+	}
+	return tally
+}
+
+// Four honest validators, no fault, and twice the questions that they can hear, for longer than the patience.
+// With 64 slots their queues for the model grow, and they refuse. With the scenarios' own 384, most_live
+// is reached first. Nothing then refuses, and the surplus waits on disk until its patience is over.
+func TestOverloadIsRefusedAndWhatWasTakenIsAnswered(t *testing.T) {
+	known.Bug(t, "V1")
+	t.Parallel()
+	for name, load := range map[string]struct{ slots, rate int }{
+		"control, 64 slots": {64, 14},
+		"384 slots":         {384, 84},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			got := tallyOverload(t, fmt.Sprintf(`
+duration: 5m
+drain: 20m
+cluster: {validators: 4, patience: 2m}
+policies: {count: 400, places: 40}
+load: {rate: %d}
+models: {slots: %d, latency: {median: 4s, p99: 12s}}
+faults: {paused: {share: 0}}`, load.rate, load.slots))
+			t.Logf("%d clear claims acknowledged, %d refused; the longest wait was %v", got.acknowledged, got.refused, got.longestWait.Round(time.Second))
+			if n := len(got.outOfPatience); n > 0 {
+				t.Errorf("with no fault at all, %d acknowledged clear claims ended undetermined, such as: %s", n, got.outOfPatience[0].shown.Reason)
+			}
+		})
+	}
+}
+
+// The models are out for 20 s, and the patience is ten minutes. The network is busy, but refuses nothing
+// and answers all that is asked afterward. What the outage parked is passed over until its patience ends.
+func TestAShortOutageOnABusyNetworkCostsNoAnswer(t *testing.T) {
+	known.Bug(t, "V3")
+	t.Parallel()
+	const outageEnds = time.Minute
+	for name, events := range map[string]string{
+		"control, no outage": "[]",
+		"an outage of 20 s":  "[{at: 40s, do: model_outage, share: 1, for: 20s}]",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			got := tallyOverload(t, `
+duration: 12m
+drain: 10m
+cluster: {validators: 7, patience: 10m}
+policies: {count: 700, places: 70}
+load: {rate: 5}
+models: {slots: 64, latency: {median: 6s, p99: 18s}}
+faults: {paused: {share: 0}, events: `+events+`}`)
+			var lastEarly time.Duration
+			overtook := 0
+			for _, c := range got.all {
+				if c.At < outageEnds {
+					lastEarly = max(lastEarly, c.summary.Ended)
+				} else if c.summary.Final && c.summary.Ended < lastEarly {
+					overtook++
+				}
+			}
+			if lastEarly > outageEnds+4*time.Minute {
+				t.Errorf("a claim from before the outage's end was open until %v, and %d later ones were final before it", lastEarly.Round(time.Second), overtook)
+			}
+			if n := len(got.outOfPatience); n > 0 {
+				t.Errorf("%d clear claims ended undetermined, such as: %s", n, got.outOfPatience[0].shown.Reason)
+			}
+		})
+	}
+}

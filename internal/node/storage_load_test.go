@@ -1,0 +1,121 @@
+package node_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/config"
+	"github.com/tallyhall/tallyhall/internal/lab/dev"
+	"github.com/tallyhall/tallyhall/internal/node"
+	"github.com/tallyhall/tallyhall/internal/node/control"
+	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/node/replica"
+	"github.com/tallyhall/tallyhall/internal/order"
+	"github.com/tallyhall/tallyhall/internal/store"
+)
+
+var backupsFor = flag.Duration("backups", 0, "how long TestBackupsUnderLoadAreWhole runs; it is skipped by default")
+
+// Backups are taken one after another, among checkpoints, pruning and kills, and each is restored and held
+// to its seals. At the end every disk is lost, and the network is recovered from the last backup alone.
+func TestBackupsUnderLoadAreWhole(t *testing.T) {
+	if *backupsFor == 0 {
+		t.Skip("give -backups")
+	}
+	n := startWithWindow(t, 25*time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), *backupsFor+8*time.Minute)
+	defer cancel()
+	n.ctx = ctx
+	for v := range n.Cluster.Nodes {
+		n.restartResettled(v, func(s *home.Settings) { s.KeepLog = config.Duration(20 * time.Second) })
+	}
+	v := n.Cluster.Nodes
+	busy, stop := context.WithTimeout(ctx, *backupsFor)
+	defer stop()
+	var workers sync.WaitGroup
+	var serial, acknowledged atomic.Int64
+	for range 8 {
+		workers.Go(func() {
+			for next := (time.Time{}); busy.Err() == nil; time.Sleep(time.Until(next)) {
+				next = time.Now().Add(time.Second)
+				rows := make([]client.Row, 250)
+				for i := range rows {
+					rows[i] = client.Row{Contract: dev.Contract, Key: fmt.Sprint("load-", serial.Add(1)), Args: json.RawMessage("{}")}
+				}
+				if _, refused, err := n.Client.AskAll(busy, rows); err == nil {
+					acknowledged.Add(int64(len(rows) - len(refused)))
+				}
+			}
+		})
+	}
+	workers.Go(func() {
+		for ; busy.Err() == nil; time.Sleep(15 * time.Second) {
+			v[2].Kill()
+			_ = v[2].Start()
+		}
+	})
+
+	file, taken := filepath.Join(t.TempDir(), "backup"), 0
+	backUp := func() {
+		from, err := control.Open(ctx, v[1].Home.Dir, control.Backup, nil)
+		n.must(err)
+		to, _ := os.Create(file)
+		_, err = io.Copy(to, from)
+		n.must(errors.Join(err, from.Close(), to.Close()))
+	}
+	restore := func(dir string) {
+		from, _ := os.Open(file)
+		_, err := home.Restore(from, dir)
+		n.must(errors.Join(err, from.Close()))
+	}
+	for ; busy.Err() == nil; taken++ {
+		backUp()
+		dir := filepath.Join(filepath.Dir(file), "restored")
+		restore(dir)
+		h, err := home.Load(dir)
+		n.must(err)
+		s, err := store.Open(vfs.Default, h.StoreDir())
+		n.must(err)
+		r, err := replica.Open(h.Network, h.Genesis, 1, s)
+		n.must(err)
+		n.must(r.Scrub(ctx, func(context.Context) error { return nil }))
+		applied, _ := s.LastApplied()
+		cfg, _ := node.LogConfig(h)
+		held, err := order.Survey(cfg)
+		if n.must(errors.Join(err, s.Close(), os.RemoveAll(dir))); uint64(held.Height) < applied {
+			t.Errorf("a backup's log ends at %d, and its store at %d", held.Height, applied)
+		}
+	}
+	workers.Wait()
+	t.Logf("%d questions acknowledged in %s, %d backups", acknowledged.Load(), *backupsFor, taken)
+	backUp()
+	n.Cluster.Stop()
+	for _, each := range v {
+		n.must(errors.Join(each.Wipe(), os.Remove(each.Home.MarkFile())))
+		each.Home.Settings.ExcuseForksThrough = 1 << 40
+		n.must(each.Home.SaveSettings())
+	}
+	restore(v[1].Home.Dir)
+	n.must(n.recover("--accept-loss"))
+	n.startAll()
+	n.must(n.Cluster.WaitReady(ctx))
+	for i := range v {
+		n.await("every acknowledged question to end", func() bool { return int64(n.status(i).Ended) >= acknowledged.Load() })
+		if n.said(i, "damaged") > 0 {
+			t.Error(n.lastLoggedLineWith(i, "damaged"))
+		}
+	}
+}

@@ -1,0 +1,341 @@
+package node_test
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"log"
+	"math"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/config"
+	"github.com/tallyhall/tallyhall/internal/known"
+	"github.com/tallyhall/tallyhall/internal/lab/world"
+	"github.com/tallyhall/tallyhall/internal/node"
+	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/order"
+	"github.com/tallyhall/tallyhall/internal/order/mesh"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// With these arguments the test binary is a validator whose clock is 400 days ahead while a file exists.
+func init() {
+	if len(os.Args) != 4 || os.Args[1] != "storage-wrong-clock" {
+		return
+	}
+	h, err := home.Load(os.Args[2])
+	if err != nil {
+		log.Fatal(err)
+	}
+	log.Fatal(node.Run(context.Background(), h, node.Hooks{Log: func(cfg *order.Config) {
+		cfg.Clock = func() time.Time {
+			if _, err := os.Stat(os.Args[3]); err == nil {
+				return time.Now().Add(400 * 24 * time.Hour)
+			}
+			return time.Now()
+		}
+	}}))
+}
+
+// restartResettled restarts one honest validator with new settings.
+func (n *network) restartResettled(v int, change func(*home.Settings)) {
+	n.Helper()
+	validator := n.Cluster.Nodes[v]
+	validator.Kill()
+	change(&validator.Home.Settings)
+	n.must(errors.Join(validator.Home.SaveSettings(), validator.Start(), validator.WaitReady(n.ctx)))
+}
+
+func (n *network) keepLittleLog() {
+	for v := range n.Cluster.Nodes {
+		n.restartResettled(v, func(s *home.Settings) { s.KeepLog = config.Duration(5 * time.Second) })
+	}
+}
+
+func (n *network) caughtUpInside(v int, limit time.Duration) bool {
+	ctx, cancel := context.WithTimeout(n.ctx, limit)
+	defer cancel()
+	return n.Cluster.Nodes[v].WaitReady(ctx) == nil
+}
+
+func (n *network) lastLoggedLineWith(v int, words string) (last string) {
+	output, _ := os.ReadFile(n.Cluster.Nodes[v].LogFile())
+	for line := range strings.Lines(string(output)) {
+		if strings.Contains(line, words) {
+			last = strings.TrimSpace(line)
+		}
+	}
+	return last
+}
+
+// meshDialerOf opens links to a peer's service with one validator's key.
+func (n *network) meshDialerOf(v int) func(ctx context.Context, to int, service string) (*mesh.Link, error) {
+	cfg, err := node.LogConfig(n.Cluster.Nodes[v].Home)
+	n.must(err)
+	m, err := mesh.Listen("127.0.0.1:0", cfg.Key)
+	n.must(err)
+	n.Cleanup(func() { m.Close() })
+	return func(ctx context.Context, to int, service string) (*mesh.Link, error) {
+		return m.DialAnyone(ctx, cfg.Members[to].Addr, service+"/"+cfg.LogID())
+	}
+}
+
+// One validator sends each of the others a proposal for height 0, whose signature is one byte.
+func TestOneFrameFromALiarEndsNoValidator(t *testing.T) {
+	known.Bug(t, "ST-1")
+	n := start(t)
+	field := func(number protowire.Number, value []byte) []byte {
+		return protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), value)
+	}
+	hash := make([]byte, 32)
+	blockID := slices.Concat(field(1, hash), field(2, slices.Concat([]byte{0x08, 1}, field(2, hash))))
+	proposal := slices.Concat([]byte{0x08, 32}, field(5, blockID), field(7, []byte{1})) // its type, block and signature
+	const kindProposal = 2
+	frame := append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte{kindProposal}, 0), 0), proposal...)
+
+	dial := n.meshDialerOf(0)
+	for v := 1; v < 4; v++ {
+		link, err := dial(n.ctx, v, "gossip")
+		n.must(err)
+		n.must(link.Write(frame))
+	}
+	time.Sleep(3 * time.Second)
+	for v := 1; v < 4; v++ {
+		if validator := n.Cluster.Nodes[v]; validator.PID() == 0 {
+			t.Errorf("validator %d has ended with code %d: %s", v, validator.ExitCode(), n.lastLoggedLineWith(v, "panic:"))
+		}
+	}
+}
+
+// Validator 0 asks the honest donors for a snapshot over and over, 400 times a second each, and
+// reads nothing. It serves none itself. It stops before the wiped validator has even started.
+func TestALiarCannotLockAWipedNodeOutOfSnapshots(t *testing.T) {
+	known.Bug(t, "ST-10")
+	for name, asks := range map[string]bool{"control, a liar that does not ask": false, "a liar that asks": true} {
+		t.Run(name, func(t *testing.T) {
+			n := start(t)
+			n.keepLittleLog()
+			v := n.Cluster.Nodes
+			v[0].Kill()
+			v[0].Command = []string{v[0].Command[0], "rigged", v[0].Home.Dir} // which spoils its own snapshots
+			n.must(errors.Join(v[0].Start(), v[0].WaitReady(n.ctx)))
+			n.ask(3)
+			n.agree(2, 3)
+			n.must(v[1].Wipe())
+			n.prunePast(0, 2, 3)
+
+			var sent atomic.Int64
+			dial, want := n.meshDialerOf(0), record.Encode([]any{0, uint64(math.MaxUint64), 0})
+			ctx, cancel := context.WithTimeout(n.ctx, 30*time.Second)
+			defer cancel()
+			var asking sync.WaitGroup
+			for _, donor := range []int{2, 3} {
+				asking.Go(func() {
+					var open []*mesh.Link
+					for next := time.Now(); asks && ctx.Err() == nil; time.Sleep(time.Until(next)) {
+						next = next.Add(time.Second / 400)
+						link, err := dial(ctx, donor, "calls")
+						if err != nil {
+							continue
+						}
+						if link.Write([]byte("snapshot"), want) == nil {
+							sent.Add(1)
+						}
+						if open = append(open, link); len(open) > 8 {
+							open[0].Close()
+							open = open[1:]
+						}
+					}
+				})
+			}
+			asking.Wait()
+
+			began := time.Now()
+			n.must(v[1].Start())
+			if !n.caughtUpInside(1, 40*time.Second) {
+				t.Fatalf("40 s after the last of %d calls of %d bytes, the wiped validator has no snapshot of three results:\n%s\n%s",
+					sent.Load(), len(want), n.lastLoggedLineWith(1, "donor=2"), n.lastLoggedLineWith(1, "donor=3"))
+			}
+			t.Log("it caught up in", time.Since(began).Round(time.Second))
+		})
+	}
+}
+
+// The one disk that is left belongs to an operator who keeps vote records for less time than the others.
+func TestOneDiskIsEnoughWhateverItsKeepRecords(t *testing.T) {
+	known.Bug(t, "ST-11")
+	for name, keep := range map[string]time.Duration{"control, the same setting": 0, "a shorter one, with cold records": time.Second} {
+		t.Run(name, func(t *testing.T) {
+			n := start(t)
+			n.keepLittleLog()
+			cold := t.TempDir()
+			n.restartResettled(3, func(s *home.Settings) { s.KeepRecords, s.ColdRecords = config.Duration(keep), cold })
+			n.ask(5)
+			n.agree(3)
+			n.prunePast(3)
+			for _, v := range n.Cluster.Nodes[:3] {
+				n.must(errors.Join(v.Wipe(), os.Remove(v.Home.MarkFile())))
+			}
+			n.recoverWhole()
+			n.startAll()
+			if !n.caughtUpInside(0, 60*time.Second) {
+				t.Fatalf("a minute after the recovery the log is still halted. Validator 0 says %q, %q, and:\n%s",
+					n.status(0).Trouble, n.status(0).NextStep, n.lastLoggedLineWith(0, "donor=3"))
+			}
+			n.agree(0, 1, 2, 3)
+		})
+	}
+}
+
+// A validator is off while a claim is accepted, and comes back with its disk intact, after the log has been pruned.
+// The claim's window is still open. An application that follows this validator is to hear that it may appeal.
+func TestEventsAreNotSkippedInSilenceAfterASnapshot(t *testing.T) {
+	known.Bug(t, "D19")
+	n := startWithWindow(t, time.Hour)
+	n.keepLittleLog()
+	v := n.Cluster.Nodes
+	v[1].Kill()
+	n.ask(1)
+	_, err := n.Client.GetAt(n.ctx, 0, n.asked[0], client.UntilAccepted, time.Minute)
+	n.must(err)
+	n.prunePast(0, 2, 3)
+	n.must(errors.Join(v[1].Start(), v[1].WaitReady(n.ctx)))
+	n.ask(1)
+	_, err = n.Client.GetAt(n.ctx, 1, n.asked[1], client.UntilAccepted, time.Minute)
+	n.must(err)
+
+	accepted := func(at int) (status int, keys []string) {
+		request, _ := http.NewRequestWithContext(n.ctx, http.MethodGet, v[at].URL+"/v1/events/page?after=0&types=question.accepted", nil)
+		request.Header.Set("Authorization", "Bearer "+n.Info.Token)
+		reply, err := http.DefaultClient.Do(request)
+		n.must(err)
+		defer reply.Body.Close()
+		var page struct{ Events []client.Event }
+		n.must(json.NewDecoder(reply.Body).Decode(&page))
+		for _, e := range page.Events {
+			keys = append(keys, e.Question.Key)
+		}
+		return reply.StatusCode, keys
+	}
+	time.Sleep(2 * time.Second)
+	_, want := accepted(0)
+	if status, got := accepted(1); status == http.StatusOK && !slices.Equal(got, want) {
+		t.Errorf("validator 1 answers 200 with the acceptances of %v, and validator 0 with those of %v; both windows are open", got, want)
+	}
+}
+
+// Validator 0 is honest, and its clock is wrong for three seconds. Validator 1 is the one liar, and stamps its votes alike.
+func TestAWrongClockForAMomentLeavesNoMark(t *testing.T) {
+	known.Bug(t, "ST-5")
+	for name, skewed := range map[string][]int{"control, the liar alone": {1}, "the liar and one wrong clock": {0, 1}} {
+		t.Run(name, func(t *testing.T) {
+			n := start(t)
+			wrong := filepath.Join(t.TempDir(), "wrong")
+			for _, i := range skewed {
+				v := n.Cluster.Nodes[i]
+				v.Command = []string{v.Command[0], "storage-wrong-clock", v.Home.Dir, wrong}
+				n.restartResettled(i, func(*home.Settings) {})
+			}
+			params, _ := json.Marshal(map[string]any{"sites": n.Info.Sites, "place": world.Kessa.Place, "threshold_hours": 48, "payout": 10, "cover": 1000})
+			year := time.Now().AddDate(1, 0, 0).Truncate(time.Second)
+			n.must(n.Client.Create(n.ctx, "port_closure", client.Policy{ID: "for-a-year", Params: params, Cover: client.Cover{From: world.Dawn, Until: year}}))
+			n.ask(1)
+			n.agree(2, 3)
+
+			n.must(os.WriteFile(wrong, nil, 0o600))
+			time.Sleep(3 * time.Second)
+			n.must(os.Remove(wrong))
+			time.Sleep(10 * time.Second)
+
+			// Validators 2 and 3 have had true clocks throughout. Old votes are dropped at each start, and every hour.
+			n.checkpointed(2)
+			n.restartResettled(2, func(*home.Settings) {})
+			time.Sleep(time.Second)
+			var policy struct{ Status string }
+			n.fetchWithAppToken(2, "/v1/contracts/for-a-year", &policy)
+			if policy.Status == "expired" {
+				t.Errorf("every clock is right again, and a policy that has a year to run is %s", policy.Status)
+			}
+			if status := n.fetchWithAppToken(2, "/v1/questions/"+n.asked[0]+"/record", &struct{}{}); status != http.StatusOK {
+				t.Errorf("the votes on a question that ended a minute ago, to be kept for 30 days: %d", status)
+			}
+			n.ask(1)
+			n.agree(3)
+			var q struct {
+				AskedAt time.Time `json:"asked_at"`
+			}
+			if n.fetchWithAppToken(3, "/v1/questions/"+n.asked[1], &q); time.Until(q.AskedAt) > time.Minute {
+				t.Errorf("a question asked at %s is sealed as asked at %s", time.Now().UTC().Format(time.DateTime), q.AskedAt.Format(time.DateTime))
+			}
+		})
+	}
+}
+
+func (n *network) fetchWithAppToken(v int, path string, into any) (status int) {
+	request, _ := http.NewRequestWithContext(n.ctx, http.MethodGet, n.Cluster.Nodes[v].URL+path, nil)
+	request.Header.Set("Authorization", "Bearer "+n.Info.Token)
+	reply, err := http.DefaultClient.Do(request)
+	n.must(err)
+	defer reply.Body.Close()
+	if reply.StatusCode == http.StatusOK {
+		n.must(json.NewDecoder(reply.Body).Decode(into))
+	}
+	return reply.StatusCode
+}
+
+// Validator 0 is honest, and comes back on an old image of its whole disk. Validator 1 is the one liar, and does the
+// same on purpose. Validator 3 has only been off, and validator 2 is out of reach for a while.
+func TestAnOldWholeDiskDoesNotUndoAFinalResult(t *testing.T) {
+	known.Bug(t, "ST-7")
+	n := start(t)
+	v := n.Cluster.Nodes
+	for _, each := range v {
+		each.Pause()
+	}
+	for _, each := range v {
+		each.Kill()
+	}
+	marks := map[int][]byte{}
+	for i := range 2 {
+		mark, err := os.ReadFile(v[i].Home.MarkFile())
+		n.must(errors.Join(err, v[i].Backup()))
+		marks[i] = mark
+	}
+	for _, each := range v[:3] {
+		n.must(each.Start())
+	}
+	for _, each := range v[:3] {
+		n.must(each.WaitReady(n.ctx))
+	}
+	n.ask(1)
+	n.agree(0, 2)
+	id, first := n.asked[0], n.results[n.asked[0]]
+
+	v[2].Pause()
+	for i, mark := range marks {
+		n.must(errors.Join(v[i].Rollback(), os.WriteFile(v[i].Home.MarkFile(), mark, 0o600)))
+	}
+	n.must(errors.Join(v[0].Start(), v[1].Start(), v[3].Start()))
+	if !n.caughtUpInside(3, 45*time.Second) {
+		return // They wait for the validator that has the blocks, as they should.
+	}
+	var again client.Question
+	if status := n.fetchWithAppToken(3, "/v1/questions/"+id, &again); status == http.StatusNotFound {
+		t.Errorf("honest validator 3 answers 404 for a question that was %s, with a proof, at height %d", first.Status, first.Proof.Height)
+	}
+	v[2].Resume()
+	time.Sleep(12 * time.Second)
+	t.Log("once validator 2 is back, validator 3 says:", n.status(3).Halted)
+}

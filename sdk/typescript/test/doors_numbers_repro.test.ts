@@ -1,0 +1,51 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { bls12_381 } from "@noble/curves/bls12-381.js";
+import { base64, hex } from "@scure/base";
+import { decode, encode } from "cborg";
+import { Tallyhall } from "../src/client.js";
+import { eightBytes, hash } from "../src/signing.js";
+import { knownBug } from "./known.js";
+
+const vectors = JSON.parse(readFileSync(new URL("../../../../docs/vectors.json", import.meta.url), "utf8"));
+const final = vectors.results[1].question;
+const bls = bls12_381.shortSignatures;
+const { secretKey, publicKey } = bls.keygen();
+
+/** The true seal of a height that has one statement. */
+function sealed(height: number, said: Map<number, unknown>) {
+  const statement = encode(said);
+  const message = hash("seal", hex.decode(vectors.network), eightBytes(height), hash("leaf", statement));
+  const signature = bls.sign(bls.hash(message, "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_"), secretKey).toBytes();
+  return { height, index: 0, path: "", signature: base64.encode(signature), statement: base64.encode(statement) };
+}
+
+const result = () => decode(base64.decode(final.proof.statement), { useMaps: true }) as Map<number, any>;
+const total = (ended: number) => new Map([[5, [ended, 0]]]);
+
+/** A client whose requests get these proofs in turn, and the last for ever. */
+function client(...proofs: object[]) {
+  return new Tallyhall({
+    nodes: ["http://127.0.0.1/0", "http://127.0.0.1/1", "http://127.0.0.1/2", "http://127.0.0.1/3"],
+    network: vectors.network,
+    publicKey: publicKey.toHex(),
+    fetch: async () => Response.json({ status: "final", proof: proofs.length > 1 ? proofs.shift() : proofs[0] }),
+  });
+}
+
+knownBug("D14", "true proofs of one history never pass for a fork", async (t) => {
+  t.mock.method(console, "error", () => {});
+  const [one, other, truth] = [sealed(4096, total(1)), sealed(4384, total(2)), sealed(5000, result())];
+  assert.equal((await client(one, other, truth).get(final.id)).status, "final"); // control
+
+  // Modulo 2^64 these are the heights 4096 and 4384, and both are written 18446744073709556000.
+  const hall = client({ ...one, height: 2 ** 64 + 4096 }, { ...other, height: "18446744073709556000" }, truth);
+  assert.equal((await hall.get(final.id)).status, "final");
+});
+
+knownBug("D28", "a proved result has the metadata that was sealed", async () => {
+  const statement = result();
+  statement.get(2)[11][3] = new TextEncoder().encode(`{"account":9007199254740993}`);
+  const { metadata } = await client(sealed(1, statement)).get(final.id);
+  assert.equal(String((metadata as { account: unknown }).account), "9007199254740993");
+});
