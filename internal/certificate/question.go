@@ -228,6 +228,15 @@ func (q *Question) Began() Moment {
 	return q.Appeals[stage-2].Decided
 }
 
+// lastHearing is the end of an appeal's patience that is kept for hearing it without the links that never loaded.
+const lastHearing = time.Minute
+
+// LinksDue returns until when the present stage waits for a link that is down, and that nobody is known to have relied on.
+// Such a link cannot be told from an invented one, with which a party could otherwise void any answer.
+func (q *Question) LinksDue() Clock {
+	return q.Began().Clock + q.Limits.Patience - min(lastHearing, q.Limits.Patience/2)
+}
+
 // Cited returns what the present stage reads besides the question's own sources. For
 // an appeal, that is the appellants' links, and every address given for an answer.
 func (q *Question) Cited() (links []string) {

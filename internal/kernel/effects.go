@@ -115,6 +115,10 @@ type Matter struct {
 	Offered []contract.Answer // if set, vote on these texts, and do not give an answer
 	Thrifty bool              // model calls matter more than seconds
 
+	// An appeal waits for any link that is down until LinksDue, and after that only for those that honest seats have relied on.
+	LinksDue certificate.Clock
+	Relied   []string
+
 	Asker  *certificate.Question // without its rounds and appeals
 	Draw   certificate.Draw
 	Roster *certificate.Roster
@@ -125,7 +129,7 @@ func (h *Hearing) describe(asked *contract.Case) *Matter {
 	r, o := &h.is.Record, &h.is.Origin
 	m := &Matter{
 		Hearing: r.ID, Case: asked.WithLinks(o.Cited), Subject: o.Subject, Called: r.Called.Clock, Appeal: h.Appeal(), Stage: o.Stage,
-		Thrifty: o.Asker.Limits.Thrifty, Asker: o.Asker, Draw: r.Draw, Roster: h.roster, Repeat: r.Repeat,
+		Thrifty: o.Asker.Limits.Thrifty, Asker: o.Asker, Draw: r.Draw, Roster: h.roster, Repeat: r.Repeat, LinksDue: o.LinksDue,
 	}
 	for _, seat := range r.Offered {
 		answer, _ := asked.Template().Unpack(o.Parent.Vote(seat)) // it was admitted

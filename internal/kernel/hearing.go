@@ -40,12 +40,13 @@ type hearingState struct {
 
 // An origin is enough to tell a seat what to do, after the question that called the hearing has gone.
 type origin struct {
-	_       struct{}              `cbor:",toarray"`
-	Asker   *certificate.Question // without its rounds and appeals
-	Cited   []string
-	Subject contract.Subject
-	Stage   int                  // which appeal, or 0
-	Parent  *certificate.Hearing // whose texts it weighs, if it is on wordings
+	_        struct{}              `cbor:",toarray"`
+	Asker    *certificate.Question // without its rounds and appeals
+	Cited    []string
+	LinksDue certificate.Clock
+	Subject  contract.Subject
+	Stage    int                  // which appeal, or 0
+	Parent   *certificate.Hearing // whose texts it weighs, if it is on wordings
 }
 
 // A step is what a seat is doing, which its record need not keep.

@@ -136,6 +136,9 @@ func (q *Question) Deadline() certificate.Clock {
 	return q.is.Record.Began().Clock + q.is.Record.Limits.Patience
 }
 
+// LinksDue returns when the question's appeal stops waiting for links that are down.
+func (q *Question) LinksDue() certificate.Clock { return q.is.Record.LinksDue() }
+
 // Retire forgets a hearing on which no question waits.
 func (k *Kernel) Retire(h *Hearing) {
 	if k.movable(h) && len(h.waiting) == 0 {

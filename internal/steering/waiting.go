@@ -72,6 +72,15 @@ func (p *plan) limit(waiting []*kernel.Question) Clock {
 	return max(deadline(waiting), p.Entered+lastTry)
 }
 
+// retryBy is the latest time for the next try of a parked hearing. An appeal that
+// has waited for its links in vain must have the time to be heard without them.
+func (p *plan) retryBy(h *kernel.Hearing, waiting []*kernel.Question) Clock {
+	if due := waiting[0].LinksDue(); h.Appeal() && p.Entered < due {
+		return due
+	}
+	return deadline(waiting)
+}
+
 // queues parks a hearing that has no seats yet, if the network cannot take it on now.
 func (s *Steering) queues(h *kernel.Hearing, waiting []*kernel.Question) bool {
 	shortHanded := s.is.Present < ballot.Strictness{}.Floor(s.k.Roster().Size())
@@ -125,9 +134,9 @@ func (s *Steering) wait(v *survey, p *plan, waiting []*kernel.Question) bool {
 	case s.dark():
 		s.k.Park(h, queued, until, trouble)
 	case s.unreadable(v, waiting):
-		s.k.Park(h, timed, min(s.now.Clock+max(age/2, soonestRetry), until), trouble)
+		s.k.Park(h, timed, min(s.now.Clock+max(age/2, soonestRetry), p.retryBy(h, waiting)), trouble)
 	case s.now.Clock >= p.Stuck.Clock+s.parksAfter(v, p, waiting[0]):
-		s.k.Park(h, timed, min(s.now.Clock+min(max(age/8, soonestRetry), latestRetry), until), trouble)
+		s.k.Park(h, timed, min(s.now.Clock+min(max(age/8, soonestRetry), latestRetry), p.retryBy(h, waiting)), trouble)
 	default:
 		s.k.Demand()
 		p.Alarm = s.now.Clock + checkEvery
