@@ -85,8 +85,17 @@ func (n *network) ended(key string, final bool) client.Question {
 
 // client starts at the first of these nodes.
 func (n *network) client(nodes ...http.HandlerFunc) *client.Client {
+	return n.clientWith(20*time.Millisecond, nodes...)
+}
+
+// clientInTurn asks the next node only once the one before has failed, however busy the machine is.
+func (n *network) clientInTurn(nodes ...http.HandlerFunc) *client.Client {
+	return n.clientWith(time.Minute, nodes...)
+}
+
+func (n *network) clientWith(patience time.Duration, nodes ...http.HandlerFunc) *client.Client {
 	config := client.Config{
-		Token: token, Network: n.id.String(), PublicKey: n.group.Key.String(), Patience: 20 * time.Millisecond,
+		Token: token, Network: n.id.String(), PublicKey: n.group.Key.String(), Patience: patience,
 		Observe: func(_ context.Context, x client.Exchange) {
 			n.mu.Lock()
 			defer n.mu.Unlock()

@@ -21,7 +21,7 @@ func TestTwoSealedResultsStopTheClientAndAreShownToEveryNode(t *testing.T) {
 		}
 	}
 	final := n.ended("k", true)
-	c := n.client(node(final), node(n.ended("k", false)))
+	c := n.clientInTurn(node(final), node(n.ended("k", false)))
 	if _, err := c.From(0).Wait(t.Context(), final.ID, client.UntilFinal); err != nil {
 		t.Fatal(err)
 	}

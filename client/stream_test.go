@@ -64,7 +64,7 @@ func TestANodeThatLiedInAStreamIsAskedLast(t *testing.T) {
 	n := newNetwork(t)
 	one, inflated := n.entry(1), n.entry(1)
 	inflated.Question.Paid = 500
-	c := n.client(streams(inflated), streams(one))
+	c := n.clientInTurn(streams(inflated), streams(one))
 	for range 20 {
 		for range c.Stream(t.Context(), 0) {
 			break

@@ -17,6 +17,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/founding"
 	"github.com/tallyhall/tallyhall/internal/lab/cluster"
 	"github.com/tallyhall/tallyhall/internal/lab/dev"
+	"github.com/tallyhall/tallyhall/internal/lab/ports"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
 	"github.com/tallyhall/tallyhall/internal/lab/world/server"
 	"github.com/tallyhall/tallyhall/internal/node/home"
@@ -81,7 +82,7 @@ func prepare(t *testing.T, machines int) founders {
 	t.Cleanup(cancel)
 	w := world.Dev(machines)
 	f := founders{lab: lab{t, &dev.Dev{World: server.New(w), Info: dev.Info{Sites: w.Sites()}, Cluster: new(cluster.Cluster)}, ctx}, root: t.TempDir()}
-	listener, err := cluster.Listen()
+	listener, err := ports.Listen()
 	f.check(err)
 	go f.World.Serve(ctx, listener)
 	f.world = "http://" + listener.Addr().String()

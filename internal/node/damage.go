@@ -15,6 +15,7 @@ import (
 const (
 	scrubHaste = time.Second      // of work at full speed after a start, which is all of a small store
 	scrubRest  = 100              // times as long as it has worked, from then on
+	scrubNap   = time.Second      // the longest rest, since time in which the process stood still looks like work
 	scrubPause = 10 * time.Minute // between two passes over everything
 
 	// rebuildBackoff is waited for each damaged copy but the first, so that a disk
@@ -29,7 +30,7 @@ func (n *node) scrub(ctx context.Context) error {
 	rest := func(ctx context.Context) error {
 		worked += time.Since(began)
 		if worked > time.Millisecond {
-			sleep(ctx, scrubRest*worked)
+			sleep(ctx, restAfter(worked))
 			worked = 0
 		}
 		began = time.Now()
@@ -53,6 +54,8 @@ func (n *node) scrub(ctx context.Context) error {
 		worked, began = 0, time.Now()
 	}
 }
+
+func restAfter(worked time.Duration) time.Duration { return min(scrubRest*worked, scrubNap) }
 
 // startOver marks a damaged database, and runs this program again in the same
 // process. Nothing less would be rid of a database that has failed while open, or

@@ -21,6 +21,8 @@ import (
 	cmted "github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/libs/events"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyhall/tallyhall/internal/lab/ports"
 )
 
 // patience is far more than anything needs: tests assert outcomes, not speed.
@@ -56,28 +58,12 @@ func newCluster(t testing.TB, size int) *cluster {
 
 func newMark(t testing.TB) string { return filepath.Join(t.TempDir(), "signed") }
 
-var ports struct {
-	sync.Mutex
-	next int
-}
-
-// freeAddr stays below the ephemeral ports, so that no outgoing connection can
-// take the port of a node that is down.
 func freeAddr(t testing.TB) string {
-	ports.Lock()
-	defer ports.Unlock()
-	if ports.next == 0 {
-		ports.next = time.Now().Nanosecond() / 1000
+	port, err := ports.Reserve(1)
+	if err != nil {
+		t.Fatal(err)
 	}
-	for range 5000 {
-		ports.next++
-		if l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", 11000+ports.next%5000)); err == nil {
-			defer l.Close()
-			return l.Addr().String()
-		}
-	}
-	t.Fatal("no free port")
-	return ""
+	return ports.Addr(port)
 }
 
 func (c *cluster) all() (nodes []int) {

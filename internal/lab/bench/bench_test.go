@@ -5,8 +5,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,6 +16,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/tallyhall/tallyhall/internal/lab/ports"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 )
 
@@ -194,22 +193,12 @@ func TestSaysWhenAChangeShowsLessThanItShould(t *testing.T) {
 	}
 }
 
-// freePorts returns the first of n ports in a row, below those that the kernel hands out.
 func freePorts(t *testing.T, n int) int {
-	taken := func(port int) bool {
-		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
-		return err != nil || listener.Close() != nil
+	first, err := ports.Reserve(n)
+	if err != nil {
+		t.Fatal(err)
 	}
-	from := 23000 + rand.IntN(6000) // so that two runs at once seldom meet
-	for first, port := from, from; port < 30000; port++ {
-		if taken(port) {
-			first = port + 1
-		} else if port-first+1 == n {
-			return first
-		}
-	}
-	t.Fatal("no free ports")
-	return 0
+	return first
 }
 
 func TestOnlyLiarsAreGivenTheScenario(t *testing.T) {

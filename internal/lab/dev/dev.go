@@ -20,6 +20,7 @@ import (
 	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/cluster"
+	"github.com/tallyhall/tallyhall/internal/lab/ports"
 	"github.com/tallyhall/tallyhall/internal/lab/saved"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
 	"github.com/tallyhall/tallyhall/internal/lab/world/server"
@@ -145,7 +146,7 @@ func found(options Options) (*cluster.Cluster, net.Listener, error) {
 	}
 	cfg.Members = world.Dev(validators).Scenario().Members()
 
-	listener, err := cluster.Listen()
+	listener, err := ports.Listen()
 	if err != nil {
 		return nil, nil, err
 	}

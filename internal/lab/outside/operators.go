@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/founding"
 	"github.com/tallyhall/tallyhall/internal/lab/cluster"
+	"github.com/tallyhall/tallyhall/internal/lab/ports"
 )
 
 // exitRemoved is the code with which OPERATING.md says that a removed node stops.
@@ -56,7 +57,7 @@ func Locally(ctx context.Context, dir string, validators, rate int, only *regexp
 func locally(ctx context.Context, dir string, validators, rate int, progress io.Writer, during func(context.Context, *operators) error) (*Transcript, error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	listener, err := cluster.Listen()
+	listener, err := ports.Listen()
 	if err != nil {
 		return nil, err
 	}

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/lab/cluster"
+	"github.com/tallyhall/tallyhall/internal/lab/ports"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -24,7 +24,7 @@ func layWires(ctx context.Context, numbers int) (*wires, error) {
 	w := &wires{relays: make([][]string, numbers), peers: make([]string, numbers)}
 	for from := range numbers {
 		for to := range numbers {
-			listener, err := cluster.Listen()
+			listener, err := ports.Listen()
 			if err != nil {
 				return nil, err
 			}

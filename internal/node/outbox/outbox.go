@@ -266,9 +266,10 @@ func (o *Outbox) take(now time.Time) (batch *record.Batch, next time.Time) {
 		batch.Nonces = append(batch.Nonces, nonce)
 		o.fences[nonce], o.nextFence = o.nextFence, nil
 	}
-	o.lastSent, o.due = now, time.Time{}
+	o.due = time.Time{}
 	if batch.Len() == 0 {
 		return nil, time.Time{}
 	}
+	o.lastSent = now
 	return batch, time.Time{}
 }

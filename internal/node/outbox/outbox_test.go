@@ -102,6 +102,15 @@ func TestNothingIsSaidUntilTheGreetingComesBack(t *testing.T) {
 	})
 }
 
+func TestWakingWithNothingToSendDelaysNoRecord(t *testing.T) {
+	run(t, func(d *rig) {
+		d.greet()
+		d.sent(0, 0)
+		d.Say(commit(1))
+		d.sent(0, 1)
+	})
+}
+
 func TestAFenceNeedsANonceMadeAfterIt(t *testing.T) {
 	run(t, func(d *rig) {
 		d.greet()

@@ -4,13 +4,13 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
-	"net"
 	"path/filepath"
 	"reflect"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/lab/ports"
 	"github.com/tallyhall/tallyhall/internal/order"
 )
 
@@ -41,7 +41,7 @@ func (w *witness) blames(members map[int]bool) bool {
 func found(t *testing.T, size int) (configs []order.Config) {
 	members, genesis := make([]order.Member, size), time.Now()
 	for i := range members {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
+		l, err := ports.Listen()
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -1,4 +1,4 @@
-package cluster
+package ports
 
 import (
 	"net"
@@ -7,12 +7,12 @@ import (
 )
 
 func TestAValidatorThatIsDownKeepsItsPort(t *testing.T) {
-	places, err := Loopback(1, 0)
+	first, err := Reserve(2)
 	if err != nil {
 		t.Fatal(err)
 	}
 	runtime.GC() // which closes sockets that nobody holds
-	for _, addr := range []string{places[0].API, places[0].Peer} {
+	for _, addr := range []string{Addr(first), Addr(first + 1)} {
 		if l, err := claim(addr); err == nil {
 			l.Close()
 			t.Errorf("another cluster could draw %s", addr)
