@@ -5,6 +5,7 @@ about: >-
   Resolves to Yes if two of the named sites report that the event happened by
   11:59 PM on the closing day. Resolves to No if they report that it happened later
   or can no longer happen, or if they have not reported it two days after the close.
+  The first resolution stands. What is paid goes to Yes, and the rest of the pot to No.
 
 params:
   feeds: {type: list, of: url, min: 3, about: "The feeds, sitemaps or searches of the sites to trust"}
@@ -14,7 +15,6 @@ params:
   opens: date
   closes: date
   zone: {type: zone, default: America/New_York}
-  backed: {type: choice, of: ["yes", "no"], about: The side that this contract pays}
   pot: {type: int, min: 1}
 
 require:
@@ -28,8 +28,8 @@ articles:
   from: params.opens
 quorum: 2
 
-# The prompt names neither the closing day nor the side. So "by June" and "by
-# December" share a hearing, and no model can take a side.
+# The prompt does not name the closing day. So "by June" and "by
+# December" share a hearing, and no model can lean toward either.
 prompt: |
   Has this happened, and if so when? {{ params.event }}
   A page that says only that it is planned, expected or has not happened yet reports nothing.
@@ -47,20 +47,22 @@ deadline:
   at: at(params.closes, "23:59:59", params.zone) + days(2)
   answer: {happened: false}
 
+# The award is Yes's share of the pot.
 award: >-
-  (answer.happened && answer.when <= at(params.closes, "23:59:59", params.zone)) == (params.backed == "yes")
-    ? params.pot : 0
+  answer.happened && answer.when <= at(params.closes, "23:59:59", params.zone) ? params.pot : 0
 pays: once
 
 # An outcome that pays nothing here pays the other side, so audit those too.
 audit: all
 
-# The first conclusive outcome closes the market, so the two sides are not both paid
-# if a report turns up later.
+# One contract is the whole market, and its first conclusive outcome closes it. So the
+# two sides are not both paid if a report turns up later, or vanishes. With a contract
+# for each side they could be, since contracts know nothing of each other.
 state:
-  resolved: {type: bool, initial: false}
+  winner: {type: choice, of: [open, "yes", "no"], initial: '"open"'}
 settle:
   pay: >-
-    state.resolved ? 0 : award
+    state.winner == "open" ? award : 0
   state:
-    resolved: true
+    winner: >-
+      state.winner != "open" ? state.winner : award > 0 ? "yes" : "no"

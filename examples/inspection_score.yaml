@@ -1,7 +1,9 @@
 # A score with a tolerance and a pass mark. Its cases show what happens when the
 # two meet. port_closure.yaml explains the parts that are the same.
 name: inspection_score
-about: Releases a supplier's bonus when an inspection of its premises reaches a pass mark.
+about: >-
+  Releases a supplier's bonus when an inspection of its premises, held during the
+  agreement, reaches a pass mark. Inspections within a week of each other count as one.
 
 params:
   sites: {type: list, of: url, min: 3, about: The registers that publish inspections}
@@ -10,34 +12,39 @@ params:
   bonus: {type: int, min: 1}
 
 args:
-  inspection: {type: slug, about: "Which one, such as 2027-q1"}
+  inspection: {type: slug, about: "Which one, such as 2025-q1"}
 
 sources: params.sites.map(site, site + "/inspection/" + params.premises + "/" + args.inspection)
 
 prompt: |
-  What overall score did {{ params.premises }} get in the inspection {{ args.inspection }}?
+  What overall score did {{ params.premises }} get in the inspection {{ args.inspection }},
+  and on what date was that held?
 
 answer:
   score: {type: number, min: 0, max: 100, unit: points, about: The overall score.}
+  held: {type: date, about: The date on which it was held.}
 
 # Registers and models round differently, so allow for that. The tolerance never
 # reaches across the pass mark, since equivalent answers have the same award:
 # 69.6 and 70 are within it, and a panel that is torn between them is split.
 equivalence:
   score: {within: 1.5}
+  held: {within: 1d}
 
 award: >-
   answer.score >= params.pass_mark ? params.bonus : 0
 
-# The agreement is for twelve inspections, each of which has one name in the registers.
-# So this template keeps its own list, and asks the hall for no help in paying once.
-pays: every_time
+# An inspection is known by its date, and not by what a claim calls it. A list of names
+# in the state would not do: a name has many spellings, and a renewal empties the state.
+incident: {began: held, within: 7d}
+
+# Each period of the agreement is for twelve bonuses.
 state:
   rewarded: {type: list, of: slug, max: 12, initial: "[]"}
 
 settle:
   pay: >-
-    args.inspection in state.rewarded || size(state.rewarded) >= 12 ? 0 : award
+    size(state.rewarded) >= 12 ? 0 : award
   state:
     rewarded: >-
       paid > 0 ? state.rewarded + [args.inspection] : state.rewarded

@@ -1,15 +1,13 @@
-# A prediction market. Shows many sources of different kinds, an audit of every
-# outcome, and a policy that settles only once. port_closure.yaml explains the
-# parts that are the same.
+# A prediction market. Shows many sources of different kinds, and a policy that
+# settles only once. port_closure.yaml explains the parts that are the same.
 name: match_market
-about: Pays the pot to those who backed one result of a match.
+about: Pays the pot, once, to those who backed the result of a match.
 
 params:
   sites: {type: list, of: url, min: 3, about: "Newspapers, the league's own tables, and score feeds"}
   match: slug
   home: {type: text, min: 1, max: 80}
   away: {type: text, min: 1, max: 80}
-  backed: {type: choice, of: [home, away, draw], about: The result that this side of the market bet on}
   pot: {type: int, min: 1}
 
 require:
@@ -19,8 +17,7 @@ require:
 sources: params.sites.map(site, site + "/match/" + params.match)
 quorum: majority
 
-# The prompt does not say which result was backed. So both sides of a market
-# share a hearing, and no model can take a side.
+# The prompt does not say who backed what, so no model can take a side.
 prompt: |
   What was the final result of the match {{ params.match }}?
   - home: {{ params.home }}
@@ -34,20 +31,17 @@ answer:
 equivalence:
   result: exact
 
-award: >-
-  answer.result == params.backed ? params.pot : 0
+# Every result pays somebody, so every result needs the count that a payout does.
+award: params.pot
 pays: once
 
-# An outcome that pays nothing here pays the other side, so audit those too.
-audit: all
-
-# The first conclusive outcome closes the market. "Too early" leaves it open.
+# One contract is the whole market, and the first result closes it and says who has the
+# pot. "Too early" leaves it open. With a contract for each side, a result that was
+# later changed would pay two of them.
 state:
   result: {type: text, initial: '"open"'}
 
 settle:
-  pay: >-
-    state.result == "open" ? award : 0
   state:
     result: >-
       state.result == "open" ? answer.result : state.result

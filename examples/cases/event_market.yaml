@@ -7,10 +7,9 @@ params:
   words: [Orvik, bridge]
   opens: "2025-01-01"
   closes: "2025-12-31"
-  backed: "yes"
   pot: 900
 cases:
   - {name: it happened in time, asked: 2025-10-20, expect: 900}
   - {name: it happened too late, asked: 2025-10-20, params: {closes: "2025-09-30"}, expect: 0}
   - {name: no word yet, asked: 2025-10-20, params: {event: The Tarn tunnel opens to traffic., words: [tunnel]}, expect: too_early}
-  - {name: no word by the deadline, asked: 2026-01-05, params: {event: The Tarn tunnel opens to traffic., words: [tunnel], backed: "no"}, expect: 900}
+  - {name: no word by the deadline, asked: 2026-01-05, params: {event: The Tarn tunnel opens to traffic., words: [tunnel]}, expect: 0}

@@ -6,7 +6,7 @@ params:
   pass_mark: 70
   bonus: 400
 cases:
-  - {name: a clear pass, args: {inspection: 2027-q1}, expect: 400}
-  - {name: a clear failure, params: {pass_mark: 90}, args: {inspection: 2027-q1}, expect: 0}
+  - {name: a clear pass, args: {inspection: 2025-q1}, expect: 400}
+  - {name: a clear failure, params: {pass_mark: 90}, args: {inspection: 2025-q1}, expect: 0}
   # Models that round read 69.6 as a pass.
-  - {name: just under the pass mark, args: {inspection: 2026-q4}, expect: split}
+  - {name: just under the pass mark, args: {inspection: 2024-q4}, expect: split}

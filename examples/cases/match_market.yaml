@@ -5,11 +5,9 @@ params:
   match: cup-final
   home: Orvik United
   away: Kessa Rovers
-  backed: home
   pot: 900
 cases:
   - {name: four sources outvote a fan site, expect: 900}
-  - {name: the other side of the market, params: {backed: away}, expect: 0}
   - name: a match that has yet to be played
     params: {match: replay, sites: [http://evening-post.example, http://league-tables.example, http://open-data.example]}
     expect: too_early

@@ -92,7 +92,7 @@ func (b *Books) openCheck(s *shift, w *Watch) {
 
 // A Finding is what came of a check.
 type Finding struct {
-	Answer  contract.Answer // zero if there was none
+	Answer  contract.Answer // as the seats gave it, unresolved; zero if there was none
 	Sure    bool
 	Split   bool   // there was none because the validators disagreed
 	Trouble string // why there was none, in words for the watch's owner
@@ -122,7 +122,10 @@ func (b *Books) Checked(ask *Ask, found Finding) {
 
 // weigh lets only a sure count change a finding, since nobody is there to appeal its "no".
 func (b *Books) weigh(w *Watch, asCase *contract.Case, found Finding) {
-	answer := asCase.Resolve(found.Answer)
+	answer := found.Answer
+	if w.Finding == nil { // Pages vanish, so not even at the deadline does silence undo a report.
+		answer = asCase.Resolve(answer)
+	}
 	news, near := w.compare(asCase, answer)
 	w.Doubt.Confirm = news && !found.Sure
 	switch {

@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 
@@ -88,9 +89,10 @@ func (b *Books) claimOn(s *shift, w *Watch, c *Contract, last *claim) *Refusal {
 		Submission: record.Submission{App: Watcher, Key: fmt.Sprintf("%s/%d", c.ID, b.Now.Height), Args: c.Watch.Args},
 		Unix:       b.Now.Unix, Version: len(c.History), Sure: true,
 	}
-	incident, award := c.worth(template, ask, w.Finding)
+	incident, award, closes := c.worth(template, ask, w.Finding)
 	likeOpenClaim := max(incident.Began-last.Began, last.Began-incident.Began) <= incident.Within
-	if award == 0 || likeOpenClaim && award <= last.Award || award <= b.eventOf(c.ID, incident).Award {
+	earlier := b.eventOf(c.ID, incident)
+	if earlier.owes(incident, award) == 0 && !closes || last.Question != (record.QuestionID{}) && likeOpenClaim && award <= last.Award {
 		return nil
 	}
 	if refusal := b.open(s, c, ask); refusal != nil {
@@ -102,21 +104,26 @@ func (b *Books) claimOn(s *shift, w *Watch, c *Contract, last *claim) *Refusal {
 }
 
 // worth returns what a finding would be awarded on a policy: nothing if its contract fails.
-func (c *Contract) worth(template *Template, ask *Ask, finding []byte) (incident contract.Incident, award int64) {
+// It also says whether a finding that is awarded nothing would close a market.
+func (c *Contract) worth(template *Template, ask *Ask, finding []byte) (incident contract.Incident, award int64, closes bool) {
 	asCase, _, err := c.caseOf(template, ask)
 	if err != nil {
-		return incident, 0
+		return incident, 0, false
 	}
 	answer, err := template.parsed.ParseResult(finding)
 	if err != nil {
-		return incident, 0
+		return incident, 0, false
 	}
 	ruling, err := asCase.Rule(answer)
 	if err != nil {
-		return incident, 0
+		return incident, 0, false
 	}
 	incident, _ = asCase.Incident(answer)
-	return incident, ruling.Award
+	if incident.Sole && ruling.Award == 0 {
+		state, _, err := asCase.Settle(c.State(ruling.Terms), answer, 0)
+		closes = err == nil && !bytes.Equal(state, c.State(ruling.Terms))
+	}
+	return incident, ruling.Award, closes
 }
 
 // Undetermined takes the news that a question has ended with no answer. If it was a

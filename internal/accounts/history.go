@@ -1,9 +1,11 @@
 package accounts
 
 import (
+	"bytes"
 	"encoding/json"
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -72,9 +74,17 @@ func (c *Contract) State(revision int) []byte { return c.term(revision).State }
 
 func (c *Contract) term(revision int) *Revision {
 	for c.History[revision].State == nil {
-		revision--
+		revision = c.parent(revision)
 	}
 	return &c.History[revision]
+}
+
+// parent returns the revision that an amendment or a cancellation carries on from.
+func (c *Contract) parent(revision int) int {
+	if r := &c.History[revision]; r.Kind == record.Cancel {
+		return max(c.follows(revision, r.From), 0)
+	}
+	return revision - 1
 }
 
 // RevisionAt returns the revision that governs a moment: the first, if none does yet.
@@ -93,17 +103,38 @@ type Span struct{ From, Until int64 }
 // Spans returns the span of each of the first n revisions.
 func (c *Contract) Spans(n int) []Span {
 	spans := make([]Span, n)
-	pays := int64(math.MinInt64) // when the latest waiting period ends
+	pays := make([]int64, n) // when the waiting period of each ends
 	for i, r := range c.History[:n] {
-		if i == 0 || r.From > c.History[i-1].Until { // cover begins, or begins again after a gap
-			pays = r.From + c.Waiting.Milliseconds()
+		pays[i] = r.From + c.Waiting.Milliseconds() // cover begins, or begins again after a gap
+		if before := c.follows(i, r.From); before >= 0 && r.From <= c.History[before].Until {
+			pays[i] = pays[before]
 		}
 		for j := range spans[:i] {
 			spans[j].Until = min(spans[j].Until, r.From)
 		}
-		spans[i] = Span{max(r.From, pays), r.Until}
+		spans[i] = Span{max(r.From, pays[i]), r.Until}
 	}
 	return spans
+}
+
+// follows returns which of the first n revisions governs the moment just before from, or -1 if none
+// does. Those after it were only booked. A revision with that From replaces them, and inherits nothing from them.
+func (c *Contract) follows(n int, from int64) int {
+	for n > 0 && c.History[n-1].From >= from {
+		n--
+	}
+	return n - 1
+}
+
+// Start returns when the policy's cover begins: that of the first revision not to have been replaced before its time.
+func (c *Contract) Start() int64 {
+	start := c.End()
+	for i, span := range slices.Backward(c.Spans(len(c.History))) {
+		if from := c.History[i].From; from < span.Until {
+			start = from
+		}
+	}
+	return start
 }
 
 func (b *Books) ownContract(v *visit) (*Contract, *Refusal) {
@@ -161,17 +192,25 @@ func (b *Books) considerRevise(v *visit) (Action, *Refusal) {
 	})
 }
 
+// newestTerms returns when the terms begin that an amendment would change: the latest that no cancellation has replaced.
+func (c *Contract) newestTerms() int64 {
+	latest := len(c.History) - 1
+	for latest >= 0 && c.History[latest].Kind == record.Cancel {
+		latest = c.follows(latest, c.History[latest].From)
+	}
+	if latest < 0 {
+		return c.End()
+	}
+	return c.History[latest].From
+}
+
 // revision works out the times of a change.
 func (c *Contract) revision(kind record.Kind, change record.Amendment, now int64) (Revision, *Refusal) {
-	latest, end := len(c.History)-1, c.End()
-	for c.History[latest].Kind == record.Cancel {
-		latest--
-	}
-	newest := c.History[latest].From // of the terms that an amendment would change
+	end, newest := c.End(), c.newestTerms()
 	r := Revision{Kind: kind, At: now}
 	switch kind {
 	case record.Amend:
-		r.From, r.Until = unixOr(change.From, max(now, c.History[0].From)), unixOr(change.Until, end)
+		r.From, r.Until = unixOr(change.From, max(now, c.Start())), unixOr(change.Until, end)
 	case record.Renew:
 		r.From, r.Until = unixOr(change.From, max(now, end)), unixOr(change.Until, never)
 	case record.Cancel:
@@ -209,6 +248,9 @@ func timeText(unix int64) string { return time.UnixMilli(unix).UTC().Format(time
 // giveTerms gives a new revision its params, and a renewal its fresh state.
 func (c *Contract) giveTerms(v *visit, template *Template, r *Revision, changed json.RawMessage) *Refusal {
 	if r.Kind == record.Cancel {
+		if before := max(c.follows(len(c.History), r.From), 0); !bytes.Equal(c.Params(before), c.Params(len(c.History)-1)) {
+			r.Params = c.Params(before)
+		}
 		return nil
 	}
 	old := c.Params(len(c.History) - 1)

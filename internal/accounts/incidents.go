@@ -1,7 +1,8 @@
 package accounts
 
 import (
-	"math"
+	"cmp"
+	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/shelving"
@@ -11,44 +12,85 @@ import (
 // within the template's hours of the first beginning to be awarded anything.
 // Events are on the shelf by that beginning, so finding one takes no longer
 // for a policy's ten thousandth than for its first. Times are Unix seconds.
+//
+// Invariant: an event only grows. So a beginning that has been settled stays
+// part of one that has had its award, and the same claim never pays again.
 type event struct {
 	_           struct{} `cbor:",toarray"`
 	Anchor      int64
-	First, Last int64 // the beginnings within those hours that have been settled
-	Award       int64 // the highest so far
+	First, Last int64    // the beginnings that have been settled
+	Award       int64    // the highest so far
+	Edges       [2]int64 // what was due to beginnings within the tolerance of each end of its hours
 }
 
-// distance says how far an incident is from an event, if it is part of it.
-//
-// One that began at the very edge of the hours may be found inside them by one
-// hearing, and outside by the next. So whatever is as good as a beginning that
-// has joined the event joins it too, though it widens nothing.
-func (e *event) distance(in contract.Incident) (seconds int64, belongs bool) {
-	seconds = max(in.Began-e.Anchor, e.Anchor-in.Began)
-	return seconds, seconds <= in.Within || e.First-in.Slack <= in.Began && in.Began <= e.Last+in.Slack
+// near reports whether an incident cannot be told from one that the event has settled.
+func (e *event) near(in contract.Incident) bool {
+	return e.First-in.Tolerance <= in.Began && in.Began <= e.Last+in.Tolerance
 }
 
-// eventOf returns the nearest event that an incident is part of, or else a new one.
-func (b *Books) eventOf(contract string, in contract.Incident) event {
-	nearest, least := event{Anchor: in.Began, First: in.Began, Last: in.Began}, int64(math.MaxInt64)
-	reach := in.Within + in.Slack
+func (e *event) distance(in contract.Incident) int64 {
+	return max(in.Began-e.Anchor, e.Anchor-in.Began)
+}
+
+// includes allows for a beginning that one hearing finds just inside the hours, and the next just outside.
+func (e *event) includes(in contract.Incident) bool {
+	return e.distance(in) <= in.Within || e.near(in) && e.distance(in) <= in.Reach()
+}
+
+// edge returns the entry of Edges that is on an incident's side.
+func (e *event) edge(in contract.Incident) *int64 {
+	if in.Began < e.Anchor {
+		return &e.Edges[0]
+	}
+	return &e.Edges[1]
+}
+
+// owes returns the part of an award that the event has not had. A policy that pays once in all pays no difference.
+func (e *event) owes(in contract.Incident, award int64) int64 {
+	if in.Sole && e.Award > 0 {
+		return 0
+	}
+	return max(award-e.Award, 0)
+}
+
+// eventsAround returns the few events that an incident may be part of or near to, oldest first.
+func (b *Books) eventsAround(contract string, in contract.Incident) (events []event) {
+	reach := in.Reach() + in.Tolerance
 	for _, value := range shelving.Under(b.host.Shelf, incidentSection.key(contract), appendTime(nil, in.Began-reach)) {
 		e := shelving.Decode[event](value)
 		if e.Anchor > in.Began+reach {
 			break
 		}
-		if seconds, belongs := e.distance(in); belongs && seconds < least {
-			nearest, least = *e, seconds
+		events = append(events, *e)
+	}
+	return events
+}
+
+// eventOf returns the event that an incident is part of: of several, the one that has had the most.
+// Otherwise it returns a new one. If corrections have carried a beginning out of
+// an event, it brings along what it was due there.
+func (b *Books) eventOf(contract string, in contract.Incident) event {
+	var including []event
+	fresh := event{Anchor: in.Began, First: in.Began, Last: in.Began}
+	for _, e := range b.eventsAround(contract, in) {
+		if e.includes(in) {
+			including = append(including, e)
+		} else if e.near(in) {
+			fresh.Award = max(fresh.Award, *e.edge(in))
 		}
 	}
-	return nearest
+	if including == nil {
+		return fresh
+	}
+	return slices.MaxFunc(including, func(a, b event) int { return cmp.Compare(a.Award, b.Award) })
 }
 
 // noteAward adds an incident to its event, and keeps that.
 func (b *Books) noteAward(contract string, e event, in contract.Incident, award int64) {
-	if seconds, _ := e.distance(in); seconds <= in.Within {
-		e.First, e.Last = min(e.First, in.Began), max(e.Last, in.Began)
+	due := e.owes(in, award)
+	if e.distance(in) > in.Within-in.Tolerance {
+		*e.edge(in) += due
 	}
-	e.Award = max(e.Award, award)
+	e.First, e.Last, e.Award = min(e.First, in.Began), max(e.Last, in.Began), e.Award+due
 	b.put(appendTime(incidentSection.key(contract), e.Anchor), e)
 }

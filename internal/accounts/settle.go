@@ -112,14 +112,15 @@ func (b *Books) Settle(ask *Ask, answer contract.Answer) (Settlement, error) {
 	if once {
 		earlier = b.eventOf(ask.Contract, incident)
 	}
-	if once && earlier.Award >= ruling.Award {
+	due := earlier.owes(incident, ruling.Award)
+	if once && due == 0 {
 		b.noteAward(ask.Contract, earlier, incident, ruling.Award)
 		return Settlement{Note: NoteAlreadyPaid}, nil
 	}
 
 	c := b.Contract(ask.Contract)
 	term := c.term(ruling.Terms)
-	state, paid, err := ask.Case.Settle(term.State, answer, ruling.Award-earlier.Award)
+	state, paid, err := ask.Case.Settle(term.State, answer, due)
 	if err != nil {
 		return Settlement{}, err
 	}

@@ -92,7 +92,7 @@ func instant(unix int64) time.Time {
 // showLife adds to a contract all that has to do with time.
 func showLife(shown *client.Contract, books *accounts.Books, c *accounts.Contract) {
 	shown.Status, shown.Version, shown.MadeAt = policyStatus(c, books.Now.Unix), len(c.History), instant(c.History[0].At)
-	shown.Cover = client.Cover{From: instant(c.History[0].From), Until: instant(c.End())}
+	shown.Cover = client.Cover{From: instant(c.Start()), Until: instant(c.End())}
 	if c.Waiting > 0 {
 		shown.Cover.Waiting = c.Waiting.String()
 	}

@@ -183,10 +183,14 @@ func (c *Case) moment(p *program) time.Time {
 // An Incident is what a policy pays for once. Whatever begins within Within seconds
 // of the beginning that was first paid for is the same incident.
 type Incident struct {
-	Began  int64 // in seconds since 1970
-	Within int64
-	Slack  int64 // by how much two agreed answers may differ on one beginning
+	Began     int64 // in seconds since 1970
+	Within    int64
+	Tolerance int64 // by how much honest readings of one beginning may differ
+	Sole      bool  // the policy pays once in all, so it has no other
 }
+
+// Reach is the furthest that a part of an incident can be found to begin from that first beginning.
+func (in Incident) Reach() int64 { return in.Within + in.Tolerance }
 
 // PaysOnce reports whether a policy pays only once for an incident, or once in all.
 func (t *Template) PaysOnce() bool { return t.pays == oncePerIncident || t.pays == onceInAll }
@@ -202,13 +206,13 @@ func (t *Template) Beginning(a Answer) int64 {
 }
 
 // Incident returns the incident that an answer is about, and whether the template pays
-// for it only once. A policy that pays once in all has one incident, the zero value.
+// for it only once.
 func (c *Case) Incident(a Answer) (in Incident, once bool) {
 	t := c.template
 	a, err := t.adopt(c.Resolve(a))
 	if t.pays != oncePerIncident || err != nil || a.Inconclusive() != "" {
-		return Incident{}, t.pays == onceInAll
+		return Incident{Sole: t.pays == onceInAll}, t.pays == onceInAll
 	}
 	began, _ := c.began(a)
-	return Incident{Began: began.Unix(), Within: int64(t.sameWithin / time.Second), Slack: int64(2 * t.rules[t.began].absolute)}, true
+	return Incident{Began: began.Unix(), Within: int64(t.sameWithin / time.Second), Tolerance: int64(t.rules[t.began].absolute)}, true
 }

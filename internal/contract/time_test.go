@@ -48,7 +48,7 @@ func TestAnIncidentIsJudgedByTheTermsInForceWhenItBegan(t *testing.T) {
 		a := c.answer(`{"hit":true,"began":"` + began.Format(time.RFC3339) + `"}`)
 		incident, once := c.Incident(a)
 		state, paid, err := c.Settle([]byte(`{"last":0}`), a, want.Award/2)
-		if got := must(c.Rule(a)); got != want || c.Reports(a) != (want.Note != BeganAfterAsked) || !once || incident != (Incident{began.Unix(), 72 * 3600, incident.Slack}) {
+		if got := must(c.Rule(a)); got != want || c.Reports(a) != (want.Note != BeganAfterAsked) || !once || incident != (Incident{Began: began.Unix(), Within: 72 * 3600, Tolerance: 2 * 3600}) {
 			t.Errorf("%v: got %+v, %+v", began, got, incident)
 		}
 		if string(state) != fmt.Sprintf(`{"last":%d}`, want.Award) || paid != want.Award/2 || err != nil {

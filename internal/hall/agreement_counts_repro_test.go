@@ -3,11 +3,9 @@ package hall_test
 import (
 	"bytes"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -69,26 +67,6 @@ func TestLiarsMoveABeginningThatAllTheHonestShare(t *testing.T) {
 			t.Errorf("after %v, the incident that was paid is %s", q.Ended.Clock-q.Asked.Clock, agrTell(q))
 		}
 	})
-}
-
-// POLICIES.md: all that begins within so long of the first beginning is one incident, and LIMITS.md allows a close call within
-// the tolerance of that. Here that is 30 s and 5 s. Nobody lies, and all validators give the very same beginnings.
-func TestASecondIncidentIsDeniedWellOutsideTheTolerance(t *testing.T) {
-	known.Bug(t, "H12")
-	for name, closures := range map[string][]time.Duration{"control": {10, 49}, "after a claim that paid nothing": {10, 40, 49}} {
-		t.Run(name, func(t *testing.T) {
-			c := newCrowd(t, 40)
-			c.run(time.Minute)
-			var q *certificate.Question
-			for i, after := range closures {
-				agrAll(c, agrClosure(60, after*time.Second, "gale").answer)
-				q = agrEnd(c, c.ask("dated", fmt.Sprint("i", i)))
-			}
-			if q.Paid != 100 {
-				t.Errorf("a closure that began 39 s after the one that was paid is %s", agrTell(q))
-			}
-		})
-	}
 }
 
 // The brief's promise 4. Honest answers lie from 30 to 31 hours. Liars refuse the first text, and of the next seven vote
@@ -208,31 +186,6 @@ func TestLiarsDragTheMedianAndForgeASplit(t *testing.T) {
 				if q := c.ended[id]; !paid(q) {
 					t.Fatalf("%d of 200 were not paid. One, with %d seats called, is %s", 200-c.count(paid), len(q.Rounds[0].Hearing.Seats), agrTell(q))
 				}
-			}
-		})
-	}
-}
-
-// POLICIES.md: an incident pays once. Nobody lies, and all validators give the very same beginnings. A closure joins one incident and is
-// paid the difference. Once a later incident has been paid, which it is nearer to, the very same claim is paid the difference again.
-func TestOneClosureIsPaidItsDifferenceTwice(t *testing.T) {
-	known.Bug(t, "M4")
-	source := strings.Replace(fmt.Sprintf(template, "tiers", ", began: time", ", began: {within: 5s}", "incident: {began: began, within: 30s}"),
-		"answer.hours > params.threshold ? 100 : 0", "answer.hours > 80 ? 200 : answer.hours > params.threshold ? 100 : 0", 1)
-	for name, later := range map[string]time.Duration{"control, with the later one far off": 58 * time.Second, "near": 45 * time.Second} {
-		t.Run(name, func(t *testing.T) {
-			c := newCrowd(t, 40)
-			agrPolicy(c, "tiers", source, `{"threshold": 48}`)
-			c.run(time.Minute)
-			claim := func(incident string, hours float64, after time.Duration) *certificate.Question {
-				agrAll(c, agrClosure(hours, after, "gale").answer)
-				return agrEnd(c, c.ask("tiers", incident))
-			}
-			claim("first", 60, 10*time.Second)
-			once := claim("long", 90, 30*time.Second)
-			claim("later", 60, later)
-			if again := claim("long", 90, 30*time.Second); once.Paid != 100 || again.Paid != 0 {
-				t.Errorf("one claim was %s, and the same again is %s", agrTell(once), agrTell(again))
 			}
 		})
 	}

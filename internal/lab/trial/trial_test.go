@@ -66,7 +66,7 @@ func (s says) Complete(context.Context, model.Request) (model.Reply, error) {
 
 func TestWhatGoesWrongIsSaid(t *testing.T) {
 	for want, spoil := range map[string]func(*Trial, *Case){
-		"no page is saved as food-register.example/inspection/north-bakery/2027-q1.html": func(t *Trial, _ *Case) { t.Web = saved.Pages{fstest.MapFS{}} },
+		"no page is saved as food-register.example/inspection/north-bakery/2025-q1.html": func(t *Trial, _ *Case) { t.Web = saved.Pages{fstest.MapFS{}} },
 
 		"args.inspection":    func(_ *Trial, c *Case) { c.Args = []byte(`{}`) },
 		"expected award 1, ": func(_ *Trial, c *Case) { c.Expect = "1" },

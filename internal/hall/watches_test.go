@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -124,15 +126,15 @@ func TestOnePolicysTermsBlindAWatchForTheOthers(t *testing.T) {
 			t.Run(name, func(t *testing.T) {
 				n := newInsurance(t)
 				n.publishExample("event_market")
-				n.policy("event_market", "a-other", insuredMarket("yes", "2027-03-31"), insuredWatch)
-				n.policy("event_market", "no", insuredMarket("no", "2027-03-31"), insuredWatch)
+				n.policy("event_market", "a-other", insuredMarket("2027-03-31"), insuredWatch)
+				n.policy("event_market", "no", insuredMarket("2027-03-31"), insuredWatch)
 				n.offer(record.Amend, "a-other", `{"params":{"closes":"`+closes+`"}}`)
 				n.skipTo(30 * insuredDay)
 				n.pass(2 * time.Minute)
 				n.skipTo(80 * insuredDay)
 				n.pass(10 * time.Minute)
-				if n.paidOn("no") != 1000 {
-					t.Errorf("nothing happened by the deadline, and No was paid %d; the watch has %s", n.paidOn("no"), n.findingOf("no"))
+				if n.stateOf("no") != `{"winner":"no"}` {
+					t.Errorf("nothing happened by the deadline, and the state is %s; the watch has %s", n.stateOf("no"), n.findingOf("no"))
 				}
 			})
 		}
@@ -199,6 +201,65 @@ func TestAWatchNeverReachesTheEndOfALargeBook(t *testing.T) {
 			}
 			if w := n.hall.Books().WatchOf(n.hall.Books().Contract("z-owed")); n.paidOn("z-owed") != 5000 {
 				t.Errorf("after two minutes the last policy has no claim, and the pass is at %q; the watch has %s", w.Claims.Cursor, n.findingOf("z-owed"))
+			}
+		})
+	}
+}
+
+// A watch's claim has a hearing of its own. If that finds less than the watch did, the watch claims again only for another finding.
+func TestAWatchNeverClaimsAgainAfterAPassingMistake(t *testing.T) {
+	known.Bug(t, "Y6")
+	for _, when := range []string{"control", "while the claim is heard", "while the payer's appeal is heard"} {
+		t.Run(when, func(t *testing.T) {
+			l := ledgerPort(t, 20000, `,"watch":{"every":"1m"}`)
+			l.skipTo(5 * ledgerDay)
+			right, wrong := ledgerClosed(ledgerDay, 53), ledgerClosed(ledgerDay, 35)
+			var wrongUntil time.Time
+			l.mind = func(d kernel.Duty) conduct {
+				isClaim := d.Asker.Submission.App == accounts.Watcher && !d.Asker.Limits.Check
+				if isClaim && wrongUntil.IsZero() && (when == "while the claim is heard" || d.Appeal) {
+					wrongUntil = l.now.Add(3 * time.Second)
+				}
+				if l.now.Before(wrongUntil) {
+					return conduct{answer: wrong}
+				}
+				return conduct{answer: right}
+			}
+			for range time.Hour / blockTime {
+				for _, n := range l.step().Notices {
+					if n.Kind == kernel.Accepted && wrongUntil.IsZero() && when == "while the payer's appeal is heard" {
+						l.request(l.sign("payer", record.Appeal, n.Question.ID.String(), ""))
+					}
+				}
+			}
+			if w := l.hall.Books().WatchOf(l.hall.Books().Contract("p")); l.paidOn("p") != 5000 {
+				t.Errorf("the pages were wrong for 3 s. An hour later %d is paid, and the watch has the finding %s, trouble %q, and has opened %d claim",
+					l.paidOn("p"), w.Finding, w.Trouble, w.Claims.Opened)
+			}
+		})
+	}
+}
+
+// Without `incident`, terms go by when the question is asked. So a change to a policy changes what the watch's finding would pay it.
+func TestAWatchDoesNotNoticeThatAPolicyHasChanged(t *testing.T) {
+	known.Bug(t, "Y9")
+	for _, order := range []string{"control", "amended after the finding"} {
+		t.Run(order, func(t *testing.T) {
+			l := newLedgerHall(t, 16)
+			l.must("payer", record.Watch, "once-60", `{"every":"5s"}`)
+			amend := func() { l.must("payer", record.Amend, "once-60", `{"params":{"threshold":48}}`) }
+			if order == "control" {
+				amend()
+			}
+			l.pages["latest"] = `{"hours":53}`
+			l.runFor(time.Minute)
+			if order != "control" {
+				amend()
+			}
+			l.runFor(time.Hour)
+			if l.paidOn("once-60") == 0 {
+				byHand := l.await(l.must("payer", record.Ask, "once-60", "{}"), time.Minute)
+				t.Errorf("the watch opened no claim in an hour, and one by hand is %s", ledgerTell(byHand))
 			}
 		})
 	}

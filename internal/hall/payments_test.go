@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhall/tallyhall/examples"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -14,49 +16,42 @@ func insuredShock(at time.Duration, magnitude float64) string {
 	return fmt.Sprintf(`{"magnitude":%v,"began":%s}`, magnitude, insuredAt(at))
 }
 
-// The shocks of days 1 and 7 are one event, and that of day 9 is another. The shock of day 7 is
-// nearer to the second event, so once that exists it is topped up a second time.
-func TestAShockThatWasPaidIsPaidAgain(t *testing.T) {
-	known.Bug(t, "M4")
-	for name, laterEvent := range map[string]bool{"control": false, "after a later event": true} {
-		t.Run(name, func(t *testing.T) {
-			n := newInsurance(t)
-			n.publishExample("earthquake_cover")
-			n.policy("earthquake_cover", "quake", `{"feed":"http://agency.example/week.json","tiers":[{"magnitude":5,"payout":1000},{"magnitude":7,"payout":50000}]}`)
-			n.skipTo(10 * insuredDay)
-			first := n.claimWith("quake", `{"day":"2027-01-16"}`, insuredShock(insuredDay, 5.2))
-			main := n.claimWith("quake", `{"day":"2027-01-22"}`, insuredShock(7*insuredDay, 7.4))
-			if first.Paid != 1000 || main.Paid != 49000 {
-				t.Fatalf("the first event was paid %d and %d", first.Paid, main.Paid)
-			}
-			if laterEvent {
-				n.claimWith("quake", `{"day":"2027-01-24"}`, insuredShock(9*insuredDay, 5.1))
-			}
-			if again := n.claimWith("quake", `{"day":"2027-01-22"}`, insuredShock(7*insuredDay, 7.4)); again.Paid != 0 {
-				t.Errorf("the very same claim was paid again: %s; %d in all", insuredResult(again), n.paidOn("quake"))
-			}
-		})
-	}
+func insuredMarket(closes string) string {
+	return fmt.Sprintf(`{"feeds":%s,"articles":["/news/*"],"event":"The bridge opens to traffic.","words":["bridge"],
+		"opens":"2027-01-15","closes":%q,"pot":1000}`, insuredSites, closes)
 }
 
-func insuredMarket(backed, closes string) string {
-	return fmt.Sprintf(`{"feeds":%s,"articles":["/news/*"],"event":"The bridge opens to traffic.","words":["bridge"],
-		"opens":"2027-01-15","closes":%q,"backed":%q,"pot":1000}`, insuredSites, closes, backed)
+// stateOf returns the state of a policy's newest terms.
+func (n *insurance) stateOf(id string) string {
+	c := n.hall.Books().Contract(id)
+	return string(c.State(len(c.History) - 1))
 }
 
 const insuredWatch = `"watch":{"every":"10s"}`
 
+// insuredSide is one side of a market, as an author might still write it.
+const insuredSide = `name: side
+params: {backed: bool}
+sources: '["http://a.example/bridge", "http://b.example/bridge"]'
+prompt: Has the bridge opened, and if so when?
+answer: {happened: bool, when: {type: time, only_if: happened}}
+equivalence: {happened: exact, when: {within: 24h}}
+deadline: {at: 'timestamp("2027-04-03T00:00:00Z")', answer: {happened: false}}
+award: 'answer.happened == params.backed ? 1000 : 0'
+pays: once
+audit: all
+`
+
 // The event happens, and Yes is paid. Weeks later the feeds no longer list the reports.
-// At the deadline the watch takes that silence for news, and has No paid as well.
+// At the deadline the watch must not take that silence for news, and have No paid as well.
 func TestAWatchPaysBothSidesOfAMarket(t *testing.T) {
-	known.Bug(t, "M5")
 	happened := `{"happened":true,"when":` + insuredAt(insuredDay) + `}`
 	for name, later := range map[string]string{"control": happened, "the feeds roll over": "nothing"} {
 		t.Run(name, func(t *testing.T) {
 			n := newInsurance(t)
-			n.publishExample("event_market")
-			n.policy("event_market", "yes", insuredMarket("yes", "2027-03-31"), insuredWatch)
-			n.policy("event_market", "no", insuredMarket("no", "2027-03-31"), insuredWatch)
+			n.send(record.Publish, "", insuredSide)
+			n.policy("side", "yes", `{"backed":true}`, insuredWatch)
+			n.policy("side", "no", `{"backed":false}`, insuredWatch)
 			n.skipTo(2 * insuredDay)
 			n.reportFor(time.Minute, happened)
 			if n.paidOn("yes") != 1000 || n.paidOn("no") != 0 {
@@ -73,36 +68,62 @@ func TestAWatchPaysBothSidesOfAMarket(t *testing.T) {
 	}
 }
 
-// The example says that its state keeps both sides from being paid "if a report turns up later".
-// But each side is a contract, with a state of its own.
+// The first outcome closes the example market, whether a watch or a party asks, and whatever is reported later.
 func TestBothSidesOfTheExampleMarketArePaidByHand(t *testing.T) {
-	known.Bug(t, "M5")
-	n := newInsurance(t)
-	n.publishExample("event_market")
-	n.policy("event_market", "yes", insuredMarket("yes", "2027-03-31"))
-	n.policy("event_market", "no", insuredMarket("no", "2027-03-31"))
-	n.skipTo(80 * insuredDay)
-	no := n.claimWith("no", "{}", "nothing")
-	n.skipTo(85 * insuredDay)
-	yes := n.claimWith("yes", "{}", `{"happened":true,"when":`+insuredAt(70*insuredDay)+`}`)
-	if no.Paid > 0 && yes.Paid > 0 {
-		t.Errorf("No: %s. Yes: %s", insuredResult(no), insuredResult(yes))
+	happened := `{"happened":true,"when":` + insuredAt(70*insuredDay) + `}`
+	for name, c := range map[string]struct {
+		first, later, winner string
+		paid                 int64
+		watch                []string
+	}{
+		"a report turns up":          {"nothing", happened, "no", 0, nil},
+		"a report turns up, watched": {"nothing", happened, "no", 0, []string{insuredWatch}},
+		"a report vanishes":          {happened, "nothing", "yes", 1000, nil},
+		"a report vanishes, watched": {happened, "nothing", "yes", 1000, []string{insuredWatch}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newInsurance(t)
+			n.publishExample("event_market")
+			n.policy("event_market", "bridge", insuredMarket("2027-03-31"), c.watch...)
+			n.skipTo(80 * insuredDay)
+			if n.reportFor(time.Minute, c.first); c.watch == nil {
+				n.claimWith("bridge", "{}", c.first)
+			}
+			n.skipTo(85 * insuredDay)
+			n.reportFor(time.Minute, c.later)
+			n.claimWith("bridge", "{}", c.later)
+			if state := n.stateOf("bridge"); n.paidOn("bridge") != c.paid || state != `{"winner":"`+c.winner+`"}` {
+				t.Errorf("Yes was paid %d, and the state is %s", n.paidOn("bridge"), state)
+			}
+		})
 	}
 }
 
-// The tutorial's contract. A renewal empties its list of the inspections that it has paid for.
+func TestAMatchWhoseResultIsChangedPaysOneSide(t *testing.T) {
+	n := newInsurance(t)
+	n.publishExample("match_market")
+	n.policy("match_market", "final", `{"sites":`+insuredSites+`,"match":"cup","home":"Orvik","away":"Kessa","pot":900}`)
+	n.claimWith("final", "{}", `{"result":"home"}`)
+	n.claimWith("final", "{}", `{"result":"away"}`)
+	if state := n.stateOf("final"); n.paidOn("final") != 900 || state != `{"result":"home"}` {
+		t.Errorf("it paid %d, and the state is %s", n.paidOn("final"), state)
+	}
+}
+
+// The tutorial's contract. A renewal empties its list of the inspections that it has paid for, so that cannot be what it goes by.
 func TestARenewalPaysForTheSameInspectionAgain(t *testing.T) {
-	known.Bug(t, "M7")
 	for name, change := range map[string]record.Kind{"control": record.Amend, "renewed": record.Renew} {
 		t.Run(name, func(t *testing.T) {
 			n := newInsurance(t)
 			n.publishExample("inspection_score")
 			n.policy("inspection_score", "bakery", `{"sites":`+insuredSites+`,"premises":"north-bakery","pass_mark":70,"bonus":400}`,
 				`"cover":{"until":`+insuredAt(365*insuredDay)+`}`)
-			n.claimWith("bakery", `{"inspection":"2027-q1"}`, `{"score":86}`)
+			n.skipTo(30 * insuredDay)
+			const passed = `{"score":86,"held":"2027-02-01"}`
+			n.claimWith("bakery", `{"inspection":"2027-q1"}`, passed)
 			n.offer(change, "bakery", `{"until":`+insuredAt(730*insuredDay)+`}`)
 			n.skipTo(366 * insuredDay)
-			if again := n.claimWith("bakery", `{"inspection":"2027-q1"}`, `{"score":86}`); again.Paid != 0 {
+			if again := n.claimWith("bakery", `{"inspection":"2027-q1"}`, passed); again.Paid != 0 || n.paidOn("bakery") != 400 {
 				t.Errorf("one inspection was paid %d in all: %s", n.paidOn("bakery"), insuredResult(again))
 			}
 		})
@@ -111,7 +132,6 @@ func TestARenewalPaysForTheSameInspectionAgain(t *testing.T) {
 
 // "pays: once pays once in the life of the contract, as a market or a bounty does."
 func TestABountyIsWonTwice(t *testing.T) {
-	known.Bug(t, "M7")
 	n := newInsurance(t)
 	n.publishExample("bounty")
 	n.policy("bounty", "csv", `{"sites":`+insuredSites+`,"bounty":"csv-import","criteria":["It imports every sample file."],"reward":1000}`)
@@ -189,9 +209,8 @@ func insuredClosure(began time.Duration, hours float64) string {
 	return fmt.Sprintf(`{"closed":true,"began":%s,"hours":%v}`, insuredAt(began), hours)
 }
 
-// A cancellation ends "any renewal that was booked", but that renewal's params and its waiting period live on.
+// A cancellation ends "any renewal that was booked", and with it that renewal's params and its waiting period.
 func TestACancelledRenewalStillGoverns(t *testing.T) {
-	known.Bug(t, "M8")
 	for name, booked := range map[string]string{
 		"control":    "",
 		"its params": `{"until":` + insuredAt(700*insuredDay) + `,"params":{"payout":90000}}`,
@@ -214,25 +233,71 @@ func TestACancelledRenewalStillGoverns(t *testing.T) {
 	}
 }
 
-// All shocks within 168 hours are one incident, and "an incident is judged by the terms in force when it
-// began". But each later part of it is judged by the terms of its own moment, which the owner can by then choose.
-func TestAnOwnerWrigglesOutOfAnIncidentThatHasBegun(t *testing.T) {
-	known.Bug(t, "M9")
-	for name, c := range map[string]struct {
-		kind record.Kind
-		body string
-	}{"control": {record.Amend, `{"public":true}`}, "amend": {record.Amend, `{"params":{"tiers":[{"magnitude":5,"payout":1000}]}}`}, "cancel": {record.Cancel, "{}"}} {
+// An amendment with no date starts now, though the first version's cover, which was cancelled, would have begun later.
+func TestAnAmendmentFromNowOnStartsLater(t *testing.T) {
+	for name, first := range map[string]time.Duration{"control": 0, "first made for a later start": 90 * ledgerDay} {
 		t.Run(name, func(t *testing.T) {
-			n := newInsurance(t)
-			n.publishExample("earthquake_cover")
-			n.policy("earthquake_cover", "quake", `{"feed":"http://agency.example/week.json","tiers":[{"magnitude":5,"payout":1000},{"magnitude":7,"payout":50000}]}`)
-			n.skipTo(insuredDay + time.Hour)
-			n.claimWith("quake", "{}", insuredShock(insuredDay, 5.2))
-			n.send(c.kind, "quake", c.body)
-			n.skipTo(4 * insuredDay)
-			if q := n.claimWith("quake", "{}", insuredShock(3*insuredDay, 7.4)); q.Paid != 49000 {
-				t.Errorf("the main shock, two days into an incident that was covered and paid: %s", insuredResult(q))
+			l := ledgerPort(t, 20000, fmt.Sprintf(`,"cover":{"from":%q}`, ledgerAt(first)))
+			l.must("payer", record.Cancel, "p", "{}")
+			l.must("payer", record.Renew, "p", fmt.Sprintf(`{"until":%q}`, ledgerAt(365*ledgerDay)))
+			l.skipTo(10 * ledgerDay)
+			l.must("payer", record.Amend, "p", `{"params":{"payout":8000}}`)
+			l.skipTo(25 * ledgerDay)
+			if q := l.claim("p", ledgerClosed(20*ledgerDay, 53)); q.Paid != 8000 {
+				t.Errorf("the payout was raised to 8000 on day 10, and a closure on day 20 is %s", ledgerTell(q))
 			}
 		})
+	}
+}
+
+// All versions of a period share what has been paid, but each has its own limit. So what a later incident is paid
+// under a raised limit is taken from an earlier incident's lower one.
+func TestRaisingALimitTakesAnEarlierIncidentsPayment(t *testing.T) {
+	known.Bug(t, "Y7")
+	for _, name := range []string{"control: no amendment", "control: claimed in order", "claimed late"} {
+		t.Run(name, func(t *testing.T) {
+			l := ledgerPort(t, 10000, "")
+			early, late := ledgerClosed(10*ledgerDay, 53), ledgerClosed(30*ledgerDay, 53)
+			l.skipTo(20 * ledgerDay)
+			if name != "control: no amendment" {
+				l.must("payer", record.Amend, "p", `{"params":{"payout":10000,"cover":50000}}`)
+			}
+			l.skipTo(40 * ledgerDay)
+			if name != "control: claimed in order" {
+				l.claim("p", late)
+			}
+			if q := l.claim("p", early); q.Paid != 5000 {
+				t.Errorf("the closure of day 10 is %s. The policy has paid %d of its limit of 50000", ledgerTell(q), l.paidOn("p"))
+			}
+		})
+	}
+}
+
+// The registers ignore case in addresses, so a claimant has many names for one inspection.
+func TestAnInspectionIsPaidOnceForEachSpelling(t *testing.T) {
+	l := newLedgerHall(t, 16)
+	l.must("payer", record.Publish, "", string(examples.Source("inspection_score")))
+	l.create("inspection_score", "p", `{"sites":`+ledgerSites+`,"premises":"mill","pass_mark":70,"bonus":400}`, "")
+	l.skipTo(30 * ledgerDay)
+	l.mind = func(kernel.Duty) conduct { return conduct{answer: `{"score":80,"held":"2027-02-01"}`} }
+	for _, name := range []string{"2027-q1", "2027-q1", "2027-Q1"} {
+		l.await(l.must("claimant", record.Ask, "p", fmt.Sprintf(`{"inspection":%q}`, name)), time.Minute)
+	}
+	if l.paidOn("p") != 400 {
+		t.Errorf("one inspection, with a bonus of 400, was paid %d", l.paidOn("p"))
+	}
+}
+
+// Once a booked renewal is cancelled, the period before it can be amended again, and still has its own state.
+func TestAnAmendmentTakesNothingFromACancelledRenewal(t *testing.T) {
+	l := ledgerPort(t, 5000, fmt.Sprintf(`,"cover":{"until":%q}`, ledgerAt(100*ledgerDay)))
+	l.skipTo(5 * ledgerDay)
+	l.claim("p", ledgerClosed(ledgerDay, 53))
+	l.must("payer", record.Renew, "p", fmt.Sprintf(`{"until":%q,"params":{"payout":90000}}`, ledgerAt(200*ledgerDay)))
+	l.must("payer", record.Cancel, "p", fmt.Sprintf(`{"from":%q}`, ledgerAt(50*ledgerDay)))
+	l.must("payer", record.Amend, "p", `{"params":{"cover":7000}}`)
+	l.skipTo(30 * ledgerDay)
+	if q := l.claim("p", ledgerClosed(20*ledgerDay, 53)); q.Outcome().Ruling.Award != 5000 || q.Paid != 2000 {
+		t.Errorf("2000 is left of the limit, and the closure is %s", ledgerTell(q))
 	}
 }

@@ -1,0 +1,176 @@
+package hall_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/examples"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/known"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+const ledgerSites = `["http://a.example","http://b.example","http://c.example"]`
+
+// ledgerPort returns a hall with one policy "p" on the example port_closure, which pays 5,000 for over 48 hours.
+func ledgerPort(t *testing.T, limit int, more string) *ledgerHall {
+	l := newLedgerHall(t, 16)
+	l.must("payer", record.Publish, "", string(examples.Source("port_closure")))
+	l.create("port_closure", "p", fmt.Sprintf(`{"sites":%s,"place":"kessa","threshold_hours":48,"payout":5000,"cover":%d}`, ledgerSites, limit), more)
+	return l
+}
+
+func ledgerClosed(began time.Duration, hours int) string {
+	return fmt.Sprintf(`{"closed":true,"began":%q,"hours":%d}`, ledgerAt(began), hours)
+}
+
+// A closure begins a little beyond the hours of an earlier event, and its beginning is then corrected.
+func TestAClosureThatIsRedatedWithinTheToleranceIsPaidTwice(t *testing.T) {
+	for name, corrected := range map[string]time.Duration{"control": 94 * time.Hour, "by four hours": 98 * time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			l := newLedgerHall(t, 16)
+			l.must("payer", record.Publish, "", ledgerByIncident)
+			l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":1000000}`, "")
+			l.skipTo(30 * ledgerDay)
+			claim := func(began time.Duration, hours int) *certificate.Question {
+				return l.claim("p", fmt.Sprintf(`{"began":%q,"hours":%d}`, ledgerAt(ledgerDay+began), hours))
+			}
+			claim(0, 53)
+			claim(71*time.Hour, 53)
+			first, again := claim(94*time.Hour, 200), claim(corrected, 200)
+			if first.Paid+again.Paid > 4000 {
+				t.Errorf("one closure, whose award is 4000, was paid %d and then %d", first.Paid, again.Paid)
+			}
+		})
+	}
+}
+
+// The example says that outages are one event if they begin within 24 hours of each other. The tolerance is 6 hours.
+func TestOutagesThirtyFourHoursApartArePaidAsOne(t *testing.T) {
+	for name, between := range map[string]bool{"control": false, "with a third between them": true} {
+		t.Run(name, func(t *testing.T) {
+			l := newLedgerHall(t, 16)
+			l.must("payer", record.Publish, "", string(examples.Source("outage_cause")))
+			l.create("outage_cause", "p", `{"sites":`+ledgerSites+`,"place":"cloud","covered":["power"],"payout":1000,"cover":9000}`, "")
+			l.skipTo(10 * ledgerDay)
+			claim := func(hour time.Duration) *certificate.Question {
+				return l.claim("p", fmt.Sprintf(`{"began":%q,"cause":"A cut.","category":"power"}`, ledgerAt(ledgerDay+hour*time.Hour)))
+			}
+			claim(0)
+			if between {
+				claim(23)
+			}
+			if q := claim(34); q.Paid != 1000 {
+				t.Errorf("the outage that began 34 hours after the paid one is %s", ledgerTell(q))
+			}
+		})
+	}
+}
+
+// POLICIES.md: all that begins within so long of the first beginning is one incident, and LIMITS.md allows a close call within
+// the tolerance of that. Here that is 30 s and 5 s. Nobody lies, and all validators give the very same beginnings.
+func TestASecondIncidentIsDeniedWellOutsideTheTolerance(t *testing.T) {
+	for name, closures := range map[string][]time.Duration{"control": {10, 49}, "after a claim that paid nothing": {10, 40, 49}} {
+		t.Run(name, func(t *testing.T) {
+			c := newCrowd(t, 40)
+			c.run(time.Minute)
+			var q *certificate.Question
+			for i, after := range closures {
+				agrAll(c, agrClosure(60, after*time.Second, "gale").answer)
+				q = agrEnd(c, c.ask("dated", fmt.Sprint("i", i)))
+			}
+			if q.Paid != 100 {
+				t.Errorf("a closure that began 39 s after the one that was paid is %s", agrTell(q))
+			}
+		})
+	}
+}
+
+// POLICIES.md: an incident pays once. Nobody lies, and all validators give the very same beginnings. A closure joins one incident and is
+// paid the difference. Once a later incident has been paid, which it is nearer to, the very same claim is paid the difference again.
+func TestOneClosureIsPaidItsDifferenceTwice(t *testing.T) {
+	source := strings.Replace(fmt.Sprintf(template, "tiers", ", began: time", ", began: {within: 5s}", "incident: {began: began, within: 30s}"),
+		"answer.hours > params.threshold ? 100 : 0", "answer.hours > 80 ? 200 : answer.hours > params.threshold ? 100 : 0", 1)
+	for name, later := range map[string]time.Duration{"control, with the later one far off": 58 * time.Second, "near": 45 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			c := newCrowd(t, 40)
+			agrPolicy(c, "tiers", source, `{"threshold": 48}`)
+			c.run(time.Minute)
+			claim := func(incident string, hours float64, after time.Duration) *certificate.Question {
+				agrAll(c, agrClosure(hours, after, "gale").answer)
+				return agrEnd(c, c.ask("tiers", incident))
+			}
+			claim("first", 60, 10*time.Second)
+			once := claim("long", 90, 30*time.Second)
+			claim("later", 60, later)
+			if again := claim("long", 90, 30*time.Second); once.Paid != 100 || again.Paid != 0 {
+				t.Errorf("one claim was %s, and the same again is %s", agrTell(once), agrTell(again))
+			}
+		})
+	}
+}
+
+// The shocks of days 1 and 7 are one event, and that of day 9 is another. The shock of day 7 is
+// nearer to the second event, and must not be topped up again under that.
+func TestAShockThatWasPaidIsPaidAgain(t *testing.T) {
+	for name, laterEvent := range map[string]bool{"control": false, "after a later event": true} {
+		t.Run(name, func(t *testing.T) {
+			n := newInsurance(t)
+			n.publishExample("earthquake_cover")
+			n.policy("earthquake_cover", "quake", `{"feed":"http://agency.example/week.json","tiers":[{"magnitude":5,"payout":1000},{"magnitude":7,"payout":50000}]}`)
+			n.skipTo(10 * insuredDay)
+			first := n.claimWith("quake", `{"day":"2027-01-16"}`, insuredShock(insuredDay, 5.2))
+			main := n.claimWith("quake", `{"day":"2027-01-22"}`, insuredShock(7*insuredDay, 7.4))
+			if first.Paid != 1000 || main.Paid != 49000 {
+				t.Fatalf("the first event was paid %d and %d", first.Paid, main.Paid)
+			}
+			if laterEvent {
+				n.claimWith("quake", `{"day":"2027-01-24"}`, insuredShock(9*insuredDay, 5.1))
+			}
+			if again := n.claimWith("quake", `{"day":"2027-01-22"}`, insuredShock(7*insuredDay, 7.4)); again.Paid != 0 {
+				t.Errorf("the very same claim was paid again: %s; %d in all", insuredResult(again), n.paidOn("quake"))
+			}
+		})
+	}
+}
+
+// All shocks within 168 hours are one incident, and "an incident is judged by the terms in force when it
+// began". But each later part of it is judged by the terms of its own moment, which the owner can by then choose.
+func TestAnOwnerWrigglesOutOfAnIncidentThatHasBegun(t *testing.T) {
+	known.Bug(t, "M9")
+	for name, c := range map[string]struct {
+		kind record.Kind
+		body string
+	}{"control": {record.Amend, `{"public":true}`}, "amend": {record.Amend, `{"params":{"tiers":[{"magnitude":5,"payout":1000}]}}`}, "cancel": {record.Cancel, "{}"}} {
+		t.Run(name, func(t *testing.T) {
+			n := newInsurance(t)
+			n.publishExample("earthquake_cover")
+			n.policy("earthquake_cover", "quake", `{"feed":"http://agency.example/week.json","tiers":[{"magnitude":5,"payout":1000},{"magnitude":7,"payout":50000}]}`)
+			n.skipTo(insuredDay + time.Hour)
+			n.claimWith("quake", "{}", insuredShock(insuredDay, 5.2))
+			n.send(c.kind, "quake", c.body)
+			n.skipTo(4 * insuredDay)
+			if q := n.claimWith("quake", "{}", insuredShock(3*insuredDay, 7.4)); q.Paid != 49000 {
+				t.Errorf("the main shock, two days into an incident that was covered and paid: %s", insuredResult(q))
+			}
+		})
+	}
+}
+
+// Each correction is within the tolerance of the last, and together they carry the closure out of the first one's incident.
+func TestAClosureThatIsRedatedOutOfAnIncidentKeepsWhatItHad(t *testing.T) {
+	l := newLedgerHall(t, 16)
+	l.must("payer", record.Publish, "", ledgerByIncident)
+	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":1000000}`, "")
+	l.skipTo(30 * ledgerDay)
+	for _, c := range []struct {
+		began       time.Duration
+		hours, paid int64
+	}{{0, 53, 1000}, {71, 200, 3000}, {82, 200, 0}, {93, 200, 1000}, {82, 200, 0}, {100, 200, 0}} {
+		if q := l.claim("p", fmt.Sprintf(`{"began":%q,"hours":%d}`, ledgerAt(ledgerDay+c.began*time.Hour), c.hours)); q.Paid != c.paid {
+			t.Errorf("dated at hour %d, it is %s, want %d paid", c.began, ledgerTell(q), c.paid)
+		}
+	}
+}
