@@ -10,8 +10,8 @@ import (
 
 func TestTheBarsOfTheFullNetwork(t *testing.T) {
 	l := LaddersFor(Population{Validators: 400, Committee: 5}, Strictness{Nines: 9})
-	got := fmt.Sprint(l.Plain[:4], l.Sure[:4], l.Split, l.Sure.Top())
-	want := "[{5 5} {8 7} {11 9} {14 11}] [{21 21} {25 24} {29 27} {32 29}] [{208 100} {250 114} {303 131} {400 158}] {400 240}"
+	got := fmt.Sprint(l.Plain[:4], l.Sure[:4], l.Split, l.Sure.Top(), l.Backing)
+	want := "[{5 5} {8 7} {11 9} {14 11}] [{21 21} {25 24} {29 27} {32 29}] [{208 100} {250 114} {303 131} {400 158}] {400 240} 175"
 	if got != want {
 		t.Errorf("every node must reach these bars, on any machine:\n got %s\nwant %s", got, want)
 	}
@@ -94,6 +94,10 @@ func TestLiarsPassWithinTheRisk(t *testing.T) {
 		}
 		if p.Validators >= 100 && (l.PlainRisk > OrdinaryRisk || l.SureRisk+11*again.SureRisk > 1e-9) {
 			t.Errorf("%v: the risks are %g, and %g with %g for each repeat", p, l.PlainRisk, l.SureRisk, again.SureRisk)
+		}
+		backed := chanceOfPassing(p, Ladder{{p.Validators, l.Backing}}, errorRate)
+		if top := l.Sure.Top(); l.Backing+top.Bar <= p.Validators || l.Backing != top.Bar && backed > 1e-10 {
+			t.Errorf("%v: %d seats bear an answer out, which liars reach with %g", p, l.Backing, backed)
 		}
 		if split := chanceOfPassing(p, l.Split, clearErrorRate); split > splitRisk*float64(len(l.Split)) {
 			t.Errorf("%v: a clear question splits with %g", p, split)

@@ -17,6 +17,8 @@ const (
 	OrdinaryRisk = 0.02
 	// splitRisk is the chance, at one rung, that liars may make a clear question look split.
 	splitRisk = 5e-8
+	// backingShare is the part of a hearing's risk with which liars may bear out a false answer.
+	backingShare = 0.1
 
 	// The bars suppose that an honest validator gives a false answer one time in
 	// twenty. A question is clear if that is only one time in forty.
@@ -50,6 +52,8 @@ type Ladders struct {
 	Plain Ladder // for an answer that pays nothing
 	Sure  Ladder // for one that liars may pass only with the contract's risk
 	Split Ladder // with this many on each side, honest validators really differ
+	// Backing is how many of everyone must agree with a sure answer, for it to outlive an appeal in which nothing passed.
+	Backing int
 
 	// PlainRisk and SureRisk are the liars' real chances. In a small network
 	// they exceed what was asked for, since the last rung's bar is never raised.
@@ -112,6 +116,7 @@ func LaddersFor(p Population, s Strictness) *Ladders {
 	l.Plain, l.PlainRisk = p.ladder(s, OrdinaryRisk)
 	l.Sure, l.SureRisk = p.ladder(s, min(s.risk(), OrdinaryRisk))
 	l.Split = p.splits(l.Plain)
+	l.Backing = p.backing(l.Sure.Top(), backingShare*min(s.risk(), OrdinaryRisk))
 	against := falseAmong(p.Validators, Liars(p.Validators), clearErrorRate)
 	l.BlockRisk = sum(against[p.Validators-l.Sure.Top().Bar+1:]) + splitRisk*float64(len(l.Split))
 	known.Store(key{p, s}, l)
@@ -143,6 +148,16 @@ func (p Population) ladder(s Strictness, risk float64) (l Ladder, taken float64)
 		}
 	}
 	return append(l, top), taken
+}
+
+// backing returns the fewest seats that leave too few for another answer, and that liars and slips reach
+// only with some risk. In a small network that is the last rung's bar, since no count is surer than that.
+func (p Population) backing(top Rung, risk float64) int {
+	chances, seats := falseAmong(p.Validators, Liars(p.Validators), errorRate), top.Seats-top.Bar+1
+	for seats < top.Bar && sum(chances[seats:]) > risk {
+		seats++
+	}
+	return seats
 }
 
 // splits returns the rungs at which both sides can have more answers than liars

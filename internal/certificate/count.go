@@ -33,9 +33,10 @@ type Count struct {
 // A Tally is a count, with what it would take to decide one that is open.
 type Tally struct {
 	Count
-	Needs    ballot.Ladder // the rungs at which the middle answer can pass, or a sure one be borne out
-	Ladders  *ballot.Ladders
-	Revealed int
+	Needs     ballot.Ladder // the rungs at which the middle answer can pass, or a sure one be borne out
+	NeedsSure bool
+	Ladders   *ballot.Ladders
+	Revealed  int
 	// Hopeless says that everyone has been called, and that those who are missing
 	// could change nothing: they cannot settle the count, or cannot overturn a sure answer.
 	Hopeless bool
@@ -83,10 +84,9 @@ func (k *Counter) position(answer contract.Answer) position {
 	if p.ruling.Award > 0 {
 		p.began = k.asCase.Template().Beginning(p.answer)
 	}
-	// Feeds roll over and pages vanish, so only a report can overturn a report. But liars
-	// may have made up one that had no sure count, and that must not stop a payout.
-	silent := k.appealed != nil && k.asCase.Reports(k.appealed.answer) && !k.asCase.Reports(p.answer)
-	if silent && (k.q.Sure || p.ruling.Award == 0) {
+	// Feeds roll over and pages vanish, so a seat that finds nothing counts for a report
+	// that a sure count has seen. Liars may have made up any other.
+	if k.appealed != nil && k.q.Sure && k.asCase.Reports(k.appealed.answer) && k.asCase.Misses(answer, k.appealed.answer) {
 		return *k.appealed
 	}
 	return p
@@ -162,8 +162,8 @@ func (k *Counter) agreeing(centre *position) ballot.Set {
 // Tally counts the answers that have been revealed. A count passes when a bar of
 // them have the middle answer's ruling and lie within its tolerance.
 //
-// Liars can drag the middle aside, or hold it while honest seats have yet to reveal. So once
-// everyone has been called, a count fails only if it does so around the answer with the most
+// Liars can drag the middle aside, or hold it while honest seats have yet to reveal. So a count
+// splits, or fails once everyone has been called, only if it does so around the answer with the most
 // support. Whatever liars add, that is never less than the honest seats give their own.
 func (k *Counter) Tally() Tally {
 	weights := k.weights(func(int) bool { return true })
@@ -172,7 +172,7 @@ func (k *Counter) Tally() Tally {
 	}
 	middle := k.middle(weights)
 	t := k.around(&k.votes[middle])
-	if t.Verdict == Passed || len(k.h.Seats) < k.roster.Size() {
+	if t.Verdict == Passed || t.Verdict == Open && len(k.h.Seats) < k.roster.Size() {
 		return t
 	}
 	return k.around(&k.votes[k.widest(weights, middle)])
@@ -183,7 +183,7 @@ func (k *Counter) around(centre *position) Tally {
 	t := Tally{Ladders: k.ladders}
 	t.Agreed = k.agreeing(centre)
 	upholds := k.appealed != nil && (len(k.votes) == 0 || k.equivalent(centre, k.appealed))
-	t.weigh(k.h, k.roster, k.leastSeats(), k.needsSure(centre, upholds))
+	t.weigh(k.h, k.roster, k.leastSeats(), k.needsSure(centre))
 	if t.Verdict == Passed {
 		t.Upholds, t.Leader = upholds, k.leader(t.Count, centre)
 	} else if k.q.Sure && k.appealed != nil {
@@ -192,34 +192,29 @@ func (k *Counter) around(centre *position) Tally {
 	return t
 }
 
-// bearOut says whether a sure answer outlives an appeal in which nothing has passed. It does if so many agree
-// with it that no other could pass. The missing bear out nothing, so an outage cannot have a corrected answer
+// bearOut says whether a sure answer outlives an appeal in which nothing has passed. It does if more agree with
+// it than liars and slips could. The missing bear out nothing, so an outage cannot have a corrected answer
 // stand. Nor do liars gain by staying away: where their absence can cost an answer, so could their votes.
 func (k *Counter) bearOut(t *Tally) {
-	top, backers := k.ladders.Sure.Top(), k.agreeing(k.appealed).Len()
-	blocks := func(seats, of int) bool { return (of-seats)*top.Seats < top.Bar*of }
-	t.Upholds = blocks(backers, top.Seats) || t.Verdict == Split && blocks(backers, t.Revealed)
-	undecided := !t.Upholds && blocks(backers+top.Seats-t.Revealed, top.Seats)
-	t.Hopeless = t.Hopeless && !undecided || len(k.h.Seats) == top.Seats && blocks(backers, top.Seats)
-	if undecided { // Steering must call and wait for enough to bear it out, even if they could pass no count.
-		t.Needs = slices.Clone(t.Needs)
-		t.Needs[len(t.Needs)-1].Bar = min(top.Bar, t.Agreed.Len()+top.Seats-top.Bar+1-backers)
+	lacking := k.ladders.Backing - k.agreeing(k.appealed).Len()
+	switch {
+	case lacking <= 0:
+		t.Upholds, t.Hopeless = true, len(k.h.Seats) == k.roster.Size()
+	case lacking <= k.roster.Size()-t.Revealed: // The missing could bear it out, so they are called and waited for, even after a split.
+		t.Count, t.Hopeless, t.Needs = Count{Agreed: t.Agreed}, false, slices.Clone(t.Needs)
+		top := &t.Needs[len(t.Needs)-1]
+		top.Bar = min(top.Bar, t.Agreed.Len()+lacking)
 	}
 }
 
-// needsSure reports whether an answer needs a sure count, and not just an ordinary one.
-func (k *Counter) needsSure(centre *position, upholds bool) bool {
+// needsSure reports whether an answer needs a sure count, and not just an ordinary one, to be accepted or upheld.
+func (k *Counter) needsSure(centre *position) bool {
 	stage := k.q.Stage()
-	switch {
-	case stage > 0 && k.q.AppealsLeft(k.q.Appeals[stage-1].Side) <= 0: // it is its side's last
-		return true
-	case upholds:
-		return false
-	}
 	return centre.ruling.Award > 0 || // it pays
+		stage > 0 && k.q.AppealsLeft(k.q.Appeals[stage-1].Side) <= 0 || // it is its side's last appeal
 		centre.failure != nil || // it ends the question, with no appeal
 		k.asCase.Template().TextMatters() || // so does having no text to offer but liars'
-		k.q.Sure || // it displaces a sure count
+		k.q.Sure || // a sure count has gone before
 		k.h.Draw.Height < k.q.Began().Height || // its seats may have been known to whoever asked
 		k.q.Limits.Sure || k.asCase.Template().AuditAll
 }
@@ -267,7 +262,7 @@ func (k *Counter) leader(c Count, centre *position) (leader int) {
 func (t *Tally) weigh(h *Hearing, roster *Roster, leastSeats int, needsSure bool) {
 	all, agreed := len(h.Seats), t.Agreed
 	revealed := ballot.SetOf(all, func(i int) bool { return h.Seats[i].Vote > 0 })
-	t.Revealed, t.Needs = revealed.Len(), t.Ladders.Plain.From(leastSeats)
+	t.Revealed, t.NeedsSure, t.Needs = revealed.Len(), needsSure, t.Ladders.Plain.From(leastSeats)
 	if needsSure {
 		t.Needs = t.Ladders.Sure.From(leastSeats)
 	}

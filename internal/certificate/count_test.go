@@ -1,7 +1,9 @@
 package certificate
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -18,33 +20,95 @@ award: "answer.minutes > 60 ? 100 : 0"
 pays: every_time
 `
 
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func caseOf(source string) *contract.Case {
+	return must(must(must(contract.Parse([]byte(source))).Bind([]byte("{}"))).Ask([]byte("{}")))
+}
+
+// A group is some seats that give one answer.
+type group struct {
+	seats  int
+	answer string // JSON, or "" for silence
+}
+
+func late(seats, minutes int) group { return group{seats, fmt.Sprintf(`{"minutes":%d}`, minutes)} }
+
+// hearingOf seats some groups, each spread evenly over the draw.
+func hearingOf(c *contract.Case, groups ...group) *Hearing {
+	type seat struct {
+		at   float64
+		vote int
+	}
+	var seats []seat
+	h, t := new(Hearing), c.Template()
+	for _, g := range groups {
+		vote := 0
+		if g.answer != "" {
+			vote = h.Take(t, t.Pack(must(t.ParseAnswer([]byte(g.answer)))))
+		}
+		for i := range g.seats {
+			seats = append(seats, seat{float64(i) / float64(g.seats), vote})
+		}
+	}
+	slices.SortStableFunc(seats, func(a, b seat) int { return cmp.Compare(a.at, b.at) })
+	for v, s := range seats {
+		h.Seats = append(h.Seats, Seat{Validator: record.Validator(v), Vote: uint16(s.vote)})
+	}
+	return h
+}
+
+func among(validators int) *Roster { return NewRoster(make([]Member, validators), 5) }
+
+// appealOf returns a question whose payer has appealed a sure answer.
+func appealOf(c *contract.Case, answer string) *Question {
+	q := &Question{Limits: Limits{Appeals: 2}}
+	q.Conclude(Round{Hearing: hearingOf(c, group{30, answer}), Count: Count{Verdict: Passed, Seats: 30, Bar: 30, Sure: true}})
+	q.File(Appeal{Side: Payer})
+	return q
+}
+
 // The honest all lie within the tolerance of 200 minutes. A third who say 300 would be paid
 // alike, and they put the median among the highest honest answers, too far from the lowest.
 func TestLiarsCannotStopAClaimByDraggingItsMedian(t *testing.T) {
-	template, err := contract.Parse([]byte(delays))
-	if err != nil {
-		t.Fatal(err)
-	}
-	terms, err := template.Bind([]byte("{}"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	asked, err := terms.Ask([]byte("{}"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	h := new(Hearing)
-	for _, group := range []struct{ minutes, seats int }{{300, 33}, {193, 10}, {197, 14}, {200, 20}, {205, 14}, {207, 9}} {
-		answer, err := template.ParseAnswer(fmt.Appendf(nil, `{"minutes":%d}`, group.minutes))
-		if err != nil {
-			t.Fatal(err)
-		}
-		h.Votes = append(h.Votes, template.Pack(answer))
-		for range group.seats {
-			h.Seats = append(h.Seats, Seat{Validator: record.Validator(len(h.Seats)), Vote: uint16(len(h.Votes))})
-		}
-	}
-	if tally := NewCounter(new(Question), asked, h, NewRoster(make([]Member, 100), 5)).Tally(); tally.Verdict != Passed || tally.Agreed.Len() != 67 {
+	c := caseOf(delays)
+	h := hearingOf(c, late(33, 300), late(10, 193), late(14, 197), late(20, 200), late(14, 205), late(9, 207))
+	if tally := NewCounter(new(Question), c, h, among(100)).Tally(); tally.Verdict != Passed || tally.Agreed.Len() != 67 {
 		t.Errorf("it is %v, with %d agreeing", tally.Verdict, tally.Agreed.Len())
+	}
+}
+
+// The same among 400, where 250 seats can show a split.
+func TestACountIsNotSplitAroundADraggedMedian(t *testing.T) {
+	c := caseOf(delays)
+	h := hearingOf(c, late(83, 300), late(35, 190), late(60, 200), late(72, 210))
+	if tally := NewCounter(new(Question), c, h, among(400)).Tally(); tally.Verdict == Split {
+		t.Errorf("it is split, with %d agreeing", tally.Agreed.Len())
+	}
+}
+
+func TestWhatAnAppealCountsForASurePayout(t *testing.T) {
+	c := caseOf(delays)
+	for name, test := range map[string]struct {
+		groups  []group
+		verdict Verdict
+		upholds bool
+	}{
+		"the pages are gone":       {[]group{{400, `{"inconclusive":"nothing_reported"}`}}, Passed, true},
+		"the sources conflict":     {[]group{{400, `{"inconclusive":"sources_conflict"}`}}, Passed, false},
+		"a bound that may not pay": {[]group{{400, `{"minutes":{"under":70}}`}}, Passed, false},
+		"liars in a split":         {[]group{late(133, 90), late(165, 30), late(30, 10), {72, ""}}, Open, false},
+		"liars and 28 slips":       {[]group{late(161, 90), late(200, 30), late(39, 10)}, Split, false},
+		"more than they could be":  {[]group{late(190, 90), late(210, 30)}, Split, true},
+	} {
+		got := NewCounter(appealOf(c, `{"minutes":90}`), c, hearingOf(c, test.groups...), among(400)).Tally()
+		if got.Verdict != test.verdict || got.Upholds != test.upholds {
+			t.Errorf("%s: it is %v, and upholds is %v", name, got.Verdict, got.Upholds)
+		}
 	}
 }

@@ -40,6 +40,12 @@ type Moment struct {
 // IsZero reports whether the moment has yet to come.
 func (m Moment) IsZero() bool { return m.Height == 0 }
 
+// Age returns how old a page that was read at an earlier moment may be by this one. Pages
+// age while the log is halted, and the clock runs on while the blocks' time is being put right.
+func (m Moment) Age(earlier Moment) time.Duration {
+	return max(m.Clock-earlier.Clock, time.Duration(m.Unix-earlier.Unix)*time.Millisecond)
+}
+
 // A Status only ever moves forward.
 type Status uint8
 
@@ -247,6 +253,9 @@ func (q *Question) Cited() (links []string) {
 		links = append(links, a.Links...)
 	}
 	for _, r := range q.Rounds {
+		if r.Appeal == q.Stage() { // Reading again does not change the subject.
+			break
+		}
 		for _, a := range r.Hearing.Accounts {
 			for _, e := range a.Explanation.Evidence {
 				if e.Address != "" && r.Count.Agreed.Has(a.Seat) {

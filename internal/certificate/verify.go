@@ -139,7 +139,7 @@ func (c Context) checkCall(q *Question, h *Hearing) error {
 		}
 		return nil
 	}
-	shared := q.Stage() == 0 && h.Called.Height < began.Height && began.Clock-h.Called.Clock <= q.Limits.MaxAge
+	shared := q.Stage() == 0 && h.Called.Height < began.Height && began.Age(h.Called) <= q.Limits.MaxAge
 	if !shared && (!fresh || h.Called != began) {
 		return errors.New("its hearing was not drawn by the block that called for it")
 	}

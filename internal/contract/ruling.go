@@ -151,8 +151,7 @@ func (c *Case) isPremature(a Answer) bool {
 	return err != nil || v == types.True // If it fails, the question can at least be asked again.
 }
 
-// Reports says whether an answer rests on reports of this question's incident, and
-// they tell whether it pays. Only such an answer can overturn another that does.
+// Reports says whether an answer rests on reports of this question's incident, and they tell whether it pays.
 func (c *Case) Reports(a Answer) bool {
 	a, err := c.template.adopt(a)
 	if err != nil || a.Inconclusive() != "" || a == c.template.lapsed || c.Resolve(a) == TooEarly {
@@ -164,6 +163,20 @@ func (c *Case) Reports(a Answer) bool {
 	}
 	began, _ := c.began(a)
 	return !c.afterAsking(began)
+}
+
+// Misses says whether an answer has found nothing on a report's incident: nothing at all, or only
+// another incident, which began after the question was asked. Any other answer confirms or corrects the report.
+func (c *Case) Misses(a, report Answer) bool {
+	t := c.template
+	later, errLater := t.adopt(a)
+	report, err := t.adopt(report)
+	if errLater != nil || err != nil || later.Inconclusive() != "" || report.Inconclusive() != "" {
+		return a == NothingReported
+	}
+	began, _ := c.began(later)
+	first, _ := c.began(report)
+	return c.afterAsking(began) && began.Sub(first) > t.sameWithin
 }
 
 // Earliest returns the first moment at which the question may be answered, or the zero time.

@@ -51,6 +51,11 @@ func TestAnIncidentIsJudgedByTheTermsInForceWhenItBegan(t *testing.T) {
 		if got := must(c.Rule(a)); got != want || c.Reports(a) != (want.Note != BeganAfterAsked) || !once || incident != (Incident{Began: began.Unix(), Within: 72 * 3600, Tolerance: 2 * 3600}) {
 			t.Errorf("%v: got %+v, %+v", began, got, incident)
 		}
+		// An incident of a few days later is another. One of the same days is a correction of the date.
+		old, recent := c.answer(`{"hit":true,"began":"`+june(2, 0).Format(time.RFC3339)+`"}`), c.answer(`{"hit":true,"began":"`+june(19, 0).Format(time.RFC3339)+`"}`)
+		if c.Misses(a, old) != (want.Note == BeganAfterAsked) || c.Misses(a, recent) || !c.Misses(NothingReported, a) || c.Misses(SourcesConflict, a) {
+			t.Errorf("%v: it is mistaken for silence, or silence for a report", began)
+		}
 		if string(state) != fmt.Sprintf(`{"last":%d}`, want.Award) || paid != want.Award/2 || err != nil {
 			t.Errorf("%v: paid %d, leaving %s, %v", began, paid, state, err)
 		}

@@ -161,32 +161,3 @@ func TestLiarsFillEveryOfferOfTextsAndVoidAClearClaim(t *testing.T) {
 		})
 	}
 }
-
-// The second story of testdata/scattered_answers.txt, among 400 and not 40. Every honest answer pays, and lies within the tolerance of 53.
-// Liars drag the median up. The count around the best supported answer is taken only once all are called, and a split comes first.
-func TestLiarsDragTheMedianAndForgeASplit(t *testing.T) {
-	known.Bug(t, "H15")
-	for name, liar := range map[string]conduct{"control, with liars silent": {answer: "silent"}, "liars give 90": reads(90)} {
-		t.Run(name, func(t *testing.T) {
-			c := newCrowd(t, 400)
-			c.mind = func(d kernel.Duty) conduct {
-				switch n := d.To % 27; {
-				case c.lies(d.To):
-					return liar
-				case n < 8:
-					return reads(51)
-				case n < 19:
-					return reads(53)
-				}
-				return reads(55)
-			}
-			c.claim(1, 200)
-			c.finish()
-			for _, id := range c.asked {
-				if q := c.ended[id]; !paid(q) {
-					t.Fatalf("%d of 200 were not paid. One, with %d seats called, is %s", 200-c.count(paid), len(q.Rounds[0].Hearing.Seats), agrTell(q))
-				}
-			}
-		})
-	}
-}

@@ -324,48 +324,55 @@ func TestNoOutageHasACorrectedAnswerPaid(t *testing.T) {
 	}
 }
 
-// The payer appeals a right answer. Whatever a third then do, and though
-// a quarter of the honest misread, the rest bear it out, and nobody waits for the patience.
+// The payer appeals a right answer. Whatever a third then do, and though a quarter of the honest
+// misread, or a sixth among 100, the rest bear it out, and nobody waits for the patience.
 func TestAttackMakingAnAppealLapse(t *testing.T) {
 	t.Parallel()
 	for _, liar := range []conduct{{answer: "down"}, {answer: "silent"}, {answer: "no-pages"}, {answer: "withhold"}, reads(12), reads(30)} {
-		c := newCrowd(t, 100, noBench)
-		c.divide(reads(60), reads(60))
-		id := c.accept()
-		c.mind = nil
-		for v := range record.Validator(100) {
-			switch {
-			case c.lies(v):
-				c.behave(v, liar)
-			case v%4 == 0:
-				c.behave(v, reads(12))
-			default:
-				c.behave(v, reads(60))
-			}
-		}
-		c.appeal(id, certificate.Payer)
-		c.expectPaid(1)
-	}
-}
-
-// Too few are left for any count, but they are enough to show that the answer cannot be overturned.
-func TestHalfOfTheModelsCanBearOutARightAnswer(t *testing.T) {
-	t.Parallel()
-	for _, trouble := range []string{"no-model", "no-pages", "down"} {
-		for missing := record.Validator(50); missing < 60; missing++ {
-			c := newCrowd(t, 100, func(cfg *hall.Config) { cfg.Patience = 30 * time.Second })
+		for validators, misreads := range map[record.Validator]record.Validator{400: 4, 100: 6} {
+			c := newCrowd(t, int(validators), noBench)
 			c.divide(reads(60), reads(60))
 			id := c.accept()
 			c.mind = nil
-			for v := range record.Validator(100) {
-				c.behave(v, reads(60))
-				if v < missing {
-					c.behave(v, conduct{answer: trouble})
+			for v := range validators {
+				switch {
+				case c.lies(v):
+					c.behave(v, liar)
+				case v%misreads == 0:
+					c.behave(v, reads(12))
+				default:
+					c.behave(v, reads(60))
+				}
+			}
+			c.appeal(id, certificate.Payer)
+			c.expectPaid(1)
+		}
+	}
+}
+
+// Too few are left for any count. The answer stands if they are more than liars and slips could be, and only then.
+func TestHalfOfTheModelsCanBearOutARightAnswer(t *testing.T) {
+	t.Parallel()
+	for _, trouble := range []string{"no-model", "no-pages", "down"} {
+		for _, test := range []struct{ validators, missing, paid int }{
+			{400, 200, 1}, {400, 220, 1}, {400, 239, 0}, {100, 41, 1}, {100, 45, 1}, {100, 59, 0},
+		} {
+			c := newCrowd(t, test.validators, func(cfg *hall.Config) { cfg.Patience = 30 * time.Second })
+			c.divide(reads(60), reads(60))
+			id := c.accept()
+			c.mind = nil
+			for v := range test.validators {
+				c.behave(record.Validator(v), reads(60))
+				if v < test.missing {
+					c.behave(record.Validator(v), conduct{answer: trouble})
 				}
 			}
 			c.run(2 * time.Second)
 			c.appeal(id, certificate.Payer)
-			c.expectPaid(1)
+			c.finish()
+			if q := c.ended[id]; c.count(paid) != test.paid || !paid(q) && q.Cause != certificate.Fault {
+				t.Errorf("with %d of %d missing (%s), it is %s", test.missing, test.validators, trouble, agrTell(q))
+			}
 		}
 	}
 }
@@ -400,5 +407,66 @@ func TestAttackAppealingIntoAShortOutage(t *testing.T) {
 		if q := c.ended[id]; !paid(q) {
 			t.Errorf("with liars who %v, it is %s: %s", liar, q.Status, q.Reason)
 		}
+	}
+}
+
+// The second story of testdata/scattered_answers.txt, among 400 and not 40. Every honest answer pays, and lies within the tolerance of 53.
+// Liars drag the median up. The count around the best supported answer is taken only once all are called, and a split comes first.
+func TestLiarsDragTheMedianAndForgeASplit(t *testing.T) {
+	for name, liar := range map[string]conduct{"control, with liars silent": {answer: "silent"}, "liars give 90": reads(90)} {
+		t.Run(name, func(t *testing.T) {
+			c := newCrowd(t, 400)
+			c.mind = func(d kernel.Duty) conduct {
+				switch n := d.To % 27; {
+				case c.lies(d.To):
+					return liar
+				case n < 8:
+					return reads(51)
+				case n < 19:
+					return reads(53)
+				}
+				return reads(55)
+			}
+			c.claim(1, 200)
+			c.finish()
+			for _, id := range c.asked {
+				if q := c.ended[id]; !paid(q) {
+					t.Fatalf("%d of 200 were not paid. One, with %d seats called, is %s", 200-c.count(paid), len(q.Rounds[0].Hearing.Seats), agrTell(q))
+				}
+			}
+		})
+	}
+}
+
+// TestHearingAgesThroughHalt corrects a report while the log is halted for an hour.
+func TestHearingAgesThroughHalt(t *testing.T) {
+	for _, halted := range []bool{false, true} { // The first is the control.
+		t.Run(fmt.Sprint("halted=", halted), func(t *testing.T) {
+			cfg := hall.DefaultConfig(make([]hall.Member, 7))
+			cfg.MaxAge = time.Minute
+			s := newStage(t, cfg)
+			s.alone = true
+			decide := func(key string) *certificate.Question {
+				s.request(record.Request{Kind: record.Ask, App: "payer", Key: key, Subject: "over-48", Body: []byte(`{"incident": "gale"}`)})
+				for id := record.QuestionFor("payer", key); ; s.block() {
+					if s.ended[id] != nil {
+						return s.ended[id]
+					}
+				}
+			}
+			s.allAnswer(`{"hours": 53}`)
+			decide("before")
+			s.allAnswer(`{"hours": 31}`)
+			later := s.now.Add(time.Hour)
+			if halted {
+				s.now = later
+			}
+			for s.block(); s.now.Before(later); {
+				s.block()
+			}
+			if q := decide("after"); q.Paid != 0 {
+				t.Fatalf("with a max_age of a minute, a claim made an hour after the correction to 31 hours was paid %d, on %s", q.Paid, q.Outcome().Answer)
+			}
+		})
 	}
 }

@@ -58,37 +58,3 @@ func TestSlowSeatsAreLetFinish(t *testing.T) {
 		})
 	}
 }
-
-// TestHearingAgesThroughHalt corrects a report while the log is halted for an hour.
-func TestHearingAgesThroughHalt(t *testing.T) {
-	known.Bug(t, "X4")
-	for _, halted := range []bool{false, true} { // The first is the control.
-		t.Run(fmt.Sprint("halted=", halted), func(t *testing.T) {
-			cfg := hall.DefaultConfig(make([]hall.Member, 7))
-			cfg.MaxAge = time.Minute
-			s := newStage(t, cfg)
-			s.alone = true
-			decide := func(key string) *certificate.Question {
-				s.request(record.Request{Kind: record.Ask, App: "payer", Key: key, Subject: "over-48", Body: []byte(`{"incident": "gale"}`)})
-				for id := record.QuestionFor("payer", key); ; s.block() {
-					if s.ended[id] != nil {
-						return s.ended[id]
-					}
-				}
-			}
-			s.allAnswer(`{"hours": 53}`)
-			decide("before")
-			s.allAnswer(`{"hours": 31}`)
-			later := s.now.Add(time.Hour)
-			if halted {
-				s.now = later
-			}
-			for s.block(); s.now.Before(later); {
-				s.block()
-			}
-			if q := decide("after"); q.Paid != 0 {
-				t.Fatalf("with a max_age of a minute, a claim made an hour after the correction to 31 hours was paid %d, on %s", q.Paid, q.Outcome().Answer)
-			}
-		})
-	}
-}

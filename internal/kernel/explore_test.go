@@ -23,6 +23,8 @@ var toy = &ballot.Ladders{
 	Plain: ballot.Ladder{{Seats: 2, Bar: 2}, {Seats: 3, Bar: 2}, {Seats: 4, Bar: 3}},
 	Sure:  ballot.Ladder{{Seats: 3, Bar: 3}, {Seats: 4, Bar: 3}},
 	Split: ballot.Ladder{{Seats: 4, Bar: 2}},
+
+	Backing: 2,
 }
 
 // A size bounds one exploration. Within it, every order of every record and move is tried.

@@ -71,6 +71,9 @@ func play(seed uint64, nudges []byte) (*world, error) {
 		if p.oneIn(10) {
 			p.held[pick(p, contracts...)] = p.oneIn(4)
 		}
+		if p.k.Now().Height%16 == 15 {
+			p.halted += time.Hour
+		}
 		effects, err := p.block(lasts, func() { p.act(contracts) })
 		if err != nil {
 			return p.world, fmt.Errorf("at height %d: %w", p.k.Now().Height, err)

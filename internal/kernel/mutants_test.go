@@ -21,7 +21,7 @@ var mutants = map[string][3]string{
 	"a repeat keeps the first bars":       {"certificate/hearing.go", "const repeatNines = 3", "const repeatNines = 0"},
 	"a repeat draws afresh":               {"kernel/moves.go", "if k.Deserted(h) {", "if true {"},
 	"a payout needs no sure count":        {"certificate/count.go", "centre.ruling.Award > 0 ||", "false ||"},
-	"a last appeal needs no sure count":   {"certificate/count.go", ".Side) <= 0:", ".Side) < 0:"},
+	"a last appeal needs no sure count":   {"certificate/count.go", ".Side) <= 0 ||", ".Side) < 0 ||"},
 	"a plain count displaces a sure one":  {"certificate/count.go", "k.q.Sure || //", "//"},
 	"a known draw needs no sure count":    {"certificate/count.go", "k.h.Draw.Height < k.q.Began().Height ||", ""},
 	"a bar is one too low":                {"certificate/count.go", "prevails && agreed.Below(r.Seats) >= r.Bar", "prevails && agreed.Below(r.Seats)+1 >= r.Bar"},
@@ -29,6 +29,12 @@ var mutants = map[string][3]string{
 	"another award agrees":                {"certificate/count.go", "centre.sameRuling(p) && ", ""},
 	"any number agrees":                   {"certificate/count.go", " && k.asCase.Alike(centre.answer, p.answer)", ""},
 	"silence overturns a report":          {"certificate/count.go", "return *k.appealed", "_ = k.appealed"},
+	"silence upholds a made-up report":    {"certificate/count.go", "k.appealed != nil && k.q.Sure && ", "k.appealed != nil && "},
+	"a correction counts as silence":      {"certificate/count.go", "k.asCase.Misses(answer, k.appealed.answer)", "!k.asCase.Reports(answer)"},
+	"two fifths of everyone bear out":     {"ballot/ladder.go", "sum(chances[seats:]) > risk", "sum(chances[seats:]) > 1+risk"},
+	"two fifths of a split bear out":      {"certificate/count.go", "case lacking <= 0:", "case lacking <= 0, t.Verdict == Split && 5*(k.ladders.Backing-lacking) > 2*t.Revealed:"},
+	"a split is around the median":        {"certificate/count.go", "t.Verdict == Open && len(k.h.Seats) < k.roster.Size()", "len(k.h.Seats) < k.roster.Size()"},
+	"an ordinary count upholds a payout":  {"certificate/count.go", "k.needsSure(centre))", "k.needsSure(centre) && (!upholds || centre.ruling.Award == 0))"},
 	"an appeal may be no larger":          {"certificate/count.go", "seats = max(seats, count.Seats+1, 2*k.roster.Committee+1)", "seats = 0"},
 	"one model family decides":            {"certificate/count.go", "return operators && families\n", "return operators\n"},
 	"a text needs no agreement":           {"certificate/count.go", "t.Judged() && r.wording() == nil", "false"},
@@ -47,7 +53,8 @@ var mutants = map[string][3]string{
 	"a reveal need not open":              {"kernel/hearing.go", "if !opens {", "if !opens && vote == nil {"},
 	"a seat may commit again":             {"kernel/hearing.go", "h.is.Record.Seats[i].Committed > 0 || ", ""},
 	"new keys vote in an old draw":        {"kernel/kernel.go", " || k.is.Keyed[v] > epoch", ""},
-	"a hearing of any age is shared":      {"kernel/question.go", " || k.is.Now.Clock-h.Called().Clock > r.Limits.MaxAge", ""},
+	"a hearing of any age is shared":      {"kernel/question.go", " || k.is.Now.Age(h.Called()) > r.Limits.MaxAge", ""},
+	"a hearing does not age in a halt":    {"certificate/question.go", "time.Duration(m.Unix-earlier.Unix)*time.Millisecond", "0"},
 	"an appeal shares the first hearing":  {"kernel/question.go", "if o.Stage > 0 || h == nil", "if h == nil"},
 	"a fault needs no patience":           {"kernel/moves.go", "k.is.Now.Clock >= q.Deadline()", "true"},
 	"a few withholders end a question":    {"kernel/moves.go", "return everyone || q.CanDoWithout()", "return everyone || true"},
@@ -71,7 +78,7 @@ func TestEachPlantedFaultFailsATest(t *testing.T) {
 			faulty, overlay := filepath.Join(t.TempDir(), "faulty.go"), filepath.Join(t.TempDir(), "overlay.json")
 			must(0, os.WriteFile(faulty, []byte(strings.Replace(sound, m[1], m[2], 1)), 0o600))
 			must(0, os.WriteFile(overlay, must(json.Marshal(map[string]any{"Replace": map[string]string{path: faulty}})), 0o600))
-			out, _ := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-failfast", "-cpu=1", "-run=FuzzKernel|Family|Bars|Risk|Draw", ".", "../ballot").CombinedOutput()
+			out, _ := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-failfast", "-cpu=1", "-run=FuzzKernel|Family|Bars|Risk|Draw|Count", ".", "../ballot", "../certificate").CombinedOutput()
 			if !strings.Contains(string(out), "--- FAIL") {
 				t.Errorf("no test failed:\n%s", out)
 			}

@@ -247,23 +247,19 @@ func sureBefore(q *certificate.Question, i int) bool {
 	})
 }
 
-// outlives reports whether the answer before round i was sure, and that round left too few seats for another answer.
+// outlives reports whether the answer before round i was sure, and more agreed with it in that round than liars and slips could.
 func (w *world) outlives(q *certificate.Question, i int) bool {
 	if !sureBefore(q, i) {
 		return false
 	}
 	r, old := &q.Rounds[i], hoursIn(q.Rounds[standingBefore(q, i)].Answer)
-	top, backers, answered := w.ladders(q, r.Hearing).Sure.Top(), 0, 0
+	backers := 0
 	for _, hours := range must(w.answersIn(q, r.Hearing)) {
-		if math.IsNaN(hours) {
-			continue
-		}
-		answered++
 		if hours == silence || awardOf(q, hours) == awardOf(q, old) && math.Abs(hours-old) <= 2 {
 			backers++
 		}
 	}
-	return top.Seats-backers < top.Bar || r.Count.Verdict == certificate.Split && (answered-backers)*top.Seats < top.Bar*answered
+	return backers >= w.ladders(q, r.Hearing).Backing
 }
 
 func (w *world) ladders(q *certificate.Question, h *certificate.Hearing) *ballot.Ladders {
@@ -326,7 +322,7 @@ func (w *world) checkRound(q *certificate.Question, i int) error {
 		if before := q.Rounds[i-1].Hearing.Draw; h.Draw.Epoch == before.Epoch && (h.Draw.Seed != before.Seed || !h.Repeat) {
 			return errors.New("promise 6: reading again drew afresh, or kept the first bars")
 		}
-	} else if h.Called.Height > start.Height || h.Draw.Height != start.Height && (r.Appeal > 0 || start.Clock-h.Called.Clock > w.limits.MaxAge) {
+	} else if h.Called.Height > start.Height || h.Draw.Height != start.Height && (r.Appeal > 0 || start.Unix-h.Called.Unix > w.limits.MaxAge.Milliseconds()) {
 		return errors.New("promise 7: its hearing is not of the block that called for it")
 	}
 	if r.Count.Verdict != certificate.Passed {
@@ -336,20 +332,21 @@ func (w *world) checkRound(q *certificate.Question, i int) error {
 	found, least, sure := hoursIn(r.Answer), 0, h.Draw.Height < start.Height
 	if standing := standingBefore(q, i); standing >= 0 {
 		old := hoursIn(q.Rounds[standing].Answer)
+		reported := old != silence && sureBefore(q, i)
 		for seat := range answers {
-			if answers[seat] == silence && old != silence {
+			if answers[seat] == silence && reported {
 				answers[seat] = old
 			}
 		}
-		if found == silence && old != silence || r.Count.Upholds && (math.Abs(found-old) > 4 || awardOf(q, found) != awardOf(q, old)) {
+		if found == silence && reported || r.Count.Upholds && (math.Abs(found-old) > 4 || awardOf(q, found) != awardOf(q, old)) {
 			return errors.New("silence overturned a report, or another answer upheld it")
 		}
 		side := q.Appeals[r.Appeal-1].Side
 		last := filedBy(&certificate.Question{Appeals: q.Appeals[:r.Appeal]}, side) == w.limits.Appeals
-		least, sure = q.Rounds[standing].Count.Seats+1, last || !r.Count.Upholds && sureBefore(q, i)
+		least, sure = q.Rounds[standing].Count.Seats+1, last || sureBefore(q, i)
 	}
 	ladder := ladders.Plain
-	if sure || r.Count.Sure || !r.Count.Upholds && awardOf(q, found) > 0 {
+	if sure || r.Count.Sure || awardOf(q, found) > 0 {
 		ladder = ladders.Sure
 	}
 	// With a text, the lead may pass to any seat that agrees with the median.

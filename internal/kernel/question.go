@@ -59,7 +59,7 @@ func (k *Kernel) hear(q *Question) {
 	}
 	o.Subject = subject
 	h := k.shared[subject.Key]
-	if o.Stage > 0 || h == nil || k.is.Now.Clock-h.Called().Clock > r.Limits.MaxAge {
+	if o.Stage > 0 || h == nil || k.is.Now.Age(h.Called()) > r.Limits.MaxAge {
 		h = k.call(certificate.Hearing{Subject: subject.Key, Draw: k.draw()}, o, q.asked, o.Stage == 0)
 	}
 	k.wait(q, h)

@@ -99,6 +99,7 @@ type world struct {
 	turns   []record.Validator
 	changes []change // one for each epoch after the first
 
+	halted    time.Duration    // in all, while the network's clock stood still
 	proposer  record.Validator // of the next block
 	attempted []attempt        // appeals in this block
 }
@@ -155,7 +156,7 @@ func (w *world) fork(snapshot []byte) *world {
 func (w *world) block(lasts time.Duration, act func()) (kernel.Effects, error) {
 	before, was := w.open(), w.k.Now()
 	w.attempted = nil
-	w.k.Begin(certificate.Moment{Height: was.Height + 1, Clock: was.Clock + lasts, Unix: (was.Clock + lasts).Milliseconds()})
+	w.k.Begin(certificate.Moment{Height: was.Height + 1, Clock: was.Clock + lasts, Unix: (was.Clock + lasts + w.halted).Milliseconds()})
 	act()
 	w.k.Touched()
 	effects := w.k.End(w.proposer)

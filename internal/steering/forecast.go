@@ -47,7 +47,7 @@ func (s *Steering) call(v *survey, t *certificate.Tally, o outlook, spare int) (
 // tally returns a question's count, with the rungs that are expected to decide it.
 func (p *plan) tally(q *kernel.Question) certificate.Tally {
 	t := q.Tally()
-	if t.Revealed == 0 && p.Sure {
+	if t.Revealed == 0 && p.Sure && !t.NeedsSure {
 		t.Needs = t.Ladders.Sure.From(t.Needs[0].Seats)
 	}
 	return t

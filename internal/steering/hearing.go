@@ -289,7 +289,7 @@ func (s *Steering) readsAgain(v *survey, want want, q *kernel.Question) bool {
 	wide := want.seats > max(v.Seats(), min(wideCall, v.Validators()-1))
 	outOfStep := (wide || want.hopeless) && 2*v.mixed > v.count[answered]
 	stuck := want.hopeless || v.Seats() == v.Validators() && v.expected()+v.count[away] == 0 && t.Revealed > t.Agreed.Len()
-	slipped := stuck && q.Repeats() == 0 && t.Agreed.Len()+justShort >= t.Needs.Top().Bar && 2*t.Agreed.Len() > t.Revealed
+	slipped := stuck && !t.Upholds && q.Repeats() == 0 && t.Agreed.Len()+justShort >= t.Needs.Top().Bar && 2*t.Agreed.Len() > t.Revealed
 	return outOfStep || slipped
 }
 

@@ -1,0 +1,215 @@
+package hall_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// priceReached is the recipe "A price at any moment" of docs/RECIPES.md, with a plain source.
+const priceReached = `
+name: price
+params: {end: time, target: number}
+args: {incident: {type: slug, default: latest}}
+sources: '["http://a.example/" + args.incident, "http://b.example/" + args.incident]'
+prompt: What was the highest price?
+answer: {highest: number}
+equivalence: {highest: {within: 0.1%}}
+too_early_if: answer.highest < params.target && asked <= params.end + minutes(1)
+max_age: 0s
+award: "answer.highest >= params.target ? 100 : 0"
+pays: once
+audit: all
+`
+
+// "An appeal is as of the appeal, so a correction counts." Nobody lies. A mistaken report is accepted, the sources
+// correct it, and the payer appeals twice. Every seat reads the correction and reveals it, and is counted for the payout.
+func TestEverySeatReadsTheCorrectionAndTheOldAnswerIsPaid(t *testing.T) {
+	for _, test := range []struct{ name, contract, end, first, corrected string }{
+		{"control, asked after the end", "price", agrAt(-time.Hour), `{"highest": 3100}`, `{"highest": 2500}`},
+		{"too_early_if", "price", agrAt(240 * time.Hour), `{"highest": 3100}`, `{"highest": 2500}`},
+		{"control, a plain number", "over-48", agrAt(0), `{"hours": 53}`, `{"hours": 31}`},
+		{"corrected to a bound", "over-48", agrAt(0), `{"hours": 53}`, `{"hours": {"under": 50}}`},
+		{"one of two sites has corrected", "over-48", agrAt(0), `{"hours": 53}`, `{"inconclusive": "sources_conflict"}`},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			c := newCrowd(t, 100)
+			agrPolicy(c, "price", priceReached, fmt.Sprintf(`{"end": %q, "target": 3000}`, test.end))
+			agrAll(c, test.first)
+			id := c.ask(test.contract, "x")
+			agrAwait(c, id)
+			agrAll(c, test.corrected)
+			for range 2 {
+				c.appeal(id, certificate.Payer)
+				agrAwait(c, id)
+			}
+			if q := agrEnd(c, id); q.Paid > 0 {
+				last := q.Rounds[len(q.Rounds)-1]
+				t.Errorf("all %d seats that answered the last appeal said %s, and it is %s", last.Count.Agreed.Len(), test.corrected, agrTell(q))
+			}
+		})
+	}
+}
+
+// firstWordCloses closes on its first conclusive outcome, as examples/event_market.yaml does. Its claimant is
+// there to appeal, so by docs/LIMITS.md it has no need of `audit: all`.
+const firstWordCloses = `
+name: closes
+params: {threshold: number}
+args: {incident: {type: slug, default: latest}}
+sources: '["http://a.example/" + args.incident, "http://b.example/" + args.incident]'
+prompt: How long was it closed?
+answer: {hours: number}
+equivalence: {hours: {within: 2}}
+award: 'answer.hours > params.threshold ? 100 : 0'
+pays: once
+state: {resolved: {type: bool, initial: false}}
+settle: {pay: 'state.resolved ? 0 : award', state: {resolved: true}}
+`
+
+// Promise 7: a wrong "no" survives the claimant's last appeal with probability at most risk. Nothing has been reported
+// yet. The payer asks until liars hold a committee, and they make up a report. No honest validator ever sees one.
+func TestAMadeUpNoSurvivesBothAppeals(t *testing.T) {
+	c := newCrowd(t, 400)
+	agrPolicy(c, "closes", firstWordCloses, `{"threshold": 48}`)
+	c.mind = func(d kernel.Duty) conduct { // The draw is public, so liars lie only where they hold it.
+		if c.lies(d.To) && !d.Appeal && !slices.ContainsFunc(d.Roster.Order(d.Draw, 5), func(v record.Validator) bool { return !c.lies(v) }) {
+			return reads(3)
+		}
+		return conduct{answer: "nothing"}
+	}
+	var id record.QuestionID
+	for id == (record.QuestionID{}) {
+		if len(c.asked) > 5000 {
+			t.Fatal("liars never held a committee")
+		}
+		for range 5 {
+			c.ask("closes", fmt.Sprint("i", len(c.asked)))
+		}
+		for _, n := range c.block().Notices {
+			if n.Kind == kernel.Accepted && string(n.Question.Outcome().Answer) == `{"hours":3}` {
+				id = n.Question.ID
+			}
+		}
+	}
+	tries := len(c.asked)
+	agrAll(c, "nothing") // From here on, everyone is honest.
+	for range 2 {
+		c.appeal(id, certificate.Claimant)
+		agrAwait(c, id)
+	}
+	q := agrEnd(c, id)
+	c.finish()
+	agrAll(c, `{"hours": 60}`)
+	later := agrEnd(c, c.ask("closes", "real"))
+	if q.Status == certificate.Final && string(q.Outcome().Answer) == `{"hours":3}` || later.Paid != 100 {
+		t.Errorf("within %d questions, a report that five liars made up is %s, sure=%v.\nThe real closure is then %s", tries, agrTell(q), q.Sure, agrTell(later))
+	}
+}
+
+// Promises 4 and 8. A mistaken report is corrected, and no honest validator gives the old answer any more. They differ
+// on the new number, one in six, and neither pays. The liars alone bear the old answer out, since a split counts only those who have answered.
+func TestLiarsAloneBearOutAPayoutInASplit(t *testing.T) {
+	for _, missing := range []string{"control, with nobody missing", "no-model", "slow"} {
+		t.Run(missing, func(t *testing.T) {
+			c := newCrowd(t, 400)
+			agrAll(c, `{"hours": 53}`)
+			id := c.ask("over-48", "gale")
+			agrAwait(c, id)
+			late := func(v record.Validator) bool { return v >= 328 } // 72 of 400
+			c.mind = func(d kernel.Duty) conduct {
+				switch {
+				case c.lies(d.To):
+					return reads(53)
+				case d.To%6 == 0:
+					return reads(12)
+				}
+				return reads(31)
+			}
+			if missing == "slow" {
+				agrSlow(c, func(v record.Validator) time.Duration { return map[bool]time.Duration{true: 15 * time.Second}[late(v)] })
+			} else if missing == "no-model" {
+				mind := c.mind
+				c.mind = func(d kernel.Duty) conduct {
+					if late(d.To) {
+						return conduct{answer: "no-model"}
+					}
+					return mind(d)
+				}
+				for v := record.Validator(328); v < 400; v++ {
+					c.conduct[v].answer = "no-model"
+				}
+			}
+			for i := 0; i < 2 && c.ended[id] == nil; i++ {
+				c.appeal(id, certificate.Payer)
+				agrAwait(c, id)
+			}
+			if q := agrEnd(c, id); q.Paid > 0 {
+				last, honest, liars := q.Rounds[len(q.Rounds)-1], 0, 0
+				for i, seat := range last.Hearing.Seats {
+					if slices.Equal(last.Hearing.Vote(i), q.Outcome().Hearing.Vote(q.Outcome().Leader())) {
+						honest, liars = honest+map[bool]int{false: 1}[c.lies(seat.Validator)], liars+map[bool]int{true: 1}[c.lies(seat.Validator)]
+					}
+				}
+				t.Errorf("in the last appeal, a %s, %d liars and %d honest seats gave the old answer, and it is %s, %v after it was asked",
+					last.Count.Verdict, liars, honest, agrTell(q), q.Ended.Clock-q.Asked.Clock)
+			}
+		})
+	}
+}
+
+const fromFeeds = `
+name: feeds
+params: {threshold: number}
+args: {incident: {type: slug, default: latest}}
+sources: [{index: '["http://a.example/" + args.incident, "http://b.example/" + args.incident]'}]
+articles: {pattern: '"/news/*"', from: 'add_days(today, -14)'}
+prompt: How long was it closed?
+answer: {hours: number}
+equivalence: {hours: {within: 2}}
+award: 'answer.hours > params.threshold ? 100 : 0'
+pays: every_time
+`
+
+// Nobody lies. An appeal meets a correction on its way through the sites, cites the new article, and is read again.
+func TestVerifyRejectsATrueRecordWhoseAppealWasReadAgain(t *testing.T) {
+	for name, article := range map[string]string{"control, with the same article": "closed", "a new article": "correction"} {
+		t.Run(name, func(t *testing.T) {
+			c := newCrowd(t, 100)
+			c.unverified = true
+			agrPolicy(c, "feeds", fromFeeds, `{"threshold": 48}`)
+			cited := "closed"
+			c.tamper = func(b *hall.Block) { // The stage's seats do not explain themselves.
+				for _, batch := range b.Batches {
+					for i := range batch.Reveals {
+						batch.Reveals[i].Explanation = &record.Explanation{Evidence: []record.Evidence{{Address: "http://a.example/news/" + cited, Passage: "closed"}}}
+					}
+				}
+			}
+			agrAll(c, `{"hours": 53}`)
+			id := c.ask("feeds", "gale")
+			agrAwait(c, id)
+			cited = article
+			c.mind = func(d kernel.Duty) conduct {
+				if !d.Repeat && d.To%2 == 0 {
+					return conduct{`{"hours": 53}`, true}
+				}
+				return conduct{`{"hours": 31}`, !d.Repeat}
+			}
+			c.appeal(id, certificate.Payer)
+			q := agrEnd(c, id)
+			if len(q.Rounds) != 3 || q.Rounds[1].Count.Verdict != certificate.Repeated {
+				t.Fatalf("the appeal was not read again: %s", agrTell(q))
+			}
+			if err := certificate.Verify(q, certificate.Context{Case: c.hall.Case(q), Roster: c.hall.RosterOf, Seal: sealOf}); err != nil {
+				t.Errorf("the kernel's own record, %s, fails: %v", agrTell(q), err)
+			}
+		})
+	}
+}
