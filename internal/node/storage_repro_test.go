@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"context"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"log"
@@ -11,13 +10,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/config"
@@ -68,55 +64,6 @@ func (n *network) caughtUpInside(v int, limit time.Duration) bool {
 	ctx, cancel := context.WithTimeout(n.ctx, limit)
 	defer cancel()
 	return n.Cluster.Nodes[v].WaitReady(ctx) == nil
-}
-
-func (n *network) lastLoggedLineWith(v int, words string) (last string) {
-	output, _ := os.ReadFile(n.Cluster.Nodes[v].LogFile())
-	for line := range strings.Lines(string(output)) {
-		if strings.Contains(line, words) {
-			last = strings.TrimSpace(line)
-		}
-	}
-	return last
-}
-
-// meshDialerOf opens links to a peer's service with one validator's key.
-func (n *network) meshDialerOf(v int) func(ctx context.Context, to int, service string) (*mesh.Link, error) {
-	cfg, err := node.LogConfig(n.Cluster.Nodes[v].Home)
-	n.must(err)
-	m, err := mesh.Listen("127.0.0.1:0", cfg.Key)
-	n.must(err)
-	n.Cleanup(func() { m.Close() })
-	return func(ctx context.Context, to int, service string) (*mesh.Link, error) {
-		return m.DialAnyone(ctx, cfg.Members[to].Addr, service+"/"+cfg.LogID())
-	}
-}
-
-// One validator sends each of the others a proposal for height 0, whose signature is one byte.
-func TestOneFrameFromALiarEndsNoValidator(t *testing.T) {
-	known.Bug(t, "ST-1")
-	n := start(t)
-	field := func(number protowire.Number, value []byte) []byte {
-		return protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), value)
-	}
-	hash := make([]byte, 32)
-	blockID := slices.Concat(field(1, hash), field(2, slices.Concat([]byte{0x08, 1}, field(2, hash))))
-	proposal := slices.Concat([]byte{0x08, 32}, field(5, blockID), field(7, []byte{1})) // its type, block and signature
-	const kindProposal = 2
-	frame := append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte{kindProposal}, 0), 0), proposal...)
-
-	dial := n.meshDialerOf(0)
-	for v := 1; v < 4; v++ {
-		link, err := dial(n.ctx, v, "gossip")
-		n.must(err)
-		n.must(link.Write(frame))
-	}
-	time.Sleep(3 * time.Second)
-	for v := 1; v < 4; v++ {
-		if validator := n.Cluster.Nodes[v]; validator.PID() == 0 {
-			t.Errorf("validator %d has ended with code %d: %s", v, validator.ExitCode(), n.lastLoggedLineWith(v, "panic:"))
-		}
-	}
 }
 
 // Validator 0 asks the honest donors for a snapshot over and over, 400 times a second each, and

@@ -89,10 +89,11 @@ func (c *Comet) Call(ctx context.Context, member int) (*mesh.Link, error) {
 
 func (c *Comet) callService() string { return "calls/" + c.chain.id }
 
-func (c *Comet) serveCall(link *mesh.Link) {
+func (c *Comet) serveCall(link *mesh.Link) error {
 	c.callers.RLock()
 	defer c.callers.RUnlock()
 	if c.cfg.Serve != nil && c.Err() == nil {
 		c.cfg.Serve(link)
 	}
+	return nil
 }

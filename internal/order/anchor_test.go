@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 // flow waits until a node's log has grown by some blocks.
@@ -88,5 +90,52 @@ func TestAForgedAnchorIsRefused(t *testing.T) {
 		if node.CheckAnchor(2, anchor) == nil {
 			t.Errorf("%s passed", name)
 		}
+	}
+}
+
+// A liar has kept the blocks that all the others have pruned, and hands a node with an empty
+// disk one of them every second and a half. The log adds several in that time.
+func TestOldBlocksByTheDropDoNotKeepANodeFromItsSnapshot(t *testing.T) {
+	known.Bug(t, "ST-9")
+	for name, drips := range map[string]bool{"control, a silent liar": false, "a dripping liar": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 7).run()
+			const victim, liar = 0, 1
+			c.wipe(victim)
+			for c.nodes[2].Head() < 60 {
+				c.order(2)
+			}
+			var kept [][]byte
+			for height := range uint64(50) {
+				c.block(liar, height+1)
+				block, err := c.nodes[liar].Anchor(height + 1)
+				if err != nil {
+					t.Fatal(err)
+				}
+				kept = append(kept, block)
+			}
+			c.stop(liar)
+			for _, node := range c.nodes[2:] {
+				if err := node.Prune(node.Head(), 0); err != nil {
+					t.Fatal(err)
+				}
+			}
+			c.start(victim)
+			l, node := dialAsTurncoat(c, liar, victim), c.nodes[victim]
+			gap := c.nodes[2].Head() - node.Head()
+			for _, block := range kept[:20] {
+				if drips {
+					_ = l.links[victim].Write(newFrame(kindDecided, position{height: int64(node.Head()) + 1}, block))
+				}
+				for end := time.Now().Add(1500 * time.Millisecond); time.Now().Before(end); time.Sleep(250 * time.Millisecond) {
+					if node.Stranded() { // as often as a node's rescue looks
+						return
+					}
+					c.append(2)
+				}
+			}
+			t.Errorf("after 30 s it has never seen that it needs a snapshot. Five honest peers begin at height %d, and it is at %d; it was %d blocks behind, and is now %d",
+				c.nodes[2].Base(), node.Head(), gap, c.nodes[2].Head()-node.Head())
+		})
 	}
 }

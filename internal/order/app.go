@@ -125,6 +125,13 @@ func (a *app) onStep(rs cstypes.RoundState) {
 	if was := a.progress.get(); rs.Height == was.height && rs.Round > was.round {
 		a.cfg.Watch.RoundFailed()
 	}
+	if rs.Step == cstypes.RoundStepPropose {
+		a.releaseStaleLock()
+	}
+	if lock := a.signer.forgottenLock(); lock != nil && lock.Height == rs.Height {
+		// The notes do not say which majorities consensus was told of, and it may need this one to lock again.
+		expectMajority(rs.Votes, &types.Vote{Type: cmtproto.PrevoteType, Round: lock.Round, BlockID: lock.BlockID})
+	}
 	// Gossip must be ready for a position before peers are told of it.
 	a.gossip.onStep(&rs)
 	a.progress.advance(&rs, a.courier.silent)
@@ -144,7 +151,7 @@ func (a *app) onVote(v *types.Vote) {
 	if v.Type == cmtproto.PrevoteType {
 		discardBitmap(a.prevotes(v.Round))
 	}
-	a.gossip.onVote(v)
+	a.gossip.onVote(a.roundState(), v)
 }
 
 // onVoting returns the time for a vote. The next block's time is the median of

@@ -104,6 +104,11 @@ func (c *cluster) watchVotes(node *Comet) {
 	})
 }
 
+// unwatchVotes is for a node whose key is meant to sign twice.
+func (c *cluster) unwatchVotes(node *Comet) {
+	private(node.consensus, "evsw").Interface().(events.EventSwitch).RemoveListener("test")
+}
+
 // run starts every node, and waits until all of them vote.
 func (c *cluster) run() *cluster {
 	c.t.Helper()

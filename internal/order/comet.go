@@ -67,10 +67,24 @@ type Comet struct {
 // Open starts this validator's part in the log. It does not wait for peers.
 func Open(cfg Config) (*Comet, error) { return open(cfg, vfs.Default) }
 
-func open(cfg Config, fs vfs.FS) (_ *Comet, err error) {
+// open gives up notes that cannot be replayed, or whatever put them there would end
+// every start. The mark then keeps the node from voting against what they held.
+func open(cfg Config, fs vfs.FS) (*Comet, error) {
 	if err := cfg.complete(); err != nil {
 		return nil, err
 	}
+	c, err := openAsItIs(cfg, fs)
+	if !errors.Is(err, errBadNotes) {
+		return c, err
+	}
+	cfg.Logger.Error("the log's notes are damaged, and are dropped", "error", err)
+	if err := withClosed(cfg, fs, func(c closed) error { return c.disk.dropNotes() }); err != nil {
+		return nil, err
+	}
+	return openAsItIs(cfg, fs)
+}
+
+func openAsItIs(cfg Config, fs vfs.FS) (_ *Comet, err error) {
 	c := &Comet{cfg: cfg, work: make(chan struct{}, 1), regrouped: make(chan struct{}, 1)}
 	if c.mesh, err = mesh.Listen(cfg.Listen, cfg.Key); err != nil {
 		return nil, fmt.Errorf("listening for the log's peers: %w", err)
@@ -180,9 +194,9 @@ func (c *Comet) start() error {
 	peers, inquiries := newPeers(c), newInquiries(c)
 	go c.mesh.Serve(c.ctx,
 		mesh.Service{Name: peers.service(), Serve: peers.serve},
-		mesh.Service{Name: c.courier.service(), Serve: c.courier.serve},
-		mesh.Service{Name: inquiries.service(), Serve: inquiries.serve, Public: true},
-		mesh.Service{Name: c.callService(), Serve: c.serveCall})
+		mesh.Service{Name: c.courier.service(), Serve: c.conduct.guard(c.courier.serve)},
+		mesh.Service{Name: inquiries.service(), Serve: c.conduct.guard(inquiries.serve), Public: true},
+		mesh.Service{Name: c.callService(), Serve: c.conduct.guard(c.serveCall)})
 	go peers.run()
 	go inquiries.run()
 	go c.courier.run()

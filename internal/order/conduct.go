@@ -3,6 +3,7 @@ package order
 import (
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -26,6 +27,22 @@ const (
 var errJunk = errors.New("junk")
 
 func junk(reason error) error { return fmt.Errorf("%w: %w", errJunk, reason) }
+
+// blamePanic runs what handles a peer's frames. A panic there is that peer's
+// doing, and costs it its link, where it would have cost this node its life.
+func blamePanic(handle func() error) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = junk(fmt.Errorf("a frame caused a panic: %v\n%s", cause, debug.Stack()))
+		}
+	}()
+	return handle()
+}
+
+// guard is blamePanic for a service, whose peers are judged by what it returns.
+func (c *conduct) guard(serve func(*mesh.Link) error) func(*mesh.Link) {
+	return func(link *mesh.Link) { c.judge(link, blamePanic(func() error { return serve(link) })) }
+}
 
 // conduct answers what other members do wrong. One that sends junk is named and
 // banned. One that sends too much that is merely useless is read more slowly.
@@ -76,9 +93,9 @@ func (c *conduct) chargeServed(link *mesh.Link, f frame) error {
 	return c.account(link.Key).served.WaitN(link.Context(), len(f))
 }
 
-// judge bans a peer if its link ended for junk.
+// judge bans a member if its link ended for junk.
 func (c *conduct) judge(link *mesh.Link, reason error) {
-	if !errors.Is(reason, errJunk) || c.halted() {
+	if !errors.Is(reason, errJunk) || link.Member == mesh.Stranger || c.halted() {
 		return
 	}
 	fresh := c.mesh.Ban(link.Key, banTerm)

@@ -186,15 +186,14 @@ func (c *courier) rollCall(height int64, since time.Time) (present int) {
 }
 
 // serve takes offers and questions from another member's courier.
-func (c *courier) serve(link *mesh.Link) {
-	var err error
+func (c *courier) serve(link *mesh.Link) (err error) {
 	for err == nil {
 		var f frame
 		if f, err = readFrame(link, offerLimits, 0); err == nil {
 			err = c.receive(link, f)
 		}
 	}
-	c.conduct.judge(link, err)
+	return err
 }
 
 func (c *courier) receive(link *mesh.Link, f frame) error {

@@ -7,10 +7,14 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tallyhall/tallyhall/internal/durable"
 )
@@ -72,5 +76,37 @@ func TestDamageToAnyFileOfTheLogIsCalledDamage(t *testing.T) {
 				t.Errorf("%s, try %d: %v", file.Name(), try, err)
 			}
 		}
+	}
+}
+
+// One read fails as the log is opened, at each read in turn. The log must not start, or else know where its blocks begin.
+// If it believes that they begin at 1, the first look at a pruned one has it thrown away as damaged.
+func TestAFailedReadAtTheStartIsNotSwallowed(t *testing.T) {
+	cfg, fs := Config{Dir: "/log", Logger: slog.New(slog.DiscardHandler), Watch: unwatched{}}, vfs.NewCrashableMem()
+	d, err := openDisk(cfg, fs)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for range 2000 {
+		err = errors.Join(err, d.appendBlock(bytes.Repeat([]byte{1}, 500)))
+	}
+	if err = errors.Join(err, d.prune(1000), d.db.Flush(), d.close()); err != nil {
+		t.Fatal(err)
+	}
+	for failing := range int64(40) {
+		var reads atomic.Int64
+		d, err := openDisk(cfg, errorfs.Wrap(fs.CrashClone(vfs.CrashCloneCfg{}), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") && reads.Add(1) == failing+1 {
+				return syscall.EIO
+			}
+			return nil
+		})))
+		if err != nil {
+			continue
+		}
+		if base := d.base.Load(); base != 1000 && d.fate.Err() == nil {
+			t.Errorf("read %d failed, and the log is open with blocks from %d, where they begin at 1000", failing+1, base)
+		}
+		_ = d.close()
 	}
 }

@@ -106,7 +106,7 @@ func (d *disk) numbers(prefix []byte) (first, last int64, err error) {
 	if it.First() {
 		first = int64(binary.BigEndian.Uint64(it.Key()[len(prefix):]))
 	}
-	if it.Last() {
+	if it.Error() == nil && it.Last() { // A new search would forget the error.
 		last = int64(binary.BigEndian.Uint64(it.Key()[len(prefix):]))
 	}
 	return first, last, it.Close()
@@ -229,6 +229,13 @@ func (d *disk) startAt(height int64, decided []byte) error {
 // saveHandover durably stores what began an epoch.
 func (d *disk) saveHandover(epoch int64, data []byte) error {
 	return d.write(pebble.Sync, func(batch *pebble.Batch) error { return batch.Set(key(epochPrefix, epoch), data, nil) })
+}
+
+// dropHandovers durably forgets the epochs from this one on.
+func (d *disk) dropHandovers(from int64) error {
+	return d.write(pebble.Sync, func(batch *pebble.Batch) error {
+		return batch.DeleteRange(key(epochPrefix, from), key(epochPrefix+1), nil)
+	})
 }
 
 // handover returns what saveHandover stored, or nil.

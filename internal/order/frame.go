@@ -30,6 +30,7 @@ const (
 	kindInquiry                  // asks for the handovers from an epoch on, whose number stands for the height
 	kindHandover                 // one of them
 	kindNewest                   // ends the answer to a kindInquiry with the sender's newest header and its commit
+	kindCommit                   // precommits of two thirds for one block, from a node that lacks it
 )
 
 // A position is a round of a height.
@@ -67,9 +68,10 @@ var (
 // gossipLimits are for a network with so many members' numbers.
 func gossipLimits(numbers int) limits {
 	const signatureBytes = 128 // with its address and time
+	majorityBytes := maxSignedBytes + numbers*signatureBytes
 	return limits{
 		kindStatus: 1, kindPull: 0, kindWant: 0, kindServed: 0, kindPruned: 0,
-		kindProposal: maxSignedBytes, kindVote: maxSignedBytes, kindPolka: maxSignedBytes + numbers*signatureBytes,
+		kindProposal: maxSignedBytes, kindVote: maxSignedBytes, kindPolka: majorityBytes, kindCommit: majorityBytes,
 		kindPart: maxPartBytes, kindDecided: maxDecidedBytes,
 	}
 }

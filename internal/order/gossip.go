@@ -40,7 +40,7 @@ type shelf struct {
 	items  []*item             // the valid ones, in order of arrival
 	blocks map[int32]*proposed // by round
 	fresh  map[mesh.Key]int    // how many unseen messages each peer has sent
-	polka  int32               // the latest round whose polka is shelved
+	shown  map[majority]bool
 }
 
 // A proposed block is the first that a round's proposer was seen to sign.
@@ -60,7 +60,7 @@ func newGossip(c *Comet, at position) *gossip {
 }
 
 func newShelf(height int64) *shelf {
-	return &shelf{height: height, seen: map[uint64]*item{}, blocks: map[int32]*proposed{}, fresh: map[mesh.Key]int{}, polka: -1}
+	return &shelf{height: height, seen: map[uint64]*item{}, blocks: map[int32]*proposed{}, fresh: map[mesh.Key]int{}, shown: map[majority]bool{}}
 }
 
 // onStep follows consensus to a new step.
@@ -71,9 +71,8 @@ func (g *gossip) onStep(rs *cstypes.RoundState) {
 		g.previous, g.open = g.open, newShelf(rs.Height)
 	}
 	g.at = position{rs.Height, rs.Round}
-	if rs.Round > rs.ValidRound && rs.ValidRound > g.open.polka {
-		g.open.polka = rs.ValidRound
-		g.shelve(polkaFrame(rs.Votes.Prevotes(rs.ValidRound)))
+	for round := range rs.Round + 1 {
+		g.showMajorities(rs, round)
 	}
 }
 
@@ -85,11 +84,14 @@ func (g *gossip) announce() {
 }
 
 // onVote passes on a vote that consensus has checked.
-func (g *gossip) onVote(v *types.Vote) {
+func (g *gossip) onVote(rs *cstypes.RoundState, v *types.Vote) {
 	f := newFrame(kindVote, position{v.Height, v.Round}, encode(v.ToProto()))
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.shelve(f)
+	if v.Height == rs.Height && v.Round < rs.Round {
+		g.showMajorities(rs, v.Round)
+	}
 }
 
 // onProposed passes on this node's own proposal and its parts.
@@ -138,7 +140,7 @@ func usable(f frame, round int32) bool {
 	switch f.kind() {
 	case kindVote:
 		return f.at().round-1 <= round // The next round's votes pull a laggard along.
-	case kindPolka:
+	case kindPolka, kindCommit:
 		return f.at().round <= round
 	default:
 		return f.at().round == round

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -161,7 +162,7 @@ func TestADoubleVoterCannotHideAPolka(t *testing.T) {
 	at := position{height: 1}
 	err := errors.Join(
 		l.tell(kindVote, at, encode(l.vote(0, cmtproto.PrevoteType, types.BlockID{}).ToProto())),
-		l.tell(kindPolka, at, polkaFrame(l.votes(3, cmtproto.PrevoteType, block)).body()))
+		l.tell(kindPolka, at, majorityFrame(kindPolka, l.votes(3, cmtproto.PrevoteType, block)).body()))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -205,5 +206,41 @@ func TestAStrangerGetsNoLink(t *testing.T) {
 	}
 	if err != nil {
 		t.Errorf("a member got %v", err)
+	}
+}
+
+// Each block that is said to have a majority lets every liar vote once more.
+func TestAMajorityThatIsNoneIsJunk(t *testing.T) {
+	t.Parallel()
+	l := newLiar(t)
+	_, block := l.makeBlock("unloved")
+	var packed cmtproto.Commit
+	_ = packed.Unmarshal(majorityFrame(kindPolka, l.votes(3, cmtproto.PrevoteType, block)).body())
+	packed.Signatures[l.vote(0, cmtproto.PrevoteType, block).ValidatorIndex] = cmtproto.CommitSig{}
+	if err := l.tell(kindPolka, position{height: 1}, encode(&packed)); !errors.Is(err, errJunk) {
+		t.Errorf("two prevotes of four: %v", err)
+	}
+}
+
+// The proposer's block has two parts, and a second encoding. Consensus must not get one
+// part before a restart and the other after it, and so a block that nobody has checked.
+func TestARestartLetsNoUncheckedBlockThrough(t *testing.T) {
+	t.Parallel()
+	s := script{newLiar(t, func(cfg *Config) { cfg.Pace = time.Hour })}
+	parts, id := s.makeBlock(strings.Repeat("x", int(types.BlockPartSizeBytes)))
+	var block cmtproto.Block
+	s.must(block.Unmarshal(appendParts(nil, parts)))
+	parts = types.NewPartSetFromData(encodeHeaderLast(&block), types.BlockPartSizeBytes)
+	id.PartSetHeader = parts.Header()
+	for i := range 2 {
+		part, _ := parts.GetPart(i).ToProto()
+		s.must(errors.Join(s.tell(kindProposal, position{height: 1}, s.proposal(id)), s.tell(kindPart, position{height: 1}, encode(part))))
+		s.hear(0, prevote, nothing, int64(i))
+		voter := s.vote(int64(i), prevote, nothing).ValidatorIndex
+		s.await("the vote that follows the part", func() bool { return s.victim.consensus.GetRoundState().Votes.Prevotes(0).GetByIndex(voter) != nil })
+		s.restart()
+	}
+	if s.victim.consensus.GetRoundState().ProposalBlock != nil {
+		t.Error("consensus holds the block")
 	}
 }

@@ -43,6 +43,7 @@ func (q *inquiries) run() {
 	var contacts []string
 	var known *roster
 	for ok := q.cfg.Follow != nil; ok; ok = sleep(q.ctx, inquiryInterval) {
+		q.gossip.finishHandover()
 		latest := q.chain.latest()
 		if q.servesIn(latest) && time.Since(q.progress.get().heightSince) < quietLimit+q.cfg.Pace {
 			continue
@@ -83,7 +84,7 @@ func (q *inquiries) ask(addr string) {
 	for more := true; more && err == nil; next++ {
 		var f frame
 		if f, err = readFrame(link, epochLimits, 0); err == nil {
-			more, err = f.kind() == kindHandover, q.hear(f, next)
+			more, err = f.kind() == kindHandover, blamePanic(func() error { return q.hear(f, next) })
 		}
 	}
 	if err != nil {
@@ -123,11 +124,11 @@ func (q *inquiries) hear(f frame, epoch int64) error {
 
 // serve answers with the handovers that the caller lacks, and then with the
 // newest header, by which one who was removed can tell that it is not needed.
-func (q *inquiries) serve(link *mesh.Link) {
+func (q *inquiries) serve(link *mesh.Link) error {
 	defer time.AfterFunc(inquiryLifetime, link.Close).Stop()
 	f, err := readFrame(link, inquiryLimits, 0)
 	if err != nil {
-		return
+		return err
 	}
 	allowance := q.members
 	if link.Member == mesh.Stranger {
@@ -139,10 +140,11 @@ func (q *inquiries) serve(link *mesh.Link) {
 	newest := q.blocks.newest.Load() // first, so that the handovers cover it
 	for epoch := f.at().height; epoch <= q.chain.latest().epoch; epoch++ {
 		if data, _ := q.disk.handover(epoch); data == nil || !send(kindHandover, data) {
-			return
+			return nil
 		}
 	}
 	if newest != nil {
 		send(kindNewest, encode(newest.ToProto()))
 	}
+	return nil
 }

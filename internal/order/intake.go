@@ -1,6 +1,7 @@
 package order
 
 import (
+	"bytes"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -44,7 +45,7 @@ func (g *gossip) note(p *peer, f frame) (fresh bool, err error) {
 	if known {
 		return false, nil
 	}
-	perRound := 3*g.chain.at(g.at.height).size() + int(maxParts) + 2
+	perRound := 3*g.chain.at(g.at.height).size() + int(maxParts) + 3 // with a proposal and two majorities
 	g.open.fresh[p.link.Key]++
 	if g.open.fresh[p.link.Key] > perRound*int(g.at.round+2) {
 		g.forget(f)
@@ -98,7 +99,7 @@ func (g *gossip) decodeProposal(f frame) (*types.Proposal, error) {
 		return nil, junk(err)
 	}
 	at, r := f.at(), g.chain.at(f.at().height)
-	if (position{proposal.Height, proposal.Round}) != at || proposal.BlockID.PartSetHeader.Total > maxParts {
+	if at.height < 1 || (position{proposal.Height, proposal.Round}) != at || proposal.BlockID.PartSetHeader.Total > maxParts {
 		return nil, errMalformed
 	}
 	signed := signedProposal(r.chainID, proposal)
@@ -192,7 +193,8 @@ func decodePart(f frame) (*types.Part, frame, error) {
 	return part, f, nil
 }
 
-// admitPart passes a part on without waiting for the rest of its block.
+// admitPart passes a part on to peers without waiting for the rest of its block.
+// Consensus gets none until all are here and checked: it may hold others from before a restart.
 func (g *gossip) admitPart(p *peer, f frame) (news bool, err error) {
 	part, trimmed, err := decodePart(f)
 	if err != nil {
@@ -220,67 +222,53 @@ func (g *gossip) admitPart(p *peer, f frame) (news bool, err error) {
 	if !added {
 		return false, nil
 	}
-	if block.parts.IsComplete() && !cheapToDecode(appendParts(nil, block.parts)) {
-		return false, nil // The round fails as if its proposer were dead.
-	}
 	g.mu.Lock()
 	g.shelve(trimmed)
 	g.mu.Unlock()
-	return true, g.consensus.AddProposalBlockPart(at.height, at.round, part, fromPeer)
+	if !block.parts.IsComplete() || !g.wellEncoded(at.height, appendParts(nil, block.parts)) {
+		return true, nil // If it is not, the round fails as if its proposer were dead.
+	}
+	for i := range int(block.parts.Total()) {
+		err = errors.Join(err, g.consensus.AddProposalBlockPart(at.height, at.round, block.parts.GetPart(i), fromPeer))
+	}
+	return true, err
 }
 
-// polkaFrame packs the prevotes that made a block valid.
-//
-// Consensus keeps one vote from each validator, unless it is told that a block
-// has a majority. Without this, validators that vote twice could keep some
-// nodes from ever seeing the polka on which others are locked.
-func polkaFrame(prevotes *types.VoteSet) frame {
-	block, _ := prevotes.TwoThirdsMajority()
-	polka := cmtproto.Commit{BlockID: block.ToProto(), Signatures: make([]cmtproto.CommitSig, prevotes.Size())}
-	for _, v := range prevotes.List() {
-		if v.BlockID.Equals(block) {
-			polka.Signatures[v.ValidatorIndex] = cmtproto.CommitSig{
-				ValidatorAddress: v.ValidatorAddress, Timestamp: v.Timestamp, Signature: v.Signature,
-			}
-		}
+// wellEncoded reports whether a proposed block is cheap to decode, and the only one with its
+// hash that could pass. Consensus takes two blocks with one hash to be the same, and panics if
+// they are not. But a hash fixes neither the encoding, nor what the last commit is a commit of.
+func (g *gossip) wellEncoded(height int64, raw []byte) bool {
+	var block cmtproto.Block
+	if !cheapToDecode(raw) || block.Unmarshal(raw) != nil {
+		return false
 	}
-	return newFrame(kindPolka, position{prevotes.GetHeight(), prevotes.GetRound()}, encode(&polka))
+	header, err := types.HeaderFromProto(&block.Header)
+	if err != nil {
+		return false
+	}
+	last, err := types.CommitFromProto(block.LastCommit)
+	if err != nil || last.Height != height-1 || !last.BlockID.Equals(header.LastBlockID) || !g.namesItsRound(last) {
+		return false
+	}
+	return bytes.Equal(raw, encode(&cmtproto.Block{Header: *header.ToProto(), Data: block.Data, LastCommit: last.ToProto()}))
 }
 
-func (g *gossip) admitPolka(p *peer, f frame) (news bool, err error) {
-	fresh, err := g.note(p, f)
-	if !fresh {
-		return false, err
+// namesItsRound reports whether a commit's signatures can be of no other round than it says.
+// An honest signature is of one round, so it is enough to share one with the commit that
+// this node holds. That spares checking them all, which consensus is about to do.
+func (g *gossip) namesItsRound(commit *types.Commit) bool {
+	held, r := g.blocks.newest.Load(), g.chain.at(commit.Height)
+	if held == nil {
+		return commit.Round == 0 // There is nothing before the first block.
 	}
-	var polka cmtproto.Commit
-	if err := polka.Unmarshal(f.body()); err != nil {
-		return false, junk(err)
-	}
-	block, err := types.BlockIDFromProto(&polka.BlockID)
-	if err != nil || len(polka.Signatures) != g.chain.at(f.at().height).size() {
-		return false, errMalformed
-	}
-	at, rs := f.at(), g.consensus.GetRoundState()
-	if rs.Height != at.height || rs.Votes.Prevotes(at.round).HasTwoThirdsMajority() {
-		return false, nil
-	}
-	g.mu.Lock()
-	g.open.fresh[p.link.Key] += len(polka.Signatures)
-	g.mu.Unlock()
-	if err := rs.Votes.SetPeerMaj23(at.round, cmtproto.PrevoteType, p2p.ID(p.link.Key[:]), *block); err != nil {
-		return false, junk(err) // It has claimed two polkas for one round.
-	}
-	for i, s := range polka.Signatures {
-		if len(s.Signature) == 0 {
-			continue
-		}
-		err := g.addVote(&cmtproto.Vote{
-			Type: cmtproto.PrevoteType, Height: at.height, Round: at.round, BlockID: polka.BlockID,
-			Timestamp: s.Timestamp, ValidatorAddress: s.ValidatorAddress, ValidatorIndex: int32(i), Signature: s.Signature,
-		}, at)
-		if err != nil {
-			return false, err
+	shared := 0
+	for i, s := range commit.Signatures[:min(len(commit.Signatures), len(held.Commit.Signatures))] {
+		if len(s.Signature) > 0 && bytes.Equal(s.Signature, held.Commit.Signatures[i].Signature) {
+			shared++
 		}
 	}
-	return true, nil
+	if shared > r.size()-r.supermajority() {
+		return commit.Round == held.Commit.Round
+	}
+	return r.verify(commit) == nil
 }

@@ -189,3 +189,27 @@ func TestAnHonestValidatorCannotBeFramed(t *testing.T) {
 		t.Error("votes on one log pass for evidence on another")
 	}
 }
+
+// A proposal for height 0 needs no valid signature. The node looks up the proposer of turn -1.
+func TestAProposalForHeightZeroIsJunkAndNoPanic(t *testing.T) {
+	l := newLiar(t)
+	_, block := l.makeBlock("any")
+	p := types.NewProposal(0, 0, -1, block).ToProto()
+	p.Signature = []byte{1}
+	defer func() {
+		if cause := recover(); cause != nil {
+			t.Fatalf("one unsigned frame from a member panics the link's goroutine, which ends the process: %v", cause)
+		}
+	}()
+	if err := l.tell(kindProposal, position{}, encode(p)); !errors.Is(err, errJunk) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAPanicOnALinkIsItsPeersFault(t *testing.T) {
+	t.Parallel()
+	l := newLiar(t, func(cfg *Config) { cfg.Serve = func(*mesh.Link) { panic("at what it read") } })
+	l.victim.conduct.halted = func() bool { return false } // It has no peers to make blocks with.
+	l.dial(l.victim.callService(), statusFrame(moment{}))
+	l.await("the ban", func() bool { return len(l.banned) > 0 })
+}

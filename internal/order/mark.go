@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
 )
 
 // A slot is a place for one signature. Signing two things in a slot is the
@@ -33,10 +34,10 @@ func (s slot) compare(t slot) int {
 // A mark that was rolled back together with the data cannot be told from a true
 // one. See [Comet.reviveHaltedLog] for what that can and cannot do.
 type mark struct {
-	Last   slot      `json:"last"`            // zero if it has signed nothing since its founding, or a recovery
-	Time   time.Time `json:"time,omitzero"`   // of the latest vote
-	Votes  [][]byte  `json:"votes,omitempty"` // the newest few at that height
-	Locked bool      `json:"locked"`          // it has precommitted a block at that height
+	Last  slot      `json:"last"`            // zero if it has signed nothing since its founding, or a recovery
+	Time  time.Time `json:"time,omitzero"`   // of the latest vote
+	Votes [][]byte  `json:"votes,omitempty"` // the newest few at that height
+	Lock  []byte    `json:"lock,omitempty"`  // its newest precommit of a block at that height
 
 	Recoveries recoveries `json:"recoveries,omitempty"`
 
@@ -122,14 +123,31 @@ func (m mark) write(put func(line []byte) error) error {
 func (m mark) after(at slot, vote *cmtproto.Vote) mark {
 	const kept = 4 // two rounds
 	if at.Height > m.Last.Height {
-		m.Votes, m.Locked = nil, false
+		m.Votes, m.Lock = nil, nil
 	}
 	m.Last, m.lost = at, false
 	if vote != nil {
 		m.Votes, m.Time = append(m.Votes[max(0, len(m.Votes)-kept+1):len(m.Votes):len(m.Votes)], encode(vote)), vote.Timestamp
-		m.Locked = m.Locked || vote.Type == cmtproto.PrecommitType && len(vote.BlockID.Hash) > 0
+	}
+	if locks(vote) {
+		m.Lock = encode(vote)
 	}
 	return m
+}
+
+// locks reports whether a vote binds its key to a block for the rest of the height.
+func locks(vote *cmtproto.Vote) bool {
+	return vote != nil && vote.Type == cmtproto.PrecommitType && len(vote.BlockID.Hash) > 0
+}
+
+// lock returns the vote that binds the key, or nil.
+func (m mark) lock() *types.Vote {
+	var vote cmtproto.Vote
+	if len(m.Lock) == 0 || vote.Unmarshal(m.Lock) != nil {
+		return nil
+	}
+	lock, _ := types.VoteFromProto(&vote)
+	return lock
 }
 
 // votes returns those that it has kept.

@@ -41,7 +41,7 @@ func (g *gossip) talk(link *mesh.Link) {
 	g.mu.Unlock()
 	go g.speak(p)
 
-	err := g.listen(p)
+	err := blamePanic(func() error { return g.listen(p) })
 	g.conduct.judge(link, err)
 	link.Close()
 	g.cfg.Logger.Debug("lost a peer", "member", link.Member, "reason", err)
@@ -56,7 +56,7 @@ func (g *gossip) listen(p *peer) error {
 	var known *roster
 	var allowed limits
 	for {
-		// A polka comes only for a height that this node has announced. The read may
+		// A majority comes only for a height that this node has announced. The read may
 		// begin before that, so its limit leaves room for the next epoch to be larger.
 		if latest := g.chain.latest(); latest != known {
 			known, allowed = latest, gossipLimits(2*len(latest.members))
@@ -156,8 +156,8 @@ func (g *gossip) receive(p *peer, f frame) (news bool, err error) {
 		return g.admitProposal(p, f)
 	case kindPart:
 		return g.admitPart(p, f)
-	case kindPolka:
-		return g.admitPolka(p, f)
+	case kindPolka, kindCommit:
+		return g.admitMajority(p, f)
 	default:
 		return false, errMalformed
 	}

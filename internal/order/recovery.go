@@ -240,6 +240,10 @@ func (c closed) recover(r Recovery, holdings []Holding, endorsements []Endorseme
 	if signers := members.size() - len(missing); signers < members.supermajority() {
 		return missing, fmt.Errorf("%w: %d of %d have, and it needs %d", ErrTooFew, signers, members.size(), members.supermajority())
 	}
+	// A change that was decided above the recovery's block is given up with the rest.
+	if err := c.disk.dropHandovers(c.chain.after(r.Height).epoch + 1); err != nil {
+		return nil, err
+	}
 	// The notes go first, or consensus could replay void votes.
 	if err := c.disk.dropNotes(); err != nil {
 		return nil, err

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/libs/events"
 	cmtlog "github.com/cometbft/cometbft/libs/log"
 	sm "github.com/cometbft/cometbft/state"
@@ -16,9 +17,9 @@ import (
 
 // CometBFT's consensus state machine runs unmodified, but with our own disk and
 // gossip (journal/stock-or-ours.md has the reasons). This file holds all that
-// leans on more than its documented interface: private fields, the text of two
-// log lines, an experimental call, and the order of its own steps. Each has a
-// test in seam_test.go that fails if an upgrade changes it.
+// leans on more than its documented interface: private fields, its lock on a block,
+// the text of two log lines, an experimental call, and the order of its own steps.
+// Each has a test, in seam_test.go or lock_test.go, that fails if an upgrade changes it.
 
 func private[T any](owner *T, name string) reflect.Value {
 	field := reflect.ValueOf(owner).Elem().FieldByName(name)
@@ -74,9 +75,10 @@ func ingestBlock(cs *consensus.State, executor *sm.BlockExecutor, state sm.State
 	return err == nil, err
 }
 
-// These read consensus's state without its lock, which it holds while it calls
+// These use consensus's state without its lock, which it holds while it calls
 // the app or the signer. They may be called from there alone.
 
+func (a *app) roundState() *cstypes.RoundState     { return &a.consensus.RoundState }
 func (a *app) round() int32                        { return a.consensus.Round }
 func (a *app) proposer() []byte                    { return a.consensus.Validators.GetProposer().Address }
 func (a *app) prevotes(round int32) *types.VoteSet { return a.consensus.Votes.Prevotes(round) }
@@ -84,6 +86,18 @@ func (a *app) prevotes(round int32) *types.VoteSet { return a.consensus.Votes.Pr
 // heldBlocks are those that consensus can vote for. Either may be nil.
 func (a *app) heldBlocks() []*types.Block {
 	return []*types.Block{a.consensus.LockedBlock, a.consensus.ProposalBlock}
+}
+
+// releaseStaleLock applies consensus's own rule, that a polka for something else ends an older lock. Consensus
+// looks only when a prevote arrives, so a node that hears a polka before its round, and passes through
+// that round without voting, would stay locked against the rest for ever.
+func (a *app) releaseStaleLock() {
+	rs := a.roundState()
+	for round := rs.LockedRound + 1; rs.LockedBlock != nil && round < rs.Round; round++ {
+		if block, ok := a.prevotes(round).TwoThirdsMajority(); ok && !rs.LockedBlock.HashesTo(block.Hash) {
+			rs.LockedRound, rs.LockedBlock, rs.LockedBlockParts = -1, nil, nil
+		}
+	}
 }
 
 // halt is the panic that ends consensus between two steps. See [Comet.start].
@@ -101,6 +115,9 @@ func (a *app) TxsAvailable() <-chan struct{} {
 // unsaved is the panic by which SaveBlock, which can return no error, stops consensus.
 type unsaved struct{ error }
 
+// errBadNotes means that consensus cannot replay what it heard at the open height.
+var errBadNotes = errors.New("the notes on the open height cannot be replayed")
+
 // startConsensus replays the open height on this goroutine, which may decide a
 // block. If that cannot be saved, the log has failed just as it would have while
 // running: consensus never begins, and Err says why.
@@ -109,10 +126,13 @@ func (c *Comet) startConsensus() (running bool, err error) {
 		switch cause := recover().(type) {
 		case nil, unsaved:
 		default:
-			panic(cause)
+			err = errors.Join(fmt.Errorf("%w: %v", errBadNotes, cause), c.consensus.Stop())
 		}
 	}()
-	return true, c.consensus.Start()
+	if err := c.consensus.Start(); err != nil {
+		return false, fmt.Errorf("%w: %w", errBadNotes, err)
+	}
+	return true, nil
 }
 
 // Save is where a new epoch's validators enter consensus, which goes on with the

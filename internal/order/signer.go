@@ -34,9 +34,11 @@ type signer struct {
 	noted       int   // signatures in this run
 	from, until int64 // the heights cleared
 	forgotten   int64 // a height at which the key signed something that the mark lacks
-	// While consensus replays its write-ahead log, it asks again for what it asked
-	// before. If it asks for the mark's last signature, it has forgotten nothing.
-	replaying, remembers bool
+	// unheld is the mark's lock, until consensus shows that it holds it too, by asking
+	// for that very precommit while it replays its notes. Asking for a later vote shows
+	// nothing: notes that were made after the data was lost lead there as well.
+	unheld    *types.Vote
+	replaying bool
 	// withheld are the newest votes refused for want of clearance. Consensus
 	// asks for a vote only once, so a halted log needs these to move again.
 	withheld []cmtproto.Vote
@@ -48,7 +50,7 @@ type voter interface {
 }
 
 func newSigner(cfg Config, m mark, v voter, fail func(error)) *signer {
-	return &signer{cfg: cfg, disk: vfs.Default, voter: v, fail: fail, mark: m, replaying: true}
+	return &signer{cfg: cfg, disk: vfs.Default, voter: v, fail: fail, mark: m, unheld: m.lock(), replaying: true}
 }
 
 // endReplay must be called before any peer is heard.
@@ -66,7 +68,6 @@ func (s *signer) SignProposal(chainID string, p *cmtproto.Proposal) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	at := slot{p.Height, p.Round, 0}
-	s.remembers = s.remembers || s.replaying && at == s.mark.Last
 	if err := s.allows(at); err != nil {
 		return err
 	}
@@ -100,10 +101,12 @@ func (s *signer) signVote(chainID string, v *cmtproto.Vote) error {
 
 // repeat gives a vote that is asked for again the very signature that it had.
 func (s *signer) repeat(at slot, v *cmtproto.Vote) error {
+	if lock := s.unheld; s.replaying && lock != nil && at == (slot{lock.Height, lock.Round, lock.Type}) && bytes.Equal(lock.BlockID.Hash, v.BlockID.Hash) {
+		s.unheld = nil
+	}
 	for _, old := range s.mark.votes() {
 		if (slot{old.Height, old.Round, old.Type}) == at && bytes.Equal(encode(&old.BlockID), encode(&v.BlockID)) {
 			v.Timestamp, v.Signature = old.Timestamp, old.Signature
-			s.remembers = s.remembers || s.replaying && at == s.mark.Last
 			return nil
 		}
 	}
@@ -123,7 +126,7 @@ func (s *signer) allows(at slot) error {
 // note makes a slot's use durable. If it fails, the signature must not leave.
 func (s *signer) note(at slot, vote *cmtproto.Vote) error {
 	defer func(began time.Time) { s.cfg.Watch.Wrote(time.Since(began), true) }(time.Now())
-	s.mark, s.remembers = s.mark.after(at, vote), true
+	s.mark, s.unheld = s.mark.after(at, vote), nil
 	const rewriteEvery = 256 // and at the first, which drops a line that a crash has torn
 	write := s.mark.add
 	if s.noted%rewriteEvery == 0 {
@@ -183,7 +186,7 @@ func (s *signer) doubt(height, from int64) error {
 		return fmt.Errorf("a peer has a vote of its key at height %d, which its mark lacks", s.forgotten)
 	case m.Last.Height > height:
 		return fmt.Errorf("its key has signed at height %d, and no peer has given it the blocks after %d", m.Last.Height, height-1)
-	case m.Last.Height == height && m.Locked && !s.remembers:
+	case m.Last.Height == height && s.unheld != nil:
 		return fmt.Errorf("its key has voted for a block at height %d, and its data is older than that vote", height)
 	case m.Last.Height > 0:
 		return nil
@@ -198,6 +201,13 @@ func (s *signer) doubt(height, from int64) error {
 		return fmt.Errorf("its mark shows no vote since height %d, and may be a copy from then", from)
 	}
 	return nil
+}
+
+// forgottenLock returns the key's lock if consensus does not hold it.
+func (s *signer) forgottenLock() *types.Vote {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.unheld
 }
 
 // signed returns the height of the key's last signature, and the votes kept from there.

@@ -2,12 +2,9 @@ package order
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -115,38 +112,5 @@ func TestANodeRestoredAfterARecoveryIsNotFedWhatThatGaveUp(t *testing.T) {
 			t.Fatalf("the recovery went on from block %d. The restored node has another block %d than its peers, and is at %d where they are at %d",
 				r.Height, height, c.nodes[victim].Head(), c.nodes[2].Head())
 		}
-	}
-}
-
-// One read fails as the log is opened, at each read in turn. The log must not start, or else know where its blocks begin.
-// If it believes that they begin at 1, the first look at a pruned one has it thrown away as damaged.
-func TestAFailedReadAtTheStartIsNotSwallowed(t *testing.T) {
-	known.Bug(t, "ST-18")
-	cfg, fs := Config{Dir: "/log", Logger: slog.New(slog.DiscardHandler), Watch: unwatched{}}, vfs.NewCrashableMem()
-	d, err := openDisk(cfg, fs)
-	if err != nil {
-		t.Fatal(err)
-	}
-	for range 2000 {
-		err = errors.Join(err, d.appendBlock(bytes.Repeat([]byte{1}, 500)))
-	}
-	if err = errors.Join(err, d.prune(1000), d.db.Flush(), d.close()); err != nil {
-		t.Fatal(err)
-	}
-	for failing := range int64(40) {
-		var reads atomic.Int64
-		d, err := openDisk(cfg, errorfs.Wrap(fs.CrashClone(vfs.CrashCloneCfg{}), errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") && reads.Add(1) == failing+1 {
-				return syscall.EIO
-			}
-			return nil
-		})))
-		if err != nil {
-			continue
-		}
-		if base := d.base.Load(); base != 1000 && d.fate.Err() == nil {
-			t.Errorf("read %d failed, and the log is open with blocks from %d, where they begin at 1000", failing+1, base)
-		}
-		_ = d.close()
 	}
 }

@@ -14,14 +14,13 @@ import (
 	"github.com/cometbft/cometbft/types"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
 
-// A gossipTurncoat is one member that has stopped its node, and speaks on the gossip
+// A turncoat is one member that has stopped its node, and speaks on the gossip
 // links by hand. It has its own key and no other, and does not touch the network
 // between the honest members.
-type gossipTurncoat struct {
+type turncoat struct {
 	*cluster
 	self   int
 	honest []int
@@ -34,10 +33,10 @@ type gossipTurncoat struct {
 }
 
 // dialAsTurncoat stops a member's node, and opens gossip links in its name.
-func dialAsTurncoat(c *cluster, self int, to ...int) *gossipTurncoat {
+func dialAsTurncoat(c *cluster, self int, to ...int) *turncoat {
 	c.t.Helper()
 	c.stop(self)
-	l := &gossipTurncoat{cluster: c, self: self, honest: to, links: map[int]*mesh.Link{}}
+	l := &turncoat{cluster: c, self: self, honest: to, links: map[int]*mesh.Link{}}
 	m, err := mesh.Listen("127.0.0.1:0", c.configs[self].Key)
 	if err != nil {
 		c.t.Fatal(err)
@@ -59,7 +58,7 @@ func dialAsTurncoat(c *cluster, self int, to ...int) *gossipTurncoat {
 }
 
 // turncoatAtItsTurn runs a log of four, and returns at the start of a height whose proposer is the turncoat.
-func turncoatAtItsTurn(t *testing.T) *gossipTurncoat {
+func turncoatAtItsTurn(t *testing.T) *turncoat {
 	c := newCluster(t, 4)
 	for i := range c.configs {
 		c.configs[i].Pace = time.Second // so that the test need not hurry
@@ -82,7 +81,7 @@ type turncoatOffer struct {
 	frames [][]byte
 }
 
-func (l *gossipTurncoat) address() []byte {
+func (l *turncoat) address() []byte {
 	return cmted.PubKey(l.configs[l.self].Key.Public().(ed25519.PublicKey)).Address()
 }
 
@@ -101,7 +100,7 @@ func encodeAnotherRound(b *cmtproto.Block) []byte {
 }
 
 // offer makes a valid block, and encodes it.
-func (l *gossipTurncoat) offer(entry string, encoding func(*cmtproto.Block) []byte) turncoatOffer {
+func (l *turncoat) offer(entry string, encoding func(*cmtproto.Block) []byte) turncoatOffer {
 	block, err := l.state.MakeBlock(l.height, types.Txs{entryTx([]byte(entry))}, l.last, nil, l.address())
 	if err != nil {
 		l.t.Fatal(err)
@@ -116,7 +115,7 @@ func (l *gossipTurncoat) offer(entry string, encoding func(*cmtproto.Block) []by
 	return o
 }
 
-func (l *gossipTurncoat) ballot(step cmtproto.SignedMsgType, id types.BlockID) []byte {
+func (l *turncoat) ballot(step cmtproto.SignedMsgType, id types.BlockID) []byte {
 	index, _ := l.state.Validators.GetByAddress(l.address())
 	v := (&types.Vote{Type: step, Height: l.height, BlockID: id, Timestamp: time.Now().UTC(), ValidatorAddress: l.address(), ValidatorIndex: index}).ToProto()
 	v.Signature = ed25519.Sign(l.configs[l.self].Key, types.VoteSignBytes(l.state.ChainID, v))
@@ -124,7 +123,7 @@ func (l *gossipTurncoat) ballot(step cmtproto.SignedMsgType, id types.BlockID) [
 }
 
 // say sends the first honest member one thing, and the other two another, at once.
-func (l *gossipTurncoat) say(toVictim, toOthers [][]byte) {
+func (l *turncoat) say(toVictim, toOthers [][]byte) {
 	var sending sync.WaitGroup
 	for n, i := range l.honest {
 		frames := toOthers
@@ -138,7 +137,7 @@ func (l *gossipTurncoat) say(toVictim, toOthers [][]byte) {
 }
 
 // split reports whether each honest member took the proposal that it was sent, and not one that a peer passed on.
-func (l *gossipTurncoat) split(victim, others turncoatOffer) bool {
+func (l *turncoat) split(victim, others turncoatOffer) bool {
 	for n, i := range l.honest {
 		want := others.id
 		if n == 0 {
@@ -152,7 +151,7 @@ func (l *gossipTurncoat) split(victim, others turncoatOffer) bool {
 }
 
 // goesOn reports whether all the honest members get past the turncoat's height, and a few more.
-func (l *gossipTurncoat) goesOn(within time.Duration) bool {
+func (l *turncoat) goesOn(within time.Duration) bool {
 	for deadline := time.Now().Add(within); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
 		if !slices.ContainsFunc(l.honest, func(i int) bool { return int64(l.nodes[i].Head()) < l.height+2 }) {
 			return true
@@ -161,24 +160,9 @@ func (l *gossipTurncoat) goesOn(within time.Duration) bool {
 	return false
 }
 
-// A proposal for height 0 needs no valid signature. The node looks up the proposer of turn -1.
-func TestAProposalForHeightZeroIsJunkAndNoPanic(t *testing.T) {
-	known.Bug(t, "ST-1")
-	l := newLiar(t)
-	_, block := l.makeBlock("any")
-	p := types.NewProposal(0, 0, -1, block).ToProto()
-	p.Signature = []byte{1}
-	defer func() {
-		if cause := recover(); cause != nil {
-			t.Fatalf("one unsigned frame from a member panics the link's goroutine, which ends the process: %v", cause)
-		}
-	}()
-	_ = l.tell(kindProposal, position{}, encode(p))
-}
-
 // The proposer sends one member another encoding of its block than the rest, with the same hash, and votes like them.
 func TestOneBlockInTwoEncodingsStopsNoHonestNode(t *testing.T) {
-	known.Bug(t, "ST-2")
+	t.Parallel()
 	t.Run("control, one encoding", func(t *testing.T) { proposeTwoEncodings(t, encodePlainly) })
 	t.Run("the header last", func(t *testing.T) { proposeTwoEncodings(t, encodeHeaderLast) })
 	t.Run("another round in the last commit", func(t *testing.T) { proposeTwoEncodings(t, encodeAnotherRound) })
@@ -212,10 +196,10 @@ func proposeTwoEncodings(t *testing.T, forVictim func(*cmtproto.Block) []byte) {
 		}
 		return
 	}
-	t.Skip("the members were never split")
+	t.Fatal("the members were never split")
 }
 
-func (l *gossipTurncoat) sayIfItSplits(victim, others turncoatOffer) bool {
+func (l *turncoat) sayIfItSplits(victim, others turncoatOffer) bool {
 	l.say(victim.frames[:1], others.frames[:1])
 	if !l.split(victim, others) {
 		return false
@@ -225,7 +209,7 @@ func (l *gossipTurncoat) sayIfItSplits(victim, others turncoatOffer) bool {
 }
 
 // tryToStart starts a node as a new process would, on a copy of what the last one left.
-func (l *gossipTurncoat) tryToStart(i int) (err error) {
+func (l *turncoat) tryToStart(i int) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("panic: %v", cause)
@@ -246,7 +230,7 @@ func (l *gossipTurncoat) tryToStart(i int) (err error) {
 // precommit of X only to the member that lacks X, gives the others a nil one, and falls silent.
 // Three of four are honest, running and connected throughout.
 func TestOneLiarCannotLeaveAMemberWaitingForACommittedBlock(t *testing.T) {
-	known.Bug(t, "ST-3")
+	t.Parallel()
 	for name, twoFaced := range map[string]bool{"control, one precommit": false, "two precommits": true} {
 		t.Run(name, func(t *testing.T) {
 			for try := range 30 { // A try ends early only if a relayed message overtook the liar's own.
@@ -270,12 +254,12 @@ func TestOneLiarCannotLeaveAMemberWaitingForACommittedBlock(t *testing.T) {
 				}
 				return
 			}
-			t.Skip("the members were never split")
+			t.Fatal("the members were never split")
 		})
 	}
 }
 
-func (l *gossipTurncoat) precommitsAreSplit() bool {
+func (l *turncoat) precommitsAreSplit() bool {
 	for n, i := range l.honest {
 		v := l.nodes[i].consensus.GetRoundState().Votes.Precommits(0).GetByAddress(l.address())
 		if v == nil || v.BlockID.IsZero() != (n > 0) {
@@ -283,51 +267,4 @@ func (l *gossipTurncoat) precommitsAreSplit() bool {
 		}
 	}
 	return true
-}
-
-// A liar has kept the blocks that all the others have pruned, and hands a node with an empty
-// disk one of them every second and a half. The log adds several in that time.
-func TestOldBlocksByTheDropDoNotKeepANodeFromItsSnapshot(t *testing.T) {
-	known.Bug(t, "ST-9")
-	for name, drips := range map[string]bool{"control, a silent liar": false, "a dripping liar": true} {
-		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, 7).run()
-			const victim, liar = 0, 1
-			c.wipe(victim)
-			for c.nodes[2].Head() < 60 {
-				c.order(2)
-			}
-			var kept [][]byte
-			for height := range uint64(50) {
-				c.block(liar, height+1)
-				block, err := c.nodes[liar].Anchor(height + 1)
-				if err != nil {
-					t.Fatal(err)
-				}
-				kept = append(kept, block)
-			}
-			c.stop(liar)
-			for _, node := range c.nodes[2:] {
-				if err := node.Prune(node.Head(), 0); err != nil {
-					t.Fatal(err)
-				}
-			}
-			c.start(victim)
-			l, node := dialAsTurncoat(c, liar, victim), c.nodes[victim]
-			gap := c.nodes[2].Head() - node.Head()
-			for _, block := range kept[:20] {
-				if drips {
-					_ = l.links[victim].Write(newFrame(kindDecided, position{height: int64(node.Head()) + 1}, block))
-				}
-				for end := time.Now().Add(1500 * time.Millisecond); time.Now().Before(end); time.Sleep(250 * time.Millisecond) {
-					if node.Stranded() { // as often as a node's rescue looks
-						return
-					}
-					c.append(2)
-				}
-			}
-			t.Errorf("after 30 s it has never seen that it needs a snapshot. Five honest peers begin at height %d, and it is at %d; it was %d blocks behind, and is now %d",
-				c.nodes[2].Base(), node.Head(), gap, c.nodes[2].Head()-node.Head())
-		})
-	}
 }

@@ -11,13 +11,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
-
-	"github.com/tallyhall/tallyhall/internal/known"
 )
 
-// A keysWithholder signs for one faulty validator, with that validator's key alone. At the height of a
+// A withholder signs for one faulty validator, with that validator's key alone. At the height of a
 // change it prevotes like the others. It keeps its precommit for the block to itself, and sends one for nothing.
-type keysWithholder struct {
+type withholder struct {
 	*signer
 	node *Comet
 
@@ -26,7 +24,7 @@ type keysWithholder struct {
 	kept  *cmtproto.Vote
 }
 
-func (w *keysWithholder) SignVote(chainID string, v *cmtproto.Vote) error {
+func (w *withholder) SignVote(chainID string, v *cmtproto.Vote) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	signed := func(v cmtproto.Vote) *cmtproto.Vote {
@@ -53,7 +51,7 @@ func (w *keysWithholder) SignVote(chainID string, v *cmtproto.Vote) error {
 }
 
 // handover adds the precommit that was kept to the two honest ones, once it has heard those.
-func (w *keysWithholder) handover() (_ handover, ok bool) {
+func (w *withholder) handover() (_ handover, ok bool) {
 	w.mu.Lock()
 	block, kept := w.block, w.kept
 	w.mu.Unlock()
@@ -63,9 +61,10 @@ func (w *keysWithholder) handover() (_ handover, ok bool) {
 	own, _ := types.VoteFromProto(kept)
 	set := types.NewVoteSet(w.node.chain.id, kept.Height, kept.Round, cmtproto.PrecommitType, w.node.chain.at(kept.Height).set)
 	set.AddVote(own)
-	for _, v := range w.node.consensus.GetRoundState().Votes.Precommits(kept.Round).List() {
-		if v.BlockID.Equals(own.BlockID) {
-			set.AddVote(&v)
+	heard := w.node.consensus.GetRoundState().Votes.Precommits(kept.Round)
+	for i := range int32(heard.Size()) {
+		if v := heard.GetByIndex(i); v != nil && v.BlockID.Equals(own.BlockID) {
+			set.AddVote(v)
 		}
 	}
 	if !set.HasTwoThirdsMajority() {
@@ -74,14 +73,15 @@ func (w *keysWithholder) handover() (_ handover, ok bool) {
 	return handoverOf(block, set.MakeExtendedCommit(types.ABCIParams{}).ToCommit())
 }
 
-// keysStrandAChange has validator 3 restart, in the ordinary way, across a change that the faulty
+// strandAChange has validator 3 restart, in the ordinary way, across a change that the faulty
 // validator 0 hands in. If it tells, validator 0 answers one inquiry with the handover that only it can make.
-func keysStrandAChange(t *testing.T, tell bool) *cluster {
+func strandAChange(t *testing.T, tell bool) *cluster {
 	c := newCluster(t, 4).run()
 	c.await("a signature of node 3", func() bool { return c.hasSigned(3) })
 	c.stop(3)
 	liar := c.nodes[0]
-	w := &keysWithholder{signer: liar.signer, node: liar}
+	c.unwatchVotes(liar) // It signs twice, and now hears of that.
+	w := &withholder{signer: liar.signer, node: liar}
 	liar.consensus.SetPrivValidator(w)
 	if err := liar.Change(c.decree(1, c.all()...)); err != nil {
 		t.Fatal(err)
@@ -102,7 +102,7 @@ func keysStrandAChange(t *testing.T, tell bool) *cluster {
 	return c
 }
 
-func (c *cluster) keysGoesOn(nodes ...int) bool {
+func (c *cluster) goesOn(nodes ...int) bool {
 	head := c.nodes[nodes[0]].Head()
 	for deadline := time.Now().Add(40 * time.Second); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
 		if c.nodes[nodes[0]].Head() > head+epochDelay {
@@ -114,29 +114,29 @@ func (c *cluster) keysGoesOn(nodes ...int) bool {
 
 // Three honest validators of four are running and connected, with all of their data. One of them has had a plain restart.
 func TestAHandoverWithoutItsBlockDoesNotHaltTheLog(t *testing.T) {
-	known.Bug(t, "N1")
+	t.Parallel()
 	for name, tell := range map[string]bool{"control": false, "the liar shows the handover": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := keysStrandAChange(t, tell)
-			if c.keysGoesOn(1, 2, 3) {
+			c := strandAChange(t, tell)
+			if c.goesOn(1, 2, 3) {
 				return
 			}
 			t.Errorf("no block for 40 s:\n%s", c)
 			c.stop(1, 2, 3)
 			c.start(1, 2, 3)
-			if c.keysGoesOn(1, 2, 3) {
+			if c.goesOn(1, 2, 3) {
 				return
 			}
 			t.Errorf("nor after restarting all three:\n%s", c)
 			holdings, r := c.survey(1, 2, 3)
-			c.keysRecover(r, holdings, 1, 2, 3)
+			c.recoverBy(r, holdings, 1, 2, 3)
 		})
 	}
 }
 
-// keysRecover is [cluster.recover], but reports each node that cannot start.
-func (c *cluster) keysRecover(r Recovery, holdings []Holding, nodes ...int) {
+// recoverBy is [cluster.recover], but reports each node that cannot start.
+func (c *cluster) recoverBy(r Recovery, holdings []Holding, nodes ...int) {
 	c.t.Helper()
 	endorsements, err := c.endorse(r, holdings, nodes...)
 	for _, i := range nodes {
@@ -156,7 +156,7 @@ func (c *cluster) keysRecover(r Recovery, holdings []Holding, nodes ...int) {
 // Every disk goes back to a backup from before a change, and the operators accept the loss. A handover is public, so
 // anyone may have kept that of the change. A newcomer that never got a block has it, and puts it in its holding.
 func TestARecoveryThatGivesUpAChangeLetsNodesStart(t *testing.T) {
-	known.Bug(t, "N1")
+	t.Parallel()
 	for name, shown := range map[string]bool{"control": false, "the handover is in one holding": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -175,7 +175,7 @@ func TestARecoveryThatGivesUpAChangeLetsNodesStart(t *testing.T) {
 			if shown {
 				holdings = append(holdings, Holding{Member: 4, Handovers: [][]byte{kept}})
 			}
-			if c.keysRecover(r, holdings, c.all()...); !t.Failed() {
+			if c.recoverBy(r, holdings, c.all()...); !t.Failed() {
 				c.order(c.all()...)
 			}
 		})
