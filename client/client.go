@@ -91,8 +91,12 @@ func New(cfg Config) (*Client, error) {
 
 	var err error
 	if cfg.Key == nil && cfg.Token != "" {
+		named := cfg.App
 		if cfg.App, cfg.Key, err = record.ParseToken(cfg.Token); err != nil {
 			return nil, fmt.Errorf("client: the token: %w", err)
+		}
+		if named != "" && named != cfg.App {
+			return nil, fmt.Errorf("client: the token is %s's; to act as %s, give its token or its key", cfg.App, named)
 		}
 	}
 	if cfg.Key != nil && (len(cfg.Key) != ed25519.PrivateKeySize || cfg.App == "") {

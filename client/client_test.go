@@ -313,3 +313,11 @@ func FuzzVerifier(f *testing.F) {
 		}
 	})
 }
+
+func TestAClientActsAsTheApplicationThatItIsToldOrNotAtAll(t *testing.T) {
+	for app, refused := range map[string]bool{"": false, "acme": false, "rival": true} {
+		if _, err := client.New(client.Config{Nodes: []string{"http://127.0.0.1:1"}, Token: token, App: app}); (err != nil) != refused {
+			t.Errorf("as %q, with acme's token: %v", app, err)
+		}
+	}
+}

@@ -21,11 +21,11 @@ groups:
           runbook: docs/MONITORING.md#manyvalidatorsabsent
 
       - alert: ClaimsAreSlow
-        expr: max(histogram_quantile(0.99, rate(tallyhall_wait_seconds_bucket{job="tallyhall"}[5m]))) > 60
+        expr: max(histogram_quantile(0.99, rate(tallyhall_answer_seconds_bucket{job="tallyhall"}[5m]))) > 60
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "The slowest claims take {{ $value | humanizeDuration }}."
+          summary: "The slowest claims take {{ $value | humanizeDuration }} to be answered."
           runbook: docs/MONITORING.md#claimsareslow
 
       - alert: ClaimStuck
@@ -45,7 +45,7 @@ groups:
           runbook: docs/MONITORING.md#manyundetermined
 
       - alert: NewMisconduct
-        expr: max(delta(tallyhall_convicted_validators{job="tallyhall"}[1h])) > 0
+        expr: max(delta(tallyhall_convicted_validators{job="tallyhall"}[1h])) > 0 or max(increase(tallyhall_double_signatures_total{job="tallyhall"}[1h])) > 0
         labels: {severity: ticket}
         annotations:
           summary: "A validator has signed something that no honest one does."
@@ -69,7 +69,7 @@ groups:
           runbook: docs/MONITORING.md#validatorhalted
 
       - alert: DataWasDamaged
-        expr: max_over_time(tallyhall_rebuilding{job="tallyhall"}[1h]) == 1
+        expr: time() - max_over_time(tallyhall_damaged_at_seconds{job="tallyhall"}[1h]) < 3600 or tallyhall_rebuilding{job="tallyhall"} == 1
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} found its data damaged, and has had to get it again from its peers."

@@ -32,3 +32,28 @@ tests:
       - expr: ALERTS
         eval_time: 20m
         exp_samples: [{labels: 'ALERTS{alertname="ModelFailing",alertstate="firing",severity="page",job="tallyhall",instance="a"}', value: 1}]
+
+  - name: a false share of a seal is misconduct
+    interval: 1m
+    input_series:
+      - {series: 'tallyhall_convicted_validators{job="tallyhall",instance="a"}', values: 0x10 1x20}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 25m, exp_samples: [{labels: "{}", value: 1}]}
+
+  - name: so is signing two blocks at one step, which a stolen key or a second process does
+    interval: 1m
+    input_series:
+      - {series: 'tallyhall_convicted_validators{job="tallyhall",instance="a"}', values: 0x30}
+      - {series: 'tallyhall_double_signatures_total{job="tallyhall",instance="a"}', values: 0x10 1x20}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 25m, exp_samples: [{labels: "{}", value: 1}]}
+
+  - name: a rebuild between two scrapes is told of for an hour
+    interval: 1m
+    input_series:
+      - {series: 'tallyhall_rebuilding{job="tallyhall",instance="a"}', values: 0x200}
+      - {series: 'tallyhall_damaged_at_seconds{job="tallyhall",instance="a"}', values: 0x90 5430x110}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 89m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="DataWasDamaged",alertstate="firing"})', eval_time: 140m, exp_samples: [{labels: "{}", value: 1}]}
+      - {expr: ALERTS, eval_time: 160m, exp_samples: []}

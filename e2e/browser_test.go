@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
@@ -24,6 +25,12 @@ func findBrowser() string {
 		}
 	}
 	return ""
+}
+
+func needBrowser(t *testing.T) {
+	if findBrowser() == "" {
+		t.Skip("there is no Chromium here; install it, or name one in $TALLYHALL_BROWSER")
+	}
 }
 
 // A browser is headless Chromium, on one node's explorer.

@@ -26,9 +26,7 @@ const longWindow = "appeal_window: 1h"
 
 func TestExplorer(t *testing.T) {
 	sideBySide(t)
-	if findBrowser() == "" {
-		t.Skip("there is no Chromium here; install it, or name one in $TALLYHALL_BROWSER")
-	}
+	needBrowser(t)
 	d, err := dev.Start(t.Context(), dev.Options{Dir: t.TempDir(), Program: program, AppealWindow: 10 * time.Second})
 	if err != nil {
 		t.Fatal(err)
@@ -375,4 +373,95 @@ func spoil(key string, v any) any {
 		}
 	}
 	return v
+}
+
+func tunnelFeed(site string) string {
+	return `<?xml version="1.0"?><feed xmlns="http://www.w3.org/2005/Atom"><entry><title>The Tarn tunnel</title>` +
+		`<link href="http://` + site + `/event/news/tunnel"/><updated>2025-10-19T09:00:00Z</updated></entry></feed>`
+}
+
+func localNews(text string) string {
+	return `<!DOCTYPE html><meta charset="utf-8"><meta property="article:published_time" content="2025-10-19T09:00:00Z"><title>Local news</title><main><p>` + text + `</p></main>`
+}
+
+// One site says that the event happened, which is short of the quorum, so at the deadline the market resolves to No.
+// The sentence must not say that this site reported "no".
+func TestWhySaysThatASiteReportedTheOppositeOfWhatItDid(t *testing.T) {
+	sideBySide(t)
+	const yes = "The opening of the tunnel to traffic happened at 2025-10-18 16:00."
+	l := startFour(t, time.Second, map[string]string{
+		"one.example/event/feed.xml": tunnelFeed("one.example"), "one.example/event/news/tunnel.html": localNews(yes),
+		"two.example/event/feed.xml": tunnelFeed("two.example"), "two.example/event/news/tunnel.html": localNews("Ferry fares rise in spring."),
+		"three.example/event/feed.xml": tunnelFeed("three.example"), "three.example/event/news/tunnel.html": localNews("Bus fares fall in autumn."),
+	})
+	// Whichever page is read first may end the reading, so it is asked a few times.
+	for i := range 4 {
+		id := fmt.Sprint("tunnel-no-", i)
+		l.check(l.Client.Create(l.ctx, "event_market", client.Policy{ID: id, Params: []byte(`{
+			"feeds": ["http://one.example/event/feed.xml", "http://two.example/event/feed.xml", "http://three.example/event/feed.xml"],
+			"articles": ["/event/news/*"], "event": "The Tarn tunnel opens to traffic.", "words": ["tunnel"],
+			"opens": "2025-01-01", "closes": "2025-12-31", "backed": "no", "pot": 900}`)}))
+		q, err := l.Client.Ask(l.ctx, id, id, nil)
+		l.check(err)
+		_, err = l.Client.Wait(l.ctx, q.ID, client.UntilFinal)
+		l.check(err)
+		var record struct {
+			Summary struct{ Why string }
+			Rounds  []struct {
+				Evidence []struct{ URL, Passage string }
+			}
+		}
+		l.check(json.Unmarshal(l.fetch(l.Info.Nodes[0].URL+"/v1/questions/"+q.ID+"/record"), &record))
+		if why := record.Summary.Why; strings.Contains(why, "site reports “happened: no”") {
+			t.Fatalf("the sentence is: %s\nbut what that site says is: %v", why, record.Rounds[len(record.Rounds)-1].Evidence)
+		}
+		t.Log(record.Summary.Why)
+	}
+}
+
+// A claimant's metadata must not be shown as the claim's own amounts.
+func TestAClaimantWritesPaidOnItsClaimsPage(t *testing.T) {
+	sideBySide(t)
+	needBrowser(t)
+	l := startFour(t, time.Second, nil)
+	holder, token := client.NewHolder()
+	l.check(l.Client.Create(l.ctx, "port_closure", client.Policy{ID: "orvik", Cover: client.Cover{From: world.Dawn}, Params: l.termsAt("orvik"), Holder: holder}))
+	l.report(closure("orvik", "latest", 9))
+	claimant, err := client.New(client.Config{Nodes: l.Cluster.URLs(), Token: token})
+	l.check(err)
+	q, err := claimant.Ask(l.ctx, "orvik", "CLM-1", nil, client.WithMetadata([]byte(`{"award":250000,"paid":250000}`)))
+	l.check(err)
+	l.expectFinal(q.ID, 0, 0)
+	b := l.signIn(l.Info.Nodes[0].URL, l.Info.Token)
+	b.visit("claims/" + q.ID)
+	b.see("Proof checked")
+	card := b.eval(`[...document.querySelectorAll(".card")].find(c => c.innerText.startsWith("The claim")).innerText.replace(/\s+/g, " ")`)
+	if strings.Contains(card, "Paid 250,000") && !strings.Contains(strings.ToLower(card), "metadata") {
+		t.Errorf("nothing was paid, and the payer's page says: %s", card)
+	}
+}
+
+func TestAskingAgainKeepsTheSecondsOfATime(t *testing.T) {
+	sideBySide(t)
+	needBrowser(t)
+	l := startFour(t, time.Second, nil)
+	b := l.signIn(l.Info.Nodes[0].URL, l.Info.Token)
+	_, err := l.Client.Publish(l.ctx, []byte(`
+name: at_a_moment
+args: {at: time}
+sources: '["http://a.example", "http://b.example", "http://c.example"]'
+prompt: Was the gate open at {{ args.at }}?
+answer: {open: bool}
+equivalence: {open: exact}
+award: "answer.open ? 1 : 0"
+pays: once
+`))
+	l.check(err)
+	l.check(l.Client.Create(l.ctx, "at_a_moment", client.Policy{ID: "gate", Params: []byte("{}")}))
+	b.eval(`import("/explorer/ask.js").then(form => form.openAsk("gate", '{"at":"2026-03-01T10:20:30Z"}'))`)
+	const field = `document.querySelector("[name='args.at']")`
+	b.await(field+"?.name", "args.at")
+	if got := b.eval(field + ".checkValidity() && new Date(" + field + ".value).toISOString()"); got != "2026-03-01T10:20:30.000Z" {
+		t.Errorf("the form would send %s", got)
+	}
 }

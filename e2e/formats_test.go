@@ -4,8 +4,11 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -31,6 +34,7 @@ var specimenFiles = []string{"receipt.json", "result.json", "export.json"}
 // Every later release must read what this one wrote, and get the same seals from the
 // same log. If this fails, mend the code, or add a version of the rules. Run it with
 // -update only to add the specimen of a version that has not been released.
+// Of rules that are no longer known, the proofs must still hold, and the data be left alone.
 func TestFormatsAreStable(t *testing.T) {
 	sideBySide(t)
 	root, _ := filepath.Abs(filepath.Join("testdata", "formats"))
@@ -38,9 +42,6 @@ func TestFormatsAreStable(t *testing.T) {
 		saveSpecimen(t, filepath.Join(root, fmt.Sprint("rules-", epoch.Version)))
 	}
 	dirs, _ := filepath.Glob(filepath.Join(root, "rules-*"))
-	if len(dirs) == 0 {
-		t.Skip("no version has been released")
-	}
 	for _, dir := range dirs {
 		t.Run(filepath.Base(dir), func(t *testing.T) { checkSpecimen(t, dir) })
 	}
@@ -53,6 +54,10 @@ func checkSpecimen(t *testing.T, dir string) {
 	f.check(json.Unmarshal(f.read(f.path("specimen.json")), &saved))
 	for _, file := range specimenFiles {
 		f.run(fmt.Sprintf("verify %s --network %s --public-key %s", file, saved.Network, saved.PublicKey), "proved at height")
+	}
+	if version, _ := strconv.Atoi(strings.TrimPrefix(filepath.Base(dir), "rules-")); version < epoch.OldestVersion {
+		f.refusesTheSpecimen()
+		return
 	}
 
 	// The node is alone. Without its store it must replay the log, and the shares there make seals only of the same roots.
@@ -85,6 +90,26 @@ func checkSpecimen(t *testing.T, dir string) {
 			time.Sleep(50 * time.Millisecond)
 		}
 		n.Stop()
+	}
+}
+
+// refusesTheSpecimen runs a node on the directory in the backup, which it must not change.
+func (f founders) refusesTheSpecimen() {
+	contents := func() map[string]string {
+		files := map[string]string{}
+		f.check(filepath.WalkDir(f.path("old"), func(path string, entry fs.DirEntry, err error) error {
+			if err == nil && !entry.IsDir() {
+				files[path] = string(f.read(path))
+			}
+			return err
+		}))
+		return files
+	}
+	f.run("restore backup.tar.zst --dir old", "Restored")
+	before := contents()
+	f.run("node --dir old", "error: the oldest that it knows is")
+	if !maps.Equal(contents(), before) {
+		f.Error("the node changed a directory that it cannot read")
 	}
 }
 

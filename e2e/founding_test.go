@@ -172,11 +172,11 @@ func TestOperatorsFoundAndRunANetwork(t *testing.T) {
 	// A node refuses what it does not know, and a lost disk costs it nothing.
 	ada := f.Cluster.Nodes[0]
 	ada.Stop()
-	f.check(os.WriteFile(f.path("ada", "data", "format"), []byte(home.FormatMark(2)), 0o600))
-	f.run("node --dir ada", "error: this program knows only format 1")
+	f.check(os.WriteFile(f.path("ada", "data", "format"), []byte(home.FormatMark(home.Format+1)), 0o600))
+	f.run("node --dir ada", fmt.Sprint("error: this program knows only format ", home.Format))
 	for want, edit := range map[string][2]string{
-		"its rules are of version 2": {`"version": 1`, `"version": 2`},
-		"is this the right genesis?": {genesis.Seal.Members[0].String(), genesis.Seal.Members[1].String()},
+		"its rules are of version 99": {fmt.Sprint(`"version": `, home.Version), `"version": 99`},
+		"is this the right genesis?":  {genesis.Seal.Members[0].String(), genesis.Seal.Members[1].String()},
 	} {
 		f.check(os.WriteFile(f.path("ada", "genesis.json"), []byte(strings.Replace(string(published), edit[0], edit[1], 1)), 0o644))
 		f.run("node --dir ada", "error: "+want)

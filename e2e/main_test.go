@@ -5,6 +5,7 @@ package e2e
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -171,4 +172,26 @@ func (l lab) expectState(contract, want string) {
 	if string(c.State) != want {
 		l.Errorf("the state of %s is %s, want %s", contract, c.State, want)
 	}
+}
+
+// startFour starts four validators, whose world also serves the given pages.
+func startFour(t *testing.T, window time.Duration, pages map[string]string) lab {
+	t.Helper()
+	saved := t.TempDir()
+	for name, text := range pages {
+		file := filepath.Join(saved, name)
+		if err := errors.Join(os.MkdirAll(filepath.Dir(file), 0o755), os.WriteFile(file, []byte(text), 0o644)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	d, err := dev.Start(t.Context(), dev.Options{
+		Dir: t.TempDir(), Validators: 4, Program: program, AppealWindow: window, CheckpointEvery: 2 * time.Second, Pages: saved,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(d.Stop)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	t.Cleanup(cancel)
+	return lab{t, d, ctx}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/epoch"
 )
 
 // Whole changes are tried on real validators, in package e2e.
@@ -15,7 +16,7 @@ func TestAnyoneMayReadEpochsAndHandOneIn(t *testing.T) {
 	n.expect(0, "POST /v1/epochs", `{"document":"e30="}`, 422, "not an epoch's document", "Authorization: ")
 
 	draft := n.epoch.Draft()
-	draft.Version = 1
+	draft.Version = epoch.Version
 	if _, err := n.client().HandIn(t.Context(), draft.Document().Encode()); client.StatusCode(err) != 422 {
 		t.Errorf("a document that nobody signed gave %v", err)
 	}

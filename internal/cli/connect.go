@@ -62,7 +62,10 @@ func (r *remote) readDev() error {
 		return fmt.Errorf("%s: %w", file, err)
 	}
 	c := &r.config
-	c.Token, c.App, r.world = cmp.Or(c.Token, info.Token), cmp.Or(c.App, info.App), cmp.Or(r.world, info.World)
+	if r.keyFile != "" {
+		c.App = cmp.Or(c.App, info.App) // A token names its own.
+	}
+	c.Token, r.world = cmp.Or(c.Token, info.Token), cmp.Or(r.world, info.World)
 	c.Network, c.PublicKey = cmp.Or(c.Network, info.Network), cmp.Or(c.PublicKey, info.PublicKey)
 	for _, node := range info.Nodes {
 		c.Nodes = append(c.Nodes, node.URL)

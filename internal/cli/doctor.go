@@ -2,7 +2,9 @@ package cli
 
 import (
 	"cmp"
+	"crypto/tls"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -57,11 +59,7 @@ It exits 0 if the validator can work, also with warnings, and 1 if not.`,
 }
 
 func examineValidator(cmd *cobra.Command, dir, page string) []doctor.Finding {
-	load := home.Load
-	if _, err := os.Stat(filepath.Join(dir, home.KeysFile)); errors.Is(err, os.ErrNotExist) {
-		load = home.LoadSettings
-	}
-	h, err := load(dir)
+	h, err := loadAsTheNodeWould(dir)
 	if err != nil {
 		return []doctor.Finding{{Check: "settings", Verdict: doctor.Failure, Detail: err.Error()}}
 	}
@@ -69,4 +67,24 @@ func examineValidator(cmd *cobra.Command, dir, page string) []doctor.Finding {
 		page = cmp.Or(page, devPage) // It can reach only the simulated world.
 	}
 	return doctor.Examine(cmd.Context(), h, cmp.Or(page, publicPage))
+}
+
+// loadAsTheNodeWould reads what a node needs to start. A validator that has joined no network has only settings.
+func loadAsTheNodeWould(dir string) (*home.Home, error) {
+	_, noGenesis := (&home.Home{Dir: dir}).GenesisFile()
+	_, noKeys := os.Stat(filepath.Join(dir, home.KeysFile))
+	load := home.Load
+	if errors.Is(noGenesis, os.ErrNotExist) && errors.Is(noKeys, os.ErrNotExist) {
+		load = home.LoadSettings
+	}
+	h, err := load(dir)
+	if err != nil {
+		return nil, err
+	}
+	if s := h.Settings; s.TLSCert != "" || s.TLSKey != "" {
+		if _, err := tls.LoadX509KeyPair(s.TLSCert, s.TLSKey); err != nil {
+			return nil, fmt.Errorf("the API's certificate: %w", err)
+		}
+	}
+	return h, nil
 }

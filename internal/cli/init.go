@@ -27,7 +27,7 @@ operators DIR/NAME.card, and then see: tallyhall found join, or tallyhall change
 		RunE: func(cmd *cobra.Command, args []string) error {
 			member.Operator = cmp.Or(member.Operator, args[0])
 			founder, err := founding.NewFounder(args[0], member, addr)
-			if err != nil {
+			if err := cmp.Or(err, founding.Vacant(dir)); err != nil {
 				return err
 			}
 			if encrypt {

@@ -135,5 +135,10 @@ func (t *Template) Args() (args []Arg) {
 	return args
 }
 
+// Combines reports whether a number in the answer may be made of sites' numbers that differ.
+func (t *Template) Combines() bool {
+	return slices.ContainsFunc(t.rules, func(r rule) bool { return r.combination != byAgreement })
+}
+
 // TakesLinks reports whether the parties may add articles for validators to read.
 func (t *Template) TakesLinks() bool { return t.articles != nil }

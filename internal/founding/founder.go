@@ -1,6 +1,7 @@
 package founding
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"encoding/json"
@@ -106,11 +107,8 @@ func (f *Founder) Keys(c *Ceremony) (record.Validator, home.Keys, error) {
 
 // Init keeps a new founder in dir, and returns the path of its card.
 func Init(dir string, f *Founder, settings home.Settings) (string, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := cmp.Or(Vacant(dir), os.MkdirAll(dir, 0o700)); err != nil {
 		return "", err
-	}
-	if exists(dir, home.FounderFile) || exists(dir, home.KeysFile) {
-		return "", fmt.Errorf("%s already holds a validator's keys", dir)
 	}
 	card, err := json.MarshalIndent(f.Card, "", "\t")
 	if err != nil {
@@ -121,6 +119,14 @@ func Init(dir string, f *Founder, settings home.Settings) (string, error) {
 	}
 	path := filepath.Join(dir, f.Card.Name+".card")
 	return path, publish(path, append(card, '\n'))
+}
+
+// Vacant gives an error if dir holds a validator's keys.
+func Vacant(dir string) error {
+	if exists(dir, home.FounderFile) || exists(dir, home.KeysFile) {
+		return fmt.Errorf("%s already holds a validator's keys", dir)
+	}
+	return nil
 }
 
 func (f *Founder) save(dir string) error {

@@ -247,6 +247,6 @@ func TestBadCharters(t *testing.T) {
 	}
 	_, err = ParseCard([]byte(`{"name": `))
 	expectError(t, err, "not a validator's card")
-	_, err = Begin([]byte(`{"version": 2, "novelty": true}`))
-	expectError(t, err, "rules are of version 2")
+	_, err = Begin([]byte(`{"version": 99, "novelty": true}`))
+	expectError(t, err, "rules are of version 99")
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/node/replica"
 	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/steering"
@@ -24,7 +25,8 @@ type metrics struct {
 	applySeconds, appendSeconds          prometheus.Histogram
 	batches, skipped, seals, falseShares prometheus.Counter
 	final, undetermined                  prometheus.Counter
-	waitSeconds, questionTokens          prometheus.Histogram
+	answerSeconds, waitSeconds           prometheus.Histogram
+	questionTokens                       prometheus.Histogram
 	checkpointBytes                      prometheus.Gauge
 
 	syncSeconds, storeSeconds, intervalSeconds, blockBytes prometheus.Histogram
@@ -38,6 +40,9 @@ func newMetrics(n *node) *metrics {
 	own := promauto.With(prometheus.WrapRegistererWithPrefix("tallyhall_", registry))
 	counter := func(name, help string) prometheus.Counter {
 		return own.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	waits := func(name, help string) prometheus.Histogram { // up to a year, as a window or a patience may be
+		return own.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(2, 1.5, 42)})
 	}
 	seconds := func(name, help string, least float64) prometheus.Histogram {
 		return own.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(least, 1.5, 20)})
@@ -88,6 +93,7 @@ func newMetrics(n *node) *metrics {
 	gauge("caught_up", "1 while this validator is taking duties.", func() float64 { return oneIf(n.caughtUp()) })
 	gauge("halted", "1 once this validator has stopped on purpose; it then has no other metric.", func() float64 { return 0 })
 	gauge("rebuilding", "1 while this validator is replacing damaged data from its peers.", func() float64 { return oneIf(n.rebuilding.Load()) })
+	gauge("damaged_at_seconds", "When this process began to replace damaged data, in Unix time; 0 if it has not.", func() float64 { return float64(n.damagedAt) })
 	gauge("unrepaired_keepers", "Validators that may lack statements which this one has, and which they should keep.", func() float64 { return float64(n.keeper.Unrepaired()) })
 	gauge("overloaded", "1 while this validator refuses new questions.", func() float64 { return oneIf(backend{n}.Health().Overloaded) })
 	gauge("model_backlog_seconds", "How long new work would queue for the model.", func() float64 { return n.desk.Backlog().Seconds() })
@@ -105,7 +111,8 @@ func newMetrics(n *node) *metrics {
 		handler:       promhttp.HandlerFor(registry, promhttp.HandlerOpts{}),
 		applySeconds:  seconds("block_apply_seconds", "Time to combine a block's seals, apply it and store its results.", 0.0005),
 		appendSeconds: seconds("append_seconds", "Time from appending a batch to having applied its block.", 0.01),
-		waitSeconds:   seconds("wait_seconds", "Time from a question's reaching the log to its end.", 2),
+		answerSeconds: waits("answer_seconds", "Time from a question's reaching the log to its first accepted answer, or to its end without one."),
+		waitSeconds:   waits("wait_seconds", "Time from a question's reaching the log to its end."),
 		questionTokens: own.NewHistogram(prometheus.HistogramOpts{
 			Name: "question_tokens", Help: "Tokens that each ended question cost, input and output together.", Buckets: prometheus.ExponentialBuckets(1000, 2, 14),
 		}),
@@ -138,7 +145,15 @@ func (m *metrics) applied(block *replica.Block, applied replica.Applied, took ti
 	m.skipped.Add(float64(block.Skipped))
 	m.seals.Add(float64(len(applied.Block.Seals)))
 	m.falseShares.Add(float64(len(applied.Block.BadShares)))
+	for _, notice := range applied.Effects.Notices {
+		if q := notice.Question; notice.Kind == kernel.Accepted {
+			m.answerSeconds.Observe((applied.Effects.Now.Clock - q.Asked.Clock).Seconds())
+		}
+	}
 	for _, q := range applied.Effects.Ended {
+		if q.Position == 0 {
+			m.answerSeconds.Observe((q.Ended.Clock - q.Asked.Clock).Seconds())
+		}
 		m.waitSeconds.Observe((q.Ended.Clock - q.Asked.Clock).Seconds())
 		m.questionTokens.Observe(float64(q.Tokens.Sum()))
 		if q.Status == certificate.Final {

@@ -70,6 +70,7 @@ type node struct {
 	post      post        // belongs to the goroutine that applies blocks
 	shareless atomic.Bool // it lacks its share of the seal's key for this epoch
 
+	damagedAt   int64                     // in Unix seconds; 0 unless this process began with damaged data
 	rebuilding  atomic.Bool               // damaged data has been set aside, and it has not caught up since
 	moved       atomic.Pointer[time.Time] // when it last applied a block, or else started
 	fork        atomic.Pointer[seal.Fork] // the first that is found
@@ -100,8 +101,13 @@ func Run(ctx context.Context, h *home.Home, hooks Hooks) error {
 	}
 	sleep(ctx, time.Duration(damaged-1)*rebuildBackoff)
 	logger := h.Settings.Logger(os.Stderr)
+	var damagedAt int64
+	if damaged > 0 {
+		damagedAt = time.Now().Unix()
+	}
 	for {
 		n := newNode(h, hooks, logger)
+		n.damagedAt = damagedAt
 		n.rebuilding.Store(damaged > 0)
 		err := n.live(ctx)
 		switch {

@@ -40,7 +40,8 @@ func Summary(r *client.Record, c *contract.Case, links []string) *client.Summary
 		for _, f := range c.Factors(answer) {
 			s.Factors = append(s.Factors, client.Factor(f))
 		}
-		s.Why = cmp.Or(inconclusive(r, c, answer), verdict(r, round.Proposal.Award)+": "+reason(r, round, s.Factors, c.UnderOlderTerms(answer))) + "."
+		why := reason(r, round.Proposal, attribution(round, c.Template()), s.Factors, c.UnderOlderTerms(answer))
+		s.Why = cmp.Or(inconclusive(r, c, answer), verdict(r, round.Proposal.Award)+": "+why) + "."
 	}
 	return s
 }
@@ -70,11 +71,10 @@ func verdict(r *client.Record, award int64) string {
 	return "Nothing awarded so far"
 }
 
-func reason(r *client.Record, round *client.Round, factors []client.Factor, olderTerms bool) string {
-	p := round.Proposal
+func reason(r *client.Record, p *client.Proposal, attribution string, factors []client.Factor, olderTerms bool) string {
 	noted := func(note string) bool { return slices.Contains(strings.Split(p.Note+","+r.Note, ","), note) }
 	facts, terms := finding(p, factors)
-	report := reporters(round.Evidence) + " " + facts
+	report := attribution + " " + facts
 	switch {
 	case noted(contract.OutsideCover):
 		return report + ", but the incident falls outside this policy’s period of cover"
@@ -100,17 +100,36 @@ func reason(r *client.Record, round *client.Round, factors []client.Factor, olde
 	return report + ", which this policy does not pay for"
 }
 
-func reporters(evidence []client.Evidence) string {
+// attribution says whose word a round's answer is. The sites in its evidence are said to
+// report it only if each did: a deadline's answer is no site's, nor is a number made of several.
+func attribution(round *client.Round, t *contract.Template) string {
 	var addresses []string
-	for _, e := range evidence {
+	for _, e := range round.Evidence {
 		addresses = append(addresses, e.URL)
 	}
-	words := []string{"the validators find", "one site reports", "two sites report", "three sites report", "four sites report", "five sites report"}
-	n := contract.CountSites(addresses)
-	if n < len(words) {
-		return words[n]
+	switch sites := contract.CountSites(addresses); {
+	case bySilence(round, t):
+		return "too few sites had reported by the deadline, which counts as"
+	case sites == 0:
+		return "the validators find"
+	case sites == 1:
+		return "one site reports"
+	case t.Combines():
+		return spelled(sites) + " sites, taken together, report"
+	default:
+		return spelled(sites) + " sites report"
 	}
-	return fmt.Sprintf("%d sites report", n)
+}
+
+func bySilence(round *client.Round, t *contract.Template) bool {
+	return slices.ContainsFunc(round.Seats, func(s client.Seat) bool {
+		vote, err := t.Unpack(s.Vote)
+		return s.Validator == round.Leader && err == nil && vote == contract.NothingReported
+	})
+}
+
+func spelled(n int) string {
+	return cmp.Or(map[int]string{2: "two", 3: "three", 4: "four", 5: "five"}[n], strconv.Itoa(n))
 }
 
 // finding words what the answer says. If one field is known to tip the award, it

@@ -48,6 +48,8 @@ func TestOneTrueSentenceSaysWhy(t *testing.T) {
 
 		{template: "flight_delay", params: sites + `"tiers":[{"minutes":120,"payout":100},{"minutes":240,"payout":300}]}`,
 			answer: `{"began":"2026-03-01T00:00:00Z","minutes":95}`, want: "Not paid: two sites report 95 minutes, and this policy pays from 120."},
+		{template: "port_reports", params: `{"feeds":["https://a.example/feed","https://b.example/feed"],"articles":["/*"],"port":"Kessa","payout":1000}`,
+			answer: closed + `60}`, paid: 1000, want: "Paid 1,000: two sites, taken together, report 60 hours, and this policy pays over 48."},
 		{template: "wildfire_order", params: sites + `"pays_from":"warning","payout":1000}`, answer: `{"began":"2026-03-01T00:00:00Z","level":"advisory"}`,
 			want: "Not paid: two sites report “level: advisory”, and this policy pays for “warning” or “order”."},
 	} {

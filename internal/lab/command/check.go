@@ -94,6 +94,9 @@ func (f *checkFlags) run(ctx context.Context) (verdict check.Verdict, questions 
 		return verdict, 0, err
 	}
 	findings := checker.Findings()
+	if nodes != nil && len(findings.Outcomes) == 0 {
+		return verdict, 0, errors.New("the nodes showed no result, so nothing was checked; to read private ones, set $TALLYHALL_TOKEN")
+	}
 	return check.Conclude(setup, findings), len(findings.Outcomes), nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -138,6 +139,9 @@ func (d *Dev) Stop() {
 func (d *Dev) file() string { return filepath.Join(d.Cluster.Dir, File) }
 
 func found(options Options) (*cluster.Cluster, net.Listener, error) {
+	if _, err := os.Lstat(filepath.Join(options.Dir, File)); err == nil {
+		return nil, nil, fmt.Errorf("%s has a %s, and no network; choose another --dir", options.Dir, File)
+	}
 	validators := cmp.Or(options.Validators, DefaultValidators)
 	cfg := hall.DefaultConfig(make([]hall.Member, max(0, validators)))
 	cfg.AppealWindow = cmp.Or(options.AppealWindow, cfg.AppealWindow)
@@ -174,8 +178,8 @@ func resume(options Options) (*cluster.Cluster, net.Listener, error) {
 		return nil, nil, err
 	}
 	first := c.Nodes[0].Home.Settings
-	if cmp.Or(options.Validators, len(c.Nodes)) != len(c.Nodes) {
-		return nil, nil, fmt.Errorf("%s holds a network of %d validators; remove it, or choose another --dir", c.Dir, len(c.Nodes))
+	if fact := options.contradicted(c); fact != "" {
+		return nil, nil, fmt.Errorf("%s holds a network %s; remove it, or choose another --dir", c.Dir, fact)
 	}
 	addr, _, _ := strings.Cut(strings.TrimPrefix(first.Model.BaseURL, "http://"), "/")
 	listener, err := net.Listen("tcp", addr)
@@ -189,6 +193,17 @@ func resume(options Options) (*cluster.Cluster, net.Listener, error) {
 		}
 	}
 	return c, listener, nil
+}
+
+// contradicted returns what c was founded with that the options would have otherwise, or "".
+func (o Options) contradicted(c *cluster.Cluster) string {
+	switch g := c.Genesis; {
+	case o.Validators != 0 && o.Validators != len(c.Nodes):
+		return fmt.Sprintf("of %d validators", len(c.Nodes))
+	case o.AppealWindow != 0 && o.AppealWindow != g.Hall.AppealWindow:
+		return fmt.Sprintf("whose appeal window is %v", g.Hall.AppealWindow)
+	}
+	return ""
 }
 
 func (d *Dev) serveWorld(listener net.Listener) {
@@ -214,7 +229,8 @@ func (d *Dev) start(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := d.createContract(ctx); err != nil {
+	// If the first key has been revoked, the cluster was up before, and has its contract.
+	if err := d.createContract(ctx); err != nil && client.StatusCode(err) != http.StatusUnauthorized {
 		return fmt.Errorf("create the contract %s: %w", Contract, err)
 	}
 
@@ -227,6 +243,11 @@ func (d *Dev) start(ctx context.Context) (err error) {
 // createContract also publishes the other examples, for policies of one's own.
 // In a cluster that is resumed it changes nothing.
 func (d *Dev) createContract(ctx context.Context) error {
+	seed := record.Hash("dev claimant", d.Cluster.App.Key.Seed()) // the same when the cluster is resumed
+	claimant := ed25519.NewKeyFromSeed(seed[:])
+	holder := claimant.Public().(ed25519.PublicKey)
+	d.Info.ClaimantToken = record.Token(record.HolderName(holder), claimant)
+
 	for _, name := range examples.All {
 		if _, err := d.Client.Publish(ctx, examples.Source(name)); err != nil {
 			return err
@@ -238,9 +259,5 @@ func (d *Dev) createContract(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	seed := record.Hash("dev claimant", d.Cluster.App.Key.Seed()) // the same when the cluster is resumed
-	claimant := ed25519.NewKeyFromSeed(seed[:])
-	holder := claimant.Public().(ed25519.PublicKey)
-	d.Info.ClaimantToken = record.Token(record.HolderName(holder), claimant)
 	return d.Client.Create(ctx, "port_closure", client.Policy{ID: Contract, Params: params, Cover: client.Cover{From: world.Dawn}, Holder: hex.EncodeToString(holder)})
 }

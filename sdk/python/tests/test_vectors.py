@@ -7,7 +7,7 @@ from typing import Any
 import pytest
 from conftest import ROOT
 
-from tallyhall import BadProofError, Verifier, question_id, template_digest, terms_digest
+from tallyhall import BadProofError, Tallyhall, Verifier, question_id, template_digest, terms_digest
 from tallyhall.signing import Kind, Request, Signer, text_hash
 
 VECTORS = json.loads((ROOT / "docs/vectors.json").read_text(encoding="utf-8"))
@@ -77,3 +77,14 @@ def test_false_proofs(v: Any) -> None:
 def test_false_public_keys(key: str) -> None:
     with pytest.raises(ValueError):
         Verifier(VECTORS["network"], key)
+
+
+def test_a_client_refuses_another_applications_token() -> None:
+    with pytest.raises(ValueError, match="not rival's"):
+        Tallyhall(
+            ["http://127.0.0.1:1"],
+            network=VECTORS["network"],
+            public_key=VECTORS["public_key"],
+            token=VECTORS["tokens"][0]["token"],
+            app="rival",
+        )

@@ -43,6 +43,7 @@ export class Session {
     this.verifier = new Verifier(network, config.publicKey);
     this.nodes = new Nodes(config.nodes, config.patience ?? 3000, config.fetch ?? ((url, init) => fetch(url, init)));
     this.signer = key ? new Signer(network, key, app) : token ? Signer.ofToken(network, token) : undefined;
+    if (app && this.signer && this.signer.app !== app) throw new TypeError(`the token is not ${app}'s`);
     this.#timeout = config.timeout ?? 120_000;
   }
 

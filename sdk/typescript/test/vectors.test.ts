@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { Tallyhall } from "../src/client.js";
 import { BadProofError, questionId, templateDigest, termsDigest, Verifier } from "../src/index.js";
 import { digest, Signer, textHash } from "../src/signing.js";
 
@@ -55,4 +56,9 @@ test("results", () => {
 test("false proofs", () => {
   for (const { why, proof } of vectors.false_proofs) assert.throws(() => verifier().result(proof), BadProofError, why);
   for (const key of vectors.false_public_keys) assert.throws(() => new Verifier(vectors.network, key));
+});
+
+test("a client refuses another application's token", () => {
+  const config = { nodes: ["http://127.0.0.1:1"], network: vectors.network, publicKey: vectors.public_key };
+  assert.throws(() => new Tallyhall({ ...config, token: vectors.tokens[0].token, app: "rival" }), /not rival's/);
 });

@@ -39,7 +39,7 @@ async function loadFields(given) {
 function field(arg, given) {
   const choices = arg.type === "bool" ? ["true", "false"] : arg.choices;
   const control = choices ? el("select", ["", ...choices].map(c => set(el("option", { true: "yes", false: "no" }[c] ?? c), { value: c })))
-    : set(el("input"), { type: inputTypes[arg.type] ?? "text", step: arg.type === "number" && "any", autocomplete: "off", autocapitalize: "off" });
+    : set(el("input"), { type: inputTypes[arg.type] ?? "text", step: ["number", "time"].includes(arg.type) && "any", autocomplete: "off", autocapitalize: "off" });
   set(control, { name: "args." + arg.name, required: arg.required && "" });
   if (given !== undefined) control.value = arg.type === "time" ? localTime(given) : typeof given === "object" ? JSON.stringify(given) : given;
   const usual = arg.default !== undefined && !inputTypes[arg.type] && value(arg.default);
@@ -48,7 +48,7 @@ function field(arg, given) {
 }
 
 const isCompound = arg => arg.type === "list" || arg.type === "object";
-const localTime = time => new Date(Date.parse(time) - 60_000 * new Date(time).getTimezoneOffset()).toJSON()?.slice(0, 16);
+const localTime = time => new Date(Date.parse(time) - 60_000 * new Date(time).getTimezoneOffset()).toJSON()?.slice(0, -1);
 
 function typed(arg, text) {
   if (arg.type === "time") return new Date(text).toISOString();

@@ -31,7 +31,8 @@ export async function claim(id) {
         el("div.first", q.windows && windows(q)),
         el("div", proof && proofCard(q, record && path)),
         el("div", q.answer && !q.answer.inconclusive && card(hasEnded(q) ? "The answer" : "The answer so far", fields(q.answer))),
-        details(q)),
+        details(q),
+        el("div", q.metadata && card("Metadata, in the asker’s own words", fields(q.metadata)))),
       el("div", !record ? card("What happened", empty("This node no longer keeps the votes. The result and its proof are kept for good.")) : [
         el("div", round?.evidence.length > 0 && card("What the sources say", round.evidence.map(passage))),
         el("div", round && card("How the validators answered", spread(round, summary.factors))),
@@ -84,7 +85,7 @@ const windows = q => card("Time left to appeal", el("dl.windows", ["claimant", "
 
 const details = q => card("The claim",
   fields({ policy: policyLink(q.contract), template: q.template, asked_by: party(q.app), asked: q.asked_at, ended: q.ended_at }),
-  fields(q.args), fields(q.metadata),
+  fields(q.args),
   fields({
     links: q.links?.map(outsideLink), award: q.answer && q.award, paid: q.status === "final" ? q.paid : undefined, position: q.position,
     terms: q.policy_version && `version ${q.policy_version}`, tokens: q.rounds > 0 ? tokens(q.tokens) : undefined, id: el("code", q.id),

@@ -48,6 +48,8 @@ class Tallyhall(Policies, Office):
         if key and not app:
             raise ValueError("a key needs the name of its application")
         signer = Signer(network, key, app) if key else Signer.of_token(network, token) if token else None
+        if app and signer and signer.app != app:
+            raise ValueError(f"the token is not {app}'s")
         self.verifier = Verifier(network, public_key)
         http = http or httpx.Client(limits=httpx.Limits(max_connections=None, max_keepalive_connections=32))
         self._session = Session(Nodes(nodes, patience, http), self.verifier, signer, timeout)

@@ -1,0 +1,11 @@
+# G6: the link that the demo prints led nowhere
+
+**How it showed.** It opened "Not found".
+
+**The cause.** It lacked the route `#/claims/`.
+
+**The fix.** It has it.
+
+**The test.** `TestTheDemosLinkLeadsNowhere` follows the link in Chromium.
+
+**What it cost.** Nothing.
