@@ -3,6 +3,7 @@ package client
 import (
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -41,6 +42,9 @@ func checkEvent(v *Verifier, e *Event) (previous uint64, err error) {
 	if !q.Status.Ended() {
 		if e.Type == EventFinal || e.Type == EventUndetermined || e.Seq != 0 || q.Paid != 0 || q.Proof != nil {
 			return 0, fmt.Errorf("%w: a question that is %s has no result, payment or proof", ErrBadProof, q.Status)
+		}
+		if !strings.Contains(e.ID, "-") {
+			return 0, fmt.Errorf("%w: an event that is no result has the id of one", ErrBadProof)
 		}
 		return 0, nil
 	}

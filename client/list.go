@@ -3,7 +3,9 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"iter"
+	"math/big"
 	"net/url"
 	"strconv"
 	"time"
@@ -98,32 +100,34 @@ func (f Filter) query() url.Values {
 
 // Totals sum up the questions that a filter picks. They are one node's word.
 type Totals struct {
-	Count        int    `json:"count"`
-	Pending      int    `json:"pending"`
-	Accepted     int    `json:"accepted"`
-	Final        int    `json:"final"`
-	Undetermined int    `json:"undetermined"`
-	Disputed     int    `json:"disputed"`
-	Parked       int    `json:"parked"`
-	Awarded      int64  `json:"awarded" doc:"The sum of the awards, accepted and final."`
-	Paid         int64  `json:"paid"`
-	Tokens       Tokens `json:"tokens" doc:"The sum of what they cost."`
+	Count        int      `json:"count"`
+	Pending      int      `json:"pending"`
+	Accepted     int      `json:"accepted"`
+	Final        int      `json:"final"`
+	Undetermined int      `json:"undetermined"`
+	Disputed     int      `json:"disputed"`
+	Parked       int      `json:"parked"`
+	Awarded      *big.Int `json:"awarded" doc:"The sum of the awards, accepted and final."`
+	Paid         *big.Int `json:"paid"`
+	Tokens       Tokens   `json:"tokens" doc:"The sum of what they cost."`
 
 	Next string `json:"next,omitempty" doc:"Present if there were too many to count at once. Pass it as cursor, and add what comes back."`
 }
 
 // Totals counts the questions that a filter picks, and adds up what they paid.
 func (c *Client) Totals(ctx context.Context, f Filter) (*Totals, error) {
-	sum := new(Totals)
+	sum := &Totals{Awarded: new(big.Int), Paid: new(big.Int)}
 	whole := func(t *Totals) ([]Totals, string) { return []Totals{*t}, t.Next }
 	for t, err := range walk(ctx, c, "/v1/questions/totals", f.query(), 0, whole) {
 		if err != nil {
 			return nil, err
+		} else if t.Awarded == nil || t.Paid == nil {
+			return nil, errors.New("a node gave totals without their sums")
 		}
 		*sum = Totals{
 			Count: sum.Count + t.Count, Pending: sum.Pending + t.Pending, Accepted: sum.Accepted + t.Accepted, Final: sum.Final + t.Final,
 			Undetermined: sum.Undetermined + t.Undetermined, Disputed: sum.Disputed + t.Disputed, Parked: sum.Parked + t.Parked,
-			Awarded: sum.Awarded + t.Awarded, Paid: sum.Paid + t.Paid, Tokens: sum.Tokens.Plus(t.Tokens),
+			Awarded: t.Awarded.Add(sum.Awarded, t.Awarded), Paid: t.Paid.Add(sum.Paid, t.Paid), Tokens: sum.Tokens.Plus(t.Tokens),
 		}
 	}
 	return sum, nil

@@ -6,7 +6,7 @@ import (
 )
 
 // An Overview is how a network is doing, as one node lately saw it. It is for
-// people: it proves nothing, and is as old as the node is behind.
+// people: it proves nothing, and its counts are as old as the node is behind.
 type Overview struct {
 	Node NodeStatus `json:"node"`
 

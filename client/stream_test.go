@@ -100,3 +100,35 @@ func TestAWebhookMustBeAboutTheOwnersContract(t *testing.T) {
 		}
 	}
 }
+
+// The receiver does as the API's guide says: one webhook at two nodes, the SDK's verifier, and repeats dropped by webhook-id.
+func TestAWebhookIsPaidExactlyOnce(t *testing.T) {
+	n, secret := newNetwork(t), client.NewWebhookSecret()
+	result := n.entry(7)
+	decoy := client.Event{ID: "7", Type: client.EventParked, Question: client.Question{Owner: "acme", Status: client.Pending}}
+	type delivery struct {
+		id    string
+		event client.Event
+	}
+	for name, deliveries := range map[string][]delivery{
+		"control, two honest nodes":                       {{"7", result}, {"7", result}},
+		"the liar sends the result under other ids":       {{"7", result}, {"7001", result}, {"7002", result}},
+		"the liar first sends a notice with the result's": {{"7", decoy}, {"7", result}},
+	} {
+		verifier, _ := client.NewVerifier(n.id.String(), n.group.Key.String())
+		sender, _ := standard.NewWebhook(secret)
+		seen, paid := map[string]bool{}, int64(0)
+		for _, d := range deliveries {
+			body, _ := json.Marshal(client.WebhookEvent{Type: d.event.Type, Data: d.event})
+			r, now := httptest.NewRequest(http.MethodPost, "/", bytes.NewReader(body)), time.Now()
+			signature, _ := sender.Sign(d.id, now, body)
+			r.Header = http.Header{"Webhook-Id": {d.id}, "Webhook-Timestamp": {fmt.Sprint(now.Unix())}, "Webhook-Signature": {signature}}
+			if event, err := verifier.Webhook(r, secret, "acme"); err == nil && !seen[d.id] {
+				seen[d.id], paid = true, paid+event.Question.Paid
+			}
+		}
+		if paid != 5 {
+			t.Errorf("%s: a payout of 5 is booked as %d", name, paid)
+		}
+	}
+}

@@ -106,14 +106,21 @@ func aboutWebhooks[T any](ctx context.Context, c *Client, node int, method, path
 	}
 	k := get[T]("webhook", fmt.Sprintf("/v1/webhooks%s?validator=%d", path, status.Validator))
 	k.method, k.body = method, body
-	return k.once(ctx, c, node)
+	for {
+		reply, err := k.once(ctx, c, node)
+		if StatusCode(err) != http.StatusServiceUnavailable || ctx.Err() != nil { // No other node can answer for this one.
+			return reply, err
+		}
+		sleep(ctx, time.Second)
+	}
 }
 
 // Webhook reads a delivery and checks its signature, which shows only that one
 // node sent it. So it checks a result's proof too, and that the contract is
 // owner's: anyone can have the network prove a payout on a contract of their own.
 //
-// Any other event is that node's word. An event may come twice; its id tells.
+// Any other event is that node's word. An event may come twice; its id tells, since
+// a result can come under no other, and no other event under a result's.
 func (v *Verifier) Webhook(r *http.Request, secret, owner string) (*Event, error) {
 	body, err := io.ReadAll(io.LimitReader(r.Body, maxEvent))
 	if err != nil {
@@ -133,6 +140,9 @@ func (v *Verifier) Webhook(r *http.Request, secret, owner string) (*Event, error
 	event := &delivery.Data
 	if event.Question.Owner != owner {
 		return nil, fmt.Errorf("%w: the contract is %q's, and not %q's", ErrBadProof, event.Question.Owner, owner)
+	}
+	if ids := r.Header.Values(standard.HeaderWebhookID); len(ids) != 1 || ids[0] != event.ID {
+		return nil, fmt.Errorf("%w: the delivery has another event's id", ErrBadProof)
 	}
 	if _, err := checkEvent(v, event); err != nil {
 		return nil, err

@@ -14,7 +14,6 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"github.com/tallyhall/tallyhall/client"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 )
 
@@ -135,7 +134,6 @@ func TestARefusedInitLeavesAVaultBehind(t *testing.T) {
 
 // Totals are sums of 64-bit amounts, and must be right or be refused.
 func TestTotalsGoNegative(t *testing.T) {
-	known.Bug(t, "G7")
 	l := startFour(t, time.Second, nil)
 	// The payout is in whole coins, and the award in their smallest unit, of which a coin has 10^18.
 	_, err := l.Client.Publish(l.ctx, []byte(`

@@ -52,7 +52,7 @@ func TestAWatchedBook(t *testing.T) {
 	time.Sleep(2 * *bookEvery)
 	totals, err := l.Client.Totals(ctx, client.Filter{})
 	l.check(err)
-	if totals.Count != len(owed) || totals.Paid != int64(100*len(owed)) {
+	if totals.Count != len(owed) || totals.Paid.Int64() != int64(100*len(owed)) {
 		t.Errorf("%d policies were owed 100 each, and the totals are %+v", len(owed), totals)
 	}
 }

@@ -52,6 +52,8 @@ func (b *Books) considerEnrol(v *visit) (Action, *Refusal) {
 	var app record.Application
 	if !v.account.Admin {
 		return Refuse(Forbidden, "application", "only an administrator may enrol others")
+	} else if !lasting(v.key) {
+		return Refuse(Forbidden, "key", "it cannot enrol an application, whose key would have more scopes or a longer life than its own")
 	}
 	switch err := strictjson.Unmarshal(v.Body, &app); {
 	case err != nil:

@@ -163,6 +163,9 @@ func (b *Books) considerRevise(v *visit) (Action, *Refusal) {
 		return Refuse(Conflict, "version", "the policy is at version %d; read it again", len(c.History))
 	}
 	if change.Public != nil {
+		if *change.Public && !v.key.Scopes.Has(record.ScopeRead) {
+			return Refuse(Forbidden, "key", "it cannot make public what it may not read")
+		}
 		c.Public = *change.Public
 	}
 	if v.Kind == record.Amend && change.Params == nil && change.Until.IsZero() && change.Public != nil && change.From.IsZero() {

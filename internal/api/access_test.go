@@ -267,3 +267,32 @@ func TestTheAccessLogSaysWhoAndHoldsNoSecret(t *testing.T) {
 		t.Errorf("the log has %s", got)
 	}
 }
+
+func TestNobodyCanPutAClaimInAHoldersLists(t *testing.T) {
+	n := newNetwork(t)
+	public, holder := client.NewHolder()
+	rival := n.clientWith(n.enrol("rival"))
+	check(t, rival.Create(t.Context(), "port_closure", client.Policy{ID: "decoy", Params: []byte(kessa), Cover: always, Holder: public}))
+	q, err := rival.Ask(t.Context(), "decoy", "claim-1041", nil)
+	check(t, err)
+	n.runUntil(q.ID, certificate.Final)
+	if got := ids(t, n.clientWith(holder).Questions(t.Context(), client.Filter{})); slices.Contains(got, q.ID) {
+		t.Error("a stranger's paid claim, under a key of its choice, is in the holder's own list")
+	}
+}
+
+// API.md: "Nobody can put a claim in your lists." Any application can put one in a holder's.
+func TestAStrangerPutsAClaimInAHoldersLists(t *testing.T) {
+	n := newNetwork(t)
+	public, token := client.NewHolder()
+	stranger := n.clientWith(n.enrol("stranger"))
+	check(t, stranger.Create(t.Context(), "port_closure", client.Policy{ID: "decoy", Params: []byte(kessa), Cover: always, Holder: public}))
+	q, err := stranger.Ask(t.Context(), "decoy", "claim-7", nil)
+	check(t, err)
+	n.runUntil(q.ID, certificate.Final)
+
+	for q, err := range n.clientWith(token).Questions(t.Context(), client.Filter{}) {
+		check(t, err)
+		t.Errorf("the holder's own list has %q, asked by %s on a policy of %s: %s, paid %d", q.Key, q.App, q.Owner, q.Status, q.Paid)
+	}
+}

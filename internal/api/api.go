@@ -8,15 +8,11 @@
 //	who is asking  credentials.go privacy.go visit.go keys.go
 //	questions      questions.go batch.go submit.go find.go records.go statements.go
 //	many at once   lists.go filter.go reports.go history.go feed.go events.go webhooks.go
-//	the frame      routes.go document.go problem.go limits.go shares.go
+//	the frame      routes.go document.go problem.go serve.go limits.go shares.go
 package api
 
 import (
-	"context"
-	"crypto/tls"
-	"errors"
 	"log/slog"
-	"net"
 	"net/http"
 	"sync"
 	"time"
@@ -67,7 +63,8 @@ type server struct {
 	costlyTurns *turns.Queue // see costly
 	scanTurn    *turns.Queue // see scan
 	epochTurn   sync.Mutex   // one core, for the signatures on documents that are handed in
-	streams     *shares
+	streams     pools
+	replyBytes  pools // see [visit.hold]
 	searches    *rate.Limiter
 }
 
@@ -76,7 +73,8 @@ func New(cfg Config, backend Backend) http.Handler {
 	s := &server{
 		cfg: cfg, backend: backend,
 		costlyTurns: newTurns(maxCostly), scanTurn: newTurns(1),
-		streams: newShares(maxStreams), searches: rate.NewLimiter(searchesPerSecond, searchesPerSecond),
+		streams: newPools(maxStreams), replyBytes: newPools(maxReplyBytes),
+		searches: rate.NewLimiter(searchesPerSecond, searchesPerSecond),
 	}
 
 	mux := http.NewServeMux()
@@ -86,32 +84,4 @@ func New(cfg Config, backend Backend) http.Handler {
 	reference.Mount(mux, routes.OpenAPI())
 	explorer.Mount(mux)
 	return s.withProbes(s.withVisits(guard(mux)))
-}
-
-// Serve answers on listener until ctx ends, with TLS if it is given a
-// certificate and its key.
-func Serve(ctx context.Context, listener net.Listener, handler http.Handler, certFile, keyFile string) error {
-	web := &http.Server{
-		Handler:           handler,
-		BaseContext:       func(net.Listener) context.Context { return ctx },
-		TLSConfig:         &tls.Config{MinVersion: tls.VersionTLS12},
-		ReadHeaderTimeout: 10 * time.Second,
-		ReadTimeout:       30 * time.Second,
-		WriteTimeout:      maxWait + 30*time.Second,
-		IdleTimeout:       90 * time.Second,
-		MaxHeaderBytes:    16 << 10,
-	}
-	defer context.AfterFunc(ctx, func() { web.Close() })()
-
-	listener = sharedListener{listener, newShares(maxConnections)}
-	var err error
-	if certFile == "" && keyFile == "" {
-		err = web.Serve(listener)
-	} else {
-		err = web.ServeTLS(listener, certFile, keyFile)
-	}
-	if errors.Is(err, http.ErrServerClosed) {
-		return nil
-	}
-	return err
 }

@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"iter"
+	"math/big"
 	"net/http"
 	"os"
 	"slices"
@@ -74,7 +75,7 @@ func TestListsJoinOpenAndEndedQuestionsAtAnyPageSize(t *testing.T) {
 		}
 	}
 	totals, err := c.Totals(ctx, client.Filter{})
-	if want := (client.Totals{Count: 6, Pending: 2, Accepted: 1, Final: 3, Disputed: 1, Awarded: 400, Paid: 150}); err != nil || *totals != want {
+	if want := (client.Totals{Count: 6, Pending: 2, Accepted: 1, Final: 3, Disputed: 1, Awarded: big.NewInt(400), Paid: big.NewInt(150)}); err != nil || fmt.Sprint(*totals) != fmt.Sprint(want) {
 		t.Errorf("totals: %+v, %v", totals, err)
 	}
 	if _, sheet := n.curl(0, "GET /v1/questions?format=csv&status=final", ""); strings.Count(sheet, "\n") != 4 || !strings.Contains(sheet, q[1]+",1,acme,kessa,port_closure,final,awarded,2,100,50,") {
@@ -87,7 +88,8 @@ func TestListsJoinOpenAndEndedQuestionsAtAnyPageSize(t *testing.T) {
 
 	n.set(0, func(node *node) { node.cutOff = true })
 	n.expect(0, "GET /v1/questions?disputed=true", "", 503, "cannot be sure")
-	n.expect(0, "GET /v1/questions?status=final", "", 200, q[0])
+	n.expect(0, "GET /v1/questions?status=final", "", 503, "cannot be sure")
+	n.expect(0, "GET /v1/questions/"+q[0], "", 200, q[0])
 }
 
 func TestBadPoliciesAreNamedAndTheRestAreMade(t *testing.T) {

@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"reflect"
@@ -95,10 +94,7 @@ func (s *server) readRow(ctx context.Context, from Credentials, raw rawRow) (*le
 }
 
 func rowProblem(row int, err error) *client.Problem {
-	p, ok := errors.AsType[*problem](err)
-	if !ok {
-		p = unsure(err)
-	}
+	p := asProblem(err)
 	p.Detail = fmt.Sprintf("row %d: %s", row, p.Detail)
 	return &p.Problem
 }

@@ -155,22 +155,9 @@ type contractInput struct {
 	ID string `path:"id" maxLength:"128" example:"kessa-port" doc:"The contract."`
 }
 
-func (s *server) contract(ctx context.Context, in *contractInput) (*client.Contract, error) {
-	if err := s.permit(ctx, in.ID); err != nil {
-		return nil, err
-	} else if err := s.sync(ctx); err != nil {
-		return nil, err
-	}
-	var shown *client.Contract
-	s.backend.Read(func(h *hall.Hall) {
-		if c := h.Books().Contract(in.ID); c != nil {
-			shown = showContract(h, c)
-		}
-	})
-	if shown == nil {
-		return nil, refuse(http.StatusNotFound, "path.id", "no contract has the id %q; create it first", in.ID)
-	}
-	return shown, nil
+func (s *server) contract(ctx context.Context, in *contractInput) (shown *client.Contract, err error) {
+	err = s.readContract(ctx, in.ID, func(h *hall.Hall, c *accounts.Contract) { shown = showContract(h, c) })
+	return shown, err
 }
 
 func showContract(h *hall.Hall, c *accounts.Contract) *client.Contract {
@@ -210,7 +197,7 @@ func (s *server) contracts(ctx context.Context, in *contractsInput) (*client.Con
 			return false
 		}
 		c := h.Books().Contract(id)
-		if id == in.Cursor || !matches(in.Template, c.Template) || !matches(owner, c.Owner) || !who.reads(c) {
+		if id == in.Cursor || !matches(in.Template, c.Template) || !matches(owner, c.Owner) || !who.lists(c) {
 			return true
 		}
 		if n := len(page.Contracts); n == in.Limit || size > maxPageBytes {

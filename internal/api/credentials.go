@@ -60,19 +60,34 @@ func (s *server) identify(ctx context.Context, from Credentials, signed bool, ne
 
 	var live bool
 	err = s.readSurely(ctx, func(h *hall.Hall) (sure bool) {
-		who.key, live = h.Books().Key(who.app, record.KeyIDOf(public))
-		live = live && (len(public) == 0 || who.key.Public.Equal(public)) // An id is short enough to be forged.
+		who.key, live = liveKey(h, who.app, public)
 		return live
 	})
 	switch {
 	case err != nil:
 		return who, err
 	case !live:
-		return who, unauthorised(field, "%q is no application, or has no such key or token, or that has expired or been revoked", who.app)
+		return who, noSuchKey(field, who.app)
 	case !who.key.Scopes.Has(needs):
 		return who, refuse(http.StatusForbidden, field, "this takes the scopes %s, and it has %s", needs, who.key.Scopes).coded(client.CodeInsufficientScope)
 	}
 	return who, nil
+}
+
+// liveKey finds a key that may sign for app now. No public key stands for its oldest.
+func liveKey(h *hall.Hall, app string, public ed25519.PublicKey) (key record.Key, live bool) {
+	key, live = h.Books().Key(app, record.KeyIDOf(public))
+	return key, live && (len(public) == 0 || key.Public.Equal(public)) // An id is short enough to be forged.
+}
+
+// stillLive reports whether a key has neither expired nor been revoked since it was identified.
+func (s *server) stillLive(who identity) (live bool) {
+	s.backend.Read(func(h *hall.Hall) { _, live = liveKey(h, who.app, who.key.Public) })
+	return live
+}
+
+func noSuchKey(field, app string) *problem {
+	return unauthorised(field, "%q is no application, or has no such key or token, or that has expired or been revoked", app)
 }
 
 // authenticate completes r with its application and a signature that holds.

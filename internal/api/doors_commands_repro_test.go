@@ -35,13 +35,13 @@ func (n *network) doorsCommand(args ...string) int {
 // of a request until the liar has had one like it, which takes luck out of the test.
 func (n *network) doorsOneLiarOfFour(lie http.HandlerFunc) []string {
 	var asked sync.Map
-	urls := []string{n.urls[n.doorsServe(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	urls := []string{n.urls[n.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		asked.Store(r.Method, true)
 		lie(w, r)
 	}))]}
 	for v := range 3 {
-		honest := doorsProxy(n.urls[v%2])
-		urls = append(urls, n.urls[n.doorsServe(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		honest := proxy(n.urls[v%2])
+		urls = append(urls, n.urls[n.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if _, ok := asked.Load(r.Method); ok {
 				honest.ServeHTTP(w, r)
 			} else {
@@ -97,7 +97,7 @@ func TestALiarCannotChooseWhichTokenIsRevoked(t *testing.T) {
 		payroll, payrollKey, err := n.client().NewToken(t.Context(), "payroll", []string{"read"}, time.Time{})
 		check(t, err)
 		named := map[string]string{"name": "leaked", "public key": leakedKey.PublicKey}[by]
-		honest := doorsProxy(n.urls[0])
+		honest := proxy(n.urls[0])
 		nodes := n.doorsOneLiarOfFour(func(w http.ResponseWriter, r *http.Request) {
 			if r.Method != http.MethodGet {
 				honest.ServeHTTP(w, r)
@@ -149,7 +149,7 @@ func TestBrightwaterBooksEveryClaimThatItFiled(t *testing.T) {
 	}
 	for name, lying := range map[string]bool{"control": false, "one liar of four": true} {
 		n, dir := newNetwork(t), t.TempDir()
-		honest := doorsProxy(n.urls[0])
+		honest := proxy(n.urls[0])
 		urls := n.doorsOneLiarOfFour(func(w http.ResponseWriter, r *http.Request) {
 			if r.Method != http.MethodPost || !lying {
 				honest.ServeHTTP(w, r)

@@ -22,14 +22,14 @@ import (
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
 
-// A doorsCarrier is an honest node, with a say in when and how its next block comes.
-type doorsCarrier struct {
+// A carrier is an honest node, with a say in when and how its next block comes.
+type carrier struct {
 	*node
 	beforeBlock func()
 	logTime     func() time.Time
 }
 
-func (c doorsCarrier) Submit(ctx context.Context, r *record.Request) (seal.Proof, *accounts.Refusal, error) {
+func (c carrier) Submit(ctx context.Context, r *record.Request) (seal.Proof, *accounts.Refusal, error) {
 	if c.beforeBlock != nil {
 		c.beforeBlock()
 	}
@@ -69,7 +69,7 @@ func TestAStatementThatIsSentAgainIsNoOrphan(t *testing.T) {
 		config.Keeper = keeper.New(0, dir, api.Rules(n.config.Network, n.nodes[0]), alone, slog.New(slog.DiscardHandler))
 		var running sync.WaitGroup
 		t.Cleanup(running.Wait)
-		at := n.doorsServe(api.New(config, doorsCarrier{node: n.nodes[0], beforeBlock: sync.OnceFunc(func() {
+		at := n.serve(api.New(config, carrier{node: n.nodes[0], beforeBlock: sync.OnceFunc(func() {
 			time.Sleep(500 * time.Millisecond)
 			running.Go(func() { config.Keeper.Run(t.Context()) }) // It begins with a review, as it does every hour.
 			time.Sleep(500 * time.Millisecond)
@@ -87,10 +87,10 @@ func TestAReasonAfterAnErasureIsKeptByASlowClock(t *testing.T) {
 	known.Bug(t, "D25")
 	for name, slow := range map[string]time.Duration{"control": 0, "the keepers' clocks are ten seconds slow": 10 * time.Second} {
 		n := newNetwork(t)
-		n.doorsPatientContract("slow")
-		id := n.doorsFill("slow", 1, "{}", "")
+		n.patientContract("slow")
+		id := n.fill("slow", 1, "{}", "")
 		n.runUntil(id, certificate.Accepted)
-		at := n.doorsServe(api.New(n.nodes[0].config, doorsCarrier{node: n.nodes[0], logTime: func() time.Time { return time.Now().Add(slow) }}))
+		at := n.serve(api.New(n.nodes[0].config, carrier{node: n.nodes[0], logTime: func() time.Time { return time.Now().Add(slow) }}))
 		c := n.client().From(at)
 
 		check(t, c.Erase(t.Context(), "slow", id))

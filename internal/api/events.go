@@ -16,8 +16,6 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"github.com/tallyhall/tallyhall/client"
-	"github.com/tallyhall/tallyhall/internal/hall"
-	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 const (
@@ -99,7 +97,7 @@ func (s *server) events(ctx context.Context, in *eventsInput) (*huma.StreamRespo
 	}
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
 		r, w := humago.Unwrap(ctx)
-		release, ok := s.streams.take(r.RemoteAddr)
+		release, ok := s.streams.take(visitOf(r.Context()), 1)
 		if !ok {
 			unsure(errors.New("it is serving too many streams")).write(w)
 			return
@@ -117,31 +115,21 @@ func (s *server) stream(ctx context.Context, w http.ResponseWriter, who *reader,
 	w.Header().Set("Content-Type", "text/event-stream")
 	w.Header().Set("X-Accel-Buffering", "no") // for nginx
 	control := http.NewResponseController(w)
-	var text bytes.Buffer
-	encoder := json.NewEncoder(&text)
-	encoder.SetEscapeHTML(false)
 
-	for behind := true; ctx.Err() == nil && s.stillLive(who); {
+	for behind := true; ctx.Err() == nil; {
 		next, err := s.nextEvents(ctx, who, filter, after, behind)
 		if err != nil {
 			return
 		}
-		text.Reset()
-		for _, event := range next.events {
-			fmt.Fprintf(&text, "event: %s\nid: %s\ndata: ", event.Type, event.ID)
-			if encoder.Encode(event) != nil {
-				return
-			}
-			text.WriteByte('\n')
-		}
-		if text.Len() == 0 {
-			fmt.Fprintf(&text, "id: %s\n\n", next.through) // It moves the reader's cursor, and is no event.
-		}
-		_ = control.SetWriteDeadline(time.Now().Add(readerLate)) // Without it, the server's own applies.
-		if _, err := w.Write(text.Bytes()); err != nil || control.Flush() != nil {
+		after, behind = next.through, next.more
+		text, err := next.serverSent()
+		if err != nil {
 			return
 		}
-		after, behind = next.through, next.more
+		_ = control.SetWriteDeadline(time.Now().Add(readerLate)) // Without it, the server's own applies.
+		if _, err := w.Write(text); err != nil || control.Flush() != nil {
+			return
+		}
 		if behind {
 			continue
 		}
@@ -156,13 +144,22 @@ func (s *server) stream(ctx context.Context, w http.ResponseWriter, who *reader,
 	}
 }
 
-// stillLive reports whether a stream's key has neither expired nor been revoked since it began.
-func (s *server) stillLive(who *reader) (live bool) {
-	if who.app == "" {
-		return true
+// serverSent writes a stretch as a stream has it.
+func (s stretch) serverSent() ([]byte, error) {
+	if len(s.events) == 0 {
+		return fmt.Appendf(nil, "id: %s\n\n", s.through), nil // It moves the reader's cursor, and is no event.
 	}
-	s.backend.Read(func(h *hall.Hall) { _, live = h.Books().Key(who.app, record.KeyIDOf(who.key.Public)) })
-	return live
+	var text bytes.Buffer
+	encoder := json.NewEncoder(&text)
+	encoder.SetEscapeHTML(false)
+	for _, event := range s.events {
+		fmt.Fprintf(&text, "event: %s\nid: %s\ndata: ", event.Type, event.ID)
+		if err := encoder.Encode(event); err != nil {
+			return nil, err
+		}
+		text.WriteByte('\n')
+	}
+	return text.Bytes(), nil
 }
 
 // nextEvents makes a reader that is catching up take turns with other heavy

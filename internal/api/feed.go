@@ -3,15 +3,16 @@ package api
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"math"
 	"net/http"
 	"regexp"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/tallyhall/tallyhall/client"
-	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/api/view"
 	"github.com/tallyhall/tallyhall/internal/api/webhook"
 	"github.com/tallyhall/tallyhall/internal/hall"
@@ -19,7 +20,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/turns"
 )
 
-// eventPage is about how many events a reader that has stalled can make a node hold.
+// eventPage is about how many events are read at a time.
 const eventPage = 128
 
 // An eventPlace orders events, the same at every node, and as text is an event's
@@ -75,6 +76,7 @@ type stretch struct {
 type placed struct {
 	eventPlace
 	client.Event
+	block uint64
 }
 
 // eventsAfter merges results and notices. It reads the results first, so every
@@ -90,7 +92,7 @@ func eventsAfter(backend Backend, after eventPlace, withNotices bool) (stretch, 
 		if err != nil {
 			return stretch{}, err
 		}
-		all = append(all, placed{eventPlace{seq: ended.Seq}, client.ResultEvent(ended.Seq, seen.question)})
+		all = append(all, placed{eventPlace{seq: ended.Seq}, client.ResultEvent(ended.Seq, seen.question), ended.Proof.Height})
 	}
 	// Notices that follow a result wait for its seal.
 	lastSeq, notices := after.seq+uint64(len(archived)), 0
@@ -98,7 +100,7 @@ func eventsAfter(backend Backend, after eventPlace, withNotices bool) (stretch, 
 		err = backend.Notices(after.seq, after.height, func(ended, height uint64, list []record.Notice) bool {
 			for i := 0; i < len(list) && ended <= lastSeq && notices < eventPage; i++ {
 				if place := (eventPlace{ended, height, uint64(i)}); place.compare(after) > 0 {
-					all, notices = append(all, placed{place, view.Event(place.String(), &list[i])}), notices+1
+					all, notices = append(all, placed{place, view.Event(place.String(), &list[i]), height}), notices+1
 				}
 			}
 			return ended <= lastSeq && notices < eventPage
@@ -109,10 +111,13 @@ func eventsAfter(backend Backend, after eventPlace, withNotices bool) (stretch, 
 	}
 	slices.SortFunc(all, func(a, b placed) int { return a.compare(b.eventPlace) })
 	found := stretch{through: after, more: len(all) >= eventPage}
+	size, known := 0, applied(backend)
 	for _, e := range all {
-		if e.seq <= lastSeq {
-			found.events, found.through = append(found.events, e.Event), e.eventPlace
+		if e.seq > lastSeq || e.block > known || size > maxPageBytes {
+			found.more = e.block <= known && (found.more || size > maxPageBytes)
+			break
 		}
+		found.events, found.through, size = append(found.events, e.Event), e.eventPlace, size+sizeOf(&e.Question)
 	}
 	return found, err
 }
@@ -128,6 +133,11 @@ type feed struct {
 	turns   *turns.Queue
 }
 
+func (f feed) Live(app string, key ed25519.PublicKey) (live bool) {
+	f.backend.Read(func(h *hall.Hall) { _, live = liveKey(h, app, key) })
+	return live && len(key) > 0
+}
+
 func (f feed) Next(ctx context.Context, app string, payers []string, after string) (own []client.Event, through string, err error) {
 	grown, stop := f.backend.WatchHistory()
 	defer stop()
@@ -139,6 +149,7 @@ func (f feed) Next(ctx context.Context, app string, payers []string, after strin
 		}
 		select {
 		case <-grown:
+		case <-time.After(heartbeat): // The hall may have caught up with the archive.
 		case <-ctx.Done():
 			return nil, after, ctx.Err()
 		}
@@ -160,12 +171,10 @@ func (f feed) read(ctx context.Context, app string, payers []string, after event
 		q := &event.Question
 		concerned := q.Owner == app || q.App == app
 		if !concerned && slices.Contains(payers, q.Owner) {
-			var c *accounts.Contract
-			f.backend.Read(func(h *hall.Hall) { c = h.Books().Contract(q.Contract) })
-			if c == nil {
-				break // Just after a restart, the archive is ahead of the hall.
-			}
-			concerned = c.IsParty(app)
+			f.backend.Read(func(h *hall.Hall) {
+				c := h.Books().Contract(q.Contract)
+				concerned = c != nil && c.IsParty(app)
+			})
 		}
 		through = event.ID
 		if concerned {

@@ -134,10 +134,17 @@ func (s *server) look(id record.QuestionID, withRecord bool) (seen sighting, err
 		return seen, unsure(err)
 	case ended == nil:
 		return sighting{stage: unknown}, nil
-	case ended.Proof == nil:
+	case ended.Proof == nil || ended.Proof.Height > applied(s.backend):
 		return sighting{stage: unsealed}, nil
 	}
 	return unarchive(ended, withRecord)
+}
+
+// applied returns the hall's height. Just after a restart the archive is ahead of that, and
+// what lies between must not be shown: the hall does not yet know who may see it.
+func applied(backend Backend) (height uint64) {
+	backend.Read(func(h *hall.Hall) { height = h.Now().Height })
+	return height
 }
 
 // unarchive shows a sealed question. The result comes from the very statement

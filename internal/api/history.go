@@ -6,8 +6,8 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 )
 
-// maxPageBytes bounds the stored records, or the contracts, that go into one page.
-const maxPageBytes = 4 << 20
+// historyAtOnce is how many results are read from the archive at a time. A page may have room for few.
+const historyAtOnce = 64
 
 type historyInput struct {
 	After  uint64 `query:"after" maximum:"1000000000000000" doc:"The seq of the last question that you have."`
@@ -28,37 +28,44 @@ func (s *server) history(ctx context.Context, in *historyInput) (*client.Page, e
 		return nil, err
 	}
 	defer done()
-	detail := client.Detail(in.Detail)
-	archived, err := s.backend.History(in.After, in.Limit, detail == client.Records)
-	if err != nil {
-		return nil, unsure(err)
-	}
-
-	page := &client.Page{Ended: make([]client.Entry, 0, len(archived)), Next: in.After}
-	size := 0
-	for _, ended := range archived {
-		if size > maxPageBytes {
-			break
-		}
-		seen, err := unarchive(&ended, detail == client.Records)
+	page, size := &client.Page{Ended: []client.Entry{}, Next: in.After}, 0
+	for left := in.Limit; left > 0; left -= historyAtOnce {
+		archived, err := s.backend.History(page.Next, min(left, historyAtOnce), client.Detail(in.Detail) == client.Records)
 		if err != nil {
-			return nil, err
+			return nil, unsure(err)
 		}
-		page.Next = ended.Seq
-		if !who.sees(&seen.question) {
-			continue
-		}
-		entry := client.Entry{Seq: ended.Seq, Question: seen.question}
-		if detail == client.Results {
-			entry.Question.Proof = nil
-		}
-		if seen.record != nil {
-			size += len(ended.Encoded)
-			if entry.Record, err = s.showRecord(seen.record); err != nil {
+		for _, ended := range archived {
+			entry, err := s.entry(who, &ended, client.Detail(in.Detail))
+			if err != nil {
 				return nil, err
 			}
+			page.Next = ended.Seq
+			if entry != nil {
+				page.Ended, size = append(page.Ended, *entry), size+sizeOf(&entry.Question)+len(ended.Encoded)
+			}
+			if size > maxPageBytes {
+				return page, nil
+			}
 		}
-		page.Ended = append(page.Ended, entry)
+		if len(archived) < historyAtOnce {
+			break
+		}
 	}
 	return page, nil
+}
+
+// entry shows an ended question, or is nil if the reader may not see it.
+func (s *server) entry(who *reader, ended *Ended, detail client.Detail) (*client.Entry, error) {
+	seen, err := unarchive(ended, detail == client.Records)
+	if err != nil || !who.sees(&seen.question) {
+		return nil, err
+	}
+	entry := &client.Entry{Seq: ended.Seq, Question: seen.question}
+	if detail == client.Results {
+		entry.Question.Proof = nil
+	}
+	if seen.record != nil {
+		entry.Record, err = s.showRecord(seen.record)
+	}
+	return entry, err
 }

@@ -37,16 +37,15 @@ func (s *server) acknowledgeOnce(ctx context.Context, from Keyed, r *record.Requ
 	return s.acknowledge(ctx, from.Credentials, r)
 }
 
-// enrolled returns a reader that has credentials, once this node is sure that they still hold.
+// enrolled returns a reader that has credentials, once this node is sure that it is not behind.
 func (s *server) enrolled(ctx context.Context) (*reader, error) {
-	if who, err := s.reader(ctx); err != nil {
+	who, err := s.reader(ctx)
+	if err != nil {
 		return nil, err
 	} else if who.app == "" {
 		return nil, anonymous()
-	} else if err := s.sync(ctx); err != nil {
-		return nil, err
 	}
-	return s.reader(ctx)
+	return who, s.sync(ctx)
 }
 
 func (s *server) account(ctx context.Context, _ *struct{}) (*client.Account, error) {

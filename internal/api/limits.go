@@ -1,22 +1,28 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/hall"
 )
 
-// Bounds on what clients can make a node hold and do. The first two are divided
+// Bounds on what clients can make a node hold and do. Connections, requests and the bytes of replies are divided
 // among them: see [shares].
 const (
 	maxConnections = 16_384
 	maxRequests    = 8192 // in progress; past it, 503
 	smallBody      = 16 << 10
 	maxLarge       = 16 // requests in progress whose bodies may be larger than that
+	smallReply     = 16 << 10
+	maxReplyBytes  = 128 << 20 // in larger replies that are being sent; past it, 503
+	maxPageBytes   = 512 << 10 // about what goes into one page of any list
 	maxCostly      = 4
 	turnLimit      = 8 * time.Second // to wait for a turn; past it, 503
 )
@@ -30,7 +36,7 @@ func guard(mux *http.ServeMux) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store") // A cached read could go backward.
-		release, ok := slots.take(r.RemoteAddr)
+		release, ok := slots.take(clientAt(r.RemoteAddr), 1)
 		if !ok {
 			unsure(errors.New("it is serving too many requests")).write(w)
 			return
@@ -54,11 +60,25 @@ func guard(mux *http.ServeMux) http.Handler {
 			}
 			defer done()
 		}
+		if v := visitOf(r.Context()); r.Method == http.MethodPost && strings.HasPrefix(r.URL.Path, webhooksPath) {
+			v.body, _ = io.ReadAll(io.LimitReader(r.Body, slack)) // A longer or a broken one is refused later.
+			r.Body = io.NopCloser(bytes.NewReader(v.body))
+		}
 
 		// Every body is JSON, and curl -d calls it a form.
 		r.Header.Set("Content-Type", "application/json")
 		mux.ServeHTTP(w, r)
 	})
+}
+
+// sizeOf is about what a question takes in a reply.
+func sizeOf(q *client.Question) int {
+	const fixed = 768
+	size := fixed + len(q.Args) + len(q.Metadata) + len(q.Answer) + len(q.Reason) + len(strings.Join(q.Links, ""))
+	if q.Proof != nil {
+		size += fixed + len(q.Proof.Statement)*4/3
+	}
+	return size
 }
 
 // costly waits for a turn to do heavy work, which must not crowd out the log.

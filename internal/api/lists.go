@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -54,10 +55,7 @@ type listing struct {
 func (s *server) newestFirst(ctx context.Context, f Filter, contract string) (*listing, error) {
 	who, err := s.reader(ctx)
 	if err == nil {
-		f.Owner, err = who.focus(f.Owner, contract), s.whole()
-	}
-	if err == nil && f.wantsOpen() {
-		err = s.sync(ctx)
+		f.Owner, err = who.focus(f.Owner, contract), s.sync(ctx) // A cursor may come from a node that is further on.
 	}
 	l := &listing{Filter: f, who: who, contract: contract}
 	l.rank = func(q *certificate.Question) uint64 { return openRank - q.Asked.Height }
@@ -94,6 +92,24 @@ func (s *server) newestOn(contract string, after uint64, visit func(uint64, *rec
 	})
 }
 
+// settledRank returns the rank in [server.newestFirst] from which on there are only questions that have already ended.
+func (s *server) settledRank(contract string) uint64 {
+	if contract == "" {
+		return math.MaxUint64 - s.backend.Health().Ended
+	}
+	var ended uint64 // the last position, as they end in order
+	s.backend.Read(func(h *hall.Hall) {
+		if c := h.Books().Contract(contract); c != nil {
+			ended = c.Positions
+		}
+		for q := range h.OnDocket(contract) {
+			ended = q.Position - 1
+			break
+		}
+	})
+	return math.MaxUint64 - ended
+}
+
 // firstEndedFrom returns the seq of the first question to end at or after a time.
 func (s *server) firstEndedFrom(at time.Time) (seq uint64, err error) {
 	if at.IsZero() {
@@ -121,11 +137,10 @@ func (s *server) firstEndedFrom(at time.Time) (seq uint64, err error) {
 func (s *server) byPosition(ctx context.Context, f Filter, contract string) (*listing, error) {
 	who, err := s.reader(ctx)
 	if err == nil {
-		f.Owner = who.focus(f.Owner, contract)
-		err = who.permit(ctx, contract)
+		f.Owner, err = who.focus(f.Owner, contract), s.sync(ctx)
 	}
 	if err == nil {
-		err = s.sync(ctx)
+		err = who.permit(ctx, contract)
 	}
 	l := &listing{Filter: f, who: who, contract: contract}
 	l.rank = func(q *certificate.Question) uint64 { return cmp.Or(q.Position, openRank+q.Asked.Height) }
@@ -168,18 +183,23 @@ type listed struct {
 
 func compareListed(a, b *listed) int { return a.place.compare(b.place) }
 
-// page returns up to limit of the questions that follow a cursor. It reads the
+// page returns up to limit of the questions that follow a cursor, or about maxBytes of them. It reads the
 // hall before the archive, since that is the way that questions move.
-func (s *server) page(ctx context.Context, l *listing, cursor string, limit int) (*client.QuestionList, error) {
+func (s *server) page(ctx context.Context, l *listing, cursor string, limit, maxBytes int) (*client.QuestionList, error) {
 	after, err := parsePlace(cursor)
 	if err != nil {
 		return nil, err
 	}
+	done, err := s.costly(ctx) // one turn for the whole page, so that few are ever half made
+	if err != nil {
+		return nil, err
+	}
+	defer done()
 	found, horizon, err := s.openAfter(ctx, l, after, limit+1)
 	if err != nil {
 		return nil, err
 	}
-	found, endedHorizon, err := s.addEnded(ctx, l, found, after, limit+1)
+	found, endedHorizon, err := l.addEnded(found, after, limit+1)
 	if err != nil {
 		return nil, err
 	}
@@ -196,33 +216,31 @@ func (s *server) page(ctx context.Context, l *listing, cursor string, limit int)
 	if len(found) > limit {
 		found, page.Next = found[:limit], found[limit-1].place.String()
 	}
-	for _, q := range found {
-		page.Questions = append(page.Questions, q.Question)
+	size := 0
+	for i, q := range found {
+		if size > maxBytes {
+			page.Next = found[i-1].place.String()
+			break
+		}
+		page.Questions, size = append(page.Questions, q.Question), size+sizeOf(&q.Question)
 	}
 	return page, nil
 }
 
-// addEnded adds the first n ended questions that follow a place. One that was
-// found open too is shown as it ended. Nothing is known of what lies past the horizon.
-func (s *server) addEnded(ctx context.Context, l *listing, found []*listed, after place, n int) (_ []*listed, horizon *place, _ error) {
+// addEnded adds the first n ended questions that follow a place. One that was found open too
+// is left as it was found, so that a result has only one place in a list. Nothing is known of what lies past the horizon.
+func (l *listing) addEnded(found []*listed, after place, n int) (_ []*listed, horizon *place, _ error) {
 	if !l.wantsEnded() {
 		return found, nil, nil
 	}
-	done, err := s.costly(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer done()
-	wasOpen := map[string]*listed{}
+	wasOpen := map[string]bool{}
 	for _, q := range found {
-		wasOpen[q.ID] = q
+		wasOpen[q.ID] = true
 	}
 	scanned := 0
-	err = l.ended(after.rank, func(rank uint64, r *record.Result) bool {
+	err := l.ended(after.rank, func(rank uint64, r *record.Result) bool {
 		q := client.Sealed(r)
-		if earlier := wasOpen[q.ID]; earlier != nil {
-			earlier.Question = q
-		} else if l.passes(&q) && l.who.sees(&q) {
+		if !wasOpen[q.ID] && l.passes(&q) && l.who.sees(&q) {
 			found, n = append(found, &listed{place{rank, q.ID}, q}), n-1
 		}
 		scanned++

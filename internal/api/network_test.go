@@ -5,8 +5,13 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"log/slog"
+	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -20,6 +25,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/api/dossier"
 	"github.com/tallyhall/tallyhall/internal/api/keeper"
 	"github.com/tallyhall/tallyhall/internal/api/view"
+	"github.com/tallyhall/tallyhall/internal/api/webhook"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/hall"
@@ -441,4 +447,59 @@ func check(t testing.TB, err error) {
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+// serve adds a server to the network, and returns its number for curl.
+func (n *network) serve(handler http.Handler) int {
+	web := httptest.NewServer(handler)
+	n.t.Cleanup(web.Close)
+	n.urls = append(n.urls, web.URL)
+	return len(n.urls) - 1
+}
+
+// withWebhooks serves a node again, with webhooks.
+func (n *network) withWebhooks(v int) int {
+	board, err := webhook.Open(filepath.Join(n.t.TempDir(), "webhooks.json"), webhook.Config{AllowPrivate: true}, slog.New(slog.DiscardHandler))
+	check(n.t, err)
+	var running sync.WaitGroup
+	running.Go(func() { board.Run(n.t.Context(), api.Feed(n.nodes[v])) })
+	n.t.Cleanup(running.Wait)
+	config := n.nodes[v].config
+	config.Webhooks = board
+	return n.serve(api.New(config, n.nodes[v]))
+}
+
+func proxy(to string) *httputil.ReverseProxy {
+	target, _ := url.Parse(to)
+	return httputil.NewSingleHostReverseProxy(target)
+}
+
+// fill puts many signed questions on the log at once.
+func (n *network) fill(contract string, count int, args, metadata string) (last string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for done := 0; done < count; {
+		batch := new(record.Batch)
+		for ; done < count && len(batch.Requests) < 250; done++ {
+			r := record.Request{Kind: record.Ask, App: "acme", Key: fmt.Sprint(contract, "-", done), Subject: contract, Body: []byte(args)}
+			if metadata != "" {
+				r.Metadata = []byte(metadata)
+			}
+			r.Sign(n.config.Network, n.key)
+			batch.Requests, last = append(batch.Requests, r), client.QuestionID("acme", r.Key)
+		}
+		n.append(batch)
+		for _, reply := range n.nodes[0].replies {
+			if reply.Refusal != nil {
+				n.t.Fatalf("the hall refused a question: %+v", reply.Refusal)
+			}
+		}
+	}
+	return last
+}
+
+func (n *network) patientContract(id string) {
+	_, err := n.client().Publish(n.t.Context(), []byte(strings.Replace(string(template), "name: port_closure", "name: patient\nappeal_window: 2h", 1)))
+	check(n.t, err)
+	check(n.t, n.client().Create(n.t.Context(), "patient", client.Policy{ID: id, Params: []byte(kessa), Cover: always}))
 }

@@ -20,12 +20,12 @@ const (
 )
 
 // An openPage gathers the first open questions that follow a place. The hall is let go between pieces
-// of the shelf, so one that is just then coming off it may be missed, but none comes twice.
+// of the shelf, and questions move on and off it meanwhile. So memory is read both before and after.
 type openPage struct {
 	*listing
 	after place
 	first least[*listed]
-	met   map[record.QuestionID]bool // in memory
+	met   map[record.QuestionID]bool
 }
 
 // openAfter returns the first n open questions that follow a place. Nothing is known of what lies past the horizon.
@@ -35,29 +35,22 @@ func (s *server) openAfter(ctx context.Context, l *listing, after place, n int) 
 	}
 	p := &openPage{l, after, least[*listed]{n: n, compare: compareListed}, map[record.QuestionID]bool{}}
 	var shelved bool
-	err := s.scan(ctx, func(h *hall.Hall) {
+	addInMemory := func(h *hall.Hall) {
 		shelved = h.Census().Shelved > 0
 		for q := range h.InMemory {
 			p.consider(h, q)
-			if shelved {
-				p.met[q.ID] = true
-			}
 		}
-	})
-	if err != nil || !shelved {
+	}
+	if err := s.scan(ctx, addInMemory); err != nil || !shelved {
 		return p.first.sorted(), nil, err
 	}
-	done, err := s.costly(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer done()
 	if l.contract == "" {
 		horizon = s.addNewestShelved(p)
 	} else {
 		horizon = s.addShelvedOnContract(p)
 	}
-	return p.first.sorted(), horizon, nil
+	err := s.scan(ctx, addInMemory)
+	return p.first.sorted(), horizon, err
 }
 
 func (p *openPage) consider(h *hall.Hall, open *certificate.Question) {
@@ -69,6 +62,7 @@ func (p *openPage) consider(h *hall.Hall, open *certificate.Question) {
 	if candidate.place.compare(p.after) <= 0 || !p.first.wants(candidate) {
 		return
 	}
+	p.met[open.ID] = true
 	candidate.Question = view.Question(h, h.Question(open.ID))
 	if p.passes(&candidate.Question) {
 		p.first.offer(candidate)

@@ -12,10 +12,12 @@ import (
 	"github.com/tallyhall/tallyhall/internal/api/view"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 const (
 	overviewKeeps = time.Second
+	overviewWaits = 2 * time.Second // to be sure of its open questions
 	oldestShown   = 10
 	latestShown   = 100
 )
@@ -28,7 +30,7 @@ type overviewCache struct {
 	last  *client.Overview
 }
 
-// overview, like status, never waits for the log.
+// overview, like status, is served on a halted log too.
 // Its counts are the whole network's, and its lists hold what the reader may see.
 func (s *server) overview(ctx context.Context, _ *struct{}) (*client.Overview, error) {
 	who, err := s.reader(ctx)
@@ -43,7 +45,42 @@ func (s *server) overview(ctx context.Context, _ *struct{}) (*client.Overview, e
 	for _, list := range []*[]client.Glance{&o.Oldest, &o.Disputes, &o.Latest} {
 		*list = slices.DeleteFunc(slices.Clone(*list), func(g client.Glance) bool { return !who.sees(&g.Question) })
 	}
+	if len(o.Oldest)+len(o.Disputes) > 0 {
+		s.refresh(ctx, who, &o)
+	}
 	return &o, nil
+}
+
+// refresh shows an overview's open questions as they are now, and leaves them out
+// if this node cannot be sure of that. A status must not go backward here either.
+func (s *server) refresh(ctx context.Context, who *reader, o *client.Overview) {
+	ctx, cancel := context.WithTimeout(ctx, overviewWaits)
+	defer cancel()
+	oldest, disputes := o.Oldest, o.Disputes
+	o.Oldest, o.Disputes = []client.Glance{}, []client.Glance{}
+	if s.sync(ctx) != nil {
+		return
+	}
+	s.backend.Read(func(h *hall.Hall) {
+		again := func(old client.Glance) (_ client.Glance, open bool) {
+			id, _ := record.ParseQuestionID(old.ID) // It was written here.
+			q := h.Question(id)
+			if q == nil || !who.owns(&old.Question) && !who.seesIn(h, old.Contract) {
+				return old, false
+			}
+			return glance(view.Question(h, q), time.UnixMilli(h.Now().Unix)), true
+		}
+		for _, old := range oldest {
+			if g, open := again(old); open {
+				o.Oldest = append(o.Oldest, g)
+			}
+		}
+		for _, old := range disputes {
+			if g, open := again(old); open && g.Disputed {
+				o.Disputes = append(o.Disputes, g)
+			}
+		}
+	})
 }
 
 func (s *server) wholeOverview(ctx context.Context) (*client.Overview, error) {

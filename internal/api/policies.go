@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/hex"
 	"encoding/json"
-	"net/http"
 	"reflect"
 	"time"
 
@@ -50,21 +49,11 @@ func changing[T any](s *server, kind record.Kind) func(context.Context, *changeI
 }
 
 func (s *server) policyHistory(ctx context.Context, in *ContractPath) (*client.PolicyHistory, error) {
-	if err := s.permit(ctx, in.ID); err != nil {
-		return nil, err
-	} else if err := s.sync(ctx); err != nil {
-		return nil, err
-	}
 	var c *accounts.Contract
 	var template *accounts.Template
-	s.backend.Read(func(h *hall.Hall) {
-		c = h.Books().Contract(in.ID)
-		if c != nil {
-			template = h.Books().Template(c.Template)
-		}
-	})
-	if c == nil {
-		return nil, refuse(http.StatusNotFound, "path.id", "no contract has the id %q; create it first", in.ID)
+	err := s.readContract(ctx, in.ID, func(h *hall.Hall, found *accounts.Contract) { c, template = found, h.Books().Template(found.Template) })
+	if err != nil {
+		return nil, err
 	}
 	history := new(client.PolicyHistory)
 	for i, span := range c.Spans(len(c.History)) {

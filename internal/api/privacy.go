@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"net/http"
@@ -14,7 +15,8 @@ import (
 )
 
 // A contract and its questions are shown only to its parties, unless its owner
-// made it public. Every route that shows either asks a [reader] first.
+// made it public. Every route that shows either asks a [reader], once it has read what
+// it would show: a permission from older state may since have been taken away.
 
 // maxSkew is how far a signed call's time may be from this node's.
 const maxSkew = 2 * time.Minute
@@ -23,10 +25,10 @@ const maxSkew = 2 * time.Minute
 type reader struct {
 	identity // zero for a stranger
 	call     record.Call
-	backend  Backend
-	sync     func(context.Context) error
+	server   *server
 	narrow   bool            // it sees only its own: see [reader.focus]
-	allowed  map[string]bool // by contract
+	allowed  map[string]bool // by contract,
+	height   uint64          // as of this
 }
 
 // reader returns who is reading. Credentials that do not hold are an error, even
@@ -37,7 +39,7 @@ func (s *server) caller(ctx context.Context, needs record.Scopes) (*reader, erro
 	v := visitOf(ctx)
 	header := v.request.Header
 	from := Credentials{header.Get("Authorization"), header.Get(client.HeaderApp), header.Get(client.HeaderSigner), header.Get(client.HeaderSignature)}
-	who := &reader{backend: s.backend, sync: s.sync}
+	who := &reader{server: s}
 	if from == (Credentials{}) {
 		return who, nil
 	}
@@ -54,6 +56,7 @@ func (s *server) caller(ctx context.Context, needs record.Scopes) (*reader, erro
 		}
 	}
 	v.note(who.identity)
+	v.reading = true
 	return who, nil
 }
 
@@ -82,16 +85,23 @@ func (r *reader) focus(owner, contract string) string {
 	return owner
 }
 
-// reads reports whether the reader may see a contract, and wants to.
+// reads reports whether the reader may see the questions on a contract, and wants to.
+// Not even its holder is shown them unasked, since anyone can name a holder.
 func (r *reader) reads(c *accounts.Contract) bool {
 	if r.narrow {
-		return r.app == c.Owner || c.HeldBy(r.app)
+		return r.app == c.Owner
 	}
 	return c.ReadableBy(r.app)
 }
 
+// lists reports whether a contract itself belongs in the reader's lists. That is how a holder finds its policies.
+func (r *reader) lists(c *accounts.Contract) bool { return r.reads(c) || c.HeldBy(r.app) }
+
 // seesIn reports whether the reader may see a contract. It is for use inside Read.
 func (r *reader) seesIn(h *hall.Hall, contract string) (allowed bool) {
+	if r.height != h.Now().Height {
+		r.height, r.allowed = h.Now().Height, nil
+	}
 	allowed, known := r.allowed[contract]
 	if known {
 		return allowed
@@ -118,30 +128,30 @@ func (r *reader) sees(q *client.Question) (allowed bool) {
 	if r.owns(q) {
 		return true
 	}
-	r.backend.Read(func(h *hall.Hall) { allowed = r.seesIn(h, q.Contract) })
+	r.server.backend.Read(func(h *hall.Hall) { allowed = r.seesIn(h, q.Contract) })
 	return allowed
 }
 
-// permit refuses a contract that the reader may not see, or that does not exist.
-func (r *reader) permit(ctx context.Context, contract string) error {
-	var allowed, exists bool
-	look := func(h *hall.Hall) { allowed, exists = r.seesIn(h, contract), h.Books().Contract(contract) != nil }
-	r.backend.Read(look)
-	if !exists {
-		if err := r.sync(ctx); err != nil {
-			return err
-		}
-		r.backend.Read(look)
-	}
+// refusal says why the reader may not see a contract, or is nil. It is for use inside Read.
+func (r *reader) refusal(h *hall.Hall, contract string) error {
 	switch {
-	case allowed:
+	case r.seesIn(h, contract):
 		return nil
-	case !exists:
+	case h.Books().Contract(contract) == nil:
 		return refuse(http.StatusNotFound, "path.id", "no contract has the id %q; create it first", contract)
 	case r.app == "":
 		return anonymous()
 	}
 	return notAParty(r.app)
+}
+
+// permit refuses a contract that the reader may not see, or that does not exist.
+func (r *reader) permit(ctx context.Context, contract string) (refusal error) {
+	err := r.server.readSurely(ctx, func(h *hall.Hall) (sure bool) {
+		refusal = r.refusal(h, contract)
+		return refusal == nil || h.Books().Contract(contract) != nil
+	})
+	return cmp.Or(err, refusal)
 }
 
 func (r *reader) permitQuestion(ctx context.Context, q *client.Question) error {
@@ -151,13 +161,20 @@ func (r *reader) permitQuestion(ctx context.Context, q *client.Question) error {
 	return r.permit(ctx, q.Contract)
 }
 
-// permit refuses the request's maker a contract that it may not see, or that does not exist.
-func (s *server) permit(ctx context.Context, contract string) error {
+// readContract lends the hall as it is now, with a contract that the request's maker may see in it.
+func (s *server) readContract(ctx context.Context, id string, read func(*hall.Hall, *accounts.Contract)) error {
 	who, err := s.reader(ctx)
 	if err != nil {
 		return err
+	} else if err := s.sync(ctx); err != nil {
+		return err
 	}
-	return who.permit(ctx, contract)
+	s.backend.Read(func(h *hall.Hall) {
+		if err = who.refusal(h, id); err == nil {
+			read(h, h.Books().Contract(id))
+		}
+	})
+	return err
 }
 
 // requireParty refuses an application that a contract does not name, public or not.

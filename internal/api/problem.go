@@ -122,6 +122,14 @@ func unsure(why error) *problem {
 	return newProblem(http.StatusServiceUnavailable, detail).with("Retry-After", "1")
 }
 
+// asProblem takes any other error for a reason to be unsure.
+func asProblem(err error) *problem {
+	if p, ok := errors.AsType[*problem](err); ok {
+		return p
+	}
+	return unsure(err)
+}
+
 // busy says that this node left the question off the log.
 func busy(backlog time.Duration) *problem {
 	const detail = "the validators have more work than they can do in time; this node did not take the question, so send it again later"

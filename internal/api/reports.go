@@ -1,22 +1,24 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"encoding/csv"
 	"encoding/json"
+	"math/big"
 	"net/http"
 	"reflect"
-	"strings"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
-	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"github.com/tallyhall/tallyhall/client"
 )
 
 const (
 	reportPage  = 5000
+	reportBytes = 8 << 20
+	metBytes    = 64               // to remember one open question
 	totalsLimit = 10 * time.Second // then the reader gets a cursor
 )
 
@@ -30,8 +32,14 @@ func (s *server) routeLists(api huma.API) {
 	}
 	huma.Register(api, list("list-questions", "/v1/questions", "List open questions and then ended ones, newest first"), s.questions)
 	huma.Register(api, list("list-claims", "/v1/contracts/{id}/questions", "List a contract's questions by position"), s.claims)
+	api.OpenAPI().Components.Schemas.RegisterTypeAlias(reflect.TypeFor[big.Int](), reflect.TypeFor[anyInteger]())
 	get(api, "total-questions", "/v1/questions/totals", "Count questions, and add up what they paid", s.totals)
 }
+
+// anyInteger documents a number that has no bound.
+type anyInteger big.Int
+
+func (anyInteger) Schema(huma.Registry) *huma.Schema { return &huma.Schema{Type: huma.TypeInteger} }
 
 // A ListQuery is the query of a list of questions.
 type ListQuery struct {
@@ -68,9 +76,9 @@ func (s *server) claims(ctx context.Context, in *claimsInput) (*huma.StreamRespo
 
 func (s *server) list(ctx context.Context, l *listing, in ListQuery) (*huma.StreamResponse, error) {
 	if in.Format == "csv" {
-		return s.sheet(ctx, &walk{listing: l, cursor: in.Cursor})
+		return s.sheet(ctx, &walk{listing: l, cursor: in.Cursor}), nil
 	}
-	page, err := s.page(ctx, l, in.Cursor, in.Limit)
+	page, err := s.page(ctx, l, in.Cursor, in.Limit, maxPageBytes)
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
 		ctx.SetHeader("Content-Type", "application/json")
 		encoder := json.NewEncoder(ctx.BodyWriter())
@@ -82,19 +90,21 @@ func (s *server) list(ctx context.Context, l *listing, in ListQuery) (*huma.Stre
 // A walk goes through a list page by page, and meets each question once.
 type walk struct {
 	*listing
-	cursor string
-	open   map[string]bool // those that it met open, and may meet again ended
+	cursor  string
+	open    map[string]bool // those that it met open, and may meet again ended
+	release []func()        // of the memory that those take
 }
 
 // next returns the questions on the next page. The cursor is empty after the last.
 func (s *server) next(ctx context.Context, w *walk) (questions []client.Question, err error) {
-	page, err := s.page(ctx, w.listing, w.cursor, reportPage)
+	page, err := s.page(ctx, w.listing, w.cursor, reportPage, reportBytes)
 	if err != nil {
 		return nil, err
 	}
 	if w.open == nil {
 		w.open = map[string]bool{}
 	}
+	before := len(w.open)
 	for _, q := range page.Questions {
 		if !w.open[q.ID] {
 			questions = append(questions, q)
@@ -103,8 +113,18 @@ func (s *server) next(ctx context.Context, w *walk) (questions []client.Question
 			w.open[q.ID] = true
 		}
 	}
-	w.cursor = page.Next
+	release, refusal := visitOf(ctx).hold(metBytes * (len(w.open) - before))
+	if refusal != nil {
+		return nil, refusal
+	}
+	w.cursor, w.release = page.Next, append(w.release, release)
 	return questions, nil
+}
+
+func (w *walk) end() {
+	for _, release := range w.release {
+		release()
+	}
 }
 
 type totalsInput struct {
@@ -118,7 +138,9 @@ func (s *server) totals(ctx context.Context, in *totalsInput) (*client.Totals, e
 	if err != nil {
 		return nil, err
 	}
-	t, w, began := new(client.Totals), &walk{listing: l, cursor: in.Cursor}, time.Now()
+	t, w, began := &client.Totals{Awarded: new(big.Int), Paid: new(big.Int)}, &walk{listing: l, cursor: in.Cursor}, time.Now()
+	defer w.end()
+	settled := s.settledRank(in.Contract)
 	for {
 		questions, err := s.next(ctx, w)
 		if err != nil {
@@ -127,7 +149,9 @@ func (s *server) totals(ctx context.Context, in *totalsInput) (*client.Totals, e
 		for i := range questions {
 			count(t, &questions[i])
 		}
-		if w.cursor == "" || time.Since(began) > totalsLimit {
+		// A cursor remembers nothing, so there is none while a question that was counted open may lie ahead.
+		at, _ := parsePlace(w.cursor)
+		if w.cursor == "" || time.Since(began) > totalsLimit && (len(w.open) == 0 || at.rank >= settled) {
 			t.Next = w.cursor
 			return t, nil
 		}
@@ -135,8 +159,9 @@ func (s *server) totals(ctx context.Context, in *totalsInput) (*client.Totals, e
 }
 
 func count(t *client.Totals, q *client.Question) {
-	t.Count, t.Awarded, t.Paid = t.Count+1, t.Awarded+q.Award, t.Paid+q.Paid
-	t.Tokens = t.Tokens.Plus(q.Tokens)
+	t.Count, t.Tokens = t.Count+1, t.Tokens.Plus(q.Tokens)
+	t.Awarded.Add(t.Awarded, big.NewInt(q.Award))
+	t.Paid.Add(t.Paid, big.NewInt(q.Paid))
 	switch q.Status {
 	case client.Pending:
 		t.Pending++
@@ -157,27 +182,28 @@ func count(t *client.Totals, q *client.Question) {
 
 // sheet sends a whole list as CSV. If it cannot finish, it breaks the connection,
 // so that part of a day's payouts never looks like all of them.
-func (s *server) sheet(ctx context.Context, w *walk) (*huma.StreamResponse, error) {
-	questions, err := s.next(ctx, w)
-	return &huma.StreamResponse{Body: func(reply huma.Context) {
-		_, out := humago.Unwrap(reply)
+func (s *server) sheet(ctx context.Context, w *walk) *huma.StreamResponse {
+	return &huma.StreamResponse{Body: func(huma.Context) {
+		defer w.end()
+		out := visitOf(ctx)
 		out.Header().Set("Content-Type", "text/csv; charset=utf-8")
 		out.Header().Set("Content-Disposition", `attachment; filename="questions.csv"`)
-		rows := csv.NewWriter(out)
-		_ = rows.Write(strings.Split(client.CSVHeader, ",")) // A writer keeps its first error.
-		for {
-			_ = http.NewResponseController(out).SetWriteDeadline(time.Now().Add(readerLate))
-			for i := range questions {
-				_ = rows.Write(questions[i].CSV())
-			}
-			rows.Flush()
-			if w.cursor == "" || rows.Error() != nil {
+		for header := client.CSVHeader + "\n"; header != "" || w.cursor != ""; header = "" {
+			questions, err := s.next(ctx, w)
+			if err != nil {
+				_ = out.withhold(asProblem(err))
 				return
 			}
-			var err error
-			if questions, err = s.next(ctx, w); err != nil {
-				panic(http.ErrAbortHandler)
+			text := bytes.NewBufferString(header)
+			rows := csv.NewWriter(text)
+			for i := range questions {
+				_ = rows.Write(questions[i].CSV()) // A buffer takes everything.
+			}
+			rows.Flush()
+			_ = http.NewResponseController(out).SetWriteDeadline(time.Now().Add(readerLate))
+			if _, err := out.Write(text.Bytes()); err != nil {
+				return
 			}
 		}
-	}}, err
+	}}
 }

@@ -30,7 +30,7 @@ type searchInput struct {
 }
 
 func (s *server) search(ctx context.Context, in *searchInput) (*client.Matches, error) {
-	if err := s.whole(); err != nil {
+	if err := s.sync(ctx); err != nil {
 		return nil, err
 	}
 	who, err := s.reader(ctx)

@@ -6,7 +6,7 @@ func TestOneClientCannotTakeEverySlot(t *testing.T) {
 	slots := newShares(maxRequests)
 	grab := func(remote string) (held []func()) {
 		for {
-			release, ok := slots.take(remote)
+			release, ok := slots.take(clientAt(remote), 1)
 			if !ok {
 				return held
 			}

@@ -79,7 +79,8 @@ func TestAnExportIsCountedAgainWhateverWasSealed(t *testing.T) {
 			q := node.ended[0].question
 			forge(q)
 			node.ended = nil
-			node.seal(hall.Effects{Now: certificate.Moment{Height: 1e6}, Effects: kernel.Effects{Ended: []*certificate.Question{q}}})
+			delete(n.seals, node.hall.Now().Height)
+			node.seal(hall.Effects{Now: node.hall.Now(), Effects: kernel.Effects{Ended: []*certificate.Question{q}}})
 		})
 		_, file := n.curl(0, "GET /v1/questions/"+id+"/export", "")
 		verifier, _ := client.NewVerifier(n.config.Network.String(), n.group.Key.String())

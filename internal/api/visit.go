@@ -1,34 +1,111 @@
 package api
 
 import (
-	"bytes"
 	"context"
-	"io"
+	"errors"
 	"log/slog"
 	"net/http"
-	"strings"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // A visit is one HTTP request, as its handler and the access log see it.
+//
+// Every reply leaves through [visit.Write], which keeps two rules for all routes: what
+// a slow client makes a node hold is counted, and nothing goes to a key that has ended.
 type visit struct {
 	http.ResponseWriter
+	server  *server
 	request *http.Request
-	body    []byte // only of a call about a webhook, whose signature covers it
-	status  int
-	caller  identity // once that is proved
+	cancel  context.CancelFunc // tells the handler that nobody is listening
+	body    []byte             // only of a call about a webhook, whose signature covers it
+	caller  identity           // once that is proved
+	reading bool               // the reply is for the caller's key alone
+
+	status   int
+	begun    bool // the status has been sent
+	withheld bool // and it was not the handler's
 }
 
 type visitKey struct{}
+
+var errNoRoom = errors.New("it is holding too many large replies for slow readers")
 
 func visitOf(ctx context.Context) *visit { return ctx.Value(visitKey{}).(*visit) }
 
 // note records who made the request. A batch's rows all say the same, one at a time.
 func (v *visit) note(who identity) { v.caller = who }
 
+// enrolled reports whether an application has proved itself. Anyone can be a holder, so that counts as a stranger.
+func (v *visit) enrolled() bool { return v.caller.app != "" && record.HolderKey(v.caller.app) == nil }
+
+// client names whose share the request uses.
+func (v *visit) client() string {
+	if v.enrolled() {
+		return "application " + v.caller.app
+	}
+	return clientAt(v.request.RemoteAddr)
+}
+
+// hold counts memory that the client can keep in use by reading slowly.
+func (v *visit) hold(bytes int) (release func(), _ *problem) {
+	if bytes <= smallReply {
+		return func() {}, nil
+	}
+	release, ok := v.server.replyBytes.take(v, bytes)
+	if !ok {
+		return nil, unsure(errNoRoom)
+	}
+	return release, nil
+}
+
+// WriteHeader sends nothing, since the reply may yet be withheld.
 func (v *visit) WriteHeader(status int) {
-	v.status = status
-	v.ResponseWriter.WriteHeader(status)
+	if !v.begun {
+		v.status = status
+	}
+}
+
+// Write checks the key after the reply was read from the node's state. A key that has ended
+// never returns, so if it is live now, nothing in the reply was written after its end.
+func (v *visit) Write(reply []byte) (int, error) {
+	if v.reading && !v.server.stillLive(v.caller) {
+		return 0, v.withhold(noSuchKey("header.Authorization", v.caller.app))
+	}
+	release, refusal := v.hold(len(reply))
+	if refusal != nil {
+		return 0, v.withhold(refusal)
+	}
+	defer release()
+	if v.withheld {
+		return 0, http.ErrBodyNotAllowed
+	}
+	v.begin()
+	return v.ResponseWriter.Write(reply)
+}
+
+func (v *visit) begin() {
+	if !v.begun {
+		v.begun = true
+		v.ResponseWriter.WriteHeader(v.status)
+	}
+}
+
+// withhold sends a problem in place of the reply. If part of that has gone, it
+// breaks the connection, so that the part never looks like the whole.
+func (v *visit) withhold(p *problem) error {
+	if v.withheld {
+		return p
+	} else if v.begun {
+		panic(http.ErrAbortHandler)
+	}
+	v.status, v.begun, v.withheld = p.Status, true, true
+	v.cancel()
+	v.Header().Del("Content-Length")
+	v.Header().Del("Content-Disposition")
+	p.write(v.ResponseWriter)
+	return p
 }
 
 // Unwrap lets a stream flush, and set its deadlines.
@@ -37,15 +114,14 @@ func (v *visit) Unwrap() http.ResponseWriter { return v.ResponseWriter }
 // withVisits gives every request its visit, and a line in the access log.
 func (s *server) withVisits(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		v := &visit{ResponseWriter: w, request: r, status: http.StatusOK}
+		ctx, cancel := context.WithCancel(r.Context())
+		defer cancel()
+		v := &visit{ResponseWriter: w, server: s, request: r, cancel: cancel, status: http.StatusOK}
 		if s.cfg.AccessLog != nil {
 			defer s.logAccess(v, time.Now())
 		}
-		if r.Method == http.MethodPost && strings.HasPrefix(r.URL.Path, webhooksPath) {
-			v.body, _ = io.ReadAll(io.LimitReader(r.Body, slack)) // A longer or a broken one is refused later.
-			r.Body = io.NopCloser(bytes.NewReader(v.body))
-		}
-		next.ServeHTTP(v, r.WithContext(context.WithValue(r.Context(), visitKey{}, v)))
+		next.ServeHTTP(v, r.WithContext(context.WithValue(ctx, visitKey{}, v)))
+		v.begin()
 	})
 }
 

@@ -40,7 +40,7 @@ type setWebhookInput struct {
 }
 
 func (s *server) setWebhook(ctx context.Context, in *setWebhookInput) (*client.WebhookStatus, error) {
-	app, err := s.webhookOwner(ctx, in.AtNode)
+	who, err := s.webhookChanger(ctx, in.AtNode)
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +49,7 @@ func (s *server) setWebhook(ctx context.Context, in *setWebhookInput) (*client.W
 		return nil, err
 	}
 	in.Body.After = after.String()
-	status, err := s.cfg.Webhooks.Set(app, in.Body)
+	status, err := s.cfg.Webhooks.Set(who.app, who.key.Public, in.Body)
 	if refusal, ok := errors.AsType[*webhook.Refusal](err); ok {
 		return nil, refuse(http.StatusUnprocessableEntity, "body."+refusal.Field, "%s", refusal.Detail)
 	} else if err != nil {
@@ -59,11 +59,11 @@ func (s *server) setWebhook(ctx context.Context, in *setWebhookInput) (*client.W
 }
 
 func (s *server) webhooks(ctx context.Context, in *AtNode) (*client.WebhookList, error) {
-	app, err := s.webhookOwner(ctx, *in)
+	who, err := s.webhookOwner(ctx, *in)
 	if err != nil {
 		return nil, err
 	}
-	return &client.WebhookList{Webhooks: s.cfg.Webhooks.List(app)}, nil
+	return &client.WebhookList{Webhooks: s.cfg.Webhooks.List(who.app)}, nil
 }
 
 // WebhookPath is the part of a request that names a webhook.
@@ -77,13 +77,13 @@ func (p WebhookPath) missing(app string) *problem {
 }
 
 func (s *server) webhook(ctx context.Context, in *WebhookPath) (*client.WebhookStatus, error) {
-	app, err := s.webhookOwner(ctx, in.AtNode)
+	who, err := s.webhookOwner(ctx, in.AtNode)
 	if err != nil {
 		return nil, err
 	}
-	status := s.cfg.Webhooks.Status(app, in.Name)
+	status := s.cfg.Webhooks.Status(who.app, in.Name)
 	if status == nil {
-		return nil, in.missing(app)
+		return nil, in.missing(who.app)
 	}
 	return status, nil
 }
@@ -94,7 +94,7 @@ type replayInput struct {
 }
 
 func (s *server) replayWebhook(ctx context.Context, in *replayInput) (*client.WebhookStatus, error) {
-	app, err := s.webhookOwner(ctx, in.AtNode)
+	who, err := s.webhookChanger(ctx, in.AtNode)
 	if err != nil {
 		return nil, err
 	}
@@ -102,12 +102,12 @@ func (s *server) replayWebhook(ctx context.Context, in *replayInput) (*client.We
 	if err != nil {
 		return nil, err
 	}
-	status, err := s.cfg.Webhooks.Replay(app, in.Name, after.String())
+	status, err := s.cfg.Webhooks.Replay(who.app, in.Name, after.String())
 	switch {
 	case err != nil:
 		return nil, unsure(errDisk)
 	case status == nil:
-		return nil, in.missing(app)
+		return nil, in.missing(who.app)
 	}
 	return status, nil
 }
@@ -118,28 +118,38 @@ type Removed struct {
 }
 
 func (s *server) removeWebhook(ctx context.Context, in *WebhookPath) (Removed, error) {
-	app, err := s.webhookOwner(ctx, in.AtNode)
-	if err == nil && s.cfg.Webhooks.Remove(app, in.Name) != nil {
+	who, err := s.webhookChanger(ctx, in.AtNode)
+	if err == nil && s.cfg.Webhooks.Remove(who.app, in.Name) != nil {
 		err = unsure(errDisk)
 	}
 	return Removed{in.Name}, err
 }
 
-// webhookOwner returns the application that made a call. A webhook sends claims
+// webhookOwner returns who made a call. A webhook sends claims
 // to any address, so setting one takes the right to read them too.
-func (s *server) webhookOwner(ctx context.Context, at AtNode) (app string, err error) {
+func (s *server) webhookOwner(ctx context.Context, at AtNode) (*reader, error) {
 	who, err := s.caller(ctx, record.ScopeManage|record.ScopeRead)
 	switch {
 	case err != nil:
-		return "", err
+		return nil, err
 	case who.app == "":
-		return "", anonymous()
+		return nil, anonymous()
 	case s.cfg.Webhooks == nil:
-		return "", refuse(http.StatusForbidden, "path", "this node sends no webhooks; use another")
+		return nil, refuse(http.StatusForbidden, "path", "this node sends no webhooks; use another")
 	case record.HolderKey(who.app) != nil: // Anyone can be a holder.
-		return "", refuse(http.StatusForbidden, "application", "only an enrolled application may have webhooks; follow /v1/events instead")
+		return nil, refuse(http.StatusForbidden, "application", "only an enrolled application may have webhooks; follow /v1/events instead")
 	case who.secret == nil && at.Validator != strconv.Itoa(int(s.cfg.Self)):
-		return "", unauthorised("query.validator", "this is validator %d; put that in the query, and sign again", s.cfg.Self)
+		return nil, unauthorised("query.validator", "this is validator %d; put that in the query, and sign again", s.cfg.Self)
 	}
-	return who.app, nil
+	return who, nil
+}
+
+// webhookChanger also makes sure that the key has not been revoked, since what it does here would last.
+func (s *server) webhookChanger(ctx context.Context, at AtNode) (*reader, error) {
+	if _, err := s.webhookOwner(ctx, at); err != nil {
+		return nil, err
+	} else if err := s.sync(ctx); err != nil {
+		return nil, err
+	}
+	return s.webhookOwner(ctx, at)
 }

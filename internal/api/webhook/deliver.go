@@ -29,6 +29,9 @@ const (
 
 var errFeed = errors.New("this node cannot read its events")
 
+// errKeyEnded holds a hook where it is, so that its owner loses nothing by changing keys, and a thief gets nothing more.
+var errKeyEnded = errors.New("the key that set this webhook has expired or been revoked; set it again with another")
+
 // errGone is how Standard Webhooks lets a receiver say "stop".
 var errGone = errors.New("the receiver answered 410, so the webhook is removed")
 
@@ -108,7 +111,7 @@ func tell(err error) string {
 		return status.Error()
 	} else if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
 		return "the receiver's certificate does not hold"
-	} else if errors.Is(err, errGone) || errors.Is(err, errFeed) {
+	} else if errors.Is(err, errGone) || errors.Is(err, errFeed) || errors.Is(err, errKeyEnded) {
 		return strings.SplitN(err.Error(), "\n", 2)[0]
 	}
 	return fmt.Sprintf("the receiver could not be reached, or did not answer within %s", receiverLate)

@@ -26,6 +26,7 @@ type parcel struct {
 type lanes struct {
 	board   *Board
 	hook    *hook
+	feed    Feed
 	room    chan struct{} // one for each parcel in ahead
 	posting chan struct{}
 	running sync.WaitGroup
@@ -37,7 +38,7 @@ type lanes struct {
 
 // follow delivers a hook's events until ctx ends.
 func (b *Board) follow(ctx context.Context, h *hook, feed Feed) {
-	l := &lanes{board: b, hook: h, room: make(chan struct{}, maxAhead), posting: make(chan struct{}, maxPosting), queue: map[string][]*parcel{}}
+	l := &lanes{board: b, hook: h, feed: feed, room: make(chan struct{}, maxAhead), posting: make(chan struct{}, maxPosting), queue: map[string][]*parcel{}}
 	defer l.running.Wait()
 	for after := h.Through; ctx.Err() == nil; {
 		var events []client.Event
@@ -89,7 +90,12 @@ func (l *lanes) run(ctx context.Context, p *parcel) {
 		case <-ctx.Done():
 			return
 		}
-		taken := l.board.persist(ctx, l.hook, p.event.ID, func() error { return l.board.post(ctx, l.hook, p.event) })
+		taken := l.board.persist(ctx, l.hook, p.event.ID, func() error {
+			if !l.feed.Live(l.hook.App, l.hook.Key) {
+				return errKeyEnded
+			}
+			return l.board.post(ctx, l.hook, p.event)
+		})
 		<-l.posting
 		if !taken {
 			return

@@ -9,6 +9,7 @@ package webhook
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -49,6 +50,9 @@ type Feed interface {
 	// those in the next stretch that concern app, and the id at which that stretch ends.
 	// Those are on its own contracts and questions, and on the payers' contracts that name it.
 	Next(ctx context.Context, app string, payers []string, after string) (events []client.Event, through string, err error)
+
+	// Live reports whether a key may still act for app, as of every event that Next has returned.
+	Live(app string, key ed25519.PublicKey) bool
 }
 
 // A Refusal says what is wrong with a hook.
@@ -70,7 +74,8 @@ type Board struct {
 }
 
 type hook struct {
-	App string `json:"app"`
+	App string            `json:"app"`
+	Key ed25519.PublicKey `json:"key"` // that set it; the hook lasts no longer
 	client.Webhook
 	Through string `json:"through"`
 
@@ -101,16 +106,16 @@ func Open(file string, cfg Config, logger *slog.Logger) (*Board, error) {
 }
 
 // Set adds one of app's hooks, and returns once that is on the disk. If the
-// name is in use, the URL and the secret change and the cursor stays, so
+// name is in use, the URL, the secret and the key change and the cursor stays, so
 // setting a hook twice repeats and skips nothing.
-func (b *Board) Set(app string, w client.Webhook) (*client.WebhookStatus, error) {
+func (b *Board) Set(app string, key ed25519.PublicKey, w client.Webhook) (*client.WebhookStatus, error) {
 	w.After = cmp.Or(w.After, "0")
 	if refusal := b.check(w); refusal != nil {
 		return nil, refusal
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	h, old := &hook{App: app, Webhook: w, Through: w.After}, b.find(app, w.Name)
+	h, old := &hook{App: app, Key: key, Webhook: w, Through: w.After}, b.find(app, w.Name)
 	if old != nil {
 		h.After, h.Through = old.After, old.Through
 	}
@@ -137,7 +142,7 @@ func (b *Board) Replay(app, name, after string) (*client.WebhookStatus, error) {
 	if old == nil {
 		return nil, nil
 	}
-	h := &hook{App: app, Webhook: old.Webhook, Through: after}
+	h := &hook{App: app, Key: old.Key, Webhook: old.Webhook, Through: after}
 	return h.status(), b.replace(old, append(b.without(old), h))
 }
 

@@ -2,6 +2,7 @@ package webhook
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
@@ -39,6 +40,8 @@ func (h history) Next(ctx context.Context, _ string, _ []string, after string) (
 	return events, through, ctx.Err()
 }
 
+func (history) Live(string, ed25519.PublicKey) bool { return true }
+
 var three = history{results: 3, contracts: 1}
 
 func run(t testing.TB, file string, cfg Config, feed history) (_ *Board, stop func()) {
@@ -65,7 +68,7 @@ func receive(t testing.TB, b *Board, name string, answer func(id string, r *http
 		w.WriteHeader(answer(r.Header.Get("webhook-id"), r))
 	}))
 	t.Cleanup(receiver.Close)
-	if _, err := b.Set("acme", client.Webhook{Name: name, URL: receiver.URL, Secret: secret}); err != nil {
+	if _, err := b.Set("acme", nil, client.Webhook{Name: name, URL: receiver.URL, Secret: secret}); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -110,7 +113,7 @@ func TestARetrySurvivesARestartAndHoldsUpNobodyElse(t *testing.T) {
 func TestAHookCannotReachTheOperatorsNetwork(t *testing.T) {
 	b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{}, three)
 	for _, url := range []string{"http://127.0.0.1/", "http://169.254.169.254/", "http://[::1]/", "http://db.internal/", "file:///etc/passwd"} {
-		if _, err := b.Set("acme", client.Webhook{Name: "h", URL: url, Secret: secret}); err == nil {
+		if _, err := b.Set("acme", nil, client.Webhook{Name: "h", URL: url, Secret: secret}); err == nil {
 			t.Errorf("%s was taken", url)
 		}
 	}
@@ -126,7 +129,7 @@ func TestAnApplicationHasOnlySoManyHooks(t *testing.T) {
 	stop()
 	for i := range maxPerApp + 1 {
 		for range 2 {
-			_, err := b.Set("acme", client.Webhook{Name: fmt.Sprint(i), URL: "http://127.0.0.1:1/", Secret: secret})
+			_, err := b.Set("acme", nil, client.Webhook{Name: fmt.Sprint(i), URL: "http://127.0.0.1:1/", Secret: secret})
 			if (err == nil) != (i < maxPerApp) {
 				t.Errorf("hook %d: %v", i, err)
 			}
@@ -174,7 +177,7 @@ func TestAReplaySendsEventsAgain(t *testing.T) {
 
 func TestTroubleDoesNotDescribeTheOperatorsNetwork(t *testing.T) {
 	b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{Proxy: "http://127.0.0.1:1"}, three)
-	b.Set("acme", client.Webhook{Name: "books", URL: "http://insurer.example/", Secret: secret})
+	b.Set("acme", nil, client.Webhook{Name: "books", URL: "http://insurer.example/", Secret: secret})
 	until(func() bool { return b.Status("acme", "books").Trouble != nil })
 	if said := b.Status("acme", "books").Trouble.Last; strings.Contains(said, "127.0.0.1") || strings.Contains(said, "refused") {
 		t.Error(said)

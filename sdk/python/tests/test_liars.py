@@ -4,6 +4,7 @@ import json
 import threading
 from base64 import b64encode
 from collections.abc import Callable
+from datetime import UTC, datetime
 from itertools import count, islice
 from typing import Any
 
@@ -11,9 +12,10 @@ import cbor2
 import httpx
 import pytest
 from py_arkworks_bls12381 import G1Point, G2Point, Scalar
+from standardwebhooks.webhooks import Webhook
 from test_vectors import VECTORS
 
-from tallyhall import ForkError, GaveUpError, RefusedError, Tallyhall, UndeterminedError
+from tallyhall import BadProofError, ForkError, GaveUpError, RefusedError, Tallyhall, UndeterminedError
 from tallyhall.signing import Kind, Request, hash_of
 from tallyhall.verifier import SUITE
 
@@ -104,3 +106,17 @@ def test_two_seals_for_one_height_stop_the_client_for_good_and_are_shown_to_ever
         with pytest.raises(ForkError):
             hall.cancel("policy", key)
     assert sorted(told) == ["n0", "n1"]
+
+
+def test_a_webhooks_id_is_that_of_its_result() -> None:
+    secret, verifier = "whsec_" + b64encode(bytes(32)).decode(), client(lambda request: httpx.Response(503)).verifier
+
+    def deliver(id: str) -> None:
+        body, now = json.dumps({"data": {"question": FINAL}}), datetime.now(UTC)
+        signature = Webhook(secret).sign(id, now, body)
+        headers = {"webhook-id": id, "webhook-timestamp": str(int(now.timestamp())), "webhook-signature": signature}
+        verifier.webhook(body, headers, secret, FINAL["owner"])
+
+    deliver("9")  # control
+    with pytest.raises(BadProofError):
+        deliver("9001")

@@ -227,6 +227,8 @@ export class Tallyhall extends Office {
       tokens.input += spent.input;
       tokens.output += spent.output;
     }
+    if (!Object.values(sum).every(Number.isSafeInteger))
+      throw new RangeError("the totals are too large for a number to hold exactly; narrow the filter");
     return { ...sum, tokens } as Omit<api.Totals, "next">;
   }
 

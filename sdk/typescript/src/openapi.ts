@@ -475,7 +475,7 @@ export interface paths {
         };
         /**
          * Read the load, the waits and the disputes, as this node lately saw them
-         * @description The counts are the whole network's. The lists hold only the questions that you may read.
+         * @description The counts are the whole network's. The lists hold only the questions that you may read. A node that cannot be sure that it is not behind leaves the open ones out.
          */
         get: operations["get-overview"];
         put?: never;
@@ -519,7 +519,7 @@ export interface paths {
         };
         /**
          * Count questions, and add up what they paid
-         * @description Takes the same filters as the list.
+         * @description Takes the same filters as the list, and counts each question once. The sums are exact, and may need more than 64 bits.
          */
         get: operations["total-questions"];
         put?: never;
@@ -829,7 +829,7 @@ export interface paths {
         put?: never;
         /**
          * Add or change a webhook, at this node
-         * @description Sends the events on every contract that names your application. Posting the same name again changes the URL, the secret and the types, and keeps its place.
+         * @description Sends the events on every contract that names your application. Posting the same name again changes the URL, the secret and the types, and keeps its place. A webhook pauses once the key that set it has expired or been revoked, until it is set again.
          */
         post: operations["set-webhook"];
         delete?: never;
@@ -2206,10 +2206,7 @@ export interface components {
         Totals: {
             /** Format: int64 */
             accepted: number;
-            /**
-             * Format: int64
-             * @description The sum of the awards, accepted and final.
-             */
+            /** @description The sum of the awards, accepted and final. */
             awarded: number;
             /** Format: int64 */
             count: number;
@@ -2219,7 +2216,6 @@ export interface components {
             final: number;
             /** @description Present if there were too many to count at once. Pass it as cursor, and add what comes back. */
             next?: string;
-            /** Format: int64 */
             paid: number;
             /** Format: int64 */
             parked: number;

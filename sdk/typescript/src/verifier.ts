@@ -120,6 +120,8 @@ export class Verifier {
     if (reported.type === "question.final" || reported.type === "question.undetermined") {
       throw new BadProofError("the event has no result");
     }
+    if (typeof reported.id !== "string" || !reported.id.includes("-"))
+      throw new BadProofError("an event that is no result has the id of one");
     return { ...reported, seq: undefined, question };
   }
 
@@ -143,6 +145,8 @@ export class Verifier {
    */
   webhook(body: string, headers: Record<string, string>, secret: string, owner: string): Event {
     const event = this.event((new Webhook(secret).verify(body, headers) as { data: ReportedEvent }).data);
+    if (Object.entries(headers).some(([name, id]) => name.toLowerCase() === "webhook-id" && id !== event.id))
+      throw new BadProofError("the delivery has another event's id");
     if (event.question.owner !== owner)
       throw new BadProofError(`the contract is ${event.question.owner}'s, not ${owner}'s`);
     return event;

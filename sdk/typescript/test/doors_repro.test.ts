@@ -1,7 +1,6 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { Webhook } from "standardwebhooks";
 import { Tallyhall } from "../src/client.js";
 import { RefusedError } from "../src/errors.js";
 import { knownBug } from "./known.js";
@@ -48,13 +47,13 @@ test("control: a stream leaves a node that skips a result", async () => {
 
 knownBug("D1", "a stream yields nothing unproved, and one node cannot move its cursor", async () => {
   const question = { status: "accepted", owner: final.owner, seq: 999999999, previous: 0, award: 9000000 };
-  const lie = { id: "999999999", type: "question.accepted", question };
+  const lie = { id: "999999999-1-0", type: "question.accepted", question };
   assert.deepEqual(await streamed([lie]), ["7 undetermined", "9 final"]);
 });
 
 knownBug("D1", "one node cannot take a single result out of a stream", async () => {
   const question = { ...undetermined, status: "pending", seq: 7, previous: 0 };
-  const lie = { id: "7", type: "question.parked", question };
+  const lie = { id: "7-1-0", type: "question.parked", question };
   assert.deepEqual(await streamed([lie]), ["7 undetermined", "9 final"]);
 });
 
@@ -66,22 +65,4 @@ knownBug("D9", "13 liars of 40 cannot end the wait for an acknowledged question"
     return Response.json(++asked > 80 ? final : { id: final.id, status: "pending" });
   });
   await assert.doesNotReject(hall.wait(final.id, "final"), RefusedError);
-});
-
-knownBug("D10", "a webhook's id is that of its result", () => {
-  const secret = "whsec_" + Buffer.alloc(32).toString("base64");
-  const deliver = (id: string, data: object) => {
-    const [body, now] = [JSON.stringify({ data }), new Date()];
-    const headers = {
-      "webhook-id": id,
-      "webhook-timestamp": String(Math.floor(now.getTime() / 1000)),
-      "webhook-signature": new Webhook(secret).sign(id, now, body),
-    };
-    return client(1, () => new Response()).verifier.webhook(body, headers, secret, final.owner);
-  };
-  deliver("9", { question: final }); // control
-  assert.throws(() => deliver("9001", { question: final }));
-  assert.throws(() =>
-    deliver("9", { id: "9", type: "question.parked", question: { status: "pending", owner: final.owner } }),
-  );
 });

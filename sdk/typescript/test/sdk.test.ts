@@ -113,7 +113,7 @@ describe("on a healthy cluster", { concurrency: true }, () => {
     await assert.rejects(stranger!.get(id), refusal(403));
     assert.equal((await stranger!.totals({ contract: "held" })).count, 0);
     const steps = [];
-    for await (const { type, side } of holder!.events({ signal: AbortSignal.timeout(240_000) })) {
+    for await (const { type, side } of holder!.events({ owner: "acme", signal: AbortSignal.timeout(240_000) })) {
       steps.push([type, side].join(" ").trim());
       if (type === "question.accepted") await holder!.appeal(id, "a", "It was longer.");
       if (type === "question.final") break;

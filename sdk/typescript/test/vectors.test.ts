@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { Tallyhall } from "../src/client.js";
+import { Webhook } from "standardwebhooks";
 import { BadProofError, questionId, templateDigest, termsDigest, Verifier } from "../src/index.js";
 import { digest, Signer, textHash } from "../src/signing.js";
 
@@ -61,4 +62,23 @@ test("false proofs", () => {
 test("a client refuses another application's token", () => {
   const config = { nodes: ["http://127.0.0.1:1"], network: vectors.network, publicKey: vectors.public_key };
   assert.throws(() => new Tallyhall({ ...config, token: vectors.tokens[0].token, app: "rival" }), /not rival's/);
+});
+
+test("a webhook's id is that of its result", () => {
+  const final = vectors.results[1].question;
+  const secret = "whsec_" + Buffer.alloc(32).toString("base64");
+  const deliver = (id: string, data: object) => {
+    const [body, now] = [JSON.stringify({ data }), new Date()];
+    const headers = {
+      "webhook-id": id,
+      "webhook-timestamp": String(Math.floor(now.getTime() / 1000)),
+      "webhook-signature": new Webhook(secret).sign(id, now, body),
+    };
+    return verifier().webhook(body, headers, secret, final.owner);
+  };
+  deliver("9", { question: final }); // control
+  assert.throws(() => deliver("9001", { question: final }));
+  assert.throws(() =>
+    deliver("9", { id: "9", type: "question.parked", question: { status: "pending", owner: final.owner } }),
+  );
 });

@@ -109,6 +109,8 @@ class Verifier:
             return Event(str(question.seq), f"question.{question.status}", question.ended_at, question)
         if reported["type"] in ("question.final", "question.undetermined"):
             raise BadProofError("the event has no result")
+        if not isinstance(reported["id"], str) or "-" not in reported["id"]:
+            raise BadProofError("an event that is no result has the id of one")
         at = datetime.fromisoformat(reported["at"])
         return Event(reported["id"], reported["type"], at, question, reported.get("side"))
 
@@ -130,6 +132,8 @@ class Verifier:
             event = self.event(Webhook(secret).verify(body, dict(headers))["data"])
         except (WebhookVerificationError, LookupError, TypeError) as error:
             raise BadProofError(f"the delivery does not hold: {error}") from error
+        if any(name.lower() == "webhook-id" and id != event.id for name, id in headers.items()):
+            raise BadProofError("the delivery has another event's id")
         if event.question.owner != owner:
             raise BadProofError(f"the contract is {event.question.owner}'s, not {owner}'s")
         return event

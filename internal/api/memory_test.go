@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"bufio"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/binary"
@@ -8,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -20,11 +22,10 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/certificate"
-	"github.com/tallyhall/tallyhall/internal/known"
 )
 
-// doorsLiveMB is the memory that no collection can free.
-func doorsLiveMB() int {
+// liveMB is the memory that no collection can free.
+func liveMB() int {
 	var stats runtime.MemStats
 	runtime.GC()
 	runtime.GC() // which empties the pools
@@ -32,8 +33,8 @@ func doorsLiveMB() int {
 	return int(stats.HeapAlloc+stats.StackInuse) >> 20
 }
 
-// doorsListen serves node 0 as a validator does, with TLS if asked.
-func (n *network) doorsListen(secure bool) string {
+// listen serves node 0 as a validator does, with TLS if asked.
+func (n *network) listen(secure bool) string {
 	var certFile, keyFile string
 	if secure {
 		donor := httptest.NewTLSServer(nil) // for its certificate
@@ -56,7 +57,6 @@ func (n *network) doorsListen(secure bool) string {
 }
 
 func TestStalledReadersCannotFillANodesMemory(t *testing.T) {
-	known.Bug(t, "D3")
 	for name, fat := range map[string]bool{"ordinary claims": false, "claims as large as an application may make them": true} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t)
@@ -65,8 +65,8 @@ func TestStalledReadersCannotFillANodesMemory(t *testing.T) {
 			if fat {
 				args, metadata = "{"+strings.Repeat(`"detail":null,`, 570)+`"detail":null}`, `{"a":"`+strings.Repeat("a", 1000)+`"}`
 			}
-			n.runUntil(n.doorsFill("open", 5000, args, metadata), certificate.Final)
-			addr, before := n.doorsListen(false), doorsLiveMB()
+			n.runUntil(n.fill("open", 5000, args, metadata), certificate.Final)
+			addr, before := n.listen(false), liveMB()
 
 			const readers, slots = 8, 8192 * 4 / 5 // those of one address
 			for range readers {
@@ -77,7 +77,7 @@ func TestStalledReadersCannotFillANodesMemory(t *testing.T) {
 				fmt.Fprint(conn, "GET /v1/history?limit=5000 HTTP/1.1\r\nHost: node\r\n\r\n")
 				_, _ = conn.Read(make([]byte, 1)) // and no more
 			}
-			if each := (doorsLiveMB() - before) / readers; each*slots > 8<<10 {
+			if each := (liveMB() - before) / readers; each*slots > 8<<10 {
 				t.Errorf("each stranger who stops reading holds %d MB for 150 s, and one address may have %d such requests: %d GB", each, slots, each*slots>>10)
 			}
 		})
@@ -85,7 +85,6 @@ func TestStalledReadersCannotFillANodesMemory(t *testing.T) {
 }
 
 func TestRequestsInProgressAreBoundedOverTLS(t *testing.T) {
-	known.Bug(t, "D2")
 	const limit, connections, streams = 8192, 100, 250
 	frame := func(kind, flags byte, stream int, payload string) []byte {
 		head := append(binary.BigEndian.AppendUint32(nil, uint32(len(payload)))[1:], kind, flags)
@@ -103,8 +102,8 @@ func TestRequestsInProgressAreBoundedOverTLS(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t)
-			addr := n.doorsListen(true)
-			goroutines, memory := runtime.NumGoroutine(), doorsLiveMB()
+			addr := n.listen(true)
+			goroutines, memory := runtime.NumGoroutine(), liveMB()
 			for range connections {
 				conn, err := tls.Dial("tcp", addr, &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"h2", "http/1.1"}})
 				check(t, err)
@@ -121,7 +120,7 @@ func TestRequestsInProgressAreBoundedOverTLS(t *testing.T) {
 			}
 			time.Sleep(3 * time.Second)
 			if held := runtime.NumGoroutine() - goroutines - 4*connections; held > limit {
-				t.Errorf("%d connections with no credentials hold about %d requests and %d MB; one address may open 13,107", connections, held, doorsLiveMB()-memory)
+				t.Errorf("%d connections with no credentials hold about %d requests and %d MB; one address may open 13,107", connections, held, liveMB()-memory)
 			}
 		})
 	}
@@ -129,9 +128,8 @@ func TestRequestsInProgressAreBoundedOverTLS(t *testing.T) {
 
 // Streams need no credentials and never end, so a limit on the rate of requests does not help.
 func TestStrangersCannotTakeEveryStream(t *testing.T) {
-	known.Bug(t, "D22")
 	n := newNetwork(t)
-	addr := n.doorsListen(false)
+	addr := n.listen(false)
 	open := func(from byte, header string) string {
 		conn, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, from)}}).Dial("tcp", addr)
 		if err != nil {
@@ -155,5 +153,63 @@ func TestStrangersCannotTakeEveryStream(t *testing.T) {
 	}
 	if status := open(9, bearer(token)); status != "200" {
 		t.Errorf("strangers at five addresses hold idle streams, and an application's own gets %s", status)
+	}
+}
+
+// However long a list is, those who stop reading it hold no more than the strangers' share, and applications are still served.
+func TestStalledStrangersShareOneBoundOfBytes(t *testing.T) {
+	n := newNetwork(t)
+	check(t, n.client().Create(t.Context(), "port_closure", client.Policy{ID: "open", Params: []byte(kessa), Cover: always, Public: true}))
+	n.runUntil(n.fill("open", 300, "{"+strings.Repeat(`"detail":null,`, 570)+`"detail":null}`, ""), certificate.Final)
+	addr := n.listen(false)
+	stall := func(header string) string {
+		conn, err := net.Dial("tcp", addr)
+		check(t, err)
+		t.Cleanup(func() { conn.Close() })
+		check(t, conn.(*net.TCPConn).SetReadBuffer(4096))
+		fmt.Fprintf(conn, "GET /v1/questions?contract=open&format=csv HTTP/1.1\r\nHost: node\r\n%s\r\n\r\n", header)
+		status := make([]byte, len("HTTP/1.1 200"))
+		_, _ = io.ReadFull(conn, status)
+		return string(status[len("HTTP/1.1 "):])
+	}
+	const most = 16 // of over 2 MB each, in 32
+	held := 0
+	for held <= most && stall("Accept: */*") == "200" {
+		held++
+	}
+	if held == 0 || held > most {
+		t.Errorf("a stranger holds %d replies", held)
+	}
+	if status := stall(bearer(token)); status != "200" {
+		t.Errorf("an application then gets %s", status)
+	}
+}
+
+// A header of three bytes takes a hundred to hold, so the limit on a head's bytes is not enough.
+func TestAHeadOfManyShortLinesIsNotHeld(t *testing.T) {
+	conn, err := net.Dial("tcp", newNetwork(t).listen(false))
+	check(t, err)
+	defer conn.Close()
+	replies := bufio.NewReader(conn)
+	status := func(headers, bodyLines int) int {
+		var head strings.Builder
+		for i := range headers {
+			fmt.Fprintf(&head, "%x:\r\n", i)
+		}
+		fmt.Fprintf(conn, "POST /v1/forks HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n%s\r\n{%s}", bodyLines+2, &head, strings.Repeat("\n", bodyLines))
+		response, err := http.ReadResponse(replies, nil)
+		if err != nil {
+			return http.StatusBadRequest // It hung up.
+		}
+		_, _ = io.Copy(io.Discard, response.Body)
+		return response.StatusCode
+	}
+	for range 3 {
+		if got := status(100, 5000); got != http.StatusUnprocessableEntity {
+			t.Fatalf("a request with 100 headers and many lines in its body got %d", got)
+		}
+	}
+	if got := status(2000, 0); got != http.StatusBadRequest {
+		t.Errorf("a request with 2,000 headers got %d", got)
 	}
 }
