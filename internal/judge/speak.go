@@ -39,7 +39,7 @@ func (j *Judge) voteFor(t *task, answer contract.Answer, all *tally, backing []i
 }
 
 func (j *Judge) commit(t *task, vote record.Vote, g *grounds) {
-	commit := record.CommitTo(t.Hearing, j.cfg.Self, vote, record.SaltFor(j.cfg.Secret, t.Hearing))
+	commit := record.CommitTo(t.Hearing, j.cfg.Self, vote, record.SaltFor(j.cfg.Secret, t.Hearing, t.Draw.Seed))
 	j.work.Records.Commits = append(j.work.Records.Commits, commit)
 	j.spoken.Add(t.Hearing, g)
 	j.drop(t)
@@ -47,7 +47,7 @@ func (j *Judge) commit(t *task, vote record.Vote, g *grounds) {
 
 // reveal needs no memory, so it works after a restart, even on an empty disk.
 func (j *Judge) reveal(duty kernel.Duty) {
-	reveal := record.Reveal{Hearing: duty.Hearing, Salt: record.SaltFor(j.cfg.Secret, duty.Hearing)}
+	reveal := record.Reveal{Hearing: duty.Hearing, Salt: record.SaltFor(j.cfg.Secret, duty.Hearing, duty.Draw.Seed)}
 	if g, _ := j.spoken.Peek(duty.Hearing); g != nil {
 		reveal.Mixed = g.mixed
 		if duty.Explain {

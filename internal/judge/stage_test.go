@@ -147,7 +147,7 @@ func describe(c *judge.Call) string {
 
 func (s *stage) tell(said record.Records) {
 	for _, c := range said.Commits {
-		vote, _ := c.Open(self, record.SaltFor(secret, c.Hearing))
+		vote, _ := c.Open(self, record.SaltFor(secret, c.Hearing, s.matters[c.Hearing].Draw.Seed))
 		if m := s.matters[c.Hearing]; m.Offered != nil {
 			s.printf("h%d commits to texts %0*b", c.Hearing, len(m.Offered), vote[0])
 		} else {
@@ -155,7 +155,7 @@ func (s *stage) tell(said record.Records) {
 		}
 	}
 	for _, r := range said.Reveals {
-		s.printf("h%d reveals the right salt: %t, mixed: %t", r.Hearing, r.Salt == record.SaltFor(secret, r.Hearing), r.Mixed)
+		s.printf("h%d reveals the right salt: %t, mixed: %t", r.Hearing, r.Salt == record.SaltFor(secret, r.Hearing, s.matters[r.Hearing].Draw.Seed), r.Mixed)
 		if r.Explanation != nil {
 			for _, e := range r.Explanation.Evidence {
 				s.printf("  source %d %s %q cut: %t", e.Source, short(e.Address), e.Passage, e.Cut)

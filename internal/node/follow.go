@@ -37,6 +37,7 @@ func (n *node) inspectBlocks(ctx context.Context, blocks chan<- *replica.Block) 
 		if raw.Epoch != nil {
 			lookout.begin(block.Epoch.Keys())
 		}
+		lookout.network = block.SignedFor
 		if err := lookout.watch(raw.Entries); err != nil {
 			return err
 		}

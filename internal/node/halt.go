@@ -32,6 +32,8 @@ func nextStep(err error) string {
 		return "Install a release that knows the network's new rules, and start the node again."
 	case errors.Is(err, order.ErrUnfollowable):
 		return "Compare epochs.json with other operators'. If theirs differs from yours, find out who signed each before you replace it."
+	case errors.Is(err, order.ErrGivenUp):
+		return `Keep a copy of data/, which may have the only results of that history. See "A recovery that you missed" in docs/OPERATING.md.`
 	case errors.Is(err, order.ErrDisplaced):
 		return "If the other node is yours, run only one of them. If not, the key is stolen: have it replaced."
 	case errors.Is(err, seal.ErrDiverged):

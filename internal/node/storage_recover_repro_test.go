@@ -80,68 +80,6 @@ func (n *network) makeStorageLiar(v int, mode, hoard string) {
 	validator.Command = []string{validator.Command[0], "storage-liar", validator.Home.Dir, mode, hoard}
 }
 
-// All come back from backups, and recover with --accept-loss. Validator 3 has kept the honest
-// validators' batches from the blocks that were given up, and proposes them again.
-func TestBatchesThatARecoveryGaveUpDoNotHaltTheNetwork(t *testing.T) {
-	known.Bug(t, "N2")
-	for name, replays := range map[string]bool{"control, no liar": false, "a liar replays them": true} {
-		t.Run(name, func(t *testing.T) {
-			n := start(t)
-			v, hoard := n.Cluster.Nodes, filepath.Join(t.TempDir(), "entries")
-			n.makeStorageLiar(3, "keep", hoard)
-			for _, each := range v {
-				each.Kill()
-				n.must(errors.Join(each.Backup(), each.Start(), each.WaitReady(n.ctx)))
-			}
-			stop := n.load()
-			time.Sleep(8 * time.Second)
-			stop()
-			reached := uint64(n.gauge(0, "log_height"))
-			for _, each := range v {
-				each.Kill()
-			}
-			for _, each := range v {
-				each.Home.Settings.ExcuseForksThrough = reached + 10 // as the guide says
-				n.must(errors.Join(each.Rollback(), os.Remove(each.Home.MarkFile()), each.Home.SaveSettings()))
-			}
-			n.must(n.recover("--accept-loss"))
-			if replays {
-				n.makeStorageLiar(3, "replay", hoard)
-			}
-			n.startAll()
-			app := n.Cluster.App
-			fresh, err := client.New(client.Config{Nodes: n.Cluster.URLs(), App: app.Name, Key: app.Key, Network: n.Info.Network, PublicKey: n.Info.PublicKey})
-			n.must(err)
-			n.Client = fresh // The old one remembers the seals that were given up.
-			stop = n.load()
-			time.Sleep(20 * time.Second)
-			stop()
-			halted := func() (count int) {
-				for i := range 3 {
-					if status := n.status(i); status.Halted != "" {
-						t.Errorf("honest validator %d has halted: %s", i, status.Halted)
-						count++
-					}
-				}
-				return count
-			}
-			if halted() == 0 {
-				ctx, cancel := context.WithTimeout(n.ctx, 30*time.Second)
-				defer cancel()
-				if _, err := n.Client.Decide(ctx, "kessa-port", "afterwards", json.RawMessage("{}")); err != nil {
-					t.Errorf("nothing is decided any more (validator 0 saw %d false shares): %v", n.said(0, "false seal share"), err)
-				}
-				return
-			}
-			t.Log("and again, after a restart without the liar:")
-			n.Cluster.Stop()
-			n.must(errors.Join(v[0].Start(), v[1].Start(), v[2].Start()))
-			time.Sleep(10 * time.Second)
-			halted()
-		})
-	}
-}
-
 // Validators 0 and 1 have lost everything but their keys. Validator 2 is honest, has a current disk, and takes part.
 // Validator 3 lies: it shows a block of a few seconds before the halt, and writes the same over the holding of validator 2.
 func TestALiarCannotHideTheOneCurrentDiskInARecovery(t *testing.T) {

@@ -62,7 +62,7 @@ func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposa
 	numbers := len(a.chain.after(req.Height - 1).members) // Newcomers may send their nonces early.
 	if withinLimits(req.Txs, numbers) && a.namesItsProposer(req) && a.allowsChanges(req.Height, req.Txs) {
 		if a.cfg.Proposed != nil {
-			a.cfg.Proposed(a.chain.at(req.Height).block(req.Height, req.Time, req.ProposerAddress, req.Txs))
+			a.cfg.Proposed(a.chain.block(req.Height, req.Time, req.ProposerAddress, req.Txs))
 		}
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
 	}
@@ -96,7 +96,7 @@ func (a *app) namesItsProposer(req *abci.RequestProcessProposal) bool {
 }
 
 func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
-	block := a.chain.at(req.Height).block(req.Height, req.Time, req.ProposerAddress, req.Txs)
+	block := a.chain.block(req.Height, req.Time, req.ProposerAddress, req.Txs)
 	a.recent.add(block)
 	a.cfg.Watch.Decided(block, time.Since(a.progress.get().heightSince))
 	a.pool.onBlock(req.Height, req.Txs)
@@ -108,7 +108,7 @@ func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (
 		a.regroup()
 		a.leaveIfPast(req.Height)
 	}
-	return &abci.ResponseFinalizeBlock{TxResults: emptyResults(len(req.Txs)), AppHash: a.chain.after(req.Height).digest}, nil
+	return &abci.ResponseFinalizeBlock{TxResults: emptyResults(len(req.Txs)), AppHash: a.chain.past(req.Height + 1)}, nil
 }
 
 func emptyResults(n int) []*abci.ExecTxResult {
@@ -166,7 +166,7 @@ func (a *app) onVoting(v *cmtproto.Vote) time.Time {
 			now = block.Time.Add(time.Millisecond)
 		}
 	}
-	for _, r := range a.chain.recoveries {
+	for _, r := range a.chain.recoveries() {
 		if now.Before(r.Time) {
 			now = r.Time // or the vote would be void
 		}

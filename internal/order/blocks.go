@@ -31,8 +31,9 @@ func entriesOf(txs [][]byte) (entries [][]byte) {
 	return entries
 }
 
-func (r *roster) block(height int64, t time.Time, proposer []byte, txs [][]byte) Block {
-	b := Block{Height: uint64(height), Time: t.UTC(), Proposer: r.index[string(proposer)], Entries: entriesOf(txs)}
+func (c *chain) block(height int64, t time.Time, proposer []byte, txs [][]byte) Block {
+	r := c.at(height)
+	b := Block{Height: uint64(height), Time: t.UTC(), Proposer: r.index[string(proposer)], Entries: entriesOf(txs), History: string(c.history(height))}
 	if height == r.first {
 		b.Epoch = r.document
 	}
@@ -103,7 +104,7 @@ func (c *Comet) readBlock(height int64) (Block, error) {
 	if err != nil {
 		return Block{}, fmt.Errorf("block %d is corrupt: %w", height, err)
 	}
-	return c.chain.at(height).block(height, b.Header.Time, b.Header.ProposerAddress, b.Data.Txs), nil
+	return c.chain.block(height, b.Header.Time, b.Header.ProposerAddress, b.Data.Txs), nil
 }
 
 // Prune drops the blocks that are more than keep older than the one at height.

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"math/rand/v2"
@@ -105,12 +106,18 @@ func (g *gossip) ingest(f frame) (news bool, err error) {
 	if err != nil {
 		return false, junk(err)
 	}
-	if g.chain.recoveries.undo(d.commit.ToProto()) {
-		return false, nil
+	if errors.Is(g.chain.checkPast(&d.block.Header), ErrGivenUp) {
+		return false, nil // Its sender may have taken no part in the recovery.
 	}
 	state := g.consensus.GetState()
 	if f.at().height != state.LastBlockHeight+1 {
 		return false, nil
+	}
+	if !bytes.Equal(d.block.AppHash, state.AppHash) { // It may come after a recovery that this node missed.
+		if err := g.heed(&types.SignedHeader{Header: &d.block.Header, Commit: d.commit}); err != nil {
+			return false, junk(err)
+		}
+		state.AppHash = d.block.AppHash
 	}
 	if g.isOfAnotherHistory(f, d.block, state.LastBlockID) {
 		return false, nil

@@ -39,7 +39,9 @@ type chain struct {
 	disk   *disk
 	grown  func()
 
-	recoveries recoveries
+	heeding    sync.Mutex
+	recovered  atomic.Pointer[recoveries]
+	onRecovery func(givenUp error)
 
 	growing sync.Mutex
 	rosters atomic.Pointer[[]*roster] // by epoch
@@ -48,8 +50,18 @@ type chain struct {
 // openChain checks the disk's handovers afresh, from the genesis on.
 func openChain(cfg Config, d *disk, done recoveries) (*chain, error) {
 	genesis := newRoster(cfg)
-	c := &chain{id: genesis.chainID, follow: cfg.Follow, disk: d, recoveries: done, grown: func() {}}
+	c := &chain{id: genesis.chainID, follow: cfg.Follow, disk: d, grown: func() {}, onRecovery: func(error) {}}
 	c.rosters.Store(&[]*roster{genesis})
+	c.recovered.Store(new(done.with()))
+	if height := d.height(); height > 0 {
+		data, err := d.block(height)
+		if err != nil {
+			return nil, err
+		}
+		if newest, err := decodeDecided(data); err == nil { // If it is corrupt, resume says so.
+			c.recall(&newest.block.Header)
+		}
+	}
 	for {
 		data, err := d.handover(c.latest().epoch + 1)
 		if data == nil {
@@ -63,6 +75,7 @@ func openChain(cfg Config, d *disk, done recoveries) (*chain, error) {
 		if err != nil {
 			return nil, fmt.Errorf("reading epoch %d: %w", c.latest().epoch+1, err)
 		}
+		c.recall(h.header.Header)
 		c.push(next)
 	}
 }
@@ -156,11 +169,8 @@ func (c *chain) vouch(h *types.SignedHeader) error {
 	if err := h.ValidateBasic(c.id); err != nil {
 		return err
 	}
-	if !bytes.Equal(h.AppHash, c.after(h.Height-1).digest) {
-		return errUnknownEpoch
-	}
-	if c.recoveries.undo(h.Commit.ToProto()) {
-		return errors.New("it is of a history that a recovery has given up")
+	if err := c.checkPast(h.Header); err != nil {
+		return err
 	}
 	return c.at(h.Height).verify(h.Commit)
 }
@@ -192,6 +202,9 @@ func (c *chain) learn(h handover) error {
 	if err != nil {
 		return err
 	}
+	if err := c.heed(h.header.Header); err != nil {
+		return err
+	}
 	if h.header.Height <= c.disk.height() {
 		return ErrForked
 	}
@@ -205,6 +218,9 @@ func (c *chain) learn(h handover) error {
 
 // onBlock must see each decided block before the disk does.
 func (c *chain) onBlock(block *types.Block, commit *types.Commit) error {
+	if err := c.checkPast(&block.Header); errors.Is(err, ErrGivenUp) {
+		return fmt.Errorf("block %d: %w", block.Height, err)
+	}
 	if h, ok := handoverOf(block, commit); ok {
 		return c.learn(h)
 	}

@@ -26,14 +26,15 @@ var ErrDisplaced = errors.New("another node has taken over this validator's key"
 // so a stale or replayed one displaces nobody. Nor may it make a waiting node
 // start over more than once, or the node would for ever chase its own nonces.
 type clearance struct {
-	key     ed25519.PrivateKey
-	chainID string
-	signer  *signer
-	pool    *pool
+	key    ed25519.PrivateKey
+	chain  *chain
+	signer *signer
+	pool   *pool
 
-	mu     sync.Mutex
-	nonce  []byte // the transaction on offer; nil once it is in a block
-	heldAt int64  // the height of that block
+	mu      sync.Mutex
+	nonce   []byte // the transaction on offer; nil once it is in a block
+	history []byte // the latest that this node knows of, in which alone nonces count
+	heldAt  int64  // the height of that block
 	// harmless are the nonces that can clear no other run from now on: this
 	// run's own, and those that have been in a block already.
 	harmless []string
@@ -42,8 +43,9 @@ type clearance struct {
 // A nonce is its tag, a height, random bytes, and a signature of those.
 const nonceSignedBytes = 1 + 8 + 16
 
+// message names the history, or a nonce that a recovery gave up could displace its maker's next run.
 func (c *clearance) message(tx []byte) []byte {
-	return fmt.Appendf(nil, "tallyhall log nonce %s %s", c.chainID, tx[:nonceSignedBytes])
+	return fmt.Appendf(nil, "tallyhall log nonce %s %s%s", c.chain.id, tx[:nonceSignedBytes], c.history)
 }
 
 func isNonce(tx []byte) bool {
@@ -65,6 +67,11 @@ func (c *clearance) offerNonce(seen int64) {
 func (c *clearance) onBlock(height int64, txs [][]byte) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if latest := c.chain.recoveries().list(); !bytes.Equal(latest, c.history) {
+		if c.history = latest; c.nonce != nil {
+			c.offerNonce(height)
+		}
+	}
 	public := c.key.Public().(ed25519.PublicKey)
 	for _, tx := range txs {
 		if !isNonce(tx) || !ed25519.Verify(public, c.message(tx), tx[nonceSignedBytes:]) {

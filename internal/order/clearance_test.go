@@ -2,11 +2,14 @@ package order
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"testing"
+	"time"
 )
 
 func startingRun(key ed25519.PrivateKey, seen int64) *clearance {
-	c := &clearance{key: key, signer: &signer{}, pool: newPool(0, 4, seen+1)}
+	c := &clearance{key: key, chain: &chain{}, signer: &signer{}, pool: newPool(0, 4, seen+1)}
+	c.chain.recovered.Store(new(recoveries))
 	c.offerNonce(seen)
 	return c
 }
@@ -37,5 +40,15 @@ func TestReplayedNoncesDoNotKeepANodeFromSigning(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestANonceThatARecoveryGaveUpDisplacesNobody(t *testing.T) {
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	old, c := startingRun(key, 500).nonce, startingRun(key, 100)
+	c.chain.recovered.Store(&recoveries{{Height: 100, Time: time.Now()}})
+	err := c.onBlock(101, nil)
+	if err = errors.Join(err, c.onBlock(102, [][]byte{c.nonce}), c.onBlock(103, [][]byte{old})); err != nil || !c.granted() {
+		t.Errorf("cleared: %v, %v", c.granted(), err)
 	}
 }

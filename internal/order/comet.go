@@ -43,6 +43,7 @@ type Comet struct {
 	progress  *progress
 	signer    *signer
 	clearance *clearance
+	briefing  *briefing
 
 	chain      *chain
 	motion     atomic.Pointer[motion]
@@ -130,9 +131,11 @@ func (c *Comet) assemble() (err error) {
 	c.pool = newPool(c.cfg.Self, c.cfg.Self+1, at.height)
 	c.conduct = newConduct(c.cfg, c.mesh, func() bool { return c.progress.get().halted() })
 	c.gossip, c.courier = newGossip(c, at), newCourier(c)
-	c.clearance = &clearance{key: c.cfg.Key, chainID: c.chain.id, signer: c.signer, pool: c.pool}
+	c.clearance = &clearance{key: c.cfg.Key, chain: c.chain, history: c.chain.recoveries().list(), signer: c.signer, pool: c.pool}
 	c.clearance.offerNonce(head)
-	c.chain.grown = c.onEpoch
+	c.chain.grown, c.chain.onRecovery = c.onEpoch, c.onRecovery
+	c.signer.onRecovery(c.chain.recoveries())
+	c.briefing = newBriefing(c, mark)
 	c.regroup()
 	c.leaveIfPast(head)
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -29,11 +30,12 @@ const (
 type inquiries struct {
 	*Comet
 	members, strangers *rate.Limiter
+	asking             sync.Map // by address
 }
 
 func newInquiries(c *Comet) *inquiries {
 	const burst = frameHeaderBytes + maxHandoverBytes
-	return &inquiries{c, rate.NewLimiter(answerRate, burst), rate.NewLimiter(answerRate, burst)}
+	return &inquiries{Comet: c, members: rate.NewLimiter(answerRate, burst), strangers: rate.NewLimiter(answerRate, burst)}
 }
 
 func (q *inquiries) service() string { return "epochs/" + q.chain.id }
@@ -42,9 +44,15 @@ func (q *inquiries) service() string { return "epochs/" + q.chain.id }
 func (q *inquiries) run() {
 	var contacts []string
 	var known *roster
-	for ok := q.cfg.Follow != nil; ok; ok = sleep(q.ctx, inquiryInterval) {
+	for ok := true; ok; ok = sleep(q.ctx, inquiryInterval) {
 		q.gossip.finishHandover()
 		latest := q.chain.latest()
+		if !q.briefing.tryEnd() {
+			for _, addr := range q.contacts(latest) {
+				q.askOnce(addr)
+			}
+			continue
+		}
 		if q.servesIn(latest) && time.Since(q.progress.get().heightSince) < quietLimit+q.cfg.Pace {
 			continue
 		}
@@ -52,7 +60,7 @@ func (q *inquiries) run() {
 			contacts, known = q.contacts(latest), latest
 		}
 		if len(contacts) > 0 {
-			go q.ask(contacts[0])
+			q.askOnce(contacts[0])
 			contacts = contacts[1:]
 		}
 	}
@@ -72,6 +80,16 @@ func (q *inquiries) contacts(latest *roster) []string {
 	return addrs
 }
 
+// askOnce asks in the background, unless it is still waiting for that address.
+func (q *inquiries) askOnce(addr string) {
+	if _, waiting := q.asking.LoadOrStore(addr, true); !waiting {
+		go func() {
+			defer q.asking.Delete(addr)
+			q.ask(addr)
+		}()
+	}
+}
+
 func (q *inquiries) ask(addr string) {
 	ctx, cancel := context.WithTimeout(q.ctx, inquiryLifetime)
 	defer cancel()
@@ -89,7 +107,9 @@ func (q *inquiries) ask(addr string) {
 	}
 	if err != nil {
 		q.cfg.Logger.Debug("asked for epochs", "address", addr, "error", err)
+		return
 	}
+	q.briefing.onAnswer(link.Key)
 }
 
 // hear takes one frame of an answer, where the given epoch is due.
@@ -107,12 +127,12 @@ func (q *inquiries) hear(f frame, epoch int64) error {
 		}
 		return err
 	case kindNewest:
-		if q.servesIn(q.chain.latest()) {
+		if len(f.body()) == 0 {
 			return nil
 		}
 		header, err := decodeHeader(f.body())
 		if err == nil {
-			err = q.chain.vouch(header)
+			err = q.heed(header)
 		}
 		if err == nil {
 			q.leaveIfPast(header.Height)
@@ -123,7 +143,8 @@ func (q *inquiries) hear(f frame, epoch int64) error {
 }
 
 // serve answers with the handovers that the caller lacks, and then with the
-// newest header, by which one who was removed can tell that it is not needed.
+// newest header. That shows the recoveries, and to one who was removed that it is not
+// needed. A node that may not know of them all, or cannot prove them yet, leaves it out.
 func (q *inquiries) serve(link *mesh.Link) error {
 	defer time.AfterFunc(inquiryLifetime, link.Close).Stop()
 	f, err := readFrame(link, inquiryLimits, 0)
@@ -143,8 +164,13 @@ func (q *inquiries) serve(link *mesh.Link) error {
 			return nil
 		}
 	}
+	var header []byte // empty before the first block
+	var shown recoveries
 	if newest != nil {
-		send(kindNewest, encode(newest.ToProto()))
+		header, shown = encode(newest.ToProto()), listedIn(newest.Header)
+	}
+	if q.briefing.over() && shown.equal(q.chain.recoveries()) {
+		send(kindNewest, header)
 	}
 	return nil
 }

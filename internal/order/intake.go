@@ -78,7 +78,7 @@ func (g *gossip) addVote(message *cmtproto.Vote, at position) error {
 	if (position{vote.Height, vote.Round}) != at || len(vote.Extension)+len(vote.ExtensionSignature) > 0 {
 		return errMalformed
 	}
-	if g.chain.recoveries.void(vote.Height, vote.Timestamp) {
+	if g.chain.recoveries().void(vote.Height, vote.Timestamp) {
 		return nil // Its sender may have taken no part in the recovery.
 	}
 	if rand.N(spotCheckEvery) == 0 && !g.chain.at(at.height).cast(vote) {
@@ -136,7 +136,7 @@ func (g *gossip) admitProposal(p *peer, f frame) (news bool, err error) {
 		time.AfterFunc(g.progress.get().proposeLimit/2, func() { g.pullFromAll(at) })
 		return true, g.consensus.SetProposal(new(*proposal), fromPeer) // a copy, since consensus writes to it
 	default:
-		r, done := g.chain.at(at.height), g.chain.recoveries
+		r, done := g.chain.at(at.height), g.chain.recoveries()
 		if !done.void(at.height, first.Timestamp) && !done.void(at.height, proposal.Timestamp) {
 			g.conduct.signedTwice(r, r.proposer(at.turn()), signedProposal(r.chainID, first), signedProposal(r.chainID, proposal))
 		}
@@ -240,6 +240,11 @@ func (g *gossip) admitPart(p *peer, f frame) (news bool, err error) {
 func (g *gossip) wellEncoded(height int64, raw []byte) bool {
 	var block cmtproto.Block
 	if !cheapToDecode(raw) || block.Unmarshal(raw) != nil {
+		return false
+	}
+	// Consensus also panics if the others vote for a block that it finds invalid,
+	// as it would the first after a recovery that this node has missed.
+	if !bytes.Equal(block.Header.AppHash, g.consensus.GetState().AppHash) {
 		return false
 	}
 	header, err := types.HeaderFromProto(&block.Header)

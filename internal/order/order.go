@@ -11,7 +11,7 @@
 //	what callers see   order.go config.go
 //	running consensus  comet.go app.go stores.go progress.go seam.go
 //	signing once       signer.go mark.go clearance.go
-//	after a halt       revival.go recovery.go
+//	after a halt       revival.go recovery.go history.go briefing.go
 //	entries            pool.go courier.go
 //	peers              roster.go scout.go route.go frame.go, and package mesh
 //	faulty peers       conduct.go evidence.go
@@ -57,6 +57,10 @@ type Block struct {
 	// Epoch is set on the first block that a new epoch's members decide, and is
 	// the document that made them so. See [Comet.Change].
 	Epoch []byte
+	// History differs between the blocks that a [Recovery] gave up and those that took
+	// their place, and is empty before any. A reader whose entries are signed must have
+	// them name it, or a liar can put those of the one history into the other.
+	History string
 }
 
 // An Epoch is a stretch of the log with one set of members. Do not modify it.

@@ -35,6 +35,9 @@ func (p *peer) request(k kind, at position) {
 
 // talk gossips over a link until it fails.
 func (g *gossip) talk(link *mesh.Link) {
+	if !g.briefing.await(link.Done()) {
+		return
+	}
 	p := &peer{link: link, wake: make(chan struct{}, 1), served: make(chan struct{}, 1)}
 	g.mu.Lock()
 	g.peers = append(g.peers, p)

@@ -2,6 +2,7 @@ package order
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -9,7 +10,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 )
 
 // A Recovery restarts a log that has halted because a third or more of its members
@@ -21,10 +21,10 @@ import (
 // over two thirds of the endorsements, each can [Recover] and start its node. The
 // log keeps its name and its members, and those who lack blocks get them as ever.
 type Recovery struct {
-	Log    string    `json:"log"`
-	Height int64     `json:"height"` // of the last block that stands
-	Block  []byte    `json:"block"`  // its hash
-	Time   time.Time `json:"time"`   // votes above that height from before this time are void
+	Log    string    `json:"log,omitempty"`
+	Height int64     `json:"height"`          // of the last block that stands
+	Block  []byte    `json:"block,omitempty"` // its hash
+	Time   time.Time `json:"time"`            // votes above that height from before this time are void
 
 	// BlockTime is for operators to read. It is not signed, so only [Plan] gives it.
 	BlockTime time.Time `json:"-"`
@@ -56,27 +56,6 @@ const clockSlack = 10 * time.Minute
 
 func (r Recovery) message() []byte {
 	return fmt.Appendf(nil, "tallyhall log recovery %s %d %x %d", r.Log, r.Height, r.Block, r.Time.UnixNano())
-}
-
-// recoveries are those that a node has taken part in.
-type recoveries []Recovery
-
-// void reports whether a vote is from a history that was given up. A liar may
-// have kept enough of those to pass for a decision.
-func (all recoveries) void(height int64, signed time.Time) bool {
-	return slices.ContainsFunc(all, func(r Recovery) bool { return height > r.Height && signed.Before(r.Time) })
-}
-
-// undo reports whether a commit is from such a history. Liars may date their own
-// votes as they like, but they are under a third.
-func (all recoveries) undo(commit *cmtproto.Commit) bool {
-	void := 0
-	for _, s := range commit.Signatures {
-		if s.BlockIdFlag == cmtproto.BlockIDFlagCommit && all.void(commit.Height, s.Timestamp) {
-			void++
-		}
-	}
-	return void > 0 && 3*void >= len(commit.Signatures)
 }
 
 // A closed log is its files, while no node runs on them.
@@ -131,12 +110,11 @@ func (c closed) survey() (h Holding, err error) {
 func (c closed) highest(holdings []Holding) (best Recovery, err error) {
 	own, err := c.survey()
 	best.Log = c.chain.id
-	for _, h := range append(slices.Clip(holdings), own) {
-		for _, data := range h.Handovers {
-			if handover, err := decodeHandover(data); err == nil {
-				_ = c.chain.learn(handover) // If it is false, so is the block that needs it.
-			}
-		}
+	holdings = append(slices.Clip(holdings), own)
+	for _, h := range holdings {
+		err = cmp.Or(err, c.study(h))
+	}
+	for _, h := range holdings {
 		if h.Height <= best.Height {
 			continue
 		}
@@ -145,6 +123,19 @@ func (c closed) highest(holdings []Holding) (best Recovery, err error) {
 		}
 	}
 	return best, err
+}
+
+// study learns a holding's epochs, and the recoveries that its block has come after.
+func (c closed) study(h Holding) error {
+	for _, data := range h.Handovers {
+		if handover, err := decodeHandover(data); err == nil {
+			_ = c.chain.learn(handover) // If it is false, so is the block that needs it.
+		}
+	}
+	if last, err := c.chain.prove(h.Height, h.Anchor); err == nil {
+		return c.chain.heed(&last.block.Header)
+	}
+	return nil
 }
 
 // Plan drafts a recovery from the highest block that any member holds, and lists
@@ -169,6 +160,11 @@ func (c closed) plan(holdings []Holding) (Recovery, error) {
 	for _, h := range holdings {
 		if !h.SignedAt.Before(r.Time) && h.SignedAt.Before(now.Add(clockSlack)) {
 			r.Time = h.SignedAt.Add(time.Millisecond) // That member's clock is ahead.
+		}
+	}
+	for _, earlier := range c.chain.recoveries() {
+		if !earlier.Time.Before(r.Time) {
+			r.Time = earlier.Time.Add(time.Millisecond)
 		}
 	}
 	return r, err
@@ -207,6 +203,8 @@ func (c closed) check(r Recovery, holdings []Holding) error {
 		return fmt.Errorf("the recovery starts from a block %d that nobody has shown", r.Height)
 	case !c.mark.Time.Before(r.Time):
 		return errors.New("this validator has voted since the recovery was planned")
+	case !c.chain.recoveries().with(r).has(r):
+		return errors.New("there has been another recovery since this one was planned")
 	}
 	return nil
 }
@@ -223,7 +221,7 @@ func Recover(cfg Config, r Recovery, holdings []Holding, endorsements []Endorsem
 }
 
 func (c closed) recover(r Recovery, holdings []Holding, endorsements []Endorsement) (missing []int, err error) {
-	if slices.ContainsFunc(c.mark.Recoveries, func(done Recovery) bool { return bytes.Equal(done.message(), r.message()) }) {
+	if c.mark.Recoveries.has(r) {
 		return nil, nil
 	}
 	if err := c.check(r, holdings); err != nil {
@@ -248,5 +246,5 @@ func (c closed) recover(r Recovery, holdings []Holding, endorsements []Endorseme
 	if err := c.disk.dropNotes(); err != nil {
 		return nil, err
 	}
-	return nil, mark{Time: c.mark.Time, Recoveries: append(c.mark.Recoveries, r)}.save(vfs.Default, c.cfg.Mark)
+	return nil, mark{Time: c.mark.Time, Recoveries: c.chain.recoveries().with(r)}.save(vfs.Default, c.cfg.Mark)
 }

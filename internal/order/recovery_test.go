@@ -1,6 +1,7 @@
 package order
 
 import (
+	"crypto/sha256"
 	"errors"
 	"flag"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
 )
 
 // All these tests also fail if any key signs twice between recoveries. See watchVotes.
@@ -257,7 +259,7 @@ func TestWhatARecoveryGaveUpCannotComeBack(t *testing.T) {
 	}
 	d, _ := decodeDecided(kept)
 	vote := d.commit.GetVote(int32(slices.IndexFunc(d.commit.ToProto().Signatures, func(s cmtproto.CommitSig) bool { return len(s.Signature) > 0 })))
-	if !c.nodes[1].chain.recoveries.void(vote.Height, vote.Timestamp) {
+	if !c.nodes[1].chain.recoveries().void(vote.Height, vote.Timestamp) {
 		t.Error("a vote for it would still count")
 	}
 }
@@ -302,4 +304,118 @@ func (c *cluster) restoreSome() {
 	c.t.Logf("restored %d of %d; needed a recovery: %v", count, size, c.resume())
 	c.keeps(lost[0], history)
 	c.agree(c.all()...)
+}
+
+// The operators give up some blocks in a recovery. Later one of them loses its machine, and comes back as the
+// guide says: with its keys, and no mark. A liar has kept the blocks that were given up.
+func TestANodeRestoredAfterARecoveryIsNotFedWhatThatGaveUp(t *testing.T) {
+	c := newCluster(t, 4).run()
+	var backups []vfs.FS
+	for _, i := range c.all() {
+		backups = append(backups, c.image(i))
+	}
+	for range 3 {
+		c.order(c.all()...)
+	}
+	const victim, liar = 0, 1
+	var kept [][]byte
+	for height := range c.nodes[liar].Head() {
+		block, _ := c.nodes[liar].Anchor(height + 1)
+		kept = append(kept, block)
+	}
+	for _, i := range c.all() {
+		c.restore(i, backups[i])
+	}
+	r := c.recover(c.all()...)
+	c.order(c.all()...)
+	for c.nodes[2].Head() < uint64(len(kept)) {
+		c.order(2)
+	}
+
+	c.wipe(victim)
+	c.stop(liar)
+	c.start(victim)
+	l := dialAsTurncoat(c, liar, victim)
+	for i, block := range kept {
+		_ = l.links[victim].Write(newFrame(kindDecided, position{height: int64(i + 1)}, block))
+	}
+	time.Sleep(3 * time.Second)
+	for height := uint64(r.Height + 1); height <= min(c.nodes[victim].Head(), uint64(len(kept))); height++ {
+		if got, want := c.block(victim, height), c.block(2, height); !got.Time.Equal(want.Time) || fmt.Sprint(got.Entries) != fmt.Sprint(want.Entries) {
+			t.Fatalf("the recovery went on from block %d. The restored node has another block %d than its peers, and is at %d where they are at %d",
+				r.Height, height, c.nodes[victim].Head(), c.nodes[2].Head())
+		}
+	}
+}
+
+// loseBlocks puts every disk back to before some blocks. It returns the disk that one node had by then.
+func (c *cluster) loseBlocks(keeper int) (kept vfs.FS) {
+	var backups []vfs.FS
+	for _, i := range c.all() {
+		backups = append(backups, c.image(i))
+	}
+	for range 2 {
+		c.order(c.all()...)
+	}
+	kept = c.disks[keeper]
+	for _, i := range c.all() {
+		c.restore(i, backups[i])
+	}
+	return kept
+}
+
+func TestANodeThatMissedARecoveryFollowsIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4).run()
+	c.loseBlocks(3)
+	c.restore(3, vfs.NewCrashableMem())
+	holdings, r := c.survey(0, 1, 2)
+	endorsements, err := c.endorse(r, holdings, 0, 1, 2)
+	for i := range 3 {
+		err = errors.Join(err, c.install(i, r, holdings, endorsements))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.votes.Clear()
+	c.start(c.all()...) // so that it hears the others vote for the first block
+	c.awaitVoting(c.all()...)
+	c.stop(0) // It is needed now, at heights where it has signed before.
+	c.order(1, 2, 3)
+	if log := c.agree(3, 1, 2); log[r.Height].History == "" || r.Height > 0 && log[r.Height-1].History != "" {
+		t.Errorf("the recovery went on from block %d, and the blocks are %+v", r.Height, log)
+	}
+}
+
+func TestANodeWhoseBlocksWereGivenUpStopsAndSaysSo(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4).run()
+	c.disks[3] = c.loseBlocks(3)
+	c.recover(0, 1, 2)
+	c.order(0, 1, 2)
+	c.start(3)
+	c.await("it to stop", func() bool { return errors.Is(c.nodes[3].Err(), ErrGivenUp) })
+	c.stop(3)
+	if _, err := open(c.configs[3], c.disks[3]); !errors.Is(err, ErrGivenUp) {
+		t.Fatalf("started again: %v", err)
+	}
+	c.restore(3, vfs.NewCrashableMem())
+	c.start(3)
+	c.awaitVoting(3)
+	c.agree(3, 0)
+}
+
+func TestALaterRecoveryMayGiveUpAnEarlier(t *testing.T) {
+	at := func(height, second int64) Recovery { return Recovery{Height: height, Time: time.Unix(second, 0)} }
+	all := recoveries{at(10, 1), at(50, 2)}.with(at(30, 3), at(10, 1), at(70, 4))
+	if !all.equal(recoveries{at(10, 1), at(30, 3), at(70, 4)}) {
+		t.Fatalf("these stand: %v", all)
+	}
+	for _, digest := range [][]byte{nil, make([]byte, sha256.Size)} {
+		for height := range int64(80) {
+			if got := listedIn(&types.Header{AppHash: append(digest, all.below(height).list()...)}); !got.equal(all.below(height)) {
+				t.Errorf("a header at height %d lists %v", height, got)
+			}
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -190,7 +191,7 @@ func (s *signer) doubt(height, from int64) error {
 		return fmt.Errorf("its key has voted for a block at height %d, and its data is older than that vote", height)
 	case m.Last.Height > 0:
 		return nil
-	case len(m.Recoveries) > 0:
+	case len(m.Recoveries) > len(m.Recoveries.below(from-1)):
 		from = m.Recoveries[len(m.Recoveries)-1].Height + 1
 	case from > 1:
 		// Every newcomer starts behind the log, and meanwhile a single faulty
@@ -208,6 +209,26 @@ func (s *signer) forgottenLock() *types.Vote {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.unheld
+}
+
+// onRecovery notes recoveries in the mark, which outlasts the data. They make void
+// what the key had signed above them, as they do for those who took part.
+func (s *signer) onRecovery(all recoveries) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	news := slices.DeleteFunc(slices.Clone(all), s.mark.Recoveries.has)
+	if len(news) == 0 {
+		return
+	}
+	if news.void(s.mark.Last.Height, s.mark.Time) {
+		s.mark, s.unheld = mark{Time: s.mark.Time}, nil
+	}
+	if s.mark.Recoveries = all; s.mark.lost {
+		return // They are saved with its first signature.
+	}
+	if err := s.mark.save(s.disk, s.cfg.Mark); err != nil {
+		s.fail(err)
+	}
 }
 
 // signed returns the height of the key's last signature, and the votes kept from there.

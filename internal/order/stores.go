@@ -80,6 +80,7 @@ func resume(cfg Config, c *chain, d *disk) (sm.State, *blockStore, error) {
 		LastValidators:  types.NewValidatorSet(nil),
 		Validators:      c.at(height + 1).validators(height + 1),
 		NextValidators:  c.at(height + 2).validators(height + 2),
+		AppHash:         c.past(height + 1),
 	}
 	blocks := &blockStore{disk: d, chain: c}
 	if height == 0 {
@@ -92,6 +93,8 @@ func resume(cfg Config, c *chain, d *disk) (sm.State, *blockStore, error) {
 	last, err := c.prove(height, data)
 	if errors.Is(err, errUnknownEpoch) {
 		return state, nil, durable.Failure(cfg.Dir, fmt.Errorf("block %d: %w", height, err)) // epochs are saved first
+	} else if errors.Is(err, ErrGivenUp) {
+		return state, nil, fmt.Errorf("block %d: %w", height, err)
 	} else if err != nil {
 		return state, nil, fmt.Errorf("block %d is corrupt, or belongs to another network: %w", height, err)
 	}
@@ -99,7 +102,6 @@ func resume(cfg Config, c *chain, d *disk) (sm.State, *blockStore, error) {
 	state.LastBlockID = last.commit.BlockID
 	state.LastBlockTime = last.block.Time
 	state.LastValidators = c.at(height).validators(height)
-	state.AppHash = c.after(height).digest
 	state.LastResultsHash = sm.TxResultsHash(emptyResults(len(last.block.Txs)))
 	blocks.newest.Store(&types.SignedHeader{Header: new(last.block.Header), Commit: last.commit})
 	return state, blocks, nil

@@ -70,6 +70,16 @@ type Batch struct {
 // still to be checked, since a validator may carry forged ones.
 type Verified struct{ *Batch }
 
+// In returns the name that batches are signed for in one history of the network's log.
+// A recovery goes over the same heights and hearings again, so what validators
+// signed before one must not count after it. The first history is empty.
+func (n Network) In(history string) Network {
+	if history == "" {
+		return n
+	}
+	return Network(Hash("history", n[:], []byte(history)))
+}
+
 // Sign encodes the batch as an entry: a signature, then the bytes signed.
 func (b *Batch) Sign(network Network, key ed25519.PrivateKey) []byte {
 	entry := b.pack(make([]byte, ed25519.SignatureSize, 1<<10))

@@ -47,9 +47,10 @@ const (
 	endOfVote   = 0x80 // and zeros after it
 )
 
-// SaltFor derives the salt of a vote, so that none has to be stored.
-func SaltFor(secret [32]byte, hearing HearingID) Salt {
-	d := Hash("salt", secret[:], Number(hearing))
+// SaltFor derives the salt of a vote, so that none has to be stored. It takes the seed of the
+// hearing's draw, since after a recovery a number may be given out again, whose salts are public.
+func SaltFor(secret [32]byte, hearing HearingID, draw Digest) Salt {
+	d := Hash("salt", secret[:], Number(hearing), draw[:])
 	return Salt(d[:len(Salt{})])
 }
 

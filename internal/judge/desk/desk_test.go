@@ -46,7 +46,7 @@ func TestASeatCommitsThroughABusyAndCarelessProvider(t *testing.T) {
 		defer func() { stop(); <-d.stopped }()
 		go d.Run(ctx)
 
-		vote, _ := (<-sent).Commits[0].Open(0, record.SaltFor([32]byte{}, 7))
+		vote, _ := (<-sent).Commits[0].Open(0, record.SaltFor([32]byte{}, 7, record.Digest{}))
 		if answer := must(delays.Unpack(vote)); !strings.Contains(answer.String(), `"minutes":90`) {
 			t.Errorf("it committed to %s", answer)
 		}

@@ -111,7 +111,7 @@ func (s *seat) sit(ctx context.Context, matter *kernel.Matter) (record.Vote, err
 		s.do(ctx, work)
 		switch {
 		case len(work.Records.Commits) > 0:
-			vote, _ := work.Records.Commits[0].Open(0, record.SaltFor([32]byte{}, matter.Hearing))
+			vote, _ := work.Records.Commits[0].Open(0, record.SaltFor([32]byte{}, matter.Hearing, matter.Draw.Seed))
 			return vote, nil
 		case trouble != record.Well && s.failure != nil:
 			return nil, fmt.Errorf("%s: %w", trouble, s.failure)

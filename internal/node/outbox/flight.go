@@ -15,6 +15,7 @@ type signature [ed25519.SignatureSize]byte
 // A flight is a batch that was appended and has not come back. The log keeps
 // offering it, so its records are sent again only once it can no longer count.
 type flight struct {
+	network record.Network
 	height  uint64
 	records record.Records
 	size    int
@@ -32,10 +33,12 @@ func freshNonce() (nonce record.Nonce) {
 	return nonce
 }
 
-func (o *Outbox) sign(b *record.Batch) []byte { return b.Sign(o.Network, o.Key) }
-
 func (o *Outbox) send(batch *record.Batch) {
-	entry := o.sign(batch)
+	o.mu.Lock()
+	network := o.Network
+	o.mu.Unlock()
+	sign := func(b *record.Batch) []byte { return b.Sign(network, o.Key) }
+	entry := sign(batch)
 	if len(entry) > record.MaxEntry && batch.Len() > 1 {
 		rest := *batch
 		batch.Records, rest.Records = halve(batch.Records)
@@ -43,11 +46,11 @@ func (o *Outbox) send(batch *record.Batch) {
 		o.send(&rest)
 		return
 	}
-	f := &flight{height: batch.Height, records: batch.Records, size: len(entry), sent: time.Now()}
+	f := &flight{network: network, height: batch.Height, records: batch.Records, size: len(entry), sent: time.Now()}
 	entries := [][]byte{entry}
 	if o.Rewrite != nil {
 		f.records, f.size = record.Records{Nonces: batch.Nonces}, 0
-		entries = o.Rewrite(batch, o.sign)
+		entries = o.Rewrite(batch, sign)
 	}
 
 	id := signature(entry)
@@ -89,18 +92,17 @@ func (o *Outbox) Applied(height uint64, arrivals []Arrival, behind bool) {
 			o.recallBelow(height)
 		}
 	}
-	if height >= Lifetime {
-		o.recallBelow(height + 1 - Lifetime)
-	}
+	o.recallBelow(max(height+1, Lifetime) - Lifetime)
 	if o.gap > longGap && !o.due.IsZero() {
 		o.sendBy(time.Now())
 	}
 	o.nudge()
 }
 
+// recallBelow recalls the flights from before a height, and those of another history.
 func (o *Outbox) recallBelow(height uint64) {
 	for id, f := range o.flights {
-		if f.height < height {
+		if f.height < height || f.network != o.Network {
 			o.recall(id)
 		}
 	}

@@ -47,7 +47,7 @@ func Counts(b *record.Batch, height uint64) bool {
 
 // Config describes the validator that an outbox speaks for.
 type Config struct {
-	Network    record.Network
+	Network    record.Network // until [Outbox.SignFor] says otherwise
 	Self       record.Validator
 	Key        ed25519.PrivateKey
 	Validators int
@@ -113,6 +113,14 @@ func (o *Outbox) Begin(first uint64, validators int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.epochFrom, o.gap, o.waiting.Shares = first, gapFor(validators), nil
+}
+
+// SignFor says which history batches must name from now on, and must come before
+// Applied tells of a block in it. That sends again what was signed for another.
+func (o *Outbox) SignFor(network record.Network) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.Network = network
 }
 
 // Greeted reports whether the greeting has come back.

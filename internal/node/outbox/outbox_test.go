@@ -92,7 +92,7 @@ func TestNothingIsSaidUntilTheGreetingComesBack(t *testing.T) {
 			d.Fatalf("the greeting is %+v", b)
 		}
 		former := &record.Batch{Hello: true, Records: record.Records{Nonces: []record.Nonce{{1}}}}
-		d.block(Arrival{d.sign(former), former})
+		d.block(Arrival{former.Sign(d.Network, d.Key), former})
 		d.sent(time.Minute, 0)
 
 		d.block(greeting...)
@@ -221,6 +221,18 @@ func TestNoOldShareLeavesInABatchOfANewEpoch(t *testing.T) {
 		d.block()
 		if b := d.sent(time.Second, 1)[0].Batch; len(b.Shares) > 0 || len(b.Commits) != 2 {
 			d.Fatalf("then came %+v", b)
+		}
+	})
+}
+
+func TestWhatWasSignedBeforeARecoveryIsSentAgain(t *testing.T) {
+	run(t, func(d *rig) {
+		void := d.sent(time.Second, 1)[0]
+		d.SignFor(d.Network.In("a recovery"))
+		d.block()
+		again := d.sent(time.Second, 1)[0]
+		if _, err := record.Open(again.Entry, d.Network, []ed25519.PublicKey{d.Key.Public().(ed25519.PublicKey)}); err != nil || again.Batch.Nonces[0] != void.Batch.Nonces[0] {
+			d.Fatalf("then came %+v: %v", again.Batch, err)
 		}
 	})
 }

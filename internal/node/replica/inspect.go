@@ -34,7 +34,8 @@ const (
 // What it remembers saves time, and never changes an answer.
 type Inspector struct {
 	network   record.Network
-	ahead     atomic.Pointer[Epoch] // that of the last block inspected
+	ahead     atomic.Pointer[Epoch]          // that of the last block inspected
+	signedFor atomic.Pointer[record.Network] // likewise
 	preview   atomic.Pointer[preview]
 	responses responses
 	passed    *lru.Cache[signature, pass]
@@ -53,10 +54,11 @@ const recentSigners = 1 << 14
 
 func signerOf(r *record.Request) signer { return signer{r.App, r.Signer} }
 
-// A pass is good for one entry, in one epoch.
+// A pass is good for one entry, in one epoch of one history.
 type pass struct {
-	entry record.Digest
-	epoch *Epoch
+	entry     record.Digest
+	epoch     *Epoch
+	signedFor record.Network
 }
 
 type signature [ed25519.SignatureSize]byte
@@ -68,6 +70,8 @@ type Block struct {
 	Bytes   int      // of all entries, skipped ones too
 	Skipped int
 	Epoch   *Epoch // the epoch that it is in
+	// SignedFor is the network in this block's history: see [record.Network.In].
+	SignedFor record.Network
 
 	prechecks map[signedRequest]*precheck
 	rehearsal rehearsal
@@ -95,29 +99,30 @@ func NewInspector(network record.Network, genesis *home.Genesis) *Inspector {
 	in := &Inspector{network: network, passed: passed, keys: keys}
 	in.responses.offered = map[record.Validator]uint64{}
 	in.ahead.Store(begun(genesis.Epoch(network), nil, 0))
+	in.signedFor.Store(&network)
 	return in
 }
 
 // Check says whether an entry is worth a place on the log.
 func (in *Inspector) Check(entry []byte) error {
-	e := in.ahead.Load()
-	if in.hasPassed(entry, e) {
+	e, signedFor := in.ahead.Load(), *in.signedFor.Load()
+	if in.hasPassed(entry, e, signedFor) {
 		return nil
 	}
-	batch, err := record.Open(entry, in.network, e.keys)
+	batch, err := record.Open(entry, signedFor, e.keys)
 	if err == nil {
 		in.responses.onOffer(batch.Batch)
-		in.passed.Add(signature(entry), pass{sha256.Sum256(entry), e})
+		in.passed.Add(signature(entry), pass{sha256.Sum256(entry), e, signedFor})
 	}
 	return err
 }
 
-func (in *Inspector) hasPassed(entry []byte, e *Epoch) bool {
+func (in *Inspector) hasPassed(entry []byte, e *Epoch, signedFor record.Network) bool {
 	if len(entry) < len(signature{}) {
 		return false
 	}
 	passed, ok := in.passed.Peek(signature(entry))
-	return ok && passed == pass{sha256.Sum256(entry), e}
+	return ok && passed == pass{sha256.Sum256(entry), e, signedFor}
 }
 
 // open returns the batch of each entry that counts in a block, and zero for the others.
@@ -130,8 +135,8 @@ func (in *Inspector) open(b *Block, entries [][]byte) []record.Verified {
 		if err != nil || !outbox.Counts(batch, b.Height) {
 			continue
 		}
-		if opened[i].Batch = batch; b.stored == nil && !in.hasPassed(entry, b.Epoch) {
-			signings, unchecked = append(signings, batch.Signing(entry, in.network, b.Epoch.keys)), append(unchecked, i)
+		if opened[i].Batch = batch; b.stored == nil && !in.hasPassed(entry, b.Epoch, b.SignedFor) {
+			signings, unchecked = append(signings, batch.Signing(entry, b.SignedFor, b.Epoch.keys)), append(unchecked, i)
 		}
 	}
 	for i, genuine := range record.Genuine(signings) {
@@ -150,14 +155,16 @@ func (in *Inspector) Inspect(raw order.Block) (b *Block) {
 	if p := in.preview.Load(); p.shows(raw, e) {
 		b = p.block()
 	} else {
-		b = in.inspect(newBlock(raw, e), raw.Entries, runtime.GOMAXPROCS(0))
+		b = in.inspect(in.newBlock(raw, e), raw.Entries, runtime.GOMAXPROCS(0))
 	}
+	in.signedFor.Store(new(b.SignedFor))
 	in.responses.onBlock(b)
 	return b
 }
 
-func newBlock(raw order.Block, e *Epoch) *Block {
-	return &Block{Block: hall.Block{Height: raw.Height, Time: raw.Time, Proposer: record.Validator(raw.Proposer)}, Epoch: e}
+func (in *Inspector) newBlock(raw order.Block, e *Epoch) *Block {
+	heard := hall.Block{Height: raw.Height, Time: raw.Time, Proposer: record.Validator(raw.Proposer)}
+	return &Block{Block: heard, Epoch: e, SignedFor: in.network.In(raw.History)}
 }
 
 func (in *Inspector) inspect(b *Block, entries [][]byte, cores int) *Block {

@@ -24,7 +24,7 @@ type preview struct {
 }
 
 func (p *preview) shows(raw order.Block, e *Epoch) bool {
-	return p != nil && p.epoch == e && p.raw.Height == raw.Height && p.raw.Proposer == raw.Proposer &&
+	return p != nil && p.epoch == e && p.raw.History == raw.History && p.raw.Height == raw.Height && p.raw.Proposer == raw.Proposer &&
 		p.raw.Time.Equal(raw.Time) && slices.EqualFunc(p.raw.Entries, raw.Entries, bytes.Equal)
 }
 
@@ -32,7 +32,7 @@ func (p *preview) shows(raw order.Block, e *Epoch) bool {
 // need not. It takes one core, and leaves the rest to the vote.
 func (in *Inspector) Preview(raw order.Block) *Block {
 	p := &preview{raw: raw, epoch: in.ahead.Load()}
-	p.block = sync.OnceValue(func() *Block { return in.inspect(newBlock(raw, p.epoch), raw.Entries, 1) })
+	p.block = sync.OnceValue(func() *Block { return in.inspect(in.newBlock(raw, p.epoch), raw.Entries, 1) })
 	in.preview.Store(p)
 	return p.block()
 }

@@ -13,7 +13,8 @@ import (
 // InspectLate inspects a block for a node that is catching up. It takes one core,
 // which keeps ahead of the hall and leaves the others to the node's neighbours.
 func (r *Replica) InspectLate(raw order.Block) (*Block, error) {
-	b := newBlock(raw, r.ahead.Load())
+	b := r.newBlock(raw, r.ahead.Load())
+	r.signedFor.Store(new(b.SignedFor))
 	spotless, err := r.store.Spotless(raw.Height)
 	if spotless {
 		level, failure := r.store.Level(raw.Height)

@@ -23,28 +23,27 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// A batch is signed for a network and a height, and not for a history. After
-// `recover --accept-loss` the log goes over the same heights and hearing numbers
-// again, so what honest validators signed in the history that was given up counts
-// in the new one. Here one validator of four kept those batches. It forges nothing.
+// After `recover --accept-loss` the log goes over the same heights and hearing numbers
+// again. Here one validator of four has kept the batches that honest validators signed in
+// the history that was given up, and proposes them in the new one. It forges nothing.
 
-const keysHoardFile = "hoard"
+const hoardFile = "hoard"
 
 // The test binary is also the program of that validator.
 func init() {
-	if len(os.Args) > 3 && os.Args[1] == "keys-hoarder" {
-		log.Fatal(keysRunHoarder(os.Args[2], os.Args[3]))
+	if len(os.Args) > 3 && os.Args[1] == "hoarder" {
+		log.Fatal(runHoarder(os.Args[2], os.Args[3]))
 	}
 }
 
-// keysRunHoarder is the node command. In the mode "keep" it also saves the entries of
+// runHoarder is the node command. In the mode "keep" it also saves the entries of
 // the blocks that it votes on. In the others it puts some of them on the log again.
-func keysRunHoarder(mode, dir string) error {
+func runHoarder(mode, dir string) error {
 	h, err := home.Load(dir)
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(dir, keysHoardFile)
+	path := filepath.Join(dir, hoardFile)
 	hoard, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
@@ -73,25 +72,30 @@ func keysRunHoarder(mode, dir string) error {
 		cfg.Select = func(entries [][]byte) [][]byte { // In its own turn to propose.
 			again := slices.DeleteFunc(slices.Clone(old), func(entry []byte) bool {
 				b, err := record.Peek(entry)
-				return err != nil || b.Height > height.Load() ||
-					!(mode == "shares" && len(b.Shares) > 0 || mode == "commits" && len(b.Commits) > 0)
+				return err != nil || mode != "all" && (b.Height > height.Load() ||
+					!(mode == "shares" && len(b.Shares) > 0 || mode == "commits" && len(b.Commits) > 0))
 			})
 			return append(again, entries...)
 		}
 	}})
 }
 
-// keysRunAs restarts validator 0.
-func (n *network) keysRunAs(mode string) {
+func (n *network) makeHoarder(validator int, mode string) {
+	v := n.Cluster.Nodes[validator]
+	v.Command = []string{v.Command[0], "hoarder", mode, v.Home.Dir}
+}
+
+// runAs restarts validator 0.
+func (n *network) runAs(mode string) {
 	v := n.Cluster.Nodes[0]
 	v.Kill()
-	v.Command = []string{v.Command[0], "keys-hoarder", mode, v.Home.Dir}
+	n.makeHoarder(0, mode)
 	n.must(v.Start())
 }
 
-// keysLoseHistory backs every disk up, lets lost happen, and then follows
+// loseHistory backs every disk up, lets lost happen, and then follows
 // docs/OPERATING.md for "A third or more are lost", with --accept-loss.
-func (n *network) keysLoseHistory(mode string, lost func()) (reached uint64) {
+func (n *network) loseHistory(mode string, lost func()) (reached uint64) {
 	nodes := n.Cluster.Nodes
 	for _, v := range nodes {
 		v.Kill()
@@ -99,7 +103,7 @@ func (n *network) keysLoseHistory(mode string, lost func()) (reached uint64) {
 	for _, v := range nodes {
 		n.must(v.Backup())
 	}
-	n.keysRunAs("keep")
+	n.runAs("keep")
 	n.startAll()
 	n.must(n.Cluster.WaitReady(n.ctx))
 	lost()
@@ -115,7 +119,7 @@ func (n *network) keysLoseHistory(mode string, lost func()) (reached uint64) {
 		v.Home.Settings.ExcuseForksThrough = reached + 1000
 		n.must(v.Home.SaveSettings())
 	}
-	n.keysRunAs(mode)
+	n.runAs(mode)
 	n.startAll()
 	var err error // The old client remembers the old history.
 	n.Client, err = client.New(client.Config{Nodes: n.Cluster.URLs(), App: n.Info.App, Token: n.Info.Token, Network: n.Info.Network, PublicKey: n.Info.PublicKey})
@@ -123,7 +127,7 @@ func (n *network) keysLoseHistory(mode string, lost func()) (reached uint64) {
 	return reached
 }
 
-func (n *network) keysHalted() (reasons []string) {
+func (n *network) haltReasons() (reasons []string) {
 	for v := 1; v < len(n.Cluster.Nodes); v++ {
 		if why := n.status(v).Halted; why != "" {
 			reasons = append(reasons, fmt.Sprintf("validator %d: %s", v, why))
@@ -133,22 +137,22 @@ func (n *network) keysHalted() (reasons []string) {
 }
 
 func TestSharesFromBeforeARecoveryHaltEveryNode(t *testing.T) {
-	known.Bug(t, "N2")
+	known.Long(t)
 	for name, mode := range map[string]string{"control": "nothing", "replayed": "shares"} {
 		t.Run(name, func(t *testing.T) {
 			n := start(t)
-			reached := n.keysLoseHistory(mode, func() {
+			reached := n.loseHistory(mode, func() {
 				stop := n.load()
 				time.Sleep(10 * time.Second)
 				stop()
 			})
-			for i := 0; n.ctx.Err() == nil && n.status(1).Height < reached+10 && n.keysHalted() == nil; i++ {
+			for i := 0; n.ctx.Err() == nil && n.status(1).Height < reached+10 && n.haltReasons() == nil; i++ {
 				ctx, cancel := context.WithTimeout(n.ctx, time.Second)
 				n.Client.Ask(ctx, "kessa-port", fmt.Sprint("after-", i), json.RawMessage("{}"))
 				cancel()
 			}
 			time.Sleep(5 * time.Second)
-			halted := n.keysHalted()
+			halted := n.haltReasons()
 			if halted == nil {
 				n.asked = nil
 				n.ask(1)
@@ -163,13 +167,13 @@ func TestSharesFromBeforeARecoveryHaltEveryNode(t *testing.T) {
 				n.must(v.Start())
 			}
 			time.Sleep(10 * time.Second)
-			t.Logf("after a restart without it: %q", n.keysHalted())
+			t.Logf("after a restart without it: %q", n.haltReasons())
 		})
 	}
 }
 
 func TestVotesFromBeforeARecoveryPayAFalseClaim(t *testing.T) {
-	known.Bug(t, "N2")
+	known.Long(t)
 	for name, mode := range map[string]string{"control": "nothing", "replayed": "commits"} {
 		t.Run(name, func(t *testing.T) {
 			n := start(t)
@@ -184,13 +188,13 @@ func TestVotesFromBeforeARecoveryPayAFalseClaim(t *testing.T) {
 				q, err := n.Client.Ask(n.ctx, port, port, json.RawMessage(`{"incident":"storm"}`))
 				n.must(err)
 				if q, err = n.Client.Wait(n.ctx, q.ID, client.UntilFinal); q == nil {
-					n.Fatal(errors.Join(err, fmt.Errorf("halted: %q", n.keysHalted())))
+					n.Fatal(errors.Join(err, fmt.Errorf("halted: %q", n.haltReasons())))
 				}
 				return q
 			}
 
 			// Brill was closed for 70 hours. That claim is heard in the history that is lost.
-			reached := n.keysLoseHistory(mode, func() {
+			reached := n.loseHistory(mode, func() {
 				if q := claim("brill"); q.Paid != 100 {
 					t.Fatalf("the true claim: %+v", q)
 				}
@@ -201,6 +205,70 @@ func TestVotesFromBeforeARecoveryPayAFalseClaim(t *testing.T) {
 			if q := claim("calma"); q.Paid != 0 || q.Award != 0 {
 				t.Errorf("a port that was closed for 3 hours: %s, with a checked proof, paid %d on the answer %s", q.Status, q.Paid, q.Answer)
 			}
+		})
+	}
+}
+
+// All come back from backups, and recover with --accept-loss. Validator 3 has kept the honest
+// validators' batches from the blocks that were given up, and proposes them again.
+func TestBatchesThatARecoveryGaveUpDoNotHaltTheNetwork(t *testing.T) {
+	known.Long(t)
+	for name, replays := range map[string]bool{"control, no liar": false, "a liar replays them": true} {
+		t.Run(name, func(t *testing.T) {
+			n := start(t)
+			v := n.Cluster.Nodes
+			n.makeHoarder(3, "keep")
+			for _, each := range v {
+				each.Kill()
+				n.must(errors.Join(each.Backup(), each.Start(), each.WaitReady(n.ctx)))
+			}
+			stop := n.load()
+			time.Sleep(8 * time.Second)
+			stop()
+			reached := uint64(n.gauge(0, "log_height"))
+			for _, each := range v {
+				each.Kill()
+			}
+			for _, each := range v {
+				each.Home.Settings.ExcuseForksThrough = reached + 10 // as the guide says
+				n.must(errors.Join(each.Rollback(), os.Remove(each.Home.MarkFile()), each.Home.SaveSettings()))
+			}
+			n.must(n.recover("--accept-loss"))
+			if replays {
+				n.makeHoarder(3, "all")
+			} else {
+				n.makeHoarder(3, "nothing")
+			}
+			n.startAll()
+			app := n.Cluster.App
+			fresh, err := client.New(client.Config{Nodes: n.Cluster.URLs(), App: app.Name, Key: app.Key, Network: n.Info.Network, PublicKey: n.Info.PublicKey})
+			n.must(err)
+			n.Client = fresh // The old one remembers the seals that were given up.
+			stop = n.load()
+			time.Sleep(20 * time.Second)
+			stop()
+			halted := func() (count int) {
+				for i := range 3 {
+					if status := n.status(i); status.Halted != "" {
+						t.Errorf("honest validator %d has halted: %s", i, status.Halted)
+						count++
+					}
+				}
+				return count
+			}
+			if halted() == 0 {
+				ctx, cancel := context.WithTimeout(n.ctx, 30*time.Second)
+				defer cancel()
+				if _, err := n.Client.Decide(ctx, "kessa-port", "afterwards", json.RawMessage("{}")); err != nil {
+					t.Errorf("nothing is decided any more (validator 0 saw %d false shares): %v", n.said(0, "false seal share"), err)
+				}
+				return
+			}
+			t.Log("and again, after a restart without the liar:")
+			n.Cluster.Stop()
+			n.must(errors.Join(v[0].Start(), v[1].Start(), v[2].Start()))
+			time.Sleep(10 * time.Second)
+			halted()
 		})
 	}
 }

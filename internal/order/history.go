@@ -1,0 +1,152 @@
+package order
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cometbft/cometbft/types"
+)
+
+// ErrGivenUp means that a block or an epoch is of a history that a recovery has given up.
+var ErrGivenUp = errors.New("it is of a history that a recovery has given up")
+
+// recoveries are those that have made a history, oldest first. Each goes on from a
+// higher block than the one before, since otherwise it would have given that up too.
+//
+// After a recovery the log goes over the same heights again, and a liar may have
+// kept all that was signed at them. So every header lists the recoveries below it.
+// A vote for a block thus names its history, and any decided header proves its
+// recoveries to a node that took no part. Endorsements could not: operators may
+// endorse a plan, and then go on by another.
+type recoveries []Recovery
+
+// with returns the recoveries that stand among these and some more.
+func (all recoveries) with(more ...Recovery) (standing recoveries) {
+	every := slices.Concat(all, more)
+	slices.SortStableFunc(every, func(a, b Recovery) int { return cmp.Or(a.Time.Compare(b.Time), cmp.Compare(a.Height, b.Height)) })
+	for _, r := range every {
+		standing = append(standing.below(r.Height), r)
+	}
+	return standing
+}
+
+// below returns those that a block at a height comes after.
+func (all recoveries) below(height int64) recoveries {
+	for len(all) > 0 && all[len(all)-1].Height >= height {
+		all = all[:len(all)-1]
+	}
+	return slices.Clip(all)
+}
+
+func (all recoveries) has(r Recovery) bool { return slices.ContainsFunc(all, r.is) }
+
+func (all recoveries) equal(others recoveries) bool {
+	return slices.EqualFunc(all, others, Recovery.is)
+}
+
+func (r Recovery) is(other Recovery) bool {
+	return r.Height == other.Height && r.Time.Equal(other.Time)
+}
+
+// void reports whether a vote is from a history that was given up. It can decide
+// no block of this one, but would take the place of its signer's true vote.
+func (all recoveries) void(height int64, signed time.Time) bool {
+	return slices.ContainsFunc(all, func(r Recovery) bool { return height > r.Height && signed.Before(r.Time) })
+}
+
+// A listed recovery is a tag, a height and a time. Its length does not divide a
+// digest's, so a list can be told from the digest of epochs before it.
+const listedBytes = 1 + 8 + 8
+
+func (all recoveries) list() (listed []byte) {
+	for _, r := range all {
+		listed = binary.BigEndian.AppendUint64(append(listed, 'r'), uint64(r.Height))
+		listed = binary.BigEndian.AppendUint64(listed, uint64(r.Time.UnixNano()))
+	}
+	return listed
+}
+
+// listedIn returns the recoveries that a header lists.
+func listedIn(h *types.Header) (all recoveries) {
+	if len(h.AppHash) < sha256.Size && len(h.AppHash)%listedBytes != 0 {
+		return nil
+	}
+	listed := h.AppHash
+	if len(listed)%listedBytes != 0 {
+		listed = listed[sha256.Size:]
+	}
+	for ; len(listed) >= listedBytes; listed = listed[listedBytes:] {
+		height, when := binary.BigEndian.Uint64(listed[1:]), binary.BigEndian.Uint64(listed[9:])
+		all = append(all, Recovery{Height: int64(height), Time: time.Unix(0, int64(when)).UTC()})
+	}
+	return all
+}
+
+// recoveries returns all that this node knows of, whether or not its blocks have reached them.
+func (c *chain) recoveries() recoveries { return *c.recovered.Load() }
+
+// past returns what a header at a height must say of the history before it: the
+// digest of the epochs decided, and the recoveries.
+func (c *chain) past(height int64) []byte {
+	return slices.Concat(c.after(height-1).digest, c.history(height))
+}
+
+// history returns the [Block.History] of a height.
+func (c *chain) history(height int64) []byte { return c.recoveries().below(height).list() }
+
+// checkPast refuses a header whose epochs are not those that this node knows, or
+// that leaves out a recovery. It may list more than this node knows of.
+func (c *chain) checkPast(h *types.Header) error {
+	listed := listedIn(h)
+	if !c.recoveries().with(listed...).below(h.Height).equal(listed) {
+		return ErrGivenUp
+	}
+	if !bytes.Equal(h.AppHash, slices.Concat(c.after(h.Height-1).digest, listed.list())) {
+		return errUnknownEpoch
+	}
+	return nil
+}
+
+// recall adds the recoveries of a header from this node's own disk.
+func (c *chain) recall(h *types.Header) { c.recovered.Store(new(c.recoveries().with(listedIn(h)...))) }
+
+// heed adds the recoveries of a header that was vouched for. It gives [ErrGivenUp]
+// if this node has followed a history that one of them gave up.
+func (c *chain) heed(h *types.Header) (err error) {
+	c.heeding.Lock()
+	defer c.heeding.Unlock()
+	known := c.recoveries()
+	all := known.with(listedIn(h)...)
+	news := slices.IndexFunc(all, func(r Recovery) bool { return !known.has(r) })
+	if news < 0 {
+		return nil
+	}
+	c.recovered.Store(&all)
+	if followed := max(c.disk.height(), c.latest().first-epochDelay); followed > all[news].Height {
+		err = fmt.Errorf("this node has the log up to block %d, and after block %d %w", followed, all[news].Height, ErrGivenUp)
+	}
+	c.onRecovery(err)
+	return err
+}
+
+// heed checks a header from a peer, and learns its recoveries.
+func (c *Comet) heed(h *types.SignedHeader) error {
+	if err := c.chain.vouch(h); err != nil {
+		return err
+	}
+	return c.chain.heed(h.Header)
+}
+
+// onRecovery acts on one that this node took no part in, or had forgotten.
+func (c *Comet) onRecovery(givenUp error) {
+	c.signer.onRecovery(c.chain.recoveries())
+	if givenUp != nil {
+		c.fail(givenUp)
+	}
+}

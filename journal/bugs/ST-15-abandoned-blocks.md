@@ -1,0 +1,18 @@
+# ST-15: a node restored after a recovery took the blocks that had been given up
+
+**How it showed.** A validator lost its machine some time after a recovery, and came back with its keys alone. A liar handed it the abandoned blocks, which are truly signed, and it took them.
+
+**Cause.** Recoveries were kept only in the file `signed`, which no backup has, and no peer could prove one.
+
+**Fix.** Every header lists the recoveries below it ([N2](N2-replay-after-recovery.md)), so any decided block proves them. The operators' endorsements would not have done:
+a plan can be endorsed and then dropped, and a liar could later show it to void a live history.
+
+- A node with no mark, or a newcomer, gossips with nobody until more members than can be liars have shown it their newest header (`order/briefing.go`).
+- A node that took no part learns of the recovery from the first block after it, notes it in its mark, and votes again.
+- If it already holds blocks that were given up, it halts and says so. It does not throw them away, since they may be the only copy.
+
+**Tests.** `TestANodeRestoredAfterARecoveryIsNotFedWhatThatGaveUp`, `TestANodeThatMissedARecoveryFollowsIt` and `TestANodeWhoseBlocksWereGivenUpStopsAndSaysSo`.
+
+**Cost.** A node that has lost its mark catches up only once it has reached a third of the validators. One that took no part cannot vote for the first block after a recovery.
+
+**Left.** A validator that took no part, and still has its mark, follows the old history until a peer shows it the new. It may hold those blocks already, and no rule could tell it sooner.
