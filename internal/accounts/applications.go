@@ -103,6 +103,13 @@ func (b *Books) enrol(app record.Application) {
 // have enrolled others. So only those on the new list are administrators then.
 func (b *Books) reenrol(old []record.Application) {
 	revoked := false
+	for _, app := range b.settings.Applications {
+		a := b.Accounts[app.Name]
+		if a != nil && !slices.ContainsFunc(old, func(was record.Application) bool { return was.Name == app.Name }) {
+			revoked = revoked || a.Admin && !a.Dropped && slices.ContainsFunc(a.Keys, func(k record.Key) bool { return !bytes.Equal(k.Public, app.Key) })
+			a.Keys = nil // It is appointed with the key that the validators name, and no other.
+		}
+	}
 	for _, was := range old {
 		b.Accounts[was.Name].Dropped = true
 		revoked = revoked || was.Admin && !slices.ContainsFunc(b.settings.Applications, func(app record.Application) bool {

@@ -14,12 +14,12 @@ import (
 
 // These commands serve a founding and a change alike.
 
-func stepCommand(away *[]string) *cobra.Command {
+func stepCommand() *cobra.Command {
 	return asOperator(&cobra.Command{
 		Use:   "step FOLDER --dir DIR --charter ID",
 		Short: "By hand: speak in the open round; after the last, give DIR its share and make it ready to run",
 	}, func(p printer, dir string, folder *founding.Folder) error {
-		stepped, err := founding.Step(dir, folder, *away...)
+		stepped, err := founding.Step(dir, folder)
 		if err != nil {
 			return err
 		}

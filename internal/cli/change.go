@@ -25,7 +25,7 @@ func init() { register(groupRun, changeCommand) }
 
 func changeCommand() *cobra.Command {
 	cmd := parent("change", "Change a network's validators or settings together with its other operators",
-		proposeCommand(), changeJoinCommand(), changeStatusCommand(), settingsCommand(), mendCommand(), changeStepCommand(), closeCommand(), submitCommand())
+		proposeCommand(), changeJoinCommand(), changeStatusCommand(), settingsCommand(), mendCommand(), stepCommand(), closeCommand(), submitCommand())
 	cmd.Long = `Change a running network through a FOLDER that all its operators can read and write.
 
 One of them proposes the change, and each runs join, which does the rest. For a folder that
@@ -113,13 +113,6 @@ func onChange(cmd *cobra.Command, run func(printer, *founding.Folder) error) *co
 		}
 		return run(p, folder)
 	})
-}
-
-func changeStepCommand() *cobra.Command {
-	var away []string
-	cmd := stepCommand(&away)
-	cmd.Flags().StringSliceVar(&away, "away", nil, "a validator that you know, other than by the folder, to have taken no part")
-	return cmd
 }
 
 func changeStatusCommand() *cobra.Command {

@@ -16,7 +16,7 @@ func init() { register(groupRun, foundCommand) }
 
 func foundCommand() *cobra.Command {
 	cmd := parent("found", "Found a network together with other operators",
-		foundJoinCommand(), foundStatusCommand(), mendCommand(), charterCommand(), stepCommand(new([]string)), closeCommand())
+		foundJoinCommand(), foundStatusCommand(), mendCommand(), charterCommand(), stepCommand(), closeCommand())
 	cmd.Long = `Found a network through a FOLDER that all its operators can read and write.
 
 Each runs join, which does everything. For a folder that is carried by hand, charter, step

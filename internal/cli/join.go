@@ -28,7 +28,7 @@ type attendance struct {
 
 func (a *attendance) flags(cmd *cobra.Command) {
 	dirFlag(cmd, &a.dir)
-	cmd.Flags().StringSliceVar(&a.away, "away", nil, "a validator not to wait for; ask its operator yourself first")
+	cmd.Flags().StringSliceVar(&a.away, "away", nil, "a validator not to wait for, in the rounds that can do without it")
 }
 
 // attend tells standard error whom it is waiting for.

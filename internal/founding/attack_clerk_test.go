@@ -15,16 +15,44 @@ func TestAClerkCannotPassOffTheCheatedAsAbsent(t *testing.T) {
 	w.speak(nil)
 	w.check(os.Remove(w.MessageFile("v005")))
 	w.check(os.Remove(w.MessageFile("v006")))
-	w.check(w.close())
-	w.hold(nil)
-	w.refuses("v002", "no check from v005, v006")
-	if exists(w.Dir, "sign.v002") {
+	expectError(t, w.close(), "no check from v005, v006")
+	if w.step("v002"); exists(w.Dir, "sign.v002") {
 		t.Error("it signed")
 	}
-	w.away = []string{"ada"}
-	w.refuses("v002", `no validator "ada"`)
-	w.away = []string{"v005"} // and so one of the faulty two
-	w.step("v002")
+	w.hold(tricks{"v005": nil}) // The honest could spare one.
+}
+
+// One validator of four is a liar, and one honest operator is really away. The liar
+// may have cheated it, and nobody could tell. Two honest shares would make no seal.
+func TestAChangeWithOneTrulyAwayLeavesEnoughShares(t *testing.T) {
+	for name, deal := range map[string]func(*message){"control": func(*message) {}, "the absent one is cheated": wrong(3)} {
+		t.Run(name, func(t *testing.T) {
+			w := found(t, 4)
+			w.propose(Change{Reshare: true})
+			w.hold(tricks{"v003": nil, "v000": deal})
+			w.speak(tricks{"v003": nil})
+			expectError(t, w.close(), "no check from v003")
+
+			liar := tricks{"v000": nil} // does no more than it must
+			w.hold(nil, nil, liar)
+			w.speak(nil)
+			w.begin()
+			for _, name := range []string{"v001", "v002", "v003"} {
+				h := w.home(name)
+				if _, held := h.Share(w.Conclusion().Epoch.Seal.Members[h.Settings.Self]); !held {
+					t.Errorf("%s has no share", name)
+				}
+			}
+			w.expectSeals()
+		})
+	}
+}
+
+func TestAFoundingWaitsUntilTheHonestCouldSealAlone(t *testing.T) {
+	m := meet(t, 4)
+	m.hold(cheats{3: nil, 0: wrong(3)})
+	m.speak(cheats{3: nil})
+	expectError(t, m.close(), "no check from v003")
 }
 
 // The clerk closes the last round without two of them, submits, and burns the folder.

@@ -16,7 +16,7 @@ import (
 )
 
 // A founder who deals last, and is the clerk, tries to choose the network's secret key.
-// It reads only the public folder, and as clerk leaves out the checks of those whom it cheated.
+// It reads only the public folder, and is even let silence those whom it cheated.
 func TestTheLastDealerCannotChooseTheKey(t *testing.T) {
 	for _, n := range []int{4, 7, 16} {
 		t.Run(fmt.Sprint(n), func(t *testing.T) { rogueKey(t, n) })
@@ -73,7 +73,7 @@ func rogueKey(t *testing.T, n int) {
 	m.check(m.Post(m.founders[rogue].Card.Name, deal.sign(m.founders[rogue].signing())))
 	m.check(m.close())
 
-	// The clerk closes the check round without the cheated founders' messages.
+	// The check round holds no complaint from the cheated founders.
 	late := func() cheats {
 		c := cheats{}
 		for v := served; v < n; v++ {
@@ -81,17 +81,17 @@ func rogueKey(t *testing.T, n int) {
 		}
 		return c
 	}
-	blank := func(network []byte) {
-		for v := n - faulty; v < n; v++ {
+	blank := func(from int, network []byte) {
+		for v := from; v < n; v++ {
 			m.check(m.Post(m.founders[v].Card.Name, (&message{From: partyID(v), After: m.after, Network: network}).sign(m.founders[v].signing())))
 		}
 	}
 	m.speak(late())
-	blank(nil)
+	blank(served, nil)
 	m.check(m.close())
 	m.hold(nil)
 	m.speak(late())
-	blank(m.conclusion.Network[:])
+	blank(n-faulty, m.conclusion.Network[:])
 	m.check(m.close())
 
 	observer, err := Open(m.Dir)

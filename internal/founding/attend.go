@@ -51,9 +51,10 @@ func Attend(ctx context.Context, dir string, folder *Folder, away []string, wait
 	if err != nil {
 		return Stepped{}, err
 	}
-	awayHolders, err := folder.holdersAmong(away)
-	if err != nil {
-		return Stepped{}, err
+	for _, name := range away {
+		if !slices.ContainsFunc(folder.parties, func(p party) bool { return p.name == name }) {
+			return Stepped{}, fmt.Errorf("the charter names no validator %q", name)
+		}
 	}
 	var told string
 	for {
@@ -68,7 +69,7 @@ func Attend(ctx context.Context, dir string, folder *Folder, away []string, wait
 		folder.excuse(missing, away)
 		switch {
 		case silent:
-			_, err = Step(dir, folder, awayHolders...)
+			_, err = Step(dir, folder)
 		case len(missing) == 0:
 			err = folder.closeFirst(minutes)
 		default:
@@ -94,18 +95,6 @@ func (c *Ceremony) excuse(missing map[string]string, away []string) {
 	}
 }
 
-func (c *Ceremony) holdersAmong(names []string) (holders []string, _ error) {
-	for _, name := range names {
-		s := slices.IndexFunc(c.parties, func(p party) bool { return p.name == name })
-		if s < 0 {
-			return nil, fmt.Errorf("the charter names no validator %q", name)
-		} else if c.parties[s].holds {
-			holders = append(holders, name)
-		}
-	}
-	return holders, nil
-}
-
 // closeFirst ends the open round, unless another has just done so. Then theirs count.
 func (f *Folder) closeFirst(minutes []byte) error {
 	path := f.minutesFile()
@@ -117,11 +106,9 @@ func (f *Folder) closeFirst(minutes []byte) error {
 	if !errors.Is(err, os.ErrExist) {
 		return err
 	}
-	theirs, err := Open(f.Dir)
+	theirs, err := openOnly(f.Dir, f.ID)
 	if err != nil {
 		return err
-	} else if theirs.ID != f.ID {
-		return errors.New("the charter in the folder has been swapped for another")
 	}
 	*f = *theirs
 	return nil

@@ -2,6 +2,7 @@ package founding
 
 import (
 	"bytes"
+	"encoding/hex"
 	"fmt"
 	"maps"
 	"os"
@@ -19,7 +20,6 @@ import (
 type network struct {
 	*meeting
 	dirs map[string]string // by the operator's name in the ceremony in hand
-	away []string          // as all operators know
 }
 
 func found(t testing.TB, n int) *network {
@@ -59,7 +59,6 @@ func (w *network) home(name string) *home.Home {
 func (w *network) propose(change Change) {
 	w.Helper()
 	var err error
-	w.away = nil
 	w.Folder, err = Propose(w.dirs["v001"], w.TempDir(), change)
 	w.check(err)
 }
@@ -67,14 +66,14 @@ func (w *network) propose(change Change) {
 func (w *network) step(names ...string) {
 	w.Helper()
 	for _, name := range names {
-		_, err := Step(w.dirs[name], w.Folder, w.away...)
+		_, err := Step(w.dirs[name], w.Folder)
 		w.check(err)
 	}
 }
 
 func (w *network) refuses(name, want string) {
 	w.Helper()
-	_, err := Step(w.dirs[name], w.Folder, w.away...)
+	_, err := Step(w.dirs[name], w.Folder)
 	expectError(w, err, want)
 }
 
@@ -86,9 +85,6 @@ func (w *network) speak(tricks tricks) {
 	for _, p := range w.parties {
 		trick, cheating := tricks[p.name]
 		if cheating && trick == nil {
-			if w.Round() == Checking && p.holds {
-				w.away = append(w.away, p.name)
-			}
 			continue
 		}
 		if w.step(p.name); !cheating {
@@ -160,7 +156,7 @@ func TestTwoJoinAndOneLeavesThoughSomeMisbehave(t *testing.T) {
 		leftOut []string
 	}{
 		"all are honest":          {},
-		"three are absent":        {[4]tricks{absent, absent, absent, absent}, []string{"v000", "v006"}},
+		"three are absent":        {[4]tricks{absent, {"v000": nil, "v006": nil}, absent, absent}, []string{"v000", "v006"}},
 		"a false piece is mended": {[4]tricks{{"v000": wrong(6), "v002": wrong(0)}}, nil},
 		"a false piece is not":    {[4]tricks{{"v000": wrong(6), "v002": wrong(0)}, nil, {"v000": nil, "v002": func(m *message) { m.Answers[0] = seal.Secret{1} }}}, []string{"v000", "v002"}},
 		"another secret is dealt": {[4]tricks{{"v002": foreign, "v003": func(m *message) { m.Commitments = nil }}}, []string{"v002", "v003"}},
@@ -217,13 +213,13 @@ func TestAThiefCannotKeepANewKeyFromItsShare(t *testing.T) {
 }
 
 func TestAnAbsentValidatorCatchesUpOnTwoChanges(t *testing.T) {
-	w, away := found(t, 5), tricks{"v004": nil}
+	w, away := found(t, 7), tricks{"v004": nil}
 	w.propose(Change{Remove: []string{"v002"}})
 	w.hold(tricks{"v004": nil, "v000": wrong(3)}, away, away, away)
 	w.begin()
 	first := w.Folder
 	w.refuses("v004", "[v000] dealt it false pieces")
-	team := []string{"v000", "v001", "v003"}
+	team := []string{"v000", "v001", "v003", "v005"}
 	for _, helper := range team {
 		w.check(Mend(w.dirs[helper], first, "v004", team))
 	}
@@ -331,4 +327,14 @@ func TestBadChanges(t *testing.T) {
 	w.check(publish(filepath.Join(w.Dir, genesisFile), other.Conclusion().Genesis))
 	_, err = Open(w.Dir)
 	expectError(t, err, "the genesis beside it is of")
+}
+
+func TestAnAdministratorCannotBeGivenTheKeyThatItHas(t *testing.T) {
+	w := found(t, 4)
+	change := Change{Admins: map[string]string{"ada": hex.EncodeToString(w.founders[0].Card.Key)}}
+	w.propose(change)
+	w.hold(nil)
+	w.begin()
+	_, err := Propose(w.dirs["v001"], t.TempDir(), change)
+	expectError(t, err, "name a new one")
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
@@ -14,28 +13,25 @@ import (
 // A change cannot be undone, and the old shares go as it begins. If too few honest
 // validators hold new ones by then, nothing is ever sealed again, and nobody can be
 // mended. Signatures do not rule that out: the faulty third signs too, and a clerk
-// can keep another third from their shares. So whoever signs a change sees to two
-// things first: that enough have checked their pieces, and that the pieces are kept.
+// can keep another third from their shares. So enough must have checked their pieces
+// before anything is signed, and whoever signs a change keeps the pieces.
 
-// enoughChecked reports whether the holders who were heard in the check round could
-// seal without the faulty. The others may have had their complaints dropped, and
-// the minutes cannot tell that from absence. Those that the signer knows to be
-// away count among the faulty.
-func (c *Ceremony) enoughChecked(away []string) error {
-	if _, err := c.holdersNamed(away); err != nil {
-		return err
-	}
+// enoughChecked reports whether the holders who are heard in the check round could
+// seal without the faulty. Any other may have been cheated, whether it was away or
+// its complaint was dropped, and it would take a seal's worth of helpers to mend it.
+func (c *Ceremony) enoughChecked(spoke func(s int) bool) error {
 	var unheard []string
 	for s, p := range c.parties[:c.holders] {
-		if c.minutes[Checking][s] == nil && !slices.Contains(away, p.name) {
+		if !spoke(s) {
 			unheard = append(unheard, p.name)
 		}
 	}
-	if c.holders-len(unheard) >= c.threshold()+ballot.Liars(c.holders) {
+	need := c.threshold() + ballot.Liars(c.holders)
+	if c.holders-len(unheard) >= need {
 		return nil
 	}
-	return fmt.Errorf("the minutes hold no check from %s, and if they were cheated the seals could stop for good. "+
-		"Ask them yourself: name with --away those who took no part, and if any did, begin again with another clerk", strings.Join(unheard, ", "))
+	return fmt.Errorf("there is no check from %s, and %d of %d must check their pieces, or a cheat could stop the seals for good; "+
+		"wait for them, or begin again without them", strings.Join(unheard, ", "), need, c.holders)
 }
 
 // keepCopy saves the record, as it was checked, in the validator's own directory.

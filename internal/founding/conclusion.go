@@ -104,11 +104,25 @@ func (c *Ceremony) conclude(answers []*message, minutes record.Digest) (*Conclus
 	if len(o.dealers) < need {
 		return nil, fmt.Errorf("only %d deals stand, and the key needs %d: wait for more answers, or begin again in a new folder", len(o.dealers), need)
 	}
-	if c.Change == nil {
-		return o, c.concludeFounding(o, hex.EncodeToString(minutes[:]))
+	finish := c.concludeFounding
+	if c.Change != nil {
+		finish, o.dealers = c.concludeChange, o.dealers[:need] // more would add nothing but chances to cheat the absent
 	}
-	o.dealers = o.dealers[:need] // more would add nothing but chances to cheat the absent
-	return o, c.concludeChange(o, hex.EncodeToString(minutes[:]))
+	if err := finish(o, hex.EncodeToString(minutes[:])); err != nil {
+		return nil, err
+	}
+	return o, c.checkShares(o)
+}
+
+// checkShares refuses a share of zero, which no node would take. It needs all of
+// one holder's pieces, so only that holder can bring it about, by dealing last.
+func (c *Ceremony) checkShares(o *Conclusion) error {
+	for _, p := range c.parties[:c.holders] {
+		if o.members[p.number].Check() != nil {
+			return fmt.Errorf("%s has made its own share zero; begin again without it", p.name)
+		}
+	}
+	return nil
 }
 
 func (c *Ceremony) concludeFounding(o *Conclusion, minutes string) (err error) {

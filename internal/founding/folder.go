@@ -68,7 +68,7 @@ func convene(dir, name string, charter []byte, beside map[string][]byte) (*Folde
 		if other, err := read(path, maxCharter); err == nil && !bytes.Equal(other, charter) {
 			return nil, fmt.Errorf("%s is another charter: it has other cards or other settings", path)
 		} else if err == nil {
-			return Open(dir)
+			return openOnly(dir, newCeremony(charter).ID)
 		}
 	}
 	err := os.MkdirAll(dir, 0o755)
@@ -81,7 +81,17 @@ func convene(dir, name string, charter []byte, beside map[string][]byte) (*Folde
 	if err != nil {
 		return nil, err
 	}
-	return Open(dir)
+	return openOnly(dir, newCeremony(charter).ID)
+}
+
+// openOnly is [Open] for one who knows which charter it means. Others can
+// change the folder between any two looks, so only what was opened can be compared.
+func openOnly(dir, id string) (*Folder, error) {
+	f, err := Open(dir)
+	if err == nil && f.ID != id {
+		return nil, fmt.Errorf("what %s holds is another charter: it has other cards or other settings", dir)
+	}
+	return f, err
 }
 
 // Open reads a folder's charter, and checks all of its minutes.

@@ -2,9 +2,11 @@ package founding
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -96,8 +98,8 @@ func TestEveryFounderGetsAShareThoughTwoOfSevenMisbehave(t *testing.T) {
 		leftOut []string
 	}{
 		"all are honest":            {},
-		"two are absent":            {[4]cheats{absent, absent, absent, absent}, []string{"v005", "v006"}},
-		"two deal and leave":        {[4]cheats{nil, absent, absent, absent}, nil},
+		"two are absent":            {[4]cheats{absent, {6: nil}, absent, absent}, []string{"v005", "v006"}},
+		"two deal and leave":        {[4]cheats{nil, {6: nil}, absent, absent}, nil},
 		"a false piece is mended":   {[4]cheats{{5: wrong(0)}}, nil},
 		"a false piece is not":      {[4]cheats{{5: wrong(0), 6: wrong(1)}, nil, {5: nil, 6: func(m *message) { m.Answers[1] = seal.Secret{1} }}}, []string{"v005", "v006"}},
 		"malformed deals":           {[4]cheats{{5: func(m *message) { m.Commitments[1][9]++ }, 6: func(m *message) { m.Pieces = nil }}}, []string{"v005", "v006"}},
@@ -249,4 +251,28 @@ func TestBadCharters(t *testing.T) {
 	expectError(t, err, "not a validator's card")
 	_, err = Begin([]byte(`{"version": 99, "novelty": true}`))
 	expectError(t, err, "rules are of version 99")
+}
+
+// `found join` and `change join` say that it is safe to stop them and run them again.
+// Each case stops the last step at one of its files.
+func TestJoiningGoesOnAfterACrashInItsLastStep(t *testing.T) {
+	m := meet(t, 4)
+	m.hold(nil, nil, nil, nil)
+	for _, file := range []string{home.KeysFile, home.SettingsFile, genesisFile, "signed"} {
+		t.Run(file, func(t *testing.T) {
+			dir := t.TempDir()
+			obstacle := filepath.Join(dir, file+".new", "in the way")
+			_, err := Init(dir, m.founders[1], home.Settings{Slots: 1})
+			m.check(errors.Join(err, os.MkdirAll(obstacle, 0o700)))
+			if _, err := Step(dir, m.Folder); err == nil {
+				t.Fatal("it did not stop")
+			}
+			m.check(os.RemoveAll(filepath.Dir(obstacle)))
+			if _, err := Step(dir, m.Folder); err != nil {
+				t.Errorf("running it again: %v", err)
+			} else if !exists(dir, "signed") {
+				t.Error("it is ready to run, and has no mark: it may not help to start the log")
+			}
+		})
+	}
 }

@@ -27,15 +27,16 @@ func (o *operator) finish() (*home.Home, error) {
 	if err := home.ReadPrivate(filepath.Join(o.home.Dir, home.SettingsFile), &settings); err != nil {
 		return nil, err
 	}
-	create := o.found
+	// The mark comes before the keys. Beside keys, a missing mark must be taken for a lost one.
+	if o.home.Genesis == nil {
+		if err := order.Found(o.home.MarkFile()); err != nil {
+			return nil, err
+		}
+	}
 	if settings.Self = o.number; o.Change != nil {
-		create = o.join
+		return o.join(settings)
 	}
-	h, err := create(settings)
-	if err != nil {
-		return nil, err
-	}
-	return h, order.Found(h.MarkFile())
+	return o.found(settings)
 }
 
 func (o *operator) found(settings home.Settings) (*home.Home, error) {

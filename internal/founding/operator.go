@@ -16,7 +16,6 @@ type operator struct {
 	folder  *Folder
 	home    *home.Home // only its Dir, if it has no network yet
 	founder *Founder   // nil for one that has served already
-	away    []string   // those that it knows to have taken no part
 }
 
 func attend(dir string, folder *Folder) (o *operator, err error) {
@@ -76,8 +75,7 @@ type Stepped struct {
 
 // Step does what is next for the validator in dir. While a round is open, it posts
 // its message. After the last, it gives dir its share, and makes a new one ready to run.
-// Away are the validators that its operator knows to have taken no part in a change.
-func Step(dir string, folder *Folder, away ...string) (Stepped, error) {
+func Step(dir string, folder *Folder) (Stepped, error) {
 	o, err := attend(dir, folder)
 	if err == nil && o.Change != nil && o.Round() == Signing && o.home.Genesis != nil {
 		err = o.completeCopy()
@@ -85,7 +83,6 @@ func Step(dir string, folder *Folder, away ...string) (Stepped, error) {
 	if err != nil {
 		return Stepped{}, err
 	}
-	o.away = away
 	stepped := Stepped{Name: o.name}
 	if folder.Round() == Done {
 		if stepped.Home, err = o.finish(); err != nil {
@@ -133,9 +130,6 @@ func (o *operator) readyToSign() error {
 		if err := o.keepShare(); err != nil {
 			return err
 		}
-	}
-	if err := o.enoughChecked(o.away); err != nil {
-		return err
 	}
 	return o.keepCopy()
 }

@@ -69,7 +69,8 @@ func (c *Ceremony) holdersNamed(names []string) (ids []partyID, _ error) {
 // threshold is how many of the new shares will make a seal.
 func (c *Ceremony) threshold() int { return seal.Threshold(c.holders) }
 
-// enoughSpoke checks that over two thirds of each set that has a say have spoken.
+// enoughSpoke checks that over two thirds of each set that has a say have spoken,
+// and in the check round about five sixths.
 func (c *Ceremony) enoughSpoke(spoke func(s int) bool) error {
 	for _, set := range []struct {
 		name string
@@ -88,6 +89,9 @@ func (c *Ceremony) enoughSpoke(spoke func(s int) bool) error {
 		if count < need && set.like.speaksIn(c.Round()) {
 			return fmt.Errorf("only %d of %d %s have spoken, and the round needs %d", count, set.size, set.name, need)
 		}
+	}
+	if c.Round() == Checking {
+		return c.enoughChecked(spoke)
 	}
 	return nil
 }

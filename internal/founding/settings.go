@@ -80,7 +80,9 @@ func (c Change) appoint(config *hall.Config) error {
 		admin, err := Admin(name, c.Admins[name])
 		if err != nil {
 			return err
-		} else if i := find(name); i >= 0 {
+		} else if i := find(name); i >= 0 && config.Applications[i].Key.Equal(admin.Key) {
+			return fmt.Errorf("%q was appointed with that very key, so the keys that it has added since would stay; name a new one", name)
+		} else if i >= 0 {
 			config.Applications[i] = admin
 		} else {
 			config.Applications = append(config.Applications, admin)

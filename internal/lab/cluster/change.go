@@ -94,13 +94,7 @@ func (c *Cluster) Change(ctx context.Context, change Change) (*founding.Folder, 
 	for _, n := range present {
 		operators = append(operators, n.Home.Dir)
 	}
-	var away []string
-	for _, v := range change.Absent {
-		if v := record.Validator(v); before.Has(v) && folder.Draft.Holds(v, before.Validators[v].Key) {
-			away = append(away, founding.NameOf(before, v))
-		}
-	}
-	if err := change.hold(ctx, folder, operators, away); err != nil {
+	if err := change.hold(ctx, folder, operators); err != nil {
 		return nil, nil, err
 	}
 	nodes := make([]*Node, len(dirs))
@@ -145,13 +139,13 @@ func (c Change) share(ctx context.Context, path string) error {
 }
 
 // hold takes every step of a ceremony, for the validators in these directories.
-func (c Change) hold(ctx context.Context, folder *founding.Folder, dirs, away []string) error {
+func (c Change) hold(ctx context.Context, folder *founding.Folder, dirs []string) error {
 	for {
 		var work errgroup.Group
 		work.SetLimit(runtime.GOMAXPROCS(0))
 		for _, dir := range dirs {
 			work.Go(func() error {
-				stepped, err := founding.Step(dir, folder, away...)
+				stepped, err := founding.Step(dir, folder)
 				if err != nil || !stepped.Spoke {
 					return err
 				}

@@ -9,12 +9,11 @@ import (
 	"testing"
 
 	"github.com/tallyhall/tallyhall/internal/hall"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 )
 
-// keysFounders returns the charter of four founders, as each of them makes it for `found join`, and their directories.
-func keysFounders(t *testing.T) (*meeting, Charter, map[string]string) {
+// initFounders returns the charter of four founders, as each of them makes it for `found join`, and their directories.
+func initFounders(t *testing.T) (*meeting, Charter, map[string]string) {
 	m, dirs := &meeting{TB: t}, map[string]string{}
 	charter := meet(t, 4).Charter
 	charter.Cards = nil
@@ -28,11 +27,10 @@ func keysFounders(t *testing.T) (*meeting, Charter, map[string]string) {
 	return m, charter, dirs
 }
 
-// `found join` is Meet, and then a Step in each round. It compares charter.json with its own, and then
-// opens the folder afresh. If a change.json lies there too, that is what it opens, and nothing asks for consent.
+// `found join` is Meet, and then a Step in each round. It asks for no consent,
+// so a change.json beside the true charter must not be what it opens.
 func TestFoundJoinAttendsOnlyItsOwnCharter(t *testing.T) {
-	known.Bug(t, "N3")
-	m, charter, dirs := keysFounders(t)
+	m, charter, dirs := initFounders(t)
 
 	// Someone who can write to the folder has founded a network alone, and so holds all of its key.
 	// It proposes to add the founders' public cards, and leaves their true charter beside that.
@@ -60,10 +58,9 @@ func TestFoundJoinAttendsOnlyItsOwnCharter(t *testing.T) {
 		h.Settings.Self, h.First.Size(), h.Genesis.Seal.Key == stranger.History.Chain[0].Seal.Key)
 }
 
-// The same gap, as a race. The other charter is a founding too, so the command prints nothing unusual.
+// The charter is swapped between two looks. The other is a founding too, so the command would print nothing unusual.
 func TestFoundJoinIsNotFooledByASwappedCharter(t *testing.T) {
-	known.Bug(t, "N3")
-	m, charter, _ := keysFounders(t)
+	m, charter, _ := initFounders(t)
 	stuffed := charter
 	stuffed.Cards = slices.Clone(charter.Cards)
 	for i := range 9 {

@@ -5,17 +5,16 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-func keysEnrolling(s *stage, admin, signer, name string, alsoAdmin bool) record.Request {
+func enrollingBy(s *stage, admin, signer, name string, alsoAdmin bool) record.Request {
 	body := must(json.Marshal(record.Application{Name: name, Key: publicOf(name), Allowance: 1, Admin: alsoAdmin}))
 	return s.requestBy(admin, signer, record.Enrol, "", string(body))
 }
 
-// keysAppoint begins the epoch of `change propose --admin NAME=KEY`, or with no key that of `--drop-admin NAME`.
-func keysAppoint(s *stage, name, key string) {
+// appoint begins the epoch of `change propose --admin NAME=KEY`, or with no key that of `--drop-admin NAME`.
+func appoint(s *stage, name, key string) {
 	s.settings.Applications = slices.DeleteFunc(slices.Clone(s.settings.Applications), func(a record.Application) bool { return a.Name == name })
 	if key != "" {
 		s.settings.Applications = append(s.settings.Applications, record.Application{Name: name, Key: publicOf(key), Allowance: 60, Admin: true})
@@ -23,7 +22,7 @@ func keysAppoint(s *stage, name, key string) {
 	s.books.Adopt(s.settings)
 }
 
-func keysTaken(s *stage, r record.Request) bool {
+func takenLater(s *stage, r record.Request) bool {
 	s.pass(day)
 	return s.carry(0, r)[0].Refusal == nil
 }
@@ -31,14 +30,13 @@ func keysTaken(s *stage, r record.Request) bool {
 // docs/OPERATING.md: "For an administrator's key, use --admin APP=KEY or --drop-admin APP. A thief may have enrolled
 // more administrators, so either deposes all that were enrolled and not appointed by the validators."
 func TestANewKeyForAnAdministratorDeposesTheThiefs(t *testing.T) {
-	known.Bug(t, "N6")
 	for _, robbed := range []string{"insurer", "deputy"} { // The first, whom the validators appointed, is the control.
 		t.Run(robbed, func(t *testing.T) {
 			s := newStage(t)
-			s.want(taken, keysEnrolling(s, "insurer", "insurer", "deputy", true))
-			s.want(taken, keysEnrolling(s, robbed, robbed, "backdoor", true)) // by the thief
-			keysAppoint(s, robbed, "fresh")
-			if keysTaken(s, keysEnrolling(s, "backdoor", "backdoor", "another", true)) {
+			s.want(taken, enrollingBy(s, "insurer", "insurer", "deputy", true))
+			s.want(taken, enrollingBy(s, robbed, robbed, "backdoor", true)) // by the thief
+			appoint(s, robbed, "fresh")
+			if takenLater(s, enrollingBy(s, "backdoor", "backdoor", "another", true)) {
 				t.Error("after the change, the thief's administrator still enrols administrators")
 			}
 		})
@@ -47,18 +45,17 @@ func TestANewKeyForAnAdministratorDeposesTheThiefs(t *testing.T) {
 
 // The operators are told that the change would "let the key K, and no other, act as the application".
 func TestAnAdministratorThatIsAppointedAgainHasOnlyTheKeyNamed(t *testing.T) {
-	known.Bug(t, "N6")
 	for _, key := range []string{"fresh", "insurer"} { // The first is the control.
 		t.Run(key, func(t *testing.T) {
 			s := newStage(t)
 			s.want(taken, s.addingKey("insurer", "laptop", record.AllScopes, 0))
 			s.want(taken, s.revoking("laptop", "insurer")) // A thief has the laptop. The first key has never left its safe.
-			keysAppoint(s, "insurer", "")
-			keysAppoint(s, "insurer", key)
-			if keysTaken(s, keysEnrolling(s, "insurer", "laptop", "backdoor", true)) {
+			appoint(s, "insurer", "")
+			appoint(s, "insurer", key)
+			if takenLater(s, enrollingBy(s, "insurer", "laptop", "backdoor", true)) {
 				t.Error("the key that --drop-admin revoked enrols administrators again")
 			}
-			if !keysTaken(s, keysEnrolling(s, "insurer", key, "customer", false)) {
+			if !takenLater(s, enrollingBy(s, "insurer", key, "customer", false)) {
 				t.Error("the key that the validators appointed is refused")
 			}
 		})

@@ -1,0 +1,12 @@
+# N6: replacing a stolen administrator's key did not shut the thief out
+
+**How it showed.** If the robbed administrator had been enrolled by another, `--admin` deposed none of those that the thief had enrolled. And an administrator that was dropped, and appointed again with its first key, got back the thief's keys in place of that one.
+
+**Cause.** Only the validators' old list was searched for revoked keys, and an account kept its keys if the one named was that of its enrolment.
+
+**Fix.** A name that enters the list gets the key named and no other. If an administrator loses any key by that, all that were not appointed are deposed.
+A change that names the very key that an appointed administrator has would do nothing, so it is refused when it is proposed.
+
+**Tests.** `TestANewKeyForAnAdministratorDeposesTheThiefs`, `TestAnAdministratorThatIsAppointedAgainHasOnlyTheKeyNamed` and `TestAnAdministratorCannotBeGivenTheKeyThatItHas`.
+
+**Cost.** Appointing an enrolled administrator that has tokens or further keys also deposes the other enrolled ones.
