@@ -60,7 +60,7 @@ func archive(ctx context.Context, dir string, withData bool, w io.Writer) error 
 	if err != nil {
 		return err
 	}
-	if _, err := os.Stat(h.Data()); !withData || errors.Is(err, os.ErrNotExist) {
+	if _, err := os.Lstat(h.Data()); !withData || errors.Is(err, os.ErrNotExist) {
 		return h.Archive(w, "")
 	}
 	backup, err := control.Open(ctx, dir, control.Backup, nil)

@@ -149,11 +149,13 @@ func (c *Comet) Scrub(ctx context.Context, rest func(context.Context) error) err
 }
 
 // Backup makes dir a copy of the log, as a crash just now might have left it.
+// If there is no room for that, the log goes on.
 func (c *Comet) Backup(dir string) error {
 	c.disk.open.RLock()
 	defer c.disk.open.RUnlock()
 	if c.disk.db == nil {
 		return ErrClosed
 	}
-	return c.disk.db.Checkpoint(filepath.Join(dir, "blocks"), pebble.WithFlushedWAL())
+	db := c.disk.db
+	return c.disk.await(func() error { return db.Checkpoint(filepath.Join(dir, "blocks"), pebble.WithFlushedWAL()) })
 }

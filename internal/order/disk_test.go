@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -152,4 +153,38 @@ func TestADiskThatFillsAtEachWriteSaysSo(t *testing.T) {
 			t.Fatalf("after %d writes: %v", room, err)
 		}
 	}
+}
+
+// The disk has room for the log, and none for the copy that a backup makes of its newest files.
+func TestABackupThatFindsNoRoomReturns(t *testing.T) {
+	c := newCluster(t, 4)
+	c.disks[0] = errorfs.Wrap(c.disks[0], errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, "staging") {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	c.run().order(0)
+	node := c.nodes[0]
+	returns := func(f func() error) bool {
+		done := make(chan error, 1)
+		go func() { done <- f() }()
+		select {
+		case <-done:
+			return true
+		case <-time.After(10 * time.Second):
+			return false
+		}
+	}
+	if !returns(func() error { return node.Backup("/staging") }) {
+		t.Errorf("Backup has not returned after 10 s; the log says: %v", node.Err())
+	}
+	if node.Backup("/staging") == nil {
+		t.Error("a backup that found no room succeeded")
+	}
+	c.order(0)
+	if !returns(node.Close) {
+		t.Error("nor has Close, so the node neither works nor ends")
+	}
+	c.nodes[0] = nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -43,15 +44,21 @@ func (f *fuse) check(err error) error {
 
 // attempt runs something that writes, and returns even if that never does.
 func (f *fuse) attempt(write func() error) error {
+	if err := f.await(write); err != nil {
+		f.blow(err)
+		return context.Cause(f.fate)
+	}
+	return nil
+}
+
+// await is attempt for work whose own failure does the log no harm.
+func (f *fuse) await(work func() error) error {
 	if f.fate.Err() == nil {
 		done := make(chan error, 1)
-		go func() { done <- write() }()
+		go func() { done <- work() }()
 		select {
 		case err := <-done:
-			if err == nil {
-				return nil
-			}
-			f.blow(err)
+			return err
 		case <-f.fate.Done():
 		}
 	}
@@ -82,21 +89,27 @@ func (l pebbleLogger) Fatalf(format string, args ...any) {
 	select {}
 }
 
+// A fusedFS guards the log's own files. Those of a backup lie outside, and fail as any file does.
 type fusedFS struct {
 	vfs.FS
 	*fuse
 }
 
-func (fs fusedFS) fused(file vfs.File, err error) (vfs.File, error) {
+func (fs fusedFS) fused(name string, file vfs.File, err error) (vfs.File, error) {
+	if within, _ := filepath.Rel(fs.dir, name); !filepath.IsLocal(within) {
+		return file, err
+	}
 	return fusedFile{file, fs.fuse}, fs.check(err)
 }
 
 func (fs fusedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return fs.fused(fs.FS.Create(name, category))
+	file, err := fs.FS.Create(name, category)
+	return fs.fused(name, file, err)
 }
 
 func (fs fusedFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return fs.fused(fs.FS.ReuseForWrite(old, name, category))
+	file, err := fs.FS.ReuseForWrite(old, name, category)
+	return fs.fused(name, file, err)
 }
 
 // OpenDir passes its own failure on, since Pebble probes for directories with it.
@@ -105,7 +118,7 @@ func (fs fusedFS) OpenDir(name string) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return fs.fused(dir, nil)
+	return fs.fused(name, dir, nil)
 }
 
 type fusedFile struct {

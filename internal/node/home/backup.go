@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -27,11 +28,14 @@ import (
 var notBackedUp = []string{lockFile, controlFile, "signed", "*.log", "*.log.*", "*.new", dataDir + "*"}
 
 // backedUpData leaves out the parties' statements, since an erasure could not reach a backup.
-var backedUpData = []string{".", "format", "store", "log"}
+var backedUpData = []string{"format", "store", "log"}
 
 // Archive writes a backup. Its data is taken from the directory data, which must
 // be still, or is left out if that is empty.
 func (h *Home) Archive(w io.Writer, data string) error {
+	if _, err := secretFiles(h.Dir); err != nil {
+		return err
+	}
 	compressed, err := zstd.NewWriter(w, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
 	if err != nil {
 		return err
@@ -44,10 +48,7 @@ func (h *Home) Archive(w io.Writer, data string) error {
 		})
 	})
 	if err == nil && data != "" {
-		err = addTree(archive, data, dataDir, func(name string) bool {
-			top, _, _ := strings.Cut(name, "/")
-			return slices.Contains(backedUpData, top)
-		})
+		err = addTree(archive, data, dataDir, func(name string) bool { return slices.Contains(backedUpData, name) })
 	}
 	if err != nil {
 		return err // and the archive is left without its end
@@ -55,29 +56,35 @@ func (h *Home) Archive(w io.Writer, data string) error {
 	return errors.Join(archive.Close(), compressed.Close())
 }
 
+// addTree follows links, since keys or data may be kept on another disk, and fails if that is away.
 func addTree(archive *tar.Writer, dir, under string, wanted func(name string) bool) error {
-	return fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if !wanted(entry.Name()) {
+			continue
+		}
+		from, name := filepath.Join(dir, entry.Name()), path.Join(under, entry.Name())
+		info, err := os.Stat(from)
 		switch {
 		case err != nil:
-			return err
-		case entry.IsDir() && !wanted(name):
-			return fs.SkipDir
-		case entry.IsDir(), !wanted(name):
-			return nil
+		case info.IsDir():
+			err = addTree(archive, from, name, func(string) bool { return true })
+		case info.Mode().IsRegular():
+			err = addFile(archive, from, name)
 		}
-		return addFile(archive, filepath.Join(dir, name), path.Join(under, name))
-	})
+		if err != nil && (exists(from) || !errors.Is(err, os.ErrNotExist)) { // or else the node has just removed it
+			return err
+		}
+	}
+	return nil
 }
 
-// addFile follows a link, since keys may be kept on another disk.
 func addFile(archive *tar.Writer, path, name string) error {
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return nil
-	}
 	file, err := os.Open(path)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil // The node has just removed it.
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	defer file.Close()
@@ -106,34 +113,100 @@ func Restore(backup io.Reader, dir string) (onlyData bool, _ error) {
 		return false, err
 	}
 	defer lock.Close()
-	if held, _ := os.ReadDir(h.Data()); len(held) > 0 {
-		return false, fmt.Errorf("%s is not empty, and may be newer than the backup; move it away first", h.Data())
-	}
-	unpacked, err := os.MkdirTemp(dir, dataDir+"-restoring-")
-	if err != nil {
+	if err := h.checkNoData(); err != nil {
 		return false, err
 	}
-	defer os.RemoveAll(unpacked)
-	if err := unpack(backup, unpacked); err != nil {
+	if !exists(h.Data()) {
+		defer os.Remove(h.Data()) // unless it has been filled
+	}
+	// The data may have a disk of its own, so each part is unpacked where it is to stay.
+	files, data := &Home{Dir: filepath.Join(dir, dataDir+"-"+restoringDir)}, filepath.Join(h.Data(), restoringDir)
+	defer os.RemoveAll(files.Dir)
+	defer os.RemoveAll(data)
+	if err := errors.Join(os.RemoveAll(files.Dir), os.RemoveAll(data), os.MkdirAll(data, 0o700)); err != nil {
+		return false, err
+	}
+	if err := unpack(backup, files.Dir, data); err != nil {
 		return false, fmt.Errorf("the backup cannot be read: %w", err)
 	}
-	ours, _ := h.GenesisFile()
-	if theirs, _ := (&Home{Dir: unpacked}).GenesisFile(); ours != nil && !bytes.Equal(ours, theirs) {
-		return false, fmt.Errorf("the backup is of another network than %s", dir)
-	}
 	onlyData = exists(filepath.Join(dir, KeysFile))
-	entries, err := os.ReadDir(unpacked)
-	_ = os.Remove(h.Data()) // It is empty, if it is there.
-	for _, entry := range entries {
-		to := filepath.Join(dir, entry.Name())
-		if !exists(to) && (entry.Name() == dataDir || !onlyData) {
-			err = errors.Join(err, os.Rename(filepath.Join(unpacked, entry.Name()), to))
-		}
+	databases, err := os.ReadDir(data)
+	switch {
+	case err != nil:
+		return false, err
+	case h.contradicts(files, genesisFile):
+		return false, fmt.Errorf("the backup is of another network than %s", dir)
+	case onlyData && len(databases) == 0:
+		return false, fmt.Errorf("the backup holds no data, and %s has its keys already", dir)
+	case !onlyData && exists(filepath.Join(files.Dir, vaultFile)) && h.contradicts(files, vaultFile):
+		return false, fmt.Errorf("%s has a %s that would not open the backup's keys; restore into a new directory", dir, vaultFile)
 	}
-	return onlyData, errors.Join(err, durable.SyncDir(dir))
+	for _, entry := range databases {
+		err = cmp.Or(err, os.Rename(filepath.Join(data, entry.Name()), filepath.Join(h.Data(), entry.Name())))
+	}
+	if err = cmp.Or(err, durable.SyncDir(h.Data()), durable.SyncDir(dir)); err != nil || onlyData {
+		return onlyData, err
+	}
+	return false, copyMissing(files.Dir, dir)
 }
 
-func unpack(backup io.Reader, dir string) (err error) {
+func (h *Home) checkNoData() error {
+	held, _ := os.ReadDir(h.Data()) // If it cannot be read, it cannot be written.
+	for _, entry := range held {
+		if entry.Name() != restoringDir && entry.Name() != "lost+found" {
+			return fmt.Errorf("%s is not empty, and may be newer than the backup; move it away first", h.Data())
+		}
+	}
+	return nil
+}
+
+// contradicts reports whether h has a file that another directory has not, byte for byte.
+func (h *Home) contradicts(other *Home, name string) bool {
+	ours, _ := os.ReadFile(filepath.Join(h.Dir, name))
+	theirs, _ := os.ReadFile(filepath.Join(other.Dir, name))
+	return ours != nil && !bytes.Equal(ours, theirs)
+}
+
+// copyMissing gives one directory the files of another that it lacks. The keys come
+// last, so that a restore which was cut short is not taken for a whole one.
+func copyMissing(from, to string) error {
+	entries, err := os.ReadDir(from)
+	if err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == KeysFile }); i >= 0 {
+		entries = slices.Concat(entries[:i], entries[i+1:], entries[i:i+1])
+	}
+	for _, entry := range entries {
+		source, target := filepath.Join(from, entry.Name()), filepath.Join(to, entry.Name())
+		if entry.IsDir() {
+			if err = errors.Join(os.MkdirAll(target, 0o700), durable.SyncDir(to)); err == nil {
+				err = copyMissing(source, target)
+			}
+		} else if !exists(target) {
+			err = copyFile(source, target)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func copyFile(from, to string) error {
+	info, err := os.Stat(from)
+	if err != nil {
+		return err
+	}
+	content, err := os.ReadFile(from)
+	if err != nil {
+		return err
+	}
+	return durable.Replace(to, content, info.Mode().Perm())
+}
+
+// unpack puts a backup's data in one directory, and all its other files in another.
+func unpack(backup io.Reader, dir, data string) (err error) {
 	buffered := bufio.NewReader(backup)
 	backup = buffered
 	if start, _ := buffered.Peek(len(ageHeader)); string(start) == ageHeader {
@@ -154,7 +227,7 @@ func unpack(backup io.Reader, dir string) (err error) {
 		} else if err != nil {
 			return err
 		}
-		if err := unpackFile(archive, header, dir); err != nil {
+		if err := unpackFile(archive, header, dir, data); err != nil {
 			return err
 		}
 	}
@@ -166,11 +239,14 @@ func unpack(backup io.Reader, dir string) (err error) {
 	return nil
 }
 
-func unpackFile(content io.Reader, header *tar.Header, dir string) error {
+func unpackFile(content io.Reader, header *tar.Header, dir, data string) error {
 	if !filepath.IsLocal(header.Name) || header.Typeflag != tar.TypeReg {
 		return fmt.Errorf("it holds %q, which no backup does", header.Name)
 	}
 	path := filepath.Join(dir, header.Name)
+	if name, isData := strings.CutPrefix(filepath.Clean(header.Name), dataDir+"/"); isData {
+		path = filepath.Join(data, name)
+	}
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}

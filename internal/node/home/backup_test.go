@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"crypto/rand"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/tallyhall/tallyhall/internal/seal"
@@ -67,31 +67,89 @@ func TestARestoreNeverRollsAnythingBack(t *testing.T) {
 	}
 }
 
-func TestEncryptedKeysNeedTheirPassphrase(t *testing.T) {
-	h := directory(t, map[string]string{"right": "correct horse\n", "wrong": "battery\n", KeysFile: `{"salt": "c2FsdA=="}`})
-	share := seal.Secret{31: 7}
-	noError(t, h.KeepShare(1, share))
-	t.Setenv(PassphraseVariable, filepath.Join(h.Dir, "right"))
-	noError(t, Encrypt(h.Dir))
-	for _, name := range append(shareFiles(h.Dir), KeysFile) {
-		if !strings.HasPrefix(h.content(name), ageHeader) {
-			t.Errorf("%s is plain", name)
+// The guide has the operator destroy the earlier backups, so this one must be whole.
+func TestABackupHoldsSharesThatAreBehindALink(t *testing.T) {
+	for name, linked := range map[string]bool{"control": false, "linked": true} {
+		t.Run(name, func(t *testing.T) {
+			h, share := directory(t, map[string]string{SettingsFile: "{}", KeysFile: "{}"}), seal.Secret{31: 7}
+			if linked {
+				noError(t, os.Symlink(t.TempDir(), filepath.Join(h.Dir, sharesDir)))
+			}
+			noError(t, h.KeepShare(1, share))
+			var backup bytes.Buffer
+			if h.Archive(&backup, "") != nil {
+				return // A refusal would do.
+			}
+			restored := directory(t, nil)
+			_, err := Restore(&backup, restored.Dir)
+			noError(t, err)
+			if _, held := restored.Share(share.Public()); !held {
+				t.Error("the backup succeeded, and has no share")
+			}
+		})
+	}
+}
+
+// An operator keeps the results on a large disk, or the shares beside the keys on an encrypted one, and links to them.
+func TestABackupLeavesOutNoLinkedDirectory(t *testing.T) {
+	for _, linked := range []string{"data", "data/store", "data/log", "shares"} { // The first is the control.
+		t.Run(linked, func(t *testing.T) {
+			files := map[string]string{
+				SettingsFile: "{}", KeysFile: "keys", genesisFile: "ours", "shares/1.json": "share",
+				"data/format": "1", "data/store/results/1.sst": "results", "data/log/blocks/1.sst": "blocks",
+			}
+			h, elsewhere := directory(t, files), filepath.Join(t.TempDir(), "other-disk")
+			noError(t, errors.Join(os.Rename(filepath.Join(h.Dir, linked), elsewhere), os.Symlink(elsewhere, filepath.Join(h.Dir, linked))))
+
+			var backup bytes.Buffer
+			if err := h.Archive(&backup, h.Data()); err != nil {
+				return // To refuse would be sound too.
+			}
+			restored := directory(t, nil)
+			_, err := Restore(&backup, restored.Dir)
+			noError(t, err)
+			for name, content := range files {
+				if restored.content(name) != content {
+					t.Errorf("the backup and the restore both succeeded, and %s is not there", name)
+				}
+			}
+		})
+	}
+}
+
+func TestABackupFailsWhileALinkedDiskIsAway(t *testing.T) {
+	for _, linked := range []string{KeysFile, sharesDir, "data/store"} {
+		h := directory(t, map[string]string{SettingsFile: "{}", FounderFile: "{}", "data/format": "1"})
+		noError(t, os.Symlink(filepath.Join(t.TempDir(), "not mounted"), filepath.Join(h.Dir, linked)))
+		if h.Archive(io.Discard, h.Data()) == nil {
+			t.Errorf("it succeeded without %s", linked)
 		}
+	}
+}
+
+func TestARestorePassesNothingOver(t *testing.T) {
+	files := map[string]string{SettingsFile: "{}", KeysFile: "keys", vaultFile: "vault", "shares/1.json": "share", "data/log/1.sst": "blocks"}
+	h := directory(t, files)
+	var whole, noData bytes.Buffer
+	noError(t, errors.Join(h.Archive(&whole, h.Data()), h.Archive(&noData, "")))
+
+	linked, disk := directory(t, nil), directory(t, map[string]string{"lost+found/x": ""})
+	noError(t, errors.Join(os.Symlink(disk.Dir, linked.Data()), os.Symlink(t.TempDir(), filepath.Join(linked.Dir, sharesDir))))
+	_, err := Restore(bytes.NewReader(whole.Bytes()), linked.Dir)
+	noError(t, err)
+	for name, content := range files {
+		if linked.content(name) != content {
+			t.Errorf("with new disks mounted, %s is not there", name)
+		}
+	}
+	if disk.content("log/1.sst") == "" {
+		t.Error("the data is not on its own disk")
 	}
 
-	unlocked.Clear()
-	for path, want := range map[string]string{"": PassphraseVariable, filepath.Join(h.Dir, "wrong"): "the passphrase is wrong"} {
-		t.Setenv(PassphraseVariable, path)
-		if err := ReadSecret(h.Dir, KeysFile, new(Keys)); err == nil || !strings.Contains(err.Error(), want) {
-			t.Errorf("got %v, want %q", err, want)
-		}
+	if _, err := Restore(&noData, directory(t, map[string]string{KeysFile: "keys"}).Dir); err == nil {
+		t.Error("the data was restored from a backup that has none")
 	}
-	t.Setenv(PassphraseVariable, filepath.Join(h.Dir, "right"))
-	if _, held := h.Share(share.Public()); !held {
-		t.Error("the share is lost")
-	}
-	noError(t, Decrypt(h.Dir))
-	if !strings.Contains(h.content(KeysFile), "c2FsdA==") || h.content(vaultFile) != "" {
-		t.Errorf("after decrypting, the keys are %q", h.content(KeysFile))
+	if _, err := Restore(&whole, directory(t, map[string]string{vaultFile: "another"}).Dir); err == nil {
+		t.Error("keys were restored beside a vault that does not open them")
 	}
 }

@@ -46,8 +46,9 @@ const (
 	lockFile      = "lock"
 	controlFile   = "control.json"
 
-	dataDir    = "data"
-	damagedDir = "damaged" // in the data
+	dataDir      = "data"
+	damagedDir   = "damaged"   // in the data
+	restoringDir = "restoring" // likewise
 	// StagingDir is where, in the data, a backup is put together.
 	StagingDir = "staging"
 )
@@ -103,16 +104,19 @@ func (h *Home) StatementsDir() string { return filepath.Join(h.Data(), "statemen
 // StoreDir is where results and checkpoints live.
 func (h *Home) StoreDir() string { return filepath.Join(h.Data(), "store") }
 
-// Create writes a new validator's files. It never replaces a key.
+// Create writes a new validator's files. It never replaces a key. The keys come last,
+// so a directory that has them is whole, and after a crash it can be created again.
 func Create(dir string, genesis []byte, settings Settings, keys Keys) (*Home, error) {
 	if err := prepare(dir); err != nil {
 		return nil, err
 	}
 	err := errors.Join(
-		WriteSecret(dir, KeysFile, keys),
 		WritePrivate(filepath.Join(dir, SettingsFile), settings),
 		durable.Replace(filepath.Join(dir, genesisFile), genesis, 0o644),
 	)
+	if err == nil {
+		err = WriteSecret(dir, KeysFile, keys)
+	}
 	if err != nil {
 		return nil, err
 	}

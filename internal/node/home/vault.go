@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 
@@ -196,16 +197,36 @@ func Decrypt(dir string) error {
 	return destroy(filepath.Join(dir, vaultFile))
 }
 
+// rewriteSecrets opens every secret before it writes any, and passes over none that is there.
 func rewriteSecrets(dir string, write func(name string, secret json.RawMessage) error) error {
-	for _, name := range append(shareFiles(dir), KeysFile, FounderFile) {
-		var secret json.RawMessage
-		err := ReadSecret(dir, name, &secret)
-		if err == nil {
-			err = replaceSecret(filepath.Join(dir, name), func() error { return write(name, secret) })
+	names, err := secretFiles(dir)
+	if err != nil {
+		return err
+	}
+	secrets := make([]json.RawMessage, len(names))
+	for i, name := range names {
+		if err := ReadSecret(dir, name, &secrets[i]); err != nil {
+			return err
 		}
-		if err != nil && !errors.Is(err, os.ErrNotExist) {
+	}
+	for i, name := range names {
+		if err := replaceSecret(filepath.Join(dir, name), func() error { return write(name, secrets[i]) }); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// secretFiles lists the keys and shares in dir. It fails if some may be on a disk that is away.
+func secretFiles(dir string) (names []string, _ error) {
+	if shares := filepath.Join(dir, sharesDir); exists(shares) {
+		if _, err := os.ReadDir(shares); err != nil {
+			return nil, err
+		}
+	}
+	names = slices.DeleteFunc([]string{KeysFile, FounderFile}, func(name string) bool { return !exists(filepath.Join(dir, name)) })
+	if len(names) == 0 {
+		return nil, fmt.Errorf("%s holds neither %s nor %s", dir, KeysFile, FounderFile)
+	}
+	return append(shareFiles(dir), names...), nil
 }
