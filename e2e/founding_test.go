@@ -118,6 +118,10 @@ func found(t *testing.T) (_ founders, step string) {
 		for _, name := range honest {
 			f.run(step+name, round)
 		}
+		if round == "check" { // Five would be too few, if two of them were faulty.
+			f.run("found close shared", "error: no check from late, liar")
+			f.run(step+"liar", round)
+		}
 		f.run("found close shared", "late: it has not spoken")
 	}
 	f.run("found status shared --genesis genesis.json", "liar: it gave no true answer to the complaint of ada")

@@ -3,12 +3,8 @@ package order
 import (
 	"bytes"
 	"os"
-	"strings"
-	"syscall"
 	"testing"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tallyhall/tallyhall/internal/known"
 )

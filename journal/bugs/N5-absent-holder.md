@@ -8,7 +8,7 @@
 whom not to wait for, and `change step` has lost that flag.
 
 **Tests.** `TestAChangeWithOneTrulyAwayLeavesEnoughShares` now asserts the refusal, and that the change ends with three honest shares once the absent one has checked. `TestAFoundingWaitsUntilTheHonestCouldSealAlone` is new.
-Four older tests staged a check round with fewer, which is this bug. In them one more now checks, or the network is larger, and `TestAClerkCannotPassOffTheCheatedAsAbsent` meets the refusal a round sooner.
+Five older tests staged a check round with fewer, which is this bug. In them one more now checks, or the network is larger, and `TestAClerkCannotPassOffTheCheatedAsAbsent` meets the refusal a round sooner.
 
 **Cost.** New shares need about five sixths of the new set, and all of a set of four, where two thirds did. Those who stay away must be removed or replaced in the same change.
 Keeping two thirds would take pieces that anyone can verify, which is another design.
