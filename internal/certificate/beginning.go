@@ -10,44 +10,86 @@ import (
 // are most of a sure count about one time in twenty, and could then move it within its tolerance. So a
 // count that pays is held open until its beginning is sure too, or honest validators are seen to differ on it.
 
-// beginnings returns each seat's, if it agrees with a paying answer, and otherwise 0. Then it returns those that are not 0, in order.
-func (k *Counter) beginnings(agreed ballot.Set) (bySeat, sorted []int64) {
-	for seat := range agreed.All {
-		if p := &k.votes[k.h.Seats[seat].Vote-1]; p.began != 0 {
-			bySeat = append(bySeat, make([]int64, len(k.h.Seats)-len(bySeat))...)
-			bySeat[seat], sorted = p.began, append(sorted, p.began)
+// beginnings are each seat's, or 0 for one that has not given the ruling in question.
+type beginnings []int64
+
+// beginnings hears every seat with some answer's ruling. One that differs on a number still knows when the incident began.
+func (k *Counter) beginnings(of *position) beginnings {
+	if of.began == 0 {
+		return nil
+	}
+	all := make(beginnings, len(k.h.Seats))
+	for seat := range all {
+		if k.h.Seats[seat].Vote > 0 && k.voteOf(seat).sameRuling(of) {
+			all[seat] = k.voteOf(seat).began
 		}
 	}
-	slices.Sort(sorted)
-	return bySeat, sorted
+	return all
 }
 
-// Firm is [Counter.Tally], except that a count is still open while liars could have chosen its
-// beginning. It only delays: the count has passed, and is taken if the hearing is given up.
-func (k *Counter) Firm() Tally {
-	t := k.Tally()
-	if t.Verdict != Passed || t.Upholds {
+func (all beginnings) median() int64 {
+	given := slices.DeleteFunc(slices.Sorted(slices.Values(all)), func(began int64) bool { return began == 0 })
+	if len(given) == 0 {
+		return 0
+	}
+	return given[len(given)/2]
+}
+
+func (all beginnings) commonest() (commonest int64) {
+	given := map[int64]int{}
+	for _, began := range all {
+		if began != 0 {
+			given[began]++
+		}
+		if given[began] > given[commonest] {
+			commonest = began
+		}
+	}
+	return commonest
+}
+
+// dated takes a count that has passed around an answer with the median beginning instead, if its own leader lacks that and one passes.
+func (k *Counter) dated(t Tally, weights []int) Tally {
+	leader := k.voteOf(t.Leader)
+	began := k.beginnings(leader).median()
+	if leader.began == began {
 		return t
 	}
-	bySeat, sorted := k.beginnings(t.Agreed)
-	if len(sorted) == 0 || sorted[0] == sorted[len(sorted)-1] {
+	eligible := func(p *position) bool { return p.began == began && p.sameRuling(leader) }
+	first := slices.IndexFunc(k.votes, func(p position) bool { return eligible(&p) })
+	if other := k.around(&k.votes[k.widest(weights, first, eligible)]); other.Verdict == Passed {
+		return other
+	}
+	return t
+}
+
+// Firm is [Counter.Tally], except that a count is still open while liars could have chosen its beginning.
+func (k *Counter) Firm() Tally {
+	t := k.Tally()
+	if t.Verdict != Passed || t.Upholds || k.voteOf(t.Leader).began == 0 {
 		return t
 	}
 	beyondLiars := func(seats ballot.Set, l ballot.Ladder) bool {
 		return seats.Len() > ballot.Liars(k.roster.Size()) || slices.ContainsFunc(l, func(r ballot.Rung) bool { return seats.Below(r.Seats) >= r.Bar })
 	}
-	given, commonest := map[int64]int{}, sorted[0]
-	for _, began := range sorted {
-		given[began]++
-		if given[began] > given[commonest] {
-			commonest = began
-		}
-	}
-	same := ballot.SetOf(len(bySeat), func(seat int) bool { return bySeat[seat] == bySeat[t.Leader] })
-	others := ballot.SetOf(len(bySeat), func(seat int) bool { return bySeat[seat] != 0 && bySeat[seat] != commonest })
+	all := k.beginnings(k.voteOf(t.Leader))
+	commonest := all.commonest()
+	same := ballot.SetOf(len(all), func(seat int) bool { return all[seat] == all[t.Leader] })
+	others := ballot.SetOf(len(all), func(seat int) bool { return all[seat] != 0 && all[seat] != commonest })
 	if !beyondLiars(same, k.ladders.Sure) && !beyondLiars(others, k.ladders.Sure) && !beyondLiars(others, k.ladders.Split) {
 		nearer := slices.MaxFunc([]ballot.Set{same, others}, func(a, b ballot.Set) int { return a.Len() - b.Len() })
 		t.Count, t.Hopeless = Count{Agreed: nearer}, false
 	}
 	return t
+}
+
+// Last is [Counter.Firm], for a hearing whose missing seats withhold their answers. If those are few enough to
+// be liars, every honest seat has spoken. A beginning that they all share is then the median, so that is taken.
+func (k *Counter) Last() Tally {
+	t, validators := k.Tally(), k.roster.Size()
+	heard := len(k.h.Seats) == validators && validators-t.Revealed <= ballot.Liars(validators)
+	if t.Verdict == Passed && heard && k.voteOf(t.Leader).began == k.beginnings(k.voteOf(t.Leader)).median() {
+		return t
+	}
+	return k.Firm()
 }

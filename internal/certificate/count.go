@@ -72,8 +72,7 @@ func (p *position) sameRuling(o *position) bool {
 func NewCounter(q *Question, c *contract.Case, h *Hearing, roster *Roster) *Counter {
 	k := &Counter{q: q, asCase: c, h: h, roster: roster, ladders: roster.Ladders(h, c.Template())}
 	if outcome := q.Outcome(); outcome != nil {
-		answer, _ := c.Template().Unpack(outcome.Hearing.Vote(outcome.Leader())) // it was admitted
-		k.appealed = new(k.position(answer))
+		k.appealed = new(k.position(outcome.Taken(c)))
 	}
 	return k
 }
@@ -95,6 +94,8 @@ func (k *Counter) position(answer contract.Answer) position {
 func (k *Counter) equivalent(centre, p *position) bool {
 	return centre == p || centre.sameRuling(p) && k.asCase.Alike(centre.answer, p.answer)
 }
+
+func (k *Counter) voteOf(seat int) *position { return &k.votes[k.h.Seats[seat].Vote-1] }
 
 // weights returns how many of the seats in a set gave each vote.
 func (k *Counter) weights(in func(seat int) bool) []int {
@@ -130,11 +131,14 @@ func (k *Counter) middle(weights []int) int {
 	return class[max(k.asCase.Median(answers, classWeights), 0)]
 }
 
-// widest returns the vote that the most seats agree with. A tie goes to the middle one.
-func (k *Counter) widest(weights []int, middle int) int {
+// widest returns the vote that the most seats agree with, of those that are eligible. A tie goes to the middle one.
+func (k *Counter) widest(weights []int, middle int, eligible func(*position) bool) int {
 	k.alike = append(k.alike, make([][]bool, len(k.votes)-len(k.alike))...)
 	support := make([]int, len(k.votes))
 	for i := range k.votes {
+		if !eligible(&k.votes[i]) {
+			continue
+		}
 		for j := range k.votes {
 			if j == len(k.alike[i]) {
 				k.alike[i] = append(k.alike[i], k.equivalent(&k.votes[i], &k.votes[j]))
@@ -172,23 +176,34 @@ func (k *Counter) Tally() Tally {
 	}
 	middle := k.middle(weights)
 	t := k.around(&k.votes[middle])
-	if t.Verdict == Passed || t.Verdict == Open && len(k.h.Seats) < k.roster.Size() {
-		return t
+	if t.Verdict == Split || t.Verdict == Open && len(k.h.Seats) == k.roster.Size() {
+		t = k.around(&k.votes[k.widest(weights, middle, func(*position) bool { return true })])
 	}
-	return k.around(&k.votes[k.widest(weights, middle)])
+	if t.Verdict == Passed && !t.Upholds {
+		return k.dated(t, weights)
+	}
+	return t
 }
 
 // around counts those who agree with one answer.
 func (k *Counter) around(centre *position) Tally {
-	t := Tally{Ladders: k.ladders}
-	t.Agreed = k.agreeing(centre)
-	upholds := k.appealed != nil && (len(k.votes) == 0 || k.equivalent(centre, k.appealed))
-	t.weigh(k.h, k.roster, k.leastSeats(), k.needsSure(centre))
-	if t.Verdict == Passed {
-		t.Upholds, t.Leader = upholds, k.leader(t.Count, centre)
-	} else if k.q.Sure && k.appealed != nil {
+	t := k.hold(centre, k.needsSure(centre))
+	switch {
+	case t.Verdict == Passed:
+		t.Leader = k.leader(t.Count, centre)
+		// An answer that lies between the old one and the honest seats' upholds nothing.
+		t.Upholds = k.appealed != nil && k.equivalent(centre, k.appealed) && k.hold(k.appealed, t.Sure).Verdict == Passed
+	case k.q.Sure:
 		k.bearOut(&t)
 	}
+	return t
+}
+
+// hold holds those who agree with one answer against the bars.
+func (k *Counter) hold(centre *position, needsSure bool) Tally {
+	t := Tally{Ladders: k.ladders}
+	t.Agreed = k.agreeing(centre)
+	t.weigh(k.h, k.roster, k.leastSeats(), needsSure)
 	return t
 }
 
@@ -233,16 +248,16 @@ func (k *Counter) leastSeats() (seats int) {
 const leadersTried = 8
 
 // leader returns the first seat whose own answer is equivalent to a bar of those that
-// agree, and has their median beginning if it pays for an incident.
+// agree, and has the median beginning if it pays for an incident.
 func (k *Counter) leader(c Count, centre *position) (leader int) {
 	weights, tried := k.weights(func(seat int) bool { return seat < c.Seats && c.Agreed.Has(seat) }), 0
-	_, beginnings := k.beginnings(c.Agreed)
+	began := k.beginnings(centre).median()
 	for seat := range c.Agreed.All {
-		own, support := &k.votes[k.h.Seats[seat].Vote-1], 0
+		own, support := k.voteOf(seat), 0
 		if own == centre {
 			leader = seat
 		}
-		if len(beginnings) > 0 && own.began != beginnings[len(beginnings)/2] {
+		if own.began != began {
 			continue
 		}
 		tried++
@@ -310,15 +325,15 @@ func (r *Roster) spans(h *Hearing, agreed ballot.Set, seats int) bool {
 // Find fills in what a round found, once its count has passed and its wordings
 // are over. The error is the contract's, if it cannot rule on that answer.
 func (k *Counter) Find(r *Round) error {
-	t, leader := k.asCase.Template(), r.Leader()
+	t := k.asCase.Template()
 	var agreeing []contract.Answer
 	for i, weight := range k.weights(r.Count.Agreed.Has) {
 		if weight > 0 {
 			agreeing = append(agreeing, k.votes[i].answer)
 		}
 	}
-	found := k.votes[k.h.Seats[leader].Vote-1]
-	if e := k.h.Explanation(leader); e != nil {
+	found := k.position(r.Taken(k.asCase))
+	if e := k.h.Explanation(r.Author()); e != nil {
 		found.answer = t.Reworded(found.answer, e.Wording)
 	}
 	if t.Judged() && r.wording() == nil {

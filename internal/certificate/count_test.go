@@ -112,3 +112,54 @@ func TestWhatAnAppealCountsForASurePayout(t *testing.T) {
 		}
 	}
 }
+
+// The honest now say 108 minutes. Liars say 99, which is within the tolerance both of that and of the old 90.
+func TestACountAroundAnAnswerInBetweenUpholdsNothing(t *testing.T) {
+	c := caseOf(delays)
+	if got := NewCounter(appealOf(c, `{"minutes":90}`), c, hearingOf(c, late(20, 99), late(19, 108)), among(400)).Tally(); got.Verdict != Passed || got.Upholds {
+		t.Errorf("it is %v, and upholds is %v", got.Verdict, got.Upholds)
+	}
+}
+
+const closures = `
+name: closure
+sources: '["http://a.example", "http://b.example"]'
+prompt: How long was it closed, and why?
+answer: {hours: number, began: time, cause: text}
+equivalence: {hours: {within: 2}, began: {within: 5s}, cause: {principle: They name the same cause.}}
+incident: {began: began, within: 30s}
+award: "answer.hours > 48 ? 100 : 0"
+`
+
+func closed(seats int, hours float64, second int, cause string) group {
+	return group{seats, fmt.Sprintf(`{"began":"2020-01-01T00:00:%02dZ","cause":%q,"hours":%v}`, second, cause, hours)}
+}
+
+func TestACountTakesNoBeginningFromLiars(t *testing.T) {
+	c := caseOf(closures)
+	// They hold the middle answer, and leave no honest one equivalent to a bar of the first rung.
+	h := hearingOf(c, closed(67, 60, 41, "gale"), closed(33, 58, 44, "gale"), closed(33, 62, 44, "gale"), closed(134, 59, 39, "gale"), closed(133, 61, 39, "gale"))
+	if got := NewCounter(new(Question), c, h, among(400)).Firm(); got.Verdict != Passed || h.Seats[got.Leader].Vote <= 3 {
+		t.Errorf("it is %v, and led by seat %d", got.Verdict, got.Leader)
+	}
+	// They are most of those who have answered.
+	h = hearingOf(c, closed(133, 60, 44, "gale"), closed(117, 60, 39, "gale"), group{150, ""})
+	if got := NewCounter(new(Question), c, h, among(400)).Last(); got.Verdict != Open {
+		t.Errorf("with 150 missing it is %v", got.Verdict)
+	}
+	// The honest differ evenly, and the liars withhold.
+	h = hearingOf(c, closed(130, 60, 40, "gale"), closed(130, 60, 39, "gale"), closed(7, 12, 39, "gale"), group{133, ""})
+	if got := NewCounter(new(Question), c, h, among(400)).Last(); got.Verdict != Passed {
+		t.Errorf("with 133 missing it is %v", got.Verdict)
+	}
+}
+
+func TestACountTakesOnlyItsTextFromAWording(t *testing.T) {
+	c := caseOf(closures)
+	h := hearingOf(c, closed(29, 60, 39, "strike"), closed(1, 61.5, 41, "gale"))
+	k := NewCounter(new(Question), c, h, among(400))
+	r := &Round{Hearing: h, Count: k.Tally().Count, Wordings: []Wording{{Count: Count{Verdict: Passed, Leader: 1}}}}
+	if err := k.Find(r); err != nil || string(r.Answer) != closed(1, 60, 39, "gale").answer {
+		t.Errorf("it found %s, %v", r.Answer, err)
+	}
+}

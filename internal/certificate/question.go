@@ -152,9 +152,8 @@ type Wording struct {
 	Count   Count // its leader is the seat whose text came closest
 }
 
-// Leader returns the seat whose answer the round found. The first seat drawn has
-// the lead, which passes on if its answer or its text does not reach the bar.
-func (r *Round) Leader() int {
+// Author returns the seat whose words the round found: its leader, unless only another's text reached the bar.
+func (r *Round) Author() int {
 	if w := r.wording(); w != nil {
 		return w.Count.Leader
 	}

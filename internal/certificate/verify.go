@@ -96,7 +96,10 @@ func (c Context) checkRound(q *Question, r *Round) error {
 		return err
 	}
 	counter := NewCounter(q, c.Case, r.Hearing, roster)
-	found := Round{Appeal: r.Appeal, Hearing: r.Hearing, Count: counter.Tally().Count, Decided: r.Decided}
+	found := Round{Appeal: r.Appeal, Hearing: r.Hearing, Count: counter.Firm().Count, Decided: r.Decided}
+	if r.Count.Verdict == Passed || len(r.Wordings) > 0 {
+		found.Count = counter.Last().Count
+	}
 	for _, w := range r.Wordings {
 		if found.Count.Verdict != Passed || w.Hearing == nil || !same(w.Hearing.Draw, r.Hearing.Draw) ||
 			len(w.Hearing.Offered) == 0 || !slices.Equal(w.Hearing.Offered, found.NextOffer(c.Case.Template())) {

@@ -32,14 +32,26 @@ func (r *Round) NextOffer(t *contract.Template) []int {
 	if offered >= len(agreed) || offered > 0 && !t.TextMatters() || len(r.Wordings) > mostOffers {
 		return nil
 	}
-	answer, _ := t.Unpack(r.Hearing.Vote(r.Count.Leader))
-	// Whoever's text passes takes the lead, so those with the leader's beginning come first.
-	moved := func(seat int) bool {
-		own, _ := t.Unpack(r.Hearing.Vote(seat))
-		return t.Beginning(own) != t.Beginning(answer)
-	}
-	agreed = slices.Concat(slices.DeleteFunc(slices.Clone(agreed), moved), slices.DeleteFunc(agreed, func(seat int) bool { return !moved(seat) }))
 	return agreed[offered:min(len(agreed), offered+mostOffered)]
+}
+
+// Taken returns the answer of a round that has passed, before it is resolved. It is the leader's, with the text that passed.
+//
+// A vote on texts looks at nothing else, so it supplies nothing else. Only an award that weighs a text against a number
+// can rule otherwise on the two together. That is not what the count passed, so the author's whole answer is taken then.
+func (r *Round) Taken(c *contract.Case) contract.Answer {
+	t := c.Template()
+	leader, _ := t.Unpack(r.Hearing.Vote(r.Count.Leader)) // both were admitted
+	if r.Author() == r.Count.Leader {
+		return leader
+	}
+	author, _ := t.Unpack(r.Hearing.Vote(r.Author()))
+	joined := t.WithTextOf(leader, author)
+	counted, _ := c.Rule(leader)
+	if ruling, err := c.Rule(joined); err != nil || ruling != counted || !c.SameWords(joined, author) {
+		return author
+	}
+	return joined
 }
 
 // Unworded reports whether a round is void, because no text passed and the contract cannot do without.

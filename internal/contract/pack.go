@@ -292,6 +292,20 @@ func (t *Template) WithoutText(a Answer) Answer {
 	})
 }
 
+// WithTextOf returns a with the text of another answer, where only a model can compare that.
+func (t *Template) WithTextOf(a, other Answer) Answer {
+	other, err := t.adopt(other)
+	if err != nil || other.Inconclusive() != "" {
+		return a
+	}
+	return t.rewrite(a, func(r *rule, i int, v ref.Val) ref.Val {
+		if r.judged() {
+			return other.body.worded.values[i]
+		}
+		return v
+	})
+}
+
 // Reworded returns a with its unchecked fields taken from wording, which is an
 // answer's JSON, abridged or not. It returns a itself if wording does not fit.
 func (t *Template) Reworded(a Answer, wording []byte) Answer {

@@ -153,7 +153,7 @@ func TestLiarsAloneBearOutAPayoutInASplit(t *testing.T) {
 			if q := agrEnd(c, id); q.Paid > 0 {
 				last, honest, liars := q.Rounds[len(q.Rounds)-1], 0, 0
 				for i, seat := range last.Hearing.Seats {
-					if slices.Equal(last.Hearing.Vote(i), q.Outcome().Hearing.Vote(q.Outcome().Leader())) {
+					if slices.Equal(last.Hearing.Vote(i), q.Outcome().Hearing.Vote(q.Outcome().Count.Leader)) {
 						honest, liars = honest+map[bool]int{false: 1}[c.lies(seat.Validator)], liars+map[bool]int{true: 1}[c.lies(seat.Validator)]
 					}
 				}

@@ -81,3 +81,60 @@ func awarded(q *certificate.Question) bool {
 func hasHonestBeginning(q *certificate.Question) bool {
 	return awarded(q) && bytes.Contains(q.Outcome().Answer, []byte(":10Z"))
 }
+
+func closureOf(hours float64, after time.Duration, cause string) conduct {
+	return conduct{answer: fmt.Sprintf(`{"hours": %v, "began": %q, "cause": %q}`, hours, agrAt(after), cause)}
+}
+
+// LIMITS.md: liars "cannot move an incident's beginning if honest validators give the same one". Closures that begin
+// within 30 s are one incident here. The first began at 10 s and is paid. Every honest validator dates the second at 39 s.
+func TestLiarsMoveABeginningThatAllTheHonestShare(t *testing.T) {
+	stage := func(t *testing.T) *crowd {
+		c := newCrowd(t, 400)
+		c.run(time.Minute)
+		agrAll(c, closureOf(60, 10*time.Second, "gale").answer)
+		agrEnd(c, c.ask("dated", "first"))
+		return c
+	}
+	// The honest give 59 or 61 hours, which are equivalent. Some liars give 60 and so hold the middle answer. The others
+	// stand at the edges of its tolerance, so that no honest answer is equivalent to a bar, and the lead falls to the middle one.
+	for name, moved := range map[string]time.Duration{"control, with the same beginning": 0, "by the fallback leader": 2 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			c := stage(t)
+			c.mind = func(d kernel.Duty) conduct {
+				switch {
+				case !c.lies(d.To):
+					return closureOf(59+2*float64(d.To%2), 39*time.Second, "gale")
+				case d.To%4 == 0:
+					return closureOf(58, 44*time.Second, "gale")
+				case d.To%4 == 1:
+					return closureOf(62, 44*time.Second, "gale")
+				}
+				return closureOf(60, 39*time.Second+moved, "gale")
+			}
+			for i := 1; i <= 10; i++ {
+				if q := agrEnd(c, c.ask("dated", fmt.Sprint("again-", i))); q.Paid > 0 {
+					t.Fatalf("claim %d on the incident that was paid is %s, though all %d seats were called", i, agrTell(q), len(q.Outcome().Hearing.Seats))
+				}
+			}
+		})
+	}
+	// The count has passed, with the liars most of it, and is held open. At the end of the patience it is taken as it stands.
+	t.Run("by an outage", func(t *testing.T) {
+		c := stage(t)
+		c.mind = nil
+		for v := range record.Validator(400) {
+			switch {
+			case c.lies(v):
+				c.behave(v, closureOf(60, 44*time.Second, "gale"))
+			case v < 250:
+				c.behave(v, closureOf(60, 39*time.Second, "gale"))
+			default:
+				c.behave(v, conduct{answer: "no-model"})
+			}
+		}
+		if q := agrEnd(c, c.ask("dated", "again")); q.Paid > 0 {
+			t.Errorf("after %v, the incident that was paid is %s", q.Ended.Clock-q.Asked.Clock, agrTell(q))
+		}
+	})
+}

@@ -138,7 +138,7 @@ func (h *Hall) tellWatches(checked, ended []*certificate.Question) {
 	for _, q := range checked {
 		asCase, found := h.Case(q), accounts.Finding{Trouble: q.Reason, Split: q.Cause == certificate.Disagreement, Tokens: q.Tokens}
 		if outcome := q.Outcome(); outcome != nil && q.Reason == "" {
-			found.Answer, _ = asCase.Template().Unpack(outcome.Hearing.Vote(outcome.Leader())) // it was admitted
+			found.Answer = outcome.Taken(asCase)
 			found.Sure = q.Sure
 		}
 		h.books.Checked(askOf(q, asCase, 0), found)

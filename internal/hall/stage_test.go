@@ -264,7 +264,7 @@ func (s *stage) sit(duty kernel.Duty, c conduct, salt record.Salt) {
 		own, _ := t.Unpack(vote)
 		vote = record.Vote{0}
 		for bit, offered := range duty.Offered {
-			if duty.Case.Alike(offered, own) && duty.Case.Judgments(offered, own) == nil {
+			if duty.Case.Judgments(offered, own) == nil {
 				vote[0] |= 1 << bit
 			}
 		}

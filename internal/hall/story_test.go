@@ -176,7 +176,7 @@ func found(r *certificate.Round) string {
 		return r.Count.Verdict.String()
 	}
 	sure := map[bool]string{true: ", sure"}[r.Count.Sure]
-	return fmt.Sprintf("%s led by seat %d, at %d of %d%s", r.Answer, r.Leader(), r.Count.Bar, r.Count.Seats, sure)
+	return fmt.Sprintf("%s led by seat %d, at %d of %d%s", r.Answer, r.Author(), r.Count.Bar, r.Count.Seats, sure)
 }
 
 func (n *narrator) show(name string) {

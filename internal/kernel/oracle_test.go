@@ -349,16 +349,16 @@ func (w *world) checkRound(q *certificate.Question, i int) error {
 	if sure || r.Count.Sure || awardOf(q, found) > 0 {
 		ladder = ladders.Sure
 	}
-	// With a text, the lead may pass to any seat that agrees with the median.
-	tolerance := 2.0
-	if r.Leader() != r.Count.Leader {
-		tolerance = 4
+	agreeWith := func(hours float64) func(int) bool {
+		return func(seat int) bool {
+			return math.Abs(answers[seat]-hours) <= 2 && awardOf(q, answers[seat]) == awardOf(q, hours)
+		}
 	}
-	agrees := func(seat int) bool {
-		return math.Abs(answers[seat]-found) <= tolerance && awardOf(q, answers[seat]) == awardOf(q, found)
-	}
-	if !w.reaches(h, ladder, least, agrees) {
+	if !w.reaches(h, ladder, least, agreeWith(found)) {
 		return fmt.Errorf("promises 4, 6 and 7: %g passed without its bar in %v, among %v", found, ladder, answers)
+	}
+	if r.Count.Upholds && !w.reaches(h, ladder, least, agreeWith(hoursIn(q.Rounds[standingBefore(q, i)].Answer))) {
+		return errors.New("promise 4: an answer was upheld without its bar")
 	}
 	return w.checkText(q, r)
 }
@@ -389,7 +389,7 @@ func (w *world) checkText(q *certificate.Question, r *certificate.Round) error {
 		if _, err := w.answersIn(q, h); err != nil {
 			return err
 		}
-		bit := slices.Index(h.Offered, r.Leader())
+		bit := slices.Index(h.Offered, r.Author())
 		if bit >= 0 && w.reaches(h, w.ladders(q, h).Plain, 0, func(seat int) bool { return h.Seats[seat].Vote > 0 && h.Vote(seat)[0]>>bit&1 == 1 }) {
 			return nil
 		}

@@ -102,8 +102,8 @@ func (q *Question) Tally() certificate.Tally {
 // Unless its count has a verdict of its own, it gets the one that is given.
 func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble record.Trouble) {
 	h, tally, counter, template := q.hearing, q.Tally(), q.counter, q.asked.Template()
-	if q.is.Passed == nil && tally.Verdict == certificate.Open {
-		tally = counter.Tally() // Nothing more will come to make its beginning firm.
+	if q.is.Passed == nil && otherwise == certificate.Short && trouble == record.Well {
+		tally = counter.Last()
 	}
 	round := certificate.Round{Appeal: q.is.Record.Stage(), Hearing: h.frozen(), Count: tally.Count}
 	if q.is.Passed != nil {

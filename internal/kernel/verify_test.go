@@ -12,7 +12,7 @@ import (
 // A seal shows that a record is the one that the network kept. Verify must show, without that, that it follows the rules.
 func TestVerifyRejectsARecordThatDoesNotFollow(t *testing.T) {
 	type question = certificate.Question
-	leader := func(q *question) *certificate.Seat { return &q.Rounds[0].Hearing.Seats[q.Rounds[0].Leader()] }
+	leader := func(q *question) *certificate.Seat { return &q.Rounds[0].Hearing.Seats[q.Rounds[0].Count.Leader] }
 	changes := map[string]func(*question){
 		"the seed":           func(q *question) { q.Rounds[0].Hearing.Draw.Seed[0]++ },
 		"the seal":           func(q *question) { q.Rounds[0].Hearing.Draw.Height++ },
@@ -22,7 +22,7 @@ func TestVerifyRejectsARecordThatDoesNotFollow(t *testing.T) {
 		"a seat":             func(q *question) { leader(q).Validator++ },
 		"a salt":             func(q *question) { leader(q).Salt[0]++ },
 		"a commitment":       func(q *question) { leader(q).Commitment[0]++ },
-		"a vote":             func(q *question) { q.Rounds[0].Hearing.Vote(q.Rounds[0].Leader())[1]++ },
+		"a vote":             func(q *question) { q.Rounds[0].Hearing.Vote(q.Rounds[0].Count.Leader)[1]++ },
 		"a vote's number":    func(q *question) { leader(q).Vote += 50 },
 		"an early reveal":    func(q *question) { leader(q).Revealed = leader(q).Closed },
 		"a bar":              func(q *question) { q.Rounds[0].Count.Bar-- },

@@ -66,7 +66,7 @@ func round(r *certificate.Round, c *contract.Case, sources []string) client.Roun
 
 	leader := 0
 	if passed {
-		leader = r.Leader()
+		leader = r.Author()
 		shown.Leader = int(h.Seats[leader].Validator)
 	}
 	switch {

@@ -1,0 +1,15 @@
+# H10: an answer that no honest seat agreed with led by its text
+
+**How it showed.** Liars refused the first text, and voted only for that of a liar whose number was far out. Its whole answer was accepted, though no honest seat of the committee agreed with the number.
+
+**Cause.** Whoever's text passed took the lead. A vote on texts does not look at numbers. The tests' stage did look at them, which hid this.
+
+**Fix.** The count's leader stays. A wording supplies its text and nothing else (`Round.Taken`). The stage now votes on texts as a judge does.
+
+Appeals made the same mistake: an answer was upheld if it was equivalent to the middle one, which liars could put between it and the honest seats. It must now be equivalent to a bar itself.
+
+**Tests.** `TestAnAnswerThatFewHonestSeatsAgreeWithLeadsByItsText`, `TestACountTakesOnlyItsTextFromAWording`, `TestACountAroundAnAnswerInBetweenUpholdsNothing`, and two planted faults. The kernel's oracle no longer allows twice the tolerance after a wording.
+
+**Cost.** An appeal on a number that has drifted by about its tolerance is now won, with the same award, where it was lost.
+
+**Left.** If an award weighs a text against a number, the text that passes may change the ruling on the leader's numbers. The author's whole answer is then taken, as before. It has the ruling that was counted, and lies within the tolerance of the middle answer.
