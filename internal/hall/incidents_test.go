@@ -78,7 +78,7 @@ func TestASecondIncidentIsDeniedWellOutsideTheTolerance(t *testing.T) {
 			c.run(time.Minute)
 			var q *certificate.Question
 			for i, after := range closures {
-				agrAll(c, agrClosure(60, after*time.Second, "gale").answer)
+				agrAll(c, closureOf(60, after*time.Second, "gale").answer)
 				q = agrEnd(c, c.ask("dated", fmt.Sprint("i", i)))
 			}
 			if q.Paid != 100 {
@@ -99,7 +99,7 @@ func TestOneClosureIsPaidItsDifferenceTwice(t *testing.T) {
 			agrPolicy(c, "tiers", source, `{"threshold": 48}`)
 			c.run(time.Minute)
 			claim := func(incident string, hours float64, after time.Duration) *certificate.Question {
-				agrAll(c, agrClosure(hours, after, "gale").answer)
+				agrAll(c, closureOf(hours, after, "gale").answer)
 				return agrEnd(c, c.ask("tiers", incident))
 			}
 			claim("first", 60, 10*time.Second)
