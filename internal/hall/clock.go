@@ -8,10 +8,11 @@ import (
 )
 
 // A clock keeps the network's own time, by which windows, patience and deadlines run.
-// It follows the log's agreed time, but one block moves it by little more than a block
+// It follows the voters' clocks, but one block moves it by little more than a block
 // usually takes. So when a halted log resumes, nothing has run out unseen.
 type clock struct {
 	Now      certificate.Moment
+	Voted    int64                // the voters' median at the last block, in Unix milliseconds
 	Tick     time.Duration        // between blocks, lately
 	Beat     time.Duration        // the same, but hardly moved by one long gap
 	Unsealed []certificate.Moment // the heights that await their seals, oldest first
@@ -29,12 +30,12 @@ const (
 )
 
 func (c *clock) tick(block Block) certificate.Moment {
-	unix, elapsed := block.Time.UnixMilli(), time.Duration(0)
+	voted, elapsed := block.Time.Add(-block.Lag).UnixMilli(), time.Duration(0)
 	if !c.Now.IsZero() {
 		most := min(max(2*c.Tick, leastHalt), mostTick)
-		elapsed = time.Duration(min(max(unix-c.Now.Unix, 0), most.Milliseconds())) * time.Millisecond
+		elapsed = time.Duration(min(max(voted-c.Voted, 0), most.Milliseconds())) * time.Millisecond
 		if elapsed == time.Millisecond {
-			// Block time never goes back. When clocks that ran ahead are put right,
+			// The median never goes back. When clocks that ran ahead are put right,
 			// it creeps by a millisecond until they catch up, and blocks keep time instead.
 			elapsed = c.Beat
 		}
@@ -43,7 +44,8 @@ func (c *clock) tick(block Block) certificate.Moment {
 	}
 	// The clock always moves, so no two blocks share a reading and none reads 0.
 	elapsed = max(min(elapsed, c.headroom()), time.Millisecond)
-	c.Now = certificate.Moment{Height: block.Height, Clock: c.Now.Clock + elapsed, Unix: unix}
+	c.Now = certificate.Moment{Height: block.Height, Clock: c.Now.Clock + elapsed, Unix: block.Time.UnixMilli()}
+	c.Voted = voted
 	return c.Now
 }
 

@@ -12,7 +12,8 @@ import (
 // A Block is one step of the log, as the hall needs it.
 type Block struct {
 	Height   uint64
-	Time     time.Time
+	Time     time.Time     // by its proposer's clock, and not before any of its batches was sent
+	Lag      time.Duration // behind Time, of the voters' median clock, which no proposer can move
 	Proposer record.Validator
 	Batches  []record.Verified // the hall ignores their shares and nonces
 	Seals    []Seal            // those that this block's shares completed, lowest first

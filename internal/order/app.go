@@ -10,6 +10,7 @@ import (
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+	"golang.org/x/time/rate"
 )
 
 // An app is all that consensus calls: it supplies blocks' contents and hears
@@ -19,7 +20,9 @@ import (
 type app struct {
 	abci.BaseApplication
 	*Comet
-	address []byte // this validator's, in votes
+	address  []byte // this validator's, in votes
+	untimely []byte // the hash of the last block that it refused for its stamp
+	warning  rate.Sometimes
 }
 
 func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
@@ -45,6 +48,7 @@ func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposa
 	if moving {
 		txs = slices.Insert(txs[:min(len(txs), maxBlockEntries-1)], 0, m.tx)
 	}
+	txs = slices.Insert(txs, 0, stampTx(later(a.cfg.Clock(), a.nextStamp())))
 	const framing = 8
 	room := req.MaxTxBytes
 	for i, tx := range txs {
@@ -60,7 +64,14 @@ func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposa
 // What the entries say is the readers' business.
 func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
 	numbers := len(a.chain.after(req.Height - 1).members) // Newcomers may send their nonces early.
-	if withinLimits(req.Txs, numbers) && a.namesItsProposer(req) && a.allowsChanges(req.Height, req.Txs) {
+	stamp, stamped := stampOf(req.Txs, req.Time)
+	timely := a.timely(stamp)
+	if !timely {
+		a.untimely = req.Hash
+	}
+	// CometBFT lets a block name any validator as its proposer, and readers count distinct proposers to outlast censors.
+	fresh := bytes.Equal(req.ProposerAddress, a.proposer()) && timely
+	if stamped && withinLimits(req.Txs[1:], numbers) && (fresh || a.hadPolka(req.Hash)) && a.allowsChanges(req.Height, req.Txs) {
 		if a.cfg.Proposed != nil {
 			a.cfg.Proposed(a.chain.block(req.Height, req.Time, req.ProposerAddress, req.Txs))
 		}
@@ -81,15 +92,11 @@ func withinLimits(txs [][]byte, members int) bool {
 	return size <= MaxBlockBytes && len(txs) <= maxBlockEntries && nonces <= members
 }
 
-// namesItsProposer closes a gap: CometBFT lets a block name any validator as
-// its proposer, and readers count distinct proposers to outlast censors.
-func (a *app) namesItsProposer(req *abci.RequestProcessProposal) bool {
-	if bytes.Equal(req.ProposerAddress, a.proposer()) {
-		return true
-	}
+// hadPolka reports whether a block is proposed again. Its proposer and its stamp were checked the first time.
+func (a *app) hadPolka(hash []byte) bool {
 	for round := range a.round() + 1 {
-		if block, ok := a.prevotes(round).TwoThirdsMajority(); ok && bytes.Equal(block.Hash, req.Hash) {
-			return true // It is proposed again, and was checked the first time.
+		if block, ok := a.prevotes(round).TwoThirdsMajority(); ok && bytes.Equal(block.Hash, hash) {
+			return true
 		}
 	}
 	return false
@@ -98,6 +105,11 @@ func (a *app) namesItsProposer(req *abci.RequestProcessProposal) bool {
 func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
 	block := a.chain.block(req.Height, req.Time, req.ProposerAddress, req.Txs)
 	a.recent.add(block)
+	if bytes.Equal(req.Hash, a.untimely) {
+		a.warning.Do(func() {
+			a.cfg.Logger.Warn("the others took a block whose time this node refused; check its clock", "ahead_by", a.cfg.Clock().Sub(block.Time))
+		})
+	}
 	a.cfg.Watch.Decided(block, time.Since(a.progress.get().heightSince))
 	a.pool.onBlock(req.Height, req.Txs)
 	if err := a.clearance.onBlock(req.Height, req.Txs); err != nil {
@@ -154,17 +166,21 @@ func (a *app) onVote(v *types.Vote) {
 	a.gossip.onVote(a.roundState(), v)
 }
 
-// onVoting returns the time for a vote. The next block's time is the median of
-// those in the votes for this one, and must be later, whatever the clock says.
+// onVoting returns the time for a vote. The next header's time is the median of those in the
+// votes for this block. Whatever the clock says, it must be later than this one's, and near the stamp.
 //
-// Only the block that is voted for has a say. Consensus has checked that one,
-// while any other bears whatever time its proposer liked.
+// Only the block that is voted for has a say. That one has been checked,
+// while any other bears whatever times its proposer liked.
 func (a *app) onVoting(v *cmtproto.Vote) time.Time {
 	now := a.cfg.Clock().Round(0).UTC()
 	for _, block := range a.heldBlocks() {
-		if block.HashesTo(v.BlockID.Hash) && now.Before(block.Time.Add(time.Millisecond)) {
-			now = block.Time.Add(time.Millisecond)
+		if !block.HashesTo(v.BlockID.Hash) {
+			continue
 		}
+		if stamp, _ := stampOf(block.Txs, block.Time); now.Sub(stamp) > maxVoteDelay {
+			now = stamp.Add(maxVoteDelay)
+		}
+		now = later(now, block.Time.Add(timeStep))
 	}
 	for _, r := range a.chain.recoveries() {
 		if now.Before(r.Time) {

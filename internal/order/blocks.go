@@ -31,9 +31,10 @@ func entriesOf(txs [][]byte) (entries [][]byte) {
 	return entries
 }
 
-func (c *chain) block(height int64, t time.Time, proposer []byte, txs [][]byte) Block {
+func (c *chain) block(height int64, median time.Time, proposer []byte, txs [][]byte) Block {
 	r := c.at(height)
-	b := Block{Height: uint64(height), Time: t.UTC(), Proposer: r.index[string(proposer)], Entries: entriesOf(txs), History: string(c.history(height))}
+	stamp, _ := stampOf(txs, median)
+	b := Block{Height: uint64(height), Time: stamp, Lag: stamp.Sub(median), Proposer: r.index[string(proposer)], Entries: entriesOf(txs), History: string(c.history(height))}
 	if height == r.first {
 		b.Epoch = r.document
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/cometbft/cometbft/proxy"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
+	"golang.org/x/time/rate"
 
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
@@ -122,7 +123,7 @@ func (c *Comet) assemble() (err error) {
 	if err != nil {
 		return err
 	}
-	app := &app{Comet: c, address: cmted.PubKey(c.public()).Address()}
+	app := &app{Comet: c, address: cmted.PubKey(c.public()).Address(), warning: rate.Sometimes{Interval: time.Minute}}
 	c.signer = newSigner(c.cfg, mark, app, c.fail)
 	head := state.LastBlockHeight
 	at := position{height: head + 1}

@@ -82,7 +82,7 @@ type Config struct {
 	// Watch, if set, is told how the log is faring.
 	Watch Watcher
 
-	// Clock, if set, stamps this validator's votes in place of time.Now.
+	// Clock, if set, takes the place of time.Now in dating blocks and votes, and in judging others' dates.
 	Clock func() time.Time
 	// Select, if set, turns the entries that this validator is about to
 	// propose into those that it does propose.

@@ -36,7 +36,8 @@ func (z *target) sign(other int, v *cmtproto.Vote) *cmtproto.Vote {
 
 func (z *target) block(txs ...types.Tx) *types.Block {
 	r := z.victim.chain.latest()
-	block, err := z.state.MakeBlock(z.at.height, txs, z.last, nil, r.keys[r.proposer(z.at.turn())].Address())
+	stamp := stampTx(z.victim.cfg.Clock().Add(time.Second))
+	block, err := z.state.MakeBlock(z.at.height, append(types.Txs{stamp}, txs...), z.last, nil, r.keys[r.proposer(z.at.turn())].Address())
 	if err != nil {
 		panic(err)
 	}

@@ -25,6 +25,7 @@ type liar struct {
 	mesh   *mesh.Mesh
 	link   *mesh.Link
 	state  sm.State
+	stamp  []byte // of its blocks
 	banned <-chan int
 }
 
@@ -34,11 +35,14 @@ func newLiar(t testing.TB, adjust ...func(victim *Config)) *liar {
 	r := newRoster(c.configs[0])
 	victim, banned := r.proposer(3), bans{told: make(chan int, 16)}
 	c.configs[victim].Watch = banned
+	now := time.Now() // Its clock hardly moves, so a block is timely however long a test takes to show it.
+	c.configs[victim].Clock = func() time.Time { return now.Add(time.Since(now) / 1000) }
 	for _, change := range adjust {
 		change(&c.configs[victim])
 	}
 	c.start(victim)
 	l := &liar{cluster: c, victim: c.nodes[victim], self: r.proposer(0), state: c.nodes[victim].consensus.GetState(), banned: banned.told}
+	l.stamp = stampTx(now.Add(timeStep))
 	l.listen()
 	return l
 }
@@ -71,7 +75,7 @@ func (l *liar) tell(k kind, at position, body []byte) error {
 
 func (l *liar) makeBlock(entry string) (*types.PartSet, types.BlockID) {
 	proposer := l.victim.chain.latest().keys[l.self].Address()
-	block, _ := l.state.MakeBlock(1, types.Txs{entryTx([]byte(entry))}, &types.Commit{}, nil, proposer)
+	block, _ := l.state.MakeBlock(1, types.Txs{l.stamp, entryTx([]byte(entry))}, &types.Commit{}, nil, proposer)
 	parts, _ := block.MakePartSet(types.BlockPartSizeBytes)
 	return parts, types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}
 }
@@ -148,7 +152,7 @@ func TestABlockMustNameItsRealProposer(t *testing.T) {
 	l := newLiar(t)
 	l.stop(l.victim.cfg.Self) // The app may then read consensus from here.
 	for member, key := range l.victim.chain.latest().keys {
-		answer, _ := (&app{Comet: l.victim}).ProcessProposal(t.Context(), &abci.RequestProcessProposal{Height: 1, ProposerAddress: key.Address()})
+		answer, _ := (&app{Comet: l.victim}).ProcessProposal(t.Context(), &abci.RequestProcessProposal{Height: 1, ProposerAddress: key.Address(), Txs: [][]byte{l.stamp}})
 		if answer.IsAccepted() != (member == l.self) {
 			t.Errorf("in the turn of %d, a block naming %d gets %v", l.self, member, answer.Status)
 		}

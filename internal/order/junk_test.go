@@ -48,7 +48,7 @@ func TestABlockAtTheEndOfTimeSetsNoClock(t *testing.T) {
 	t.Parallel()
 	l := newLiar(t, func(cfg *Config) { cfg.Pace = time.Hour }) // It votes only once it has the block.
 	l.victim.signer.clearAbove(0)
-	block, _ := l.state.MakeBlock(1, nil, &types.Commit{}, nil, l.victim.chain.latest().keys[l.self].Address())
+	block, _ := l.state.MakeBlock(1, types.Txs{l.stamp}, &types.Commit{}, nil, l.victim.chain.latest().keys[l.self].Address())
 	block.Time = endOfTime
 	raw, _ := block.ToProto()
 	if err := l.show(position{height: 1}, -1, block.Hash(), encode(raw)); err != nil {

@@ -58,7 +58,7 @@ func (s script) hear(round int32, step cmtproto.SignedMsgType, id types.BlockID,
 // block returns what a round's proposer makes of an entry.
 func (s script) block(round int32, entry string) (*types.PartSet, types.BlockID) {
 	r := s.victim.chain.latest()
-	block, _ := s.state.MakeBlock(1, types.Txs{entryTx([]byte(entry))}, &types.Commit{}, nil, r.keys[r.proposer(int64(round))].Address())
+	block, _ := s.state.MakeBlock(1, types.Txs{s.stamp, entryTx([]byte(entry))}, &types.Commit{}, nil, r.keys[r.proposer(int64(round))].Address())
 	parts, _ := block.MakePartSet(types.BlockPartSizeBytes)
 	return parts, types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}
 }

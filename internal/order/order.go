@@ -12,6 +12,7 @@
 //	running consensus  comet.go app.go stores.go progress.go seam.go
 //	signing once       signer.go mark.go clearance.go
 //	after a halt       revival.go recovery.go history.go briefing.go
+//	time               stamp.go
 //	entries            pool.go courier.go
 //	peers              roster.go scout.go route.go frame.go, and package mesh
 //	faulty peers       conduct.go evidence.go
@@ -46,9 +47,12 @@ var (
 // A Block is one step of the log. Heights count from 1 without gaps.
 type Block struct {
 	Height uint64
-	// Time is the median of the voters' clocks at the previous block, and
-	// grows strictly. The first block carries the genesis time.
+	// Time is the proposer's clock, after it chose the entries, and grows strictly.
+	// A faulty proposer can put it off by a few seconds.
 	Time time.Time
+	// Lag is how far the median of the voters' clocks at the previous block is behind
+	// Time. No proposer chooses that median, so it is the one to measure short spans by.
+	Lag time.Duration
 	// Proposer is the number of the validator that chose the entries.
 	Proposer int
 	// Entries are shared among readers, who must not modify them. A faulty

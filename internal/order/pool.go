@@ -11,6 +11,7 @@ const (
 	tagEntry  = 1
 	tagNonce  = 2
 	tagChange = 3
+	tagStamp  = 4
 )
 
 const (

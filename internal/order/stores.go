@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"sync/atomic"
+	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/consensus"
@@ -23,10 +24,11 @@ import (
 // A blockStore is asked only about the newest block.
 type blockStore struct {
 	sm.BlockStore
-	disk   *disk
-	chain  *chain
-	fail   func(error)
-	newest atomic.Pointer[types.SignedHeader] // nil before the first
+	disk    *disk
+	chain   *chain
+	fail    func(error)
+	newest  atomic.Pointer[types.SignedHeader] // nil before the first
+	stamped time.Time                          // the newest block's time, or the genesis's; for consensus's goroutine alone
 }
 
 func (s *blockStore) Height() int64                      { return s.disk.height() }
@@ -50,6 +52,7 @@ func (s *blockStore) SaveBlock(block *types.Block, parts *types.PartSet, commit 
 		panic(unsaved{err}) // Consensus recovers and stops, or else startConsensus does.
 	}
 	s.newest.Store(&types.SignedHeader{Header: new(block.Header), Commit: commit})
+	s.stamped, _ = stampOf(block.Txs, block.Time)
 }
 
 // A stateStore stores nothing: resume can derive the whole state from the
@@ -82,7 +85,7 @@ func resume(cfg Config, c *chain, d *disk) (sm.State, *blockStore, error) {
 		NextValidators:  c.at(height + 2).validators(height + 2),
 		AppHash:         c.past(height + 1),
 	}
-	blocks := &blockStore{disk: d, chain: c}
+	blocks := &blockStore{disk: d, chain: c, stamped: state.LastBlockTime}
 	if height == 0 {
 		return state, blocks, nil
 	}
@@ -104,6 +107,7 @@ func resume(cfg Config, c *chain, d *disk) (sm.State, *blockStore, error) {
 	state.LastValidators = c.at(height).validators(height)
 	state.LastResultsHash = sm.TxResultsHash(emptyResults(len(last.block.Txs)))
 	blocks.newest.Store(&types.SignedHeader{Header: new(last.block.Header), Commit: last.commit})
+	blocks.stamped, _ = stampOf(last.block.Txs, last.block.Time)
 	return state, blocks, nil
 }
 

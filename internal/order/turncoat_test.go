@@ -30,6 +30,7 @@ type turncoat struct {
 	height int64
 	state  sm.State
 	last   *types.Commit
+	stamp  []byte
 }
 
 // dialAsTurncoat stops a member's node, and opens gossip links in its name.
@@ -72,6 +73,7 @@ func turncoatAtItsTurn(t *testing.T) *turncoat {
 	l := dialAsTurncoat(c, self, slices.Delete(c.all(), self, self+1)...)
 	witness := c.nodes[l.honest[0]]
 	l.height, l.state, l.last = height, witness.consensus.GetState(), witness.blocks.LoadSeenCommit(height-1)
+	l.stamp = stampTx(time.Now().Add(time.Second))
 	return l
 }
 
@@ -101,7 +103,7 @@ func encodeAnotherRound(b *cmtproto.Block) []byte {
 
 // offer makes a valid block, and encodes it.
 func (l *turncoat) offer(entry string, encoding func(*cmtproto.Block) []byte) turncoatOffer {
-	block, err := l.state.MakeBlock(l.height, types.Txs{entryTx([]byte(entry))}, l.last, nil, l.address())
+	block, err := l.state.MakeBlock(l.height, types.Txs{l.stamp, entryTx([]byte(entry))}, l.last, nil, l.address())
 	if err != nil {
 		l.t.Fatal(err)
 	}

@@ -270,7 +270,7 @@ func newNotary(b *testing.B, sim *simulation) *notary {
 
 func (n *notary) notarise(block hall.Block) hall.Block {
 	batches := rebatch(block.Batches)
-	raw := order.Block{Height: block.Height, Time: block.Time, Proposer: int(block.Proposer), Entries: make([][]byte, len(batches))}
+	raw := order.Block{Height: block.Height, Time: block.Time, Lag: block.Lag, Proposer: int(block.Proposer), Entries: make([][]byte, len(batches))}
 	var signing errgroup.Group
 	signing.SetLimit(runtime.GOMAXPROCS(0))
 	for i, batch := range batches {

@@ -25,7 +25,7 @@ type preview struct {
 
 func (p *preview) shows(raw order.Block, e *Epoch) bool {
 	return p != nil && p.epoch == e && p.raw.History == raw.History && p.raw.Height == raw.Height && p.raw.Proposer == raw.Proposer &&
-		p.raw.Time.Equal(raw.Time) && slices.EqualFunc(p.raw.Entries, raw.Entries, bytes.Equal)
+		p.raw.Time.Equal(raw.Time) && p.raw.Lag == raw.Lag && slices.EqualFunc(p.raw.Entries, raw.Entries, bytes.Equal)
 }
 
 // Preview inspects a block that is only proposed, so that [Inspector.Inspect]

@@ -102,7 +102,8 @@ func (w *Wrecker) nextBlock(ctx context.Context, height int64) (func(tx []byte) 
 	header.LastResultsHash = sm.TxResultsHash(slices.Repeat([]*abci.ExecTxResult{{}}, len(last.Txs)))
 	header.Time, err = sm.MedianTime(commit, w.set)
 	return func(tx []byte) *types.Block {
-		block := &types.Block{Header: header, Data: types.Data{Txs: types.Txs{tx}}, LastCommit: commit}
+		stamp := binary.BigEndian.AppendUint64([]byte{4}, uint64(time.Now().UnixMilli())) // tagged as one
+		block := &types.Block{Header: header, Data: types.Data{Txs: types.Txs{stamp, tx}}, LastCommit: commit}
 		block.LastCommitHash, block.DataHash = commit.Hash(), block.Data.Hash()
 		return block
 	}, err

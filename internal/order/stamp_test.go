@@ -1,0 +1,75 @@
+package order
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cometbft/cometbft/types"
+)
+
+func TestAnEntryThatIsOfferedDuringAHaltIsNotDatedBeforeIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.wire()
+	c.run().partition(func(a, b int) bool { return a/2 != b/2 })
+	time.Sleep(peerPatience + time.Second)
+	offered := time.Now().Truncate(time.Millisecond)
+	entries := []string{c.append(0), c.append(1), c.append(2), c.append(3)} // so that the next proposer has one
+	c.partition(nil)
+	for _, entry := range entries {
+		if b := c.find(0, entry); b.Time.Before(offered) {
+			t.Errorf("block %d is dated %v before its entry was offered", b.Height, offered.Sub(b.Time))
+		}
+	}
+}
+
+func TestABlockIsVotedForOnlyIfItsStampIsNear(t *testing.T) {
+	t.Parallel()
+	now := time.Now().Add(time.Hour)
+	for name, test := range map[string]struct {
+		first []byte
+		voted bool
+	}{
+		"on time":        {stampTx(now), true},
+		"a little ahead": {stampTx(now.Add(time.Second)), true},
+		"a little late":  {stampTx(now.Add(-time.Second)), true},
+		"ahead":          {stampTx(now.Add(3 * time.Second)), false},
+		"dated back":     {stampTx(now.Add(-3 * time.Second)), false},
+		"not stamped":    {entryTx([]byte("entry")), false},
+	} {
+		l := newLiar(t, func(cfg *Config) { cfg.Pace, cfg.Clock = time.Hour, func() time.Time { return now } })
+		l.victim.signer.clearAbove(0)
+		block, _ := l.state.MakeBlock(1, types.Txs{test.first}, &types.Commit{}, nil, l.victim.chain.latest().keys[l.self].Address())
+		raw, _ := block.ToProto()
+		if err := l.show(position{height: 1}, -1, block.Hash(), encode(raw)); err != nil {
+			t.Fatal(err)
+		}
+		if vote := l.ownVote(); vote.BlockID.IsZero() == test.voted {
+			t.Errorf("%s: the vote is %v", name, vote)
+		}
+	}
+}
+
+// Two clocks of four, which need no liar to be the median of a commit, are a year ahead for a while.
+func TestClocksThatJumpTogetherMoveNoTime(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	var ahead atomic.Int64
+	for i := range 2 {
+		c.configs[i].Clock = func() time.Time { return time.Now().Add(time.Duration(ahead.Load())) }
+	}
+	c.run()
+	for range 5 { // Some jumps fall between a prevote and its precommit.
+		c.busy(c.all()...)
+		ahead.Store(int64(365 * 24 * time.Hour))
+		c.busy(c.all()...)
+		ahead.Store(0)
+	}
+	c.order(c.all()...)
+	for _, b := range c.agree(c.all()...) {
+		if time.Until(b.Time) > 0 || time.Until(b.Time.Add(-b.Lag)) > maxVoteDelay {
+			t.Fatalf("block %d has the time %v, and its header %v", b.Height, b.Time, b.Time.Add(-b.Lag))
+		}
+	}
+}

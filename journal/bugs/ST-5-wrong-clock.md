@@ -1,0 +1,17 @@
+# ST-5: one wrong clock and the liars moved the network's date for good
+
+**How it showed.** One honest clock was 400 days ahead for three seconds, and one liar of four dated its votes alike. A running policy expired, every vote record was dropped, and new results were sealed with the false date.
+
+**Cause.** A block's time was the median in the last commit. A commit may be just the liars, one wrong clock and a few others. Nobody compared it with a clock, and time never goes back.
+
+**Fix.** The proposer stamps its block, after it has chosen the entries, and that is the time that readers get (`order/stamp.go`). A validator prevotes for a new block only if the stamp is later than the last, at most 2 s ahead of its own clock,
+and behind it by at most 2 s and the time that the round allows. A vote for a block is dated at most 10 s after its stamp, so the median cannot run away either. A node whose refusal the others overrule says so in its log.
+
+The hall's own clock, by which windows and deadlines run, still follows the median. A proposer can move a stamp by seconds, and would otherwise hurry every deadline.
+
+**Tests.** `TestAWrongClockForAMomentLeavesNoMark` in `internal/node`, on real processes. `TestABlockIsVotedForOnlyIfItsStampIsNear` and `TestClocksThatJumpTogetherMoveNoTime` in `internal/order`.
+`TestProposersSetTheDateButCannotHurryTheClock` in `internal/hall`. The blocks that older tests make by hand now bear a stamp.
+
+**Cost.** The formats of blocks and checkpoints have changed. A clock that is over 2 s off now costs its validator its prevotes and its turns. If such clocks and the faulty validators are a third together, the log waits: before, it went on with a false time.
+
+**Left.** If over a third of the honest clocks are ahead alike, and the liars join them, the date moves until real time has caught up. The simulator still dates a block by the median, and a skewed validator loses no votes there.
