@@ -40,13 +40,13 @@ func ResultEvent(seq uint64, q Question) Event {
 func checkEvent(v *Verifier, e *Event) (previous uint64, err error) {
 	q := &e.Question
 	if !q.Status.Ended() {
-		if e.Type == EventFinal || e.Type == EventUndetermined || e.Seq != 0 || q.Paid != 0 || q.Proof != nil {
-			return 0, fmt.Errorf("%w: a question that is %s has no result, payment or proof", ErrBadProof, q.Status)
+		if e.Type == EventFinal || e.Type == EventUndetermined || e.Seq != 0 {
+			return 0, fmt.Errorf("%w: a question that is %s has no result", ErrBadProof, q.Status)
 		}
 		if !strings.Contains(e.ID, "-") {
 			return 0, fmt.Errorf("%w: an event that is no result has the id of one", ErrBadProof)
 		}
-		return 0, nil
+		return 0, q.CheckOpen()
 	}
 	seq := e.Seq
 	if v != nil {

@@ -57,13 +57,8 @@ func (c *Client) believe(q *Question, id string) (proved bool, err error) {
 	switch {
 	case q.ID != id:
 		return false, fmt.Errorf("%w: the reply is about question %q", ErrBadProof, q.ID)
-	case q.Status == Pending || q.Status == Accepted:
-		if q.Paid != 0 || q.Proof != nil {
-			return false, fmt.Errorf("%w: a question that is %s has no payment or proof", ErrBadProof, q.Status)
-		}
-		return false, nil
 	case !q.Status.Ended():
-		return false, fmt.Errorf("%w: unknown status %q", ErrBadProof, q.Status)
+		return false, q.CheckOpen()
 	case c.verifier == nil:
 		return false, nil
 	}

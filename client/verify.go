@@ -171,12 +171,40 @@ func (v *Verifier) Acknowledgement(q *Question) error {
 	if r == nil {
 		return fmt.Errorf("%w: the question has no receipt", ErrBadProof)
 	}
-	asks := r.Kind == record.Ask.String() && q.ID == QuestionID(r.App, r.Key) && q.Contract == r.Subject && q.Request == r.Request
+	asks := r.Kind == record.Ask.String() && q.ID == QuestionID(r.App, r.Key) && q.Contract == r.Subject && q.Request == r.Request &&
+		q.App == r.App && q.Key == r.Key && sameJSON(q.Args, []byte(r.Body)) && sameJSON(q.Metadata, []byte(r.Metadata)) &&
+		slices.Equal(q.Links, r.Links) && q.StatementHash == r.TextHash
 	appeals := r.Kind == record.Appeal.String() && q.ID == r.Subject
 	if !asks && !appeals {
 		return fmt.Errorf("%w: the receipt is for another question", ErrBadProof)
 	}
 	return v.Receipt(r)
+}
+
+// Template checks that t's receipt holds, and binds its name to its source.
+func (v *Verifier) Template(t *Template) error {
+	if err := t.checkBinding(); err != nil {
+		return err
+	}
+	return v.Receipt(t.Receipt)
+}
+
+func (t *Template) checkBinding() error {
+	if r := t.Receipt; r == nil || t.Name != r.Template || r.Terms != record.TemplateDigest([]byte(t.Source)).String() {
+		return fmt.Errorf("%w: there is no receipt for this template", ErrBadProof)
+	}
+	return nil
+}
+
+// CheckOpen makes sure that q is pending or accepted, and claims nothing that only a result has.
+func (q *Question) CheckOpen() error {
+	switch {
+	case q.Status != Pending && q.Status != Accepted:
+		return fmt.Errorf("%w: unknown status %q", ErrBadProof, q.Status)
+	case q.Paid != 0 || q.Proof != nil:
+		return fmt.Errorf("%w: a question that is %s has no payment or proof", ErrBadProof, q.Status)
+	}
+	return nil
 }
 
 // TermsDigest returns what [Question.Terms] is on a contract that was made from

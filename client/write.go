@@ -198,7 +198,7 @@ func (c *Client) Publish(ctx context.Context, source []byte) (*Template, error) 
 	}
 	k.check = func(t *Template) (bool, error) {
 		proved, err := c.acknowledged(t.Receipt, r)
-		if err == nil && (t.Name != t.Receipt.Template || t.Receipt.Terms != record.TemplateDigest(source).String() || t.Source != string(source)) {
+		if err == nil && (t.Source != string(source) || t.checkBinding() != nil) {
 			return false, fmt.Errorf("%w: the reply is about another template", ErrBadProof)
 		}
 		return proved, err

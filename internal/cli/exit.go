@@ -16,6 +16,7 @@ const (
 	exitRefused      = 4
 	exitNotProved    = 5
 	exitRemoved      = 6 // tells a supervisor not to start the node again
+	exitHearsay      = 7 // of verify: the receipt holds, and the answer beside it has no proof
 )
 
 // exitCodes ends the help of every command that uses a network.

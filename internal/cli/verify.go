@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 
@@ -26,7 +27,9 @@ works out every draw, bar and count again. It talks to no node.
 FILE may be - for standard input.
 
 It exits 0 if the file is proved, 3 if what is proved is that the question is
-undetermined, and 5 if the file is not proved.`,
+undetermined, and 5 if the file is not proved. It exits 7 for a true receipt beside
+an answer that is only accepted, since nothing proves that answer. A file that
+repeats a member, or has one that its kind of reply lacks, is not proved.`,
 		Example: "  tallyhall ask kessa-port --wait final --json > result.json\n  tallyhall verify result.json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -47,10 +50,10 @@ undetermined, and 5 if the file is not proved.`,
 			if err != nil {
 				return withExitCode(err)
 			}
-			if err := printerOf(cmd).print(proved, func() { proved.tell(cmd.OutOrStdout(), story) }); err != nil || proved.Result == nil {
+			if err := printerOf(cmd).print(proved, func() { proved.tell(cmd.OutOrStdout(), story) }); err != nil {
 				return err
 			}
-			return withExitCode(undetermined(proved.Result))
+			return proved.outcome()
 		},
 	}
 	r.dirFlag(cmd)
@@ -65,35 +68,77 @@ type proved struct {
 	Receipt *client.Receipt  `json:"receipt,omitempty"`
 	Result  *client.Question `json:"result,omitempty"`
 	Record  *client.Record   `json:"record,omitempty"`
+
+	hearsay bool // the file also shows an answer that is not final, and so has no proof
 }
 
-func verify(verifier *client.Verifier, data []byte) (p proved, err error) {
-	if dossier.Is(data) {
-		d, err := dossier.Verify(verifier, data)
+var errNothingProved = fmt.Errorf("%w: the file has no receipt, and no question that has ended", client.ErrBadProof)
+
+// verify checks a file as the one kind of reply that its members say it is.
+func verify(verifier *client.Verifier, file []byte) (proved, error) {
+	var members map[string]json.RawMessage
+	_ = json.Unmarshal(file, &members) // If it is no object, readPlainly says so.
+	switch {
+	case dossier.Is(file):
+		d, err := dossier.Verify(verifier, file)
 		if err != nil {
-			return p, err
+			return proved{}, err
 		}
 		return proved{Result: &d.Result, Record: d.Record}, nil
-	}
-	var q client.Question
-	if err := json.Unmarshal(data, &q); err != nil {
-		return p, fmt.Errorf("%w: the file is not a reply of the API: %w", client.ErrBadProof, err)
-	}
-	switch p.Receipt = q.Receipt; {
-	case q.Receipt != nil && q.ID != "":
-		err = verifier.Acknowledgement(&q)
-	case q.Receipt != nil:
-		if err = verifier.Receipt(q.Receipt); q.Receipt.Subject == "" {
-			p.Receipt = &client.Receipt{Request: q.Receipt.Request, Proof: q.Receipt.Proof} // only its digest is proved
+	case members["id"] != nil:
+		return verifyQuestion(verifier, file)
+	case members["source"] != nil:
+		t, err := readPlainly[client.Template](file)
+		if err == nil {
+			err = verifier.Template(t)
 		}
-	case !q.Status.Ended():
-		err = fmt.Errorf("%w: the file has no receipt, and no question that has ended", client.ErrBadProof)
+		return provedReceipt(t.Receipt), err
 	}
-	if err == nil && (q.Status.Ended() || q.Proof != nil) {
-		q.Receipt, p.Result = nil, &q
-		err = verifier.Result(&q)
+	a, err := readPlainly[client.Acknowledgement](file)
+	if err != nil {
+		return proved{}, err
+	} else if a.Receipt == nil {
+		return proved{}, errNothingProved
 	}
-	return p, err
+	return provedReceipt(a.Receipt), verifier.Receipt(a.Receipt)
+}
+
+func verifyQuestion(verifier *client.Verifier, file []byte) (proved, error) {
+	q, err := readPlainly[client.Question](file)
+	if err == nil && q.Receipt != nil {
+		err = verifier.Acknowledgement(q)
+	}
+	p := proved{Receipt: q.Receipt}
+	switch {
+	case err != nil:
+		return p, err
+	case q.Status.Ended():
+		q.Receipt, p.Result = nil, q
+		return p, verifier.Result(q)
+	case q.Receipt == nil:
+		return p, errNothingProved
+	}
+	p.hearsay = q.Status == client.Accepted || q.Answer != nil || q.Award != 0
+	return p, q.CheckOpen()
+}
+
+// provedReceipt keeps only the digest of a receipt that does not spell its request out.
+func provedReceipt(r *client.Receipt) proved {
+	if r != nil && r.Subject == "" {
+		r = &client.Receipt{Request: r.Request, Proof: r.Proof}
+	}
+	return proved{Receipt: r}
+}
+
+// outcome is the error that the command ends with, though all its proofs hold.
+func (p proved) outcome() error {
+	switch {
+	case p.Result != nil:
+		return withExitCode(undetermined(p.Result))
+	case p.hearsay:
+		return exitError{exitHearsay, errors.New("the answer in the file is one node's word")}
+	}
+	return nil
 }
 
 func (p proved) tell(out io.Writer, story bool) {

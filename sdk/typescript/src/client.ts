@@ -6,7 +6,7 @@ import { digest, questionId, textHash, type Request } from "./signing.js";
 import { follow, type EventOptions, type StreamOptions } from "./stream.js";
 import type * as api from "./types.js";
 import type { Acknowledged, CallOptions, Ended, Final, Open, Question, Reported, Row } from "./types.js";
-import type { Verifier } from "./verifier.js";
+import { hasEnded, type Verifier } from "./verifier.js";
 
 const maxBatch = 500;
 const maxBatchBytes = 1 << 20;
@@ -164,7 +164,7 @@ export class Tallyhall extends Office {
       types: ["question.final", "question.undetermined"],
     };
     const check = ({ id, question: q }: api.Event) => {
-      if (!("seq" in q) || q.seq <= after || q.previous > after || q.owner !== owner) {
+      if (!hasEnded(q) || q.seq <= after || q.previous > after || q.owner !== owner) {
         throw new BadProofError(`event ${id} is not the next result after ${after}`);
       }
       after = q.seq;

@@ -4,7 +4,7 @@ import { decode } from "cborg";
 import { Webhook } from "standardwebhooks";
 import { BadProofError, ForkError } from "./errors.js";
 import { digest, eightBytes, hash, type Request } from "./signing.js";
-import type { Ended, Event, Proof, Question, Receipt, Reported, ReportedEvent, Undetermined } from "./types.js";
+import type { Ended, Event, Open, Proof, Question, Receipt, Reported, ReportedEvent, Undetermined } from "./types.js";
 
 const suite = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
 const maxDepth = 30;
@@ -12,6 +12,9 @@ const recentSeals = 4096;
 
 /** A statement is a CBOR map, with these keys among others. */
 const field = { receipt: 1, result: 2, seq: 6, bound: 7, previous: 8 };
+
+/** Members that an application may take for a sign of a proof. */
+const onlyIfProved = ["paid", "proof", "receipt", "seq", "previous"];
 
 type Binding = [template: string, terms: Uint8Array, version: number, madeAt: number, coverFrom: number];
 type Bytes = Uint8Array | null;
@@ -40,6 +43,9 @@ type SealedResult = [
 ];
 
 const json = (bytes: Bytes) => (bytes?.length ? JSON.parse(new TextDecoder().decode(bytes)) : undefined);
+
+/** Only the status tells what is proved. A node can give an open question any other member. */
+export const hasEnded = (q: Question): q is Ended => q.status === "final" || q.status === "undetermined";
 
 /** Checks proofs offline. All the proofs of one height cost one pairing. */
 export class Verifier {
@@ -106,14 +112,16 @@ export class Verifier {
 
   /** Returns an open question as it was reported, and an ended one only as it was sealed. */
   question(reported: Reported): Question {
-    const { status, proof, paid: _paid, receipt: _receipt, ...open } = reported;
-    return status === "pending" || status === "accepted" ? { ...open, status } : this.result(proof);
+    const { status, proof } = reported;
+    if (status !== "pending" && status !== "accepted") return this.result(proof);
+    const open = Object.entries(reported).filter(([name]) => !onlyIfProved.includes(name));
+    return Object.fromEntries(open) as Open;
   }
 
   /** Lets nothing pass for a result that is not proved. Any other event is one node's word. */
   event(reported: ReportedEvent): Event {
     const question = this.question(reported.question);
-    if (question.status === "final" || question.status === "undetermined") {
+    if (hasEnded(question)) {
       const { seq, status, ended_at } = question;
       return { id: String(seq), seq, type: `question.${status}`, at: ended_at.toISOString(), question };
     }
@@ -157,6 +165,8 @@ export class Verifier {
     let statement: Map<number, unknown>;
     try {
       if (!proof) throw new Error("there is none");
+      // Heights are signed as eight bytes and remembered as text, so each must have one spelling.
+      if (!Number.isSafeInteger(proof.height) || proof.height < 0) throw new Error("its height is out of range");
       const encoded = base64.decode(proof.statement);
       root = rootOf(encoded, proof);
       this.#checkSeal(proof, root);

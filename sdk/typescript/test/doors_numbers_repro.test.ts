@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
+import { test } from "node:test";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { base64, hex } from "@scure/base";
 import { decode, encode } from "cborg";
@@ -33,7 +34,7 @@ function client(...proofs: object[]) {
   });
 }
 
-knownBug("D14", "true proofs of one history never pass for a fork", async (t) => {
+test("true proofs of one history never pass for a fork", async (t) => {
   t.mock.method(console, "error", () => {});
   const [one, other, truth] = [sealed(4096, total(1)), sealed(4384, total(2)), sealed(5000, result())];
   assert.equal((await client(one, other, truth).get(final.id)).status, "final"); // control

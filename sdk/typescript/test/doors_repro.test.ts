@@ -45,13 +45,13 @@ test("control: a stream leaves a node that skips a result", async () => {
   assert.deepEqual(await streamed([{ question: final }]), ["7 undetermined", "9 final"]);
 });
 
-knownBug("D1", "a stream yields nothing unproved, and one node cannot move its cursor", async () => {
+test("a stream yields nothing unproved, and one node cannot move its cursor", async () => {
   const question = { status: "accepted", owner: final.owner, seq: 999999999, previous: 0, award: 9000000 };
   const lie = { id: "999999999-1-0", type: "question.accepted", question };
   assert.deepEqual(await streamed([lie]), ["7 undetermined", "9 final"]);
 });
 
-knownBug("D1", "one node cannot take a single result out of a stream", async () => {
+test("one node cannot take a single result out of a stream", async () => {
   const question = { ...undetermined, status: "pending", seq: 7, previous: 0 };
   const lie = { id: "7-1-0", type: "question.parked", question };
   assert.deepEqual(await streamed([lie]), ["7 undetermined", "9 final"]);

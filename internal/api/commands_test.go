@@ -21,8 +21,8 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// doorsCommand runs tallyhall with the founders' key, and returns its exit code.
-func (n *network) doorsCommand(args ...string) int {
+// command runs tallyhall with the founders' key, and returns its exit code.
+func (n *network) command(args ...string) int {
 	n.t.Setenv("TALLYHALL_TOKEN", token)
 	n.t.Setenv("TALLYHALL_NETWORK", n.config.Network.String())
 	n.t.Setenv("TALLYHALL_PUBLIC_KEY", n.group.Key.String())
@@ -31,9 +31,9 @@ func (n *network) doorsCommand(args ...string) int {
 	return cli.Main()
 }
 
-// doorsOneLiarOfFour returns the URLs of a liar and three honest nodes. Those are unsure
+// oneLiarOfFour returns the URLs of a liar and three honest nodes. Those are unsure
 // of a request until the liar has had one like it, which takes luck out of the test.
-func (n *network) doorsOneLiarOfFour(lie http.HandlerFunc) []string {
+func (n *network) oneLiarOfFour(lie http.HandlerFunc) []string {
 	var asked sync.Map
 	urls := []string{n.urls[n.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		asked.Store(r.Method, true)
@@ -53,7 +53,6 @@ func (n *network) doorsOneLiarOfFour(lie http.HandlerFunc) []string {
 }
 
 func TestVerifyRefusesAFileThatSaysSomethingFalse(t *testing.T) {
-	known.Bug(t, "D5")
 	n := newNetwork(t)
 	id := n.ask("decided")
 	n.runUntil(id, certificate.Final)
@@ -65,7 +64,7 @@ func TestVerifyRefusesAFileThatSaysSomethingFalse(t *testing.T) {
 	verify := func(text string) int {
 		file := filepath.Join(t.TempDir(), "file.json")
 		check(t, os.WriteFile(file, []byte(text), 0o600))
-		return n.doorsCommand("verify", file)
+		return n.command("verify", file)
 	}
 	if verify(result) != 0 || verify(export) != 0 || verify(strings.Replace(result, `"paid":100`, `"paid":9000000`, 1)) != 5 {
 		t.Fatal("control")
@@ -86,6 +85,34 @@ func TestVerifyRefusesAFileThatSaysSomethingFalse(t *testing.T) {
 			t.Errorf("%s, with status %v and paid %.0f: verify exits with %d", name, read["status"], read["paid"], code)
 		}
 	}
+
+	published, err := n.client().Publish(t.Context(), template)
+	check(t, err)
+	encoded, _ := json.Marshal(published)
+	receipt := `{"receipt":` + string(reply.Receipt) + `}`
+	for _, c := range []struct {
+		file, old, new string
+		code           int
+	}{
+		{pending, "", "", 0},
+		{pending, `"paid":0`, `"paid":9000000`, 5},
+		{pending, `"status":"pending"`, `"status":"Final"`, 5},
+		{pending, `"args":{}`, `"args":{"incident":"other"}`, 5},
+		{pending, `"award":0`, `"award":9000000`, 7},
+		{pending, `"status":"pending"`, `"status":"accepted"`, 7},
+		{result, `"paid":100`, `"paid":9000000,"paid":100`, 5},
+		{result, `"paid":100`, `"paid":100,"payout":9000000`, 5},
+		{result, `"height":`, `"height":1,"Height":`, 5},
+		{receipt, "", "", 0},
+		{receipt, `{`, `{"status":"final","paid":9000000,`, 5},
+		{string(encoded), "", "", 0},
+		{string(encoded), `"name":"port_closure"`, `"name":"port_c1osure"`, 5},
+		{string(encoded), `"source":"`, `"source":"# `, 5},
+	} {
+		if code := verify(strings.Replace(c.file, c.old, c.new, 1)); code != c.code {
+			t.Errorf("with %s for %s in %.40s: verify exits with %d, not %d", c.new, c.old, c.file, code, c.code)
+		}
+	}
 }
 
 func TestALiarCannotChooseWhichTokenIsRevoked(t *testing.T) {
@@ -98,7 +125,7 @@ func TestALiarCannotChooseWhichTokenIsRevoked(t *testing.T) {
 		check(t, err)
 		named := map[string]string{"name": "leaked", "public key": leakedKey.PublicKey}[by]
 		honest := proxy(n.urls[0])
-		nodes := n.doorsOneLiarOfFour(func(w http.ResponseWriter, r *http.Request) {
+		nodes := n.oneLiarOfFour(func(w http.ResponseWriter, r *http.Request) {
 			if r.Method != http.MethodGet {
 				honest.ServeHTTP(w, r)
 				return
@@ -106,7 +133,7 @@ func TestALiarCannotChooseWhichTokenIsRevoked(t *testing.T) {
 			_ = json.NewEncoder(w).Encode(client.KeyList{Keys: []client.Key{{Name: named, PublicKey: payrollKey.PublicKey}}})
 		})
 
-		code := n.doorsCommand("token", "revoke", named, "--node", strings.Join(nodes, ","))
+		code := n.command("token", "revoke", named, "--node", strings.Join(nodes, ","))
 		thief, _ := n.curl(0, "GET /v1/account", "", bearer(leaked))
 		victim, _ := n.curl(0, "GET /v1/account", "", bearer(payroll))
 		if code == 0 && thief.StatusCode != 401 || victim.StatusCode != 200 {
@@ -123,7 +150,7 @@ func TestAnErasureThatIsConfirmedErases(t *testing.T) {
 	check(t, err)
 	n.runUntil(q.ID, certificate.Final)
 	// The liar says that the question is on another of the owner's contracts, and carries what is then signed.
-	nodes := n.doorsOneLiarOfFour(func(w http.ResponseWriter, r *http.Request) {
+	nodes := n.oneLiarOfFour(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodGet {
 			_ = json.NewEncoder(w).Encode(client.Question{ID: q.ID, Contract: "other", Status: client.Pending})
 			return
@@ -134,7 +161,7 @@ func TestAnErasureThatIsConfirmedErases(t *testing.T) {
 		_ = json.NewEncoder(w).Encode(client.Acknowledgement{Receipt: client.ReceiptFor(erase, proof)})
 	})
 
-	code := n.doorsCommand("statements", "erase", q.ID, "--node", strings.Join(nodes, ","))
+	code := n.command("statements", "erase", q.ID, "--node", strings.Join(nodes, ","))
 	if texts, err := n.client().From(0).Statements(t.Context(), q.ID); err != nil || code == 0 && texts[0].Status != "erased" {
 		t.Errorf("the command exits with 0, and honest keepers have %q as %s (%v)", texts[0].Text, texts[0].Status, err)
 	}
@@ -150,7 +177,7 @@ func TestBrightwaterBooksEveryClaimThatItFiled(t *testing.T) {
 	for name, lying := range map[string]bool{"control": false, "one liar of four": true} {
 		n, dir := newNetwork(t), t.TempDir()
 		honest := proxy(n.urls[0])
-		urls := n.doorsOneLiarOfFour(func(w http.ResponseWriter, r *http.Request) {
+		urls := n.oneLiarOfFour(func(w http.ResponseWriter, r *http.Request) {
 			if r.Method != http.MethodPost || !lying {
 				honest.ServeHTTP(w, r)
 				return
