@@ -21,9 +21,12 @@ params:
 require:
   the area must run from south to north, and from west to east: params.south < params.north && params.west < params.east
 
-# A claim may name a day. Otherwise it is about the strongest shock in the feed.
+# A claim is about the strongest shock in the feed. It may name a day or a span of time,
+# so that a stronger shock which is not covered, or is another event, does not hide its own.
 args:
   day: {type: date, default: "2000-01-01", about: "The day of the shock, in UTC"}
+  from: {type: time, default: "1970-01-01T00:00:00Z", about: Earlier shocks are left out}
+  before: {type: time, default: "9999-01-01T00:00:00Z", about: Shocks from this moment on are left out}
 
 # Each value that the selector matches becomes a row. If no row is kept, nothing is
 # reported. If the feed changes its form, it is unavailable, and claims wait.
@@ -39,7 +42,8 @@ sources:
     where: >-
       params.south <= row.latitude && row.latitude <= params.north &&
       params.west <= row.longitude && row.longitude <= params.east &&
-      (!has(args.day) || date(row.time, "UTC") == args.day)
+      (!has(args.day) || date(row.time, "UTC") == args.day) &&
+      args.from <= row.time && row.time < args.before
     sort: -row.magnitude
     answer:
       magnitude: rows[0].magnitude

@@ -66,7 +66,7 @@ type state struct {
 	Open      int       // questions in memory
 	Carried   []carried // oldest first
 	NextDue   int64     // nothing on the agenda is due sooner
-	Checks    int       // a day, by all watches
+	Checks    int       // a day, by all watches that run
 	Emergency emergency
 
 	Unsettled []string                           // applications that have had reports of tokens, or long votes, oldest first
@@ -93,6 +93,7 @@ func (b *Books) Adopt(settings Settings) {
 	old := b.settings.Applications
 	b.setSettings(settings)
 	b.reenrol(old)
+	b.recountChecks()
 	b.Emergency.Votes = nil // they were cast by another set of validators
 }
 

@@ -24,9 +24,10 @@ const (
 type chore byte
 
 const (
-	expireChore chore = 'e' // a contract's id: its cover may have ended
+	expireChore chore = 'e' // a contract's id: its cover, or its time in a watch, may have ended
 	checkChore  chore = 'c' // a watch's key: it is due to check its subject
 	claimChore  chore = 'o' // a watch's key: it has claims to open
+	reviewChore chore = 'r' // an owner and a contract's id: its watch's finding may be worth more to it
 	askAllChore chore = 'a' // a sweep's key: it has questions to ask
 )
 
@@ -135,6 +136,8 @@ func (b *Books) do(s *shift, e entry) {
 		b.check(s, e.name, e.at)
 	case claimChore:
 		b.openClaims(s, e.name)
+	case reviewChore:
+		b.review(s, e.name, e.at)
 	case askAllChore:
 		b.askMore(s, e.name)
 	}

@@ -25,19 +25,20 @@ const (
 	// these bounds. Such a hearing is the costliest, and each is a chance to pay by luck.
 	maxDoublings, longestRest = 6, time.Hour
 
-	// An answer within the tolerance of the finding is noise, or a small correction.
-	// It is heard surely once nearStreak checks running have given it, and at most
-	// maxNear times for one finding, or a close call would pay in the end by luck.
-	nearStreak, maxNear = 3, 2
+	// An answer within the tolerance of the finding is noise, or a small correction. It is heard surely once nearStreak
+	// checks running have given it, or farStreak have not given the finding. Each such hearing
+	// that finds something else doubles both, or noise would have a close call heard all the time.
+	nearStreak, farStreak = 3, 30
 )
 
 // A doubt follows the answers that differ from a watch's finding, until a sure count has spoken.
 type doubt struct {
 	Answer  []byte // packed
-	Streak  int
-	Tries   int
-	Splits  int  // checks running on which the validators disagreed
-	Confirm bool // the next check needs a sure count
+	Streak  int    // checks running that gave it
+	Unlike  int    // checks running that did not give the finding
+	Tries   int    // sure hearings that did not bear a small correction out
+	Splits  int    // checks running on which the validators disagreed
+	Confirm bool   // the next check needs a sure count
 }
 
 // scheduleCheck spreads the watches over their period by subject. So those of
@@ -56,9 +57,6 @@ func (b *Books) check(s *shift, name string, at int64) {
 		return
 	}
 	b.scheduleCheck(w, 0)
-	if w.Claims.Again {
-		b.startClaims(w)
-	}
 	if w.Checking == 0 || b.Now.Unix > w.Checking+abandonAfter.Milliseconds() {
 		b.openCheck(s, w)
 	}
@@ -126,47 +124,46 @@ func (b *Books) weigh(w *Watch, asCase *contract.Case, found Finding) {
 	if w.Finding == nil { // Pages vanish, so not even at the deadline does silence undo a report.
 		answer = asCase.Resolve(answer)
 	}
-	news, near := w.compare(asCase, answer)
-	w.Doubt.Confirm = news && !found.Sure
-	switch {
-	case !news:
-	case !found.Sure:
-		w.Due = b.Now.Unix + 1
-		b.schedule(w.Due, checkChore, w.name())
-	default:
-		tries := 0
-		if near {
-			tries = w.Doubt.Tries
+	if answer.Inconclusive() != "" {
+		w.Doubt.Confirm = false
+		return
+	}
+	template := asCase.Template()
+	packed := template.Pack(template.WithoutText(answer))
+	settled, err := template.ParseResult(w.Finding)
+	far, differs := err != nil || !asCase.Alike(settled, answer), true
+	if !far {
+		differs = !bytes.Equal(packed, template.Pack(template.WithoutText(settled)))
+	}
+	recheck := w.Recheck != 0 && w.Recheck < b.Now.Unix
+	switch d := &w.Doubt; {
+	case found.Sure && (far || recheck || d.Confirm):
+		tries := min(d.Tries+1, maxDoublings)
+		if far {
+			tries = 0
+		} else if recheck || bytes.Equal(packed, d.Answer) {
+			tries = d.Tries
 		}
-		w.Finding, w.Found, w.Doubt = answer.JSON(), b.Now.Unix, doubt{Tries: tries}
-		b.startClaims(w)
+		*d = doubt{Tries: tries}
+		if differs || recheck {
+			w.Finding, w.Found, w.Recheck = answer.JSON(), b.Now.Unix, 0
+			b.startPass(w)
+		}
+	case far || recheck || d.persists(packed, differs):
+		d.Confirm, w.Due = true, b.Now.Unix+1
+		b.schedule(w.Due, checkChore, w.name())
 	}
 }
 
-// compare says whether an answer is news, and whether it is within the tolerance of the finding.
-func (w *Watch) compare(asCase *contract.Case, answer contract.Answer) (news, near bool) {
-	if answer.Inconclusive() != "" {
-		return false, false // pages vanish, and that undoes no report
+// persists takes an answer that is within the tolerance of the finding, and reports whether it is time to hear that surely.
+func (d *doubt) persists(packed []byte, differs bool) bool {
+	if !differs {
+		*d = doubt{Tries: d.Tries}
+		return false
 	}
-	template := asCase.Template()
-	settled, err := template.ParseResult(w.Finding)
-	if err != nil || !asCase.Alike(settled, answer) {
-		return true, false
+	if !bytes.Equal(packed, d.Answer) {
+		d.Answer, d.Streak = packed, 0
 	}
-	packed, d := template.Pack(template.WithoutText(answer)), &w.Doubt
-	if d.Confirm {
-		return d.Streak == nearStreak && !bytes.Equal(packed, template.Pack(template.WithoutText(settled))), true
-	}
-	switch {
-	case bytes.Equal(packed, template.Pack(template.WithoutText(settled))) || d.Tries >= maxNear:
-		d.Answer, d.Streak = nil, 0
-	case bytes.Equal(packed, d.Answer) && d.Streak < nearStreak:
-		d.Streak++
-	default:
-		d.Answer, d.Streak = packed, 1
-	}
-	if d.Streak == nearStreak {
-		d.Tries++
-	}
-	return d.Streak == nearStreak, true
+	d.Streak, d.Unlike = d.Streak+1, d.Unlike+1
+	return d.Streak >= nearStreak<<d.Tries || d.Unlike >= farStreak<<d.Tries
 }

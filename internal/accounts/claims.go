@@ -1,8 +1,9 @@
 package accounts
 
 import (
-	"bytes"
+	"cmp"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -10,39 +11,57 @@ import (
 	"github.com/tallyhall/tallyhall/internal/shelving"
 )
 
+// A watch has one rule for claims: if its finding would bring a policy anything, and no claim for as much is
+// open, it opens one. A policy is held against that rule whenever the outcome may have changed:
+// in a pass over them all when there is a finding, and by itself when it joins, is changed or
+// has something settled, and when time alone may tell.
+
 const (
 	// policiesAtOnce is how many policies are read from the shelf at a time.
 	policiesAtOnce = 1000
 	// retryAfter is how long work waits when its application has no room.
 	retryAfter = time.Second
+	// mostMisses keeps the rest between claims from overflowing. It is years by then.
+	mostMisses = 12
 )
 
 // progress is how far a watch has got in holding its policies against its finding.
 type progress struct {
 	Since  int64  // when this pass began; 0 if none is under way
 	Cursor string // the last policy that it has dealt with
-	Again  bool   // another pass is wanted, since a policy has joined or was passed over
+	Again  bool   // another pass is to follow this one
 	Opened uint64 // claims, in all
 }
 
-// A claim is the last one that a watch opened on a policy. An award reaches the
-// policy's events only when it is final, and a window may be days long.
-type claim struct {
+// A member is what a watch knows of one policy: above all, the last claim that it opened there. An
+// award reaches the policy's events only when it is final, and a window may be days long.
+type member struct {
 	_            struct{}          `cbor:",toarray"`
-	Found        int64             // when the finding that it is for was
 	Question     record.QuestionID // zero once it has ended
-	Began, Award int64             // the same
+	Began, Award int64             // by the finding that it was opened for
+	Misses       int               // claims for as much that have been heard, if it is still due
+	Rested       int64             // another needs a finding from after this; 0 until one has ended
+	Review       int64             // when the policy is next looked at by itself, or 0
 }
 
-func (b *Books) startClaims(w *Watch) {
-	if w.Claims.Since == 0 {
-		b.schedule(b.Now.Unix, claimChore, w.name())
+func (b *Books) member(c *Contract) *member {
+	if c.Watch == nil {
+		return nil
 	}
-	w.Claims = progress{Since: b.Now.Unix, Opened: w.Claims.Opened}
+	return shelving.Decode[member](b.host.Shelf.Get(c.memberKey()))
 }
 
-// openClaims opens a claim on each policy that the finding would pay more than it has
-// had. Those of one block share a hearing. Each is then a question like any other.
+// startPass lets a pass that is under way finish first, or the end of a large book might never be reached.
+func (b *Books) startPass(w *Watch) {
+	if w.Claims.Since != 0 {
+		w.Claims.Again = true
+		return
+	}
+	w.Claims, w.Recheck = progress{Since: b.Now.Unix, Opened: w.Claims.Opened}, 0
+	b.schedule(b.Now.Unix, claimChore, w.name())
+}
+
+// openClaims goes on with a pass. The claims of one block share a hearing. Each is then a question like any other.
 func (b *Books) openClaims(s *shift, name string) {
 	w := b.watch(name)
 	if w == nil || w.Claims.Since == 0 {
@@ -58,9 +77,7 @@ func (b *Books) openClaims(s *shift, name string) {
 		}
 		id := string(member.Key)
 		s.work += lookupWork
-		if b.Held(id) {
-			w.Claims.Again = true
-		} else if b.claimOn(s, w, b.fetch(s, id), shelving.Decode[claim](member.Value)) != nil {
+		if b.claimOn(s, w, b.fetch(s, id)) != nil {
 			b.schedule(b.Now.Unix+retryAfter.Milliseconds(), claimChore, name)
 			return
 		}
@@ -71,11 +88,45 @@ func (b *Books) openClaims(s *shift, name string) {
 		return
 	}
 	w.Claims.Since, w.Claims.Cursor = 0, ""
+	if w.Claims.Again {
+		b.startPass(w)
+	}
 }
 
-// claimOn opens a policy's claim, if one is due. A refusal means that there is no room yet.
-func (b *Books) claimOn(s *shift, w *Watch, c *Contract, last *claim) *Refusal {
-	if last.Found == w.Found {
+// reconsider has a policy held against its watch's finding at some time, unless it will be before then.
+func (b *Books) reconsider(c *Contract, at int64) {
+	at = max(at, b.Now.Unix+1)
+	if m := b.member(c); m != nil && (m.Review == 0 || at < m.Review) {
+		m.Review = at
+		b.put(c.memberKey(), m)
+		b.schedule(at, reviewChore, c.Owner+"\x00"+c.ID)
+	}
+}
+
+// review leaves a policy to a pass if there is no room, since a pass waits with one entry on the agenda for them all.
+func (b *Books) review(s *shift, name string, at int64) {
+	_, id, _ := strings.Cut(name, "\x00")
+	c := b.fetch(s, id)
+	m := b.member(c)
+	if m == nil || m.Review != at {
+		return
+	}
+	m.Review = 0
+	b.put(c.memberKey(), m)
+	w := b.WatchOf(c)
+	if b.claimOn(s, w, c) != nil {
+		b.startPass(w)
+	}
+	b.keepWatch(w)
+}
+
+// claimOn holds a policy against the finding, and opens a claim if one is due. A refusal means that there is no room yet.
+func (b *Books) claimOn(s *shift, w *Watch, c *Contract) *Refusal {
+	if w.Finding == nil {
+		return nil
+	}
+	if b.Held(c.ID) {
+		b.reconsider(c, w.Due)
 		return nil
 	}
 	template, owner := b.Template(c.Template), b.Accounts[c.Owner]
@@ -89,68 +140,106 @@ func (b *Books) claimOn(s *shift, w *Watch, c *Contract, last *claim) *Refusal {
 		Submission: record.Submission{App: Watcher, Key: fmt.Sprintf("%s/%d", c.ID, b.Now.Height), Args: c.Watch.Args},
 		Unix:       b.Now.Unix, Version: len(c.History), Sure: true,
 	}
-	incident, award, closes := c.worth(template, ask, w.Finding)
-	likeOpenClaim := max(incident.Began-last.Began, last.Began-incident.Began) <= incident.Within
-	earlier := b.eventOf(c.ID, incident)
-	if earlier.owes(incident, award) == 0 && !closes || last.Question != (record.QuestionID{}) && likeOpenClaim && award <= last.Award {
+	found := b.worth(c.copy(), template, ask, w.Finding)
+	if !found.changes.IsZero() {
+		b.reconsider(c, found.changes.UnixMilli())
+	}
+	if !found.due {
+		return nil
+	}
+	m := b.member(c)
+	open := m.Question != record.QuestionID{}
+	switch in := found.incident; {
+	case !open && m.Rested == 0, max(in.Began-m.Began, m.Began-in.Began) > in.Within, found.award > m.Award:
+		m.Misses = 0 // no claim has been for as much
+	case open:
+		return nil
+	case w.Found <= m.Rested:
+		w.Recheck = min(cmp.Or(w.Recheck, never), m.Rested)
 		return nil
 	}
 	if refusal := b.open(s, c, ask); refusal != nil {
 		return refusal
 	}
-	b.put(c.memberKey(), claim{Found: w.Found, Question: ask.ID, Began: incident.Began, Award: award})
+	b.put(c.memberKey(), member{Question: ask.ID, Began: found.incident.Began, Award: found.award, Misses: m.Misses, Review: m.Review})
 	w.Claims.Opened++
 	return nil
 }
 
-// worth returns what a finding would be awarded on a policy: nothing if its contract fails.
-// It also says whether a finding that is awarded nothing would close a market.
-func (c *Contract) worth(template *Template, ask *Ask, finding []byte) (incident contract.Incident, award int64, closes bool) {
+// A prospect is what a claim on one policy would come to, if it bore out the finding.
+type prospect struct {
+	incident contract.Incident
+	award    int64
+	due      bool      // it would bring more than the policy has had, or close a market
+	changes  time.Time // when that may be otherwise; zero if never
+}
+
+// worth tries a claim on a copy of a policy. Nothing is due if its contract fails.
+func (b *Books) worth(c Contract, template *Template, ask *Ask, finding []byte) (p prospect) {
 	asCase, _, err := c.caseOf(template, ask)
 	if err != nil {
-		return incident, 0, false
+		return p
 	}
 	answer, err := template.parsed.ParseResult(finding)
 	if err != nil {
-		return incident, 0, false
+		return p
 	}
-	ruling, err := asCase.Rule(answer)
+	p.incident, _ = asCase.Incident(answer)
+	earlier := b.eventOf(c.ID, p.incident)
+	if p.incident.Sole && earlier.Award > 0 {
+		return p
+	}
+	p.changes = asCase.NextChange(answer)
+	ruling, err := b.Rule(c.ID, asCase, answer)
 	if err != nil {
-		return incident, 0, false
+		return p
 	}
-	incident, _ = asCase.Incident(answer)
-	if incident.Sole && ruling.Award == 0 {
-		state, _, err := asCase.Settle(c.State(ruling.Terms), answer, 0)
-		closes = err == nil && !bytes.Equal(state, c.State(ruling.Terms))
+	p.award, p.due = ruling.Award, earlier.owes(p.incident, ruling.Award) > 0
+	if p.incident.Sole && !p.due {
+		_, p.due, _ = c.settle(asCase, ruling, answer, 0)
 	}
-	return incident, ruling.Award, closes
+	return p
 }
 
-// Undetermined takes the news that a question has ended with no answer. If it was a
-// watch's claim and a fault ended it, the watch opens another, since nobody else would.
-func (b *Books) Undetermined(ask *Ask, byFault bool) { b.claimEnded(ask, byFault) }
+// An ending is how a question ended.
+type ending int
 
-// claimEnded leaves it to the policy's events to say what it has had. The claim's own
-// hearing may have found less than the watch did, and a later finding deserves another.
-func (b *Books) claimEnded(ask *Ask, retry bool) {
+const (
+	answered ending = iota
+	undecided
+	faulted
+)
+
+// Undetermined takes the news that a question has ended with no answer.
+func (b *Books) Undetermined(ask *Ask, byFault bool) {
+	if byFault {
+		b.claimEnded(ask, faulted)
+	} else {
+		b.claimEnded(ask, undecided)
+	}
+}
+
+// claimEnded leaves it to the policy's events to say what it has had. The claim's own hearing may have found less
+// than the watch did. Then another is opened, but only once a sure count has found the same again. So that a close call is not
+// heard until luck pays it, the watch rests first, four times as long after each miss. A fault is no
+// miss, and a first answer that differs may be a passing mistake, so those need no rest.
+func (b *Books) claimEnded(ask *Ask, how ending) {
 	if ask.App != Watcher {
 		return
 	}
 	c := b.Contract(ask.Contract)
-	w := b.WatchOf(c)
-	if w == nil {
+	m := b.member(c)
+	if m == nil || m.Question != ask.ID {
 		return
 	}
-	last := shelving.Decode[claim](b.host.Shelf.Get(c.memberKey()))
-	if last.Question != ask.ID {
-		return
+	m.Question, m.Rested = record.QuestionID{}, b.Now.Unix
+	if how == undecided {
+		m.Misses = max(m.Misses, 1)
 	}
-	if retry {
-		last.Found = 0
+	if how != faulted {
+		m.Rested += c.Watch.Every.Milliseconds() * (1<<(2*m.Misses) - 1)
+		m.Misses = min(m.Misses+1, mostMisses)
 	}
-	b.put(c.memberKey(), claim{Found: last.Found})
-	if last.Found != w.Found {
-		w.Claims.Again = true
-		b.keepWatch(w)
-	}
+	b.put(c.memberKey(), m)
+	b.reconsider(c, b.Now.Unix)
 }

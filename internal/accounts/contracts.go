@@ -172,24 +172,33 @@ func (b *Books) store(c *Contract) {
 	owner.Kept += contractBytes(c.ID, encoded) - contractBytes(c.ID, before)
 }
 
-// storeRevised is store, for a contract whose cover may now end at another time.
+// storeRevised is store, for a contract whose terms have changed, and whose cover may now end at another time.
 func (b *Books) storeRevised(c *Contract) {
 	b.store(c)
-	switch end := c.End(); {
-	case end <= b.Now.Unix:
-		b.leave(c)
-	case end != never:
-		b.schedule(end, expireChore, c.ID)
-	}
+	b.reconsider(c, b.Now.Unix)
 	b.join(c)
+	b.retire(c)
 }
 
-// expire moves a contract out of memory and ends its watch, unless it has been renewed.
+// expire moves a contract out of memory, unless it has been renewed.
 func (b *Books) expire(s *shift, id string) {
 	c := b.fetch(s, id)
 	if c.End() <= b.Now.Unix {
 		s.work += shelfWork
 		b.store(c)
+		b.retire(c)
+	}
+}
+
+// retire takes a contract out of its watch if that is over, and otherwise has it looked at when its cover or its watch ends.
+func (b *Books) retire(c *Contract) {
+	switch end := c.End(); {
+	case end == never:
+	case end > b.Now.Unix:
+		b.schedule(end, expireChore, c.ID)
+	case b.watchedUntil(c) > b.Now.Unix:
+		b.schedule(b.watchedUntil(c), expireChore, c.ID)
+	default:
 		b.leave(c)
 	}
 }

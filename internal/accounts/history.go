@@ -34,8 +34,8 @@ type Revision struct {
 	From   int64
 	Until  int64  // the same as From for a cancellation
 	Params []byte // nil if they are those of the revision before
-	// State is what final outcomes have left. A policy and each of its renewals
-	// starts one, which the amendments that follow share.
+	// State is what final outcomes under it, and under the earlier revisions of its period, have left. A policy and each
+	// renewal starts one. An amendment shares the one before, unless it changes the limits; see tabs.go.
 	State []byte
 
 	terms *contract.Terms // its Params, once they have been parsed; no part of what is stored
@@ -67,16 +67,6 @@ func (c *Contract) paramBytes() (n int) {
 		n += len(c.History[i].Params)
 	}
 	return n
-}
-
-// State returns the state that an incident under one revision is settled against.
-func (c *Contract) State(revision int) []byte { return c.term(revision).State }
-
-func (c *Contract) term(revision int) *Revision {
-	for c.History[revision].State == nil {
-		revision = c.parent(revision)
-	}
-	return &c.History[revision]
 }
 
 // parent returns the revision that an amendment or a cancellation carries on from.

@@ -85,11 +85,25 @@ func (b *Books) eventOf(contract string, in contract.Incident) event {
 	return slices.MaxFunc(including, func(a, b event) int { return cmp.Compare(a.Award, b.Award) })
 }
 
+// beginningsOf returns, in order, the earlier beginnings of the events that an incident is part of, as far back as it reaches.
+func (b *Books) beginningsOf(contract string, in contract.Incident) (beginnings []int64) {
+	for _, e := range b.eventsAround(contract, in) {
+		if e.includes(in) {
+			beginnings = append(beginnings, e.First, e.Anchor)
+		}
+	}
+	slices.Sort(beginnings)
+	return slices.DeleteFunc(beginnings, func(began int64) bool { return began >= in.Began || began < in.Began-in.Reach() })
+}
+
 // noteAward adds an incident to its event, and keeps that.
 func (b *Books) noteAward(contract string, e event, in contract.Incident, award int64) {
 	due := e.owes(in, award)
 	if e.distance(in) > in.Within-in.Tolerance {
 		*e.edge(in) += due
+	}
+	if in.Began <= e.First { // A watch's finding may be a later part of it, and now have other terms.
+		b.reconsider(b.Peek(contract), b.Now.Unix)
 	}
 	e.First, e.Last, e.Award = min(e.First, in.Began), max(e.Last, in.Began), e.Award+due
 	b.put(appendTime(incidentSection.key(contract), e.Anchor), e)

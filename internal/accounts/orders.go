@@ -118,6 +118,9 @@ func (b *Books) cast(o record.OrderBody) {
 	if count >= b.votesNeeded() {
 		e.counts(o.Action)[o.Target]++
 		e.Votes = slices.DeleteFunc(e.Votes, alike)
+		if o.Action == record.Suspend || o.Action == record.Resume {
+			b.recountChecks()
+		}
 	}
 }
 

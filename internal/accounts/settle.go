@@ -1,7 +1,6 @@
 package accounts
 
 import (
-	"bytes"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -95,14 +94,24 @@ type Settlement struct {
 	Note string // "", or why less was due than the award
 }
 
+// Rule returns the ruling on an answer, by what its policy has settled so far. A later
+// part of an incident is judged by the terms in force when the incident began.
+func (b *Books) Rule(policy string, asCase *contract.Case, answer contract.Answer) (contract.Ruling, error) {
+	if asCase.Earlier(answer) == nil {
+		return asCase.Rule(answer)
+	}
+	incident, _ := asCase.Incident(answer)
+	return asCase.RuleFrom(b.beginningsOf(policy, incident), answer)
+}
+
 // Settle applies a final outcome to its policy. An error means that the contract
 // failed, and the policy has not changed.
 //
 // An incident pays once. It is matched here, as each outcome becomes final, and
 // not when it is asked or accepted, so claims in flight together cannot each be the first.
 func (b *Books) Settle(ask *Ask, answer contract.Answer) (Settlement, error) {
-	defer b.claimEnded(ask, false)
-	ruling, err := ask.Case.Rule(answer)
+	defer b.claimEnded(ask, answered)
+	ruling, err := b.Rule(ask.Contract, ask.Case, answer)
 	if err != nil {
 		return Settlement{}, err
 	}
@@ -119,13 +128,11 @@ func (b *Books) Settle(ask *Ask, answer contract.Answer) (Settlement, error) {
 	}
 
 	c := b.Contract(ask.Contract)
-	term := c.term(ruling.Terms)
-	state, paid, err := ask.Case.Settle(term.State, answer, due)
+	paid, changed, err := c.settle(ask.Case, ruling, answer, due)
 	if err != nil {
 		return Settlement{}, err
 	}
-	if !bytes.Equal(term.State, state) {
-		term.State = state
+	if changed {
 		b.store(c)
 	}
 	if once {

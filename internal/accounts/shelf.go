@@ -19,7 +19,7 @@ const (
 	erasureSection  section = 'e' // contract, question, author: when its texts were erased
 	holderSection   section = 'h' // holder's key, contract: a policy that it holds
 	incidentSection section = 'i' // contract, beginning: an [event]
-	memberSection   section = 'm' // owner, subject, contract: a policy that shares a watch, and its last [claim]
+	memberSection   section = 'm' // owner, subject, contract: a [member] of a watch
 	requestSection  section = 'r' // application, idempotency key: the digest of a request that was taken
 	sweepSection    section = 's' // application, idempotency key: a [Sweep]
 	topicSection    section = 't' // topic, contract: a policy that a sweep would include

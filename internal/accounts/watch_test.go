@@ -100,8 +100,58 @@ func TestAClaimThatWasDeniedByACorrectionIsOpenedAgainIfThatIsUndone(t *testing.
 	s.settle(first, day, 31)
 	second := s.wantClaims("low", 3, steady(53))[0]
 	s.settle(second, day, 31)
-	s.create("joins", everyMinute) // so all are held against the finding again
-	s.wantClaims("", 3, steady(53))
+	s.create("joins", everyMinute)     // so all are held against the finding again
+	s.wantClaims("", 2, steady(53))    // It rests after a second miss,
+	s.wantClaims("low", 4, steady(53)) // and does not give up.
+}
+
+// Every check finds just over the threshold, and every claim just under it.
+func TestACloseCallIsClaimedLessAndLessOften(t *testing.T) {
+	s, opened := watchedStage(t), 0
+	s.forgetful = false
+	for range 24 * 60 {
+		_, claims := s.watchFor(1, steady(48.1))
+		for _, claim := range claims {
+			opened++
+			s.settle(claim, day, 47.9)
+		}
+	}
+	if opened != 7 {
+		t.Errorf("it was claimed %d times in a day", opened)
+	}
+}
+
+// No three checks running agree, and none gives the finding.
+func TestAWatchFollowsASmallCorrectionThroughNoise(t *testing.T) {
+	s := watchedStage(t)
+	s.wantClaims("", 2, steady(47.9))
+	for i := range 40 {
+		if _, claims := s.watchFor(1, steady(49+float64(i%2)/2)); claims != nil {
+			return
+		}
+	}
+	t.Error("it never claimed")
+}
+
+func TestAWatchStaysWithAnIncidentThatOutlastsItsCoverByMonths(t *testing.T) {
+	s := newStage(t)
+	s.create("p", everyMinute+`,"params":{"place":"kessa","threshold":99},"cover":{"until":`+in(2*day)+`}`)
+	for hours := 20.0; hours < 99; hours += 20 {
+		s.pass(20 * day)
+		s.wantClaims("", 3, steady(hours))
+	}
+	s.wantClaims("p", 3, steady(100))
+}
+
+func TestASuspendedApplicationsWatchesTakeNoRoom(t *testing.T) {
+	s := watchedStage(t)
+	before := s.books.Checks
+	if s.order(record.Suspend, "insurer", 0, 1, 2, 3, 4); s.books.Checks != 0 {
+		t.Errorf("%d checks a day are counted while none is made", s.books.Checks)
+	}
+	if s.order(record.Resume, "insurer", 0, 1, 2, 3, 4); s.books.Checks != before {
+		t.Errorf("%d checks a day are counted, want %d", s.books.Checks, before)
+	}
 }
 
 func TestAWatchPassesOverWhatWasClaimedByHand(t *testing.T) {
@@ -170,14 +220,16 @@ func TestAClaimThatAFaultOrAQuarantineStoppedIsOpenedLater(t *testing.T) {
 	s.wantClaims("high", 3, steady(80))
 }
 
-func TestAWatchEndsWithItsCoverAndReturnsWithARenewal(t *testing.T) {
+func TestAWatchEndsAfterItsCoverAndReturnsWithARenewal(t *testing.T) {
 	s := newStage(t)
 	s.create("p", everyMinute+`,"cover":{"until":`+in(5*time.Minute)+`}`)
+	s.pass(30*day - time.Second)
+	s.books.Checked(s.drain()[0], accounts.Finding{Answer: contract.NothingReported})
 	for _, step := range []struct {
 		then   record.Request
 		checks int
 	}{
-		{s.request("insurer", record.Renew, "p", `{"until":`+in(day)+`}`), 5},
+		{s.request("insurer", record.Renew, "p", `{"until":`+in(31*day)+`}`), 5},
 		{s.request("insurer", record.Watch, "p", `{"every":"5m"}`), 10},
 		{s.request("insurer", record.Watch, "p", `null`), 2},
 		{s.request("insurer", record.Cancel, "p", `{}`), 0},

@@ -23,6 +23,13 @@ const (
 	secondsADay      = 24 * 60 * 60
 )
 
+// A watch keeps a policy for as long after its cover as a sweep would, since an incident may be reported well after it began.
+// It keeps it for as long again after each finding on an incident that began in time, up to longestLinger.
+const longestLinger = 365 * 24 * time.Hour
+
+// anyDay is when a watch's subject is taken to be asked, so that it is the same whenever a policy joins.
+var anyDay = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
+
 // A Schedule is how one policy is watched.
 type Schedule struct {
 	_       struct{} `cbor:",toarray"`
@@ -51,6 +58,7 @@ type Watch struct {
 
 	Finding []byte // the answer that a sure count last settled, as JSON
 	Found   int64  // when
+	Recheck int64  // when it is to be heard surely again, for a claim that fell short of it; or 0
 	Doubt   doubt
 	Claims  progress
 }
@@ -84,7 +92,7 @@ func (b *Books) watch(name string) *Watch {
 
 func (b *Books) keepWatch(w *Watch) { b.put(watchSection.key(w.name()), w) }
 
-// WatchOf returns a copy of the watch that a contract shares, or nil if it has none or has expired.
+// WatchOf returns a copy of the watch that a contract shares, or nil if it has none or has left it.
 func (b *Books) WatchOf(c *Contract) *Watch {
 	if c.Watch == nil || b.host.Shelf.Get(c.memberKey()) == nil {
 		return nil
@@ -126,7 +134,7 @@ func (v *visit) scheduleOf(wanted *record.Schedule, template *Template, terms *c
 	}
 	v.work += template.parsed.Work.Question + 2*shelfWork
 	var subject contract.Subject
-	asCase, err := terms.Ask(s.Args)
+	asCase, err := contract.Cover{{Terms: terms}}.Ask(s.Args, anyDay)
 	if err == nil {
 		subject, err = asCase.Subject()
 	}
@@ -210,16 +218,34 @@ func (b *Books) changeWatch(before, c *Contract) {
 
 // join adds a policy to the watch on its subject, if it asks for one and is not there yet.
 func (b *Books) join(c *Contract) {
-	if c.Watch == nil || c.End() <= b.Now.Unix || b.host.Shelf.Get(c.memberKey()) != nil {
+	if c.Watch == nil || b.watchedUntil(c) <= b.Now.Unix || b.host.Shelf.Get(c.memberKey()) != nil {
 		return
 	}
 	w := b.watch(watchName(c.Owner, c.Watch.Subject))
 	if w == nil {
 		w = &Watch{Owner: c.Owner, Subject: c.Watch.Subject, Policies: map[time.Duration]int{}}
 	}
-	b.put(c.memberKey(), claim{})
-	w.Claims.Again = w.Finding != nil // its cover may reach back to what has been found
+	b.put(c.memberKey(), member{})
 	b.recount(w, c.Watch.Every, +1)
+	if w.Finding != nil { // its cover may reach back to what has been found
+		b.reconsider(c, b.Now.Unix)
+	}
+}
+
+// watchedUntil returns when a policy is to leave its watch, as things stand.
+func (b *Books) watchedUntil(c *Contract) int64 {
+	template, end := b.Template(c.Template).parsed, c.End()
+	if c.Watch == nil || end == never || !template.Dated() {
+		return end
+	}
+	latest := end
+	if w := b.WatchOf(c); w != nil && w.Found > end {
+		finding, _ := template.ParseResult(w.Finding) // the watch wrote it
+		if began := template.Beginning(finding); began != 0 && began*1000 < end {
+			latest = w.Found
+		}
+	}
+	return min(latest+sweepsReachBack.Milliseconds(), end+longestLinger.Milliseconds())
 }
 
 func (b *Books) leave(c *Contract) {
@@ -238,7 +264,9 @@ func (b *Books) recount(w *Watch, every time.Duration, n int) {
 	}
 	added := checksADay(w.Every()) - checksADay(before)
 	b.Accounts[w.Owner].Checks += added
-	b.Checks += added
+	if b.runs(b.Accounts[w.Owner]) {
+		b.Checks += added
+	}
 	if len(w.Policies) == 0 {
 		b.host.Shelf.Delete(watchSection.key(w.name()))
 		return
@@ -247,4 +275,16 @@ func (b *Books) recount(w *Watch, every time.Duration, n int) {
 		b.scheduleCheck(w, 0)
 	}
 	b.keepWatch(w)
+}
+
+// runs reports whether an application's checks are made. Those of any other take none of the network's room.
+func (b *Books) runs(a *account) bool { return !a.Dropped && !b.Suspended(a.Name) }
+
+func (b *Books) recountChecks() {
+	b.Checks = 0
+	for _, a := range b.Accounts {
+		if b.runs(a) {
+			b.Checks += a.Checks
+		}
+	}
 }

@@ -58,7 +58,10 @@ func (s *server) policyHistory(ctx context.Context, in *ContractPath) (*client.P
 	history := new(client.PolicyHistory)
 	for i, span := range c.Spans(len(c.History)) {
 		r := &c.History[i]
-		shown := client.Revision{Version: i + 1, Kind: r.Kind.String(), At: instant(r.At), From: instant(r.From), State: r.State}
+		shown := client.Revision{Version: i + 1, Kind: r.Kind.String(), At: instant(r.At), From: instant(r.From)}
+		if r.Kind == record.Create || r.Kind == record.Renew {
+			shown.State = c.State(i)
+		}
 		if r.Kind != record.Cancel {
 			shown.Until, shown.Params, shown.Terms = instant(r.Until), c.Params(i), c.Binding(template, i).Terms.String()
 		}

@@ -60,12 +60,18 @@ type Counter struct {
 type position struct {
 	answer  contract.Answer
 	ruling  contract.Ruling
+	earlier []contract.Ruling // that it would get as a later part of an incident
 	failure error
 	began   int64 // its incident, if it pays for that
 }
 
 func (p *position) sameRuling(o *position) bool {
-	return p.ruling == o.ruling && (p.failure == nil) == (o.failure == nil)
+	return p.ruling == o.ruling && (p.failure == nil) == (o.failure == nil) && !contract.Clash(p.earlier, o.earlier)
+}
+
+// pays reports whether it would be awarded anything, under any terms that may turn out to apply.
+func (p *position) pays() bool {
+	return p.ruling.Award > 0 || slices.ContainsFunc(p.earlier, func(r contract.Ruling) bool { return r.Award > 0 })
 }
 
 // NewCounter returns a counter for the question's present stage.
@@ -78,9 +84,9 @@ func NewCounter(q *Question, c *contract.Case, h *Hearing, roster *Roster) *Coun
 }
 
 func (k *Counter) position(answer contract.Answer) position {
-	p := position{answer: answer}
+	p := position{answer: answer, earlier: k.asCase.Earlier(answer)}
 	p.ruling, p.failure = k.asCase.Rule(p.answer)
-	if p.ruling.Award > 0 {
+	if p.pays() {
 		p.began = k.asCase.Template().Beginning(p.answer)
 	}
 	// Feeds roll over and pages vanish, so a seat that finds nothing counts for a report
@@ -225,7 +231,7 @@ func (k *Counter) bearOut(t *Tally) {
 // needsSure reports whether an answer needs a sure count, and not just an ordinary one, to be accepted or upheld.
 func (k *Counter) needsSure(centre *position) bool {
 	stage := k.q.Stage()
-	return centre.ruling.Award > 0 || // it pays
+	return centre.pays() ||
 		stage > 0 && k.q.AppealsLeft(k.q.Appeals[stage-1].Side) <= 0 || // it is its side's last appeal
 		centre.failure != nil || // it ends the question, with no appeal
 		k.asCase.Template().TextMatters() || // so does having no text to offer but liars'

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/contract"
-	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 // awardOnData maps a feed's values to an answer, and rules on it.
@@ -36,7 +35,6 @@ func awardOnData(t *testing.T, source []byte, params, args string, period contra
 
 // "We pay 40 for each millimetre by which the season's rain falls short of 300." The rain comes to exactly 250.
 func TestTheDroughtRecipeLosesAMillimetreToRounding(t *testing.T) {
-	known.Bug(t, "M13")
 	recipes, err := os.ReadFile("../../docs/RECIPES.md")
 	if err != nil {
 		t.Fatal(err)
@@ -58,9 +56,8 @@ func TestTheDroughtRecipeLosesAMillimetreToRounding(t *testing.T) {
 	}
 }
 
-// A claim can name only a day, and gets the strongest shock of it. One outside the cover hides one within.
+// A claim gets the strongest shock of the time that it names. So it must be able to leave out one that is outside the cover.
 func TestAnUncoveredShockHidesACoveredOne(t *testing.T) {
-	known.Bug(t, "M13")
 	midnight := time.Date(2027, 3, 1, 0, 0, 0, 0, time.UTC)
 	shock := func(hour int, magnitude float64) any {
 		return map[string]any{
@@ -72,7 +69,7 @@ func TestAnUncoveredShockHidesACoveredOne(t *testing.T) {
 	for name, later := range map[string]float64{"control": 6.0, "a stronger one after the cover": 6.6} {
 		t.Run(name, func(t *testing.T) {
 			var rulings []string
-			for _, args := range []string{"{}", `{"day":"2027-03-01"}`} {
+			for _, args := range []string{"{}", `{"day":"2027-03-01"}`, `{"before":"2027-03-01T12:00:00Z"}`} {
 				const params = `{"feed":"http://agency.example/week.json","tiers":[{"magnitude":6,"payout":1000}]}`
 				ruling, _ := awardOnData(t, examples.Source("earthquake_cover"), params, args, cover, midnight.AddDate(0, 0, 1), []any{shock(9, 6.5), shock(13, later)})
 				if ruling.Award == 1000 {
@@ -82,5 +79,57 @@ func TestAnUncoveredShockHidesACoveredOne(t *testing.T) {
 			}
 			t.Errorf("no question pays for the shock of 6.5 at 09:00, in cover that ended at noon: %v", rulings)
 		})
+	}
+}
+
+func TestLintWarnsOfWaysToPayTwice(t *testing.T) {
+	const common = `name: trap
+params: {backed: bool}
+args: {match: slug}
+sources: '["http://a.example/" + args.match, "http://b.example/" + args.match]'
+prompt: Did the home side win?
+answer: {won: bool}
+equivalence: {won: exact}
+award: 'answer.won == params.backed ? 1 : 0'
+`
+	for field, rest := range map[string]string{
+		"params.backed": "pays: once\naudit: all",
+		"settle.pay":    "pays: every_time\nstate: {last: {type: text, initial: '\"\"'}}\nsettle: {pay: 'state.last == args.match ? 0 : award', state: {last: args.match}}",
+	} {
+		template, err := contract.Parse([]byte(common + rest))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if warnings := contract.Lint(template); len(warnings) != 1 || warnings[0].Field != field {
+			t.Errorf("want a warning on %s, got %v", field, warnings)
+		}
+	}
+}
+
+func TestAnAwardThatCannotBeWorkedOutOverABoundSaysSo(t *testing.T) {
+	template, err := contract.Parse([]byte(`name: steps
+params: {marks: {type: list, of: int, max: 40}}
+sources: '["http://a.example", "http://b.example"]'
+prompt: How long?
+answer: {hours: number}
+equivalence: {hours: {within: 1}}
+award: size(params.marks.filter(mark, answer.hours > mark))
+pays: once`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var marks []string
+	for i := range 40 {
+		marks = append(marks, fmt.Sprint(10*i))
+	}
+	terms, _ := template.Bind([]byte(`{"marks":[` + strings.Join(marks, ",") + `]}`))
+	c, _ := terms.Ask(nil)
+	bound, _ := template.ParseAnswer([]byte(`{"hours":"over 15"}`))
+	exact, _ := template.ParseAnswer([]byte(`{"hours":15}`))
+	if ruling, err := c.Rule(bound); err != nil || ruling.Note != contract.NotWorkedOut || c.Reports(bound) {
+		t.Errorf("the ruling is %+v, %v", ruling, err)
+	}
+	if c.ExtraWork([]contract.Answer{bound}) == 0 || c.ExtraWork([]contract.Answer{exact}) != 0 {
+		t.Error("a bound, and only a bound, should be charged for")
 	}
 }

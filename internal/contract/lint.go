@@ -28,6 +28,7 @@ func Lint(t *Template) []Warning {
 	l := linter{Template: t}
 	l.evidence()
 	l.subject()
+	l.payments()
 	for _, r := range t.rules {
 		problem, fix := t.lintRule(&r)
 		if problem == "" && t.usesModel() {
@@ -117,6 +118,21 @@ func (l *linter) subject() {
 		if l.subjectUses.params&l.award.uses.params&(1<<i) != 0 && f.kind != zoneKind {
 			l.warn(l.award.line, "params."+f.name, "is read by the award and also by what validators are asked, so a model can lean toward it, and policies that differ in it share no hearing",
 				"ask for the fact, and compare it with params."+f.name+" in the award alone")
+		}
+	}
+}
+
+// payments finds ways to pay twice for one thing.
+func (l *linter) payments() {
+	if l.pays == everyTime && l.pay != nil && l.pay.uses.args != 0 && l.pay.reads("state", "") {
+		l.warn(l.pay.line, "settle.pay", "knows what it has paid by what the asker calls it, and a renewal empties the state",
+			"ask when the thing happened, and add incident: {began: FIELD, within: 72h}")
+	}
+	for i, f := range l.params.fields {
+		isSide := (f.kind == boolKind || f.kind == choiceKind) && l.award.uses.params&(1<<i) != 0
+		if isSide && l.pays == onceInAll && l.AuditAll {
+			l.warn(l.award.line, "params."+f.name, "looks like one side of a market, and a contract for each side can pay both",
+				"make the market one contract, whose state records the outcome")
 		}
 	}
 }

@@ -10,8 +10,9 @@ import (
 
 // Any liar can vote for an interval, so the work of trying an award all over one is bounded.
 const (
-	maxProbes     = 64
-	maxProbeSteps = 4000
+	maxProbes      = 64
+	maxProbeSteps  = 12_000
+	freeProbeSteps = 4000 // the rest is charged for; see [Case.ExtraWork]
 )
 
 // leastAward is what is owed wherever an answer's numbers lie within their bounds, and
@@ -31,7 +32,7 @@ func (c *Case) leastAward(s *scope) (least int64, note string, err error) {
 			probes = probes[:1]
 		}
 		if len(readings)*len(probes) > maxProbes {
-			probes, note = probes[:1], AcrossThreshold
+			probes, note = probes[:1], NotWorkedOut
 		}
 		readings = eachWith(readings, i, probes)
 	}
@@ -42,7 +43,7 @@ func (c *Case) leastAward(s *scope) (least int64, note string, err error) {
 	awards, steps := make([]int64, len(readings)), 0
 	for i, reading := range readings {
 		if steps > max(maxProbeSteps, t.award.limit) {
-			return 0, AcrossThreshold, nil
+			return 0, NotWorkedOut, nil
 		}
 		s.answer = reading
 		awards[i], err = t.awardIn(s)

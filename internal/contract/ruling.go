@@ -18,23 +18,38 @@ type Ruling struct {
 	Note  string // the notes that apply, joined by commas
 }
 
-// The notes that a ruling may have. All but the last say why nothing is due.
+// The notes that a ruling may have. All but the last two say why nothing is due.
 const (
 	OutsideCover    = "outside_cover"     // no terms were in force when the incident began
 	BeganAfterAsked = "began_after_asked" // so it is not what the question was about
 	Undated         = "incident_undated"  // the answer does not say when it began
 	AcrossThreshold = "across_threshold"  // a number is known only by bounds, and may or may not pay
+	NotWorkedOut    = "not_worked_out"    // the rules could not work the award out
 	NotYet          = "too_early"         // the template says that these facts do not settle it yet
+	EarlierTerms    = "earlier_terms"     // it is a later part of an incident, whose terms apply
 	OneAuthority    = "one_authority"     // the template lets one site decide alone
 )
 
-// Rule returns the ruling on an answer, once it is resolved.
+// Notes reports whether a ruling has a note.
+func (r Ruling) Notes(note string) bool { return strings.Contains(r.Note, note) }
+
+func (r Ruling) with(note string) Ruling {
+	r.Note = strings.TrimPrefix(r.Note+","+note, ",")
+	return r
+}
+
+// Rule returns the ruling on an answer, once it is resolved. An answer and what it resolves to have the same.
 func (c *Case) Rule(a Answer) (Ruling, error) {
 	ruling, _, err := c.rule(a)
+	return c.noted(ruling), err
+}
+
+// noted adds what all of a template's rulings note.
+func (c *Case) noted(r Ruling) Ruling {
 	if c.template.authority || c.template.primary != nil {
-		ruling.Note = strings.TrimPrefix(ruling.Note+","+OneAuthority, ",")
+		return r.with(OneAuthority)
 	}
-	return ruling, err
+	return r
 }
 
 // Award returns what an answer is worth, whatever the policy's state. It is never negative.
@@ -54,7 +69,7 @@ func (c *Case) rule(a Answer) (_ Ruling, reading *object, _ error) {
 	if err != nil || a.Inconclusive() != "" {
 		return ruling, nil, err
 	}
-	began, dated := c.began(a)
+	began, _ := c.began(a)
 	if c.afterAsking(began) {
 		ruling.Note = BeganAfterAsked
 		return ruling, nil, nil
@@ -64,6 +79,15 @@ func (c *Case) rule(a Answer) (_ Ruling, reading *object, _ error) {
 		ruling.Note = OutsideCover
 		return ruling, nil, nil
 	}
+	if len(c.earlierPeriods(a)) > 0 && c.prematureUnder(period, a) { // it is resolved only for their sake
+		ruling.Note = NotYet
+		return ruling, nil, nil
+	}
+	return c.ruleUnder(period, a)
+}
+
+// ruleUnder is rule, for an answer that the terms of a period apply to.
+func (c *Case) ruleUnder(period int, a Answer) (ruling Ruling, reading *object, err error) {
 	ruling.Terms, reading = period, &a.body.checked
 	if a.body.bounded {
 		s := c.scopeOf(period, reading)
@@ -72,7 +96,7 @@ func (c *Case) rule(a Answer) (_ Ruling, reading *object, _ error) {
 	} else {
 		ruling.Award, err = c.exactAward(period, a)
 	}
-	if ruling.Award > 0 && !dated && c.template.pays == oncePerIncident {
+	if _, dated := c.began(a); ruling.Award > 0 && !dated && c.template.pays == oncePerIncident {
 		ruling.Award, ruling.Note = 0, Undated
 	}
 	return ruling, reading, err
@@ -124,24 +148,41 @@ func (c *Case) Resolve(a Answer) Answer {
 		return TooEarly
 	case a != NothingReported:
 		return a
-	case c.template.deadline != nil && !c.asked.Before(c.Deadline()):
+	case c.pastDeadline():
 		return c.template.lapsed
 	}
 	return TooEarly
 }
 
-// isPremature applies too_early_if. A number that is known by its bounds is taken at its least.
+func (c *Case) pastDeadline() bool {
+	return c.template.deadline != nil && !c.asked.Before(c.Deadline())
+}
+
+// isPremature reports whether an answer is too early under all the terms that could apply to it, if any could.
 func (c *Case) isPremature(a Answer) bool {
-	t := c.template
-	if t.premature == nil {
+	if c.template.premature == nil {
 		return false
 	}
-	a, err := t.adopt(a)
+	a, err := c.template.adopt(a)
 	if err != nil || a.Inconclusive() != "" {
 		return false
 	}
-	s := c.scope()
-	s.answer = &object{t.answer, slices.Clone(a.body.checked.values)}
+	periods := c.earlierPeriods(a)
+	began, _ := c.began(a)
+	if period, covered := c.cover.at(began); covered {
+		periods = append(periods, period)
+	}
+	return len(periods) > 0 && !slices.ContainsFunc(periods, func(period int) bool { return !c.prematureUnder(period, a) })
+}
+
+// prematureUnder applies too_early_if. A number that is known by its bounds is taken at its
+// least. Once the deadline has passed, the answer that it gives is not too early, whoever gives it.
+func (c *Case) prematureUnder(period int, a Answer) bool {
+	t := c.template
+	if t.premature == nil || c.pastDeadline() && a.body.packed == t.lapsed.body.packed {
+		return false
+	}
+	s := c.scopeOf(period, &object{t.answer, slices.Clone(a.body.checked.values)})
 	for i, v := range s.answer.values {
 		if n, ok := v.(interval); ok {
 			s.answer.values[i] = n.probes(t.rules[i].field, nil)[0]
@@ -159,7 +200,7 @@ func (c *Case) Reports(a Answer) bool {
 	}
 	if a.body.bounded {
 		ruling, _, _ := c.rule(a)
-		return ruling.Note != AcrossThreshold && ruling.Note != BeganAfterAsked
+		return ruling.Note != AcrossThreshold && ruling.Note != NotWorkedOut && ruling.Note != BeganAfterAsked
 	}
 	began, _ := c.began(a)
 	return !c.afterAsking(began)
@@ -227,5 +268,41 @@ func (c *Case) Incident(a Answer) (in Incident, once bool) {
 		return Incident{Sole: t.pays == onceInAll}, t.pays == onceInAll
 	}
 	began, _ := c.began(a)
-	return Incident{Began: began.Unix(), Within: int64(t.sameWithin / time.Second), Tolerance: int64(t.rules[t.began].absolute)}, true
+	return t.incidentAt(began), true
+}
+
+func (t *Template) incidentAt(began time.Time) Incident {
+	return Incident{Began: began.Unix(), Within: int64(t.sameWithin / time.Second), Tolerance: int64(t.rules[t.began].absolute)}
+}
+
+// Dated reports whether cover goes by when an incident began, so that it can be claimed after the cover has ended.
+func (t *Template) Dated() bool { return t.began >= 0 }
+
+// clockPace is how often the ruling on an answer is worth another look, if the template reads the clock.
+const clockPace = 10 * time.Minute
+
+// NextChange returns the next moment at which the same question, with the same
+// answer, may get another ruling. It is the zero time if there is none.
+func (c *Case) NextChange(a Answer) (next time.Time) {
+	t := c.template
+	a, err := t.adopt(a)
+	if err != nil || a.Inconclusive() != "" {
+		return next
+	}
+	began, dated := c.began(a)
+	moments := []time.Time{began, c.Earliest(), c.Deadline()}
+	for _, p := range c.cover {
+		if !dated {
+			moments = append(moments, p.From)
+		}
+	}
+	if t.award.readsClock || t.premature != nil && t.premature.readsClock {
+		moments = append(moments, c.asked.Add(clockPace))
+	}
+	for _, m := range moments {
+		if m.After(c.asked) && (next.IsZero() || m.Before(next)) {
+			next = m
+		}
+	}
+	return next
 }

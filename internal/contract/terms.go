@@ -66,19 +66,25 @@ func (t *Terms) Topic() [16]byte {
 	return [16]byte(digest[:])
 }
 
-// MayBecome checks an amendment. It may not change what is asked or where, since questions
+// MayBecome checks an amendment. It may not change what is asked, where, or from when, since questions
 // about earlier incidents would then be asked in the new way, and it would reach backward.
 func (t *Terms) MayBecome(next *Terms) error {
 	if t.template.digest != next.template.digest {
 		return &Error{Field: "template", Problem: "cannot be amended", Fix: "cancel the policy, and make a new one"}
 	}
 	for i, f := range t.template.params.fields {
-		field := t.template.subjectUses.params & (1 << i)
+		field := (t.template.subjectUses.params | usesOf(t.template.earliest, t.template.deadline).params) & (1 << i)
 		if !slices.Equal(t.params.appendSome(nil, field), next.params.appendSome(nil, field)) {
-			return &Error{Field: "params." + f.name, Problem: "says what is asked or where, so it cannot be amended", Fix: "cancel the policy, and make a new one"}
+			return &Error{Field: "params." + f.name, Problem: "says what is asked, where or when, so it cannot be amended", Fix: "cancel the policy, and make a new one"}
 		}
 	}
 	return nil
+}
+
+// SameLimits reports whether two versions of a policy's terms differ in nothing that settle.pay reads.
+func (t *Terms) SameLimits(other *Terms) bool {
+	read := usesOf(t.template.pay).params
+	return slices.Equal(t.params.appendSome(nil, read), other.params.appendSome(nil, read))
 }
 
 // A Period is a stretch of cover under one version of a policy's terms.

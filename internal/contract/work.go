@@ -47,6 +47,21 @@ const (
 	comparisons, ordinaryComparison = 400 * maxPredicateCentres, time.Microsecond
 )
 
+// ExtraWork is about the most time that ruling on some answers takes beyond what a question's
+// price allows for: under earlier terms, and all over a bound. It is nearly always 0.
+func (c *Case) ExtraWork(answers []Answer) (work time.Duration) {
+	t := c.template
+	probing := time.Duration(min(maxProbes*t.award.limit, maxProbeSteps)) * stepTime
+	for _, a := range answers {
+		each := workOf(t.award, t.premature)
+		if !a.IsZero() && a.body.bounded {
+			each, work = each+probing, work+max(probing-freeProbeSteps*stepTime, 0)
+		}
+		work += each * time.Duration(len(c.earlierPeriods(a)))
+	}
+	return work
+}
+
 func workOf(programs ...*program) (work time.Duration) {
 	for _, p := range programs {
 		if p != nil {

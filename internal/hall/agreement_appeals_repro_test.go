@@ -11,33 +11,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-const agrRefund = `
-name: refund
-args: {incident: {type: slug, default: latest}}
-sources: '["http://a.example/" + args.incident, "http://b.example/" + args.incident]'
-prompt: Has the ship arrived?
-answer: {arrived: bool}
-equivalence: {arrived: exact}
-deadline: {at: 'timestamp("2020-01-01T00:00:00Z")', answer: {arrived: false}}
-award: 'answer.arrived ? 0 : 100'
-pays: once
-`
-
-// The count rules on "nothing reported", and writes the deadline's answer as the result. Settling rules on that afresh, and finds it too early.
-func TestADeadlinesAwardIsAcceptedAndNotPaid(t *testing.T) {
-	known.Bug(t, "H16")
-	for name, more := range map[string]string{"control": "", "too_early_if": "too_early_if: '!answer.arrived'"} {
-		t.Run(name, func(t *testing.T) {
-			c := newCrowd(t, 40)
-			agrPolicy(c, "refund", agrRefund+more, "{}")
-			agrAll(c, "nothing")
-			if q := agrEnd(c, c.ask("refund", "x")); q.Paid != q.Outcome().Ruling.Award {
-				t.Errorf("it was awarded %d, and is %s", q.Outcome().Ruling.Award, agrTell(q))
-			}
-		})
-	}
-}
-
 // Promise 9: neither side can use up the other's appeals. An impatient claimant sends two appeals while its claim is pending, and both
 // are refused. A validator that works for the payer keeps them, and carries them when they can do no good. Then the report is corrected.
 func TestRefusedAppealsAreCarriedLaterAndUseUpTheClaimants(t *testing.T) {

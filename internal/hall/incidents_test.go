@@ -8,7 +8,8 @@ import (
 
 	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/certificate"
-	"github.com/tallyhall/tallyhall/internal/known"
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -137,9 +138,8 @@ func TestAShockThatWasPaidIsPaidAgain(t *testing.T) {
 }
 
 // All shocks within 168 hours are one incident, and "an incident is judged by the terms in force when it
-// began". But each later part of it is judged by the terms of its own moment, which the owner can by then choose.
+// began". So a later part of it is not judged by the terms of its own moment, which the owner can by then choose.
 func TestAnOwnerWrigglesOutOfAnIncidentThatHasBegun(t *testing.T) {
-	known.Bug(t, "M9")
 	for name, c := range map[string]struct {
 		kind record.Kind
 		body string
@@ -172,5 +172,80 @@ func TestAClosureThatIsRedatedOutOfAnIncidentKeepsWhatItHad(t *testing.T) {
 		if q := l.claim("p", fmt.Sprintf(`{"began":%q,"hours":%d}`, ledgerAt(ledgerDay+c.began*time.Hour), c.hours)); q.Paid != c.paid {
 			t.Errorf("dated at hour %d, it is %s, want %d paid", c.began, ledgerTell(q), c.paid)
 		}
+	}
+}
+
+// ledgerAmended returns a hall on day 5, with a policy whose owner changed it on day 2.
+func ledgerAmended(t *testing.T, source string, kind record.Kind, change string) *ledgerHall {
+	l := newLedgerHall(t, 16)
+	l.must("payer", record.Publish, "", source)
+	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":1000000}`, "")
+	l.skipTo(2 * ledgerDay)
+	l.must("payer", kind, "p", change)
+	l.skipTo(5 * ledgerDay)
+	return l
+}
+
+func ledgerLasted(began time.Duration, hours int) string {
+	return fmt.Sprintf(`{"began":%q,"hours":%d}`, ledgerAt(began), hours)
+}
+
+// The second claim is accepted before the first is final, and so before anything shows that it is a later part.
+func TestALaterPartHasTheTermsOfItsIncidentThoughBothAreInFlight(t *testing.T) {
+	const impatient = ledgerByIncident + "too_early_if: answer.hours <= params.threshold\n"
+	for name, c := range map[string]struct {
+		source string
+		kind   record.Kind
+		change string
+	}{
+		"cancelled":      {ledgerByIncident, record.Cancel, "{}"},
+		"raised":         {ledgerByIncident, record.Amend, `{"params":{"payout":9000}}`},
+		"made too early": {impatient, record.Amend, `{"params":{"threshold":9999}}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := ledgerAmended(t, c.source, c.kind, c.change)
+			l.pages["first"], l.pages["later"] = ledgerLasted(ledgerDay, 53), ledgerLasted(3*ledgerDay, 200)
+			l.ask("p", "first")
+			q := l.await(l.ask("p", "later"), time.Minute)
+			if q.Paid != 3000 || q.Outcome().Ruling != (contract.Ruling{Award: 4000, Note: contract.EarlierTerms}) || !q.Sure || q.Bound.Version != 1 {
+				t.Errorf("under version %d, it is %s", q.Bound.Version, ledgerTell(q))
+			}
+		})
+	}
+}
+
+func TestAClosureJustAfterTheCoverIsNotPaidByItself(t *testing.T) {
+	l := ledgerAmended(t, ledgerByIncident, record.Cancel, "{}")
+	if q := l.claim("p", ledgerLasted(3*ledgerDay, 200)); q.Paid != 0 || q.Outcome().Ruling.Note != contract.OutsideCover {
+		t.Errorf("it is %s", ledgerTell(q))
+	}
+}
+
+// Under its own terms, which cover nothing, 96 hours and 97 are equivalent. Under its incident's, they are a tier apart.
+func TestAttackMovingALaterPartAcrossAnEarlierThreshold(t *testing.T) {
+	l := ledgerAmended(t, ledgerByIncident, record.Cancel, "{}")
+	l.claim("p", ledgerLasted(ledgerDay, 53))
+	l.mind = func(d kernel.Duty) conduct {
+		if d.To < 5 {
+			return conduct{answer: ledgerLasted(3*ledgerDay, 97)}
+		}
+		return conduct{answer: ledgerLasted(3*ledgerDay, 96)}
+	}
+	for i := range 30 {
+		if q := l.await(l.ask("p", fmt.Sprint("try-", i)), time.Minute); q == nil || q.Paid != 0 {
+			t.Fatalf("try %d is %s", i, ledgerTell(q))
+		}
+	}
+}
+
+// Honest readings of a beginning lie on both sides of the last moment at which earlier terms are looked at.
+func TestEarlierTermsThatCannotApplyDivideNobody(t *testing.T) {
+	l := ledgerAmended(t, ledgerByIncident, record.Amend, `{"params":{"payout":9000}}`)
+	l.skipTo(10 * ledgerDay)
+	l.mind = func(d kernel.Duty) conduct {
+		return conduct{answer: ledgerLasted(2*ledgerDay+time.Duration(95+d.To%2*2)*time.Hour, 53)}
+	}
+	if q := l.await(l.ask("p", "gale"), time.Minute); q == nil || q.Paid != 9000 {
+		t.Errorf("it is %s", ledgerTell(q))
 	}
 }

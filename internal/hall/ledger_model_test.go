@@ -24,8 +24,8 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/kernel"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -57,10 +57,15 @@ const (
 	ledgerBegun = "an_incident_that_has_begun_keeps_its_terms"
 	// "A watched policy needs no claims."
 	ledgerWatch = "a_watch_leaves_nothing_to_claim_by_hand"
+	// The same, once a closure has crept up to a threshold and over it, by steps within the tolerance.
+	ledgerCreep = "a_watch_follows_a_closure_over_a_threshold"
+	// "The watch goes on for 30 days after the cover has ended."
+	ledgerLinger = "a_watch_outlasts_the_cover"
 )
 
 var ledgerRules = []string{
 	ledgerEnds, ledgerRepeat, ledgerHighest, ledgerOnce, ledgerLimit, ledgerTermsRule, ledgerApart, ledgerMatching, ledgerBegun, ledgerWatch,
+	ledgerCreep, ledgerLinger,
 }
 
 const (
@@ -185,6 +190,9 @@ func ledgerRandomHistory(seed int) ledgerHistory {
 		}
 		h.Steps = append(h.Steps, s)
 	}
+	if slices.Contains(kinds, "watch") && r.IntN(2) == 0 {
+		h.Steps = append(h.Steps, ledgerStep{Do: "creep", Closure: closures, Hours: one(48, 60, 96, 120, 144)})
+	}
 	return h
 }
 
@@ -193,6 +201,7 @@ type ledgerPiece struct {
 	from, until time.Duration
 	terms       ledgerTerms
 	period      int // which aggregate limit it counts against
+	version     int // of the policy, from 0
 }
 
 const ledgerForever = time.Duration(1 << 62)
@@ -202,6 +211,7 @@ type ledgerCover struct {
 	pieces  []ledgerPiece
 	waiting time.Duration
 	periods int
+	changes int
 }
 
 // cut ends the cover, and all that was booked for later.
@@ -219,10 +229,10 @@ func (c *ledgerCover) amend(from, until time.Duration, change ledgerTerms) {
 	}
 	for _, p := range c.pieces {
 		if p.from < from {
-			pieces = append(pieces, ledgerPiece{p.from, min(p.until, from), p.terms, p.period})
+			pieces = append(pieces, ledgerPiece{p.from, min(p.until, from), p.terms, p.period, p.version})
 		}
 		if p.until > from {
-			pieces = append(pieces, ledgerPiece{max(p.from, from), p.until, p.terms.with(change), p.period})
+			pieces = append(pieces, ledgerPiece{max(p.from, from), p.until, p.terms.with(change), p.period, c.changes})
 		}
 	}
 	if c.pieces = pieces; until != 0 {
@@ -263,7 +273,7 @@ type ledgerResult struct {
 	began       time.Duration
 	hours       int64
 	award, paid int64
-	piece       *ledgerPiece // by the documents
+	own, piece  *ledgerPiece // the terms of its own beginning, and those that judged it
 	limitLeft   int64        // under those terms, before it
 }
 
@@ -276,6 +286,7 @@ type ledgerRun struct {
 	closures map[int]*ledgerClosure
 	latest   int
 	watched  bool
+	crept    bool
 	flicker  bool          // the page is to show too few hours while the watch's next claim is heard
 	wrongTil time.Duration // it does until then
 	seen     int           // results that have been judged
@@ -420,7 +431,13 @@ func (r *ledgerRun) do(s ledgerStep) {
 			r.tell("%s is now said to have lasted %d hours, and %v pass", name, c.hours, lasts)
 			r.runFor(lasts)
 		}
-	case "redate": // only once, since a watch follows at most two small corrections
+	case "creep": // The page counts the hours as they pass, and stops just over what may be a threshold.
+		for hours := s.Hours - 3; c != nil && hours <= s.Hours+1; hours++ {
+			r.rest()
+			c.hours, r.crept = hours, true
+			r.tell("%s is now said to have lasted %d hours", name, hours)
+		}
+	case "redate": // only once, so that its reports stay within the tolerance of each other
 		if c != nil && !c.redated {
 			r.rest()
 			c.began, c.redated = c.truly+time.Duration(s.Began)*time.Hour, true
@@ -504,6 +521,7 @@ func (r *ledgerRun) change(s ledgerStep) {
 		return
 	}
 	r.tell("%s", told)
+	r.cover.changes++
 	switch s.Do {
 	case "amend":
 		if r.cover.amend(from, until, s.Terms); until != 0 {
@@ -518,21 +536,35 @@ func (r *ledgerRun) change(s ledgerStep) {
 			terms = r.cover.pieces[n-1].terms.with(s.Terms)
 		}
 		r.cover.periods++
-		r.cover.pieces, r.ends = append(r.cover.pieces, ledgerPiece{from, until, terms, r.cover.periods}), until
+		r.cover.pieces, r.ends = append(r.cover.pieces, ledgerPiece{from, until, terms, r.cover.periods, r.cover.changes}), until
 	}
 }
 
-// audit makes by hand the claim that a watch makes needless. "A watch stops when the cover does."
+// linger is how long a watch outlasts the cover. Without `incident`, a claim after the cover is worth nothing.
+func (r *ledgerRun) linger() time.Duration {
+	if r.history.Once {
+		return 0
+	}
+	return 30 * ledgerDay
+}
+
+// audit makes by hand the claim that a watch makes needless.
 func (r *ledgerRun) audit() {
 	r.flicker = false
-	if r.rest(); !r.watched || r.latest == 0 || r.cover.end() < r.clock()+time.Hour {
+	if r.rest(); !r.watched || r.latest == 0 || r.ends+r.linger() < r.clock()+time.Hour {
 		return
+	}
+	rule := ledgerWatch
+	if r.crept {
+		rule = ledgerCreep
+	} else if r.cover.end() < r.clock()+time.Hour {
+		rule = ledgerLinger
 	}
 	id := r.ask("p", "latest")
 	r.tell("a claim by hand on the latest closure")
 	r.rest()
 	if q := r.ended[id]; q != nil && q.Paid > 0 {
-		r.breaks(ledgerWatch, "the watch had left %d unclaimed", q.Paid)
+		r.breaks(rule, "the watch had left %d unclaimed", q.Paid)
 	}
 }
 
@@ -558,16 +590,10 @@ func (r *ledgerRun) judge(q *certificate.Question) {
 	if r.history.Once { // "Without `incident`… cover and terms go by when the question was asked."
 		n.began = time.UnixMilli(q.Asked.Unix).Sub(founded)
 	}
-	n.piece = r.cover.at(n.began)
-	var due, inPeriod int64
-	if n.piece != nil {
-		due = n.piece.terms.award(n.hours)
-		for _, e := range r.results {
-			if e.piece != nil && e.piece.period == n.piece.period {
-				inPeriod += e.paid
-			}
-		}
-		n.limitLeft = max(n.piece.terms.Cover-inPeriod, 0)
+	n.own = r.cover.at(n.began)
+	var due int64
+	if n.piece = r.termsOf(n, q.Outcome().Ruling); n.piece != nil {
+		due, n.limitLeft = n.piece.terms.award(n.hours), r.limitLeft(n.piece)
 	}
 	if r.history.Once {
 		r.judgeOnce(n, due)
@@ -575,6 +601,46 @@ func (r *ledgerRun) judge(q *certificate.Question) {
 		r.judgeIncident(n, due)
 	}
 	r.results = append(r.results, n)
+}
+
+// termsOf returns the terms that a result says it was judged by, if it may be. "A later part of an incident is judged by
+// the terms under which the incident began", so any but its own are those of an earlier beginning that was awarded something.
+func (r *ledgerRun) termsOf(n ledgerResult, ruling contract.Ruling) *ledgerPiece {
+	if !ruling.Notes(contract.EarlierTerms) {
+		return n.own
+	}
+	for _, e := range r.results {
+		if e.award > 0 && e.began < n.began && n.began-e.began <= ledgerWithin+ledgerTolerance && e.own != nil && e.own.version == ruling.Terms {
+			return e.own
+		}
+	}
+	r.breaks(ledgerTermsRule, "no earlier part began under version %d", ruling.Terms+1)
+	return n.own
+}
+
+// limitLeft returns what is left for an incident under some terms. "What later incidents were paid under a raised limit is
+// not held against it", but it gains nothing by that limit either, and the period's highest limit holds for all of them together.
+func (r *ledgerRun) limitLeft(p *ledgerPiece) int64 {
+	var inPeriod, untilThen int64
+	highest := p.terms.Cover
+	for _, e := range r.results {
+		if e.piece == nil || e.piece.period != p.period {
+			continue
+		}
+		if inPeriod += e.paid; e.piece.version <= p.version || !r.limitChanged(p, e.piece) {
+			untilThen += e.paid
+		} else if e.paid > 0 {
+			highest = max(highest, e.piece.terms.Cover)
+		}
+	}
+	return max(min(p.terms.Cover-untilThen, highest-inPeriod), 0)
+}
+
+// limitChanged reports whether some terms after p, up to a later piece, have another limit.
+func (r *ledgerRun) limitChanged(p, later *ledgerPiece) bool {
+	return slices.ContainsFunc(r.cover.pieces, func(q ledgerPiece) bool {
+		return p.version < q.version && q.version <= later.version && q.terms.Cover != p.terms.Cover
+	})
 }
 
 func (r *ledgerRun) judgeOnce(n ledgerResult, due int64) {
@@ -613,9 +679,7 @@ func (r *ledgerRun) judgeIncident(n ledgerResult, due int64) {
 	if had+n.paid > max(highest, n.award) {
 		r.breaks(ledgerHighest, "c%d has had %d, and its highest award is %d", n.closure, had+n.paid, max(highest, n.award))
 	}
-	// A later part of an incident may be judged by the terms of its own beginning, or by those of an earlier part.
-	byOwnTerms := n.award == due
-	if !byOwnTerms && !slices.ContainsFunc(near, func(e ledgerResult) bool { return e.piece != nil && e.piece.terms.award(n.hours) == n.award }) {
+	if n.award != due {
 		r.breaks(ledgerTermsRule, "the award is %d by the documents", due)
 	}
 	if r.broken[ledgerTermsRule] != "" { // Whatever follows from wrong terms is the same fault.
@@ -627,14 +691,10 @@ func (r *ledgerRun) judgeIncident(n ledgerResult, due int64) {
 			r.breaks(ledgerBegun, "it is part of the incident that began with c%d, under whose terms its award is %d", near[0].closure, first)
 		}
 	}
-	// Which limit a later part counts against is not said, if it is not that of the earlier parts.
-	sameLimit := byOwnTerms && !slices.ContainsFunc(near, func(e ledgerResult) bool {
-		return e.piece == nil || n.piece == nil || *e.piece != *n.piece && (e.piece.period != n.piece.period || e.piece.terms != n.piece.terms)
-	})
-	if sameLimit && n.paid > n.limitLeft {
+	if n.paid > n.limitLeft {
 		r.breaks(ledgerLimit, "only %d was left of the limit", n.limitLeft)
 	}
-	explains := func(owed int64) bool { return n.paid == min(owed, n.limitLeft) || !sameLimit && n.paid <= owed }
+	explains := func(owed int64) bool { return n.paid == min(owed, n.limitLeft) }
 	if alone && highest == 0 && !explains(n.award) {
 		r.breaks(ledgerApart, "no other closure is near, and %d is due", min(n.award, n.limitLeft))
 	}
@@ -749,7 +809,6 @@ func ledgerShrink(t testing.TB, h ledgerHistory, rule string) string {
 }
 
 func TestLedgerModel(t *testing.T) {
-	known.Bug(t, "M9")
 	broken := make([]map[string]string, *ledgerSeeds)
 	var next atomic.Int64
 	var workers sync.WaitGroup

@@ -2,8 +2,6 @@ package hall_test
 
 import (
 	"fmt"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -247,37 +245,6 @@ func TestOneApplicationsDeadSitesHoldUpAnothersQuestion(t *testing.T) {
 			if q := l.await(id, time.Hour); l.hall.Now().Clock-asked > patience {
 				t.Errorf("a question whose page was down for 5 s, with a patience of %v, is %s after %v",
 					patience, ledgerTell(q), l.hall.Now().Clock-asked)
-			}
-		})
-	}
-}
-
-// Only its owner can end a watch, and one that has been dropped can sign nothing.
-func TestDroppedApplicationsKeepAllTheRoomForWatches(t *testing.T) {
-	known.Bug(t, "Y13")
-	for name, hogs := range map[string]int{"control": 3, "four were dropped": 4} {
-		t.Run(name, func(t *testing.T) {
-			l := newLedgerHall(t, 4)
-			l.unverified = true
-			before, with := l.hall.Config(), l.hall.Config()
-			for i := range hogs {
-				with.Applications = append(slices.Clip(with.Applications), record.Application{Name: fmt.Sprint("hog-", i)})
-			}
-			l.change = &hall.Change{Config: with}
-			l.step()
-			for i := range hogs {
-				var policies []string
-				for j := range 500 {
-					policies = append(policies, fmt.Sprintf(`{"id":"h%d-%d","params":{"threshold":48},"watch":{"every":"5s","args":{"incident":"i%d"}}}`, i, j, j))
-				}
-				l.must(fmt.Sprint("hog-", i), record.Create, "once", "["+strings.Join(policies, ",")+"]")
-			}
-			l.change = &hall.Change{Config: before}
-			l.step()
-			l.skipTo(365 * ledgerDay)
-			l.runFor(time.Minute)
-			if refusal := l.offer(l.sign("payer", record.Watch, "once-48", `{"every":"7d"}`)); refusal != nil {
-				t.Errorf("a year later, when no check has run for a year, the network's first other watch gets %q", refusal)
 			}
 		})
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/kernel"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -158,10 +157,8 @@ too_early_if: answer.hours <= params.threshold
 award: 'answer.hours > params.threshold ? params.payout : 0'
 `
 
-// "An incident is judged by the terms in force when it began." But too_early_if, not_before
-// and the deadline are read from the terms in force when the question is asked.
+// "An incident is judged by the terms in force when it began." That goes for too_early_if and not_before too.
 func TestAnAmendmentReachesBackward(t *testing.T) {
-	known.Bug(t, "M9")
 	plain := strings.Replace(insuredOngoing, "too_early_if: answer.hours <= params.threshold\n", "", 1)
 	notBefore := strings.Replace(plain, "award:", `not_before: timestamp("2027-01-01T00:00:00Z") + params.notice`+"\naward:", 1)
 	for name, c := range map[string]struct{ source, change string }{
@@ -185,7 +182,6 @@ func TestAnAmendmentReachesBackward(t *testing.T) {
 
 // "More than three hours" reaches the tier of 180 minutes, whatever the higher tiers are.
 func TestABoundIsAwardedNothingOnAPolicyWithManyTiers(t *testing.T) {
-	known.Bug(t, "M12")
 	for _, tiers := range []int{3, 4, 5, 6, 7, 8} {
 		t.Run(fmt.Sprint(tiers, " tiers"), func(t *testing.T) {
 			var list []string
@@ -250,10 +246,8 @@ func TestAnAmendmentFromNowOnStartsLater(t *testing.T) {
 	}
 }
 
-// All versions of a period share what has been paid, but each has its own limit. So what a later incident is paid
-// under a raised limit is taken from an earlier incident's lower one.
+// What a later incident is paid under a raised limit is not taken from an earlier incident's lower one.
 func TestRaisingALimitTakesAnEarlierIncidentsPayment(t *testing.T) {
-	known.Bug(t, "Y7")
 	for _, name := range []string{"control: no amendment", "control: claimed in order", "claimed late"} {
 		t.Run(name, func(t *testing.T) {
 			l := ledgerPort(t, 10000, "")
@@ -299,5 +293,46 @@ func TestAnAmendmentTakesNothingFromACancelledRenewal(t *testing.T) {
 	l.skipTo(30 * ledgerDay)
 	if q := l.claim("p", ledgerClosed(20*ledgerDay, 53)); q.Outcome().Ruling.Award != 5000 || q.Paid != 2000 {
 		t.Errorf("2000 is left of the limit, and the closure is %s", ledgerTell(q))
+	}
+}
+
+const agrRefund = `
+name: refund
+args: {incident: {type: slug, default: latest}}
+sources: '["http://a.example/" + args.incident, "http://b.example/" + args.incident]'
+prompt: Has the ship arrived?
+answer: {arrived: bool}
+equivalence: {arrived: exact}
+deadline: {at: 'timestamp("2020-01-01T00:00:00Z")', answer: {arrived: false}}
+award: 'answer.arrived ? 0 : 100'
+pays: once
+`
+
+// The count rules on "nothing reported", and writes the deadline's answer as the result. Settling must not find that too early.
+func TestADeadlinesAwardIsAcceptedAndNotPaid(t *testing.T) {
+	for name, more := range map[string]string{"control": "", "too_early_if": "too_early_if: '!answer.arrived'"} {
+		t.Run(name, func(t *testing.T) {
+			c := newCrowd(t, 40)
+			agrPolicy(c, "refund", agrRefund+more, "{}")
+			agrAll(c, "nothing")
+			if q := agrEnd(c, c.ask("refund", "x")); q.Paid != q.Outcome().Ruling.Award {
+				t.Errorf("it was awarded %d, and is %s", q.Outcome().Ruling.Award, agrTell(q))
+			}
+		})
+	}
+}
+
+func TestARaisedLimitGivesEarlierIncidentsNoMore(t *testing.T) {
+	l := ledgerPort(t, 7000, "")
+	l.skipTo(20 * ledgerDay)
+	l.must("payer", record.Amend, "p", `{"params":{"cover":16000}}`)
+	l.skipTo(60 * ledgerDay)
+	for _, c := range []struct{ day, paid int64 }{{30, 5000}, {5, 5000}, {10, 2000}, {40, 4000}, {15, 0}, {50, 0}} {
+		if q := l.claim("p", ledgerClosed(time.Duration(c.day)*ledgerDay, 53)); q.Paid != c.paid {
+			t.Errorf("the closure of day %d is %s, want %d paid", c.day, ledgerTell(q), c.paid)
+		}
+	}
+	if state := string(l.hall.Books().Contract("p").State(0)); state != `{"claims_paid":4,"cover_left":0,"paid_so_far":16000}` {
+		t.Errorf("the state is %s", state)
 	}
 }

@@ -2,19 +2,19 @@ package hall_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // The example says: "A watch names none, and so asks about the latest closure."
 func TestTheExamplePortReportsCannotBeWatched(t *testing.T) {
-	known.Bug(t, "M11")
 	n := newInsurance(t)
 	n.publishExample("port_reports")
 	n.policy("port_reports", "p", `{"feeds":`+insuredSites+`,"articles":["/news/*"],"port":"Kessa","payout":5000}`)
@@ -23,7 +23,6 @@ func TestTheExamplePortReportsCannotBeWatched(t *testing.T) {
 
 // The pages count the hours of a closure as they pass, and it ends at 50. Every validator agrees at every check.
 func TestAWatchMissesAClosureThatEndsJustOverTheThreshold(t *testing.T) {
-	known.Bug(t, "M11")
 	for name, c := range map[string]struct{ firstSeen, last int }{"control": {46, 51}, "ends at 50 hours": {46, 50}, "seen from its first hour": {1, 50}} {
 		t.Run(name, func(t *testing.T) {
 			n := newInsurance(t)
@@ -41,9 +40,8 @@ func TestAWatchMissesAClosureThatEndsJustOverTheThreshold(t *testing.T) {
 	}
 }
 
-// A delay is announced before the flight is due to leave. The finding is worth nothing then, and is never looked at again.
+// A delay is announced before the flight is due to leave. The finding is worth nothing until then.
 func TestAWatchMissesADelayThatWasAnnouncedAhead(t *testing.T) {
-	known.Bug(t, "M11")
 	for name, announced := range map[string]time.Duration{"control": time.Hour, "announced ahead": -2 * time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			n := newInsurance(t)
@@ -63,7 +61,6 @@ func TestAWatchMissesADelayThatWasAnnouncedAhead(t *testing.T) {
 
 // The sites are out of step for the seconds in which the watch's claim is heard, and then agree again.
 func TestAWatchGivesUpAfterAnInconclusiveClaim(t *testing.T) {
-	known.Bug(t, "M11")
 	for name, meanwhile := range map[string]string{"control": insuredClosure(insuredDay, 60), "the sources conflict": `{"inconclusive":"sources_conflict"}`} {
 		t.Run(name, func(t *testing.T) {
 			n := newInsurance(t)
@@ -99,9 +96,8 @@ audit: all
 `
 
 // "All of your policies on one subject share one check, however their thresholds differ."
-// But the check is resolved under the terms of whichever policy has the first id.
+// So the check must not be resolved under the terms of whichever policy has the first id.
 func TestOnePolicysTermsBlindAWatchForTheOthers(t *testing.T) {
-	known.Bug(t, "M11")
 	t.Run("too_early_if", func(t *testing.T) {
 		for name, other := range map[string]string{"control": "z-5000", "the other is first": "a-5000"} {
 			t.Run(name, func(t *testing.T) {
@@ -141,10 +137,9 @@ func TestOnePolicysTermsBlindAWatchForTheOthers(t *testing.T) {
 	})
 }
 
-// A closure cannot reach 48 hours until two days after it begins. So a watch misses every one that
-// begins in the last two days of cover, and an owner who sees one begin has only to cancel.
+// A closure cannot reach 48 hours until two days after it begins. A watch that stopped with the cover would miss every
+// one that begins in its last two days, and an owner who saw one begin would have only to cancel.
 func TestAWatchMissesACoveredClosureWhenTheCoverEnds(t *testing.T) {
-	known.Bug(t, "M11")
 	for name, c := range map[string]struct {
 		until  time.Duration
 		cancel bool
@@ -167,10 +162,8 @@ func TestAWatchMissesACoveredClosureWhenTheCoverEnds(t *testing.T) {
 	}
 }
 
-// A pass over a watch's policies starts again from the first, at every check, if a policy has joined
-// or is in quarantine. In a book that takes longer than one check to go through, the last are never reached.
+// The book takes longer than one check to go through, so a pass that started again at each would never reach the last policy.
 func TestAWatchNeverReachesTheEndOfALargeBook(t *testing.T) {
-	known.Bug(t, "M11")
 	for _, name := range []string{"control", "one policy is quarantined", "a policy is sold every five seconds"} {
 		t.Run(name, func(t *testing.T) {
 			n := newInsurance(t)
@@ -206,9 +199,8 @@ func TestAWatchNeverReachesTheEndOfALargeBook(t *testing.T) {
 	}
 }
 
-// A watch's claim has a hearing of its own. If that finds less than the watch did, the watch claims again only for another finding.
+// A watch's claim has a hearing of its own. That finds less than the watch did, and than all its later checks do.
 func TestAWatchNeverClaimsAgainAfterAPassingMistake(t *testing.T) {
-	known.Bug(t, "Y6")
 	for _, when := range []string{"control", "while the claim is heard", "while the payer's appeal is heard"} {
 		t.Run(when, func(t *testing.T) {
 			l := ledgerPort(t, 20000, `,"watch":{"every":"1m"}`)
@@ -242,7 +234,6 @@ func TestAWatchNeverClaimsAgainAfterAPassingMistake(t *testing.T) {
 
 // Without `incident`, terms go by when the question is asked. So a change to a policy changes what the watch's finding would pay it.
 func TestAWatchDoesNotNoticeThatAPolicyHasChanged(t *testing.T) {
-	known.Bug(t, "Y9")
 	for _, order := range []string{"control", "amended after the finding"} {
 		t.Run(order, func(t *testing.T) {
 			l := newLedgerHall(t, 16)
@@ -260,6 +251,36 @@ func TestAWatchDoesNotNoticeThatAPolicyHasChanged(t *testing.T) {
 			if l.paidOn("once-60") == 0 {
 				byHand := l.await(l.must("payer", record.Ask, "once-60", "{}"), time.Minute)
 				t.Errorf("the watch opened no claim in an hour, and one by hand is %s", ledgerTell(byHand))
+			}
+		})
+	}
+}
+
+// Only its owner can end a watch, and one that has been dropped can sign nothing.
+func TestDroppedApplicationsKeepAllTheRoomForWatches(t *testing.T) {
+	for name, hogs := range map[string]int{"control": 3, "four were dropped": 4} {
+		t.Run(name, func(t *testing.T) {
+			l := newLedgerHall(t, 4)
+			l.unverified = true
+			before, with := l.hall.Config(), l.hall.Config()
+			for i := range hogs {
+				with.Applications = append(slices.Clip(with.Applications), record.Application{Name: fmt.Sprint("hog-", i)})
+			}
+			l.change = &hall.Change{Config: with}
+			l.step()
+			for i := range hogs {
+				var policies []string
+				for j := range 500 {
+					policies = append(policies, fmt.Sprintf(`{"id":"h%d-%d","params":{"threshold":48},"watch":{"every":"5s","args":{"incident":"i%d"}}}`, i, j, j))
+				}
+				l.must(fmt.Sprint("hog-", i), record.Create, "once", "["+strings.Join(policies, ",")+"]")
+			}
+			l.change = &hall.Change{Config: before}
+			l.step()
+			l.skipTo(365 * ledgerDay)
+			l.runFor(time.Minute)
+			if refusal := l.offer(l.sign("payer", record.Watch, "once-48", `{"every":"7d"}`)); refusal != nil {
+				t.Errorf("a year later, when no check has run for a year, the network's first other watch gets %q", refusal)
 			}
 		})
 	}

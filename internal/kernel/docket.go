@@ -140,7 +140,11 @@ func (k *Kernel) settle(q *Question) {
 	if err := r.CheckFinal(k.is.Now); err != nil {
 		panic(fmt.Sprintf("kernel: question %s must have its certificate to be final: %v", r.ID, err))
 	}
-	answer, err := q.asked.Template().ParseResult(r.Outcome().Answer)
+	answer, ruling, err := k.rule(q, r.Outcome())
+	if ruling != r.Outcome().Ruling {
+		r.Rounds = slices.Clone(r.Rounds) // copies of the record share them
+		r.Outcome().Ruling = ruling
+	}
 	if err == nil {
 		r.Paid, r.Note, err = k.host.Books.Settle(r, q.asked, answer)
 	}

@@ -20,7 +20,7 @@ var mutants = map[string][3]string{
 	"the bars forget who is drawn last":   {"certificate/hearing.go", "Last: h.Draw.Last.Len()", "Last: 0"},
 	"a repeat keeps the first bars":       {"certificate/hearing.go", "const repeatNines = 3", "const repeatNines = 0"},
 	"a repeat draws afresh":               {"kernel/moves.go", "if k.Deserted(h) {", "if true {"},
-	"a payout needs no sure count":        {"certificate/count.go", "centre.ruling.Award > 0 ||", "false ||"},
+	"a payout needs no sure count":        {"certificate/count.go", "centre.pays() ||", "false ||"},
 	"a last appeal needs no sure count":   {"certificate/count.go", ".Side) <= 0 ||", ".Side) < 0 ||"},
 	"a plain count displaces a sure one":  {"certificate/count.go", "k.q.Sure || //", "//"},
 	"a known draw needs no sure count":    {"certificate/count.go", "k.h.Draw.Height < k.q.Began().Height ||", ""},

@@ -46,6 +46,7 @@ func (k *Kernel) Ration(h *Hearing) {
 	}
 	for i, q := range h.waiting {
 		q.aside = false
+		price := price + q.asked.ExtraWork(h.is.Record.Answers(q.asked.Template()))
 		switch {
 		case price+pairs*dividedWork <= freeCount || k.Held(q):
 		case !k.host.Books.PayCount(&q.is.Record, price):

@@ -130,6 +130,9 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 	default:
 		failure = counter.Find(&round)
 	}
+	if round.Answer != nil && failure == nil {
+		_, round.Ruling, failure = k.rule(q, &round)
+	}
 	round.Decided = k.is.Now
 	switch hopeless := q.is.Record.Conclude(round); {
 	case failure != nil:
@@ -145,6 +148,17 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 	default:
 		k.afterAppeal(q, round.Appeal)
 	}
+}
+
+// rule returns what a round found, and its ruling. Only an answer ahead of it on the docket can still change
+// that, by showing it to be a later part of an incident. Its count has allowed for all the terms that could then apply.
+func (k *Kernel) rule(q *Question, r *certificate.Round) (contract.Answer, contract.Ruling, error) {
+	answer, err := q.asked.Template().ParseResult(r.Answer)
+	if err != nil || q.asked.Earlier(answer) == nil {
+		return answer, r.Ruling, err
+	}
+	ruling, err := k.host.Books.Rule(q.is.Record.Contract, q.asked, answer)
+	return answer, ruling, err
 }
 
 // weighWordings returns the hearing on the texts that a round offers next. It is by the same draw.

@@ -188,7 +188,7 @@ func (q *Question) Pays(vote record.Vote) bool {
 		return false
 	}
 	ruling, _ := q.asked.Rule(answer)
-	return ruling.Award > 0
+	return slices.ContainsFunc(append(q.asked.Earlier(answer), ruling), func(r contract.Ruling) bool { return r.Award > 0 })
 }
 
 // Repeats counts how often the question's present stage has been read again.

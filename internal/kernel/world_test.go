@@ -219,6 +219,10 @@ func (w *world) Place(contract string) uint64 {
 	return w.places[contract]
 }
 
+func (w *world) Rule(_ string, c *contract.Case, answer contract.Answer) (contract.Ruling, error) {
+	return c.Rule(answer)
+}
+
 func (w *world) Settle(q *certificate.Question, c *contract.Case, answer contract.Answer) (int64, string, error) {
 	ruling, err := c.Rule(answer)
 	return ruling.Award, "", err

@@ -14,4 +14,4 @@ one side wins, in both orders, watched and by hand.
 
 **Cost.** The two examples have lost their param `backed`.
 
-**Left.** An author can still write a contract for each side, and have both paid by hand. CONTRACTS.md warns of that.
+**Left.** An author can still write a contract for each side, and have both paid by hand. CONTRACTS.md warns of that, and so does `lint` where the side is a param.

@@ -55,6 +55,9 @@ func round(r *certificate.Round, c *contract.Case, sources []string) client.Roun
 	for i, vote := range h.Votes {
 		if answer, err := c.Template().Unpack(vote); err == nil {
 			ruling, _ := c.Rule(answer) // If that fails, the answer is worth nothing.
+			if r.Ruling.Notes(contract.EarlierTerms) {
+				ruling, _ = c.RuleLike(r.Ruling, answer)
+			}
 			proposals[i] = client.Proposal{Answer: c.Resolve(answer).JSON(), Award: ruling.Award, Note: ruling.Note}
 		}
 	}

@@ -84,12 +84,16 @@ func reason(r *client.Record, p *client.Proposal, attribution string, factors []
 		return report + ", but not when the incident began"
 	case noted(contract.AcrossThreshold):
 		return report + ", which is too vague to show that this policy pays"
+	case noted(contract.NotWorkedOut):
+		return report + ", from which this policy’s rules could not work out an award"
 	case noted(accounts.NoteAlreadyPaid):
 		return report + ", but this policy has settled that incident already"
 	case noted(accounts.NoteDifference):
 		return report + ", which is worth " + amount(p.Award) + " less what was settled on that incident before"
 	case r.Status == client.Final && r.Paid < p.Award:
 		return report + ", which is worth " + amount(p.Award) + " before this policy’s limits"
+	case noted(contract.EarlierTerms):
+		return report + ", which is worth " + amount(p.Award) + " by the terms under which that incident began"
 	case terms != "" && olderTerms:
 		return report + ", and the terms in force at the time pay " + terms
 	case terms != "":

@@ -1,0 +1,93 @@
+package contract
+
+import (
+	"slices"
+	"time"
+)
+
+// An incident is judged by the terms in force when it began, and its parts may begin days apart.
+// Whether an answer is about a later part is known only once the answers ahead of it are final.
+// So validators must agree on what it is worth under any terms that could then apply.
+
+// Earlier returns the rulings that an answer would get as a later part of an
+// incident that began under earlier terms, oldest first. There are seldom any.
+func (c *Case) Earlier(a Answer) (rulings []Ruling) {
+	if len(c.earlierPeriods(a)) == 0 || c.Resolve(a) == TooEarly {
+		return nil
+	}
+	for _, period := range c.earlierPeriods(a) {
+		ruling, _, err := c.ruleEarlier(period, a)
+		if err != nil {
+			ruling = Ruling{Terms: period, Note: NotWorkedOut}
+		}
+		rulings = append(rulings, c.noted(ruling.with(EarlierTerms)))
+	}
+	return rulings
+}
+
+func (c *Case) ruleEarlier(period int, a Answer) (_ Ruling, reading *object, _ error) {
+	a, err := c.template.adopt(a)
+	if err != nil || c.prematureUnder(period, a) {
+		return Ruling{Terms: period, Note: NotYet}, nil, err
+	}
+	return c.ruleUnder(period, a)
+}
+
+// earlierPeriods returns those that ended within reach of an answer's beginning. It looks one
+// tolerance further, so that answers which are alike share all that can apply to any of them.
+func (c *Case) earlierPeriods(a Answer) (periods []int) {
+	t := c.template
+	if t.pays != oncePerIncident || c.cover[0].Until.IsZero() && len(c.cover) == 1 {
+		return nil
+	}
+	seconds := t.Beginning(a)
+	began := time.Unix(seconds, 0)
+	if seconds == 0 || c.afterAsking(began) {
+		return nil
+	}
+	in := t.incidentAt(began)
+	since := time.Unix(in.Began-in.Reach()-in.Tolerance, 0)
+	for i, p := range c.cover {
+		if p.Until.After(p.From) && p.Until.After(since) && !p.Until.After(began) {
+			periods = append(periods, i)
+		}
+	}
+	return periods
+}
+
+// RuleFrom is [Case.Rule] for a part of an incident. The first of the beginnings
+// that was covered, in seconds since 1970, gives the terms. They are in order.
+func (c *Case) RuleFrom(beginnings []int64, a Answer) (Ruling, error) {
+	for _, began := range beginnings {
+		if period, covered := c.cover.at(time.Unix(began, 0)); covered {
+			return c.RuleLike(Ruling{Terms: period}, a)
+		}
+	}
+	return c.Rule(a)
+}
+
+// RuleLike is [Case.Rule] under the terms of another ruling, if those are earlier ones that can apply.
+func (c *Case) RuleLike(other Ruling, a Answer) (Ruling, error) {
+	earlier := c.Earlier(a)
+	if i := slices.IndexFunc(earlier, func(r Ruling) bool { return r.Terms == other.Terms }); i >= 0 {
+		return earlier[i], nil
+	}
+	return c.Rule(a)
+}
+
+// Clash reports whether two answers' earlier rulings differ under any terms that both have.
+func Clash(some, others []Ruling) bool {
+	for len(some) > 0 && len(others) > 0 {
+		switch a, b := some[0], others[0]; {
+		case a.Terms < b.Terms:
+			some = some[1:]
+		case a.Terms > b.Terms:
+			others = others[1:]
+		case a != b:
+			return true
+		default:
+			some, others = some[1:], others[1:]
+		}
+	}
+	return false
+}

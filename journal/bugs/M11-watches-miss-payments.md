@@ -1,0 +1,20 @@
+# M11: a watch missed payments in seven ways
+
+**How it showed.** A watched policy was not paid, though a claim by hand would have been, when (a) a closure crept just over its threshold, (b) a delay was announced ahead,
+(c) the claim was inconclusive, (d) the book was large and changing, (e) another policy's terms resolved the check, (f) the cover had just ended, or (g) the template read `today`.
+
+**Cause.** For b, c and d, a policy was held against a finding once, with a list of exceptions that restarted the whole pass. For a, two small corrections were allowed in all. For e, a check
+was judged by its first policy. For f, the watch ended with the cover. For g, its subject was worked out on a day that has no yesterday.
+
+**Fix.** There is one rule: if the finding would bring a policy anything, and no claim for as much is open, open one. A policy is held against it in a pass, which is never restarted, and by itself
+whenever it changes or time may tell. Luck is now kept out where the money is: a claim that falls short is repeated only after another sure count, and after a rest that grows fourfold.
+So small corrections need no hard limit. No policy's terms apply to a check. A policy stays in its watch for 30 days after its cover, and longer while a covered incident goes on.
+
+**Tests.** The seven in `internal/hall/watches_test.go`, and in `internal/accounts`, `TestACloseCallIsClaimedLessAndLessOften` (seven claims in the first day, checking every minute),
+`TestAWatchFollowsASmallCorrectionThroughNoise` and `TestAWatchStaysWithAnIncidentThatOutlastsItsCoverByMonths`. `TestLedgerModel` has new rules for a threshold and for the end of cover.
+The test that a watch ends with its cover pinned f, and now asserts the same counts 30 days later.
+
+**Cost.** A watch's checks, and their tokens, go on for 30 days longer. Each of its claims is followed by one more look at the policy. If a template reads `asked`, each unpaid policy
+is looked at every ten minutes. The watch's rows on the shelf have a new format.
+
+**Left.** An incident that is first reported over 30 days after the cover needs a claim by hand. The owner can still stop the watch.

@@ -1,0 +1,25 @@
+# M9: an owner changed the terms after the incident had begun
+
+**How it showed.** In two ways. One amendment made every claim on a closure `too_early` for good. And once a foreshock was paid, the owner amended or cancelled,
+and the main shock got 0 where 49,000 was due.
+
+**Cause.** `too_early_if`, `not_before` and `deadline` were read from the terms in force when the question was asked. And each part of an incident was judged by the
+terms of its own beginning, since a count knows nothing of what the policy has settled.
+
+**Fix.** `too_early_if` reads the terms that would judge the answer. Params that `not_before` or `deadline` reads cannot be amended.
+
+Whether an answer is a later part is known only when those ahead of it are final, so the count allows for both. It also rules under any terms that ended within reach of the
+beginning. Two answers are equivalent only if those rulings agree, and one that could pay under them needs a sure count. The books then pick the ruling, when the answer is found and
+again when it is final. A later part has the note `earlier_terms`, and counts against the limit of its incident's period.
+
+Two other designs were weighed, and not built. Fixing the known incidents when a question is asked misses claims that are in flight together. Holding acceptance until the
+head of the docket would put such claims in single file, a window apart.
+
+**Tests.** `TestAnAmendmentReachesBackward`, `TestAnOwnerWrigglesOutOfAnIncidentThatHasBegun`, `TestALaterPartHasTheTermsOfItsIncidentThoughBothAreInFlight`,
+`TestAttackMovingALaterPartAcrossAnEarlierThreshold` and `TestLedgerModel`, whose rule on this is as it was. Its other rules used to allow either terms and any limit for a later part. They now
+hold it to the version that its result names, which must be that of an earlier part. The outside checker has learnt the same rule.
+
+**Cost.** For the incident's hours and two tolerances after a change of terms, or the end of cover, a claim that would have paid before takes a sure count, and a close call on the old threshold can
+split it. Those rulings are charged to the ration for counting. A renewal cannot move a deadline. With claims in flight together, an award can differ between accepted and final.
+
+**Left.** `Verify` checks that the earlier terms were within reach, and not that an earlier part existed. As with what is paid, that rests on the policy's other results.
