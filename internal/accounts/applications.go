@@ -2,6 +2,7 @@ package accounts
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"maps"
 	"regexp"
@@ -87,7 +88,7 @@ func (b *Books) considerEnrol(v *visit) (Action, *Refusal) {
 func (b *Books) enrol(app record.Application) {
 	a := b.Accounts[app.Name]
 	if a == nil {
-		a = &account{Keepers: b.withKeepers(app.Name, nil, defaultKeepers)}
+		a = &account{Keepers: withKeepers(app.Name, nil, defaultKeepers, b.settings.Members, b.isMember)}
 		b.Accounts[app.Name] = a
 	}
 	if a.Keys == nil || !bytes.Equal(a.Key, app.Key) {
@@ -118,12 +119,18 @@ func (b *Books) reenrol(old []record.Application) {
 	}
 	for name, a := range b.Accounts {
 		a.Admin = a.Admin && !revoked
-		left := slices.DeleteFunc(slices.Clone(a.Keepers), func(v record.Validator) bool { return !b.isMember(v) })
-		a.Keepers = b.withKeepers(name, left, len(a.Keepers))
+		a.Keepers = KeepersAfter(name, a.Keepers, b.settings.Members, b.isMember)
 	}
 	for _, app := range b.settings.Applications {
 		b.enrol(app)
 	}
+}
+
+// KeepersAfter returns an application's keepers in an epoch that has so many numbers, given those that it had before.
+// If those are not known, it gives the usual number.
+func KeepersAfter(app string, before []record.Validator, numbers int, isMember func(record.Validator) bool) []record.Validator {
+	left := slices.DeleteFunc(slices.Clone(before), func(v record.Validator) bool { return !isMember(v) })
+	return withKeepers(app, left, cmp.Or(len(before), defaultKeepers), numbers, isMember)
 }
 
 // Keepers returns the validators who keep the statements made on an application's contracts.
@@ -135,12 +142,12 @@ func (b *Books) Keepers(app string) []record.Validator {
 }
 
 // withKeepers adds validators until there are n, from a place that the name picks.
-func (b *Books) withKeepers(name string, keepers []record.Validator, n int) []record.Validator {
+func withKeepers(name string, keepers []record.Validator, n, numbers int, isMember func(record.Validator) bool) []record.Validator {
 	digest := record.Hash("keepers", []byte(name))
 	first := int(digest[0])<<8 | int(digest[1])
-	for i := 0; i < b.settings.Members && len(keepers) < n; i++ {
-		v := record.Validator((first + i) % b.settings.Members)
-		if b.isMember(v) && !slices.Contains(keepers, v) {
+	for i := 0; i < numbers && len(keepers) < n; i++ {
+		v := record.Validator((first + i) % numbers)
+		if isMember(v) && !slices.Contains(keepers, v) {
 			keepers = append(keepers, v)
 		}
 	}

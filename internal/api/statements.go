@@ -48,19 +48,7 @@ func (s *server) keep(ctx context.Context, l *letter) <-chan error {
 // roster lists the keepers that a contract's owner names, and then the validators
 // that follow the last of those by number, so that every node falls to the same ones.
 func (s *server) roster(contract string) keeper.Roster {
-	named := s.Keepers(s.Owner(contract))
-	members := s.backend.Epoch().Members()
-	roster := keeper.Roster{Named: min(max(len(named), 1), len(members)), Order: named}
-	from := 0
-	if len(named) > 0 {
-		from, _ = slices.BinarySearch(members, named[len(named)-1])
-	}
-	for _, v := range slices.Concat(members[from:], members[:from]) {
-		if !slices.Contains(named, v) {
-			roster.Order = append(roster.Order, v)
-		}
-	}
-	return roster
+	return keeper.NewRoster(s.Keepers(s.Owner(contract)), s.backend.Epoch().Members())
 }
 
 // Owner implements [keeper.Rules].

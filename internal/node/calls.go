@@ -34,6 +34,13 @@ func (n *node) answerCall(peer *mesh.Link) {
 	}
 }
 
+// answerLeaver takes the statements of a validator that has left.
+func (n *node) answerLeaver(peer *mesh.Link) {
+	if n.working.Load() != nil {
+		n.keeper.Inherit(peer.Context(), peer)
+	}
+}
+
 func (n *node) call(ctx context.Context, member int, purpose string) (*mesh.Link, error) {
 	link, err := n.log.Call(ctx, member)
 	if err != nil {

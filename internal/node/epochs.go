@@ -1,12 +1,17 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
-	"os"
 
+	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/api"
+	"github.com/tallyhall/tallyhall/internal/api/keeper"
+	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/node/replica"
+	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
 
@@ -53,15 +58,33 @@ func (n *node) keepPost() error {
 	return h.ForgetShares(e.Number, share.Public())
 }
 
-// leave destroys the shares of a validator that has been removed.
-func (n *node) leave() error {
+// leave destroys the shares of a validator that has been removed, and hands on its statements.
+func (n *node) leave(ctx context.Context) error {
 	if err := n.home.ForgetShares(math.MaxUint64, seal.PublicKey{}); err != nil {
 		return fmt.Errorf("%w; delete %s, since its shares of the seal's key could not be destroyed: %v", ErrRemoved, n.home.Dir, err)
 	}
-	if _, err := os.Stat(n.home.StatementsDir()); err == nil {
-		n.logger.Warn("this validator kept statements, and may have the last copy of some; hand them on as docs/OPERATING.md says, and then delete them", "dir", n.home.StatementsDir())
+	if err := n.bequeath(ctx); err != nil {
+		return fmt.Errorf("this validator has left, and may have the last copy of some statements; start its node again to hand them on: %w", err)
 	}
 	return fmt.Errorf("%w; its shares of the seal's key are destroyed, so delete their backups too", ErrRemoved)
+}
+
+// bequeath goes by the keepers that the replica last knew, which may have stopped short of the boundary.
+// Whoever gets a text that it is not named to keep passes it on.
+func (n *node) bequeath(ctx context.Context) error {
+	documents := n.documents()
+	latest, err := epoch.Read(documents[len(documents)-1])
+	if err != nil {
+		return err
+	}
+	rules := api.Rules(n.home.Network, backend{n})
+	heirs := func(owner string) keeper.Roster {
+		return keeper.NewRoster(accounts.KeepersAfter(owner, rules.Keepers(owner), len(latest.Validators), latest.Has), latest.Members())
+	}
+	dial := func(ctx context.Context, to record.Validator) (keeper.Link, error) {
+		return n.log.CallAsLeaver(ctx, int(to))
+	}
+	return keeper.Bequeath(ctx, n.home.StatementsDir(), rules, heirs, dial, n.logger)
 }
 
 // documents returns those of the epochs that the log has taken, from epoch 1.

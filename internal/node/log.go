@@ -39,6 +39,7 @@ func (n *node) logConfig() (order.Config, error) {
 	}
 	cfg.Logger, cfg.Watch, cfg.SignedTwice = n.logger, n.metrics, n.keepEvidence
 	cfg.Check, cfg.Serve, cfg.Gather = n.replica.Check, n.answerCall, n.gather
+	cfg.ServeLeaver = n.answerLeaver
 	cfg.Proposed = func(b order.Block) { replace(n.proposals, b) }
 	if n.hooks.Log != nil {
 		n.hooks.Log(&cfg)

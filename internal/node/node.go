@@ -187,7 +187,7 @@ func (n *node) live(ctx context.Context) (err error) {
 	case err == nil:
 		return nil
 	case errors.Is(err, ErrRemoved), errors.Is(err, order.ErrRemoved):
-		return n.leave()
+		return n.leave(ctx)
 	case !errors.Is(err, errRescued):
 		return n.blameFork(ctx, err)
 	}

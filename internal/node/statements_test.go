@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/lab/cluster"
 	"github.com/tallyhall/tallyhall/internal/lab/dev"
 )
@@ -157,8 +159,8 @@ func TestStatementsOutlastTheirKeepersLeaving(t *testing.T) {
 	c.awaitKept(v[3])
 	folder, _, err := n.Cluster.Change(n.Context(), cluster.Change{Remove: []int{3}})
 	n.must(err)
+	v[3].Stop() // or it would hand them on itself
 	n.begin(folder.Document(), 0, 1, 2, 4)
-	v[3].Stop()
 	n.must(os.MkdirAll(newcomer.Home.StatementsDir(), 0o700))
 	n.must(os.Rename(textsFile(v[3]), filepath.Join(newcomer.Home.StatementsDir(), "inherited")))
 	account, err := n.Client.Account(n.ctx)
@@ -168,5 +170,72 @@ func TestStatementsOutlastTheirKeepersLeaving(t *testing.T) {
 	n.must(n.Client.SetKeepers(n.ctx, 1, 2))
 	c.awaitKept(v[1])
 	c.awaitKept(v[2])
+	c.readAll()
+}
+
+// Seven validators, all honest and running, and a statement with its usual three keepers. One change removes two of
+// them, whose operators do as "Leaving" in docs/OPERATING.md says.
+func TestAStatementOutlastsAChangeAndOneLostDisk(t *testing.T) {
+	known.Long(t)
+	for name, lostDisk := range map[string]bool{"control": false, "the third keeper's disk has failed": true} {
+		t.Run(name, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
+			defer cancel()
+			n := &network{T: t, ctx: ctx, options: dev.Options{Dir: t.TempDir(), Validators: 7, AppealWindow: time.Second}}
+			n.up()
+			defer n.Stop()
+			const words = "We lay at anchor for three days."
+			q, err := n.Client.Ask(ctx, dev.Contract, "told", json.RawMessage("{}"), client.WithStatement(words))
+			n.must(err)
+			account, err := n.Client.Account(ctx)
+			n.must(err)
+			leavers, third := account.Keepers[:2], n.Cluster.Nodes[account.Keepers[2]]
+
+			folder, _, err := n.Cluster.Change(ctx, cluster.Change{Remove: leavers})
+			n.must(err)
+			if lostDisk {
+				n.must(third.Wipe())
+			}
+			_, err = n.Client.HandIn(ctx, folder.Document())
+			n.must(err)
+			for _, v := range n.Cluster.Admit(folder, nil) {
+				<-v.Exited()
+				n.must(os.RemoveAll(v.Home.Dir))
+			}
+			n.must(third.Start())
+			n.must(n.Cluster.WaitReady(ctx))
+			time.Sleep(5 * time.Second) // for repairs
+
+			reader, err := client.New(client.Config{Nodes: n.Cluster.URLs(), App: n.Info.App, Token: n.Info.Token, Network: n.Info.Network, PublicKey: n.Info.PublicKey})
+			n.must(err)
+			list, err := reader.Statements(ctx, q.ID)
+			if n.must(err); len(list) != 1 || list[0].Text != words {
+				t.Errorf("the statement was acknowledged, and reads as %q with the status %q", list[0].Text, list[0].Status)
+			}
+		})
+	}
+}
+
+// The only keeper is off while it is removed, and hears of that only when it is started again.
+func TestAKeeperThatLeftWhileItWasOffHandsItsTextsOn(t *testing.T) {
+	n := start(t)
+	document, newcomer := n.propose()
+	n.begin(document, 0, 1, 2, 3)
+	n.Cluster.Nodes = append(n.Cluster.Nodes, newcomer)
+	v := n.Cluster.Nodes
+	n.must(errors.Join(newcomer.Start(), newcomer.WaitReady(n.ctx), n.Client.SetKeepers(n.ctx, 3)))
+	c := n.startClaimant()
+	c.awaitMore()
+	c.stop()
+	c.awaitKept(v[3])
+	folder, _, err := n.Cluster.Change(n.ctx, cluster.Change{Remove: []int{3}})
+	n.must(err)
+	v[3].Kill()
+	n.begin(folder.Document(), 0, 1, 2, 4)
+	n.must(v[3].Start())
+	n.await("its exit", func() bool { return n.said(3, "has been removed") > 0 })
+	account, err := n.Client.Account(n.ctx)
+	n.must(err)
+	c.awaitKept(v[account.Keepers[0]])
 	c.readAll()
 }

@@ -89,11 +89,13 @@ func (c *Comet) Call(ctx context.Context, member int) (*mesh.Link, error) {
 
 func (c *Comet) callService() string { return "calls/" + c.chain.id }
 
-func (c *Comet) serveCall(link *mesh.Link) error {
+func (c *Comet) serveCall(link *mesh.Link) error { return c.serveBy(c.cfg.Serve, link) }
+
+func (c *Comet) serveBy(serve func(*mesh.Link), link *mesh.Link) error {
 	c.callers.RLock()
 	defer c.callers.RUnlock()
-	if c.cfg.Serve != nil && c.Err() == nil {
-		c.cfg.Serve(link)
+	if serve != nil && c.Err() == nil {
+		serve(link)
 	}
 	return nil
 }

@@ -200,6 +200,7 @@ func (c *Comet) start() error {
 		mesh.Service{Name: peers.service(), Serve: peers.serve},
 		mesh.Service{Name: c.courier.service(), Serve: c.conduct.guard(c.courier.serve)},
 		mesh.Service{Name: inquiries.service(), Serve: c.conduct.guard(inquiries.serve), Public: true},
+		mesh.Service{Name: c.leaverService(), Serve: c.conduct.guard(c.serveLeaver), Public: true},
 		mesh.Service{Name: c.callService(), Serve: c.conduct.guard(c.serveCall)})
 	go peers.run()
 	go inquiries.run()

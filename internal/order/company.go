@@ -1,6 +1,7 @@
 package order
 
 import (
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -67,4 +68,28 @@ func (c *Comet) leaveIfPast(height int64) {
 	if _, until := c.chain.tenure(c.cfg.Self, c.public()); until > 0 && height >= until {
 		c.fail(fmt.Errorf("%w, since height %d (epoch %d)", ErrRemoved, until, c.chain.at(until).epoch))
 	}
+}
+
+// CallAsLeaver opens a link to a present member's [Config.ServeLeaver]. It works after
+// the log has ended with [ErrRemoved]. The link is closed when ctx ends.
+func (c *Comet) CallAsLeaver(ctx context.Context, member int) (*mesh.Link, error) {
+	latest := c.chain.latest()
+	if !latest.has(member) {
+		return nil, fmt.Errorf("there is no member %d", member)
+	}
+	link, err := c.mesh.DialAnyone(ctx, latest.members[member].Addr, c.leaverService())
+	if err == nil && !latest.holds(member, link.Key[:]) {
+		link.Close()
+		return nil, fmt.Errorf("another key answers at the address of member %d", member)
+	}
+	return link, err
+}
+
+func (c *Comet) leaverService() string { return "leavers/" + c.chain.id }
+
+func (c *Comet) serveLeaver(link *mesh.Link) error {
+	if !slices.ContainsFunc(c.chain.all(), func(r *roster) bool { return r.hasKey(link.Key[:]) }) {
+		return nil
+	}
+	return c.serveBy(c.cfg.ServeLeaver, link)
 }

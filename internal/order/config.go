@@ -75,6 +75,10 @@ type Config struct {
 	// must return once the link is closed.
 	Serve func(*mesh.Link)
 
+	// ServeLeaver, if set, is Serve for a link from [Comet.CallAsLeaver]. The key at its far
+	// end was once a member's, and may be a thief's now.
+	ServeLeaver func(*mesh.Link)
+
 	// SignedTwice, if set, is given the first evidence against each key that this
 	// run sees. Consensus waits for it.
 	SignedTwice func(DoubleSignature)

@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 )
 
-// inheritedFile is where an operator puts the texts of a validator that has left. No peer
-// listens to that one any more, and it may have had the last copy of some.
+// inheritedFile is where an operator puts the texts of a validator that has left, if
+// its node could not [Bequeath] them. It may have had the last copy of some.
 const inheritedFile = "inherited"
 
 // inherit adopts the texts in that file, if there is one, and then destroys it.

@@ -12,6 +12,7 @@
 //	the node that a party talks to  spread.go links.go
 //	a keeper                        keeper.go safe.go
 //	making up for a lost disk       repair.go inherit.go
+//	when a keeper leaves            bequeath.go
 package keeper
 
 import (

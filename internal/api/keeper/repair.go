@@ -3,6 +3,7 @@ package keeper
 import (
 	"cmp"
 	"context"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -201,17 +202,28 @@ func (k *Keeper) stands(e *Entry) (bool, error) {
 }
 
 func (r *repair) copy(ctx context.Context, entries []Entry) error {
-	for len(entries) > 0 {
-		n := 0
-		for room := maxMessage - maxEntry; room > 0 && n < len(entries); n++ {
-			room -= len(record.Encode(&entries[n]))
-		}
-		if _, err := r.send(ctx, message{Copies: entries[:n]}); err != nil {
+	for m := range copiesOf(entries) {
+		if _, err := r.send(ctx, m); err != nil {
 			return err
 		}
-		entries = entries[n:]
 	}
 	return nil
+}
+
+// copiesOf packs entries into as few messages as will hold them.
+func copiesOf(entries []Entry) iter.Seq[message] {
+	return func(yield func(message) bool) {
+		for len(entries) > 0 {
+			n := 0
+			for room := maxMessage - maxEntry; room > 0 && n < len(entries); n++ {
+				room -= len(record.Encode(&entries[n]))
+			}
+			if !yield(message{Copies: entries[:n]}) {
+				return
+			}
+			entries = entries[n:]
+		}
+	}
 }
 
 func (r *repair) send(ctx context.Context, m message) (reply, error) {

@@ -3,6 +3,7 @@ package keeper
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -22,11 +23,30 @@ type Roster struct {
 	Order []record.Validator // every validator, in the order that they stand in for those
 }
 
+// NewRoster returns the roster of some keepers among the members, who are in order.
+func NewRoster(named, members []record.Validator) Roster {
+	roster := Roster{Named: min(max(len(named), 1), len(members)), Order: slices.Clip(named)}
+	from := 0
+	if len(named) > 0 {
+		from, _ = slices.BinarySearch(members, named[len(named)-1])
+	}
+	for _, v := range slices.Concat(members[from:], members[:from]) {
+		if !slices.Contains(named, v) {
+			roster.Order = append(roster.Order, v)
+		}
+	}
+	return roster
+}
+
 // Keep returns once as many validators as the application names have the text
 // on their disks. For each that fails or is slow, it asks the next.
 func (k *Keeper) Keep(ctx context.Context, roster Roster, r *record.Request, text record.Text) error {
+	return k.spread(ctx, roster, message{Request: r, Text: text})
+}
+
+func (k *Keeper) spread(ctx context.Context, roster Roster, m message) error {
 	kept := 0
-	done := k.poll(ctx, roster, message{Request: r, Text: text}, func([]record.Text) (wanted int) {
+	done := k.poll(ctx, roster, m, func([]record.Text) (wanted int) {
 		kept++
 		return roster.Named - kept
 	})

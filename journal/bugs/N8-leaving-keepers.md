@@ -1,0 +1,14 @@
+# N8: a change of keepers and one lost disk lost acknowledged statements
+
+**How it showed.** A change removed two of a statement's three keepers while the third had lost its disk. The two stopped at the boundary, and their operators destroyed their directories, as the guide said.
+
+**Cause.** A leaver stopped at once, and its peers dropped its key. Only keepers that stayed filled the new ones.
+
+**Fix.** A leaver hands on every text before it exits with code 6 (`keeper/bequeath.go`). It works out the new keepers by the rule that the accounts use, and goes on until as many validators have each text as its owner names,
+with stand-ins as for a new statement. Members take such copies, and nothing else, from any key of a past epoch, and check each against the log. A leaver that was off does the same at its next start.
+
+**Tests.** `TestAStatementOutlastsAChangeAndOneLostDisk` and `TestAKeeperThatLeftWhileItWasOffHandsItsTextsOn`. `TestStatementsOutlastTheirKeepersLeaving` now stops its leaver before the change, so that it still tests the hand-over by hand.
+
+**Cost.** A leaver runs for longer, and does not exit while too few members answer. Peers have one more service.
+
+**Left.** A text whose request is still on its way to the log at the boundary is not handed on. It stays with those of its keepers that stay.
