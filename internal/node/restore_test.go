@@ -1,19 +1,28 @@
 package node_test
 
 import (
+	"bytes"
+	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/config"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/order"
 )
 
 // recover runs every operator's command at once, and returns the first complaint.
@@ -167,5 +176,89 @@ func TestARecoveryDoesNotTakeTheWordOfAStaleMark(t *testing.T) {
 	}
 	if err := n.recover("--last-block", reached); err == nil || !strings.Contains(err.Error(), "blocks would be lost") {
 		t.Fatalf("with the height that the operators saw: %v", err)
+	}
+}
+
+// Validators 0 and 1 have lost everything but their keys. Validator 2 is honest, has a current disk, and takes part.
+// Validator 3 lies: it shows a block of a few seconds before the halt, and writes the same over the holding of validator 2.
+func TestALiarCannotHideTheOneCurrentDiskInARecovery(t *testing.T) {
+	known.Long(t)
+	n := start(t)
+	v, folder := n.Cluster.Nodes, t.TempDir()
+	v[3].Kill()
+	mark, err := os.ReadFile(v[3].Home.MarkFile())
+	n.must(errors.Join(err, v[3].Backup(), v[3].Start()))
+	n.ask(1)
+	n.agree(2)
+	n.Cluster.Stop()
+	halted := time.Now()
+	for _, lost := range v[:2] {
+		n.must(errors.Join(lost.Wipe(), os.Remove(lost.Home.MarkFile())))
+	}
+	n.must(errors.Join(v[3].Rollback(), os.WriteFile(v[3].Home.MarkFile(), mark, 0o600)))
+
+	command := func(i int, limit time.Duration, flags ...string) string {
+		ctx, cancel := context.WithTimeout(n.ctx, limit)
+		defer cancel()
+		said, _ := exec.CommandContext(ctx, os.Args[0], append([]string{"recover", folder, "--dir", v[i].Home.Dir}, flags...)...).CombinedOutput()
+		return string(said)
+	}
+	together := func(flags ...string) (said [4]string) {
+		var operators sync.WaitGroup
+		for _, i := range []int{0, 1, 3} {
+			operators.Go(func() { said[i] = command(i, 20*time.Second, flags...) })
+		}
+		operators.Wait()
+		return said
+	}
+	command(2, 3*time.Second) // Each posts its holding, and waits for the others.
+	command(3, 3*time.Second)
+	var current, shown order.Holding
+	posted, _ := os.ReadFile(filepath.Join(folder, "holding-2.json"))
+	forged, _ := os.ReadFile(filepath.Join(folder, "holding-3.json"))
+	n.must(errors.Join(json.Unmarshal(posted, &current), json.Unmarshal(forged, &shown)))
+	n.must(os.WriteFile(filepath.Join(folder, "holding-2.json"), bytes.Replace(forged, []byte(`"member":3`), []byte(`"member":2`), 1), 0o644))
+
+	first := together()[0]
+	named := regexp.MustCompile(`--last-block (\d+)`).FindStringSubmatch(first)
+	if named == nil {
+		if !strings.Contains(first, "Waiting for the holdings of validators [2]") {
+			t.Errorf("operator 0 is not told whose holding is missing: %s", first)
+		}
+		return
+	}
+	t.Logf("the log halted at %s, and operator 0 is told: %s", halted.UTC().Format(time.RFC3339), first)
+	if said := together("--last-block", named[1])[0]; strings.Contains(said, "Recovered") && shown.Height < current.Height {
+		t.Errorf("validator 2 posted block %d, nobody gave --accept-loss or --without, and operator 0 is told: %s", current.Height, said)
+		n.must(errors.Join(v[0].Start(), v[1].Start(), v[3].Start(), v[0].WaitReady(n.ctx)))
+		if _, err := n.Client.GetAt(n.ctx, 0, n.asked[0], client.Now, 0); client.StatusCode(err) == http.StatusNotFound {
+			t.Errorf("a result that was %s is now: %v", n.results[n.asked[0]].Status, err)
+		}
+	}
+}
+
+// The one disk that is left belongs to an operator who keeps vote records for less time than the others.
+func TestOneDiskIsEnoughWhateverItsKeepRecords(t *testing.T) {
+	known.Long(t)
+	for name, keep := range map[string]time.Duration{"control, the same setting": 0, "a shorter one, with cold records": time.Second} {
+		t.Run(name, func(t *testing.T) {
+			n := start(t)
+			n.keepLittleLog()
+			cold := t.TempDir()
+			n.restartResettled(3, func(s *home.Settings) { s.KeepRecords, s.ColdRecords = config.Duration(keep), cold })
+			n.ask(5)
+			n.agree(3)
+			n.prunePast(3)
+			for _, v := range n.Cluster.Nodes[:3] {
+				n.must(errors.Join(v.Wipe(), os.Remove(v.Home.MarkFile())))
+			}
+			n.recoverWhole()
+			n.startAll()
+			if !n.caughtUpInside(0, 60*time.Second) {
+				t.Fatalf("a minute after the recovery the log is still halted. Validator 0 says %q, %q, and:\n%s",
+					n.status(0).Trouble, n.status(0).NextStep, n.lastLoggedLineWith(0, "donor=3"))
+			}
+			n.agree(0, 1, 2, 3)
+		})
 	}
 }

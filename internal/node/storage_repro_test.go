@@ -96,32 +96,6 @@ func TestALiarCannotLockAWipedNodeOutOfSnapshots(t *testing.T) {
 	}
 }
 
-// The one disk that is left belongs to an operator who keeps vote records for less time than the others.
-func TestOneDiskIsEnoughWhateverItsKeepRecords(t *testing.T) {
-	known.Bug(t, "ST-11")
-	for name, keep := range map[string]time.Duration{"control, the same setting": 0, "a shorter one, with cold records": time.Second} {
-		t.Run(name, func(t *testing.T) {
-			n := start(t)
-			n.keepLittleLog()
-			cold := t.TempDir()
-			n.restartResettled(3, func(s *home.Settings) { s.KeepRecords, s.ColdRecords = config.Duration(keep), cold })
-			n.ask(5)
-			n.agree(3)
-			n.prunePast(3)
-			for _, v := range n.Cluster.Nodes[:3] {
-				n.must(errors.Join(v.Wipe(), os.Remove(v.Home.MarkFile())))
-			}
-			n.recoverWhole()
-			n.startAll()
-			if !n.caughtUpInside(0, 60*time.Second) {
-				t.Fatalf("a minute after the recovery the log is still halted. Validator 0 says %q, %q, and:\n%s",
-					n.status(0).Trouble, n.status(0).NextStep, n.lastLoggedLineWith(0, "donor=3"))
-			}
-			n.agree(0, 1, 2, 3)
-		})
-	}
-}
-
 // A validator is off while a claim is accepted, and comes back with its disk intact, after the log has been pruned.
 // The claim's window is still open. An application that follows this validator is to hear that it may appeal.
 func TestEventsAreNotSkippedInSilenceAfterASnapshot(t *testing.T) {

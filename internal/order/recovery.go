@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,7 +19,8 @@ import (
 //
 // Each operator stops its node and makes a [Survey] of what it holds. One [Plan]s
 // from those, and each [Endorse]s that plan, unless it holds a later block. With
-// over two thirds of the endorsements, each can [Recover] and start its node. The
+// the endorsements of all who take part, who must be over two thirds, each can
+// [Recover] and start its node. The
 // log keeps its name and its members, and those who lack blocks get them as ever.
 type Recovery struct {
 	Log    string    `json:"log,omitempty"`
@@ -30,7 +32,8 @@ type Recovery struct {
 	BlockTime time.Time `json:"-"`
 }
 
-// A Holding is what one member has of the log. Only its block is proved.
+// A Holding is what one member has of the log. Only its block and its epochs are
+// proved. The rest is that member's word.
 type Holding struct {
 	Member int   `json:"member"`
 	Height int64 `json:"height"` // of its newest block
@@ -40,6 +43,23 @@ type Holding struct {
 
 	Anchor    []byte   `json:"anchor,omitempty"`    // that block, with its commit
 	Handovers [][]byte `json:"handovers,omitempty"` // of every epoch
+
+	Signature []byte `json:"signature,omitempty"`
+}
+
+func (h Holding) message(log string) []byte {
+	return fmt.Appendf(nil, "tallyhall log holding %s %d %d %d %d %x", log, h.Member, h.Height, h.Signed, h.SignedAt.UnixNano(), sha256.Sum256(h.Anchor))
+}
+
+// A Draft is a recovery, with what it takes to weigh it.
+type Draft struct {
+	Recovery
+	Members []int // who may endorse it
+	// Holdings are those that such members have signed, one of each. An old one can be put in place of a
+	// member's present one, so only that member's endorsement shows that it has nothing to add.
+	Holdings []Holding
+	// Changed is the height of the last change of members that is proved, even if no holding has its block.
+	Changed int64
 }
 
 // An Endorsement is a member's signature of a recovery.
@@ -84,10 +104,13 @@ func withClosed(cfg Config, fs vfs.FS, use func(closed) error) (err error) {
 	return use(c)
 }
 
-// Survey says what a closed log holds.
-func Survey(cfg Config) (h Holding, err error) {
+// Survey says what a closed log holds. Its reader has applied the blocks up to a height,
+// which shows how far the log had come just as a vote does.
+func Survey(cfg Config, applied int64) (h Holding, err error) {
 	err = withClosed(cfg, vfs.Default, func(c closed) error {
 		h, err = c.survey()
+		h.Signed = max(h.Signed, applied)
+		h.Signature = ed25519.Sign(cfg.Key, h.message(c.chain.id))
 		return err
 	})
 	return h, err
@@ -138,15 +161,23 @@ func (c closed) study(h Holding) error {
 	return nil
 }
 
-// Plan drafts a recovery from the highest block that any member holds, and lists
-// the members who may endorse it.
-func Plan(cfg Config, holdings []Holding) (r Recovery, members []int, err error) {
+// Plan drafts a recovery from the highest block that anyone holds.
+func Plan(cfg Config, holdings []Holding) (d Draft, err error) {
 	err = withClosed(cfg, vfs.Default, func(c closed) error {
-		r, err = c.plan(holdings)
-		members = c.voters(r)
+		d.Recovery, err = c.plan(holdings)
+		d.Members, d.Changed = c.voters(d.Recovery), c.chain.latest().first-epochDelay
+		for _, member := range d.Members {
+			key := c.chain.at(d.Height + 1).keys[member]
+			i := slices.IndexFunc(holdings, func(h Holding) bool {
+				return h.Member == member && key.VerifySignature(h.message(c.chain.id), h.Signature)
+			})
+			if i >= 0 {
+				d.Holdings = append(d.Holdings, holdings[i])
+			}
+		}
 		return err
 	})
-	return r, members, err
+	return d, err
 }
 
 func (c closed) voters(r Recovery) []int {
@@ -209,18 +240,20 @@ func (c closed) check(r Recovery, holdings []Holding) error {
 	return nil
 }
 
-// Recover frees a closed log's key to sign above the recovery's block. With too few
-// endorsements it gives [ErrTooFew], and the members whose are missing. Doing it
-// again changes nothing.
-func Recover(cfg Config, r Recovery, holdings []Holding, endorsements []Endorsement) (missing []int, err error) {
+// Recover frees a closed log's key to sign above the recovery's block. Doing it again changes nothing.
+//
+// Any member may have the one current disk, and refuses to endorse a plan that would give
+// its blocks up. So every member must have endorsed, but those that the operator goes
+// without. Until then it gives [ErrTooFew], and the members whose endorsements are missing.
+func Recover(cfg Config, r Recovery, holdings []Holding, endorsements []Endorsement, without []int) (missing []int, err error) {
 	err = withClosed(cfg, vfs.Default, func(c closed) error {
-		missing, err = c.recover(r, holdings, endorsements)
+		missing, err = c.recover(r, holdings, endorsements, without)
 		return err
 	})
 	return missing, err
 }
 
-func (c closed) recover(r Recovery, holdings []Holding, endorsements []Endorsement) (missing []int, err error) {
+func (c closed) recover(r Recovery, holdings []Holding, endorsements []Endorsement, without []int) (missing []int, err error) {
 	if c.mark.Recoveries.has(r) {
 		return nil, nil
 	}
@@ -237,6 +270,9 @@ func (c closed) recover(r Recovery, holdings []Holding, endorsements []Endorseme
 	}
 	if signers := members.size() - len(missing); signers < members.supermajority() {
 		return missing, fmt.Errorf("%w: %d of %d have, and it needs %d", ErrTooFew, signers, members.size(), members.supermajority())
+	}
+	if slices.ContainsFunc(missing, func(member int) bool { return !slices.Contains(without, member) }) {
+		return missing, fmt.Errorf("%w: %v have not", ErrTooFew, missing)
 	}
 	// A change that was decided above the recovery's block is given up with the rest.
 	if err := c.disk.dropHandovers(c.chain.after(r.Height).epoch + 1); err != nil {

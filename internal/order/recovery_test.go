@@ -56,7 +56,7 @@ func (c *cluster) endorse(r Recovery, holdings []Holding, nodes ...int) (endorse
 }
 
 func (c *cluster) install(node int, r Recovery, holdings []Holding, endorsements []Endorsement) error {
-	return c.closed(node, func(l closed) error { _, err := l.recover(r, holdings, endorsements); return err })
+	return c.closed(node, func(l closed) error { _, err := l.recover(r, holdings, endorsements, c.all()); return err })
 }
 
 // recover does what the nodes' operators would, and starts them again.
@@ -417,5 +417,25 @@ func TestALaterRecoveryMayGiveUpAnEarlier(t *testing.T) {
 				t.Errorf("a header at height %d lists %v", height, got)
 			}
 		}
+	}
+}
+
+// A liar puts an old holding of the one current disk's in place of its present one.
+func TestARecoveryWaitsForEveryoneWhoTakesPart(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4).run()
+	c.disks[3] = c.loseBlocks(3)
+	holdings, r := c.survey(0, 1, 2)
+	endorsements, err := c.endorse(r, holdings, 0, 1, 2)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := c.endorse(r, holdings, 3); err == nil {
+		t.Fatal("the one current disk endorsed it")
+	}
+	var missing []int
+	err = c.closed(0, func(l closed) (err error) { missing, err = l.recover(r, holdings, endorsements, nil); return err })
+	if !errors.Is(err, ErrTooFew) || !slices.Equal(missing, []int{3}) {
+		t.Errorf("it waits for %v: %v", missing, err)
 	}
 }

@@ -1,7 +1,7 @@
 // Package recovery takes one operator through the recovery of a halted log. The
 // operators share a folder, which they need not trust:
 //
-//	holding-N.json      what validator N has of the log
+//	holding-N.json      what validator N has of the log, signed
 //	plan.json           the block to go on from, drafted by whoever comes first
 //	endorsement-N.json  validator N's signature of the plan
 //
@@ -18,6 +18,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -67,14 +68,14 @@ func (r *Run) Do(ctx context.Context) (plan order.Recovery, err error) {
 	if err := r.lookAtStore(); err != nil {
 		return plan, err
 	}
-	holdings, err := r.gather(ctx)
+	holdings, draft, err := r.gather(ctx)
 	if err != nil {
 		return plan, err
 	}
-	if plan, err = r.agree(holdings); err != nil {
+	if plan, err = r.agree(draft.Recovery); err != nil {
 		return plan, err
 	}
-	if err := r.checkNothingLost(plan, holdings); err != nil && !r.AcceptLoss {
+	if err := r.checkNothingLost(draft); err != nil && !r.AcceptLoss {
 		return plan, err
 	}
 	own, err := order.Endorse(r.Log, plan, holdings)
@@ -92,7 +93,7 @@ func (r *Run) Do(ctx context.Context) (plan order.Recovery, err error) {
 		}
 	}
 	for {
-		missing, err := order.Recover(r.Log, plan, holdings, readAll[order.Endorsement](r.Folder, "endorsement-*.json"))
+		missing, err := order.Recover(r.Log, plan, holdings, readAll[order.Endorsement](r.Folder, "endorsement-*.json"), r.Without)
 		if !errors.Is(err, order.ErrTooFew) {
 			return plan, err
 		}
@@ -116,47 +117,44 @@ func (r *Run) lookAtStore() error {
 	return errors.Join(err, results.Close())
 }
 
-// gather posts what this member holds, and waits until all the others have.
-func (r *Run) gather(ctx context.Context) ([]order.Holding, error) {
-	own, err := order.Survey(r.Log)
+// gather posts what this member holds, and waits until all the others have. It returns
+// all that is posted, since a block proves itself, and the draft that follows from that.
+func (r *Run) gather(ctx context.Context) (holdings []order.Holding, draft order.Draft, _ error) {
+	own, err := order.Survey(r.Log, r.applied)
 	if err != nil {
-		return nil, err
+		return nil, draft, err
 	}
-	own.Signed = max(own.Signed, r.applied) // Either shows how far the log had come.
 	if err := r.write(fmt.Sprintf("holding-%d.json", r.Log.Self), own); err != nil {
-		return nil, err
+		return nil, draft, err
 	}
 	for {
-		holdings := readAll[order.Holding](r.Folder, "holding-*.json")
-		holdings = slices.DeleteFunc(holdings, func(h order.Holding) bool { return slices.Contains(r.Without, h.Member) })
-		_, members, err := order.Plan(r.Log, holdings)
-		if err != nil {
-			return nil, err
+		holdings = slices.DeleteFunc(readAll[order.Holding](r.Folder, "holding-*.json"), func(h order.Holding) bool {
+			return h.Member == own.Member || slices.Contains(r.Without, h.Member)
+		})
+		holdings = append(holdings, own)
+		if draft, err = order.Plan(r.Log, holdings); err != nil {
+			return nil, draft, err
 		}
-		missing := slices.DeleteFunc(members, func(member int) bool {
-			return slices.Contains(r.Without, member) || slices.ContainsFunc(holdings, func(h order.Holding) bool { return h.Member == member })
+		missing := slices.DeleteFunc(slices.Clone(draft.Members), func(member int) bool {
+			return slices.Contains(r.Without, member) || slices.ContainsFunc(draft.Holdings, func(h order.Holding) bool { return h.Member == member })
 		})
 		if len(missing) == 0 {
-			return holdings, nil
+			return holdings, draft, nil
 		}
 		if err := r.wait(ctx, "holdings", missing); err != nil {
-			return nil, err
+			return nil, draft, err
 		}
 	}
 }
 
-// agree returns the folder's plan, and drafts that if nobody has.
-func (r *Run) agree(holdings []order.Holding) (order.Recovery, error) {
-	plan, _, err := order.Plan(r.Log, holdings)
-	if err != nil {
-		return plan, err
-	}
+// agree returns the folder's plan, and makes it this one if there is none.
+func (r *Run) agree(plan order.Recovery) (order.Recovery, error) {
 	draft := fmt.Sprintf("draft-%d.json", r.Log.Self)
 	if err := r.write(draft, plan); err != nil {
 		return plan, err
 	}
 	// A link appears whole, and never replaces another's.
-	err = os.Link(filepath.Join(r.Folder, draft), filepath.Join(r.Folder, planFile))
+	err := os.Link(filepath.Join(r.Folder, draft), filepath.Join(r.Folder, planFile))
 	if err = errors.Join(err, os.Remove(filepath.Join(r.Folder, draft))); err != nil && !errors.Is(err, fs.ErrExist) {
 		return plan, err
 	}
@@ -170,11 +168,13 @@ func (r *Run) agree(holdings []order.Holding) (order.Recovery, error) {
 
 // checkNothingLost needs a witness of where the log ended, which is a validator that
 // remembers its last vote, and then the operator's word that this witness is not out of date.
-func (r *Run) checkNothingLost(plan order.Recovery, holdings []order.Holding) error {
-	var signed int64
+func (r *Run) checkNothingLost(plan order.Draft) error {
+	var further []string // each is one validator's word, which may be a lie
 	var witnesses int
-	for _, h := range holdings {
-		signed = max(signed, h.Signed)
+	for _, h := range plan.Holdings {
+		if h.Signed > plan.Height+1 {
+			further = append(further, fmt.Sprintf("height %d by validator %d", h.Signed, h.Member))
+		}
 		if !h.SignedAt.IsZero() {
 			witnesses++
 		}
@@ -182,15 +182,17 @@ func (r *Run) checkNothingLost(plan order.Recovery, holdings []order.Holding) er
 	newest := fmt.Sprintf("the newest block that anyone holds is %d, made at %s, which is %s ago",
 		plan.Height, plan.BlockTime.UTC().Format(time.RFC3339), time.Since(plan.BlockTime).Round(time.Second))
 	switch {
-	case signed > plan.Height+1:
-		return fmt.Errorf("%w: %s, but validators say that the log had come to height %d", ErrLoss, newest, signed)
+	case len(further) > 0:
+		return fmt.Errorf("%w: %s, but the log is said to have come to %s", ErrLoss, newest, strings.Join(further, ", "))
+	case plan.Changed > plan.Height:
+		return fmt.Errorf("%w: %s, but a change was decided at height %d", ErrLoss, newest, plan.Changed)
 	case witnesses == 0:
 		return fmt.Errorf("%w, if there were any more: %s, and no validator remembers how far the log had come", ErrLoss, newest)
 	case r.LastBlock > plan.Height:
 		return fmt.Errorf("%w: %s, but you say that the log had come to height %d", ErrLoss, newest, r.LastBlock)
 	case r.LastBlock < plan.Height:
 		return fmt.Errorf("%w: %s. Of the %d validators that take part, %d remember their last vote, and those may have been down, or restored from a copy",
-			ErrUnconfirmed, newest, len(holdings), witnesses)
+			ErrUnconfirmed, newest, len(plan.Holdings), witnesses)
 	}
 	return nil
 }

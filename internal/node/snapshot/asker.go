@@ -59,12 +59,13 @@ type Asker struct {
 	slow     map[int]bool // the donors whose turns, at this length, ran out with nothing to show
 	haste    uint64
 	recorded map[int]uint64 // for each donor that withheld vote records, the height from which it has them
+	empty    map[int]bool   // the donors that had no snapshot to give, when last heard
 }
 
 // Fetch returns a snapshot at or above the height that least reports, or nil as
 // soon as least reports 0. It fails only if ctx ends or the store fails.
 func (a *Asker) Fetch(ctx context.Context, least func() uint64) (*Snapshot, error) {
-	a.slow, a.recorded, a.haste = map[int]bool{}, map[int]uint64{}, firstHaste
+	a.slow, a.recorded, a.empty, a.haste = map[int]bool{}, map[int]uint64{}, map[int]bool{}, firstHaste
 	for turn := 0; least() > 0; turn++ {
 		donor := a.Donors[turn%len(a.Donors)]
 		snapshot, err := a.takeTurn(ctx, donor, least())
@@ -141,11 +142,15 @@ func (t *transfer) run() (*Snapshot, error) {
 		switch err := t.read(maxHeadingBytes, &h); {
 		case err != nil:
 			return nil, err
+		case h.None:
+			t.empty[t.donor] = true
+			return nil, errNothingNewer
 		case h.Label != nil:
 			return t.readCheckpoint(*h.Label)
 		case h.Level == nil:
 			return nil, fmt.Errorf("%w: an empty heading", errLie)
 		}
+		delete(t.empty, t.donor)
 		if err := t.readLevel(h.Level); err != nil {
 			return nil, fmt.Errorf("height %d: %w", h.Level.Height, err)
 		}

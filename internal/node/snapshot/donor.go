@@ -25,7 +25,7 @@ const (
 	longestGift    = time.Hour // since it keeps a replaced checkpoint on the disk
 )
 
-var errNothingNewer = errors.New("this node has no checkpoint as new as that")
+var errNothingNewer = errors.New("the donor has no checkpoint as new as that")
 
 // A Donor serves snapshots from a node's store. It is safe for concurrent use.
 type Donor struct {
@@ -61,13 +61,13 @@ func (d *Donor) Serve(ctx context.Context, link Link) error {
 	}
 	saved, rows, err := d.store.OpenState()
 	if saved == nil {
-		return errors.Join(errNothingNewer, err)
+		return errors.Join(g.sendNone(), err)
 	}
 	defer saved.Close()
 	defer rows.Close()
 	label, err := replica.ReadLabel(saved)
 	if err != nil || label.Height < g.want.Least {
-		return errors.Join(errNothingNewer, err)
+		return errors.Join(g.sendNone(), err)
 	}
 	if err := g.sendHistory(label.Proof.Height); err != nil {
 		return err
@@ -76,6 +76,10 @@ func (d *Donor) Serve(ctx context.Context, link Link) error {
 		return err
 	}
 	return g.sendShelf(rows)
+}
+
+func (g gift) sendNone() error {
+	return errors.Join(errNothingNewer, g.send(record.Encode(heading{None: true})))
 }
 
 func (g gift) sendHistory(through uint64) error {

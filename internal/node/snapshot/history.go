@@ -87,11 +87,15 @@ func (t *transfer) checkLevel(l *level) (leaves []record.Digest, root record.Dig
 // excused reports whether to do without a height's vote records. Operators keep
 // them for different times, and a liar may only pretend to lack them, so they
 // are given up once more donors lack them than could all be liars.
+//
+// After a recovery there may be only one donor. So those that have no snapshot at all
+// count too, once this donor's turn has come round again, and no other has helped.
 func (t *transfer) excused(l *level) bool {
+	again := t.recorded[t.donor] > l.Height
 	t.recorded[t.donor] = max(l.Recorded, l.Height+1)
 	lacking := 0
-	for _, from := range t.recorded {
-		if from > l.Height {
+	for _, donor := range t.Donors {
+		if t.recorded[donor] > l.Height || again && t.empty[donor] {
 			lacking++
 		}
 	}

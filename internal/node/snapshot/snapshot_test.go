@@ -304,6 +304,14 @@ func TestExpiredRecordsAreGivenUpOnceAnHonestDonorLacksThem(t *testing.T) {
 	p.rescue(p.asker(p.open(vfs.NewCrashableMem()), peer{Donor: donor}, peer{Donor: donor}), third.Height)
 }
 
+func TestExpiredRecordsAreGivenUpIfNoOtherDonorHasASnapshot(t *testing.T) {
+	p := newPast(t)
+	donor, third, empty := p.donor(), p.blocks[2].Level, peer{Donor: NewDonor(p.open(vfs.NewMem()), anchor)}
+	p.must(donor.store.ExpireRecords(time.UnixMilli(third.Total.Unix)))
+	p.rescue(p.asker(p.open(vfs.NewCrashableMem()), empty, peer{Donor: donor}), third.Height)
+	p.rescue(p.asker(p.open(vfs.NewCrashableMem()), empty, peer{Donor: donor}, peer{Donor: p.donor()}), 0)
+}
+
 func TestATransferSurvivesAPowerLossAfterAnyFrame(t *testing.T) {
 	p := newPast(t)
 	donor := p.donor()
