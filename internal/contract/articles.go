@@ -1,7 +1,6 @@
 package contract
 
 import (
-	"cmp"
 	"fmt"
 	"path"
 	"slices"
@@ -27,9 +26,9 @@ const (
 type Articles struct {
 	Words       []string  // an entry must have each; "shut|closed" is either
 	From, Until time.Time // Until is not included, and is zero if there is no end
-	Most        int       // to read on one site
+	Most        int       // to fetch at once from one list
 
-	prefer   []string // entries with one of these words come first
+	prefer   []string // entries with one of these words are fetched first
 	patterns []string // each a path, or a whole address
 	hosts    []string // on which a bare path applies
 }
@@ -95,7 +94,7 @@ func listWords(p *program, s *scope) ([]string, error) {
 	return words, err
 }
 
-func bareHost(host string) string { return strings.TrimPrefix(strings.ToLower(host), "www.") }
+func bareHost(host string) string { return strings.TrimPrefix(source.Host(host), "www.") }
 
 // splitPattern returns no host for a bare path.
 func splitPattern(pattern string) (host, glob string) {
@@ -145,32 +144,11 @@ func (a *Articles) Dated(t time.Time) bool {
 	return a != nil && !t.IsZero() && !t.Before(a.From) && (a.Until.IsZero() || t.Before(a.Until))
 }
 
-// Pick returns the entries of one site's indexes that are worth reading: those with a
-// preferred word, and then the newest. If an entry has no date, its article must have one.
-func (a *Articles) Pick(entries []source.Entry) (picked []source.Entry) {
-	var preferred, others []source.Entry
-	for _, e := range entries {
-		if !e.Date.IsZero() && !a.Dated(e.Date) || !a.Admits(e.URL) {
-			continue
-		}
-		text := " " + normalise(e.Title+" "+e.Summary+" "+parseAddress(e.URL).Path)
-		switch {
-		case slices.ContainsFunc(a.Words, func(word string) bool { return !mentions(text, word) }):
-		case slices.ContainsFunc(a.prefer, func(word string) bool { return mentions(text, word) }):
-			preferred = append(preferred, e)
-		default:
-			others = append(others, e)
-		}
-	}
-	newest := func(x, y source.Entry) int { return cmp.Or(y.Date.Compare(x.Date), strings.Compare(x.URL, y.URL)) }
-	slices.SortStableFunc(preferred, newest)
-	slices.SortStableFunc(others, newest)
-	for _, e := range slices.Concat(preferred, others) {
-		if len(picked) < a.Most && !slices.ContainsFunc(picked, func(p source.Entry) bool { return p.URL == e.URL }) {
-			picked = append(picked, e)
-		}
-	}
-	return picked
+// Mentions reports whether a text has all of the words.
+func (a *Articles) Mentions(text string) bool { return a.hasWords(" " + normalise(text)) }
+
+func (a *Articles) hasWords(normal string) bool {
+	return !slices.ContainsFunc(a.Words, func(word string) bool { return !mentions(normal, word) })
 }
 
 // mentions looks for one of "a|b" at the start of a word of the text, so "clos" finds "closed"

@@ -30,7 +30,9 @@ func TestWeighing(t *testing.T) {
 		{"as many deny it", "", "53, 53, open, open", 0, conflict},
 		{"fewer deny it", "", "53, open, 53", 0, closed("53")},
 		{"more deny it", "", "53, open, open, 53, open", 0, `{"closed":false,"hours":0}`},
-		{"too scattered for one more to help", "", "10, 20, 30, 40", 1, conflict},
+		{"scattered", "", "10, 20, 30, 40", 0, conflict},
+		{"scattered, but one more could be a bound", "", "10, 20, 30, 40", 1, wait},
+		{"as here", "", "10, 20, 30, 40, more than 5 hours", 0, closed(`{"at_least":20,"at_most":30}`)},
 		{"numbers that must agree, and do not", "", "50, 60, 72", 0, conflict},
 		{"bounds alone", "", "more than two days, over 48 hours", 0, closed(`{"over":48}`)},
 		{"a bound bears out a number, but does not prove it", "", "more than two days, 5000", 0, closed(`{"over":48}`)},
@@ -139,10 +141,10 @@ func TestEntriesArePickedByWordsAndDates(t *testing.T) {
 		return source.Entry{URL: "http://a.example/news/" + slug, Title: title, Date: time.Date(2027, 1, day, 12, 0, 0, 0, time.UTC)}
 	}
 	first, last := entry("1", "Port Kessa shuts", 1), entry("port-kessa-closure-ends", "", 9)
-	got := b.Articles.Pick([]source.Entry{
+	got := b.Articles.Survey(&source.Page{Entries: []source.Entry{
 		first, last, last, entry("2", "Port Kessa closed", 0), entry("3", "Port Kessa closed", 10),
 		entry("4", "Port Kessa expands", 5), entry("5", "Airport Kessa closed", 5), {URL: "http://a.example/news/6", Title: "Port Kessa shut"},
-	})
+	}}).Picked
 	if !slices.Equal(got, []source.Entry{last, first}) || b.Sites != 3 || !b.Request(3).List {
 		t.Errorf("got %v from %+v", got, b)
 	}
@@ -243,4 +245,71 @@ func briefOf(source []byte, params string) (Brief, error) {
 		return Brief{}, err
 	}
 	return asked.Brief()
+}
+
+// Weigh's answer "is the zero value while the unknown sites could still change it". A vague bound backs any number,
+// so it counts toward the margin over the unknown sites, though it would back those as well.
+func TestUnknownSitesCouldChangeTheAward(t *testing.T) {
+	template, err := Parse([]byte(`
+name: hours
+sources: '["a", "b", "c", "d", "e"].map(s, "http://" + s + ".example/")'
+prompt: For how long was the port closed?
+answer: {hours: {type: number, min: 0}}
+equivalence: {hours: {within: 2}}
+award: 'answer.hours > 48.0 ? 100 : 0'`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	terms, _ := template.Bind(nil)
+	asked, _ := terms.Ask(nil)
+	for _, c := range []struct{ heard, unknown []string }{
+		{[]string{"53", "53"}, []string{"31", "31"}}, // the control
+		{[]string{"over 24", "53"}, []string{"53"}},
+		{[]string{"over 24", "53", "53"}, []string{"31", "31"}},
+	} {
+		var reports []Answer
+		for _, hours := range append(c.heard, c.unknown...) {
+			report, _ := template.ParseAnswer([]byte(`{"hours": "` + hours + `"}`))
+			reports = append(reports, report)
+		}
+		early, _ := asked.Weigh(reports[:len(c.heard)], 2, len(c.unknown))
+		whole, _ := asked.Weigh(reports, 2, 0)
+		earlyAward, _ := asked.Award(early)
+		if award, _ := asked.Award(whole); !early.IsZero() && earlyAward != award {
+			t.Errorf("%q settle it as %s, worth %d; once %q are heard it is %s, worth %d", c.heard, early, earlyAward, c.unknown, whole, award)
+		}
+	}
+}
+
+// Of every five reports from a few numbers and bounds, no first few may settle an award that all five do not give.
+func TestNoEarlyAnswerChangesAnAward(t *testing.T) {
+	asked := editedCase("quorum: 2", "answer: {hours: {type: number, min: 0}}", "equivalence: {hours: {within: 2}}", "award: 'answer.hours > 48.0 ? 100 : 0'",
+		`sources: '["a", "b", "c", "d", "e"].map(s, "http://" + s + ".example/")'`)
+	var choices []Answer
+	for _, hours := range []string{"31", "53", "70", "over 24", "over 48", "under 60", "under 40"} {
+		choices = append(choices, must(asked.template.ParseAnswer([]byte(`{"hours": "`+hours+`"}`))))
+	}
+	choices = append(choices, NothingReported)
+	award := func(a Answer) int64 { return must(asked.Award(a)) }
+	wrong := 0
+	var try func(reports []Answer, early Answer, heard int)
+	try = func(reports []Answer, early Answer, heard int) {
+		answer, _ := asked.Weigh(reports, 2, 5-len(reports))
+		if early.IsZero() {
+			early, heard = answer, len(reports)
+		}
+		if len(reports) < 5 {
+			for _, next := range choices {
+				try(append(reports, next), early, heard)
+			}
+		} else if award(early) != award(answer) {
+			if wrong++; wrong <= 10 {
+				t.Errorf("%s settle it as %s, but with %s it is %s", reports[:heard], early, reports[heard:], answer)
+			}
+		}
+	}
+	try(nil, Answer{}, 0)
+	if wrong > 0 {
+		t.Errorf("%d are wrong", wrong)
+	}
 }

@@ -42,7 +42,7 @@ func (c *Case) Weigh(reports []Answer, quorum, unknown int) (answer Answer, back
 	against := len(voices) - len(backing)
 	switch {
 	case len(backing) >= quorum && len(backing) > against+unknown:
-	case unknown == 0, len(voices) >= quorum && len(backing)+unknown < max(quorum, against+1):
+	case unknown == 0, len(voices) >= quorum && len(backing)+unknown < max(quorum, against+1) && !c.template.boundsReconcile():
 		return SourcesConflict, nil
 	default:
 		return Answer{}, nil
@@ -55,7 +55,15 @@ func (c *Case) Weigh(reports []Answer, quorum, unknown int) (answer Answer, back
 	if answer.Inconclusive() != "" || answer.IsZero() {
 		return answer, nil
 	}
+	if unknown > 0 && against > 0 && slices.ContainsFunc(answer.body.checked.values, isInterval) {
+		return Answer{}, nil // One more bound could bring in those that differ, and so narrow this one.
+	}
 	return answer, backing
+}
+
+// boundsReconcile reports whether one vague report could back numbers that conflict, and so make an answer of them.
+func (t *Template) boundsReconcile() bool {
+	return slices.ContainsFunc(t.rules, func(r rule) bool { return r.field.takesBounds && r.combination == byAgreement })
 }
 
 // bestBacked returns the report that most others back. Of equals it takes the middle one.
@@ -128,7 +136,7 @@ func (t *Template) combine(centre Answer, backers []Answer, quorum, unknown int)
 			spans[j] = spanOf(a.body.checked.values[i])
 		}
 		combined := r.combine(spans, quorum)
-		if r.combination != byAgreement && unknown > 0 && !r.isSettled(combined, spans, quorum, unknown) {
+		if unknown > 0 && !r.isSettled(combined, spans, quorum, unknown) {
 			return Answer{}
 		}
 		if worded.values[i] = r.field.fromInterval(combined); worded.values[i] == nil {
@@ -144,7 +152,22 @@ func (t *Template) combine(centre Answer, backers []Answer, quorum, unknown int)
 
 // isSettled reports whether the unknown sites would leave a number within its tolerance, whatever they said.
 func (r *rule) isSettled(combined interval, spans []interval, quorum, unknown int) bool {
-	for _, extreme := range []float64{r.field.min, r.field.max} {
+	extremes := []float64{r.field.min, r.field.max}
+	if r.combination == byAgreement {
+		// Numbers that agree outvote the unknown sites. But a bound backs any number within it, and would back theirs too.
+		extremes = nil
+		for _, n := range spans {
+			if n.low != n.high {
+				extremes = append(extremes, n.first(r.field), n.last(r.field))
+			}
+		}
+		for _, n := range spans {
+			if len(extremes) > 0 && n.low == n.high {
+				extremes = append(extremes, n.low)
+			}
+		}
+	}
+	for _, extreme := range extremes {
 		all := append(slices.Repeat([]interval{{low: extreme, high: extreme}}, unknown), spans...)
 		if !r.near(combined, r.combine(all, quorum)) {
 			return false

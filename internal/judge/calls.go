@@ -11,6 +11,8 @@ import (
 
 const (
 	leastMemory = 4 << 10
+	// maxUndone bounds the calls that are kept with their pages' texts, for other hearings to share.
+	maxUndone = 4 << 10
 	// nonsenseRest is how long a call that got nonsense twice is left alone. It doubles each time.
 	nonsenseRest, maxDoublings = 10 * time.Second, 6
 )
@@ -36,11 +38,14 @@ func (j *Judge) nth(q *query, n int) *Call {
 	}
 	key := callKey{q.form.Template, q.key, n}
 	c, known := j.memory.Get(key)
+	if !known {
+		c, known = j.undone.Get(key)
+	}
 	if !known || c.phase == failed && !j.now.Before(c.retryAt) {
 		nonsense := cmp.Or(c, &q.form).nonsense // It outlasts the call, so that each rest is longer.
 		c = new(q.form)
-		c.nonsense = nonsense
-		j.memory.Add(key, c)
+		c.key, c.nonsense = key, nonsense
+		j.undone.Add(key, c)
 	}
 	q.calls[n] = c
 	return c
@@ -71,7 +76,7 @@ func (j *Judge) bestOfThree(t *task, q *query) *Call {
 
 func (t *task) sayAlike(a, b *Call) bool {
 	switch {
-	case a.phase != done || b.phase != done:
+	case a.phase != done || b.phase != done || a.reply.StandIn != b.reply.StandIn:
 		return false
 	case a.Reads():
 		return t.Case.Alike(a.reply.Answer, b.reply.Answer) && (t.Offered == nil || t.Case.SameWords(a.reply.Answer, b.reply.Answer))
@@ -94,6 +99,8 @@ func (j *Judge) OnAnswered(now time.Time, c *Call, reply Reply, err error) {
 	case err == nil:
 		next, c.reply = done, reply
 		c.Prompt, c.Page.Text = "", "" // Only the reply is worth its memory now.
+		j.undone.Remove(c.key)
+		j.memory.Add(c.key, c)
 	case errors.Is(err, ErrBusy):
 		next = resting
 	case errors.Is(err, ErrMalformed) && c.Repair == "":

@@ -48,7 +48,7 @@ func (j *Judge) OnFetched(now time.Time, f *Fetch, page source.Page) {
 	switch {
 	case page.Outcome != source.Unavailable:
 		next, f.earlier = done, nil
-		f.digest = record.Hash("page", []byte(page.URL), []byte(page.Text), record.Number(uint64(page.Published.Unix())))
+		f.digest = record.Hash("page", []byte(page.URL), []byte(page.Text))
 	case page.Reason == source.Unreachable:
 		next = f.fail()
 	case page.Reason == source.AskedToWait && wait <= maxRetryWait:

@@ -11,7 +11,10 @@
 //	work.go     what it asks of its caller
 //	judge.go    duties, and the passing of time
 //	task.go     one seat on a hearing, and what it needs next
+//	pages.go    what one page says before a model has read it
+//	lists.go    the articles that feeds and sitemaps lead to
 //	sites.go    finding each site's latest report, or that it has none
+//	tally.go    one voice for each site
 //	wording.go  voting on texts that only a model can compare
 //	speak.go    committing, revealing and excusing itself
 //	fetches.go  fetches, shared among tasks
@@ -54,8 +57,9 @@ type Judge struct {
 	turnAt       certificate.Clock         // when the fresh becomes the stale
 	bulk         bulk
 
-	memory  *simplelru.LRU[callKey, *Call]
-	heard   *simplelru.LRU[occasion, []*site]
+	memory  *simplelru.LRU[callKey, *Call] // those that are done, and have let go of their pages
+	undone  *simplelru.LRU[callKey, *Call]
+	heard   *heard
 	fetches queue[*Fetch]
 	calls   queue[*Call]
 	chores  queue[*Chore]
@@ -78,7 +82,8 @@ func New(cfg Config) *Judge {
 		cfg: cfg, byHearing: make(map[record.HearingID]*task),
 		spoken:  newLRU[record.HearingID, *grounds](maxSpoken),
 		memory:  newLRU[callKey, *Call](max(cfg.Memory, leastMemory)),
-		heard:   newLRU[occasion, []*site](maxHeard),
+		undone:  newLRU[callKey, *Call](maxUndone),
+		heard:   newHeard(),
 		proven:  newLRU[string, []*Fetch](provenApps),
 		chores:  queue[*Chore]{limit: maxChores, perApp: maxChores / 2},
 		fetches: queue[*Fetch]{limit: maxFetches, perApp: maxFetches / 2},

@@ -33,7 +33,7 @@ func (j *Judge) voteFor(t *task, answer contract.Answer, all *tally, backing []i
 		g.evidence = append(g.evidence, evidence)
 	}
 	if t.Case.Template().Judged() {
-		j.heard.Add(t.occasion(), t.sites)
+		j.heard.add(t.occasion(), t.sites)
 	}
 	j.commit(t, t.Case.Template().Pack(answer), g)
 }

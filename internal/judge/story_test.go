@@ -30,7 +30,7 @@ import (
 //	model up | down | busy
 //	slip ADDRESS=TEXT   the next reading of that page goes so; "slip judgment" turns the next judgment round
 //	slow ADDRESS   its next reading takes five seconds
-//	sit H [place=kessa] [app=NAME] [ago=TIME] [thrifty] [spare] [appeal[=N]] [repeat] [links=(ADDRESS,…)] [after=H offered=(CAUSE,…)]
+//	sit H [place=kessa] [app=NAME] [ago=TIME] [thrifty] [spare] [appeal[=N]] [repeat] [links=(ADDRESS,…)] [due=TIME] [relied=(ADDRESS,…)] [after=H offered=(CAUSE,…)]
 //	again H, reveal H, release H, restart, hogs, advance TIME, quietly TIME
 //
 // Hearings are h1, h2 and so on. It is the 20th of the month. Time passes only with advance.
@@ -180,6 +180,10 @@ func (s *stage) matter(c command) *kernel.Matter {
 		Called: called,
 		Appeal: c.has("appeal"), Repeat: c.has("repeat"), Thrifty: c.has("thrifty"),
 		Draw: certificate.Draw{Number: hearing(c.text("after", c.subject()))},
+	}
+	m.LinksDue = called + must(time.ParseDuration(c.text("due", "0s")))
+	for _, address := range c.values("relied") {
+		m.Relied = append(m.Relied, long(address))
 	}
 	if m.Appeal {
 		m.Stage = c.number("appeal", 1)

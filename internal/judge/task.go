@@ -20,6 +20,7 @@ type task struct {
 	asking record.Digest // what its readings depend on, besides the page
 
 	sites     []*site
+	grew      bool // hearing them has added fetches
 	judgments map[record.Digest]*query
 	look      look
 	doubted   time.Time // when it fetched again; no earlier fetch will do
@@ -60,7 +61,7 @@ func (j *Judge) newTask(duty kernel.Duty) *task {
 	t.asking = record.Hash("asking", []byte(t.brief.Prompt), record.Number(uint64(t.Stage)), record.Number(uint64(repeat)))
 	if t.Offered != nil {
 		t.judgments = make(map[record.Digest]*query)
-		t.sites, _ = j.heard.Get(t.occasion()) // those that this seat heard on the subject itself, if it did
+		t.sites = j.heard.get(t.occasion()) // those that this seat heard on the subject itself, if it did
 	}
 	return t
 }
@@ -75,6 +76,7 @@ func (j *Judge) begin(t *task) {
 			p.kind = list
 		}
 		j.add(t, request, p)
+		t.site(source.Site(request.URL)).named = true
 	}
 	for _, link := range t.brief.Links {
 		j.add(t, source.Request{URL: link}, &page{kind: linked})
@@ -110,6 +112,10 @@ func (s *site) retriesNonsense() bool { return s.voice.call != nil && s.voice.ca
 func (j *Judge) step(t *task) bool {
 	listing := j.openAll(t)
 	all := j.hearAll(t)
+	if t.grew {
+		t.grew = false
+		return true
+	}
 	answer, backing := t.weigh(&all)
 	reported := !answer.IsZero() && answer.Inconclusive() == ""
 	switch {

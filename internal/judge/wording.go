@@ -1,12 +1,51 @@
 package judge
 
 import (
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// maxHeard bounds the hearings whose readings are kept, in case their wordings are weighed next.
-const maxHeard = 512
+const maxHeard, maxHeardBytes = 512, 128 << 20
+
+// heard keeps the sites of the latest hearings, in case their wordings are weighed next.
+type heard struct {
+	sites *simplelru.LRU[occasion, weighed]
+	bytes int
+}
+
+type weighed struct {
+	sites []*site
+	bytes int
+}
+
+func newHeard() *heard {
+	h := new(heard)
+	h.sites, _ = simplelru.NewLRU(maxHeard, func(_ occasion, w weighed) { h.bytes -= w.bytes })
+	return h
+}
+
+func (h *heard) add(o occasion, sites []*site) {
+	const pageBytes = 1 << 10
+	w := weighed{sites: sites}
+	for _, s := range sites {
+		for _, p := range s.pages {
+			w.bytes += pageBytes + len(p.fetch.URL) + len(p.fetch.got.URL) + len(p.fetch.got.Headline) + len(p.fetch.got.Text)
+		}
+	}
+	h.sites.Remove(o)
+	h.sites.Add(o, w)
+	h.bytes += w.bytes
+	for h.bytes > maxHeardBytes {
+		h.sites.RemoveOldest()
+	}
+}
+
+func (h *heard) get(o occasion) []*site {
+	w, _ := h.sites.Get(o)
+	return w.sites
+}
 
 // An occasion is what a hearing has in common with those on its wordings.
 type occasion struct {

@@ -62,6 +62,7 @@ type Call struct {
 	Repair   string            // what was wrong with the last reply, if anything
 
 	job
+	key      callKey
 	reply    Reply
 	trouble  record.Trouble // if it has failed
 	retryAt  time.Time      // and when it may be made afresh
@@ -83,6 +84,8 @@ func (c *Call) Seat() (_ record.HearingID, payer string) {
 type Reply struct {
 	Answer  contract.Answer // to a reading: a report, or [contract.NothingReported]
 	Passage string          // the page's own words, which every report has
+	Partial string          // if it reports no answer: the fields that it does state, with a passage, as JSON
+	StandIn bool            // the site sent an apology or a wall in place of the page
 	Yes     bool            // to a judgment
 }
 

@@ -217,9 +217,9 @@ func (p *provider) failure(response *http.Response, body string) error {
 	if p.cfg.Key != "" {
 		body = strings.ReplaceAll(body, p.cfg.Key, "[key]") // Errors are logged.
 	}
+	p.limits.heed(time.Now(), response.Header)
 	switch response.StatusCode {
 	case http.StatusTooManyRequests, statusOverloaded:
-		p.limits.heed(time.Now(), response.Header.Get("Retry-After"))
 		return ErrBusy
 	case http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity:
 		return fmt.Errorf("%w: HTTP %d: %.200q", ErrRejected, response.StatusCode, body)

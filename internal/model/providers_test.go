@@ -149,7 +149,7 @@ func TestARestingProviderIsTriedByOneCall(t *testing.T) {
 
 // Calls are offered ten times a second for ten minutes, and most are refused.
 func TestLimitsHoldAndRefusalsCostNothing(t *testing.T) {
-	for want, cfg := range map[int]Config{600 + 10: {RequestsPerMinute: 60}, 200 + 20: {RequestsPerMinute: 60, TokensPerMinute: 20_000}, 6000: {}} {
+	for want, cfg := range map[int]Config{600 + 10: {RequestsPerMinute: 60}, 200: {RequestsPerMinute: 60, TokensPerMinute: 20_000}, 6000: {}} {
 		var l limits
 		l.set(cfg)
 		admitted := 0

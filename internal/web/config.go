@@ -12,6 +12,7 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/tallyhall/tallyhall/internal/config"
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 // Config is an operator's settings, which docs/SOURCES.md explains. The zero value
@@ -82,7 +83,7 @@ func (c Config) resolvedHosts() (map[string]Host, error) {
 			}
 		}
 		h.Headers, h.Query = headers, query
-		hosts[strings.ToLower(name)] = h
+		hosts[source.Host(name)] = h
 	}
 	return hosts, nil
 }

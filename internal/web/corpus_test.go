@@ -24,9 +24,15 @@ func TestNewsCorpus(t *testing.T) {
 		t.Fatal(err)
 	}
 	var precision, recall float64
+	cut, unavailable := 0, 0
 	for name, want := range truth {
 		body, _, _ := unpack(readFile(t, folder, name+".html.gz"), "", 1<<30)
 		page := Parse(source.Request{}, body, "text/html")
+		if page.Cut {
+			cut++
+		} else if page.Err() != nil {
+			unavailable++
+		}
 		p, r := overlap(page.Text, want.ArticleBody)
 		precision, recall = precision+p/float64(len(truth)), recall+r/float64(len(truth))
 		if r < 0.1 && page.Err() == nil {
@@ -37,7 +43,7 @@ func TestNewsCorpus(t *testing.T) {
 		}
 	}
 	f1 := 2 * precision * recall / (precision + recall)
-	t.Logf("precision %.3f, recall %.3f, F1 %.3f", precision, recall, f1)
+	t.Logf("precision %.3f, recall %.3f, F1 %.3f; of %d pages %d are cut and %d unavailable", precision, recall, f1, len(truth), cut, unavailable)
 	if f1 < 0.95 || recall < 0.97 {
 		t.Error("F1 must be at least 0.95, and recall 0.97")
 	}

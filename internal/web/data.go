@@ -79,6 +79,9 @@ func xmlFeed(body []byte) (string, error) {
 		switch token := token.(type) {
 		case xml.CharData:
 			open.text = append(open.text, token...)
+			if err := bound.HTML(token); err != nil { // It may be read as that.
+				return "", err
+			}
 		case xml.StartElement:
 			open.writeTo(&text)
 			open = xmlElement{name: token.Name.Local}

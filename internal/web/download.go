@@ -1,6 +1,7 @@
 package web
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,20 +9,29 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/web/bound"
 	"github.com/tallyhall/tallyhall/internal/web/robots"
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 const (
 	maxRedirects = 5
 	maxAddress   = 4096 // bytes
+
+	// copyLife is how long a site's word is taken that a copy is still good. If that was a fault, no date or tag need show it.
+	copyLife = time.Minute
 )
+
+// unaskedEncodings would be read as a page of nonsense, and so as silent.
+var unaskedEncodings = []string{"br", "zstd", "deflate", "compress"}
 
 var (
 	errRedirects = fmt.Errorf("more than %d redirects", maxRedirects)
 	errAddress   = errors.New("it is not an address like https://example.com/path")
+	errOtherCopy = errors.New("it says that another copy than ours is unchanged")
 	errBusy      = errors.New("too much is being downloaded at once")
 )
 
@@ -36,7 +46,10 @@ type download struct {
 	body        []byte
 	release     func()
 
+	unframed bool // only the end of the connection ended it, as a break would have
+
 	etag, lastModified string
+	sent               time.Time
 }
 
 type purpose int
@@ -48,13 +61,11 @@ const (
 
 // follow takes redirects one at a time, so that each host on the way gets its own manners and keys.
 func (f *Fetcher) follow(ctx context.Context, address string, why purpose) (download, error) {
-	to, err := url.Parse(address)
+	to, err := resolve(new(url.URL), address)
 	for range 1 + maxRedirects {
 		if err != nil || len(to.String()) > maxAddress || CheckURL(to.String(), true) != nil {
 			return download{}, errAddress
 		}
-		to = to.ResolveReference(&url.URL{}) // Without its dots, /a/../b is seen by robots.txt for what it is.
-		to.Fragment = ""
 		if why == forPage {
 			if err := f.checkRobots(ctx, to); err != nil {
 				return download{}, err
@@ -65,12 +76,23 @@ func (f *Fetcher) follow(ctx context.Context, address string, why purpose) (down
 			return d, getErr
 		}
 		d.release()
-		to, err = to.Parse(f.redactorOf(to).redact(d.location))
+		to, err = resolve(to, f.redactorOf(to).redact(d.location))
 		if err == nil {
 			f.withoutKeys(d.address.Host, to)
 		}
 	}
 	return download{}, errRedirects
+}
+
+// resolve returns an address in the one form by which all else goes. Its host is the
+// very name that is dialled, and without its dots /a/../b is seen by robots.txt for what it is.
+func resolve(base *url.URL, address string) (*url.URL, error) {
+	to, err := base.Parse(address)
+	if err != nil {
+		return nil, err
+	}
+	to.Host, to.Fragment = source.Host(to.Host), ""
+	return to, nil
 }
 
 func (f *Fetcher) get(ctx context.Context, address *url.URL, why purpose) (download, error) {
@@ -83,6 +105,9 @@ func (f *Fetcher) get(ctx context.Context, address *url.URL, why purpose) (downl
 		return download{}, err
 	}
 	earlier, isKept := f.copies.get(key)
+	if time.Since(earlier.sent) > copyLife {
+		earlier, isKept = download{}, false
+	}
 	if why == forPage {
 		request.Header.Set("Accept-Encoding", "gzip") // Asking for it ourselves stops the transport from unpacking it.
 		setIf(request.Header, "If-None-Match", earlier.etag)
@@ -97,11 +122,18 @@ func (f *Fetcher) get(ctx context.Context, address *url.URL, why purpose) (downl
 
 	d := describe(address, response)
 	if response.StatusCode == http.StatusNotModified && isKept {
-		return earlier, nil
+		if stated := response.Header.Get("Last-Modified"); earlier.etag != "" || stated == "" || stated == earlier.lastModified {
+			return earlier, nil
+		}
+		f.copies.remove(key)
+		return download{}, errOtherCopy
 	}
 	if !d.hasPage() {
 		io.CopyN(io.Discard, response.Body, smallPage) // so that the connection can be used again
 		return d, f.noteRetryAfter(address, response)
+	}
+	if encoding := response.Header.Get("Content-Encoding"); slices.Contains(unaskedEncodings, strings.ToLower(encoding)) {
+		return download{}, fmt.Errorf("it is packed with %s, which was not asked for", encoding)
 	}
 	if why == forRobots {
 		d.body, d.release, err = f.readBody(address, io.LimitReader(response.Body, robots.MaxSize+1), 0)
@@ -135,7 +167,8 @@ func describe(address *url.URL, response *http.Response) download {
 	header := response.Header
 	d := download{
 		address: address, status: response.StatusCode, contentType: header.Get("Content-Type"), release: func() {},
-		challenged: header.Get("Cf-Mitigated") != "" || header.Get("X-Amzn-Waf-Action") != "", etag: header.Get("ETag"),
+		challenged: header.Get("Cf-Mitigated") != "" || header.Get("X-Amzn-Waf-Action") != "", etag: header.Get("ETag"), sent: time.Now(),
+		unframed: response.ProtoMajor == 1 && response.ContentLength < 0 && len(response.TransferEncoding) == 0,
 	}
 	if d.status/100 == 3 {
 		d.location = header.Get("Location")
@@ -150,6 +183,14 @@ func describe(address *url.URL, response *http.Response) download {
 
 func (d download) hasPage() bool {
 	return !d.challenged && (d.status == http.StatusOK || d.status == http.StatusNonAuthoritativeInfo)
+}
+
+// stopsShort reports whether a page of HTML has nothing to show that all of it came. Gzip would.
+func (d download) stopsShort() bool {
+	const tail = 64 << 10
+	kind, _ := kindOf(d.body, d.contentType)
+	return d.unframed && strings.Contains(kind, "html") && !isPacked(d.body) &&
+		!bytes.Contains(bytes.ToLower(d.body[max(len(d.body)-tail, 0):]), []byte("</html"))
 }
 
 // keepCopy remembers a page that the site can later say is unchanged.

@@ -75,10 +75,12 @@ func (f *Fetcher) Read(ctx context.Context, request source.Request) source.Page 
 		return f.failedDownload(request.URL, err)
 	}
 	request.URL = d.address.String()
-	if d.hasPage() && len(d.body) == 0 {
-		return source.Failed(request.URL, source.Unreachable, "it sent nothing")
-	} else if d.hasPage() {
-		return f.parseInPool(ctx, request, d)
+	if d.hasPage() {
+		page := f.pageOf(ctx, request, d)
+		if page.Outcome != source.Read {
+			f.copies.remove(request.URL) // or a truthful 304 would keep the fault alive
+		}
+		return page
 	}
 	page := source.Failed(request.URL, source.Unreachable, fmt.Sprintf("HTTP %d", d.status))
 	switch {
@@ -90,6 +92,18 @@ func (f *Fetcher) Read(ctx context.Context, request source.Request) source.Page 
 		page.Outcome, page.Reason = source.Missing, 0
 	}
 	return page
+}
+
+// pageOf releases the download.
+func (f *Fetcher) pageOf(ctx context.Context, request source.Request, d download) source.Page {
+	defer d.release()
+	switch {
+	case len(d.body) == 0:
+		return source.Failed(request.URL, source.Unreachable, "it sent nothing")
+	case d.stopsShort():
+		return source.Failed(request.URL, source.Unreachable, "it stops short")
+	}
+	return f.parseInPool(ctx, request, d)
 }
 
 // Download returns a page as its site sent it, for a person to keep. Validators use [Fetcher.Read].
@@ -104,6 +118,9 @@ func (f *Fetcher) Download(ctx context.Context, address string) (body []byte, co
 		return nil, "", fmt.Errorf("HTTP %d", d.status)
 	}
 	defer d.release()
+	if d.stopsShort() {
+		return nil, "", errors.New("it stops short")
+	}
 	return unpack(d.body, d.contentType, f.maxBytes)
 }
 

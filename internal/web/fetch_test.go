@@ -4,16 +4,20 @@ import (
 	"cmp"
 	"compress/gzip"
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/config"
 	"github.com/tallyhall/tallyhall/internal/web/bound"
+	"github.com/tallyhall/tallyhall/internal/web/selector"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
@@ -104,4 +108,78 @@ func TestFetchIsBounded(t *testing.T) {
 func (f *Fetcher) text(ctx context.Context, address string) (string, error) {
 	page := f.Read(ctx, source.Request{URL: address})
 	return page.Text, page.Err()
+}
+
+// internet returns a fetcher with the default guard, whose dialer leads every name to one server on the
+// loopback. The handler is told the name that the fetcher asked TLS for, which is the one that it would resolve.
+func internet(t *testing.T, cfg Config, handle func(dialled string, w http.ResponseWriter, r *http.Request)) *Fetcher {
+	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { handle(r.TLS.ServerName, w, r) }))
+	t.Cleanup(server.Close)
+	f, err := New(cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(f.Close)
+	f.transport.DialContext = func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, network, server.Listener.Addr().String())
+	}
+	f.transport.TLSClientConfig = &tls.Config{InsecureSkipVerify: true} // Each name's owner has a certificate for it.
+	return f
+}
+
+// hangUp sends the start of a reply that has no stated length, as an old server or a gateway does, and closes the connection.
+func hangUp(w http.ResponseWriter, headers, start string) {
+	conn, _, _ := w.(http.Hijacker).Hijack()
+	defer conn.Close()
+	io.WriteString(conn, "HTTP/1.1 200 OK\r\nConnection: close\r\n"+headers+"\r\n"+start)
+}
+
+// SOURCES.md: a page that "stops short" is unavailable, and text is "never silently" cut.
+func TestHTMLThatStopsShortIsTakenForWhole(t *testing.T) {
+	const start = `<!doctype html><html><body><article><h1>Storm closes the port of Kessa</h1>` + someProse + `<p>In all, the hours for which it was closed came to 5`
+	f := internet(t, Config{}, func(_ string, w http.ResponseWriter, _ *http.Request) {
+		hangUp(w, "Content-Type: text/html\r\n", start)
+	})
+	if page := f.Read(t.Context(), source.Request{URL: "https://times.example/kessa"}); page.Err() == nil && !page.Cut {
+		t.Errorf("it is read as whole, and ends %q", page.Text[len(page.Text)-30:])
+	}
+}
+
+// A fault that lasted for one request is kept as the page's copy, and a truthful 304 then renews it for ever.
+func TestFaultIsKeptAlive(t *testing.T) {
+	written := time.Now().Add(-48 * time.Hour)
+	for name, c := range map[string]struct {
+		etag, path, body string
+		fault            func(http.ResponseWriter, *http.Request)
+	}{
+		"data that stopped short": {`"v1"`, "$.mag", `{"place": "Kessa", "mag": 6.4}`, func(w http.ResponseWriter, _ *http.Request) {
+			hangUp(w, "ETag: \"v1\"\r\n", `{"place": "Ke`)
+		}},
+		"a maintenance page that is newer than the report": {"", "", "<p>The shock was of magnitude 6.4.", func(w http.ResponseWriter, r *http.Request) {
+			http.ServeContent(w, r, "", time.Now().Add(-time.Hour), strings.NewReader("<p>We will be back soon."))
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var once sync.Once
+			f := internet(t, Config{Hosts: map[string]Host{"agency.example": {IgnoreRobots: true}}}, func(_ string, w http.ResponseWriter, r *http.Request) {
+				serve := func(w http.ResponseWriter, r *http.Request) {
+					setIf(w.Header(), "ETag", c.etag)
+					http.ServeContent(w, r, "", written, strings.NewReader(c.body))
+				}
+				once.Do(func() { serve = c.fault })
+				serve(w, r)
+			})
+			request := source.Request{URL: "https://agency.example/latest"}
+			if c.path != "" {
+				request.Select = selector.Spec{Format: selector.JSON, Path: c.path}
+			}
+			var page source.Page
+			for range 5 {
+				page = f.Read(t.Context(), request)
+			}
+			if !strings.Contains(page.Text, "6.4") {
+				t.Errorf("the fourth read after the fault gives %q (error: %v)", page.Text, page.Err())
+			}
+		})
+	}
 }

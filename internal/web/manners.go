@@ -7,13 +7,13 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/tallyhall/tallyhall/internal/turns"
 	"github.com/tallyhall/tallyhall/internal/web/robots"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
@@ -32,17 +32,18 @@ const (
 type site struct {
 	name    string
 	limiter *rate.Limiter
+	line    *turns.Queue // for the limiter, so that applications share the rate
 	bytes   *semaphore.Weighted
 }
 
 func (f *Fetcher) siteOf(address *url.URL) *site {
 	name, perSecond := source.Site(address.String()), f.rate
-	if own := f.hosts[strings.ToLower(address.Host)].Rate; own > 0 {
-		name, perSecond = "host "+strings.ToLower(address.Host), own
+	if own := f.hosts[address.Host].Rate; own > 0 {
+		name, perSecond = "host "+address.Host, own
 	}
 	return f.sites.getOrAdd(name, func() *site {
 		burst := int(min(max(perSecond*burstSeconds, 2), 1e6))
-		return &site{name, rate.NewLimiter(rate.Limit(perSecond), burst), semaphore.NewWeighted(siteBytes)}
+		return &site{name, rate.NewLimiter(rate.Limit(perSecond), burst), turns.New(1, 1), semaphore.NewWeighted(siteBytes)}
 	})
 }
 
@@ -53,15 +54,25 @@ func (e waitError) Error() string { return "wait until " + e.until.UTC().Format(
 
 // takeTurn waits until a request may be sent, unless that would take half the time that is left.
 func (f *Fetcher) takeTurn(ctx context.Context, address *url.URL) error {
-	if until, _ := f.holds.get(originOf(address)); time.Now().Before(until) {
-		return waitError{until}
+	if err := f.checkHold(address); err != nil {
+		return err
 	}
-	turn := f.siteOf(address).limiter.Reserve()
+	s := f.siteOf(address)
+	deadline, _ := ctx.Deadline()
+	latest := deadline.Add(-time.Until(deadline) / 2)
+	inLine, cancel := context.WithDeadline(ctx, latest)
+	defer cancel()
+	done, err := s.line.Await(inLine, applicationOf(ctx))
+	if err != nil {
+		return cmp.Or(ctx.Err(), error(waitError{time.Now()}))
+	}
+	defer done()
+	turn := s.limiter.Reserve()
 	wait := turn.Delay()
 	if wait == 0 {
-		return nil
+		return f.checkHold(address)
 	}
-	if deadline, _ := ctx.Deadline(); wait > time.Until(deadline)/2 {
+	if wait > time.Until(latest) {
 		turn.Cancel()
 		return waitError{time.Now().Add(wait)}
 	}
@@ -70,6 +81,10 @@ func (f *Fetcher) takeTurn(ctx context.Context, address *url.URL) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	return f.checkHold(address)
+}
+
+func (f *Fetcher) checkHold(address *url.URL) error {
 	if until, _ := f.holds.get(originOf(address)); time.Now().Before(until) {
 		return waitError{until}
 	}
@@ -106,7 +121,7 @@ func retryAfter(header http.Header) (wait time.Duration, stated bool) {
 	return until.Sub(cmp.Or(theirNow, time.Now())), err == nil
 }
 
-func originOf(address *url.URL) string { return address.Scheme + "://" + strings.ToLower(address.Host) }
+func originOf(address *url.URL) string { return address.Scheme + "://" + address.Host }
 
 // A robotsFile is one origin's robots.txt, which one fetch at a time may renew.
 type robotsFile struct {
@@ -119,7 +134,7 @@ type robotsFile struct {
 
 // checkRobots returns an error unless an address is known to be allowed.
 func (f *Fetcher) checkRobots(ctx context.Context, address *url.URL) error {
-	if f.hosts[strings.ToLower(address.Host)].IgnoreRobots {
+	if f.hosts[address.Host].IgnoreRobots {
 		return nil
 	}
 	origin := originOf(address)

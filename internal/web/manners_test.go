@@ -3,15 +3,18 @@ package web
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/config"
+	"github.com/tallyhall/tallyhall/internal/web/selector"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
@@ -184,5 +187,68 @@ func TestKeysReachOnlyTheirHost(t *testing.T) {
 	}
 	if _, err := New(Config{Hosts: map[string]Host{"a.example": {Query: map[string]string{"key": "${NO_SUCH_KEY}"}}}}); err == nil {
 		t.Error("a key that is not set was accepted")
+	}
+}
+
+// "Keys stay with their host. They are sent only to that exact name."
+func TestKeyGoesToALookalikeHost(t *testing.T) {
+	const key = "0123456789abcdef"
+	var mu sync.Mutex
+	got := map[string]string{}
+	f := internet(t, Config{Hosts: map[string]Host{
+		"api.flights.example": {Headers: map[string]string{"Authorization": "Bearer " + key}, Query: map[string]string{"apikey": key}},
+	}}, func(dialled string, w http.ResponseWriter, r *http.Request) {
+		mu.Lock()
+		defer mu.Unlock()
+		got[dialled] += r.Header.Get("Authorization") + " " + r.URL.RawQuery + " "
+		io.WriteString(w, "<p>On time.")
+	})
+	for _, address := range []string{"https://api.flights.example/", "https://api.flaghts.example/", "https://api.fl%C4%B0ghts.example/"} {
+		f.Read(t.Context(), source.Request{URL: address})
+	}
+	for dialled, sent := range got {
+		if strings.Contains(sent, key) != (dialled == "api.flights.example") {
+			t.Errorf("%s was sent %q", dialled, sent)
+		}
+	}
+}
+
+// What a stranger's host says is filed under the trusted host's name, for every application.
+func TestLookalikeHostShutsOffATrustedSite(t *testing.T) {
+	f := internet(t, Config{}, func(dialled string, w http.ResponseWriter, _ *http.Request) {
+		if dialled != "times.example" {
+			w.Header().Set("Retry-After", "86400")
+			w.WriteHeader(http.StatusTooManyRequests)
+		}
+		io.WriteString(w, "<p>The port is closed.")
+	})
+	for _, address := range []string{"https://tames.example/", "https://t%C4%B0mes.example/"} {
+		f.Read(For(t.Context(), "stranger"), source.Request{URL: address})
+		if err := f.Read(For(t.Context(), "insurer"), source.Request{URL: "https://times.example/kessa"}).Err(); err != nil {
+			t.Errorf("the true site, after a stranger's read of %s: %v", address, err)
+		}
+	}
+}
+
+// "If the host echoes a key in a page, a link, a redirect or an error, it is replaced by redacted before anything else sees it."
+// These are not disguises, but how common encoders write a plus sign. Values go into a mapped answer, and so on the log.
+func TestEchoedKeySurvivesInSelectedValues(t *testing.T) {
+	const key = "Zm9v+YmFyYmF6cXV4"
+	for name, c := range map[string]struct {
+		body string
+		spec selector.Spec
+	}{
+		"control: as it is": {`{"echo": "` + key + `"}`, selector.Spec{Format: selector.JSON, Path: "$.echo"}},
+		"JSON":              {`{"echo": "Zm9v\u002BYmFyYmF6cXV4"}`, selector.Spec{Format: selector.JSON, Path: "$.echo"}},
+		"XML":               {`<echo>Zm9v&#x2B;YmFyYmF6cXV4</echo>`, selector.Spec{Format: selector.XML, Path: "/echo"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := internet(t, Config{Hosts: map[string]Host{"api.flights.example": {Headers: map[string]string{"X-Key": key}, IgnoreRobots: true}}},
+				func(_ string, w http.ResponseWriter, _ *http.Request) { io.WriteString(w, c.body) })
+			page := f.Read(t.Context(), source.Request{URL: "https://api.flights.example/", Select: c.spec})
+			if values := fmt.Sprint(page.Values); strings.Contains(values, key) {
+				t.Errorf("the text is %s, but the values are %s", page.Text, values)
+			}
+		})
 	}
 }

@@ -23,6 +23,8 @@ import (
 // MaxText is the most that is kept of a page's text, in bytes. A page that had more says so.
 const MaxText = 32 << 10
 
+const maxHeadline = 1 << 10
+
 // Parse reads bytes that are in hand, as a [Fetcher] would have. The content type may be empty.
 //
 // Of HTML it keeps the article, and of a PDF its text. JSON comes back in a canonical
@@ -43,6 +45,7 @@ func parse(ctx context.Context, request source.Request, body []byte, contentType
 	if len(page.Text) > MaxText {
 		page.Text, page.Cut = cut(page.Text), true
 	}
+	page.Headline = strings.Clone(page.Headline[:min(len(page.Headline), maxHeadline)])
 	page.URL, page.Outcome, page.Headline, page.Text = request.URL, source.Read, visible(page.Headline), visible(page.Text)
 	if page.Text == "" && !request.List {
 		return source.Failed(request.URL, source.EmptyShell, "")
@@ -72,7 +75,7 @@ func decode(ctx context.Context, request source.Request, body []byte, contentTyp
 	switch {
 	case err != nil:
 	case request.List:
-		page.Entries, page.Indexes, page.Cut, err = index.Parse(body, request.URL)
+		page, err = index.Parse(body, request.URL)
 	case !wantsText:
 		page, err = selected(request.Select, body)
 	case strings.Contains(kind, "html"):

@@ -31,17 +31,17 @@ const (
 const (
 	quickPage    = 1 << 20
 	quickWorkers = 4
-	slowWorkers  = 2
+	slowWorkers  = 3
 
 	parseTimeout = 10 * time.Second // on a worker
 )
 
 // A pool has the workers of each lane. Applications share them by time, and so
-// do the sites of one application. No site may have all of several.
+// do the sites of one application. No application or site may have all of several.
 type pool [pdfLane + 1]*turns.Queue
 
 func newPool() pool {
-	workers := func(n int) *turns.Queue { return turns.New(n, n, max(n/2, 1)) }
+	workers := func(n int) *turns.Queue { return turns.New(n, max(n-1, 1), max(n/2, 1)) }
 	return pool{workers(quickWorkers), workers(slowWorkers), workers(1)}
 }
 
@@ -52,9 +52,12 @@ func For(ctx context.Context, application string) context.Context {
 	return context.WithValue(ctx, applicationKey{}, application)
 }
 
-// parseInPool releases the download.
+func applicationOf(ctx context.Context) string {
+	application, _ := ctx.Value(applicationKey{}).(string)
+	return application
+}
+
 func (f *Fetcher) parseInPool(ctx context.Context, request source.Request, d download) source.Page {
-	defer d.release()
 	var page source.Page
 	next := quickLane
 	err := f.work(ctx, d, quickLane, func(ctx context.Context) {
@@ -79,7 +82,7 @@ func (f *Fetcher) parseInPool(ctx context.Context, request source.Request, d dow
 		})
 	}
 	if err != nil {
-		return failure(request.URL, source.Unreadable, err)
+		return failure(request.URL, source.Unreadable, err) // A job that is late may yet write the page.
 	}
 	return page
 }
@@ -93,12 +96,11 @@ func (f *Fetcher) work(ctx context.Context, d download, in lane, job func(contex
 	if in == pdfLane {
 		timeout = pdf.Timeout
 	}
-	application, _ := ctx.Value(applicationKey{}).(string)
 	waiting, cancel := context.WithTimeout(ctx, timeout*3/2) // It outlasts the longest job ahead.
 	defer cancel()
-	release, err := f.pool[in].Await(waiting, application, f.siteOf(d.address).name)
+	release, err := f.pool[in].Await(waiting, applicationOf(ctx), f.siteOf(d.address).name)
 	if err != nil {
-		return errLate
+		return source.Busy
 	}
 	ctx, cancel = context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -132,16 +134,16 @@ func (f *Fetcher) parseRedacted(ctx context.Context, request source.Request, d d
 	if len(r) > 0 && !pdf.Is(body) {
 		body = []byte(r.redact(string(body)))
 	}
-	page := parse(ctx, request, body, contentType)
-	page.Headline, page.Text = r.redact(page.Headline), r.redact(page.Text) // Decoding may have uncovered more.
-	return page
+	return r.redactPage(parse(ctx, request, body, contentType)) // Decoding may have uncovered more.
 }
+
+func isPacked(body []byte) bool { return bytes.HasPrefix(body, []byte("\x1f\x8b")) }
 
 // unpack undoes gzip, which may be there twice: for the journey, and in a file such as sitemap.xml.gz.
 // Of what is too large it returns the start, with the error.
 func unpack(body []byte, contentType string, most int64) ([]byte, string, error) {
 	for range 2 {
-		if !bytes.HasPrefix(body, []byte("\x1f\x8b")) {
+		if !isPacked(body) {
 			break
 		}
 		unpacker, err := gzip.NewReader(bytes.NewReader(body))

@@ -6,12 +6,14 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 // addKeys gives a request its host's headers and parameters. Every hop of a
 // redirect is a new request, so they follow none to another host.
 func (f *Fetcher) addKeys(request *http.Request) {
-	h := f.hosts[strings.ToLower(request.URL.Host)]
+	h := f.hosts[request.URL.Host]
 	if request.URL.Scheme != "https" && !f.allowPrivate {
 		return // Anyone on the way could read them.
 	}
@@ -27,7 +29,7 @@ func (f *Fetcher) addKeys(request *http.Request) {
 func (f *Fetcher) withoutKeys(host string, to *url.URL) {
 	parameters := slices.DeleteFunc(strings.Split(to.RawQuery, "&"), func(parameter string) bool {
 		name, _, _ := strings.Cut(parameter, "=")
-		_, isKey := f.hosts[strings.ToLower(host)].Query[name]
+		_, isKey := f.hosts[host].Query[name]
 		return isKey
 	})
 	to.RawQuery = strings.Join(parameters, "&")
@@ -68,6 +70,39 @@ func (r redactor) redact(text string) string {
 	return text
 }
 
+func (r redactor) redactPage(page source.Page) source.Page {
+	if len(r) == 0 {
+		return page
+	}
+	page.Headline, page.Text, page.Detail = r.redact(page.Headline), r.redact(page.Text), r.redact(page.Detail)
+	r.redactValue(page.Values)
+	for _, entries := range [][]source.Entry{page.Entries, page.Indexes} {
+		for i, e := range entries {
+			entries[i] = source.Entry{URL: r.redact(e.URL), Title: r.redact(e.Title), Summary: r.redact(e.Summary), Date: e.Date}
+		}
+	}
+	return page
+}
+
+// redactValue changes arrays and objects in place.
+func (r redactor) redactValue(value any) any {
+	switch value := value.(type) {
+	case string:
+		return r.redact(value)
+	case []any:
+		for i, item := range value {
+			value[i] = r.redactValue(item)
+		}
+	case map[string]any:
+		for _, name := range slices.Sorted(maps.Keys(value)) {
+			member := value[name]
+			delete(value, name)
+			value[r.redact(name)] = r.redactValue(member)
+		}
+	}
+	return value
+}
+
 func (f *Fetcher) redactorOf(address *url.URL) redactor {
-	return newRedactor(f.hosts[strings.ToLower(address.Host)])
+	return newRedactor(f.hosts[address.Host])
 }

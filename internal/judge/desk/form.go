@@ -48,7 +48,7 @@ func formOf(template *contract.Template) *form {
 		panic("a template's schema is JSON that a shape can hold: " + err.Error())
 	}
 	f.schema = object(map[string]*shape{
-		"answer": {AnyOf: []*shape{f.answer.strict(), {Type: "string", Enum: []string{notReported}}}},
+		"answer": {AnyOf: []*shape{f.answer.strict(), {Type: "string", Enum: []string{notReported, notThePage}}}},
 		"quote":  {Type: "string"},
 	}).json()
 	forms.Add(template, f)

@@ -16,6 +16,8 @@ import (
 func parseReading(text string, call *judge.Call) (judge.Reply, error) {
 	e, err := findEnvelope(text)
 	switch {
+	case err != nil && asWord(text) == notThePage, err == nil && asWord(string(e.Answer)) == notThePage:
+		return judge.Reply{Answer: contract.NothingReported, StandIn: true}, nil
 	case err != nil && meansSilence(text):
 		return silence, nil
 	case err != nil:
@@ -23,10 +25,11 @@ func parseReading(text string, call *judge.Call) (judge.Reply, error) {
 	}
 	form := formOf(call.Template)
 	stated, unstated := form.sortFields(e.Answer)
+	quoted := quotes(e.Quotes, e.Quote)
 	switch {
 	case meansSilence(e.Inconclusive) || unstated > 0 && (len(stated) == 0 || call.Repair != ""):
 		// A model that is reminded of a field, and still cannot fill it, has found half an answer, which is none.
-		return silence, nil
+		return partly(stated, passage(call.Page.Text, quoted)), nil
 	case string(e.Answer) == "null" || stated == nil && meansSilence(decode(e.Answer)):
 		return silence, nil
 	}
@@ -35,11 +38,10 @@ func parseReading(text string, call *judge.Call) (judge.Reply, error) {
 	if err != nil || stated == nil {
 		return malformed(errors.Join(err, errForm))
 	}
-	quoted := quotes(e.Quotes, e.Quote)
-	if (len(quoted) == 0 || call.Page.Cut) && !form.affirms(answer) {
-		return silence, nil // It gave "no" for what it did not see.
-	}
 	found := passage(call.Page.Text, quoted)
+	if (len(quoted) == 0 || call.Page.Cut) && !form.affirms(answer) {
+		return partly(stated, found), nil // It gave "no" for what it did not see.
+	}
 	if found == "" {
 		return malformed(errors.New("it has no quote that is on the page, word for word"))
 	}
@@ -50,6 +52,16 @@ var (
 	silence = judge.Reply{Answer: contract.NothingReported}
 	errForm = errors.New(`the answer must follow the schema, or be "` + notReported + `"`)
 )
+
+// partly returns no answer, but keeps what the page does state, since that may correct an earlier report.
+func partly(stated map[string]json.RawMessage, passage string) judge.Reply {
+	const longest = 4 << 10
+	reply := silence
+	if fields, _ := json.Marshal(stated); len(stated) > 0 && passage != "" {
+		reply.Partial = string(fields[:min(len(fields), longest)]) // What is cut short agrees with no report.
+	}
+	return reply
+}
 
 func malformed(fault error) (judge.Reply, error) {
 	return judge.Reply{}, fmt.Errorf("%w: %s", judge.ErrMalformed, strings.ReplaceAll(fault.Error(), "\n", "; "))
@@ -97,10 +109,14 @@ var silences = []string{
 	"no_information", "unreported", "unknown", "unclear", "inconclusive", "n/a", "too_early", "sources_conflict",
 }
 
+func asWord(text string) string {
+	return strings.NewReplacer(" ", "_", "-", "_").Replace(strings.ToLower(strings.Trim(text, "\". \n")))
+}
+
 func meansSilence(value any) bool {
 	switch v := value.(type) {
 	case string:
-		return slices.Contains(silences, strings.NewReplacer(" ", "_", "-", "_").Replace(strings.ToLower(strings.Trim(v, "\". \n"))))
+		return slices.Contains(silences, asWord(v))
 	case map[string]any:
 		return v["inconclusive"] == true || meansSilence(v["inconclusive"]) || v[notReported] == true
 	}

@@ -2,6 +2,9 @@ package saved
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -40,6 +43,9 @@ func (k Keeper) save(address string, body []byte, contentType string) error {
 			break
 		}
 	}
+	if _, err := fs.Stat(os.DirFS(k.Dir), name); err == nil {
+		name = spareFile(Name(address))
+	}
 	local, err := filepath.Localize(name)
 	if err != nil {
 		return err
@@ -48,5 +54,6 @@ func (k Keeper) save(address string, body []byte, contentType string) error {
 	if err := os.MkdirAll(filepath.Dir(file), 0o755); err != nil {
 		return err
 	}
-	return os.WriteFile(file, body, 0o644)
+	text, _ := json.Marshal(note{address, contentType}) // They are strings.
+	return errors.Join(os.WriteFile(file, body, 0o644), os.WriteFile(file+noteSuffix, text, 0o644))
 }

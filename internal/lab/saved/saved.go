@@ -4,10 +4,14 @@
 // with or without one of the extensions .html, .json, .xml, .csv and .txt, which
 // gives its type. A URL that ends in a slash is named index, and a query
 // follows the name after an @, escaped.
+//
+// A page that was fetched has a note beside it, with its address and its type as the site gave them.
+// Such a file stands for that address alone.
 package saved
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io/fs"
 	"net/url"
@@ -33,7 +37,7 @@ func Name(address string) string {
 	if err != nil {
 		return ""
 	}
-	name := strings.ReplaceAll(strings.ToLower(u.Host), ":", "_") + path.Clean("/"+u.Path)
+	name := strings.ReplaceAll(source.Host(u.Host), ":", "_") + path.Clean("/"+u.Path)
 	if u.Path == "" || strings.HasSuffix(u.Path, "/") {
 		name = path.Join(name, "index")
 	}
@@ -47,17 +51,57 @@ func Name(address string) string {
 func (p Pages) File(address string) (body []byte, contentType string, err error) {
 	name := Name(address)
 	for _, dir := range p {
+		if body, contentType, err := fetched(dir, name); err == nil {
+			return body, contentType, nil
+		}
 		for _, kind := range kinds {
-			if body, err := fs.ReadFile(dir, fileOf(name, kind.extension)); err == nil {
+			if body, err := byHand(dir, fileOf(name, kind.extension)); err == nil {
 				return body, kind.contentType, nil
 			}
 		}
-		if body, err := fs.ReadFile(dir, name); err == nil {
+		if body, err := byHand(dir, name); err == nil {
 			return body, "", nil
 		}
 	}
 	return nil, "", fmt.Errorf("no page is saved as %s.html: %w", name, fs.ErrNotExist)
 }
+
+// A note is what a file's name cannot tell of a page that was fetched.
+type note struct {
+	URL  string `json:"url"`
+	Type string `json:"type"`
+}
+
+const noteSuffix = ".fetched"
+
+// filesFor returns the names under which a fetched page may be saved.
+func filesFor(name string) (files []string) {
+	for _, kind := range kinds {
+		files = append(files, fileOf(name, kind.extension))
+	}
+	return append(files, name)
+}
+
+func fetched(dir fs.FS, name string) (body []byte, contentType string, err error) {
+	for _, file := range append(filesFor(name), spareFile(name)) {
+		var n note
+		if text, err := fs.ReadFile(dir, file+noteSuffix); err == nil && json.Unmarshal(text, &n) == nil && Name(n.URL) == name {
+			body, err := fs.ReadFile(dir, file)
+			return body, n.Type, err
+		}
+	}
+	return nil, "", fs.ErrNotExist
+}
+
+func byHand(dir fs.FS, file string) ([]byte, error) {
+	if _, err := fs.Stat(dir, file+noteSuffix); err == nil {
+		return nil, fs.ErrNotExist
+	}
+	return fs.ReadFile(dir, file)
+}
+
+// spareFile is for a page whose usual file another has, as /report.json has that of a /report in JSON.
+func spareFile(name string) string { return name + "@" }
 
 // Read returns what a validator would make of a page. One that is not saved is missing.
 func (p Pages) Read(_ context.Context, request source.Request) source.Page {

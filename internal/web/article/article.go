@@ -20,7 +20,7 @@ type Article struct {
 	Headline            string
 	Text                string // the headline, and then a paragraph or a table's row to a line
 	Published, Modified time.Time
-	Cut                 bool // it is only a preview, or nests so deeply that its end was not read
+	Cut                 bool // it is only a preview, its end was not read, or the article may be among what was left out
 }
 
 // maxPreview is the most that a paywall is taken to show, in bytes. Many send the whole article all the same.
@@ -40,7 +40,7 @@ func Read(page []byte) (Article, error) {
 	if err := o.obstacle(page, a); err != nil {
 		return Article{}, err
 	}
-	a.Cut = a.Cut || o.head.isForSubscribers && len(a.Text) <= maxPreview
+	a.Cut = a.Cut || o.mayHaveLost(chosen) || o.head.isForSubscribers && len(a.Text) <= maxPreview
 	a.Published, a.Modified = o.dates(chosen)
 	return a, nil
 }

@@ -3,6 +3,7 @@ package article
 import (
 	"bytes"
 	"cmp"
+	"regexp"
 	"slices"
 	"unicode/utf8"
 )
@@ -31,6 +32,7 @@ func (o *outline) choose() []line {
 	o.markComments()
 	o.markTeasers()
 	o.unwrap()
+	o.settleDate()
 	whole := o.parts[o.marked()]
 	core := o.findCore(whole)
 	body, sure := whole, o.isArticle(core)
@@ -39,6 +41,13 @@ func (o *outline) choose() []line {
 	}
 	if o.headline >= 0 {
 		body.from = min(body.from, o.lastHeadlineBefore(body.from))
+	}
+	own := o.ownPart()
+	if end := o.parts[own].to; o.proseBetween(end, body.to) >= minSentence {
+		body.to, o.parted = end, true
+		if o.parts[core].to > end {
+			core = own
+		}
 	}
 	var chosen []line
 	for i, l := range o.lines {
@@ -50,7 +59,82 @@ func (o *outline) choose() []line {
 	if sure && o.isDated() {
 		chosen = o.trim(chosen, o.parts[core])
 	}
-	return o.withoutClock(chosen)
+	return o.withCorrections(o.withoutClock(chosen), whole)
+}
+
+var correctionLead = regexp.MustCompile(`^\W{0,3}(?i:corrections?|corrected|clarification|retraction|retracted|erratum|update|updated?\b.{0,40}|editor.{0,3}s.{0,3} note|` +
+	`korrektur|berichtigung|rectificatif|corrección|correção|rettifica|исправление)\s*[:.–—]\s*\pL|(?i:an earlier|a previous) version of this|(?i:this (article|story|report) (was|has been) (corrected|amended|retracted|withdrawn))`)
+
+// withCorrections adds what the page calls a correction, wherever that is, and what reads as one within the page's own part.
+// Papers put them in boxes and footers, which are otherwise clutter.
+func (o *outline) withCorrections(chosen []line, whole part) []line {
+	had := len(chosen)
+	for i, l := range o.lines {
+		around := o.around(l)
+		isOwn := whole.own != 0 && whole.holds(i) || around&inBody != 0
+		if around&(comments|teaser) != 0 || l.isLink() || l.isStamp || !isStatement(o.textOf(l)) || o.isByline(l) {
+			continue
+		}
+		_, known := slices.BinarySearchFunc(chosen[:had], l, inPageOrder)
+		if !known && (around&correction != 0 || isOwn && correctionLead.Match(o.textOf(l)[:min(l.size(), maxTeaser)])) {
+			chosen = append(chosen, l)
+		}
+	}
+	slices.SortFunc(chosen, inPageOrder)
+	return chosen
+}
+
+func inPageOrder(a, b line) int { return a.from - b.from }
+
+// mayHaveLost reports whether the article may be among what was left out: it may go on after its own part,
+// or too little was kept to be sure of, and far more prose was not.
+func (o *outline) mayHaveLost(chosen []line) bool {
+	kept, others, posts := 0, o.hidden, 0
+	for _, l := range o.lines {
+		_, isChosen := slices.BinarySearchFunc(chosen, l, inPageOrder)
+		switch around := o.around(l); {
+		case isChosen:
+			kept += proseIn(l)
+		case l.size() < minSentence || around&(furniture|teaser) != 0:
+		case around&comments != 0:
+			posts += proseIn(l)
+		default:
+			others += proseIn(l)
+		}
+	}
+	return o.parted || kept < minBrief && posts > max(2*kept, minBrief) || o.isDated() && kept < minArticle && others > max(2*kept, minBrief)
+}
+
+// ownPart returns the least part that looks like a whole article: the headline of a dated page, and some paragraphs under it.
+// What follows may be more of it, or readers' posts under any name, so only the page's own markup can vouch for that.
+func (o *outline) ownPart() int {
+	const paragraphs = 3
+	if o.headline < 0 || !o.isDated() {
+		return 0
+	}
+	end, seen := o.headline+1, 0
+	for ; end < len(o.lines) && seen < paragraphs; end++ {
+		if l := o.lines[end]; o.around(l)&(notProse|inHeader) == 0 && l.in&(inHeading|inList) == 0 && proseIn(l) >= minSentence {
+			seen++
+		}
+	}
+	own := o.lines[o.headline].part
+	for own > 0 && (o.parts[own].to < end || o.parts[o.parts[own].parent].within&(inArticle|inBody) != 0) {
+		own = o.parts[own].parent
+	}
+	if slices.ContainsFunc(o.lines[o.parts[own].to:], func(l line) bool { return o.around(l)&(inBody|comments) == inBody }) {
+		return 0
+	}
+	return own
+}
+
+func (o *outline) proseBetween(from, to int) (prose int) {
+	for _, l := range o.lines[min(from, to):to] {
+		if o.around(l)&notProse == 0 {
+			prose += proseIn(l)
+		}
+	}
+	return prose
 }
 
 // isArticle reports whether a part is surely the body of an article. A page that

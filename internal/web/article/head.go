@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,11 +19,17 @@ type head struct {
 	base               string // that its links start from
 	// Each date comes from the most trusted place that states it.
 	published, modified [places]time.Time
-	tries               int // to read one
+	tries               int          // to read one
+	stated              []statedDate // in elements, which may be another article's
 
 	isForSubscribers bool
 	isArticle        bool
 	scripts          bool
+}
+
+type statedDate struct {
+	when time.Time
+	part int
 }
 
 // The places where a date may be stated, the most trusted first.
@@ -40,7 +47,7 @@ var (
 	modifiedNames = wordSet("datemodified article:modified_time og:updated_time dcterms.modified last-modified lastmod")
 )
 
-func (h *head) readElement(tag atom.Atom, more extras) {
+func (h *head) readElement(tag atom.Atom, part int, more extras) {
 	h.scripts = h.scripts || tag == atom.Script
 	if tag == atom.Base && h.base == "" {
 		h.base = string(more.href)
@@ -60,7 +67,10 @@ func (h *head) readElement(tag atom.Atom, more extras) {
 	case name == "article:published_time":
 		h.keepFirst(&h.published[inOpenGraph], value)
 	case publishedNames[name] || strings.Contains(name, "datepublished"):
-		h.keepFirst(&h.published[inOtherMarkup], value)
+		var when time.Time
+		if h.keepFirst(&when, value); !when.IsZero() {
+			h.stated = append(h.stated, statedDate{when, part})
+		}
 	case modifiedNames[name]:
 		h.keepFirst(&h.modified[inOtherMarkup], value)
 	}
@@ -98,6 +108,33 @@ func (h *head) keepFirst(kept *time.Time, value []byte) {
 	}
 }
 
+// settleDate takes the first date of publication that an element of the page's own states.
+func (o *outline) settleDate() {
+	if i := slices.IndexFunc(o.head.stated, func(d statedDate) bool { return !o.isAnothers(d.part) }); i >= 0 {
+		o.head.published[inOtherMarkup] = o.head.stated[i].when
+	}
+}
+
+// isAnothers reports whether a part stands for another page, as do a teaser, a sidebar, and an article beside the headline's.
+func (o *outline) isAnothers(i int) bool {
+	if o.parts[i].within&(comments|teaser) != 0 {
+		return true
+	}
+	for ; i > 0 && !o.parts[i].holds(o.headline); i = o.parts[i].parent {
+		p := &o.parts[i]
+		if p.own&clutter != 0 && o.parts[p.parent].within&inArticle == 0 || (p.tag == atom.Aside || p.tag == atom.Article) && o.hasTitledLink(p) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasTitledLink reports whether a part begins as a teaser does.
+func (o *outline) hasTitledLink(p *part) bool {
+	const lines = 3
+	return slices.ContainsFunc(o.lines[min(p.from, p.to):min(p.to, p.from+lines)], func(l line) bool { return 2*l.linked > l.size() && l.linked >= minTitle && !l.isStamp })
+}
+
 // dates believes the page's markup, and then a dateline: a short line with a date,
 // near the headline or at an end of the article. A date in a sentence is a fact, and not the page's.
 func (o *outline) dates(chosen []line) (published, modified time.Time) {
@@ -115,7 +152,7 @@ func (o *outline) dates(chosen []line) (published, modified time.Time) {
 		for _, l := range lines {
 			when, isUpdate := o.dateline(l)
 			switch {
-			case when.IsZero() || o.around(l)&(comments|teaser) != 0:
+			case when.IsZero() || o.isAnothers(l.part):
 			case isUpdate:
 				modified = cmp.Or(modified, when)
 			default:

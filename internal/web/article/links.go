@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"net/url"
+	"regexp"
 	"strings"
 
 	"github.com/tallyhall/tallyhall/internal/web/source"
@@ -17,10 +18,10 @@ const (
 // Links returns what an index or a page of search results lists, in order. An
 // entry's summary and date come from the largest part that leads to no other title.
 // Links in menus and in readers' comments are left out.
-func Links(page []byte, address *url.URL) (entries []source.Entry, cut bool, err error) {
+func Links(page []byte, address *url.URL) (source.Page, error) {
 	o, err := outlineOf(page)
 	if err != nil {
-		return nil, false, err
+		return source.Page{}, err
 	}
 	defer o.release()
 	chosen := o.choose()
@@ -29,6 +30,7 @@ func Links(page []byte, address *url.URL) (entries []source.Entry, cut bool, err
 		base = address
 	}
 	titles := o.titlesUnder()
+	var entries []source.Entry
 	for _, k := range o.links[:min(len(o.links), maxLinks)] {
 		to, err := base.Parse(strings.TrimSpace(string(k.address)))
 		if err != nil || o.parts[k.part].within&(aside) != 0 {
@@ -37,11 +39,23 @@ func Links(page []byte, address *url.URL) (entries []source.Entry, cut bool, err
 		entries = append(entries, o.entryOf(k, to.String(), titles))
 	}
 	// A script that has yet to fill a list leaves only short links, such as "Home".
-	err = o.obstacle(page, Article{Headline: o.headlineText(), Text: o.write(o.headlineText(), chosen)})
+	text := o.write(o.headlineText(), chosen)
+	err = o.obstacle(page, Article{Headline: o.headlineText(), Text: text})
 	if err == source.BotWall || err == source.Paywall || err != nil && titles[0] == 0 {
-		return nil, false, err
+		return source.Page{}, err
 	}
-	return entries, o.cut || len(o.links) > maxLinks, nil
+	return source.Page{Entries: entries, Cut: o.cut || len(o.links) > maxLinks, Loose: !answersSearch(text, address)}, nil
+}
+
+var noResults = regexp.MustCompile(`\b(no|0) (search )?(results|matches|articles|stories)\b|nothing (was )?found|did not match any|` +
+	`keine (ergebnisse|treffer)|aucun résultat|sin resultados|nenhum resultado|nessun risultato|ничего не найдено`)
+
+// answersSearch reports whether a page's text says that nothing was found, or repeats what was looked for.
+func answersSearch(text string, address *url.URL) bool {
+	const shortest = 3
+	text, query := strings.ToLower(text), address.Query()
+	sought := cmp.Or(query.Get("q"), query.Get("s"), query.Get("query"), query.Get("search"))
+	return noResults.MatchString(text) || len(sought) >= shortest && strings.Contains(text, strings.ToLower(sought))
 }
 
 // titlesUnder counts, for each part, the links in it that are long enough to be titles.

@@ -40,6 +40,19 @@ var wallPhrases = []string{
 	"kein roboter", "pas un robot", "eres un robot", "não é um robô", "вы не робот", "人机验证", "ロボットではありません",
 }
 
+// An apology for an outage, or a demand for consent, may come with HTTP 200. An article with a date may speak of either.
+var (
+	outageTitles = []string{
+		"service unavailable", "service temporarily unavailable", "temporarily unavailable", "503 service unavailable", "bad gateway", "502 bad gateway",
+		"gateway timeout", "504 gateway timeout", "internal server error", "500 internal server error", "server error", "application error", "database error",
+		"error", "something went wrong", "maintenance", "maintenance mode", "site maintenance", "under maintenance", "down for maintenance", "wartungsarbeiten",
+	}
+	outagePhrases = regexp.MustCompile(`\b(site|website|server|page|we)( is|['’]s| are|['’]re) (currently |temporarily |briefly )?` +
+		`(down|offline|unavailable|under maintenance|undergoing|experiencing technical|having technical|performing (some |scheduled )?maintenance)|` +
+		`\b(we|site)( will|['’]ll) be (right )?back|unavailable for scheduled maintenance|try again (later|shortly|in a )|error establishing a database|an (unexpected )?error (has )?occurred`)
+	consentPhrases = []string{"we value your privacy", "your privacy choices", "we and our partners", "store and/or access information"}
+)
+
 var (
 	shellPhrases = []string{"enable javascript", "requires javascript", "javascript is required", "javascript is disabled", "turn on javascript", "javascript enabled"}
 	waiting      = regexp.MustCompile(`(?m)^(loading|please wait|redirecting)[\pL ]{0,30}(\.\.\.|…)$|^loading\.?$|\{\{.*\}\}`)
@@ -59,7 +72,9 @@ func (o *outline) obstacle(page []byte, a Article) error {
 		body = strings.ToLower(strings.TrimPrefix(a.Text, a.Headline))
 	}
 	says := func(phrase string) bool { return strings.Contains(body, phrase) }
-	has := func(mark string) bool { return bytes.Contains(page, []byte(mark)) }
+	// Anyone can write a vendor's mark under a report. A wall has no date, and takes no comments.
+	mayBeWall := !o.isDated() && !slices.ContainsFunc(o.parts, func(p part) bool { return p.own&comments != 0 })
+	has := func(mark string) bool { return mayBeWall && bytes.Contains(page, []byte(mark)) }
 	headline, pageTitle := bareTitle(a.Headline), bareTitle(o.head.title)
 	isTitle := func(title string) bool { return title == headline || title == pageTitle }
 	isBare := len(a.Text) == len(a.Headline)
@@ -68,6 +83,10 @@ func (o *outline) obstacle(page []byte, a Article) error {
 		return source.BotWall
 	case slices.ContainsFunc(paywallTitles, isTitle) || slices.ContainsFunc(paywallPhrases, says):
 		return source.Paywall
+	case !o.isDated() && (slices.ContainsFunc(outageTitles, isTitle) || outagePhrases.MatchString(body)):
+		return source.Unreachable
+	case !o.isDated() && slices.ContainsFunc(consentPhrases, says):
+		return source.BotWall
 	case strings.TrimSpace(body) == "" || isBare && o.head.scripts:
 		return source.EmptyShell
 	case len(body) <= maxShell && (slices.ContainsFunc(shellPhrases, says) || o.head.scripts && (waiting.MatchString(body) || emptyMount.Match(page) || emptyAppRoot.Match(page))):

@@ -9,14 +9,16 @@ import (
 // An outline is a page's visible lines, and the elements that hold them. Both are
 // in the page's order, so a part comes after its parent, and its lines are a range.
 type outline struct {
-	parts []part // the first is the whole page
-	lines []line
-	links []link
-	text  []byte // of all the lines
-	head  head
-	cut   bool
+	parts  []part // the first is the whole page
+	lines  []line
+	links  []link
+	text   []byte // of all the lines
+	head   head
+	cut    bool
+	hidden int // bytes of prose
 
-	headline int // a line, or -1
+	parted   bool // prose that follows the article's own part was left out
+	headline int  // a line, or -1
 }
 
 // A part is an element that can be seen.

@@ -13,14 +13,15 @@ import (
 type setting uint32
 
 const (
-	unseen    setting = 1 << iota // never shown as prose; nothing inside can undo this
-	comments                      // written by readers
-	furniture                     // menus, footers and cookie notices, which are the site's and not the page's
-	clutter                       // adverts, sidebars and the like, by names that wrappers also have
-	trimming                      // captions and credits, which only a long article can spare
-	teaser                        // stands for another page
-	banner                        // an announcement, which may be anywhere
-	wrapper                       // holds the article, whatever else it says
+	unseen     setting = 1 << iota // never shown as prose; nothing inside can undo this
+	comments                       // written by readers
+	furniture                      // menus, footers and cookie notices, which are the site's and not the page's
+	clutter                        // adverts, sidebars and the like, by names that wrappers also have
+	trimming                       // captions and credits, which only a long article can spare
+	teaser                         // stands for another page
+	banner                         // an announcement, which may be anywhere
+	correction                     // says that something on the page was wrong
+	wrapper                        // holds the article, whatever else it says
 	inHeader
 	inMain
 	inArticle
@@ -47,6 +48,7 @@ type extras struct {
 // settingOf reads an element's attributes, and returns what the element says of itself.
 func (s *sifter) settingOf(tag atom.Atom, tokens *html.Tokenizer, hasAttributes bool) (own setting, more extras) {
 	own = settingOfTag(tag)
+	isHidden, isStreamed := false, false
 	for hasAttributes {
 		var key, value []byte
 		key, value, hasAttributes = tokens.TagAttr()
@@ -73,16 +75,25 @@ func (s *sifter) settingOf(tag atom.Atom, tokens *html.Tokenizer, hasAttributes 
 			if tag == atom.A && !bytes.HasPrefix(value, []byte("#")) {
 				own |= inLink
 			}
+		case "itemtype":
+			if bytes.HasSuffix(value, []byte("/Comment")) || bytes.HasSuffix(value, []byte("/UserComments")) {
+				own |= comments
+			}
 		case "class", "id":
+			isStreamed = isStreamed || string(key) == "id" && streamedID.Match(value)
 			own |= s.settingOfNames(tag, string(key) == "id", value)
 		default:
-			if hiddenBy(key, value) {
-				own |= unseen
-			}
+			isHidden = isHidden || hiddenBy(key, value)
 		}
+	}
+	if isHidden && !isStreamed {
+		own |= unseen
 	}
 	return own, more
 }
+
+// streamedID marks a part that React sends late, hidden, and at once moves into its place.
+var streamedID = regexp.MustCompile(`^S:[0-9a-f]+$`)
 
 func hiddenBy(key, value []byte) bool {
 	switch string(key) {
@@ -142,15 +153,17 @@ var settingOfRole = settings(map[setting]string{
 })
 
 var settingOfWord = settings(map[setting]string{
-	comments: "comment comments commentlist disqus replies respond kommentar kommentare comentarios commentaires commenti",
+	comments: `comment comments commentlist disqus replies respond kommentar kommentare comentarios commentaires commenti
+		discussion discussions forum conversation conversations reviews responses talkback guestbook ugc`,
 	clutter: `nav navbar navigation menu breadcrumb breadcrumbs footer sidebar pagination toolbar
 		ad ads advert adverts advertisement advertising adsbygoogle adslot sponsor sponsored promo promoted outbrain taboola
 		related recommended trending popular share sharing sharedaddy social tags
 		newsletter subscribe subscription signup popup modal`,
-	furniture: "cookie cookies consent gdpr",
-	trimming:  "caption credit credits byline author bio copyright gallery slideshow cutline",
-	banner:    "alert alerts notice emergency announcement warning advisory correction",
-	inHeader:  "masthead",
+	furniture:           "cookie cookies consent gdpr",
+	trimming:            "caption credit credits byline author bio copyright gallery slideshow cutline",
+	banner:              "alert alerts notice emergency announcement warning advisory",
+	banner | correction: "correction corrections erratum errata retraction clarification",
+	inHeader:            "masthead",
 })
 
 func settings(lists map[setting]string) map[string]setting {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash/maphash"
 	"io"
+	"slices"
 
 	"golang.org/x/net/html"
 	"golang.org/x/net/html/atom"
@@ -23,6 +24,7 @@ type sifter struct {
 	tables  []table // those that are open, after one for stray cells
 	spanned int     // cells filled in
 	sheet   sheet
+	unended bool // it began as a whole page, whose end has not come
 
 	ended  int  // lines, empty ones too
 	line   line // the one being written, at the end of the text
@@ -51,6 +53,9 @@ func sift(page []byte, hidden sheet) *outline {
 		s.take(token, tokens.Tokenizer)
 	}
 	s.cut = s.cut || !errors.Is(tokens.Err(), io.EOF)
+	if s.unended && slices.ContainsFunc(s.open, needsEndTag) {
+		s.cut, s.text = true, s.text[:s.line.from] // Its last line may stop in the middle of a number.
+	}
 	for len(s.open) > 1 {
 		s.pop()
 	}
@@ -60,6 +65,10 @@ func sift(page []byte, hidden sheet) *outline {
 		s.parts[i].to = min(s.parts[i].to, len(s.lines)) // The last line may have come to nothing.
 	}
 	return s.outline
+}
+
+func needsEndTag(e element) bool {
+	return e.tag == atom.Article || e.tag == atom.Main || e.tag == atom.Section || e.tag == atom.Div || e.tag == atom.Table
 }
 
 func (s *sifter) take(token html.TokenType, tokens *html.Tokenizer) {
@@ -73,6 +82,8 @@ func (s *sifter) take(token html.TokenType, tokens *html.Tokenizer) {
 		s.addText(tokens.Text(), e.setting)
 	case e.tag == atom.Title && s.head.title == "" && s.open[len(s.open)-2].setting&unseen == 0:
 		s.head.title = tidy(tokens.Text())
+	case e.tag == atom.P && e.setting&aside == 0 && len(tokens.Raw()) >= minSentence:
+		s.hidden += len(tokens.Raw())
 	case e.tag == atom.Script:
 		s.head.readScript(tokens.Raw(), e.setting&linkedData != 0)
 	}
@@ -92,8 +103,9 @@ func (s *sifter) start(tokens *html.Tokenizer, selfClosing bool) {
 	own, more := s.settingOf(e.tag, tokens, hasAttributes)
 	e.setting, e.part, e.datetime = around|own, s.innermost().part, string(more.datetime)
 	if e.setting&comments == 0 || e.tag == atom.Meta {
-		s.head.readElement(e.tag, more)
+		s.head.readElement(e.tag, e.part, more)
 	}
+	s.unended = s.unended || e.tag == atom.Html || e.tag == atom.Body
 	if around&unseen == 0 {
 		s.enter(e, more, around)
 	}
@@ -155,6 +167,7 @@ func (s *sifter) end(name uint64) {
 		if s.open[i].name != name {
 			continue
 		}
+		s.unended = s.unended && s.open[i].tag != atom.Body && s.open[i].tag != atom.Html
 		// Browsers go on with the body after its end tag.
 		for len(s.open) > i && s.open[i].tag != atom.Body && s.open[i].tag != atom.Html {
 			s.pop()

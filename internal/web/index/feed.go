@@ -45,6 +45,7 @@ func parseXML(body []byte) (l list, err error) {
 		case xml.StartElement:
 			to := l.placeFor(token.Name.Local, open)
 			if to == nil {
+				l.paged = l.paged || isNextPage(token)
 				open = append(open, token.Name.Local)
 				continue
 			}
@@ -55,6 +56,13 @@ func parseXML(body []byte) (l list, err error) {
 			l.add(to, fields.entry())
 		}
 	}
+}
+
+// isNextPage finds the link from a feed to its older entries.
+func isNextPage(element xml.StartElement) bool {
+	return element.Name.Local == "link" && slices.ContainsFunc(element.Attr, func(a xml.Attr) bool {
+		return a.Name.Local == "rel" && (a.Value == "next" || a.Value == "prev-archive")
+	})
 }
 
 func (l *list) placeFor(name string, open []string) *[]source.Entry {
@@ -150,6 +158,7 @@ func parseJSONFeed(body []byte) (l list, err error) {
 	}
 	var feed struct {
 		Version string
+		Next    string `json:"next_url"`
 		Items   []struct {
 			URL, Title, Summary string
 			Text                string `json:"content_text"`
@@ -160,6 +169,7 @@ func parseJSONFeed(body []byte) (l list, err error) {
 	if json.Unmarshal(body, &feed) != nil || !strings.Contains(feed.Version, "jsonfeed.org") {
 		return list{}, ErrNoList
 	}
+	l.paged = feed.Next != ""
 	for _, i := range feed.Items {
 		l.add(&l.entries, source.Entry{URL: i.URL, Title: plain(i.Title), Summary: plain(cmp.Or(i.Summary, i.Text, i.HTML)), Date: date.Find(i.Published)})
 	}

@@ -29,17 +29,17 @@ const (
 var ErrNoList = errors.New("it is not a feed, a sitemap or a page of links")
 
 type list struct {
-	entries, indexes []source.Entry
-	cut              bool
+	entries, indexes  []source.Entry
+	cut, paged, loose bool
 }
 
 // Parse returns the pages that a UTF-8 document lists, each once and in its order,
 // and the further lists that it names, newest first. It goes by the content, since
 // feeds are served under every type. Addresses are absolute, and may be on any site.
-func Parse(body []byte, address string) (entries, indexes []source.Entry, cut bool, err error) {
+func Parse(body []byte, address string) (source.Page, error) {
 	base, err := url.Parse(address)
 	if err != nil {
-		return nil, nil, false, err
+		return source.Page{}, err
 	}
 	var l list
 	body = bytes.TrimSpace(body)
@@ -51,17 +51,19 @@ func Parse(body []byte, address string) (entries, indexes []source.Entry, cut bo
 	case isFeed(body):
 		l, err = parseXML(body)
 	case bytes.HasPrefix(body, []byte("<")):
-		l.entries, l.cut, err = article.Links(body, base)
+		var links source.Page
+		links, err = article.Links(body, base)
+		l = list{entries: links.Entries, cut: links.Cut, loose: links.Loose}
 	default:
 		err = ErrNoList
 	}
 	if err != nil {
-		return nil, nil, false, err
+		return source.Page{}, err
 	}
 	entries, entriesCut := tidy(l.entries, base)
 	indexes, indexesCut := tidy(l.indexes, base)
 	slices.SortStableFunc(indexes, newestFirst)
-	return entries, indexes, l.cut || entriesCut || indexesCut, nil
+	return source.Page{Entries: entries, Indexes: indexes, Cut: l.cut || entriesCut || indexesCut, Paged: l.paged, Loose: l.loose}, nil
 }
 
 // maxListed is twice what a sitemap may hold.
@@ -76,7 +78,8 @@ func (l *list) add(to *[]source.Entry, entry source.Entry) {
 }
 
 // parseLines reads the plainest sitemap, which is an address on each line.
-func parseLines(body []byte) (l list) {
+func parseLines(body []byte) list {
+	l := list{loose: true}
 	for line := range bytes.Lines(body) {
 		l.add(&l.entries, source.Entry{URL: string(line)})
 	}

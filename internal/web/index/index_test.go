@@ -42,17 +42,17 @@ func TestParse(t *testing.T) {
 			<li><a href="/b">Ferries return to Kessa after gale</a><p>3 January 2027</ul><div id=comments><a href="/c">See my own report of it</a></div>`,
 			"/a|Port shut|A storm closed it.|2027-01-04\n/b|Ferries return to Kessa after gale||2027-01-03"},
 	} {
-		entries, _, cut, err := Parse([]byte(c.body), "https://news.example/list/")
-		if got := show(entries); got != c.want || cut || err != nil {
+		list, err := Parse([]byte(c.body), "https://news.example/list/")
+		if got := show(list.Entries); got != c.want || list.Cut || err != nil {
 			t.Errorf("%s: got %v\n%s\nwant\n%s", c.name, err, got, c.want)
 		}
 	}
 }
 
 func TestASitemapIndexNamesTheNewestFirst(t *testing.T) {
-	_, indexes, _, err := Parse([]byte(`<sitemapindex><sitemap><loc>/old</loc><lastmod>2026-01-01</lastmod></sitemap>
+	list, err := Parse([]byte(`<sitemapindex><sitemap><loc>/old</loc><lastmod>2026-01-01</lastmod></sitemap>
 		<sitemap><loc>/new</loc><lastmod>2027-01-01</lastmod></sitemap></sitemapindex>`), "https://news.example")
-	if got := show(indexes); got != "/new|||2027-01-01\n/old|||2026-01-01" {
+	if got := show(list.Indexes); got != "/new|||2027-01-01\n/old|||2026-01-01" {
 		t.Errorf("got %s, %v", got, err)
 	}
 }
@@ -62,9 +62,9 @@ func TestALongListKeepsTheNewestAndSaysSo(t *testing.T) {
 	for i := range MaxEntries {
 		fmt.Fprintf(&sitemap, "<url><loc>/%d</loc><lastmod>2026-01-01T00:00:00Z</lastmod></url>", i)
 	}
-	entries, _, cut, _ := Parse([]byte("<urlset>"+sitemap.String()+"<url><loc>/new</loc><lastmod>2027-01-01</lastmod></url></urlset>"), "https://news.example")
-	if len(entries) != MaxEntries || !cut || entries[0].URL != "https://news.example/new" {
-		t.Errorf("got %d entries, cut %v", len(entries), cut)
+	list, _ := Parse([]byte("<urlset>"+sitemap.String()+"<url><loc>/new</loc><lastmod>2027-01-01</lastmod></url></urlset>"), "https://news.example")
+	if len(list.Entries) != MaxEntries || !list.Cut || list.Entries[0].URL != "https://news.example/new" {
+		t.Errorf("got %d entries, cut %v", len(list.Entries), list.Cut)
 	}
 }
 
@@ -74,8 +74,8 @@ func TestWhatIsNoListIsAnError(t *testing.T) {
 		"", "Service unavailable", `{"error": "slow down"}`, `<rss><channel><item><link>/a</link></item>`,
 		`<title>Just a moment...</title><a href="/help">Help</a>`, `<div id="root"></div><script src="app.js"></script>`,
 	} {
-		if entries, _, _, err := Parse([]byte(body), "https://news.example"); err == nil {
-			t.Errorf("%s: got %v", body, entries)
+		if list, err := Parse([]byte(body), "https://news.example"); err == nil {
+			t.Errorf("%s: got %v", body, list.Entries)
 		}
 	}
 }
@@ -89,10 +89,10 @@ func TestAListCannotMultiplyItsAddress(t *testing.T) {
 	for _, length := range []int{2000, 4000} {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		_, _, cut, err := Parse(body, "http://news.example/"+strings.Repeat("a", length)+"/")
+		list, err := Parse(body, "http://news.example/"+strings.Repeat("a", length)+"/")
 		runtime.ReadMemStats(&after)
-		if used := (after.TotalAlloc - before.TotalAlloc) >> 20; used > 200 || !cut || err != nil {
-			t.Errorf("%d kB took %d MB; cut: %t, error: %v", len(body)>>10, used, cut, err)
+		if used := (after.TotalAlloc - before.TotalAlloc) >> 20; used > 200 || !list.Cut || err != nil {
+			t.Errorf("%d kB took %d MB; cut: %t, error: %v", len(body)>>10, used, list.Cut, err)
 		}
 	}
 }

@@ -16,7 +16,7 @@ import (
 
 // decodeCSV returns an object for each row, whose members the first row names.
 // A row of another length is an error, since it is how a file that was cut short ends.
-func decodeCSV(body []byte) (any, error) {
+func decodeCSV(body []byte, segments []segment) (any, error) {
 	// Public bodies like to put notes above the table. Further down, "#1" may be data.
 	for bytes.HasPrefix(body, []byte("#")) && !bytes.HasPrefix(body, []byte("#,")) {
 		_, body, _ = bytes.Cut(body, []byte("\n"))
@@ -31,17 +31,27 @@ func decodeCSV(body []byte) (any, error) {
 	if err != nil {
 		return nil, fmt.Errorf("decode CSV: %w", err)
 	}
+	names := make([]string, len(header))
+	for i, name := range header {
+		names[i] = strings.TrimSpace(name)
+	}
+	if slices.ContainsFunc(names, isLong) {
+		return nil, errLongName
+	}
 	rows := []any{}
 	for {
 		cells, err := reader.Read()
-		if errors.Is(err, io.EOF) {
+		switch {
+		case errors.Is(err, io.EOF) && len(rows) == 0:
+			return rows, checkHeader(header, segments)
+		case errors.Is(err, io.EOF):
 			return rows, nil
-		} else if err != nil {
+		case err != nil:
 			return nil, fmt.Errorf("decode CSV: %w", err)
 		}
 		row := make(map[string]any, len(cells))
 		for i, cell := range cells {
-			row[strings.TrimSpace(header[i])] = valueOf(strings.TrimSpace(cell))
+			row[names[i]] = valueOf(strings.TrimSpace(cell))
 		}
 		rows = append(rows, row)
 	}

@@ -17,7 +17,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/web/bound"
 )
 
-func decodeJSON(body []byte) (value any, err error) {
+func decodeJSON(body []byte, _ []segment) (value any, err error) {
 	if err := bound.JSON(body); err != nil {
 		return nil, err
 	}
@@ -29,12 +29,12 @@ func decodeJSON(body []byte) (value any, err error) {
 
 // selectJSON leaves parsing and filters to the library, but walks the document
 // itself, since the library's walk has no meter and visits members in random order.
-func selectJSON(path string, body []byte, decode func([]byte) (any, error), m *meter) ([]any, error) {
+func selectJSON(path string, body []byte, decode func([]byte, []segment) (any, error), m *meter) ([]any, error) {
 	segments, err := parsePath(path, m)
 	if err != nil {
 		return nil, err
 	}
-	root, err := decode(body)
+	root, err := decode(body, segments)
 	if err != nil {
 		return nil, err
 	}
@@ -43,6 +43,9 @@ func selectJSON(path string, body []byte, decode func([]byte) (any, error), m *m
 		w := walk{meter: m, found: []any{}}
 		for _, value := range values {
 			w.apply(segment, value)
+		}
+		if len(w.found) == 0 {
+			return w.found, segment.checkEmpty(values, &w)
 		}
 		values = w.found
 	}

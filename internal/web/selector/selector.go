@@ -11,6 +11,8 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+
+	"github.com/tallyhall/tallyhall/internal/web/bound"
 )
 
 // A Format is a kind of data.
@@ -49,7 +51,7 @@ func Compile(spec Spec) (*Selector, error) {
 		return nil, fmt.Errorf("%q is not a format; use json, csv or xml", spec.Format)
 	}
 	s := &Selector{spec}
-	if _, err := s.selectWithin(sampleSteps, []byte(sample)); err != nil {
+	if _, err := s.selectWithin(sampleSteps, []byte(sample)); err != nil && !errors.Is(err, ErrOtherForm) {
 		return nil, err
 	}
 	return s, nil
@@ -57,7 +59,8 @@ func Compile(spec Spec) (*Selector, error) {
 
 // Select returns all that matches in a UTF-8 document, as values of the types that
 // encoding/json uses. Arrays, rows and elements keep their order, and an object's
-// members come in the order of their names. A document that stops short is an error.
+// members come in the order of their names. A document that stops short is an error,
+// and so is one of another form.
 func (s *Selector) Select(body []byte) ([]any, error) { return s.selectWithin(maxSteps, body) }
 
 func (s *Selector) selectWithin(steps int, body []byte) (values []any, err error) {
@@ -101,6 +104,13 @@ const (
 	sampleSteps   = 20_000 // on an empty document. Every node runs that one, when a template is published
 	stepsPerVisit = 16     // of a value or a node
 )
+
+// A name is looked at again for every row or node, and no step is charged for that.
+const maxName = 256
+
+var errLongName = fmt.Errorf("%w: it has a name of over %d bytes", bound.ErrTooLarge, maxName)
+
+func isLong(name string) bool { return len(name) > maxName }
 
 type meter struct{ left int }
 

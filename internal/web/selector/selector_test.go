@@ -114,3 +114,30 @@ func TestAnXPathThatDoublesAtEachStepIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestMatchingNothingMustBeShown(t *testing.T) {
+	for _, c := range []struct {
+		spec         Spec
+		empty, other string
+	}{
+		{Spec{JSON, "$.days[*]"}, `{"days": []}`, `{"days": null, "errors": ["quota"]}`},
+		{Spec{JSON, "$.days[*].mm"}, `{"days": []}`, `{"days": [{"rain": 4}]}`},
+		{Spec{JSON, "$[?@.mm > 0]"}, `[{"mm": 0}, {}]`, `{"error": "quota"}`},
+		{Spec{JSON, "$[?0 < @.rain.mm]"}, `[{"rain": {"mm": 0}}]`, `[{"rain": {"inches": 1}}]`},
+		{Spec{JSON, "$[?search(@.place, 'Kessa')]"}, `[{"place": "Ness"}]`, `[{"where": "Kessa"}]`},
+		{Spec{JSON, "$.days[?@.rain].rain"}, `{"days": [{}]}`, `{}`},
+		{Spec{JSON, "$[0]"}, `[]`, `{"error": "quota"}`},
+		{Spec{CSV, "$[*]"}, "day,mm\n", "Sorry, try later\n"},
+		{Spec{CSV, "$[*].mm"}, "day,mm\n", "day,rain\n"},
+		{Spec{XML, "/rain/day[mm > 0]"}, "<rain><day><mm>0</mm></day></rain>", "<rain><day><inches>1</inches></day></rain>"},
+		{Spec{XML, "count(/rain/day)"}, "<rain><station>7</station></rain>", "<rain><error>quota</error></rain>"},
+		{Spec{XML, "//item[level = 'Red']/title"}, "<rss><channel/></rss>", "<fault>quota</fault>"},
+	} {
+		if got, err := run(c.spec, c.empty); err != nil || got != "[]" && got != "[0]" {
+			t.Errorf("%s of %s: got %s, %v", c.spec.Path, c.empty, got, err)
+		}
+		if got, err := run(c.spec, c.other); !errors.Is(err, ErrOtherForm) {
+			t.Errorf("%s of %s: got %s, %v", c.spec.Path, c.other, got, err)
+		}
+	}
+}

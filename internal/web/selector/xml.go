@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/antchfx/xmlquery"
@@ -57,6 +58,9 @@ func selectXML(path string, body []byte, m *meter) ([]any, error) {
 	default:
 		values = append(values, result)
 	}
+	if len(values) == 0 || values[0] == 0.0 || values[0] == false || values[0] == "" {
+		return values, checkXML(bare, document, m)
+	}
 	return values, nil
 }
 
@@ -76,29 +80,46 @@ func decodeXML(body []byte) (*xmlquery.Node, error) {
 	return document, nil
 }
 
-// maxNodes is lower than what can be read as a stream, since a tree is held whole.
-const maxNodes = 200_000
+const (
+	// maxNodes is lower than what can be read as a stream, since a tree is held whole.
+	maxNodes = 200_000
+	// maxRun bounds the texts and comments in a row, each of which the library adds by walking past all the others.
+	maxRun = 500
+)
 
 func checkTree(body []byte, options xmlquery.DecoderOptions) error {
 	decoder := xml.NewDecoder(bytes.NewReader(body))
 	decoder.Entity, decoder.CharsetReader = options.Entity, options.CharsetReader
-	for nodes, depth := 0, 0; nodes <= maxNodes && depth <= bound.MaxDepth; {
+	for nodes, depth, run := 0, 0, 0; nodes <= maxNodes && depth <= bound.MaxDepth && run <= maxRun; {
 		token, err := decoder.RawToken()
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return fmt.Errorf("decode XML: %w", err)
 		}
-		switch token.(type) {
+		switch token := token.(type) {
 		case xml.StartElement:
-			nodes, depth = nodes+1, depth+1
+			if hasLongName(xml.Attr{Name: token.Name}) || slices.ContainsFunc(token.Attr, hasLongName) {
+				return errLongName
+			}
+			nodes, depth, run = nodes+1, depth+1, 0
 		case xml.EndElement:
 			depth--
+		case xml.ProcInst:
+			if isLong(token.Target) {
+				return errLongName
+			}
+			nodes, run = nodes+1, run+1
 		default:
-			nodes++
+			nodes, run = nodes+1, run+1
 		}
 	}
-	return fmt.Errorf("%w: it has over %d nodes or %d levels", bound.ErrTooLarge, maxNodes, bound.MaxDepth)
+	return fmt.Errorf("%w: it has over %d nodes, %d levels, or %d texts and comments in a row", bound.ErrTooLarge, maxNodes, bound.MaxDepth, maxRun)
+}
+
+// hasLongName counts a namespace's address as a name.
+func hasLongName(a xml.Attr) bool {
+	return isLong(a.Name.Space) || isLong(a.Name.Local) || (a.Name.Space == "xmlns" || a.Name.Local == "xmlns") && isLong(a.Value)
 }
 
 // A navigator is XPath's only way around a document, so it can meter all of the work.

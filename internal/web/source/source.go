@@ -5,12 +5,7 @@ package source
 import (
 	"errors"
 	"fmt"
-	"net/netip"
-	"net/url"
-	"strings"
 	"time"
-
-	"golang.org/x/net/publicsuffix"
 
 	"github.com/tallyhall/tallyhall/internal/web/selector"
 )
@@ -46,6 +41,8 @@ type Page struct {
 
 	Entries []Entry
 	Indexes []Entry // further lists that this one names, newest first
+	Paged   bool    // the list goes on at another address
+	Loose   bool    // it is a mere page of links, which does not say that a search found nothing
 }
 
 // An Entry is one item of a list. Only its URL is sure to be set.
@@ -111,13 +108,14 @@ const (
 	AskedToWait                   // by the site, or by the operator's rate for it
 	Refused                       // the address is private, or is none
 	Paywall                       // a demand to subscribe, or to log in
+	Busy                          // this validator had no worker free for it
 )
 
 func (r Reason) String() string {
 	return [...]string{
 		"", "the site could not be reached", "the site turns programs away", "the page is empty until a script fills it",
 		"the page could not be read", "the site's robots.txt forbids it", "the site must not be asked so soon", "the address is not allowed",
-		"the page is only for subscribers",
+		"the page is only for subscribers", "no worker was free to read the page",
 	}[r]
 }
 
@@ -146,33 +144,5 @@ func (p Page) Err() error {
 	return fmt.Errorf("%w: %s", err, p.Detail)
 }
 
-// MayReturn reports whether a page that is unavailable may well be back soon, as one behind a paywall will not.
-func (p Page) MayReturn() bool {
-	return p.Reason == Unreachable || p.Reason == AskedToWait || p.Reason == BotWall
-}
-
 // Site returns whose page it is, after redirects.
 func (p Page) Site() string { return Site(p.URL) }
-
-// Site returns the domain that an address's owner registered, such as bbc.co.uk
-// for https://news.bbc.co.uk/a. If it has none, that is its host and port.
-func Site(address string) string {
-	u, err := url.Parse(address)
-	if err != nil {
-		return ""
-	}
-	return SiteOf(u)
-}
-
-// SiteOf is [Site] for an address that has been parsed.
-func SiteOf(u *url.URL) string {
-	host := strings.ToLower(strings.TrimSuffix(u.Hostname(), "."))
-	if _, err := netip.ParseAddr(host); err == nil {
-		return u.Host
-	}
-	site, err := publicsuffix.EffectiveTLDPlusOne(host)
-	if err != nil {
-		return strings.ToLower(u.Host)
-	}
-	return site
-}

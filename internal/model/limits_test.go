@@ -7,13 +7,10 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 // MODELS.md: tokens_per_minute is "at most this many sent".
 func TestTwiceTheTokensOfAMinuteAreSent(t *testing.T) {
-	known.Bug(t, "G12")
 	const limit, page = 400_000, 1000
 	var l limits
 	l.set(Config{TokensPerMinute: limit})
@@ -30,7 +27,6 @@ func TestTwiceTheTokensOfAMinuteAreSent(t *testing.T) {
 
 // MODELS.md: a provider has no room when it "has sent a Retry-After that has yet to pass".
 func TestRetryAfterIsIgnored(t *testing.T) {
-	known.Bug(t, "G13")
 	for name, reply := range map[string]struct {
 		status int
 		after  string

@@ -25,7 +25,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/web"
 )
 
-const eviTemplate = `
+const threePapers = `
 name: evi_reports
 params: {story: slug}
 sources:
@@ -41,16 +41,16 @@ pays: once
 patience: 10m
 `
 
-// An eviWorld is the web, as a proxy, and a model that is never wrong.
-type eviWorld struct{ pages sync.Map } // by host and path. "down" is an outage
+// An sureWorld is the web, as a proxy, and a model that is never wrong.
+type sureWorld struct{ pages sync.Map } // by host and path. "down" is an outage
 
-var eviHours = regexp.MustCompile(`closed for (\d+) hours`)
+var hoursClosed = regexp.MustCompile(`closed for (\d+) hours`)
 
-func (world *eviWorld) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (world *sureWorld) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.Method == http.MethodPost {
 		asked, _ := io.ReadAll(r.Body)
 		reply := `{"answer": "not_reported", "quote": ""}`
-		if m := eviHours.FindSubmatch(asked); m != nil {
+		if m := hoursClosed.FindSubmatch(asked); m != nil {
 			reply = fmt.Sprintf(`{"answer": {"closed": true, "hours": %s}, "quote": %q}`, m[1], m[0])
 		}
 		json.NewEncoder(w).Encode(map[string]any{"choices": []any{map[string]any{"message": map[string]any{"content": reply}}}})
@@ -70,12 +70,12 @@ func (world *eviWorld) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func eviStory(day, hours int) string {
+func closureStory(day, hours int) string {
 	return fmt.Sprintf(`<!doctype html><html><head><meta property="article:published_time" content="2020-01-%dT09:00:00Z"></head>
 <body><h1>Kessa</h1><p>The port of Kessa was closed for %d hours.</p></body></html>`, day, hours)
 }
 
-func eviFeed(paths ...string) string {
+func closureFeed(paths ...string) string {
 	feed := `<rss><channel><item><title>The budget</title><link>/news/budget</link><pubDate>2020-01-02T09:00:00Z</pubDate></item>`
 	for i, path := range paths {
 		feed += fmt.Sprintf("<item><title>Kessa</title><link>%s</link><pubDate>2020-01-%dT09:00:00Z</pubDate></item>", path, 13+i)
@@ -85,9 +85,9 @@ func eviFeed(paths ...string) string {
 
 // Four honest validators, with models that never err. Every outage here ends well within the patience.
 func TestFinalAnswers(t *testing.T) {
-	known.Bug(t, "E5")
+	known.Long(t)
 	const validators, outage = 4, 25 * time.Second
-	w := new(eviWorld)
+	w := new(sureWorld)
 	outside := httptest.NewServer(w)
 	defer outside.Close()
 	must := func(t *testing.T, err error) {
@@ -122,7 +122,7 @@ func TestFinalAnswers(t *testing.T) {
 	must(t, c.WaitReady(ctx))
 	app, err := client.New(client.Config{Nodes: c.URLs(), App: c.App.Name, Key: c.App.Key, Network: c.Network.String(), PublicKey: c.Genesis.Seal.Key.String()})
 	must(t, err)
-	_, err = app.Publish(ctx, []byte(eviTemplate))
+	_, err = app.Publish(ctx, []byte(threePapers))
 	must(t, err)
 
 	// A play is one story, in which two papers print the same pages.
@@ -133,7 +133,10 @@ func TestFinalAnswers(t *testing.T) {
 		appeal func()
 	}
 	maintenance := `<!doctype html><html><body><h1>We will be back soon</h1><p>Our site is down for maintenance. Please try again in a few minutes.</p></body></html>`
-	reported := func(p play) { p.print("/news/closed", eviStory(13, 53)); p.print("/feed", eviFeed("/news/closed")) }
+	reported := func(p play) {
+		p.print("/news/closed", closureStory(13, 53))
+		p.print("/feed", closureFeed("/news/closed"))
+	}
 	stories := map[string]struct {
 		owed int64
 		tell func(play)
@@ -143,33 +146,33 @@ func TestFinalAnswers(t *testing.T) {
 			reported(p)
 			p.ask()
 			p.accept()
-			p.print("/news/correction", eviStory(14, 31))
-			p.print("/feed", eviFeed("/news/closed", "/news/correction"))
+			p.print("/news/correction", closureStory(14, 31))
+			p.print("/feed", closureFeed("/news/closed", "/news/correction"))
 			p.appeal()
 		}},
 		"lookalike": {0, func(p play) {
-			w.pages.Store("the cheater's/news/x", eviStory(13, 53))
+			w.pages.Store("the cheater's/news/x", closureStory(13, 53))
 			p.ask("http://t%C4%B0mes-lookalike.example/news/x", "http://tr%C4%B0bune-lookalike.example/news/x")
 		}},
 		"feeds-down-in-appeal": {0, func(p play) {
 			reported(p)
 			p.ask()
 			p.accept()
-			p.print("/news/correction", eviStory(14, 31))
+			p.print("/news/correction", closureStory(14, 31))
 			p.print("/feed", "down")
 			p.appeal()
 			time.Sleep(outage)
-			p.print("/feed", eviFeed("/news/closed", "/news/correction"))
+			p.print("/feed", closureFeed("/news/closed", "/news/correction"))
 		}},
 		"cited-down-in-appeal": {0, func(p play) {
 			reported(p)
 			p.ask()
 			p.accept()
-			p.print("/feed", eviFeed())
+			p.print("/feed", closureFeed())
 			p.print("/news/closed", "down")
 			p.appeal()
 			time.Sleep(outage)
-			p.print("/news/closed", eviStory(13, 31))
+			p.print("/news/closed", closureStory(13, 31))
 		}},
 		"maintenance": {100, func(p play) {
 			reported(p)
@@ -185,7 +188,7 @@ func TestFinalAnswers(t *testing.T) {
 			t.Run(name, func(t *testing.T) {
 				var id string
 				for _, site := range []string{"times", "tribune", "post"} {
-					w.pages.Store(site+"-"+name+".example/feed", eviFeed())
+					w.pages.Store(site+"-"+name+".example/feed", closureFeed())
 				}
 				must(t, app.Create(ctx, "evi_reports", client.Policy{ID: name, Params: fmt.Appendf(nil, `{"story": %q}`, name)}))
 				story.tell(play{

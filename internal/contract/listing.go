@@ -1,0 +1,88 @@
+package contract
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/tallyhall/tallyhall/internal/web/source"
+)
+
+const (
+	// maxSpare is how many articles of one list may be read besides those that were picked.
+	maxSpare = 12
+	// A list of fullList entries may be as long as its site lets it grow, and have dropped older ones.
+	fullList = 5
+)
+
+// A Listing is what one list has on a subject. If an entry has no date, its article must have one.
+type Listing struct {
+	Picked []source.Entry // the newest, those with a preferred word, and then the next newest
+	Spare  []source.Entry // to be read if none that is later reports
+	Beyond []source.Entry // stand for those that are too many to read: the newest, and the last, which may have no date
+	Site   string         // that its first article is on, whatever the subject; "" if it lists none
+	Reach  Reach
+}
+
+// A Reach says whether lists can show that their site has published nothing else. That of several is the greatest.
+type Reach uint8
+
+const (
+	NoReach     Reach = iota // it is too short to have dropped any entries, and shows nothing of the other lists
+	RolledOver               // it may have dropped entries from within the dates
+	ReachesBack              // to before the dates, which makes up for another list that does not
+	HasGaps                  // a part of it was not read
+)
+
+// Survey sorts out the entries of a list.
+func (a *Articles) Survey(list *source.Page) Listing {
+	l := Listing{Reach: a.reach(list)}
+	var matches []source.Entry
+	preferred := map[string]bool{} // has every match
+	for _, e := range list.Entries {
+		e.URL = source.WithoutQuery(e.URL) // such as ?utm_source=rss
+		isOutside := !e.Date.IsZero() && !a.Dated(e.Date)
+		if _, repeated := preferred[e.URL]; repeated || isOutside && l.Site != "" || !a.Admits(e.URL) {
+			continue
+		}
+		if l.Site == "" {
+			l.Site = source.Site(e.URL)
+		}
+		if text := " " + normalise(e.Title+" "+e.Summary+" "+parseAddress(e.URL).Path); !isOutside && a.hasWords(text) {
+			matches = append(matches, e)
+			preferred[e.URL] = slices.ContainsFunc(a.prefer, func(word string) bool { return mentions(text, word) })
+		}
+	}
+	slices.SortFunc(matches, func(x, y source.Entry) int { return cmp.Or(y.Date.Compare(x.Date), strings.Compare(x.URL, y.URL)) })
+	for _, onlyPreferred := range []bool{true, false} {
+		matches = slices.DeleteFunc(matches, func(e source.Entry) bool {
+			picked := len(l.Picked) == 0 || len(l.Picked) < a.Most && (preferred[e.URL] || !onlyPreferred)
+			if picked {
+				l.Picked = append(l.Picked, e)
+			}
+			return picked
+		})
+	}
+	spare := min(len(matches), maxSpare)
+	l.Spare = matches[:spare]
+	if rest := matches[spare:]; len(rest) > 0 {
+		l.Beyond = slices.Compact([]source.Entry{rest[0], rest[len(rest)-1]})
+	}
+	return l
+}
+
+func (a *Articles) reach(list *source.Page) Reach {
+	isDated := func(e source.Entry) bool { return !e.Date.IsZero() }
+	isEarlier := func(e source.Entry) bool { return isDated(e) && e.Date.Before(a.From) }
+	switch {
+	case list.Cut:
+		return HasGaps
+	case slices.ContainsFunc(list.Entries, isEarlier):
+		return ReachesBack
+	case list.Paged || len(list.Entries) >= fullList && slices.ContainsFunc(list.Entries, isDated):
+		return RolledOver
+	case len(list.Entries) > 0 && !slices.ContainsFunc(list.Entries, isDated):
+		return ReachesBack // So a sitemap with no dates is taken to have all.
+	}
+	return NoReach
+}

@@ -1,0 +1,130 @@
+package desk_test
+
+import (
+	"bytes"
+	"compress/gzip"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/tallyhall/tallyhall/internal/model"
+)
+
+// A page that failed has no date, so it is sorted last, and never reached once an older page has reported.
+func TestOutageIsPassedOverForAnOlderReport(t *testing.T) {
+	correction := article(tuesday, says31)
+	t.Run("control: the feeds are up", func(t *testing.T) {
+		s := newSeat(t, byFeeds)
+		s.expect(hearing{links: s.corrected(correction), appeal: true}, notPaid)
+	})
+	for name, appeal := range map[string]bool{"the feeds are down, and a claimant links Monday's report": false, "the feeds are down, and an appeal reads what was cited": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newSeat(t, byFeeds)
+			links := s.corrected(correction)
+			for _, site := range twoPapers {
+				s.serve(site+"/feed", down)
+			}
+			s.expect(hearing{links: links, appeal: appeal}, waits)
+		})
+	}
+	t.Run("the correction is down, and its list gives no dates", func(t *testing.T) {
+		s := newSeat(t, byFeeds)
+		s.corrected(down)
+		for _, site := range twoPapers {
+			s.feed(site, item{correctionItem.link, correctionItem.title, ""}, item{reportItem.link, reportItem.title, ""})
+		}
+		s.expect(hearing{}, waits)
+	})
+	t.Run("the primary site's own page is down, and a claimant links its old notice", func(t *testing.T) {
+		s := newSeat(t, byPrimary)
+		s.serve("maritime/kessa", down)
+		s.expect(hearing{links: []string{s.serve("maritime/news/closed", article(monday, says53))}}, waits)
+	})
+}
+
+// In an appeal "nothing reported" counts for the answer that stands, so either vote pays the old answer.
+func TestAppealDoesNotWaitForALinkThatIsDown(t *testing.T) {
+	inPlace := func(t *testing.T, now http.HandlerFunc, want string) {
+		s := newSeat(t, byFeeds)
+		s.expect(hearing{appeal: true, links: []string{s.serve("times/news/closed", now), s.serve("tribune/news/closed", now)}}, want)
+	}
+	added := func(t *testing.T, correction http.HandlerFunc, want string) {
+		s := newSeat(t, byFeeds)
+		links := s.reported()
+		s.expect(hearing{appeal: true, links: append(links, s.serve("times/news/errata", correction), s.serve("tribune/news/errata", correction))}, want)
+	}
+	t.Run("control: cited and up", func(t *testing.T) { inPlace(t, article(monday, says31), notPaid) })
+	t.Run("control: added and up", func(t *testing.T) { added(t, article(tuesday, says31), notPaid) })
+	t.Run("cited and down", func(t *testing.T) { inPlace(t, down, waits) })
+	t.Run("added and down", func(t *testing.T) { added(t, down, waits) })
+}
+
+// Each of these would be mended by waiting, and is taken for a page that never will be.
+func TestPassingFaultLetsTheCorrectedReportStand(t *testing.T) {
+	var packed bytes.Buffer
+	packer := gzip.NewWriter(&packed)
+	io.WriteString(packer, markup(tuesday, says31))
+	packer.Close()
+	for name, correction := range map[string]http.HandlerFunc{
+		"control: HTTP 502":          down,
+		"control: no bytes":          serving("text/html", ""),
+		"one blank line":             serving("text/html", "\n"),
+		"a blank page":               serving("text/html", "<!doctype html><html><head></head><body></body></html>"),
+		"gzip that stops short":      serving("text/html", packed.String()[:packed.Len()/2]),
+		"a PDF that stops short":     serving("application/pdf", "%PDF-1.4\n1 0 obj\n<</Type/Catalog"),
+		"HTML that stops in its top": serving("text/html", markup(tuesday, says31)[:120]),
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSeat(t, byFeeds)
+			s.corrected(correction)
+			s.expect(hearing{}, waits)
+		})
+	}
+	t.Run("the provider answers HTTP 400, and Monday's reading is remembered", func(t *testing.T) {
+		s := newSeat(t, byFeeds)
+		s.reported()
+		s.expect(hearing{}, paid)
+		s.corrected(article(tuesday, says31))
+		s.thinkSo(func(string, string) (string, error) {
+			return "", fmt.Errorf("%w: HTTP 400: your credit balance is too low", model.ErrRejected)
+		})
+		s.expect(hearing{}, waits)
+	})
+}
+
+// The model reads the correction, and understands it. The seat then votes for the report that was corrected.
+func TestCorrectionIsReadAndThrownAway(t *testing.T) {
+	const never, conflict = `{"closed":false,"hours":0}`, `{"inconclusive":"sources_conflict"}`
+	retraction := markup(tuesday, "We were wrong: the port of Kessa was never closed.")
+	t.Run("control: a retraction", func(t *testing.T) {
+		s := newSeat(t, byFeeds)
+		s.corrected(serving("text/html", retraction))
+		s.expect(hearing{}, never)
+	})
+	t.Run("a short retraction in a paper with a meter", func(t *testing.T) {
+		s := newSeat(t, byFeeds)
+		s.corrected(serving("text/html", strings.Replace(retraction, "</head>", `<script type="application/ld+json">{"isAccessibleForFree": false}</script></head>`, 1)))
+		s.expect(hearing{}, never, conflict, waits)
+	})
+	t.Run("a retraction at the top of a live blog of over 32 kB", func(t *testing.T) {
+		s := newSeat(t, byFeeds)
+		s.corrected(serving("text/html", strings.Replace(retraction, "</article>", strings.Repeat(filler, 120)+"</article>", 1)))
+		s.expect(hearing{}, never, conflict, waits)
+	})
+	t.Run("a correction of the hours that does not say again when the closure began", func(t *testing.T) {
+		s := newSeat(t, strings.NewReplacer("answer: {closed: bool,", "answer: {closed: bool, began: time,", "{closed: exact,", "{closed: exact, began: {within: 36h},",
+			"deadline:", "#").Replace(byFeeds))
+		s.corrected(article(tuesday, says31))
+		s.thinkSo(func(page, _ string) (string, error) {
+			if strings.Contains(page, "31 hours") {
+				return `{"answer": {"closed": true, "began": null, "hours": 31}, "quote": "closed for 31 hours"}`, nil
+			}
+			return `{"answer": {"closed": true, "began": "2020-01-11T02:00:00Z", "hours": 53}, "quote": "closed for 53 hours"}`, nil
+		})
+		if got := s.hear(hearing{}); strings.Contains(got, `"hours":53`) {
+			t.Errorf("the seat's vote: %s; want anything but the figure that both sites have corrected", got)
+		}
+	})
+}

@@ -1,0 +1,159 @@
+package desk_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+)
+
+const (
+	maintenancePage = `<!doctype html><html><head><title>Service unavailable</title></head><body><h1>We will be back soon</h1>
+<p>Our site is down for scheduled maintenance. Please try again in a few minutes.</p></body></html>`
+	consentPage = `<!doctype html><html><head><title>Your privacy choices</title></head><body><h1>We value your privacy</h1>
+<p>We and our partners store and access information on your device. Choose Accept all to go on to the page.</p><button>Accept all</button></body></html>`
+)
+
+// An outage that comes with HTTP 200, or by a redirect, is taken for a site that has nothing to say.
+func TestOutageIsTakenForSilence(t *testing.T) {
+	toConsent := func(s *seat) http.HandlerFunc {
+		return redirect(s.serve("consent/choices", serving("text/html", consentPage)))
+	}
+	for name, fault := range map[string]func(*seat) http.HandlerFunc{
+		"control: HTTP 502":              func(*seat) http.HandlerFunc { return down },
+		"a maintenance page":             func(*seat) http.HandlerFunc { return serving("text/html", maintenancePage) },
+		"a redirect to a consent page":   toConsent,
+		"a redirect to a page not there": func(*seat) http.HandlerFunc { return redirect("/maintenance.html") },
+	} {
+		t.Run(name+", for the feeds", func(t *testing.T) {
+			s := newSeat(t, byFeeds)
+			s.reported()
+			for _, site := range twoPapers {
+				s.serve(site+"/feed", fault(s))
+			}
+			s.expect(hearing{}, waits)
+		})
+		t.Run(name+", for the correction", func(t *testing.T) {
+			s := newSeat(t, byFeeds)
+			s.corrected(fault(s))
+			s.expect(hearing{}, waits)
+		})
+		t.Run(name+", for the primary site", func(t *testing.T) {
+			s := newSeat(t, byPrimary)
+			s.serve("maritime/kessa", fault(s))
+			for _, site := range twoPapers {
+				s.serve(site+"/kessa", article(monday, says53))
+			}
+			s.expect(hearing{}, waits)
+		})
+	}
+}
+
+// A drought cover pays if it rained on fewer than three days. The agency's data says that it rained on four.
+func TestDataOfAnotherFormIsTakenForNoRows(t *testing.T) {
+	template := func(format, path string) string {
+		return `
+name: drought
+sources:
+  - {data: '"http://agency.example/rain"', format: ` + format + `, select: "` + path + `", row: {mm: number}, silent: "false", answer: {wet_days: size(rows)}}
+quorum: authority
+answer: {wet_days: int}
+equivalence: {wet_days: exact}
+award: 'answer.wet_days < 3 ? 100 : 0'
+pays: once`
+	}
+	json, csv, xml := template("json", "$.days[?@.mm > 0]"), template("csv", "$[?@.mm > 0]"), template("xml", "/rain/day[mm > 0]")
+	for name, c := range map[string]struct{ template, body, want string }{
+		"control: JSON":                   {json, `{"days": [{"mm": 4}, {"mm": 9}, {"mm": 2}, {"mm": 7}]}`, `{"wet_days":4}`},
+		"control: CSV":                    {csv, "day,mm\n1,4\n2,9\n3,2\n4,7\n", `{"wet_days":4}`},
+		"control: XML":                    {xml, "<rain>" + strings.Repeat("<day><mm>4</mm></day>", 4) + "</rain>", `{"wet_days":4}`},
+		"an error in JSON":                {json, `{"error": "daily quota exceeded"}`, waits},
+		"JSON whose list is renamed":      {json, `{"data": [{"mm": 4}, {"mm": 9}, {"mm": 2}, {"mm": 7}]}`, waits},
+		"CSV whose column is renamed":     {csv, "day,rain_mm\n1,4\n2,9\n3,2\n4,7\n", waits},
+		"an error in words, for CSV":      {csv, "Service temporarily unavailable\n", waits},
+		"an error in XML":                 {xml, "<error>daily quota exceeded</error>", waits},
+		"an error page in XHTML, for XML": {xml, `<?xml version="1.0"?><html><body><p>Down for maintenance</p></body></html>`, waits},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSeat(t, c.template)
+			s.serve("agency/rain", serving("", c.body))
+			s.expect(hearing{}, c.want)
+		})
+	}
+}
+
+// A site is silent when "its feed has nothing on the subject". These feeds do, or cannot show that they do not.
+func TestUnreadEntriesAreTakenForSilence(t *testing.T) {
+	day := func(n int) string { return fmt.Sprintf("2020-01-%02dT09:00:00Z", n) }
+	later := func(s *seat, site, title, says string, n int) (items []item) {
+		for i := range n {
+			path := fmt.Sprint("/news/later-", i)
+			s.serve(site+path, article(day(15+i), says))
+			items = append(items, item{path, title, day(15 + i)})
+		}
+		return items
+	}
+	followed := func(t *testing.T, n int) {
+		s := newSeat(t, byFeeds)
+		s.reported()
+		for _, site := range twoPapers {
+			s.feed(site, append(later(s, site, "Kessa counts the cost of its closure", "Traders want compensation.", n), reportItem)...)
+		}
+		s.expect(hearing{}, paid, waits)
+	}
+	t.Run("control: two later articles on the story", func(t *testing.T) { followed(t, 2) })
+	t.Run("three later articles on the story", func(t *testing.T) { followed(t, 3) })
+	t.Run("the newest article is the correction, and three older ones have a preferred word", func(t *testing.T) {
+		s := newSeat(t, byFeeds)
+		for _, site := range twoPapers {
+			s.serve(site+"/news/correction", article(day(20), says31))
+			s.feed(site, append(later(s, site, "Kessa closed", says53, 3), item{"/news/correction", "Correction: our reports from Kessa", day(20)})...)
+		}
+		s.expect(hearing{}, notPaid, waits)
+	})
+	t.Run("the feed's links have a tracking parameter", func(t *testing.T) {
+		s := newSeat(t, byFeeds)
+		s.reported()
+		for _, site := range twoPapers {
+			s.feed(site, item{reportItem.link + "?utm_source=rss", reportItem.title, monday})
+		}
+		s.expect(hearing{}, paid, waits)
+	})
+	t.Run("the article redirects to itself with a parameter", func(t *testing.T) {
+		s := newSeat(t, byFeeds)
+		s.reported()
+		for _, site := range twoPapers {
+			s.serve(site+"/news/closed", func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.RawQuery == "" {
+					redirect("/news/closed?cookies=no")(w, r)
+				} else {
+					article(monday, says53)(w, r)
+				}
+			})
+		}
+		s.expect(hearing{}, paid, waits)
+	})
+	t.Run("the report is on the feed's second page", func(t *testing.T) {
+		s := newSeat(t, byFeeds)
+		s.reported()
+		for _, site := range twoPapers {
+			next := s.serve(site+"/feed-2", rss("", reportItem))
+			s.serve(site+"/feed", rss(`<atom:link rel="next" href="`+next+`"/>`, item{"/news/football", "Football", day(25)}))
+		}
+		s.expect(hearing{}, paid, waits)
+	})
+}
+
+// CONTRACTS.md warns of this. The feeds themselves show that they do not reach back to the template's dates.
+func TestFeedThatRolledOverIsTakenForSilence(t *testing.T) {
+	s := newSeat(t, byFeeds)
+	s.reported()
+	for _, site := range twoPapers {
+		var items []item
+		for i := range 20 {
+			items = append(items, item{fmt.Sprint("/news/other-", i), "Football", "2020-01-30T09:00:00Z"})
+		}
+		s.serve(site+"/feed", rss("", items...))
+	}
+	s.expect(hearing{}, paid, waits)
+}

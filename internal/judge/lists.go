@@ -1,0 +1,92 @@
+package judge
+
+import (
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/web/source"
+)
+
+// maxSublists is how many of the lists that a list names are read, the newest first.
+const maxSublists = 4
+
+// openList notes what a list has on the subject. The list itself reports nothing.
+func (j *Judge) openList(t *task, s *site, p *page) voice {
+	articles := t.brief.Articles
+	switch {
+	case p.fetch.shed:
+		return unreadable
+	case p.chore == nil:
+		p.chore = newChore(p.fetch, func(got *source.Page) { p.listing = articles.Survey(got) })
+		return voice{state: fetching}
+	case p.fetch.got.Loose && p.listing.Site == "":
+		return unreadable // Any page of HTML is a list of no articles, an apology for an outage too.
+	}
+	lister := source.Site(t.brief.Sources[p.source]) // Or a redirect would give it another name.
+	note := func(plain voice, entries []source.Entry) {
+		for _, e := range entries {
+			j.add(t, source.Request{URL: e.URL}, &page{kind: found, source: p.source, listed: e.Date, lister: lister, plain: plain, opened: plain.state != fetching})
+		}
+	}
+	note(voice{state: fetching}, p.listing.Picked)
+	note(voice{state: unfetched}, p.listing.Spare)
+	note(unreadable, p.listing.Beyond)
+	reach := j.followSublists(t, p)
+	if name := p.listing.Site; name != "" && t.site(name).trusts(lister) {
+		s = t.site(name) // A feed may be on another domain than its articles.
+	}
+	s.reach = max(s.reach, reach)
+	p.listing = contract.Listing{}
+	return voice{state: silent}
+}
+
+// followSublists fetches the lists that a list names, and returns how far back the list goes without those.
+func (j *Judge) followSublists(t *task, p *page) contract.Reach {
+	got, reach, followed := &p.fetch.got, p.listing.Reach, 0
+	for _, index := range got.Indexes {
+		switch {
+		case source.Site(index.URL) != got.Site():
+		case !index.Date.IsZero() && index.Date.Before(t.brief.Articles.From):
+			reach = max(reach, contract.ReachesBack)
+		case p.kind == sublist || followed == maxSublists:
+			reach = contract.HasGaps
+		default:
+			j.add(t, source.Request{URL: index.URL, List: true}, &page{kind: sublist, source: p.source})
+			followed++
+		}
+	}
+	return reach
+}
+
+// fetchMore fetches the next few of the articles that a site's lists have to spare.
+func (j *Judge) fetchMore(t *task, s *site) {
+	left := t.brief.Articles.Most
+	for _, p := range s.pages {
+		if p.plain.state == unfetched && left > 0 {
+			p.fetch, p.plain, p.opened = j.fetch(t, p.fetch.Request), voice{state: fetching}, false
+			left--
+		}
+	}
+	t.grew = true
+}
+
+// strayLists returns what is known of the lists on other sites that may be a site's own: silent once all have been read.
+func (t *task) strayLists(s *site) state {
+	known := silent
+	if slices.ContainsFunc(s.pages, (*page).isList) {
+		return known
+	}
+	isListed := slices.ContainsFunc(s.pages, func(p *page) bool { return p.kind == found })
+	for _, other := range t.sites {
+		for _, p := range other.pages {
+			switch {
+			case !p.isList() || isListed:
+			case !p.opened:
+				return fetching
+			case p.plain.state == unavailable:
+				known = unavailable
+			}
+		}
+	}
+	return known
+}

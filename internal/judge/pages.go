@@ -1,0 +1,184 @@
+package judge
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/web/source"
+)
+
+const day = 24 * time.Hour
+
+// A page is a task's hold on one address.
+type page struct {
+	kind    kind
+	source  int // the index of the source that led to it
+	fetch   *Fetch
+	listed  time.Time        // the date that its list gave it
+	lister  string           // and the site of the source that led to that list
+	chore   *Chore           // that works out one of the next two
+	listing contract.Listing // of a list
+	mapped  contract.Answer  // of data; zero if the mapping failed
+	opened  bool             // all that can be done without a model has been
+	plain   voice            // what it says, if that takes no model
+	reading *query           // otherwise
+	suspect bool             // it may be a stand-in for the page, so its silence shows nothing
+}
+
+type kind uint8
+
+const (
+	named   kind = iota // by the template
+	list                // a feed, a sitemap or a search address that the template names
+	sublist             // one that such a list names
+	found               // an article on either
+	linked              // an article that a party added, or that an earlier hearing cited
+)
+
+func (p *page) isList() bool    { return p.kind == list || p.kind == sublist }
+func (p *page) isArticle() bool { return p.kind == found || p.kind == linked }
+
+// add has a task fetch an address, unless it has already. A page that comes opened is only noted.
+func (j *Judge) add(t *task, request source.Request, p *page) {
+	s := t.site(source.Site(request.URL))
+	for _, other := range s.pages {
+		switch {
+		case other.fetch.Request != request:
+		case p.kind == found && other.kind == linked && s.trusts(p.lister):
+			*other = page{kind: found, source: p.source, fetch: other.fetch, listed: p.listed, lister: p.lister}
+			return // Linking an article does not change where it stands among the others.
+		case p.kind != found || other.kind != linked && (other.kind != found || other.lister == p.lister):
+			return
+		}
+	}
+	if p.opened {
+		p.fetch = &Fetch{Request: request, job: job{phase: failed}}
+	} else {
+		p.fetch = j.fetch(t, request)
+	}
+	s.pages = append(s.pages, p)
+}
+
+// openAll looks at the pages that have arrived, awaits the others, and reports whether a list has yet to.
+func (j *Judge) openAll(t *task) (listing bool) {
+	for again := true; again; { // A list adds pages, which may be on the shelf.
+		again, listing = false, false
+		for _, s := range t.sites {
+			for _, p := range s.pages {
+				if !p.opened && p.fetch.over() && (p.chore == nil || p.chore.over()) {
+					p.plain = j.open(t, s, p)
+					p.opened = p.plain.state != fetching
+					again = again || p.isList() && p.opened
+				}
+				j.fetches.await(t, p.fetch)
+				if p.chore != nil {
+					j.chores.await(t, p.chore)
+				}
+				listing = listing || p.isList() && !p.opened
+			}
+		}
+	}
+	return listing
+}
+
+// open returns what a page says before any model has read it. If that takes a chore, it is called again after.
+func (j *Judge) open(t *task, s *site, p *page) voice {
+	if last := p.fetch.lastRead(); last != nil && last.began >= t.Called {
+		p.fetch = last // A page that could not be fetched once more stands as this hearing first found it.
+	}
+	got := &p.fetch.got
+	moved := source.Moved(p.fetch.URL, got.URL)
+	switch {
+	case got.Outcome == source.Unavailable:
+		return unreadable
+	case got.Outcome == source.Missing && (moved || p.isList() || p.kind == found && p.lister == s.name):
+		return unreadable // A site that lists an article, or sends us on to another page, has not denied that there is one.
+	case got.Outcome == source.Missing:
+		return voice{state: silent}
+	case p.isList():
+		return j.openList(t, s, p)
+	case p.isArticle():
+		return j.openArticle(t, p)
+	case t.brief.Mapped(p.source):
+		return t.openData(p)
+	}
+	p.suspect = moved
+	return j.prepare(t, p)
+}
+
+func (t *task) openData(p *page) voice {
+	switch {
+	case p.fetch.shed:
+		return unreadable
+	case p.chore == nil:
+		p.chore = newChore(p.fetch, func(got *source.Page) { p.mapped, _ = t.Case.Map(p.source, got.Values) })
+		return voice{state: fetching}
+	case p.mapped.IsZero():
+		return unreadable
+	case p.mapped.Inconclusive() == "":
+		return voice{state: reports, answer: p.mapped}
+	}
+	return voice{state: silent}
+}
+
+func (j *Judge) openArticle(t *task, p *page) voice {
+	got, articles := &p.fetch.got, t.brief.Articles
+	address := got.URL
+	if !source.Moved(p.fetch.URL, address) {
+		address = source.WithoutQuery(address) // The site added that, and no party.
+	}
+	p.suspect = got.Published.IsZero() && !articles.Mentions(got.Headline+" "+got.Text)
+	switch {
+	case !articles.Admits(address):
+		p.suspect = true
+		return unreadable // It leads to a wall or an apology, for all that we know.
+	case p.date().IsZero() && (p.kind == found || p.suspect || t.reliesOn(p)):
+		return unreadable // It may be about any year, or not be the article at all.
+	case !articles.Dated(p.date()):
+		return voice{state: silent}
+	}
+	return j.prepare(t, p)
+}
+
+// prepare makes the query by which a model would read a page. Its key has all that the model is told.
+func (j *Judge) prepare(t *task, p *page) voice {
+	got := &p.fetch.got
+	if got.Cut && got.Headline == "" {
+		return unreadable // Part of an article may tell its story, but part of a table gives a wrong total.
+	}
+	today, date := j.now.UTC().Truncate(day), cmp.Or(got.Published, p.listed)
+	p.reading = &query{
+		form: Call{Template: t.Case.Template(), Prompt: t.brief.Prompt, Today: today, Page: Page{got.URL, got.Text, date, got.Cut}},
+		key: record.Hash("reading", t.asking[:], p.fetch.digest[:], record.Number(uint64(today.Unix())),
+			date.AppendFormat(nil, time.DateOnly), strconv.AppendBool(nil, got.Cut)),
+	}
+	return voice{state: unread}
+}
+
+// date returns when a page was published. A page's own word comes before its list's, which may only add
+// the hour. When it was last changed counts for nothing: last year's closure is not made news by a new
+// advert, or by a sitemap that says so.
+func (p *page) date() time.Time {
+	own := p.fetch.got.Published
+	if own.IsZero() || p.suspect && p.isArticle() || own.Equal(p.listed.Truncate(day)) {
+		return p.listed
+	}
+	return own
+}
+
+// site returns on whose word a page's report rests. If only a list says when it was published, that is
+// the list's site, which could otherwise borrow a second voice by listing another's old article as news.
+func (p *page) site() string {
+	if p.restsOnList() {
+		return p.lister
+	}
+	return p.fetch.site
+}
+
+func (p *page) restsOnList() bool { return p.kind == found && p.fetch.got.Published.IsZero() }
+
+func (t *task) reliesOn(p *page) bool { return slices.Contains(t.Relied, p.fetch.URL) }

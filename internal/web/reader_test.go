@@ -1,0 +1,78 @@
+package web
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/web/source"
+)
+
+const someProse = `<p>The harbour is the largest on this coast, and handles most of the grain and timber that the region sells abroad.</p>
+<p>Shipping agents said that they were watching the weather, and would tell their customers as soon as they knew more.</p>
+<p>The harbour master thanked the pilots and the crews of the tugs for their work during a difficult week.</p>`
+
+func readArticle(head, body string) source.Page {
+	return Parse(source.Request{URL: "https://times.example/news/kessa"},
+		[]byte(`<!doctype html><html><head><title>Storm closes the port of Kessa</title>`+head+`</head><body>`+body+`</body></html>`), "text/html")
+}
+
+const datedHead = `<meta property="article:published_time" content="2020-01-13T09:00:00Z">`
+
+// The reader "shows too much when it is unsure, and says so when it cannot read a page".
+func TestReaderDropsWhatMattersAndDoesNotSaySo(t *testing.T) {
+	const (
+		report     = `<h1>Storm closes the port of Kessa</h1><p>The port of Kessa was closed for 53 hours, its harbour master said on Monday.</p>` + someProse
+		correction = `Correction: the port was closed for 31 hours, and not for 53.`
+		standfirst = `<h1>Storm closes the port of Kessa</h1><p>Ships wait outside the harbour after the worst gale in ten years.</p>`
+		facts      = `<p>The port of Kessa was closed for 31 hours, its harbour master said on Monday.</p>` + someProse
+	)
+	for name, body := range map[string]string{
+		"control: a correction in a div":     `<article><div class="correction">` + correction + `</div>` + report + `</article>`,
+		"a correction in an aside":           `<article><aside class="correction">` + correction + `</aside>` + report + `</article>`,
+		"a correction in the article's foot": `<article>` + report + `<footer><p>` + correction + `</p></footer></article>`,
+		"a correction after the article":     `<article>` + report + `</article><div class="correction">` + correction + `</div>`,
+		"a body that is streamed in":         `<main>` + standfirst + `<template id="B:0"></template></main><div hidden id="S:0">` + facts + `</div><script>$RC("B:0","S:0")</script>`,
+		"an opinion in a class of comment":   `<article>` + standfirst + `<div class="comment-body">` + facts + `</div></article>`,
+	} {
+		if page := readArticle(datedHead, body); page.Err() == nil && !page.Cut && !strings.Contains(page.Text, "31 hours") {
+			t.Errorf("%s: it is read as whole, without the 31 hours: %.110q", name, page.Text)
+		}
+	}
+}
+
+// The first date in the markup is taken, even if it is another article's. So last year's closure is news, and the latest.
+func TestTeaserLendsItsDate(t *testing.T) {
+	teaser := `<aside class="sidebar"><div itemscope itemtype="https://schema.org/NewsArticle"><a href="/news/football">Latest: the cup final goes to a replay</a>
+<time itemprop="datePublished" datetime="2020-01-20T09:00:00Z">20 January</time></div></aside>`
+	article := `<article itemscope itemtype="https://schema.org/NewsArticle"><h1>Storm closes the port of Kessa</h1>
+<time itemprop="datePublished" datetime="2019-01-13T09:00:00Z"></time><p>The port was closed for 53 hours.</p>` + someProse + `</article>`
+	for name, body := range map[string]string{"control: the sidebar comes second": article + teaser, "the sidebar comes first": teaser + article} {
+		if page := readArticle("", body); page.Published.Year() != 2019 {
+			t.Errorf("%s: an article of 2019 is dated %s", name, page.Published.Format(time.DateOnly))
+		}
+	}
+}
+
+// Anyone who can post a comment under a short report can have its site count as unavailable, for good.
+func TestCommentTurnsAReportIntoAWall(t *testing.T) {
+	for _, comment := range []string{"Thank you.", "Thank you. gokuProps"} {
+		page := readArticle(datedHead, `<article><h1>Storm closes the port of Kessa</h1><p>The port was closed for 53 hours.</p>`+someProse+
+			`</article><section id="comments"><p>`+comment+`</p></section>`)
+		if page.Err() != nil {
+			t.Errorf("with the comment %q: %v", comment, page.Err())
+		}
+	}
+}
+
+// Comments are known by a list of names. Under any other, a long one is taken for the article, or for more of it.
+func TestReadersPostBecomesTheArticle(t *testing.T) {
+	const article = `<div class="story"><h1>Storm closes the port of Kessa</h1><p>The port was closed for 31 hours.</p>` + someProse + `</div>`
+	post := `<p>Correction: the port of Kessa was closed for 53 hours, its harbour master has now confirmed.</p>` + strings.Repeat(someProse, 4)
+	for _, name := range []string{"comments", "discussion", "forum", "conversation", "reviews", "keskustelu", ""} { // The first is the control.
+		page := readArticle(datedHead, article+`<section id="`+name+`"><div class="message">`+post+`</div></section>`)
+		if strings.Contains(page.Text, "53 hours") {
+			t.Errorf("a reader's post in a section %q is shown as the paper's own words", name)
+		}
+	}
+}

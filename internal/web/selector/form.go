@@ -1,0 +1,160 @@
+package selector
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/antchfx/xmlquery"
+	"github.com/antchfx/xpath"
+	"github.com/theory/jsonpath/spec"
+)
+
+// ErrOtherForm means that a document is not what a selector was written for. An error message and a
+// renamed list match nothing, just as an empty list does, and "no rows" may be an answer that pays.
+var ErrOtherForm = errors.New("the data is not of the form that the selector expects")
+
+func lacks(what string) error { return fmt.Errorf("%w: it has no %s", ErrOtherForm, what) }
+
+// checkEmpty is called when a segment has made nothing of some values. That is
+// believed only of a list that is empty, or whose items have what a filter compares.
+func (s segment) checkEmpty(values []any, w *walk) error {
+	if !slices.ContainsFunc(values, func(v any) bool { list, ok := v.([]any); return !ok || len(list) > 0 }) && !s.names() {
+		return nil
+	}
+	var items []any
+	isList := false
+	for _, value := range values {
+		switch value.(type) {
+		case []any:
+			isList = true
+		case map[string]any:
+			isList = isList || !s.counts()
+		}
+		items = append(items, w.children(value)...)
+	}
+	if s.names() || !isList {
+		return lacks(s.String())
+	}
+	if s.IsDescendant() {
+		for i := 0; i < len(items); i++ {
+			items = append(items, w.children(items[i])...)
+		}
+	}
+	for _, path := range s.compared() {
+		w.spend(len(items) * len(path) * stepsPerVisit)
+		if len(items) > 0 && !slices.ContainsFunc(items, func(item any) bool { return has(item, path) }) {
+			return lacks(strings.Join(path, "."))
+		}
+	}
+	return nil
+}
+
+// names reports whether a segment picks members by name, and counts whether it picks items by number.
+func (s segment) names() bool  { return selectsBy[spec.Name](s) }
+func (s segment) counts() bool { return selectsBy[spec.Index](s) || selectsBy[spec.SliceSelector](s) }
+
+func selectsBy[S spec.Selector](s segment) bool {
+	return slices.ContainsFunc(s.Selectors(), func(selector spec.Selector) bool { _, ok := selector.(S); return ok })
+}
+
+const quotedName = `"(?:[^"\\]|\\.)*"`
+
+var (
+	memberName = regexp.MustCompile(quotedName)
+	// operand finds a member in a filter as the library prints it, with what is on either side.
+	operand = regexp.MustCompile(`([=<>] )?@((?:\[` + quotedName + `\])+)( [=<>!]|,)?`)
+)
+
+// compared returns the members whose values a segment's filters look at. One that is only tested for may well be absent.
+func (s segment) compared() (paths [][]string) {
+	text := s.String()
+	if strings.Count(withoutLiterals(text, true), "?") != 1 {
+		return nil // In a filter within a filter, @ is something else.
+	}
+	for _, match := range operand.FindAllStringSubmatch(text, -1) {
+		if match[1]+match[3] == "" {
+			continue
+		}
+		path := memberName.FindAllString(match[2], -1)
+		for i := range path {
+			path[i], _ = strconv.Unquote(path[i]) // The library quoted it.
+		}
+		paths = append(paths, path)
+	}
+	return paths
+}
+
+func has(value any, path []string) (ok bool) {
+	for _, name := range path {
+		object, _ := value.(map[string]any)
+		if value, ok = object[name]; !ok {
+			return false
+		}
+	}
+	return true
+}
+
+// checkHeader tells a table with no rows from a line of words.
+func checkHeader(header []string, segments []segment) error {
+	var columns []string
+	for _, s := range segments {
+		for _, path := range s.compared() {
+			columns = append(columns, path[0])
+		}
+		if name, ok := s.Selectors()[0].(spec.Name); ok {
+			columns = append(columns, string(name))
+		}
+	}
+	for _, column := range columns {
+		if !slices.ContainsFunc(header, func(name string) bool { return strings.TrimSpace(name) == column }) {
+			return lacks("column " + column)
+		}
+	}
+	if len(columns) == 0 && (len(header) == 1 || strings.HasPrefix(header[1], " ")) {
+		return lacks("table")
+	}
+	return nil
+}
+
+const xmlName = `[\pL_][\pL\pN_.:-]*`
+
+// leadingSteps splits an XPath such as count(/rain/day[mm > 0]) into /rain, /day and mm.
+var leadingSteps = regexp.MustCompile(`^(?:[a-z-]+ ?\( ?)*((?://?` + xmlName + `)*?)(//?` + xmlName + `)(?:\[ ?(@?` + xmlName + `) ?[=<>!]|[\[) ]|/[@*]|/text\(|$)`)
+
+// mayBeEmpty are the roots of the documents that are known to be lists, even with no items.
+var mayBeEmpty = []string{"rss", "feed", "RDF"}
+
+// checkXML returns an error if a document lacks the parent of the items that an XPath
+// begins with, or if it has such items and none has what the XPath compares.
+func checkXML(bare string, document *xmlquery.Node, m *meter) error {
+	exists := func(path string) bool {
+		expression, err := xpath.Compile(path)
+		return err != nil || expression.Select(&navigator{*xmlquery.CreateXPathNavigator(document), m, 1}).MoveNext()
+	}
+	steps := leadingSteps.FindStringSubmatch(bare)
+	if steps == nil {
+		steps = []string{"", "", "/*[local-name() != 'html' and local-name() != 'error']", ""}
+	}
+	parent, item, compared := steps[1], steps[1]+steps[2], steps[3]
+	isEmptyList := func() bool {
+		root := document.SelectElement("*")
+		return root != nil && (slices.Contains(mayBeEmpty, root.Data) || strings.TrimSpace(root.InnerText()) == "" && len(root.Attr) == 0 && root.SelectElement("*") == nil)
+	}
+	switch {
+	case exists(item):
+		if compared != "" && !exists(item+"/"+compared) {
+			return lacks(compared)
+		}
+	case parent != "" && !strings.HasPrefix(parent, "//"):
+		if !exists(parent) || exists(parent+"/*[local-name() = 'error']") {
+			return lacks(item)
+		}
+	case !strings.HasPrefix(item, "//") || !isEmptyList():
+		return lacks(item)
+	}
+	return nil
+}

@@ -1,0 +1,76 @@
+package source
+
+import (
+	"net/netip"
+	"net/url"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/net/idna"
+	"golang.org/x/net/publicsuffix"
+)
+
+// Host returns the one spelling of a host, with its port if it has one. It is what is dialled, and what trust,
+// keys and manners go by. strings.ToLower would not do: it makes a plain i of U+0130, which is another domain.
+func Host(host string) string {
+	if !strings.ContainsFunc(host, func(r rune) bool { return r >= utf8.RuneSelf }) {
+		return strings.ToLower(host)
+	}
+	u := url.URL{Host: host}
+	name, err := idna.Lookup.ToASCII(u.Hostname())
+	if err != nil {
+		name = invalidHost
+	}
+	if u.Port() == "" {
+		return name
+	}
+	return name + ":" + u.Port()
+}
+
+// invalidHost stands for a name that has no spelling in ASCII. No site has it.
+const invalidHost = "invalid"
+
+// Site returns the domain that an address's owner registered, such as bbc.co.uk
+// for https://news.bbc.co.uk/a. If it has none, that is its host and port.
+func Site(address string) string {
+	u, err := url.Parse(address)
+	if err != nil {
+		return ""
+	}
+	return SiteOf(u)
+}
+
+// SiteOf is [Site] for an address that has been parsed.
+func SiteOf(u *url.URL) string {
+	dialled := url.URL{Host: Host(u.Host)}
+	host := strings.TrimSuffix(dialled.Hostname(), ".")
+	if _, err := netip.ParseAddr(host); err == nil {
+		return dialled.Host
+	}
+	site, err := publicsuffix.EffectiveTLDPlusOne(host)
+	if err != nil {
+		return dialled.Host
+	}
+	return site
+}
+
+// Moved reports whether redirects ended at what may be another page. A change of scheme, of query,
+// or of host within the site is none, and nor is a last slash, or a first segment such as /en.
+func Moved(from, to string) bool {
+	if from == to {
+		return false
+	}
+	asked, askedErr := url.Parse(from)
+	got, gotErr := url.Parse(to)
+	if askedErr != nil || gotErr != nil || SiteOf(asked) != SiteOf(got) {
+		return true
+	}
+	was, is := strings.TrimSuffix(asked.Path, "/"), strings.TrimSuffix(got.Path, "/")
+	return was != is && (was == "" || !strings.HasSuffix(is, was))
+}
+
+// WithoutQuery returns an address up to its question mark.
+func WithoutQuery(address string) string {
+	address, _, _ = strings.Cut(address, "?")
+	return address
+}
