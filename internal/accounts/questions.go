@@ -38,7 +38,8 @@ type Ask struct {
 	Check    bool
 	Patience time.Duration
 
-	Case *contract.Case `cbor:"-"`
+	Template *contract.Template `cbor:"-"`
+	Case     *contract.Case     `cbor:"-"`
 }
 
 func (a *Ask) id() record.QuestionID { return record.QuestionFor(a.App, a.Key) }
@@ -131,7 +132,8 @@ func (b *Books) considerAsk(v *visit) (Action, *Refusal) {
 
 // considerOpening returns the action that opens a question, if there is room for it.
 func (b *Books) considerOpening(v *visit, c *Contract, ask *Ask) (Action, *Refusal) {
-	ask.Unix, ask.Version = b.Now.Unix, len(c.History)
+	template := b.Template(c.Template)
+	ask.Unix, ask.Version, ask.Template = b.Now.Unix, len(c.History), template.parsed
 	v.payer = b.payerOf(ask)
 	if refusal := b.roomFor(ask, v.payer); refusal != nil {
 		return nil, refusal
@@ -140,7 +142,6 @@ func (b *Books) considerOpening(v *visit, c *Contract, ask *Ask) (Action, *Refus
 	if refusal != nil {
 		return nil, refusal
 	}
-	template := b.Template(c.Template)
 	return v.costly(func() (Action, *Refusal) {
 		asCase, size, err := c.caseOf(template, ask)
 		v.work += time.Duration(len(ask.Args)+c.paramBytes())*byteWork + time.Duration(size)*heldByteWork
@@ -179,7 +180,7 @@ func (b *Books) roomFor(ask *Ask, payer *account) *Refusal {
 		return hoarding
 	case b.Held(ask.Contract):
 		return refusal(Forbidden, "contract", "the validators have quarantined it; ask again once they release it")
-	case b.full(payer):
+	case !b.hasRoom(payer, 1, 0):
 		return refusal(Full, "application", "it has %d questions open; retry when some have ended", payer.Open)
 	case asking.exhausted(payer.Asking, b.Now.Clock):
 		return rationed
@@ -189,13 +190,26 @@ func (b *Books) roomFor(ask *Ask, payer *account) *Refusal {
 	return nil
 }
 
-// full has a limit that shrinks with the room left, so one application can fill four fifths of the hall and no more.
-func (b *Books) full(payer *account) bool {
-	return payer.Open >= 4*(b.settings.MaxOpen-b.Open) || payer.OpenBytes >= maxOpenBytes
+// hasRoom has a limit that shrinks with the room left, so one application can fill four fifths of the hall and no more.
+// Questions that come back from the shelf can leave none, so a further fifth is divided among all, whatever the others hold.
+func (b *Books) hasRoom(payer *account, questions, size int) bool {
+	left, reserved := b.settings.MaxOpen-b.Open-questions+1, b.settings.MaxOpen/(5*len(b.Accounts))
+	return payer.Open+questions <= max(4*left, reserved, 1) && payer.OpenBytes+size < maxOpenBytes
 }
 
-// Full reports whether the application that pays for a question has all that it may have in memory.
-func (b *Books) Full(ask *Ask) bool { return b.full(b.payerOf(ask)) }
+// Payer names whom a question's time and memory are charged to.
+func (b *Books) Payer(ask *Ask) string { return b.payerOf(ask).Name }
+
+// Fits reports whether the questions that a payer has on a parked hearing may come back into memory. In its own turn
+// they need room, or that it has no others there, which time brings about. In another's they may take well over its room,
+// or it could keep the other's question parked by sharing the hearing.
+func (b *Books) Fits(name string, questions, size int, ownTurn bool) bool {
+	payer := b.Accounts[name]
+	if !ownTurn && payer.Open+questions <= 2*b.settings.MaxOpen && payer.OpenBytes+size <= 2*maxOpenBytes {
+		return true
+	}
+	return payer.Open == 0 || b.hasRoom(payer, questions, size)
+}
 
 // detach copies what an ask shares with its batch, all of which it would otherwise keep in memory.
 func (a *Ask) detach() {

@@ -7,6 +7,8 @@ import (
 	"cel.dev/cel-go/common/ast"
 	"cel.dev/cel-go/common/operators"
 	"cel.dev/cel-go/common/types"
+	"cel.dev/cel-go/common/types/ref"
+	"cel.dev/cel-go/common/types/traits"
 )
 
 // An estimator works out an expression's charges, and the most that they can come to
@@ -56,8 +58,41 @@ func (x *estimator) fixedSteps(e ast.Expr) (steps int) {
 		if slices.Contains(calendarFunctions, part.AsCall().FunctionName()) {
 			steps += zoneSteps
 		}
+		steps += x.presenceSteps(part)
 	}))
 	return steps
+}
+
+// presenceSteps counts what has() and .? take, since they compare a field with its default.
+func (x *estimator) presenceSteps(e ast.Expr) int {
+	operand, name := e.AsSelect().Operand(), e.AsSelect().FieldName()
+	if call := e.AsCall(); call.FunctionName() == operators.OptSelect {
+		field, _ := call.Args()[1].AsLiteral().(types.String)
+		operand, name = call.Args()[0], string(field)
+	} else if !e.AsSelect().IsTestOnly() {
+		return 0
+	}
+	if f := x.shapeOf(x.tree.GetType(operand.ID()), name); f != nil {
+		return comparingSteps(f.fallback)
+	}
+	return 0
+}
+
+// comparingSteps returns the most steps that it takes to compare another value with v.
+func comparingSteps(v ref.Val) (steps int) {
+	switch v := v.(type) {
+	case types.String:
+		return len(v) / copiedPerStep
+	case traits.Lister:
+		for _, item := range items(v) {
+			steps += 1 + comparingSteps(item)
+		}
+	case *object:
+		for i := range v.values {
+			steps += 1 + comparingSteps(v.get(i))
+		}
+	}
+	return min(steps, maxDataSteps)
 }
 
 // charge has the value of e metered if it is a text or a list, and returns the most that costs.
@@ -111,13 +146,21 @@ func (x *estimator) walk(e ast.Expr, names map[string]extent) (steps float64, si
 
 // field returns the extent of an object's field. Every value of a map has the map's own.
 func (x *estimator) field(of *types.Type, name string, whole extent) extent {
+	if f := x.shapeOf(of, name); f != nil {
+		return f.extent()
+	}
+	return whole
+}
+
+// shapeOf returns that of an object's field, or nil.
+func (x *estimator) shapeOf(of *types.Type, name string) *shape {
 	if of.Kind() == types.OpaqueKind { // An optional.
 		of = of.Parameters()[0]
 	}
 	if s := x.objects[of.TypeName()]; s != nil && s.index(name) >= 0 {
-		return s.fields[s.index(name)].extent()
+		return s.fields[s.index(name)]
 	}
-	return whole
+	return nil
 }
 
 func (x *estimator) loop(loop ast.ComprehensionExpr, outer map[string]extent) (steps float64, size extent) {

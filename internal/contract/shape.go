@@ -218,7 +218,7 @@ func (o *object) get(i int) ref.Val {
 // or has() could tell apart two values that an exact rule calls equal.
 func (o *object) has(i int) bool {
 	fallback := o.shape.fields[i].fallback
-	return fallback == nil || o.get(i).Equal(fallback) != types.True
+	return fallback == nil || o.values[i] != nil && o.values[i].Equal(fallback) != types.True
 }
 
 var errOpaque = errors.New("an object cannot be converted")

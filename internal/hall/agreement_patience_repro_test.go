@@ -15,7 +15,6 @@ import (
 // Promise 8. Nobody lies, the patience is an hour, and a reading takes 8 s. The question's pages are down for well under an hour.
 // The pause has grown so long that the next try is at the very end of the patience, and that try is cut off after 15 s.
 func TestAnOutageShorterThanThePatienceCostsTheAnswer(t *testing.T) {
-	known.Bug(t, "H7")
 	for _, outage := range []time.Duration{20 * time.Minute, 30 * time.Minute, 45 * time.Minute, 50 * time.Minute, 55 * time.Minute} {
 		t.Run(outage.String(), func(t *testing.T) {
 			t.Parallel()
@@ -40,7 +39,6 @@ func TestAnOutageShorterThanThePatienceCostsTheAnswer(t *testing.T) {
 // Promises 7 and 8. A claim is pending when its contract is quarantined for two hours. Nothing else is wrong, except that in one
 // case a reading takes 8 s, and in another a third withhold their reveals. Without the quarantine, each is paid.
 func TestAQuarantineUsesUpThePatience(t *testing.T) {
-	known.Bug(t, "H7")
 	for _, test := range []struct {
 		name       string
 		quarantine time.Duration

@@ -16,7 +16,6 @@ import (
 // of that incident are down. Later claims on them are accepted, and wait in memory, until the application is full.
 // A parked hearing is resumed only if its application is not full, and only that hearing can make room.
 func TestAParkedAppealIsNeverResumedOnceThoseBehindItFillTheHall(t *testing.T) {
-	known.Bug(t, "H1")
 	for name, claims := range map[string]int{"control, with room left": 12_000, "full": 24_000} {
 		t.Run(name, func(t *testing.T) {
 			c := newCrowd(t, 7)
@@ -85,7 +84,6 @@ func TestAQuestionOutlivesItsPatienceWhileTheModelsAreDown(t *testing.T) {
 // Resume asks only whether the first question on a hearing has room. So an application that keeps itself
 // full also keeps parked the questions of other applications that share the hearing.
 func TestAFullApplicationKeepsAnothersQuestionParked(t *testing.T) {
-	known.Bug(t, "H1")
 	for name, fills := range map[string]bool{"control": false, "full": true} {
 		t.Run(name, func(t *testing.T) {
 			c := newCrowd(t, 7, func(cfg *hall.Config) { cfg.MaxOpen, cfg.Patience = 100, time.Minute })

@@ -28,10 +28,14 @@ func (h intake) ConsiderAsk(ask *accounts.Ask) (accounts.Action, *accounts.Refus
 	if h.Shut() {
 		return accounts.Refuse(accounts.Full, "network", "its validators are far behind with their work; retry in a few seconds")
 	}
+	limits := h.limits(ask)
+	if h.steering.Crowded(h.books.Payer(ask), limits.Patience) {
+		return accounts.Refuse(accounts.Full, "application", "too many of its questions are waiting to be heard; retry in a few seconds")
+	}
 	return func() {
 		h.kernel.Ask(certificate.Question{
 			ID: ask.ID, Request: ask.Request, Contract: ask.Contract, Owner: ask.Owner, Version: ask.Version,
-			Submission: ask.Submission, Limits: h.limits(ask),
+			Submission: ask.Submission, Limits: limits,
 		}, ask.Case, ask.Size)
 	}, nil
 }
@@ -39,7 +43,7 @@ func (h intake) ConsiderAsk(ask *accounts.Ask) (accounts.Action, *accounts.Refus
 // limits returns a new question's. What a watch asks is heard afresh, since a
 // hearing from before the news would settle it for good.
 func (h *Hall) limits(ask *accounts.Ask) certificate.Limits {
-	limits := h.cfg.Limits(ask.Case.Template())
+	limits := h.cfg.Limits(ask.Template)
 	limits.Sure, limits.Check = ask.Sure, ask.Check
 	if ask.App == accounts.Watcher {
 		limits.MaxAge = 0
@@ -101,7 +105,7 @@ func (l ledger) Binding(q *certificate.Question) record.Binding {
 	return l.Books.Binding(askOf(q, nil, 0), revision)
 }
 
-func (l ledger) Full(q *certificate.Question) bool        { return l.Books.Full(askOf(q, nil, 0)) }
+func (l ledger) Payer(q *certificate.Question) string     { return l.Books.Payer(askOf(q, nil, 0)) }
 func (l ledger) Load(q *certificate.Question, size int)   { l.Resumed(askOf(q, nil, size)) }
 func (l ledger) Unload(q *certificate.Question, size int) { l.Ended(askOf(q, nil, size)) }
 

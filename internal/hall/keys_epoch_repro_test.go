@@ -102,7 +102,6 @@ func TestAClaimWhoseTextMattersOutlastsAChange(t *testing.T) {
 // A quarantine is an order, and no fault: "its open ones wait". But their patience runs out meanwhile, so once
 // they are released the first trouble, however short, ends them as a fault that outlasted the patience.
 func TestAQuarantineDoesNotUseUpThePatience(t *testing.T) {
-	known.Bug(t, "H7")
 	honest := conduct{answer: `{"hours": 53}`}
 	for _, held := range []time.Duration{time.Minute, 2 * time.Hour} { // The patience is an hour, so the first is the control.
 		t.Run(held.String(), func(t *testing.T) {

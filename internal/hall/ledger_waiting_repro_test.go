@@ -45,7 +45,6 @@ func ledgerOutage(l *ledgerHall, meanwhile func()) {
 // Room for a hearing is freed in the middle of a block, and that block's new questions take it. Those
 // that are parked get only what is left when the next begins. All settings are the defaults, and nobody lies.
 func TestNewQuestionsTakeAllTheRoomFromParkedOnes(t *testing.T) {
-	known.Bug(t, "V2")
 	const patience = 20 * time.Second
 	for name, perBlock := range map[string]int{"control": 50, "600 questions a second": 300} {
 		t.Run(name, func(t *testing.T) {
@@ -92,7 +91,6 @@ func TestNewQuestionsTakeAllTheRoomFromParkedOnes(t *testing.T) {
 
 // The hearings of a quarantined contract are brought back and parked again every five seconds, ahead of the queue.
 func TestAQuarantineKeepsOtherQuestionsParked(t *testing.T) {
-	known.Bug(t, "V3")
 	for name, held := range map[string]int{"control": 20, "400 questions in quarantine": 400} {
 		t.Run(name, func(t *testing.T) {
 			l := newLedgerHall(t, 4)
@@ -117,7 +115,6 @@ func TestAQuarantineKeepsOtherQuestionsParked(t *testing.T) {
 
 // While the middle validator has any queue to speak of, new questions are heard and parked ones are not.
 func TestAShortQueueAtTheModelsKeepsAQuestionParked(t *testing.T) {
-	known.Bug(t, "V3")
 	for name, backlog := range map[string]time.Duration{"control": 0, "a queue of half a second": 500 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
 			l := newLedgerHall(t, 16)
@@ -176,7 +173,6 @@ func TestAWindowPassesBeforeAnyValidatorHasSeenIt(t *testing.T) {
 // A parked hearing's questions take no room, and all come back at once if there is room for one. Answers that wait behind
 // a parked question stay in memory. So one application can take more than all of the room, and keep it. All settings are the defaults.
 func TestOneApplicationShutsTheHallToAllOthers(t *testing.T) {
-	known.Bug(t, "Y1")
 	for name, hidden := range map[string]int{"control": 0, "with 5,000 more on one parked hearing": 5000} {
 		t.Run(name, func(t *testing.T) {
 			const policies = 8
@@ -219,7 +215,6 @@ func TestOneApplicationShutsTheHallToAllOthers(t *testing.T) {
 
 // All applications' parked hearings are tried again from one line, at one pace, and an application may park any number.
 func TestOneApplicationsDeadSitesHoldUpAnothersQuestion(t *testing.T) {
-	known.Bug(t, "V3")
 	const patience = time.Minute
 	for name, perBlock := range map[string]int{"control": 1, "20,000 questions on dead sites": 50} {
 		t.Run(name, func(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/kernel"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -14,7 +13,6 @@ import (
 // memory. Once those fill the application's room, the appeal is never taken up again: that needs room, and only it can free any.
 // Its patience is not looked at either. Everyone is honest, and the settings are the defaults.
 func TestClaimsBehindAParkedAppealNeverEnd(t *testing.T) {
-	known.Bug(t, "H1")
 	for name, each := range map[string]int{"control": 3600, "the application's room fills": 3700} {
 		t.Run(name, func(t *testing.T) {
 			n := newInsurance(t)

@@ -52,7 +52,6 @@ func insuredDefaults() string {
 
 // Each {} is three bytes, and has 32 lists of 256 compared with themselves as it is packed.
 func TestEmptyObjectsCostThousandsOfTimesTheirPrice(t *testing.T) {
-	known.Bug(t, "M2")
 	n := newInsurance(t)
 	n.send(record.Publish, "", "name: heavy\nargs: {a: "+insuredDefaults()+"}\n"+insuredPlainEnd)
 	n.policy("heavy", "p", "{}")
@@ -69,7 +68,6 @@ func TestEmptyObjectsCostThousandsOfTimesTheirPrice(t *testing.T) {
 
 // A sweep does the same to every block from then on, with no more requests.
 func TestOneSweepHoldsABlockForMinutes(t *testing.T) {
-	known.Bug(t, "M2")
 	n := newInsurance(t)
 	n.send(record.Publish, "", "name: heavy\nargs: {a: "+insuredDefaults()+"}\n"+insuredPlainEnd)
 	const policies = 8 // a block's 100 ms for the agenda has room for about 500

@@ -76,7 +76,6 @@ func (h *hangingSites) flood(n, claims int) (refused int) {
 // One application asks 60 questions a second about sites that hang, far within its ration. Another then asks clear
 // claims, which take ten seconds on their own. All four validators are honest, and their models are idle.
 func TestSitesThatHangDelayOnlyTheirOwnApplication(t *testing.T) {
-	known.Bug(t, "V2")
 	t.Parallel()
 	const claims = 40
 	for name, flood := range map[string]struct {

@@ -16,7 +16,6 @@ import (
 // of them 6 s that cannot be remembered, as when sites conflict and are waited for and fetched again.
 // Each says that it is slow as soon as that is unusual, and drops its work when it is released, as a judge does.
 func TestSlowSeatsAreLetFinish(t *testing.T) {
-	known.Bug(t, "X2")
 	const takes = 6 * time.Second
 	for _, validators := range []int{15, 17, 40, 400} { // The first is the control.
 		t.Run(fmt.Sprint(validators), func(t *testing.T) {

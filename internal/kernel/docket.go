@@ -20,6 +20,7 @@ type docket struct {
 	Head, Last uint64
 	Admitted   uint64            // up to here, each position has been accepted or is a gap
 	Due        certificate.Clock // when to look at the head again, or 0
+	Stalled    bool              // see [Kernel.noteStall]
 }
 
 type place struct {

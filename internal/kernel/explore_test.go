@@ -156,7 +156,13 @@ func (s size) steps(w *world) (steps []step) {
 		}
 	}
 	if s.parks {
-		add("resume", func(w *world) { w.k.Resume(0, 0, 1) })
+		add("resume", func(w *world) {
+			for _, line := range w.k.Lines() {
+				if w.k.Resume(line, kernel.ByTurn, 1).Resumed != nil {
+					return
+				}
+			}
+		})
 	}
 	for _, h := range w.k.Hearings() {
 		id := h.ID()
@@ -182,7 +188,7 @@ func (s size) steps(w *world) (steps []step) {
 			add(name("read again"), on((*kernel.Kernel).Repeat))
 		}
 		if s.parks {
-			add(name("park"), on(func(k *kernel.Kernel, h *kernel.Hearing) { k.Park(h, 0, 0, record.NoModel) }))
+			add(name("park"), on(func(k *kernel.Kernel, h *kernel.Hearing) { k.Park(h, 0, record.NoModel) }))
 		}
 		if s.stepwise {
 			add(name("close"), closes)

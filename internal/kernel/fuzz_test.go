@@ -122,7 +122,13 @@ func (p *player) act(contracts []string) {
 		p.vote(h)
 	}
 	if p.oneIn(3) {
-		p.k.Resume(kernel.Line(p.below(2)), pick(p, 0, p.k.Now().Clock+window), p.below(3))
+		by, outage, most := kernel.Order(p.below(2)), p.below(2) == 0, p.below(3)
+		if outage {
+			p.k.NoteOutage()
+		}
+		for _, line := range p.k.Lines() {
+			p.k.Resume(line, by, most)
+		}
 	}
 	for _, h := range p.k.Hearings() {
 		p.move(h)
@@ -193,7 +199,7 @@ func (p *player) move(h *kernel.Hearing) {
 	case roll < 54:
 		p.k.GiveUp(h, pick(p, record.Well, record.NoModel))
 	case roll < 58:
-		p.k.Park(h, kernel.Line(p.below(2)), p.k.Now().Clock+time.Second, record.Offline)
+		p.k.Park(h, pick(p, 0, p.k.Now().Clock+time.Second), record.Offline)
 	case roll < 75:
 		p.k.Retire(h)
 	}

@@ -16,7 +16,7 @@
 //	effects.go   duties, notices, and why a question got no answer
 //	pace.go      how much one block takes up, of what has waited and of costly counts
 //	view.go      what others may see
-//	shelf*.go    keeping on disk what will not be needed for a while, and when to look at a docket again
+//	shelf*.go    keeping on disk what will not be needed for a while, and when to take it up again
 //	snapshot.go  saving and restoring the state
 package kernel
 
@@ -47,8 +47,10 @@ type Books interface {
 	Settle(*certificate.Question, *contract.Case, contract.Answer) (paid int64, note string, err error)
 	// Binding names the template and the terms that applied.
 	Binding(*certificate.Question) record.Binding
-	// Full reports whether a question's application has all that it may have in memory.
-	Full(*certificate.Question) bool
+	// Payer names whom a question's time and memory are charged to. It is never empty.
+	Payer(*certificate.Question) string
+	// Fits reports whether some of a payer's questions may come back into memory: in its own turn, or in another's.
+	Fits(payer string, questions, size int, ownTurn bool) bool
 	// PayCount charges a question's application for a costly count, unless it owes too much for those.
 	PayCount(*certificate.Question, time.Duration) bool
 	// PayBytes charges an application for a validator's vote, if that is longer than usual.
@@ -102,13 +104,16 @@ type state struct {
 	Turns          []turn             // the latest proposers, newest first
 	Elapsed        elapsed
 	Census         Census
+
+	Lines  map[Line]length   // those that have hearings
+	Outage certificate.Clock // for how long, in all, the network could not work
 }
 
 // New returns the kernel of a network on whose log nothing has happened yet.
 func New(host Host, roster *certificate.Roster) *Kernel {
 	const degree = 32
 	k := &Kernel{shared: map[[16]byte]*Hearing{}, timers: btree.NewG(degree, timer.before)}
-	k.host, k.is = host, state{Rosters: []*certificate.Roster{roster}, Keyed: make([]uint64, len(roster.Members)), Dockets: map[string]*docket{}}
+	k.host, k.is = host, state{Rosters: []*certificate.Roster{roster}, Keyed: make([]uint64, len(roster.Members)), Dockets: map[string]*docket{}, Lines: map[Line]length{}}
 	k.hearings, k.questions, k.placed = map[record.HearingID]*Hearing{}, map[record.QuestionID]*Question{}, map[place]*Question{}
 	return k
 }

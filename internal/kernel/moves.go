@@ -131,9 +131,10 @@ func (q *Question) CanDoWithout() bool {
 	return q.is.Passed != nil && (len(q.is.Passed.Wordings) == 0 || !q.asked.Template().TextMatters())
 }
 
-// Deadline returns when the question's patience with its present stage runs out.
+// Deadline returns when the question's patience with its present stage runs out. Time in which
+// it waited for its turn, or for the end of a quarantine, does not count.
 func (q *Question) Deadline() certificate.Clock {
-	return q.is.Record.Began().Clock + q.is.Record.Limits.Patience
+	return q.is.Record.Began().Clock + q.is.Record.Limits.Patience + q.is.KeptWaiting
 }
 
 // LinksDue returns when the question's appeal stops waiting for links that are down.

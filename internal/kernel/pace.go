@@ -15,7 +15,7 @@ const (
 )
 
 // spent is what the present block has used.
-type spent struct{ admitting, settling, resuming work }
+type spent struct{ admitting, settling work }
 
 type work time.Duration
 

@@ -14,6 +14,7 @@ type Question struct {
 	is questionState
 
 	asked   *contract.Case
+	payer   string
 	hearing *Hearing // that it waits on, unless that is parked
 	counter *certificate.Counter
 	tally   *certificate.Tally // as of the hearing's tallied counts
@@ -28,12 +29,14 @@ type questionState struct {
 	Waits    record.HearingID   // or 0
 	Disputed bool               // it is in the census as such
 	Passed   *certificate.Round // a round whose count has passed, and whose text is being weighed
+
+	KeptWaiting certificate.Clock // by the network itself, in its present stage
 }
 
 // Ask takes a new question. Its id must never have been used, and its case must have a subject.
 func (k *Kernel) Ask(asked certificate.Question, c *contract.Case, size int) {
 	asked.Asked = k.is.Now
-	q := &Question{is: questionState{Record: asked, Size: size}, asked: c}
+	q := &Question{is: questionState{Record: asked, Size: size}, asked: c, payer: k.host.Books.Payer(&asked)}
 	k.questions[asked.ID] = q
 	if asked.Limits.Check {
 		k.is.Census.Checks++
@@ -57,7 +60,7 @@ func (k *Kernel) hear(q *Question) {
 		k.fail(q, err)
 		return
 	}
-	o.Subject = subject
+	o.Subject, q.is.KeptWaiting = subject, 0
 	h := k.shared[subject.Key]
 	if o.Stage > 0 || h == nil || k.is.Now.Age(h.Called()) > r.Limits.MaxAge {
 		h = k.call(certificate.Hearing{Subject: subject.Key, Draw: k.draw()}, o, q.asked, o.Stage == 0)

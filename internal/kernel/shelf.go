@@ -1,12 +1,10 @@
 package kernel
 
 import (
-	"bytes"
 	"encoding/binary"
 	"slices"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/shelving"
 )
@@ -21,10 +19,11 @@ const (
 	docketTable   = "kd" // contract → docket
 	timerTable    = "kt" // due, contract → nothing
 	hearingTable  = "qh" // id → parked hearing
-	lineTable     = "kl" // line, until, id → id
+	lineTable     = "kl" // line, order, place, id → nothing
 )
 
-// A question stays in memory unless its window, or its way to the head of its docket, is longer than this.
+// A question stays in memory unless its window, or its way to the head of its docket, is longer than this,
+// or its docket is stalled. So all that is in memory leaves it soon, and waits for nothing on the shelf that needs room.
 const (
 	nearTime   = 20 * time.Second
 	nearPlaces = 4096
@@ -93,7 +92,7 @@ func (k *Kernel) load(q *Question) {
 }
 
 func (k *Kernel) remember(q *Question) {
-	q.asked, k.questions[q.is.Record.ID] = k.host.Books.Case(&q.is.Record), q
+	q.asked, q.payer, k.questions[q.is.Record.ID] = k.host.Books.Case(&q.is.Record), k.host.Books.Payer(&q.is.Record), q
 	if q.is.Record.Position > 0 {
 		k.placed[q.place()] = q
 	}
@@ -108,8 +107,7 @@ func (k *Kernel) forget(q *Question) {
 // rest puts a question on the shelf, unless it will soon be needed.
 func (k *Kernel) rest(q *Question) {
 	r := &q.is.Record
-	if q.hearing != nil || r.Status.Ended() ||
-		q.is.Waits == 0 && r.Limits.Window <= nearTime && r.Position-k.peekDocket(r.Contract).Head <= nearPlaces {
+	if q.hearing != nil || r.Status.Ended() || q.is.Waits == 0 && r.Limits.Window <= nearTime && k.peekDocket(r.Contract).nears(r.Position) {
 		return
 	}
 	address := q.stub().address()
@@ -120,9 +118,6 @@ func (k *Kernel) rest(q *Question) {
 	k.is.Census.Shelved++
 	k.forget(q)
 }
-
-// A Line is one of the queues in which steering keeps parked hearings.
-type Line uint8
 
 // A savedHearing is one that is out of memory, with those who wait on it.
 type savedHearing struct {
@@ -137,97 +132,4 @@ func (h *Hearing) saved() savedHearing {
 		saved.Waiting = append(saved.Waiting, q.is.Record.ID)
 	}
 	return saved
-}
-
-// Park is a move: it puts a hearing and its questions on the shelf, in a line that
-// is in order of until. Waiting uses up no round, and the draw stays as it is. The last seats are
-// let go if they have not committed, since far fewer may do once the trouble is over.
-func (k *Kernel) Park(h *Hearing, line Line, until certificate.Clock, why record.Trouble) {
-	if !k.movable(h) || len(h.waiting) == 0 {
-		return
-	}
-	first := h.is.Parked.IsZero()
-	if first {
-		h.is.Parked = k.is.Now
-	}
-	h.is.Trouble = why
-	k.leave(h)
-	for n := h.Seats() - 1; n >= 0 && h.is.Record.Seats[n].Committed == 0; n-- {
-		h.is.Record.Seats, h.is.Steps = h.is.Record.Seats[:n], h.is.Steps[:n]
-	}
-	k.host.Shelf.Put(hearingKey(h.ID()), record.Encode(h.saved()))
-	k.enqueue(h.ID(), line, until)
-	k.is.Census.Parked += len(h.waiting)
-	for _, q := range h.waiting {
-		if first {
-			k.notify(Parked, q, q.is.Record.Stage())
-		}
-		q.hearing = nil
-		k.rest(q)
-	}
-	h.waiting = nil
-}
-
-func (l Line) prefix() []byte { return append([]byte(lineTable), byte(l)) }
-
-func (k *Kernel) enqueue(id record.HearingID, line Line, until certificate.Clock) {
-	k.host.Shelf.Put(slices.Concat(line.prefix(), record.Number(uint64(until)), record.Number(id)), record.Number(id))
-}
-
-// postponement moves a hearing back in its line, while its application has no room for its questions.
-const postponement = 2 * time.Second
-
-// Resume is a move: it brings back the first hearings of a line, up to a number and
-// as far as a time, and calls again each seat that still owes them something.
-func (k *Kernel) Resume(line Line, upTo certificate.Clock, most int) (resumed int) {
-	if k.is.Census.Parked == 0 || most <= 0 {
-		return 0
-	}
-	var keys [][]byte
-	for key := range shelving.Under(k.host.Shelf, line.prefix(), nil) {
-		if len(keys) == most || certificate.Clock(binary.BigEndian.Uint64(key)) > upTo {
-			break
-		}
-		keys = append(keys, bytes.Clone(key))
-	}
-	for _, key := range keys {
-		if k.spent.resuming.over() {
-			break
-		}
-		until, id := certificate.Clock(binary.BigEndian.Uint64(key)), record.HearingID(binary.BigEndian.Uint64(key[8:]))
-		k.host.Shelf.Delete(append(line.prefix(), key...))
-		saved := k.parked(id)
-		if k.host.Books.Full(&k.peek(saved.Waiting[0]).is.Record) {
-			k.enqueue(id, line, max(until, k.is.Now.Clock)+postponement)
-			continue
-		}
-		k.resume(saved)
-		k.host.Shelf.Delete(hearingKey(id))
-		resumed++
-	}
-	return resumed
-}
-
-func (k *View) parked(id record.HearingID) *savedHearing {
-	return shelving.Decode[savedHearing](k.host.Shelf.Get(hearingKey(id)))
-}
-
-func (k *Kernel) resume(saved *savedHearing) {
-	h := &Hearing{is: saved.State}
-	h.is.Resumed = k.is.Now.Height
-	for _, id := range saved.Waiting {
-		q := k.peek(id)
-		k.load(q)
-		k.spent.resuming.takeUp(q)
-		h.attach(q)
-	}
-	k.is.Census.Parked -= len(h.waiting)
-	k.enter(h, k.host.Books.Case(h.is.Origin.Asker))
-	for i := range h.is.Record.Seats {
-		if kind, owes := h.owed(i); owes {
-			h.is.Record.Seats[i].Trouble, h.is.Steps[i].Since = record.Well, k.is.Now.Clock
-			k.assign(h, i, kind)
-		}
-	}
-	k.touch(h)
 }

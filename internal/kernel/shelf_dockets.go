@@ -94,11 +94,14 @@ func (k *Kernel) loadDue() {
 
 // restDockets ends a block. Of the dockets that it has stirred, those whose heads are not in memory go on the shelf.
 func (k *Kernel) restDockets() {
-	slices.Sort(k.stirred)
-	for _, contract := range slices.Compact(k.stirred) {
+	stirred := slices.Compact(slices.Sorted(slices.Values(k.stirred)))
+	for _, contract := range stirred {
 		d := k.is.Dockets[contract]
+		if d == nil {
+			continue
+		}
+		k.noteStall(contract, d)
 		switch {
-		case d == nil:
 		case k.placed[place{contract, d.Head}] == nil:
 			k.shelveDocket(contract, d)
 		case d.Due > 0:
@@ -107,6 +110,23 @@ func (k *Kernel) restDockets() {
 	}
 	k.stirred = nil
 }
+
+// noteStall finds whether a docket is in quarantine, or behind a head that is parked or in a long window.
+// When it comes to be, all of its questions that are not being heard go on the shelf.
+func (k *Kernel) noteStall(contract string, d *docket) {
+	was, headless := d.Stalled, k.placed[place{contract, d.Head}] == nil
+	d.Stalled = headless && (d.Due == 0 || d.Due > k.is.Now.Clock+nearTime) || k.host.Books.Held(contract)
+	if was || !d.Stalled {
+		return
+	}
+	for position := d.Head; position <= min(d.Last, d.Head+nearPlaces); position++ {
+		if q := k.placed[place{contract, position}]; q != nil {
+			k.rest(q)
+		}
+	}
+}
+
+func (d *docket) nears(position uint64) bool { return !d.Stalled && position-d.Head <= nearPlaces }
 
 func (k *Kernel) shelveDocket(contract string, d *docket) {
 	k.host.Shelf.Put(docketKey(contract), record.Encode(d))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"iter"
+	"maps"
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
@@ -23,6 +24,7 @@ type preamble struct {
 func (k *Kernel) Freeze() iter.Seq[[]byte] {
 	first := preamble{State: k.is, Questions: len(k.questions), Hearings: len(k.hearings)}
 	first.State.Keyed, first.State.Turns = slices.Clone(k.is.Keyed), slices.Clone(k.is.Turns)
+	first.State.Lines = maps.Clone(k.is.Lines)
 	first.State.Dockets = make(map[string]*docket, len(k.is.Dockets))
 	for contract, d := range k.is.Dockets {
 		first.State.Dockets[contract] = new(*d)

@@ -181,6 +181,12 @@ func (h *Hearing) Strays() ballot.Set {
 // Asked returns a copy of the question's record, and the question under its terms.
 func (q *Question) Asked() (*certificate.Question, *contract.Case) { return q.copy(), q.asked }
 
+// Payer returns whom its time and memory are charged to.
+func (q *Question) Payer() string { return q.payer }
+
+// Since returns when it was asked.
+func (q *Question) Since() certificate.Clock { return q.is.Record.Asked.Clock }
+
 // Pays reports whether a vote would be awarded anything on this question.
 func (q *Question) Pays(vote record.Vote) bool {
 	answer, err := q.asked.Template().Unpack(vote)
@@ -206,6 +212,8 @@ type Open struct {
 	*certificate.Question
 	Parked  certificate.Moment // since when its present hearing has been, on and off; zero if never
 	Trouble record.Trouble     // why
+	// KeptWaiting is how much of its present stage has used up no patience.
+	KeptWaiting certificate.Clock
 	// Behind is the first question of its contract's docket, if that is another.
 	Behind record.QuestionID
 }
@@ -236,7 +244,7 @@ func (k *View) Question(id record.QuestionID) *Open {
 	if q == nil || q.is.Record.Limits.Check {
 		return nil
 	}
-	o := &Open{Question: q.copy()}
+	o := &Open{Question: q.copy(), KeptWaiting: q.is.KeptWaiting}
 	if d := k.peekDocket(o.Contract); o.Position > 0 && o.Position > d.Head {
 		if head := k.peekAt(place{o.Contract, d.Head}); head != nil {
 			o.Behind = head.is.Record.ID
@@ -249,7 +257,8 @@ func (k *View) Question(id record.QuestionID) *Open {
 	if q.hearing != nil {
 		h = q.hearing.is
 	} else {
-		h = k.parked(q.is.Waits).State
+		p := k.parked(q.is.Waits)
+		h, o.KeptWaiting = p.Saved.State, o.KeptWaiting+k.keptWaiting(p)
 	}
 	o.Parked, o.Trouble = h.Parked, h.Trouble
 	round := certificate.Round{Appeal: o.Stage(), Hearing: h.Record.Clone()}

@@ -46,12 +46,7 @@ func (s *Steering) steer(h *kernel.Hearing) {
 	if s.k.Hearing(h.ID()) == nil || !h.Drawn() {
 		return
 	}
-	p, known := s.is.Plans[h.ID()]
-	if !known {
-		p.Entered = s.now.Clock
-	} else if !p.Over {
-		s.is.Live--
-	}
+	p := s.is.Plans[h.ID()]
 	s.timeSeats(h, p.Looked)
 	p.Looked = s.now.Height
 	s.k.Hush(h, kernel.Hush{})
@@ -64,10 +59,10 @@ func (s *Steering) steer(h *kernel.Hearing) {
 		s.windDown(h, &p)
 	}
 	if s.k.Hearing(h.ID()) == nil {
+		s.dismiss(&p)
 		delete(s.is.Plans, h.ID())
 		return
 	}
-	s.is.Live += oneIf(!p.Over)
 	s.is.Plans[h.ID()] = p
 }
 
@@ -190,10 +185,12 @@ func (s *Steering) decide(h *kernel.Hearing, p *plan) {
 
 // advance takes a hearing toward a verdict for the questions that still lack one.
 func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Question) {
-	p.Over = false
 	waiting = slices.DeleteFunc(waiting, s.k.Held)
 	if len(waiting) == 0 {
-		s.k.Park(h, timed, s.now.Clock+quarantineCheck, record.Well)
+		s.k.Park(h, s.now.Clock, record.Well)
+		return
+	}
+	if !s.takeOn(h, p, waiting) {
 		return
 	}
 	waiting = slices.DeleteFunc(waiting, (*kernel.Question).Aside)
@@ -202,9 +199,6 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 		return
 	}
 	if h.Seats() == 0 {
-		if s.queues(h, waiting) {
-			return
-		}
 		p.Sure = slices.ContainsFunc(waiting, func(q *kernel.Question) bool { return s.startsSure(h, q) })
 	}
 	v := s.survey(h)
@@ -215,7 +209,7 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 		s.close(h)
 	}
 	switch {
-	case s.now.Clock >= p.limit(waiting):
+	case s.now.Clock >= s.limit(p, waiting):
 		trouble, _ := s.missing(v, p)
 		s.k.GiveUp(h, trouble)
 	case s.now.Clock < deadline(waiting) && s.readsAgain(v, want, waiting[0]):
@@ -241,7 +235,7 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 	if v.nextDue == never {
 		v.nextDue = s.now.Clock + 1
 	}
-	p.Alarm, p.Awaits = min(v.nextDue, p.limit(waiting)), v.awaits
+	p.Alarm, p.Awaits = min(v.nextDue, s.limit(p, waiting)), v.awaits
 }
 
 // close asks for two explanations, unless every seat must agree anyway.
@@ -330,7 +324,8 @@ func (s *Steering) windDown(h *kernel.Hearing, p *plan) {
 	if joined == 1 && h.Seats() <= 2*s.k.Roster().Committee && !h.OnWordings() {
 		keep /= repays
 	}
-	p.Over, p.Alarm, p.Awaits = true, h.Called().Clock+keep, 0
+	s.dismiss(p)
+	p.Alarm, p.Awaits = h.Called().Clock+keep, 0
 	if !shared || s.now.Clock >= p.Alarm || len(s.is.Plans) > 2*s.mostLive() {
 		s.k.Retire(h)
 	}

@@ -7,6 +7,7 @@
 //	settings.go    every number that can be tuned
 //	hearing.go     the next move in one hearing
 //	forecast.go    how many seats will probably be enough
+//	turns.go       which hearings may be under way, and when new questions are refused
 //	waiting.go     when too many answers are missing
 //	validators.go  who is present, and the pressure on them
 //	standing.go    who is benched
@@ -51,7 +52,8 @@ type state struct {
 	Misses  share             // of seats that do not end up agreeing
 
 	Plans map[record.HearingID]plan // one for each hearing in memory that has its draw
-	Live  int                       // how many of those are not yet over
+	Live  int                       // how many of those are under way
+	Lanes map[string]*lane          // by payer
 	Paid  map[[16]byte]payout       // by the pages that it rested on
 }
 
@@ -59,7 +61,8 @@ type state struct {
 type plan struct {
 	_        struct{} `cbor:",toarray"`
 	Alarm    Clock    // when to look at it again unasked
-	Entered  Clock    // when it was drawn, or last resumed
+	Payer    string   // in whose name it is under way; none if it is kept only to be shared
+	Entered  Clock    // since when
 	Looked   uint64   // the height of the last look at it
 	Awaits   uint64   // the bits of the validators that it expects, so that few are looked at when one leaves
 	Excused  ballot.Set
@@ -67,7 +70,6 @@ type plan struct {
 	Assessed int        // seats that have been counted toward their validators' standing
 	Sure     bool       // it was called with enough seats for a sure count
 	Passed   bool       // for some question
-	Over     bool       // it is kept only to be shared
 	Stuck    certificate.Moment
 }
 
@@ -80,7 +82,7 @@ type payout struct {
 
 // New returns the steering of a kernel on whose log nothing has happened yet.
 func New(k *kernel.Kernel, settings Settings) *Steering {
-	s := &Steering{k: k, is: state{Step: *newGauge(firstStep), Reading: map[string]*gauge{}, Plans: map[record.HearingID]plan{}, Paid: map[[16]byte]payout{}}}
+	s := &Steering{k: k, is: state{Step: *newGauge(firstStep), Reading: map[string]*gauge{}, Plans: map[record.HearingID]plan{}, Lanes: map[string]*lane{}, Paid: map[[16]byte]payout{}}}
 	s.Change(settings, nil)
 	return s
 }
@@ -156,6 +158,10 @@ func (s *Steering) Freeze() iter.Seq[[]byte] {
 	frozen.Plans, frozen.Paid, frozen.Reading = maps.Clone(frozen.Plans), maps.Clone(frozen.Paid), map[string]*gauge{}
 	for name, g := range s.is.Reading {
 		frozen.Reading[name] = new(*g)
+	}
+	frozen.Lanes = map[string]*lane{}
+	for payer, l := range s.is.Lanes {
+		frozen.Lanes[payer] = new(*l)
 	}
 	return func(yield func([]byte) bool) { yield(record.Encode(&frozen)) }
 }

@@ -160,11 +160,15 @@ func (s *Steering) strained() bool { return s.is.Lag > leastGrace/4 }
 // Swamped reports whether the validators are so far behind with their work that new questions
 // should be refused. A node does that by its own queue too, but a lying one would not.
 func (s *Steering) Swamped() bool {
+	return s.settings.MostBacklog > 0 && s.is.Pressure > percent(s.slowestReading(), s.settings.MostBacklog)
+}
+
+func (s *Steering) slowestReading() Clock {
 	usual := firstReading
 	for _, g := range s.is.Reading {
 		usual = max(usual, g.Usual)
 	}
-	return s.settings.MostBacklog > 0 && s.is.Pressure > percent(usual, s.settings.MostBacklog)
+	return usual
 }
 
 // drawLast puts those who are away, and then the benched, at the end of every draw, as far as a third goes.

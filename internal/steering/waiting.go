@@ -9,48 +9,11 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// Parked hearings wait in one of two lines.
 const (
-	queued kernel.Line = iota // for the network to be able to work; in the order that their patience ends
-	timed                     // for a few validators, or one subject's sources; in the order of their next tries
+	soonestRetry = 2 * time.Second
+	latestRetry  = 30 * time.Second // for validators; sources are given ever longer
+	checkEvery   = 500 * time.Millisecond
 )
-
-const (
-	quarantineCheck = 5 * time.Second
-	soonestRetry    = 2 * time.Second
-	latestRetry     = 30 * time.Second // for validators; sources are given ever longer
-	checkEvery      = 500 * time.Millisecond
-	resumeOver      = 12 * time.Second // as many as may be live are resumed in about this time
-)
-
-func (s *Steering) mostLive() int { return s.settings.MostLive * s.k.Roster().Size() }
-
-// room is how many more hearings may be under way. Each makes work for every node, so a
-// network that is short of processors finishes more by having fewer.
-func (s *Steering) room() int {
-	if s.strained() {
-		return s.mostLive()/3 - s.is.Live
-	}
-	return s.mostLive() - s.is.Live
-}
-
-// resume brings back the hearings whose time has come, and then the oldest of the queue, as there is room.
-func (s *Steering) resume() {
-	elapsed := min(s.now.Clock-s.is.Resumed, time.Second)
-	s.is.Resumed = s.now.Clock
-	room := min(int(Clock(s.mostLive())*elapsed/resumeOver)+1, s.room())
-	room -= s.k.Resume(queued, s.now.Clock, room)
-	if !s.dark() {
-		room -= s.k.Resume(timed, s.now.Clock, room)
-	}
-	if !s.dark() && !s.pressed() {
-		s.k.Resume(queued, never, room)
-	}
-	if s.k.Census().Parked > 0 && s.now.Clock >= s.is.Demanded+soonestRetry {
-		s.is.Demanded = s.now.Clock
-		s.k.Demand() // on a quiet log, those who have come back have no other way to show it
-	}
-}
 
 func deadline(waiting []*kernel.Question) Clock {
 	soonest := never
@@ -60,16 +23,10 @@ func deadline(waiting []*kernel.Question) Clock {
 	return soonest
 }
 
-// lastTry is the time that a hearing is given, if it begins or is resumed with little or no patience left.
-const lastTry = 15 * time.Second
-
 // limit is when the first of some questions must end its stage, even if seats are still at work.
-// Slowness is a fault like any other, and queues, repeats and wordings all come out of one patience.
-func (p *plan) limit(waiting []*kernel.Question) Clock {
-	if waiting[0].CanDoWithout() {
-		return deadline(waiting)
-	}
-	return max(deadline(waiting), p.Entered+lastTry)
+// The end of the patience only stops the waiting for those who are not.
+func (s *Steering) limit(p *plan, waiting []*kernel.Question) Clock {
+	return max(deadline(waiting), p.Entered) + mostChances*s.timeToFinish()
 }
 
 // retryBy is the latest time for the next try of a parked hearing. An appeal that
@@ -81,18 +38,25 @@ func (p *plan) retryBy(h *kernel.Hearing, waiting []*kernel.Question) Clock {
 	return deadline(waiting)
 }
 
-// queues parks a hearing that has no seats yet, if the network cannot take it on now.
-func (s *Steering) queues(h *kernel.Hearing, waiting []*kernel.Question) bool {
-	shortHanded := s.is.Present < ballot.Strictness{}.Floor(s.k.Roster().Size())
-	full := s.room() <= 0 || shortHanded && s.pressed()
-	if h.Appeal() { // It goes ahead of new questions, but holders' appeals have no ration to bound them.
-		full = s.is.Live >= 2*s.mostLive()
+// timeToFinish is how long a seat that is slow, or has a queue, is given at a time.
+func (s *Steering) timeToFinish() Clock {
+	return s.lastChance() + percent(s.is.Pressure, s.settings.Deadline)
+}
+
+// letsFinish reports whether a hearing that is stuck should be left alone, since seats are still at work on it. To
+// park it or give it up would have them drop that work. Liars can say that they are, so they must be many, or enough to decide.
+func (s *Steering) letsFinish(v *survey, p *plan, waiting []*kernel.Question) bool {
+	working, chances := v.excuses-v.stopped, Clock(mostChances)
+	late := s.now.Clock >= deadline(waiting)
+	if late || v.stopped > 0 { // Those that have stopped can be called again only by parking.
+		chances = 1
 	}
-	if !full || h.WasParked() || s.now.Clock >= deadline(waiting) {
-		return false
+	if late {
+		working += max(v.count[silent]-p.Withheld.Len(), 0)
 	}
-	s.k.Park(h, queued, deadline(waiting), record.Slow)
-	return true
+	t := waiting[0].Tally()
+	matter := working > v.stopped || working > 0 && t.Agreed.Len()+working >= t.Needs.Top().Bar
+	return matter && !s.dark() && s.now.Clock < p.Stuck.Clock+chances*s.timeToFinish()
 }
 
 // fewestExcuses are more than liars could give, with hardly an answer beside them.
@@ -128,15 +92,18 @@ func (s *Steering) wait(v *survey, p *plan, waiting []*kernel.Question) bool {
 	case withheld, s.k.Deserted(h) && waiting[0].CanDoWithout():
 		s.k.GiveUp(h, record.Well)
 		return false
+	case s.letsFinish(v, p, waiting):
+		s.k.Demand()
+		p.Alarm = s.now.Clock + checkEvery
 	case s.now.Clock >= until:
 		s.k.GiveUp(h, trouble)
 		return false
 	case s.dark():
-		s.k.Park(h, queued, until, trouble)
+		s.k.Park(h, s.now.Clock, trouble)
 	case s.unreadable(v, waiting):
-		s.k.Park(h, timed, min(s.now.Clock+max(age/2, soonestRetry), p.retryBy(h, waiting)), trouble)
+		s.k.Park(h, min(s.now.Clock+max(age/2, soonestRetry), p.retryBy(h, waiting)), trouble)
 	case s.now.Clock >= p.Stuck.Clock+s.parksAfter(v, p, waiting[0]):
-		s.k.Park(h, timed, min(s.now.Clock+min(max(age/8, soonestRetry), latestRetry), p.retryBy(h, waiting)), trouble)
+		s.k.Park(h, min(s.now.Clock+min(max(age/8, soonestRetry), latestRetry), p.retryBy(h, waiting)), trouble)
 	default:
 		s.k.Demand()
 		p.Alarm = s.now.Clock + checkEvery

@@ -107,7 +107,7 @@ func standing(h *hall.Hall, o *kernel.Open, until appealable) record.Standing {
 		}
 	}
 	if !o.Parked.IsZero() {
-		s.Trouble, s.Since, s.Until = o.Trouble, o.Parked.Unix, unixOf(h.Now(), o.Began().Clock+o.Limits.Patience)
+		s.Trouble, s.Since, s.Until = o.Trouble, o.Parked.Unix, unixOf(h.Now(), o.Began().Clock+o.Limits.Patience+o.KeptWaiting)
 	}
 	return s
 }

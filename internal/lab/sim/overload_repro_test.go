@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/lab/check"
 )
 
@@ -49,7 +48,6 @@ func tallyOverload(t *testing.T, source string) (tally overloadTally) {
 // With 64 slots their queues for the model grow, and they refuse. With the scenarios' own 384, most_live
 // is reached first. Nothing then refuses, and the surplus waits on disk until its patience is over.
 func TestOverloadIsRefusedAndWhatWasTakenIsAnswered(t *testing.T) {
-	known.Bug(t, "V1")
 	t.Parallel()
 	for name, load := range map[string]struct{ slots, rate int }{
 		"control, 64 slots": {64, 14},
@@ -76,7 +74,6 @@ faults: {paused: {share: 0}}`, load.rate, load.slots))
 // The models are out for 20 s, and the patience is ten minutes. The network is busy, but refuses nothing
 // and answers all that is asked afterward. What the outage parked is passed over until its patience ends.
 func TestAShortOutageOnABusyNetworkCostsNoAnswer(t *testing.T) {
-	known.Bug(t, "V3")
 	t.Parallel()
 	const outageEnds = time.Minute
 	for name, events := range map[string]string{

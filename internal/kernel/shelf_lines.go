@@ -1,0 +1,224 @@
+package kernel
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/shelving"
+)
+
+// A Line is where one payer's parked hearings wait. A hearing that several payers share stands in the
+// line of each, and comes back by whichever is quickest. So nobody waits behind another's questions.
+//
+// The questions of a contract in quarantine have a line of their own, which stands still until the release.
+type Line struct {
+	_        struct{} `cbor:",toarray"`
+	Payer    string
+	Contract string // if it was in quarantine
+}
+
+func (l Line) compare(m Line) int {
+	return cmp.Or(cmp.Compare(l.Payer, m.Payer), cmp.Compare(l.Contract, m.Contract))
+}
+
+// An Order is one of the two in which each line is kept.
+type Order uint8
+
+const (
+	ByTurn     Order = iota // by when a hearing is due; if that was at once, by when its first question was asked
+	ByDeadline              // by when the first of its questions runs out of patience
+	orders
+)
+
+func (l Line) prefix(by Order) []byte {
+	return append([]byte(lineTable+l.Payer+"\x00"+l.Contract+"\x00"), byte(by))
+}
+
+// A length is how many hearings are in a line, and how many of those were due at once.
+type length struct {
+	_                struct{} `cbor:",toarray"`
+	Hearings, Queued int
+}
+
+// A ticket is a hearing's place in one line, and the memory that it will need for that line's questions.
+type ticket struct {
+	_                struct{} `cbor:",toarray"`
+	Line             Line
+	Place            [orders]certificate.Clock
+	Questions, Bytes int
+}
+
+func (t *ticket) key(by Order, id record.HearingID) []byte {
+	return slices.Concat(t.Line.prefix(by), record.Number(uint64(t.Place[by])), record.Number(id))
+}
+
+// A parkedHearing is one that is on the shelf.
+type parkedHearing struct {
+	_          struct{} `cbor:",toarray"`
+	Saved      savedHearing
+	Tickets    []ticket
+	Since, Due certificate.Clock
+	Outage     certificate.Clock // the kernel's, when it was parked
+}
+
+// Park is a move: it puts a hearing and its questions on the shelf, until it is due and has its turn.
+// Waiting uses up no round, and the draw stays as it is. The last seats are let go if they have not
+// committed, since far fewer may do once the trouble is over.
+func (k *Kernel) Park(h *Hearing, due certificate.Clock, why record.Trouble) {
+	if !k.movable(h) || len(h.waiting) == 0 {
+		return
+	}
+	first := h.is.Parked.IsZero()
+	if first {
+		h.is.Parked = k.is.Now
+	}
+	h.is.Trouble = why
+	k.leave(h)
+	for n := h.Seats() - 1; n >= 0 && h.is.Record.Seats[n].Committed == 0; n-- {
+		h.is.Record.Seats, h.is.Steps = h.is.Record.Seats[:n], h.is.Steps[:n]
+	}
+	now := k.is.Now.Clock
+	p := &parkedHearing{Saved: h.saved(), Tickets: k.tickets(h, due), Since: now, Due: max(due, now), Outage: k.is.Outage}
+	k.host.Shelf.Put(hearingKey(h.ID()), record.Encode(p))
+	for _, t := range p.Tickets {
+		for by := range orders {
+			k.host.Shelf.Put(t.key(by, h.ID()), []byte{1})
+		}
+	}
+	k.count(p, +1)
+	for _, q := range h.waiting {
+		if first {
+			k.notify(Parked, q, q.is.Record.Stage())
+		}
+		q.hearing = nil
+		k.rest(q)
+	}
+	h.waiting = nil
+}
+
+func (k *Kernel) tickets(h *Hearing, due certificate.Clock) (tickets []ticket) {
+	places := map[Line]int{}
+	for _, q := range h.waiting {
+		line, turn := Line{Payer: q.payer}, due
+		if k.Held(q) {
+			line.Contract = q.is.Record.Contract
+		}
+		if due <= k.is.Now.Clock {
+			turn = q.Since()
+		}
+		if _, has := places[line]; !has {
+			places[line] = len(tickets)
+			tickets = append(tickets, ticket{Line: line, Place: [orders]certificate.Clock{turn, q.Deadline()}})
+		}
+		t := &tickets[places[line]]
+		t.Place[ByDeadline], t.Questions, t.Bytes = min(t.Place[ByDeadline], q.Deadline()), t.Questions+1, t.Bytes+q.is.Size
+	}
+	return tickets
+}
+
+func (k *Kernel) count(p *parkedHearing, n int) {
+	k.is.Census.Parked += n * len(p.Saved.Waiting)
+	for _, t := range p.Tickets {
+		l := k.is.Lines[t.Line]
+		l.Hearings += n
+		if p.Due == p.Since {
+			l.Queued += n
+		}
+		k.is.Lines[t.Line] = l
+		if l.Hearings == 0 {
+			delete(k.is.Lines, t.Line)
+		}
+	}
+}
+
+// Lines returns, in order, those that have hearings and are not standing still.
+func (k *View) Lines() []Line {
+	return slices.DeleteFunc(slices.SortedFunc(maps.Keys(k.is.Lines), Line.compare), func(l Line) bool {
+		return l.Contract != "" && k.host.Books.Held(l.Contract)
+	})
+}
+
+// Queued counts the hearings in a payer's line that wait for nothing but their turn.
+func (k *View) Queued(payer string) int { return k.is.Lines[Line{Payer: payer}].Queued }
+
+// NoteOutage is a move: it says that too few validators have been able to work since the last block.
+func (k *Kernel) NoteOutage() { k.is.Outage += k.is.Now.Clock - k.is.Elapsed.Clock }
+
+// keptWaiting returns for how long a hearing has been due, and passed over by a network that could work.
+// That is no fault, so it uses up no patience.
+func (k *View) keptWaiting(p *parkedHearing) certificate.Clock {
+	last := k.is.Elapsed.Clock
+	return max(min(last-p.Due, last-p.Since-(k.is.Outage-p.Outage)), 0)
+}
+
+// A Turn is what came of serving a line.
+type Turn struct {
+	Resumed []*Hearing
+	Next    certificate.Clock // the place of the first hearing that is due and was left, or 0
+	Cramped bool              // it was left for want of memory
+}
+
+// Resume is a move: it brings back so many of the hearings that are due in a line, and calls again each seat
+// that still owes them something. None passes another. The lines share a block's time for this equally.
+func (k *Kernel) Resume(line Line, by Order, most int) (turn Turn) {
+	var keys [][]byte
+	for key := range shelving.Under(k.host.Shelf, line.prefix(by), nil) {
+		if len(keys) > max(most, 0) || certificate.Clock(binary.BigEndian.Uint64(key)) > k.is.Now.Clock {
+			break
+		}
+		keys = append(keys, bytes.Clone(key))
+	}
+	lines, spent := work(len(k.is.Lines)), work(0)
+	for i, key := range keys {
+		turn.Next = certificate.Clock(binary.BigEndian.Uint64(key))
+		if i >= most || (lines * spent).over() {
+			break
+		}
+		p := k.parked(record.HearingID(binary.BigEndian.Uint64(key[8:])))
+		turn.Cramped = slices.ContainsFunc(p.Tickets, func(t ticket) bool {
+			return !k.host.Books.Fits(t.Line.Payer, t.Questions, t.Bytes, t.Line == line)
+		})
+		if turn.Cramped {
+			break
+		}
+		turn.Resumed, turn.Next = append(turn.Resumed, k.resume(p, &spent)), 0
+	}
+	return turn
+}
+
+func (k *View) parked(id record.HearingID) *parkedHearing {
+	return shelving.Decode[parkedHearing](k.host.Shelf.Get(hearingKey(id)))
+}
+
+func (k *Kernel) resume(p *parkedHearing, spent *work) *Hearing {
+	h := &Hearing{is: p.Saved.State}
+	k.host.Shelf.Delete(hearingKey(h.ID()))
+	for _, t := range p.Tickets {
+		for by := range orders {
+			k.host.Shelf.Delete(t.key(by, h.ID()))
+		}
+	}
+	k.count(p, -1)
+	h.is.Resumed = k.is.Now.Height
+	for _, id := range p.Saved.Waiting {
+		q := k.peek(id)
+		k.load(q)
+		q.is.KeptWaiting += k.keptWaiting(p)
+		spent.takeUp(q)
+		h.attach(q)
+	}
+	k.enter(h, k.host.Books.Case(h.is.Origin.Asker))
+	for i := range h.is.Record.Seats {
+		if kind, owes := h.owed(i); owes {
+			h.is.Record.Seats[i].Trouble, h.is.Steps[i].Since = record.Well, k.is.Now.Clock
+			k.assign(h, i, kind)
+		}
+	}
+	k.touch(h)
+	return h
+}

@@ -1,0 +1,178 @@
+package steering
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// Only so many hearings may be under way, and the rest wait in their payers' lines. Three rules
+// give each a turn, whatever anyone asks afterward:
+//
+//   - A payer may always have its equal share of the room, and more while there is any.
+//   - No new hearing passes an older one of the same payer that is due.
+//   - In each block, a line whose payer has room moves by at least one.
+//
+// The wait costs no patience, so it is the door that keeps it short: see [Steering.Crowded].
+
+// A lane is what steering knows of a payer that has hearings, under way or parked.
+type lane struct {
+	_       struct{} `cbor:",toarray"`
+	Live    int      // those that are under way
+	Stay    Clock    // for how long they have lately been, on average
+	Next    Clock    // the place of the first that is due and still parked, or 0
+	Owed    int      // turns that new hearings have given up to older ones, in this block
+	Cramped bool     // that first one waits for memory
+}
+
+const (
+	resumeOver = 12 * time.Second // as many as may be live are resumed in about this time
+	firstStay  = 10 * time.Second
+	stayMemory = 64 // hearings
+	// longestQueue is the longest that a new question is let wait for its turn, however patient it is.
+	longestQueue = 10 * time.Minute
+)
+
+func (s *Steering) lane(payer string) *lane {
+	if s.is.Lanes[payer] == nil {
+		s.is.Lanes[payer] = &lane{Stay: firstStay}
+	}
+	return s.is.Lanes[payer]
+}
+
+func (s *Steering) mostLive() int { return s.settings.MostLive * s.k.Roster().Size() }
+
+// capacity is how many hearings may be under way. Each makes work for every node, so a
+// network that is short of processors finishes more by having fewer.
+func (s *Steering) capacity() int {
+	if s.strained() {
+		return s.mostLive() / 3
+	}
+	return s.mostLive()
+}
+
+func (s *Steering) share(capacity int) int { return max(capacity/len(s.is.Lanes), 1) }
+
+// room is how many more hearings a payer may have under way.
+func (s *Steering) room(l *lane, capacity int) int {
+	return max(capacity-s.is.Live, s.share(capacity)-l.Live)
+}
+
+// admit lets a hearing be under way, in a payer's name.
+func (s *Steering) admit(p *plan, payer string) {
+	p.Payer = payer
+	s.lane(payer).Live++
+	s.is.Live++
+}
+
+// dismiss frees the room of a hearing, if it has any.
+func (s *Steering) dismiss(p *plan) {
+	if p.Payer == "" {
+		return
+	}
+	l := s.lane(p.Payer)
+	l.Stay += (s.now.Clock - p.Entered - l.Stay) / stayMemory
+	l.Live--
+	s.is.Live--
+	p.Payer = ""
+}
+
+// takeOn finds room for a hearing that questions wait on, or else parks it and reports false. It is under way
+// in the name of one of their payers, so nobody can keep another's room by joining its hearings.
+func (s *Steering) takeOn(h *kernel.Hearing, p *plan, waiting []*kernel.Question) bool {
+	if slices.ContainsFunc(waiting, func(q *kernel.Question) bool { return q.Payer() == p.Payer }) {
+		return true
+	}
+	s.dismiss(p)
+	first := slices.IndexFunc(waiting, func(q *kernel.Question) bool { return h.Seats() > 0 || s.mayStart(h, q) })
+	if first >= 0 {
+		s.admit(p, waiting[first].Payer())
+		p.Entered = s.now.Clock
+		return true
+	}
+	l := s.lane(waiting[0].Payer())
+	l.Next = min(cmp.Or(l.Next, never), waiting[0].Since())
+	l.Owed += oneIf(!s.shortHanded())
+	s.k.Park(h, s.now.Clock, record.Slow)
+	return false
+}
+
+func (s *Steering) mayStart(h *kernel.Hearing, q *kernel.Question) bool {
+	l := s.lane(q.Payer())
+	if h.Appeal() || h.OnWordings() || q.Repeats() > 0 {
+		// What has begun goes ahead of new questions. But holders' appeals have no ration to bound them.
+		return s.room(l, 2*s.mostLive()) > 0
+	}
+	return s.room(l, s.capacity()) > 0 && (l.Next == 0 || q.Since() < l.Next) && !s.shortHanded()
+}
+
+// shortHanded reports whether too few are present to decide anything, and those have a queue.
+func (s *Steering) shortHanded() bool {
+	return s.is.Present < ballot.Strictness{}.Floor(s.k.Roster().Size()) && s.pressed()
+}
+
+// resume serves the lines, and first those of the payers that have least under way.
+// While the network cannot work, it takes up only what has run out of patience.
+func (s *Steering) resume() {
+	elapsed, by := min(s.now.Clock-s.is.Resumed, time.Second), kernel.ByTurn
+	s.is.Resumed = s.now.Clock
+	if s.dark() {
+		s.k.NoteOutage()
+		by = kernel.ByDeadline
+	}
+	lines, lined := s.k.Lines(), map[string]bool{}
+	for _, line := range lines {
+		s.lane(line.Payer)
+		lined[line.Payer] = true
+	}
+	maps.DeleteFunc(s.is.Lanes, func(payer string, l *lane) bool { return l.Live == 0 && !lined[payer] })
+	for _, l := range s.is.Lanes {
+		l.Next, l.Cramped = 0, false
+	}
+	slices.SortStableFunc(lines, func(a, b kernel.Line) int { return s.lane(a.Payer).Live - s.lane(b.Payer).Live })
+	for _, line := range lines {
+		s.serve(line, by, elapsed)
+	}
+	if len(lines) > 0 && s.now.Clock >= s.is.Demanded+soonestRetry {
+		s.is.Demanded = s.now.Clock
+		s.k.Demand() // on a quiet log, those who have come back have no other way to show it
+	}
+}
+
+func (s *Steering) serve(line kernel.Line, by kernel.Order, elapsed Clock) {
+	l := s.lane(line.Payer)
+	turn := s.k.Resume(line, by, min(s.room(l, s.capacity()), s.pace(l, elapsed)+l.Owed))
+	for _, h := range turn.Resumed {
+		p := plan{Entered: s.now.Clock}
+		s.admit(&p, line.Payer)
+		s.is.Plans[h.ID()] = p
+	}
+	l.Next, l.Owed, l.Cramped = cmp.Or(l.Next, turn.Next), 0, l.Cramped || turn.Cramped
+}
+
+// pace is by how many hearings a line may shorten in a block. For the busiest payers it
+// falls as the models' queue grows, since more hearings would only wait there instead.
+func (s *Steering) pace(l *lane, elapsed Clock) int {
+	pace := int(Clock(s.mostLive()) * elapsed / resumeOver)
+	if s.pressed() && l.Live*len(s.is.Lanes) >= s.is.Live {
+		reading := s.slowestReading()
+		pace = int(Clock(pace) * max(reading-s.is.Pressure, 0) / (2 * reading))
+	}
+	return pace + 1
+}
+
+// Crowded reports whether a payer's new question should be refused, since it would wait for its turn for
+// over half of its patience, or take memory that an older one waits for. An outage is no reason to refuse.
+func (s *Steering) Crowded(payer string, patience Clock) bool {
+	l := s.is.Lanes[payer]
+	if l == nil || s.dark() {
+		return false
+	}
+	wait := l.Stay * Clock(s.k.Queued(payer)) / Clock(max(l.Live, s.share(s.capacity())))
+	return l.Cramped || wait > min(patience/2, longestQueue)
+}
