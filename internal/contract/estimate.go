@@ -63,16 +63,13 @@ func (x *estimator) fixedSteps(e ast.Expr) (steps int) {
 	return steps
 }
 
-// presenceSteps counts what has() and .? take, since they compare a field with its default.
+// presenceSteps counts what it takes to compare a field with its default, as has() does, and selecting from an optional.
 func (x *estimator) presenceSteps(e ast.Expr) int {
-	operand, name := e.AsSelect().Operand(), e.AsSelect().FieldName()
-	if call := e.AsCall(); call.FunctionName() == operators.OptSelect {
-		field, _ := call.Args()[1].AsLiteral().(types.String)
-		operand, name = call.Args()[0], string(field)
-	} else if !e.AsSelect().IsTestOnly() {
+	if e.Kind() != ast.SelectKind {
 		return 0
 	}
-	if f := x.shapeOf(x.tree.GetType(operand.ID()), name); f != nil {
+	of := x.tree.GetType(e.AsSelect().Operand().ID())
+	if f := x.shapeOf(of, e.AsSelect().FieldName()); f != nil && (e.AsSelect().IsTestOnly() || of.Kind() == types.OpaqueKind) {
 		return comparingSteps(f.fallback)
 	}
 	return 0

@@ -168,3 +168,172 @@ func TestAttackSharingAHearingThatIsCostlyToCount(t *testing.T) {
 		t.Errorf("%d ended, %d of them in one block", len(s.ended), most)
 	}
 }
+
+// An appeal is parked because its sites are down, and later claims on its policy are accepted and wait behind it, in
+// memory. Once those fill the application's room, the appeal is never taken up again: that needs room, and only it can free any.
+// Its patience is not looked at either. Everyone is honest, and the settings are the defaults.
+func TestClaimsBehindAParkedAppealNeverEnd(t *testing.T) {
+	for name, each := range map[string]int{"control": 3600, "the application's room fills": 3700} {
+		t.Run(name, func(t *testing.T) {
+			n := newInsurance(t)
+			n.unverified = true
+			n.publishExample("port_closure")
+			const policies = 7 // the room of one application among 16 validators is 25,600 questions
+			for p := range policies {
+				n.policy("port_closure", fmt.Sprint("p", p), insuredPort)
+			}
+			n.skipTo(5 * insuredDay)
+			closure := insuredClosure(insuredDay, 60)
+			n.mind = func(duty kernel.Duty) conduct {
+				return conduct{answer: map[bool]string{true: "no-pages", false: closure}[duty.Appeal]}
+			}
+			var heads []record.QuestionID
+			for p := range policies {
+				r := n.signed("payer", record.Ask, fmt.Sprint("p", p), `{"incident":"gale"}`)
+				n.request(r)
+				heads = append(heads, record.QuestionFor(r.App, r.Key))
+			}
+			n.pass(4 * time.Second)
+			for _, id := range heads {
+				n.send(record.Appeal, id.String(), "")
+			}
+			n.pass(time.Minute)
+			for range each / 100 { // 1,400 claims a second; any that are refused are not sent again
+				for i := range 100 * policies {
+					n.request(n.signed("payer", record.Ask, fmt.Sprint("p", i%policies), "{}"))
+				}
+				n.block()
+			}
+			n.pass(10 * time.Second)
+
+			n.mind = nil // the sites are back
+			n.allAnswer(closure)
+			for i := 0; i < int(3*n.cfg.Patience/blockTime) && n.hall.Open() > 0; i++ {
+				n.block()
+			}
+			if n.hall.Open() > 0 {
+				r := n.signed("payer", record.Ask, "over-48", "{}")
+				t.Errorf("three times the patience after the sites came back, %d acknowledged questions are open and %d have ended: %+v. A question on another contract gets: %v",
+					n.hall.Open(), len(n.ended), n.hall.Census(), n.hall.Vet(&r))
+			}
+		})
+	}
+}
+
+// Promise 1. Nobody lies, and every setting is the default. Six policies each have one appeal parked, because the pages
+// of that incident are down. Later claims on them are accepted, and wait in memory, until the application is full.
+// A parked hearing is resumed only if its application is not full, and only that hearing can make room.
+func TestAParkedAppealIsNeverResumedOnceThoseBehindItFillTheHall(t *testing.T) {
+	for name, claims := range map[string]int{"control, with room left": 12_000, "full": 24_000} {
+		t.Run(name, func(t *testing.T) {
+			c := newCrowd(t, 7)
+			c.unverified = true
+			const policies = 6
+			var heads []record.QuestionID
+			for p := range policies {
+				c.mustTake(record.Request{Kind: record.Create, App: "payer", Subject: "plain",
+					Body: fmt.Appendf(nil, `[{"id": "p%d", "params": {"threshold": 48}, "appellants": ["claimant"]}]`, p)})
+			}
+			agrAll(c, `{"hours": 31}`)
+			for p := range policies {
+				heads = append(heads, c.ask(fmt.Sprint("p", p), "gale"))
+			}
+			agrAwait(c, heads[0])
+			c.mind = func(d kernel.Duty) conduct {
+				if d.Appeal {
+					return conduct{answer: "no-pages"}
+				}
+				return reads(31)
+			}
+			for _, id := range heads {
+				c.appeal(id, certificate.Claimant)
+			}
+			for block := range claims / 600 { // 1,200 claims a second
+				for i := range 600 {
+					c.ask(fmt.Sprint("p", i%policies), fmt.Sprint("later-", block))
+				}
+				c.block()
+			}
+			acknowledged := c.hall.Open()
+
+			agrAll(c, `{"hours": 31}`) // The pages are back, after under a minute.
+			for i := 0; i < int(3*time.Hour/blockTime) && c.hall.Open() > 0; i++ {
+				c.block()
+			}
+			if open := c.hall.Open(); open > 0 {
+				c.ask("over-48", "elsewhere")
+				t.Errorf("three hours after the outage, with a patience of %v, %d of %d acknowledged questions have not ended: %+v.\nA claim on another policy gets: %v",
+					c.cfg.Patience, open, acknowledged, c.hall.Census(), c.block().Replies[0].Refusal)
+			}
+		})
+	}
+}
+
+// Resume asks only whether the first question on a hearing has room. So an application that keeps itself
+// full also keeps parked the questions of other applications that share the hearing.
+func TestAFullApplicationKeepsAnothersQuestionParked(t *testing.T) {
+	for name, fills := range map[string]bool{"control": false, "full": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCrowd(t, 7, func(cfg *hall.Config) { cfg.MaxOpen, cfg.Patience = 100, time.Minute })
+			c.unverified = true
+			c.mustTake(record.Request{Kind: record.Create, App: "claimant", Subject: "plain", Body: []byte(`[{"id": "own", "params": {"threshold": 48}}]`)})
+			agrAll(c, "no-pages")
+			c.ask("over-48", "gale")
+			c.request(record.Request{Kind: record.Ask, App: "claimant", Key: "k", Subject: "own", Body: []byte(`{"incident": "gale"}`)})
+			c.run(10 * time.Second)
+			agrAll(c, `{"hours": 60}`)
+			for range 10 * time.Minute / blockTime {
+				for i := 0; i < 100 && fills; i++ { // Most are refused. They come before Resume, so they take any room.
+					c.ask("over-60", "fog")
+				}
+				c.block()
+			}
+			if id := record.QuestionFor("claimant", "k"); c.ended[id] == nil {
+				t.Errorf("an application with one question open has it %s ten minutes after the outage, with a patience of a minute", c.hall.Record(id).Status)
+			}
+		})
+	}
+}
+
+// A parked hearing's questions take no room, and all come back at once if there is room for one. Answers that wait behind
+// a parked question stay in memory. So one application can take more than all of the room, and keep it. All settings are the defaults.
+func TestOneApplicationShutsTheHallToAllOthers(t *testing.T) {
+	for name, hidden := range map[string]int{"control": 0, "with 5,000 more on one parked hearing": 5000} {
+		t.Run(name, func(t *testing.T) {
+			const policies = 8
+			l := newLedgerHall(t, 4)
+			l.unverified = true
+			ledgerOwnPolicy(l, "")
+			l.must("payer", record.Publish, "", fmt.Sprintf(template, "hog", "", "", everyTime+"order: submission\npatience: 30d"))
+			askAll := func(n int, incident string) {
+				requests := make([]record.Request, n)
+				for i := range requests {
+					requests[i] = l.sign("payer", record.Ask, fmt.Sprint("hog-", i%policies), fmt.Sprintf(`{"incident":%q}`, incident))
+				}
+				l.say(0, 0, record.Records{Requests: requests})
+				l.runFor(5 * time.Second)
+			}
+			for i := range policies {
+				l.create("hog", fmt.Sprint("hog-", i), `{"threshold":48}`, "")
+			}
+			// The sites are the application's own. One page stays down, one is down for a while, and one is up.
+			l.pages["first"], l.pages["hidden"], l.pages["plain"] = "no-pages", "no-pages", `{"hours":3}`
+			askAll(policies, "first")
+			askAll(hidden, "hidden")
+			l.runFor(10 * time.Minute) // by now it is seldom tried again
+			for range 4 {              // just short of its four fifths
+				askAll(l.cfg.MaxOpen/5-10, "plain")
+			}
+			l.pages["hidden"] = `{"hours":3}`
+			l.runFor(10 * time.Minute)
+			l.order(record.Suspend, "payer")
+			l.runFor(time.Hour)
+
+			ask := l.sign("claimant", record.Ask, "own", `{"incident":"storm"}`)
+			if refusal := l.offer(ask); refusal != nil {
+				t.Errorf("an hour after it was suspended, it has %d questions in a hall for %d. Another application's only question gets %q",
+					l.hall.Books().Accounts["payer"].Open, l.cfg.MaxOpen, refusal)
+			}
+		})
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -164,5 +165,18 @@ func TestSavedUpQuestionsOnALongHistoryAreLetGoAtOnce(t *testing.T) {
 	}
 	if slowest > 10*time.Second || n.hall.Open() > 0 {
 		t.Errorf("with %d questions waiting, the slowest block took %v, and %d are still open", waiting, slowest, n.hall.Open())
+	}
+}
+
+// has() compares a field with its default, which here differs only in its last item.
+func TestAskingWhetherAFieldIsSetIsPricedByItsDefault(t *testing.T) {
+	work := func(items int) time.Duration {
+		source := fmt.Sprintf("name: heavy\nargs: {a: {type: list, of: int, max: 256, default: %s}}\n%s", insuredList(items, "1"), insuredPlainEnd)
+		loop := insuredList(50, "1") + ".all(i, has(args.a))"
+		return must(contract.Parse([]byte(strings.Replace(source, "Is it so?", "'{{ "+loop+" }}'", 1)))).Work.Question
+	}
+	const comparison = 50 * time.Nanosecond
+	if more := work(256) - work(1); more < 50*255*comparison {
+		t.Errorf("12,750 more comparisons are priced at %v", more)
 	}
 }

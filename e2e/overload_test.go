@@ -16,6 +16,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/examples"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/lab/dev"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
 	"github.com/tallyhall/tallyhall/internal/lab/world/server"
@@ -24,6 +25,7 @@ import (
 // Four real validators with the default settings. One application asks 100 questions a second, a hundredth of its
 // ration, about sites that hang. Another asks clear claims, with a patience of 30 s, about sites that work.
 func TestOneApplicationsHangingSitesDoNotStopAnother(t *testing.T) {
+	known.Long(t)
 	const claims, floodRate, wait = 30, 100, 80 * time.Second
 	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Minute)
 	defer cancel()

@@ -17,7 +17,7 @@ type overloadTally struct {
 	all                   []*claim
 }
 
-// tallyOverload plays a scenario to its end. The lab's checker must find nothing, as it does today.
+// tallyOverload plays a scenario to its end. The lab's checker must find nothing.
 func tallyOverload(t *testing.T, source string) (tally overloadTally) {
 	t.Helper()
 	sim := must(newSimulation(parse(source), options()))

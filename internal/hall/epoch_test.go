@@ -99,34 +99,48 @@ func TestAClaimWhoseTextMattersOutlastsAChange(t *testing.T) {
 	}
 }
 
-// A quarantine is an order, and no fault: "its open ones wait". But their patience runs out meanwhile, so once
-// they are released the first trouble, however short, ends them as a fault that outlasted the patience.
-func TestAQuarantineDoesNotUseUpThePatience(t *testing.T) {
-	honest := conduct{answer: `{"hours": 53}`}
-	for _, held := range []time.Duration{time.Minute, 2 * time.Hour} { // The patience is an hour, so the first is the control.
-		t.Run(held.String(), func(t *testing.T) {
-			s := newStage(t, hall.DefaultConfig(make([]hall.Member, 7)))
-			s.alone = true
-			s.allAnswer(honest.answer)
-			order := func(action record.OrderAction, serial uint64) {
-				for v := range record.Validator(5) {
-					body := record.OrderBody{Validator: v, Action: action, Target: "over-48", Serial: serial}
-					s.say(0, v, record.Records{Requests: []record.Request{{Kind: record.Order, Body: body.Encode()}}})
+// agrExcludesStrikes has an award that reads a text which models compare.
+const agrExcludesStrikes = `
+name: excludes
+params: {threshold: number}
+args: {incident: {type: slug, default: latest}}
+sources: '["http://a.example/" + args.incident, "http://b.example/" + args.incident]'
+prompt: How long was it closed, from when, and why?
+answer: {hours: number, began: time, cause: text}
+equivalence: {hours: {within: 2}, began: {within: 5s}, cause: {principle: They name the same cause.}}
+incident: {began: began, within: 30s}
+award: 'answer.hours > params.threshold && !answer.cause.contains("strike") ? 100 : 0'
+`
+
+// Promises 7 and 8. A count has passed, and its text is being weighed when an epoch removes 12 honest validators of 100.
+// Under a third of either set lie. A hearing on the subject would be drawn afresh, but one on wordings is not.
+func TestAnEpochDuringWordingsVoidsAClearClaim(t *testing.T) {
+	known.Bug(t, "H14")
+	for name, onWordings := range map[string]bool{"control, during the first hearing": false, "during the wordings": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCrowd(t, 100)
+			c.run(40 * time.Second)
+			agrPolicy(c, "excludes", agrExcludesStrikes, `{"threshold": 48}`)
+			c.run(20 * time.Second)
+			changed := false
+			c.mind = func(d kernel.Duty) conduct {
+				if (d.Offered != nil) == onWordings && !changed {
+					next := c.hall.Config()
+					next.Members = slices.Clone(next.Members)
+					for v := 88; v < 100; v++ {
+						next.Members[v].Gone = true
+					}
+					c.change, changed = &hall.Change{Config: next}, true
 				}
+				if d.To < 29 && changed { // the most liars that 88 validators allow
+					return conduct{answer: "withhold"}
+				}
+				return began(50*time.Second, "gale")
 			}
-			s.mustTake(record.Request{Kind: record.Ask, App: "payer", Key: "q", Subject: "over-48", Body: []byte("{}")})
-			order(record.Quarantine, 0)
-			keysRun(s, held)
-			order(record.Release, 1)
-			keysAllBehave(s, conduct{answer: "no-pages"}) // The sites are down for ten seconds.
-			keysRun(s, 10*time.Second)
-			keysAllBehave(s, honest)
 			id := record.QuestionFor("payer", "q")
-			for s.ended[id] == nil {
-				s.block()
-			}
-			if q := s.ended[id]; q.Status != certificate.Final {
-				t.Errorf("after a fault of ten seconds the claim is %s: %s", q.Status, q.Reason)
+			c.mustTake(record.Request{Kind: record.Ask, App: "payer", Key: "q", Subject: "excludes", Body: []byte("{}")})
+			if q := agrEnd(c, id); q.Status != certificate.Final {
+				t.Errorf("every honest validator agrees, and it is undetermined (%s): %s", q.Cause, q.Reason)
 			}
 		})
 	}

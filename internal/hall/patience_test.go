@@ -1,0 +1,205 @@
+package hall_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// TestSlowSeatsAreLetFinish has only honest validators, and no fault. One subject takes each
+// of them 6 s that cannot be remembered, as when sites conflict and are waited for and fetched again.
+// Each says that it is slow as soon as that is unusual, and drops its work when it is released, as a judge does.
+func TestSlowSeatsAreLetFinish(t *testing.T) {
+	const takes = 6 * time.Second
+	for _, validators := range []int{15, 17, 40, 400} { // The first is the control.
+		t.Run(fmt.Sprint(validators), func(t *testing.T) {
+			cfg := hall.DefaultConfig(make([]hall.Member, validators))
+			cfg.Patience = 10 * time.Minute
+			s := newStage(t, cfg)
+			s.alone = true
+			s.allAnswer("silent") // so the stage only reveals for them
+			s.request(record.Request{Kind: record.Ask, App: "payer", Key: "q", Subject: "over-60", Body: []byte(`{"incident": "gale"}`)})
+
+			type work struct {
+				duty kernel.Duty
+				done time.Time
+			}
+			id, asked, working, dropped := record.QuestionFor("payer", "q"), s.now, map[record.Validator]work{}, 0
+			for s.ended[id] == nil && s.now.Sub(asked) < time.Hour {
+				for _, duty := range s.block().Duties {
+					_, busy := working[duty.To]
+					switch {
+					case duty.Kind == kernel.Sit && !busy:
+						working[duty.To] = work{duty, s.now.Add(takes)}
+						s.say(0, duty.To, record.Records{Excuses: []record.Excuse{{Hearing: duty.Hearing, Trouble: record.Slow}}})
+					case duty.Kind == kernel.Release && busy:
+						delete(working, duty.To)
+						dropped++
+					}
+				}
+				for v := range record.Validator(validators) {
+					if w, busy := working[v]; busy && !s.now.Before(w.done) {
+						delete(working, v)
+						s.sit(w.duty, conduct{answer: `{"hours": 53}`}, record.Salt{byte(v)})
+					}
+				}
+			}
+			q := s.ended[id]
+			if took := s.now.Sub(asked); q == nil || q.Status != certificate.Final || took > time.Minute {
+				t.Fatalf("every seat would answer in %v, but the question took %v, and %d seats were made to drop their work; it ended %v %q", takes, took, dropped, q.Status, q.Reason)
+			}
+		})
+	}
+}
+
+// Promise 8. Nobody lies, the patience is an hour, and a reading takes 8 s. The question's pages are down for well under an hour.
+// The pause has grown so long that the next try is at the very end of the patience, and that try is cut off after 15 s.
+func TestAnOutageShorterThanThePatienceCostsTheAnswer(t *testing.T) {
+	for _, outage := range []time.Duration{20 * time.Minute, 30 * time.Minute, 45 * time.Minute, 50 * time.Minute, 55 * time.Minute} {
+		t.Run(outage.String(), func(t *testing.T) {
+			t.Parallel()
+			c := newCrowd(t, 100)
+			agrSlow(c, func(record.Validator) time.Duration { return 8 * time.Second })
+			agrAll(c, `{"hours": 60}`)
+			for range 10 { // Steering learns how long a reading takes.
+				c.claim(1, 1)
+				c.finish()
+			}
+			agrAll(c, "no-pages")
+			id := c.ask("over-48", "gale")
+			c.run(outage)
+			agrAll(c, `{"hours": 60}`)
+			if q := agrEnd(c, id); q.Paid == 0 {
+				t.Errorf("the pages were back after %v, and after %v it is %s", outage, q.Ended.Clock-q.Asked.Clock, agrTell(q))
+			}
+		})
+	}
+}
+
+// Promises 7 and 8. A claim is pending when its contract is quarantined for two hours. Nothing else is wrong, except that in one
+// case a reading takes 8 s, and in another a third withhold their reveals. Without the quarantine, each is paid.
+func TestAQuarantineUsesUpThePatience(t *testing.T) {
+	for _, test := range []struct {
+		name       string
+		quarantine time.Duration
+		reading    time.Duration
+		liar       conduct
+	}{
+		{"control, slow and a short quarantine", time.Minute, 8 * time.Second, reads(60)},
+		{"slow", 2 * time.Hour, 8 * time.Second, reads(60)},
+		{"control, withheld and a short quarantine", time.Minute, 3 * time.Second, conduct{answer: "withhold"}},
+		{"withheld", 2 * time.Hour, 3 * time.Second, conduct{answer: "withhold"}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			c := newCrowd(t, 100)
+			agrSlow(c, func(record.Validator) time.Duration { return test.reading })
+			agrAll(c, `{"hours": 60}`)
+			for range 10 {
+				c.claim(1, 1)
+				c.finish()
+			}
+			c.divide(test.liar, reads(60))
+			id := c.ask("over-48", "gale")
+			c.block()
+			agrOrder(c, record.Quarantine, "over-48")
+			c.run(test.quarantine)
+			agrOrder(c, record.Release, "over-48")
+			released := c.hall.Now().Clock
+			if q := agrEnd(c, id); q.Paid == 0 {
+				t.Errorf("%v after its release it is %s", q.Ended.Clock-released, agrTell(q))
+			}
+		})
+	}
+}
+
+// A quarantine is an order, and no fault: "its open ones wait". But their patience runs out meanwhile, so once
+// they are released the first trouble, however short, ends them as a fault that outlasted the patience.
+func TestAQuarantineDoesNotUseUpThePatience(t *testing.T) {
+	honest := conduct{answer: `{"hours": 53}`}
+	for _, held := range []time.Duration{time.Minute, 2 * time.Hour} { // The patience is an hour, so the first is the control.
+		t.Run(held.String(), func(t *testing.T) {
+			s := newStage(t, hall.DefaultConfig(make([]hall.Member, 7)))
+			s.alone = true
+			s.allAnswer(honest.answer)
+			order := func(action record.OrderAction, serial uint64) {
+				for v := range record.Validator(5) {
+					body := record.OrderBody{Validator: v, Action: action, Target: "over-48", Serial: serial}
+					s.say(0, v, record.Records{Requests: []record.Request{{Kind: record.Order, Body: body.Encode()}}})
+				}
+			}
+			s.mustTake(record.Request{Kind: record.Ask, App: "payer", Key: "q", Subject: "over-48", Body: []byte("{}")})
+			order(record.Quarantine, 0)
+			keysRun(s, held)
+			order(record.Release, 1)
+			keysAllBehave(s, conduct{answer: "no-pages"}) // The sites are down for ten seconds.
+			keysRun(s, 10*time.Second)
+			keysAllBehave(s, honest)
+			id := record.QuestionFor("payer", "q")
+			for s.ended[id] == nil {
+				s.block()
+			}
+			if q := s.ended[id]; q.Status != certificate.Final {
+				t.Errorf("after a fault of ten seconds the claim is %s: %s", q.Status, q.Reason)
+			}
+		})
+	}
+}
+
+// The timed line is not looked at while most models are down, so what is parked there outlives its patience.
+func TestAQuestionOutlivesItsPatienceWhileTheModelsAreDown(t *testing.T) {
+	c := newCrowd(t, 40)
+	c.allAnswer("no-pages")
+	before := c.ask("over-48", "gale")
+	c.run(2 * time.Minute)
+	c.allAnswer("no-model")
+	c.run(5 * time.Second)
+	control := c.ask("over-60", "fog")
+	c.run(3 * time.Hour)
+	if c.ended[control] == nil {
+		t.Fatal("the control did not end")
+	}
+	if c.ended[before] == nil {
+		t.Errorf("with a patience of %v, the later question ended after %v, and the earlier is still %s after 3h",
+			c.cfg.Patience, c.ended[control].Ended.Clock-c.ended[control].Asked.Clock, c.hall.Record(before).Status)
+	}
+}
+
+// Of ten validators, three liars commit and never reveal, two honest ones slip, and one honest one cannot vote,
+// which the hall knows. The reason, which is sealed with the result, accuses that one with the liars.
+func TestOnlyThoseWhoWithheldAreNamed(t *testing.T) {
+	known.Bug(t, "V4")
+	t.Parallel()
+	const unable = 8
+	for _, trouble := range []string{"down", "no-model", "no-pages"} {
+		t.Run(trouble, func(t *testing.T) {
+			t.Parallel()
+			c := newCrowd(t, 10)
+			for v := range record.Validator(10) {
+				switch {
+				case c.lies(v):
+					c.behave(v, conduct{answer: "withhold"})
+				case v == unable:
+					c.behave(v, conduct{answer: trouble})
+				case v < 5:
+					c.behave(v, reads(80))
+				default:
+					c.behave(v, reads(60))
+				}
+			}
+			id := c.ask("over-48", "kessa")
+			c.finish()
+			_, named, found := strings.Cut(c.ended[id].Reason, "withheld their answers:")
+			if !found || strings.Contains(named, fmt.Sprint("v", unable)) {
+				t.Errorf("v%d is honest and %s, and the reason is: %s", unable, trouble, c.ended[id].Reason)
+			}
+		})
+	}
+}

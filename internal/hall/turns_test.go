@@ -1,0 +1,266 @@
+package hall_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// ledgerFlood has the application "payer" ask so many questions in the next block, each on a subject of its own.
+func ledgerFlood(l *ledgerHall, policy string, n int) {
+	requests := make([]record.Request, n)
+	for i := range requests {
+		requests[i] = l.sign("payer", record.Ask, policy, fmt.Sprintf(`{"incident":"flood-%d"}`, l.keys))
+	}
+	l.say(0, 0, record.Records{Requests: requests})
+}
+
+// ledgerOutage has every model down while something is done, and for five seconds either side.
+func ledgerOutage(l *ledgerHall, meanwhile func()) {
+	mind := l.mind
+	l.mind = nil
+	l.allAnswer("no-model")
+	l.runFor(5 * time.Second)
+	meanwhile()
+	l.runFor(5 * time.Second)
+	l.mind = mind
+	for v := range record.Validator(len(l.down)) {
+		l.behave(v, conduct{})
+	}
+}
+
+// Room for a hearing is freed in the middle of a block, and that block's new questions take it. Those
+// that are parked get only what is left when the next begins. All settings are the defaults, and nobody lies.
+func TestNewQuestionsTakeAllTheRoomFromParkedOnes(t *testing.T) {
+	const patience = 20 * time.Second
+	for name, perBlock := range map[string]int{"control": 50, "600 questions a second": 300} {
+		t.Run(name, func(t *testing.T) {
+			l := newLedgerHall(t, 4)
+			l.unverified = true
+			ledgerOwnPolicy(l, fmt.Sprint("patience: ", patience))
+			for range 20 {
+				ledgerFlood(l, "over-48", perBlock)
+				l.step()
+			}
+			// Another application asks once in each of ten blocks.
+			var asked []record.QuestionID
+			for range 10 {
+				ledgerFlood(l, "over-48", perBlock)
+				r := l.sign("claimant", record.Ask, "own", `{"incident":"storm"}`)
+				l.request(r)
+				if replies := l.step().Replies; replies[len(replies)-1].Refusal == nil {
+					asked = append(asked, record.QuestionFor(r.App, r.Key))
+				}
+			}
+			before, since := len(l.ended), l.hall.Now()
+			for range 6 * patience / blockTime {
+				ledgerFlood(l, "over-48", perBlock)
+				l.step()
+			}
+			open, later := 0, 0
+			for _, id := range asked {
+				if l.ended[id] == nil {
+					open++
+				}
+			}
+			for _, q := range l.ended {
+				if q.Asked.Height > since.Height {
+					later++
+				}
+			}
+			if open > 0 || len(asked) == 0 {
+				t.Errorf("with a patience of %v, %d of the other application's %d acknowledged questions are open after %v. Meanwhile %d ended, of which %d were asked later: %+v",
+					patience, open, len(asked), l.hall.Now().Clock-since.Clock, len(l.ended)-before, later, l.hall.Census())
+			}
+		})
+	}
+}
+
+// The hearings of a quarantined contract are brought back and parked again every five seconds, ahead of the queue.
+func TestAQuarantineKeepsOtherQuestionsParked(t *testing.T) {
+	for name, held := range map[string]int{"control": 20, "400 questions in quarantine": 400} {
+		t.Run(name, func(t *testing.T) {
+			l := newLedgerHall(t, 4)
+			l.unverified = true
+			ledgerOwnPolicy(l, "")
+			ledgerFlood(l, "over-48", held)
+			l.step()
+			l.order(record.Quarantine, "over-48")
+			l.runFor(time.Minute)
+			var id record.QuestionID
+			ledgerOutage(l, func() { id = l.ask("own", "storm") })
+			back := l.hall.Now().Clock
+			later := l.await(l.ask("own", "storm"), time.Minute)
+			q := l.await(id, 2*time.Hour)
+			if q == nil || q.Ended.Clock-back > 2*time.Minute {
+				t.Errorf("after an outage of ten seconds, on an idle network, a question that was asked during it waited for another %v. One that was asked after it took %v",
+					l.hall.Now().Clock-back, later.Ended.Clock-later.Asked.Clock)
+			}
+		})
+	}
+}
+
+// While the middle validator has any queue to speak of, new questions are heard and parked ones are not.
+func TestAShortQueueAtTheModelsKeepsAQuestionParked(t *testing.T) {
+	for name, backlog := range map[string]time.Duration{"control": 0, "a queue of half a second": 500 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			l := newLedgerHall(t, 16)
+			ledgerOwnPolicy(l, "")
+			l.tamper = func(b *hall.Block) { // Each validator that can work reports its queue.
+				for v := range record.Validator(len(l.down)) {
+					if l.conduct[v].answer != "no-model" {
+						batch := &record.Batch{From: v, Height: b.Height - 1, Records: record.Records{Health: []record.Health{{Backlog: backlog}}}}
+						b.Batches = append(b.Batches, record.Verified{Batch: batch})
+					}
+				}
+			}
+			var id record.QuestionID
+			ledgerOutage(l, func() { id = l.ask("own", "storm") })
+			back, heard := l.hall.Now().Clock, 0
+			for l.ended[id] == nil && l.hall.Now().Clock-back < 2*time.Hour {
+				if q := l.await(l.ask("own", "storm"), time.Minute); q != nil && q.Status == certificate.Final {
+					heard++
+				}
+			}
+			if waited := l.hall.Now().Clock - back; waited > 2*time.Minute {
+				t.Errorf("after an outage of ten seconds, a question that was asked during it waited for another %v. Meanwhile %d later ones on the same subject were paid", waited, heard)
+			}
+		})
+	}
+}
+
+// All applications' parked hearings are tried again from one line, at one pace, and an application may park any number.
+func TestOneApplicationsDeadSitesHoldUpAnothersQuestion(t *testing.T) {
+	const patience = time.Minute
+	for name, perBlock := range map[string]int{"control": 1, "20,000 questions on dead sites": 50} {
+		t.Run(name, func(t *testing.T) {
+			l := newLedgerHall(t, 4)
+			l.unverified = true
+			ledgerOwnPolicy(l, fmt.Sprint("patience: ", patience))
+			l.mind = func(d kernel.Duty) conduct {
+				if d.Asker.Owner == "payer" {
+					return conduct{answer: "no-pages"}
+				}
+				return conduct{answer: l.page(d)}
+			}
+			for range 400 {
+				ledgerFlood(l, "over-48", perBlock)
+				l.step()
+			}
+			l.runFor(time.Minute)
+			l.pages["storm"] = "no-pages"
+			id := l.ask("own", "storm")
+			l.runFor(5 * time.Second)
+			l.pages["storm"] = `{"hours":53}`
+			asked := l.hall.Record(id).Asked.Clock
+			if q := l.await(id, time.Hour); l.hall.Now().Clock-asked > patience {
+				t.Errorf("a question whose page was down for 5 s, with a patience of %v, is %s after %v",
+					patience, ledgerTell(q), l.hall.Now().Clock-asked)
+			}
+		})
+	}
+}
+
+// A hangingSites plays honest validators for whom all sites of the application "claimant" hang.
+// As in a real judge, a seat gives up after three fetches of 5 s, and has used no model meanwhile.
+type hangingSites struct {
+	*crowd
+	trying map[hangingSeat]certificate.Clock // until when
+}
+
+type hangingSeat struct {
+	hearing record.HearingID
+	v       record.Validator
+}
+
+func newHangingSites(t *testing.T, patience string) *hangingSites {
+	h := &hangingSites{crowd: newCrowd(t, 4, func(cfg *hall.Config) { cfg.Patience = 2 * time.Minute }), trying: map[hangingSeat]certificate.Clock{}}
+	h.unverified = true
+	h.mind = func(d kernel.Duty) conduct {
+		if d.Asker.Owner == "claimant" {
+			return conduct{answer: "silent"}
+		}
+		return reads(60)
+	}
+	h.mustTake(record.Request{Kind: record.Publish, App: "claimant", Body: fmt.Appendf(nil, template, "hanging", "", "", everyTime+"patience: "+patience)},
+		record.Request{Kind: record.Create, App: "claimant", Subject: "hanging", Body: []byte(`[{"id":"hangs","params":{"threshold":1}}]`)})
+	return h
+}
+
+// flood applies one block with so many questions on those sites, and returns how many of them were refused.
+// Until the other application has asked so many claims, one of them is somewhere among those questions.
+func (h *hangingSites) flood(n, claims int) (refused int) {
+	place := h.random.IntN(n)
+	for i := range n {
+		if i == place && len(h.asked) < claims {
+			h.ask("over-48", fmt.Sprint("i", len(h.asked)))
+		}
+		key := fmt.Sprint("h", h.hall.Now().Height, "-", i)
+		h.request(record.Request{Kind: record.Ask, App: "claimant", Key: key, Subject: "hangs", Body: fmt.Appendf(nil, `{"incident": %q}`, key)})
+	}
+	effects := h.block()
+	for _, d := range effects.Duties {
+		switch seat := (hangingSeat{d.Hearing, d.To}); {
+		case d.Kind == kernel.Release:
+			delete(h.trying, seat)
+		case d.Asker.Owner == "claimant":
+			h.trying[seat] = effects.Now.Clock + 15*time.Second
+		}
+	}
+	for seat, until := range h.trying {
+		if effects.Now.Clock >= until {
+			h.say(0, seat.v, record.Records{Excuses: []record.Excuse{{Hearing: seat.hearing, Trouble: record.NoPages}}})
+			delete(h.trying, seat)
+		}
+	}
+	for _, reply := range effects.Replies {
+		if reply.Refusal != nil {
+			refused++
+		}
+	}
+	return refused
+}
+
+// One application asks 60 questions a second about sites that hang, far within its ration. Another then asks clear
+// claims, which take ten seconds on their own. All four validators are honest, and their models are idle.
+func TestSitesThatHangDelayOnlyTheirOwnApplication(t *testing.T) {
+	t.Parallel()
+	const claims = 40
+	for name, flood := range map[string]struct {
+		each     int // in a block
+		patience string
+	}{
+		"control, 10 a second":     {5, "1s"},
+		"60 a second, patience 1s": {30, "1s"},
+		"60 a second, patience 2m": {30, "2m"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h, refused := newHangingSites(t, flood.patience), 0
+			for range 2 * time.Minute / blockTime {
+				refused += h.flood(flood.each, 0)
+			}
+			began := h.hall.Now().Clock
+			for h.hall.Now().Clock < began+10*time.Minute {
+				refused += h.flood(flood.each, claims)
+			}
+			open, late := 0, 0
+			for _, id := range h.asked {
+				if q := h.ended[id]; h.hall.Record(id) != nil {
+					open++
+				} else if q == nil || !paid(q) || q.Ended.Clock-q.Asked.Clock > 30*time.Second {
+					late++
+				}
+			}
+			if open+late > 0 {
+				t.Errorf("of the other application's %d claims, whose patience is 2m, %d are still open after 10m and %d were late or refused; %d questions were refused, and %d are parked",
+					claims, open, late, refused, h.hall.Census().Parked)
+			}
+		})
+	}
+}
