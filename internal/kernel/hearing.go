@@ -92,6 +92,7 @@ func (k *Kernel) enter(h *Hearing, asked *contract.Case) {
 	}
 	if !h.Drawn() {
 		k.undrawn = append(k.undrawn, h)
+		k.undrawnOf[k.host.Books.Payer(h.is.Origin.Asker)]++
 	}
 }
 
@@ -127,6 +128,7 @@ func (k *Kernel) Seal(height uint64, seed record.Digest) {
 		h := k.undrawn[0]
 		draw := &h.is.Record.Draw
 		draw.Seed, k.undrawn = draw.SeedFrom(seed), k.undrawn[1:]
+		k.undrawnOf[k.host.Books.Payer(h.is.Origin.Asker)]--
 		h.matter.Draw = *draw
 		h.copy = nil
 		k.touch(h)

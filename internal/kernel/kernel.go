@@ -83,13 +83,14 @@ type Kernel struct {
 	View
 
 	// All that follows can be rebuilt.
-	shared  map[[16]byte]*Hearing // by subject
-	undrawn []*Hearing            // awaiting their seals, oldest first
-	timers  *btree.BTreeG[timer]
-	stirred []string // contracts whose dockets may have to go on the shelf, or get a timer
-	touched []*Hearing
-	spent   spent
-	out     Effects
+	shared    map[[16]byte]*Hearing // by subject
+	undrawn   []*Hearing            // awaiting their seals, oldest first
+	undrawnOf map[string]int        // how many of those each payer called
+	timers    *btree.BTreeG[timer]
+	stirred   []string // contracts whose dockets may have to go on the shelf, or get a timer
+	touched   []*Hearing
+	spent     spent
+	out       Effects
 }
 
 type state struct {
@@ -112,7 +113,7 @@ type state struct {
 // New returns the kernel of a network on whose log nothing has happened yet.
 func New(host Host, roster *certificate.Roster) *Kernel {
 	const degree = 32
-	k := &Kernel{shared: map[[16]byte]*Hearing{}, timers: btree.NewG(degree, timer.before)}
+	k := &Kernel{shared: map[[16]byte]*Hearing{}, undrawnOf: map[string]int{}, timers: btree.NewG(degree, timer.before)}
 	k.host, k.is = host, state{Rosters: []*certificate.Roster{roster}, Keyed: make([]uint64, len(roster.Members)), Dockets: map[string]*docket{}, Lines: map[Line]length{}}
 	k.hearings, k.questions, k.placed = map[record.HearingID]*Hearing{}, map[record.QuestionID]*Question{}, map[place]*Question{}
 	return k

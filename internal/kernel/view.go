@@ -66,6 +66,9 @@ func (k *View) Hearings() []*Hearing {
 	return slices.SortedFunc(maps.Values(k.hearings), func(a, b *Hearing) int { return cmp.Compare(a.ID(), b.ID()) })
 }
 
+// Undrawn counts the hearings that a payer has called, and that await their seals.
+func (k *Kernel) Undrawn(payer string) int { return k.undrawnOf[payer] }
+
 // Void reports whether a validator has lost its say in a hearing.
 func (k *Kernel) Void(h *Hearing, v record.Validator) bool { return k.void(v, h.is.Record.Draw.Epoch) }
 

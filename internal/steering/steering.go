@@ -45,6 +45,7 @@ type state struct {
 	Lag                         Clock      // how long roll calls have lately waited for stragglers
 	Present                     int
 	Pressure                    Clock // the middle validator's backlog
+	Saturated                   Clock // until when the models are taken to be working as fast as they can
 	Reviewed, Resumed, Demanded Clock // when each was last done
 
 	Step    gauge             // from a duty to its record on the log

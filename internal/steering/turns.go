@@ -25,15 +25,19 @@ type lane struct {
 	_       struct{} `cbor:",toarray"`
 	Live    int      // those that are under way
 	Stay    Clock    // for how long they have lately been, on average
+	Rate    int      // at which they have lately left, in an hour
+	Left    int      // how many have in this block
 	Next    Clock    // the place of the first that is due and still parked, or 0
 	Owed    int      // turns that new hearings have given up to older ones, in this block
 	Cramped bool     // that first one waits for memory
 }
 
 const (
-	resumeOver = 12 * time.Second // as many as may be live are resumed in about this time
-	firstStay  = 10 * time.Second
-	stayMemory = 64 // hearings
+	resumeOver   = 12 * time.Second // as many as may be live are resumed in about this time
+	firstStay    = 10 * time.Second
+	stayMemory   = 64 // hearings
+	rateMemory   = 10 * time.Second
+	saturatedFor = 30 * time.Second // after the models last had a queue of half a reading
 	// longestQueue is the longest that a new question is let wait for its turn, however patient it is.
 	longestQueue = 10 * time.Minute
 )
@@ -43,6 +47,14 @@ func (s *Steering) lane(payer string) *lane {
 		s.is.Lanes[payer] = &lane{Stay: firstStay}
 	}
 	return s.is.Lanes[payer]
+}
+
+// settleRate ends a block. An outage says nothing of how fast the network can work.
+func (l *lane) settleRate(elapsed Clock, outage bool) {
+	if !outage {
+		l.Rate += int((int64(l.Left)*time.Hour.Milliseconds() - int64(l.Rate)*elapsed.Milliseconds()) / rateMemory.Milliseconds())
+	}
+	l.Left = 0
 }
 
 func (s *Steering) mostLive() int { return s.settings.MostLive * s.k.Roster().Size() }
@@ -77,7 +89,7 @@ func (s *Steering) dismiss(p *plan) {
 	}
 	l := s.lane(p.Payer)
 	l.Stay += (s.now.Clock - p.Entered - l.Stay) / stayMemory
-	l.Live--
+	l.Live, l.Left = l.Live-1, l.Left+1
 	s.is.Live--
 	p.Payer = ""
 }
@@ -125,6 +137,9 @@ func (s *Steering) resume() {
 		s.k.NoteOutage()
 		by = kernel.ByDeadline
 	}
+	if s.is.Pressure > s.slowestReading()/2 {
+		s.is.Saturated = s.now.Clock + saturatedFor
+	}
 	lines, lined := s.k.Lines(), map[string]bool{}
 	for _, line := range lines {
 		s.lane(line.Payer)
@@ -133,6 +148,7 @@ func (s *Steering) resume() {
 	maps.DeleteFunc(s.is.Lanes, func(payer string, l *lane) bool { return l.Live == 0 && !lined[payer] })
 	for _, l := range s.is.Lanes {
 		l.Next, l.Cramped = 0, false
+		l.settleRate(elapsed, s.dark())
 	}
 	slices.SortStableFunc(lines, func(a, b kernel.Line) int { return s.lane(a.Payer).Live - s.lane(b.Payer).Live })
 	for _, line := range lines {
@@ -159,20 +175,32 @@ func (s *Steering) serve(line kernel.Line, by kernel.Order, elapsed Clock) {
 // falls as the models' queue grows, since more hearings would only wait there instead.
 func (s *Steering) pace(l *lane, elapsed Clock) int {
 	pace := int(Clock(s.mostLive()) * elapsed / resumeOver)
-	if s.pressed() && l.Live*len(s.is.Lanes) >= s.is.Live {
+	if s.pressed() && s.busiest(l) {
 		reading := s.slowestReading()
 		pace = int(Clock(pace) * max(reading-s.is.Pressure, 0) / (2 * reading))
 	}
 	return pace + 1
 }
 
-// Crowded reports whether a payer's new question should be refused, since it would wait for its turn for
-// over half of its patience, or take memory that an older one waits for. An outage is no reason to refuse.
+// busiest reports whether a payer has at least an equal share of what is under way.
+func (s *Steering) busiest(l *lane) bool { return l.Live*len(s.is.Lanes) >= s.is.Live }
+
+// Crowded reports whether a payer's new question should be refused, since it would wait for
+// over half of its patience, or take memory that an older one waits for.
 func (s *Steering) Crowded(payer string, patience Clock) bool {
 	l := s.is.Lanes[payer]
-	if l == nil || s.dark() {
-		return false
+	return l != nil && (l.Cramped || s.expectedWait(payer, l) > min(patience/2, longestQueue))
+}
+
+// expectedWait is how long a payer's line will take. While the models work as fast as they can, hearings that are under
+// way wait too, and a burst is in before any queue shows it. It is then how long all that the payer has will take.
+func (s *Steering) expectedWait(payer string, l *lane) (wait Clock) {
+	queued := s.k.Queued(payer)
+	if !s.dark() { // An outage alone is no reason to refuse.
+		wait = l.Stay * Clock(queued) / Clock(max(l.Live, s.share(s.capacity())))
 	}
-	wait := l.Stay * Clock(s.k.Queued(payer)) / Clock(max(l.Live, s.share(s.capacity())))
-	return l.Cramped || wait > min(patience/2, longestQueue)
+	if all := l.Live + queued + s.k.Undrawn(payer); s.now.Clock < s.is.Saturated && s.busiest(l) && all > s.k.Roster().Size() {
+		wait = max(wait, min(time.Hour/Clock(max(l.Rate, 1)), longestQueue)*Clock(all))
+	}
+	return wait
 }
