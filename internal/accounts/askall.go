@@ -56,6 +56,7 @@ func (b *Books) considerAskAll(v *visit) (Action, *Refusal) {
 	}
 	template := b.Template(c.Template)
 	return v.costly(func() (Action, *Refusal) {
+		v.work += time.Duration(contract.Weight(v.Body)) * byteWork
 		terms, err := v.bind(template, c.Params(len(c.History)-1))
 		if err == nil {
 			_, err = terms.Ask(v.Body)

@@ -62,9 +62,10 @@ func (c *Contract) Params(revision int) []byte {
 	return c.History[revision].Params
 }
 
-func (c *Contract) paramBytes() (n int) {
+// paramWeight is what it takes to read all of its params again, as [contract.Weight] reckons it.
+func (c *Contract) paramWeight() (n int) {
 	for i := range c.History {
-		n += len(c.History[i].Params)
+		n += contract.Weight(c.History[i].Params)
 	}
 	return n
 }
@@ -144,7 +145,7 @@ func (b *Books) considerRevise(v *visit) (Action, *Refusal) {
 	if refusal != nil {
 		return nil, refusal
 	}
-	v.work += policyWork + time.Duration(len(v.Body))*byteWork
+	v.work += policyWork + time.Duration(contract.Weight(v.Body))*byteWork
 	var change record.Amendment
 	if err := strictjson.Unmarshal(v.Body, &change); err != nil {
 		return Refuse(Invalid, "body", "send a JSON object, with times like 2027-01-31T00:00:00Z: %v", err)

@@ -30,7 +30,7 @@ type Ask struct {
 	record.Submission
 	Unix    int64 // when it was asked, in milliseconds
 	Version int   // the length of the policy's history then
-	Size    int   // the bytes that it is charged for while it is in memory
+	Size    int   // the bytes that it is charged for while it is in memory, and for each time that it is read from the shelf
 
 	Sure bool // even a "no" needs a sure count, since nobody is there to appeal it
 	// A Check is a watch's. It has no position, window or result, shares no earlier
@@ -144,12 +144,13 @@ func (b *Books) considerOpening(v *visit, c *Contract, ask *Ask) (Action, *Refus
 	}
 	return v.costly(func() (Action, *Refusal) {
 		asCase, size, err := c.caseOf(template, ask)
-		v.work += time.Duration(len(ask.Args)+c.paramBytes())*byteWork + time.Duration(size)*heldByteWork
+		weight := contract.Weight(ask.Args) + c.paramWeight()
+		v.work += time.Duration(weight)*byteWork + time.Duration(size)*heldByteWork
 		if err != nil {
 			return Refuse(Invalid, "args", "%v", err)
 		}
 		ask.detach()
-		ask.Case, ask.Size = asCase, ask.bytes()+size
+		ask.Case, ask.Size = asCase, ask.bytes()+size+weight-len(ask.Args)
 		v.work = max(v.work+template.parsed.Work.Question+linkWork(ask.Links), leastQuestionWork)
 		v.work += time.Duration(len(c.tabs(ask.Version-1))-1) * template.parsed.Work.Question
 		v.bound = c.Binding(template, ask.Version-1)

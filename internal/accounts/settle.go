@@ -66,7 +66,7 @@ func (s Span) period(terms *contract.Terms) contract.Period {
 
 // bind checks params, and charges for that.
 func (v *visit) bind(template *Template, params []byte) (*contract.Terms, error) {
-	v.work += template.parsed.Work.Policy + time.Duration(len(params))*byteWork
+	v.work += template.parsed.Work.Policy + time.Duration(contract.Weight(params))*byteWork
 	terms, err := template.parsed.Bind(params)
 	if err == nil {
 		v.work += time.Duration(terms.Size()) * heldByteWork

@@ -1,6 +1,9 @@
 package contract
 
-import "time"
+import (
+	"bytes"
+	"time"
+)
 
 // These are prices, not measurements: every node must charge the same.
 const (
@@ -23,6 +26,50 @@ func ParseWork(source []byte) time.Duration {
 	return time.Duration(min(len(source), MaxTemplate)) * parseTime
 }
 
+// A few bytes of JSON can take as long to read as very many.
+const (
+	objectWeight = 32   // an object has room made for all of its fields, however few it gives
+	slowWeight   = 1000 // a number whose exponent has three digits may be worked out digit by digit
+)
+
+// Weight returns how many bytes of plain JSON take as long to read as a document does.
+func Weight(doc []byte) int {
+	weight := len(doc) + objectWeight*max(bytes.Count(doc, []byte("{"))-1, 0)
+	for i := 1; i < len(doc); i++ {
+		if doc[i]|0x20 == 'e' && isDigit(doc[i-1]) && hasLongExponent(doc[i+1:]) {
+			weight += slowWeight
+		}
+	}
+	return weight
+}
+
+// hasLongExponent reports whether three digits or more end a number. What only looks like one, within a text, is seldom followed by such an end.
+func hasLongExponent(rest []byte) bool {
+	rest = bytes.TrimLeft(rest, "+-")
+	after := bytes.TrimLeft(rest, "0123456789")
+	return len(rest)-len(after) >= 3 && len(after) > 0 && (isSeparator(after[0]) || after[0] == ']' || after[0] == '}')
+}
+
+// A policy's state is read for each outcome, and its author can fill it with slow numbers. A few are ordinary.
+const (
+	slowNumberTime               = 10 * time.Microsecond
+	ordinaryNumbers, mostNumbers = 8, MaxState / len("5e-324,")
+)
+
+// numbers returns the most that a value of this shape holds, as far as a state has room.
+func (s *shape) numbers() (n int) {
+	for _, f := range s.fields {
+		n += f.numbers()
+	}
+	if s.item != nil {
+		n += int(s.max) * s.item.numbers()
+	}
+	if s.kind == numberKind {
+		n++
+	}
+	return min(n, mostNumbers)
+}
+
 func (p *parser) divideWork() (w Work) {
 	for _, r := range p.requires {
 		w.Policy += r.holds.work
@@ -36,6 +83,7 @@ func (p *parser) divideWork() (w Work) {
 	}
 	ruling := workOf(p.award, p.premature, p.earliest, p.deadline)
 	w.Question = p.work - w.Policy + rulings*max(ruling-ordinaryRuling, 0) + comparisons*max(workOf(comparing...)-ordinaryComparison, 0)
+	w.Question += time.Duration(max(p.state.numbers()-ordinaryNumbers, 0)) * slowNumberTime
 	return w
 }
 

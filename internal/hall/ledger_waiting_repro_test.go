@@ -45,8 +45,3 @@ func TestAWindowPassesBeforeAnyValidatorHasSeenIt(t *testing.T) {
 		})
 	}
 }
-
-			}
-		})
-	}
-}

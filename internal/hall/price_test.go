@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -17,14 +19,25 @@ import (
 // allow thirty. Their controls take one or two, on a busy machine.
 const insuredMostTimesPrice = 30
 
+// timedBlock applies a block, and returns how long it took. It leaves out
+// time in which a busy machine ran something else, and what the race detector adds.
+func (s *stage) timedBlock() (hall.Effects, time.Duration) {
+	worked := func() time.Duration {
+		var usage syscall.Rusage
+		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it cannot fail
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	began, before := time.Now(), worked()
+	effects := s.block()
+	return effects, min(time.Since(began), worked()-before) / slowdown
+}
+
 // pricedBlock applies a block, and returns how long it took and what the payer was charged for it.
 func (n *insurance) pricedBlock(requests ...record.Request) (took, price time.Duration) {
 	n.test.Helper()
 	n.pass(5 * time.Second) // so that no earlier debt is left
 	n.say(0, 0, record.Records{Requests: requests})
-	began := time.Now()
-	effects := n.block()
-	took = time.Since(began)
+	effects, took := n.timedBlock()
 	account := n.hall.Books().Accounts["payer"]
 	return took, max(account.Asking-effects.Now.Clock, 0)/2 + max(account.Building-effects.Now.Clock, 0)/4
 }
@@ -76,9 +89,8 @@ func TestOneSweepHoldsABlockForMinutes(t *testing.T) {
 		n.policy("heavy", fmt.Sprint("p", i), "{}")
 	}
 	n.send(record.AskAll, "p0", `{"a":`+insuredList(10, `{"b":`+insuredList(256, "{}")+`}`)+`}`)
-	began := time.Now()
-	effects := n.block()
-	took, price := time.Since(began), (n.hall.Books().Accounts["payer"].Asking-effects.Now.Clock)/2
+	effects, took := n.timedBlock()
+	price := (n.hall.Books().Accounts["payer"].Asking - effects.Now.Clock) / 2
 	if took > insuredMostTimesPrice*price {
 		t.Errorf("%d questions of a sweep were priced at %v and took %v. The agenda's 100 ms are %v of every block", n.hall.Open(), price, took, 100*time.Millisecond*(took/price))
 	}
@@ -86,7 +98,6 @@ func TestOneSweepHoldsABlockForMinutes(t *testing.T) {
 
 // Reading a number as small as 5e-324 takes the slow path of strconv.ParseFloat. No default is needed.
 func TestTinyNumbersCostHundredsOfTimesTheirPrice(t *testing.T) {
-	known.Bug(t, "M3")
 	for name, number := range map[string]string{"control": "123.25", "tiny": "5e-324"} {
 		t.Run(name, func(t *testing.T) {
 			n := newInsurance(t)
@@ -133,7 +144,7 @@ func TestPoliciesWithDifferentSchedulesTakeQuadraticTime(t *testing.T) {
 // "One block admits, settles and resumes at most about 2 s of waiting work each." A question that comes back
 // from the shelf has all of its policy's params parsed again, but is counted by their size once they are packed.
 func TestSavedUpQuestionsOnALongHistoryAreLetGoAtOnce(t *testing.T) {
-	known.Bug(t, "M3")
+	known.Long(t)
 	n := newInsurance(t)
 	n.unverified = true
 	n.send(record.Publish, "", "name: long\nparams: {a: number, b: int}\norder: submission\nargs: {x: {type: int, default: 0}}\n"+
@@ -159,9 +170,8 @@ func TestSavedUpQuestionsOnALongHistoryAreLetGoAtOnce(t *testing.T) {
 	n.allAnswer(`{"so":false}`)
 	var slowest time.Duration
 	for i := 0; i < 1000 && n.hall.Open() > 0; i++ {
-		began := time.Now()
-		n.block()
-		slowest = max(slowest, time.Since(began))
+		_, took := n.timedBlock()
+		slowest = max(slowest, took)
 	}
 	if slowest > 10*time.Second || n.hall.Open() > 0 {
 		t.Errorf("with %d questions waiting, the slowest block took %v, and %d are still open", waiting, slowest, n.hall.Open())
