@@ -34,6 +34,7 @@ type Row struct {
 type SignedRow struct {
 	Row
 	Salt      string `json:"salt,omitempty" doc:"Of the statement. Not needed with a token."`
+	Until     int64  `json:"until,omitempty" doc:"When its signature expires, in Unix milliseconds. Not needed with a token."`
 	Signature string `json:"signature,omitempty" doc:"As for one question. Not needed with a token."`
 }
 
@@ -75,7 +76,7 @@ func (c *Client) AskAll(ctx context.Context, rows []Row) (questions []*Question,
 	b := batch{Client: c, header: header, questions: make([]*Question, len(rows))}
 	var left []*batchRow
 	for i, row := range rows {
-		if prepared, err := c.prepare(ctx, i, row); err != nil {
+		if prepared, err := c.prepare(i, row); err != nil {
 			b.refused = append(b.refused, &RowError{i + 1, err})
 		} else {
 			left = append(left, prepared)
@@ -107,31 +108,41 @@ type batch struct {
 type batchRow struct {
 	index    int
 	request  record.Request
-	encoded  []byte
+	members  []byte // of its JSON, but for the signature
 	refusals refusals
 }
 
-func (c *Client) prepare(ctx context.Context, index int, row Row) (*batchRow, error) {
+func (c *Client) prepare(index int, row Row) (*batchRow, error) {
 	r, members, err := c.asking(row, nil)
 	if err == nil {
 		err = c.adopt(&r)
 	}
-	if err == nil {
-		err = c.sign(ctx, &r)
+	return &batchRow{index: index, request: r, members: fmt.Appendf(nil, `"contract":%s,"key":%s,%s`, marshal(r.Subject), marshal(r.Key), members)}, err
+}
+
+// encode writes a row as it is sent, with a new signature if it needs one.
+func (b *batch) encode(ctx context.Context, row *batchRow) ([]byte, error) {
+	if worn(&row.request) {
+		if err := b.sign(ctx, &row.request); err != nil {
+			return nil, err
+		}
+		row.refusals = refusals{}
 	}
-	if err != nil {
-		return nil, err
-	}
-	encoded := fmt.Appendf(nil, `{"contract":%s,"key":%s,%s,"signature":"%x"}`, marshal(r.Subject), marshal(r.Key), members, r.Signature)
-	return &batchRow{index: index, request: r, encoded: encoded, refusals: refusals{}}, nil
+	return fmt.Appendf(nil, `{%s,"until":%d,"signature":"%x"}`, row.members, row.request.Until, row.request.Signature), nil
 }
 
 // send asks as many of the rows as fit in a request, and returns all that are
 // still unsettled. As with one question, one node's refusal settles nothing.
 func (b *batch) send(ctx context.Context, rows []*batchRow) (left []*batchRow, err error) {
 	body, n := []byte(`{"questions":[`), 0
-	for ; n < min(len(rows), MaxBatch) && len(body)+len(rows[n].encoded)+len("]}") <= MaxBatchBytes; n++ {
-		body = append(append(body, rows[n].encoded...), ',')
+	for ; n < min(len(rows), MaxBatch); n++ {
+		encoded, err := b.encode(ctx, rows[n])
+		if err != nil {
+			return rows, err
+		} else if len(body)+len(encoded)+len("]}") > MaxBatchBytes {
+			break
+		}
+		body = append(append(body, encoded...), ',')
 	}
 	k := &call[BatchReply]{
 		Exchange: Exchange{Op: "batch"}, method: http.MethodPost, path: "/v1/questions",
@@ -162,7 +173,7 @@ func (b *batch) send(ctx context.Context, rows []*batchRow) (left []*batchRow, e
 		switch row, problem := rows[i], result.Problem; {
 		case result.Question != nil:
 			b.questions[row.index] = result.Question
-		case isRefusal(problem.Status) && problem.Status != http.StatusTooManyRequests &&
+		case isRefusal(problem.Status) && problem.Status != http.StatusTooManyRequests && !worn(&row.request) &&
 			row.refusals.add(problem.Status, node) && len(row.refusals[problem.Status]) >= k.needed(b.Client, problem.Status):
 			if len(problem.Errors) > 0 { // The detail counts the rows of this request, not the caller's.
 				problem.Detail = problem.Errors[0].Location + ": " + problem.Errors[0].Message

@@ -20,11 +20,13 @@ const (
 	HeaderApp       = "Tallyhall-App"
 	HeaderSigner    = "Tallyhall-Key" // the public key, in hexadecimal
 	HeaderSignature = "Tallyhall-Signature"
-	HeaderTime      = "Tallyhall-Time" // in Unix seconds; only on calls that stay off the log
+	HeaderUntil     = "Tallyhall-Until" // when a write's signature expires, in Unix milliseconds
+	HeaderTime      = "Tallyhall-Time"  // in Unix seconds; only on calls that stay off the log
 )
 
 var (
 	errAnonymous  = errors.New("a write needs an application's key or a token")
+	errWorn       = errors.New("the signature is near its expiry")
 	errUnsendable = errors.New("the request cannot be sent")
 )
 
@@ -61,9 +63,19 @@ func (c *Client) adopt(r *record.Request) error {
 func (c *Client) sign(ctx context.Context, r *record.Request) error {
 	network, err := c.networkID(ctx)
 	if err == nil {
+		r.Until = time.Now().Add(record.SignatureLife).UnixMilli()
 		r.Sign(network, c.cfg.Key)
 	}
 	return err
+}
+
+// signatureUse is how long a signature is sent, before a new one is made. The rest of its life allows for a slow clock.
+// Refusals are then counted afresh, since each holds only for the signature that it was given to, and for older ones.
+const signatureUse = 2 * time.Minute
+
+// worn reports whether a request must be signed before it is sent.
+func worn(r *record.Request) bool {
+	return time.Until(time.UnixMilli(r.Until)) < record.SignatureLife-signatureUse
 }
 
 // credentials returns the headers that every write has.

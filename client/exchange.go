@@ -10,6 +10,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"strconv"
 	"sync"
 	"time"
 
@@ -150,23 +151,32 @@ func problemIn(response *http.Response) *Problem {
 // A slow node is not abandoned, only joined by the next. So a slow network
 // still gets to answer, and a stalled node costs one Patience.
 func (k *call[T]) anywhere(ctx context.Context, c *Client) (*T, error) {
-	reply, _, err := k.somewhere(ctx, c)
-	return reply, err
+	if k.write == nil {
+		reply, _, err := k.somewhere(ctx, c)
+		return reply, err
+	}
+	for {
+		if err := c.sign(ctx, k.write); err != nil {
+			return nil, err
+		}
+		k.header.Set(HeaderUntil, strconv.FormatInt(k.write.Until, 10))
+		k.header.Set(HeaderSignature, hex.EncodeToString(k.write.Signature))
+		use, cancel := context.WithTimeoutCause(ctx, signatureUse, errWorn)
+		reply, _, err := k.somewhere(use, c)
+		cancel()
+		if !errors.Is(err, errWorn) {
+			return reply, err
+		}
+	}
 }
 
-// somewhere is anywhere, and also says whose reply it was.
+// somewhere is anywhere with the headers as they are, and also says whose reply it was.
 func (k *call[T]) somewhere(ctx context.Context, c *Client) (_ *T, node int, _ error) {
 	type outcome struct {
 		node  int
 		took  time.Duration
 		reply *T
 		err   error
-	}
-	if k.write != nil {
-		if err := c.sign(ctx, k.write); err != nil {
-			return nil, 0, err
-		}
-		k.header.Set(HeaderSignature, hex.EncodeToString(k.write.Signature))
 	}
 	var attempts sync.WaitGroup
 	defer attempts.Wait()

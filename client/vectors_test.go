@@ -140,12 +140,12 @@ func makeVectors(t *testing.T) *vectors {
 
 func (v *vectors) sign(n *network, key ed25519.PrivateKey, words string, r record.Request) *record.Request {
 	text := record.NewText(words, &r, key)
-	r.App, r.Text = "acme_mutual", text.Hash()
+	r.App, r.Text, r.Until = "acme_mutual", text.Hash(), 1_800_000_300_000
 	r.Sign(n.id, key)
 	shown := object{
 		"kind": r.Kind.String(), "app": r.App, "key": r.Key, "subject": r.Subject, "body": string(r.Body), "metadata": string(r.Metadata),
 		"links": append([]string{}, r.Links...), "text": words, "salt": hex.EncodeToString(text.Salt), "text_hash": hex.EncodeToString(r.Text),
-		"digest": r.Digest().String(), "signature": hex.EncodeToString(r.Signature),
+		"digest": r.Digest().String(), "until": r.Until, "signature": hex.EncodeToString(r.Signature),
 	}
 	if r.Kind == record.Ask {
 		shown["question_id"] = client.QuestionID(r.App, r.Key)

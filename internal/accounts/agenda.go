@@ -28,6 +28,7 @@ const (
 	checkChore  chore = 'c' // a watch's key: it is due to check its subject
 	claimChore  chore = 'o' // a watch's key: it has claims to open
 	reviewChore chore = 'r' // an owner and a contract's id: its watch's finding may be worth more to it
+	forgetChore chore = 'f' // a refusal's key: the signature that it covers has expired
 	askAllChore chore = 'a' // a sweep's key: it has questions to ask
 )
 
@@ -138,6 +139,8 @@ func (b *Books) do(s *shift, e entry) {
 		b.openClaims(s, e.name)
 	case reviewChore:
 		b.review(s, e.name, e.at)
+	case forgetChore:
+		b.forgetRefusal(e.name)
 	case askAllChore:
 		b.askMore(s, e.name)
 	}

@@ -73,6 +73,8 @@ func (b *Books) considerAddKey(v *visit) (Action, *Refusal) {
 		return Refuse(Forbidden, "key", "it cannot make a key with more scopes or a longer life than its own")
 	case slices.ContainsFunc(keys, func(k record.Key) bool { return record.KeyIDOf(k.Public) == id }):
 		return Refuse(Conflict, "public", "the application has a key that begins with the same %d bytes; make another", len(id))
+	case b.host.Shelf.Get(revokedSection.key(v.App, string(key.Public))) != nil:
+		return refuseForGood(Conflict, "public", "that key has been revoked, which is for good; make another")
 	case len(keys) >= maxKeys:
 		return Refuse(Forbidden, "application", "it has %d keys and tokens; revoke some", maxKeys)
 	}
@@ -94,5 +96,8 @@ func (b *Books) considerRevokeKey(v *visit) (Action, *Refusal) {
 	if !slices.ContainsFunc(keys, lasting) {
 		return Refuse(Conflict, "key", "it is the application's last key with every scope and no expiry; add another first")
 	}
-	return func() { v.account.Keys = keys }, nil
+	return func() {
+		v.account.Keys = keys
+		b.host.Shelf.Put(revokedSection.key(v.App, string(public)), []byte{1})
+	}, nil
 }

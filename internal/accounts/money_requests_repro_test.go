@@ -1,7 +1,6 @@
 package accounts_test
 
 import (
-	"encoding/hex"
 	"fmt"
 	"strings"
 	"testing"
@@ -11,55 +10,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
-
-// carriedLate has validator 6 carry, a month on, a signed request that it once saw.
-func (s *stage) carriedLate(r record.Request) *accounts.Refusal {
-	s.pass(30 * day)
-	return s.carry(6, r)[0].Refusal
-}
-
-// A request is remembered only if it is taken. So one that was refused, even on the log, is
-// taken whenever things have changed enough, by whoever kept a copy.
-func TestARefusedRequestIsTakenLater(t *testing.T) {
-	known.Bug(t, "D8")
-	t.Run("a revoked key comes back", func(t *testing.T) {
-		s := newStage(t)
-		s.create("p", "")
-		s.want(taken, s.addingKey("insurer", "desk", record.AllScopes, 0))
-		again := s.addingKey("insurer", "desk", record.AllScopes, 0) // the SDKs give each call a new idempotency key
-		s.want(accounts.Conflict, again)
-		s.want(taken, s.revoking("insurer", "desk")) // it has been stolen
-		s.want(accounts.Unsigned, s.requestBy("insurer", "desk", record.Cancel, "p", "{}"))
-
-		s.carriedLate(again)
-		if s.carry(6, s.requestBy("insurer", "desk", record.RevokeKey, hex.EncodeToString(publicOf("insurer")), ""))[0].Refusal == nil {
-			t.Errorf("the revoked key signs again, and has revoked the owner's. The application's only key is now %q", s.books.Keys("insurer")[0].Name)
-		}
-	})
-	t.Run("a cancelled policy is renewed", func(t *testing.T) {
-		s := newStage(t)
-		s.create("p", "")
-		renewal := s.request("insurer", record.Renew, "p", `{"until":`+in(365*day)+`}`)
-		s.want(accounts.Conflict, renewal) // its cover has no end
-		s.want(taken, s.request("insurer", record.Cancel, "p", "{}"))
-
-		s.carriedLate(renewal)
-		s.pass(30 * day)
-		s.pays(0, "p", 40*day, 60)
-	})
-	t.Run("a renewed policy is cancelled", func(t *testing.T) {
-		s := newStage(t)
-		s.create("p", `"cover":{"until":`+in(day)+`}`)
-		s.pass(2 * day)
-		cancellation := s.request("insurer", record.Cancel, "p", "{}")
-		s.want(accounts.Conflict, cancellation) // it has ended already
-		s.want(taken, s.request("insurer", record.Renew, "p", `{"until":`+in(365*day)+`}`))
-
-		s.carriedLate(cancellation)
-		s.pass(30 * day)
-		s.pays(100, "p", 40*day, 60)
-	})
-}
 
 // A node vets a request before it carries it, against the books as the last block left them.
 // A payer that leaves its own ration empty after each block has every node refuse its holders.

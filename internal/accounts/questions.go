@@ -92,6 +92,7 @@ func (b *Books) findContract(v *visit, id string) (*Contract, *Refusal) {
 		return nil, refusal(NotFound, "contract", "none is named %q; create it first", id)
 	}
 	v.work, v.contractBytes = v.work+time.Duration(bytes)*heldByteWork, bytes
+	v.holds = c.HeldBy(v.App)
 	return c, nil
 }
 
@@ -99,7 +100,7 @@ func (b *Books) considerAsk(v *visit) (Action, *Refusal) {
 	id := record.QuestionFor(v.App, v.Key)
 	if earlier, _, ok := v.questions.Asked(id, v.height); ok {
 		if earlier != v.digest {
-			return Refuse(Conflict, "Idempotency-Key", "it was used for another question; send the same body, or use a new key")
+			return refuseForGood(Conflict, "Idempotency-Key", "it was used for another question; send the same body, or use a new key")
 		}
 		return nil, nil
 	}
@@ -251,7 +252,7 @@ func (b *Books) considerAppeal(v *visit) (Action, *Refusal) {
 	if !asked {
 		return Refuse(NotFound, "id", "no question has it")
 	} else if contract == "" {
-		return Refuse(TooLate, "id", "the question has ended; appeal while it is accepted")
+		return refuseForGood(TooLate, "id", "the question has ended; appeal while it is accepted")
 	}
 	c, refusal := b.findContract(v, contract)
 	if refusal != nil {

@@ -28,6 +28,11 @@ type Refusal struct {
 	Detail string // the problem and its fix
 
 	RetryAfter time.Duration // until a cap lifts by itself
+
+	// Unsettled is set by [Books.Vet] if a later block could still take the request.
+	// Carrying it to the log settles that, one way or the other.
+	Unsettled bool
+	lasting   bool // no later block could
 }
 
 func (r *Refusal) Error() string { return r.Field + ": " + r.Detail }
@@ -62,6 +67,8 @@ var (
 	malformed = refusal(Unsigned, "signature", "it was not checked, since this copy of the request is malformed")
 
 	unknownKey = refusal(Unsigned, "signature", "its key is not this application's, has expired or was revoked")
+	expired    = refusal(Unsigned, "signature", "it has expired; check your clock, and sign again")
+	spent      = refusal(Unsigned, "signature", "it has been refused before; sign again")
 	unheeded   = refusal(Unsigned, "signature", "it was not checked, since this validator has carried too much to no effect; send it to another")
 	rationed   = refusal(Full, "application", "it has used its share of the network's time; retry in a few seconds")
 	hoarding   = refusal(Forbidden, "application", "its templates and contracts take all the room that one application may have")

@@ -2,6 +2,7 @@ package accounts
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"time"
 
@@ -17,6 +18,7 @@ type visit struct {
 
 	account *account // nil for a holder
 	key     record.Key
+	holds   bool // the contract that it names
 
 	payer *account      // who pays for the work: the signer, or for a holder the contract's owner
 	work  time.Duration // the price of what considering it does, and of what its action would do
@@ -108,7 +110,14 @@ func (b *Books) hear(carrier record.Validator, v *visit) (Action, *Refusal) {
 		return nil, forged
 	}
 	apply, refusal := b.consider(v)
-	if isRepeat := apply == nil && refusal == nil; !isRepeat { // which anyone could have sent
+	switch {
+	case apply == nil && refusal == nil: // a repeat, which anyone could have sent
+	case b.refusedBefore(v) != nil: // likewise
+		apply, refusal = nil, cmp.Or(refusal, spent)
+	case v.mustRemember(refusal):
+		b.remember(v, refusal)
+		fallthrough
+	default:
 		b.chargePayer(v)
 	}
 	if apply == nil {
@@ -137,12 +146,19 @@ func (b *Books) Vet(r *record.Request, questions Questions) *Refusal {
 func (b *Books) VetApart(r *record.Request, questions Questions) (finish func(locked func(look func())) *Refusal) {
 	v := &visit{Request: r, digest: r.Digest(), height: b.Now.Height + 1, questions: questions, probing: true}
 	refusal := b.probe(v)
+	if before := b.refusedBefore(v); before != nil {
+		return func(func(func())) *Refusal { return before }
+	}
 	return func(locked func(look func())) *Refusal {
 		if v.deferred != nil {
 			_, refusal = v.deferred()
 		}
 		if v.lastly != nil && refusal == nil {
 			locked(func() { refusal = v.lastly() })
+		}
+		if v.mustRemember(refusal) {
+			refusal = new(*refusal)
+			refusal.Unsettled = true
 		}
 		return refusal
 	}
@@ -155,8 +171,11 @@ func (b *Books) Waste(r *record.Request, questions Questions) (debtor string, de
 	if b.identify(v) != nil {
 		return "", 0
 	}
-	if apply, _ := b.consider(v); apply != nil || v.deferred != nil {
+	apply, refusal := b.consider(v)
+	if apply != nil || v.deferred != nil {
 		return "", 0
+	} else if v.mustRemember(refusal) {
+		v.work += rememberWork
 	}
 	if v.account != nil {
 		debtor = v.App
@@ -190,6 +209,8 @@ func (b *Books) identify(v *visit) *Refusal {
 	v.key, live = b.Key(v.App, v.Signer)
 	if !live {
 		return unknownKey
+	} else if v.Until != 0 && v.Until <= b.Now.Unix {
+		return expired
 	}
 	return nil
 }
@@ -237,18 +258,19 @@ func (v *visit) permitted() *Refusal {
 	if v.key.Scopes.Has(v.Kind.Scope()) || holderErases || revokesItself {
 		return nil
 	}
-	return refusal(Forbidden, "key", "it may %s, and this needs the scope %s", v.key.Scopes, v.Kind.Scope())
+	_, refusal := refuseForGood(Forbidden, "key", "it may %s, and this needs the scope %s", v.key.Scopes, v.Kind.Scope())
+	return refusal
 }
 
-// once takes a request that would do harm if it were done twice. Anyone who has
-// seen it can send it again, years later, so its digest is kept for good.
+// once takes a request that would do harm if it were done twice. Its application
+// may sign it again, years later, so its digest is kept for good.
 func (b *Books) once(v *visit, consider func(*visit) (Action, *Refusal)) (Action, *Refusal) {
 	key := requestSection.key(v.App, v.Key)
 	switch earlier := b.host.Shelf.Get(key); {
 	case bytes.Equal(earlier, v.digest[:]):
 		return nil, nil
 	case earlier != nil:
-		return Refuse(Conflict, "Idempotency-Key", "it was used for another request; send the same body, or use a new key")
+		return refuseForGood(Conflict, "Idempotency-Key", "it was used for another request; send the same body, or use a new key")
 	}
 	v.work += shelfWork
 	apply, refusal := consider(v)

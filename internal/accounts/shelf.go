@@ -20,7 +20,9 @@ const (
 	holderSection   section = 'h' // holder's key, contract: a policy that it holds
 	incidentSection section = 'i' // contract, beginning: an [event]
 	memberSection   section = 'm' // owner, subject, contract: a [member] of a watch
+	refusedSection  section = 'n' // application, public key and a request's digest: a [refused]
 	requestSection  section = 'r' // application, idempotency key: the digest of a request that was taken
+	revokedSection  section = 'v' // application, public key: one that was revoked
 	sweepSection    section = 's' // application, idempotency key: a [Sweep]
 	topicSection    section = 't' // topic, contract: a policy that a sweep would include
 	watchSection    section = 'w' // owner, subject: a [Watch]

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"reflect"
+	"strconv"
 	"sync"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -88,7 +89,7 @@ func (s *server) readRow(ctx context.Context, from Credentials, raw rawRow) (*le
 		return nil, refuse(http.StatusUnprocessableEntity, "row", "send an object with a contract, a key, perhaps a signature, and what one question has")
 	}
 	if from.Authorization == "" { // Otherwise the node signs, and from.App is unchecked.
-		from.Signature = row.Signature
+		from.Signature, from.Until = row.Signature, strconv.FormatInt(row.Until, 10)
 	}
 	return s.asking(ctx, from, row.Contract, row.Key, AskBody{object{row.Args}, object{row.Metadata}, row.Links, row.Statement, row.Salt})
 }

@@ -6,7 +6,9 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 	"net/http"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/hall"
@@ -19,6 +21,7 @@ type Credentials struct {
 	App           string `header:"Tallyhall-App" hidden:"true"`
 	Signer        string `header:"Tallyhall-Key" hidden:"true"`
 	Signature     string `header:"Tallyhall-Signature" hidden:"true"`
+	Until         string `header:"Tallyhall-Until" hidden:"true"`
 }
 
 // keyOr returns the idempotency key that was sent. A node that signs may choose one.
@@ -114,13 +117,18 @@ func (s *server) authenticateLetter(ctx context.Context, from Credentials, l *le
 		return refuse(http.StatusUnprocessableEntity, "request", "%v", err)
 	}
 	if who.secret != nil {
+		l.Until = time.Now().Add(record.SignatureLife).UnixMilli()
 		l.Sign(s.cfg.Network, who.secret)
 	} else {
+		l.Until, _ = strconv.ParseInt(from.Until, 10, 64)
 		l.Signer = record.KeyIDOf(who.key.Public)
 		l.Signature, _ = hex.DecodeString(from.Signature)
 		if !l.SignedBy(s.cfg.Network, who.key.Public) {
 			const mistake = "it is not %s's signature of request %s on network %s; docs/API.md says what to sign"
 			return unauthorised("header."+client.HeaderSignature, mistake, l.App, l.Digest(), s.cfg.Network)
+		}
+		if left := time.Until(time.UnixMilli(l.Until)); left <= 0 || left > 2*record.SignatureLife {
+			return unauthorised("header."+client.HeaderUntil, "it must be within the next %s by this node's time; check your clock, and sign again", 2*record.SignatureLife)
 		}
 	}
 	visitOf(ctx).note(who)

@@ -43,7 +43,7 @@ func document() huma.Config {
 		"token": {Type: "http", Scheme: "bearer", Description: "From `tallyhall token create`. The node that you send it to can use it too, so the SDKs sign with it instead."},
 		"app":   {Type: "apiKey", In: "header", Name: client.HeaderApp, Description: "The application that signed."},
 		"signature": {Type: "apiKey", In: "header", Name: client.HeaderSignature, Description: "Its Ed25519 signature, in hexadecimal. " +
-			"`Tallyhall-Key` gives the public key, and a read or a call about a webhook also has `Tallyhall-Time`. docs/API.md says what to sign."},
+			"`Tallyhall-Key` gives the public key. A write also has `Tallyhall-Until`, and a read or a call about a webhook has `Tallyhall-Time`. docs/API.md says what to sign."},
 	}
 	return config
 }

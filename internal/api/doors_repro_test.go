@@ -4,11 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
 	"log/slog"
 	"net/http"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -83,59 +81,6 @@ func TestACallAboutAWebhookIsNoGoodAtAnotherNode(t *testing.T) {
 	if left, err := c.WebhooksAt(t.Context(), honest); err != nil || len(left) != 1 {
 		t.Errorf("a webhook was removed at one node, and now the other has %v (%v)", left, err)
 	}
-}
-
-// eavesdropper serves a node honestly, and keeps its last write to send again.
-func (n *network) eavesdropper() (at int, sendAgain func() int) {
-	var last atomic.Pointer[func() int]
-	honest := proxy(n.urls[0])
-	at = n.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		body, _ := io.ReadAll(r.Body)
-		r.Body = io.NopCloser(strings.NewReader(string(body)))
-		method, path, header := r.Method, r.URL.Path, r.Header.Clone()
-		last.Store(new(func() int {
-			again, _ := http.NewRequest(method, n.urls[1]+path, strings.NewReader(string(body)))
-			again.Header = header
-			response, err := http.DefaultClient.Do(again)
-			check(n.t, err)
-			response.Body.Close()
-			return response.StatusCode
-		}))
-		honest.ServeHTTP(w, r)
-	}))
-	return at, func() int { return (*last.Load())() }
-}
-
-func TestARefusedRequestStaysRefused(t *testing.T) {
-	known.Bug(t, "D8")
-	t.Run("a revoked key comes back", func(t *testing.T) {
-		n := newNetwork(t)
-		liar, sendAgain := n.eavesdropper()
-		token, key, err := n.client().NewToken(t.Context(), "desk", client.AllScopes(), time.Time{})
-		check(t, err)
-		if err := n.client().From(liar).AddKey(t.Context(), key); client.StatusCode(err) != 409 { // as a deployment does that is run twice
-			t.Fatalf("control: %v", err)
-		}
-		check(t, n.client().RevokeKey(t.Context(), key.PublicKey))
-		n.expect(0, "GET /v1/account", "", 401, "bad_credentials", bearer(token))
-		n.runUntil(n.ask("time-passes"), certificate.Final)
-		sendAgain()
-		n.expect(0, "GET /v1/account", "", 401, "bad_credentials", bearer(token))
-	})
-	t.Run("a claim is paid twice", func(t *testing.T) {
-		n := newNetwork(t)
-		liar, sendAgain := n.eavesdropper()
-		if _, err := n.client().From(liar).Ask(t.Context(), "later", "claim-1", nil); client.StatusCode(err) != 404 {
-			t.Fatalf("control: %v", err)
-		}
-		check(t, n.client().Create(t.Context(), "port_closure", client.Policy{ID: "later", Params: []byte(strings.Replace(kessa, "150", "9000", 1)), Cover: always}))
-		q, err := n.client().Ask(t.Context(), "later", "claim-1-again", nil)
-		check(t, err)
-		n.runUntil(q.ID, certificate.Final)
-		sendAgain()
-		n.runUntil(client.QuestionID("acme", "claim-1"), certificate.Final)
-		n.expect(0, "GET /v1/questions/totals?contract=later", "", 200, `"paid":100`)
-	})
 }
 
 func TestAnAppealSentAgainUnderAnotherTokenIsTheSameAppeal(t *testing.T) {

@@ -38,7 +38,10 @@ func (s *server) reader(ctx context.Context) (*reader, error) { return s.caller(
 func (s *server) caller(ctx context.Context, needs record.Scopes) (*reader, error) {
 	v := visitOf(ctx)
 	header := v.request.Header
-	from := Credentials{header.Get("Authorization"), header.Get(client.HeaderApp), header.Get(client.HeaderSigner), header.Get(client.HeaderSignature)}
+	from := Credentials{
+		Authorization: header.Get("Authorization"), App: header.Get(client.HeaderApp),
+		Signer: header.Get(client.HeaderSigner), Signature: header.Get(client.HeaderSignature),
+	}
 	who := &reader{server: s}
 	if from == (Credentials{}) {
 		return who, nil

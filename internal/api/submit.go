@@ -54,12 +54,20 @@ func (s *server) carry(ctx context.Context, r *record.Request) (*client.Receipt,
 	switch {
 	case refusal == nil:
 		return nil, unsure(errors.New("the hall refused a copy of the request, but would take one now"))
+	case unsettled(ctx, refusal):
+		return nil, unsure(errors.New("the hall refused a copy of the request, but could take another"))
 	case refusal.Code == accounts.TooLate:
 		if receipt, err := s.takenEarlier(r); receipt != nil || err != nil {
 			return receipt, err
 		}
 	}
 	return nil, refused(refusal)
+}
+
+// unsettled reports whether a refusal must not be told yet, since others may
+// hold the request's signature, and could have it taken later. Nobody else has one that this node made.
+func unsettled(ctx context.Context, refusal *accounts.Refusal) bool {
+	return refusal.Unsettled && visitOf(ctx).caller.secret == nil
 }
 
 // takenEarlier returns the first receipt of an appeal whose question has since
@@ -88,7 +96,7 @@ func (s *server) takenEarlier(appeal *record.Request) (*client.Receipt, error) {
 	return client.ReceiptFor(appeal, *proof), nil
 }
 
-// vet keeps off the log what the hall would refuse.
+// vet keeps off the log what the hall would refuse, unless the hall must remember that.
 func (s *server) vet(ctx context.Context, r *record.Request) error {
 	if r.Kind == record.Publish || r.Kind == record.Create {
 		done, err := s.costly(ctx)
@@ -99,7 +107,7 @@ func (s *server) vet(ctx context.Context, r *record.Request) error {
 	}
 	refusal := s.foretell(r)
 	switch {
-	case refusal == nil:
+	case refusal == nil || unsettled(ctx, refusal):
 		return s.vetRepeat(r)
 	case r.Kind == record.Appeal && (refusal.Code == accounts.NotFound || refusal.Code == accounts.TooLate) && s.affords(r):
 		// If this node is behind, the window is running. Finding out would
@@ -112,7 +120,7 @@ func (s *server) vet(ctx context.Context, r *record.Request) error {
 		return err
 	}
 	refusal = s.foretell(r)
-	if refusal == nil {
+	if refusal == nil || unsettled(ctx, refusal) {
 		return s.vetRepeat(r)
 	}
 	if refusal.Code == accounts.TooLate {

@@ -74,6 +74,7 @@ func (b *Batch) pack(data []byte) []byte {
 			p.text(link)
 		}
 		p.bytes(r.Text)
+		p.number(uint64(r.Until))
 		p.fixed(r.Signer[:]...)
 		p.bytes(r.Signature)
 	})

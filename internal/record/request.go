@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 	"unicode/utf8"
 )
 
@@ -40,6 +41,9 @@ const (
 	MaxPolicies = 256 << 10
 	MaxChange   = 32 << 10
 )
+
+// SignatureLife is how long a request is usually signed for. No node takes one that has over twice that left.
+const SignatureLife = 5 * time.Minute
 
 type kindRules struct {
 	name    string
@@ -86,8 +90,9 @@ type Request struct {
 	Links    []string // more addresses to read
 	Text     []byte   // nil, or the [TextHash] of a statement or a reason, which itself stays off the log
 
-	// Signer is no part of the digest, so a request that is sent again under a
-	// new key is the same request.
+	// These are no part of the digest, so a request that is sent again later, or
+	// under a new key, is the same request.
+	Until     int64 // when the signature expires, in Unix milliseconds; the API takes none that never does, which is 0
 	Signer    KeyID
 	Signature []byte
 }
@@ -128,7 +133,7 @@ func (r *Request) Signing(network Network, key ed25519.PublicKey) Signing {
 
 func (r *Request) message(network Network) Digest {
 	digest := r.Digest()
-	return Hash("request signature", network[:], digest[:])
+	return Hash("request signature", network[:], digest[:], Number(uint64(r.Until)))
 }
 
 // Check reports whether the request is within the bounds of its kind.

@@ -37,7 +37,7 @@ def test_requests(v: Any) -> None:
         assert text_hash(v["text"], v["salt"]) == v["text_hash"]
     if v.get("question_id"):
         assert question_id(v["app"], v["key"]) == v["question_id"]
-    assert (request.digest.hex(), SIGNER.sign(request)) == (v["digest"], v["signature"])
+    assert (request.digest.hex(), SIGNER.sign(request, v["until"]).signature) == (v["digest"], v["signature"])
 
 
 @pytest.mark.parametrize("v", VECTORS["calls"])

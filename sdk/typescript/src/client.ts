@@ -2,7 +2,7 @@ import { BadProofError, RefusedError, UndeterminedError } from "./errors.js";
 import { Office } from "./office.js";
 import { backoff, Refusals, sleep, type Call } from "./nodes.js";
 import { bytes, fitting, part, Session, type Config } from "./session.js";
-import { digest, questionId, textHash, type Request } from "./signing.js";
+import { digest, questionId, textHash, worn, type Request } from "./signing.js";
 import { follow, type EventOptions, type StreamOptions } from "./stream.js";
 import type * as api from "./types.js";
 import type { Acknowledged, CallOptions, Ended, Final, Open, Question, Reported, Row } from "./types.js";
@@ -44,17 +44,17 @@ export class Tallyhall extends Office {
   async askAll(rows: Row[], options?: CallOptions): Promise<RowResult[]> {
     const [signal, headers] = [this.#session.signal(options), this.#session.author.headers()];
     const results: RowResult[] = [];
+    const sign = ({ row, request, members }: { row: number; request: Request; members: object }) => {
+      const signature = this.#session.author.request(request);
+      const text = JSON.stringify({ ...members, ...signature });
+      return { row, request, members, signature, text, refusals: new Refusals(this.#session.nodes.urls.length) };
+    };
     let left = rows.flatMap((row, i) => {
       try {
         const { request, sent } = this.#asking(row);
-        const text = JSON.stringify({
-          contract: row.contract,
-          key: row.key,
-          ...sent,
-          signature: this.#session.author.request(request),
-        });
-        if (bytes(text) > maxBatchBytes / 2) throw new RangeError("the row is too large");
-        return [{ row: i + 1, request, text, refusals: new Refusals(this.#session.nodes.urls.length) }];
+        const signed = sign({ row: i + 1, request, members: { contract: row.contract, key: row.key, ...sent } });
+        if (bytes(signed.text) > maxBatchBytes / 2) throw new RangeError("the row is too large");
+        return [signed];
       } catch (error) {
         results.push({ row: i + 1, error: error as Error });
         return [];
@@ -62,6 +62,7 @@ export class Tallyhall extends Office {
     });
 
     for (let vain = 0; left.length > 0; await sleep(backoff(2 * vain))) {
+      left = left.map((r, i) => (i < maxBatch && worn(r.signature) ? sign(r) : r));
       const sent = left.slice(
         0,
         fitting(
@@ -81,9 +82,9 @@ export class Tallyhall extends Office {
         signal,
       );
 
-      const again = replies.filter(({ row, question, problem, refusals, node }) => {
+      const again = replies.filter(({ row, question, problem, signature, refusals, node }) => {
         if (question) results.push({ row, question });
-        else if (problem && problem.status !== 429 && refusals.settled(problem, node)) {
+        else if (problem && problem.status !== 429 && !worn(signature) && refusals.settled(problem, node)) {
           // The detail counts the rows of one request, not the caller's.
           results.push({
             row,

@@ -2045,6 +2045,11 @@ export interface components {
             /** @description As for one question. Not needed with a token. */
             signature?: string | null;
             statement?: string | null;
+            /**
+             * Format: int64
+             * @description When its signature expires, in Unix milliseconds. Not needed with a token.
+             */
+            until?: number | null;
         };
         Span: {
             /** Format: date-time */

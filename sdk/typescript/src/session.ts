@@ -1,6 +1,7 @@
 // How requests are signed and sent, whatever they are about.
-import { Nodes } from "./nodes.js";
-import { Signer, type Request } from "./signing.js";
+import { GaveUpError } from "./errors.js";
+import { Nodes, within } from "./nodes.js";
+import { signatureUse, Signer, type Request } from "./signing.js";
 import type { CallOptions, Receipt } from "./types.js";
 import { Verifier } from "./verifier.js";
 
@@ -92,13 +93,29 @@ export class Session {
     return { ...draft, app: this.author.app };
   }
 
-  write<Reply, T>(request: Request, to: Envelope, believe: (reply: Reply) => T, options?: CallOptions): Promise<T> {
-    const headers: Record<string, string> = {
-      ...this.author.headers(),
-      "Tallyhall-Signature": this.author.request(request),
-    };
-    if (request.key) headers["Idempotency-Key"] = request.key;
-    return this.nodes.anywhere({ method: "POST", ...to, headers, believe }, this.signal(options));
+  async write<Reply, T>(
+    request: Request,
+    to: Envelope,
+    believe: (reply: Reply) => T,
+    options?: CallOptions,
+  ): Promise<T> {
+    for (const signal = this.signal(options); ;) {
+      const { until, signature } = this.author.request(request);
+      const headers: Record<string, string> = {
+        ...this.author.headers(),
+        "Tallyhall-Until": String(until),
+        "Tallyhall-Signature": signature,
+      };
+      if (request.key) headers["Idempotency-Key"] = request.key;
+      const use = within(signal, signatureUse);
+      try {
+        return await this.nodes.anywhere({ method: "POST", ...to, headers, believe }, use.signal);
+      } catch (error) {
+        if (!(error instanceof GaveUpError) || signal.aborted) throw error;
+      } finally {
+        use.end();
+      }
+    }
   }
 
   /** Makes a write whose reply proves only its receipt. */

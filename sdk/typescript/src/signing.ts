@@ -35,6 +35,24 @@ export interface Request {
   text_hash?: string;
 }
 
+/** A write's signature, and when it expires, in Unix milliseconds. */
+export interface Signature {
+  until: number;
+  signature: string;
+}
+
+const signatureLife = 300_000;
+
+/**
+ * How long a signature is sent, before a new one is made. The rest of its life allows for a slow clock. Refusals
+ * are then counted afresh, since each holds only for the signature that it was given to, and for older ones.
+ */
+export const signatureUse = 120_000;
+
+export function worn({ until }: Signature): boolean {
+  return until - Date.now() < signatureLife - signatureUse;
+}
+
 /** A party's own words, which stay off the log, with their salt in hexadecimal. */
 export interface Text {
   words: string;
@@ -130,8 +148,8 @@ export class Signer {
     return hex.encode(hash("salt", this.#key, Uint8Array.of(kinds[kind]), key, subject).subarray(0, 16));
   }
 
-  request(request: Request): string {
-    return this.#sign("request signature", hex.decode(digest(request)));
+  request(request: Request, until = Date.now() + signatureLife): Signature {
+    return { until, signature: this.#sign("request signature", hex.decode(digest(request)), eightBytes(until)) };
   }
 
   /** The headers that every signed request has. */

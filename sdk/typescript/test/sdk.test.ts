@@ -107,7 +107,7 @@ describe("on a healthy cluster", { concurrency: true }, () => {
   test("a holder reads and appeals what a stranger cannot see", async () => {
     const { publicKey, token } = generateHolder();
     const [holder, stranger] = [token, cluster.token].map(
-      (token) => new Tallyhall({ ...config, key: undefined, token }),
+      (token) => new Tallyhall({ ...config, app: undefined, key: undefined, token }),
     );
     const { id } = await hall.ask({ contract: await insure("held", { holder: publicKey }), key: "held" });
     await assert.rejects(stranger!.get(id), refusal(403));

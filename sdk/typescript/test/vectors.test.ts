@@ -22,7 +22,7 @@ test("requests", () => {
   for (const v of vectors.requests) {
     if (v.text) assert.deepEqual([signer.salt(v), textHash({ words: v.text, salt: v.salt })], [v.salt, v.text_hash]);
     if (v.question_id) assert.equal(questionId(v.app, v.key), v.question_id);
-    assert.deepEqual([digest(v), signer.request(v)], [v.digest, v.signature], v.kind);
+    assert.deepEqual([digest(v), signer.request(v, v.until).signature], [v.digest, v.signature], v.kind);
   }
 });
 

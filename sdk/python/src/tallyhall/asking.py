@@ -5,6 +5,7 @@ import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from dataclasses import asdict
 from typing import Any
 
 from . import openapi as api
@@ -62,18 +63,27 @@ class Submission:
                         return Submission(self.session, self.row, first["salt"]).send()
         raise refusal
 
-    def in_batch(self) -> str:
-        signature = self.session.author.sign(self.request)
-        text = compact({"contract": self.row.contract, "key": self.row.key, **self.sent, "signature": signature})
-        if len(text.encode()) > MAX_BATCH_BYTES // 2:
-            raise ValueError("the row is too large")
-        return text
-
     def believe(self, reported: api.Question) -> Acknowledged:
         question = self.session.verifier.question(reported)
         if (question.id, question.request, question.contract) != (self.id, self.request.digest.hex(), self.row.contract):
             raise BadProofError("the reply is about another request")
         return Acknowledged(question, self.session.receipt(reported, self.request))
+
+
+class _BatchRow:
+    """A submission as a batch carries it, with the refusals that its signature has met."""
+
+    def __init__(self, index: int, submission: Submission) -> None:
+        self.index, self.submission = index, submission
+        self.sign()
+        if len(self.text.encode()) > MAX_BATCH_BYTES // 2:
+            raise ValueError("the row is too large")
+
+    def sign(self) -> None:
+        session, row = self.submission.session, self.submission.row
+        self.signature = session.author.sign(self.submission.request)
+        self.text = compact({"contract": row.contract, "key": row.key, **self.submission.sent, **asdict(self.signature)})
+        self.refusals = Refusals(len(session.nodes.urls))
 
 
 def statements(session: Session, id: str) -> list[api.Statement]:
@@ -88,32 +98,34 @@ def statements(session: Session, id: str) -> list[api.Statement]:
 
 def ask_all(session: Session, rows: Sequence[Row]) -> list[RowResult]:
     results: dict[int, RowResult] = {}
-    sound: list[tuple[int, Submission, str]] = []
+    sound: list[_BatchRow] = []
     author = session.author
     for i, row in enumerate(rows):
         try:
-            submission = Submission(session, row)
-            sound.append((i, submission, submission.in_batch()))
+            sound.append(_BatchRow(i, Submission(session, row)))
         except (ValueError, TypeError) as error:
             results[i] = error
 
     def send(batch: range) -> None:
-        left = [(*sound[n], Refusals(len(session.nodes.urls))) for n in batch]
+        left = [sound[n] for n in batch]
 
         vain, deadline = 0, session.deadline()
         while left:
-            body = f'{{"questions":[{",".join(text for _, _, text, _ in left)}]}}'
-            reader = _BatchReader([submission for _, submission, _, _ in left])
+            for row in left:
+                if row.signature.worn:
+                    row.sign()
+            body = f'{{"questions":[{",".join(row.text for row in left)}]}}'
+            reader = _BatchReader([row.submission for row in left])
             node, outcomes = session.nodes.anywhere(Call("POST", "/v1/questions", reader, author.headers, body), deadline)
-            for (i, submission, _, refusals), outcome in zip(left, outcomes, strict=True):
+            for row, outcome in zip(left, outcomes, strict=True):
                 if isinstance(outcome, Acknowledged):
-                    results[i] = outcome
-                elif outcome.status != 429 and refusals.settled(outcome.status, node):
+                    results[row.index] = outcome
+                elif outcome.status != 429 and not row.signature.worn and row.refusals.settled(outcome.status, node):
                     try:
-                        results[i] = submission.send_as_before(outcome)
+                        results[row.index] = row.submission.send_as_before(outcome)
                     except RefusedError as error:
-                        results[i] = error
-            again = [entry for entry in left if entry[0] not in results]
+                        results[row.index] = error
+            again = [row for row in left if row.index not in results]
             vain, deadline = (vain + 1, deadline) if len(again) == len(left) else (0, session.deadline())
             if time.monotonic() > deadline:
                 raise GaveUpError(f"time ran out with {len(again)} rows of a batch not taken")
@@ -121,7 +133,7 @@ def ask_all(session: Session, rows: Sequence[Row]) -> list[RowResult]:
             time.sleep(backoff(2 * vain))
 
     with ThreadPoolExecutor(BATCHES_AT_ONCE) as pool:
-        list(pool.map(send, packs([text for _, _, text in sound], MAX_BATCH, MAX_BATCH_BYTES)))
+        list(pool.map(send, packs([row.text for row in sound], MAX_BATCH, MAX_BATCH_BYTES)))
     return [results[i] for i in range(len(rows))]
 
 

@@ -278,6 +278,7 @@ class SignedRow(TypedDict):
     salt: NotRequired[str | None]
     signature: NotRequired[str | None]
     statement: NotRequired[str | None]
+    until: NotRequired[int | None]
 
 
 Span = TypedDict(

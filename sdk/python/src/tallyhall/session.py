@@ -7,9 +7,10 @@ from datetime import datetime
 from typing import Any, TypeVar
 from urllib.parse import quote, urlencode
 
+from .errors import GaveUpError
 from .models import Receipt
 from .nodes import Call, Nodes
-from .signing import Kind, Request, Signer, timestamp
+from .signing import SIGNATURE_USE, Kind, Request, Signer, timestamp
 from .verifier import Verifier
 
 T = TypeVar("T")
@@ -61,11 +62,18 @@ class Session:
         return Request(kind, self.author.app, key, subject, body, **beside)
 
     def write(self, request: Request, path: str, body: str, believe: Callable[[Any], T], method: str = "POST") -> T:
-        headers = self.author.headers() | {"Tallyhall-Signature": self.author.sign(request)}
-        if request.key:
-            headers["Idempotency-Key"] = request.key
-        call = Call(method, path, lambda reply, node: believe(reply), lambda: headers, body)
-        return self.nodes.anywhere(call, self.deadline())
+        deadline = self.deadline()
+        while True:
+            signed = self.author.sign(request)
+            headers = self.author.headers() | {"Tallyhall-Until": str(signed.until), "Tallyhall-Signature": signed.signature}
+            if request.key:
+                headers["Idempotency-Key"] = request.key
+            call = Call(method, path, lambda reply, node: believe(reply), headers.copy, body)
+            try:
+                return self.nodes.anywhere(call, min(deadline, self.deadline(SIGNATURE_USE)))
+            except GaveUpError:
+                if time.monotonic() >= deadline:
+                    raise
 
     def receipt(self, reply: Any, request: Request) -> Receipt:
         return self.verifier.receipt(reply.get("receipt", {}).get("proof"), request)

@@ -53,6 +53,26 @@ class Request:
         return hash_of("request", *parts)
 
 
+SIGNATURE_LIFE = 300
+SIGNATURE_USE = 120
+"""How long a signature is sent, before a new one is made. The rest of its life allows for a slow clock.
+
+Refusals are then counted afresh, since each holds only for the signature that it was given to, and for older ones.
+"""
+
+
+@dataclass(frozen=True)
+class Signature:
+    """A write's signature, and when it expires, in Unix milliseconds."""
+
+    until: int
+    signature: str
+
+    @property
+    def worn(self) -> bool:
+        return self.until / 1000 - time.time() < SIGNATURE_LIFE - SIGNATURE_USE
+
+
 def hash_of(purpose: str, *parts: str | bytes) -> bytes:
     total = hashlib.sha256()
     for part in (f"tallyhall/{purpose}", *parts):
@@ -134,8 +154,9 @@ class Signer:
         """The salt follows from the key, so the same words sent again make the same request."""
         return hash_of("salt", self._seed, bytes([kind]), key, subject)[:16].hex()
 
-    def sign(self, request: Request) -> str:
-        return self._sign("request signature", request.digest)
+    def sign(self, request: Request, until: int | None = None) -> Signature:
+        until = int((time.time() + SIGNATURE_LIFE) * 1000) if until is None else until
+        return Signature(until, self._sign("request signature", request.digest, until.to_bytes(8)))
 
     def headers(self) -> dict[str, str]:
         """The headers that every signed request has."""

@@ -1,0 +1,99 @@
+package api_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// eavesdropper serves a node honestly, and keeps its last write to send again.
+func (n *network) eavesdropper() (at int, sendAgain func() int) {
+	var last atomic.Pointer[func() int]
+	honest := proxy(n.urls[0])
+	at = n.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		r.Body = io.NopCloser(strings.NewReader(string(body)))
+		method, path, header := r.Method, r.URL.Path, r.Header.Clone()
+		last.Store(new(func() int {
+			again, _ := http.NewRequest(method, n.urls[1]+path, strings.NewReader(string(body)))
+			again.Header = header
+			response, err := http.DefaultClient.Do(again)
+			check(n.t, err)
+			response.Body.Close()
+			return response.StatusCode
+		}))
+		honest.ServeHTTP(w, r)
+	}))
+	return at, func() int { return (*last.Load())() }
+}
+
+func TestARefusedRequestStaysRefused(t *testing.T) {
+	t.Run("a revoked key comes back", func(t *testing.T) {
+		n := newNetwork(t)
+		liar, sendAgain := n.eavesdropper()
+		token, key, err := n.client().NewToken(t.Context(), "desk", client.AllScopes(), time.Time{})
+		check(t, err)
+		if err := n.client().From(liar).AddKey(t.Context(), key); client.StatusCode(err) != 409 { // as a deployment does that is run twice
+			t.Fatalf("control: %v", err)
+		}
+		check(t, n.client().RevokeKey(t.Context(), key.PublicKey))
+		n.expect(0, "GET /v1/account", "", 401, "bad_credentials", bearer(token))
+		n.runUntil(n.ask("time-passes"), certificate.Final)
+		sendAgain()
+		n.expect(0, "GET /v1/account", "", 401, "bad_credentials", bearer(token))
+	})
+	t.Run("a claim is paid twice", func(t *testing.T) {
+		n := newNetwork(t)
+		liar, sendAgain := n.eavesdropper()
+		if _, err := n.client().From(liar).Ask(t.Context(), "later", "claim-1", nil); client.StatusCode(err) != 404 {
+			t.Fatalf("control: %v", err)
+		}
+		check(t, n.client().Create(t.Context(), "port_closure", client.Policy{ID: "later", Params: []byte(strings.Replace(kessa, "150", "9000", 1)), Cover: always}))
+		q, err := n.client().Ask(t.Context(), "later", "claim-1-again", nil)
+		check(t, err)
+		n.runUntil(q.ID, certificate.Final)
+		sendAgain()
+		n.runUntil(client.QuestionID("acme", "claim-1"), certificate.Final)
+		n.expect(0, "GET /v1/questions/totals?contract=later", "", 200, `"paid":100`)
+	})
+}
+
+func TestAWriteIsSignedForAShortTime(t *testing.T) {
+	n := newNetwork(t)
+	for until, status := range map[time.Time]int{
+		time.Now().Add(record.SignatureLife): 202, time.Now().Add(-time.Second): 401, time.Now().Add(time.Hour): 401, time.UnixMilli(0): 401,
+	} {
+		r := record.Request{Kind: record.Ask, App: "acme", Key: "k", Subject: "kessa", Body: []byte("{}"), Until: until.UnixMilli()}
+		r.Sign(n.config.Network, n.key)
+		signed := []string{"Idempotency-Key: k", "Tallyhall-App: acme", fmt.Sprintf("Tallyhall-Signature: %x", r.Signature)}
+		n.expect(0, "POST /v1/contracts/kessa/questions", `{"args":{}}`, status, "", append(signed, fmt.Sprint("Tallyhall-Until: ", r.Until))...)
+		n.expect(0, "POST /v1/contracts/kessa/questions", `{"args":{}}`, 401, "signature of request", append(signed, fmt.Sprint("Tallyhall-Until: ", r.Until+1))...)
+	}
+}
+
+// A holder has no account of its own, and its appeals are the ones that a payer's friend would spend.
+func TestAHoldersRefusedAppealStaysRefused(t *testing.T) {
+	n := newNetwork(t)
+	public, holder := client.NewHolder()
+	check(t, n.client().Create(t.Context(), "port_closure", client.Policy{ID: "held", Params: []byte(kessa), Cover: always, Holder: public}))
+	liar, sendAgain := n.eavesdropper()
+	q, err := n.clientWith(holder).Ask(t.Context(), "held", "k", nil)
+	check(t, err)
+	if _, err := n.clientWith(holder).From(liar).Appeal(t.Context(), q.ID, "early", ""); client.ErrorCode(err) != client.CodeNotAppealable {
+		t.Fatalf("control: %v", err)
+	}
+	n.runUntil(q.ID, certificate.Accepted)
+	if status := sendAgain(); status != http.StatusConflict {
+		t.Errorf("once an answer stands, the refused appeal gets %d", status)
+	}
+	_, err = n.clientWith(holder).Appeal(t.Context(), q.ID, "early", "") // Its own holder can sign it again.
+	check(t, err)
+}

@@ -1,0 +1,29 @@
+# D8: a request that was refused could be taken later
+
+Also found as M6 and H13.
+
+**How it showed.** In three independent reviews, whoever had seen a refused request carried it again once things had changed. A revoked key came back, a cancelled policy was renewed,
+a claim that had been filed afresh was paid twice, and a claimant's appeals were used up.
+
+**Cause.** A signature never expired, and only requests that were taken were remembered. Most refusals never reached the log.
+
+**Fix.** Three rules.
+
+- A signature expires. The time is signed beside the digest and is no part of it, so the same request can be signed again.
+- An expiry alone would leave minutes in which a refusal is not final, and the claim that was paid twice needed only seconds. So the books remember a refusal until its signature has expired,
+  and a node tells a refusal only once they do, or if no later block could take the request (`accounts/refusals.go`). A client believes a refusal only if an honest node is among those who give it.
+- A public key that was revoked is never added again.
+
+One review proposed that an appeal name the round that it is against. That is not done. An appeal that was refused now stays refused like any other request,
+and a client could learn the round only from one node's word, so a liar could have had true appeals refused.
+
+**Tests.** `TestARefusedRequestStaysRefused`, `TestARefusedRequestIsTakenLater`, `TestRefusedAppealsAreCarriedLaterAndUseUpTheClaimants`, `TestARefusalHoldsUntilItsSignatureHasExpired`,
+`TestAHoldersRefusedAppealStaysRefused` and `TestAWriteIsSignedForAShortTime`. The second and third build their requests by hand, and now give them an expiry, as the API requires. They assert the same.
+No test waits the two minutes after which the SDKs sign again.
+
+**Cost.** What is signed has changed, and a request takes six more bytes on the log. A client's clock must be within about three minutes of the nodes'.
+A refused signed request now goes on the log once, and counts against what its node may waste for that application: by the prices, about four a second at each of 400 nodes. Past that the node says 503.
+Each revocation leaves a row on the shelf.
+
+**Left.** A 401, a 402, a 429 and silence are not final until the signature expires. Nor is a refusal of a holder whose policy does not exist yet, since anyone can be a holder and would then have room on the log.
+A node that is sent a bearer token signs for itself, and its refusals are not noted.
