@@ -40,7 +40,7 @@ type WatchList struct {
 	Next    string  `json:"next,omitempty" doc:"The cursor of the next page."`
 }
 
-// Watch has the network check a policy on a schedule until its cover ends, and
+// Watch has the network check a policy on a schedule until 30 days after its cover ends, and
 // open its claim when it would pay. It replaces any schedule that the policy had.
 func (c *Client) Watch(ctx context.Context, contract string, schedule Schedule) error {
 	return c.change(ctx, record.Watch, contract, rand.Text(), "/watch", schedule)

@@ -186,16 +186,17 @@ func (b *Books) considerRevise(v *visit) (Action, *Refusal) {
 	})
 }
 
-// newestTerms returns when the terms begin that an amendment would change: the latest that no cancellation has replaced.
-func (c *Contract) newestTerms() int64 {
+// newestTerms returns the revision that an amendment would change: the latest that no
+// cancellation has replaced. It is nil unless those terms last until the policy's end.
+func (c *Contract) newestTerms() *Revision {
 	latest := len(c.History) - 1
 	for latest >= 0 && c.History[latest].Kind == record.Cancel {
 		latest = c.follows(latest, c.History[latest].From)
 	}
-	if latest < 0 {
-		return c.End()
+	if latest < 0 || c.Spans(len(c.History))[latest].Until < c.End() {
+		return nil
 	}
-	return c.History[latest].From
+	return &c.History[latest]
 }
 
 // revision works out the times of a change.
@@ -229,8 +230,10 @@ func (c *Contract) revision(kind record.Kind, change record.Amendment, now int64
 		refused = refusal(Invalid, "until", "say when the renewed cover ends")
 	case kind == record.Amend && change.Params == nil && change.Until.IsZero():
 		refused = refusal(Invalid, "body", "say what changes: params, until or public")
-	case kind == record.Amend && r.From < newest:
-		refused = refusal(Invalid, "from", "the policy already has terms from %s; amend it from then or later", timeText(newest))
+	case kind == record.Amend && newest == nil:
+		refused = refusal(Conflict, "contract", "the cover that was booked last has been cancelled; renew the policy to go on")
+	case kind == record.Amend && r.From < newest.From:
+		refused = refusal(Invalid, "from", "the policy already has terms from %s; amend it from then or later", timeText(newest.From))
 	case kind != record.Cancel && r.Until <= r.From:
 		refused = refusal(Invalid, "until", "it must be after %s", timeText(r.From))
 	}

@@ -43,16 +43,20 @@ func (c *Contract) State(revision int) []byte { return c.History[slices.Max(c.ta
 
 // settle pays what is due under a ruling, and reports whether the contract, which must be the caller's own copy, has changed.
 func (c *Contract) settle(asCase *contract.Case, ruling contract.Ruling, answer contract.Answer, due int64) (paid int64, changed bool, err error) {
-	template, tabs, own := asCase.Template(), c.tabs(ruling.Terms), c.tabOf(ruling.Terms)
+	tabs, own := c.tabs(ruling.Terms), c.tabOf(ruling.Terms)
 	state := c.History[own].State
-	if own != ruling.Terms && len(tabs) < maxTabs && !c.terms(template, own).SameLimits(c.terms(template, ruling.Terms)) {
+	if len(tabs) < maxTabs {
 		own = ruling.Terms
+		for c.History[own].State == nil && asCase.SameLimits(own, c.parent(own)) {
+			own = c.parent(own)
+		}
 	}
 	holders := []int{own}
 	var later []contract.Tab
 	for _, i := range tabs {
 		if i > own {
-			holders, later = append(holders, i), append(later, contract.Tab{Terms: c.terms(template, i), State: c.History[i].State})
+			terms, _ := asCase.Template().Rebind(c.Params(i)) // they were bound when it was made
+			holders, later = append(holders, i), append(later, contract.Tab{Terms: terms, State: c.History[i].State})
 		}
 	}
 	next, paid, err := asCase.SettleTabs(ruling, answer, due, state, later)
@@ -62,10 +66,4 @@ func (c *Contract) settle(asCase *contract.Case, ruling contract.Ruling, answer 
 		}
 	}
 	return paid, changed, err
-}
-
-// terms returns those of a revision.
-func (c *Contract) terms(template *contract.Template, revision int) *contract.Terms {
-	terms, _ := template.Rebind(c.Params(revision)) // they were bound when it was made
-	return terms
 }

@@ -18,7 +18,7 @@ func contractWatchCommand() *cobra.Command {
 	var schedule client.Schedule
 	cmd := online(&cobra.Command{
 		Use:     "watch ID [ARGS]",
-		Short:   "Have the network check a policy until its cover ends, and claim by itself",
+		Short:   "Have the network check a policy on a schedule, and claim by itself",
 		Example: "  tallyhall contract watch kessa-port --every 1m",
 		Args:    cobra.RangeArgs(1, 2),
 	}, func(ctx context.Context, s session, args []string) (err error) {

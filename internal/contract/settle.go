@@ -14,6 +14,12 @@ type Tab struct {
 	State []byte
 }
 
+// SameLimits reports whether the terms of two periods differ in nothing that settle.pay reads.
+func (c *Case) SameLimits(i, j int) bool {
+	read := usesOf(c.template.pay).params
+	return slices.Equal(c.cover[i].Terms.params.appendSome(nil, read), c.cover[j].Terms.params.appendSome(nil, read))
+}
+
 // Settle is [Case.SettleTabs] for an answer's own ruling, on a policy whose limits have not changed.
 func (c *Case) Settle(state []byte, a Answer, award int64) (next []byte, paid int64, err error) {
 	ruling, err := c.Rule(a)

@@ -81,12 +81,6 @@ func (t *Terms) MayBecome(next *Terms) error {
 	return nil
 }
 
-// SameLimits reports whether two versions of a policy's terms differ in nothing that settle.pay reads.
-func (t *Terms) SameLimits(other *Terms) bool {
-	read := usesOf(t.template.pay).params
-	return slices.Equal(t.params.appendSome(nil, read), other.params.appendSome(nil, read))
-}
-
 // A Period is a stretch of cover under one version of a policy's terms.
 type Period struct {
 	From, Until time.Time // Until is not included, and is zero if there is no end

@@ -336,3 +336,26 @@ func TestARaisedLimitGivesEarlierIncidentsNoMore(t *testing.T) {
 		t.Errorf("the state is %s", state)
 	}
 }
+
+func TestALimitThatWasLoweredAndPutBackKeepsItsOwnCount(t *testing.T) {
+	l := ledgerPort(t, 20000, "")
+	for i, limit := range []int{5000, 20000} {
+		l.skipTo(time.Duration(10+10*i) * ledgerDay)
+		l.must("payer", record.Amend, "p", fmt.Sprintf(`{"params":{"cover":%d}}`, limit))
+	}
+	l.skipTo(40 * ledgerDay)
+	l.claim("p", ledgerClosed(30*ledgerDay, 53))
+	if q := l.claim("p", ledgerClosed(15*ledgerDay, 53)); q.Paid != 5000 {
+		t.Errorf("the only closure under the lower limit is %s", ledgerTell(q))
+	}
+}
+
+func TestAnAmendmentGivesNoCoverInAGapBeforeACancelledRenewal(t *testing.T) {
+	l := ledgerPort(t, 20000, "")
+	l.must("payer", record.Cancel, "p", "{}")
+	l.must("payer", record.Renew, "p", fmt.Sprintf(`{"from":%q,"until":%q}`, ledgerAt(100*ledgerDay), ledgerAt(200*ledgerDay)))
+	l.must("payer", record.Cancel, "p", fmt.Sprintf(`{"from":%q}`, ledgerAt(50*ledgerDay)))
+	if l.offer(l.sign("payer", record.Amend, "p", `{"params":{"payout":8000}}`)) == nil {
+		t.Error("it was taken")
+	}
+}

@@ -9,4 +9,6 @@ start booked, it was `outside_cover`.
 
 **Tests.** `TestACancelledRenewalStillGoverns`, `TestAnAmendmentTakesNothingFromACancelledRenewal`, and `TestLedgerModel`.
 
+That at first let an amendment give cover in a gap, which the model found in 11 of 20,000 histories. It is refused now: `TestAnAmendmentGivesNoCoverInAGapBeforeACancelledRenewal`.
+
 **Cost.** A cancellation that ends booked terms stores the params that it goes back to.

@@ -10,6 +10,9 @@ as some limit of the period leaves room on the whole. Taking the most that any l
 **Tests.** `TestRaisingALimitTakesAnEarlierIncidentsPayment` and `TestARaisedLimitGivesEarlierIncidentsNoMore`. The rule on limits in `TestLedgerModel` demanded the old
 behaviour. It now works out the new amount, and demands exactly that.
 
+A first version let a limit that was lowered and put back share the first one's state. The model found that in 4 of 20,000 histories, and
+`TestALimitThatWasLoweredAndPutBackKeepsItsOwnCount` now shows it.
+
 **Cost.** A period keeps up to eight states, and a question is priced for each.
 
 **Left.** A ninth limit in one period shares the state before it, so the old fault can show there.
