@@ -80,6 +80,14 @@ func openChain(cfg Config, d *disk, done recoveries) (*chain, error) {
 	}
 }
 
+// apart returns a copy with no disk, in which to check what another tells without believing it.
+func (c *chain) apart() *chain {
+	told := &chain{id: c.id, follow: c.follow}
+	told.rosters.Store(c.rosters.Load())
+	told.recovered.Store(c.recovered.Load())
+	return told
+}
+
 func (c *chain) all() []*roster { return *c.rosters.Load() }
 
 func (c *chain) push(r *roster) { c.rosters.Store(new(append(slices.Clip(c.all()), r))) }

@@ -47,8 +47,8 @@ func (q *inquiries) run() {
 	for ok := true; ok; ok = sleep(q.ctx, inquiryInterval) {
 		q.gossip.finishHandover()
 		latest := q.chain.latest()
-		if !q.briefing.tryEnd() {
-			for _, addr := range q.contacts(latest) {
+		if !q.briefing.over() {
+			for _, addr := range q.contacts(q.briefing.rosters()...) {
 				q.askOnce(addr)
 			}
 			continue
@@ -67,11 +67,13 @@ func (q *inquiries) run() {
 }
 
 // contacts returns the addresses that are worth asking, shuffled.
-func (q *inquiries) contacts(latest *roster) []string {
+func (q *inquiries) contacts(rosters ...*roster) []string {
 	addrs := slices.Clone(q.cfg.Contacts)
-	for _, member := range latest.turns {
-		if !latest.members[member].Key.Equal(q.public()) {
-			addrs = append(addrs, latest.members[member].Addr)
+	for _, r := range rosters {
+		for _, member := range r.turns {
+			if !r.members[member].Key.Equal(q.public()) {
+				addrs = append(addrs, r.members[member].Addr)
+			}
 		}
 	}
 	slices.Sort(addrs)
@@ -97,19 +99,22 @@ func (q *inquiries) ask(addr string) {
 	if err != nil {
 		return
 	}
-	next := q.chain.latest().epoch + 1
+	told := q.chain.apart()
+	next := told.latest().epoch + 1
+	hear := func(f frame) error { return q.hear(f, next) }
+	if !q.briefing.over() {
+		hear = func(f frame) error { return q.briefing.hear(link.Key, told, f) }
+	}
 	err = link.Write(newFrame(kindInquiry, position{height: next}, nil))
 	for more := true; more && err == nil; next++ {
 		var f frame
 		if f, err = readFrame(link, epochLimits, 0); err == nil {
-			more, err = f.kind() == kindHandover, blamePanic(func() error { return q.hear(f, next) })
+			more, err = f.kind() == kindHandover, blamePanic(func() error { return hear(f) })
 		}
 	}
 	if err != nil {
 		q.cfg.Logger.Debug("asked for epochs", "address", addr, "error", err)
-		return
 	}
-	q.briefing.onAnswer(link.Key)
 }
 
 // hear takes one frame of an answer, where the given epoch is due.

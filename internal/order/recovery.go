@@ -138,6 +138,11 @@ func (c closed) highest(holdings []Holding) (best Recovery, err error) {
 		err = cmp.Or(err, c.study(h))
 	}
 	for _, h := range holdings {
+		for _, data := range h.Handovers {
+			if handover, err := decodeHandover(data); err == nil {
+				_ = c.chain.learn(handover) // If it is false, so is the block that needs it.
+			}
+		}
 		if h.Height <= best.Height {
 			continue
 		}
@@ -148,14 +153,22 @@ func (c closed) highest(holdings []Holding) (best Recovery, err error) {
 	return best, err
 }
 
-// study learns a holding's epochs, and the recoveries that its block has come after.
+// study learns the recoveries that a holding's block has come after. It keeps
+// none of its epochs, since another holding may show that those were given up.
 func (c closed) study(h Holding) error {
+	known := c.chain.recoveries()
+	if last, err := decodeDecided(h.Anchor); err != nil || known.with(listedIn(&last.block.Header)...).equal(known) {
+		return nil
+	}
+	told := c.chain.apart()
 	for _, data := range h.Handovers {
 		if handover, err := decodeHandover(data); err == nil {
-			_ = c.chain.learn(handover) // If it is false, so is the block that needs it.
+			if next, err := told.check(handover); err == nil {
+				told.push(next)
+			}
 		}
 	}
-	if last, err := c.chain.prove(h.Height, h.Anchor); err == nil {
+	if last, err := told.prove(h.Height, h.Anchor); err == nil {
 		return c.chain.heed(&last.block.Header)
 	}
 	return nil

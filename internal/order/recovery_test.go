@@ -439,3 +439,38 @@ func TestARecoveryWaitsForEveryoneWhoTakesPart(t *testing.T) {
 		t.Errorf("it waits for %v: %v", missing, err)
 	}
 }
+
+// A change removes the victim, and is then given up. Later the victim loses its machine. A liar
+// has kept the handover and a later header, and answers before the honest are up.
+func TestANodeRestoredAfterARecoveryIsNotFedAChangeThatItGaveUp(t *testing.T) {
+	t.Parallel()
+	const victim, liar = 0, 1
+	c := newCluster(t, 5).run()
+	var backups []vfs.FS
+	for _, i := range c.all() {
+		backups = append(backups, c.image(i))
+	}
+	c.cross(liar, c.decree(1, 1, 2, 3, 4))
+	c.awaitRemoval(victim)
+	c.stop(c.all()...)
+	kept, keptMark := c.disks[liar], c.copyMark(liar)
+	for _, i := range c.all() {
+		c.restore(i, backups[i])
+	}
+	c.recover(c.all()...)
+	c.order(c.all()...)
+
+	c.stop(c.all()...)
+	c.wipe(victim)
+	c.disks[liar], c.configs[liar].Mark = kept, keptMark
+	c.votes.Clear()
+	c.start(liar, victim)
+	time.Sleep(4 * inquiryInterval)
+	c.stop(liar)
+	c.start(2, 3, 4)
+	c.await("the victim to catch up, or to end", func() bool { return c.nodes[victim].Head() >= c.nodes[2].Head() || c.nodes[victim].Err() != nil })
+	if err := c.nodes[victim].Err(); err != nil {
+		t.Fatal(err)
+	}
+	c.agreeOnEpochs(0, 2, victim)
+}

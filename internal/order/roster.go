@@ -42,12 +42,16 @@ func newRoster(cfg Config) *roster {
 
 // next returns the roster that follows r by a document decided at a height.
 func (r *roster) next(decided int64, document []byte, members []Member) *roster {
-	digest := sha256.Sum256(fmt.Appendf(nil, "%x %d %x", r.digest, decided, sha256.Sum256(document)))
 	next := &roster{
 		seed: r.seed, chainID: r.chainID, epoch: r.epoch + 1, first: decided + epochDelay,
-		document: bytes.Clone(document), digest: digest[:],
+		document: bytes.Clone(document), digest: r.digestAfter(decided, document),
 	}
 	return next.with(members)
+}
+
+func (r *roster) digestAfter(decided int64, document []byte) []byte {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%x %d %x", r.digest, decided, sha256.Sum256(document)))
+	return digest[:]
 }
 
 func (r *roster) with(members []Member) *roster {

@@ -7,11 +7,12 @@
 **Fix.** Every header lists the recoveries below it ([N2](N2-replay-after-recovery.md)), so any decided block proves them. The operators' endorsements would not have done:
 a plan can be endorsed and then dropped, and a liar could later show it to void a live history.
 
-- A node with no mark, or a newcomer, gossips with nobody until more members than can be liars have shown it their newest header (`order/briefing.go`).
+- A node with no mark, or a newcomer, takes no block and no epoch until more members than can be liars have shown it their newest header (`order/briefing.go`).
+  Our first version took epochs meanwhile. A change that had been given up could then make the node believe that it was removed, and destroy its shares.
 - A node that took no part learns of the recovery from the first block after it, notes it in its mark, and votes again.
 - If it already holds blocks that were given up, it halts and says so. It does not throw them away, since they may be the only copy.
 
-**Tests.** `TestANodeRestoredAfterARecoveryIsNotFedWhatThatGaveUp`, `TestANodeThatMissedARecoveryFollowsIt` and `TestANodeWhoseBlocksWereGivenUpStopsAndSaysSo`.
+**Tests.** `TestANodeRestoredAfterARecoveryIsNotFedWhatThatGaveUp`, `TestANodeRestoredAfterARecoveryIsNotFedAChangeThatItGaveUp`, `TestANodeThatMissedARecoveryFollowsIt` and `TestANodeWhoseBlocksWereGivenUpStopsAndSaysSo`.
 
 **Cost.** A node that has lost its mark catches up only once it has reached a third of the validators. One that took no part cannot vote for the first block after a recovery.
 
