@@ -95,7 +95,7 @@ type Proposal struct {
 
 // Evidence is what a validator says that one source said.
 type Evidence struct {
-	Validator int       `json:"validator"`
+	Validator int       `json:"validator"` // -1 if no seat gave a passage, and only an address that the seats named is known
 	Source    int       `json:"source" doc:"Its index among the question's sources."`
 	URL       string    `json:"url,omitempty"`
 	ReadAt    time.Time `json:"read_at"`

@@ -31,6 +31,7 @@ type Contract struct {
 	History    []Revision    // oldest first; only ever appended to
 	Watch      *Schedule
 	Positions  uint64        // handed out so far
+	Questions  uint64        // asked so far
 	HolderOwes time.Duration // a debt against the holder's ration
 	Origin     [8]byte       // a digest of the policy that asked for it, to tell a repeat from a clash
 }
@@ -201,6 +202,14 @@ func (b *Books) retire(c *Contract) {
 	default:
 		b.leave(c)
 	}
+}
+
+// Enter counts a new question on a contract. It returns how many came before, and whether the claimant's side has both a holder and applications.
+func (b *Books) Enter(contract string) (earlier uint64, joint bool) {
+	c := b.Contract(contract)
+	c.Questions++
+	b.store(c)
+	return c.Questions - 1, c.Holder != nil && len(c.Askers)+len(c.Appellants) > 0
 }
 
 // Place returns the next position on a contract, from 1.

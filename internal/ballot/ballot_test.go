@@ -105,6 +105,32 @@ func TestLiarsPassWithinTheRisk(t *testing.T) {
 	}
 }
 
+// However often a contract is asked, appealed and read again, all of its draws together stay within its risk.
+func TestAllOfAContractsDrawsShareItsRisk(t *testing.T) {
+	const stages, repeats = 25, 11 // more than any network allows
+	total, whole := 0.0, Strictness{Nines: 9}
+	for group := range 63 {
+		first, last := uint64(1)<<group-1, uint64(2)<<group-2
+		for stage := range stages {
+			share := whole.For(first, stage)
+			if share != whole.For(last, stage) {
+				t.Fatalf("questions %d and %d have different shares", first+1, last+1)
+			}
+			total += float64(last-first+1) * share.risk() * (1 + backingShare) * (1 + repeats/1000.0)
+		}
+	}
+	if total > whole.risk() {
+		t.Errorf("they take %g", total)
+	}
+	for earlier, want := range map[uint64]Rung{0: {22, 22}, 9: {27, 27}, 999: {32, 32}} {
+		s := whole.For(earlier, 0)
+		p := Population{Validators: 400, Committee: 5}
+		if l := LaddersFor(p, s); l.Sure[0] != want || chanceOfPassing(p, l.Sure, errorRate) > s.risk() {
+			t.Errorf("after %d questions the first sure rung is %v, and the risk %g", earlier, l.Sure[0], l.SureRisk)
+		}
+	}
+}
+
 func TestRisksRoundDown(t *testing.T) {
 	for risk, want := range map[float64]int{0.02: 2, 0.01: 2, 5e-4: 4, 1e-9: 9, 9.9e-10: 10, 1e-300: maxNines} {
 		if got := NinesOf(risk); got != want {

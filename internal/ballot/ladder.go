@@ -7,6 +7,8 @@
 package ballot
 
 import (
+	"math"
+	"math/bits"
 	"slices"
 	"sync"
 )
@@ -72,6 +74,21 @@ type Population struct {
 type Strictness struct {
 	Nines     int  // the risk is ten to the minus this
 	TwoThirds bool // no bar is under two thirds of its seats; otherwise 60%
+	Halvings  int  // of the risk, which leave one hearing its share
+}
+
+// For returns the strictness of one stage of a question, after so many earlier questions on its contract. The
+// stage is 0 for the first answer, and then the number of the appeal. Every draw is a chance for the liars,
+// so all of a contract's draws must share its risk, however many there come to be.
+//
+// Questions go in groups of 1, 2, 4 and so on. The groups get 1/2, 1/6, 1/12 and so on of the risk, and the stages
+// get the same parts of their question's. Each share is rounded down to a power of two. What that leaves
+// is enough for reading again, and for [Ladders.Backing].
+func (s Strictness) For(earlier uint64, stage int) Strictness {
+	halvings := func(nth int) int { return bits.Len(uint(nth*(nth+1) - 1)) }
+	group := bits.Len64(earlier + 1)
+	s.Halvings = halvings(group) + group - 1 + halvings(stage+1)
+	return s
 }
 
 // NinesOf rounds a risk down to a power of ten.
@@ -90,7 +107,7 @@ func (s Strictness) risk() float64 {
 	for range s.Nines {
 		tenths /= 10
 	}
-	return tenths
+	return math.Ldexp(tenths, -s.Halvings)
 }
 
 // Floor returns the least bar for so many seats.

@@ -69,18 +69,27 @@ func (k *Counter) Firm() Tally {
 	if t.Verdict != Passed || t.Upholds || k.voteOf(t.Leader).began == 0 {
 		return t
 	}
-	beyondLiars := func(seats ballot.Set, l ballot.Ladder) bool {
-		return seats.Len() > ballot.Liars(k.roster.Size()) || slices.ContainsFunc(l, func(r ballot.Rung) bool { return seats.Below(r.Seats) >= r.Bar })
-	}
 	all := k.beginnings(k.voteOf(t.Leader))
 	commonest := all.commonest()
 	same := ballot.SetOf(len(all), func(seat int) bool { return all[seat] == all[t.Leader] })
 	others := ballot.SetOf(len(all), func(seat int) bool { return all[seat] != 0 && all[seat] != commonest })
-	if !beyondLiars(same, k.ladders.Sure) && !beyondLiars(others, k.ladders.Sure) && !beyondLiars(others, k.ladders.Split) {
-		nearer := slices.MaxFunc([]ballot.Set{same, others}, func(a, b ballot.Set) int { return a.Len() - b.Len() })
-		t.Count, t.Hopeless = Count{Agreed: nearer}, false
+	if !k.roster.beyondLiars(same, k.ladders.Sure) && !k.roster.beyondLiars(others, k.ladders.Sure, k.ladders.Split) {
+		t.Count, t.Hopeless = Count{Agreed: larger(same, others)}, false
 	}
 	return t
+}
+
+// beyondLiars reports whether some seats are more than liars could be: in all, or on a rung of some ladders.
+func (r *Roster) beyondLiars(seats ballot.Set, ladders ...ballot.Ladder) bool {
+	reaches := func(rung ballot.Rung) bool { return seats.Below(rung.Seats) >= rung.Bar }
+	return seats.Len() > ballot.Liars(r.Size()) || slices.ContainsFunc(slices.Concat(ladders...), reaches)
+}
+
+func larger(a, b ballot.Set) ballot.Set {
+	if b.Len() > a.Len() {
+		return b
+	}
+	return a
 }
 
 // Last is [Counter.Firm], for a hearing whose missing seats withhold their answers. If those are few enough to

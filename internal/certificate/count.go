@@ -76,7 +76,7 @@ func (p *position) pays() bool {
 
 // NewCounter returns a counter for the question's present stage.
 func NewCounter(q *Question, c *contract.Case, h *Hearing, roster *Roster) *Counter {
-	k := &Counter{q: q, asCase: c, h: h, roster: roster, ladders: roster.Ladders(h, c.Template())}
+	k := &Counter{q: q, asCase: c, h: h, roster: roster, ladders: roster.Ladders(h, c.Template(), q, q.Stage())}
 	if outcome := q.Outcome(); outcome != nil {
 		k.appealed = new(k.position(outcome.Taken(c)))
 	}
@@ -232,7 +232,7 @@ func (k *Counter) bearOut(t *Tally) {
 func (k *Counter) needsSure(centre *position) bool {
 	stage := k.q.Stage()
 	return centre.pays() ||
-		stage > 0 && k.q.AppealsLeft(k.q.Appeals[stage-1].Side) <= 0 || // it is its side's last appeal
+		stage > 0 && k.q.IsSpent(k.q.Appeals[stage-1].Side, k.q.Appeals[stage-1].App) || // it is its appellant's last
 		centre.failure != nil || // it ends the question, with no appeal
 		k.asCase.Template().TextMatters() || // so does having no text to offer but liars'
 		k.q.Sure || // a sure count has gone before

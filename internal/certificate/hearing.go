@@ -71,12 +71,12 @@ func (r *Roster) Order(d Draw, seats int) []record.Validator {
 // draw reads again. All such tries together then add about 1% to the liars' chance.
 const repeatNines = 3
 
-// Ladders returns the bars of a hearing, under a template.
-func (r *Roster) Ladders(h *Hearing, t *contract.Template) *ballot.Ladders {
+// Ladders returns the bars of a hearing under a template, for one stage of a question.
+func (r *Roster) Ladders(h *Hearing, t *contract.Template, q *Question, stage int) *ballot.Ladders {
 	if r.Toy != nil {
 		return r.Toy
 	}
-	strictness := ballot.Strictness{Nines: ballot.NinesOf(t.Risk), TwoThirds: t.TwoThirds}
+	strictness := ballot.Strictness{Nines: ballot.NinesOf(t.Risk), TwoThirds: t.TwoThirds}.For(q.Earlier, stage)
 	if h.Repeat {
 		strictness.Nines += repeatNines
 	}

@@ -9,6 +9,7 @@
 //	hearing.go   a draw, its seats, and their votes
 //	count.go     when a hearing's answers decide a question
 //	beginning.go when they are also enough to say when an incident began
+//	articles.go  which articles an answer rests on, and an appeal reads
 //	wording.go   text that only a model can compare
 //	verify.go    checking a whole record
 //	names.go     the words for statuses, sides and verdicts
@@ -28,6 +29,9 @@ import (
 
 // Clock is the network's own time. It stands still while the log does.
 type Clock = time.Duration
+
+// LongestBlock is the most that one block adds to it.
+const LongestBlock = 5 * time.Second
 
 // A Moment is a place on the log. The zero Moment means "not yet".
 type Moment struct {
@@ -117,6 +121,9 @@ type Question struct {
 	Reason string // and the same in words
 
 	Asked, Accepted, Ended Moment
+
+	Earlier uint64 // questions on its contract, with which it shares the risk
+	Joint   bool   // the claimant's side is a holder and applications too, and each of the two has its own appeals
 }
 
 // A Cause is one of the three reasons for which a question may end without an answer.
@@ -143,6 +150,8 @@ type Round struct {
 	Answer []byte // canonical JSON
 	Ranges []byte // the least and most of each number among those who agreed
 	Ruling contract.Ruling
+
+	Articles []Article // that its seats named, the most named first
 }
 
 // A Wording is a hearing, by the same draw, on some of the agreeing seats' texts.
@@ -179,6 +188,7 @@ type Appeal struct {
 	Filed   Moment
 	Result  AppealResult
 	Decided Moment
+	Elapsed Elapsed // when it was filed
 }
 
 // An AppealResult is what came of an appeal, as its appellant sees it.
@@ -242,35 +252,26 @@ func (q *Question) LinksDue() Clock {
 	return q.Began().Clock + q.Limits.Patience - min(lastHearing, q.Limits.Patience/2)
 }
 
-// Cited returns what the present stage reads besides the question's own sources. For
-// an appeal, that is the appellants' links, and every address given for an answer.
-func (q *Question) Cited() (links []string) {
-	if q.Stage() == 0 {
-		return nil
-	}
-	for _, a := range q.Appeals[:q.Stage()] {
-		links = append(links, a.Links...)
-	}
-	for _, r := range q.Rounds {
-		if r.Appeal == q.Stage() { // Reading again does not change the subject.
-			break
-		}
-		for _, a := range r.Hearing.Accounts {
-			for _, e := range a.Explanation.Evidence {
-				if e.Address != "" && r.Count.Agreed.Has(a.Seat) {
-					links = append(links, e.Address)
-				}
-			}
-		}
-	}
-	return links
-}
-
 // AppealsLeft returns how many more appeals a side may file.
 func (q *Question) AppealsLeft(side Side) int {
+	if side == Claimant && q.Joint {
+		return q.appealsLeft(side, true) + q.appealsLeft(side, false)
+	}
+	return q.appealsLeft(side, false)
+}
+
+// IsSpent reports whether an appellant has filed all of its own appeals. The payer
+// names the applications on the claimant's side, so they cannot use a holder's.
+func (q *Question) IsSpent(side Side, app string) bool {
+	return q.appealsLeft(side, q.isApart(app)) <= 0
+}
+
+func (q *Question) isApart(app string) bool { return q.Joint && record.HolderKey(app) != nil }
+
+func (q *Question) appealsLeft(side Side, apart bool) int {
 	left := q.Limits.Appeals
 	for i := range q.Appeals {
-		if q.Appeals[i].Side == side {
+		if q.Appeals[i].Side == side && q.isApart(q.Appeals[i].App) == apart {
 			left--
 		}
 	}
@@ -330,6 +331,20 @@ func (q *Question) Conclude(r Round) (hopeless bool) {
 	}
 	q.openWindow(appeal.Side, r.Decided)
 	return !passed && !r.Count.Upholds
+}
+
+// Elapsed is how far windows had run when a block ended.
+type Elapsed struct {
+	_       struct{} `cbor:",toarray"`
+	Clock   Clock
+	Spanned uint64 // a height from which on several different validators have proposed blocks
+	Sealed  uint64 // one that over half of them have applied
+}
+
+// Covers reports whether a window has passed. Most validators must also have seen it open, and
+// it must have seen enough proposers that a few censors cannot have kept an appeal out.
+func (e Elapsed) Covers(opened Moment, window Clock) bool {
+	return e.Clock >= opened.Clock+window && e.Spanned > opened.Height && e.Sealed >= opened.Height
 }
 
 // LatestWindow returns when the last window opened that must pass before the answer is final.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -22,8 +23,8 @@ type Context struct {
 // Verify recomputes an ended question's draws, bars, commitments, counts and
 // windows, and returns the first thing in its record that does not follow.
 func Verify(q *Question, c Context) error {
-	replay := &Question{ID: q.ID, Limits: q.Limits, Asked: q.Asked}
-	hopeless := false
+	replay := &Question{ID: q.ID, Limits: q.Limits, Asked: q.Asked, Earlier: q.Earlier, Joint: q.Joint}
+	hopeless, outlasted := false, false
 	for i := range q.Rounds {
 		r := &q.Rounds[i]
 		if hopeless {
@@ -35,6 +36,7 @@ func Verify(q *Question, c Context) error {
 		if err := c.checkRound(replay, r); err != nil {
 			return fmt.Errorf("round %d: %w", i+1, err)
 		}
+		outlasted = replay.outlasted(q.Ended)
 		hopeless = replay.Conclude(*r)
 	}
 	if err := c.catchUp(replay, q, q.Ended.Height); err != nil {
@@ -47,6 +49,8 @@ func Verify(q *Question, c Context) error {
 	switch {
 	case q.Status == Undetermined && (q.Paid != 0 || q.Cause == 0 || q.Cause != ContractFailed && !hopeless):
 		return errors.New("it is undetermined without cause")
+	case q.Cause == Fault && !outlasted:
+		return errors.New("a fault ended it before its patience did")
 	case q.Status == Undetermined:
 		return nil
 	case q.Status != Final || hopeless || q.Cause != 0 || q.Position == 0:
@@ -75,11 +79,42 @@ func (c Context) catchUp(replay, q *Question, height uint64) error {
 		if a.Filed.Height > height {
 			break
 		}
-		if a.Side > Claimant || replay.Windows[a.Side].IsZero() || a.Filed.Height <= replay.Windows[a.Side].Height {
+		if !replay.couldFile(a) {
 			return fmt.Errorf("appeal %d was filed while its side had no window", len(replay.Appeals)+1)
 		}
 		a.Result, a.Decided = Undecided, Moment{}
 		replay.File(a)
+	}
+	return nil
+}
+
+// couldFile reports whether an appellant had an appeal left, and its side's window was open.
+func (q *Question) couldFile(a Appeal) bool {
+	if a.Side > Claimant || q.IsSpent(a.Side, a.App) {
+		return false
+	}
+	opened := q.Windows[a.Side]
+	if opened.IsZero() || a.Filed.Height <= opened.Height || a.Elapsed.Covers(opened, q.Limits.Window) {
+		return false
+	}
+	// What had elapsed is as of the block before, so the clock cannot be far beyond it.
+	return a.Filed.Clock-a.Elapsed.Clock <= max(LongestBlock, time.Duration(a.Filed.Unix-opened.Unix)*time.Millisecond)
+}
+
+// outlasted reports whether the present stage's patience was over at a moment.
+func (q *Question) outlasted(at Moment) bool { return at.Clock >= q.Began().Clock+q.Limits.Patience }
+
+// checkShort checks that a round which was given up had found nothing, and that everyone was asked or the patience was over.
+func (c Context) checkShort(q *Question, found *Round, validators int) error {
+	t, last, count := c.Case.Template(), found.Hearing, found.Count
+	if n := len(found.Wordings); n > 0 {
+		last, count = found.Wordings[n-1].Hearing, found.Wordings[n-1].Count
+	}
+	switch {
+	case found.Count.Verdict != Open && (!found.Unworded(t) || found.NextOffer(t) != nil):
+		return errors.New("it was given up, though its answers decide it")
+	case count.Verdict != Split && len(last.Seats) < validators && !q.outlasted(found.Decided):
+		return errors.New("it was given up within its patience, before everyone was asked")
 	}
 	return nil
 }
@@ -96,7 +131,7 @@ func (c Context) checkRound(q *Question, r *Round) error {
 		return err
 	}
 	counter := NewCounter(q, c.Case, r.Hearing, roster)
-	found := Round{Appeal: r.Appeal, Hearing: r.Hearing, Count: counter.Firm().Count, Decided: r.Decided}
+	found := Round{Appeal: r.Appeal, Hearing: r.Hearing, Count: counter.Firm().Count, Decided: r.Decided, Articles: r.Articles}
 	if r.Count.Verdict == Passed || len(r.Wordings) > 0 {
 		found.Count = counter.Last().Count
 	}
@@ -108,12 +143,17 @@ func (c Context) checkRound(q *Question, r *Round) error {
 		if _, err := c.checkHearing(w.Hearing, r.Decided); err != nil {
 			return fmt.Errorf("on wordings: %w", err)
 		}
-		count := TallyWordings(w.Hearing, roster, c.Case.Template()).Count
+		count := TallyWordings(q, w.Hearing, roster, c.Case.Template()).Count
 		found.Wordings = append(found.Wordings, Wording{Hearing: w.Hearing, Count: count})
 	}
 	switch {
-	case r.Count.Verdict == Short, r.Count.Verdict == Repeated:
-		found.Count.Verdict = r.Count.Verdict // giving up is no finding
+	case r.Count.Verdict == Short:
+		if err := c.checkShort(q, &found, roster.Size()); err != nil {
+			return err
+		}
+		found.Count.Verdict = Short
+	case r.Count.Verdict == Repeated: // Any count may be read again, under stricter bars.
+		found.Count.Verdict = Repeated
 	case found.Count.Verdict == Open:
 		return errors.New("its answers reach no bar")
 	case found.Count.Verdict != Passed:

@@ -60,9 +60,9 @@ func (r *Round) Unworded(t *contract.Template) bool {
 }
 
 // TallyWordings counts a hearing on wordings: for the first text that passes, or else for the best liked.
-func TallyWordings(h *Hearing, roster *Roster, t *contract.Template) (best Tally) {
+func TallyWordings(q *Question, h *Hearing, roster *Roster, t *contract.Template) (best Tally) {
 	for bit, author := range h.Offered {
-		tally := Tally{Ladders: roster.Ladders(h, t)}
+		tally := Tally{Ladders: roster.Ladders(h, t, q, q.Stage())}
 		tally.Leader = author
 		tally.Agreed = ballot.SetOf(len(h.Seats), func(i int) bool { return h.Seats[i].Vote > 0 && h.Vote(i)[0]>>bit&1 == 1 })
 		tally.weigh(h, roster, 0, t.TextMatters())

@@ -68,7 +68,7 @@ type riskRung struct {
 
 func priceOf(p ballot.Population, risk float64, twoThirds bool) riskPrice {
 	strictness := ballot.Strictness{Nines: ballot.NinesOf(risk), TwoThirds: twoThirds}
-	l := ballot.LaddersFor(p, strictness)
+	l, reach := ballot.LaddersFor(p, strictness.For(0, 0)), view.Reach(p.Validators, p.Committee, strictness)
 	shown := func(l ballot.Ladder) (rungs []riskRung) {
 		for _, r := range l {
 			rungs = append(rungs, riskRung(r))
@@ -76,9 +76,9 @@ func priceOf(p ballot.Population, risk float64, twoThirds bool) riskPrice {
 		return rungs
 	}
 	return riskPrice{
-		Validators: p.Validators, Liars: ballot.Liars(p.Validators), Risk: risk, Reached: l.SureRisk, WrongNo: l.PlainRisk,
-		Undetermined: view.Reach(p.Validators, p.Committee, strictness).Undetermined,
-		Plain:        shown(l.Plain), Sure: shown(l.Sure), Split: shown(l.Split),
+		Validators: p.Validators, Liars: ballot.Liars(p.Validators), Risk: risk,
+		Reached: reach.FalsePayout, WrongNo: reach.WrongNo, Undetermined: reach.Undetermined,
+		Plain: shown(l.Plain), Sure: shown(l.Sure), Split: shown(l.Split),
 	}
 }
 
@@ -99,6 +99,7 @@ func (p riskPrice) tell(out io.Writer) {
 	list("For an answer that pays nothing", p.Plain)
 	list(fmt.Sprintf("For an answer that pays, at risk %g", p.Risk), p.Sure)
 	list("On each side, to show that validators really differ", p.Split)
+	fmt.Fprintln(out, "\nThose are for a contract's first question. Its appeals and later questions share the risk, and need a few more seats to pay.")
 	fmt.Fprintf(out, "\nGuarantee: an award that is not owed passes with probability at most %.2g, provided\n", p.Reached)
 	fmt.Fprintln(out, "that an honest validator gives a false answer at most 5% of the time.")
 	fmt.Fprintf(out, "A clear claim gets a wrong \"no\", which can be appealed, with probability at most %.2g,\n", p.WrongNo)

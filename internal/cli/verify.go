@@ -68,6 +68,7 @@ type proved struct {
 	Receipt *client.Receipt  `json:"receipt,omitempty"`
 	Result  *client.Question `json:"result,omitempty"`
 	Record  *client.Record   `json:"record,omitempty"`
+	older   bool
 
 	hearsay bool // the file also shows an answer that is not final, and so has no proof
 }
@@ -84,7 +85,7 @@ func verify(verifier *client.Verifier, file []byte) (proved, error) {
 		if err != nil {
 			return proved{}, err
 		}
-		return proved{Result: &d.Result, Record: d.Record}, nil
+		return proved{Result: &d.Result, Record: d.Record, older: d.Older()}, nil
 	case members["id"] != nil:
 		return verifyQuestion(verifier, file)
 	case members["source"] != nil:
@@ -158,7 +159,9 @@ func (p proved) tell(out io.Writer, story bool) {
 	} else {
 		explain.Printf(out, "no result is proved: a receipt says nothing of a status or an answer")
 	}
-	if p.Record != nil {
+	if p.older {
+		explain.Printf(out, "so is its record, with its template and terms; it was counted under older rules, so its counts were not worked out again")
+	} else if p.Record != nil {
 		explain.Printf(out, "so is its record, with its template and terms; its draws, bars, commitments, counts and windows were worked out again, and hold")
 	}
 }

@@ -1,6 +1,7 @@
 package hall_test
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"slices"
 	"testing"
@@ -185,13 +186,7 @@ func TestVerifyRejectsATrueRecordWhoseAppealWasReadAgain(t *testing.T) {
 			c.unverified = true
 			agrPolicy(c, "feeds", fromFeeds, `{"threshold": 48}`)
 			cited := "closed"
-			c.tamper = func(b *hall.Block) { // The stage's seats do not explain themselves.
-				for _, batch := range b.Batches {
-					for i := range batch.Reveals {
-						batch.Reveals[i].Explanation = &record.Explanation{Evidence: []record.Evidence{{Address: "http://a.example/news/" + cited, Passage: "closed"}}}
-					}
-				}
-			}
+			c.articles = func(kernel.Duty) []string { return []string{"http://a.example/news/" + cited} }
 			agrAll(c, `{"hours": 53}`)
 			id := c.ask("feeds", "gale")
 			agrAwait(c, id)
@@ -240,6 +235,100 @@ func TestRefusedAppealsAreCarriedLaterAndUseUpTheClaimants(t *testing.T) {
 			c.appeal(id, certificate.Claimant)
 			if refusal := c.block().Replies[0].Refusal; refusal != nil {
 				t.Errorf("the first appeal that the claimant sends after acceptance gets %q, and the claim is %s", refusal.Detail, agrTell(agrEnd(c, id)))
+			}
+		})
+	}
+}
+
+// The payer names the appellants, and all of them share the holder's two appeals.
+func TestAPayersAccompliceUsesUpTheHoldersAppeals(t *testing.T) {
+	holder := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)).Public().(ed25519.PublicKey)
+	asHolder := func(l *ledgerHall, kind record.Kind, subject, body string) record.Request {
+		r := l.sign(record.HolderName(holder), kind, subject, body)
+		r.Signer = record.KeyIDOf(holder)
+		return r
+	}
+	for name, appeals := range map[string]int{"control": 0, "the accomplice appeals twice": 2} {
+		t.Run(name, func(t *testing.T) {
+			l := newLedgerHall(t, 16, func(cfg *hall.Config) { cfg.AppealWindow = time.Minute })
+			// The application that the stage calls "claimant" is the payer's own second one.
+			l.must("payer", record.Create, "plain", fmt.Sprintf(`[{"id":"p","params":{"threshold":48},"holder":"%x","appellants":["claimant"]}]`, holder))
+			l.pages["latest"] = `{"hours":31}`
+			ask := asHolder(l, record.Ask, "p", "{}")
+			id := record.QuestionFor(ask.App, ask.Key)
+			l.offer(ask)
+			l.runFor(5 * time.Second)
+			for range appeals {
+				l.must("claimant", record.Appeal, id.String(), "")
+				l.runFor(5 * time.Second)
+			}
+			l.pages["latest"] = `{"hours":53}` // the report is corrected, well within the holder's first window
+			refusal := l.offer(asHolder(l, record.Appeal, id.String(), ""))
+			if q := l.await(id, 5*time.Minute); refusal != nil || q.Paid == 0 {
+				t.Errorf("the holder's first appeal gets %q, and the claim is %s", refusal, ledgerTell(q))
+			}
+		})
+	}
+}
+
+// Verify is to recompute all of a record. These are records that no hall would write.
+func TestVerifyPassesRecordsThatBreakTheRules(t *testing.T) {
+	l := newLedgerHall(t, 16)
+	l.pages["latest"] = `{"hours":53}`
+	plain := l.await(l.must("payer", record.Ask, "over-48", "{}"), time.Minute)
+	id := l.must("payer", record.Ask, "over-48", "{}")
+	l.runFor(4 * time.Second)
+	l.must("payer", record.Appeal, id.String(), "")
+	appealed := l.await(id, time.Minute)
+	check := func(name string, honest *certificate.Question, sound bool, edit func(*certificate.Question)) {
+		t.Run(name, func(t *testing.T) {
+			q := new(certificate.Question)
+			must(0, record.Decode(record.Encode(honest), q))
+			edit(q)
+			if err := certificate.Verify(q, certificate.Context{Case: l.hall.Case(q), Roster: l.hall.RosterOf, Seal: sealOf}); (err == nil) != sound {
+				t.Errorf("Verify returns %v", err)
+			}
+		})
+	}
+	check("control", appealed, true, func(*certificate.Question) {})
+	check("a unanimous payout is called a fault, seconds into a patience of an hour", plain, false, func(q *certificate.Question) {
+		r := &q.Rounds[0]
+		r.Count.Verdict, r.Answer, r.Ranges, r.Ruling.Award = certificate.Short, nil, nil, 0
+		*q = certificate.Question{
+			ID: q.ID, Request: q.Request, Contract: q.Contract, Owner: q.Owner, Version: q.Version, Submission: q.Submission, Limits: q.Limits,
+			Status: certificate.Undetermined, Cause: certificate.Fault, Rounds: q.Rounds, Asked: q.Asked, Ended: r.Decided,
+		}
+	})
+	check("an appeal is heard after its window", appealed, false, func(q *certificate.Question) {
+		const late = 24 * time.Hour
+		for _, m := range []*certificate.Moment{&q.Appeals[0].Filed, &q.Appeals[0].Decided, &q.Rounds[1].Hearing.Called, &q.Rounds[1].Decided, &q.Windows[certificate.Payer], &q.Ended} {
+			m.Clock += late
+		}
+	})
+}
+
+// The block that accepts an answer asks for no seal, so the network's clock does not wait for anyone to have applied it.
+func TestAWindowPassesBeforeAnyValidatorHasSeenIt(t *testing.T) {
+	for name, alsoAsked := range map[string]bool{"control": true, "on a quiet log": false} {
+		t.Run(name, func(t *testing.T) {
+			l := newLedgerHall(t, 16)
+			ledgerOwnPolicy(l, "")
+			id := l.ask("own", "storm")
+			for l.hall.Record(id).Status == certificate.Pending {
+				if alsoAsked { // A receipt in the same block does need a seal.
+					l.request(l.sign("payer", record.Ask, "over-48", "{}"))
+				}
+				l.step()
+			}
+			// No hall has applied that block: nobody signs, answers or carries a request. Consensus goes on with empty blocks.
+			accepted, height := l.hall.Now(), l.hall.Now().Height
+			for range 20 * time.Second / blockTime {
+				height, l.now = height+1, l.now.Add(blockTime)
+				for _, q := range l.hall.Apply(hall.Block{Height: height, Time: l.now, Proposer: record.Validator(height % 16)}).Ended {
+					if q.ID == id {
+						t.Errorf("the answer is final after %v, and no validator has shown that it had applied the block which accepted it", q.Ended.Clock-accepted.Clock)
+					}
+				}
 			}
 		})
 	}

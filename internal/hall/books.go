@@ -33,10 +33,14 @@ func (h intake) ConsiderAsk(ask *accounts.Ask) (accounts.Action, *accounts.Refus
 		return accounts.Refuse(accounts.Full, "application", "too many of its questions are waiting to be heard; retry in a few seconds")
 	}
 	return func() {
-		h.kernel.Ask(certificate.Question{
+		q := certificate.Question{
 			ID: ask.ID, Request: ask.Request, Contract: ask.Contract, Owner: ask.Owner, Version: ask.Version,
 			Submission: ask.Submission, Limits: limits,
-		}, ask.Case, ask.Size)
+		}
+		if !ask.Check { // which can pay nothing, and so takes none of the risk
+			q.Earlier, q.Joint = h.books.Enter(ask.Contract)
+		}
+		h.kernel.Ask(q, ask.Case, ask.Size)
 	}, nil
 }
 
@@ -63,7 +67,7 @@ func (h intake) ConsiderAppeal(a *accounts.Appeal) (accounts.Action, *accounts.R
 	if slices.ContainsFunc(q.Appeals, func(filed certificate.Appeal) bool { return filed.Request == a.Request }) {
 		return nil, nil
 	}
-	if err := h.MayAppeal(q, side); err != nil {
+	if err := h.MayFile(q, side, a.App); err != nil {
 		return accounts.Refuse(accounts.TooLate, "id", "%v", err)
 	}
 	return func() {

@@ -21,7 +21,7 @@ type clock struct {
 const (
 	firstTick = 500 * time.Millisecond
 	// An idle log slows to about a block a second, and that is no halt.
-	leastHalt, mostTick = 1250 * time.Millisecond, 5 * time.Second
+	leastHalt, mostTick = 1250 * time.Millisecond, certificate.LongestBlock
 
 	// usualSealing is the most blocks that a seal takes in a network that keeps up.
 	usualSealing = 6

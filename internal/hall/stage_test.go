@@ -53,10 +53,11 @@ type stage struct {
 	now        time.Time
 	conduct    []conduct
 	down       []bool
-	unverified bool                      // there are too many records to check
-	alone      bool                      // there is no twin
-	mind       func(kernel.Duty) conduct // if it is set, it chooses the conduct for each duty
-	tamper     func(*hall.Block)         // what a block's proposer does to it
+	unverified bool                       // there are too many records to check
+	alone      bool                       // there is no twin
+	mind       func(kernel.Duty) conduct  // if it is set, it chooses the conduct for each duty
+	articles   func(kernel.Duty) []string // that a seat names, if it is set
+	tamper     func(*hall.Block)          // what a block's proposer does to it
 
 	coming   [2][]record.Batch // for the next block, and the one after
 	troubles []record.Batch    // all that have reported trouble or given an excuse
@@ -269,7 +270,11 @@ func (s *stage) sit(duty kernel.Duty, c conduct, salt record.Salt) {
 			}
 		}
 	}
-	s.say(1, duty.To, record.Records{Commits: []record.Commit{record.CommitTo(duty.Hearing, duty.To, vote, salt)}})
+	commit := record.CommitTo(duty.Hearing, duty.To, vote, salt)
+	if s.articles != nil {
+		commit = commit.Naming(s.articles(duty), salt)
+	}
+	s.say(1, duty.To, record.Records{Commits: []record.Commit{commit}})
 }
 
 // behave changes a validator's conduct, and has it take up all that it owes.

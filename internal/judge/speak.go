@@ -11,16 +11,17 @@ import (
 // maxSpoken bounds the hearings that the judge hears no more of. Forgetting one loses only its explanation.
 const maxSpoken = 1 << 16
 
-// The grounds of a vote are for people, and for pacing. No count depends on them.
+// The grounds of a vote are for people, for appeals, and for pacing. No answer passes by them.
 type grounds struct {
 	answer   contract.Answer
 	evidence []record.Evidence
 	mixed    bool
+	articles []string
 }
 
 // voteFor commits to an answer, which those of the reports bear out. Without any, all are cited.
 func (j *Judge) voteFor(t *task, answer contract.Answer, all *tally, backing []int) {
-	g := &grounds{answer: answer, mixed: t.look > once || len(backing) < len(all.reports)}
+	g := &grounds{answer: answer, mixed: t.look > once || len(backing) < len(all.reports), articles: all.articles()}
 	for i, report := range all.reports {
 		if backing != nil && !slices.Contains(backing, i) || len(g.evidence) == record.MaxEvidence {
 			continue
@@ -38,8 +39,26 @@ func (j *Judge) voteFor(t *task, answer contract.Answer, all *tally, backing []i
 	j.commit(t, t.Case.Template().Pack(answer), g)
 }
 
+// articles returns the one that speaks for each site, or would if it were read. Which sites
+// a seat happens to read first is chance, and honest seats must name the same to be believed.
+func (all *tally) articles() (addresses []string) {
+	for _, s := range all.sites {
+		switch v := s.voice; v.state {
+		case unread, reading, reports:
+			if v.page != nil && v.page.kind != named {
+				addresses = append(addresses, v.page.fetch.URL)
+			}
+		}
+	}
+	return addresses
+}
+
 func (j *Judge) commit(t *task, vote record.Vote, g *grounds) {
-	commit := record.CommitTo(t.Hearing, j.cfg.Self, vote, record.SaltFor(j.cfg.Secret, t.Hearing, t.Draw.Seed))
+	salt := record.SaltFor(j.cfg.Secret, t.Hearing, t.Draw.Seed)
+	commit := record.CommitTo(t.Hearing, j.cfg.Self, vote, salt)
+	if g != nil && t.Case.Template().TakesLinks() {
+		commit = commit.Naming(g.articles, salt)
+	}
 	j.work.Records.Commits = append(j.work.Records.Commits, commit)
 	j.spoken.Add(t.Hearing, g)
 	j.drop(t)

@@ -71,6 +71,7 @@ func (k *Kernel) admitInOrder(contract string) (unfinished bool) {
 		k.spent.admitting.takeUp(q)
 		q.is.Record.Accept(k.is.Now)
 		k.is.Census.Pending, k.is.Census.Accepted = k.is.Census.Pending-1, k.is.Census.Accepted+1
+		k.out.NeedsSeal = true // or its windows would never pass
 		k.notify(Accepted, q, 0)
 		k.review(q)
 		k.rest(q)
@@ -125,7 +126,7 @@ func (k *Kernel) settleDocket(contract string, d *docket) {
 		if r.Status != certificate.Accepted || r.Disputed() {
 			return // it is reviewed when that changes
 		}
-		if opened := r.LatestWindow(); !k.is.Elapsed.covers(opened, r.Limits.Window) {
+		if opened := r.LatestWindow(); !k.is.Elapsed.Covers(opened, r.Limits.Window) {
 			k.setTimer(contract, max(opened.Clock+r.Limits.Window, k.is.Now.Clock+1))
 			return
 		}
@@ -178,20 +179,6 @@ func (k *Kernel) end(q *Question, status certificate.Status) {
 	}
 }
 
-// elapsed is how far windows had run when the last block ended.
-type elapsed struct {
-	_     struct{} `cbor:",toarray"`
-	Clock certificate.Clock
-	// Spanned is a height from which on several different validators have proposed blocks.
-	Spanned uint64
-}
-
-// covers reports whether a window has passed. It must also have seen enough
-// proposers that a few censors cannot have kept an appeal out.
-func (e elapsed) covers(opened certificate.Moment, window certificate.Clock) bool {
-	return e.Clock >= opened.Clock+window && e.Spanned > opened.Height
-}
-
 // A turn is the latest block that a validator proposed.
 type turn struct {
 	_        struct{} `cbor:",toarray"`
@@ -206,7 +193,7 @@ func (k *Kernel) noteTurn(proposer record.Validator) {
 	needed := min(mostProposers, ballot.Liars(k.Roster().Size())+1)
 	k.is.Turns = slices.DeleteFunc(k.is.Turns, func(t turn) bool { return t.Proposer == proposer })
 	k.is.Turns = slices.Insert(k.is.Turns, 0, turn{Proposer: proposer, Height: k.is.Now.Height})
-	k.is.Elapsed.Clock = k.is.Now.Clock
+	k.is.Elapsed.Clock, k.is.Elapsed.Sealed = k.is.Now.Clock, k.is.Sealed
 	if len(k.is.Turns) >= needed {
 		k.is.Turns = k.is.Turns[:needed]
 		k.is.Elapsed.Spanned = k.is.Turns[needed-1].Height

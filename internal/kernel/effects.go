@@ -129,7 +129,7 @@ func (h *Hearing) describe(asked *contract.Case) *Matter {
 	r, o := &h.is.Record, &h.is.Origin
 	m := &Matter{
 		Hearing: r.ID, Case: asked.WithLinks(o.Cited), Subject: o.Subject, Called: r.Called.Clock, Appeal: h.Appeal(), Stage: o.Stage,
-		Thrifty: o.Asker.Limits.Thrifty, Asker: o.Asker, Draw: r.Draw, Roster: h.roster, Repeat: r.Repeat, LinksDue: o.LinksDue,
+		Thrifty: o.Asker.Limits.Thrifty, Asker: o.Asker, Draw: r.Draw, Roster: h.roster, Repeat: r.Repeat, LinksDue: o.LinksDue, Relied: o.Relied,
 	}
 	for _, seat := range r.Offered {
 		answer, _ := asked.Template().Unpack(o.Parent.Vote(seat)) // it was admitted

@@ -137,7 +137,7 @@ func (s size) steps(w *world) (steps []step) {
 	add := func(name string, blocks ...func(*world)) { steps = append(steps, step{name: name, blocks: blocks}) }
 	// Nothing waits between a block and its seal, so the two are one step.
 	seal := (*world).seal
-	add("a block passes", func(*world) {})
+	add("a block passes", seal)
 	steps = append(steps, step{"a window's time passes", window, []func(*world){func(*world) {}}})
 	if n := len(w.asked); n < len(s.contracts) {
 		add("ask", func(w *world) { w.ask(s.contracts[n], "gale") }, seal)
@@ -227,7 +227,7 @@ func (w *world) abstract() string {
 	run := func(m certificate.Moment, windows time.Duration) {
 		fmt.Fprint(&b, m.IsZero(), min((now.Clock-m.Clock)/window, windows), ";")
 	}
-	fmt.Fprint(&b, len(w.asked), w.k.Census())
+	fmt.Fprint(&b, len(w.asked), w.k.Census(), len(w.pending) > 0)
 	for _, id := range w.asked {
 		o := w.k.Question(id)
 		if o == nil {

@@ -20,6 +20,9 @@ type Hearing struct {
 	counts  int                  // calls and reveals, so that a tally can be reused until the next
 	copy    *certificate.Hearing // of its record, until that changes
 	touched bool
+
+	named   *certificate.Naming // as of so many counts
+	namedAt int
 }
 
 type hearingState struct {
@@ -43,6 +46,7 @@ type origin struct {
 	_        struct{}              `cbor:",toarray"`
 	Asker    *certificate.Question // without its rounds and appeals
 	Cited    []string
+	Relied   []string
 	LinksDue certificate.Clock
 	Subject  contract.Subject
 	Stage    int                  // which appeal, or 0
@@ -51,13 +55,15 @@ type origin struct {
 
 // A step is what a seat is doing, which its record need not keep.
 type step struct {
-	_       struct{}          `cbor:",toarray"`
-	Since   certificate.Clock // when it was last asked to commit, or to reveal
-	Took    certificate.Clock // to do the last of those that it has done
-	Hidden  []byte
-	Spare   bool
-	Explain bool
-	Mixed   bool
+	_        struct{}          `cbor:",toarray"`
+	Since    certificate.Clock // when it was last asked to commit, or to reveal
+	Took     certificate.Clock // to do the last of those that it has done
+	Hidden   []byte
+	Naming   []byte // its articles, until they are revealed
+	Articles []string
+	Spare    bool
+	Explain  bool
+	Mixed    bool
 }
 
 // draw calls for a new draw. It is made from the seal of this very block, which
@@ -122,8 +128,22 @@ func (h *Hearing) frozen() *certificate.Hearing {
 	return h.copy
 }
 
+// naming adds up the articles that its seats have named so far.
+func (h *Hearing) naming() *certificate.Naming {
+	template := h.matter.Case.Template()
+	if !template.TakesLinks() {
+		return new(certificate.Naming)
+	}
+	if h.named == nil || h.namedAt != h.counts {
+		h.named = certificate.NamingOf(&h.is.Record, h.roster, template, func(seat int) []string { return h.is.Steps[seat].Articles })
+		h.namedAt = h.counts
+	}
+	return h.named
+}
+
 // Seal makes the draws that were called for at a height. Seals come in order.
 func (k *Kernel) Seal(height uint64, seed record.Digest) {
+	k.is.Sealed = height
 	for len(k.undrawn) > 0 && k.undrawn[0].is.Record.Draw.Height == height {
 		h := k.undrawn[0]
 		draw := &h.is.Record.Draw
@@ -148,11 +168,14 @@ func (k *View) seatOf(id record.HearingID, v record.Validator) (*Hearing, int, b
 // Commit takes a seat's first commitment. Any other is ignored.
 func (k *Kernel) Commit(from record.Validator, c record.Commit) {
 	h, i, seated := k.seatOf(c.Hearing, from)
-	if !seated || h.is.Record.Seats[i].Committed > 0 || len(c.Hidden) > record.MaxVote+1 {
+	if !seated || h.is.Record.Seats[i].Committed > 0 || len(c.Hidden) > record.MaxVote+1 || len(c.Articles) > record.MaxArticles {
 		return
 	}
 	seat, step := &h.is.Record.Seats[i], &h.is.Steps[i]
 	seat.Committed, seat.Commitment, seat.Trouble, step.Hidden = k.is.Now.Height, c.Commitment, record.Well, c.Hidden
+	if h.matter.Case.Template().TakesLinks() && !h.OnWordings() {
+		step.Naming = c.Articles
+	}
 	k.host.Books.PayBytes(h.is.Bill.Payer, from, c.Excess())
 	k.heard(h, step, &h.is.Hush.Commits)
 }
@@ -167,7 +190,8 @@ func (k *Kernel) Reveal(from record.Validator, r record.Reveal) {
 	if seat.Closed == 0 || seat.Closed == k.is.Now.Height || seat.Vote > 0 {
 		return
 	}
-	vote, opens := record.Commit{Hearing: r.Hearing, Commitment: seat.Commitment, Hidden: step.Hidden}.Open(from, r.Salt)
+	commit := record.Commit{Hearing: r.Hearing, Commitment: seat.Commitment, Hidden: step.Hidden, Articles: step.Naming}
+	vote, opens := commit.Open(from, r.Salt)
 	if !opens {
 		return
 	}
@@ -178,7 +202,7 @@ func (k *Kernel) Reveal(from record.Validator, r record.Reveal) {
 	seat.Vote, seat.Salt, seat.Revealed = uint16(place), r.Salt, k.is.Now.Height
 	h.counts++
 	h.is.Bill.Note(r.Tokens)
-	step.Hidden, step.Mixed = nil, r.Mixed
+	step.Hidden, step.Naming, step.Articles, step.Mixed = nil, nil, commit.Named(r.Salt), r.Mixed
 	if step.Explain && r.Explanation != nil && r.Explanation.Fits() {
 		hearing.Accounts = append(hearing.Accounts, certificate.Account{Seat: i, Explanation: r.Explanation})
 		k.host.Books.PayBytes(h.is.Bill.Payer, from, r.Explanation.Excess())

@@ -103,7 +103,8 @@ type state struct {
 	Dockets        map[string]*docket // of the contracts that have a position open
 	ShelvedDockets int                // the others
 	Turns          []turn             // the latest proposers, newest first
-	Elapsed        elapsed
+	Elapsed        certificate.Elapsed
+	Sealed         uint64 // the latest height whose seal has come
 	Census         Census
 
 	Lines  map[Line]length   // those that have hearings

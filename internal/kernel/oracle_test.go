@@ -79,7 +79,7 @@ func (w *world) checkChange(before, after *certificate.Question, was certificate
 	}
 	for _, side := range certificate.Sides {
 		opened, open := windowOf(before, side)
-		due := open && !w.passed(opened, was, w.turns) && slices.Contains(w.attempted, attempt{after.ID, side})
+		due := open && !w.passed(opened, was, w.turns, w.sealedBefore) && slices.Contains(w.attempted, attempt{after.ID, side})
 		// A new epoch starts the count of proposers afresh, which can keep a window open.
 		allowed := due || open && len(w.changes) > 0 && w.changes[len(w.changes)-1].height > opened.Height
 		if filed := filedBy(after, side) - filedBy(before, side); due && filed == 0 || !allowed && filed > 0 || filed > 1 {
@@ -112,10 +112,10 @@ func windowOf(q *certificate.Question, side certificate.Side) (opened certificat
 	return opened, !q.Accepted.IsZero() && filedBy(q, side) < q.Limits.Appeals
 }
 
-// passed reports whether a window had lasted its time, and seen more proposers than could be censors.
-func (w *world) passed(opened, now certificate.Moment, turns []record.Validator) bool {
+// passed reports whether a window had lasted its time, been sealed, and seen more proposers than could be censors.
+func (w *world) passed(opened, now certificate.Moment, turns []record.Validator, sealed uint64) bool {
 	proposers := slices.Compact(slices.Sorted(slices.Values(turns[min(int(opened.Height), len(turns)):])))
-	return now.Clock >= opened.Clock+w.limits.Window && len(proposers) >= min(5, (w.k.Roster().Size()-1)/3+1)
+	return now.Clock >= opened.Clock+w.limits.Window && sealed >= opened.Height && len(proposers) >= min(5, (w.k.Roster().Size()-1)/3+1)
 }
 
 func (w *world) context(q *certificate.Question) certificate.Context {
@@ -155,7 +155,7 @@ func (w *world) checkEnding(q *certificate.Question) error {
 		}
 	}
 	for _, opened := range windows {
-		if !w.passed(opened, q.Ended, append(slices.Clip(w.turns), w.proposer)) {
+		if !w.passed(opened, q.Ended, append(slices.Clip(w.turns), w.proposer), w.sealed) {
 			return errors.New("promise 9: it is final before a window has passed")
 		}
 	}
@@ -259,10 +259,10 @@ func (w *world) outlives(q *certificate.Question, i int) bool {
 			backers++
 		}
 	}
-	return backers >= w.ladders(q, r.Hearing).Backing
+	return backers >= w.ladders(q, r.Appeal, r.Hearing).Backing
 }
 
-func (w *world) ladders(q *certificate.Question, h *certificate.Hearing) *ballot.Ladders {
+func (w *world) ladders(q *certificate.Question, appeal int, h *certificate.Hearing) *ballot.Ladders {
 	if w.toy != nil {
 		return w.toy
 	}
@@ -270,7 +270,7 @@ func (w *world) ladders(q *certificate.Question, h *certificate.Hearing) *ballot
 	if h.Repeat {
 		strictness.Nines = 12
 	}
-	return ballot.LaddersFor(ballot.Population{Validators: roster.Size(), Last: h.Draw.Last.Len(), Committee: roster.Committee}, strictness)
+	return ballot.LaddersFor(ballot.Population{Validators: roster.Size(), Last: h.Draw.Last.Len(), Committee: roster.Committee}, strictness.For(q.Earlier, appeal))
 }
 
 // answersIn returns each seat's hours, or NaN, once it has checked the draw and the commitments.
@@ -312,7 +312,7 @@ func (w *world) lostItsSay(v record.Validator, epoch uint64) uint64 {
 
 func (w *world) checkRound(q *certificate.Question, i int) error {
 	r := &q.Rounds[i]
-	h, ladders := r.Hearing, w.ladders(q, r.Hearing)
+	h, ladders := r.Hearing, w.ladders(q, r.Appeal, r.Hearing)
 	answers, err := w.answersIn(q, h)
 	if err != nil {
 		return err
@@ -390,7 +390,7 @@ func (w *world) checkText(q *certificate.Question, r *certificate.Round) error {
 			return err
 		}
 		bit := slices.Index(h.Offered, r.Author())
-		if bit >= 0 && w.reaches(h, w.ladders(q, h).Plain, 0, func(seat int) bool { return h.Seats[seat].Vote > 0 && h.Vote(seat)[0]>>bit&1 == 1 }) {
+		if bit >= 0 && w.reaches(h, w.ladders(q, r.Appeal, h).Plain, 0, func(seat int) bool { return h.Seats[seat].Vote > 0 && h.Vote(seat)[0]>>bit&1 == 1 }) {
 			return nil
 		}
 	}

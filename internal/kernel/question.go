@@ -54,7 +54,7 @@ func (k *Kernel) Ask(asked certificate.Question, c *contract.Case, size int) {
 // comes from the latest hearing on the subject, if that is recent enough. The asker has no choice.
 func (k *Kernel) hear(q *Question) {
 	r := &q.is.Record
-	o := origin{Asker: q.asker(), Cited: r.Cited(), LinksDue: r.LinksDue(), Stage: r.Stage()}
+	o := origin{Asker: q.asker(), Cited: r.Cited(), Relied: r.Relied(), LinksDue: r.LinksDue(), Stage: r.Stage()}
 	subject, err := q.asked.WithLinks(o.Cited).Subject()
 	if err != nil {
 		k.fail(q, err)
@@ -90,12 +90,15 @@ func (q *Question) Tally() certificate.Tally {
 	switch {
 	case q.tally != nil && q.tallied == h.counts:
 	case q.is.Passed != nil:
-		q.tally = new(certificate.TallyWordings(&h.is.Record, h.roster, q.asked.Template()))
+		q.tally = new(certificate.TallyWordings(&q.is.Record, &h.is.Record, h.roster, q.asked.Template()))
 	default:
 		if q.counter == nil {
 			q.counter = certificate.NewCounter(&q.is.Record, q.asked, &h.is.Record, h.roster)
 		}
 		q.tally = new(q.counter.Firm())
+		if q.counter.Awards(*q.tally) && !q.is.Record.Limits.Check {
+			h.naming().Delay(q.tally)
+		}
 	}
 	q.tallied = h.counts
 	return *q.tally
@@ -105,10 +108,14 @@ func (q *Question) Tally() certificate.Tally {
 // Unless its count has a verdict of its own, it gets the one that is given.
 func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble record.Trouble) {
 	h, tally, counter, template := q.hearing, q.Tally(), q.counter, q.asked.Template()
-	if q.is.Passed == nil && otherwise == certificate.Short && trouble == record.Well {
+	switch {
+	case q.is.Passed != nil || tally.Verdict != certificate.Open:
+	case otherwise == certificate.Short && trouble == record.Well:
 		tally = counter.Last()
+	default:
+		tally = counter.Firm() // It waits for its articles no longer.
 	}
-	round := certificate.Round{Appeal: q.is.Record.Stage(), Hearing: h.frozen(), Count: tally.Count}
+	round := certificate.Round{Appeal: q.is.Record.Stage(), Hearing: h.frozen(), Count: tally.Count, Articles: h.naming().Articles}
 	if q.is.Passed != nil {
 		round = *q.is.Passed
 		round.Wordings = append(slices.Clip(round.Wordings), certificate.Wording{Hearing: h.frozen(), Count: tally.Count})
@@ -172,7 +179,7 @@ func (k *Kernel) weighWordings(q *Question, r *certificate.Round, of contract.Su
 	if h := k.shared[subject]; h != nil {
 		return h
 	}
-	o := origin{Asker: q.asker(), Cited: q.is.Record.Cited(), LinksDue: q.is.Record.LinksDue(), Subject: of, Stage: r.Appeal, Parent: r.Hearing}
+	o := origin{Asker: q.asker(), Cited: q.is.Record.Cited(), Relied: q.is.Record.Relied(), LinksDue: q.is.Record.LinksDue(), Subject: of, Stage: r.Appeal, Parent: r.Hearing}
 	return k.call(certificate.Hearing{Subject: subject, Draw: r.Hearing.Draw, Repeat: r.Hearing.Repeat, Offered: offered}, o, q.asked, true)
 }
 
@@ -193,7 +200,7 @@ func (k *View) MayAppeal(q *certificate.Question, side certificate.Side) error {
 	switch opened := q.Windows[side]; {
 	case q.Status != certificate.Accepted:
 		return errors.New("no answer stands yet; appeal once one is accepted")
-	case !opened.IsZero() && k.is.Elapsed.covers(opened, q.Limits.Window):
+	case !opened.IsZero() && k.is.Elapsed.Covers(opened, q.Limits.Window):
 		return errors.New("this side's appeal window has closed")
 	case !opened.IsZero():
 		return nil
@@ -203,14 +210,22 @@ func (k *View) MayAppeal(q *certificate.Question, side certificate.Side) error {
 	return errors.New("this side has used all of its appeals")
 }
 
+// MayFile is [View.MayAppeal] for one of a side's appellants.
+func (k *View) MayFile(q *certificate.Question, side certificate.Side, app string) error {
+	if err := k.MayAppeal(q, side); err != nil || !q.IsSpent(side, app) {
+		return err
+	}
+	return errors.New("it has used all of its appeals; a holder and the applications on its side each have their own")
+}
+
 // Appeal files an appeal, if it may be. One that is filed during another waits its turn.
 func (k *Kernel) Appeal(id record.QuestionID, a certificate.Appeal) {
 	q := k.peek(id)
-	if q == nil || k.MayAppeal(&q.is.Record, a.Side) != nil {
+	if q == nil || k.MayFile(&q.is.Record, a.Side, a.App) != nil {
 		return
 	}
 	k.load(q)
-	a.Filed, a.Result = k.is.Now, certificate.Undecided
+	a.Filed, a.Elapsed, a.Result = k.is.Now, k.is.Elapsed, certificate.Undecided
 	q.is.Record.File(a)
 	k.notify(Appealed, q, len(q.is.Record.Appeals))
 	if q.is.Waits == 0 {
@@ -225,6 +240,7 @@ func (k *Kernel) afterAppeal(q *Question, number int) {
 	if q.is.Record.Appeals[number-1].Result == certificate.Won {
 		kind = Overturned
 	}
+	k.out.NeedsSeal = true // a window may have opened
 	k.notify(kind, q, number)
 	if q.is.Record.Stage() > 0 {
 		k.hear(q)

@@ -99,9 +99,10 @@ type world struct {
 	turns   []record.Validator
 	changes []change // one for each epoch after the first
 
-	halted    time.Duration    // in all, while the network's clock stood still
-	proposer  record.Validator // of the next block
-	attempted []attempt        // appeals in this block
+	sealed, sealedBefore uint64           // the latest height that is, and that was when this block began
+	halted               time.Duration    // in all, while the network's clock stood still
+	proposer             record.Validator // of the next block
+	attempted            []attempt        // appeals in this block
 }
 
 type change struct {
@@ -155,7 +156,7 @@ func (w *world) fork(snapshot []byte) *world {
 // block applies one, in which act does whatever it likes, and checks the promises.
 func (w *world) block(lasts time.Duration, act func()) (kernel.Effects, error) {
 	before, was := w.open(), w.k.Now()
-	w.attempted = nil
+	w.attempted, w.sealedBefore = nil, w.sealed
 	w.k.Begin(certificate.Moment{Height: was.Height + 1, Clock: was.Clock + lasts, Unix: (was.Clock + lasts + w.halted).Milliseconds()})
 	act()
 	w.k.Touched()
@@ -184,12 +185,14 @@ func sealOf(height uint64) record.Digest { return record.Hash("test seal", recor
 func (w *world) seal() {
 	for _, height := range w.pending {
 		w.k.Seal(height, sealOf(height))
+		w.sealed = height
 	}
 	w.pending = nil
 }
 
 func (w *world) ask(policy, incident string) {
 	q := certificate.Question{ID: record.QuestionFor("app", fmt.Sprint(len(w.asked))), Contract: policy, Limits: w.limits}
+	q.Earlier = uint64(len(w.asked))
 	q.Submission.Args = fmt.Appendf(nil, `{"incident": %q}`, incident)
 	w.asked = append(w.asked, q.ID)
 	w.k.Ask(q, w.Case(&q), 0)

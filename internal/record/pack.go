@@ -86,6 +86,7 @@ func (b *Batch) pack(data []byte) []byte {
 		packStep(p, &commit, r.Hearing)
 		p.fixed(r.Commitment[:]...)
 		p.bytes(r.Hidden)
+		p.bytes(r.Articles)
 	})
 	flags |= packList(p, hasReveals, b.Reveals, func(r *Reveal) {
 		packStep(p, &reveal, r.Hearing)

@@ -92,10 +92,10 @@ func unpack(data []byte) *Batch {
 	b.Health = unpackList(u, flags&hasHealth != 0, 2, func(r *Health) {
 		r.Trouble, r.Backlog = Trouble(u.byte()), time.Duration(min(u.number(), math.MaxInt32))*time.Millisecond
 	})
-	b.Commits = unpackList(u, flags&hasCommits != 0, 2+len(Commitment{}), func(r *Commit) {
+	b.Commits = unpackList(u, flags&hasCommits != 0, 3+len(Commitment{}), func(r *Commit) {
 		r.Hearing = unpackStep(u, &commit)
 		u.fixed(r.Commitment[:])
-		r.Hidden = u.bytes()
+		r.Hidden, r.Articles = u.bytes(), u.bytes()
 	})
 	b.Reveals = unpackList(u, flags&hasReveals != 0, 3+len(Salt{}), func(r *Reveal) {
 		r.Hearing = unpackStep(u, &reveal)

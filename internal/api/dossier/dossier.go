@@ -34,11 +34,19 @@ type Dossier struct {
 	Grounds
 	Seals   []client.Proof `json:"seals" doc:"Of each height that seeded one of its draws, lowest first."`
 	Encoded []byte         `json:"encoded" doc:"The bytes that the result's record_digest covers."`
+
+	older bool
 }
+
+// Older reports whether a dossier that has been verified was counted under rules that are gone, and so rests on its seal alone.
+func (d *Dossier) Older() bool { return d.older }
 
 // New makes the dossier of an ended question. It checks nothing.
 func New(proof *client.Proof, q *certificate.Question, c *contract.Case, grounds Grounds, seals []client.Proof) *Dossier {
-	encoded := record.Encode(q)
+	return assemble(proof, q, record.Encode(q), c, grounds, seals)
+}
+
+func assemble(proof *client.Proof, q *certificate.Question, encoded []byte, c *contract.Case, grounds Grounds, seals []client.Proof) *Dossier {
 	result := client.Sealed(new(view.Result(q, record.Hash("record", encoded))))
 	result.Proof = proof
 	return &Dossier{Format: format, Result: result, Record: view.Record(q, c), Grounds: grounds, Seals: append([]client.Proof{}, seals...), Encoded: encoded}
@@ -91,25 +99,33 @@ func (d *Dossier) remake(verifier *client.Verifier) (*Dossier, error) {
 	if err != nil {
 		return nil, err
 	}
-	var q certificate.Question
-	if record.Hash("record", d.Encoded) != statement.Result.Record || record.Decode(d.Encoded, &q) != nil {
+	if record.Hash("record", d.Encoded) != statement.Result.Record {
 		return nil, errors.New("the encoded record is not the one that was sealed")
 	} else if err := d.Grounds.check(&statement); err != nil {
 		return nil, err
 	}
-	asked, err := d.CaseOf(&q)
+	q, older, err := decode(d.Encoded)
+	if err != nil || q == nil {
+		return nil, errors.New("the record that was sealed is of a version that this program does not know")
+	}
+	asked, err := d.CaseOf(q)
 	if err != nil {
 		return nil, fmt.Errorf("the question does not fit its template: %w", err)
 	}
-	seeds, err := d.seeds(verifier, SealsNeeded(&q))
+	seeds, err := d.seeds(verifier, SealsNeeded(q))
 	if err != nil {
 		return nil, err
 	}
 	seed := func(height uint64) (record.Digest, bool) { return seeds[height], seeds[height] != record.Digest{} }
-	if err := certificate.Verify(&q, certificate.Context{Case: asked, Roster: d.RosterOf, Seal: seed}); err != nil {
+	if !older {
+		err = certificate.Verify(q, certificate.Context{Case: asked, Roster: d.RosterOf, Seal: seed})
+	}
+	if err != nil {
 		return nil, fmt.Errorf("the network sealed a record that breaks its own rules: %w", err)
 	}
-	return New(d.Result.Proof, &q, asked, d.Grounds, d.Seals), nil
+	sealed := assemble(d.Result.Proof, q, d.Encoded, asked, d.Grounds, d.Seals)
+	sealed.older = older
+	return sealed, nil
 }
 
 func (d *Dossier) seeds(verifier *client.Verifier, heights []uint64) (map[uint64]record.Digest, error) {

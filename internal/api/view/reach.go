@@ -5,9 +5,10 @@ import (
 	"github.com/tallyhall/tallyhall/internal/ballot"
 )
 
-// Reach returns the worst that liars can do in a network of some size, with nobody or a third drawn last.
+// Reach returns the worst that liars can do in a network of some size, however many are drawn last.
+// The bars are rounded to whole seats, so the worst can lie anywhere between nobody and a third.
 func Reach(validators, committee int, s ballot.Strictness) (r client.Reach) {
-	for _, last := range []int{0, ballot.Liars(validators)} {
+	for last := range ballot.Liars(validators) + 1 {
 		l := ballot.LaddersFor(ballot.Population{Validators: validators, Last: last, Committee: committee}, s)
 		r.FalsePayout, r.WrongNo = max(r.FalsePayout, l.SureRisk), max(r.WrongNo, l.PlainRisk)
 		r.Undetermined = max(r.Undetermined, l.BlockRisk)

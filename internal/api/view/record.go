@@ -98,7 +98,12 @@ func evidence(r *certificate.Round, leader int, sources []string) []client.Evide
 				Validator: int(r.Hearing.Seats[seat].Validator), Source: int(e.Source), URL: e.Address, ReadAt: instant(e.ReadAt), Passage: e.Passage, Cut: e.Cut,
 			})
 		}
-		break
+		return shown
+	}
+	for _, a := range r.Articles { // Nobody gave a passage.
+		if a.Relied || len(shown) == 0 {
+			shown = append(shown, client.Evidence{Validator: -1, URL: a.Address})
+		}
 	}
 	return shown
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/certificate"
-	"github.com/tallyhall/tallyhall/internal/contract"
 )
 
 // What promise 6 assumes.
@@ -14,8 +13,7 @@ const honestMistakes = 0.05
 // falsePass is the chance that a false answer passes a hearing's sure bars by the rung of
 // a tally, if just under a third of all validators lie, and none of them is drawn last.
 // It is 1 for a tally that reaches no such bar.
-func (c *Checker) falsePass(roster *certificate.Roster, h *certificate.Hearing, template *contract.Template, t tally) float64 {
-	ladders := roster.Ladders(h, template)
+func (c *Checker) falsePass(roster *certificate.Roster, h *certificate.Hearing, ladders *ballot.Ladders, t tally) float64 {
 	known, ok := c.odds.Load(ladders)
 	if !ok {
 		size, last := roster.Size(), h.Draw.Last.Len()

@@ -119,7 +119,7 @@ func (s *story) accept(position int) *story {
 
 func (s *story) appeal(app string, side certificate.Side) *story {
 	s.height++
-	s.File(certificate.Appeal{Request: record.Hash("appeal", record.Number(s.height)), App: app, Side: side, Filed: s.now()})
+	s.File(certificate.Appeal{Request: record.Hash("appeal", record.Number(s.height)), App: app, Side: side, Filed: s.now(), Elapsed: certificate.Elapsed{Clock: s.now().Clock - 1}})
 	return s
 }
 

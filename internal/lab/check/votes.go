@@ -121,7 +121,7 @@ func (x *examination) checkBar(number int, r *certificate.Round) {
 		x.fail(HadItsBar, "round %d passed with %v", number, t)
 	case r.Count.Sure && x.asked != nil && t.seats < roster.Size():
 		template := x.asked.Template()
-		if odds := x.falsePass(roster, r.Hearing, template, t); odds > template.Risk {
+		if odds := x.falsePass(roster, r.Hearing, roster.Ladders(r.Hearing, template, x.q, r.Appeal), t); odds > template.Risk {
 			x.fail(Audited, "round %d is called sure with %v, and a third of liars pass by then with probability %.2g", number, t, odds)
 		}
 	}

@@ -67,7 +67,7 @@ func (p Plan) forecast(t *contract.Template, seats []*seat) *Forecast {
 	seat := reading.ofSeats(len(seats)).times(1 / members).plus(wording)
 
 	population := ballot.Population{Validators: p.Validators, Committee: hall.DefaultConfig(nil).Committee}
-	ladders := ballot.LaddersFor(population, ballot.Strictness{Nines: ballot.NinesOf(t.Risk), TwoThirds: t.TwoThirds})
+	ladders := ballot.LaddersFor(population, ballot.Strictness{Nines: ballot.NinesOf(t.Risk), TwoThirds: t.TwoThirds}.For(0, 0))
 	denial, payout := ladders.Plain[0].Seats, usualSeats(ladders.Sure)
 	if t.AuditAll {
 		denial = payout

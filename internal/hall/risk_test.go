@@ -7,13 +7,12 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/kernel"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // Promise 6: an award that is not owed passes with probability at most the contract's risk. The port was closed for 12 hours.
 // A third lie for the claimant, and an honest seat slips one time in twenty. The risk is raised so that a test can see it.
-func agrCheat(t *testing.T, risk string) *crowd {
+func newCheats(t *testing.T, risk string) *crowd {
 	c := newCrowd(t, 400)
 	c.unverified = true
 	agrPolicy(c, "risky", fmt.Sprintf(template, "risky", "", "", "pays: once\nrisk: "+risk), `{"threshold": 48}`)
@@ -28,10 +27,9 @@ func agrCheat(t *testing.T, risk string) *crowd {
 	return c
 }
 
-// Nothing counts a claimant's tries, so it asks again until a draw suits it. The sources never change.
+// A claimant asks again and again, hoping for a draw that suits it. The sources never change.
 func TestAClaimantAsksAgainUntilAFalseAwardIsPaid(t *testing.T) {
-	known.Bug(t, "H11")
-	c := agrCheat(t, "1e-3")
+	c := newCheats(t, "1e-3")
 	for len(c.asked) < 50_000 && c.count(paid) == 0 {
 		clear(c.ended)
 		for range 50 {
@@ -49,9 +47,8 @@ func TestAClaimantAsksAgainUntilAFalseAwardIsPaid(t *testing.T) {
 	}
 }
 
-// One question alone has three fresh draws that can pay, and each is given the whole risk.
+// One question alone has three fresh draws that can pay, which must share the risk.
 func TestOneQuestionIsGivenItsRiskThreeTimes(t *testing.T) {
-	known.Bug(t, "H11")
 	c := newCrowd(t, 400)
 	agrAll(c, `{"hours": 12}`)
 	id := c.accept()
@@ -59,14 +56,11 @@ func TestOneQuestionIsGivenItsRiskThreeTimes(t *testing.T) {
 		c.appeal(id, certificate.Claimant)
 		agrAwait(c, id)
 	}
-	q, total, least := agrEnd(c, id), 0.0, 0
+	q, total := agrEnd(c, id), 0.0
 	template := c.hall.Case(q).Template()
 	for _, r := range q.Rounds {
-		ladders := c.hall.RosterOf(r.Hearing.Draw.Epoch).Ladders(r.Hearing, template)
-		if ladders.Sure[0].Seats < least {
-			t.Skip("an appeal could not use every sure rung, so its risk is not the ladder's")
-		}
-		total, least = total+ladders.SureRisk, r.Count.Seats+1
+		ladders := c.hall.RosterOf(r.Hearing.Draw.Epoch).Ladders(r.Hearing, template, q, r.Appeal)
+		total += ladders.SureRisk
 	}
 	if total > template.Risk {
 		t.Errorf("its %d hearings let liars pass an award with a chance of %.3g in all, and the contract's risk is %g", len(q.Rounds), total, template.Risk)

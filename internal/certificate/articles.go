@@ -1,0 +1,102 @@
+package certificate
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/contract"
+)
+
+// Feeds roll over, so an appeal must be told which articles an answer rested on. Every seat names its own.
+// Liars cannot hide one, since it takes one seat to have it read. Nor can they plant one that hangs, since
+// an appeal waits to the end only for what more seats have named than could be liars.
+
+// An Article is an address that some of a hearing's seats named.
+type Article struct {
+	_       struct{} `cbor:",toarray"`
+	Address string
+	Relied  bool // an honest seat is known to be among them
+}
+
+// A round keeps the most named articles, up to these. To crowd
+// one out, liars must be three times as many as the seats that name it.
+const (
+	mostArticles     = 48
+	mostArticleBytes = 4 << 10
+)
+
+// A Naming is what a hearing's seats have named so far.
+type Naming struct {
+	Articles []Article
+	// doubted is set if those who name some article could all be liars, and so could those who do not. It is the larger group.
+	doubted ballot.Set
+}
+
+// NamingOf adds up the articles that each seat has revealed. It is the same for all questions on a hearing.
+func NamingOf(h *Hearing, roster *Roster, t *contract.Template, namedBy func(seat int) []string) *Naming {
+	namers := map[string][]int{}
+	for seat := range h.Seats {
+		for _, address := range namedBy(seat) {
+			namers[address] = append(namers[address], seat)
+		}
+	}
+	addresses := slices.SortedFunc(maps.Keys(namers), func(a, b string) int {
+		return cmp.Or(len(namers[b])-len(namers[a]), cmp.Compare(a, b))
+	})
+	n, ladders, bytes := new(Naming), roster.Ladders(h, t, new(Question), 0), 0
+	for _, address := range addresses[:min(len(addresses), mostArticles)] {
+		bytes += len(address)
+		if bytes > mostArticleBytes {
+			break
+		}
+		naming := ballot.SetOf(len(h.Seats), func(seat int) bool { return slices.Contains(namedBy(seat), address) })
+		others := ballot.SetOf(len(h.Seats), func(seat int) bool { return h.Seats[seat].Vote > 0 && !naming.Has(seat) })
+		relied := roster.beyondLiars(naming, ladders.Sure, ladders.Split)
+		n.Articles = append(n.Articles, Article{Address: address, Relied: relied})
+		if n.doubted == nil && !relied && !roster.beyondLiars(others, ladders.Sure, ladders.Split) {
+			n.doubted = larger(naming, others)
+		}
+	}
+	return n
+}
+
+// Delay holds a count open while an article is in doubt. Liars could otherwise keep one that
+// every honest seat relies on from being known as such, by naming nothing. It only delays: the
+// count has passed, and is taken if the hearing is given up.
+func (n *Naming) Delay(t *Tally) {
+	if n.doubted != nil {
+		t.Count = Count{Agreed: n.doubted}
+	}
+}
+
+// Awards reports whether a count has passed a new answer that pays.
+func (k *Counter) Awards(t Tally) bool {
+	return t.Verdict == Passed && !t.Upholds && k.voteOf(t.Leader).pays()
+}
+
+// Relied returns the articles that honest seats are known to have relied on, before the present stage.
+func (q *Question) Relied() []string { return q.articles(true) }
+
+// Cited returns what the present stage reads besides the question's own sources. For an appeal, that is the
+// appellants' links, and every article that was named. A case takes only so many, so the surest come first.
+func (q *Question) Cited() []string {
+	links := q.Relied()
+	for _, a := range q.Appeals[:q.Stage()] {
+		links = append(links, a.Links...)
+	}
+	return append(links, q.articles(false)...)
+}
+
+// articles leaves out the rounds of the present stage, since reading again does not change the subject.
+func (q *Question) articles(relied bool) (addresses []string) {
+	for _, r := range q.Rounds {
+		for _, a := range r.Articles {
+			if r.Appeal < q.Stage() && a.Relied == relied {
+				addresses = append(addresses, a.Address)
+			}
+		}
+	}
+	return addresses
+}

@@ -1,0 +1,112 @@
+package hall_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/examples"
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// Liars give the true answer, and cite nothing. The feeds roll over, and the payer appeals with links to early articles.
+// Each honest seat believes the latest of the articles that it is given.
+func TestLiarsWhoExplainLetAPayerOverturnATrueAnswer(t *testing.T) {
+	const claims, early, latest = 200, "/news/day-1/port-closed", "/news/day-3/port-reopens"
+	for name, lie := range map[string]bool{"control": false, "a third cite nothing": true} {
+		t.Run(name, func(t *testing.T) {
+			l := newLedgerHall(t, 100, func(cfg *hall.Config) { cfg.AppealWindow = 7 * time.Second })
+			l.hall.Books().Accounts["payer"].Allowance = 10 * claims
+			l.unverified = true
+			l.must("payer", record.Publish, "", string(examples.Source("port_reports")))
+			l.skipTo(5 * ledgerDay)
+			says := func(hours int) conduct { return conduct{answer: ledgerClosed(ledgerDay, hours)} }
+			l.articles = func(d kernel.Duty) []string {
+				if lie && int(d.To) < ballot.Liars(100) {
+					return nil
+				}
+				return []string{"http://a.example" + latest, "http://b.example" + latest}
+			}
+			l.mind = func(d kernel.Duty) conduct {
+				switch {
+				case d.Appeal && !slices.Contains(must(d.Case.Brief()).Links, "http://a.example"+latest):
+					return says(10)
+				}
+				return says(53)
+			}
+			wrong := 0
+			for i := range claims {
+				policy := fmt.Sprint("p", i)
+				l.create("port_reports", policy, `{"feeds":["http://a.example/rss","http://b.example/rss"],"articles":["/news/*/*"],"port":"Kessa","payout":5000}`,
+					fmt.Sprintf(`,"cover":{"from":%q}`, ledgerAt(0)))
+				id := l.must("claimant", record.Ask, policy, fmt.Sprintf(`{"day":%q}`, ledgerAt(ledgerDay)[:10]))
+				for l.hall.Record(id).Status == certificate.Pending {
+					l.step()
+				}
+				// The payer sees what was explained, and appeals only if nothing was. Nothing is, on this stage.
+				if !slices.ContainsFunc(l.hall.Record(id).Rounds, func(r certificate.Round) bool { return len(r.Hearing.Accounts) > 0 }) {
+					appeal := l.sign("payer", record.Appeal, id.String(), "")
+					appeal.Links = []string{"http://a.example" + early, "http://b.example" + early}
+					l.offer(appeal)
+					if q := l.await(id, time.Minute); q.Status == certificate.Final && q.Paid == 0 {
+						wrong++
+					}
+				}
+			}
+			if wrong > 0 {
+				t.Errorf("%d of %d true claims were overturned to a wrong \"no\"", wrong, claims)
+			}
+		})
+	}
+}
+
+// Whatever liars name, an appeal reads what the honest named, and waits to the end for that alone.
+func TestAttackHidingOrPlantingAnArticle(t *testing.T) {
+	t.Parallel()
+	const genuine, planted = "http://a.example/news/closed", "http://a.example/news/hangs"
+	for name, names := range map[string]func(record.Validator) []string{
+		"nothing": func(record.Validator) []string { return nil },
+		"another": func(record.Validator) []string { return []string{planted} },
+		"both":    func(record.Validator) []string { return []string{planted, genuine} },
+		"a crowd": func(v record.Validator) (all []string) {
+			for i := range record.MaxEvidence {
+				all = append(all, fmt.Sprint("http://a.example/news/a", v%2, "-", i))
+			}
+			return all
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, appeals := newCrowd(t, 100, noBench, func(cfg *hall.Config) { cfg.AppealWindow = time.Minute }), map[record.HearingID]bool{}
+			agrPolicy(c, "feeds", fromFeeds, `{"threshold": 48}`)
+			c.divide(reads(53), reads(53))
+			c.articles = func(d kernel.Duty) []string {
+				if d.Appeal && !appeals[d.Hearing] {
+					appeals[d.Hearing] = true
+					if !slices.Equal(d.Relied, []string{genuine}) || !slices.Contains(must(d.Case.Brief()).Links, genuine) {
+						t.Errorf("an appeal relies on %q, and reads %q", d.Relied, must(d.Case.Brief()).Links)
+					}
+				}
+				if c.lies(d.To) {
+					return names(d.To)
+				}
+				return []string{genuine}
+			}
+			for i := range 40 {
+				c.ask("feeds", fmt.Sprint("i", i))
+			}
+			c.run(30 * time.Second)
+			for _, id := range c.asked {
+				c.appeal(id, certificate.Payer)
+			}
+			if c.expectPaid(40); len(appeals) != 40 {
+				t.Errorf("%d appeals were heard", len(appeals))
+			}
+		})
+	}
+}
