@@ -20,6 +20,7 @@ func (n *node) serveCommands(ctx context.Context) error {
 		control.HandIn: control.JSON(n.handIn),
 		control.Vote:   control.JSON(n.voteForOrder),
 		control.Orders: control.JSON(n.orders),
+		control.Vouch:  control.JSON(func(_ context.Context, none struct{}) (struct{}, error) { return none, n.log.Vouch() }),
 		control.Rules:  control.JSON(func(context.Context, struct{}) (int, error) { return epoch.Version, nil }),
 	})
 }

@@ -69,6 +69,9 @@ func (n *node) trouble() (trouble, nextStep string) {
 	case barred != nil && still >= longSilence:
 		return fmt.Sprintf("the log has halted, and this node may not help to restart it: %v", barred),
 			`Start every node that still has its data. If the log stays halted, run tallyhall recover: see "A third or more are lost" in docs/OPERATING.md.`
+	case n.log.Unconfirmed() && still >= longSilence:
+		return "the log has halted, and since its machine started this node cannot tell that its disk was not rolled back",
+			`Start every validator. If some stay away, and this disk is not from an image or a copy, run tallyhall vouch: see "After an outage" in docs/OPERATING.md.`
 	case n.caughtUp():
 		return "", ""
 	case n.rebuilding.Load():

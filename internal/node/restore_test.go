@@ -262,3 +262,76 @@ func TestOneDiskIsEnoughWhateverItsKeepRecords(t *testing.T) {
 		})
 	}
 }
+
+// Validator 0 is honest, and comes back on an old image of its whole disk. Validator 1 is the one liar, and does the
+// same on purpose. Validator 3 has only been off, and validator 2 is out of reach for a while.
+func TestAnOldWholeDiskDoesNotUndoAFinalResult(t *testing.T) {
+	known.Long(t)
+	n := start(t)
+	v := n.Cluster.Nodes
+	for _, each := range v {
+		each.Pause()
+	}
+	for _, each := range v {
+		each.Kill()
+	}
+	marks := map[int][]byte{}
+	for i := range 2 {
+		mark, err := os.ReadFile(v[i].Home.MarkFile())
+		n.must(errors.Join(err, v[i].Backup()))
+		marks[i] = mark
+	}
+	for _, each := range v[:3] {
+		n.must(each.Start())
+	}
+	for _, each := range v[:3] {
+		n.must(each.WaitReady(n.ctx))
+	}
+	n.ask(1)
+	n.agree(0, 2)
+	id, first := n.asked[0], n.results[n.asked[0]]
+
+	v[2].Pause()
+	for i, mark := range marks {
+		n.must(errors.Join(v[i].Rollback(), os.WriteFile(v[i].Home.MarkFile(), mark, 0o600)))
+	}
+	n.must(errors.Join(v[0].Start(), v[1].Start(), v[3].Start()))
+	if !n.caughtUpInside(3, 45*time.Second) {
+		return // They wait for the validator that has the blocks, as they should.
+	}
+	var again client.Question
+	if status := n.fetchWithAppToken(3, "/v1/questions/"+id, &again); status == http.StatusNotFound {
+		t.Errorf("honest validator 3 answers 404 for a question that was %s, with a proof, at height %d", first.Status, first.Proof.Height)
+	}
+	v[2].Resume()
+	time.Sleep(12 * time.Second)
+	t.Log("once validator 2 is back, validator 3 says:", n.status(3).Halted)
+}
+
+// Every machine reboots, and one stays down. The other operators do what their nodes' status says.
+func TestAfterARebootTheOperatorsVouchForTheirDisks(t *testing.T) {
+	n := start(t)
+	n.ask(1)
+	n.agree(0, 1, 2)
+	for _, v := range n.Cluster.Nodes {
+		v.Kill()
+	}
+	running := n.Cluster.Nodes[:3]
+	for _, v := range running {
+		v.Env = append(v.Env, "TALLYHALL_WITNESS_DIR="+t.TempDir())
+		n.must(v.Start())
+	}
+	for _, v := range running {
+		for !strings.Contains(v.Status(n.ctx).NextStep, "tallyhall vouch") {
+			n.must(n.ctx.Err())
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+	for _, v := range running {
+		if said, err := exec.CommandContext(n.ctx, v.Command[0], "vouch", "--dir", v.Home.Dir).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, said)
+		}
+	}
+	n.ask(1)
+	n.agree(0, 1, 2)
+}

@@ -158,7 +158,7 @@ func (a *app) onStep(rs cstypes.RoundState) {
 
 func (a *app) onVote(v *types.Vote) {
 	if bytes.Equal(v.ValidatorAddress, a.address) && a.signer.hasNotSigned(v) {
-		a.signer.witness(v)
+		a.signer.onStrayVote(v)
 	}
 	if v.Type == cmtproto.PrevoteType {
 		discardBitmap(a.prevotes(v.Round))

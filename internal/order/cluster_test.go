@@ -56,7 +56,11 @@ func newCluster(t testing.TB, size int) *cluster {
 	return c
 }
 
-func newMark(t testing.TB) string { return filepath.Join(t.TempDir(), "signed") }
+func newMark(t testing.TB) string {
+	name := filepath.Join(t.TempDir(), "signed")
+	t.Cleanup(func() { os.Remove(witnessOf(name).file) })
+	return name
+}
 
 func freeAddr(t testing.TB) string {
 	port, err := ports.Reserve(1)

@@ -3,6 +3,8 @@ package order
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -32,7 +34,7 @@ func (s slot) compare(t slot) int {
 // before each signature leaves the signer.
 //
 // A mark that was rolled back together with the data cannot be told from a true
-// one. See [Comet.reviveHaltedLog] for what that can and cannot do.
+// one, but by its [witness].
 type mark struct {
 	Last  slot      `json:"last"`            // zero if it has signed nothing since its founding, or a recovery
 	Time  time.Time `json:"time,omitzero"`   // of the latest vote
@@ -40,6 +42,8 @@ type mark struct {
 	Lock  []byte    `json:"lock,omitempty"`  // its newest precommit of a block at that height
 
 	Recoveries recoveries `json:"recoveries,omitempty"`
+
+	Follows string `json:"follows,omitempty"` // the sum of the mark before
 
 	lost bool // there was no file, so nothing is known
 }
@@ -51,7 +55,38 @@ func Found(markFile string) error {
 	if _, err := os.Stat(markFile); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return mark{}.save(vfs.Default, markFile)
+	return mark{}.begin(markFile)
+}
+
+// begin saves a mark that is known to be the newest.
+func (m mark) begin(markFile string) error {
+	if err := m.save(vfs.Default, markFile); err != nil {
+		return err
+	}
+	return witnessOf(markFile).note(m)
+}
+
+// A line of the mark's file is the mark in JSON, a space, and the sum of that JSON.
+const sumBytes = 16
+
+func sumOf(text []byte) string {
+	sum := sha256.Sum256(text)
+	return hex.EncodeToString(sum[:sumBytes/2])
+}
+
+func (m mark) sum() string {
+	text, _ := json.Marshal(m) // If it fails, so has writing the mark.
+	return sumOf(text)
+}
+
+// parseMark reads one line, if it is sound. Its last byte, which ends it, may be anything.
+func parseMark(line []byte) (m mark, ok bool) {
+	text, rest, _ := bytes.Cut(line, []byte(" "))
+	if !bytes.HasPrefix(rest, []byte(sumOf(text))) || len(rest) > sumBytes+1 {
+		return m, false
+	}
+	err := json.Unmarshal(text, &m)
+	return m, err == nil
 }
 
 func readMark(cfg Config) (m mark, err error) {
@@ -61,12 +96,16 @@ func readMark(cfg Config) (m mark, err error) {
 	} else if err != nil {
 		return m, fmt.Errorf("reading how far the key has signed: %w", err)
 	}
-	whole := file[:max(0, bytes.LastIndexByte(file, '\n'))] // A signature whose line is torn never left.
-	if err := json.Unmarshal(whole[bytes.LastIndexByte(whole, '\n')+1:], &m); err != nil {
-		cfg.Logger.Warn("the mark of what this key has signed is damaged, and counts as lost", "file", cfg.Mark, "error", err)
-		return mark{lost: true}, nil
+	// A signature whose line is torn never left. But a line that only lacks its end may be one whose end was damaged.
+	end := bytes.LastIndexByte(file, '\n')
+	whole, torn := file[:max(0, end)], file[end+1:]
+	for _, line := range [][]byte{torn, whole[bytes.LastIndexByte(whole, '\n')+1:]} {
+		if m, ok := parseMark(line); ok {
+			return m, nil
+		}
 	}
-	return m, nil
+	cfg.Logger.Warn("the mark of what this key has signed is damaged, and counts as lost", "file", cfg.Mark)
+	return mark{lost: true}, nil
 }
 
 // save makes the mark its file's only line.
@@ -109,9 +148,9 @@ func appendAndSync(file vfs.File, line []byte) error {
 }
 
 func (m mark) write(put func(line []byte) error) error {
-	line, err := json.Marshal(m)
+	text, err := json.Marshal(m)
 	if err == nil {
-		err = put(append(line, '\n'))
+		err = put(fmt.Appendf(nil, "%s %s\n", text, sumOf(text)))
 	}
 	if err != nil {
 		return fmt.Errorf("noting a signature (if the disk is full, make room and start the node again): %w", err)
@@ -122,6 +161,7 @@ func (m mark) write(put func(line []byte) error) error {
 // after returns the mark with a later slot used, for a vote or else for a proposal.
 func (m mark) after(at slot, vote *cmtproto.Vote) mark {
 	const kept = 4 // two rounds
+	m.Follows = m.sum()
 	if at.Height > m.Last.Height {
 		m.Votes, m.Lock = nil, nil
 	}

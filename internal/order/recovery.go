@@ -295,5 +295,5 @@ func (c closed) recover(r Recovery, holdings []Holding, endorsements []Endorseme
 	if err := c.disk.dropNotes(); err != nil {
 		return nil, err
 	}
-	return nil, mark{Time: c.mark.Time, Recoveries: c.chain.recoveries().with(r)}.save(vfs.Default, c.cfg.Mark)
+	return nil, mark{Time: c.mark.Time, Recoveries: c.chain.recoveries().with(r)}.begin(c.cfg.Mark)
 }

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"fmt"
 	"time"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -18,8 +19,9 @@ import (
 // was signed by over two thirds, whose marks all bar them. The log then waits
 // for a current disk, or for a [Recovery].
 //
-// A node whose mark was rolled back with its data passes too. Unless a peer shows
-// it a vote that it forgot, it counts as faulty for that height.
+// A mark that was rolled back with its data would pass too. So a node whose mark
+// no [witness] confirms waits until every member says that it is at that height,
+// since any honest one that has gone further would say so, or for [Comet.Vouch].
 func (c *Comet) reviveHaltedLog() {
 	var revived, repeated int64
 	moving := time.Now() // when the log last seemed alive
@@ -40,7 +42,11 @@ func (c *Comet) reviveHaltedLog() {
 			moving = time.Now()
 			continue
 		}
-		if now.height == revived || 1+c.courier.rollCall(now.height, moving) < roster.supermajority() {
+		needed := roster.size()
+		if c.signer.isConfirmed() {
+			needed = roster.supermajority()
+		}
+		if now.height == revived || 1+c.courier.rollCall(now.height, moving) < needed {
 			continue
 		}
 		revived = now.height
@@ -66,4 +72,20 @@ func (c *Comet) Barred() error {
 	}
 	from, _ := c.chain.tenure(c.cfg.Self, c.public())
 	return c.signer.doubt(now.height, from)
+}
+
+// Unconfirmed reports whether this node waits to restart the log because it cannot
+// tell that its disk was not rolled back.
+func (c *Comet) Unconfirmed() bool {
+	return !c.clearance.granted() && c.progress.get().halted() && !c.signer.isConfirmed() && c.Barred() == nil
+}
+
+// Vouch takes an operator's word that the mark is just as this key last left it.
+// It is refused by a node that has reason to doubt that it may sign.
+func (c *Comet) Vouch() error {
+	from, _ := c.chain.tenure(c.cfg.Self, c.public())
+	if doubt := c.signer.doubt(c.progress.get().height, from); doubt != nil {
+		return fmt.Errorf("this node may not help to restart the log: %w", doubt)
+	}
+	return c.signer.vouch()
 }

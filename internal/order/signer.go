@@ -25,13 +25,15 @@ var (
 // A signer holds the key for consensus. It uses slots in increasing order, and
 // only at heights for which it was cleared, because its mark may be old. See clearance.
 type signer struct {
-	cfg   Config
-	disk  vfs.FS // of the mark
-	voter voter
-	fail  func(error)
+	cfg     Config
+	disk    vfs.FS // of the mark
+	voter   voter
+	witness witness
+	fail    func(error)
 
 	mu          sync.Mutex
 	mark        mark
+	confirmed   bool  // the mark is known to be the newest: by its witness, its operator, or a signature in this run
 	noted       int   // signatures in this run
 	from, until int64 // the heights cleared
 	forgotten   int64 // a height at which the key signed something that the mark lacks
@@ -51,7 +53,35 @@ type voter interface {
 }
 
 func newSigner(cfg Config, m mark, v voter, fail func(error)) *signer {
-	return &signer{cfg: cfg, disk: vfs.Default, voter: v, fail: fail, mark: m, unheld: m.lock(), replaying: true}
+	s := &signer{cfg: cfg, disk: vfs.Default, voter: v, witness: witnessOf(cfg.Mark), fail: fail, mark: m, unheld: m.lock(), replaying: true}
+	switch heard := s.witness.hear(); {
+	case heard.confirms(m):
+		if err := s.confirm(); err != nil {
+			fail(err)
+		}
+	case m.Last.Height > 0 && heard.last.compare(m.Last) > 0: // A recovery begins the mark afresh.
+		s.forgotten = heard.last.Height
+	}
+	return s
+}
+
+// confirm takes the mark for the newest, in this run and in the next.
+func (s *signer) confirm() error {
+	s.confirmed = true
+	return s.witness.note(s.mark)
+}
+
+// vouch is confirm on an operator's word.
+func (s *signer) vouch() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.confirm()
+}
+
+func (s *signer) isConfirmed() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.confirmed
 }
 
 // endReplay must be called before any peer is heard.
@@ -135,6 +165,9 @@ func (s *signer) note(at slot, vote *cmtproto.Vote) error {
 	}
 	s.noted++
 	err := write(s.disk, s.cfg.Mark)
+	if err == nil {
+		err = s.confirm()
+	}
 	if err != nil {
 		s.mark.Votes = nil
 		s.fail(err)
@@ -184,7 +217,7 @@ func (s *signer) doubt(height, from int64) error {
 	case m.lost:
 		return errors.New("the mark of how far its key has signed is lost")
 	case s.forgotten >= height:
-		return fmt.Errorf("a peer has a vote of its key at height %d, which its mark lacks", s.forgotten)
+		return fmt.Errorf("its key has signed at height %d, and its mark is older than that", s.forgotten)
 	case m.Last.Height > height:
 		return fmt.Errorf("its key has signed at height %d, and no peer has given it the blocks after %d", m.Last.Height, height-1)
 	case m.Last.Height == height && s.unheld != nil:
@@ -226,7 +259,11 @@ func (s *signer) onRecovery(all recoveries) {
 	if s.mark.Recoveries = all; s.mark.lost {
 		return // They are saved with its first signature.
 	}
-	if err := s.mark.save(s.disk, s.cfg.Mark); err != nil {
+	err := s.mark.save(s.disk, s.cfg.Mark)
+	if err == nil && s.confirmed {
+		err = s.confirm()
+	}
+	if err != nil {
 		s.fail(err)
 	}
 }
@@ -245,9 +282,9 @@ func (s *signer) hasNotSigned(v *types.Vote) bool {
 	return slot{v.Height, v.Round, v.Type}.compare(s.mark.Last) > 0
 }
 
-// witness takes a valid vote under this key that it has not signed, which proves
+// onStrayVote takes a valid vote under this key that it has not signed, which proves
 // that the mark was rolled back, or that the key runs elsewhere too.
-func (s *signer) witness(v *types.Vote) {
+func (s *signer) onStrayVote(v *types.Vote) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.forgotten = max(s.forgotten, v.Height)

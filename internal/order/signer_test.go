@@ -62,7 +62,7 @@ func TestTheSignerUsesEachSlotOnce(t *testing.T) {
 	expect(t, s, vote(6, "a"), errNotCleared)
 
 	// A peer shows a vote that the mark lacks, which rules out the exception.
-	s.witness(&types.Vote{Type: cmtproto.PrevoteType, Height: 7})
+	s.onStrayVote(&types.Vote{Type: cmtproto.PrevoteType, Height: 7})
 	s.clearOnly("test", 7)
 	expect(t, s, vote(7, "a"), errNotCleared)
 }
@@ -155,6 +155,52 @@ func TestASignatureLeavesOnlyOnceItsMarkIsOnTheDisk(t *testing.T) {
 		for _, step := range []cmtproto.SignedMsgType{cmtproto.PrevoteType, cmtproto.PrecommitType} {
 			expect(t, s, voteFor(step, height, "a"), nil)
 			expectMark(slot{height, 0, step})
+		}
+	}
+}
+
+// One bit flips in the file that says how far the key has signed: the first digit of the height, 1, becomes 9.
+func TestAFlippedBitInTheMarkDoesNotSilenceANode(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4).run()
+	for height := int64(0); height < 100; height, _ = c.nodes[0].signer.signed() {
+		c.order(0)
+	}
+	c.stop(0)
+	file, _ := os.ReadFile(c.configs[0].Mark)
+	field := []byte(`{"last":{"height":`)
+	file[bytes.LastIndex(file, field)+len(field)] ^= 8
+	if err := os.WriteFile(c.configs[0].Mark, file, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	c.start(0)
+	c.awaitVoting(0)
+	c.stop(1) // Three of four are running, and say that they vote.
+	time.Sleep(time.Second)
+	head := c.nodes[2].Head()
+	c.append(2)
+	for end := time.Now().Add(25 * time.Second); c.nodes[2].Head() == head && time.Now().Before(end); {
+		time.Sleep(10 * time.Millisecond)
+	}
+	if c.nodes[2].Head() == head {
+		t.Errorf("no block for 25 s, and no node says why\n%s", c)
+	}
+}
+
+// A mark that went back by one line would let the key sign that slot again.
+func TestNoFlippedBitTakesAMarkBack(t *testing.T) {
+	t.Parallel()
+	s := restarts(t)()
+	s.clearAbove(0)
+	expect(t, s, voteFor(cmtproto.PrevoteType, 1, "a"), nil)
+	expect(t, s, voteFor(cmtproto.PrevoteType, 2, "a"), nil)
+	sound, _ := os.ReadFile(s.cfg.Mark)
+	for bit := range 8 * len(sound) {
+		file := bytes.Clone(sound)
+		file[bit/8] ^= 1 << (bit % 8)
+		err := os.WriteFile(s.cfg.Mark, file, 0o600)
+		if m, failed := readMark(s.cfg); errors.Join(err, failed) != nil || !m.lost && m.sum() != s.mark.sum() {
+			t.Fatalf("with bit %d flipped, the mark is %+v: %v", bit, m, errors.Join(err, failed))
 		}
 	}
 }

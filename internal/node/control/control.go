@@ -30,6 +30,7 @@ const (
 	HandIn = "hand-in" // an epoch's document; the reply is its number, once it has begun
 	Rules  = "rules"   // the reply is the newest version that the running program knows
 	Vote   = "vote"    // for an [Order]; the reply is how far that has come
+	Vouch  = "vouch"   // that the disk was not rolled back
 	Orders = "orders"  // the reply lists them
 )
 

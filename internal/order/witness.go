@@ -1,0 +1,82 @@
+package order
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// A witness is a note of a key's newest mark, in the machine's memory. No image of a
+// disk holds it, a killed process does not lose it, and a reboot does.
+//
+// From its disk alone a node cannot tell a rollback from a restart. With a witness
+// that agrees with the mark, it can. Having none is always safe, and having a stale
+// one is not, so one that cannot be kept up is removed.
+type witness struct {
+	file string // empty if the machine has no place for it
+}
+
+// A testimony is what a witness says.
+type testimony struct {
+	sum  string // of the mark
+	last slot
+}
+
+const (
+	// witnessVariable names a directory in memory to use in place of /dev/shm.
+	witnessVariable = "TALLYHALL_WITNESS_DIR"
+	// testimonyFormat has one length, so that each write replaces the last whole.
+	testimonyFormat = "%s %020d %010d %02d\n"
+)
+
+// witnessOf returns the witness of the mark in a file. It uses a directory that no other user can write to, or none.
+func witnessOf(markFile string) witness {
+	home, _ := filepath.Abs(filepath.Dir(markFile))
+	home, err := filepath.EvalSymlinks(home)
+	if err != nil {
+		return witness{}
+	}
+	dir := filepath.Join(cmp.Or(os.Getenv(witnessVariable), "/dev/shm"), fmt.Sprint("tallyhall-", os.Getuid()))
+	_ = os.Mkdir(dir, 0o700) // Lstat tells.
+	info, err := os.Lstat(dir)
+	if err != nil || info.Mode() != fs.ModeDir|0o700 || int(info.Sys().(*syscall.Stat_t).Uid) != os.Getuid() {
+		return witness{}
+	}
+	return witness{filepath.Join(dir, fmt.Sprintf("%x", sha256.Sum256([]byte(home))))}
+}
+
+// hear returns the zero testimony if there is none.
+func (w witness) hear() (t testimony) {
+	said, _ := os.ReadFile(w.file)
+	if _, err := fmt.Sscanf(string(said), "%s %d %d %d\n", &t.sum, &t.last.Height, &t.last.Round, &t.last.Step); err != nil {
+		return testimony{}
+	}
+	return t
+}
+
+// confirms reports whether a mark is the newest. It may be one ahead, since it is written
+// first. The signature that it was written for has then not left.
+func (t testimony) confirms(m mark) bool {
+	return t.sum != "" && !m.lost && (t.sum == m.sum() || t.sum == m.Follows)
+}
+
+// note fails only if it has left a stale witness behind.
+func (w witness) note(m mark) error {
+	file, err := os.OpenFile(w.file, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err == nil {
+		_, err = fmt.Fprintf(file, testimonyFormat, m.sum(), m.Last.Height, m.Last.Round, m.Last.Step)
+		err = errors.Join(err, file.Close())
+	}
+	if err == nil {
+		return nil
+	}
+	if err := os.Remove(w.file); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("the witness of the mark can be neither written nor removed: %w", err)
+	}
+	return nil
+}
