@@ -102,6 +102,6 @@ func (n *node) donate(peer *mesh.Link) {
 	if n.hooks.Donate != nil {
 		link = n.hooks.Donate(link)
 	}
-	err := donor.Serve(peer.Context(), link)
+	err := donor.Serve(peer.Context(), peer.Member, link)
 	n.logger.Debug("a peer asked for a snapshot", "member", peer.Member, "error", err)
 }

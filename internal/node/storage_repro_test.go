@@ -4,11 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"math"
 	"net/http"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,8 +13,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/config"
 	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/node/home"
-	"github.com/tallyhall/tallyhall/internal/order/mesh"
-	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // restartResettled restarts one honest validator with new settings.
@@ -39,60 +34,6 @@ func (n *network) caughtUpInside(v int, limit time.Duration) bool {
 	ctx, cancel := context.WithTimeout(n.ctx, limit)
 	defer cancel()
 	return n.Cluster.Nodes[v].WaitReady(ctx) == nil
-}
-
-// Validator 0 asks the honest donors for a snapshot over and over, 400 times a second each, and
-// reads nothing. It serves none itself. It stops before the wiped validator has even started.
-func TestALiarCannotLockAWipedNodeOutOfSnapshots(t *testing.T) {
-	known.Bug(t, "ST-10")
-	for name, asks := range map[string]bool{"control, a liar that does not ask": false, "a liar that asks": true} {
-		t.Run(name, func(t *testing.T) {
-			n := start(t)
-			n.keepLittleLog()
-			v := n.Cluster.Nodes
-			v[0].Kill()
-			v[0].Command = []string{v[0].Command[0], "rigged", v[0].Home.Dir} // which spoils its own snapshots
-			n.must(errors.Join(v[0].Start(), v[0].WaitReady(n.ctx)))
-			n.ask(3)
-			n.agree(2, 3)
-			n.must(v[1].Wipe())
-			n.prunePast(0, 2, 3)
-
-			var sent atomic.Int64
-			dial, want := n.meshDialerOf(0), record.Encode([]any{0, uint64(math.MaxUint64), 0})
-			ctx, cancel := context.WithTimeout(n.ctx, 30*time.Second)
-			defer cancel()
-			var asking sync.WaitGroup
-			for _, donor := range []int{2, 3} {
-				asking.Go(func() {
-					var open []*mesh.Link
-					for next := time.Now(); asks && ctx.Err() == nil; time.Sleep(time.Until(next)) {
-						next = next.Add(time.Second / 400)
-						link, err := dial(ctx, donor, "calls")
-						if err != nil {
-							continue
-						}
-						if link.Write([]byte("snapshot"), want) == nil {
-							sent.Add(1)
-						}
-						if open = append(open, link); len(open) > 8 {
-							open[0].Close()
-							open = open[1:]
-						}
-					}
-				})
-			}
-			asking.Wait()
-
-			began := time.Now()
-			n.must(v[1].Start())
-			if !n.caughtUpInside(1, 40*time.Second) {
-				t.Fatalf("40 s after the last of %d calls of %d bytes, the wiped validator has no snapshot of three results:\n%s\n%s",
-					sent.Load(), len(want), n.lastLoggedLineWith(1, "donor=2"), n.lastLoggedLineWith(1, "donor=3"))
-			}
-			t.Log("it caught up in", time.Since(began).Round(time.Second))
-		})
-	}
 }
 
 // A validator is off while a claim is accepted, and comes back with its disk intact, after the log has been pruned.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,20 +19,36 @@ import (
 // MaxAnchorBytes bounds the size of an anchor.
 const MaxAnchorBytes = maxDecidedBytes
 
-// strandedAfter leaves time to ask every other peer for a block that one lacks.
-const strandedAfter = 2 * time.Second
+const (
+	// strandedAfter leaves time to ask every other peer for a block that one lacks.
+	strandedAfter = 2 * time.Second
+	// staleAfter is more than the age of an idle log's newest header.
+	staleAfter = 2*idleInterval + maxSkew
+)
 
-// Stranded reports whether a peer has pruned the next block, and no other has
-// supplied it. That may be a lie: only an anchor above the head proves it.
+// Stranded reports whether this node has for a while been behind, and below where
+// some peer's log begins. Getting blocks meanwhile changes nothing, since a liar could
+// hand them over by the drop. It may be a false alarm: only an anchor above the head proves it.
 func (c *Comet) Stranded() bool {
-	now := c.progress.get()
-	return c.missing.Load() == now.height && time.Since(now.heightSince) > strandedAfter
+	now, newest := c.progress.get(), c.blocks.newest.Load()
+	behind := time.Since(now.heightSince) > strandedAfter || newest != nil && c.cfg.Clock().Sub(newest.Time) > staleAfter
+	return behind && c.gossip.outrun(now.height)
 }
 
-func (c *Comet) onPruned(height int64) {
-	if height == c.progress.get().height {
-		c.missing.Store(height)
+// outrun reports whether some peer has for a while been saying that it has pruned a height.
+func (g *gossip) outrun(height int64) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.ContainsFunc(g.peers, func(p *peer) bool { return p.base > height && time.Since(p.refused) > strandedAfter })
+}
+
+func (g *gossip) onPruned(p *peer, base int64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if p.base <= g.at.height {
+		p.refused = time.Now()
 	}
+	p.base = base
 }
 
 // Anchor returns a block with the commit that proves it, which is all that

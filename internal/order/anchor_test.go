@@ -3,12 +3,11 @@ package order
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cometbft/cometbft/types"
-
-	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 // flow waits until a node's log has grown by some blocks.
@@ -96,7 +95,7 @@ func TestAForgedAnchorIsRefused(t *testing.T) {
 // A liar has kept the blocks that all the others have pruned, and hands a node with an empty
 // disk one of them every second and a half. The log adds several in that time.
 func TestOldBlocksByTheDropDoNotKeepANodeFromItsSnapshot(t *testing.T) {
-	known.Bug(t, "ST-9")
+	t.Parallel()
 	for name, drips := range map[string]bool{"control, a silent liar": false, "a dripping liar": true} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 7).run()
@@ -137,5 +136,39 @@ func TestOldBlocksByTheDropDoNotKeepANodeFromItsSnapshot(t *testing.T) {
 			t.Errorf("after 30 s it has never seen that it needs a snapshot. Five honest peers begin at height %d, and it is at %d; it was %d blocks behind, and is now %d",
 				c.nodes[2].Base(), node.Head(), gap, c.nodes[2].Head()-node.Head())
 		})
+	}
+}
+
+// A peer that claims to be far ahead hands over blocks just fast enough to be listened to, and never ends its answer.
+func TestOnePeerCannotHoldALaggardsEar(t *testing.T) {
+	t.Parallel()
+	l := newLiar(t)
+	g := l.victim.gossip
+	link := l.dial(newPeers(l.victim).service(), statusFrame(moment{}))
+	defer link.Close()
+	fetched := make(chan bool, 1)
+	go func() { fetched <- g.fetch(&peer{link: link}) }()
+	z := &target{liar: l, at: position{height: 1}, last: &types.Commit{}}
+	for ; len(fetched) == 0; time.Sleep(servePatience / 10) {
+		if z.advance(t); z.at.height > 2*maxServedBlocks {
+			t.Fatal("it is still waiting for that peer")
+		}
+	}
+}
+
+func TestAFloodIsPrunedBeforeItsTime(t *testing.T) {
+	t.Parallel()
+	const keep = 10 * time.Second
+	c := newCluster(t, 1)
+	c.configs[0].Clock = func() time.Time { return c.configs[0].Genesis } // so that no block grows old
+	c.configs[0].Select = func([][]byte) [][]byte { return slices.Repeat([][]byte{make([]byte, 1e6)}, 4) }
+	node := c.run().nodes[0]
+	c.flow(0, 12)
+	head := node.Head()
+	if err := node.Prune(head, keep); err != nil {
+		t.Fatal(err)
+	}
+	if kept := (head - node.Base() + 1) * 4e6; kept > 10*keptPerSecond {
+		t.Errorf("it keeps %d bytes", kept)
 	}
 }

@@ -108,7 +108,11 @@ func (c *Comet) readBlock(height int64) (Block, error) {
 	return c.chain.block(height, b.Header.Time, b.Header.ProposerAddress, b.Data.Txs), nil
 }
 
-// Prune drops the blocks that are more than keep older than the one at height.
+// keptPerSecond is how fast the log grows at the peak, by which operators size their disks.
+const keptPerSecond = 3_600_000
+
+// Prune drops the blocks that are more than keep older than the one at height, and
+// more of them if the rest are larger than that long at the peak: a proposer can fill its blocks with junk.
 // The caller must be able to restart from that height, even after a power loss,
 // and must not call Prune twice at once.
 func (c *Comet) Prune(height uint64, keep time.Duration) error {
@@ -125,10 +129,15 @@ func (c *Comet) Prune(height uint64, keep time.Duration) error {
 		err = errors.Join(err, failed)
 		return last.Time.Sub(b.Time) <= keep
 	})
-	if err != nil || old == 0 {
+	fitting, failed := c.disk.fitting(int64(keep.Seconds() * keptPerSecond))
+	from := min(max(base+int64(old), fitting), newest)
+	if err = errors.Join(err, failed); err != nil || from == base {
 		return err
 	}
-	return c.disk.prune(base + int64(old))
+	if err := c.disk.prune(from); err != nil || fitting <= base {
+		return err
+	}
+	return c.disk.reclaim()
 }
 
 // Base returns the height below which blocks have been pruned.

@@ -55,14 +55,18 @@ func (g *gossip) peerAbove(height int64) *peer {
 }
 
 // fetch asks a peer for blocks, and reports whether it served all that one
-// answer can hold, so that it is worth asking again.
+// answer can hold, so that it is worth asking again. It must do so twice as fast
+// as the log can grow, or it could hold this node's ear and keep it behind for ever.
 func (g *gossip) fetch(p *peer) bool {
 	g.mu.Lock()
 	from := g.at.height
 	p.request(kindWant, position{height: from})
 	g.mu.Unlock()
+	turn := time.After(max(maxServedBlocks*g.cfg.Pace/2, 2*servePatience))
 	for reached := from; ; {
 		select {
+		case <-turn:
+			return false
 		case <-p.link.Done():
 			return false
 		case <-p.served:
@@ -83,7 +87,7 @@ func (g *gossip) serveBlocks(link *mesh.Link, from int64) error {
 	for height := from; height <= head && height < from+maxServedBlocks && bytes < maxServedBytes; height++ {
 		data, err := g.disk.block(height)
 		if errors.Is(err, ErrPruned) {
-			return link.Write(newFrame(kindPruned, position{height: height}, nil))
+			return link.Write(newFrame(kindPruned, position{height: g.disk.base.Load()}, nil))
 		} else if err != nil {
 			g.fail(err)
 			return err

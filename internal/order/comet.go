@@ -51,11 +51,10 @@ type Comet struct {
 	regrouping sync.Mutex
 	regrouped  chan struct{} // tells peers that the company has changed
 
-	disk    *disk
-	blocks  *blockStore
-	recent  recent
-	pool    *pool
-	missing atomic.Int64 // the last height that this node wanted, and a peer had pruned
+	disk   *disk
+	blocks *blockStore
+	recent recent
+	pool   *pool
 
 	sawFork atomic.Bool
 

@@ -207,12 +207,46 @@ func (d *disk) appendBlock(decided []byte) error {
 	return nil
 }
 
+// fitting returns the height from which all blocks together fit in so many bytes. It reads none of them.
+func (d *disk) fitting(bytes int64) (from int64, err error) {
+	d.open.RLock()
+	defer d.open.RUnlock()
+	if d.db == nil {
+		return 0, ErrClosed
+	}
+	it, err := d.db.NewIter(&pebble.IterOptions{LowerBound: key(blockPrefix), UpperBound: key(blockPrefix + 1)})
+	if err != nil {
+		return 0, err
+	}
+	for ok := it.Last(); ok && from == 0; ok = it.Prev() {
+		value := it.LazyValue()
+		if bytes -= int64(value.Len()); bytes < 0 {
+			from = int64(binary.BigEndian.Uint64(it.Key()[1:])) + 1
+		}
+	}
+	if err := it.Close(); err != nil {
+		return 0, durable.Failure(d.dir, err)
+	}
+	return from, nil
+}
+
 // prune drops the blocks below a height, which must not be above the head.
 func (d *disk) prune(height int64) error {
 	base := d.base.Swap(height)
 	return d.write(pebble.NoSync, func(batch *pebble.Batch) error {
 		return batch.DeleteRange(key(blockPrefix, base), key(blockPrefix, height), nil)
 	})
+}
+
+// reclaim frees the files of pruned blocks, which Pebble would get round to only in its own time.
+func (d *disk) reclaim() error {
+	d.open.RLock()
+	defer d.open.RUnlock()
+	db := d.db
+	if db == nil {
+		return ErrClosed
+	}
+	return d.attempt(func() error { return db.Compact(d.fate, key(blockPrefix), key(blockPrefix, d.base.Load()), false) })
 }
 
 // startAt replaces all blocks and notes by one block above them. The epochs

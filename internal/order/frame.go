@@ -26,7 +26,7 @@ const (
 	kindServed                   // ends the answer to a kindWant
 	kindOffer                    // a transaction for the receiver to propose
 	kindAsk                      // asks for a kindStatus
-	kindPruned                   // answers a kindWant for a height that the sender no longer has
+	kindPruned                   // answers a kindWant for a height that the sender no longer has, with the first that it has
 	kindInquiry                  // asks for the handovers from an epoch on, whose number stands for the height
 	kindHandover                 // one of them
 	kindNewest                   // ends the answer to a kindInquiry with the sender's newest header and its commit

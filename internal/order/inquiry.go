@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
 
@@ -18,8 +16,7 @@ const (
 	// An inquiry keeps what it has learned, so a long chain may take several.
 	inquiryLifetime = 10 * time.Second
 
-	// Strangers share this many bytes a second, and members as many again.
-	answerRate = 8 << 20
+	answerRate = 16 << 20 // bytes a second, for all who ask
 )
 
 // inquiries teach the chain of epochs to a node that its blocks cannot teach: a
@@ -29,13 +26,12 @@ const (
 // can only stay silent, and the next inquiry does not wait for it.
 type inquiries struct {
 	*Comet
-	members, strangers *rate.Limiter
-	asking             sync.Map // by address
+	allowance *mesh.Allowance
+	asking    sync.Map // by address
 }
 
 func newInquiries(c *Comet) *inquiries {
-	const burst = frameHeaderBytes + maxHandoverBytes
-	return &inquiries{Comet: c, members: rate.NewLimiter(answerRate, burst), strangers: rate.NewLimiter(answerRate, burst)}
+	return &inquiries{Comet: c, allowance: mesh.NewAllowance(answerRate)}
 }
 
 func (q *inquiries) service() string { return "epochs/" + q.chain.id }
@@ -156,12 +152,8 @@ func (q *inquiries) serve(link *mesh.Link) error {
 	if err != nil {
 		return err
 	}
-	allowance := q.members
-	if link.Member == mesh.Stranger {
-		allowance = q.strangers
-	}
 	send := func(k kind, body []byte) bool {
-		return allowance.WaitN(link.Context(), len(body)) == nil && link.Write(newFrame(k, position{}, body)) == nil
+		return q.allowance.Spend(link.Context(), link.Member, len(body)) == nil && link.Write(newFrame(k, position{}, body)) == nil
 	}
 	newest := q.blocks.newest.Load() // first, so that the handovers cover it
 	for epoch := f.at().height; epoch <= q.chain.latest().epoch; epoch++ {

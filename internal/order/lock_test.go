@@ -28,7 +28,7 @@ var nothing types.BlockID
 func newScript(t *testing.T) script {
 	s := script{newLiar(t, func(cfg *Config) { cfg.Pace = time.Second })}
 	for _, turn := range []int64{turnL, turnC} {
-		answerRollCalls(t, s.member(turn), s.victim.cfg)
+		answerRollCalls(t, s.member(turn))
 	}
 	return s
 }
@@ -229,13 +229,17 @@ func TestNotesThatCannotBeReplayedAreDropped(t *testing.T) {
 }
 
 // answerRollCalls has a member say, whenever it is asked, that it is at height 1.
-func answerRollCalls(t *testing.T, member, asker Config) {
+func answerRollCalls(t *testing.T, member Config) *mesh.Mesh {
 	m, err := mesh.Listen(member.Members[member.Self].Addr, member.Key)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { m.Close() })
-	m.SetMembers([]mesh.Member{{Number: asker.Self, Key: asker.Members[asker.Self].Key}})
+	var members []mesh.Member
+	for number, other := range member.Members {
+		members = append(members, mesh.Member{Number: number, Key: other.Key})
+	}
+	m.SetMembers(members)
 	go m.Serve(t.Context(), mesh.Service{Name: "offers/" + member.LogID(), Serve: func(link *mesh.Link) {
 		for {
 			f, err := readFrame(link, offerLimits, 0)
@@ -244,4 +248,5 @@ func answerRollCalls(t *testing.T, member, asker Config) {
 			}
 		}
 	}})
+	return m
 }

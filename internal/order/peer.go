@@ -25,6 +25,8 @@ type peer struct {
 	requests [][]byte // ours, not yet sent
 	wanted   int64    // a height from which it wants blocks, until it is served
 	served   chan struct{}
+	base     int64     // where it last said that its blocks begin
+	refused  time.Time // since when that has been above this node
 }
 
 // request queues a request to the peer. The caller holds the gossip's mutex.
@@ -147,7 +149,7 @@ func (g *gossip) receive(p *peer, f frame) (news bool, err error) {
 		g.mu.Unlock()
 		signal(p.wake)
 	case kindPruned:
-		g.onPruned(f.at().height)
+		g.onPruned(p, f.at().height)
 		signal(p.served)
 	case kindServed:
 		signal(p.served)

@@ -7,17 +7,15 @@ import (
 	"io"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/tallyhall/tallyhall/internal/node/replica"
+	"github.com/tallyhall/tallyhall/internal/order/mesh"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/store"
 	"github.com/tallyhall/tallyhall/internal/store/shelf"
 )
 
-// All askers share one allowance, in the order that they come. Liars who ask
-// for ever can then slow an honest one, but neither lock it out nor keep the
-// donor from its own work.
+// The members who ask share one allowance equally. Liars who ask for ever can then
+// slow an honest one, but neither lock it out nor keep the donor from its own work.
 const (
 	bytesPerSecond = 32 << 20
 	frameCost      = 512 // bytes, for finding and sending one
@@ -31,27 +29,28 @@ var errNothingNewer = errors.New("the donor has no checkpoint as new as that")
 type Donor struct {
 	store     *store.Store
 	anchor    func(height uint64) ([]byte, error)
-	allowance *rate.Limiter
+	allowance *mesh.Allowance
 }
 
 // NewDonor returns a donor that gets the log's anchors from anchor.
 func NewDonor(s *store.Store, anchor func(height uint64) ([]byte, error)) *Donor {
-	return &Donor{store: s, anchor: anchor, allowance: rate.NewLimiter(bytesPerSecond, chunkBytes)}
+	return &Donor{store: s, anchor: anchor, allowance: mesh.NewAllowance(bytesPerSecond)}
 }
 
 // A gift is one snapshot on its way.
 type gift struct {
 	*Donor
-	ctx  context.Context
-	link Link
-	want want
+	ctx   context.Context
+	asker int
+	link  Link
+	want  want
 }
 
 // Serve answers one asker. Its error says why that asker went without.
-func (d *Donor) Serve(ctx context.Context, link Link) error {
+func (d *Donor) Serve(ctx context.Context, asker int, link Link) error {
 	ctx, cancel := context.WithTimeout(ctx, longestGift)
 	defer cancel()
-	g := gift{Donor: d, ctx: ctx, link: link}
+	g := gift{Donor: d, ctx: ctx, asker: asker, link: link}
 	frame, err := link.Read(maxWantBytes, wantPatience)
 	if err != nil {
 		return err
@@ -188,9 +187,4 @@ func (g gift) send(frame []byte) error {
 	return g.link.Write(frame)
 }
 
-func (g gift) spend(bytes int) (err error) {
-	for ; bytes > 0 && err == nil; bytes -= chunkBytes {
-		err = g.allowance.WaitN(g.ctx, min(bytes, chunkBytes))
-	}
-	return err
-}
+func (g gift) spend(bytes int) error { return g.allowance.Spend(g.ctx, g.asker, bytes) }

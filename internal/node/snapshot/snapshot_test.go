@@ -139,7 +139,7 @@ func (s *script) Read(limit int, _ time.Duration) (frame []byte, err error) {
 
 // answer returns all that a donor says to a want.
 func answer(d *Donor, want []byte) (said [][]byte) {
-	d.Serve(context.Background(), &script{frames: [][]byte{want}, answer: func(frame []byte) [][]byte {
+	d.Serve(context.Background(), 0, &script{frames: [][]byte{want}, answer: func(frame []byte) [][]byte {
 		said = append(said, bytes.Clone(frame))
 		return nil
 	}})

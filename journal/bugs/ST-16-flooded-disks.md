@@ -1,0 +1,15 @@
+# ST-16: one liar wrote three times the peak's log to every disk
+
+**How it showed.** On an idle network of four, one validator filled its own blocks with junk. Every log grew by 39 GB an hour, where the guide's sizing implies 13 GB at the peak. Disks that were sized by it would fill together.
+
+**Cause.** The log was pruned by age alone.
+
+**Fix.** It is also pruned by size: to 13 GB for each hour of `keep_log`, which is what the peak writes. When that bound is reached, the pruned files are freed at once.
+Refusing junk would not do, since a validator can sign as much well-formed junk as it likes.
+
+**Tests.** `TestAFloodIsPrunedBeforeItsTime` in `internal/order`, and `TestOneLiarDoesNotOutgrowTheDiskThatThePeakNeeds` in `internal/node`, on real processes.
+
+The second was replaced. It measured the first 30 s of growth, and multiplied by 120, which supposes that nothing is pruned within the hour. It now gives a node a `keep_log` of one minute, floods it for 90 s,
+and holds the largest size against the same 13 GB an hour, with 100 MB for what waits to be freed.
+
+**Cost.** Under a flood, or above the peak, a node keeps less log than `keep_log` says: by calculation, about five minutes if every block is full. A peer that is further behind needs a snapshot. The flood still costs bandwidth and writes.
