@@ -13,6 +13,7 @@ import (
 type clock struct {
 	Now      certificate.Moment
 	Voted    int64                // the voters' median at the last block, in Unix milliseconds
+	Owed     time.Duration        // has passed by that median, but not yet by the blocks' dates
 	Tick     time.Duration        // between blocks, lately
 	Beat     time.Duration        // the same, but hardly moved by one long gap
 	Unsealed []certificate.Moment // the heights that await their seals, oldest first
@@ -41,12 +42,24 @@ func (c *clock) tick(block Block) certificate.Moment {
 		}
 		c.Beat += (min(elapsed, 2*c.Beat) - c.Beat) / 8
 		c.Tick += (elapsed - c.Tick) / 8
+		if dated := block.Time.UnixMilli() - c.Now.Unix; dated > 1 || voted-c.Voted > 1 {
+			elapsed = c.within(elapsed, time.Duration(min(dated, 2*mostTick.Milliseconds()))*time.Millisecond)
+		}
 	}
 	// The clock always moves, so no two blocks share a reading and none reads 0.
 	elapsed = max(min(elapsed, c.headroom()), time.Millisecond)
 	c.Now = certificate.Moment{Height: block.Height, Clock: c.Now.Clock + elapsed, Unix: block.Time.UnixMilli()}
 	c.Voted = voted
 	return c.Now
+}
+
+// within keeps the clock from running faster than the blocks' dates, or a window would close before
+// the date that was given for it. The median is a block behind those, so what is held back is
+// made up later. That is bounded, since a proposer can bring it on at once with a late date.
+func (c *clock) within(voted, dated time.Duration) time.Duration {
+	elapsed := max(0, min(c.Owed+voted, dated))
+	c.Owed = min(c.Owed+voted-elapsed, leastHalt)
+	return elapsed
 }
 
 func (c *clock) sealed(height uint64) {

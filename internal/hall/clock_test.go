@@ -23,3 +23,23 @@ func TestProposersSetTheDateButCannotHurryTheClock(t *testing.T) {
 		t.Errorf("in %v, the clock has run for %v", blocks*pace, c.Now.Clock)
 	}
 }
+
+// The median is that of the votes on the block before, so it shows each gap one block late.
+func TestTheClockKeepsUpWithTheDatesAndNeverOutrunsThem(t *testing.T) {
+	c, now := clock{Tick: firstTick, Beat: firstTick}, time.Unix(1e9, 0)
+	var running time.Duration
+	for height := range uint64(300) {
+		gap, was := []time.Duration{100, 1100, 100, 300}[height%4]*time.Millisecond, c.Now
+		if running += gap; height == 150 {
+			gap = time.Hour
+		}
+		now = now.Add(gap)
+		at := c.tick(Block{Height: height + 1, Time: now, Lag: gap})
+		if passed := at.Clock - was.Clock; passed > gap {
+			t.Fatalf("block %d came after %v, and moved the clock by %v", at.Height, gap, passed)
+		}
+	}
+	if (c.Now.Clock - running).Abs() > 2*leastHalt {
+		t.Errorf("the log ran for %v, and the clock for %v", running, c.Now.Clock)
+	}
+}

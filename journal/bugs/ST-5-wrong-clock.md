@@ -8,10 +8,11 @@
 and behind it by at most 2 s and the time that the round allows. A vote for a block is dated at most 10 s after its stamp, so the median cannot run away either. A node whose refusal the others overrule says so in its log.
 
 The hall's own clock, by which windows and deadlines run, still follows the median. A proposer can move a stamp by seconds, and would otherwise hurry every deadline.
+At first it followed the median alone, and the outside check then saw a window of 4 s close after 3.88 s by the dates. So it now also never runs faster than the dates, and makes up later what it holds back, up to 1.25 s.
 
 **Tests.** `TestAWrongClockForAMomentLeavesNoMark` in `internal/node`, on real processes. `TestABlockIsVotedForOnlyIfItsStampIsNear` and `TestClocksThatJumpTogetherMoveNoTime` in `internal/order`.
-`TestProposersSetTheDateButCannotHurryTheClock` in `internal/hall`. The blocks that older tests make by hand now bear a stamp.
+`TestProposersSetTheDateButCannotHurryTheClock` and `TestTheClockKeepsUpWithTheDatesAndNeverOutrunsThem` in `internal/hall`. The blocks that older tests make by hand now bear a stamp.
 
 **Cost.** The formats of blocks and checkpoints have changed. A clock that is over 2 s off now costs its validator its prevotes and its turns. If such clocks and the faulty validators are a third together, the log waits: before, it went on with a false time.
 
-**Left.** If over a third of the honest clocks are ahead alike, and the liars join them, the date moves until real time has caught up. The simulator still dates a block by the median, and a skewed validator loses no votes there.
+**Left.** A faulty proposer can bring the hall's clock on by that 1.25 s at once, and then hold it still for up to 2 s. If over a third of the honest clocks are ahead alike, and the liars join them, the date moves until real time has caught up. The simulator still dates a block by the median, and a skewed validator loses no votes there.
