@@ -26,7 +26,7 @@ import (
 )
 
 const threePapers = `
-name: evi_reports
+name: three_papers
 params: {story: slug}
 sources:
   - index: '["times", "tribune", "post"].map(s, "http://" + s + "-" + params.story + ".example/feed")'
@@ -63,6 +63,8 @@ func (world *sureWorld) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch page, _ := world.pages.Load(host + r.URL.Path); page {
 	case nil:
 		http.NotFound(w, r)
+	case "hangs":
+		<-r.Context().Done()
 	case "down":
 		w.WriteHeader(http.StatusBadGateway)
 	default:
@@ -83,7 +85,7 @@ func closureFeed(paths ...string) string {
 	return feed + "</channel></rss>"
 }
 
-// Four honest validators, with models that never err. Every outage here ends well within the patience.
+// Four honest validators, with models that never err. Every outage ends well within the patience, but in the stories that are impatient.
 func TestFinalAnswers(t *testing.T) {
 	known.Long(t)
 	const validators, outage = 4, 25 * time.Second
@@ -122,15 +124,17 @@ func TestFinalAnswers(t *testing.T) {
 	must(t, c.WaitReady(ctx))
 	app, err := client.New(client.Config{Nodes: c.URLs(), App: c.App.Name, Key: c.App.Key, Network: c.Network.String(), PublicKey: c.Genesis.Seal.Key.String()})
 	must(t, err)
-	_, err = app.Publish(ctx, []byte(threePapers))
-	must(t, err)
+	for _, template := range []string{threePapers, strings.NewReplacer("three_papers", "impatient", "patience: 10m", "patience: 1m").Replace(threePapers)} {
+		_, err = app.Publish(ctx, []byte(template))
+		must(t, err)
+	}
 
 	// A play is one story, in which two papers print the same pages.
 	type play struct {
 		print  func(path, page string)
 		ask    func(links ...string)
 		accept func()
-		appeal func()
+		appeal func(links ...string)
 	}
 	maintenance := `<!doctype html><html><body><h1>We will be back soon</h1><p>Our site is down for maintenance. Please try again in a few minutes.</p></body></html>`
 	reported := func(p play) {
@@ -174,6 +178,13 @@ func TestFinalAnswers(t *testing.T) {
 			time.Sleep(outage)
 			p.print("/news/closed", closureStory(13, 31))
 		}},
+		"impatient-invented-link": {100, func(p play) {
+			reported(p)
+			p.ask()
+			p.accept()
+			p.print("/news/errata", "hangs")
+			p.appeal("http://times-impatient-invented-link.example/news/errata")
+		}},
 		"maintenance": {100, func(p play) {
 			reported(p)
 			p.print("/feed", maintenance)
@@ -190,7 +201,11 @@ func TestFinalAnswers(t *testing.T) {
 				for _, site := range []string{"times", "tribune", "post"} {
 					w.pages.Store(site+"-"+name+".example/feed", closureFeed())
 				}
-				must(t, app.Create(ctx, "evi_reports", client.Policy{ID: name, Params: fmt.Appendf(nil, `{"story": %q}`, name)}))
+				template := "three_papers"
+				if strings.HasPrefix(name, "impatient") {
+					template = "impatient"
+				}
+				must(t, app.Create(ctx, template, client.Policy{ID: name, Params: fmt.Appendf(nil, `{"story": %q}`, name)}))
 				story.tell(play{
 					print: func(path, page string) {
 						w.pages.Store("times-"+name+".example"+path, page)
@@ -202,7 +217,10 @@ func TestFinalAnswers(t *testing.T) {
 						id = q.ID
 					},
 					accept: func() { _, err := app.Wait(ctx, id, client.UntilAccepted); must(t, err) },
-					appeal: func() { _, err := app.Appeal(ctx, id, name+"/appeal", "It was corrected."); must(t, err) },
+					appeal: func(links ...string) {
+						_, err := app.Appeal(ctx, id, name+"/appeal", "It was corrected.", links...)
+						must(t, err)
+					},
 				})
 				q, err := app.Wait(ctx, id, client.UntilFinal)
 				must(t, err)
