@@ -8,12 +8,8 @@ import (
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
-const (
-	// maxSpare is how many articles of one list may be read besides those that were picked.
-	maxSpare = 12
-	// A list of fullList entries may be as long as its site lets it grow, and have dropped older ones.
-	fullList = 5
-)
+// maxSpare is how many articles of one list may be read besides those that were picked.
+const maxSpare = 12
 
 // A Listing is what one list has on a subject. If an entry has no date, its article must have one.
 type Listing struct {
@@ -79,10 +75,10 @@ func (a *Articles) reach(list *source.Page) Reach {
 		return HasGaps
 	case slices.ContainsFunc(list.Entries, isEarlier):
 		return ReachesBack
-	case list.Paged || len(list.Entries) >= fullList && slices.ContainsFunc(list.Entries, isDated):
+	case list.Rolls || len(list.Entries) >= source.FullList && slices.ContainsFunc(list.Entries, isDated):
 		return RolledOver
 	case len(list.Entries) > 0 && !slices.ContainsFunc(list.Entries, isDated):
-		return ReachesBack // So a sitemap with no dates is taken to have all.
+		return ReachesBack // So a sitemap or a search with no dates is taken to have all.
 	}
 	return NoReach
 }

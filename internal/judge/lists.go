@@ -19,8 +19,8 @@ func (j *Judge) openList(t *task, s *site, p *page) voice {
 	case p.chore == nil:
 		p.chore = newChore(p.fetch, func(got *source.Page) { p.listing = articles.Survey(got) })
 		return voice{state: fetching}
-	case p.fetch.got.Loose && p.listing.Site == "":
-		return unreadable // Any page of HTML is a list of no articles, an apology for an outage too.
+	case p.fetch.got.Loose && (p.listing.Site == "" || source.Moved(p.fetch.URL, p.fetch.got.URL) && len(p.listing.Picked) == 0):
+		return unreadable // Any page of HTML is a list, an apology for an outage too, or the home page to which it leads.
 	}
 	lister := source.Site(t.brief.Sources[p.source]) // Or a redirect would give it another name.
 	note := func(plain voice, entries []source.Entry) {

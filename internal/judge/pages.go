@@ -131,12 +131,12 @@ func (j *Judge) openArticle(t *task, p *page) voice {
 	if !source.Moved(p.fetch.URL, address) {
 		address = source.WithoutQuery(address) // The site added that, and no party.
 	}
-	p.suspect = got.Published.IsZero() && !articles.Mentions(got.Headline+" "+got.Text)
+	p.suspect = !articles.Dated(got.Published) && !articles.Mentions(got.Headline+" "+got.Text)
 	switch {
 	case !articles.Admits(address):
 		p.suspect = true
 		return unreadable // It leads to a wall or an apology, for all that we know.
-	case p.date().IsZero() && (p.kind == found || p.suspect || t.reliesOn(p)):
+	case p.suspect && !got.Published.IsZero(), p.date().IsZero() && (p.kind == found || p.suspect || t.reliesOn(p)):
 		return unreadable // It may be about any year, or not be the article at all.
 	case !articles.Dated(p.date()):
 		return voice{state: silent}

@@ -65,7 +65,7 @@ func (s *site) trusts(lister string) bool { return lister == s.name || !s.named 
 type rank uint8
 
 const (
-	live      rank = iota // the template names it, and it has no date, so it is as of now
+	live      rank = iota // the template names it, and it has no date, or one from long before, so it is as of now
 	mayBeLate             // it was not read, and nothing says that it is old
 	dated
 	timeless // it has nothing to say
@@ -77,10 +77,10 @@ func (t *task) rank(s *site, p *page) rank {
 	switch {
 	case p.restsOnList() && p.lister != s.name && (wasRead || s.named), p.kind == linked && wasRead && p.fetch.site != s.name:
 		return hearsay
+	case p.kind == named && (p.date().IsZero() || t.brief.Articles != nil && p.date().Before(t.brief.Articles.From)):
+		return live
 	case !p.date().IsZero() && !p.isList():
 		return dated
-	case p.kind == named:
-		return live
 	case p.plain.state == silent:
 		return timeless
 	}

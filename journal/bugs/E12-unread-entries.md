@@ -6,6 +6,6 @@
 
 **Fix.** `Survey` says what it left. The newest entry is always fetched, and up to twelve more as their turn comes; beyond those the site is unavailable. A query is dropped from a list's entries, and from an article's redirect to itself. A list that has five entries or a next page, and none from before the dates, cannot show silence, unless another list of that site reaches back.
 
-**Tests.** `TestUnreadEntriesAreTakenForSilence`, `TestFeedThatRolledOverIsTakenForSilence`, and a story in `finding.txt`.
+**Tests.** `TestUnreadEntriesAreTakenForSilence`, `TestFeedThatRolledOverIsTakenForSilence`, and a story in `finding.txt`. `TestWhichListsShowSilence` has the odd lists that can still be silent, and those that cannot.
 
 **Cost, and what is left.** This is the dearest of these fixes. A template with plain feeds ends undetermined, and not "no", once they have rolled over, and such a site counts as one that could still outvote the reports. A site may cost `most` and twelve readings for each list. Holding appeals to that too let a payer void an answer by waiting, as `TestReportsAreFoundAndWeighed` showed. So an appeal goes on, and a correction that has rolled off its feed must be linked. A feed of under five entries is taken to be whole, and a next page is not followed.

@@ -62,6 +62,7 @@ var faults = map[string]fault{
 	"a challenge":             instead(serving("text/html", "<title>Just a moment...</title><p>One moment.")),
 	"maintenance":             instead(serving("text/html", maintenancePage)),
 	"maintenance, in Finnish": instead(serving("text/html", "<h1>Huoltokatko</h1><p>Sivustoa huolletaan. Palaamme pian.</p>")),
+	"an old, dated apology":   instead(serving("text/html", `<meta property="article:published_time" content="2015-03-01"><h1>Huoltokatko</h1><p>Palaamme pian.</p>`)),
 	"a consent wall":          instead(serving("text/html", consentPage)),
 	"a picture":               instead(serving("image/png", "\x89PNG\r\n\x1a\n")),
 	"led to a 404":            instead(redirect("/sorry.html")),
@@ -175,7 +176,7 @@ func TestNoFaultChangesAVote(t *testing.T) {
 				t.Run(fmt.Sprintf("%s, appeal %t", name, appeal), func(t *testing.T) {
 					s := newSeat(t, p.template)
 					for _, site := range []string{"times", "tribune", "maritime", "agency", "times-feeds"} {
-						s.serve(site+"/", serving("text/html", "<h1>Welcome</h1><p>All the news of the coast, every day.</p>"))
+						s.serve(site+"/", serving("text/html", "<h1>Welcome</h1><p>All the news of the coast, every day.</p><p><a href=/news/cup>The cup final goes to a replay</a>"))
 					}
 					s.thinkSo(think)
 					s.expect(hearing{links: p.stage(s, f), appeal: appeal}, right...)

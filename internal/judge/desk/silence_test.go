@@ -157,3 +157,39 @@ func TestFeedThatRolledOverIsTakenForSilence(t *testing.T) {
 	}
 	s.expect(hearing{}, paid, waits)
 }
+
+// Waiting has a price, so a site that is merely odd must still be able to show that it is silent.
+func TestWhichListsShowSilence(t *testing.T) {
+	var recent, undated []item
+	for i := range 20 {
+		recent, undated = append(recent, item{fmt.Sprint("/news/", i), "Football", tuesday}), append(undated, item{fmt.Sprint("/news/", i), "Football", ""})
+	}
+	const football = `<li><a href="/news/cup">The cup final goes to a replay</a>`
+	for name, c := range map[string]struct {
+		list http.HandlerFunc
+		want string
+	}{
+		"a long feed that reaches back":    {rss("", append(recent, item{"/news/budget", "The budget", "2020-01-02T09:00:00Z"})...), nothing},
+		"a short feed":                     {rss("", recent[:2]...), nothing},
+		"a sitemap with no dates":          {serving("text/xml", "<urlset>"+strings.Repeat("<url><loc>/news/cup</loc></url>", 20)+"</urlset>"), nothing},
+		"a search that found nothing":      {serving("text/html", "<h1>Search</h1><p>No results for Kessa.</p>"), nothing},
+		"a page of news that reaches back": {serving("text/html", "<h1>News</h1><ul>"+football+`<p><time datetime="2020-01-02">2 January 2020</time></ul>`), nothing},
+		"a long feed with no dates":        {rss("", undated...), waits},
+		"a page of news with no dates":     {serving("text/html", "<h1>News</h1><ul>"+football+"</ul>"), waits},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSeat(t, byFeeds)
+			s.serve("times/feed", c.list)
+			s.serve("tribune/feed", c.list)
+			s.expect(hearing{}, c.want)
+		})
+	}
+	t.Run("a feed that has rolled over, beside a sitemap", func(t *testing.T) {
+		s := newSeat(t, strings.Replace(byFeeds, "articles:", `  - index: '["times", "tribune"].map(s, "http://" + s + ".example/sitemap")'`+"\narticles:", 1))
+		for _, site := range twoPapers {
+			s.serve(site+"/feed", rss("", recent...))
+			s.serve(site+"/sitemap", serving("text/xml", "<urlset><url><loc>/news/budget</loc><lastmod>2020-01-02</lastmod></url></urlset>"))
+		}
+		s.expect(hearing{}, nothing)
+	})
+}

@@ -45,7 +45,7 @@ func parseXML(body []byte) (l list, err error) {
 		case xml.StartElement:
 			to := l.placeFor(token.Name.Local, open)
 			if to == nil {
-				l.paged = l.paged || isNextPage(token)
+				l.rolls = l.rolls || isNextPage(token)
 				open = append(open, token.Name.Local)
 				continue
 			}
@@ -54,6 +54,7 @@ func parseXML(body []byte) (l list, err error) {
 				return list{}, fmt.Errorf("decode XML: %w", err)
 			}
 			l.add(to, fields.entry())
+			l.rolls = l.rolls || token.Name.Local != "url" && len(l.entries) >= source.FullList
 		}
 	}
 }
@@ -169,7 +170,7 @@ func parseJSONFeed(body []byte) (l list, err error) {
 	if json.Unmarshal(body, &feed) != nil || !strings.Contains(feed.Version, "jsonfeed.org") {
 		return list{}, ErrNoList
 	}
-	l.paged = feed.Next != ""
+	l.rolls = feed.Next != "" || len(feed.Items) >= source.FullList
 	for _, i := range feed.Items {
 		l.add(&l.entries, source.Entry{URL: i.URL, Title: plain(i.Title), Summary: plain(cmp.Or(i.Summary, i.Text, i.HTML)), Date: date.Find(i.Published)})
 	}

@@ -30,7 +30,7 @@ var ErrNoList = errors.New("it is not a feed, a sitemap or a page of links")
 
 type list struct {
 	entries, indexes  []source.Entry
-	cut, paged, loose bool
+	cut, rolls, loose bool
 }
 
 // Parse returns the pages that a UTF-8 document lists, each once and in its order,
@@ -53,7 +53,7 @@ func Parse(body []byte, address string) (source.Page, error) {
 	case bytes.HasPrefix(body, []byte("<")):
 		var links source.Page
 		links, err = article.Links(body, base)
-		l = list{entries: links.Entries, cut: links.Cut, loose: links.Loose}
+		l = list{entries: links.Entries, cut: links.Cut, rolls: links.Loose, loose: links.Loose}
 	default:
 		err = ErrNoList
 	}
@@ -63,7 +63,7 @@ func Parse(body []byte, address string) (source.Page, error) {
 	entries, entriesCut := tidy(l.entries, base)
 	indexes, indexesCut := tidy(l.indexes, base)
 	slices.SortStableFunc(indexes, newestFirst)
-	return source.Page{Entries: entries, Indexes: indexes, Cut: l.cut || entriesCut || indexesCut, Paged: l.paged, Loose: l.loose}, nil
+	return source.Page{Entries: entries, Indexes: indexes, Cut: l.cut || entriesCut || indexesCut, Rolls: l.rolls, Loose: l.loose}, nil
 }
 
 // maxListed is twice what a sitemap may hold.
@@ -78,9 +78,9 @@ func (l *list) add(to *[]source.Entry, entry source.Entry) {
 }
 
 // parseLines reads the plainest sitemap, which is an address on each line.
-func parseLines(body []byte) list {
-	l := list{loose: true}
+func parseLines(body []byte) (l list) {
 	for line := range bytes.Lines(body) {
+		l.loose = l.loose || bytes.ContainsRune(bytes.TrimSpace(line), ' ')
 		l.add(&l.entries, source.Entry{URL: string(line)})
 	}
 	return l

@@ -41,9 +41,12 @@ type Page struct {
 
 	Entries []Entry
 	Indexes []Entry // further lists that this one names, newest first
-	Paged   bool    // the list goes on at another address
+	Rolls   bool    // the list may have dropped older entries, or go on at another address
 	Loose   bool    // it is a mere page of links, which does not say that a search found nothing
 }
+
+// A list of FullList entries may be as long as its site lets it grow.
+const FullList = 5
 
 // An Entry is one item of a list. Only its URL is sure to be set.
 type Entry struct {
