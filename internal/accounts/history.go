@@ -273,6 +273,9 @@ func (c *Contract) giveTerms(v *visit, template *Template, r *Revision, changed 
 	if err != nil {
 		return refusal(Invalid, "params", "%v", err)
 	}
+	if r.Kind == record.Amend && !before.SameLimits(terms) {
+		return c.roomForLimits(v, template, terms)
+	}
 	return nil
 }
 

@@ -153,7 +153,7 @@ func (b *Books) considerOpening(v *visit, c *Contract, ask *Ask) (Action, *Refus
 		ask.detach()
 		ask.Case, ask.Size = asCase, ask.bytes()+size+weight-len(ask.Args)
 		v.work = max(v.work+template.parsed.Work.Question+linkWork(ask.Links), leastQuestionWork)
-		v.work += time.Duration(len(c.tabs(ask.Version-1))-1) * template.parsed.Work.Question
+		v.work += c.tabWork(template.parsed, ask.Version-1)
 		v.bound = c.Binding(template, ask.Version-1)
 		return func() {
 			b.Resumed(ask)

@@ -91,7 +91,8 @@ func (c *Contract) Binding(template *Template, revision int) record.Binding {
 // A Settlement is what a final outcome comes to.
 type Settlement struct {
 	Paid int64
-	Note string // "", or why less was due than the award
+	Note string        // "", or why less was due than the award
+	Work time.Duration // that it took, beyond its template's price
 }
 
 // Rule returns the ruling on an answer, by what its policy has settled so far. A later
@@ -129,8 +130,9 @@ func (b *Books) Settle(ask *Ask, answer contract.Answer) (Settlement, error) {
 
 	c := b.Contract(ask.Contract)
 	paid, changed, err := c.settle(ask.Case, ruling, answer, due)
+	work := c.tabWork(ask.Case.Template(), ruling.Terms)
 	if err != nil {
-		return Settlement{}, err
+		return Settlement{Work: work}, err
 	}
 	if changed {
 		b.store(c)
@@ -138,8 +140,9 @@ func (b *Books) Settle(ask *Ask, answer contract.Answer) (Settlement, error) {
 	if once {
 		b.noteAward(c.ID, earlier, incident, ruling.Award)
 	}
+	settled := Settlement{Paid: paid, Work: work}
 	if earlier.Award > 0 {
-		return Settlement{Paid: paid, Note: NoteDifference}, nil
+		settled.Note = NoteDifference
 	}
-	return Settlement{Paid: paid}, nil
+	return settled, nil
 }

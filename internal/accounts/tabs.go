@@ -3,6 +3,7 @@ package accounts
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -12,8 +13,36 @@ import (
 // under which something is settled has a state of its own, a [contract.Tab], which leaves out
 // the incidents that began later. The last tab of a period has them all.
 
-// maxTabs bounds the work of settling. Further limits in one period share the tab before them.
-const maxTabs = 8
+// maxLimits bounds the tabs of one period, and so the work of settling.
+const maxLimits = 16
+
+// roomForLimits refuses an amendment that would give its period too many limits.
+func (c *Contract) roomForLimits(v *visit, template *Template, terms *contract.Terms) *Refusal {
+	limits := 1
+	for i := len(c.History) - 1; ; i = c.parent(i) {
+		if r := &c.History[i]; r.Params != nil || r.Kind == record.Renew {
+			before, err := v.bind(template, c.Params(i))
+			if err != nil {
+				return refusal(Invalid, "params", "%v", err)
+			}
+			if !before.SameLimits(terms) {
+				limits, terms = limits+1, before
+			}
+		}
+		if limits > maxLimits {
+			return refusal(Forbidden, "params", "a period of cover may have %d different limits; end it, and renew the policy with these", maxLimits)
+		}
+		if c.History[i].Kind == record.Create || c.History[i].Kind == record.Renew {
+			return nil
+		}
+	}
+}
+
+// tabWork is about the most time that a period's tabs add to settling.
+func (c *Contract) tabWork(template *contract.Template, revision int) time.Duration {
+	n := time.Duration(len(c.tabs(revision)))
+	return (n*n-1)*template.Work.Settle + (n-1)*time.Duration(len(c.Params(revision))+contract.MaxState)*byteWork
+}
 
 // tabOf returns the revision that holds the state which another one sees.
 func (c *Contract) tabOf(revision int) int {
@@ -43,17 +72,13 @@ func (c *Contract) State(revision int) []byte { return c.History[slices.Max(c.ta
 
 // settle pays what is due under a ruling, and reports whether the contract, which must be the caller's own copy, has changed.
 func (c *Contract) settle(asCase *contract.Case, ruling contract.Ruling, answer contract.Answer, due int64) (paid int64, changed bool, err error) {
-	tabs, own := c.tabs(ruling.Terms), c.tabOf(ruling.Terms)
-	state := c.History[own].State
-	if len(tabs) < maxTabs {
-		own = ruling.Terms
-		for c.History[own].State == nil && asCase.SameLimits(own, c.parent(own)) {
-			own = c.parent(own)
-		}
+	own, state := ruling.Terms, c.History[c.tabOf(ruling.Terms)].State
+	for c.History[own].State == nil && asCase.Terms(own).SameLimits(asCase.Terms(c.parent(own))) {
+		own = c.parent(own)
 	}
 	holders := []int{own}
 	var later []contract.Tab
-	for _, i := range tabs {
+	for _, i := range c.tabs(own) {
 		if i > own {
 			terms, _ := asCase.Template().Rebind(c.Params(i)) // they were bound when it was made
 			holders, later = append(holders, i), append(later, contract.Tab{Terms: terms, State: c.History[i].State})

@@ -14,11 +14,14 @@ type Tab struct {
 	State []byte
 }
 
-// SameLimits reports whether the terms of two periods differ in nothing that settle.pay reads.
-func (c *Case) SameLimits(i, j int) bool {
-	read := usesOf(c.template.pay).params
-	return slices.Equal(c.cover[i].Terms.params.appendSome(nil, read), c.cover[j].Terms.params.appendSome(nil, read))
+// SameLimits reports whether two versions of a policy's terms differ in nothing that settle.pay reads.
+func (t *Terms) SameLimits(other *Terms) bool {
+	read := usesOf(t.template.pay).params
+	return slices.Equal(t.params.appendSome(nil, read), other.params.appendSome(nil, read))
 }
+
+// Terms returns those of one period of the case's cover.
+func (c *Case) Terms(period int) *Terms { return c.cover[period].Terms }
 
 // Settle is [Case.SettleTabs] for an answer's own ruling, on a policy whose limits have not changed.
 func (c *Case) Settle(state []byte, a Answer, award int64) (next []byte, paid int64, err error) {
@@ -59,42 +62,42 @@ func (c *Case) SettleTabs(ruling Ruling, a Answer, award int64, state []byte, la
 	if reading == nil {
 		return next, 0, nil
 	}
-	paid, whole, err := t.payable(scopes, award)
+	paid, rooms, err := t.payable(scopes, award)
 	if err != nil {
 		return nil, 0, err
 	}
-	for i, own := range scopes {
-		s := &scope{terms: whole, question: c, answer: reading, award: own.award, state: own.state, paid: types.Int(paid)}
-		if i == 0 {
-			s.terms = own.terms
-		}
-		if next[i], err = advance(s.state, t.update, s); err != nil {
+	for i, s := range scopes {
+		if next[i], err = advance(s.state, t.update, s.under(rooms[i], types.Int(paid))); err != nil {
 			return nil, 0, err
 		}
 	}
 	return next, paid, nil
 }
 
-// payable returns what an incident is paid, given a scope for each tab, and the terms that leave room for that in the
-// whole period. What later incidents were paid under a raised limit is not held against its own. Nor does it gain by that limit.
-func (t *Template) payable(tabs []*scope, award int64) (paid int64, room *Terms, err error) {
-	own, whole := tabs[0], tabs[len(tabs)-1].state
-	due, err := t.payIn(own, award)
-	if err != nil || len(tabs) == 1 {
-		return due, own.terms, err
-	}
+// under returns a fresh scope for settling, with other terms.
+func (s *scope) under(terms *Terms, paid types.Int) *scope {
+	return &scope{terms: terms, question: s.question, answer: s.answer, award: s.award, state: s.state, paid: paid}
+}
+
+// payable returns what an incident is paid, given a scope for each tab from its own on. Every tab
+// must have room for that, under its own limit or an earlier one of these, whose terms are returned too.
+// So what was paid under a raised limit is not held against the incident, and nor does it gain by that limit.
+func (t *Template) payable(tabs []*scope, award int64) (paid int64, rooms []*Terms, err error) {
+	paid = award
+	var plain int64 // by its own terms alone, on the whole period; a deductible can make that more
 	for i, tab := range tabs {
-		allowed, err := t.payIn(&scope{terms: tab.terms, question: own.question, answer: own.answer, award: own.award, state: whole}, award)
-		if i == 0 && err != nil {
+		if plain, err = t.payIn(tab.under(tabs[0].terms, 0), award); err != nil {
 			return 0, nil, err
 		}
-		if i == 0 {
-			paid, room = allowed, tab.terms
-		} else if min(allowed, due) > paid { // later terms that fail allow nothing
-			paid, room = min(allowed, due), tab.terms
+		most, room := plain, tabs[0].terms
+		for _, later := range tabs[1 : i+1] {
+			if allowed, _ := t.payIn(tab.under(later.terms, 0), award); allowed > most { // terms that fail allow nothing
+				most, room = allowed, later.terms
+			}
 		}
+		paid, rooms = min(paid, most), append(rooms, room)
 	}
-	return paid, room, nil
+	return max(paid, plain), rooms, nil
 }
 
 func (t *Template) payIn(s *scope, award int64) (int64, error) {

@@ -19,6 +19,7 @@ const (
 type Work struct {
 	Policy   time.Duration // to check a policy's terms, and make its first state
 	Question time.Duration // all the rest that every node runs
+	Settle   time.Duration // the part of that which settles one state
 }
 
 // ParseWork is about the most time that [Parse] can take.
@@ -77,6 +78,7 @@ func (p *parser) divideWork() (w Work) {
 	for _, initial := range p.initial {
 		w.Policy += initial.work
 	}
+	w.Settle = workOf(p.pay) + workOf(p.update...)
 	var comparing []*program
 	for _, r := range p.rules {
 		comparing = append(comparing, r.predicate)

@@ -96,9 +96,9 @@ func (l ledger) Case(q *certificate.Question) *contract.Case {
 	return c
 }
 
-func (l ledger) Settle(q *certificate.Question, c *contract.Case, answer contract.Answer) (paid int64, note string, err error) {
+func (l ledger) Settle(q *certificate.Question, c *contract.Case, answer contract.Answer) (kernel.Settlement, error) {
 	settled, err := l.Books.Settle(askOf(q, c, 0), answer)
-	return settled.Paid, settled.Note, err
+	return kernel.Settlement(settled), err
 }
 
 func (l ledger) Binding(q *certificate.Question) record.Binding {

@@ -5,8 +5,8 @@ package hall_test
 // Where the documents allow several outcomes, it accepts any. Each rule is a subtest. When one is broken,
 // the history is shrunk until no step can be left out, and printed.
 //
-//	go test ./internal/hall -run TestLedgerModel                                  # the usual seeds
-//	go test ./internal/hall -run TestLedgerModel -ledger.from 1000 -ledger.n 5000 # others
+//	TALLYHALL_LONG=1 go test ./internal/hall -run TestLedgerModel                                  # the usual seeds
+//	TALLYHALL_LONG=1 go test ./internal/hall -run TestLedgerModel -ledger.from 1000 -ledger.n 5000 # others
 
 import (
 	"encoding/json"
@@ -26,6 +26,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -619,28 +620,25 @@ func (r *ledgerRun) termsOf(n ledgerResult, ruling contract.Ruling) *ledgerPiece
 }
 
 // limitLeft returns what is left for an incident under some terms. "What later incidents were paid under a raised limit is
-// not held against it", but it gains nothing by that limit either, and the period's highest limit holds for all of them together.
+// not held against an earlier one, which gains nothing by that limit either." So for its own terms, and for any later ones that
+// have paid, all that began until their end must stay within the highest limit from its own to those.
 func (r *ledgerRun) limitLeft(p *ledgerPiece) int64 {
-	var inPeriod, untilThen int64
-	highest := p.terms.Cover
+	paid, limits := map[int]int64{p.version: 0}, map[int]int64{p.version: p.terms.Cover}
 	for _, e := range r.results {
-		if e.piece == nil || e.piece.period != p.period {
-			continue
-		}
-		if inPeriod += e.paid; e.piece.version <= p.version || !r.limitChanged(p, e.piece) {
-			untilThen += e.paid
-		} else if e.paid > 0 {
-			highest = max(highest, e.piece.terms.Cover)
+		if e.paid > 0 && e.piece != nil && e.piece.period == p.period {
+			paid[e.piece.version] += e.paid
+			limits[e.piece.version] = e.piece.terms.Cover
 		}
 	}
-	return max(min(p.terms.Cover-untilThen, highest-inPeriod), 0)
-}
-
-// limitChanged reports whether some terms after p, up to a later piece, have another limit.
-func (r *ledgerRun) limitChanged(p, later *ledgerPiece) bool {
-	return slices.ContainsFunc(r.cover.pieces, func(q ledgerPiece) bool {
-		return p.version < q.version && q.version <= later.version && q.terms.Cover != p.terms.Cover
-	})
+	var total, highest int64
+	left := p.terms.Cover
+	for _, version := range slices.Sorted(maps.Keys(paid)) {
+		if total += paid[version]; version >= p.version {
+			highest = max(highest, limits[version])
+			left = min(left, highest-total)
+		}
+	}
+	return max(left, 0)
 }
 
 func (r *ledgerRun) judgeOnce(n ledgerResult, due int64) {
@@ -809,6 +807,7 @@ func ledgerShrink(t testing.TB, h ledgerHistory, rule string) string {
 }
 
 func TestLedgerModel(t *testing.T) {
+	known.Long(t)
 	broken := make([]map[string]string, *ledgerSeeds)
 	var next atomic.Int64
 	var workers sync.WaitGroup

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/examples"
+	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -357,5 +358,38 @@ func TestAnAmendmentGivesNoCoverInAGapBeforeACancelledRenewal(t *testing.T) {
 	l.must("payer", record.Cancel, "p", fmt.Sprintf(`{"from":%q}`, ledgerAt(50*ledgerDay)))
 	if l.offer(l.sign("payer", record.Amend, "p", `{"params":{"payout":8000}}`)) == nil {
 		t.Error("it was taken")
+	}
+}
+
+// The first two limits were used up before the third was thought of.
+func TestARaisedLimitDoesNotReopenLimitsThatWereUsedUp(t *testing.T) {
+	l := ledgerPort(t, 4000, "")
+	for i, limit := range []int{5000, 50000} {
+		l.skipTo(time.Duration(10+10*i) * ledgerDay)
+		l.must("payer", record.Amend, "p", fmt.Sprintf(`{"params":{"cover":%d}}`, limit))
+	}
+	l.skipTo(40 * ledgerDay)
+	for _, c := range []struct{ day, paid int64 }{{15, 5000}, {30, 5000}, {5, 0}} {
+		if q := l.claim("p", ledgerClosed(time.Duration(c.day)*ledgerDay, 53)); q.Paid != c.paid {
+			t.Errorf("the closure of day %d is %s, want %d paid", c.day, ledgerTell(q), c.paid)
+		}
+	}
+}
+
+func TestAPeriodHasSixteenLimitsAtMost(t *testing.T) {
+	l := ledgerPort(t, 1, fmt.Sprintf(`,"cover":{"until":%q}`, ledgerAt(100*ledgerDay)))
+	amend := func(params string) *accounts.Refusal {
+		return l.offer(l.sign("payer", record.Amend, "p", `{"params":`+params+`}`))
+	}
+	for limit := 2; limit <= 17; limit++ {
+		if refusal := amend(fmt.Sprintf(`{"cover":%d}`, limit)); (refusal != nil) != (limit == 17) {
+			t.Errorf("limit %d gets %v", limit, refusal)
+		}
+	}
+	l.must("payer", record.Amend, "p", `{"params":{"payout":1}}`)
+	l.must("payer", record.Renew, "p", fmt.Sprintf(`{"until":%q}`, ledgerAt(200*ledgerDay)))
+	l.skipTo(101 * ledgerDay)
+	if refusal := amend(`{"cover":17}`); refusal != nil {
+		t.Errorf("the next period gets %v", refusal)
 	}
 }

@@ -136,6 +136,13 @@ func (k *Kernel) settleDocket(contract string, d *docket) {
 	delete(k.is.Dockets, contract)
 }
 
+// A Settlement is what a final answer comes to.
+type Settlement struct {
+	Paid int64
+	Note string
+	Work time.Duration // that it took, beyond its template's price
+}
+
 func (k *Kernel) settle(q *Question) {
 	k.load(q)
 	r := &q.is.Record
@@ -148,7 +155,10 @@ func (k *Kernel) settle(q *Question) {
 		r.Outcome().Ruling = ruling
 	}
 	if err == nil {
-		r.Paid, r.Note, err = k.host.Books.Settle(r, q.asked, answer)
+		var settled Settlement
+		settled, err = k.host.Books.Settle(r, q.asked, answer)
+		r.Paid, r.Note = settled.Paid, settled.Note
+		k.spent.settling += work(settled.Work)
 	}
 	if err != nil {
 		k.fail(q, err)

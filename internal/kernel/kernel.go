@@ -44,7 +44,7 @@ type Books interface {
 	// Rule returns the ruling on an answer, by what its contract has settled so far.
 	Rule(contract string, c *contract.Case, answer contract.Answer) (contract.Ruling, error)
 	// Settle applies a final answer. After an error, nothing has changed.
-	Settle(*certificate.Question, *contract.Case, contract.Answer) (paid int64, note string, err error)
+	Settle(*certificate.Question, *contract.Case, contract.Answer) (Settlement, error)
 	// Binding names the template and the terms that applied.
 	Binding(*certificate.Question) record.Binding
 	// Payer names whom a question's time and memory are charged to. It is never empty.

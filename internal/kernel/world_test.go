@@ -226,9 +226,9 @@ func (w *world) Rule(_ string, c *contract.Case, answer contract.Answer) (contra
 	return c.Rule(answer)
 }
 
-func (w *world) Settle(q *certificate.Question, c *contract.Case, answer contract.Answer) (int64, string, error) {
+func (w *world) Settle(q *certificate.Question, c *contract.Case, answer contract.Answer) (kernel.Settlement, error) {
 	ruling, err := c.Rule(answer)
-	return ruling.Award, "", err
+	return kernel.Settlement{Paid: ruling.Award}, err
 }
 
 func (w *world) Held(contract string) bool                    { return w.held[contract] }

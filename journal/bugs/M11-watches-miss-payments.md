@@ -17,4 +17,5 @@ The test that a watch ends with its cover pinned f, and now asserts the same cou
 **Cost.** A watch's checks, and their tokens, go on for 30 days longer. Each of its claims is followed by one more look at the policy. If a template reads `asked`, each unpaid policy
 is looked at every ten minutes. The watch's rows on the shelf have a new format.
 
-**Left.** An incident that is first reported over 30 days after the cover needs a claim by hand. The owner can still stop the watch.
+**Left.** An incident that is first reported over 30 days after the cover needs a claim by hand. So does a deadline's award, if the watch had found a report that has since vanished:
+silence never replaces a finding ([M5](M5-both-sides-of-a-market.md)). The owner can still stop the watch.
