@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -248,6 +249,10 @@ func (b *Books) considerAppeal(v *visit) (Action, *Refusal) {
 		return Refuse(NotFound, "id", "%v", err)
 	}
 	v.work += shelfWork
+	name := appealSection.key(v.App, string(id[:]), v.Key)
+	if earlier := b.host.Shelf.Get(name); earlier != nil && !bytes.Equal(earlier, v.digest[:]) {
+		return refuseForGood(Conflict, "Idempotency-Key", "it was used for another appeal of this question; send the same body, or use a new key")
+	}
 	_, contract, asked := v.questions.Asked(id, v.height)
 	if !asked {
 		return Refuse(NotFound, "id", "no question has it")
@@ -261,11 +266,15 @@ func (b *Books) considerAppeal(v *visit) (Action, *Refusal) {
 	if !c.IsParty(v.App) {
 		return Refuse(Forbidden, "application", "the contract does not name %q among those who may appeal", v.App)
 	}
-	file, refusal := v.questions.ConsiderAppeal(&Appeal{
+	hear, refusal := v.questions.ConsiderAppeal(&Appeal{
 		Question: id, Request: v.digest, App: v.App, Payer: v.App == c.Owner, Links: v.Links, Text: slices.Clone(v.Text),
 	})
-	if file == nil {
+	if hear == nil {
 		return nil, refusal
+	}
+	file := func() {
+		b.host.Shelf.Put(name, v.digest[:])
+		hear()
 	}
 	a := v.account
 	if a == nil {

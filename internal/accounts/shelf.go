@@ -15,6 +15,7 @@ import (
 type section byte
 
 const (
+	appealSection   section = 'a' // application, question, idempotency key: the digest of an appeal that was taken
 	expiredSection  section = 'c' // contract: one whose cover has ended
 	erasureSection  section = 'e' // contract, question, author: when its texts were erased
 	holderSection   section = 'h' // holder's key, contract: a policy that it holds

@@ -109,8 +109,8 @@ func (s *server) appeal(ctx context.Context, in *appealInput) (*client.Question,
 // disks, side by side, and shows the question after that.
 func (s *server) submitOn(ctx context.Context, l letter) (*client.Question, error) {
 	err := s.screen(ctx, l.Request)
-	if p, ok := errors.AsType[*problem](err); ok && p.Code == client.CodeKeyReused && s.resalt(ctx, &l) {
-		err = s.screen(ctx, l.Request)
+	if p, ok := errors.AsType[*problem](err); ok && p.Code == client.CodeKeyReused {
+		err = s.resalt(ctx, &l, p)
 	}
 	if err != nil {
 		return nil, err

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/hex"
@@ -128,21 +127,51 @@ func (s *server) texts(ctx context.Context, who *reader, id record.QuestionID) (
 	return list, nil
 }
 
-// resalt gives an ask the salt that the same words had when its key was first
-// used. A salt follows from the signer's secret, and that may have been rotated since.
-func (s *server) resalt(ctx context.Context, l *letter) (changed bool) {
-	if l.from.secret == nil || l.Text == nil {
-		return false
+// firstSalt returns the salt with which a letter is one that was taken before, or nil. A salt
+// follows from the signer's secret, and the application may have signed with another of its keys.
+func (s *server) firstSalt(ctx context.Context, l *letter) ([]byte, error) {
+	if l.Text == nil {
+		return nil, nil
 	}
-	earlier, _ := s.texts(ctx, &reader{identity: l.from}, l.question) // Without them, the refusal stands.
-	salt := client.SaltOf(earlier, l.text.Words)
-	if salt == nil || bytes.Equal(salt, l.text.Salt) {
-		return false
+	seen, err := s.find(ctx, wish{id: l.question, record: true, fresh: true})
+	if err != nil {
+		return nil, err
+	}
+	for _, text := range written(seen) {
+		first := *l.Request
+		first.Text, _ = hex.DecodeString(text.Hash)
+		if first.Digest().String() != text.Request {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(ctx, searchLimit)
+		defer cancel()
+		salt, err := s.cfg.Keeper.Recall(ctx, s.roster(l.contract), l.Request, l.text, first.Text)
+		if err != nil {
+			return nil, unsure(err)
+		}
+		return salt, nil
+	}
+	return nil, nil
+}
+
+// resalt answers the refusal of a key that was used before. If only the salt differs, it signs
+// again with the first one, or else tells that to the letter's signer.
+func (s *server) resalt(ctx context.Context, l *letter, refusal *problem) error {
+	salt, err := s.firstSalt(ctx, l)
+	switch {
+	case err != nil:
+		return err
+	case salt == nil:
+		return refusal
+	case l.from.secret == nil:
+		refusal = refuse(http.StatusConflict, "salt", "these words were first sent with another; sign again with the one that is given here")
+		refusal.Salt = hex.EncodeToString(salt)
+		return refusal.coded(client.CodeKeyReused)
 	}
 	l.Request, l.text.Salt = new(*l.Request), salt
 	l.Text = l.text.Hash()
 	l.Sign(s.cfg.Network, l.from.secret)
-	return true
+	return s.screen(ctx, l.Request)
 }
 
 // written lists the texts that a question's log entries have hashes of.
@@ -232,23 +261,20 @@ func (r rules) MayShow(ctx context.Context, id record.QuestionID, call *record.C
 	return r.requireParty(ctx, call.App, contract)
 }
 
-// Erased goes by when the text's request reached the log, so that a copy which
-// comes late is erased too, and a later appeal's reason is not.
-func (r rules) Erased(e *keeper.Entry) bool {
-	erased := r.erasedAt(e.Contract, e.Question, e.Author)
-	if erased.UnixMilli() == 0 {
-		return false
+// Erased goes by when the text's request reached the log, and by no node's clock. So a copy which
+// comes late is erased too, and a later appeal's reason is not. One whose request never comes is erased.
+func (r rules) Erased(e *keeper.Entry) (erased, sure bool) {
+	at := r.erasedAt(e.Contract, e.Question, e.Author)
+	if at.UnixMilli() == 0 {
+		return false, true
 	}
-	filed, _ := r.filedAt(e)
-	if filed.IsZero() {
-		filed = time.UnixMilli(e.Unix)
-	}
-	return !erased.Before(filed)
+	f := r.fateOf(e)
+	return !at.Before(f.filed), !f.mayCome
 }
 
 func (r rules) Orphaned(e *keeper.Entry) bool {
-	filed, sure := r.filedAt(e)
-	return sure && filed.IsZero()
+	f := r.fateOf(e)
+	return f.filed.IsZero() && !f.mayCome && !f.forgotten
 }
 
 func (r rules) Filed(e *keeper.Entry) (bool, error) {
@@ -264,14 +290,28 @@ func (r rules) Filed(e *keeper.Entry) (bool, error) {
 	return filed && seen.question.Contract == e.Contract && e.Text.Check() == nil, nil
 }
 
-// filedAt returns when an entry's request reached the log, or zero. It is not
-// sure of a zero while the question is being sealed, or once its record is gone.
-func (r rules) filedAt(e *keeper.Entry) (at time.Time, sure bool) {
+// A fate is what has become of a text's request.
+type fate struct {
+	filed     time.Time // zero if this node does not find it on the log
+	mayCome   bool      // it may yet find it
+	forgotten bool      // the question's record is gone, which alone would tell of an appeal
+}
+
+func (r rules) fateOf(e *keeper.Entry) fate {
+	var expired bool // It is read first, so the request cannot have come since the look below.
+	r.backend.Read(func(h *hall.Hall) { expired = e.Until <= h.Now().Unix })
 	seen, err := r.look(e.Question, true)
 	for _, text := range written(seen) {
 		if text.Request == e.Request.String() {
-			return text.FiledAt, true
+			return fate{filed: text.FiledAt}
 		}
 	}
-	return at, err == nil && (seen.stage == unknown || seen.record != nil)
+	switch {
+	case err != nil || seen.stage == unsealed:
+		return fate{mayCome: true}
+	case seen.stage == sealed:
+		return fate{forgotten: seen.record == nil}
+	}
+	keyTaken := seen.stage == open && e.Kind == record.Ask
+	return fate{mayCome: !expired && !keyTaken}
 }

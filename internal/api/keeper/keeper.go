@@ -30,6 +30,7 @@ import (
 
 const (
 	reviewEvery = time.Hour
+	doubtEvery  = 2 * time.Second // to look again at texts that may prove to be erased
 	// A text arrives beside its request, which the log may then refuse. Between
 	// these ages it is dropped if so; older ones have been through that.
 	orphanAge, provenAge = 10 * time.Minute, 48 * time.Hour
@@ -44,6 +45,10 @@ type Entry struct {
 	Author   string
 	Unix     int64 // when this keeper took it, in milliseconds
 	Text     record.Text
+
+	// These say whether a request that is not on the log could still come.
+	Kind  record.Kind
+	Until int64 // when its signature expires
 }
 
 func (e *Entry) label() label { return label{Question: e.Question, Request: e.Request} }
@@ -55,9 +60,9 @@ type Rules interface {
 	MayKeep(context.Context, *record.Request) (id record.QuestionID, contract string, err error)
 	// MayShow checks that a party to the question signed a call for its texts.
 	MayShow(context.Context, record.QuestionID, *record.Call) error
-	// Erased reports whether a record on the log has erased the entry.
-	Erased(*Entry) bool
-	// Orphaned reports whether the entry's request is surely not on the log.
+	// Erased reports whether a record on the log has erased the entry. If it is not sure, the log will soon tell.
+	Erased(*Entry) (erased, sure bool)
+	// Orphaned reports whether the entry's request is surely not on the log, and cannot come.
 	Orphaned(*Entry) bool
 	// Filed reports whether the log has the entry's request, with its question, contract, author and hash.
 	Filed(*Entry) (bool, error)
@@ -79,6 +84,7 @@ type Keeper struct {
 	logger  *slog.Logger
 	silent  sync.Map // the validators that outlasted its patience, and have not answered since
 	owners  sync.Map // of the contracts that have had texts here
+	doubts  sync.Map // the questions that have texts which may prove to be erased
 	repairs sync.Map // by validator
 	erasing chan record.QuestionID
 	overdue chan struct{} // more was erased than erasing holds
@@ -114,12 +120,17 @@ func (k *Keeper) Run(ctx context.Context) {
 	var repairing sync.WaitGroup
 	defer repairing.Wait()
 	repairing.Go(func() { k.repairOthers(ctx) })
-	next := time.NewTimer(0)
+	next, again := time.NewTimer(0), time.NewTicker(doubtEvery)
 	for {
 		var err error
 		select {
 		case id := <-k.erasing:
-			err = k.safe.destroy(ctx, id[:], k.rules.Erased)
+			err = k.safe.destroy(ctx, id[:], k.erased)
+		case <-again.C:
+			for id := range k.doubts.Range {
+				k.doubts.Delete(id)
+				k.OnErasure(id.(record.QuestionID))
+			}
 		case <-k.overdue:
 			next.Reset(0)
 		case <-next.C:
@@ -135,6 +146,21 @@ func (k *Keeper) Run(ctx context.Context) {
 	}
 }
 
+// erased reports whether an entry is surely erased. If that is in doubt, it will be looked at again.
+func (k *Keeper) erased(e *Entry) bool {
+	erased, sure := k.rules.Erased(e)
+	if !sure {
+		k.doubts.Store(e.Question, true)
+	}
+	return erased && sure
+}
+
+// intact reports whether an entry is surely not erased.
+func (k *Keeper) intact(e *Entry) bool {
+	erased, sure := k.rules.Erased(e)
+	return sure && !erased
+}
+
 func (k *Keeper) review(ctx context.Context) error {
 	if !k.safe.exists() {
 		return nil
@@ -145,7 +171,7 @@ func (k *Keeper) review(ctx context.Context) error {
 	return k.safe.destroy(ctx, nil, func(e *Entry) bool {
 		k.owners.Store(k.rules.Owner(e.Contract), true)
 		age := synced.Sub(time.UnixMilli(e.Unix))
-		return k.rules.Erased(e) || age > orphanAge && age < provenAge && k.rules.Orphaned(e)
+		return k.erased(e) || age > orphanAge && age < provenAge && k.rules.Orphaned(e)
 	})
 }
 
@@ -153,6 +179,8 @@ func (k *Keeper) review(ctx context.Context) error {
 func (k *Keeper) answer(ctx context.Context, m *message) (r reply, err error) {
 	r.Number, r.Generation = m.Number, k.safe.generation.Load()
 	switch {
+	case m.Request != nil && len(m.Hashes) == 1:
+		r.Texts, err = k.recall(ctx, m.Request, m.Text, m.Hashes[0])
 	case m.Request != nil:
 		err = k.keep(ctx, m.Request, m.Text)
 	case m.Call != nil:
@@ -166,19 +194,49 @@ func (k *Keeper) answer(ctx context.Context, m *message) (r reply, err error) {
 	return r, err
 }
 
-func (k *Keeper) keep(ctx context.Context, r *record.Request, text record.Text) error {
+// admit makes an entry of a text, if it is the one that a party signed.
+func (k *Keeper) admit(ctx context.Context, r *record.Request, text record.Text) (*Entry, error) {
 	if text.Words == "" || text.Check() != nil || r.Check() != nil || !bytes.Equal(text.Hash(), r.Text) {
-		return errors.New("the text is not the one that was signed")
+		return nil, errors.New("the text is not the one that was signed")
 	}
 	id, contract, err := k.rules.MayKeep(ctx, r)
+	now := time.Now()
+	return &Entry{
+		Question: id, Request: r.Digest(), Contract: contract, Author: r.App, Unix: now.UnixMilli(), Text: text,
+		Kind: r.Kind, Until: min(r.Until, now.Add(provenAge/2).UnixMilli()), // or it would never be dropped as an orphan
+	}, err
+}
+
+func (k *Keeper) keep(ctx context.Context, r *record.Request, text record.Text) error {
+	entry, err := k.admit(ctx, r, text)
 	if err != nil {
 		return err
-	}
-	entry := &Entry{Question: id, Request: r.Digest(), Contract: contract, Author: r.App, Unix: time.Now().UnixMilli(), Text: text}
-	if k.rules.Erased(entry) {
+	} else if k.erased(entry) {
 		return nil // Sending a request again does not undo an erasure.
 	}
+	if filed, _ := k.rules.Filed(entry); filed {
+		entry.Until = 0 // Any copy will do, since none is an orphan.
+	}
 	return k.store(entry)
+}
+
+// recall gives the text that has a hash to whoever signs its very words again, as their author.
+// That tells nothing but the salt, which the author needs if it first signed with another key.
+func (k *Keeper) recall(ctx context.Context, r *record.Request, text record.Text, hash []byte) (texts []record.Text, _ error) {
+	again, err := k.admit(ctx, r, text)
+	if err != nil {
+		return nil, err
+	}
+	first := *r
+	first.Text = hash
+	request := first.Digest()
+	err = k.safe.each(ctx, slices.Concat(again.Question[:], request[:]), func(_ slot, e *Entry) error {
+		if e != nil && e.Text.Words == text.Words && k.intact(e) {
+			texts = []record.Text{e.Text}
+		}
+		return nil
+	})
+	return texts, err
 }
 
 func (k *Keeper) store(entries ...*Entry) error {
@@ -188,7 +246,7 @@ func (k *Keeper) store(entries ...*Entry) error {
 	}
 	for _, e := range entries {
 		k.owners.Store(k.rules.Owner(e.Contract), true)
-		if k.rules.Erased(e) { // The erasure came meanwhile, and may have been acted on already.
+		if k.erased(e) { // The erasure came meanwhile, and may have been acted on already.
 			k.OnErasure(e.Question)
 		}
 	}
@@ -209,7 +267,7 @@ func (k *Keeper) show(ctx context.Context, id record.QuestionID, call *record.Ca
 		}
 		hash := e.Text.Hash()
 		i := slices.IndexFunc(hashes, func(wanted []byte) bool { return bytes.Equal(wanted, hash) })
-		if i >= 0 && !k.rules.Erased(e) {
+		if i >= 0 && k.intact(e) {
 			texts, hashes = append(texts, e.Text), slices.Concat(hashes[:i], hashes[i+1:])
 		}
 		return nil

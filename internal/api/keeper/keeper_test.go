@@ -48,8 +48,8 @@ func (*lenient) MayShow(_ context.Context, _ record.QuestionID, call *record.Cal
 	return nil
 }
 
-func (l *lenient) Erased(e *Entry) bool {
-	return l.erased.Load() && e.Question == record.QuestionFor("acme", "0")
+func (l *lenient) Erased(e *Entry) (erased, sure bool) {
+	return l.erased.Load() && e.Question == record.QuestionFor("acme", "0"), true
 }
 func (*lenient) Orphaned(*Entry) bool       { return false }
 func (*lenient) Sync(context.Context) error { return nil }

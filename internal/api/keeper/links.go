@@ -28,7 +28,7 @@ type Link interface {
 // Dial opens a link to a validator, which lasts no longer than ctx.
 type Dial func(ctx context.Context, to record.Validator) (Link, error)
 
-// A message asks a keeper to keep the Text of a Request, to show the texts on a
+// A message asks a keeper to keep the Text of a Request, or to recall its words under one of Hashes, to show the texts on a
 // Question to the signer of a Call, to say which of those Offered it lacks, or to
 // keep Copies. An empty one asks only for its generation.
 type message struct {

@@ -198,7 +198,7 @@ func (r *repair) due(e *Entry) (bool, error) {
 // stands reports whether the log has an entry's hash, and has not erased it.
 func (k *Keeper) stands(e *Entry) (bool, error) {
 	filed, err := k.rules.Filed(e)
-	return filed && !k.rules.Erased(e), err
+	return filed && !k.erased(e), err
 }
 
 func (r *repair) copy(ctx context.Context, entries []Entry) error {
@@ -250,7 +250,7 @@ func (k *Keeper) adopt(ctx context.Context, entries []Entry) error {
 	var sound []*Entry
 	var synced bool
 	for _, e := range entries {
-		e.Unix = time.Now().UnixMilli()
+		e.Unix, e.Until = time.Now().UnixMilli(), 0 // It stands only if its request has come.
 		stands, err := k.stands(&e)
 		if !stands && !synced { // This node may be a few blocks behind the other.
 			if err := k.rules.Sync(ctx); err != nil {

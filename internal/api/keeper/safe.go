@@ -210,9 +210,12 @@ func (s *safe) addToIndex(slots ...slot) error {
 	return errors.Join(err, batch.Commit(pebble.NoSync))
 }
 
-func (s *safe) has(l label) (has bool, err error) {
+func (s *safe) has(l label) (bool, error) { return s.hasUntil(l, 0) }
+
+// hasUntil counts only a copy whose signature lasts that long. An older one may be dropped before the request comes.
+func (s *safe) hasUntil(l label, until int64) (has bool, err error) {
 	err = s.each(context.Background(), slices.Concat(l.Question[:], l.Request[:]), func(_ slot, found *Entry) error {
-		has = has || found != nil
+		has = has || found != nil && found.Until >= until
 		return nil
 	})
 	return has, err
@@ -222,7 +225,7 @@ func (s *safe) has(l label) (has bool, err error) {
 func (s *safe) put(entries ...*Entry) error {
 	var fresh []*Entry
 	for _, e := range entries {
-		has, err := s.has(e.label())
+		has, err := s.hasUntil(e.label(), e.Until)
 		if err != nil {
 			return err
 		} else if !has && !slices.ContainsFunc(fresh, func(f *Entry) bool { return f.label() == e.label() }) {

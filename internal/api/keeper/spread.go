@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -85,6 +86,24 @@ func (k *Keeper) Find(ctx context.Context, roster Roster, id record.QuestionID, 
 		return searchWidth
 	})
 	return found
+}
+
+// Recall returns the salt that gave a text's words this hash when the same request was
+// first signed, or nil if they were other words. An error means that too few keepers answered.
+func (k *Keeper) Recall(ctx context.Context, roster Roster, r *record.Request, text record.Text, hash []byte) (salt []byte, _ error) {
+	answers := 0
+	done := k.poll(ctx, roster, message{Request: r, Text: text, Hashes: [][]byte{hash}}, func(texts []record.Text) (wanted int) {
+		if len(texts) > 0 && texts[0].Words == text.Words && bytes.Equal(texts[0].Hash(), hash) {
+			salt = texts[0].Salt
+			return 0
+		}
+		answers++
+		return roster.Named - answers
+	})
+	if !done {
+		return nil, errors.New("too few keepers have answered")
+	}
+	return salt, nil
 }
 
 // poll sends a message down the roster, and gives each answer to take, which

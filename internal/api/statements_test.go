@@ -1,0 +1,143 @@
+package api_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"hash/crc32"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/api"
+	"github.com/tallyhall/tallyhall/internal/api/keeper"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/seal"
+)
+
+// A carrier is an honest node, with a say in when and how its next block comes.
+type carrier struct {
+	*node
+	beforeBlock func()
+	logTime     func() time.Time
+}
+
+func (c carrier) Submit(ctx context.Context, r *record.Request) (seal.Proof, *accounts.Refusal, error) {
+	if c.beforeBlock != nil {
+		c.beforeBlock()
+	}
+	if c.logTime == nil {
+		return c.node.Submit(ctx, r)
+	}
+	time.Sleep(300 * time.Millisecond) // A block takes longer than a keeper.
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.nodes[0].lags, c.nodes[1].lags = true, true
+	c.append(&record.Batch{Records: record.Records{Requests: []record.Request{*r}}})
+	c.log[len(c.log)-1].Time = c.logTime()
+	c.nodes[0].catchUp()
+	c.nodes[1].catchUp()
+	return c.receipts[r.Digest()], c.replies[0].Refusal, nil
+}
+
+// A first attempt left its text with the keeper and never reached the log, as in an outage. The keeper's review
+// then falls between the second attempt's "I have it" and its block.
+func TestAStatementThatIsSentAgainIsNoOrphan(t *testing.T) {
+	for name, age := range map[string]time.Duration{"control": time.Minute, "sent again after a quarter of an hour": 15 * time.Minute} {
+		n, dir := newNetwork(t), t.TempDir()
+		check(t, n.client().SetKeepers(t.Context(), 0))
+		r := record.Request{Kind: record.Ask, App: "acme", Key: "k", Subject: "kessa", Body: []byte("{}")}
+		text := record.NewText("We lay at anchor.", &r, n.key)
+		r.Text = text.Hash()
+		entry := record.Encode(&keeper.Entry{
+			Question: record.QuestionFor("acme", "k"), Request: r.Digest(), Contract: "kessa", Author: "acme", Unix: time.Now().Add(-age).UnixMilli(), Text: text,
+		})
+		file := filepath.Join(dir, "texts")
+		header := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(len(entry))), crc32.ChecksumIEEE(entry))
+		check(t, os.WriteFile(file, append(header, entry...), 0o600))
+
+		config := n.nodes[0].config
+		alone := func(context.Context, record.Validator) (keeper.Link, error) { return nil, os.ErrDeadlineExceeded }
+		config.Keeper = keeper.New(0, dir, api.Rules(n.config.Network, n.nodes[0]), alone, slog.New(slog.DiscardHandler))
+		var running sync.WaitGroup
+		t.Cleanup(running.Wait)
+		at := n.serve(api.New(config, carrier{node: n.nodes[0], beforeBlock: sync.OnceFunc(func() {
+			time.Sleep(500 * time.Millisecond)
+			running.Go(func() { config.Keeper.Run(t.Context()) }) // It begins with a review, as it does every hour.
+			time.Sleep(500 * time.Millisecond)
+		})}))
+
+		_, err := n.client().From(at).Ask(t.Context(), "kessa", "k", nil, client.WithStatement(text.Words))
+		check(t, err)
+		if kept, _ := os.ReadFile(file); !bytes.Contains(kept, []byte(text.Words)) {
+			t.Errorf("%s: the question is acknowledged, and its only keeper has destroyed the statement", name)
+		}
+	}
+}
+
+func TestAReasonAfterAnErasureIsKeptByASlowClock(t *testing.T) {
+	for name, slow := range map[string]time.Duration{"control": 0, "the keepers' clocks are ten seconds slow": 10 * time.Second} {
+		n := newNetwork(t)
+		n.patientContract("slow")
+		id := n.fill("slow", 1, "{}", "")
+		n.runUntil(id, certificate.Accepted)
+		at := n.serve(api.New(n.nodes[0].config, carrier{node: n.nodes[0], logTime: func() time.Time { return time.Now().Add(slow) }}))
+		c := n.client().From(at)
+
+		check(t, c.Erase(t.Context(), "slow", id))
+		time.Sleep(100 * time.Millisecond)
+		_, err := c.Appeal(t.Context(), id, "a", "It was 31 hours.")
+		check(t, err)
+		if texts, err := c.Statements(t.Context(), id); err != nil || texts[0].Status != "kept" {
+			t.Errorf("%s: the appeal is acknowledged, and its reason is %q (%v)", name, texts[0].Status, err)
+		}
+	}
+}
+
+// A text that came with a refused request is on no record, so only the log's later course shows that it is erased.
+func TestAnErasedTextDoesNotStayWithARefusedRequest(t *testing.T) {
+	const words = "Our cook fell ill."
+	for name, late := range map[string]bool{"it came before the erasure": false, "a slow keeper gets it afterward": true} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t)
+			q, err := n.client().Ask(t.Context(), "kessa", "k", nil, client.WithStatement(words))
+			check(t, err)
+			keep := func(r record.Request, words string) {
+				text := record.NewText(words, &r, n.key)
+				r.App, r.Text, r.Until = "acme", text.Hash(), time.Now().Add(record.SignatureLife).UnixMilli()
+				r.Sign(n.config.Network, n.key)
+				check(t, n.nodes[0].config.Keeper.Keep(t.Context(), keeper.Roster{Named: 1, Order: []record.Validator{0}}, &r, text))
+			}
+			refused := func() {
+				keep(record.Request{Kind: record.Ask, Key: "k", Subject: "kessa", Body: []byte(`{"incident":"another"}`)}, words)
+				keep(record.Request{Kind: record.Appeal, Key: "early", Subject: q.ID}, "An early reason.")
+			}
+			awaitGone := func(words string) {
+				for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+					if kept, _ := os.ReadFile(filepath.Join(n.nodes[0].dir, "texts")); !bytes.Contains(kept, []byte(words)) {
+						return
+					} else if time.Now().After(deadline) {
+						t.Fatalf("%q is still on the keeper's disk", words)
+					}
+				}
+			}
+
+			if !late {
+				refused()
+			}
+			n.expect(0, "POST /v1/questions/"+q.ID+"/erasures", "{}", 202, "erase")
+			if late {
+				refused()
+			}
+			awaitGone(words)
+			n.runUntil(q.ID, certificate.Final) // Until then, the appeal could have been taken.
+			awaitGone("An early reason.")
+		})
+	}
+}
