@@ -18,7 +18,9 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/cli"
+	"github.com/tallyhall/tallyhall/internal/config"
 	"github.com/tallyhall/tallyhall/internal/lab/dev"
+	"github.com/tallyhall/tallyhall/internal/node/home"
 )
 
 // The test binary is also the validators' program.
@@ -171,4 +173,37 @@ func TestACutOffNodeServesOnlyWhatHasEnded(t *testing.T) {
 	if output, err := exec.Command(twin[0], twin[1:]...).CombinedOutput(); err == nil || !strings.Contains(string(output), "another validator is running") {
 		t.Errorf("a second process in one directory: got %q, %v", output, err)
 	}
+}
+
+// restartResettled restarts one honest validator with new settings.
+func (n *network) restartResettled(v int, change func(*home.Settings)) {
+	n.Helper()
+	validator := n.Cluster.Nodes[v]
+	validator.Kill()
+	change(&validator.Home.Settings)
+	n.must(errors.Join(validator.Home.SaveSettings(), validator.Start(), validator.WaitReady(n.ctx)))
+}
+
+func (n *network) keepLittleLog() {
+	for v := range n.Cluster.Nodes {
+		n.restartResettled(v, func(s *home.Settings) { s.KeepLog = config.Duration(5 * time.Second) })
+	}
+}
+
+func (n *network) caughtUpInside(v int, limit time.Duration) bool {
+	ctx, cancel := context.WithTimeout(n.ctx, limit)
+	defer cancel()
+	return n.Cluster.Nodes[v].WaitReady(ctx) == nil
+}
+
+func (n *network) fetchWithAppToken(v int, path string, into any) (status int) {
+	request, _ := http.NewRequestWithContext(n.ctx, http.MethodGet, n.Cluster.Nodes[v].URL+path, nil)
+	request.Header.Set("Authorization", "Bearer "+n.Info.Token)
+	reply, err := http.DefaultClient.Do(request)
+	n.must(err)
+	defer reply.Body.Close()
+	if reply.StatusCode == http.StatusOK {
+		n.must(json.NewDecoder(reply.Body).Decode(into))
+	}
+	return reply.StatusCode
 }

@@ -21,7 +21,8 @@ type Window struct {
 }
 
 // A Notice tells of a step that a question took before its end. Notices follow
-// from the log, so every node makes the same ones, but no seal covers them.
+// from the log, so every node makes the same ones. The next seal covers them all
+// together, so that a snapshot can bring them, but none has a proof of its own.
 type Notice struct {
 	_        struct{} `cbor:",toarray"`
 	Kind     string
@@ -29,3 +30,6 @@ type Notice struct {
 	Unix     int64  // in milliseconds
 	Standing Standing
 }
+
+// ChainNotice adds a notice's digest to those before it. The chain of none is zero.
+func ChainNotice(chain, notice Digest) Digest { return Hash("notices", chain[:], notice[:]) }

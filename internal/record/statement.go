@@ -19,6 +19,8 @@ type Statement struct {
 	Grounds *Digest `cbor:"9,keyasint,omitempty"`
 	// Bound comes with the Receipt for a template, for contracts, or for a question.
 	Bound *Binding `cbor:"7,keyasint,omitempty"`
+	// Notices comes with a Total, if there have been any since the last sealed height: see [ChainNotice].
+	Notices *Digest `cbor:"10,keyasint,omitempty"`
 }
 
 // A Result is how a question ended.

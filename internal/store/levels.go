@@ -11,30 +11,42 @@ import (
 
 // A Level is all that one height's seal covers.
 type Level struct {
-	Height uint64
-	Total  record.Total
-	Leaves []record.Digest
+	Height  uint64
+	Total   record.Total
+	Notices record.Digest // the chain of those since the last sealed height, this one's included
+	Leaves  []record.Digest
+}
+
+// Summary is the level's second leaf.
+func (l Level) Summary() record.Statement {
+	summary := record.Statement{Total: &l.Total}
+	if l.Notices != (record.Digest{}) {
+		summary.Notices = &l.Notices
+	}
+	return summary
 }
 
 const digestBytes = len(record.Digest{})
 
 func (l Level) encode() []byte {
-	value := slices.Grow(record.Encode(l.Total), len(l.Leaves)*digestBytes)
+	value := slices.Grow(record.Encode(l.Total), (1+len(l.Leaves))*digestBytes)
+	value = append(value, l.Notices[:]...)
 	for _, leaf := range l.Leaves {
 		value = append(value, leaf[:]...)
 	}
 	return value
 }
 
-func decodeTotal(value []byte) (total record.Total, leaves []byte, err error) {
-	leaves, err = record.DecodeFirst(value, &total)
-	return total, leaves, err
+func decodeTotal(value []byte) (total record.Total, digests []byte, err error) {
+	digests, err = record.DecodeFirst(value, &total)
+	return total, digests, err
 }
 
 // Level returns the level of a height that the store gave out.
 func (s *Store) Level(height uint64) (level Level, err error) {
 	found, err := s.get(numberKey(levels, height), func(value []byte) (err error) {
 		level.Total, value, err = decodeTotal(value)
+		value = value[copy(level.Notices[:], value):]
 		level.Height, level.Leaves = height, make([]record.Digest, len(value)/digestBytes)
 		for i := range level.Leaves {
 			level.Leaves[i] = record.Digest(value[i*digestBytes:])

@@ -6,12 +6,31 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// Notices are one block's. No seal covers them, so no snapshot brings them.
+// Notices are one block's.
 type Notices struct {
 	_      struct{} `cbor:",toarray"`
 	Ended  uint64   // questions before the block
 	Height uint64
 	List   []record.Notice
+}
+
+// A Placed is one notice, with its block's place.
+type Placed struct {
+	_             struct{} `cbor:",toarray"`
+	Ended, Height uint64
+	Notice        record.Notice
+}
+
+// Digest is what the notice adds to the chain that the next seal covers.
+func (p Placed) Digest() record.Digest { return record.Hash("notice", record.Encode(p)) }
+
+// All yields the notices in order.
+func (n Notices) All(yield func(Placed) bool) {
+	for _, notice := range n.List {
+		if !yield(Placed{Ended: n.Ended, Height: n.Height, Notice: notice}) {
+			return
+		}
+	}
 }
 
 // Notices visits those of one block after another, from the first that is not

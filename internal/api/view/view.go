@@ -40,6 +40,7 @@ func Question(h *hall.Hall, o *kernel.Open) client.Question {
 }
 
 // Notices returns those of the block that the hall has just applied, ready to be stored.
+// Seals cover them, so a change here is a change of the rules.
 func Notices(h *hall.Hall, effects hall.Effects) (notices []record.Notice) {
 	now := effects.Now
 	notices = slices.Grow(notices, len(effects.Notices))

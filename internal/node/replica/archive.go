@@ -119,7 +119,7 @@ func (r *Replica) SealAt(height uint64) (*seal.Proof, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r.prove(height, 1, record.Encode(record.Statement{Total: &level.Total}))
+	return r.prove(height, 1, record.Encode(level.Summary()))
 }
 
 // EndedCount returns how many questions have ended.

@@ -80,6 +80,7 @@ func ReadLabel(saved io.Reader) (label Label, err error) {
 type summary struct {
 	_        struct{} `cbor:",toarray"`
 	Link     record.Link
+	Noticed  record.Digest
 	Shares   []byte
 	Ended    uint64
 	LogBytes uint64
@@ -138,7 +139,7 @@ func (r *Replica) take() *draft {
 	d.Network, d.Height, d.cut = r.network, now.Height, r.store.Shelf.Cut(now.Height)
 	d.due += min(time.Duration(d.cut.Rows())*summingARow, mostSumming)
 	first := record.Encode(summary{
-		Link: r.link, Shares: r.collector.Snapshot(), Ended: r.ended.Load(), LogBytes: r.logBytes.Load(),
+		Link: r.link, Noticed: r.noticed, Shares: r.collector.Snapshot(), Ended: r.ended.Load(), LogBytes: r.logBytes.Load(),
 		Epoch: r.Epoch().Document, First: r.Epoch().First, Due: d.due,
 	})
 	go d.encode(first, r.hall.Freeze())
@@ -210,7 +211,7 @@ func (r *Replica) restore(saved []byte, host hall.Host) error {
 	if r.hall, err = hall.Restore(r.Epoch().Hall, host, saved); err != nil {
 		return fmt.Errorf("restore the checkpoint of height %d: %w", label.Height, err)
 	}
-	r.link = s.Link
+	r.link, r.noticed = s.Link, s.Noticed
 	r.ended.Store(s.Ended)
 	r.logBytes.Store(s.LogBytes)
 	r.last.logBytes = s.LogBytes

@@ -61,7 +61,8 @@ type Replica struct {
 	epoch   atomic.Pointer[Epoch]
 
 	collector *seal.Collector
-	link      record.Link // the last height that needed a seal
+	link      record.Link   // the last height that needed a seal
+	noticed   record.Digest // the chain of the notices since then
 	applying  *Block
 	due       bool                            // a checkpoint is to be taken before the next block
 	last      struct{ logBytes, size uint64 } // of the latest checkpoint taken
@@ -179,6 +180,9 @@ func (r *Replica) keep(block *Block, applied *Applied, written *store.Block, d *
 	heard := r.Listener.Decided(block, *applied)
 	r.logBytes.Add(uint64(block.Bytes))
 	written.Notices = store.Notices{Ended: r.ended.Load(), Height: block.Height, List: view.Notices(r.hall, applied.Effects)}
+	for notice := range written.Notices.All {
+		r.noticed = record.ChainNotice(r.noticed, notice.Digest())
+	}
 	if d != nil || applied.Effects.NeedsSeal {
 		receipts = r.state(statements{written}, *applied, d, block.stored)
 		if err := r.store.Err(); err != nil {

@@ -113,7 +113,7 @@ func (r *Replica) checkHeight(height uint64) error {
 	if err != nil {
 		return err
 	}
-	link, total := record.Encode(record.Statement{Link: &before}), record.Encode(record.Statement{Total: &level.Total})
+	link, total := record.Encode(record.Statement{Link: &before}), record.Encode(level.Summary())
 	if len(signature) != len(seal.Signature{}) || len(level.Leaves) < 2 || level.Leaves[1] != seal.Leaf(total) {
 		return r.store.Fail(fmt.Errorf("height %d lacks its seal or its count of results", height))
 	}

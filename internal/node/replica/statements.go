@@ -22,7 +22,8 @@ func (r *Replica) state(leaves statements, applied Applied, d *draft, stored []r
 	level, ended := &leaves.block.Level, applied.Effects.Ended
 	level.Total = record.Total{Ended: r.ended.Add(uint64(len(ended))), Unix: applied.Block.Time.UnixMilli()}
 	leaves.add(record.Statement{Link: &r.link})
-	leaves.add(record.Statement{Total: &level.Total})
+	level.Notices, r.noticed = r.noticed, record.Digest{}
+	leaves.add(level.Summary())
 	receipts = leaves.addReceipts(applied.Effects.Replies)
 	if from := len(level.Leaves); len(stored) >= from+len(ended) {
 		level.Leaves, ended = append(level.Leaves, stored[from:from+len(ended)]...), nil

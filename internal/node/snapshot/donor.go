@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/node/replica"
@@ -101,8 +102,17 @@ func (g gift) sendHistory(through uint64) error {
 		if err != nil {
 			return err
 		}
+		notices, err := g.addNotices(l, ended, height)
+		if err != nil {
+			return err
+		}
 		if err := g.send(record.Encode(heading{Level: l})); err != nil {
 			return err
+		}
+		for _, notice := range notices {
+			if err := g.send(record.Encode(notice)); err != nil {
+				return err
+			}
 		}
 		for height = l.Height; ended < l.Total.Ended; ended++ {
 			if err := g.sendResult(ended+1, l.Recorded == height); err != nil {
@@ -122,7 +132,7 @@ func (g gift) levelAfter(height, through uint64) (*level, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &level{Height: height, Total: stored.Total, Recorded: through + 1}
+	l := &level{Height: height, Total: stored.Total, Chain: stored.Notices, Recorded: through + 1}
 	for _, leaf := range stored.Leaves {
 		l.Leaves = append(l.Leaves, leaf[:]...)
 	}
@@ -134,6 +144,27 @@ func (g gift) levelAfter(height, through uint64) (*level, error) {
 		l.Recorded = recorded
 	}
 	return l, err
+}
+
+// addNotices lists in a heading the notices since the last sealed height, and returns them, if they are wanted and all still kept.
+func (g gift) addNotices(l *level, ended, last uint64) (notices []store.Placed, err error) {
+	if l.Chain == (record.Digest{}) || l.Total.Unix < g.want.Since {
+		return nil, nil
+	}
+	err = g.store.Notices(ended, last+1, func(block store.Notices) bool {
+		if block.Height <= l.Height {
+			notices = slices.AppendSeq(notices, block.All)
+		}
+		return block.Height < l.Height
+	})
+	for _, notice := range notices {
+		digest := notice.Digest()
+		l.Notices = append(l.Notices, digest[:]...)
+	}
+	if !l.hasNotices() {
+		l.Notices, notices = nil, nil
+	}
+	return notices, err
 }
 
 func (g gift) sendResult(seq uint64, withRecord bool) error {

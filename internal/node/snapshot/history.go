@@ -10,7 +10,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/store"
 )
 
-var errUnrecorded = errors.New("the donor lacks vote records that another may have")
+var errUnrecorded = errors.New("the donor lacks vote records or notices that another may have")
 
 // resume finds where the store's sealed history ends.
 func (t *transfer) resume() error {
@@ -32,10 +32,14 @@ func (t *transfer) readLevel(l *level) error {
 		return err
 	}
 	recorded := l.Recorded == l.Height
-	if !recorded && l.Total.Ended > t.ended && l.Total.Unix >= t.want.Since && !t.excused(l) {
+	lacking := !recorded && l.Total.Ended > t.ended || !l.hasNotices()
+	if lacking && l.Total.Unix >= t.want.Since && !t.excused(l) {
 		return errUnrecorded
 	}
-	block := store.Block{Level: store.Level{Height: l.Height, Total: l.Total, Leaves: leaves}, Seals: map[uint64][]byte{l.Height: l.Seal}}
+	if err := t.readNotices(l); err != nil {
+		return err
+	}
+	block := store.Block{Level: store.Level{Height: l.Height, Total: l.Total, Notices: l.Chain, Leaves: leaves}, Seals: map[uint64][]byte{l.Height: l.Seal}}
 	for seq, previous := t.ended+1, 0; seq <= l.Total.Ended; seq++ {
 		var r result
 		if err := t.read(maxResultBytes, &r); err != nil {
@@ -63,16 +67,52 @@ func (t *transfer) readLevel(l *level) error {
 	return t.Store.Write(block)
 }
 
+// hasNotices reports whether the heading lists all the notices that its seal covers.
+func (l *level) hasNotices() bool {
+	var chain record.Digest
+	for digest := range slices.Chunk(l.Notices, len(chain)) {
+		if len(digest) < len(chain) {
+			return false
+		}
+		chain = record.ChainNotice(chain, record.Digest(digest))
+	}
+	return chain == l.Chain
+}
+
+// readNotices stores those that a heading lists, each block's only once it is whole.
+func (t *transfer) readNotices(l *level) error {
+	var blocks []store.Notices
+	for digest := range slices.Chunk(l.Notices, len(record.Digest{})) {
+		var p store.Placed
+		if err := t.read(maxResultBytes, &p); err != nil {
+			return err
+		} else if p.Digest() != record.Digest(digest) {
+			return fmt.Errorf("%w: a notice is not the one that was sealed", errLie)
+		}
+		if len(blocks) == 0 || blocks[len(blocks)-1].Height != p.Height {
+			blocks = append(blocks, store.Notices{Ended: p.Ended, Height: p.Height})
+		}
+		last := &blocks[len(blocks)-1]
+		last.List = append(last.List, p.Notice)
+	}
+	for _, notices := range blocks {
+		if err := t.Store.Write(store.Block{Notices: notices}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // checkLevel makes sure that l is sealed, and is the very next height that was.
 func (t *transfer) checkLevel(l *level) (leaves []record.Digest, root record.Digest, err error) {
 	const size = len(record.Digest{})
-	if len(l.Leaves)%size != 0 || len(l.Leaves) < 2*size || len(l.Seal) != len(seal.Signature{}) {
+	if len(l.Leaves)%size != 0 || len(l.Leaves) < 2*size || len(l.Seal) != len(seal.Signature{}) || len(l.Notices) > 0 && !l.hasNotices() {
 		return nil, root, fmt.Errorf("%w: its heading is malformed", errLie)
 	}
 	for leaf := range slices.Chunk(l.Leaves, size) {
 		leaves = append(leaves, record.Digest(leaf))
 	}
-	link, total := record.Encode(record.Statement{Link: &t.last}), record.Encode(record.Statement{Total: &l.Total})
+	link, total := record.Encode(record.Statement{Link: &t.last}), record.Encode(store.Level{Total: l.Total, Notices: l.Chain}.Summary())
 	// A tree pads itself with zeros, so more of them would not change its root.
 	if leaves[0] != seal.Leaf(link) || leaves[1] != seal.Leaf(total) || slices.Contains(leaves, record.Digest{}) {
 		return nil, root, fmt.Errorf("%w: it does not follow height %d", errLie, t.last.Height)
@@ -84,7 +124,7 @@ func (t *transfer) checkLevel(l *level) (leaves []record.Digest, root record.Dig
 	return leaves, tree.Root(), nil
 }
 
-// excused reports whether to do without a height's vote records. Operators keep
+// excused reports whether to do without a height's vote records or notices. Operators keep
 // them for different times, and a liar may only pretend to lack them, so they
 // are given up once more donors lack them than could all be liars.
 //

@@ -2,9 +2,9 @@
 //
 // A snapshot has four parts, and none is taken on a peer's word:
 //
-//   - The history: every sealed height with its results. Each root covers a link
-//     to the root before and a count of the results, so nothing can be changed,
-//     added or left out. It is stored as it is checked, and a transfer that is
+//   - The history: every sealed height with its notices and results. Each root covers a link
+//     to the root before, a chain of the notices and a count of the results, so nothing can be
+//     changed, added or left out. It is stored as it is checked, and a transfer that is
 //     cut short goes on from there, with any peer.
 //   - A checkpoint, whose height, size and digest the network has sealed.
 //   - The checkpoint's shelf, whose size and sum are sealed with it.
@@ -13,7 +13,7 @@
 // Epochs change none of this. The seal's key stays the same, the checkpoint names
 // its own epoch, and the log learns by itself who could decide its block.
 //
-// The asker sends a want. The donor answers with a heading and its results for
+// The asker sends a want. The donor answers with a heading, its notices and its results for
 // each height, a last heading with the label, the anchor, the content, and
 // the shelf.
 package snapshot
@@ -71,6 +71,9 @@ type level struct {
 	// Recorded is the first height, from this one on, whose vote records the
 	// donor will send.
 	Recorded uint64
+
+	Chain   record.Digest // of the notices since the last sealed height
+	Notices []byte        // their digests, joined, if the donor will send them
 }
 
 type result struct {

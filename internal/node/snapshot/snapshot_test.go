@@ -26,6 +26,7 @@ import (
 
 const (
 	heights          = 5 // sealed ones: 2, 4, and so on
+	framesPerHeight  = 6 // its heading, three notices and two results
 	checkpointHeight = 2*heights - 1
 
 	// epoch is fixed, since fuzzing shares frames among processes, and so far
@@ -38,6 +39,7 @@ type past struct {
 	testing.TB
 	key        seal.PublicKey
 	blocks     []store.Block
+	notices    []store.Notices // of every height, sealed or not
 	checkpoint *replica.Checkpoint
 }
 
@@ -55,8 +57,15 @@ func newPast(t testing.TB) *past {
 			b.Level.Leaves = append(b.Level.Leaves, seal.Leaf(record.Encode(s)))
 			return len(b.Level.Leaves) - 1, record.Encode(s)
 		}
+		for _, at := range []uint64{height - 1, height} {
+			notices := store.Notices{Ended: height - 2, Height: at, List: []record.Notice{{Kind: "accepted"}, {Kind: "parked"}}[:1+at%2]}
+			for notice := range notices.All {
+				b.Level.Notices = record.ChainNotice(b.Level.Notices, notice.Digest())
+			}
+			p.notices = append(p.notices, notices)
+		}
 		add(record.Statement{Link: &link})
-		add(record.Statement{Total: &b.Level.Total})
+		add(b.Level.Summary())
 		for seq := height - 1; seq <= height; seq++ {
 			r := store.Result{Location: store.Location{Seq: seq, Height: height}, ID: record.QuestionID{byte(seq)}, Record: fmt.Append(nil, "votes ", seq)}
 			r.Leaf, r.Statement = add(record.Statement{Result: &record.Result{Question: r.ID, Record: record.Hash("record", r.Record)}})
@@ -106,6 +115,9 @@ func (p *past) donor() *Donor {
 	s := p.open(vfs.NewMem())
 	for _, b := range p.blocks {
 		p.must(s.Write(b))
+	}
+	for _, notices := range p.notices {
+		p.must(s.Write(store.Block{Notices: notices}))
 	}
 	p.must(s.SaveCheckpoint(p.shelve(s), p.checkpoint.Pieces()...))
 	return NewDonor(s, anchor)
@@ -206,6 +218,14 @@ func (p *past) rescue(a *Asker, recordsFrom uint64) {
 			}
 		}
 	}
+	var notices []store.Notices
+	p.must(a.Store.Notices(0, 0, func(block store.Notices) bool {
+		notices = append(notices, block)
+		return true
+	}))
+	if want := p.notices[max(recordsFrom, 2)-2:]; !bytes.Equal(record.Encode(notices), record.Encode(want)) {
+		p.Fatalf("got the notices %+v", notices)
+	}
 	p.must(a.Store.AdoptCheckpoint(checkpointHeight, got.Checkpoint.Pieces()...))
 	disk, _ := disks.Load(a.Store)
 	restarted := p.open(disk.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{}))
@@ -234,18 +254,26 @@ func TestNoLieGetsThrough(t *testing.T) {
 	lies := map[string]func(frames [][]byte, i int) [][]byte{
 		"stop":          func(f [][]byte, i int) [][]byte { return f[:i] },
 		"skip a frame":  func(f [][]byte, i int) [][]byte { return slices.Delete(f, i, i+1) },
-		"skip a height": func(f [][]byte, i int) [][]byte { return slices.Delete(f, i, min(i+3, len(f))) },
+		"skip a height": func(f [][]byte, i int) [][]byte { return slices.Delete(f, i, min(i+framesPerHeight, len(f))) },
 		"repeat":        func(f [][]byte, i int) [][]byte { f[i] = f[max(0, i-1)]; return f },
 		"last byte":     func(f [][]byte, i int) [][]byte { f[i][len(f[i])-1] ^= 1; return f },
 		"middle byte":   func(f [][]byte, i int) [][]byte { f[i][len(f[i])/2] ^= 1; return f },
 		"early byte":    func(f [][]byte, i int) [][]byte { f[i][3] ^= 1; return f },
 		"hide a result": func(f [][]byte, i int) [][]byte {
 			f[i] = editLevel(f[i], func(l *level) { l.Total.Ended-- })
-			return slices.Delete(f, min(i+2, len(f)), min(i+3, len(f)))
+			return slices.Delete(f, min(i+framesPerHeight-1, len(f)), min(i+framesPerHeight, len(f)))
 		},
 		"pad the leaves": func(f [][]byte, i int) [][]byte {
 			f[i] = editLevel(f[i], func(l *level) { l.Leaves = append(l.Leaves, make([]byte, 32)...) })
 			return f
+		},
+		"withhold notices": func(f [][]byte, i int) [][]byte {
+			f[i] = editLevel(f[i], func(l *level) { l.Notices = nil })
+			return slices.Delete(f, min(i+1, len(f)), min(i+4, len(f)))
+		},
+		"deny the notices": func(f [][]byte, i int) [][]byte {
+			f[i] = editLevel(f[i], func(l *level) { l.Notices, l.Chain = nil, record.Digest{} })
+			return slices.Delete(f, min(i+1, len(f)), min(i+4, len(f)))
 		},
 		"withhold votes": func(f [][]byte, i int) [][]byte {
 			f[i] = editLevel(f[i], func(l *level) { l.Recorded++ })
@@ -270,7 +298,7 @@ func TestNoLieGetsThrough(t *testing.T) {
 func TestADonorThatStallsLosesItsTurn(t *testing.T) {
 	p := newPast(t)
 	donor := p.donor()
-	trickler := peer{Donor: donor, stalls: true, edit: func(frames [][]byte) [][]byte { return frames[:min(4, len(frames)-1)] }}
+	trickler := peer{Donor: donor, stalls: true, edit: func(frames [][]byte) [][]byte { return frames[:min(framesPerHeight+1, len(frames)-1)] }}
 	a := p.asker(p.open(vfs.NewCrashableMem()), trickler, peer{Donor: donor})
 	a.Turn = 50 * time.Millisecond
 	p.rescue(a, 0)
@@ -334,7 +362,7 @@ func FuzzFrames(f *testing.F) {
 	p := newPast(f)
 	donor := p.donor()
 	f.Add(uint(0), record.Encode(want{After: 3}))
-	for i, frame := range answer(donor, record.Encode(want{}))[:3*heights+2] {
+	for i, frame := range answer(donor, record.Encode(want{}))[:framesPerHeight*heights+2] {
 		f.Add(uint(i), frame)
 	}
 	f.Fuzz(func(t *testing.T, i uint, frame []byte) {
