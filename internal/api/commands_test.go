@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -157,6 +158,7 @@ func TestAnErasureThatIsConfirmedErases(t *testing.T) {
 		}
 		erase := &record.Request{Kind: record.Erase, App: "acme", Key: r.Header.Get(client.HeaderKey), Subject: "other", Body: []byte(q.ID)}
 		erase.Signature, _ = hex.DecodeString(r.Header.Get(client.HeaderSignature))
+		erase.Until, _ = strconv.ParseInt(r.Header.Get(client.HeaderUntil), 10, 64)
 		proof, _, _ := n.nodes[0].Submit(r.Context(), erase)
 		_ = json.NewEncoder(w).Encode(client.Acknowledgement{Receipt: client.ReceiptFor(erase, proof)})
 	})

@@ -1632,6 +1632,8 @@ export interface components {
              * @description With cap_reached: the seconds until the cap lifts by itself, as in Retry-After.
              */
             retry_after_s?: number;
+            /** @description With idempotency_key_reused, if only the salt of a statement or a reason differs, as it does under another of your keys: the first one. Sign again with it. */
+            salt?: string;
             /** Format: int64 */
             status: number;
             title: string;

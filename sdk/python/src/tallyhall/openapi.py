@@ -180,6 +180,7 @@ class Problem(TypedDict):
     detail: NotRequired[str]
     errors: NotRequired[list[Fault] | None]
     retry_after_s: NotRequired[int]
+    salt: NotRequired[str]
     status: int
     title: str
     type: NotRequired[str]
