@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -96,4 +97,24 @@ func TestAHoldersRefusedAppealStaysRefused(t *testing.T) {
 	}
 	_, err = n.clientWith(holder).Appeal(t.Context(), q.ID, "early", "") // Its own holder can sign it again.
 	check(t, err)
+}
+
+func TestAnAppealSentAgainUnderAnotherTokenIsTheSameAppeal(t *testing.T) {
+	n := newNetwork(t)
+	c, ctx, id := n.client(), t.Context(), n.ask("k")
+	rotated, _, err := c.NewToken(ctx, "second", client.AllScopes(), time.Time{})
+	check(t, err)
+	n.runUntil(id, certificate.Accepted)
+	first, err := c.Appeal(ctx, id, "appeal-1", "It was 31 hours.")
+	check(t, err)
+	n.run(id, func(q *kernel.Open) bool { return !q.Disputed() })
+	if again, err := c.Appeal(ctx, id, "appeal-1", "It was 31 hours."); err != nil || again.Receipt.Request != first.Receipt.Request {
+		t.Fatalf("control, with the same token: %v", err)
+	}
+	_, _ = n.clientWith(rotated).Appeal(ctx, id, "appeal-1", "It was 31 hours.")
+	story, err := c.Record(ctx, id)
+	check(t, err)
+	if len(story.Appeals) != 1 {
+		t.Errorf("one Idempotency-Key and one body have filed %d appeals, which is all that the payer has", len(story.Appeals))
+	}
 }
