@@ -83,8 +83,8 @@ func (c *Client) AskAll(ctx context.Context, rows []Row) (questions []*Question,
 		}
 	}
 	for vain := 0; len(left) > 0 && err == nil; {
-		before := len(left)
-		if left, err = b.send(ctx, left); len(left) < before {
+		before := b.words
+		if left, err = b.send(ctx, left); b.words > before {
 			vain = 0
 		}
 		vain++
@@ -103,13 +103,16 @@ type batch struct {
 	header    http.Header
 	questions []*Question
 	refused   []*RowError
+	words     int // that nodes have given on any row, each for the first time
 }
 
 type batchRow struct {
 	index    int
 	request  record.Request
 	members  []byte // of its JSON, but for the signature
-	refusals refusals
+	takers   witnesses
+	refusers witnesses // of its present signature
+	settled  bool
 }
 
 func (c *Client) prepare(index int, row Row) (*batchRow, error) {
@@ -117,7 +120,7 @@ func (c *Client) prepare(index int, row Row) (*batchRow, error) {
 	if err == nil {
 		err = c.adopt(&r)
 	}
-	return &batchRow{index: index, request: r, members: fmt.Appendf(nil, `"contract":%s,"key":%s,%s`, marshal(r.Subject), marshal(r.Key), members)}, err
+	return &batchRow{index: index, request: r, takers: witnesses{}, members: fmt.Appendf(nil, `"contract":%s,"key":%s,%s`, marshal(r.Subject), marshal(r.Key), members)}, err
 }
 
 // encode writes a row as it is sent, with a new signature if it needs one.
@@ -126,7 +129,7 @@ func (b *batch) encode(ctx context.Context, row *batchRow) ([]byte, error) {
 		if err := b.sign(ctx, &row.request); err != nil {
 			return nil, err
 		}
-		row.refusals = refusals{}
+		row.refusers = witnesses{}
 	}
 	return fmt.Appendf(nil, `{%s,"until":%d,"signature":"%x"}`, row.members, row.request.Until, row.request.Signature), nil
 }
@@ -135,7 +138,9 @@ func (b *batch) encode(ctx context.Context, row *batchRow) ([]byte, error) {
 // still unsettled. As with one question, one node's refusal settles nothing.
 func (b *batch) send(ctx context.Context, rows []*batchRow) (left []*batchRow, err error) {
 	body, n := []byte(`{"questions":[`), 0
-	for ; n < min(len(rows), MaxBatch); n++ {
+	// Rows that need many witnesses go by themselves, to many nodes at once.
+	widely := rows[0].heardOf() && b.toBelieve() > maxInFlight
+	for ; n < min(len(rows), MaxBatch) && (!widely || rows[n].heardOf()); n++ {
 		encoded, err := b.encode(ctx, rows[n])
 		if err != nil {
 			return rows, err
@@ -163,27 +168,48 @@ func (b *batch) send(ctx context.Context, rows []*batchRow) (left []*batchRow, e
 		}
 		return b.verifier != nil, nil
 	}
-	reply, node, err := k.somewhere(ctx, b.Client)
-	if err != nil {
-		return rows, err
-	}
-	b.Client = b.From((node + 1) % len(b.cfg.Nodes))
-
-	for i, result := range reply.Results {
-		switch row, problem := rows[i], result.Problem; {
-		case result.Question != nil:
-			b.questions[row.index] = result.Question
-		case isRefusal(problem.Status) && problem.Status != http.StatusTooManyRequests && !worn(&row.request) &&
-			row.refusals.add(problem.Status, node) && len(row.refusals[problem.Status]) >= k.needed(b.Client, problem.Status):
-			if len(problem.Errors) > 0 { // The detail counts the rows of this request, not the caller's.
-				problem.Detail = problem.Errors[0].Location + ": " + problem.Errors[0].Message
-			}
-			b.refused = append(b.refused, &RowError{row.index + 1, problem})
-		default:
-			left = append(left, row)
+	k.heed = func(node int, reply *BatchReply) {
+		for i, result := range reply.Results {
+			b.weigh(rows[i], result, node)
 		}
 	}
-	return append(left, rows[n:]...), nil
+	if widely {
+		k.word = answered
+	}
+	_, node, err := k.somewhere(ctx, b.Client)
+	b.Client = b.From((node + 1) % len(b.cfg.Nodes))
+	return slices.DeleteFunc(rows, func(row *batchRow) bool { return row.settled }), err
+}
+
+func (row *batchRow) heardOf() bool { return len(row.takers)+len(row.refusers) > 0 }
+
+// weigh counts one node's reply to a row, as if the row was sent alone.
+func (b *batch) weigh(row *batchRow, result RowResult, node int) {
+	var given, needed int
+	switch problem := result.Problem; {
+	case row.settled:
+	case result.Question != nil:
+		if given, needed = row.takers.add("taken", node), 1; row.request.Text != nil {
+			needed = b.toBelieve() // See textKept.
+		}
+	case isRefusal(problem.Status) && len(row.takers) == 0 && !worn(&row.request):
+		given, needed = row.refusers.addRefusal(problem, node), b.toRefuse(problem.Status)
+	}
+	if given == 0 {
+		return
+	}
+	b.words++
+	row.settled = given >= needed
+	switch problem := result.Problem; {
+	case !row.settled:
+	case result.Question != nil:
+		b.questions[row.index] = result.Question
+	default:
+		if len(problem.Errors) > 0 { // The detail counts the rows of this request, not the caller's.
+			problem.Detail = problem.Errors[0].Location + ": " + problem.Errors[0].Message
+		}
+		b.refused = append(b.refused, &RowError{row.index + 1, problem})
+	}
 }
 
 // CreateEach is like [Client.Create], but leaves out the policies that are

@@ -3,7 +3,8 @@
 // A [Client] knows several nodes and relies on none of them. It asks another
 // when one fails or is slow, always with the same idempotency key. Given the
 // network's id and public key, it believes an acknowledgement or a result only
-// if the network's seal proves it.
+// if the network's seal proves it, and a refusal or an open status only if over
+// a third of its nodes give it.
 //
 //	q, err := c.Decide(ctx, "kessa-port", "claim-1041", nil)
 //	if err != nil {
@@ -48,6 +49,14 @@ type Config struct {
 	Network   string
 	PublicKey string
 
+	// Validators gives the number of the validator at each URL where there is to be a
+	// webhook. Get it from that node's operator or the founders, and not from the node.
+	Validators map[string]int
+
+	// TakeOneWord spares the requests that have over a third of the nodes confirm an open
+	// status, a list or the keeping of a text. It is for tools that audit each node's replies.
+	TakeOneWord bool
+
 	Patience time.Duration // with one node, before another is asked too; 3 s by default
 	HTTP     *http.Client  // by default, one that keeps many connections open
 
@@ -78,7 +87,11 @@ func New(cfg Config) (*Client, error) {
 		}
 		nodes[i] = strings.TrimRight(node, "/")
 	}
-	cfg.Nodes, cfg.Patience = nodes, cmp.Or(cfg.Patience, 3*time.Second)
+	validators := map[string]int{}
+	for node, number := range cfg.Validators {
+		validators[strings.TrimRight(node, "/")] = number
+	}
+	cfg.Nodes, cfg.Validators, cfg.Patience = nodes, validators, cmp.Or(cfg.Patience, 3*time.Second)
 	if cfg.HTTP == nil {
 		cfg.HTTP = &http.Client{
 			Transport: &http.Transport{

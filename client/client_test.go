@@ -180,10 +180,10 @@ func TestAThirdOfTheNodesCannotTurnARequestAway(t *testing.T) {
 	}
 }
 
-func TestARefusalTroublesFewNodes(t *testing.T) {
+func TestARefusalTakesOverAThirdAndTroublesFewMore(t *testing.T) {
 	n := newNetwork(t)
-	_, err := n.client(slices.Repeat([]http.HandlerFunc{fails(409)}, 40)...).Ask(t.Context(), "kessa", "k", nil)
-	if client.StatusCode(err) != 409 || len(n.seen) < 8 || len(n.seen) > 10 {
+	_, err := n.clientInTurn(slices.Repeat([]http.HandlerFunc{fails(409)}, 40)...).Ask(t.Context(), "kessa", "k", nil)
+	if client.StatusCode(err) != 409 || len(n.seen) < 14 || len(n.seen) > 16 {
 		t.Errorf("got %v from %d nodes", err, len(n.seen))
 	}
 }
@@ -319,5 +319,127 @@ func TestAClientActsAsTheApplicationThatItIsToldOrNotAtAll(t *testing.T) {
 		if _, err := client.New(client.Config{Nodes: []string{"http://127.0.0.1:1"}, Token: token, App: app}); (err != nil) != refused {
 			t.Errorf("as %q, with acme's token: %v", app, err)
 		}
+	}
+}
+
+// Liars need not come in a row: each honest "still pending" sends the client on to another node, and the refusals are kept.
+func TestLiarsCannotRefuseAQuestionThatWasAcknowledged(t *testing.T) {
+	for _, c := range []struct{ nodes, liars, status int }{{40, 13, 404}, {40, 13, 422}, {40, 13, 402}, {7, 2, 429}} {
+		n := newNetwork(t)
+		acknowledged, pending, final := n.acknowledged("k"), n.acknowledged("k"), n.ended("k", true)
+		pending.Receipt = nil
+		refused := 0
+		const calls = 5
+		for range calls {
+			n.seen = nil
+			honest := func(w http.ResponseWriter, r *http.Request) {
+				n.mu.Lock()
+				windowOver := len(n.seen) > 2*c.nodes
+				n.mu.Unlock()
+				switch {
+				case r.Method == http.MethodPost:
+					says(acknowledged)(w, r)
+				case windowOver:
+					says(final)(w, r)
+				default:
+					time.Sleep(20 * time.Millisecond) // the wait's timeout
+					says(pending)(w, r)
+				}
+			}
+			nodes := slices.Concat(slices.Repeat([]http.HandlerFunc{honest}, c.nodes-c.liars), slices.Repeat([]http.HandlerFunc{fails(c.status)}, c.liars))
+			if _, err := n.client(nodes...).Decide(t.Context(), "kessa", "k", nil); client.StatusCode(err) == c.status {
+				refused++
+			}
+		}
+		if refused > 0 {
+			t.Errorf("%d liars of %d made Decide return %d for an acknowledged question, in %d calls of %d", c.liars, c.nodes, c.status, refused, calls)
+		}
+	}
+}
+
+// Operators who collude may well have neighbouring numbers, and AskAll takes its witnesses in the order of the list.
+func TestLiarsSideBySideCannotRefuseABatch(t *testing.T) {
+	n := newNetwork(t)
+	row := func(result client.RowResult) http.HandlerFunc {
+		return func(w http.ResponseWriter, _ *http.Request) {
+			_ = json.NewEncoder(w).Encode(client.BatchReply{Results: []client.RowResult{result}})
+		}
+	}
+	liar, honest := row(client.RowResult{Problem: &client.Problem{Status: 422}}), row(client.RowResult{Question: new(n.acknowledged("k"))})
+	c := n.clientWith(time.Minute, slices.Concat(slices.Repeat([]http.HandlerFunc{liar}, 13), slices.Repeat([]http.HandlerFunc{honest}, 27))...).From(-1)
+	const calls = 200
+	var turnedAway atomic.Int32
+	var asking sync.WaitGroup
+	for range calls {
+		asking.Go(func() {
+			if _, refused, _ := c.AskAll(t.Context(), []client.Row{{Contract: "kessa", Key: "k"}}); len(refused) > 0 {
+				turnedAway.Add(1)
+			}
+		})
+	}
+	if asking.Wait(); turnedAway.Load() > 1 {
+		t.Errorf("13 liars of 40 had a sound row refused in %d calls of %d", turnedAway.Load(), calls)
+	}
+}
+
+func TestAClientsOwnReadsNeverGoBackward(t *testing.T) {
+	n := newNetwork(t)
+	final, pending := n.ended("k", true), n.acknowledged("k")
+	pending.Receipt = nil
+	c := n.client(says(final), says(pending), says(final), says(final))
+	var statuses []string
+	for node := range 2 {
+		q, err := c.From(node).Get(t.Context(), final.ID)
+		if err != nil {
+			t.Fatal(err)
+		}
+		statuses = append(statuses, string(q.Status))
+	}
+	if got := strings.Join(statuses, ", "); got != "final, final" {
+		t.Errorf("one client read %s, though its verifier holds the proof", got)
+	}
+}
+
+func TestNoRefusalUndoesAProvedReceipt(t *testing.T) {
+	n := newNetwork(t)
+	r := request("k")
+	r.Text = record.NewText("We lay at anchor.", r, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))).Hash()
+	taken := n.acknowledged("k")
+	taken.Request, taken.Receipt = r.Digest().String(), client.ReceiptFor(r, n.prove(record.Statement{Receipt: new(r.Digest())}))
+	var asked atomic.Int32
+	busyAtFirst := func(w http.ResponseWriter, r *http.Request) {
+		if asked.Add(1) <= 3 {
+			fails(429)(w, r)
+		} else {
+			says(taken)(w, r)
+		}
+	}
+	c := n.clientInTurn(says(taken), busyAtFirst, busyAtFirst, busyAtFirst)
+	if _, err := c.Ask(t.Context(), "kessa", "k", nil, client.WithStatement("We lay at anchor.")); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestABatchGathersManyWitnessesAtOnce(t *testing.T) {
+	n := newNetwork(t)
+	var asked atomic.Int32
+	crowd := make(chan struct{})
+	refuses := func(w http.ResponseWriter, r *http.Request) {
+		switch turn := asked.Add(1); {
+		case turn == 5:
+			close(crowd)
+		case turn == 4: // It answers only once another has been asked beside it.
+			select {
+			case <-crowd:
+			case <-r.Context().Done():
+			}
+		}
+		_ = json.NewEncoder(w).Encode(client.BatchReply{Results: []client.RowResult{{Problem: &client.Problem{Status: 404}}}})
+	}
+	c := n.clientInTurn(slices.Repeat([]http.HandlerFunc{refuses}, 40)...)
+	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+	defer cancel()
+	if _, refused, err := c.AskAll(ctx, []client.Row{{Contract: "kessa", Key: "k"}}); err != nil || len(refused) != 1 || asked.Load() < 14 {
+		t.Errorf("%d nodes were asked: %v, %v", asked.Load(), refused, err)
 	}
 }

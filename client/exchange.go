@@ -20,7 +20,7 @@ import (
 const (
 	maxReply    = 64 << 20
 	maxEvent    = 256 << 10        // of a stream or a webhook
-	maxInFlight = 3                // nodes that one call is waiting on
+	maxInFlight = 3                // nodes that one call is waiting on, unless it needs witnesses
 	replyLimit  = 20 * time.Second // longer than an honest node takes to give up
 )
 
@@ -54,9 +54,11 @@ type call[T any] struct {
 	private      bool            // it is signed as a call, if the client has a key
 	hold         time.Duration   // how long an honest node may wait on purpose
 
-	check  func(*T) (proved bool, err error) // nil: believe anything
-	done   func(*T) bool                     // nil: the first reply that is believed will do
-	exists bool                              // it was acknowledged, so "not found" needs more nodes than could lie, however many
+	check   func(*T) (proved bool, err error) // nil: believe anything
+	done    func(*T) bool                     // nil: the first reply that is believed will do
+	word    func(*T) string                   // what witnesses must agree on, or "" if it is all proved; nil: one node will do
+	heed    func(node int, reply *T)          // sees each reply that is believed, one at a time; may be nil
+	patient bool                              // it waits for busy nodes
 }
 
 // get reads with the client's credentials.
@@ -184,12 +186,14 @@ func (k *call[T]) somewhere(ctx context.Context, c *Client) (_ *T, node int, _ e
 	defer cancel()
 
 	var (
-		outcomes = make(chan outcome, maxInFlight)
+		outcomes = make(chan outcome, maxInFlight+len(c.cfg.Nodes))
 		nodes    = tour{doubts: c.doubts, first: c.first}
-		refused  = refusals{}
+		agreed   = witnesses{}
+		refused  = witnesses{}
 		next     = time.NewTimer(0)
 		inFlight int
-		wanted   int // more witnesses to a refusal, who may be asked together
+		heard    int // the most witnesses that any word has had; so many more may be in flight
+		wanted   int // more witnesses, who may be asked together
 		hasty    int // attempts in a row that came back at once, and in vain
 		last     error
 	)
@@ -200,7 +204,7 @@ func (k *call[T]) somewhere(ctx context.Context, c *Client) (_ *T, node int, _ e
 			return nil, 0, gaveUp(ctx, last)
 
 		case <-next.C:
-			for n := max(1, wanted-inFlight); n > 0 && inFlight < maxInFlight; n-- {
+			for n := max(1, wanted); n > 0 && inFlight < maxInFlight+heard; n-- {
 				inFlight++
 				node := nodes.next()
 				attempts.Go(func() {
@@ -218,21 +222,33 @@ func (k *call[T]) somewhere(ctx context.Context, c *Client) (_ *T, node int, _ e
 			if _, forked := errors.AsType[*Fork](o.err); forked {
 				return nil, o.node, o.err
 			}
-			if o.err == nil && (k.done == nil || k.done(o.reply)) {
-				refused.disprove(c.doubts, o.node)
-				return o.reply, o.node, nil
-			}
 			if o.err != nil && ctx.Err() == nil {
 				last = o.err
 			}
-			if status := StatusCode(o.err); isRefusal(status) && refused.add(status, o.node) {
-				given := len(refused[status])
-				if wanted = k.needed(c, status) - given; wanted <= 0 {
-					problem, _ := errors.AsType[*Problem](o.err)
+			if o.err == nil && k.heed != nil {
+				k.heed(o.node, o.reply)
+			}
+			var given, needed int
+			switch problem, _ := errors.AsType[*Problem](o.err); {
+			case o.err == nil && (k.done == nil || k.done(o.reply)):
+				if given, needed = k.weigh(c, agreed, o.reply, o.node); given >= needed {
+					refused.disprove(c.doubts, o.node)
+					return o.reply, o.node, nil
+				}
+			case k.write != nil && len(agreed) > 0:
+				// Its receipt is proved, and no refusal can undo that.
+			case problem != nil && (isRefusal(problem.Status) || problem.Status == http.StatusTooManyRequests && !k.patient):
+				if given, needed = refused.addRefusal(problem, o.node), c.toRefuse(problem.Status); given >= needed {
 					return nil, o.node, problem
 				}
-				if hasty = 0; given == 1 {
-					wanted = 1 // one liar should not cost a call more than one request
+			}
+			if given > 0 {
+				// As many more are asked as have spoken, so one liar costs a call one request.
+				hasty, heard, wanted = 0, max(heard, given), min(given, needed-given-inFlight)
+				if inFlight >= needed-given+maxInFlight-1 { // Enough have been asked, unless some are silent.
+					wanted = needed - given
+					next.Reset(c.cfg.Patience)
+					continue
 				}
 			}
 			if hasty++; o.took > c.cfg.Patience/2 {
@@ -241,6 +257,14 @@ func (k *call[T]) somewhere(ctx context.Context, c *Client) (_ *T, node int, _ e
 			next.Reset(pause(hasty))
 		}
 	}
+}
+
+// weigh returns how many nodes have now given this reply's word, and how many must.
+func (k *call[T]) weigh(c *Client, agreed witnesses, reply *T, node int) (given, needed int) {
+	if k.word == nil || k.word(reply) == "" {
+		return 1, 1
+	}
+	return agreed.add(k.word(reply), node), c.toBelieve()
 }
 
 func gaveUp(ctx context.Context, last error) error {

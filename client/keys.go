@@ -59,14 +59,18 @@ type Keepers struct {
 	Keepers []int `json:"keepers" nullable:"false" minItems:"1" maxItems:"16" minimum:"0" maximum:"65535" doc:"Their numbers, each once."`
 }
 
-// Account returns who the client is, as one node reports it.
+// Account returns who the client is, as over a third of the nodes report it.
 func (c *Client) Account(ctx context.Context) (*Account, error) {
-	return get[Account]("account", "/v1/account").anywhere(ctx, c)
+	k := get[Account]("account", "/v1/account")
+	k.word = inFull
+	return k.anywhere(ctx, c)
 }
 
-// Keys lists the application's keys and tokens, as one node reports them.
+// Keys lists the application's keys and tokens, as over a third of the nodes report them.
 func (c *Client) Keys(ctx context.Context) ([]Key, error) {
-	list, err := get[KeyList]("keys", "/v1/keys").anywhere(ctx, c)
+	k := get[KeyList]("keys", "/v1/keys")
+	k.word = inFull
+	list, err := k.anywhere(ctx, c)
 	if err != nil {
 		return nil, err
 	}

@@ -8,7 +8,8 @@ import (
 	"time"
 )
 
-// Get returns a question as it stands, whatever its status.
+// Get returns a question as it stands, whatever its status. Over a third of the nodes
+// agree on an open question's status, contract and answer, so no liar can turn those back.
 func (c *Client) Get(ctx context.Context, id string) (*Question, error) {
 	return c.read(id, Now, 0).anywhere(ctx, c)
 }
@@ -26,8 +27,7 @@ func (c *Client) GetAt(ctx context.Context, node int, id string, until Until, ti
 func (c *Client) Wait(ctx context.Context, id string, until Until) (*Question, error) {
 	k := c.read(id, until, c.cfg.Patience)
 	k.done = func(q *Question) bool { return q.Reached(until) }
-	// Liars must not talk a client out of a question that was acknowledged.
-	k.exists = true
+	k.patient = true
 	q, err := k.anywhere(ctx, c)
 	if err == nil && q.Status == Undetermined {
 		err = fmt.Errorf("%w: %s", ErrUndetermined, q.Reason)
@@ -47,6 +47,12 @@ func (c *Client) read(id string, until Until, timeout time.Duration) *call[Quest
 			return false, fmt.Errorf("%w: a read has no receipt", ErrBadProof)
 		}
 		return c.believe(q, id)
+	}
+	k.word = func(q *Question) string {
+		if q.Status.Ended() {
+			return ""
+		}
+		return string(marshal([]any{q.Status, q.Contract, q.Owner, q.Request, q.Disputed, q.Answer, q.Award}))
 	}
 	return k
 }

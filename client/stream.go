@@ -11,20 +11,29 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 )
 
-var errQuiet = errors.New("nothing has happened for a while")
+// maxNotices bounds what [Client.Events] remembers between two results, to drop repeats.
+const maxNotices = 100_000
+
+var (
+	errTurnOver = errors.New("it is another node's turn")
+	eventID     = regexp.MustCompile(`^([0-9]{1,18})(?:-([0-9]{1,18})-([0-9]{1,9}))?$`)
+)
 
 // Stream yields every question that ends on the application's own contracts,
 // from the first whose Seq is above after: each once, in order, and proved if the
 // client has the network's key. Some may be undetermined. To resume, keep the
 // last Seq. Each proof names the owner's result before, so none can be left out.
 //
-// It moves to another node when one fails, lies, skips or goes quiet. It ends
-// when ctx does, when the nodes refuse it, or at a [Fork], with that as its one error.
+// It moves to another node when one fails, lies or skips, and otherwise after three
+// times Patience, so that none can hold it back. It ends when ctx does, when the
+// nodes refuse it, or at a [Fork], with that as its one error.
 func (c *Client) Stream(ctx context.Context, after uint64) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		last := after
@@ -49,28 +58,88 @@ func (c *Client) Stream(ctx context.Context, after uint64) iter.Seq2[Event, erro
 // With types, it yields only those.
 //
 // Results are proved as in [Client.Stream]. The other events are one node's
-// word, and a node could leave any event out, so keep books by Stream.
+// word, and a node could leave any event out, so keep books by Stream. To resume,
+// keep the ID of the last result: any other may be false.
 func (c *Client) Events(ctx context.Context, after string, types ...EventType) iter.Seq2[Event, error] {
-	names := make([]string, len(types))
-	for i, t := range types {
-		names[i] = string(t)
+	var names []string
+	if len(types) > 0 { // Results are fetched even if they are not wanted, since only they move the cursor.
+		for _, t := range slices.Concat(types, []EventType{EventFinal, EventUndetermined}) {
+			names = append(names, string(t))
+		}
 	}
 	return func(yield func(Event, error) bool) {
-		c.follow(ctx, cmp.Or(after, "0"), url.Values{"types": {strings.Join(names, ",")}}, nil, yield)
+		start, err := c.startOf(ctx, after)
+		if err != nil {
+			yield(Event{}, err)
+			return
+		}
+		last, notices := placeOf(start)[0], map[string]bool{} // since the last result
+		check := func(e *Event, _ uint64) error {
+			if e.Question.Status.Ended() && e.Seq <= last {
+				return fmt.Errorf("%w: result %d does not follow %d", ErrBadProof, e.Seq, last)
+			}
+			last = max(last, e.Seq)
+			return nil
+		}
+		c.follow(ctx, start, url.Values{"types": {strings.Join(names, ",")}}, check, func(e Event, err error) bool {
+			if err != nil {
+				return yield(e, err)
+			}
+			if e.Seq != 0 || len(notices) == maxNotices {
+				clear(notices)
+			}
+			name := fmt.Sprintf("%.64s %.32s %.32s", e.ID, e.Type, e.Question.ID)
+			unwanted := notices[name] || len(types) > 0 && !slices.Contains(types, e.Type)
+			notices[name] = true
+			return unwanted || yield(e, nil)
+		})
 	}
+}
+
+// startOf turns "now" into the earliest place that over a third of the nodes give
+// for it. So a liar can make events begin early, but cannot put them off.
+func (c *Client) startOf(ctx context.Context, after string) (start string, err error) {
+	if after != "now" {
+		return cmp.Or(after, "0"), nil
+	}
+	type page struct{ Next string }
+	k := get[page]("now", "/v1/events/page?after=now")
+	k.check = func(p *page) (bool, error) {
+		if !eventID.MatchString(p.Next) {
+			return false, fmt.Errorf("%w: %.64q is no event's id", ErrBadProof, p.Next)
+		}
+		return false, nil
+	}
+	k.heed = func(_ int, p *page) {
+		if start == "" || slices.Compare(placeOf(p.Next), placeOf(start)) < 0 {
+			start = p.Next
+		}
+	}
+	k.word, k.patient = answered, true
+	_, err = k.anywhere(ctx, c)
+	return start, err
+}
+
+// placeOf returns the three numbers by which ids are ordered. The first is the last result's seq.
+func placeOf(id string) []uint64 {
+	place := make([]uint64, 3)
+	for i, number := range strings.SplitN(id, "-", len(place)) {
+		place[i], _ = strconv.ParseUint(number, 10, 64) // The nodes will refuse what is no id.
+	}
+	return place
 }
 
 // A follower reads events from one node after another.
 type follower struct {
 	*Client
-	after string
+	after string // where it began, or its last result; no node's mere word moves it
 	query url.Values
-	check func(e *Event, previous uint64) error // may be nil
+	check func(e *Event, previous uint64) error
 }
 
 func (c *Client) follow(ctx context.Context, after string, query url.Values, check func(*Event, uint64) error, yield func(Event, error) bool) {
 	f := follower{c, after, query, check}
-	nodes, refused := tour{doubts: c.doubts, first: c.first}, refusals{}
+	nodes, refused := tour{doubts: c.doubts, first: c.first}, witnesses{}
 	var last error
 	for hasty := 0; ctx.Err() == nil; hasty++ {
 		x := Exchange{Op: "stream", Node: nodes.next(), Sent: time.Now()}
@@ -84,18 +153,19 @@ func (c *Client) follow(ctx context.Context, after string, query url.Values, che
 			yield(Event{}, fork)
 			return
 		}
-		if x.Status == http.StatusOK {
+		refusers := 0
+		if problem, ok := errors.AsType[*Problem](x.Err); ok && isRefusal(x.Status) {
+			refusers = refused.addRefusal(problem, x.Node)
+		} else if x.Status == http.StatusOK {
 			clear(refused)
-		} else if isRefusal(x.Status) && x.Status != http.StatusTooManyRequests {
-			refused.add(x.Status, x.Node)
 		}
 		switch {
 		case x.Err == nil:
 			return
-		case len(refused[x.Status]) >= new(call[Event]).needed(c, x.Status):
+		case refusers >= c.toRefuse(x.Status):
 			yield(Event{}, x.Err)
 			return
-		case errors.Is(x.Err, errQuiet):
+		case errors.Is(x.Err, errTurnOver):
 			hasty, last = 0, nil
 		case ctx.Err() == nil:
 			last = fmt.Errorf("%s: %w", c.cfg.Nodes[x.Node], x.Err)
@@ -107,13 +177,9 @@ func (c *Client) follow(ctx context.Context, after string, query url.Values, che
 
 // visit follows one node. Its error is nil only if take wants no more.
 func (f *follower) visit(ctx context.Context, node int, take func(Event) bool) (status int, err error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	// Heartbeats do not count, since a node that withholds results can send them.
-	patience := 3 * f.cfg.Patience
-	quiet := time.AfterFunc(patience, func() { cancel(errQuiet) })
-	defer quiet.Stop()
-
+	// Nothing makes a turn longer, since a node that withholds results can let them out one by one.
+	ctx, cancel := context.WithTimeoutCause(ctx, 3*f.cfg.Patience, errTurnOver)
+	defer cancel()
 	response, err := f.open(ctx, node)
 	if err != nil {
 		return 0, err
@@ -125,9 +191,6 @@ func (f *follower) visit(ctx context.Context, node int, take func(Event) bool) (
 	lines := bufio.NewScanner(response.Body)
 	lines.Buffer(nil, maxEvent)
 	for lines.Scan() {
-		if id, ok := bytes.CutPrefix(lines.Bytes(), []byte("id: ")); ok && f.after == "now" {
-			f.after = string(id) // The next node must begin where this one did.
-		}
 		data, ok := bytes.CutPrefix(lines.Bytes(), []byte("data:")) // An event is always one line.
 		if !ok {
 			continue
@@ -136,12 +199,12 @@ func (f *follower) visit(ctx context.Context, node int, take func(Event) bool) (
 		if err != nil {
 			return status, err
 		}
-		f.after = event.ID
-		quiet.Stop()
+		if event.Seq != 0 {
+			f.after = event.ID
+		}
 		if !take(event) {
 			return status, nil
 		}
-		quiet.Reset(patience)
 	}
 	return status, errors.Join(errors.New("the stream broke off"), context.Cause(ctx), lines.Err())
 }
@@ -164,7 +227,7 @@ func (f *follower) believe(data []byte) (event Event, err error) {
 		return event, fmt.Errorf("unreadable event: %w", err)
 	}
 	previous, err := checkEvent(f.verifier, &event)
-	if err == nil && f.check != nil {
+	if err == nil {
 		err = f.check(&event, previous)
 	}
 	return event, err

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -131,4 +132,64 @@ func TestAWebhookIsPaidExactlyOnce(t *testing.T) {
 			t.Errorf("%s: a payout of 5 is booked as %d", name, paid)
 		}
 	}
+}
+
+func TestOneNodeCannotThrottleAStream(t *testing.T) {
+	n := newNetwork(t)
+	var all []client.Event
+	for seq := range uint64(60) {
+		all = append(all, n.entry(seq+1))
+	}
+	const quiet = 3 * 200 * time.Millisecond // nine seconds by default
+	drips := func(w http.ResponseWriter, r *http.Request) {
+		after, _ := strconv.Atoi(r.FormValue("after"))
+		for _, event := range all[after:] {
+			data, _ := json.Marshal(event)
+			fmt.Fprintf(w, "data: %s\n\n", data)
+			w.(http.Flusher).Flush()
+			select {
+			case <-time.After(quiet / 2):
+			case <-r.Context().Done():
+				return
+			}
+		}
+	}
+	for name, first := range map[string]http.HandlerFunc{"control, it goes quiet": streams(all[0]), "it drips": drips} {
+		c := n.clientWith(quiet/3, first, streams(all...), streams(all...), streams(all...))
+		ctx, cancel := context.WithTimeout(t.Context(), 10*quiet)
+		got := 0
+		for _, err := range c.From(0).Stream(ctx, 0) {
+			if err == nil {
+				got++
+			}
+			if got == len(all) {
+				break
+			}
+		}
+		cancel()
+		if got < len(all) {
+			t.Errorf("%s: after ten times its patience the client has %d of the %d results that three honest nodes had all along", name, got, len(all))
+		}
+	}
+}
+
+func TestOneNodeCannotBlindEventsAtTheOthers(t *testing.T) {
+	n := newNetwork(t)
+	one := n.entry(1)
+	farAhead := client.Event{ID: "999999999-1-0", Type: client.EventParked, Question: client.Question{Status: client.Pending}}
+	honest := func(w http.ResponseWriter, r *http.Request) {
+		if r.FormValue("after") == "0" {
+			streams(one)(w, r)
+		} else {
+			streams()(w, r)
+		}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	for e := range n.client(streams(farAhead), honest, honest, honest).Events(ctx, "0") {
+		if e.Seq == 1 {
+			return
+		}
+	}
+	t.Errorf("after one event from a liar, %d visits to other nodes brought no result", len(n.seen)-1)
 }

@@ -32,7 +32,17 @@ type StatementList struct {
 	Statements []Statement `json:"statements"`
 }
 
-// Statements returns what the parties wrote about a question. Only they may read it.
+// textKept is what a node implies by acknowledging a request that has a text. The receipt
+// does not prove it, but among enough witnesses one is honest, and has been to the keepers.
+func textKept(r record.Request) func(*Question) string {
+	if r.Text == nil {
+		return nil
+	}
+	return func(*Question) string { return "kept" }
+}
+
+// Statements returns what the parties wrote about a question, as over a third of the
+// nodes report it. Only the parties may read it.
 func (c *Client) Statements(ctx context.Context, id string) ([]Statement, error) {
 	k := get[StatementList]("statements", "/v1/questions/"+url.PathEscape(id)+"/statements")
 	k.check = func(list *StatementList) (bool, error) {
@@ -45,6 +55,7 @@ func (c *Client) Statements(ctx context.Context, id string) ([]Statement, error)
 		}
 		return false, nil
 	}
+	k.word = inFull
 	list, err := k.anywhere(ctx, c)
 	if err != nil {
 		return nil, err

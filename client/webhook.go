@@ -98,13 +98,17 @@ func (c *Client) RemoveWebhookAt(ctx context.Context, node int, name string) err
 	return err
 }
 
-// aboutWebhooks names the validator in what it signs, so that the call is no good at another.
+// aboutWebhooks names the validator in what it signs, so that the call is no good at
+// another. The node is not asked for its number, since it could give another's.
 func aboutWebhooks[T any](ctx context.Context, c *Client, node int, method, path string, body []byte) (*T, error) {
-	status, err := c.StatusAt(ctx, node)
-	if err != nil {
+	if err := c.knows(node); err != nil {
 		return nil, err
 	}
-	k := get[T]("webhook", fmt.Sprintf("/v1/webhooks%s?validator=%d", path, status.Validator))
+	validator, named := c.cfg.Validators[c.cfg.Nodes[node]]
+	if !named {
+		return nil, fmt.Errorf("client: a call about a webhook needs the number of the validator at %s, in Config.Validators", c.cfg.Nodes[node])
+	}
+	k := get[T]("webhook", fmt.Sprintf("/v1/webhooks%s?validator=%d", path, validator))
 	k.method, k.body = method, body
 	for {
 		reply, err := k.once(ctx, c, node)

@@ -80,6 +80,7 @@ func (c *Client) ask(ctx context.Context, row Row, salt []byte) (*Question, erro
 		err := c.asked(q, r)
 		return err == nil && c.verifier != nil, err
 	}
+	k.word = textKept(r)
 	return k.anywhere(ctx, c)
 }
 
@@ -185,6 +186,7 @@ func (c *Client) Appeal(ctx context.Context, id, key, reason string, links ...st
 		_, err := c.believe(q, id)
 		return err == nil && c.verifier != nil, err
 	}
+	k.word = textKept(r)
 	return k.anywhere(ctx, c)
 }
 

@@ -3,14 +3,20 @@ package e2e
 import (
 	"bufio"
 	"encoding/csv"
+	"encoding/json"
 	"fmt"
+	"io"
+	"log"
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -23,7 +29,8 @@ import (
 func TestApplications(t *testing.T) {
 	sideBySide(t)
 	together(t, start(t), map[string]func(lab){
-		"Brightwater books each payout once, however it is killed": brightwaterIsKilled,
+		"Brightwater books each payout once, however it is killed": func(l lab) { brightwaterIsKilled(l, "bw", l.brightwater()) },
+		"and while a node lies too":                                brightwaterIsKilledAndLiedTo,
 		"Brightwater's own samples":                                brightwaterSamples,
 		"a webhook and a stream outlast their node":                nodeIsKilledUnderItsReaders,
 		"an appeal is sent again after the end":                    appealIsSentAgain,
@@ -32,15 +39,15 @@ func TestApplications(t *testing.T) {
 }
 
 // brightwater builds the example, and returns a maker of its commands.
-func (l lab) brightwater() func(args ...string) *exec.Cmd {
+func (l lab) brightwater(flags ...string) func(args ...string) *exec.Cmd {
 	dir := l.TempDir()
 	binary := filepath.Join(dir, "brightwater")
 	if out, err := exec.Command("go", "build", "-o", binary, "../examples/brightwater").CombinedOutput(); err != nil {
 		l.Fatalf("%v\n%s", err, out)
 	}
 	return func(args ...string) *exec.Cmd {
-		flags := []string{"-network", filepath.Join(l.Cluster.Dir, dev.File), "-books", filepath.Join(dir, "books")}
-		return exec.CommandContext(l.ctx, binary, append(flags, args...)...)
+		usual := []string{"-network", filepath.Join(l.Cluster.Dir, dev.File), "-books", filepath.Join(dir, "books")}
+		return exec.CommandContext(l.ctx, binary, slices.Concat(usual, flags, args)...)
 	}
 }
 
@@ -65,11 +72,14 @@ func brightwaterSamples(l lab) {
 	out, err := follow.StdoutPipe()
 	l.check(err)
 	l.check(follow.Start())
-	first, _ := bufio.NewReader(out).ReadString('\n')
+	var booked string // It has the results of the other tests on this network too.
+	for lines := bufio.NewScanner(out); !strings.Contains(booked, "acme-freight") && lines.Scan(); {
+		booked = lines.Text()
+	}
 	follow.Process.Kill()
 	follow.Wait()
-	if !strings.HasPrefix(first, "watch:") || !strings.HasSuffix(first, "on acme-freight: pay 250000\n") {
-		l.Fatalf("with no claim filed, it booked %q", first)
+	if !strings.HasPrefix(booked, "watch:") || !strings.HasSuffix(booked, "on acme-freight: pay 250000") {
+		l.Fatalf("with no claim filed, it booked %q", booked)
 	}
 	l.expectOutput(brightwater("claim", "../examples/brightwater/claims.csv"), 0, "3 claims")
 	l.expectOutput(brightwater("pay"), 0, "blue-gull: pay 40000", "blue-gull: pay 0 (already_paid)", "dory-lines: pay 0 (outside_cover)")
@@ -77,13 +87,72 @@ func brightwaterSamples(l lab) {
 	// The books hear of a claim only after their cursor has passed its result.
 	late := filepath.Join(l.TempDir(), "late.csv")
 	l.check(os.WriteFile(late, []byte("claim,policy,incident,statement\nBW-1040,corvid-steel,,\n"), 0o600))
-	l.expectOutput(brightwater("claim", late), 0, "BW-1040 on corvid-steel: pay 0")
+	l.expectOutput(brightwater("claim", late), 0, "1 claims")
 	l.expectOutput(brightwater("pay"), 0, "")
+	if report, err := brightwater("report").Output(); strings.Count(string(report), "BW-1040,corvid-steel,final,0,") != 1 {
+		l.Errorf("the books say (%v):\n%s", err, report)
+	}
 }
 
-func brightwaterIsKilled(l lab) {
+func brightwaterIsKilledAndLiedTo(l lab) {
+	var lies atomic.Int64
+	target, _ := url.Parse(l.Info.Nodes[0].URL)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
+	proxy.ErrorLog = log.New(io.Discard, "", 0)
+	liar := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		proxy.ServeHTTP(&twister{ResponseWriter: w, twist: twists[int(lies.Add(1))%len(twists)]}, r)
+	}))
+	defer liar.Close()
+	info := l.Info
+	info.Nodes = slices.Clone(info.Nodes)
+	info.Nodes[0].URL = liar.URL
+	file := filepath.Join(l.TempDir(), "network.json")
+	text, _ := json.Marshal(info)
+	l.check(os.WriteFile(file, text, 0o600))
+
+	brightwaterIsKilled(l, "lied-to", l.brightwater("-network", file))
+	l.Logf("the liar twisted %d replies", lies.Load())
+}
+
+// twists are what a lying node does to each line of a true reply, be it of a batch or a stream.
+var twists = []func(line string) string{
+	func(line string) string { return strings.ReplaceAll(line, `"paid":`, `"paid":9`) },
+	func(line string) string { return strings.ReplaceAll(line, `"status":"final"`, `"status":"pending"`) },
+	func(line string) string { return line + line },
+	func(line string) string { // It withholds the payouts, and keeps the rest.
+		return regexp.MustCompile(`data: .*"paid":[1-9].*`).ReplaceAllString(line, "")
+	},
+	func(line string) string { // It refuses each row that the network took.
+		return strings.ReplaceAll(line, `,"question":{`, `,"problem":{"status":422},"ignored":{`)
+	},
+}
+
+type twister struct {
+	http.ResponseWriter
+	twist   func(string) string
+	partial string
+}
+
+func (t *twister) WriteHeader(status int) {
+	t.Header().Del("Content-Length")
+	t.ResponseWriter.WriteHeader(status)
+}
+
+func (t *twister) Write(data []byte) (int, error) {
+	t.partial += string(data)
+	for line := range strings.Lines(t.partial) {
+		if strings.HasSuffix(line, "\n") {
+			t.partial = t.partial[len(line):]
+			io.WriteString(t.ResponseWriter, t.twist(line))
+		}
+	}
+	return len(data), http.NewResponseController(t.ResponseWriter).Flush()
+}
+
+// brightwaterIsKilled starts the names of its policies and claims with a prefix of its own.
+func brightwaterIsKilled(l lab, prefix string, brightwater func(...string) *exec.Cmd) {
 	const policies, claims = 20, 60
-	brightwater := l.brightwater()
 	policyRows := "policy,port,threshold_hours,payout,cover,sites,from,until,watch\nstray,\"kessa,48,100,150,,,,\nsiteless,kessa,48,100,150,,,,\n"
 	claimRows := "claim,policy,incident,statement\nlost,no-such-policy,,\nshort,bw-0\n"
 	for i := range policies {
@@ -93,6 +162,8 @@ func brightwaterIsKilled(l lab) {
 		claimRows += fmt.Sprintf("claim-%d,bw-%d,,\n", i, i%policies)
 	}
 	claimRows += "claim-0,bw-1,,\nclaim-1,bw-1,,\n" // a clash, and a mere repeat
+	ours := strings.NewReplacer("bw-", prefix+"-", "claim-", prefix+"-claim-")
+	policyRows, claimRows = ours.Replace(policyRows), ours.Replace(claimRows)
 	policyFile, claimFile := filepath.Join(l.TempDir(), "policies.csv"), filepath.Join(l.TempDir(), "claims.csv")
 	l.check(os.WriteFile(policyFile, []byte(policyRows), 0o600))
 	l.check(os.WriteFile(claimFile, []byte(claimRows), 0o600))
@@ -133,16 +204,17 @@ func brightwaterIsKilled(l lab) {
 	rows, err := csv.NewReader(strings.NewReader(string(report))).ReadAll()
 	l.check(err)
 	booked, decided := map[string]string{}, map[string]string{}
-	for _, row := range rows[1:] {
+	rows = slices.DeleteFunc(rows, func(row []string) bool { return !strings.HasPrefix(row[1], prefix+"-") })
+	for _, row := range rows {
 		booked[row[4]] = row[3]
 	}
 	for i := range policies {
-		for q, err := range l.Client.Claims(l.ctx, fmt.Sprint("bw-", i), client.Filter{PageSize: 2}) {
+		for q, err := range l.Client.Claims(l.ctx, fmt.Sprint(prefix, "-", i), client.Filter{PageSize: 2}) {
 			l.check(err)
 			decided[q.ID] = fmt.Sprint(q.Paid)
 		}
 	}
-	if len(rows[1:]) != claims || len(decided) != claims || !maps.Equal(booked, decided) {
+	if len(rows) != claims || len(decided) != claims || !maps.Equal(booked, decided) {
 		l.Errorf("the network decided %v, and the books say:\n%s", decided, report)
 	}
 }

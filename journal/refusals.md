@@ -19,3 +19,5 @@ the first time that it is caught. An honest node that was busy is passed over to
 **Weak.** A client with no memory, such as one run of the command line, still meets two false 429s one time in nine. So
 does each client once a minute, until it has caught the liars again. The lab's `deceive` makes up acknowledgements and results, not
 refusals, so this is tested only against scripted nodes, in both SDKs. Rows of a batch wait out any 429, and cast no doubt.
+
+**Since then,** the limit of eight has gone: see [D9](bugs/D9-liars-fake-a-refusal.md).

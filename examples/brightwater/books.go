@@ -23,7 +23,8 @@ var (
 	allClaims    = []byte("claims")   // question id → claim
 	unsentClaims = []byte("unsent")   // the same, until it has a receipt
 	openClaims   = []byte("open")     // the same, until it has ended; its sequence is the cursor
-	outcomes     = []byte("outcomes") // 1, 2, 3, … → outcome; only ever appended to
+	endedClaims  = []byte("ended")    // question id → seq
+	outcomes     = []byte("outcomes") // seq → outcome; only ever appended to
 )
 
 // An outcome is a payout, if it is final and has paid something. It keeps its
@@ -39,7 +40,7 @@ func openBooks(file string) (*books, error) {
 		return nil, fmt.Errorf("open %s (is another brightwater using it?): %w", file, err)
 	}
 	return &books{db}, db.Update(func(tx *bbolt.Tx) error {
-		for _, name := range [][]byte{allClaims, unsentClaims, openClaims, outcomes} {
+		for _, name := range [][]byte{allClaims, unsentClaims, openClaims, endedClaims, outcomes} {
 			if _, err := tx.CreateBucketIfNotExists(name); err != nil {
 				return err
 			}
@@ -56,7 +57,10 @@ func (b *books) enter(claims []claim) (clashes map[int]error, err error) {
 			id, value := []byte(c.ID), encode(c)
 			switch earlier := tx.Bucket(allClaims).Get(id); {
 			case earlier == nil:
-				err = errors.Join(err, tx.Bucket(allClaims).Put(id, value), tx.Bucket(unsentClaims).Put(id, value), tx.Bucket(openClaims).Put(id, value))
+				err = errors.Join(err, tx.Bucket(allClaims).Put(id, value), tx.Bucket(unsentClaims).Put(id, value))
+				if tx.Bucket(endedClaims).Get(id) == nil { // Otherwise it was asked long ago, and is booked already.
+					err = errors.Join(err, tx.Bucket(openClaims).Put(id, value))
+				}
 			case !bytes.Equal(earlier, value):
 				clashes[i] = fmt.Errorf("another claim has the reference %q", c.Reference)
 			}
@@ -94,15 +98,11 @@ func (b *books) standing() (cursor uint64, open map[string]claim, err error) {
 }
 
 // close is why each payout is written exactly once. One transaction writes it,
-// closes the claim and moves the cursor, so a crash leaves all three or none.
-func (b *books) close(c claim, entry client.Event) error {
+// closes its claim and moves the cursor, so a crash leaves all three or none.
+func (b *books) close(o outcome, seq uint64) error {
 	return b.Update(func(tx *bbolt.Tx) error {
-		id, open := []byte(c.ID), tx.Bucket(openClaims)
-		n, err := tx.Bucket(outcomes).NextSequence()
-		return errors.Join(err,
-			tx.Bucket(outcomes).Put(binary.BigEndian.AppendUint64(nil, n), encode(outcome{c.Reference, entry.Question})),
-			open.Delete(id), tx.Bucket(unsentClaims).Delete(id),
-			open.SetSequence(max(open.Sequence(), entry.Seq)))
+		id, place, open := []byte(o.Question.ID), binary.BigEndian.AppendUint64(nil, seq), tx.Bucket(openClaims)
+		return errors.Join(tx.Bucket(outcomes).Put(place, encode(o)), tx.Bucket(endedClaims).Put(id, place), open.Delete(id), open.SetSequence(seq))
 	})
 }
 

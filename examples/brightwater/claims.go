@@ -68,17 +68,9 @@ func (o *office) send(ctx context.Context) (refused map[string]error, err error)
 		for _, c := range some {
 			rows = append(rows, c.question())
 		}
-		questions, failures, err := o.network.AskAll(ctx, rows)
+		_, failures, err := o.network.AskAll(ctx, rows)
 		if err != nil {
 			return nil, err
-		}
-		for i, q := range questions {
-			// If it was asked long ago, its result may lie behind the cursor.
-			if q != nil && q.Status.Ended() {
-				if err := o.book(some[i], client.Event{Question: *q}); err != nil {
-					return nil, err
-				}
-			}
 		}
 		for _, f := range failures {
 			c := some[f.Row-1]
@@ -94,6 +86,7 @@ func (o *office) send(ctx context.Context) (refused map[string]error, err error)
 
 // pay follows the network's results from where the books stop. The stream
 // proves each result and its place, so no node can add one or leave one out.
+// Every one is booked, whoever asked it, and nothing is booked by any other way.
 func (o *office) pay(ctx context.Context, forEver bool) error {
 	refused, err := o.send(ctx)
 	if err != nil {
@@ -110,16 +103,10 @@ func (o *office) pay(ctx context.Context, forEver bool) error {
 		if err != nil {
 			return err
 		}
-		c, filed := open[entry.Question.ID]
-		if q := entry.Question; q.App == client.Watcher {
-			c = claim{ID: q.ID, Reference: "watch:" + q.Key, Policy: q.Contract}
-		} else if !filed {
-			continue
-		}
-		if err := o.book(c, entry); err != nil {
+		if err := o.book(entry); err != nil {
 			return err
 		}
-		delete(open, c.ID)
+		delete(open, entry.Question.ID)
 		if len(open) == 0 && !forEver {
 			break
 		}
@@ -127,8 +114,9 @@ func (o *office) pay(ctx context.Context, forEver bool) error {
 	return nil
 }
 
-func (o *office) book(c claim, entry client.Event) error {
-	if err := o.books.close(c, entry); err != nil {
+func (o *office) book(entry client.Event) error {
+	c := outcome{Reference: o.referenceOf(entry.Question), Question: entry.Question}
+	if err := o.books.close(c, entry.Seq); err != nil {
 		return err
 	}
 	switch q := entry.Question; {
@@ -140,4 +128,15 @@ func (o *office) book(c claim, entry client.Event) error {
 		fmt.Printf("%s on %s: undetermined (%s); a person must look at it\n", c.Reference, q.Contract, q.Reason)
 	}
 	return nil
+}
+
+// referenceOf names a claim by its key, and by who asked it if that was not the office.
+func (o *office) referenceOf(q client.Question) string {
+	switch q.App {
+	case o.app:
+		return q.Key
+	case client.Watcher:
+		return "watch:" + q.Key
+	}
+	return q.App + ":" + q.Key
 }

@@ -18,7 +18,6 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/cli"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -117,7 +116,6 @@ func TestVerifyRefusesAFileThatSaysSomethingFalse(t *testing.T) {
 }
 
 func TestALiarCannotChooseWhichTokenIsRevoked(t *testing.T) {
-	known.Bug(t, "D11")
 	for _, by := range []string{"name", "public key"} {
 		n := newNetwork(t)
 		leaked, leakedKey, err := n.client().NewToken(t.Context(), "leaked", []string{"read"}, time.Time{})
@@ -144,7 +142,6 @@ func TestALiarCannotChooseWhichTokenIsRevoked(t *testing.T) {
 }
 
 func TestAnErasureThatIsConfirmedErases(t *testing.T) {
-	known.Bug(t, "D16")
 	n := newNetwork(t)
 	check(t, n.client().Create(t.Context(), "port_closure", client.Policy{ID: "other", Params: []byte(kessa)}))
 	q, err := n.client().Ask(t.Context(), "kessa", "k", nil, client.WithStatement("Our cook fell ill."))
@@ -171,7 +168,6 @@ func TestAnErasureThatIsConfirmedErases(t *testing.T) {
 
 // This is the last step of e2e's brightwaterSamples, with one lying node.
 func TestBrightwaterBooksEveryClaimThatItFiled(t *testing.T) {
-	known.Bug(t, "D20")
 	program := filepath.Join(t.TempDir(), "brightwater")
 	if out, err := exec.Command("go", "build", "-o", program, "../../examples/brightwater").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)

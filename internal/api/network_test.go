@@ -59,6 +59,7 @@ type network struct {
 	secrets []seal.Secret
 	nodes   []*node
 	urls    []string
+	numbers map[string]int // of the validators at the URLs that have webhooks
 
 	mu     sync.Mutex // guards the log and every node
 	log    []hall.Block
@@ -73,7 +74,7 @@ func newNetwork(t testing.TB) *network {
 	check(t, err)
 	agreed := hall.DefaultConfig(make([]hall.Member, validators))
 	agreed.Applications = []record.Application{{Name: "acme", Key: public, Allowance: 100, Admin: true}}
-	n := &network{t: t, key: key, group: group, secrets: secrets, seals: map[uint64]seal.Signature{}, says: answer, config: api.Config{
+	n := &network{t: t, key: key, group: group, secrets: secrets, seals: map[uint64]seal.Signature{}, numbers: map[string]int{}, says: answer, config: api.Config{
 		Network: record.Network{1}, PublicKey: group.Key,
 	}}
 	n.epoch = &epoch.Epoch{Hall: agreed, Validators: slices.Repeat([]epoch.Validator{{Key: public}}, validators)}
@@ -138,7 +139,7 @@ func (p pipe) Write(frames ...[]byte) error {
 func (n *network) client() *client.Client { return n.clientFor("acme", n.key) }
 
 func (n *network) clientFor(app string, key ed25519.PrivateKey) *client.Client {
-	c, err := client.New(client.Config{Nodes: n.urls, App: app, Key: key, Network: n.config.Network.String(), PublicKey: n.group.Key.String()})
+	c, err := client.New(client.Config{Nodes: n.urls, Validators: n.numbers, App: app, Key: key, Network: n.config.Network.String(), PublicKey: n.group.Key.String()})
 	check(n.t, err)
 	return c.From(0)
 }
@@ -466,7 +467,9 @@ func (n *network) withWebhooks(v int) int {
 	n.t.Cleanup(running.Wait)
 	config := n.nodes[v].config
 	config.Webhooks = board
-	return n.serve(api.New(config, n.nodes[v]))
+	at := n.serve(api.New(config, n.nodes[v]))
+	n.numbers[n.urls[at]] = v
+	return at
 }
 
 func proxy(to string) *httputil.ReverseProxy {

@@ -70,6 +70,7 @@ func (r *remote) readDev() error {
 	for _, node := range info.Nodes {
 		c.Nodes = append(c.Nodes, node.URL)
 	}
+	c.Validators = dev.Numbered(c.Nodes)
 	return nil
 }
 
@@ -105,7 +106,10 @@ type session struct {
 
 // online completes a command that talks to a network.
 func online(cmd *cobra.Command, run func(ctx context.Context, s session, args []string) error) *cobra.Command {
-	var r remote
+	return new(remote).online(cmd, run)
+}
+
+func (r *remote) online(cmd *cobra.Command, run func(ctx context.Context, s session, args []string) error) *cobra.Command {
 	r.flags(cmd)
 	cmd.ValidArgsFunction = r.completeArgs
 	cmd.Long = cmp.Or(cmd.Long, cmd.Short+".") + "\n" + exitCodes

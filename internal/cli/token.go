@@ -3,6 +3,8 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"strings"
@@ -77,11 +79,14 @@ func tokenRevokeCommand() *cobra.Command {
 		Short: "End a token or a key, at every node",
 		Args:  cobra.ExactArgs(1),
 	}, func(ctx context.Context, s session, args []string) error {
+		if public, err := hex.DecodeString(args[0]); err == nil && len(public) == ed25519.PublicKeySize {
+			return s.revoke(ctx, client.Key{PublicKey: hex.EncodeToString(public)})
+		}
 		keys, err := s.Keys(ctx)
 		if err != nil {
 			return err
 		}
-		keys = slices.DeleteFunc(keys, func(k client.Key) bool { return k.Name != args[0] && k.PublicKey != args[0] })
+		keys = slices.DeleteFunc(keys, func(k client.Key) bool { return k.Name != args[0] })
 		if len(keys) != 1 {
 			return fmt.Errorf("%d keys go by %q; `tallyhall token list` gives their public keys", len(keys), args[0])
 		}

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 
@@ -21,9 +22,20 @@ func webhookCommand() *cobra.Command {
 
 // atOneNode completes a command about webhooks, each of which lives at one node.
 func atOneNode(cmd *cobra.Command, run func(ctx context.Context, s session, node int, args []string) error) *cobra.Command {
-	var node int
+	var r remote
+	var node, validator int
 	cmd.Flags().IntVar(&node, "at", 0, "which of the nodes, counting from 0")
-	return online(cmd, func(ctx context.Context, s session, args []string) error {
+	cmd.Flags().IntVar(&validator, "validator", 0, "with --node, that node's number among the validators, as its operator or the founders give it")
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
+		if named := len(r.config.Nodes) > 0; named != cmd.Flags().Changed("validator") {
+			return misused(cmd, errors.New("--node and --validator go together, so that no node can pass the call on to another"))
+		}
+		if node >= 0 && node < len(r.config.Nodes) {
+			r.config.Validators = map[string]int{r.config.Nodes[node]: validator}
+		}
+		return nil
+	}
+	return r.online(cmd, func(ctx context.Context, s session, args []string) error {
 		if node < 0 || node >= s.NodeCount() {
 			return misused(cmd, fmt.Errorf("--at is from 0 to %d", s.NodeCount()-1))
 		}

@@ -9,3 +9,14 @@
 **Test.** `TestNoReadShowsAStatusGoingBackward`.
 
 **Cost.** Both take a block or two longer. On a halted log there is no search, and the overview has its counts and its latest results, but no open questions.
+
+## Within one client
+
+With one liar, a client read `final` and then `pending`, since an open status was one node's word. In all three SDKs, `get` and `wait` now believe an open question's status, contract and answer
+only when over a third of their nodes give the same. One of those is honest, so a liar can neither turn a status back nor run it ahead.
+
+**Tests.** `TestAClientsOwnReadsNeverGoBackward`, and the cases "get" and "wait until accepted" of [sdk/lies.json](../../sdk/lies.json).
+
+**Cost.** With four nodes such a read takes two requests, and with 400 it takes 134. Waiting for the end costs no more. The benchmark's clients set `TakeOneWord`, and send what they did before.
+
+**Left.** A list, and the open question that comes beside a receipt, are still one node's word.

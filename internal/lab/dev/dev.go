@@ -70,6 +70,15 @@ type Info struct {
 	Nodes         []Node   `json:"nodes"`
 }
 
+// Numbered returns the number of the validator at each of a cluster's URLs.
+func Numbered(urls []string) map[string]int {
+	numbers := map[string]int{}
+	for v, url := range urls {
+		numbers[url] = v
+	}
+	return numbers
+}
+
 // A Node is one validator of a cluster, as it was first started.
 type Node struct {
 	URL     string   `json:"url"`
@@ -225,7 +234,7 @@ func (d *Dev) start(ctx context.Context) (err error) {
 	if err := c.WaitReady(ctx); err != nil {
 		return err
 	}
-	d.Client, err = client.New(client.Config{Nodes: c.URLs(), App: c.App.Name, Key: c.App.Key, Network: d.Info.Network, PublicKey: d.Info.PublicKey})
+	d.Client, err = client.New(client.Config{Nodes: c.URLs(), Validators: Numbered(c.URLs()), App: c.App.Name, Key: c.App.Key, Network: d.Info.Network, PublicKey: d.Info.PublicKey})
 	if err != nil {
 		return err
 	}

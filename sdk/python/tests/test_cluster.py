@@ -22,7 +22,7 @@ NOW = datetime.now(UTC)
 
 def connect(dev: Any, **credentials: Any) -> Tallyhall:
     nodes = [node["url"] for node in dev["nodes"]] + ["http://127.0.0.1:1"]
-    return Tallyhall(nodes, network=dev["network"], public_key=dev["public_key"], **credentials)
+    return Tallyhall(nodes, network=dev["network"], public_key=dev["public_key"], validators={nodes[0]: 0}, **credentials)
 
 
 @pytest.fixture

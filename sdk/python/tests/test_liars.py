@@ -1,11 +1,14 @@
 """The client against nodes that lie, stall or fork."""
 
 import json
+import re
 import threading
+import time
 from base64 import b64encode
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from datetime import UTC, datetime
 from itertools import count, islice
+from pathlib import Path
 from typing import Any
 
 import cbor2
@@ -15,7 +18,7 @@ from py_arkworks_bls12381 import G1Point, G2Point, Scalar
 from standardwebhooks.webhooks import Webhook
 from test_vectors import VECTORS
 
-from tallyhall import BadProofError, ForkError, GaveUpError, RefusedError, Tallyhall, UndeterminedError
+from tallyhall import BadProofError, ForkError, GaveUpError, RefusedError, Row, Tallyhall, UndeterminedError
 from tallyhall.signing import Kind, Request, hash_of
 from tallyhall.verifier import SUITE
 
@@ -120,3 +123,111 @@ def test_a_webhooks_id_is_that_of_its_result() -> None:
     deliver("9")  # control
     with pytest.raises(BadProofError):
         deliver("9001")
+
+
+@pytest.mark.parametrize("status", [404, 422])
+def test_13_liars_of_40_cannot_end_the_wait_for_an_acknowledged_question(status: int) -> None:
+    asked = count()
+    pending = {name: value for name, value in FINAL.items() if name != "proof"} | {"status": "pending", "paid": 0}
+
+    def reply(request: httpx.Request) -> httpx.Response:
+        if int(request.url.host[1:]) < 13:
+            return httpx.Response(status)
+        time.sleep(0.02)
+        return httpx.Response(200, json=FINAL if next(asked) > 80 else pending)
+
+    assert client(reply, 40, patience=0.02).wait(FINAL["id"]).paid == FINAL["paid"]
+
+
+def test_one_node_cannot_throttle_a_stream() -> None:
+    def drip() -> Iterator[bytes]:
+        for index in range(2000):
+            time.sleep(0.01)
+            notice = LIES["replies"]["a notice from far ahead"]["events"][0] | {"id": f"0-1-{index}"}
+            yield f"data: {json.dumps(notice)}\n\n".encode()
+        pytest.fail("the client never left")
+
+    honest = httpx.Response(200, text=f"data: {json.dumps({'question': FINAL})}\n\n")
+    assert ids(client(in_turn(httpx.Response(200, content=drip()), honest), patience=0.1).events())[-1] == "9"
+
+
+def test_a_node_is_not_asked_whose_webhooks_it_has() -> None:
+    with pytest.raises(ValueError, match="number of the validator"):
+        client(lambda request: httpx.Response(200, json={"validator": 1})).remove_webhook("http://n0", "books")
+
+
+# The lies that every SDK must see through.
+
+PARTS = {
+    "$undetermined": UNDETERMINED,
+    "$final": FINAL,
+    "$receipt": VECTORS["receipts"][1],
+    "$id": FINAL["id"],
+    "$request": FINAL["request"],
+}
+LIES = json.loads(re.sub(r'"(\$\w+)"', lambda m: json.dumps(PARTS[m[1]]), (Path(__file__).parents[2] / "lies.json").read_text()))
+ROW = Row(FINAL["contract"], FINAL["key"], FINAL["args"], FINAL["metadata"], FINAL["links"], VECTORS["requests"][1]["text"])
+
+
+def scripted(script: Any, request: httpx.Request) -> httpx.Response:
+    if request.url.path != "/v1/events":
+        return httpx.Response(script.get("status", 200), json=script["body"])
+    known, after = ["0", *(event["id"] for event in script["events"])], request.url.params["after"]
+    events = script["events"][known.index(after) :] if after in known else []
+    return httpx.Response(200, text="".join(f"data: {json.dumps(event)}\n\n" for event in events))
+
+
+def ids(stream: Iterator[Any]) -> list[str]:
+    got: list[str] = []
+    while "9" not in got:
+        item = next(stream)
+        got.append(str(getattr(item, "seq", item.id)))
+    return got
+
+
+def status(reply: Any) -> list[str]:
+    question = getattr(reply, "question", reply)
+    return [question.status, question.contract]
+
+
+CALLS: dict[str, Callable[[Tallyhall], list[Any]]] = {
+    "get": lambda hall: status(hall.get(FINAL["id"])),
+    "wait": lambda hall: status(hall.wait(FINAL["id"])),
+    "wait until accepted": lambda hall: status(hall.wait(FINAL["id"], "accepted")),
+    "ask": lambda hall: status(hall.ask(**vars(ROW))),
+    "ask all": lambda hall: status(hall.ask_all([ROW])[0]),
+    "keys": lambda hall: [key["name"] for key in hall.keys()],  # noqa: SIM118
+    "statements": lambda hall: [statement.get("text", "") for statement in hall.statements(FINAL["id"])],
+    "stream": lambda hall: ids(hall.stream()),
+    "events": lambda hall: ids(hall.events()),
+    "events from now": lambda hall: ids(hall.events("now")),
+}
+
+
+@pytest.mark.parametrize("case", LIES["cases"], ids=lambda case: f"{case['call']}: {case['lie']}")
+def test_the_lies_that_every_sdk_must_see_through(case: dict[str, str]) -> None:
+    asked: dict[str, int] = {}
+    lock = threading.Lock()
+
+    def reply(request: httpx.Request) -> httpx.Response:
+        with lock:
+            place = asked.setdefault(request.url.host, len(asked))
+        return scripted(LIES["replies"][case["lie" if place < 2 else "truth"]], request)
+
+    try:
+        words = CALLS[case["call"]](client(reply, patience=60))
+    except RefusedError as refusal:
+        words = [refusal.code]
+    assert " ".join(words) == case["want"]
+    assert len(asked) > 2
+
+
+def test_a_row_of_a_batch_is_refused_by_over_a_third_of_many_nodes() -> None:
+    asked = set()
+
+    def refuse(request: httpx.Request) -> httpx.Response:
+        asked.add(request.url.host)
+        return scripted(LIES["replies"]["row refused"], request)
+
+    assert isinstance(client(refuse, 40, patience=60).ask_all([ROW])[0], RefusedError)
+    assert 14 <= len(asked) <= 17

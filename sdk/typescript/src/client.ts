@@ -1,9 +1,9 @@
 import { BadProofError, RefusedError, UndeterminedError } from "./errors.js";
 import { Office } from "./office.js";
-import { backoff, Refusals, sleep, type Call } from "./nodes.js";
+import { backoff, enough, inFull, sleep, Witnesses, type Call } from "./nodes.js";
 import { bytes, fitting, part, Session, type Config } from "./session.js";
 import { digest, questionId, textHash, worn, type Request } from "./signing.js";
-import { follow, type EventOptions, type StreamOptions } from "./stream.js";
+import { events, follow, type EventOptions, type StreamOptions } from "./stream.js";
 import type * as api from "./types.js";
 import type { Acknowledged, CallOptions, Ended, Final, Open, Question, Reported, Row } from "./types.js";
 import { hasEnded, type Verifier } from "./verifier.js";
@@ -14,6 +14,10 @@ const maxBatchBytes = 1 << 20;
 /** What became of one row of a batch. Rows count from 1. */
 export type RowResult =
   { row: number; question: Acknowledged; error?: undefined } | { row: number; question?: undefined; error: Error };
+
+/** What witnesses must agree on, so that no liar can turn a question back or move it to another contract. */
+const unproved = (q: Question) =>
+  hasEnded(q) ? undefined : inFull([q.status, q.contract, q.owner, q.request, q.disputed, q.answer, q.award]);
 
 /** Knows several nodes, and relies on none of them. Every write is safe to repeat. */
 export class Tallyhall extends Office {
@@ -44,15 +48,25 @@ export class Tallyhall extends Office {
   async askAll(rows: Row[], options?: CallOptions): Promise<RowResult[]> {
     const [signal, headers] = [this.#session.signal(options), this.#session.author.headers()];
     const results: RowResult[] = [];
-    const sign = ({ row, request, members }: { row: number; request: Request; members: object }) => {
-      const signature = this.#session.author.request(request);
-      const text = JSON.stringify({ ...members, ...signature });
-      return { row, request, members, signature, text, refusals: new Refusals(this.#session.nodes.urls.length) };
+    const sign = (r: { row: number; request: Request; members: object; witnesses: Witnesses }) => {
+      const signature = this.#session.author.request(r.request);
+      return {
+        ...r,
+        signature,
+        text: JSON.stringify({ ...r.members, ...signature }),
+        witnesses: r.witnesses.forgetRefusals(),
+      };
     };
     let left = rows.flatMap((row, i) => {
       try {
         const { request, sent } = this.#asking(row);
-        const signed = sign({ row: i + 1, request, members: { contract: row.contract, key: row.key, ...sent } });
+        const members = { contract: row.contract, key: row.key, ...sent };
+        const signed = sign({
+          row: i + 1,
+          request,
+          members,
+          witnesses: new Witnesses(this.#session.nodes.urls.length),
+        });
         if (bytes(signed.text) > maxBatchBytes / 2) throw new RangeError("the row is too large");
         return [signed];
       } catch (error) {
@@ -63,10 +77,13 @@ export class Tallyhall extends Office {
 
     for (let vain = 0; left.length > 0; await sleep(backoff(2 * vain))) {
       left = left.map((r, i) => (i < maxBatch && worn(r.signature) ? sign(r) : r));
-      const sent = left.slice(
+      // Rows that need many witnesses go by themselves, to many nodes at once.
+      const widely = left[0]!.witnesses.needsMany;
+      const next = left.slice(0, maxBatch).filter((r) => !widely || r.witnesses.needsMany);
+      const sent = next.slice(
         0,
         fitting(
-          left.slice(0, maxBatch).map((r) => r.text),
+          next.map((r) => r.text),
           maxBatchBytes - `{"questions":}`.length,
         ),
       );
@@ -77,23 +94,33 @@ export class Tallyhall extends Office {
           if (!question && !problem) throw new BadProofError(`row ${i + 1} has no result`);
           return { ...r, node, problem, question: question && this.#asked(question, r.request) };
         });
-      const replies = await this.#session.nodes.anywhere(
-        { path: "/v1/questions", method: "POST", headers, body, believe },
-        signal,
-      );
+      const replies: ReturnType<typeof believe> = [];
+      const call: Call<api.BatchReply, number> = {
+        path: "/v1/questions",
+        method: "POST",
+        headers,
+        body,
+        believe: (reply, node) => replies.push(...believe(reply, node)),
+        word: () => (widely ? "answered" : undefined),
+      };
+      await this.#session.nodes.anywhere(call, signal);
 
-      const again = replies.filter(({ row, question, problem, signature, refusals, node }) => {
-        if (question) results.push({ row, question });
-        else if (problem && problem.status !== 429 && !worn(signature) && refusals.settled(problem, node)) {
-          // The detail counts the rows of one request, not the caller's.
-          results.push({
-            row,
-            error: new RefusedError({ ...problem, detail: problem.detail?.replace(/^row \d+: /, "") }),
-          });
-        } else return true;
-      });
-      vain = again.length === sent.length ? vain + 1 : 0;
-      left = [...again, ...left.slice(sent.length)];
+      vain++;
+      const settled = new Set<number>();
+      for (const { row, request, signature, question, problem, witnesses, node } of replies) {
+        if (settled.has(row)) continue;
+        if (!question && (problem!.status === 429 || witnesses.anyReport || worn(signature))) continue;
+        const count = question
+          ? witnesses.report(request.text_hash ? "kept" : undefined, node)
+          : witnesses.refusal(problem!, node);
+        if (count.given > 0) vain = 0;
+        if (!enough(count)) continue;
+        settled.add(row);
+        // The detail counts the rows of one request, not the caller's.
+        const detail = String(problem?.detail ?? "").replace(/^row \d+: /, "") || undefined;
+        results.push(question ? { row, question } : { row, error: new RefusedError({ ...problem!, detail }) });
+      }
+      left = left.filter(({ row }) => !settled.has(row));
     }
     for (const [i, { row, error }] of results.entries()) {
       const question = error && (await this.#askAsBefore(rows[row - 1]!, error, { signal }).catch(() => undefined));
@@ -120,11 +147,12 @@ export class Tallyhall extends Office {
     return this.#session.write(request, { path: `/v1/questions/${part(id)}/appeals`, body }, believe, options);
   }
 
-  /** Returns a question as it stands, whatever its status. */
+  /** Returns a question as it stands. Over a third of the nodes agree on an open one's status, contract and answer. */
   get(id: string, options?: CallOptions): Promise<Question> {
     const call = {
       ...this.#session.reading(`/v1/questions/${part(id)}`),
       believe: (q: Reported) => this.#believe(q, id),
+      word: unproved,
     };
     return this.#session.nodes.anywhere(call, this.#session.signal(options));
   }
@@ -137,8 +165,8 @@ export class Tallyhall extends Office {
     const call: Call<Reported, Question> = {
       ...this.#session.reading(`/v1/questions/${part(id)}?wait=${until}&timeout=${hold}ms`),
       hold,
-      // Liars must not talk a client out of a question that was acknowledged.
-      exists: true,
+      patient: true,
+      word: unproved,
       believe: (reported) => {
         const q = this.#believe(reported, id);
         const early =
@@ -154,7 +182,7 @@ export class Tallyhall extends Office {
 
   /**
    * Yields every question that ends on the application's own contracts: each once, in
-   * order and proved. It moves to another node when one fails, lies, skips or goes quiet.
+   * order and proved. It moves to another node when one fails, lies or skips, and every few seconds.
    */
   async *stream({ after = 0, ...options }: StreamOptions = {}): AsyncGenerator<Ended> {
     const owner = this.#session.author.app;
@@ -176,12 +204,13 @@ export class Tallyhall extends Office {
   /**
    * Yields what happens to every question that the client may read. Results are proved. The other
    * events are one node's word, and a node could leave any event out, so keep books by `stream`.
+   * To resume, keep the `id` of the last result: any other may be false.
    */
   events(options: EventOptions = {}): AsyncGenerator<api.Event> {
-    return follow(this.#session, options);
+    return events(this.#session, options);
   }
 
-  /** Returns what the parties wrote about a question. Only they may read it. */
+  /** Returns what the parties wrote about a question, as over a third of the nodes report it. Only they may read it. */
   statements(id: string, options?: CallOptions): Promise<api.Statement[]> {
     const believe = ({ statements }: { statements: api.Statement[] }) => {
       if (statements.some(({ text, salt = "", hash }) => text && textHash({ words: text, salt }) !== hash)) {
@@ -189,7 +218,7 @@ export class Tallyhall extends Office {
       }
       return statements;
     };
-    const call = { ...this.#session.reading(`/v1/questions/${part(id)}/statements`), believe };
+    const call = { ...this.#session.reading(`/v1/questions/${part(id)}/statements`), believe, word: inFull };
     return this.#session.nodes.anywhere(call, this.#session.signal(options));
   }
 

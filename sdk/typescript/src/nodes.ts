@@ -2,11 +2,10 @@
 import { BadProofError, ForkError, GaveUpError, RefusedError } from "./errors.js";
 import type { Problem } from "./types.js";
 
-const maxInFlight = 3;
+const maxInFlight = 3; // unless witnesses are needed
 const replyLimit = 20_000; // longer than an honest node takes to give up
 const reportLimit = 3_000;
 const maxReply = 64 << 20;
-const maxWitnesses = 8; // to one refusal; where a third lie, that many in a row come once in 6,500 calls
 const grudge = 60_000; // how long a node that was shown wrong is asked last
 
 /** A request that any node can answer. */
@@ -18,40 +17,80 @@ export interface Call<Reply, T> {
   body?: string;
   /** How long an honest node may wait on purpose. */
   hold?: number;
-  /** It was acknowledged, so "not found" needs more nodes than could lie, however many. */
-  exists?: boolean;
+  /** It waits for busy nodes. */
+  patient?: boolean;
+  /** It is a write, so once its receipt is proved no refusal counts. */
+  write?: boolean;
+  /** What over a third of the nodes must agree on, if there is something in a reply that no proof covers. */
+  word?(result: NoInfer<T>): string | undefined;
   /** Throws if the reply is not to be believed, and returns undefined to ask again. */
   believe(reply: Reply, node: string): T | undefined;
 }
 
-/** No refusal can be proved, so none counts until more nodes have given it than could be lying. */
-export class Refusals {
-  readonly #nodes = new Map<number, Set<string>>();
+/** How many nodes have said something, or 0 if the last had said it before, and how many must. */
+export interface Count {
+  given: number;
+  needed: number;
+}
 
-  constructor(
-    private readonly among: number,
-    private readonly exists = false,
-  ) {}
+/** What has no proof does not count until more nodes have said it than could be lying. */
+export class Witnesses {
+  readonly #reports = new Map<string, Set<string>>();
+  readonly #refusals = new Map<string, Set<string>>();
 
-  settled({ status }: Problem, node: string): boolean {
-    if (status < 400 || status >= 500 || status === 408) return false;
-    const nodes = (this.#nodes.get(status) ?? new Set<string>()).add(node);
-    this.#nodes.set(status, nodes);
-    return nodes.size >= Math.min(this.among, Math.max(2, this.#needed(status)));
+  constructor(private readonly among: number) {}
+
+  /** Counts a report. One with no word is proved, and needs no other. */
+  report(word: string | undefined, node: string): Count {
+    if (word === undefined) return { given: 1, needed: 1 };
+    return { given: add(this.#reports, word, node), needed: this.#beyondLiars };
+  }
+
+  /** Counts a refusal. Two are enough for "busy", since asking many more would add to the load. */
+  refusal({ status, code }: Problem, node: string): Count {
+    const needed = Math.min(this.among, status === 429 ? 2 : Math.max(2, this.#beyondLiars));
+    if (!(status >= 400 && status < 500) || status === 408) return { given: 0, needed };
+    return { given: add(this.#refusals, status === 429 ? "busy" : `${status} ${code}`, node), needed };
+  }
+
+  get anyReport(): boolean {
+    return this.#reports.size > 0;
+  }
+
+  /** Whether it is worth asking many nodes at once: some have spoken, and many must. */
+  get needsMany(): boolean {
+    return this.#reports.size + this.#refusals.size > 0 && this.#beyondLiars > maxInFlight;
+  }
+
+  /** A refusal is of one signature, and says nothing of the next. */
+  forgetRefusals(): this {
+    this.#refusals.clear();
+    return this;
   }
 
   /** All who have refused. */
-  nodes(): string[] {
-    return [...this.#nodes.values()].flatMap((nodes) => [...nodes]);
+  refusers(): string[] {
+    return [...this.#refusals.values()].flatMap((nodes) => [...nodes]);
   }
 
-  /** Two are enough for "busy", since asking many more would add to the load. */
-  #needed(status: number): number {
-    const beyondLiars = Math.floor(this.among / 3) + 1;
-    if (status === 429) return 2;
-    return status === 404 && this.exists ? beyondLiars : Math.min(beyondLiars, maxWitnesses);
+  get #beyondLiars(): number {
+    return Math.floor(this.among / 3) + 1;
   }
 }
+
+function add(said: Map<string, Set<string>>, word: string, node: string): number {
+  const nodes = said.get(word) ?? new Set<string>();
+  if (nodes.has(node)) return 0;
+  said.set(word, nodes.add(node));
+  return nodes.size;
+}
+
+export const enough = ({ given, needed }: Count) => given >= needed;
+
+/** Has witnesses agree on the whole of a reply. */
+export const inFull = (reply: unknown) => JSON.stringify(reply);
+
+export const nodeUrl = (url: string) => new URL(url).href.replace(/\/+$/, "");
 
 export class Nodes {
   readonly urls: string[];
@@ -65,7 +104,7 @@ export class Nodes {
     readonly fetch: typeof globalThis.fetch,
   ) {
     if (urls.length === 0) throw new TypeError("name at least one node");
-    this.urls = urls.map((url) => new URL(url).href.replace(/\/+$/, ""));
+    this.urls = [...new Set(urls.map(nodeUrl))];
   }
 
   doubt(node: string): void {
@@ -122,43 +161,63 @@ export class Nodes {
     if (signal.aborted) throw new GaveUpError(signal, undefined);
     const life = within(signal);
     const tour = this.tour();
-    const refusals = new Refusals(this.urls.length, call.exists);
+    const witnesses = new Witnesses(this.urls.length);
     let timer: ReturnType<typeof setTimeout> | undefined;
     let inFlight = 0;
+    let heard = 0; // the most witnesses that any word has had; so many more may be in flight
     let hasty = 0; // attempts in a row that came back at once, and in vain
     let last: unknown;
 
     try {
       return await new Promise<T>((resolve, reject) => {
-        const nextIn = (delay: number) => {
+        const nextIn = (delay: number, wanted = 1) => {
           clearTimeout(timer);
-          if (!life.signal.aborted) timer = setTimeout(attempt, delay);
+          if (!life.signal.aborted) timer = setTimeout(() => ask(wanted), delay);
         };
-        const attempt = async () => {
+        const ask = (wanted: number) => {
           // When several nodes are slow it is the network, and each copy of a request slows it more.
           nextIn((this.patience << Math.min(inFlight, 2)) + (call.hold ?? 0) / 10);
-          if (inFlight === maxInFlight) return;
-          const node = tour.next().value;
+          for (; wanted > 0 && inFlight < maxInFlight + heard; wanted--) void attempt(tour.next().value);
+        };
+        const attempt = async (node: string) => {
           const began = Date.now();
+          let count: Count | undefined;
           inFlight++;
           try {
             const result = await this.once(node, call, life.signal);
             if (result !== undefined) {
-              for (const other of refusals.nodes()) if (other !== node) this.doubt(other);
-              return resolve(result);
+              count = witnesses.report(call.word?.(result), node);
+              if (enough(count)) {
+                for (const other of witnesses.refusers()) if (other !== node) this.doubt(other);
+                return resolve(result);
+              }
             }
           } catch (error) {
             if (error instanceof ForkError) return reject(await this.raiseAlarm(error));
             if (error instanceof BadProofError) this.doubt(node);
-            if (error instanceof RefusedError && refusals.settled(error.problem, node)) return reject(error);
+            if (error instanceof RefusedError && counts(error)) {
+              count = witnesses.refusal(error.problem, node);
+              if (enough(count)) return reject(error);
+            }
             last = error;
           }
           inFlight--;
+          if (count?.given) return gather(count);
           hasty = Date.now() - began > this.patience / 2 ? 0 : hasty + 1;
           nextIn(backoff(hasty));
         };
+        const counts = ({ problem }: RefusedError) =>
+          !(call.write && witnesses.anyReport) && !(call.patient && problem.status === 429);
+        // As many more are asked as have spoken, so one liar costs a call one request.
+        const gather = ({ given, needed }: Count) => {
+          [hasty, heard] = [0, Math.max(heard, given)];
+          const missing = needed - given;
+          if (inFlight >= missing + maxInFlight - 1)
+            nextIn(this.patience, missing); // Some may be silent.
+          else nextIn(0, Math.max(1, Math.min(given, missing - inFlight)));
+        };
         life.signal.addEventListener("abort", () => reject(new GaveUpError(signal, last)));
-        void attempt();
+        ask(1);
       });
     } finally {
       life.end();

@@ -1,5 +1,5 @@
 // All that an application does besides asking: templates, policies, keys and webhooks.
-// What it reads is one node's word.
+// What it reads is one node's word, but for the account and its keys.
 import { base64, hex } from "@scure/base";
 import { BadProofError } from "./errors.js";
 import { fitting, part, type Draft, type Session } from "./session.js";
@@ -138,11 +138,11 @@ export class Office {
 
   /** Says whose credentials these are, and what they may do. */
   account(options?: CallOptions): Promise<api.Account> {
-    return this.#session.read("/v1/account", options);
+    return this.#session.readAgreed("/v1/account", options);
   }
 
   async keys(options?: CallOptions): Promise<api.Key[]> {
-    return (await this.#session.read<{ keys: api.Key[] }>("/v1/keys", options)).keys;
+    return (await this.#session.readAgreed<{ keys: api.Key[] }>("/v1/keys", options)).keys;
   }
 
   /** Lets another key sign too. It can have no more scopes, and no longer a life, than the client's own. */

@@ -1,6 +1,6 @@
 // How requests are signed and sent, whatever they are about.
 import { GaveUpError } from "./errors.js";
-import { Nodes, within } from "./nodes.js";
+import { inFull, Nodes, nodeUrl, within } from "./nodes.js";
 import { signatureUse, Signer, type Request } from "./signing.js";
 import type { CallOptions, Receipt } from "./types.js";
 import { Verifier } from "./verifier.js";
@@ -15,6 +15,8 @@ export interface Config {
   app?: string;
   key?: string;
   token?: string;
+  /** The number of the validator at each URL where there is to be a webhook, from its operator or the founders. */
+  validators?: Record<string, number>;
   /** Milliseconds with one node before another is asked too; 3,000 by default. */
   patience?: number;
   /** Milliseconds for a call that has no signal; two minutes by default. Streams have no limit. */
@@ -37,6 +39,7 @@ export class Session {
   readonly nodes: Nodes;
   readonly signer?: Signer;
   readonly #timeout: number;
+  readonly #validators: Map<string, number>;
 
   constructor(config: Config) {
     const { network, key, app, token } = config;
@@ -46,6 +49,7 @@ export class Session {
     this.signer = key ? new Signer(network, key, app) : token ? Signer.ofToken(network, token) : undefined;
     if (app && this.signer && this.signer.app !== app) throw new TypeError(`the token is not ${app}'s`);
     this.#timeout = config.timeout ?? 120_000;
+    this.#validators = new Map(Object.entries(config.validators ?? {}).map(([url, n]) => [nodeUrl(url), n]));
   }
 
   /** The signer, for what cannot be done without one. */
@@ -65,6 +69,14 @@ export class Session {
 
   read<T>(path: string, options?: CallOptions): Promise<T> {
     return this.nodes.anywhere({ ...this.reading(path), believe: (reply: T) => reply }, this.signal(options));
+  }
+
+  /** Reads what over a third of the nodes report alike. */
+  readAgreed<T>(path: string, options?: CallOptions): Promise<T> {
+    return this.nodes.anywhere(
+      { ...this.reading(path), believe: (reply: T) => reply, word: inFull },
+      this.signal(options),
+    );
   }
 
   /** Reads page after page, each from any node. */
@@ -99,6 +111,8 @@ export class Session {
     believe: (reply: Reply) => T,
     options?: CallOptions,
   ): Promise<T> {
+    // No receipt proves that a text is kept. But among enough nodes one is honest, and has been to the keepers.
+    const word = () => (request.text_hash ? "kept" : undefined);
     for (const signal = this.signal(options); ;) {
       const { until, signature } = this.author.request(request);
       const headers: Record<string, string> = {
@@ -109,7 +123,7 @@ export class Session {
       if (request.key) headers["Idempotency-Key"] = request.key;
       const use = within(signal, signatureUse);
       try {
-        return await this.nodes.anywhere({ method: "POST", ...to, headers, believe }, use.signal);
+        return await this.nodes.anywhere({ method: "POST", ...to, headers, believe, word, write: true }, use.signal);
       } catch (error) {
         if (!(error instanceof GaveUpError) || signal.aborted) throw error;
       } finally {
@@ -129,13 +143,14 @@ export class Session {
     );
   }
 
-  /** Calls one node, by its URL. The call names that node's validator, so it is no good at another. */
+  /**
+   * Calls one node, by its URL. The call names that node's validator, so it is no good at
+   * another. The node is not asked for its number, since it could give another's.
+   */
   async callAt<T>(node: string, { path, body, method = "GET" }: Envelope, options?: CallOptions): Promise<T> {
     const [only, signal] = [new Nodes([node], this.nodes.patience, this.nodes.fetch), this.signal(options)];
-    const validator = await only.anywhere(
-      { path: "/v1/status", believe: (status: { validator: number }) => status.validator },
-      signal,
-    );
+    const validator = this.#validators.get(nodeUrl(node));
+    if (validator === undefined) throw new TypeError(`give the number of the validator at ${node}, in validators`);
     const [target, author] = [`${path}?validator=${validator}`, this.author];
     const headers = () => author.call(method, target, body);
     return only.anywhere({ path: target, method, body, headers, believe: (reply: T) => reply }, signal);

@@ -1,11 +1,13 @@
 import { createParser, type EventSourceMessage } from "eventsource-parser";
 import { BadProofError, ForkError, RefusedError } from "./errors.js";
-import { backoff, pieces, problemIn, readBounded, Refusals, sleep, within, type Nodes } from "./nodes.js";
-import type { Signer } from "./signing.js";
+import { backoff, pieces, problemIn, readBounded, enough, sleep, within, Witnesses } from "./nodes.js";
+import type { Session } from "./session.js";
 import type { CallOptions, Event } from "./types.js";
-import type { Verifier } from "./verifier.js";
+import { hasEnded } from "./verifier.js";
 
 const maxEvent = 256 << 10;
+const maxNotices = 100_000; // that are remembered between two results, to drop repeats
+const eventId = /^\d{1,18}(-\d{1,18}-\d{1,9})?$/;
 
 interface FollowOptions extends CallOptions {
   /** Hears why the stream left a node. */
@@ -25,45 +27,83 @@ export interface EventOptions extends FollowOptions {
   owner?: string;
 }
 
-/** Follows events from one node after another. If check throws, the node is left. */
+/** Yields events of any type, without the repeats that come of going back to the last result at each node. */
+export async function* events(session: Session, options: EventOptions): AsyncGenerator<Event> {
+  const { types = [] } = options;
+  const after = options.after === "now" ? await present(session, options) : (options.after ?? "0");
+  let last = placeOf(after)[0]!;
+  const check = ({ question: q }: Event) => {
+    if (!hasEnded(q)) return;
+    if (q.seq <= last) throw new BadProofError(`result ${q.seq} does not follow ${last}`);
+    last = q.seq;
+  };
+  // Results are fetched even if they are not wanted, since only they move the cursor.
+  const fetched: Event["type"][] = types.length > 0 ? [...types, "question.final", "question.undetermined"] : [];
+  const notices = new Set<string>();
+  for await (const event of follow(session, { ...options, after, types: fetched }, check)) {
+    if (hasEnded(event.question) || notices.size === maxNotices) notices.clear();
+    const name = `${event.id} ${event.type} ${event.question.id}`.slice(0, 128);
+    const unwanted = notices.has(name) || (types.length > 0 && !types.includes(event.type));
+    notices.add(name);
+    if (!unwanted) yield event;
+  }
+}
+
+/** The earliest place that over a third of the nodes give for "now". A liar can make it early, but not late. */
+async function present(session: Session, options: CallOptions): Promise<string> {
+  const places: string[] = [];
+  const believe = ({ next }: { next: string }) => {
+    if (typeof next !== "string" || !eventId.test(next)) throw new BadProofError("that is no event's id");
+    return places.push(next);
+  };
+  const call = { ...session.reading("/v1/events/page?after=now"), believe, word: () => "answered", patient: true };
+  await session.nodes.anywhere(call, session.signal(options));
+  const order = (a: number[], b: number[]) => a.map((n, i) => n - b[i]!).find((difference) => difference !== 0) ?? 0;
+  return places.sort((a, b) => order(placeOf(a), placeOf(b)))[0]!;
+}
+
+/** The three numbers by which ids are ordered. The first is the last result's seq. */
+function placeOf(id: string): number[] {
+  return [...id.split("-"), 0, 0].slice(0, 3).map(Number);
+}
+
+/** Follows events from one node after another, each from the last result. If check throws, the node is left. */
 export async function* follow(
-  { nodes, verifier, signer }: { nodes: Nodes; verifier: Verifier; signer?: Signer },
+  { nodes, verifier, signer }: Session,
   options: EventOptions,
-  check?: (event: Event) => void,
+  check: (event: Event) => void,
 ): AsyncGenerator<Event> {
   let { after = "0" } = options;
   const { types = [], contract = "", owner = "" } = options;
-  let [failures, refusals] = [0, new Refusals(nodes.urls.length)];
+  let [failures, witnesses] = [0, new Witnesses(nodes.urls.length)];
   for (const node of nodes.tour()) {
     options.signal?.throwIfAborted();
-    const visit = within(options.signal);
-    // Heartbeats do not count, since a node that withholds results can send them.
-    const leaveIfQuiet = () => setTimeout(visit.end, 3 * nodes.patience);
-    let quiet = leaveIfQuiet();
+    // Nothing makes a turn longer, since a node that withholds results can let them out one by one.
+    const visit = within(options.signal, 3 * nodes.patience);
     try {
       const target = `/v1/events?${new URLSearchParams({ after, types: types.join(), contract, owner })}`;
       const headers = signer?.call("GET", target);
       const response = await nodes.fetch(node + target, { headers, redirect: "error", signal: visit.signal });
       if (!response.ok) throw new RefusedError(problemIn(await readBounded(response), response));
-      refusals = new Refusals(nodes.urls.length);
-      for await (const { id, data } of messagesIn(response)) {
-        if (after === "now" && id) after = id; // The next node must begin where this one did.
-        if (!data) continue;
+      witnesses = new Witnesses(nodes.urls.length);
+      for await (const { data } of messagesIn(response)) {
         const event = verifier.event(JSON.parse(data));
-        check?.(event);
-        [after, failures] = [event.id, 0];
-        clearTimeout(quiet);
+        check(event);
+        if (hasEnded(event.question)) after = event.id;
+        failures = 0;
         yield event;
-        quiet = leaveIfQuiet();
       }
     } catch (error) {
       if (error instanceof ForkError) throw await nodes.raiseAlarm(error);
-      if (error instanceof RefusedError && error.problem.status !== 429 && refusals.settled(error.problem, node))
+      if (
+        error instanceof RefusedError &&
+        error.problem.status !== 429 &&
+        enough(witnesses.refusal(error.problem, node))
+      )
         throw error;
       if (error instanceof BadProofError) nodes.doubt(node);
       if (!visit.signal.aborted) options.onFailure?.(error, node);
     } finally {
-      clearTimeout(quiet);
       visit.end();
     }
     await sleep(backoff(++failures));
@@ -75,8 +115,6 @@ async function* messagesIn(response: Response): AsyncGenerator<EventSourceMessag
   const parser = createParser({ onEvent: (message) => messages.push(message) });
   let unparsed = 0;
   for await (const piece of pieces(response)) {
-    const heartbeat = /^id: (\S+)\n\n/.exec(piece); // which the parser takes for no message
-    if (heartbeat) messages.push({ id: heartbeat[1], data: "" });
     parser.feed(piece);
     unparsed = messages.length > 0 ? 0 : unparsed + piece.length;
     if (unparsed > maxEvent) throw new Error("an event is too long");

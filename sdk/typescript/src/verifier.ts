@@ -42,7 +42,23 @@ type SealedResult = [
   tokens: [input: number, output: number],
 ];
 
-const json = (bytes: Bytes) => (bytes?.length ? JSON.parse(new TextDecoder().decode(bytes)) : undefined);
+/** Reads sealed JSON. An integer that a number cannot hold becomes a bigint. */
+function json(bytes: Bytes) {
+  if (!bytes?.length) return undefined;
+  const text = new TextDecoder().decode(bytes);
+  const quoted = text.replace(/"(?:[^"\\]|\\.)*"|(-?\d[\d.eE+-]*)/g, (token, number) =>
+    number ? `"${number}"` : token,
+  );
+  return exact(JSON.parse(text), JSON.parse(quoted));
+}
+
+/** Walks a value beside its twin, in which each number is the text that it was written as. */
+function exact(value: any, written: any): any {
+  if (typeof value === "number") return Number.isSafeInteger(value) || /[.eE]/.test(written) ? value : BigInt(written);
+  if (Array.isArray(value)) return value.map((item, i) => exact(item, written[i]));
+  if (typeof value !== "object" || value === null) return value;
+  return Object.fromEntries(Object.entries(value).map(([name, item]) => [name, exact(item, written[name])]));
+}
 
 /** Only the status tells what is proved. A node can give an open question any other member. */
 export const hasEnded = (q: Question): q is Ended => q.status === "final" || q.status === "undetermined";

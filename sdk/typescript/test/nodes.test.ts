@@ -19,10 +19,10 @@ test("a third of the nodes cannot turn a request away", async () => {
   for (let i = 0; i < 200; i++) await scripted([422, 422, 200, 200, 200, 200, 200]).call();
 });
 
-test("a refusal troubles few nodes", async () => {
+test("a refusal takes over a third of the nodes, and troubles few more", async () => {
   const { asked, call } = scripted(Array(40).fill(409));
   await assert.rejects(call(), RefusedError);
-  assert.equal(asked.length, 8);
+  assert.ok(asked.length >= 14 && asked.length <= 16, `${asked.length} were asked`);
 });
 
 test("nodes that feign being busy are asked last", async () => {

@@ -43,7 +43,7 @@ before(async () => {
     publicKey,
     allowance: 100,
   });
-  config = { ...network, app: "acme", key, timeout: 240_000 };
+  config = { ...network, validators: { [cluster.nodes[0]!.url]: 0 }, app: "acme", key, timeout: 240_000 };
   hall = new Tallyhall(config);
   await hall.publish(template);
 });

@@ -11,15 +11,16 @@ from typing import Any
 from . import openapi as api
 from .errors import BadProofError, GaveUpError, RefusedError
 from .models import Acknowledged, Row
-from .nodes import Call, Refusals, backoff
-from .session import Session, packs, part
+from .nodes import Call, Count, Witnesses, backoff, in_full
+from .session import Session, kept, packs, part
 from .signing import Kind, compact, question_id, text_hash
 
 MAX_BATCH = 500
 MAX_BATCH_BYTES = (1 << 20) - len('{"questions":}')
 BATCHES_AT_ONCE = 4
 
-RowResult = Acknowledged | RefusedError | ValueError | TypeError
+Outcome = Acknowledged | RefusedError
+RowResult = Outcome | ValueError | TypeError
 
 
 class Submission:
@@ -71,10 +72,11 @@ class Submission:
 
 
 class _BatchRow:
-    """A submission as a batch carries it, with the refusals that its signature has met."""
+    """A submission as a batch carries it, with what nodes have said of it."""
 
     def __init__(self, index: int, submission: Submission) -> None:
         self.index, self.submission = index, submission
+        self.witnesses = Witnesses(len(submission.session.nodes.urls))
         self.sign()
         if len(self.text.encode()) > MAX_BATCH_BYTES // 2:
             raise ValueError("the row is too large")
@@ -83,7 +85,21 @@ class _BatchRow:
         session, row = self.submission.session, self.submission.row
         self.signature = session.author.sign(self.submission.request)
         self.text = compact({"contract": row.contract, "key": row.key, **self.submission.sent, **asdict(self.signature)})
-        self.refusals = Refusals(len(session.nodes.urls))
+        self.witnesses.forget_refusals()
+
+    def weigh(self, outcome: Outcome, node: str) -> Count:
+        """Counts one node's reply, as if the row was sent alone."""
+        if isinstance(outcome, Acknowledged):
+            return self.witnesses.report(kept(self.submission.request), node)
+        if outcome.status == 429 or self.witnesses.reports or self.signature.worn:
+            return Count(0, 1)
+        return self.witnesses.refusal(outcome, node)
+
+    def end_with(self, outcome: Outcome) -> Outcome:
+        try:
+            return outcome if isinstance(outcome, Acknowledged) else self.submission.send_as_before(outcome)
+        except RefusedError as error:
+            return error
 
 
 def statements(session: Session, id: str) -> list[api.Statement]:
@@ -93,13 +109,14 @@ def statements(session: Session, id: str) -> list[api.Statement]:
             raise BadProofError("a text does not have its hash")
         return texts
 
-    return session.read(f"/v1/questions/{part(id)}/statements", believe)
+    return session.read(f"/v1/questions/{part(id)}/statements", believe, in_full)
 
 
 def ask_all(session: Session, rows: Sequence[Row]) -> list[RowResult]:
+    if not session.signer:  # That is no fault of any row.
+        raise ValueError("this needs an application's key or a token")
     results: dict[int, RowResult] = {}
     sound: list[_BatchRow] = []
-    author = session.author
     for i, row in enumerate(rows):
         try:
             sound.append(_BatchRow(i, Submission(session, row)))
@@ -114,19 +131,14 @@ def ask_all(session: Session, rows: Sequence[Row]) -> list[RowResult]:
             for row in left:
                 if row.signature.worn:
                     row.sign()
-            body = f'{{"questions":[{",".join(row.text for row in left)}]}}'
-            reader = _BatchReader([row.submission for row in left])
-            node, outcomes = session.nodes.anywhere(Call("POST", "/v1/questions", reader, author.headers, body), deadline)
-            for row, outcome in zip(left, outcomes, strict=True):
-                if isinstance(outcome, Acknowledged):
-                    results[row.index] = outcome
-                elif outcome.status != 429 and not row.signature.worn and row.refusals.settled(outcome.status, node):
-                    try:
-                        results[row.index] = row.submission.send_as_before(outcome)
-                    except RefusedError as error:
-                        results[row.index] = error
+            vain += 1
+            for row, outcome, node in _send_batch(session, left, deadline):
+                count = row.weigh(outcome, node)
+                if count.given:
+                    vain, deadline = 0, session.deadline()
+                if count.enough and row.index not in results:
+                    results[row.index] = row.end_with(outcome)
             again = [row for row in left if row.index not in results]
-            vain, deadline = (vain + 1, deadline) if len(again) == len(left) else (0, session.deadline())
             if time.monotonic() > deadline:
                 raise GaveUpError(f"time ran out with {len(again)} rows of a batch not taken")
             left = again
@@ -137,19 +149,24 @@ def ask_all(session: Session, rows: Sequence[Row]) -> list[RowResult]:
     return [results[i] for i in range(len(rows))]
 
 
-class _BatchReader:
-    """Checks a node's reply to a batch, row by row."""
+def _send_batch(session: Session, rows: list[_BatchRow], deadline: float) -> list[tuple[_BatchRow, Outcome, str]]:
+    """Returns what nodes said of the rows, checked. Rows that need many witnesses go by themselves, to many nodes at once."""
+    widely = [row for row in rows if row.witnesses.needs_many]
+    sent = widely or rows
+    said: list[tuple[_BatchRow, Outcome, str]] = []
 
-    def __init__(self, sent: list[Submission]) -> None:
-        self._sent = sent
+    def read(row: _BatchRow, result: Any) -> Outcome:
+        if result.get("question"):
+            return row.submission.believe(result["question"])
+        # The detail counts the rows of one request, not the caller's.
+        detail = re.sub(r"^row \d+: ", "", result["problem"].get("detail", ""))
+        return RefusedError(result["problem"] | {"detail": detail, "status": int(result["problem"]["status"])})
 
-    def __call__(self, reply: Any, node: str) -> tuple[str, list[Acknowledged | RefusedError]]:
-        outcomes: list[Acknowledged | RefusedError] = []
-        for submission, result in zip(self._sent, reply["results"], strict=True):
-            if result.get("question"):
-                outcomes.append(submission.believe(result["question"]))
-                continue
-            # The detail counts the rows of one request, not the caller's.
-            detail = re.sub(r"^row \d+: ", "", result["problem"].get("detail", ""))
-            outcomes.append(RefusedError(result["problem"] | {"detail": detail, "status": int(result["problem"]["status"])}))
-        return node, outcomes
+    def believe(reply: Any, node: str) -> bool:
+        said.extend([(row, read(row, result), node) for row, result in zip(sent, reply["results"], strict=True)])
+        return True
+
+    body = f'{{"questions":[{",".join(row.text for row in sent)}]}}'
+    call = Call("POST", "/v1/questions", believe, session.author.headers, body, word=lambda _: "answered" if widely else None)
+    session.nodes.anywhere(call, deadline)
+    return said.copy()

@@ -11,12 +11,12 @@ from . import asking
 from . import openapi as api
 from .errors import BadProofError, RefusedError, UndeterminedError
 from .models import Acknowledged, Ended, Event, Filter, Final, Open, Question, Receipt, Row, Undetermined
-from .nodes import Call, Nodes
+from .nodes import Call, Nodes, in_full
 from .office import Office
 from .policies import Policies
 from .session import Session, part
 from .signing import Kind, Signer, compact, text_hash
-from .stream import follow
+from .stream import events, follow
 from .verifier import Verifier
 
 
@@ -27,6 +27,7 @@ class Tallyhall(Policies, Office):
         nodes: Base URLs. Give several, so that no one node is relied on.
         network, public_key: The network's id and public key, in hexadecimal, from its founders.
         token, app, key: Writes and private reads need a token, or else an application and its key. Neither is sent.
+        validators: The number of the validator at each URL where there is to be a webhook, from its operator or the founders.
         patience: Seconds with one node before another is asked too.
         timeout: Seconds before a call gives up; for a bulk call, seconds without progress. Streams have no limit.
         http: For proxies and certificates. It is closed with the client.
@@ -41,6 +42,7 @@ class Tallyhall(Policies, Office):
         token: str | None = None,
         app: str | None = None,
         key: str | None = None,
+        validators: Mapping[str, int] | None = None,
         patience: float = 3,
         timeout: float = 120,
         http: httpx.Client | None = None,
@@ -52,7 +54,7 @@ class Tallyhall(Policies, Office):
             raise ValueError(f"the token is not {app}'s")
         self.verifier = Verifier(network, public_key)
         http = http or httpx.Client(limits=httpx.Limits(max_connections=None, max_keepalive_connections=32))
-        self._session = Session(Nodes(nodes, patience, http), self.verifier, signer, timeout)
+        self._session = Session(Nodes(nodes, patience, http), self.verifier, signer, timeout, validators or {})
 
     def close(self) -> None:
         self._session.nodes.http.close()
@@ -118,8 +120,8 @@ class Tallyhall(Policies, Office):
         return self._session.write(request, f"/v1/questions/{part(id)}/appeals", compact(sent), believe)
 
     def get(self, id: str) -> Question:
-        """Returns a question as it stands, whatever its status."""
-        return self._session.read(f"/v1/questions/{part(id)}", lambda reply: self._believe(reply, id))
+        """Returns a question as it stands. Over a third of the nodes agree on an open one's status, contract and answer."""
+        return self._session.read(f"/v1/questions/{part(id)}", lambda reply: self._believe(reply, id), _unproved)
 
     @overload
     def wait(self, id: str, until: Literal["final"] = "final", *, timeout: float | None = None) -> Final: ...
@@ -135,8 +137,7 @@ class Tallyhall(Policies, Office):
             early = isinstance(q, Open) and (q.status == "pending" or until == "final" or (until == "heard" and q.disputed))
             return None if early else q
 
-        # Liars must not talk a client out of a question that was acknowledged.
-        call = Call("GET", path, believe, lambda: session.credentials(path), hold=hold, exists=True)
+        call = Call("GET", path, believe, lambda: session.credentials(path), hold=hold, patient=True, word=_unproved)
         question = session.nodes.anywhere(call, session.deadline(timeout))
         if isinstance(question, Undetermined):
             raise UndeterminedError(question)
@@ -145,8 +146,8 @@ class Tallyhall(Policies, Office):
     def stream(self, after: int = 0) -> Iterator[Ended]:
         """Yields every question that ends on the application's own contracts: each once, in order and proved.
 
-        `after` is the `seq` of the last that you have. It moves to another node when one fails, lies,
-        skips or goes quiet.
+        `after` is the `seq` of the last that you have. It moves to another node when one fails, lies
+        or skips, and every few seconds.
         """
         owner = self._session.author.app
 
@@ -164,12 +165,12 @@ class Tallyhall(Policies, Office):
         """Yields what happens to every question that the client may read, after an event's id or "now".
 
         Results are proved. The other events are one node's word, and a node could leave any
-        event out, so keep books by `stream`.
+        event out, so keep books by `stream`. To resume, keep the `id` of the last result: any other may be false.
         """
-        return follow(self._session, after, {"types": ",".join(types), "contract": contract, "owner": owner})
+        return events(self._session, after, types, {"contract": contract, "owner": owner})
 
     def statements(self, id: str) -> list[api.Statement]:
-        """Returns what the parties wrote about a question. Only they may read it."""
+        """Returns what the parties wrote about a question, as over a third of the nodes report it. Only they may read it."""
         return asking.statements(self._session, id)
 
     def erase(self, contract: str, id: str) -> Receipt:
@@ -205,3 +206,10 @@ class Tallyhall(Policies, Office):
         if question.id != id:
             raise BadProofError(f"the reply is about question {question.id}")
         return question
+
+
+def _unproved(q: Question) -> str | None:
+    """What witnesses must agree on, so that no liar can turn a question back or move it to another contract."""
+    if not isinstance(q, Open):
+        return None
+    return in_full([q.status, q.contract, q.owner, q.request, q.disputed, q.reported.get("answer"), q.reported.get("award")])

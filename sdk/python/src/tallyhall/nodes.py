@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
-from typing import Any, Generic, TypeVar, cast
+from typing import Any, Generic, NamedTuple, TypeVar, cast
 
 import httpx
 
@@ -22,11 +22,10 @@ from .openapi import Problem
 T = TypeVar("T")
 log = logging.getLogger("tallyhall")
 
-MAX_IN_FLIGHT = 3
+MAX_IN_FLIGHT = 3  # unless witnesses are needed
 REPLY_LIMIT = 20.0  # seconds; longer than an honest node takes to give up
 REPORT_LIMIT = 3.0
 MAX_REPLY = 64 << 20
-MAX_WITNESSES = 8  # to one refusal; where a third lie, that many in a row come once in 6,500 calls
 GRUDGE = 60.0  # how long a node that was shown wrong is asked last
 
 
@@ -43,32 +42,67 @@ class Call(Generic[T]):
     body: str = ""
     hold: float = 0
     """How long an honest node may wait on purpose."""
-    exists: bool = False
-    """It was acknowledged, so "not found" needs more nodes than could lie, however many."""
+    patient: bool = False
+    """It waits for busy nodes."""
+    write: bool = False
+    """Once its receipt is proved, no refusal counts."""
+    word: Callable[[T], str | None] = lambda result: None
+    """What over a third of the nodes must agree on, if there is something in a reply that no proof covers."""
 
 
-class Refusals:
-    """No refusal can be proved, so none counts until more nodes have given it than could be lying."""
+class Count(NamedTuple):
+    given: int
+    """How many nodes have said something, or 0 if the last had said it before."""
+    needed: int
 
-    def __init__(self, among: int, exists: bool = False) -> None:
-        self._among, self._exists = among, exists
-        self._nodes: defaultdict[int, set[str]] = defaultdict(set)
+    @property
+    def enough(self) -> bool:
+        return self.given >= self.needed
 
-    def settled(self, status: int, node: str) -> bool:
-        if not 400 <= status < 500 or status == 408:
-            return False
-        self._nodes[status].add(node)
-        return len(self._nodes[status]) >= min(self._among, max(2, self._needed(status)))
 
-    def nodes(self) -> set[str]:
-        """All who have refused."""
-        return set().union(*self._nodes.values())
+class Witnesses:
+    """What has no proof does not count until more nodes have said it than could be lying."""
 
-    def _needed(self, status: int) -> int:
-        if status == 429:
-            return 2  # Asking many more would add to the load.
-        beyond_liars = self._among // 3 + 1
-        return beyond_liars if status == 404 and self._exists else min(beyond_liars, MAX_WITNESSES)
+    def __init__(self, among: int) -> None:
+        self._among, self._beyond_liars = among, among // 3 + 1
+        self.reports: defaultdict[str, set[str]] = defaultdict(set)
+        self._refusals: defaultdict[str, set[str]] = defaultdict(set)
+
+    def report(self, word: str | None, node: str) -> Count:
+        """Counts a report. One with no word is proved, and needs no other."""
+        return Count(1, 1) if word is None else Count(_add(self.reports[word], node), self._beyond_liars)
+
+    def refusal(self, error: RefusedError, node: str) -> Count:
+        """Counts a refusal. Two are enough for "busy", since asking many more would add to the load."""
+        busy = error.status == 429
+        needed = min(self._among, 2 if busy else max(2, self._beyond_liars))
+        if not 400 <= error.status < 500 or error.status == 408:
+            return Count(0, needed)
+        return Count(_add(self._refusals["busy" if busy else f"{error.status} {error.code}"], node), needed)
+
+    @property
+    def needs_many(self) -> bool:
+        """Whether it is worth asking many nodes at once: some have spoken, and many must."""
+        return bool(self.reports or self._refusals) and self._beyond_liars > MAX_IN_FLIGHT
+
+    def forget_refusals(self) -> None:
+        """A refusal is of one signature, and says nothing of the next."""
+        self._refusals.clear()
+
+    def refusers(self) -> set[str]:
+        return set().union(*self._refusals.values())
+
+
+def _add(nodes: set[str], node: str) -> int:
+    if node in nodes:
+        return 0
+    nodes.add(node)
+    return len(nodes)
+
+
+def in_full(reply: object) -> str:
+    """Has witnesses agree on the whole of a reply."""
+    return json.dumps(reply, sort_keys=True)
 
 
 class Nodes:
@@ -112,8 +146,9 @@ class Nodes:
         A slow node is not abandoned, only joined by the next, so each attempt has a thread.
         """
         replies: queue.SimpleQueue[tuple[str, T | Exception | None]] = queue.SimpleQueue()
-        refusals, tour = Refusals(len(self.urls), call.exists), self.tour()
+        witnesses, tour = Witnesses(len(self.urls)), self.tour()
         in_flight, hasty = 0, 0  # hasty: attempts in a row that came back at once, and in vain
+        wanted, heard = 1, 0  # heard: the most witnesses that any word has had; so many more may be in flight
         began = next_at = time.monotonic()
         last: Exception | None = None
 
@@ -121,26 +156,38 @@ class Nodes:
             if now >= next_at:
                 # When several nodes are slow it is the network, and each copy of a request slows it more.
                 next_at = now + self.patience * 2 ** min(in_flight, 2) + call.hold / 10
-                if in_flight < MAX_IN_FLIGHT:
+                for _ in range(min(wanted, MAX_IN_FLIGHT + heard - in_flight)):
                     in_flight, began = in_flight + 1, now
                     threading.Thread(target=self._attempt, args=(next(tour), call, replies), daemon=True).start()
+                wanted = 1
             try:
                 node, outcome = replies.get(timeout=min(next_at, deadline) - now)
             except queue.Empty:
                 continue
             if isinstance(outcome, ForkError):
                 raise outcome
-            if isinstance(outcome, RefusedError) and refusals.settled(outcome.status, node):
-                raise outcome
+            count = Count(0, 1)
             if isinstance(outcome, Exception):
                 last = outcome
+                taken = call.write and witnesses.reports
+                if isinstance(outcome, RefusedError) and not taken and not (call.patient and outcome.status == 429):
+                    count = witnesses.refusal(outcome, node)
+                if count.enough:
+                    raise outcome
             elif outcome is not None:
-                for other in refusals.nodes() - {node}:
-                    self.doubt(other)
-                return outcome
+                count = witnesses.report(call.word(outcome), node)
+                if count.enough:
+                    for other in witnesses.refusers() - {node}:
+                        self.doubt(other)
+                    return outcome
             in_flight -= 1
-            hasty = 0 if time.monotonic() - began > self.patience / 2 else hasty + 1
-            next_at = time.monotonic() + backoff(hasty)
+            hasty = 0 if count.given or time.monotonic() - began > self.patience / 2 else hasty + 1
+            delay, missing, heard = backoff(hasty), count.needed - count.given, max(heard, count.given)
+            # As many more are asked as have spoken, so one liar costs a call one request.
+            wanted = max(1, min(count.given, missing - in_flight))
+            if count.given and in_flight >= missing + MAX_IN_FLIGHT - 1:  # Enough have been asked, unless some are silent.
+                delay, wanted = self.patience, missing
+            next_at = time.monotonic() + delay
         raise GaveUpError("time ran out" + (f"; the last failure was: {last}" if last else "")) from last
 
     def _attempt(self, node: str, call: Call[T], replies: "queue.SimpleQueue[tuple[str, T | Exception | None]]") -> None:

@@ -1,4 +1,4 @@
-"""Applications, keys, webhooks and the network. What this reads is one node's word."""
+"""Applications, keys, webhooks and the network. What this reads is one node's word, but for the account and its keys."""
 
 from base64 import b64encode
 from collections.abc import Iterator, Sequence
@@ -30,10 +30,10 @@ class Office:
 
     def account(self) -> api.Account:
         """Says whose credentials these are, and what they may do."""
-        return cast(api.Account, self._session.look("/v1/account"))
+        return cast(api.Account, self._session.agreed("/v1/account"))
 
     def keys(self) -> list[api.Key]:
-        return list(self._session.look("/v1/keys", "keys"))
+        return list(self._session.agreed("/v1/keys")["keys"] or ())
 
     def add_key(self, public_key: str, scopes: Sequence[Scope], *, name: str = "", expires_at: datetime | None = None) -> Receipt:
         """Lets another key sign too. It can have no more scopes, and no longer a life, than the client's own."""

@@ -9,7 +9,7 @@ from urllib.parse import quote, urlencode
 
 from .errors import GaveUpError
 from .models import Receipt
-from .nodes import Call, Nodes
+from .nodes import Call, Nodes, in_full
 from .signing import SIGNATURE_USE, Kind, Request, Signer, timestamp
 from .verifier import Verifier
 
@@ -19,8 +19,11 @@ UNKEYED = (Kind.PUBLISH, Kind.CREATE, Kind.ENROL)
 
 
 class Session:
-    def __init__(self, nodes: Nodes, verifier: Verifier, signer: Signer | None, timeout: float) -> None:
+    def __init__(
+        self, nodes: Nodes, verifier: Verifier, signer: Signer | None, timeout: float, validators: Mapping[str, int]
+    ) -> None:
         self.nodes, self.verifier, self.signer, self.timeout = nodes, verifier, signer, timeout
+        self._validators = {url.rstrip("/"): number for url, number in validators.items()}
 
     @property
     def author(self) -> Signer:
@@ -36,13 +39,17 @@ class Session:
         """The headers of a read, which has the application's credentials if there are any."""
         return self.signer.call("GET", path) if self.signer else {}
 
-    def read(self, path: str, believe: Callable[[Any], T]) -> T:
-        call = Call("GET", path, lambda reply, node: believe(reply), lambda: self.credentials(path))
+    def read(self, path: str, believe: Callable[[Any], T], word: Callable[[T], str | None] = lambda result: None) -> T:
+        call = Call("GET", path, lambda reply, node: believe(reply), lambda: self.credentials(path), word=word)
         return self.nodes.anywhere(call, self.deadline())
 
     def look(self, path: str, name: str | None = None) -> Any:
         """Returns one node's word, or the list that it has under a name."""
         return self.read(path, lambda reply: list(reply[name] or ()) if name else reply)
+
+    def agreed(self, path: str) -> Any:
+        """Returns what over a third of the nodes report alike."""
+        return self.read(path, dict, in_full)
 
     def pages(self, path: str, filters: Mapping[str, object]) -> Iterator[Any]:
         """Reads page after page, each from any node."""
@@ -68,7 +75,9 @@ class Session:
             headers = self.author.headers() | {"Tallyhall-Until": str(signed.until), "Tallyhall-Signature": signed.signature}
             if request.key:
                 headers["Idempotency-Key"] = request.key
-            call = Call(method, path, lambda reply, node: believe(reply), headers.copy, body)
+            call = Call(
+                method, path, lambda reply, node: believe(reply), headers.copy, body, write=True, word=lambda _: kept(request)
+            )
             try:
                 return self.nodes.anywhere(call, min(deadline, self.deadline(SIGNATURE_USE)))
             except GaveUpError:
@@ -83,12 +92,22 @@ class Session:
         return self.write(request, path, body, lambda reply: self.receipt(reply, request), method)
 
     def call_at(self, node: str, method: str, path: str, body: str = "") -> Any:
-        """Calls one node, by its URL. The call names that node's validator, so it is no good at another."""
+        """Calls one node, by its URL. The call names that node's validator, so it is no good at another.
+
+        The node is not asked for its number, since it could give another's.
+        """
+        number = self._validators.get(node.rstrip("/"))
+        if number is None:
+            raise ValueError(f"give the number of the validator at {node}, in validators")
         only, deadline, author = Nodes([node], self.nodes.patience, self.nodes.http), self.deadline(), self.author
-        number = only.anywhere(Call("GET", "/v1/status", lambda status, _: int(status["validator"])), deadline)
         target = path + query({"validator": number})
         call = Call(method, target, lambda reply, _: reply, lambda: author.call(method, target, body), body)
         return only.anywhere(call, deadline)
+
+
+def kept(request: Request) -> str | None:
+    """No receipt proves that a text is kept. But among enough nodes one is honest, and has been to the keepers."""
+    return "kept" if request.text_hash else None
 
 
 def part(text: str) -> str:

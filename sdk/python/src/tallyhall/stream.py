@@ -1,67 +1,112 @@
 """Follows events from one node after another."""
 
+import re
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import Any
 
 import httpx
 from httpx_sse import EventSource, ServerSentEvent
 
-from .errors import ForkError, RefusedError
-from .models import Event
-from .nodes import Refusals, backoff, check_status
+from .errors import BadProofError, ForkError, RefusedError
+from .models import Event, Open
+from .nodes import Call, Witnesses, backoff, check_status
 from .session import Session, query
 
 MAX_EVENT = 256 << 10
+MAX_NOTICES = 100_000  # that are remembered between two results, to drop repeats
+EVENT_ID = re.compile(r"[0-9]{1,18}(-[0-9]{1,18}-[0-9]{1,9})?")
 
 
-def follow(
-    session: Session, after: str, filters: Mapping[str, str | None], check: Callable[[Event], None] | None = None
-) -> Iterator[Event]:
-    """Never ends by itself. If check raises, the node is left for another."""
+def events(session: Session, after: str, types: Sequence[str], filters: Mapping[str, str]) -> Iterator[Event]:
+    """Yields events of any type, without the repeats that come of going back to the last result at each node."""
+    after = _present(session) if after == "now" else after or "0"
+    last = _place(after)[0]
+
+    def check(event: Event) -> None:
+        nonlocal last
+        if not isinstance(event.question, Open):
+            if event.question.seq <= last:
+                raise BadProofError(f"result {event.id} does not follow {last}")
+            last = event.question.seq
+
+    # Results are fetched even if they are not wanted, since only they move the cursor.
+    fetched = [*types, "question.final", "question.undetermined"] if types else []
+    notices: set[str] = set()
+    for event in follow(session, after, {**filters, "types": ",".join(fetched)}, check):
+        if not isinstance(event.question, Open) or len(notices) == MAX_NOTICES:
+            notices.clear()
+        name = f"{event.id} {event.type} {event.question.id}"[:128]
+        unwanted = name in notices or (types and event.type not in types)
+        notices.add(name)
+        if not unwanted:
+            yield event
+
+
+def _present(session: Session) -> str:
+    """The earliest place that over a third of the nodes give for "now". A liar can make it early, but not late."""
+    path = "/v1/events/page?after=now"
+    places: list[str] = []
+
+    def believe(page: Any, node: str) -> bool:
+        if not EVENT_ID.fullmatch(page["next"]):
+            raise BadProofError("that is no event's id")
+        places.append(page["next"])
+        return True
+
+    call = Call("GET", path, believe, lambda: session.credentials(path), patient=True, word=lambda _: "answered")
+    session.nodes.anywhere(call, session.deadline())
+    return min(places, key=_place)
+
+
+def _place(id: str) -> list[int]:
+    """The numbers by which ids are ordered. The first is the last result's seq."""
+    return [int(number) for number in id.split("-")]
+
+
+def follow(session: Session, after: str, filters: Mapping[str, str | None], check: Callable[[Event], None]) -> Iterator[Event]:
+    """Never ends by itself. Each node is read from the last result. If check raises, the node is left for another."""
     nodes = session.nodes
-    failures, refusals = 0, Refusals(len(nodes.urls))
+    failures, witnesses = 0, Witnesses(len(nodes.urls))
     for node in nodes.tour():
         try:
             for message in _messages(session, node, "/v1/events" + query({"after": after, **filters})):
-                refusals = Refusals(len(nodes.urls))
+                witnesses = Witnesses(len(nodes.urls))
                 if not message.data:
-                    if after == "now" and message.id:
-                        after = message.id  # The next node must begin where this one did.
                     continue
                 event = session.verifier.event(message.json())
-                if check:
-                    check(event)
-                after, failures = event.id, 0
+                check(event)
+                if not isinstance(event.question, Open):
+                    after = event.id
+                failures = 0
                 yield event
         except Exception as error:  # A hostile reply can fail in any way, and costs only this visit.
             nodes.note(node, error)
             if isinstance(error, ForkError) or nodes.http.is_closed:
                 raise
-            if isinstance(error, RefusedError) and error.status != 429 and refusals.settled(error.status, node):
+            if isinstance(error, RefusedError) and error.status != 429 and witnesses.refusal(error, node).enough:
                 raise
         failures += 1
         time.sleep(backoff(failures))
 
 
 def _messages(session: Session, node: str, target: str) -> Iterator[ServerSentEvent]:
-    """Ends when the node goes quiet. Heartbeats do not count, since a node that withholds results can send them."""
-    quiet = 3 * session.nodes.patience
-    deadline, unparsed = time.monotonic() + quiet, 0
+    """Ends with the node's turn. Nothing makes that longer, since a node that withholds results can let them out one by one."""
+    turn = 3 * session.nodes.patience
+    deadline, unparsed = time.monotonic() + turn, 0
 
     def bounded(response: httpx.Response) -> Iterator[bytes]:
         nonlocal unparsed
         for piece in response.iter_bytes():
             if unparsed > MAX_EVENT or time.monotonic() > deadline:
-                raise httpx.ReadError("the stream has gone quiet, or an event is too long")
+                raise httpx.ReadError("it is another node's turn, or an event is too long")
             unparsed += len(piece)
             yield piece
 
     headers = session.credentials(target) | {"Accept-Encoding": "identity"}
-    with session.nodes.http.stream("GET", node + target, headers=headers, timeout=quiet, follow_redirects=False) as response:
+    with session.nodes.http.stream("GET", node + target, headers=headers, timeout=turn, follow_redirects=False) as response:
         check_status(response, deadline)
         events = httpx.Response(200, headers={"Content-Type": "text/event-stream"}, content=bounded(response))
         for message in EventSource(events).iter_sse():
             unparsed = 0
             yield message
-            if message.data:
-                deadline = time.monotonic() + quiet

@@ -6,7 +6,6 @@ import { base64, hex } from "@scure/base";
 import { decode, encode } from "cborg";
 import { Tallyhall } from "../src/client.js";
 import { eightBytes, hash } from "../src/signing.js";
-import { knownBug } from "./known.js";
 
 const vectors = JSON.parse(readFileSync(new URL("../../../../docs/vectors.json", import.meta.url), "utf8"));
 const final = vectors.results[1].question;
@@ -44,9 +43,13 @@ test("true proofs of one history never pass for a fork", async (t) => {
   assert.equal((await hall.get(final.id)).status, "final");
 });
 
-knownBug("D28", "a proved result has the metadata that was sealed", async () => {
+test("a proved result has the metadata that was sealed", async () => {
   const statement = result();
   statement.get(2)[11][3] = new TextEncoder().encode(`{"account":9007199254740993}`);
   const { metadata } = await client(sealed(1, statement)).get(final.id);
   assert.equal(String((metadata as { account: unknown }).account), "9007199254740993");
+
+  statement.get(2)[11][3] = new TextEncoder().encode(String.raw`{"a\"1":[-9007199254740993,1e30,0.5,"7",null]}`);
+  const other = await client(sealed(1, statement)).get(final.id);
+  assert.deepEqual(other.metadata, { 'a"1': [-9007199254740993n, 1e30, 0.5, "7", null] });
 });

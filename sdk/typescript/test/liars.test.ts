@@ -1,0 +1,157 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { Tallyhall } from "../src/client.js";
+import { RefusedError } from "../src/errors.js";
+
+const vectors = JSON.parse(readFileSync(new URL("../../../../docs/vectors.json", import.meta.url), "utf8"));
+const [undetermined, final] = vectors.results.map((result: { question: unknown }) => result.question);
+
+function client(nodes: number, reply: (url: URL) => Response | Promise<Response>, patience = 20) {
+  return new Tallyhall({
+    nodes: Array.from({ length: nodes }, (_, i) => `http://127.0.0.1/${i}`),
+    network: vectors.network,
+    publicKey: vectors.public_key,
+    token: vectors.tokens[0].token,
+    patience,
+    fetch: async (url) => reply(new URL(String(url))),
+  });
+}
+
+const events = (...list: object[]) => new Response(list.map((event) => `data: ${JSON.stringify(event)}\n\n`).join(""));
+
+/** The first node that is asked says `first`. All the others are honest. */
+async function streamed(first: object[]): Promise<string[]> {
+  let visits = 0;
+  const hall = client(4, (url) => {
+    if (visits++ === 0) return events(...first);
+    const after = Number(url.searchParams.get("after"));
+    const results = [undetermined, final].filter(({ proof }) => hall.verifier.result(proof).seq > after);
+    return events(...results.map((question) => ({ question })));
+  });
+  const got: string[] = [];
+  try {
+    for await (const q of hall.stream({ signal: AbortSignal.timeout(20_000) })) {
+      if (got.push(`${q.seq} ${q.status}`) && q.seq === 9) break;
+    }
+  } catch {
+    got.push("and then nothing");
+  }
+  return got;
+}
+
+test("control: a stream leaves a node that skips a result", async () => {
+  assert.deepEqual(await streamed([{ question: final }]), ["7 undetermined", "9 final"]);
+});
+
+test("a stream yields nothing unproved, and one node cannot move its cursor", async () => {
+  const question = { status: "accepted", owner: final.owner, seq: 999999999, previous: 0, award: 9000000 };
+  const lie = { id: "999999999-1-0", type: "question.accepted", question };
+  assert.deepEqual(await streamed([lie]), ["7 undetermined", "9 final"]);
+});
+
+test("one node cannot take a single result out of a stream", async () => {
+  const question = { ...undetermined, status: "pending", seq: 7, previous: 0 };
+  const lie = { id: "7-1-0", type: "question.parked", question };
+  assert.deepEqual(await streamed([lie]), ["7 undetermined", "9 final"]);
+});
+
+test("13 liars of 40 cannot end the wait for an acknowledged question", async () => {
+  let asked = 0;
+  const hall = client(40, async (url) => {
+    if (Number(url.pathname.split("/")[1]) < 13) return Response.json({ code: "invalid" }, { status: 422 });
+    await new Promise((resolve) => setTimeout(resolve, 20));
+    return Response.json(++asked > 80 ? final : { id: final.id, status: "pending" });
+  });
+  await assert.doesNotReject(hall.wait(final.id, "final"), RefusedError);
+});
+
+test("one node cannot throttle a stream", async () => {
+  const notice = { id: "0-1-0", type: "question.parked", question: { status: "pending" } };
+  let visits = 0;
+  const hall = new Tallyhall({
+    nodes: ["http://127.0.0.1/0", "http://127.0.0.1/1"],
+    network: vectors.network,
+    publicKey: vectors.public_key,
+    patience: 100,
+    async fetch(_, init) {
+      if (visits++ > 0) return events({ question: final });
+      let index = 0;
+      const pull = async (drip: ReadableStreamDefaultController) => {
+        await new Promise((resolve) => setTimeout(resolve, 10));
+        init!.signal!.throwIfAborted();
+        drip.enqueue(new TextEncoder().encode(`data: ${JSON.stringify({ ...notice, id: `0-1-${index++}` })}\n\n`));
+      };
+      return new Response(new ReadableStream({ pull }));
+    },
+  });
+  for await (const { seq } of hall.events({ signal: AbortSignal.timeout(20_000) })) if (seq === 9) break;
+});
+
+test("a node is not asked whose webhooks it has", async () => {
+  const hall = client(1, () => Response.json({ validator: 1 }));
+  await assert.rejects(hall.removeWebhook("http://127.0.0.1/0", "books"), /number of the validator/);
+});
+
+// The lies that every SDK must see through.
+
+const parts: Record<string, unknown> = {
+  $undetermined: undetermined,
+  $final: final,
+  $receipt: vectors.receipts[1],
+  $id: final.id,
+  $request: final.request,
+};
+const lies = JSON.parse(readFileSync(new URL("../../../lies.json", import.meta.url), "utf8"), (_, value) =>
+  typeof value === "string" && value in parts ? parts[value] : value,
+);
+
+function scripted(script: { status?: number; body?: object; events?: { id: string }[] }, url: URL): Response {
+  if (!url.pathname.endsWith("/events")) return Response.json(script.body, { status: script.status });
+  const [after, all] = [url.searchParams.get("after"), script.events ?? []];
+  const start = after === "0" ? 0 : all.findIndex(({ id }) => id === after) + 1 || all.length;
+  return events(...all.slice(start));
+}
+
+async function ids(stream: AsyncIterable<{ id: string; seq?: number }>): Promise<string[]> {
+  const got: string[] = [];
+  for await (const { id, seq } of stream) if (got.push(String(seq ?? id)) && seq === 9) break;
+  return got;
+}
+
+const { contract, key, args, metadata, links } = final;
+const row = { contract, key, args, metadata, links, statement: vectors.requests[1].text };
+const status = (q?: { status: string; contract: string }) => [q?.status, q?.contract];
+const soon = () => ({ signal: AbortSignal.timeout(60_000) });
+const calls: Record<string, (hall: Tallyhall) => Promise<unknown[]>> = {
+  get: async (hall) => status(await hall.get(final.id)),
+  wait: async (hall) => status(await hall.wait(final.id, "final")),
+  "wait until accepted": async (hall) => status(await hall.wait(final.id, "accepted")),
+  ask: async (hall) => status(await hall.ask(row)),
+  "ask all": async (hall) => status((await hall.askAll([row]))[0]!.question),
+  keys: async (hall) => (await hall.keys()).map(({ name }) => name),
+  statements: async (hall) => (await hall.statements(final.id)).map(({ text }) => text),
+  stream: (hall) => ids(hall.stream(soon())),
+  events: (hall) => ids(hall.events(soon())),
+  "events from now": (hall) => ids(hall.events({ after: "now", ...soon() })),
+};
+
+for (const { call, lie, truth, want } of lies.cases) {
+  test(`${call}: ${lie}`, async () => {
+    const asked = new Set<string>();
+    const reply = (url: URL) => {
+      const node = url.pathname.split("/")[1]!;
+      return scripted(lies.replies[[...asked.add(node)].indexOf(node) < 2 ? lie : truth], url);
+    };
+    const words = await calls[call]!(client(7, reply, 60_000)).catch((error) => [error.code ?? error]);
+    assert.equal(words.join(" "), want);
+    assert.ok(asked.size > 2);
+  });
+}
+
+test("a row of a batch is refused by over a third of many nodes", async () => {
+  const asked = new Set<string>();
+  const hall = client(40, (url) => (asked.add(url.pathname), scripted(lies.replies["row refused"], url)), 60_000);
+  assert.ok((await hall.askAll([row]))[0]!.error instanceof RefusedError);
+  assert.ok(asked.size >= 14 && asked.size <= 17, `${asked.size} were asked`);
+});
