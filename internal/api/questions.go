@@ -115,10 +115,14 @@ func (s *server) submitOn(ctx context.Context, l letter) (*client.Question, erro
 	if err != nil {
 		return nil, err
 	}
+	before := s.backend.Epoch().Number
 	kept := s.keep(ctx, &l)
 	receipt, err := s.carry(ctx, l.Request)
 	if err == nil {
 		err = <-kept
+	}
+	if err == nil && s.backend.Epoch().Number != before { // A keeper that left could hand on only what was on the log by then.
+		err = <-s.keep(ctx, &l)
 	}
 	if err != nil {
 		return nil, err
