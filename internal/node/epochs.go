@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/api"
@@ -56,6 +57,23 @@ func (n *node) keepPost() error {
 	}
 	n.post.share, n.post.fresh = share, true
 	return h.ForgetShares(e.Number, share.Public())
+}
+
+// repeatChanges hands in again the changes that this validator has seen begin, if a recovery has given them up.
+// It holds the log to those, and has destroyed its shares from before, so nothing else could be sealed.
+func (n *node) repeatChanges(ctx context.Context) error {
+	_, seen, err := n.home.Epochs()
+	for err == nil && ctx.Err() == nil {
+		next := len(n.documents())
+		if next >= len(seen) {
+			break
+		}
+		if n.working.Load() != nil { // or else the log may merely be behind
+			_ = n.log.Change(seen[next]) // It fails only if the log has, or has moved on.
+		}
+		sleep(ctx, time.Second)
+	}
+	return err
 }
 
 // leave destroys the shares of a validator that has been removed, and hands on its statements.

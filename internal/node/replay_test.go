@@ -121,9 +121,7 @@ func (n *network) loseHistory(mode string, lost func()) (reached uint64) {
 	}
 	n.runAs(mode)
 	n.startAll()
-	var err error // The old client remembers the old history.
-	n.Client, err = client.New(client.Config{Nodes: n.Cluster.URLs(), App: n.Info.App, Token: n.Info.Token, Network: n.Info.Network, PublicKey: n.Info.PublicKey})
-	n.must(err)
+	n.forgetResults()
 	return reached
 }
 

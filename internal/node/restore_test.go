@@ -21,6 +21,7 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/config"
 	"github.com/tallyhall/tallyhall/internal/known"
+	"github.com/tallyhall/tallyhall/internal/lab/cluster"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/order"
 )
@@ -334,4 +335,35 @@ func TestAfterARebootTheOperatorsVouchForTheirDisks(t *testing.T) {
 	}
 	n.ask(1)
 	n.agree(0, 1, 2)
+}
+
+// Only the data goes back, to before new shares were given out. The old shares are destroyed by then.
+func TestSealsGoOnAfterARecoveryThatGivesUpAChange(t *testing.T) {
+	n := start(t)
+	for _, v := range n.Cluster.Nodes {
+		v.Kill()
+		n.must(errors.Join(v.Backup(), v.Start(), v.WaitReady(n.ctx)))
+	}
+	folder, _, err := n.Cluster.Change(n.ctx, cluster.Change{})
+	n.must(err)
+	n.begin(folder.Document(), 0, 1, 2, 3)
+	n.ask(1)
+	n.agree(0, 1, 2, 3)
+	n.Cluster.Stop()
+	for _, v := range n.Cluster.Nodes {
+		v.Home.Settings.ExcuseForksThrough = 1 << 40
+		n.must(errors.Join(v.Rollback(), v.Home.SaveSettings()))
+	}
+	n.must(n.recover("--accept-loss"))
+	n.startAll()
+	n.forgetResults()
+	n.ask(1)
+	n.agree(0, 1, 2, 3)
+}
+
+// forgetResults starts afresh, with a client that does not remember the history that was given up.
+func (n *network) forgetResults() {
+	fresh, err := client.New(client.Config{Nodes: n.Cluster.URLs(), App: n.Info.App, Token: n.Info.Token, Network: n.Info.Network, PublicKey: n.Info.PublicKey})
+	n.must(err)
+	n.Client, n.asked, n.results = fresh, nil, map[string]*client.Question{}
 }

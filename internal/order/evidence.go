@@ -4,6 +4,8 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	cmted "github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/libs/protoio"
@@ -11,7 +13,8 @@ import (
 )
 
 // A DoubleSignature shows that one key chose two blocks at one step of a log,
-// which an honest validator never does. Checking it takes nothing but itself.
+// which an honest validator never does. Checking it takes nothing but itself,
+// and the recoveries: see [DoubleSignature.Excused].
 type DoubleSignature struct {
 	Log      string            `json:"log"`    // see [Config.LogID]
 	Member   int               `json:"member"` // the reporter's word; only the key is proved
@@ -50,8 +53,29 @@ func (d DoubleSignature) Verify() (step string, err error) {
 	return choices[0].step, nil
 }
 
+// Excused reports whether a recovery lies between the two messages of verified evidence, as far as
+// the mark in cfg knows. Its operators then allowed every key to sign at that step again.
+func (d DoubleSignature) Excused(cfg Config) (bool, error) {
+	if err := cfg.complete(); err != nil {
+		return false, err
+	}
+	m, err := readMark(cfg)
+	if err == nil && m.lost {
+		err = errors.New("the mark that lists the recoveries is lost")
+	}
+	first, _ := readChoice(d.Messages[0].Bytes)
+	second, _ := readChoice(d.Messages[1].Bytes)
+	return slices.ContainsFunc(m.Recoveries, func(r Recovery) bool {
+		return recoveries{r}.void(first.height, first.signed) != recoveries{r}.void(second.height, second.signed)
+	}), err
+}
+
 // A choice is what a signed message says.
-type choice struct{ log, step, block string }
+type choice struct {
+	log, step, block string
+	height           int64
+	signed           time.Time
+}
 
 func readChoice(message []byte) (choice, error) {
 	describe := func(what string, height, round int64) string {
@@ -59,7 +83,7 @@ func readChoice(message []byte) (choice, error) {
 	}
 	var p cmtproto.CanonicalProposal
 	if protoio.UnmarshalDelimited(message, &p) == nil && p.Type == cmtproto.ProposalType {
-		return choice{p.ChainID, describe("proposal", p.Height, p.Round), p.BlockID.String()}, nil
+		return choice{p.ChainID, describe("proposal", p.Height, p.Round), p.BlockID.String(), p.Height, p.Timestamp}, nil
 	}
 	var v cmtproto.CanonicalVote
 	if err := protoio.UnmarshalDelimited(message, &v); err != nil {
@@ -67,9 +91,9 @@ func readChoice(message []byte) (choice, error) {
 	}
 	switch v.Type {
 	case cmtproto.PrevoteType:
-		return choice{v.ChainID, describe("prevote", v.Height, v.Round), v.BlockID.String()}, nil
+		return choice{v.ChainID, describe("prevote", v.Height, v.Round), v.BlockID.String(), v.Height, v.Timestamp}, nil
 	case cmtproto.PrecommitType:
-		return choice{v.ChainID, describe("precommit", v.Height, v.Round), v.BlockID.String()}, nil
+		return choice{v.ChainID, describe("precommit", v.Height, v.Round), v.BlockID.String(), v.Height, v.Timestamp}, nil
 	}
 	return choice{}, fmt.Errorf("its type is %d", v.Type)
 }

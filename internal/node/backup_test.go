@@ -18,6 +18,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/config"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/lab/dev"
 	"github.com/tallyhall/tallyhall/internal/node"
 	"github.com/tallyhall/tallyhall/internal/node/control"
@@ -27,14 +28,15 @@ import (
 	"github.com/tallyhall/tallyhall/internal/store"
 )
 
-var backupsFor = flag.Duration("backups", 0, "how long TestBackupsUnderLoadAreWhole runs; it is skipped by default")
+var (
+	backupsFor  = flag.Duration("backups", 20*time.Second, "how long TestBackupsUnderLoadAreWhole runs")
+	backupsRate = flag.Int("backups-rate", 200, "its questions a second; the peak is 2000")
+)
 
 // Backups are taken one after another, among checkpoints, pruning and kills, and each is restored and held
 // to its seals. At the end every disk is lost, and the network is recovered from the last backup alone.
 func TestBackupsUnderLoadAreWhole(t *testing.T) {
-	if *backupsFor == 0 {
-		t.Skip("give -backups")
-	}
+	known.Long(t)
 	n := startWithWindow(t, 25*time.Second)
 	ctx, cancel := context.WithTimeout(t.Context(), *backupsFor+8*time.Minute)
 	defer cancel()
@@ -47,11 +49,12 @@ func TestBackupsUnderLoadAreWhole(t *testing.T) {
 	defer stop()
 	var workers sync.WaitGroup
 	var serial, acknowledged atomic.Int64
-	for range 8 {
+	const clerks = 8
+	for range clerks {
 		workers.Go(func() {
 			for next := (time.Time{}); busy.Err() == nil; time.Sleep(time.Until(next)) {
 				next = time.Now().Add(time.Second)
-				rows := make([]client.Row, 250)
+				rows := make([]client.Row, *backupsRate/clerks)
 				for i := range rows {
 					rows[i] = client.Row{Contract: dev.Contract, Key: fmt.Sprint("load-", serial.Add(1)), Args: json.RawMessage("{}")}
 				}
