@@ -26,7 +26,6 @@ type account struct {
 	record.Application // as it was enrolled
 	usage
 	budget
-	bulk
 	Unsettled bool // it is in [state.Unsettled]
 	Waste     waste
 	Keys      []record.Key // oldest first

@@ -2,6 +2,7 @@ package accounts
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -26,20 +27,17 @@ var bulky = refusal(Full, "application", "the answers to its questions are so lo
 
 func (b *Books) carrying() ration { return ration{oneIn: b.validators, grace: bulkGrace} }
 
-// PayBytes charges an application for the bytes by which a validator's vote is longer than usual.
-func (b *Books) PayBytes(app string, v record.Validator, excess int) {
-	if excess <= 0 {
-		return
-	}
-	a := b.Accounts[app]
+// PayBytes charges a share for the bytes by which a validator's vote is longer than usual.
+func (b *Books) PayBytes(payer string, v record.Validator, excess int) {
+	a := b.shareNamed(payer)
 	if lacking := b.settings.Members - len(a.BulkDebts); lacking > 0 {
 		a.BulkDebts = append(a.BulkDebts, make([]time.Duration, lacking)...)
 	}
 	a.BulkDebts[v] = b.carrying().charge(a.BulkDebts[v], b.Now.Clock, time.Duration(excess)*bulkByteWork)
-	b.unsettle(a)
+	b.unsettle(b.Accounts[strings.TrimSuffix(payer, ofHolders)])
 }
 
-func (b *Books) settleBulk(a *account) {
+func (b *Books) settleBulk(a *share) {
 	var debts []time.Duration
 	for v, debt := range a.BulkDebts {
 		if debt > b.Now.Clock && b.isMember(record.Validator(v)) {

@@ -44,7 +44,7 @@ type doubt struct {
 // scheduleCheck spreads the watches over their period by subject. So those of
 // different applications on one subject fall in one block, and share its hearing.
 func (b *Books) scheduleCheck(w *Watch, rest time.Duration) {
-	every := w.Every().Milliseconds()
+	every := w.Every.Milliseconds()
 	phase := int64(binary.BigEndian.Uint32(w.Subject[:]))
 	after := b.Now.Unix + rest.Milliseconds()
 	w.Due = after + every - ((after+phase)%every+every)%every
@@ -75,7 +75,7 @@ func (b *Books) openCheck(s *shift, w *Watch) {
 		refused = b.open(s, c, &Ask{
 			Submission: record.Submission{App: Watcher, Key: fmt.Sprintf("%s/%x/%d", w.Owner, w.Subject, b.Now.Height), Args: c.Watch.Args},
 			Check:      true, Sure: w.Doubt.Confirm,
-			Patience: min(max(w.Every(), minCheckPatience), maxCheckPatience),
+			Patience: min(max(w.Every, minCheckPatience), maxCheckPatience),
 		})
 		if !b.Held(id) {
 			break
@@ -108,7 +108,7 @@ func (b *Books) Checked(ask *Ask, found Finding) {
 	w.Checking, w.Trouble, w.Tokens = 0, found.Trouble, w.Tokens.Plus(found.Tokens)
 	switch {
 	case found.Split:
-		rest := min(w.Every()<<min(w.Doubt.Splits, maxDoublings), longestRest) - w.Every()
+		rest := min(w.Every<<min(w.Doubt.Splits, maxDoublings), longestRest) - w.Every
 		w.Doubt.Splits++
 		b.scheduleCheck(w, max(rest, 0))
 	case !found.Answer.IsZero():

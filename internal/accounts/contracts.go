@@ -33,6 +33,7 @@ type Contract struct {
 	Positions  uint64        // handed out so far
 	Questions  uint64        // asked so far
 	HolderOwes time.Duration // a debt against the holder's ration
+	Reserved   int           // bytes that its owner is charged for, and its state has yet to grow by
 	Origin     [8]byte       // a digest of the policy that asked for it, to tell a repeat from a clash
 }
 
@@ -46,6 +47,19 @@ func (c *Contract) ReadableBy(app string) bool { return c.Public || c.IsParty(ap
 
 func (c *Contract) mayAsk(app string) bool {
 	return app == c.Owner || slices.Contains(c.Askers, app) || c.HeldBy(app)
+}
+
+func (c *Contract) hasClaimants() bool { return c.Holder != nil || len(c.Askers) > 0 }
+
+// toReserve returns by how much a contract's state could still grow, if others may claim on it. That room is
+// set aside when it is made, or its owner could shut them out by using it up.
+func (c *Contract) toReserve(template *Template) (bytes int) {
+	for i := range c.History {
+		if state := c.History[i].State; state != nil && c.hasClaimants() {
+			bytes += max(template.parsed.StateSize()-len(state), 0)
+		}
+	}
+	return bytes
 }
 
 // HeldBy reports whether app is the name of the contract's holder.
@@ -157,8 +171,13 @@ func (b *Books) allStored(from string) iter.Seq2[[]byte, []byte] {
 // store keeps a contract in memory while its cover lasts, and on the shelf after
 // that. It is whole in either place, so a late claim is heard like any other.
 func (b *Books) store(c *Contract) {
+	owner, reserved := b.Accounts[c.Owner], 0
+	if c.hasClaimants() && c.End() > b.Now.Unix {
+		reserved = c.toReserve(b.Template(c.Template))
+	}
+	owner.Kept, c.Reserved = owner.Kept+reserved-c.Reserved, reserved
 	b.scratch = record.AppendEncoded(b.scratch[:0], c)
-	owner, id, encoded := b.Accounts[c.Owner], []byte(c.ID), b.scratch
+	id, encoded := []byte(c.ID), b.scratch
 	b.recent.update(c, len(encoded))
 	if c.End() <= b.Now.Unix {
 		owner.Kept -= contractBytes(c.ID, b.contracts.Get(id))

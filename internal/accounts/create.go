@@ -55,7 +55,7 @@ func (b *Books) considerCreate(v *visit) (Action, *Refusal) {
 			if refusal != nil {
 				return nil, refusal
 			}
-			made[i], room = c, room-contractBytes(c.ID, record.Encode(c))
+			made[i], room = c, room-contractBytes(c.ID, record.Encode(c))-c.toReserve(template)
 		}
 		if room < 0 {
 			return nil, hoarding

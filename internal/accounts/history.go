@@ -176,7 +176,7 @@ func (b *Books) considerRevise(v *visit) (Action, *Refusal) {
 		case v.Kind == record.Cancel: // always possible, and each is earlier than the last
 		case len(c.History) > maxRevisions || size > maxHistoryBytes:
 			return Refuse(Forbidden, "contract", "its history is as long as one may be; cancel it and make another")
-		case size > room:
+		case size+c.toReserve(template)-c.Reserved > room:
 			return nil, hoarding
 		}
 		if v.Kind == record.Renew {

@@ -3,6 +3,7 @@ package accounts
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -61,7 +62,7 @@ const (
 	holderEvery = 3 * time.Minute
 	holderBurst = 20
 
-	// holderAppealWork is charged to the owner's ration for questions, or a payer
+	// holderAppealWork is charged to the ration of the owner's holders, or a payer
 	// could name itself holder of a million policies and appeal without limit.
 	holderAppealWork = 25 * time.Millisecond
 )
@@ -79,12 +80,34 @@ func (b *Books) chargeHolder(v *visit, c *Contract) {
 	}
 }
 
-// payerOf returns the account that a question's time and memory are charged to.
+// payerOf returns the account that a question is charged to.
 func (b *Books) payerOf(ask *Ask) *account {
 	if a := b.Accounts[ask.App]; a != nil {
 		return a
 	}
 	return b.Accounts[ask.Owner]
+}
+
+// ofHolders ends the name of the share that an owner's holders have. No application's name does.
+const ofHolders = "/holders"
+
+// Payer names the share that a question's time and memory are charged to.
+func (b *Books) Payer(ask *Ask) string {
+	if b.byHolder(ask) {
+		return ask.Owner + ofHolders
+	}
+	return b.payerOf(ask).Name
+}
+
+func (b *Books) byHolder(ask *Ask) bool { return ask.App != Watcher && b.Accounts[ask.App] == nil }
+
+func (b *Books) shareOf(ask *Ask) *share { return b.shareNamed(b.Payer(ask)) }
+
+func (b *Books) shareNamed(name string) *share {
+	if owner, holders := strings.CutSuffix(name, ofHolders); holders {
+		return &b.Accounts[owner].Holders
+	}
+	return &b.Accounts[name].share
 }
 
 func (b *Books) findContract(v *visit, id string) (*Contract, *Refusal) {
@@ -137,7 +160,7 @@ func (b *Books) considerOpening(v *visit, c *Contract, ask *Ask) (Action, *Refus
 	template := b.Template(c.Template)
 	ask.Unix, ask.Version, ask.Template = b.Now.Unix, len(c.History), template.parsed
 	v.payer = b.payerOf(ask)
-	if refusal := b.roomFor(ask, v.payer); refusal != nil {
+	if refusal := b.roomFor(c, ask); refusal != nil {
 		return nil, refusal
 	}
 	open, refusal := v.questions.ConsiderAsk(ask)
@@ -171,7 +194,8 @@ func linkWork(links []string) (work time.Duration) {
 	return work
 }
 
-func (b *Books) roomFor(ask *Ask, payer *account) *Refusal {
+func (b *Books) roomFor(c *Contract, ask *Ask) *Refusal {
+	payer, share := b.payerOf(ask), b.shareOf(ask)
 	switch {
 	case b.Suspended(ask.App):
 		return suspended(ask.App)
@@ -179,35 +203,32 @@ func (b *Books) roomFor(ask *Ask, payer *account) *Refusal {
 		return suspended(ask.Owner)
 	case payer.Dropped:
 		return dropped(payer.Name)
-	case b.Accounts[ask.Owner].Kept > maxKept+maxKept/4: // a contract's state can grow with each answer
+	case !c.hasClaimants() && payer.Kept > maxKept+maxKept/4: // its state can grow with each answer, and no room was set aside
 		return hoarding
 	case b.Held(ask.Contract):
 		return refusal(Forbidden, "contract", "the validators have quarantined it; ask again once they release it")
-	case !b.hasRoom(payer, 1, 0):
-		return refusal(Full, "application", "it has %d questions open; retry when some have ended", payer.Open)
-	case asking.exhausted(payer.Asking, b.Now.Clock):
+	case !b.hasRoom(share, 1, 0):
+		return refusal(Full, "application", "it has %d questions open; retry when some have ended", share.Open)
+	case asking.exhausted(share.Asking, b.Now.Clock):
 		return rationed
-	case b.carrying().exhausted(payer.BulkDebt, b.Now.Clock):
+	case b.carrying().exhausted(share.BulkDebt, b.Now.Clock):
 		return bulky
 	}
 	return nil
 }
 
 // hasRoom has a limit that shrinks with the room left, so one application can fill four fifths of the hall and no more.
-// Questions that come back from the shelf can leave none, so a further fifth is divided among all, whatever the others hold.
-func (b *Books) hasRoom(payer *account, questions, size int) bool {
-	left, reserved := b.settings.MaxOpen-b.Open-questions+1, b.settings.MaxOpen/(5*len(b.Accounts))
+// Questions that come back from the shelf can leave none, so a further fifth is divided among all shares, whatever the others hold.
+func (b *Books) hasRoom(payer *share, questions, size int) bool {
+	left, reserved := b.settings.MaxOpen-b.Open-questions+1, b.settings.MaxOpen/5/(2*len(b.Accounts))
 	return payer.Open+questions <= max(4*left, reserved, 1) && payer.OpenBytes+size < maxOpenBytes
 }
-
-// Payer names whom a question's time and memory are charged to.
-func (b *Books) Payer(ask *Ask) string { return b.payerOf(ask).Name }
 
 // Fits reports whether the questions that a payer has on a parked hearing may come back into memory. In its own turn
 // they need room, or that it has no others there, which time brings about. In another's they may take well over its room,
 // or it could keep the other's question parked by sharing the hearing.
 func (b *Books) Fits(name string, questions, size int, ownTurn bool) bool {
-	payer := b.Accounts[name]
+	payer := b.shareNamed(name)
 	if !ownTurn && payer.Open+questions <= 2*b.settings.MaxOpen && payer.OpenBytes+size <= 2*maxOpenBytes {
 		return true
 	}
@@ -235,7 +256,7 @@ func (b *Books) Ended(ask *Ask) { b.countOpen(ask, -1) }
 func (b *Books) Resumed(ask *Ask) { b.countOpen(ask, +1) }
 
 func (b *Books) countOpen(ask *Ask, n int) {
-	payer := b.payerOf(ask)
+	payer := b.shareOf(ask)
 	b.Open += n
 	payer.Open += n
 	payer.OpenBytes += n * ask.Size

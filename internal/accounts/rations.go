@@ -68,13 +68,20 @@ func (r ration) charge(debt, now, work time.Duration) time.Duration {
 	return max(debt, now) + work*time.Duration(r.oneIn)
 }
 
+// A share is the time and memory that some questions have used.
+type share struct {
+	Asking, Counting time.Duration // debts; the second is for hearings that were costly to count
+	Open, OpenBytes  int           // questions in memory
+	bulk
+}
+
 // usage is what an application has used of the network.
 type usage struct {
-	Counting         time.Duration // a debt for hearings that were costly to count
-	Asking, Building time.Duration // debts
-	Checks, Sweeps   int           // its watches' checks a day, and its sweeps under way
-	Kept             int           // bytes of templates and contracts
-	Open, OpenBytes  int           // questions in memory
+	share                        // of its own questions, and its watches'
+	Holders        share         // of its holders', apart, so that it cannot use that up
+	Building       time.Duration // a debt
+	Checks, Sweeps int           // its watches' checks a day, and its sweeps under way
+	Kept           int           // bytes of templates and contracts
 	// Owed is when its lost appeals will have been forgiven. Each adds its
 	// share of an hour, and an appeal that would pass the hour is refused.
 	Owed time.Duration
@@ -109,6 +116,8 @@ func (b *Books) heeds(carrier record.Validator, debts *waste, v visit) bool {
 func (b *Books) chargePayer(v *visit) {
 	switch {
 	case v.payer == nil || v.work == 0:
+	case v.account == nil:
+		v.payer.Holders.Asking = asking.charge(v.payer.Holders.Asking, b.Now.Clock, v.work)
 	case v.Kind == record.Ask || v.Kind == record.Appeal:
 		v.payer.Asking = asking.charge(v.payer.Asking, b.Now.Clock, v.work)
 	default:
@@ -119,7 +128,7 @@ func (b *Books) chargePayer(v *visit) {
 // PayCount charges for a count that costs far more than its question's price allowed for.
 // It reports false, and charges nothing, while the application owes too much for those.
 func (b *Books) PayCount(ask *Ask, work time.Duration) bool {
-	payer := b.payerOf(ask)
+	payer := b.shareOf(ask)
 	if counting.exhausted(payer.Counting, b.Now.Clock) {
 		return false
 	}

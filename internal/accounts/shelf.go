@@ -18,6 +18,7 @@ const (
 	appealSection   section = 'a' // application, question, idempotency key: the digest of an appeal that was taken
 	expiredSection  section = 'c' // contract: one whose cover has ended
 	erasureSection  section = 'e' // contract, question, author: when its texts were erased
+	everySection    section = 'f' // owner, subject, schedule: how many of a watch's policies ask for it
 	holderSection   section = 'h' // holder's key, contract: a policy that it holds
 	incidentSection section = 'i' // contract, beginning: an [event]
 	memberSection   section = 'm' // owner, subject, contract: a [member] of a watch

@@ -91,7 +91,8 @@ func (b *Books) settleAccounts() {
 	for _, app := range b.Unsettled[:n] {
 		a := b.Accounts[app]
 		a.Meter.Settle(b.isMember, b.liars())
-		b.settleBulk(a)
+		b.settleBulk(&a.share)
+		b.settleBulk(&a.Holders)
 		a.Unsettled = false
 	}
 	b.Unsettled = b.Unsettled[n:]

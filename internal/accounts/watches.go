@@ -2,6 +2,7 @@ package accounts
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"iter"
@@ -47,7 +48,8 @@ type Schedule struct {
 type Watch struct {
 	Owner    string
 	Subject  [16]byte
-	Policies map[time.Duration]int // how many ask for each schedule; the shortest applies
+	Policies int
+	Every    time.Duration // the shortest schedule that any of them asks for
 
 	Due      int64
 	Checking int64  // when the check under way began; 0 if there is none
@@ -61,16 +63,6 @@ type Watch struct {
 	Recheck int64  // when it is to be heard surely again, for a claim that fell short of it; or 0
 	Doubt   doubt
 	Claims  progress
-}
-
-// Every returns how often the watch checks.
-func (w *Watch) Every() (every time.Duration) {
-	for asked := range w.Policies {
-		if every == 0 || asked < every {
-			every = asked
-		}
-	}
-	return every
 }
 
 func checksADay(every time.Duration) int {
@@ -158,7 +150,7 @@ func (b *Books) roomToWatch(owner *account, contracts ...*Contract) *Refusal {
 		}
 		every, seen := shortest[c.Watch.Subject]
 		if w := b.watch(watchName(c.Owner, c.Watch.Subject)); !seen && w != nil {
-			every = w.Every()
+			every = w.Every
 		}
 		if every == 0 || c.Watch.Every < every {
 			added, every = added+checksADay(c.Watch.Every)-checksADay(every), c.Watch.Every
@@ -223,7 +215,7 @@ func (b *Books) join(c *Contract) {
 	}
 	w := b.watch(watchName(c.Owner, c.Watch.Subject))
 	if w == nil {
-		w = &Watch{Owner: c.Owner, Subject: c.Watch.Subject, Policies: map[time.Duration]int{}}
+		w = &Watch{Owner: c.Owner, Subject: c.Watch.Subject}
 	}
 	b.put(c.memberKey(), member{})
 	b.recount(w, c.Watch.Every, +1)
@@ -257,24 +249,40 @@ func (b *Books) leave(c *Contract) {
 
 // recount adds a policy to a watch's count or takes one away, and keeps the watch while it has any.
 func (b *Books) recount(w *Watch, every time.Duration, n int) {
-	before := w.Every()
-	w.Policies[every] += n
-	if w.Policies[every] == 0 {
-		delete(w.Policies, every)
-	}
-	added := checksADay(w.Every()) - checksADay(before)
+	before := w.Every
+	w.Policies, w.Every = w.Policies+n, b.countSchedule(w, every, n)
+	added := checksADay(w.Every) - checksADay(before)
 	b.Accounts[w.Owner].Checks += added
 	if b.runs(b.Accounts[w.Owner]) {
 		b.Checks += added
 	}
-	if len(w.Policies) == 0 {
+	if w.Policies == 0 {
 		b.host.Shelf.Delete(watchSection.key(w.name()))
 		return
 	}
-	if w.Every() != before {
+	if w.Every != before {
 		b.scheduleCheck(w, 0)
 	}
 	b.keepWatch(w)
+}
+
+// countSchedule returns the shortest that is then left, or 0. Each has a row of its own, since every policy may ask for another.
+func (b *Books) countSchedule(w *Watch, every time.Duration, n int) (shortest time.Duration) {
+	prefix := everySection.key(w.name())
+	key := appendTime(bytes.Clone(prefix), int64(every))
+	if count := shelving.Decode[int](b.host.Shelf.Get(key)); count != nil {
+		n += *count
+	}
+	if n > 0 {
+		b.put(key, n)
+		return min(cmp.Or(w.Every, every), every)
+	}
+	b.host.Shelf.Delete(key)
+	for rest := range shelving.Under(b.host.Shelf, prefix, appendTime(nil, int64(w.Every))) {
+		first, _ := cutTime(rest)
+		return time.Duration(first)
+	}
+	return 0
 }
 
 // runs reports whether an application's checks are made. Those of any other take none of the network's room.

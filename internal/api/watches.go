@@ -41,7 +41,7 @@ func (s *server) unwatch(ctx context.Context, in *unwatchInput) (*client.Acknowl
 // showWatch says nothing of the other policies, since a holder may see it.
 func showWatch(w *accounts.Watch) client.Watch {
 	shown := client.Watch{
-		Subject: hex.EncodeToString(w.Subject[:]), Every: w.Every().String(), Status: "starting",
+		Subject: hex.EncodeToString(w.Subject[:]), Every: w.Every.String(), Status: "starting",
 		Trouble: w.Trouble, NextAt: instant(w.Due), Finding: w.Finding,
 	}
 	if w.Checked != 0 {
@@ -80,9 +80,7 @@ func (s *server) watches(ctx context.Context, in *watchesInput) (*client.WatchLi
 				continue
 			}
 			shown.Tokens = client.TokensOf(w.Tokens)
-			for _, n := range w.Policies {
-				shown.Policies += n
-			}
+			shown.Policies = w.Policies
 			shown.Some, shown.Claims = h.Books().Members(w, membersShown), w.Claims.Opened
 			page.Watches = append(page.Watches, shown)
 		}

@@ -147,6 +147,26 @@ const (
 // Size returns the most memory that the template holds, in bytes.
 func (t *Template) Size() int { return t.size }
 
+// StateSize returns the most bytes that a policy's state can have.
+func (t *Template) StateSize() int { return t.state.longestJSON() }
+
+func (s *shape) longestJSON() int {
+	const punctuation, escaped = 4, len(`\u0000`)
+	n := shortText
+	for _, f := range s.fields {
+		n += len(f.name) + punctuation + f.longestJSON()
+	}
+	for _, choice := range s.choices {
+		n = max(n, punctuation+escaped*len(choice))
+	}
+	if s.item != nil {
+		n += int(s.max) * (1 + s.item.longestJSON())
+	} else if s.kind == textKind || s.kind == urlKind || s.kind == slugKind {
+		n += escaped * int(s.max)
+	}
+	return min(n, MaxState)
+}
+
 // Size returns the memory that the terms hold besides their template, in bytes.
 func (t *Terms) Size() int { return termsBytes + allocated(len(t.params)) }
 

@@ -117,12 +117,22 @@ func (l ledger) PayCount(q *certificate.Question, work time.Duration) bool {
 	return l.Books.PayCount(askOf(q, nil, 0), work)
 }
 
-// Hire has an appellant pay for its own appeal, so that neither side can run up the other's bill.
 func (l ledger) Hire(q *certificate.Question, called []record.Validator) string {
-	if stage := q.Stage(); stage > 0 {
-		return l.Books.Hire(q.Appeals[stage-1].App, q.Owner, called)
+	return l.Books.Hire(clientOf(q), q.Owner, called)
+}
+
+func (l ledger) PayBytes(q *certificate.Question, from record.Validator, excess int) {
+	if excess > 0 {
+		l.Books.PayBytes(l.Books.Payer(&accounts.Ask{Submission: record.Submission{App: clientOf(q)}, Owner: q.Owner}), from, excess)
 	}
-	return l.Books.Hire(q.Submission.App, q.Owner, called)
+}
+
+// clientOf has an appellant pay for its own appeal, so that neither side can run up the other's bill.
+func clientOf(q *certificate.Question) (app string) {
+	if stage := q.Stage(); stage > 0 {
+		return q.Appeals[stage-1].App
+	}
+	return q.Submission.App
 }
 
 // refund returns the allowance for each appeal that was not lost.

@@ -119,7 +119,6 @@ func TestTinyNumbersCostHundredsOfTimesTheirPrice(t *testing.T) {
 // A watch counts its policies by schedule, in one row of the shelf. Each policy that joins has that row
 // decoded twice and encoded once, for no price, and there are 604,796 schedules to choose from.
 func TestPoliciesWithDifferentSchedulesTakeQuadraticTime(t *testing.T) {
-	known.Bug(t, "M3")
 	for name, step := range map[string]int{"control": 0, "each its own": 1} {
 		t.Run(name, func(t *testing.T) {
 			n := newInsurance(t)

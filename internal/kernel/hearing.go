@@ -176,7 +176,7 @@ func (k *Kernel) Commit(from record.Validator, c record.Commit) {
 	if h.matter.Case.Template().TakesLinks() && !h.OnWordings() {
 		step.Naming = c.Articles
 	}
-	k.host.Books.PayBytes(h.is.Bill.Payer, from, c.Excess())
+	k.host.Books.PayBytes(h.client(), from, c.Excess())
 	k.heard(h, step, &h.is.Hush.Commits)
 }
 
@@ -205,7 +205,7 @@ func (k *Kernel) Reveal(from record.Validator, r record.Reveal) {
 	step.Hidden, step.Naming, step.Articles, step.Mixed = nil, nil, commit.Named(r.Salt), r.Mixed
 	if step.Explain && r.Explanation != nil && r.Explanation.Fits() {
 		hearing.Accounts = append(hearing.Accounts, certificate.Account{Seat: i, Explanation: r.Explanation})
-		k.host.Books.PayBytes(h.is.Bill.Payer, from, r.Explanation.Excess())
+		k.host.Books.PayBytes(h.client(), from, r.Explanation.Excess())
 	}
 	k.heard(h, step, &h.is.Hush.Reveals)
 }

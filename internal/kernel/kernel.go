@@ -53,8 +53,8 @@ type Books interface {
 	Fits(payer string, questions, size int, ownTurn bool) bool
 	// PayCount charges a question's application for a costly count, unless it owes too much for those.
 	PayCount(*certificate.Question, time.Duration) bool
-	// PayBytes charges an application for a validator's vote, if that is longer than usual.
-	PayBytes(payer string, from record.Validator, excess int)
+	// PayBytes charges whoever a question is being heard for, for a validator's vote, if that is longer than usual.
+	PayBytes(q *certificate.Question, from record.Validator, excess int)
 	// Hire says that validators have been called for a question, and returns who pays for their tokens.
 	Hire(q *certificate.Question, called []record.Validator) (payer string)
 	// Load and Unload say that a question of some size has come back into memory, or left it.

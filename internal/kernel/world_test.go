@@ -231,12 +231,12 @@ func (w *world) Settle(q *certificate.Question, c *contract.Case, answer contrac
 	return kernel.Settlement{Paid: ruling.Award}, err
 }
 
-func (w *world) Held(contract string) bool                    { return w.held[contract] }
-func (w *world) Binding(*certificate.Question) record.Binding { return record.Binding{} }
-func (w *world) Load(*certificate.Question, int)              {}
-func (w *world) Payer(q *certificate.Question) string         { return q.Contract }
-func (w *world) Fits(string, int, int, bool) bool             { return true }
-func (w *world) PayBytes(string, record.Validator, int)       {}
+func (w *world) Held(contract string) bool                             { return w.held[contract] }
+func (w *world) Binding(*certificate.Question) record.Binding          { return record.Binding{} }
+func (w *world) Load(*certificate.Question, int)                       {}
+func (w *world) Payer(q *certificate.Question) string                  { return q.Contract }
+func (w *world) Fits(string, int, int, bool) bool                      { return true }
+func (w *world) PayBytes(*certificate.Question, record.Validator, int) {}
 
 func (w *world) Hire(q *certificate.Question, _ []record.Validator) string { return q.Owner }
 

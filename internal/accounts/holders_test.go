@@ -7,19 +7,17 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // A node vets a request before it carries it, against the books as the last block left them.
 // A payer that leaves its own ration empty after each block has every node refuse its holders.
 func TestAPayerKeepsItsHolderOutWithItsOwnRation(t *testing.T) {
-	known.Bug(t, "M10")
 	for name, each := range map[string]int{"control": 0, "the payer asks": 100} {
 		t.Run(name, func(t *testing.T) {
 			s, _ := trusting(t)
 			s.create("p", fmt.Sprintf(`"holder":"%x"`, publicOf("ada")))
-			s.want(taken, s.request("insurer", record.Publish, "", moneyCostlyByPrice()))
+			s.want(taken, s.request("insurer", record.Publish, "", costlyByPrice()))
 			s.want(taken, s.request("insurer", record.Create, "dear", `[{"id":"junk"}]`))
 			claim := s.requestBy(record.HolderName(publicOf("ada")), "ada", record.Ask, "p", "{}")
 			var refusal *accounts.Refusal
@@ -46,8 +44,8 @@ func TestAPayerKeepsItsHolderOutWithItsOwnRation(t *testing.T) {
 	}
 }
 
-// moneyCostlyByPrice is a template whose questions have a high price, and take no time.
-func moneyCostlyByPrice() string {
+// costlyByPrice is a template whose questions have a high price, and take no time.
+func costlyByPrice() string {
 	list := "[" + strings.Repeat("1,", 14) + "1]"
 	return "name: dear\nprompt: p\n" + strings.Replace(plainEnd, "award: '0'", "award: 'false && "+list+".all(a, "+list+".all(b, a > 0)) ? 1 : 0'", 1)
 }
@@ -55,7 +53,6 @@ func moneyCostlyByPrice() string {
 // An owner whose contracts' states have grown past its room has every question on all its contracts
 // refused with 403, for as long as it likes and at no further cost. That includes an asker with a ration of its own.
 func TestAPayerShutsOutItsClaimantsByHoarding(t *testing.T) {
-	known.Bug(t, "M10")
 	s, _ := trusting(t)
 	s.create("p", fmt.Sprintf(`"askers":["claimant"],"holder":"%x"`, publicOf("ada")))
 	growing := "name: growing\nprompt: p\n" + plainEnd + "params: {filler: {type: text, max: 4000, default: " + strings.Repeat("x", 4000) + "}}\n" +
