@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -90,4 +91,37 @@ func TestAPayerShutsOutItsClaimantsByHoarding(t *testing.T) {
 			t.Errorf("a year after the payer last did anything, the claim of %s is refused: %v", signer, refusal)
 		}
 	}
+}
+
+// Holders have no accounts, so nothing tells the payer's own keys from those of its customers.
+func TestAPayerKeepsItsHolderOutWithHoldersOfItsOwn(t *testing.T) {
+	known.Bug(t, "M10")
+	const junk = 2000
+	s, _ := trusting(t)
+	s.create("p", fmt.Sprintf(`"holder":"%x"`, publicOf("ada")))
+	s.want(taken, s.request("insurer", record.Publish, "", costlyByPrice()))
+	var policies []string
+	for i := range junk {
+		policies = append(policies, fmt.Sprintf(`{"id":"j%d","holder":"%x"}`, i, publicOf("mask")))
+	}
+	s.want(taken, s.request("insurer", record.Create, "dear", "["+strings.Join(policies, ",")+"]"))
+	claim, sent := s.requestBy(record.HolderName(publicOf("ada")), "ada", record.Ask, "p", "{}"), 0
+	for range 10 * 60 * 2 {
+		s.pass(time.Second / 2)
+		for {
+			r := s.requestBy(record.HolderName(publicOf("mask")), "mask", record.Ask, fmt.Sprint("j", sent%junk), "{}")
+			if s.books.Vet(&r, s) != nil {
+				break
+			}
+			s.carry(3, r)
+			sent++
+		}
+		for _, ask := range s.drain() {
+			s.books.Ended(ask)
+		}
+		if s.books.Vet(&claim, s) == nil {
+			return
+		}
+	}
+	t.Errorf("for ten minutes, the holder's claim was refused after every block: %v", s.books.Vet(&claim, s))
 }

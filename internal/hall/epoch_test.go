@@ -8,7 +8,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -43,7 +42,6 @@ func keysRun(s *stage, d time.Duration) {
 // A hearing on wordings is by the draw of its count, and is never drawn afresh. If validators
 // leave before it has passed, a claim whose award reads text can no longer get an answer.
 func TestAClaimWhoseTextMattersOutlastsAChange(t *testing.T) {
-	known.Bug(t, "H14")
 	honest, outage := conduct{answer: `{"hours": 53, "cause": "strike"}`}, conduct{answer: "no-model"}
 	for _, contract := range []string{"worded", "blamed"} { // The award of the first reads no text: it is the control.
 		ask := func(s *stage) record.QuestionID {
@@ -115,7 +113,6 @@ award: 'answer.hours > params.threshold && !answer.cause.contains("strike") ? 10
 // Promises 7 and 8. A count has passed, and its text is being weighed when an epoch removes 12 honest validators of 100.
 // Under a third of either set lie. A hearing on the subject would be drawn afresh, but one on wordings is not.
 func TestAnEpochDuringWordingsVoidsAClearClaim(t *testing.T) {
-	known.Bug(t, "H14")
 	for name, onWordings := range map[string]bool{"control, during the first hearing": false, "during the wordings": true} {
 		t.Run(name, func(t *testing.T) {
 			c := newCrowd(t, 100)

@@ -9,7 +9,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -60,7 +59,7 @@ func TestSlowSeatsAreLetFinish(t *testing.T) {
 }
 
 // Promise 8. Nobody lies, the patience is an hour, and a reading takes 8 s. The question's pages are down for well under an hour.
-// The pause has grown so long that the next try is at the very end of the patience, and that try is cut off after 15 s.
+// The pause has grown so long that the next try is at the very end of the patience, so that try must be let finish.
 func TestAnOutageShorterThanThePatienceCostsTheAnswer(t *testing.T) {
 	for _, outage := range []time.Duration{20 * time.Minute, 30 * time.Minute, 45 * time.Minute, 50 * time.Minute, 55 * time.Minute} {
 		t.Run(outage.String(), func(t *testing.T) {
@@ -175,7 +174,6 @@ func TestAQuestionOutlivesItsPatienceWhileTheModelsAreDown(t *testing.T) {
 // Of ten validators, three liars commit and never reveal, two honest ones slip, and one honest one cannot vote,
 // which the hall knows. The reason, which is sealed with the result, accuses that one with the liars.
 func TestOnlyThoseWhoWithheldAreNamed(t *testing.T) {
-	known.Bug(t, "V4")
 	t.Parallel()
 	const unable = 8
 	for _, trouble := range []string{"down", "no-model", "no-pages"} {
@@ -201,5 +199,24 @@ func TestOnlyThoseWhoWithheldAreNamed(t *testing.T) {
 				t.Errorf("v%d is honest and %s, and the reason is: %s", unable, trouble, c.ended[id].Reason)
 			}
 		})
+	}
+}
+
+// An appeal waits for a link that is down for as long as its patience lasts, which a quarantine does not use up.
+func TestAQuarantineDoesNotUseUpTheWaitForLinks(t *testing.T) {
+	c := newCrowd(t, 7, func(cfg *hall.Config) { cfg.Patience = 4 * time.Minute })
+	c.allAnswer(`{"hours": 60}`)
+	c.appeal(c.accept(), certificate.Payer)
+	c.block()
+	agrOrder(c, record.Quarantine, "over-48")
+	c.run(10 * time.Minute)
+	var left time.Duration
+	c.mind = func(d kernel.Duty) conduct {
+		left = d.LinksDue - c.hall.Now().Clock
+		return reads(60)
+	}
+	agrOrder(c, record.Release, "over-48")
+	if c.finish(); left < 2*time.Minute {
+		t.Errorf("after the release, its seats were to wait %v for links", left)
 	}
 }

@@ -156,7 +156,7 @@ func TestSavedUpQuestionsOnALongHistoryAreLetGoAtOnce(t *testing.T) {
 		return conduct{answer: map[bool]string{true: "no-pages", false: `{"so":false}`}[duty.Hearing == 1]}
 	}
 	n.send(record.Ask, "p", `{"x":1}`) // its site is down, and the rest wait behind it
-	for range 360 {                    // three minutes
+	for range 360 / slowdown {         // three minutes
 		for range 45 { // within the ration
 			n.request(n.signed("payer", record.Ask, "p", "{}"))
 		}
@@ -167,13 +167,13 @@ func TestSavedUpQuestionsOnALongHistoryAreLetGoAtOnce(t *testing.T) {
 
 	n.mind = nil
 	n.allAnswer(`{"so":false}`)
-	var slowest time.Duration
+	slowest, most := time.Duration(0), 0
 	for i := 0; i < 1000 && n.hall.Open() > 0; i++ {
-		_, took := n.timedBlock()
-		slowest = max(slowest, took)
+		effects, took := n.timedBlock()
+		slowest, most = max(slowest, took), max(most, len(effects.Ended))
 	}
-	if slowest > 10*time.Second || n.hall.Open() > 0 {
-		t.Errorf("with %d questions waiting, the slowest block took %v, and %d are still open", waiting, slowest, n.hall.Open())
+	if slowest > 10*time.Second || most > 1000 || n.hall.Open() > 0 { // A thousand take over 2 s.
+		t.Errorf("with %d questions waiting, the slowest block took %v, one ended %d, and %d are still open", waiting, slowest, most, n.hall.Open())
 	}
 }
 
@@ -187,5 +187,49 @@ func TestAskingWhetherAFieldIsSetIsPricedByItsDefault(t *testing.T) {
 	const comparison = 50 * time.Nanosecond
 	if more := work(256) - work(1); more < 50*255*comparison {
 		t.Errorf("12,750 more comparisons are priced at %v", more)
+	}
+}
+
+// One seat's explanation is copied into every question on its hearing, and nobody is charged for the copies.
+func TestOneExplanationIsKeptOnceForEveryQuestionThatSharesIt(t *testing.T) {
+	longest := &record.Explanation{Evidence: slices.Repeat([]record.Evidence{{
+		Address: "http://a.example/" + strings.Repeat("a", record.MaxAddress-17), Passage: strings.Repeat("b", record.MaxPassage),
+	}}, record.MaxEvidence)}
+	usual := &record.Explanation{Evidence: []record.Evidence{{Passage: "The port was closed for 53 hours."}}}
+	for name, liars := range map[string]int{"control": 0, "five liars of sixteen": 5} {
+		t.Run(name, func(t *testing.T) {
+			l := newLedgerHall(t, 16)
+			l.unverified = true
+			l.mind = func(d kernel.Duty) conduct {
+				switch {
+				case d.Kind == kernel.Sit:
+					return conduct{answer: `{"hours":53}`}
+				case int(d.To) < liars:
+					return ledgerReveal(l, d, longest)
+				}
+				return ledgerReveal(l, d, usual)
+			}
+			// 2,000 claims a second on one story, for four seconds. All of one block share a hearing.
+			for range 8 {
+				requests := make([]record.Request, 1000)
+				for i := range requests {
+					requests[i] = l.sign("payer", record.Ask, "over-48", "{}")
+				}
+				l.say(0, 0, record.Records{Requests: requests})
+				l.step()
+			}
+			for l.hall.Census().Pending > 0 {
+				l.step()
+			}
+			size, open := 0, l.hall.Open()
+			for piece := range l.hall.Freeze() {
+				size += len(piece)
+			}
+			refusal := l.hall.Vet(new(l.sign("payer", record.Ask, "over-48", "{}")))
+			if each := size / max(open, 1); each > 8<<10 || open == 0 {
+				t.Errorf("a checkpoint with %d open questions takes %d MB, or %d kB each. They are charged as %d MB, and the next question gets the refusal %v",
+					open, size>>20, each>>10, l.hall.Books().Accounts["payer"].OpenBytes>>20, refusal)
+			}
+		})
 	}
 }

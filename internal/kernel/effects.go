@@ -62,7 +62,7 @@ func (q *Question) copy() *certificate.Question {
 }
 
 // whyNoAnswer says what a hearing that reached no bar shows.
-func whyNoAnswer(h *certificate.Hearing, t certificate.Tally, trouble record.Trouble) (certificate.Cause, string) {
+func whyNoAnswer(h *Hearing, t certificate.Tally, trouble record.Trouble) (certificate.Cause, string) {
 	count := fmt.Sprintf("%d of the %d who answered were of one mind", t.Agreed.Len(), t.Revealed)
 	if t.Revealed == 0 {
 		count = "nobody answered"
@@ -74,10 +74,13 @@ func whyNoAnswer(h *certificate.Hearing, t certificate.Tally, trouble record.Tro
 		return certificate.Fault, fmt.Sprintf("%s, for longer than the contract's patience: %s", trouble, count)
 	}
 	var withheld []string
-	for _, seat := range h.Seats {
-		if seat.Vote == 0 {
+	for i, seat := range h.is.Record.Seats {
+		if seat.Vote == 0 && h.is.Withheld.Has(i) {
 			withheld = append(withheld, fmt.Sprint("v", seat.Validator))
 		}
+	}
+	if withheld == nil {
+		return certificate.Disagreement, fmt.Sprintf("the validators disagreed: %s, and %d were needed", count, t.Needs.Top().Bar)
 	}
 	return certificate.Disagreement, fmt.Sprintf("the validators disagreed: %s, %d were needed, and these withheld their answers: %s",
 		count, t.Needs.Top().Bar, strings.Join(withheld, " "))

@@ -3,6 +3,7 @@ package kernel
 import (
 	"slices"
 
+	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -38,7 +39,8 @@ type hearingState struct {
 	Trouble record.Trouble     // and why, the last time
 	Resumed uint64             // the height at which it last came back
 
-	Hush Hush
+	Hush     Hush
+	Withheld ballot.Set // see [Kernel.Accuse]
 }
 
 // An origin is enough to tell a seat what to do, after the question that called the hearing has gone.
@@ -204,10 +206,19 @@ func (k *Kernel) Reveal(from record.Validator, r record.Reveal) {
 	h.is.Bill.Note(r.Tokens)
 	step.Hidden, step.Naming, step.Articles, step.Mixed = nil, nil, commit.Named(r.Salt), r.Mixed
 	if step.Explain && r.Explanation != nil && r.Explanation.Fits() {
-		hearing.Accounts = append(hearing.Accounts, certificate.Account{Seat: i, Explanation: r.Explanation})
+		hearing.Accounts = append(hearing.Accounts, certificate.Account{Seat: i, Explanation: h.keeps(r.Explanation)})
 		k.host.Books.PayBytes(h.client(), from, r.Explanation.Excess())
 	}
 	k.heard(h, step, &h.is.Hush.Reveals)
+}
+
+// keeps returns what a hearing keeps of an explanation. That is paid for once, and then copied
+// into the record of each question on the hearing. So where there may be many, it must be short.
+func (h *Hearing) keeps(e *record.Explanation) *record.Explanation {
+	if h.is.Joined > 1 || h.is.Shared && (h.Limits().MaxAge > 0 || h.Limits().Sure) {
+		return e.Shortened()
+	}
+	return e
 }
 
 // Excuse notes why a seat has not committed. It is neither agreement nor dissent. asOf is the last block

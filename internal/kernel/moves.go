@@ -82,17 +82,24 @@ func (k *Kernel) Decide(h *Hearing) {
 
 // Repeat has the same draw read the subject again, for the questions whose counts
 // are open and that have a round to spare. Only a draw that has lost validators to
-// a change of epoch is made afresh.
+// a change of epoch is made afresh. If it was weighing texts, the whole round starts over.
 func (k *Kernel) Repeat(h *Hearing) {
-	again := k.take(h, func(q *Question) bool { return q.MayRepeat() && q.Tally().Verdict == certificate.Open })
+	deserted := k.Deserted(h)
+	again := k.take(h, func(q *Question) bool {
+		return (q.MayRepeat() || deserted && q.MayStartOver()) && q.Tally().Verdict == certificate.Open
+	})
 	if len(again) == 0 {
 		return
 	}
 	r := certificate.Hearing{Subject: h.is.Record.Subject, Draw: h.is.Record.Draw, Repeat: true}
-	if k.Deserted(h) {
+	if deserted {
 		r.Draw, r.Repeat = k.draw(), false
 	}
-	next := k.call(r, h.is.Origin, again[0].asked, h.is.Shared)
+	o, shared := h.is.Origin, h.is.Shared
+	if h.OnWordings() {
+		r.Subject, o.Parent, shared = o.Subject.Key, nil, false
+	}
+	next := k.call(r, o, again[0].asked, shared)
 	for _, q := range again {
 		k.conclude(q, certificate.Repeated, record.Well)
 		k.wait(q, next)
@@ -101,6 +108,9 @@ func (k *Kernel) Repeat(h *Hearing) {
 
 // MayRepeat reports whether a question's hearing could be followed by another reading.
 func (q *Question) MayRepeat() bool { return q.is.Passed == nil && q.is.Record.RoundsLeft() > 1 }
+
+// MayStartOver reports whether a question's hearing could be followed by a fresh draw, if validators have left.
+func (q *Question) MayStartOver() bool { return !q.CanDoWithout() && q.is.Record.RoundsLeft() > 1 }
 
 // Deserted reports whether some of a hearing's validators have left, or have new keys.
 func (k *Kernel) Deserted(h *Hearing) bool {
@@ -126,6 +136,9 @@ func (k *Kernel) GiveUp(h *Hearing, trouble record.Trouble) {
 	}
 }
 
+// Accuse says which of a hearing's seats have withheld their answers. That goes into a reason, and into no count.
+func (k *Kernel) Accuse(h *Hearing, seats ballot.Set) { h.is.Withheld = slices.Clone(seats) }
+
 // CanDoWithout reports whether a question's hearing is on wordings, and its failure would not void the answer.
 func (q *Question) CanDoWithout() bool {
 	return q.is.Passed != nil && (len(q.is.Passed.Wordings) == 0 || !q.asked.Template().TextMatters())
@@ -138,7 +151,7 @@ func (q *Question) Deadline() certificate.Clock {
 }
 
 // LinksDue returns when the question's appeal stops waiting for links that are down.
-func (q *Question) LinksDue() certificate.Clock { return q.is.Record.LinksDue() }
+func (q *Question) LinksDue() certificate.Clock { return q.is.Record.LinksDue() + q.is.KeptWaiting }
 
 // Retire forgets a hearing on which no question waits.
 func (k *Kernel) Retire(h *Hearing) {

@@ -19,7 +19,7 @@ var mutants = map[string][3]string{
 	"twice as many may be drawn last":     {"certificate/hearing.go", "<= ballot.Liars(r.Size())\n}\n\n// Order", "<= 2*ballot.Liars(r.Size())\n}\n\n// Order"},
 	"the bars forget who is drawn last":   {"certificate/hearing.go", "Last: h.Draw.Last.Len()", "Last: 0"},
 	"a repeat keeps the first bars":       {"certificate/hearing.go", "const repeatNines = 3", "const repeatNines = 0"},
-	"a repeat draws afresh":               {"kernel/moves.go", "if k.Deserted(h) {", "if true {"},
+	"a repeat draws afresh":               {"kernel/moves.go", "if deserted {", "if true {"},
 	"a payout needs no sure count":        {"certificate/count.go", "centre.pays() ||", "false ||"},
 	"a last appeal needs no sure count":   {"certificate/count.go", "stage > 0 && k.q.IsSpent", "stage < 0 && k.q.IsSpent"},
 	"a plain count displaces a sure one":  {"certificate/count.go", "k.q.Sure || //", "//"},

@@ -148,7 +148,7 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 	case failure != nil:
 		k.fail(q, failure)
 	case hopeless:
-		q.is.Record.Cause, q.is.Record.Reason = whyNoAnswer(&h.is.Record, tally, trouble)
+		q.is.Record.Cause, q.is.Record.Reason = whyNoAnswer(h, tally, trouble)
 		k.end(q, certificate.Undetermined)
 	case round.Count.Verdict == certificate.Repeated:
 	case q.is.Record.Limits.Check:
@@ -179,7 +179,7 @@ func (k *Kernel) weighWordings(q *Question, r *certificate.Round, of contract.Su
 	if h := k.shared[subject]; h != nil {
 		return h
 	}
-	o := origin{Asker: q.asker(), Cited: q.is.Record.Cited(), Relied: q.is.Record.Relied(), LinksDue: q.is.Record.LinksDue(), Subject: of, Stage: r.Appeal, Parent: r.Hearing}
+	o := origin{Asker: q.asker(), Cited: q.is.Record.Cited(), Relied: q.is.Record.Relied(), LinksDue: q.LinksDue(), Subject: of, Stage: r.Appeal, Parent: r.Hearing}
 	return k.call(certificate.Hearing{Subject: subject, Draw: r.Hearing.Draw, Repeat: r.Hearing.Repeat, Offered: offered}, o, q.asked, true)
 }
 

@@ -204,7 +204,7 @@ func (k *Kernel) resume(p *parkedHearing, spent *work) *Hearing {
 		}
 	}
 	k.count(p, -1)
-	h.is.Resumed = k.is.Now.Height
+	h.is.Resumed, h.is.Origin.LinksDue = k.is.Now.Height, h.is.Origin.LinksDue+k.keptWaiting(p)
 	for _, id := range p.Saved.Waiting {
 		q := k.peek(id)
 		k.load(q)

@@ -173,6 +173,21 @@ func (e *Explanation) Excess() int {
 	return size - usual
 }
 
+// Shortened returns an explanation that has no excess. Its last passages go first, and then its last sources.
+func (e *Explanation) Shortened() *Explanation {
+	if e.Excess() <= 0 {
+		return e
+	}
+	short := &Explanation{Wording: e.Wording, Evidence: slices.Clone(e.Evidence)}
+	for i := len(short.Evidence) - 1; i >= 0 && short.Excess() > 0; i-- {
+		short.Evidence[i].Passage = ""
+	}
+	for short.Excess() > 0 {
+		short.Evidence = slices.Delete(short.Evidence, len(short.Evidence)-1, len(short.Evidence))
+	}
+	return short
+}
+
 // A Trouble is why a validator cannot vote yet.
 type Trouble uint8
 

@@ -86,10 +86,11 @@ func (s *Steering) wait(v *survey, p *plan, waiting []*kernel.Question) bool {
 	})
 	age, until := s.now.Clock-h.Called().Clock, deadline(waiting)
 	switch {
-	case s.k.Deserted(h) && waiting[0].MayRepeat():
+	case s.k.Deserted(h) && waiting[0].MayStartOver():
 		s.k.Repeat(h)
 		return false
 	case withheld, s.k.Deserted(h) && waiting[0].CanDoWithout():
+		s.k.Accuse(h, p.Withheld)
 		s.k.GiveUp(h, record.Well)
 		return false
 	case s.letsFinish(v, p, waiting):
@@ -169,7 +170,8 @@ func (s *Steering) missing(v *survey, p *plan) (commonest record.Trouble, worthW
 	for i, stance := range v.stances[:v.Seats()] {
 		seat := v.Seat(i)
 		switch {
-		case s.k.Void(v.Hearing, seat.Validator): // It has left for good.
+		case s.k.Void(v.Hearing, seat.Validator): // It has left for good, which is a fault once no round is left for a fresh draw.
+			troubles[record.Offline]++
 		case stance > answered && p.Withheld.Has(i):
 			withholding++
 		case stance == away:

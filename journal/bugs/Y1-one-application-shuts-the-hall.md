@@ -8,7 +8,7 @@ It parked one hearing of 5,000 questions, filled its four fifths with answers be
 **Fix.** Those answers go to disk ([H1](H1-claims-behind-a-parked-appeal.md)). A hearing comes back only when the application's questions on it fit, or it has no others in memory (`Books.Fits`).
 A further fifth of `max_open` is divided among all applications, whatever the others hold.
 
-**Test.** `TestOneApplicationShutsTheHallToAllOthers`, in `internal/hall`.
+**Test.** `TestOneApplicationShutsTheHallToAllOthers`, in `internal/hall`. On four real validators, the review's script now has the other application's question taken at once, and accepted.
 
 **Cost.** Memory can pass `max_open` by that fifth. It can pass it by more for a while: an application's questions come back in another's turn, if they share a hearing, up to twice `max_open`.
 Past that the other's question waits until they have left memory, at no cost to its patience.

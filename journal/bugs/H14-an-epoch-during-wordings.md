@@ -1,0 +1,11 @@
+# H14: a change of validators during wordings voided a clear claim
+
+Also N7. Where the award reads a text, an epoch just after the count ended a unanimous claim as a disagreement, and named those who had left as withholders. With no liars, it could stay parked for its whole patience.
+
+**Cause.** A hearing on wordings is by the draw of its count, and was never drawn afresh. Those who left were seats that never answer.
+
+**Fix.** If such a hearing cannot finish because validators have left, the whole round starts over with a fresh draw. Those who left are never named.
+
+**Tests.** `TestAnEpochDuringWordingsVoidsAClearClaim` and `TestAClaimWhoseTextMattersOutlastsAChange`, in `internal/hall`.
+
+**Cost.** It uses a round. If changes use up all of a stage's rounds, which for an appeal takes three that each leave it stuck, the question waits out its patience. Its reason is then that validators were offline. No test covers that.

@@ -1,0 +1,17 @@
+# V1: overload was never refused, and acknowledged claims were lost to their patience
+
+Twelve validators on two cores refused none of 20,103 questions, and then lost 16% of the clear ones. The reason blamed models that had never been asked.
+
+**Cause.** Only the models' queue could shut the door, and `most_live` capped that queue first. The surplus waited on disk, used up its patience there, and then had 15 s.
+
+**Fix.** Waiting for a turn costs no patience, and seats at work are let finish ([H7](H7-patience-used-up.md)). An application's new question is refused with 429 if its line would take over half of the
+patience, or ten minutes (`Steering.Crowded`). That goes by how long its hearings have lately taken, so it works whatever is short.
+
+That alone left three of the swarm's past failures open at the end of their drain: a burst had got in before any queue showed it, and was now heard to the end and not given up. So while the models
+have lately had a queue, the door also counts the hearings that are under way or await their draw, against the rate at which they end.
+
+**Test.** `TestOverloadIsRefusedAndWhatWasTakenIsAnswered`, in `internal/lab/sim`.
+
+**Cost.** There are 429s where there were none. In simulation at 40 validators, `peak`, `outage`, `brownout` and `faults` still refuse nothing, and `overload` refuses 23% for 22%.
+
+**Left.** A burst into a network that has had no queue still gets in whole, up to `most_live`, since nothing yet shows what the models can do. It is answered late, and is given up if the models' queue outlasts the patience by minutes.
