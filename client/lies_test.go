@@ -24,6 +24,7 @@ type script struct {
 	Status int
 	Body   json.RawMessage
 	Events []json.RawMessage
+	Most   int
 }
 
 func (s script) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -32,11 +33,12 @@ func (s script) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.Write(s.Body)
 		return
 	}
-	begun := r.FormValue("after") == "0"
+	begun, room := r.FormValue("after") == "0", cmp.Or(s.Most, len(s.Events))
 	for _, data := range s.Events {
 		var event client.Event
 		_ = json.Unmarshal(data, &event)
-		if line, _ := json.Marshal(data); begun {
+		if line, _ := json.Marshal(data); begun && room > 0 {
+			room--
 			fmt.Fprintf(w, "data: %s\n\n", line)
 		}
 		begun = begun || event.ID == r.FormValue("after")

@@ -18,8 +18,10 @@ import (
 	"time"
 )
 
-// maxNotices bounds what [Client.Events] remembers between two results, to drop repeats.
-const maxNotices = 100_000
+const (
+	noticesInTurn = 10_000  // that are taken from one node, before another must bear them out
+	maxNotices    = 100_000 // that are remembered until then
+)
 
 var (
 	errTurnOver = errors.New("it is another node's turn")
@@ -62,7 +64,7 @@ func (c *Client) Stream(ctx context.Context, after uint64) iter.Seq2[Event, erro
 // keep the ID of the last result: any other may be false.
 func (c *Client) Events(ctx context.Context, after string, types ...EventType) iter.Seq2[Event, error] {
 	var names []string
-	if len(types) > 0 { // Results are fetched even if they are not wanted, since only they move the cursor.
+	if len(types) > 0 { // Results are fetched even if they are not wanted, since they move the cursor at once.
 		for _, t := range slices.Concat(types, []EventType{EventFinal, EventUndetermined}) {
 			names = append(names, string(t))
 		}
@@ -73,7 +75,7 @@ func (c *Client) Events(ctx context.Context, after string, types ...EventType) i
 			yield(Event{}, err)
 			return
 		}
-		last, notices := placeOf(start)[0], map[string]bool{} // since the last result
+		last := placeOf(start)[0]
 		check := func(e *Event, _ uint64) error {
 			if e.Question.Status.Ended() && e.Seq <= last {
 				return fmt.Errorf("%w: result %d does not follow %d", ErrBadProof, e.Seq, last)
@@ -82,16 +84,8 @@ func (c *Client) Events(ctx context.Context, after string, types ...EventType) i
 			return nil
 		}
 		c.follow(ctx, start, url.Values{"types": {strings.Join(names, ",")}}, check, func(e Event, err error) bool {
-			if err != nil {
-				return yield(e, err)
-			}
-			if e.Seq != 0 || len(notices) == maxNotices {
-				clear(notices)
-			}
-			name := fmt.Sprintf("%.64s %.32s %.32s", e.ID, e.Type, e.Question.ID)
-			unwanted := notices[name] || len(types) > 0 && !slices.Contains(types, e.Type)
-			notices[name] = true
-			return unwanted || yield(e, nil)
+			unwanted := err == nil && len(types) > 0 && !slices.Contains(types, e.Type)
+			return unwanted || yield(e, err)
 		})
 	}
 }
@@ -132,20 +126,21 @@ func placeOf(id string) []uint64 {
 // A follower reads events from one node after another.
 type follower struct {
 	*Client
-	after string // where it began, or its last result; no node's mere word moves it
-	query url.Values
-	check func(e *Event, previous uint64) error
+	after   string    // where it began, its last result, or its last notice that had enough witnesses
+	notices witnesses // the events since then, which each node sends again
+	query   url.Values
+	check   func(e *Event, previous uint64) error
 }
 
 func (c *Client) follow(ctx context.Context, after string, query url.Values, check func(*Event, uint64) error, yield func(Event, error) bool) {
-	f := follower{c, after, query, check}
+	f := follower{c, after, witnesses{}, query, check}
 	nodes, refused := tour{doubts: c.doubts, first: c.first}, witnesses{}
 	var last error
 	for hasty := 0; ctx.Err() == nil; hasty++ {
 		x := Exchange{Op: "stream", Node: nodes.next(), Sent: time.Now()}
-		x.Status, x.Err = f.visit(ctx, x.Node, func(e Event) bool {
+		x.Status, x.Err = f.visit(ctx, x.Node, func(e Event, isNew bool) bool {
 			hasty = 0
-			return yield(e, nil)
+			return !isNew || yield(e, nil)
 		})
 		x.Received = time.Now()
 		c.note(ctx, x)
@@ -176,7 +171,7 @@ func (c *Client) follow(ctx context.Context, after string, query url.Values, che
 }
 
 // visit follows one node. Its error is nil only if take wants no more.
-func (f *follower) visit(ctx context.Context, node int, take func(Event) bool) (status int, err error) {
+func (f *follower) visit(ctx context.Context, node int, take func(e Event, isNew bool) bool) (status int, err error) {
 	// Nothing makes a turn longer, since a node that withholds results can let them out one by one.
 	ctx, cancel := context.WithTimeoutCause(ctx, 3*f.cfg.Patience, errTurnOver)
 	defer cancel()
@@ -190,7 +185,7 @@ func (f *follower) visit(ctx context.Context, node int, take func(Event) bool) (
 	}
 	lines := bufio.NewScanner(response.Body)
 	lines.Buffer(nil, maxEvent)
-	for lines.Scan() {
+	for notices := 0; lines.Scan(); {
 		data, ok := bytes.CutPrefix(lines.Bytes(), []byte("data:")) // An event is always one line.
 		if !ok {
 			continue
@@ -199,14 +194,32 @@ func (f *follower) visit(ctx context.Context, node int, take func(Event) bool) (
 		if err != nil {
 			return status, err
 		}
-		if event.Seq != 0 {
-			f.after = event.ID
-		}
-		if !take(event) {
+		if !take(event, f.advance(&event, node)) {
 			return status, nil
+		}
+		if event.Seq == 0 {
+			notices++
+		}
+		if notices == noticesInTurn {
+			return status, errTurnOver
 		}
 	}
 	return status, errors.Join(errors.New("the stream broke off"), context.Cause(ctx), lines.Err())
+}
+
+// advance moves the cursor if an event is proved, or has enough witnesses. A false
+// id must not, or it would blind the client at every node. It reports whether the event is new.
+func (f *follower) advance(e *Event, node int) (isNew bool) {
+	if e.Seq != 0 || len(f.notices) == maxNotices {
+		clear(f.notices)
+	}
+	name := fmt.Sprintf("%.64s %.32s %.32s", e.ID, e.Type, e.Question.ID)
+	isNew = f.notices[name] == nil
+	if f.notices.add(name, node) >= f.toBelieve() || e.Seq != 0 {
+		f.after = e.ID
+		delete(f.notices, name)
+	}
+	return isNew
 }
 
 func (f *follower) open(ctx context.Context, node int) (*http.Response, error) {

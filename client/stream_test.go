@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -141,12 +142,14 @@ func TestOneNodeCannotThrottleAStream(t *testing.T) {
 		all = append(all, n.entry(seq+1))
 	}
 	const quiet = 3 * 200 * time.Millisecond // nine seconds by default
+	var dripped atomic.Int32                 // Ten times its patience is the time for twenty.
 	drips := func(w http.ResponseWriter, r *http.Request) {
 		after, _ := strconv.Atoi(r.FormValue("after"))
 		for _, event := range all[after:] {
 			data, _ := json.Marshal(event)
 			fmt.Fprintf(w, "data: %s\n\n", data)
 			w.(http.Flusher).Flush()
+			dripped.Add(1)
 			select {
 			case <-time.After(quiet / 2):
 			case <-r.Context().Done():
@@ -156,7 +159,7 @@ func TestOneNodeCannotThrottleAStream(t *testing.T) {
 	}
 	for name, first := range map[string]http.HandlerFunc{"control, it goes quiet": streams(all[0]), "it drips": drips} {
 		c := n.clientWith(quiet/3, first, streams(all...), streams(all...), streams(all...))
-		ctx, cancel := context.WithTimeout(t.Context(), 10*quiet)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		got := 0
 		for _, err := range c.From(0).Stream(ctx, 0) {
 			if err == nil {
@@ -167,8 +170,8 @@ func TestOneNodeCannotThrottleAStream(t *testing.T) {
 			}
 		}
 		cancel()
-		if got < len(all) {
-			t.Errorf("%s: after ten times its patience the client has %d of the %d results that three honest nodes had all along", name, got, len(all))
+		if got < len(all) || dripped.Load() > 20 {
+			t.Errorf("%s: the client has %d of the %d results that three honest nodes had all along, and waited for %d drips", name, got, len(all), dripped.Load())
 		}
 	}
 }

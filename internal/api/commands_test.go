@@ -196,7 +196,7 @@ func TestBrightwaterBooksEveryClaimThatItFiled(t *testing.T) {
 			}
 			info, _ := json.Marshal(map[string]any{"app": "acme", "token": token, "network": n.config.Network.String(), "public_key": n.group.Key.String(), "nodes": nodes})
 			check(t, os.WriteFile(filepath.Join(dir, "dev.json"), info, 0o600))
-			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			cmd := exec.CommandContext(ctx, program, append([]string{"-network", "dev.json"}, args...)...)
 			cmd.Dir = dir

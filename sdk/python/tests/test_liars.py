@@ -173,7 +173,7 @@ def scripted(script: Any, request: httpx.Request) -> httpx.Response:
     if request.url.path != "/v1/events":
         return httpx.Response(script.get("status", 200), json=script["body"])
     known, after = ["0", *(event["id"] for event in script["events"])], request.url.params["after"]
-    events = script["events"][known.index(after) :] if after in known else []
+    events = script["events"][known.index(after) :][: script.get("most")] if after in known else []
     return httpx.Response(200, text="".join(f"data: {json.dumps(event)}\n\n" for event in events))
 
 

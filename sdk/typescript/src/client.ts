@@ -109,7 +109,7 @@ export class Tallyhall extends Office {
       const settled = new Set<number>();
       for (const { row, request, signature, question, problem, witnesses, node } of replies) {
         if (settled.has(row)) continue;
-        if (!question && (problem!.status === 429 || witnesses.anyReport || worn(signature))) continue;
+        if (!question && (problem!.status === 429 || witnesses.reports > 0 || worn(signature))) continue;
         const count = question
           ? witnesses.report(request.text_hash ? "kept" : undefined, node)
           : witnesses.refusal(problem!, node);

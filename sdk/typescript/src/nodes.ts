@@ -53,8 +53,16 @@ export class Witnesses {
     return { given: add(this.#refusals, status === 429 ? "busy" : `${status} ${code}`, node), needed };
   }
 
-  get anyReport(): boolean {
-    return this.#reports.size > 0;
+  has(word: string): boolean {
+    return this.#reports.has(word);
+  }
+
+  forget(word: string): void {
+    this.#reports.delete(word);
+  }
+
+  get reports(): number {
+    return this.#reports.size;
   }
 
   /** Whether it is worth asking many nodes at once: some have spoken, and many must. */
@@ -207,7 +215,7 @@ export class Nodes {
           nextIn(backoff(hasty));
         };
         const counts = ({ problem }: RefusedError) =>
-          !(call.write && witnesses.anyReport) && !(call.patient && problem.status === 429);
+          !(call.write && witnesses.reports > 0) && !(call.patient && problem.status === 429);
         // As many more are asked as have spoken, so one liar costs a call one request.
         const gather = ({ given, needed }: Count) => {
           [hasty, heard] = [0, Math.max(heard, given)];

@@ -6,7 +6,8 @@ import type { CallOptions, Event } from "./types.js";
 import { hasEnded } from "./verifier.js";
 
 const maxEvent = 256 << 10;
-const maxNotices = 100_000; // that are remembered between two results, to drop repeats
+const noticesInTurn = 10_000; // that are taken from one node, before another must bear them out
+const maxNotices = 100_000; // that are remembered until then
 const eventId = /^\d{1,18}(-\d{1,18}-\d{1,9})?$/;
 
 interface FollowOptions extends CallOptions {
@@ -27,7 +28,7 @@ export interface EventOptions extends FollowOptions {
   owner?: string;
 }
 
-/** Yields events of any type, without the repeats that come of going back to the last result at each node. */
+/** Yields events of any type. Results must come in order. */
 export async function* events(session: Session, options: EventOptions): AsyncGenerator<Event> {
   const { types = [] } = options;
   const after = options.after === "now" ? await present(session, options) : (options.after ?? "0");
@@ -37,15 +38,35 @@ export async function* events(session: Session, options: EventOptions): AsyncGen
     if (q.seq <= last) throw new BadProofError(`result ${q.seq} does not follow ${last}`);
     last = q.seq;
   };
-  // Results are fetched even if they are not wanted, since only they move the cursor.
+  // Results are fetched even if they are not wanted, since they move the cursor at once.
   const fetched: Event["type"][] = types.length > 0 ? [...types, "question.final", "question.undetermined"] : [];
-  const notices = new Set<string>();
   for await (const event of follow(session, { ...options, after, types: fetched }, check)) {
-    if (hasEnded(event.question) || notices.size === maxNotices) notices.clear();
-    const name = `${event.id} ${event.type} ${event.question.id}`.slice(0, 128);
-    const unwanted = notices.has(name) || (types.length > 0 && !types.includes(event.type));
-    notices.add(name);
-    if (!unwanted) yield event;
+    if (types.length === 0 || types.includes(event.type)) yield event;
+  }
+}
+
+/** A false id must not move a cursor, or it would blind the client at every node. */
+class Cursor {
+  /** The events since `after`, which each node sends again. */
+  #notices: Witnesses;
+
+  constructor(
+    public after: string,
+    private readonly among: number,
+  ) {
+    this.#notices = new Witnesses(among);
+  }
+
+  /** Moves on if an event is proved, or has enough witnesses. Returns whether it is new. */
+  advance({ id, type, question }: Event, node: string): boolean {
+    if (hasEnded(question) || this.#notices.reports === maxNotices) this.#notices = new Witnesses(this.among);
+    const name = `${id} ${type} ${question.id}`.slice(0, 128);
+    const isNew = !this.#notices.has(name);
+    if (enough(this.#notices.report(hasEnded(question) ? undefined : name, node))) {
+      this.after = id;
+      this.#notices.forget(name);
+    }
+    return isNew;
   }
 }
 
@@ -67,13 +88,13 @@ function placeOf(id: string): number[] {
   return [...id.split("-"), 0, 0].slice(0, 3).map(Number);
 }
 
-/** Follows events from one node after another, each from the last result. If check throws, the node is left. */
+/** Follows events from one node after another. If check throws, the node is left. */
 export async function* follow(
   { nodes, verifier, signer }: Session,
   options: EventOptions,
   check: (event: Event) => void,
 ): AsyncGenerator<Event> {
-  let { after = "0" } = options;
+  const cursor = new Cursor(options.after ?? "0", nodes.urls.length);
   const { types = [], contract = "", owner = "" } = options;
   let [failures, witnesses] = [0, new Witnesses(nodes.urls.length)];
   for (const node of nodes.tour()) {
@@ -81,17 +102,18 @@ export async function* follow(
     // Nothing makes a turn longer, since a node that withholds results can let them out one by one.
     const visit = within(options.signal, 3 * nodes.patience);
     try {
-      const target = `/v1/events?${new URLSearchParams({ after, types: types.join(), contract, owner })}`;
+      const target = `/v1/events?${new URLSearchParams({ after: cursor.after, types: types.join(), contract, owner })}`;
       const headers = signer?.call("GET", target);
       const response = await nodes.fetch(node + target, { headers, redirect: "error", signal: visit.signal });
       if (!response.ok) throw new RefusedError(problemIn(await readBounded(response), response));
       witnesses = new Witnesses(nodes.urls.length);
+      let notices = 0;
       for await (const { data } of messagesIn(response)) {
         const event = verifier.event(JSON.parse(data));
         check(event);
-        if (hasEnded(event.question)) after = event.id;
         failures = 0;
-        yield event;
+        if (cursor.advance(event, node)) yield event;
+        if (!hasEnded(event.question) && ++notices === noticesInTurn) break;
       }
     } catch (error) {
       if (error instanceof ForkError) throw await nodes.raiseAlarm(error);

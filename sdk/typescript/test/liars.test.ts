@@ -106,11 +106,14 @@ const lies = JSON.parse(readFileSync(new URL("../../../lies.json", import.meta.u
   typeof value === "string" && value in parts ? parts[value] : value,
 );
 
-function scripted(script: { status?: number; body?: object; events?: { id: string }[] }, url: URL): Response {
+function scripted(
+  script: { status?: number; body?: object; events?: { id: string }[]; most?: number },
+  url: URL,
+): Response {
   if (!url.pathname.endsWith("/events")) return Response.json(script.body, { status: script.status });
   const [after, all] = [url.searchParams.get("after"), script.events ?? []];
   const start = after === "0" ? 0 : all.findIndex(({ id }) => id === after) + 1 || all.length;
-  return events(...all.slice(start));
+  return events(...all.slice(start).slice(0, script.most));
 }
 
 async function ids(stream: AsyncIterable<{ id: string; seq?: number }>): Promise<string[]> {

@@ -14,12 +14,13 @@ from .nodes import Call, Witnesses, backoff, check_status
 from .session import Session, query
 
 MAX_EVENT = 256 << 10
-MAX_NOTICES = 100_000  # that are remembered between two results, to drop repeats
+NOTICES_IN_TURN = 10_000  # that are taken from one node, before another must bear them out
+MAX_NOTICES = 100_000  # that are remembered until then
 EVENT_ID = re.compile(r"[0-9]{1,18}(-[0-9]{1,18}-[0-9]{1,9})?")
 
 
 def events(session: Session, after: str, types: Sequence[str], filters: Mapping[str, str]) -> Iterator[Event]:
-    """Yields events of any type, without the repeats that come of going back to the last result at each node."""
+    """Yields events of any type. Results must come in order."""
     after = _present(session) if after == "now" else after or "0"
     last = _place(after)[0]
 
@@ -30,17 +31,31 @@ def events(session: Session, after: str, types: Sequence[str], filters: Mapping[
                 raise BadProofError(f"result {event.id} does not follow {last}")
             last = event.question.seq
 
-    # Results are fetched even if they are not wanted, since only they move the cursor.
+    # Results are fetched even if they are not wanted, since they move the cursor at once.
     fetched = [*types, "question.final", "question.undetermined"] if types else []
-    notices: set[str] = set()
     for event in follow(session, after, {**filters, "types": ",".join(fetched)}, check):
-        if not isinstance(event.question, Open) or len(notices) == MAX_NOTICES:
-            notices.clear()
-        name = f"{event.id} {event.type} {event.question.id}"[:128]
-        unwanted = name in notices or (types and event.type not in types)
-        notices.add(name)
-        if not unwanted:
+        if not types or event.type in types:
             yield event
+
+
+class _Cursor:
+    """A false id must not move a cursor, or it would blind the client at every node."""
+
+    def __init__(self, after: str, among: int) -> None:
+        self.after = after
+        self._notices = Witnesses(among)  # the events since then, which each node sends again
+
+    def advance(self, event: Event, node: str) -> bool:
+        """Moves on if an event is proved, or has enough witnesses. Returns whether it is new."""
+        proved, known = not isinstance(event.question, Open), self._notices.reports
+        if proved or len(known) == MAX_NOTICES:
+            known.clear()
+        name = f"{event.id} {event.type} {event.question.id}"[:128]
+        is_new = name not in known
+        if self._notices.report(None if proved else name, node).enough:
+            self.after = event.id
+            known.pop(name, None)
+        return is_new
 
 
 def _present(session: Session) -> str:
@@ -65,21 +80,25 @@ def _place(id: str) -> list[int]:
 
 
 def follow(session: Session, after: str, filters: Mapping[str, str | None], check: Callable[[Event], None]) -> Iterator[Event]:
-    """Never ends by itself. Each node is read from the last result. If check raises, the node is left for another."""
+    """Never ends by itself. If check raises, the node is left for another."""
     nodes = session.nodes
+    cursor = _Cursor(after, len(nodes.urls))
     failures, witnesses = 0, Witnesses(len(nodes.urls))
     for node in nodes.tour():
+        notices = 0
         try:
-            for message in _messages(session, node, "/v1/events" + query({"after": after, **filters})):
+            for message in _messages(session, node, "/v1/events" + query({"after": cursor.after, **filters})):
                 witnesses = Witnesses(len(nodes.urls))
                 if not message.data:
                     continue
                 event = session.verifier.event(message.json())
                 check(event)
-                if not isinstance(event.question, Open):
-                    after = event.id
                 failures = 0
-                yield event
+                if cursor.advance(event, node):
+                    yield event
+                notices += isinstance(event.question, Open)
+                if notices == NOTICES_IN_TURN:
+                    break
         except Exception as error:  # A hostile reply can fail in any way, and costs only this visit.
             nodes.note(node, error)
             if isinstance(error, ForkError) or nodes.http.is_closed:
