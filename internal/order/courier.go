@@ -199,7 +199,7 @@ func (c *courier) serve(link *mesh.Link) (err error) {
 func (c *courier) receive(link *mesh.Link, f frame) error {
 	switch tx := f.body(); {
 	case f.kind() == kindAsk:
-		return cmp.Or(c.conduct.charge(link, f), link.Write(statusFrame(c.progress.get())))
+		return cmp.Or(c.conduct.charge(link, f), link.Write(statusFrame(c.whereabouts())))
 	case isChange(tx):
 		if c.openMotion() == nil && c.changes.Allow() {
 			_ = c.move(c.chain.latest(), tx, false) // It may merely be late.

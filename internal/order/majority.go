@@ -82,9 +82,16 @@ func (g *gossip) addMajority(at position, step cmtproto.SignedMsgType, packed *c
 	if rs.Height != at.height || held.HasTwoThirdsMajority() {
 		return false, nil
 	}
-	votes, err := g.chain.at(at.height).unpack(at, step, packed)
+	r := g.chain.at(at.height)
+	votes, err := r.unpack(at, step, packed)
 	if err != nil {
 		return false, err
+	}
+	votes = slices.DeleteFunc(votes, func(v *types.Vote) bool { return g.chain.recoveries().void(v.Height, v.Timestamp) })
+	if len(votes) < r.supermajority() {
+		return false, nil // Its sender may have taken no part in the recovery.
+	} else if slices.ContainsFunc(votes, func(v *types.Vote) bool { return !r.cast(v) }) {
+		return false, errForged
 	}
 	expectMajority(rs.Votes, votes[0])
 	for _, v := range votes {
@@ -95,7 +102,7 @@ func (g *gossip) addMajority(at position, step cmtproto.SignedMsgType, packed *c
 	return true, nil
 }
 
-// unpack returns a majority's votes, if they are true and enough.
+// unpack returns a majority's votes, if they are enough.
 func (r *roster) unpack(at position, step cmtproto.SignedMsgType, packed *cmtproto.Commit) (votes []*types.Vote, err error) {
 	block, err := types.BlockIDFromProto(&packed.BlockID)
 	if err != nil || len(packed.Signatures) != r.size() {
@@ -109,8 +116,8 @@ func (r *roster) unpack(at position, step cmtproto.SignedMsgType, packed *cmtpro
 			})
 		}
 	}
-	if len(votes) < r.supermajority() || slices.ContainsFunc(votes, func(v *types.Vote) bool { return !r.cast(v) }) {
-		return nil, errForged
+	if len(votes) < r.supermajority() {
+		return nil, errMalformed
 	}
 	return votes, nil
 }

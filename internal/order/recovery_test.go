@@ -100,7 +100,8 @@ func (c *cluster) resume() (recovered bool) {
 	c.t.Helper()
 	entry, since := c.append(0), time.Now()
 	c.await("the log to run or to say why not", func() bool {
-		if 3*c.barred() < len(c.nodes) {
+		unsure := slices.DeleteFunc(slices.Clone(c.nodes), func(node *Comet) bool { return node.Barred() == nil && !node.Unconfirmed() })
+		if 3*len(unsure) < len(c.nodes) {
 			since = time.Now()
 		}
 		recovered = time.Since(since) > 2*time.Second

@@ -66,12 +66,27 @@ func (c *Comet) cast(votes []*cmtproto.Vote) {
 // Barred says why this node may not help to restart the log where it has halted,
 // or returns nil. If that is so of a third of the members, they need a [Recovery].
 func (c *Comet) Barred() error {
-	now := c.progress.get()
-	if c.clearance.granted() || !now.halted() {
+	if now := c.progress.get(); now.halted() {
+		return c.doubt(now.height)
+	}
+	return nil
+}
+
+// doubt says why this node could not sign at a height, even if all the others were there.
+func (c *Comet) doubt(height int64) error {
+	if c.clearance.granted() {
 		return nil
 	}
 	from, _ := c.chain.tenure(c.cfg.Self, c.public())
-	return c.signer.doubt(now.height, from)
+	return c.signer.doubt(height, from)
+}
+
+// whereabouts answers a roll call. A node that may have been further says that it is nowhere.
+func (c *Comet) whereabouts() moment {
+	if now := c.progress.get(); c.doubt(now.height) == nil {
+		return now
+	}
+	return moment{}
 }
 
 // Unconfirmed reports whether this node waits to restart the log because it cannot
@@ -83,8 +98,7 @@ func (c *Comet) Unconfirmed() bool {
 // Vouch takes an operator's word that the mark is just as this key last left it.
 // It is refused by a node that has reason to doubt that it may sign.
 func (c *Comet) Vouch() error {
-	from, _ := c.chain.tenure(c.cfg.Self, c.public())
-	if doubt := c.signer.doubt(c.progress.get().height, from); doubt != nil {
+	if doubt := c.doubt(c.progress.get().height); doubt != nil {
 		return fmt.Errorf("this node may not help to restart the log: %w", doubt)
 	}
 	return c.signer.vouch()

@@ -85,13 +85,30 @@ func TestOldImagesOfWholeDisksDoNotRestartAnOldLog(t *testing.T) {
 			}
 			c.start(0, 1, 3)
 			c.standStill(0, 1)
-			if err := c.nodes[0].Vouch(); !rebooted && err == nil {
+			if !rebooted && c.nodes[0].Vouch() == nil {
 				t.Error("an operator's word overruled a witness that knows better")
 			}
-			c.stop(0)
-			c.start(2, 0)
-			c.resume()
+			c.stop(0, 1)
+			c.start(2)
 			c.keeps(3, history)
 		})
 	}
+}
+
+// As above, but node 2 is there, with old data. Its mark shows that the log went further, so not every member is at that height.
+func TestANodeThatKnowsOfLaterBlocksDoesNotCompleteARollCall(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4).run()
+	c.order(c.all()...)
+	c.stop(c.all()...)
+	images, marks := []vfs.FS{c.image(0), c.image(1), c.image(2)}, []string{c.copyMark(0), c.copyMark(1)}
+	c.start(0, 1, 2)
+	c.flow(2, 4)
+	c.reboot(0, 1, 2)
+	for i, image := range images {
+		c.restore(i, image)
+	}
+	c.configs[0].Mark, c.configs[1].Mark = marks[0], marks[1]
+	c.start(c.all()...)
+	c.standStill(0, 1)
 }

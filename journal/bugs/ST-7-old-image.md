@@ -8,9 +8,10 @@
 - If this witness agrees with the mark, the node helps to restart the log as before.
 - If it is ahead of the mark, the node is barred.
 - If there is none, the node helps only once every member says that it is at the same height, or once its operator has run `tallyhall vouch`. Its status says so.
+  A member whose own mark is lost, or shows that it has been further, does not say that.
 
 **Tests.** `TestAnOldWholeDiskDoesNotUndoAFinalResult` and `TestAfterARebootTheOperatorsVouchForTheirDisks` in `internal/node`, on real processes. The second follows the guide.
-`TestOldImagesOfWholeDisksDoNotRestartAnOldLog` and `TestAfterARebootALogRestartsWithEveryMemberOrOnTheOperatorsWord` in `internal/order`.
+`TestOldImagesOfWholeDisksDoNotRestartAnOldLog`, `TestANodeThatKnowsOfLaterBlocksDoesNotCompleteARollCall` and `TestAfterARebootALogRestartsWithEveryMemberOrOnTheOperatorsWord` in `internal/order`.
 
 **Cost.** Availability. If a third or more reboot and one validator stays away, or lies about its height, the log waits until their operators have each run one command. The same goes for a first start
 on other machines than those of the founding, for containers that do not keep the witness, and for systems with no `/dev/shm`. Each signature costs one more small write, to memory.
