@@ -3,7 +3,6 @@ package order
 import (
 	"bytes"
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
@@ -158,17 +157,17 @@ func TestOnePeerCannotHoldALaggardsEar(t *testing.T) {
 
 func TestAFloodIsPrunedBeforeItsTime(t *testing.T) {
 	t.Parallel()
-	const keep = 10 * time.Second
+	const keep, entryBytes = time.Second, 400_000
 	c := newCluster(t, 1)
 	c.configs[0].Clock = func() time.Time { return c.configs[0].Genesis } // so that no block grows old
-	c.configs[0].Select = func([][]byte) [][]byte { return slices.Repeat([][]byte{make([]byte, 1e6)}, 4) }
+	c.configs[0].Select = func([][]byte) [][]byte { return [][]byte{make([]byte, entryBytes)} }
 	node := c.run().nodes[0]
 	c.flow(0, 12)
 	head := node.Head()
 	if err := node.Prune(head, keep); err != nil {
 		t.Fatal(err)
 	}
-	if kept := (head - node.Base() + 1) * 4e6; kept > 10*keptPerSecond {
+	if kept := (head - node.Base() + 1) * entryBytes; kept > keptPerSecond {
 		t.Errorf("it keeps %d bytes", kept)
 	}
 }

@@ -114,7 +114,7 @@ func (g *gang) bout() {
 	g.made = map[position][]madeBlock{}
 	ticks := 100 + g.IntN(500)
 	restartAt := g.IntN(5 * ticks)
-	for tick := range ticks {
+	for tick := 0; tick < ticks; tick++ {
 		if tick == restartAt {
 			g.restartSome()
 		}
@@ -126,6 +126,10 @@ func (g *gang) bout() {
 		}
 		for _, victim := range g.honest {
 			rs := g.nodes[victim].consensus.GetRoundState()
+			if awkward(rs) && g.IntN(2) == 0 {
+				ticks = 0
+				break
+			}
 			lie := pick(g, g.vote, g.vote, g.vote, g.majority, g.decide, g.replay, g.edge, g.status, g.status, g.status)
 			g.say(pick(g, g.liars...), victim, append(g.propose(victim, rs), lie(rs)...))
 		}
@@ -137,9 +141,17 @@ func (g *gang) bout() {
 	}
 }
 
-// check has the honest add a block alone, and compares what they have added since the last time.
+// awkward reports whether a node is at a good moment to be left in the lurch: it waits for a committed block, or is locked on an old one.
+func awkward(rs *cstypes.RoundState) bool {
+	return rs.Step == cstypes.RoundStepCommit || rs.LockedBlock != nil && rs.LockedRound < rs.Round
+}
+
+// check has every honest node get past the open height unaided, and compares what they have added since the last time.
 func (g *gang) check() {
-	goal := g.nodes[g.honest[0]].Head() + 2
+	var goal uint64
+	for _, i := range g.honest {
+		goal = max(goal, g.nodes[i].Head()+1)
+	}
 	g.append(g.honest[0])
 	for _, i := range g.honest {
 		g.block(i, goal)
