@@ -110,6 +110,14 @@ func (n noPanics) Write(line []byte) (int, error) {
 
 func pick[T any](g *gang, from ...T) T { return from[g.IntN(len(from))] }
 
+// mostly returns the usual five times in six, since a lie gets far only among things that are true.
+func mostly[T any](g *gang, usual T, others ...T) T {
+	if g.IntN(6) > 0 {
+		return usual
+	}
+	return pick(g, others...)
+}
+
 func (g *gang) bout() {
 	g.made = map[position][]madeBlock{}
 	ticks := 100 + g.IntN(500)
@@ -232,20 +240,20 @@ func (g *gang) propose(victim int, rs *cstypes.RoundState) (frames [][]byte) {
 		return nil
 	}
 	for stamp := stampTx(time.Now()); len(g.made[at]) < 3; {
-		first := pick(g, stamp, stamp, stamp, stamp, stamp, stampTx(endOfTime), stampTx(time.Unix(0, 0)), []byte{tagStamp})
-		entry := entryTx(bytes.Repeat([]byte{byte(g.IntN(2))}, pick(g, 1, 1, 1, 100<<10)))
+		first := mostly(g, stamp, stampTx(endOfTime), stampTx(time.Unix(0, 0)), []byte{tagStamp})
+		entry := entryTx(bytes.Repeat([]byte{byte(g.IntN(3))}, pick(g, 1, 1, 1, 100<<10)))
 		block, _ := state.MakeBlock(at.height, types.Txs{first, entry}, newest.Commit.Clone(), nil, g.roster.keys[liar].Address())
 		message, _ := block.ToProto()
-		encoding := pick(g, encodePlainly, encodePlainly, encodePlainly, encodePlainly, encodeHeaderLast, encodeAnotherRound, encodeWideFlag)
+		encoding := mostly(g, encodePlainly, encodeHeaderLast, encodeAnotherRound, encodeWideFlag)
 		parts := types.NewPartSetFromData(encoding(message), types.BlockPartSizeBytes)
 		g.made[at] = append(g.made[at], madeBlock{types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}, parts})
 	}
-	b := g.made[at][pick(g, 0, 0, 0, 1, 1, 2)]
-	p := types.NewProposal(at.height, at.round, pick(g, -1, -1, -1, -1, at.round-1, at.round, math.MaxInt32), b.id).ToProto()
+	b := g.made[at][pick(g, 0, 0, 0, 0, 1, 2)]
+	p := types.NewProposal(at.height, at.round, mostly(g, -1, at.round-1, at.round, math.MaxInt32), b.id).ToProto()
 	p.Timestamp = g.anyTime()
 	p.Signature = ed25519.Sign(g.configs[liar].Key, types.ProposalSignBytes(g.roster.chainID, p))
 	frames = append(frames, newFrame(kindProposal, at, encode(p)))
-	for i := range int(b.parts.Total()) - pick(g, 0, 0, 0, 0, 1) {
+	for i := range int(b.parts.Total()) - mostly(g, 0, 1) {
 		part, _ := b.parts.GetPart(i).ToProto()
 		frames = append(frames, newFrame(kindPart, at, encode(part)))
 	}
@@ -279,16 +287,17 @@ func (g *gang) signed(liar int, at position, step cmtproto.SignedMsgType, block 
 }
 
 func (g *gang) status(rs *cstypes.RoundState) [][]byte {
-	return [][]byte{statusFrame(moment{position: position{rs.Height + pick[int64](g, 0, 0, 0, 5), rs.Round}})}
+	return [][]byte{statusFrame(moment{position: position{rs.Height + mostly[int64](g, 0, 5), rs.Round}})}
 }
 
-// vote waits for the step's block to be known more often than not, since only a first vote counts at once.
+// vote casts precommits for nothing freely, and so hides the majorities that it later completes.
 func (g *gang) vote(rs *cstypes.RoundState) [][]byte {
-	at, block := position{rs.Height, max(0, rs.Round+pick[int32](g, 0, 0, 0, 0, 0, -1, 1))}, g.anyBlock(rs.Height)
-	if block.IsZero() && g.IntN(4) > 0 {
-		return nil
+	at, block := position{rs.Height, max(0, rs.Round+mostly[int32](g, 0, -1, 1))}, g.anyBlock(rs.Height)
+	step := pick(g, prevote, precommit)
+	if block.IsZero() {
+		step = mostly(g, precommit, prevote)
 	}
-	return [][]byte{newFrame(kindVote, at, encode(g.signed(pick(g, g.liars...), at, pick(g, prevote, precommit), block).ToProto()))}
+	return [][]byte{newFrame(kindVote, at, encode(g.signed(pick(g, g.liars...), at, step, block).ToProto()))}
 }
 
 // tip adds the liars' votes to the honest ones for some block, and returns nil unless that makes a majority.
