@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"reflect"
 	"strconv"
+	"strings"
 	"sync"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -87,6 +88,9 @@ func (s *server) readRow(ctx context.Context, from Credentials, raw rawRow) (*le
 	var row client.SignedRow
 	if strictjson.Unmarshal(raw.RawMessage, &row) != nil || row.Contract == "" {
 		return nil, refuse(http.StatusUnprocessableEntity, "row", "send an object with a contract, a key, perhaps a signature, and what one question has")
+	}
+	if strings.ContainsFunc(row.Key, func(c rune) bool { return c <= ' ' || c > '~' }) { // as no header could carry
+		return nil, refuse(http.StatusUnprocessableEntity, "key", "send printable ASCII, without spaces")
 	}
 	if from.Authorization == "" { // Otherwise the node signs, and from.App is unchecked.
 		from.Signature, from.Until = row.Signature, strconv.FormatInt(row.Until, 10)

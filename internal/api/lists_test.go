@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api"
@@ -144,4 +145,28 @@ func TestNoReadShowsAStatusGoingBackward(t *testing.T) {
 			t.Error("after final, the overview shows the question as accepted")
 		}
 	})
+}
+
+// Totals give a cursor once they have taken ten seconds.
+func TestTotalsThatGoOnByACursorCountAPayoutOnce(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	n.patientContract("slow")
+	n.runUntil(n.fill("slow", 5001, "{}", ""), certificate.Accepted)
+	id := n.ask("the-one-payout")
+	n.runUntil(id, certificate.Accepted)
+	at := n.serve(api.New(n.nodes[0].config, &busyNode{node: n.nodes[0], beforeArchive: sync.OnceFunc(func() {
+		n.runUntil(id, certificate.Final)
+		time.Sleep(10 * time.Second)
+	})}))
+	count := 0
+	for cursor, first := "", true; first || cursor != ""; first = false {
+		var totals client.Totals
+		_, text := n.curl(at, "GET /v1/questions/totals?cursor="+cursor, "")
+		check(t, json.Unmarshal([]byte(text), &totals))
+		count, cursor = count+totals.Count, totals.Next
+	}
+	if count != 5002 {
+		t.Errorf("of 5002 questions, %d were counted", count)
+	}
 }

@@ -118,3 +118,8 @@ func TestAnAppealSentAgainUnderAnotherTokenIsTheSameAppeal(t *testing.T) {
 		t.Errorf("one Idempotency-Key and one body have filed %d appeals, which is all that the payer has", len(story.Appeals))
 	}
 }
+
+// Otherwise the row could never be sent again alone.
+func TestARowsKeyIsOneThatAHeaderCouldCarry(t *testing.T) {
+	newNetwork(t).expect(0, "POST /v1/questions", `{"questions":[{"contract":"kessa","key":"a\nb","args":{}}]}`, 200, "row 1: key: send printable ASCII")
+}

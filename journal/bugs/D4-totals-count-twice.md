@@ -8,7 +8,7 @@ The walk remembered only those that it had shown as open. Totals that went on by
 **Fix.** A question that a page found open is left as it was found, so a result has only one place in a list, and the walk remembers all that it may meet again.
 Totals give a cursor only once they have passed every question that was open when they began, so the cursor needs no memory.
 
-**Tests.** `TestTotalsCountAPayoutOnce`. The review's script on four real validators now finds 0 totals of 40 wrong. No test reaches the cursor, which comes only after ten seconds.
+**Tests.** `TestTotalsCountAPayoutOnce` and `TestTotalsThatGoOnByACursorCountAPayoutOnce`. The review's script on four real validators now finds 0 totals of 40 wrong.
 
 **Cost.** One request for totals goes through all the open questions, however long that takes. What it remembers counts against the bytes of [D3](D3-stalled-readers.md).
 
