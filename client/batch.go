@@ -91,8 +91,11 @@ func (c *Client) AskAll(ctx context.Context, rows []Row) (questions []*Question,
 		sleep(ctx, pause(2*vain))
 	}
 	b.refused = slices.DeleteFunc(b.refused, func(refusal *RowError) bool {
-		b.questions[refusal.Row-1], _ = c.askAsBefore(ctx, rows[refusal.Row-1], refusal.Err) // Otherwise its refusal stands.
-		return b.questions[refusal.Row-1] != nil
+		salt := firstSalt(refusal.Err)
+		if salt != nil && err == nil {
+			b.questions[refusal.Row-1], err = c.ask(ctx, rows[refusal.Row-1], salt)
+		}
+		return salt != nil
 	})
 	slices.SortFunc(b.refused, func(a, b *RowError) int { return cmp.Compare(a.Row, b.Row) })
 	return b.questions, b.refused, err

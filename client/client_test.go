@@ -12,10 +12,12 @@ import (
 	"net/http/httputil"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
@@ -442,4 +444,35 @@ func TestABatchGathersManyWitnessesAtOnce(t *testing.T) {
 	if _, refused, err := c.AskAll(ctx, []client.Row{{Contract: "kessa", Key: "k"}}); err != nil || len(refused) != 1 || asked.Load() < 14 {
 		t.Errorf("%d nodes were asked: %v, %v", asked.Load(), refused, err)
 	}
+}
+
+// An outage may outlast a signature, and the node that is back must not be sent one that has expired.
+func TestAWriteIsSignedAgainBeforeItsSignatureExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		back := time.Now().Add(3 * record.SignatureLife)
+		c, err := client.New(client.Config{Nodes: []string{"http://node"}, Token: token, Network: record.Network{1}.String(), HTTP: &http.Client{
+			Transport: transport(func(r *http.Request) int {
+				if until, _ := strconv.ParseInt(r.Header.Get(client.HeaderUntil), 10, 64); time.Until(time.UnixMilli(until)) < time.Minute {
+					t.Errorf("at %s it sent a signature that lasts until %s", time.Now(), time.UnixMilli(until))
+					return http.StatusUnauthorized
+				} else if time.Now().Before(back) {
+					return http.StatusServiceUnavailable
+				}
+				return http.StatusNotFound
+			}),
+		}})
+		if err == nil {
+			_, err = c.Ask(t.Context(), "kessa", "k", nil)
+		}
+		if client.StatusCode(err) != http.StatusNotFound {
+			t.Error(err)
+		}
+	})
+}
+
+// A transport answers with a status and no body, and uses no socket.
+type transport func(*http.Request) int
+
+func (status transport) RoundTrip(r *http.Request) (*http.Response, error) {
+	return &http.Response{StatusCode: status(r), Body: http.NoBody}, nil
 }

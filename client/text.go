@@ -63,14 +63,6 @@ func (c *Client) Statements(ctx context.Context, id string) ([]Statement, error)
 	return list.Statements, nil
 }
 
-// SaltOf returns the salt of the asker's statement, if it has these words.
-func SaltOf(statements []Statement, words string) (salt []byte) {
-	if len(statements) > 0 && statements[0].Kind == "statement" && statements[0].Text == words {
-		salt, _ = hex.DecodeString(statements[0].Salt)
-	}
-	return salt
-}
-
 // Erase has the validators destroy what has been written about a question: all
 // of it if the client is the contract's owner, and otherwise its own. It returns
 // once that order is on the log. The result and its proof are not affected.

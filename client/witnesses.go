@@ -32,7 +32,7 @@ func (w witnesses) addRefusal(p *Problem, node int) int {
 	if p.Status == http.StatusTooManyRequests {
 		return w.add("busy", node)
 	}
-	return w.add(fmt.Sprint(p.Status, " ", p.Code), node)
+	return w.add(fmt.Sprint(p.Status, " ", p.Code, " ", p.Salt), node)
 }
 
 // disprove casts doubt on those who refused what one node has done.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -42,29 +43,19 @@ func (c *Client) Ask(ctx context.Context, contract, key string, args json.RawMes
 		option(&row)
 	}
 	q, err := c.ask(ctx, row, nil)
-	if err != nil {
-		return c.askAsBefore(ctx, row, err)
-	}
-	return q, nil
-}
-
-// askAsBefore answers a refusal that only the rotation of a key may have caused.
-// A statement's salt follows from the signer's secret, so the first is looked up.
-func (c *Client) askAsBefore(ctx context.Context, row Row, refusal error) (*Question, error) {
-	if ErrorCode(refusal) != CodeKeyReused {
-		return nil, refusal
-	}
-	var args struct{ Statement string }
-	_ = json.Unmarshal(row.Args, &args) // They have been sent once.
-	words := cmp.Or(row.Statement, args.Statement)
-	if words == "" {
-		return nil, refusal
-	}
-	earlier, _ := c.Statements(ctx, QuestionID(c.cfg.App, row.Key)) // Without them, the refusal stands.
-	if salt := SaltOf(earlier, words); salt != nil {
+	if salt := firstSalt(err); salt != nil {
 		return c.ask(ctx, row, salt)
 	}
-	return nil, refusal
+	return q, err
+}
+
+// firstSalt returns the salt with which a refused text was first sent, or nil. A salt follows
+// from the signer's secret, so that was another if the application has changed its key since.
+func firstSalt(refusal error) (salt []byte) {
+	if p, ok := errors.AsType[*Problem](refusal); ok && p.Salt != "" {
+		salt, _ = hex.DecodeString(p.Salt)
+	}
+	return salt
 }
 
 func (c *Client) ask(ctx context.Context, row Row, salt []byte) (*Question, error) {
@@ -172,8 +163,17 @@ func (c *Client) Appeal(ctx context.Context, id, key, reason string, links ...st
 	}
 	r := record.Request{Kind: record.Appeal, Key: key, Subject: id, Links: links}
 	text := record.NewText(reason, &r, c.cfg.Key)
-	r.Text = text.Hash()
-	body := marshal(AppealBody{Reason: reason, Salt: hex.EncodeToString(text.Salt), Links: links})
+	q, err := c.appeal(ctx, r, text)
+	if salt := firstSalt(err); salt != nil {
+		return c.appeal(ctx, r, record.Text{Salt: salt, Words: reason})
+	}
+	return q, err
+}
+
+func (c *Client) appeal(ctx context.Context, r record.Request, reason record.Text) (*Question, error) {
+	id := r.Subject
+	r.Text = reason.Hash()
+	body := marshal(AppealBody{Reason: reason.Words, Salt: hex.EncodeToString(reason.Salt), Links: r.Links})
 	k, err := post[Question](c, &r, "/v1/questions/"+url.PathEscape(id)+"/appeals", body)
 	if err != nil {
 		return nil, err

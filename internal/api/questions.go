@@ -105,14 +105,21 @@ func (s *server) appeal(ctx context.Context, in *appealInput) (*client.Question,
 	return s.submitOn(ctx, *l)
 }
 
-// submitOn gets a letter's request on the log and its text on the keepers'
-// disks, side by side, and shows the question after that.
+// submitOn gets a letter taken, as it was first sent if that was under another of the application's keys.
 func (s *server) submitOn(ctx context.Context, l letter) (*client.Question, error) {
-	err := s.screen(ctx, l.Request)
-	if p, ok := errors.AsType[*problem](err); ok && p.Code == client.CodeKeyReused {
-		err = s.resalt(ctx, &l, p)
+	q, err := s.deliver(ctx, l)
+	if p, ok := errors.AsType[*problem](err); !ok || p.Code != client.CodeKeyReused {
+		return q, err
+	} else if err := s.resalt(ctx, &l, p); err != nil {
+		return nil, err
 	}
-	if err != nil {
+	return s.deliver(ctx, l)
+}
+
+// deliver gets a letter's request on the log and its text on the keepers'
+// disks, side by side, and shows the question after that.
+func (s *server) deliver(ctx context.Context, l letter) (*client.Question, error) {
+	if err := s.screen(ctx, l.Request); err != nil {
 		return nil, err
 	}
 	before := s.backend.Epoch().Number

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -122,4 +123,48 @@ func TestAnAppealSentAgainUnderAnotherTokenIsTheSameAppeal(t *testing.T) {
 // Otherwise the row could never be sent again alone.
 func TestARowsKeyIsOneThatAHeaderCouldCarry(t *testing.T) {
 	newNetwork(t).expect(0, "POST /v1/questions", `{"questions":[{"contract":"kessa","key":"a\nb","args":{}}]}`, 200, "row 1: key: send printable ASCII")
+}
+
+func TestOnlyTheSameWordsAreGivenTheirFirstSalt(t *testing.T) {
+	n := newNetwork(t)
+	c, ctx := n.client(), t.Context()
+	second, _, err := c.NewToken(ctx, "second", []string{"ask", "appeal"}, time.Time{})
+	check(t, err)
+	q, err := c.Ask(ctx, "kessa", "k", nil, client.WithStatement("We lay at anchor."))
+	check(t, err)
+	n.runUntil(q.ID, certificate.Accepted)
+	first, err := c.Appeal(ctx, q.ID, "a", "It was 31 hours.")
+	check(t, err)
+	n.runUntil(q.ID, certificate.Final)
+
+	if again, err := n.clientWith(second).Appeal(ctx, q.ID, "a", "It was 31 hours."); err != nil || again.Receipt.Request != first.Receipt.Request {
+		t.Errorf("the same appeal under another token: %v", err)
+	}
+	n.expect(0, "POST /v1/questions/"+q.ID+"/appeals", `{"reason":"It was 31 hours."}`, 202, first.Receipt.Request, bearer(second), "Idempotency-Key: a")
+	questions, refused, err := n.clientWith(second).AskAll(ctx, []client.Row{{Contract: "kessa", Key: "k", Statement: "We lay at anchor."}})
+	if err != nil || len(refused) > 0 || questions[0].Request != q.Request {
+		t.Errorf("the same question in a batch: %v, %v", refused, err)
+	}
+	_, otherWords := n.clientWith(second).Ask(ctx, "kessa", "k", nil, client.WithStatement("A guess."))
+	_, otherReason := n.clientWith(second).Appeal(ctx, q.ID, "a", "A guess.")
+	for _, err := range []error{otherWords, otherReason} {
+		if p, ok := errors.AsType[*client.Problem](err); !ok || p.Code != client.CodeKeyReused || p.Salt != "" {
+			t.Errorf("other words got %v", err)
+		}
+	}
+}
+
+func TestTheSameBodyIsTheSameQuestionUnderAnyToken(t *testing.T) {
+	n := newNetwork(t)
+	var desks []*client.Client
+	for _, name := range []string{"desk-1", "desk-2"} {
+		token, _, err := n.client().NewToken(t.Context(), name, []string{"ask"}, time.Time{})
+		check(t, err)
+		desks = append(desks, n.clientWith(token))
+	}
+	for i, desk := range []*client.Client{desks[0], desks[0], desks[1]} {
+		if _, err := desk.Ask(t.Context(), "kessa", "claim-1", nil, client.WithStatement("We lay at anchor.")); err != nil {
+			t.Errorf("sending %d of one key and one body: %v", i+1, err)
+		}
+	}
 }

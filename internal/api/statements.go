@@ -171,7 +171,7 @@ func (s *server) resalt(ctx context.Context, l *letter, refusal *problem) error 
 	l.Request, l.text.Salt = new(*l.Request), salt
 	l.Text = l.text.Hash()
 	l.Sign(s.cfg.Network, l.from.secret)
-	return s.screen(ctx, l.Request)
+	return nil
 }
 
 // written lists the texts that a question's log entries have hashes of.

@@ -12,7 +12,7 @@ A donor lists the digests in its heading and then sends each notice. One that is
 than it keeps, or more donors lack them than could all be liars. Refusing cursors from before the gap would have been less work, but once every disk had been replaced no node would have had the events.
 
 **Tests.** `TestEventsOutlastASnapshot` and `TestEventsAreNotSkippedInSilenceAfterASnapshot`, on real processes. The snapshot's own stage now has notices, so `TestNoLieGetsThrough` tells each of its lies
-at those frames too, with two new lies, and every rescue must end with all of them.
+at those frames too, with two new lies, and every rescue must end with all of them. The outside check's row A22 held in one run of seven validators under every kind of fault.
 
 **Cost.** Each notice is encoded and hashed once more, and snapshots are larger by them. What a notice holds is now part of the rules. The formats of seals' totals, levels, checkpoints and snapshots have changed.
 

@@ -19,7 +19,7 @@ and a client could learn the round only from one node's word, so a liar could ha
 
 **Tests.** `TestARefusedRequestStaysRefused`, `TestARefusedRequestIsTakenLater`, `TestRefusedAppealsAreCarriedLaterAndUseUpTheClaimants`, `TestARefusalHoldsUntilItsSignatureHasExpired`,
 `TestAHoldersRefusedAppealStaysRefused` and `TestAWriteIsSignedForAShortTime`. The second and third build their requests by hand, and now give them an expiry, as the API requires. They assert the same.
-No test waits the two minutes after which the SDKs sign again.
+`TestAWriteIsSignedAgainBeforeItsSignatureExpires` shows that the Go SDK signs again in a long outage. No test shows that for a batch, or for the other two SDKs.
 
 **Cost.** What is signed has changed, and a request takes six more bytes on the log. A client's clock must be within about three minutes of the nodes'.
 A refused signed request now goes on the log once, and counts against what its node may waste for that application: by the prices, about four a second at each of 400 nodes. Past that the node says 503.

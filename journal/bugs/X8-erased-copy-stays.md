@@ -7,6 +7,6 @@
 **Fix.** Once its author's texts on a question have been erased, a copy whose request is not on the log is destroyed as soon as that request can no longer come. For a statement that is at once, since its key is taken.
 For the reason of an appeal it is when the question ends or the signature expires.
 
-**Test.** `TestAnErasedTextDoesNotStayWithARefusedRequest`.
+**Test.** `TestAnErasedTextDoesNotStayWithARefusedRequest`. The outside check's row A16 held in one run of seven validators under every kind of fault.
 
 **Cost.** The reason of a refused appeal on an open question can outlast an erasure by the life of its signature, which is five minutes with the SDKs. Until then it cannot be told from that of a later appeal ([D25](D25-slow-keeper.md)).

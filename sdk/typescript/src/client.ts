@@ -38,7 +38,7 @@ export class Tallyhall extends Office {
 
   /** Resolves once the question is on the log. */
   async ask(row: Row, options?: CallOptions): Promise<Acknowledged> {
-    return this.#ask(row, undefined, options).catch((error) => this.#askAsBefore(row, error, options));
+    return this.#ask(row, undefined, options).catch((error) => this.#ask(row, firstSalt(error), options));
   }
 
   /**
@@ -123,8 +123,8 @@ export class Tallyhall extends Office {
       left = left.filter(({ row }) => !settled.has(row));
     }
     for (const [i, { row, error }] of results.entries()) {
-      const question = error && (await this.#askAsBefore(rows[row - 1]!, error, { signal }).catch(() => undefined));
-      if (question) results[i] = { row, question };
+      if (error instanceof RefusedError && error.problem.salt)
+        results[i] = { row, question: await this.#ask(rows[row - 1]!, error.problem.salt, { signal }) };
     }
     return results.sort((a, b) => a.row - b.row);
   }
@@ -140,11 +140,16 @@ export class Tallyhall extends Office {
     options?: CallOptions & { links?: string[] },
   ): Promise<Acknowledged> {
     const draft = { kind: "appeal", key, subject: id, links: options?.links } as const;
-    const salt = reason ? this.#session.author.salt(draft) : undefined;
-    const request = this.#session.adopt({ ...draft, text_hash: salt && textHash({ words: reason, salt }) });
-    const believe = (q: Reported) => ({ ...this.#believe(q, id), receipt: this.verifier.receipt(q.receipt, request) });
-    const body = JSON.stringify({ reason, salt, links: draft.links });
-    return this.#session.write(request, { path: `/v1/questions/${part(id)}/appeals`, body }, believe, options);
+    const send = async (salt?: string) => {
+      const request = this.#session.adopt({ ...draft, text_hash: salt && textHash({ words: reason, salt }) });
+      const believe = (q: Reported) => ({
+        ...this.#believe(q, id),
+        receipt: this.verifier.receipt(q.receipt, request),
+      });
+      const body = JSON.stringify({ reason, salt, links: draft.links });
+      return this.#session.write(request, { path: `/v1/questions/${part(id)}/appeals`, body }, believe, options);
+    };
+    return send(reason ? this.#session.author.salt(draft) : undefined).catch((error) => send(firstSalt(error)));
   }
 
   /** Returns a question as it stands. Over a third of the nodes agree on an open one's status, contract and answer. */
@@ -268,16 +273,6 @@ export class Tallyhall extends Office {
     return this.#session.write(request, to, (q: Reported) => this.#asked(q, request), options);
   }
 
-  /** A salt follows from the signer's key, so after a rotation the first one is looked up. */
-  async #askAsBefore(row: Row, refusal: unknown, options?: CallOptions): Promise<Acknowledged> {
-    const words = row.statement ?? row.args?.statement;
-    if (words && refusal instanceof RefusedError && refusal.code === "idempotency_key_reused") {
-      const [first] = await this.statements(questionId(this.#session.author.app, row.key), options).catch(() => []);
-      if (first?.kind === "statement" && first.text === words) return this.#ask(row, first.salt, options);
-    }
-    throw refusal;
-  }
-
   /** Returns a row's request, and the body that carries it. A statement among the arguments is taken out. */
   #asking({ contract, key, args: { statement: lifted, ...args } = {}, metadata, links, ...row }: Row, salt?: string) {
     const statement = row.statement ?? lifted ?? "";
@@ -312,4 +307,13 @@ export class Tallyhall extends Office {
     if (question.id !== id) throw new BadProofError(`the reply is about question ${question.id}`);
     return question;
   }
+}
+
+/**
+ * Returns the salt with which a refused text was first sent, or else throws the refusal. A salt follows
+ * from the signer's key, so that was another if the application has changed its key since.
+ */
+function firstSalt(refusal: unknown): string {
+  if (refusal instanceof RefusedError && refusal.problem.salt) return refusal.problem.salt;
+  throw refusal;
 }

@@ -4,7 +4,6 @@ import re
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from dataclasses import asdict
 from typing import Any
 
@@ -21,6 +20,16 @@ BATCHES_AT_ONCE = 4
 
 Outcome = Acknowledged | RefusedError
 RowResult = Outcome | ValueError | TypeError
+
+
+def first_salt(refusal: RefusedError) -> str:
+    """Returns the salt with which a refused text was first sent, or else raises the refusal.
+
+    A salt follows from the signer's key, so that was another if the application has changed its key since.
+    """
+    if not refusal.problem.get("salt"):
+        raise refusal
+    return refusal.problem["salt"]
 
 
 class Submission:
@@ -56,13 +65,7 @@ class Submission:
         return self.session.write(self.request, path, compact(self.sent), self.believe)
 
     def send_as_before(self, refusal: RefusedError) -> Acknowledged:
-        """A salt follows from the signer's key, so after a rotation the first one is looked up."""
-        if self.words and refusal.code == "idempotency_key_reused":
-            with suppress(RefusedError):
-                for first in statements(self.session, self.id)[:1]:
-                    if first["kind"] == "statement" and first.get("text") == self.words:
-                        return Submission(self.session, self.row, first["salt"]).send()
-        raise refusal
+        return Submission(self.session, self.row, first_salt(refusal)).send()
 
     def believe(self, reported: api.Question) -> Acknowledged:
         question = self.session.verifier.question(reported)

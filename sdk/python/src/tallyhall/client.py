@@ -110,14 +110,20 @@ class Tallyhall(Policies, Office):
 
         The validators read the sources afresh, and the links too; the reason is only for people.
         """
-        salt = self._session.author.salt(Kind.APPEAL, key, id)
-        request = self._session.request(Kind.APPEAL, key, id, links=links, text_hash=text_hash(reason, salt))
-        sent = {"reason": reason, "links": list(links)} | ({"salt": salt} if reason else {})
 
-        def believe(reply: api.Question) -> Acknowledged:
-            return Acknowledged(self._believe(reply, id), self._session.receipt(reply, request))
+        def send(salt: str) -> Acknowledged:
+            request = self._session.request(Kind.APPEAL, key, id, links=links, text_hash=text_hash(reason, salt))
+            sent = {"reason": reason, "links": list(links)} | ({"salt": salt} if reason else {})
 
-        return self._session.write(request, f"/v1/questions/{part(id)}/appeals", compact(sent), believe)
+            def believe(reply: api.Question) -> Acknowledged:
+                return Acknowledged(self._believe(reply, id), self._session.receipt(reply, request))
+
+            return self._session.write(request, f"/v1/questions/{part(id)}/appeals", compact(sent), believe)
+
+        try:
+            return send(self._session.author.salt(Kind.APPEAL, key, id))
+        except RefusedError as refusal:
+            return send(asking.first_salt(refusal))
 
     def get(self, id: str) -> Question:
         """Returns a question as it stands. Over a third of the nodes agree on an open one's status, contract and answer."""

@@ -78,7 +78,8 @@ class Witnesses:
         needed = min(self._among, 2 if busy else max(2, self._beyond_liars))
         if not 400 <= error.status < 500 or error.status == 408:
             return Count(0, needed)
-        return Count(_add(self._refusals["busy" if busy else f"{error.status} {error.code}"], node), needed)
+        word = "busy" if busy else f"{error.status} {error.code} {error.problem.get('salt')}"
+        return Count(_add(self._refusals[word], node), needed)
 
     @property
     def needs_many(self) -> bool:

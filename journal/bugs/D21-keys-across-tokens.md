@@ -1,0 +1,16 @@
+# D21: an idempotency key did not hold across an application's own tokens
+
+**How it showed.** In an independent review's tests, the same appeal under a rotated key filed a second one, and used up the side's last.
+The same claim from a second token that could only ask got 409, "use a new key".
+
+**Cause.** A text's salt follows from the signer's secret, so the same words made another request. Appeals were known only by their digest. The first salt could be had only by reading the statement, which takes the scope `read`.
+
+**Fix.** The books know an appeal by its application, question and key. When a key is reused and only the text's hash differs, the node asks the keepers, who give the first salt only to a signed request with the very same words.
+A node that holds a bearer token signs again with it. Otherwise the 409 has the salt, and all three SDKs sign again, once over a third of the nodes have given the same one.
+
+**Tests.** `TestAnAppealSentAgainUnderAnotherTokenIsTheSameAppeal`, `TestTheSameBodyIsTheSameQuestionUnderAnyToken` and `TestOnlyTheSameWordsAreGivenTheirFirstSalt`.
+The TypeScript and Python tests send a claim again under another key, but not an appeal.
+
+**Cost.** Each appeal leaves a row on the shelf. Problems have a new field.
+
+**Left.** Once a text has been erased its salt is gone, as it must be, so the same words under another key get 409. Nothing is asked or filed twice.
