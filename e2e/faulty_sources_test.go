@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -185,6 +186,14 @@ func TestFinalAnswers(t *testing.T) {
 			p.print("/news/errata", "hangs")
 			p.appeal("http://times-impatient-invented-link.example/news/errata")
 		}},
+		"impatient-cited-down-for-good": {0, func(p play) {
+			reported(p)
+			p.ask()
+			p.accept()
+			p.print("/feed", closureFeed())
+			p.print("/news/closed", "down")
+			p.appeal()
+		}},
 		"maintenance": {100, func(p play) {
 			reported(p)
 			p.print("/feed", maintenance)
@@ -223,7 +232,11 @@ func TestFinalAnswers(t *testing.T) {
 					},
 				})
 				q, err := app.Wait(ctx, id, client.UntilFinal)
-				must(t, err)
+				if !strings.HasSuffix(name, "for-good") {
+					must(t, err)
+				} else if !errors.Is(err, client.ErrUndetermined) || q.Cause != "fault" {
+					t.Fatalf("it must end undetermined for a fault, and not with %v", err)
+				}
 				if q.Paid != story.owed {
 					t.Errorf("%s as %s: paid %d, and %d is owed", q.Status, q.Answer, q.Paid, story.owed)
 				}
