@@ -4,7 +4,7 @@
 
 **Cause.** The reader went by lists of names, took the first date in the markup, and never asked how much it had left out.
 
-**Fix.** It keeps what the page calls a correction, and what reads as one within the article. It reads streamed parts, and knows more names for readers' posts. It takes no date from a teaser or a sidebar, and no wall's mark from a page with a date or comments. A page is marked as cut if little was kept, and far more prose left out. On a dated page, prose that follows a whole article, outside its part, is left out under any name, and the page is marked as cut.
+**Fix.** It keeps what the page calls a correction, and what reads as one within the article. It reads streamed parts, and knows more names for readers' posts. It takes no date from a teaser or a sidebar, and no wall's mark from a page with a date or comments. A page is marked as cut if only a sentence or two was kept, and far more prose left out. A first try went by bytes, and marked every short report with many comments, so that none could be silent; `TestFactsSurviveHTMLAndNothingElseDoes` now guards against that. On a dated page, prose that follows a whole article, outside its part, is left out under any name, and the page is marked as cut.
 
 **Tests.** `TestReaderDropsWhatMattersAndDoesNotSaySo`, `TestReadersPostBecomesTheArticle`, `TestTeaserLendsItsDate` and `TestCommentTurnsAReportIntoAWall`.
 

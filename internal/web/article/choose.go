@@ -89,12 +89,15 @@ func inPageOrder(a, b line) int { return a.from - b.from }
 // mayHaveLost reports whether the article may be among what was left out: it may go on after its own part,
 // or too little was kept to be sure of, and far more prose was not.
 func (o *outline) mayHaveLost(chosen []line) bool {
-	kept, others, posts := 0, o.hidden, 0
-	for _, l := range o.lines {
+	kept, sentences, others, posts := 0, 0, o.hidden, 0
+	for i, l := range o.lines {
 		_, isChosen := slices.BinarySearchFunc(chosen, l, inPageOrder)
 		switch around := o.around(l); {
 		case isChosen:
 			kept += proseIn(l)
+			if i != o.headline && l.in&inHeading == 0 && !l.isStamp && isStatement(o.textOf(l)) {
+				sentences++
+			}
 		case l.size() < minSentence || around&(furniture|teaser) != 0:
 		case around&comments != 0:
 			posts += proseIn(l)
@@ -102,7 +105,9 @@ func (o *outline) mayHaveLost(chosen []line) bool {
 			others += proseIn(l)
 		}
 	}
-	return o.parted || kept < minBrief && posts > max(2*kept, minBrief) || o.isDated() && kept < minArticle && others > max(2*kept, minBrief)
+	// A summary is one sentence, or two with a byline. A short report with many comments under it has more.
+	much := max(2*kept, minBrief)
+	return o.parted || sentences <= 1 && posts > much || sentences <= 2 && o.isDated() && others > much
 }
 
 // ownPart returns the least part that looks like a whole article: the headline of a dated page, and some paragraphs under it.
