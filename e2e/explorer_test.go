@@ -174,10 +174,10 @@ func aHoldersLinksEndInAProvedPayment(l lab) {
 
 	b := l.signIn(l.Info.Nodes[3].URL, token)
 	b.visit("claims/" + q.ID)
-	b.see("We lay at anchor.", "brenna-paper-3.example", "The claimant won the appeal", "Paid 100: two sites report", "Proof checked")
+	b.see("We lay at anchor.", "brenna-paper-3.example", "The claimant won the appeal", "Paid 100: two sites, taken together, report", "Proof checked")
 	clerk := l.signIn(l.Info.Nodes[2].URL, l.Info.Token)
 	clerk.search("CLM-9")
-	clerk.see("Paid 100: two sites report")
+	clerk.see("Paid 100: two sites, taken together, report")
 }
 
 func aStrangersClaimIsNotInOurBooks(l lab) {
