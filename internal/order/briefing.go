@@ -1,41 +1,50 @@
 package order
 
 import (
-	"bytes"
 	"errors"
-	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
 
-// A briefing keeps a node from taking any block or epoch until it knows of every recovery.
+// leastRecovery is less than operators need to find the log halted, and agree on a recovery.
+const leastRecovery = time.Minute
+
+// A briefing keeps a starting node from taking any block or epoch until it knows of every recovery.
 //
 // What a recovery gave up is truly signed, so whoever showed it first would be believed.
-// A node's mark lists the recoveries, but a newcomer's has none, and one that is lost says
-// nothing. Such a node first asks everyone for their epochs and their newest header. It follows
-// each answer in a chain apart, and keeps only the recoveries. The briefing ends once more
-// members of one epoch than can be liars have said that it is the latest.
+// A node's mark lists the recoveries, but it may be lost, or a newcomer's, or the node may have
+// been off for one. Such a node first asks everyone for their epochs and their newest header.
+// It follows each answer in a chain apart, and keeps only the recoveries. The briefing ends
+// once more members of one epoch have answered than can be liars.
 type briefing struct {
 	*Comet
 	done chan struct{}
+	// ignorant says that the mark shows nothing, so the node's own answer is worth nothing yet. One
+	// that has only been off does answer, or a network that was all off could never start.
+	ignorant bool
 
-	mu      sync.Mutex
-	checked map[string]*roster   // by digest: those that the answers have proved
-	latest  map[mesh.Key]*roster // as each of its members last said
+	mu       sync.Mutex
+	rosters  map[string]*roster // by digest: this node's latest, and those that answers have proved
+	answered map[mesh.Key]bool
 }
 
 func newBriefing(c *Comet, m mark) *briefing {
-	b := &briefing{Comet: c, done: make(chan struct{}), checked: map[string]*roster{}, latest: map[mesh.Key]*roster{}}
+	latest := c.chain.latest()
+	b := &briefing{Comet: c, done: make(chan struct{}), rosters: map[string]*roster{string(latest.digest): latest}, answered: map[mesh.Key]bool{}}
 	newcomer := !c.servesIn(c.chain.at(1)) && m.Last.Height == 0 && len(m.Recoveries) == 0
-	if !m.lost && !newcomer || b.isAloneIn(c.chain.latest()) {
+	b.ignorant = m.lost || newcomer
+	if wasOff := !m.Time.IsZero() && c.cfg.Clock().Sub(m.Time) > leastRecovery; !b.ignorant && !wasOff {
 		close(b.done)
 	}
+	b.tryEnd()
 	return b
 }
 
-func (b *briefing) isAloneIn(r *roster) bool { return r.size() == 1 && b.servesIn(r) }
+// informed reports whether this node's answer may count toward another's briefing.
+func (b *briefing) informed() bool { return !b.ignorant || b.over() }
 
 func (b *briefing) over() bool {
 	select {
@@ -56,11 +65,19 @@ func (b *briefing) await(stop <-chan struct{}) bool {
 	}
 }
 
-// rosters returns those whose members are worth asking.
-func (b *briefing) rosters() []*roster {
+// unheard returns the addresses that are still worth asking.
+func (b *briefing) unheard() []string {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return slices.AppendSeq([]*roster{b.chain.latest()}, maps.Values(b.checked))
+	addrs := slices.Clone(b.cfg.Contacts)
+	for _, r := range b.rosters {
+		for _, member := range r.turns {
+			if m := r.members[member]; !m.Key.Equal(b.public()) && !b.answered[mesh.Key(m.Key)] {
+				addrs = append(addrs, m.Addr)
+			}
+		}
+	}
+	return addrs
 }
 
 // hear takes one frame of an answer, which has so far shown the chain told.
@@ -83,7 +100,7 @@ func (b *briefing) hear(from mesh.Key, told *chain, f frame) (err error) {
 			return err
 		}
 	}
-	b.onAnswer(from, told.latest())
+	b.onAnswer(from)
 	return err
 }
 
@@ -92,28 +109,36 @@ func (b *briefing) hearHandover(told *chain, data []byte) error {
 	if err != nil {
 		return err
 	}
-	next := b.checked[string(told.latest().digestAfter(h.header.Height, h.document()))]
+	next := b.rosters[string(told.latest().digestAfter(h.header.Height, h.document()))]
 	if next == nil {
 		if next, err = told.check(h); err != nil {
 			return err
 		}
-		b.checked[string(next.digest)] = next
+		b.rosters[string(next.digest)] = next
 	}
 	told.push(next)
 	return nil
 }
 
-func (b *briefing) onAnswer(from mesh.Key, latest *roster) {
-	if latest.hasKey(from[:]) {
-		b.latest[from] = latest
-	}
-	agreeing := 0
-	for _, r := range b.latest {
-		if bytes.Equal(r.digest, latest.digest) {
-			agreeing++
+func (b *briefing) onAnswer(from mesh.Key) {
+	for _, r := range b.rosters {
+		if r.hasKey(from[:]) {
+			b.answered[from] = true
 		}
 	}
-	if !b.over() && (agreeing > latest.size()-latest.supermajority() || b.isAloneIn(latest)) {
-		close(b.done)
+	b.tryEnd()
+}
+
+func (b *briefing) tryEnd() {
+	for _, r := range b.rosters {
+		count := 0
+		for _, member := range r.turns {
+			if b.answered[mesh.Key(r.members[member].Key)] {
+				count++
+			}
+		}
+		if alone := r.size() == 1 && b.servesIn(r); !b.over() && (alone || count > r.size()-r.supermajority()) {
+			close(b.done)
+		}
 	}
 }

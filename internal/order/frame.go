@@ -27,7 +27,7 @@ const (
 	kindOffer                    // a transaction for the receiver to propose
 	kindAsk                      // asks for a kindStatus
 	kindPruned                   // answers a kindWant for a height that the sender no longer has, with the first that it has
-	kindInquiry                  // asks for the handovers from an epoch on, whose number stands for the height
+	kindInquiry                  // asks for the handovers from an epoch on, whose number stands for the height; it lists the recoveries known
 	kindHandover                 // one of them
 	kindNewest                   // ends the answer to a kindInquiry with the sender's newest header and its commit
 	kindCommit                   // precommits of two thirds for one block, from a node that lacks it
@@ -61,7 +61,7 @@ const (
 var (
 	offerLimits   = limits{kindAsk: 0, kindOffer: 1 + MaxEntryBytes}
 	statusLimits  = limits{kindStatus: 1}
-	inquiryLimits = limits{kindInquiry: 0}
+	inquiryLimits = limits{kindInquiry: 1000 * listedBytes}
 	epochLimits   = limits{kindHandover: maxHandoverBytes, kindNewest: maxHandoverBytes}
 )
 

@@ -73,14 +73,14 @@ func (all recoveries) list() (listed []byte) {
 }
 
 // listedIn returns the recoveries that a header lists.
-func listedIn(h *types.Header) (all recoveries) {
-	if len(h.AppHash) < sha256.Size && len(h.AppHash)%listedBytes != 0 {
-		return nil
+func listedIn(h *types.Header) recoveries {
+	if len(h.AppHash)%listedBytes == 0 {
+		return parseRecoveries(h.AppHash)
 	}
-	listed := h.AppHash
-	if len(listed)%listedBytes != 0 {
-		listed = listed[sha256.Size:]
-	}
+	return parseRecoveries(h.AppHash[min(sha256.Size, len(h.AppHash)):])
+}
+
+func parseRecoveries(listed []byte) (all recoveries) {
 	for ; len(listed) >= listedBytes; listed = listed[listedBytes:] {
 		height, when := binary.BigEndian.Uint64(listed[1:]), binary.BigEndian.Uint64(listed[9:])
 		all = append(all, Recovery{Height: int64(height), Time: time.Unix(0, int64(when)).UTC()})

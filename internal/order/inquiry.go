@@ -44,7 +44,7 @@ func (q *inquiries) run() {
 		q.gossip.finishHandover()
 		latest := q.chain.latest()
 		if !q.briefing.over() {
-			for _, addr := range q.contacts(q.briefing.rosters()...) {
+			for _, addr := range q.briefing.unheard() {
 				q.askOnce(addr)
 			}
 			continue
@@ -63,13 +63,11 @@ func (q *inquiries) run() {
 }
 
 // contacts returns the addresses that are worth asking, shuffled.
-func (q *inquiries) contacts(rosters ...*roster) []string {
+func (q *inquiries) contacts(latest *roster) []string {
 	addrs := slices.Clone(q.cfg.Contacts)
-	for _, r := range rosters {
-		for _, member := range r.turns {
-			if !r.members[member].Key.Equal(q.public()) {
-				addrs = append(addrs, r.members[member].Addr)
-			}
+	for _, member := range latest.turns {
+		if !latest.members[member].Key.Equal(q.public()) {
+			addrs = append(addrs, latest.members[member].Addr)
 		}
 	}
 	slices.Sort(addrs)
@@ -101,7 +99,7 @@ func (q *inquiries) ask(addr string) {
 	if !q.briefing.over() {
 		hear = func(f frame) error { return q.briefing.hear(link.Key, told, f) }
 	}
-	err = link.Write(newFrame(kindInquiry, position{height: next}, nil))
+	err = link.Write(newFrame(kindInquiry, position{height: next}, told.recoveries().list()))
 	for more := true; more && err == nil; next++ {
 		var f frame
 		if f, err = readFrame(link, epochLimits, 0); err == nil {
@@ -145,7 +143,7 @@ func (q *inquiries) hear(f frame, epoch int64) error {
 
 // serve answers with the handovers that the caller lacks, and then with the
 // newest header. That shows the recoveries, and to one who was removed that it is not
-// needed. A node that may not know of them all, or cannot prove them yet, leaves it out.
+// needed. A node that may not know of them all, or cannot yet prove one that the caller lacks, leaves it out.
 func (q *inquiries) serve(link *mesh.Link) error {
 	defer time.AfterFunc(inquiryLifetime, link.Close).Stop()
 	f, err := readFrame(link, inquiryLimits, 0)
@@ -166,7 +164,7 @@ func (q *inquiries) serve(link *mesh.Link) error {
 	if newest != nil {
 		header, shown = encode(newest.ToProto()), listedIn(newest.Header)
 	}
-	if q.briefing.over() && shown.equal(q.chain.recoveries()) {
+	if known := shown.with(parseRecoveries(f.body())...); q.briefing.informed() && known.with(q.chain.recoveries()...).equal(known) {
 		send(kindNewest, header)
 	}
 	return nil

@@ -475,3 +475,75 @@ func TestANodeRestoredAfterARecoveryIsNotFedAChangeThatItGaveUp(t *testing.T) {
 	}
 	c.agreeOnEpochs(0, 2, victim)
 }
+
+// The victim is off throughout, with its disk and its mark. A liar has kept the blocks that were given up.
+func TestANodeThatWasOffForARecoveryIsNotFedWhatThatGaveUp(t *testing.T) {
+	t.Parallel()
+	const victim, liar = 3, 1
+	c := newCluster(t, 4).run()
+	c.stop(victim)
+	present := []int{0, 1, 2}
+	c.order(present...)
+	var backups []vfs.FS
+	for _, i := range present {
+		backups = append(backups, c.image(i))
+	}
+	c.order(present...)
+	c.order(present...)
+	c.stop(present...)
+	kept, keptMark := c.disks[liar], c.copyMark(liar)
+	for _, i := range present {
+		c.restore(i, backups[i])
+	}
+	c.recover(present...)
+	c.order(present...)
+
+	c.stop(present...)
+	c.age(victim)
+	c.disks[liar], c.configs[liar].Mark = kept, keptMark
+	c.votes.Clear()
+	c.start(liar, victim)
+	time.Sleep(4 * inquiryInterval)
+	c.stop(liar)
+	c.start(0, 2)
+	c.await("the victim to catch up, or to end", func() bool { return c.nodes[victim].Head() >= c.nodes[2].Head() || c.nodes[victim].Err() != nil })
+	if err := c.nodes[victim].Err(); err != nil {
+		t.Fatal(err)
+	}
+	c.agree(2, victim)
+}
+
+// age makes stopped nodes seem to have been off for an hour.
+func (c *cluster) age(nodes ...int) {
+	for _, i := range nodes {
+		old, err := readMark(c.configs[i])
+		old.Time = old.Time.Add(-time.Hour)
+		if err = errors.Join(err, old.begin(c.configs[i].Mark)); err != nil {
+			c.t.Fatal(err)
+		}
+	}
+}
+
+func TestNodesThatWereAllOffForLongBriefEachOther(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4).run()
+	c.order(c.all()...)
+	c.stop(c.all()...)
+	c.age(0, 1, 2)
+	c.start(0, 1, 2)
+	c.order(0, 1, 2)
+
+	// So they do after a recovery, which none of them can prove until there is a block.
+	holdings, r := c.survey(0, 1, 2)
+	endorsements, err := c.endorse(r, holdings, 0, 1, 2)
+	for i := range 3 {
+		err = errors.Join(err, c.install(i, r, holdings, endorsements))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.votes.Clear()
+	c.age(0, 1, 2)
+	c.start(0, 1, 2)
+	c.order(0, 1, 2)
+}
