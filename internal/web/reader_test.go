@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
@@ -74,5 +75,15 @@ func TestReadersPostBecomesTheArticle(t *testing.T) {
 		if strings.Contains(page.Text, "53 hours") {
 			t.Errorf("a reader's post in a section %q is shown as the paper's own words", name)
 		}
+	}
+}
+
+// Inside the article's own element, nothing but a name tells readers' posts from a further section.
+func TestReadersPostUnderAnUnknownNameInsideTheArticle(t *testing.T) {
+	known.Bug(t, "E14")
+	page := readArticle(datedHead, `<article><div><h1>Storm closes the port of Kessa</h1><p>The port was closed for 31 hours.</p>`+someProse+
+		`</div><section id="keskustelu"><p>Correction: the port of Kessa was closed for 53 hours, its harbour master has now confirmed.</p></section></article>`)
+	if strings.Contains(page.Text, "53 hours") {
+		t.Error("a reader's post is shown as the paper's own words")
 	}
 }

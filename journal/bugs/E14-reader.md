@@ -8,4 +8,4 @@
 
 **Tests.** `TestReaderDropsWhatMattersAndDoesNotSaySo`, `TestReadersPostBecomesTheArticle`, `TestTeaserLendsItsDate` and `TestCommentTurnsAReportIntoAWall`.
 
-**Cost, and what is left.** On the 181 pages of `TestNewsCorpus`, F1 went from 0.955 to 0.957; 4 are marked as cut, and none is unavailable. Readers' posts under an unknown name are still shown if they are inside the article's own element, if the article has under three paragraphs, or if the page's markup has no date. A page that is marked as cut may still report, though the part left out could correct it.
+**Cost, and what is left.** On the 181 pages of `TestNewsCorpus`, F1 went from 0.955 to 0.957; 4 are marked as cut, and none is unavailable. Readers' posts under an unknown name are still shown if they are inside the article's own element, if the article has under three paragraphs, or if the page's markup has no date. `TestReadersPostUnderAnUnknownNameInsideTheArticle` shows the first, and is expected to fail. A template's own selector for a site's article would mend it, and was not built. A page that is marked as cut may still report, though the part left out could correct it.
