@@ -191,8 +191,15 @@ func ledgerRandomHistory(seed int) ledgerHistory {
 		}
 		h.Steps = append(h.Steps, s)
 	}
-	if slices.Contains(kinds, "watch") && r.IntN(2) == 0 {
+	switch ending := r.IntN(3); {
+	case !slices.Contains(kinds, "watch"):
+	case ending == 0:
 		h.Steps = append(h.Steps, ledgerStep{Do: "creep", Closure: closures, Hours: one(48, 60, 96, 120, 144)})
+	case ending == 1: // a closure begins, the owner cancels, and the closure goes on
+		h.Steps = append(h.Steps,
+			ledgerStep{Do: "closure", Closure: closures + 1, Began: -h.Blur - 1, Hours: 10, Wait: one(36, 100)},
+			ledgerStep{Do: "cancel"},
+			ledgerStep{Do: "report", Closure: closures + 1, Hours: one(53, 130), Wait: one(45, 600)})
 	}
 	return h
 }

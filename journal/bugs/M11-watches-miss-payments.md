@@ -12,6 +12,7 @@ So small corrections need no hard limit. No policy's terms apply to a check. A p
 
 **Tests.** The seven in `internal/hall/watches_test.go`, and in `internal/accounts`, `TestACloseCallIsClaimedLessAndLessOften` (seven claims in the first day, checking every minute),
 `TestAWatchFollowsASmallCorrectionThroughNoise` and `TestAWatchStaysWithAnIncidentThatOutlastsItsCoverByMonths`. `TestLedgerModel` has new rules for a threshold and for the end of cover.
+With those two fixes taken out, 20 and 61 of its 2,000 usual histories break them. With them in, 20,000 new ones, from seed 700,000, break none of its twelve rules.
 The test that a watch ends with its cover pinned f, and now asserts the same counts 30 days later.
 
 **Cost.** A watch's checks, and their tokens, go on for 30 days longer. Each of its claims is followed by one more look at the policy. If a template reads `asked`, each unpaid policy
