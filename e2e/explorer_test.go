@@ -400,7 +400,7 @@ func TestWhySaysThatASiteReportedTheOppositeOfWhatItDid(t *testing.T) {
 		l.check(l.Client.Create(l.ctx, "event_market", client.Policy{ID: id, Params: []byte(`{
 			"feeds": ["http://one.example/event/feed.xml", "http://two.example/event/feed.xml", "http://three.example/event/feed.xml"],
 			"articles": ["/event/news/*"], "event": "The Tarn tunnel opens to traffic.", "words": ["tunnel"],
-			"opens": "2025-01-01", "closes": "2025-12-31", "backed": "no", "pot": 900}`)}))
+			"opens": "2025-01-01", "closes": "2025-12-31", "pot": 900}`)}))
 		q, err := l.Client.Ask(l.ctx, id, id, nil)
 		l.check(err)
 		_, err = l.Client.Wait(l.ctx, q.ID, client.UntilFinal)

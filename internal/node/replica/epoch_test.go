@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
@@ -20,7 +21,7 @@ func (s *story) replaceKeys() []byte {
 	draft := s.Epoch().Draft()
 	draft.Seal, s.secrets, _ = seal.Deal(validators, io.MultiReader(sameKey, rand.NewChaCha8([32]byte{1})))
 	s.keys[3] = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{33}, 32))
-	draft.Validators[3].Key, draft.Version = s.keys[3].Public().(ed25519.PublicKey), 1
+	draft.Validators[3].Key, draft.Version = s.keys[3].Public().(ed25519.PublicKey), epoch.Version
 	d := draft.Document()
 	for v, key := range s.keys {
 		d.Signatures = append(d.Signatures, d.Sign(record.Validator(v), key))
