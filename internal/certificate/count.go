@@ -33,10 +33,11 @@ type Count struct {
 // A Tally is a count, with what it would take to decide one that is open.
 type Tally struct {
 	Count
-	Needs     ballot.Ladder // the rungs at which the middle answer can pass, or a sure one be borne out
-	NeedsSure bool
-	Ladders   *ballot.Ladders
-	Revealed  int
+	Needs      ballot.Ladder // the rungs at which the middle answer can pass, or a sure one be borne out
+	NeedsSure  bool
+	Ladders    *ballot.Ladders
+	Revealed   int
+	SameRuling int // of those, the seats that have the middle answer's ruling, whether or not they agree with it
 	// Hopeless says that everyone has been called, and that those who are missing
 	// could change nothing: they cannot settle the count, or cannot overturn a sure answer.
 	Hopeless bool
@@ -209,6 +210,11 @@ func (k *Counter) around(centre *position) Tally {
 func (k *Counter) hold(centre *position, needsSure bool) Tally {
 	t := Tally{Ladders: k.ladders}
 	t.Agreed = k.agreeing(centre)
+	for seat := range k.h.Seats {
+		if k.h.Seats[seat].Vote > 0 && k.voteOf(seat).sameRuling(centre) {
+			t.SameRuling++
+		}
+	}
 	t.weigh(k.h, k.roster, k.leastSeats(), needsSure)
 	return t
 }

@@ -165,18 +165,22 @@ func oneIf(b bool) int {
 	return 0
 }
 
-// decide has the kernel act on the counts that have a verdict.
+// decide has the kernel act on the counts that have a verdict, unless a split is to be read again.
 func (s *Steering) decide(h *kernel.Hearing, p *plan) {
-	decided := false
+	decided, again := false, false
 	for _, q := range h.Waiting() {
 		if s.k.Held(q) || q.Aside() {
 			continue
 		}
 		t := q.Tally()
+		again = again || t.Verdict == certificate.Split && s.deservesAnother(q)
 		decided, p.Passed = decided || t.Verdict != certificate.Open, p.Passed || t.Verdict == certificate.Passed
 		if t.Sure && !h.OnWordings() && s.settings.RecallPayouts > 0 {
 			s.is.Paid[h.Subject().Pages] = payout{Vote: h.Vote(t.Leader), At: s.now.Clock}
 		}
+	}
+	if again {
+		s.k.Repeat(h)
 	}
 	if decided {
 		s.k.Decide(h)
@@ -270,21 +274,31 @@ func (s *Steering) seat(v *survey, p *plan, want want, waiting []*kernel.Questio
 // wideCall is as many seats as it is worth calling before asking whether the pages were moving.
 const wideCall = 64
 
-// justShort is how few answers a count may lack, to be put down to slips.
-const justShort = 2
-
 // readsAgain reports whether the same draw should read the subject again. While a correction passes
 // through the sites, seats differ by when they looked. More of them would differ too, but a moment later all agree.
 func (s *Steering) readsAgain(v *survey, want want, q *kernel.Question) bool {
-	if !q.MayRepeat() || q.Repeats() >= s.settings.Repeats || q.Repeats() > 0 && v.Seats() > 2*wideCall {
+	if !q.MayRepeat() || q.Repeats() >= s.settings.Repeats {
 		return false
 	}
 	t := q.Tally()
 	wide := want.seats > max(v.Seats(), min(wideCall, v.Validators()-1))
-	outOfStep := (wide || want.hopeless) && 2*v.mixed > v.count[answered]
+	outOfStep := (wide || want.hopeless) && 2*v.mixed > v.count[answered] && (q.Repeats() == 0 || v.Seats() <= 2*wideCall)
 	stuck := want.hopeless || v.Seats() == v.Validators() && v.expected()+v.count[away] == 0 && t.Revealed > t.Agreed.Len()
-	slipped := stuck && !t.Upholds && q.Repeats() == 0 && t.Agreed.Len()+justShort >= t.Needs.Top().Bar && 2*t.Agreed.Len() > t.Revealed
-	return outOfStep || slipped
+	return outOfStep || stuck && s.deservesAnother(q)
+}
+
+// mostVersions is how many a hearing may meet, of pages that are being corrected. Answers that scatter more widely would do so again.
+const mostVersions = 4
+
+// deservesAnother reports whether a count that is about to fail should be read again instead. A correction
+// need leave no sign, since each seat's own sites may be in step. So a divided count has a second reading, and
+// one whose seats agree on what is owed, and differ only on the facts, has more.
+func (s *Steering) deservesAnother(q *kernel.Question) bool {
+	t := q.Tally()
+	if !q.MayRepeat() || q.Repeats() >= s.settings.Repeats || t.Upholds || mostVersions*t.Agreed.Len() < t.Revealed || s.now.Clock >= q.Deadline() {
+		return false
+	}
+	return q.Repeats() == 0 || t.SameRuling >= ballot.Strictness{TwoThirds: true}.Floor(t.Revealed)
 }
 
 // dropsText reports whether to stop weighing texts that are not finding favour. The first is dropped

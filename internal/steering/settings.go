@@ -26,7 +26,7 @@ type Settings struct {
 	// RecallPayouts is how long an answer that paid is remembered, so that a question on
 	// the same pages, which it would also pay, can start with enough seats for a sure count.
 	RecallPayouts time.Duration `json:"recall_payouts"`
-	// Repeats is how often a draw reads again when its sites were out of step, or it fell just short.
+	// Repeats is how often a draw reads again when its sites were out of step, or its count would fail.
 	Repeats int `json:"repeats"`
 	// BenchShare is the percent of its seats on which a validator must be marked, to be benched.
 	BenchShare int `json:"bench_share"`

@@ -147,6 +147,19 @@ func TestCallsToAModelThatIsDownAreCounted(t *testing.T) {
 	}
 }
 
+// A story is corrected every four seconds, which is less than a hearing takes to climb.
+func TestAStoryThatIsCorrectedIsReadAgain(t *testing.T) {
+	t.Parallel()
+	r := play(t, parse(`
+cluster: {validators: 40}
+duration: 60s
+load: {rate: 10}
+stories: [{at: 5s, claims: 600, over: 50s, places: 20, revise_every: 0s, correct_every: 4s}]`), options())
+	if *r.UndeterminedShare > 0.001 {
+		t.Errorf("%v of the clear claims ended undetermined", *r.UndeterminedShare)
+	}
+}
+
 func TestNoCheaterIsPaid(t *testing.T) {
 	s := must(parse(string(scenarios.Source("cheaters"))).With(scenario.Overrides{Validators: 100, Rate: 100, Duration: 20 * time.Second}))
 	if r := play(t, s, options()); r.CheatersPaid > 0 || r.LiarActs[scenario.Cheat] < r.FraudClaims {
