@@ -33,26 +33,26 @@ audit: all
 // correct it, and the payer appeals twice. Every seat reads the correction and reveals it, and is counted for the payout.
 func TestEverySeatReadsTheCorrectionAndTheOldAnswerIsPaid(t *testing.T) {
 	for _, test := range []struct{ name, contract, end, first, corrected string }{
-		{"control, asked after the end", "price", agrAt(-time.Hour), `{"highest": 3100}`, `{"highest": 2500}`},
-		{"too_early_if", "price", agrAt(240 * time.Hour), `{"highest": 3100}`, `{"highest": 2500}`},
-		{"control, a plain number", "over-48", agrAt(0), `{"hours": 53}`, `{"hours": 31}`},
-		{"corrected to a bound", "over-48", agrAt(0), `{"hours": 53}`, `{"hours": {"under": 50}}`},
-		{"one of two sites has corrected", "over-48", agrAt(0), `{"hours": 53}`, `{"inconclusive": "sources_conflict"}`},
+		{"control, asked after the end", "price", afterFounding(-time.Hour), `{"highest": 3100}`, `{"highest": 2500}`},
+		{"too_early_if", "price", afterFounding(240 * time.Hour), `{"highest": 3100}`, `{"highest": 2500}`},
+		{"control, a plain number", "over-48", afterFounding(0), `{"hours": 53}`, `{"hours": 31}`},
+		{"corrected to a bound", "over-48", afterFounding(0), `{"hours": 53}`, `{"hours": {"under": 50}}`},
+		{"one of two sites has corrected", "over-48", afterFounding(0), `{"hours": 53}`, `{"inconclusive": "sources_conflict"}`},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			c := newCrowd(t, 100)
-			agrPolicy(c, "price", priceReached, fmt.Sprintf(`{"end": %q, "target": 3000}`, test.end))
-			agrAll(c, test.first)
+			c.insure("price", priceReached, fmt.Sprintf(`{"end": %q, "target": 3000}`, test.end))
+			c.agreeOn(test.first)
 			id := c.ask(test.contract, "x")
-			agrAwait(c, id)
-			agrAll(c, test.corrected)
+			c.answer(id)
+			c.agreeOn(test.corrected)
 			for range 2 {
 				c.appeal(id, certificate.Payer)
-				agrAwait(c, id)
+				c.answer(id)
 			}
-			if q := agrEnd(c, id); q.Paid > 0 {
+			if q := c.end(id); q.Paid > 0 {
 				last := q.Rounds[len(q.Rounds)-1]
-				t.Errorf("all %d seats that answered the last appeal said %s, and it is %s", last.Count.Agreed.Len(), test.corrected, agrTell(q))
+				t.Errorf("all %d seats that answered the last appeal said %s, and it is %s", last.Count.Agreed.Len(), test.corrected, tellOf(q))
 			}
 		})
 	}
@@ -78,7 +78,7 @@ settle: {pay: 'state.resolved ? 0 : award', state: {resolved: true}}
 // yet. The payer asks until liars hold a committee, and they make up a report. No honest validator ever sees one.
 func TestAMadeUpNoSurvivesBothAppeals(t *testing.T) {
 	c := newCrowd(t, 400)
-	agrPolicy(c, "closes", firstWordCloses, `{"threshold": 48}`)
+	c.insure("closes", firstWordCloses, `{"threshold": 48}`)
 	c.mind = func(d kernel.Duty) conduct { // The draw is public, so liars lie only where they hold it.
 		if c.lies(d.To) && !d.Appeal && !slices.ContainsFunc(d.Roster.Order(d.Draw, 5), func(v record.Validator) bool { return !c.lies(v) }) {
 			return reads(3)
@@ -100,17 +100,17 @@ func TestAMadeUpNoSurvivesBothAppeals(t *testing.T) {
 		}
 	}
 	tries := len(c.asked)
-	agrAll(c, "nothing") // From here on, everyone is honest.
+	c.agreeOn("nothing") // From here on, everyone is honest.
 	for range 2 {
 		c.appeal(id, certificate.Claimant)
-		agrAwait(c, id)
+		c.answer(id)
 	}
-	q := agrEnd(c, id)
+	q := c.end(id)
 	c.finish()
-	agrAll(c, `{"hours": 60}`)
-	later := agrEnd(c, c.ask("closes", "real"))
+	c.agreeOn(`{"hours": 60}`)
+	later := c.end(c.ask("closes", "real"))
 	if q.Status == certificate.Final && string(q.Outcome().Answer) == `{"hours":3}` || later.Paid != 100 {
-		t.Errorf("within %d questions, a report that five liars made up is %s, sure=%v.\nThe real closure is then %s", tries, agrTell(q), q.Sure, agrTell(later))
+		t.Errorf("within %d questions, a report that five liars made up is %s, sure=%v.\nThe real closure is then %s", tries, tellOf(q), q.Sure, tellOf(later))
 	}
 }
 
@@ -120,9 +120,9 @@ func TestLiarsAloneBearOutAPayoutInASplit(t *testing.T) {
 	for _, missing := range []string{"control, with nobody missing", "no-model", "slow"} {
 		t.Run(missing, func(t *testing.T) {
 			c := newCrowd(t, 400)
-			agrAll(c, `{"hours": 53}`)
+			c.agreeOn(`{"hours": 53}`)
 			id := c.ask("over-48", "gale")
-			agrAwait(c, id)
+			c.answer(id)
 			late := func(v record.Validator) bool { return v >= 328 } // 72 of 400
 			c.mind = func(d kernel.Duty) conduct {
 				switch {
@@ -134,7 +134,7 @@ func TestLiarsAloneBearOutAPayoutInASplit(t *testing.T) {
 				return reads(31)
 			}
 			if missing == "slow" {
-				agrSlow(c, func(v record.Validator) time.Duration { return map[bool]time.Duration{true: 15 * time.Second}[late(v)] })
+				c.slowDown(func(v record.Validator) time.Duration { return map[bool]time.Duration{true: 15 * time.Second}[late(v)] })
 			} else if missing == "no-model" {
 				mind := c.mind
 				c.mind = func(d kernel.Duty) conduct {
@@ -149,9 +149,9 @@ func TestLiarsAloneBearOutAPayoutInASplit(t *testing.T) {
 			}
 			for i := 0; i < 2 && c.ended[id] == nil; i++ {
 				c.appeal(id, certificate.Payer)
-				agrAwait(c, id)
+				c.answer(id)
 			}
-			if q := agrEnd(c, id); q.Paid > 0 {
+			if q := c.end(id); q.Paid > 0 {
 				last, honest, liars := q.Rounds[len(q.Rounds)-1], 0, 0
 				for i, seat := range last.Hearing.Seats {
 					if slices.Equal(last.Hearing.Vote(i), q.Outcome().Hearing.Vote(q.Outcome().Count.Leader)) {
@@ -159,7 +159,7 @@ func TestLiarsAloneBearOutAPayoutInASplit(t *testing.T) {
 					}
 				}
 				t.Errorf("in the last appeal, a %s, %d liars and %d honest seats gave the old answer, and it is %s, %v after it was asked",
-					last.Count.Verdict, liars, honest, agrTell(q), q.Ended.Clock-q.Asked.Clock)
+					last.Count.Verdict, liars, honest, tellOf(q), q.Ended.Clock-q.Asked.Clock)
 			}
 		})
 	}
@@ -184,12 +184,12 @@ func TestVerifyRejectsATrueRecordWhoseAppealWasReadAgain(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newCrowd(t, 100)
 			c.unverified = true
-			agrPolicy(c, "feeds", fromFeeds, `{"threshold": 48}`)
+			c.insure("feeds", fromFeeds, `{"threshold": 48}`)
 			cited := "closed"
 			c.articles = func(kernel.Duty) []string { return []string{"http://a.example/news/" + cited} }
-			agrAll(c, `{"hours": 53}`)
+			c.agreeOn(`{"hours": 53}`)
 			id := c.ask("feeds", "gale")
-			agrAwait(c, id)
+			c.answer(id)
 			cited = article
 			c.mind = func(d kernel.Duty) conduct {
 				if !d.Repeat && d.To%2 == 0 {
@@ -198,12 +198,12 @@ func TestVerifyRejectsATrueRecordWhoseAppealWasReadAgain(t *testing.T) {
 				return conduct{`{"hours": 31}`, !d.Repeat}
 			}
 			c.appeal(id, certificate.Payer)
-			q := agrEnd(c, id)
+			q := c.end(id)
 			if len(q.Rounds) != 3 || q.Rounds[1].Count.Verdict != certificate.Repeated {
-				t.Fatalf("the appeal was not read again: %s", agrTell(q))
+				t.Fatalf("the appeal was not read again: %s", tellOf(q))
 			}
 			if err := certificate.Verify(q, certificate.Context{Case: c.hall.Case(q), Roster: c.hall.RosterOf, Seal: sealOf}); err != nil {
-				t.Errorf("the kernel's own record, %s, fails: %v", agrTell(q), err)
+				t.Errorf("the kernel's own record, %s, fails: %v", tellOf(q), err)
 			}
 		})
 	}
@@ -215,7 +215,7 @@ func TestRefusedAppealsAreCarriedLaterAndUseUpTheClaimants(t *testing.T) {
 	for name, carried := range map[string]bool{"control": false, "carried again": true} {
 		t.Run(name, func(t *testing.T) {
 			c := newCrowd(t, 40, func(cfg *hall.Config) { cfg.AppealWindow = 10 * time.Minute })
-			agrAll(c, `{"hours": 31}`)
+			c.agreeOn(`{"hours": 31}`)
 			id := c.ask("over-48", "gale")
 			c.block()
 			var refused []record.Request
@@ -226,15 +226,15 @@ func TestRefusedAppealsAreCarriedLaterAndUseUpTheClaimants(t *testing.T) {
 					t.Fatal("an early appeal was taken")
 				}
 			}
-			agrAwait(c, id)
+			c.answer(id)
 			for i := 0; i < 2 && carried; i++ {
 				c.say(0, 0, record.Records{Requests: refused[i : i+1]})
-				agrAwait(c, id)
+				c.answer(id)
 			}
-			agrAll(c, `{"hours": 53}`)
+			c.agreeOn(`{"hours": 53}`)
 			c.appeal(id, certificate.Claimant)
 			if refusal := c.block().Replies[0].Refusal; refusal != nil {
-				t.Errorf("the first appeal that the claimant sends after acceptance gets %q, and the claim is %s", refusal.Detail, agrTell(agrEnd(c, id)))
+				t.Errorf("the first appeal that the claimant sends after acceptance gets %q, and the claim is %s", refusal.Detail, tellOf(c.end(id)))
 			}
 		})
 	}

@@ -83,7 +83,7 @@ func TestAttackHidingOrPlantingAnArticle(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c, appeals := newCrowd(t, 100, noBench, func(cfg *hall.Config) { cfg.AppealWindow = time.Minute }), map[record.HearingID]bool{}
-			agrPolicy(c, "feeds", fromFeeds, `{"threshold": 48}`)
+			c.insure("feeds", fromFeeds, `{"threshold": 48}`)
 			c.divide(reads(53), reads(53))
 			c.articles = func(d kernel.Duty) []string {
 				if d.Appeal && !appeals[d.Hearing] {

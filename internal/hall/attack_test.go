@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
@@ -371,7 +372,7 @@ func TestHalfOfTheModelsCanBearOutARightAnswer(t *testing.T) {
 			c.appeal(id, certificate.Payer)
 			c.finish()
 			if q := c.ended[id]; c.count(paid) != test.paid || !paid(q) && q.Cause != certificate.Fault {
-				t.Errorf("with %d of %d missing (%s), it is %s", test.missing, test.validators, trouble, agrTell(q))
+				t.Errorf("with %d of %d missing (%s), it is %s", test.missing, test.validators, trouble, tellOf(q))
 			}
 		}
 	}
@@ -431,7 +432,7 @@ func TestLiarsDragTheMedianAndForgeASplit(t *testing.T) {
 			c.finish()
 			for _, id := range c.asked {
 				if q := c.ended[id]; !paid(q) {
-					t.Fatalf("%d of 200 were not paid. One, with %d seats called, is %s", 200-c.count(paid), len(q.Rounds[0].Hearing.Seats), agrTell(q))
+					t.Fatalf("%d of 200 were not paid. One, with %d seats called, is %s", 200-c.count(paid), len(q.Rounds[0].Hearing.Seats), tellOf(q))
 				}
 			}
 		})
@@ -494,5 +495,36 @@ func TestACorrectionBetweenTwoCallsIsReadAgain(t *testing.T) {
 				t.Errorf("every validator found that it pays, and it ended after %d of its %d rounds: %s", len(q.Rounds), certificate.FirstRounds, q.Reason)
 			}
 		})
+	}
+}
+
+// With a predicate, the median tries only 16 answers. Liars who fill those cost seats, and not the claim. This passes.
+func TestControlLiarsWhoFillTheMediansTriesCostOnlySeats(t *testing.T) {
+	l := newLedgerHall(t, 100, func(cfg *hall.Config) { cfg.Steering.BenchShare = 0 })
+	l.must("payer", record.Publish, "", fmt.Sprintf(template, "named", ", ship: text", `, ship: {predicate: 'proposed.startsWith("MV") == own.startsWith("MV") && (own.startsWith("MV") || proposed == own)'}`, everyTime))
+	l.create("named", "p", `{"threshold":48}`, "")
+	l.mind = func(d kernel.Duty) conduct {
+		if int(d.To) < ballot.Liars(100) {
+			return conduct{answer: fmt.Sprintf(`{"hours":53,"ship":"other %d"}`, d.To)}
+		}
+		return conduct{answer: fmt.Sprintf(`{"hours":53,"ship":"MV Kessa %d"}`, d.To)}
+	}
+	var late []record.Verified // The honest reveal a block after the liars.
+	l.tamper = func(b *hall.Block) {
+		now := late
+		late = nil
+		for _, batch := range b.Batches {
+			if len(batch.Reveals) > 0 && int(batch.From) >= ballot.Liars(100) {
+				late = append(late, batch)
+			} else {
+				now = append(now, batch)
+			}
+		}
+		b.Batches = now
+	}
+	for i := range 30 {
+		if q := l.await(l.ask("p", fmt.Sprint("i", i)), 5*time.Minute); q == nil || q.Paid != 100 {
+			t.Fatalf("claim %d is %s", i, ledgerTell(q))
+		}
 	}
 }

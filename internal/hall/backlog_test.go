@@ -234,11 +234,11 @@ func TestAParkedAppealIsNeverResumedOnceThoseBehindItFillTheHall(t *testing.T) {
 				c.mustTake(record.Request{Kind: record.Create, App: "payer", Subject: "plain",
 					Body: fmt.Appendf(nil, `[{"id": "p%d", "params": {"threshold": 48}, "appellants": ["claimant"]}]`, p)})
 			}
-			agrAll(c, `{"hours": 31}`)
+			c.agreeOn(`{"hours": 31}`)
 			for p := range policies {
 				heads = append(heads, c.ask(fmt.Sprint("p", p), "gale"))
 			}
-			agrAwait(c, heads[0])
+			c.answer(heads[0])
 			c.mind = func(d kernel.Duty) conduct {
 				if d.Appeal {
 					return conduct{answer: "no-pages"}
@@ -256,7 +256,7 @@ func TestAParkedAppealIsNeverResumedOnceThoseBehindItFillTheHall(t *testing.T) {
 			}
 			acknowledged := c.hall.Open()
 
-			agrAll(c, `{"hours": 31}`) // The pages are back, after under a minute.
+			c.agreeOn(`{"hours": 31}`) // The pages are back, after under a minute.
 			for i := 0; i < int(3*time.Hour/blockTime) && c.hall.Open() > 0; i++ {
 				c.block()
 			}
@@ -277,11 +277,11 @@ func TestAFullApplicationKeepsAnothersQuestionParked(t *testing.T) {
 			c := newCrowd(t, 7, func(cfg *hall.Config) { cfg.MaxOpen, cfg.Patience = 100, time.Minute })
 			c.unverified = true
 			c.mustTake(record.Request{Kind: record.Create, App: "claimant", Subject: "plain", Body: []byte(`[{"id": "own", "params": {"threshold": 48}}]`)})
-			agrAll(c, "no-pages")
+			c.agreeOn("no-pages")
 			c.ask("over-48", "gale")
 			c.request(record.Request{Kind: record.Ask, App: "claimant", Key: "k", Subject: "own", Body: []byte(`{"incident": "gale"}`)})
 			c.run(10 * time.Second)
-			agrAll(c, `{"hours": 60}`)
+			c.agreeOn(`{"hours": 60}`)
 			for range 10 * time.Minute / blockTime {
 				for i := 0; i < 100 && fills; i++ { // Most are refused. They come before Resume, so they take any room.
 					c.ask("over-60", "fog")

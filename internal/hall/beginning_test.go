@@ -83,7 +83,7 @@ func hasHonestBeginning(q *certificate.Question) bool {
 }
 
 func closureOf(hours float64, after time.Duration, cause string) conduct {
-	return conduct{answer: fmt.Sprintf(`{"hours": %v, "began": %q, "cause": %q}`, hours, agrAt(after), cause)}
+	return conduct{answer: fmt.Sprintf(`{"hours": %v, "began": %q, "cause": %q}`, hours, afterFounding(after), cause)}
 }
 
 // LIMITS.md: liars "cannot move an incident's beginning if honest validators give the same one". Closures that begin
@@ -92,8 +92,8 @@ func TestLiarsMoveABeginningThatAllTheHonestShare(t *testing.T) {
 	stage := func(t *testing.T) *crowd {
 		c := newCrowd(t, 400)
 		c.run(time.Minute)
-		agrAll(c, closureOf(60, 10*time.Second, "gale").answer)
-		agrEnd(c, c.ask("dated", "first"))
+		c.agreeOn(closureOf(60, 10*time.Second, "gale").answer)
+		c.end(c.ask("dated", "first"))
 		return c
 	}
 	// The honest give 59 or 61 hours, which are equivalent. Some liars give 60 and so hold the middle answer. The others
@@ -113,8 +113,8 @@ func TestLiarsMoveABeginningThatAllTheHonestShare(t *testing.T) {
 				return closureOf(60, 39*time.Second+moved, "gale")
 			}
 			for i := 1; i <= 10; i++ {
-				if q := agrEnd(c, c.ask("dated", fmt.Sprint("again-", i))); q.Paid > 0 {
-					t.Fatalf("claim %d on the incident that was paid is %s, though all %d seats were called", i, agrTell(q), len(q.Outcome().Hearing.Seats))
+				if q := c.end(c.ask("dated", fmt.Sprint("again-", i))); q.Paid > 0 {
+					t.Fatalf("claim %d on the incident that was paid is %s, though all %d seats were called", i, tellOf(q), len(q.Outcome().Hearing.Seats))
 				}
 			}
 		})
@@ -133,8 +133,8 @@ func TestLiarsMoveABeginningThatAllTheHonestShare(t *testing.T) {
 				c.behave(v, conduct{answer: "no-model"})
 			}
 		}
-		if q := agrEnd(c, c.ask("dated", "again")); q.Paid > 0 {
-			t.Errorf("after %v, the incident that was paid is %s", q.Ended.Clock-q.Asked.Clock, agrTell(q))
+		if q := c.end(c.ask("dated", "again")); q.Paid > 0 {
+			t.Errorf("after %v, the incident that was paid is %s", q.Ended.Clock-q.Asked.Clock, tellOf(q))
 		}
 	})
 }

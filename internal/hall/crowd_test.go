@@ -121,3 +121,89 @@ func (c *crowd) benched() (validators []int) {
 	}
 	return validators
 }
+
+// insure publishes a template, and makes one policy of the same name.
+func (c *crowd) insure(name, source, params string) {
+	c.t.Helper()
+	c.mustTake(
+		record.Request{Kind: record.Publish, App: "payer", Body: []byte(source)},
+		record.Request{Kind: record.Create, App: "payer", Subject: name, Body: fmt.Appendf(nil, `[{"id": %q, "params": %s, "appellants": ["claimant"]}]`, name, params)})
+}
+
+// answer runs until a question has ended or is accepted with no appeal open, and returns its record.
+func (c *crowd) answer(id record.QuestionID) *certificate.Question {
+	c.t.Helper()
+	for range 3 * time.Hour / blockTime {
+		c.block()
+		if q := c.ended[id]; q != nil {
+			return q
+		}
+		if q := c.hall.Record(id); q != nil && q.Status == certificate.Accepted && !q.Disputed() {
+			return q
+		}
+	}
+	c.t.Fatal("the question got no answer in three hours")
+	return nil
+}
+
+// end runs until a question has ended.
+func (c *crowd) end(id record.QuestionID) *certificate.Question {
+	c.t.Helper()
+	for range 3 * time.Hour / blockTime {
+		if c.block(); c.ended[id] != nil {
+			return c.ended[id]
+		}
+	}
+	c.t.Fatal("the question did not end in three hours")
+	return nil
+}
+
+// agreeOn has every validator answer alike.
+func (c *crowd) agreeOn(answer string) { c.divide(conduct{answer: answer}, conduct{answer: answer}) }
+
+// commit commits to a vote, and leaves the reveal to the stage.
+func (c *crowd) commit(d kernel.Duty, vote record.Vote) conduct {
+	if d.Kind == kernel.Sit {
+		c.say(1, d.To, record.Records{Commits: []record.Commit{record.CommitTo(d.Hearing, d.To, vote, record.Salt{byte(d.To)})}})
+	}
+	return conduct{answer: "silent"}
+}
+
+// slowDown has each validator's commitments take so much longer, as with a real model.
+func (c *crowd) slowDown(reading func(record.Validator) time.Duration) {
+	due := map[uint64][]record.Verified{}
+	c.tamper = func(b *hall.Block) {
+		var now []record.Verified
+		for _, batch := range b.Batches {
+			if blocks := uint64(reading(batch.From) / blockTime); blocks > 0 && len(batch.Commits) > 0 {
+				due[b.Height+blocks] = append(due[b.Height+blocks], batch)
+			} else {
+				now = append(now, batch)
+			}
+		}
+		b.Batches = append(now, due[b.Height]...)
+		delete(due, b.Height)
+	}
+}
+
+// order has over two thirds give an emergency order.
+func (c *crowd) order(action record.OrderAction, target string) {
+	for v := range record.Validator(len(c.down)) {
+		order := record.OrderBody{Validator: v, Action: action, Target: target, Serial: c.hall.Books().Serial(action, target)}
+		c.say(0, v, record.Records{Requests: []record.Request{{Kind: record.Order, Body: order.Encode()}}})
+	}
+	c.block()
+}
+
+func tellOf(q *certificate.Question) string {
+	if q.Status == certificate.Undetermined {
+		return fmt.Sprintf("undetermined (%s): %.200s", q.Cause, q.Reason)
+	}
+	var appeals []string
+	for _, a := range q.Appeals {
+		appeals = append(appeals, a.Side.String()+" "+a.Result.String())
+	}
+	return fmt.Sprintf("%s as %s, paid %d %s, appeals %q", q.Status, q.Outcome().Answer, q.Paid, q.Note, appeals)
+}
+
+func afterFounding(after time.Duration) string { return founded.Add(after).Format(time.RFC3339) }

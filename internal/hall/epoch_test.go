@@ -97,8 +97,8 @@ func TestAClaimWhoseTextMattersOutlastsAChange(t *testing.T) {
 	}
 }
 
-// agrExcludesStrikes has an award that reads a text which models compare.
-const agrExcludesStrikes = `
+// excludesStrikes has an award that reads a text which models compare.
+const excludesStrikes = `
 name: excludes
 params: {threshold: number}
 args: {incident: {type: slug, default: latest}}
@@ -117,7 +117,7 @@ func TestAnEpochDuringWordingsVoidsAClearClaim(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newCrowd(t, 100)
 			c.run(40 * time.Second)
-			agrPolicy(c, "excludes", agrExcludesStrikes, `{"threshold": 48}`)
+			c.insure("excludes", excludesStrikes, `{"threshold": 48}`)
 			c.run(20 * time.Second)
 			changed := false
 			c.mind = func(d kernel.Duty) conduct {
@@ -136,7 +136,7 @@ func TestAnEpochDuringWordingsVoidsAClearClaim(t *testing.T) {
 			}
 			id := record.QuestionFor("payer", "q")
 			c.mustTake(record.Request{Kind: record.Ask, App: "payer", Key: "q", Subject: "excludes", Body: []byte("{}")})
-			if q := agrEnd(c, id); q.Status != certificate.Final {
+			if q := c.end(id); q.Status != certificate.Final {
 				t.Errorf("every honest validator agrees, and it is undetermined (%s): %s", q.Cause, q.Reason)
 			}
 		})

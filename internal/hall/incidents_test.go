@@ -79,11 +79,11 @@ func TestASecondIncidentIsDeniedWellOutsideTheTolerance(t *testing.T) {
 			c.run(time.Minute)
 			var q *certificate.Question
 			for i, after := range closures {
-				agrAll(c, closureOf(60, after*time.Second, "gale").answer)
-				q = agrEnd(c, c.ask("dated", fmt.Sprint("i", i)))
+				c.agreeOn(closureOf(60, after*time.Second, "gale").answer)
+				q = c.end(c.ask("dated", fmt.Sprint("i", i)))
 			}
 			if q.Paid != 100 {
-				t.Errorf("a closure that began 39 s after the one that was paid is %s", agrTell(q))
+				t.Errorf("a closure that began 39 s after the one that was paid is %s", tellOf(q))
 			}
 		})
 	}
@@ -97,17 +97,17 @@ func TestOneClosureIsPaidItsDifferenceTwice(t *testing.T) {
 	for name, later := range map[string]time.Duration{"control, with the later one far off": 58 * time.Second, "near": 45 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			c := newCrowd(t, 40)
-			agrPolicy(c, "tiers", source, `{"threshold": 48}`)
+			c.insure("tiers", source, `{"threshold": 48}`)
 			c.run(time.Minute)
 			claim := func(incident string, hours float64, after time.Duration) *certificate.Question {
-				agrAll(c, closureOf(hours, after, "gale").answer)
-				return agrEnd(c, c.ask("tiers", incident))
+				c.agreeOn(closureOf(hours, after, "gale").answer)
+				return c.end(c.ask("tiers", incident))
 			}
 			claim("first", 60, 10*time.Second)
 			once := claim("long", 90, 30*time.Second)
 			claim("later", 60, later)
 			if again := claim("long", 90, 30*time.Second); once.Paid != 100 || again.Paid != 0 {
-				t.Errorf("one claim was %s, and the same again is %s", agrTell(once), agrTell(again))
+				t.Errorf("one claim was %s, and the same again is %s", tellOf(once), tellOf(again))
 			}
 		})
 	}

@@ -65,18 +65,18 @@ func TestAnOutageShorterThanThePatienceCostsTheAnswer(t *testing.T) {
 		t.Run(outage.String(), func(t *testing.T) {
 			t.Parallel()
 			c := newCrowd(t, 100)
-			agrSlow(c, func(record.Validator) time.Duration { return 8 * time.Second })
-			agrAll(c, `{"hours": 60}`)
+			c.slowDown(func(record.Validator) time.Duration { return 8 * time.Second })
+			c.agreeOn(`{"hours": 60}`)
 			for range 10 { // Steering learns how long a reading takes.
 				c.claim(1, 1)
 				c.finish()
 			}
-			agrAll(c, "no-pages")
+			c.agreeOn("no-pages")
 			id := c.ask("over-48", "gale")
 			c.run(outage)
-			agrAll(c, `{"hours": 60}`)
-			if q := agrEnd(c, id); q.Paid == 0 {
-				t.Errorf("the pages were back after %v, and after %v it is %s", outage, q.Ended.Clock-q.Asked.Clock, agrTell(q))
+			c.agreeOn(`{"hours": 60}`)
+			if q := c.end(id); q.Paid == 0 {
+				t.Errorf("the pages were back after %v, and after %v it is %s", outage, q.Ended.Clock-q.Asked.Clock, tellOf(q))
 			}
 		})
 	}
@@ -99,8 +99,8 @@ func TestAQuarantineUsesUpThePatience(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
 			c := newCrowd(t, 100)
-			agrSlow(c, func(record.Validator) time.Duration { return test.reading })
-			agrAll(c, `{"hours": 60}`)
+			c.slowDown(func(record.Validator) time.Duration { return test.reading })
+			c.agreeOn(`{"hours": 60}`)
 			for range 10 {
 				c.claim(1, 1)
 				c.finish()
@@ -108,12 +108,12 @@ func TestAQuarantineUsesUpThePatience(t *testing.T) {
 			c.divide(test.liar, reads(60))
 			id := c.ask("over-48", "gale")
 			c.block()
-			agrOrder(c, record.Quarantine, "over-48")
+			c.order(record.Quarantine, "over-48")
 			c.run(test.quarantine)
-			agrOrder(c, record.Release, "over-48")
+			c.order(record.Release, "over-48")
 			released := c.hall.Now().Clock
-			if q := agrEnd(c, id); q.Paid == 0 {
-				t.Errorf("%v after its release it is %s", q.Ended.Clock-released, agrTell(q))
+			if q := c.end(id); q.Paid == 0 {
+				t.Errorf("%v after its release it is %s", q.Ended.Clock-released, tellOf(q))
 			}
 		})
 	}
@@ -208,14 +208,14 @@ func TestAQuarantineDoesNotUseUpTheWaitForLinks(t *testing.T) {
 	c.allAnswer(`{"hours": 60}`)
 	c.appeal(c.accept(), certificate.Payer)
 	c.block()
-	agrOrder(c, record.Quarantine, "over-48")
+	c.order(record.Quarantine, "over-48")
 	c.run(10 * time.Minute)
 	var left time.Duration
 	c.mind = func(d kernel.Duty) conduct {
 		left = d.LinksDue - c.hall.Now().Clock
 		return reads(60)
 	}
-	agrOrder(c, record.Release, "over-48")
+	c.order(record.Release, "over-48")
 	if c.finish(); left < 2*time.Minute {
 		t.Errorf("after the release, its seats were to wait %v for links", left)
 	}

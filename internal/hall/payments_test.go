@@ -297,7 +297,7 @@ func TestAnAmendmentTakesNothingFromACancelledRenewal(t *testing.T) {
 	}
 }
 
-const agrRefund = `
+const refund = `
 name: refund
 args: {incident: {type: slug, default: latest}}
 sources: '["http://a.example/" + args.incident, "http://b.example/" + args.incident]'
@@ -314,10 +314,10 @@ func TestADeadlinesAwardIsAcceptedAndNotPaid(t *testing.T) {
 	for name, more := range map[string]string{"control": "", "too_early_if": "too_early_if: '!answer.arrived'"} {
 		t.Run(name, func(t *testing.T) {
 			c := newCrowd(t, 40)
-			agrPolicy(c, "refund", agrRefund+more, "{}")
-			agrAll(c, "nothing")
-			if q := agrEnd(c, c.ask("refund", "x")); q.Paid != q.Outcome().Ruling.Award {
-				t.Errorf("it was awarded %d, and is %s", q.Outcome().Ruling.Award, agrTell(q))
+			c.insure("refund", refund+more, "{}")
+			c.agreeOn("nothing")
+			if q := c.end(c.ask("refund", "x")); q.Paid != q.Outcome().Ruling.Award {
+				t.Errorf("it was awarded %d, and is %s", q.Outcome().Ruling.Award, tellOf(q))
 			}
 		})
 	}

@@ -15,7 +15,7 @@ import (
 func newCheats(t *testing.T, risk string) *crowd {
 	c := newCrowd(t, 400)
 	c.unverified = true
-	agrPolicy(c, "risky", fmt.Sprintf(template, "risky", "", "", "pays: once\nrisk: "+risk), `{"threshold": 48}`)
+	c.insure("risky", fmt.Sprintf(template, "risky", "", "", "pays: once\nrisk: "+risk), `{"threshold": 48}`)
 	c.mind = func(d kernel.Duty) conduct {
 		// The draw is public, so liars lie only where they have the whole first rung, and are not benched.
 		held := len(slices.DeleteFunc(d.Roster.Order(d.Draw, 8), func(v record.Validator) bool { return !c.lies(v) }))
@@ -42,7 +42,7 @@ func TestAClaimantAsksAgainUntilAFalseAwardIsPaid(t *testing.T) {
 	for _, q := range c.ended {
 		if paid(q) {
 			count := q.Outcome().Count
-			t.Errorf("with risk 1e-3, one policy was asked %d times in %v, and one question is %s, at %d of %d", len(c.asked), c.hall.Now().Clock, agrTell(q), count.Bar, count.Seats)
+			t.Errorf("with risk 1e-3, one policy was asked %d times in %v, and one question is %s, at %d of %d", len(c.asked), c.hall.Now().Clock, tellOf(q), count.Bar, count.Seats)
 		}
 	}
 }
@@ -50,13 +50,13 @@ func TestAClaimantAsksAgainUntilAFalseAwardIsPaid(t *testing.T) {
 // One question alone has three fresh draws that can pay, which must share the risk.
 func TestOneQuestionIsGivenItsRiskThreeTimes(t *testing.T) {
 	c := newCrowd(t, 400)
-	agrAll(c, `{"hours": 12}`)
+	c.agreeOn(`{"hours": 12}`)
 	id := c.accept()
 	for range 2 {
 		c.appeal(id, certificate.Claimant)
-		agrAwait(c, id)
+		c.answer(id)
 	}
-	q, total := agrEnd(c, id), 0.0
+	q, total := c.end(id), 0.0
 	template := c.hall.Case(q).Template()
 	for _, r := range q.Rounds {
 		ladders := c.hall.RosterOf(r.Hearing.Draw.Epoch).Ladders(r.Hearing, template, q, r.Appeal)

@@ -35,7 +35,7 @@ func TestAnAnswerThatFewHonestSeatsAgreeWithLeadsByItsText(t *testing.T) {
 				vote[0] |= 1 << bit
 			}
 		}
-		return agrCommit(c, d, vote)
+		return c.commit(d, vote)
 	}
 	for i := range 300 {
 		c.ask("worded", fmt.Sprint("i", i))
@@ -76,7 +76,7 @@ func TestLiarsFillEveryOfferOfTextsAndVoidAClearClaim(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newCrowd(t, 400)
 			c.run(40 * time.Second)
-			agrPolicy(c, "excludes", agrExcludesStrikes, `{"threshold": 48}`)
+			c.insure("excludes", excludesStrikes, `{"threshold": 48}`)
 			c.run(20 * time.Second)
 			c.mind = func(d kernel.Duty) conduct {
 				own := closureOf(60, 51*time.Second+spread*time.Duration(2*int(d.To%2)-1), "gale")
@@ -90,7 +90,7 @@ func TestLiarsFillEveryOfferOfTextsAndVoidAClearClaim(t *testing.T) {
 			}
 			c.finish()
 			if n := c.count(awarded); n != 20 {
-				t.Errorf("%d of 20 clear claims got no answer. The first is %s", 20-n, agrTell(c.ended[c.asked[0]]))
+				t.Errorf("%d of 20 clear claims got no answer. The first is %s", 20-n, tellOf(c.ended[c.asked[0]]))
 			}
 		})
 	}
