@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,20 +34,32 @@ func (c *Comet) Stranded() bool {
 	return behind && c.gossip.outrun(now.height)
 }
 
+// A pruning is where a member last said that its log begins.
+type pruning struct {
+	base  int64
+	since time.Time // when that was first above this node
+}
+
 // outrun reports whether some peer has for a while been saying that it has pruned a height.
 func (g *gossip) outrun(height int64) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return slices.ContainsFunc(g.peers, func(p *peer) bool { return p.base > height && time.Since(p.refused) > strandedAfter })
+	for _, said := range g.pruned {
+		if said.base > height && time.Since(said.since) > strandedAfter {
+			return true
+		}
+	}
+	return false
 }
 
 func (g *gossip) onPruned(p *peer, base int64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if p.base <= g.at.height {
-		p.refused = time.Now()
+	said := g.pruned[p.link.Key]
+	if said.base <= g.at.height {
+		said.since = time.Now()
 	}
-	p.base = base
+	g.pruned[p.link.Key] = pruning{base, said.since}
 }
 
 // Anchor returns a block with the commit that proves it, which is all that

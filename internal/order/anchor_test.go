@@ -171,3 +171,22 @@ func TestAFloodIsPrunedBeforeItsTime(t *testing.T) {
 		t.Errorf("it keeps %d bytes", kept)
 	}
 }
+
+// The log waits at a boundary for the new key of member 0, since another member is down. Its neighbours
+// still talk to the old key, so it has only its own scouts, and those to the one that is down push the others out.
+func TestANodeWhoseLinksAreAllBriefSeesThatItIsStranded(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4).run()
+	c.order(c.all()...)
+	c.stop(3)
+	fresh := c.recruit(0)
+	epoch := c.change(1, c.decree(1, fresh, 1, 2, 3))
+	for _, node := range c.nodes[:3] {
+		c.block(node.cfg.Self, epoch.First-1)
+		if err := node.Prune(node.Head(), 0); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.start(fresh)
+	c.await("it to see that it needs a snapshot", c.nodes[fresh].Stranded)
+}

@@ -30,7 +30,8 @@ type gossip struct {
 	at             position
 	open, previous *shelf
 	peers          []*peer
-	news           time.Time // when a message was last shelved
+	pruned         map[mesh.Key]pruning // outlasts links, since a scout's may be brief
+	news           time.Time            // when a message was last shelved
 }
 
 // A shelf holds the messages of one height.
@@ -56,7 +57,7 @@ type item struct {
 }
 
 func newGossip(c *Comet, at position) *gossip {
-	return &gossip{Comet: c, seed: maphash.MakeSeed(), at: at, news: time.Now(), open: newShelf(at.height), previous: newShelf(0)}
+	return &gossip{Comet: c, seed: maphash.MakeSeed(), at: at, news: time.Now(), pruned: map[mesh.Key]pruning{}, open: newShelf(at.height), previous: newShelf(0)}
 }
 
 func newShelf(height int64) *shelf {

@@ -25,8 +25,6 @@ type peer struct {
 	requests [][]byte // ours, not yet sent
 	wanted   int64    // a height from which it wants blocks, until it is served
 	served   chan struct{}
-	base     int64     // where it last said that its blocks begin
-	refused  time.Time // since when that has been above this node
 }
 
 // request queues a request to the peer. The caller holds the gossip's mutex.

@@ -7,6 +7,8 @@
 **Fix.** A peer that has pruned a block says where its log begins. A node that is behind, and has been below that for 2 s, asks for a snapshot, whatever blocks it gets meanwhile.
 And a peer must serve a whole answer twice as fast as the log can grow, or the node picks another.
 
-**Tests.** `TestOldBlocksByTheDropDoNotKeepANodeFromItsSnapshot` and `TestOnePeerCannotHoldALaggardsEar`, in `internal/order`.
+The first version forgot a peer's answer with its link. `TestRandomChangesUnderLoad` then met a halt: the log waited at a boundary for a newcomer whose only links were scouts, none of which lasted 2 s. The answers are now kept by member.
+
+**Tests.** `TestOldBlocksByTheDropDoNotKeepANodeFromItsSnapshot`, `TestANodeWhoseLinksAreAllBriefSeesThatItIsStranded` and `TestOnePeerCannotHoldALaggardsEar`, in `internal/order`.
 
 **Cost.** The answer "pruned" carries another height than before. A node that is catching up from the log now also asks for a snapshot if one peer keeps less log, or says so. It goes on with whichever comes first.
