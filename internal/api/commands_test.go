@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/hex"
 	"encoding/json"
@@ -223,5 +224,40 @@ func TestBrightwaterBooksEveryClaimThatItFiled(t *testing.T) {
 		if report := brightwater(nil, "report"); !strings.Contains(report, "BW-1040,kessa,final,100") {
 			t.Errorf("%s: the network paid 100 on BW-1040, and the books say:\n%s", name, report)
 		}
+	}
+}
+
+func TestALiarCannotChooseWhichKeyARotationRevokes(t *testing.T) {
+	n := newNetwork(t)
+	payroll, payrollKey, err := n.client().NewToken(t.Context(), "payroll", client.AllScopes(), time.Time{})
+	check(t, err)
+	honest := proxy(n.urls[0])
+	nodes := n.oneLiarOfFour(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodGet {
+			honest.ServeHTTP(w, r)
+			return
+		}
+		_ = json.NewEncoder(w).Encode(client.Account{App: "acme", Key: payrollKey})
+	})
+
+	code := n.command("app", "rotate", filepath.Join(t.TempDir(), "new.key"), "--revoke", "--node", strings.Join(nodes, ","))
+	thief, _ := n.curl(0, "GET /v1/account", "", bearer(token))
+	victim, _ := n.curl(0, "GET /v1/account", "", bearer(payroll))
+	if code != 0 || thief.StatusCode != 401 || victim.StatusCode != 200 {
+		t.Errorf("the command exits with %d; the old key gets %d, and another one %d", code, thief.StatusCode, victim.StatusCode)
+	}
+}
+
+func TestALiarCannotEndACommandsWaitForAnAnswer(t *testing.T) {
+	n := newNetwork(t)
+	n.says = "" // No answer can be accepted.
+	honest := proxy(n.urls[0])
+	nodes := n.oneLiarOfFour(func(w http.ResponseWriter, r *http.Request) {
+		truth := httptest.NewRecorder()
+		honest.ServeHTTP(truth, r)
+		w.Write(bytes.Replace(truth.Body.Bytes(), []byte(`"pending"`), []byte(`"accepted"`), 1))
+	})
+	if n.command("ask", "kessa", "--wait", "accepted", "--timeout", "2s", "--node", strings.Join(nodes, ",")) == 0 {
+		t.Error("the command took one node's word that there is an answer")
 	}
 }

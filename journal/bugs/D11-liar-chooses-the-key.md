@@ -6,6 +6,6 @@
 
 **Fix.** A public key is revoked as it is given. All three SDKs believe a list of keys, and the account, only when over a third of their nodes give the same.
 
-**Tests.** `TestALiarCannotChooseWhichTokenIsRevoked`, and the case "keys" of [sdk/lies.json](../../sdk/lies.json). Rotation beside a liar has no test of its own.
+**Tests.** `TestALiarCannotChooseWhichTokenIsRevoked`, `TestALiarCannotChooseWhichKeyARotationRevokes`, and the case "keys" of [sdk/lies.json](../../sdk/lies.json).
 
 **Cost.** Those reads take two requests with four nodes.

@@ -14,8 +14,9 @@
 
 With one liar, a client read `final` and then `pending`, since an open status was one node's word. In all three SDKs, `get` and `wait` now believe an open question's status, contract and answer
 only when over a third of their nodes give the same. One of those is honest, so a liar can neither turn a status back nor run it ahead.
+A command's `--wait` no longer ends on the status that came beside the receipt.
 
-**Tests.** `TestAClientsOwnReadsNeverGoBackward`, and the cases "get" and "wait until accepted" of [sdk/lies.json](../../sdk/lies.json).
+**Tests.** `TestAClientsOwnReadsNeverGoBackward`, `TestALiarCannotEndACommandsWaitForAnAnswer`, and the cases "get" and "wait until accepted" of [sdk/lies.json](../../sdk/lies.json).
 
 **Cost.** With four nodes such a read takes two requests, and with 400 it takes 134. Waiting for the end costs no more. The benchmark's clients set `TakeOneWord`, and send what they did before.
 
