@@ -34,8 +34,12 @@ var errNoRoom = errors.New("it is holding too many large replies for slow reader
 
 func visitOf(ctx context.Context) *visit { return ctx.Value(visitKey{}).(*visit) }
 
-// note records who made the request. A batch's rows all say the same, one at a time.
-func (v *visit) note(who identity) { v.caller = who }
+// note records who made the request. A batch's rows all say the same, while the earlier ones are under way and read it.
+func (v *visit) note(who identity) {
+	if v.caller.app == "" {
+		v.caller = who
+	}
+}
 
 // enrolled reports whether an application has proved itself. Anyone can be a holder, so that counts as a stranger.
 func (v *visit) enrolled() bool { return v.caller.app != "" && record.HolderKey(v.caller.app) == nil }
