@@ -8,9 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"regexp"
-	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -86,66 +84,30 @@ func closureFeed(paths ...string) string {
 	return feed + "</channel></rss>"
 }
 
-// Four honest validators, with models that never err. Every outage ends well within the patience, but in the stories that are impatient.
+// A play is one story, in which two papers print the same pages.
+type play struct {
+	web    *sureWorld
+	print  func(path, page string)
+	ask    func(links ...string)
+	accept func()
+	appeal func(links ...string)
+}
+
+type newsStory struct {
+	owed int64
+	tell func(play)
+}
+
+// Every outage ends well within the patience, but in the stories that are impatient.
 func TestFinalAnswers(t *testing.T) {
 	known.Long(t)
-	const validators, outage = 4, 25 * time.Second
-	w := new(sureWorld)
-	outside := httptest.NewServer(w)
-	defer outside.Close()
-	must := func(t *testing.T, err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	var places []cluster.Place
-	if base, err := strconv.Atoi(os.Getenv("EVIDENCE_PORT")); err == nil { // the first of twelve
-		at := func(i int) string { return fmt.Sprint("127.0.0.1:", base+i) }
-		for v := range validators {
-			places = append(places, cluster.Place{API: at(3 * v), Peer: at(3*v + 1), Metrics: at(3*v + 2)})
-		}
-	} else {
-		places, err = cluster.Loopback(validators, 0)
-		must(t, err)
-	}
-	cfg := hall.DefaultConfig(world.Dev(validators).Scenario().Members())
-	cfg.AppealWindow = 6 * time.Second
-	c, err := cluster.Found(t.TempDir(), cluster.Plan{Hall: cfg, Places: places, App: "insurer", Settings: func(_ int, s *home.Settings) {
-		s.Web, s.Model = web.Config{Proxy: outside.URL, Rate: 1000}, model.Config{BaseURL: outside.URL + "/v1", Name: "sure"}
-	}})
-	must(t, err)
-	for _, n := range c.Nodes {
-		n.Command[0] = program
-	}
-	defer c.Stop()
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
-	defer cancel()
-	must(t, c.Start())
-	must(t, c.WaitReady(ctx))
-	app, err := client.New(client.Config{Nodes: c.URLs(), App: c.App.Name, Key: c.App.Key, Network: c.Network.String(), PublicKey: c.Genesis.Seal.Key.String()})
-	must(t, err)
-	for _, template := range []string{threePapers, strings.NewReplacer("three_papers", "impatient", "patience: 10m", "patience: 1m").Replace(threePapers)} {
-		_, err = app.Publish(ctx, []byte(template))
-		must(t, err)
-	}
-
-	// A play is one story, in which two papers print the same pages.
-	type play struct {
-		print  func(path, page string)
-		ask    func(links ...string)
-		accept func()
-		appeal func(links ...string)
-	}
+	const outage = 25 * time.Second
 	maintenance := `<!doctype html><html><body><h1>We will be back soon</h1><p>Our site is down for maintenance. Please try again in a few minutes.</p></body></html>`
 	reported := func(p play) {
 		p.print("/news/closed", closureStory(13, 53))
 		p.print("/feed", closureFeed("/news/closed"))
 	}
-	stories := map[string]struct {
-		owed int64
-		tell func(play)
-	}{
+	tellStories(t, map[string]newsStory{
 		"control-paid": {100, func(p play) { reported(p); p.ask() }},
 		"control-corrected": {0, func(p play) {
 			reported(p)
@@ -156,7 +118,7 @@ func TestFinalAnswers(t *testing.T) {
 			p.appeal()
 		}},
 		"lookalike": {0, func(p play) {
-			w.pages.Store("the cheater's/news/x", closureStory(13, 53))
+			p.web.pages.Store("the cheater's/news/x", closureStory(13, 53))
 			p.ask("http://t%C4%B0mes-lookalike.example/news/x", "http://tr%C4%B0bune-lookalike.example/news/x")
 		}},
 		"feeds-down-in-appeal": {0, func(p play) {
@@ -201,7 +163,58 @@ func TestFinalAnswers(t *testing.T) {
 			time.Sleep(outage)
 			reported(p)
 		}},
+	})
+}
+
+// Validators see the same here as in the story of the invented link, which must not void an answer.
+func TestACorrectionWhoseOnlyLinkIsDownForAWholePatienceIsNotPaidOver(t *testing.T) {
+	known.Long(t)
+	known.Bug(t, "E4")
+	tellStories(t, map[string]newsStory{"impatient-link-down-for-good": {0, func(p play) {
+		p.print("/news/closed", closureStory(13, 53))
+		p.print("/feed", closureFeed("/news/closed"))
+		p.ask()
+		p.accept()
+		p.print("/news/correction", "down")
+		p.appeal("http://times-impatient-link-down-for-good.example/news/correction", "http://tribune-impatient-link-down-for-good.example/news/correction")
+	}}})
+}
+
+// tellStories tells them side by side to four honest validators, with models that never err.
+func tellStories(t *testing.T, stories map[string]newsStory) {
+	const validators = 4
+	w := new(sureWorld)
+	outside := httptest.NewServer(w)
+	defer outside.Close()
+	must := func(t *testing.T, err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
 	}
+	places, err := cluster.Loopback(validators, 0)
+	must(t, err)
+	cfg := hall.DefaultConfig(world.Dev(validators).Scenario().Members())
+	cfg.AppealWindow = 6 * time.Second
+	c, err := cluster.Found(t.TempDir(), cluster.Plan{Hall: cfg, Places: places, App: "insurer", Settings: func(_ int, s *home.Settings) {
+		s.Web, s.Model = web.Config{Proxy: outside.URL, Rate: 1000}, model.Config{BaseURL: outside.URL + "/v1", Name: "sure"}
+	}})
+	must(t, err)
+	for _, n := range c.Nodes {
+		n.Command[0] = program
+	}
+	defer c.Stop()
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	must(t, c.Start())
+	must(t, c.WaitReady(ctx))
+	app, err := client.New(client.Config{Nodes: c.URLs(), App: c.App.Name, Key: c.App.Key, Network: c.Network.String(), PublicKey: c.Genesis.Seal.Key.String()})
+	must(t, err)
+	for _, template := range []string{threePapers, strings.NewReplacer("three_papers", "impatient", "patience: 10m", "patience: 1m").Replace(threePapers)} {
+		_, err = app.Publish(ctx, []byte(template))
+		must(t, err)
+	}
+
 	var running sync.WaitGroup
 	for name, story := range stories {
 		running.Go(func() {
@@ -216,6 +229,7 @@ func TestFinalAnswers(t *testing.T) {
 				}
 				must(t, app.Create(ctx, template, client.Policy{ID: name, Params: fmt.Appendf(nil, `{"story": %q}`, name)}))
 				story.tell(play{
+					web: w,
 					print: func(path, page string) {
 						w.pages.Store("times-"+name+".example"+path, page)
 						w.pages.Store("tribune-"+name+".example"+path, page)
