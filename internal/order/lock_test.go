@@ -26,7 +26,7 @@ const (
 var nothing types.BlockID
 
 func newScript(t *testing.T) script {
-	s := script{newLiar(t, func(cfg *Config) { cfg.Pace = time.Second })}
+	s := script{newLiar(t, func(cfg *Config) { cfg.Pace = time.Hour })} // Round 0 waits for its block.
 	for _, turn := range []int64{turnL, turnC} {
 		answerRollCalls(t, s.member(turn))
 	}

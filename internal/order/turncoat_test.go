@@ -18,8 +18,7 @@ import (
 )
 
 // A turncoat is one member that has stopped its node, and speaks on the gossip
-// links by hand. It has its own key and no other, and does not touch the network
-// between the honest members.
+// links by hand. It has its own key and no other, and the honest members stay connected.
 type turncoat struct {
 	*cluster
 	self   int
@@ -64,6 +63,7 @@ func turncoatAtItsTurn(t *testing.T) *turncoat {
 	for i := range c.configs {
 		c.configs[i].Pace = time.Second // so that the test need not hurry
 	}
+	c.wire()
 	c.run()
 	height := int64(c.nodes[0].Head()) + 2
 	c.await("the turn", func() bool {
@@ -125,7 +125,10 @@ func (l *turncoat) ballot(step cmtproto.SignedMsgType, id types.BlockID) []byte 
 }
 
 // say sends the first honest member one thing, and the other two another, at once.
+// The honest members' links are slow for that moment, so that what they pass on comes second.
 func (l *turncoat) say(toVictim, toOthers [][]byte) {
+	l.wires.mu.Lock()
+	defer l.wires.mu.Unlock()
 	var sending sync.WaitGroup
 	for n, i := range l.honest {
 		frames := toOthers
@@ -135,7 +138,7 @@ func (l *turncoat) say(toVictim, toOthers [][]byte) {
 		sending.Go(func() { _ = l.links[i].Write(frames...) })
 	}
 	sending.Wait()
-	time.Sleep(100 * time.Millisecond)
+	time.Sleep(200 * time.Millisecond)
 }
 
 // split reports whether each honest member took the proposal that it was sent, and not one that a peer passed on.
