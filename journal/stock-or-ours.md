@@ -74,3 +74,28 @@ With ours back, `wreckers` at 40 validators met its limits on one busy machine o
 Its fuzzers, which sign what they make up, reached 2,000 to 3,200 inputs a second on four workers.
 
 **What we would do differently:** run the whole candidate, under the protocol that will ship, before deleting the other.
+
+## What our gossip had dropped
+
+An independent review then showed that one liar could crash or halt our log in three ways, two of which the stock node guards against. So we read its reactor beside ours.
+
+| the stock reactor | ours |
+|---|---|
+| ends a connection that panics, and refuses heights below the first | had neither: [ST-1](bugs/ST-1-height-zero.md) |
+| tells peers of majorities, of prevotes and of precommits | told only of the valid block's polka: [ST-3](bugs/ST-3-hidden-commit.md) |
+| sends a peer the parts of the block that a majority chose | does not. Those who hold the block are shown the commit, and then serve it whole |
+| sends only the votes of a peer's own round | sends the next round's too, which brought out [ST-19](bugs/ST-19-stale-lock.md) |
+| checks each message's form, and a proposal's size | did so already |
+| sends a laggard the commit and parts of an old height | serves decided blocks, from a peer that could hold its ear: [ST-9](bugs/ST-9-blocks-by-the-drop.md) |
+| passes on late precommits for the last block | does not. Nothing here counts them |
+
+A panic is still not caught where a node is the caller: when it fetches a snapshot, compares seals or asks a keeper. The first writes to the store, whose own panics must end the node.
+
+**Random lies.** In `TestRandomLiesNeitherCrashNorHaltNorForkTheLog`, as many members as may be faulty hold their own keys and lie at random: several blocks and encodings, votes and majorities that only some are shown, extreme values and replays.
+Honest nodes restart meanwhile, and the liars fall silent at awkward moments. It ran for nine minutes at 4 and at 7 with no crash, halt or fork: 6,378 blocks, of which 928 were the liars', and 205 restarts. It has not yet run for longer.
+
+To see whether it can find anything, we took fixes out. Without that of ST-2, its first version met the crash within seconds at 7, though not in 100 s at 4. Without that of ST-3 it met nothing, until the liars learned to hide their precommits and
+when to fall silent. It then met the halt at both sizes within two minutes.
+
+**Lost power.** `TestPowerFailsAndDisksErrAtChosenWrites` ran for five minutes after these fixes: 36 losses of power at chosen writes, 17 of all four nodes at once, 30 errors of the disk and 26 snapshots, with 10,656 questions acknowledged.
+No read lost a question or went backward, and all nodes ended alike. Twice a failed call on a directory of the store ended a node with Pebble's panic and not with a message. It restarted well.
