@@ -106,9 +106,13 @@ func TestWhatAnAppealCountsForASurePayout(t *testing.T) {
 		"liars and 28 slips":       {[]group{late(161, 90), late(200, 30), late(39, 10)}, Split, false},
 		"more than they could be":  {[]group{late(190, 90), late(210, 30)}, Split, true},
 	} {
-		got := NewCounter(appealOf(c, `{"minutes":90}`), c, hearingOf(c, test.groups...), among(400)).Tally()
+		q, h := appealOf(c, `{"minutes":90}`), hearingOf(c, test.groups...)
+		got := NewCounter(q, c, h, among(400)).Tally()
 		if got.Verdict != test.verdict || got.Upholds != test.upholds {
 			t.Errorf("%s: it is %v, and upholds is %v", name, got.Verdict, got.Upholds)
+		}
+		if lost := q.Conclude(Round{Appeal: 1, Hearing: h, Count: got.Count}); lost != (test.verdict != Passed && !test.upholds) {
+			t.Errorf("%s: whether it is left with no answer is %v", name, lost)
 		}
 	}
 }

@@ -48,7 +48,7 @@ func TestLiarsWhoExplainLetAPayerOverturnATrueAnswer(t *testing.T) {
 				for l.hall.Record(id).Status == certificate.Pending {
 					l.step()
 				}
-				// The payer sees what was explained, and appeals only if nothing was. Nothing is, on this stage.
+				// The payer sees what was explained, and appeals only if nothing was. Nothing is, here.
 				if !slices.ContainsFunc(l.hall.Record(id).Rounds, func(r certificate.Round) bool { return len(r.Hearing.Accounts) > 0 }) {
 					appeal := l.sign("payer", record.Appeal, id.String(), "")
 					appeal.Links = []string{"http://a.example" + early, "http://b.example" + early}
@@ -108,5 +108,29 @@ func TestAttackHidingOrPlantingAnArticle(t *testing.T) {
 				t.Errorf("%d appeals were heard", len(appeals))
 			}
 		})
+	}
+}
+
+// Some validators always misread, and so explain an answer that does not pass.
+func TestAnAnswerHasThePassageOfASeatThatAgrees(t *testing.T) {
+	t.Parallel()
+	for validators, wrong := range map[int]record.Validator{4: 1, 5: 2, 7: 2, 13: 4} {
+		l := newLedgerHall(t, validators, noBench)
+		l.mind = func(d kernel.Duty) conduct {
+			switch {
+			case d.Kind == kernel.Reveal:
+				return ledgerReveal(l, d, &record.Explanation{Evidence: []record.Evidence{{Passage: "The port was closed."}}})
+			case d.To < wrong:
+				return reads(12)
+			}
+			return reads(53)
+		}
+		l.create("plain", "p", `{"threshold":48}`, "")
+		for i := range 30 {
+			r := l.await(l.ask("p", fmt.Sprint("i", i)), time.Minute).Outcome()
+			if !slices.ContainsFunc(r.Hearing.Accounts, func(a certificate.Account) bool { return r.Count.Agreed.Has(a.Seat) }) {
+				t.Fatalf("among %d, no seat that agrees with %s explained it", validators, r.Answer)
+			}
+		}
 	}
 }

@@ -150,6 +150,11 @@ func (h *Hearing) Seat(i int) Seat {
 // Vote returns what a seat revealed, or nil.
 func (h *Hearing) Vote(seat int) record.Vote { return bytes.Clone(h.is.Record.Vote(seat)) }
 
+// Explained reports whether any of some seats has given evidence.
+func (h *Hearing) Explained(seats ballot.Set) bool {
+	return slices.ContainsFunc(h.is.Record.Accounts, func(a certificate.Account) bool { return seats.Has(a.Seat) && len(a.Explanation.Evidence) > 0 })
+}
+
 // Strays returns the seats whose answers are outside the tolerance of the median,
 // whatever their rulings. On wordings, they are those that differ from the most about the first text.
 func (h *Hearing) Strays() ballot.Set {

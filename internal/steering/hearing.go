@@ -210,7 +210,7 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 	want.hopeless = want.hopeless && !(h.Appeal() && s.mayYetPass(v, p, waiting[0]))
 	closes, seats := v.unclosed > 0 && (want.covered || v.count[awaited] == 0), h.Seats()
 	if closes {
-		s.close(h)
+		s.close(h, p)
 	}
 	switch {
 	case s.now.Clock >= s.limit(p, waiting):
@@ -242,16 +242,24 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 	p.Alarm, p.Awaits = min(v.nextDue, s.limit(p, waiting)), v.awaits
 }
 
-// close asks for two explanations, unless every seat must agree anyway.
-func (s *Steering) close(h *kernel.Hearing) {
-	switch {
-	case h.OnWordings() || !h.Awaited():
+// mostExplainers bounds the seats that are asked at once, since explanations are most of a small hearing's bytes.
+const mostExplainers = 6
+
+// close asks some seats to explain. Until one that agrees has, they are more than
+// the count could do without, so that whatever passes has a passage to show.
+func (s *Steering) close(h *kernel.Hearing, p *plan) {
+	if h.OnWordings() || !h.Awaited() {
 		s.k.Close(h, 0)
-	case h.Seats() <= s.k.Roster().Committee:
-		s.k.Close(h, 1)
-	default:
-		s.k.Close(h, 2)
+		return
 	}
+	t, explainers := p.tally(h.Waiting()[0]), 1+oneIf(h.Seats() > s.k.Roster().Committee)
+	for _, r := range t.Needs {
+		if r.Seats <= h.Seats() && !h.Explained(t.Agreed) {
+			restarted := oneIf(r.Seats == h.Validators()) // It has forgotten its passages, and nobody can stand in for it.
+			explainers = max(explainers, r.Seats-r.Bar+1+restarted)
+		}
+	}
+	s.k.Close(h, min(explainers, mostExplainers))
 }
 
 func (s *Steering) seat(v *survey, p *plan, want want, waiting []*kernel.Question) {
@@ -324,7 +332,7 @@ const repays = 4
 func (s *Steering) windDown(h *kernel.Hearing, p *plan) {
 	v := s.survey(h)
 	if v.unclosed > 0 {
-		s.close(h)
+		s.close(h, p)
 		v = s.survey(h)
 	}
 	if p.Passed && !h.WasParked() && v.expected() > 0 {

@@ -6,8 +6,10 @@
 
 **Fix.** Under a template with `articles`, every commitment holds its seat's articles, which its salt shows. So they outlast a restart. A round keeps the 48 most named, and an appeal reads them. One that more seats named than could be liars is relied on, and an appeal waits for it to the end. A count that pays climbs on while an article is in doubt.
 
-**Tests.** `TestLiarsWhoExplainLetAPayerOverturnATrueAnswer`, `TestAttackHidingOrPlantingAnArticle`, `TestACountWaitsUntilItsArticlesAreKnown`, and two planted faults. The first now names articles in commitments, has the payer appeal every claim, and allows no wrong "no" where it allowed 4%.
+Passages still come from a few seats. Until one that agrees has given some, more are asked than the count could do without, up to six at a time. Before that, the outside check still found 44 of 1,896 answers with no evidence among four validators. With it, a run on that seed found none.
+
+**Tests.** `TestLiarsWhoExplainLetAPayerOverturnATrueAnswer`, `TestAttackHidingOrPlantingAnArticle`, `TestACountWaitsUntilItsArticlesAreKnown`, `TestAnAnswerHasThePassageOfASeatThatAgrees`, and two planted faults. The first now names articles in commitments, has the payer appeal every claim, and allows no wrong "no" where it allowed 4%.
 
 **Cost.** A commitment has one more byte, and 256 or more under such a template. If liars name other articles than the honest, or none, a payout takes several times the seats. Batches and records have a new field.
 
-**Left.** A passage still comes only from the one or two seats that explain. If they give none, the record shows the articles' addresses alone, and under a template without `articles` it shows no evidence. No appeal depends on that. An article that only some honest seats saw is read, but may not be known as relied on.
+**Left.** If all who are asked to explain are liars, or restart before they reveal, the record shows the articles' addresses alone, and under a template without `articles` it shows no evidence. No appeal depends on that. An article that only some honest seats saw is read, but may not be known as relied on.
