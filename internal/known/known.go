@@ -20,7 +20,7 @@ const (
 	childTimeout = 10 * time.Minute
 )
 
-// Long keeps a test out of the usual run. CI runs it, as does anyone who sets TALLYHALL_LONG.
+// Long keeps a top-level test out of the usual run. scripts/check-long runs it, as does anyone who sets TALLYHALL_LONG.
 func Long(t *testing.T) {
 	t.Helper()
 	if os.Getenv(longVariable) == "" {
