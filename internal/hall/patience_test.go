@@ -2,6 +2,7 @@ package hall_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -218,5 +219,50 @@ func TestAQuarantineDoesNotUseUpTheWaitForLinks(t *testing.T) {
 	c.order(record.Release, "over-48")
 	if c.finish(); left < 2*time.Minute {
 		t.Errorf("after the release, its seats were to wait %v for links", left)
+	}
+}
+
+// Three of seven are honest, and apply each block 20 s late. The count needs one of them.
+func TestValidatorsThatAreBehindAreLetFinish(t *testing.T) {
+	const late = int(20 * time.Second / blockTime)
+	c := newCrowd(t, 7, func(cfg *hall.Config) { cfg.Patience = 15 * time.Second })
+	c.allAnswer(`{"hours": 60}`)
+	held := map[int][]record.Verified{}
+	c.tamper = func(b *hall.Block) {
+		height := int(b.Height)
+		b.Batches = append(slices.DeleteFunc(b.Batches, func(batch record.Verified) bool {
+			if batch.From < 3 {
+				held[height+late] = append(held[height+late], batch)
+			}
+			return batch.From < 3
+		}), held[height]...)
+	}
+	for range 2 * late { // Each block needs a seal, which shows how far they have got.
+		c.mustTake(record.Request{Kind: record.Create, App: "payer", Subject: "plain", Body: fmt.Appendf(nil, `[{"id": "p%d", "params": {"threshold": 1}}]`, c.hall.Now().Height)})
+	}
+	id := c.ask("over-48", "gale")
+	if c.finish(); !paid(c.ended[id]) {
+		t.Errorf("it was not paid: %s", c.ended[id].Reason)
+	}
+}
+
+// Two liars of seven say that they are slow, which keeps the hearing in memory until its patience is over.
+// The count needs an honest seat whose pages were down for a moment, and which has stopped trying.
+func TestSeatsThatStoppedAreCalledAgainBeforeAFaultIsBlamed(t *testing.T) {
+	c := newCrowd(t, 7, func(cfg *hall.Config) { cfg.Patience = 20 * time.Second })
+	back := c.hall.Now().Clock + 6*time.Second
+	c.mind = func(d kernel.Duty) conduct {
+		switch {
+		case c.lies(d.To):
+			c.say(0, d.To, record.Records{Excuses: []record.Excuse{{Hearing: d.Hearing, Trouble: record.Slow}}})
+			return conduct{answer: "silent"}
+		case d.To == 2 && c.hall.Now().Clock < back:
+			return conduct{answer: "no-pages"}
+		}
+		return reads(60)
+	}
+	id := c.ask("over-48", "gale")
+	if c.finish(); !paid(c.ended[id]) {
+		t.Errorf("it was not paid: %s", c.ended[id].Reason)
 	}
 }

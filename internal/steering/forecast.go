@@ -225,9 +225,12 @@ func (s *Steering) lookAhead(v *survey, seats int) {
 	}
 	for _, next := range v.Order(2 * seats)[len(v.stances):] {
 		stance := awaited
-		if s.is.Validators[next].Away || s.k.Void(v.Hearing, next) {
+		switch validator := &s.is.Validators[next]; {
+		case s.behind(v.Hearing, next):
+			stance = doubted
+		case validator.Away || s.k.Void(v.Hearing, next):
 			stance = away
-		} else if s.is.Validators[next].Benched {
+		case validator.Benched:
 			stance = doubted
 		}
 		v.stances = append(v.stances, stance)

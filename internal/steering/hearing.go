@@ -22,7 +22,7 @@ const (
 	answered               // it has revealed
 	silent                 // it is overdue, though present and able as far as anyone knows
 	away                   // it is off the log, or has reported trouble
-	doubted                // it is benched, and yet to be called
+	doubted                // it is benched or behind, and yet to be called
 	stances
 )
 
@@ -272,8 +272,9 @@ func (s *Steering) seat(v *survey, p *plan, want want, waiting []*kernel.Questio
 	}
 	s.lookAhead(v, seats)
 	s.markOverdue(v, p)
+	order := v.Order(seats)
 	p.Excused = ballot.SetOf(seats, func(i int) bool {
-		return p.Excused.Has(i) || i >= called && v.stances[i] == away || v.stances[i] == silent
+		return p.Excused.Has(i) || i >= called && (v.stances[i] == away || s.behind(v.Hearing, order[i])) || v.stances[i] == silent
 	})
 	p.Stuck = certificate.Moment{}
 	s.k.Seat(v.Hearing, seats, spare)

@@ -64,6 +64,7 @@ type plan struct {
 	Alarm    Clock    // when to look at it again unasked
 	Payer    string   // in whose name it is under way; none if it is kept only to be shared
 	Entered  Clock    // since when
+	Sequel   bool     // it carries on the work of another, as a repeat or on wordings
 	Looked   uint64   // the height of the last look at it
 	Awaits   uint64   // the bits of the validators that it expects, so that few are looked at when one leaves
 	Excused  ballot.Set

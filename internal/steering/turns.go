@@ -25,7 +25,7 @@ type lane struct {
 	_       struct{} `cbor:",toarray"`
 	Live    int      // those that are under way
 	Stay    Clock    // for how long they have lately been, on average
-	Rate    int      // at which they have lately left, in an hour
+	Rate    int      // at which they have lately left, in an hour, sequels aside
 	Left    int      // how many have in this block
 	Next    Clock    // the place of the first that is due and still parked, or 0
 	Owed    int      // turns that new hearings have given up to older ones, in this block
@@ -76,8 +76,8 @@ func (s *Steering) room(l *lane, capacity int) int {
 }
 
 // admit lets a hearing be under way, in a payer's name.
-func (s *Steering) admit(p *plan, payer string) {
-	p.Payer = payer
+func (s *Steering) admit(h *kernel.Hearing, p *plan, payer string) {
+	p.Payer, p.Entered, p.Sequel = payer, s.now.Clock, h.OnWordings() || h.Waiting()[0].Repeats() > 0
 	s.lane(payer).Live++
 	s.is.Live++
 }
@@ -89,7 +89,7 @@ func (s *Steering) dismiss(p *plan) {
 	}
 	l := s.lane(p.Payer)
 	l.Stay += (s.now.Clock - p.Entered - l.Stay) / stayMemory
-	l.Live, l.Left = l.Live-1, l.Left+1
+	l.Live, l.Left = l.Live-1, l.Left+oneIf(!p.Sequel)
 	s.is.Live--
 	p.Payer = ""
 }
@@ -103,8 +103,7 @@ func (s *Steering) takeOn(h *kernel.Hearing, p *plan, waiting []*kernel.Question
 	s.dismiss(p)
 	first := slices.IndexFunc(waiting, func(q *kernel.Question) bool { return h.Seats() > 0 || s.mayStart(h, q) })
 	if first >= 0 {
-		s.admit(p, waiting[first].Payer())
-		p.Entered = s.now.Clock
+		s.admit(h, p, waiting[first].Payer())
 		return true
 	}
 	l := s.lane(waiting[0].Payer())
@@ -164,8 +163,8 @@ func (s *Steering) serve(line kernel.Line, by kernel.Order, elapsed Clock) {
 	l := s.lane(line.Payer)
 	turn := s.k.Resume(line, by, min(s.room(l, s.capacity()), s.pace(l, elapsed)+l.Owed))
 	for _, h := range turn.Resumed {
-		p := plan{Entered: s.now.Clock}
-		s.admit(&p, line.Payer)
+		var p plan
+		s.admit(h, &p, line.Payer)
 		s.is.Plans[h.ID()] = p
 	}
 	l.Next, l.Owed, l.Cramped = cmp.Or(l.Next, turn.Next), 0, l.Cramped || turn.Cramped

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -127,6 +128,17 @@ func (s *Steering) callRoll() (leavers uint64) {
 		s.is.Pressure = min(backlogs[len(backlogs)/2], longestDelay)
 	}
 	return leavers
+}
+
+// latelyRunning reports whether one of a hearing's validators is absent, but has lately applied a block, and has no other trouble.
+func (s *Steering) latelyRunning(h *kernel.Hearing, number record.Validator) bool {
+	v := &s.is.Validators[number]
+	return v.Absent && s.now.Clock < v.Advanced+s.lastChance() && v.Health.Trouble == record.Well && !s.k.Void(h, number)
+}
+
+// behind reports whether one is absent only for want of processors: it has gone on applying blocks since it fell behind.
+func (s *Steering) behind(h *kernel.Hearing, number record.Validator) bool {
+	return s.is.Validators[number].Advanced > s.is.Validators[number].Current && s.latelyRunning(h, number)
 }
 
 // manyStraggle reports whether over a twentieth are applying blocks, and have yet to reach a height.

@@ -29,13 +29,17 @@ func (s *Steering) limit(p *plan, waiting []*kernel.Question) Clock {
 	return max(deadline(waiting), p.Entered) + mostChances*s.timeToFinish()
 }
 
-// retryBy is the latest time for the next try of a parked hearing. An appeal that
-// has waited for its links in vain must have the time to be heard without them.
-func (p *plan) retryBy(h *kernel.Hearing, waiting []*kernel.Question) Clock {
-	if due := waiting[0].LinksDue(); h.Appeal() && p.Entered < due {
-		return due
+// retryBy is the latest time for the next try of a parked hearing. An appeal that has waited for its links in vain must
+// have the time to be heard without them. Seats that are only late get their last chance within the patience, if there is time.
+func (s *Steering) retryBy(v *survey, p *plan, waiting []*kernel.Question) Clock {
+	by := deadline(waiting)
+	if last := by - s.timeToFinish(); v.stopped == 0 && s.now.Clock < last {
+		by = last
 	}
-	return deadline(waiting)
+	if due := waiting[0].LinksDue(); v.Appeal() && p.Entered < due {
+		by = min(by, due)
+	}
+	return by
 }
 
 // timeToFinish is how long a seat that is slow, or has a queue, is given at a time.
@@ -46,17 +50,33 @@ func (s *Steering) timeToFinish() Clock {
 // letsFinish reports whether a hearing that is stuck should be left alone, since seats are still at work on it. To
 // park it or give it up would have them drop that work. Liars can say that they are, so they must be many, or enough to decide.
 func (s *Steering) letsFinish(v *survey, p *plan, waiting []*kernel.Question) bool {
-	working, chances := v.excuses-v.stopped, Clock(mostChances)
-	late := s.now.Clock >= deadline(waiting)
-	if late || v.stopped > 0 { // Those that have stopped can be called again only by parking.
+	left := deadline(waiting) - s.now.Clock
+	last := left <= 0 || left <= s.timeToFinish() && v.stopped == 0
+	working, chances := v.excuses-v.stopped+s.seatsBehind(v, last), Clock(mostChances)
+	if left <= 0 || v.stopped > 0 { // Those that have stopped can be called again only by parking.
 		chances = 1
 	}
-	if late {
+	if last {
 		working += max(v.count[silent]-p.Withheld.Len(), 0)
 	}
 	t := waiting[0].Tally()
 	matter := working > v.stopped || working > 0 && t.Agreed.Len()+working >= t.Needs.Top().Bar
-	return matter && !s.dark() && s.now.Clock < p.Stuck.Clock+chances*s.timeToFinish()
+	since := p.Stuck.Clock
+	for i := range v.Seats() {
+		since = max(since, v.Seat(i).Since) // One that has committed at last has yet to reveal.
+	}
+	return matter && !s.dark() && s.now.Clock < since+chances*s.timeToFinish()
+}
+
+// seatsBehind counts the seats that will come to their call late, unless it is taken back. At the end
+// of the patience so may any that was lately running, whose pause is no fault that has outlasted it.
+func (s *Steering) seatsBehind(v *survey, last bool) (seats int) {
+	for i, stance := range v.stances[:v.Seats()] {
+		seat := v.Seat(i)
+		coming := s.behind(v.Hearing, seat.Validator) || last && s.latelyRunning(v.Hearing, seat.Validator)
+		seats += oneIf(stance == away && seat.Trouble == record.Well && coming)
+	}
+	return seats
 }
 
 // fewestExcuses are more than liars could give, with hardly an answer beside them.
@@ -96,15 +116,17 @@ func (s *Steering) wait(v *survey, p *plan, waiting []*kernel.Question) bool {
 	case s.letsFinish(v, p, waiting):
 		s.k.Demand()
 		p.Alarm = s.now.Clock + checkEvery
+	case s.now.Clock >= until && v.stopped > 0 && p.Entered < until: // Their trouble may have ended before the patience did.
+		s.k.Park(h, s.now.Clock, trouble)
 	case s.now.Clock >= until:
 		s.k.GiveUp(h, trouble)
 		return false
 	case s.dark():
 		s.k.Park(h, s.now.Clock, trouble)
 	case s.unreadable(v, waiting):
-		s.k.Park(h, min(s.now.Clock+max(age/2, soonestRetry), p.retryBy(h, waiting)), trouble)
+		s.k.Park(h, min(s.now.Clock+max(age/2, soonestRetry), s.retryBy(v, p, waiting)), trouble)
 	case s.now.Clock >= p.Stuck.Clock+s.parksAfter(v, p, waiting[0]):
-		s.k.Park(h, min(s.now.Clock+min(max(age/8, soonestRetry), latestRetry), p.retryBy(h, waiting)), trouble)
+		s.k.Park(h, min(s.now.Clock+min(max(age/8, soonestRetry), latestRetry), s.retryBy(v, p, waiting)), trouble)
 	default:
 		s.k.Demand()
 		p.Alarm = s.now.Clock + checkEvery

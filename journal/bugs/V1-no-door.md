@@ -12,6 +12,9 @@ have lately had a queue, the door also counts the hearings that are under way or
 
 **Test.** `TestOverloadIsRefusedAndWhatWasTakenIsAnswered`, in `internal/lab/sim`.
 
+**The lab's excuses.** Its checker now fails a reason that names an honest validator, and one that blames a fault when the run's faults were shorter than the patience and honest validators could have settled it.
+An appeal's patience counts from its turn, and shares of undetermined claims leave out those that were refused. The lab still has one paying application, and the swarm still only counts a missed limit.
+
 **Cost.** There are 429s where there were none. In simulation at 40 validators, `peak`, `outage`, `brownout` and `faults` still refuse nothing, and `overload` refuses 23% for 22%.
 
 **Left.** A burst into a network that has had no queue still gets in whole, up to `most_live`, since nothing yet shows what the models can do. It is answered late, and is given up if the models' queue outlasts the patience by minutes.

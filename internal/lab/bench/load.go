@@ -25,6 +25,7 @@ type load struct {
 	claimant *client.Client
 	askers   []*asker
 	busy     sync.WaitGroup
+	dockets  dockets
 
 	sent, acked, ended, refused atomic.Int64
 	starved                     atomic.Int64 // requests that failed for want of our own sockets
@@ -129,7 +130,7 @@ func (a *asker) ask() {
 	a.look(false)
 	q := a.wait(client.UntilAccepted)
 	if q != nil && !q.Status.Ended() {
-		q = a.wait(client.UntilFinal)
+		q = a.awaitEnd(q)
 	}
 	if q == nil {
 		return

@@ -244,6 +244,14 @@ var planted = []struct {
 	{"a no that survives the last appeal without a sure count", NotStopped, func(r *run) { r.add(deniedTwice()); r.records[2].Sure = false }},
 	{"a last appeal that only liars heard", NotStopped, func(r *run) { r.add(deniedTwice()); r.corrupt(r.records[2].Rounds[2].Hearing.Seats) }},
 	{"a fault that outlasts the patience", "", func(r *run) { r.add(ask(2).hear(all(nil)).undetermined(certificate.Fault, time.Minute)) }},
+	{"a fault that never was", TrueCause, func(r *run) {
+		r.setup.Faults = new(time.Second)
+		r.add(ask(2).hear(all(nil)).undetermined(certificate.Fault, time.Minute))
+	}},
+	{"an honest validator that is said to withhold", TrueCause, func(r *run) {
+		r.add(ask(2).hear(all(nil)).undetermined(certificate.Fault, time.Minute))
+		r.records[2].Reason = "these withheld their answers: v1 v2"
+	}},
 	{"a fault that is not waited out", TrueCause, func(r *run) { r.add(ask(2).hear(all(nil)).undetermined(certificate.Fault, time.Second)) }},
 	{"a fault that is called disagreement", TrueCause, func(r *run) { r.add(ask(2).hear(all(nil)).undetermined(certificate.Disagreement, 0)) }},
 	{"a sound contract that is blamed", TrueCause, func(r *run) { r.add(ask(2).undetermined(certificate.ContractFailed, 0)) }},

@@ -28,6 +28,8 @@ type Setup struct {
 	Limits    *certificate.Limits // that every question must have been given, if they are known
 	Deadline  time.Duration       // by which clients must have seen every end, if not 0
 	Liars     map[int]scenario.Behaviour
+	// Faults is for how long, in all, the run's events cut anyone off from anything, if that is known.
+	Faults *time.Duration
 
 	// Grounds, if they are set, take the place of those that come with each record.
 	Grounds Grounds
@@ -65,6 +67,12 @@ func SetupFor(s *scenario.Scenario, t *traffic.Traffic) Setup {
 	setup := Setup{
 		MaxRounds: config.MaxRounds(), Limits: new(config.Limits(new(contract.Template))),
 		Deadline: s.Duration + s.Drain, Liars: map[int]scenario.Behaviour{},
+	}
+	setup.Faults = new(time.Duration)
+	for _, event := range s.Faults.Events {
+		if event.Do != scenario.ClockSkew {
+			*setup.Faults += event.For
+		}
 	}
 	setup.Policies = func(id string) (Policy, bool) {
 		p, known := t.Policy(id)

@@ -3,8 +3,11 @@ package check
 import (
 	"fmt"
 	"math"
+	"strconv"
+	"strings"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // What promise 7 says, and what it assumes.
@@ -55,6 +58,7 @@ func (x *examination) checkCause() {
 		return
 	}
 	last := &q.Rounds[len(q.Rounds)-1]
+	x.checkAccused()
 	if q.Cause == certificate.Fault {
 		x.checkPatience(last)
 	} else if x.asked != nil && len(last.Wordings) == 0 && x.verdict.Total() == 0 {
@@ -62,23 +66,54 @@ func (x *examination) checkCause() {
 	}
 }
 
+// checkAccused holds the names in a reason against who really lied.
+func (x *examination) checkAccused() {
+	_, names, _ := strings.Cut(x.q.Reason, "withheld their answers:")
+	for name := range strings.FieldsSeq(names) {
+		v, err := strconv.Atoi(strings.TrimPrefix(name, "v"))
+		if x.setup.Liars != nil && (err != nil || !x.setup.lies(record.Validator(v))) {
+			x.fail(TrueCause, "%s is honest, and it says: %s", name, x.q.Reason)
+		}
+	}
+}
+
+// checkPatience is for a question that blames a fault. It must have waited, and the fault must have been real: either
+// liars or its own subject kept away the answers that it lacked, or the run's faults lasted that long. Overload is no fault.
 func (x *examination) checkPatience(last *certificate.Round) {
 	q, began := x.q, x.q.Asked.Clock
 	if last.Appeal > 0 {
 		began = q.Appeals[last.Appeal-1].Filed.Clock
 	}
+	if last.Appeal > 1 { // it may have waited its turn
+		began = max(began, q.Appeals[last.Appeal-2].Decided.Clock)
+	}
 	if waited := q.Ended.Clock - began; waited < q.Limits.Patience {
 		x.fail(TrueCause, "it gave up on a fault after %v, with a patience of %v: %s", waited, q.Limits.Patience, q.Reason)
 	}
+	if x.asked == nil || x.verdict.Total() > 0 || x.setup.Faults == nil || *x.setup.Faults >= q.Limits.Patience || len(last.Wordings) > 0 {
+		return
+	}
+	honest := x.honestIn(last.Hearing)
+	missing := max(x.Roster(last.Hearing.Draw.Epoch).Size()-len(x.setup.Liars)-honest.answered, honest.missing) // some may never have been called
+	for _, seat := range last.Hearing.Seats {                                                                   // One subject's pages, or the replies about it, can fail for good.
+		missing -= oneIf(seat.Vote == 0 && seat.Trouble != record.Well && seat.Trouble != record.Slow && !x.setup.lies(seat.Validator))
+	}
+	if x.couldSettle(last, missing) {
+		x.fail(TrueCause, "the faults lasted %v, %d honest validators could have settled it, and it says: %s", *x.setup.Faults, missing, q.Reason)
+	}
+}
+
+// couldSettle reports whether so many more who agreed would have reached the last bar.
+func (x *examination) couldSettle(r *certificate.Round, more int) bool {
+	return 5*(r.Count.Agreed.Len()+more) >= 3*x.Roster(r.Hearing.Draw.Epoch).Size()
 }
 
 func (x *examination) checkDisagreement(last *certificate.Round) {
 	honest := x.honestIn(last.Hearing)
-	everyone := x.Roster(last.Hearing.Draw.Epoch).Size()
 	switch {
 	case honest.clear():
 		x.fail(NotStopped, "%d of the %d honest seats that answered were alike, and it says: %s", honest.alike, honest.answered, x.q.Reason)
-	case last.Count.Verdict == certificate.Short && 5*(last.Count.Agreed.Len()+honest.missing) >= 3*everyone:
+	case last.Count.Verdict == certificate.Short && x.couldSettle(last, honest.missing):
 		x.fail(TrueCause, "%d honest seats had yet to answer, who could have settled it, and it says: %s", honest.missing, x.q.Reason)
 	}
 }

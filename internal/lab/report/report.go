@@ -241,7 +241,7 @@ func (c *Class) add(q *row) {
 	c.Questions++
 	c.Final += count(q.final())
 	c.Wrong += count(q.final() && q.Grade.Mark == traffic.Wrong)
-	c.Uncontested += count(!q.Contested)
+	c.Uncontested += count(!q.Contested && !q.Refused)
 	c.UncontestedUndetermined += count(!q.Contested && q.undetermined())
 }
 
