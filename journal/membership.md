@@ -126,6 +126,11 @@ to a faulty proposer, and refusing alone would have turned away a file that an e
 The seven fuzz targets of epochs and ceremonies ran for a minute each, and found nothing. `TestEpochsAtRandomMoments` caught a slip in one of the fixes
 above, where a seat got new keys and was then removed. On 150 seeds it then failed once, by its own fault: it had four proposers, and a window needed five.
 
+## Random changes
+
+`TALLYHALL_LONG=1 go test ./internal/node -run RandomChanges -changes 12 -changes-seed 2` changes the validators at random, on real processes under load, with a fault at each boundary. It is an independent review's test, and CI runs four rounds of it.
+Seeds 1, 3, 4, 6 and 8 passed twelve rounds each. Seed 2 met [a halt](bugs/ST-9-blocks-by-the-drop.md), and passed once that was mended. A seed fixes the changes and the faults, but not their timing.
+
 ## Weak
 
 - The cost of a boundary at 400 under peak load is not known, and the bench cannot yet change a network that has liars. Every node

@@ -43,7 +43,7 @@ thirds of the signatures, each resets its mark. The rest is the ordinary catchin
 We first meant to start a new log, with a new name, at the next height. Every snapshot, anchor and proof of an epoch would then have
 had to know of two logs. Keeping the name has one danger: a liar may have kept votes from the history that was given up. Votes carry a signed
 time, so a node that took part drops those from before the recovery, and any commit made of them. A node that took no part has no such
-guard, and a vote from before a recovery with one from after it can pass for a double signature.
+guard, and a vote from before a recovery with one from after it can pass for a double signature. That proved too little: a recovery is now [part of the history](bugs/N2-replay-after-recovery.md).
 
 The marks also say whether anything is lost. If any shows a vote two heights above the block, a sealed result may be gone, and the command stops unless it is given `--accept-loss`.
 It also stops if no mark is left at all, which [a later review](an-operator-from-the-guide.md) found that it did not.
@@ -64,3 +64,6 @@ needed a recovery, since the votes kept in the marks were enough to finish the o
 
 The tests in `internal/node/restore_test.go` do the same with real processes and the real command. In one, three of four validators
 have lost their data and their marks, and the fourth has pruned its log.
+
+`TALLYHALL_LONG=1 go test ./internal/node -run BackupsUnderLoad -backups 1m -backups-rate 2000` takes backups of a running node one after another, holds each to its seals, and then recovers the network
+from the last alone. On a busy machine it took 101,000 questions and 40 backups, and every question ended. CI runs it at a tenth of that rate.

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -36,7 +37,8 @@ func newBriefing(c *Comet, m mark) *briefing {
 	b := &briefing{Comet: c, done: make(chan struct{}), rosters: map[string]*roster{string(latest.digest): latest}, answered: map[mesh.Key]bool{}}
 	newcomer := !c.servesIn(c.chain.at(1)) && m.Last.Height == 0 && len(m.Recoveries) == 0
 	b.ignorant = m.lost || newcomer
-	if wasOff := !m.Time.IsZero() && c.cfg.Clock().Sub(m.Time) > leastRecovery; !b.ignorant && !wasOff {
+	voted := cmp.Or(m.Time, c.cfg.Genesis)
+	if wasOff := c.cfg.Clock().Sub(voted) > leastRecovery; !b.ignorant && !wasOff {
 		close(b.done)
 	}
 	b.tryEnd()

@@ -524,6 +524,19 @@ func (c *cluster) age(nodes ...int) {
 	}
 }
 
+func TestAFounderThatStartsLateIsBriefedToo(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	for i := range c.configs {
+		c.configs[i].Genesis = c.configs[i].Genesis.Add(-time.Hour)
+	}
+	if c.start(0); c.nodes[0].briefing.over() {
+		t.Error("it would believe the first blocks that it is shown")
+	}
+	c.start(1, 2)
+	c.order(0, 1, 2)
+}
+
 func TestNodesThatWereAllOffForLongBriefEachOther(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4).run()

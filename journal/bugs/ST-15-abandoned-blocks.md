@@ -7,14 +7,14 @@
 **Fix.** Every header lists the recoveries below it ([N2](N2-replay-after-recovery.md)), so any decided block proves them. The operators' endorsements would not have done:
 a plan can be endorsed and then dropped, and a liar could later show it to void a live history.
 
-- A node with no mark, a newcomer, and one that has been off for over a minute take no block and no epoch until more members than can be liars have shown them their newest header (`order/briefing.go`).
+- A node with no mark, a newcomer, and one that has not voted for over a minute take no block and no epoch until more members than can be liars have shown them their newest header (`order/briefing.go`).
   Our first version took epochs meanwhile. A change that had been given up could then make the node believe that it was removed, and destroy its shares.
 - A node that took no part learns of the recovery from the first block after it, notes it in its mark, and votes again.
 - If it already holds blocks that were given up, it halts and says so. It does not throw them away, since they may be the only copy.
 
-**Tests.** `TestANodeRestoredAfterARecoveryIsNotFedWhatThatGaveUp`, `TestANodeRestoredAfterARecoveryIsNotFedAChangeThatItGaveUp`, `TestANodeThatWasOffForARecoveryIsNotFedWhatThatGaveUp`, `TestNodesThatWereAllOffForLongBriefEachOther`, `TestANodeThatMissedARecoveryFollowsIt` and `TestANodeWhoseBlocksWereGivenUpStopsAndSaysSo`.
+**Tests.** `TestANodeRestoredAfterARecoveryIsNotFedWhatThatGaveUp`, `TestANodeRestoredAfterARecoveryIsNotFedAChangeThatItGaveUp`, `TestANodeThatWasOffForARecoveryIsNotFedWhatThatGaveUp`, `TestAFounderThatStartsLateIsBriefedToo`, `TestNodesThatWereAllOffForLongBriefEachOther`, `TestANodeThatMissedARecoveryFollowsIt` and `TestANodeWhoseBlocksWereGivenUpStopsAndSaysSo`.
 
 **Cost.** Such a node catches up only once it has reached over a third of the validators, which takes a connection to each. That was not measured at 400. One that took no part cannot vote for the first block after a recovery.
 
 **Left.** A validator that runs on through a recovery, cut off from all but liars, follows the old history until a peer shows it the new. It cannot tell that from having been the last to hear
-of those blocks, which it may hold already. A founder that has never voted is not briefed, so that a large network can start without everyone calling everyone.
+of those blocks, which it may hold already.
