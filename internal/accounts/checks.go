@@ -120,18 +120,18 @@ func (b *Books) Checked(ask *Ask, found Finding) {
 
 // weigh lets only a sure count change a finding, since nobody is there to appeal its "no".
 func (b *Books) weigh(w *Watch, asCase *contract.Case, found Finding) {
-	answer := found.Answer
-	if w.Finding == nil { // Pages vanish, so not even at the deadline does silence undo a report.
-		answer = asCase.Resolve(answer)
-	}
+	answer, lapsed := asCase.Resolve(found.Answer), found.Answer == contract.NothingReported
 	if answer.Inconclusive() != "" {
 		w.Doubt.Confirm = false
 		return
 	}
 	template := asCase.Template()
-	packed := template.Pack(template.WithoutText(answer))
 	settled, err := template.ParseResult(w.Finding)
-	far, differs := err != nil || !asCase.Alike(settled, answer), true
+	if lapsed && err == nil { // Pages vanish, so not even at the deadline does silence undo a report.
+		answer = settled
+	}
+	packed := template.Pack(template.WithoutText(answer))
+	far, differs := err != nil || lapsed != w.Lapsed || !asCase.Alike(settled, answer), true
 	if !far {
 		differs = !bytes.Equal(packed, template.Pack(template.WithoutText(settled)))
 	}
@@ -146,7 +146,7 @@ func (b *Books) weigh(w *Watch, asCase *contract.Case, found Finding) {
 		}
 		*d = doubt{Tries: tries}
 		if differs || recheck {
-			w.Finding, w.Found, w.Recheck = answer.JSON(), b.Now.Unix, 0
+			w.Finding, w.Found, w.Lapsed, w.Recheck = answer.JSON(), b.Now.Unix, lapsed, 0
 			b.startPass(w)
 		}
 	case far || recheck || d.persists(packed, differs):

@@ -140,7 +140,7 @@ func (b *Books) claimOn(s *shift, w *Watch, c *Contract) *Refusal {
 		Submission: record.Submission{App: Watcher, Key: fmt.Sprintf("%s/%d", c.ID, b.Now.Height), Args: c.Watch.Args},
 		Unix:       b.Now.Unix, Version: len(c.History), Sure: true,
 	}
-	found := b.worth(c.copy(), template, ask, w.Finding)
+	found := b.worth(c.copy(), template, ask, w)
 	if !found.changes.IsZero() {
 		b.reconsider(c, found.changes.UnixMilli())
 	}
@@ -175,14 +175,21 @@ type prospect struct {
 }
 
 // worth tries a claim on a copy of a policy. Nothing is due if its contract fails.
-func (b *Books) worth(c Contract, template *Template, ask *Ask, finding []byte) (p prospect) {
+func (b *Books) worth(c Contract, template *Template, ask *Ask, w *Watch) (p prospect) {
 	asCase, _, err := c.caseOf(template, ask)
 	if err != nil {
 		return p
 	}
-	answer, err := template.parsed.ParseResult(finding)
+	answer, err := template.parsed.ParseResult(w.Finding)
 	if err != nil {
 		return p
+	}
+	if w.Lapsed { // A claim would get the deadline's answer, which is owed only if no report has settled the matter otherwise.
+		silence := asCase.Resolve(contract.NothingReported)
+		if differs, _ := asCase.Differs(answer, silence); differs != "" && asCase.Resolve(answer) != contract.TooEarly {
+			return p
+		}
+		answer = silence
 	}
 	p.incident, _ = asCase.Incident(answer)
 	earlier := b.eventOf(c.ID, p.incident)

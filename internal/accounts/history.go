@@ -35,7 +35,7 @@ type Revision struct {
 	Until  int64  // the same as From for a cancellation
 	Params []byte // nil if they are those of the revision before
 	// State is what final outcomes under it, and under the earlier revisions of its period, have left. A policy and each
-	// renewal starts one. An amendment shares the one before, unless it changes the limits; see tabs.go.
+	// renewal starts one. An amendment shares the one before, unless it changes the limits; see tabs.go. Under pays: once, all share the first.
 	State []byte
 
 	terms *contract.Terms // its Params, once they have been parsed; no part of what is stored
@@ -242,7 +242,8 @@ func (c *Contract) revision(kind record.Kind, change record.Amendment, now int64
 
 func timeText(unix int64) string { return time.UnixMilli(unix).UTC().Format(time.RFC3339) }
 
-// giveTerms gives a new revision its params, and a renewal its fresh state.
+// giveTerms gives a new revision its params, and a renewal its fresh state. A policy that pays once in all
+// has one state for life, or a renewal would reopen a market that had closed.
 func (c *Contract) giveTerms(v *visit, template *Template, r *Revision, changed json.RawMessage) *Refusal {
 	if r.Kind == record.Cancel {
 		if before := max(c.follows(len(c.History), r.From), 0); !bytes.Equal(c.Params(before), c.Params(len(c.History)-1)) {
@@ -267,7 +268,7 @@ func (c *Contract) giveTerms(v *visit, template *Template, r *Revision, changed 
 	if err == nil {
 		err = before.MayBecome(terms)
 	}
-	if err == nil && r.Kind == record.Renew {
+	if err == nil && r.Kind == record.Renew && !template.parsed.Sole() {
 		r.State, err = terms.InitialState()
 	}
 	if err != nil {

@@ -96,6 +96,21 @@ func (b *Books) beginningsOf(contract string, in contract.Incident) (beginnings 
 	return slices.DeleteFunc(beginnings, func(began int64) bool { return began >= in.Began || began < in.Began-in.Reach() })
 }
 
+// begun returns, in order, the beginnings of a policy's events that were under way when any of its terms ended.
+func (b *Books) begun(v *visit, c *Contract, template *contract.Template) (beginnings []int64) {
+	if len(c.History) == 1 && c.End() > b.Now.Unix {
+		return nil
+	}
+	for _, span := range c.Spans(len(c.History)) {
+		if span.From < span.Until && span.Until <= b.Now.Unix {
+			v.work += shelfWork
+			beginnings = append(beginnings, b.beginningsOf(c.ID, template.IncidentAt(span.Until/1000+1))...)
+		}
+	}
+	slices.Sort(beginnings)
+	return slices.Clone(slices.Compact(beginnings))
+}
+
 // noteAward adds an incident to its event, and keeps that.
 func (b *Books) noteAward(contract string, e event, in contract.Incident, award int64) {
 	due := e.owes(in, award)

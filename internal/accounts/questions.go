@@ -30,9 +30,10 @@ type Ask struct {
 	Request         record.Digest
 	Contract, Owner string
 	record.Submission
-	Unix    int64 // when it was asked, in milliseconds
-	Version int   // the length of the policy's history then
-	Size    int   // the bytes that it is charged for while it is in memory, and for each time that it is read from the shelf
+	Unix    int64   // when it was asked, in milliseconds
+	Version int     // the length of the policy's history then
+	Begun   []int64 // the beginnings of its incidents that were under way when terms of it ended, as far as was known then
+	Size    int     // the bytes that it is charged for while it is in memory, and for each time that it is read from the shelf
 
 	Sure bool // even a "no" needs a sure count, since nobody is there to appeal it
 	// A Check is a watch's. It has no position, window or result, shares no earlier
@@ -166,6 +167,9 @@ func (b *Books) considerOpening(v *visit, c *Contract, ask *Ask) (Action, *Refus
 	open, refusal := v.questions.ConsiderAsk(ask)
 	if refusal != nil {
 		return nil, refusal
+	}
+	if template.parsed.Dated() && !ask.Check {
+		ask.Begun = b.begun(v, c, template.parsed)
 	}
 	return v.costly(func() (Action, *Refusal) {
 		asCase, size, err := c.caseOf(template, ask)

@@ -52,7 +52,7 @@ func (c *Contract) caseOf(template *Template, ask *Ask) (asCase *contract.Case, 
 	if err != nil {
 		return nil, size, err
 	}
-	asCase = asCase.WithLinks(ask.Links)
+	asCase = asCase.WithLinks(ask.Links).WithBegun(ask.Begun)
 	return asCase, size + asCase.Size(), nil
 }
 

@@ -73,7 +73,7 @@ func (c *Contract) State(revision int) []byte { return c.History[slices.Max(c.ta
 // settle pays what is due under a ruling, and reports whether the contract, which must be the caller's own copy, has changed.
 func (c *Contract) settle(asCase *contract.Case, ruling contract.Ruling, answer contract.Answer, due int64) (paid int64, changed bool, err error) {
 	own, state := ruling.Terms, c.History[c.tabOf(ruling.Terms)].State
-	for c.History[own].State == nil && asCase.Terms(own).SameLimits(asCase.Terms(c.parent(own))) {
+	for c.History[own].State == nil && (asCase.Template().Sole() || asCase.Terms(own).SameLimits(asCase.Terms(c.parent(own)))) {
 		own = c.parent(own)
 	}
 	holders := []int{own}

@@ -60,6 +60,7 @@ type Watch struct {
 
 	Finding []byte // the answer that a sure count last settled, as JSON
 	Found   int64  // when
+	Lapsed  bool   // it found only silence, past the deadline. That leaves a report that was found before as the finding.
 	Recheck int64  // when it is to be heard surely again, for a claim that fell short of it; or 0
 	Doubt   doubt
 	Claims  progress
@@ -233,7 +234,8 @@ func (b *Books) watchedUntil(c *Contract) int64 {
 	latest := end
 	if w := b.WatchOf(c); w != nil && w.Found > end {
 		finding, _ := template.ParseResult(w.Finding) // the watch wrote it
-		if began := template.Beginning(finding); began != 0 && began*1000 < end {
+		in := template.IncidentAt(template.Beginning(finding))
+		if in.Began != 0 && in.Began*1000 < end || len(b.beginningsOf(c.ID, in)) > 0 {
 			latest = w.Found
 		}
 	}

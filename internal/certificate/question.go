@@ -124,6 +124,8 @@ type Question struct {
 
 	Earlier uint64 // questions on its contract, with which it shares the risk
 	Joint   bool   // the claimant's side is a holder and applications too, and each of the two has its own appeals
+
+	Begun []int64 // when the incidents began that its policy was known to have, and that outlast their terms
 }
 
 // A Cause is one of the three reasons for which a question may end without an answer.

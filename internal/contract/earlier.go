@@ -9,6 +9,33 @@ import (
 // Whether an answer is about a later part is known only once the answers ahead of it are final.
 // So validators must agree on what it is worth under any terms that could then apply.
 
+// WithBegun returns the same question, on a policy that is known to have incidents with these beginnings, which are
+// in order and in seconds since 1970. Later terms then have no say in a part of one, or an owner who saw it
+// coming could void the claim, with a threshold that divides honest validators or an award that fails.
+func (c *Case) WithBegun(beginnings []int64) *Case {
+	if len(beginnings) == 0 {
+		return c
+	}
+	begun := *c
+	begun.begun = beginnings
+	return &begun
+}
+
+// opening returns the earliest that an answer's incident is known to have begun, which gives its terms.
+func (c *Case) opening(a Answer) time.Time {
+	began, dated := c.began(a)
+	for _, seconds := range c.begun {
+		first := time.Unix(seconds, 0)
+		if !dated || !first.Before(began) || began.Sub(first) > c.template.sameWithin {
+			continue
+		}
+		if _, covered := c.cover.at(first); covered {
+			return first
+		}
+	}
+	return began
+}
+
 // Earlier returns the rulings that an answer would get as a later part of an
 // incident that began under earlier terms, oldest first. There are seldom any.
 func (c *Case) Earlier(a Answer) (rulings []Ruling) {
@@ -33,22 +60,21 @@ func (c *Case) ruleEarlier(period int, a Answer) (_ Ruling, reading *object, _ e
 	return c.ruleUnder(period, a)
 }
 
-// earlierPeriods returns those that ended within reach of an answer's beginning. It looks one
+// earlierPeriods returns those that ended before an answer's opening, and within reach of its beginning. It looks one
 // tolerance further, so that answers which are alike share all that can apply to any of them.
 func (c *Case) earlierPeriods(a Answer) (periods []int) {
 	t := c.template
 	if t.pays != oncePerIncident || c.cover[0].Until.IsZero() && len(c.cover) == 1 {
 		return nil
 	}
-	seconds := t.Beginning(a)
-	began := time.Unix(seconds, 0)
-	if seconds == 0 || c.afterAsking(began) {
+	a, err := t.adopt(a)
+	in := t.IncidentAt(t.Beginning(a))
+	if err != nil || in.Began == 0 || c.afterAsking(time.Unix(in.Began, 0)) {
 		return nil
 	}
-	in := t.incidentAt(began)
-	since := time.Unix(in.Began-in.Reach()-in.Tolerance, 0)
+	since, opening := time.Unix(in.Began-in.Reach()-in.Tolerance, 0), c.opening(a)
 	for i, p := range c.cover {
-		if p.Until.After(p.From) && p.Until.After(since) && !p.Until.After(began) {
+		if p.Until.After(p.From) && p.Until.After(since) && !p.Until.After(opening) {
 			periods = append(periods, i)
 		}
 	}

@@ -74,7 +74,7 @@ func (c *Case) rule(a Answer) (_ Ruling, reading *object, _ error) {
 		ruling.Note = BeganAfterAsked
 		return ruling, nil, nil
 	}
-	period, covered := c.cover.at(began)
+	period, covered := c.cover.at(c.opening(a))
 	if !covered {
 		ruling.Note = OutsideCover
 		return ruling, nil, nil
@@ -83,7 +83,11 @@ func (c *Case) rule(a Answer) (_ Ruling, reading *object, _ error) {
 		ruling.Note = NotYet
 		return ruling, nil, nil
 	}
-	return c.ruleUnder(period, a)
+	ruling, reading, err = c.ruleUnder(period, a)
+	if until := c.cover[period].Until; !until.IsZero() && !until.After(began) {
+		ruling = ruling.with(EarlierTerms)
+	}
+	return ruling, reading, err
 }
 
 // ruleUnder is rule, for an answer that the terms of a period apply to.
@@ -168,8 +172,7 @@ func (c *Case) isPremature(a Answer) bool {
 		return false
 	}
 	periods := c.earlierPeriods(a)
-	began, _ := c.began(a)
-	if period, covered := c.cover.at(began); covered {
+	if period, covered := c.cover.at(c.opening(a)); covered {
 		periods = append(periods, period)
 	}
 	return len(periods) > 0 && !slices.ContainsFunc(periods, func(period int) bool { return !c.prematureUnder(period, a) })
@@ -200,7 +203,8 @@ func (c *Case) Reports(a Answer) bool {
 	}
 	if a.body.bounded {
 		ruling, _, _ := c.rule(a)
-		return ruling.Note != AcrossThreshold && ruling.Note != NotWorkedOut && ruling.Note != BeganAfterAsked
+		return !slices.ContainsFunc([]string{AcrossThreshold, NotWorkedOut, BeganAfterAsked}, ruling.Notes) ||
+			slices.ContainsFunc(c.Earlier(a), func(r Ruling) bool { return r.Award > 0 })
 	}
 	began, _ := c.began(a)
 	return !c.afterAsking(began)
@@ -249,6 +253,9 @@ func (in Incident) Reach() int64 { return in.Within + in.Tolerance }
 // PaysOnce reports whether a policy pays only once for an incident, or once in all.
 func (t *Template) PaysOnce() bool { return t.pays == oncePerIncident || t.pays == onceInAll }
 
+// Sole reports whether a policy pays once in all.
+func (t *Template) Sole() bool { return t.pays == onceInAll }
+
 // Beginning returns when an answer says that its incident began, in seconds
 // since 1970. It is 0 if it does not say, or the template does not pay by the incident.
 func (t *Template) Beginning(a Answer) int64 {
@@ -265,14 +272,15 @@ func (c *Case) Incident(a Answer) (in Incident, once bool) {
 	t := c.template
 	a, err := t.adopt(c.Resolve(a))
 	if t.pays != oncePerIncident || err != nil || a.Inconclusive() != "" {
-		return Incident{Sole: t.pays == onceInAll}, t.pays == onceInAll
+		return Incident{Sole: t.Sole()}, t.Sole()
 	}
 	began, _ := c.began(a)
-	return t.incidentAt(began), true
+	return t.IncidentAt(began.Unix()), true
 }
 
-func (t *Template) incidentAt(began time.Time) Incident {
-	return Incident{Began: began.Unix(), Within: int64(t.sameWithin / time.Second), Tolerance: int64(t.rules[t.began].absolute)}
+// IncidentAt returns the incident that begins so many seconds after 1970. The template must be [Template.Dated].
+func (t *Template) IncidentAt(began int64) Incident {
+	return Incident{Began: began, Within: int64(t.sameWithin / time.Second), Tolerance: int64(t.rules[t.began].absolute)}
 }
 
 // Dated reports whether cover goes by when an incident began, so that it can be claimed after the cover has ended.

@@ -86,13 +86,15 @@ func (t *Template) payable(tabs []*scope, award int64) (paid int64, rooms []*Ter
 	paid = award
 	var plain int64 // by its own terms alone, on the whole period; a deductible can make that more
 	for i, tab := range tabs {
-		if plain, err = t.payIn(tab.under(tabs[0].terms, 0), award); err != nil {
+		plain, err = t.payIn(tab.under(tabs[0].terms, 0), award)
+		if err != nil && i == 0 { // A later tab may be over its limit, which its terms need not have foreseen.
 			return 0, nil, err
 		}
 		most, room := plain, tabs[0].terms
 		for _, later := range tabs[1 : i+1] {
-			if allowed, _ := t.payIn(tab.under(later.terms, 0), award); allowed > most { // terms that fail allow nothing
-				most, room = allowed, later.terms
+			allowed, failure := t.payIn(tab.under(later.terms, 0), award) // terms that fail allow nothing
+			if allowed > most || err != nil {
+				most, room, err = allowed, later.terms, failure
 			}
 		}
 		paid, rooms = min(paid, most), append(rooms, room)

@@ -109,6 +109,7 @@ type Case struct {
 	asked    time.Time
 	args     packedFields
 	links    []string // sorted
+	begun    []int64  // see [Case.WithBegun]
 }
 
 // Ask checks a question's args, a JSON object. It evaluates nothing. The case keeps c,

@@ -35,7 +35,7 @@ func (h intake) ConsiderAsk(ask *accounts.Ask) (accounts.Action, *accounts.Refus
 	return func() {
 		q := certificate.Question{
 			ID: ask.ID, Request: ask.Request, Contract: ask.Contract, Owner: ask.Owner, Version: ask.Version,
-			Submission: ask.Submission, Limits: limits,
+			Submission: ask.Submission, Limits: limits, Begun: ask.Begun,
 		}
 		if !ask.Check { // which can pay nothing, and so takes none of the risk
 			q.Earlier, q.Joint = h.books.Enter(ask.Contract)
@@ -81,7 +81,7 @@ type ledger struct{ *accounts.Books }
 func askOf(q *certificate.Question, c *contract.Case, size int) *accounts.Ask {
 	return &accounts.Ask{
 		ID: q.ID, Request: q.Request, Contract: q.Contract, Owner: q.Owner, Submission: q.Submission,
-		Unix: q.Asked.Unix, Version: q.Version, Size: size, Sure: q.Limits.Sure, Check: q.Limits.Check, Case: c,
+		Unix: q.Asked.Unix, Version: q.Version, Begun: q.Begun, Size: size, Sure: q.Limits.Sure, Check: q.Limits.Check, Case: c,
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/examples"
+	"github.com/tallyhall/tallyhall/internal/api/dossier"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/kernel"
@@ -246,6 +247,55 @@ func TestEarlierTermsThatCannotApplyDivideNobody(t *testing.T) {
 		return conduct{answer: ledgerLasted(2*ledgerDay+time.Duration(95+d.To%2*2)*time.Hour, 53)}
 	}
 	if q := l.await(l.ask("p", "gale"), time.Minute); q == nil || q.Paid != 9000 {
+		t.Errorf("it is %s", ledgerTell(q))
+	}
+}
+
+// A first part has been paid. The owner then writes terms on which validators could not agree, or which cannot be worked out.
+// They do not judge the later part, so they must not be able to void a claim on it.
+func TestAttackVoidingALaterPartWithTermsThatDoNotJudgeIt(t *testing.T) {
+	for name, changes := range map[string][]string{
+		"control":                      {`{"payout":1}`},
+		"a threshold between readings": {`{"threshold":200}`},
+		"the same, and then put back":  {`{"threshold":200}`, `{"threshold":48}`},
+		"a division by zero":           {`{"threshold":0}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLedgerHall(t, 16)
+			l.must("payer", record.Publish, "", strings.Replace(ledgerByIncident, "4 * params.payout", "192 * params.payout / params.threshold", 1))
+			l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":1000000}`, "")
+			l.skipTo(2 * ledgerDay)
+			l.claim("p", ledgerLasted(ledgerDay, 53))
+			for _, params := range changes {
+				l.must("payer", record.Amend, "p", `{"params":`+params+`}`)
+			}
+			l.skipTo(12 * ledgerDay)
+			l.mind = func(d kernel.Duty) conduct { return conduct{answer: ledgerLasted(3*ledgerDay, 200+int(d.To)%2)} }
+			q := l.await(l.ask("p", "later"), time.Minute)
+			if q == nil || q.Paid != 3000 || q.Outcome().Ruling != (contract.Ruling{Award: 4000, Note: contract.EarlierTerms}) {
+				t.Fatalf("it is %s", ledgerTell(q))
+			}
+			exported := must(new(dossier.GroundsOf(l.hall, q)).CaseOf(q))
+			if ruling, err := exported.Rule(q.Outcome().Taken(exported)); ruling != q.Outcome().Ruling {
+				t.Errorf("by its export, the ruling is %+v, %v", ruling, err)
+			}
+		})
+	}
+}
+
+// Both claims are in flight, so the second is also ruled on under the owner's new threshold, which its bound lies across.
+// It is a report that pays all the same, so an appeal that finds the pages gone must not undo it.
+func TestAttackAppealingALaterPartWhoseReportHasVanished(t *testing.T) {
+	l := ledgerAmended(t, ledgerByIncident, record.Amend, `{"params":{"threshold":500}}`)
+	l.pages["first"], l.pages["later"] = ledgerLasted(ledgerDay, 53), fmt.Sprintf(`{"began":%q,"hours":"over 200"}`, ledgerAt(3*ledgerDay))
+	l.ask("p", "first")
+	id := l.ask("p", "later")
+	for l.hall.Record(id).Status == certificate.Pending {
+		l.step()
+	}
+	delete(l.pages, "later")
+	l.must("payer", record.Appeal, id.String(), "")
+	if q := l.await(id, time.Minute); q == nil || q.Paid != 3000 {
 		t.Errorf("it is %s", ledgerTell(q))
 	}
 }

@@ -393,3 +393,41 @@ func TestAPeriodHasSixteenLimitsAtMost(t *testing.T) {
 		t.Errorf("the next period gets %v", refusal)
 	}
 }
+
+// POLICIES.md: what later incidents were paid under a raised limit is not held against an earlier one. Here the
+// template takes for granted that no more than the limit has been paid, which is so on the earlier incident's own state.
+func TestARaisedLimitMakesAnEarlierIncidentsClaimFail(t *testing.T) {
+	l := newLedgerHall(t, 16)
+	l.must("payer", record.Publish, "", strings.Replace(ledgerByIncident, "math.greatest(params.cover - state.paid_so_far, 0)", "params.cover - state.paid_so_far", 1))
+	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":2000}`, "")
+	l.skipTo(10 * ledgerDay)
+	l.must("payer", record.Amend, "p", `{"params":{"cover":7000}}`)
+	l.skipTo(40 * ledgerDay)
+	for _, c := range []struct {
+		day  time.Duration
+		paid int64
+	}{{20, 4000}, {1, 2000}, {30, 1000}, {5, 0}} {
+		if q := l.claim("p", ledgerLasted(c.day*ledgerDay, 200)); q.Paid != c.paid {
+			t.Errorf("the closure of day %d is %s, want %d paid", c.day, ledgerTell(q), c.paid)
+		}
+	}
+}
+
+// "The first resolution stands", though the market's cover is renewed and the reports change.
+func TestARenewalReopensAMarket(t *testing.T) {
+	happened := `{"happened":true,"when":` + insuredAt(70*insuredDay) + `}`
+	for winner, reports := range map[string][2]string{"no": {"nothing", happened}, "yes": {happened, "nothing"}} {
+		t.Run(winner, func(t *testing.T) {
+			n := newInsurance(t)
+			n.publishExample("event_market")
+			n.policy("event_market", "bridge", insuredMarket("2027-03-31"), `"cover":{"until":`+insuredAt(82*insuredDay)+`}`)
+			n.send(record.Renew, "bridge", `{"until":`+insuredAt(200*insuredDay)+`}`)
+			n.skipTo(80 * insuredDay)
+			n.claimWith("bridge", "{}", reports[0])
+			n.skipTo(85 * insuredDay)
+			if q, state := n.claimWith("bridge", "{}", reports[1]), n.stateOf("bridge"); q.Paid != 0 || state != `{"winner":"`+winner+`"}` {
+				t.Errorf("after the renewal it paid %d, and the state is %s", q.Paid, state)
+			}
+		})
+	}
+}

@@ -7,9 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -283,5 +285,120 @@ func TestDroppedApplicationsKeepAllTheRoomForWatches(t *testing.T) {
 				t.Errorf("a year later, when no check has run for a year, the network's first other watch gets %q", refusal)
 			}
 		})
+	}
+}
+
+// insuredDelivery pays a penalty unless a delivery is reported by day 78. A page that says it is on its way settles nothing.
+const insuredDelivery = `name: delivery
+sources: '["http://a.example/parcel", "http://b.example/parcel"]'
+prompt: Where is the parcel?
+answer: {status: {type: choice, of: [shipped, delivered, lost]}}
+equivalence: {status: exact}
+too_early_if: answer.status == "shipped"
+deadline: {at: 'timestamp("2027-04-03T00:00:00Z")', answer: {status: lost}}
+award: 'answer.status == "lost" ? 1000 : 0'
+pays: once
+`
+
+func watchedDelivery(t *testing.T) *insurance {
+	n := newInsurance(t)
+	n.send(record.Publish, "", insuredDelivery)
+	n.policy("delivery", "parcel", "{}", insuredWatch)
+	return n
+}
+
+func TestAWatchClaimsADeadlinesAwardUnlessAReportHadSettledIt(t *testing.T) {
+	for report, want := range map[string]int64{"nothing": 1000, `{"status":"shipped"}`: 1000, `{"status":"delivered"}`: 0} {
+		t.Run(report, func(t *testing.T) {
+			n := watchedDelivery(t)
+			n.reportFor(time.Minute, report)
+			n.reportFor(time.Minute, "nothing")
+			n.skipTo(80 * insuredDay)
+			if n.reportFor(time.Minute, "nothing"); n.paidOn("parcel") != want {
+				t.Errorf("it was paid %d; the watch has %s", n.paidOn("parcel"), n.findingOf("parcel"))
+			}
+		})
+	}
+}
+
+// The pages are wrong while the first claim is heard, and then are silent again.
+func TestAWatchNeverClaimsADeadlinesAwardAgain(t *testing.T) {
+	n := watchedDelivery(t)
+	n.skipTo(80 * insuredDay)
+	n.mind = func(d kernel.Duty) conduct {
+		if !d.Asker.Limits.Check && len(n.ended) == 0 {
+			return conduct{answer: `{"status":"shipped"}`}
+		}
+		return conduct{answer: "nothing"}
+	}
+	if n.pass(2 * time.Minute); len(n.ended) != 2 || n.paidOn("parcel") != 1000 {
+		t.Errorf("it was paid %d; the watch has %s", n.paidOn("parcel"), n.findingOf("parcel"))
+	}
+}
+
+// The watch has found that the event happened, and the reports have since vanished. A claim could only close a market on "no".
+func TestAWatchClosesAMarketAgainstItsOwnFinding(t *testing.T) {
+	n := newInsurance(t)
+	n.publishExample("event_market")
+	n.policy("event_market", "first", insuredMarket("2027-03-31"), insuredWatch)
+	n.policy("event_market", "second", insuredMarket("2027-03-31"))
+	n.skipTo(71 * insuredDay)
+	n.reportFor(time.Minute, `{"happened":true,"when":`+insuredAt(70*insuredDay)+`}`)
+	n.skipTo(80 * insuredDay)
+	n.reportFor(time.Minute, "nothing")
+	n.send(record.Watch, "second", `{"every":"10s"}`)
+	if n.reportFor(time.Minute, "nothing"); n.stateOf("second") != `{"winner":"open"}` {
+		t.Errorf("the state is %s; the watch has %s", n.stateOf("second"), n.findingOf("second"))
+	}
+}
+
+// The later part begins a day after the cover has ended, and grows for two months.
+func TestAWatchStaysWithALaterPartThatBeganAfterItsCover(t *testing.T) {
+	l := newLedgerHall(t, 16)
+	l.must("payer", record.Publish, "", ledgerByIncident)
+	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":1000000}`, fmt.Sprintf(`,%s,"cover":{"until":%q}`, insuredWatch, ledgerAt(2*ledgerDay)))
+	for _, c := range []struct {
+		day, began time.Duration
+		hours      int
+	}{{2, 1, 53}, {4, 3, 10}, {24, 3, 40}, {44, 3, 70}, {64, 3, 200}} {
+		l.skipTo(c.day * ledgerDay)
+		l.pages["latest"] = ledgerLasted(c.began*ledgerDay, c.hours)
+		l.runFor(time.Minute)
+	}
+	if l.paidOn("p") != 4000 {
+		t.Errorf("it was paid %d", l.paidOn("p"))
+	}
+}
+
+// POLICIES.md: "A watched policy needs no claims."
+func TestAWatchMissesAnIncidentThatIsFirstReportedLongAfterTheCover(t *testing.T) {
+	known.Bug(t, "M11")
+	l := ledgerPort(t, 20000, fmt.Sprintf(`,%s,"cover":{"until":%q}`, insuredWatch, ledgerAt(2*ledgerDay)))
+	l.skipTo(33 * ledgerDay)
+	l.runFor(time.Minute)
+	l.pages["latest"] = ledgerClosed(ledgerDay, 53)
+	l.runFor(time.Minute)
+	if q := l.claim("p", l.pages["latest"]); q.Paid != 0 {
+		t.Errorf("the watch had left %d unclaimed", q.Paid)
+	}
+}
+
+// A covered shock is followed, before the next check, by a stronger one just after the cover. The feed gives the strongest.
+func TestAWatchMissesAShockThatAnUncoveredOneHides(t *testing.T) {
+	known.Bug(t, "M13")
+	l := newLedgerHall(t, 16)
+	l.must("payer", record.Publish, "", string(examples.Source("earthquake_cover")))
+	l.create("earthquake_cover", "p", `{"feed":"http://agency.example/week.json","tiers":[{"magnitude":6,"payout":1000}]}`,
+		fmt.Sprintf(`,"watch":{"every":"1h"},"cover":{"until":%q}`, ledgerAt(ledgerDay)))
+	l.skipTo(ledgerDay + time.Hour)
+	l.mind = func(d kernel.Duty) conduct {
+		if strings.Contains(string(d.Asker.Submission.Args), "before") {
+			return conduct{answer: insuredShock(ledgerDay-time.Minute, 6.5)}
+		}
+		return conduct{answer: insuredShock(ledgerDay+time.Minute, 6.6)}
+	}
+	l.runFor(time.Minute)
+	if q := l.await(l.must("claimant", record.Ask, "p", fmt.Sprintf(`{"before":%q}`, ledgerAt(ledgerDay))), time.Minute); q.Paid != 0 {
+		t.Errorf("the watch had left %d unclaimed", q.Paid)
 	}
 }

@@ -18,5 +18,9 @@ The test that a watch ends with its cover pinned f, and now asserts the same cou
 **Cost.** A watch's checks, and their tokens, go on for 30 days longer. Each of its claims is followed by one more look at the policy. If a template reads `asked`, each unpaid policy
 is looked at every ten minutes. The watch's rows on the shelf have a new format.
 
-**Left.** An incident that is first reported over 30 days after the cover needs a claim by hand. So does a deadline's award, if the watch had found a report that has since vanished:
-silence never replaces a finding ([M5](M5-both-sides-of-a-market.md)). The owner can still stop the watch.
+**Found later.** A watch did not stay with a later part that began after the cover, though that has the incident's terms. It does now: `TestAWatchStaysWithALaterPartThatBeganAfterItsCover`.
+Deadlines are in [M23](M23-watches-and-deadlines.md).
+
+**Still open.** An incident that is first reported over 30 days after the cover needs a claim by hand: `TestAWatchMissesAnIncidentThatIsFirstReportedLongAfterTheCover`, which is expected to fail.
+Only a check can see a report, and any last check can be followed by one. So the only cure is to check for ever, and ended policies would then use up the network's room for checks, and
+their owners' tokens. The owner can also still stop the watch.

@@ -9,4 +9,6 @@ if a stronger one came later on the day that the cover ended.
 
 **Tests.** `TestTheDroughtRecipeLosesAMillimetreToRounding` and `TestAnUncoveredShockHidesACoveredOne`. The second asserts that some question pays, and now also tries one with `before`.
 
-**Left.** A watch on that example sees only the feed's strongest shock, so a hidden one needs a claim by hand.
+**Still open.** A watch on that example sees only the feed's strongest shock, so a hidden one needs a claim by hand: `TestAWatchMissesAShockThatAnUncoveredOneHides`, which is expected to fail.
+A check gives one answer for policies whose covers end at different times, so whichever shock the example picks is the wrong one for some. Picking the newest would let
+any aftershock hide a main shock. A cure needs templates that can ask about a policy's own cover, and a check for each end of cover. That has not been built.

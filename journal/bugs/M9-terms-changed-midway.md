@@ -23,3 +23,4 @@ hold it to the version that its result names, which must be that of an earlier p
 split it. Those rulings are charged to the ration for counting. A renewal cannot move a deadline. With claims in flight together, an award can differ between accepted and final.
 
 **Left.** `Verify` checks that the earlier terms were within reach, and not that an earlier part existed. As with what is paid, that rests on the policy's other results.
+The owner's new terms could still void a later part, which is [M20](M20-terms-that-void-a-claim.md).

@@ -122,7 +122,7 @@ func (g *Grounds) CaseOf(q *certificate.Question) (*contract.Case, error) {
 	for _, s := range g.Terms.History {
 		policy.History = append(policy.History, accounts.Revision{At: s.At, From: s.From, Until: s.Until, Params: append([]byte(nil), s.Params...)})
 	}
-	return policy.Case(template, &accounts.Ask{Submission: q.Submission, Unix: q.Asked.Unix, Version: q.Version})
+	return policy.Case(template, &accounts.Ask{Submission: q.Submission, Unix: q.Asked.Unix, Version: q.Version, Begun: q.Begun})
 }
 
 // RosterOf returns the validators of an epoch, or nil.
