@@ -117,7 +117,8 @@ type reading struct {
 	Outcome     string       `json:"outcome"`
 	Headline    string       `json:"headline,omitempty"`
 	Text        string       `json:"text"`
-	Published   *string      `json:"published"` // the day, where the page was written
+	Rest        string       `json:"rest,omitempty"` // of the article, or readers' posts
+	Published   *string      `json:"published"`      // the day, where the page was written
 	PublishedAt time.Time    `json:"published_at,omitzero"`
 	ModifiedAt  time.Time    `json:"modified_at,omitzero"`
 	Cut         bool         `json:"cut"`
@@ -136,7 +137,7 @@ type listedPage struct {
 
 func readingOf(name string, page source.Page) reading {
 	r := reading{
-		Source: name, URL: page.URL, Outcome: page.Outcome.String(), Headline: page.Headline, Text: page.Text,
+		Source: name, URL: page.URL, Outcome: page.Outcome.String(), Headline: page.Headline, Text: page.Text, Rest: page.Rest,
 		PublishedAt: page.Published, ModifiedAt: page.Modified, Cut: page.Cut, Values: page.Values,
 	}
 	if !page.Published.IsZero() {
@@ -163,7 +164,11 @@ func (r reading) print(out io.Writer) {
 		notes = append(notes, "cut short")
 	}
 	explain.Printf(out, "== %s", strings.Join(notes, ", "))
-	for line := range strings.Lines(cmp.Or(r.Error, r.Text)) {
+	text := cmp.Or(r.Error, r.Text)
+	if r.Rest != "" {
+		text += "\n-- more of the article, or readers' posts:\n" + r.Rest
+	}
+	for line := range strings.Lines(text) {
 		explain.Printf(out, "%s", strings.TrimSuffix(line, "\n"))
 	}
 	for _, e := range append(r.Entries, r.Indexes...) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
@@ -49,6 +50,9 @@ func (a *Articles) Survey(list *source.Page) Listing {
 			preferred[e.URL] = slices.ContainsFunc(a.prefer, func(word string) bool { return mentions(text, word) })
 		}
 	}
+	if l.Site == "" {
+		l.Reach = a.reachWithoutArticles(list, l.Reach)
+	}
 	slices.SortFunc(matches, func(x, y source.Entry) int { return cmp.Or(y.Date.Compare(x.Date), strings.Compare(x.URL, y.URL)) })
 	for _, onlyPreferred := range []bool{true, false} {
 		matches = slices.DeleteFunc(matches, func(e source.Entry) bool {
@@ -68,17 +72,39 @@ func (a *Articles) Survey(list *source.Page) Listing {
 }
 
 func (a *Articles) reach(list *source.Page) Reach {
-	isDated := func(e source.Entry) bool { return !e.Date.IsZero() }
-	isEarlier := func(e source.Entry) bool { return isDated(e) && e.Date.Before(a.From) }
+	var dates []time.Time
+	for _, e := range list.Entries {
+		if !e.Date.IsZero() {
+			dates = append(dates, e.Date)
+		}
+	}
+	if list.Rolls && !slices.IsSortedFunc(dates, time.Time.Compare) {
+		// Old entries above the newest are pinned there, and show nothing of those that were dropped.
+		dates = dates[max(slices.IndexFunc(dates, func(t time.Time) bool { return !t.Before(a.From) }), 0):]
+	}
 	switch {
 	case list.Cut:
 		return HasGaps
-	case slices.ContainsFunc(list.Entries, isEarlier):
+	case slices.ContainsFunc(dates, a.From.After):
 		return ReachesBack
-	case list.Rolls || len(list.Entries) >= source.FullList && slices.ContainsFunc(list.Entries, isDated):
+	case list.Rolls || len(list.Entries) >= source.FullList && len(dates) > 0:
 		return RolledOver
-	case len(list.Entries) > 0 && !slices.ContainsFunc(list.Entries, isDated):
+	case len(list.Entries) > 0 && len(dates) == 0:
 		return ReachesBack // So a sitemap or a search with no dates is taken to have all.
 	}
 	return NoReach
+}
+
+// reachWithoutArticles is that of a list with no article's address on it, which cannot make up for
+// another list. If it has a headline on the subject, the site may have changed the form of its addresses.
+func (a *Articles) reachWithoutArticles(list *source.Page, reach Reach) Reach {
+	if reach == ReachesBack {
+		reach = NoReach
+	}
+	if slices.ContainsFunc(list.Entries, func(e source.Entry) bool {
+		return e.Title != "" && a.Dated(e.Date) && a.Mentions(e.Title+" "+e.Summary)
+	}) {
+		return max(reach, RolledOver)
+	}
+	return reach
 }

@@ -46,6 +46,7 @@ func (j *Judge) followSublists(t *task, p *page) contract.Reach {
 	for _, index := range got.Indexes {
 		switch {
 		case source.Site(index.URL) != got.Site():
+			reach = max(reach, contract.RolledOver) // It is not read, so the others must reach back.
 		case !index.Date.IsZero() && index.Date.Before(t.brief.Articles.From):
 			reach = max(reach, contract.ReachesBack)
 		case p.kind == sublist || followed == maxSublists:

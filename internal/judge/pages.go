@@ -26,6 +26,7 @@ type page struct {
 	opened  bool             // all that can be done without a model has been
 	plain   voice            // what it says, if that takes no model
 	reading *query           // otherwise
+	whole   *query           // with the rest of the page, if that may be readers' posts
 	suspect bool             // it may be a stand-in for the page, so its silence shows nothing
 }
 
@@ -95,8 +96,8 @@ func (j *Judge) open(t *task, s *site, p *page) voice {
 	switch {
 	case got.Outcome == source.Unavailable:
 		return unreadable
-	case got.Outcome == source.Missing && (moved || p.isList() || p.kind == found && p.lister == s.name):
-		return unreadable // A site that lists an article, or sends us on to another page, has not denied that there is one.
+	case got.Outcome == source.Missing && (moved || p.isList() || p.kind == found && s.trusts(p.lister) || t.reliesOn(p)):
+		return unreadable // A site that lists an article, has served it, or sends us on to another page, has not denied that there is one.
 	case got.Outcome == source.Missing:
 		return voice{state: silent}
 	case p.isList():
@@ -127,11 +128,11 @@ func (t *task) openData(p *page) voice {
 
 func (j *Judge) openArticle(t *task, p *page) voice {
 	got, articles := &p.fetch.got, t.brief.Articles
-	address := got.URL
-	if !source.Moved(p.fetch.URL, address) {
+	address, moved := got.URL, source.Moved(p.fetch.URL, got.URL)
+	if !moved {
 		address = source.WithoutQuery(address) // The site added that, and no party.
 	}
-	p.suspect = !articles.Dated(got.Published) && !articles.Mentions(got.Headline+" "+got.Text)
+	p.suspect = (moved || !articles.Dated(got.Published)) && !articles.Mentions(got.Headline+" "+got.Text)
 	switch {
 	case !articles.Admits(address):
 		p.suspect = true
@@ -151,10 +152,16 @@ func (j *Judge) prepare(t *task, p *page) voice {
 		return unreadable // Part of an article may tell its story, but part of a table gives a wrong total.
 	}
 	today, date := j.now.UTC().Truncate(day), cmp.Or(got.Published, p.listed)
-	p.reading = &query{
-		form: Call{Template: t.Case.Template(), Prompt: t.brief.Prompt, Today: today, Page: Page{got.URL, got.Text, date, got.Cut}},
-		key: record.Hash("reading", t.asking[:], p.fetch.digest[:], record.Number(uint64(today.Unix())),
-			date.AppendFormat(nil, time.DateOnly), strconv.AppendBool(nil, got.Cut)),
+	reading := func(text string, digest record.Digest) *query {
+		return &query{
+			form: Call{Template: t.Case.Template(), Prompt: t.brief.Prompt, Today: today, Page: Page{got.URL, text, date, got.Cut}},
+			key: record.Hash("reading", t.asking[:], digest[:], record.Number(uint64(today.Unix())),
+				date.AppendFormat(nil, time.DateOnly), strconv.AppendBool(nil, got.Cut)),
+		}
+	}
+	p.reading = reading(got.Text, p.fetch.digest)
+	if got.Rest != "" {
+		p.whole = reading(got.Text+"\n"+got.Rest, record.Hash("rest", p.fetch.digest[:], []byte(got.Rest)))
 	}
 	return voice{state: unread}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -87,10 +88,16 @@ func (t *task) rank(s *site, p *page) rank {
 	return mayBeLate
 }
 
-// mayFollow reports whether one article may have been published after another that is sorted before it, for all that their dates show.
-func (p *page) mayFollow(other *page) bool {
-	a, b := p.date(), other.date()
-	return p.isArticle() && other.isArticle() && (a.Equal(b) || a.Equal(b.Truncate(day)))
+// mayFollow reports whether a page may be later than another that is sorted before it, for all that their dates show.
+func (t *task) mayFollow(s *site, p, other *page) bool {
+	isNoEarlier := func(date time.Time) bool { return !date.Before(other.date()) || date.Equal(other.date().Truncate(day)) }
+	switch own, others := t.rank(s, p), t.rank(s, other); {
+	case own == others: // A page that the template names is kept up to date.
+		return own == live || isNoEarlier(p.date()) || p.kind == named && other.isArticle() && isNoEarlier(p.fetch.got.Modified)
+	case own == hearsay && others == dated: // The list on whose word it rests may be the site's own.
+		return p.restsOnList() && s.trusts(p.lister) && isNoEarlier(p.date())
+	}
+	return false
 }
 
 // doesWithout reports whether an appeal goes on without a link that it could not read. It must in the
@@ -113,7 +120,7 @@ func (j *Judge) hear(t *task, s *site) voice {
 		partials []string // from the pages that may be later
 	)
 	for _, p := range s.pages {
-		if !p.opened || latest.page != nil && (!p.mayFollow(latest.page) || t.rank(s, p) != t.rank(s, latest.page)) {
+		if !p.opened || latest.page != nil && !t.mayFollow(s, p, latest.page) {
 			continue
 		}
 		v := j.say(t, s, p)
@@ -162,16 +169,34 @@ func (j *Judge) say(t *task, s *site, p *page) voice {
 	return p.plain
 }
 
-// read returns what the model makes of a page. A call that another hearing is paying for is taken unasked.
+// read returns what the model makes of a page. If the rest of it may be either a correction
+// or a reader's post, it must say the same with that and without.
 func (j *Judge) read(t *task, s *site, p *page) voice {
-	c := j.nth(p.reading, 0)
+	own := j.ask(t, s, p, p.reading)
+	if p.whole == nil || own.state != reports && own.state != silent {
+		return own
+	}
+	switch whole := j.ask(t, s, p, p.whole); {
+	case whole.state != reports && whole.state != silent:
+		return whole
+	case whole.state != own.state, own.state == reports && !t.Case.Alike(own.answer, whole.answer):
+		return unreadable
+	case own.state == silent:
+		own.partial = cmp.Or(whole.partial, own.partial)
+	}
+	return own
+}
+
+// ask returns what one reading says. A call that another hearing is paying for is taken unasked.
+func (j *Judge) ask(t *task, s *site, p *page, q *query) voice {
+	c := j.nth(q, 0)
 	if c.phase == idle && !s.chosen {
 		return voice{state: unread}
 	}
 	j.calls.await(t, c)
 	// Where one site decides alone, no other could show up a slip.
 	if c.phase != failed && (t.look >= thrice || t.brief.Quorum == 1 || t.isPrimary(s)) {
-		c = j.bestOfThree(t, p.reading)
+		c = j.bestOfThree(t, q)
 	}
 	switch {
 	case c == nil || !c.over():

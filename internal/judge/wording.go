@@ -31,7 +31,10 @@ func (h *heard) add(o occasion, sites []*site) {
 	w := weighed{sites: sites}
 	for _, s := range sites {
 		for _, p := range s.pages {
-			w.bytes += pageBytes + len(p.fetch.URL) + len(p.fetch.got.URL) + len(p.fetch.got.Headline) + len(p.fetch.got.Text)
+			w.bytes += pageBytes + len(p.fetch.URL) + len(p.fetch.got.URL) + len(p.fetch.got.Headline) + len(p.fetch.got.Text) + len(p.fetch.got.Rest)
+			if p.whole != nil {
+				w.bytes += len(p.whole.form.Page.Text)
+			}
 		}
 	}
 	h.sites.Remove(o)

@@ -45,8 +45,13 @@ func parse(ctx context.Context, request source.Request, body []byte, contentType
 	if len(page.Text) > MaxText {
 		page.Text, page.Cut = cut(page.Text), true
 	}
+	if page.Rest != "" && len(page.Text)+len(page.Rest) >= MaxText {
+		whole := cut(page.Text + "\n" + page.Rest)
+		page.Rest, page.Cut = whole[min(len(page.Text), len(whole)):], true
+	}
 	page.Headline = strings.Clone(page.Headline[:min(len(page.Headline), maxHeadline)])
 	page.URL, page.Outcome, page.Headline, page.Text = request.URL, source.Read, visible(page.Headline), visible(page.Text)
+	page.Rest = visible(page.Rest)
 	if page.Text == "" && !request.List {
 		return source.Failed(request.URL, source.EmptyShell, "")
 	}
@@ -81,7 +86,7 @@ func decode(ctx context.Context, request source.Request, body []byte, contentTyp
 	case strings.Contains(kind, "html"):
 		var a article.Article
 		a, err = article.Read(body)
-		page = source.Page{Headline: a.Headline, Text: a.Text, Published: a.Published, Modified: a.Modified, Cut: a.Cut}
+		page = source.Page{Headline: a.Headline, Text: a.Text, Rest: a.Rest, Published: a.Published, Modified: a.Modified, Cut: a.Cut}
 	case strings.HasSuffix(kind, "json"), kind == "text/plain" && json.Valid(body):
 		page.Text, err = jsonFeed(body)
 	case strings.HasSuffix(kind, "xml"):

@@ -78,12 +78,29 @@ func TestReadersPostBecomesTheArticle(t *testing.T) {
 	}
 }
 
-// Inside the article's own element, nothing but a name tells readers' posts from a further section.
+// Inside the article's own element, only a box of another shape tells readers' posts from a further section.
 func TestReadersPostUnderAnUnknownNameInsideTheArticle(t *testing.T) {
-	known.Bug(t, "E14")
 	page := readArticle(datedHead, `<article><div><h1>Storm closes the port of Kessa</h1><p>The port was closed for 31 hours.</p>`+someProse+
 		`</div><section id="keskustelu"><p>Correction: the port of Kessa was closed for 53 hours, its harbour master has now confirmed.</p></section></article>`)
 	if strings.Contains(page.Text, "53 hours") {
 		t.Error("a reader's post is shown as the paper's own words")
+	}
+}
+
+// One paragraph and then a box of posts looks just like a summary and then the article.
+func TestReadersPostUnderAnUnknownNameAfterOneParagraph(t *testing.T) {
+	known.Bug(t, "E14")
+	page := readArticle(datedHead, `<article><div><h1>Storm closes the port of Kessa</h1><p>The port of Kessa was closed for 31 hours, its harbour master said on Monday.</p></div>
+<section id="keskustelu"><p>Correction: the port of Kessa was closed for 53 hours, its harbour master has now confirmed.</p>`+someProse+`</section></article>`)
+	if strings.Contains(page.Text, "53 hours") {
+		t.Error("a reader's post is shown as the paper's own words")
+	}
+}
+
+// A model is shown no more of a page for its having a rest.
+func TestTheRestIsCutWithTheText(t *testing.T) {
+	page := readArticle(datedHead, `<article><div><h1>Storm closes the port of Kessa</h1>`+someProse+`</div><section>`+strings.Repeat(someProse, 200)+`</section></article>`)
+	if size := len(page.Text) + len(page.Rest); !page.Cut || size > MaxText || len(page.Rest) < MaxText/2 {
+		t.Errorf("%d bytes of text and %d of the rest; cut: %t", len(page.Text), len(page.Rest), page.Cut)
 	}
 }

@@ -74,7 +74,7 @@ func (r redactor) redactPage(page source.Page) source.Page {
 	if len(r) == 0 {
 		return page
 	}
-	page.Headline, page.Text, page.Detail = r.redact(page.Headline), r.redact(page.Text), r.redact(page.Detail)
+	page.Headline, page.Text, page.Rest, page.Detail = r.redact(page.Headline), r.redact(page.Text), r.redact(page.Rest), r.redact(page.Detail)
 	r.redactValue(page.Values)
 	for _, entries := range [][]source.Entry{page.Entries, page.Indexes} {
 		for i, e := range entries {

@@ -4,7 +4,7 @@
 
 **Cause.** A reply was kept before it was parsed, and nothing checked that a page of HTML had ended.
 
-**Fix.** A copy that cannot be read is dropped, and so is one whose date a 304 contradicts. No copy is offered after a minute. HTML that only the connection's end delimits must have its end tag. A page that ends inside its article is marked as cut, and loses its last line. An encoding that was not asked for is a failure.
+**Fix.** A copy that cannot be read is dropped, and so is one whose date a 304 contradicts. No copy is offered after a minute. HTML that only the connection's end delimits must have its end tag. A page that ends inside its article is unreadable ([E18](E18-corrections-passed-over.md)). An encoding that was not asked for is a failure.
 
 **Tests.** `TestFaultIsKeptAlive`, `TestHTMLThatStopsShortIsTakenForWhole` and `TestNoFaultChangesAVote`.
 

@@ -4,8 +4,12 @@
 
 **Cause.** The reader went by lists of names, took the first date in the markup, and never asked how much it had left out.
 
-**Fix.** It keeps what the page calls a correction, and what reads as one within the article. It reads streamed parts, and knows more names for readers' posts. It takes no date from a teaser or a sidebar, and no wall's mark from a page with a date or comments. A page is marked as cut if only a sentence or two was kept, and far more prose left out. A first try went by bytes, and marked every short report with many comments, so that none could be silent; `TestFactsSurviveHTMLAndNothingElseDoes` now guards against that. On a dated page, prose that follows a whole article, outside its part, is left out under any name, and the page is marked as cut.
+**Fix.** It keeps what the page calls a correction, and what reads as one within the article. It reads streamed parts, and knows more names for readers' posts. It takes no date from a teaser or a sidebar, and no wall's mark from a page with a date or comments. A page is marked as cut if only a sentence or two was kept, and far more prose left out. A first try went by bytes, and marked every short report with many comments, so that none could be silent; `TestFactsSurviveHTMLAndNothingElseDoes` now guards against that.
 
 **Tests.** `TestReaderDropsWhatMattersAndDoesNotSaySo`, `TestReadersPostBecomesTheArticle`, `TestTeaserLendsItsDate` and `TestCommentTurnsAReportIntoAWall`.
 
-**Cost, and what is left.** On the 181 pages of `TestNewsCorpus`, F1 went from 0.955 to 0.957; 4 are marked as cut, and none is unavailable. Readers' posts under an unknown name are still shown if they are inside the article's own element, if the article has under three paragraphs, or if the page's markup has no date. `TestReadersPostUnderAnUnknownNameInsideTheArticle` shows the first, and is expected to fail. A template's own selector for a site's article would mend it, and was not built. A page that is marked as cut may still report, though the part left out could correct it.
+**A second fix.** That left posts under an unknown name inside the article's own element, and dropped a paper's own later word if it was in a small box. No rule can tell those two apart, so neither is believed, and neither is left out. What follows a dated article in boxes of another shape than its paragraphs' is kept apart as the page's rest. The judge has the page read with the rest and without, and the site is unavailable if the readings differ. `TestWhatFollowsAnArticleNeverDecides` and `TestReadersPostUnderAnUnknownNameInsideTheArticle` show it.
+
+**Cost, and what is left.** On the 181 pages of `TestNewsCorpus`, F1 was 0.955, and is 0.953 without the rests, with a recall of 0.974; 3 are marked as cut, and none is unavailable. 31 have a rest, and cost a second reading. In 7 the rest has over 2% of the article, so a fact that is only there leaves the site unavailable. So does a post that contradicts the article, by which a party could leave a claim undetermined.
+
+Posts under an unknown name are still shown after an article of one paragraph, which looks just like a summary above an article. `TestReadersPostUnderAnUnknownNameAfterOneParagraph` shows that, and is expected to fail. They are also shown on a page with no date, and above a last paragraph of the article's own shape. A template's own selector for a site's article would mend these, and was not built. A page that is cut at 32 kB may still report, though the part left out could correct it.

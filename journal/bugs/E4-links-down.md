@@ -8,4 +8,4 @@
 
 **Tests.** `TestAppealDoesNotWaitForALinkThatIsDown`, the judge's stories in `links.txt`, and `TestFinalAnswers` on four real validators: a cited article that is down for 25 s, one that is down for good, and an invented link that hangs. In a run of the outside check on four validators, `P8.cited` and `P8.reason` held, and so did `P8.link` wherever the link came back in time.
 
-**Cost, and what is left.** Any appellant can hold its contract for nearly a whole patience, for each of its appeals. A link that nobody relied on, and that is down for all that time, is passed over. The outside check counts that against `P8.link`, in its trial "link article down past patience". No rule can meet that and also keep an invented link from voiding an answer, since validators see the same in both. `TestACorrectionWhoseOnlyLinkIsDownForAWholePatienceIsNotPaidOver` shows it, and is expected to fail. A link that answers 404 still counts as silence. A hearing's saved origin has a new field.
+**Cost, and what is left.** Any appellant can hold its contract for nearly a whole patience, for each of its appeals. A link that nobody relied on, and that is down for all that time, is passed over. The outside check counts that against `P8.link`, in its trial "link article down past patience". No rule can meet that and also keep an invented link from voiding an answer, since validators see the same in both. `TestACorrectionWhoseOnlyLinkIsDownForAWholePatienceIsNotPaidOver` shows it, and is expected to fail. A link that answers 404 still counts as silence, unless honest seats relied on it ([E18](E18-corrections-passed-over.md)). A hearing's saved origin has a new field.

@@ -8,4 +8,4 @@
 
 **Tests.** `TestOutageIsTakenForSilence`, `TestNoFaultChangesAVote`, and `TestFinalAnswers/maintenance` on four real validators.
 
-**Cost, and what is left.** Each reading's instructions are about 25 tokens longer, and no capable model has been tried on them. A site that sends missing pages to its home page is unavailable where it was silent. So is a short status page with no date that says that a website is down, though that may be the very report. A well-formed feed with no entries, and a 404 for a named page, are still believed.
+**Cost, and what is left.** Each reading's instructions are about 25 tokens longer, and no capable model has been tried on them. A site that sends missing pages to its home page is unavailable where it was silent. So is a short status page with no date that says that a website is down, though that may be the very report. A 404 for a named page is still believed. For feeds with no entries, see [E17](E17-lists-that-hide.md).

@@ -8,4 +8,4 @@
 
 **Tests.** `TestDataOfAnotherFormIsTakenForNoRows` and `TestMatchingNothingMustBeShown`.
 
-**Cost, and what is left.** A feed that leaves out an empty list, or a member on which the filter depends, is unavailable. Only the first steps of an XPath are checked, so renamed items under the same parent look like none. A feed that keeps its form, and sends an empty list by mistake, is believed.
+**Cost, and what is left.** A feed that leaves out an empty list, or a member on which the filter depends, is unavailable. Only the first steps of an XPath are checked; see also [E19](E19-no-rows-again.md). A feed that keeps its form, and sends an empty list by mistake, is believed.

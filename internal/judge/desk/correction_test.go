@@ -128,3 +128,101 @@ func TestCorrectionIsReadAndThrownAway(t *testing.T) {
 		}
 	})
 }
+
+// A page that the template names is kept up to date, so an article is not the later for having been published after it.
+func TestNamedPageIsPassedOver(t *testing.T) {
+	const updated = `<meta property="article:modified_time" content="` + tuesday + `"></head>`
+	for name, status := range map[string]string{
+		"it gives the day of the linked notice, and no hour": markup("2020-01-13", says31),
+		"it was corrected after the linked notice":           strings.Replace(markup("2020-01-11T09:00:00Z", says31), "</head>", updated, 1),
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSeat(t, byPrimary)
+			s.serve("maritime/kessa", serving("text/html", status))
+			s.expect(hearing{}, notPaid)
+			s.expect(hearing{links: []string{s.serve("maritime/news/closed", article(monday, says53))}}, notPaid, waits)
+		})
+	}
+	t.Run("it is its site's second, and is down", func(t *testing.T) {
+		s := newSeat(t, `
+name: two
+sources: [{pages: '["http://times.example/kessa"]'}, {pages: '["http://times.example/errata"]'}]
+quorum: authority`+answerForm)
+		s.serve("times/kessa", article("", says53))
+		s.expect(hearing{}, paid)
+		s.serve("times/errata", down)
+		s.expect(hearing{}, waits)
+	})
+}
+
+// Validators have read the article, so its site cannot now say that there is none.
+func TestCitedArticleThatIsGoneIsTakenForSilence(t *testing.T) {
+	s := newSeat(t, byFeeds)
+	cited := []string{s.serve("times/news/closed", http.NotFound), s.serve("tribune/news/closed", http.NotFound)}
+	s.expect(hearing{appeal: true, links: cited, relied: cited}, waits)
+}
+
+// A feed on another domain is its site's only list, so what it lists last may be the correction.
+func TestCorrectionOnAFeedOfAnotherDomain(t *testing.T) {
+	for name, correction := range map[string]http.HandlerFunc{"it is not there": http.NotFound, "only the feed gives its date": article("", says31)} {
+		t.Run(name, func(t *testing.T) {
+			p := places["feed on another domain"]
+			s := newSeat(t, p.template)
+			p.stage(s, func(feed http.HandlerFunc) http.HandlerFunc { return feed })
+			s.strike(instead(correction), "times/news/correction", "tribune/news/correction")
+			s.expect(hearing{}, notPaid, waits)
+		})
+	}
+}
+
+func TestCorrectionIsLostOnTheWay(t *testing.T) {
+	t.Run("it leads to another article", func(t *testing.T) {
+		s := newSeat(t, byFeeds)
+		s.corrected(redirect("/news/cup"))
+		for _, site := range twoPapers {
+			s.serve(site+"/news/cup", serving("text/html", strings.ReplaceAll(markup(tuesday, "The cup final goes to a replay."), "Kessa", "Orlo")))
+		}
+		s.expect(hearing{}, waits)
+	})
+	t.Run("it is at the foot of a page that stops short", func(t *testing.T) {
+		s := newSeat(t, byFeeds)
+		s.reported()
+		top, _, _ := strings.Cut(markup(monday, says53), "</article>")
+		s.strike(instead(serving("text/html", top+"<p>Correction: the po")), "times/news/closed", "tribune/news/closed")
+		s.expect(hearing{}, waits)
+	})
+	t.Run("its list is an apology that recommends an article", func(t *testing.T) {
+		s := newSeat(t, byFeeds)
+		links := s.corrected(article(tuesday, says31))
+		apology := strings.Replace(maintenancePage, "</body>", "<p><a href=/news/cup>The cup final goes to a replay</a></body>", 1)
+		s.strike(instead(serving("text/html", apology)), "times/feed", "tribune/feed")
+		s.expect(hearing{links: links, appeal: true}, waits)
+	})
+}
+
+// What follows an article in a box of another shape may be the paper's or a reader's, so it neither decides nor is passed over.
+func TestWhatFollowsAnArticleNeverDecides(t *testing.T) {
+	const (
+		post    = `<p>Correction: the port of Kessa was closed for 53 hours, its harbour master has now confirmed.</p>`
+		revised = `<p>On Monday evening the harbour master said that he had been misheard, and that the port was never closed.</p>`
+		chatter = `<p>My grandfather was a pilot here for forty years, and he never saw a week of weather like this one.</p>`
+		true31  = "The port of Kessa was closed for 31 hours."
+	)
+	for name, c := range map[string]struct{ says, follows, want string }{
+		"control: chatter under a report":        {says53, `<section id="keskustelu">` + chatter + `</section>`, paid},
+		"control: chatter under other news":      {"Fares rise.", `<section id="keskustelu">` + chatter + `</section>`, nothing},
+		"control: a second box of the same kind": {says53, `<div class="story-2">` + revised + filler + filler + `</div>`, `{"closed":false,"hours":0}`},
+		"a post under a report":                  {true31, `<section id="keskustelu">` + post + `</section>`, waits},
+		"a post under other news":                {"Fares rise.", `<section id="keskustelu">` + post + filler + `</section>`, waits},
+		"a post in a list in the footer":         {true31, `<footer><ol class="viestit"><li>` + post + `</ol></footer>`, waits},
+		"the paper's own later word":             {says53, `<div class="later">` + revised + `</div>`, waits},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSeat(t, byFeeds)
+			s.reported()
+			page := strings.NewReplacer("<article>", `<article><div class="story-1">`, "</article>", "</div>"+c.follows+"</article>").Replace(markup(monday, c.says))
+			s.strike(instead(serving("text/html", page)), "times/news/closed", "tribune/news/closed")
+			s.expect(hearing{}, c.want)
+		})
+	}
+}

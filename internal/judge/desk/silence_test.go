@@ -64,15 +64,19 @@ pays: once`
 	}
 	json, csv, xml := template("json", "$.days[?@.mm > 0]"), template("csv", "$[?@.mm > 0]"), template("xml", "/rain/day[mm > 0]")
 	for name, c := range map[string]struct{ template, body, want string }{
-		"control: JSON":                   {json, `{"days": [{"mm": 4}, {"mm": 9}, {"mm": 2}, {"mm": 7}]}`, `{"wet_days":4}`},
-		"control: CSV":                    {csv, "day,mm\n1,4\n2,9\n3,2\n4,7\n", `{"wet_days":4}`},
-		"control: XML":                    {xml, "<rain>" + strings.Repeat("<day><mm>4</mm></day>", 4) + "</rain>", `{"wet_days":4}`},
-		"an error in JSON":                {json, `{"error": "daily quota exceeded"}`, waits},
-		"JSON whose list is renamed":      {json, `{"data": [{"mm": 4}, {"mm": 9}, {"mm": 2}, {"mm": 7}]}`, waits},
-		"CSV whose column is renamed":     {csv, "day,rain_mm\n1,4\n2,9\n3,2\n4,7\n", waits},
-		"an error in words, for CSV":      {csv, "Service temporarily unavailable\n", waits},
-		"an error in XML":                 {xml, "<error>daily quota exceeded</error>", waits},
-		"an error page in XHTML, for XML": {xml, `<?xml version="1.0"?><html><body><p>Down for maintenance</p></body></html>`, waits},
+		"control: JSON":                    {json, `{"days": [{"mm": 4}, {"mm": 9}, {"mm": 2}, {"mm": 7}]}`, `{"wet_days":4}`},
+		"control: CSV":                     {csv, "day,mm\n1,4\n2,9\n3,2\n4,7\n", `{"wet_days":4}`},
+		"control: XML":                     {xml, "<rain>" + strings.Repeat("<day><mm>4</mm></day>", 4) + "</rain>", `{"wet_days":4}`},
+		"an error in JSON":                 {json, `{"error": "daily quota exceeded"}`, waits},
+		"JSON whose list is renamed":       {json, `{"data": [{"mm": 4}, {"mm": 9}, {"mm": 2}, {"mm": 7}]}`, waits},
+		"CSV whose column is renamed":      {csv, "day,rain_mm\n1,4\n2,9\n3,2\n4,7\n", waits},
+		"an error in words, for CSV":       {csv, "Service temporarily unavailable\n", waits},
+		"an error beside an empty list":    {json, `{"days": [], "error": "daily quota exceeded"}`, waits},
+		"JSON whose numbers are now texts": {json, `{"days": [{"mm": "4"}, {"mm": "9"}, {"mm": "2"}, {"mm": "7"}]}`, waits},
+		"CSV whose numbers have a unit":    {csv, "day,mm\n1,4mm\n2,9mm\n3,2mm\n4,7mm\n", waits},
+		"XML whose items are renamed":      {xml, "<rain>" + strings.Repeat("<date><mm>4</mm></date>", 4) + "</rain>", waits},
+		"an error in XML":                  {xml, "<error>daily quota exceeded</error>", waits},
+		"an error page in XHTML, for XML":  {xml, `<?xml version="1.0"?><html><body><p>Down for maintenance</p></body></html>`, waits},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSeat(t, c.template)
@@ -189,6 +193,59 @@ func TestWhichListsShowSilence(t *testing.T) {
 		for _, site := range twoPapers {
 			s.serve(site+"/feed", rss("", recent...))
 			s.serve(site+"/sitemap", serving("text/xml", "<urlset><url><loc>/news/budget</loc><lastmod>2020-01-02</lastmod></url></urlset>"))
+		}
+		s.expect(hearing{}, nothing)
+	})
+}
+
+// Each of these lists is well formed, and leaves out the reports that its site has published.
+func TestListThatHidesItsArticlesIsTakenForSilence(t *testing.T) {
+	var recent []item
+	for i := range 20 {
+		recent = append(recent, item{fmt.Sprint("/news/other-", i), "Football", "2020-01-30T09:00:00Z"})
+	}
+	index := func(addresses ...string) http.HandlerFunc {
+		return serving("text/xml", "<sitemapindex><sitemap><loc>"+strings.Join(addresses, "</loc></sitemap><sitemap><loc>")+"</loc></sitemap></sitemapindex>")
+	}
+	budget := item{"/news/budget", "The budget", "2020-01-02T09:00:00Z"}
+	for name, list := range map[string]func(s *seat, site string) http.HandlerFunc{
+		"a feed with no entries": func(*seat, string) http.HandlerFunc { return rss("") },
+		"a feed whose items are renamed": func(*seat, string) http.HandlerFunc {
+			return serving("text/xml", "<rss><channel><story><title>Kessa closed</title><link>/news/closed</link></story></channel></rss>")
+		},
+		"a feed whose links all go through a counter": func(*seat, string) http.HandlerFunc {
+			return rss("", item{"http://clicks.example/2", reportItem.title, monday}, item{"http://clicks.example/1", budget.title, budget.date})
+		},
+		"a feed that has rolled over, under an old entry that is pinned": func(*seat, string) http.HandlerFunc {
+			return rss("", append([]item{budget, {"/news/cup", "Football", "2020-01-31T09:00:00Z"}}, recent...)...)
+		},
+		"an index whose sitemap is on another domain": func(s *seat, site string) http.HandlerFunc {
+			return index(s.serve("cdn/"+site, rss("", item{"http://" + site + ".example/news/closed", reportItem.title, monday})))
+		},
+		"an index of the last days' news, and of pages that are no articles": func(s *seat, site string) http.HandlerFunc {
+			return index(s.serve(site+"/latest", rss("", recent...)), s.serve(site+"/pages", serving("text/xml", "<urlset><url><loc>/about</loc></url></urlset>")))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSeat(t, byFeeds)
+			s.reported()
+			for _, site := range twoPapers {
+				s.serve(site+"/feed", list(s, site))
+			}
+			s.expect(hearing{}, paid, waits)
+		})
+	}
+	t.Run("control: a search whose feed has no entries", func(t *testing.T) {
+		s := newSeat(t, strings.Replace(byFeeds, "/feed", "/feed?q=kessa", 1))
+		for _, site := range twoPapers {
+			s.serve(site+"/feed", rss(""))
+		}
+		s.expect(hearing{}, nothing)
+	})
+	t.Run("control: a feed with the oldest first", func(t *testing.T) {
+		s := newSeat(t, byFeeds)
+		for _, site := range twoPapers {
+			s.serve(site+"/feed", rss("", append([]item{budget}, recent...)...))
 		}
 		s.expect(hearing{}, nothing)
 	})

@@ -9,6 +9,7 @@ package article
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 type Article struct {
 	Headline            string
 	Text                string // the headline, and then a paragraph or a table's row to a line
+	Rest                string // what follows the text, and may be more of it or readers' posts
 	Published, Modified time.Time
 	Cut                 bool // it is only a preview, its end was not read, or the article may be among what was left out
 }
@@ -41,6 +43,9 @@ func Read(page []byte) (Article, error) {
 		return Article{}, err
 	}
 	a.Cut = a.Cut || o.mayHaveLost(chosen) || o.head.isForSubscribers && len(a.Text) <= maxPreview
+	if own, rest := o.split(chosen); len(rest) > 0 {
+		a.Text, a.Rest = o.write(a.Headline, own), o.write("", rest)
+	}
 	a.Published, a.Modified = o.dates(chosen)
 	return a, nil
 }
@@ -61,6 +66,10 @@ func outlineOf(page []byte) (*outline, error) {
 	if len(o.lines) == 0 && len(hidden) > 0 {
 		o.release()
 		o = sift(page, nil) // The whole page waits for a script to reveal it.
+	}
+	if o.stopsShort {
+		o.release()
+		return nil, errors.New("it stops short") // A correction is often at the foot.
 	}
 	if o.cut && len(o.lines) == 0 {
 		o.release()

@@ -42,13 +42,6 @@ func (o *outline) choose() []line {
 	if o.headline >= 0 {
 		body.from = min(body.from, o.lastHeadlineBefore(body.from))
 	}
-	own := o.ownPart()
-	if end := o.parts[own].to; o.proseBetween(end, body.to) >= minSentence {
-		body.to, o.parted = end, true
-		if o.parts[core].to > end {
-			core = own
-		}
-	}
 	var chosen []line
 	for i, l := range o.lines {
 		isFigures := l.in&inRow != 0 && 2*l.linked < l.size() && whole.own != 0 && whole.holds(i)
@@ -75,8 +68,7 @@ func (o *outline) withCorrections(chosen []line, whole part) []line {
 		if around&(comments|teaser) != 0 || l.isLink() || l.isStamp || !isStatement(o.textOf(l)) || o.isByline(l) {
 			continue
 		}
-		_, known := slices.BinarySearchFunc(chosen[:had], l, inPageOrder)
-		if !known && (around&correction != 0 || isOwn && correctionLead.Match(o.textOf(l)[:min(l.size(), maxTeaser)])) {
+		if !isAmong(chosen[:had], l) && (around&correction != 0 || isOwn && correctionLead.Match(o.textOf(l)[:min(l.size(), maxTeaser)])) {
 			chosen = append(chosen, l)
 		}
 	}
@@ -86,14 +78,13 @@ func (o *outline) withCorrections(chosen []line, whole part) []line {
 
 func inPageOrder(a, b line) int { return a.from - b.from }
 
-// mayHaveLost reports whether the article may be among what was left out: it may go on after its own part,
-// or too little was kept to be sure of, and far more prose was not.
+// mayHaveLost reports whether the article may be among what was left out:
+// too little was kept to be sure of, and far more prose was not.
 func (o *outline) mayHaveLost(chosen []line) bool {
 	kept, sentences, others, posts := 0, 0, o.hidden, 0
 	for i, l := range o.lines {
-		_, isChosen := slices.BinarySearchFunc(chosen, l, inPageOrder)
 		switch around := o.around(l); {
-		case isChosen:
+		case isAmong(chosen, l):
 			kept += proseIn(l)
 			if i != o.headline && l.in&inHeading == 0 && !l.isStamp && isStatement(o.textOf(l)) {
 				sentences++
@@ -107,39 +98,7 @@ func (o *outline) mayHaveLost(chosen []line) bool {
 	}
 	// A summary is one sentence, or two with a byline. A short report with many comments under it has more.
 	much := max(2*kept, minBrief)
-	return o.parted || sentences <= 1 && posts > much || sentences <= 2 && o.isDated() && others > much
-}
-
-// ownPart returns the least part that looks like a whole article: the headline of a dated page, and some paragraphs under it.
-// What follows may be more of it, or readers' posts under any name, so only the page's own markup can vouch for that.
-func (o *outline) ownPart() int {
-	const paragraphs = 3
-	if o.headline < 0 || !o.isDated() {
-		return 0
-	}
-	end, seen := o.headline+1, 0
-	for ; end < len(o.lines) && seen < paragraphs; end++ {
-		if l := o.lines[end]; o.around(l)&(notProse|inHeader) == 0 && l.in&(inHeading|inList) == 0 && proseIn(l) >= minSentence {
-			seen++
-		}
-	}
-	own := o.lines[o.headline].part
-	for own > 0 && (o.parts[own].to < end || o.parts[o.parts[own].parent].within&(inArticle|inBody) != 0) {
-		own = o.parts[own].parent
-	}
-	if slices.ContainsFunc(o.lines[o.parts[own].to:], func(l line) bool { return o.around(l)&(inBody|comments) == inBody }) {
-		return 0
-	}
-	return own
-}
-
-func (o *outline) proseBetween(from, to int) (prose int) {
-	for _, l := range o.lines[min(from, to):to] {
-		if o.around(l)&notProse == 0 {
-			prose += proseIn(l)
-		}
-	}
-	return prose
+	return sentences <= 1 && posts > much || sentences <= 2 && o.isDated() && others > much
 }
 
 // isArticle reports whether a part is surely the body of an article. A page that

@@ -41,7 +41,7 @@ func Links(page []byte, address *url.URL) (source.Page, error) {
 	// A script that has yet to fill a list leaves only short links, such as "Home".
 	text := o.write(o.headlineText(), chosen)
 	err = o.obstacle(page, Article{Headline: o.headlineText(), Text: text})
-	if err == source.BotWall || err == source.Paywall || err != nil && titles[0] == 0 {
+	if err != nil && (err != source.EmptyShell || titles[0] == 0) {
 		return source.Page{}, err
 	}
 	return source.Page{Entries: entries, Cut: o.cut || len(o.links) > maxLinks, Loose: !answersSearch(text, address)}, nil

@@ -17,8 +17,8 @@ type outline struct {
 	cut    bool
 	hidden int // bytes of prose
 
-	parted   bool // prose that follows the article's own part was left out
-	headline int  // a line, or -1
+	stopsShort bool // it ends inside a part that needs an end tag
+	headline   int  // a line, or -1
 }
 
 // A part is an element that can be seen.
@@ -27,6 +27,7 @@ type part struct {
 	parent   int
 	own      setting // what it says of itself
 	from, to int     // its lines
+	shape    shape
 
 	within setting // what holds for its text, once wrappers are told from clutter
 	prose  int     // bytes

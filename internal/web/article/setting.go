@@ -43,6 +43,7 @@ const aside = comments | furniture | clutter
 type extras struct {
 	size                               span // of a cell
 	alt, href, name, content, datetime []byte
+	names                              uint64 // a hash of its id and its classes
 }
 
 // settingOf reads an element's attributes, and returns what the element says of itself.
@@ -82,6 +83,7 @@ func (s *sifter) settingOf(tag atom.Atom, tokens *html.Tokenizer, hasAttributes 
 		case "class", "id":
 			isStreamed = isStreamed || string(key) == "id" && streamedID.Match(value)
 			own |= s.settingOfNames(tag, string(key) == "id", value)
+			more.names += hashNames(value)
 		default:
 			isHidden = isHidden || hiddenBy(key, value)
 		}

@@ -53,9 +53,7 @@ func sift(page []byte, hidden sheet) *outline {
 		s.take(token, tokens.Tokenizer)
 	}
 	s.cut = s.cut || !errors.Is(tokens.Err(), io.EOF)
-	if s.unended && slices.ContainsFunc(s.open, needsEndTag) {
-		s.cut, s.text = true, s.text[:s.line.from] // Its last line may stop in the middle of a number.
-	}
+	s.stopsShort = !s.cut && s.unended && slices.ContainsFunc(s.open, needsEndTag)
 	for len(s.open) > 1 {
 		s.pop()
 	}
@@ -114,7 +112,7 @@ func (s *sifter) start(tokens *html.Tokenizer, selfClosing bool) {
 		return
 	}
 	if e.setting&unseen == 0 {
-		s.parts = append(s.parts, part{tag: e.tag, parent: e.part, own: own, from: len(s.lines)})
+		s.parts = append(s.parts, part{tag: e.tag, parent: e.part, own: own, from: len(s.lines), shape: s.parts[e.part].shape.with(e.tag, more.names)})
 		e.part, e.textFrom = len(s.parts)-1, len(s.text)
 		if own&inLink != 0 {
 			s.links = append(s.links, link{address: more.href, part: e.part, from: len(s.text)})

@@ -47,6 +47,7 @@ func parseXML(body []byte) (l list, err error) {
 			if to == nil {
 				l.rolls = l.rolls || isNextPage(token)
 				open = append(open, token.Name.Local)
+				l.isSitemap = open[0] == "urlset"
 				continue
 			}
 			fields, err := readItem(decoder)

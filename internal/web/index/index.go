@@ -31,6 +31,15 @@ var ErrNoList = errors.New("it is not a feed, a sitemap or a page of links")
 type list struct {
 	entries, indexes  []source.Entry
 	cut, rolls, loose bool
+	isSitemap         bool
+}
+
+// doubtIfEmpty takes a feed with no entries for a fault, unless it answers a query. A site that
+// is quiet still lists its old articles, though not on a sitemap of the last days' news.
+func (l *list) doubtIfEmpty(address *url.URL) {
+	if len(l.entries)+len(l.indexes) == 0 && address.RawQuery == "" {
+		l.rolls, l.loose = true, !l.isSitemap
+	}
 }
 
 // Parse returns the pages that a UTF-8 document lists, each once and in its order,
@@ -46,10 +55,12 @@ func Parse(body []byte, address string) (source.Page, error) {
 	switch {
 	case bytes.HasPrefix(body, []byte("{")):
 		l, err = parseJSONFeed(body)
+		l.doubtIfEmpty(base)
 	case bytes.HasPrefix(body, []byte("http")):
 		l = parseLines(body)
 	case isFeed(body):
 		l, err = parseXML(body)
+		l.doubtIfEmpty(base)
 	case bytes.HasPrefix(body, []byte("<")):
 		var links source.Page
 		links, err = article.Links(body, base)

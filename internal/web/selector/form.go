@@ -46,8 +46,28 @@ func (s segment) checkEmpty(values []any, w *walk) error {
 	}
 	for _, path := range s.compared() {
 		w.spend(len(items) * len(path) * stepsPerVisit)
-		if len(items) > 0 && !slices.ContainsFunc(items, func(item any) bool { return has(item, path) }) {
+		if len(items) > 0 && !slices.ContainsFunc(items, func(item any) bool { _, ok := member(item, path); return ok }) {
 			return lacks(strings.Join(path, "."))
+		}
+	}
+	for _, path := range s.measured() {
+		isNumber := func(item any) bool { value, _ := member(item, path); _, ok := value.(float64); return ok }
+		if len(items) > 0 && !slices.ContainsFunc(items, isNumber) {
+			return lacks("number for " + strings.Join(path, "."))
+		}
+	}
+	return nil
+}
+
+// errorNames are those under which a service that keeps its form, with an empty list, says why.
+var errorNames = []string{"error", "errors", "error_message", "errorMessage"}
+
+func checkNoError(root any) error {
+	for _, name := range errorNames {
+		switch said, _ := member(root, []string{name}); fmt.Sprint(said) {
+		case "<nil>", "", "false", "0", "[]", "map[]":
+		default:
+			return fmt.Errorf("%w: it reports an error", ErrOtherForm)
 		}
 	}
 	return nil
@@ -61,21 +81,30 @@ func selectsBy[S spec.Selector](s segment) bool {
 	return slices.ContainsFunc(s.Selectors(), func(selector spec.Selector) bool { _, ok := selector.(S); return ok })
 }
 
-const quotedName = `"(?:[^"\\]|\\.)*"`
+const (
+	quotedName = `"(?:[^"\\]|\\.)*"`
+	memberPath = `@((?:\[` + quotedName + `\])+)`
+)
 
 var (
 	memberName = regexp.MustCompile(quotedName)
-	// operand finds a member in a filter as the library prints it, with what is on either side.
-	operand = regexp.MustCompile(`([=<>] )?@((?:\[` + quotedName + `\])+)( [=<>!]|,)?`)
+	// These find a member in a filter as the library prints it, with what is on either side.
+	operand = regexp.MustCompile(`([=<>] )?` + memberPath + `( [=<>!]|,)?`)
+	measure = regexp.MustCompile(`(\d [<>]=? )?` + memberPath + `( [<>]=? -?\d)?`)
 )
 
 // compared returns the members whose values a segment's filters look at. One that is only tested for may well be absent.
-func (s segment) compared() (paths [][]string) {
+func (s segment) compared() [][]string { return s.members(operand) }
+
+// measured returns those that are to be more or less than a number, which a text such as "4" never is.
+func (s segment) measured() [][]string { return s.members(measure) }
+
+func (s segment) members(inUse *regexp.Regexp) (paths [][]string) {
 	text := s.String()
 	if strings.Count(withoutLiterals(text, true), "?") != 1 {
 		return nil // In a filter within a filter, @ is something else.
 	}
-	for _, match := range operand.FindAllStringSubmatch(text, -1) {
+	for _, match := range inUse.FindAllStringSubmatch(text, -1) {
 		if match[1]+match[3] == "" {
 			continue
 		}
@@ -88,14 +117,14 @@ func (s segment) compared() (paths [][]string) {
 	return paths
 }
 
-func has(value any, path []string) (ok bool) {
+func member(value any, path []string) (_ any, ok bool) {
 	for _, name := range path {
 		object, _ := value.(map[string]any)
 		if value, ok = object[name]; !ok {
-			return false
+			return nil, false
 		}
 	}
-	return true
+	return value, true
 }
 
 // checkHeader tells a table with no rows from a line of words.
@@ -140,9 +169,13 @@ func checkXML(bare string, document *xmlquery.Node, m *meter) error {
 		steps = []string{"", "", "/*[local-name() != 'html' and local-name() != 'error']", ""}
 	}
 	parent, item, compared := steps[1], steps[1]+steps[2], steps[3]
+	root := document.SelectElement("*")
+	isFeed := root != nil && slices.Contains(mayBeEmpty, root.Data)
 	isEmptyList := func() bool {
-		root := document.SelectElement("*")
-		return root != nil && (slices.Contains(mayBeEmpty, root.Data) || strings.TrimSpace(root.InnerText()) == "" && len(root.Attr) == 0 && root.SelectElement("*") == nil)
+		return isFeed || root != nil && strings.TrimSpace(root.InnerText()) == "" && len(root.Attr) == 0 && root.SelectElement("*") == nil
+	}
+	hasOtherItems := func() bool {
+		return compared != "" && exists(parent+"/*/"+compared) || !isFeed && exists(parent+"/*[name() = name(following-sibling::*)]")
 	}
 	switch {
 	case exists(item):
@@ -150,7 +183,7 @@ func checkXML(bare string, document *xmlquery.Node, m *meter) error {
 			return lacks(compared)
 		}
 	case parent != "" && !strings.HasPrefix(parent, "//"):
-		if !exists(parent) || exists(parent+"/*[local-name() = 'error']") {
+		if !exists(parent) || exists(parent+"/*[local-name() = 'error']") || hasOtherItems() {
 			return lacks(item)
 		}
 	case !strings.HasPrefix(item, "//") || !isEmptyList():

@@ -1,6 +1,7 @@
 package selector
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -45,7 +46,7 @@ func selectJSON(path string, body []byte, decode func([]byte, []segment) (any, e
 			w.apply(segment, value)
 		}
 		if len(w.found) == 0 {
-			return w.found, segment.checkEmpty(values, &w)
+			return w.found, cmp.Or(segment.checkEmpty(values, &w), checkNoError(root))
 		}
 		values = w.found
 	}

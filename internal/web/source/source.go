@@ -30,6 +30,8 @@ type Page struct {
 	Headline string
 	// Text begins with the headline. Two visits to an unchanged article give the same text.
 	Text string
+	// Rest follows an article in boxes of another kind. It may be more of the article, or readers' posts.
+	Rest string
 	// These are zero if the page does not state them. A bare date is midnight in UTC.
 	Published, Modified time.Time
 	// Cut means that Text or Entries are not all that there was, so what they do
@@ -42,7 +44,7 @@ type Page struct {
 	Entries []Entry
 	Indexes []Entry // further lists that this one names, newest first
 	Rolls   bool    // the list may have dropped older entries, or go on at another address
-	Loose   bool    // it is a mere page of links, which does not say that a search found nothing
+	Loose   bool    // it is a mere page of links or an empty feed, and does not say that a search found nothing
 }
 
 // A list of FullList entries may be as long as its site lets it grow.
