@@ -18,8 +18,8 @@ import (
 //     an honest validator, silences only itself there.
 //   - Anyone who has seen a signed request can make an honest validator carry it
 //     again. So only a debt for what no honest validator carries, a forgery or
-//     a malformed question, keeps out a new question or appeal. Telling new ones
-//     from the rest is work too, so each carrier has a share of that in each block.
+//     a malformed question, keeps out a new question, appeal or revocation. Telling
+//     new ones from the rest is work too, so each carrier has a share of that in each block.
 const (
 	signatureWork = 60 * time.Microsecond
 	byteWork      = 20 * time.Nanosecond // to read a byte of JSON
@@ -98,7 +98,8 @@ func (b *Books) heeds(carrier record.Validator, debts *waste, v visit) bool {
 	if !b.wasting().exhausted(debts.Wasted[carrier], b.Now.Clock) {
 		return true
 	}
-	if b.wasting().exhausted(debts.Forged[carrier], b.Now.Clock) || v.Kind != record.Ask && v.Kind != record.Appeal {
+	urgent := v.Kind == record.Ask || v.Kind == record.Appeal || v.Kind == record.RevokeKey
+	if b.wasting().exhausted(debts.Forged[carrier], b.Now.Clock) || !urgent {
 		return false
 	}
 	if b.probed[carrier] >= max(probeWork/time.Duration(b.validators), leastProbeWork) {
@@ -106,7 +107,7 @@ func (b *Books) heeds(carrier record.Validator, debts *waste, v visit) bool {
 	}
 	v.probing, v.work = true, lookupWork
 	apply, _ := b.consider(&v)
-	isNew := apply != nil || v.deferred != nil
+	isNew := (apply != nil || v.deferred != nil) && b.refusedBefore(&v) == nil
 	if !isNew {
 		b.probed[carrier] += v.work
 	}

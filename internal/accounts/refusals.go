@@ -18,12 +18,14 @@ const longestRemembered = time.Hour
 
 const rememberWork = 3 * shelfWork
 
-// A refused is a row on the shelf, for one request and one of its application's keys.
+// A refused is a row on the shelf, for one request and one of its application's keys. It lacks
+// the refusal's words, which may be as long as the request, or depend on how a node was compiled.
 type refused struct {
-	_       struct{} `cbor:",toarray"`
-	Until   int64    // it covers every signature that expires by then
-	Forget  int64
-	Refusal Refusal
+	_      struct{} `cbor:",toarray"`
+	Until  int64    // it covers every signature that expires by then
+	Forget int64
+	Code   RefusalCode
+	Field  string
 }
 
 func (v *visit) refusedName() string {
@@ -33,7 +35,7 @@ func (v *visit) refusedName() string {
 // refusedBefore returns the refusal that covers a request's signature, or nil.
 func (b *Books) refusedBefore(v *visit) *Refusal {
 	if row := b.refused(v.refusedName()); row != nil && v.Until <= row.Until {
-		return &row.Refusal
+		return refusal(row.Code, row.Field, "it was refused when it was first sent; sign it again, to have it heard afresh")
 	}
 	return nil
 }
@@ -63,7 +65,7 @@ func (v *visit) mustRemember(r *Refusal) bool {
 func (b *Books) remember(v *visit, r *Refusal) {
 	name, forget := v.refusedName(), min(v.Until, b.Now.Unix+longestRemembered.Milliseconds())
 	v.work += rememberWork
-	b.put(refusedSection.key(name), refused{Until: v.Until, Forget: forget, Refusal: *r})
+	b.put(refusedSection.key(name), refused{Until: v.Until, Forget: forget, Code: r.Code, Field: r.Field})
 	b.schedule(forget, forgetChore, name)
 }
 

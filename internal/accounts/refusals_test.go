@@ -2,10 +2,12 @@ package accounts_test
 
 import (
 	"encoding/hex"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -83,4 +85,68 @@ func TestARefusalHoldsUntilItsSignatureHasExpired(t *testing.T) {
 		s.pass(8 * time.Second)
 	}
 	s.want(taken, s.briefly(ask))
+}
+
+// A claim is refused, and its policy is then made. To a carrier in debt only new questions are free, and this one is not.
+func TestAttackCarryingASpentSignatureForFree(t *testing.T) {
+	s, checks := trusting(t)
+	spent := s.briefly(s.request("insurer", record.Ask, "later", "{}"))
+	s.want(accounts.NotFound, spent)
+	s.create("later", "")
+	s.flood(50_000, func(int) record.Request { return spent })
+	if *checks > 25_000 {
+		t.Errorf("%d copies were checked and parsed in one block, and nobody paid", *checks)
+	}
+}
+
+// A thief runs up an honest validator's debt in the application's name.
+func TestAttackWastingSoThatAKeyCannotBeRevoked(t *testing.T) {
+	s, _ := trusting(t)
+	s.want(taken, s.addingKey("insurer", "desk", record.ScopeAsk, 0))
+	junk := s.requestBy("insurer", "desk", record.AskAll, "kessa", `{"no":1}`)
+	if codes := s.flood(50_000, func(int) record.Request { return junk }); codes[accounts.Unsigned] == 0 {
+		t.Fatalf("control: %v", codes)
+	}
+	if refusal := s.carry(3, s.revoking("insurer", "desk"))[0].Refusal; refusal != nil {
+		t.Errorf("the stolen token cannot be revoked: %v", refusal)
+	}
+}
+
+// Two workers send one claim. The first must not be told "no" for good once the second has had it taken.
+func TestARefusalIsNotToldOfWhatHasSinceBeenTaken(t *testing.T) {
+	s := newStage(t)
+	ask := s.request("insurer", record.Ask, "p", "{}")
+	first := s.briefly(ask)
+	s.want(accounts.NotFound, first)
+	s.create("p", "")
+	s.want(taken, s.briefly(ask))
+	s.want(taken, first)
+}
+
+// Its words can repeat the request, four times as long. Some are the compiler's, which validators need not share.
+func TestARefusalIsRememberedWithoutItsWords(t *testing.T) {
+	s := newStage(t)
+	s.create("p", "")
+	junk, before := s.briefly(s.request("insurer", record.Amend, "p", `{"`+strings.Repeat("\x7f", 30_000)+`":1}`)), len(s.snapshot())
+	s.want(accounts.Invalid, junk)
+	if grew := len(s.snapshot()) - before; grew > 1000 {
+		t.Errorf("one refusal put %d bytes on every validator's shelf", grew)
+	}
+	if told := s.books.Vet(&junk, s); told.Unsettled || !strings.Contains(told.Detail, "unknown field") {
+		t.Errorf("its sender is then told %.100v", told)
+	}
+}
+
+// Anyone can be a holder, so the books have no room for the refusals of one who holds nothing.
+func TestAHoldersRefusalHoldsBeforeItsPolicyIsMade(t *testing.T) {
+	known.Bug(t, "D8")
+	s := newStage(t)
+	early := record.Request{Kind: record.Ask, App: record.HolderName(publicOf("holder")), Key: "k", Subject: "p", Body: []byte("{}")}
+	early.Until = s.now.Unix + record.SignatureLife.Milliseconds()
+	early.Sign(network, keyOf("holder"))
+	s.want(accounts.NotFound, early)
+	s.create("p", `"holder":"`+hex.EncodeToString(publicOf("holder"))+`"`)
+	if s.carry(6, early)[0].Refusal == nil {
+		t.Error("the claim that got 404 has been taken")
+	}
 }

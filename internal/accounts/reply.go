@@ -30,8 +30,9 @@ type Refusal struct {
 	RetryAfter time.Duration // until a cap lifts by itself
 
 	// Unsettled is set by [Books.Vet] if a later block could still take the request.
-	// Carrying it to the log settles that, one way or the other.
+	// Carrying it to the log settles that, one way or the other, and its carrier then owes Debt.
 	Unsettled bool
+	Debt      time.Duration
 	lasting   bool // no later block could
 }
 

@@ -145,10 +145,9 @@ func (b *Books) Vet(r *record.Request, questions Questions) *Refusal {
 // something up after all, it calls locked, which keeps them out meanwhile.
 func (b *Books) VetApart(r *record.Request, questions Questions) (finish func(locked func(look func())) *Refusal) {
 	v := &visit{Request: r, digest: r.Digest(), height: b.Now.Height + 1, questions: questions, probing: true}
-	refusal := b.probe(v)
-	if before := b.refusedBefore(v); before != nil {
-		return func(func(func())) *Refusal { return before }
-	}
+	apply, refusal := b.probe(v)
+	repeats := apply == nil && refusal == nil && v.deferred == nil
+	before, wasting := b.refusedBefore(v), b.wasting()
 	return func(locked func(look func())) *Refusal {
 		if v.deferred != nil {
 			_, refusal = v.deferred()
@@ -156,43 +155,43 @@ func (b *Books) VetApart(r *record.Request, questions Questions) (finish func(lo
 		if v.lastly != nil && refusal == nil {
 			locked(func() { refusal = v.lastly() })
 		}
-		if v.mustRemember(refusal) {
+		switch {
+		case repeats: // It has been taken, if only under a newer signature.
+		case before != nil:
+			if refusal == nil || refusal.Code != before.Code || refusal.Field != before.Field {
+				return before
+			}
+		case v.mustRemember(refusal):
 			refusal = new(*refusal)
-			refusal.Unsettled = true
+			refusal.Unsettled, refusal.Debt = true, wasting.charge(0, 0, signatureWork+v.work+rememberWork)
 		}
 		return refusal
 	}
 }
 
-// Waste returns what a validator would owe for carrying a request now, and in whose
-// name: nothing if the request is new. It owes that long, and may owe up to [WasteGrace].
-func (b *Books) Waste(r *record.Request, questions Questions) (debtor string, debt time.Duration) {
+// Waste returns what a validator would owe for carrying a request now: nothing if the request is new.
+// It owes that long, and may owe up to [WasteGrace]. It parses nothing, so [Refusal.Debt] may know better.
+func (b *Books) Waste(r *record.Request, questions Questions) time.Duration {
 	v := &visit{Request: r, digest: r.Digest(), height: b.Now.Height + 1, questions: questions, probing: true}
 	if b.identify(v) != nil {
-		return "", 0
+		return 0
 	}
 	apply, refusal := b.consider(v)
 	if apply != nil || v.deferred != nil {
-		return "", 0
+		return 0
 	} else if v.mustRemember(refusal) {
 		v.work += rememberWork
 	}
-	if v.account != nil {
-		debtor = v.App
-	}
-	return debtor, b.wasting().charge(0, 0, signatureWork+v.work)
+	return b.wasting().charge(0, 0, signatureWork+v.work)
 }
 
-func (b *Books) probe(v *visit) (refusal *Refusal) {
+func (b *Books) probe(v *visit) (Action, *Refusal) {
 	if v.Kind == record.Order {
-		_, refusal = b.considerOrder(v, b.isMember)
-		return refusal
+		return b.considerOrder(v, b.isMember)
+	} else if refusal := b.identify(v); refusal != nil {
+		return nil, refusal
 	}
-	refusal = b.identify(v)
-	if refusal == nil {
-		_, refusal = b.consider(v)
-	}
-	return refusal
+	return b.consider(v)
 }
 
 // identify finds the key that a request says it is signed with.

@@ -32,16 +32,17 @@ var errNoTurn = errors.New("it is busy with other large requests")
 // guard bounds the requests in progress, turns anonymous writes away unread,
 // and gives the mux's own errors the form of every other.
 func guard(mux *http.ServeMux) http.Handler {
-	slots, large := newShares(maxRequests), newTurns(maxLarge)
+	slots, large := newRoom(maxRequests), newTurns(maxLarge)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store") // A cached read could go backward.
-		release, ok := slots.take(clientAt(r.RemoteAddr), 1)
-		if !ok {
+		v := visitOf(r.Context())
+		v.seat = slots.enter(clientAt(r.RemoteAddr), v.evict)
+		if v.seat == nil {
 			unsure(errors.New("it is serving too many requests")).write(w)
 			return
 		}
-		defer release()
+		defer v.seat.leave()
 		if _, pattern := mux.Handler(r); pattern == "" {
 			noRoute(mux, r).write(w)
 			return
@@ -60,7 +61,7 @@ func guard(mux *http.ServeMux) http.Handler {
 			}
 			defer done()
 		}
-		if v := visitOf(r.Context()); r.Method == http.MethodPost && strings.HasPrefix(r.URL.Path, webhooksPath) {
+		if r.Method == http.MethodPost && strings.HasPrefix(r.URL.Path, webhooksPath) {
 			v.body, _ = io.ReadAll(io.LimitReader(r.Body, slack)) // A longer or a broken one is refused later.
 			r.Body = io.NopCloser(bytes.NewReader(v.body))
 		}

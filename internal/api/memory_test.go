@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/binary"
@@ -212,4 +213,35 @@ func TestAHeadOfManyShortLinesIsNotHeld(t *testing.T) {
 	if got := status(2000, 0); got != http.StatusBadRequest {
 		t.Errorf("a request with 2,000 headers got %d", got)
 	}
+}
+
+// An endless body says that it is being waited for, and never comes.
+type endless struct {
+	ctx     context.Context
+	awaited func()
+}
+
+func (e endless) Read([]byte) (int, error) {
+	e.awaited()
+	<-e.ctx.Done()
+	return 0, io.ErrUnexpectedEOF
+}
+
+func TestStrangersCannotTakeEverySlot(t *testing.T) {
+	n := newNetwork(t)
+	node := api.New(n.nodes[0].config, n.nodes[0])
+	var stalled sync.WaitGroup
+	t.Cleanup(stalled.Wait)
+	for i := range 8192 + 100 {
+		ctx, settled := context.WithCancel(t.Context())
+		r := httptest.NewRequest(http.MethodPost, "/v1/webhooks", endless{t.Context(), settled})
+		r.RemoteAddr, r.ContentLength = fmt.Sprintf("10.0.%d.%d:1", i/256, i%256), 10
+		r.Header.Set(client.HeaderApp, "anyone")
+		stalled.Go(func() {
+			defer settled()
+			node.ServeHTTP(httptest.NewRecorder(), r)
+		})
+		<-ctx.Done()
+	}
+	n.expect(n.serve(node), ask, `{"args":{}}`, http.StatusAccepted, "receipt")
 }

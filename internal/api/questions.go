@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -97,7 +98,11 @@ func (s *server) appeal(ctx context.Context, in *appealInput) (*client.Question,
 	if err := s.authenticateLetter(ctx, in.Credentials, l, "body.reason", in.Body.Reason, in.Body.Salt); err != nil {
 		return nil, err
 	}
-	if l.contract, err = s.contractOf(ctx, id); err != nil {
+	l.contract, err = s.contractOf(ctx, id)
+	if err != nil && asProblem(err).Status == http.StatusNotFound && l.from.secret == nil && visitOf(ctx).enrolled() {
+		_, err = s.submit(ctx, l.Request) // The question may yet be asked, so the log must note the refusal.
+		return nil, cmp.Or[error](err, unsure(errors.New("the question was asked meanwhile")))
+	} else if err != nil {
 		return nil, err
 	} else if err := s.requireParty(ctx, l.App, l.contract); err != nil {
 		return nil, err

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -167,4 +168,74 @@ func TestTheSameBodyIsTheSameQuestionUnderAnyToken(t *testing.T) {
 			t.Errorf("sending %d of one key and one body: %v", i+1, err)
 		}
 	}
+}
+
+// A question's id follows from its key, so an appeal can be sent before its question has been taken.
+func TestAnAppealOfNoQuestionStaysRefused(t *testing.T) {
+	n := newNetwork(t)
+	liar, sendAgain := n.eavesdropper()
+	if _, err := n.client().From(liar).Appeal(t.Context(), client.QuestionID("acme", "k"), "early", ""); client.StatusCode(err) != 404 {
+		t.Fatalf("control: %v", err)
+	}
+	n.runUntil(n.ask("k"), certificate.Accepted)
+	if status := sendAgain(); status != http.StatusNotFound {
+		t.Errorf("once an answer stands, the refused appeal gets %d", status)
+	}
+}
+
+// An erasure signs its contract, which a node can learn only from the question. So it cannot even carry this one.
+func TestAnErasureOfNoQuestionStaysRefused(t *testing.T) {
+	known.Bug(t, "D8")
+	n := newNetwork(t)
+	liar, sendAgain := n.eavesdropper()
+	if err := n.client().From(liar).Erase(t.Context(), "kessa", client.QuestionID("acme", "k")); client.StatusCode(err) != 404 {
+		t.Fatalf("control: %v", err)
+	}
+	n.ask("k")
+	if status := sendAgain(); status != http.StatusNotFound {
+		t.Errorf("once the question is asked, the refused erasure gets %d", status)
+	}
+}
+
+// A liar keeps an appeal, and its sender hears nothing. Another is heard, and the liar then carries the first.
+func TestAnAppealIsOnlyOfTheAnswerThatStood(t *testing.T) {
+	known.Bug(t, "D8")
+	n := newNetwork(t)
+	id := n.ask("k")
+	n.runUntil(id, certificate.Accepted)
+	withheld := record.Request{Kind: record.Appeal, App: "acme", Key: "first", Subject: id, Until: time.Now().Add(record.SignatureLife).UnixMilli()}
+	withheld.Sign(n.config.Network, n.key)
+	n.says = strings.Replace(answer, "53", "31", 1)
+	_, err := n.client().Appeal(t.Context(), id, "second", "")
+	check(t, err)
+	n.run(id, func(q *kernel.Open) bool { return !q.Disputed() })
+	n.expect(0, "GET /v1/questions/"+id, "", 200, `"hours":31`)
+	if _, refusal, _ := n.nodes[1].Submit(t.Context(), &withheld); refusal == nil {
+		t.Error("the payer has appealed the answer that it had just won")
+	}
+}
+
+// Only the salt could show that the words are the same, and an erasure must destroy it.
+func TestTheSameBodyIsTheSameQuestionAfterAnErasure(t *testing.T) {
+	known.Bug(t, "D21")
+	n := newNetwork(t)
+	c, ctx := n.client(), t.Context()
+	second, _, err := c.NewToken(ctx, "second", []string{"ask"}, time.Time{})
+	check(t, err)
+	q, err := c.Ask(ctx, "kessa", "k", nil, client.WithStatement("We lay at anchor."))
+	check(t, err)
+	check(t, c.Erase(ctx, "kessa", q.ID))
+	_, err = n.clientWith(second).Ask(ctx, "kessa", "k", nil, client.WithStatement("We lay at anchor."))
+	check(t, err)
+}
+
+// Whoever did as the usual 409 says would ask the same claim twice.
+func TestAClaimWhoseStatementWasErasedIsNotToldToUseANewKey(t *testing.T) {
+	n := newNetwork(t)
+	second, _, err := n.client().NewToken(t.Context(), "second", []string{"ask"}, time.Time{})
+	check(t, err)
+	const body = `{"args":{},"statement":"We lay at anchor."}`
+	n.expect(0, ask, body, 202, "receipt")
+	check(t, n.client().Erase(t.Context(), "kessa", client.QuestionID("acme", "k")))
+	n.expect(0, ask, body, 409, "a new key would send it twice", bearer(second))
 }

@@ -27,7 +27,7 @@ var errLongHead = errors.New("the request has too many headers")
 // It speaks only HTTP/1, in which a connection holds one request at a time.
 // With HTTP/2 it would hold hundreds, before and after any limit here had counted them.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, certFile, keyFile string) error {
-	door := door{Listener: listener, connections: newShares(maxConnections)}
+	door := door{Listener: listener, connections: newRoom(maxConnections)}
 	if certFile != "" || keyFile != "" {
 		certificate, err := tls.LoadX509KeyPair(certFile, keyFile)
 		if err != nil {
@@ -65,7 +65,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, cer
 // A door hangs up on a client that has its share of connections.
 type door struct {
 	net.Listener
-	connections *shares
+	connections *room
 	tls         *tls.Config // may be nil
 }
 
@@ -75,16 +75,18 @@ func (d door) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		release, ok := d.connections.take(clientAt(conn.RemoteAddr().String()), 1)
-		if !ok {
+		c := &connection{Conn: conn, hangUp: func() { conn.Close() }}
+		c.seat = d.connections.enter(clientAt(conn.RemoteAddr().String()), c.hangUp)
+		if c.seat == nil {
 			conn.Close()
 			continue
 		}
 		queueLittle(conn)
 		if d.tls != nil {
-			conn = tls.Server(conn, d.tls)
+			c.Conn = tls.Server(conn, d.tls)
 		}
-		return &connection{Conn: conn, in: bufio.NewReader(conn), release: release}, nil
+		c.in = bufio.NewReader(c.Conn)
+		return c, nil
 	}
 }
 
@@ -92,7 +94,8 @@ func (d door) Accept() (net.Conn, error) {
 type connection struct {
 	net.Conn
 	in        *bufio.Reader
-	release   func()
+	seat      *seat
+	hangUp    func() // at once, with no goodbye from TLS
 	headLines atomic.Int64
 }
 
@@ -123,6 +126,6 @@ func (c *connection) Read(p []byte) (int, error) {
 }
 
 func (c *connection) Close() error {
-	defer c.release()
+	defer c.seat.leave()
 	return c.Conn.Close()
 }

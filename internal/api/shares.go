@@ -19,9 +19,14 @@ func newShares(size int) *shares { return &shares{free: size, held: map[string]i
 
 // take gives a client n of the pool. Release may be called twice.
 func (s *shares) take(client string, n int) (release func(), ok bool) {
+	return s.takeCounting(client, n, 0)
+}
+
+// takeCounting is take for a caller that could free so much more. It must free what it is given.
+func (s *shares) takeCounting(client string, n, more int) (release func(), ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if n > s.free || s.held[client] >= 4*s.free {
+	if left := s.free + more; n > left || s.held[client] >= 4*left {
 		return nil, false
 	}
 	s.free -= n

@@ -127,8 +127,10 @@ func (s *server) texts(ctx context.Context, who *reader, id record.QuestionID) (
 	return list, nil
 }
 
-// firstSalt returns the salt with which a letter is one that was taken before, or nil. A salt
-// follows from the signer's secret, and the application may have signed with another of its keys.
+const otherWords = "it was used for this same request, with other words or with words that are no longer kept; that one stands, and a new key would send it twice"
+
+// firstSalt returns the salt with which a letter is one that was taken before, or nil if more than its text
+// differs. A salt follows from the signer's secret, and the application may have signed with another of its keys.
 func (s *server) firstSalt(ctx context.Context, l *letter) ([]byte, error) {
 	if l.Text == nil {
 		return nil, nil
@@ -148,6 +150,8 @@ func (s *server) firstSalt(ctx context.Context, l *letter) ([]byte, error) {
 		salt, err := s.cfg.Keeper.Recall(ctx, s.roster(l.contract), l.Request, l.text, first.Text)
 		if err != nil {
 			return nil, unsure(err)
+		} else if salt == nil {
+			return nil, refuse(http.StatusConflict, client.HeaderKey, otherWords).coded(client.CodeKeyReused)
 		}
 		return salt, nil
 	}

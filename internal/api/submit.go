@@ -108,8 +108,8 @@ func (s *server) vet(ctx context.Context, r *record.Request) error {
 	refusal := s.foretell(r)
 	switch {
 	case refusal == nil || unsettled(ctx, refusal):
-		return s.vetRepeat(r)
-	case r.Kind == record.Appeal && (refusal.Code == accounts.NotFound || refusal.Code == accounts.TooLate) && s.affords(r):
+		return s.vetRepeat(r, refusal)
+	case r.Kind == record.Appeal && (refusal.Code == accounts.NotFound || refusal.Code == accounts.TooLate) && s.affords(r, refusal):
 		// If this node is behind, the window is running. Finding out would
 		// take as long as letting the log decide.
 		return nil
@@ -121,7 +121,7 @@ func (s *server) vet(ctx context.Context, r *record.Request) error {
 	}
 	refusal = s.foretell(r)
 	if refusal == nil || unsettled(ctx, refusal) {
-		return s.vetRepeat(r)
+		return s.vetRepeat(r, refusal)
 	}
 	if refusal.Code == accounts.TooLate {
 		if receipt, err := s.takenEarlier(r); receipt != nil || err != nil {
@@ -131,8 +131,8 @@ func (s *server) vet(ctx context.Context, r *record.Request) error {
 	return refused(refusal)
 }
 
-func (s *server) vetRepeat(r *record.Request) error {
-	if !s.affords(r) {
+func (s *server) vetRepeat(r *record.Request, refusal *accounts.Refusal) error {
+	if !s.affords(r, refusal) {
 		return unsure(errRepeats)
 	}
 	return nil

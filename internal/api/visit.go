@@ -19,6 +19,7 @@ type visit struct {
 	server  *server
 	request *http.Request
 	cancel  context.CancelFunc // tells the handler that nobody is listening
+	seat    *seat              // among the requests in progress
 	body    []byte             // only of a call about a webhook, whose signature covers it
 	caller  identity           // once that is proved
 	reading bool               // the reply is for the caller's key alone
@@ -36,8 +37,30 @@ func visitOf(ctx context.Context) *visit { return ctx.Value(visitKey{}).(*visit)
 
 // note records who made the request. A batch's rows all say the same, while the earlier ones are under way and read it.
 func (v *visit) note(who identity) {
-	if v.caller.app == "" {
-		v.caller = who
+	if v.caller.app != "" {
+		return
+	}
+	v.caller = who
+	if !v.enrolled() {
+		return
+	}
+	v.seat.keep()
+	if c := v.connection(); c != nil {
+		c.seat.keep()
+	}
+}
+
+// connection is nil unless the request came by way of [Serve].
+func (v *visit) connection() *connection {
+	c, _ := v.request.Context().Value(connectionKey{}).(*connection)
+	return c
+}
+
+// evict ends a stranger's request, whatever it is waiting for.
+func (v *visit) evict() {
+	v.cancel()
+	if c := v.connection(); c != nil {
+		c.hangUp()
 	}
 }
 

@@ -23,11 +23,18 @@ const wasteGrace = accounts.WasteGrace * 3 / 4
 
 var errRepeats = errors.New("it has lately carried too many repeats")
 
-// affords reports whether this node may carry a request, and counts it if it is not new.
-func (s *server) affords(r *record.Request) bool {
-	var debtor string
+// affords reports whether this node may carry a request, and counts it if it is not new. The refusal is what was foretold, or nil.
+func (s *server) affords(r *record.Request, refusal *accounts.Refusal) bool {
 	var debt time.Duration
-	s.backend.Read(func(h *hall.Hall) { debtor, debt = h.Waste(r) })
+	if refusal != nil && refusal.Unsettled {
+		debt = refusal.Debt
+	} else {
+		s.backend.Read(func(h *hall.Hall) { debt = h.Waste(r) })
+	}
+	debtor := r.App
+	if record.HolderKey(r.App) != nil {
+		debtor = "" // all holders
+	}
 	return debt == 0 || s.waste.charge(debtor, debt, time.Now())
 }
 

@@ -5,9 +5,13 @@
 package api_test
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // The hall stops hearing a node that carries too much to no effect, and then drops new appeals with the rest.
@@ -20,6 +24,25 @@ func TestANodeCarriesNoMoreRepeatsThanTheHallWillHear(t *testing.T) {
 			n.expect(0, "POST /v1/contracts/kessa/cancellations", "{}", http.StatusAccepted, "receipt")
 			return
 		}
+	}
+	t.Error("it carried them all")
+}
+
+// What is found wrong only by parsing it goes on the log too, to be refused for good.
+func TestANodeCarriesNoMoreRefusalsThanTheHallWillHear(t *testing.T) {
+	n := newNetwork(t)
+	body := `{"params":{"no":[` + strings.Repeat("1e100,", 5000) + "1]}}"
+	for i := range 400 {
+		r := record.Request{Kind: record.Amend, App: "acme", Key: fmt.Sprint(i), Subject: "kessa", Body: []byte(body), Until: time.Now().Add(time.Minute).UnixMilli()}
+		r.Sign(n.config.Network, n.key)
+		response, text := n.curl(0, "POST /v1/contracts/kessa/amendments", body, "Idempotency-Key: "+r.Key,
+			"Tallyhall-App: acme", fmt.Sprintf("Tallyhall-Signature: %x", r.Signature), fmt.Sprint("Tallyhall-Until: ", r.Until))
+		if response.StatusCode == http.StatusUnprocessableEntity {
+			continue
+		} else if !strings.Contains(text, "too many repeats") {
+			t.Errorf("after %d, the node was not the one to stop: %s", i, text)
+		}
+		return
 	}
 	t.Error("it carried them all")
 }

@@ -131,8 +131,8 @@ func (h *Hall) VetApart(r *record.Request) (finish func(locked func(look func())
 	return h.books.VetApart(r, intake{h})
 }
 
-// Waste returns what a validator would owe for carrying a request that is not new, and in whose name.
-func (h *Hall) Waste(r *record.Request) (debtor string, debt time.Duration) {
+// Waste returns what a validator would owe for carrying a request that is not new.
+func (h *Hall) Waste(r *record.Request) time.Duration {
 	return h.books.Waste(r, intake{h})
 }
 

@@ -12,4 +12,4 @@ The same mistake was in a request's head: its limit was in bytes, and a header o
 
 **Cost.** A client needs a connection for each request in progress. Plain HTTP sent to a TLS port is hung up on, where it used to get a hint.
 
-**Left.** Connections are bounded by count, at 16,384, and each has its buffers. Strangers at several addresses can still take them all.
+**Left.** Connections are bounded by count, at 16,384, and each has its buffers. That strangers at several addresses could take them all is [D33](D33-strangers-take-every-seat.md).

@@ -14,3 +14,11 @@ The TypeScript and Python tests send a claim again under another key, but not an
 **Cost.** Each appeal leaves a row on the shelf. Problems have a new field.
 
 **Left.** Once a text has been erased its salt is gone, as it must be, so the same words under another key get 409. Nothing is asked or filed twice.
+No fix is possible at a node: whatever could tell the same words from others would also let its holder test guesses at what was erased. `TestTheSameBodyIsTheSameQuestionAfterAnErasure` is marked as expected to fail.
+
+## Found in attacking the fix
+
+That 409 said "use a new key", which would have asked the claim twice. It now says that the first request stands (`TestAClaimWhoseStatementWasErasedIsNotToldToUseANewKey`).
+
+The same words also got 409 while only a past keeper or a stand-in had them, since only the first keepers to answer were heard. The node now asks the others too, for up to two seconds,
+which is what other words may wait for their 409 (`TestAFirstSaltIsRecalledFromAPastKeeper`).

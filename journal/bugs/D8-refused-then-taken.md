@@ -27,3 +27,21 @@ Each revocation leaves a row on the shelf.
 
 **Left.** A 401, a 402, a 429 and silence are not final until the signature expires. Nor is a refusal of a holder whose policy does not exist yet, since anyone can be a holder and would then have room on the log.
 A node that is sent a bearer token signs for itself, and its refusals are not noted.
+
+## Found in attacking the fix
+
+Two refusals were still not true, and are fixed.
+
+- An appeal of a question that did not exist yet got its 404 without the log, and was taken once that question had an answer. An application's now goes to the log like any other (`TestAnAppealOfNoQuestionStaysRefused`).
+- A node repeated a remembered refusal even when the request had since been taken under a newer signature. It now gives the receipt (`TestARefusalIsNotToldOfWhatHasSinceBeenTaken`).
+
+The fix also brought [D30](D30-thief-prevents-revocation.md), [D31](D31-spent-signature-for-free.md) and [D32](D32-refusals-words-on-the-shelf.md).
+
+Three cases are open, each for the life of one signature, and each has a test that is marked as expected to fail. None has had a fix written.
+
+- A holder's request that is refused because its policy or its question does not exist yet (`TestAHoldersRefusalHoldsBeforeItsPolicyIsMade`).
+  To remember those would let any stranger use up the ration that true holders share. They would need a ration of their own, chosen before the signature is checked.
+- An erasure that gets 404 because its question does not exist yet (`TestAnErasureOfNoQuestionStaysRefused`). It signs its contract, which a node learns only from the question,
+  so the node can neither check nor carry it. The request would have to send its contract.
+- An appeal that got no reply, and whose sender then appealed under another key, can be carried against the answer that the second one won (`TestAnAppealIsOnlyOfTheAnswerThatStood`).
+  It would have to sign the answer that it is against, in all three SDKs. Sending it again under the same key, as the guide says, is safe.

@@ -260,3 +260,18 @@ func TestJunkAboutAQuestionHidesNoStatement(t *testing.T) {
 		t.Error("the statement was not found")
 	}
 }
+
+// Those who have just been named have yet to be given the text.
+func TestAFirstSaltIsRecalledFromAPastKeeper(t *testing.T) {
+	n := newNetwork(t)
+	r, first := letter(0)
+	if err := n.keepers[5].Keep(t.Context(), Roster{Named: 1, Order: []record.Validator{4}}, r, first); err != nil {
+		t.Fatal(err)
+	}
+	again := record.Text{Salt: bytes.Repeat([]byte{1}, record.SaltSize), Words: first.Words}
+	r.Text = again.Hash()
+	salt, err := n.keepers[5].Recall(t.Context(), Roster{Named: 2, Order: []record.Validator{0, 3, 1, 4}}, r, again, first.Hash())
+	if !bytes.Equal(salt, first.Salt) {
+		t.Errorf("the same words were taken for others: %v", err)
+	}
+}

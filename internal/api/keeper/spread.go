@@ -89,18 +89,26 @@ func (k *Keeper) Find(ctx context.Context, roster Roster, id record.QuestionID, 
 }
 
 // Recall returns the salt that gave a text's words this hash when the same request was
-// first signed, or nil if they were other words. An error means that too few keepers answered.
+// first signed, or nil if nobody has those words. After the keepers it asks the others for a while,
+// since a past keeper or a stand-in may have the only copy. An error means that too few answered.
 func (k *Keeper) Recall(ctx context.Context, roster Roster, r *record.Request, text record.Text, hash []byte) (salt []byte, _ error) {
+	ctx, enough := context.WithCancel(ctx)
+	defer enough()
 	answers := 0
-	done := k.poll(ctx, roster, message{Request: r, Text: text, Hashes: [][]byte{hash}}, func(texts []record.Text) (wanted int) {
+	k.poll(ctx, roster, message{Request: r, Text: text, Hashes: [][]byte{hash}}, func(texts []record.Text) (wanted int) {
 		if len(texts) > 0 && texts[0].Words == text.Words && bytes.Equal(texts[0].Hash(), hash) {
 			salt = texts[0].Salt
 			return 0
 		}
 		answers++
-		return roster.Named - answers
+		if answers == roster.Named {
+			time.AfterFunc(patience, enough)
+		} else if answers < roster.Named {
+			return roster.Named - answers
+		}
+		return searchWidth
 	})
-	if !done {
+	if salt == nil && answers < roster.Named {
 		return nil, errors.New("too few keepers have answered")
 	}
 	return salt, nil

@@ -1,0 +1,60 @@
+package api
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"testing"
+)
+
+func TestAnApplicationGetsItsShareOfARoomThatStrangersFill(t *testing.T) {
+	r, kept := newRoom(100), 0
+	var seats []*seat
+	for i := range 300 {
+		if s := r.enter(fmt.Sprint("stranger ", i), func() {}); s != nil {
+			seats = append(seats, s)
+		}
+	}
+	for ; kept < 100; kept++ {
+		s := r.enter("application", func() { t.Error("an application was evicted") })
+		if s == nil {
+			break
+		}
+		s.keep()
+		seats = append(seats, s, r.enter(fmt.Sprint("newcomer ", kept), func() {}))
+	}
+	if kept != 80 || r.shares.free != 0 {
+		t.Errorf("the application got %d seats of 100, and %d are free", kept, r.shares.free)
+	}
+	for _, s := range seats {
+		s.leave()
+	}
+	if r.shares.free != 100 || r.evictable != 0 || len(r.strangers) != 0 {
+		t.Errorf("in the end %d are free, and %d listed at %d addresses", r.shares.free, r.evictable, len(r.strangers))
+	}
+}
+
+// A caller is a listener at which one connection waits, from an address.
+type caller struct {
+	net.Conn
+	from net.IP
+}
+
+func (c caller) Accept() (net.Conn, error) { return c, nil }
+func (c caller) Addr() net.Addr            { return nil }
+func (c caller) RemoteAddr() net.Addr      { return &net.TCPAddr{IP: c.from} }
+
+func TestADoorHangsUpOnAStrangerToLetANewcomerIn(t *testing.T) {
+	d := door{connections: newRoom(1)}
+	dial := func(from byte) net.Conn {
+		near, far := net.Pipe()
+		d.Listener = caller{far, net.IPv4(192, 0, 2, from)}
+		_, _ = d.Accept() // A caller has no errors.
+		return near
+	}
+	stranger := dial(1)
+	defer dial(2).Close()
+	if _, err := stranger.Read(make([]byte, 1)); err != io.EOF {
+		t.Errorf("the stranger reads %v", err)
+	}
+}
