@@ -125,7 +125,7 @@ func (v *visit) scheduleOf(wanted *record.Schedule, template *Template, terms *c
 	if json.Compact(&compact, wanted.Args) == nil {
 		s.Args = compact.Bytes()
 	}
-	v.work += template.parsed.Work.Question + 4*shelfWork + time.Duration(contract.Weight(s.Args))*byteWork
+	v.work += template.parsed.Work.Question + 2*shelfWork + time.Duration(contract.Weight(s.Args))*byteWork
 	var subject contract.Subject
 	asCase, err := contract.Cover{{Terms: terms}}.Ask(s.Args, anyDay)
 	if err == nil {

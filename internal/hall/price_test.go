@@ -38,6 +38,9 @@ func (n *insurance) pricedBlock(requests ...record.Request) (took, price time.Du
 	n.pass(5 * time.Second) // so that no earlier debt is left
 	n.say(0, 0, record.Records{Requests: requests})
 	effects, took := n.timedBlock()
+	if refusal := effects.Replies[0].Refusal; refusal != nil {
+		n.test.Fatal(refusal)
+	}
 	account := n.hall.Books().Accounts["payer"]
 	return took, max(account.Asking-effects.Now.Clock, 0)/2 + max(account.Building-effects.Now.Clock, 0)/4
 }

@@ -17,4 +17,10 @@ An appeal's patience counts from its turn, and shares of undetermined claims lea
 
 **Cost.** There are 429s where there were none. In simulation at 40 validators, `peak`, `outage`, `brownout` and `faults` still refuse nothing, and `overload` refuses 23% for 22%.
 
-**Left.** A burst into a network that has had no queue still gets in whole, up to `most_live`, since nothing yet shows what the models can do. It is answered late, and is given up if the models' queue outlasts the patience by minutes.
+**The review's runs, again.** Twelve starved validators refused 32% and lost no clear claim, with 1.1 GB at most. Of two runs before the last fixes, one lost a single clear claim, whose reason was not kept.
+With five of sixteen starved, none ran out of patience, though 0.15% of the clear claims got no answer otherwise, with 0.8 GB; an earlier try on a machine
+with a load of over 200 lost ten so, before [V6](V6-behind-is-not-offline.md) was fixed. In simulation, the overload with 384 slots refused 46% and lost none.
+
+**Still open.** A burst into a network that has had no queue gets in whole, up to `most_live`, since nothing yet shows what the models can do. It is answered late, and is given up if the models' queue outlasts the patience by minutes.
+Of 1,000 fresh random scenarios under the stricter checks, three had questions open when their drain ended (720348, 720860 and 720874), and none failed otherwise. With a longer drain all three ended, with no violation.
+`TestABurstIntoAnIdleNetworkIsRefusedOrEndsInTime` is the first, and is expected to fail. A cure would have validators report what their models can do.

@@ -11,4 +11,6 @@ That let liars who say that they are slow keep a seat that had stopped from bein
 
 **Tests.** `TestSlowSeatsAreLetFinish` and `TestSeatsThatStoppedAreCalledAgainBeforeAFaultIsBlamed`, in `internal/hall`.
 
+On 19 real validators with no faults, for two minutes, the outside check found every question ended, and its two claims with slow pages answered.
+
 **Cost.** A hearing whose sites are slow keeps its place among its own application's for longer. Liars who say that they are slow can keep one in memory for those minutes.
