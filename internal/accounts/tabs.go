@@ -52,6 +52,11 @@ func (c *Contract) tabOf(revision int) int {
 	return revision
 }
 
+func (c *Contract) tab(revision int, terms *contract.Terms) contract.Tab {
+	r := &c.History[c.tabOf(revision)]
+	return contract.Tab{Terms: terms, State: r.State, Withheld: r.Withheld}
+}
+
 // tabs returns the revisions that hold a state in the same period as one, in order.
 func (c *Contract) tabs(revision int) []int {
 	first := c.tabOf(revision)
@@ -72,22 +77,21 @@ func (c *Contract) State(revision int) []byte { return c.History[slices.Max(c.ta
 
 // settle pays what is due under a ruling, and reports whether the contract, which must be the caller's own copy, has changed.
 func (c *Contract) settle(asCase *contract.Case, ruling contract.Ruling, answer contract.Answer, due int64) (paid int64, changed bool, err error) {
-	own, state := ruling.Terms, c.History[c.tabOf(ruling.Terms)].State
+	own := ruling.Terms
 	for c.History[own].State == nil && (asCase.Template().Sole() || asCase.Terms(own).SameLimits(asCase.Terms(c.parent(own)))) {
 		own = c.parent(own)
 	}
-	holders := []int{own}
-	var later []contract.Tab
+	holders, tabs := []int{own}, []contract.Tab{c.tab(own, asCase.Terms(ruling.Terms))}
 	for _, i := range c.tabs(own) {
 		if i > own {
 			terms, _ := asCase.Template().Rebind(c.Params(i)) // they were bound when it was made
-			holders, later = append(holders, i), append(later, contract.Tab{Terms: terms, State: c.History[i].State})
+			holders, tabs = append(holders, i), append(tabs, c.tab(i, terms))
 		}
 	}
-	next, paid, err := asCase.SettleTabs(ruling, answer, due, state, later)
-	for i, holder := range holders[:len(next)] {
-		if !bytes.Equal(c.History[c.tabOf(holder)].State, next[i]) {
-			c.History[holder].State, changed = next[i], true
+	next, paid, err := asCase.SettleTabs(ruling, answer, due, tabs)
+	for i, tab := range next {
+		if r := &c.History[holders[i]]; !bytes.Equal(tab.State, tabs[i].State) || tab.Withheld != tabs[i].Withheld {
+			r.State, r.Withheld, changed = tab.State, tab.Withheld, true
 		}
 	}
 	return paid, changed, err

@@ -10,8 +10,9 @@ import (
 // A Tab is a policy's state as one version of its terms sees it: after the
 // incidents that began under those terms, or under earlier ones of the same period.
 type Tab struct {
-	Terms *Terms
-	State []byte
+	Terms    *Terms
+	State    []byte
+	Withheld int64 // what those incidents were due, and its terms did not pay
 }
 
 // SameLimits reports whether two versions of a policy's terms differ in nothing that settle.pay reads.
@@ -29,19 +30,18 @@ func (c *Case) Settle(state []byte, a Answer, award int64) (next []byte, paid in
 	if err != nil {
 		return nil, 0, err
 	}
-	states, paid, err := c.SettleTabs(ruling, a, award, state, nil)
+	tabs, paid, err := c.SettleTabs(ruling, a, award, []Tab{{Terms: c.Terms(ruling.Terms), State: state}})
 	if err != nil {
 		return nil, 0, err
 	}
-	return states[0], paid, nil
+	return tabs[0].State, paid, nil
 }
 
-// SettleTabs applies a final outcome to the state of the terms that its ruling names, and to the tabs of the period's
-// later terms. award is what is still due. It returns their next states, in that order, and what is
+// SettleTabs applies a final outcome to the tab of the terms that its ruling names, which is the first, and to those of the period's
+// later terms. award is what is still due. It returns the next tabs, and what is
 // paid, which is never more. An answer that is inconclusive or not covered pays and changes nothing.
-func (c *Case) SettleTabs(ruling Ruling, a Answer, award int64, state []byte, later []Tab) (next [][]byte, paid int64, err error) {
+func (c *Case) SettleTabs(ruling Ruling, a Answer, award int64, tabs []Tab) (next []Tab, paid int64, err error) {
 	t := c.template
-	tabs := append([]Tab{{c.cover[ruling.Terms].Terms, state}}, later...)
 	var reading *object
 	if ruling.Notes(EarlierTerms) {
 		_, reading, _ = c.ruleEarlier(ruling.Terms, a) // the ruling has noted any failure
@@ -53,21 +53,25 @@ func (c *Case) SettleTabs(ruling Ruling, a Answer, award int64, state []byte, la
 	}
 	scopes := make([]*scope, len(tabs))
 	for i, tab := range tabs {
-		next = append(next, slices.Clone(tab.State))
 		scopes[i] = &scope{terms: tab.Terms, question: c, answer: reading, award: types.Int(award)}
 		if scopes[i].state, err = decode(t.state, tab.State, MaxState); err != nil {
 			return nil, 0, err
 		}
 	}
 	if reading == nil {
-		return next, 0, nil
+		return tabs, 0, nil
 	}
-	paid, rooms, err := t.payable(scopes, award)
+	paid, plain, rooms, err := t.payable(scopes, award)
 	if err != nil {
 		return nil, 0, err
 	}
+	// Later incidents may have borne a deductible, which this one need not bear again. It gains no more than they lost.
+	relief := max(min(plain-paid, tabs[len(tabs)-1].Withheld-tabs[0].Withheld), 0)
+	next, paid = slices.Clone(tabs), paid+relief
+	next[0].Withheld += relief
 	for i, s := range scopes {
-		if next[i], err = advance(s.state, t.update, s.under(rooms[i], types.Int(paid))); err != nil {
+		next[i].Withheld += award - paid
+		if next[i].State, err = advance(s.state, t.update, s.under(rooms[i], types.Int(paid))); err != nil {
 			return nil, 0, err
 		}
 	}
@@ -82,13 +86,13 @@ func (s *scope) under(terms *Terms, paid types.Int) *scope {
 // payable returns what an incident is paid, given a scope for each tab from its own on. Every tab
 // must have room for that, under its own limit or an earlier one of these, whose terms are returned too.
 // So what was paid under a raised limit is not held against the incident, and nor does it gain by that limit.
-func (t *Template) payable(tabs []*scope, award int64) (paid int64, rooms []*Terms, err error) {
+// plain is what its own terms alone would pay, on the state of the whole period.
+func (t *Template) payable(tabs []*scope, award int64) (paid, plain int64, rooms []*Terms, err error) {
 	paid = award
-	var plain int64 // by its own terms alone, on the whole period; a deductible can make that more
 	for i, tab := range tabs {
 		plain, err = t.payIn(tab.under(tabs[0].terms, 0), award)
 		if err != nil && i == 0 { // A later tab may be over its limit, which its terms need not have foreseen.
-			return 0, nil, err
+			return 0, 0, nil, err
 		}
 		most, room := plain, tabs[0].terms
 		for _, later := range tabs[1 : i+1] {
@@ -99,7 +103,7 @@ func (t *Template) payable(tabs []*scope, award int64) (paid int64, rooms []*Ter
 		}
 		paid, rooms = min(paid, most), append(rooms, room)
 	}
-	return max(paid, plain), rooms, nil
+	return paid, plain, rooms, nil
 }
 
 func (t *Template) payIn(s *scope, award int64) (int64, error) {

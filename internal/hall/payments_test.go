@@ -431,3 +431,29 @@ func TestARenewalReopensAMarket(t *testing.T) {
 		})
 	}
 }
+
+// The first so much of a period's losses is not paid. Claiming a later closure first must neither avoid that, nor have it borne twice.
+func TestALoweredDeductibleReachesBackward(t *testing.T) {
+	source := strings.NewReplacer(
+		"params: {", "params: {deductible: int, ",
+		"state: {paid_so_far: {", "state: {losses: {type: int, initial: 0}, paid_so_far: {",
+		"math.least(award,", "math.least(math.greatest(award - math.greatest(params.deductible - state.losses, 0), 0),",
+		"state: {paid_so_far: state", "state: {losses: state.losses + award, paid_so_far: state",
+	).Replace(ledgerByIncident)
+	for _, change := range []string{`{"deductible":0}`, `{"deductible":2000}`, `{"cover":99000}`} {
+		for _, days := range [][]time.Duration{{1, 5, 20}, {20, 1, 5}, {5, 20, 1}} {
+			l := newLedgerHall(t, 4)
+			l.must("payer", record.Publish, "", source)
+			l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":50000,"deductible":5000}`, "")
+			l.skipTo(10 * ledgerDay)
+			l.must("payer", record.Amend, "p", `{"params":`+change+`}`)
+			l.skipTo(40 * ledgerDay)
+			for _, day := range days {
+				l.claim("p", ledgerLasted(day*ledgerDay, 200))
+			}
+			if l.paidOn("p") != 7000 {
+				t.Errorf("after %s, claims on the days %d were paid %d, want 7000", change, days, l.paidOn("p"))
+			}
+		}
+	}
+}

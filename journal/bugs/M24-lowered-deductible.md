@@ -1,0 +1,16 @@
+# M24: a lowered deductible reached backward
+
+**How it showed.** A policy left the first 5,000 of its losses unpaid, and that was amended to 0. Two closures before the change and one after were worth 4,000 each. Claimed in order they were paid 7,000.
+With the last claimed first, they were paid 11,000.
+
+**Cause.** So that a deductible is not borne twice, an earlier incident got at least what its own terms give on the state of the whole period ([Y7](Y7-raised-limit.md)). That state counted the
+later loss toward the deductible, though it had been paid in full.
+
+**Fix.** Each state also keeps what was due and not paid. An earlier incident gains from the whole period's state no more than later ones have lost.
+
+**Test.** `TestALoweredDeductibleReachesBackward`.
+
+**Cost.** A policy's revision has one more number, which changes its format.
+
+**Left.** After a deductible is raised, the total still depends on the order of claims. In the same example, raised to 9,000, it was 4,000, 6,000 or 7,000. A final result is never paid again, and no
+claim is paid more than its award, so a later incident that was settled first cannot always be made up for. Each is paid what the template says on the state that it meets.
