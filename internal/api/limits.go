@@ -32,17 +32,18 @@ var errNoTurn = errors.New("it is busy with other large requests")
 // guard bounds the requests in progress, turns anonymous writes away unread,
 // and gives the mux's own errors the form of every other.
 func guard(mux *http.ServeMux) http.Handler {
-	slots, large := newRoom(maxRequests), newTurns(maxLarge)
+	slots, large := newRoom(maxRequests), newLargeTurns()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store") // A cached read could go backward.
 		v := visitOf(r.Context())
-		v.seat = slots.enter(clientAt(r.RemoteAddr), v.evict)
-		if v.seat == nil {
+		slot := slots.enter(clientAt(r.RemoteAddr), v.evict)
+		if slot == nil {
 			unsure(errors.New("it is serving too many requests")).write(w)
 			return
 		}
-		defer v.seat.leave()
+		defer slot.leave()
+		v.seats = append(v.seats, slot)
 		if _, pattern := mux.Handler(r); pattern == "" {
 			noRoute(mux, r).write(w)
 			return
@@ -54,7 +55,7 @@ func guard(mux *http.ServeMux) http.Handler {
 		// A signature covers the body, so a stranger can have any body decoded.
 		// Even a short batch is hundreds of requests.
 		if r.Method == http.MethodPost && (r.ContentLength < 0 || r.ContentLength > smallBody || r.URL.Path == batchPath) {
-			done, err := takeTurn(r.Context(), large)
+			done, err := large.take(r.Context())
 			if err != nil {
 				unsure(errNoTurn).write(w)
 				return

@@ -245,3 +245,23 @@ func TestStrangersCannotTakeEverySlot(t *testing.T) {
 	}
 	n.expect(n.serve(node), ask, `{"args":{}}`, http.StatusAccepted, "receipt")
 }
+
+func TestStrangersCannotTakeEveryTurnForABatch(t *testing.T) {
+	n := newNetwork(t)
+	node := api.New(n.nodes[0].config, n.nodes[0])
+	var stalled sync.WaitGroup
+	t.Cleanup(stalled.Wait)
+	for i := range 16 {
+		connected, hangUp := context.WithCancel(t.Context())
+		ctx, settled := context.WithCancel(t.Context())
+		r := httptest.NewRequest(http.MethodPost, "/v1/questions", endless{connected, settled})
+		r.RemoteAddr = fmt.Sprintf("10.0.0.%d:1", i%2)
+		r.Header.Set(client.HeaderApp, "anyone")
+		stalled.Go(func() {
+			defer settled()
+			node.ServeHTTP(httptest.NewRecorder(), api.WithConnection(r, hangUp))
+		})
+		<-ctx.Done()
+	}
+	n.expect(n.serve(node), "POST /v1/questions", `{"questions":[{"contract":"kessa","key":"k","args":{}}]}`, http.StatusOK, "receipt")
+}

@@ -3,6 +3,7 @@ package api
 import (
 	"container/list"
 	"sync"
+	"time"
 )
 
 // A room is [shares] of connections or of requests, which are taken before anyone has proved who it is.
@@ -20,6 +21,7 @@ type room struct {
 type seat struct {
 	room           *room
 	client         string
+	since          time.Time
 	release, evict func()
 	listed         *list.Element // nil unless it is a stranger's
 }
@@ -45,14 +47,21 @@ func (r *room) enter(client string, evict func()) *seat {
 		if release, ok = r.shares.takeCounting(client, 1, r.evictable-own.Len()); !ok {
 			return nil
 		}
-		victim.unlist()
-		victim.release()
-		victim.evict()
+		victim.vacate()
 	}
-	s := &seat{room: r, client: client, release: release, evict: evict}
+	s := &seat{room: r, client: client, since: time.Now(), release: release, evict: evict}
 	s.listed, r.strangers[client] = own.PushBack(s), own
 	r.evictable++
 	return s
+}
+
+// makeWay evicts a stranger for a client that waits outside, if that one has sat so long, and its address has more than the client.
+func (r *room) makeWay(client string, after time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if victim := r.oldestOfMost(r.shares.heldBy(client)); victim != nil && time.Since(victim.since) >= after {
+		victim.vacate()
+	}
 }
 
 // oldestOfMost returns nil unless some address has more than so many strangers.
@@ -76,6 +85,12 @@ func (s *seat) keep() {
 func (s *seat) leave() {
 	s.keep()
 	s.release()
+}
+
+func (s *seat) vacate() {
+	s.unlist()
+	s.release()
+	s.evict()
 }
 
 func (s *seat) unlist() {

@@ -1,9 +1,11 @@
 package api
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"testing"
 )
 
@@ -57,4 +59,9 @@ func TestADoorHangsUpOnAStrangerToLetANewcomerIn(t *testing.T) {
 	if _, err := stranger.Read(make([]byte, 1)); err != io.EOF {
 		t.Errorf("the stranger reads %v", err)
 	}
+}
+
+// WithConnection makes a request look as if it had come by way of [Serve].
+func WithConnection(r *http.Request, hangUp func()) *http.Request {
+	return r.WithContext(context.WithValue(r.Context(), connectionKey{}, &connection{hangUp: hangUp}))
 }

@@ -41,6 +41,12 @@ func (s *shares) takeCounting(client string, n, more int) (release func(), ok bo
 	}), true
 }
 
+func (s *shares) heldBy(client string) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.held[client]
+}
+
 // pools keep three quarters of something for enrolled applications. Addresses
 // are cheap, so strangers could otherwise take all of it.
 type pools struct{ enrolled, strangers *shares }

@@ -19,7 +19,7 @@ type visit struct {
 	server  *server
 	request *http.Request
 	cancel  context.CancelFunc // tells the handler that nobody is listening
-	seat    *seat              // among the requests in progress
+	seats   []*seat            // that it holds, besides its connection's
 	body    []byte             // only of a call about a webhook, whose signature covers it
 	caller  identity           // once that is proved
 	reading bool               // the reply is for the caller's key alone
@@ -44,7 +44,9 @@ func (v *visit) note(who identity) {
 	if !v.enrolled() {
 		return
 	}
-	v.seat.keep()
+	for _, seat := range v.seats {
+		seat.keep()
+	}
 	if c := v.connection(); c != nil {
 		c.seat.keep()
 	}
