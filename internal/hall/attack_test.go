@@ -499,7 +499,7 @@ func TestACorrectionBetweenTwoCallsIsReadAgain(t *testing.T) {
 }
 
 // With a predicate, the median tries only 16 answers. Liars who fill those cost seats, and not the claim. This passes.
-func TestControlLiarsWhoFillTheMediansTriesCostOnlySeats(t *testing.T) {
+func TestLiarsWhoFillTheMediansTriesCostOnlySeats(t *testing.T) {
 	l := newLedgerHall(t, 100, func(cfg *hall.Config) { cfg.Steering.BenchShare = 0 })
 	l.must("payer", record.Publish, "", fmt.Sprintf(template, "named", ", ship: text", `, ship: {predicate: 'proposed.startsWith("MV") == own.startsWith("MV") && (own.startsWith("MV") || proposed == own)'}`, everyTime))
 	l.create("named", "p", `{"threshold":48}`, "")

@@ -7,8 +7,8 @@ import (
 	"github.com/tallyhall/tallyhall/internal/ballot"
 )
 
-// agrChance deals the seats one by one, and returns the chance that liars and slips reach some bar. It shares nothing with odds.go.
-func agrChance(l ballot.Ladder, validators, last int, slip float64) (reached float64) {
+// dealtChance deals the seats one by one, and returns the chance that liars and slips reach some bar. It shares nothing with odds.go.
+func dealtChance(l ballot.Ladder, validators, last int, slip float64) (reached float64) {
 	liars, pool := ballot.Liars(validators), validators-last
 	bars := map[int]int{}
 	for _, r := range l {
@@ -55,20 +55,20 @@ func agrLadders(validators, last, nines int) *ballot.Ladders {
 }
 
 // This passes. It is the control: for one hearing, the ladders and PROTOCOL.md's figures are right.
-func TestControlTheOddsOfOneHearing(t *testing.T) {
+func TestTheOddsOfOneHearing(t *testing.T) {
 	for _, n := range []int{7, 16, 40, 100, 250, 400} {
 		worstPlain, worstSure := 0.0, 0.0
 		for last := 0; last <= ballot.Liars(n); last += max(1, (ballot.Liars(n)-last)/8) {
 			l := agrLadders(n, last, 9)
-			plain, sure := agrChance(l.Plain, n, last, 0.05), agrChance(l.Sure, n, last, 0.05)
+			plain, sure := dealtChance(l.Plain, n, last, 0.05), dealtChance(l.Sure, n, last, 0.05)
 			if plain > l.PlainRisk*1.000001 || sure > l.SureRisk*1.000001 || plain > 0.02 || n >= 100 && sure > 1e-9 {
 				t.Errorf("%d validators, %d last: %g and %g, where the ladders say %g and %g", n, last, plain, sure, l.PlainRisk, l.SureRisk)
 			}
 			worstPlain, worstSure = math.Max(worstPlain, plain), math.Max(worstSure, sure)
 		}
 		l := agrLadders(n, 0, 9)
-		short := agrChance(ballot.Ladder{{Seats: n, Bar: n - l.Sure.Top().Bar + 1}}, n, 0, 0.025)
+		short := dealtChance(ballot.Ladder{{Seats: n, Bar: n - l.Sure.Top().Bar + 1}}, n, 0, 0.025)
 		t.Logf("%3d: false payout %.3g (worst %.3g), wrong no %.4f (worst %.4f), short %.3g, split %.3g, repeat %.3g", n,
-			agrChance(l.Sure, n, 0, 0.05), worstSure, agrChance(l.Plain, n, 0, 0.05), worstPlain, short, agrChance(l.Split, n, 0, 0.025), agrChance(agrLadders(n, 0, 12).Sure, n, 0, 0.05))
+			dealtChance(l.Sure, n, 0, 0.05), worstSure, dealtChance(l.Plain, n, 0, 0.05), worstPlain, short, dealtChance(l.Split, n, 0, 0.025), dealtChance(agrLadders(n, 0, 12).Sure, n, 0, 0.05))
 	}
 }

@@ -26,11 +26,11 @@ import (
 )
 
 var (
-	ledgerFrom  = flag.Int("ledger.from", 0, "the first seed of the test of restarts")
-	ledgerSeeds = flag.Int("ledger.n", 3, "how many logs the test of restarts tries")
+	restartsFrom  = flag.Int("restarts.from", 0, "the first seed of the test of restarts")
+	restartsSeeds = flag.Int("restarts.n", 3, "how many logs the test of restarts tries")
 )
 
-const ledgerTemplate = `
+const restartsTemplate = `
 name: %s
 about: For tests.
 params: {threshold: int, payout: int, cover: int, place: slug}
@@ -48,18 +48,18 @@ settle:
 %s
 `
 
-// A ledgerNode follows the log on a disk of its own, saves only some checkpoints, and loses power now and then.
-type ledgerNode struct {
+// A fragileNode follows the log on a disk of its own, saves only some checkpoints, and loses power now and then.
+type fragileNode struct {
 	*Replica
 	disk    *vfs.MemFS
 	db      *store.Store
 	pending *Checkpoint // sealed, and saved some blocks later
 }
 
-// ledgerArchive serves a hall that has no disk.
-type ledgerArchive map[record.QuestionID]*certificate.Question
+// memoryArchive serves a hall that has no disk.
+type memoryArchive map[record.QuestionID]*certificate.Question
 
-func (a ledgerArchive) Ended(id record.QuestionID) (record.Digest, uint64, bool) {
+func (a memoryArchive) Ended(id record.QuestionID) (record.Digest, uint64, bool) {
 	if q := a[id]; q != nil {
 		return q.Request, q.Ended.Height, true
 	}
@@ -68,9 +68,9 @@ func (a ledgerArchive) Ended(id record.QuestionID) (record.Digest, uint64, bool)
 
 // Random logs with long windows, appeals, parked questions, quarantines, watches, sweeps, and policies that expire and are renewed.
 // These must agree after every block: a node that never stops; nodes that crash, or take a peer's checkpoint and shelf; and a
-// hall whose shelf is in memory. A snapshot must also be the same however late it is encoded. This passes.
-func TestControlNodesAgreeHoweverTheyRestart(t *testing.T) {
-	for seed := *ledgerFrom; seed < *ledgerFrom+*ledgerSeeds; seed++ {
+// hall whose shelf is in memory. A snapshot must also be the same however late it is encoded.
+func TestNodesAgreeHoweverTheyRestart(t *testing.T) {
+	for seed := *restartsFrom; seed < *restartsFrom+*restartsSeeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			ledgerRestarts(t, uint64(seed))
@@ -87,20 +87,20 @@ func ledgerRestarts(t *testing.T, seed uint64) {
 	s.genesis.Hall.MaxOpen, s.genesis.Hall.Steering.MostLive = one(12, 1000, 1000), one(1, 2, 150)
 	s.Replica = s.open(s.disk)
 
-	open := func(disk *vfs.MemFS) *ledgerNode {
+	open := func(disk *vfs.MemFS) *fragileNode {
 		db, err := store.Open(disk, "store")
 		s.must(err)
 		replica, err := Open(s.network, s.genesis, 0, db)
 		s.must(err)
-		return &ledgerNode{Replica: replica, disk: disk, db: db}
+		return &fragileNode{Replica: replica, disk: disk, db: db}
 	}
-	nodes := []*ledgerNode{open(vfs.NewCrashableMem()), open(vfs.NewCrashableMem())}
+	nodes := []*fragileNode{open(vfs.NewCrashableMem()), open(vfs.NewCrashableMem())}
 	defer func() {
 		for _, n := range nodes {
 			n.db.Close()
 		}
 	}()
-	ended := ledgerArchive{}
+	ended := memoryArchive{}
 	plain, err := hall.New(s.genesis.Hall, hall.Host{
 		Host: accounts.Host{Signed: func(*record.Request, ed25519.PublicKey) bool { return true }}, Archive: ended, Serves: func(v record.Validator) bool { return v == 0 },
 	})
@@ -119,9 +119,9 @@ func ledgerRestarts(t *testing.T, seed uint64) {
 		requests = append(requests, s.request(kind, key, subject, fmt.Sprintf(format, args...)))
 	}
 	templates := []string{"plain", "ordered", "worded"}
-	send(record.Publish, "", ledgerTemplate, "plain", "", "", "")
-	send(record.Publish, "", ledgerTemplate, "ordered", "", "", "order: submission\nappeal_window: 30s")
-	send(record.Publish, "", ledgerTemplate, "worded", ", cause: text", ", cause: {principle: They name the same cause.}", "")
+	send(record.Publish, "", restartsTemplate, "plain", "", "", "")
+	send(record.Publish, "", restartsTemplate, "ordered", "", "", "order: submission\nappeal_window: 30s")
+	send(record.Publish, "", restartsTemplate, "worded", ", cause: text", ", cause: {principle: They name the same cause.}", "")
 
 	policies, pages, trouble := 0, map[string]string{}, ""
 	policy := func() string { return fmt.Sprint("p", r.IntN(max(policies, 1))) }
@@ -209,7 +209,7 @@ func ledgerRestarts(t *testing.T, seed uint64) {
 	}
 
 	var states [][]byte // of the node that never stops, by height
-	follow := func(n *ledgerNode, late bool) {
+	follow := func(n *fragileNode, late bool) {
 		for _, raw := range s.log[n.Now().Height:] {
 			block := n.Inspect(raw)
 			if late {
@@ -315,7 +315,7 @@ func ledgerRestarts(t *testing.T, seed uint64) {
 }
 
 // ledgerAdopt gives a node the story's own checkpoint and shelf, as a peer would.
-func ledgerAdopt(s *story, n *ledgerNode) {
+func ledgerAdopt(s *story, n *fragileNode) {
 	saved, view, err := s.store.OpenState()
 	s.must(err)
 	defer saved.Close()
