@@ -42,12 +42,8 @@ func parse(ctx context.Context, request source.Request, body []byte, contentType
 	if err != nil {
 		return failure(request.URL, source.Unreadable, err)
 	}
-	if len(page.Text) > MaxText {
-		page.Text, page.Cut = cut(page.Text), true
-	}
-	if page.Rest != "" && len(page.Text)+len(page.Rest) >= MaxText {
-		whole := cut(page.Text + "\n" + page.Rest)
-		page.Rest, page.Cut = whole[min(len(page.Text), len(whole)):], true
+	if len(page.Text)+len(page.Rest) > MaxText {
+		shorten(&page)
 	}
 	page.Headline = strings.Clone(page.Headline[:min(len(page.Headline), maxHeadline)])
 	page.URL, page.Outcome, page.Headline, page.Text = request.URL, source.Read, visible(page.Headline), visible(page.Text)
@@ -133,11 +129,23 @@ func selected(spec selector.Spec, body []byte) (source.Page, error) {
 	return source.Page{Text: cmp.Or(text.String(), "[]"), Values: values}, nil
 }
 
+// shorten cuts a page's text and its rest, as one. The corrections of an article are often at its foot, so they join the rest.
+func shorten(page *source.Page) {
+	const maxCorrections = 2 << 10
+	whole, corrections := page.Text+"\n"+page.Rest, ""
+	if page.Headline != "" {
+		corrections = article.Corrections(whole[len(cut(whole, MaxText-maxCorrections)):], maxCorrections)
+	}
+	whole = cut(whole, MaxText-len(corrections))
+	end := min(len(page.Text), len(whole))
+	page.Text, page.Rest, page.Cut = whole[:end], whole[end:]+corrections, true
+}
+
 // cut ends a text after a whole line, or else a whole value, so that 6.4 does not become 6.
-func cut(text string) string {
-	text = text[:MaxText]
+func cut(text string, most int) string {
+	text = text[:most]
 	for _, ends := range []string{"\n", " ,"} {
-		if end := strings.LastIndexAny(text, ends); end > MaxText/2 {
+		if end := strings.LastIndexAny(text, ends); end > most/2 {
 			return strings.Clone(text[:end])
 		}
 	}

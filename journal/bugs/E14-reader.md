@@ -12,4 +12,4 @@
 
 **Cost, and what is left.** On the 181 pages of `TestNewsCorpus`, F1 was 0.955, and is 0.953 without the rests, with a recall of 0.974; 3 are marked as cut, and none is unavailable. 31 have a rest, and cost a second reading. In 7 the rest has over 2% of the article, so a fact that is only there leaves the site unavailable. So does a post that contradicts the article, by which a party could leave a claim undetermined.
 
-Posts under an unknown name are still shown after an article of one paragraph, which looks just like a summary above an article. `TestReadersPostUnderAnUnknownNameAfterOneParagraph` shows that, and is expected to fail. They are also shown on a page with no date, and above a last paragraph of the article's own shape. A template's own selector for a site's article would mend these, and was not built. A page that is cut at 32 kB may still report, though the part left out could correct it.
+Posts under an unknown name are still shown after an article of one paragraph, which looks just like a summary above an article. `TestReadersPostUnderAnUnknownNameAfterOneParagraph` shows that, and is expected to fail. They are also shown on a page with no date, and above a last paragraph of the article's own shape. A template's own selector for a site's article would mend these, and was not built. A page that is cut at 32 kB may still report, though the part left out could correct it without saying so.

@@ -191,6 +191,15 @@ func TestCorrectionIsLostOnTheWay(t *testing.T) {
 		s.strike(instead(serving("text/html", top+"<p>Correction: the po")), "times/news/closed", "tribune/news/closed")
 		s.expect(hearing{}, waits)
 	})
+	t.Run("it is at the foot of a page of over 32 kB", func(t *testing.T) {
+		s := newSeat(t, byFeeds)
+		s.reported()
+		long := strings.Replace(markup(monday, says53), "</article>", strings.Repeat(filler, 120)+"</article>", 1)
+		s.strike(instead(serving("text/html", long)), "times/news/closed", "tribune/news/closed")
+		s.expect(hearing{}, paid)
+		s.strike(instead(serving("text/html", strings.Replace(long, "</article>", "<p>"+says31+"</p></article>", 1))), "times/news/closed", "tribune/news/closed")
+		s.expect(hearing{}, notPaid, waits)
+	})
 	t.Run("its list is an apology that recommends an article", func(t *testing.T) {
 		s := newSeat(t, byFeeds)
 		links := s.corrected(article(tuesday, says31))

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"regexp"
 	"slices"
+	"strings"
 	"unicode/utf8"
 )
 
@@ -74,6 +75,17 @@ func (o *outline) withCorrections(chosen []line, whole part) []line {
 	}
 	slices.SortFunc(chosen, inPageOrder)
 	return chosen
+}
+
+// Corrections returns the lines of a text that read as corrections, each after a line break, in at most so many bytes.
+func Corrections(text string, most int) string {
+	var found strings.Builder
+	for line := range strings.SplitSeq(text, "\n") {
+		if found.Len()+len(line) < most && correctionLead.MatchString(line[:min(len(line), maxTeaser)]) {
+			found.WriteString("\n" + line)
+		}
+	}
+	return found.String()
 }
 
 func inPageOrder(a, b line) int { return a.from - b.from }
