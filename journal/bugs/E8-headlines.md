@@ -6,6 +6,6 @@
 
 **Fix.** A headline is cut at 1 kB. The hearings that are kept for their wordings hold at most 128 MiB. Calls that still hold a page are kept apart from the replies, and there are at most 4,096.
 
-**Tests.** `TestHeadlinesAreKeptWithoutBound`. The two other bounds have no test of their own.
+**Tests.** `TestHeadlinesAreKeptWithoutBound`. It failed once on a busy machine, under the race detector, most likely for pages that still waited for a worker: those of one hearing took about 100 MB. It now waits for them, and still fails if the headline is kept. The two other bounds have no test of their own.
 
 **Cost, and what is left.** A seat whose readings were let go fetches its pages again before it weighs wordings.

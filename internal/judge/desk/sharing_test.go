@@ -122,7 +122,12 @@ award: 0`
 			for range 3 { // Minutes pass on the hall's clock, and the shelf of fetches is emptied.
 				s.hear(hearing{params: `{"n": "none"}`})
 			}
-			if held := live() - before; held > 16*hearings+16 {
+			// A seat may excuse itself while pages still wait for a worker. Those are let go in time, and what the judge keeps never is.
+			held, most := live()-before, 16*hearings+16
+			for limit := time.Now().Add(2 * time.Minute); held > most && time.Now().Before(limit); held = live() - before {
+				time.Sleep(time.Second)
+			}
+			if held > most {
 				t.Errorf("%d hearings that are over still hold %d MB", hearings, held)
 			}
 		})
