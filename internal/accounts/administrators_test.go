@@ -1,6 +1,7 @@
 package accounts_test
 
 import (
+	"encoding/hex"
 	"encoding/json"
 	"slices"
 	"testing"
@@ -59,5 +60,19 @@ func TestAnAdministratorThatIsAppointedAgainHasOnlyTheKeyNamed(t *testing.T) {
 				t.Error("the key that the validators appointed is refused")
 			}
 		})
+	}
+}
+
+// The new key is in the change's folder for all to read. Before the epoch begins, the thief makes it the only one.
+func TestAThiefCannotForestallTheNewKeyOfAnAdministrator(t *testing.T) {
+	s := newStage(t)
+	s.want(taken, enrollingBy(s, "insurer", "insurer", "deputy", true))
+	s.want(taken, enrollingBy(s, "deputy", "deputy", "backdoor", true))
+	fresh := record.Key{Public: publicOf("fresh"), Scopes: record.AllScopes}
+	s.want(taken, s.requestBy("deputy", "deputy", record.AddKey, "", string(must(json.Marshal(fresh)))))
+	s.want(taken, s.requestBy("deputy", "deputy", record.RevokeKey, hex.EncodeToString(publicOf("deputy")), ""))
+	appoint(s, "deputy", "fresh")
+	if takenLater(s, enrollingBy(s, "backdoor", "backdoor", "another", true)) {
+		t.Error("after the change, the thief's administrator still enrols administrators")
 	}
 }

@@ -337,4 +337,7 @@ func TestAnAdministratorCannotBeGivenTheKeyThatItHas(t *testing.T) {
 	w.begin()
 	_, err := Propose(w.dirs["v001"], t.TempDir(), change)
 	expectError(t, err, "name a new one")
+	change.DropAdmins = []string{"ada"} // which would revoke nothing either
+	_, err = Propose(w.dirs["v001"], t.TempDir(), change)
+	expectError(t, err, "name a new one")
 }

@@ -74,6 +74,9 @@ func (c Change) appoint(config *hall.Config) error {
 		if i < 0 {
 			return fmt.Errorf("the network has no administrator named %q", name)
 		}
+		if _, again := c.Admins[name]; again {
+			return fmt.Errorf("%q cannot be dropped and appointed at once; to revoke its keys, only name a new one", name)
+		}
 		config.Applications = slices.Delete(config.Applications, i, i+1)
 	}
 	for _, name := range slices.Sorted(maps.Keys(c.Admins)) {

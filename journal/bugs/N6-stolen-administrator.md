@@ -10,3 +10,11 @@ A change that names the very key that an appointed administrator has would do no
 **Tests.** `TestANewKeyForAnAdministratorDeposesTheThiefs`, `TestAnAdministratorThatIsAppointedAgainHasOnlyTheKeyNamed` and `TestAnAdministratorCannotBeGivenTheKeyThatItHas`.
 
 **Cost.** Appointing an enrolled administrator that has tokens or further keys also deposes the other enrolled ones.
+
+## Two ways round it
+
+An independent review found both.
+
+- The new key can be read in the change's folder. A thief added it to the robbed account and revoked all the others, so the change took no key away, and deposed nobody.
+  Any key but that of the enrolment now counts as a new one (`TestAThiefCannotForestallTheNewKeyOfAnAdministrator`).
+- `--drop-admin` with `--admin` and the same key passed the refusal, and revoked nothing. One change may no longer do both to one name (`TestAnAdministratorCannotBeGivenTheKeyThatItHas`).
