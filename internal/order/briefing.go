@@ -18,35 +18,51 @@ const leastRecovery = time.Minute
 // What a recovery gave up is truly signed, so whoever showed it first would be believed.
 // A node's mark lists the recoveries, but it may be lost, or a newcomer's, or the node may have
 // been off for one. Such a node first asks everyone for their epochs and their newest header.
-// It follows each answer in a chain apart, and keeps only the recoveries. The briefing ends
-// once more members of one epoch have answered than can be liars.
+// It follows each answer in a chain apart, and keeps only the recoveries.
+//
+// The briefing ends once more members of one epoch than can be liars have answered who are briefed
+// themselves. Any other may have missed the same recovery. But a network that was all off must start,
+// so it also ends once over two thirds have answered: some honest one of those took part in each.
 type briefing struct {
 	*Comet
 	done chan struct{}
-	// ignorant says that the mark shows nothing, so the node's own answer is worth nothing yet. One
-	// that has only been off does answer, or a network that was all off could never start.
-	ignorant bool
+	lost bool // the mark, so this node may have taken part and forgotten
 
-	mu       sync.Mutex
-	rosters  map[string]*roster // by digest: this node's latest, and those that answers have proved
-	answered map[mesh.Key]bool
+	mu      sync.Mutex
+	rosters map[string]*roster // by digest: this node's latest, and those that answers have proved
+	answers map[mesh.Key]answer
 }
+
+type answer struct {
+	briefed bool
+	at      time.Time
+}
+
+// briefed is the position on the answer of a node whose own briefing is over.
+var briefed = position{height: 1}
 
 func newBriefing(c *Comet, m mark) *briefing {
 	latest := c.chain.latest()
-	b := &briefing{Comet: c, done: make(chan struct{}), rosters: map[string]*roster{string(latest.digest): latest}, answered: map[mesh.Key]bool{}}
+	b := &briefing{Comet: c, done: make(chan struct{}), lost: m.lost, rosters: map[string]*roster{string(latest.digest): latest}, answers: map[mesh.Key]answer{}}
+	if !m.lost {
+		b.answers[mesh.Key(c.public())] = answer{}
+	}
 	newcomer := !c.servesIn(c.chain.at(1)) && m.Last.Height == 0 && len(m.Recoveries) == 0
-	b.ignorant = m.lost || newcomer
 	voted := cmp.Or(m.Time, c.cfg.Genesis)
-	if wasOff := c.cfg.Clock().Sub(voted) > leastRecovery; !b.ignorant && !wasOff {
+	if wasOff := c.cfg.Clock().Sub(voted) > leastRecovery; !m.lost && !newcomer && !wasOff {
 		close(b.done)
 	}
 	b.tryEnd()
 	return b
 }
 
-// informed reports whether this node's answer may count toward another's briefing.
-func (b *briefing) informed() bool { return !b.ignorant || b.over() }
+// standing returns the position for this node's answer, if that may count toward another's briefing.
+func (b *briefing) standing() (_ position, counts bool) {
+	if b.over() {
+		return briefed, true
+	}
+	return position{}, !b.lost
+}
 
 func (b *briefing) over() bool {
 	select {
@@ -74,7 +90,8 @@ func (b *briefing) unheard() []string {
 	addrs := slices.Clone(b.cfg.Contacts)
 	for _, r := range b.rosters {
 		for _, member := range r.turns {
-			if m := r.members[member]; !m.Key.Equal(b.public()) && !b.answered[mesh.Key(m.Key)] {
+			m := r.members[member]
+			if a := b.answers[mesh.Key(m.Key)]; !m.Key.Equal(b.public()) && !a.briefed && time.Since(a.at) > inquiryLifetime {
 				addrs = append(addrs, m.Addr)
 			}
 		}
@@ -102,7 +119,7 @@ func (b *briefing) hear(from mesh.Key, told *chain, f frame) (err error) {
 			return err
 		}
 	}
-	b.onAnswer(from)
+	b.onAnswer(from, answer{f.at() == briefed, time.Now()})
 	return err
 }
 
@@ -116,16 +133,19 @@ func (b *briefing) hearHandover(told *chain, data []byte) error {
 		if next, err = told.check(h); err != nil {
 			return err
 		}
+		if err := b.chain.heed(h.header.Header); err != nil { // Its members may be newcomers, who cannot show that.
+			return err
+		}
 		b.rosters[string(next.digest)] = next
 	}
 	told.push(next)
 	return nil
 }
 
-func (b *briefing) onAnswer(from mesh.Key) {
+func (b *briefing) onAnswer(from mesh.Key, a answer) {
 	for _, r := range b.rosters {
 		if r.hasKey(from[:]) {
-			b.answered[from] = true
+			b.answers[from] = a
 		}
 	}
 	b.tryEnd()
@@ -133,13 +153,17 @@ func (b *briefing) onAnswer(from mesh.Key) {
 
 func (b *briefing) tryEnd() {
 	for _, r := range b.rosters {
-		count := 0
+		var heard, sure int
 		for _, member := range r.turns {
-			if b.answered[mesh.Key(r.members[member].Key)] {
-				count++
+			a, ok := b.answers[mesh.Key(r.members[member].Key)]
+			if ok {
+				heard++
+			}
+			if a.briefed {
+				sure++
 			}
 		}
-		if alone := r.size() == 1 && b.servesIn(r); !b.over() && (alone || count > r.size()-r.supermajority()) {
+		if alone := r.size() == 1 && b.servesIn(r); !b.over() && (alone || heard >= r.supermajority() || sure > r.size()-r.supermajority()) {
 			close(b.done)
 		}
 	}

@@ -52,7 +52,7 @@ func openChain(cfg Config, d *disk, done recoveries) (*chain, error) {
 	genesis := newRoster(cfg)
 	c := &chain{id: genesis.chainID, follow: cfg.Follow, disk: d, grown: func() {}, onRecovery: func(error) {}}
 	c.rosters.Store(&[]*roster{genesis})
-	c.recovered.Store(new(done.with()))
+	c.recovered.Store(&done)
 	if height := d.height(); height > 0 {
 		data, err := d.block(height)
 		if err != nil {

@@ -29,7 +29,7 @@ const (
 	kindPruned                   // answers a kindWant for a height that the sender no longer has, with the first that it has
 	kindInquiry                  // asks for the handovers from an epoch on, whose number stands for the height; it lists the recoveries known
 	kindHandover                 // one of them
-	kindNewest                   // ends the answer to a kindInquiry with the sender's newest header and its commit
+	kindNewest                   // ends the answer to a kindInquiry with the sender's newest header and its commit; see briefing for the height
 	kindCommit                   // precommits of two thirds for one block, from a node that lacks it
 )
 

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -26,14 +27,34 @@ var ErrGivenUp = errors.New("it is of a history that a recovery has given up")
 // endorse a plan, and then go on by another.
 type recoveries []Recovery
 
-// with returns the recoveries that stand among these and some more.
-func (all recoveries) with(more ...Recovery) (standing recoveries) {
-	every := slices.Concat(all, more)
-	slices.SortStableFunc(every, func(a, b Recovery) int { return cmp.Or(a.Time.Compare(b.Time), cmp.Compare(a.Height, b.Height)) })
-	for _, r := range every {
-		standing = append(standing.below(r.Height), r)
+// then returns the history that another recovery makes of this one.
+func (all recoveries) then(r Recovery) recoveries { return append(all.below(r.Height), r) }
+
+// orLater returns whichever history was recovered last. The two are never merged: a recovery
+// gives up every earlier one that it does not come after, even if its operators had forgotten that.
+func (all recoveries) orLater(others recoveries) recoveries {
+	if ours, theirs := all.last(), others.last(); cmp.Or(theirs.Time.Compare(ours.Time), cmp.Compare(theirs.Height, ours.Height)) > 0 {
+		return others
 	}
-	return standing
+	return all
+}
+
+func (all recoveries) last() (r Recovery) {
+	if len(all) > 0 {
+		r = all[len(all)-1]
+	}
+	return r
+}
+
+// parting returns the height of the last block that two histories share.
+func (all recoveries) parting(others recoveries) int64 {
+	height := int64(math.MaxInt64)
+	for _, r := range slices.Concat(all, others) {
+		if all.has(r) != others.has(r) {
+			height = min(height, r.Height)
+		}
+	}
+	return height
 }
 
 // below returns those that a block at a height comes after.
@@ -104,7 +125,7 @@ func (c *chain) history(height int64) []byte { return c.recoveries().below(heigh
 // that leaves out a recovery. It may list more than this node knows of.
 func (c *chain) checkPast(h *types.Header) error {
 	listed := listedIn(h)
-	if !c.recoveries().with(listed...).below(h.Height).equal(listed) {
+	if !c.recoveries().orLater(listed).below(h.Height).equal(listed) {
 		return ErrGivenUp
 	}
 	if !bytes.Equal(h.AppHash, slices.Concat(c.after(h.Height-1).digest, listed.list())) {
@@ -114,7 +135,7 @@ func (c *chain) checkPast(h *types.Header) error {
 }
 
 // recall adds the recoveries of a header from this node's own disk.
-func (c *chain) recall(h *types.Header) { c.recovered.Store(new(c.recoveries().with(listedIn(h)...))) }
+func (c *chain) recall(h *types.Header) { c.recovered.Store(new(c.recoveries().orLater(listedIn(h)))) }
 
 // heed adds the recoveries of a header that was vouched for. It gives [ErrGivenUp]
 // if this node has followed a history that one of them gave up.
@@ -122,14 +143,13 @@ func (c *chain) heed(h *types.Header) (err error) {
 	c.heeding.Lock()
 	defer c.heeding.Unlock()
 	known := c.recoveries()
-	all := known.with(listedIn(h)...)
-	news := slices.IndexFunc(all, func(r Recovery) bool { return !known.has(r) })
-	if news < 0 {
+	all := known.orLater(listedIn(h))
+	if all.equal(known) {
 		return nil
 	}
 	c.recovered.Store(&all)
-	if followed := max(c.disk.height(), c.latest().first-epochDelay); followed > all[news].Height {
-		err = fmt.Errorf("this node has the log up to block %d, and after block %d %w", followed, all[news].Height, ErrGivenUp)
+	if followed, shared := max(c.disk.height(), c.latest().first-epochDelay), all.parting(known); followed > shared {
+		err = fmt.Errorf("this node has the log up to block %d, and after block %d %w", followed, shared, ErrGivenUp)
 	}
 	c.onRecovery(err)
 	return err

@@ -143,19 +143,20 @@ func (q *inquiries) hear(f frame, epoch int64) error {
 
 // serve answers with the handovers that the caller lacks, and then with the
 // newest header. That shows the recoveries, and to one who was removed that it is not
-// needed. A node that may not know of them all, or cannot yet prove one that the caller lacks, leaves it out.
+// needed. A node that may have forgotten one, or cannot yet prove one that the caller lacks, leaves it out.
 func (q *inquiries) serve(link *mesh.Link) error {
 	defer time.AfterFunc(inquiryLifetime, link.Close).Stop()
 	f, err := readFrame(link, inquiryLimits, 0)
 	if err != nil {
 		return err
 	}
-	send := func(k kind, body []byte) bool {
-		return q.allowance.Spend(link.Context(), link.Member, len(body)) == nil && link.Write(newFrame(k, position{}, body)) == nil
+	send := func(k kind, at position, body []byte) bool {
+		return q.allowance.Spend(link.Context(), link.Member, len(body)) == nil && link.Write(newFrame(k, at, body)) == nil
 	}
-	newest := q.blocks.newest.Load() // first, so that the handovers cover it
+	standing, heard := q.briefing.standing() // first, so that the rest covers it
+	newest := q.blocks.newest.Load()         // and then this, so that the handovers do
 	for epoch := f.at().height; epoch <= q.chain.latest().epoch; epoch++ {
-		if data, _ := q.disk.handover(epoch); data == nil || !send(kindHandover, data) {
+		if data, _ := q.disk.handover(epoch); data == nil || !send(kindHandover, position{}, data) {
 			return nil
 		}
 	}
@@ -164,8 +165,8 @@ func (q *inquiries) serve(link *mesh.Link) error {
 	if newest != nil {
 		header, shown = encode(newest.ToProto()), listedIn(newest.Header)
 	}
-	if known := shown.with(parseRecoveries(f.body())...); q.briefing.informed() && known.with(q.chain.recoveries()...).equal(known) {
-		send(kindNewest, header)
+	if known := shown.orLater(parseRecoveries(f.body())); heard && known.orLater(q.chain.recoveries()).equal(known) {
+		send(kindNewest, standing, header)
 	}
 	return nil
 }

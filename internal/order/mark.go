@@ -45,6 +45,9 @@ type mark struct {
 
 	Follows string `json:"follows,omitempty"` // the sum of the mark before
 
+	// LostAt is when a survey found the mark lost. The key may have voted until then, after any older recovery.
+	LostAt time.Time `json:"lost_at,omitzero"`
+
 	lost bool // there was no file, so nothing is known
 }
 
@@ -86,6 +89,7 @@ func parseMark(line []byte) (m mark, ok bool) {
 		return m, false
 	}
 	err := json.Unmarshal(text, &m)
+	m.lost = !m.LostAt.IsZero()
 	return m, err == nil
 }
 
@@ -165,7 +169,7 @@ func (m mark) after(at slot, vote *cmtproto.Vote) mark {
 	if at.Height > m.Last.Height {
 		m.Votes, m.Lock = nil, nil
 	}
-	m.Last, m.lost = at, false
+	m.Last, m.lost, m.LostAt = at, false, time.Time{}
 	if vote != nil {
 		m.Votes, m.Time = append(m.Votes[max(0, len(m.Votes)-kept+1):len(m.Votes):len(m.Votes)], encode(vote)), vote.Timestamp
 	}

@@ -40,6 +40,8 @@ type Holding struct {
 	// Signed is the highest height at which its key has signed, if it knows.
 	Signed   int64     `json:"signed"`
 	SignedAt time.Time `json:"signed_at,omitzero"`
+	// LostAt is when it found that it does not know.
+	LostAt time.Time `json:"lost_at,omitzero"`
 
 	Anchor    []byte   `json:"anchor,omitempty"`    // that block, with its commit
 	Handovers [][]byte `json:"handovers,omitempty"` // of every epoch
@@ -48,7 +50,8 @@ type Holding struct {
 }
 
 func (h Holding) message(log string) []byte {
-	return fmt.Appendf(nil, "tallyhall log holding %s %d %d %d %d %x", log, h.Member, h.Height, h.Signed, h.SignedAt.UnixNano(), sha256.Sum256(h.Anchor))
+	return fmt.Appendf(nil, "tallyhall log holding %s %d %d %d %d %d %x",
+		log, h.Member, h.Height, h.Signed, h.SignedAt.UnixNano(), h.LostAt.UnixNano(), sha256.Sum256(h.Anchor))
 }
 
 // A Draft is a recovery, with what it takes to weigh it.
@@ -117,7 +120,11 @@ func Survey(cfg Config, applied int64) (h Holding, err error) {
 }
 
 func (c closed) survey() (h Holding, err error) {
-	h = Holding{Member: c.cfg.Self, Height: c.disk.height(), Signed: c.mark.Last.Height, SignedAt: c.mark.Time}
+	if c.mark.lost && c.mark.LostAt.IsZero() {
+		c.mark.LostAt = c.cfg.Clock().Round(0).UTC()
+		err = c.mark.save(vfs.Default, c.cfg.Mark)
+	}
+	h = Holding{Member: c.cfg.Self, Height: c.disk.height(), Signed: c.mark.Last.Height, SignedAt: c.mark.Time, LostAt: c.mark.LostAt}
 	for epoch := range c.chain.latest().epoch {
 		handover, failed := c.disk.handover(epoch + 1)
 		h.Handovers, err = append(h.Handovers, handover), errors.Join(err, failed)
@@ -157,7 +164,7 @@ func (c closed) highest(holdings []Holding) (best Recovery, err error) {
 // none of its epochs, since another holding may show that those were given up.
 func (c closed) study(h Holding) error {
 	known := c.chain.recoveries()
-	if last, err := decodeDecided(h.Anchor); err != nil || known.with(listedIn(&last.block.Header)...).equal(known) {
+	if last, err := decodeDecided(h.Anchor); err != nil || known.orLater(listedIn(&last.block.Header)).equal(known) {
 		return nil
 	}
 	told := c.chain.apart()
@@ -198,12 +205,14 @@ func (c closed) voters(r Recovery) []int {
 }
 
 func (c closed) plan(holdings []Holding) (Recovery, error) {
+	known := c.chain.latest().epoch
 	r, err := c.highest(holdings)
+	err = errors.Join(err, c.disk.dropHandovers(known+1)) // A holding that is yet to come may show that they were given up.
 	now := c.cfg.Clock().Round(0).UTC()
 	r.Time = now
 	for _, h := range holdings {
-		if !h.SignedAt.Before(r.Time) && h.SignedAt.Before(now.Add(clockSlack)) {
-			r.Time = h.SignedAt.Add(time.Millisecond) // That member's clock is ahead.
+		if last := later(h.SignedAt, h.LostAt); !last.Before(r.Time) && last.Before(now.Add(clockSlack)) {
+			r.Time = last.Add(time.Millisecond) // That member's clock is ahead.
 		}
 	}
 	for _, earlier := range c.chain.recoveries() {
@@ -247,7 +256,9 @@ func (c closed) check(r Recovery, holdings []Holding) error {
 		return fmt.Errorf("the recovery starts from a block %d that nobody has shown", r.Height)
 	case !c.mark.Time.Before(r.Time):
 		return errors.New("this validator has voted since the recovery was planned")
-	case !c.chain.recoveries().with(r).has(r):
+	case !c.mark.LostAt.Before(r.Time):
+		return errors.New("the recovery was planned before this validator came to it, and may be one that was done already")
+	case !c.chain.recoveries().orLater(recoveries{r}).last().is(r):
 		return errors.New("there has been another recovery since this one was planned")
 	}
 	return nil
@@ -295,5 +306,5 @@ func (c closed) recover(r Recovery, holdings []Holding, endorsements []Endorseme
 	if err := c.disk.dropNotes(); err != nil {
 		return nil, err
 	}
-	return nil, mark{Time: c.mark.Time, Recoveries: c.chain.recoveries().with(r)}.begin(c.cfg.Mark)
+	return nil, mark{Time: c.mark.Time, Recoveries: c.chain.recoveries().then(r)}.begin(c.cfg.Mark)
 }

@@ -408,7 +408,7 @@ func TestANodeWhoseBlocksWereGivenUpStopsAndSaysSo(t *testing.T) {
 
 func TestALaterRecoveryMayGiveUpAnEarlier(t *testing.T) {
 	at := func(height, second int64) Recovery { return Recovery{Height: height, Time: time.Unix(second, 0)} }
-	all := recoveries{at(10, 1), at(50, 2)}.with(at(30, 3), at(10, 1), at(70, 4))
+	all := recoveries{at(10, 1), at(50, 2)}.then(at(30, 3)).orLater(recoveries{at(10, 1)}).then(at(70, 4))
 	if !all.equal(recoveries{at(10, 1), at(30, 3), at(70, 4)}) {
 		t.Fatalf("these stand: %v", all)
 	}
@@ -559,4 +559,189 @@ func TestNodesThatWereAllOffForLongBriefEachOther(t *testing.T) {
 	c.age(0, 1, 2)
 	c.start(0, 1, 2)
 	c.order(0, 1, 2)
+}
+
+// Two of seven are off for a recovery, and two who take part have kept what it gives up.
+// Those four then meet, before the others are up.
+func TestTwoNodesThatMissedARecoveryDoNotBriefEachOther(t *testing.T) {
+	t.Parallel()
+	for name, wiped := range map[string]bool{"the victim was off": false, "it has lost its mark too": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const victim, absent = 6, 5
+			liars, honest, present := []int{0, 1}, []int{2, 3, 4}, []int{0, 1, 2, 3, 4}
+			c := newCluster(t, 7).run()
+			c.stop(victim, absent)
+			c.order(present...)
+			var backups []vfs.FS
+			for _, i := range present {
+				backups = append(backups, c.image(i))
+			}
+			c.order(present...)
+			c.stop(present...)
+			kept, keptMarks := slices.Clone(c.disks), []string{c.copyMark(0), c.copyMark(1)}
+			for _, i := range present {
+				c.restore(i, backups[i])
+			}
+			c.recover(present...)
+			c.order(present...)
+
+			c.stop(present...)
+			if c.age(victim, absent); wiped {
+				c.wipe(victim)
+			}
+			for _, i := range liars {
+				c.disks[i], c.configs[i].Mark = kept[i], keptMarks[i]
+			}
+			c.votes.Clear()
+			c.start(0, 1, absent, victim)
+			time.Sleep(4 * inquiryInterval)
+			c.stop(liars...)
+			c.start(honest...)
+			c.await("the victim to catch up, or to end", func() bool { return c.nodes[victim].Head() >= c.nodes[2].Head() || c.nodes[victim].Err() != nil })
+			if err := c.nodes[victim].Err(); err != nil {
+				t.Fatal(err)
+			}
+			c.agree(2, victim)
+		})
+	}
+}
+
+// Only with the newcomers are there enough, and those have never run.
+func TestNewcomersAndNodesThatWereOffBriefEachOther(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 7).run()
+	newcomers := []int{c.recruit(7), c.recruit(8)}
+	c.cross(0, c.decree(1, 0, 1, 2, 3, 4, newcomers[0], newcomers[1]))
+	c.awaitRemoval(5, 6)
+	c.order(0, 1, 2)
+	c.stop(c.all()...)
+	c.age(0, 1, 2)
+	c.start(0, 1, 2, newcomers[0], newcomers[1])
+	c.order(0, 1, 2)
+}
+
+// A recovery gives up some blocks. Then the others lose everything, and recover again from the disk
+// that has those blocks, and knows nothing of the first. A liar has kept a header from between the two.
+func TestAForgottenRecoveryCannotHaltALaterHistory(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4).run()
+	c.disks[3] = c.loseBlocks(3)
+	first := c.recover(0, 1, 2)
+	c.order(0, 1, 2)
+	data, _ := c.nodes[0].Anchor(uint64(first.Height + 1))
+	kept, _ := decodeDecided(data)
+	for i := range 3 {
+		c.wipe(i)
+	}
+	c.recover(c.all()...)
+	c.order(c.all()...)
+
+	answer := newFrame(kindNewest, position{}, encode((&types.SignedHeader{Header: &kept.block.Header, Commit: kept.commit}).ToProto()))
+	if newInquiries(c.nodes[0]).hear(answer, 1) == nil {
+		t.Error("the header was taken")
+	}
+	if err := c.nodes[0].Err(); err != nil {
+		t.Fatal(err)
+	}
+	c.order(c.all()...)
+}
+
+// One operator finishes a recovery that the others drop. They go on without it, until they need another.
+func TestANodeThatRecoveredAloneFollowsTheNextRecovery(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4).run()
+	holdings, r := c.survey(c.all()...)
+	endorsements, err := c.endorse(r, holdings, c.all()...)
+	if err = errors.Join(err, c.install(3, r, holdings, endorsements)); err != nil {
+		t.Fatal(err)
+	}
+	c.start(0, 1, 2)
+	c.order(0, 1, 2)
+	c.recover(0, 1, 2)
+	c.start(3)
+	c.order(c.all()...)
+	c.agree(3, 0)
+}
+
+// Everyone goes back to the same backups a second time, and the folder holds the first recovery's files.
+// The new history would bear the name of the last, so all that was signed in that would count again.
+func TestAnOldRecoveryCannotBeDoneAgain(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4).run()
+	c.stop(c.all()...)
+	backup := c.image(0)
+	holdings, r := c.survey(c.all()...)
+	endorsements, err := c.endorse(r, holdings, c.all()...)
+	for _, i := range c.all() {
+		err = errors.Join(err, c.install(i, r, holdings, endorsements))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.votes.Clear()
+	c.run().order(c.all()...)
+	for _, i := range c.all() {
+		c.wipe(i)
+	}
+	c.restore(0, backup)
+
+	c.survey(c.all()...)
+	if _, err := c.endorse(r, holdings, 0); err == nil {
+		t.Error("it was endorsed again")
+	}
+	if c.install(0, r, holdings, endorsements) == nil {
+		t.Error("it was done again")
+	}
+}
+
+// Whoever can write to the folder may date the plan as far ahead as clocks may differ.
+func TestARecoveryThatIsDatedAheadLeavesTheLogsTimeRight(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4).run()
+	holdings, r := c.survey(c.all()...)
+	r.Time = r.Time.Add(clockSlack - time.Second)
+	endorsements, err := c.endorse(r, holdings, c.all()...)
+	for _, i := range c.all() {
+		err = errors.Join(err, c.install(i, r, holdings, endorsements))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.votes.Clear()
+	c.run().order(c.all()...)
+	if ahead := time.Until(c.find(0, c.append(0)).Time); ahead > maxSkew {
+		t.Errorf("the log is ahead by %v", ahead)
+	}
+}
+
+// A recovery gives up a change. In the next, the first holding that a wiped node sees is a liar's, which has that change.
+func TestAHoldingThatComesFirstDoesNotSpoilASecondRecovery(t *testing.T) {
+	t.Parallel()
+	const victim, liar = 0, 1
+	c := newCluster(t, 5).run()
+	var backups []vfs.FS
+	for _, i := range c.all() {
+		backups = append(backups, c.image(i))
+	}
+	c.cross(liar, c.decree(1, 0, 1, 2, 3))
+	c.awaitRemoval(4)
+	kept, _ := c.survey(liar)
+	for _, i := range c.all() {
+		c.restore(i, backups[i])
+	}
+	c.recover(c.all()...)
+	c.order(c.all()...)
+
+	c.wipe(victim)
+	holdings, want := c.survey(2, 3, 4)
+	var got Recovery
+	for _, posted := range [][]Holding{kept, slices.Concat(kept, holdings)} {
+		if err := c.closed(victim, func(l closed) (err error) { got, err = l.plan(posted); return err }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got.Height != want.Height || !slices.Equal(got.Block, want.Block) {
+		t.Errorf("it would go on from block %d, %x, and the log ended with %d, %x", got.Height, got.Block, want.Height, want.Block)
+	}
 }

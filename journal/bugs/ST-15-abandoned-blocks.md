@@ -18,3 +18,17 @@ a plan can be endorsed and then dropped, and a liar could later show it to void 
 
 **Left.** A validator that runs on through a recovery, cut off from all but liars, follows the old history until a peer shows it the new. It cannot tell that from having been the last to hear
 of those blocks, which it may hold already.
+
+## Two who had missed it
+
+An independent review broke the briefing. Of seven, two were off for the recovery. One of them and two liars made three answers for the other, which then took the abandoned blocks. So did a node with no mark.
+
+An answer now says whether its sender has been briefed itself. A briefing ends on more such answers than can be liars, or on over two thirds of any kind, among whom some honest one took part.
+`TestTwoNodesThatMissedARecoveryDoNotBriefEachOther` shows it, and `TestNewcomersAndNodesThatWereOffBriefEachOther` that a network which was all off still starts.
+
+**Cost.** After the whole network has been off for over a minute, nobody catches up until over two thirds are back with their marks. The log needs as many.
+
+## In a second recovery
+
+`recover` drafts a plan again as each holding comes, and kept the epochs that it had seen. If a liar's came first, with a change that the last recovery had given up, a wiped node could prove no true block after that,
+and drafted a plan from the abandoned history. A draft now keeps no epoch (`TestAHoldingThatComesFirstDoesNotSpoilASecondRecovery`).

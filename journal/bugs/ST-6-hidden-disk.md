@@ -5,7 +5,7 @@
 **Cause.** Holdings were not signed, and two thirds of the endorsements were enough. The holder's own command would have objected, but nobody waited for it.
 
 **Fix.** A holding counts as a validator's only with its signature. And the command waits for the endorsement of everyone who is not named in `--without`. Each operator judges the plan by its own
-holding as it made it, and not as the folder shows it. So an old holding that is put back gains nothing, and holdings need not be bound to one folder, which has no name that all could check.
+holding as it made it, and not as the folder shows it. So an old holding that is put back gains nothing by itself, and holdings need not be bound to one folder, which has no name that all could check. An old plan with its endorsements did: see [N15](N15-old-plan.md).
 
 How far the log had come is still each validator's word. The command now says whose, so that a liar can be left out where it used to force `--accept-loss`. A change that is proved above the newest block counts as a loss too.
 
