@@ -101,7 +101,7 @@ func TestOneApplicationsHangingSitesDoNotStopAnother(t *testing.T) {
 		time.Sleep(2 * time.Second)
 	}
 	for range wait / (20 * time.Second) {
-		t.Log(l.overloadGauges())
+		t.Log(l.gaugesOf())
 		time.Sleep(20 * time.Second)
 	}
 	fates := map[string]int{}
@@ -119,8 +119,8 @@ func TestOneApplicationsHangingSitesDoNotStopAnother(t *testing.T) {
 	}
 }
 
-// overloadGauges returns what the first validator says of its hearings.
-func (l lab) overloadGauges() []string {
+// gaugesOf returns what the first validator says of its hearings.
+func (l lab) gaugesOf() []string {
 	reply, err := http.Get(l.Cluster.Nodes[0].MetricsURL())
 	l.check(err)
 	defer reply.Body.Close()

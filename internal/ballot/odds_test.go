@@ -50,7 +50,7 @@ func dealtChance(l ballot.Ladder, validators, last int, slip float64) (reached f
 	return reached
 }
 
-func agrLadders(validators, last, nines int) *ballot.Ladders {
+func laddersOf(validators, last, nines int) *ballot.Ladders {
 	return ballot.LaddersFor(ballot.Population{Validators: validators, Last: last, Committee: 5}, ballot.Strictness{Nines: nines})
 }
 
@@ -59,16 +59,16 @@ func TestTheOddsOfOneHearing(t *testing.T) {
 	for _, n := range []int{7, 16, 40, 100, 250, 400} {
 		worstPlain, worstSure := 0.0, 0.0
 		for last := 0; last <= ballot.Liars(n); last += max(1, (ballot.Liars(n)-last)/8) {
-			l := agrLadders(n, last, 9)
+			l := laddersOf(n, last, 9)
 			plain, sure := dealtChance(l.Plain, n, last, 0.05), dealtChance(l.Sure, n, last, 0.05)
 			if plain > l.PlainRisk*1.000001 || sure > l.SureRisk*1.000001 || plain > 0.02 || n >= 100 && sure > 1e-9 {
 				t.Errorf("%d validators, %d last: %g and %g, where the ladders say %g and %g", n, last, plain, sure, l.PlainRisk, l.SureRisk)
 			}
 			worstPlain, worstSure = math.Max(worstPlain, plain), math.Max(worstSure, sure)
 		}
-		l := agrLadders(n, 0, 9)
+		l := laddersOf(n, 0, 9)
 		short := dealtChance(ballot.Ladder{{Seats: n, Bar: n - l.Sure.Top().Bar + 1}}, n, 0, 0.025)
 		t.Logf("%3d: false payout %.3g (worst %.3g), wrong no %.4f (worst %.4f), short %.3g, split %.3g, repeat %.3g", n,
-			dealtChance(l.Sure, n, 0, 0.05), worstSure, dealtChance(l.Plain, n, 0, 0.05), worstPlain, short, dealtChance(l.Split, n, 0, 0.025), dealtChance(agrLadders(n, 0, 12).Sure, n, 0, 0.05))
+			dealtChance(l.Sure, n, 0, 0.05), worstSure, dealtChance(l.Plain, n, 0, 0.05), worstPlain, short, dealtChance(l.Split, n, 0, 0.025), dealtChance(laddersOf(n, 0, 12).Sure, n, 0, 0.05))
 	}
 }

@@ -73,12 +73,12 @@ func TestNodesAgreeHoweverTheyRestart(t *testing.T) {
 	for seed := *restartsFrom; seed < *restartsFrom+*restartsSeeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			ledgerRestarts(t, uint64(seed))
+			followAndRestart(t, uint64(seed))
 		})
 	}
 }
 
-func ledgerRestarts(t *testing.T, seed uint64) {
+func followAndRestart(t *testing.T, seed uint64) {
 	r := rand.New(rand.NewPCG(seed, 2))
 	one := func(choices ...int) int { return choices[r.IntN(len(choices))] }
 	s := newStory(t).patient(time.Duration(one(2, 5, 25, 60)) * time.Second)
@@ -291,7 +291,7 @@ func ledgerRestarts(t *testing.T, seed uint64) {
 				continue
 			}
 			if saved, _ := s.store.Shelf.Saved(); r.IntN(3) == 0 && saved > 0 {
-				ledgerAdopt(s, n)
+				adoptCheckpoint(s, n)
 				adoptions++
 			} else if r.IntN(2) == 0 {
 				s.must(n.db.Flush())
@@ -314,8 +314,8 @@ func ledgerRestarts(t *testing.T, seed uint64) {
 		restarts, adoptions, len(ended), paid, policies-plain.Books().InMemory(), policies, most)
 }
 
-// ledgerAdopt gives a node the story's own checkpoint and shelf, as a peer would.
-func ledgerAdopt(s *story, n *fragileNode) {
+// adoptCheckpoint gives a node the story's own checkpoint and shelf, as a peer would.
+func adoptCheckpoint(s *story, n *fragileNode) {
 	saved, view, err := s.store.OpenState()
 	s.must(err)
 	defer saved.Close()
