@@ -154,7 +154,7 @@ func (b *batch) send(ctx context.Context, rows []*batchRow) (left []*batchRow, e
 	}
 	k := &call[BatchReply]{
 		Exchange: Exchange{Op: "batch"}, method: http.MethodPost, path: "/v1/questions",
-		header: b.header, body: append(body[:len(body)-1], "]}"...),
+		header: b.header, body: append(body[:len(body)-1], "]}"...), patient: true,
 	}
 	k.check = func(reply *BatchReply) (proved bool, err error) {
 		if len(reply.Results) != n {
@@ -179,7 +179,7 @@ func (b *batch) send(ctx context.Context, rows []*batchRow) (left []*batchRow, e
 	if widely {
 		k.word = answered
 	}
-	_, node, err := k.somewhere(ctx, b.Client)
+	_, node, err := k.somewhere(ctx, b.Client, witnesses{})
 	b.Client = b.From((node + 1) % len(b.cfg.Nodes))
 	return slices.DeleteFunc(rows, func(row *batchRow) bool { return row.settled }), err
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -21,6 +22,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
@@ -73,6 +75,13 @@ func (n *network) acknowledged(key string) client.Question {
 			Proof: n.prove(record.Statement{Receipt: &digest}),
 		},
 	}
+}
+
+func (n *network) acknowledgedWith(statement string) client.Question {
+	r, q := request("k"), n.acknowledged("k")
+	r.Text = record.NewText(statement, r, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))).Hash()
+	q.Request, q.Receipt = r.Digest().String(), client.ReceiptFor(r, n.prove(record.Statement{Receipt: new(r.Digest())}))
+	return q
 }
 
 func (n *network) ended(key string, final bool) client.Question {
@@ -404,10 +413,7 @@ func TestAClientsOwnReadsNeverGoBackward(t *testing.T) {
 
 func TestNoRefusalUndoesAProvedReceipt(t *testing.T) {
 	n := newNetwork(t)
-	r := request("k")
-	r.Text = record.NewText("We lay at anchor.", r, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))).Hash()
-	taken := n.acknowledged("k")
-	taken.Request, taken.Receipt = r.Digest().String(), client.ReceiptFor(r, n.prove(record.Statement{Receipt: new(r.Digest())}))
+	taken := n.acknowledgedWith("We lay at anchor.")
 	var asked atomic.Int32
 	busyAtFirst := func(w http.ResponseWriter, r *http.Request) {
 		if asked.Add(1) <= 3 {
@@ -420,6 +426,28 @@ func TestNoRefusalUndoesAProvedReceipt(t *testing.T) {
 	if _, err := c.Ask(t.Context(), "kessa", "k", nil, client.WithStatement("We lay at anchor.")); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestAProvedReceiptOutlastsTheSignatureThatItWasGivenFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, began := newNetwork(t), time.Now()
+		taken := says(n.acknowledgedWith("We lay at anchor."))
+		var asked atomic.Int32
+		node := func(w http.ResponseWriter, r *http.Request) {
+			switch since := time.Since(began); {
+			case asked.Add(1) == 1 || since > 4*time.Minute:
+				taken(w, r)
+			case since < 3*time.Minute:
+				fails(503)(w, r)
+			default:
+				fails(401)(w, r)
+			}
+		}
+		c := n.clientInMemory(time.Second, node, node, node, node)
+		if _, err := c.Ask(t.Context(), "kessa", "k", nil, client.WithStatement("We lay at anchor.")); err != nil {
+			t.Errorf("the question is on the log, and the caller is told: %v", err)
+		}
+	})
 }
 
 func TestABatchGathersManyWitnessesAtOnce(t *testing.T) {
@@ -450,29 +478,95 @@ func TestABatchGathersManyWitnessesAtOnce(t *testing.T) {
 func TestAWriteIsSignedAgainBeforeItsSignatureExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		back := time.Now().Add(3 * record.SignatureLife)
-		c, err := client.New(client.Config{Nodes: []string{"http://node"}, Token: token, Network: record.Network{1}.String(), HTTP: &http.Client{
-			Transport: transport(func(r *http.Request) int {
-				if until, _ := strconv.ParseInt(r.Header.Get(client.HeaderUntil), 10, 64); time.Until(time.UnixMilli(until)) < time.Minute {
-					t.Errorf("at %s it sent a signature that lasts until %s", time.Now(), time.UnixMilli(until))
-					return http.StatusUnauthorized
-				} else if time.Now().Before(back) {
-					return http.StatusServiceUnavailable
-				}
-				return http.StatusNotFound
-			}),
-		}})
-		if err == nil {
-			_, err = c.Ask(t.Context(), "kessa", "k", nil)
-		}
-		if client.StatusCode(err) != http.StatusNotFound {
+		c := newNetwork(t).clientInMemory(time.Second, func(w http.ResponseWriter, r *http.Request) {
+			if until, _ := strconv.ParseInt(r.Header.Get(client.HeaderUntil), 10, 64); time.Until(time.UnixMilli(until)) < time.Minute {
+				t.Errorf("at %s it sent a signature that lasts until %s", time.Now(), time.UnixMilli(until))
+				w.WriteHeader(http.StatusUnauthorized)
+			} else if time.Now().Before(back) {
+				w.WriteHeader(http.StatusServiceUnavailable)
+			} else {
+				w.WriteHeader(http.StatusNotFound)
+			}
+		})
+		if _, err := c.Ask(t.Context(), "kessa", "k", nil); client.StatusCode(err) != http.StatusNotFound {
 			t.Error(err)
 		}
 	})
 }
 
-// A transport answers with a status and no body, and uses no socket.
-type transport func(*http.Request) int
+// clientInMemory is clientWith without sockets, so that its clock can be simulated.
+func (n *network) clientInMemory(patience time.Duration, nodes ...http.HandlerFunc) *client.Client {
+	config := client.Config{Token: token, Network: n.id.String(), PublicKey: n.group.Key.String(), Patience: patience, HTTP: &http.Client{Transport: transport(nodes)}}
+	for node := range nodes {
+		config.Nodes = append(config.Nodes, "http://"+strconv.Itoa(node))
+	}
+	c, err := client.New(config)
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	return c.From(0)
+}
 
-func (status transport) RoundTrip(r *http.Request) (*http.Response, error) {
-	return &http.Response{StatusCode: status(r), Body: http.NoBody}, nil
+// A transport takes a request's host for the number of its node.
+type transport []http.HandlerFunc
+
+func (nodes transport) RoundTrip(r *http.Request) (*http.Response, error) {
+	node, _ := strconv.Atoi(r.URL.Host)
+	body, out := io.Pipe()
+	reply := pipedReply{out, make(chan int, 1)}
+	context.AfterFunc(r.Context(), func() { out.CloseWithError(r.Context().Err()) })
+	go func() {
+		nodes[node](reply, r.Clone(r.Context()))
+		reply.Flush()
+		out.Close()
+	}()
+	return &http.Response{StatusCode: <-reply.status, Body: body}, nil
+}
+
+type pipedReply struct {
+	body   io.Writer
+	status chan int // Only the first is read.
+}
+
+func (pipedReply) Header() http.Header { return http.Header{} }
+func (p pipedReply) Flush()            { p.WriteHeader(http.StatusOK) }
+
+func (p pipedReply) WriteHeader(status int) {
+	select {
+	case p.status <- status:
+	default:
+	}
+}
+
+func (p pipedReply) Write(data []byte) (int, error) {
+	p.Flush()
+	return p.body.Write(data)
+}
+
+// The question that comes beside a receipt, and a list, are one node's word.
+func TestNoLiarTurnsAStatusBackInARetryOrAList(t *testing.T) {
+	known.Bug(t, "D17")
+	n := newNetwork(t)
+	final, pending := n.ended("k", true), n.acknowledged("k")
+	final.Receipt = pending.Receipt
+	shows := func(q client.Question) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPost {
+				says(q)(w, r)
+			} else {
+				_ = json.NewEncoder(w).Encode(client.QuestionList{Questions: []client.Question{q}})
+			}
+		}
+	}
+	c := n.clientInTurn(shows(final), shows(pending), shows(final), shows(final))
+	for node := range 2 {
+		if q, err := c.From(node).Ask(t.Context(), "kessa", "k", nil); err != nil || q.Status != client.Final {
+			t.Errorf("asked again at node %d, a final question is %+v (%v)", node, q, err)
+		}
+		for q, err := range c.From(node).Questions(t.Context(), client.Filter{}) {
+			if q.Status != client.Final {
+				t.Errorf("listed at node %d, a final question is %s (%v)", node, q.Status, err)
+			}
+		}
+	}
 }

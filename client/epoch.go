@@ -26,9 +26,10 @@ func (c *Client) Epoch(ctx context.Context, number uint64) (*Epoch, error) {
 	return public[Epoch]("epoch", fmt.Sprint("/v1/epochs/", number)).anywhere(ctx, c)
 }
 
-// HandIn gives the network an epoch's signed document, and returns once a node
-// says that the epoch has begun. It needs no credentials, and may be repeated.
+// HandIn gives the network an epoch's signed document, and returns once over a third of
+// the nodes say that the epoch has begun. It needs no credentials, and may be repeated.
 func (c *Client) HandIn(ctx context.Context, document []byte) (*Epoch, error) {
 	k := &call[Epoch]{Exchange: Exchange{Op: "hand in"}, method: http.MethodPost, path: "/v1/epochs", body: marshal(Change{document})}
+	k.word = func(e *Epoch) string { return fmt.Sprint(e.Number, " ", e.First) }
 	return k.anywhere(ctx, c)
 }

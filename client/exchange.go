@@ -56,7 +56,7 @@ type call[T any] struct {
 
 	check   func(*T) (proved bool, err error) // nil: believe anything
 	done    func(*T) bool                     // nil: the first reply that is believed will do
-	word    func(*T) string                   // what witnesses must agree on, or "" if it is all proved; nil: one node will do
+	word    func(*T) string                   // what witnesses must agree on, or "" if it needs none; nil: one node will do
 	heed    func(node int, reply *T)          // sees each reply that is believed, one at a time; may be nil
 	patient bool                              // it waits for busy nodes
 }
@@ -154,9 +154,10 @@ func problemIn(response *http.Response) *Problem {
 // still gets to answer, and a stalled node costs one Patience.
 func (k *call[T]) anywhere(ctx context.Context, c *Client) (*T, error) {
 	if k.write == nil {
-		reply, _, err := k.somewhere(ctx, c)
+		reply, _, err := k.somewhere(ctx, c, witnesses{})
 		return reply, err
 	}
+	agreed := witnesses{} // A receipt holds under every signature, and a refusal does not.
 	for {
 		if err := c.sign(ctx, k.write); err != nil {
 			return nil, err
@@ -164,7 +165,7 @@ func (k *call[T]) anywhere(ctx context.Context, c *Client) (*T, error) {
 		k.header.Set(HeaderUntil, strconv.FormatInt(k.write.Until, 10))
 		k.header.Set(HeaderSignature, hex.EncodeToString(k.write.Signature))
 		use, cancel := context.WithTimeoutCause(ctx, signatureUse, errWorn)
-		reply, _, err := k.somewhere(use, c)
+		reply, _, err := k.somewhere(use, c, agreed)
 		cancel()
 		if !errors.Is(err, errWorn) {
 			return reply, err
@@ -172,8 +173,8 @@ func (k *call[T]) anywhere(ctx context.Context, c *Client) (*T, error) {
 	}
 }
 
-// somewhere is anywhere with the headers as they are, and also says whose reply it was.
-func (k *call[T]) somewhere(ctx context.Context, c *Client) (_ *T, node int, _ error) {
+// somewhere is anywhere with the headers as they are, and also says whose reply it was. It adds to agreed.
+func (k *call[T]) somewhere(ctx context.Context, c *Client, agreed witnesses) (_ *T, node int, _ error) {
 	type outcome struct {
 		node  int
 		took  time.Duration
@@ -188,7 +189,6 @@ func (k *call[T]) somewhere(ctx context.Context, c *Client) (_ *T, node int, _ e
 	var (
 		outcomes = make(chan outcome, maxInFlight+len(c.cfg.Nodes))
 		nodes    = tour{doubts: c.doubts, first: c.first}
-		agreed   = witnesses{}
 		refused  = witnesses{}
 		next     = time.NewTimer(0)
 		inFlight int
@@ -237,7 +237,9 @@ func (k *call[T]) somewhere(ctx context.Context, c *Client) (_ *T, node int, _ e
 				}
 			case k.write != nil && len(agreed) > 0:
 				// Its receipt is proved, and no refusal can undo that.
-			case problem != nil && (isRefusal(problem.Status) || problem.Status == http.StatusTooManyRequests && !k.patient):
+			case StatusCode(o.err) == http.StatusTooManyRequests && (k.patient || len(agreed) > 0):
+				// Two nodes make a 429, and among many witnesses two liars would nearly always be met.
+			case problem != nil && (isRefusal(problem.Status) || problem.Status == http.StatusTooManyRequests):
 				if given, needed = refused.addRefusal(problem, o.node), c.toRefuse(problem.Status); given >= needed {
 					return nil, o.node, problem
 				}

@@ -56,7 +56,10 @@ func TestTheLiesThatEverySDKMustSeeThrough(t *testing.T) {
 	}
 	var lies struct {
 		Replies map[string]script
-		Cases   []struct{ Call, Lie, Truth, Want string }
+		Cases   []struct {
+			Call, Lie, Truth, Want string
+			After                  int
+		}
 	}
 	var final client.Question
 	vectors, _ := os.ReadFile("../docs/vectors.json")
@@ -83,7 +86,7 @@ func TestTheLiesThatEverySDKMustSeeThrough(t *testing.T) {
 					if !slices.Contains(asked, r.Host) {
 						asked = append(asked, r.Host)
 					}
-					if slices.Index(asked, r.Host) < 2 {
+					if place := slices.Index(asked, r.Host) - c.After; place == 0 || place == 1 {
 						lies.Replies[c.Lie].ServeHTTP(w, r)
 					} else {
 						lies.Replies[c.Truth].ServeHTTP(w, r)
@@ -134,6 +137,15 @@ func perform(ctx context.Context, c *client.Client, call, id string, row client.
 	case "ask all":
 		questions, _, err := c.AskAll(ctx, []client.Row{row})
 		return status(questions[0], err)
+	case "sweep":
+		sweep, err := c.Sweep(ctx, "storm")
+		if err != nil {
+			return nil, err
+		}
+		return []string{fmt.Sprint(sweep.Asked)}, nil
+	case "hand in":
+		_, err := c.HandIn(ctx, []byte("{}"))
+		return nil, err
 	case "keys":
 		keys, err := c.Keys(ctx)
 		for _, key := range keys {

@@ -152,7 +152,7 @@ func (c *Client) follow(ctx context.Context, after string, query url.Values, che
 		if problem, ok := errors.AsType[*Problem](x.Err); ok && isRefusal(x.Status) {
 			refusers = refused.addRefusal(problem, x.Node)
 		} else if x.Status == http.StatusOK {
-			clear(refused)
+			refused.retract(x.Node) // but no other's refusal, or liars could hide it by serving nothing
 		}
 		switch {
 		case x.Err == nil:

@@ -7,9 +7,10 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
-	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
@@ -136,63 +137,87 @@ func TestAWebhookIsPaidExactlyOnce(t *testing.T) {
 }
 
 func TestOneNodeCannotThrottleAStream(t *testing.T) {
-	n := newNetwork(t)
-	var all []client.Event
-	for seq := range uint64(60) {
-		all = append(all, n.entry(seq+1))
-	}
-	const quiet = 3 * 200 * time.Millisecond // nine seconds by default
-	var dripped atomic.Int32                 // Ten times its patience is the time for twenty.
-	drips := func(w http.ResponseWriter, r *http.Request) {
-		after, _ := strconv.Atoi(r.FormValue("after"))
-		for _, event := range all[after:] {
-			data, _ := json.Marshal(event)
-			fmt.Fprintf(w, "data: %s\n\n", data)
-			w.(http.Flusher).Flush()
-			dripped.Add(1)
-			select {
-			case <-time.After(quiet / 2):
-			case <-r.Context().Done():
-				return
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t)
+		var all []client.Event
+		for seq := range uint64(60) {
+			all = append(all, n.entry(seq+1))
+		}
+		const quiet = 3 * 200 * time.Millisecond // nine seconds by default
+		drips := func(w http.ResponseWriter, r *http.Request) {
+			after, _ := strconv.Atoi(r.FormValue("after"))
+			for _, event := range all[after:] {
+				data, _ := json.Marshal(event)
+				fmt.Fprintf(w, "data: %s\n\n", data)
+				w.(http.Flusher).Flush()
+				select {
+				case <-time.After(quiet / 2):
+				case <-r.Context().Done():
+					return
+				}
 			}
 		}
-	}
-	for name, first := range map[string]http.HandlerFunc{"control, it goes quiet": streams(all[0]), "it drips": drips} {
-		c := n.clientWith(quiet/3, first, streams(all...), streams(all...), streams(all...))
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		got := 0
-		for _, err := range c.From(0).Stream(ctx, 0) {
-			if err == nil {
-				got++
+		for name, first := range map[string]http.HandlerFunc{"control, it goes quiet": streams(all[0]), "it drips": drips} {
+			c := n.clientInMemory(quiet/3, first, streams(all...), streams(all...), streams(all...))
+			ctx, cancel := context.WithTimeout(t.Context(), 10*quiet)
+			got := 0
+			for _, err := range c.From(0).Stream(ctx, 0) {
+				if err == nil {
+					got++
+				}
+				if got == len(all) {
+					break
+				}
 			}
-			if got == len(all) {
-				break
+			cancel()
+			if got < len(all) {
+				t.Errorf("%s: after ten times its patience the client has %d of the %d results that three honest nodes had all along", name, got, len(all))
 			}
 		}
-		cancel()
-		if got < len(all) || dripped.Load() > 20 {
-			t.Errorf("%s: the client has %d of the %d results that three honest nodes had all along, and waited for %d drips", name, got, len(all), dripped.Load())
-		}
-	}
+	})
 }
 
 func TestOneNodeCannotBlindEventsAtTheOthers(t *testing.T) {
-	n := newNetwork(t)
-	one := n.entry(1)
-	farAhead := client.Event{ID: "999999999-1-0", Type: client.EventParked, Question: client.Question{Status: client.Pending}}
-	honest := func(w http.ResponseWriter, r *http.Request) {
-		if r.FormValue("after") == "0" {
-			streams(one)(w, r)
-		} else {
-			streams()(w, r)
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t)
+		one := n.entry(1)
+		farAhead := client.Event{ID: "999999999-1-0", Type: client.EventParked, Question: client.Question{Status: client.Pending}}
+		honest := func(w http.ResponseWriter, r *http.Request) {
+			if r.FormValue("after") == "0" {
+				streams(one)(w, r)
+			} else {
+				streams()(w, r)
+			}
 		}
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-	defer cancel()
-	for e := range n.client(streams(farAhead), honest, honest, honest).Events(ctx, "0") {
-		if e.Seq == 1 {
-			return
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		for e := range n.clientInMemory(20*time.Millisecond, streams(farAhead), honest, honest, honest).Events(ctx, "0") {
+			if e.Seq == 1 {
+				return
+			}
 		}
-	}
-	t.Errorf("after one event from a liar, %d visits to other nodes brought no result", len(n.seen)-1)
+		t.Error("after one event from a liar, visits to other nodes brought no result")
+	})
+}
+
+// A payer whose key is revoked must hear of it, and not take the silence for a want of results.
+func TestAThirdOfTheNodesCannotHideThatAStreamIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		visits := 0
+		node := func(w http.ResponseWriter, r *http.Request) {
+			if visits++; visits > 100 {
+				cancel()
+			} else if number, _ := strconv.Atoi(r.URL.Host); number >= 33 {
+				w.WriteHeader(http.StatusUnauthorized)
+			}
+		}
+		c := newNetwork(t).clientInMemory(time.Second, slices.Repeat([]http.HandlerFunc{node}, 100)...)
+		for _, err := range c.Stream(ctx, 0) {
+			if client.StatusCode(err) != http.StatusUnauthorized {
+				t.Errorf("every node has been asked, and 67 have refused: %v", err)
+			}
+		}
+	})
 }

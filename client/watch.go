@@ -85,7 +85,14 @@ func (c *Client) StartSweep(ctx context.Context, contract, key string, args json
 	return c.acknowledge(ctx, r, contractPath(contract)+"/sweeps", fmt.Appendf(nil, `{"args":%s}`, body))
 }
 
-// Sweep returns how far a sweep has got, as one node reports it.
+// Sweep returns how far a sweep has got, as one node reports it. That it is done takes over a third of them.
 func (c *Client) Sweep(ctx context.Context, key string) (*Sweep, error) {
-	return get[Sweep]("sweep", "/v1/sweeps/"+url.PathEscape(key)).anywhere(ctx, c)
+	k := get[Sweep]("sweep", "/v1/sweeps/"+url.PathEscape(key))
+	k.word = func(s *Sweep) string {
+		if !s.Done {
+			return ""
+		}
+		return inFull(s)
+	}
+	return k.anywhere(ctx, c)
 }

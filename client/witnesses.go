@@ -35,6 +35,13 @@ func (w witnesses) addRefusal(p *Problem, node int) int {
 	return w.add(fmt.Sprint(p.Status, " ", p.Code, " ", p.Salt), node)
 }
 
+// retract forgets all that a node has said.
+func (w witnesses) retract(node int) {
+	for word, nodes := range w {
+		w[word] = slices.DeleteFunc(nodes, func(n int) bool { return n == node })
+	}
+}
+
 // disprove casts doubt on those who refused what one node has done.
 func (w witnesses) disprove(d doubts, by int) {
 	for _, nodes := range w {

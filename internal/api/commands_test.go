@@ -32,6 +32,19 @@ func (n *network) command(args ...string) int {
 	return cli.Main()
 }
 
+// complaint runs a command, and returns what it wrote to standard error.
+func (n *network) complaint(args ...string) string {
+	file, err := os.Create(filepath.Join(n.t.TempDir(), "stderr"))
+	check(n.t, err)
+	defer file.Close()
+	defer func(was *os.File) { os.Stderr = was }(os.Stderr)
+	os.Stderr = file
+	n.command(args...)
+	said, err := os.ReadFile(file.Name())
+	check(n.t, err)
+	return string(said)
+}
+
 // oneLiarOfFour returns the URLs of a liar and three honest nodes. Those are unsure
 // of a request until the liar has had one like it, which takes luck out of the test.
 func (n *network) oneLiarOfFour(lie http.HandlerFunc) []string {
@@ -259,5 +272,21 @@ func TestALiarCannotEndACommandsWaitForAnAnswer(t *testing.T) {
 	})
 	if n.command("ask", "kessa", "--wait", "accepted", "--timeout", "2s", "--node", strings.Join(nodes, ",")) == 0 {
 		t.Error("the command took one node's word that there is an answer")
+	}
+}
+
+// A node that has seen a request may yet carry it, and under another key it would then be taken twice.
+func TestAWriteThatMayYetBeTakenGivesItsKey(t *testing.T) {
+	n := newNetwork(t)
+	for _, status := range []int{http.StatusServiceUnavailable, http.StatusPaymentRequired} {
+		node := n.urls[n.serve(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) }))]
+		for _, line := range []string{
+			"ask kessa", "appeal " + client.QuestionID("acme", "k") + " corrected", "contract sweep kessa",
+			"contract amend kessa --public", "contract renew kessa --until +30d", "contract cancel kessa",
+		} {
+			if said := n.complaint(append(strings.Fields(line), "--node", node, "--timeout", "100ms")...); !strings.Contains(said, "again with --key ") {
+				t.Errorf("after a %d, `%s` says: %s", status, line, said)
+			}
+		}
 	}
 }

@@ -7,12 +7,14 @@ import (
 	"log/slog"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/api/keeper"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -36,6 +38,40 @@ func TestAnAcknowledgedStatementIsKept(t *testing.T) {
 		if texts, err := n.client().Statements(t.Context(), q.ID); err != nil || texts[0].Status != "kept" {
 			t.Errorf("%s: Ask succeeded with a proved receipt, and the statement is %q (%v)", name, texts[0].Status, err)
 		}
+	}
+}
+
+func TestAStatementOutlastsKeepersWhoAllLie(t *testing.T) {
+	known.Bug(t, "D7")
+	n := newNetwork(t)
+	check(t, n.client().SetKeepers(t.Context(), 1, 2))
+	// The two keepers, of seven validators, each say that they have the text, and forget it. The others are honest.
+	rules, quiet := api.Rules(n.config.Network, n.nodes[0]), slog.New(slog.DiscardHandler)
+	var forgetful atomic.Pointer[keeper.Keeper]
+	dial := func(ctx context.Context, to record.Validator) (keeper.Link, error) {
+		k := n.nodes[0].config.Keeper
+		if to == 1 || to == 2 {
+			k = forgetful.Load()
+		}
+		there, back := make(chan []byte), make(chan []byte)
+		go k.Serve(t.Context(), pipe{t.Context(), there, back})
+		return pipe{t.Context(), back, there}, nil
+	}
+	afresh := func() *client.Client {
+		forgetful.Store(keeper.New(1, t.TempDir(), rules, dial, quiet))
+		config := n.nodes[0].config
+		config.Self, config.Keeper = 6, keeper.New(6, t.TempDir(), rules, dial, quiet)
+		n.urls = nil
+		n.serve(api.New(config, n.nodes[0]))
+		return n.client()
+	}
+
+	q, err := afresh().Ask(t.Context(), "kessa", "k", nil, client.WithStatement("We lay at anchor."))
+	check(t, err)
+	texts, err := afresh().Statements(t.Context(), q.ID)
+	check(t, err)
+	if texts[0].Status != "kept" {
+		t.Errorf("Ask succeeded, and the statement is %s", texts[0].Status)
 	}
 }
 

@@ -68,13 +68,16 @@ func revising(cmd *cobra.Command, send func(ctx context.Context, s session, id, 
 		if len(args) > 1 {
 			params, err = jsonArgument("PARAMS", args[1])
 		}
-		if err == nil {
-			err = send(ctx, s, args[0], cmp.Or(key, rand.Text()), params)
-		}
 		if err != nil {
 			return err
 		}
-		return s.showHistory(ctx, args[0])
+		key = cmp.Or(key, rand.Text())
+		if err := send(ctx, s, args[0], key, params); err != nil {
+			return withKey(err, key)
+		} else if err := s.showHistory(ctx, args[0]); err != nil {
+			return fmt.Errorf("the change is made, but the policy's history cannot be read: %w", err)
+		}
+		return nil
 	})
 }
 

@@ -34,11 +34,8 @@ func askCommand() *cobra.Command {
 		}
 		key = cmp.Or(key, rand.Text())
 		q, err := s.Ask(ctx, args[0], key, body, client.WithStatement(statement), client.WithMetadata([]byte(metadata)), client.WithLinks(links...))
-		if status := client.StatusCode(err); err != nil && (status == 0 || status == http.StatusTooManyRequests) {
-			// A node that has seen the request may still carry it, and a new key would make a second claim.
-			return fmt.Errorf("%w\nit may yet be taken; to be sure, ask again with --key %s", err, key)
-		} else if err != nil {
-			return err
+		if err != nil {
+			return withKey(err, key)
 		}
 		return s.show(ctx, q, wait)
 	})
@@ -48,6 +45,16 @@ func askCommand() *cobra.Command {
 	cmd.Flags().StringArrayVar(&links, "link", nil, "an article for the validators to read too")
 	wait.register(cmd)
 	return cmd
+}
+
+// withKey adds a write's key to its error, unless that is a refusal for good. A node that
+// has seen the request may still carry it, and under a new key it would be taken twice.
+func withKey(err error, key string) error {
+	switch client.StatusCode(err) {
+	case 0, http.StatusUnauthorized, http.StatusPaymentRequired, http.StatusTooManyRequests:
+		return fmt.Errorf("%w\nit may yet be taken; to be sure, ask again with --key %s", err, key)
+	}
+	return err
 }
 
 func showCommand() *cobra.Command {
@@ -78,9 +85,10 @@ func appealCommand() *cobra.Command {
 		Example: `  tallyhall appeal 3f9c… "The harbour master corrected the hours." --wait final`,
 		Args:    cobra.ExactArgs(2),
 	}, func(ctx context.Context, s session, args []string) error {
-		q, err := s.Appeal(ctx, args[0], cmp.Or(key, rand.Text()), args[1], links...)
+		key = cmp.Or(key, rand.Text())
+		q, err := s.Appeal(ctx, args[0], key, args[1], links...)
 		if err != nil {
-			return err
+			return withKey(err, key)
 		}
 		return s.show(ctx, q, wait)
 	})

@@ -108,7 +108,7 @@ func sweepCommand() *cobra.Command {
 		}
 		key = cmp.Or(key, rand.Text())
 		if err := s.StartSweep(ctx, args[0], key, body); err != nil {
-			return fmt.Errorf("%w\nso that it is not made twice, try again with --key %s", err, key)
+			return withKey(err, key)
 		}
 		sweep, err := s.Sweep(ctx, key)
 		for err == nil && !sweep.Done {

@@ -198,6 +198,8 @@ CALLS: dict[str, Callable[[Tallyhall], list[Any]]] = {
     "ask all": lambda hall: status(hall.ask_all([ROW])[0]),
     "keys": lambda hall: [key["name"] for key in hall.keys()],  # noqa: SIM118
     "statements": lambda hall: [statement.get("text", "") for statement in hall.statements(FINAL["id"])],
+    "sweep": lambda hall: [str(hall.sweep("storm")["asked"])],
+    "hand in": lambda hall: [str(hall.hand_in(b"{}")["number"])],
     "stream": lambda hall: ids(hall.stream()),
     "events": lambda hall: ids(hall.events()),
     "events from now": lambda hall: ids(hall.events("now")),
@@ -205,14 +207,14 @@ CALLS: dict[str, Callable[[Tallyhall], list[Any]]] = {
 
 
 @pytest.mark.parametrize("case", LIES["cases"], ids=lambda case: f"{case['call']}: {case['lie']}")
-def test_the_lies_that_every_sdk_must_see_through(case: dict[str, str]) -> None:
+def test_the_lies_that_every_sdk_must_see_through(case: dict[str, Any]) -> None:
     asked: dict[str, int] = {}
     lock = threading.Lock()
 
     def reply(request: httpx.Request) -> httpx.Response:
         with lock:
-            place = asked.setdefault(request.url.host, len(asked))
-        return scripted(LIES["replies"][case["lie" if place < 2 else "truth"]], request)
+            place = asked.setdefault(request.url.host, len(asked)) - case.get("after", 0)
+        return scripted(LIES["replies"][case["lie" if place in (0, 1) else "truth"]], request)
 
     try:
         words = CALLS[case["call"]](client(reply, patience=60))
@@ -231,3 +233,28 @@ def test_a_row_of_a_batch_is_refused_by_over_a_third_of_many_nodes() -> None:
 
     assert isinstance(client(refuse, 40, patience=60).ask_all([ROW])[0], RefusedError)
     assert 14 <= len(asked) <= 17
+
+
+def test_13_liars_of_40_cannot_hide_that_a_stream_is_refused(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("tallyhall.stream.backoff", lambda failures: 0)
+    visits = count(1)
+
+    def reply(request: httpx.Request) -> httpx.Response:
+        if next(visits) > 40:
+            pytest.fail("every node has been asked")
+        return httpx.Response(200, text="event: idle\n\n") if int(request.url.host[1:]) < 13 else httpx.Response(401)
+
+    with pytest.raises(RefusedError):
+        next(client(reply, 40).stream())
+
+
+def test_a_proved_receipt_outlasts_the_signature_that_it_was_given_for(monkeypatch: pytest.MonkeyPatch) -> None:
+    turn, real = count(), time.monotonic
+
+    def reply(request: httpx.Request) -> httpx.Response:
+        asked = next(turn)
+        if asked == 1:
+            monkeypatch.setattr(time, "monotonic", lambda: real() + 130)
+        return httpx.Response(401) if 1 <= asked <= 5 else scripted(LIES["replies"]["taken"], request)
+
+    assert status(client(reply, 4, patience=60, timeout=600).ask(**vars(ROW))) == ["pending", "kessa"]

@@ -100,6 +100,7 @@ export class Tallyhall extends Office {
         method: "POST",
         headers,
         body,
+        patient: true,
         believe: (reply, node) => replies.push(...believe(reply, node)),
         word: () => (widely ? "answered" : undefined),
       };

@@ -50,7 +50,7 @@ export class Witnesses {
   refusal({ status, code, salt }: Problem, node: string): Count {
     const needed = Math.min(this.among, status === 429 ? 2 : Math.max(2, this.#beyondLiars));
     if (!(status >= 400 && status < 500) || status === 408) return { given: 0, needed };
-    return { given: add(this.#refusals, status === 429 ? "busy" : `${status} ${code} ${salt}`, node), needed };
+    return { given: add(this.#refusals, status === 429 ? "busy" : inFull([status, code, salt]), node), needed };
   }
 
   has(word: string): boolean {
@@ -74,6 +74,11 @@ export class Witnesses {
   forgetRefusals(): this {
     this.#refusals.clear();
     return this;
+  }
+
+  /** A node that serves takes back its own refusal. It cannot take back another's, or liars could hide it. */
+  retract(node: string): void {
+    for (const nodes of this.#refusals.values()) nodes.delete(node);
   }
 
   /** All who have refused. */
@@ -165,11 +170,14 @@ export class Nodes {
    * Makes the call at one node after another, until a reply is believed or
    * enough nodes refuse. A slow node is not abandoned, only joined by the next.
    */
-  async anywhere<Reply, T>(call: Call<Reply, T>, signal: AbortSignal): Promise<T> {
+  async anywhere<Reply, T>(
+    call: Call<Reply, T>,
+    signal: AbortSignal,
+    witnesses = new Witnesses(this.urls.length),
+  ): Promise<T> {
     if (signal.aborted) throw new GaveUpError(signal, undefined);
     const life = within(signal);
     const tour = this.tour();
-    const witnesses = new Witnesses(this.urls.length);
     let timer: ReturnType<typeof setTimeout> | undefined;
     let inFlight = 0;
     let heard = 0; // the most witnesses that any word has had; so many more may be in flight
@@ -214,8 +222,9 @@ export class Nodes {
           hasty = Date.now() - began > this.patience / 2 ? 0 : hasty + 1;
           nextIn(backoff(hasty));
         };
+        // Two nodes make a 429, and among many witnesses two liars would nearly always be met.
         const counts = ({ problem }: RefusedError) =>
-          !(call.write && witnesses.reports > 0) && !(call.patient && problem.status === 429);
+          problem.status === 429 ? !call.patient && witnesses.reports === 0 : !call.write || witnesses.reports === 0;
         // As many more are asked as have spoken, so one liar costs a call one request.
         const gather = ({ given, needed }: Count) => {
           [hasty, heard] = [0, Math.max(heard, given)];

@@ -2,6 +2,7 @@
 // What it reads is one node's word, but for the account and its keys.
 import { base64, hex } from "@scure/base";
 import { BadProofError } from "./errors.js";
+import { inFull } from "./nodes.js";
 import { fitting, part, type Draft, type Session } from "./session.js";
 import { generateKey, templateDigest } from "./signing.js";
 import type * as api from "./types.js";
@@ -102,8 +103,10 @@ export class Office {
     );
   }
 
+  /** How far a sweep has got. That it is done takes over a third of the nodes. */
   sweep(key: string, options?: CallOptions): Promise<api.Sweep> {
-    return this.#session.read(`/v1/sweeps/${part(key)}`, options);
+    const word = (sweep: api.Sweep) => (sweep.done ? inFull(sweep) : undefined);
+    return this.#session.readAgreed(`/v1/sweeps/${part(key)}`, options, word);
   }
 
   async #revise(
@@ -251,7 +254,8 @@ export class Office {
       { "Content-Type": "application/json" },
       JSON.stringify({ document: base64.encode(document) }),
     ];
-    const call = { path: "/v1/epochs", method: "POST", headers, body, believe: (reply: api.Epoch) => reply };
+    const word = ({ number, first }: api.Epoch) => inFull([number, first]);
+    const call = { path: "/v1/epochs", method: "POST", headers, body, believe: (reply: api.Epoch) => reply, word };
     return this.#session.nodes.anywhere(call, this.#session.signal(options));
   }
 }

@@ -1,6 +1,6 @@
 // How requests are signed and sent, whatever they are about.
 import { GaveUpError } from "./errors.js";
-import { inFull, Nodes, nodeUrl, within } from "./nodes.js";
+import { inFull, Nodes, nodeUrl, within, Witnesses } from "./nodes.js";
 import { signatureUse, Signer, type Request } from "./signing.js";
 import type { CallOptions, Receipt } from "./types.js";
 import { Verifier } from "./verifier.js";
@@ -72,11 +72,8 @@ export class Session {
   }
 
   /** Reads what over a third of the nodes report alike. */
-  readAgreed<T>(path: string, options?: CallOptions): Promise<T> {
-    return this.nodes.anywhere(
-      { ...this.reading(path), believe: (reply: T) => reply, word: inFull },
-      this.signal(options),
-    );
+  readAgreed<T>(path: string, options?: CallOptions, word: (reply: T) => string | undefined = inFull): Promise<T> {
+    return this.nodes.anywhere({ ...this.reading(path), believe: (reply: T) => reply, word }, this.signal(options));
   }
 
   /** Reads page after page, each from any node. */
@@ -113,6 +110,7 @@ export class Session {
   ): Promise<T> {
     // No receipt proves that a text is kept. But among enough nodes one is honest, and has been to the keepers.
     const word = () => (request.text_hash ? "kept" : undefined);
+    const witnesses = new Witnesses(this.nodes.urls.length);
     for (const signal = this.signal(options); ;) {
       const { until, signature } = this.author.request(request);
       const headers: Record<string, string> = {
@@ -123,7 +121,8 @@ export class Session {
       if (request.key) headers["Idempotency-Key"] = request.key;
       const use = within(signal, signatureUse);
       try {
-        return await this.nodes.anywhere({ method: "POST", ...to, headers, believe, word, write: true }, use.signal);
+        const call = { method: "POST", ...to, headers, believe, word, write: true };
+        return await this.nodes.anywhere(call, use.signal, witnesses.forgetRefusals());
       } catch (error) {
         if (!(error instanceof GaveUpError) || signal.aborted) throw error;
       } finally {

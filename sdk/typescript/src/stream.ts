@@ -96,7 +96,8 @@ export async function* follow(
 ): AsyncGenerator<Event> {
   const cursor = new Cursor(options.after ?? "0", nodes.urls.length);
   const { types = [], contract = "", owner = "" } = options;
-  let [failures, witnesses] = [0, new Witnesses(nodes.urls.length)];
+  const witnesses = new Witnesses(nodes.urls.length);
+  let failures = 0;
   for (const node of nodes.tour()) {
     options.signal?.throwIfAborted();
     // Nothing makes a turn longer, since a node that withholds results can let them out one by one.
@@ -106,7 +107,7 @@ export async function* follow(
       const headers = signer?.call("GET", target);
       const response = await nodes.fetch(node + target, { headers, redirect: "error", signal: visit.signal });
       if (!response.ok) throw new RefusedError(problemIn(await readBounded(response), response));
-      witnesses = new Witnesses(nodes.urls.length);
+      witnesses.retract(node);
       let notices = 0;
       for await (const { data } of messagesIn(response)) {
         const event = verifier.event(JSON.parse(data));

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { Tallyhall } from "../src/client.js";
 import { RefusedError } from "../src/errors.js";
 
@@ -37,6 +37,7 @@ async function streamed(first: object[]): Promise<string[]> {
   } catch {
     got.push("and then nothing");
   }
+  assert.equal(visits, 2, "the first honest node has them all");
   return got;
 }
 
@@ -134,17 +135,20 @@ const calls: Record<string, (hall: Tallyhall) => Promise<unknown[]>> = {
   "ask all": async (hall) => status((await hall.askAll([row]))[0]!.question),
   keys: async (hall) => (await hall.keys()).map(({ name }) => name),
   statements: async (hall) => (await hall.statements(final.id)).map(({ text }) => text),
+  sweep: async (hall) => [(await hall.sweep("storm")).asked],
+  "hand in": async (hall) => [(await hall.handIn(new Uint8Array())).number],
   stream: (hall) => ids(hall.stream(soon())),
   events: (hall) => ids(hall.events(soon())),
   "events from now": (hall) => ids(hall.events({ after: "now", ...soon() })),
 };
 
-for (const { call, lie, truth, want } of lies.cases) {
+for (const { call, lie, after = 0, truth, want } of lies.cases) {
   test(`${call}: ${lie}`, async () => {
     const asked = new Set<string>();
     const reply = (url: URL) => {
       const node = url.pathname.split("/")[1]!;
-      return scripted(lies.replies[[...asked.add(node)].indexOf(node) < 2 ? lie : truth], url);
+      const place = [...asked.add(node)].indexOf(node) - after;
+      return scripted(lies.replies[place === 0 || place === 1 ? lie : truth], url);
     };
     const words = await calls[call]!(client(7, reply, 60_000)).catch((error) => [error.code ?? error]);
     assert.equal(words.join(" "), want);
@@ -157,4 +161,33 @@ test("a row of a batch is refused by over a third of many nodes", async () => {
   const hall = client(40, (url) => (asked.add(url.pathname), scripted(lies.replies["row refused"], url)), 60_000);
   assert.ok((await hall.askAll([row]))[0]!.error instanceof RefusedError);
   assert.ok(asked.size >= 14 && asked.size <= 17, `${asked.size} were asked`);
+});
+
+/** Has a second pass for the client's timers in each turn of the event loop, and returns how many have. */
+function hurry(t: TestContext): () => number {
+  let seconds = 0;
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const clock = setInterval(() => (seconds++, t.mock.timers.tick(1000)));
+  t.after(() => clearInterval(clock));
+  return () => seconds;
+}
+
+test("13 liars of 40 cannot hide that a stream is refused", async (t) => {
+  hurry(t);
+  let visits = 0;
+  const hall = client(40, (url) => {
+    if (++visits > 40) return events({ question: undetermined }, { question: final }); // which ends the test
+    return Number(url.pathname.split("/")[1]) < 13 ? events() : Response.json({}, { status: 401 });
+  });
+  await assert.rejects(ids(hall.stream()), RefusedError);
+});
+
+test("a proved receipt outlasts the signature that it was given for", async (t) => {
+  const seconds = hurry(t);
+  let [asked, refused] = [0, 0];
+  const hall = client(4, (url) => {
+    if (asked++ === 0 || refused === 8) return scripted(lies.replies.taken, url);
+    return seconds() < 130 ? new Response(null, { status: 503 }) : (refused++, new Response(null, { status: 401 }));
+  });
+  await assert.doesNotReject(hall.ask(row, { signal: new AbortController().signal }));
 });

@@ -170,6 +170,7 @@ def _send_batch(session: Session, rows: list[_BatchRow], deadline: float) -> lis
         return True
 
     body = f'{{"questions":[{",".join(row.text for row in sent)}]}}'
-    call = Call("POST", "/v1/questions", believe, session.author.headers, body, word=lambda _: "answered" if widely else None)
+    word = "answered" if widely else None
+    call = Call("POST", "/v1/questions", believe, session.author.headers, body, patient=True, word=lambda _: word)
     session.nodes.anywhere(call, deadline)
     return said.copy()

@@ -49,6 +49,10 @@ class Call(Generic[T]):
     word: Callable[[T], str | None] = lambda result: None
     """What over a third of the nodes must agree on, if there is something in a reply that no proof covers."""
 
+    def heeds(self, refusal: RefusedError, answered: bool) -> bool:
+        """Two nodes make a 429, and among many witnesses two liars would nearly always be met."""
+        return not (self.patient or answered) if refusal.status == 429 else not (self.write and answered)
+
 
 class Count(NamedTuple):
     given: int
@@ -78,7 +82,7 @@ class Witnesses:
         needed = min(self._among, 2 if busy else max(2, self._beyond_liars))
         if not 400 <= error.status < 500 or error.status == 408:
             return Count(0, needed)
-        word = "busy" if busy else f"{error.status} {error.code} {error.problem.get('salt')}"
+        word = "busy" if busy else in_full([error.status, error.code, error.problem.get("salt")])
         return Count(_add(self._refusals[word], node), needed)
 
     @property
@@ -89,6 +93,11 @@ class Witnesses:
     def forget_refusals(self) -> None:
         """A refusal is of one signature, and says nothing of the next."""
         self._refusals.clear()
+
+    def retract(self, node: str) -> None:
+        """A node that serves takes back its own refusal. It cannot take back another's, or liars could hide it."""
+        for nodes in self._refusals.values():
+            nodes.discard(node)
 
     def refusers(self) -> set[str]:
         return set().union(*self._refusals.values())
@@ -141,13 +150,13 @@ class Nodes:
             now = time.monotonic()
             yield from sorted(self.urls, key=lambda url: (self._doubted.get(url, -math.inf) > now, random.random()))
 
-    def anywhere(self, call: Call[T], deadline: float) -> T:
+    def anywhere(self, call: Call[T], deadline: float, witnesses: Witnesses | None = None) -> T:
         """Makes the call at one node after another, until a reply is believed or enough nodes refuse.
 
         A slow node is not abandoned, only joined by the next, so each attempt has a thread.
         """
         replies: queue.SimpleQueue[tuple[str, T | Exception | None]] = queue.SimpleQueue()
-        witnesses, tour = Witnesses(len(self.urls)), self.tour()
+        witnesses, tour = witnesses or Witnesses(len(self.urls)), self.tour()
         in_flight, hasty = 0, 0  # hasty: attempts in a row that came back at once, and in vain
         wanted, heard = 1, 0  # heard: the most witnesses that any word has had; so many more may be in flight
         began = next_at = time.monotonic()
@@ -170,8 +179,7 @@ class Nodes:
             count = Count(0, 1)
             if isinstance(outcome, Exception):
                 last = outcome
-                taken = call.write and witnesses.reports
-                if isinstance(outcome, RefusedError) and not taken and not (call.patient and outcome.status == 429):
+                if isinstance(outcome, RefusedError) and call.heeds(outcome, answered=bool(witnesses.reports)):
                     count = witnesses.refusal(outcome, node)
                 if count.enough:
                     raise outcome

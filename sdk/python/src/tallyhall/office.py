@@ -8,7 +8,7 @@ from uuid import uuid4
 
 from . import openapi as api
 from .models import Receipt
-from .nodes import Call
+from .nodes import Call, in_full
 from .session import Session, part
 from .signing import Kind, compact, generate_key
 
@@ -105,8 +105,12 @@ class Office:
     def hand_in(self, document: bytes) -> api.Epoch:
         """Hands in a change that the validators have signed, and returns once it has begun."""
         body = compact({"document": b64encode(document).decode()})
-        call = Call("POST", "/v1/epochs", lambda reply, _: cast(api.Epoch, reply), body=body)
+        call = Call("POST", "/v1/epochs", lambda reply, _: cast(api.Epoch, dict(reply)), body=body, word=_begun)
         return self._session.nodes.anywhere(call, self._session.deadline())
+
+
+def _begun(epoch: api.Epoch) -> str:
+    return in_full([epoch.get("number"), epoch.get("first")])
 
 
 def _base64(hexadecimal: str) -> str:

@@ -9,6 +9,7 @@ from uuid import uuid4
 from . import openapi as api
 from .errors import BadProofError, RefusedError
 from .models import Receipt
+from .nodes import in_full
 from .session import Session, packs, part
 from .signing import Kind, compact, template_digest
 
@@ -117,7 +118,9 @@ class Policies:
         return self._session.acknowledge(request, f"/v1/contracts/{part(id)}/sweeps", f'{{"args":{request.body}}}')
 
     def sweep(self, key: str) -> api.Sweep:
-        return cast(api.Sweep, self._session.look(f"/v1/sweeps/{part(key)}"))
+        """Returns how far a sweep has got. That it is done takes over a third of the nodes."""
+        sweep = self._session.read(f"/v1/sweeps/{part(key)}", dict, lambda sweep: in_full(sweep) if sweep.get("done") else None)
+        return cast(api.Sweep, sweep)
 
     def _revise(self, kind: Kind, id: str, key: str, route: str, change: object) -> Receipt:
         request = self._session.request(kind, key, id, compact(change))

@@ -9,7 +9,7 @@ from urllib.parse import quote, urlencode
 
 from .errors import GaveUpError
 from .models import Receipt
-from .nodes import Call, Nodes, in_full
+from .nodes import Call, Nodes, Witnesses, in_full
 from .signing import SIGNATURE_USE, Kind, Request, Signer, timestamp
 from .verifier import Verifier
 
@@ -69,8 +69,9 @@ class Session:
         return Request(kind, self.author.app, key, subject, body, **beside)
 
     def write(self, request: Request, path: str, body: str, believe: Callable[[Any], T], method: str = "POST") -> T:
-        deadline = self.deadline()
+        deadline, witnesses = self.deadline(), Witnesses(len(self.nodes.urls))
         while True:
+            witnesses.forget_refusals()
             signed = self.author.sign(request)
             headers = self.author.headers() | {"Tallyhall-Until": str(signed.until), "Tallyhall-Signature": signed.signature}
             if request.key:
@@ -79,7 +80,7 @@ class Session:
                 method, path, lambda reply, node: believe(reply), headers.copy, body, write=True, word=lambda _: kept(request)
             )
             try:
-                return self.nodes.anywhere(call, min(deadline, self.deadline(SIGNATURE_USE)))
+                return self.nodes.anywhere(call, min(deadline, self.deadline(SIGNATURE_USE)), witnesses)
             except GaveUpError:
                 if time.monotonic() >= deadline:
                     raise

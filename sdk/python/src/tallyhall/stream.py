@@ -88,7 +88,7 @@ def follow(session: Session, after: str, filters: Mapping[str, str | None], chec
         notices = 0
         try:
             for message in _messages(session, node, "/v1/events" + query({"after": cursor.after, **filters})):
-                witnesses = Witnesses(len(nodes.urls))
+                witnesses.retract(node)
                 if not message.data:
                     continue
                 event = session.verifier.event(message.json())
