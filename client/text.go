@@ -33,7 +33,7 @@ type StatementList struct {
 }
 
 // textKept is what a node implies by acknowledging a request that has a text. The receipt
-// does not prove it, but among enough witnesses one is honest, and has been to the keepers.
+// does not prove it, but among enough witnesses one is honest, keeps a copy, and has been to the keepers.
 func textKept(r record.Request) func(*Question) string {
 	if r.Text == nil {
 		return nil

@@ -6,15 +6,14 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"os"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/api/keeper"
 	"github.com/tallyhall/tallyhall/internal/certificate"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -42,36 +41,37 @@ func TestAnAcknowledgedStatementIsKept(t *testing.T) {
 }
 
 func TestAStatementOutlastsKeepersWhoAllLie(t *testing.T) {
-	known.Bug(t, "D7")
 	n := newNetwork(t)
 	check(t, n.client().SetKeepers(t.Context(), 1, 2))
-	// The two keepers, of seven validators, each say that they have the text, and forget it. The others are honest.
 	rules, quiet := api.Rules(n.config.Network, n.nodes[0]), slog.New(slog.DiscardHandler)
-	var forgetful atomic.Pointer[keeper.Keeper]
-	dial := func(ctx context.Context, to record.Validator) (keeper.Link, error) {
-		k := n.nodes[0].config.Keeper
-		if to == 1 || to == 2 {
-			k = forgetful.Load()
+	dirs := t.TempDir()
+	var keepers [validators]*keeper.Keeper
+	dial := func(_ context.Context, to record.Validator) (keeper.Link, error) {
+		k := keepers[to]
+		if to == 1 || to == 2 { // They say that they have what they are sent, and show it to nobody else.
+			dir, _ := os.MkdirTemp(dirs, "")
+			k = keeper.New(to, dir, rules, nil, quiet)
 		}
 		there, back := make(chan []byte), make(chan []byte)
 		go k.Serve(t.Context(), pipe{t.Context(), there, back})
 		return pipe{t.Context(), back, there}, nil
 	}
-	afresh := func() *client.Client {
-		forgetful.Store(keeper.New(1, t.TempDir(), rules, dial, quiet))
+	for v := range record.Validator(validators) {
+		keepers[v] = keeper.New(v, t.TempDir(), rules, dial, quiet)
+	}
+	at := func(v record.Validator) *client.Client {
 		config := n.nodes[0].config
-		config.Self, config.Keeper = 6, keeper.New(6, t.TempDir(), rules, dial, quiet)
-		n.urls = nil
+		config.Self, config.Keeper, n.urls = v, keepers[v], nil
 		n.serve(api.New(config, n.nodes[0]))
 		return n.client()
 	}
 
-	q, err := afresh().Ask(t.Context(), "kessa", "k", nil, client.WithStatement("We lay at anchor."))
+	q, err := at(6).Ask(t.Context(), "kessa", "k", nil, client.WithStatement("We lay at anchor."))
 	check(t, err)
-	texts, err := afresh().Statements(t.Context(), q.ID)
+	texts, err := at(5).Statements(t.Context(), q.ID)
 	check(t, err)
 	if texts[0].Status != "kept" {
-		t.Errorf("Ask succeeded, and the statement is %s", texts[0].Status)
+		t.Errorf("an honest node acknowledged the statement, and it is %s", texts[0].Status)
 	}
 }
 

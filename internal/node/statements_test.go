@@ -28,7 +28,14 @@ type claimant struct {
 	filed map[string]string // words, by question
 }
 
-func (n *network) startClaimant() *claimant {
+// through returns a client of one node. A node keeps a copy of what it carries, so if that is a keeper, only keepers have one.
+func (n *network) through(v *cluster.Node) *client.Client {
+	c, err := client.New(client.Config{Nodes: []string{v.URL}, Token: n.Info.Token, Network: n.Info.Network, PublicKey: n.Info.PublicKey})
+	n.must(err)
+	return c
+}
+
+func (n *network) startClaimant(desk *client.Client) *claimant {
 	ctx, cancel := context.WithCancel(n.ctx)
 	var filing sync.WaitGroup
 	c := &claimant{network: n, filed: map[string]string{}, stop: func() { cancel(); filing.Wait() }}
@@ -38,7 +45,7 @@ func (n *network) startClaimant() *claimant {
 			for i := 0; ctx.Err() == nil; i++ {
 				key := fmt.Sprint("told-", clerk, "-", i)
 				words := "We lay at anchor, says " + key + "."
-				if q, err := n.Client.Ask(ctx, dev.Contract, key, json.RawMessage("{}"), client.WithStatement(words)); err == nil {
+				if q, err := desk.Ask(ctx, dev.Contract, key, json.RawMessage("{}"), client.WithStatement(words)); err == nil {
 					c.mu.Lock()
 					c.filed[q.ID] = words
 					c.mu.Unlock()
@@ -102,7 +109,7 @@ func TestStatementsOutlastEveryDiskInTurn(t *testing.T) {
 	const regret = "I wish I had not written this."
 	erased, err := n.Client.Ask(n.ctx, dev.Contract, "regretted", json.RawMessage("{}"), client.WithStatement(regret))
 	n.must(err)
-	c := n.startClaimant()
+	c := n.startClaimant(n.Client)
 	c.awaitMore()
 	v[0].Kill()
 	n.must(v[0].Backup()) // with the text that is about to be erased
@@ -153,7 +160,7 @@ func TestStatementsOutlastTheirKeepersLeaving(t *testing.T) {
 
 	// The only keeper leaves, and its operator hands its file to somebody.
 	n.must(n.Client.SetKeepers(n.ctx, 3))
-	c := n.startClaimant()
+	c := n.startClaimant(n.through(v[3]))
 	c.awaitMore()
 	c.stop()
 	c.awaitKept(v[3])
@@ -185,11 +192,11 @@ func TestAStatementOutlastsAChangeAndOneLostDisk(t *testing.T) {
 			n.up()
 			defer n.Stop()
 			const words = "We lay at anchor for three days."
-			q, err := n.Client.Ask(ctx, dev.Contract, "told", json.RawMessage("{}"), client.WithStatement(words))
-			n.must(err)
 			account, err := n.Client.Account(ctx)
 			n.must(err)
 			leavers, third := account.Keepers[:2], n.Cluster.Nodes[account.Keepers[2]]
+			q, err := n.through(third).Ask(ctx, dev.Contract, "told", json.RawMessage("{}"), client.WithStatement(words))
+			n.must(err)
 
 			folder, _, err := n.Cluster.Change(ctx, cluster.Change{Remove: leavers})
 			n.must(err)
@@ -224,7 +231,7 @@ func TestAKeeperThatLeftWhileItWasOffHandsItsTextsOn(t *testing.T) {
 	n.Cluster.Nodes = append(n.Cluster.Nodes, newcomer)
 	v := n.Cluster.Nodes
 	n.must(errors.Join(newcomer.Start(), newcomer.WaitReady(n.ctx), n.Client.SetKeepers(n.ctx, 3)))
-	c := n.startClaimant()
+	c := n.startClaimant(n.through(v[3]))
 	c.awaitMore()
 	c.stop()
 	c.awaitKept(v[3])

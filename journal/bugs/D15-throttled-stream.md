@@ -11,6 +11,6 @@ At first only results moved it. That would have starved a reader with more notic
 **Tests.** `TestOneNodeCannotThrottleAStream` with its twins in TypeScript and Python, `TestOneNodeCannotBlindEventsAtTheOthers`, and the cases "events" of [sdk/lies.json](../../sdk/lies.json).
 
 **Cost.** A busy stream reconnects every nine seconds, as an idle one did. A reader of notices alone also fetches and checks the results. Notices that no result follows soon are read from over a third of the nodes, so a long run of them comes that many times slower.
-The test of throttling counts the drips that the client waited for, in place of the seconds.
+The two Go tests run on a simulated clock, with the limits that the review gave them.
 
 **Left.** In `Events` a node can still leave events out, or make "now" begin early. `Stream` is for the books.

@@ -12,5 +12,16 @@ Signatures of the keepers were considered. But any validator may stand in for a 
 **Cost.** With four nodes, a request with a text is sent twice, one after the other, and is on the log twice. A client that names 400 nodes sends it 134 times, and repeats are rationed, so such a client
 files statements slowly. That was not measured. The benchmark's clients set `TakeOneWord`, and send what they did before.
 
-**Left.** If all the keepers that an owner names lie, they can say that they have a text and drop it. No fix can exist while only the named keepers are to hold it and they are no more than a third.
-With three keepers in a large network of which a third lies, that is one owner in 27. A caller with `curl` must send the request to other nodes itself.
+**Left.** A caller with `curl` must send the request to other nodes itself.
+
+## Keepers who all lie
+
+**How it showed.** If all the keepers that an owner named were lying, they could say that they had a text, and drop it. With three keepers in a large network of which a third lies, that is one owner in 27.
+
+**Fix.** A node keeps a copy of each text that it carries, before it acknowledges it. One of the SDK's witnesses is honest, so one honest disk has the text. Readers find it there, and erasures reach it, as with a stand-in.
+Having over a third of all validators keep every text worked too, but would show it to validators that had not seen it.
+
+**Test.** `TestAStatementOutlastsKeepersWhoAllLie`. The three tests of keepers who leave now send their texts through a keeper, so that no other copy can make up for a failure to hand them on.
+
+**Cost.** Personal data is on the disk of every node that it was sent to: over a third of a client's nodes. Each of those writes it before it goes to the keepers, and then looks after the keepers as a stand-in does.
+A node that cannot write to its own disk takes no text. None of this was measured.
