@@ -20,4 +20,13 @@ A command's `--wait` no longer ends on the status that came beside the receipt.
 
 **Cost.** With four nodes such a read takes two requests, and with 400 it takes 134. Waiting for the end costs no more. The benchmark's clients set `TakeOneWord`, and send what they did before.
 
-**Left.** A list, and the open question that comes beside a receipt, are still one node's word.
+## Still open
+
+A list, and the open question that comes beside a receipt, are one node's word. So a liar can show a final question as pending there: `TestNoLiarTurnsAStatusBackInARetryOrAList`, which is expected to fail.
+Two cures were tried in the Go SDK, and both made that test pass.
+
+- **Witnesses for each page of a list.** Honest nodes answer at different heights. With five new questions a second on simulated nodes, no page was agreed in two minutes, among 4 nodes or 40.
+- **Witnesses for the status beside a receipt.** Every claim would then be sent to over a third of the nodes, and be on the log as often: 134 times at 400. Repeats are rationed, so that would cap every application's rate.
+  A read in its place needs the scope `read`, which a token that may only ask lacks. It was not kept, and its cost was not measured.
+
+`Get`, `Wait` and `Stream` are not affected.
