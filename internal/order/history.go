@@ -163,6 +163,15 @@ func (c *Comet) heed(h *types.SignedHeader) error {
 	return c.chain.heed(h.Header)
 }
 
+// Recovered returns the height of the block from which the latest recovery went on, or 0.
+func (c *Comet) Recovered() uint64 {
+	all := c.chain.recoveries()
+	if len(all) == 0 {
+		return 0
+	}
+	return uint64(all[len(all)-1].Height)
+}
+
 // onRecovery acts on one that this node took no part in, or had forgotten.
 func (c *Comet) onRecovery(givenUp error) {
 	c.signer.onRecovery(c.chain.recoveries())

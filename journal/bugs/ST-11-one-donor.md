@@ -10,3 +10,5 @@ Otherwise the liars and one wiped validator could have cost an asker records tha
 **Tests.** `TestOneDiskIsEnoughWhateverItsKeepRecords` and `TestExpiredRecordsAreGivenUpIfNoOtherDonorHasASnapshot`.
 
 **Cost.** A snapshot's heading has a new field.
+
+This rule let one liar cost a lagging node its records, and has been narrowed: see [ST-21](ST-21-false-alarm-loses-votes.md).

@@ -55,11 +55,13 @@ type Asker struct {
 	Turn time.Duration
 	// KeepRecords is how far back vote records are wanted.
 	KeepRecords time.Duration
+	// Recovered returns the height up to which a recovery may have left the history on one disk.
+	Recovered func() uint64
 
 	slow     map[int]bool // the donors whose turns, at this length, ran out with nothing to show
 	haste    uint64
 	recorded map[int]uint64 // for each donor that withheld vote records, the height from which it has them
-	empty    map[int]bool   // the donors that had no snapshot to give, when last heard
+	empty    map[int]bool   // the donors that had no history to give, when last asked
 }
 
 // Fetch returns a snapshot at or above the height that least reports, or nil as
@@ -110,6 +112,7 @@ func (a *Asker) takeTurn(ctx context.Context, donor int, least uint64) (*Snapsho
 		return nil, err
 	}
 	defer t.link.Close()
+	delete(a.empty, donor)
 	t.want = want{After: t.last.Height, Least: least, Since: time.Now().Add(-a.KeepRecords).UnixMilli()}
 	snapshot, err := t.run()
 	if err != nil && context.Cause(ctx) == errTurnEnd {
@@ -150,7 +153,6 @@ func (t *transfer) run() (*Snapshot, error) {
 		case h.Level == nil:
 			return nil, fmt.Errorf("%w: an empty heading", errLie)
 		}
-		delete(t.empty, t.donor)
 		if err := t.readLevel(h.Level); err != nil {
 			return nil, fmt.Errorf("height %d: %w", h.Level.Height, err)
 		}

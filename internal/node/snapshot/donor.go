@@ -78,7 +78,11 @@ func (d *Donor) Serve(ctx context.Context, asker int, link Link) error {
 	return g.sendShelf(rows)
 }
 
+// sendNone is silent if this donor has more history than the asker, who would take it to lack the vote records too.
 func (g gift) sendNone() error {
+	if last, err := g.store.LastSealed(); err != nil || last > g.want.After {
+		return errors.Join(errNothingNewer, err)
+	}
 	return errors.Join(errNothingNewer, g.send(record.Encode(heading{None: true})))
 }
 

@@ -128,14 +128,14 @@ func (t *transfer) checkLevel(l *level) (leaves []record.Digest, root record.Dig
 // them for different times, and a liar may only pretend to lack them, so they
 // are given up once more donors lack them than could all be liars.
 //
-// After a recovery there may be only one donor. So those that have no snapshot at all
-// count too, once this donor's turn has come round again, and no other has helped.
+// What came before a recovery may have only one donor. There, those that have no history
+// to give count too, once this donor's turn has come round again, and no other has helped.
 func (t *transfer) excused(l *level) bool {
-	again := t.recorded[t.donor] > l.Height
+	alone := l.Height <= t.Recovered() && t.recorded[t.donor] > l.Height
 	t.recorded[t.donor] = max(l.Recorded, l.Height+1)
 	lacking := 0
 	for _, donor := range t.Donors {
-		if t.recorded[donor] > l.Height || again && t.empty[donor] {
+		if t.recorded[donor] > l.Height || alone && t.empty[donor] {
 			lacking++
 		}
 	}

@@ -59,7 +59,7 @@ type want struct {
 type heading struct {
 	Level *level         `cbor:"1,keyasint,omitempty"`
 	Label *replica.Label `cbor:"2,keyasint,omitempty"`
-	None  bool           `cbor:"3,keyasint,omitempty"` // the donor has no checkpoint that is of use
+	None  bool           `cbor:"3,keyasint,omitempty"` // the donor has neither a checkpoint nor any history that is of use
 }
 
 type level struct {

@@ -168,6 +168,7 @@ type peer struct {
 func (p *past) asker(s *store.Store, peers ...peer) *Asker {
 	verifier, _ := seal.NewVerifier(record.Network{}, p.key)
 	a := &Asker{Verifier: verifier, Store: s, Logger: slog.New(slog.DiscardHandler), Liars: 1, Turn: time.Minute, KeepRecords: time.Hour}
+	a.Recovered = func() uint64 { return 2 * heights }
 	a.CheckAnchor = func(height uint64, anchor []byte) error {
 		if !bytes.Equal(anchor, record.Number(height)) {
 			return errors.New("not decided")
@@ -338,6 +339,37 @@ func TestExpiredRecordsAreGivenUpIfNoOtherDonorHasASnapshot(t *testing.T) {
 	p.must(donor.store.ExpireRecords(time.UnixMilli(third.Total.Unix)))
 	p.rescue(p.asker(p.open(vfs.NewCrashableMem()), empty, peer{Donor: donor}), third.Height)
 	p.rescue(p.asker(p.open(vfs.NewCrashableMem()), empty, peer{Donor: donor}, peer{Donor: p.donor()}), 0)
+}
+
+// A liar has told the asker that the log is pruned, and offers it the history without the votes. The honest
+// donors have no checkpoint that is as new as it wants, or have yet to hear of the seals. The log has it all.
+func TestDonorsWithNoNewCheckpointExcuseNoLiar(t *testing.T) {
+	p := newPast(t)
+	whole, stingy := peer{Donor: p.donor()}, p.donor()
+	p.must(stingy.store.ExpireRecords(time.UnixMilli(p.blocks[2].Level.Total.Unix)))
+	liar := peer{Donor: stingy, edit: func([][]byte) [][]byte { return answer(stingy, record.Encode(want{})) }}
+	for name, test := range map[string]struct {
+		honest    peer
+		recovered uint64
+	}{
+		"they have the history":      {whole, 2 * heights},
+		"there has been no recovery": {peer{Donor: NewDonor(p.open(vfs.NewMem()), anchor)}, 0},
+	} {
+		a := p.asker(p.open(vfs.NewCrashableMem()), liar, test.honest, test.honest)
+		a.Recovered = func() uint64 { return test.recovered }
+		const twoRounds = 2 * 2 * 3 // Each turn asks twice.
+		asked := 0
+		_, err := a.Fetch(t.Context(), func() uint64 {
+			if asked++; asked > twoRounds {
+				return 0
+			}
+			return checkpointHeight + 1
+		})
+		p.must(err)
+		if last, _ := a.Store.LastSealed(); last > 0 {
+			t.Errorf("%s: the liar's history was stored up to height %d", name, last)
+		}
+	}
 }
 
 func TestATransferSurvivesAPowerLossAfterAnyFrame(t *testing.T) {
