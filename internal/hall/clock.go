@@ -42,6 +42,7 @@ func (c *clock) tick(block Block) certificate.Moment {
 		}
 		c.Beat += (min(elapsed, 2*c.Beat) - c.Beat) / 8
 		c.Tick += (elapsed - c.Tick) / 8
+		// Dates creep only if the voters find them far ahead, and then they bound nothing.
 		if dated := block.Time.UnixMilli() - c.Now.Unix; dated > 1 || voted-c.Voted > 1 {
 			elapsed = c.within(elapsed, time.Duration(min(dated, 2*mostTick.Milliseconds()))*time.Millisecond)
 		}

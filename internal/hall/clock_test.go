@@ -43,3 +43,22 @@ func TestTheClockKeepsUpWithTheDatesAndNeverOutrunsThem(t *testing.T) {
 		t.Errorf("the log ran for %v, and the clock for %v", running, c.Now.Clock)
 	}
 }
+
+// One validator lies, and one clock is ahead. Once a second the liar dates its block 2 s ahead, and gives it
+// a last commit whose median is ahead too. The blocks between add the least that they may to both.
+func TestALiarAndOneWrongClockCannotRaceTheClock(t *testing.T) {
+	const pace, blocks = 100 * time.Millisecond, 600
+	const leastStep = 2 * time.Millisecond // of the log's dates, unless most validators find them far ahead
+	c, began := clock{Tick: firstTick, Beat: firstTick}, time.Unix(1e9, 0)
+	var stamp, median time.Time
+	for height := range uint64(blocks) {
+		now := began.Add(time.Duration(height) * pace)
+		if stamp, median = stamp.Add(leastStep), median.Add(time.Millisecond); height%10 == 0 {
+			stamp, median = now.Add(2*time.Second), now.Add(10*time.Second)
+		}
+		c.tick(Block{Height: height + 1, Time: stamp, Lag: stamp.Sub(median)})
+	}
+	if c.Now.Clock > blocks*pace || c.Now.Clock < blocks*pace/2 {
+		t.Errorf("in %v, the clock has run for %v", blocks*pace, c.Now.Clock)
+	}
+}

@@ -48,7 +48,7 @@ func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposa
 	if moving {
 		txs = slices.Insert(txs[:min(len(txs), maxBlockEntries-1)], 0, m.tx)
 	}
-	txs = slices.Insert(txs, 0, stampTx(later(a.cfg.Clock(), a.nextStamp())))
+	txs = slices.Insert(txs, 0, stampTx(a.newStamp()))
 	const framing = 8
 	room := req.MaxTxBytes
 	for i, tx := range txs {
@@ -180,7 +180,7 @@ func (a *app) onVoting(v *cmtproto.Vote) time.Time {
 		if stamp, _ := stampOf(block.Txs, block.Time); now.Sub(stamp) > maxVoteDelay {
 			now = stamp.Add(maxVoteDelay)
 		}
-		now = later(now, block.Time.Add(timeStep))
+		now = later(now, block.Time.Add(creep))
 	}
 	for _, r := range a.chain.recoveries() {
 		if now.Before(r.Time) {

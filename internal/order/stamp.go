@@ -17,8 +17,11 @@ const (
 	maxSkew = 2 * time.Second
 	// maxVoteDelay is how long after a block's stamp a vote for it may be dated.
 	maxVoteDelay = 10 * time.Second
-	// timeStep is the least by which time grows.
-	timeStep = time.Millisecond
+	// timeStep is the least by which a stamp grows, unless it creeps.
+	timeStep = 2 * creep
+	// creep is the step of a stamp that says that the log's time is ahead of its voters' clocks, and by more than
+	// a proposer can put it. Readers must then keep time by counting blocks, so a proposer's word is not enough.
+	creep = time.Millisecond
 )
 
 func stampTx(t time.Time) []byte {
@@ -33,13 +36,27 @@ func stampOf[Tx ~[]byte](txs []Tx, header time.Time) (_ time.Time, ok bool) {
 	return time.UnixMilli(int64(binary.BigEndian.Uint64(txs[0][1:]))).UTC(), true
 }
 
-// nextStamp is the earliest that the open height may bear.
-func (a *app) nextStamp() time.Time { return a.blocks.stamped.Truncate(timeStep).Add(timeStep) }
+// afterLast returns the stamp that is a step after the newest block's.
+func (a *app) afterLast(step time.Duration) time.Time {
+	return a.blocks.stamped.Truncate(time.Millisecond).Add(step)
+}
+
+// newStamp leaves a margin before it creeps, for the voters whose clocks are ahead of this one.
+func (a *app) newStamp() time.Time {
+	now := a.cfg.Clock()
+	if a.blocks.stamped.Sub(now) > 2*maxSkew {
+		return a.afterLast(creep)
+	}
+	return later(now, a.afterLast(timeStep))
+}
 
 // timely reports whether a new block may bear a stamp. It may have been on its way for as long as
 // the round allows. That grows with each round, so a slow network, or a slow clock, is heard in the end.
 func (a *app) timely(stamp time.Time) bool {
-	now, least := a.cfg.Clock(), a.nextStamp()
+	now, least := a.cfg.Clock(), a.afterLast(timeStep)
+	if stamp.Equal(a.afterLast(creep)) {
+		return a.blocks.stamped.Sub(now) > maxSkew
+	}
 	earliest := later(least, now.Add(-maxSkew-a.progress.get().roundLimit))
 	return !stamp.Before(earliest) && !stamp.After(later(least, now.Add(maxSkew)))
 }

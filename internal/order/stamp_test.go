@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 func TestAnEntryThatIsOfferedDuringAHaltIsNotDatedBeforeIt(t *testing.T) {
@@ -71,5 +73,58 @@ func TestClocksThatJumpTogetherMoveNoTime(t *testing.T) {
 		if time.Until(b.Time) > 0 || time.Until(b.Time.Add(-b.Lag)) > maxVoteDelay {
 			t.Fatalf("block %d has the time %v, and its header %v", b.Height, b.Time, b.Time.Add(-b.Lag))
 		}
+	}
+}
+
+// The step of one millisecond has readers keep time by counting blocks, which liars could make race.
+func TestOnlyDatesThatAreFarAheadMayCreep(t *testing.T) {
+	t.Parallel()
+	now := time.Now().Truncate(time.Second)
+	for name, test := range map[string]struct {
+		ahead, step time.Duration // of the last date, and from there to the next
+		voted       bool
+	}{
+		"creeping, after a true date":     {-time.Second, time.Millisecond, false},
+		"creeping, after a liar's date":   {maxSkew, time.Millisecond, false},
+		"a step, after a liar's date":     {maxSkew, 2 * time.Millisecond, true},
+		"creeping, far ahead":             {time.Hour, time.Millisecond, true},
+		"a step, far ahead":               {time.Hour, 2 * time.Millisecond, true},
+		"more than a step, and far ahead": {time.Hour, 3 * time.Millisecond, false},
+	} {
+		l := newLiar(t, func(cfg *Config) {
+			cfg.Pace, cfg.Genesis, cfg.Clock = time.Hour, now.Add(test.ahead), func() time.Time { return now }
+		})
+		if timely := (&app{Comet: l.victim}).timely(now.Add(test.ahead + test.step)); timely != test.voted {
+			t.Errorf("%s: timely is %v", name, timely)
+		}
+	}
+}
+
+// No clock is far off, and nobody lies.
+func TestClocksThatDifferALittleMakeNoDateCreep(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	for i := range 2 {
+		c.configs[i].Clock = func() time.Time { return time.Now().Add(3 * maxSkew / 4) }
+	}
+	c.run().flow(0, 12)
+	log := c.agree(c.all()...)
+	for i, b := range log[1:] {
+		if step := b.Time.Sub(log[i].Time); step <= time.Millisecond {
+			t.Errorf("block %d is dated %v after the last, and its median %v", b.Height, step, step-b.Lag+log[i].Lag)
+		}
+	}
+}
+
+// To its voters, this is also the block of an honest proposer whose clock or link is a second slow.
+func TestAFaultyProposerCannotDateAnEntryBeforeItWasSent(t *testing.T) {
+	known.Bug(t, "X5")
+	sent := time.Now().Add(time.Hour)
+	l := newLiar(t, func(cfg *Config) { cfg.Pace, cfg.Clock = time.Hour, func() time.Time { return sent } })
+	l.victim.signer.clearAbove(0)
+	l.stamp = stampTx(sent.Add(-time.Second))
+	script{l}.propose(0, "a cancellation")
+	if !l.ownVote().BlockID.IsZero() {
+		t.Error("it voted for a block that is dated a second before its entry was sent")
 	}
 }

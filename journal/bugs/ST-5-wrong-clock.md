@@ -16,3 +16,5 @@ At first it followed the median alone, and the outside check then saw a window o
 **Cost.** The formats of blocks and checkpoints have changed. A clock that is over 2 s off now costs its validator its prevotes and its turns. If such clocks and the faulty validators are a third together, the log waits: before, it went on with a false time.
 
 **Left.** A faulty proposer can bring the hall's clock on by that 1.25 s at once, and then hold it still for up to 2 s. If over a third of the honest clocks are ahead alike, and the liars join them, the date moves until real time has caught up. The simulator still dates a block by the median, and a skewed validator loses no votes there.
+
+An independent review of this fix found that liars could still make the hall's clock race: see [ST-20](ST-20-racing-clock.md).

@@ -13,3 +13,6 @@ The three cases that first showed it, on four real validators, now pass as well.
 **Cost.** See ST-5.
 
 **Left.** A faulty proposer can date its block back by 2 s and the time that its round allows, but never before the last block. That time is a fraction of a second in a small network at ease, and grows with load and with each failed round.
+
+`TestAFaultyProposerCannotDateAnEntryBeforeItWasSent`, in `internal/order`, shows this, and is expected to fail. No rule can end it: a block that is dated back by a second is, byte for byte and at every voter,
+that of an honest proposer whose clock or link is a second slow. A time in the request would not help, since a cheater signs that itself. Only the bound can be moved, at the price of asking more of clocks.
