@@ -167,7 +167,7 @@ func TestAFloodIsPrunedBeforeItsTime(t *testing.T) {
 	if err := node.Prune(head, keep); err != nil {
 		t.Fatal(err)
 	}
-	if kept := (head - node.Base() + 1) * entryBytes; kept > keptPerSecond {
+	if kept := (head - node.Base() + 1) * entryBytes; kept > 13_000_000_000/3600 { // The guide says 13 GB an hour.
 		t.Errorf("it keeps %d bytes", kept)
 	}
 }

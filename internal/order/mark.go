@@ -66,7 +66,7 @@ func (m mark) begin(markFile string) error {
 	if err := m.save(vfs.Default, markFile); err != nil {
 		return err
 	}
-	return witnessOf(markFile).note(m)
+	return witnessOf(markFile).note(testimonyOf("", m)) // With no vote, it is of no log yet.
 }
 
 // A line of the mark's file is the mark in JSON, a space, and the sum of that JSON.

@@ -59,7 +59,7 @@ func newSigner(cfg Config, m mark, v voter, fail func(error)) *signer {
 		if err := s.confirm(); err != nil {
 			fail(err)
 		}
-	case m.Last.Height > 0 && heard.last.compare(m.Last) > 0: // A recovery begins the mark afresh.
+	case heard.outdates(testimonyOf(cfg.LogID(), m)):
 		s.forgotten = heard.last.Height
 	}
 	return s
@@ -68,7 +68,7 @@ func newSigner(cfg Config, m mark, v voter, fail func(error)) *signer {
 // confirm takes the mark for the newest, in this run and in the next.
 func (s *signer) confirm() error {
 	s.confirmed = true
-	return s.witness.note(s.mark)
+	return s.witness.note(testimonyOf(s.cfg.LogID(), s.mark))
 }
 
 // vouch is confirm on an operator's word.

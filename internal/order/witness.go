@@ -23,18 +23,28 @@ type witness struct {
 
 // A testimony is what a witness says.
 type testimony struct {
-	sum  string // of the mark
-	last slot
+	sum       string // of the mark
+	last      slot
+	log       string // the sum of the log's name, since another network may have had this directory
+	recovered int64  // when the mark's latest recovery was
+}
+
+func testimonyOf(log string, m mark) testimony {
+	t := testimony{sum: m.sum(), last: m.Last, log: sumOf([]byte(log))}
+	if n := len(m.Recoveries); n > 0 {
+		t.recovered = m.Recoveries[n-1].Time.UnixNano()
+	}
+	return t
 }
 
 const (
 	// witnessVariable names a directory in memory to use in place of /dev/shm.
 	witnessVariable = "TALLYHALL_WITNESS_DIR"
 	// testimonyFormat has one length, so that each write replaces the last whole.
-	testimonyFormat = "%s %020d %010d %02d\n"
+	testimonyFormat = "%s %020d %010d %02d %s %020d\n"
 )
 
-// witnessOf returns the witness of the mark in a file. It uses a directory that no other user can write to, or none.
+// witnessOf returns the witness of the mark in a file.
 func witnessOf(markFile string) witness {
 	home, _ := filepath.Abs(filepath.Dir(markFile))
 	home, err := filepath.EvalSymlinks(home)
@@ -42,18 +52,29 @@ func witnessOf(markFile string) witness {
 		return witness{}
 	}
 	dir := filepath.Join(cmp.Or(os.Getenv(witnessVariable), "/dev/shm"), fmt.Sprint("tallyhall-", os.Getuid()))
+	return witness{filepath.Join(dir, fmt.Sprintf("%x", sha256.Sum256([]byte(home))))}
+}
+
+// housed reports whether the witness has a directory that no other user can write to. That is
+// asked at each use: the system may clear it away, and anyone could then make one in its place.
+func (w witness) housed() bool {
+	if w.file == "" {
+		return false
+	}
+	dir := filepath.Dir(w.file)
 	_ = os.Mkdir(dir, 0o700) // Lstat tells.
 	info, err := os.Lstat(dir)
-	if err != nil || info.Mode() != fs.ModeDir|0o700 || int(info.Sys().(*syscall.Stat_t).Uid) != os.Getuid() {
-		return witness{}
-	}
-	return witness{filepath.Join(dir, fmt.Sprintf("%x", sha256.Sum256([]byte(home))))}
+	return err == nil && info.Mode() == fs.ModeDir|0o700 && int(info.Sys().(*syscall.Stat_t).Uid) == os.Getuid()
 }
 
 // hear returns the zero testimony if there is none.
 func (w witness) hear() (t testimony) {
+	if !w.housed() {
+		return t
+	}
 	said, _ := os.ReadFile(w.file)
-	if _, err := fmt.Sscanf(string(said), "%s %d %d %d\n", &t.sum, &t.last.Height, &t.last.Round, &t.last.Step); err != nil {
+	_, err := fmt.Sscanf(string(said), "%s %d %d %d %s %d\n", &t.sum, &t.last.Height, &t.last.Round, &t.last.Step, &t.log, &t.recovered)
+	if err != nil {
 		return testimony{}
 	}
 	return t
@@ -65,11 +86,20 @@ func (t testimony) confirms(m mark) bool {
 	return t.sum != "" && !m.lost && (t.sum == m.sum() || t.sum == m.Follows)
 }
 
+// outdates reports whether the key has signed more than another testimony says, and no recovery has made that void.
+func (t testimony) outdates(other testimony) bool {
+	return t.log == other.log && t.recovered >= other.recovered && t.last.compare(other.last) > 0
+}
+
 // note fails only if it has left a stale witness behind.
-func (w witness) note(m mark) error {
+func (w witness) note(t testimony) error {
+	if !w.housed() {
+		_ = os.Remove(w.file) // If it is not ours to remove, nor will it be heard.
+		return nil
+	}
 	file, err := os.OpenFile(w.file, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err == nil {
-		_, err = fmt.Fprintf(file, testimonyFormat, m.sum(), m.Last.Height, m.Last.Round, m.Last.Step)
+		_, err = fmt.Fprintf(file, testimonyFormat, t.sum, t.last.Height, t.last.Round, t.last.Step, t.log, t.recovered)
 		err = errors.Join(err, file.Close())
 	}
 	if err == nil {

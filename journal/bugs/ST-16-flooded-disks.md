@@ -13,3 +13,6 @@ The second was replaced. It measured the first 30 s of growth, and multiplied by
 and holds its median size in the last 30 s against the same 13 GB an hour, with 100 MB for what waits to be freed. In one run the largest size was 288 MB, against 217 MB for that minute.
 
 **Cost.** Under a flood, or above the peak, a node keeps less log than `keep_log` says: by calculation, about five minutes if every block is full. A peer that is further behind needs a snapshot. The flood still costs bandwidth and writes.
+
+**Left.** The log is pruned only at checkpoints, so it also holds what has come since the last: by calculation up to 2.4 GB, if those are a minute apart and every block is full.
+A snapshot is of use only if it arrives within the log that peers keep, so a flood also shortens the time that a large one may take. That was not staged.

@@ -18,3 +18,12 @@ on other machines than those of the founding, for containers that do not keep th
 
 **Left.** These still count toward the faulty third while a halted log restarts, since nothing that they can see differs from a restart: a machine that is rolled back with its memory;
 one whose key has since run elsewhere, while it kept its own disk and memory; a rebooted one whose image is from the very height of the halt; and rebooted ones, if every honest node that had gone further is rolled back too.
+
+Two tests in `internal/order` show what is left, and are expected to fail.
+- `TestAMachineThatIsRolledBackWithItsMemoryKeepsItsLock`. No fix is possible in a node that may vote with one member away. All that it holds is as it would be had it only been paused,
+  and the votes that it has forgotten may have reached only liars, or members that it cannot hear.
+- `TestAnImageFromTheHeightOfAHaltKeepsItsLock`. One fix was tried: no restart without a witness or an operator's word, whoever answers. This test then passed. But a network whose machines had all lost power, and had all come back,
+  stood still until its operators came, so `TestAfterARebootALogRestartsWithEveryMemberOrOnTheOperatorsWord` failed. It was not kept. To keep both, every member would have to give up the open rounds and show its lock,
+  and the rebooted nodes take up the newest. That was not built.
+
+Three more faults of the witness are in [ST-22](ST-22-witness-not-heeded.md).
