@@ -118,6 +118,9 @@ func TestAllOfAContractsDrawsShareItsRisk(t *testing.T) {
 			}
 			total += float64(last-first+1) * share.risk() * (1 + backingShare) * (1 + repeats/1000.0)
 		}
+		if group > 0 { // It may also join any hearing of the network. Those are numbered from 1.
+			total += float64(last-first+1) * whole.For(first, 0).risk() * (1 + repeats/1000.0)
+		}
 	}
 	if total > whole.risk() {
 		t.Errorf("they take %g", total)

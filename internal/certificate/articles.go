@@ -62,6 +62,11 @@ func NamingOf(h *Hearing, roster *Roster, t *contract.Template, namedBy func(sea
 	return n
 }
 
+// beyondLiars reports whether some seats are more than liars could be: in all, or on a rung of some ladders.
+func (r *Roster) beyondLiars(seats ballot.Set, ladders ...ballot.Ladder) bool {
+	return seats.Len() > ballot.Liars(r.Size()) || reaches(seats, ladders...)
+}
+
 // Delay holds a count open while an article is in doubt. Liars could otherwise keep one that
 // every honest seat relies on from being known as such, by naming nothing. It only delays: the
 // count has passed, and is taken if the hearing is given up.
@@ -71,9 +76,10 @@ func (n *Naming) Delay(t *Tally) {
 	}
 }
 
-// Awards reports whether a count has passed a new answer that pays.
-func (k *Counter) Awards(t Tally) bool {
-	return t.Verdict == Passed && !t.Upholds && k.voteOf(t.Leader).pays()
+// NeedsArticles reports whether a count has passed a new answer that pays, or that overturns another.
+// The next appeal is sure to read the old answer's articles, so it must be as sure to read their correction.
+func (k *Counter) NeedsArticles(t Tally) bool {
+	return t.Verdict == Passed && !t.Upholds && (k.voteOf(t.Leader).pays() || k.appealed != nil)
 }
 
 // Relied returns the articles that honest seats are known to have relied on, before the present stage.

@@ -48,6 +48,19 @@ func (all beginnings) commonest() (commonest int64) {
 	return commonest
 }
 
+// outvote reports whether most of them are one beginning, other than this.
+func (all beginnings) outvote(own int64) bool {
+	commonest, lead := all.commonest(), 0
+	for _, began := range all {
+		if began == commonest {
+			lead++
+		} else if began != 0 {
+			lead--
+		}
+	}
+	return lead > 0 && own != commonest
+}
+
 // dated takes a count that has passed around an answer with the median beginning instead, if its own leader lacks that and one passes.
 func (k *Counter) dated(t Tally, weights []int) Tally {
 	leader := k.voteOf(t.Leader)
@@ -73,16 +86,19 @@ func (k *Counter) Firm() Tally {
 	commonest := all.commonest()
 	same := ballot.SetOf(len(all), func(seat int) bool { return all[seat] == all[t.Leader] })
 	others := ballot.SetOf(len(all), func(seat int) bool { return all[seat] != 0 && all[seat] != commonest })
-	if !k.roster.beyondLiars(same, k.ladders.Sure) && !k.roster.beyondLiars(others, k.ladders.Sure, k.ladders.Split) {
-		t.Count, t.Hopeless = Count{Agreed: larger(same, others)}, false
+	most, liars := larger(same, others), ballot.Liars(k.roster.Size())
+	sure := reaches(same, k.ladders.Sure) || reaches(others, k.ladders.Sure, k.ladders.Split) || most.Len() >= k.ladders.Backing
+	// Liars and one slip are more than a third. So that many will do only where the honest would have outvoted them.
+	fair := most.Len() > liars && k.roster.Size()-t.Revealed <= liars && !all.outvote(all[t.Leader])
+	if !sure && !fair {
+		t.Count, t.Hopeless = Count{Agreed: most}, false
 	}
 	return t
 }
 
-// beyondLiars reports whether some seats are more than liars could be: in all, or on a rung of some ladders.
-func (r *Roster) beyondLiars(seats ballot.Set, ladders ...ballot.Ladder) bool {
-	reaches := func(rung ballot.Rung) bool { return seats.Below(rung.Seats) >= rung.Bar }
-	return seats.Len() > ballot.Liars(r.Size()) || slices.ContainsFunc(slices.Concat(ladders...), reaches)
+// reaches reports whether some seats reach the bar on a rung of some ladders.
+func reaches(seats ballot.Set, ladders ...ballot.Ladder) bool {
+	return slices.ContainsFunc(slices.Concat(ladders...), func(rung ballot.Rung) bool { return seats.Below(rung.Seats) >= rung.Bar })
 }
 
 func larger(a, b ballot.Set) ballot.Set {
@@ -93,11 +109,11 @@ func larger(a, b ballot.Set) ballot.Set {
 }
 
 // Last is [Counter.Firm], for a hearing whose missing seats withhold their answers. If those are few enough to
-// be liars, every honest seat has spoken. A beginning that they all share is then the median, so that is taken.
+// be liars, every honest seat has spoken. A beginning that they all share would then outvote any other.
 func (k *Counter) Last() Tally {
 	t, validators := k.Tally(), k.roster.Size()
 	heard := len(k.h.Seats) == validators && validators-t.Revealed <= ballot.Liars(validators)
-	if t.Verdict == Passed && heard && k.voteOf(t.Leader).began == k.beginnings(k.voteOf(t.Leader)).median() {
+	if t.Verdict == Passed && heard && !k.beginnings(k.voteOf(t.Leader)).outvote(k.voteOf(t.Leader).began) {
 		return t
 	}
 	return k.Firm()

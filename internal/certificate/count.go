@@ -64,6 +64,7 @@ type position struct {
 	earlier []contract.Ruling // that it would get as a later part of an incident
 	failure error
 	began   int64 // its incident, if it pays for that
+	missed  bool  // it found nothing, and stands for the answer under appeal
 }
 
 func (p *position) sameRuling(o *position) bool {
@@ -93,7 +94,8 @@ func (k *Counter) position(answer contract.Answer) position {
 	// Feeds roll over and pages vanish, so a seat that finds nothing counts for a report
 	// that a sure count has seen. Liars may have made up any other.
 	if k.appealed != nil && k.q.Sure && k.asCase.Reports(k.appealed.answer) && k.asCase.Misses(answer, k.appealed.answer) {
-		return *k.appealed
+		p = *k.appealed
+		p.missed = true
 	}
 	return p
 }
@@ -194,12 +196,17 @@ func (k *Counter) Tally() Tally {
 
 // around counts those who agree with one answer.
 func (k *Counter) around(centre *position) Tally {
-	t := k.hold(centre, k.needsSure(centre))
+	agreed := k.agreeing(centre)
+	t := k.hold(centre, agreed, k.needsSure(centre))
+	// An answer that lies between the old one and the honest seats' upholds nothing.
+	upholds := t.Verdict == Passed && k.appealed != nil && k.equivalent(centre, k.appealed) && k.hold(k.appealed, k.agreeing(k.appealed), t.Sure).Verdict == Passed
+	if t.Verdict == Passed && k.appealed != nil && !upholds { // Those who found nothing count for the old answer alone.
+		finders := ballot.SetOf(len(k.h.Seats), func(seat int) bool { return agreed.Has(seat) && !k.voteOf(seat).missed })
+		t = k.hold(centre, finders, t.NeedsSure)
+	}
 	switch {
 	case t.Verdict == Passed:
-		t.Leader = k.leader(t.Count, centre)
-		// An answer that lies between the old one and the honest seats' upholds nothing.
-		t.Upholds = k.appealed != nil && k.equivalent(centre, k.appealed) && k.hold(k.appealed, t.Sure).Verdict == Passed
+		t.Leader, t.Upholds = k.leader(t.Count, centre), upholds
 	case k.q.Sure:
 		k.bearOut(&t)
 	}
@@ -207,9 +214,8 @@ func (k *Counter) around(centre *position) Tally {
 }
 
 // hold holds those who agree with one answer against the bars.
-func (k *Counter) hold(centre *position, needsSure bool) Tally {
-	t := Tally{Ladders: k.ladders}
-	t.Agreed = k.agreeing(centre)
+func (k *Counter) hold(centre *position, agreed ballot.Set, needsSure bool) Tally {
+	t := Tally{Count: Count{Agreed: agreed}, Ladders: k.ladders}
 	for seat := range k.h.Seats {
 		if k.h.Seats[seat].Vote > 0 && k.voteOf(seat).sameRuling(centre) {
 			t.SameRuling++

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -104,6 +106,8 @@ func TestWhatAnAppealCountsForASurePayout(t *testing.T) {
 		"a bound that may not pay": {[]group{{400, `{"minutes":{"under":70}}`}}, Passed, false},
 		"liars in a split":         {[]group{late(133, 90), late(165, 30), late(30, 10), {72, ""}}, Open, false},
 		"liars and 28 slips":       {[]group{late(161, 90), late(200, 30), late(39, 10)}, Split, false},
+		"one short of the bar":     {[]group{late(176, 90), late(224, 30)}, Split, false},
+		"just at the bar":          {[]group{late(177, 90), late(223, 30)}, Split, true},
 		"more than they could be":  {[]group{late(190, 90), late(210, 30)}, Split, true},
 	} {
 		q, h := appealOf(c, `{"minutes":90}`), hearingOf(c, test.groups...)
@@ -178,5 +182,93 @@ func TestACountWaitsUntilItsArticlesAreKnown(t *testing.T) {
 		if want := []Article{{Address: "true", Relied: known}, {Address: "planted"}}; !slices.Equal(n.Articles, want) || (tally.Verdict == Passed) != known {
 			t.Errorf("with %d seats it is %v, and names %v", seats, tally.Verdict, n.Articles)
 		}
+	}
+}
+
+// Every honest seat but one dates the incident at 39 s. That one slips, so more than a third give another beginning.
+func TestACountTakesNoBeginningFromLiarsAndOneSlip(t *testing.T) {
+	c := caseOf(closures)
+	for name, groups := range map[string][]group{
+		"only their number passes":   {closed(67, 60, 44, "gale"), closed(33, 58, 44, "gale"), closed(33, 62, 44, "gale"), closed(133, 58.5, 39, "gale"), closed(133, 61.5, 39, "gale"), closed(1, 60, 20, "gale")},
+		"in an outage":               {closed(134, 60, 44, "gale"), closed(116, 60, 39, "gale"), {150, ""}},
+		"in an outage, in two camps": {closed(67, 60, 44, "gale"), closed(66, 60, 43, "gale"), closed(1, 60, 55, "gale"), closed(116, 60, 39, "gale"), {150, ""}},
+	} {
+		h := hearingOf(c, groups...)
+		k := NewCounter(new(Question), c, h, among(400))
+		if got := k.Last(); got.Verdict == Passed && k.voteOf(got.Leader).began%60 != 39 {
+			t.Errorf("%s: %s passes", name, k.voteOf(got.Leader).answer.JSON())
+		}
+	}
+}
+
+// The honest divide evenly between two beginnings that are equivalent. One liar gives the
+// one between, which is then the median, with a number that cannot pass. The others withhold.
+func TestACountIsNotVoidedByALiarWhoHoldsTheMedianBeginning(t *testing.T) {
+	c := caseOf(closures)
+	h := hearingOf(c, closed(130, 60, 50, "gale"), closed(130, 60, 52, "gale"), closed(7, 12, 50, "gale"), closed(1, 90, 51, "gale"), group{132, ""})
+	if got := NewCounter(new(Question), c, h, among(400)).Last(); got.Verdict != Passed {
+		t.Errorf("it is %v", got.Verdict)
+	}
+}
+
+// A gale pays from 48 hours, and a strike from 50. The honest say that it was a strike of 51 hours. The leader lies, with
+// a gale of 49.5, so the true text cannot go with its number. The seat whose true text passes lies about the rest.
+func TestACountTakesOnlyItsTextFromAWordingThatChangesTheRuling(t *testing.T) {
+	c := caseOf(strings.Replace(closures, "answer.hours > 48", "answer.hours > (answer.cause == 'strike' ? 50 : 48)", 1))
+	h := hearingOf(c, closed(1, 49.5, 39, "gale"), closed(1, 51.5, 44, "strike"), closed(48, 51, 39, "strike"))
+	k := NewCounter(new(Question), c, h, among(400))
+	r := &Round{Hearing: h, Count: k.Firm().Count, Wordings: []Wording{{Count: Count{Verdict: Passed, Leader: 1}}}}
+	if err := k.Find(r); err != nil || r.Count.Leader != 0 || string(r.Answer) != closed(1, 51, 39, "strike").answer {
+		t.Errorf("led by seat %d, it found %s, %v", r.Count.Leader, r.Answer, err)
+	}
+}
+
+// The pages are gone, and no honest seat finds anything. Liars are most of this draw, and give two new numbers.
+func TestACountOfSilenceGivesNoNewAnswer(t *testing.T) {
+	c := caseOf(delays)
+	h := hearingOf(c, late(11, 100), late(10, 110), group{19, `{"inconclusive":"nothing_reported"}`})
+	k := NewCounter(appealOf(c, `{"minutes":90}`), c, h, among(400))
+	if got := k.Tally(); got.Verdict == Passed && !got.Upholds {
+		t.Errorf("%s takes the old answer's place", k.voteOf(got.Leader).answer.JSON())
+	}
+}
+
+// The first question on a contract meets 30 seats that agree. They are enough only if it could not have picked them.
+func TestACountOfAKnownDrawHasThatDrawsShareOfTheRisk(t *testing.T) {
+	c := caseOf(delays)
+	h := hearingOf(c, late(30, 90))
+	h.Draw = Draw{Height: 7, Number: 1000}
+	for asked, want := range map[uint64]Verdict{7: Passed, 8: Open} {
+		if got := NewCounter(&Question{Asked: Moment{Height: asked}}, c, h, among(400)).Tally(); got.Verdict != want {
+			t.Errorf("asked at height %d, it is %v", asked, got.Verdict)
+		}
+	}
+}
+
+// Each log can also be written by the other's cast, so no count gets both right.
+func TestACountKnowsTheHonestBeginningWithAThirdMissing(t *testing.T) {
+	known.Bug(t, "H6")
+	c := caseOf(closures)
+	// Liars and one slip give 44 s, and the missing are honest.
+	k := NewCounter(new(Question), c, hearingOf(c, closed(134, 60, 44, "gale"), closed(133, 60, 39, "gale"), group{133, ""}), among(400))
+	if got := k.Firm(); got.Verdict == Passed && k.voteOf(got.Leader).began%60 != 39 {
+		t.Error("the liars' beginning passes")
+	}
+	// The honest divide evenly, and the missing are liars who pretend to be away.
+	k = NewCounter(new(Question), c, hearingOf(c, closed(133, 60, 44, "gale"), closed(133, 60, 39, "gale"), closed(1, 12, 39, "gale"), group{133, ""}), among(400))
+	if got := k.Firm(); got.Verdict != Passed {
+		t.Error("a clear claim does not pass")
+	}
+}
+
+// One hearing among 16 is well within this risk. The last rung's part of it is there in every hearing.
+func TestASmallNetworkSharesOutAllOfItsRisk(t *testing.T) {
+	known.Bug(t, "H11")
+	c, total := caseOf(delays+"risk: 1e-3\n"), 0.0
+	for earlier := range uint64(100) {
+		total += among(16).Ladders(new(Hearing), c.Template(), &Question{Earlier: earlier}, 0).SureRisk
+	}
+	if total > c.Template().Risk {
+		t.Errorf("100 questions give liars a chance of %.2g", total)
 	}
 }

@@ -38,7 +38,8 @@ func (r *Round) NextOffer(t *contract.Template) []int {
 // Taken returns the answer of a round that has passed, before it is resolved. It is the leader's, with the text that passed.
 //
 // A vote on texts looks at nothing else, so it supplies nothing else. Only an award that weighs a text against a number
-// can rule otherwise on the two together. That is not what the count passed, so the author's whole answer is taken then.
+// can rule otherwise on the two together. That is not what the count passed, so the lead then goes to
+// the best supported answer that the text does fit. If most seats share a beginning, those that have it come first.
 func (r *Round) Taken(c *contract.Case) contract.Answer {
 	t := c.Template()
 	leader, _ := t.Unpack(r.Hearing.Vote(r.Count.Leader)) // both were admitted
@@ -46,12 +47,40 @@ func (r *Round) Taken(c *contract.Case) contract.Answer {
 		return leader
 	}
 	author, _ := t.Unpack(r.Hearing.Vote(r.Author()))
-	joined := t.WithTextOf(leader, author)
 	counted, _ := c.Rule(leader)
-	if ruling, err := c.Rule(joined); err != nil || ruling != counted || !c.SameWords(joined, author) {
-		return author
+	fits := func(a contract.Answer) bool {
+		ruling, err := c.Rule(a)
+		return err == nil && ruling == counted && c.SameWords(a, author)
 	}
-	return joined
+	if joined := t.WithTextOf(leader, author); fits(joined) {
+		return joined
+	}
+	answers, weights := r.Hearing.Answers(t), make([]int, len(r.Hearing.Votes))
+	var all beginnings
+	for seat := range r.Count.Agreed.All {
+		vote := r.Hearing.Seats[seat].Vote - 1
+		weights[vote]++
+		all = append(all, t.Beginning(answers[vote]))
+	}
+	best, most := author, 0
+	for i, own := range answers {
+		joined, support := t.WithTextOf(own, author), 0
+		if weights[i] == 0 || !fits(joined) {
+			continue
+		}
+		if !all.outvote(t.Beginning(own)) {
+			support = len(all)
+		}
+		for j, other := range answers {
+			if weights[j] > 0 && c.Alike(own, other) {
+				support += weights[j]
+			}
+		}
+		if support > most {
+			best, most = joined, support
+		}
+	}
+	return best
 }
 
 // Unworded reports whether a round is void, because no text passed and the contract cannot do without.

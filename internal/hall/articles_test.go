@@ -11,6 +11,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -132,5 +133,63 @@ func TestAnAnswerHasThePassageOfASeatThatAgrees(t *testing.T) {
 				t.Fatalf("among %d, no seat that agrees with %s explained it", validators, r.Answer)
 			}
 		}
+	}
+}
+
+// A payout is overturned by a correction, which then leaves the feeds. Liars vote with the honest, and name
+// as many other articles as a round keeps. With the appellants' own links, those fill the claimant's appeal.
+func TestAttackCrowdingACorrectionOutOfTheNextAppeal(t *testing.T) {
+	t.Parallel()
+	const report, correction = "http://a.example/news/closed", "http://a.example/news/corrected"
+	c := newCrowd(t, 100, noBench)
+	c.insure("feeds", fromFeeds, `{"threshold": 48}`)
+	others := func(whose any, n int) (links []string) {
+		for i := range n {
+			links = append(links, fmt.Sprint("http://a.example/news/", whose, "-", i))
+		}
+		return links
+	}
+	inFeeds := report
+	corrected := func(d kernel.Duty) bool {
+		return inFeeds == correction || slices.Contains(must(d.Case.Brief()).Links, correction)
+	}
+	c.mind = func(d kernel.Duty) conduct { return map[bool]conduct{false: reads(53), true: reads(31)}[corrected(d)] }
+	c.articles = func(d kernel.Duty) []string {
+		if c.lies(d.To) {
+			return others(d.To, record.MaxEvidence)
+		}
+		return []string{map[bool]string{false: report, true: correction}[corrected(d)]}
+	}
+	id := c.ask("feeds", "gale")
+	c.answer(id)
+	for i, side := range certificate.Sides {
+		inFeeds = []string{correction, ""}[i]
+		c.request(record.Request{Kind: record.Appeal, App: side.String(), Key: "appeal", Subject: id.String(), Links: others(side, record.MaxLinks)})
+		c.answer(id)
+	}
+	if q := c.end(id); paid(q) || len(q.Appeals) != 2 {
+		t.Errorf("it is %s", tellOf(q))
+	}
+}
+
+// Liars give the true answer, and no passage when they are asked for one.
+func TestAnAnswerHasAPassageThoughLiarsGiveNone(t *testing.T) {
+	known.Bug(t, "X3")
+	l := newLedgerHall(t, 100, noBench)
+	l.mind = func(d kernel.Duty) conduct {
+		if d.Kind == kernel.Reveal && int(d.To) >= ballot.Liars(100) {
+			return ledgerReveal(l, d, &record.Explanation{Evidence: []record.Evidence{{Passage: "The port was closed."}}})
+		}
+		return reads(12)
+	}
+	l.create("plain", "p", `{"threshold":48}`, "")
+	bare := 0
+	for i := range 100 {
+		if len(l.await(l.ask("p", fmt.Sprint("i", i)), time.Minute).Outcome().Hearing.Accounts) == 0 {
+			bare++
+		}
+	}
+	if bare > 0 {
+		t.Errorf("%d of 100 answers have no passage", bare)
 	}
 }

@@ -356,7 +356,7 @@ func TestHalfOfTheModelsCanBearOutARightAnswer(t *testing.T) {
 	t.Parallel()
 	for _, trouble := range []string{"no-model", "no-pages", "down"} {
 		for _, test := range []struct{ validators, missing, paid int }{
-			{400, 200, 1}, {400, 220, 1}, {400, 239, 0}, {100, 41, 1}, {100, 45, 1}, {100, 59, 0},
+			{400, 200, 1}, {400, 223, 1}, {400, 239, 0}, {100, 41, 1}, {100, 45, 1}, {100, 59, 0},
 		} {
 			c := newCrowd(t, test.validators, func(cfg *hall.Config) { cfg.Patience = 30 * time.Second })
 			c.divide(reads(60), reads(60))

@@ -2,6 +2,7 @@ package hall_test
 
 import (
 	"fmt"
+	"path"
 	"slices"
 	"testing"
 
@@ -64,5 +65,34 @@ func TestOneQuestionIsGivenItsRiskThreeTimes(t *testing.T) {
 	}
 	if total > template.Risk {
 		t.Errorf("its %d hearings let liars pass an award with a chance of %.3g in all, and the contract's risk is %g", len(q.Rounds), total, template.Risk)
+	}
+}
+
+// A claimant asks on another policy until the draw suits it. Only then does it ask on its own, which joins that hearing.
+func TestAClaimantShopsForADrawOnAnotherPolicy(t *testing.T) {
+	c := newCrowd(t, 400)
+	c.unverified = true
+	c.insure("risky", fmt.Sprintf(template, "risky", "", "", everyTime+"max_age: 1m\nrisk: 1e-2"), `{"threshold": 48}`)
+	c.mustTake(record.Request{Kind: record.Create, App: "payer", Subject: "risky", Body: []byte(`[{"id": "decoy", "params": {"threshold": 1000}}]`)})
+	const held = 7 // seats, which are the first sure rung of a contract's first question
+	suits := func(d kernel.Duty) bool {
+		return !slices.ContainsFunc(d.Roster.Order(d.Draw, held), func(v record.Validator) bool { return !c.lies(v) })
+	}
+	var incident string
+	c.mind = func(d kernel.Duty) conduct {
+		if !c.lies(d.To) || !suits(d) {
+			return reads(12)
+		}
+		incident = path.Base(must(d.Case.Brief()).Sources[0])
+		return reads(60)
+	}
+	for incident == "" {
+		for range 20 {
+			c.ask("decoy", fmt.Sprint("i", len(c.asked)))
+		}
+		c.block()
+	}
+	if q := c.end(c.ask("risky", incident)); paid(q) {
+		t.Errorf("after %d questions on another policy, the first on this one is %s", len(c.asked)-1, tellOf(q))
 	}
 }

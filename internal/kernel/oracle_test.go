@@ -270,7 +270,11 @@ func (w *world) ladders(q *certificate.Question, appeal int, h *certificate.Hear
 	if h.Repeat {
 		strictness.Nines = 12
 	}
-	return ballot.LaddersFor(ballot.Population{Validators: roster.Size(), Last: h.Draw.Last.Len(), Committee: roster.Committee}, strictness.For(q.Earlier, appeal))
+	earlier := q.Earlier
+	if h.Draw.Height < began(q, appeal).Height {
+		earlier = uint64(h.Draw.Number)
+	}
+	return ballot.LaddersFor(ballot.Population{Validators: roster.Size(), Last: h.Draw.Last.Len(), Committee: roster.Committee}, strictness.For(earlier, appeal))
 }
 
 // answersIn returns each seat's hours, or NaN, once it has checked the draw and the commitments.

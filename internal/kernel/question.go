@@ -96,7 +96,7 @@ func (q *Question) Tally() certificate.Tally {
 			q.counter = certificate.NewCounter(&q.is.Record, q.asked, &h.is.Record, h.roster)
 		}
 		q.tally = new(q.counter.Firm())
-		if q.counter.Awards(*q.tally) && !q.is.Record.Limits.Check {
+		if q.counter.NeedsArticles(*q.tally) && !q.is.Record.Limits.Check {
 			h.naming().Delay(q.tally)
 		}
 	}

@@ -12,4 +12,8 @@ Appeals made the same mistake: an answer was upheld if it was equivalent to the 
 
 **Cost.** An appeal on a number that has drifted by about its tolerance is now won, with the same award, where it was lost.
 
-**Left.** If an award weighs a text against a number, the text that passes may change the ruling on the leader's numbers. The author's whole answer is then taken, as before. It has the ruling that was counted, and lies within the tolerance of the middle answer.
+## An award that weighs a text against a number
+
+There the text that passes may change the ruling on the leader's numbers. The first fix then took the author's whole answer. So a lying leader and a lying author
+could still choose the number, and the incident's beginning. The text now goes into the best supported answer that it fits, with the beginning that most seats share.
+`TestACountTakesOnlyItsTextFromAWordingThatChangesTheRuling` shows it. That answer has at least the support of any honest one with that text and beginning, but is not held against a bar of its own.

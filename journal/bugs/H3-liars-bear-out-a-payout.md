@@ -8,7 +8,7 @@
 
 **Tests.** `TestLiarsAloneBearOutAPayoutInASplit`, `TestWhatAnAppealCountsForASurePayout`, `TestLiarsPassWithinTheRisk`, and three planted faults.
 
-**Cost.** More seats must bear a right answer out: about 54 of 100 for 41, and 177 of 400 for 161. Among 40 or fewer, only a count that passes upholds. A split appeal calls everyone.
+**Cost.** More seats must bear a right answer out: about 55 of 100 for 41, and 177 of 400 for 161. Among 40 or fewer, only a count that passes upholds. A split appeal calls everyone.
 
 **Tests that changed.** Three expected a payment on support that liars can reach, so they could not hold together with promise 6.
 

@@ -13,3 +13,7 @@ Passages still come from a few seats. Until one that agrees has given some, more
 **Cost.** A commitment has one more byte, and 256 or more under such a template. If liars name other articles than the honest, or none, a payout takes several times the seats. Batches and records have a new field.
 
 **Left.** If all who are asked to explain are liars, or restart before they reveal, the record shows the articles' addresses alone, and under a template without `articles` it shows no evidence. No appeal depends on that. An article that only some honest seats saw is read, but may not be known as relied on.
+
+With a third who give no passage, 36 of 100 answers that paid nothing had none, since only one seat of five is asked. `TestAnAnswerHasAPassageThoughLiarsGiveNone` shows it, and is expected to fail.
+Asking more seats would make it rarer, at several times a small hearing's bytes, and was not tried. It cannot end it: any committee of under a third of the network may be all liars.
+A correction could also be [crowded out](H27-correction-crowded-out.md) of the next appeal.
