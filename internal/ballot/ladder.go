@@ -84,7 +84,7 @@ type Strictness struct {
 // Questions go in groups of 1, 2, 4 and so on. The groups get 1/2, 1/6, 1/12 and so on of the risk, and the stages
 // get the same parts of their question's. Each share is rounded down to a power of two. What that leaves
 // is enough for reading again, for [Ladders.Backing], and for a second series: a question that
-// joins a hearing takes the share of its draw's number in the whole network, which is never 0.
+// joins a hearing takes the share of that hearing's number in the whole network, which is never 0.
 func (s Strictness) For(earlier uint64, stage int) Strictness {
 	halvings := func(nth int) int { return bits.Len(uint(nth*(nth+1) - 1)) }
 	group := bits.Len64(earlier + 1)

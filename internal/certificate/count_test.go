@@ -237,7 +237,7 @@ func TestACountOfSilenceGivesNoNewAnswer(t *testing.T) {
 func TestACountOfAKnownDrawHasThatDrawsShareOfTheRisk(t *testing.T) {
 	c := caseOf(delays)
 	h := hearingOf(c, late(30, 90))
-	h.Draw = Draw{Height: 7, Number: 1000}
+	h.ID, h.Draw.Height = 1000, 7
 	for asked, want := range map[uint64]Verdict{7: Passed, 8: Open} {
 		if got := NewCounter(&Question{Asked: Moment{Height: asked}}, c, h, among(400)).Tally(); got.Verdict != want {
 			t.Errorf("asked at height %d, it is %v", asked, got.Verdict)

@@ -77,8 +77,8 @@ func (r *Roster) Ladders(h *Hearing, t *contract.Template, q *Question, stage in
 		return r.Toy
 	}
 	strictness := ballot.Strictness{Nines: ballot.NinesOf(t.Risk), TwoThirds: t.TwoThirds}.For(q.Earlier, stage)
-	if h.Draw.Height < q.Asked.Height { // Its asker may have picked this draw, from all that the network has made.
-		strictness = strictness.For(uint64(h.Draw.Number), stage)
+	if h.Draw.Height < q.Asked.Height { // Its asker may have picked this hearing, from all that the network has held.
+		strictness = strictness.For(uint64(h.ID), stage)
 	}
 	if h.Repeat {
 		strictness.Nines += repeatNines

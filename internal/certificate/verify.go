@@ -152,7 +152,11 @@ func (c Context) checkRound(q *Question, r *Round) error {
 			return err
 		}
 		found.Count.Verdict = Short
-	case r.Count.Verdict == Repeated: // Any count may be read again, under stricter bars.
+	case r.Count.Verdict == Repeated:
+		waited := len(r.Wordings) > 0 || c.Case.Template().TakesLinks() && counter.NeedsArticles(Tally{Count: found.Count})
+		if found.Count.Verdict == Passed && !waited {
+			return errors.New("it was read again, though its count had passed")
+		}
 		found.Count.Verdict = Repeated
 	case found.Count.Verdict == Open:
 		return errors.New("its answers reach no bar")

@@ -299,6 +299,21 @@ func TestVerifyPassesRecordsThatBreakTheRules(t *testing.T) {
 			Status: certificate.Undetermined, Cause: certificate.Fault, Rounds: q.Rounds, Asked: q.Asked, Ended: r.Decided,
 		}
 	})
+	l.pages["calm"] = `{"hours":12}`
+	refused := l.await(l.must("payer", record.Ask, "over-48", `{"incident":"calm"}`), time.Minute)
+	check("a count that passed is read again", refused, false, func(q *certificate.Question) {
+		first, again := q.Rounds[0], q.Rounds[0]
+		first.Count.Verdict, first.Answer, first.Ranges = certificate.Repeated, nil, nil
+		again.Hearing = first.Hearing.Clone()
+		again.Hearing.Repeat, again.Hearing.Called, again.Decided.Height = true, first.Decided, first.Decided.Height+2
+		for i := range again.Hearing.Seats {
+			seat := &again.Hearing.Seats[i]
+			seat.Committed, seat.Closed, seat.Revealed = first.Decided.Height+1, first.Decided.Height+1, again.Decided.Height
+		}
+		q.Rounds, q.Standing = []certificate.Round{first, again}, 2
+		q.Accept(again.Decided)
+		q.Status = certificate.Final
+	})
 	check("an appeal is heard after its window", appealed, false, func(q *certificate.Question) {
 		const late = 24 * time.Hour
 		for _, m := range []*certificate.Moment{&q.Appeals[0].Filed, &q.Appeals[0].Decided, &q.Rounds[1].Hearing.Called, &q.Rounds[1].Decided, &q.Windows[certificate.Payer], &q.Ended} {

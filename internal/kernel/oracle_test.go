@@ -272,7 +272,7 @@ func (w *world) ladders(q *certificate.Question, appeal int, h *certificate.Hear
 	}
 	earlier := q.Earlier
 	if h.Draw.Height < began(q, appeal).Height {
-		earlier = uint64(h.Draw.Number)
+		earlier = uint64(h.ID)
 	}
 	return ballot.LaddersFor(ballot.Population{Validators: roster.Size(), Last: h.Draw.Last.Len(), Committee: roster.Committee}, strictness.For(earlier, appeal))
 }

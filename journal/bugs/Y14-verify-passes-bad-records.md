@@ -11,3 +11,5 @@
 **Cost.** Three more numbers in each appeal's record.
 
 **Left.** A window also waits for five proposers and a seal. The record holds those heights on the network's word.
+
+An attack on that fix found that `Verify` still passed a record in which a count that had passed was read again. It now does so only where that count was waiting for its articles or its text. The same test shows it.
