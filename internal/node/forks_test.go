@@ -90,13 +90,25 @@ func TestTwoSealsForOneHeightHaltEveryNodeUntilOperatorsExcuseThem(t *testing.T)
 	}
 }
 
-// Three of four machines are put back whole, as they were, and cannot know it. They
+// Three of four machines are put back whole, with their memory, and cannot know it. They
 // make a second history while the fourth is down. Nobody reports anything.
 func TestNodesFindASecondHistoryByThemselves(t *testing.T) {
 	n := start(t)
 	n.ask(1)
 	n.agree(0, 1, 2, 3)
 	forgetful, copies := n.Cluster.Nodes[1:], t.TempDir()
+	n.Cluster.Stop()
+	for _, v := range forgetful { // Their witnesses go back with their directories.
+		v.Env = append(v.Env, "TALLYHALL_WITNESS_DIR="+v.Home.Dir)
+	}
+	n.must(n.Cluster.Start())
+	n.agree(0, 1, 2, 3)
+	for _, v := range forgetful {
+		n.await("a witness", func() bool {
+			found, _ := filepath.Glob(filepath.Join(v.Home.Dir, "tallyhall-*", "*"))
+			return len(found) > 0
+		})
+	}
 	n.Cluster.Stop()
 	for _, v := range forgetful {
 		n.must(exec.Command("cp", "-a", v.Home.Dir, copies).Run())

@@ -11,6 +11,7 @@ Refusing junk would not do, since a validator can sign as much well-formed junk 
 
 The second was replaced. It measured the first 30 s of growth, and multiplied by 120, which supposes that nothing is pruned within the hour. It now gives a node a `keep_log` of one minute, floods it for 90 s,
 and holds its median size in the last 30 s against the same 13 GB an hour, with 100 MB for what waits to be freed. In one run the largest size was 288 MB, against 217 MB for that minute.
+With the bound taken out, the test failed at 476 MB.
 
 **Cost.** Under a flood, or above the peak, a node keeps less log than `keep_log` says: by calculation, about five minutes if every block is full. A peer that is further behind needs a snapshot. The flood still costs bandwidth and writes.
 

@@ -13,6 +13,8 @@
 **Tests.** `TestAnOldWholeDiskDoesNotUndoAFinalResult` and `TestAfterARebootTheOperatorsVouchForTheirDisks` in `internal/node`, on real processes. The second follows the guide.
 `TestOldImagesOfWholeDisksDoNotRestartAnOldLog`, `TestANodeThatKnowsOfLaterBlocksDoesNotCompleteARollCall` and `TestAfterARebootALogRestartsWithEveryMemberOrOnTheOperatorsWord` in `internal/order`.
 
+`TestNodesFindASecondHistoryByThemselves` needs a fork, and made one from old images, which the witness now stops. It puts the witnesses back too, and asserts what it did before.
+
 **Cost.** Availability. If a third or more reboot and one validator stays away, or lies about its height, the log waits until their operators have each run one command. The same goes for a first start
 on other machines than those of the founding, for containers that do not keep the witness, and for systems with no `/dev/shm`. Each signature costs one more small write, to memory.
 
