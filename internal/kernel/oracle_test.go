@@ -338,7 +338,7 @@ func (w *world) checkRound(q *certificate.Question, i int) error {
 		old := hoursIn(q.Rounds[standing].Answer)
 		reported := old != silence && sureBefore(q, i)
 		for seat := range answers {
-			if answers[seat] == silence && reported {
+			if answers[seat] == silence && reported && r.Count.Upholds {
 				answers[seat] = old
 			}
 		}

@@ -6,6 +6,6 @@
 
 **Fix.** A count that does not uphold the old answer must pass without those seats.
 
-**Tests.** `TestACountOfSilenceGivesNoNewAnswer`, and a planted fault.
+**Tests.** `TestACountOfSilenceGivesNoNewAnswer`, the kernel's oracle, and a planted fault.
 
 **Cost.** Such an appeal calls more seats.
