@@ -230,7 +230,7 @@ func (b *Books) hasRoom(payer *share, questions, size int) bool {
 
 // Fits reports whether the questions that a payer has on a parked hearing may come back into memory. In its own turn
 // they need room, or that it has no others there, which time brings about. In another's they may take well over its room,
-// or it could keep the other's question parked by sharing the hearing.
+// so that it seldom delays the other's question by sharing the hearing.
 func (b *Books) Fits(name string, questions, size int, ownTurn bool) bool {
 	payer := b.shareNamed(name)
 	if !ownTurn && payer.Open+questions <= 2*b.settings.MaxOpen && payer.OpenBytes+size <= 2*maxOpenBytes {

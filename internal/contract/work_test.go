@@ -79,3 +79,14 @@ func FuzzBind(f *testing.F) {
 		}
 	})
 }
+
+// A policy's state is read for each outcome, and a number such as 5e-324 takes about 10 µs.
+func TestAStateThatCanHoldManyNumbersAddsToThePrice(t *testing.T) {
+	price := func(of string) time.Duration {
+		source := "name: x\nsources: '[\"http://a.example\"]'\nprompt: p\nanswer: {a: bool}\nequivalence: {a: exact}\naward: '0'\npays: every_time\n"
+		return must(Parse([]byte(source + "state: {s: {type: list, of: " + of + ", max: 200, initial: '[]'}}\nsettle: {state: {s: state.s}}\n"))).Work.Question
+	}
+	if more := price("number") - price("int"); more < 190*10*time.Microsecond {
+		t.Errorf("200 numbers are priced at %v", more)
+	}
+}

@@ -337,3 +337,96 @@ func TestOneApplicationShutsTheHallToAllOthers(t *testing.T) {
 		})
 	}
 }
+
+// A parked appeal comes to the head of its docket only when the window of the answer before it passes. Those behind it must then leave memory.
+func TestAParkedAppealThatComesToTheHeadOfItsDocketIsResumed(t *testing.T) {
+	for lead := time.Second; lead < 6*time.Second; lead += time.Second { // The window must pass between two tries.
+		t.Run(lead.String(), func(t *testing.T) {
+			cfg := hall.DefaultConfig(make([]hall.Member, 4))
+			cfg.MaxOpen = 10
+			s := hoard(t, cfg, "appeal_window: 15s")
+			s.alone = false
+			s.mind = func(duty kernel.Duty) conduct {
+				return conduct{answer: map[bool]string{true: "no-pages", false: `{"hours":53}`}[duty.Appeal]}
+			}
+			asked := s.askMany(1, "first") + s.askMany(1, "second")
+			s.pass(3*time.Second + lead)
+			s.mustTake(record.Request{Kind: record.Appeal, App: "payer", Key: "k", Subject: record.QuestionFor("payer", "second-0").String()})
+			for len(s.ended) == 0 {
+				s.block()
+			}
+			asked += s.askMany(cfg.MaxOpen, "later")
+
+			s.mind, s.alone = nil, true // The sites are back.
+			s.pass(2 * cfg.Patience)
+			if len(s.ended) != asked {
+				t.Errorf("of %d acknowledged questions, %d have ended: %+v", asked, len(s.ended), s.hall.Census())
+			}
+		})
+	}
+}
+
+// An application joins another's hearing with many questions, and it is parked. It then has far more than its room
+// brought into memory in its holders' turns, on sites of its own that hang.
+func TestAnApplicationThatIsOverItsRoomKeepsAnothersLineStill(t *testing.T) {
+	l := newLedgerHall(t, 4, func(cfg *hall.Config) { cfg.MaxOpen = 200 })
+	l.must("claimant", record.Create, "plain", `[{"id":"own","params":{"threshold":48}}]`)
+	l.must("payer", record.Create, "plain", fmt.Sprintf(`[{"id":"junk","params":{"threshold":48},"holder":"%x"}]`, fuzzHolder))
+	share := func(incident, app, policy string, n int) record.QuestionID {
+		l.pages[incident] = "no-pages"
+		args := fmt.Sprintf(`{"incident":%q}`, incident)
+		for range n {
+			l.request(l.sign("payer", record.Ask, "junk", args))
+		}
+		id := l.must(app, record.Ask, policy, args)
+		l.runFor(time.Second)
+		return id
+	}
+	var id record.QuestionID
+	ledgerOutage(l, func() {
+		for i := range 20 {
+			share(fmt.Sprint("junk-", i), record.HolderName(fuzzHolder), "junk", 45)
+		}
+		id = share("storm", "claimant", "own", 150)
+	})
+	began := l.hall.Now().Clock
+	l.mind = func(d kernel.Duty) conduct { // They begin to hang one by one, so that they never all leave memory together.
+		if ledgerIncident(d.Asker) == "storm" || l.hall.Now().Clock < began+time.Duration(d.Hearing)*5*time.Second {
+			return conduct{answer: l.page(d)}
+		}
+		l.say(0, d.To, record.Records{Excuses: []record.Excuse{{Hearing: d.Hearing, Trouble: record.Slow}}})
+		return conduct{answer: "silent"}
+	}
+	l.runFor(2 * time.Minute)
+
+	l.pages["storm"], l.alone = `{"hours":53}`, false
+	if q := l.await(id, time.Minute); q == nil || q.Status != certificate.Final {
+		l.alone = true
+		t.Errorf("20 minutes after its page came back, the other application's only question is %s. A new one gets: %v",
+			ledgerTell(l.await(id, 19*time.Minute)), l.offer(l.sign("claimant", record.Ask, "own", "{}")))
+	}
+}
+
+// An application and its holders take turns to bring back each other's questions.
+func TestAttackBringingBackTooMuchInAnothersTurn(t *testing.T) {
+	cfg := hall.DefaultConfig(make([]hall.Member, 4))
+	cfg.MaxOpen = 100
+	s, asked := hoard(t, cfg, ""), 0
+	s.allAnswer("no-model")
+	for i := range 20 {
+		incident := fmt.Sprint("parked-", i)
+		s.request(record.Request{Kind: record.Ask, App: record.HolderName(fuzzHolder), Key: incident, Subject: "hoard", Body: []byte(`{"incident":"` + incident + `"}`)})
+		asked += s.askMany(60, incident)
+		s.pass(2 * time.Second)
+	}
+
+	s.allAnswer(`{"hours":53}`)
+	most := 0
+	for i := 0; i < 1000 && s.hall.Open() > 0; i++ {
+		s.block()
+		most = max(most, s.hall.Open()-s.hall.Census().Shelved)
+	}
+	if asked < 1000 || len(s.ended) != asked || most > 3*cfg.MaxOpen {
+		t.Errorf("of %d, %d ended, and %d were in memory at once", asked, len(s.ended), most)
+	}
+}

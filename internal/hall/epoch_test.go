@@ -142,3 +142,21 @@ func TestAnEpochDuringWordingsVoidsAClearClaim(t *testing.T) {
 		})
 	}
 }
+
+// An appeal has three rounds. While its pages are down a fresh draw would do no better, so changes must not use them up.
+func TestChangesWhileAnAppealsPagesAreDownDoNotUseUpItsRounds(t *testing.T) {
+	c := newCrowd(t, 10)
+	c.allAnswer(`{"hours": 60}`)
+	id, outage := c.accept(), conduct{answer: "no-pages"}
+	keysAllBehave(c.stage, outage)
+	c.appeal(id, certificate.Payer)
+	for _, leavers := range [][]record.Validator{{0}, {1}, {2, 3, 4}, {5, 6, 7}} {
+		c.run(2 * time.Minute)
+		keysSwap(c.stage, outage, leavers...)
+	}
+	c.run(2 * time.Minute)
+	keysAllBehave(c.stage, reads(60))
+	if q := c.end(id); !paid(q) || q.Appeals[0].Result != certificate.Lost {
+		t.Errorf("the pages were back after ten minutes, and after %v it is %s", q.Ended.Clock-q.Asked.Clock, tellOf(q))
+	}
+}

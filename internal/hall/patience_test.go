@@ -266,3 +266,35 @@ func TestSeatsThatStoppedAreCalledAgainBeforeAFaultIsBlamed(t *testing.T) {
 		t.Errorf("it was not paid: %s", c.ended[id].Reason)
 	}
 }
+
+// A third say that they are slow, and commit one at a time, so that some seat always seems to be about to answer.
+// The count needs honest seats whose pages were down for a moment, and which have stopped trying.
+func TestLiarsWhoCommitOneByOneCannotPreventTheLastTry(t *testing.T) {
+	const validators, every = 100, 25 * time.Second
+	c := newCrowd(t, validators, noBench, func(cfg *hall.Config) { cfg.Patience = time.Minute })
+	back := c.hall.Now().Clock + 30*time.Second
+	var owed []kernel.Duty
+	c.mind = func(d kernel.Duty) conduct {
+		switch {
+		case c.lies(d.To) && d.Kind == kernel.Sit:
+			c.say(0, d.To, record.Records{Excuses: []record.Excuse{{Hearing: d.Hearing, Trouble: record.Slow}}})
+			owed = append(owed, d)
+			return conduct{answer: "silent"}
+		case c.lies(d.To):
+			return conduct{answer: "withhold"}
+		case d.To >= 80 && c.hall.Now().Clock < back:
+			return conduct{answer: "no-pages"}
+		}
+		return reads(60)
+	}
+	id := c.ask("over-48", "gale")
+	for c.run(every); c.ended[id] == nil; c.run(every) {
+		if len(owed) > 0 {
+			c.sit(owed[0], reads(60), record.Salt{})
+			owed = owed[1:]
+		}
+	}
+	if q := c.ended[id]; !paid(q) {
+		t.Errorf("the pages were back after 30 s, and after %v it is %s", q.Ended.Clock-q.Asked.Clock, tellOf(q))
+	}
+}

@@ -93,7 +93,7 @@ func (k *Kernel) settleDue() {
 	for !k.spent.settling.over() && k.timerIsDue() {
 		timer, _ := k.timers.DeleteMin()
 		if d := k.is.Dockets[timer.contract]; d != nil && d.Due == timer.due {
-			d.Due = 0
+			d.Due, k.stirred = 0, append(k.stirred, timer.contract) // Its next head may be on the shelf.
 			k.moveDocket(timer.contract, d)
 		}
 	}

@@ -86,6 +86,7 @@ type Kernel struct {
 	shared    map[[16]byte]*Hearing // by subject
 	undrawn   []*Hearing            // awaiting their seals, oldest first
 	undrawnOf map[string]int        // how many of those each payer called
+	guests    map[string]int        // how many questions in memory are each payer's guests
 	timers    *btree.BTreeG[timer]
 	stirred   []string // contracts whose dockets may have to go on the shelf, or get a timer
 	touched   []*Hearing
@@ -114,7 +115,7 @@ type state struct {
 // New returns the kernel of a network on whose log nothing has happened yet.
 func New(host Host, roster *certificate.Roster) *Kernel {
 	const degree = 32
-	k := &Kernel{shared: map[[16]byte]*Hearing{}, undrawnOf: map[string]int{}, timers: btree.NewG(degree, timer.before)}
+	k := &Kernel{shared: map[[16]byte]*Hearing{}, undrawnOf: map[string]int{}, guests: map[string]int{}, timers: btree.NewG(degree, timer.before)}
 	k.host, k.is = host, state{Rosters: []*certificate.Roster{roster}, Keyed: make([]uint64, len(roster.Members)), Dockets: map[string]*docket{}, Lines: map[Line]length{}}
 	k.hearings, k.questions, k.placed = map[record.HearingID]*Hearing{}, map[record.QuestionID]*Question{}, map[place]*Question{}
 	return k

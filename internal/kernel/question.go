@@ -31,6 +31,7 @@ type questionState struct {
 	Passed   *certificate.Round // a round whose count has passed, and whose text is being weighed
 
 	KeptWaiting certificate.Clock // by the network itself, in its present stage
+	GuestOf     string            // the payer in whose turn it came into memory, if it did not fit
 }
 
 // Ask takes a new question. Its id must never have been used, and its case must have a subject.

@@ -93,6 +93,9 @@ func (k *Kernel) load(q *Question) {
 
 func (k *Kernel) remember(q *Question) {
 	q.asked, q.payer, k.questions[q.is.Record.ID] = k.host.Books.Case(&q.is.Record), k.host.Books.Payer(&q.is.Record), q
+	if q.is.GuestOf != "" {
+		k.guests[q.is.GuestOf]++
+	}
 	if q.is.Record.Position > 0 {
 		k.placed[q.place()] = q
 	}
@@ -101,6 +104,10 @@ func (k *Kernel) remember(q *Question) {
 func (k *Kernel) forget(q *Question) {
 	delete(k.questions, q.is.Record.ID)
 	delete(k.placed, q.place())
+	if q.is.GuestOf != "" {
+		k.guests[q.is.GuestOf]--
+		q.is.GuestOf = ""
+	}
 	k.host.Books.Unload(&q.is.Record, q.is.Size)
 }
 
@@ -110,13 +117,13 @@ func (k *Kernel) rest(q *Question) {
 	if q.hearing != nil || r.Status.Ended() || q.is.Waits == 0 && r.Limits.Window <= nearTime && k.peekDocket(r.Contract).nears(r.Position) {
 		return
 	}
+	k.forget(q)
 	address := q.stub().address()
 	k.host.Shelf.Put(questionKey(address), record.Encode(&q.is))
 	k.host.Shelf.Put(idKey(r.ID), address[:8])
 	k.host.Shelf.Put(q.stub().placeKey(r.Contract), address)
 	k.stirred = append(k.stirred, r.Contract)
 	k.is.Census.Shelved++
-	k.forget(q)
 }
 
 // A savedHearing is one that is out of memory, with those who wait on it.

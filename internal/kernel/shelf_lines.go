@@ -180,22 +180,37 @@ func (k *Kernel) Resume(line Line, by Order, most int) (turn Turn) {
 			break
 		}
 		p := k.parked(record.HearingID(binary.BigEndian.Uint64(key[8:])))
-		turn.Cramped = slices.ContainsFunc(p.Tickets, func(t ticket) bool {
-			return !k.host.Books.Fits(t.Line.Payer, t.Questions, t.Bytes, t.Line == line)
-		})
-		if turn.Cramped {
+		guests, fits := k.roomFor(p, line)
+		if !fits {
+			turn.Cramped = true
 			break
 		}
-		turn.Resumed, turn.Next = append(turn.Resumed, k.resume(p, &spent)), 0
+		turn.Resumed, turn.Next = append(turn.Resumed, k.resume(p, guests, &spent)), 0
 	}
 	return turn
+}
+
+// roomFor reports whether a hearing may come back in a line's turn. No other payer can prevent that by staying full: its
+// questions then come as guests, and the map gives their host. A payer has one hearing's guests at a time, which bounds the memory.
+func (k *Kernel) roomFor(p *parkedHearing, line Line) (guests map[string]string, fits bool) {
+	guests = map[string]string{}
+	for _, t := range p.Tickets {
+		switch {
+		case k.host.Books.Fits(t.Line.Payer, t.Questions, t.Bytes, t.Line == line):
+		case t.Line == line || k.guests[line.Payer] > 0:
+			return nil, false
+		default:
+			guests[t.Line.Payer] = line.Payer
+		}
+	}
+	return guests, true
 }
 
 func (k *View) parked(id record.HearingID) *parkedHearing {
 	return shelving.Decode[parkedHearing](k.host.Shelf.Get(hearingKey(id)))
 }
 
-func (k *Kernel) resume(p *parkedHearing, spent *work) *Hearing {
+func (k *Kernel) resume(p *parkedHearing, guests map[string]string, spent *work) *Hearing {
 	h := &Hearing{is: p.Saved.State}
 	k.host.Shelf.Delete(hearingKey(h.ID()))
 	for _, t := range p.Tickets {
@@ -207,6 +222,7 @@ func (k *Kernel) resume(p *parkedHearing, spent *work) *Hearing {
 	h.is.Resumed, h.is.Origin.LinksDue = k.is.Now.Height, h.is.Origin.LinksDue+k.keptWaiting(p)
 	for _, id := range p.Saved.Waiting {
 		q := k.peek(id)
+		q.is.GuestOf = guests[k.host.Books.Payer(&q.is.Record)]
 		k.load(q)
 		q.is.KeptWaiting += k.keptWaiting(p)
 		spent.takeUp(q)

@@ -214,8 +214,9 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 	}
 	switch {
 	case s.now.Clock >= s.limit(p, waiting):
-		trouble, _ := s.missing(v, p)
-		s.k.GiveUp(h, trouble)
+		if s.outOfPatience(v, p, waiting) {
+			return
+		}
 	case s.now.Clock < deadline(waiting) && s.readsAgain(v, want, waiting[0]):
 		if v.expected() <= v.count[answered]/4 {
 			s.k.Repeat(h)

@@ -106,7 +106,7 @@ func (s *Steering) wait(v *survey, p *plan, waiting []*kernel.Question) bool {
 	})
 	age, until := s.now.Clock-h.Called().Clock, deadline(waiting)
 	switch {
-	case s.k.Deserted(h) && waiting[0].MayStartOver():
+	case s.startsOver(v, waiting):
 		s.k.Repeat(h)
 		return false
 	case withheld, s.k.Deserted(h) && waiting[0].CanDoWithout():
@@ -116,11 +116,8 @@ func (s *Steering) wait(v *survey, p *plan, waiting []*kernel.Question) bool {
 	case s.letsFinish(v, p, waiting):
 		s.k.Demand()
 		p.Alarm = s.now.Clock + checkEvery
-	case s.now.Clock >= until && v.stopped > 0 && p.Entered < until: // Their trouble may have ended before the patience did.
-		s.k.Park(h, s.now.Clock, trouble)
 	case s.now.Clock >= until:
-		s.k.GiveUp(h, trouble)
-		return false
+		return s.outOfPatience(v, p, waiting)
 	case s.dark():
 		s.k.Park(h, s.now.Clock, trouble)
 	case s.unreadable(v, waiting):
@@ -132,6 +129,25 @@ func (s *Steering) wait(v *survey, p *plan, waiting []*kernel.Question) bool {
 		p.Alarm = s.now.Clock + checkEvery
 	}
 	return true
+}
+
+// startsOver reports whether a hearing that has lost validators should have a fresh draw. That uses a round, of
+// which an appeal has few. So it is put off while more seats than could be lying cannot read the subject.
+func (s *Steering) startsOver(v *survey, waiting []*kernel.Question) bool {
+	futile := s.unreadable(v, waiting) || v.stopped > ballot.Liars(v.Validators()) && s.now.Clock < deadline(waiting)
+	return s.k.Deserted(v.Hearing) && waiting[0].MayStartOver() && !futile
+}
+
+// outOfPatience gives up on the questions that are, and reports false. But if seats stopped trying before then, their
+// trouble may have ended in time. So it first parks the hearing for a last try, however long others have kept it in memory.
+func (s *Steering) outOfPatience(v *survey, p *plan, waiting []*kernel.Question) (parked bool) {
+	trouble, _ := s.missing(v, p)
+	if v.stopped > 0 && p.Entered < deadline(waiting) {
+		s.k.Park(v.Hearing, s.now.Clock, trouble)
+		return true
+	}
+	s.k.GiveUp(v.Hearing, trouble)
+	return false
 }
 
 // lastChance is how long after its call an honest seat has surely spoken, if only to say that it is slow.

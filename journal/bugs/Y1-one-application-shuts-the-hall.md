@@ -11,4 +11,4 @@ A further fifth of `max_open` is divided among all applications, whatever the ot
 **Test.** `TestOneApplicationShutsTheHallToAllOthers`, in `internal/hall`. On four real validators, the review's script now has the other application's question taken at once, and accepted.
 
 **Cost.** Memory can pass `max_open` by that fifth. It can pass it by more for a while: an application's questions come back in another's turn, if they share a hearing, up to twice `max_open`.
-Past that the other's question waits until they have left memory, at no cost to its patience.
+Past that they come one hearing at a time ([H31](H31-a-full-neighbour-stops-a-line.md)).
