@@ -1,13 +1,17 @@
 package hall_test
 
 import (
+	"crypto/ed25519"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -263,4 +267,31 @@ func TestSitesThatHangDelayOnlyTheirOwnApplication(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A payer holds junk policies itself, and asks about sites that hang. That takes little of its holders' time, but fills their line.
+func TestAPayerKeepsItsHolderOutByFillingTheHoldersLine(t *testing.T) {
+	known.Bug(t, "M10")
+	const junk = 2000
+	l := newLedgerHall(t, 4, func(cfg *hall.Config) { cfg.Steering.MostLive = 5 })
+	mask := ed25519.NewKeyFromSeed(slices.Repeat([]byte{7}, ed25519.SeedSize)).Public().(ed25519.PublicKey)
+	policies := []string{fmt.Sprintf(`{"id":"real","params":{"threshold":48},"holder":"%x"}`, fuzzHolder)}
+	for i := range junk {
+		policies = append(policies, fmt.Sprintf(`{"id":"j%d","params":{"threshold":48},"holder":"%x"}`, i, mask))
+	}
+	l.must("payer", record.Create, "plain", "["+strings.Join(policies, ",")+"]")
+	l.mind = func(d kernel.Duty) conduct {
+		l.say(0, d.To, record.Records{Excuses: []record.Excuse{{Hearing: d.Hearing, Trouble: record.Slow}}})
+		return conduct{answer: "silent"}
+	}
+	claim := l.sign(record.HolderName(fuzzHolder), record.Ask, "real", "{}")
+	for block := range 20 * time.Minute / blockTime {
+		for range 10 {
+			l.request(l.sign(record.HolderName(mask), record.Ask, fmt.Sprint("j", l.keys%junk), fmt.Sprintf(`{"incident":"hangs-%d"}`, l.keys)))
+		}
+		if l.step(); block > 10*time.Minute/blockTime && l.hall.Vet(&claim) == nil {
+			return
+		}
+	}
+	t.Errorf("for ten minutes, the holder's claim was refused after every block: %v", l.hall.Vet(&claim))
 }
