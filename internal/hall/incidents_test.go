@@ -11,6 +11,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -296,6 +297,43 @@ func TestAttackAppealingALaterPartWhoseReportHasVanished(t *testing.T) {
 	delete(l.pages, "later")
 	l.must("payer", record.Appeal, id.String(), "")
 	if q := l.await(id, time.Minute); q == nil || q.Paid != 3000 {
+		t.Errorf("it is %s", ledgerTell(q))
+	}
+}
+
+// Honest validators put a closure's beginning an hour apart, and the owner has amended the policy in between. On either reading 1,000 is due.
+func TestAnAmendmentBetweenHonestBeginningsVoidsAClaim(t *testing.T) {
+	known.Bug(t, "M27")
+	l := newLedgerHall(t, 16)
+	l.must("payer", record.Publish, "", ledgerByIncident)
+	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":50000}`, "")
+	l.skipTo(ledgerDay + 30*time.Minute)
+	l.must("payer", record.Amend, "p", `{"params":{"threshold":47}}`)
+	l.skipTo(12 * ledgerDay)
+	l.mind = func(d kernel.Duty) conduct {
+		return conduct{answer: ledgerLasted(ledgerDay+time.Duration(d.To%2)*time.Hour, 53)}
+	}
+	if q := l.await(l.ask("p", "storm"), 5*time.Minute); q == nil || q.Paid != 1000 {
+		t.Errorf("it is %s", ledgerTell(q))
+	}
+}
+
+// So two answers with one award are not equivalent under different terms.
+func TestABeginningThatIsCorrectedAcrossAnAmendmentGetsItsOwnLimit(t *testing.T) {
+	l := newLedgerHall(t, 16)
+	l.must("payer", record.Publish, "", ledgerByIncident)
+	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":100}`, "")
+	l.skipTo(ledgerDay + 30*time.Minute)
+	l.must("payer", record.Amend, "p", `{"params":{"cover":50000}}`)
+	l.skipTo(12 * ledgerDay)
+	l.pages["storm"] = ledgerLasted(ledgerDay+time.Hour, 53)
+	id := l.ask("p", "storm")
+	for l.hall.Record(id).Status == certificate.Pending {
+		l.step()
+	}
+	l.pages["storm"] = ledgerLasted(ledgerDay, 53)
+	l.must("payer", record.Appeal, id.String(), "")
+	if q := l.await(id, time.Minute); q == nil || q.Paid != 100 {
 		t.Errorf("it is %s", ledgerTell(q))
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -432,18 +433,19 @@ func TestARenewalReopensAMarket(t *testing.T) {
 	}
 }
 
+var ledgerDeductible = strings.NewReplacer(
+	"params: {", "params: {deductible: int, ",
+	"state: {paid_so_far: {", "state: {losses: {type: int, initial: 0}, paid_so_far: {",
+	"math.least(award,", "math.least(math.greatest(award - math.greatest(params.deductible - state.losses, 0), 0),",
+	"state: {paid_so_far: state", "state: {losses: state.losses + award, paid_so_far: state",
+).Replace(ledgerByIncident)
+
 // The first so much of a period's losses is not paid. Claiming a later closure first must neither avoid that, nor have it borne twice.
 func TestALoweredDeductibleReachesBackward(t *testing.T) {
-	source := strings.NewReplacer(
-		"params: {", "params: {deductible: int, ",
-		"state: {paid_so_far: {", "state: {losses: {type: int, initial: 0}, paid_so_far: {",
-		"math.least(award,", "math.least(math.greatest(award - math.greatest(params.deductible - state.losses, 0), 0),",
-		"state: {paid_so_far: state", "state: {losses: state.losses + award, paid_so_far: state",
-	).Replace(ledgerByIncident)
 	for _, change := range []string{`{"deductible":0}`, `{"deductible":2000}`, `{"cover":99000}`} {
 		for _, days := range [][]time.Duration{{1, 5, 20}, {20, 1, 5}, {5, 20, 1}} {
 			l := newLedgerHall(t, 4)
-			l.must("payer", record.Publish, "", source)
+			l.must("payer", record.Publish, "", ledgerDeductible)
 			l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":50000,"deductible":5000}`, "")
 			l.skipTo(10 * ledgerDay)
 			l.must("payer", record.Amend, "p", `{"params":`+change+`}`)
@@ -455,5 +457,59 @@ func TestALoweredDeductibleReachesBackward(t *testing.T) {
 				t.Errorf("after %s, claims on the days %d were paid %d, want 7000", change, days, l.paidOn("p"))
 			}
 		}
+	}
+}
+
+// POLICIES.md: nothing changes backward, in whatever order the claims come.
+func TestARaisedDeductibleMakesTheOrderOfClaimsMatter(t *testing.T) {
+	known.Bug(t, "M26")
+	totals := map[int64]string{}
+	for _, days := range [][]time.Duration{{1, 5, 20}, {20, 1, 5}, {5, 20, 1}} {
+		l := newLedgerHall(t, 4)
+		l.must("payer", record.Publish, "", ledgerDeductible)
+		l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":50000,"deductible":5000}`, "")
+		l.skipTo(10 * ledgerDay)
+		l.must("payer", record.Amend, "p", `{"params":{"deductible":9000}}`)
+		l.skipTo(40 * ledgerDay)
+		var story string
+		for _, day := range days {
+			story += fmt.Sprintf("day %d: %d; ", day, l.claim("p", ledgerLasted(day*ledgerDay, 200)).Paid)
+		}
+		totals[l.paidOn("p")] = story
+	}
+	if len(totals) > 1 {
+		t.Errorf("the same three closures were paid %v", totals)
+	}
+}
+
+// A policy that pays once keeps its state through a renewal, so a renewal must not sell a cover that the state would never pay.
+func TestARenewalOfAPolicyThatPaysOnceIsHeldToItsOldCover(t *testing.T) {
+	l := newLedgerHall(t, 4)
+	l.must("payer", record.Publish, "", `
+name: single
+params: {cover: int, threshold: int}
+args: {incident: slug}
+sources: '["https://a.example/" + args.incident, "https://b.example/" + args.incident]'
+prompt: For how many hours was the port closed?
+answer: {hours: int}
+equivalence: {hours: exact}
+award: 'answer.hours > params.threshold ? params.cover : 0'
+pays: once
+state: {left: {type: int, initial: params.cover}}
+settle: {pay: 'math.least(award, state.left)', state: {left: state.left - paid}}`)
+	l.create("single", "p", `{"cover":1000,"threshold":48}`, fmt.Sprintf(`,"cover":{"until":%q}`, ledgerAt(10*ledgerDay)))
+	renew := func(params string) *accounts.Refusal {
+		return l.offer(l.sign("payer", record.Renew, "p", fmt.Sprintf(`{"until":%q,"params":%s}`, ledgerAt(20*ledgerDay), params)))
+	}
+	due := int64(5000)
+	if renew(`{"cover":5000}`) != nil {
+		if refusal := renew(`{"threshold":50}`); refusal != nil {
+			t.Fatal(refusal)
+		}
+		due = 1000
+	}
+	l.skipTo(15 * ledgerDay)
+	if q := l.claim("p", `{"hours":53}`); q.Paid != due {
+		t.Errorf("it is %s, want %d paid", ledgerTell(q), due)
 	}
 }

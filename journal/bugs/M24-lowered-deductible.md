@@ -12,5 +12,4 @@ later loss toward the deductible, though it had been paid in full.
 
 **Cost.** A policy's revision has one more number, which changes its format.
 
-**Left.** After a deductible is raised, the total still depends on the order of claims. In the same example, raised to 9,000, it was 4,000, 6,000 or 7,000. A final result is never paid again, and no
-claim is paid more than its award, so a later incident that was settled first cannot always be made up for. Each is paid what the template says on the state that it meets.
+**Left.** After a deductible is raised, the total still depends on the order of claims, which is [M26](M26-raised-deductible.md).
