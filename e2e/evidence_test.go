@@ -57,7 +57,8 @@ func (l lab) press(place string) press {
 	p := press{lab: l, place: place}
 	for n := range 5 {
 		p.sites = append(p.sites, fmt.Sprintf("http://%s-paper-%d.example", place, n))
-		p.publish(n, server.Article{Published: time.Now().Add(2 * yesterday)}) // Each has other news of the port.
+		p.publish(n, server.Article{Published: time.Now().Add(2 * yesterday)})                      // Each has other news of the port.
+		p.publish(n, server.Article{Place: "elsewhere", Published: time.Now().Add(30 * yesterday)}) // And its feed reaches back.
 	}
 	return p
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 // A site is one owner's pages on a subject. However many they are, it has one voice.
@@ -101,12 +102,14 @@ func (t *task) mayFollow(s *site, p, other *page) bool {
 }
 
 // doesWithout reports whether an appeal goes on without a link that it could not read. It must in the
-// end, or a link that hangs could void any answer. But it never does without one that honest seats have read.
+// end, or a link that hangs could void any answer. But it does without one that honest seats have read
+// only if its site still says that there is no such page: pages vanish, and only a report overturns a report.
 func (j *Judge) doesWithout(t *task, p *page) bool {
-	return t.Appeal && p.kind == linked && j.clock >= t.LinksDue && !t.reliesOn(p)
+	isGone := p.fetch.got.Outcome == source.Missing && !source.Moved(p.fetch.URL, p.fetch.got.URL)
+	return t.Appeal && p.kind == linked && j.clock >= t.LinksDue && (isGone || !t.reliesOn(p))
 }
 
-// hear returns a site's latest report. It has the pages read from the latest backward, and none that is surely older than one that reports.
+// hear returns a site's latest report. One that rests on a link alone needs the lists on other sites, since any may have its correction.
 func (j *Judge) hear(t *task, s *site) voice {
 	isComing := func(p *page) bool { return !p.opened && (p.fetch.got.Reason == 0 || !j.doesWithout(t, p)) }
 	if slices.ContainsFunc(s.pages, isComing) {
@@ -115,11 +118,30 @@ func (j *Judge) hear(t *task, s *site) voice {
 	slices.SortStableFunc(s.pages, func(a, b *page) int {
 		return cmp.Or(cmp.Compare(t.rank(s, a), t.rank(s, b)), b.date().Compare(a.date()))
 	})
+	latest := j.latestOf(t, s, s.pages)
+	if latest.state != reports || latest.page.kind != linked {
+		return latest
+	}
+	switch t.strayLists(s) {
+	case fetching:
+		return voice{state: fetching}
+	case silent:
+		return latest
+	}
+	own := j.latestOf(t, s, slices.DeleteFunc(slices.Clone(s.pages), (*page).isArticle))
+	if own.state == silent || own.state == reports && !t.Case.Alike(own.answer, latest.answer) {
+		return unreadable
+	}
+	return own
+}
+
+// latestOf has some of a site's pages read from the latest backward, and none that is surely older than one that reports.
+func (j *Judge) latestOf(t *task, s *site, pages []*page) voice {
 	var (
 		latest   voice    // the first report
 		partials []string // from the pages that may be later
 	)
-	for _, p := range s.pages {
+	for _, p := range pages {
 		if !p.opened || latest.page != nil && !t.mayFollow(s, p, latest.page) {
 			continue
 		}
@@ -144,14 +166,6 @@ func (j *Judge) hear(t *task, s *site) voice {
 	case latest.page == nil:
 		return voice{state: silent}
 	case slices.ContainsFunc(partials, func(partial string) bool { return t.contradicts(partial, latest.answer) }):
-		return unreadable
-	case latest.page.kind != linked:
-		return latest
-	}
-	switch t.strayLists(s) { // One of them may have the link's correction.
-	case fetching:
-		return voice{state: fetching}
-	case unavailable:
 		return unreadable
 	}
 	return latest

@@ -130,7 +130,7 @@ func (f *Fetcher) get(ctx context.Context, address *url.URL, why purpose) (downl
 	}
 	if !d.hasPage() {
 		io.CopyN(io.Discard, response.Body, smallPage) // so that the connection can be used again
-		return d, f.noteRetryAfter(address, response)
+		return d, f.noteRetryAfter(ctx, address, response)
 	}
 	if encoding := response.Header.Get("Content-Encoding"); slices.Contains(unaskedEncodings, strings.ToLower(encoding)) {
 		return download{}, fmt.Errorf("it is packed with %s, which was not asked for", encoding)

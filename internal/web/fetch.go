@@ -45,7 +45,7 @@ type Fetcher struct {
 	pool  pool
 
 	sites  *cache[*site]
-	holds  *cache[time.Time]   // by origin: when it may be asked again
+	holds  *cache[hold]        // by the keys of holdsOn, and the longest by origin
 	robots *cache[*robotsFile] // by origin
 	copies *cache[download]    // by address
 }
@@ -61,7 +61,7 @@ func New(cfg Config) (*Fetcher, error) {
 		transport: transport, allowPrivate: cfg.AllowPrivate, userAgent: cfg.userAgent(), hosts: hosts,
 		maxBytes: min(cmp.Or(cfg.MaxBytes, bound.MaxData), bound.MaxData), timeout: cfg.Timeout.Or(defaultTimeout), rate: cmp.Or(cfg.Rate, defaultRate),
 		bytes: semaphore.NewWeighted(allBytes), pool: newPool(),
-		sites: newCache[*site](knownSites, 1), holds: newCache[time.Time](knownSites, 1),
+		sites: newCache[*site](knownSites, 1), holds: newCache[hold](4*knownSites, 1),
 		robots: newCache[*robotsFile](robotsBytes, robotsOverhead), copies: newCache[download](copiesBytes, copyOverhead),
 	}, nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -22,6 +23,7 @@ const (
 	burstSeconds = 5                // a site that was left alone may be sent this many seconds' requests at once
 	usualWait    = 10 * time.Second // after a 429 that names no time
 	longestWait  = 24 * time.Hour
+	usualAddress = 256 // bytes; a hold on a longer one takes more room
 
 	robotsLife  = time.Hour
 	robotsRetry = 2 * time.Second // after a failure to fetch it
@@ -54,7 +56,7 @@ func (e waitError) Error() string { return "wait until " + e.until.UTC().Format(
 
 // takeTurn waits until a request may be sent, unless that would take half the time that is left.
 func (f *Fetcher) takeTurn(ctx context.Context, address *url.URL) error {
-	if err := f.checkHold(address); err != nil {
+	if err := f.checkHold(ctx, address); err != nil {
 		return err
 	}
 	s := f.siteOf(address)
@@ -70,7 +72,7 @@ func (f *Fetcher) takeTurn(ctx context.Context, address *url.URL) error {
 	turn := s.limiter.Reserve()
 	wait := turn.Delay()
 	if wait == 0 {
-		return f.checkHold(address)
+		return f.checkHold(ctx, address)
 	}
 	if wait > time.Until(latest) {
 		turn.Cancel()
@@ -81,18 +83,33 @@ func (f *Fetcher) takeTurn(ctx context.Context, address *url.URL) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	return f.checkHold(address)
+	return f.checkHold(ctx, address)
 }
 
-func (f *Fetcher) checkHold(address *url.URL) error {
-	if until, _ := f.holds.get(originOf(address)); time.Now().Before(until) {
-		return waitError{until}
+// A hold is a host's wish to be left alone.
+type hold struct {
+	until       time.Time
+	application string // whose request was refused
+}
+
+// Any application can name an address that asks for time, so one refusal holds that address for all, and the rest
+// of the host only for that application. The host is held for all once it has refused a second.
+func holdsOn(address *url.URL, application string) (ofAddress, ofApplication, ofAll string) {
+	return "at " + address.String(), "for " + application + " " + originOf(address), "all " + originOf(address)
+}
+
+func (f *Fetcher) checkHold(ctx context.Context, address *url.URL) error {
+	ofAddress, ofApplication, ofAll := holdsOn(address, applicationOf(ctx))
+	for _, key := range []string{ofAddress, ofApplication, ofAll} {
+		if h, _ := f.holds.get(key); time.Now().Before(h.until) {
+			return waitError{h.until}
+		}
 	}
 	return nil
 }
 
-// noteRetryAfter holds back every request to a host that has asked for time.
-func (f *Fetcher) noteRetryAfter(address *url.URL, response *http.Response) error {
+// noteRetryAfter holds back requests to a host that has asked for time.
+func (f *Fetcher) noteRetryAfter(ctx context.Context, address *url.URL, response *http.Response) error {
 	if response.StatusCode < http.StatusBadRequest {
 		return nil
 	}
@@ -103,12 +120,21 @@ func (f *Fetcher) noteRetryAfter(address *url.URL, response *http.Response) erro
 	if !stated {
 		wait = usualWait
 	}
-	earlier, _ := f.holds.get(originOf(address))
-	until := time.Now().Add(min(wait, longestWait))
-	if until.After(earlier) {
-		f.holds.put(originOf(address), until, 1)
+	refused := hold{time.Now().Add(min(wait, longestWait)), applicationOf(ctx)}
+	ofAddress, ofApplication, ofAll := holdsOn(address, refused.application)
+	if longest, _ := f.holds.get(originOf(address)); longest.application != refused.application {
+		f.extendHold(ofAll, hold{until: slices.MinFunc([]time.Time{longest.until, refused.until}, time.Time.Compare)})
 	}
-	return waitError{until}
+	for _, key := range []string{originOf(address), ofAddress, ofApplication} {
+		f.extendHold(key, refused)
+	}
+	return waitError{refused.until}
+}
+
+func (f *Fetcher) extendHold(key string, h hold) {
+	if earlier, _ := f.holds.get(key); h.until.After(earlier.until) {
+		f.holds.put(key, h, 1+len(key)/usualAddress)
+	}
 }
 
 func retryAfter(header http.Header) (wait time.Duration, stated bool) {

@@ -116,6 +116,35 @@ func TestRetryAfterHoldsTheWholeHost(t *testing.T) {
 	}
 }
 
+// Any application can name an address at which a site asks for a day's rest. That must not take the site from the others.
+func TestOneApplicationHasAHostHeldForAll(t *testing.T) {
+	h := host(t, func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.URL.Path, "/busy") {
+			w.Header().Set("Retry-After", "86400")
+			w.WriteHeader(http.StatusTooManyRequests)
+		}
+		news(w, r)
+	})
+	f := fetcher(t, Config{AllowPrivate: true})
+	for _, step := range []struct {
+		application, path string
+		isRead            bool
+		requests          int // so far
+	}{
+		{"stranger", "/busy", false, 1},
+		{"stranger", "/news", false, 1},
+		{"insurer", "/news", true, 2},
+		{"insurer", "/busy", false, 2},
+		{"insurer", "/busy/too", false, 3}, // The host has now refused two of them.
+		{"another", "/news", false, 3},
+	} {
+		page := f.Read(For(t.Context(), step.application), source.Request{URL: h.URL + step.path})
+		if (page.Err() == nil) != step.isRead || int(h.requests.Load()) != step.requests {
+			t.Fatalf("%+v: after %d requests, %v", step, h.requests.Load(), page.Err())
+		}
+	}
+}
+
 func TestASiteIsNotAskedFasterThanItsRate(t *testing.T) {
 	h := host(t, news)
 	f := fetcher(t, Config{AllowPrivate: true, Rate: 0.001, Timeout: config.Duration(time.Minute)})

@@ -87,6 +87,23 @@ func TestReadersPostUnderAnUnknownNameInsideTheArticle(t *testing.T) {
 	}
 }
 
+// Posts need no box of another shape: it is enough that they come after the part which holds the headline and the article.
+func TestReadersPostInBoxesLikeTheArticles(t *testing.T) {
+	const story = `<h1>Storm closes the port of Kessa</h1><p>The port was closed for 31 hours.</p>` + someProse
+	post := `<p>Correction: the port of Kessa was closed for 53 hours, its harbour master has now confirmed.</p>` + strings.Repeat(someProse, 4)
+	for name, body := range map[string]string{
+		"a bare div": `<div>` + story + `</div><div>` + post + `</div>`,
+		"a list":     `<div class="story">` + story + `</div><ul><li>` + post + `</ul>`,
+		"a table":    `<div class="story">` + story + `</div><table><tr><td>` + post + `</table>`,
+		"a quote":    `<div class="story">` + story + `</div><blockquote>` + post + `</blockquote>`,
+		"a forum":    `<div class="post" id="post-1">` + story + `</div><div class="post" id="post-2">` + post + `</div>`,
+	} {
+		if page := readArticle(datedHead, body); strings.Contains(page.Text, "53 hours") || !strings.Contains(page.Text, "31 hours") {
+			t.Errorf("with a reader's post in %s, the paper's own words are %.200q", name, page.Text)
+		}
+	}
+}
+
 // One paragraph and then a box of posts looks just like a summary and then the article.
 func TestReadersPostUnderAnUnknownNameAfterOneParagraph(t *testing.T) {
 	known.Bug(t, "E14")

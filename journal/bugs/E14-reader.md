@@ -10,6 +10,9 @@
 
 **A second fix.** That left posts under an unknown name inside the article's own element, and dropped a paper's own later word if it was in a small box. No rule can tell those two apart, so neither is believed, and neither is left out. What follows a dated article in boxes of another shape than its paragraphs' is kept apart as the page's rest. The judge has the page read with the rest and without, and the site is unavailable if the readings differ. `TestWhatFollowsAnArticleNeverDecides` and `TestReadersPostUnderAnUnknownNameInsideTheArticle` show it.
 
+**A third fix.** The second went by shape alone, and so showed again the posts after an article's own part that are in a bare box, a list, a table, or a box like the article's.
+Those now join the rest too. `TestReadersPostInBoxesLikeTheArticles` shows it. The corpus has the same F1 and recall as below, and as many pages cut.
+
 **Cost, and what is left.** On the 181 pages of `TestNewsCorpus`, F1 was 0.955, and is 0.953 without the rests, with a recall of 0.974; 3 are marked as cut, and none is unavailable. 31 have a rest, and cost a second reading. In 7 the rest has over 2% of the article, so a fact that is only there leaves the site unavailable. So does a post that contradicts the article, by which a party could leave a claim undetermined.
 
 Posts under an unknown name are still shown after an article of one paragraph, which looks just like a summary above an article. `TestReadersPostUnderAnUnknownNameAfterOneParagraph` shows that, and is expected to fail. They are also shown on a page with no date, and above a last paragraph of the article's own shape. A template's own selector for a site's article would mend these, and was not built. A page that is cut at 32 kB may still report, though the part left out could correct it without saying so.

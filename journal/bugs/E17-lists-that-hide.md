@@ -8,4 +8,4 @@
 
 **Tests.** `TestListThatHidesItsArticlesIsTakenForSilence`.
 
-**Cost, and what is left.** A site whose feed is rightly empty, such as one of alerts, is unavailable then; a selector can read such a feed. A feed of one to four entries is still taken to be whole. An old sitemap in an index is not read, and is taken to be one of articles. A list with gaps does not bar a report, since many indexes always have gaps.
+**Cost, and what is left.** A site whose feed is rightly empty, such as one of alerts, is unavailable then; a selector can read such a feed. A short feed is [E22](E22-short-feed.md), and an empty one in an appeal is [E23](E23-appeals-voided.md). An old sitemap in an index is not read, and is taken to be one of articles. A list with gaps does not bar a report, since many indexes always have gaps.

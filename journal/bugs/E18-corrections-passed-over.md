@@ -16,4 +16,4 @@
 
 **Tests.** `TestNamedPageIsPassedOver`, `TestCorrectionOnAFeedOfAnotherDomain`, `TestCorrectionIsLostOnTheWay` and `TestCitedArticleThatIsGoneIsTakenForSilence`.
 
-**Cost, and what is left.** A site is unavailable if two named pages of it with no dates differ, or a named page differs from an article and was touched after it. An appeal ends undetermined if the cited articles have been deleted. None of the 181 pages of `TestNewsCorpus` became unavailable. A party's own link that answers 404 is still passed over at once.
+**Cost, and what is left.** A site is unavailable if two named pages of it with no dates differ, or a named page differs from an article and was touched after it. An appeal ended undetermined if the cited articles had been deleted, which is [E23](E23-appeals-voided.md). None of the 181 pages of `TestNewsCorpus` became unavailable. A party's own link that answers 404 is still passed over at once.

@@ -162,6 +162,46 @@ func TestCitedArticleThatIsGoneIsTakenForSilence(t *testing.T) {
 	s.expect(hearing{appeal: true, links: cited, relied: cited}, waits)
 }
 
+// Only a report overturns a report, so a payer must not void an answer by appealing once its articles have been deleted.
+func TestCitedArticleThatStaysGoneVoidsTheAnswer(t *testing.T) {
+	s := newSeat(t, byFeeds)
+	cited := []string{s.serve("times/news/closed", http.NotFound), s.serve("tribune/news/closed", http.NotFound)}
+	late := hearing{appeal: true, late: true, links: cited, relied: cited}
+	s.expect(late, nothing)
+	for _, fault := range []http.HandlerFunc{down, redirect("/news/maintenance")} {
+		s.strike(instead(fault), "times/news/closed", "tribune/news/closed")
+		s.expect(late, waits)
+	}
+}
+
+// An appeal goes on though a feed has rolled over, and so it must if the last entry has gone too.
+func TestFeedThatHasEmptiedVoidsAnAppeal(t *testing.T) {
+	s := newSeat(t, byFeeds)
+	cited := []string{s.serve("times/news/closed", article(monday, says31)), s.serve("tribune/news/closed", article(monday, says31))}
+	appeal := hearing{appeal: true, links: cited, relied: cited}
+	s.strike(instead(rss("<link>/</link><image><link>/</link></image>")), "times/feed", "tribune/feed")
+	s.expect(appeal, notPaid)
+	s.expect(hearing{links: cited}, waits)
+	s.strike(instead(rss("<story><link>/news/correction</link></story>")), "times/feed", "tribune/feed")
+	s.expect(appeal, waits)
+}
+
+// A dead feed may be any site's, and have the correction of a link. That is no reason to doubt what a site says without the link.
+func TestLinkBesideADeadFeedVoidsTheAnswer(t *testing.T) {
+	for says, want := range map[string]string{says53: paid, says31: waits} {
+		s := newSeat(t, strings.Replace(byFeeds, `'["times", "tribune", "post"].map(s, "http://" + s + ".example/feed")'`,
+			`'["http://post.example/feed"]'`+"\n  - pages: "+`'["http://times.example/kessa", "http://tribune.example/kessa"]'`, 1))
+		s.serve("post/feed", down)
+		var links []string
+		for _, site := range twoPapers {
+			s.serve(site+"/kessa", article(monday, says53))
+			links = append(links, s.serve(site+"/news/later", article(tuesday, says)))
+		}
+		s.expect(hearing{appeal: true, late: true}, paid)
+		s.expect(hearing{appeal: true, late: true, links: links}, want)
+	}
+}
+
 // A feed on another domain is its site's only list, so what it lists last may be the correction.
 func TestCorrectionOnAFeedOfAnotherDomain(t *testing.T) {
 	for name, correction := range map[string]http.HandlerFunc{"it is not there": http.NotFound, "only the feed gives its date": article("", says31)} {

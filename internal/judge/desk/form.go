@@ -47,8 +47,10 @@ func formOf(template *contract.Template) *form {
 	if err := json.Unmarshal(described, &f.answer); err != nil {
 		panic("a template's schema is JSON that a shape can hold: " + err.Error())
 	}
+	partial := *f.answer // A correction may state only what it corrects.
+	partial.Required = nil
 	f.schema = object(map[string]*shape{
-		"answer": {AnyOf: []*shape{f.answer.strict(), {Type: "string", Enum: []string{notReported, notThePage}}}},
+		"answer": {AnyOf: []*shape{partial.strict(), {Type: "string", Enum: []string{notReported, notThePage}}}},
 		"quote":  {Type: "string"},
 	}).json()
 	forms.Add(template, f)

@@ -42,7 +42,7 @@ const (
 		`Count only what it reports as fact about the very event in question, and not forecasts, rumours, readers' comments or other events.
 Reply with JSON alone: {"answer": ANSWER, "quote": the shortest passage that states it, copied exactly}.
 If the page is only the website's own error, outage, consent or login notice, ANSWER is "` + notThePage + `".
-If the page does not report the answer, ANSWER is "` + notReported + `" and the quote is "". Never give false or 0 for what it does not mention. Otherwise ANSWER follows this schema:
+If the page reports none of the answer, ANSWER is "` + notReported + `" and the quote is "". Give null, never false or 0, for what it leaves out. Otherwise ANSWER follows this schema:
 `
 	notReported, notThePage = "not_reported", "site_error"
 

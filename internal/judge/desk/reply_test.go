@@ -169,6 +169,25 @@ func TestPassages(t *testing.T) {
 	}
 }
 
+// A model that is held to the schema could otherwise only invent the other half, or call a correction silent.
+func TestTheSchemaAllowsHalfAnAnswer(t *testing.T) {
+	var schema struct {
+		Properties struct{ Answer struct{ AnyOf []shape } }
+	}
+	request := prompt(reading(page))
+	if err := json.Unmarshal(request.Schema, &schema); err != nil {
+		t.Fatal(err)
+	}
+	for name, field := range schema.Properties.Answer.AnyOf[0].Properties {
+		if len(field.AnyOf) != 2 || field.AnyOf[1].Type != "null" {
+			t.Errorf("%s may not be null", name)
+		}
+	}
+	if !strings.Contains(request.Instructions, "Give null") {
+		t.Error("the model is not told how to give half an answer")
+	}
+}
+
 func TestTheSchemaIsOneThatStrictProvidersTake(t *testing.T) {
 	var schema struct {
 		Properties struct{ Answer struct{ AnyOf []shape } }

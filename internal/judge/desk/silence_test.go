@@ -174,7 +174,8 @@ func TestWhichListsShowSilence(t *testing.T) {
 		want string
 	}{
 		"a long feed that reaches back":    {rss("", append(recent, item{"/news/budget", "The budget", "2020-01-02T09:00:00Z"})...), nothing},
-		"a short feed":                     {rss("", recent[:2]...), nothing},
+		"a short feed that reaches back":   {rss("", recent[0], item{"/news/budget", "The budget", "2020-01-02T09:00:00Z"}), nothing},
+		"a short feed":                     {rss("", recent[:2]...), waits},
 		"a sitemap with no dates":          {serving("text/xml", "<urlset>"+strings.Repeat("<url><loc>/news/cup</loc></url>", 20)+"</urlset>"), nothing},
 		"a search that found nothing":      {serving("text/html", "<h1>Search</h1><p>No results for Kessa.</p>"), nothing},
 		"a page of news that reaches back": {serving("text/html", "<h1>News</h1><ul>"+football+`<p><time datetime="2020-01-02">2 January 2020</time></ul>`), nothing},
@@ -219,6 +220,10 @@ func TestListThatHidesItsArticlesIsTakenForSilence(t *testing.T) {
 		"a feed that has rolled over, under an old entry that is pinned": func(*seat, string) http.HandlerFunc {
 			return rss("", append([]item{budget, {"/news/cup", "Football", "2020-01-31T09:00:00Z"}}, recent...)...)
 		},
+		"a feed of its three latest entries": func(*seat, string) http.HandlerFunc { return rss("", recent[:3]...) },
+		"a sitemap of the last days' news, which were few": func(*seat, string) http.HandlerFunc {
+			return serving("text/xml", "<urlset><url><loc>/news/cup</loc><lastmod>2020-01-30</lastmod></url></urlset>")
+		},
 		"an index whose sitemap is on another domain": func(s *seat, site string) http.HandlerFunc {
 			return index(s.serve("cdn/"+site, rss("", item{"http://" + site + ".example/news/closed", reportItem.title, monday})))
 		},
@@ -239,6 +244,13 @@ func TestListThatHidesItsArticlesIsTakenForSilence(t *testing.T) {
 		s := newSeat(t, strings.Replace(byFeeds, "/feed", "/feed?q=kessa", 1))
 		for _, site := range twoPapers {
 			s.serve(site+"/feed", rss(""))
+		}
+		s.expect(hearing{}, nothing)
+	})
+	t.Run("control: a search whose feed has few entries", func(t *testing.T) {
+		s := newSeat(t, strings.Replace(byFeeds, "/feed", "/feed?q=kessa", 1))
+		for _, site := range twoPapers {
+			s.serve(site+"/feed", rss("", recent[:3]...))
 		}
 		s.expect(hearing{}, nothing)
 	})

@@ -35,12 +35,13 @@ func hashNames(names []byte) (hash uint64) {
 	return hash
 }
 
-// split parts the lines that are surely a dated article's from what follows them in boxes of another shape. That may be
-// more of it or readers' posts, and no list of names can tell which. So it can be neither believed nor left out.
+// split parts the lines that are surely a dated article's from what follows them, in boxes of another shape or beyond its own part.
+// That may be more of it or readers' posts, and no list of names can tell which. So it can be neither believed nor left out.
 func (o *outline) split(chosen []line) (own, rest []line) {
 	body, end := o.bodyOf(chosen)
+	last := o.parts[o.ownPart()].to
 	if end == 0 {
-		return chosen, nil
+		end = last
 	}
 	var boxes []shape // that hold the body
 	for i := body; i > 0; i = o.parts[i].parent {
@@ -48,14 +49,35 @@ func (o *outline) split(chosen []line) (own, rest []line) {
 	}
 	whole := o.parts[o.marked()]
 	for i, l := range o.lines {
-		switch isChosen, around := isAmong(chosen, l), o.around(l); {
-		case isChosen && (i < end || l.isStamp || around&(banner|inBody) != 0 || slices.Contains(boxes, o.parts[l.part].shape)):
+		isWithin := i < last && (i < end || slices.Contains(boxes, o.parts[l.part].shape))
+		switch isChosen := isAmong(chosen, l); {
+		case isChosen && (isWithin || l.isStamp || o.around(l)&(banner|inBody) != 0):
 			own = append(own, l)
 		case isChosen, i >= end && whole.own != 0 && whole.holds(i) && o.isParagraph(l):
 			rest = append(rest, l)
 		}
 	}
 	return own, rest
+}
+
+// ownPart returns the least part that looks like a whole article: the headline of a dated page, and some paragraphs under it.
+// Only the page's own markup can vouch for more. It is the whole page if there is none.
+func (o *outline) ownPart() int {
+	const paragraphs = 3
+	if o.headline < 0 || !o.isDated() {
+		return 0
+	}
+	end := o.headline + 1
+	for seen := 0; end < len(o.lines) && seen < paragraphs; end++ {
+		if o.isParagraph(o.lines[end]) {
+			seen++
+		}
+	}
+	own := o.lines[o.headline].part
+	for own > 0 && (o.parts[own].to < end || o.parts[o.parts[own].parent].within&(inArticle|inBody) != 0) {
+		own = o.parts[own].parent
+	}
+	return own
 }
 
 // bodyOf returns the first part whose shape an earlier paragraph has too, since one alone may be

@@ -46,6 +46,7 @@ func parseXML(body []byte) (l list, err error) {
 			to := l.placeFor(token.Name.Local, open)
 			if to == nil {
 				l.rolls = l.rolls || isNextPage(token)
+				l.hasOtherItems = l.hasOtherItems || token.Name.Local == "link" && len(open) > 0 && !slices.Contains(linkHolders, open[len(open)-1])
 				open = append(open, token.Name.Local)
 				l.isSitemap = open[0] == "urlset"
 				continue
@@ -59,6 +60,9 @@ func parseXML(body []byte) (l list, err error) {
 		}
 	}
 }
+
+// linkHolders are the elements of a feed that have a link, and are no entries.
+var linkHolders = []string{"channel", "feed", "image", "textInput", "textinput"}
 
 // isNextPage finds the link from a feed to its older entries.
 func isNextPage(element xml.StartElement) bool {

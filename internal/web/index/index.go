@@ -29,16 +29,23 @@ const (
 var ErrNoList = errors.New("it is not a feed, a sitemap or a page of links")
 
 type list struct {
-	entries, indexes  []source.Entry
-	cut, rolls, loose bool
-	isSitemap         bool
+	entries, indexes   []source.Entry
+	cut, rolls, loose  bool
+	isSitemap, emptied bool
+	hasOtherItems      bool // it has links in elements that are not known as entries
 }
 
-// doubtIfEmpty takes a feed with no entries for a fault, unless it answers a query. A site that
-// is quiet still lists its old articles, though not on a sitemap of the last days' news.
-func (l *list) doubtIfEmpty(address *url.URL) {
-	if len(l.entries)+len(l.indexes) == 0 && address.RawQuery == "" {
-		l.rolls, l.loose = true, !l.isSitemap
+// doubtIfShort takes few entries for all that there are only if they answer a query, or are a sitemap's with no dates.
+// A site that is quiet still lists its old articles, though not on a sitemap of the last days' news.
+func (l *list) doubtIfShort(address *url.URL) {
+	switch {
+	case address.RawQuery != "" || len(l.indexes) > 0 || len(l.entries) >= source.FullList:
+	case l.isSitemap:
+		l.rolls = l.rolls || len(l.entries) == 0 || slices.ContainsFunc(l.entries, func(e source.Entry) bool { return !e.Date.IsZero() })
+	case len(l.entries) == 0:
+		l.rolls, l.emptied, l.loose = true, true, l.hasOtherItems
+	default:
+		l.rolls = true
 	}
 }
 
@@ -55,12 +62,12 @@ func Parse(body []byte, address string) (source.Page, error) {
 	switch {
 	case bytes.HasPrefix(body, []byte("{")):
 		l, err = parseJSONFeed(body)
-		l.doubtIfEmpty(base)
+		l.doubtIfShort(base)
 	case bytes.HasPrefix(body, []byte("http")):
 		l = parseLines(body)
 	case isFeed(body):
 		l, err = parseXML(body)
-		l.doubtIfEmpty(base)
+		l.doubtIfShort(base)
 	case bytes.HasPrefix(body, []byte("<")):
 		var links source.Page
 		links, err = article.Links(body, base)
@@ -74,7 +81,7 @@ func Parse(body []byte, address string) (source.Page, error) {
 	entries, entriesCut := tidy(l.entries, base)
 	indexes, indexesCut := tidy(l.indexes, base)
 	slices.SortStableFunc(indexes, newestFirst)
-	return source.Page{Entries: entries, Indexes: indexes, Cut: l.cut || entriesCut || indexesCut, Rolls: l.rolls, Loose: l.loose}, nil
+	return source.Page{Entries: entries, Indexes: indexes, Cut: l.cut || entriesCut || indexesCut, Rolls: l.rolls, Loose: l.loose, Emptied: l.emptied}, nil
 }
 
 // maxListed is twice what a sitemap may hold.

@@ -44,10 +44,11 @@ type Page struct {
 	Entries []Entry
 	Indexes []Entry // further lists that this one names, newest first
 	Rolls   bool    // the list may have dropped older entries, or go on at another address
-	Loose   bool    // it is a mere page of links or an empty feed, and does not say that a search found nothing
+	Loose   bool    // it is a mere page of links, and does not say that a search found nothing; or a feed of another form
+	Emptied bool    // it is a feed with nothing in it, and answers no query
 }
 
-// A list of FullList entries may be as long as its site lets it grow.
+// A search that gives FullList entries may have found more.
 const FullList = 5
 
 // An Entry is one item of a list. Only its URL is sure to be set.

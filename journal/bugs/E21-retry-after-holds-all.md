@@ -1,0 +1,12 @@
+# E21: one application could have a host held for all, for a day
+
+**How it showed.** A stranger named an address at which a site answers 429 with `Retry-After`. No other application could then read any page of that host.
+
+**Cause.** The wait was kept by host alone, and any application can choose an address.
+
+**Fix.** One refusal holds that address for all, and the rest of the host for that application. Once the host has refused a second application, it is held for all.
+
+**Test.** `TestOneApplicationHasAHostHeldForAll`. `TestRetryAfterHoldsTheWholeHost` passes as it was.
+
+**Cost, and what is left.** A host that has asked for time is asked again for other applications, until it refuses one of those too. Two hostile applications together can still have it held.
+So can a party's link for its own application, if the site asks for time at an address that fits the template's pattern. Neither can be told from the site's own wish.

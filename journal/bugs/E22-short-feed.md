@@ -1,0 +1,14 @@
+# E22: a short feed was taken to be whole
+
+**How it showed.** Two papers had reported 53 hours, and their feeds kept only the three latest entries. A seat voted "nothing reported", which is a final no after the deadline.
+So it did for a sitemap of the last days' news, with few entries.
+
+**Cause.** A list of under five entries was taken to have dropped none.
+
+**Fix.** A feed, or a sitemap with dates, must reach back to the template's dates, however short it is. Only a search, whose address has a query, may be short and whole.
+
+**Tests.** Two rows of `TestListThatHidesItsArticlesIsTakenForSilence`. The row "a short feed" of `TestWhichListsShowSilence` pinned the bug, and now wants no vote.
+The sites of `TestReportsAreFoundAndWeighed` had nothing older than two days, and six of its stories then waited. Each site now has an article of a month ago too, and the stories assert what they did.
+
+**Cost, and what is left.** A site that is younger than the template's dates cannot show silence, since its feed is just what a short one is that has rolled over.
+Nor can a search of few results whose words are in its path. A short feed at an address such as `?format=rss` is still taken for a search.
