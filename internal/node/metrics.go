@@ -165,8 +165,8 @@ func (m *metrics) applied(block *replica.Block, applied replica.Applied, took ti
 }
 
 // Wrote implements [order.Watcher].
-func (m *metrics) Wrote(took time.Duration, synced bool) {
-	if synced {
+func (m *metrics) Wrote(took time.Duration, toSign bool) {
+	if toSign {
 		m.syncSeconds.Observe(took.Seconds())
 	} else {
 		m.storeSeconds.Observe(took.Seconds())

@@ -107,7 +107,7 @@ func BenchmarkDebugLine(b *testing.B) {
 	b.Run("without", describe)
 }
 
-// BenchmarkDisk writes heights of 1 MB as consensus does: the block twice, and two syncs.
+// BenchmarkDisk writes heights of 1 MB as consensus does: the block twice, and three syncs.
 func BenchmarkDisk(b *testing.B) {
 	cfg := diskConfig
 	cfg.Dir = b.TempDir()

@@ -57,8 +57,7 @@ func (r *recent) add(b Block) {
 	r.grown = make(chan struct{})
 }
 
-// Head is the height of the newest block that this node has, or 0. After a
-// crash it may be a little lower than before.
+// Head is the height of the newest block that this node has, or 0.
 func (c *Comet) Head() uint64 {
 	c.recent.mu.Lock()
 	defer c.recent.mu.Unlock()

@@ -95,8 +95,8 @@ type Config struct {
 
 // A Watcher hears what it takes to explain slow blocks. Consensus waits for it.
 type Watcher interface {
-	// Wrote reports a write that consensus waited for.
-	Wrote(took time.Duration, synced bool)
+	// Wrote reports a write that consensus waited for: to sign something, or else to store a block.
+	Wrote(took time.Duration, toSign bool)
 	// RoundFailed reports that this node left a round with no block.
 	RoundFailed()
 	// Decided reports a block, and how long it came after the last.

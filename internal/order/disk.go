@@ -32,10 +32,9 @@ const (
 // an open height.
 //
 // Everything goes through one Pebble log, so a crash leaves some prefix of
-// what was written. It is synced only before something is signed.
-// That makes everything that led to the signature, and every earlier block,
-// durable at once. A newer block may be lost, even on all nodes; but two thirds
-// have durably locked on it, so it is decided again just the same.
+// what was written. It is synced before something is signed, which makes all that led
+// to the signature durable at once, and before a block is read. The locks on
+// a block that was lost would have it decided again, but a recovery voids those.
 type disk struct {
 	*fuse
 	watch Watcher
@@ -126,7 +125,7 @@ func (d *disk) write(durability *pebble.WriteOptions, fill func(*pebble.Batch) e
 	return d.attempt(func() error { return errors.Join(batch.Commit(durability), batch.Close()) })
 }
 
-func (d *disk) timed(began time.Time, synced bool) { d.watch.Wrote(time.Since(began), synced) }
+func (d *disk) timed(began time.Time, toSign bool) { d.watch.Wrote(time.Since(began), toSign) }
 
 func (d *disk) get(k []byte) ([]byte, error) {
 	d.open.RLock()
@@ -192,7 +191,7 @@ func (d *disk) appendBlock(decided []byte) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	defer d.timed(time.Now(), false)
-	err := d.write(pebble.NoSync, func(batch *pebble.Batch) error {
+	err := d.write(pebble.Sync, func(batch *pebble.Batch) error {
 		err := batch.Set(key(blockPrefix, d.head+1), decided, nil)
 		for chunk := range d.chunks {
 			err = errors.Join(err, batch.Delete(key(notesPrefix, d.head+1, chunk+1), nil))

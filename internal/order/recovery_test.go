@@ -190,6 +190,23 @@ func TestARecoveryWorksWhenAllButOneDiskAreGone(t *testing.T) {
 	c.agreeOnEpochs(1, 0, 1, 2, 3)
 }
 
+// A recovery voids the locks by which a block that was not saved would be decided again.
+func TestARecoveryKeepsAllThatWasReadAtADiskThatIsLeft(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4).run()
+	for range 3 {
+		c.order(c.all()...)
+		read := c.block(3, c.nodes[3].Head())
+		c.cutPower(c.all()...)
+		for i := range 3 {
+			c.wipe(i)
+		}
+		c.recover(c.all()...)
+		c.keeps(3, []Block{read})
+		c.awaitVoting(c.all()...)
+	}
+}
+
 func TestARecoveryNeedsOverTwoThirdsAndTheHighestBlock(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4).run()
