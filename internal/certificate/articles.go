@@ -76,10 +76,10 @@ func (n *Naming) Delay(t *Tally) {
 	}
 }
 
-// NeedsArticles reports whether a count has passed a new answer that pays, or that overturns another.
-// The next appeal is sure to read the old answer's articles, so it must be as sure to read their correction.
+// NeedsArticles reports whether a count has passed a new answer. Whatever
+// that pays, it can be appealed, and the appeal must know which articles to wait for.
 func (k *Counter) NeedsArticles(t Tally) bool {
-	return t.Verdict == Passed && !t.Upholds && (k.voteOf(t.Leader).pays() || k.appealed != nil)
+	return t.Verdict == Passed && !t.Upholds
 }
 
 // Relied returns the articles that honest seats are known to have relied on, before the present stage.

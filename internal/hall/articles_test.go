@@ -2,6 +2,7 @@ package hall_test
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -109,6 +110,28 @@ func TestAttackHidingOrPlantingAnArticle(t *testing.T) {
 				t.Errorf("%d appeals were heard", len(appeals))
 			}
 		})
+	}
+}
+
+// An answer that pays nothing can be corrected too. Its appeal must wait for the article on which it rested.
+func TestAnAppealWaitsForTheArticleOfAnAnswerThatPaysNothing(t *testing.T) {
+	t.Parallel()
+	const article = "http://a.example/news/closed"
+	c, relied := newCrowd(t, 100, noBench, func(cfg *hall.Config) { cfg.AppealWindow = time.Minute }), map[record.HearingID]bool{}
+	c.insure("feeds", fromFeeds, `{"threshold": 48}`)
+	c.divide(reads(12), reads(12))
+	c.articles = func(d kernel.Duty) []string {
+		if d.Appeal {
+			relied[d.Hearing] = slices.Contains(d.Relied, article)
+		}
+		return []string{article}
+	}
+	c.ask("feeds", "i")
+	c.run(30 * time.Second)
+	c.appeal(c.asked[0], certificate.Claimant)
+	c.run(10 * time.Second)
+	if waits := slices.Collect(maps.Values(relied)); !slices.Equal(waits, []bool{true}) {
+		t.Errorf("whether its appeal waits to the end for the article that every seat named: %v", waits)
 	}
 }
 
