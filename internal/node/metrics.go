@@ -125,7 +125,7 @@ func newMetrics(n *node) *metrics {
 		undetermined: counter("undetermined_total", "Questions that ended undetermined."),
 
 		syncSeconds:      seconds("log_sync_seconds", "Time to make the log's disk durable before a vote or a proposal.", 0.0005),
-		storeSeconds:     seconds("log_store_seconds", "Time to hand a block to the log's disk; long only if flushes have fallen behind.", 0.0005),
+		storeSeconds:     seconds("log_store_seconds", "Time to make a block durable on the log's disk, before it is read.", 0.0005),
 		intervalSeconds:  seconds("block_interval_seconds", "Time between blocks, as they reached this node.", 0.01),
 		gatherSeconds:    seconds("proposal_wait_seconds", "Time that this node, as proposer, waited for the answers to the block before.", 0.001),
 		failedRounds:     counter("failed_rounds_total", "Rounds of consensus that this node left without a block."),

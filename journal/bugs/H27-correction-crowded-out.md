@@ -10,4 +10,4 @@
 
 **Cost.** If seats name different articles, an overturn takes several times the seats, as a payout does.
 
-**Left.** A first answer that pays nothing does not climb. If four of its five seats lie, they can crowd out the articles of the fifth. That was not staged.
+**Left.** A first answer that paid nothing did not climb, so if four of its five seats lied, they could crowd out the articles of the fifth. That was not staged. Since [X10](X10-unpaid-answers-article.md) it climbs too.
