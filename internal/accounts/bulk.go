@@ -2,7 +2,6 @@ package accounts
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -29,12 +28,12 @@ func (b *Books) carrying() ration { return ration{oneIn: b.validators, grace: bu
 
 // PayBytes charges a share for the bytes by which a validator's vote is longer than usual.
 func (b *Books) PayBytes(payer string, v record.Validator, excess int) {
-	a := b.shareNamed(payer)
+	a := b.shareOf(payer)
 	if lacking := b.settings.Members - len(a.BulkDebts); lacking > 0 {
 		a.BulkDebts = append(a.BulkDebts, make([]time.Duration, lacking)...)
 	}
 	a.BulkDebts[v] = b.carrying().charge(a.BulkDebts[v], b.Now.Clock, time.Duration(excess)*bulkByteWork)
-	b.unsettle(b.Accounts[strings.TrimSuffix(payer, ofHolders)])
+	b.unsettle(b.accountOf(payer))
 }
 
 func (b *Books) settleBulk(a *share) {

@@ -89,26 +89,37 @@ func (b *Books) payerOf(ask *Ask) *account {
 	return b.Accounts[ask.Owner]
 }
 
-// ofHolders ends the name of the share that an owner's holders have. No application's name does.
-const ofHolders = "/holders"
+// An owner's holders, and its watches, are payers of their own, whose names end so. No application's name does.
+const ofHolders, ofWatches = "/holders", "/watches"
 
-// Payer names the share that a question's time and memory are charged to.
+// Payer names the line in which a question waits for its turn, and the room that it takes.
 func (b *Books) Payer(ask *Ask) string {
-	if b.byHolder(ask) {
+	switch {
+	case ask.App == Watcher:
+		return ask.Owner + ofWatches
+	case b.Accounts[ask.App] == nil:
 		return ask.Owner + ofHolders
 	}
-	return b.payerOf(ask).Name
+	return ask.App
 }
 
-func (b *Books) byHolder(ask *Ask) bool { return ask.App != Watcher && b.Accounts[ask.App] == nil }
+func (b *Books) accountOf(payer string) *account {
+	return b.Accounts[strings.TrimSuffix(strings.TrimSuffix(payer, ofHolders), ofWatches)]
+}
 
-func (b *Books) shareOf(ask *Ask) *share { return b.shareNamed(b.Payer(ask)) }
-
-func (b *Books) shareNamed(name string) *share {
-	if owner, holders := strings.CutSuffix(name, ofHolders); holders {
-		return &b.Accounts[owner].Holders
+// shareOf returns the rations that a payer's work is charged to. Watches use their owner's, and come before it in each block.
+func (b *Books) shareOf(payer string) *share {
+	if strings.HasSuffix(payer, ofHolders) {
+		return &b.accountOf(payer).Holders
 	}
-	return &b.Accounts[name].share
+	return &b.accountOf(payer).share
+}
+
+func (b *Books) roomOf(payer string) *room {
+	if strings.HasSuffix(payer, ofWatches) {
+		return &b.accountOf(payer).Watching
+	}
+	return &b.shareOf(payer).room
 }
 
 func (b *Books) findContract(v *visit, id string) (*Contract, *Refusal) {
@@ -199,7 +210,7 @@ func linkWork(links []string) (work time.Duration) {
 }
 
 func (b *Books) roomFor(c *Contract, ask *Ask) *Refusal {
-	payer, share := b.payerOf(ask), b.shareOf(ask)
+	payer, share, room := b.payerOf(ask), b.shareOf(b.Payer(ask)), b.roomOf(b.Payer(ask))
 	switch {
 	case b.Suspended(ask.App):
 		return suspended(ask.App)
@@ -211,8 +222,8 @@ func (b *Books) roomFor(c *Contract, ask *Ask) *Refusal {
 		return hoarding
 	case b.Held(ask.Contract):
 		return refusal(Forbidden, "contract", "the validators have quarantined it; ask again once they release it")
-	case !b.hasRoom(share, 1, 0):
-		return refusal(Full, "application", "it has %d questions open; retry when some have ended", share.Open)
+	case !b.hasRoom(room, 1, 0):
+		return refusal(Full, "application", "it has %d questions open; retry when some have ended", room.Open)
 	case asking.exhausted(share.Asking, b.Now.Clock):
 		return rationed
 	case b.carrying().exhausted(share.BulkDebt, b.Now.Clock):
@@ -222,9 +233,9 @@ func (b *Books) roomFor(c *Contract, ask *Ask) *Refusal {
 }
 
 // hasRoom has a limit that shrinks with the room left, so one application can fill four fifths of the hall and no more.
-// Questions that come back from the shelf can leave none, so a further fifth is divided among all shares, whatever the others hold.
-func (b *Books) hasRoom(payer *share, questions, size int) bool {
-	left, reserved := b.settings.MaxOpen-b.Open-questions+1, b.settings.MaxOpen/5/(2*len(b.Accounts))
+// Questions that come back from the shelf can leave none, so a further fifth is divided among all payers, whatever the others hold.
+func (b *Books) hasRoom(payer *room, questions, size int) bool {
+	left, reserved := b.settings.MaxOpen-b.Open-questions+1, b.settings.MaxOpen/5/(3*len(b.Accounts))
 	return payer.Open+questions <= max(4*left, reserved, 1) && payer.OpenBytes+size < maxOpenBytes
 }
 
@@ -232,7 +243,7 @@ func (b *Books) hasRoom(payer *share, questions, size int) bool {
 // they need room, or that it has no others there, which time brings about. In another's they may take well over its room,
 // so that it seldom delays the other's question by sharing the hearing.
 func (b *Books) Fits(name string, questions, size int, ownTurn bool) bool {
-	payer := b.shareNamed(name)
+	payer := b.roomOf(name)
 	if !ownTurn && payer.Open+questions <= 2*b.settings.MaxOpen && payer.OpenBytes+size <= 2*maxOpenBytes {
 		return true
 	}
@@ -260,7 +271,7 @@ func (b *Books) Ended(ask *Ask) { b.countOpen(ask, -1) }
 func (b *Books) Resumed(ask *Ask) { b.countOpen(ask, +1) }
 
 func (b *Books) countOpen(ask *Ask, n int) {
-	payer := b.shareOf(ask)
+	payer := b.roomOf(b.Payer(ask))
 	b.Open += n
 	payer.Open += n
 	payer.OpenBytes += n * ask.Size

@@ -68,17 +68,21 @@ func (r ration) charge(debt, now, work time.Duration) time.Duration {
 	return max(debt, now) + work*time.Duration(r.oneIn)
 }
 
+// A room is the questions that one payer has in memory.
+type room struct{ Open, OpenBytes int }
+
 // A share is the time and memory that some questions have used.
 type share struct {
 	Asking, Counting time.Duration // debts; the second is for hearings that were costly to count
-	Open, OpenBytes  int           // questions in memory
+	room
 	bulk
 }
 
 // usage is what an application has used of the network.
 type usage struct {
-	share                        // of its own questions, and its watches'
+	share                        // of its own questions, and the time of its watches'
 	Holders        share         // of its holders', apart, so that it cannot use that up
+	Watching       room          // of its watches, apart, so that its own questions cannot blind them
 	Building       time.Duration // a debt
 	Checks, Sweeps int           // its watches' checks a day, and its sweeps under way
 	Kept           int           // bytes of templates and contracts
@@ -129,7 +133,7 @@ func (b *Books) chargePayer(v *visit) {
 // PayCount charges for a count that costs far more than its question's price allowed for.
 // It reports false, and charges nothing, while the application owes too much for those.
 func (b *Books) PayCount(ask *Ask, work time.Duration) bool {
-	payer := b.shareOf(ask)
+	payer := b.shareOf(b.Payer(ask))
 	if counting.exhausted(payer.Counting, b.Now.Clock) {
 		return false
 	}

@@ -123,8 +123,8 @@ func (b *Books) withinCap(a *account) *Refusal {
 	if refusal := b.atCap(a); refusal != nil {
 		return refusal
 	}
-	if b.cappedUntil(a, a.Meter.Expected(uint64(a.Open))) != 0 {
-		return refusal(Full, "application", "its %d open questions may use up its spending cap; retry when some have ended", a.Open)
+	if open := a.Open + a.Watching.Open; b.cappedUntil(a, a.Meter.Expected(uint64(open))) != 0 {
+		return refusal(Full, "application", "its %d open questions may use up its spending cap; retry when some have ended", open)
 	}
 	return nil
 }

@@ -295,3 +295,29 @@ func TestAPayerKeepsItsHolderOutByFillingTheHoldersLine(t *testing.T) {
 	}
 	t.Errorf("for ten minutes, the holder's claim was refused after every block: %v", l.hall.Vet(&claim))
 }
+
+// A payer keeps its own line long, with questions on sites that hang. A check has little patience, and would be refused for that.
+func TestAPayersOwnQuestionsDoNotBlindItsWatches(t *testing.T) {
+	l := newLedgerHall(t, 4, func(cfg *hall.Config) { cfg.Steering.MostLive = 5 })
+	l.create("dated", "watched", `{"threshold":48}`, `,"watch":{"every":"1m"}`)
+	l.mind = func(d kernel.Duty) conduct {
+		if d.Asker.Contract == "watched" {
+			return conduct{answer: l.page(d)}
+		}
+		l.say(0, d.To, record.Records{Excuses: []record.Excuse{{Hearing: d.Hearing, Trouble: record.Slow}}})
+		return conduct{answer: "silent"}
+	}
+	flood := func(d time.Duration) {
+		for range d / blockTime {
+			ledgerFlood(l, "over-48", 1)
+			l.step()
+		}
+	}
+	flood(5 * time.Minute)
+	l.pages["latest"], l.alone = fmt.Sprintf(`{"hours":53,"began":%q}`, ledgerAt(time.Minute)), false
+	flood(90 * time.Second)
+	if l.alone = true; l.paidOn("watched") == 0 {
+		flood(time.Hour)
+		t.Errorf("the watch was slow to claim. An hour after the news it has brought %d, and says: %s", l.paidOn("watched"), l.hall.Books().WatchOf(l.hall.Books().Contract("watched")).Trouble)
+	}
+}

@@ -12,5 +12,6 @@ largest state that it can have, so no question on it is refused for its owner's 
 **Cost.** An application and its holders together can use twice the time that it could. If a template's state can reach the full 4 kB, an application has room for about 240,000 such policies.
 
 **Still open.** A payer can make itself the holder of a few thousand junk policies, and use up the holders' share with those (`TestAPayerKeepsItsHolderOutWithHoldersOfItsOwn`, which is expected to fail).
-Nothing tells its keys from its customers', and all holders together must be bounded. Preferring policies that have asked least was worked through on paper, and not built: new policies are nearly free.
+Nothing tells its keys from its customers', and all holders together must be bounded. A trial kept a reserve of time for policies that had not asked lately. It passed that test, and was not kept, since the payer can as well fill the holders' line, with questions on sites that hang
+(`TestAPayerKeepsItsHolderOutByFillingTheHoldersLine`, in `internal/hall`, which failed with the trial too, and is expected to fail). New policies are nearly free besides. A cure needs a place in the line that is paid for with each policy.
 A claimant that is an application, and is named in `askers`, is not affected.

@@ -23,4 +23,14 @@ with a load of over 200 lost ten so, before [V6](V6-behind-is-not-offline.md) wa
 
 **Still open.** A burst into a network that has had no queue gets in whole, up to `most_live`, since nothing yet shows what the models can do. It is answered late, and is given up if the models' queue outlasts the patience by minutes.
 Of 1,000 fresh random scenarios under the stricter checks, three had questions open when their drain ended (720348, 720860 and 720874), and none failed otherwise. With a longer drain all three ended, with no violation.
-`TestABurstIntoAnIdleNetworkIsRefusedOrEndsInTime` is the first, and is expected to fail. A cure would have validators report what their models can do.
+`TestABurstIntoAnIdleNetworkIsRefusedOrEndsInTime` is the first, and is expected to fail. There the models end a hearing in about three seconds. The door refuses 92%, but some 40 questions get in at the start, and 17 more as an outage of the models empties their queues.
+
+Three stricter doors were tried on those scenarios, and none was kept.
+
+| the door | what came of it |
+|---|---|
+| shuts when saturated models fail | all three still failed |
+| allows a wait of a minute, for ten | all three still failed, and a scenario that passes had 44% refused, for 9% |
+| does that, and takes only 20 hearings for each validator until a rate is known | 720860 passed, with 94% refused, though that network answers nearly all of them in time. The other two still failed |
+
+A cure would have validators report what their models can do.
