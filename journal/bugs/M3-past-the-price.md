@@ -8,6 +8,7 @@
 
 **Tests.** `TestPoliciesWithDifferentSchedulesTakeQuadraticTime`, `TestSavedUpQuestionsOnALongHistoryAreLetGoAtOnce` and `TestTinyNumbersCostHundredsOfTimesTheirPrice`, in `internal/hall`, and `TestAStateThatCanHoldManyNumbersAddsToThePrice`, in `internal/contract`.
 Their limits are as they were, and a request that is refused now fails them. They now take the lesser of a block's wall time and the process's CPU time, and a tenth of that under the race detector, so that a busy machine does not fail them.
+The detector hardly slows the reading of `5e-324`, so that tenth would hide the third bug, and `scripts/check` also runs them without it.
 The second also bounds how many questions one block ends, and under the race detector saves up a tenth as many.
 
 **Cost.** Fewer questions on a policy with a long history fit in memory: about 1,100, at 224 kB of params. A watch's row has a new format.
