@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -54,7 +53,7 @@ func (c *Client) adopt(r *record.Request) error {
 	if err := r.Check(); err != nil {
 		return fmt.Errorf("%w: %w", errUnsendable, err)
 	}
-	if strings.ContainsFunc(r.Key, func(c rune) bool { return c <= ' ' || c > '~' }) {
+	if !record.Printable(r.Key) {
 		return fmt.Errorf("%w: an idempotency key is printable ASCII, without spaces", errUnsendable)
 	}
 	return nil

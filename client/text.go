@@ -68,5 +68,5 @@ func (c *Client) Statements(ctx context.Context, id string) ([]Statement, error)
 // once that order is on the log. The result and its proof are not affected.
 func (c *Client) Erase(ctx context.Context, contract, id string) error {
 	r := record.Request{Kind: record.Erase, Key: rand.Text(), Subject: contract, Body: []byte(id)}
-	return c.acknowledge(ctx, r, "/v1/questions/"+url.PathEscape(id)+"/erasures", []byte("{}"))
+	return c.acknowledge(ctx, r, "/v1/questions/"+url.PathEscape(id)+"/erasures?contract="+url.QueryEscape(contract), []byte("{}"))
 }

@@ -163,6 +163,9 @@ func (c *Client) Appeal(ctx context.Context, id, key, reason string, links ...st
 	}
 	r := record.Request{Kind: record.Appeal, Key: key, Subject: id, Links: links}
 	text := record.NewText(reason, &r, c.cfg.Key)
+	if err := text.Check(); err != nil {
+		return nil, fmt.Errorf("%w: the reason: %w", errUnsendable, err)
+	}
 	q, err := c.appeal(ctx, r, text)
 	if salt := firstSalt(err); salt != nil {
 		return c.appeal(ctx, r, record.Text{Salt: salt, Words: reason})

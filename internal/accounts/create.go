@@ -18,11 +18,12 @@ const (
 	maxWaiting = 10 * 365 * 24 * time.Hour
 )
 
-// A draft is a policy that has no contract yet.
+// A draft is a policy as it was sent.
 type draft struct {
 	record.Policy
 	index  int // in its request
 	origin [8]byte
+	madeAt int64  // if it has its contract already
 	topic  string // known once its params are bound
 }
 
@@ -39,21 +40,26 @@ func (b *Books) considerCreate(v *visit) (Action, *Refusal) {
 		return nil, refusal
 	}
 	v.bound = template.binding()
-	drafts, refusal := b.newPolicies(v, template)
+	drafts, earlier, refusal := b.newPolicies(v, template)
 	if len(drafts) == 0 {
 		return nil, refusal
 	}
 	now, room := b.Now.Unix, maxKept-v.account.Kept
 	return v.costly(func() (Action, *Refusal) {
+		// A request costs no less once part of it has been made, or one that was refused as too costly could be taken then.
+		for i := 0; i < len(earlier) && v.work <= maxCreateWork; i++ {
+			v.work += policyWork
+			_, _ = earlier[i].contract(v, template, earlier[i].madeAt) // It was sound then.
+		}
 		made := make([]*Contract, len(drafts))
 		for i := range drafts {
 			v.work += policyWork
-			if v.work > maxCreateWork {
-				return Refuse(Invalid, "contracts", "this template's are costly to make; send at most %d at a time", i)
-			}
 			c, refusal := drafts[i].contract(v, template, now)
 			if refusal != nil {
 				return nil, refusal
+			}
+			if v.work > maxCreateWork {
+				return Refuse(Invalid, "contracts", "this template's are costly to make; leave out any that are made, and send at most %d at a time", max(i, 1))
 			}
 			made[i], room = c, room-contractBytes(c.ID, record.Encode(c))-c.toReserve(template)
 		}
@@ -73,35 +79,37 @@ func (b *Books) considerCreate(v *visit) (Action, *Refusal) {
 	})
 }
 
-// newPolicies reads a request's policies, and leaves out those that were made before.
-func (b *Books) newPolicies(v *visit, template *Template) (drafts []draft, _ *Refusal) {
+// newPolicies reads a request's policies, and sets apart those that were made before.
+func (b *Books) newPolicies(v *visit, template *Template) (drafts, made []draft, _ *Refusal) {
 	v.work += time.Duration(len(v.Body)) * byteWork
 	var policies []record.Policy
 	if err := strictjson.Unmarshal(v.Body, &policies); err != nil {
-		return nil, refusal(Invalid, "contracts", "send a JSON array of objects, each with an id and params: %v", err)
+		return nil, nil, refusal(Invalid, "contracts", "send a JSON array of objects, each with an id and params: %v", err)
 	}
 	origins := make(map[string][8]byte, len(policies))
 	for i, p := range policies {
 		d := draft{Policy: p, index: i, origin: originOf(v.App, template.Name, p)}
 		if !validName.MatchString(p.ID) {
-			return nil, d.refusal(Invalid, "id", nameRule)
+			return nil, nil, d.refusal(Invalid, "id", nameRule)
 		}
 		earlier, taken := origins[p.ID]
 		if encoded := b.stored(p.ID); encoded != nil {
 			v.work += time.Duration(len(encoded)) * heldByteWork
-			earlier, taken = decodeContract(p.ID, encoded).Origin, true
+			c := decodeContract(p.ID, encoded)
+			d.madeAt = c.History[0].At
+			earlier, taken, made = c.Origin, true, append(made, d)
 		}
 		if taken && earlier != d.origin {
-			return nil, d.refusal(Conflict, "id", "another contract is named %q; choose a new id", p.ID)
+			return nil, nil, d.refusal(Conflict, "id", "another contract is named %q; choose a new id", p.ID)
 		}
 		if v.work > maxCreateWork {
-			return nil, refusal(Invalid, "contracts", "send at most %d of these at a time", i)
+			return nil, nil, refusal(Invalid, "contracts", "send at most %d of these at a time", i)
 		}
 		if !taken {
 			origins[p.ID], drafts = d.origin, append(drafts, d)
 		}
 	}
-	return drafts, nil
+	return drafts, made, nil
 }
 
 // originOf can be short: whoever made two collide would only fool itself.

@@ -34,6 +34,10 @@ func (b *Books) considerErase(v *visit) (Action, *Refusal) {
 	if !c.IsParty(v.App) {
 		return Refuse(Forbidden, "application", "%q is no party to the question's contract", v.App)
 	}
+	v.work += shelfWork
+	if _, _, asked := v.questions.Asked(id, v.height); !asked {
+		return Refuse(NotFound, "id", "no question has it")
+	}
 	if v.account != nil {
 		refusal = b.mayBuild(v.account)
 	} else if b.holderRationed(c) {

@@ -156,12 +156,14 @@ func (b *Books) considerRevise(v *visit) (Action, *Refusal) {
 		return Refuse(Conflict, "version", "the policy is at version %d; read it again", len(c.History))
 	}
 	if change.Public != nil {
-		if *change.Public && !v.key.Scopes.Has(record.ScopeRead) {
+		if v.Kind != record.Amend {
+			return refuseForGood(Invalid, "public", "only an amendment changes that")
+		} else if *change.Public && !v.key.Scopes.Has(record.ScopeRead) {
 			return Refuse(Forbidden, "key", "it cannot make public what it may not read")
 		}
 		c.Public = *change.Public
 	}
-	if v.Kind == record.Amend && change.Params == nil && change.Until.IsZero() && change.Public != nil && change.From.IsZero() {
+	if change.Params == nil && change.Until.IsZero() && change.Public != nil && change.From.IsZero() {
 		return func() { b.store(c) }, nil // who may read it is no part of its terms
 	}
 	r, refusal := c.revision(v.Kind, change, b.Now.Unix)

@@ -1,7 +1,7 @@
 package accounts
 
 import (
-	"time"
+	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/shelving"
@@ -14,7 +14,7 @@ import (
 // tells a refusal only once they do. Only a newer signature can have the request taken.
 
 // longestRemembered bounds a refusal's stay on the shelf. Whoever signs for longer risks only its own request.
-const longestRemembered = time.Hour
+const longestRemembered = 3 * record.SignatureLife
 
 const rememberWork = 3 * shelfWork
 
@@ -28,13 +28,26 @@ type refused struct {
 	Field  string
 }
 
-func (v *visit) refusedName() string {
-	return v.App + "\x00" + string(v.key.Public) + string(v.digest[:])
+// signedName names a request together with the key that signed it.
+func signedName(app string, key record.Key, request record.Digest) string {
+	return app + "\x00" + string(key.Public) + string(request[:])
+}
+
+// Spent reports whether the books have refused a request for good, under every signature that expires by until.
+func (b *Books) Spent(app string, request record.Digest, until int64) bool {
+	keys := b.Keys(app)
+	if holder := record.HolderKey(app); holder != nil {
+		keys = []record.Key{{Public: holder}}
+	}
+	return slices.ContainsFunc(keys, func(key record.Key) bool {
+		row := b.refused(signedName(app, key, request))
+		return row != nil && until <= row.Until
+	})
 }
 
 // refusedBefore returns the refusal that covers a request's signature, or nil.
 func (b *Books) refusedBefore(v *visit) *Refusal {
-	if row := b.refused(v.refusedName()); row != nil && v.Until <= row.Until {
+	if row := b.refused(signedName(v.App, v.key, v.digest)); row != nil && v.Until <= row.Until {
 		return refusal(row.Code, row.Field, "it was refused when it was first sent; sign it again, to have it heard afresh")
 	}
 	return nil
@@ -48,22 +61,22 @@ func (b *Books) refused(name string) *refused {
 }
 
 // mustRemember reports whether a refusal says "no" to something that a later block could take.
-// Anyone can be a holder, so only a contract's own is given room for that.
+// A contract's holder never changes, so any other can hope only for what does not exist yet.
 func (v *visit) mustRemember(r *Refusal) bool {
-	if r == nil || r.lasting || v.Until == 0 || v.account == nil && !v.holds {
+	if r == nil || r.lasting || v.Until == 0 || v.account == nil && !v.holds && r.Code != NotFound {
 		return false
 	}
 	switch r.Code {
 	case Forbidden, NotFound, TooLate:
 		return true
-	case Invalid, Conflict: // For these, that follows from their own bytes, their template, or a name that is taken for good.
-		return v.Kind != record.Ask && v.Kind != record.Publish && v.Kind != record.Create
+	case Invalid, Conflict: // For these, that mostly follows from their own bytes, their template, or a name that is taken for good.
+		return r.passing || v.Kind != record.Ask && v.Kind != record.Publish && v.Kind != record.Create
 	}
 	return false // The others say "not yet".
 }
 
 func (b *Books) remember(v *visit, r *Refusal) {
-	name, forget := v.refusedName(), min(v.Until, b.Now.Unix+longestRemembered.Milliseconds())
+	name, forget := signedName(v.App, v.key, v.digest), min(v.Until, b.Now.Unix+longestRemembered.Milliseconds())
 	v.work += rememberWork
 	b.put(refusedSection.key(name), refused{Until: v.Until, Forget: forget, Code: r.Code, Field: r.Field})
 	b.schedule(forget, forgetChore, name)

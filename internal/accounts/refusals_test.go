@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -137,9 +136,8 @@ func TestARefusalIsRememberedWithoutItsWords(t *testing.T) {
 	}
 }
 
-// Anyone can be a holder, so the books have no room for the refusals of one who holds nothing.
+// Until its policy is made, a holder cannot be told from a stranger.
 func TestAHoldersRefusalHoldsBeforeItsPolicyIsMade(t *testing.T) {
-	known.Bug(t, "D8")
 	s := newStage(t)
 	early := record.Request{Kind: record.Ask, App: record.HolderName(publicOf("holder")), Key: "k", Subject: "p", Body: []byte("{}")}
 	early.Until = s.now.Unix + record.SignatureLife.Milliseconds()
@@ -149,4 +147,40 @@ func TestAHoldersRefusalHoldsBeforeItsPolicyIsMade(t *testing.T) {
 	if s.carry(6, early)[0].Refusal == nil {
 		t.Error("the claim that got 404 has been taken")
 	}
+}
+
+// Its sender makes the policies in smaller parts, and leaves out the last. What is left of the whole must not then be cheap enough.
+func TestACreateThatWasTooCostlyStaysRefused(t *testing.T) {
+	s, _ := trusting(t)
+	const digits = "[0, 1, 2, 3, 4, 5, 6, 7, 8, 9]"
+	costly := strings.Replace(closure, "closure", "costly", 1) + "require:\n  it is slow: '" + digits + ".all(i, " + digits + ".all(j, i + j + params.payout >= 0))'\n"
+	s.want(taken, s.request("insurer", record.Publish, "", costly))
+	creating := func(n int) record.Request {
+		return s.briefly(s.request("insurer", record.Create, "costly", book(n, 1, "")))
+	}
+	many := 100
+	for s.books.Vet(new(creating(many)), s) == nil {
+		many += many / 2
+	}
+	whole := creating(many)
+	if told := s.books.Vet(&whole, s); !strings.Contains(told.Detail, "at a time") || told.Unsettled {
+		t.Fatalf("control: %+v", told)
+	}
+	s.want(taken, creating(many/2))
+	if s.carry(6, whole)[0].Refusal == nil {
+		t.Error("the policies that got 422 have been made")
+	}
+}
+
+func TestACreateWithNoRoomToWatchStaysRefused(t *testing.T) {
+	s, _ := trusting(t)
+	const often = `"watch":{"every":"5s"}`
+	s.want(taken, s.request("insurer", record.Create, "closure", book(500, 500, ","+often)))
+	another := s.briefly(s.creating("another", often))
+	s.want(accounts.Invalid, another)
+	s.want(taken, s.request("insurer", record.Watch, "p0", "null"))
+	if s.carry(6, another)[0].Refusal == nil {
+		t.Error("the policy that got 422 has been made")
+	}
+	s.want(taken, s.briefly(another))
 }

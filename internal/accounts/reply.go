@@ -34,6 +34,7 @@ type Refusal struct {
 	Unsettled bool
 	Debt      time.Duration
 	lasting   bool // no later block could
+	passing   bool // one could, though few with its code are like that
 }
 
 func (r *Refusal) Error() string { return r.Field + ": " + r.Detail }

@@ -159,7 +159,9 @@ func (b *Books) roomToWatch(owner *account, contracts ...*Contract) *Refusal {
 		shortest[c.Watch.Subject] = every
 	}
 	if room := min(maxChecks-owner.Checks, maxNetworkChecks-b.Checks); added > max(room, 0) {
-		return refusal(Invalid, "watch.every", "this would add %d checks a day, and the application has room for %d; check less often", added, max(room, 0))
+		r := refusal(Invalid, "watch.every", "this would add %d checks a day, and the application has room for %d; check less often", added, max(room, 0))
+		r.passing = true
+		return r
 	}
 	return nil
 }

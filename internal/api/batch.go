@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"reflect"
 	"strconv"
-	"strings"
 	"sync"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -89,7 +88,7 @@ func (s *server) readRow(ctx context.Context, from Credentials, raw rawRow) (*le
 	if strictjson.Unmarshal(raw.RawMessage, &row) != nil || row.Contract == "" {
 		return nil, refuse(http.StatusUnprocessableEntity, "row", "send an object with a contract, a key, perhaps a signature, and what one question has")
 	}
-	if strings.ContainsFunc(row.Key, func(c rune) bool { return c <= ' ' || c > '~' }) { // as no header could carry
+	if !record.Printable(row.Key) {
 		return nil, refuse(http.StatusUnprocessableEntity, "key", "send printable ASCII, without spaces")
 	}
 	if from.Authorization == "" { // Otherwise the node signs, and from.App is unchecked.

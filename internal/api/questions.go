@@ -99,7 +99,7 @@ func (s *server) appeal(ctx context.Context, in *appealInput) (*client.Question,
 		return nil, err
 	}
 	l.contract, err = s.contractOf(ctx, id)
-	if err != nil && asProblem(err).Status == http.StatusNotFound && l.from.secret == nil && visitOf(ctx).enrolled() {
+	if err != nil && asProblem(err).Status == http.StatusNotFound && l.from.secret == nil {
 		_, err = s.submit(ctx, l.Request) // The question may yet be asked, so the log must note the refusal.
 		return nil, cmp.Or[error](err, unsure(errors.New("the question was asked meanwhile")))
 	} else if err != nil {

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -24,7 +25,7 @@ func (n *network) eavesdropper() (at int, sendAgain func() int) {
 	at = n.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		r.Body = io.NopCloser(strings.NewReader(string(body)))
-		method, path, header := r.Method, r.URL.Path, r.Header.Clone()
+		method, path, header := r.Method, r.URL.RequestURI(), r.Header.Clone()
 		last.Store(new(func() int {
 			again, _ := http.NewRequest(method, n.urls[1]+path, strings.NewReader(string(body)))
 			again.Header = header
@@ -183,9 +184,8 @@ func TestAnAppealOfNoQuestionStaysRefused(t *testing.T) {
 	}
 }
 
-// An erasure signs its contract, which a node can learn only from the question. So it cannot even carry this one.
+// An erasure signs its contract, which a node cannot learn from a question that has not been asked.
 func TestAnErasureOfNoQuestionStaysRefused(t *testing.T) {
-	known.Bug(t, "D8")
 	n := newNetwork(t)
 	liar, sendAgain := n.eavesdropper()
 	if err := n.client().From(liar).Erase(t.Context(), "kessa", client.QuestionID("acme", "k")); client.StatusCode(err) != 404 {
@@ -199,7 +199,6 @@ func TestAnErasureOfNoQuestionStaysRefused(t *testing.T) {
 
 // A liar keeps an appeal, and its sender hears nothing. Another is heard, and the liar then carries the first.
 func TestAnAppealIsOnlyOfTheAnswerThatStood(t *testing.T) {
-	known.Bug(t, "D8")
 	n := newNetwork(t)
 	id := n.ask("k")
 	n.runUntil(id, certificate.Accepted)
@@ -212,6 +211,113 @@ func TestAnAppealIsOnlyOfTheAnswerThatStood(t *testing.T) {
 	n.expect(0, "GET /v1/questions/"+id, "", 200, `"hours":31`)
 	if _, refusal, _ := n.nodes[1].Submit(t.Context(), &withheld); refusal == nil {
 		t.Error("the payer has appealed the answer that it had just won")
+	}
+	_, err = n.client().Appeal(t.Context(), id, "first", "") // It can if it means to.
+	check(t, err)
+}
+
+// One key is used on two machines, and the second's clock is slow.
+func TestAnAppealWithAnOlderSignatureIsTakenIfTheAnswerIsTheSame(t *testing.T) {
+	n := newNetwork(t)
+	n.says = strings.Replace(answer, "53", "31", 1)
+	id := n.ask("k")
+	n.runUntil(id, certificate.Accepted)
+	_, err := n.client().Appeal(t.Context(), id, "first", "")
+	check(t, err)
+	n.run(id, func(q *kernel.Open) bool { return !q.Disputed() })
+	slow := record.Request{Kind: record.Appeal, App: "acme", Key: "second", Subject: id, Until: time.Now().Add(record.SignatureLife / 2).UnixMilli()}
+	slow.Sign(n.config.Network, n.key)
+	if _, refusal, _ := n.nodes[1].Submit(t.Context(), &slow); refusal != nil {
+		t.Error(refusal)
+	}
+}
+
+// Nothing on the log shows which answer the withheld appeal was meant for, if its sender sends nothing more.
+func TestAnAppealIsNotOfAnAnswerThatAnotherPartyWon(t *testing.T) {
+	known.Bug(t, "D8")
+	n := newNetwork(t)
+	public, holder := client.NewHolder()
+	check(t, n.client().Create(t.Context(), "port_closure", client.Policy{ID: "held", Params: []byte(kessa), Cover: always, Holder: public}))
+	q, err := n.clientWith(holder).Ask(t.Context(), "held", "k", nil)
+	check(t, err)
+	n.runUntil(q.ID, certificate.Accepted)
+	withheld := record.Request{Kind: record.Appeal, App: "acme", Key: "first", Subject: q.ID, Until: time.Now().Add(record.SignatureLife).UnixMilli()}
+	withheld.Sign(n.config.Network, n.key)
+	n.says = strings.Replace(answer, "53", "31", 1)
+	_, err = n.clientWith(holder).Appeal(t.Context(), q.ID, "for-more", "")
+	check(t, err)
+	n.run(q.ID, func(q *kernel.Open) bool { return !q.Disputed() })
+	if _, refusal, _ := n.nodes[1].Submit(t.Context(), &withheld); refusal == nil {
+		t.Error("the payer has appealed an answer that it never saw, and that pays nothing")
+	}
+}
+
+func TestAHoldersAppealOfNoQuestionStaysRefused(t *testing.T) {
+	n := newNetwork(t)
+	public, holder := client.NewHolder()
+	check(t, n.client().Create(t.Context(), "port_closure", client.Policy{ID: "held", Params: []byte(kessa), Cover: always, Holder: public}))
+	liar, sendAgain := n.eavesdropper()
+	id := client.QuestionID("acme", "k")
+	if _, err := n.clientWith(holder).From(liar).Appeal(t.Context(), id, "early", ""); client.StatusCode(err) != 404 {
+		t.Fatalf("control: %v", err)
+	}
+	_, err := n.client().Ask(t.Context(), "held", "k", nil)
+	check(t, err)
+	n.runUntil(id, certificate.Accepted)
+	if status := sendAgain(); status != http.StatusNotFound {
+		t.Errorf("once an answer stands, the refused appeal gets %d", status)
+	}
+}
+
+// A liar need not send a request through any node's schema. It can put it straight into its own batch.
+func (n *network) wantNeverTaken(path, body string, r record.Request) {
+	n.t.Helper()
+	r.App, r.Until = "acme", time.Now().Add(record.SignatureLife).UnixMilli()
+	r.Sign(n.config.Network, n.key)
+	n.expect(0, "POST "+path, body, http.StatusUnprocessableEntity, "", "Idempotency-Key: "+r.Key,
+		"Tallyhall-App: acme", fmt.Sprintf("Tallyhall-Signature: %x", r.Signature), fmt.Sprint("Tallyhall-Until: ", r.Until))
+	if _, refusal, _ := n.nodes[1].Submit(n.t.Context(), &r); refusal == nil {
+		n.t.Errorf("%s %q got 422 with %s, and has been taken", r.Kind, r.Key, body)
+	}
+}
+
+func TestAQuestionThatTheSchemaRefusesIsNeverTaken(t *testing.T) {
+	n := newNetwork(t)
+	for key, args := range map[string]string{"claim 1": "{}", "schäden-1": "{}", "null": "null", "list": "[]", "none": "", "spaced": " {}x"} {
+		body := `{"args":` + args + `}`
+		if !json.Valid([]byte(body)) {
+			body = "{}"
+		}
+		n.wantNeverTaken("/v1/contracts/kessa/questions", body, record.Request{Kind: record.Ask, Key: key, Subject: "kessa", Body: []byte(args)})
+	}
+}
+
+func TestACancellationThatTheSchemaRefusesIsNeverTaken(t *testing.T) {
+	n := newNetwork(t)
+	for _, body := range []string{`{"public":true}`, `{"params":{}}`, `{"version":-1}`, `{"x":1}`, `null`} {
+		n.wantNeverTaken("/v1/contracts/kessa/cancellations", body, record.Request{Kind: record.Cancel, Key: body, Subject: "kessa", Body: []byte(body)})
+	}
+}
+
+// The fault is in a part of the body that is not signed, and is found before the signature is read.
+func TestAPolicyThatTheSchemaRefusesIsNeverMade(t *testing.T) {
+	known.Bug(t, "D34")
+	policies := `[{"id":"p","params":` + kessa + `}]`
+	newNetwork(t).wantNeverTaken("/v1/templates/port_closure/contracts", `{"contracts":`+policies+`,"x":1}`, record.Request{Kind: record.Create, Subject: "port_closure", Body: []byte(policies)})
+}
+
+// The log has only a text's hash, so it would take one of any length.
+func TestATextThatIsTooLongIsNeverSigned(t *testing.T) {
+	n := newNetwork(t)
+	sent := n.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		t.Error("a node holds the signature of a request that will get 422")
+		proxy(n.urls[0]).ServeHTTP(w, r)
+	}))
+	c, words := n.client().From(sent), strings.Repeat("x", 2049)
+	_, asking := c.Ask(t.Context(), "kessa", "long", nil, client.WithStatement(words))
+	_, appealing := c.Appeal(t.Context(), n.ask("k"), "a", words)
+	if asking == nil || appealing == nil {
+		t.Errorf("it was taken: %v, %v", asking, appealing)
 	}
 }
 

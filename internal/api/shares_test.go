@@ -1,6 +1,13 @@
 package api
 
-import "testing"
+import (
+	"crypto/ed25519"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
 
 func TestOneClientCannotTakeEverySlot(t *testing.T) {
 	slots := newShares(maxRequests)
@@ -30,5 +37,19 @@ func TestOneClientCannotTakeEverySlot(t *testing.T) {
 	}
 	if slots.free != maxRequests || len(slots.held) != 0 {
 		t.Errorf("in the end %d are free, and %v held", slots.free, slots.held)
+	}
+}
+
+// Anyone can say that it holds a policy that has yet to be made, and that refusal too goes on the log.
+func TestStrangersCannotUseUpTheRefusalsOfTrueHolders(t *testing.T) {
+	s, r := new(server), &record.Request{App: record.HolderName(make([]byte, ed25519.PublicKeySize))}
+	carried := func(code accounts.RefusalCode) (n int) {
+		for n < 1000 && s.affords(r, &accounts.Refusal{Code: code, Unsettled: true, Debt: time.Second}) {
+			n++
+		}
+		return n
+	}
+	if strangers, holders := carried(accounts.NotFound), carried(accounts.TooLate); strangers == 0 || holders < 10*strangers {
+		t.Errorf("it carried %d for strangers, and then %d for holders", strangers, holders)
 	}
 }

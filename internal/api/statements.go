@@ -204,6 +204,7 @@ func (s *server) erasedAt(contract string, id record.QuestionID, author string) 
 type eraseInput struct {
 	Keyed
 	QuestionPath
+	Contract string `query:"contract" maxLength:"128" doc:"The question's. A signed erasure sends it, so that its refusal can be final if there is no such question yet."`
 }
 
 func (s *server) erase(ctx context.Context, in *eraseInput) (*client.Acknowledgement, error) {
@@ -212,7 +213,9 @@ func (s *server) erase(ctx context.Context, in *eraseInput) (*client.Acknowledge
 		return nil, err
 	}
 	contract, err := s.contractOf(ctx, id)
-	if err != nil {
+	if err != nil && asProblem(err).Status == http.StatusNotFound && in.Signature != "" {
+		contract = in.Contract // The question may yet be asked, so the log must note the refusal.
+	} else if err != nil {
 		return nil, err
 	}
 	return s.acknowledgeOnce(ctx, in.Keyed, &record.Request{Kind: record.Erase, Subject: contract, Body: []byte(id.String())})
@@ -302,8 +305,8 @@ type fate struct {
 }
 
 func (r rules) fateOf(e *keeper.Entry) fate {
-	var expired bool // It is read first, so the request cannot have come since the look below.
-	r.backend.Read(func(h *hall.Hall) { expired = e.Until <= h.Now().Unix })
+	var void bool // its signature. That is read first, so the request cannot have come since the look below.
+	r.backend.Read(func(h *hall.Hall) { void = e.Until <= h.Now().Unix || h.Books().Spent(e.Author, e.Request, e.Until) })
 	seen, err := r.look(e.Question, true)
 	for _, text := range written(seen) {
 		if text.Request == e.Request.String() {
@@ -317,5 +320,5 @@ func (r rules) fateOf(e *keeper.Entry) fate {
 		return fate{forgotten: seen.record == nil}
 	}
 	keyTaken := seen.stage == open && e.Kind == record.Ask
-	return fate{mayCome: !expired && !keyTaken}
+	return fate{mayCome: !void && !keyTaken}
 }

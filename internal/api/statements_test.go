@@ -118,15 +118,6 @@ func TestAnErasedTextDoesNotStayWithARefusedRequest(t *testing.T) {
 				keep(record.Request{Kind: record.Ask, Key: "k", Subject: "kessa", Body: []byte(`{"incident":"another"}`)}, words)
 				keep(record.Request{Kind: record.Appeal, Key: "early", Subject: q.ID}, "An early reason.")
 			}
-			awaitGone := func(words string) {
-				for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
-					if kept, _ := os.ReadFile(filepath.Join(n.nodes[0].dir, "texts")); !bytes.Contains(kept, []byte(words)) {
-						return
-					} else if time.Now().After(deadline) {
-						t.Fatalf("%q is still on the keeper's disk", words)
-					}
-				}
-			}
 
 			if !late {
 				refused()
@@ -135,9 +126,41 @@ func TestAnErasedTextDoesNotStayWithARefusedRequest(t *testing.T) {
 			if late {
 				refused()
 			}
-			awaitGone(words)
+			n.awaitText(words, false)
 			n.runUntil(q.ID, certificate.Final) // Until then, the appeal could have been taken.
-			awaitGone("An early reason.")
+			n.awaitText("An early reason.", false)
 		})
+	}
+}
+
+// The question stays open and the signature good, but the log has noted that it is refused.
+func TestARefusedAppealsReasonDoesNotOutlastAnErasure(t *testing.T) {
+	const words = "An early reason."
+	n := newNetwork(t)
+	c, id := n.client(), n.ask("k")
+	if _, err := c.Appeal(t.Context(), id, "early", words); client.ErrorCode(err) != client.CodeNotAppealable {
+		t.Fatalf("control: %v", err)
+	}
+	n.awaitText(words, true)
+	check(t, c.Erase(t.Context(), "kessa", id))
+	n.awaitText(words, false)
+
+	n.runUntil(id, certificate.Accepted)
+	_, err := c.Appeal(t.Context(), id, "early", words)
+	check(t, err)
+	if texts, err := c.Statements(t.Context(), id); err != nil || texts[0].Text != words {
+		t.Errorf("signed again after the erasure, its reason is %+v (%v)", texts, err)
+	}
+}
+
+// awaitText waits until some words are on the first node's disk, or are not.
+func (n *network) awaitText(words string, there bool) {
+	n.t.Helper()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		if kept, _ := os.ReadFile(filepath.Join(n.nodes[0].dir, "texts")); bytes.Contains(kept, []byte(words)) == there {
+			return
+		} else if time.Now().After(deadline) {
+			n.t.Fatalf("%q is on the keeper's disk: %v", words, !there)
+		}
 	}
 }

@@ -21,6 +21,12 @@ type waste struct {
 
 const wasteGrace = accounts.WasteGrace * 3 / 4
 
+// Anyone can be a holder of what does not exist yet. Those who say so get one part in this many of what all holders may waste.
+const strangersPart = 64
+
+// These debtors have no application's name.
+const allHolders, strangers = "", "/strangers"
+
 var errRepeats = errors.New("it has lately carried too many repeats")
 
 // affords reports whether this node may carry a request, and counts it if it is not new. The refusal is what was foretold, or nil.
@@ -33,7 +39,10 @@ func (s *server) affords(r *record.Request, refusal *accounts.Refusal) bool {
 	}
 	debtor := r.App
 	if record.HolderKey(r.App) != nil {
-		debtor = "" // all holders
+		if refusal != nil && refusal.Code == accounts.NotFound && !s.waste.charge(strangers, strangersPart*debt, time.Now()) {
+			return false
+		}
+		debtor = allHolders
 	}
 	return debt == 0 || s.waste.charge(debtor, debt, time.Now())
 }

@@ -70,6 +70,14 @@ func (h intake) ConsiderAppeal(a *accounts.Appeal) (accounts.Action, *accounts.R
 	if err := h.MayFile(q, side, a.App); err != nil {
 		return accounts.Refuse(accounts.TooLate, "id", "%v", err)
 	}
+	// An appeal is of the answer that stood when it was signed. Its signer's later ones show that this was an earlier answer.
+	overtaken := false
+	for _, filed := range q.Appeals {
+		overtaken = overtaken || a.Precedes(filed.Request)
+		if overtaken && filed.Result == certificate.Won {
+			return accounts.Refuse(accounts.TooLate, "id", "the answer has changed since this was signed; to appeal the new one, check your clock and sign again")
+		}
+	}
 	return func() {
 		h.kernel.Appeal(a.Question, certificate.Appeal{Request: a.Request, App: a.App, Side: side, Text: a.Text, Links: a.Links})
 	}, nil

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/ed25519"
 	"errors"
@@ -154,5 +155,18 @@ func (r *Request) Check() error {
 			return fmt.Errorf("a name or key must be UTF-8, of at most %d bytes", MaxName)
 		}
 	}
-	return r.checkAttachments()
+	return cmp.Or(r.checkSchema(), r.checkAttachments())
+}
+
+// checkSchema refuses what the API's schema does, before any signature is read. Those refusals
+// are noted nowhere, so they are final only if no block takes such a request.
+func (r *Request) checkSchema() error {
+	switch {
+	case r.Until == 0: // It was not signed for the API.
+	case !Printable(r.Key):
+		return errors.New("an idempotency key is printable ASCII, without spaces")
+	case (r.Kind == Ask || r.Kind == AskAll || r.Kind == Cancel) && !bytes.HasPrefix(r.Body, []byte("{")):
+		return errors.New("the body is not a JSON object")
+	}
+	return nil
 }

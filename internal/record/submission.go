@@ -77,5 +77,10 @@ func (r *Request) checkAttachments() error {
 // plainAddress lets links be joined by spaces for the digest, and split one way only.
 func plainAddress(link string) bool {
 	web := strings.HasPrefix(link, "http://") || strings.HasPrefix(link, "https://")
-	return web && len(link) <= MaxLink && !strings.ContainsFunc(link, func(c rune) bool { return c <= ' ' || c > '~' })
+	return web && len(link) <= MaxLink && Printable(link)
+}
+
+// Printable reports whether s is printable ASCII without spaces, as any header can carry.
+func Printable(s string) bool {
+	return !strings.ContainsFunc(s, func(c rune) bool { return c <= ' ' || c > '~' })
 }

@@ -13,6 +13,9 @@ import (
 // SaltSize is the length of a text's salt.
 const SaltSize = 16
 
+// maxCharacters is the most in a text. The log has only a hash, so it would take a longer one that the API had refused.
+const maxCharacters = MaxText / utf8.UTFMax
+
 // A Text is a party's own words: a statement beside a question, or the reason
 // for an appeal. People read it, and no model does. Only its hash is on the log.
 type Text struct {
@@ -43,8 +46,8 @@ func (t Text) Hash() []byte {
 // Check reports whether the text is within its bounds.
 func (t Text) Check() error {
 	switch {
-	case len(t.Words) > MaxText || !utf8.ValidString(t.Words):
-		return fmt.Errorf("send at most %d bytes of UTF-8", MaxText)
+	case utf8.RuneCountInString(t.Words) > maxCharacters || !utf8.ValidString(t.Words):
+		return fmt.Errorf("send at most %d characters of UTF-8", maxCharacters)
 	case t.Words != "" && len(t.Salt) != SaltSize:
 		return fmt.Errorf("a signed request must send its salt too: %d random bytes, in hexadecimal", SaltSize)
 	}

@@ -25,7 +25,7 @@ and a client could learn the round only from one node's word, so a liar could ha
 A refused signed request now goes on the log once, and counts against what its node may waste for that application: by the prices, about four a second at each of 400 nodes. Past that the node says 503.
 Each revocation leaves a row on the shelf.
 
-**Left.** A 401, a 402, a 429 and silence are not final until the signature expires. Nor is a refusal of a holder whose policy does not exist yet, since anyone can be a holder and would then have room on the log.
+**Left.** A 401, a 402, a 429 and silence are not final until the signature expires.
 A node that is sent a bearer token signs for itself, and its refusals are not noted.
 
 ## Found in attacking the fix
@@ -37,11 +37,21 @@ Two refusals were still not true, and are fixed.
 
 The fix also brought [D30](D30-thief-prevents-revocation.md), [D31](D31-spent-signature-for-free.md) and [D32](D32-refusals-words-on-the-shelf.md).
 
-Three cases are open, each for the life of one signature, and each has a test that is marked as expected to fail. None has had a fix written.
+## Found in attacking it again
 
-- A holder's request that is refused because its policy or its question does not exist yet (`TestAHoldersRefusalHoldsBeforeItsPolicyIsMade`).
-  To remember those would let any stranger use up the ration that true holders share. They would need a ration of their own, chosen before the signature is checked.
-- An erasure that gets 404 because its question does not exist yet (`TestAnErasureOfNoQuestionStaysRefused`). It signs its contract, which a node learns only from the question,
-  so the node can neither check nor carry it. The request would have to send its contract.
-- An appeal that got no reply, and whose sender then appealed under another key, can be carried against the answer that the second one won (`TestAnAppealIsOnlyOfTheAnswerThatStood`).
-  It would have to sign the answer that it is against, in all three SDKs. Sending it again under the same key, as the guide says, is safe.
+Three cases had been left open. Two are fixed, and the third in part. Two more are in [D34](D34-refused-by-the-schema.md) and [D35](D35-refused-create-taken-later.md).
+
+- **A holder's request that came before its policy or its question.** The books now remember that 404 too. Anyone can be such a holder, so a node gives them all one part in 64 of what it may waste for holders,
+  and past that says 503, which promises nothing. By the prices that is one refusal in 12 s at each of 400 nodes, and some thirty a second at each of four. A refusal now stays on the shelf for 15 minutes at most, where it was an hour.
+  `TestAHoldersRefusalHoldsBeforeItsPolicyIsMade`, `TestAHoldersAppealOfNoQuestionStaysRefused` and `TestStrangersCannotUseUpTheRefusalsOfTrueHolders` show it.
+- **An erasure of a question that had not been asked.** The SDKs send its contract in the query, so that a node can check it and carry it, and the books refuse an erasure of no question.
+  Without the contract it gets 401, which is not final. In `TestAnErasureOfNoQuestionStaysRefused` the liar now sends the query again too, and the test asserts the same.
+- **An appeal that got no reply, carried against a later answer.** The books note when each appeal's signature expires. Another by the same key that was signed no later is refused if the answer has changed since, and can be signed again
+  (`TestAnAppealIsOnlyOfTheAnswerThatStood`). While the answer is the same it is taken, so a slow clock does not cost an appeal there (`TestAnAppealWithAnOlderSignatureIsTakenIfTheAnswerIsTheSame`).
+  Each appeal leaves one more row on the shelf. If two machines share a key, the one whose clock is slower can be refused an appeal of an answer that the other has just won, for as long as the clocks differ.
+
+**Still open.** If the answer was changed by another party's appeal, or under another key, nothing shows which answer a withheld appeal was meant for, and it can be carried until its signature expires.
+`TestAnAppealIsNotOfAnAnswerThatAnotherPartyWon` is marked as expected to fail. Sending the appeal again under the same key, as the SDKs do, settles it one way or the other.
+
+Two ways to name the answer were weighed, and neither was written. In the digest, it makes the same call another request once the answer has changed, so a retry would get 409.
+Beside the digest, the SDKs would have to read the question first, within the window, which a token that may only appeal cannot do. The caller would have to give the answer, in every SDK.

@@ -88,3 +88,7 @@ def test_a_client_refuses_another_applications_token() -> None:
             token=VECTORS["tokens"][0]["token"],
             app="rival",
         )
+
+
+def test_words_that_are_too_long_have_no_hash_that_the_log_would_take() -> None:
+    assert [len(text_hash("🌊" * n, "00" * 16)) for n in (2048, 2049)] == [64, 2]

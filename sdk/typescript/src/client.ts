@@ -231,7 +231,8 @@ export class Tallyhall extends Office {
   /** Has the validators destroy what was written about a question: all of it for the contract's owner, and otherwise one's own. */
   async erase(contract: string, id: string, options?: CallOptions): Promise<void> {
     const erasure = { kind: "erase", key: crypto.randomUUID(), subject: contract, body: id } as const;
-    await this.#session.acknowledge(erasure, { path: `/v1/questions/${part(id)}/erasures` }, options);
+    const path = `/v1/questions/${part(id)}/erasures?contract=${part(contract)}`;
+    await this.#session.acknowledge(erasure, { path }, options);
   }
 
   // What follows is one node's word. It is for looking, and not for paying.

@@ -3653,7 +3653,10 @@ export interface operations {
     };
     erase: {
         parameters: {
-            query?: never;
+            query?: {
+                /** @description The question's. A signed erasure sends it, so that its refusal can be final if there is no such question yet. */
+                contract?: string;
+            };
             header?: {
                 /** @description Names the write, so that sending it again does nothing more. A signed one must have it. */
                 "Idempotency-Key"?: string;

@@ -89,7 +89,11 @@ export function digest({
   return hex.encode(hash("request", Uint8Array.of(kinds[kind]), app, key, subject, body, ...beside));
 }
 
+const maxText = 2048; // characters
+
+/** Words that are too long get a hash that no request may have. The log cannot see them, and could take what a node has refused. */
 export function textHash({ words, salt }: Text): string {
+  if (Array.from(words).length > maxText) return "00";
   return hex.encode(hash("text", hex.decode(salt), words));
 }
 

@@ -82,3 +82,8 @@ test("a webhook's id is that of its result", () => {
     deliver("9", { id: "9", type: "question.parked", question: { status: "pending", owner: final.owner } }),
   );
 });
+
+test("words that are too long have no hash that the log would take", () => {
+  const digits = (n: number) => textHash({ words: "🌊".repeat(n), salt: "00".repeat(16) }).length;
+  assert.deepEqual([digits(2048), digits(2049)], [64, 2]);
+});

@@ -182,7 +182,7 @@ class Tallyhall(Policies, Office):
     def erase(self, contract: str, id: str) -> Receipt:
         """Has the validators destroy what was written about a question: all of it for the owner, or else one's own."""
         request = self._session.request(Kind.ERASE, uuid4().hex, contract, id)
-        return self._session.acknowledge(request, f"/v1/questions/{part(id)}/erasures")
+        return self._session.acknowledge(request, f"/v1/questions/{part(id)}/erasures?contract={part(contract)}")
 
     # What follows is one node's word. It is for looking, and not for paying.
 

@@ -13,6 +13,8 @@ from functools import cached_property
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+MAX_TEXT = 2048  # characters
+
 
 class Kind(IntEnum):
     ASK = 1
@@ -100,6 +102,9 @@ compact = json.JSONEncoder(separators=(",", ":"), ensure_ascii=False, allow_nan=
 
 
 def text_hash(words: str, salt: str) -> str:
+    """Words that are too long get a hash that no request may have, or the log could take what a node has refused."""
+    if len(words) > MAX_TEXT:
+        return "00"
     return hash_of("text", bytes.fromhex(salt), words).hex() if words else ""
 
 
