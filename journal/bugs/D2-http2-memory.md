@@ -13,3 +13,7 @@ The same mistake was in a request's head: its limit was in bytes, and a header o
 **Cost.** A client needs a connection for each request in progress. Plain HTTP sent to a TLS port is hung up on, where it used to get a hint.
 
 **Left.** Connections are bounded by count, at 16,384, and each has its buffers. That strangers at several addresses could take them all is [D33](D33-strangers-take-every-seat.md).
+
+## Measured again
+
+After the fix of [D33](D33-strangers-take-every-seat.md), the review's script opened 6,000 connections to a real validator in each of its forms, once. The node grew from 94 to 150 MB with HTTP/2, and from 194 to 831 MB with readers of the history who stop reading.
