@@ -32,6 +32,7 @@ audit: all
 // "An appeal is as of the appeal, so a correction counts." Nobody lies. A mistaken report is accepted, the sources
 // correct it, and the payer appeals twice. Every seat reads the correction and reveals it, and is counted for the payout.
 func TestEverySeatReadsTheCorrectionAndTheOldAnswerIsPaid(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct{ name, contract, end, first, corrected string }{
 		{"control, asked after the end", "price", afterFounding(-time.Hour), `{"highest": 3100}`, `{"highest": 2500}`},
 		{"too_early_if", "price", afterFounding(240 * time.Hour), `{"highest": 3100}`, `{"highest": 2500}`},
@@ -77,6 +78,7 @@ settle: {pay: 'state.resolved ? 0 : award', state: {resolved: true}}
 // Promise 7: a wrong "no" survives the claimant's last appeal with probability at most risk. Nothing has been reported
 // yet. The payer asks until liars hold a committee, and they make up a report. No honest validator ever sees one.
 func TestAMadeUpNoSurvivesBothAppeals(t *testing.T) {
+	t.Parallel()
 	c := newCrowd(t, 400)
 	c.insure("closes", firstWordCloses, `{"threshold": 48}`)
 	c.mind = func(d kernel.Duty) conduct { // The draw is public, so liars lie only where they hold it.
@@ -117,6 +119,7 @@ func TestAMadeUpNoSurvivesBothAppeals(t *testing.T) {
 // Promises 4 and 8. A mistaken report is corrected, and no honest validator gives the old answer any more. They differ
 // on the new number, one in six, and neither pays. The liars alone bear the old answer out, since a split counts only those who have answered.
 func TestLiarsAloneBearOutAPayoutInASplit(t *testing.T) {
+	t.Parallel()
 	for _, missing := range []string{"control, with nobody missing", "no-model", "slow"} {
 		t.Run(missing, func(t *testing.T) {
 			c := newCrowd(t, 400)
@@ -180,6 +183,7 @@ pays: every_time
 
 // Nobody lies. An appeal meets a correction on its way through the sites, cites the new article, and is read again.
 func TestVerifyRejectsATrueRecordWhoseAppealWasReadAgain(t *testing.T) {
+	t.Parallel()
 	for name, article := range map[string]string{"control, with the same article": "closed", "a new article": "correction"} {
 		t.Run(name, func(t *testing.T) {
 			c := newCrowd(t, 100)
@@ -212,6 +216,7 @@ func TestVerifyRejectsATrueRecordWhoseAppealWasReadAgain(t *testing.T) {
 // Promise 9: neither side can use up the other's appeals. An impatient claimant sends two appeals while its claim is pending, and both
 // are refused. A validator that works for the payer keeps them, and carries them when they can do no good. Then the report is corrected.
 func TestRefusedAppealsAreCarriedLaterAndUseUpTheClaimants(t *testing.T) {
+	t.Parallel()
 	for name, carried := range map[string]bool{"control": false, "carried again": true} {
 		t.Run(name, func(t *testing.T) {
 			c := newCrowd(t, 40, func(cfg *hall.Config) { cfg.AppealWindow = 10 * time.Minute })
@@ -242,6 +247,7 @@ func TestRefusedAppealsAreCarriedLaterAndUseUpTheClaimants(t *testing.T) {
 
 // The payer names the appellants, and all of them share the holder's two appeals.
 func TestAPayersAccompliceUsesUpTheHoldersAppeals(t *testing.T) {
+	t.Parallel()
 	holder := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)).Public().(ed25519.PublicKey)
 	asHolder := func(l *ledgerHall, kind record.Kind, subject, body string) record.Request {
 		r := l.sign(record.HolderName(holder), kind, subject, body)
@@ -273,6 +279,7 @@ func TestAPayersAccompliceUsesUpTheHoldersAppeals(t *testing.T) {
 
 // Verify is to recompute all of a record. These are records that no hall would write.
 func TestVerifyPassesRecordsThatBreakTheRules(t *testing.T) {
+	t.Parallel()
 	l := newLedgerHall(t, 16)
 	l.pages["latest"] = `{"hours":53}`
 	plain := l.await(l.must("payer", record.Ask, "over-48", "{}"), time.Minute)
@@ -324,6 +331,7 @@ func TestVerifyPassesRecordsThatBreakTheRules(t *testing.T) {
 
 // The block that accepts an answer asks for no seal, so the network's clock does not wait for anyone to have applied it.
 func TestAWindowPassesBeforeAnyValidatorHasSeenIt(t *testing.T) {
+	t.Parallel()
 	for name, alsoAsked := range map[string]bool{"control": true, "on a quiet log": false} {
 		t.Run(name, func(t *testing.T) {
 			l := newLedgerHall(t, 16)

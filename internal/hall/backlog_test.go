@@ -48,6 +48,7 @@ func (s *stage) pass(d time.Duration) {
 }
 
 func TestAttackLettingALongDocketGoAtOnce(t *testing.T) {
+	t.Parallel()
 	s := hoard(t, hall.DefaultConfig(make([]hall.Member, 4)), "order: submission")
 	s.mind = func(duty kernel.Duty) conduct {
 		return conduct{answer: map[bool]string{true: "no-pages", false: `{"hours":53}`}[duty.Hearing == 1]}
@@ -75,6 +76,7 @@ func TestAttackLettingALongDocketGoAtOnce(t *testing.T) {
 }
 
 func TestAttackBringingBackMoreThanFitsInMemory(t *testing.T) {
+	t.Parallel()
 	cfg := hall.DefaultConfig(make([]hall.Member, 4))
 	cfg.MaxOpen = 100
 	s, asked := hoard(t, cfg, ""), 0
@@ -97,6 +99,7 @@ func TestAttackBringingBackMoreThanFitsInMemory(t *testing.T) {
 
 // A holder's appeal needs no allowance, and a payer can be the holder of its own policies.
 func TestAttackAppealingEverythingAtOnce(t *testing.T) {
+	t.Parallel()
 	cfg := hall.DefaultConfig(make([]hall.Member, 4))
 	cfg.Steering.MostLive = 5
 	s := hoard(t, cfg, "appeal_window: 5m")
@@ -123,6 +126,7 @@ func TestAttackAppealingEverythingAtOnce(t *testing.T) {
 
 // Anyone who may read a contract has its docket walked while blocks wait.
 func TestAttackADocketOfGaps(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, hall.DefaultConfig(make([]hall.Member, 4)))
 	s.alone = true
 	s.mustTake(record.Request{Kind: record.Publish, App: "payer", Body: []byte(rich + "order: submission")},
@@ -143,6 +147,7 @@ func TestAttackADocketOfGaps(t *testing.T) {
 // The application's own site tells every seat something else. A count then takes a hundred times
 // a question's price, and any number of questions can share the hearing, each with a count of its own.
 func TestAttackSharingAHearingThatIsCostlyToCount(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, hall.DefaultConfig(make([]hall.Member, 120)))
 	s.alone = true
 	s.mind = func(duty kernel.Duty) conduct {
@@ -173,6 +178,7 @@ func TestAttackSharingAHearingThatIsCostlyToCount(t *testing.T) {
 // memory. Once those fill the application's room, the appeal is never taken up again: that needs room, and only it can free any.
 // Its patience is not looked at either. Everyone is honest, and the settings are the defaults.
 func TestClaimsBehindAParkedAppealNeverEnd(t *testing.T) {
+	t.Parallel()
 	for name, each := range map[string]int{"control": 3600, "the application's room fills": 3700} {
 		t.Run(name, func(t *testing.T) {
 			n := newInsurance(t)
@@ -224,6 +230,7 @@ func TestClaimsBehindAParkedAppealNeverEnd(t *testing.T) {
 // of that incident are down. Later claims on them are accepted, and wait in memory, until the application is full.
 // A parked hearing is resumed only if its application is not full, and only that hearing can make room.
 func TestAParkedAppealIsNeverResumedOnceThoseBehindItFillTheHall(t *testing.T) {
+	t.Parallel()
 	for name, claims := range map[string]int{"control, with room left": 12_000, "full": 24_000} {
 		t.Run(name, func(t *testing.T) {
 			c := newCrowd(t, 7)
@@ -272,6 +279,7 @@ func TestAParkedAppealIsNeverResumedOnceThoseBehindItFillTheHall(t *testing.T) {
 // Resume asks only whether the first question on a hearing has room. So an application that keeps itself
 // full also keeps parked the questions of other applications that share the hearing.
 func TestAFullApplicationKeepsAnothersQuestionParked(t *testing.T) {
+	t.Parallel()
 	for name, fills := range map[string]bool{"control": false, "full": true} {
 		t.Run(name, func(t *testing.T) {
 			c := newCrowd(t, 7, func(cfg *hall.Config) { cfg.MaxOpen, cfg.Patience = 100, time.Minute })
@@ -298,6 +306,7 @@ func TestAFullApplicationKeepsAnothersQuestionParked(t *testing.T) {
 // A parked hearing's questions take no room, and all come back at once if there is room for one. Answers that wait behind
 // a parked question stay in memory. So one application can take more than all of the room, and keep it. All settings are the defaults.
 func TestOneApplicationShutsTheHallToAllOthers(t *testing.T) {
+	t.Parallel()
 	for name, hidden := range map[string]int{"control": 0, "with 5,000 more on one parked hearing": 5000} {
 		t.Run(name, func(t *testing.T) {
 			const policies = 8
@@ -340,6 +349,7 @@ func TestOneApplicationShutsTheHallToAllOthers(t *testing.T) {
 
 // A parked appeal comes to the head of its docket only when the window of the answer before it passes. Those behind it must then leave memory.
 func TestAParkedAppealThatComesToTheHeadOfItsDocketIsResumed(t *testing.T) {
+	t.Parallel()
 	for lead := time.Second; lead < 6*time.Second; lead += time.Second { // The window must pass between two tries.
 		t.Run(lead.String(), func(t *testing.T) {
 			cfg := hall.DefaultConfig(make([]hall.Member, 4))
@@ -369,6 +379,7 @@ func TestAParkedAppealThatComesToTheHeadOfItsDocketIsResumed(t *testing.T) {
 // An application joins another's hearing with many questions, and it is parked. It then has far more than its room
 // brought into memory in its holders' turns, on sites of its own that hang.
 func TestAnApplicationThatIsOverItsRoomKeepsAnothersLineStill(t *testing.T) {
+	t.Parallel()
 	l := newLedgerHall(t, 4, func(cfg *hall.Config) { cfg.MaxOpen = 200 })
 	l.must("claimant", record.Create, "plain", `[{"id":"own","params":{"threshold":48}}]`)
 	l.must("payer", record.Create, "plain", fmt.Sprintf(`[{"id":"junk","params":{"threshold":48},"holder":"%x"}]`, fuzzHolder))
@@ -409,6 +420,7 @@ func TestAnApplicationThatIsOverItsRoomKeepsAnothersLineStill(t *testing.T) {
 
 // An application and its holders take turns to bring back each other's questions.
 func TestAttackBringingBackTooMuchInAnothersTurn(t *testing.T) {
+	t.Parallel()
 	cfg := hall.DefaultConfig(make([]hall.Member, 4))
 	cfg.MaxOpen = 100
 	s, asked := hoard(t, cfg, ""), 0

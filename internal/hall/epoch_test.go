@@ -42,6 +42,7 @@ func keysRun(s *stage, d time.Duration) {
 // A hearing on wordings is by the draw of its count, and is never drawn afresh. If validators
 // leave before it has passed, a claim whose award reads text can no longer get an answer.
 func TestAClaimWhoseTextMattersOutlastsAChange(t *testing.T) {
+	t.Parallel()
 	honest, outage := conduct{answer: `{"hours": 53, "cause": "strike"}`}, conduct{answer: "no-model"}
 	for _, contract := range []string{"worded", "blamed"} { // The award of the first reads no text: it is the control.
 		ask := func(s *stage) record.QuestionID {
@@ -113,6 +114,7 @@ award: 'answer.hours > params.threshold && !answer.cause.contains("strike") ? 10
 // Promises 7 and 8. A count has passed, and its text is being weighed when an epoch removes 12 honest validators of 100.
 // Under a third of either set lie. A hearing on the subject would be drawn afresh, but one on wordings is not.
 func TestAnEpochDuringWordingsVoidsAClearClaim(t *testing.T) {
+	t.Parallel()
 	for name, onWordings := range map[string]bool{"control, during the first hearing": false, "during the wordings": true} {
 		t.Run(name, func(t *testing.T) {
 			c := newCrowd(t, 100)
@@ -145,6 +147,7 @@ func TestAnEpochDuringWordingsVoidsAClearClaim(t *testing.T) {
 
 // An appeal has three rounds. While its pages are down a fresh draw would do no better, so changes must not use them up.
 func TestChangesWhileAnAppealsPagesAreDownDoNotUseUpItsRounds(t *testing.T) {
+	t.Parallel()
 	c := newCrowd(t, 10)
 	c.allAnswer(`{"hours": 60}`)
 	id, outage := c.accept(), conduct{answer: "no-pages"}

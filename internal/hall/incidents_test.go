@@ -31,6 +31,7 @@ func ledgerClosed(began time.Duration, hours int) string {
 
 // A closure begins a little beyond the hours of an earlier event, and its beginning is then corrected.
 func TestAClosureThatIsRedatedWithinTheToleranceIsPaidTwice(t *testing.T) {
+	t.Parallel()
 	for name, corrected := range map[string]time.Duration{"control": 94 * time.Hour, "by four hours": 98 * time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			l := newLedgerHall(t, 16)
@@ -52,6 +53,7 @@ func TestAClosureThatIsRedatedWithinTheToleranceIsPaidTwice(t *testing.T) {
 
 // The example says that outages are one event if they begin within 24 hours of each other. The tolerance is 6 hours.
 func TestOutagesThirtyFourHoursApartArePaidAsOne(t *testing.T) {
+	t.Parallel()
 	for name, between := range map[string]bool{"control": false, "with a third between them": true} {
 		t.Run(name, func(t *testing.T) {
 			l := newLedgerHall(t, 16)
@@ -75,6 +77,7 @@ func TestOutagesThirtyFourHoursApartArePaidAsOne(t *testing.T) {
 // POLICIES.md: all that begins within so long of the first beginning is one incident, and LIMITS.md allows a close call within
 // the tolerance of that. Here that is 30 s and 5 s. Nobody lies, and all validators give the very same beginnings.
 func TestASecondIncidentIsDeniedWellOutsideTheTolerance(t *testing.T) {
+	t.Parallel()
 	for name, closures := range map[string][]time.Duration{"control": {10, 49}, "after a claim that paid nothing": {10, 40, 49}} {
 		t.Run(name, func(t *testing.T) {
 			c := newCrowd(t, 40)
@@ -94,6 +97,7 @@ func TestASecondIncidentIsDeniedWellOutsideTheTolerance(t *testing.T) {
 // POLICIES.md: an incident pays once. Nobody lies, and all validators give the very same beginnings. A closure joins one incident and is
 // paid the difference. Once a later incident has been paid, which it is nearer to, the very same claim is paid the difference again.
 func TestOneClosureIsPaidItsDifferenceTwice(t *testing.T) {
+	t.Parallel()
 	source := strings.Replace(fmt.Sprintf(template, "tiers", ", began: time", ", began: {within: 5s}", "incident: {began: began, within: 30s}"),
 		"answer.hours > params.threshold ? 100 : 0", "answer.hours > 80 ? 200 : answer.hours > params.threshold ? 100 : 0", 1)
 	for name, later := range map[string]time.Duration{"control, with the later one far off": 58 * time.Second, "near": 45 * time.Second} {
@@ -118,6 +122,7 @@ func TestOneClosureIsPaidItsDifferenceTwice(t *testing.T) {
 // The shocks of days 1 and 7 are one event, and that of day 9 is another. The shock of day 7 is
 // nearer to the second event, and must not be topped up again under that.
 func TestAShockThatWasPaidIsPaidAgain(t *testing.T) {
+	t.Parallel()
 	for name, laterEvent := range map[string]bool{"control": false, "after a later event": true} {
 		t.Run(name, func(t *testing.T) {
 			n := newInsurance(t)
@@ -142,6 +147,7 @@ func TestAShockThatWasPaidIsPaidAgain(t *testing.T) {
 // All shocks within 168 hours are one incident, and "an incident is judged by the terms in force when it
 // began". So a later part of it is not judged by the terms of its own moment, which the owner can by then choose.
 func TestAnOwnerWrigglesOutOfAnIncidentThatHasBegun(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		kind record.Kind
 		body string
@@ -163,6 +169,7 @@ func TestAnOwnerWrigglesOutOfAnIncidentThatHasBegun(t *testing.T) {
 
 // Each correction is within the tolerance of the last, and together they carry the closure out of the first one's incident.
 func TestAClosureThatIsRedatedOutOfAnIncidentKeepsWhatItHad(t *testing.T) {
+	t.Parallel()
 	l := newLedgerHall(t, 16)
 	l.must("payer", record.Publish, "", ledgerByIncident)
 	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":1000000}`, "")
@@ -194,6 +201,7 @@ func ledgerLasted(began time.Duration, hours int) string {
 
 // The second claim is accepted before the first is final, and so before anything shows that it is a later part.
 func TestALaterPartHasTheTermsOfItsIncidentThoughBothAreInFlight(t *testing.T) {
+	t.Parallel()
 	const impatient = ledgerByIncident + "too_early_if: answer.hours <= params.threshold\n"
 	for name, c := range map[string]struct {
 		source string
@@ -217,6 +225,7 @@ func TestALaterPartHasTheTermsOfItsIncidentThoughBothAreInFlight(t *testing.T) {
 }
 
 func TestAClosureJustAfterTheCoverIsNotPaidByItself(t *testing.T) {
+	t.Parallel()
 	l := ledgerAmended(t, ledgerByIncident, record.Cancel, "{}")
 	if q := l.claim("p", ledgerLasted(3*ledgerDay, 200)); q.Paid != 0 || q.Outcome().Ruling.Note != contract.OutsideCover {
 		t.Errorf("it is %s", ledgerTell(q))
@@ -225,6 +234,7 @@ func TestAClosureJustAfterTheCoverIsNotPaidByItself(t *testing.T) {
 
 // Under its own terms, which cover nothing, 96 hours and 97 are equivalent. Under its incident's, they are a tier apart.
 func TestAttackMovingALaterPartAcrossAnEarlierThreshold(t *testing.T) {
+	t.Parallel()
 	l := ledgerAmended(t, ledgerByIncident, record.Cancel, "{}")
 	l.claim("p", ledgerLasted(ledgerDay, 53))
 	l.mind = func(d kernel.Duty) conduct {
@@ -242,6 +252,7 @@ func TestAttackMovingALaterPartAcrossAnEarlierThreshold(t *testing.T) {
 
 // Honest readings of a beginning lie on both sides of the last moment at which earlier terms are looked at.
 func TestEarlierTermsThatCannotApplyDivideNobody(t *testing.T) {
+	t.Parallel()
 	l := ledgerAmended(t, ledgerByIncident, record.Amend, `{"params":{"payout":9000}}`)
 	l.skipTo(10 * ledgerDay)
 	l.mind = func(d kernel.Duty) conduct {
@@ -255,6 +266,7 @@ func TestEarlierTermsThatCannotApplyDivideNobody(t *testing.T) {
 // A first part has been paid. The owner then writes terms on which validators could not agree, or which cannot be worked out.
 // They do not judge the later part, so they must not be able to void a claim on it.
 func TestAttackVoidingALaterPartWithTermsThatDoNotJudgeIt(t *testing.T) {
+	t.Parallel()
 	for name, changes := range map[string][]string{
 		"control":                      {`{"payout":1}`},
 		"a threshold between readings": {`{"threshold":200}`},
@@ -287,6 +299,7 @@ func TestAttackVoidingALaterPartWithTermsThatDoNotJudgeIt(t *testing.T) {
 // Both claims are in flight, so the second is also ruled on under the owner's new threshold, which its bound lies across.
 // It is a report that pays all the same, so an appeal that finds the pages gone must not undo it.
 func TestAttackAppealingALaterPartWhoseReportHasVanished(t *testing.T) {
+	t.Parallel()
 	l := ledgerAmended(t, ledgerByIncident, record.Amend, `{"params":{"threshold":500}}`)
 	l.pages["first"], l.pages["later"] = ledgerLasted(ledgerDay, 53), fmt.Sprintf(`{"began":%q,"hours":"over 200"}`, ledgerAt(3*ledgerDay))
 	l.ask("p", "first")
@@ -320,6 +333,7 @@ func TestAnAmendmentBetweenHonestBeginningsVoidsAClaim(t *testing.T) {
 
 // So two answers with one award are not equivalent under different terms.
 func TestABeginningThatIsCorrectedAcrossAnAmendmentGetsItsOwnLimit(t *testing.T) {
+	t.Parallel()
 	l := newLedgerHall(t, 16)
 	l.must("payer", record.Publish, "", ledgerByIncident)
 	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":100}`, "")

@@ -17,6 +17,7 @@ import (
 // of them 6 s that cannot be remembered, as when sites conflict and are waited for and fetched again.
 // Each says that it is slow as soon as that is unusual, and drops its work when it is released, as a judge does.
 func TestSlowSeatsAreLetFinish(t *testing.T) {
+	t.Parallel()
 	const takes = 6 * time.Second
 	for _, validators := range []int{15, 17, 40, 400} { // The first is the control.
 		t.Run(fmt.Sprint(validators), func(t *testing.T) {
@@ -62,6 +63,7 @@ func TestSlowSeatsAreLetFinish(t *testing.T) {
 // Promise 8. Nobody lies, the patience is an hour, and a reading takes 8 s. The question's pages are down for well under an hour.
 // The pause has grown so long that the next try is at the very end of the patience, so that try must be let finish.
 func TestAnOutageShorterThanThePatienceCostsTheAnswer(t *testing.T) {
+	t.Parallel()
 	for _, outage := range []time.Duration{20 * time.Minute, 30 * time.Minute, 45 * time.Minute, 50 * time.Minute, 55 * time.Minute} {
 		t.Run(outage.String(), func(t *testing.T) {
 			t.Parallel()
@@ -86,6 +88,7 @@ func TestAnOutageShorterThanThePatienceCostsTheAnswer(t *testing.T) {
 // Promises 7 and 8. A claim is pending when its contract is quarantined for two hours. Nothing else is wrong, except that in one
 // case a reading takes 8 s, and in another a third withhold their reveals. Without the quarantine, each is paid.
 func TestAQuarantineUsesUpThePatience(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name       string
 		quarantine time.Duration
@@ -123,6 +126,7 @@ func TestAQuarantineUsesUpThePatience(t *testing.T) {
 // A quarantine is an order, and no fault: "its open ones wait". But their patience runs out meanwhile, so once
 // they are released the first trouble, however short, ends them as a fault that outlasted the patience.
 func TestAQuarantineDoesNotUseUpThePatience(t *testing.T) {
+	t.Parallel()
 	honest := conduct{answer: `{"hours": 53}`}
 	for _, held := range []time.Duration{time.Minute, 2 * time.Hour} { // The patience is an hour, so the first is the control.
 		t.Run(held.String(), func(t *testing.T) {
@@ -155,6 +159,7 @@ func TestAQuarantineDoesNotUseUpThePatience(t *testing.T) {
 
 // The timed line is not looked at while most models are down, so what is parked there outlives its patience.
 func TestAQuestionOutlivesItsPatienceWhileTheModelsAreDown(t *testing.T) {
+	t.Parallel()
 	c := newCrowd(t, 40)
 	c.allAnswer("no-pages")
 	before := c.ask("over-48", "gale")
@@ -205,6 +210,7 @@ func TestOnlyThoseWhoWithheldAreNamed(t *testing.T) {
 
 // An appeal waits for a link that is down for as long as its patience lasts, which a quarantine does not use up.
 func TestAQuarantineDoesNotUseUpTheWaitForLinks(t *testing.T) {
+	t.Parallel()
 	c := newCrowd(t, 7, func(cfg *hall.Config) { cfg.Patience = 4 * time.Minute })
 	c.allAnswer(`{"hours": 60}`)
 	c.appeal(c.accept(), certificate.Payer)
@@ -224,6 +230,7 @@ func TestAQuarantineDoesNotUseUpTheWaitForLinks(t *testing.T) {
 
 // Three of seven are honest, and apply each block 20 s late. The count needs one of them.
 func TestValidatorsThatAreBehindAreLetFinish(t *testing.T) {
+	t.Parallel()
 	const late = int(20 * time.Second / blockTime)
 	c := newCrowd(t, 7, func(cfg *hall.Config) { cfg.Patience = 15 * time.Second })
 	c.allAnswer(`{"hours": 60}`)
@@ -249,6 +256,7 @@ func TestValidatorsThatAreBehindAreLetFinish(t *testing.T) {
 // Two liars of seven say that they are slow, which keeps the hearing in memory until its patience is over.
 // The count needs an honest seat whose pages were down for a moment, and which has stopped trying.
 func TestSeatsThatStoppedAreCalledAgainBeforeAFaultIsBlamed(t *testing.T) {
+	t.Parallel()
 	c := newCrowd(t, 7, func(cfg *hall.Config) { cfg.Patience = 20 * time.Second })
 	back := c.hall.Now().Clock + 6*time.Second
 	c.mind = func(d kernel.Duty) conduct {
@@ -270,6 +278,7 @@ func TestSeatsThatStoppedAreCalledAgainBeforeAFaultIsBlamed(t *testing.T) {
 // A third say that they are slow, and commit one at a time, so that some seat always seems to be about to answer.
 // The count needs honest seats whose pages were down for a moment, and which have stopped trying.
 func TestLiarsWhoCommitOneByOneCannotPreventTheLastTry(t *testing.T) {
+	t.Parallel()
 	const validators, every = 100, 25 * time.Second
 	c := newCrowd(t, validators, noBench, func(cfg *hall.Config) { cfg.Patience = time.Minute })
 	back := c.hall.Now().Clock + 30*time.Second

@@ -46,6 +46,7 @@ audit: all
 // The event happens, and Yes is paid. Weeks later the feeds no longer list the reports.
 // At the deadline the watch must not take that silence for news, and have No paid as well.
 func TestAWatchPaysBothSidesOfAMarket(t *testing.T) {
+	t.Parallel()
 	happened := `{"happened":true,"when":` + insuredAt(insuredDay) + `}`
 	for name, later := range map[string]string{"control": happened, "the feeds roll over": "nothing"} {
 		t.Run(name, func(t *testing.T) {
@@ -71,6 +72,7 @@ func TestAWatchPaysBothSidesOfAMarket(t *testing.T) {
 
 // The first outcome closes the example market, whether a watch or a party asks, and whatever is reported later.
 func TestBothSidesOfTheExampleMarketArePaidByHand(t *testing.T) {
+	t.Parallel()
 	happened := `{"happened":true,"when":` + insuredAt(70*insuredDay) + `}`
 	for name, c := range map[string]struct {
 		first, later, winner string
@@ -101,6 +103,7 @@ func TestBothSidesOfTheExampleMarketArePaidByHand(t *testing.T) {
 }
 
 func TestAMatchWhoseResultIsChangedPaysOneSide(t *testing.T) {
+	t.Parallel()
 	n := newInsurance(t)
 	n.publishExample("match_market")
 	n.policy("match_market", "final", `{"sites":`+insuredSites+`,"match":"cup","home":"Orvik","away":"Kessa","pot":900}`)
@@ -113,6 +116,7 @@ func TestAMatchWhoseResultIsChangedPaysOneSide(t *testing.T) {
 
 // The tutorial's contract. A renewal empties its list of the inspections that it has paid for, so that cannot be what it goes by.
 func TestARenewalPaysForTheSameInspectionAgain(t *testing.T) {
+	t.Parallel()
 	for name, change := range map[string]record.Kind{"control": record.Amend, "renewed": record.Renew} {
 		t.Run(name, func(t *testing.T) {
 			n := newInsurance(t)
@@ -133,6 +137,7 @@ func TestARenewalPaysForTheSameInspectionAgain(t *testing.T) {
 
 // "pays: once pays once in the life of the contract, as a market or a bounty does."
 func TestABountyIsWonTwice(t *testing.T) {
+	t.Parallel()
 	n := newInsurance(t)
 	n.publishExample("bounty")
 	n.policy("bounty", "csv", `{"sites":`+insuredSites+`,"bounty":"csv-import","criteria":["It imports every sample file."],"reward":1000}`)
@@ -161,6 +166,7 @@ award: 'answer.hours > params.threshold ? params.payout : 0'
 
 // "An incident is judged by the terms in force when it began." That goes for too_early_if and not_before too.
 func TestAnAmendmentReachesBackward(t *testing.T) {
+	t.Parallel()
 	plain := strings.Replace(insuredOngoing, "too_early_if: answer.hours <= params.threshold\n", "", 1)
 	notBefore := strings.Replace(plain, "award:", `not_before: timestamp("2027-01-01T00:00:00Z") + params.notice`+"\naward:", 1)
 	for name, c := range map[string]struct{ source, change string }{
@@ -184,6 +190,7 @@ func TestAnAmendmentReachesBackward(t *testing.T) {
 
 // "More than three hours" reaches the tier of 180 minutes, whatever the higher tiers are.
 func TestABoundIsAwardedNothingOnAPolicyWithManyTiers(t *testing.T) {
+	t.Parallel()
 	for _, tiers := range []int{3, 4, 5, 6, 7, 8} {
 		t.Run(fmt.Sprint(tiers, " tiers"), func(t *testing.T) {
 			var list []string
@@ -209,6 +216,7 @@ func insuredClosure(began time.Duration, hours float64) string {
 
 // A cancellation ends "any renewal that was booked", and with it that renewal's params and its waiting period.
 func TestACancelledRenewalStillGoverns(t *testing.T) {
+	t.Parallel()
 	for name, booked := range map[string]string{
 		"control":    "",
 		"its params": `{"until":` + insuredAt(700*insuredDay) + `,"params":{"payout":90000}}`,
@@ -233,6 +241,7 @@ func TestACancelledRenewalStillGoverns(t *testing.T) {
 
 // An amendment with no date starts now, though the first version's cover, which was cancelled, would have begun later.
 func TestAnAmendmentFromNowOnStartsLater(t *testing.T) {
+	t.Parallel()
 	for name, first := range map[string]time.Duration{"control": 0, "first made for a later start": 90 * ledgerDay} {
 		t.Run(name, func(t *testing.T) {
 			l := ledgerPort(t, 20000, fmt.Sprintf(`,"cover":{"from":%q}`, ledgerAt(first)))
@@ -250,6 +259,7 @@ func TestAnAmendmentFromNowOnStartsLater(t *testing.T) {
 
 // What a later incident is paid under a raised limit is not taken from an earlier incident's lower one.
 func TestRaisingALimitTakesAnEarlierIncidentsPayment(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"control: no amendment", "control: claimed in order", "claimed late"} {
 		t.Run(name, func(t *testing.T) {
 			l := ledgerPort(t, 10000, "")
@@ -271,6 +281,7 @@ func TestRaisingALimitTakesAnEarlierIncidentsPayment(t *testing.T) {
 
 // The registers ignore case in addresses, so a claimant has many names for one inspection.
 func TestAnInspectionIsPaidOnceForEachSpelling(t *testing.T) {
+	t.Parallel()
 	l := newLedgerHall(t, 16)
 	l.must("payer", record.Publish, "", string(examples.Source("inspection_score")))
 	l.create("inspection_score", "p", `{"sites":`+ledgerSites+`,"premises":"mill","pass_mark":70,"bonus":400}`, "")
@@ -286,6 +297,7 @@ func TestAnInspectionIsPaidOnceForEachSpelling(t *testing.T) {
 
 // Once a booked renewal is cancelled, the period before it can be amended again, and still has its own state.
 func TestAnAmendmentTakesNothingFromACancelledRenewal(t *testing.T) {
+	t.Parallel()
 	l := ledgerPort(t, 5000, fmt.Sprintf(`,"cover":{"until":%q}`, ledgerAt(100*ledgerDay)))
 	l.skipTo(5 * ledgerDay)
 	l.claim("p", ledgerClosed(ledgerDay, 53))
@@ -312,6 +324,7 @@ pays: once
 
 // The count rules on "nothing reported", and writes the deadline's answer as the result. Settling must not find that too early.
 func TestADeadlinesAwardIsAcceptedAndNotPaid(t *testing.T) {
+	t.Parallel()
 	for name, more := range map[string]string{"control": "", "too_early_if": "too_early_if: '!answer.arrived'"} {
 		t.Run(name, func(t *testing.T) {
 			c := newCrowd(t, 40)
@@ -325,6 +338,7 @@ func TestADeadlinesAwardIsAcceptedAndNotPaid(t *testing.T) {
 }
 
 func TestARaisedLimitGivesEarlierIncidentsNoMore(t *testing.T) {
+	t.Parallel()
 	l := ledgerPort(t, 7000, "")
 	l.skipTo(20 * ledgerDay)
 	l.must("payer", record.Amend, "p", `{"params":{"cover":16000}}`)
@@ -340,6 +354,7 @@ func TestARaisedLimitGivesEarlierIncidentsNoMore(t *testing.T) {
 }
 
 func TestALimitThatWasLoweredAndPutBackKeepsItsOwnCount(t *testing.T) {
+	t.Parallel()
 	l := ledgerPort(t, 20000, "")
 	for i, limit := range []int{5000, 20000} {
 		l.skipTo(time.Duration(10+10*i) * ledgerDay)
@@ -353,6 +368,7 @@ func TestALimitThatWasLoweredAndPutBackKeepsItsOwnCount(t *testing.T) {
 }
 
 func TestAnAmendmentGivesNoCoverInAGapBeforeACancelledRenewal(t *testing.T) {
+	t.Parallel()
 	l := ledgerPort(t, 20000, "")
 	l.must("payer", record.Cancel, "p", "{}")
 	l.must("payer", record.Renew, "p", fmt.Sprintf(`{"from":%q,"until":%q}`, ledgerAt(100*ledgerDay), ledgerAt(200*ledgerDay)))
@@ -364,6 +380,7 @@ func TestAnAmendmentGivesNoCoverInAGapBeforeACancelledRenewal(t *testing.T) {
 
 // The first two limits were used up before the third was thought of.
 func TestARaisedLimitDoesNotReopenLimitsThatWereUsedUp(t *testing.T) {
+	t.Parallel()
 	l := ledgerPort(t, 4000, "")
 	for i, limit := range []int{5000, 50000} {
 		l.skipTo(time.Duration(10+10*i) * ledgerDay)
@@ -378,6 +395,7 @@ func TestARaisedLimitDoesNotReopenLimitsThatWereUsedUp(t *testing.T) {
 }
 
 func TestAPeriodHasSixteenLimitsAtMost(t *testing.T) {
+	t.Parallel()
 	l := ledgerPort(t, 1, fmt.Sprintf(`,"cover":{"until":%q}`, ledgerAt(100*ledgerDay)))
 	amend := func(params string) *accounts.Refusal {
 		return l.offer(l.sign("payer", record.Amend, "p", `{"params":`+params+`}`))
@@ -398,6 +416,7 @@ func TestAPeriodHasSixteenLimitsAtMost(t *testing.T) {
 // POLICIES.md: what later incidents were paid under a raised limit is not held against an earlier one. Here the
 // template takes for granted that no more than the limit has been paid, which is so on the earlier incident's own state.
 func TestARaisedLimitMakesAnEarlierIncidentsClaimFail(t *testing.T) {
+	t.Parallel()
 	l := newLedgerHall(t, 16)
 	l.must("payer", record.Publish, "", strings.Replace(ledgerByIncident, "math.greatest(params.cover - state.paid_so_far, 0)", "params.cover - state.paid_so_far", 1))
 	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":2000}`, "")
@@ -416,6 +435,7 @@ func TestARaisedLimitMakesAnEarlierIncidentsClaimFail(t *testing.T) {
 
 // "The first resolution stands", though the market's cover is renewed and the reports change.
 func TestARenewalReopensAMarket(t *testing.T) {
+	t.Parallel()
 	happened := `{"happened":true,"when":` + insuredAt(70*insuredDay) + `}`
 	for winner, reports := range map[string][2]string{"no": {"nothing", happened}, "yes": {happened, "nothing"}} {
 		t.Run(winner, func(t *testing.T) {
@@ -442,6 +462,7 @@ var ledgerDeductible = strings.NewReplacer(
 
 // The first so much of a period's losses is not paid. Claiming a later closure first must neither avoid that, nor have it borne twice.
 func TestALoweredDeductibleReachesBackward(t *testing.T) {
+	t.Parallel()
 	for _, change := range []string{`{"deductible":0}`, `{"deductible":2000}`, `{"cover":99000}`} {
 		for _, days := range [][]time.Duration{{1, 5, 20}, {20, 1, 5}, {5, 20, 1}} {
 			l := newLedgerHall(t, 4)
@@ -484,6 +505,7 @@ func TestARaisedDeductibleMakesTheOrderOfClaimsMatter(t *testing.T) {
 
 // A policy that pays once keeps its state through a renewal, so a renewal must not sell a cover that the state would never pay.
 func TestARenewalOfAPolicyThatPaysOnceIsHeldToItsOldCover(t *testing.T) {
+	t.Parallel()
 	l := newLedgerHall(t, 4)
 	l.must("payer", record.Publish, "", `
 name: single

@@ -30,6 +30,7 @@ func newCheats(t *testing.T, risk string) *crowd {
 
 // A claimant asks again and again, hoping for a draw that suits it. The sources never change.
 func TestAClaimantAsksAgainUntilAFalseAwardIsPaid(t *testing.T) {
+	t.Parallel()
 	c := newCheats(t, "1e-3")
 	for len(c.asked) < 50_000 && c.count(paid) == 0 {
 		clear(c.ended)
@@ -50,6 +51,7 @@ func TestAClaimantAsksAgainUntilAFalseAwardIsPaid(t *testing.T) {
 
 // One question alone has three fresh draws that can pay, which must share the risk.
 func TestOneQuestionIsGivenItsRiskThreeTimes(t *testing.T) {
+	t.Parallel()
 	c := newCrowd(t, 400)
 	c.agreeOn(`{"hours": 12}`)
 	id := c.accept()
@@ -70,6 +72,7 @@ func TestOneQuestionIsGivenItsRiskThreeTimes(t *testing.T) {
 
 // A claimant asks on another policy until the draw suits it. Only then does it ask on its own, which joins that hearing.
 func TestAClaimantShopsForADrawOnAnotherPolicy(t *testing.T) {
+	t.Parallel()
 	c := newCrowd(t, 400)
 	c.unverified = true
 	c.insure("risky", fmt.Sprintf(template, "risky", "", "", everyTime+"max_age: 1m\nrisk: 1e-2"), `{"threshold": 48}`)

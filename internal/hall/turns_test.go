@@ -41,6 +41,7 @@ func ledgerOutage(l *ledgerHall, meanwhile func()) {
 // Room for a hearing is freed in the middle of a block, and that block's new questions take it. Those
 // that are parked get only what is left when the next begins. All settings are the defaults, and nobody lies.
 func TestNewQuestionsTakeAllTheRoomFromParkedOnes(t *testing.T) {
+	t.Parallel()
 	const patience = 20 * time.Second
 	for name, perBlock := range map[string]int{"control": 50, "600 questions a second": 300} {
 		t.Run(name, func(t *testing.T) {
@@ -87,6 +88,7 @@ func TestNewQuestionsTakeAllTheRoomFromParkedOnes(t *testing.T) {
 
 // The hearings of a quarantined contract are brought back and parked again every five seconds, ahead of the queue.
 func TestAQuarantineKeepsOtherQuestionsParked(t *testing.T) {
+	t.Parallel()
 	for name, held := range map[string]int{"control": 20, "400 questions in quarantine": 400} {
 		t.Run(name, func(t *testing.T) {
 			l := newLedgerHall(t, 4)
@@ -111,6 +113,7 @@ func TestAQuarantineKeepsOtherQuestionsParked(t *testing.T) {
 
 // While the middle validator has any queue to speak of, new questions are heard and parked ones are not.
 func TestAShortQueueAtTheModelsKeepsAQuestionParked(t *testing.T) {
+	t.Parallel()
 	for name, backlog := range map[string]time.Duration{"control": 0, "a queue of half a second": 500 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
 			l := newLedgerHall(t, 16)
@@ -140,6 +143,7 @@ func TestAShortQueueAtTheModelsKeepsAQuestionParked(t *testing.T) {
 
 // All applications' parked hearings are tried again from one line, at one pace, and an application may park any number.
 func TestOneApplicationsDeadSitesHoldUpAnothersQuestion(t *testing.T) {
+	t.Parallel()
 	const patience = time.Minute
 	for name, perBlock := range map[string]int{"control": 1, "20,000 questions on dead sites": 50} {
 		t.Run(name, func(t *testing.T) {
@@ -298,6 +302,7 @@ func TestAPayerKeepsItsHolderOutByFillingTheHoldersLine(t *testing.T) {
 
 // A payer keeps its own line long, with questions on sites that hang. A check has little patience, and would be refused for that.
 func TestAPayersOwnQuestionsDoNotBlindItsWatches(t *testing.T) {
+	t.Parallel()
 	l := newLedgerHall(t, 4, func(cfg *hall.Config) { cfg.Steering.MostLive = 5 })
 	l.create("dated", "watched", `{"threshold":48}`, `,"watch":{"every":"1m"}`)
 	l.mind = func(d kernel.Duty) conduct {

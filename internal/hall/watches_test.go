@@ -17,6 +17,7 @@ import (
 
 // The example says: "A watch names none, and so asks about the latest closure."
 func TestTheExamplePortReportsCannotBeWatched(t *testing.T) {
+	t.Parallel()
 	n := newInsurance(t)
 	n.publishExample("port_reports")
 	n.policy("port_reports", "p", `{"feeds":`+insuredSites+`,"articles":["/news/*"],"port":"Kessa","payout":5000}`)
@@ -25,6 +26,7 @@ func TestTheExamplePortReportsCannotBeWatched(t *testing.T) {
 
 // The pages count the hours of a closure as they pass, and it ends at 50. Every validator agrees at every check.
 func TestAWatchMissesAClosureThatEndsJustOverTheThreshold(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ firstSeen, last int }{"control": {46, 51}, "ends at 50 hours": {46, 50}, "seen from its first hour": {1, 50}} {
 		t.Run(name, func(t *testing.T) {
 			n := newInsurance(t)
@@ -44,6 +46,7 @@ func TestAWatchMissesAClosureThatEndsJustOverTheThreshold(t *testing.T) {
 
 // A delay is announced before the flight is due to leave. The finding is worth nothing until then.
 func TestAWatchMissesADelayThatWasAnnouncedAhead(t *testing.T) {
+	t.Parallel()
 	for name, announced := range map[string]time.Duration{"control": time.Hour, "announced ahead": -2 * time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			n := newInsurance(t)
@@ -63,6 +66,7 @@ func TestAWatchMissesADelayThatWasAnnouncedAhead(t *testing.T) {
 
 // The sites are out of step for the seconds in which the watch's claim is heard, and then agree again.
 func TestAWatchGivesUpAfterAnInconclusiveClaim(t *testing.T) {
+	t.Parallel()
 	for name, meanwhile := range map[string]string{"control": insuredClosure(insuredDay, 60), "the sources conflict": `{"inconclusive":"sources_conflict"}`} {
 		t.Run(name, func(t *testing.T) {
 			n := newInsurance(t)
@@ -100,6 +104,7 @@ audit: all
 // "All of your policies on one subject share one check, however their thresholds differ."
 // So the check must not be resolved under the terms of whichever policy has the first id.
 func TestOnePolicysTermsBlindAWatchForTheOthers(t *testing.T) {
+	t.Parallel()
 	t.Run("too_early_if", func(t *testing.T) {
 		for name, other := range map[string]string{"control": "z-5000", "the other is first": "a-5000"} {
 			t.Run(name, func(t *testing.T) {
@@ -142,6 +147,7 @@ func TestOnePolicysTermsBlindAWatchForTheOthers(t *testing.T) {
 // A closure cannot reach 48 hours until two days after it begins. A watch that stopped with the cover would miss every
 // one that begins in its last two days, and an owner who saw one begin would have only to cancel.
 func TestAWatchMissesACoveredClosureWhenTheCoverEnds(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		until  time.Duration
 		cancel bool
@@ -166,6 +172,7 @@ func TestAWatchMissesACoveredClosureWhenTheCoverEnds(t *testing.T) {
 
 // The book takes longer than one check to go through, so a pass that started again at each would never reach the last policy.
 func TestAWatchNeverReachesTheEndOfALargeBook(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"control", "one policy is quarantined", "a policy is sold every five seconds"} {
 		t.Run(name, func(t *testing.T) {
 			n := newInsurance(t)
@@ -203,6 +210,7 @@ func TestAWatchNeverReachesTheEndOfALargeBook(t *testing.T) {
 
 // A watch's claim has a hearing of its own. That finds less than the watch did, and than all its later checks do.
 func TestAWatchNeverClaimsAgainAfterAPassingMistake(t *testing.T) {
+	t.Parallel()
 	for _, when := range []string{"control", "while the claim is heard", "while the payer's appeal is heard"} {
 		t.Run(when, func(t *testing.T) {
 			l := ledgerPort(t, 20000, `,"watch":{"every":"1m"}`)
@@ -236,6 +244,7 @@ func TestAWatchNeverClaimsAgainAfterAPassingMistake(t *testing.T) {
 
 // Without `incident`, terms go by when the question is asked. So a change to a policy changes what the watch's finding would pay it.
 func TestAWatchDoesNotNoticeThatAPolicyHasChanged(t *testing.T) {
+	t.Parallel()
 	for _, order := range []string{"control", "amended after the finding"} {
 		t.Run(order, func(t *testing.T) {
 			l := newLedgerHall(t, 16)
@@ -260,6 +269,7 @@ func TestAWatchDoesNotNoticeThatAPolicyHasChanged(t *testing.T) {
 
 // Only its owner can end a watch, and one that has been dropped can sign nothing.
 func TestDroppedApplicationsKeepAllTheRoomForWatches(t *testing.T) {
+	t.Parallel()
 	for name, hogs := range map[string]int{"control": 3, "four were dropped": 4} {
 		t.Run(name, func(t *testing.T) {
 			l := newLedgerHall(t, 4)
@@ -308,6 +318,7 @@ func watchedDelivery(t *testing.T) *insurance {
 }
 
 func TestAWatchClaimsADeadlinesAwardUnlessAReportHadSettledIt(t *testing.T) {
+	t.Parallel()
 	for report, want := range map[string]int64{"nothing": 1000, `{"status":"shipped"}`: 1000, `{"status":"delivered"}`: 0} {
 		t.Run(report, func(t *testing.T) {
 			n := watchedDelivery(t)
@@ -323,6 +334,7 @@ func TestAWatchClaimsADeadlinesAwardUnlessAReportHadSettledIt(t *testing.T) {
 
 // The pages are wrong while the first claim is heard, and then are silent again.
 func TestAWatchNeverClaimsADeadlinesAwardAgain(t *testing.T) {
+	t.Parallel()
 	n := watchedDelivery(t)
 	n.skipTo(80 * insuredDay)
 	n.mind = func(d kernel.Duty) conduct {
@@ -338,6 +350,7 @@ func TestAWatchNeverClaimsADeadlinesAwardAgain(t *testing.T) {
 
 // The watch has found that the event happened, and the reports have since vanished. A claim could only close a market on "no".
 func TestAWatchClosesAMarketAgainstItsOwnFinding(t *testing.T) {
+	t.Parallel()
 	n := newInsurance(t)
 	n.publishExample("event_market")
 	n.policy("event_market", "first", insuredMarket("2027-03-31"), insuredWatch)
@@ -354,6 +367,7 @@ func TestAWatchClosesAMarketAgainstItsOwnFinding(t *testing.T) {
 
 // The later part begins a day after the cover has ended, and grows for two months.
 func TestAWatchStaysWithALaterPartThatBeganAfterItsCover(t *testing.T) {
+	t.Parallel()
 	l := newLedgerHall(t, 16)
 	l.must("payer", record.Publish, "", ledgerByIncident)
 	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":1000000}`, fmt.Sprintf(`,%s,"cover":{"until":%q}`, insuredWatch, ledgerAt(2*ledgerDay)))

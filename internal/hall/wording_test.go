@@ -13,6 +13,7 @@ import (
 // The brief's promise 4. Honest answers lie from 30 to 31 hours. Liars refuse the first text, and of the next seven vote
 // only for one whose number is far out. A vote on texts does not look at numbers, and whoever's text passes takes the lead.
 func TestAnAnswerThatFewHonestSeatsAgreeWithLeadsByItsText(t *testing.T) {
+	t.Parallel()
 	c := newCrowd(t, 400, noBench)
 	hours := func(v record.Validator) float64 {
 		switch {
@@ -72,6 +73,7 @@ func TestAnAnswerThatFewHonestSeatsAgreeWithLeadsByItsText(t *testing.T) {
 // Promise 7. Every honest validator gives the same hours and the same cause, and a beginning of 50 s or 52 s, which are equivalent.
 // Liars give 51 s, which is the median, and a false cause. Texts with the leader's beginning are offered first, so all 21 are theirs.
 func TestLiarsFillEveryOfferOfTextsAndVoidAClearClaim(t *testing.T) {
+	t.Parallel()
 	for name, spread := range map[string]time.Duration{"control, with one beginning": 0, "two beginnings": time.Second} {
 		t.Run(name, func(t *testing.T) {
 			c := newCrowd(t, 400)
