@@ -35,7 +35,9 @@ var ErrUndetermined = errors.New("the question is undetermined")
 
 // Config says whom to talk to, as whom, and what to believe.
 type Config struct {
-	Nodes []string // base URLs
+	// Nodes are base URLs, each of another validator. Give four or more: with one or
+	// two, over a third of them is one, so what has no proof is a single node's word.
+	Nodes []string
 
 	// Writes, and reads of what is private, need App and Key, or else a Token.
 	// The client signs with either, and sends neither to any node.
@@ -80,12 +82,9 @@ func New(cfg Config) (*Client, error) {
 	if len(cfg.Nodes) == 0 {
 		return nil, errors.New("client: name at least one node")
 	}
-	nodes := make([]string, len(cfg.Nodes))
-	for i, node := range cfg.Nodes {
-		if u, err := url.Parse(node); err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
-			return nil, fmt.Errorf("client: node %q is not a URL like http://127.0.0.1:7400", node)
-		}
-		nodes[i] = strings.TrimRight(node, "/")
+	nodes, err := distinctNodes(cfg.Nodes)
+	if err != nil {
+		return nil, err
 	}
 	validators := map[string]int{}
 	for node, number := range cfg.Validators {
@@ -102,7 +101,6 @@ func New(cfg Config) (*Client, error) {
 		}
 	}
 
-	var err error
 	if cfg.Key == nil && cfg.Token != "" {
 		named := cfg.App
 		if cfg.App, cfg.Key, err = record.ParseToken(cfg.Token); err != nil {
@@ -129,6 +127,24 @@ func New(cfg Config) (*Client, error) {
 		}
 	}
 	return c, nil
+}
+
+// distinctNodes refuses a node that is named twice, since it would be two witnesses. To drop it would renumber the rest.
+func distinctNodes(urls []string) (nodes []string, _ error) {
+	usualPorts, seen := map[string]string{"http": "80", "https": "443"}, map[[3]string]bool{}
+	for _, node := range urls {
+		node = strings.TrimRight(node, "/")
+		u, err := url.Parse(node)
+		if err != nil || u.Host == "" || usualPorts[u.Scheme] == "" {
+			return nil, fmt.Errorf("client: node %q is not a URL like http://127.0.0.1:7400", node)
+		}
+		place := [3]string{strings.ToLower(u.Hostname()), cmp.Or(u.Port(), usualPorts[u.Scheme]), u.Path}
+		if seen[place] {
+			return nil, fmt.Errorf("client: node %q is named twice", node)
+		}
+		nodes, seen[place] = append(nodes, node), true
+	}
+	return nodes, nil
 }
 
 // From returns a client that tries the given node first. It shares everything

@@ -128,6 +128,12 @@ func perform(ctx context.Context, c *client.Client, call, id string, row client.
 	switch call {
 	case "get":
 		return status(c.Get(ctx, id))
+	case "windows":
+		q, err := c.Get(ctx, id)
+		if err != nil || q.Windows == nil {
+			return nil, err
+		}
+		return []string{q.Key, q.AppealableUntil.Format(time.TimeOnly), q.Windows.Payer.Until.Format(time.TimeOnly), q.Windows.Claimant.Until.Format(time.TimeOnly)}, nil
 	case "wait":
 		return status(c.Wait(ctx, id, client.UntilFinal))
 	case "wait until accepted":

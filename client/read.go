@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -9,9 +10,9 @@ import (
 )
 
 // Get returns a question as it stands, whatever its status. Over a third of the nodes
-// agree on an open question's status, contract and answer, so no liar can turn those back.
+// agree on an open question, so no liar can turn it back or put off its deadlines for appeals.
 func (c *Client) Get(ctx context.Context, id string) (*Question, error) {
-	return c.read(id, Now, 0).anywhere(ctx, c)
+	return c.witnessed(ctx, c.read(id, Now, 0))
 }
 
 // GetAt makes a single read at one node, which may wait up to timeout.
@@ -28,7 +29,7 @@ func (c *Client) Wait(ctx context.Context, id string, until Until) (*Question, e
 	k := c.read(id, until, c.cfg.Patience)
 	k.done = func(q *Question) bool { return q.Reached(until) }
 	k.patient = true
-	q, err := k.anywhere(ctx, c)
+	q, err := c.witnessed(ctx, k)
 	if err == nil && q.Status == Undetermined {
 		err = fmt.Errorf("%w: %s", ErrUndetermined, q.Reason)
 	}
@@ -48,13 +49,53 @@ func (c *Client) read(id string, until Until, timeout time.Duration) *call[Quest
 		}
 		return c.believe(q, id)
 	}
-	k.word = func(q *Question) string {
-		if q.Status.Ended() {
-			return ""
-		}
-		return string(marshal([]any{q.Status, q.Contract, q.Owner, q.Request, q.Disputed, q.Answer, q.Award}))
-	}
 	return k
+}
+
+// witnessed makes a read that takes witnesses while the question is open. Its deadlines drift from block to
+// block, so they need agree only to the minute. The earliest is given, since it is safe to appeal by that.
+func (c *Client) witnessed(ctx context.Context, k *call[Question]) (*Question, error) {
+	earliest := map[string]*Question{} // by word
+	k.word = unproved
+	k.heed = func(_ int, q *Question) {
+		word := unproved(q)
+		merged, deadlines := q.withDeadlines()
+		_, others := cmp.Or(earliest[word], q).withDeadlines()
+		for i := range min(len(deadlines), len(others)) {
+			if others[i].Before(*deadlines[i]) {
+				*deadlines[i] = *others[i]
+			}
+		}
+		earliest[word] = merged
+	}
+	q, err := k.anywhere(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	return earliest[unproved(q)], nil
+}
+
+// unproved is all of an open question but how its hearing is getting on, which changes too fast to be agreed.
+func unproved(q *Question) string {
+	if q.Status.Ended() {
+		return ""
+	}
+	steady, deadlines := q.withDeadlines()
+	steady.Rounds, steady.Tokens, steady.Parked, steady.WaitsBehind = 0, Tokens{}, nil, nil
+	for _, deadline := range deadlines {
+		*deadline = deadline.Truncate(time.Minute)
+	}
+	return inFull(steady)
+}
+
+// withDeadlines returns a copy of q, and where that has its deadlines for appeals.
+func (q Question) withDeadlines() (*Question, []*time.Time) {
+	deadlines := []*time.Time{&q.AppealableUntil}
+	if q.Windows != nil {
+		q.Windows = new(*q.Windows)
+		deadlines = append(deadlines, &q.Windows.Payer.Until, &q.Windows.Claimant.Until)
+	}
+	return &q, deadlines
 }
 
 // believe checks that q is about the question that was meant, and is proved if

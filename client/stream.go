@@ -126,14 +126,15 @@ func placeOf(id string) []uint64 {
 // A follower reads events from one node after another.
 type follower struct {
 	*Client
-	after   string    // where it began, its last result, or its last notice that had enough witnesses
-	notices witnesses // the events since then, which each node sends again
+	after   string           // where it began, its last result, or its last notice that had enough witnesses
+	notices witnesses        // the events since then, which each node sends again
+	firsts  map[int][]string // each node's first few of those, which no junk from the others can crowd out
 	query   url.Values
 	check   func(e *Event, previous uint64) error
 }
 
 func (c *Client) follow(ctx context.Context, after string, query url.Values, check func(*Event, uint64) error, yield func(Event, error) bool) {
-	f := follower{c, after, witnesses{}, query, check}
+	f := follower{c, after, witnesses{}, map[int][]string{}, query, check}
 	nodes, refused := tour{doubts: c.doubts, first: c.first}, witnesses{}
 	var last error
 	for hasty := 0; ctx.Err() == nil; hasty++ {
@@ -210,14 +211,24 @@ func (f *follower) visit(ctx context.Context, node int, take func(e Event, isNew
 // advance moves the cursor if an event is proved, or has enough witnesses. A false
 // id must not, or it would blind the client at every node. It reports whether the event is new.
 func (f *follower) advance(e *Event, node int) (isNew bool) {
-	if e.Seq != 0 || len(f.notices) == maxNotices {
+	if e.Seq != 0 {
 		clear(f.notices)
+	} else if len(f.notices) == maxNotices {
+		clear(f.notices)
+		for sender, names := range f.firsts {
+			for _, name := range names {
+				f.notices.add(name, sender)
+			}
+		}
 	}
 	name := fmt.Sprintf("%.64s %.32s %.32s", e.ID, e.Type, e.Question.ID)
 	isNew = f.notices[name] == nil
 	if f.notices.add(name, node) >= f.toBelieve() || e.Seq != 0 {
 		f.after = e.ID
 		delete(f.notices, name)
+		clear(f.firsts)
+	} else if len(f.firsts[node]) < maxNotices/2/len(f.cfg.Nodes) {
+		f.firsts[node] = append(f.firsts[node], name)
 	}
 	return isNew
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -83,7 +84,13 @@ func (c *Client) toRefuse(status int) int {
 func answered[T any](*T) string { return "answered" }
 
 // inFull has witnesses agree on the whole of a reply.
-func inFull[T any](reply *T) string { return string(marshal(reply)) }
+func inFull[T any](reply *T) string {
+	data, err := json.Marshal(reply)
+	if err != nil { // Some times can be read and not written. No honest node sends one, so none bears this out.
+		return err.Error()
+	}
+	return string(data)
+}
 
 // doubts holds, for each node, the Unix time until which it is asked last. That
 // follows a false proof, or a refusal of something that another node then

@@ -19,6 +19,7 @@ from standardwebhooks.webhooks import Webhook
 from test_vectors import VECTORS
 
 from tallyhall import BadProofError, ForkError, GaveUpError, RefusedError, Row, Tallyhall, UndeterminedError
+from tallyhall.nodes import Nodes
 from tallyhall.signing import Kind, Request, hash_of
 from tallyhall.verifier import SUITE
 
@@ -190,8 +191,14 @@ def status(reply: Any) -> list[str]:
     return [question.status, question.contract]
 
 
+def windows(question: Any) -> list[str]:
+    sides = question.reported.get("windows", {}).values()
+    return [question.key, *(window.get("appealable_until", "")[11:19] for window in (question.reported, *sides))]
+
+
 CALLS: dict[str, Callable[[Tallyhall], list[Any]]] = {
     "get": lambda hall: status(hall.get(FINAL["id"])),
+    "windows": lambda hall: windows(hall.get(FINAL["id"])),
     "wait": lambda hall: status(hall.wait(FINAL["id"])),
     "wait until accepted": lambda hall: status(hall.wait(FINAL["id"], "accepted")),
     "ask": lambda hall: status(hall.ask(**vars(ROW))),
@@ -258,3 +265,26 @@ def test_a_proved_receipt_outlasts_the_signature_that_it_was_given_for(monkeypat
         return httpx.Response(401) if 1 <= asked <= 5 else scripted(LIES["replies"]["taken"], request)
 
     assert status(client(reply, 4, patience=60, timeout=600).ask(**vars(ROW))) == ["pending", "kessa"]
+
+
+def test_junk_notices_cannot_starve_events(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("tallyhall.stream.backoff", lambda failures: 0)
+    monkeypatch.setattr("tallyhall.stream.MAX_NOTICES", 1000)
+    notice, turns = LIES["replies"]["a notice from far ahead"]["events"][0], count(1)
+
+    def reply(request: httpx.Request) -> httpx.Response:
+        turn = next(turns)
+        if turn > 100:
+            pytest.fail("every node has had its turn")
+        events = [notice | {"id": "0-1-0"} if request.url.params["after"] == "0" else {"question": FINAL}]
+        if turn % 3 == 0:
+            events = [notice | {"id": f"0-{turn}-{i}"} for i in range(100)]
+        return httpx.Response(200, text="".join(f"data: {json.dumps(event)}\n\n" for event in events))
+
+    assert ids(client(reply, 100, patience=60).events())[-1] == "9"
+
+
+def test_a_node_that_is_named_twice_is_not_two_witnesses() -> None:
+    urls = ["https://liar.example", "https://liar.example/", "https://LIAR.example:443"]
+    with httpx.Client() as http:
+        assert Nodes(urls, 3, http).urls == urls[:1]

@@ -15,9 +15,35 @@ const maxBatchBytes = 1 << 20;
 export type RowResult =
   { row: number; question: Acknowledged; error?: undefined } | { row: number; question?: undefined; error: Error };
 
-/** What witnesses must agree on, so that no liar can turn a question back or move it to another contract. */
-const unproved = (q: Question) =>
-  hasEnded(q) ? undefined : inFull([q.status, q.contract, q.owner, q.request, q.disputed, q.answer, q.award]);
+/** These change too fast for nodes to agree on them. */
+const progress = ["rounds", "tokens", "parked", "waits_behind"];
+
+/** Whatever in an open question can have a deadline for appeals. */
+const windowsOf = (q: Open) => [q, q.windows?.payer, q.windows?.claimant];
+
+/**
+ * Returns the word for one read: all of an open question but how its hearing is getting on. Its deadlines drift from
+ * block to block, so they need agree only to the minute. Each reply is given the earliest so far, which is safe to appeal by.
+ */
+function unproved(): (q: Question) => string | undefined {
+  const earliest = new Map<string, Open>();
+  return (q) => {
+    if (hasEnded(q)) return undefined;
+    const steady = structuredClone(q);
+    for (const w of windowsOf(steady)) if (w?.appealable_until) w.appealable_until = minuteOf(w.appealable_until);
+    const word = inFull(Object.entries(steady).filter(([name]) => !progress.includes(name)));
+    const others = windowsOf(earliest.get(word) ?? q);
+    for (const [i, w] of windowsOf(q).entries()) {
+      const other = others[i]?.appealable_until;
+      if (other && w?.appealable_until && Date.parse(other) < Date.parse(w.appealable_until))
+        w.appealable_until = other;
+    }
+    earliest.set(word, q);
+    return word;
+  };
+}
+
+const minuteOf = (time: string) => String(Math.floor(Date.parse(time) / 60_000));
 
 /** Knows several nodes, and relies on none of them. Every write is safe to repeat. */
 export class Tallyhall extends Office {
@@ -153,12 +179,12 @@ export class Tallyhall extends Office {
     return send(reason ? this.#session.author.salt(draft) : undefined).catch((error) => send(firstSalt(error)));
   }
 
-  /** Returns a question as it stands. Over a third of the nodes agree on an open one's status, contract and answer. */
+  /** Returns a question as it stands. Over a third of the nodes agree on an open one, and none can put off its deadlines. */
   get(id: string, options?: CallOptions): Promise<Question> {
     const call = {
       ...this.#session.reading(`/v1/questions/${part(id)}`),
       believe: (q: Reported) => this.#believe(q, id),
-      word: unproved,
+      word: unproved(),
     };
     return this.#session.nodes.anywhere(call, this.#session.signal(options));
   }
@@ -172,7 +198,7 @@ export class Tallyhall extends Office {
       ...this.#session.reading(`/v1/questions/${part(id)}?wait=${until}&timeout=${hold}ms`),
       hold,
       patient: true,
-      word: unproved,
+      word: unproved(),
       believe: (reported) => {
         const q = this.#believe(reported, id);
         const early =

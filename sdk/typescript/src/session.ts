@@ -6,7 +6,7 @@ import type { CallOptions, Receipt } from "./types.js";
 import { Verifier } from "./verifier.js";
 
 export interface Config {
-  /** Base URLs. Give several, so that no one node is relied on. */
+  /** Base URLs. Give four or more: with one or two, what has no proof is a single node's word. */
   nodes: string[];
   /** The network's id and public key, in hexadecimal, from its founders. */
   network: string;

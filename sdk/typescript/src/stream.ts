@@ -49,6 +49,8 @@ export async function* events(session: Session, options: EventOptions): AsyncGen
 class Cursor {
   /** The events since `after`, which each node sends again. */
   #notices: Witnesses;
+  /** Each node's first few of those, which no junk from the others can crowd out. */
+  readonly #firsts = new Map<string, string[]>();
 
   constructor(
     public after: string,
@@ -59,12 +61,21 @@ class Cursor {
 
   /** Moves on if an event is proved, or has enough witnesses. Returns whether it is new. */
   advance({ id, type, question }: Event, node: string): boolean {
-    if (hasEnded(question) || this.#notices.reports === maxNotices) this.#notices = new Witnesses(this.among);
+    if (hasEnded(question)) this.#firsts.clear();
+    if (hasEnded(question) || this.#notices.reports === maxNotices) {
+      this.#notices = new Witnesses(this.among);
+      for (const [sender, names] of this.#firsts) for (const name of names) this.#notices.report(name, sender);
+    }
+    const firsts = this.#firsts.get(node) ?? [];
     const name = `${id} ${type} ${question.id}`.slice(0, 128);
     const isNew = !this.#notices.has(name);
     if (enough(this.#notices.report(hasEnded(question) ? undefined : name, node))) {
       this.after = id;
       this.#notices.forget(name);
+      this.#firsts.clear();
+    } else if (firsts.length < maxNotices / 2 / this.among) {
+      firsts.push(name);
+      this.#firsts.set(node, firsts);
     }
     return isNew;
   }

@@ -159,6 +159,11 @@ export class Verifier {
     if (!receipt || !request || !(taken instanceof Uint8Array) || hex.encode(taken) !== digest(request)) {
       throw new BadProofError("the receipt is for another request");
     }
+    const spelledOut = request.kind === "ask" || request.kind === "appeal";
+    const described = spelledOut ? (receipt as Request) : { ...request, kind: receipt.kind, app: receipt.app };
+    if (receipt.request !== hex.encode(taken) || digest(described as Request) !== receipt.request) {
+      throw new BadProofError("the receipt is not what the network sealed");
+    }
     return { ...receipt, template: bound?.[0], terms: bound && hex.encode(bound[1]) };
   }
 

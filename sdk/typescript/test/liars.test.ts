@@ -2,7 +2,8 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test, type TestContext } from "node:test";
 import { Tallyhall } from "../src/client.js";
-import { RefusedError } from "../src/errors.js";
+import { BadProofError, RefusedError } from "../src/errors.js";
+import type { Open } from "../src/types.js";
 
 const vectors = JSON.parse(readFileSync(new URL("../../../../docs/vectors.json", import.meta.url), "utf8"));
 const [undetermined, final] = vectors.results.map((result: { question: unknown }) => result.question);
@@ -129,6 +130,10 @@ const status = (q?: { status: string; contract: string }) => [q?.status, q?.cont
 const soon = () => ({ signal: AbortSignal.timeout(60_000) });
 const calls: Record<string, (hall: Tallyhall) => Promise<unknown[]>> = {
   get: async (hall) => status(await hall.get(final.id)),
+  windows: async (hall) => {
+    const q = (await hall.get(final.id)) as Open;
+    return [q.key, ...[q, q.windows?.payer, q.windows?.claimant].map((w) => w?.appealable_until?.slice(11, 19))];
+  },
   wait: async (hall) => status(await hall.wait(final.id, "final")),
   "wait until accepted": async (hall) => status(await hall.wait(final.id, "accepted")),
   ask: async (hall) => status(await hall.ask(row)),
@@ -190,4 +195,31 @@ test("a proved receipt outlasts the signature that it was given for", async (t) 
     return seconds() < 130 ? new Response(null, { status: 503 }) : (refused++, new Response(null, { status: 401 }));
   });
   await assert.doesNotReject(hall.ask(row, { signal: new AbortController().signal }));
+});
+
+test("junk notices cannot starve events", async (t) => {
+  hurry(t);
+  const notice = (id: string) => ({ id, question: { status: "pending" } });
+  const stop = new AbortController();
+  let turns = 0;
+  const reply = (url: URL) => {
+    if (++turns > 100) stop.abort();
+    if (turns % 3 === 0) return events(...Array.from({ length: 10_000 }, (_, i) => notice(`0-${turns}-${i}`)));
+    return events(url.searchParams.get("after") === "0" ? notice("0-1-0") : { question: final });
+  };
+  await assert.doesNotReject(ids(client(100, reply, 1e8).events({ signal: stop.signal })));
+});
+
+test("a receipt that a node has altered beside its proof is refused", async () => {
+  for (const lie of [{ request: "00".repeat(32) }, { subject: "other" }, { body: "{ }" }, { app: "rival" }]) {
+    let asked = 0;
+    const { body } = lies.replies.taken;
+    const hall = client(
+      4,
+      () => Response.json(++asked === 2 ? { ...body, receipt: { ...body.receipt, ...lie } } : body),
+      60_000,
+    );
+    assert.deepEqual((await hall.ask(row)).receipt, body.receipt);
+    assert.throws(() => hall.verifier.receipt({ ...body.receipt, ...lie }), BadProofError);
+  }
 });

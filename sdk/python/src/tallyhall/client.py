@@ -1,7 +1,9 @@
 """The client."""
 
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from copy import deepcopy
+from datetime import datetime
 from typing import Any, Literal, Self, Unpack, cast, overload
 from uuid import uuid4
 
@@ -19,12 +21,15 @@ from .signing import Kind, Signer, compact, text_hash
 from .stream import events, follow
 from .verifier import Verifier
 
+DEADLINE = "appealable_until"
+PROGRESS = ("rounds", "tokens", "parked", "waits_behind")  # These change too fast for nodes to agree on them.
+
 
 class Tallyhall(Policies, Office):
     """Knows several nodes, and relies on none of them. Every write is safe to repeat. Threads may share it.
 
     Args:
-        nodes: Base URLs. Give several, so that no one node is relied on.
+        nodes: Base URLs. Give four or more: with one or two, what has no proof is a single node's word.
         network, public_key: The network's id and public key, in hexadecimal, from its founders.
         token, app, key: Writes and private reads need a token, or else an application and its key. Neither is sent.
         validators: The number of the validator at each URL where there is to be a webhook, from its operator or the founders.
@@ -126,8 +131,8 @@ class Tallyhall(Policies, Office):
             return send(asking.first_salt(refusal))
 
     def get(self, id: str) -> Question:
-        """Returns a question as it stands. Over a third of the nodes agree on an open one's status, contract and answer."""
-        return self._session.read(f"/v1/questions/{part(id)}", lambda reply: self._believe(reply, id), _unproved)
+        """Returns a question as it stands. Over a third of the nodes agree on an open one, and none can put off its deadlines."""
+        return self._session.read(f"/v1/questions/{part(id)}", lambda reply: self._believe(reply, id), _unproved())
 
     @overload
     def wait(self, id: str, until: Literal["final"] = "final", *, timeout: float | None = None) -> Final: ...
@@ -143,7 +148,7 @@ class Tallyhall(Policies, Office):
             early = isinstance(q, Open) and (q.status == "pending" or until == "final" or (until == "heard" and q.disputed))
             return None if early else q
 
-        call = Call("GET", path, believe, lambda: session.credentials(path), hold=hold, patient=True, word=_unproved)
+        call = Call("GET", path, believe, lambda: session.credentials(path), hold=hold, patient=True, word=_unproved())
         question = session.nodes.anywhere(call, session.deadline(timeout))
         if isinstance(question, Undetermined):
             raise UndeterminedError(question)
@@ -214,8 +219,38 @@ class Tallyhall(Policies, Office):
         return question
 
 
-def _unproved(q: Question) -> str | None:
-    """What witnesses must agree on, so that no liar can turn a question back or move it to another contract."""
-    if not isinstance(q, Open):
-        return None
-    return in_full([q.status, q.contract, q.owner, q.request, q.disputed, q.reported.get("answer"), q.reported.get("award")])
+def _unproved() -> Callable[[Question], str | None]:
+    """Returns the word for one read: all of an open question but how its hearing is getting on.
+
+    Its deadlines drift from block to block, so they need agree only to the minute. Each reply
+    is given the earliest so far, which is safe to appeal by.
+    """
+    earliest: dict[str, api.Question] = {}
+
+    def word(q: Question) -> str | None:
+        if not isinstance(q, Open):
+            return None
+        said = _steady(q.reported)
+        for window, other in zip(_windows(q.reported), _windows(earliest.get(said, q.reported)), strict=True):
+            window[DEADLINE] = min(window[DEADLINE], other[DEADLINE], key=_seconds)
+        earliest[said] = q.reported
+        return said
+
+    return word
+
+
+def _steady(reported: api.Question) -> str:
+    steady = deepcopy({name: value for name, value in reported.items() if name not in PROGRESS})
+    for window in _windows(steady):
+        window[DEADLINE] = _seconds(window[DEADLINE]) // 60
+    return in_full(steady)
+
+
+def _windows(reported: Any) -> list[Any]:
+    """Whatever in an open question has a deadline for appeals."""
+    sides = reported.get("windows", {})
+    return [window for window in (reported, sides.get("payer", {}), sides.get("claimant", {})) if DEADLINE in window]
+
+
+def _seconds(time: str) -> float:
+    return datetime.fromisoformat(time).timestamp()

@@ -115,9 +115,14 @@ def in_full(reply: object) -> str:
     return json.dumps(reply, sort_keys=True)
 
 
+def node_url(url: str) -> str:
+    """Gives a URL one spelling, since a node that is named twice would be two witnesses."""
+    return str(httpx.URL(url)).rstrip("/")
+
+
 class Nodes:
     def __init__(self, urls: Sequence[str], patience: float, http: httpx.Client) -> None:
-        self.urls = list(dict.fromkeys(url.rstrip("/") for url in urls))
+        self.urls = list(dict.fromkeys(node_url(url) for url in urls))
         if not self.urls or not all(url.startswith(("http://", "https://")) for url in self.urls):
             raise ValueError("give a list of at least one node's URL")
         self.patience, self.http = patience, http
@@ -184,7 +189,8 @@ class Nodes:
                 if count.enough:
                     raise outcome
             elif outcome is not None:
-                count = witnesses.report(call.word(outcome), node)
+                with suppress(Exception):  # A hostile reply can fail in any way, and costs only this attempt.
+                    count = witnesses.report(call.word(outcome), node)
                 if count.enough:
                     for other in witnesses.refusers() - {node}:
                         self.doubt(other)

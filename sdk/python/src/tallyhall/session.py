@@ -9,7 +9,7 @@ from urllib.parse import quote, urlencode
 
 from .errors import GaveUpError
 from .models import Receipt
-from .nodes import Call, Nodes, Witnesses, in_full
+from .nodes import Call, Nodes, Witnesses, in_full, node_url
 from .signing import SIGNATURE_USE, Kind, Request, Signer, timestamp
 from .verifier import Verifier
 
@@ -23,7 +23,7 @@ class Session:
         self, nodes: Nodes, verifier: Verifier, signer: Signer | None, timeout: float, validators: Mapping[str, int]
     ) -> None:
         self.nodes, self.verifier, self.signer, self.timeout = nodes, verifier, signer, timeout
-        self._validators = {url.rstrip("/"): number for url, number in validators.items()}
+        self._validators = {node_url(url): number for url, number in validators.items()}
 
     @property
     def author(self) -> Signer:
@@ -97,7 +97,7 @@ class Session:
 
         The node is not asked for its number, since it could give another's.
         """
-        number = self._validators.get(node.rstrip("/"))
+        number = self._validators.get(node_url(node))
         if number is None:
             raise ValueError(f"give the number of the validator at {node}, in validators")
         only, deadline, author = Nodes([node], self.nodes.patience, self.nodes.http), self.deadline(), self.author

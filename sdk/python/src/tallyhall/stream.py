@@ -2,6 +2,7 @@
 
 import re
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 
@@ -44,17 +45,27 @@ class _Cursor:
     def __init__(self, after: str, among: int) -> None:
         self.after = after
         self._notices = Witnesses(among)  # the events since then, which each node sends again
+        self._firsts: defaultdict[str, list[str]] = defaultdict(list)  # of each node, which no other's junk can crowd out
+        self._share = MAX_NOTICES // 2 // among
 
     def advance(self, event: Event, node: str) -> bool:
         """Moves on if an event is proved, or has enough witnesses. Returns whether it is new."""
         proved, known = not isinstance(event.question, Open), self._notices.reports
-        if proved or len(known) == MAX_NOTICES:
+        if proved:
             known.clear()
+        elif len(known) == MAX_NOTICES:
+            known.clear()
+            for sender, names in self._firsts.items():
+                for name in names:
+                    self._notices.report(name, sender)
         name = f"{event.id} {event.type} {event.question.id}"[:128]
         is_new = name not in known
         if self._notices.report(None if proved else name, node).enough:
             self.after = event.id
             known.pop(name, None)
+            self._firsts.clear()
+        elif len(self._firsts[node]) < self._share:
+            self._firsts[node].append(name)
         return is_new
 
 
