@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -150,6 +151,38 @@ func (n *network) find(app string, i int) string {
 	defer cancel()
 	alive := Roster{Named: 3, Order: []record.Validator{5, 1, 0, 3}}
 	return n.keepers[5].Find(ctx, alive, record.QuestionFor("acme", r.Key), &record.Call{App: app}, [][]byte{r.Text})[string(r.Text)].Words
+}
+
+// The keepers and all who would stand in for them are silent, and the only copy is with the node that carried the text.
+func TestSilentLiarsCannotHideACarriersCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const liars, carrier, reader = 13, 39, 40
+		r, text := letter(0)
+		dial := func(ctx context.Context, to record.Validator) (Link, error) {
+			ctx, hangUp := context.WithCancel(ctx)
+			answer, back := reply{Number: 1, Done: true}, make(chan []byte, 1)
+			if to == carrier {
+				answer.Texts = []record.Text{text}
+			}
+			far := pipe{ctx, hangUp, make(chan []byte), back}
+			go func() {
+				if _, err := far.Read(0, 0); err == nil && to >= liars {
+					back <- record.Encode(answer)
+				}
+			}()
+			return pipe{ctx, hangUp, back, far.in}, nil
+		}
+		k, all := New(reader, t.TempDir(), new(lenient), dial, slog.New(slog.DiscardHandler)), Roster{Named: 3}
+		defer k.links.close()
+		for v := range record.Validator(reader) {
+			all.Order = append(all.Order, v)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 3*patience-time.Millisecond) // as long as a reader waits
+		defer cancel()
+		if len(k.Find(ctx, all, record.QuestionID{}, &record.Call{App: "acme"}, [][]byte{r.Text})) == 0 {
+			t.Error("an honest node has the text, and it is unreachable")
+		}
+	})
 }
 
 func TestDeadAndSilentKeepersCostOnlyTime(t *testing.T) {

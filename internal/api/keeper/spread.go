@@ -16,6 +16,8 @@ const (
 	patience = 2 * time.Second
 	// A search that has found nothing widens by this many at a time.
 	searchWidth = 16
+	// After so long it asks all the rest at once, or silent liars could use up a reader's time.
+	searchInTurn = 2 * patience
 )
 
 // A Roster says who keeps an application's texts.
@@ -130,7 +132,7 @@ func (k *Keeper) poll(ctx context.Context, roster Roster, m message, take func([
 		err   error
 	}
 	answers := make(chan answer, len(roster.Order))
-	slow := time.NewTicker(patience)
+	began, slow := time.Now(), time.NewTicker(patience)
 	defer slow.Stop()
 
 	hopeful := map[int]bool{} // asked lately, and not heard from
@@ -165,6 +167,9 @@ func (k *Keeper) poll(ctx context.Context, roster Roster, m message, take func([
 				k.silent.Store(roster.Order[place], true)
 			}
 			clear(hopeful)
+			if m.Call != nil && time.Since(began) >= searchInTurn {
+				wanted = len(roster.Order)
+			}
 		case <-ctx.Done():
 			return false
 		}
