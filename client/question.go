@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"encoding/hex"
 	"encoding/json"
 	"time"
@@ -110,6 +111,9 @@ func Sealed(r *record.Result) Question {
 	}
 	if b := r.Bound; b.Version > 0 {
 		q.PolicyVersion, q.PolicyMadeAt, q.CoverFrom = b.Version, time.UnixMilli(b.MadeAt).UTC(), time.UnixMilli(b.CoverFrom).UTC()
+	}
+	if len(bytes.TrimSpace(q.Args)) == 0 { // The hall reads these as {}, and as they are they would spoil a whole reply.
+		q.Args = json.RawMessage("{}")
 	}
 	if r.Final {
 		q.Status = Final

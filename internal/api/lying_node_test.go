@@ -9,6 +9,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api"
@@ -72,6 +73,27 @@ func TestAStatementOutlastsKeepersWhoAllLie(t *testing.T) {
 	check(t, err)
 	if texts[0].Status != "kept" {
 		t.Errorf("an honest node acknowledged the statement, and it is %s", texts[0].Status)
+	}
+}
+
+// No honest node carries such a question, but the hall takes it, and a stream can leave no result out.
+func TestBlankArgumentsCannotStopTheOwnersStream(t *testing.T) {
+	for _, args := range []string{"", " \n", "null"} {
+		n := newNetwork(t)
+		blank := &record.Request{Kind: record.Ask, App: "acme", Key: "k", Subject: "kessa", Body: []byte(args)}
+		blank.Sign(n.config.Network, n.key)
+		if _, refusal, _ := n.nodes[0].Submit(t.Context(), blank); refusal != nil {
+			t.Fatal(refusal)
+		}
+		n.runUntil(client.QuestionID("acme", "k"), certificate.Final)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		for _, err := range n.client().Stream(ctx, 0) {
+			if err != nil {
+				t.Errorf("with the arguments %q: %v", args, err)
+			}
+			break
+		}
 	}
 }
 

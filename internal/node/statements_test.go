@@ -149,6 +149,34 @@ func TestStatementsOutlastEveryDiskInTurn(t *testing.T) {
 	}
 }
 
+func TestAnErasureReachesTheNodesThatCarriedTheText(t *testing.T) {
+	n := start(t)
+	v := n.Cluster.Nodes
+	n.must(n.Client.SetKeepers(n.ctx, 0))
+	filed := map[string]string{}
+	for _, carrier := range v[1:] {
+		const regret = "I wish I had not written this."
+		q, err := n.through(carrier).Ask(n.ctx, dev.Contract, "regretted", json.RawMessage("{}"), client.WithStatement(regret))
+		n.must(err)
+		if filed[q.ID] = regret; onDisk(carrier, filed) == 0 {
+			t.Errorf("validator %d has kept no copy", carrier.Index)
+		}
+	}
+	v[3].Kill()
+	n.must(v[3].Backup())
+	for id := range filed {
+		n.must(n.Client.Erase(n.ctx, dev.Contract, id))
+	}
+	erased := func(v *cluster.Node) { n.await("the erasure to hold", func() bool { return onDisk(v, filed) == 0 }) }
+	n.must(v[3].Start())
+	for _, holder := range v {
+		erased(holder)
+	}
+	n.must(v[3].Rollback())
+	n.must(v[3].Start())
+	erased(v[3])
+}
+
 func TestStatementsOutlastTheirKeepersLeaving(t *testing.T) {
 	n := start(t)
 	document, newcomer := n.propose()

@@ -25,3 +25,10 @@ Having over a third of all validators keep every text worked too, but would show
 
 **Cost.** Personal data is on the disk of every node that it was sent to: over a third of a client's nodes. Each of those writes it before it goes to the keepers, and then looks after the keepers as a stand-in does.
 A node that cannot write to its own disk takes no text. None of this was measured.
+
+## A carrier's copy could be hidden
+
+A reader's search asked three more validators every two seconds while they were silent. So nine liars in a row used up its time, and a text that a carrier had was `unreachable`.
+After four seconds it now asks all the rest at once: `TestSilentLiarsCannotHideACarriersCopy`. That costs a message to every validator.
+
+`TestAnErasureReachesTheNodesThatCarriedTheText` shows that carriers overwrite their copies, also one that was down, or whose disk went back.

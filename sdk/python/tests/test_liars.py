@@ -4,7 +4,7 @@ import json
 import re
 import threading
 import time
-from base64 import b64encode
+from base64 import b64decode, b64encode
 from collections.abc import Callable, Iterator
 from datetime import UTC, datetime
 from itertools import count, islice
@@ -21,9 +21,20 @@ from test_vectors import VECTORS
 from tallyhall import BadProofError, ForkError, GaveUpError, RefusedError, Row, Tallyhall, UndeterminedError
 from tallyhall.nodes import Nodes
 from tallyhall.signing import Kind, Request, hash_of
-from tallyhall.verifier import SUITE
+from tallyhall.verifier import SUITE, Verifier
 
 UNDETERMINED, FINAL = (result["question"] for result in VECTORS["results"])
+SECRET = Scalar(1234567)
+PUBLIC_KEY = bytes((G2Point() * SECRET).to_compressed_bytes()).hex()
+
+
+def sealed(height: int, said: object) -> Any:
+    """The proof, under PUBLIC_KEY, of a height that has one statement."""
+    statement = cbor2.dumps(said)
+    message = hash_of("seal", bytes.fromhex(VECTORS["network"]), height.to_bytes(8), hash_of("leaf", statement))
+    signature = bytes((G1Point.hash_to_curve(message, SUITE) * SECRET).to_compressed_bytes())
+    proof = {"signature": b64encode(signature).decode(), "statement": b64encode(statement).decode()}
+    return proof | {"height": height, "index": 0, "path": ""}
 
 
 def client(handle: Callable[[httpx.Request], httpx.Response], nodes: int = 7, **settings: Any) -> Tallyhall:
@@ -88,22 +99,17 @@ def test_a_stream_leaves_a_node_that_skips_a_result() -> None:
 
 
 def test_two_seals_for_one_height_stop_the_client_for_good_and_are_shown_to_every_node() -> None:
-    secret, told = Scalar(1234567), []
+    told = []
     heights = iter([7, 8, 7, 9])
 
     def seal(request: httpx.Request) -> httpx.Response:
         if request.url.path == "/v1/forks":
             told.append(request.url.host)
             return httpx.Response(200)
-        height = next(heights)
         taken = Request(Kind.CANCEL, "acme_mutual", request.headers["Idempotency-Key"], "policy", "{}")
-        statement = cbor2.dumps({1: taken.digest})
-        message = hash_of("seal", bytes.fromhex(VECTORS["network"]), height.to_bytes(8), hash_of("leaf", statement))
-        signature = bytes((G1Point.hash_to_curve(message, SUITE) * secret).to_compressed_bytes())
-        proof = {"signature": b64encode(signature).decode(), "statement": b64encode(statement).decode()}
-        return httpx.Response(200, json={"receipt": {"proof": proof | {"height": height, "index": 0, "path": ""}}})
+        return httpx.Response(200, json={"receipt": {"proof": sealed(next(heights), {1: taken.digest})}})
 
-    hall = client(seal, 2, public_key=bytes((G2Point() * secret).to_compressed_bytes()).hex())
+    hall = client(seal, 2, public_key=PUBLIC_KEY)
     hall.cancel("policy", "a")
     hall.cancel("policy", "b")
     for key in "cd":
@@ -288,3 +294,15 @@ def test_a_node_that_is_named_twice_is_not_two_witnesses() -> None:
     urls = ["https://liar.example", "https://liar.example/", "https://LIAR.example:443"]
     with httpx.Client() as http:
         assert Nodes(urls, 3, http).urls == urls[:1]
+
+
+def test_blank_arguments_do_not_make_a_proved_result_unreadable() -> None:
+    statement = cbor2.loads(b64decode(FINAL["proof"]["statement"]))
+    statement[2][11][2] = b" \n"
+    verifier = Verifier(VECTORS["network"], PUBLIC_KEY)
+    assert verifier.result(sealed(1, statement)).args == {}
+
+
+def test_a_question_with_deep_metadata_can_be_read() -> None:
+    pending = LIES["replies"]["pending"]["body"] | {"metadata": {"": json.loads("[" * 509 + "]" * 509)}}
+    assert client(lambda request: httpx.Response(200, json=pending)).get(FINAL["id"]).status == "pending"

@@ -44,8 +44,8 @@ type SealedResult = [
 
 /** Reads sealed JSON. An integer that a number cannot hold becomes a bigint. */
 function json(bytes: Bytes) {
-  if (!bytes?.length) return undefined;
-  const text = new TextDecoder().decode(bytes);
+  const text = bytes ? new TextDecoder().decode(bytes).trim() : "";
+  if (!text) return undefined;
   const quoted = text.replace(/"(?:[^"\\]|\\.)*"|(-?\d[\d.eE+-]*)/g, (token, number) =>
     number ? `"${number}"` : token,
   );
@@ -103,7 +103,7 @@ export class Verifier {
       cover_from: new Date(coverFrom),
       app,
       key,
-      args: json(args),
+      args: json(args) ?? {},
       metadata: json(metadata),
       links: links ?? undefined,
       statement_hash: text?.length ? hex.encode(text) : undefined,

@@ -53,3 +53,9 @@ test("a proved result has the metadata that was sealed", async () => {
   const other = await client(sealed(1, statement)).get(final.id);
   assert.deepEqual(other.metadata, { 'a"1': [-9007199254740993n, 1e30, 0.5, "7", null] });
 });
+
+test("blank arguments do not make a proved result unreadable", async () => {
+  const statement = result();
+  statement.get(2)[11][2] = new TextEncoder().encode(" \n");
+  assert.deepEqual(client().verifier.result(sealed(1, statement)).args, {});
+});

@@ -1,8 +1,8 @@
 """The client."""
 
+import json
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from copy import deepcopy
 from datetime import datetime
 from typing import Any, Literal, Self, Unpack, cast, overload
 from uuid import uuid4
@@ -240,7 +240,7 @@ def _unproved() -> Callable[[Question], str | None]:
 
 
 def _steady(reported: api.Question) -> str:
-    steady = deepcopy({name: value for name, value in reported.items() if name not in PROGRESS})
+    steady = json.loads(in_full({name: value for name, value in reported.items() if name not in PROGRESS}))  # a deep copy
     for window in _windows(steady):
         window[DEADLINE] = _seconds(window[DEADLINE]) // 60
     return in_full(steady)

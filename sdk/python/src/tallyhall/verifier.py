@@ -65,7 +65,7 @@ class Verifier:
             "cover_from": _moment(cover_from),
             "app": app,
             "key": key,
-            "args": json.loads(args or "{}"),
+            "args": json.loads((args or b"").strip() or "{}"),
             "metadata": json.loads(metadata or "null"),
             "links": list(links or ()),
             "statement_hash": (text or b"").hex(),
