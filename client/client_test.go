@@ -200,19 +200,21 @@ func TestARefusalTakesOverAThirdAndTroublesFewMore(t *testing.T) {
 }
 
 func TestANodeThatFeignsBeingBusyIsNoSecondOpinion(t *testing.T) {
-	n := newNetwork(t)
-	honest := says(n.acknowledged("k"))
-	c := n.client(fails(429), fails(429), honest, honest, honest, honest, honest)
-	for liar := 0; liar < 2; { // until each has been shown wrong once
-		if _, err := c.From(liar).Ask(t.Context(), "kessa", "k", nil); err == nil {
-			liar++
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t)
+		honest := says(n.acknowledged("k"))
+		c := n.clientInMemory(20*time.Millisecond, fails(429), fails(429), honest, honest, honest, honest, honest)
+		for liar := 0; liar < 2; { // until each has been shown wrong once
+			if _, err := c.From(liar).Ask(t.Context(), "kessa", "k", nil); err == nil {
+				liar++
+			}
 		}
-	}
-	for i := range 40 {
-		if _, err := c.From(i%2).Ask(t.Context(), "kessa", "k", nil); err != nil {
-			t.Fatal(err)
+		for i := range 40 {
+			if _, err := c.From(i%2).Ask(t.Context(), "kessa", "k", nil); err != nil {
+				t.Fatal(err)
+			}
 		}
-	}
+	})
 }
 
 func TestAThirdOfTheNodesCannotEndAWait(t *testing.T) {
