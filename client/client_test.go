@@ -344,7 +344,9 @@ func TestLiarsCannotRefuseAQuestionThatWasAcknowledged(t *testing.T) {
 		refused := 0
 		const calls = 5
 		for range calls {
+			n.mu.Lock() // The last call's handlers may still be running.
 			n.seen = nil
+			n.mu.Unlock()
 			honest := func(w http.ResponseWriter, r *http.Request) {
 				n.mu.Lock()
 				windowOver := len(n.seen) > 2*c.nodes
