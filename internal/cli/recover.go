@@ -44,9 +44,7 @@ finished, start your node again.`,
 				return err
 			}
 			run.Home, run.Folder = h, args[0]
-			run.Waiting = func(what string, members []int) {
-				fmt.Fprintf(cmd.ErrOrStderr(), "Waiting for the %s of validators %v.\n", what, members)
-			}
+			run.Waiting = func(what string) { fmt.Fprintf(cmd.ErrOrStderr(), "Waiting for %s.\n", what) }
 			plan, err := run.Do(cmd.Context())
 			if errors.Is(err, recovery.ErrLoss) {
 				return fmt.Errorf("%w\nResults that were given as final may be in them. Look for a newer disk or backup first; if there is none, give --accept-loss", err)

@@ -43,13 +43,13 @@ var briefed = position{height: 1}
 
 func newBriefing(c *Comet, m mark) *briefing {
 	latest := c.chain.latest()
-	b := &briefing{Comet: c, done: make(chan struct{}), lost: m.lost, rosters: map[string]*roster{string(latest.digest): latest}, answers: map[mesh.Key]answer{}}
-	if !m.lost {
+	b := &briefing{Comet: c, done: make(chan struct{}), lost: m.Lost, rosters: map[string]*roster{string(latest.digest): latest}, answers: map[mesh.Key]answer{}}
+	if !m.Lost {
 		b.answers[mesh.Key(c.public())] = answer{}
 	}
 	newcomer := !c.servesIn(c.chain.at(1)) && m.Last.Height == 0 && len(m.Recoveries) == 0
 	voted := cmp.Or(m.Time, c.cfg.Genesis)
-	if wasOff := c.cfg.Clock().Sub(voted) > leastRecovery; !m.lost && !newcomer && !wasOff {
+	if wasOff := c.cfg.Clock().Sub(voted) > leastRecovery; !m.Lost && !newcomer && !wasOff {
 		close(b.done)
 	}
 	b.tryEnd()

@@ -60,7 +60,7 @@ func (d DoubleSignature) Excused(cfg Config) (bool, error) {
 		return false, err
 	}
 	m, err := readMark(cfg)
-	if err == nil && m.lost {
+	if err == nil && m.Lost {
 		err = errors.New("the mark that lists the recoveries is lost")
 	}
 	first, _ := readChoice(d.Messages[0].Bytes)

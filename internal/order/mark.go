@@ -45,10 +45,11 @@ type mark struct {
 
 	Follows string `json:"follows,omitempty"` // the sum of the mark before
 
-	// LostAt is when a survey found the mark lost. The key may have voted until then, after any older recovery.
-	LostAt time.Time `json:"lost_at,omitzero"`
+	// Surveyed is when its operator first came to a recovery with this mark. The mark may
+	// be an old one, so the key may have voted until then, after any older recovery.
+	Surveyed time.Time `json:"surveyed,omitzero"`
 
-	lost bool // there was no file, so nothing is known
+	Lost bool `json:"lost,omitempty"` // there was no file, so nothing is known
 }
 
 // Found writes the mark of a key that has not voted yet, unless it has one. That
@@ -89,14 +90,13 @@ func parseMark(line []byte) (m mark, ok bool) {
 		return m, false
 	}
 	err := json.Unmarshal(text, &m)
-	m.lost = !m.LostAt.IsZero()
 	return m, err == nil
 }
 
 func readMark(cfg Config) (m mark, err error) {
 	file, err := os.ReadFile(cfg.Mark)
 	if errors.Is(err, fs.ErrNotExist) {
-		return mark{lost: true}, nil
+		return mark{Lost: true}, nil
 	} else if err != nil {
 		return m, fmt.Errorf("reading how far the key has signed: %w", err)
 	}
@@ -109,7 +109,7 @@ func readMark(cfg Config) (m mark, err error) {
 		}
 	}
 	cfg.Logger.Warn("the mark of what this key has signed is damaged, and counts as lost", "file", cfg.Mark)
-	return mark{lost: true}, nil
+	return mark{Lost: true}, nil
 }
 
 // save makes the mark its file's only line.
@@ -169,7 +169,7 @@ func (m mark) after(at slot, vote *cmtproto.Vote) mark {
 	if at.Height > m.Last.Height {
 		m.Votes, m.Lock = nil, nil
 	}
-	m.Last, m.lost, m.LostAt = at, false, time.Time{}
+	m.Last, m.Lost, m.Surveyed = at, false, time.Time{}
 	if vote != nil {
 		m.Votes, m.Time = append(m.Votes[max(0, len(m.Votes)-kept+1):len(m.Votes):len(m.Votes)], encode(vote)), vote.Timestamp
 	}

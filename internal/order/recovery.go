@@ -40,8 +40,8 @@ type Holding struct {
 	// Signed is the highest height at which its key has signed, if it knows.
 	Signed   int64     `json:"signed"`
 	SignedAt time.Time `json:"signed_at,omitzero"`
-	// LostAt is when it found that it does not know.
-	LostAt time.Time `json:"lost_at,omitzero"`
+	// Surveyed is when it came to the recovery, which must be dated later.
+	Surveyed time.Time `json:"surveyed,omitzero"`
 
 	Anchor    []byte   `json:"anchor,omitempty"`    // that block, with its commit
 	Handovers [][]byte `json:"handovers,omitempty"` // of every epoch
@@ -51,7 +51,7 @@ type Holding struct {
 
 func (h Holding) message(log string) []byte {
 	return fmt.Appendf(nil, "tallyhall log holding %s %d %d %d %d %d %x",
-		log, h.Member, h.Height, h.Signed, h.SignedAt.UnixNano(), h.LostAt.UnixNano(), sha256.Sum256(h.Anchor))
+		log, h.Member, h.Height, h.Signed, h.SignedAt.UnixNano(), h.Surveyed.UnixNano(), sha256.Sum256(h.Anchor))
 }
 
 // A Draft is a recovery, with what it takes to weigh it.
@@ -73,6 +73,9 @@ type Endorsement struct {
 
 // ErrTooFew means that a recovery needs more endorsements.
 var ErrTooFew = errors.New("too few members have endorsed the recovery")
+
+// ErrNotDue means that a recovery can be endorsed once this member's clock has reached its time.
+var ErrNotDue = errors.New("the recovery is dated a little ahead")
 
 // clockSlack is how far the operators' clocks may differ.
 const clockSlack = 10 * time.Minute
@@ -120,11 +123,14 @@ func Survey(cfg Config, applied int64) (h Holding, err error) {
 }
 
 func (c closed) survey() (h Holding, err error) {
-	if c.mark.lost && c.mark.LostAt.IsZero() {
-		c.mark.LostAt = c.cfg.Clock().Round(0).UTC()
+	if now := c.cfg.Clock().Round(0).UTC(); c.mark.Surveyed.IsZero() || c.mark.Surveyed.After(now) {
+		if heard := witnessOf(c.cfg.Mark).hear(); heard.confirms(c.mark) {
+			c.mark.Follows = heard.sum // The operators may yet find that they need no recovery.
+		}
+		c.mark.Surveyed = now
 		err = c.mark.save(vfs.Default, c.cfg.Mark)
 	}
-	h = Holding{Member: c.cfg.Self, Height: c.disk.height(), Signed: c.mark.Last.Height, SignedAt: c.mark.Time, LostAt: c.mark.LostAt}
+	h = Holding{Member: c.cfg.Self, Height: c.disk.height(), Signed: c.mark.Last.Height, SignedAt: c.mark.Time, Surveyed: c.mark.Surveyed}
 	for epoch := range c.chain.latest().epoch {
 		handover, failed := c.disk.handover(epoch + 1)
 		h.Handovers, err = append(h.Handovers, handover), errors.Join(err, failed)
@@ -211,7 +217,7 @@ func (c closed) plan(holdings []Holding) (Recovery, error) {
 	now := c.cfg.Clock().Round(0).UTC()
 	r.Time = now
 	for _, h := range holdings {
-		if last := later(h.SignedAt, h.LostAt); !last.Before(r.Time) && last.Before(now.Add(clockSlack)) {
+		if last := later(h.SignedAt, h.Surveyed); !last.Before(r.Time) && last.Before(now.Add(clockSlack)) {
 			r.Time = last.Add(time.Millisecond) // That member's clock is ahead.
 		}
 	}
@@ -237,8 +243,10 @@ func (c closed) endorse(r Recovery, holdings []Holding) (e Endorsement, err erro
 	if err := c.check(r, holdings); err != nil {
 		return e, err
 	}
-	if r.Time.After(c.cfg.Clock().Add(clockSlack)) {
+	if ahead := r.Time.Sub(c.cfg.Clock()); ahead > clockSlack {
 		return e, fmt.Errorf("the recovery is dated %s, which is yet to come", r.Time.Format(time.RFC3339))
+	} else if ahead > 0 { // Until then it would pass for later than all that follows it.
+		return e, ErrNotDue
 	}
 	return Endorsement{c.cfg.Self, ed25519.Sign(c.cfg.Key, r.message())}, nil
 }
@@ -256,7 +264,7 @@ func (c closed) check(r Recovery, holdings []Holding) error {
 		return fmt.Errorf("the recovery starts from a block %d that nobody has shown", r.Height)
 	case !c.mark.Time.Before(r.Time):
 		return errors.New("this validator has voted since the recovery was planned")
-	case !c.mark.LostAt.Before(r.Time):
+	case !c.mark.Surveyed.Before(r.Time) && !c.mark.Recoveries.has(r):
 		return errors.New("the recovery was planned before this validator came to it, and may be one that was done already")
 	case !c.chain.recoveries().orLater(recoveries{r}).last().is(r):
 		return errors.New("there has been another recovery since this one was planned")

@@ -715,14 +715,80 @@ func TestAnOldRecoveryCannotBeDoneAgain(t *testing.T) {
 	}
 }
 
-// Whoever can write to the folder may date the plan as far ahead as clocks may differ.
+// The same, but the backups are images of whole disks, so no mark is lost.
+func TestAnOldRecoveryCannotBeDoneAgainFromImages(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4).run()
+	c.stop(c.all()...)
+	image, mark := c.image(0), c.copyMark(0)
+	holdings, r := c.survey(c.all()...)
+	endorsements, err := c.endorse(r, holdings, c.all()...)
+	for _, i := range c.all() {
+		err = errors.Join(err, c.install(i, r, holdings, endorsements))
+	}
+	c.survey(0) // An operator may repeat the command.
+	if _, again := c.endorse(r, holdings, 0); errors.Join(err, again) != nil {
+		t.Fatal(err, again)
+	}
+	c.votes.Clear()
+	c.run().order(c.all()...)
+	c.restore(0, image)
+	c.configs[0].Mark = mark
+
+	c.survey(0)
+	if _, err := c.endorse(r, holdings, 0); err == nil {
+		t.Error("it was endorsed again")
+	}
+	if c.install(0, r, holdings, endorsements) == nil {
+		t.Error("it was done again")
+	}
+}
+
+// The operators find that they need no recovery. One validator stays away, so the others need their witnesses.
+func TestARecoveryThatIsDroppedLeavesTheMarksConfirmed(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4).run()
+	c.survey(c.all()...)
+	c.start(0, 1, 2)
+	c.order(0, 1, 2)
+}
+
+func TestASurveyByAWrongClockBarsNoRecovery(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.configs[1].Clock = func() time.Time { return time.Now().Add(time.Hour) }
+	c.survey(1)
+	c.configs[1].Clock = time.Now
+	c.recover(c.all()...)
+}
+
+// Until its date, such a plan would pass for new, and would outrank a later recovery that had forgotten it.
+func TestAPlanThatIsDatedAheadIsEndorsedOnlyOnceItIsDue(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	holdings, r := c.survey(c.all()...)
+	r.Time = r.Time.Add(clockSlack - time.Second)
+	if _, err := c.endorse(r, holdings, 0); !errors.Is(err, ErrNotDue) {
+		t.Errorf("before its date: %v", err)
+	}
+	c.configs[0].Clock = func() time.Time { return r.Time }
+	if _, err := c.endorse(r, holdings, 0); err != nil {
+		t.Errorf("at its date: %v", err)
+	}
+}
+
+// The clocks were ahead during the recovery, and are then put right.
 func TestARecoveryThatIsDatedAheadLeavesTheLogsTimeRight(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4).run()
 	holdings, r := c.survey(c.all()...)
 	r.Time = r.Time.Add(clockSlack - time.Second)
+	for i := range c.configs {
+		c.configs[i].Clock = func() time.Time { return r.Time }
+	}
 	endorsements, err := c.endorse(r, holdings, c.all()...)
 	for _, i := range c.all() {
+		c.configs[i].Clock = time.Now
 		err = errors.Join(err, c.install(i, r, holdings, endorsements))
 	}
 	if err != nil {

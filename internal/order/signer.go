@@ -214,7 +214,7 @@ func (s *signer) doubt(height, from int64) error {
 	defer s.mu.Unlock()
 	m := s.mark
 	switch {
-	case m.lost:
+	case m.Lost:
 		return errors.New("the mark of how far its key has signed is lost")
 	case s.forgotten >= height:
 		return fmt.Errorf("its key has signed at height %d, and its mark is older than that", s.forgotten)
@@ -256,7 +256,7 @@ func (s *signer) onRecovery(all recoveries) {
 	if news.void(s.mark.Last.Height, s.mark.Time) {
 		s.mark, s.unheld = mark{Time: s.mark.Time}, nil
 	}
-	if s.mark.Recoveries = all; s.mark.lost {
+	if s.mark.Recoveries = all; s.mark.Lost {
 		return // They are saved with its first signature.
 	}
 	err := s.mark.save(s.disk, s.cfg.Mark)

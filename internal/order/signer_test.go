@@ -199,7 +199,7 @@ func TestNoFlippedBitTakesAMarkBack(t *testing.T) {
 		file := bytes.Clone(sound)
 		file[bit/8] ^= 1 << (bit % 8)
 		err := os.WriteFile(s.cfg.Mark, file, 0o600)
-		if m, failed := readMark(s.cfg); errors.Join(err, failed) != nil || !m.lost && m.sum() != s.mark.sum() {
+		if m, failed := readMark(s.cfg); errors.Join(err, failed) != nil || !m.Lost && m.sum() != s.mark.sum() {
 			t.Fatalf("with bit %d flipped, the mark is %+v: %v", bit, m, errors.Join(err, failed))
 		}
 	}

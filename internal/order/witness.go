@@ -83,7 +83,7 @@ func (w witness) hear() (t testimony) {
 // confirms reports whether a mark is the newest. It may be one ahead, since it is written
 // first. The signature that it was written for has then not left.
 func (t testimony) confirms(m mark) bool {
-	return t.sum != "" && !m.lost && (t.sum == m.sum() || t.sum == m.Follows)
+	return t.sum != "" && !m.Lost && (t.sum == m.sum() || t.sum == m.Follows)
 }
 
 // outdates reports whether the key has signed more than another testimony says, and no recovery has made that void.

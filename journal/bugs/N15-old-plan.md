@@ -11,4 +11,4 @@ The new history would bear the name of the last, so all that was signed in that 
 
 **Cost.** Marks and holdings have a new field. One who has lost its mark, and was left out when the plan was made, cannot endorse it.
 
-**Left.** A plan may be dated up to ten minutes ahead, for clocks that differ. If a liar does that, its plan passes for new until then. `TestARecoveryThatIsDatedAheadLeavesTheLogsTimeRight` shows that the log's time does not follow it.
+Two ways round this are in [N16](N16-old-plan-again.md).

@@ -23,3 +23,6 @@ processes; `TestANonceThatARecoveryGaveUpDisplacesNobody`; `TestWhatWasSignedBef
 **Cost.** The formats of headers, batches and nonces differ after a recovery, by 17 bytes in a header for each. Salts differ always. The first block after a recovery holds no batch that counts.
 
 **Left.** A vote for no block names no history. Nodes drop the old ones by their signed time, as before.
+
+A hearing that was drawn at or below the recovery's block keeps its seed, and so its salts. If those were revealed in the blocks that were given up, liars can read its new commitments before they make their own.
+They have read the same seats' answers already, so new salts would hide little. Its seats and their order do not change, and the bounds on a committee hold however liars choose their votes. That is by reading, and was not staged.

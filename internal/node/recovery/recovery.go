@@ -56,8 +56,8 @@ type Run struct {
 	LastBlock int64
 	// AcceptLoss allows giving up blocks that nobody has any more.
 	AcceptLoss bool
-	// Waiting is told whenever those who are waited for change.
-	Waiting func(what string, members []int)
+	// Waiting is told what is waited for, whenever that changes.
+	Waiting func(what string)
 
 	applied    int64 // the highest block of which the store has anything
 	waitingFor string
@@ -78,9 +78,9 @@ func (r *Run) Do(ctx context.Context) (plan order.Recovery, err error) {
 	if err := r.checkNothingLost(draft); err != nil && !r.AcceptLoss {
 		return plan, err
 	}
-	own, err := order.Endorse(r.Log, plan, holdings)
+	own, err := r.endorse(ctx, plan, holdings)
 	if err != nil {
-		return plan, fmt.Errorf("%w; start again in a new folder", err)
+		return plan, err
 	}
 	if err := r.write(fmt.Sprintf("endorsement-%d.json", r.Log.Self), own); err != nil {
 		return plan, err
@@ -166,6 +166,21 @@ func (r *Run) agree(plan order.Recovery) (order.Recovery, error) {
 	return agreed, err
 }
 
+// endorse waits for the plan's date, which a clock that is ahead, or a liar, may have put a few minutes off.
+func (r *Run) endorse(ctx context.Context, plan order.Recovery, holdings []order.Holding) (order.Endorsement, error) {
+	for {
+		own, err := order.Endorse(r.Log, plan, holdings)
+		if err == nil {
+			return own, nil
+		} else if !errors.Is(err, order.ErrNotDue) {
+			return own, fmt.Errorf("%w; start again in a new folder", err)
+		}
+		if err := r.pause(ctx, "the plan's date, "+plan.Time.UTC().Format(time.RFC3339)); err != nil {
+			return own, err
+		}
+	}
+}
+
 // checkNothingLost needs a witness of where the log ended, which is a validator that
 // remembers its last vote, and then the operator's word that this witness is not out of date.
 func (r *Run) checkNothingLost(plan order.Draft) error {
@@ -202,13 +217,17 @@ func (r *Run) wait(ctx context.Context, what string, members []int) error {
 	if len(members) == 0 {
 		return errTooManyLeftOut
 	}
-	if now := fmt.Sprint(what, members); now != r.waitingFor {
-		r.waitingFor = now
-		r.Waiting(what, members)
+	return r.pause(ctx, fmt.Sprintf("the %s of validators %v", what, members))
+}
+
+func (r *Run) pause(ctx context.Context, awaited string) error {
+	if awaited != r.waitingFor {
+		r.waitingFor = awaited
+		r.Waiting(awaited)
 	}
 	select {
 	case <-ctx.Done():
-		return fmt.Errorf("still waiting for the %s of validators %v: %w", what, members, ctx.Err())
+		return fmt.Errorf("still waiting for %s: %w", awaited, ctx.Err())
 	case <-time.After(pollInterval):
 		return nil
 	}

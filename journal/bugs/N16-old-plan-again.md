@@ -1,0 +1,16 @@
+# N16: an old recovery could still be done again, from images or by its date
+
+**How it showed.** An independent review found two ways round the fix for [N15](N15-old-plan.md). Either gives a new history the name of the last, so that what was signed in that counts again.
+- A validator went back a second time to an image of its whole disk. Its mark was old, not lost, and it endorsed the first recovery's plan again and finished it.
+- A plan that was dated ten minutes ahead was endorsed at once. Until that date it would pass for new, and would outrank a later recovery that had forgotten it.
+
+**Cause.** Only a lost mark noted when its operator came to the recovery. And a plan's date was trusted to be in the past, though it need not be.
+
+**Fix.** Every mark notes that moment, until the key next signs, and a plan must be dated later. A validator endorses a plan only once its own clock has reached that date, and `recover` waits for it.
+
+**Tests.** `TestAnOldRecoveryCannotBeDoneAgainFromImages` and `TestAPlanThatIsDatedAheadIsEndorsedOnlyOnceItIsDue` fail without the fix. `TestARecoveryThatIsDroppedLeavesTheMarksConfirmed` and
+`TestASurveyByAWrongClockBarsNoRecovery` show that the note halts nobody. `TestARecoveryThatIsDatedAheadLeavesTheLogsTimeRight` now sets the clocks ahead while the plan is endorsed, and asserts what it did before.
+
+**Cost.** A wrong clock or a liar can delay a recovery by ten minutes. One who was left out when the plan was made cannot endorse it, and follows it as one who missed it. A field of marks and holdings has a new name.
+
+**Left.** An image that was made during a recovery, after the first run of the command, still takes that recovery's plan.
