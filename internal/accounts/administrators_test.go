@@ -76,3 +76,17 @@ func TestAThiefCannotForestallTheNewKeyOfAnAdministrator(t *testing.T) {
 		t.Error("after the change, the thief's administrator still enrols administrators")
 	}
 }
+
+// The key of the enrolment has never left its safe, so the validators name that. The thief first gives up the one that it stole.
+func TestAThiefCannotForestallAnAppointmentByRevokingItself(t *testing.T) {
+	s := newStage(t)
+	s.want(taken, enrollingBy(s, "insurer", "insurer", "deputy", true))
+	laptop := record.Key{Public: publicOf("laptop"), Scopes: record.AllScopes}
+	s.want(taken, s.requestBy("deputy", "deputy", record.AddKey, "", string(must(json.Marshal(laptop)))))
+	s.want(taken, enrollingBy(s, "deputy", "laptop", "backdoor", true))
+	s.want(taken, s.requestBy("deputy", "laptop", record.RevokeKey, hex.EncodeToString(publicOf("laptop")), ""))
+	appoint(s, "deputy", "deputy")
+	if takenLater(s, enrollingBy(s, "backdoor", "backdoor", "another", true)) {
+		t.Error("after the change, the thief's administrator still enrols administrators")
+	}
+}

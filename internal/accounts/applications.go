@@ -106,9 +106,8 @@ func (b *Books) reenrol(old []record.Application) {
 	for _, app := range b.settings.Applications {
 		a := b.Accounts[app.Name]
 		if a != nil && !slices.ContainsFunc(old, func(was record.Application) bool { return was.Name == app.Name }) {
-			// Its present keys do not tell: a thief who reads the change can make the one named the only one.
-			rekeyed := !a.Key.Equal(app.Key) || slices.ContainsFunc(a.Keys, func(k record.Key) bool { return !bytes.Equal(k.Public, app.Key) })
-			revoked = revoked || a.Admin && !a.Dropped && rekeyed
+			// Its present keys do not tell whether it was robbed: a thief who reads the change can make the one named the only one.
+			revoked = revoked || a.Admin && !a.Dropped
 			a.Keys = nil // It is appointed with the key that the validators name, and no other.
 		}
 	}

@@ -9,12 +9,13 @@ A change that names the very key that an appointed administrator has would do no
 
 **Tests.** `TestANewKeyForAnAdministratorDeposesTheThiefs`, `TestAnAdministratorThatIsAppointedAgainHasOnlyTheKeyNamed` and `TestAnAdministratorCannotBeGivenTheKeyThatItHas`.
 
-**Cost.** Appointing an enrolled administrator that has tokens or further keys also deposes the other enrolled ones.
+**Cost.** Appointing an enrolled administrator also deposes the other enrolled ones.
 
-## Two ways round it
+## Ways round it
 
-An independent review found both.
+Independent reviews found them.
 
 - The new key can be read in the change's folder. A thief added it to the robbed account and revoked all the others, so the change took no key away, and deposed nobody.
-  Any key but that of the enrolment now counts as a new one (`TestAThiefCannotForestallTheNewKeyOfAnAdministrator`).
+  If the change named the key of the enrolment, a thief needed only to revoke the one that it had stolen.
+  An enrolled administrator's keys no longer matter: to appoint it deposes the others (`TestAThiefCannotForestallTheNewKeyOfAnAdministrator`, `TestAThiefCannotForestallAnAppointmentByRevokingItself`).
 - `--drop-admin` with `--admin` and the same key passed the refusal, and revoked nothing. One change may no longer do both to one name (`TestAnAdministratorCannotBeGivenTheKeyThatItHas`).
