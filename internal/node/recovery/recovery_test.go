@@ -1,8 +1,13 @@
 package recovery
 
 import (
+	"crypto/ed25519"
 	"errors"
+	"path/filepath"
 	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/order"
 )
 
 // Whole recoveries are tested with running nodes.
@@ -15,5 +20,23 @@ func TestThoseLeftOutAreNotWaitedFor(t *testing.T) {
 	}
 	if err := r.wait(t.Context(), "endorsements", []int{0, 1}); !errors.Is(err, errTooManyLeftOut) {
 		t.Errorf("with nobody to wait for: %v", err)
+	}
+}
+
+func TestAPlanThatIsDatedAheadIsWaitedFor(t *testing.T) {
+	public, private, _ := ed25519.GenerateKey(nil)
+	now := time.Now()
+	due := now.Add(time.Minute)
+	r := Run{Waiting: func(string) { now = due }, Log: order.Config{
+		Dir: t.TempDir(), Mark: filepath.Join(t.TempDir(), "signed"), Network: "test", Genesis: now,
+		Members: []order.Member{{Key: public, Addr: "127.0.0.1:1"}}, Key: private, Clock: func() time.Time { return now },
+	}}
+	draft, err := order.Plan(r.Log, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	draft.Time = due
+	if _, err := r.endorse(t.Context(), draft.Recovery, nil); err != nil || now.Before(due) {
+		t.Errorf("with %v to go: %v", due.Sub(now), err)
 	}
 }
