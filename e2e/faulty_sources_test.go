@@ -60,7 +60,7 @@ func (world *sureWorld) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		host = "the cheater's"
 	}
 	switch page, _ := world.pages.Load(host + r.URL.Path); page {
-	case nil:
+	case nil, "missing":
 		http.NotFound(w, r)
 	case "hangs":
 		<-r.Context().Done()
@@ -177,6 +177,21 @@ func TestACorrectionWhoseOnlyLinkIsDownForAWholePatienceIsNotPaidOver(t *testing
 		p.accept()
 		p.print("/news/correction", "down")
 		p.appeal("http://times-impatient-link-down-for-good.example/news/correction", "http://tribune-impatient-link-down-for-good.example/news/correction")
+	}}})
+}
+
+// Validators see the same here as when an article has been deleted, which must not void an answer.
+func TestACorrectionThatIsMissingForAWholePatienceIsNotPaidOver(t *testing.T) {
+	known.Long(t)
+	known.Bug(t, "E23")
+	tellStories(t, map[string]newsStory{"impatient-cited-missing-for-good": {0, func(p play) {
+		p.print("/news/closed", closureStory(13, 53))
+		p.print("/feed", closureFeed("/news/closed"))
+		p.ask()
+		p.accept()
+		p.print("/feed", closureFeed())
+		p.print("/news/closed", "missing") // by a fault, as it is corrected
+		p.appeal()
 	}}})
 }
 

@@ -66,3 +66,26 @@ func anchors(text string) (names []string) {
 	}
 	return names
 }
+
+func TestTheKnownIssuesAreTheBugsThatTestsShow(t *testing.T) {
+	_, section, _ := strings.Cut(prose(t, "../README.md"), "## Known issues")
+	section, _, _ = strings.Cut(section, "\n## ")
+	listed := firstGroups(`\(\[([\w-]+)\]\(journal/bugs/`, section)
+
+	var tests string
+	for _, file := range glob("../*/*_test.go", "../*/*/*_test.go", "../*/*/*/*_test.go", "../*/*/*/*/*_test.go", "../sdk/*/test*/*.ts", "../sdk/*/test*/*.py") {
+		tests += prose(t, file)
+	}
+	if marked := firstGroups(`(?:known\.Bug\w*\(t, |knownBug\(|known_bug\()"([\w-]+)"`, tests); !slices.Equal(listed, marked) {
+		t.Errorf("the README lists %v, and tests are marked with %v", listed, marked)
+	}
+}
+
+// firstGroups returns them sorted, and each once.
+func firstGroups(pattern, text string) (groups []string) {
+	for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(text, -1) {
+		groups = append(groups, match[1])
+	}
+	slices.Sort(groups)
+	return slices.Compact(groups)
+}

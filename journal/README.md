@@ -4,6 +4,8 @@ Each page takes one problem: how we knew of it, what we tried, the numbers, what
 tells of the code as it was then; [docs/](../docs) says how it is now. Where a losing side was built, the page names a commit
 that has it. "The design" is the plan that came before the code, with its rough models and trials; it is not in this repository.
 
+The bugs that independent reviews reproduced have [pages of their own](bugs/README.md).
+
 ## Agreeing on an answer
 
 Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Pages that speak of ballots, proposals and audits are of the first design, which those two replaced.

@@ -15,4 +15,4 @@ that are not known as entries. Beside a dead feed, a site's named pages stand if
 **Tests.** `TestCitedArticleThatStaysGoneVoidsTheAnswer`, `TestFeedThatHasEmptiedVoidsAnAppeal` and `TestLinkBesideADeadFeedVoidsTheAnswer`.
 
 **Cost, and what is left.** A fault that looks like either is taken for it: a cited article that answers 404 for a whole patience, or a well-formed feed that is empty during an appeal.
-A correction that is only there is then missed, as is one that has rolled off its feed. Beside a dead feed, a link that reports where the named pages are silent still leaves its site unavailable.
+A correction that is only there is then missed, as is one that has rolled off its feed. `TestACorrectionThatIsMissingForAWholePatienceIsNotPaidOver` shows it, and is expected to fail. Beside a dead feed, a link that reports where the named pages are silent still leaves its site unavailable.
