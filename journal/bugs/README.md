@@ -1,4 +1,221 @@
 # Bugs
 
-Independent reviews reproduced these. Each page says how one showed, what caused it, how it was fixed and at what cost, and which test shows it.
-Those that are still open are in the README's [known issues](../../README.md#known-issues).
+Independent reviews reproduced these, or found them in attacking a fix. Each page says how one showed, what caused it, how it was fixed and at what cost,
+and which test shows it. Those that are still open are in the README's [known issues](../../README.md#known-issues). The letters say which review's series a bug is in.
+
+## Counts, appeals and hearings
+
+- [H1](H1-claims-behind-a-parked-appeal.md): claims behind a parked appeal filled the hall, and none ever ended
+- [H2](H2-correction-counted-as-silence.md): every seat read the correction, and the old answer was paid
+- [H3](H3-liars-bear-out-a-payout.md): liars alone bore out a payout in a split appeal
+- [H4](H4-made-up-no.md): a made-up "no" survived both appeals
+- [H6](H6-liars-move-a-beginning.md): liars moved a beginning that all the honest shared
+- [H7](H7-patience-used-up.md): a fault shorter than the patience, or a quarantine, cost the answer
+- [H8](H8-liars-fill-every-offer.md): liars filled every offer of texts, and voided a clear claim
+- [H9](H9-verify-rejects-a-true-record.md): `verify` rejected a true record
+- [H10](H10-a-text-brings-its-numbers.md): an answer that no honest seat agreed with led by its text
+- [H11](H11-risk-spent-again.md): the risk was spent three times a question, and without bound by asking again
+- [H12](H12-swallowed-incident.md): a second incident was denied well outside the tolerance
+- [H14](H14-an-epoch-during-wordings.md): a change of validators during wordings voided a clear claim
+- [H15](H15-forged-split.md): liars dragged the median and forged a split
+- [H16](H16-deadline-not-paid.md): a deadline's award was accepted, and not paid
+- [H17](H17-outliving-the-patience.md): a question outlived its patience while the models were down
+- [H25](H25-shopping-for-a-draw.md): a claimant shopped for a draw on another policy
+- [H26](H26-silence-gave-a-new-answer.md): seats that found nothing gave the liars a new answer
+- [H27](H27-correction-crowded-out.md): liars crowded a correction out of the next appeal
+- [H30](H30-parked-appeal-comes-to-the-head.md): claims behind a parked appeal could still fill the hall for good
+- [H31](H31-a-full-neighbour-stops-a-line.md): an application that was over its room stopped another's line, and shut its door
+- [H32](H32-liars-prevent-the-last-try.md): liars who committed one by one voided a clear claim
+- [H33](H33-a-long-line-blinds-the-watches.md): an application's own questions blinded its watches
+
+## Payments and prices
+
+- [M2](M2-three-calls-stall-every-node.md): three calls from any application stopped every node
+- [M3](M3-past-the-price.md): three more ways to cost far more than the price
+- [M4](M4-paid-twice.md): the very same claim was paid twice
+- [M5](M5-both-sides-of-a-market.md): both sides of the example market were paid
+- [M7](M7-examples-that-paid-twice.md): a bounty, and the tutorial's inspection, were paid twice
+- [M8](M8-cancelled-renewal.md): a cancelled renewal still governed
+- [M9](M9-terms-changed-midway.md): an owner changed the terms after the incident had begun
+- [M10](M10-a-payer-shuts-out-its-claimants.md): a payer could shut its claimants out for as long as it liked
+- [M11](M11-watches-miss-payments.md): a watch missed payments in seven ways
+- [M12](M12-bound-on-many-tiers.md): a bound was awarded nothing on a policy with many tiers
+- [M13](M13-recipes.md): a recipe lost a millimetre, and an uncovered shock hid a covered one
+- [M20](M20-terms-that-void-a-claim.md): an owner voided the later part of an incident with terms that did not judge it
+- [M21](M21-renewed-market.md): a renewal reopened a market
+- [M22](M22-raised-limit-fails-a-claim.md): a raised limit made an earlier incident's claim fail
+- [M23](M23-watches-and-deadlines.md): a watch missed a deadline's award, or claimed one against its own finding
+- [M24](M24-lowered-deductible.md): a lowered deductible reached backward
+- [M25](M25-renewal-keeps-old-cover.md): a renewal sold a cover that its state did not pay
+- [M26](M26-raised-deductible.md): after a raised deductible, the total depends on the order of claims
+- [M27](M27-amendment-between-readings.md): an amendment between honest readings of a beginning voids a claim
+
+## Policies, watches and the ledger
+
+- [Y1](Y1-one-application-shuts-the-hall.md): one application shut the hall to all others, even once it was suspended
+- [Y3](Y3-explanations-copied.md): one liar's explanation was kept once for every question that shared it
+- [Y6](Y6-passing-mistake.md): a watch never claimed again after a passing mistake
+- [Y7](Y7-raised-limit.md): raising a limit took an earlier incident's payment
+- [Y8](Y8-holders-appeals.md): a payer's accomplice used up the holder's appeals
+- [Y9](Y9-changed-policy.md): a watch did not notice that a policy had changed
+- [Y10](Y10-amendment-starts-late.md): an amendment from now on started months later
+- [Y11](Y11-redated-closure.md): a closure that was redated within the tolerance was paid twice
+- [Y12](Y12-window-unseen.md): a window passed before any validator had seen it
+- [Y13](Y13-room-for-watches.md): dropped applications kept all the room for watches
+- [Y14](Y14-verify-passes-bad-records.md): `Verify` passed records that break the rules
+
+## Overload
+
+- [V1](V1-no-door.md): overload was never refused, and acknowledged claims were lost to their patience
+- [V2](V2-one-line-for-all.md): new questions, or a neighbour's dead sites, kept parked claims from ever ending
+- [V3](V3-passed-over.md): a short outage on a busy network cost a claim its whole patience
+- [V4](V4-honest-validators-accused.md): the sealed reason named honest validators as withholding
+- [V5](V5-correction-not-read-again.md): a correction between two calls ended a valid claim after one round
+- [V6](V6-behind-is-not-offline.md): validators that were only behind were blamed as offline
+- [V7](V7-patient-ran-out-of-sockets.md): in `patient`, acknowledgements took a minute and a half
+
+## Evidence
+
+- [E1](E1-lookalike-host.md): a lookalike host spoke for a trusted site, and was sent its key
+- [E2](E2-older-report.md): while a feed was down, an older report spoke for its site
+- [E3](E3-unread-correction.md): a correction that failed in passing let the corrected report be paid
+- [E4](E4-links-down.md): an appeal did not wait for a link or a cited article that was down
+- [E5](E5-outage-as-silence.md): a maintenance page or a consent wall was taken for silence
+- [E6](E6-no-rows.md): an error, or data of another form, was taken for no rows
+- [E7](E7-slow-documents.md): two documents stopped every selector on a validator
+- [E8](E8-headlines.md): one application filled a validator's memory with headlines
+- [E9](E9-link-outranks.md): a link outranked the correction
+- [E10](E10-second-voice.md): a redirect gave a site a second voice, or took another's
+- [E11](E11-vague-report.md): a vague report ended the reading early
+- [E12](E12-unread-entries.md): entries that were never read counted as silence
+- [E13](E13-kept-fault.md): a fault was kept as the page's copy, and HTML that stopped short was whole
+- [E14](E14-reader.md): the reader dropped corrections and added readers' posts, and did not say so
+- [E15](E15-site-rate.md): one application took all of a site's rate
+- [E16](E16-planted-reading.md): a stranger planted a reading, and an echoed key survived
+- [E17](E17-lists-that-hide.md): a list that hid its articles was taken for silence
+- [E18](E18-corrections-passed-over.md): a correction was still passed over
+- [E19](E19-no-rows-again.md): data of another form was still taken for no rows
+- [E21](E21-retry-after-holds-all.md): one application could have a host held for all, for a day
+- [E22](E22-short-feed.md): a short feed was taken to be whole
+- [E23](E23-appeals-voided.md): an appeal voided an answer, though nothing was against it
+- [E24](E24-no-half-answer.md): a model could not give half an answer
+
+## The log and the disk
+
+- [ST-1](ST-1-height-zero.md): one unsigned frame from a member ended every validator
+- [ST-2](ST-2-two-encodings.md): one block in two encodings put honest nodes into a crash loop
+- [ST-3](ST-3-hidden-commit.md): one liar halted the log with two proposals
+- [ST-4](ST-4-forgotten-lock.md): a node that lost its data forgot its lock at its next restart, and the log forked
+- [ST-5](ST-5-wrong-clock.md): one wrong clock and the liars moved the network's date for good
+- [ST-6](ST-6-hidden-disk.md): a liar hid the one current disk in a recovery, and final results were lost
+- [ST-7](ST-7-old-image.md): an old image of a whole disk forked the log
+- [ST-9](ST-9-blocks-by-the-drop.md): a liar kept a node from ever asking for a snapshot
+- [ST-10](ST-10-locked-out.md): a liar locked everyone out of snapshots
+- [ST-11](ST-11-one-donor.md): a recovery from one disk never ended if that disk kept votes for less time
+- [ST-12](ST-12-partial-backups.md): `backup` and `restore` left data out, and reported success
+- [ST-13](ST-13-backup-without-room.md): a backup that found no room hung the node
+- [ST-15](ST-15-abandoned-blocks.md): a node restored after a recovery took the blocks that had been given up
+- [ST-16](ST-16-flooded-disks.md): one liar wrote three times the peak's log to every disk
+- [ST-17](ST-17-flipped-mark.md): a flipped bit in the mark silenced a node that said it voted
+- [ST-18](ST-18-swallowed-read.md): one failed read at a start got a sound log thrown away
+- [ST-19](ST-19-stale-lock.md): a node that skipped a round stayed locked against the rest
+- [ST-20](ST-20-racing-clock.md): a liar and one wrong clock made windows and deadlines race
+- [ST-21](ST-21-false-alarm-loses-votes.md): one liar could cost a lagging node its vote records and events
+- [ST-22](ST-22-witness-not-heeded.md): the witness let one old image pass, barred sound disks, and could be made to overwrite a file
+
+## Keys, changes and recoveries
+
+- [N1](N1-handover-without-its-block.md): a change halted the log with no liar, and a recovery then left no node able to start
+- [N2](N2-replay-after-recovery.md): after a recovery, replayed batches paid a false claim or halted every node
+- [N3](N3-swapped-charter.md): whoever could write to the folder made founders join a network whose key was theirs
+- [N4](N4-decrypt-destroys-keys.md): `keys decrypt` without its passphrase file destroyed the keys, and reported success
+- [N5](N5-absent-holder.md): one liar, and one operator who was truly away, stopped the seals for good
+- [N6](N6-stolen-administrator.md): replacing a stolen administrator's key did not shut the thief out
+- [N8](N8-leaving-keepers.md): a change of keepers and one lost disk lost acknowledged statements
+- [N9](N9-zero-share.md): a liar made its own share zero, and all signed what could not start
+- [N11](N11-last-step-and-linked-shares.md): joining could not resume after a crash in its last step, and a backup left out linked shares
+- [N12](N12-framed-by-evidence.md): `tallyhall evidence` named honest validators
+- [N13](N13-change-given-up.md): after a recovery that gave up a change, nothing was sealed
+- [N14](N14-forgotten-recovery.md): one header from a forgotten recovery halted any node that saw it
+- [N15](N15-old-plan.md): an old recovery could be done again
+
+## The API and the SDKs
+
+- [D1](D1-typescript-stream-skips.md): one lying node made the TypeScript stream skip any result
+- [D2](D2-http2-memory.md): a stranger could exhaust the memory of any node that has TLS
+- [D3](D3-stalled-readers.md): a stranger who stopped reading could exhaust a node's memory
+- [D4](D4-totals-count-twice.md): totals and the CSV counted a payout twice
+- [D5](D5-verify-passes-a-false-file.md): `verify` exited 0 for a file whose `paid` was false
+- [D6](D6-revoked-webhook.md): a revoked token's webhook went on receiving every private claim
+- [D7](D7-acknowledged-statement-lost.md): one lying node lost a statement that was acknowledged
+- [D8](D8-refused-then-taken.md): a request that was refused could be taken later
+- [D9](D9-liars-fake-a-refusal.md): liars could fake a refusal far more often than once in 6,500 calls
+- [D10](D10-webhook-ids.md): a webhook that was used as the guide says paid twice, or never
+- [D11](D11-liar-chooses-the-key.md): one lying node chose which key was revoked
+- [D12](D12-lists-leave-out.md): lists of results left payouts out
+- [D13](D13-old-permissions.md): permissions were checked on old state
+- [D14](D14-typescript-sees-a-fork.md): one lying node made the TypeScript SDK see a fork
+- [D15](D15-throttled-stream.md): one lying node throttled a stream without end, or blinded the events
+- [D16](D16-false-erasure-forged-statement.md): one lying node defeated a confirmed erasure, and forged a statement
+- [D17](D17-status-backward.md): a status went backward in search, in the overview and within one client
+- [D18](D18-webhook-call-passed-on.md): a lying node turned a call about its own webhook against an honest node's
+- [D19](D19-events-after-a-snapshot.md): streams and webhooks skipped events in silence after a snapshot
+- [D20](D20-brightwater-never-books.md): with one lying node, Brightwater never booked a payout
+- [D21](D21-keys-across-tokens.md): an idempotency key did not hold across an application's own tokens
+- [D22](D22-streams-taken.md): strangers at five addresses could hold all of a node's streams
+- [D23](D23-fuzzing-revokes-itself.md): the fuzzing of the API failed now and then
+- [D24](D24-statement-sent-again.md): a keeper destroyed a statement that had been sent again
+- [D25](D25-slow-keeper.md): a keeper with a slow clock dropped a reason that it said it kept
+- [D26](D26-token-gains.md): a token could gain a scope, or outlive itself
+- [D27](D27-holders-lists.md): any application could put a claim in a holder's lists
+- [D28](D28-typescript-rounds-integers.md): TypeScript rounded big integers in a proved result
+- [D29](D29-keys-in-a-batch.md): a batch took keys that no single request could send
+- [D30](D30-thief-prevents-revocation.md): a thief could keep a stolen token from being revoked
+- [D31](D31-spent-signature-for-free.md): a lying validator could have one refused question parsed without limit
+- [D32](D32-refusals-words-on-the-shelf.md): a refusal put its words on every validator's shelf
+- [D33](D33-strangers-take-every-seat.md): strangers at several addresses could take all of a node's connections and requests
+- [D34](D34-refused-by-the-schema.md): a request that the API's schema refused could still be taken
+- [D35](D35-refused-create-taken-later.md): policies that got 422 could be made later
+- [D40](D40-busy-liars.md): two liars could fail most reads that need witnesses, and most batches
+- [D41](D41-hidden-refusal.md): liars could hide that a stream was refused
+- [D42](D42-receipt-forgotten.md): a proved receipt was forgotten when a write was signed again
+- [D43](D43-done-on-one-word.md): one node could say that a sweep was done, or that an epoch had begun
+- [D44](D44-blank-arguments.md): a question with blank arguments stopped its owner's stream for good
+- [D45](D45-liar-crashes-the-go-sdk.md): one lying node could crash a program that used the Go SDK
+- [D46](D46-last-witness-chooses.md): the last witness chose an open question's deadlines, and the words of a receipt
+- [D47](D47-junk-notices.md): junk notices could starve `Events`
+- [D48](D48-node-named-twice.md): a node that was named twice was two witnesses
+
+## Found from outside
+
+- [X2](X2-slow-seats.md): a healthy network parked slow seats again and again, and then blamed a fault
+- [X3](X3-answer-without-articles.md): an answer was accepted with no evidence, so its appeal went wrong either way
+- [X4](X4-hearing-ages-in-a-halt.md): after a halt, a hearing of any age answered a new claim
+- [X5](X5-backdated.md): a request that was sent during a halt was dated before it
+- [X8](X8-erased-copy-stays.md): an erased statement stayed on a keeper's disk
+- [X9](X9-served-block-given-up.md): a recovery gave up a block that a node with a current disk had served
+- [X10](X10-unpaid-answers-article.md): an appeal did not wait for the article of an answer that paid nothing
+
+## Commands, alerts and the explorer
+
+- [G1](G1-why-credits-the-sites.md): the sentence of why said that a site reported the opposite of what it did
+- [G2](G2-app-flag.md): --app was ignored, and another application was changed
+- [G3](G3-alerts.md): three alerts missed their event, and a panel showed the wrong thing
+- [G4](G4-doctor.md): doctor passed a validator that cannot start
+- [G5](G5-metadata-card.md): a claimant wrote "Paid 250,000" on the payer's page
+- [G6](G6-demo-link.md): the link that the demo prints led nowhere
+- [G7](G7-totals-wrap.md): totals went negative
+- [G8](G8-dev-json.md): dev deleted a file of the user's
+- [G9](G9-dev-after-rotation.md): dev never started again after a rotation
+- [G10](G10-dev-appeal-window.md): dev ignored --appeal-window on an existing directory
+- [G11](G11-refused-init.md): a refused init left a vault behind
+- [G12](G12-tokens-a-minute.md): twice the tokens of a minute were sent to a provider
+- [G13](G13-retry-after.md): a provider's Retry-After was ignored
+- [G14](G14-reach-not-the-worst.md): the published risk was not the worst case
+- [G15](G15-fetched-pages.md): contract try showed other text than validators read
+- [G16](G16-sweep-key.md): a sweep that got no reply did not give its key
+- [G17](G17-ask-again-seconds.md): "Ask again…" dropped the seconds of a time
+
+## Tests
+
+- [F1](F1-tests-that-failed-now-and-then.md): several tests failed now and then, and two of the causes were in the product
