@@ -20,9 +20,10 @@ import (
 type app struct {
 	abci.BaseApplication
 	*Comet
-	address  []byte // this validator's, in votes
-	untimely []byte // the hash of the last block that it refused for its stamp
-	warning  rate.Sometimes
+	address   []byte // this validator's, in votes
+	untimely  []byte // the hash of the last block that it refused for its stamp
+	overruled int    // how many blocks in a row were decided all the same
+	warning   rate.Sometimes
 }
 
 func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
@@ -105,11 +106,7 @@ func (a *app) hadPolka(hash []byte) bool {
 func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
 	block := a.chain.block(req.Height, req.Time, req.ProposerAddress, req.Txs)
 	a.recent.add(block)
-	if bytes.Equal(req.Hash, a.untimely) {
-		a.warning.Do(func() {
-			a.cfg.Logger.Warn("the others took a block whose time this node refused; check its clock", "ahead_by", a.cfg.Clock().Sub(block.Time))
-		})
-	}
+	a.doubtClock(req.Hash, block.Time)
 	a.cfg.Watch.Decided(block, time.Since(a.progress.get().heightSince))
 	a.pool.onBlock(req.Height, req.Txs)
 	if err := a.clearance.onBlock(req.Height, req.Txs); err != nil {
@@ -121,6 +118,18 @@ func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (
 		a.leaveIfPast(req.Height)
 	}
 	return &abci.ResponseFinalizeBlock{TxResults: emptyResults(len(req.Txs)), AppHash: a.chain.past(req.Height + 1)}, nil
+}
+
+// doubtClock takes each decided block. One refusal shows nothing: after a restart or a pause, the first proposal is stale.
+func (a *app) doubtClock(hash []byte, stamp time.Time) {
+	const telling = 3
+	if !bytes.Equal(hash, a.untimely) {
+		a.overruled = 0
+	} else if a.overruled++; a.overruled >= telling {
+		a.warning.Do(func() {
+			a.cfg.Logger.Warn("the others take blocks whose times this node refuses; check its clock", "ahead_by", a.cfg.Clock().Sub(stamp))
+		})
+	}
 }
 
 func emptyResults(n int) []*abci.ExecTxResult {

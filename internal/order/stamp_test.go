@@ -1,6 +1,8 @@
 package order
 
 import (
+	"log/slog"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -126,5 +128,23 @@ func TestAFaultyProposerCannotDateAnEntryBeforeItWasSent(t *testing.T) {
 	script{l}.propose(0, "a cancellation")
 	if !l.ownVote().BlockID.IsZero() {
 		t.Error("it voted for a block that is dated a second before its entry was sent")
+	}
+}
+
+func TestOneStaleProposalBlamesNoClock(t *testing.T) {
+	var said strings.Builder
+	a := &app{Comet: &Comet{cfg: Config{Clock: time.Now, Logger: slog.New(slog.NewTextHandler(&said, nil))}}}
+	for i, refused := range []bool{true, false, true, true, false, true, true, true} {
+		if said.Len() > 0 {
+			t.Fatalf("after %d blocks: %s", i, &said)
+		}
+		hash := []byte{byte(i)}
+		if refused {
+			a.untimely = hash
+		}
+		a.doubtClock(hash, time.Now())
+	}
+	if !strings.Contains(said.String(), "check its clock") {
+		t.Error("three refusals in a row raised no doubt")
 	}
 }
