@@ -5,10 +5,14 @@ Earlier reviews wrote checkers that were not kept. This one is: [`scripts/check-
 
 CI runs only its self-test, and on a saved record. With a new record each time, a taken port or a slow machine could have failed it.
 
-| commit | seed | acknowledged | appeals | faults | rows broken, of 80 | new bugs |
+| commit | seed | acknowledged | appeals | faults | rows broken | new bugs |
 |---|---|---|---|---|---|---|
 | fb83952 | 4242 | 129,118 | 8,289 | 95 | 8, and the waived one | none known; one case was not traced |
 | fb83952 | 257654 | 131,508 | 8,602 | 103 | 10, and the waived one | none |
+| dccba7f | 326087 | 118,528 | 7,358 | 99 | 3, and the waived one | [X10](bugs/X10-unpaid-answers-article.md) |
+| 285c376, with the fixes of X9 and X10 | 294213 | 136,298 | 8,724 | 145 | 2, and the waived one | none |
+
+There were 80 rows and four networks. From the last of these runs on there are 81 and six.
 
 ## Seed 257654, before any fix
 
@@ -33,3 +37,35 @@ One case of `C3.stale` needs two bugs together. A claim that was sent 6 s into a
 by the blocks' times as well as by the hall's clock, and `max_age` was 3 s. Comparing the blocks' times, as was proposed for X4, would not refuse it.
 
 Seed 4242 broke the same rows but for `P1.ends`, `C3.stale` and `A16`. It also broke `P8.reason` once: an appeal whose link was down ended in "the validators disagreed". That may be E4, and was not traced.
+
+## Seeds 326087 and 294213, after most fixes
+
+Another independent review made these, on a machine whose load was often several times its 32 cores. **Both failed.** No result changed, came out of order or was paid twice. Some fixes came after both.
+
+| row | seed 326087 | seed 294213 | bug | what the record shows |
+|---|---|---|---|---|
+| `P7.denied` | 1 | none | X10, fixed | At 19 validators, an appeal passed over the articles of an answer that paid nothing |
+| `P8.link` | 38 of 159 | 61 of 231 | E4, open | Every case is the trial "link article down past patience" |
+| `R17` | 85 of 112,791 | 164 of 129,711 | X3, open | Each hearing spans a fault that restarts nodes, but for one, whose leader was paused and fell behind the log |
+| `A27.ended` | 13 | 27 | waived | |
+
+On seed 294213, one network of seven with two liars left 1,027 claims undetermined, where the others left under 200. Most were in bursts on stories that changed while they were read, which no row forbids.
+
+## The first runs of five new plans
+
+Each was on one small network, at 15 claims a second. Every case of `P8.link` is again that one trial. It broke in each run, and the table leaves it out.
+
+| plans | validators | commit | seed | acknowledged | other rows broken |
+|---|---|---|---|---|---|
+| `images` | 4 | fb83952 | 695417 | 833 | 22. The log forked, and results changed: the plan finds [ST-7](bugs/ST-7-old-image.md) |
+| `images` | 4 | dccba7f | 695417 | 3,317 | `A20` 6 times and `A22` 4 times, a new bug: [X9](bugs/X9-served-block-given-up.md). `R17` twice, by restarts |
+| `images` | 4 | as for seed 294213 | 695417 | 2,864 | `R17` 9 times, by restarts |
+| `starve`, `hostile` | 4 | dccba7f | 673796 | 2,565 | none |
+| `clocks` | 4 | dccba7f | 599520 | 2,494 | `A13` 45 times: deadlines came up to 0.6 s earlier, while two clocks were 90 s behind. `R17` once, by a restart |
+| `clocks` | 4 | f7dfc95 | 599520 | 2,775 | none |
+| `traitors` | 7 | dccba7f | 456351 | 4,066 | none |
+
+`A13` is put down to [ST-20](bugs/ST-20-racing-clock.md), which was fixed between those two commits: clocks that were behind could make the dates creep while the hall's clock ran. That rests on reading the code, and on the second run.
+Only `images` was also run on the code from before the fixes, so the other plans are not shown to find the bugs that they are meant for. The SDKs are still not in the check.
+
+A last short run, of `liars` at 19 validators with many trials (8beaf69, seed 304818, 1,976 acknowledged), went over X10's case again. It broke only `P8.link`, 13 times of 39, in that same trial.
