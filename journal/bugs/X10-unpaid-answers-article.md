@@ -12,3 +12,5 @@ Five seats of 19 could all be liars.
 
 **Cost.** Under a template with `articles`, an answer that rests on them and pays nothing took 5 seats. With no liars it now takes 7 among 19 validators, 22 among 100 and 24 among 400, each of which reads the pages.
 A watch's checks do not climb, and nor does an answer for which no seat names an article.
+
+**Left.** The forecast of `tallyhall contract try` still counts 5 seats for such an answer, and so is too low for a template with `articles`.
