@@ -377,7 +377,8 @@ func spoil(key string, v any) any {
 
 func tunnelFeed(site string) string {
 	return `<?xml version="1.0"?><feed xmlns="http://www.w3.org/2005/Atom"><entry><title>The Tarn tunnel</title>` +
-		`<link href="http://` + site + `/event/news/tunnel"/><updated>2025-10-19T09:00:00Z</updated></entry></feed>`
+		`<link href="http://` + site + `/event/news/tunnel"/><updated>2025-10-19T09:00:00Z</updated></entry>` +
+		`<entry><title>A new editor</title><link href="http://` + site + `/event/news/editor"/><updated>2023-03-01T09:00:00Z</updated></entry></feed>`
 }
 
 func localNews(text string) string {

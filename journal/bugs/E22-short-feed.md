@@ -9,6 +9,7 @@ So it did for a sitemap of the last days' news, with few entries.
 
 **Tests.** Two rows of `TestListThatHidesItsArticlesIsTakenForSilence`. The row "a short feed" of `TestWhichListsShowSilence` pinned the bug, and now wants no vote.
 The sites of `TestReportsAreFoundAndWeighed` had nothing older than two days, and six of its stories then waited. Each site now has an article of a month ago too, and the stories assert what they did.
+So do the feeds of the examples' sample pages, and those in the test of [G1](G1-why-credits-the-sites.md).
 
 **Cost, and what is left.** A site that is younger than the template's dates cannot show silence, since its feed is just what a short one is that has rolled over.
 Nor can a search of few results whose words are in its path. A short feed at an address such as `?format=rss` is still taken for a search.
