@@ -1,7 +1,7 @@
 # What the fixes cost
 
 Independent reviews found many [bugs](bugs/README.md), and we kept each fix whatever it cost. At the peak, with 40 real validators, the fixes together
-add **about a second to the p99 wait (7%), a tenth to the pages and seats, 5% to the CPU and 11% to the memory.** Nothing was tuned to win that back.
+add **about a second to the p99 wait (7%), a tenth to the pages and seats, 5% to the CPU and 12% to the memory.** Nothing was tuned to win that back.
 
 ## How it was measured
 
@@ -29,7 +29,7 @@ Each is the median of three, with the range.
 | tokens a question | 16,277 (16,262 to 16,285) | 18,850 (18,784 to 18,867) | +16% |
 | bytes of log a question | 1,807 (1,804 to 1,815) | 1,954 (1,951 to 1,954) | +8% |
 | cores a validator | 0.507 (0.504 to 0.522) | 0.535 (0.533 to 0.536) | +5% |
-| most memory of a validator, MB | 657 (635 to 658) | 732 (711 to 733) | +11% |
+| most memory of a validator, MB | 657 (635 to 658) | 732 (711 to 733) | +12% |
 | clear claims undetermined | 0.11% (0.10 to 0.11) | 0 in all | |
 | contested claims undetermined | 4.7% (4.2 to 4.9) | 3.7% (3.6 to 3.8) | |
 | refused, and wrong | 0 in all | 0 in all | |
