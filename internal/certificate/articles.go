@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
-	"github.com/tallyhall/tallyhall/internal/contract"
 )
 
 // Feeds roll over, so an appeal must be told which articles an answer rested on. Every seat names its own.
@@ -34,8 +33,9 @@ type Naming struct {
 	doubted ballot.Set
 }
 
-// NamingOf adds up the articles that each seat has revealed. It is the same for all questions on a hearing.
-func NamingOf(h *Hearing, roster *Roster, t *contract.Template, namedBy func(seat int) []string) *Naming {
+// NamingOf adds up the articles that each seat has revealed. The bars are a question's own, since
+// liars who had an article relied on could void its answer, and so that chance must come out of its share of the risk.
+func NamingOf(h *Hearing, roster *Roster, ladders *ballot.Ladders, namedBy func(seat int) []string) *Naming {
 	namers := map[string][]int{}
 	for seat := range h.Seats {
 		for _, address := range namedBy(seat) {
@@ -45,7 +45,7 @@ func NamingOf(h *Hearing, roster *Roster, t *contract.Template, namedBy func(sea
 	addresses := slices.SortedFunc(maps.Keys(namers), func(a, b string) int {
 		return cmp.Or(len(namers[b])-len(namers[a]), cmp.Compare(a, b))
 	})
-	n, ladders, bytes := new(Naming), roster.Ladders(h, t, new(Question), 0), 0
+	n, bytes := new(Naming), 0
 	for _, address := range addresses[:min(len(addresses), mostArticles)] {
 		bytes += len(address)
 		if bytes > mostArticleBytes {

@@ -176,8 +176,8 @@ func TestACountWaitsUntilItsArticlesAreKnown(t *testing.T) {
 	c := caseOf(delays)
 	for seats, known := range map[int]bool{30: false, 250: true} {
 		h := hearingOf(c, late(seats, 90))
-		n := NamingOf(h, among(400), c.Template(), func(seat int) []string { return []string{[]string{"planted", "true", "true"}[seat%3]} })
 		tally := NewCounter(new(Question), c, h, among(400)).Tally()
+		n := NamingOf(h, among(400), tally.Ladders, func(seat int) []string { return []string{[]string{"planted", "true", "true"}[seat%3]} })
 		n.Delay(&tally)
 		if want := []Article{{Address: "true", Relied: known}, {Address: "planted"}}; !slices.Equal(n.Articles, want) || (tally.Verdict == Passed) != known {
 			t.Errorf("with %d seats it is %v, and names %v", seats, tally.Verdict, n.Articles)

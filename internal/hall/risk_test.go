@@ -99,3 +99,44 @@ func TestAClaimantShopsForADrawOnAnotherPolicy(t *testing.T) {
 		t.Errorf("after %d questions on another policy, the first on this one is %s", len(c.asked)-1, tellOf(q))
 	}
 }
+
+// A payer asks on another policy until liars hold the first seats of a draw, and a true claim joins that hearing.
+// The liars vote for it, and name an article that hangs. An appeal that relied on that could never be heard.
+func TestAPayerShopsForADrawThatPlantsAnArticle(t *testing.T) {
+	t.Parallel()
+	const genuine, planted = "http://a.example/news/closed", "http://a.example/news/hangs"
+	c := newCrowd(t, 400)
+	c.insure("feeds", fromFeeds+"max_age: 1m\nrisk: 1e-2", `{"threshold": 48}`)
+	c.mustTake(record.Request{Kind: record.Create, App: "payer", Subject: "feeds", Body: []byte(`[{"id": "decoy", "params": {"threshold": 1000}}]`)})
+	const held = 7 // seats, which are the first sure rung of a contract's first question
+	var incident string
+	c.mind = func(d kernel.Duty) conduct {
+		if slices.Contains(d.Relied, planted) {
+			return conduct{answer: "no-pages"}
+		}
+		return reads(53)
+	}
+	c.articles = func(d kernel.Duty) []string {
+		if d.Appeal || slices.ContainsFunc(d.Roster.Order(d.Draw, held), func(v record.Validator) bool { return !c.lies(v) }) {
+			return nil
+		}
+		incident = path.Base(must(d.Case.Brief()).Sources[0])
+		if c.lies(d.To) {
+			return []string{planted}
+		}
+		return []string{genuine}
+	}
+	c.unverified = true
+	for incident == "" {
+		for range 20 {
+			c.ask("decoy", fmt.Sprint("i", len(c.asked)))
+		}
+		c.block()
+	}
+	id := c.ask("feeds", incident)
+	c.answer(id)
+	c.appeal(id, certificate.Payer)
+	if q := c.end(id); !paid(q) {
+		t.Errorf("after %d questions on another policy, a true claim is %s", len(c.asked)-1, tellOf(q))
+	}
+}

@@ -22,7 +22,7 @@ type Hearing struct {
 	copy    *certificate.Hearing // of its record, until that changes
 	touched bool
 
-	named   *certificate.Naming // as of so many counts
+	named   map[*ballot.Ladders]*certificate.Naming // as of so many counts
 	namedAt int
 }
 
@@ -130,17 +130,20 @@ func (h *Hearing) frozen() *certificate.Hearing {
 	return h.copy
 }
 
-// naming adds up the articles that its seats have named so far.
-func (h *Hearing) naming() *certificate.Naming {
+// naming adds up the articles that its seats have named so far. Questions that have the same bars share the work.
+func (h *Hearing) naming(q *certificate.Question) *certificate.Naming {
 	template := h.matter.Case.Template()
 	if !template.TakesLinks() {
 		return new(certificate.Naming)
 	}
 	if h.named == nil || h.namedAt != h.counts {
-		h.named = certificate.NamingOf(&h.is.Record, h.roster, template, func(seat int) []string { return h.is.Steps[seat].Articles })
-		h.namedAt = h.counts
+		h.named, h.namedAt = map[*ballot.Ladders]*certificate.Naming{}, h.counts
 	}
-	return h.named
+	ladders := h.roster.Ladders(&h.is.Record, template, q, q.Stage())
+	if h.named[ladders] == nil {
+		h.named[ladders] = certificate.NamingOf(&h.is.Record, h.roster, ladders, func(seat int) []string { return h.is.Steps[seat].Articles })
+	}
+	return h.named[ladders]
 }
 
 // Seal makes the draws that were called for at a height. Seals come in order.

@@ -28,7 +28,7 @@ var mutants = map[string][3]string{
 	"seats beyond a rung count on it":     {"certificate/count.go", "prevails && agreed.Below(r.Seats) >= r.Bar", "prevails && agreed.Len() >= r.Bar"},
 	"another award agrees":                {"certificate/count.go", "centre.sameRuling(p) && ", ""},
 	"any number agrees":                   {"certificate/count.go", " && k.asCase.Alike(centre.answer, p.answer)", ""},
-	"silence overturns a report":          {"certificate/count.go", "p = *k.appealed", "_ = k.appealed"},
+	"silence overturns a report":          {"certificate/count.go", "p = *k.appealed\n\t\tp.missed = true", "_ = k.appealed"},
 	"silence upholds a made-up report":    {"certificate/count.go", "k.appealed != nil && k.q.Sure && ", "k.appealed != nil && "},
 	"a correction counts as silence":      {"certificate/count.go", "k.asCase.Misses(answer, k.appealed.answer)", "!k.asCase.Reports(answer)"},
 	"two fifths of everyone bear out":     {"ballot/ladder.go", "sum(chances[seats:]) > risk", "sum(chances[seats:]) > 1+risk"},

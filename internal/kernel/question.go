@@ -98,7 +98,7 @@ func (q *Question) Tally() certificate.Tally {
 		}
 		q.tally = new(q.counter.Firm())
 		if q.counter.NeedsArticles(*q.tally) && !q.is.Record.Limits.Check {
-			h.naming().Delay(q.tally)
+			h.naming(&q.is.Record).Delay(q.tally)
 		}
 	}
 	q.tallied = h.counts
@@ -116,7 +116,7 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 	default:
 		tally = counter.Firm() // It waits for its articles no longer.
 	}
-	round := certificate.Round{Appeal: q.is.Record.Stage(), Hearing: h.frozen(), Count: tally.Count, Articles: h.naming().Articles}
+	round := certificate.Round{Appeal: q.is.Record.Stage(), Hearing: h.frozen(), Count: tally.Count, Articles: h.naming(&q.is.Record).Articles}
 	if q.is.Passed != nil {
 		round = *q.is.Passed
 		round.Wordings = append(slices.Clip(round.Wordings), certificate.Wording{Hearing: h.frozen(), Count: tally.Count})

@@ -27,6 +27,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [H31](H31-a-full-neighbour-stops-a-line.md): an application that was over its room stopped another's line, and shut its door
 - [H32](H32-liars-prevent-the-last-try.md): liars who committed one by one voided a clear claim
 - [H33](H33-a-long-line-blinds-the-watches.md): an application's own questions blinded its watches
+- [H34](H34-a-shopped-draw-plants-an-article.md): a payer shopped for a draw that planted an article, and voided a true claim
 
 ## Payments and prices
 
