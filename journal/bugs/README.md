@@ -123,6 +123,8 @@ and which test shows it. Those that are still open are in the README's [known is
 - [ST-20](ST-20-racing-clock.md): a liar and one wrong clock made windows and deadlines race
 - [ST-21](ST-21-false-alarm-loses-votes.md): one liar could cost a lagging node its vote records and events
 - [ST-22](ST-22-witness-not-heeded.md): the witness let one old image pass, barred sound disks, and could be made to overwrite a file
+- [ST-24](ST-24-no-place-for-witnesses.md): the tests failed on a system with no `/dev/shm`
+- [ST-25](ST-25-sound-clock-blamed.md): a sound node was told to check its clock
 
 ## Keys, changes and recoveries
 
@@ -139,6 +141,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [N13](N13-change-given-up.md): after a recovery that gave up a change, nothing was sealed
 - [N14](N14-forgotten-recovery.md): one header from a forgotten recovery halted any node that saw it
 - [N15](N15-old-plan.md): an old recovery could be done again
+- [N16](N16-old-plan-again.md): an old recovery could still be done again, from images or by its date
 
 ## The API and the SDKs
 
@@ -220,3 +223,4 @@ and which test shows it. Those that are still open are in the README's [known is
 ## Tests
 
 - [F1](F1-tests-that-failed-now-and-then.md): several tests failed now and then, and two of the causes were in the product
+- [F2](F2-a-clear-claim-that-was-not.md): the lab's own outside check failed now and then, on a claim that it took for clear

@@ -64,8 +64,13 @@ func (n Network) plan() cluster.Plan {
 	}
 }
 
-// world has a model for each founder, and for all who will join.
-func (n Network) world() *world.World { return world.Dev(mostNumbers(len(n.Places))) }
+// world has a model for each founder, and for all who will join. Models slip, but no family always misreads
+// an incident. That could be a quarter of these validators, and the checks would call the claim clear all the same.
+func (n Network) world() *world.World {
+	s := world.Dev(mostNumbers(len(n.Places))).Scenario()
+	s.Models.Hard = 0
+	return world.New(s)
+}
 
 func (n Network) members() (members []hall.Member) {
 	for _, role := range n.world().Scenario().Cast() {
