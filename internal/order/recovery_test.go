@@ -14,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 // All these tests also fail if any key signs twice between recoveries. See watchVotes.
@@ -204,6 +206,23 @@ func TestARecoveryKeepsAllThatWasReadAtADiskThatIsLeft(t *testing.T) {
 		c.recover(c.all()...)
 		c.keeps(3, []Block{read})
 		c.awaitVoting(c.all()...)
+	}
+}
+
+// The one disk that is left lacks only the last block. Holdings warn of a loss if one has signed above the next height.
+func TestARecoveryKeepsTheLastBlockOrShowsItsLoss(t *testing.T) {
+	known.Bug(t, "X9")
+	c := newCluster(t, 4).run()
+	c.order(c.all()...)
+	left, _ := c.survey(3)
+	c.order(0, 1, 2)
+	read := c.block(0, uint64(left[0].Height)+1)
+	for i := range 3 {
+		c.wipe(i)
+	}
+	holdings, r := c.survey(c.all()...)
+	if uint64(r.Height) < read.Height && !slices.ContainsFunc(holdings, func(h Holding) bool { return h.Signed > r.Height+1 }) {
+		t.Errorf("block %d was read, the plan goes on from %d, and no holding shows a loss", read.Height, r.Height)
 	}
 }
 

@@ -12,4 +12,5 @@ that appeals were lost. `tallyhall recover` went on from block 343 and warned of
 **Cost.** One more sync of the disk for each block, also while a node catches up. It was not timed.
 
 **Left.** If every node that had the last block loses its disk, a recovery still gives that block up with no warning, since a vote at its height does not show that it was decided.
-Events and statuses that those nodes had served from it are then undone. That takes a third of the disks at once, and it was not seen.
+Events and statuses that those nodes had served from it are then undone. That takes a third of the disks at once, and it was not seen in a run.
+`TestARecoveryKeepsTheLastBlockOrShowsItsLoss` stages it, and is expected to fail. The disk that is left is the same whether or not the others went on.

@@ -68,13 +68,17 @@ func (p Plan) forecast(t *contract.Template, seats []*seat) *Forecast {
 
 	population := ballot.Population{Validators: p.Validators, Committee: hall.DefaultConfig(nil).Committee}
 	ladders := ballot.LaddersFor(population, ballot.Strictness{Nines: ballot.NinesOf(t.Risk), TwoThirds: t.TwoThirds}.For(0, 0))
-	denial, payout := ladders.Plain[0].Seats, usualSeats(ladders.Sure)
+	check, payout := ladders.Plain[0].Seats, usualSeats(ladders.Sure)
 	if t.AuditAll {
+		check = payout
+	}
+	denial := check
+	if t.TakesLinks() { // It climbs until its articles are known, which a watch's checks do not.
 		denial = payout
 	}
 	f := &Forecast{Seat: seat, Denial: seat.times(float64(denial)), Payout: seat.times(float64(payout)), Everyone: seat.times(float64(p.Validators))}
 	if t.PaysOnce() {
-		f.Watch = new(checking.ofSeats(len(seats)).times(p.freshSeats(denial) / members))
+		f.Watch = new(checking.ofSeats(len(seats)).times(p.freshSeats(check) / members))
 	}
 	return f
 }

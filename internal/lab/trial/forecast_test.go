@@ -24,6 +24,13 @@ func TestAForecastScalesASeatToANetwork(t *testing.T) {
 	}
 }
 
+func TestADenialThatRestsOnArticlesIsForecastToClimb(t *testing.T) {
+	trial, _ := example("port_reports")
+	if f := (Plan{Validators: 400, Every: time.Minute}).forecast(trial.Template, []*seat{{}, {}}); f.Denial.Seats < 20 {
+		t.Errorf("it is forecast to take %v seats", f.Denial.Seats)
+	}
+}
+
 func TestAWatchOnPagesThatAlwaysChangePaysForEveryCheck(t *testing.T) {
 	if seats := (Plan{Validators: 400, Every: time.Hour, Changes: 1000}).freshSeats(5); math.Round(seats) != 30*24*5 {
 		t.Errorf("got %v", seats)
