@@ -167,6 +167,10 @@ func (f *Fetcher) checkRobots(ctx context.Context, address *url.URL) error {
 	file := f.robots.getOrAdd(origin, func() *robotsFile { return new(robotsFile) })
 	file.mu.Lock()
 	if time.Now().After(file.expires) {
+		if err := f.checkHold(ctx, address); err != nil { // It may be on this application alone, so it must not be kept for all.
+			file.mu.Unlock()
+			return err
+		}
 		f.renewRobots(ctx, origin, file)
 	}
 	rules, known, err := file.rules, file.known, file.err

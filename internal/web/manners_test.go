@@ -145,6 +145,24 @@ func TestOneApplicationHasAHostHeldForAll(t *testing.T) {
 	}
 }
 
+// A stranger can crowd a host's robots.txt out of the cache with the files of its own hosts.
+func TestOneApplicationsHoldIsNotKeptAsTheHostsRobotsFile(t *testing.T) {
+	h := host(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/busy" {
+			w.Header().Set("Retry-After", "86400")
+			w.WriteHeader(http.StatusTooManyRequests)
+		}
+		news(w, r)
+	})
+	f, stranger := fetcher(t, Config{AllowPrivate: true}), For(t.Context(), "stranger")
+	f.Read(stranger, source.Request{URL: h.URL + "/busy"})
+	f.robots.remove(h.URL)
+	f.Read(stranger, source.Request{URL: h.URL + "/news"})
+	if page := f.Read(For(t.Context(), "insurer"), source.Request{URL: h.URL + "/news"}); page.Err() != nil {
+		t.Error(page.Err())
+	}
+}
+
 func TestASiteIsNotAskedFasterThanItsRate(t *testing.T) {
 	h := host(t, news)
 	f := fetcher(t, Config{AllowPrivate: true, Rate: 0.001, Timeout: config.Duration(time.Minute)})

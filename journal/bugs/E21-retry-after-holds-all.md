@@ -10,3 +10,8 @@
 
 **Cost, and what is left.** A host that has asked for time is asked again for other applications, until it refuses one of those too. Two hostile applications together can still have it held.
 So can a party's link for its own application, if the site asks for time at an address that fits the template's pattern. Neither can be told from the site's own wish.
+
+## Found in attacking the fix
+
+If the host's `robots.txt` was no longer in the cache, the application that was held could ask for it again. Its own wait was then kept for two seconds as the reason why that file was unknown,
+and the others were told to wait the whole day. An application that is held now does not renew the file: `TestOneApplicationsHoldIsNotKeptAsTheHostsRobotsFile`.
