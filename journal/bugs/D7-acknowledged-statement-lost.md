@@ -32,3 +32,8 @@ A reader's search asked three more validators every two seconds while they were 
 After four seconds it now asks all the rest at once: `TestSilentLiarsCannotHideACarriersCopy`. That costs a message to every validator.
 
 `TestAnErasureReachesTheNodesThatCarriedTheText` shows that carriers overwrite their copies, also one that was down, or whose disk went back.
+
+## A carrier's copy weakened the outside check
+
+Its row A15 wants a text on three disks, and a carrier's copy could make up for a keeper that had lost one. A node that carried a text now counts only if it is one of the owner's keepers at the end.
+The self-test has that lie.
