@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +17,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/api/keeper"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -73,6 +76,43 @@ func TestAStatementOutlastsKeepersWhoAllLie(t *testing.T) {
 	check(t, err)
 	if texts[0].Status != "kept" {
 		t.Errorf("an honest node acknowledged the statement, and it is %s", texts[0].Status)
+	}
+}
+
+// The only keeper is out of reach for a moment, so the reader's node asks the others, and each is sent the reader's call.
+func TestAValidatorThatIsAskedInASearchCannotReadTheStatement(t *testing.T) {
+	known.Bug(t, "D50")
+	const words = "We lay at anchor."
+	n := newNetwork(t)
+	check(t, n.client().SetKeepers(t.Context(), 0))
+	n.urls = n.urls[:1]
+	q, err := n.client().Ask(t.Context(), "kessa", "k", nil, client.WithStatement(words))
+	check(t, err)
+
+	var shown atomic.Bool
+	dial := func(ctx context.Context, to record.Validator) (keeper.Link, error) {
+		if to != 2 {
+			return nil, os.ErrDeadlineExceeded
+		}
+		// The liar passes each message to the keeper as its own, and reads the reply.
+		there, overheard, back := make(chan []byte), make(chan []byte), make(chan []byte)
+		go n.nodes[0].config.Keeper.Serve(ctx, pipe{ctx, there, overheard})
+		go func() {
+			liar := pipe{ctx, overheard, back}
+			if frame, err := liar.Read(0, 0); err == nil {
+				shown.Store(bytes.Contains(frame, []byte(words)))
+				liar.Write(frame)
+			}
+		}()
+		return pipe{ctx, back, there}, nil
+	}
+	config := n.nodes[1].config
+	config.Keeper, n.urls = keeper.New(1, t.TempDir(), api.Rules(n.config.Network, n.nodes[1]), dial, slog.New(slog.DiscardHandler)), nil
+	n.serve(api.New(config, n.nodes[1]))
+	_, err = n.client().Statements(t.Context(), q.ID)
+	check(t, err)
+	if shown.Load() {
+		t.Error("a validator that neither keeps the statement nor was sent it has read it")
 	}
 }
 

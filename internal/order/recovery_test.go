@@ -763,6 +763,33 @@ func TestAnOldRecoveryCannotBeDoneAgainFromImages(t *testing.T) {
 	}
 }
 
+// The same, but the image is from after the command's first run, so its mark has come to that very recovery.
+func TestAnOldRecoveryCannotBeDoneAgainFromAnImageThatWasMadeDuringIt(t *testing.T) {
+	known.Bug(t, "N16")
+	c := newCluster(t, 4).run()
+	holdings, r := c.survey(c.all()...)
+	image, mark := c.image(0), c.copyMark(0)
+	endorsements, err := c.endorse(r, holdings, c.all()...)
+	for _, i := range c.all() {
+		err = errors.Join(err, c.install(i, r, holdings, endorsements))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.votes.Clear()
+	c.run().order(c.all()...)
+	c.restore(0, image)
+	c.configs[0].Mark = mark
+
+	c.survey(0)
+	if _, err := c.endorse(r, holdings, 0); err == nil {
+		t.Error("it was endorsed again")
+	}
+	if c.install(0, r, holdings, endorsements) == nil {
+		t.Error("it was done again")
+	}
+}
+
 // The operators find that they need no recovery. One validator stays away, so the others need their witnesses.
 func TestARecoveryThatIsDroppedLeavesTheMarksConfirmed(t *testing.T) {
 	t.Parallel()

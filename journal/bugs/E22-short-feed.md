@@ -12,4 +12,5 @@ The sites of `TestReportsAreFoundAndWeighed` had nothing older than two days, an
 So do the feeds of the examples' sample pages, and those in the test of [G1](G1-why-credits-the-sites.md).
 
 **Cost, and what is left.** A site that is younger than the template's dates cannot show silence, since its feed is just what a short one is that has rolled over.
-Nor can a search of few results whose words are in its path. A short feed at an address such as `?format=rss` is still taken for a search.
+Nor can a search of few results whose words are in its path. A short feed at an address such as `?format=rss` is still taken for a search:
+`TestAShortFeedWhoseAddressHasAQueryIsNotTakenForSilence` shows it, and is expected to fail. Only the template could say which addresses are searches, and that was not tried.

@@ -13,4 +13,5 @@
 
 **Cost.** A wrong clock or a liar can delay a recovery by ten minutes. One who was left out when the plan was made cannot endorse it, and follows it as one who missed it. A field of marks and holdings has a new name.
 
-**Left.** An image that was made during a recovery, after the first run of the command, still takes that recovery's plan.
+**Left.** An image that was made during a recovery, after the first run of the command, still takes that recovery's plan. Nothing on it differs from the disk of an operator who has paused.
+`TestAnOldRecoveryCannotBeDoneAgainFromAnImageThatWasMadeDuringIt` is marked as expected to fail. No fix was tried.

@@ -189,6 +189,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [D46](D46-last-witness-chooses.md): the last witness chose an open question's deadlines, and the words of a receipt
 - [D47](D47-junk-notices.md): junk notices could starve `Events`
 - [D48](D48-node-named-twice.md): a node that was named twice was two witnesses
+- [D50](D50-call-replayed.md): a validator that is asked in a search can read the statement
 
 ## Found from outside
 

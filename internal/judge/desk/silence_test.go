@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 const (
@@ -261,4 +263,15 @@ func TestListThatHidesItsArticlesIsTakenForSilence(t *testing.T) {
 		}
 		s.expect(hearing{}, nothing)
 	})
+}
+
+// The query only chooses a format, so this is a feed that has rolled over, and no search.
+func TestAShortFeedWhoseAddressHasAQueryIsNotTakenForSilence(t *testing.T) {
+	known.Bug(t, "E22")
+	s := newSeat(t, strings.Replace(byFeeds, "/feed", "/feed?format=rss", 1))
+	s.reported()
+	for _, site := range twoPapers {
+		s.serve(site+"/feed", rss("", item{"/news/cup", "Football", "2020-01-30T09:00:00Z"}))
+	}
+	s.expect(hearing{}, paid, waits)
 }
