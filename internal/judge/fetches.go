@@ -2,6 +2,7 @@ package judge
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -37,6 +38,22 @@ func (f *Fetch) lastRead() *Fetch {
 	return f
 }
 
+// For returns the application in whose name it is sent.
+func (f *Fetch) For() string { return cmp.Or(f.standIn, f.App) }
+
+// passOn finds another application to send a fetch for, since a site's hold may be on one alone.
+func (f *Fetch) passOn() bool {
+	f.held = append(f.held, f.For())
+	for _, t := range f.waiting {
+		if !t.done && !slices.Contains(f.held, t.Asker.Owner) {
+			f.standIn = t.Asker.Owner
+			return true
+		}
+	}
+	f.held, f.standIn = nil, ""
+	return false
+}
+
 // OnFetched takes the outcome of a fetch.
 func (j *Judge) OnFetched(now time.Time, f *Fetch, page source.Page) {
 	j.now, f.got, f.site = now, page, page.Site()
@@ -51,6 +68,8 @@ func (j *Judge) OnFetched(now time.Time, f *Fetch, page source.Page) {
 		f.digest = record.Hash("page", []byte(page.URL), []byte(page.Text))
 	case page.Reason == source.Unreachable:
 		next = f.fail()
+	case page.Reason == source.AskedToWait && f.passOn():
+		next = queued
 	case page.Reason == source.AskedToWait && wait <= maxRetryWait:
 		next = resting
 	}

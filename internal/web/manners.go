@@ -3,6 +3,7 @@ package web
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -195,6 +196,8 @@ func (f *Fetcher) renewRobots(ctx context.Context, origin string, file *robotsFi
 		file.expires = time.Now().Add(time.Minute)
 	case ctx.Err() == context.Canceled: // Our caller left, which says nothing of the site.
 		file.err = err
+	case errors.As(err, new(waitError)): // Holds are kept apart, each for those whom it binds.
+		file.err = fmt.Errorf("robots.txt: %w", err)
 	default:
 		file.err, file.expires = fmt.Errorf("robots.txt: %w", err), time.Now().Add(robotsRetry)
 	}

@@ -299,3 +299,25 @@ func TestEchoedKeySurvivesInSelectedValues(t *testing.T) {
 		})
 	}
 }
+
+// The stranger is held where the host's robots.txt has moved to, and not at the host itself.
+func TestOneApplicationsHoldIsNotKeptAsARobotsFileThatHasMoved(t *testing.T) {
+	moved := host(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Retry-After", "86400")
+		w.WriteHeader(http.StatusTooManyRequests)
+	})
+	old := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/robots.txt" {
+			http.Redirect(w, r, moved.URL+r.URL.Path, http.StatusMovedPermanently)
+		} else {
+			news(w, r)
+		}
+	}))
+	defer old.Close()
+	f, stranger := fetcher(t, Config{AllowPrivate: true}), For(t.Context(), "stranger")
+	f.Read(stranger, source.Request{URL: moved.URL + "/busy"})
+	f.Read(stranger, source.Request{URL: old.URL + "/news"})
+	if page := f.Read(For(t.Context(), "insurer"), source.Request{URL: old.URL + "/news"}); page.Err() != nil {
+		t.Error(page.Err())
+	}
+}

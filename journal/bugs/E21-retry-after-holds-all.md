@@ -15,3 +15,5 @@ So can a party's link for its own application, if the site asks for time at an a
 
 If the host's `robots.txt` was no longer in the cache, the application that was held could ask for it again. Its own wait was then kept for two seconds as the reason why that file was unknown,
 and the others were told to wait the whole day. An application that is held now does not renew the file: `TestOneApplicationsHoldIsNotKeptAsTheHostsRobotsFile`.
+
+The same happened if the file had moved to another host, where the application was held. A wait is now never kept as the reason: `TestOneApplicationsHoldIsNotKeptAsARobotsFileThatHasMoved`.

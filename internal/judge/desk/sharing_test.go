@@ -2,6 +2,7 @@ package desk_test
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"regexp"
 	"runtime"
@@ -14,6 +15,8 @@ import (
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/web"
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 // The date that a model is told is not in the key of its reading. Here it comes from the asker's own feed.
@@ -132,4 +135,18 @@ award: 0`
 			}
 		})
 	}
+}
+
+// A stranger has both sites hold it for a day. It then asks for the insurer's pages, and the shared fetches take its turn.
+func TestAHeldApplicationFailsNoFetchThatItShares(t *testing.T) {
+	s := newSeat(t, byFeeds)
+	s.reported()
+	for _, site := range twoPapers {
+		busy := s.serve(site+"/busy", func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Retry-After", "86400")
+			w.WriteHeader(http.StatusTooManyRequests)
+		})
+		s.fetcher.Read(web.For(t.Context(), "stranger"), source.Request{URL: busy})
+	}
+	s.expect(hearing{beside: "stranger"}, paid)
 }

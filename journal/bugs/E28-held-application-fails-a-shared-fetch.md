@@ -1,0 +1,11 @@
+# E28: an application that a site held failed another's hearing
+
+**How it showed.** A stranger had two sites hold it for a day, and then asked for the same pages as an insurer. The seat gave no vote in the insurer's hearing.
+
+**Cause.** Since [E21](E21-retry-after-holds-all.md) a hold may be on one application. But hearings share a fetch, which was sent in the name of whichever had its turn first.
+
+**Fix.** A fetch that is asked to wait is tried once in the name of each other application that wants it, before it rests or fails.
+
+**Test.** `TestAHeldApplicationFailsNoFetchThatItShares`, in `internal/judge/desk`.
+
+**Cost.** A held application can read a page that another fetches. If the site itself refuses the address, that is held for all, so it is not asked again.
