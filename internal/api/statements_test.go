@@ -3,7 +3,9 @@ package api_test
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"encoding/binary"
+	"encoding/json"
 	"hash/crc32"
 	"log/slog"
 	"os"
@@ -17,6 +19,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/api/keeper"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
@@ -162,5 +165,44 @@ func (n *network) awaitText(words string, there bool) {
 		} else if time.Now().After(deadline) {
 			n.t.Fatalf("%q is on the keeper's disk: %v", words, !there)
 		}
+	}
+}
+
+// A lying node shows an appeal to a thief with one of the application's tokens. The thief signs it too, while it is too early, and is refused.
+func TestAnotherKeysRefusalDestroysNoReason(t *testing.T) {
+	known.Bug(t, "D51")
+	const words = "It was 31 hours."
+	n := newNetwork(t)
+	c, id := n.client(), n.ask("k")
+	token := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{51}, ed25519.SeedSize))
+	submit := func(r record.Request, key ed25519.PrivateKey) *accounts.Refusal {
+		r.Until = time.Now().Add(2 * record.SignatureLife).UnixMilli()
+		r.Sign(n.config.Network, key)
+		_, refusal, err := n.nodes[1].Submit(t.Context(), &r)
+		check(t, err)
+		return refusal
+	}
+	added, err := json.Marshal(record.Key{Public: token.Public().(ed25519.PublicKey), Scopes: record.Appeal.Scope()})
+	check(t, err)
+	if refusal := submit(record.Request{Kind: record.AddKey, App: "acme", Key: "token", Body: added}, n.key); refusal != nil {
+		t.Fatal(refusal)
+	}
+	check(t, c.Erase(t.Context(), "kessa", id))
+
+	appeal := record.Request{Kind: record.Appeal, App: "acme", Key: "a", Subject: id}
+	text := record.NewText(words, &appeal, n.key)
+	appeal.Text = text.Hash()
+	if submit(appeal, token) == nil {
+		t.Fatal("control: it has appealed before the answer")
+	}
+	n.runUntil(id, certificate.Accepted)
+	appeal.Until = time.Now().Add(record.SignatureLife).UnixMilli()
+	appeal.Sign(n.config.Network, n.key)
+	check(t, n.nodes[0].config.Keeper.Keep(t.Context(), keeper.Roster{Named: 1, Order: []record.Validator{0}}, &appeal, text))
+	if _, refusal, err := n.nodes[0].Submit(t.Context(), &appeal); refusal != nil || err != nil {
+		t.Fatal(refusal, err)
+	}
+	if texts, err := c.Statements(t.Context(), id); err != nil || texts[0].Text != words {
+		t.Errorf("the keeper confirmed the reason and the log took the appeal, and the reason is %+v (%v)", texts, err)
 	}
 }

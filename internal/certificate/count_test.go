@@ -272,3 +272,33 @@ func TestASmallNetworkSharesOutAllOfItsRisk(t *testing.T) {
 		t.Errorf("100 questions give liars a chance of %.2g", total)
 	}
 }
+
+// The honest say that it was a gale of 49 hours. A liar calls it a storm, which they let pass, but a storm pays only from 50.
+func TestACountTakesNoBeginningFromATextThatFitsNoHonestAnswer(t *testing.T) {
+	known.Bug(t, "H10")
+	c := caseOf(strings.Replace(closures, "answer.hours > 48", "answer.hours > (answer.cause == 'storm' ? 50 : 48)", 1))
+	h := hearingOf(c, closed(1, 49, 39, "gale"), closed(1, 50.5, 44, "storm"), closed(48, 49, 39, "gale"))
+	k := NewCounter(new(Question), c, h, among(400))
+	r := &Round{Hearing: h, Count: k.Firm().Count, Wordings: []Wording{{Count: Count{Verdict: Passed, Leader: 1}}}}
+	if err := k.Find(r); err == nil && strings.Contains(string(r.Answer), "00:00:44Z") {
+		t.Errorf("one seat of 50 chose the beginning: %s", r.Answer)
+	}
+}
+
+// Liars hold a bar of the first split rung in some draw of very many. That is far likelier than this question's share of the risk.
+func TestASplitsBarHasNoArticleReliedOn(t *testing.T) {
+	known.Bug(t, "H35")
+	c := caseOf(delays + "risk: 1e-12\n")
+	h := hearingOf(c, late(400, 90))
+	ladders := among(400).Ladders(h, c.Template(), &Question{Earlier: 1 << 20}, 0)
+	rung := ladders.Split[0]
+	n := NamingOf(h, among(400), ladders, func(seat int) []string {
+		if rung.Seats-rung.Bar <= seat && seat < rung.Seats {
+			return []string{"planted"}
+		}
+		return nil
+	})
+	if n.Articles[0].Relied {
+		t.Errorf("%d of the first %d seats have an article relied on, whatever the risk", rung.Bar, rung.Seats)
+	}
+}

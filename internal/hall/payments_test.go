@@ -503,11 +503,7 @@ func TestARaisedDeductibleMakesTheOrderOfClaimsMatter(t *testing.T) {
 	}
 }
 
-// A policy that pays once keeps its state through a renewal, so a renewal must not sell a cover that the state would never pay.
-func TestARenewalOfAPolicyThatPaysOnceIsHeldToItsOldCover(t *testing.T) {
-	t.Parallel()
-	l := newLedgerHall(t, 4)
-	l.must("payer", record.Publish, "", `
+const ledgerSingle = `
 name: single
 params: {cover: int, threshold: int}
 args: {incident: slug}
@@ -518,7 +514,25 @@ equivalence: {hours: exact}
 award: 'answer.hours > params.threshold ? params.cover : 0'
 pays: once
 state: {left: {type: int, initial: params.cover}}
-settle: {pay: 'math.least(award, state.left)', state: {left: state.left - paid}}`)
+settle: {pay: 'math.least(award, state.left)', state: {left: state.left - paid}}`
+
+// Either the amendment should be refused, as such a renewal is, or the policy should go on as it now stands.
+func TestAnAmendedPolicyThatPaysOnceCanBeRenewed(t *testing.T) {
+	known.Bug(t, "M28")
+	l := newLedgerHall(t, 4)
+	l.must("payer", record.Publish, "", ledgerSingle)
+	l.create("single", "p", `{"cover":1000,"threshold":48}`, fmt.Sprintf(`,"cover":{"until":%q}`, ledgerAt(10*ledgerDay)))
+	l.offer(l.sign("payer", record.Amend, "p", `{"params":{"cover":5000}}`))
+	if refusal := l.offer(l.sign("payer", record.Renew, "p", fmt.Sprintf(`{"until":%q}`, ledgerAt(20*ledgerDay)))); refusal != nil {
+		t.Errorf("a renewal that changes nothing is refused: %v", refusal)
+	}
+}
+
+// A policy that pays once keeps its state through a renewal, so a renewal must not sell a cover that the state would never pay.
+func TestARenewalOfAPolicyThatPaysOnceIsHeldToItsOldCover(t *testing.T) {
+	t.Parallel()
+	l := newLedgerHall(t, 4)
+	l.must("payer", record.Publish, "", ledgerSingle)
 	l.create("single", "p", `{"cover":1000,"threshold":48}`, fmt.Sprintf(`,"cover":{"until":%q}`, ledgerAt(10*ledgerDay)))
 	renew := func(params string) *accounts.Refusal {
 		return l.offer(l.sign("payer", record.Renew, "p", fmt.Sprintf(`{"until":%q,"params":%s}`, ledgerAt(20*ledgerDay), params)))

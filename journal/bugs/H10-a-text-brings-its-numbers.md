@@ -17,3 +17,6 @@ Appeals made the same mistake: an answer was upheld if it was equivalent to the 
 There the text that passes may change the ruling on the leader's numbers. The first fix then took the author's whole answer. So a lying leader and a lying author
 could still choose the number, and the incident's beginning. The text now goes into the best supported answer that it fits, with the beginning that most seats share.
 `TestACountTakesOnlyItsTextFromAWordingThatChangesTheRuling` shows it. That answer has at least the support of any honest one with that text and beginning, but is not held against a bar of its own.
+
+**Left.** If the text that passed fits no honest answer, its author's whole answer is still taken. One liar then chooses the number and the beginning, within their tolerances, though the award is the one that was counted.
+`TestACountTakesNoBeginningFromATextThatFitsNoHonestAnswer` is marked as expected to fail. No fix was tried.

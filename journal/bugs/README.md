@@ -28,6 +28,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [H32](H32-liars-prevent-the-last-try.md): liars who committed one by one voided a clear claim
 - [H33](H33-a-long-line-blinds-the-watches.md): an application's own questions blinded its watches
 - [H34](H34-a-shopped-draw-plants-an-article.md): a payer shopped for a draw that planted an article, and voided a true claim
+- [H35](H35-split-bars-plant-an-article.md): the bars of a split have an article relied on, whatever the contract's risk
 
 ## Payments and prices
 
@@ -50,6 +51,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [M25](M25-renewal-keeps-old-cover.md): a renewal sold a cover that its state did not pay
 - [M26](M26-raised-deductible.md): after a raised deductible, the total depends on the order of claims
 - [M27](M27-amendment-between-readings.md): an amendment between honest readings of a beginning voids a claim
+- [M28](M28-amended-and-not-renewed.md): after an amendment, a policy that pays once could not be renewed as it stood
 
 ## Policies, watches and the ledger
 
@@ -100,6 +102,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [E22](E22-short-feed.md): a short feed was taken to be whole
 - [E23](E23-appeals-voided.md): an appeal voided an answer, though nothing was against it
 - [E24](E24-no-half-answer.md): a model could not give half an answer
+- [E28](E28-held-application-fails-a-shared-fetch.md): an application that a site held failed another's hearing
 
 ## The log and the disk
 
@@ -190,6 +193,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [D47](D47-junk-notices.md): junk notices could starve `Events`
 - [D48](D48-node-named-twice.md): a node that was named twice was two witnesses
 - [D50](D50-call-replayed.md): a validator that is asked in a search can read the statement
+- [D51](D51-another-keys-refusal.md): a refusal under another key made the keepers drop an appeal's reason
 
 ## Found from outside
 
