@@ -42,7 +42,11 @@ func (f *Fetch) lastRead() *Fetch {
 func (f *Fetch) For() string { return cmp.Or(f.standIn, f.App) }
 
 // passOn finds another application to send a fetch for, since a site's hold may be on one alone.
+// It notes when the first of their waits ends.
 func (f *Fetch) passOn() bool {
+	if len(f.held) == 0 || f.got.RetryAt.Before(f.retryAt) {
+		f.retryAt = f.got.RetryAt
+	}
 	f.held = append(f.held, f.For())
 	for _, t := range f.waiting {
 		if !t.done && !slices.Contains(f.held, t.Asker.Owner) {
@@ -61,7 +65,7 @@ func (j *Judge) OnFetched(now time.Time, f *Fetch, page source.Page) {
 	if f.phase == probing {
 		return
 	}
-	next, wait := failed, page.RetryAt.Sub(now)
+	next := failed
 	switch {
 	case page.Outcome != source.Unavailable:
 		next, f.earlier = done, nil
@@ -70,13 +74,13 @@ func (j *Judge) OnFetched(now time.Time, f *Fetch, page source.Page) {
 		next = f.fail()
 	case page.Reason == source.AskedToWait && f.passOn():
 		next = queued
-	case page.Reason == source.AskedToWait && wait <= maxRetryWait:
+	case page.Reason == source.AskedToWait && f.retryAt.Sub(now) <= maxRetryWait:
 		next = resting
 	}
 	waiting := j.fetches.end(now, f, next)
 	j.bulk.add(f)
-	if next == resting && page.RetryAt.After(f.since) {
-		f.since = page.RetryAt
+	if next == resting && page.Reason == source.AskedToWait && f.retryAt.After(f.since) {
+		f.since = f.retryAt
 	}
 	j.progressAll(waiting)
 }

@@ -148,3 +148,22 @@ func TestABacklogOfOlderQuestionsStarvesNoAppeal(t *testing.T) {
 		t.Error("the appeal still waits")
 	}
 }
+
+// The insurer must wait a second, as for the operator's rate. The stranger, in whose name the fetch is tried next, is held for a day.
+func TestAnothersLongHoldFailsNoFetchThatNeedOnlyRest(t *testing.T) {
+	s := busyStage()
+	s.seat("insurer", "shared")
+	s.seat("stranger", "shared")
+	waits := map[string]time.Duration{"insurer": time.Second, "stranger": 24 * time.Hour}
+	for fetches := s.begin(); len(fetches) > 0; fetches = s.begin() {
+		for _, f := range fetches {
+			page := source.Failed(f.URL, source.AskedToWait, "")
+			page.RetryAt = s.now().Add(waits[f.For()])
+			s.judge.OnFetched(s.now(), f, page)
+		}
+	}
+	s.judge.OnTick(s.now().Add(time.Second))
+	if again := s.judge.Ready().Fetches; len(again) != 3 {
+		t.Errorf("after the insurer's wait, %d of its 3 pages are fetched again", len(again))
+	}
+}

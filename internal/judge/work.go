@@ -34,9 +34,10 @@ type Fetch struct {
 	source.Request
 
 	job
-	held      []string // the applications that have been asked to wait for it
-	standIn   string   // another that wants it, and has not been
-	earlier   *Fetch   // the last of this page that succeeded, until this one has
+	held      []string  // the applications that have been asked to wait for it
+	standIn   string    // another that wants it, and has not been
+	retryAt   time.Time // when the first of their waits ends
+	earlier   *Fetch    // the last of this page that succeeded, until this one has
 	began     certificate.Clock
 	startedAt time.Time
 	got       source.Page

@@ -9,3 +9,8 @@
 **Test.** `TestAHeldApplicationFailsNoFetchThatItShares`, in `internal/judge/desk`.
 
 **Cost.** A held application can read a page that another fetches. If the site itself refuses the address, that is held for all, so it is not asked again.
+
+## Found in attacking the fix
+
+Only the last application's wait decided whether a fetch rested or failed. So if the insurer had to wait a second, and a stranger after it for a day, the fetch failed for both.
+The wait that ends first now decides: `TestAnothersLongHoldFailsNoFetchThatNeedOnlyRest`, in `internal/judge`.
