@@ -69,3 +69,13 @@ Each was on one small network, at 15 claims a second. Every case of `P8.link` is
 Only `images` was also run on the code from before the fixes, so the other plans are not shown to find the bugs that they are meant for. The SDKs are still not in the check.
 
 A last short run, of `liars` at 19 validators with many trials (8beaf69, seed 304818, 1,976 acknowledged), went over X10's case again. It broke only `P8.link`, 13 times of 39, in that same trial.
+
+## Seed 194413, at ee7a1eb
+
+A third independent review made one default run, with 153,759 claims acknowledged, 10,750 appeals and 156 faults. **It failed.** No result changed, came out of order or was paid twice.
+
+| row | broken | bug | what the record shows |
+|---|---|---|---|
+| `P8.link` | 82 of 267 | E4, open | Every case is the trial "link article down past patience" |
+| `R17` | 134 of 147,200 | X3 and [X11](bugs/X11-parking-loses-passages.md), open | By the times of the faults, 124 span a restart, and in 2 the leader fell behind. The other 8 were parked |
+| `A27.ended` | 10 of 1,325 | waived | |
