@@ -147,6 +147,13 @@ func (a *Articles) Dated(t time.Time) bool {
 // Mentions reports whether a text has all of the words.
 func (a *Articles) Mentions(text string) bool { return a.hasWords(" " + normalise(text)) }
 
+// searchedBy reports whether an address searches for one of the words. The name of its parameter
+// would not show that: some sites serve their plain feed at ?q=rss.xml.
+func (a *Articles) searchedBy(address string) bool {
+	u := parseAddress(address)
+	return u != nil && slices.ContainsFunc(a.Words, func(word string) bool { return mentions(" "+normalise(source.Sought(u)), word) })
+}
+
 func (a *Articles) hasWords(normal string) bool {
 	return !slices.ContainsFunc(a.Words, func(word string) bool { return !mentions(normal, word) })
 }

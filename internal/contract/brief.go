@@ -44,7 +44,10 @@ type reading struct {
 // Request returns how to fetch and read source i.
 func (b Brief) Request(i int) source.Request {
 	r := b.readings[i]
-	return source.Request{URL: b.Sources[i], List: r.group.index, Select: selector.Spec{Format: r.group.format, Path: r.selector}}
+	return source.Request{
+		URL: b.Sources[i], Select: selector.Spec{Format: r.group.format, Path: r.selector},
+		List: r.group.index, Search: r.group.index && b.Articles.searchedBy(b.Sources[i]),
+	}
 }
 
 // Mapped reports whether source i is answered by [Case.Map], and not by a model.

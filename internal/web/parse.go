@@ -76,7 +76,7 @@ func decode(ctx context.Context, request source.Request, body []byte, contentTyp
 	switch {
 	case err != nil:
 	case request.List:
-		page, err = index.Parse(body, request.URL)
+		page, err = index.Parse(body, request)
 	case !wantsText:
 		page, err = selected(request.Select, body)
 	case strings.Contains(kind, "html"):

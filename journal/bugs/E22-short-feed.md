@@ -5,12 +5,13 @@ So it did for a sitemap of the last days' news, with few entries.
 
 **Cause.** A list of under five entries was taken to have dropped none.
 
-**Fix.** A feed, or a sitemap with dates, must reach back to the template's dates, however short it is. Only a search, whose address has a query, may be short and whole.
+**Fix.** A feed, or a sitemap with dates, must reach back to the template's dates, however short it is. Only a search may be short and whole.
+A first fix took any address with a query for a search, and so `?format=rss` too. Now the address must have one of the template's words in a parameter that searches have, such as `q`,
+and must still be a search after its redirects. A search whose items are of an unknown form is unavailable, as a feed is.
 
-**Tests.** Two rows of `TestListThatHidesItsArticlesIsTakenForSilence`. The row "a short feed" of `TestWhichListsShowSilence` pinned the bug, and now wants no vote.
+**Tests.** `TestAShortFeedWhoseAddressHasAQueryIsNotTakenForSilence`, and two rows of `TestListThatHidesItsArticlesIsTakenForSilence`. The row "a short feed" of `TestWhichListsShowSilence` pinned the bug, and now wants no vote.
 The sites of `TestReportsAreFoundAndWeighed` had nothing older than two days, and six of its stories then waited. Each site now has an article of a month ago too, and the stories assert what they did.
 So do the feeds of the examples' sample pages, and those in the test of [G1](G1-why-credits-the-sites.md).
 
-**Cost, and what is left.** A site that is younger than the template's dates cannot show silence, since its feed is just what a short one is that has rolled over.
-Nor can a search of few results whose words are in its path. A short feed at an address such as `?format=rss` is still taken for a search:
-`TestAShortFeedWhoseAddressHasAQueryIsNotTakenForSilence` shows it, and is expected to fail. Only the template could say which addresses are searches, and that was not tried.
+**Cost.** A site that is younger than the template's dates cannot show silence, since its feed is just what a short one is that has rolled over.
+Nor can a search of few results whose words are in its path, under an unusual name, or not among the template's.

@@ -5,8 +5,6 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-
-	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 const (
@@ -265,13 +263,28 @@ func TestListThatHidesItsArticlesIsTakenForSilence(t *testing.T) {
 	})
 }
 
-// The query only chooses a format, so this is a feed that has rolled over, and no search.
+// None of these is a search for the subject, so each is a feed that has rolled over.
 func TestAShortFeedWhoseAddressHasAQueryIsNotTakenForSilence(t *testing.T) {
-	known.Bug(t, "E22")
-	s := newSeat(t, strings.Replace(byFeeds, "/feed", "/feed?format=rss", 1))
-	s.reported()
-	for _, site := range twoPapers {
-		s.serve(site+"/feed", rss("", item{"/news/cup", "Football", "2020-01-30T09:00:00Z"}))
+	short := rss("", item{"/news/cup", "Football", "2020-01-30T09:00:00Z"})
+	for name, c := range map[string]struct {
+		query string
+		feed  http.HandlerFunc
+	}{
+		"a format":                          {"format=rss", short},
+		"a format, and no entries":          {"format=rss", rss("")},
+		"a path in the place of a search":   {"q=rss.xml", short},
+		"a section with the subject's name": {"section=kessa", short},
+		"a search that leads to the feed":   {"q=kessa", redirect("/latest?format=rss")},
+		"a search whose items are renamed":  {"q=kessa", rss("<story><link>/news/closed</link></story>")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSeat(t, strings.Replace(byFeeds, "/feed", "/feed?"+c.query, 1))
+			s.reported()
+			for _, site := range twoPapers {
+				s.serve(site+"/feed", c.feed)
+				s.serve(site+"/latest", short)
+			}
+			s.expect(hearing{}, paid, waits)
+		})
 	}
-	s.expect(hearing{}, paid, waits)
 }

@@ -53,8 +53,7 @@ var noResults = regexp.MustCompile(`\b(no|0) (search )?(results|matches|articles
 // answersSearch reports whether a page's text says that nothing was found, or repeats what was looked for.
 func answersSearch(text string, address *url.URL) bool {
 	const shortest = 3
-	text, query := strings.ToLower(text), address.Query()
-	sought := cmp.Or(query.Get("q"), query.Get("s"), query.Get("query"), query.Get("search"))
+	text, sought := strings.ToLower(text), source.Sought(address)
 	return noResults.MatchString(text) || len(sought) >= shortest && strings.Contains(text, strings.ToLower(sought))
 }
 

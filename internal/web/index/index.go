@@ -35,11 +35,12 @@ type list struct {
 	hasOtherItems      bool // it has links in elements that are not known as entries
 }
 
-// doubtIfShort takes few entries for all that there are only if they answer a query, or are a sitemap's with no dates.
+// doubtIfShort takes few entries for all that there are only if they answer a search, or are a sitemap's with no dates.
 // A site that is quiet still lists its old articles, though not on a sitemap of the last days' news.
-func (l *list) doubtIfShort(address *url.URL) {
+func (l *list) doubtIfShort(isSearch bool) {
 	switch {
-	case address.RawQuery != "" || len(l.indexes) > 0 || len(l.entries) >= source.FullList:
+	case len(l.indexes) > 0 || len(l.entries) >= source.FullList:
+	case isSearch && (len(l.entries) > 0 || !l.hasOtherItems):
 	case l.isSitemap:
 		l.rolls = l.rolls || len(l.entries) == 0 || slices.ContainsFunc(l.entries, func(e source.Entry) bool { return !e.Date.IsZero() })
 	case len(l.entries) == 0:
@@ -52,22 +53,23 @@ func (l *list) doubtIfShort(address *url.URL) {
 // Parse returns the pages that a UTF-8 document lists, each once and in its order,
 // and the further lists that it names, newest first. It goes by the content, since
 // feeds are served under every type. Addresses are absolute, and may be on any site.
-func Parse(body []byte, address string) (source.Page, error) {
-	base, err := url.Parse(address)
+func Parse(body []byte, request source.Request) (source.Page, error) {
+	base, err := url.Parse(request.URL)
 	if err != nil {
 		return source.Page{}, err
 	}
 	var l list
+	isSearch := request.Search && source.Sought(base) != "" // A redirect may have led to the plain feed.
 	body = bytes.TrimSpace(body)
 	switch {
 	case bytes.HasPrefix(body, []byte("{")):
 		l, err = parseJSONFeed(body)
-		l.doubtIfShort(base)
+		l.doubtIfShort(isSearch)
 	case bytes.HasPrefix(body, []byte("http")):
 		l = parseLines(body)
 	case isFeed(body):
 		l, err = parseXML(body)
-		l.doubtIfShort(base)
+		l.doubtIfShort(isSearch)
 	case bytes.HasPrefix(body, []byte("<")):
 		var links source.Page
 		links, err = article.Links(body, base)

@@ -42,7 +42,7 @@ func TestParse(t *testing.T) {
 			<li><a href="/b">Ferries return to Kessa after gale</a><p>3 January 2027</ul><div id=comments><a href="/c">See my own report of it</a></div>`,
 			"/a|Port shut|A storm closed it.|2027-01-04\n/b|Ferries return to Kessa after gale||2027-01-03"},
 	} {
-		list, err := Parse([]byte(c.body), "https://news.example/list/")
+		list, err := Parse([]byte(c.body), source.Request{URL: "https://news.example/list/"})
 		if got := show(list.Entries); got != c.want || list.Cut || err != nil {
 			t.Errorf("%s: got %v\n%s\nwant\n%s", c.name, err, got, c.want)
 		}
@@ -51,7 +51,7 @@ func TestParse(t *testing.T) {
 
 func TestASitemapIndexNamesTheNewestFirst(t *testing.T) {
 	list, err := Parse([]byte(`<sitemapindex><sitemap><loc>/old</loc><lastmod>2026-01-01</lastmod></sitemap>
-		<sitemap><loc>/new</loc><lastmod>2027-01-01</lastmod></sitemap></sitemapindex>`), "https://news.example")
+		<sitemap><loc>/new</loc><lastmod>2027-01-01</lastmod></sitemap></sitemapindex>`), source.Request{URL: "https://news.example"})
 	if got := show(list.Indexes); got != "/new|||2027-01-01\n/old|||2026-01-01" {
 		t.Errorf("got %s, %v", got, err)
 	}
@@ -62,7 +62,7 @@ func TestALongListKeepsTheNewestAndSaysSo(t *testing.T) {
 	for i := range MaxEntries {
 		fmt.Fprintf(&sitemap, "<url><loc>/%d</loc><lastmod>2026-01-01T00:00:00Z</lastmod></url>", i)
 	}
-	list, _ := Parse([]byte("<urlset>"+sitemap.String()+"<url><loc>/new</loc><lastmod>2027-01-01</lastmod></url></urlset>"), "https://news.example")
+	list, _ := Parse([]byte("<urlset>"+sitemap.String()+"<url><loc>/new</loc><lastmod>2027-01-01</lastmod></url></urlset>"), source.Request{URL: "https://news.example"})
 	if len(list.Entries) != MaxEntries || !list.Cut || list.Entries[0].URL != "https://news.example/new" {
 		t.Errorf("got %d entries, cut %v", len(list.Entries), list.Cut)
 	}
@@ -74,7 +74,7 @@ func TestWhatIsNoListIsAnError(t *testing.T) {
 		"", "Service unavailable", `{"error": "slow down"}`, `<rss><channel><item><link>/a</link></item>`,
 		`<title>Just a moment...</title><a href="/help">Help</a>`, `<div id="root"></div><script src="app.js"></script>`,
 	} {
-		if list, err := Parse([]byte(body), "https://news.example"); err == nil {
+		if list, err := Parse([]byte(body), source.Request{URL: "https://news.example"}); err == nil {
 			t.Errorf("%s: got %v", body, list.Entries)
 		}
 	}
@@ -89,7 +89,7 @@ func TestAListCannotMultiplyItsAddress(t *testing.T) {
 	for _, length := range []int{2000, 4000} {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		list, err := Parse(body, "http://news.example/"+strings.Repeat("a", length)+"/")
+		list, err := Parse(body, source.Request{URL: "http://news.example/" + strings.Repeat("a", length) + "/"})
 		runtime.ReadMemStats(&after)
 		if used := (after.TotalAlloc - before.TotalAlloc) >> 20; used > 200 || !list.Cut || err != nil {
 			t.Errorf("%d kB took %d MB; cut: %t, error: %v", len(body)>>10, used, list.Cut, err)

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"net/netip"
 	"net/url"
 	"strings"
@@ -73,4 +74,10 @@ func Moved(from, to string) bool {
 func WithoutQuery(address string) string {
 	address, _, _ = strings.Cut(address, "?")
 	return address
+}
+
+// Sought returns what an address seems to search for, or "". Most queries only choose a format or a page.
+func Sought(address *url.URL) string {
+	query := address.Query()
+	return cmp.Or(query.Get("q"), query.Get("s"), query.Get("query"), query.Get("search"), query.Get("keyword"), query.Get("keywords"))
 }

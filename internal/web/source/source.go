@@ -16,6 +16,7 @@ type Request struct {
 	URL    string
 	Select selector.Spec // if set, the page is data, and only what this matches is kept
 	List   bool          // the page is a feed, a sitemap or a list of links, and its entries are wanted
+	Search bool          // the list is a search for the subject, so few entries may be all that there are
 }
 
 // A Page is the result of one attempt to read. Unless its outcome is [Read], only
@@ -45,7 +46,7 @@ type Page struct {
 	Indexes []Entry // further lists that this one names, newest first
 	Rolls   bool    // the list may have dropped older entries, or go on at another address
 	Loose   bool    // it is a mere page of links, and does not say that a search found nothing; or a feed of another form
-	Emptied bool    // it is a feed with nothing in it, and answers no query
+	Emptied bool    // it is a feed with nothing in it, and is no search
 }
 
 // A search that gives FullList entries may have found more.
