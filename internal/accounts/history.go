@@ -3,7 +3,6 @@ package accounts
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -272,11 +271,8 @@ func (c *Contract) giveTerms(v *visit, template *Template, r *Revision, changed 
 	if err == nil {
 		err = before.MayBecome(terms)
 	}
-	if err == nil && r.Kind == record.Renew {
+	if err == nil && r.Kind == record.Renew && !template.parsed.Sole() {
 		r.State, err = terms.InitialState()
-	}
-	if err == nil && r.Kind == record.Renew && template.parsed.Sole() {
-		err = c.keepState(v, template, r)
 	}
 	if err != nil {
 		return refusal(Invalid, "params", "%v", err)
@@ -284,20 +280,6 @@ func (c *Contract) giveTerms(v *visit, template *Template, r *Revision, changed 
 	if r.Kind == record.Amend && !before.SameLimits(terms) {
 		return c.roomForLimits(v, template, terms)
 	}
-	return nil
-}
-
-// keepState takes its fresh state from a renewal, which must be the one that the policy began with.
-// Or it would sell a cover that the old state does not pay.
-func (c *Contract) keepState(v *visit, template *Template, r *Revision) error {
-	first, err := v.bind(template, c.Params(0))
-	if err != nil {
-		return err
-	}
-	if initial, _ := first.InitialState(); !bytes.Equal(initial, r.State) { // it did not fail when the policy was made
-		return errors.New("a policy that pays once keeps its state, so a renewal cannot change how that begins; make a new policy")
-	}
-	r.State = nil
 	return nil
 }
 

@@ -518,7 +518,7 @@ settle: {pay: 'math.least(award, state.left)', state: {left: state.left - paid}}
 
 // Either the amendment should be refused, as such a renewal is, or the policy should go on as it now stands.
 func TestAnAmendedPolicyThatPaysOnceCanBeRenewed(t *testing.T) {
-	known.Bug(t, "M28")
+	t.Parallel()
 	l := newLedgerHall(t, 4)
 	l.must("payer", record.Publish, "", ledgerSingle)
 	l.create("single", "p", `{"cover":1000,"threshold":48}`, fmt.Sprintf(`,"cover":{"until":%q}`, ledgerAt(10*ledgerDay)))
