@@ -36,8 +36,8 @@ type Revision struct {
 	Params []byte // nil if they are those of the revision before
 	// State is what final outcomes under it, and under the earlier revisions of its period, have left. A policy and each
 	// renewal starts one. An amendment shares the one before, unless it changes the limits; see tabs.go. Under pays: once, all share the first.
-	State    []byte
-	Withheld int64 // see [contract.Tab]
+	State []byte
+	Borne int64 // see [contract.Tab]
 
 	terms *contract.Terms // its Params, once they have been parsed; no part of what is stored
 }
@@ -278,7 +278,7 @@ func (c *Contract) giveTerms(v *visit, template *Template, r *Revision, changed 
 		return refusal(Invalid, "params", "%v", err)
 	}
 	if r.Kind == record.Amend && !before.SameLimits(terms) {
-		return c.roomForLimits(v, template, terms)
+		return c.checkLimits(v, template, terms, r.From)
 	}
 	return nil
 }

@@ -16,32 +16,50 @@ import (
 // maxLimits bounds the tabs of one period, and so the work of settling.
 const maxLimits = 16
 
-// roomForLimits refuses an amendment that would give its period too many limits.
-func (c *Contract) roomForLimits(v *visit, template *Template, terms *contract.Terms) *Refusal {
-	limits := 1
+// checkLimits refuses an amendment that would give its period too many limits, or a higher deductible.
+func (c *Contract) checkLimits(v *visit, template *Template, terms *contract.Terms, from int64) *Refusal {
+	var earlier []*contract.Terms
+	limits, later := 1, terms
 	for i := len(c.History) - 1; ; i = c.parent(i) {
-		if r := &c.History[i]; r.Params != nil || r.Kind == record.Renew {
+		r := &c.History[i]
+		if r.Params != nil || r.Kind == record.Renew {
 			before, err := v.bind(template, c.Params(i))
 			if err != nil {
 				return refusal(Invalid, "params", "%v", err)
 			}
-			if !before.SameLimits(terms) {
-				limits, terms = limits+1, before
+			if !before.SameLimits(later) {
+				limits, later = limits+1, before
 			}
+			if r.From < from { // or they are replaced before their time
+				earlier = append(earlier, before)
+			}
+			from = min(from, r.From)
 		}
 		if limits > maxLimits {
 			return refusal(Forbidden, "params", "a period of cover may have %d different limits; end it, and renew the policy with these", maxLimits)
 		}
-		if c.History[i].Kind == record.Create || c.History[i].Kind == record.Renew {
-			return nil
+		if r.Kind == record.Create || r.Kind == record.Renew {
+			break
 		}
 	}
+	if template.parsed.Sole() || earlier == nil {
+		return nil
+	}
+	v.work += template.parsed.Work.Deductible + time.Duration(len(earlier))*template.parsed.Work.Settle
+	if err := terms.MayFollow(earlier); err != nil {
+		return refusal(Invalid, "params", "%v", err)
+	}
+	return nil
 }
 
 // tabWork is about the most time that a period's tabs add to settling.
 func (c *Contract) tabWork(template *contract.Template, revision int) time.Duration {
 	n := time.Duration(len(c.tabs(revision)))
-	return (n*n-1)*template.Work.Settle + (n-1)*time.Duration(len(c.Params(revision))+contract.MaxState)*byteWork
+	work := (n*n-1)*template.Work.Settle + (n-1)*time.Duration(len(c.Params(revision))+contract.MaxState)*byteWork
+	if revision > 0 {
+		work += template.Work.Deductible
+	}
+	return work
 }
 
 // tabOf returns the revision that holds the state which another one sees.
@@ -53,8 +71,8 @@ func (c *Contract) tabOf(revision int) int {
 }
 
 func (c *Contract) tab(revision int, terms *contract.Terms) contract.Tab {
-	r := &c.History[c.tabOf(revision)]
-	return contract.Tab{Terms: terms, State: r.State, Withheld: r.Withheld}
+	r := &c.History[revision]
+	return contract.Tab{Terms: terms, State: c.History[c.tabOf(revision)].State, Amended: r.Kind == record.Amend, Borne: r.Borne}
 }
 
 // tabs returns the revisions that hold a state in the same period as one, in order.
@@ -90,8 +108,8 @@ func (c *Contract) settle(asCase *contract.Case, ruling contract.Ruling, answer 
 	}
 	next, paid, err := asCase.SettleTabs(ruling, answer, due, tabs)
 	for i, tab := range next {
-		if r := &c.History[holders[i]]; !bytes.Equal(tab.State, tabs[i].State) || tab.Withheld != tabs[i].Withheld {
-			r.State, r.Withheld, changed = tab.State, tab.Withheld, true
+		if r := &c.History[holders[i]]; !bytes.Equal(tab.State, tabs[i].State) || tab.Borne != tabs[i].Borne {
+			r.State, r.Borne, changed = tab.State, tab.Borne, true
 		}
 	}
 	return paid, changed, err

@@ -1,7 +1,9 @@
 package contract
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"cel.dev/cel-go/common/types"
@@ -10,9 +12,10 @@ import (
 // A Tab is a policy's state as one version of its terms sees it: after the
 // incidents that began under those terms, or under earlier ones of the same period.
 type Tab struct {
-	Terms    *Terms
-	State    []byte
-	Withheld int64 // what those incidents were due, and its terms did not pay
+	Terms   *Terms
+	State   []byte
+	Amended bool  // its period began under other terms
+	Borne   int64 // if so, what the incidents under its own have lost to the deductible
 }
 
 // SameLimits reports whether two versions of a policy's terms differ in nothing that settle.pay reads.
@@ -61,17 +64,20 @@ func (c *Case) SettleTabs(ruling Ruling, a Answer, award int64, tabs []Tab) (nex
 	if reading == nil {
 		return tabs, 0, nil
 	}
-	paid, plain, rooms, err := t.payable(scopes, award)
+	rooms, err := t.rooms(scopes, award)
 	if err != nil {
 		return nil, 0, err
 	}
-	// Later incidents may have borne a deductible, which this one need not bear again. It gains no more than they lost.
-	relief := max(min(plain-paid, tabs[len(tabs)-1].Withheld-tabs[0].Withheld), 0)
-	next, paid = slices.Clone(tabs), paid+relief
-	next[0].Withheld += relief
+	next, paid = slices.Clone(tabs), leastOf(rooms)
+	if tabs[0].Amended {
+		next[0].Borne += min(t.borne(scopes[0], award, paid), math.MaxInt64-tabs[0].Borne)
+	}
 	for i, s := range scopes {
-		next[i].Withheld += award - paid
-		if next[i].State, err = advance(s.state, t.update, s.under(rooms[i], types.Int(paid))); err != nil {
+		if i > 0 { // Had this one come first, later incidents would have borne less of the deductible. That is made good here.
+			refund := min(tabs[i].Borne, rooms[i].own, leastOf(rooms[i:])-paid)
+			next[i].Borne, paid = next[i].Borne-refund, paid+refund
+		}
+		if next[i].State, err = advance(s.state, t.update, s.under(rooms[i].terms, types.Int(paid))); err != nil {
 			return nil, 0, err
 		}
 	}
@@ -83,27 +89,36 @@ func (s *scope) under(terms *Terms, paid types.Int) *scope {
 	return &scope{terms: terms, question: s.question, answer: s.answer, award: s.award, state: s.state, paid: paid}
 }
 
-// payable returns what an incident is paid, given a scope for each tab from its own on. Every tab
-// must have room for that, under its own limit or an earlier one of these, whose terms are returned too.
+// A room is how much of an award one tab allows.
+type room struct {
+	own   int64  // under its own terms
+	most  int64  // under those or any earlier ones, back to the incident's
+	terms *Terms // that allow the most
+}
+
+func leastOf(rooms []room) int64 {
+	return slices.MinFunc(rooms, func(a, b room) int { return cmp.Compare(a.most, b.most) }).most
+}
+
+// rooms returns that of each tab from an incident's own on, all of which must have room for what it is paid.
 // So what was paid under a raised limit is not held against the incident, and nor does it gain by that limit.
-// plain is what its own terms alone would pay, on the state of the whole period.
-func (t *Template) payable(tabs []*scope, award int64) (paid, plain int64, rooms []*Terms, err error) {
-	paid = award
+func (t *Template) rooms(tabs []*scope, award int64) (rooms []room, _ error) {
 	for i, tab := range tabs {
-		plain, err = t.payIn(tab.under(tabs[0].terms, 0), award)
+		most, err := t.payIn(tab.under(tabs[0].terms, 0), award)
 		if err != nil && i == 0 { // A later tab may be over its limit, which its terms need not have foreseen.
-			return 0, 0, nil, err
+			return nil, err
 		}
-		most, room := plain, tabs[0].terms
+		r := room{own: most, most: most, terms: tabs[0].terms}
 		for _, later := range tabs[1 : i+1] {
 			allowed, failure := t.payIn(tab.under(later.terms, 0), award) // terms that fail allow nothing
-			if allowed > most || err != nil {
-				most, room, err = allowed, later.terms, failure
+			r.own = allowed
+			if allowed > r.most || err != nil {
+				r.most, r.terms, err = allowed, later.terms, failure
 			}
 		}
-		paid, rooms = min(paid, most), append(rooms, room)
+		rooms = append(rooms, r)
 	}
-	return paid, plain, rooms, nil
+	return rooms, nil
 }
 
 func (t *Template) payIn(s *scope, award int64) (int64, error) {

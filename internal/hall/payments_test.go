@@ -2,6 +2,8 @@ package hall_test
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,7 +11,6 @@ import (
 	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/kernel"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -481,25 +482,62 @@ func TestALoweredDeductibleReachesBackward(t *testing.T) {
 	}
 }
 
-// POLICIES.md: nothing changes backward, in whatever order the claims come.
+// POLICIES.md: nothing changes backward, in whatever order the claims come. No way of paying keeps to that once a deductible is raised.
 func TestARaisedDeductibleMakesTheOrderOfClaimsMatter(t *testing.T) {
-	known.Bug(t, "M26")
-	totals := map[int64]string{}
-	for _, days := range [][]time.Duration{{1, 5, 20}, {20, 1, 5}, {5, 20, 1}} {
+	t.Parallel()
+	perClaim := strings.NewReplacer("params.deductible - state.losses", "params.deductible", "state.paid_so_far, 0", "state.losses, 0").Replace(ledgerDeductible)
+	byAnswer := strings.Replace(ledgerDeductible, "params.deductible -", "params.deductible * answer.hours / 200 -", 1)
+	for name, c := range map[string]struct {
+		template string
+		day      time.Duration
+		changes  []string // of which only the last may be refused
+		refused  bool
+	}{
+		"raised":                  {ledgerDeductible, 10, []string{`{"deductible":9000}`}, true},
+		"raised by one":           {ledgerDeductible, 10, []string{`{"deductible":5001}`}, true},
+		"lowered, and put back":   {ledgerDeductible, 10, []string{`{"deductible":0}`, `{"deductible":5000}`}, true},
+		"behind a limit of 0":     {ledgerDeductible, 10, []string{`{"deductible":9000,"cover":0}`, `{"cover":50000}`}, true},
+		"for some answers":        {byAnswer, 10, []string{`{"deductible":9000}`}, true},
+		"before the cover begins": {ledgerDeductible, 0, []string{`{"deductible":7000}`, `{"deductible":9000}`}, false},
+		"of each claim":           {perClaim, 10, []string{`{"deductible":9000}`}, false},
+	} {
 		l := newLedgerHall(t, 4)
-		l.must("payer", record.Publish, "", ledgerDeductible)
-		l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":50000,"deductible":5000}`, "")
-		l.skipTo(10 * ledgerDay)
-		l.must("payer", record.Amend, "p", `{"params":{"deductible":9000}}`)
-		l.skipTo(40 * ledgerDay)
-		var story string
-		for _, day := range days {
-			story += fmt.Sprintf("day %d: %d; ", day, l.claim("p", ledgerLasted(day*ledgerDay, 200)).Paid)
+		l.must("payer", record.Publish, "", c.template)
+		l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":50000,"deductible":5000}`, fmt.Sprintf(`,"cover":{"from":%q,"until":%q}`, ledgerAt(ledgerDay), ledgerAt(50*ledgerDay)))
+		l.skipTo(c.day*ledgerDay + time.Hour)
+		for i, change := range c.changes {
+			if refusal := l.offer(l.sign("payer", record.Amend, "p", `{"params":`+change+`}`)); (refusal != nil) != (c.refused && i == len(c.changes)-1) {
+				t.Errorf("%s: %s gets %v", name, change, refusal)
+			}
 		}
-		totals[l.paidOn("p")] = story
+		l.must("payer", record.Renew, "p", fmt.Sprintf(`{"until":%q,"params":{"deductible":9000}}`, ledgerAt(99*ledgerDay)))
 	}
-	if len(totals) > 1 {
-		t.Errorf("the same three closures were paid %v", totals)
+}
+
+// Whatever amendments of a deductible are taken, some closures come to the same in any order.
+func TestADeductibleComesToTheSameInAnyOrder(t *testing.T) {
+	t.Parallel()
+	counted := strings.Replace(ledgerDeductible, "state.losses + award", "state.losses + award - paid", 1)
+	for seed := range uint64(60) {
+		total := func(order []int) int64 {
+			l, random := newLedgerHall(t, 4), rand.New(rand.NewPCG(seed, 0))
+			l.must("payer", record.Publish, "", []string{ledgerDeductible, counted}[seed%2])
+			l.create("tiered", "p", fmt.Sprintf(`{"threshold":48,"payout":1000,"cover":50000,"deductible":%d}`, 500*random.IntN(20)), "")
+			for i := range 2 {
+				l.skipTo(time.Duration(18+20*i) * ledgerDay)
+				l.offer(l.sign("payer", record.Amend, "p", fmt.Sprintf(`{"params":{"cover":%d,"deductible":%d}}`, 60000+i, 500*random.IntN(16))))
+			}
+			l.skipTo(60 * ledgerDay)
+			hours := random.Perm(6)
+			for _, i := range order {
+				l.claim("p", ledgerLasted(time.Duration(1+10*i)*ledgerDay, 50*(1+hours[i]%3)))
+			}
+			return l.paidOn("p")
+		}
+		order := rand.New(rand.NewPCG(seed, 1)).Perm(6)[:2+seed%5]
+		if got, want := total(order), total(slices.Sorted(slices.Values(order))); got != want {
+			t.Errorf("seed %d: in the order %v they were paid %d, and in their own %d", seed, order, got, want)
+		}
 	}
 }
 

@@ -6,10 +6,8 @@ With the last claimed first, they were paid 11,000.
 **Cause.** So that a deductible is not borne twice, an earlier incident got at least what its own terms give on the state of the whole period ([Y7](Y7-raised-limit.md)). That state counted the
 later loss toward the deductible, though it had been paid in full.
 
-**Fix.** Each state also keeps what was due and not paid. An earlier incident gains from the whole period's state no more than later ones have lost.
+**Fix.** Each state also keeps what its incidents lost to the deductible. An earlier incident gains no more than later ones have lost. [M26](M26-raised-deductible.md) made that sum exact.
 
 **Test.** `TestALoweredDeductibleReachesBackward`.
 
 **Cost.** A policy's revision has one more number, which changes its format.
-
-**Left.** After a deductible is raised, the total still depends on the order of claims, which is [M26](M26-raised-deductible.md).

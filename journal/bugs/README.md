@@ -49,7 +49,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [M23](M23-watches-and-deadlines.md): a watch missed a deadline's award, or claimed one against its own finding
 - [M24](M24-lowered-deductible.md): a lowered deductible reached backward
 - [M25](M25-renewal-keeps-old-cover.md): a renewal sold a cover that its state did not pay
-- [M26](M26-raised-deductible.md): after a raised deductible, the total depends on the order of claims
+- [M26](M26-raised-deductible.md): after a deductible was amended, the total depended on the order of claims
 - [M27](M27-amendment-between-readings.md): an amendment between honest readings of a beginning voids a claim
 - [M28](M28-amended-and-not-renewed.md): after an amendment, a policy that pays once could not be renewed as it stood
 
