@@ -41,11 +41,15 @@ func (f *Fetch) lastRead() *Fetch {
 // For returns the application in whose name it is sent.
 func (f *Fetch) For() string { return cmp.Or(f.standIn, f.App) }
 
-// passOn finds another application to send a fetch for, since a site's hold may be on one alone.
+// passOn finds another application to send a fetch for, since a site's hold or a want of workers may be one's alone.
 // It notes when the first of their waits ends.
-func (f *Fetch) passOn() bool {
-	if len(f.held) == 0 || f.got.RetryAt.Before(f.retryAt) {
-		f.retryAt = f.got.RetryAt
+func (f *Fetch) passOn(now time.Time) bool {
+	retryAt := f.got.RetryAt
+	if f.got.Reason == source.Busy {
+		retryAt = now.Add(day) // It has waited long enough.
+	}
+	if len(f.held) == 0 || retryAt.Before(f.retryAt) {
+		f.retryAt = retryAt
 	}
 	f.held = append(f.held, f.For())
 	for _, t := range f.waiting {
@@ -65,21 +69,21 @@ func (j *Judge) OnFetched(now time.Time, f *Fetch, page source.Page) {
 	if f.phase == probing {
 		return
 	}
-	next := failed
+	next, isHeld := failed, page.Reason == source.AskedToWait || page.Reason == source.Busy
 	switch {
 	case page.Outcome != source.Unavailable:
 		next, f.earlier = done, nil
 		f.digest = record.Hash("page", []byte(page.URL), []byte(page.Text))
 	case page.Reason == source.Unreachable:
 		next = f.fail()
-	case page.Reason == source.AskedToWait && f.passOn():
+	case isHeld && f.passOn(now):
 		next = queued
-	case page.Reason == source.AskedToWait && f.retryAt.Sub(now) <= maxRetryWait:
+	case isHeld && f.retryAt.Sub(now) <= maxRetryWait:
 		next = resting
 	}
 	waiting := j.fetches.end(now, f, next)
 	j.bulk.add(f)
-	if next == resting && page.Reason == source.AskedToWait && f.retryAt.After(f.since) {
+	if next == resting && isHeld && f.retryAt.After(f.since) {
 		f.since = f.retryAt
 	}
 	j.progressAll(waiting)

@@ -167,3 +167,32 @@ func TestAnothersLongHoldFailsNoFetchThatNeedOnlyRest(t *testing.T) {
 		t.Errorf("after the insurer's wait, %d of its 3 pages are fetched again", len(again))
 	}
 }
+
+// The stranger's own documents use up its share of the workers, so a page that is fetched in its name finds none.
+func TestAnothersWantOfWorkersFailsNoFetchThatItShares(t *testing.T) {
+	for name, insurers := range map[string]time.Duration{"the insurer may go at once": 0, "the insurer must wait a second": time.Second} {
+		s := busyStage()
+		s.seat("stranger", "shared")
+		s.seat("insurer", "shared")
+		until, read := s.now().Add(insurers), 0
+		for _, now := range []time.Time{s.now(), s.now().Add(time.Second)} {
+			s.judge.OnTick(now)
+			for fetches := s.begin(); len(fetches) > 0; fetches = s.begin() {
+				for _, f := range fetches {
+					page := source.Failed(f.URL, source.Busy, "")
+					switch {
+					case f.For() == "stranger":
+					case now.Before(until):
+						page.Reason, page.RetryAt = source.AskedToWait, until
+					default:
+						page, read = source.Page{URL: f.URL, Outcome: source.Read, Text: "53"}, read+1
+					}
+					s.judge.OnFetched(now, f, page)
+				}
+			}
+		}
+		if read != 3 {
+			t.Errorf("%s: %d of its 3 pages are read", name, read)
+		}
+	}
+}

@@ -34,7 +34,7 @@ type Fetch struct {
 	source.Request
 
 	job
-	held      []string  // the applications that have been asked to wait for it
+	held      []string  // the applications that have been asked to wait for it, or had no worker
 	standIn   string    // another that wants it, and has not been
 	retryAt   time.Time // when the first of their waits ends
 	earlier   *Fetch    // the last of this page that succeeded, until this one has

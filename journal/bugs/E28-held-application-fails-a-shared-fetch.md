@@ -14,3 +14,6 @@
 
 Only the last application's wait decided whether a fetch rested or failed. So if the insurer had to wait a second, and a stranger after it for a day, the fetch failed for both.
 The wait that ends first now decides: `TestAnothersLongHoldFailsNoFetchThatNeedOnlyRest`, in `internal/judge`.
+
+A second attack found the same mistake with the workers that parse pages, which applications also share by turns. A fetch that found none free in a stranger's name failed for the insurer too.
+It is now passed on like one that is held: `TestAnothersWantOfWorkersFailsNoFetchThatItShares`. The insurer still waits while the stranger's try does, for up to 15 s, or 45 s for a PDF.
