@@ -197,9 +197,9 @@ func TestVerifyRejectsATrueRecordWhoseAppealWasReadAgain(t *testing.T) {
 			cited = article
 			c.mind = func(d kernel.Duty) conduct {
 				if !d.Repeat && d.To%2 == 0 {
-					return conduct{`{"hours": 53}`, true}
+					return conduct{answer: `{"hours": 53}`, mixed: true}
 				}
-				return conduct{`{"hours": 31}`, !d.Repeat}
+				return conduct{answer: `{"hours": 31}`, mixed: !d.Repeat}
 			}
 			c.appeal(id, certificate.Payer)
 			q := c.end(id)

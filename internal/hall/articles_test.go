@@ -12,7 +12,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -197,13 +196,10 @@ func TestAttackCrowdingACorrectionOutOfTheNextAppeal(t *testing.T) {
 
 // Liars give the true answer, and no passage when they are asked for one.
 func TestAnAnswerHasAPassageThoughLiarsGiveNone(t *testing.T) {
-	known.Bug(t, "X3")
+	t.Parallel()
 	l := newLedgerHall(t, 100, noBench)
 	l.mind = func(d kernel.Duty) conduct {
-		if d.Kind == kernel.Reveal && int(d.To) >= ballot.Liars(100) {
-			return ledgerReveal(l, d, &record.Explanation{Evidence: []record.Evidence{{Passage: "The port was closed."}}})
-		}
-		return reads(12)
+		return conduct{answer: reads(12).answer, terse: int(d.To) < ballot.Liars(100)}
 	}
 	l.create("plain", "p", `{"threshold":48}`, "")
 	bare := 0
@@ -214,5 +210,28 @@ func TestAnAnswerHasAPassageThoughLiarsGiveNone(t *testing.T) {
 	}
 	if bare > 0 {
 		t.Errorf("%d of 100 answers have no passage", bare)
+	}
+}
+
+// A count waits for a passage, but not for long: nothing depends on one.
+func TestACountWaitsForAPassage(t *testing.T) {
+	t.Parallel()
+	drawnFirst := func(d kernel.Duty) bool { return slices.Contains(d.Roster.Order(d.Draw, 11), d.To) }
+	for name, c := range map[string]struct {
+		validators int
+		terse      func(kernel.Duty) bool
+		explained  bool
+	}{
+		"every seat restarts before it reveals": {4, func(d kernel.Duty) bool { return d.Kind == kernel.Reveal }, true},
+		"the first seats are all liars":         {40, drawnFirst, true},
+		"nobody can find the passage again":     {40, func(kernel.Duty) bool { return true }, false},
+	} {
+		l := newLedgerHall(t, c.validators, noBench)
+		l.mind = func(d kernel.Duty) conduct { return conduct{answer: reads(12).answer, terse: c.terse(d)} }
+		l.create("plain", "p", `{"threshold":48}`, "")
+		q := l.await(l.ask("p", "i"), time.Minute)
+		if q.Status != certificate.Final || len(q.Outcome().Hearing.Accounts) > 0 != c.explained {
+			t.Errorf("%s: it is %s, with %d explanations", name, tellOf(q), len(q.Outcome().Hearing.Accounts))
+		}
 	}
 }

@@ -40,6 +40,7 @@ award: 'answer.hours > params.threshold ? 100 : 0'
 type conduct struct {
 	answer string // JSON, or else a way of not answering: see [stage.sit]
 	mixed  bool
+	terse  bool // it gives no explanation
 }
 
 // A stage plays the log and the validators for one hall. A duty is done in the next
@@ -240,8 +241,12 @@ func (s *stage) do(duty kernel.Duty) {
 	case s.down[duty.To]:
 	case duty.Kind == kernel.Sit:
 		s.sit(duty, c, salt)
-	case duty.Kind == kernel.Reveal && c.answer != "withhold":
-		s.say(0, duty.To, record.Records{Reveals: []record.Reveal{{Hearing: duty.Hearing, Salt: salt, Mixed: c.mixed}}})
+	case duty.Kind != kernel.Release && c.answer != "withhold":
+		reveal := record.Reveal{Hearing: duty.Hearing, Salt: salt, Mixed: c.mixed}
+		if duty.Explain && !c.terse {
+			reveal.Explanation = &record.Explanation{Evidence: []record.Evidence{{}}}
+		}
+		s.say(0, duty.To, record.Records{Reveals: []record.Reveal{reveal}})
 	}
 }
 

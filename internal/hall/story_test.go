@@ -110,7 +110,7 @@ func (n *narrator) direct(words []string) {
 			default:
 				began := founded.Add(must(time.ParseDuration(cmp.Or(option(words, "began"), "0s")))).Format(time.RFC3339)
 				answer := fmt.Sprintf(`{"hours": %s, "cause": %q, "began": %q}`, words[2], cmp.Or(option(words, "cause"), "gale"), began)
-				n.behave(record.Validator(v), conduct{answer, slices.Contains(words, "mixed")})
+				n.behave(record.Validator(v), conduct{answer: answer, mixed: slices.Contains(words, "mixed")})
 			}
 		}
 	}

@@ -58,7 +58,7 @@ func (c *crowd) surprise() {
 	case roll < 65:
 		c.behave(v, conduct{answer: oneOf(c.random, "down", "silent", "withhold", "junk", "no-model", "no-pages", "swamped", "nothing")})
 	case roll < 90:
-		c.behave(v, conduct{withCause(oneOf(c.random, 53, 53, 53, 31, 49), oneOf(c.random, "gale", "strike")), roll%4 == 0})
+		c.behave(v, conduct{answer: withCause(oneOf(c.random, 53, 53, 53, 31, 49), oneOf(c.random, "gale", "strike")), mixed: roll%4 == 0})
 	case roll < 93:
 		c.now = c.now.Add(time.Hour)
 	case roll < 96:

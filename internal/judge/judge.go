@@ -16,7 +16,7 @@
 //	sites.go    finding each site's latest report, or that it has none
 //	tally.go    one voice for each site
 //	wording.go  voting on texts that only a model can compare
-//	speak.go    committing, revealing and excusing itself
+//	speak.go    committing, revealing, explaining and excusing itself
 //	fetches.go  fetches, shared among tasks
 //	bulk.go     a bound on the data and the lists that they hold
 //	calls.go    model calls, shared among tasks and remembered
@@ -52,6 +52,7 @@ type Judge struct {
 	byHearing map[record.HearingID]*task
 	// A node that fell behind is handed again all that the log lacks of it, even what is on its way there, and must not do that work twice.
 	spoken *simplelru.LRU[record.HearingID, *grounds] // the hearings on which it has committed
+	former *simplelru.LRU[record.HearingID, *grounds] // and those that it has since revealed or been released from
 
 	fresh, stale map[source.Request]*Fetch // the shelf: the newest fetch of each page
 	turnAt       certificate.Clock         // when the fresh becomes the stale
@@ -81,6 +82,7 @@ func New(cfg Config) *Judge {
 	return &Judge{
 		cfg: cfg, byHearing: make(map[record.HearingID]*task),
 		spoken:  newLRU[record.HearingID, *grounds](maxSpoken),
+		former:  newLRU[record.HearingID, *grounds](maxFormer),
 		memory:  newLRU[callKey, *Call](max(cfg.Memory, leastMemory)),
 		undone:  newLRU[callKey, *Call](maxUndone),
 		heard:   newHeard(),
@@ -109,11 +111,12 @@ func (j *Judge) OnDuties(now time.Time, clock certificate.Clock, duties []kernel
 		t := j.byHearing[duty.Hearing]
 		switch {
 		case duty.Kind == kernel.Reveal:
-			j.reveal(duty)
+			j.reveal(duty, j.groundsOf(duty.Hearing))
 			fallthrough
 		case duty.Kind == kernel.Release:
-			j.spoken.Remove(duty.Hearing)
+			j.release(duty.Hearing)
 			j.drop(t)
+		case duty.Kind == kernel.Explain && j.explain(duty, j.groundsOf(duty.Hearing)):
 		case t == nil && !j.spoken.Contains(duty.Hearing):
 			t = j.newTask(duty)
 			j.tasks, j.byHearing[duty.Hearing] = append(j.tasks, t), t

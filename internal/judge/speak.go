@@ -8,8 +8,11 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// maxSpoken bounds the hearings that the judge hears no more of. Forgetting one loses only its explanation.
-const maxSpoken = 1 << 16
+// These bound the grounds that are kept. If some that were forgotten are needed, the subject is read again.
+const (
+	maxSpoken = 1 << 16
+	maxFormer = 1 << 10
+)
 
 // The grounds of a vote are for people, for appeals, and for pacing. No answer passes by them.
 type grounds struct {
@@ -32,6 +35,11 @@ func (j *Judge) voteFor(t *task, answer contract.Answer, all *tally, backing []i
 			evidence.Address = f.URL
 		}
 		g.evidence = append(g.evidence, evidence)
+	}
+	if t.Kind == kernel.Explain {
+		j.explain(t.Duty, g)
+		j.drop(t)
+		return
 	}
 	if t.Case.Template().Judged() {
 		j.heard.add(t.occasion(), t.sites)
@@ -64,16 +72,41 @@ func (j *Judge) commit(t *task, vote record.Vote, g *grounds) {
 	j.drop(t)
 }
 
-// reveal needs no memory, so it works after a restart, even on an empty disk.
-func (j *Judge) reveal(duty kernel.Duty) {
+// reveal needs no grounds, so it works after a restart, even on an empty disk.
+func (j *Judge) reveal(duty kernel.Duty, g *grounds) {
 	reveal := record.Reveal{Hearing: duty.Hearing, Salt: record.SaltFor(j.cfg.Secret, duty.Hearing, duty.Draw.Seed)}
-	if g, _ := j.spoken.Peek(duty.Hearing); g != nil {
+	if g != nil {
 		reveal.Mixed = g.mixed
 		if duty.Explain {
 			reveal.Explanation = &record.Explanation{Wording: duty.Case.Template().Abridge(g.answer.JSON()), Evidence: g.evidence}
 		}
 	}
 	j.work.Records.Reveals = append(j.work.Records.Reveals, reveal)
+}
+
+// explain reveals a vote once more, with some grounds, if they bear it out. It reports whether they do.
+func (j *Judge) explain(duty kernel.Duty, g *grounds) bool {
+	fits := g != nil && duty.Case.Alike(duty.Revealed, g.answer)
+	if fits {
+		j.reveal(duty, g)
+	}
+	return fits
+}
+
+// release lets a hearing call this seat again. It may instead ask for the grounds, so those are kept a while.
+func (j *Judge) release(hearing record.HearingID) {
+	if g, spoke := j.spoken.Peek(hearing); spoke {
+		j.spoken.Remove(hearing)
+		j.former.Add(hearing, g)
+	}
+}
+
+func (j *Judge) groundsOf(hearing record.HearingID) *grounds {
+	g, spoke := j.spoken.Peek(hearing)
+	if !spoke {
+		g, _ = j.former.Peek(hearing)
+	}
+	return g
 }
 
 // giveUp ends a task that lacks what it needs, once it is clear that the fault

@@ -16,7 +16,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/judge"
 	"github.com/tallyhall/tallyhall/internal/kernel"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
@@ -32,7 +31,7 @@ import (
 //	slip ADDRESS=TEXT   the next reading of that page goes so; "slip judgment" turns the next judgment round
 //	slow ADDRESS   its next reading takes five seconds
 //	sit H [place=kessa] [app=NAME] [ago=TIME] [thrifty] [spare] [appeal[=N]] [repeat] [links=(ADDRESS,…)] [due=TIME] [relied=(ADDRESS,…)] [after=H offered=(CAUSE,…)]
-//	again H, reveal H, release H, restart, hogs, advance TIME, quietly TIME
+//	again H, reveal H, explain H says=PAGE, release H, restart, hogs, advance TIME, quietly TIME
 //
 // Hearings are h1, h2 and so on. It is the 20th of the month. Time passes only with advance.
 func TestStories(t *testing.T) {
@@ -112,6 +111,10 @@ func (s *stage) run(t *testing.T, c command) {
 	case "again", "reveal", "release":
 		kind := map[string]kernel.DutyKind{"reveal": kernel.Reveal, "release": kernel.Release}[c.verb]
 		s.duties = append(s.duties, kernel.Duty{Kind: kind, Matter: s.matters[hearing(c.subject())], Spare: c.has("spare"), Explain: true})
+	case "explain":
+		m := s.matters[hearing(c.subject())]
+		revealed := must(m.Case.Template().ParseAnswer(answerOf(c.text("says", ""))))
+		s.duties = append(s.duties, kernel.Duty{Kind: kernel.Explain, Matter: m, Explain: true, Revealed: revealed})
 	case "restart":
 		s.restart()
 	case "hogs":
@@ -197,7 +200,6 @@ func (s *stage) matter(c command) *kernel.Matter {
 
 // The kernel releases a hearing's seats when it parks it, and asks those who had committed to reveal once it resumes.
 func TestASeatKeepsItsPassagesWhileItsHearingIsParked(t *testing.T) {
-	known.Bug(t, "X11")
 	revealed := func(meanwhile string) string {
 		s := newStage(string(must(os.ReadFile("testdata/three.yaml"))), 16)
 		tell := func(lines ...string) {

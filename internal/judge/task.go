@@ -11,7 +11,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
-// A task is one seat on a hearing, up to its commitment. [Judge.progress] works
+// A task is one seat on a hearing, up to its commitment, or up to its explanation if it has forgotten that. [Judge.progress] works
 // out afresh what it needs whenever anything that it waits for has happened, so
 // the order of events does not matter.
 type task struct {

@@ -93,7 +93,9 @@ type Duty struct {
 	*Matter
 	Payer   string // for Sit: the application that its tokens are spent for
 	Spare   bool   // for Sit: its seconds are not worth extra model calls
-	Explain bool   // for Reveal: add the wording and the evidence
+	Explain bool   // for Reveal and Explain: add the wording and the evidence
+
+	Revealed contract.Answer // for Explain: the seat's own answer
 }
 
 // A DutyKind says what to do about a matter.
@@ -103,6 +105,7 @@ const (
 	Sit     DutyKind = iota // read, and commit; it is repeated for a seat that is called again
 	Reveal                  // show the salt
 	Release                 // the hearing needs nothing more for now; forget that it was ever asked for
+	Explain                 // reveal once more, with an explanation; read again for that if need be
 )
 
 // A Matter describes a hearing to its seats. It never changes once they have it.
@@ -149,7 +152,17 @@ func (k *Kernel) assign(h *Hearing, seat int, kind DutyKind) {
 
 func (h *Hearing) duty(seat int, kind DutyKind) Duty {
 	step := &h.is.Steps[seat]
-	return Duty{Kind: kind, To: h.is.Record.Seats[seat].Validator, Matter: h.matter, Payer: h.is.Bill.Payer, Spare: step.Spare, Explain: step.Explain}
+	duty := Duty{Kind: kind, To: h.is.Record.Seats[seat].Validator, Matter: h.matter, Payer: h.is.Bill.Payer, Spare: step.Spare, Explain: step.Explain}
+	if kind == Explain {
+		duty.Revealed = h.answer(seat)
+	}
+	return duty
+}
+
+// answer returns what a seat has revealed. It is not for a hearing on wordings.
+func (h *Hearing) answer(seat int) contract.Answer {
+	r := &h.is.Record
+	return r.Answers(h.matter.Case.Template())[r.Seats[seat].Vote-1]
 }
 
 // client returns the question for which a hearing now works: the oldest that waits on it.
@@ -163,10 +176,13 @@ func (h *Hearing) client() *certificate.Question {
 // owed returns what a seat has yet to do, if anything.
 func (h *Hearing) owed(seat int) (DutyKind, bool) {
 	s := &h.is.Record.Seats[seat]
-	if s.Committed == 0 {
+	switch {
+	case s.Committed == 0:
 		return Sit, true
+	case s.Vote == 0:
+		return Reveal, s.Closed > 0
 	}
-	return Reveal, s.Closed > 0 && s.Vote == 0
+	return Explain, h.is.Steps[seat].Explain
 }
 
 // Duties returns all that a validator still owes, for a judge that is starting.

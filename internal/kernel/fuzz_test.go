@@ -206,6 +206,9 @@ func (p *player) move(h *kernel.Hearing) {
 	if !p.oneIn(4) {
 		p.k.Close(h, 1)
 	}
+	if h.Seats() > 0 {
+		p.k.Recall(h, 0)
+	}
 	if p.oneIn(10) {
 		p.vote(h)
 	}

@@ -64,7 +64,8 @@ type step struct {
 	Naming   []byte // its articles, until they are revealed
 	Articles []string
 	Spare    bool
-	Explain  bool
+	Explain  bool // it has been asked to, and has not replied
+	Recalled bool // it has been asked after its reveal
 	Mixed    bool
 }
 
@@ -107,7 +108,7 @@ func (k *Kernel) enter(h *Hearing, asked *contract.Case) {
 // leave takes a hearing out of memory, and lets its seats go.
 func (k *Kernel) leave(h *Hearing) {
 	for i := range h.is.Record.Seats {
-		if h.is.Record.Seats[i].Vote == 0 {
+		if h.is.Record.Seats[i].Vote == 0 || h.is.Steps[i].Explain {
 			k.assign(h, i, Release)
 		}
 	}
@@ -186,12 +187,18 @@ func (k *Kernel) Commit(from record.Validator, c record.Commit) {
 }
 
 // Reveal counts a vote, if it opens a commitment that has been closed, and has the form of an answer.
+// Of a later one it takes only an explanation that has been asked for.
 func (k *Kernel) Reveal(from record.Validator, r record.Reveal) {
 	h, i, seated := k.seatOf(r.Hearing, from)
 	if !seated {
 		return
 	}
 	hearing, seat, step := &h.is.Record, &h.is.Record.Seats[i], &h.is.Steps[i]
+	if seat.Vote > 0 && step.Explain && r.Explanation != nil {
+		k.takeExplanation(h, i, r.Explanation)
+		h.copy = nil
+		k.touch(h)
+	}
 	if seat.Closed == 0 || seat.Closed == k.is.Now.Height || seat.Vote > 0 {
 		return
 	}
@@ -208,11 +215,17 @@ func (k *Kernel) Reveal(from record.Validator, r record.Reveal) {
 	h.counts++
 	h.is.Bill.Note(r.Tokens)
 	step.Hidden, step.Naming, step.Articles, step.Mixed = nil, nil, commit.Named(r.Salt), r.Mixed
-	if step.Explain && r.Explanation != nil && r.Explanation.Fits() {
-		hearing.Accounts = append(hearing.Accounts, certificate.Account{Seat: i, Explanation: h.keeps(r.Explanation)})
-		k.host.Books.PayBytes(h.client(), from, r.Explanation.Excess())
-	}
+	k.takeExplanation(h, i, r.Explanation)
 	k.heard(h, step, &h.is.Hush.Reveals)
+}
+
+func (k *Kernel) takeExplanation(h *Hearing, seat int, e *record.Explanation) {
+	r, step := &h.is.Record, &h.is.Steps[seat]
+	if step.Explain && e != nil && e.Fits() {
+		r.Accounts = append(r.Accounts, certificate.Account{Seat: seat, Explanation: h.keeps(e)})
+		k.host.Books.PayBytes(h.client(), r.Seats[seat].Validator, e.Excess())
+	}
+	step.Explain = false
 }
 
 // keeps returns what a hearing keeps of an explanation. That is paid for once, and then copied

@@ -8,7 +8,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// These are all that steering can do. None of them names an answer, a seat or a bar.
+// These are all that steering can do. None of them names an answer, a bar, or a seat that is to vote.
 
 // DrawLast sets who comes last in the draws that are called for from now on. It
 // takes a third at most, and the bars suppose that all of them are honest.
@@ -56,6 +56,15 @@ func (k *Kernel) Close(h *Hearing, explainers int) {
 			h.copy = nil
 			k.assign(h, i, Reveal)
 		}
+	}
+}
+
+// Recall asks a seat that has revealed, and has given no explanation, for one. It does so only once.
+func (k *Kernel) Recall(h *Hearing, seat int) {
+	r, step := &h.is.Record, &h.is.Steps[seat]
+	if k.movable(h) && !h.OnWordings() && r.Seats[seat].Vote > 0 && !step.Recalled && r.Explanation(seat) == nil {
+		step.Explain, step.Recalled = true, true
+		k.assign(h, seat, Explain)
 	}
 }
 

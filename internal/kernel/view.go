@@ -155,6 +155,11 @@ func (h *Hearing) Explained(seats ballot.Set) bool {
 	return slices.ContainsFunc(h.is.Record.Accounts, func(a certificate.Account) bool { return seats.Has(a.Seat) && len(a.Explanation.Evidence) > 0 })
 }
 
+// Reported reports whether a seat's answer rests on what some source said.
+func (h *Hearing) Reported(seat int) bool {
+	return !h.OnWordings() && h.answer(seat).Inconclusive() == ""
+}
+
 // Strays returns the seats whose answers are outside the tolerance of the median,
 // whatever their rulings. On wordings, they are those that differ from the most about the first text.
 func (h *Hearing) Strays() ballot.Set {
@@ -191,6 +196,9 @@ func (q *Question) Asked() (*certificate.Question, *contract.Case) { return q.co
 
 // Payer returns whom its time and memory are charged to.
 func (q *Question) Payer() string { return q.payer }
+
+// IsCheck reports whether it is a watch's check, which leaves no record.
+func (q *Question) IsCheck() bool { return q.is.Record.Limits.Check }
 
 // Since returns when it was asked.
 func (q *Question) Since() certificate.Clock { return q.is.Record.Asked.Clock }

@@ -51,6 +51,10 @@ func (s *Steering) steer(h *kernel.Hearing) {
 	p.Looked = s.now.Height
 	s.k.Hush(h, kernel.Hush{})
 	s.k.Ration(h)
+	if s.seeksPassage(h, &p) {
+		s.is.Plans[h.ID()] = p
+		return
+	}
 	s.decide(h, &p)
 	if h.Awaited() {
 		s.advance(h, &p, h.Waiting())
@@ -241,26 +245,6 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 		v.nextDue = s.now.Clock + 1
 	}
 	p.Alarm, p.Awaits = min(v.nextDue, s.limit(p, waiting)), v.awaits
-}
-
-// mostExplainers bounds the seats that are asked at once, since explanations are most of a small hearing's bytes.
-const mostExplainers = 6
-
-// close asks some seats to explain. Until one that agrees has, they are more than
-// the count could do without, so that whatever passes has a passage to show.
-func (s *Steering) close(h *kernel.Hearing, p *plan) {
-	if h.OnWordings() || !h.Awaited() {
-		s.k.Close(h, 0)
-		return
-	}
-	t, explainers := p.tally(h.Waiting()[0]), 1+oneIf(h.Seats() > s.k.Roster().Committee)
-	for _, r := range t.Needs {
-		if r.Seats <= h.Seats() && !h.Explained(t.Agreed) {
-			restarted := oneIf(r.Seats == h.Validators()) // It has forgotten its passages, and nobody can stand in for it.
-			explainers = max(explainers, r.Seats-r.Bar+1+restarted)
-		}
-	}
-	s.k.Close(h, min(explainers, mostExplainers))
 }
 
 func (s *Steering) seat(v *survey, p *plan, want want, waiting []*kernel.Question) {

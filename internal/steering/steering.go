@@ -7,6 +7,7 @@
 //	settings.go    every number that can be tuned
 //	hearing.go     the next move in one hearing
 //	forecast.go    how many seats will probably be enough
+//	passages.go    who is asked to explain an answer
 //	turns.go       which hearings may be under way, and when new questions are refused
 //	waiting.go     when too many answers are missing
 //	validators.go  who is present, and the pressure on them
@@ -73,6 +74,7 @@ type plan struct {
 	Sure     bool       // it was called with enough seats for a sure count
 	Passed   bool       // for some question
 	Stuck    certificate.Moment
+	Bare     certificate.Moment // when a count first passed without a passage
 }
 
 // A payout is an answer that lately paid.
