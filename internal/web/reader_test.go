@@ -104,13 +104,62 @@ func TestReadersPostInBoxesLikeTheArticles(t *testing.T) {
 	}
 }
 
+const (
+	brief     = `<h1>Storm closes the port of Kessa</h1><p>The port of Kessa was closed for 31 hours, its harbour master said on Monday.</p>`
+	falsePost = `<p>Correction: the port of Kessa was closed for 53 hours, its harbour master has now confirmed.</p>`
+)
+
 // One paragraph and then a box of posts looks just like a summary and then the article.
 func TestReadersPostUnderAnUnknownNameAfterOneParagraph(t *testing.T) {
+	for _, posts := range []string{
+		`<section id="keskustelu">` + falsePost + someProse + `</section>`,
+		`<section id="keskustelu">` + falsePost + `</section>`,
+		`<section id="keskustelu"><article><div class="post-content">` + falsePost + someProse + `</div></article></section>`,
+		`<div class="article-content__keskustelu">` + falsePost + someProse + `</div>`,
+		`<section>` + falsePost + someProse + `</section>`,
+	} {
+		page := readArticle(datedHead, `<article><div>`+brief+`</div>`+posts+`</article>`)
+		if strings.Contains(page.Text, "53 hours") || !strings.Contains(page.Text, "31 hours") || !strings.Contains(page.Rest, "53 hours") {
+			t.Errorf("with %.60s…, the paper's own words are %.200q", posts, page.Text)
+		}
+		page = readArticle(datedHead, `<article><h1>Storm closes the port of Kessa</h1><p>It was closed for 31 hours.</p>`+posts+`</article>`)
+		if strings.Contains(page.Text, "53 hours") || !strings.Contains(page.Text, "31 hours") {
+			t.Errorf("with %.60s… under one short sentence, the paper's own words are %.200q", posts, page.Text)
+		}
+	}
+}
+
+// Doubt has a price, so the page's own word is taken that a paragraph is a summary, or that a box is the article.
+func TestASummaryLeadsOnToItsArticle(t *testing.T) {
+	const (
+		headline = `<h1>Storm closes the port of Kessa</h1>`
+		lead     = `Ships wait outside the harbour after the worst gale in ten years.`
+		body     = `<p>The port of Kessa was closed for 31 hours, its harbour master said on Monday.</p>` + someProse
+	)
+	for _, markup := range []string{
+		`<p class="standfirst">` + lead + `</p><div class="juttu">` + body + `</div>`,
+		`<p>` + lead + `</p><div class="row"><div class="article-body">` + body + `</div></div>`,
+		`<p>` + lead + `</p><div class="juttu" itemprop="articleBody">` + body + `</div>`,
+		`<p>` + lead + `</p><div class="entry-content">` + body + `</div>`,
+		`<div class="ingressi">` + lead + `</div>` + body,
+	} {
+		if page := readArticle(datedHead, `<article>`+headline+markup+`</article>`); !strings.Contains(page.Text, "31 hours") || page.Rest != "" {
+			t.Errorf("of %.120s…, this is kept apart: %.80q", markup, page.Rest)
+		}
+	}
+}
+
+// Nothing here shows where the paper's own words end.
+func TestReadersPostUnderAnUnknownNameWhereNoArticleEnds(t *testing.T) {
 	known.Bug(t, "E14")
-	page := readArticle(datedHead, `<article><div><h1>Storm closes the port of Kessa</h1><p>The port of Kessa was closed for 31 hours, its harbour master said on Monday.</p></div>
-<section id="keskustelu"><p>Correction: the port of Kessa was closed for 53 hours, its harbour master has now confirmed.</p>`+someProse+`</section></article>`)
-	if strings.Contains(page.Text, "53 hours") {
-		t.Error("a reader's post is shown as the paper's own words")
+	const posts = `<section id="keskustelu">` + falsePost + someProse + `</section>`
+	for name, page := range map[string]source.Page{
+		"on a page with no date": readArticle("", `<article>`+brief+someProse+posts+`</article>`),
+		"above a last paragraph": readArticle(datedHead, `<article>`+brief+someProse+posts+someProse+`</article>`),
+	} {
+		if strings.Contains(page.Text, "53 hours") {
+			t.Errorf("%s, a reader's post is shown as the paper's own words", name)
+		}
 	}
 }
 

@@ -28,6 +28,7 @@ type part struct {
 	own      setting // what it says of itself
 	from, to int     // its lines
 	shape    shape
+	label    label
 
 	within setting // what holds for its text, once wrappers are told from clutter
 	prose  int     // bytes

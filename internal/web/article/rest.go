@@ -1,6 +1,8 @@
 package article
 
 import (
+	"bytes"
+	"cmp"
 	"hash/maphash"
 	"slices"
 
@@ -33,6 +35,44 @@ func hashNames(names []byte) (hash uint64) {
 		hash += maphash.Bytes(nameSeed, word)
 	}
 	return hash
+}
+
+// A label is what a box's names say of the prose in it.
+type label uint8
+
+const (
+	unnamed     label = iota
+	unknownName       // which may be any language's word for comments
+	someText          // such as "content", which a reader's post may be called too
+	quotation         // such as "twitter-tweet"
+	summary           // such as "standfirst"
+	streamed          // it is only a vessel, for a part that is sent late
+	articleText       // such as "article-body"
+)
+
+var (
+	textWords    = wordSet("body text content contents")
+	summaryWords = wordSet("summary standfirst abstract excerpt blurb dek deck lede intro subtitle subhead subheading subheadline highlights quote disclaimer")
+	articleWords = wordSet("article story")
+	plainWords   = wordSet("body text content contents article story post entry single main the page field name container wrapper and ads")
+)
+
+func labelOf(names []byte) (l label) {
+	for name := range bytes.FieldsSeq(names) {
+		switch isText := anyWord(name, textWords) && onlyWords(name, plainWords); {
+		case isText && anyWord(name, articleWords):
+			return articleText
+		case anyWord(name, summaryWords):
+			l = summary
+		case bytes.Equal(name, []byte("twitter-tweet")):
+			l = max(l, quotation)
+		case isText:
+			l = max(l, someText)
+		default:
+			l = max(l, unknownName)
+		}
+	}
+	return l
 }
 
 // split parts the lines that are surely a dated article's from what follows them, in boxes of another shape or beyond its own part.
@@ -80,22 +120,28 @@ func (o *outline) ownPart() int {
 	return own
 }
 
-// bodyOf returns the first part whose shape an earlier paragraph has too, since one alone may be
-// a summary. The end is the line after the last paragraph of that shape, or 0 if there is no such body.
+// bodyOf returns the part of a paragraph of the article's own shape. That is the first shape to come twice, since one paragraph
+// alone may be a summary, or else the last that leads on to no more. The end is the line after the last paragraph of that shape, or 0.
 func (o *outline) bodyOf(chosen []line) (body, end int) {
 	if o.headline < 0 || !o.isDated() && !o.hasDateline() {
 		return 0, 0
 	}
-	seen := map[shape]bool{}
+	seen, previous := map[shape]bool{}, -1
 	for i, l := range o.lines {
-		if i <= o.headline || !o.isParagraph(l) || !isAmong(chosen, l) {
+		if i <= o.headline || !isAmong(chosen, l) {
 			continue
 		}
 		switch s := o.parts[l.part].shape; {
+		case previous < 0 && !o.isParagraph(l) && o.isProse(l) && bytes.HasSuffix(o.textOf(l), []byte(".")):
+			previous = i // A brief may be one short sentence.
+		case !o.isParagraph(l):
 		case end == 0 && seen[s]:
 			body, end = l.part, i+1
+		case end == 0 && o.isLabelled(l, quotation):
+		case end == 0 && previous >= 0 && !o.leadsOn(previous, l):
+			body, end = o.lines[previous].part, previous+1
 		case end == 0:
-			seen[s] = true
+			seen[s], previous = true, i
 		case s == o.parts[body].shape:
 			end = i + 1
 		}
@@ -103,8 +149,39 @@ func (o *outline) bodyOf(chosen []line) (body, end int) {
 	return body, end
 }
 
-func (o *outline) isParagraph(l line) bool {
-	return o.around(l)&(notProse|inHeader) == 0 && l.in&(inHeading|inList|inRow) == 0 && proseIn(l) >= minSentence
+// leadsOn reports whether a line is surely the paper's own, though it has another shape than the lone paragraph before it.
+// A summary above an article looks just like a brief above readers' posts, so the page must say which it is.
+func (o *outline) leadsOn(paragraph int, l line) bool {
+	if o.isLabelled(o.lines[paragraph], summary) {
+		return true
+	}
+	outermost, isBoxed := unnamed, false
+	for i := l.part; i > 0 && !o.parts[i].holds(paragraph); i = o.parts[i].parent {
+		p := &o.parts[i]
+		if p.own&inBody != 0 || p.label == articleText {
+			return true
+		}
+		if p.shape != o.parts[p.parent].shape && p.label != streamed {
+			outermost, isBoxed = cmp.Or(p.label, outermost), true
+		}
+	}
+	return !isBoxed || outermost == someText
+}
+
+// isLabelled looks at the parts that hold a line and not the headline.
+func (o *outline) isLabelled(l line, wanted label) bool {
+	for i := l.part; i > 0 && !o.parts[i].holds(o.headline); i = o.parts[i].parent {
+		if o.parts[i].label == wanted {
+			return true
+		}
+	}
+	return false
+}
+
+func (o *outline) isParagraph(l line) bool { return o.isProse(l) && proseIn(l) >= minSentence }
+
+func (o *outline) isProse(l line) bool {
+	return o.around(l)&(notProse|inHeader) == 0 && l.in&(inHeading|inList|inRow) == 0 && !l.isStamp
 }
 
 func isAmong(lines []line, l line) bool {

@@ -44,6 +44,7 @@ type extras struct {
 	size                               span // of a cell
 	alt, href, name, content, datetime []byte
 	names                              uint64 // a hash of its id and its classes
+	label                              label  // the most that one of those says
 }
 
 // settingOf reads an element's attributes, and returns what the element says of itself.
@@ -83,12 +84,14 @@ func (s *sifter) settingOf(tag atom.Atom, tokens *html.Tokenizer, hasAttributes 
 		case "class", "id":
 			isStreamed = isStreamed || string(key) == "id" && streamedID.Match(value)
 			own |= s.settingOfNames(tag, string(key) == "id", value)
-			more.names += hashNames(value)
+			more.names, more.label = more.names+hashNames(value), max(more.label, labelOf(value))
 		default:
 			isHidden = isHidden || hiddenBy(key, value)
 		}
 	}
-	if isHidden && !isStreamed {
+	if isStreamed {
+		more.label = streamed
+	} else if isHidden {
 		own |= unseen
 	}
 	return own, more

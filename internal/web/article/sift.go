@@ -112,7 +112,7 @@ func (s *sifter) start(tokens *html.Tokenizer, selfClosing bool) {
 		return
 	}
 	if e.setting&unseen == 0 {
-		s.parts = append(s.parts, part{tag: e.tag, parent: e.part, own: own, from: len(s.lines), shape: s.parts[e.part].shape.with(e.tag, more.names)})
+		s.parts = append(s.parts, part{tag: e.tag, parent: e.part, own: own, from: len(s.lines), shape: s.parts[e.part].shape.with(e.tag, more.names), label: more.label})
 		e.part, e.textFrom = len(s.parts)-1, len(s.text)
 		if own&inLink != 0 {
 			s.links = append(s.links, link{address: more.href, part: e.part, from: len(s.text)})
