@@ -204,7 +204,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [X8](X8-erased-copy-stays.md): an erased statement stayed on a keeper's disk
 - [X9](X9-served-block-given-up.md): a recovery gave up a block that a node with a current disk had served
 - [X10](X10-unpaid-answers-article.md): an appeal did not wait for the article of an answer that paid nothing
-- [X11](X11-parking-loses-passages.md): parking a hearing loses its passages
+- [X11](X11-parking-loses-passages.md): parking a hearing lost its passages
 
 ## Commands, alerts and the explorer
 

@@ -1,9 +1,11 @@
-# X11: parking a hearing loses its passages
+# X11: parking a hearing lost its passages
 
 **How it showed.** In [the outside check](../outside-checks.md) on seed 194413, eight final answers cited no page, though no seat of theirs had restarted or lied. All eight had been parked during a partition. The answers were right.
 
-**The cause.** Parking releases the seats that have committed and not yet revealed. A judge that is released forgets its grounds, so its reveal after the hearing resumes has no passage. By reading, a first reveal forgets them too.
+**Cause.** Parking releases the seats that have committed and not yet revealed. A judge that was released forgot its grounds, so its reveal after the hearing resumed had no passage.
 
-**Open.** No fix has been tried. The judge could keep its grounds until they are pushed out, but it also uses them to tell that it has spoken in a hearing, so those two must first be parted.
+**Fix.** A judge keeps the grounds of the last 1,024 hearings that it has revealed in or been released from, apart from those on which it must not sit again. If it has lost them even so, it [reads again](X3-answer-without-articles.md).
 
-**The test.** `TestASeatKeepsItsPassagesWhileItsHearingIsParked`, in `internal/judge`, is expected to fail. It shows the judge's half. No count or appeal depends on passages.
+**Test.** `TestASeatKeepsItsPassagesWhileItsHearingIsParked`, in `internal/judge`.
+
+**Cost.** About a megabyte of memory.

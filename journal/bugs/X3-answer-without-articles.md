@@ -12,8 +12,19 @@ Passages still come from a few seats. Until one that agrees has given some, more
 
 **Cost.** A commitment has one more byte, and 256 or more under such a template. If liars name other articles than the honest, or none, a payout takes several times the seats. Batches and records have a new field.
 
-**Left.** If all who are asked to explain are liars, or restart before they reveal, the record shows the articles' addresses alone, and under a template without `articles` it shows no evidence. No appeal depends on that. An article that only some honest seats saw is read, but may not be known as relied on.
+## A second fix: answers with no passage
 
-With a third who give no passage, 36 of 100 answers that paid nothing had none, since only one seat of five is asked. `TestAnAnswerHasAPassageThoughLiarsGiveNone` shows it, and is expected to fail.
-Asking more seats would make it rarer, at several times a small hearing's bytes, and was not tried. It cannot end it: any committee of under a third of the network may be all liars.
+That still left an answer bare if all who were asked had restarted, fallen behind or lied. With a third who gave no passage, 36 of 100 answers that paid nothing had none.
+
+**Fix.** Steering no longer acts on a report that has passed until a seat that agrees has given a passage. It has the kernel recall up to 24 of those seats, and each reveals once more, with its explanation.
+A seat that has forgotten its grounds reads the subject again, and gives the new ones if they bear out its vote. If none has come in the usual time for a reveal, the hearing grows to 24 seats,
+which a third of liars fill less than once in 10^11 draws. The count goes on after one last chance, about 25 s, since nothing depends on a passage.
+
+**Tests.** `TestAnAnswerHasAPassageThoughLiarsGiveNone`, `TestACountWaitsForAPassage`, and the judge's story `explaining.txt`. The hall's stage now explains when it is asked, so the first test marks its liars as terse, and asserts what it did.
+The lab's liars now invent a passage. Without one their false answers drew honest seats in and lost, so the attacks would have grown weaker.
+
+**Cost.** An answer that would have been bare takes one more trip through the log, and a reading after a restart. A hearing's saved state has two new fields.
+
+**What no rule can give.** If every seat has forgotten, and the pages have changed or are down, nobody has a passage. The record then shows the articles' addresses alone, or under a template without `articles` no evidence.
+A liar may invent a passage, and the record names whose it is. An article that only some honest seats saw is read, but may not be known as relied on.
 A correction could also be [crowded out](H27-correction-crowded-out.md) of the next appeal.

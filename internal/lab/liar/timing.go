@@ -56,7 +56,7 @@ func (l *Liar) catchUp() {
 			l.commit(s, s.lateVote(l.self))
 			continue
 		}
-		l.lies.Reveals = append(l.lies.Reveals, record.Reveal{Hearing: id, Salt: l.salt(id)})
+		l.reveal(id, false, l.seats[id].explains)
 		delete(l.seats, id)
 	}
 }
