@@ -106,8 +106,11 @@ func (t *task) mayFollow(s *site, p, other *page) bool {
 // only if its site still says that there is no such page: pages vanish, and only a report overturns a report.
 func (j *Judge) doesWithout(t *task, p *page) bool {
 	isGone := p.fetch.got.Outcome == source.Missing && !source.Moved(p.fetch.URL, p.fetch.got.URL)
-	return t.Appeal && p.kind == linked && j.clock >= t.LinksDue && (isGone || !t.reliesOn(p))
+	return p.kind == linked && j.hasWaited(t) && (isGone || !t.reliesOn(p))
 }
+
+// hasWaited reports whether a task is an appeal that has waited as long as it may for what may be a passing fault.
+func (j *Judge) hasWaited(t *task) bool { return t.Appeal && j.clock >= t.LinksDue }
 
 // hear returns a site's latest report. One that rests on a link alone needs the lists on other sites, since any may have its correction.
 func (j *Judge) hear(t *task, s *site) voice {

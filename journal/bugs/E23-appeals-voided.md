@@ -9,10 +9,26 @@
 **Cause.** [E18](E18-corrections-passed-over.md) made a cited article that is missing a fault for good, and [E17](E17-lists-that-hide.md) an empty feed.
 And a link was doubted whenever another site's list was down, whatever its own site said.
 
-**Fix.** A cited article that is missing is waited for as long as any link, and has then vanished. To an appeal, an empty feed has rolled over, unless it has links in elements
+**Fix.** A cited article that is missing is waited for as long as any link, and has then vanished. So is an empty feed, which has then rolled over, unless it has links in elements
 that are not known as entries. Beside a dead feed, a site's named pages stand if the link says the same.
 
 **Tests.** `TestCitedArticleThatStaysGoneVoidsTheAnswer`, `TestFeedThatHasEmptiedVoidsAnAppeal` and `TestLinkBesideADeadFeedVoidsTheAnswer`.
 
-**Cost, and what is left.** A fault that looks like either is taken for it: a cited article that answers 404 for a whole patience, or a well-formed feed that is empty during an appeal.
-A correction that is only there is then missed, as is one that has rolled off its feed. `TestACorrectionThatIsMissingForAWholePatienceIsNotPaidOver` shows it, and is expected to fail. Beside a dead feed, a link that reports where the named pages are silent still leaves its site unavailable.
+At first an appeal took an empty feed as rolled over at once, so a fault of a few seconds could hide a correction. The rows "no entries" of `TestNoFaultChangesAVote` show that.
+`TestFeedThatHasEmptiedVoidsAnAppeal` pinned it, and now asks for the same vote once the appeal has waited.
+
+**Cost.** An appeal that needs a site whose feed is empty takes nearly its whole patience. Beside a dead feed, a link that reports where the named pages are silent still leaves its site unavailable.
+
+**What is left, and why.** A correction is missed if it is only in a cited article that answers 404 for the whole patience, or only behind a feed that is empty for that long.
+`TestACorrectionThatIsMissingForAWholePatienceIsNotPaidOver` shows it, and is expected to fail. No rule can mend it and keep the promises:
+
+1. Take two worlds. In one the article was true, and was deleted. In the other it was corrected, and a fault hides it. Every request that any validator makes within the patience gets the same bytes in both.
+2. An appeal must end within its patience, and its end depends only on those bytes. So it ends alike in both.
+3. In the first it must uphold the answer, since only a report overturns a report. To end undetermined there would deny the claim for good, as a new claim finds nothing. A payer could void any claim whose articles have expired.
+4. So it upholds the answer in the second too.
+
+The choice is thus between two wrong ends, and deleted articles are far commoner than a 404 that outlasts a patience. Every trace that tells the worlds apart is already a fault that is waited for to the end:
+a feed that still lists the article, a feed that is missing too, a redirect, or any other status. Asking for 410 would not do, since most sites answer 404 for what they have deleted.
+
+A page that the template names is not waited for at all when it answers 404, since that is how such a page usually says nothing, and no vote names the pages that it rested on.
+A short fault of that kind during an appeal also hides a correction. Waiting would mend that one, at the price of a whole patience for every appeal whose pages have vanished. It was not tried.

@@ -174,11 +174,11 @@ func TestCitedArticleThatStaysGoneVoidsTheAnswer(t *testing.T) {
 	}
 }
 
-// An appeal goes on though a feed has rolled over, and so it must if the last entry has gone too.
+// An appeal goes on though a feed has rolled over, and so it must if the last entry has gone too, once it has waited for that to mend.
 func TestFeedThatHasEmptiedVoidsAnAppeal(t *testing.T) {
 	s := newSeat(t, byFeeds)
 	cited := []string{s.serve("times/news/closed", article(monday, says31)), s.serve("tribune/news/closed", article(monday, says31))}
-	appeal := hearing{appeal: true, links: cited, relied: cited}
+	appeal := hearing{appeal: true, late: true, links: cited, relied: cited}
 	s.strike(instead(rss("<link>/</link><image><link>/</link></image>")), "times/feed", "tribune/feed")
 	s.expect(appeal, notPaid)
 	s.expect(hearing{links: cited}, waits)

@@ -203,4 +203,7 @@ func TestNoFaultChangesAVote(t *testing.T) {
 	for _, where := range []string{"feed", "feed, with no links", "latest article", "older article"} {
 		try(where+": HTTP 404", places[where], status(http.StatusNotFound), readTruly, notPaid, waits)
 	}
+	for _, where := range []string{"feed", "feed, with no links", "feed on another domain"} {
+		try(where+": no entries", places[where], instead(rss("")), readTruly, notPaid, waits)
+	}
 }
