@@ -53,18 +53,18 @@ func NamingOf(h *Hearing, roster *Roster, ladders *ballot.Ladders, namedBy func(
 		}
 		naming := ballot.SetOf(len(h.Seats), func(seat int) bool { return slices.Contains(namedBy(seat), address) })
 		others := ballot.SetOf(len(h.Seats), func(seat int) bool { return h.Seats[seat].Vote > 0 && !naming.Has(seat) })
-		relied := roster.beyondLiars(naming, ladders.Sure, ladders.Split)
+		relied := roster.beyondLiars(naming, ladders.Sure)
 		n.Articles = append(n.Articles, Article{Address: address, Relied: relied})
-		if n.doubted == nil && !relied && !roster.beyondLiars(others, ladders.Sure, ladders.Split) {
+		if n.doubted == nil && !relied && !roster.beyondLiars(others, ladders.Sure) {
 			n.doubted = larger(naming, others)
 		}
 	}
 	return n
 }
 
-// beyondLiars reports whether some seats are more than liars could be: in all, or on a rung of some ladders.
-func (r *Roster) beyondLiars(seats ballot.Set, ladders ...ballot.Ladder) bool {
-	return seats.Len() > ballot.Liars(r.Size()) || reaches(seats, ladders...)
+// beyondLiars reports whether some seats are more than liars could be: in all, or on a rung of a sure count.
+func (r *Roster) beyondLiars(seats ballot.Set, sure ballot.Ladder) bool {
+	return seats.Len() > ballot.Liars(r.Size()) || reaches(seats, sure)
 }
 
 // Delay holds a count open while an article is in doubt. Liars could otherwise keep one that

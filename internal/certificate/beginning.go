@@ -76,29 +76,40 @@ func (k *Counter) dated(t Tally, weights []int) Tally {
 	return t
 }
 
-// Firm is [Counter.Tally], except that a count is still open while liars could have chosen its beginning.
+// Firm is [Counter.Tally], except that a count is still open while liars could have chosen its
+// beginning. That is while some other beginning could be the one that all the honest share.
 func (k *Counter) Firm() Tally {
 	t := k.Tally()
 	if t.Verdict != Passed || t.Upholds || k.voteOf(t.Leader).began == 0 {
 		return t
 	}
-	all := k.beginnings(k.voteOf(t.Leader))
-	commonest := all.commonest()
-	same := ballot.SetOf(len(all), func(seat int) bool { return all[seat] == all[t.Leader] })
-	others := ballot.SetOf(len(all), func(seat int) bool { return all[seat] != 0 && all[seat] != commonest })
-	most, liars := larger(same, others), ballot.Liars(k.roster.Size())
-	sure := reaches(same, k.ladders.Sure) || reaches(others, k.ladders.Sure, k.ladders.Split) || most.Len() >= k.ladders.Backing
+	all, liars := k.beginnings(k.voteOf(t.Leader)), ballot.Liars(k.roster.Size())
 	// Liars and one slip are more than a third. So that many will do only where the honest would have outvoted them.
-	fair := most.Len() > liars && k.roster.Size()-t.Revealed <= liars && !all.outvote(all[t.Leader])
-	if !sure && !fair {
-		t.Count, t.Hopeless = Count{Agreed: most}, false
+	fair := k.roster.Size()-t.Revealed <= liars && !all.outvote(all[t.Leader])
+	var fewest ballot.Set
+	for _, rival := range all.rivals(all[t.Leader]) {
+		against := ballot.SetOf(len(all), func(seat int) bool { return all[seat] != 0 && all[seat] != rival })
+		refuted := reaches(against, k.ladders.Sure) || against.Len() >= k.ladders.Backing || fair && against.Len() > liars
+		if !refuted && (fewest == nil || against.Len() < fewest.Len()) {
+			fewest = against
+		}
+	}
+	if fewest != nil {
+		t.Count, t.Hopeless = Count{Agreed: fewest}, false
 	}
 	return t
 }
 
-// reaches reports whether some seats reach the bar on a rung of some ladders.
-func reaches(seats ballot.Set, ladders ...ballot.Ladder) bool {
-	return slices.ContainsFunc(slices.Concat(ladders...), func(rung ballot.Rung) bool { return seats.Below(rung.Seats) >= rung.Bar })
+// rivals returns the beginnings other than one. Among them is 0, which stands for any that nobody has given yet.
+func (all beginnings) rivals(own int64) []int64 {
+	rivals := slices.DeleteFunc(append(slices.Clone(all), 0), func(began int64) bool { return began == own })
+	slices.Sort(rivals)
+	return slices.Compact(rivals)
+}
+
+// reaches reports whether some seats reach the bar on a rung of a ladder.
+func reaches(seats ballot.Set, ladder ballot.Ladder) bool {
+	return slices.ContainsFunc(ladder, func(rung ballot.Rung) bool { return seats.Below(rung.Seats) >= rung.Bar })
 }
 
 func larger(a, b ballot.Set) ballot.Set {

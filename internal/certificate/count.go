@@ -54,7 +54,7 @@ type Counter struct {
 
 	appealed *position  // the answer under appeal, if any
 	votes    []position // one for each of the hearing's votes so far
-	alike    [][]bool   // which of them are equivalent to each, as far as that has been needed
+	alike    [][]bool   // which of them are near each, as far as that has been needed
 }
 
 // A position is an answer, and what it would mean for the question.
@@ -85,12 +85,17 @@ func NewCounter(q *Question, c *contract.Case, h *Hearing, roster *Roster) *Coun
 	return k
 }
 
-func (k *Counter) position(answer contract.Answer) position {
-	p := position{answer: answer, earlier: k.asCase.Earlier(answer)}
-	p.ruling, p.failure = k.asCase.Rule(p.answer)
+func positionOf(c *contract.Case, answer contract.Answer) position {
+	p := position{answer: answer, earlier: c.Earlier(answer)}
+	p.ruling, p.failure = c.Rule(answer)
 	if p.pays() {
-		p.began = k.asCase.Template().Beginning(p.answer)
+		p.began = c.Template().Beginning(answer)
 	}
+	return p
+}
+
+func (k *Counter) position(answer contract.Answer) position {
+	p := positionOf(k.asCase, answer)
 	// Feeds roll over and pages vanish, so a seat that finds nothing counts for a report
 	// that a sure count has seen. Liars may have made up any other.
 	if k.appealed != nil && k.q.Sure && k.asCase.Reports(k.appealed.answer) && k.asCase.Misses(answer, k.appealed.answer) {
@@ -100,8 +105,15 @@ func (k *Counter) position(answer contract.Answer) position {
 	return p
 }
 
-func (k *Counter) equivalent(centre, p *position) bool {
+// near reports whether an answer has another's ruling, and lies within its tolerance.
+func (k *Counter) near(centre, p *position) bool {
 	return centre == p || centre.sameRuling(p) && k.asCase.Alike(centre.answer, p.answer)
+}
+
+// equivalent also asks that the centre would keep its ruling with the other's text. So whichever
+// of the agreeing texts passes later, it never needs numbers other than those that were counted.
+func (k *Counter) equivalent(centre, p *position) bool {
+	return k.near(centre, p) && (!k.asCase.Template().TextMatters() || centre.fits(k.asCase, p.answer))
 }
 
 func (k *Counter) voteOf(seat int) *position { return &k.votes[k.h.Seats[seat].Vote-1] }
@@ -140,7 +152,8 @@ func (k *Counter) middle(weights []int) int {
 	return class[max(k.asCase.Median(answers, classWeights), 0)]
 }
 
-// widest returns the vote that the most seats agree with, of those that are eligible. A tie goes to the middle one.
+// widest returns the vote that the most seats are near, of those that are eligible, unless as many agree with the middle one.
+// Trying every text with every answer would take too long, so only those two are tried.
 func (k *Counter) widest(weights []int, middle int, eligible func(*position) bool) int {
 	k.alike = append(k.alike, make([][]bool, len(k.votes)-len(k.alike))...)
 	support := make([]int, len(k.votes))
@@ -150,15 +163,15 @@ func (k *Counter) widest(weights []int, middle int, eligible func(*position) boo
 		}
 		for j := range k.votes {
 			if j == len(k.alike[i]) {
-				k.alike[i] = append(k.alike[i], k.equivalent(&k.votes[i], &k.votes[j]))
+				k.alike[i] = append(k.alike[i], k.near(&k.votes[i], &k.votes[j]))
 			}
 			if k.alike[i][j] {
 				support[i] += weights[j]
 			}
 		}
 	}
-	if most := slices.Max(support); most > support[middle] {
-		return slices.Index(support, most)
+	if widest := slices.Index(support, slices.Max(support)); k.agreeing(&k.votes[widest]).Len() > k.agreeing(&k.votes[middle]).Len() {
+		return widest
 	}
 	return middle
 }

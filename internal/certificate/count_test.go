@@ -212,14 +212,73 @@ func TestACountIsNotVoidedByALiarWhoHoldsTheMedianBeginning(t *testing.T) {
 }
 
 // A gale pays from 48 hours, and a strike from 50. The honest say that it was a strike of 51 hours. The leader lies, with
-// a gale of 49.5, so the true text cannot go with its number. The seat whose true text passes lies about the rest.
+// a gale of 49.5, so the true text cannot go with its number, and it does not lead. The seat whose true text passes lies about the rest.
 func TestACountTakesOnlyItsTextFromAWordingThatChangesTheRuling(t *testing.T) {
 	c := caseOf(strings.Replace(closures, "answer.hours > 48", "answer.hours > (answer.cause == 'strike' ? 50 : 48)", 1))
 	h := hearingOf(c, closed(1, 49.5, 39, "gale"), closed(1, 51.5, 44, "strike"), closed(48, 51, 39, "strike"))
 	k := NewCounter(new(Question), c, h, among(400))
 	r := &Round{Hearing: h, Count: k.Firm().Count, Wordings: []Wording{{Count: Count{Verdict: Passed, Leader: 1}}}}
-	if err := k.Find(r); err != nil || r.Count.Leader != 0 || string(r.Answer) != closed(1, 51, 39, "strike").answer {
+	if err := k.Find(r); err != nil || r.Count.Leader == 0 || string(r.Answer) != closed(1, 51, 39, "strike").answer {
 		t.Errorf("led by seat %d, it found %s, %v", r.Count.Leader, r.Answer, err)
+	}
+}
+
+// The same contract. Liars are most of a small draw, with a number that the true text does not fit.
+func TestACountClimbsPastANumberThatFitsNoHonestText(t *testing.T) {
+	c := caseOf(strings.Replace(closures, "answer.hours > 48", "answer.hours > (answer.cause == 'strike' ? 50 : 48)", 1))
+	for name, test := range map[string]struct {
+		groups  []group
+		verdict Verdict
+	}{
+		"at first":                      {[]group{closed(16, 49.5, 39, "gale"), closed(14, 51, 39, "strike")}, Open},
+		"with everyone":                 {[]group{closed(133, 49.5, 39, "gale"), closed(267, 51, 39, "strike")}, Passed},
+		"beside one that more are near": {[]group{closed(1, 49.5, 39, "gale"), closed(132, 48.5, 39, "gale"), closed(200, 51, 39, "strike"), {67, ""}}, Open},
+	} {
+		k := NewCounter(new(Question), c, hearingOf(c, test.groups...), among(400))
+		got := k.Firm()
+		if got.Verdict != test.verdict || got.Revealed > 30 && got.Agreed.Len() < 200 {
+			t.Errorf("%s: it is %v, with %d agreeing", name, got.Verdict, got.Agreed.Len())
+		}
+		if got.Verdict == Passed && string(k.voteOf(got.Leader).answer.JSON()) != closed(1, 51, 39, "strike").answer {
+			t.Errorf("%s: %s leads", name, k.voteOf(got.Leader).answer.JSON())
+		}
+	}
+}
+
+// seatedAs seats some groups one after another.
+func seatedAs(c *contract.Case, groups ...group) *Hearing {
+	h := hearingOf(c, groups...)
+	h.Seats = nil
+	for _, g := range groups {
+		one := hearingOf(c, g)
+		for _, seat := range one.Seats {
+			if seat.Vote > 0 {
+				seat.Vote = uint16(h.Take(c.Template(), one.Votes[0]))
+			}
+			h.Seats = append(h.Seats, seat)
+		}
+	}
+	return h
+}
+
+// The first seats are honest, and give one beginning. Of a wide call beyond them, only liars have revealed so far.
+func TestACountTakesNoBeginningFromLiarsWhoRevealFirst(t *testing.T) {
+	c := caseOf(closures)
+	k := NewCounter(new(Question), c, seatedAs(c, closed(22, 60, 39, "gale"), closed(25, 60, 44, "gale"), group{50, ""}), among(400))
+	if got := k.Firm(); got.Verdict == Passed && k.voteOf(got.Leader).began%60 != 39 {
+		t.Errorf("%s passes", k.voteOf(got.Leader).answer.JSON())
+	}
+}
+
+// Liars hold a bar of the first split rung, and scatter their beginnings to one side. A few of the honest have yet to reveal.
+func TestACountTakesNoBeginningOnASplitsBar(t *testing.T) {
+	c := caseOf(closures + "risk: 1e-12\n")
+	q := &Question{Earlier: 1 << 20}
+	rung := among(400).Ladders(new(Hearing), c.Template(), q, 0).Split[0]
+	h := hearingOf(c, closed(rung.Bar/2, 60, 43, "gale"), closed(rung.Bar-rung.Bar/2, 60, 44, "gale"), closed(rung.Bar-10, 60, 39, "gale"), group{rung.Seats - 2*rung.Bar + 10, ""})
+	k := NewCounter(q, c, h, among(400))
+	if got := k.Firm(); got.Verdict == Passed && k.voteOf(got.Leader).began%60 != 39 {
+		t.Errorf("%s passes", k.voteOf(got.Leader).answer.JSON())
 	}
 }
 
@@ -275,7 +334,6 @@ func TestASmallNetworkSharesOutAllOfItsRisk(t *testing.T) {
 
 // The honest say that it was a gale of 49 hours. A liar calls it a storm, which they let pass, but a storm pays only from 50.
 func TestACountTakesNoBeginningFromATextThatFitsNoHonestAnswer(t *testing.T) {
-	known.Bug(t, "H10")
 	c := caseOf(strings.Replace(closures, "answer.hours > 48", "answer.hours > (answer.cause == 'storm' ? 50 : 48)", 1))
 	h := hearingOf(c, closed(1, 49, 39, "gale"), closed(1, 50.5, 44, "storm"), closed(48, 49, 39, "gale"))
 	k := NewCounter(new(Question), c, h, among(400))
@@ -283,11 +341,14 @@ func TestACountTakesNoBeginningFromATextThatFitsNoHonestAnswer(t *testing.T) {
 	if err := k.Find(r); err == nil && strings.Contains(string(r.Answer), "00:00:44Z") {
 		t.Errorf("one seat of 50 chose the beginning: %s", r.Answer)
 	}
+	r.Wordings = []Wording{{}} // The leader's text has not passed.
+	if offer := r.NextOffer(c); len(offer) != mostOffered || slices.Contains(offer, 1) {
+		t.Errorf("the texts of seats %v are offered", offer)
+	}
 }
 
 // Liars hold a bar of the first split rung in some draw of very many. That is far likelier than this question's share of the risk.
 func TestASplitsBarHasNoArticleReliedOn(t *testing.T) {
-	known.Bug(t, "H35")
 	c := caseOf(delays + "risk: 1e-12\n")
 	h := hearingOf(c, late(400, 90))
 	ladders := among(400).Ladders(h, c.Template(), &Question{Earlier: 1 << 20}, 0)

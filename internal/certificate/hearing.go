@@ -177,6 +177,12 @@ func (h *Hearing) Answers(t *contract.Template) []contract.Answer {
 	return answers
 }
 
+// answer returns what one seat revealed, unpacked.
+func (h *Hearing) answer(t *contract.Template, seat int) contract.Answer {
+	answer, _ := t.Unpack(h.Vote(seat)) // it was taken
+	return answer
+}
+
 // Explanation returns what a seat gave for its answer, or nil.
 func (h *Hearing) Explanation(seat int) *record.Explanation {
 	for _, a := range h.Accounts {

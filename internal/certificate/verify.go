@@ -111,7 +111,7 @@ func (c Context) checkShort(q *Question, found *Round, validators int) error {
 		last, count = found.Wordings[n-1].Hearing, found.Wordings[n-1].Count
 	}
 	switch {
-	case found.Count.Verdict != Open && (!found.Unworded(t) || found.NextOffer(t) != nil):
+	case found.Count.Verdict != Open && (!found.Unworded(t) || found.NextOffer(c.Case) != nil):
 		return errors.New("it was given up, though its answers decide it")
 	case count.Verdict != Split && len(last.Seats) < validators && !q.outlasted(found.Decided):
 		return errors.New("it was given up within its patience, before everyone was asked")
@@ -137,7 +137,7 @@ func (c Context) checkRound(q *Question, r *Round) error {
 	}
 	for _, w := range r.Wordings {
 		if found.Count.Verdict != Passed || w.Hearing == nil || !same(w.Hearing.Draw, r.Hearing.Draw) ||
-			len(w.Hearing.Offered) == 0 || !slices.Equal(w.Hearing.Offered, found.NextOffer(c.Case.Template())) {
+			len(w.Hearing.Offered) == 0 || !slices.Equal(w.Hearing.Offered, found.NextOffer(c.Case)) {
 			return errors.New("a hearing on wordings was not the one that was due")
 		}
 		if _, err := c.checkHearing(w.Hearing, r.Decided); err != nil {
@@ -161,7 +161,7 @@ func (c Context) checkRound(q *Question, r *Round) error {
 	case found.Count.Verdict == Open:
 		return errors.New("its answers reach no bar")
 	case found.Count.Verdict != Passed:
-	case found.NextOffer(c.Case.Template()) != nil || found.Unworded(c.Case.Template()):
+	case found.NextOffer(c.Case) != nil || found.Unworded(c.Case.Template()):
 		return errors.New("its text was not agreed to")
 	default:
 		_ = counter.Find(&found) // a failure leaves a ruling of nothing, and ends the question

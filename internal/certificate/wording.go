@@ -1,8 +1,6 @@
 package certificate
 
 import (
-	"slices"
-
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/contract"
 )
@@ -19,68 +17,46 @@ const (
 	mostOffers  = 3
 )
 
-// NextOffer returns the seats whose texts a round that has passed should put to a
-// hearing, or nil if it has no more to ask.
-func (r *Round) NextOffer(t *contract.Template) []int {
+// fits reports whether an answer keeps its ruling when it is given another's text. An award may weigh a text against a number.
+func (p *position) fits(c *contract.Case, text contract.Answer) bool {
+	joined, ok := c.Template().WithTextOf(p.answer, text)
+	return ok && p.sameRuling(new(positionOf(c, joined)))
+}
+
+// NextOffer returns the seats whose texts a round that has passed should put to a hearing, or nil
+// if it has no more to ask. Each fits the leader's answer. Where the ruling could tell, a bar of them do.
+func (r *Round) NextOffer(c *contract.Case) []int {
+	t, h := c.Template(), r.Hearing
 	switch {
-	case !t.Judged() || r.Count.Upholds || r.wording() != nil || contract.IsInconclusive(r.Hearing.Vote(r.Count.Leader)):
+	case !t.Judged() || r.Count.Upholds || r.wording() != nil || contract.IsInconclusive(h.Vote(r.Count.Leader)):
 		return nil
 	case len(r.Wordings) == 0:
 		return []int{r.Count.Leader}
-	}
-	agreed, offered := slices.Collect(r.Count.Agreed.All), (len(r.Wordings)-1)*mostOffered
-	if offered >= len(agreed) || offered > 0 && !t.TextMatters() || len(r.Wordings) > mostOffers {
+	case len(r.Wordings) > mostOffers, len(r.Wordings) > 1 && !t.TextMatters():
 		return nil
 	}
-	return agreed[offered:min(len(agreed), offered+mostOffered)]
+	var offer []int
+	leader, offered := positionOf(c, h.answer(t, r.Count.Leader)), (len(r.Wordings)-1)*mostOffered
+	for seat := range r.Count.Agreed.All {
+		if len(offer) < offered+mostOffered && leader.fits(c, h.answer(t, seat)) {
+			offer = append(offer, seat)
+		}
+	}
+	if len(offer) <= offered {
+		return nil
+	}
+	return offer[offered:]
 }
 
-// Taken returns the answer of a round that has passed, before it is resolved. It is the leader's, with the text that passed.
-//
-// A vote on texts looks at nothing else, so it supplies nothing else. Only an award that weighs a text against a number
-// can rule otherwise on the two together. That is not what the count passed, so the lead then goes to
-// the best supported answer that the text does fit. If most seats share a beginning, those that have it come first.
+// Taken returns the answer of a round that has passed, before it is resolved. It is the
+// leader's, with the text that passed. A vote on texts looks at nothing else, so it supplies nothing else.
 func (r *Round) Taken(c *contract.Case) contract.Answer {
 	t := c.Template()
-	leader, _ := t.Unpack(r.Hearing.Vote(r.Count.Leader)) // both were admitted
-	if r.Author() == r.Count.Leader {
-		return leader
+	taken := r.Hearing.answer(t, r.Count.Leader)
+	if r.Author() != r.Count.Leader {
+		taken, _ = t.WithTextOf(taken, r.Hearing.answer(t, r.Author())) // it fits, since it was offered
 	}
-	author, _ := t.Unpack(r.Hearing.Vote(r.Author()))
-	counted, _ := c.Rule(leader)
-	fits := func(a contract.Answer) bool {
-		ruling, err := c.Rule(a)
-		return err == nil && ruling == counted && c.SameWords(a, author)
-	}
-	if joined := t.WithTextOf(leader, author); fits(joined) {
-		return joined
-	}
-	answers, weights := r.Hearing.Answers(t), make([]int, len(r.Hearing.Votes))
-	var all beginnings
-	for seat := range r.Count.Agreed.All {
-		vote := r.Hearing.Seats[seat].Vote - 1
-		weights[vote]++
-		all = append(all, t.Beginning(answers[vote]))
-	}
-	best, most := author, 0
-	for i, own := range answers {
-		joined, support := t.WithTextOf(own, author), 0
-		if weights[i] == 0 || !fits(joined) {
-			continue
-		}
-		if !all.outvote(t.Beginning(own)) {
-			support = len(all)
-		}
-		for j, other := range answers {
-			if weights[j] > 0 && c.Alike(own, other) {
-				support += weights[j]
-			}
-		}
-		if support > most {
-			best, most = joined, support
-		}
-	}
-	return best
+	return taken
 }
 
 // Unworded reports whether a round is void, because no text passed and the contract cannot do without.

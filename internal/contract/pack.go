@@ -292,18 +292,19 @@ func (t *Template) WithoutText(a Answer) Answer {
 	})
 }
 
-// WithTextOf returns a with the text of another answer, where only a model can compare that.
-func (t *Template) WithTextOf(a, other Answer) Answer {
+// WithTextOf returns a with the text of another answer, where only a model can compare that. It reports false if the two make no answer.
+func (t *Template) WithTextOf(a, other Answer) (Answer, bool) {
 	other, err := t.adopt(other)
-	if err != nil || other.Inconclusive() != "" {
-		return a
+	if err != nil || other.Inconclusive() != "" || a.Inconclusive() != "" {
+		return a, err == nil
 	}
-	return t.rewrite(a, func(r *rule, i int, v ref.Val) ref.Val {
+	joined := t.rewrite(a, func(r *rule, i int, v ref.Val) ref.Val {
 		if r.judged() {
 			return other.body.worded.values[i]
 		}
 		return v
 	})
+	return joined, joined != a
 }
 
 // Reworded returns a with its unchecked fields taken from wording, which is an

@@ -102,8 +102,11 @@ const (
 	comparisons, ordinaryComparison = 400 * maxPredicateCentres, time.Microsecond
 )
 
+// triedWithTexts is about the most answers that one count tries with every seat's text.
+const triedWithTexts = 12
+
 // ExtraWork is about the most time that ruling on some answers takes beyond what a question's
-// price allows for: under earlier terms, and all over a bound. It is nearly always 0.
+// price allows for: under earlier terms, all over a bound, and with each other's texts. It is nearly always 0.
 func (c *Case) ExtraWork(answers []Answer) (work time.Duration) {
 	t := c.template
 	probing := time.Duration(min(maxProbes*t.award.limit, maxProbeSteps)) * stepTime
@@ -112,7 +115,11 @@ func (c *Case) ExtraWork(answers []Answer) (work time.Duration) {
 		if !a.IsZero() && a.body.bounded {
 			each, work = each+probing, work+max(probing-freeProbeSteps*stepTime, 0)
 		}
-		work += each * time.Duration(len(c.earlierPeriods(a)))
+		earlier := each * time.Duration(len(c.earlierPeriods(a)))
+		work += earlier
+		if t.textMatters {
+			work += triedWithTexts * (each + earlier)
+		}
 	}
 	return work
 }

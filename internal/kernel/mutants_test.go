@@ -34,7 +34,12 @@ var mutants = map[string][3]string{
 	"two fifths of everyone bear out":     {"ballot/ladder.go", "sum(chances[seats:]) > risk", "sum(chances[seats:]) > 1+risk"},
 	"two fifths of a split bear out":      {"certificate/count.go", "case lacking <= 0:", "case lacking <= 0, t.Verdict == Split && 5*(k.ladders.Backing-lacking) > 2*t.Revealed:"},
 	"a split is around the median":        {"certificate/count.go", "t.Verdict == Split || t.Verdict == Open &&", "t.Verdict != Passed &&"},
-	"a text brings its numbers":           {"certificate/wording.go", "\treturn joined", "\treturn author"},
+	"a text brings its numbers":           {"certificate/wording.go", "taken, _ = t.WithTextOf(taken, r.Hearing.answer(t, r.Author()))", "taken = r.Hearing.answer(t, r.Author())"},
+	"a text that does not fit is offered": {"certificate/wording.go", " && leader.fits(c, h.answer(t, seat))", " && leader.failure == nil"},
+	"a text that does not fit agrees":     {"certificate/count.go", "!k.asCase.Template().TextMatters() || centre.fits", "true || centre.fits"},
+	"a split's bar plants an article":     {"certificate/articles.go", "roster.beyondLiars(naming, ladders.Sure)", "roster.beyondLiars(naming, ladders.Sure) || reaches(naming, ladders.Split)"},
+	"a split's bar gives a beginning":     {"certificate/beginning.go", "reaches(against, k.ladders.Sure) ||", "reaches(against, k.ladders.Sure) || reaches(against, k.ladders.Split) ||"},
+	"only the commonest is a rival":       {"certificate/beginning.go", "range all.rivals(all[t.Leader])", "range []int64{all.commonest()}"},
 	"an answer in between upholds":        {"certificate/count.go", " && k.hold(k.appealed, k.agreeing(k.appealed), t.Sure).Verdict == Passed", ""},
 	"the leader may have any beginning":   {"certificate/count.go", "return k.dated(t, weights)", "return t"},
 	"an outage makes a beginning firm":    {"certificate/beginning.go", "t.Verdict == Passed && heard &&", "t.Verdict == Passed && (heard || true) &&"},
@@ -90,7 +95,7 @@ func TestEachPlantedFaultFailsATest(t *testing.T) {
 			faulty, overlay := filepath.Join(t.TempDir(), "faulty.go"), filepath.Join(t.TempDir(), "overlay.json")
 			must(0, os.WriteFile(faulty, []byte(strings.Replace(sound, m[1], m[2], 1)), 0o600))
 			must(0, os.WriteFile(overlay, must(json.Marshal(map[string]any{"Replace": map[string]string{path: faulty}})), 0o600))
-			out, _ := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-failfast", "-cpu=1", "-run=FuzzKernel|Family|Bars|Risk|Draw|Count", ".", "../ballot", "../certificate").CombinedOutput()
+			out, _ := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-failfast", "-cpu=1", "-run=FuzzKernel|Family|Bars|Risk|Draw|Count|Article", ".", "../ballot", "../certificate").CombinedOutput()
 			if !strings.Contains(string(out), "--- FAIL") {
 				t.Errorf("no test failed:\n%s", out)
 			}

@@ -132,7 +132,7 @@ func (k *Kernel) conclude(q *Question, otherwise certificate.Verdict, trouble re
 	case round.Count.Verdict != certificate.Passed:
 	case q.is.Record.Limits.Check && !template.TextMatters(): // nobody will read its text
 		failure = counter.Find(&round)
-	case round.NextOffer(template) != nil:
+	case round.NextOffer(q.asked) != nil:
 		q.is.Passed = &round
 		k.wait(q, k.weighWordings(q, &round, h.Subject()))
 		return
@@ -174,7 +174,7 @@ func (k *Kernel) rule(q *Question, r *certificate.Round) (contract.Answer, contr
 
 // weighWordings returns the hearing on the texts that a round offers next. It is by the same draw.
 func (k *Kernel) weighWordings(q *Question, r *certificate.Round, of contract.Subject) *Hearing {
-	offered := r.NextOffer(q.asked.Template())
+	offered := r.NextOffer(q.asked)
 	key := record.Hash("wordings", record.Number(r.Hearing.ID), record.Encode(offered))
 	subject := [16]byte(key[:])
 	if h := k.shared[subject]; h != nil {
