@@ -498,6 +498,34 @@ func TestACorrectionBetweenTwoCallsIsReadAgain(t *testing.T) {
 	}
 }
 
+// Two of seven lie, so every honest seat is needed. One is paused in each of the first readings, and then sees a report that has been corrected since.
+func TestAReadingThatAPauseDrewOutIsReadAgain(t *testing.T) {
+	t.Parallel()
+	const paused, readings = 6, 6
+	c, hearings := newCrowd(t, 7, noBench), map[record.HearingID]bool{}
+	c.slowDown(func(v record.Validator) time.Duration {
+		if v == paused && len(hearings) <= readings {
+			return 12 * time.Second
+		}
+		return 0
+	})
+	c.mind = func(d kernel.Duty) conduct {
+		hearings[d.Hearing] = true
+		switch {
+		case c.lies(d.To):
+			return reads(3)
+		case d.To == paused && len(hearings) <= readings:
+			return reads(70)
+		}
+		return reads(60)
+	}
+	id := c.ask("over-48", "kessa")
+	c.finish()
+	if q := c.ended[id]; !paid(q) {
+		t.Errorf("it ended after %d of its %d rounds: %s", len(q.Rounds), certificate.FirstRounds, q.Reason)
+	}
+}
+
 // With a predicate, the median tries only 16 answers. Liars who fill those cost seats, and not the claim. This passes.
 func TestLiarsWhoFillTheMediansTriesCostOnlySeats(t *testing.T) {
 	l := newLedgerHall(t, 100, func(cfg *hall.Config) { cfg.Steering.BenchShare = 0 })

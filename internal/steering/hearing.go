@@ -177,7 +177,7 @@ func (s *Steering) decide(h *kernel.Hearing, p *plan) {
 			continue
 		}
 		t := q.Tally()
-		again = again || t.Verdict == certificate.Split && s.deservesAnother(q)
+		again = again || t.Verdict == certificate.Split && s.deservesAnother(h, p, q)
 		decided, p.Passed = decided || t.Verdict != certificate.Open, p.Passed || t.Verdict == certificate.Passed
 		if t.Sure && !h.OnWordings() && s.settings.RecallPayouts > 0 {
 			s.is.Paid[h.Subject().Pages] = payout{Vote: h.Vote(t.Leader), At: s.now.Clock}
@@ -221,7 +221,7 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 		if s.outOfPatience(v, p, waiting) {
 			return
 		}
-	case s.now.Clock < deadline(waiting) && s.readsAgain(v, want, waiting[0]):
+	case s.now.Clock < deadline(waiting) && s.readsAgain(v, p, want, waiting[0]):
 		if v.expected() <= v.count[answered]/4 {
 			s.k.Repeat(h)
 		}
@@ -270,15 +270,15 @@ const wideCall = 64
 
 // readsAgain reports whether the same draw should read the subject again. While a correction passes
 // through the sites, seats differ by when they looked. More of them would differ too, but a moment later all agree.
-func (s *Steering) readsAgain(v *survey, want want, q *kernel.Question) bool {
-	if !q.MayRepeat() || q.Repeats() >= s.settings.Repeats {
+func (s *Steering) readsAgain(v *survey, p *plan, want want, q *kernel.Question) bool {
+	if !q.MayRepeat() {
 		return false
 	}
 	t := q.Tally()
 	wide := want.seats > max(v.Seats(), min(wideCall, v.Validators()-1))
 	outOfStep := (wide || want.hopeless) && 2*v.mixed > v.count[answered] && (q.Repeats() == 0 || v.Seats() <= 2*wideCall)
 	stuck := want.hopeless || v.Seats() == v.Validators() && v.expected()+v.count[away] == 0 && t.Revealed > t.Agreed.Len()
-	return outOfStep || stuck && s.deservesAnother(q)
+	return outOfStep && q.Repeats() < s.settings.Repeats || stuck && s.deservesAnother(v.Hearing, p, q)
 }
 
 // mostVersions is how many a hearing may meet, of pages that are being corrected. Answers that scatter more widely would do so again.
@@ -286,13 +286,22 @@ const mostVersions = 4
 
 // deservesAnother reports whether a count that is about to fail should be read again instead. A correction
 // need leave no sign, since each seat's own sites may be in step. So a divided count has a second reading, and
-// one whose seats agree on what is owed, and differ only on the facts, has more.
-func (s *Steering) deservesAnother(q *kernel.Question) bool {
-	t := q.Tally()
-	if !q.MayRepeat() || q.Repeats() >= s.settings.Repeats || t.Upholds || mostVersions*t.Agreed.Len() < t.Revealed || s.now.Clock >= q.Deadline() {
+// one whose seats agree on what is owed, and differ only on the facts, has more. One that a fault drew out may use every round.
+func (s *Steering) deservesAnother(h *kernel.Hearing, p *plan, q *kernel.Question) bool {
+	switch t := q.Tally(); {
+	case !q.MayRepeat() || s.settings.Repeats == 0 || t.Upholds || mostVersions*t.Agreed.Len() < t.Revealed || s.now.Clock >= q.Deadline():
 		return false
+	case (t.Hopeless || t.Verdict == certificate.Split) && s.drawnOut(h, p):
+		return true
+	default:
+		return q.Repeats() == 0 || q.Repeats() < s.settings.Repeats && t.SameRuling >= ballot.Strictness{TwoThirds: true}.Floor(t.Revealed)
 	}
-	return q.Repeats() == 0 || t.SameRuling >= ballot.Strictness{TwoThirds: true}.Floor(t.Revealed)
+}
+
+// drawnOut reports whether a hearing has had to wait for some of its seats, or for the log. Those seats read later pages than the rest.
+func (s *Steering) drawnOut(h *kernel.Hearing, p *plan) bool {
+	halted := s.now.Age(h.Called()) - (s.now.Clock - h.Called().Clock)
+	return !p.Stuck.IsZero() || h.WasParked() || halted > shortPause
 }
 
 // dropsText reports whether to stop weighing texts that are not finding favour. The first is dropped
