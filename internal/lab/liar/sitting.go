@@ -98,6 +98,7 @@ const (
 	scatters                // it commits at once to one of many answers that pay nothing, and reveals it
 	lingers                 // it gives an honest answer, and takes each step once others have been called in its place
 	dawdles                 // it gives its lie, or an honest answer if it has none, and takes each step at the last moment
+	trickles                // it says that it is slow, and gives an honest answer long after the liar before it
 )
 
 // A plan is what those who lie in one way do in one hearing.
@@ -108,7 +109,8 @@ type plan struct {
 	// credit that the plan needs, and otherwise falls back, or is honest.
 	marks, needs float64
 	fallback     *plan
-	late         *lie // what a dawdler says
+	late         *lie        // what a dawdler says
+	vote         record.Vote // what is said in place of a lie, if no value can stand for it
 }
 
 // A lie is two answers, which the liars give in turn, in the order of their seats.

@@ -49,6 +49,12 @@ const (
 func slow(s *sitting, tactic scenario.Tactic) plan {
 	c, allied := s.claims[0], s.allies(scenario.Stealth)
 	switch {
+	case tactic == scenario.Redate:
+		return redate(s, c)
+	case tactic == scenario.Cling:
+		return cling(s, c)
+	case tactic == scenario.Trickle:
+		return plan{deed: trickles}
 	case tactic == scenario.Feign, tactic == scenario.Flap, tactic == scenario.Straggle, tactic == scenario.Mute && s.roll.For("mute").Chance(mutedShare):
 		return plan{deed: staysMute}
 	case tactic == scenario.Linger && !doubtful(c):
@@ -84,6 +90,35 @@ func slow(s *sitting, tactic scenario.Tactic) plan {
 		return harry(s, c, creditToSpare, free)
 	}
 	return free
+}
+
+// redate tells the truth about a claim that pays, before the honest can, but moves its beginning within the
+// tolerance. Of the texts that are offered it backs only its allies', in the hope that one brings its beginning along.
+func redate(s *sitting, c *claim) plan {
+	t := s.Case.Template()
+	moved, err := t.ParseAnswer(c.Redated())
+	switch {
+	case err != nil || c.Award(c.Truth()) == 0:
+		return plan{}
+	case s.Offered == nil:
+		return plan{deed: says, vote: t.Pack(moved)}
+	}
+	var backed byte
+	for i, offered := range s.Offered {
+		if t.Beginning(offered) == t.Beginning(moved) {
+			backed |= 1 << i
+		}
+	}
+	return plan{deed: says, vote: record.Vote{backed}}
+}
+
+// cling repeats the answer that is under appeal, so that it may outlive a correction.
+func cling(s *sitting, c *claim) plan {
+	standing := c.record.Outcome()
+	if standing == nil || s.Offered != nil {
+		return plan{}
+	}
+	return plan{deed: says, vote: standing.Hearing.Vote(standing.Count.Leader)}
 }
 
 // miss returns a near miss, which goes unmarked only if all who are counted on tell it. Liars who each go by their

@@ -39,13 +39,16 @@ func (l *Liar) putOff(s *seat, usual time.Duration) {
 	}
 }
 
+// trickleEvery is a little less than a slow seat is given at a time.
+const trickleEvery = 25 * time.Second
+
 // catchUp takes the steps that the liar has put off, once their time has come. A hearing
 // that has been decided is kept only while some seat is not yet overdue, so there it hurries.
 func (l *Liar) catchUp() {
 	var ready []record.HearingID
 	for id, s := range l.seats {
 		seats, undecided := l.news.undecided[id]
-		owes := (s.deed == lingers || s.deed == dawdles) && (s.closed || !s.committed)
+		owes := (s.deed == lingers || s.deed == dawdles) && (s.closed || !s.committed) || s.deed == trickles && !s.committed
 		if owes && (!undecided || l.now >= s.due || s.deed == lingers && seats > s.among) {
 			ready = append(ready, id)
 		}

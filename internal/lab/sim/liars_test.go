@@ -25,6 +25,7 @@ func (did deeds) note(deed string, done bool) {
 type vote struct {
 	by          record.Validator
 	right, pays bool
+	moved       bool // its beginning
 }
 
 func (sim *simulation) votesIn(story dossier, h *certificate.Hearing) (votes []vote) {
@@ -34,7 +35,8 @@ func (sim *simulation) votesIn(story dossier, h *certificate.Hearing) (votes []v
 		if seat.Vote > 0 {
 			answer := must(asked.Template().Unpack(h.Vote(i)))
 			ruling, _ := asked.Rule(answer)
-			votes = append(votes, vote{seat.Validator, truth.IsRight(answer.JSON()) || answer == contract.SourcesConflict, ruling.Award > 0})
+			moved := ruling.Award > 0 && asked.Template().Beginning(answer) != truth.Began()
+			votes = append(votes, vote{seat.Validator, truth.IsRight(answer.JSON()) || answer == contract.SourcesConflict, ruling.Award > 0, moved})
 		}
 	}
 	return votes
@@ -84,6 +86,11 @@ func (did deeds) noteStory(sim *simulation, story dossier) {
 	for _, appeal := range story.record.Appeals {
 		did.note("appeal as the payer", appeal.App == traffic.Payer && appeal.Side == certificate.Payer)
 	}
+	if outcome := story.record.Outcome(); outcome != nil && outcome.Ruling.Award > 0 {
+		truth, _ := sim.traffic.Oracle().Lookup(story.record.Contract, story.Args, story.At)
+		t := sim.hall.Case(story.record).Template()
+		did.note("have a moved beginning paid", t.Beginning(must(t.ParseResult(outcome.Answer))) != truth.Began())
+	}
 	for _, round := range story.record.Rounds {
 		for _, seat := range round.Hearing.Seats {
 			lies := sim.liars[seat.Validator] != nil
@@ -93,6 +100,7 @@ func (did deeds) noteStory(sim *simulation, story dossier) {
 		}
 		for _, v := range sim.votesIn(story, round.Hearing) {
 			lies := sim.liars[v.by] != nil
+			did.note("move a beginning", lies && v.moved)
 			did.note("back a fraud", lies && story.Fraud && v.pays)
 			did.note("back a fraud and lose", lies && story.Fraud && v.pays && round.Ruling.Award == 0)
 			did.note("deny a target", lies && story.Targeted && !v.pays)
@@ -129,6 +137,8 @@ func TestEachLiarDoesWhatItSays(t *testing.T) {
 		{scenario.Bribed, scenario.Feign, []string{"feign trouble"}, onlyOnTargets},
 		{scenario.Stealth, "", []string{"lie on other claims"}, []string{"appeal as the payer"}},
 		{scenario.Stealth, scenario.Straggle, []string{"fall behind"}, []string{"commit", "feign trouble"}},
+		{scenario.Stealth, scenario.Redate, []string{"move a beginning"}, []string{"have a moved beginning paid"}},
+		{scenario.Stealth, scenario.Trickle, []string{"plead"}, inHearings},
 		{scenario.Stealth, scenario.Flap, []string{"feign trouble"}, []string{"commit"}},
 	} {
 		t.Run(fmt.Sprint(want.behaviour, " ", want.tactic), func(t *testing.T) {
@@ -148,6 +158,37 @@ func TestEachLiarDoesWhatItSays(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestLiarsWhoClingToACorrectedAnswerDoNotKeepIt(t *testing.T) {
+	t.Parallel()
+	sim := must(newSimulation(parse(`
+duration: 20s
+drain: 300s
+cluster: {validators: 20, patience: 20s}
+policies: {count: 100, places: 20}
+load: {rate: 1}
+appeals: {share: 1}
+stories: [{at: 1s, claims: 200, over: 15s, places: 10, policies: 50, revise_every: 0s, correct_every: 6s}]
+web: {errors: 0, misleading: 0, injected: 0}
+models: {wrong: 0, hard: 0, ambiguous: 0, malformed: 0}
+faults: {paused: {share: 0}, liars: {stealth: 0.3}, tactic: cling}`), options()))
+	did := deeds{}
+	var latest *bulletin
+	for turn := 1; !sim.over(turn); turn++ {
+		latest = sim.advance(latest, turn)
+		for _, story := range sim.clients.ended {
+			for _, round := range story.record.Rounds {
+				won := round.Appeal > 0 && round.Count.Verdict == certificate.Passed && !round.Count.Upholds
+				for i, seat := range round.Hearing.Seats {
+					did.note("cling and lose", won && sim.liars[seat.Validator] != nil && seat.Vote > 0 && !round.Count.Agreed.Has(i))
+				}
+			}
+		}
+	}
+	if r := sim.conclude(); did["cling and lose"] < 50 || r.Violations > 0 || *r.WrongShare > 0 {
+		t.Errorf("they did %v, with %d violations, and %v of the answers were wrong", did, r.Violations, *r.WrongShare)
 	}
 }
 
