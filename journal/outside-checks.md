@@ -49,7 +49,7 @@ Another independent review made these, on a machine whose load was often several
 | `R17` | 85 of 112,791 | 164 of 129,711 | X3, open | Each hearing spans a fault that restarts nodes, but for one, whose leader was paused and fell behind the log |
 | `A27.ended` | 13 | 27 | waived | |
 
-On seed 294213, one network of seven with two liars left 1,027 claims undetermined, where the others left under 200. Most were in bursts on stories that changed while they were read, which no row forbids.
+On seed 294213, one network of seven with two liars left 1,027 claims undetermined, where the others left under 200. Most were in bursts on stories that changed while they were read, which no row forbids. That proved to be a bug, [H37](bugs/H37-a-pause-uses-up-the-readings.md).
 
 ## The first runs of five new plans
 

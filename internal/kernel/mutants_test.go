@@ -12,8 +12,9 @@ import (
 
 var plant = flag.Bool("mutants", false, "plant faults in the kernel one by one, and check that each fails a test")
 
-// mutants are faults, each made by replacing one piece of a file.
-var mutants = map[string][3]string{
+// mutants are faults, each made by replacing one piece of a file. One that
+// the kernel's own tests cannot stage also names the package and the test that must catch it.
+var mutants = map[string][5]string{
 	"floor two_thirds is ignored":         {"certificate/hearing.go", "TwoThirds: t.TwoThirds}", "TwoThirds: false}"},
 	"the last are fixed after the seal":   {"kernel/hearing.go", "h.matter.Draw = *draw", "draw.Last = k.is.Last; h.matter.Draw = *draw"},
 	"twice as many may be drawn last":     {"certificate/hearing.go", "<= ballot.Liars(r.Size())\n}\n\n// Order", "<= 2*ballot.Liars(r.Size())\n}\n\n// Order"},
@@ -78,6 +79,17 @@ var mutants = map[string][3]string{
 	"a parked question is lost":           {"kernel/shelf.go", "k.is.Census.Shelved++", "_ = r"},
 	"the bars suppose no honest mistakes": {"ballot/ladder.go", "newOdds(p.pool(), Liars(p.Validators), errorRate)", "newOdds(p.pool(), Liars(p.Validators), 0)"},
 	"those drawn last are not":            {"ballot/draw.go", "end := pool", "end := validators"},
+
+	"only the leader's beginning is offered": {"certificate/wording.go", "if len(offer) < offered+mostOffered &&", "if len(offer) < offered+mostOffered && t.Beginning(h.answer(t, seat)) == leader.began &&", "hall", "LiarsFillEveryOffer"},
+	"a holder has no appeals of its own":     {"certificate/question.go", "return q.Joint && record.HolderKey(app) != nil", "return false", "hall", "PayersAccomplice"},
+	"a repeat cites its own stage":           {"certificate/articles.go", "r.Appeal < q.Stage() &&", "r.Appeal <= q.Stage() &&", "hall", "VerifyRejectsATrueRecord"},
+	"any count may be given up":              {"certificate/verify.go", "case found.Count.Verdict != Open && (", "case false && (", "hall", "VerifyPassesRecords"},
+	"an appeal may be late":                  {"certificate/verify.go", " || a.Elapsed.Covers(opened, q.Limits.Window)", "", "hall", "VerifyPassesRecords"},
+	"articles take no share of the risk":     {"kernel/hearing.go", "template, q, q.Stage())", "template, new(certificate.Question), 0)", "hall", "ShopsForADrawThatPlants"},
+	"only a payout waits for articles":       {"certificate/articles.go", "t.Verdict == Passed && !t.Upholds", "t.Verdict == Passed && !t.Upholds && k.voteOf(t.Leader).pays()", "hall", "WaitsForTheArticleOf"},
+	"a split is not read again":              {"steering/hearing.go", "t.Verdict == certificate.Split && s.deservesAnother(h, p, q)", "false", "hall", "CorrectionBetweenTwoCalls|StoryThatIsCorrected"},
+	"a pause uses up the readings":           {"steering/hearing.go", " && s.drawnOut(h, p):", " && false:", "hall", "PauseDrewOut"},
+	"the reach is of one draw":               {"api/view/reach.go", "Last: last,", "Last: 0 * last,", "api/view", "ReachIsNotTheWorst"},
 }
 
 func TestEachPlantedFaultFailsATest(t *testing.T) {
@@ -95,7 +107,11 @@ func TestEachPlantedFaultFailsATest(t *testing.T) {
 			faulty, overlay := filepath.Join(t.TempDir(), "faulty.go"), filepath.Join(t.TempDir(), "overlay.json")
 			must(0, os.WriteFile(faulty, []byte(strings.Replace(sound, m[1], m[2], 1)), 0o600))
 			must(0, os.WriteFile(overlay, must(json.Marshal(map[string]any{"Replace": map[string]string{path: faulty}})), 0o600))
-			out, _ := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-failfast", "-cpu=1", "-run=FuzzKernel|Family|Bars|Risk|Draw|Count|Article", ".", "../ballot", "../certificate").CombinedOutput()
+			tests := []string{"-run=FuzzKernel|Family|Bars|Risk|Draw|Count|Article", ".", "../ballot", "../certificate"}
+			if m[3] != "" {
+				tests = []string{"-run=" + m[4], "../" + m[3]}
+			}
+			out, _ := exec.Command("go", append([]string{"test", "-overlay", overlay, "-vet=off", "-failfast", "-cpu=1"}, tests...)...).CombinedOutput()
 			if !strings.Contains(string(out), "--- FAIL") {
 				t.Errorf("no test failed:\n%s", out)
 			}

@@ -14,9 +14,15 @@ Appeals made the same mistake: an answer was upheld if it was equivalent to the 
 
 ## An award that weighs a text against a number
 
-There the text that passes may change the ruling on the leader's numbers. The first fix then took the author's whole answer. So a lying leader and a lying author
-could still choose the number, and the incident's beginning. The text now goes into the best supported answer that it fits, with the beginning that most seats share.
-`TestACountTakesOnlyItsTextFromAWordingThatChangesTheRuling` shows it. That answer has at least the support of any honest one with that text and beginning, but is not held against a bar of its own.
+There the text that passes may change the ruling on the leader's numbers. The first fix then took the author's whole answer, and the second the best supported answer that the text fitted.
+If it fitted no honest answer, one liar still chose the number and the incident's beginning. Both were exceptions to the rule that a text brings nothing, and both are gone.
 
-**Left.** If the text that passed fits no honest answer, its author's whole answer is still taken. One liar then chooses the number and the beginning, within their tolerances, though the award is the one that was counted.
-`TestACountTakesNoBeginningFromATextThatFitsNoHonestAnswer` is marked as expected to fail. No fix was tried.
+**Fix.** A seat agrees with an answer only if that answer keeps its ruling when it is given the seat's own text (`Counter.equivalent`). So a bar of texts fit the leader's numbers, and
+only texts that fit are offered (`Round.NextOffer`). What passes always goes into the leader's answer.
+
+**Tests.** `TestACountTakesNoBeginningFromATextThatFitsNoHonestAnswer`, `TestACountClimbsPastANumberThatFitsNoHonestText`, and two planted faults.
+`TestACountTakesOnlyItsTextFromAWordingThatChangesTheRuling` had a liar lead with a number that the true text does not fit. It now asserts that this seat does not lead, and the same answer as before.
+
+**Cost.** Where the award reads text, a count rules on each different answer up to about twelve more times, and its application is charged for that. Trying every text with every answer would take too long,
+so the search for the best supported answer still goes by numbers, and falls back on the middle one. By reasoning, liars could use that to stop a claim that lies within the tolerance of a text's threshold,
+if honest numbers are also too far apart for a dragged median to pass. That was not staged.

@@ -12,5 +12,18 @@
 
 **Left.** The last rung's bar is fixed, so its risk cannot be shared out. That is 1e-66 among 400, and 4e-18 among 100. In a network that is too small for its risk, each hearing has the published figure anew.
 
-No fix is possible there. With a third lying, any hearing that can pay has some least chance of paying falsely: that too many honest seats slip. Only refusing all further questions would keep the sum under the risk.
+No fix is possible there. Ask only that a claim be paid when every honest validator agrees, whatever the liars say. Among 16, that is 11 votes against 5. Five liars and six slips write the same votes, against
+five honest ones, and no rule can tell the two apart. So under any rule, each hearing has at least this chance of paying falsely:
+
+| validators | slips needed | least chance under any rule | under ours |
+|---|---|---|---|
+| 7 | 3 of 5 | 1.2e-3 | 1.2e-3 |
+| 16 | 6 of 11 | 5.8e-6 | 1.1e-4 |
+| 40 | 14 of 27 | 6.6e-12 | 3.1e-8 |
+| 100 | 34 of 67 | 1.6e-26 | 4e-18, on the last rung |
+
+Slips are independent, so those chances add up without bound. Raising the last bar to the least chance would only put that off, and would let the liars and a single slip stop any claim.
+Raising it further would let the liars stop every claim alone. Answering a question from an earlier hearing for ever would miss corrections, and a claimant can change its arguments.
+Only refusing all further questions keeps the sum under the risk, and that lets any asker use up a policy.
+
 `TestASmallNetworkSharesOutAllOfItsRisk` shows it, and is expected to fail. A way around the shares by another contract is [H25](H25-shopping-for-a-draw.md).

@@ -21,6 +21,23 @@ A beginning is now firm on more seats than liars and slips could be. A bare thir
 `Counter.Last` asks the same, and no longer for the median. The tests are `TestACountTakesNoBeginningFromLiarsAndOneSlip`, `TestACountIsNotVoidedByALiarWhoHoldsTheMedianBeginning` and a planted fault.
 It costs a wait where honest validators differ on a beginning and over a third are away.
 
-**Open, and no count can close it.** Among 400, let 134 give one beginning and 133 another, with 133 away. Either the 134 are liars and a slip, or those who are away are liars and the honest differ.
-To pay moves the beginning in the first case, and to refuse voids a clear claim in the second. The count pays there, and refuses at 133 against 133.
-`TestACountKnowsTheHonestBeginningWithAThirdMissing` shows both failures, and is expected to fail.
+A third way, with nobody away, is [H36](H36-liars-reveal-first.md).
+
+## Open, and no rule can close it
+
+Among 400, let 134 give the beginning A and 133 the equivalent beginning B, while 133 stay away for the whole patience. Three casts can write that same log, each within the assumptions.
+
+| those who give A | those who give B | those who are away | what is owed |
+|---|---|---|---|
+| honest | honest | liars | a payment, since every honest validator answers alike (promise 7) |
+| 133 liars and a slip | honest | honest | the beginning B, or no answer |
+| honest | liars | honest | the beginning A, or no answer |
+
+The first row forces a payment, and the others then allow neither beginning. Waiting longer does not help, since liars can stay away for ever.
+
+Nor does paying with both beginnings on record. Let a second claim come, on which all agree, and which is the same incident if the first began at B and a new one if at A. The second row forbids
+paying it, the third demands it, and the log is again the same. Hearing the first claim anew needs pages that may be gone.
+
+So a rule can only choose which row to fail. Never to pay in doubt would let the liars alone stop every claim whose honest beginnings divide between about a third and two thirds.
+The count pays instead, unless the seats against some other beginning could all be liars. Liars then need nearly half of the honest away as well, and gain only where two incidents lie within the tolerance of the template's hours.
+`TestACountKnowsTheHonestBeginningWithAThirdMissing` shows a failure on each side of that line, and is expected to fail.

@@ -28,7 +28,9 @@ and which test shows it. Those that are still open are in the README's [known is
 - [H32](H32-liars-prevent-the-last-try.md): liars who committed one by one voided a clear claim
 - [H33](H33-a-long-line-blinds-the-watches.md): an application's own questions blinded its watches
 - [H34](H34-a-shopped-draw-plants-an-article.md): a payer shopped for a draw that planted an article, and voided a true claim
-- [H35](H35-split-bars-plant-an-article.md): the bars of a split have an article relied on, whatever the contract's risk
+- [H35](H35-split-bars-plant-an-article.md): the bars of a split had an article relied on, whatever the contract's risk
+- [H36](H36-liars-reveal-first.md): liars who revealed first moved a beginning, with nobody away
+- [H37](H37-a-pause-uses-up-the-readings.md): a pause used up the readings of a story that was being corrected
 
 ## Payments and prices
 

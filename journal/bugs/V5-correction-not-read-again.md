@@ -4,7 +4,7 @@
 
 **Cause.** A draw read again only if most seats saw their own sites out of step. And a split could not be read again at all.
 
-**Fix.** A count that would split or fall short is read again once. If two thirds agree on the award, it is read up to four times. Answers that scatter are not read again, or a hostile site could multiply its cost. The repeats have the same stricter bars as before.
+**Fix.** A count that would split or fall short is read again once. If two thirds agree on the award, it is read up to four times. Answers that scatter are not read again, or a hostile site could multiply its cost. The repeats have the same stricter bars as before. A reading that a fault drew out [has more](H37-a-pause-uses-up-the-readings.md).
 
 **What failed.** We first looked for a shift in the answers, by seat and by time of commitment. That left 2.4% to 4.7% among 40, and 1.4% among 400. Most of what remained showed no such shift.
 
