@@ -60,7 +60,8 @@ const (
 )
 
 // follow takes redirects one at a time, so that each host on the way gets its own manners and keys.
-func (f *Fetcher) follow(ctx context.Context, address string, why purpose) (download, error) {
+// It calls sending before each request leaves.
+func (f *Fetcher) follow(ctx context.Context, address string, why purpose, sending func()) (download, error) {
 	to, err := resolve(new(url.URL), address)
 	for range 1 + maxRedirects {
 		if err != nil || len(to.String()) > maxAddress || CheckURL(to.String(), true) != nil {
@@ -71,6 +72,10 @@ func (f *Fetcher) follow(ctx context.Context, address string, why purpose) (down
 				return download{}, err
 			}
 		}
+		if err := f.takeTurn(ctx, to); err != nil {
+			return download{}, err
+		}
+		sending()
 		d, getErr := f.get(ctx, to, why)
 		if getErr != nil || d.location == "" {
 			return d, getErr
@@ -96,9 +101,6 @@ func resolve(base *url.URL, address string) (*url.URL, error) {
 }
 
 func (f *Fetcher) get(ctx context.Context, address *url.URL, why purpose) (download, error) {
-	if err := f.takeTurn(ctx, address); err != nil {
-		return download{}, err
-	}
 	key := address.String()
 	request, err := f.newRequest(ctx, http.MethodGet, key)
 	if err != nil {

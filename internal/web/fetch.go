@@ -12,9 +12,11 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/tallyhall/tallyhall/internal/web/bound"
 	"github.com/tallyhall/tallyhall/internal/web/source"
@@ -41,8 +43,9 @@ type Fetcher struct {
 	rate         float64
 	hosts        map[string]Host
 
-	bytes *semaphore.Weighted
-	pool  pool
+	bytes  *semaphore.Weighted
+	pool   pool
+	unsent singleflight.Group // the reads that are waiting for their sites
 
 	sites  *cache[*site]
 	holds  *cache[hold]        // by the keys of holdsOn, and the longest by origin
@@ -67,10 +70,21 @@ func New(cfg Config) (*Fetcher, error) {
 }
 
 // Read fetches a page and parses it. It tries once, and ends within time limits of its own.
+//
+// An application's reads of one page share a request until it is sent. So each gets a page
+// that is newer than its call, and a site's rate does not limit how many can want the page.
 func (f *Fetcher) Read(ctx context.Context, request source.Request) source.Page {
+	key := fmt.Sprintf("%q %#v", applicationOf(ctx), request)
+	page, _, _ := f.unsent.Do(key, func() (any, error) {
+		return f.read(ctx, request, sync.OnceFunc(func() { f.unsent.Forget(key) })), nil
+	})
+	return page.(source.Page)
+}
+
+func (f *Fetcher) read(ctx context.Context, request source.Request, sending func()) source.Page {
 	downloading, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
-	d, err := f.follow(downloading, request.URL, forPage)
+	d, err := f.follow(downloading, request.URL, forPage, sending)
 	if err != nil {
 		return f.failedDownload(request.URL, err)
 	}
@@ -110,7 +124,7 @@ func (f *Fetcher) pageOf(ctx context.Context, request source.Request, d download
 func (f *Fetcher) Download(ctx context.Context, address string) (body []byte, contentType string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
-	d, err := f.follow(ctx, address, forPage)
+	d, err := f.follow(ctx, address, forPage, func() {})
 	switch {
 	case err != nil:
 		return nil, "", err

@@ -204,7 +204,7 @@ func (f *Fetcher) renewRobots(ctx context.Context, origin string, file *robotsFi
 }
 
 func (f *Fetcher) fetchRobots(ctx context.Context, origin string) (robots.Rules, error) {
-	d, err := f.follow(ctx, origin+"/robots.txt", forRobots)
+	d, err := f.follow(ctx, origin+"/robots.txt", forRobots, func() {})
 	switch {
 	case err == errRedirects:
 		return robots.Rules{}, nil

@@ -171,6 +171,47 @@ func TestASiteIsNotAskedFasterThanItsRate(t *testing.T) {
 	}
 }
 
+// Hearings on one page may be called far faster than its site may be asked.
+func TestReadsThatWaitForASiteShareOneRequest(t *testing.T) {
+	h, f := host(t, news), fetcher(t, Config{AllowPrivate: true, Rate: defaultRate})
+	var reads sync.WaitGroup
+	var failed atomic.Int32
+	for range 200 {
+		reads.Go(func() {
+			if read(t, f, h.URL).Outcome != source.Read {
+				failed.Add(1)
+			}
+		})
+	}
+	if reads.Wait(); failed.Load() > 0 {
+		t.Errorf("%d of 200 reads of one page found no turn, after %d requests", failed.Load(), h.requests.Load())
+	}
+}
+
+func TestAReadSharesNoRequestThatWasSentBeforeIt(t *testing.T) {
+	asked, corrected := make(chan struct{}), make(chan struct{})
+	var first atomic.Bool
+	h := host(t, func(w http.ResponseWriter, r *http.Request) {
+		if first.Swap(true) {
+			fmt.Fprint(w, "<p>It was open.")
+			return
+		}
+		close(asked)
+		select {
+		case <-corrected:
+		case <-r.Context().Done():
+		}
+		fmt.Fprint(w, "<p>It was closed.")
+	})
+	f := fetcher(t, Config{AllowPrivate: true})
+	defer close(corrected)
+	go read(t, f, h.URL)
+	<-asked
+	if page := read(t, f, h.URL); !strings.Contains(page.Text, "open") {
+		t.Errorf("the later read got %+v", page)
+	}
+}
+
 func TestAnUnchangedPageIsNotSentAgain(t *testing.T) {
 	var edition, sent atomic.Int32
 	h := host(t, func(w http.ResponseWriter, r *http.Request) {
