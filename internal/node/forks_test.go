@@ -99,7 +99,7 @@ func TestNodesFindASecondHistoryByThemselves(t *testing.T) {
 	forgetful, copies := n.Cluster.Nodes[1:], t.TempDir()
 	n.Cluster.Stop()
 	for _, v := range forgetful { // Their witnesses go back with their directories.
-		v.Env = append(v.Env, "TALLYHALL_WITNESS_DIR="+v.Home.Dir)
+		v.Env = append(v.Env, "TALLYHALL_WITNESS_DIR="+v.Home.Dir, "TALLYHALL_TEST_WITNESS_ON_DISK=1")
 	}
 	n.must(n.Cluster.Start())
 	n.agree(0, 1, 2, 3)

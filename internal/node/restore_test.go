@@ -319,7 +319,7 @@ func TestAfterARebootTheOperatorsVouchForTheirDisks(t *testing.T) {
 	}
 	running := n.Cluster.Nodes[:3]
 	for _, v := range running {
-		v.Env = append(v.Env, "TALLYHALL_WITNESS_DIR="+t.TempDir())
+		v.Env = append(v.Env, "TALLYHALL_WITNESS_DIR="+t.TempDir(), "TALLYHALL_TEST_WITNESS_ON_DISK=1")
 		n.must(v.Start())
 	}
 	for _, v := range running {

@@ -109,6 +109,7 @@ func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (
 	a.doubtClock(req.Hash, block.Time)
 	a.cfg.Watch.Decided(block, time.Since(a.progress.get().heightSince))
 	a.pool.onBlock(req.Height, req.Txs)
+	a.signer.onDecided(req.Height)
 	if err := a.clearance.onBlock(req.Height, req.Txs); err != nil {
 		a.fail(err)
 	}

@@ -146,12 +146,12 @@ func (c *courier) silent(height, turn int64) bool {
 	return !r.asked.IsZero() && time.Since(r.asked) > limit
 }
 
-// rollCall counts the members that have said, since the given time, that they
-// are at the given height, and asks some of the others.
+// rollCall returns the stands at a height that members have taken since the given
+// time, and that will do. It asks some of the others.
 //
 // It opens few links at a time. When a whole network starts at once, handshakes
 // among all pairs would otherwise slow each other until every one timed out.
-func (c *courier) rollCall(height int64, since time.Time) (present int) {
+func (c *courier) rollCall(height int64, since time.Time, willDo func(stand) bool) (present []stand) {
 	const maxDialing = 16
 	dialing, unlinked := 0, []*route{}
 	roster := c.chain.at(height)
@@ -161,14 +161,15 @@ func (c *courier) rollCall(height int64, since time.Time) (present int) {
 			continue
 		}
 		r.mu.Lock()
-		here, state, asked, link := r.height == height && r.answered.After(since), r.state, r.asked, r.answerer
+		said, answered, state, asked, link := r.stand, r.answered, r.state, r.asked, r.answerer
 		r.mu.Unlock()
+		here := said.height == height && answered.After(since) && willDo(said)
 		switch {
 		case here && !roster.holds(member, link.Key[:]):
 			link.Close() // A replaced key does not speak for its member.
 			r.ask()
 		case here:
-			present++
+			present = append(present, said)
 		case state == routeDialing:
 			dialing++
 		case state == routeIdle:
@@ -199,7 +200,7 @@ func (c *courier) serve(link *mesh.Link) (err error) {
 func (c *courier) receive(link *mesh.Link, f frame) error {
 	switch tx := f.body(); {
 	case f.kind() == kindAsk:
-		return cmp.Or(c.conduct.charge(link, f), link.Write(statusFrame(c.whereabouts())))
+		return cmp.Or(c.conduct.charge(link, f), link.Write(c.stand().frame()))
 	case isChange(tx):
 		if c.openMotion() == nil && c.changes.Allow() {
 			_ = c.move(c.chain.latest(), tx, false) // It may merely be late.

@@ -25,12 +25,13 @@ const (
 	kindDecided                  // a block and its commit
 	kindServed                   // ends the answer to a kindWant
 	kindOffer                    // a transaction for the receiver to propose
-	kindAsk                      // asks for a kindStatus
+	kindAsk                      // asks for a kindStand
 	kindPruned                   // answers a kindWant for a height that the sender no longer has, with the first that it has
 	kindInquiry                  // asks for the handovers from an epoch on, whose number stands for the height; it lists the recoveries known
 	kindHandover                 // one of them
 	kindNewest                   // ends the answer to a kindInquiry with the sender's newest header and its commit; see briefing for the height
 	kindCommit                   // precommits of two thirds for one block, from a node that lacks it
+	kindStand                    // answers a roll call; see stand
 )
 
 // A position is a round of a height.
@@ -60,7 +61,7 @@ const (
 
 var (
 	offerLimits   = limits{kindAsk: 0, kindOffer: 1 + MaxEntryBytes}
-	statusLimits  = limits{kindStatus: 1}
+	standLimits   = limits{kindStand: lockBytes}
 	inquiryLimits = limits{kindInquiry: 1000 * listedBytes}
 	epochLimits   = limits{kindHandover: maxHandoverBytes, kindNewest: maxHandoverBytes}
 )

@@ -248,3 +248,6 @@ func TestARestartLetsNoUncheckedBlockThrough(t *testing.T) {
 		t.Error("consensus holds the block")
 	}
 }
+
+// statusLimits are for a test that reads the first frame of a link, in which a node says where it is.
+var statusLimits = limits{kindStatus: 1, kindStand: lockBytes}

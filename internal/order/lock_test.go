@@ -230,6 +230,11 @@ func TestNotesThatCannotBeReplayedAreDropped(t *testing.T) {
 
 // answerRollCalls has a member say, whenever it is asked, that it is at height 1.
 func answerRollCalls(t *testing.T, member Config) *mesh.Mesh {
+	return takeStands(t, member, func() stand { return stand{position: position{height: 1}, firm: true} })
+}
+
+// takeStands has a member answer each roll call as it is told to.
+func takeStands(t *testing.T, member Config, said func() stand) *mesh.Mesh {
 	m, err := mesh.Listen(member.Members[member.Self].Addr, member.Key)
 	if err != nil {
 		t.Fatal(err)
@@ -243,7 +248,7 @@ func answerRollCalls(t *testing.T, member Config) *mesh.Mesh {
 	go m.Serve(t.Context(), mesh.Service{Name: "offers/" + member.LogID(), Serve: func(link *mesh.Link) {
 		for {
 			f, err := readFrame(link, offerLimits, 0)
-			if err != nil || f.kind() == kindAsk && link.Write(statusFrame(moment{position: position{height: 1}})) != nil {
+			if err != nil || f.kind() == kindAsk && link.Write(said().frame()) != nil {
 				return
 			}
 		}

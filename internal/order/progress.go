@@ -19,6 +19,7 @@ const leastTimeout = 100 * time.Millisecond
 type moment struct {
 	position
 	step                     cstypes.RoundStepType
+	lock                     lock
 	heightSince, roundSince  time.Time
 	roundLimit, proposeLimit time.Duration // how long this round, and a proposal, may take
 }
@@ -113,6 +114,6 @@ func (p *progress) advance(rs *cstypes.RoundState, silent func(height, turn int6
 	if at != p.now.position {
 		p.now.roundSince = time.Now()
 	}
-	p.now.position, p.now.step = at, step
+	p.now.position, p.now.step, p.now.lock = at, step, lockOf(rs)
 	p.now.proposeLimit, p.now.roundLimit = unit, unit+time.Duration(at.round)*unit/2
 }

@@ -122,14 +122,25 @@ func Survey(cfg Config, applied int64) (h Holding, err error) {
 	return h, err
 }
 
-func (c closed) survey() (h Holding, err error) {
-	if now := c.cfg.Clock().Round(0).UTC(); c.mark.Surveyed.IsZero() || c.mark.Surveyed.After(now) {
-		if heard := witnessOf(c.cfg.Mark).hear(); heard.confirms(c.mark) {
-			c.mark.Follows = heard.sum // The operators may yet find that they need no recovery.
-		}
-		c.mark.Surveyed = now
-		err = c.mark.save(vfs.Default, c.cfg.Mark)
+// survey notes when the operator came to the recovery. An earlier such note stands only
+// if the witness has it too, since the disk may be an image from during an old recovery.
+func (c closed) survey() (Holding, error) {
+	w, now := witnessOf(c.cfg.Mark), c.cfg.Clock().Round(0).UTC()
+	heard := w.hear()
+	if came := c.mark.Surveyed; came.Equal(time.Unix(0, heard.surveyed)) && !came.After(now) {
+		return c.holding()
 	}
+	if heard.confirms(c.mark) {
+		c.mark.Follows = heard.sum // The operators may yet find that they need no recovery.
+	}
+	c.mark.Surveyed, heard.surveyed = now, now.UnixNano()
+	if err := errors.Join(c.mark.save(vfs.Default, c.cfg.Mark), w.note(heard)); err != nil {
+		return Holding{}, err
+	}
+	return c.holding()
+}
+
+func (c closed) holding() (h Holding, err error) {
 	h = Holding{Member: c.cfg.Self, Height: c.disk.height(), Signed: c.mark.Last.Height, SignedAt: c.mark.Time, Surveyed: c.mark.Surveyed}
 	for epoch := range c.chain.latest().epoch {
 		handover, failed := c.disk.handover(epoch + 1)
@@ -144,7 +155,7 @@ func (c closed) survey() (h Holding, err error) {
 // highest returns a recovery, with no time, from the highest block that is proved.
 // A holding that proves nothing is passed over, since anyone may have written it.
 func (c closed) highest(holdings []Holding) (best Recovery, err error) {
-	own, err := c.survey()
+	own, err := c.holding()
 	best.Log = c.chain.id
 	holdings = append(slices.Clip(holdings), own)
 	for _, h := range holdings {

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"reflect"
 	"slices"
 	"testing"
@@ -765,28 +766,39 @@ func TestAnOldRecoveryCannotBeDoneAgainFromImages(t *testing.T) {
 
 // The same, but the image is from after the command's first run, so its mark has come to that very recovery.
 func TestAnOldRecoveryCannotBeDoneAgainFromAnImageThatWasMadeDuringIt(t *testing.T) {
-	known.Bug(t, "N16")
-	c := newCluster(t, 4).run()
-	holdings, r := c.survey(c.all()...)
-	image, mark := c.image(0), c.copyMark(0)
-	endorsements, err := c.endorse(r, holdings, c.all()...)
-	for _, i := range c.all() {
-		err = errors.Join(err, c.install(i, r, holdings, endorsements))
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	c.votes.Clear()
-	c.run().order(c.all()...)
-	c.restore(0, image)
-	c.configs[0].Mark = mark
+	t.Parallel()
+	for name, rebooted := range map[string]bool{"on a rebooted machine": true, "on the same machine": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 4).run()
+			holdings, r := c.survey(c.all()...)
+			image, mark := c.image(0), c.copyMark(0)
+			c.survey(c.all()...) // The command's second run still takes the plan.
+			endorsements, err := c.endorse(r, holdings, c.all()...)
+			for _, i := range c.all() {
+				err = errors.Join(err, c.install(i, r, holdings, endorsements))
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			c.votes.Clear()
+			c.run().order(c.all()...)
+			c.restore(0, image)
+			if err := os.Rename(mark, c.configs[0].Mark); err != nil {
+				t.Fatal(err)
+			}
+			if rebooted {
+				c.reboot(0)
+			}
 
-	c.survey(0)
-	if _, err := c.endorse(r, holdings, 0); err == nil {
-		t.Error("it was endorsed again")
-	}
-	if c.install(0, r, holdings, endorsements) == nil {
-		t.Error("it was done again")
+			c.survey(0)
+			if _, err := c.endorse(r, holdings, 0); err == nil {
+				t.Error("it was endorsed again")
+			}
+			if c.install(0, r, holdings, endorsements) == nil {
+				t.Error("it was done again")
+			}
+		})
 	}
 }
 

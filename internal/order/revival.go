@@ -20,8 +20,8 @@ import (
 // for a current disk, or for a [Recovery].
 //
 // A mark that was rolled back with its data would pass too. So a node whose mark
-// no [witness] confirms waits until every member says that it is at that height,
-// since any honest one that has gone further would say so, or for [Comet.Vouch].
+// no [witness] confirms needs every member's [stand], since any honest one that
+// has gone further would say so, or else [Comet.Vouch].
 func (c *Comet) reviveHaltedLog() {
 	var revived, repeated int64
 	moving := time.Now() // when the log last seemed alive
@@ -38,19 +38,29 @@ func (c *Comet) reviveHaltedLog() {
 		first := signed == 0 && now.height == from
 		// Those who have left may say anything about a height that is long decided.
 		open := c.servesIn(roster) && c.chain.after(now.height-1) == c.chain.latest()
-		if !open || !first && !now.halted() || c.signer.doubt(now.height, from) != nil {
+		due := first || now.halted() || c.signer.hasRejoined(now.height)
+		switch {
+		case !open || !due || c.signer.doubt(now.height, from) != nil:
 			moving = time.Now()
-			continue
+		case now.height == revived:
+		case !c.signer.isConfirmed():
+			c.voteInStep(now.position, moving)
+		case 1+len(c.courier.rollCall(now.height, moving, func(stand) bool { return true })) >= roster.supermajority():
+			revived = now.height
+			c.cast(c.signer.clearOnly(c.chain.id, now.height))
 		}
-		needed := roster.size()
-		if c.signer.isConfirmed() {
-			needed = roster.supermajority()
-		}
-		if now.height == revived || 1+c.courier.rollCall(now.height, moving) < needed {
-			continue
-		}
-		revived = now.height
-		c.cast(c.signer.clearOnly(c.chain.id, now.height))
+	}
+}
+
+// voteInStep casts a round's votes, once every other member has said that it stands there.
+func (c *Comet) voteInStep(at position, since time.Time) {
+	stands := c.courier.rollCall(at.height, since, func(s stand) bool { return s.firm && s.position == at })
+	if 1+len(stands) < c.chain.at(at.height).size() {
+		return
+	}
+	rs := c.consensus.GetRoundState()
+	if block, ok := boundBy(stands, rs.Votes, at.round); ok && rs.Height == at.height {
+		c.cast(c.signer.clearRound(c.chain.id, at, block))
 	}
 }
 
@@ -79,14 +89,6 @@ func (c *Comet) doubt(height int64) error {
 	}
 	from, _ := c.chain.tenure(c.cfg.Self, c.public())
 	return c.signer.doubt(height, from)
-}
-
-// whereabouts answers a roll call. A node that may have been further says that it is nowhere.
-func (c *Comet) whereabouts() moment {
-	if now := c.progress.get(); c.doubt(now.height) == nil {
-		return now
-	}
-	return moment{}
 }
 
 // Unconfirmed reports whether this node waits to restart the log because it cannot

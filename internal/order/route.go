@@ -31,7 +31,7 @@ type route struct {
 	bytes    int
 	asked    time.Time // of the oldest unanswered question, or zero
 	answered time.Time
-	height   int64      // in the last answer
+	stand    stand      // the last answer
 	answerer *mesh.Link // on which it came
 }
 
@@ -117,12 +117,12 @@ func (r *route) deliver(link *mesh.Link) {
 func (r *route) readAnswers(link *mesh.Link) {
 	defer link.Close()
 	for {
-		f, err := readFrame(link, statusLimits, 0)
+		f, err := readFrame(link, standLimits, 0)
 		if err != nil {
 			return
 		}
 		r.mu.Lock()
-		r.asked, r.answered, r.height, r.answerer = time.Time{}, time.Now(), f.at().height, link
+		r.asked, r.answered, r.stand, r.answerer = time.Time{}, time.Now(), standIn(f), link
 		r.mu.Unlock()
 	}
 }

@@ -33,10 +33,12 @@ type signer struct {
 
 	mu          sync.Mutex
 	mark        mark
-	confirmed   bool  // the mark is known to be the newest: by its witness, its operator, or a signature in this run
+	confirmed   bool  // the mark is known to be the newest: by its witness, its operator, or a block that was decided in this run
 	noted       int   // signatures in this run
 	from, until int64 // the heights cleared
 	forgotten   int64 // a height at which the key signed something that the mark lacks
+	// rejoined is the first round in which it signed with a mark that is not confirmed. See stand.
+	rejoined position
 	// unheld is the mark's lock, until consensus shows that it holds it too, by asking
 	// for that very precommit while it replays its notes. Asking for a later vote shows
 	// nothing: notes that were made after the data was lost lead there as well.
@@ -54,6 +56,9 @@ type voter interface {
 
 func newSigner(cfg Config, m mark, v voter, fail func(error)) *signer {
 	s := &signer{cfg: cfg, disk: vfs.Default, voter: v, witness: witnessOf(cfg.Mark), fail: fail, mark: m, unheld: m.lock(), replaying: true}
+	if misplacedWitness() {
+		cfg.Logger.Warn(witnessVariable + " names no directory in memory, and is not used: every restart counts as a reboot")
+	}
 	switch heard := s.witness.hear(); {
 	case heard.confirms(m):
 		if err := s.confirm(); err != nil {
@@ -68,7 +73,31 @@ func newSigner(cfg Config, m mark, v voter, fail func(error)) *signer {
 // confirm takes the mark for the newest, in this run and in the next.
 func (s *signer) confirm() error {
 	s.confirmed = true
-	return s.witness.note(testimonyOf(s.cfg.LogID(), s.mark))
+	return s.testify()
+}
+
+// testify brings the witness up to date. It confirms no mark that this run is unsure of.
+func (s *signer) testify() error {
+	t := testimonyOf(s.cfg.LogID(), s.mark)
+	if !s.confirmed {
+		t.sum = ""
+	}
+	return s.witness.note(t)
+}
+
+// onDecided confirms a mark that has signed at this height, since all that it may have forgotten is then over.
+func (s *signer) onDecided(height int64) {
+	if s.hasRejoined(height) {
+		if err := s.vouch(); err != nil {
+			s.fail(err)
+		}
+	}
+}
+
+func (s *signer) hasRejoined(height int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.rejoined.height == height
 }
 
 // vouch is confirm on an operator's word.
@@ -126,6 +155,10 @@ func (s *signer) signVote(chainID string, v *cmtproto.Vote) error {
 	if err := s.allows(at); err != nil {
 		return err
 	}
+	return s.sign(chainID, at, v)
+}
+
+func (s *signer) sign(chainID string, at slot, v *cmtproto.Vote) error {
 	v.Signature = ed25519.Sign(s.cfg.Key, types.VoteSignBytes(chainID, v))
 	return s.note(at, v)
 }
@@ -148,10 +181,14 @@ func (s *signer) allows(at slot) error {
 	switch {
 	case at.compare(s.mark.Last) <= 0:
 		return errSignedAlready
-	case at.Height < s.from || at.Height > s.until || at.Height == s.forgotten:
+	case at.Height == s.forgotten:
 		return errNotCleared
+	case at.Height >= s.from && at.Height <= s.until:
+		return nil
+	case at.Height > s.from && at.Height == s.rejoined.height && at.Step == 0:
+		return nil // A proposal decides nothing, and consensus asks for it before any roll call could end.
 	}
-	return nil
+	return errNotCleared
 }
 
 // note makes a slot's use durable. If it fails, the signature must not leave.
@@ -166,7 +203,8 @@ func (s *signer) note(at slot, vote *cmtproto.Vote) error {
 	s.noted++
 	err := write(s.disk, s.cfg.Mark)
 	if err == nil {
-		err = s.confirm()
+		s.confirmed = s.confirmed || at.Height != s.rejoined.height
+		err = s.testify()
 	}
 	if err != nil {
 		s.mark.Votes = nil
@@ -204,6 +242,33 @@ func (s *signer) clearOnly(chainID string, height int64) (votes []*cmtproto.Vote
 		}
 	}
 	s.withheld = nil
+	return votes
+}
+
+// clearRound signs the votes withheld in one round, as a [stand] allows. Its prevote is for the given block, if any.
+func (s *signer) clearRound(chainID string, at position, bound types.BlockID) (votes []*cmtproto.Vote) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if at.height <= s.from || at.height == s.forgotten {
+		return nil
+	}
+	if s.rejoined.height != at.height {
+		s.rejoined = at
+	}
+	for _, v := range s.withheld {
+		next := slot{at.height, at.round, v.Type}
+		if (position{v.Height, v.Round}) != at || next.compare(s.mark.Last) <= 0 {
+			continue
+		}
+		if v.Type == cmtproto.PrevoteType && !bound.IsZero() {
+			v.BlockID = bound.ToProto()
+		} else if v.Type == cmtproto.PrecommitType && at == s.rejoined {
+			v.BlockID = cmtproto.BlockID{}
+		}
+		if s.sign(chainID, next, &v) == nil {
+			votes = append(votes, &v)
+		}
+	}
 	return votes
 }
 
@@ -261,7 +326,7 @@ func (s *signer) onRecovery(all recoveries) {
 	}
 	err := s.mark.save(s.disk, s.cfg.Mark)
 	if err == nil && s.confirmed {
-		err = s.confirm()
+		err = s.testify()
 	}
 	if err != nil {
 		s.fail(err)
@@ -273,6 +338,13 @@ func (s *signer) signed() (height int64, votes []*cmtproto.Vote) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.mark.Last.Height, s.mark.votes()
+}
+
+// hasSignedAfter reports whether the key has signed in a later round.
+func (s *signer) hasSignedAfter(at position) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slot{at.height, at.round, cmtproto.PrecommitType}.compare(s.mark.Last) < 0
 }
 
 // hasNotSigned reports whether a vote is beyond the last slot used.

@@ -23,10 +23,11 @@ type witness struct {
 
 // A testimony is what a witness says.
 type testimony struct {
-	sum       string // of the mark
+	sum       string // of the mark, if that is known to be the newest
 	last      slot
 	log       string // the sum of the log's name, since another network may have had this directory
 	recovered int64  // when the mark's latest recovery was
+	surveyed  int64  // the mark's Surveyed, until its node runs or is recovered
 }
 
 func testimonyOf(log string, m mark) testimony {
@@ -40,19 +41,30 @@ func testimonyOf(log string, m mark) testimony {
 const (
 	// witnessVariable names a directory in memory to use in place of /dev/shm.
 	witnessVariable = "TALLYHALL_WITNESS_DIR"
+	// anywhereVariable lets a test keep its stand-in for a machine's memory on a disk.
+	anywhereVariable = "TALLYHALL_TEST_WITNESS_ON_DISK"
 	// testimonyFormat has one length, so that each write replaces the last whole.
-	testimonyFormat = "%s %020d %010d %02d %s %020d\n"
+	testimonyFormat = "%s %020d %010d %02d %s %020d %020d\n"
+	// noSum is written for a sum that is not known, and is that of nothing.
+	noSum = "----------------"
 )
 
 // witnessOf returns the witness of the mark in a file.
 func witnessOf(markFile string) witness {
 	home, _ := filepath.Abs(filepath.Dir(markFile))
 	home, err := filepath.EvalSymlinks(home)
-	if err != nil {
+	if err != nil || misplacedWitness() {
 		return witness{}
 	}
 	dir := filepath.Join(cmp.Or(os.Getenv(witnessVariable), "/dev/shm"), fmt.Sprint("tallyhall-", os.Getuid()))
 	return witness{filepath.Join(dir, fmt.Sprintf("%x", sha256.Sum256([]byte(home))))}
+}
+
+// misplacedWitness reports whether the directory that an operator has named is on a disk.
+// A witness would go back with that disk's image, and confirm the old mark in it.
+func misplacedWitness() bool {
+	dir := os.Getenv(witnessVariable)
+	return dir != "" && os.Getenv(anywhereVariable) == "" && onDisk(dir)
 }
 
 // housed reports whether the witness has a directory that no other user can write to. That is
@@ -73,7 +85,7 @@ func (w witness) hear() (t testimony) {
 		return t
 	}
 	said, _ := os.ReadFile(w.file)
-	_, err := fmt.Sscanf(string(said), "%s %d %d %d %s %d\n", &t.sum, &t.last.Height, &t.last.Round, &t.last.Step, &t.log, &t.recovered)
+	_, err := fmt.Sscanf(string(said), "%s %d %d %d %s %d %d\n", &t.sum, &t.last.Height, &t.last.Round, &t.last.Step, &t.log, &t.recovered, &t.surveyed)
 	if err != nil {
 		return testimony{}
 	}
@@ -99,7 +111,7 @@ func (w witness) note(t testimony) error {
 	}
 	file, err := os.OpenFile(w.file, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err == nil {
-		_, err = fmt.Fprintf(file, testimonyFormat, t.sum, t.last.Height, t.last.Round, t.last.Step, t.log, t.recovered)
+		_, err = fmt.Fprintf(file, testimonyFormat, cmp.Or(t.sum, noSum), t.last.Height, t.last.Round, t.last.Step, cmp.Or(t.log, noSum), t.recovered, t.surveyed)
 		err = errors.Join(err, file.Close())
 	}
 	if err == nil {

@@ -1,15 +1,21 @@
 package order
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
 
 	"github.com/tallyhall/tallyhall/internal/known"
 )
@@ -182,15 +188,16 @@ func TestAWitnessOutlastsItsDirectoryAndWritesInNobodyElses(t *testing.T) {
 
 // rollBackALock has A, of the script in lock_test.go, prevote and precommit X in round 0. B does so too, and L
 // keeps its own precommit, with which it can prove X decided. A then goes back to an image from between its two votes,
-// and hears only C and L. If it goes on with them, the three can decide another block.
-func rollBackALock(t *testing.T, withMemory bool) {
-	s := newScript(t)
+// and hears only C and L. If it goes on with them, the three can decide another block. It returns X and its polka.
+func (s *script) rollBackALock(withMemory bool) (types.BlockID, frame) {
 	self, witness := s.victim.cfg.Self, s.victim.signer.witness.file
 	x := s.propose(0, "x")
 	s.await("its prevote", func() bool { return s.hasSigned(self) })
 	image, mark := s.image(self), s.copyMark(self)
 	memory, err := os.ReadFile(witness)
-	s.must(err)
+	polka := s.votes(2, prevote, x)
+	_, refused := polka.AddVote(s.ownVote())
+	s.must(errors.Join(err, refused))
 	s.hear(0, prevote, x, turnL, turnB)
 	s.await("its precommit of X", func() bool { return s.precommitted(0, x) != nil })
 
@@ -199,26 +206,136 @@ func rollBackALock(t *testing.T, withMemory bool) {
 	s.must(os.Rename(mark, s.configs[self].Mark))
 	if withMemory {
 		s.must(os.WriteFile(witness, memory, 0o600))
-	} else {
-		answerRollCalls(t, s.member(turnB)) // B has yet to see L's precommit.
 	}
-	s.restart()
+	s.cluster.votes.Clear() // Its callers judge what it signs.
+	s.start(self)
+	s.victim = s.nodes[self]
 	s.hear(0, precommit, nothing, turnL, turnC)
 	s.hear(0, prevote, nothing, turnL, turnC)
-	s.await("it to sign, or a minute to pass", func() bool {
-		return s.precommitted(0, nothing) != nil || time.Since(s.victim.progress.get().heightSince) > time.Minute
-	})
-	if s.precommitted(0, nothing) != nil {
-		t.Error("it has precommitted both X and nothing in round 0, and is no longer locked")
-	}
+	return x, majorityFrame(kindPolka, polka)
 }
 
 func TestAMachineThatIsRolledBackWithItsMemoryKeepsItsLock(t *testing.T) {
 	known.Bug(t, "ST-7")
-	rollBackALock(t, true)
+	s := newScript(t)
+	s.rollBackALock(true)
+	s.expectOnePrecommit()
 }
 
-func TestAnImageFromTheHeightOfAHaltKeepsItsLock(t *testing.T) {
+// Nobody who answers is locked, so A ends round 0 with a precommit of nothing. That forks no log, but is a second signature.
+func TestAnImageFromTheHeightOfAHaltSignsNoSlotTwice(t *testing.T) {
 	known.Bug(t, "ST-7")
-	rollBackALock(t, false)
+	s := newScript(t)
+	answerRollCalls(t, s.member(turnB))
+	s.rollBackALock(false)
+	s.expectOnePrecommit()
+}
+
+func (s script) expectOnePrecommit() {
+	s.await("it to sign, or a minute to pass", func() bool {
+		return s.precommitted(0, nothing) != nil || time.Since(s.victim.progress.get().heightSince) > time.Minute
+	})
+	if s.precommitted(0, nothing) != nil {
+		s.t.Error("it has precommitted both X and nothing in round 0")
+	}
+}
+
+// Every member answers A's roll calls, since B has yet to see L's precommit. Any prevote of A's in round 1
+// but one for X would make a polka with those of C and L, and free B from its lock too.
+func TestAnImageFromTheHeightOfAHaltKeepsItsLock(t *testing.T) {
+	t.Parallel()
+	for name, late := range map[string]bool{"B is locked when it answers": false, "B locks after its first answer": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := script{newLiar(t, func(cfg *Config) { cfg.Pace = time.Hour })}
+			var stands [3]atomic.Pointer[stand]
+			say := func(round int32, held lock, turns ...int64) {
+				for _, turn := range turns {
+					stands[turn].Store(&stand{position{1, round}, true, held})
+				}
+			}
+			say(0, lock{}, turnL, turnB, turnC)
+			for turn := range stands {
+				takeStands(t, s.member(int64(turn)), func() stand { return *stands[turn].Load() })
+			}
+			waitsAt := func(last slot, why string) {
+				s.await("it to wait", s.victim.Unconfirmed)
+				time.Sleep(time.Second) // for the roll call
+				if m, _ := readMark(s.victim.cfg); m.Last != last {
+					t.Fatalf("it has signed at %v, though %s", m.Last, why)
+				}
+			}
+			_, id := s.block(0, "x")
+			onX := lock{0, [32]byte(id.Hash)}
+			if !late {
+				say(0, onX, turnB)
+			}
+			x, polka := s.rollBackALock(false)
+			showPolka := func() { s.must(s.tell(kindPolka, polka.at(), polka.body())) }
+			if !late {
+				waitsAt(slot{1, 0, prevote}, "B is locked by a polka that it has not seen")
+				showPolka()
+			}
+
+			s.reach(1, cstypes.RoundStepPrevote)
+			say(1, lock{}, turnL, turnC)
+			waitsAt(slot{1, 0, precommit}, "B may yet precommit in round 0")
+			s.restart() // Having signed makes it no surer.
+			say(1, onX, turnB)
+			if late {
+				waitsAt(slot{1, 0, precommit}, "B is locked by a polka that it has not seen")
+			}
+			showPolka()
+			var last *cmtproto.Vote
+			s.await("its prevote of round 1", func() bool {
+				_, votes := s.victim.signer.signed()
+				last = votes[len(votes)-1]
+				return last.Round == 1
+			})
+			if !bytes.Equal(last.BlockID.Hash, x.Hash) {
+				t.Errorf("X may be decided, and it has voted for %x", last.BlockID.Hash)
+			}
+		})
+	}
+}
+
+// It may have precommitted another block in that round.
+func TestARebootedNodePrecommitsNoBlockInItsFirstRound(t *testing.T) {
+	t.Parallel()
+	restart := restarts(t)
+	os.Remove(restart().witness.file)
+	s := restart()
+	for round, want := range []int{0, 32} {
+		v := voteFor(precommit, 5, "a")
+		v.Round = int32(round)
+		expect(t, s, v, errNotCleared)
+		if votes := s.clearRound("test", position{5, v.Round}, nothing); len(votes) != 1 || len(votes[0].BlockID.Hash) != want {
+			t.Errorf("in round %d it casts %v", round, votes)
+		}
+	}
+	if restart().isConfirmed() {
+		t.Error("its mark is confirmed while the height is open")
+	}
+	if s.onDecided(5); !restart().isConfirmed() {
+		t.Error("its mark is not confirmed once the height is decided")
+	}
+}
+
+func TestALogGoesOnAfterEveryMachineLosesPowerAmidItsVotes(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	for i := range c.configs {
+		c.configs[i].Pace = time.Millisecond
+	}
+	c.run()
+	for range 4 {
+		c.order(c.all()...)
+		history := c.agree(0)
+		c.append(rand.N(4))
+		time.Sleep(rand.N(20 * time.Millisecond))
+		c.cutPower(c.all()...)
+		c.reboot(c.all()...)
+		c.run().keeps(1, history)
+	}
+	c.agree(c.all()...)
 }

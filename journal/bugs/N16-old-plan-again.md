@@ -13,5 +13,13 @@
 
 **Cost.** A wrong clock or a liar can delay a recovery by ten minutes. One who was left out when the plan was made cannot endorse it, and follows it as one who missed it. A field of marks and holdings has a new name.
 
-**Left.** An image that was made during a recovery, after the first run of the command, still takes that recovery's plan. Nothing on it differs from the disk of an operator who has paused.
-`TestAnOldRecoveryCannotBeDoneAgainFromAnImageThatWasMadeDuringIt` is marked as expected to fail. No fix was tried.
+## An image from during the recovery
+
+Its mark had come to that very recovery, so it still took the plan. Nothing on the disk differs from that of an operator who is between two runs of the command.
+
+**Fix.** The [witness](ST-7-old-image.md) in the machine's memory notes that moment too, until the validator is recovered or its node runs. If it does not have it, the operator counts as coming now, and every older plan is refused.
+
+**Test.** `TestAnOldRecoveryCannotBeDoneAgainFromAnImageThatWasMadeDuringIt`, on the same machine and on a rebooted one.
+
+**Cost.** An operator whose machine reboots between two runs, or who runs each in a new container with no witness, cannot endorse the folder's plan. All then start again in a new folder, and give `--last-block` at once.
+A machine that is rolled back with its memory still takes the plan, for the reason in ST-7.

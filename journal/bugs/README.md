@@ -131,6 +131,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [ST-22](ST-22-witness-not-heeded.md): the witness let one old image pass, barred sound disks, and could be made to overwrite a file
 - [ST-24](ST-24-no-place-for-witnesses.md): the tests failed on a system with no `/dev/shm`
 - [ST-25](ST-25-sound-clock-blamed.md): a sound node was told to check its clock
+- [ST-26](ST-26-witness-on-a-disk.md): a witness on a disk confirmed an old image
 
 ## Keys, changes and recoveries
 

@@ -18,14 +18,41 @@
 **Cost.** Availability. If a third or more reboot and one validator stays away, or lies about its height, the log waits until their operators have each run one command. The same goes for a first start
 on other machines than those of the founding, for containers that do not keep the witness, and for systems with no `/dev/shm`. Each signature costs one more small write, to memory.
 
-**Left.** These still count toward the faulty third while a halted log restarts, since nothing that they can see differs from a restart: a machine that is rolled back with its memory;
-one whose key has since run elsewhere, while it kept its own disk and memory; a rebooted one whose image is from the very height of the halt; and rebooted ones, if every honest node that had gone further is rolled back too.
+Three more faults of the witness are in [ST-22](ST-22-witness-not-heeded.md), and a fourth in [ST-26](ST-26-witness-on-a-disk.md).
 
-Two tests in `internal/order` show what is left, and are expected to fail.
-- `TestAMachineThatIsRolledBackWithItsMemoryKeepsItsLock`. No fix is possible in a node that may vote with one member away. All that it holds is as it would be had it only been paused,
-  and the votes that it has forgotten may have reached only liars, or members that it cannot hear.
-- `TestAnImageFromTheHeightOfAHaltKeepsItsLock`. One fix was tried: no restart without a witness or an operator's word, whoever answers. This test then passed. But a network whose machines had all lost power, and had all come back,
-  stood still until its operators came, so `TestAfterARebootALogRestartsWithEveryMemberOrOnTheOperatorsWord` failed. It was not kept. To keep both, every member would have to give up the open rounds and show its lock,
-  and the rebooted nodes take up the newest. That was not built.
+## An image from the very height of the halt
 
-Three more faults of the witness are in [ST-22](ST-22-witness-not-heeded.md).
+Every member is then at that height, so the roll call passed. But the node had forgotten its lock, and with one liar it could decide a second block.
+
+**Fix.** An answer to a roll call now gives the member's round and lock (`order/stand.go`). Until that height is decided, a node with no witness votes in a round only once every member stands in it.
+It precommits no block in the first such round, and it prevotes as if the members' locks were its own. Signing no longer gives it a witness that confirms its mark; the end of the height does.
+
+That is enough while every two thirds hold an honest member with a current disk. One such member prevoted the block before the reboot, so a forgotten precommit is of no later round than the first.
+And one must precommit the block, then or later. It has left that round before anyone without a witness votes in the next, so its lock is known by then.
+
+An earlier try allowed no restart without a witness or an operator's word. A network that had only lost power then stood still until its operators came, so it was not kept.
+
+**Tests.** `TestAnImageFromTheHeightOfAHaltKeepsItsLock`, `TestARebootedNodePrecommitsNoBlockInItsFirstRound` and `TestALogGoesOnAfterEveryMachineLosesPowerAmidItsVotes`, in `internal/order`.
+The first used to assert that no slot is signed twice, with a locked member who answered as if it were not. It now asserts that the node waits for that lock and then votes by it. The old assertion is kept, below.
+
+**Cost.** The first block after such a reboot takes a round more, and each of its rounds a roll call. That was run at 4 validators, and not at 400. The answer to a roll call is a new kind of frame.
+
+## Left
+
+Two tests in `internal/order` are expected to fail.
+
+`TestAnImageFromTheHeightOfAHaltSignsNoSlotTwice`. A node on such an image can still sign a second vote in a slot, such as a precommit of nothing. That forks no log, but it is evidence against the validator.
+To end it, members would have to leave a round without voting in it, which CometBFT does not provide for. That was not built.
+
+`TestAMachineThatIsRolledBackWithItsMemoryKeepsItsLock`. Such a machine counts toward the faulty third while a halted log restarts. **No fix is possible** that lets a log go on with under a third away.
+Take four validators: A, the honest B and C, and L. B cannot be heard.
+
+1. In one run, A prevotes X and is paused. B has crashed. L is honest, and votes for nothing, as does C. Only one validator is faulty, so A, C and L must go on, and may decide Y.
+2. In another, A also precommits X, and B and L with it. A is then put back to the instant of that pause. B is cut off. L lies: it shows B its precommit of X, and tells A and C just what it told them in the first run.
+
+A's disk, its memory, its clock and all that it hears are the same in both runs, and so are C's. So they decide Y in the second too, where B has decided X. A rule that waits for B in the second run waits for it in the first, for ever.
+Having other members note each vote first does not help. A must make do with two of them, which can be B and L.
+It takes something that the rollback does not reach, such as a counter in hardware or a signer on another machine, and a node cannot count on having either.
+
+The same two runs cover a key that has run elsewhere while its first machine kept its disk and memory, and an operator who vouches for an old image. And if every honest node that helped to decide a block goes back to an image,
+no honest disk differs from one of a network that lost power just before that block.
