@@ -233,6 +233,10 @@ func (q *Question) RoundsLeft() int {
 	return left
 }
 
+// DrawsLeft is RoundsLeft for a round that is drawn afresh since validators have left. No party can
+// bring that about, so it may also have the rounds that the earlier stages did not need.
+func (q *Question) DrawsLeft() int { return FirstRounds + q.Stage()*AppealRounds - len(q.Rounds) }
+
 // Began returns when the present stage did. Its hearing is as of then, and its patience runs from then.
 func (q *Question) Began() Moment {
 	stage := q.Stage()

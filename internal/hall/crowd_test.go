@@ -78,12 +78,6 @@ func (c *crowd) appeal(id record.QuestionID, side certificate.Side) {
 	c.request(record.Request{Kind: record.Appeal, App: side.String(), Key: fmt.Sprint(id, c.hall.Now().Height), Subject: id.String()})
 }
 
-func (c *crowd) run(d time.Duration) {
-	for range d / blockTime {
-		c.block()
-	}
-}
-
 func (c *crowd) finish() {
 	c.t.Helper()
 	limit := c.hall.Now().Clock + 10*time.Minute

@@ -11,8 +11,8 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// keysSwap begins an epoch in which these validators have left, and as many have joined.
-func keysSwap(s *stage, newcomers conduct, leavers ...record.Validator) {
+// swapValidators begins an epoch in which these validators have left, and as many have joined.
+func (s *stage) swapValidators(newcomers conduct, leavers ...record.Validator) {
 	next := s.hall.Config()
 	next.Members = slices.Clone(next.Members)
 	for _, v := range leavers {
@@ -27,15 +27,9 @@ func keysSwap(s *stage, newcomers conduct, leavers ...record.Validator) {
 	}
 }
 
-func keysAllBehave(s *stage, c conduct) {
+func (s *stage) allBehave(c conduct) {
 	for v := range s.conduct {
 		s.behave(record.Validator(v), c)
-	}
-}
-
-func keysRun(s *stage, d time.Duration) {
-	for range d / blockTime {
-		s.block()
 	}
 }
 
@@ -72,12 +66,12 @@ func TestAClaimWhoseTextMattersOutlastsAChange(t *testing.T) {
 				s.block()
 			}
 			s.mind = nil
-			keysAllBehave(s, outage)
+			s.allBehave(outage)
 			for _, leavers := range [][]record.Validator{{0, 1, 2}, {3, 4, 5}} {
-				keysRun(s, 30*time.Second)
-				keysSwap(s, outage, leavers...)
+				s.run(30 * time.Second)
+				s.swapValidators(outage, leavers...)
 			}
-			keysAllBehave(s, honest)
+			s.allBehave(honest)
 			expectPaid(s, id)
 		})
 
@@ -92,7 +86,7 @@ func TestAClaimWhoseTextMattersOutlastsAChange(t *testing.T) {
 			for !counted(s, id) {
 				s.block()
 			}
-			keysSwap(s, honest, 13, 14, 15, 16)
+			s.swapValidators(honest, 13, 14, 15, 16)
 			expectPaid(s, id)
 		})
 	}
@@ -151,15 +145,42 @@ func TestChangesWhileAnAppealsPagesAreDownDoNotUseUpItsRounds(t *testing.T) {
 	c := newCrowd(t, 10)
 	c.allAnswer(`{"hours": 60}`)
 	id, outage := c.accept(), conduct{answer: "no-pages"}
-	keysAllBehave(c.stage, outage)
+	c.allBehave(outage)
 	c.appeal(id, certificate.Payer)
 	for _, leavers := range [][]record.Validator{{0}, {1}, {2, 3, 4}, {5, 6, 7}} {
 		c.run(2 * time.Minute)
-		keysSwap(c.stage, outage, leavers...)
+		c.swapValidators(outage, leavers...)
 	}
 	c.run(2 * time.Minute)
-	keysAllBehave(c.stage, reads(60))
+	c.allBehave(reads(60))
 	if q := c.end(id); !paid(q) || q.Appeals[0].Result != certificate.Lost {
 		t.Errorf("the pages were back after ten minutes, and after %v it is %s", q.Ended.Clock-q.Asked.Clock, tellOf(q))
+	}
+}
+
+// Three of ten withhold their answers. Each change takes three others just after their call, so that the appeal cannot end.
+func TestChangesInARowDoNotStrandAnAppeal(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(t, 10)
+	c.allAnswer(`{"hours": 60}`)
+	id, heard := c.accept(), map[record.HearingID]bool{}
+	const changes = 4
+	c.mind = func(d kernel.Duty) conduct {
+		heard[d.Hearing] = true
+		if d.To < 3 || len(heard) <= changes && int(d.To)/3 == len(heard) {
+			return conduct{answer: "silent"}
+		}
+		return reads(60)
+	}
+	c.appeal(id, certificate.Payer)
+	for change := 1; change <= changes; change++ {
+		for len(heard) < change && c.ended[id] == nil {
+			c.block()
+		}
+		first := record.Validator(3 * change)
+		c.swapValidators(reads(60), first, first+1, first+2)
+	}
+	if q := c.end(id); !paid(q) || q.Appeals[0].Result != certificate.Lost {
+		t.Errorf("every honest validator agrees, and after %d rounds it is %s", len(q.Rounds), tellOf(q))
 	}
 }

@@ -141,11 +141,11 @@ func TestAQuarantineDoesNotUseUpThePatience(t *testing.T) {
 			}
 			s.mustTake(record.Request{Kind: record.Ask, App: "payer", Key: "q", Subject: "over-48", Body: []byte("{}")})
 			order(record.Quarantine, 0)
-			keysRun(s, held)
+			s.run(held)
 			order(record.Release, 1)
-			keysAllBehave(s, conduct{answer: "no-pages"}) // The sites are down for ten seconds.
-			keysRun(s, 10*time.Second)
-			keysAllBehave(s, honest)
+			s.allBehave(conduct{answer: "no-pages"}) // The sites are down for ten seconds.
+			s.run(10*time.Second)
+			s.allBehave(honest)
 			id := record.QuestionFor("payer", "q")
 			for s.ended[id] == nil {
 				s.block()

@@ -207,6 +207,12 @@ func (s *stage) mustTake(requests ...record.Request) hall.Effects {
 	return effects
 }
 
+func (s *stage) run(d time.Duration) {
+	for range d / blockTime {
+		s.block()
+	}
+}
+
 func (s *stage) allAnswer(answer string) {
 	for v := range s.conduct {
 		s.conduct[v].answer = answer

@@ -132,7 +132,7 @@ func (s *Steering) wait(v *survey, p *plan, waiting []*kernel.Question) bool {
 }
 
 // startsOver reports whether a hearing that has lost validators should have a fresh draw. That uses a round, of
-// which an appeal has few. So it is put off while more seats than could be lying cannot read the subject.
+// which a question has only so many. So it is put off while more seats than could be lying cannot read the subject.
 func (s *Steering) startsOver(v *survey, waiting []*kernel.Question) bool {
 	futile := s.unreadable(v, waiting) || v.stopped > ballot.Liars(v.Validators()) && s.now.Clock < deadline(waiting)
 	return s.k.Deserted(v.Hearing) && waiting[0].MayStartOver() && !futile

@@ -8,7 +8,7 @@ Also N7. Where the award reads a text, an epoch just after the count ended a una
 
 **Tests.** `TestAnEpochDuringWordingsVoidsAClearClaim` and `TestAClaimWhoseTextMattersOutlastsAChange`, in `internal/hall`.
 
-**Cost.** It uses a round. If changes use up all of a stage's rounds, which for an appeal takes three that each leave it stuck, the question waits out its patience. Its reason is then that validators were offline. No test covers that.
+**Cost.** It uses a round. See [N17](N17-changes-strand-an-appeal.md) for an appeal that ran out of them.
 
 **Found afterward.** A hearing that was stuck because its pages were down also started over at each change, though a fresh draw could do no better. Four changes in an outage of ten minutes so voided a payout under appeal.
 It now waits to start over while over a third of the validators cannot read the subject, until its patience ends (`startsOver`, and `TestChangesWhileAnAppealsPagesAreDownDoNotUseUpItsRounds`).

@@ -149,6 +149,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [N14](N14-forgotten-recovery.md): one header from a forgotten recovery halted any node that saw it
 - [N15](N15-old-plan.md): an old recovery could be done again
 - [N16](N16-old-plan-again.md): an old recovery could still be done again, from images or by its date
+- [N17](N17-changes-strand-an-appeal.md): three changes in a row voided a payout under appeal
 
 ## The API and the SDKs
 

@@ -1,0 +1,13 @@
+# N17: three changes in a row voided a payout under appeal
+
+**How it showed.** Three changes each took validators that an appeal's hearing needed. Every honest validator agreed with the answer, but the appeal waited out its patience, and the claim ended undetermined.
+
+**Cause.** A fresh draw [takes a round](H14-an-epoch-during-wordings.md), and an appeal has three. One that had read again had fewer still.
+
+**Fix.** A fresh draw may also have the rounds that the question's earlier stages did not need (`DrawsLeft`). Reading again has three, as before, and `max_rounds` is the same.
+
+**Test.** `TestChangesInARowDoNotStrandAnAppeal`, in `internal/hall`, with four changes.
+
+**Cost.** Liars get one more draw for each change. They cannot bring one about, since it takes over two thirds.
+
+**Left.** The rounds are bounded, as promised, so enough changes still end a question as undetermined. After a first answer that took one round, that is fourteen within one appeal, each of which leaves its hearing stuck.
