@@ -144,7 +144,7 @@ func TestAQuarantineDoesNotUseUpThePatience(t *testing.T) {
 			s.run(held)
 			order(record.Release, 1)
 			s.allBehave(conduct{answer: "no-pages"}) // The sites are down for ten seconds.
-			s.run(10*time.Second)
+			s.run(10 * time.Second)
 			s.allBehave(honest)
 			id := record.QuestionFor("payer", "q")
 			for s.ended[id] == nil {

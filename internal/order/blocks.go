@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
+	"github.com/tallyhall/tallyhall/internal/store/pebblefs"
 )
 
 // recentBlocks is how many blocks are served from memory.
@@ -166,5 +168,5 @@ func (c *Comet) Backup(dir string) error {
 		return ErrClosed
 	}
 	db := c.disk.db
-	return c.disk.await(func() error { return db.Checkpoint(filepath.Join(dir, "blocks"), pebble.WithFlushedWAL()) })
+	return c.disk.await(func() error { return pebblefs.Checkpoint(db, filepath.Join(dir, "blocks"), pebble.WithFlushedWAL()) })
 }

@@ -171,7 +171,7 @@ func (s *Store) Backup(dir string) error {
 	if err := s.Flush(); err != nil {
 		return err
 	}
-	return s.db.Checkpoint(s.fs.PathJoin(dir, "results"))
+	return pebblefs.Checkpoint(s.db, s.fs.PathJoin(dir, "results"))
 }
 
 func (s *Store) backUpState(dir string) error {

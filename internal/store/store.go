@@ -92,7 +92,7 @@ func (b *Block) size() int {
 func Open(fs vfs.FS, dir string) (*Store, error) {
 	s := &Store{Halt: func(err error) { panic(err) }, fs: fs, dir: dir}
 	s.fate, s.fail = context.WithCancelCause(context.Background())
-	options := pebblefs.Options(fs, s.Fail)
+	options := pebblefs.Options(fs, fs.PathJoin(dir, "results"), s.Fail)
 	options.CacheSize = cacheBytes
 	// Every node writes the same bytes, and with one size all would flush at once.
 	options.MemTableSize = 16<<20 + rand.Uint64N(8<<20)

@@ -9,10 +9,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Options are for a database that is durable only as far as it has been flushed. Its failures go to fail.
-func Options(fs vfs.FS, fail func(error) error) *pebble.Options {
+// Options are for a database in dir that is durable only as far as it has been flushed. Its failures go to fail.
+func Options(fs vfs.FS, dir string, fail func(error) error) *pebble.Options {
 	options := &pebble.Options{
-		FS: MarkersLast(fs), DisableWAL: true, FormatMajorVersion: pebble.FormatNewest, Logger: quiet{},
+		FS: MarkersLast(home{fs, dir}), DisableWAL: true, FormatMajorVersion: pebble.FormatNewest, Logger: quiet{},
 		EventListener: &pebble.EventListener{
 			// Pebble would retry these forever.
 			BackgroundError: func(err error) { fail(err) },
@@ -36,6 +36,45 @@ func (quiet) Errorf(string, ...any) {}
 func (quiet) Fatalf(format string, args ...any) {
 	fmt.Fprintf(os.Stderr, "the store's disk failed: "+format+"\n", args...)
 	os.Exit(1)
+}
+
+// A home ends the process with a message if the database's directory cannot be synced.
+// After it has moved a marker, Pebble would panic, on whichever goroutine that was.
+type home struct {
+	vfs.FS
+	dir string
+}
+
+func (fs home) OpenDir(name string) (vfs.File, error) {
+	dir, err := fs.FS.OpenDir(name)
+	if err != nil || name != fs.dir {
+		return dir, err
+	}
+	return homeDir{dir}, nil
+}
+
+func (fs home) Unwrap() vfs.FS { return fs.FS }
+
+type homeDir struct{ vfs.File }
+
+func (d homeDir) Sync() error {
+	if err := d.File.Sync(); err != nil {
+		quiet{}.Fatalf("%v", err)
+	}
+	return nil
+}
+
+// Checkpoint is Pebble's, but for the panic by which that meets a failed sync of the copy's directory.
+func Checkpoint(db *pebble.DB, dir string, options ...pebble.CheckpointOption) (err error) {
+	defer func() {
+		cause := recover()
+		if failure, ok := cause.(error); ok && errors.As(failure, new(*os.PathError)) {
+			err = failure
+		} else if cause != nil {
+			panic(cause)
+		}
+	}()
+	return db.Checkpoint(dir, options...)
 }
 
 // Rename gives a file another name in its directory, durably.

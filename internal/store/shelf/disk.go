@@ -39,7 +39,7 @@ type disk struct {
 
 func openDisk(fs vfs.FS, dir string, keeper Keeper) (*disk, error) {
 	d := &disk{Keeper: keeper, fs: fs, dir: dir}
-	options := pebblefs.Options(fs, keeper.Fail)
+	options := pebblefs.Options(fs, dir, keeper.Fail)
 	options.CacheSize = cacheBytes
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.Experimental.SpanPolicyFunc = func(key []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
@@ -69,7 +69,7 @@ func (d *disk) Saved() (height uint64, _ Summary) {
 }
 
 // Backup makes dir a copy of what has been saved. It shares the files where it can.
-func (d *disk) Backup(dir string) error { return d.db.Checkpoint(dir) }
+func (d *disk) Backup(dir string) error { return pebblefs.Checkpoint(d.db, dir) }
 
 // commit makes a batch durable, with its mark. Pebble flushes a batch whole or not at all.
 func (d *disk) commit(batch *pebble.Batch, m *mark) error {
