@@ -49,13 +49,13 @@ finished, start your node again.`,
 			if errors.Is(err, recovery.ErrLoss) {
 				return fmt.Errorf("%w\nResults that were given as final may be in them. Look for a newer disk or backup first; if there is none, give --accept-loss", err)
 			} else if errors.Is(err, recovery.ErrUnconfirmed) {
-				return fmt.Errorf("%w\nCheck that against your monitoring and the applications. If the log halted then, run this again with --last-block %d.\n"+
-					"If it ran on, results that were given as final would be lost: look for a newer disk, and only if there is none give --accept-loss", err, plan.Height)
+				return fmt.Errorf("%w\nCheck that against your monitoring and the applications. %s\nIf the log halted then, run this again with --last-block %d.\n"+
+					"If it ran on, results that were given as final would be lost: look for a newer disk, and only if there is none give --accept-loss", err, mayBeLost(plan.Height), plan.Height)
 			} else if err != nil {
 				return err
 			}
 			return printerOf(cmd).print(plan, func() {
-				fmt.Fprintf(cmd.OutOrStdout(), "Recovered: the log goes on after block %d. Start the node.\n", plan.Height)
+				fmt.Fprintf(cmd.OutOrStdout(), "Recovered: the log goes on after block %d. Start the node.\n%s\n", plan.Height, mayBeLost(plan.Height))
 			})
 		},
 	}, &dir)
@@ -64,4 +64,9 @@ finished, start your node again.`,
 	cmd.Flags().BoolVar(&run.AcceptLoss, "accept-loss", false, "go on even though blocks that were decided are on no disk any more")
 	cmd.Flags().Bool("json", false, "print the recovery as JSON")
 	return cmd
+}
+
+// mayBeLost is true of every recovery: a block that only the lost disks had leaves no trace on the others.
+func mayBeLost(last int64) string {
+	return fmt.Sprintf("Validators that lost their data may have served events of block %d. Applications should read events again from their last result.", last+1)
 }

@@ -132,6 +132,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [ST-24](ST-24-no-place-for-witnesses.md): the tests failed on a system with no `/dev/shm`
 - [ST-25](ST-25-sound-clock-blamed.md): a sound node was told to check its clock
 - [ST-26](ST-26-witness-on-a-disk.md): a witness on a disk confirmed an old image
+- [ST-27](ST-27-panic-at-a-directory.md): a failed sync of the store's directory ended a node with a panic
 
 ## Keys, changes and recoveries
 

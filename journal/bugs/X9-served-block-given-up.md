@@ -11,6 +11,15 @@ that appeals were lost. `tallyhall recover` went on from block 343 and warned of
 
 **Cost.** One more sync of the disk for each block, also while a node catches up. It was not timed.
 
-**Left.** If every node that had the last block loses its disk, a recovery still gives that block up with no warning, since a vote at its height does not show that it was decided.
-Events and statuses that those nodes had served from it are then undone. That takes a third of the disks at once, and it was not seen in a run.
-`TestARecoveryKeepsTheLastBlockOrShowsItsLoss` stages it, and is expected to fail. The disk that is left is the same whether or not the others went on.
+## Left
+
+If every node that had the last block loses its disk, a recovery gives that block up, and cannot show whether there was one. Events and statuses that those nodes had served from it are then undone, and their ids may come to mean other events.
+That takes a third of the disks at once, and it was not seen in a run. `TestARecoveryKeepsTheLastBlockOrShowsItsLoss` stages it, and is expected to fail.
+
+**No recovery can keep that block, or tell that it is lost.** Of four validators, one stops after block 10. In one run the others stop there too, and in another they decide block 11 and serve it. Then all three lose their disks.
+All that is left is the same in both runs, byte for byte. Serving a block later does not help: a log that goes on with one validator away must serve what that one lacks.
+
+So only the applications know. `recover` now says at its first stop, and when it has finished, that the next block may have been served, and the guide says how to find that in an event's id and what applications should then do.
+That is a warning and no fix, so the bug stays open.
+
+One case could be saved, and was not built: a disk that is left may hold the next block and its polka, though not its commit. The operators could sign that commit before they recover.
