@@ -23,7 +23,7 @@ type Problem struct {
 type Code string
 
 const (
-	CodeMalformed         Code = "malformed"              // 400: the body is not JSON
+	CodeMalformed         Code = "malformed"              // 400: the body is not JSON, or the node cannot make out what was signed
 	CodeUnauthenticated   Code = "unauthenticated"        // 401: there are no credentials
 	CodeBadCredentials    Code = "bad_credentials"        // 401: they are false, unknown, expired or revoked
 	CodeCapReached        Code = "cap_reached"            // 402: this application has spent what its own cap allows

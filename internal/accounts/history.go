@@ -151,7 +151,9 @@ func (b *Books) considerRevise(v *visit) (Action, *Refusal) {
 	if err := strictjson.Unmarshal(v.Body, &change); err != nil {
 		return Refuse(Invalid, "body", "send a JSON object, with times like 2027-01-31T00:00:00Z: %v", err)
 	}
-	if change.Version != 0 && change.Version != len(c.History) {
+	if change.Version < 0 {
+		return Refuse(Invalid, "version", "versions count from 1")
+	} else if change.Version != 0 && change.Version != len(c.History) {
 		return Refuse(Conflict, "version", "the policy is at version %d; read it again", len(c.History))
 	}
 	if change.Public != nil {

@@ -57,44 +57,63 @@ func (s *server) askBatch(ctx context.Context, in *batchInput) (*client.BatchRep
 	}
 
 	reply := &client.BatchReply{Results: make([]client.RowResult, len(rows))}
-	firsts := map[string]*letter{} // by key; without this, two rows would race for one
+	firsts := map[string]*letter{}          // by key; without this, two rows would race for one
+	later := map[*client.RowResult]letter{} // signed rows whose key an earlier row has, which only the books can refuse
+	submit := func(result *client.RowResult, l letter) {
+		if q, err := s.submitOn(ctx, l); err != nil {
+			result.Problem = rowProblem(result.Row, err)
+		} else {
+			result.Question = q
+		}
+	}
 	var submitting sync.WaitGroup
 	for i, raw := range rows {
 		result := &reply.Results[i]
 		result.Row = i + 1
-		r, err := s.readRow(ctx, from, raw)
-		if err == nil && firsts[r.Key] != nil && firsts[r.Key].Digest() != r.Digest() {
-			err = refuse(http.StatusConflict, "key", "an earlier row uses it for another question; use a new key").coded(client.CodeKeyReused)
-		}
-		if err != nil {
+		switch r, err := s.readRow(ctx, from, raw); {
+		case err != nil:
 			result.Problem = rowProblem(result.Row, err)
-			continue
+		case firsts[r.Key] == nil || firsts[r.Key].Digest() == r.Digest():
+			firsts[r.Key] = r
+			submitting.Go(func() { submit(result, *r) })
+		case r.from.secret == nil:
+			later[result] = *r
+		default:
+			reused := refuse(http.StatusConflict, "key", "an earlier row uses it for another question; use a new key")
+			result.Problem = rowProblem(result.Row, reused.coded(client.CodeKeyReused))
 		}
-		firsts[r.Key] = r
-		submitting.Go(func() {
-			if q, err := s.submitOn(ctx, *r); err != nil {
-				result.Problem = rowProblem(result.Row, err)
-			} else {
-				result.Question = q
-			}
-		})
+	}
+	submitting.Wait()
+	for result, l := range later {
+		submitting.Go(func() { submit(result, l) })
 	}
 	submitting.Wait()
 	return reply, nil
 }
 
 func (s *server) readRow(ctx context.Context, from Credentials, raw rawRow) (*letter, error) {
+	const shape = "send an object with a contract, a key, perhaps a signature, and what one question has"
 	var row client.SignedRow
-	if strictjson.Unmarshal(raw.RawMessage, &row) != nil || row.Contract == "" {
-		return nil, refuse(http.StatusUnprocessableEntity, "row", "send an object with a contract, a key, perhaps a signature, and what one question has")
+	asking := func() (*letter, error) {
+		return s.asking(ctx, from, row.Contract, row.Key, AskBody{object{row.Args}, object{row.Metadata}, row.Links, row.Statement, row.Salt})
 	}
-	if !record.Printable(row.Key) {
-		return nil, refuse(http.StatusUnprocessableEntity, "key", "send printable ASCII, without spaces")
+	if from.Authorization != "" { // The node signs, and from.App is unchecked.
+		if strictjson.Unmarshal(raw.RawMessage, &row) != nil || row.Contract == "" {
+			return nil, refuse(http.StatusUnprocessableEntity, "row", shape)
+		} else if !record.Printable(row.Key) {
+			return nil, refuse(http.StatusUnprocessableEntity, "key", "send printable ASCII, without spaces")
+		}
+		return asking()
 	}
-	if from.Authorization == "" { // Otherwise the node signs, and from.App is unchecked.
-		from.Signature, from.Until = row.Signature, strconv.FormatInt(row.Until, 10)
+	if json.Unmarshal(raw.RawMessage, &row) != nil {
+		return nil, unread(refuse(http.StatusUnprocessableEntity, "row", shape))
 	}
-	return s.asking(ctx, from, row.Contract, row.Key, AskBody{object{row.Args}, object{row.Metadata}, row.Links, row.Statement, row.Salt})
+	from.Signature, from.Until = row.Signature, strconv.FormatInt(row.Until, 10)
+	l, err := asking()
+	if err != nil {
+		return nil, unread(asProblem(err))
+	}
+	return l, nil
 }
 
 func rowProblem(row int, err error) *client.Problem {

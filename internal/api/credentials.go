@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -113,8 +114,9 @@ func (s *server) authenticateLetter(ctx context.Context, from Credentials, l *le
 		return refuse(http.StatusUnprocessableEntity, field, "%v", err)
 	}
 	l.Text = l.text.Hash()
-	if err := l.Check(); err != nil {
-		return refuse(http.StatusUnprocessableEntity, "request", "%v", err)
+	if slices.ContainsFunc(l.Links, func(link string) bool { return link == "" || strings.Contains(link, " ") }) {
+		// They are signed as one line, so the signature would hold for other links too.
+		return refuse(http.StatusUnprocessableEntity, "body.links", "a link is not empty, and has no spaces")
 	}
 	if who.secret != nil {
 		l.Until = time.Now().Add(record.SignatureLife).UnixMilli()
@@ -132,5 +134,10 @@ func (s *server) authenticateLetter(ctx context.Context, from Credentials, l *le
 		}
 	}
 	visitOf(ctx).note(who)
+	if err := l.Check(); err != nil {
+		malformed := refuse(http.StatusUnprocessableEntity, "request", "%v", err)
+		malformed.final = true
+		return malformed
+	}
 	return nil
 }

@@ -31,7 +31,7 @@ var errNoTurn = errors.New("it is busy with other large requests")
 
 // guard bounds the requests in progress, turns anonymous writes away unread,
 // and gives the mux's own errors the form of every other.
-func guard(mux *http.ServeMux) http.Handler {
+func guard(mux, signed *http.ServeMux) http.Handler {
 	slots, large := newRoom(maxRequests), newLargeTurns()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
@@ -45,7 +45,7 @@ func guard(mux *http.ServeMux) http.Handler {
 		defer slot.leave()
 		v.seats = append(v.seats, slot)
 		if _, pattern := mux.Handler(r); pattern == "" {
-			noRoute(mux, r).write(w)
+			v.temper(noRoute(mux, r)).write(w)
 			return
 		}
 		if r.Method == http.MethodPost && r.URL.Path != epochsPath && r.URL.Path != forksPath && r.Header.Get("Authorization") == "" && r.Header.Get(client.HeaderApp) == "" {
@@ -69,7 +69,11 @@ func guard(mux *http.ServeMux) http.Handler {
 
 		// Every body is JSON, and curl -d calls it a form.
 		r.Header.Set("Content-Type", "application/json")
-		mux.ServeHTTP(w, r)
+		if signedWrite(r) {
+			signed.ServeHTTP(w, r)
+		} else {
+			mux.ServeHTTP(w, r)
+		}
 	})
 }
 

@@ -26,6 +26,7 @@ const maxFaults = 20
 type problem struct {
 	client.Problem
 	header http.Header
+	final  bool // it is about what was signed: see [unread]
 }
 
 // huma makes its own refusals through this hook. Ours never echo the input.
@@ -50,6 +51,9 @@ func init() {
 			return refuseAll(status, faults[:1]).coded(client.CodeUnknownParameter)
 		}
 		return refuseAll(status, faults)
+	}
+	huma.NewErrorWithContext = func(ctx huma.Context, status int, detail string, errs ...error) huma.StatusError {
+		return visitOf(ctx.Context()).temper(asProblem(huma.NewError(status, detail, errs...)))
 	}
 }
 

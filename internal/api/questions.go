@@ -67,7 +67,7 @@ func (s *server) asking(ctx context.Context, from Credentials, contract, key str
 		return nil, refuse(http.StatusUnprocessableEntity, "body.args.statement", "%v", err)
 	case lifted != "" && (from.Signature != "" || body.Statement != ""):
 		return nil, refuse(http.StatusUnprocessableEntity, "body.args.statement", "send it once, as statement beside args, since args go on the log")
-	case !bytes.HasPrefix(r.Body, []byte("{")):
+	case from.Signature == "" && !bytes.HasPrefix(r.Body, []byte("{")):
 		return nil, refuse(http.StatusUnprocessableEntity, "body.args", "they are not an object; send {} if there are none")
 	case len(r.Body) > record.MaxArgs:
 		return nil, refuse(http.StatusRequestEntityTooLarge, "body.args", "they have %d bytes; send at most %d", len(r.Body), record.MaxArgs)

@@ -269,41 +269,96 @@ func TestAHoldersAppealOfNoQuestionStaysRefused(t *testing.T) {
 	}
 }
 
-// A liar need not send a request through any node's schema. It can put it straight into its own batch.
-func (n *network) wantNeverTaken(path, body string, r record.Request) {
+// sendSigned signs a request, and sends it in a body that the signature does not cover. It returns the request as a liar could carry it.
+func (n *network) sendSigned(path, body string, r record.Request, status int) *record.Request {
 	n.t.Helper()
 	r.App, r.Until = "acme", time.Now().Add(record.SignatureLife).UnixMilli()
 	r.Sign(n.config.Network, n.key)
-	n.expect(0, "POST "+path, body, http.StatusUnprocessableEntity, "", "Idempotency-Key: "+r.Key,
+	n.expect(0, "POST "+path, body, status, "", "Idempotency-Key: "+r.Key,
 		"Tallyhall-App: acme", fmt.Sprintf("Tallyhall-Signature: %x", r.Signature), fmt.Sprint("Tallyhall-Until: ", r.Until))
-	if _, refusal, _ := n.nodes[1].Submit(n.t.Context(), &r); refusal == nil {
-		n.t.Errorf("%s %q got 422 with %s, and has been taken", r.Kind, r.Key, body)
+	return &r
+}
+
+// A liar need not send a request through any node's schema. It can put it straight into its own batch.
+func (n *network) wantNeverTaken(path, body string, r record.Request, status int) {
+	n.t.Helper()
+	if _, refusal, _ := n.nodes[1].Submit(n.t.Context(), n.sendSigned(path, body, r, status)); refusal == nil {
+		n.t.Errorf("%s %q got %d with %s, and has been taken", r.Kind, r.Key, status, body)
 	}
 }
 
 func TestAQuestionThatTheSchemaRefusesIsNeverTaken(t *testing.T) {
 	n := newNetwork(t)
 	for key, args := range map[string]string{"claim 1": "{}", "schäden-1": "{}", "null": "null", "list": "[]", "none": "", "spaced": " {}x"} {
-		body := `{"args":` + args + `}`
+		body, status := `{"args":`+args+`}`, http.StatusUnprocessableEntity
 		if !json.Valid([]byte(body)) {
 			body = "{}"
 		}
-		n.wantNeverTaken("/v1/contracts/kessa/questions", body, record.Request{Kind: record.Ask, Key: key, Subject: "kessa", Body: []byte(args)})
+		if key == "spaced" { // No body can carry it, so this one is not what was signed.
+			status = http.StatusUnauthorized
+		}
+		n.wantNeverTaken("/v1/contracts/kessa/questions", body, record.Request{Kind: record.Ask, Key: key, Subject: "kessa", Body: []byte(args)}, status)
 	}
 }
 
 func TestACancellationThatTheSchemaRefusesIsNeverTaken(t *testing.T) {
 	n := newNetwork(t)
 	for _, body := range []string{`{"public":true}`, `{"params":{}}`, `{"version":-1}`, `{"x":1}`, `null`} {
-		n.wantNeverTaken("/v1/contracts/kessa/cancellations", body, record.Request{Kind: record.Cancel, Key: body, Subject: "kessa", Body: []byte(body)})
+		cancel := record.Request{Kind: record.Cancel, Key: body, Subject: "kessa", Body: []byte(body)}
+		n.wantNeverTaken("/v1/contracts/kessa/cancellations", body, cancel, http.StatusUnprocessableEntity)
 	}
 }
 
-// The fault is in a part of the body that is not signed, and is found before the signature is read.
+// The fault is in a part of the body that is not signed, which a liar would leave off. So the schema does not get to refuse it.
 func TestAPolicyThatTheSchemaRefusesIsNeverMade(t *testing.T) {
-	known.Bug(t, "D34")
-	policies := `[{"id":"p","params":` + kessa + `}]`
-	newNetwork(t).wantNeverTaken("/v1/templates/port_closure/contracts", `{"contracts":`+policies+`,"x":1}`, record.Request{Kind: record.Create, Subject: "port_closure", Body: []byte(policies)})
+	const path = "/v1/templates/port_closure/contracts"
+	n, policies := newNetwork(t), `[{"id":"p","params":`+kessa+`}]`
+	body := `{"contracts":` + policies + `,"x":1}`
+	n.expect(0, "POST "+path, body, http.StatusUnprocessableEntity, "") // Nobody else holds a bearer's signature.
+	n.expect(0, "GET /v1/contracts/p", "", http.StatusNotFound, "")
+	n.sendSigned(path, body, record.Request{Kind: record.Create, Subject: "port_closure", Body: []byte(policies)}, http.StatusAccepted)
+	n.expect(0, "GET /v1/contracts/p", "", http.StatusOK, "")
+}
+
+func TestWhatTheLogWouldTakeGetsNoFinalRefusal(t *testing.T) {
+	const path = "/v1/contracts/kessa/questions"
+	n := newNetwork(t)
+	long := record.Text{Salt: make([]byte, record.SaltSize), Words: strings.Repeat("x", 2049)}
+	for key, c := range map[string]struct {
+		path, members string
+		signed        record.Request
+		status        int
+	}{
+		"member": {path, `,"x":1`, record.Request{}, 202},
+		"query":  {path + "?x=1", "", record.Request{}, 202},
+		"salt":   {path, `,"salt":"none"`, record.Request{}, 202},
+		"type":   {path, `,"links":1`, record.Request{}, 400},
+		"path":   {"/v1/contract/kessa/questions", "", record.Request{}, 400},
+		"links":  {path, `,"links":[""]`, record.Request{}, 400},
+		"text":   {path, fmt.Sprintf(`,"statement":%q,"salt":"%x"`, long.Words, long.Salt), record.Request{Text: long.Hash()}, 400},
+	} {
+		r := c.signed
+		r.Kind, r.Key, r.Subject, r.Body = record.Ask, key, "kessa", []byte("{}")
+		sent := n.sendSigned(c.path, `{"args":{}`+c.members+`}`, r, c.status)
+		if c.path == path {
+			row := fmt.Sprintf(`{"contract":"kessa","key":%q,"until":%d,"signature":"%x","args":{}%s}`, key, sent.Until, sent.Signature, c.members)
+			want := map[int]string{202: `"receipt"`, 400: `"status":400`}[c.status]
+			n.expect(0, "POST /v1/questions", `{"questions":[`+row+`]}`, 200, want, "Tallyhall-App: acme", "Authorization: ")
+		}
+		if _, refusal, _ := n.nodes[1].Submit(t.Context(), sent); refusal != nil {
+			t.Errorf("control, %s: %v", key, refusal)
+		}
+	}
+}
+
+// If the first row is refused, its key is free, and a liar could carry the second.
+func TestOnlyTheBooksRefuseASignedRowForItsKey(t *testing.T) {
+	_, refused, err := newNetwork(t).client().AskAll(t.Context(), []client.Row{
+		{Contract: "none", Key: "free"}, {Contract: "kessa", Key: "free"}, {Contract: "kessa", Key: "taken"}, {Contract: "none", Key: "taken"},
+	})
+	if err != nil || len(refused) != 2 || refused[0].Row != 1 || refused[1].Row != 4 || client.ErrorCode(refused[1]) != client.CodeKeyReused {
+		t.Errorf("refused: %v (%v)", refused, err)
+	}
 }
 
 // The log has only a text's hash, so it would take one of any length.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"net/http"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -68,7 +69,9 @@ func post[I, O any](api huma.API, id, path, summary string, maxBody int64, handl
 func replying[I, O any](handle func(context.Context, *I) (O, error)) func(context.Context, *I) (*reply[O], error) {
 	return func(ctx context.Context, in *I) (*reply[O], error) {
 		body, err := handle(ctx, in)
-		if err != nil {
+		if p, refused := errors.AsType[*problem](err); refused {
+			return nil, visitOf(ctx).temper(p)
+		} else if err != nil {
 			return nil, err
 		}
 		return &reply[O]{body}, nil

@@ -158,8 +158,7 @@ func (r *Request) Check() error {
 	return cmp.Or(r.checkSchema(), r.checkAttachments())
 }
 
-// checkSchema refuses what the API's schema does, before any signature is read. Those refusals
-// are noted nowhere, so they are final only if no block takes such a request.
+// checkSchema stands in for the API's schema, which no signed request is held to.
 func (r *Request) checkSchema() error {
 	switch {
 	case r.Until == 0: // It was not signed for the API.

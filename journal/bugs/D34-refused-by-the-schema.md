@@ -1,17 +1,20 @@
 # D34: a request that the API's schema refused could still be taken
 
-**How it showed.** In an attack on the fix of [D8](D8-refused-then-taken.md), signed requests got 422 from a node, and were taken when a validator put them in its own batch:
-a claim whose `args` were `null` or missing, one whose key had a space, and a cancellation that was `null` or had `public`.
-The Go SDK also signed a statement or a reason of over 2,048 characters, and the other two had no check of length. The log has only its hash. A claimant who then claimed under a new key could be paid twice.
+**How it showed.** In an attack on the fix of [D8](D8-refused-then-taken.md), signed requests got 422 from a node, and were taken when a validator put them in its own batch.
+The fault was in what was signed, as with `args` of `null`, or beside it, as with an unknown member or a statement of over 2,048 characters. A claimant who then claimed under a new key could be paid twice.
+A row of a batch likewise got 409 for a key that an earlier row had used, even if that one was refused.
 
-**Cause.** The schema is checked before the signature, so its refusals are noted nowhere. They are final only if the books refuse the same, and the books allowed more.
+**Cause.** The schema was checked before the signature, and its refusals were noted nowhere. A carrier leaves off all that is not signed, and the books allowed more than the schema.
 
-**Fix.** The books refuse those forms too. The Go SDK signs no text that is too long. The other two give it a hash that no request may have, so that it gets the same 422 as before, and a batch's other rows are not affected.
+**Fix.** A signed write is judged by what was signed, and by the books alone (`api/signed.go`). It is held to no schema, so an unknown member or parameter is ignored, and the reply is the log's.
+The books refuse the worst forms that the schema did. A node that cannot make out what was signed gives 400 or 401, which are not final, and never 404 or 422.
+A signed row whose key an earlier row has waits for that one, and then goes to the books. The Go SDK signs no text that is too long, and the other two give it a hash that no request may have.
 
-**Tests.** `TestAQuestionThatTheSchemaRefusesIsNeverTaken`, `TestACancellationThatTheSchemaRefusesIsNeverTaken`, `TestATextThatIsTooLongIsNeverSigned`, and one of the hash in each of the other SDKs.
+The log cannot note a refusal of the envelope instead. Any liar could then spoil a copy of a true request, and have it refused at every honest node.
 
-**Cost.** A text in a batch, or in `args.statement`, could have 8 KiB. It now has the 2,048 characters that the guide gives.
+**Tests.** `TestAPolicyThatTheSchemaRefusesIsNeverMade`, `TestWhatTheLogWouldTakeGetsNoFinalRefusal`, `TestOnlyTheBooksRefuseASignedRowForItsKey`, `TestAQuestionThatTheSchemaRefusesIsNeverTaken`,
+`TestACancellationThatTheSchemaRefusesIsNeverTaken` and `TestATextThatIsTooLongIsNeverSigned`. The first wanted 422 and then no policy, which only such a note could give. It now wants that of a bearer, and for a signer 202 and the policy.
+One case of the fourth sends a body that is not the one signed, and now wants 401. It is still never taken.
 
-**Left.** The fault can be in a part of the body that is not signed, such as an unknown member, white space past the limit, or a long text from a signer that is no SDK. The books cannot see that.
-A watch of `null` gets 422 from `POST`, and is also the request that stops a watch. The other kinds' schemas were not compared with the books.
-A whole fix would read the signature before the schema, and have the log note a refusal that it cannot work out for itself. That was not tried. `TestAPolicyThatTheSchemaRefusesIsNeverMade` is marked as expected to fail.
+**Cost.** Whoever signs is no longer told of a misspelt member that it did not sign, and gets the books' words for a fault, and not the schema's. A signed watch of `null` stops the watch, by `POST` too.
+A text has at most 2,048 characters in a batch too. After a 400 or a 413 a signed write may still be taken, so it must keep its key.

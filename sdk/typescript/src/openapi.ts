@@ -2373,7 +2373,7 @@ export interface components {
         };
     };
     responses: {
-        /** @description `malformed`: the body is not JSON. */
+        /** @description `malformed`: the body is not JSON, or the node cannot make out what was signed. A signed write may still be taken. */
         BadRequest: {
             headers: {
                 [name: string]: unknown;
@@ -2427,7 +2427,7 @@ export interface components {
                 "application/problem+json": components["schemas"]["Problem"];
             };
         };
-        /** @description `too_large`: send less. */
+        /** @description `too_large`: send less. A signed write may still be taken. */
         RequestEntityTooLarge: {
             headers: {
                 [name: string]: unknown;
