@@ -34,6 +34,7 @@ const (
 	CodeConflict          Code = "conflict"               // 409: the name is taken by something different
 	CodeKeyReused         Code = "idempotency_key_reused" // 409: with another body
 	CodeNotAppealable     Code = "not_appealable"         // 409: too early, too late, or this side has no appeal left
+	CodeAnswerChanged     Code = "answer_changed"         // 409: the answer that an appeal names has been overturned
 	CodeNotEnded          Code = "not_ended"              // 409
 	CodeExpired           Code = "record_expired"         // 410
 	CodeTooLarge          Code = "too_large"              // 413

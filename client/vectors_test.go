@@ -129,6 +129,7 @@ func makeVectors(t *testing.T) *vectors {
 		Links: []string{"https://a.example/1", "https://b.example/2"},
 	})
 	appeal := v.sign(n, key, "It was longer.", record.Request{Kind: record.Appeal, Key: "appeal-1", Subject: id})
+	v.sign(n, key, "", record.Request{Kind: record.Appeal, Key: "appeal-2", Subject: id, Overturns: 1})
 	v.sign(n, key, "", record.Request{Kind: record.Publish, Body: []byte(source)})
 	v.sign(n, key, "", record.Request{Kind: record.Create, Subject: "port_closure", Body: []byte(`[{"id":"kessa","params":` + params + `}]`)})
 	v.sign(n, key, "", record.Request{Kind: record.AddKey, Key: "k", Body: signedKey})
@@ -149,6 +150,8 @@ func (v *vectors) sign(n *network, key ed25519.PrivateKey, words string, r recor
 	}
 	if r.Kind == record.Ask {
 		shown["question_id"] = client.QuestionID(r.App, r.Key)
+	} else if r.Kind == record.Appeal {
+		shown["overturns"] = r.Overturns
 	}
 	v.Requests = append(v.Requests, shown)
 	return &r

@@ -151,17 +151,30 @@ type AppealBody struct {
 	Reason string   `json:"reason,omitempty" maxLength:"2048" doc:"For people. It stays off the log, reaches no model, and can be erased."`
 	Salt   string   `json:"salt,omitempty" pattern:"^[0-9a-f]{32}$" doc:"Of the reason. Only a signed request sends it."`
 	Links  []string `json:"links,omitempty" maxItems:"8" pattern:"^https?://[!-~]{1,500}$" doc:"Articles for the validators to read too, such as a correction. The template says which it admits."`
+
+	Overturns *uint64 `json:"overturns,omitempty" doc:"Names the answer that is appealed: the question's overturns, as you read it, or 0 if it had none. Without it a signed appeal is of the first answer, and a bearer's of the one that stands."`
 }
 
 // Appeal asks for an accepted outcome to be heard again, and returns once that
 // is on the log. Each appeal needs a key of its own. The validators read the
 // sources afresh, and the links too; the reason is only for people. If it comes
 // too late, the error is a [*Problem] with status 409.
+//
+// It appeals the answer that stands during the call. To appeal only one that you have read, use [Client.AppealAnswer].
 func (c *Client) Appeal(ctx context.Context, id, key, reason string, links ...string) (*Question, error) {
+	for answer := (Question{ID: id}); ; answer.Overturns++ {
+		if q, err := c.AppealAnswer(ctx, &answer, key, reason, links...); ErrorCode(err) != CodeAnswerChanged {
+			return q, err
+		}
+	}
+}
+
+// AppealAnswer is [Client.Appeal], of the answer that read shows. If that has since been overturned, the refusal has [CodeAnswerChanged].
+func (c *Client) AppealAnswer(ctx context.Context, read *Question, key, reason string, links ...string) (*Question, error) {
 	if c.cfg.Key == nil {
 		return nil, errAnonymous
 	}
-	r := record.Request{Kind: record.Appeal, Key: key, Subject: id, Links: links}
+	r := record.Request{Kind: record.Appeal, Key: key, Subject: read.ID, Links: links, Overturns: uint64(read.Overturns)}
 	text := record.NewText(reason, &r, c.cfg.Key)
 	if err := text.Check(); err != nil {
 		return nil, fmt.Errorf("%w: the reason: %w", errUnsendable, err)
@@ -176,7 +189,7 @@ func (c *Client) Appeal(ctx context.Context, id, key, reason string, links ...st
 func (c *Client) appeal(ctx context.Context, r record.Request, reason record.Text) (*Question, error) {
 	id := r.Subject
 	r.Text = reason.Hash()
-	body := marshal(AppealBody{Reason: reason.Words, Salt: hex.EncodeToString(reason.Salt), Links: r.Links})
+	body := marshal(AppealBody{Reason: reason.Words, Salt: hex.EncodeToString(reason.Salt), Links: r.Links, Overturns: &r.Overturns})
 	k, err := post[Question](c, &r, "/v1/questions/"+url.PathEscape(id)+"/appeals", body)
 	if err != nil {
 		return nil, err

@@ -55,8 +55,8 @@ type Appeal struct {
 	Payer    bool // it owns the contract; anyone else is on the claimant's side
 	Links    []string
 	Text     []byte
-	// Precedes reports whether the same key signed this before an appeal that has been filed.
-	Precedes func(filed record.Digest) bool
+	// Overturns names the answer that it is against. It is nil if the appeal was not signed for the API.
+	Overturns *uint64
 }
 
 // A holder has no account, so its ration is kept on its policy, where the payer
@@ -304,24 +304,16 @@ func (b *Books) considerAppeal(v *visit) (Action, *Refusal) {
 	if !c.IsParty(v.App) {
 		return Refuse(Forbidden, "application", "the contract does not name %q among those who may appeal", v.App)
 	}
-	hear, refusal := v.questions.ConsiderAppeal(&Appeal{
-		Question: id, Request: v.digest, App: v.App, Payer: v.App == c.Owner, Links: v.Links, Text: slices.Clone(v.Text),
-		Precedes: func(filed record.Digest) bool {
-			v.work += lookupWork
-			row := b.host.Shelf.Get(signedSection.key(signedName(v.App, v.key, filed)))
-			if row == nil || v.Until == 0 {
-				return false
-			}
-			until, _ := cutTime(row)
-			return v.Until <= until
-		},
-	})
+	appeal := &Appeal{Question: id, Request: v.digest, App: v.App, Payer: v.App == c.Owner, Links: v.Links, Text: slices.Clone(v.Text)}
+	if v.Until != 0 {
+		appeal.Overturns = &v.Overturns
+	}
+	hear, refusal := v.questions.ConsiderAppeal(appeal)
 	if hear == nil {
 		return nil, refusal
 	}
 	file := func() {
 		b.host.Shelf.Put(name, v.digest[:])
-		b.host.Shelf.Put(signedSection.key(signedName(v.App, v.key, v.digest)), appendTime(nil, v.Until))
 		hear()
 	}
 	a := v.account

@@ -50,8 +50,9 @@ const (
 	Conflict // the key or name is taken by something different
 	TooLate  // no appeal can be heard now
 	NoAllowance
-	Full   // the application or the network has no room for now
-	Capped // the application has spent what it lets itself
+	Full      // the application or the network has no room for now
+	Capped    // the application has spent what it lets itself
+	Overtaken // the answer that an appeal names has been replaced, and so never stands again
 )
 
 // Refuse returns a refusal in the form that considering a request does.

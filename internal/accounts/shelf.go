@@ -16,7 +16,6 @@ type section byte
 
 const (
 	appealSection   section = 'a' // application, question, idempotency key: the digest of an appeal that was taken
-	signedSection   section = 'b' // application, public key and the digest of an appeal that was taken: when its signature expired
 	expiredSection  section = 'c' // contract: one whose cover has ended
 	erasureSection  section = 'e' // contract, question, author: when its texts were erased
 	everySection    section = 'f' // owner, subject, schedule: how many of a watch's policies ask for it

@@ -157,6 +157,7 @@ var refusalStatus = map[accounts.RefusalCode]int{
 	accounts.Invalid:     http.StatusUnprocessableEntity,
 	accounts.Conflict:    http.StatusConflict,
 	accounts.TooLate:     http.StatusConflict,
+	accounts.Overtaken:   http.StatusConflict,
 	accounts.NoAllowance: http.StatusTooManyRequests,
 	accounts.Capped:      http.StatusPaymentRequired,
 	accounts.Full:        http.StatusTooManyRequests,
@@ -179,6 +180,8 @@ func refused(r *accounts.Refusal) *problem {
 		p.coded(client.CodeInsufficientScope)
 	case r.Code == accounts.TooLate:
 		p.coded(client.CodeNotAppealable)
+	case r.Code == accounts.Overtaken:
+		p.coded(client.CodeAnswerChanged)
 	case r.Code == accounts.Conflict && r.Field == client.HeaderKey:
 		p.coded(client.CodeKeyReused)
 	}

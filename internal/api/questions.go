@@ -95,6 +95,9 @@ func (s *server) appeal(ctx context.Context, in *appealInput) (*client.Question,
 		return nil, err
 	}
 	l := &letter{Request: &record.Request{Kind: record.Appeal, Key: in.keyOr(in.Key), Subject: id.String(), Links: in.Body.Links}, question: id}
+	if in.Body.Overturns != nil {
+		l.Overturns = *in.Body.Overturns
+	}
 	if err := s.authenticateLetter(ctx, in.Credentials, l, "body.reason", in.Body.Reason, in.Body.Salt); err != nil {
 		return nil, err
 	}
@@ -107,7 +110,16 @@ func (s *server) appeal(ctx context.Context, in *appealInput) (*client.Question,
 	} else if err := s.requireParty(ctx, l.App, l.contract); err != nil {
 		return nil, err
 	}
-	return s.submitOn(ctx, *l)
+	for {
+		q, err := s.submitOn(ctx, *l)
+		p, refused := errors.AsType[*problem](err)
+		if !refused || p.Code != client.CodeAnswerChanged || in.Body.Overturns != nil || l.from.secret == nil {
+			return q, err
+		}
+		l.Request = new(*l.Request) // A bearer that names no answer means the one that stands.
+		l.Overturns++
+		l.Sign(s.cfg.Network, l.from.secret)
+	}
 }
 
 // submitOn gets a letter taken, as it was first sent if that was under another of the application's keys.

@@ -232,9 +232,8 @@ func TestAnAppealWithAnOlderSignatureIsTakenIfTheAnswerIsTheSame(t *testing.T) {
 	}
 }
 
-// Nothing on the log shows which answer the withheld appeal was meant for, if its sender sends nothing more.
+// The withheld appeal's sender sends nothing more, so only its signature shows which answer it was meant for.
 func TestAnAppealIsNotOfAnAnswerThatAnotherPartyWon(t *testing.T) {
-	known.Bug(t, "D8")
 	n := newNetwork(t)
 	public, holder := client.NewHolder()
 	check(t, n.client().Create(t.Context(), "port_closure", client.Policy{ID: "held", Params: []byte(kessa), Cover: always, Holder: public}))
@@ -250,6 +249,33 @@ func TestAnAppealIsNotOfAnAnswerThatAnotherPartyWon(t *testing.T) {
 	if _, refusal, _ := n.nodes[1].Submit(t.Context(), &withheld); refusal == nil {
 		t.Error("the payer has appealed an answer that it never saw, and that pays nothing")
 	}
+	withheld.Overturns = 1
+	if _, refusal, _ := n.nodes[1].Submit(t.Context(), &withheld); refusal == nil {
+		t.Error("its carrier has turned it on the new answer")
+	}
+}
+
+func TestAnAppealIsOfTheAnswerThatItNames(t *testing.T) {
+	n := newNetwork(t)
+	c, ctx, id := n.client(), t.Context(), n.ask("k")
+	appeals := "POST /v1/questions/" + id + "/appeals"
+	n.runUntil(id, certificate.Accepted)
+	first, err := c.Get(ctx, id)
+	check(t, err)
+	n.expect(0, appeals, `{"overturns":1}`, 409, "not_appealable", "Idempotency-Key: early")
+	n.says = strings.Replace(answer, "53", "31", 1)
+	_, err = c.AppealAnswer(ctx, first, "won", "")
+	check(t, err)
+	n.run(id, func(q *kernel.Open) bool { return !q.Disputed() })
+
+	if _, err := c.AppealAnswer(ctx, first, "won", ""); err != nil {
+		t.Errorf("the appeal that won, sent again: %v", err)
+	}
+	if _, err := c.AppealAnswer(ctx, first, "stale", ""); client.ErrorCode(err) != client.CodeAnswerChanged {
+		t.Errorf("an appeal of the answer that was overturned: %v", err)
+	}
+	n.expect(0, appeals, `{"overturns":0}`, 409, "answer_changed", "Idempotency-Key: stale")
+	n.expect(0, appeals, `{"reason":"Whichever stands."}`, 202, `"disputed":true`, "Idempotency-Key: unnamed")
 }
 
 func TestAHoldersAppealOfNoQuestionStaysRefused(t *testing.T) {

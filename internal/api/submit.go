@@ -113,7 +113,7 @@ func (s *server) vet(ctx context.Context, r *record.Request) error {
 		// If this node is behind, the window is running. Finding out would
 		// take as long as letting the log decide.
 		return nil
-	case refusal.Code == accounts.Invalid || refusal.Code == accounts.Full:
+	case refusal.Code == accounts.Invalid || refusal.Code == accounts.Full || refusal.Code == accounts.Overtaken:
 		return refused(refusal)
 	}
 	if err := s.sync(ctx); err != nil {

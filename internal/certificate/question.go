@@ -266,6 +266,16 @@ func (q *Question) AppealsLeft(side Side) int {
 	return q.appealsLeft(side, false)
 }
 
+// Overturns counts the accepted answers that appeals have replaced.
+func (q *Question) Overturns() (n int) {
+	for _, a := range q.Appeals {
+		if a.Result == Won {
+			n++
+		}
+	}
+	return n
+}
+
 // IsSpent reports whether an appellant has filed all of its own appeals. The payer
 // names the applications on the claimant's side, so they cannot use a holder's.
 func (q *Question) IsSpent(side Side, app string) bool {

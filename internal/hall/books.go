@@ -70,13 +70,13 @@ func (h intake) ConsiderAppeal(a *accounts.Appeal) (accounts.Action, *accounts.R
 	if err := h.MayFile(q, side, a.App); err != nil {
 		return accounts.Refuse(accounts.TooLate, "id", "%v", err)
 	}
-	// An appeal is of the answer that stood when it was signed. Its signer's later ones show that this was an earlier answer.
-	overtaken := false
-	for _, filed := range q.Appeals {
-		overtaken = overtaken || a.Precedes(filed.Request)
-		if overtaken && filed.Result == certificate.Won {
-			return accounts.Refuse(accounts.TooLate, "id", "the answer has changed since this was signed; to appeal the new one, check your clock and sign again")
-		}
+	// Or whoever held an appeal back could carry it against an answer that its signer never saw.
+	switch stands := uint64(q.Overturns()); {
+	case a.Overturns == nil:
+	case *a.Overturns < stands:
+		return accounts.Refuse(accounts.Overtaken, "overturns", "that answer has been overturned; read the new one, and to appeal it too, give %d", stands)
+	case *a.Overturns > stands:
+		return accounts.Refuse(accounts.TooLate, "overturns", "there is no such answer yet; give %d", stands)
 	}
 	return func() {
 		h.kernel.Appeal(a.Question, certificate.Appeal{Request: a.Request, App: a.App, Side: side, Text: a.Text, Links: a.Links})

@@ -75,6 +75,9 @@ func (b *Batch) pack(data []byte) []byte {
 		}
 		p.bytes(r.Text)
 		p.number(uint64(r.Until))
+		if r.Kind == Appeal {
+			p.number(r.Overturns)
+		}
 		p.fixed(r.Signer[:]...)
 		p.bytes(r.Signature)
 	})

@@ -93,7 +93,8 @@ type Request struct {
 
 	// These are no part of the digest, so a request that is sent again later, or
 	// under a new key, is the same request.
-	Until     int64 // when the signature expires, in Unix milliseconds; the API takes none that never does, which is 0
+	Until     int64  // when the signature expires, in Unix milliseconds; the API takes none that never does, which is 0
+	Overturns uint64 // names the answer that an appeal is against: how many had been replaced before it
 	Signer    KeyID
 	Signature []byte
 }
@@ -134,7 +135,11 @@ func (r *Request) Signing(network Network, key ed25519.PublicKey) Signing {
 
 func (r *Request) message(network Network) Digest {
 	digest := r.Digest()
-	return Hash("request signature", network[:], digest[:], Number(uint64(r.Until)))
+	parts := [][]byte{network[:], digest[:], Number(uint64(r.Until))}
+	if r.Overturns > 0 {
+		parts = append(parts, Number(r.Overturns))
+	}
+	return Hash("request signature", parts...)
 }
 
 // Check reports whether the request is within the bounds of its kind.

@@ -85,6 +85,9 @@ func unpack(data []byte) *Batch {
 		*r = Request{Kind: Kind(u.byte()), App: u.text(), Key: u.text(), Subject: u.text(), Body: u.bytes(), Metadata: u.bytes()}
 		r.Links = unpackList(u, true, len("http://"), func(link *string) { *link = u.text() })
 		r.Text, r.Until = u.bytes(), int64(u.number())
+		if r.Kind == Appeal {
+			r.Overturns = u.number()
+		}
 		u.fixed(r.Signer[:])
 		r.Signature = u.bytes()
 		u.require(len(r.Signature) == ed25519.SignatureSize) // a sender pays in bytes for the work that it causes

@@ -14,9 +14,6 @@ a claim that had been filed afresh was paid twice, and a claimant's appeals were
   and a node tells a refusal only once they do, or if no later block could take the request (`accounts/refusals.go`). A client believes a refusal only if an honest node is among those who give it.
 - A public key that was revoked is never added again.
 
-One review proposed that an appeal name the round that it is against. That is not done. An appeal that was refused now stays refused like any other request,
-and a client could learn the round only from one node's word, so a liar could have had true appeals refused.
-
 **Tests.** `TestARefusedRequestStaysRefused`, `TestARefusedRequestIsTakenLater`, `TestRefusedAppealsAreCarriedLaterAndUseUpTheClaimants`, `TestARefusalHoldsUntilItsSignatureHasExpired`,
 `TestAHoldersRefusedAppealStaysRefused` and `TestAWriteIsSignedForAShortTime`. The second and third build their requests by hand, and now give them an expiry, as the API requires. They assert the same.
 `TestAWriteIsSignedAgainBeforeItsSignatureExpires` shows that the Go SDK signs again in a long outage. No test shows that for a batch, or for the other two SDKs.
@@ -39,19 +36,17 @@ The fix also brought [D30](D30-thief-prevents-revocation.md), [D31](D31-spent-si
 
 ## Found in attacking it again
 
-Three cases had been left open. Two are fixed, and the third in part. Two more are in [D34](D34-refused-by-the-schema.md) and [D35](D35-refused-create-taken-later.md).
+Three cases had been left open. All are fixed. Two more are in [D34](D34-refused-by-the-schema.md) and [D35](D35-refused-create-taken-later.md).
 
 - **A holder's request that came before its policy or its question.** The books now remember that 404 too. Anyone can be such a holder, so a node gives them all one part in 64 of what it may waste for holders,
   and past that says 503, which promises nothing. By the prices that is one refusal in 12 s at each of 400 nodes, and some thirty a second at each of four. A refusal now stays on the shelf for 15 minutes at most, where it was an hour.
   `TestAHoldersRefusalHoldsBeforeItsPolicyIsMade`, `TestAHoldersAppealOfNoQuestionStaysRefused` and `TestStrangersCannotUseUpTheRefusalsOfTrueHolders` show it.
 - **An erasure of a question that had not been asked.** The SDKs send its contract in the query, so that a node can check it and carry it, and the books refuse an erasure of no question.
   Without the contract it gets 401, which is not final. In `TestAnErasureOfNoQuestionStaysRefused` the liar now sends the query again too, and the test asserts the same.
-- **An appeal that got no reply, carried against a later answer.** The books note when each appeal's signature expires. Another by the same key that was signed no later is refused if the answer has changed since, and can be signed again
-  (`TestAnAppealIsOnlyOfTheAnswerThatStood`). While the answer is the same it is taken, so a slow clock does not cost an appeal there (`TestAnAppealWithAnOlderSignatureIsTakenIfTheAnswerIsTheSame`).
-  Each appeal leaves one more row on the shelf. If two machines share a key, the one whose clock is slower can be refused an appeal of an answer that the other has just won, for as long as the clocks differ.
+- **An appeal that got no reply, carried against a later answer.** An appeal now names its answer, by how many had been overturned before it, and the books refuse it against any other.
+  The number is signed beside the digest, so an appeal that was taken is the same one when it is sent again, whatever has changed since. It can only grow, so that refusal needs no note.
+  A caller that gives none means the answer that stands. The SDKs then sign for the first, and for the next only once over a third of the nodes say that it has changed, which takes no right to read.
+  `TestAnAppealIsNotOfAnAnswerThatAnotherPartyWon`, `TestAnAppealIsOnlyOfTheAnswerThatStood` and `TestAnAppealIsOfTheAnswerThatItNames` show it. The other two SDKs are held to a vector.
+  An appeal takes one more byte on the log, and one that names no answer takes a refusal for each overturn. An earlier fix, which compared the times of one key's signatures, is gone with its rows.
 
-**Still open.** If the answer was changed by another party's appeal, or under another key, nothing shows which answer a withheld appeal was meant for, and it can be carried until its signature expires.
-`TestAnAppealIsNotOfAnAnswerThatAnotherPartyWon` is marked as expected to fail. Sending the appeal again under the same key, as the SDKs do, settles it one way or the other.
-
-Two ways to name the answer were weighed, and neither was written. In the digest, it makes the same call another request once the answer has changed, so a retry would get 409.
-Beside the digest, the SDKs would have to read the question first, within the window, which a token that may only appeal cannot do. The caller would have to give the answer, in every SDK.
+An appeal that is filed while the other side's is being heard still waits its turn, and is then heard whichever answer stands. That is so whoever carries it.

@@ -103,10 +103,8 @@ func standing(h *hall.Hall, o *kernel.Open, until appealable) record.Standing {
 		if a.Result != certificate.Undecided {
 			s.Heard++
 		}
-		if a.Result == certificate.Won {
-			s.Overturns++
-		}
 	}
+	s.Overturns = o.Overturns()
 	if !o.Parked.IsZero() {
 		s.Trouble, s.Since, s.Until = o.Trouble, o.Parked.Unix, unixOf(h.Now(), o.Began().Clock+o.Limits.Patience+o.KeptWaiting)
 	}

@@ -19,7 +19,7 @@ def verifier() -> Verifier:
 
 
 def request_in(v: dict[str, Any]) -> Request:
-    parts = {name: v[name] for name in ("key", "subject", "body", "metadata", "links", "text_hash") if v.get(name)}
+    parts = {name: v[name] for name in ("key", "subject", "body", "metadata", "links", "text_hash", "overturns") if v.get(name)}
     return Request(Kind[v["kind"].upper()], v["app"], **parts)
 
 

@@ -159,24 +159,37 @@ export class Tallyhall extends Office {
   /**
    * Asks for an accepted outcome to be heard again. Each appeal needs a key of its own.
    * The validators read the sources afresh, and the links too; the reason is only for people.
+   *
+   * Give the `overturns` that you read with the answer, or 0 if it had none, to appeal that answer or none.
+   * Without it, this appeals the one that stands during the call.
    */
   async appeal(
     id: string,
     key: string,
     reason: string,
-    options?: CallOptions & { links?: string[] },
+    options?: CallOptions & { links?: string[]; overturns?: number },
   ): Promise<Acknowledged> {
     const draft = { kind: "appeal", key, subject: id, links: options?.links } as const;
-    const send = async (salt?: string) => {
-      const request = this.#session.adopt({ ...draft, text_hash: salt && textHash({ words: reason, salt }) });
+    const signal = this.#session.signal(options);
+    const send = async (overturns: number, salt?: string) => {
+      const text_hash = salt && textHash({ words: reason, salt });
+      const request = this.#session.adopt({ ...draft, overturns, text_hash });
       const believe = (q: Reported) => ({
         ...this.#believe(q, id),
         receipt: this.verifier.receipt(q.receipt, request),
       });
-      const body = JSON.stringify({ reason, salt, links: draft.links });
-      return this.#session.write(request, { path: `/v1/questions/${part(id)}/appeals`, body }, believe, options);
+      const body = JSON.stringify({ reason, salt, links: draft.links, overturns });
+      return this.#session.write(request, { path: `/v1/questions/${part(id)}/appeals`, body }, believe, { signal });
     };
-    return send(reason ? this.#session.author.salt(draft) : undefined).catch((error) => send(firstSalt(error)));
+    const salt = reason ? this.#session.author.salt(draft) : undefined;
+    for (let overturns = options?.overturns ?? 0; ; overturns++) {
+      try {
+        return await send(overturns, salt).catch((error) => send(overturns, firstSalt(error)));
+      } catch (error) {
+        const changed = error instanceof RefusedError && error.code === "answer_changed";
+        if (!changed || options?.overturns !== undefined) throw error;
+      }
+    }
   }
 
   /** Returns a question as it stands. Over a third of the nodes agree on an open one, and none can put off its deadlines. */

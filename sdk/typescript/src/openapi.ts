@@ -562,6 +562,8 @@ export interface paths {
         /**
          * Appeal an accepted outcome
          * @description Has a larger hearing, freshly drawn, read the sources as they are now, with the `links` that you add. The contract's owner appeals as the payer, and every other party as the claimant. Each side has its own window and its own appeals.
+         *
+         *     Give the `overturns` that you read with the answer, and the appeal is heard against that answer or none.
          */
         post: operations["appeal"];
         delete?: never;
@@ -959,6 +961,11 @@ export interface components {
         AppealBody: {
             /** @description Articles for the validators to read too, such as a correction. The template says which it admits. */
             links?: string[] | null;
+            /**
+             * Format: int64
+             * @description Names the answer that is appealed: the question's overturns, as you read it, or 0 if it had none. Without it a signed appeal is of the first answer, and a bearer's of the one that stands.
+             */
+            overturns?: number | null;
             /** @description For people. It stays off the log, reaches no model, and can be erased. */
             reason?: string | null;
             /** @description Of the reason. Only a signed request sends it. */
@@ -2382,7 +2389,7 @@ export interface components {
                 "application/problem+json": components["schemas"]["Problem"];
             };
         };
-        /** @description `conflict`: the name is taken by something different. `idempotency_key_reused`: the key was used with another body. `not_appealable`: it is too early or too late, or this side has no appeal left. `not_ended`: the question is still open. */
+        /** @description `conflict`: the name is taken by something different. `idempotency_key_reused`: the key was used with another body. `not_appealable`: it is too early or too late, or this side has no appeal left. `answer_changed`: the answer that an appeal names has been overturned. `not_ended`: the question is still open. */
         Conflict: {
             headers: {
                 [name: string]: unknown;

@@ -33,6 +33,8 @@ export interface Request {
   links?: string[] | null;
   /** The salted hash of a statement or a reason, in hexadecimal. */
   text_hash?: string;
+  /** Names the answer that an appeal is against. It is signed, but is no part of the digest. */
+  overturns?: number;
 }
 
 /** A write's signature, and when it expires, in Unix milliseconds. */
@@ -153,7 +155,9 @@ export class Signer {
   }
 
   request(request: Request, until = Date.now() + signatureLife): Signature {
-    return { until, signature: this.#sign("request signature", hex.decode(digest(request)), eightBytes(until)) };
+    const numbers = request.overturns ? [until, request.overturns] : [until];
+    const signature = this.#sign("request signature", hex.decode(digest(request)), ...numbers.map(eightBytes));
+    return { until, signature };
   }
 
   /** The headers that every signed request has. */

@@ -104,7 +104,7 @@ async function save(control) {
 const actions = {
   skip: () => main.focus(), session: signInOrOut, trust: openTrust, download: save, dismiss,
   ask: control => openAsk(control.dataset.policy, control.dataset.args),
-  appeal: control => openAppeal(control.dataset.claim, control.dataset.links === "true"),
+  appeal: control => openAppeal(control.dataset.claim, Number(control.dataset.overturns), control.dataset.links === "true"),
 };
 
 // A form in a page holds that page's filters, which live in the address so that they can be shared.

@@ -70,7 +70,7 @@ function outlook(q, summary) {
 function buttons(q, summary) {
   const unsettled = q.status === "undetermined" || q.status === "final" && q.answer.inconclusive;
   return [
-    session.may("appeal") && q.windows?.[sideOf(q)].appealable_until && button("button.primary", "appeal", "Appeal…", { claim: q.id, links: summary?.takes_links }),
+    session.may("appeal") && q.windows?.[sideOf(q)].appealable_until && button("button.primary", "appeal", "Appeal…", { claim: q.id, overturns: q.overturns ?? 0, links: summary?.takes_links }),
     session.may("ask") && unsettled && button("button.primary", "ask", "Ask again…", { policy: q.contract, args: JSON.stringify(q.args, (_, v) => typeof v === "bigint" ? String(v) : v) }),
   ];
 }

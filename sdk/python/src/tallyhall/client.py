@@ -110,15 +110,30 @@ class Tallyhall(Policies, Office):
         """
         return asking.ask_all(self._session, list(rows))
 
-    def appeal(self, id: str, key: str, reason: str = "", *, links: Sequence[str] = ()) -> Acknowledged:
+    def appeal(
+        self, id: str, key: str, reason: str = "", *, links: Sequence[str] = (), overturns: int | None = None
+    ) -> Acknowledged:
         """Asks for an accepted outcome to be heard again. Each appeal needs a key of its own.
 
         The validators read the sources afresh, and the links too; the reason is only for people.
+        Give the `overturns` that you read with the answer, or 0 if it had none, to appeal that answer or none.
+        Without it, this appeals the one that stands during the call.
         """
+        answer = overturns or 0
+        while True:
+            try:
+                return self._appeal(id, key, reason, links, answer)
+            except RefusedError as refusal:
+                if refusal.code != "answer_changed" or overturns is not None:
+                    raise
+            answer += 1
 
+    def _appeal(self, id: str, key: str, reason: str, links: Sequence[str], overturns: int) -> Acknowledged:
         def send(salt: str) -> Acknowledged:
-            request = self._session.request(Kind.APPEAL, key, id, links=links, text_hash=text_hash(reason, salt))
-            sent = {"reason": reason, "links": list(links)} | ({"salt": salt} if reason else {})
+            request = self._session.request(
+                Kind.APPEAL, key, id, links=links, text_hash=text_hash(reason, salt), overturns=overturns
+            )
+            sent = {"reason": reason, "links": list(links), "overturns": overturns} | ({"salt": salt} if reason else {})
 
             def believe(reply: api.Question) -> Acknowledged:
                 return Acknowledged(self._believe(reply, id), self._session.receipt(reply, request))

@@ -22,6 +22,7 @@ Link: TypeAlias = str
 
 class AppealBody(TypedDict):
     links: NotRequired[list[Link] | None]
+    overturns: NotRequired[int | None]
     reason: NotRequired[str | None]
     salt: NotRequired[str | None]
 

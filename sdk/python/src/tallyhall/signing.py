@@ -46,6 +46,8 @@ class Request:
     metadata: str = ""
     links: Sequence[str] = ()
     text_hash: str = ""
+    overturns: int = 0
+    """Names the answer that an appeal is against. It is signed, but is no part of the digest."""
 
     @cached_property
     def digest(self) -> bytes:
@@ -161,7 +163,8 @@ class Signer:
 
     def sign(self, request: Request, until: int | None = None) -> Signature:
         until = int((time.time() + SIGNATURE_LIFE) * 1000) if until is None else until
-        return Signature(until, self._sign("request signature", request.digest, until.to_bytes(8)))
+        numbers = [until, request.overturns] if request.overturns else [until]
+        return Signature(until, self._sign("request signature", request.digest, *(n.to_bytes(8) for n in numbers)))
 
     def headers(self) -> dict[str, str]:
         """The headers that every signed request has."""
