@@ -1,8 +1,6 @@
 package accounts
 
 import (
-	"slices"
-
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/shelving"
 )
@@ -33,16 +31,11 @@ func signedName(app string, key record.Key, request record.Digest) string {
 	return app + "\x00" + string(key.Public) + string(request[:])
 }
 
-// Spent reports whether the books have refused a request for good, under every signature that expires by until.
-func (b *Books) Spent(app string, request record.Digest, until int64) bool {
-	keys := b.Keys(app)
-	if holder := record.HolderKey(app); holder != nil {
-		keys = []record.Key{{Public: holder}}
-	}
-	return slices.ContainsFunc(keys, func(key record.Key) bool {
-		row := b.refused(signedName(app, key, request))
-		return row != nil && until <= row.Until
-	})
+// Spent reports whether the books have refused a request for good, under every signature by one key that expires by until.
+func (b *Books) Spent(app string, signer record.KeyID, request record.Digest, until int64) bool {
+	key, live := b.Key(app, signer)
+	row := b.refused(signedName(app, key, request))
+	return live && row != nil && until <= row.Until
 }
 
 // refusedBefore returns the refusal that covers a request's signature, or nil.

@@ -306,7 +306,9 @@ type fate struct {
 
 func (r rules) fateOf(e *keeper.Entry) fate {
 	var void bool // its signature. That is read first, so the request cannot have come since the look below.
-	r.backend.Read(func(h *hall.Hall) { void = e.Until <= h.Now().Unix || h.Books().Spent(e.Author, e.Request, e.Until) })
+	r.backend.Read(func(h *hall.Hall) {
+		void = e.Until <= h.Now().Unix || h.Books().Spent(e.Author, e.Signer, e.Request, e.Until)
+	})
 	seen, err := r.look(e.Question, true)
 	for _, text := range written(seen) {
 		if text.Request == e.Request.String() {

@@ -19,7 +19,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/api/keeper"
 	"github.com/tallyhall/tallyhall/internal/certificate"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
@@ -170,7 +169,6 @@ func (n *network) awaitText(words string, there bool) {
 
 // A lying node shows an appeal to a thief with one of the application's tokens. The thief signs it too, while it is too early, and is refused.
 func TestAnotherKeysRefusalDestroysNoReason(t *testing.T) {
-	known.Bug(t, "D51")
 	const words = "It was 31 hours."
 	n := newNetwork(t)
 	c, id := n.client(), n.ask("k")

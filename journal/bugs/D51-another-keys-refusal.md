@@ -3,9 +3,10 @@
 **How it showed.** A question's texts had been erased. A second token of the application signed the same appeal too early, and was refused. The first key then sent that appeal.
 The keeper confirmed its reason without storing it, and the log took the appeal. A thief needs a token that may appeal, and to be shown the request beforehand, as by a lying node. A token that may only read cannot do it.
 
-**Cause.** After an erasure, a text is kept only while its request may still come. `Books.Spent` says that it cannot once any of the application's keys has been refused, since a keeper's entry does not say which key signed.
+**Cause.** After an erasure, a text is kept only while its request may still come. `Books.Spent` said that it could not once any of the application's keys had been refused, since a keeper's entry did not say which key signed.
 
-**Not fixed.** Two ways were weighed, and neither was written. An entry could name its signer, which changes the format of the keepers' files.
-Or `Spent` could want a refusal under every key, and then a refused reason would outlast an erasure wherever an application has two.
+**Fix.** An entry names its signer, and only that key's refusal counts against it. Nor does a copy under one key stand in for a copy under another, or the thief could send its own first.
 
-**Test.** `TestAnotherKeysRefusalDestroysNoReason`, in `internal/api`, is marked as expected to fail.
+**Tests.** `TestAnotherKeysRefusalDestroysNoReason` and `TestACopyUnderOneKeyDoesNotStandForAnothers`.
+
+**Cost.** The format of the keepers' files has changed, by five bytes an entry. A text that two keys sign before it is on the log is kept twice.

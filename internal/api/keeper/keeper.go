@@ -47,8 +47,9 @@ type Entry struct {
 	Text     record.Text
 
 	// These say whether a request that is not on the log could still come.
-	Kind  record.Kind
-	Until int64 // when its signature expires
+	Kind   record.Kind
+	Signer record.KeyID
+	Until  int64 // when its signature expires
 }
 
 func (e *Entry) label() label { return label{Question: e.Question, Request: e.Request} }
@@ -203,7 +204,7 @@ func (k *Keeper) admit(ctx context.Context, r *record.Request, text record.Text)
 	now := time.Now()
 	return &Entry{
 		Question: id, Request: r.Digest(), Contract: contract, Author: r.App, Unix: now.UnixMilli(), Text: text,
-		Kind: r.Kind, Until: min(r.Until, now.Add(provenAge/2).UnixMilli()), // or it would never be dropped as an orphan
+		Kind: r.Kind, Signer: r.Signer, Until: min(r.Until, now.Add(provenAge/2).UnixMilli()), // or it would never be dropped as an orphan
 	}, err
 }
 

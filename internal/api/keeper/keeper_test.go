@@ -266,6 +266,17 @@ func TestWhatWasConfirmedSurvivesALostIndexAndATornFile(t *testing.T) {
 	}
 }
 
+// The thief's copy goes once its own signature is refused.
+func TestACopyUnderOneKeyDoesNotStandForAnothers(t *testing.T) {
+	s := &safe{dir: t.TempDir()}
+	defer s.close()
+	thief, author := &Entry{Signer: record.KeyID{1}, Until: 2}, &Entry{Signer: record.KeyID{2}, Until: 1}
+	err := errors.Join(s.put(thief), s.put(author), s.destroy(t.Context(), nil, func(e *Entry) bool { return e.Signer == thief.Signer }))
+	if has, _ := s.has(author.label()); !has || err != nil {
+		t.Errorf("the author's copy was confirmed, and is gone (%v)", err)
+	}
+}
+
 func BenchmarkPut(b *testing.B) {
 	s := &safe{dir: b.TempDir()}
 	defer s.close()

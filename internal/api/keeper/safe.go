@@ -210,12 +210,15 @@ func (s *safe) addToIndex(slots ...slot) error {
 	return errors.Join(err, batch.Commit(pebble.NoSync))
 }
 
-func (s *safe) has(l label) (bool, error) { return s.hasUntil(l, 0) }
+func (s *safe) has(l label) (bool, error) {
+	return s.covers(&Entry{Question: l.Question, Request: l.Request})
+}
 
-// hasUntil counts only a copy whose signature lasts that long. An older one may be dropped before the request comes.
-func (s *safe) hasUntil(l label, until int64) (has bool, err error) {
-	err = s.each(context.Background(), slices.Concat(l.Question[:], l.Request[:]), func(_ slot, found *Entry) error {
-		has = has || found != nil && found.Until >= until
+// covers reports whether it has a copy that will be kept for as long as e would. One under
+// an older signature, or under another key's, may be dropped before the request comes.
+func (s *safe) covers(e *Entry) (has bool, err error) {
+	err = s.each(context.Background(), slices.Concat(e.Question[:], e.Request[:]), func(_ slot, found *Entry) error {
+		has = has || found != nil && (e.Until == 0 || found.Signer == e.Signer && found.Until >= e.Until)
 		return nil
 	})
 	return has, err
@@ -225,7 +228,7 @@ func (s *safe) hasUntil(l label, until int64) (has bool, err error) {
 func (s *safe) put(entries ...*Entry) error {
 	var fresh []*Entry
 	for _, e := range entries {
-		has, err := s.hasUntil(e.label(), e.Until)
+		has, err := s.covers(e)
 		if err != nil {
 			return err
 		} else if !has && !slices.ContainsFunc(fresh, func(f *Entry) bool { return f.label() == e.label() }) {
