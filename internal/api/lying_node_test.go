@@ -17,7 +17,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/api/keeper"
 	"github.com/tallyhall/tallyhall/internal/certificate"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -79,9 +78,8 @@ func TestAStatementOutlastsKeepersWhoAllLie(t *testing.T) {
 	}
 }
 
-// The only keeper is out of reach for a moment, so the reader's node asks the others, and each is sent the reader's call.
+// The only keeper is out of reach for a moment, so the reader's node asks the others.
 func TestAValidatorThatIsAskedInASearchCannotReadTheStatement(t *testing.T) {
-	known.Bug(t, "D50")
 	const words = "We lay at anchor."
 	n := newNetwork(t)
 	check(t, n.client().SetKeepers(t.Context(), 0))

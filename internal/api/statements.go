@@ -252,11 +252,10 @@ func (r rules) MayKeep(ctx context.Context, request *record.Request) (id record.
 	return id, contract, r.requireParty(ctx, request.App, contract)
 }
 
-func (r rules) MayShow(ctx context.Context, id record.QuestionID, call *record.Call) error {
-	if call.Method != http.MethodGet || call.Target != statementsPath(id) || len(call.Key) == 0 {
-		return errors.New("the call is for something else")
-	} else if err := r.checkCall(call); err != nil {
-		return err
+func (r rules) MayShow(ctx context.Context, id record.QuestionID, pass *record.Pass, keeper record.Validator) error {
+	call := &pass.Call
+	if call.Method != http.MethodGet || call.Target != statementsPath(id) || !timely(call) || !pass.Genuine(r.cfg.Network, keeper) {
+		return errors.New("the pass is false, old, or for something else")
 	}
 	if _, err := r.identify(ctx, Credentials{App: call.App, Signer: hex.EncodeToString(call.Key)}, true, record.ScopeRead); err != nil {
 		return err

@@ -6,7 +6,7 @@
 // until a record on the log erases it. No result depends on it.
 //
 // A keeper takes no other validator's word. It keeps a text only with its
-// author's signed request or its hash on the log. It shows one only to a party's
+// author's signed request or its hash on the log. It shows one only to whoever holds a party's
 // signed call, and copies one only to a validator that the log names as its keeper.
 //
 //	the node that a party talks to  spread.go links.go
@@ -59,8 +59,8 @@ func (e *Entry) label() label { return label{Question: e.Question, Request: e.Re
 type Rules interface {
 	// MayKeep returns the question that a request is about, if a party to it signed the request.
 	MayKeep(context.Context, *record.Request) (id record.QuestionID, contract string, err error)
-	// MayShow checks that a party to the question signed a call for its texts.
-	MayShow(context.Context, record.QuestionID, *record.Call) error
+	// MayShow checks that a pass is for this keeper, and from a party's call for the question's texts.
+	MayShow(_ context.Context, _ record.QuestionID, _ *record.Pass, keeper record.Validator) error
 	// Erased reports whether a record on the log has erased the entry. If it is not sure, the log will soon tell.
 	Erased(*Entry) (erased, sure bool)
 	// Orphaned reports whether the entry's request is surely not on the log, and cannot come.
@@ -181,11 +181,11 @@ func (k *Keeper) answer(ctx context.Context, m *message) (r reply, err error) {
 	r.Number, r.Generation = m.Number, k.safe.generation.Load()
 	switch {
 	case m.Request != nil && len(m.Hashes) == 1:
-		r.Texts, err = k.recall(ctx, m.Request, m.Text, m.Hashes[0])
+		r.Texts, err = k.recall(ctx, m.Request, m.Text.Salt, m.Hashes[0])
 	case m.Request != nil:
 		err = k.keep(ctx, m.Request, m.Text)
-	case m.Call != nil:
-		r.Texts, err = k.show(ctx, m.Question, m.Call, m.Hashes)
+	case m.Pass != nil:
+		r.Texts, err = k.show(ctx, m.Question, m.Pass, m.Hashes)
 	case len(m.Offered) > 0:
 		r.Lacking, err = k.lacks(m.Offered)
 	case len(m.Copies) > 0:
@@ -221,19 +221,19 @@ func (k *Keeper) keep(ctx context.Context, r *record.Request, text record.Text) 
 	return k.store(entry)
 }
 
-// recall gives the text that has a hash to whoever signs its very words again, as their author.
-// That tells nothing but the salt, which the author needs if it first signed with another key.
-func (k *Keeper) recall(ctx context.Context, r *record.Request, text record.Text, hash []byte) (texts []record.Text, _ error) {
-	again, err := k.admit(ctx, r, text)
+// recall gives the salt of the text that has a hash, if its author has signed its very words again with another.
+// The author needs that if it first signed with another key. Neither side sends the words, since either may be a liar.
+func (k *Keeper) recall(ctx context.Context, r *record.Request, salt, hash []byte) (texts []record.Text, _ error) {
+	id, _, err := k.rules.MayKeep(ctx, r)
 	if err != nil {
 		return nil, err
 	}
 	first := *r
 	first.Text = hash
 	request := first.Digest()
-	err = k.safe.each(ctx, slices.Concat(again.Question[:], request[:]), func(_ slot, e *Entry) error {
-		if e != nil && e.Text.Words == text.Words && k.intact(e) {
-			texts = []record.Text{e.Text}
+	err = k.safe.each(ctx, slices.Concat(id[:], request[:]), func(_ slot, e *Entry) error {
+		if e != nil && bytes.Equal(record.Text{Salt: salt, Words: e.Text.Words}.Hash(), r.Text) && k.intact(e) {
+			texts = []record.Text{{Salt: e.Text.Salt}}
 		}
 		return nil
 	})
@@ -255,8 +255,8 @@ func (k *Keeper) store(entries ...*Entry) error {
 }
 
 // show gives only the texts that are asked for, since a party can have junk kept beside them.
-func (k *Keeper) show(ctx context.Context, id record.QuestionID, call *record.Call, hashes [][]byte) (texts []record.Text, err error) {
-	if err := k.rules.MayShow(ctx, id, call); err != nil {
+func (k *Keeper) show(ctx context.Context, id record.QuestionID, pass *record.Pass, hashes [][]byte) (texts []record.Text, err error) {
+	if err := k.rules.MayShow(ctx, id, pass, k.self); err != nil {
 		return nil, err
 	}
 	err = k.safe.each(ctx, id[:], func(_ slot, e *Entry) error {

@@ -42,8 +42,8 @@ func (*lenient) MayKeep(_ context.Context, r *record.Request) (record.QuestionID
 	return record.QuestionFor(r.App, r.Key), "kessa", nil
 }
 
-func (*lenient) MayShow(_ context.Context, _ record.QuestionID, call *record.Call) error {
-	if call.App != "acme" {
+func (*lenient) MayShow(_ context.Context, _ record.QuestionID, pass *record.Pass, _ record.Validator) error {
+	if pass.Call.App != "acme" {
 		return errors.New("no party")
 	}
 	return nil
@@ -317,5 +317,51 @@ func TestAFirstSaltIsRecalledFromAPastKeeper(t *testing.T) {
 	salt, err := n.keepers[5].Recall(t.Context(), Roster{Named: 2, Order: []record.Validator{0, 3, 1, 4}}, r, again, first.Hash())
 	if !bytes.Equal(salt, first.Salt) {
 		t.Errorf("the same words were taken for others: %v", err)
+	}
+}
+
+// An eavesdropped link notes whether some words have crossed it.
+type eavesdropped struct {
+	Link
+	words string
+	heard *atomic.Bool
+}
+
+func (e eavesdropped) note(frame []byte) {
+	if bytes.Contains(frame, []byte(e.words)) {
+		e.heard.Store(true)
+	}
+}
+
+func (e eavesdropped) Read(limit int, patience time.Duration) ([]byte, error) {
+	frame, err := e.Link.Read(limit, patience)
+	e.note(frame)
+	return frame, err
+}
+
+func (e eavesdropped) Write(frames ...[]byte) error {
+	e.note(frames[0])
+	return e.Link.Write(frames...)
+}
+
+// Any validator may be asked for the salt, and can pass the message on to a keeper.
+func TestRecallingASaltShowsNobodyTheWords(t *testing.T) {
+	n := newNetwork(t)
+	r, first := letter(0)
+	if err := n.keepers[4].keep(t.Context(), r, first); err != nil {
+		t.Fatal(err)
+	}
+	var heard atomic.Bool
+	dial := func(ctx context.Context, to record.Validator) (Link, error) {
+		link, err := n.dial(ctx, to)
+		return eavesdropped{link, first.Words, &heard}, err
+	}
+	k := New(5, t.TempDir(), &n.rules, dial, slog.New(slog.DiscardHandler))
+	defer k.links.close()
+	again := record.Text{Salt: bytes.Repeat([]byte{1}, record.SaltSize), Words: first.Words}
+	r.Text = again.Hash()
+	salt, err := k.Recall(t.Context(), Roster{Named: 2, Order: []record.Validator{0, 4}}, r, again, first.Hash())
+	if !bytes.Equal(salt, first.Salt) || heard.Load() {
+		t.Errorf("the salt is %x (%v), and the words were sent: %v", salt, err, heard.Load())
 	}
 }

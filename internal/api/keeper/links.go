@@ -28,8 +28,8 @@ type Link interface {
 // Dial opens a link to a validator, which lasts no longer than ctx.
 type Dial func(ctx context.Context, to record.Validator) (Link, error)
 
-// A message asks a keeper to keep the Text of a Request, or to recall its words under one of Hashes, to show the texts on a
-// Question to the signer of a Call, to say which of those Offered it lacks, or to
+// A message asks a keeper to keep the Text of a Request, or to recall its salt under one of Hashes, to show the texts on a
+// Question to the bearer of a Pass, to say which of those Offered it lacks, or to
 // keep Copies. An empty one asks only for its generation.
 type message struct {
 	_        struct{} `cbor:",toarray"`
@@ -37,10 +37,12 @@ type message struct {
 	Request  *record.Request
 	Text     record.Text
 	Question record.QuestionID
-	Call     *record.Call
+	Pass     *record.Pass
 	Hashes   [][]byte // of the texts to show
 	Offered  []label
 	Copies   []Entry
+
+	call *record.Call // stays with the sender, who makes each keeper its own Pass
 }
 
 type reply struct {

@@ -76,7 +76,7 @@ func (k *Keeper) Find(ctx context.Context, roster Roster, id record.QuestionID, 
 		return found
 	}
 	answers := 0
-	k.poll(ctx, roster, message{Question: id, Call: call, Hashes: hashes}, func(texts []record.Text) (wanted int) {
+	k.poll(ctx, roster, message{Question: id, call: call, Hashes: hashes}, func(texts []record.Text) (wanted int) {
 		for _, text := range texts {
 			if hash := string(text.Hash()); missing[hash] {
 				found[hash] = text
@@ -102,8 +102,8 @@ func (k *Keeper) Recall(ctx context.Context, roster Roster, r *record.Request, t
 	ctx, enough := context.WithCancel(ctx)
 	defer enough()
 	answers := 0
-	k.poll(ctx, roster, message{Request: r, Text: text, Hashes: [][]byte{hash}}, func(texts []record.Text) (wanted int) {
-		if len(texts) > 0 && texts[0].Words == text.Words && bytes.Equal(texts[0].Hash(), hash) {
+	k.poll(ctx, roster, message{Request: r, Text: record.Text{Salt: text.Salt}, Hashes: [][]byte{hash}}, func(texts []record.Text) (wanted int) {
+		if len(texts) > 0 && bytes.Equal(record.Text{Salt: texts[0].Salt, Words: text.Words}.Hash(), hash) {
 			salt = texts[0].Salt
 			return 0
 		}
@@ -167,7 +167,7 @@ func (k *Keeper) poll(ctx context.Context, roster Roster, m message, take func([
 				k.silent.Store(roster.Order[place], true)
 			}
 			clear(hopeful)
-			if m.Call != nil && time.Since(began) >= searchInTurn {
+			if m.call != nil && time.Since(began) >= searchInTurn {
 				wanted = len(roster.Order)
 			}
 		case <-ctx.Done():
@@ -178,6 +178,9 @@ func (k *Keeper) poll(ctx context.Context, roster Roster, m message, take func([
 }
 
 func (k *Keeper) ask(ctx context.Context, to record.Validator, m message) (reply, error) {
+	if m.call != nil {
+		m.Pass = m.call.PassTo(to)
+	}
 	if to == k.self {
 		return k.answer(ctx, &m)
 	}
