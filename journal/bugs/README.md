@@ -200,6 +200,8 @@ and which test shows it. Those that are still open are in the README's [known is
 - [D48](D48-node-named-twice.md): a node that was named twice was two witnesses
 - [D50](D50-call-replayed.md): a validator that is asked in a search can read the statement
 - [D51](D51-another-keys-refusal.md): a refusal under another key made the keepers drop an appeal's reason
+- [D52](D52-keepers-unguarded.md): a keeper had no guard against a panic, and no bound on its polling
+- [D53](D53-idle-stream-keeps-a-refusal.md): in Python, a node that served an empty stream did not take back its refusal
 
 ## Found from outside
 

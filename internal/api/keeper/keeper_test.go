@@ -365,3 +365,28 @@ func TestRecallingASaltShowsNobodyTheWords(t *testing.T) {
 		t.Errorf("the salt is %x (%v), and the words were sent: %v", salt, err, heard.Load())
 	}
 }
+
+// brittle rules have a bug that a peer's message can reach.
+type brittle struct{ lenient }
+
+func (*brittle) MayKeep(context.Context, *record.Request) (record.QuestionID, string, error) {
+	panic("a bug")
+}
+
+func TestAPanicAtAPeersMessageCostsOnlyTheAnswer(t *testing.T) {
+	k := New(0, t.TempDir(), new(brittle), nil, slog.New(slog.DiscardHandler))
+	peer := newLinks(func(ctx context.Context, _ record.Validator) (Link, error) {
+		ctx, hangUp := context.WithCancel(ctx)
+		there, back := make(chan []byte), make(chan []byte)
+		go k.Serve(ctx, pipe{ctx, hangUp, there, back})
+		return pipe{ctx, hangUp, back, there}, nil
+	})
+	defer peer.close()
+	r, text := letter(0)
+	if _, err := peer.ask(t.Context(), 0, message{Request: r, Text: text}); err == nil {
+		t.Error("it says that the text is kept")
+	}
+	if _, err := peer.ask(t.Context(), 0, message{}); err != nil {
+		t.Errorf("it answers no more: %v", err)
+	}
+}

@@ -3,6 +3,7 @@ package keeper
 import (
 	"context"
 	"errors"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -75,7 +76,7 @@ func (k *Keeper) Serve(ctx context.Context, link Link) {
 			}
 			ctx, cancel := context.WithTimeout(ctx, answerLimit)
 			defer cancel()
-			answer, _ := k.answer(ctx, &m) // It says whether it is done.
+			answer := k.answerPeer(ctx, &m)
 			writing.Lock()
 			defer writing.Unlock()
 			if link.Write(record.Encode(answer)) != nil {
@@ -83,6 +84,18 @@ func (k *Keeper) Serve(ctx context.Context, link Link) {
 			}
 		})
 	}
+}
+
+// answerPeer runs outside its link's own goroutine, and so needs a guard of its own. Or a bug that a message could reach would let a liar stop every node.
+func (k *Keeper) answerPeer(ctx context.Context, m *message) (r reply) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			k.logger.Error("a message to the keeper caused a panic", "cause", cause, "stack", string(debug.Stack()))
+			r = reply{Number: m.Number}
+		}
+	}()
+	r, _ = k.answer(ctx, m) // It says whether it is done.
+	return r
 }
 
 // links keeps one link to each keeper in use, which many requests share.

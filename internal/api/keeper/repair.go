@@ -15,8 +15,9 @@ import (
 
 const (
 	repairEvery = time.Second
-	repairRest  = 10  // times as long as a pass took, so that a keeper who feigns losses wastes little
-	maxOffered  = 400 // labels in one message
+	repairGap   = 25 * time.Millisecond // on average, between one node's passes, however many keepers it repairs
+	repairRest  = 10                    // times as long as a pass took, so that a keeper who feigns losses wastes little
+	maxOffered  = 400                   // labels in one message
 )
 
 // A label names a text, and tells nothing that is not on the log.
@@ -94,7 +95,8 @@ func (k *Keeper) ownersByKeeper() map[record.Validator][]string {
 func (r *repair) run(ctx context.Context) {
 	defer r.repairs.Delete(r.to)
 	for {
-		owners := r.ownersByKeeper()[r.to]
+		keepers := r.ownersByKeeper()
+		owners := keepers[r.to]
 		if len(owners) == 0 {
 			return
 		}
@@ -103,7 +105,7 @@ func (r *repair) run(ctx context.Context) {
 		if err != nil && ctx.Err() == nil {
 			r.logger.Debug("a keeper's statements will be compared again", "validator", r.to, "error", err)
 		}
-		if !rest(ctx, max(repairEvery, repairRest*worked)) {
+		if !rest(ctx, max(repairEvery, time.Duration(len(keepers))*repairGap, repairRest*worked)) {
 			return
 		}
 	}

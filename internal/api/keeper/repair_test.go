@@ -2,12 +2,16 @@ package keeper
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -125,4 +129,30 @@ func TestTheTextsOfOneWhoLeftAreInherited(t *testing.T) {
 		time.Sleep(5 * time.Millisecond)
 		_, err = os.Stat(inherited)
 	}
+}
+
+// A node that has carried many applications' texts has every validator to repair.
+func TestACarrierGreetsOnlySoManyKeepersASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const validators, seconds = 400, 60
+		var all []record.Validator
+		for v := range record.Validator(validators) {
+			all = append(all, v)
+		}
+		rules := new(lenient)
+		rules.keepers.Store(&all)
+		var greeted atomic.Int64
+		dial := func(context.Context, record.Validator) (Link, error) {
+			greeted.Add(1)
+			return nil, errUnanswered
+		}
+		k := New(0, t.TempDir(), rules, dial, slog.New(slog.DiscardHandler))
+		k.owners.Store("acme", true)
+		ctx, cancel := context.WithTimeout(t.Context(), seconds*time.Second)
+		defer cancel()
+		k.repairOthers(ctx)
+		if n := greeted.Load(); n < 2*validators || n > validators+40*seconds {
+			t.Errorf("it greeted keepers %d times in %d s", n, seconds)
+		}
+	})
 }

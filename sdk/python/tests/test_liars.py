@@ -261,6 +261,19 @@ def test_13_liars_of_40_cannot_hide_that_a_stream_is_refused(monkeypatch: pytest
         next(client(reply, 40).stream())
 
 
+def test_a_node_that_serves_an_idle_stream_takes_back_its_refusal(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("tallyhall.stream.backoff", lambda failures: 0)
+    visits = count()
+
+    def reply(request: httpx.Request) -> httpx.Response:
+        tour = next(visits) // 4
+        if tour == 3:
+            return scripted(LIES["replies"]["results"], request)
+        return httpx.Response(401) if request.url.host == f"n{tour}" and tour != 1 else httpx.Response(200, text="")
+
+    assert next(client(reply, 4).stream()).seq == 7
+
+
 def test_a_proved_receipt_outlasts_the_signature_that_it_was_given_for(monkeypatch: pytest.MonkeyPatch) -> None:
     turn, real = count(), time.monotonic
 

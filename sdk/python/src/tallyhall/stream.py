@@ -136,6 +136,7 @@ def _messages(session: Session, node: str, target: str) -> Iterator[ServerSentEv
     headers = session.credentials(target) | {"Accept-Encoding": "identity"}
     with session.nodes.http.stream("GET", node + target, headers=headers, timeout=turn, follow_redirects=False) as response:
         check_status(response, deadline)
+        yield ServerSentEvent()  # The node serves, even if it has nothing to say.
         events = httpx.Response(200, headers={"Content-Type": "text/event-stream"}, content=bounded(response))
         for message in EventSource(events).iter_sse():
             unparsed = 0
