@@ -16,6 +16,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/judge"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
@@ -198,22 +199,33 @@ func (s *stage) matter(c command) *kernel.Matter {
 	return m
 }
 
+func (s *stage) play(t *testing.T, lines ...string) {
+	for _, line := range lines {
+		verb, args, _ := datadriven.ParseLine(line)
+		s.run(t, command{verb, args})
+	}
+}
+
 // The kernel releases a hearing's seats when it parks it, and asks those who had committed to reveal once it resumes.
 func TestASeatKeepsItsPassagesWhileItsHearingIsParked(t *testing.T) {
 	revealed := func(meanwhile string) string {
 		s := newStage(string(must(os.ReadFile("testdata/three.yaml"))), 16)
-		tell := func(lines ...string) {
-			for _, line := range lines {
-				verb, args, _ := datadriven.ParseLine(line)
-				s.run(t, command{verb, args})
-			}
-		}
-		tell("sites a=53 b=53 c=53", "sit h1", "advance 2s", meanwhile, "advance 1s")
+		s.play(t, "sites a=53 b=53 c=53", "sit h1", "advance 2s", meanwhile, "advance 1s")
 		s.out.Reset()
-		tell("reveal h1", "advance 1s")
+		s.play(t, "reveal h1", "advance 1s")
 		return s.out.String()
 	}
 	if parked, usual := revealed("release h1"), revealed("advance 0s"); parked != usual {
 		t.Errorf("after parking:\n%s\nwithout:\n%s", parked, usual)
+	}
+}
+
+// If every seat does the same, nobody can show what the pages said.
+func TestASeatKeepsItsPassagesThoughItRestartsAndThePagesChange(t *testing.T) {
+	known.Bug(t, "X3")
+	s := newStage(string(must(os.ReadFile("testdata/three.yaml"))), 16)
+	s.play(t, "sites a=53 b=53 c=53", "sit h1", "advance 2s", "restart", "sites a=31 b=31 c=31", "reveal h1", "advance 1s", "explain h1 says=53", "advance 5s")
+	if !strings.Contains(s.out.String(), `"53" cut`) {
+		t.Errorf("it gives no passage:\n%s", s.out.String())
 	}
 }

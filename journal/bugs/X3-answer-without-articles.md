@@ -25,6 +25,10 @@ The lab's liars now invent a passage. Without one their false answers drew hones
 
 **Cost.** An answer that would have been bare takes one more trip through the log, and a reading after a restart. A hearing's saved state has two new fields.
 
-**What no rule can give.** If every seat has forgotten, and the pages have changed or are down, nobody has a passage. The record then shows the articles' addresses alone, or under a template without `articles` no evidence.
+**Measured.** In the outside check, `R17` held in all 4,031 cases among seven validators that were killed, paused and cut off (seed 916169). Among four, with kills, old disks and outages, it broke in 2 of 14,140 (seed 730870).
+Both were asked within two seconds before all four were killed, on a story that kept changing. On other plans and seeds it had broken about once in a thousand.
+
+**Left.** If every seat has forgotten, and the pages have changed or are down, nobody has a passage. The record then shows the articles' addresses alone, or under a template without `articles` no evidence.
+`TestASeatKeepsItsPassagesThoughItRestartsAndThePagesChange` shows it, and is expected to fail. A seat could write its grounds to its disk as it commits, or hide them in its commitment at several times a small hearing's bytes. Neither was tried.
 A liar may invent a passage, and the record names whose it is. An article that only some honest seats saw is read, but may not be known as relied on.
 A correction could also be [crowded out](H27-correction-crowded-out.md) of the next appeal.
