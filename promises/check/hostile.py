@@ -1,6 +1,6 @@
 """An enrolled application that means harm, and has seen the others' signed requests.
 
-Its own questions are not judged. What is judged is what becomes of everyone else's, and the replies that it gets.
+What is judged is what becomes of everyone else's questions, the replies that it gets, and how its own claims end.
 """
 import asyncio
 import base64
@@ -10,14 +10,14 @@ import book
 from wire import compact, iso, now, public_key, request_digest, signed_headers
 
 APP = "vandal"
-NO_FAILURE = [202, 400, 401, 403, 404, 409, 413, 422]  # whatever else it is told, it is never an internal error
 SIGNATURE_LIFE, SAFELY_ALIVE = 540, 420
 
 
 class Hostile:
     def __init__(self, clients, network, seed):
         self.c, self.network, self.dice = clients, network, random.Random(f"hostile {seed}")
-        self.seen = []  # for each signed request, until when it can be sent again, and how
+        self.seen = []  # for each signed request, since when and until when it can be sent again, and how
+        self.hanging = []  # the claims of its floods that were acknowledged
 
     async def enrol(self):
         if APP not in self.c.seeds:
@@ -35,37 +35,61 @@ class Hostile:
         c, name = self.c, self.c.name("tarpit")
         policies = [self.policy(f"{name}-{i}", [f"http://{name}-{i}-{letter}.example" for letter in "abc"]) for i in range(100)]
         await c.world.tell({"down": {site[7:]: "hang" for policy in policies for site in policy["params"]["sites"]}})
-        await c.write(APP, "/v1/templates/port_brief/contracts", {"contracts": policies})
-        taken = 0
+        if not (await c.must(APP, "/v1/templates/port_brief/contracts", {"contracts": policies})).ok:
+            return "nothing"
+        before = len(self.hanging)
         for wave in range(8):
             rows = [{"contract": policy["id"], "key": c.name("flood-"), "args": {"incident": f"w{wave}"}} for policy in policies]
-            taken += sum("question" in row for row in (await c.call(APP, "POST", "/v1/questions", {"questions": rows})).body.get("results", ()))
+            reply = await c.probe("A32", [200], APP, "POST", "/v1/questions", {"questions": rows})
+            for row in reply.body.get("results", ()):
+                if "question" in row:
+                    self.hanging.append(row["question"]["id"])
+                else:  # It may be told to wait, and nothing else.
+                    c.note("probe", **{**reply.facts(), "code": row["problem"]["status"]}, promise="A32", want=[202], app=APP, path="a row of a flood")
             await asyncio.sleep(1)
-        return f"{taken} claims on hanging sites"
+        return f"{len(self.hanging) - before} claims on hanging sites"
+
+    async def aftermath(self):
+        """Once all has drained, reads how the floods' claims ended. They struck only if validators went to their sites."""
+        c, turns = self.c, asyncio.Semaphore(16)
+
+        async def read(qid):
+            async with turns:
+                reply = await c.persist(lambda: c.call(APP, "GET", "/v1/questions/" + qid), 5)
+            c.note("hanging", **reply.facts(), id=qid, **{k: reply.body.get(k) for k in ("status", "cause") if reply.ok})
+            return not reply.doubt
+        if (ended := sum(await asyncio.gather(*map(read, self.hanging)))) and (await c.world.tell({}))["tarred"]:
+            c.strike("hanging claims", ended)
 
     async def costly(self):
         """Large templates, long lists of policies that fail at their last, and bodies that are too large or too deep."""
         await self.enrol()
-        c, until = self.c, now() + self.dice.uniform(8, 16)
+        c, until, nested, answered = self.c, now() + self.dice.uniform(8, 16), [], set()
+        for _ in range(200):
+            nested = [nested]
+        loops, sites = "!params.sites.all(a, params.sites.all(b, params.sites.all(c, a + b != c))) || ", ["http://a.example", "http://b.example"]
 
-        def request():
-            name, nested = c.name("heavy"), []
-            for _ in range(200):
-                nested = [nested]
+        def requests(name):
+            """Each with the one code that it may get."""
             source = book.source("port").replace("name: port", "name: " + name)
-            loops = "params.sites.all(a, params.sites.all(b, params.sites.all(c, a + b != c)))"
-            return self.dice.choice([
-                ("/v1/templates", {"source": source.replace("!answer.closed ||", f"!{loops} || " * self.dice.choice([1, 10, 100]) + "!answer.closed ||")}),
-                ("/v1/templates", {"source": source + "# padding\n" * self.dice.choice([2000, 100000])}),
-                ("/v1/templates/port/contracts", {"contracts": [self.policy(f"{name}-{i}", ["http://a.example", "http://b.example"][:500 - i]) for i in range(500)]}),
-                ("/v1/contracts/policy-0/sweeps", {"args": {"incident": nested}})])
+            return {
+                "loops": (422, "/v1/templates", {"source": source.replace("!answer.closed ||", loops * self.dice.choice([1, 10, 100]) + "!answer.closed ||")}),
+                "large": (202, "/v1/templates", {"source": source + "# padding\n" * 2000}),
+                "too large": (413, "/v1/templates", {"source": source + "# padding\n" * 100000}),
+                "list": (422, "/v1/templates/port/contracts", {"contracts": [self.policy(f"{name}-{i}", sites[:500 - i]) for i in range(500)]}),
+                "deep": (403, "/v1/contracts/policy-0/sweeps", {"args": {"incident": nested}})}
 
         async def nag():
             while now() < until:
-                await c.probe("A32", NO_FAILURE, APP, "POST", *request(), c.name("costly-"))
+                kind, (want, path, body) = self.dice.choice(list(requests(name := c.name("heavy")).items()))
+                if not (await c.probe("A32", [want], APP, "POST", path, body, c.name("costly-"))).doubt:
+                    answered.add(kind)
+                if kind == "list":  # All or none are made.
+                    await c.probe("A4", [404], APP, "GET", f"/v1/contracts/{name}-0")
                 await asyncio.sleep(.3)
         await asyncio.gather(*(nag() for _ in range(4)))
-        return "costly requests"
+        c.strike("costly requests", int(answered == set(requests("heavy"))))
+        return f"costly requests, with sure replies to {sorted(answered)}"
 
     def signed(self, claim):
         """Returns a function that sends a claim under one and the same signature."""
@@ -85,26 +109,29 @@ class Hostile:
         c, name, until = self.c, self.c.name("replayed"), now() + SAFELY_ALIVE
         sites, truth = [f"http://{name}-{letter}.example" for letter in "abc"], book.closure(now() - 20 * book.DAY, 55)
         await c.publish(name + "/latest", truth, {f"{site}/port/{name}/latest": book.page(name + "/latest", truth) for site in sites})
-        early, timely = (self.signed(c.claim("broker", name)) for _ in range(2))
-        refusal = await c.persist(early, 30)
-        if refusal.doubt or not await c.create("acme", "port", [self.policy(name, sites)]):
-            return "nothing"
 
-        def judged(send, promise, want):
+        def judged(promise, want):
+            send = self.signed(c.claim("broker", name))
+
             async def attempt(node=None):
                 reply = await send(node)
                 c.note("probe", **reply.facts(), promise=promise, want=want, app="broker", path=f"a signed claim on {name}")
+                return reply
             return attempt
-        again = [judged(early, "A32", [404]), judged(timely, "A33", [202])]
-        self.seen += [(until, attempt) for attempt in again]
+        early, timely = judged("A32", [404]), judged("A33", [202])
+        if (await c.persist(early, 30)).doubt or not await c.create("acme", "port", [self.policy(name, sites)]) or (await c.persist(timely, 30)).doubt:
+            return "nothing"
+        self.seen += [(now(), until, attempt) for attempt in (early, timely)]
+        sent = []
         for _ in range(40 if now() < until else 0):
-            for attempt in again * 3:
-                c.spawn(attempt())
+            sent += [c.spawn(attempt()) for attempt in (early, timely) * 3]
             await asyncio.sleep(.2)
-        return "replayed signed claims"
+        sure = [not reply.doubt for reply in await asyncio.gather(*sent)]
+        c.strike("replays", pairs := min(sum(sure[::2]), sum(sure[1::2])))
+        return f"replayed a refused and a taken claim, {pairs} times each"
 
-    def replay_all(self):
-        """After each fault, a recovery included, every node gets each of them again."""
-        for until, attempt in self.seen:
-            for node in self.c.cluster.members if now() < until else ():
-                self.c.spawn(attempt(node))
+    def replay_all(self, signed_before):
+        """After each fault, every node gets each of them again. Returns the tasks, which say whether they had a sure reply."""
+        async def again(attempt, node):
+            return not (await self.c.persist(lambda: attempt(node), 5)).doubt
+        return [self.c.spawn(again(attempt, node)) for since, until, attempt in self.seen if since < signed_before and now() < until for node in self.c.cluster.members]
