@@ -116,6 +116,7 @@ func (j *Judge) giveUp(t *task, trouble record.Trouble) {
 		j.due(t, j.now.Add(tick))
 		return
 	}
+	j.heard.sites.Remove(t.occasion()) // or it would meet the same failures whenever it was called again
 	j.excuse(t, trouble)
 	j.drop(t)
 }

@@ -62,7 +62,7 @@ func (t *task) occasion() occasion { return occasion{t.Draw.Number, t.Repeat} }
 // sites bears out. Its own answer has the words of one site, which may be the one that lies.
 func (j *Judge) voteOnWordings(t *task, all *tally) (more bool) {
 	var accepted byte
-	var open, short bool                  // a text waits for a judgment, or for another site
+	var open, short, blocked bool         // a text waits for a judgment, for another site, or for one that is unavailable
 	trouble, backed := all.trouble, false // some site bears a text out
 	for i, offered := range t.Offered {
 		var count [unavailable + 1]int
@@ -71,23 +71,27 @@ func (j *Judge) voteOnWordings(t *task, all *tally) (more bool) {
 			count[v.state]++
 			trouble, backed = max(trouble, v.trouble), backed || v.state == reports
 		}
+		others, down := all.underWay()+all.count[unread], count[unavailable]+all.count[unavailable]
 		switch lacking := all.quorum - count[reports]; {
 		case lacking <= 0:
 			accepted |= 1 << i
-		case lacking <= count[reading]:
-			open = true
-		case lacking <= count[reading]+all.underWay()+all.count[unread]:
+		case lacking > count[reading]+others+down: // Nothing could bear it out.
+		case lacking > count[reading] && others > 0:
 			short = true
+		case count[reading] > 0:
+			open = true
+		default:
+			blocked = true
 		}
 	}
 	switch {
 	case short:
 		return j.choose(t, all, true)
 	case open:
-	case accepted == 0 && t.look < thrice && (backed || trouble != record.Well): // Sites that all refuse are no sign of a slip.
+	case accepted == 0 && t.look < thrice && (backed || blocked): // Sites that all refuse are no sign of a slip.
 		t.look = thrice
 		return true
-	case accepted == 0 && trouble != record.Well:
+	case accepted == 0 && blocked:
 		j.giveUp(t, trouble)
 	default:
 		j.commit(t, record.Vote{accepted}, nil)
