@@ -10,6 +10,6 @@ The hearing's votes were not in the record, since it never ended. The cause was 
 
 **Fix.** A seat that gives up forgets the sites that it heard, and so fetches them afresh when it is called again (`judge/speak.go`). It waits for a site only if that could make a text's quorum (`judge/wording.go`).
 
-**Tests.** The last two stories of `judge/testdata/stories/wordings.txt`. The outside check has the trial "worded, one site down". On four validators with no other fault, none of its four claims ended before the fix, and all did after it.
+**Tests.** The last two stories of `judge/testdata/stories/wordings.txt`. The outside check has the trial "worded, one site down". On four validators with no other fault, none of its four claims ended before the fix, and all three did after it.
 
 **Cost.** A seat that was excused from weighing texts fetches its pages once more. One that a site's outage could affect now finishes its judgments before it votes.
