@@ -40,8 +40,8 @@ type WatchList struct {
 	Next    string  `json:"next,omitempty" doc:"The cursor of the next page."`
 }
 
-// Watch has the network check a policy on a schedule until 30 days after its cover ends, and
-// open its claim when it would pay. It replaces any schedule that the policy had.
+// Watch has the network check a policy on a schedule, and open its claim when it would pay. From 30 days after
+// the cover, the checks grow ever rarer. It replaces any schedule that the policy had.
 func (c *Client) Watch(ctx context.Context, contract string, schedule Schedule) error {
 	return c.change(ctx, record.Watch, contract, rand.Text(), "/watch", schedule)
 }

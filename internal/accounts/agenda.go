@@ -24,7 +24,7 @@ const (
 type chore byte
 
 const (
-	expireChore chore = 'e' // a contract's id: its cover, or its time in a watch, may have ended
+	expireChore chore = 'e' // a contract's id: its cover may have ended, or its watch be due to slow
 	checkChore  chore = 'c' // a watch's key: it is due to check its subject
 	claimChore  chore = 'o' // a watch's key: it has claims to open
 	reviewChore chore = 'r' // an owner and a contract's id: its watch's finding may be worth more to it

@@ -37,6 +37,7 @@ type progress struct {
 // award reaches the policy's events only when it is final, and a window may be days long.
 type member struct {
 	_            struct{}          `cbor:",toarray"`
+	Every        time.Duration     // its pace, which is that of its schedule until well after its cover
 	Question     record.QuestionID // zero once it has ended
 	Began, Award int64             // by the finding that it was opened for
 	Misses       int               // claims for as much that have been heard, if it is still due
@@ -161,7 +162,8 @@ func (b *Books) claimOn(s *shift, w *Watch, c *Contract) *Refusal {
 	if refusal := b.open(s, c, ask); refusal != nil {
 		return refusal
 	}
-	b.put(c.memberKey(), member{Question: ask.ID, Began: found.incident.Began, Award: found.award, Misses: m.Misses, Review: m.Review})
+	m.Question, m.Began, m.Award, m.Rested = ask.ID, found.incident.Began, found.award, 0
+	b.put(c.memberKey(), m)
 	w.Claims.Opened++
 	return nil
 }

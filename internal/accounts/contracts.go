@@ -210,16 +210,14 @@ func (b *Books) expire(s *shift, id string) {
 	}
 }
 
-// retire takes a contract out of its watch if that is over, and otherwise has it looked at when its cover or its watch ends.
+// retire has a contract looked at when its cover ends, and from then on slows its watch.
 func (b *Books) retire(c *Contract) {
 	switch end := c.End(); {
 	case end == never:
 	case end > b.Now.Unix:
 		b.schedule(end, expireChore, c.ID)
-	case b.watchedUntil(c) > b.Now.Unix:
-		b.schedule(b.watchedUntil(c), expireChore, c.ID)
 	default:
-		b.leave(c)
+		b.slow(c)
 	}
 }
 

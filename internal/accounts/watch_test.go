@@ -220,7 +220,7 @@ func TestAClaimThatAFaultOrAQuarantineStoppedIsOpenedLater(t *testing.T) {
 	s.wantClaims("high", 3, steady(80))
 }
 
-func TestAWatchEndsAfterItsCoverAndReturnsWithARenewal(t *testing.T) {
+func TestAWatchSlowsAfterItsCoverAndReturnsWithARenewal(t *testing.T) {
 	s := newStage(t)
 	s.create("p", everyMinute+`,"cover":{"until":`+in(5*time.Minute)+`}`)
 	s.pass(30*day - time.Second)
@@ -229,7 +229,7 @@ func TestAWatchEndsAfterItsCoverAndReturnsWithARenewal(t *testing.T) {
 		then   record.Request
 		checks int
 	}{
-		{s.request("insurer", record.Renew, "p", `{"until":`+in(31*day)+`}`), 5},
+		{s.request("insurer", record.Renew, "p", `{"until":`+in(31*day)+`}`), 8},
 		{s.request("insurer", record.Watch, "p", `{"every":"5m"}`), 10},
 		{s.request("insurer", record.Watch, "p", `null`), 2},
 		{s.request("insurer", record.Cancel, "p", `{}`), 0},
@@ -241,6 +241,37 @@ func TestAWatchEndsAfterItsCoverAndReturnsWithARenewal(t *testing.T) {
 	}
 	if s.books.Checks != 0 {
 		t.Errorf("%d checks a day are still counted", s.books.Checks)
+	}
+}
+
+// Ten years after its cover, a policy has had few checks and takes no room. A report then is still claimed.
+func TestAWatchNeverLetsAPolicyGo(t *testing.T) {
+	s, checks := newStage(t), 0
+	s.create("p", `"watch":{"every":"24h"},"cover":{"until":`+in(2*day)+`}`)
+	claimsIn := func(days int, hours float64) (claims int) {
+		for range days {
+			s.pass(day)
+			for _, ask := range s.drain() {
+				found := accounts.Finding{Answer: contract.NothingReported, Sure: true}
+				if hours > 0 {
+					found.Answer = closed(ask, day, hours)
+				}
+				if !ask.Check {
+					claims++
+					continue
+				}
+				checks++
+				s.books.Checked(ask, found)
+				s.books.Ended(ask)
+			}
+		}
+		return claims
+	}
+	if claimsIn(10*365, 0); checks < 60 || checks > 70 || s.books.Checks != 0 {
+		t.Errorf("it had %d checks, and %d a day are counted", checks, s.books.Checks)
+	}
+	if claims := claimsIn(5*365, 53); claims != 1 {
+		t.Errorf("the report brought %d claims", claims)
 	}
 }
 

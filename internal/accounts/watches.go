@@ -24,9 +24,14 @@ const (
 	secondsADay      = 24 * 60 * 60
 )
 
-// A watch keeps a policy for as long after its cover as a sweep would, since an incident may be reported well after it began.
-// It keeps it for as long again after each finding on an incident that began in time, up to longestLinger.
-const longestLinger = 365 * 24 * time.Hour
+// An incident may be reported any time after it began, so a watch never lets a policy go by itself. It keeps to the schedule for linger
+// after the cover, and for as long again after each finding on an incident that began in time, up to longestLinger. Then it halves its
+// pace again and again, so all the later checks together are about as many as those of one linger.
+const (
+	linger        = 30 * 24 * time.Hour
+	longestLinger = 365 * 24 * time.Hour
+	slowestPace   = 4 * longestLinger
+)
 
 // anyDay is when a watch's subject is taken to be asked, so that it is the same whenever a policy joins.
 var anyDay = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -49,7 +54,7 @@ type Watch struct {
 	Owner    string
 	Subject  [16]byte
 	Policies int
-	Every    time.Duration // the shortest schedule that any of them asks for
+	Every    time.Duration // the quickest pace of any of them
 
 	Due      int64
 	Checking int64  // when the check under way began; 0 if there is none
@@ -66,8 +71,9 @@ type Watch struct {
 	Claims  progress
 }
 
+// checksADay leaves out a watch that has slowed beyond MaxEvery. It was counted for a linger at least, so there cannot be many.
 func checksADay(every time.Duration) int {
-	if every == 0 {
+	if every == 0 || every > MaxEvery {
 		return 0
 	}
 	return int((secondsADay*time.Second + every - 1) / every)
@@ -202,35 +208,36 @@ func (b *Books) considerWatch(v *visit) (Action, *Refusal) {
 // changeWatch keeps what a watch knows of a policy, if only its schedule changes.
 func (b *Books) changeWatch(before, c *Contract) {
 	b.store(c)
-	if w := b.WatchOf(before); w != nil && c.Watch != nil && c.Watch.Subject == w.Subject {
-		b.recount(w, c.Watch.Every, +1)
-		b.recount(w, before.Watch.Every, -1)
-		return
+	if before.Watch == nil || c.Watch == nil || c.Watch.Subject != before.Watch.Subject {
+		b.leave(before)
 	}
-	b.leave(before)
 	b.join(c)
 }
 
-// join adds a policy to the watch on its subject, if it asks for one and is not there yet.
+// join has a policy checked on its schedule, if it asks for one.
 func (b *Books) join(c *Contract) {
-	if c.Watch == nil || b.watchedUntil(c) <= b.Now.Unix || b.host.Shelf.Get(c.memberKey()) != nil {
+	if c.Watch == nil || b.onScheduleUntil(c) <= b.Now.Unix {
+		return
+	}
+	if b.member(c) != nil {
+		b.setPace(c, c.Watch.Every)
 		return
 	}
 	w := b.watch(watchName(c.Owner, c.Watch.Subject))
 	if w == nil {
 		w = &Watch{Owner: c.Owner, Subject: c.Watch.Subject}
 	}
-	b.put(c.memberKey(), member{})
+	b.put(c.memberKey(), member{Every: c.Watch.Every})
 	b.recount(w, c.Watch.Every, +1)
 	if w.Finding != nil { // its cover may reach back to what has been found
 		b.reconsider(c, b.Now.Unix)
 	}
 }
 
-// watchedUntil returns when a policy is to leave its watch, as things stand.
-func (b *Books) watchedUntil(c *Contract) int64 {
+// onScheduleUntil returns when the checks of a watched policy are to slow or stop, as things stand.
+func (b *Books) onScheduleUntil(c *Contract) int64 {
 	template, end := b.Template(c.Template).parsed, c.End()
-	if c.Watch == nil || end == never || !template.Dated() {
+	if end == never || !template.Dated() {
 		return end
 	}
 	latest := end
@@ -241,13 +248,39 @@ func (b *Books) watchedUntil(c *Contract) int64 {
 			latest = w.Found
 		}
 	}
-	return min(latest+sweepsReachBack.Milliseconds(), end+longestLinger.Milliseconds())
+	return max(min(latest+linger.Milliseconds(), end+longestLinger.Milliseconds()), c.History[0].At+linger.Milliseconds())
+}
+
+// slow sets the pace of a policy whose cover has ended, and has it looked at when that is next to change. Each pace lasts for
+// a check at least. It never quickens, since the room may be gone. If cover goes by the time of asking, nothing more can be due.
+func (b *Books) slow(c *Contract) {
+	m := b.member(c)
+	if m == nil || !b.Template(c.Template).parsed.Dated() {
+		b.leave(c)
+		return
+	}
+	every, until := c.Watch.Every, b.onScheduleUntil(c)
+	for until <= b.Now.Unix {
+		every = min(2*every, slowestPace)
+		until += max(every, linger).Milliseconds()
+	}
+	b.setPace(c, max(every, m.Every))
+	b.schedule(until, expireChore, c.ID)
+}
+
+func (b *Books) setPace(c *Contract, every time.Duration) {
+	if w, m := b.WatchOf(c), b.member(c); m.Every != every {
+		b.recount(w, every, +1)
+		b.recount(w, m.Every, -1)
+		m.Every = every
+		b.put(c.memberKey(), m)
+	}
 }
 
 func (b *Books) leave(c *Contract) {
-	if w := b.WatchOf(c); w != nil {
+	if w, m := b.WatchOf(c), b.member(c); m != nil {
 		b.host.Shelf.Delete(c.memberKey())
-		b.recount(w, c.Watch.Every, -1)
+		b.recount(w, m.Every, -1)
 	}
 }
 

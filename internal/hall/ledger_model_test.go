@@ -60,7 +60,7 @@ const (
 	ledgerWatch = "a_watch_leaves_nothing_to_claim_by_hand"
 	// The same, once a closure has crept up to a threshold and over it, by steps within the tolerance.
 	ledgerCreep = "a_watch_follows_a_closure_over_a_threshold"
-	// "The watch goes on for 30 days after the cover has ended."
+	// "The watch goes on after the cover has ended."
 	ledgerLinger = "a_watch_outlasts_the_cover"
 )
 
@@ -199,7 +199,7 @@ func ledgerRandomHistory(seed int) ledgerHistory {
 		h.Steps = append(h.Steps,
 			ledgerStep{Do: "closure", Closure: closures + 1, Began: -h.Blur - 1, Hours: 10, Wait: one(36, 100)},
 			ledgerStep{Do: "cancel"},
-			ledgerStep{Do: "report", Closure: closures + 1, Hours: one(53, 130), Wait: one(45, 600)})
+			ledgerStep{Do: "report", Closure: closures + 1, Hours: one(53, 130), Wait: one(45, 600, 1600)})
 	}
 	return h
 }
@@ -391,7 +391,7 @@ func (r *ledgerRun) read(d kernel.Duty) conduct {
 func (r *ledgerRun) rest() {
 	enough := time.Second
 	if r.watched {
-		enough = 40 * time.Second
+		enough = 8 * r.pace()
 	}
 	for quiet, all := time.Duration(0), time.Duration(0); quiet < enough; all += blockTime {
 		for _, q := range r.step().Ended {
@@ -402,8 +402,8 @@ func (r *ledgerRun) rest() {
 		if quiet += blockTime; r.hall.Open() > 0 {
 			quiet = 0
 		}
-		if all > 10*time.Minute {
-			r.breaks(ledgerEnds, "questions are still open, or keep being opened, after ten minutes")
+		if all > 10*time.Minute*max(enough/(40*time.Second), 1) {
+			r.breaks(ledgerEnds, "questions are still open, or keep being opened, after ten minutes at full pace")
 			break
 		}
 	}
@@ -548,18 +548,15 @@ func (r *ledgerRun) change(s ledgerStep) {
 	}
 }
 
-// linger is how long a watch outlasts the cover. Without `incident`, a claim after the cover is worth nothing.
-func (r *ledgerRun) linger() time.Duration {
-	if r.history.Once {
-		return 0
-	}
-	return 30 * ledgerDay
+// pace is how far apart the watch's checks may be by now: twice as far for each 30 days since the cover.
+func (r *ledgerRun) pace() time.Duration {
+	return 5 * time.Second << max((r.clock()+time.Hour-r.ends)/(30*ledgerDay), 0)
 }
 
 // audit makes by hand the claim that a watch makes needless.
 func (r *ledgerRun) audit() {
 	r.flicker = false
-	if r.rest(); !r.watched || r.latest == 0 || r.ends+r.linger() < r.clock()+time.Hour {
+	if r.rest(); !r.watched || r.latest == 0 || r.history.Once && r.ends < r.clock()+time.Hour { // Without `incident`, the watch stops with the cover.
 		return
 	}
 	rule := ledgerWatch

@@ -386,7 +386,7 @@ func TestAWatchStaysWithALaterPartThatBeganAfterItsCover(t *testing.T) {
 
 // POLICIES.md: "A watched policy needs no claims."
 func TestAWatchMissesAnIncidentThatIsFirstReportedLongAfterTheCover(t *testing.T) {
-	known.Bug(t, "M11")
+	t.Parallel()
 	l := ledgerPort(t, 20000, fmt.Sprintf(`,%s,"cover":{"until":%q}`, insuredWatch, ledgerAt(2*ledgerDay)))
 	l.skipTo(33 * ledgerDay)
 	l.runFor(time.Minute)
