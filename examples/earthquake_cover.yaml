@@ -62,7 +62,9 @@ equivalence:
   magnitude: {within: 0.1}
   began: {within: 1m}
 
-incident: {began: began, within: 168h}
+# If the strongest shock is just outside a policy's cover, its watch uses these two
+# args to ask about the cover alone.
+incident: {began: began, within: 168h, from: from, before: before}
 
 award: >-
   math.greatest(params.tiers.map(tier, answer.magnitude >= tier.magnitude ? tier.payout : 0))

@@ -14,7 +14,7 @@ import (
 // A watch has one rule for claims: if its finding would bring a policy anything, and no claim for as much is
 // open, it opens one. A policy is held against that rule whenever the outcome may have changed:
 // in a pass over them all when there is a finding, and by itself when it joins, is changed or
-// has something settled, and when time alone may tell.
+// has something settled, and when time alone may tell. What the finding may hide counts too: see [contract.Case.Behind].
 
 const (
 	// policiesAtOnce is how many policies are read from the shelf at a time.
@@ -145,7 +145,7 @@ func (b *Books) claimOn(s *shift, w *Watch, c *Contract) *Refusal {
 	if !found.changes.IsZero() {
 		b.reconsider(c, found.changes.UnixMilli())
 	}
-	if !found.due {
+	if !found.due && found.behind == nil {
 		return nil
 	}
 	m := b.member(c)
@@ -158,6 +158,9 @@ func (b *Books) claimOn(s *shift, w *Watch, c *Contract) *Refusal {
 	case w.Found <= m.Rested:
 		w.Recheck = min(cmp.Or(w.Recheck, never), m.Rested)
 		return nil
+	}
+	if !found.due {
+		ask.Args = merge(found.behind[m.Misses%len(found.behind)], ask.Args)
 	}
 	if refusal := b.open(s, c, ask); refusal != nil {
 		return refusal
@@ -173,6 +176,7 @@ type prospect struct {
 	incident contract.Incident
 	award    int64
 	due      bool      // it would bring more than the policy has had, or close a market
+	behind   [][]byte  // if not, the args of claims for what the finding may hide, and then award is 0
 	changes  time.Time // when that may be otherwise; zero if never
 }
 
@@ -206,6 +210,9 @@ func (b *Books) worth(c Contract, template *Template, ask *Ask, w *Watch) (p pro
 	p.award, p.due = ruling.Award, earlier.owes(p.incident, ruling.Award) > 0
 	if p.incident.Sole && !p.due {
 		_, p.due, _ = c.settle(asCase, ruling, answer, 0)
+	}
+	if !p.due {
+		p.award, p.behind = 0, asCase.Behind(answer, max(ruling.Award, earlier.Award))
 	}
 	return p
 }

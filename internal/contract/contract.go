@@ -60,6 +60,7 @@ type Template struct {
 	pays               payment
 	began              int // the field of answer that dates an incident, or -1
 	sameWithin         time.Duration
+	span               []string // the two args that say from when and before when an incident must begin, or nil
 
 	award   *program
 	initial []*program // one for each field of state

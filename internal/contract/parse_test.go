@@ -50,6 +50,7 @@ var refusals = []struct {
 	{"max_age: 2h", 9, "max_age", "cannot be"},
 	{"pays: once_per_incident", 1, "incident", "missing"},
 	{"incident: {began: n, within: 1h}", 9, "incident.began", "not a time or a date"},
+	{"incident: {began: n, within: 1h, from: note, before: note}", 9, "incident.from", "not an arg of type time"},
 	{"deadline: {at: asked, answer: {n: 0}}", 9, "deadline.at", "undeclared"},
 	{"combine: {aside: largest}", 9, "combine.aside", "not a number"},
 	{"sources: [index: params.sites]", 1, "articles", "missing"},

@@ -46,7 +46,10 @@ func (p *parser) timing(root node, question vars) {
 }
 
 func (p *parser) incident(n node) {
-	n.only("began", "within")
+	n.only("began", "within", "from", "before")
+	if n.get("from").present() || n.get("before").present() {
+		p.span = []string{p.timeArg(n.get("from")), p.timeArg(n.get("before"))}
+	}
 	began, within := n.get("began").required("name the field of the answer that says when it began"), n.get("within")
 	p.began = p.answer.index(began.text())
 	if p.began < 0 {
@@ -68,6 +71,14 @@ func (p *parser) incident(n node) {
 	if least := time.Duration(r.absolute*tolerancesPerIncident) * time.Second; p.sameWithin < least {
 		within.fail("is so short that one incident could pass for two", fmt.Sprintf("make it at least %v, which is %d times the tolerance on %s", least, tolerancesPerIncident, r.field.name))
 	}
+}
+
+func (p *parser) timeArg(n node) string {
+	name := n.required("name an arg for each of from and before").text()
+	if i := p.args.index(name); n.present() && (i < 0 || p.args.fields[i].kind != timeKind) {
+		n.fail("is not an arg of type time", "name the one that leaves other incidents out")
+	}
+	return name
 }
 
 // constantAnswer reads an answer that is written out in plain values.

@@ -11,7 +11,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -399,7 +398,7 @@ func TestAWatchMissesAnIncidentThatIsFirstReportedLongAfterTheCover(t *testing.T
 
 // A covered shock is followed, before the next check, by a stronger one just after the cover. The feed gives the strongest.
 func TestAWatchMissesAShockThatAnUncoveredOneHides(t *testing.T) {
-	known.Bug(t, "M13")
+	t.Parallel()
 	l := newLedgerHall(t, 16)
 	l.must("payer", record.Publish, "", string(examples.Source("earthquake_cover")))
 	l.create("earthquake_cover", "p", `{"feed":"http://agency.example/week.json","tiers":[{"magnitude":6,"payout":1000}]}`,
@@ -414,5 +413,42 @@ func TestAWatchMissesAShockThatAnUncoveredOneHides(t *testing.T) {
 	l.runFor(time.Minute)
 	if q := l.await(l.must("claimant", record.Ask, "p", fmt.Sprintf(`{"before":%q}`, ledgerAt(ledgerDay))), time.Minute); q.Paid != 0 {
 		t.Errorf("the watch had left %d unclaimed", q.Paid)
+	}
+}
+
+// The feed is read as the example reads it. A stronger shock comes two minutes before or after a weaker, with a change of cover in between.
+func TestAWatchLooksBehindAStrongerShock(t *testing.T) {
+	t.Parallel()
+	change := ledgerAt(ledgerDay)
+	for name, c := range map[string]struct {
+		cover, amendment string
+		weaker           float64
+		stronger         time.Duration // from the change
+		paid             int64
+		claims           int
+	}{
+		"a main shock after the end":    {cover: `"until":"` + change + `"`, weaker: 6.5, stronger: time.Minute, paid: 9000, claims: 2},
+		"a main shock before the start": {cover: `"from":"` + change + `"`, weaker: 6.5, stronger: -time.Minute, paid: 1000, claims: 3},
+		"worse terms":                   {amendment: `{"tiers":[{"magnitude":7,"payout":1}]}`, weaker: 6.5, stronger: time.Minute, paid: 9000, claims: 3},
+		"nothing is hidden":             {cover: `"until":"` + change + `"`, weaker: 5, stronger: time.Minute, claims: 3},
+	} {
+		l := newLedgerHall(t, 4)
+		l.must("payer", record.Publish, "", string(examples.Source("earthquake_cover")))
+		l.create("earthquake_cover", "p", `{"feed":"http://agency.example/week.json","tiers":[{"magnitude":6,"payout":1000},{"magnitude":7,"payout":9000}]}`,
+			`,"watch":{"every":"1m"},"cover":{`+c.cover+`}`)
+		if c.amendment != "" {
+			l.must("payer", record.Amend, "p", fmt.Sprintf(`{"from":%q,"params":%s}`, change, c.amendment))
+		}
+		shock := func(at time.Duration, magnitude float64) any {
+			properties := map[string]any{"mag": magnitude, "time": float64(founded.Add(ledgerDay + at).UnixMilli())}
+			return map[string]any{"properties": properties, "geometry": map[string]any{"coordinates": []any{0.0, 0.0}}}
+		}
+		l.mind = func(d kernel.Duty) conduct {
+			return conduct{answer: string(must(d.Case.Map(0, []any{shock(-c.stronger, c.weaker), shock(c.stronger, 7.5)})).JSON())}
+		}
+		l.skipTo(ledgerDay + time.Hour)
+		if l.runFor(15 * time.Minute); l.paidOn("p") != c.paid || len(l.final) != c.claims {
+			t.Errorf("%s: %d claims were paid %d, want %d and %d", name, len(l.final), l.paidOn("p"), c.claims, c.paid)
+		}
 	}
 }

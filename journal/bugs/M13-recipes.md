@@ -9,6 +9,12 @@ if a stronger one came later on the day that the cover ended.
 
 **Tests.** `TestTheDroughtRecipeLosesAMillimetreToRounding` and `TestAnUncoveredShockHidesACoveredOne`. The second asserts that some question pays, and now also tries one with `before`.
 
-**Still open.** A watch on that example sees only the feed's strongest shock, so a hidden one needs a claim by hand: `TestAWatchMissesAShockThatAnUncoveredOneHides`, which is expected to fail.
-A check gives one answer for policies whose covers end at different times, so whichever shock the example picks is the wrong one for some. Picking the newest would let
-any aftershock hide a main shock. A cure needs templates that can ask about a policy's own cover, and a check for each end of cover. That has not been built.
+**Found later.** A watch on that example saw only the feed's strongest shock, so a hidden one needed a claim by hand. A check gives one answer for policies whose covers end at different times.
+
+The template now names the two args under `incident`. If a finding would be worth more under another period of a policy's cover, within 30 days of it, the watch claims on that period alone.
+The tests are `TestAWatchMissesAShockThatAnUncoveredOneHides` and `TestAWatchLooksBehindAStrongerShock`, which also has a stronger shock before the start, and one after an amendment.
+
+**Cost.** Two new keys in a template. After a strong shock, a policy whose cover ended or began within 30 days of it gets claims that may find nothing. They are repeated as close calls are:
+seven times in the first day if it is checked every minute, and ever more rarely after that.
+
+**Left.** Within one period of cover, a weaker event is seen only once the stronger has left the feed. A hidden shock that is reported late waits for the next of those claims.

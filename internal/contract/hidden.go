@@ -1,0 +1,48 @@
+package contract
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Some sources give the greatest of several incidents. One that a policy does not cover can then hide one that it
+// does. Their templates name two args that narrow a question to a span of time, so that a watch can look behind it.
+
+const (
+	// hidesFor is how far from an incident's beginning another is looked for.
+	hidesFor = 30 * 24 * time.Hour
+	// mostHiding bounds the periods that are tried, and so the work.
+	mostHiding = 8
+)
+
+// Behind returns args that ask about each other period of cover, nearest first, in which
+// an answer may hide an incident that is worth over so much. What is hidden is no greater than it.
+func (c *Case) Behind(a Answer, worth int64) (args [][]byte) {
+	t := c.template
+	a, err := t.adopt(a)
+	if t.span == nil || err != nil || t.Beginning(a) == 0 {
+		return nil
+	}
+	began, _ := c.began(a)
+	until := func(i int) time.Time { return cmp.Or(c.cover[i].Until, began.Add(hidesFor)) }
+	distance := func(i int) time.Duration { return max(c.cover[i].From.Sub(began), began.Sub(until(i))) }
+	own, covered := c.cover.at(began)
+	var near []int
+	for i, p := range c.cover {
+		if !(covered && i == own) && p.From.Before(until(i)) && p.From.Before(c.asked) && distance(i) < hidesFor {
+			near = append(near, i)
+		}
+	}
+	slices.SortStableFunc(near, func(i, j int) int { return cmp.Compare(distance(i), distance(j)) })
+	for _, i := range near[:min(len(near), mostHiding)] {
+		if ruling, _, err := c.ruleUnder(i, a); err == nil && ruling.Award > worth {
+			args = append(args, fmt.Appendf(nil, "{%q:%q,%q:%q}", t.span[0], wholeSecond(c.cover[i].From), t.span[1], wholeSecond(until(i))))
+		}
+	}
+	return args
+}
+
+// wholeSecond rounds up, since incidents begin on whole seconds and cover need not.
+func wholeSecond(t time.Time) string { return t.Add(time.Second - 1).Format(time.RFC3339) }
