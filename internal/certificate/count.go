@@ -210,7 +210,7 @@ func (k *Counter) Tally() Tally {
 // around counts those who agree with one answer.
 func (k *Counter) around(centre *position) Tally {
 	agreed := k.agreeing(centre)
-	t := k.hold(centre, agreed, k.needsSure(centre))
+	t := k.acrossTerms(k.hold(centre, agreed, k.needsSure(centre)), centre)
 	// An answer that lies between the old one and the honest seats' upholds nothing.
 	upholds := t.Verdict == Passed && k.appealed != nil && k.equivalent(centre, k.appealed) && k.hold(k.appealed, k.agreeing(k.appealed), t.Sure).Verdict == Passed
 	if t.Verdict == Passed && k.appealed != nil && !upholds { // Those who found nothing count for the old answer alone.

@@ -331,7 +331,49 @@ func TestAnAmendmentBetweenHonestBeginningsVoidsAClaim(t *testing.T) {
 	}
 }
 
-// So two answers with one award are not equivalent under different terms.
+// The same among 200, where half are more than liars and slips could be. The payer appeals whatever is accepted.
+func TestHonestBeginningsOnBothSidesOfAnAmendmentArePaid(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		change        string
+		after, before int // how many put the beginning there; the rest are silent
+		paid          int64
+	}{
+		"half and half":         {`{"threshold":47}`, 100, 100, 100},
+		"more before a raise":   {`{"cover":50000}`, 90, 110, 100},
+		"more after a raise":    {`{"cover":50000}`, 110, 90, 1000},
+		"liars outvote a few":   {`{"cover":50000}`, 66, 60, 0},
+		"the awards are unlike": {`{"payout":1001}`, 100, 100, 0},
+	} {
+		l := newLedgerHall(t, 200)
+		l.must("payer", record.Publish, "", ledgerByIncident)
+		l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":100}`, "")
+		l.skipTo(ledgerDay + 30*time.Minute)
+		l.must("payer", record.Amend, "p", `{"params":`+c.change+`}`)
+		l.skipTo(12 * ledgerDay)
+		l.mind = func(d kernel.Duty) conduct {
+			switch v := int(d.To); {
+			case v < c.after:
+				return conduct{answer: ledgerLasted(ledgerDay+time.Hour, 53)}
+			case v < c.after+c.before:
+				return conduct{answer: ledgerLasted(ledgerDay, 53)}
+			}
+			return conduct{answer: "silent"}
+		}
+		id := l.ask("p", "storm")
+		for range 3 * time.Minute / blockTime {
+			if q := l.hall.Record(id); q != nil && q.Status == certificate.Accepted && q.Appeals == nil {
+				l.must("payer", record.Appeal, id.String(), "")
+			}
+			l.step()
+		}
+		if l.paidOn("p") != c.paid {
+			t.Errorf("%s: it is %s", name, ledgerTell(l.ended[id]))
+		}
+	}
+}
+
+// So an answer is not upheld by one with the same award under different terms.
 func TestABeginningThatIsCorrectedAcrossAnAmendmentGetsItsOwnLimit(t *testing.T) {
 	t.Parallel()
 	l := newLedgerHall(t, 16)
