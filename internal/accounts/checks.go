@@ -70,12 +70,13 @@ func (b *Books) openCheck(s *shift, w *Watch) {
 		return
 	}
 	var refused *Refusal
+	patience := min(max(w.Every, minCheckPatience), maxCheckPatience)
 	for _, id := range b.Members(w, len(b.Emergency.Contracts)+1) {
 		c := b.fetch(s, id)
 		refused = b.open(s, c, &Ask{
 			Submission: record.Submission{App: Watcher, Key: fmt.Sprintf("%s/%x/%d", w.Owner, w.Subject, b.Now.Height), Args: c.Watch.Args},
 			Check:      true, Sure: w.Doubt.Confirm,
-			Patience: min(max(w.Every, minCheckPatience), maxCheckPatience),
+			Patience: patience, Yield: w.yield(patience, b.Now.Unix),
 		})
 		if !b.Held(id) {
 			break
@@ -86,6 +87,16 @@ func (b *Books) openCheck(s *shift, w *Watch) {
 		return
 	}
 	w.Checking = b.Now.Unix
+}
+
+// yield keeps watches on sites that hang from crowding out the others. One whose last check failed joins only a line that is
+// half as long at most, and shorter the more lately it had its turn. So the failing take turns, and one that has recovered is found.
+func (w *Watch) yield(patience time.Duration, now int64) time.Duration {
+	if w.Failed == 0 {
+		return 0
+	}
+	waited := min(now-w.Failed, longestRest.Milliseconds())
+	return patience - patience/2/time.Duration(longestRest.Milliseconds())*time.Duration(waited)
 }
 
 // A Finding is what came of a check.
@@ -106,13 +117,14 @@ func (b *Books) Checked(ask *Ask, found Finding) {
 		return // it was abandoned, or its policies have all gone
 	}
 	w.Checking, w.Trouble, w.Tokens = 0, found.Trouble, w.Tokens.Plus(found.Tokens)
+	w.Failed = b.Now.Unix
 	switch {
 	case found.Split:
 		rest := min(w.Every<<min(w.Doubt.Splits, maxDoublings), longestRest) - w.Every
 		w.Doubt.Splits++
 		b.scheduleCheck(w, max(rest, 0))
 	case !found.Answer.IsZero():
-		w.Checked, w.Doubt.Splits = b.Now.Unix, 0
+		w.Checked, w.Failed, w.Doubt.Splits = b.Now.Unix, 0, 0
 		b.weigh(w, ask.Case, found)
 	}
 	b.keepWatch(w)

@@ -40,6 +40,7 @@ type Ask struct {
 	// hearing, waits for its own Patience, and ends with [Books.Checked].
 	Check    bool
 	Patience time.Duration
+	Yield    time.Duration `cbor:"-"` // of its patience, what does not count toward a place in the line
 
 	Template *contract.Template `cbor:"-"`
 	Case     *contract.Case     `cbor:"-"`

@@ -29,7 +29,7 @@ func (h intake) ConsiderAsk(ask *accounts.Ask) (accounts.Action, *accounts.Refus
 		return accounts.Refuse(accounts.Full, "network", "its validators are far behind with their work; retry in a few seconds")
 	}
 	limits := h.limits(ask)
-	if h.steering.Crowded(h.books.Payer(ask), limits.Patience) {
+	if h.steering.Crowded(h.books.Payer(ask), limits.Patience-ask.Yield) {
 		return accounts.Refuse(accounts.Full, "application", "too many of its questions are waiting to be heard; retry in a few seconds")
 	}
 	return func() {

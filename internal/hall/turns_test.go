@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -324,5 +325,34 @@ func TestAPayersOwnQuestionsDoNotBlindItsWatches(t *testing.T) {
 	if l.alone = true; l.paidOn("watched") == 0 {
 		flood(time.Hour)
 		t.Errorf("the watch was slow to claim. An hour after the news it has brought %d, and says: %s", l.paidOn("watched"), l.hall.Books().WatchOf(l.hall.Books().Contract("watched")).Trouble)
+	}
+}
+
+// An insurer watches 300 subjects on sites that hang, and ten on sites that answer. Half of those hang too, at first.
+func TestWatchesThatHangDoNotCrowdOutThoseThatWork(t *testing.T) {
+	t.Parallel()
+	const junk, sound = 300, 10
+	l := newLedgerHall(t, 4, func(cfg *hall.Config) { cfg.Steering.MostLive = 5 })
+	var policies []string
+	for i := range junk + sound {
+		policies = append(policies, fmt.Sprintf(`{"id":"p%d","params":{"threshold":48},"watch":{"every":"1m","args":{"incident":"%d"}}}`, i, i))
+	}
+	l.must("payer", record.Create, "dated", "["+strings.Join(policies, ",")+"]")
+	page, answering := "nothing", sound/2
+	l.mind = func(d kernel.Duty) conduct {
+		if must(strconv.Atoi(ledgerIncident(d.Asker))) < answering {
+			return conduct{answer: page}
+		}
+		l.say(0, d.To, record.Records{Excuses: []record.Excuse{{Hearing: d.Hearing, Trouble: record.Slow}}})
+		return conduct{answer: "silent"}
+	}
+	l.runFor(30 * time.Minute)
+	page = fmt.Sprintf(`{"hours":53,"began":%q}`, ledgerAt(time.Minute))
+	if l.runFor(5 * time.Minute); len(l.final) != answering {
+		t.Errorf("five minutes after the news, %d of %d are paid", len(l.final), answering)
+	}
+	answering = sound
+	if l.runFor(45 * time.Minute); len(l.final) != sound {
+		t.Errorf("45 minutes after their sites came back, %d of %d are paid", len(l.final), sound)
 	}
 }

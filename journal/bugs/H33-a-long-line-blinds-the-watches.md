@@ -11,4 +11,4 @@ A payer that is only busy would do the same.
 
 **Cost.** An application with watches has one more equal share of the hearings, and of memory. The fifth of `max_open` that is set aside is divided in three for each application, for two. The checkpoint's format changed.
 
-**Left.** Its watches share that line, so a payer's junk watches could crowd it as its junk holders can theirs ([M10](M10-a-payer-shuts-out-its-claimants.md)). That was not tried.
+**Left.** Its watches share that line, and those on sites that hang crowded it, which is [M29](M29-watches-that-hang.md).

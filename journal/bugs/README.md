@@ -54,6 +54,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [M26](M26-raised-deductible.md): after a deductible was amended, the total depended on the order of claims
 - [M27](M27-amendment-between-readings.md): an amendment between honest readings of a beginning voids a claim
 - [M28](M28-amended-and-not-renewed.md): after an amendment, a policy that pays once could not be renewed as it stood
+- [M29](M29-watches-that-hang.md): watches on sites that hang crowded out those that worked
 
 ## Policies, watches and the ledger
 
