@@ -70,13 +70,12 @@ func (b *Books) openCheck(s *shift, w *Watch) {
 		return
 	}
 	var refused *Refusal
-	patience := min(max(w.Every, minCheckPatience), maxCheckPatience)
 	for _, id := range b.Members(w, len(b.Emergency.Contracts)+1) {
 		c := b.fetch(s, id)
 		refused = b.open(s, c, &Ask{
 			Submission: record.Submission{App: Watcher, Key: fmt.Sprintf("%s/%x/%d", w.Owner, w.Subject, b.Now.Height), Args: c.Watch.Args},
 			Check:      true, Sure: w.Doubt.Confirm,
-			Patience: patience, Yield: w.yield(patience, b.Now.Unix),
+			Patience: min(max(w.Every, minCheckPatience), maxCheckPatience), Yield: w.yield(b.Now.Unix),
 		})
 		if !b.Held(id) {
 			break
@@ -91,12 +90,11 @@ func (b *Books) openCheck(s *shift, w *Watch) {
 
 // yield keeps watches on sites that hang from crowding out the others. One whose last check failed joins only a line that is
 // half as long at most, and shorter the more lately it had its turn. So the failing take turns, and one that has recovered is found.
-func (w *Watch) yield(patience time.Duration, now int64) time.Duration {
+func (w *Watch) yield(now int64) Yield {
 	if w.Failed == 0 {
 		return 0
 	}
-	waited := min(now-w.Failed, longestRest.Milliseconds())
-	return patience - patience/2/time.Duration(longestRest.Milliseconds())*time.Duration(waited)
+	return Yield(max(100-50*(now-w.Failed)/longestRest.Milliseconds(), 50))
 }
 
 // A Finding is what came of a check.

@@ -32,7 +32,8 @@ type Contract struct {
 	Watch      *Schedule
 	Positions  uint64        // handed out so far
 	Questions  uint64        // asked so far
-	HolderOwes time.Duration // a debt against the holder's ration
+	HolderOwes time.Duration // a debt against the holder's ration, from when it was made
+	HolderOpen int           // the holder's questions that have yet to end. The first has a place in the line, whatever other holders ask
 	Reserved   int           // bytes that its owner is charged for, and its state has yet to grow by
 	Origin     [8]byte       // a digest of the policy that asked for it, to tell a repeat from a clash
 }

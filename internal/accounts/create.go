@@ -69,11 +69,12 @@ func (b *Books) considerCreate(v *visit) (Action, *Refusal) {
 		v.lastly = func() *Refusal { return b.roomToWatch(v.account, made...) }
 		return func() {
 			for i, c := range made {
-				b.storeRevised(c)
-				b.host.Shelf.Put(append(topicSection.key(drafts[i].topic), c.ID...), []byte{1})
 				if c.Holder != nil {
+					c.HolderOwes = b.Now.Clock
 					b.host.Shelf.Put(append(holderSection.key(string(c.Holder)), c.ID...), []byte{1})
 				}
+				b.storeRevised(c)
+				b.host.Shelf.Put(append(topicSection.key(drafts[i].topic), c.ID...), []byte{1})
 			}
 		}, nil
 	})

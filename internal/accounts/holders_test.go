@@ -94,17 +94,38 @@ func TestAPayerShutsOutItsClaimantsByHoarding(t *testing.T) {
 }
 
 // Holders have no accounts, so nothing tells the payer's own keys from those of its customers.
-func TestAPayerKeepsItsHolderOutWithHoldersOfItsOwn(t *testing.T) {
+func TestAPayerKeepsItsHolderOutWithHoldersOfItsOwn(t *testing.T) { keepHolderOut(t, 2000, 0) }
+
+// The payer has a new policy for each question, but made them after the real one.
+func TestAPayerKeepsItsHolderOutWithNewPolicies(t *testing.T) { keepHolderOut(t, 12_000, time.Hour) }
+
+// Policies that are older than the real one, and have never been asked on, are just like earlier customers'.
+func TestAPayerKeepsItsHolderOutWithPoliciesThatItHasSaved(t *testing.T) {
 	known.Bug(t, "M10")
-	const junk = 2000
+	keepHolderOut(t, 12_000, -time.Hour)
+}
+
+// keepHolderOut has a payer make junk policies so long after a real one, hold them itself, and ask on each in turn as fast as it may.
+func keepHolderOut(t *testing.T, junk int, later time.Duration) {
+	const atOnce = 2000
 	s, _ := trusting(t)
-	s.create("p", fmt.Sprintf(`"holder":"%x"`, publicOf("ada")))
 	s.want(taken, s.request("insurer", record.Publish, "", costlyByPrice()))
-	var policies []string
-	for i := range junk {
-		policies = append(policies, fmt.Sprintf(`{"id":"j%d","holder":"%x"}`, i, publicOf("mask")))
+	held := fmt.Sprintf(`"holder":"%x"`, publicOf("ada"))
+	if later >= 0 {
+		s.create("p", held)
+		s.pass(later)
 	}
-	s.want(taken, s.request("insurer", record.Create, "dear", "["+strings.Join(policies, ",")+"]"))
+	for first := 0; first < junk; first += atOnce {
+		var policies []string
+		for i := range atOnce {
+			policies = append(policies, fmt.Sprintf(`{"id":"j%d","holder":"%x"}`, first+i, publicOf("mask")))
+		}
+		s.want(taken, s.request("insurer", record.Create, "dear", "["+strings.Join(policies, ",")+"]"))
+	}
+	if later < 0 {
+		s.pass(-later)
+		s.create("p", held)
+	}
 	claim, sent := s.requestBy(record.HolderName(publicOf("ada")), "ada", record.Ask, "p", "{}"), 0
 	for range 10 * 60 * 2 {
 		s.pass(time.Second / 2)

@@ -2,6 +2,7 @@ package accounts
 
 import (
 	"bytes"
+	"math/bits"
 	"slices"
 	"strings"
 	"time"
@@ -40,11 +41,20 @@ type Ask struct {
 	// hearing, waits for its own Patience, and ends with [Books.Checked].
 	Check    bool
 	Patience time.Duration
-	Yield    time.Duration `cbor:"-"` // of its patience, what does not count toward a place in the line
 
 	Template *contract.Template `cbor:"-"`
 	Case     *contract.Case     `cbor:"-"`
+
+	// These are for its admission alone.
+	Yield    Yield `cbor:"-"`
+	HasPlace bool  `cbor:"-"` // in its line, however long that is
 }
+
+// A Yield is how many hundredths of a shared limit a new question must leave to others.
+type Yield int64
+
+// Of returns what is left of a limit.
+func (y Yield) Of(limit time.Duration) time.Duration { return limit / 100 * time.Duration(100-y) }
 
 func (a *Ask) id() record.QuestionID { return record.QuestionFor(a.App, a.Key) }
 
@@ -77,9 +87,26 @@ func (b *Books) holderRationed(c *Contract) bool {
 	return c.HolderOwes > b.Now.Clock+(holderBurst-1)*holderEvery
 }
 
+// holderYield has an owner's holders take turns. Nothing tells its own keys from its customers', so a policy
+// yields half of what they share if it was just made or asked on, and less for each doubling of the time since.
+func (b *Books) holderYield(c *Contract) Yield {
+	idle := max(b.Now.Clock-c.HolderOwes, 0)
+	return Yield(max(50-2*bits.Len64(uint64(idle/time.Second)), 0))
+}
+
 func (b *Books) chargeHolder(v *visit, c *Contract) {
 	if v.account == nil {
 		c.HolderOwes = max(c.HolderOwes, b.Now.Clock) + holderEvery
+		c.HolderOpen++
+		b.store(c)
+	}
+}
+
+// Closed takes the news that a question has its result.
+func (b *Books) Closed(ask *Ask) {
+	if ask.App != Watcher && b.Accounts[ask.App] == nil {
+		c := b.Contract(ask.Contract)
+		c.HolderOpen--
 		b.store(c)
 	}
 }
@@ -159,6 +186,9 @@ func (b *Books) considerAsk(v *visit) (Action, *Refusal) {
 		}
 	}
 	ask := &Ask{ID: id, Request: v.digest, Contract: c.ID, Owner: c.Owner, Submission: v.Submission()}
+	if v.account == nil {
+		ask.Yield, ask.HasPlace = b.holderYield(c), c.HolderOpen == 0
+	}
 	open, refusal := b.considerOpening(v, c, ask)
 	if open == nil {
 		return nil, refusal
@@ -214,6 +244,10 @@ func linkWork(links []string) (work time.Duration) {
 
 func (b *Books) roomFor(c *Contract, ask *Ask) *Refusal {
 	payer, share, room := b.payerOf(ask), b.shareOf(b.Payer(ask)), b.roomOf(b.Payer(ask))
+	yield := ask.Yield
+	if ask.Check { // It yields only in the line. The rations are its owner's, whose own questions would shut it out.
+		yield = 0
+	}
 	switch {
 	case b.Suspended(ask.App):
 		return suspended(ask.App)
@@ -225,11 +259,11 @@ func (b *Books) roomFor(c *Contract, ask *Ask) *Refusal {
 		return hoarding
 	case b.Held(ask.Contract):
 		return refusal(Forbidden, "contract", "the validators have quarantined it; ask again once they release it")
-	case !b.hasRoom(room, 1, 0):
+	case !b.hasRoom(room.seenBy(yield), 1, 0):
 		return refusal(Full, "application", "it has %d questions open; retry when some have ended", room.Open)
-	case asking.exhausted(share.Asking, b.Now.Clock):
+	case asking.less(yield).exhausted(share.Asking, b.Now.Clock):
 		return rationed
-	case b.carrying().exhausted(share.BulkDebt, b.Now.Clock):
+	case b.carrying().less(yield).exhausted(share.BulkDebt, b.Now.Clock):
 		return bulky
 	}
 	return nil

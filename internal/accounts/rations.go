@@ -64,12 +64,19 @@ func (b *Books) wasting() ration { return ration{oneIn: 4 * b.validators, grace:
 
 func (r ration) exhausted(debt, now time.Duration) bool { return debt > now+r.grace }
 
+func (r ration) less(y Yield) ration { return ration{r.oneIn, y.Of(r.grace)} }
+
 func (r ration) charge(debt, now, work time.Duration) time.Duration {
 	return max(debt, now) + work*time.Duration(r.oneIn)
 }
 
 // A room is the questions that one payer has in memory.
 type room struct{ Open, OpenBytes int }
+
+// seenBy returns a room that is full as soon as only a yield is left of this one.
+func (r *room) seenBy(y Yield) *room {
+	return &room{r.Open * 100 / int(100-y), r.OpenBytes * 100 / int(100-y)}
+}
 
 // A share is the time and memory that some questions have used.
 type share struct {

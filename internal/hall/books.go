@@ -29,7 +29,7 @@ func (h intake) ConsiderAsk(ask *accounts.Ask) (accounts.Action, *accounts.Refus
 		return accounts.Refuse(accounts.Full, "network", "its validators are far behind with their work; retry in a few seconds")
 	}
 	limits := h.limits(ask)
-	if h.steering.Crowded(h.books.Payer(ask), limits.Patience-ask.Yield) {
+	if !ask.HasPlace && h.steering.Crowded(h.books.Payer(ask), ask.Yield.Of(limits.Patience)) {
 		return accounts.Refuse(accounts.Full, "application", "too many of its questions are waiting to be heard; retry in a few seconds")
 	}
 	return func() {
@@ -159,8 +159,8 @@ func (h *Hall) refund(notices []kernel.Notice, ended []*certificate.Question) {
 	}
 }
 
-// tellWatches reports how their checks came out, and which of their claims got no answer.
-func (h *Hall) tellWatches(checked, ended []*certificate.Question) {
+// tellBooks reports how the watches' checks came out, which questions have ended, and which of those got no answer.
+func (h *Hall) tellBooks(checked, ended []*certificate.Question) {
 	for _, q := range checked {
 		asCase, found := h.Case(q), accounts.Finding{Trouble: q.Reason, Split: q.Cause == certificate.Disagreement, Tokens: q.Tokens}
 		if outcome := q.Outcome(); outcome != nil && q.Reason == "" {
@@ -170,6 +170,7 @@ func (h *Hall) tellWatches(checked, ended []*certificate.Question) {
 		h.books.Checked(askOf(q, asCase, 0), found)
 	}
 	for _, q := range ended {
+		h.books.Closed(askOf(q, nil, 0))
 		if q.Status == certificate.Undetermined {
 			h.books.Undetermined(askOf(q, nil, 0), q.Cause == certificate.Fault)
 		}

@@ -94,7 +94,7 @@ func (h *Hall) Apply(block Block) Effects {
 	out.Effects = h.kernel.End(block.Proposer)
 
 	h.refund(out.Notices, out.Ended)
-	h.tellWatches(out.Checked, out.Ended)
+	h.tellBooks(out.Checked, out.Ended)
 	for _, reply := range out.Replies {
 		out.NeedsSeal = out.NeedsSeal || reply.Refusal == nil
 	}

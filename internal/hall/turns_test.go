@@ -12,7 +12,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -276,7 +275,7 @@ func TestSitesThatHangDelayOnlyTheirOwnApplication(t *testing.T) {
 
 // A payer holds junk policies itself, and asks about sites that hang. That takes little of its holders' time, but fills their line.
 func TestAPayerKeepsItsHolderOutByFillingTheHoldersLine(t *testing.T) {
-	known.Bug(t, "M10")
+	t.Parallel()
 	const junk = 2000
 	l := newLedgerHall(t, 4, func(cfg *hall.Config) { cfg.Steering.MostLive = 5 })
 	mask := ed25519.NewKeyFromSeed(slices.Repeat([]byte{7}, ed25519.SeedSize)).Public().(ed25519.PublicKey)
@@ -286,6 +285,9 @@ func TestAPayerKeepsItsHolderOutByFillingTheHoldersLine(t *testing.T) {
 	}
 	l.must("payer", record.Create, "plain", "["+strings.Join(policies, ",")+"]")
 	l.mind = func(d kernel.Duty) conduct {
+		if d.Asker.Contract == "real" {
+			return conduct{answer: `{"hours":53}`}
+		}
 		l.say(0, d.To, record.Records{Excuses: []record.Excuse{{Hearing: d.Hearing, Trouble: record.Slow}}})
 		return conduct{answer: "silent"}
 	}
@@ -295,6 +297,10 @@ func TestAPayerKeepsItsHolderOutByFillingTheHoldersLine(t *testing.T) {
 			l.request(l.sign(record.HolderName(mask), record.Ask, fmt.Sprint("j", l.keys%junk), fmt.Sprintf(`{"incident":"hangs-%d"}`, l.keys)))
 		}
 		if l.step(); block > 10*time.Minute/blockTime && l.hall.Vet(&claim) == nil {
+			id, second := l.must(claim.App, record.Ask, "real", "{}"), l.hall.Vet(&claim)
+			if q := l.await(id, ledgerDay); q == nil || q.Paid != 100 || second == nil || l.hall.Vet(&claim) != nil {
+				t.Errorf("the claim is %s. Another got %v meanwhile, and gets %v now", ledgerTell(q), second, l.hall.Vet(&claim))
+			}
 			return
 		}
 	}

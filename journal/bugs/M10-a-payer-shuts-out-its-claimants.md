@@ -11,7 +11,19 @@ largest state that it can have, so no question on it is refused for its owner's 
 
 **Cost.** An application and its holders together can use twice the time that it could. If a template's state can reach the full 4 kB, an application has room for about 240,000 such policies.
 
-**Still open.** A payer can make itself the holder of a few thousand junk policies, and use up the holders' share with those (`TestAPayerKeepsItsHolderOutWithHoldersOfItsOwn`, which is expected to fail).
-Nothing tells its keys from its customers', and all holders together must be bounded. A trial kept a reserve of time for policies that had not asked lately. It passed that test, and was not kept, since the payer can as well fill the holders' line, with questions on sites that hang
-(`TestAPayerKeepsItsHolderOutByFillingTheHoldersLine`, in `internal/hall`, which failed with the trial too, and is expected to fail). New policies are nearly free besides. A cure needs a place in the line that is paid for with each policy.
+**Found later.** A payer could make itself the holder of 2,000 junk policies, and use up the holders' share, or fill their line, for as long as it liked. Nothing tells its keys from its customers'.
+
+Two trials failed. One kept a reserve of time for policies that had not asked lately, and left the line as it was. The other let such policies join a longer line. But junk that hangs gets in before
+the line looks long, and stays for hours.
+
+Now the policies take turns. A holder with no question open always has a place in the line. Of the holders' time, memory and long votes, a policy that was just made or asked on may use half,
+and 2% more for each doubling of the seconds since. A holder that is refused goes on gaining, and junk that gets in starts again.
+
+The tests are `TestAPayerKeepsItsHolderOutWithHoldersOfItsOwn`, `TestAPayerKeepsItsHolderOutWithNewPolicies` and, in `internal/hall`, `TestAPayerKeepsItsHolderOutByFillingTheHoldersLine`, which now also asserts that the claim is paid.
+
+That costs a burst of claims on new policies up to half of the holders' share. A holder's claim may wait for longer than the ten minutes that the door otherwise allows. Behind 2,000 questions
+that hang, on a network with room for 20 hearings, it waited 4 hours 35 minutes. A policy's row has one more field.
+
+**Still open.** Junk that is older than the real policy, and has been saved, comes before it, once each. 12,000 such policies keep it out for over ten minutes: `TestAPayerKeepsItsHolderOutWithPoliciesThatItHasSaved`, which is expected to fail.
+No order of serving can cure that. They look just like 12,000 earlier customers with a claim each, and one of those must come last. Only a price for a policy, or a bound on their number, would bound the delay, and policies are nearly free.
 A claimant that is an application, and is named in `askers`, is not affected.
