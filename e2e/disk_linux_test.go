@@ -60,12 +60,7 @@ func TestDisksFillUnderLoad(t *testing.T) {
 func foundedAlready(t *testing.T, options dev.Options) founders {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
-	options.Dir, options.Program = t.TempDir(), program
-	d, err := dev.Start(ctx, options)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(d.Stop)
+	d := startWith(t, options)
 	f := founders{lab: lab{t, d, ctx}}
 	f.config = client.Config{App: d.Info.App, Key: d.Cluster.App.Key, Network: d.Info.Network, PublicKey: d.Info.PublicKey}
 	for _, n := range d.Cluster.Nodes {

@@ -241,9 +241,7 @@ func TestAWeekOfEarthquakesNeedsNoModel(t *testing.T) {
 	l.check(err)
 	l.check(os.Mkdir(filepath.Join(pages, "quakes.example"), 0o755))
 	l.check(os.WriteFile(filepath.Join(pages, "quakes.example/week.json"), feed, 0o644))
-	d, err := dev.Start(t.Context(), dev.Options{Dir: t.TempDir(), Program: program, Validators: 4, AppealWindow: time.Second, Pages: pages})
-	l.check(err)
-	t.Cleanup(d.Stop)
+	d := startWith(t, dev.Options{Validators: 4, AppealWindow: time.Second, Pages: pages})
 	together(t, d, map[string]func(lab){"the strongest": func(l lab) {
 		_, err := l.Client.Publish(l.ctx, []byte(strongest))
 		l.check(err)

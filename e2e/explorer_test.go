@@ -27,14 +27,10 @@ const longWindow = "appeal_window: 1h"
 func TestExplorer(t *testing.T) {
 	sideBySide(t)
 	needBrowser(t)
-	d, err := dev.Start(t.Context(), dev.Options{Dir: t.TempDir(), Program: program, AppealWindow: 10 * time.Second})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(d.Stop)
+	d := startWith(t, dev.Options{AppealWindow: 10 * time.Second})
 	setUp := lab{t, d, t.Context()}
 	setUp.publishVariant("long_window", "risk: 1e-9", "risk: 1e-9\n"+longWindow)
-	_, err = d.Client.Publish(t.Context(), []byte(reported+longWindow))
+	_, err := d.Client.Publish(t.Context(), []byte(reported+longWindow))
 	setUp.check(err)
 	togetherFor(t, d, 4*patience, map[string]func(lab){
 		"a clerk appeals by keyboard":              aClerkAppealsByKeyboard,

@@ -219,6 +219,7 @@ func tellStories(t *testing.T, stories map[string]newsStory) {
 		n.Command[0] = program
 	}
 	defer c.Stop()
+	describeOnFailure(t, c)
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()
 	must(t, c.Start())

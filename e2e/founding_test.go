@@ -145,6 +145,7 @@ func (f *founders) launch() {
 	ctx, genesis, network := f.ctx, f.Cluster.Nodes[0].Home.Genesis, f.Cluster.Nodes[0].Home.Network
 	f.Cluster.Genesis = genesis
 	f.Cleanup(f.Cluster.Stop)
+	describeOnFailure(f.T, f.Cluster)
 	f.check(f.Cluster.Start())
 	f.check(f.Cluster.WaitReady(ctx))
 

@@ -20,6 +20,7 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/cli/explain"
+	"github.com/tallyhall/tallyhall/internal/lab/cluster"
 	"github.com/tallyhall/tallyhall/internal/lab/dev"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
 	"github.com/tallyhall/tallyhall/internal/lab/world/server"
@@ -61,14 +62,29 @@ func sideBySide(t *testing.T) {
 }
 
 func start(t *testing.T) *dev.Dev {
-	d, err := dev.Start(t.Context(), dev.Options{
-		Dir: t.TempDir(), Program: program, AppealWindow: 8 * time.Second, CheckpointEvery: 5 * time.Second,
-	})
+	return startWith(t, dev.Options{AppealWindow: 8 * time.Second, CheckpointEvery: 5 * time.Second})
+}
+
+// startWith starts a cluster that lasts as long as the test.
+func startWith(t *testing.T, options dev.Options) *dev.Dev {
+	t.Helper()
+	options.Dir, options.Program = t.TempDir(), program
+	d, err := dev.Start(t.Context(), options)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(d.Stop)
+	describeOnFailure(t, d.Cluster)
 	return d
+}
+
+// describeOnFailure leaves the nodes' last words in a failed test's output, since their directories go with the test.
+func describeOnFailure(t *testing.T, c *cluster.Cluster) {
+	t.Cleanup(func() {
+		if t.Failed() {
+			c.Describe(t.Output())
+		}
+	})
 }
 
 // together runs stories side by side on one cluster. They spend their time
@@ -184,13 +200,7 @@ func startFour(t *testing.T, window time.Duration, pages map[string]string) lab 
 			t.Fatal(err)
 		}
 	}
-	d, err := dev.Start(t.Context(), dev.Options{
-		Dir: t.TempDir(), Validators: 4, Program: program, AppealWindow: window, CheckpointEvery: 2 * time.Second, Pages: saved,
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(d.Stop)
+	d := startWith(t, dev.Options{Validators: 4, AppealWindow: window, CheckpointEvery: 2 * time.Second, Pages: saved})
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
 	return lab{t, d, ctx}

@@ -29,10 +29,7 @@ func TestOneApplicationsHangingSitesDoNotStopAnother(t *testing.T) {
 	const claims, floodRate, wait = 30, 100, 80 * time.Second
 	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Minute)
 	defer cancel()
-	d, err := dev.Start(ctx, dev.Options{Dir: t.TempDir(), Program: program, Validators: 4})
-	if err != nil {
-		t.Fatal(err)
-	}
+	d := startWith(t, dev.Options{Validators: 4})
 	l := lab{t, d, ctx}
 	web := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
@@ -45,7 +42,7 @@ func TestOneApplicationsHangingSitesDoNotStopAnother(t *testing.T) {
 		}
 	}))
 	defer web.Close()
-	defer d.Stop()
+	defer d.Cluster.Stop() // which ends the requests that hang
 	d.Cluster.Stop()
 	for v, n := range d.Cluster.Nodes {
 		n.Home.Settings.Web = server.WebConfig(web.URL, v)

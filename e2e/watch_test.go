@@ -30,11 +30,7 @@ var (
 //	go test ./e2e -run WatchedBook -v -timeout 0 -book.validators 7 -book.places 4000 -book.every 1m -book.stories 40 -book.crash=false
 func TestAWatchedBook(t *testing.T) {
 	sideBySide(t)
-	d, err := dev.Start(t.Context(), dev.Options{Dir: t.TempDir(), Program: program, Validators: *bookValidators, ReviseEvery: *bookReworded})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(d.Stop)
+	d := startWith(t, dev.Options{Validators: *bookValidators, ReviseEvery: *bookReworded})
 	ctx, cancel := context.WithTimeout(t.Context(), patience+time.Duration(*bookQuiet+10)**bookEvery)
 	defer cancel()
 	l := lab{t, d, ctx}
@@ -144,12 +140,7 @@ func (l lab) crashAtTheFirstClaim() {
 
 func TestAWatchThatCannotReadSaysSo(t *testing.T) {
 	sideBySide(t)
-	d, err := dev.Start(t.Context(), dev.Options{Dir: t.TempDir(), Program: program, Validators: 4})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(d.Stop)
-	together(t, d, map[string]func(lab){"on its policy": func(l lab) {
+	together(t, startWith(t, dev.Options{Validators: 4}), map[string]func(lab){"on its policy": func(l lab) {
 		params := `{"sites":["http://127.0.0.1:1","http://127.0.0.2:1"],"place":"kessa","threshold_hours":48,"payout":1,"cover":1}`
 		l.check(l.Client.Create(l.ctx, "port_closure", client.Policy{ID: "blind", Params: []byte(params), Watch: &client.Schedule{Every: "5s"}}))
 		for l.watchesThat(func(w client.Watch) bool { return w.Status == "failing" }) == 0 {

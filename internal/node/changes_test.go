@@ -80,12 +80,11 @@ func startSoak(t *testing.T) *soak {
 	n.up()
 	s := &soak{network: n, random: rand.New(rand.NewPCG(*changeSeed, 7)), like: n.Cluster.Nodes[0].Home, ever: slices.Clone(n.Cluster.Nodes)}
 	t.Cleanup(func() {
-		for _, v := range s.ever {
-			if t.Failed() {
-				t.Logf("validator %d in %s: %+v\n%s", v.Index, v.Home.Dir, v.Status(context.Background()), v.LastWords())
-			}
-			v.Stop()
+		all := cluster.Cluster{Nodes: s.ever}
+		if t.Failed() {
+			all.Describe(t.Output())
 		}
+		all.Stop()
 		n.Stop()
 	})
 	keep := []time.Duration{3 * time.Second, time.Hour}[*changeSeed%2]

@@ -57,12 +57,10 @@ func startWithWindow(t *testing.T, window time.Duration) *network {
 	n.options = dev.Options{Dir: t.TempDir(), Validators: 4, AppealWindow: window, CheckpointEvery: 2 * time.Second}
 	n.up()
 	t.Cleanup(func() {
-		n.Stop()
-		for _, v := range n.Cluster.Nodes {
-			if t.Failed() {
-				t.Logf("validator %d:\n%s", v.Index, v.LastWords())
-			}
+		if t.Failed() {
+			n.Cluster.Describe(t.Output())
 		}
+		n.Stop()
 	})
 	return n
 }

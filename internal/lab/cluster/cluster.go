@@ -3,9 +3,11 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -109,6 +111,18 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 		waiting.Go(func() error { return n.WaitReady(ctx) })
 	}
 	return waiting.Wait()
+}
+
+// Describe writes how each node stands, and the end of its log. scripts/digest picks out the lines that begin with "validator".
+func (c *Cluster) Describe(w io.Writer) {
+	for _, n := range c.Nodes {
+		state := fmt.Sprint("has ended with code ", n.ExitCode())
+		if n.PID() != 0 {
+			s := n.Status(context.Background())
+			state = fmt.Sprintf("is at height %d of epoch %d, with %d open%s", s.Height, s.Epoch, s.Open, strings.TrimRight(": "+s.Halted+s.Trouble, ": "))
+		}
+		fmt.Fprintf(w, "validator %d %s\n%s", n.Index, state, n.LastWords())
+	}
 }
 
 // Stop ends every node, and returns once they are gone.

@@ -185,7 +185,7 @@ func TestTheChecksPassATrueTranscriptAndCatchEachLie(t *testing.T) {
 	must(t, err)
 	if !verdict.Clean() {
 		verdict.Print(t.Output())
-		t.Fatal("a true transcript is not clean")
+		t.Fatal("a true transcript is not clean:", verdict.Examples)
 	}
 	verifier, err := truth.verifier() // which remembers the true seals
 	must(t, err)
