@@ -26,8 +26,11 @@ func receiver(t *testing.T) (string, <-chan string) {
 	return web.URL, posted
 }
 
-func hears(lines <-chan string, word string) bool {
-	for deadline := time.After(3 * time.Second); ; {
+// What must come is given as long as a busy machine may need. What must not come is listened for.
+const mustCome, mustNotCome = time.Minute, 3 * time.Second
+
+func hears(lines <-chan string, word string, within time.Duration) bool {
+	for deadline := time.After(within); ; {
 		select {
 		case line, open := <-lines:
 			if !open || strings.Contains(line, word) {
@@ -47,14 +50,14 @@ func TestARevokedTokensWebhookStops(t *testing.T) {
 	thief, posted := receiver(t)
 	n.expect(at, "POST /v1/webhooks", fmt.Sprintf(`{"name":"x","url":%q,"secret":%q}`, thief, client.NewWebhookSecret()), 200, `"name":"x"`, bearer(stolen))
 	n.runUntil(n.ask("before-the-revocation"), certificate.Final)
-	if !hears(posted, "before-the-revocation") {
+	if !hears(posted, "before-the-revocation", mustCome) {
 		t.Fatal("control: the webhook does not work")
 	}
 
 	check(t, n.client().RevokeKey(t.Context(), key.PublicKey))
 	n.expect(at, "GET /v1/questions", "", 401, "bad_credentials", bearer(stolen))
 	n.runUntil(n.ask("after-the-revocation"), certificate.Final)
-	if hears(posted, "after-the-revocation") {
+	if hears(posted, "after-the-revocation", mustNotCome) {
 		t.Error("the holder of a revoked token is still sent every private claim")
 	}
 }
@@ -109,13 +112,13 @@ func TestMakingAContractPrivateEndsAStrangersStream(t *testing.T) {
 		n.runUntil(q.ID, certificate.Final)
 		return q.ID
 	}
-	if decide("while-public"); !hears(lines, "while-public") {
+	if decide("while-public"); !hears(lines, "while-public", mustCome) {
 		t.Fatal("control: the stream does not work")
 	}
 
 	check(t, c.Amend(ctx, "open", "hide", client.Amendment{Public: new(false)}))
 	n.expect(0, "GET /v1/questions/"+decide("now-private"), "", 401, "unauthenticated", nobody)
-	if hears(lines, "now-private") {
+	if hears(lines, "now-private", mustNotCome) {
 		t.Error("a stranger with no credentials is streamed a claim that was asked after the contract became private")
 	}
 }
