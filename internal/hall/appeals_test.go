@@ -249,7 +249,7 @@ func TestRefusedAppealsAreCarriedLaterAndUseUpTheClaimants(t *testing.T) {
 func TestAPayersAccompliceUsesUpTheHoldersAppeals(t *testing.T) {
 	t.Parallel()
 	holder := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)).Public().(ed25519.PublicKey)
-	asHolder := func(l *ledgerHall, kind record.Kind, subject, body string) record.Request {
+	asHolder := func(l *stage, kind record.Kind, subject, body string) record.Request {
 		r := l.sign(record.HolderName(holder), kind, subject, body)
 		r.Signer = record.KeyIDOf(holder)
 		return r
@@ -263,10 +263,10 @@ func TestAPayersAccompliceUsesUpTheHoldersAppeals(t *testing.T) {
 			ask := asHolder(l, record.Ask, "p", "{}")
 			id := record.QuestionFor(ask.App, ask.Key)
 			l.offer(ask)
-			l.runFor(5 * time.Second)
+			l.pass(5 * time.Second)
 			for range appeals {
 				l.must("claimant", record.Appeal, id.String(), "")
-				l.runFor(5 * time.Second)
+				l.pass(5 * time.Second)
 			}
 			l.pages["latest"] = `{"hours":53}` // the report is corrected, well within the holder's first window
 			refusal := l.offer(asHolder(l, record.Appeal, id.String(), ""))
@@ -284,7 +284,7 @@ func TestVerifyPassesRecordsThatBreakTheRules(t *testing.T) {
 	l.pages["latest"] = `{"hours":53}`
 	plain := l.await(l.must("payer", record.Ask, "over-48", "{}"), time.Minute)
 	id := l.must("payer", record.Ask, "over-48", "{}")
-	l.runFor(4 * time.Second)
+	l.pass(4 * time.Second)
 	l.must("payer", record.Appeal, id.String(), "")
 	appealed := l.await(id, time.Minute)
 	check := func(name string, honest *certificate.Question, sound bool, edit func(*certificate.Question)) {
@@ -341,7 +341,7 @@ func TestAWindowPassesBeforeAnyValidatorHasSeenIt(t *testing.T) {
 				if alsoAsked { // A receipt in the same block does need a seal.
 					l.request(l.sign("payer", record.Ask, "over-48", "{}"))
 				}
-				l.step()
+				l.block()
 			}
 			// No hall has applied that block: nobody signs, answers or carries a request. Consensus goes on with empty blocks.
 			accepted, height := l.hall.Now(), l.hall.Now().Height

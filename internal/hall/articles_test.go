@@ -44,10 +44,10 @@ func TestLiarsWhoExplainLetAPayerOverturnATrueAnswer(t *testing.T) {
 			for i := range claims {
 				policy := fmt.Sprint("p", i)
 				l.create("port_reports", policy, `{"feeds":["http://a.example/rss","http://b.example/rss"],"articles":["/news/*/*"],"port":"Kessa","payout":5000}`,
-					fmt.Sprintf(`,"cover":{"from":%q}`, ledgerAt(0)))
+					fmt.Sprintf(`"cover":{"from":%q}`, ledgerAt(0)))
 				id := l.must("claimant", record.Ask, policy, fmt.Sprintf(`{"day":%q}`, ledgerAt(ledgerDay)[:10]))
 				for l.hall.Record(id).Status == certificate.Pending {
-					l.step()
+					l.block()
 				}
 				// The payer sees what was explained, and appeals only if nothing was. Nothing is, here.
 				if !slices.ContainsFunc(l.hall.Record(id).Rounds, func(r certificate.Round) bool { return len(r.Hearing.Accounts) > 0 }) {
@@ -148,7 +148,7 @@ func TestAnAnswerHasThePassageOfASeatThatAgrees(t *testing.T) {
 			}
 			return reads(53)
 		}
-		l.create("plain", "p", `{"threshold":48}`, "")
+		l.create("plain", "p", `{"threshold":48}`)
 		for i := range 30 {
 			r := l.await(l.ask("p", fmt.Sprint("i", i)), time.Minute).Outcome()
 			if !slices.ContainsFunc(r.Hearing.Accounts, func(a certificate.Account) bool { return r.Count.Agreed.Has(a.Seat) }) {
@@ -201,7 +201,7 @@ func TestAnAnswerHasAPassageThoughLiarsGiveNone(t *testing.T) {
 	l.mind = func(d kernel.Duty) conduct {
 		return conduct{answer: reads(12).answer, terse: int(d.To) < ballot.Liars(100)}
 	}
-	l.create("plain", "p", `{"threshold":48}`, "")
+	l.create("plain", "p", `{"threshold":48}`)
 	bare := 0
 	for i := range 100 {
 		if len(l.await(l.ask("p", fmt.Sprint("i", i)), time.Minute).Outcome().Hearing.Accounts) == 0 {
@@ -228,7 +228,7 @@ func TestACountWaitsForAPassage(t *testing.T) {
 	} {
 		l := newLedgerHall(t, c.validators, noBench)
 		l.mind = func(d kernel.Duty) conduct { return conduct{answer: reads(12).answer, terse: c.terse(d)} }
-		l.create("plain", "p", `{"threshold":48}`, "")
+		l.create("plain", "p", `{"threshold":48}`)
 		q := l.await(l.ask("p", "i"), time.Minute)
 		if q.Status != certificate.Final || len(q.Outcome().Hearing.Accounts) > 0 != c.explained {
 			t.Errorf("%s: it is %s, with %d explanations", name, tellOf(q), len(q.Outcome().Hearing.Accounts))

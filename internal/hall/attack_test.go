@@ -530,7 +530,7 @@ func TestAReadingThatAPauseDrewOutIsReadAgain(t *testing.T) {
 func TestLiarsWhoFillTheMediansTriesCostOnlySeats(t *testing.T) {
 	l := newLedgerHall(t, 100, func(cfg *hall.Config) { cfg.Steering.BenchShare = 0 })
 	l.must("payer", record.Publish, "", fmt.Sprintf(template, "named", ", ship: text", `, ship: {predicate: 'proposed.startsWith("MV") == own.startsWith("MV") && (own.startsWith("MV") || proposed == own)'}`, everyTime))
-	l.create("named", "p", `{"threshold":48}`, "")
+	l.create("named", "p", `{"threshold":48}`)
 	l.mind = func(d kernel.Duty) conduct {
 		if int(d.To) < ballot.Liars(100) {
 			return conduct{answer: fmt.Sprintf(`{"hours":53,"ship":"other %d"}`, d.To)}

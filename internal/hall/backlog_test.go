@@ -181,32 +181,32 @@ func TestClaimsBehindAParkedAppealNeverEnd(t *testing.T) {
 	t.Parallel()
 	for name, each := range map[string]int{"control": 3600, "the application's room fills": 3700} {
 		t.Run(name, func(t *testing.T) {
-			n := newInsurance(t)
+			n := newLedgerHall(t, 16)
 			n.unverified = true
 			n.publishExample("port_closure")
 			const policies = 7 // the room of one application among 16 validators is 25,600 questions
 			for p := range policies {
-				n.policy("port_closure", fmt.Sprint("p", p), insuredPort)
+				n.create("port_closure", fmt.Sprint("p", p), insuredPort)
 			}
-			n.skipTo(5 * insuredDay)
-			closure := insuredClosure(insuredDay, 60)
+			n.skipTo(5 * ledgerDay)
+			closure := insuredClosure(ledgerDay, 60)
 			n.mind = func(duty kernel.Duty) conduct {
 				return conduct{answer: map[bool]string{true: "no-pages", false: closure}[duty.Appeal]}
 			}
 			var heads []record.QuestionID
 			for p := range policies {
-				r := n.signed("payer", record.Ask, fmt.Sprint("p", p), `{"incident":"gale"}`)
+				r := n.sign("payer", record.Ask, fmt.Sprint("p", p), `{"incident":"gale"}`)
 				n.request(r)
 				heads = append(heads, record.QuestionFor(r.App, r.Key))
 			}
 			n.pass(4 * time.Second)
 			for _, id := range heads {
-				n.send(record.Appeal, id.String(), "")
+				n.must("payer", record.Appeal, id.String(), "")
 			}
 			n.pass(time.Minute)
 			for range each / 100 { // 1,400 claims a second; any that are refused are not sent again
 				for i := range 100 * policies {
-					n.request(n.signed("payer", record.Ask, fmt.Sprint("p", i%policies), "{}"))
+					n.request(n.sign("payer", record.Ask, fmt.Sprint("p", i%policies), "{}"))
 				}
 				n.block()
 			}
@@ -218,7 +218,7 @@ func TestClaimsBehindAParkedAppealNeverEnd(t *testing.T) {
 				n.block()
 			}
 			if n.hall.Open() > 0 {
-				r := n.signed("payer", record.Ask, "over-48", "{}")
+				r := n.sign("payer", record.Ask, "over-48", "{}")
 				t.Errorf("three times the patience after the sites came back, %d acknowledged questions are open and %d have ended: %+v. A question on another contract gets: %v",
 					n.hall.Open(), len(n.ended), n.hall.Census(), n.hall.Vet(&r))
 			}
@@ -320,23 +320,23 @@ func TestOneApplicationShutsTheHallToAllOthers(t *testing.T) {
 					requests[i] = l.sign("payer", record.Ask, fmt.Sprint("hog-", i%policies), fmt.Sprintf(`{"incident":%q}`, incident))
 				}
 				l.say(0, 0, record.Records{Requests: requests})
-				l.runFor(5 * time.Second)
+				l.pass(5 * time.Second)
 			}
 			for i := range policies {
-				l.create("hog", fmt.Sprint("hog-", i), `{"threshold":48}`, "")
+				l.create("hog", fmt.Sprint("hog-", i), `{"threshold":48}`)
 			}
 			// The sites are the application's own. One page stays down, one is down for a while, and one is up.
 			l.pages["first"], l.pages["hidden"], l.pages["plain"] = "no-pages", "no-pages", `{"hours":3}`
 			askAll(policies, "first")
 			askAll(hidden, "hidden")
-			l.runFor(10 * time.Minute) // by now it is seldom tried again
-			for range 4 {              // just short of its four fifths
+			l.pass(10 * time.Minute) // by now it is seldom tried again
+			for range 4 {            // just short of its four fifths
 				askAll(l.cfg.MaxOpen/5-10, "plain")
 			}
 			l.pages["hidden"] = `{"hours":3}`
-			l.runFor(10 * time.Minute)
+			l.pass(10 * time.Minute)
 			l.order(record.Suspend, "payer")
-			l.runFor(time.Hour)
+			l.pass(time.Hour)
 
 			ask := l.sign("claimant", record.Ask, "own", `{"incident":"storm"}`)
 			if refusal := l.offer(ask); refusal != nil {
@@ -390,7 +390,7 @@ func TestAnApplicationThatIsOverItsRoomKeepsAnothersLineStill(t *testing.T) {
 			l.request(l.sign("payer", record.Ask, "junk", args))
 		}
 		id := l.must(app, record.Ask, policy, args)
-		l.runFor(time.Second)
+		l.pass(time.Second)
 		return id
 	}
 	var id record.QuestionID
@@ -408,7 +408,7 @@ func TestAnApplicationThatIsOverItsRoomKeepsAnothersLineStill(t *testing.T) {
 		l.say(0, d.To, record.Records{Excuses: []record.Excuse{{Hearing: d.Hearing, Trouble: record.Slow}}})
 		return conduct{answer: "silent"}
 	}
-	l.runFor(2 * time.Minute)
+	l.pass(2 * time.Minute)
 
 	l.pages["storm"], l.alone = `{"hours":53}`, false
 	if q := l.await(id, time.Minute); q == nil || q.Status != certificate.Final {

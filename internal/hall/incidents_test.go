@@ -15,13 +15,11 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-const ledgerSites = `["http://a.example","http://b.example","http://c.example"]`
-
 // ledgerPort returns a hall with one policy "p" on the example port_closure, which pays 5,000 for over 48 hours.
-func ledgerPort(t *testing.T, limit int, more string) *ledgerHall {
+func ledgerPort(t *testing.T, limit int, more ...string) *stage {
 	l := newLedgerHall(t, 16)
 	l.must("payer", record.Publish, "", string(examples.Source("port_closure")))
-	l.create("port_closure", "p", fmt.Sprintf(`{"sites":%s,"place":"kessa","threshold_hours":48,"payout":5000,"cover":%d}`, ledgerSites, limit), more)
+	l.create("port_closure", "p", fmt.Sprintf(`{"sites":%s,"place":"kessa","threshold_hours":48,"payout":5000,"cover":%d}`, insuredSites, limit), more...)
 	return l
 }
 
@@ -36,7 +34,7 @@ func TestAClosureThatIsRedatedWithinTheToleranceIsPaidTwice(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			l := newLedgerHall(t, 16)
 			l.must("payer", record.Publish, "", ledgerByIncident)
-			l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":1000000}`, "")
+			l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":1000000}`)
 			l.skipTo(30 * ledgerDay)
 			claim := func(began time.Duration, hours int) *certificate.Question {
 				return l.claim("p", fmt.Sprintf(`{"began":%q,"hours":%d}`, ledgerAt(ledgerDay+began), hours))
@@ -58,7 +56,7 @@ func TestOutagesThirtyFourHoursApartArePaidAsOne(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			l := newLedgerHall(t, 16)
 			l.must("payer", record.Publish, "", string(examples.Source("outage_cause")))
-			l.create("outage_cause", "p", `{"sites":`+ledgerSites+`,"place":"cloud","covered":["power"],"payout":1000,"cover":9000}`, "")
+			l.create("outage_cause", "p", `{"sites":`+insuredSites+`,"place":"cloud","covered":["power"],"payout":1000,"cover":9000}`)
 			l.skipTo(10 * ledgerDay)
 			claim := func(hour time.Duration) *certificate.Question {
 				return l.claim("p", fmt.Sprintf(`{"began":%q,"cause":"A cut.","category":"power"}`, ledgerAt(ledgerDay+hour*time.Hour)))
@@ -125,20 +123,20 @@ func TestAShockThatWasPaidIsPaidAgain(t *testing.T) {
 	t.Parallel()
 	for name, laterEvent := range map[string]bool{"control": false, "after a later event": true} {
 		t.Run(name, func(t *testing.T) {
-			n := newInsurance(t)
+			n := newLedgerHall(t, 16)
 			n.publishExample("earthquake_cover")
-			n.policy("earthquake_cover", "quake", `{"feed":"http://agency.example/week.json","tiers":[{"magnitude":5,"payout":1000},{"magnitude":7,"payout":50000}]}`)
-			n.skipTo(10 * insuredDay)
-			first := n.claimWith("quake", `{"day":"2027-01-16"}`, insuredShock(insuredDay, 5.2))
-			main := n.claimWith("quake", `{"day":"2027-01-22"}`, insuredShock(7*insuredDay, 7.4))
+			n.create("earthquake_cover", "quake", `{"feed":"http://agency.example/week.json","tiers":[{"magnitude":5,"payout":1000},{"magnitude":7,"payout":50000}]}`)
+			n.skipTo(10 * ledgerDay)
+			first := n.claimWith("quake", `{"day":"2027-01-16"}`, insuredShock(ledgerDay, 5.2))
+			main := n.claimWith("quake", `{"day":"2027-01-22"}`, insuredShock(7*ledgerDay, 7.4))
 			if first.Paid != 1000 || main.Paid != 49000 {
 				t.Fatalf("the first event was paid %d and %d", first.Paid, main.Paid)
 			}
 			if laterEvent {
-				n.claimWith("quake", `{"day":"2027-01-24"}`, insuredShock(9*insuredDay, 5.1))
+				n.claimWith("quake", `{"day":"2027-01-24"}`, insuredShock(9*ledgerDay, 5.1))
 			}
-			if again := n.claimWith("quake", `{"day":"2027-01-22"}`, insuredShock(7*insuredDay, 7.4)); again.Paid != 0 {
-				t.Errorf("the very same claim was paid again: %s; %d in all", insuredResult(again), n.paidOn("quake"))
+			if again := n.claimWith("quake", `{"day":"2027-01-22"}`, insuredShock(7*ledgerDay, 7.4)); again.Paid != 0 {
+				t.Errorf("the very same claim was paid again: %s; %d in all", ledgerTell(again), n.paidOn("quake"))
 			}
 		})
 	}
@@ -153,15 +151,15 @@ func TestAnOwnerWrigglesOutOfAnIncidentThatHasBegun(t *testing.T) {
 		body string
 	}{"control": {record.Amend, `{"public":true}`}, "amend": {record.Amend, `{"params":{"tiers":[{"magnitude":5,"payout":1000}]}}`}, "cancel": {record.Cancel, "{}"}} {
 		t.Run(name, func(t *testing.T) {
-			n := newInsurance(t)
+			n := newLedgerHall(t, 16)
 			n.publishExample("earthquake_cover")
-			n.policy("earthquake_cover", "quake", `{"feed":"http://agency.example/week.json","tiers":[{"magnitude":5,"payout":1000},{"magnitude":7,"payout":50000}]}`)
-			n.skipTo(insuredDay + time.Hour)
-			n.claimWith("quake", "{}", insuredShock(insuredDay, 5.2))
-			n.send(c.kind, "quake", c.body)
-			n.skipTo(4 * insuredDay)
-			if q := n.claimWith("quake", "{}", insuredShock(3*insuredDay, 7.4)); q.Paid != 49000 {
-				t.Errorf("the main shock, two days into an incident that was covered and paid: %s", insuredResult(q))
+			n.create("earthquake_cover", "quake", `{"feed":"http://agency.example/week.json","tiers":[{"magnitude":5,"payout":1000},{"magnitude":7,"payout":50000}]}`)
+			n.skipTo(ledgerDay + time.Hour)
+			n.claimWith("quake", "{}", insuredShock(ledgerDay, 5.2))
+			n.must("payer", c.kind, "quake", c.body)
+			n.skipTo(4 * ledgerDay)
+			if q := n.claimWith("quake", "{}", insuredShock(3*ledgerDay, 7.4)); q.Paid != 49000 {
+				t.Errorf("the main shock, two days into an incident that was covered and paid: %s", ledgerTell(q))
 			}
 		})
 	}
@@ -172,7 +170,7 @@ func TestAClosureThatIsRedatedOutOfAnIncidentKeepsWhatItHad(t *testing.T) {
 	t.Parallel()
 	l := newLedgerHall(t, 16)
 	l.must("payer", record.Publish, "", ledgerByIncident)
-	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":1000000}`, "")
+	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":1000000}`)
 	l.skipTo(30 * ledgerDay)
 	for _, c := range []struct {
 		began       time.Duration
@@ -185,10 +183,10 @@ func TestAClosureThatIsRedatedOutOfAnIncidentKeepsWhatItHad(t *testing.T) {
 }
 
 // ledgerAmended returns a hall on day 5, with a policy whose owner changed it on day 2.
-func ledgerAmended(t *testing.T, source string, kind record.Kind, change string) *ledgerHall {
+func ledgerAmended(t *testing.T, source string, kind record.Kind, change string) *stage {
 	l := newLedgerHall(t, 16)
 	l.must("payer", record.Publish, "", source)
-	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":1000000}`, "")
+	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":1000000}`)
 	l.skipTo(2 * ledgerDay)
 	l.must("payer", kind, "p", change)
 	l.skipTo(5 * ledgerDay)
@@ -276,7 +274,7 @@ func TestAttackVoidingALaterPartWithTermsThatDoNotJudgeIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			l := newLedgerHall(t, 16)
 			l.must("payer", record.Publish, "", strings.Replace(ledgerByIncident, "4 * params.payout", "192 * params.payout / params.threshold", 1))
-			l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":1000000}`, "")
+			l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":1000000}`)
 			l.skipTo(2 * ledgerDay)
 			l.claim("p", ledgerLasted(ledgerDay, 53))
 			for _, params := range changes {
@@ -305,7 +303,7 @@ func TestAttackAppealingALaterPartWhoseReportHasVanished(t *testing.T) {
 	l.ask("p", "first")
 	id := l.ask("p", "later")
 	for l.hall.Record(id).Status == certificate.Pending {
-		l.step()
+		l.block()
 	}
 	delete(l.pages, "later")
 	l.must("payer", record.Appeal, id.String(), "")
@@ -319,7 +317,7 @@ func TestAnAmendmentBetweenHonestBeginningsVoidsAClaim(t *testing.T) {
 	known.Bug(t, "M27")
 	l := newLedgerHall(t, 16)
 	l.must("payer", record.Publish, "", ledgerByIncident)
-	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":50000}`, "")
+	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":50000}`)
 	l.skipTo(ledgerDay + 30*time.Minute)
 	l.must("payer", record.Amend, "p", `{"params":{"threshold":47}}`)
 	l.skipTo(12 * ledgerDay)
@@ -347,7 +345,7 @@ func TestHonestBeginningsOnBothSidesOfAnAmendmentArePaid(t *testing.T) {
 	} {
 		l := newLedgerHall(t, 200)
 		l.must("payer", record.Publish, "", ledgerByIncident)
-		l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":100}`, "")
+		l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":100}`)
 		l.skipTo(ledgerDay + 30*time.Minute)
 		l.must("payer", record.Amend, "p", `{"params":`+c.change+`}`)
 		l.skipTo(12 * ledgerDay)
@@ -365,7 +363,7 @@ func TestHonestBeginningsOnBothSidesOfAnAmendmentArePaid(t *testing.T) {
 			if q := l.hall.Record(id); q != nil && q.Status == certificate.Accepted && q.Appeals == nil {
 				l.must("payer", record.Appeal, id.String(), "")
 			}
-			l.step()
+			l.block()
 		}
 		if l.paidOn("p") != c.paid {
 			t.Errorf("%s: it is %s", name, ledgerTell(l.ended[id]))
@@ -378,14 +376,14 @@ func TestABeginningThatIsCorrectedAcrossAnAmendmentGetsItsOwnLimit(t *testing.T)
 	t.Parallel()
 	l := newLedgerHall(t, 16)
 	l.must("payer", record.Publish, "", ledgerByIncident)
-	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":100}`, "")
+	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":100}`)
 	l.skipTo(ledgerDay + 30*time.Minute)
 	l.must("payer", record.Amend, "p", `{"params":{"cover":50000}}`)
 	l.skipTo(12 * ledgerDay)
 	l.pages["storm"] = ledgerLasted(ledgerDay+time.Hour, 53)
 	id := l.ask("p", "storm")
 	for l.hall.Record(id).Status == certificate.Pending {
-		l.step()
+		l.block()
 	}
 	l.pages["storm"] = ledgerLasted(ledgerDay, 53)
 	l.must("payer", record.Appeal, id.String(), "")

@@ -287,7 +287,7 @@ type ledgerResult struct {
 
 // A ledgerRun is one history on its way through a hall.
 type ledgerRun struct {
-	*ledgerHall
+	*stage
 	history  ledgerHistory
 	cover    ledgerCover
 	ends     time.Duration // the end that the latest change gave to the cover
@@ -333,7 +333,7 @@ func (r *ledgerRun) breaks(rule, format string, args ...any) {
 
 func ledgerPlay(t testing.TB, h ledgerHistory) map[string]string {
 	r := &ledgerRun{
-		ledgerHall: newLedgerHall(t, 4), history: h, closures: map[int]*ledgerClosure{},
+		stage: newLedgerHall(t, 4), history: h, closures: map[int]*ledgerClosure{},
 		worlds: []ledgerWorld{{of: map[int]int{}}}, broken: map[string]string{},
 	}
 	r.mind = r.read
@@ -346,14 +346,14 @@ func ledgerPlay(t testing.TB, h ledgerHistory) map[string]string {
 		cover["until"] = ledgerAt(first.until)
 	}
 	r.cover, r.ends = ledgerCover{pieces: []ledgerPiece{first}, waiting: time.Duration(h.Waiting) * time.Hour}, first.until
-	r.create("tiered", "p", h.Terms.String(), `,"cover":`+string(must(json.Marshal(cover))))
+	r.create("tiered", "p", h.Terms.String(), `"cover":`+string(must(json.Marshal(cover))))
 	r.tell("a policy %v%s, with cover from %s%s and a waiting period of %dh", h.Terms, map[bool]string{true: " that pays once"}[h.Once],
 		ledgerHours(first.from), map[bool]string{true: " until " + ledgerHours(first.until)}[h.Until != 0], h.Waiting)
 	for _, s := range h.Steps {
 		if s.Wait > 0 {
 			r.rest()
 			r.skipTo((r.clock() + time.Duration(s.Wait)*time.Hour).Truncate(time.Hour))
-			r.step()
+			r.block()
 		}
 		if r.do(s); !s.Hurry {
 			r.rest()
@@ -394,7 +394,7 @@ func (r *ledgerRun) rest() {
 		enough = 8 * r.pace()
 	}
 	for quiet, all := time.Duration(0), time.Duration(0); quiet < enough; all += blockTime {
-		for _, q := range r.step().Ended {
+		for _, q := range r.block().Ended {
 			if q.Status != certificate.Final {
 				r.breaks(ledgerEnds, "a claim is %s", ledgerTell(q))
 			}
@@ -437,7 +437,7 @@ func (r *ledgerRun) do(s ledgerStep) {
 			c.hours = []int{10, 53, 100, 150}[random.IntN(4)]
 			lasts := time.Duration(1+random.IntN(24)) * blockTime
 			r.tell("%s is now said to have lasted %d hours, and %v pass", name, c.hours, lasts)
-			r.runFor(lasts)
+			r.pass(lasts)
 		}
 	case "creep": // The page counts the hours as they pass, and stops just over what may be a threshold.
 		for hours := s.Hours - 3; c != nil && hours <= s.Hours+1; hours++ {
@@ -489,7 +489,7 @@ func (r *ledgerRun) appeal(c *ledgerClosure, name string, hours int) {
 	r.rest()
 	id := r.ask("p", name)
 	for i := 0; i < 100 && r.hall.Record(id) != nil && r.hall.Record(id).Status == certificate.Pending; i++ {
-		r.step()
+		r.block()
 	}
 	side := "payer"
 	if hours > c.hours {

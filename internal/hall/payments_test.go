@@ -24,8 +24,8 @@ func insuredMarket(closes string) string {
 }
 
 // stateOf returns the state of a policy's newest terms.
-func (n *insurance) stateOf(id string) string {
-	c := n.hall.Books().Contract(id)
+func (s *stage) stateOf(id string) string {
+	c := s.hall.Books().Contract(id)
 	return string(c.State(len(c.History) - 1))
 }
 
@@ -48,21 +48,21 @@ audit: all
 // At the deadline the watch must not take that silence for news, and have No paid as well.
 func TestAWatchPaysBothSidesOfAMarket(t *testing.T) {
 	t.Parallel()
-	happened := `{"happened":true,"when":` + insuredAt(insuredDay) + `}`
+	happened := `{"happened":true,"when":` + insuredAt(ledgerDay) + `}`
 	for name, later := range map[string]string{"control": happened, "the feeds roll over": "nothing"} {
 		t.Run(name, func(t *testing.T) {
-			n := newInsurance(t)
-			n.send(record.Publish, "", insuredSide)
-			n.policy("side", "yes", `{"backed":true}`, insuredWatch)
-			n.policy("side", "no", `{"backed":false}`, insuredWatch)
-			n.skipTo(2 * insuredDay)
+			n := newLedgerHall(t, 16)
+			n.must("payer", record.Publish, "", insuredSide)
+			n.create("side", "yes", `{"backed":true}`, insuredWatch)
+			n.create("side", "no", `{"backed":false}`, insuredWatch)
+			n.skipTo(2 * ledgerDay)
 			n.reportFor(time.Minute, happened)
 			if n.paidOn("yes") != 1000 || n.paidOn("no") != 0 {
 				t.Fatalf("Yes was paid %d, and No %d", n.paidOn("yes"), n.paidOn("no"))
 			}
-			n.skipTo(30 * insuredDay)
+			n.skipTo(30 * ledgerDay)
 			n.reportFor(time.Minute, later)
-			n.skipTo(80 * insuredDay)
+			n.skipTo(80 * ledgerDay)
 			n.reportFor(time.Minute, later)
 			if n.paidOn("no") != 0 {
 				t.Errorf("Yes was paid %d, and No %d; the watch has %s", n.paidOn("yes"), n.paidOn("no"), n.findingOf("no"))
@@ -74,7 +74,7 @@ func TestAWatchPaysBothSidesOfAMarket(t *testing.T) {
 // The first outcome closes the example market, whether a watch or a party asks, and whatever is reported later.
 func TestBothSidesOfTheExampleMarketArePaidByHand(t *testing.T) {
 	t.Parallel()
-	happened := `{"happened":true,"when":` + insuredAt(70*insuredDay) + `}`
+	happened := `{"happened":true,"when":` + insuredAt(70*ledgerDay) + `}`
 	for name, c := range map[string]struct {
 		first, later, winner string
 		paid                 int64
@@ -86,14 +86,14 @@ func TestBothSidesOfTheExampleMarketArePaidByHand(t *testing.T) {
 		"a report vanishes, watched": {happened, "nothing", "yes", 1000, []string{insuredWatch}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			n := newInsurance(t)
+			n := newLedgerHall(t, 16)
 			n.publishExample("event_market")
-			n.policy("event_market", "bridge", insuredMarket("2027-03-31"), c.watch...)
-			n.skipTo(80 * insuredDay)
+			n.create("event_market", "bridge", insuredMarket("2027-03-31"), c.watch...)
+			n.skipTo(80 * ledgerDay)
 			if n.reportFor(time.Minute, c.first); c.watch == nil {
 				n.claimWith("bridge", "{}", c.first)
 			}
-			n.skipTo(85 * insuredDay)
+			n.skipTo(85 * ledgerDay)
 			n.reportFor(time.Minute, c.later)
 			n.claimWith("bridge", "{}", c.later)
 			if state := n.stateOf("bridge"); n.paidOn("bridge") != c.paid || state != `{"winner":"`+c.winner+`"}` {
@@ -105,9 +105,9 @@ func TestBothSidesOfTheExampleMarketArePaidByHand(t *testing.T) {
 
 func TestAMatchWhoseResultIsChangedPaysOneSide(t *testing.T) {
 	t.Parallel()
-	n := newInsurance(t)
+	n := newLedgerHall(t, 16)
 	n.publishExample("match_market")
-	n.policy("match_market", "final", `{"sites":`+insuredSites+`,"match":"cup","home":"Orvik","away":"Kessa","pot":900}`)
+	n.create("match_market", "final", `{"sites":`+insuredSites+`,"match":"cup","home":"Orvik","away":"Kessa","pot":900}`)
 	n.claimWith("final", "{}", `{"result":"home"}`)
 	n.claimWith("final", "{}", `{"result":"away"}`)
 	if state := n.stateOf("final"); n.paidOn("final") != 900 || state != `{"result":"home"}` {
@@ -120,17 +120,17 @@ func TestARenewalPaysForTheSameInspectionAgain(t *testing.T) {
 	t.Parallel()
 	for name, change := range map[string]record.Kind{"control": record.Amend, "renewed": record.Renew} {
 		t.Run(name, func(t *testing.T) {
-			n := newInsurance(t)
+			n := newLedgerHall(t, 16)
 			n.publishExample("inspection_score")
-			n.policy("inspection_score", "bakery", `{"sites":`+insuredSites+`,"premises":"north-bakery","pass_mark":70,"bonus":400}`,
-				`"cover":{"until":`+insuredAt(365*insuredDay)+`}`)
-			n.skipTo(30 * insuredDay)
+			n.create("inspection_score", "bakery", `{"sites":`+insuredSites+`,"premises":"north-bakery","pass_mark":70,"bonus":400}`,
+				`"cover":{"until":`+insuredAt(365*ledgerDay)+`}`)
+			n.skipTo(30 * ledgerDay)
 			const passed = `{"score":86,"held":"2027-02-01"}`
 			n.claimWith("bakery", `{"inspection":"2027-q1"}`, passed)
-			n.offer(change, "bakery", `{"until":`+insuredAt(730*insuredDay)+`}`)
-			n.skipTo(366 * insuredDay)
+			n.offer(n.sign("payer", change, "bakery", `{"until":`+insuredAt(730*ledgerDay)+`}`))
+			n.skipTo(366 * ledgerDay)
 			if again := n.claimWith("bakery", `{"inspection":"2027-q1"}`, passed); again.Paid != 0 || n.paidOn("bakery") != 400 {
-				t.Errorf("one inspection was paid %d in all: %s", n.paidOn("bakery"), insuredResult(again))
+				t.Errorf("one inspection was paid %d in all: %s", n.paidOn("bakery"), ledgerTell(again))
 			}
 		})
 	}
@@ -139,14 +139,14 @@ func TestARenewalPaysForTheSameInspectionAgain(t *testing.T) {
 // "pays: once pays once in the life of the contract, as a market or a bounty does."
 func TestABountyIsWonTwice(t *testing.T) {
 	t.Parallel()
-	n := newInsurance(t)
+	n := newLedgerHall(t, 16)
 	n.publishExample("bounty")
-	n.policy("bounty", "csv", `{"sites":`+insuredSites+`,"bounty":"csv-import","criteria":["It imports every sample file."],"reward":1000}`)
+	n.create("bounty", "csv", `{"sites":`+insuredSites+`,"bounty":"csv-import","criteria":["It imports every sample file."],"reward":1000}`)
 	// The sponsor books a higher reward for next month, in case nobody has won by then.
-	n.offer(record.Amend, "csv", `{"params":{"reward":5000},"from":`+insuredAt(30*insuredDay)+`}`)
+	n.offer(n.sign("payer", record.Amend, "csv", `{"params":{"reward":5000},"from":`+insuredAt(30*ledgerDay)+`}`))
 	const meets = `{"meets":true,"reason":"All criteria are met."}`
 	first := n.claimWith("csv", `{"submission":"pr-38"}`, meets)
-	n.skipTo(31 * insuredDay)
+	n.skipTo(31 * ledgerDay)
 	second := n.claimWith("csv", `{"submission":"pr-41"}`, meets)
 	if c := n.hall.Books().Contract("csv"); first.Paid != 1000 || second.Paid != 0 {
 		t.Errorf("the first was paid %d and the second %d; the state is %s", first.Paid, second.Paid, c.State(len(c.History)-1))
@@ -176,14 +176,14 @@ func TestAnAmendmentReachesBackward(t *testing.T) {
 		"not_before":   {notBefore, `{"notice":"36500d"}`},
 	} {
 		t.Run(name, func(t *testing.T) {
-			n := newInsurance(t)
-			n.send(record.Publish, "", c.source)
-			n.policy("ongoing", "p", `{"place":"kessa","threshold":48,"payout":5000}`)
-			n.skipTo(2 * insuredDay) // the closure began a day ago
-			n.offer(record.Amend, "p", `{"params":`+c.change+`}`)
-			n.skipTo(60 * insuredDay)
-			if q := n.claimWith("p", "{}", `{"began":`+insuredAt(insuredDay)+`,"hours":90}`); q.Paid != 5000 {
-				t.Errorf("a closure of 90 hours that began before the amendment: %s", insuredResult(q))
+			n := newLedgerHall(t, 16)
+			n.must("payer", record.Publish, "", c.source)
+			n.create("ongoing", "p", `{"place":"kessa","threshold":48,"payout":5000}`)
+			n.skipTo(2 * ledgerDay) // the closure began a day ago
+			n.offer(n.sign("payer", record.Amend, "p", `{"params":`+c.change+`}`))
+			n.skipTo(60 * ledgerDay)
+			if q := n.claimWith("p", "{}", `{"began":`+insuredAt(ledgerDay)+`,"hours":90}`); q.Paid != 5000 {
+				t.Errorf("a closure of 90 hours that began before the amendment: %s", ledgerTell(q))
 			}
 		})
 	}
@@ -198,12 +198,12 @@ func TestABoundIsAwardedNothingOnAPolicyWithManyTiers(t *testing.T) {
 			for i := range tiers {
 				list = append(list, fmt.Sprintf(`{"minutes":%d,"payout":%d}`, 120+60*i, 500*(i+1)))
 			}
-			n := newInsurance(t)
+			n := newLedgerHall(t, 16)
 			n.publishExample("flight_delay")
-			n.policy("flight_delay", "p", `{"sites":`+insuredSites+`,"place":"th204","cover":100000,"tiers":[`+strings.Join(list, ",")+`]}`)
-			n.skipTo(2 * insuredDay)
-			if q := n.claimWith("p", "{}", `{"began":`+insuredAt(insuredDay)+`,"minutes":"more than 3 hours"}`); q.Paid != 1000 {
-				t.Errorf("1000 is owed at every length over 180 minutes: %s", insuredResult(q))
+			n.create("flight_delay", "p", `{"sites":`+insuredSites+`,"place":"th204","cover":100000,"tiers":[`+strings.Join(list, ",")+`]}`)
+			n.skipTo(2 * ledgerDay)
+			if q := n.claimWith("p", "{}", `{"began":`+insuredAt(ledgerDay)+`,"minutes":"more than 3 hours"}`); q.Paid != 1000 {
+				t.Errorf("1000 is owed at every length over 180 minutes: %s", ledgerTell(q))
 			}
 		})
 	}
@@ -220,21 +220,21 @@ func TestACancelledRenewalStillGoverns(t *testing.T) {
 	t.Parallel()
 	for name, booked := range map[string]string{
 		"control":    "",
-		"its params": `{"until":` + insuredAt(700*insuredDay) + `,"params":{"payout":90000}}`,
-		"its start":  `{"from":` + insuredAt(400*insuredDay) + `,"until":` + insuredAt(700*insuredDay) + `}`,
+		"its params": `{"until":` + insuredAt(700*ledgerDay) + `,"params":{"payout":90000}}`,
+		"its start":  `{"from":` + insuredAt(400*ledgerDay) + `,"until":` + insuredAt(700*ledgerDay) + `}`,
 	} {
 		t.Run(name, func(t *testing.T) {
-			n := newInsurance(t)
+			n := newLedgerHall(t, 16)
 			n.publishExample("port_closure")
-			n.policy("port_closure", "p", insuredPort, `"cover":{"until":`+insuredAt(365*insuredDay)+`}`)
+			n.create("port_closure", "p", insuredPort, `"cover":{"until":`+insuredAt(365*ledgerDay)+`}`)
 			if booked != "" {
-				n.send(record.Renew, "p", booked)
+				n.must("payer", record.Renew, "p", booked)
 			}
-			n.send(record.Cancel, "p", `{"from":`+insuredAt(30*insuredDay)+`}`)
-			n.send(record.Renew, "p", `{"until":`+insuredAt(300*insuredDay)+`}`) // reinstated, from day 30
-			n.skipTo(110 * insuredDay)
-			if q := n.claimWith("p", "{}", insuredClosure(100*insuredDay, 60)); q.Paid != 5000 {
-				t.Errorf("a closure on day 100, in the cover of days 30 to 300: %s", insuredResult(q))
+			n.must("payer", record.Cancel, "p", `{"from":`+insuredAt(30*ledgerDay)+`}`)
+			n.must("payer", record.Renew, "p", `{"until":`+insuredAt(300*ledgerDay)+`}`) // reinstated, from day 30
+			n.skipTo(110 * ledgerDay)
+			if q := n.claimWith("p", "{}", insuredClosure(100*ledgerDay, 60)); q.Paid != 5000 {
+				t.Errorf("a closure on day 100, in the cover of days 30 to 300: %s", ledgerTell(q))
 			}
 		})
 	}
@@ -245,7 +245,7 @@ func TestAnAmendmentFromNowOnStartsLater(t *testing.T) {
 	t.Parallel()
 	for name, first := range map[string]time.Duration{"control": 0, "first made for a later start": 90 * ledgerDay} {
 		t.Run(name, func(t *testing.T) {
-			l := ledgerPort(t, 20000, fmt.Sprintf(`,"cover":{"from":%q}`, ledgerAt(first)))
+			l := ledgerPort(t, 20000, fmt.Sprintf(`"cover":{"from":%q}`, ledgerAt(first)))
 			l.must("payer", record.Cancel, "p", "{}")
 			l.must("payer", record.Renew, "p", fmt.Sprintf(`{"until":%q}`, ledgerAt(365*ledgerDay)))
 			l.skipTo(10 * ledgerDay)
@@ -263,7 +263,7 @@ func TestRaisingALimitTakesAnEarlierIncidentsPayment(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"control: no amendment", "control: claimed in order", "claimed late"} {
 		t.Run(name, func(t *testing.T) {
-			l := ledgerPort(t, 10000, "")
+			l := ledgerPort(t, 10000)
 			early, late := ledgerClosed(10*ledgerDay, 53), ledgerClosed(30*ledgerDay, 53)
 			l.skipTo(20 * ledgerDay)
 			if name != "control: no amendment" {
@@ -285,7 +285,7 @@ func TestAnInspectionIsPaidOnceForEachSpelling(t *testing.T) {
 	t.Parallel()
 	l := newLedgerHall(t, 16)
 	l.must("payer", record.Publish, "", string(examples.Source("inspection_score")))
-	l.create("inspection_score", "p", `{"sites":`+ledgerSites+`,"premises":"mill","pass_mark":70,"bonus":400}`, "")
+	l.create("inspection_score", "p", `{"sites":`+insuredSites+`,"premises":"mill","pass_mark":70,"bonus":400}`)
 	l.skipTo(30 * ledgerDay)
 	l.mind = func(kernel.Duty) conduct { return conduct{answer: `{"score":80,"held":"2027-02-01"}`} }
 	for _, name := range []string{"2027-q1", "2027-q1", "2027-Q1"} {
@@ -299,7 +299,7 @@ func TestAnInspectionIsPaidOnceForEachSpelling(t *testing.T) {
 // Once a booked renewal is cancelled, the period before it can be amended again, and still has its own state.
 func TestAnAmendmentTakesNothingFromACancelledRenewal(t *testing.T) {
 	t.Parallel()
-	l := ledgerPort(t, 5000, fmt.Sprintf(`,"cover":{"until":%q}`, ledgerAt(100*ledgerDay)))
+	l := ledgerPort(t, 5000, fmt.Sprintf(`"cover":{"until":%q}`, ledgerAt(100*ledgerDay)))
 	l.skipTo(5 * ledgerDay)
 	l.claim("p", ledgerClosed(ledgerDay, 53))
 	l.must("payer", record.Renew, "p", fmt.Sprintf(`{"until":%q,"params":{"payout":90000}}`, ledgerAt(200*ledgerDay)))
@@ -340,7 +340,7 @@ func TestADeadlinesAwardIsAcceptedAndNotPaid(t *testing.T) {
 
 func TestARaisedLimitGivesEarlierIncidentsNoMore(t *testing.T) {
 	t.Parallel()
-	l := ledgerPort(t, 7000, "")
+	l := ledgerPort(t, 7000)
 	l.skipTo(20 * ledgerDay)
 	l.must("payer", record.Amend, "p", `{"params":{"cover":16000}}`)
 	l.skipTo(60 * ledgerDay)
@@ -356,7 +356,7 @@ func TestARaisedLimitGivesEarlierIncidentsNoMore(t *testing.T) {
 
 func TestALimitThatWasLoweredAndPutBackKeepsItsOwnCount(t *testing.T) {
 	t.Parallel()
-	l := ledgerPort(t, 20000, "")
+	l := ledgerPort(t, 20000)
 	for i, limit := range []int{5000, 20000} {
 		l.skipTo(time.Duration(10+10*i) * ledgerDay)
 		l.must("payer", record.Amend, "p", fmt.Sprintf(`{"params":{"cover":%d}}`, limit))
@@ -370,7 +370,7 @@ func TestALimitThatWasLoweredAndPutBackKeepsItsOwnCount(t *testing.T) {
 
 func TestAnAmendmentGivesNoCoverInAGapBeforeACancelledRenewal(t *testing.T) {
 	t.Parallel()
-	l := ledgerPort(t, 20000, "")
+	l := ledgerPort(t, 20000)
 	l.must("payer", record.Cancel, "p", "{}")
 	l.must("payer", record.Renew, "p", fmt.Sprintf(`{"from":%q,"until":%q}`, ledgerAt(100*ledgerDay), ledgerAt(200*ledgerDay)))
 	l.must("payer", record.Cancel, "p", fmt.Sprintf(`{"from":%q}`, ledgerAt(50*ledgerDay)))
@@ -382,7 +382,7 @@ func TestAnAmendmentGivesNoCoverInAGapBeforeACancelledRenewal(t *testing.T) {
 // The first two limits were used up before the third was thought of.
 func TestARaisedLimitDoesNotReopenLimitsThatWereUsedUp(t *testing.T) {
 	t.Parallel()
-	l := ledgerPort(t, 4000, "")
+	l := ledgerPort(t, 4000)
 	for i, limit := range []int{5000, 50000} {
 		l.skipTo(time.Duration(10+10*i) * ledgerDay)
 		l.must("payer", record.Amend, "p", fmt.Sprintf(`{"params":{"cover":%d}}`, limit))
@@ -397,7 +397,7 @@ func TestARaisedLimitDoesNotReopenLimitsThatWereUsedUp(t *testing.T) {
 
 func TestAPeriodHasSixteenLimitsAtMost(t *testing.T) {
 	t.Parallel()
-	l := ledgerPort(t, 1, fmt.Sprintf(`,"cover":{"until":%q}`, ledgerAt(100*ledgerDay)))
+	l := ledgerPort(t, 1, fmt.Sprintf(`"cover":{"until":%q}`, ledgerAt(100*ledgerDay)))
 	amend := func(params string) *accounts.Refusal {
 		return l.offer(l.sign("payer", record.Amend, "p", `{"params":`+params+`}`))
 	}
@@ -420,7 +420,7 @@ func TestARaisedLimitMakesAnEarlierIncidentsClaimFail(t *testing.T) {
 	t.Parallel()
 	l := newLedgerHall(t, 16)
 	l.must("payer", record.Publish, "", strings.Replace(ledgerByIncident, "math.greatest(params.cover - state.paid_so_far, 0)", "params.cover - state.paid_so_far", 1))
-	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":2000}`, "")
+	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":2000}`)
 	l.skipTo(10 * ledgerDay)
 	l.must("payer", record.Amend, "p", `{"params":{"cover":7000}}`)
 	l.skipTo(40 * ledgerDay)
@@ -437,16 +437,16 @@ func TestARaisedLimitMakesAnEarlierIncidentsClaimFail(t *testing.T) {
 // "The first resolution stands", though the market's cover is renewed and the reports change.
 func TestARenewalReopensAMarket(t *testing.T) {
 	t.Parallel()
-	happened := `{"happened":true,"when":` + insuredAt(70*insuredDay) + `}`
+	happened := `{"happened":true,"when":` + insuredAt(70*ledgerDay) + `}`
 	for winner, reports := range map[string][2]string{"no": {"nothing", happened}, "yes": {happened, "nothing"}} {
 		t.Run(winner, func(t *testing.T) {
-			n := newInsurance(t)
+			n := newLedgerHall(t, 16)
 			n.publishExample("event_market")
-			n.policy("event_market", "bridge", insuredMarket("2027-03-31"), `"cover":{"until":`+insuredAt(82*insuredDay)+`}`)
-			n.send(record.Renew, "bridge", `{"until":`+insuredAt(200*insuredDay)+`}`)
-			n.skipTo(80 * insuredDay)
+			n.create("event_market", "bridge", insuredMarket("2027-03-31"), `"cover":{"until":`+insuredAt(82*ledgerDay)+`}`)
+			n.must("payer", record.Renew, "bridge", `{"until":`+insuredAt(200*ledgerDay)+`}`)
+			n.skipTo(80 * ledgerDay)
 			n.claimWith("bridge", "{}", reports[0])
-			n.skipTo(85 * insuredDay)
+			n.skipTo(85 * ledgerDay)
 			if q, state := n.claimWith("bridge", "{}", reports[1]), n.stateOf("bridge"); q.Paid != 0 || state != `{"winner":"`+winner+`"}` {
 				t.Errorf("after the renewal it paid %d, and the state is %s", q.Paid, state)
 			}
@@ -468,7 +468,7 @@ func TestALoweredDeductibleReachesBackward(t *testing.T) {
 		for _, days := range [][]time.Duration{{1, 5, 20}, {20, 1, 5}, {5, 20, 1}} {
 			l := newLedgerHall(t, 4)
 			l.must("payer", record.Publish, "", ledgerDeductible)
-			l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":50000,"deductible":5000}`, "")
+			l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":50000,"deductible":5000}`)
 			l.skipTo(10 * ledgerDay)
 			l.must("payer", record.Amend, "p", `{"params":`+change+`}`)
 			l.skipTo(40 * ledgerDay)
@@ -503,7 +503,7 @@ func TestARaisedDeductibleMakesTheOrderOfClaimsMatter(t *testing.T) {
 	} {
 		l := newLedgerHall(t, 4)
 		l.must("payer", record.Publish, "", c.template)
-		l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":50000,"deductible":5000}`, fmt.Sprintf(`,"cover":{"from":%q,"until":%q}`, ledgerAt(ledgerDay), ledgerAt(50*ledgerDay)))
+		l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":50000,"deductible":5000}`, fmt.Sprintf(`"cover":{"from":%q,"until":%q}`, ledgerAt(ledgerDay), ledgerAt(50*ledgerDay)))
 		l.skipTo(c.day*ledgerDay + time.Hour)
 		for i, change := range c.changes {
 			if refusal := l.offer(l.sign("payer", record.Amend, "p", `{"params":`+change+`}`)); (refusal != nil) != (c.refused && i == len(c.changes)-1) {
@@ -522,7 +522,7 @@ func TestADeductibleComesToTheSameInAnyOrder(t *testing.T) {
 		total := func(order []int) int64 {
 			l, random := newLedgerHall(t, 4), rand.New(rand.NewPCG(seed, 0))
 			l.must("payer", record.Publish, "", []string{ledgerDeductible, counted}[seed%2])
-			l.create("tiered", "p", fmt.Sprintf(`{"threshold":48,"payout":1000,"cover":50000,"deductible":%d}`, 500*random.IntN(20)), "")
+			l.create("tiered", "p", fmt.Sprintf(`{"threshold":48,"payout":1000,"cover":50000,"deductible":%d}`, 500*random.IntN(20)))
 			for i := range 2 {
 				l.skipTo(time.Duration(18+20*i) * ledgerDay)
 				l.offer(l.sign("payer", record.Amend, "p", fmt.Sprintf(`{"params":{"cover":%d,"deductible":%d}}`, 60000+i, 500*random.IntN(16))))
@@ -559,7 +559,7 @@ func TestAnAmendedPolicyThatPaysOnceCanBeRenewed(t *testing.T) {
 	t.Parallel()
 	l := newLedgerHall(t, 4)
 	l.must("payer", record.Publish, "", ledgerSingle)
-	l.create("single", "p", `{"cover":1000,"threshold":48}`, fmt.Sprintf(`,"cover":{"until":%q}`, ledgerAt(10*ledgerDay)))
+	l.create("single", "p", `{"cover":1000,"threshold":48}`, fmt.Sprintf(`"cover":{"until":%q}`, ledgerAt(10*ledgerDay)))
 	l.offer(l.sign("payer", record.Amend, "p", `{"params":{"cover":5000}}`))
 	if refusal := l.offer(l.sign("payer", record.Renew, "p", fmt.Sprintf(`{"until":%q}`, ledgerAt(20*ledgerDay)))); refusal != nil {
 		t.Errorf("a renewal that changes nothing is refused: %v", refusal)
@@ -571,7 +571,7 @@ func TestARenewalOfAPolicyThatPaysOnceIsHeldToItsOldCover(t *testing.T) {
 	t.Parallel()
 	l := newLedgerHall(t, 4)
 	l.must("payer", record.Publish, "", ledgerSingle)
-	l.create("single", "p", `{"cover":1000,"threshold":48}`, fmt.Sprintf(`,"cover":{"until":%q}`, ledgerAt(10*ledgerDay)))
+	l.create("single", "p", `{"cover":1000,"threshold":48}`, fmt.Sprintf(`"cover":{"until":%q}`, ledgerAt(10*ledgerDay)))
 	renew := func(params string) *accounts.Refusal {
 		return l.offer(l.sign("payer", record.Renew, "p", fmt.Sprintf(`{"until":%q,"params":%s}`, ledgerAt(20*ledgerDay), params)))
 	}

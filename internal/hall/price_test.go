@@ -33,15 +33,15 @@ func (s *stage) timedBlock() (hall.Effects, time.Duration) {
 }
 
 // pricedBlock applies a block, and returns how long it took and what the payer was charged for it.
-func (n *insurance) pricedBlock(requests ...record.Request) (took, price time.Duration) {
-	n.test.Helper()
-	n.pass(5 * time.Second) // so that no earlier debt is left
-	n.say(0, 0, record.Records{Requests: requests})
-	effects, took := n.timedBlock()
+func (s *stage) pricedBlock(requests ...record.Request) (took, price time.Duration) {
+	s.t.Helper()
+	s.pass(5 * time.Second) // so that no earlier debt is left
+	s.say(0, 0, record.Records{Requests: requests})
+	effects, took := s.timedBlock()
 	if refusal := effects.Replies[0].Refusal; refusal != nil {
-		n.test.Fatal(refusal)
+		s.t.Fatal(refusal)
 	}
-	account := n.hall.Books().Accounts["payer"]
+	account := s.hall.Books().Accounts["payer"]
 	return took, max(account.Asking-effects.Now.Clock, 0)/2 + max(account.Building-effects.Now.Clock, 0)/4
 }
 
@@ -69,13 +69,13 @@ func insuredDefaults() string {
 
 // Each {} is three bytes, and has 32 lists of 256 compared with themselves as it is packed.
 func TestEmptyObjectsCostThousandsOfTimesTheirPrice(t *testing.T) {
-	n := newInsurance(t)
-	n.send(record.Publish, "", "name: heavy\nargs: {a: "+insuredDefaults()+"}\n"+insuredPlainEnd)
-	n.policy("heavy", "p", "{}")
+	n := newLedgerHall(t, 16)
+	n.must("payer", record.Publish, "", "name: heavy\nargs: {a: "+insuredDefaults()+"}\n"+insuredPlainEnd)
+	n.create("heavy", "p", "{}")
 	args := `{"a":` + insuredList(10, `{"b":`+insuredList(256, "{}")+`}`) + `}`
 	var asks []record.Request
 	for range 10 {
-		asks = append(asks, n.signed("payer", record.Ask, "p", args))
+		asks = append(asks, n.sign("payer", record.Ask, "p", args))
 	}
 	if took, price := n.pricedBlock(asks...); took > insuredMostTimesPrice*price {
 		t.Errorf("10 questions of %d bytes were priced at %v and took %v: %d times as long. The ration's burst of 2 s is %v of every node's time",
@@ -85,13 +85,13 @@ func TestEmptyObjectsCostThousandsOfTimesTheirPrice(t *testing.T) {
 
 // A sweep does the same to every block from then on, with no more requests.
 func TestOneSweepHoldsABlockForMinutes(t *testing.T) {
-	n := newInsurance(t)
-	n.send(record.Publish, "", "name: heavy\nargs: {a: "+insuredDefaults()+"}\n"+insuredPlainEnd)
+	n := newLedgerHall(t, 16)
+	n.must("payer", record.Publish, "", "name: heavy\nargs: {a: "+insuredDefaults()+"}\n"+insuredPlainEnd)
 	const policies = 8 // a block's 100 ms for the agenda has room for about 500
 	for i := range policies {
-		n.policy("heavy", fmt.Sprint("p", i), "{}")
+		n.create("heavy", fmt.Sprint("p", i), "{}")
 	}
-	n.send(record.AskAll, "p0", `{"a":`+insuredList(10, `{"b":`+insuredList(256, "{}")+`}`)+`}`)
+	n.must("payer", record.AskAll, "p0", `{"a":`+insuredList(10, `{"b":`+insuredList(256, "{}")+`}`)+`}`)
 	effects, took := n.timedBlock()
 	price := (n.hall.Books().Accounts["payer"].Asking - effects.Now.Clock) / 2
 	if took > insuredMostTimesPrice*price {
@@ -103,12 +103,12 @@ func TestOneSweepHoldsABlockForMinutes(t *testing.T) {
 func TestTinyNumbersCostHundredsOfTimesTheirPrice(t *testing.T) {
 	for name, number := range map[string]string{"control": "123.25", "tiny": "5e-324"} {
 		t.Run(name, func(t *testing.T) {
-			n := newInsurance(t)
-			n.send(record.Publish, "", "name: heavy\nargs: {a: {type: list, of: {type: object, fields: {b: {type: list, of: number, max: 256}}}}}\n"+insuredPlainEnd)
-			n.policy("heavy", "p", "{}")
+			n := newLedgerHall(t, 16)
+			n.must("payer", record.Publish, "", "name: heavy\nargs: {a: {type: list, of: {type: object, fields: {b: {type: list, of: number, max: 256}}}}}\n"+insuredPlainEnd)
+			n.create("heavy", "p", "{}")
 			var asks []record.Request
 			for range 60 {
-				asks = append(asks, n.signed("payer", record.Ask, "p", `{"a":`+insuredList(4, `{"b":`+insuredList(256, number)+`}`)+`}`))
+				asks = append(asks, n.sign("payer", record.Ask, "p", `{"a":`+insuredList(4, `{"b":`+insuredList(256, number)+`}`)+`}`))
 			}
 			took, price := n.pricedBlock(asks...)
 			t.Logf("60 questions were priced at %v and took %v: %d times as long", price, took, took/price)
@@ -124,8 +124,8 @@ func TestTinyNumbersCostHundredsOfTimesTheirPrice(t *testing.T) {
 func TestPoliciesWithDifferentSchedulesTakeQuadraticTime(t *testing.T) {
 	for name, step := range map[string]int{"control": 0, "each its own": 1} {
 		t.Run(name, func(t *testing.T) {
-			n := newInsurance(t)
-			n.send(record.Publish, "", "name: light\n"+insuredPlainEnd)
+			n := newLedgerHall(t, 16)
+			n.must("payer", record.Publish, "", "name: light\n"+insuredPlainEnd)
 			var took, price time.Duration
 			const each = 3000
 			for request := range 3 {
@@ -133,7 +133,7 @@ func TestPoliciesWithDifferentSchedulesTakeQuadraticTime(t *testing.T) {
 				for i := request * each; i < (request+1)*each; i++ {
 					policies = append(policies, fmt.Sprintf(`{"id":"p%d","watch":{"every":"%ds"}}`, i, 100_000+i*step))
 				}
-				took, price = n.pricedBlock(n.signed("payer", record.Create, "light", "["+strings.Join(policies, ",")+"]"))
+				took, price = n.pricedBlock(n.sign("payer", record.Create, "light", "["+strings.Join(policies, ",")+"]"))
 				t.Logf("policies %d to %d were priced at %v and took %v", request*each, (request+1)*each, price, took)
 			}
 			if took > insuredMostTimesPrice*price {
@@ -147,21 +147,21 @@ func TestPoliciesWithDifferentSchedulesTakeQuadraticTime(t *testing.T) {
 // from the shelf has all of its policy's params parsed again, but is counted by their size once they are packed.
 func TestSavedUpQuestionsOnALongHistoryAreLetGoAtOnce(t *testing.T) {
 	known.Long(t)
-	n := newInsurance(t)
+	n := newLedgerHall(t, 16)
 	n.unverified = true
-	n.send(record.Publish, "", "name: long\nparams: {a: number, b: int}\norder: submission\nargs: {x: {type: int, default: 0}}\n"+
+	n.must("payer", record.Publish, "", "name: long\nparams: {a: number, b: int}\norder: submission\nargs: {x: {type: int, default: 0}}\n"+
 		strings.Replace(insuredPlainEnd, "Is it so?", "Is {{ args.x }} so?", 1))
-	n.policy("long", "p", `{"a":1.`+strings.Repeat("0", 16_000)+`,"b":0}`)
+	n.create("long", "p", `{"a":1.`+strings.Repeat("0", 16_000)+`,"b":0}`)
 	for i := range 13 {
-		n.send(record.Amend, "p", fmt.Sprintf(`{"params":{"b":%d}}`, i))
+		n.must("payer", record.Amend, "p", fmt.Sprintf(`{"params":{"b":%d}}`, i))
 	}
 	n.mind = func(duty kernel.Duty) conduct {
 		return conduct{answer: map[bool]string{true: "no-pages", false: `{"so":false}`}[duty.Hearing == 1]}
 	}
-	n.send(record.Ask, "p", `{"x":1}`) // its site is down, and the rest wait behind it
-	for range 360 / slowdown {         // three minutes
+	n.must("payer", record.Ask, "p", `{"x":1}`) // its site is down, and the rest wait behind it
+	for range 360 / slowdown {                  // three minutes
 		for range 45 { // within the ration
-			n.request(n.signed("payer", record.Ask, "p", "{}"))
+			n.request(n.sign("payer", record.Ask, "p", "{}"))
 		}
 		n.block()
 	}
@@ -219,10 +219,10 @@ func TestOneExplanationIsKeptOnceForEveryQuestionThatSharesIt(t *testing.T) {
 					requests[i] = l.sign("payer", record.Ask, "over-48", "{}")
 				}
 				l.say(0, 0, record.Records{Requests: requests})
-				l.step()
+				l.block()
 			}
 			for l.hall.Census().Pending > 0 {
-				l.step()
+				l.block()
 			}
 			size, open := 0, l.hall.Open()
 			for piece := range l.hall.Freeze() {

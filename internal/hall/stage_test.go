@@ -60,6 +60,10 @@ type stage struct {
 	articles   func(kernel.Duty) []string // that a seat names, if it is set
 	tamper     func(*hall.Block)          // what a block's proposer does to it
 
+	pages map[string]string // by a question's args.incident: an answer, or a way of not answering; see [stage.page]
+	keys  int
+	final []*certificate.Question // in the order of ending
+
 	coming   [2][]record.Batch // for the next block, and the one after
 	troubles []record.Batch    // all that have reported trouble or given an excuse
 	replays  bool              // each block holds those again
@@ -171,6 +175,9 @@ func (s *stage) block() hall.Effects {
 	effects := s.apply(block)
 	for _, q := range effects.Ended {
 		s.ended[q.ID] = q
+		if q.Status == certificate.Final {
+			s.final = append(s.final, q)
+		}
 		if s.unverified {
 			continue
 		}

@@ -16,7 +16,7 @@ import (
 )
 
 // ledgerFlood has the application "payer" ask so many questions in the next block, each on a subject of its own.
-func ledgerFlood(l *ledgerHall, policy string, n int) {
+func ledgerFlood(l *stage, policy string, n int) {
 	requests := make([]record.Request, n)
 	for i := range requests {
 		requests[i] = l.sign("payer", record.Ask, policy, fmt.Sprintf(`{"incident":"flood-%d"}`, l.keys))
@@ -25,13 +25,13 @@ func ledgerFlood(l *ledgerHall, policy string, n int) {
 }
 
 // ledgerOutage has every model down while something is done, and for five seconds either side.
-func ledgerOutage(l *ledgerHall, meanwhile func()) {
+func ledgerOutage(l *stage, meanwhile func()) {
 	mind := l.mind
 	l.mind = nil
 	l.allAnswer("no-model")
-	l.runFor(5 * time.Second)
+	l.pass(5 * time.Second)
 	meanwhile()
-	l.runFor(5 * time.Second)
+	l.pass(5 * time.Second)
 	l.mind = mind
 	for v := range record.Validator(len(l.down)) {
 		l.behave(v, conduct{})
@@ -50,7 +50,7 @@ func TestNewQuestionsTakeAllTheRoomFromParkedOnes(t *testing.T) {
 			ledgerOwnPolicy(l, fmt.Sprint("patience: ", patience))
 			for range 20 {
 				ledgerFlood(l, "over-48", perBlock)
-				l.step()
+				l.block()
 			}
 			// Another application asks once in each of ten blocks.
 			var asked []record.QuestionID
@@ -58,14 +58,14 @@ func TestNewQuestionsTakeAllTheRoomFromParkedOnes(t *testing.T) {
 				ledgerFlood(l, "over-48", perBlock)
 				r := l.sign("claimant", record.Ask, "own", `{"incident":"storm"}`)
 				l.request(r)
-				if replies := l.step().Replies; replies[len(replies)-1].Refusal == nil {
+				if replies := l.block().Replies; replies[len(replies)-1].Refusal == nil {
 					asked = append(asked, record.QuestionFor(r.App, r.Key))
 				}
 			}
 			before, since := len(l.ended), l.hall.Now()
 			for range 6 * patience / blockTime {
 				ledgerFlood(l, "over-48", perBlock)
-				l.step()
+				l.block()
 			}
 			open, later := 0, 0
 			for _, id := range asked {
@@ -95,9 +95,9 @@ func TestAQuarantineKeepsOtherQuestionsParked(t *testing.T) {
 			l.unverified = true
 			ledgerOwnPolicy(l, "")
 			ledgerFlood(l, "over-48", held)
-			l.step()
+			l.block()
 			l.order(record.Quarantine, "over-48")
-			l.runFor(time.Minute)
+			l.pass(time.Minute)
 			var id record.QuestionID
 			ledgerOutage(l, func() { id = l.ask("own", "storm") })
 			back := l.hall.Now().Clock
@@ -158,12 +158,12 @@ func TestOneApplicationsDeadSitesHoldUpAnothersQuestion(t *testing.T) {
 			}
 			for range 400 {
 				ledgerFlood(l, "over-48", perBlock)
-				l.step()
+				l.block()
 			}
-			l.runFor(time.Minute)
+			l.pass(time.Minute)
 			l.pages["storm"] = "no-pages"
 			id := l.ask("own", "storm")
-			l.runFor(5 * time.Second)
+			l.pass(5 * time.Second)
 			l.pages["storm"] = `{"hours":53}`
 			asked := l.hall.Record(id).Asked.Clock
 			if q := l.await(id, time.Hour); l.hall.Now().Clock-asked > patience {
@@ -296,7 +296,7 @@ func TestAPayerKeepsItsHolderOutByFillingTheHoldersLine(t *testing.T) {
 		for range 10 {
 			l.request(l.sign(record.HolderName(mask), record.Ask, fmt.Sprint("j", l.keys%junk), fmt.Sprintf(`{"incident":"hangs-%d"}`, l.keys)))
 		}
-		if l.step(); block > 10*time.Minute/blockTime && l.hall.Vet(&claim) == nil {
+		if l.block(); block > 10*time.Minute/blockTime && l.hall.Vet(&claim) == nil {
 			id, second := l.must(claim.App, record.Ask, "real", "{}"), l.hall.Vet(&claim)
 			if q := l.await(id, ledgerDay); q == nil || q.Paid != 100 || second == nil || l.hall.Vet(&claim) != nil {
 				t.Errorf("the claim is %s. Another got %v meanwhile, and gets %v now", ledgerTell(q), second, l.hall.Vet(&claim))
@@ -311,7 +311,7 @@ func TestAPayerKeepsItsHolderOutByFillingTheHoldersLine(t *testing.T) {
 func TestAPayersOwnQuestionsDoNotBlindItsWatches(t *testing.T) {
 	t.Parallel()
 	l := newLedgerHall(t, 4, func(cfg *hall.Config) { cfg.Steering.MostLive = 5 })
-	l.create("dated", "watched", `{"threshold":48}`, `,"watch":{"every":"1m"}`)
+	l.create("dated", "watched", `{"threshold":48}`, `"watch":{"every":"1m"}`)
 	l.mind = func(d kernel.Duty) conduct {
 		if d.Asker.Contract == "watched" {
 			return conduct{answer: l.page(d)}
@@ -322,7 +322,7 @@ func TestAPayersOwnQuestionsDoNotBlindItsWatches(t *testing.T) {
 	flood := func(d time.Duration) {
 		for range d / blockTime {
 			ledgerFlood(l, "over-48", 1)
-			l.step()
+			l.block()
 		}
 	}
 	flood(5 * time.Minute)
@@ -352,13 +352,13 @@ func TestWatchesThatHangDoNotCrowdOutThoseThatWork(t *testing.T) {
 		l.say(0, d.To, record.Records{Excuses: []record.Excuse{{Hearing: d.Hearing, Trouble: record.Slow}}})
 		return conduct{answer: "silent"}
 	}
-	l.runFor(30 * time.Minute)
+	l.pass(30 * time.Minute)
 	page = fmt.Sprintf(`{"hours":53,"began":%q}`, ledgerAt(time.Minute))
-	if l.runFor(5 * time.Minute); len(l.final) != answering {
+	if l.pass(5 * time.Minute); len(l.final) != answering {
 		t.Errorf("five minutes after the news, %d of %d are paid", len(l.final), answering)
 	}
 	answering = sound
-	if l.runFor(45 * time.Minute); len(l.final) != sound {
+	if l.pass(45 * time.Minute); len(l.final) != sound {
 		t.Errorf("45 minutes after their sites came back, %d of %d are paid", len(l.final), sound)
 	}
 }

@@ -17,10 +17,10 @@ import (
 // The example says: "A watch names none, and so asks about the latest closure."
 func TestTheExamplePortReportsCannotBeWatched(t *testing.T) {
 	t.Parallel()
-	n := newInsurance(t)
+	n := newLedgerHall(t, 16)
 	n.publishExample("port_reports")
-	n.policy("port_reports", "p", `{"feeds":`+insuredSites+`,"articles":["/news/*"],"port":"Kessa","payout":5000}`)
-	n.send(record.Watch, "p", `{"every":"1m"}`)
+	n.create("port_reports", "p", `{"feeds":`+insuredSites+`,"articles":["/news/*"],"port":"Kessa","payout":5000}`)
+	n.must("payer", record.Watch, "p", `{"every":"1m"}`)
 }
 
 // The pages count the hours of a closure as they pass, and it ends at 50. Every validator agrees at every check.
@@ -28,12 +28,12 @@ func TestAWatchMissesAClosureThatEndsJustOverTheThreshold(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ firstSeen, last int }{"control": {46, 51}, "ends at 50 hours": {46, 50}, "seen from its first hour": {1, 50}} {
 		t.Run(name, func(t *testing.T) {
-			n := newInsurance(t)
+			n := newLedgerHall(t, 16)
 			n.publishExample("port_closure")
-			n.policy("port_closure", "p", insuredPort, insuredWatch)
+			n.create("port_closure", "p", insuredPort, insuredWatch)
 			for hours := c.firstSeen; hours <= c.last; hours++ {
-				n.skipTo(insuredDay + time.Duration(hours)*time.Hour)
-				n.reportFor(time.Minute, insuredClosure(insuredDay, float64(hours)))
+				n.skipTo(ledgerDay + time.Duration(hours)*time.Hour)
+				n.reportFor(time.Minute, insuredClosure(ledgerDay, float64(hours)))
 			}
 			n.pass(30 * time.Minute)
 			if n.paidOn("p") != 5000 {
@@ -48,13 +48,13 @@ func TestAWatchMissesADelayThatWasAnnouncedAhead(t *testing.T) {
 	t.Parallel()
 	for name, announced := range map[string]time.Duration{"control": time.Hour, "announced ahead": -2 * time.Hour} {
 		t.Run(name, func(t *testing.T) {
-			n := newInsurance(t)
+			n := newLedgerHall(t, 16)
 			n.publishExample("flight_delay")
-			n.policy("flight_delay", "p", `{"sites":`+insuredSites+`,"place":"th204","cover":100000,"tiers":[{"minutes":120,"payout":500}]}`, insuredWatch)
-			delayed := `{"began":` + insuredAt(insuredDay) + `,"minutes":240}`
-			n.skipTo(insuredDay + announced)
+			n.create("flight_delay", "p", `{"sites":`+insuredSites+`,"place":"th204","cover":100000,"tiers":[{"minutes":120,"payout":500}]}`, insuredWatch)
+			delayed := `{"began":` + insuredAt(ledgerDay) + `,"minutes":240}`
+			n.skipTo(ledgerDay + announced)
 			n.reportFor(2*time.Minute, delayed)
-			n.skipTo(insuredDay + 8*time.Hour)
+			n.skipTo(ledgerDay + 8*time.Hour)
 			n.reportFor(10*time.Minute, delayed)
 			if n.paidOn("p") != 500 {
 				t.Errorf("%d was paid; the watch has %s", n.paidOn("p"), n.findingOf("p"))
@@ -66,18 +66,18 @@ func TestAWatchMissesADelayThatWasAnnouncedAhead(t *testing.T) {
 // The sites are out of step for the seconds in which the watch's claim is heard, and then agree again.
 func TestAWatchGivesUpAfterAnInconclusiveClaim(t *testing.T) {
 	t.Parallel()
-	for name, meanwhile := range map[string]string{"control": insuredClosure(insuredDay, 60), "the sources conflict": `{"inconclusive":"sources_conflict"}`} {
+	for name, meanwhile := range map[string]string{"control": insuredClosure(ledgerDay, 60), "the sources conflict": `{"inconclusive":"sources_conflict"}`} {
 		t.Run(name, func(t *testing.T) {
-			n := newInsurance(t)
+			n := newLedgerHall(t, 16)
 			n.publishExample("port_closure")
-			n.policy("port_closure", "p", insuredPort, insuredWatch)
-			n.skipTo(5 * insuredDay)
-			n.allAnswer(insuredClosure(insuredDay, 60))
+			n.create("port_closure", "p", insuredPort, insuredWatch)
+			n.skipTo(5 * ledgerDay)
+			n.allAnswer(insuredClosure(ledgerDay, 60))
 			for i := 0; i < 100 && n.hall.Open() == 0; i++ {
 				n.block()
 			}
 			n.reportFor(3*time.Second, meanwhile)
-			n.reportFor(30*time.Minute, insuredClosure(insuredDay, 60))
+			n.reportFor(30*time.Minute, insuredClosure(ledgerDay, 60))
 			if n.paidOn("p") != 5000 {
 				t.Errorf("%d was paid; the watch has %s", n.paidOn("p"), n.findingOf("p"))
 			}
@@ -107,15 +107,15 @@ func TestOnePolicysTermsBlindAWatchForTheOthers(t *testing.T) {
 	t.Run("too_early_if", func(t *testing.T) {
 		for name, other := range map[string]string{"control": "z-5000", "the other is first": "a-5000"} {
 			t.Run(name, func(t *testing.T) {
-				n := newInsurance(t)
-				n.send(record.Publish, "", insuredPrice)
+				n := newLedgerHall(t, 16)
+				n.must("payer", record.Publish, "", insuredPrice)
 				for id, target := range map[string]int{"m-3000": 3000, other: 5000} {
-					n.policy("price_reached", id, fmt.Sprintf(`{"symbol":"eth","end":%s,"target":%d}`, insuredAt(30*insuredDay), target),
-						insuredWatch, `"cover":{"until":`+insuredAt(30*insuredDay)+`}`)
+					n.create("price_reached", id, fmt.Sprintf(`{"symbol":"eth","end":%s,"target":%d}`, insuredAt(30*ledgerDay), target),
+						insuredWatch, `"cover":{"until":`+insuredAt(30*ledgerDay)+`}`)
 				}
 				n.reportFor(10*time.Minute, `{"highest":3500}`)
 				finding := n.findingOf("m-3000")
-				n.skipTo(31 * insuredDay)
+				n.skipTo(31 * ledgerDay)
 				n.pass(time.Minute)
 				if n.paidOn("m-3000") != 100 {
 					t.Errorf("the price reached 3500, and the target of 3000 was paid %d; the watch had %s", n.paidOn("m-3000"), finding)
@@ -126,14 +126,14 @@ func TestOnePolicysTermsBlindAWatchForTheOthers(t *testing.T) {
 	t.Run("an amended deadline", func(t *testing.T) {
 		for name, closes := range map[string]string{"control": "2027-03-31", "later": "2099-12-31", "earlier": "2027-01-31"} {
 			t.Run(name, func(t *testing.T) {
-				n := newInsurance(t)
+				n := newLedgerHall(t, 16)
 				n.publishExample("event_market")
-				n.policy("event_market", "a-other", insuredMarket("2027-03-31"), insuredWatch)
-				n.policy("event_market", "no", insuredMarket("2027-03-31"), insuredWatch)
-				n.offer(record.Amend, "a-other", `{"params":{"closes":"`+closes+`"}}`)
-				n.skipTo(30 * insuredDay)
+				n.create("event_market", "a-other", insuredMarket("2027-03-31"), insuredWatch)
+				n.create("event_market", "no", insuredMarket("2027-03-31"), insuredWatch)
+				n.offer(n.sign("payer", record.Amend, "a-other", `{"params":{"closes":"`+closes+`"}}`))
+				n.skipTo(30 * ledgerDay)
 				n.pass(2 * time.Minute)
-				n.skipTo(80 * insuredDay)
+				n.skipTo(80 * ledgerDay)
 				n.pass(10 * time.Minute)
 				if n.stateOf("no") != `{"winner":"no"}` {
 					t.Errorf("nothing happened by the deadline, and the state is %s; the watch has %s", n.stateOf("no"), n.findingOf("no"))
@@ -150,18 +150,18 @@ func TestAWatchMissesACoveredClosureWhenTheCoverEnds(t *testing.T) {
 	for name, c := range map[string]struct {
 		until  time.Duration
 		cancel bool
-	}{"control": {365 * insuredDay, false}, "the cover runs out": {2 * insuredDay, false}, "the owner cancels": {365 * insuredDay, true}} {
+	}{"control": {365 * ledgerDay, false}, "the cover runs out": {2 * ledgerDay, false}, "the owner cancels": {365 * ledgerDay, true}} {
 		t.Run(name, func(t *testing.T) {
-			n := newInsurance(t)
+			n := newLedgerHall(t, 16)
 			n.publishExample("port_closure")
-			n.policy("port_closure", "p", insuredPort, insuredWatch, `"cover":{"until":`+insuredAt(c.until)+`}`)
-			n.skipTo(insuredDay + 20*time.Hour)
-			n.reportFor(time.Minute, insuredClosure(insuredDay, 20))
+			n.create("port_closure", "p", insuredPort, insuredWatch, `"cover":{"until":`+insuredAt(c.until)+`}`)
+			n.skipTo(ledgerDay + 20*time.Hour)
+			n.reportFor(time.Minute, insuredClosure(ledgerDay, 20))
 			if c.cancel {
-				n.send(record.Cancel, "p", "{}")
+				n.must("payer", record.Cancel, "p", "{}")
 			}
-			n.skipTo(insuredDay + 60*time.Hour)
-			n.reportFor(10*time.Minute, insuredClosure(insuredDay, 60))
+			n.skipTo(ledgerDay + 60*time.Hour)
+			n.reportFor(10*time.Minute, insuredClosure(ledgerDay, 60))
 			if n.paidOn("p") != 5000 {
 				t.Errorf("a covered closure of 60 hours was paid %d; there is %s", n.paidOn("p"), n.findingOf("p"))
 			}
@@ -174,7 +174,7 @@ func TestAWatchNeverReachesTheEndOfALargeBook(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"control", "one policy is quarantined", "a policy is sold every five seconds"} {
 		t.Run(name, func(t *testing.T) {
-			n := newInsurance(t)
+			n := newLedgerHall(t, 16)
 			n.publishExample("port_closure")
 			const everyFive = `"watch":{"every":"5s"}`
 			high := strings.Replace(insuredPort, ":48,", ":96,", 1)
@@ -183,19 +183,19 @@ func TestAWatchNeverReachesTheEndOfALargeBook(t *testing.T) {
 				for i := range 1000 {
 					policies = append(policies, fmt.Sprintf(`{"id":"p%05d","params":%s,%s}`, first+i, high, everyFive))
 				}
-				n.send(record.Create, "port_closure", "["+strings.Join(policies, ",")+"]")
+				n.must("payer", record.Create, "port_closure", "["+strings.Join(policies, ",")+"]")
 			}
-			n.policy("port_closure", "z-owed", insuredPort, everyFive)
+			n.create("port_closure", "z-owed", insuredPort, everyFive)
 			for v := record.Validator(0); v < 16 && name == "one policy is quarantined"; v++ {
 				order := record.OrderBody{Validator: v, Action: record.Quarantine, Target: "p00007"}
 				n.say(0, v, record.Records{Requests: []record.Request{{Kind: record.Order, Body: order.Encode()}}})
 			}
-			n.skipTo(5 * insuredDay)
-			n.allAnswer(insuredClosure(insuredDay, 60))
+			n.skipTo(5 * ledgerDay)
+			n.allAnswer(insuredClosure(ledgerDay, 60))
 			for i := 0; i < 24 && n.paidOn("z-owed") == 0; i++ {
 				n.pass(5*time.Second - blockTime)
 				if strings.Contains(name, "sold") {
-					n.policy("port_closure", fmt.Sprint("new-", i), high, everyFive)
+					n.create("port_closure", fmt.Sprint("new-", i), high, everyFive)
 				} else {
 					n.block()
 				}
@@ -212,7 +212,7 @@ func TestAWatchNeverClaimsAgainAfterAPassingMistake(t *testing.T) {
 	t.Parallel()
 	for _, when := range []string{"control", "while the claim is heard", "while the payer's appeal is heard"} {
 		t.Run(when, func(t *testing.T) {
-			l := ledgerPort(t, 20000, `,"watch":{"every":"1m"}`)
+			l := ledgerPort(t, 20000, `"watch":{"every":"1m"}`)
 			l.skipTo(5 * ledgerDay)
 			right, wrong := ledgerClosed(ledgerDay, 53), ledgerClosed(ledgerDay, 35)
 			var wrongUntil time.Time
@@ -227,7 +227,7 @@ func TestAWatchNeverClaimsAgainAfterAPassingMistake(t *testing.T) {
 				return conduct{answer: right}
 			}
 			for range time.Hour / blockTime {
-				for _, n := range l.step().Notices {
+				for _, n := range l.block().Notices {
 					if n.Kind == kernel.Accepted && wrongUntil.IsZero() && when == "while the payer's appeal is heard" {
 						l.request(l.sign("payer", record.Appeal, n.Question.ID.String(), ""))
 					}
@@ -253,11 +253,11 @@ func TestAWatchDoesNotNoticeThatAPolicyHasChanged(t *testing.T) {
 				amend()
 			}
 			l.pages["latest"] = `{"hours":53}`
-			l.runFor(time.Minute)
+			l.pass(time.Minute)
 			if order != "control" {
 				amend()
 			}
-			l.runFor(time.Hour)
+			l.pass(time.Hour)
 			if l.paidOn("once-60") == 0 {
 				byHand := l.await(l.must("payer", record.Ask, "once-60", "{}"), time.Minute)
 				t.Errorf("the watch opened no claim in an hour, and one by hand is %s", ledgerTell(byHand))
@@ -278,7 +278,7 @@ func TestDroppedApplicationsKeepAllTheRoomForWatches(t *testing.T) {
 				with.Applications = append(slices.Clip(with.Applications), record.Application{Name: fmt.Sprint("hog-", i)})
 			}
 			l.change = &hall.Change{Config: with}
-			l.step()
+			l.block()
 			for i := range hogs {
 				var policies []string
 				for j := range 500 {
@@ -287,9 +287,9 @@ func TestDroppedApplicationsKeepAllTheRoomForWatches(t *testing.T) {
 				l.must(fmt.Sprint("hog-", i), record.Create, "once", "["+strings.Join(policies, ",")+"]")
 			}
 			l.change = &hall.Change{Config: before}
-			l.step()
+			l.block()
 			l.skipTo(365 * ledgerDay)
-			l.runFor(time.Minute)
+			l.pass(time.Minute)
 			if refusal := l.offer(l.sign("payer", record.Watch, "once-48", `{"every":"7d"}`)); refusal != nil {
 				t.Errorf("a year later, when no check has run for a year, the network's first other watch gets %q", refusal)
 			}
@@ -309,10 +309,10 @@ award: 'answer.status == "lost" ? 1000 : 0'
 pays: once
 `
 
-func watchedDelivery(t *testing.T) *insurance {
-	n := newInsurance(t)
-	n.send(record.Publish, "", insuredDelivery)
-	n.policy("delivery", "parcel", "{}", insuredWatch)
+func watchedDelivery(t *testing.T) *stage {
+	n := newLedgerHall(t, 16)
+	n.must("payer", record.Publish, "", insuredDelivery)
+	n.create("delivery", "parcel", "{}", insuredWatch)
 	return n
 }
 
@@ -323,7 +323,7 @@ func TestAWatchClaimsADeadlinesAwardUnlessAReportHadSettledIt(t *testing.T) {
 			n := watchedDelivery(t)
 			n.reportFor(time.Minute, report)
 			n.reportFor(time.Minute, "nothing")
-			n.skipTo(80 * insuredDay)
+			n.skipTo(80 * ledgerDay)
 			if n.reportFor(time.Minute, "nothing"); n.paidOn("parcel") != want {
 				t.Errorf("it was paid %d; the watch has %s", n.paidOn("parcel"), n.findingOf("parcel"))
 			}
@@ -335,7 +335,7 @@ func TestAWatchClaimsADeadlinesAwardUnlessAReportHadSettledIt(t *testing.T) {
 func TestAWatchNeverClaimsADeadlinesAwardAgain(t *testing.T) {
 	t.Parallel()
 	n := watchedDelivery(t)
-	n.skipTo(80 * insuredDay)
+	n.skipTo(80 * ledgerDay)
 	n.mind = func(d kernel.Duty) conduct {
 		if !d.Asker.Limits.Check && len(n.ended) == 0 {
 			return conduct{answer: `{"status":"shipped"}`}
@@ -350,15 +350,15 @@ func TestAWatchNeverClaimsADeadlinesAwardAgain(t *testing.T) {
 // The watch has found that the event happened, and the reports have since vanished. A claim could only close a market on "no".
 func TestAWatchClosesAMarketAgainstItsOwnFinding(t *testing.T) {
 	t.Parallel()
-	n := newInsurance(t)
+	n := newLedgerHall(t, 16)
 	n.publishExample("event_market")
-	n.policy("event_market", "first", insuredMarket("2027-03-31"), insuredWatch)
-	n.policy("event_market", "second", insuredMarket("2027-03-31"))
-	n.skipTo(71 * insuredDay)
-	n.reportFor(time.Minute, `{"happened":true,"when":`+insuredAt(70*insuredDay)+`}`)
-	n.skipTo(80 * insuredDay)
+	n.create("event_market", "first", insuredMarket("2027-03-31"), insuredWatch)
+	n.create("event_market", "second", insuredMarket("2027-03-31"))
+	n.skipTo(71 * ledgerDay)
+	n.reportFor(time.Minute, `{"happened":true,"when":`+insuredAt(70*ledgerDay)+`}`)
+	n.skipTo(80 * ledgerDay)
 	n.reportFor(time.Minute, "nothing")
-	n.send(record.Watch, "second", `{"every":"10s"}`)
+	n.must("payer", record.Watch, "second", `{"every":"10s"}`)
 	if n.reportFor(time.Minute, "nothing"); n.stateOf("second") != `{"winner":"open"}` {
 		t.Errorf("the state is %s; the watch has %s", n.stateOf("second"), n.findingOf("second"))
 	}
@@ -369,14 +369,14 @@ func TestAWatchStaysWithALaterPartThatBeganAfterItsCover(t *testing.T) {
 	t.Parallel()
 	l := newLedgerHall(t, 16)
 	l.must("payer", record.Publish, "", ledgerByIncident)
-	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":1000000}`, fmt.Sprintf(`,%s,"cover":{"until":%q}`, insuredWatch, ledgerAt(2*ledgerDay)))
+	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":1000000}`, fmt.Sprintf(`%s,"cover":{"until":%q}`, insuredWatch, ledgerAt(2*ledgerDay)))
 	for _, c := range []struct {
 		day, began time.Duration
 		hours      int
 	}{{2, 1, 53}, {4, 3, 10}, {24, 3, 40}, {44, 3, 70}, {64, 3, 200}} {
 		l.skipTo(c.day * ledgerDay)
 		l.pages["latest"] = ledgerLasted(c.began*ledgerDay, c.hours)
-		l.runFor(time.Minute)
+		l.pass(time.Minute)
 	}
 	if l.paidOn("p") != 4000 {
 		t.Errorf("it was paid %d", l.paidOn("p"))
@@ -386,11 +386,11 @@ func TestAWatchStaysWithALaterPartThatBeganAfterItsCover(t *testing.T) {
 // POLICIES.md: "A watched policy needs no claims."
 func TestAWatchMissesAnIncidentThatIsFirstReportedLongAfterTheCover(t *testing.T) {
 	t.Parallel()
-	l := ledgerPort(t, 20000, fmt.Sprintf(`,%s,"cover":{"until":%q}`, insuredWatch, ledgerAt(2*ledgerDay)))
+	l := ledgerPort(t, 20000, fmt.Sprintf(`%s,"cover":{"until":%q}`, insuredWatch, ledgerAt(2*ledgerDay)))
 	l.skipTo(33 * ledgerDay)
-	l.runFor(time.Minute)
+	l.pass(time.Minute)
 	l.pages["latest"] = ledgerClosed(ledgerDay, 53)
-	l.runFor(time.Minute)
+	l.pass(time.Minute)
 	if q := l.claim("p", l.pages["latest"]); q.Paid != 0 {
 		t.Errorf("the watch had left %d unclaimed", q.Paid)
 	}
@@ -402,7 +402,7 @@ func TestAWatchMissesAShockThatAnUncoveredOneHides(t *testing.T) {
 	l := newLedgerHall(t, 16)
 	l.must("payer", record.Publish, "", string(examples.Source("earthquake_cover")))
 	l.create("earthquake_cover", "p", `{"feed":"http://agency.example/week.json","tiers":[{"magnitude":6,"payout":1000}]}`,
-		fmt.Sprintf(`,"watch":{"every":"1h"},"cover":{"until":%q}`, ledgerAt(ledgerDay)))
+		fmt.Sprintf(`"watch":{"every":"1h"},"cover":{"until":%q}`, ledgerAt(ledgerDay)))
 	l.skipTo(ledgerDay + time.Hour)
 	l.mind = func(d kernel.Duty) conduct {
 		if strings.Contains(string(d.Asker.Submission.Args), "before") {
@@ -410,7 +410,7 @@ func TestAWatchMissesAShockThatAnUncoveredOneHides(t *testing.T) {
 		}
 		return conduct{answer: insuredShock(ledgerDay+time.Minute, 6.6)}
 	}
-	l.runFor(time.Minute)
+	l.pass(time.Minute)
 	if q := l.await(l.must("claimant", record.Ask, "p", fmt.Sprintf(`{"before":%q}`, ledgerAt(ledgerDay))), time.Minute); q.Paid != 0 {
 		t.Errorf("the watch had left %d unclaimed", q.Paid)
 	}
@@ -435,7 +435,7 @@ func TestAWatchLooksBehindAStrongerShock(t *testing.T) {
 		l := newLedgerHall(t, 4)
 		l.must("payer", record.Publish, "", string(examples.Source("earthquake_cover")))
 		l.create("earthquake_cover", "p", `{"feed":"http://agency.example/week.json","tiers":[{"magnitude":6,"payout":1000},{"magnitude":7,"payout":9000}]}`,
-			`,"watch":{"every":"1m"},"cover":{`+c.cover+`}`)
+			`"watch":{"every":"1m"},"cover":{`+c.cover+`}`)
 		if c.amendment != "" {
 			l.must("payer", record.Amend, "p", fmt.Sprintf(`{"from":%q,"params":%s}`, change, c.amendment))
 		}
@@ -447,7 +447,7 @@ func TestAWatchLooksBehindAStrongerShock(t *testing.T) {
 			return conduct{answer: string(must(d.Case.Map(0, []any{shock(-c.stronger, c.weaker), shock(c.stronger, 7.5)})).JSON())}
 		}
 		l.skipTo(ledgerDay + time.Hour)
-		if l.runFor(15 * time.Minute); l.paidOn("p") != c.paid || len(l.final) != c.claims {
+		if l.pass(15 * time.Minute); l.paidOn("p") != c.paid || len(l.final) != c.claims {
 			t.Errorf("%s: %d claims were paid %d, want %d and %d", name, len(l.final), l.paidOn("p"), c.claims, c.paid)
 		}
 	}
