@@ -3,6 +3,7 @@ package keeper
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"maps"
 	"slices"
@@ -248,26 +249,27 @@ func (k *Keeper) lacks(offered []label) (lacking []label, err error) {
 }
 
 // adopt keeps those of another validator's entries that this one's own log bears out.
+// It keeps what it can even if it fails, and checks none twice, so each try leaves less for the next.
 func (k *Keeper) adopt(ctx context.Context, entries []Entry) error {
 	var sound []*Entry
 	var synced bool
+	var failed error
 	for _, e := range entries {
+		if has, _ := k.safe.has(e.label()); has { // An error comes again as the entry is stored.
+			continue
+		}
 		e.Unix, e.Until = time.Now().UnixMilli(), 0 // It stands only if its request has come.
 		stands, err := k.stands(&e)
 		if !stands && !synced { // This node may be a few blocks behind the other.
-			if err := k.rules.Sync(ctx); err != nil {
-				return err
-			}
-			synced = true
+			synced, failed = true, k.rules.Sync(ctx)
 			stands, err = k.stands(&e)
 		}
-		if err != nil {
-			return err
-		} else if stands {
+		if stands {
 			sound = append(sound, &e)
 		}
+		failed = cmp.Or(failed, err)
 	}
-	return k.store(sound...)
+	return errors.Join(failed, k.store(sound...))
 }
 
 // rest waits, and reports whether ctx has lasted.

@@ -156,3 +156,39 @@ func TestACarrierGreetsOnlySoManyKeepersASecond(t *testing.T) {
 		}
 	})
 }
+
+// hurried rules can look up only so many more texts.
+type hurried struct {
+	lenient
+	left int
+}
+
+func (h *hurried) Filed(e *Entry) (bool, error) {
+	if h.left--; h.left < 0 {
+		return false, errors.New("its question is being sealed")
+	}
+	return h.lenient.Filed(e)
+}
+
+func TestABusyHeirGetsFurtherWithEachTry(t *testing.T) {
+	const texts, each = 20, 5
+	var entries []Entry
+	for i := range texts {
+		r, text := letter(i)
+		entries = append(entries, Entry{Question: record.QuestionFor(r.App, r.Key), Request: r.Digest(), Text: text})
+	}
+	rules := new(hurried)
+	k := New(0, t.TempDir(), rules, nil, slog.New(slog.DiscardHandler))
+	defer k.safe.close()
+	for try := 1; try <= texts/each; try++ {
+		rules.left = each
+		if err := k.adopt(t.Context(), entries); (err == nil) != (try*each == texts) {
+			t.Fatalf("try %d, with time for %d of %d texts in each: %v", try, each, texts, err)
+		}
+	}
+	for _, e := range entries {
+		if has, err := k.safe.has(e.label()); !has {
+			t.Errorf("it lacks %q: %v", e.Text.Words, err)
+		}
+	}
+}
