@@ -107,14 +107,18 @@ func TestEachPlantedFaultFailsATest(t *testing.T) {
 			faulty, overlay := filepath.Join(t.TempDir(), "faulty.go"), filepath.Join(t.TempDir(), "overlay.json")
 			must(0, os.WriteFile(faulty, []byte(strings.Replace(sound, m[1], m[2], 1)), 0o600))
 			must(0, os.WriteFile(overlay, must(json.Marshal(map[string]any{"Replace": map[string]string{path: faulty}})), 0o600))
-			tests := []string{"-run=FuzzKernel|Family|Bars|Risk|Draw|Count|Article", ".", "../ballot", "../certificate"}
+			tests, packages := "FuzzKernel|Family|Bars|Risk|Draw|Count|Article", []string{"certificate", "ballot", "kernel"} // the quickest first
 			if m[3] != "" {
-				tests = []string{"-run=" + m[4], "../" + m[3]}
+				tests, packages = m[4], []string{m[3]}
 			}
-			out, _ := exec.Command("go", append([]string{"test", "-overlay", overlay, "-vet=off", "-failfast", "-cpu=1"}, tests...)...).CombinedOutput()
-			if !strings.Contains(string(out), "--- FAIL") {
-				t.Errorf("no test failed:\n%s", out)
+			var out []byte
+			for _, pkg := range packages {
+				out, _ = exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-failfast", "-cpu=1", "-run="+tests, "../"+pkg).CombinedOutput()
+				if strings.Contains(string(out), "--- FAIL") {
+					return
+				}
 			}
+			t.Errorf("no test failed:\n%s", out)
 		})
 	}
 }
