@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -341,7 +342,8 @@ func TestACountTakesNoBeginningFromATextThatFitsNoHonestAnswer(t *testing.T) {
 	if err := k.Find(r); err == nil && strings.Contains(string(r.Answer), "00:00:44Z") {
 		t.Errorf("one seat of 50 chose the beginning: %s", r.Answer)
 	}
-	r.Wordings = []Wording{{}} // The leader's text has not passed.
+	// The leader's text has not passed. The liar's might fit the middle answer, and so agree, but it does not fit the leader's.
+	r.Wordings, r.Count.Agreed = []Wording{{}}, ballot.SetOf(len(h.Seats), func(int) bool { return true })
 	if offer := r.NextOffer(c); len(offer) != mostOffered || slices.Contains(offer, 1) {
 		t.Errorf("the texts of seats %v are offered", offer)
 	}

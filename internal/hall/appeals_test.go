@@ -298,13 +298,18 @@ func TestVerifyPassesRecordsThatBreakTheRules(t *testing.T) {
 		})
 	}
 	check("control", appealed, true, func(*certificate.Question) {})
-	check("a unanimous payout is called a fault, seconds into a patience of an hour", plain, false, func(q *certificate.Question) {
+	callFault := func(q *certificate.Question) {
 		r := &q.Rounds[0]
 		r.Count.Verdict, r.Answer, r.Ranges, r.Ruling.Award = certificate.Short, nil, nil, 0
 		*q = certificate.Question{
 			ID: q.ID, Request: q.Request, Contract: q.Contract, Owner: q.Owner, Version: q.Version, Submission: q.Submission, Limits: q.Limits,
 			Status: certificate.Undetermined, Cause: certificate.Fault, Rounds: q.Rounds, Asked: q.Asked, Ended: r.Decided,
 		}
+	}
+	check("a unanimous payout is called a fault, seconds into a patience of an hour", plain, false, callFault)
+	check("it is called a fault once the patience is over", plain, false, func(q *certificate.Question) {
+		q.Rounds[0].Decided.Clock += q.Limits.Patience
+		callFault(q)
 	})
 	l.pages["calm"] = `{"hours":12}`
 	refused := l.await(l.must("payer", record.Ask, "over-48", `{"incident":"calm"}`), time.Minute)
@@ -326,6 +331,10 @@ func TestVerifyPassesRecordsThatBreakTheRules(t *testing.T) {
 		for _, m := range []*certificate.Moment{&q.Appeals[0].Filed, &q.Appeals[0].Decided, &q.Rounds[1].Hearing.Called, &q.Rounds[1].Decided, &q.Windows[certificate.Payer], &q.Ended} {
 			m.Clock += late
 		}
+	})
+	check("an appeal is filed once its window has passed", appealed, false, func(q *certificate.Question) {
+		filed := q.Appeals[0].Filed
+		q.Appeals[0].Elapsed = certificate.Elapsed{Clock: filed.Clock + q.Limits.Window, Spanned: filed.Height, Sealed: filed.Height}
 	})
 }
 

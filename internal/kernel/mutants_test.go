@@ -87,7 +87,8 @@ var mutants = map[string][5]string{
 	"an appeal may be late":                  {"certificate/verify.go", " || a.Elapsed.Covers(opened, q.Limits.Window)", "", "hall", "VerifyPassesRecords"},
 	"articles take no share of the risk":     {"kernel/hearing.go", "template, q, q.Stage())", "template, new(certificate.Question), 0)", "hall", "ShopsForADrawThatPlants"},
 	"only a payout waits for articles":       {"certificate/articles.go", "t.Verdict == Passed && !t.Upholds", "t.Verdict == Passed && !t.Upholds && k.voteOf(t.Leader).pays()", "hall", "WaitsForTheArticleOf"},
-	"a split is not read again":              {"steering/hearing.go", "t.Verdict == certificate.Split && s.deservesAnother(h, p, q)", "false", "hall", "CorrectionBetweenTwoCalls|StoryThatIsCorrected"},
+	"a split is not read again":              {"steering/hearing.go", "t.Verdict == certificate.Split && s.deservesAnother(h, p, q)", "false", "hall", "Stories"},
+	"a short count is not read again":        {"steering/hearing.go", "stuck && s.deservesAnother(v.Hearing, p, q)", "stuck && false", "hall", "CorrectionBetweenTwoCalls"},
 	"a pause uses up the readings":           {"steering/hearing.go", " && s.drawnOut(h, p):", " && false:", "hall", "PauseDrewOut"},
 	"the reach is of one draw":               {"api/view/reach.go", "Last: last,", "Last: 0 * last,", "api/view", "ReachIsNotTheWorst"},
 }
