@@ -192,8 +192,10 @@ func (b *batch) weigh(row *batchRow, result RowResult, node int) {
 	switch problem := result.Problem; {
 	case row.settled:
 	case result.Question != nil:
-		if given, needed = row.takers.add("taken", node), 1; row.request.Text != nil {
-			needed = b.toBelieve() // See textKept.
+		var word string
+		result.Question, word = b.beside(result.Question, &row.request)
+		if given, needed = row.takers.add(word, node), 1; word != "" {
+			needed = b.toBelieve()
 		}
 	case isRefusal(problem.Status) && len(row.takers) == 0 && !worn(&row.request):
 		given, needed = row.refusers.addRefusal(problem, node), b.toRefuse(problem.Status)

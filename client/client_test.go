@@ -22,7 +22,6 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
@@ -547,9 +546,7 @@ func (p pipedReply) Write(data []byte) (int, error) {
 	return p.body.Write(data)
 }
 
-// The question that comes beside a receipt, and a list, are one node's word.
 func TestNoLiarTurnsAStatusBackInARetryOrAList(t *testing.T) {
-	known.Bug(t, "D17")
 	n := newNetwork(t)
 	final, pending := n.ended("k", true), n.acknowledged("k")
 	final.Receipt = pending.Receipt
@@ -557,6 +554,9 @@ func TestNoLiarTurnsAStatusBackInARetryOrAList(t *testing.T) {
 		return func(w http.ResponseWriter, r *http.Request) {
 			if r.Method == http.MethodPost {
 				says(q)(w, r)
+			} else if read := q; r.URL.Path != "/v1/questions" {
+				read.Receipt = nil
+				says(read)(w, r)
 			} else {
 				_ = json.NewEncoder(w).Encode(client.QuestionList{Questions: []client.Question{q}})
 			}
@@ -571,6 +571,38 @@ func TestNoLiarTurnsAStatusBackInARetryOrAList(t *testing.T) {
 			if q.Status != client.Final {
 				t.Errorf("listed at node %d, a final question is %s (%v)", node, q.Status, err)
 			}
+		}
+	}
+}
+
+func TestAReceiptOfThisCallProvesAnOpenStatusByItself(t *testing.T) {
+	for name, c := range map[string]struct {
+		sealedAccepted bool
+		age            int64
+		says, want     client.Status
+		asked          int
+	}{
+		"pending":                    {false, 0, client.Pending, client.Pending, 1},
+		"accepted":                   {true, 0, client.Accepted, client.Accepted, 1},
+		"ahead of its receipt":       {false, 0, client.Accepted, client.Pending, 1},
+		"behind its receipt":         {true, 0, client.Pending, client.Final, 2},
+		"an earlier call's, pending": {false, 1, client.Pending, client.Final, 2},
+	} {
+		n := newNetwork(t)
+		final := n.ended("k", true)
+		final.Receipt = n.acknowledged("k").Receipt
+		first := func(w http.ResponseWriter, r *http.Request) {
+			q := n.acknowledged("k")
+			until, _ := strconv.ParseInt(r.Header.Get(client.HeaderUntil), 10, 64)
+			q.Receipt.Proof = n.prove(record.Statement{Receipt: new(request("k").Digest()), Until: until - c.age, Accepted: c.sealedAccepted})
+			if q.Status = c.says; c.says == client.Accepted {
+				q.Answer, q.Award = []byte("{}"), 100
+			}
+			says(q)(w, r)
+		}
+		q, err := n.clientInTurn(first, says(final), says(final), says(final)).Ask(t.Context(), "kessa", "k", nil)
+		if err != nil || q.Status != c.want || q.Status == client.Pending && q.Award != 0 || len(n.seen) != c.asked {
+			t.Errorf("%s: %+v from %d nodes (%v)", name, q, len(n.seen), err)
 		}
 	}
 }

@@ -143,6 +143,11 @@ func perform(ctx context.Context, c *client.Client, call, id string, row client.
 	case "ask all":
 		questions, _, err := c.AskAll(ctx, []client.Row{row})
 		return status(questions[0], err)
+	case "list":
+		for q, err := range c.Questions(ctx, client.Filter{}) {
+			return status(&q, err)
+		}
+		return nil, nil
 	case "sweep":
 		sweep, err := c.Sweep(ctx, "storm")
 		if err != nil {

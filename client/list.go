@@ -172,8 +172,8 @@ type ContractFilter struct {
 // Questions lists open questions and then ended ones, each newest first. One
 // that ends during the walk may come twice.
 //
-// A list is for looking, not for paying: only [Client.Wait], [Client.Get] and
-// [Client.Stream] check proofs.
+// Over a third of the nodes bear out each status, but the rest is one node's word. A list is
+// for looking, not for paying: only [Client.Wait], [Client.Get] and [Client.Stream] check proofs.
 func (c *Client) Questions(ctx context.Context, f Filter) iter.Seq2[Question, error] {
 	return f.walk(ctx, c, "/v1/questions")
 }
@@ -191,18 +191,22 @@ func (c *Client) Contracts(ctx context.Context, f ContractFilter) iter.Seq2[Cont
 }
 
 func (f Filter) walk(ctx context.Context, c *Client, path string) iter.Seq2[Question, error] {
-	return walk(ctx, c, path, f.query(), f.PageSize, func(p *QuestionList) ([]Question, string) { return p.Questions, p.Next })
+	return walkBy(ctx, c.witnessedPage, path, f.query(), f.PageSize, func(p *QuestionList) ([]Question, string) { return p.Questions, p.Next })
 }
 
 // walk reads page after page, each from any node. An error is its last word.
 func walk[Page, T any](ctx context.Context, c *Client, path string, query url.Values, size int, open func(*Page) ([]T, string)) iter.Seq2[T, error] {
+	return walkBy(ctx, func(ctx context.Context, k *call[Page]) (*Page, error) { return k.anywhere(ctx, c) }, path, query, size, open)
+}
+
+func walkBy[Page, T any](ctx context.Context, read func(context.Context, *call[Page]) (*Page, error), path string, query url.Values, size int, open func(*Page) ([]T, string)) iter.Seq2[T, error] {
 	if size != 0 {
 		query.Set("limit", strconv.Itoa(size))
 	}
 	path += "?" + query.Encode() + "&cursor="
 	return func(yield func(T, error) bool) {
 		for cursor, first := "", true; first || cursor != ""; first = false {
-			page, err := get[Page]("list", path+url.QueryEscape(cursor)).anywhere(ctx, c)
+			page, err := read(ctx, get[Page]("list", path+url.QueryEscape(cursor)))
 			if err != nil {
 				yield(*new(T), err)
 				return

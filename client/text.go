@@ -32,15 +32,6 @@ type StatementList struct {
 	Statements []Statement `json:"statements"`
 }
 
-// textKept is what a node implies by acknowledging a request that has a text. The receipt
-// does not prove it, but among enough witnesses one is honest, keeps a copy, and has been to the keepers.
-func textKept(r record.Request) func(*Question) string {
-	if r.Text == nil {
-		return nil
-	}
-	return func(*Question) string { return "kept" }
-}
-
 // Statements returns what the parties wrote about a question, as over a third of the
 // nodes report it. Only the parties may read it.
 func (c *Client) Statements(ctx context.Context, id string) ([]Statement, error) {

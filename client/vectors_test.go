@@ -170,7 +170,7 @@ func (v *vectors) prove(n *network, bound record.Binding, plain, full, appeal *r
 	final.Final, final.Position, final.Award, final.Paid, final.Note = true, 3, 1<<40, 60, "already_paid"
 	final.Answer, final.Ranges = []byte(`{"closed":true,"hours":53}`), []byte(`{"hours":{"max":54,"min":52.5}}`)
 	statements := []record.Statement{
-		{Receipt: new(plain.Digest()), Bound: &bound}, {Receipt: new(full.Digest()), Bound: &bound}, {Receipt: new(appeal.Digest())},
+		{Receipt: new(plain.Digest()), Bound: &bound, Until: plain.Until}, {Receipt: new(full.Digest()), Bound: &bound}, {Receipt: new(appeal.Digest())},
 		{Result: undetermined, Seq: 7}, {Result: final, Seq: 9, Previous: 7, Grounds: new(record.Hash("grounds"))},
 	}
 	var leaves []record.Digest

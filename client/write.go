@@ -71,8 +71,7 @@ func (c *Client) ask(ctx context.Context, row Row, salt []byte) (*Question, erro
 		err := c.asked(q, r)
 		return err == nil && c.verifier != nil, err
 	}
-	k.word = textKept(r)
-	return k.anywhere(ctx, c)
+	return c.submit(ctx, k)
 }
 
 // asking returns a row's request, and the members of the JSON object that carries it.
@@ -202,8 +201,7 @@ func (c *Client) appeal(ctx context.Context, r record.Request, reason record.Tex
 		_, err := c.believe(q, id)
 		return err == nil && c.verifier != nil, err
 	}
-	k.word = textKept(r)
-	return k.anywhere(ctx, c)
+	return c.submit(ctx, k)
 }
 
 // Publish registers a template, given as YAML. Publishing it again is harmless.

@@ -14,6 +14,8 @@ type Reply struct {
 	Kind     record.Kind
 	Question record.QuestionID // for Ask, Appeal and Erase
 	Bound    record.Binding    // what a Publish, a Create or a new Ask that was taken is bound to
+	Until    int64             // of an Ask that was taken, if its question is open
+	Accepted bool              // and whether that has an answer
 	Refusal  *Refusal          // nil if it was taken
 }
 

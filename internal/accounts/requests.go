@@ -70,6 +70,11 @@ func (b *Books) Take(batch record.Verified, questions Questions) []Reply {
 		if refusal == nil {
 			replies[i].Bound = v.bound
 		}
+		if refusal == nil && r.Kind == record.Ask && r.Until != 0 {
+			if open, accepted := questions.Stands(replies[i].Question); open {
+				replies[i].Until, replies[i].Accepted = r.Until, accepted
+			}
+		}
 	}
 	return replies
 }

@@ -99,6 +99,8 @@ func bareStage(t testing.TB) *stage {
 	return s
 }
 
+func (*stage) Stands(record.QuestionID) (open, accepted bool) { return false, false }
+
 func (s *stage) Asked(id record.QuestionID, _ uint64) (record.Digest, string, bool) {
 	if ask := s.asked[id]; ask != nil {
 		return ask.Request, ask.Contract, true

@@ -290,7 +290,7 @@ func (n *node) seal(effects hall.Effects) {
 	state(record.Statement{Total: &record.Total{Unix: effects.Now.Unix}}, func(p seal.Proof) { n.totals[height] = p })
 	for _, reply := range effects.Replies {
 		if reply.Refusal == nil {
-			state(record.Statement{Receipt: &reply.Request, Bound: &reply.Bound}, func(p seal.Proof) { n.receipts[reply.Request] = p })
+			state(record.Statement{Receipt: &reply.Request, Bound: &reply.Bound, Until: reply.Until, Accepted: reply.Accepted}, func(p seal.Proof) { n.receipts[reply.Request] = p })
 		}
 		if reply.Kind == record.Erase {
 			n.config.Keeper.OnErasure(reply.Question)

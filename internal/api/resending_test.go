@@ -122,6 +122,21 @@ func TestAnAppealSentAgainUnderAnotherTokenIsTheSameAppeal(t *testing.T) {
 	}
 }
 
+func TestAReceiptSaysHowItsQuestionStands(t *testing.T) {
+	n := newNetwork(t)
+	for _, status := range []certificate.Status{certificate.Pending, certificate.Accepted, certificate.Final} {
+		n.runUntil(n.ask("k"), status)
+		r := record.Request{Kind: record.Ask, App: "acme", Key: "k", Subject: "kessa", Body: []byte("{}"), Until: time.Now().Add(time.Minute).UnixMilli()}
+		r.Sign(n.config.Network, n.key)
+		proof, _, _ := n.nodes[0].Submit(t.Context(), &r)
+		var sealed record.Statement
+		check(t, record.Decode(proof.Statement, &sealed))
+		if (sealed.Until == r.Until) != (status != certificate.Final) || sealed.Accepted != (status == certificate.Accepted) {
+			t.Errorf("while it is %v, its receipt has %+v", status, sealed)
+		}
+	}
+}
+
 // Otherwise the row could never be sent again alone.
 func TestARowsKeyIsOneThatAHeaderCouldCarry(t *testing.T) {
 	newNetwork(t).expect(0, "POST /v1/questions", `{"questions":[{"contract":"kessa","key":"a\nb","args":{}}]}`, 200, "row 1: key: send printable ASCII")
@@ -414,6 +429,20 @@ func TestTheSameBodyIsTheSameQuestionAfterAnErasure(t *testing.T) {
 	check(t, c.Erase(ctx, "kessa", q.ID))
 	_, err = n.clientWith(second).Ask(ctx, "kessa", "k", nil, client.WithStatement("We lay at anchor."))
 	check(t, err)
+}
+
+// If the replies differed, any of the application's tokens could find out what had been erased.
+func TestAnErasedStatementCannotBeGuessedUnderAnotherToken(t *testing.T) {
+	n := newNetwork(t)
+	second, _, err := n.client().NewToken(t.Context(), "second", []string{"ask"}, time.Time{})
+	check(t, err)
+	const body = `{"args":{},"statement":"We lay at anchor."}`
+	n.expect(0, ask, body, 202, "receipt")
+	check(t, n.client().Erase(t.Context(), "kessa", client.QuestionID("acme", "k")))
+	_, right := n.curl(0, ask, body, bearer(second))
+	if _, wrong := n.curl(0, ask, strings.Replace(body, "anchor", "the quay", 1), bearer(second)); right != wrong {
+		t.Errorf("the right guess gets %s, and a wrong one %s", right, wrong)
+	}
 }
 
 // Whoever did as the usual 409 says would ask the same claim twice.

@@ -100,7 +100,7 @@ func appealCommand() *cobra.Command {
 
 // show prints a question, once it has got as far as was asked.
 func (s session) show(ctx context.Context, q *client.Question, wait waitFlag) error {
-	if wait.until != client.Now && !q.Status.Ended() { // Beside a receipt, an open status is one node's word.
+	if wait.until != client.Now && !q.Status.Ended() { // Beside a receipt, all of an open question but its status is one node's word.
 		later, err := s.Wait(ctx, q.ID, wait.until)
 		if later == nil {
 			return fmt.Errorf("waiting for %s: %w", q.ID, err)

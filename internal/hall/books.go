@@ -24,6 +24,8 @@ func (h intake) Asked(id record.QuestionID, height uint64) (request record.Diges
 	return request, "", ok && ended < height
 }
 
+func (h intake) Stands(id record.QuestionID) (open, accepted bool) { return h.kernel.Stands(id) }
+
 func (h intake) ConsiderAsk(ask *accounts.Ask) (accounts.Action, *accounts.Refusal) {
 	if h.Shut() {
 		return accounts.Refuse(accounts.Full, "network", "its validators are far behind with their work; retry in a few seconds")

@@ -254,6 +254,12 @@ func (k *View) Record(id record.QuestionID) *certificate.Question {
 	return nil
 }
 
+// Stands says whether a question is open, and whether it has an answer.
+func (k *View) Stands(id record.QuestionID) (open, accepted bool) {
+	q := k.peek(id)
+	return q != nil, q != nil && q.is.Record.Status == certificate.Accepted
+}
+
 // Question returns a copy of one that has not ended, or nil.
 func (k *View) Question(id record.QuestionID) *Open {
 	q := k.peek(id)

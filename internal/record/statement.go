@@ -19,6 +19,10 @@ type Statement struct {
 	Grounds *Digest `cbor:"9,keyasint,omitempty"`
 	// Bound comes with the Receipt for a template, for contracts, or for a question.
 	Bound *Binding `cbor:"7,keyasint,omitempty"`
+	// Until comes with the Receipt for a question that is open, and is when the signature of the copy that was taken
+	// expires. Accepted says how the question then stood. Its signer can thus tell that this is news of its own call.
+	Until    int64 `cbor:"11,keyasint,omitempty"`
+	Accepted bool  `cbor:"12,keyasint,omitempty"`
 	// Notices comes with a Total, if there have been any since the last sealed height: see [ChainNotice].
 	Notices *Digest `cbor:"10,keyasint,omitempty"`
 }

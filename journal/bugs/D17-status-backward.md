@@ -20,13 +20,20 @@ A command's `--wait` no longer ends on the status that came beside the receipt.
 
 **Cost.** With four nodes such a read takes two requests, and with 400 it takes 134. Waiting for the end costs no more. The benchmark's clients set `TakeOneWord`, and send what they did before.
 
-## Still open
+## In a list, and beside a receipt
 
-A list, and the open question that comes beside a receipt, are one node's word. So a liar can show a final question as pending there: `TestNoLiarTurnsAStatusBackInARetryOrAList`, which is expected to fail.
-Two cures were tried in the Go SDK, and both made that test pass.
+Both were still one node's word. A first try asked for witnesses, and failed: honest nodes list at different heights, so no page was agreed in two minutes, and every claim would have been on the log 134 times at 400.
 
-- **Witnesses for each page of a list.** Honest nodes answer at different heights. With five new questions a second on simulated nodes, no page was agreed in two minutes, among 4 nodes or 40.
-- **Witnesses for the status beside a receipt.** Every claim would then be sent to over a third of the nodes, and be on the log as often: 134 times at 400. Repeats are rationed, so that would cap every application's rate.
-  A read in its place needs the scope `read`, which a token that may only ask lacks. It was not kept, and its cost was not measured.
+**Beside a receipt,** the seal now does the work. The receipt for an ask says whether its question was pending or accepted, and when the signature of that copy expires.
+A client that finds its own signature there knows how the question stood during its call, from one node. That holds for a repeat too, so a liar who carries a claim and then stalls adds nothing.
+If the node shows more than its receipt, the question is shown as pending. Only a receipt for another signature, or for an appeal, needs witnesses, who must give the same status.
 
-`Get`, `Wait` and `Stream` are not affected.
+**In a list,** witnesses need not agree on the page. Over a third of the nodes are asked for it, and each question whose status they do not all bear out is read by itself. One that does not exist is left out.
+
+**Tests.** `TestNoLiarTurnsAStatusBackInARetryOrAList`, whose nodes now also answer a read of the one question, `TestAReceiptOfThisCallProvesAnOpenStatusByItself`, `TestAReceiptSaysHowItsQuestionStands`,
+and the cases "list", "ask" and "ask all" of [sdk/lies.json](../../sdk/lies.json).
+
+**Cost.** A receipt has up to twelve more bytes, and each ask takes one more look at its question. With four nodes a page takes two requests, and with 400 it takes 134.
+A liar among those, or a list that changes fast, can have every question on the page read again. An appeal without a reason now goes to as many nodes as one with. None of this was measured at 400.
+
+**Left.** The rest of a listed question, totals, search, the overview, and events that are not results are one node's word, as the guide says. A liar can still leave a question out of a list.

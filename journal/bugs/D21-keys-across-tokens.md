@@ -14,7 +14,12 @@ The TypeScript and Python tests send a claim again under another key, but not an
 **Cost.** Each appeal leaves a row on the shelf. Problems have a new field.
 
 **Left.** Once a text has been erased its salt is gone, as it must be, so the same words under another key get 409. Nothing is asked or filed twice.
-No fix is possible at a node: whatever could tell the same words from others would also let its holder test guesses at what was erased. `TestTheSameBodyIsTheSameQuestionAfterAnErasure` is marked as expected to fail.
+No fix is possible. Three things are promised of a request under a used key: the same words get 202, other words get 409, and nobody can test guesses at an erased text.
+If the first two held after an erasure, the status itself would tell any token whether its guess was right. That is so however the salt is made or kept, a secret that all of an application's tokens share included.
+So one of the three must go, and there are only two other choices. To give up the third would let a thief with any token read a short statement that was erased.
+To give up the second would acknowledge words that nobody has ever kept, in place of those that were filed. The 409 loses nothing: it says that the first request stands, and the question can be read by its id.
+The first key is no exception. It holds the salt, so it can send the same request again, and test guesses too.
+`TestAnErasedStatementCannotBeGuessedUnderAnotherToken` holds the third, and `TestTheSameBodyIsTheSameQuestionAfterAnErasure` is marked as expected to fail.
 
 ## Found in attacking the fix
 

@@ -74,7 +74,7 @@ func (s statements) addReceipts(replies []accounts.Reply) []int {
 }
 
 func receiptOf(taken *accounts.Reply) record.Statement {
-	receipt := record.Statement{Receipt: &taken.Request}
+	receipt := record.Statement{Receipt: &taken.Request, Until: taken.Until, Accepted: taken.Accepted}
 	if taken.Bound.Template != "" {
 		receipt.Bound = &taken.Bound
 	}

@@ -209,6 +209,7 @@ CALLS: dict[str, Callable[[Tallyhall], list[Any]]] = {
     "wait until accepted": lambda hall: status(hall.wait(FINAL["id"], "accepted")),
     "ask": lambda hall: status(hall.ask(**vars(ROW))),
     "ask all": lambda hall: status(hall.ask_all([ROW])[0]),
+    "list": lambda hall: [word for q in hall.questions() for word in (q["status"], q["contract"])],
     "keys": lambda hall: [key["name"] for key in hall.keys()],  # noqa: SIM118
     "statements": lambda hall: [statement.get("text", "") for statement in hall.statements(FINAL["id"])],
     "sweep": lambda hall: [str(hall.sweep("storm")["asked"])],

@@ -59,6 +59,12 @@ def test_receipts(v: Any) -> None:
         verifier().receipt(v["proof"], request_in(v | {"key": "another"}))
 
 
+def test_a_receipt_gives_a_status_only_for_its_own_signature() -> None:
+    v, until = VECTORS["receipts"][0], VECTORS["requests"][0]["until"]
+    receipt = verifier().receipt(v["proof"], request_in(v))
+    assert (verifier().status_in(receipt, until), verifier().status_in(receipt, until + 1)) == ("pending", None)
+
+
 @pytest.mark.parametrize("v", VECTORS["results"])
 def test_results(v: Any) -> None:
     proved = {"paid": 0, "award": 0, "disputed": False} | vars(verifier().result(v["question"]["proof"]))

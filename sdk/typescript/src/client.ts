@@ -1,8 +1,9 @@
 import { BadProofError, RefusedError, UndeterminedError } from "./errors.js";
 import { Office } from "./office.js";
 import { backoff, enough, inFull, sleep, Witnesses, type Call } from "./nodes.js";
-import { bytes, fitting, part, Session, type Config } from "./session.js";
+import { bytes, fitting, part, Session, type Config, type Envelope } from "./session.js";
 import { digest, questionId, textHash, worn, type Request } from "./signing.js";
+import { beside, witnessedPage } from "./status.js";
 import { events, follow, type EventOptions, type StreamOptions } from "./stream.js";
 import type * as api from "./types.js";
 import type { Acknowledged, CallOptions, Ended, Final, Open, Question, Reported, Row } from "./types.js";
@@ -118,7 +119,9 @@ export class Tallyhall extends Office {
         sent.map((r, i) => {
           const { question, problem } = reply.results?.[i] ?? {};
           if (!question && !problem) throw new BadProofError(`row ${i + 1} has no result`);
-          return { ...r, node, problem, question: question && this.#asked(question, r.request) };
+          const taken =
+            question && beside(this.#session, this.#asked(question, r.request), r.request, r.signature.until);
+          return { ...r, node, problem, question: taken?.question, word: taken?.word };
         });
       const replies: ReturnType<typeof believe> = [];
       const call: Call<api.BatchReply, number> = {
@@ -134,12 +137,10 @@ export class Tallyhall extends Office {
 
       vain++;
       const settled = new Set<number>();
-      for (const { row, request, signature, question, problem, witnesses, node } of replies) {
+      for (const { row, signature, question, word, problem, witnesses, node } of replies) {
         if (settled.has(row)) continue;
         if (!question && (problem!.status === 429 || witnesses.reports > 0 || worn(signature))) continue;
-        const count = question
-          ? witnesses.report(request.text_hash ? "kept" : undefined, node)
-          : witnesses.refusal(problem!, node);
+        const count = question ? witnesses.report(word, node) : witnesses.refusal(problem!, node);
         if (count.given > 0) vain = 0;
         if (!enough(count)) continue;
         settled.add(row);
@@ -179,7 +180,7 @@ export class Tallyhall extends Office {
         receipt: this.verifier.receipt(q.receipt, request),
       });
       const body = JSON.stringify({ reason, salt, links: draft.links, overturns });
-      return this.#session.write(request, { path: `/v1/questions/${part(id)}/appeals`, body }, believe, { signal });
+      return this.#submit(request, { path: `/v1/questions/${part(id)}/appeals`, body }, believe, { signal });
     };
     const salt = reason ? this.#session.author.salt(draft) : undefined;
     for (let overturns = options?.overturns ?? 0; ; overturns++) {
@@ -274,7 +275,7 @@ export class Tallyhall extends Office {
     await this.#session.acknowledge(erasure, { path }, options);
   }
 
-  // What follows is one node's word. It is for looking, and not for paying.
+  // What follows is one node's word, but for the statuses in a list. It is for looking, and not for paying.
 
   record(id: string, options?: CallOptions): Promise<api.VoteRecord> {
     return this.#session.read(`/v1/questions/${part(id)}/record`, options);
@@ -282,12 +283,12 @@ export class Tallyhall extends Office {
 
   /** Lists open questions and then ended ones, each newest first. */
   questions(filter: api.QuestionFilter = {}, options?: CallOptions): AsyncGenerator<Reported> {
-    return this.#session.list("/v1/questions", "questions", filter, options);
+    return this.#list("/v1/questions", filter, options);
   }
 
   /** Lists a contract's questions by position, and then those that have none. */
   claims(contract: string, filter: api.ClaimFilter = {}, options?: CallOptions): AsyncGenerator<Reported> {
-    return this.#session.list(`/v1/contracts/${part(contract)}/questions`, "questions", filter, options);
+    return this.#list(`/v1/contracts/${part(contract)}/questions`, filter, options);
   }
 
   /** Counts the questions that a filter picks, and adds up what they paid. */
@@ -311,7 +312,24 @@ export class Tallyhall extends Office {
   async #ask(row: Row, salt: string | undefined, options?: CallOptions): Promise<Acknowledged> {
     const { request, sent } = this.#asking(row, salt);
     const to = { path: `/v1/contracts/${part(row.contract)}/questions`, body: JSON.stringify(sent) };
-    return this.#session.write(request, to, (q: Reported) => this.#asked(q, request), options);
+    return this.#submit(request, to, (q) => this.#asked(q, request), options);
+  }
+
+  /** Makes a write whose reply is a question. */
+  async #submit(request: Request, to: Envelope, check: (q: Reported) => Acknowledged, options?: CallOptions) {
+    const believe = (q: Reported, until: number) => beside(this.#session, check(q), request, until);
+    return (await this.#session.write(request, to, believe, options, ({ word }) => word)).question;
+  }
+
+  async *#list(list: string, filter: object, options?: CallOptions): AsyncGenerator<Reported> {
+    const reread = async (id: string) => {
+      const believe = (q: Reported) => ({ ...q, status: this.#believe(q, id).status });
+      const word = ({ status }: Reported) => (status === "pending" || status === "accepted" ? status : undefined);
+      const call = { ...this.#session.reading(`/v1/questions/${part(id)}`), believe, word };
+      return this.#session.nodes.anywhere(call, this.#session.signal(options));
+    };
+    const read = (path: string) => witnessedPage(this.#session, path, reread, options);
+    for await (const page of this.#session.pages(list, filter, options, read)) yield* page.questions;
   }
 
   /** Returns a row's request, and the body that carries it. A statement among the arguments is taken out. */

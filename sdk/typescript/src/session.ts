@@ -81,10 +81,11 @@ export class Session {
     list: string,
     filter: object,
     options?: CallOptions,
+    read = (path: string) => this.read<Page>(path, options),
   ): AsyncGenerator<Page> {
     const given = Object.entries(filter).filter(([, value]) => value !== undefined);
     for (let cursor: string | undefined = ""; cursor !== undefined;) {
-      const page: Page = await this.read(`${list}?${new URLSearchParams([...given, ["cursor", cursor]])}`, options);
+      const page: Page = await read(`${list}?${new URLSearchParams([...given, ["cursor", cursor]])}`);
       yield page;
       cursor = page.next || undefined;
     }
@@ -105,11 +106,10 @@ export class Session {
   async write<Reply, T>(
     request: Request,
     to: Envelope,
-    believe: (reply: Reply) => T,
+    believe: (reply: Reply, until: number) => T,
     options?: CallOptions,
+    word?: (result: T) => string | undefined,
   ): Promise<T> {
-    // No receipt proves that a text is kept. But among enough nodes one is honest, and has been to the keepers.
-    const word = () => (request.text_hash ? "kept" : undefined);
     const witnesses = new Witnesses(this.nodes.urls.length);
     for (const signal = this.signal(options); ;) {
       const { until, signature } = this.author.request(request);
@@ -121,7 +121,14 @@ export class Session {
       if (request.key) headers["Idempotency-Key"] = request.key;
       const use = within(signal, signatureUse);
       try {
-        const call = { method: "POST", ...to, headers, believe, word, write: true };
+        const call = {
+          method: "POST",
+          ...to,
+          headers,
+          believe: (reply: Reply) => believe(reply, until),
+          word,
+          write: true,
+        };
         return await this.nodes.anywhere(call, use.signal, witnesses.forgetRefusals());
       } catch (error) {
         if (!(error instanceof GaveUpError) || signal.aborted) throw error;

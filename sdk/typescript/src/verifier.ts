@@ -11,7 +11,7 @@ const maxDepth = 30;
 const recentSeals = 4096;
 
 /** A statement is a CBOR map, with these keys among others. */
-const field = { receipt: 1, result: 2, seq: 6, bound: 7, previous: 8 };
+const field = { receipt: 1, result: 2, seq: 6, bound: 7, previous: 8, until: 11, accepted: 12 };
 
 /** Members that an application may take for a sign of a proof. */
 const onlyIfProved = ["paid", "proof", "receipt", "seq", "previous"];
@@ -165,6 +165,13 @@ export class Verifier {
       throw new BadProofError("the receipt is not what the network sealed");
     }
     return { ...receipt, template: bound?.[0], terms: bound && hex.encode(bound[1]) };
+  }
+
+  /** The open status that a receipt gives its question, if the receipt is for the signature that expires at `until`. */
+  statusIn({ proof }: Receipt, until: number): Open["status"] | undefined {
+    const statement = this.#open(proof);
+    if (statement.get(field.until) !== until) return undefined;
+    return statement.get(field.accepted) ? "accepted" : "pending";
   }
 
   /**

@@ -138,6 +138,7 @@ const calls: Record<string, (hall: Tallyhall) => Promise<unknown[]>> = {
   "wait until accepted": async (hall) => status(await hall.wait(final.id, "accepted")),
   ask: async (hall) => status(await hall.ask(row)),
   "ask all": async (hall) => status((await hall.askAll([row]))[0]!.question),
+  list: async (hall) => status((await hall.questions().next()).value),
   keys: async (hall) => (await hall.keys()).map(({ name }) => name),
   statements: async (hall) => (await hall.statements(final.id)).map(({ text }) => text),
   sweep: async (hall) => [(await hall.sweep("storm")).asked],

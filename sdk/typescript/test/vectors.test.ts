@@ -43,6 +43,14 @@ test("receipts", () => {
   }
 });
 
+test("a receipt gives a status only for its own signature", () => {
+  const [receipt, { until }] = [vectors.receipts[0], vectors.requests[0]];
+  assert.deepEqual(
+    [verifier().statusIn(receipt, until), verifier().statusIn(receipt, until + 1)],
+    ["pending", undefined],
+  );
+});
+
 test("results", () => {
   for (const { seq, previous, question } of vectors.results) {
     const proved: Record<string, unknown> = { paid: 0, award: 0, ...verifier().result(question.proof) };

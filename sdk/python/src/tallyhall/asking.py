@@ -11,15 +11,16 @@ from . import openapi as api
 from .errors import BadProofError, GaveUpError, RefusedError
 from .models import Acknowledged, Row
 from .nodes import Call, Count, Witnesses, backoff, in_full
-from .session import Session, kept, packs, part
+from .session import Session, packs, part
 from .signing import Kind, compact, question_id, text_hash
+from .status import Beside, beside, submit
 
 MAX_BATCH = 500
 MAX_BATCH_BYTES = (1 << 20) - len('{"questions":}')
 BATCHES_AT_ONCE = 4
 
-Outcome = Acknowledged | RefusedError
-RowResult = Outcome | ValueError | TypeError
+Outcome = Beside | RefusedError
+RowResult = Acknowledged | RefusedError | ValueError | TypeError
 
 
 def first_salt(refusal: RefusedError) -> str:
@@ -62,7 +63,7 @@ class Submission:
 
     def send(self) -> Acknowledged:
         path = f"/v1/contracts/{part(self.row.contract)}/questions"
-        return self.session.write(self.request, path, compact(self.sent), self.believe)
+        return submit(self.session, self.request, path, compact(self.sent), self.believe)
 
     def send_as_before(self, refusal: RefusedError) -> Acknowledged:
         return Submission(self.session, self.row, first_salt(refusal)).send()
@@ -92,15 +93,15 @@ class _BatchRow:
 
     def weigh(self, outcome: Outcome, node: str) -> Count:
         """Counts one node's reply, as if the row was sent alone."""
-        if isinstance(outcome, Acknowledged):
-            return self.witnesses.report(kept(self.submission.request), node)
+        if isinstance(outcome, Beside):
+            return self.witnesses.report(outcome.word, node)
         if outcome.status == 429 or self.witnesses.reports or self.signature.worn:
             return Count(0, 1)
         return self.witnesses.refusal(outcome, node)
 
-    def end_with(self, outcome: Outcome) -> Outcome:
+    def end_with(self, outcome: Outcome) -> RowResult:
         try:
-            return outcome if isinstance(outcome, Acknowledged) else self.submission.send_as_before(outcome)
+            return outcome.taken if isinstance(outcome, Beside) else self.submission.send_as_before(outcome)
         except RefusedError as error:
             return error
 
@@ -160,7 +161,7 @@ def _send_batch(session: Session, rows: list[_BatchRow], deadline: float) -> lis
 
     def read(row: _BatchRow, result: Any) -> Outcome:
         if result.get("question"):
-            return row.submission.believe(result["question"])
+            return beside(session, row.submission.believe(result["question"]), row.submission.request, row.signature.until)
         # The detail counts the rows of one request, not the caller's.
         detail = re.sub(r"^row \d+: ", "", result["problem"].get("detail", ""))
         return RefusedError(result["problem"] | {"detail": detail, "status": int(result["problem"]["status"])})

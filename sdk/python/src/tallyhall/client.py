@@ -4,6 +4,7 @@ import json
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from datetime import datetime
+from functools import partial
 from typing import Any, Literal, Self, Unpack, cast, overload
 from uuid import uuid4
 
@@ -18,6 +19,7 @@ from .office import Office
 from .policies import Policies
 from .session import Session, part
 from .signing import Kind, Signer, compact, text_hash
+from .status import submit, witnessed_page
 from .stream import events, follow
 from .verifier import Verifier
 
@@ -138,7 +140,7 @@ class Tallyhall(Policies, Office):
             def believe(reply: api.Question) -> Acknowledged:
                 return Acknowledged(self._believe(reply, id), self._session.receipt(reply, request))
 
-            return self._session.write(request, f"/v1/questions/{part(id)}/appeals", compact(sent), believe)
+            return submit(self._session, request, f"/v1/questions/{part(id)}/appeals", compact(sent), believe)
 
         try:
             return send(self._session.author.salt(Kind.APPEAL, key, id))
@@ -204,18 +206,20 @@ class Tallyhall(Policies, Office):
         request = self._session.request(Kind.ERASE, uuid4().hex, contract, id)
         return self._session.acknowledge(request, f"/v1/questions/{part(id)}/erasures?contract={part(contract)}")
 
-    # What follows is one node's word. It is for looking, and not for paying.
+    # What follows is one node's word, but for the statuses in a list. It is for looking, and not for paying.
 
     def record(self, id: str) -> api.Record:
         return cast(api.Record, self._session.look(f"/v1/questions/{part(id)}/record"))
 
     def questions(self, **filters: Unpack[Filter]) -> Iterator[api.Question]:
         """Lists open questions and then ended ones, each newest first."""
-        return self._session.items("/v1/questions", "questions", filters)
+        return self._session.items("/v1/questions", "questions", filters, partial(witnessed_page, self._session))
 
     def claims(self, contract: str) -> Iterator[api.Question]:
         """Lists a contract's questions by position, and then those that have none."""
-        return self._session.items(f"/v1/contracts/{part(contract)}/questions", "questions", {})
+        return self._session.items(
+            f"/v1/contracts/{part(contract)}/questions", "questions", {}, partial(witnessed_page, self._session)
+        )
 
     def totals(self, **filters: Unpack[Filter]) -> api.Totals:
         """Counts the questions that a filter picks, and adds up what they paid."""

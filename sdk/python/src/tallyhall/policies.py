@@ -24,7 +24,7 @@ class Policies:
         """Publishes a template, given as YAML. The name that it returns is proved."""
         request = self._session.request(Kind.PUBLISH, body=source)
 
-        def believe(reply: api.Template) -> api.Template:
+        def believe(reply: api.Template, until: int) -> api.Template:
             receipt = self._session.receipt(reply, request)
             if (receipt.template, receipt.terms) != (reply["name"], template_digest(source)):
                 raise BadProofError("the reply is about another template")

@@ -51,16 +51,19 @@ class Session:
         """Returns what over a third of the nodes report alike."""
         return self.read(path, dict, in_full)
 
-    def pages(self, path: str, filters: Mapping[str, object]) -> Iterator[Any]:
+    def pages(self, path: str, filters: Mapping[str, object], read: Callable[[str], Any] | None = None) -> Iterator[Any]:
         """Reads page after page, each from any node."""
-        page = self.read(path + query(filters), dict)
+        read = read or (lambda target: self.read(target, dict))
+        page = read(path + query(filters))
         yield page
         while page.get("next"):
-            page = self.read(path + query({**filters, "cursor": page["next"]}), dict)
+            page = read(path + query({**filters, "cursor": page["next"]}))
             yield page
 
-    def items(self, path: str, name: str, filters: Mapping[str, object]) -> Iterator[Any]:
-        for page in self.pages(path, {**filters, "limit": PAGE_SIZE}):
+    def items(
+        self, path: str, name: str, filters: Mapping[str, object], read: Callable[[str], Any] | None = None
+    ) -> Iterator[Any]:
+        for page in self.pages(path, {**filters, "limit": PAGE_SIZE}, read):
             yield from page.get(name) or ()
 
     def request(self, kind: Kind, key: str = "", subject: str = "", body: str = "", **beside: Any) -> Request:
@@ -68,7 +71,16 @@ class Session:
             raise ValueError("an idempotency key is 1 to 128 characters of printable ASCII, without spaces")
         return Request(kind, self.author.app, key, subject, body, **beside)
 
-    def write(self, request: Request, path: str, body: str, believe: Callable[[Any], T], method: str = "POST") -> T:
+    def write(
+        self,
+        request: Request,
+        path: str,
+        body: str,
+        believe: Callable[[Any, int], T],
+        method: str = "POST",
+        word: Callable[[T], str | None] = lambda result: None,
+    ) -> T:
+        """Believe is given a reply, and when the signature that it answers expires."""
         deadline, witnesses = self.deadline(), Witnesses(len(self.nodes.urls))
         while True:
             witnesses.forget_refusals()
@@ -76,9 +88,11 @@ class Session:
             headers = self.author.headers() | {"Tallyhall-Until": str(signed.until), "Tallyhall-Signature": signed.signature}
             if request.key:
                 headers["Idempotency-Key"] = request.key
-            call = Call(
-                method, path, lambda reply, node: believe(reply), headers.copy, body, write=True, word=lambda _: kept(request)
-            )
+
+            def heed(reply: Any, node: str, until: int = signed.until) -> T:
+                return believe(reply, until)
+
+            call = Call(method, path, heed, headers.copy, body, write=True, word=word)
             try:
                 return self.nodes.anywhere(call, min(deadline, self.deadline(SIGNATURE_USE)), witnesses)
             except GaveUpError:
@@ -90,7 +104,7 @@ class Session:
 
     def acknowledge(self, request: Request, path: str, body: str = "", method: str = "POST") -> Receipt:
         """Makes a write whose reply proves only its receipt."""
-        return self.write(request, path, body, lambda reply: self.receipt(reply, request), method)
+        return self.write(request, path, body, lambda reply, _: self.receipt(reply, request), method)
 
     def call_at(self, node: str, method: str, path: str, body: str = "") -> Any:
         """Calls one node, by its URL. The call names that node's validator, so it is no good at another.
@@ -104,11 +118,6 @@ class Session:
         target = path + query({"validator": number})
         call = Call(method, target, lambda reply, _: reply, lambda: author.call(method, target, body), body)
         return only.anywhere(call, deadline)
-
-
-def kept(request: Request) -> str | None:
-    """No receipt proves that a text is kept. But among enough nodes one is honest, and has been to the keepers."""
-    return "kept" if request.text_hash else None
 
 
 def part(text: str) -> str:

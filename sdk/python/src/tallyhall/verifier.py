@@ -23,7 +23,7 @@ MAX_DEPTH = 30
 RECENT_SEALS = 4096
 
 # A statement is a CBOR map, with these keys among others.
-RECEIPT, RESULT, SEQ, BOUND, PREVIOUS = 1, 2, 6, 7, 8
+RECEIPT, RESULT, SEQ, BOUND, PREVIOUS, UNTIL, ACCEPTED = 1, 2, 6, 7, 8, 11, 12
 
 
 class Verifier:
@@ -121,6 +121,11 @@ class Verifier:
             raise BadProofError("the receipt is for another request")
         template, terms, *_ = statement.get(BOUND, ("", b""))
         return Receipt(request.digest.hex(), template, terms.hex(), proof)
+
+    def status_in(self, receipt: Receipt, until: int) -> str | None:
+        """The open status that a receipt gives its question, if the receipt is for the signature that expires at until."""
+        statement = self._open(receipt.proof)
+        return None if statement.get(UNTIL) != until else "accepted" if statement.get(ACCEPTED) else "pending"
 
     def webhook(self, body: bytes | str, headers: Mapping[str, str], secret: str, owner: str) -> Event:
         """Checks a webhook's signature, given the body exactly as it came, and a result's proof.

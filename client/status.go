@@ -1,0 +1,102 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A status must not go backward beside a receipt or in a list either. Witnesses for
+// each would cost too much, so these are the ways in which most can do without.
+
+// rereads is how many of a page's questions are read again at once.
+const rereads = 8
+
+// sealedStatus returns the open status that a proved receipt gives its question, if that is for r's present
+// signature, or else "". The question stood so during this very call, so no earlier read can have shown more.
+func sealedStatus(receipt *Receipt, r *record.Request) Status {
+	var sealed record.Statement
+	switch {
+	case record.Decode(receipt.Proof.Statement, &sealed) != nil || sealed.Until != r.Until:
+		return ""
+	case sealed.Accepted:
+		return Accepted
+	}
+	return Pending
+}
+
+// beside returns the question that came beside r's receipt, as it may be shown, and what witnesses must agree on, or "".
+//
+// A receipt does not prove that a text is kept. But among enough witnesses one is honest, keeps a copy, and has been to the keepers.
+func (c *Client) beside(q *Question, r *record.Request) (shown *Question, word string) {
+	sealed := sealedStatus(q.Receipt, r)
+	if q.Status == Accepted && sealed == Pending && c.toBelieve() > 1 {
+		q = q.asPending()
+	}
+	proved := q.Status.Ended() || q.Status == sealed
+	if proved && r.Text == nil {
+		return q, ""
+	}
+	return q, string(q.Status)
+}
+
+// asPending returns q without all that only an accepted question has.
+func (q Question) asPending() *Question {
+	q.Status, q.Position, q.Answer, q.Ranges, q.Note, q.Award, q.WaitsBehind = Pending, 0, nil, nil, "", 0, nil
+	q.Disputed, q.Appealable, q.AppealableUntil, q.Windows, q.AppealsHeard, q.Overturns = false, false, time.Time{}, nil, 0, 0
+	return &q
+}
+
+// submit makes a write whose reply is a question.
+func (c *Client) submit(ctx context.Context, k *call[Question]) (*Question, error) {
+	k.word = func(q *Question) string {
+		_, word := c.beside(q, k.write)
+		return word
+	}
+	q, err := k.anywhere(ctx, c)
+	if err == nil {
+		q, _ = c.beside(q, k.write)
+	}
+	return q, err
+}
+
+// witnessedPage reads a page of questions. Honest nodes list them at different heights, so no
+// two pages need be alike. Each status that over a third of them do not bear out is read by itself.
+func (c *Client) witnessedPage(ctx context.Context, k *call[QuestionList]) (*QuestionList, error) {
+	listed := witnesses{}
+	word := func(q *Question) string { return q.ID + " " + string(q.Status) }
+	k.word = answered
+	k.heed = func(node int, page *QuestionList) {
+		for i := range page.Questions {
+			listed.add(word(&page.Questions[i]), node)
+		}
+	}
+	page, err := k.anywhere(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	reading, ctx := errgroup.WithContext(ctx)
+	reading.SetLimit(rereads)
+	for i := range page.Questions {
+		if q := &page.Questions[i]; len(listed[word(q)]) < c.toBelieve() {
+			reading.Go(func() error {
+				read, err := c.Get(ctx, q.ID)
+				if status := StatusCode(err); status == http.StatusNotFound || status == http.StatusForbidden || status == http.StatusUnauthorized {
+					read, err = new(Question), nil // A liar listed it.
+				}
+				if err == nil {
+					*q = *read
+				}
+				return err
+			})
+		}
+	}
+	err = reading.Wait()
+	page.Questions = slices.DeleteFunc(page.Questions, func(q Question) bool { return q.ID == "" })
+	return page, err
+}

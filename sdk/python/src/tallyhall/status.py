@@ -1,0 +1,85 @@
+"""A status must not go backward beside a receipt or in a list either.
+
+Witnesses for each would cost too much, so these are the ways in which most can do without.
+"""
+
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, NamedTuple, cast
+
+from . import openapi as api
+from .errors import BadProofError, RefusedError
+from .models import Acknowledged, Open
+from .nodes import Call, Witnesses
+from .session import Session, part
+from .signing import Request
+
+REREADS = 8  # of a page's questions, at once
+ONLY_IF_ACCEPTED = {"position", "answer", "ranges", "note", "waits_behind"}
+ONLY_IF_ACCEPTED |= {"appealable", "appealable_until", "windows", "appeals_heard", "overturns"}
+
+
+class Beside(NamedTuple):
+    """A question that came beside a receipt, as it may be shown, and what witnesses must agree on."""
+
+    taken: Acknowledged
+    word: str | None
+
+
+def beside(session: Session, taken: Acknowledged, request: Request, until: int) -> Beside:
+    """A receipt for the signature that expires at until shows how its question stood during this very call.
+
+    None proves that a text is kept. But among enough nodes one is honest, and has been to the keepers.
+    """
+    q, sealed = taken.question, session.verifier.status_in(taken.receipt, until)
+    if isinstance(q, Open) and q.status == "accepted" and sealed == "pending":
+        rest = {name: value for name, value in q.reported.items() if name not in ONLY_IF_ACCEPTED}
+        q = session.verifier.question(cast(api.Question, rest | {"status": "pending", "award": 0, "disputed": False}))
+    proved = not isinstance(q, Open) or q.status == sealed
+    return Beside(Acknowledged(q, taken.receipt), None if proved and not request.text_hash else q.status)
+
+
+def submit(session: Session, request: Request, path: str, body: str, check: Callable[[Any], Acknowledged]) -> Acknowledged:
+    """Makes a write whose reply is a question."""
+
+    def believe(reply: Any, until: int) -> Beside:
+        return beside(session, check(reply), request, until)
+
+    return session.write(request, path, body, believe, word=lambda result: result.word).taken
+
+
+def witnessed_page(session: Session, path: str) -> dict[str, Any]:
+    """Reads a page of questions. Honest nodes list them at different heights, so no two pages need be alike.
+
+    Each status that over a third of them do not bear out is read by itself.
+    """
+    listed, borne_out = Witnesses(len(session.nodes.urls)), set[str]()
+
+    def word(q: api.Question) -> str:
+        return f"{q['id']} {q['status']}"
+
+    def believe(page: Any, node: str) -> dict[str, Any]:
+        questions = list(page.get("questions") or ())
+        borne_out.update(word(q) for q in questions if listed.report(word(q), node).enough)
+        return {**page, "questions": questions}
+
+    call = Call("GET", path, believe, lambda: session.credentials(path), word=lambda _: "answered")
+    page = session.nodes.anywhere(call, session.deadline())
+    with ThreadPoolExecutor(REREADS) as pool:
+        confirmed = pool.map(lambda q: q if word(q) in borne_out else _reread(session, str(q["id"])), page["questions"])
+        return page | {"questions": [q for q in confirmed if q]}
+
+
+def _reread(session: Session, id: str) -> api.Question | None:
+    def believe(reported: api.Question) -> api.Question:
+        question = session.verifier.question(reported)
+        if question.id != id:
+            raise BadProofError(f"the reply is about question {question.id}")
+        return cast(api.Question, {**reported, "status": question.status})
+
+    try:
+        return session.read(f"/v1/questions/{part(id)}", believe, lambda q: None if "proof" in q else q["status"])
+    except RefusedError as refusal:
+        if refusal.status not in (401, 403, 404):
+            raise
+        return None  # A liar listed it.
