@@ -185,6 +185,34 @@ func TestSilentLiarsCannotHideACarriersCopy(t *testing.T) {
 	})
 }
 
+func TestASilentKeeperIsWaitedForOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dial := func(ctx context.Context, to record.Validator) (Link, error) {
+			if to == 1 {
+				return nil, errors.New("connection refused")
+			}
+			ctx, hangUp := context.WithCancel(ctx)
+			far := pipe{ctx, hangUp, make(chan []byte), make(chan []byte)}
+			go func() {
+				for frame, err := far.Read(0, 0); err == nil; frame, err = far.Read(0, 0) {
+					if m := new(message); to != 2 && record.Decode(frame, m) == nil {
+						far.Write(record.Encode(reply{Number: m.Number, Done: true}))
+					}
+				}
+			}()
+			return pipe{ctx, hangUp, far.out, far.in}, nil
+		}
+		k := New(5, t.TempDir(), new(lenient), dial, slog.New(slog.DiscardHandler))
+		defer k.links.close()
+		for _, want := range []time.Duration{patience, 0} {
+			began := time.Now()
+			if err := k.spread(t.Context(), roster, message{}); err != nil || time.Since(began) != want {
+				t.Errorf("it took %s, and should take %s (%v)", time.Since(began), want, err)
+			}
+		}
+	})
+}
+
 func TestDeadAndSilentKeepersCostOnlyTime(t *testing.T) {
 	n := newNetwork(t)
 	r, text := letter(0)
@@ -194,9 +222,8 @@ func TestDeadAndSilentKeepersCostOnlyTime(t *testing.T) {
 	if holders := n.holders(text.Words); len(holders) < 3 || holders[0] != 0 || holders[1] != 3 {
 		t.Errorf("it is kept by %v", holders)
 	}
-	began := time.Now()
-	if err := n.keepers[5].Keep(t.Context(), roster, r, text); err != nil || time.Since(began) >= patience {
-		t.Errorf("the silent one was waited for again: %v", err)
+	if err := n.keepers[5].Keep(t.Context(), roster, r, text); err != nil {
+		t.Errorf("sent again: %v", err)
 	}
 	if n.find("acme", 0) != text.Words || n.find("rival", 0) != "" {
 		t.Error("it must be shown to a party, and to nobody else")
