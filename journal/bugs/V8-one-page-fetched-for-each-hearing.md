@@ -1,7 +1,7 @@
 # V8: claims on one page piled up behind its site's rate
 
 **How it showed.** `TestARollingUpgradeSwitchesTheRulesAtAnEpoch` ran out of its four minutes once in CI. Run again and again on a busy machine, it usually had a median wait of 3 s,
-but in 12 runs of 49 a median of 7 to 68 s, or it failed. Blocks came at their usual pace. A validator had a hundred fetches of the same three pages waiting for their sites.
+but in 16 runs of 50 the claims piled up, to a median of 7 to 68 s, and two ran out of time. Blocks came at their usual pace. A validator had a hundred fetches of the same three pages waiting for their sites.
 
 **Cause.** A hearing shares only a fetch that began after it was called, and a fetch had begun as soon as it joined the site's line. So seven claims a second on one page wanted seven requests a second,
 of a site that is sent two. The fix of [E15](E15-site-rate.md) made them wait in that line, where they were served nearly at random, so that no two validators finished the same hearings.
