@@ -24,6 +24,7 @@ Deadlines are in [M23](M23-watches-and-deadlines.md).
 The first fix stopped the watch 30 days after the cover, so an incident that was first reported later needed a claim by hand. Any last check can be followed by a report, so there is now no last check.
 The pace halves every 30 days instead, down to one check in four years, and a watch that is slower than a week takes none of the room for checks.
 The tests are `TestAWatchMissesAnIncidentThatIsFirstReportedLongAfterTheCover` and `TestAWatchNeverLetsAPolicyGo`, and the model now audits a watch however long ago the cover ended.
+With that, 40,000 new histories, from the seeds 910,000 and 950,000, break none of its rules.
 
 That has its own cost. A late report is claimed late, and is missed if its pages come and go between two checks. Ended policies stay in their watches' lists, and each new finding on a subject
 is held against all of them, at the price of a question each. The owner can still stop a watch.
