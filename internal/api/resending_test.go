@@ -390,6 +390,7 @@ func TestWhatTheLogWouldTakeGetsNoFinalRefusal(t *testing.T) {
 			t.Errorf("control, %s: %v", key, refusal)
 		}
 	}
+	n.expect(0, "POST "+path, `{"links":1}`, 401, "in hexadecimal", "Tallyhall-App: acme", "Tallyhall-Signature: none")
 }
 
 // If the first row is refused, its key is free, and a liar could carry the second.

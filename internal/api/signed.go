@@ -1,6 +1,8 @@
 package api
 
 import (
+	"crypto/ed25519"
+	"encoding/hex"
 	"net/http"
 	"strings"
 
@@ -40,10 +42,15 @@ func signedWrite(r *http.Request) bool {
 
 // temper returns a refusal as it may be told at this point of the visit.
 func (v *visit) temper(p *problem) *problem {
-	if v.caller.app == "" && signedWrite(v.request) {
-		return unread(p)
+	if v.caller.app != "" || !signedWrite(v.request) {
+		return p
 	}
-	return p
+	told := unread(p)
+	signature, err := hex.DecodeString(v.request.Header.Get(client.HeaderSignature))
+	if told != p && v.request.URL.Path != batchPath && (err != nil || len(signature) != ed25519.SignatureSize) { // That is the first thing to mend.
+		return unauthorised("header."+client.HeaderSignature, "send the %d bytes of an Ed25519 signature, in hexadecimal", ed25519.SignatureSize)
+	}
+	return told
 }
 
 // unread takes the finality out of a refusal that was given before the write's signature was read.
