@@ -79,7 +79,16 @@ func (b browser) eval(script string) string {
 	return text
 }
 
-func (b browser) visit(route string) { b.eval(fmt.Sprintf("location.hash = %q", "#/"+route)) }
+// visit returns once the page is there. Until then the last one shows, which may have the same words and links.
+func (b browser) visit(route string) {
+	b.Helper()
+	b.eval(fmt.Sprintf(`(was => {
+		addEventListener("hashchange", () => window.arriving = false, {once: true});
+		location.hash = %q;
+		window.arriving = location.href !== was;
+	})(location.href)`, "#/"+route))
+	b.await(`window.arriving || document.querySelector("main").ariaBusy`, "null")
+}
 
 func (b browser) press(keys string) { b.do(chromedp.KeyEvent(keys)) }
 
