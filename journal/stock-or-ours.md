@@ -92,10 +92,29 @@ An independent review then showed that one liar could crash or halt our log in t
 A panic is still not caught where a node is the caller: when it fetches a snapshot, compares seals or asks a keeper. The first writes to the store, whose own panics must end the node.
 
 **Random lies.** In `TestRandomLiesNeitherCrashNorHaltNorForkTheLog`, as many members as may be faulty hold their own keys and lie at random: several blocks and encodings, votes and majorities that only some are shown, extreme values and replays.
-Honest nodes restart meanwhile, and the liars fall silent at awkward moments. It ran for nine minutes at 4 and at 7 with no crash, halt or fork: 6,378 blocks, of which 928 were the liars', and 205 restarts. It has not yet run for longer.
+Honest nodes restart meanwhile, and the liars fall silent at awkward moments. It ran for nine minutes at 4 and at 7 with no crash, halt or fork: 6,378 blocks, of which 928 were the liars', and 205 restarts. After the last changes to voting it ran for half an hour at both sizes, on a crowded machine, again with none: 10,810 blocks, of which 1,516 were the liars', and 345 restarts.
 
 To see whether it can find anything, we took fixes out. Without that of ST-2, its first version met the crash within seconds at 7, though not in 100 s at 4. Without that of ST-3 it met nothing, until the liars learned to hide their precommits and
 when to fall silent. It then met the halt at both sizes within two minutes.
 
 **Lost power.** `TestPowerFailsAndDisksErrAtChosenWrites` ran for five minutes after these fixes: 36 losses of power at chosen writes, 17 of all four nodes at once, 30 errors of the disk and 26 snapshots, with 10,656 questions acknowledged.
-No read lost a question or went backward, and all nodes ended alike. Twice a failed call on a directory of the store ended a node with Pebble's panic and not with a message. It restarted well.
+No read lost a question or went backward, and all nodes ended alike. Twice a failed call on a directory of the store ended a node with Pebble's panic and not with a message. It restarted well ([ST-27](bugs/ST-27-panic-at-a-directory.md)).
+After that fix, and the last changes to voting, it ran for three minutes on a crowded machine: 12 losses of power at chosen writes, 3 of all four, 6 errors of the disk and 11 snapshots, with 3,532 questions acknowledged. It passed, with no panic.
+
+It runs only with `-power`. It counts writes across a real process's goroutines, so no seed can repeat a run, and it holds nodes to limits on the wall clock. A short form would have both faults.
+The usual run has `TestALogGoesOnAfterEveryMachineLosesPowerAmidItsVotes` instead, which is of the log alone. A variant of that at 4, 7 and 13 validators cut the power over 200 times, sometimes amid the restart. The log always went on by itself, within 6 s.
+
+**Backups and changes.** On the same code, `TestBackupsUnderLoadAreWhole` passed at 200 questions a second with 42 backups, and at 2,000 with 19. `TestRandomChangesUnderLoad` passed with its usual 4 rounds, and with 12 from seed 3.
+
+**After an outage, by hand.** We followed [the guide](../docs/OPERATING.md#after-an-outage) with four processes. A reboot was staged by emptying the directory of witnesses. Every claim stayed final throughout.
+
+| what we did | what happened |
+|---|---|
+| killed all, and started three | they were ready in 2 s |
+| rebooted all, and started all | they were ready in 3 s |
+| rebooted all, and started three | the status asked for `vouch`. They were ready a second after it |
+| removed two validators' `data/` and `signed` | their status asked for `recover`, which named the last block and stopped |
+| rebooted before its second run | it asked for a new folder. There it finished, and all were ready in 3 s |
+
+**Starved of processors.** With the race detector and five times as much work as cores, `TestABacklogIsBoundedAndDrains` once ran out of time, and a twin in `TestTheNewerTwinTakesOverAndTheOlderStops` once signed a second prevote.
+By reading, the log had stood still for over a second, so the twin took it for halted, and every other member answered its roll call. Its `signed` was a copy, which the guide forbids ([ST-7](bugs/ST-7-old-image.md)).

@@ -337,6 +337,7 @@ func TestANewcomerJoinsALogThatIsPrunedPastItsBoundaries(t *testing.T) {
 	c.await("the newcomer to find itself stranded", c.nodes[5].Stranded)
 	height = c.nodes[1].Head()
 	anchor, _ = c.nodes[1].Anchor(height)
+	c.await("it to learn the epochs", func() bool { return c.nodes[5].CheckAnchor(height, anchor) == nil })
 	c.cutPower(5)
 	c.startFrom(5, height, anchor)
 	c.stop(1)

@@ -240,7 +240,7 @@ func (c *cluster) find(node int, entry string) Block {
 			}
 		}
 	}
-	c.t.Fatalf("%q never reached the log of node %d\n%s", entry, node, c)
+	c.t.Fatalf("%.40q never reached the log of node %d\n%s", entry, node, c)
 	return Block{}
 }
 
