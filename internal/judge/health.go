@@ -128,7 +128,7 @@ func (j *Judge) health() []record.Health {
 	if backlog := j.Backlog(); backlog >= leastBacklog {
 		now.Backlog = backlog.Round(time.Millisecond)
 	} else if j.now.Sub(j.laboured) < record.HealthEvery {
-		now.Backlog = time.Millisecond
+		now.Backlog = record.Labouring
 	}
 	switch {
 	case j.model.down && j.refused:

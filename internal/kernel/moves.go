@@ -153,8 +153,15 @@ func (q *Question) CanDoWithout() bool {
 	return q.is.Passed != nil && (len(q.is.Passed.Wordings) == 0 || !q.asked.Template().TextMatters())
 }
 
+// NoteQueue says that a hearing's seats have stood in the models' queues since a time. That is no fault, so it uses up no patience.
+func (k *Kernel) NoteQueue(h *Hearing, since certificate.Clock) {
+	for _, q := range h.waiting {
+		q.is.KeptWaiting += max(k.is.Now.Clock-max(since, q.is.Record.Began().Clock), 0)
+	}
+}
+
 // Deadline returns when the question's patience with its present stage runs out. Time in which
-// it waited for its turn, or for the end of a quarantine, does not count.
+// it waited for its turn, for the models, or for the end of a quarantine, does not count.
 func (q *Question) Deadline() certificate.Clock {
 	return q.is.Record.Began().Clock + q.is.Record.Limits.Patience + q.is.KeptWaiting
 }

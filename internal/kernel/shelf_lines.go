@@ -219,12 +219,13 @@ func (k *Kernel) resume(p *parkedHearing, guests map[string]string, spent *work)
 		}
 	}
 	k.count(p, -1)
-	h.is.Resumed, h.is.Origin.LinksDue = k.is.Now.Height, h.is.Origin.LinksDue+k.keptWaiting(p)
+	h.is.Resumed = k.is.Now.Height
 	for _, id := range p.Saved.Waiting {
 		q := k.peek(id)
 		q.is.GuestOf = guests[k.host.Books.Payer(&q.is.Record)]
 		k.load(q)
 		q.is.KeptWaiting += k.keptWaiting(p)
+		h.is.Origin.LinksDue = q.LinksDue() // An appeal's hearing has one question.
 		spent.takeUp(q)
 		h.attach(q)
 	}

@@ -215,6 +215,9 @@ const HealthEvery = 2 * time.Second
 // LongTask is how long a validator may work on one seat before it must report a backlog, however short its queue.
 const LongTask = 20 * time.Second
 
+// Labouring is the backlog that it then reports, if its model has no queue.
+const Labouring = time.Millisecond
+
 // Health is the state of a validator, whatever the subject.
 type Health struct {
 	_       struct{} `cbor:",toarray"`

@@ -35,6 +35,7 @@ type survey struct {
 	mixed    int // answers whose sites were out of step
 	excuses  int // seats that have trouble with this one subject,
 	stopped  int // and those of them that have stopped trying
+	queued   int // seats that have yet to commit, and say that their models have a queue
 	nextDue  Clock
 	awaits   uint64 // see [plan]
 }
@@ -47,8 +48,11 @@ func (s *Steering) steer(h *kernel.Hearing) {
 		return
 	}
 	p := s.is.Plans[h.ID()]
-	s.timeSeats(h, p.Looked)
-	p.Looked = s.now.Height
+	s.timeSeats(h, p.Looked.Height)
+	if p.Queued {
+		s.k.NoteQueue(h, p.Looked.Clock)
+	}
+	p.Looked, p.Queued = s.now, false
 	s.k.Hush(h, kernel.Hush{})
 	s.k.Ration(h)
 	if s.seeksPassage(h, &p) {
@@ -124,6 +128,12 @@ func (s *Steering) survey(h *kernel.Hearing) *survey {
 		}
 		if due > seat.Since+record.LongTask { // A past backlog may have stretched the gauge.
 			due = min(due, s.lastChanceEnds(seat))
+		}
+		if s.hasQueue(h, seat) {
+			v.queued++
+			if !s.pressed() { // Most have none, and can stand in for it.
+				due = min(due, seat.Since+s.lastChance())
+			}
 		}
 		switch {
 		case seat.Revealed > 0:
@@ -244,7 +254,7 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 	if v.nextDue == never {
 		v.nextDue = s.now.Clock + 1
 	}
-	p.Alarm, p.Awaits = min(v.nextDue, s.limit(p, waiting)), v.awaits
+	p.Alarm, p.Awaits, p.Queued = min(v.nextDue, s.limit(p, waiting)), v.awaits, s.inQueue(v)
 }
 
 func (s *Steering) seat(v *survey, p *plan, want want, waiting []*kernel.Question) {

@@ -61,13 +61,14 @@ type state struct {
 
 // A plan is what steering remembers about a hearing.
 type plan struct {
-	_        struct{} `cbor:",toarray"`
-	Alarm    Clock    // when to look at it again unasked
-	Payer    string   // in whose name it is under way; none if it is kept only to be shared
-	Entered  Clock    // since when
-	Sequel   bool     // it carries on the work of another, as a repeat or on wordings
-	Looked   uint64   // the height of the last look at it
-	Awaits   uint64   // the bits of the validators that it expects, so that few are looked at when one leaves
+	_        struct{}           `cbor:",toarray"`
+	Alarm    Clock              // when to look at it again unasked
+	Payer    string             // in whose name it is under way; none if it is kept only to be shared
+	Entered  Clock              // since when
+	Sequel   bool               // it carries on the work of another, as a repeat or on wordings
+	Looked   certificate.Moment // when it was last looked at,
+	Queued   bool               // and whether it then stood in the models' queues
+	Awaits   uint64             // the bits of the validators that it expects, so that few are looked at when one leaves
 	Excused  ballot.Set
 	Withheld ballot.Set // the seats that have had their last chance
 	Assessed int        // seats that have been counted toward their validators' standing

@@ -18,7 +18,7 @@ import (
 //   - No new hearing passes an older one of the same payer that is due.
 //   - In each block, a line whose payer has room moves by at least one.
 //
-// The wait costs no patience, so it is the door that keeps it short: see [Steering.Crowded].
+// The wait costs no patience, and nor does one in the models' queues, so it is the door that keeps it short: see [Steering.Crowded].
 
 // A lane is what steering knows of a payer that has hearings, under way or parked.
 type lane struct {
@@ -37,7 +37,7 @@ const (
 	firstStay    = 10 * time.Second
 	stayMemory   = 64 // hearings
 	rateMemory   = 10 * time.Second
-	saturatedFor = 30 * time.Second // after the models last had a queue of half a reading
+	saturatedFor = 30 * time.Second // after the models' queue has gone, if it grew to half a reading
 	// longestQueue is the longest that a new question is let wait for its turn, however patient it is.
 	longestQueue = 10 * time.Minute
 )
@@ -136,7 +136,8 @@ func (s *Steering) resume() {
 		s.k.NoteOutage()
 		by = kernel.ByDeadline
 	}
-	if s.is.Pressure > s.slowestReading()/2 {
+	// A queue that lasts makes readings seem long, so it need not keep up with them.
+	if s.is.Pressure > s.slowestReading()/2 || s.pressed() && s.now.Clock < s.is.Saturated {
 		s.is.Saturated = s.now.Clock + saturatedFor
 	}
 	lines, lined := s.k.Lines(), map[string]bool{}

@@ -47,6 +47,18 @@ func (s *Steering) timeToFinish() Clock {
 	return s.lastChance() + percent(s.is.Pressure, s.settings.Deadline)
 }
 
+// hasQueue reports whether a seat has yet to commit, and says that a queue is all that keeps it.
+func (s *Steering) hasQueue(h *kernel.Hearing, seat kernel.Seat) bool {
+	v, trying := &s.is.Validators[seat.Validator], seat.Trouble == record.Well || seat.Trouble == record.Slow
+	return seat.Committed == 0 && trying && v.Health.Backlog > record.Labouring && !v.Away && !s.k.Void(h, seat.Validator)
+}
+
+// inQueue reports whether a hearing waits for the models' queues, and so uses up no patience. Liars cannot keep it there: a seat
+// is overdue by the middle validator's queue, and those that are overdue count only if one is honest, and so works on the oldest first.
+func (s *Steering) inQueue(v *survey) bool {
+	return s.pressed() && v.queued > 0 && v.count[awaited] > 0 || v.queued > ballot.Liars(v.Validators())
+}
+
 // letsFinish reports whether a hearing that is stuck should be left alone, since seats are still at work on it. To
 // park it or give it up would have them drop that work. Liars can say that they are, so they must be many, or enough to decide.
 func (s *Steering) letsFinish(v *survey, p *plan, waiting []*kernel.Question) bool {
@@ -113,6 +125,8 @@ func (s *Steering) wait(v *survey, p *plan, waiting []*kernel.Question) bool {
 		s.k.Accuse(h, p.Withheld)
 		s.k.GiveUp(h, record.Well)
 		return false
+	case s.inQueue(v):
+		p.Stuck, p.Queued, p.Alarm = s.now, true, s.now.Clock+checkEvery
 	case s.letsFinish(v, p, waiting):
 		s.k.Demand()
 		p.Alarm = s.now.Clock + checkEvery

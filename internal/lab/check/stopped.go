@@ -5,6 +5,7 @@ import (
 	"math"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -14,6 +15,12 @@ import (
 const (
 	capturedShare = 0.02
 	clearOneIn    = 40 // a claim is clear if only one honest validator in so many differs
+)
+
+// What PROTOCOL.md adds to a question's patience.
+const (
+	longestQueue = 10 * time.Minute
+	lastTry      = 3 * time.Minute
 )
 
 // honestSeats is how the honest seats of a hearing stood when it was counted.
@@ -77,17 +84,35 @@ func (x *examination) checkAccused() {
 	}
 }
 
+// stageBegan returns when an appeal had its turn, or for 0, when the question was asked.
+func (x *examination) stageBegan(appeal int) certificate.Clock {
+	switch appeals := x.q.Appeals; appeal {
+	case 0:
+		return x.q.Asked.Clock
+	case 1:
+		return appeals[0].Filed.Clock
+	default:
+		return max(appeals[appeal-1].Filed.Clock, appeals[appeal-2].Decided.Clock)
+	}
+}
+
+// checkLateness holds each stage to its patience, the wait that the door allows, and a last try.
+func (x *examination) checkLateness() {
+	patience := x.q.Limits.Patience
+	for i := range x.q.Rounds {
+		r := &x.q.Rounds[i]
+		if took := r.Decided.Clock - x.stageBegan(r.Appeal); took > patience+min(patience/2, longestQueue)+lastTry {
+			x.fail(EndsInTime, "round %d ended %v into its stage, with a patience of %v", i+1, took, patience)
+			return
+		}
+	}
+}
+
 // checkPatience is for a question that blames a fault. It must have waited, and the fault must have been real: either
 // liars or its own subject kept away the answers that it lacked, or the run's faults lasted that long. Overload is no fault.
 func (x *examination) checkPatience(last *certificate.Round) {
-	q, began := x.q, x.q.Asked.Clock
-	if last.Appeal > 0 {
-		began = q.Appeals[last.Appeal-1].Filed.Clock
-	}
-	if last.Appeal > 1 { // it may have waited its turn
-		began = max(began, q.Appeals[last.Appeal-2].Decided.Clock)
-	}
-	if waited := q.Ended.Clock - began; waited < q.Limits.Patience {
+	q := x.q
+	if waited := q.Ended.Clock - x.stageBegan(last.Appeal); waited < q.Limits.Patience {
 		x.fail(TrueCause, "it gave up on a fault after %v, with a patience of %v: %s", waited, q.Limits.Patience, q.Reason)
 	}
 	if x.asked == nil || x.verdict.Total() > 0 || x.setup.Faults == nil || *x.setup.Faults >= q.Limits.Patience || len(last.Wordings) > 0 {

@@ -14,6 +14,7 @@ type Rule string
 const (
 	NeverLost     Rule = "promise 1: an acknowledged submission is never lost"
 	Ends          Rule = "promise 1: an acknowledged submission ends"
+	EndsInTime    Rule = "promise 1: each stage ends near its patience"
 	BoundedRounds Rule = "promise 1: rounds are bounded"
 	OneResult     Rule = "promises 2 and 5: a result never changes"
 	NodesAgree    Rule = "promises 2 and 5: every honest node holds the same results"

@@ -47,6 +47,7 @@ func (c *Checker) examine(q *certificate.Question, grounds Grounds, seals Seals)
 		}
 	}
 	x.checkWindows()
+	x.checkLateness()
 	if q.Status == certificate.Final {
 		x.checkFinal()
 	} else {

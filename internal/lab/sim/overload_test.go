@@ -17,16 +17,20 @@ type overloadTally struct {
 	all                   []*claim
 }
 
-// tallyOverload plays a scenario to its end. The lab's checker must find nothing.
-func tallyOverload(t *testing.T, source string) (tally overloadTally) {
+// tallyOverload plays a scenario to its end. The lab's checker must find nothing but what is excused.
+func tallyOverload(t *testing.T, source string, excused ...check.Rule) (tally overloadTally) {
 	t.Helper()
 	sim := must(newSimulation(parse(source), options()))
 	var latest *bulletin
 	for turn := 1; !sim.over(turn); turn++ {
 		latest = sim.advance(latest, turn)
 	}
-	if r := sim.conclude(); r.Violations > 0 {
-		t.Fatalf("%d violations", r.Violations)
+	r := sim.conclude()
+	for _, rule := range excused {
+		delete(r.Verdict.Counts, rule)
+	}
+	if len(r.Verdict.Counts) > 0 {
+		t.Fatalf("violations: %v", r.Verdict.Counts)
 	}
 	for _, c := range sim.clients.claims {
 		switch {
@@ -66,6 +70,28 @@ faults: {paused: {share: 0}}`, load.rate, load.slots))
 			t.Logf("%d clear claims acknowledged, %d refused; the longest wait was %v", got.acknowledged, got.refused, got.longestWait.Round(time.Second))
 			if n := len(got.outOfPatience); n > 0 {
 				t.Errorf("with no fault at all, %d acknowledged clear claims ended undetermined, such as: %s", n, got.outOfPatience[0].shown.Reason)
+			}
+		})
+	}
+}
+
+// A burst is in before any queue shows how little the models can do, and takes them many times the patience.
+// That is late, which is an open bug. But it is no fault, and must cost no answer.
+func TestABurstThatOutlastsItsPatienceInTheModelsQueuesIsAnswered(t *testing.T) {
+	t.Parallel()
+	for validators, rate := range map[int]int{4: 40, 40: 150} {
+		t.Run(fmt.Sprint(validators, " validators"), func(t *testing.T) {
+			t.Parallel()
+			got := tallyOverload(t, fmt.Sprintf(`
+duration: 5s
+drain: 30m
+cluster: {validators: %d, patience: 30s}
+policies: {count: 400, places: 40}
+load: {rate: %d}
+models: {slots: 2, latency: {median: 4s, p99: 12s}}
+faults: {paused: {share: 0}}`, validators, rate), check.EndsInTime)
+			if n := len(got.outOfPatience); n > 0 || got.longestWait < 5*time.Minute {
+				t.Errorf("%d of %d clear claims ran out of patience, and the longest wait was %v", n, got.acknowledged, got.longestWait)
 			}
 		})
 	}

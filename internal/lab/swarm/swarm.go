@@ -1,16 +1,17 @@
 // Package swarm looks for the scenario that nobody thought of. It draws whole
 // scenarios from numbers, runs each in the simulator, and holds it to what is
-// promised in every world: no violation, no panic, and no more cheaters paid
-// than the network's published risk allows.
+// promised in every world: no violation, no panic, nothing paid twice or short,
+// and no more cheaters paid than the network's published risk allows.
 //
-// The other limits of a scenario are not promised in every world, and a run
-// that misses them is only counted.
+// The limits on wrong and undetermined answers suppose the default pages and models.
+// A run that misses one is played again with those, and fails if it still does.
 package swarm
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"runtime"
 	"runtime/debug"
 	"strings"
@@ -68,7 +69,7 @@ func (t Trial) Play(ctx context.Context) (result Result) {
 	if result.Failure = err; err == nil {
 		result.Failure = failureOf(s, result.Report)
 	}
-	if tamed := withoutFooling(s); errors.Is(result.Failure, errCheated) && tamed != nil {
+	if tamed := withoutExcuse(s, result.Failure); tamed != nil {
 		// The world is to blame only if the same liars and faults fail without it.
 		result.Failure, t.Scenario = nil, tamed
 		if err := t.Play(ctx).Failure; err != nil {
@@ -81,13 +82,19 @@ func (t Trial) Play(ctx context.Context) (result Result) {
 // mostWrong is how often an honest validator is assumed to give a false answer.
 const mostWrong = 0.05
 
-var errCheated = errors.New("too many cheaters were paid")
+var (
+	errCheated = errors.New("too many cheaters were paid")
+	errMissed  = errors.New("a limit was missed by more than chance")
+)
 
 func failureOf(s *scenario.Scenario, r *report.Report) error {
 	if r.Violations > 0 {
 		var verdict strings.Builder
 		r.Verdict.Print(&verdict)
 		return errors.New(verdict.String())
+	}
+	if r.PaidTwice+r.Underpaid > 0 {
+		return fmt.Errorf("%d losses were paid twice, and %d were paid short", r.PaidTwice, r.Underpaid)
 	}
 	// Where most sites give the falsehood, and models obey those that demand it, honest validators give it too.
 	paid := r.CheatersPaid
@@ -97,7 +104,47 @@ func failureOf(s *scenario.Scenario, r *report.Report) error {
 	if allowed := cheatersAllowed(s, r.FraudClaims); paid > allowed {
 		return fmt.Errorf("%w: %d of %d, and the published risk allows %d", errCheated, paid, r.FraudClaims, allowed)
 	}
+	for _, c := range r.Classes {
+		if exceeds(c.Wrong, c.Final, s.Expect["wrong_share_worst_class"]) {
+			return fmt.Errorf("%w: in %s, %d of %d answers were wrong", errMissed, c.Name, c.Wrong, c.Final)
+		}
+		if exceeds(c.UncontestedUndetermined, c.Uncontested, s.Expect["undetermined_share_worst_class"]) {
+			return fmt.Errorf("%w: in %s, %d of %d clear claims were undetermined", errMissed, c.Name, c.UncontestedUndetermined, c.Uncontested)
+		}
+	}
 	return nil
+}
+
+// exceeds reports whether so many of all are more than a share, by five standard deviations.
+func exceeds(some, all int, share float64) bool {
+	most := share * float64(all)
+	return float64(some) > most+5*math.Sqrt(most)+1
+}
+
+// withoutExcuse returns a world without what could excuse a failure; or nil, if it has no such thing.
+func withoutExcuse(s *scenario.Scenario, failure error) *scenario.Scenario {
+	var tamed scenario.Scenario
+	switch {
+	case errors.Is(failure, errCheated):
+		tamed = withoutFooling(*s)
+	case errors.Is(failure, errMissed):
+		tamed = withUsualAnswers(*s)
+	default:
+		return nil
+	}
+	if tamed.Web == s.Web && tamed.Models == s.Models {
+		return nil
+	}
+	return &tamed
+}
+
+// withUsualAnswers returns a world whose pages and models are as good as by default, and as slow as they were.
+func withUsualAnswers(s scenario.Scenario) scenario.Scenario {
+	usual := scenario.Default()
+	usual.Web.Latency, usual.Models.Latency = s.Web.Latency, s.Models.Latency
+	usual.Models.Slots = max(s.Models.Slots*usual.Web.Sources/s.Web.Sources, s.Models.Slots)
+	s.Web, s.Models = usual.Web, usual.Models
+	return s
 }
 
 // cheatersAllowed is the most that a network which only just kept to its
@@ -111,22 +158,17 @@ func cheatersAllowed(s *scenario.Scenario, claims int) (allowed int) {
 	return allowed
 }
 
-// withoutFooling returns a world without what is far outside the risk's assumption, that honest
-// validators seldom give a false answer; or nil, if it has no such thing. That is when the only
-// source lies, models often err, or a sixth of them or more share one mistake.
-func withoutFooling(s *scenario.Scenario) *scenario.Scenario {
-	tamed := *s
+// withoutFooling returns a world without what is far outside the risk's assumption, that honest validators seldom
+// give a false answer. That is when the only source lies, models often err, or a sixth of them or more share one mistake.
+func withoutFooling(s scenario.Scenario) scenario.Scenario {
 	if s.Web.Sources == 1 {
-		tamed.Web.Misleading, tamed.Web.Injected = 0, 0
+		s.Web.Misleading, s.Web.Injected = 0, 0
 	}
 	if s.Models.Families < 4 {
-		tamed.Models.Hard = 0
+		s.Models.Hard = 0
 	}
-	tamed.Models.Wrong = min(s.Models.Wrong, mostWrong)
-	if tamed.Web == s.Web && tamed.Models == s.Models {
-		return nil
-	}
-	return &tamed
+	s.Models.Wrong = min(s.Models.Wrong, mostWrong)
+	return s
 }
 
 // Replay returns shell commands that write the trial's file, and run it.
