@@ -80,7 +80,7 @@ func (r *room) seenBy(y Yield) *room {
 
 // A share is the time and memory that some questions have used.
 type share struct {
-	Asking, Counting time.Duration // debts; the second is for hearings that were costly to count
+	Asking, Counting time.Duration // debts; the second is for hearings that were costly to count or to resume
 	room
 	bulk
 }
@@ -140,12 +140,23 @@ func (b *Books) chargePayer(v *visit) {
 // PayCount charges for a count that costs far more than its question's price allowed for.
 // It reports false, and charges nothing, while the application owes too much for those.
 func (b *Books) PayCount(ask *Ask, work time.Duration) bool {
-	payer := b.shareOf(b.Payer(ask))
-	if counting.exhausted(payer.Counting, b.Now.Clock) {
+	payer := b.Payer(ask)
+	if b.Owes(payer) {
 		return false
 	}
-	payer.Counting = counting.charge(payer.Counting, b.Now.Clock, work)
+	b.PayTurn(payer, work)
 	return true
+}
+
+// PayTurn charges for questions that come back from the shelf, which they may do any number of times.
+func (b *Books) PayTurn(payer string, work time.Duration) {
+	share := b.shareOf(payer)
+	share.Counting = counting.charge(share.Counting, b.Now.Clock, work)
+}
+
+// Owes reports whether a payer has used up its ration for counts and turns.
+func (b *Books) Owes(payer string) bool {
+	return counting.exhausted(b.shareOf(payer).Counting, b.Now.Clock)
 }
 
 func (b *Books) chargeCarrier(carrier record.Validator, debts *waste, work time.Duration, dishonest bool) {

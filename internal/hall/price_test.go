@@ -180,6 +180,39 @@ func TestSavedUpQuestionsOnALongHistoryAreLetGoAtOnce(t *testing.T) {
 	}
 }
 
+// A question is paid for once, and a site that stays down has it brought back and parked again for up to 30 days.
+func TestParkedQuestionsComeBackOnlyWithinTheirRation(t *testing.T) {
+	t.Parallel()
+	const hearings, each, span = 100, 10, 2 * time.Minute
+	source := "name: dear\nargs: {x: int}\nstate: {s: {type: list, max: 256, initial: '[]', of: {type: object, fields: {b: {type: list, of: number, max: 256}}}}}\n" +
+		"settle: {state: {s: state.s}}\n" + strings.NewReplacer("Is it so?", "Is {{ args.x }} so?", "once", "every_time").Replace(insuredPlainEnd)
+	price := must(contract.Parse([]byte(source))).Work.Question
+	l := newLedgerHall(t, 4)
+	l.must("payer", record.Publish, "", source)
+	l.create("dear", "p", "{}", "")
+	tries := 0
+	l.mind = func(duty kernel.Duty) conduct {
+		tries++
+		return conduct{answer: "no-pages"}
+	}
+	for x := range hearings {
+		for range each {
+			l.request(l.sign("payer", record.Ask, "p", fmt.Sprintf(`{"x":%d}`, x)))
+		}
+		l.step()
+		l.runFor(2 * each * price)
+	}
+	tries = 0
+	l.runFor(span)
+	if work := time.Duration(tries/len(l.down)*each) * price; work > span*2/3 || work < span/3 {
+		t.Errorf("in %v, %d parked questions that are priced at %v came back for %v of work, where the ration is a half", span, l.hall.Open(), price, work)
+	}
+	l.mind = func(kernel.Duty) conduct { return conduct{answer: `{"so":false}`} }
+	if l.runFor(5 * time.Minute); len(l.final) != hearings*each {
+		t.Errorf("%d of %d were answered once the site was back", len(l.final), hearings*each)
+	}
+}
+
 // has() compares a field with its default, which here differs only in its last item.
 func TestAskingWhetherAFieldIsSetIsPricedByItsDefault(t *testing.T) {
 	work := func(items int) time.Duration {

@@ -53,6 +53,9 @@ type Books interface {
 	Fits(payer string, questions, size int, ownTurn bool) bool
 	// PayCount charges a question's application for a costly count, unless it owes too much for those.
 	PayCount(*certificate.Question, time.Duration) bool
+	// PayTurn charges a payer, on the same ration, for questions that its turn has brought back. Owes reports whether that is used up.
+	PayTurn(payer string, work time.Duration)
+	Owes(payer string) bool
 	// PayBytes charges whoever a question is being heard for, for a validator's vote, if that is longer than usual.
 	PayBytes(q *certificate.Question, from record.Validator, excess int)
 	// Hire says that validators have been called for a question, and returns who pays for their tokens.

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -146,6 +147,9 @@ func (k *View) Lines() []Line {
 // Queued counts the hearings in a payer's line that wait for nothing but their turn.
 func (k *View) Queued(payer string) int { return k.is.Lines[Line{Payer: payer}].Queued }
 
+// Owes reports whether a payer's line must stand still until it has paid for its last turns.
+func (k *View) Owes(payer string) bool { return k.host.Books.Owes(payer) }
+
 // NoteOutage is a move: it says that too few validators have been able to work since the last block.
 func (k *Kernel) NoteOutage() { k.is.Outage += k.is.Now.Clock - k.is.Elapsed.Clock }
 
@@ -165,6 +169,7 @@ type Turn struct {
 
 // Resume is a move: it brings back so many of the hearings that are due in a line, and calls again each seat
 // that still owes them something. None passes another. The lines share a block's time for this equally.
+// Steering bounds how many hearings come back, but not the questions on each. So the line's payer pays for all but a plain one.
 func (k *Kernel) Resume(line Line, by Order, most int) (turn Turn) {
 	var keys [][]byte
 	for key := range shelving.Under(k.host.Shelf, line.prefix(by), nil) {
@@ -185,7 +190,9 @@ func (k *Kernel) Resume(line Line, by Order, most int) (turn Turn) {
 			turn.Cramped = true
 			break
 		}
+		before := spent
 		turn.Resumed, turn.Next = append(turn.Resumed, k.resume(p, guests, &spent)), 0
+		k.host.Books.PayTurn(line.Payer, time.Duration(spent-before)-leastWork)
 	}
 	return turn
 }

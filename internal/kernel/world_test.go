@@ -240,6 +240,8 @@ func (w *world) PayBytes(*certificate.Question, record.Validator, int) {}
 
 func (w *world) Hire(q *certificate.Question, _ []record.Validator) string { return q.Owner }
 
+func (w *world) PayTurn(string, time.Duration)                      {}
+func (w *world) Owes(string) bool                                   { return false }
 func (w *world) PayCount(*certificate.Question, time.Duration) bool { return true }
 func (w *world) Unload(*certificate.Question, int)                  {}
 

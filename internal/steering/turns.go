@@ -16,7 +16,7 @@ import (
 //
 //   - A payer may always have its equal share of the room, and more while there is any.
 //   - No new hearing passes an older one of the same payer that is due.
-//   - In each block, a line whose payer has room moves by at least one.
+//   - In each block, a line whose payer has room, and has paid for its last turns, moves by at least one.
 //
 // The wait costs no patience, and nor does one in the models' queues, so it is the door that keeps it short: see [Steering.Crowded].
 
@@ -30,6 +30,7 @@ type lane struct {
 	Next    Clock    // the place of the first that is due and still parked, or 0
 	Owed    int      // turns that new hearings have given up to older ones, in this block
 	Cramped bool     // that first one waits for memory
+	Owes    bool     // as the block began, so that lines which share a ration do not starve each other
 }
 
 const (
@@ -146,8 +147,8 @@ func (s *Steering) resume() {
 		lined[line.Payer] = true
 	}
 	maps.DeleteFunc(s.is.Lanes, func(payer string, l *lane) bool { return l.Live == 0 && !lined[payer] })
-	for _, l := range s.is.Lanes {
-		l.Next, l.Cramped = 0, false
+	for payer, l := range s.is.Lanes {
+		l.Next, l.Cramped, l.Owes = 0, false, s.k.Owes(payer)
 		l.settleRate(elapsed, s.dark())
 	}
 	slices.SortStableFunc(lines, func(a, b kernel.Line) int { return s.lane(a.Payer).Live - s.lane(b.Payer).Live })
@@ -162,7 +163,7 @@ func (s *Steering) resume() {
 
 func (s *Steering) serve(line kernel.Line, by kernel.Order, elapsed Clock) {
 	l := s.lane(line.Payer)
-	turn := s.k.Resume(line, by, min(s.room(l, s.capacity()), s.pace(l, elapsed)+l.Owed))
+	turn := s.k.Resume(line, by, min(s.room(l, s.capacity()), s.pace(l, elapsed)+l.Owed)*oneIf(!l.Owes))
 	for _, h := range turn.Resumed {
 		var p plan
 		s.admit(h, &p, line.Payer)

@@ -80,6 +80,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [V6](V6-behind-is-not-offline.md): validators that were only behind were blamed as offline
 - [V7](V7-patient-ran-out-of-sockets.md): in `patient`, acknowledgements took a minute and a half
 - [V8](V8-one-page-fetched-for-each-hearing.md): claims on one page piled up behind its site's rate
+- [V9](V9-retries-cost-nothing.md): parked questions were tried again for a month, at no price
 
 ## Evidence
 

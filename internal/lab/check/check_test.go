@@ -244,6 +244,11 @@ var planted = []struct {
 	{"a no that survives the last appeal without a sure count", NotStopped, func(r *run) { r.add(deniedTwice()); r.records[2].Sure = false }},
 	{"a last appeal that only liars heard", NotStopped, func(r *run) { r.add(deniedTwice()); r.corrupt(r.records[2].Rounds[2].Hearing.Seats) }},
 	{"a fault that outlasts the patience", "", func(r *run) { r.add(ask(2).hear(all(nil)).undetermined(certificate.Fault, time.Minute)) }},
+	{"a question that far outlives its patience", EndsInTime, func(r *run) {
+		q := ask(2).hear(all(nil)).undetermined(certificate.Fault, 5*time.Minute)
+		q.Rounds[0].Decided = q.Ended
+		r.add(q)
+	}},
 	{"a fault that never was", TrueCause, func(r *run) {
 		r.setup.Faults = new(time.Second)
 		r.add(ask(2).hear(all(nil)).undetermined(certificate.Fault, time.Minute))

@@ -24,9 +24,10 @@ func swarmCommand() *cobra.Command {
 		Use:   "swarm",
 		Short: "Run scenarios drawn at random",
 		Long: `Draws a whole scenario from each number: 4 to 40 validators, over 500 questions,
-and always some faults. A run fails on a violation, a panic, or more cheaters
-paid than the network's published risk allows, and is then printed with the
-commands that replay it.`,
+and always some faults. A run fails on a violation, a panic, a loss paid twice or
+short, more cheaters paid than the network's published risk allows, or far too
+many wrong or undetermined answers even with the default pages and models. It is
+then printed with the commands that replay it.`,
 		Example: "  tallyhall-lab sim swarm --from 1 --count 300\n  tallyhall-lab sim swarm --from 42 --count 1 --show",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
