@@ -70,6 +70,8 @@ func (o *Options) check() error {
 	validators, newcomers := o.Scenario.Cluster.Validators, len(o.Scenario.Leavers())
 	ports := 3*(validators+newcomers) + min(newcomers, 1)
 	switch {
+	case o.Scenario.Policies.Neighbour > 0:
+		return errors.New("bench has only one paying application; use sim for policies.neighbour")
 	case 3*newcomers >= validators:
 		return fmt.Errorf("one change can replace under a third of the validators, and not %d of %d", newcomers, validators)
 	case newcomers > 0 && (len(o.Bare) > 0 || slices.ContainsFunc(o.Scenario.Cast(), func(r scenario.Role) bool { return r.Liar != scenario.Honest })):

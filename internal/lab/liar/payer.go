@@ -15,6 +15,7 @@ import (
 type window struct {
 	traffic.Claim
 	id     record.QuestionID
+	payer  string
 	lasts  time.Duration
 	pays   bool
 	filer  uint64 // picks the liar whose turn it is
@@ -35,7 +36,7 @@ func (g *Gang) payersWindows(now time.Duration, notices []kernel.Notice) (window
 		}
 		if c, known := g.oracle.Lookup(q.Contract, q.Submission.Args, max(0, now)); known {
 			filer := uint64(g.roll.For(string(q.ID[:])))
-			windows = append(windows, window{c, q.ID, q.Limits.Window, q.Outcome().Ruling.Award > 0, filer, opened.Height})
+			windows = append(windows, window{c, q.ID, q.Owner, q.Limits.Window, q.Outcome().Ruling.Award > 0, filer, opened.Height})
 		}
 	}
 	return windows
@@ -55,7 +56,7 @@ func (l *Liar) appealAsPayer(w window) bool {
 	if w.filer%uint64(len(l.members[l.role(l.self)])) != uint64(l.rank) {
 		return false
 	}
-	appeal := record.Request{Kind: record.Appeal, App: traffic.Payer, Key: fmt.Sprint(w.id, "-", w.opened), Subject: w.id.String()}
+	appeal := record.Request{Kind: record.Appeal, App: w.payer, Key: fmt.Sprint(w.id, "-", w.opened), Subject: w.id.String()}
 	l.asPayer(&appeal)
 	l.appeals = append(l.appeals, plannedAppeal{l.now + w.lasts - lastMoment, appeal})
 	return true

@@ -52,6 +52,8 @@ type Policies struct {
 	Places int                `yaml:"places" is:"positive"`
 	Skew   float64            `yaml:"skew"`
 	Kinds  map[string]float64 `yaml:"kinds"`
+
+	Neighbour float64 `yaml:"neighbour,omitempty" is:"share"` // of them, that a second application owns and asks on
 }
 
 // Kinds names the example contracts that policies are made from.

@@ -3,12 +3,12 @@ package sim
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/lab/check"
-	"github.com/tallyhall/tallyhall/internal/lab/traffic"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -27,7 +27,7 @@ type errand struct {
 }
 
 func (cs *clients) submit(c *claim) {
-	ask := record.Request{Kind: record.Ask, App: traffic.Payer, Key: c.Key, Subject: c.Policy.ID, Body: c.Args}
+	ask := record.Request{Kind: record.Ask, App: c.Policy.Owner, Key: c.Key, Subject: c.Policy.ID, Body: c.Args}
 	if c.Statement != "" {
 		hash := record.Hash("simulated statement", []byte(c.Statement))
 		ask.Text = hash[:]
@@ -54,7 +54,7 @@ func (cs *clients) submit(c *claim) {
 
 func (cs *clients) appeal(c *claim, side certificate.Side, w window, node int) {
 	key := fmt.Sprintf("%s-appeal-%d-%d", c.Key, w.answer, w.decided)
-	appeal := record.Request{Kind: record.Appeal, App: traffic.Parties[side], Key: key, Subject: c.shown.Question}
+	appeal := record.Request{Kind: record.Appeal, App: c.Policy.Party(side), Key: key, Subject: c.shown.Question}
 	c.summary.AppealsFiled++
 	c.summary.AppealsLate++ // until it is acknowledged
 	cs.try(node, &errand{claim: c, request: appeal, then: func(acknowledged bool, _ int) {
@@ -96,7 +96,7 @@ func (cs *clients) receive(e *errand) {
 		cs.answer(e, cs.madeUp(e.node, http.StatusAccepted))
 	case cs.lags[e.node] > maxLag:
 		cs.answer(e, notSure)
-	case isNew && cs.overloaded[e.node]:
+	case isNew && (cs.shut || slices.Contains(cs.hogs[e.node], e.request.App)):
 		cs.answer(e, check.Event{Code: http.StatusTooManyRequests})
 	default:
 		digest := e.request.Digest()

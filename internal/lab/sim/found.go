@@ -46,6 +46,9 @@ func (s *stage) config() hall.Config {
 		{Name: traffic.Payer, Key: key, Allowance: math.MaxInt32, Admin: true},
 		{Name: traffic.Claimant, Key: key, Allowance: math.MaxInt32},
 	}
+	if s.scenario.Policies.Neighbour > 0 {
+		config.Applications = append(config.Applications, record.Application{Name: traffic.Neighbour, Key: key, Allowance: math.MaxInt32})
+	}
 	return config
 }
 
@@ -83,18 +86,20 @@ func (sim *simulation) founding() (requests []record.Request, _ error) {
 	const policiesPerRequest = 200
 	for _, kind := range scenario.Kinds {
 		requests = append(requests, record.Request{Kind: record.Publish, App: traffic.Payer, Body: sim.traffic.Template(kind)})
-		var policies []record.Policy
-		for _, p := range sim.traffic.Policies {
-			if p.Template == kind {
-				policies = append(policies, p.Request())
+		for _, owner := range []string{traffic.Payer, traffic.Neighbour} {
+			var policies []record.Policy
+			for _, p := range sim.traffic.Policies {
+				if p.Template == kind && p.Owner == owner {
+					policies = append(policies, p.Request())
+				}
 			}
-		}
-		for chunk := range slices.Chunk(policies, policiesPerRequest) {
-			body, err := json.Marshal(chunk)
-			if err != nil {
-				return nil, err
+			for chunk := range slices.Chunk(policies, policiesPerRequest) {
+				body, err := json.Marshal(chunk)
+				if err != nil {
+					return nil, err
+				}
+				requests = append(requests, record.Request{Kind: record.Create, App: owner, Subject: kind, Body: body})
 			}
-			requests = append(requests, record.Request{Kind: record.Create, App: traffic.Payer, Subject: kind, Body: body})
 		}
 	}
 	return requests, nil

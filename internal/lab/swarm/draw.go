@@ -47,6 +47,9 @@ func Draw(number int64) Trial {
 		d.faults(scenario.Behaviours)
 		d.widen()
 	}
+	if number >= Widest {
+		vary(d, &d.Policies.Neighbour, d.between(0, 1))
+	}
 	d.Drain = drainFor(d.Scenario, delay)
 	return Trial{d.Scenario, delay}
 }
@@ -253,9 +256,10 @@ func (d drawing) faults(behaviours []scenario.Behaviour) {
 	}
 }
 
-// A number always gives the same scenario, so keys and liars that came later are drawn only from Wider on.
+// A number always gives the same scenario, so keys and liars that came later are drawn only from Wider on, and a second payer from Widest.
 const (
-	Wider = 100_000
+	Wider  = 100_000
+	Widest = 1_000_000
 
 	firstBehaviours = 10
 )

@@ -17,6 +17,8 @@ func TestSwarm(t *testing.T) { try(t, 1, 200) }
 
 func TestTheWiderSwarm(t *testing.T) { try(t, Wider, 60) }
 
+func TestTheSwarmWithTwoPayers(t *testing.T) { try(t, Widest, 20) }
+
 func try(t *testing.T, from int64, count int) {
 	if testing.Short() || racing {
 		count = 4
