@@ -1,6 +1,7 @@
 package hall_test
 
 import (
+	"flag"
 	"fmt"
 	"runtime"
 	"strings"
@@ -12,10 +13,10 @@ import (
 )
 
 // A costMeter applies each of a stage's blocks to a hall of its own, and holds what that allocates against what it charges.
-// It reads no clock, so a busy machine changes nothing. It counts for the whole process, so nothing may run beside it.
+// Only while fuzzing does it also go by processor time, so a busy machine cannot fail the seeds. It counts for the whole process, so nothing may run beside it.
 type costMeter struct {
 	*ledgerHall
-	cost, price time.Duration
+	cost, took, price time.Duration
 }
 
 // About the least that memory takes to allocate, fill and collect.
@@ -38,7 +39,9 @@ func newCostMeter(t *testing.T) *costMeter {
 		var before, after runtime.MemStats
 		owed := *twin.Books().Accounts["payer"]
 		runtime.ReadMemStats(&before)
+		began := worked()
 		now := twin.Apply(*b).Now.Clock
+		m.took += max((worked()-began)/slowdown-unpriced, 0)
 		runtime.ReadMemStats(&after)
 		owes := twin.Books().Accounts["payer"]
 		added := func(debt, was time.Duration) time.Duration { return max(debt-max(was, now), 0) }
@@ -55,13 +58,16 @@ func (m *costMeter) try(times int, kind record.Kind, subject, body string) (take
 	if m.hall.Vet(&r) != nil { // A node refuses it at its own door.
 		return false
 	}
-	m.cost, m.price = 0, 0
+	m.cost, m.took, m.price = 0, 0, 0
 	for range times {
 		m.request(m.sign("payer", kind, subject, body))
 	}
 	m.runFor(20 * time.Second)
 	if m.cost > mostAllocated*m.price {
 		m.t.Errorf("%d of %s, with %d bytes, were priced at %v, and allocated what takes %v", times, kind, len(body), m.price, m.cost)
+	}
+	if fuzzing := flag.Lookup("test.fuzz").Value.String() != ""; fuzzing && m.took > insuredMostTimesPrice*max(m.price, unpriced) {
+		m.t.Errorf("%d of %s, with %d bytes, were priced at %v, and took %v", times, kind, len(body), m.price, m.took)
 	}
 	return true
 }

@@ -22,14 +22,16 @@ const insuredMostTimesPrice = 30
 // timedBlock applies a block, and returns how long it took. It leaves out
 // time in which a busy machine ran something else, and what the race detector adds.
 func (s *stage) timedBlock() (hall.Effects, time.Duration) {
-	worked := func() time.Duration {
-		var usage syscall.Rusage
-		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it cannot fail
-		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-	}
 	began, before := time.Now(), worked()
 	effects := s.block()
 	return effects, min(time.Since(began), worked()-before) / slowdown
+}
+
+// worked returns the processor time that the tests have used.
+func worked() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it cannot fail
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // pricedBlock applies a block, and returns how long it took and what the payer was charged for it.

@@ -156,9 +156,13 @@ func (q *Question) CanDoWithout() bool {
 // NoteQueue says that a hearing's seats have stood in the models' queues since a time. That is no fault, so it uses up no patience.
 func (k *Kernel) NoteQueue(h *Hearing, since certificate.Clock) {
 	for _, q := range h.waiting {
-		q.is.KeptWaiting += max(k.is.Now.Clock-max(since, q.is.Record.Began().Clock), 0)
+		queued := max(k.is.Now.Clock-max(since, q.is.Record.Began().Clock), 0)
+		q.is.KeptWaiting, q.is.Queued = q.is.KeptWaiting+queued, q.is.Queued+queued
 	}
 }
+
+// Queued returns for how long the question's present stage has stood in those queues.
+func (q *Question) Queued() certificate.Clock { return q.is.Queued }
 
 // Deadline returns when the question's patience with its present stage runs out. Time in which
 // it waited for its turn, for the models, or for the end of a quarantine, does not count.

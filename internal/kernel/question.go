@@ -31,6 +31,7 @@ type questionState struct {
 	Passed   *certificate.Round // a round whose count has passed, and whose text is being weighed
 
 	KeptWaiting certificate.Clock // by the network itself, in its present stage
+	Queued      certificate.Clock // the part of that which was in the models' queues
 	GuestOf     string            // the payer in whose turn it came into memory, if it did not fit
 }
 
@@ -61,7 +62,7 @@ func (k *Kernel) hear(q *Question) {
 		k.fail(q, err)
 		return
 	}
-	o.Subject, q.is.KeptWaiting = subject, 0
+	o.Subject, q.is.KeptWaiting, q.is.Queued = subject, 0, 0
 	h := k.shared[subject.Key]
 	if o.Stage > 0 || h == nil || k.is.Now.Age(h.Called()) > r.Limits.MaxAge {
 		h = k.call(certificate.Hearing{Subject: subject.Key, Draw: k.draw()}, o, q.asked, o.Stage == 0)

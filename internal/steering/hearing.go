@@ -231,7 +231,7 @@ func (s *Steering) advance(h *kernel.Hearing, p *plan, waiting []*kernel.Questio
 		if s.outOfPatience(v, p, waiting) {
 			return
 		}
-	case s.now.Clock < deadline(waiting) && s.readsAgain(v, p, want, waiting[0]):
+	case s.hasTimeToRepeat(waiting...) && s.readsAgain(v, p, want, waiting[0]):
 		if v.expected() <= v.count[answered]/4 {
 			s.k.Repeat(h)
 		}
@@ -291,6 +291,14 @@ func (s *Steering) readsAgain(v *survey, p *plan, want want, q *kernel.Question)
 	return outOfStep && q.Repeats() < s.settings.Repeats || stuck && s.deservesAnother(v.Hearing, p, q)
 }
 
+// hasTimeToRepeat reports whether some questions all have the patience left for another reading. The models' queues
+// never cost one its second. But they earn it no more, or a question that divides the validators would lengthen them.
+func (s *Steering) hasTimeToRepeat(waiting ...*kernel.Question) bool {
+	return !slices.ContainsFunc(waiting, func(q *kernel.Question) bool {
+		return s.now.Clock >= q.Deadline()-q.Queued()*Clock(oneIf(q.Repeats() > 0))
+	})
+}
+
 // mostVersions is how many a hearing may meet, of pages that are being corrected. Answers that scatter more widely would do so again.
 const mostVersions = 4
 
@@ -299,7 +307,7 @@ const mostVersions = 4
 // one whose seats agree on what is owed, and differ only on the facts, has more. One that a fault drew out may use every round.
 func (s *Steering) deservesAnother(h *kernel.Hearing, p *plan, q *kernel.Question) bool {
 	switch t := q.Tally(); {
-	case !q.MayRepeat() || s.settings.Repeats == 0 || t.Upholds || mostVersions*t.Agreed.Len() < t.Revealed || s.now.Clock >= q.Deadline():
+	case !q.MayRepeat() || s.settings.Repeats == 0 || t.Upholds || mostVersions*t.Agreed.Len() < t.Revealed || !s.hasTimeToRepeat(q):
 		return false
 	case (t.Hopeless || t.Verdict == certificate.Split) && s.drawnOut(h, p):
 		return true
