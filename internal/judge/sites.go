@@ -106,7 +106,8 @@ func (t *task) mayFollow(s *site, p, other *page) bool {
 // only if its site still says that there is no such page: pages vanish, and only a report overturns a report.
 func (j *Judge) doesWithout(t *task, p *page) bool {
 	isGone := p.fetch.got.Outcome == source.Missing && !source.Moved(p.fetch.URL, p.fetch.got.URL)
-	return p.kind == linked && j.hasWaited(t) && (isGone || !t.reliesOn(p))
+	isRecent := p.fetch.began >= t.LinksDue-2*shelfLife // The seat may have stood in the model's queue since.
+	return p.kind == linked && j.hasWaited(t) && isRecent && (isGone || !t.reliesOn(p))
 }
 
 // hasWaited reports whether a task is an appeal that has waited as long as it may for what may be a passing fault.
