@@ -287,7 +287,8 @@ func (s *Steering) readsAgain(v *survey, p *plan, want want, q *kernel.Question)
 	t := q.Tally()
 	wide := want.seats > max(v.Seats(), min(wideCall, v.Validators()-1))
 	outOfStep := (wide || want.hopeless) && 2*v.mixed > v.count[answered] && (q.Repeats() == 0 || v.Seats() <= 2*wideCall)
-	stuck := want.hopeless || v.Seats() == v.Validators() && v.expected()+v.count[away] == 0 && t.Revealed > t.Agreed.Len()
+	enough := v.count[away] == 0 || t.Revealed >= t.Needs.Top().Bar // Those who are away may be liars, and are not needed if the rest come to agree.
+	stuck := want.hopeless || v.Seats() == v.Validators() && v.expected() == 0 && enough && t.Revealed > t.Agreed.Len()
 	return outOfStep && q.Repeats() < s.settings.Repeats || stuck && s.deservesAnother(v.Hearing, p, q)
 }
 
