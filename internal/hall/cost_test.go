@@ -15,7 +15,7 @@ import (
 // A costMeter applies each of a stage's blocks to a hall of its own, and holds what that allocates against what it charges.
 // Only while fuzzing does it also go by processor time, so a busy machine cannot fail the seeds. It counts for the whole process, so nothing may run beside it.
 type costMeter struct {
-	*ledgerHall
+	*stage
 	cost, took, price time.Duration
 }
 
@@ -32,7 +32,7 @@ const mostAllocated = 3
 const unpriced = 500 * time.Microsecond
 
 func newCostMeter(t *testing.T) *costMeter {
-	m := &costMeter{ledgerHall: newLedgerHall(t, 4)}
+	m := &costMeter{stage: newLedgerHall(t, 4)}
 	m.unverified = true
 	twin := must(hall.Restore(m.hall.Config(), m.host(), snapshotOf(m.hall)))
 	m.tamper = func(b *hall.Block) {
@@ -62,7 +62,7 @@ func (m *costMeter) try(times int, kind record.Kind, subject, body string) (take
 	for range times {
 		m.request(m.sign("payer", kind, subject, body))
 	}
-	m.runFor(20 * time.Second)
+	m.pass(20 * time.Second)
 	if m.cost > mostAllocated*m.price {
 		m.t.Errorf("%d of %s, with %d bytes, were priced at %v, and allocated what takes %v", times, kind, len(body), m.price, m.cost)
 	}

@@ -191,7 +191,7 @@ func TestParkedQuestionsComeBackOnlyWithinTheirRation(t *testing.T) {
 	price := must(contract.Parse([]byte(source))).Work.Question
 	l := newLedgerHall(t, 4)
 	l.must("payer", record.Publish, "", source)
-	l.create("dear", "p", "{}", "")
+	l.create("dear", "p", "{}")
 	tries := 0
 	l.mind = func(duty kernel.Duty) conduct {
 		tries++
@@ -201,16 +201,16 @@ func TestParkedQuestionsComeBackOnlyWithinTheirRation(t *testing.T) {
 		for range each {
 			l.request(l.sign("payer", record.Ask, "p", fmt.Sprintf(`{"x":%d}`, x)))
 		}
-		l.step()
-		l.runFor(2 * each * price)
+		l.block()
+		l.pass(2 * each * price)
 	}
 	tries = 0
-	l.runFor(span)
+	l.pass(span)
 	if work := time.Duration(tries/len(l.down)*each) * price; work > span*2/3 || work < span/3 {
 		t.Errorf("in %v, %d parked questions that are priced at %v came back for %v of work, where the ration is a half", span, l.hall.Open(), price, work)
 	}
 	l.mind = func(kernel.Duty) conduct { return conduct{answer: `{"so":false}`} }
-	if l.runFor(5 * time.Minute); len(l.final) != hearings*each {
+	if l.pass(5 * time.Minute); len(l.final) != hearings*each {
 		t.Errorf("%d of %d were answered once the site was back", len(l.final), hearings*each)
 	}
 }
