@@ -287,9 +287,19 @@ func (s *Steering) readsAgain(v *survey, p *plan, want want, q *kernel.Question)
 	t := q.Tally()
 	wide := want.seats > max(v.Seats(), min(wideCall, v.Validators()-1))
 	outOfStep := (wide || want.hopeless) && 2*v.mixed > v.count[answered] && (q.Repeats() == 0 || v.Seats() <= 2*wideCall)
-	enough := v.count[away] == 0 || t.Revealed >= t.Needs.Top().Bar // Those who are away may be liars, and are not needed if the rest come to agree.
-	stuck := want.hopeless || v.Seats() == v.Validators() && v.expected() == 0 && enough && t.Revealed > t.Agreed.Len()
+	heard := v.Seats() == v.Validators() && v.expected() == 0 && !s.inQueue(v) && (v.count[away] == 0 || s.doesWithoutTheAway(v, q))
+	stuck := want.hopeless || heard && t.Revealed > t.Agreed.Len()
 	return outOfStep && q.Repeats() < s.settings.Repeats || stuck && s.deservesAnother(v.Hearing, p, q)
+}
+
+// doesWithoutTheAway reports whether a divided count has waited long enough for seats that may be liars, and that
+// it would not need if the rest came to agree. It keeps one reading for their return, when they will see later pages.
+func (s *Steering) doesWithoutTheAway(v *survey, q *kernel.Question) bool {
+	t, repeats := q.Tally(), s.settings.Repeats
+	if v.Appeal() {
+		repeats = certificate.AppealRounds - 1
+	}
+	return t.Revealed >= t.Needs.Top().Bar && q.Repeats()+1 < repeats && s.now.Clock >= v.Called().Clock+record.LongTask
 }
 
 // hasTimeToRepeat reports whether some questions all have the patience left for another reading. The models' queues

@@ -1,5 +1,5 @@
 # --log-delay 415ms
-# Liars who feigned an outage kept a count that a correction had divided from being read again.
+# Liars who feigned an outage kept a count that a correction had divided from being read again. Its pages, models and corrections are the default ones.
 name: swarm-1010073
 seed: 1010073
 duration: 49.175s
@@ -44,7 +44,7 @@ stories:
       unique: 0.8824
       payable: 0.7174
       revise_every: 3.481s
-      correct_every: 2.68s
+      correct_every: 10s
       settles_after: 30s
     - at: 9.699s
       claims: 119
