@@ -10,10 +10,16 @@ patience, or ten minutes (`Steering.Crowded`). That goes by how long its hearing
 That alone left three of the swarm's past failures open at the end of their drain: a burst had got in before any queue showed it, and was now heard to the end and not given up. So while the models
 have lately had a queue, the door also counts the hearings that are under way or await their draw, against the rate at which they end.
 
-**Test.** `TestOverloadIsRefusedAndWhatWasTakenIsAnswered`, in `internal/lab/sim`.
+The door stays so until the queue has gone. It used to compare the queue with the usual reading, which the queue itself lengthens, and so opened again.
+
+A burst that gets in all the same waits in the models' queues, and that used up its patience too: four simulated bursts lost 6% to 21% of their claims, with no fault. That time now does not count (`Steering.inQueue`), and they lose none.
+A seat whose queue most validators do not share is replaced after its last chance.
+
+**Tests.** `TestOverloadIsRefusedAndWhatWasTakenIsAnswered` and `TestABurstThatOutlastsItsPatienceInTheModelsQueuesIsAnswered`, in `internal/lab/sim`.
 
 **The lab's excuses.** Its checker now fails a reason that names an honest validator, and one that blames a fault when the run's faults were shorter than the patience and honest validators could have settled it.
-An appeal's patience counts from its turn, and shares of undetermined claims leave out those that were refused. The lab still has one paying application, and the swarm still only counts a missed limit.
+An appeal's patience counts from its turn, and shares of undetermined claims leave out those that were refused. It fails a stage that outlasts its patience, the door's wait and a last try, as those four bursts do.
+The swarm fails on a loss that is paid twice or short, and on far too many wrong or undetermined answers, which found [V11](V11-divided-count-waits-for-the-away.md). `sim` can have a second paying application, and `bench` cannot.
 
 **Cost.** There are 429s where there were none. In simulation at 40 validators, `peak`, `outage`, `brownout` and `faults` still refuse nothing, and `overload` refuses 23% for 22%.
 
@@ -21,8 +27,9 @@ An appeal's patience counts from its turn, and shares of undetermined claims lea
 With five of sixteen starved, none ran out of patience, though 0.15% of the clear claims got no answer otherwise, with 0.8 GB; an earlier try on a machine
 with a load of over 200 lost ten so, before [V6](V6-behind-is-not-offline.md) was fixed. In simulation, the overload with 384 slots refused 46% and lost none.
 
-**Still open.** A burst into a network that has had no queue gets in whole, up to `most_live`, since nothing yet shows what the models can do. It is answered late, and is given up if the models' queue outlasts the patience by minutes.
-Of 1,000 fresh random scenarios under the stricter checks, three had questions open when their drain ended (720348, 720860 and 720874), and none failed otherwise. With a longer drain all three ended, with no violation.
+**Still open.** A burst into a network that has had no queue gets in whole, since nothing yet shows what the models can do. It is answered, but late: those four took up to twelve minutes, with a patience of one or less.
+Questions on sites that hang are late in the same way, since they use up their patience only in their turns.
+Before the models' queues stopped counting, of 1,000 fresh random scenarios three had questions open when their drain ended (720348, 720860 and 720874), and none failed otherwise. With a longer drain all three ended, with no violation.
 `TestABurstIntoAnIdleNetworkIsRefusedOrEndsInTime` is the first, and is expected to fail. There the models end a hearing in about three seconds. The door refuses 92%, but some 40 questions get in at the start, and 17 more as an outage of the models empties their queues.
 
 Three stricter doors were tried on those scenarios, and none was kept.
@@ -33,4 +40,5 @@ Three stricter doors were tried on those scenarios, and none was kept.
 | allows a wait of a minute, for ten | all three still failed, and a scenario that passes had 44% refused, for 9% |
 | does that, and takes only 20 hearings for each validator until a rate is known | 720860 passed, with 94% refused, though that network answers nearly all of them in time. The other two still failed |
 
-A cure would have validators report what their models can do.
+Validators could report what their models can do. That was not built. It would shorten the four bursts, but by arithmetic it would not cure 720348 or 720874: at a committee's calls for each question, they let in about 5 s and 30 s
+of work, and `outage` must take about as much as the second. Their real cost, of calling everyone and of appeals, is ten times that, and shows only afterward.
