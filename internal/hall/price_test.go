@@ -185,7 +185,7 @@ func TestSavedUpQuestionsOnALongHistoryAreLetGoAtOnce(t *testing.T) {
 // A question is paid for once, and a site that stays down has it brought back and parked again for up to 30 days.
 func TestParkedQuestionsComeBackOnlyWithinTheirRation(t *testing.T) {
 	t.Parallel()
-	const hearings, each, span = 100, 10, 2 * time.Minute
+	const hearings, each, span = 200, 20, 2 * time.Minute
 	source := "name: dear\nargs: {x: int}\nstate: {s: {type: list, max: 256, initial: '[]', of: {type: object, fields: {b: {type: list, of: number, max: 256}}}}}\n" +
 		"settle: {state: {s: state.s}}\n" + strings.NewReplacer("Is it so?", "Is {{ args.x }} so?", "once", "every_time").Replace(insuredPlainEnd)
 	price := must(contract.Parse([]byte(source))).Work.Question

@@ -8,7 +8,7 @@ A third of the validators lied, and some feigned an outage.
 **Fix.** From 20 s after its call it is also read again, if those who have answered are enough for the bar. One reading is kept for the return of those who are away.
 And a count whose missing seats stand in the models' queues is not read again, which threw their work away.
 
-**Test.** `TestPastFailures/a-divided-count-waits-for-the-away-1010073`, in `internal/lab/swarm`, which is that trial with a correction every 10 s. A run of it had 52 claims undetermined, and now has 11.
+**Test.** The story `divided_while_away`, in `internal/hall`. With a correction every 5 s, that trial lost 142 of its story's 391 claims, and now loses 31. With one every 10 s it lost 8 of 403, and now loses one.
 
 **Cost.** A divided count that does need the missing seats is read up to three more times while it waits. The story `two_of_seven_down` shows those readings, and ends with the same answer half a second later.
 
