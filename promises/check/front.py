@@ -14,9 +14,10 @@ def questions_in(body):
 
 
 class Front:
-    def __init__(self, clients, victim, port, digests):
+    def __init__(self, clients, victim, port, digests, first):
         self.c, self.dice, self.victim, self.port = clients, clients.dice, victim, port
         self.digests = digests  # by idempotency key: a question's id and its request's digest, which any node can work out
+        self.first = first  # by idempotency key, or else by path: the first true reply
         self.receipted = self.ended = None  # the last true question that it saw with a receipt, and with a result
 
     async def start(self):
@@ -45,7 +46,7 @@ class Front:
             if first.startswith("GET /v1/events?"):
                 await asyncio.wait_for(self.stream(forward, writer), 20)
             else:
-                code, reply = await asyncio.wait_for(self.reply(forward, headers.get("idempotency-key")), 20)
+                code, reply = await asyncio.wait_for(self.reply(forward, headers.get("idempotency-key") or first.split()[1].partition("?")[0]), 20)
                 data = compact(reply).encode()
                 writer.write(b"HTTP/1.1 %d X\r\nContent-Type: application/json\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s" % (code, len(data), data))
         except (OSError, EOFError, ValueError, asyncio.TimeoutError, asyncio.CancelledError):
@@ -60,6 +61,9 @@ class Front:
 
     async def reply(self, forward, key):
         how = self.dice.choice(["refuse", "swallow", "deny", "hang", "garble", "garble", *["forge"] * 6, None, None])
+        if key in self.first and self.dice.random() < .4:  # It was true once.
+            self.lied("repeat")
+            return self.first[key][0], json.loads(self.first[key][1])
         if how == "refuse":
             self.lied(how)
             return self.refusal()
@@ -68,7 +72,9 @@ class Front:
             qid, digest = self.digests[key]
             return 202, {**self.receipted, "id": qid, "key": key, "request": digest, "receipt": {**self.receipted["receipt"], "request": digest}}
         code, rest = await forward()
-        body = json.loads(await rest.read())
+        body = json.loads(raw := await rest.read())
+        if "asked_at" in body:
+            self.first.setdefault(key, (code, raw))
         self.remember(body)
         if how == "hang":
             await asyncio.sleep(10)

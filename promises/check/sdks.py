@@ -73,10 +73,10 @@ class Sdks:
     async def start(self):
         """Returns the streams, which never end."""
         commands = {"go": [self.programs + "/drivers"], "typescript": ["node", HERE + "/drivers/main.mjs"], "python": [PYTHON, HERE + "/drivers/main.py"]}
-        liar, setup = self.c.node(), {"network": self.status["network"], "public_key": self.status["public_key"], "token": self.c.token(APP)}
+        liar, replies, setup = self.c.node(), {}, {"network": self.status["network"], "public_key": self.status["public_key"], "token": self.c.token(APP)}
         for sdk in self.booked:
             self.c.strike(f"lies to {sdk}", 0)
-            self.fronts.append(front := Front(self.c, sdk, self.net.api(liar), self.digests))
+            self.fronts.append(front := Front(self.c, sdk, self.net.api(liar), self.digests, replies))
             nodes = [await front.start() if v == liar else f"http://{HOST}:{self.net.api(v)}" for v in self.net.members]
             if sdk in SDKS:
                 self.c.strike(f"claims through {sdk}", 0)
@@ -150,9 +150,9 @@ class Sdks:
                 self.taken(appeal)
         await self.call("get", read)
         await self.call("wait", read, until="final")
+        await self.call("ask", about, rows=rows)
         await self.dice.choice([
             lambda: self.call("get", read),
-            lambda: self.call("ask", about, rows=rows),
             lambda: self.call("statements", read),
             lambda: self.call("ask", {**read, "want": 409}, rows=[{**rows[0], "metadata": {"other": True}}]),
             lambda: self.call("get", {"id": c.hex(16), "want": 404})])()
