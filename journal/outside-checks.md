@@ -12,7 +12,7 @@ CI runs only its self-test, and on a saved record. With a new record each time, 
 | dccba7f | 326087 | 118,528 | 7,358 | 99 | 3, and the waived one | [X10](bugs/X10-unpaid-answers-article.md) |
 | 285c376, with the fixes of X9 and X10 | 294213 | 136,298 | 8,724 | 145 | 2, and the waived one | none |
 
-There were 80 rows and four networks. From the last of these runs on there are 81 and six.
+There were 80 rows and four networks. From the last of these runs on there were 81 and six. With [the SDKs](#the-sdks-and-plans-that-must-strike) there are 90 and seven.
 
 ## Seed 257654, before any fix
 
@@ -66,7 +66,7 @@ Each was on one small network, at 15 claims a second. Every case of `P8.link` is
 | `traitors` | 7 | dccba7f | 456351 | 4,066 | none |
 
 `A13` is put down to [ST-20](bugs/ST-20-racing-clock.md), which was fixed between those two commits: clocks that were behind could make the dates creep while the hall's clock ran. That rests on reading the code, and on the second run.
-Only `images` was also run on the code from before the fixes, so the other plans are not shown to find the bugs that they are meant for. The SDKs are still not in the check.
+Only `images` was also run on the code from before the fixes, so the other plans are not shown to find the bugs that they are meant for.
 
 A last short run, of `liars` at 19 validators with many trials (8beaf69, seed 304818, 1,976 acknowledged), went over X10's case again. It broke only `P8.link`, 13 times of 39, in that same trial.
 
@@ -79,3 +79,44 @@ A third independent review made one default run, with 153,759 claims acknowledge
 | `P8.link` | 82 of 267 | E4, open | Every case is the trial "link article down past patience" |
 | `R17` | 134 of 147,200 | X3 and [X11](bugs/X11-parking-loses-passages.md), open | By the times of the faults, 124 span a restart, and in 2 the leader fell behind. The other 8 were parked |
 | `A27.ended` | 10 of 1,325 | waived | |
+
+## Seed 477523, at 3cb3ce8
+
+A fourth independent review made one default run, with 134,497 claims acknowledged, 8,863 appeals and 142 faults. Other work kept the machine's load near six times its cores. **It failed.**
+No result changed, came out of order or was paid twice.
+
+| row | broken | bug | what the record shows |
+|---|---|---|---|
+| `P1.ends` | 1 | [X12](bugs/X12-texts-weighed-on-a-failed-fetch.md), new, and fixed | A claim was still parked five minutes after an outage of five seconds |
+| `P8.link` | 69 of 234 | E4 | Every case is the trial "link article down past patience" |
+| `P8.reason` | 1 of 950 | E4 | In that trial the links came back while an appeal was open. Three honest seats had voted without them, one then read the correction, and two lied. It ended in "the validators disagreed" |
+| `R17` | 108 of 127,619 | X3 or X11 | By the times of the faults, 98 span a restart. The other 10 span a pause among seven validators with two liars, and were not traced further |
+| `A27.ended` | 17 of 1,211 | waived | |
+
+## The SDKs, and plans that must strike
+
+That review then went through the checker's own gaps.
+
+- **The SDKs and Brightwater** have the plan `sdks`, nine rows, and a seventh default network.
+- **Replays after a recovery had not been tested** in the two runs above. The networks with the hostile application never needed a recovery, and those that recovered had no such application.
+  The seventh has both, and a run in which no replay was answered after a recovery does not pass. Validators that replay their old batches are still [left to `e2e`](bugs/N2-replay-after-recovery.md).
+- **`hostile` could pass for nothing.** Every plan now [says whether it struck](../promises/check/README.md#a-plan-must-strike), each costly request has one right reply, and a flood's claims must end as a fault.
+- **`images` left the statements alone** when three disks went back. They now go back on two of those, and what the images lacked is read at once.
+- **`A15` raises no false alarm when a stand-in also carried a text,** since a keeper that was down is repaired long before the end. In the two runs above, each of 27,586 texts was on all three of its keepers' disks.
+  The row now demands just that. It could raise one if the keepers could not be read, which now ends the run instead.
+
+Each of these runs was of one network, on a busy machine. `P8.link` broke in each, in that same trial, and the table leaves it and the waived row out.
+
+| plans | validators | seed | acknowledged | what struck | other rows broken |
+|---|---|---|---|---|---|
+| `sdks` | 4 | 727986 | 1,123 | 448 lies, 102 kills of Brightwater | none |
+| those of the seventh network | 4 | 467053 | 3,840 | 1,951 lies, 255 kills, 16 replays after a recovery | `P3.receipt` 5 times, which is [D17](bugs/D17-status-backward.md). `R17` twice, before X3's second fix, and not traced |
+| `images` | 7 | 394247 | 2,595 | 74 questions whose texts an image lacked | none |
+| those of the seventh network | 4 | 963742 | 10,285 | 3,651 lies, 310 kills, 40 replays after a recovery | `P3.receipt` 8 times. `R17` once: all four were killed as a story changed, which is what is left of X3 |
+| `kill`, `pause`, `partition`, `sdks`, after D17's fix | 4 | 58695 | 1,912 | 1,154 lies, 223 kills | none |
+| the same, with old replies among the lies | 4 | 455436 | 1,858 | 1,287 lies, 190 kills | none |
+
+To see that the new rows can fail, one run (seed 103019) had faults planted together. The Go SDK skipped two checks of proofs and believed one node's refusal, Python believed one node, TypeScript allowed a gap in a stream,
+Brightwater moved its cursor before it booked, and keepers did not repair each other. That broke `A29.result`, `A29.taken`, `A29.refusal`, `A29.open`, `A29.stream`, `A30` and `A15`. `A29.ends` and `A29.token` have failed only in the self-test.
+
+The default with all seven networks has not been run yet.
