@@ -98,7 +98,7 @@ No result changed, came out of order or was paid twice.
 That review then went through the checker's own gaps.
 
 - **The SDKs and Brightwater** have the plan `sdks`, nine rows, and a seventh default network.
-- **Replays after a recovery had not been tested** in the two runs above. The networks with the hostile application never needed a recovery, and those that recovered had no such application.
+- **Replays after a recovery were tested only by luck.** The networks with the plan `recover` had no hostile application. Those that had one needed no recovery on seed 194413, and one on seed 477523, after which 208 replays got the right reply.
   The seventh has both, and a run in which no replay was answered after a recovery does not pass. Validators that replay their old batches are still [left to `e2e`](bugs/N2-replay-after-recovery.md).
 - **`hostile` could pass for nothing.** Every plan now [says whether it struck](../promises/check/README.md#a-plan-must-strike), each costly request has one right reply, and a flood's claims must end as a fault.
 - **`images` left the statements alone** when three disks went back. They now go back on two of those, and what the images lacked is read at once.
