@@ -41,6 +41,7 @@ type member struct {
 	Question     record.QuestionID // zero once it has ended
 	Began, Award int64             // by the finding that it was opened for
 	Misses       int               // claims for as much that have been heard, if it is still due
+	Unasked      int               // periods behind the finding that are to have a claim before the next rest
 	Rested       int64             // another needs a finding from after this; 0 until one has ended
 	Review       int64             // when the policy is next looked at by itself, or 0
 }
@@ -143,7 +144,7 @@ func (b *Books) claimOn(s *shift, w *Watch, c *Contract) *Refusal {
 	}
 	found := b.worth(c.copy(), template, ask, w)
 	if !found.changes.IsZero() {
-		b.reconsider(c, found.changes.UnixMilli())
+		b.reconsider(c, max(found.changes.UnixMilli(), b.nextLook(c)))
 	}
 	if !found.due && found.behind == nil {
 		return nil
@@ -152,23 +153,40 @@ func (b *Books) claimOn(s *shift, w *Watch, c *Contract) *Refusal {
 	open := m.Question != record.QuestionID{}
 	switch in := found.incident; {
 	case !open && m.Rested == 0, max(in.Began-m.Began, m.Began-in.Began) > in.Within, found.award > m.Award:
-		m.Misses = 0 // no claim has been for as much
+		m.Award, m.Misses, m.Unasked = 0, 0, 0 // no claim has been for as much
 	case open:
 		return nil
+	case m.Unasked > 0:
 	case w.Found <= m.Rested:
 		w.Recheck = min(cmp.Or(w.Recheck, never), m.Rested)
 		return nil
 	}
-	if !found.due {
-		ask.Args = merge(found.behind[m.Misses%len(found.behind)], ask.Args)
+	if found.due {
+		m.Award, m.Unasked = found.award, 0
+	} else { // The award stays, or a finding that wavers would seem new each time, and never rest.
+		m.Unasked = min(cmp.Or(m.Unasked, len(found.behind)), len(found.behind)) - 1
+		ask.Args = merge(ask.Args, found.behind[len(found.behind)-1-m.Unasked])
 	}
-	if refusal := b.open(s, c, ask); refusal != nil {
+	switch refusal := b.open(s, c, ask); {
+	case refusal == nil:
+	case refusal.Code == Invalid: // Waiting would not mend it, and would hold up every policy after this one.
+		return nil
+	default:
 		return refusal
 	}
-	m.Question, m.Began, m.Award, m.Rested = ask.ID, found.incident.Began, found.award, 0
+	m.Question, m.Began, m.Rested = ask.ID, found.incident.Began, 0
 	b.put(c.memberKey(), m)
 	w.Claims.Opened++
 	return nil
+}
+
+// nextLook returns the soonest that time alone has a policy reconsidered. One whose watch has slowed
+// keeps to that pace, or every policy that has ever ended would use its owner's ration for good.
+func (b *Books) nextLook(c *Contract) int64 {
+	if m := b.member(c); m.Every > c.Watch.Every {
+		return b.Now.Unix + m.Every.Milliseconds()
+	}
+	return b.Now.Unix
 }
 
 // A prospect is what a claim on one policy would come to, if it bore out the finding.
@@ -252,7 +270,7 @@ func (b *Books) claimEnded(ask *Ask, how ending) {
 	if how == undecided {
 		m.Misses = max(m.Misses, 1)
 	}
-	if how != faulted {
+	if how != faulted && m.Unasked == 0 {
 		m.Rested += c.Watch.Every.Milliseconds() * (1<<(2*m.Misses) - 1)
 		m.Misses = min(m.Misses+1, mostMisses)
 	}

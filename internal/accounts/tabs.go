@@ -45,7 +45,8 @@ func (c *Contract) checkLimits(v *visit, template *Template, terms *contract.Ter
 	if template.parsed.Sole() || earlier == nil {
 		return nil
 	}
-	v.work += template.parsed.Work.Deductible + time.Duration(len(earlier))*template.parsed.Work.Settle
+	earlier = slices.CompactFunc(earlier, (*contract.Terms).SameLimits)
+	v.work += 2 * time.Duration(1+len(earlier)) * template.parsed.Work.Deductible
 	if err := terms.MayFollow(earlier); err != nil {
 		return refusal(Invalid, "params", "%v", err)
 	}

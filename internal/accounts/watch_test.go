@@ -275,6 +275,24 @@ func TestAWatchNeverLetsAPolicyGo(t *testing.T) {
 	}
 }
 
+// If a template reads the clock, time alone may make a finding pay. That is looked into no more often than the watch checks.
+func TestAnEndedPolicyIsReviewedEverMoreRarely(t *testing.T) {
+	s := bareStage(t)
+	s.want(taken, s.request("insurer", record.Publish, "", closure+"too_early_if: asked < answer.began + duration('48h')\n"))
+	s.create("p", `"watch":{"every":"24h"},"cover":{"until":`+in(2*day)+`}`)
+	s.pass(4 * day)
+	s.watchFor(1, steady(10))
+	s.pass(365 * day)
+	s.watchFor(1, steady(10))
+	wakes := 0
+	for end := s.now.Unix + (30 * day).Milliseconds(); s.books.NextDue < end; wakes++ {
+		s.pass(time.Duration(s.books.NextDue-s.now.Unix) * time.Millisecond)
+	}
+	if w := s.books.WatchOf(s.books.Contract("p")); w.Finding == nil || wakes > 3 {
+		t.Errorf("a year after its cover, it was looked at %d times in a month, for the finding %s", wakes, w.Finding)
+	}
+}
+
 func book(n, places int, more string) string {
 	list := make([]string, n)
 	for i := range list {
@@ -311,5 +329,29 @@ func TestOneRequestAsksEveryPolicyOnASubject(t *testing.T) {
 	}
 	if ask := s.asked[record.QuestionFor("insurer", all.Key+"/p2")]; ask == nil || ask.Contract != "p2" {
 		t.Errorf("its question on p2 is %+v", ask)
+	}
+}
+
+// The finding wavers about the threshold. Under it, it may hide a closure under the policy's earlier terms.
+func TestLooksBehindDoNotRenewACloseCallsLuck(t *testing.T) {
+	s := bareStage(t)
+	spanned := strings.NewReplacer("within: 72h}", "within: 72h, from: from, before: before}",
+		"\nargs:\n", "\nargs:\n  from: {type: time, default: '1970-01-01T00:00:00Z'}\n  before: {type: time, default: '9999-01-01T00:00:00Z'}\n")
+	s.want(taken, s.request("insurer", record.Publish, "", spanned.Replace(closure)))
+	s.create("p", everyMinute+`,"params":{"place":"kessa","threshold":10}`)
+	s.want(taken, s.request("insurer", record.Amend, "p", `{"from":`+in(time.Hour)+`,"params":{"threshold":48}}`))
+	s.pass(4 * day)
+	hours, calls := 49.0, 0
+	for range 24 * 60 {
+		_, claims := s.watchFor(1, steady(hours))
+		for _, claim := range claims {
+			if s.settle(claim, day, 47); string(claim.Args) == "{}" {
+				calls++
+			}
+			hours = 96 - hours
+		}
+	}
+	if calls < 2 || calls > 7 {
+		t.Errorf("the close call was claimed %d times in a day", calls)
 	}
 }

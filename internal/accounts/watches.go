@@ -129,7 +129,7 @@ func (v *visit) scheduleOf(wanted *record.Schedule, template *Template, terms *c
 	}
 	s := &Schedule{Every: every, Args: []byte("{}")}
 	var compact bytes.Buffer
-	if json.Compact(&compact, wanted.Args) == nil {
+	if json.Compact(&compact, wanted.Args) == nil && compact.String() != "null" {
 		s.Args = compact.Bytes()
 	}
 	v.work += template.parsed.Work.Question + 2*shelfWork + time.Duration(contract.Weight(s.Args))*byteWork

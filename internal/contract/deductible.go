@@ -9,7 +9,7 @@ import (
 // A template does not declare an aggregate deductible. It is known by what settle does: some loss
 // is paid nothing, and the same loss is paid once that one has been counted.
 
-// deductibleBits is how often settle.pay is run to find one. Each run finds one bit of it.
+// deductibleBits is how often settle.pay is run to find the largest such loss. Each run finds one bit of it.
 const deductibleBits = 61
 
 // countsLosses reports whether settle.pay reads any state that an unpaid loss may change. If not, there is no deductible.
@@ -31,6 +31,15 @@ func (t *Template) meetDeductible(s *scope) (loss int64, met *scope) {
 	met = s.under(s.terms, 0)
 	met.state, _ = decode(t.state, next, MaxState) // it has just been written
 	return loss, met
+}
+
+// deductible returns how much of the first loss is paid nothing only because it is the first. Rounding,
+// or a deductible for each claim, takes from every loss alike. It also reports whether any loss is paid at all.
+func (t *Template) deductible(s *scope) (aggregate int64, pays bool) {
+	first, met := t.meetDeductible(s)
+	later, _ := t.meetDeductible(met)
+	paid, _ := t.payIn(met.owed(later+1), later+1) // terms that fail allow nothing
+	return max(first-later, 0), paid > 0
 }
 
 // owed returns a fresh scope for settling, with another award.
@@ -78,12 +87,12 @@ func (t *Terms) MayFollow(earlier []*Terms) error {
 	}
 	s := &scope{terms: t}
 	s.state, _ = decode(template.state, initial, MaxState) // it has just been written
-	loss, met := template.meetDeductible(s)
-	pays := func(terms *Terms, s *scope) bool {
-		paid, _ := template.payIn(s.owed(loss).under(terms, 0), loss)
-		return paid > 0
+	own, _ := template.deductible(s)
+	isLower := func(terms *Terms) bool {
+		theirs, pays := template.deductible(s.under(terms, 0))
+		return pays && theirs < own
 	}
-	if pays(t, met) && slices.ContainsFunc(earlier, func(terms *Terms) bool { return pays(terms, s) }) {
+	if slices.ContainsFunc(earlier, isLower) {
 		return &Error{Field: "params", Problem: "raises the deductible, so what is paid would depend on the order of claims", Fix: fix}
 	}
 	return nil

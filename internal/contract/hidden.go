@@ -26,22 +26,40 @@ func (c *Case) Behind(a Answer, worth int64) (args [][]byte) {
 		return nil
 	}
 	began, _ := c.began(a)
-	until := func(i int) time.Time { return cmp.Or(c.cover[i].Until, began.Add(hidesFor)) }
-	distance := func(i int) time.Duration { return max(c.cover[i].From.Sub(began), began.Sub(until(i))) }
+	first, last := c.searched(began)
+	from := func(i int) time.Time { return slices.MaxFunc([]time.Time{c.cover[i].From, first}, time.Time.Compare) }
+	until := func(i int) time.Time {
+		return slices.MinFunc([]time.Time{cmp.Or(c.cover[i].Until, last), last}, time.Time.Compare)
+	}
+	distance := func(i int) time.Duration { return max(from(i).Sub(began), began.Sub(until(i))) }
 	own, covered := c.cover.at(began)
 	var near []int
-	for i, p := range c.cover {
-		if !(covered && i == own) && p.From.Before(until(i)) && p.From.Before(c.asked) && distance(i) < hidesFor {
+	for i := range c.cover {
+		if !(covered && i == own) && from(i).Before(until(i)) && from(i).Before(c.asked) {
 			near = append(near, i)
 		}
 	}
 	slices.SortStableFunc(near, func(i, j int) int { return cmp.Compare(distance(i), distance(j)) })
 	for _, i := range near[:min(len(near), mostHiding)] {
 		if ruling, _, err := c.ruleUnder(i, a); err == nil && ruling.Award > worth {
-			args = append(args, fmt.Appendf(nil, "{%q:%q,%q:%q}", t.span[0], wholeSecond(c.cover[i].From), t.span[1], wholeSecond(until(i))))
+			args = append(args, fmt.Appendf(nil, "{%q:%q,%q:%q}", t.span[0], wholeSecond(from(i)), t.span[1], wholeSecond(until(i))))
 		}
 	}
 	return args
+}
+
+// searched returns the span in which incidents are looked for behind one. It keeps within any that the question names.
+func (c *Case) searched(began time.Time) (from, before time.Time) {
+	t, given := c.template, newObject(c.template.args)
+	c.args.unpack(given, allFields)
+	from, before = began.Add(-hidesFor), began.Add(hidesFor)
+	if v := given.values[t.args.index(t.span[0])]; v != nil && timeOf(v).After(from) {
+		from = timeOf(v)
+	}
+	if v := given.values[t.args.index(t.span[1])]; v != nil && timeOf(v).Before(before) {
+		before = timeOf(v)
+	}
+	return from, before
 }
 
 // wholeSecond rounds up, since incidents begin on whole seconds and cover need not.

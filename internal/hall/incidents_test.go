@@ -337,11 +337,13 @@ func TestHonestBeginningsOnBothSidesOfAnAmendmentArePaid(t *testing.T) {
 		after, before int // how many put the beginning there; the rest are silent
 		paid          int64
 	}{
-		"half and half":         {`{"threshold":47}`, 100, 100, 100},
-		"more before a raise":   {`{"cover":50000}`, 90, 110, 100},
-		"more after a raise":    {`{"cover":50000}`, 110, 90, 1000},
-		"liars outvote a few":   {`{"cover":50000}`, 66, 60, 0},
-		"the awards are unlike": {`{"payout":1001}`, 100, 100, 0},
+		"half and half":              {`{"threshold":47}`, 100, 100, 100},
+		"more before a raise":        {`{"cover":50000}`, 90, 110, 100},
+		"more after a raise":         {`{"cover":50000}`, 110, 90, 1000},
+		"liars outvote a few":        {`{"cover":50000}`, 66, 60, 0},
+		"liars, slips and an outage": {`{"cover":50000}`, 80, 75, 0},
+		"liars and slips":            {`{"cover":50000}`, 80, 120, 100},
+		"the awards are unlike":      {`{"payout":1001}`, 100, 100, 0},
 	} {
 		l := newLedgerHall(t, 200)
 		l.must("payer", record.Publish, "", ledgerByIncident)

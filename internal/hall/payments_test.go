@@ -514,6 +514,44 @@ func TestARaisedDeductibleMakesTheOrderOfClaimsMatter(t *testing.T) {
 	}
 }
 
+// ledgerShared pays a share of what is left after a deductible for each claim, and one for them all.
+var ledgerShared = strings.NewReplacer(
+	"params: {", "params: {share: int, each: int, ",
+	"math.greatest(award - math.greatest(params.deductible - state.losses, 0), 0),",
+	"math.greatest(award - params.each - math.greatest(params.deductible - state.losses, 0), 0) * params.share / 100,",
+).Replace(ledgerDeductible)
+
+// A loss can also be paid nothing by rounding, or by a deductible of its own. Neither is part of the aggregate one.
+func TestOnlyTheAggregateDeductibleCountsAsRaised(t *testing.T) {
+	t.Parallel()
+	for change, refused := range map[string]bool{
+		`{"share":80}`:                   false,
+		`{"share":0}`:                    false,
+		`{"each":2000}`:                  false,
+		`{"share":80,"deductible":5001}`: true,
+		`{"each":0,"deductible":6000}`:   true,
+	} {
+		totals := map[int64]bool{}
+		for _, days := range [][]time.Duration{{1, 5, 20, 25}, {25, 20, 1, 5}, {5, 20, 25, 1}} {
+			l := newLedgerHall(t, 4)
+			l.must("payer", record.Publish, "", ledgerShared)
+			l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":50000,"deductible":5000,"share":100,"each":1000}`)
+			l.skipTo(10 * ledgerDay)
+			if refusal := l.offer(l.sign("payer", record.Amend, "p", `{"params":`+change+`}`)); (refusal != nil) != refused {
+				t.Errorf("%s gets %v", change, refusal)
+			}
+			l.skipTo(40 * ledgerDay)
+			for _, day := range days {
+				l.claim("p", ledgerLasted(day*ledgerDay, 200))
+			}
+			totals[l.paidOn("p")] = true
+		}
+		if len(totals) > 1 {
+			t.Errorf("after %s, the same closures were paid %v", change, totals)
+		}
+	}
+}
+
 // Whatever amendments of a deductible are taken, some closures come to the same in any order.
 func TestADeductibleComesToTheSameInAnyOrder(t *testing.T) {
 	t.Parallel()

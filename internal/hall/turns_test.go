@@ -12,6 +12,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -273,11 +274,9 @@ func TestSitesThatHangDelayOnlyTheirOwnApplication(t *testing.T) {
 	}
 }
 
-// A payer holds junk policies itself, and asks about sites that hang. That takes little of its holders' time, but fills their line.
-func TestAPayerKeepsItsHolderOutByFillingTheHoldersLine(t *testing.T) {
-	t.Parallel()
-	const junk = 2000
-	l := newLedgerHall(t, 4, func(cfg *hall.Config) { cfg.Steering.MostLive = 5 })
+// heldJunk makes a real policy, and then junk that its payer holds under another key. Each call of flood asks ten questions that hang.
+func heldJunk(t *testing.T, junk int) (l *stage, flood func()) {
+	l = newLedgerHall(t, 4, func(cfg *hall.Config) { cfg.Steering.MostLive = 5 })
 	mask := ed25519.NewKeyFromSeed(slices.Repeat([]byte{7}, ed25519.SeedSize)).Public().(ed25519.PublicKey)
 	policies := []string{fmt.Sprintf(`{"id":"real","params":{"threshold":48},"holder":"%x"}`, fuzzHolder)}
 	for i := range junk {
@@ -291,11 +290,33 @@ func TestAPayerKeepsItsHolderOutByFillingTheHoldersLine(t *testing.T) {
 		l.say(0, d.To, record.Records{Excuses: []record.Excuse{{Hearing: d.Hearing, Trouble: record.Slow}}})
 		return conduct{answer: "silent"}
 	}
-	claim := l.sign(record.HolderName(fuzzHolder), record.Ask, "real", "{}")
-	for block := range 20 * time.Minute / blockTime {
+	return l, func() {
 		for range 10 {
 			l.request(l.sign(record.HolderName(mask), record.Ask, fmt.Sprint("j", l.keys%junk), fmt.Sprintf(`{"incident":"hangs-%d"}`, l.keys)))
 		}
+	}
+}
+
+// The claim has its place, at the end. It is not heard until all the junk has been.
+func TestAPayerDelaysItsHolderWithQuestionsThatHang(t *testing.T) {
+	known.Bug(t, "M10")
+	l, flood := heldJunk(t, 1000)
+	for range time.Minute / blockTime {
+		flood()
+		l.block()
+	}
+	if q := l.await(l.must(record.HolderName(fuzzHolder), record.Ask, "real", "{}"), 30*time.Minute); q == nil {
+		t.Error("the claim has no answer after 30 minutes, though its own sites work")
+	}
+}
+
+// A payer holds junk policies itself, and asks about sites that hang. That takes little of its holders' time, but fills their line.
+func TestAPayerKeepsItsHolderOutByFillingTheHoldersLine(t *testing.T) {
+	t.Parallel()
+	l, flood := heldJunk(t, 2000)
+	claim := l.sign(record.HolderName(fuzzHolder), record.Ask, "real", "{}")
+	for block := range 20 * time.Minute / blockTime {
+		flood()
 		if l.block(); block > 10*time.Minute/blockTime && l.hall.Vet(&claim) == nil {
 			id, second := l.must(claim.App, record.Ask, "real", "{}"), l.hall.Vet(&claim)
 			if q := l.await(id, ledgerDay); q == nil || q.Paid != 100 || second == nil || l.hall.Vet(&claim) != nil {

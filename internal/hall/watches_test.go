@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -439,16 +440,95 @@ func TestAWatchLooksBehindAStrongerShock(t *testing.T) {
 		if c.amendment != "" {
 			l.must("payer", record.Amend, "p", fmt.Sprintf(`{"from":%q,"params":%s}`, change, c.amendment))
 		}
-		shock := func(at time.Duration, magnitude float64) any {
-			properties := map[string]any{"mag": magnitude, "time": float64(founded.Add(ledgerDay + at).UnixMilli())}
-			return map[string]any{"properties": properties, "geometry": map[string]any{"coordinates": []any{0.0, 0.0}}}
-		}
-		l.mind = func(d kernel.Duty) conduct {
-			return conduct{answer: string(must(d.Case.Map(0, []any{shock(-c.stronger, c.weaker), shock(c.stronger, 7.5)})).JSON())}
-		}
+		l.feed(feedShock(ledgerDay-c.stronger, c.weaker), feedShock(ledgerDay+c.stronger, 7.5))
 		l.skipTo(ledgerDay + time.Hour)
 		if l.pass(15 * time.Minute); l.paidOn("p") != c.paid || len(l.final) != c.claims {
 			t.Errorf("%s: %d claims were paid %d, want %d and %d", name, len(l.final), l.paidOn("p"), c.claims, c.paid)
+		}
+	}
+}
+
+func feedShock(at time.Duration, magnitude float64) any {
+	properties := map[string]any{"mag": magnitude, "time": float64(founded.Add(at).UnixMilli())}
+	return map[string]any{"properties": properties, "geometry": map[string]any{"coordinates": []any{0.0, 0.0}}}
+}
+
+// feed has every validator read these shocks as earthquake_cover does.
+func (s *stage) feed(shocks ...any) {
+	s.mind = func(d kernel.Duty) conduct {
+		if answer := must(d.Case.Map(0, shocks)); answer.Inconclusive() == "" {
+			return conduct{answer: string(answer.JSON())}
+		}
+		return conduct{answer: "nothing"}
+	}
+}
+
+const quakeParams = `{"feed":"http://agency.example/week.json","tiers":[{"magnitude":6,"payout":1000}]}`
+
+// The policy "a" comes first in the pass, and its cover begins after the main shock. That of "b" has the main shock.
+func TestALookBehindHoldsUpNoOtherPolicy(t *testing.T) {
+	t.Parallel()
+	const notes = "\nargs:\n  notes: {type: list, max: 256, of: time}\n"
+	source := strings.Replace(string(examples.Source("earthquake_cover")), "\nargs:\n", notes, 1)
+	for name, c := range map[string]struct {
+		until string
+		notes int   // in the watch's args, of 32 bytes each
+		paid  int64 // to "a"
+	}{
+		"control":                  {ledgerAt(9 * ledgerDay), 1, 1000},
+		"cover to the end of time": {"9999-12-31T23:59:59.999Z", 1, 1000},
+		"no room for more args":    {ledgerAt(9 * ledgerDay), contract.MaxArgs/32 - 1, 0},
+	} {
+		l := newLedgerHall(t, 4)
+		l.must("payer", record.Publish, "", source)
+		watch := `"watch":{"every":"1m","args":{"notes":[` + strings.Repeat(`"2027-01-01T00:00:00.00000000Z",`, c.notes-1) + `"2027-01-01T00:00:00Z"]}}`
+		l.create("earthquake_cover", "a", quakeParams, watch, fmt.Sprintf(`"cover":{"from":%q,"until":%q}`, ledgerAt(ledgerDay), c.until))
+		l.create("earthquake_cover", "b", quakeParams, watch)
+		l.feed(feedShock(ledgerDay-time.Minute, 7.5), feedShock(ledgerDay+time.Minute, 6.5))
+		l.skipTo(ledgerDay + time.Hour)
+		if l.pass(5 * time.Minute); l.paidOn("a") != c.paid || l.paidOn("b") != 1000 {
+			t.Errorf("%s: they were paid %d and %d; the watch has %s", name, l.paidOn("a"), l.paidOn("b"), l.findingOf("b"))
+		}
+	}
+}
+
+// The cover ends between a shock and a stronger one. A look behind keeps within both the cover and the watch's own args.
+func TestAWatchWithArgsOfItsOwnLooksBehind(t *testing.T) {
+	t.Parallel()
+	for args, want := range map[string]int64{
+		`null`:                                  1000,
+		`{"before":"2028-01-01T00:00:00Z"}`:     1000,
+		`{"from":"2027-01-01T00:00:00Z"}`:       1000,
+		`{"from":` + insuredAt(ledgerDay) + `}`: 0,
+	} {
+		l := newLedgerHall(t, 4)
+		l.publishExample("earthquake_cover")
+		l.create("earthquake_cover", "p", quakeParams, `"watch":{"every":"1m","args":`+args+`}`, `"cover":{"until":`+insuredAt(ledgerDay)+`}`)
+		l.feed(feedShock(ledgerDay-time.Minute, 6.5), feedShock(ledgerDay+time.Minute, 7.5))
+		l.skipTo(ledgerDay + time.Hour)
+		if l.pass(5 * time.Minute); l.paidOn("p") != want {
+			t.Errorf("with %s it was paid %d; the watch has %s", args, l.paidOn("p"), l.findingOf("p"))
+		}
+	}
+}
+
+// The terms change seven times between a shock and a stronger one after the cover. The feed will not keep them for long.
+func TestAWatchLooksBehindEachPeriodBeforeItRests(t *testing.T) {
+	t.Parallel()
+	for magnitude, want := range map[float64]struct {
+		paid   int64
+		claims int
+	}{6.5: {1000, 9}, 5: {0, 24}} {
+		l := newLedgerHall(t, 4)
+		l.publishExample("earthquake_cover")
+		l.create("earthquake_cover", "p", quakeParams, `"watch":{"every":"1m"}`, `"cover":{"until":`+insuredAt(8*time.Hour)+`}`)
+		for i := range 7 {
+			l.must("payer", record.Amend, "p", fmt.Sprintf(`{"from":%s,"params":{"tiers":[{"magnitude":6,"payout":%d}]}}`, insuredAt(time.Duration(1+i)*time.Hour), 999-i))
+		}
+		l.feed(feedShock(time.Minute, magnitude), feedShock(9*time.Hour, 7.5))
+		l.skipTo(10 * time.Hour)
+		if l.pass(15 * time.Minute); l.paidOn("p") != want.paid || len(l.final) > want.claims {
+			t.Errorf("a shock of %v: %d claims were paid %d, want %+v", magnitude, len(l.final), l.paidOn("p"), want)
 		}
 	}
 }

@@ -26,4 +26,6 @@ that hang, on a network with room for 20 hearings, it waited 4 hours 35 minutes.
 
 **Still open.** Junk that is older than the real policy, and has been saved, comes before it, once each. 12,000 such policies keep it out for over ten minutes: `TestAPayerKeepsItsHolderOutWithPoliciesThatItHasSaved`, which is expected to fail.
 No order of serving can cure that. They look just like 12,000 earlier customers with a claim each, and one of those must come last. Only a price for a policy, or a bound on their number, would bound the delay, and policies are nearly free.
+The wait in the line has no bound either, and for that the junk need not be older: a place in the line is at its end. Behind 1,000 newer policies with a question each that hangs, a claim had no answer after 30 minutes:
+`TestAPayerDelaysItsHolderWithQuestionsThatHang`, which is expected to fail. Serving the line by the policies' idle time would cure that for newer junk, and has not been tried.
 A claimant that is an application, and is named in `askers`, is not affected.

@@ -27,4 +27,4 @@ The tests are `TestAWatchMissesAnIncidentThatIsFirstReportedLongAfterTheCover` a
 With that, 40,000 new histories, from the seeds 910,000 and 950,000, break none of its rules.
 
 That has its own cost. A late report is claimed late, and is missed if its pages come and go between two checks. Ended policies stay in their watches' lists, and each new finding on a subject
-is held against all of them, at the price of a question each. The owner can still stop a watch.
+is held against all of them, at the price of a question each. The owner can still stop a watch. It also brought [M32](M32-ended-policies-reviewed-for-ever.md).

@@ -14,7 +14,9 @@ if a stronger one came later on the day that the cover ended.
 The template now names the two args under `incident`. If a finding would be worth more under another period of a policy's cover, within 30 days of it, the watch claims on that period alone.
 The tests are `TestAWatchMissesAShockThatAnUncoveredOneHides` and `TestAWatchLooksBehindAStrongerShock`, which also has a stronger shock before the start, and one after an amendment.
 
+An attack on that found [M30](M30-a-refused-claim-stalls-a-watch.md) and [M31](M31-looks-behind-that-miss.md).
+
 **Cost.** Two new keys in a template. After a strong shock, a policy whose cover ended or began within 30 days of it gets claims that may find nothing. They are repeated as close calls are:
 seven times in the first day if it is checked every minute, and ever more rarely after that.
 
-**Left.** Within one period of cover, a weaker event is seen only once the stronger has left the feed. A hidden shock that is reported late waits for the next of those claims.
+**Left.** Within one period of cover, a weaker event is seen only once the stronger has left the feed. So is one in a period whose terms would pay no more for the stronger, or that is not among the nearest eight. A hidden shock that is reported late waits for the next of those claims.

@@ -9,7 +9,7 @@ A lowered deductible had a smaller fault of the same kind. An earlier loss that 
 But its award is 4,000, and `Verify` holds every result to its award. The loss counts twice: it is paid under the old terms, and meets the new deductible too.
 
 **Fix.** An amendment that raises an aggregate deductible is refused. The owner ends the period and renews. A template does not declare its deductible, so it is found by running `settle`: it is the
-largest loss that is paid nothing, if the same loss is paid once that one has been counted.
+largest loss that is paid nothing, less the largest that still is once that one has been counted ([M33](M33-coinsurance-taken-for-a-deductible.md)).
 
 A deductible that only falls never counts a loss twice. Each amended state keeps what its own incidents lost to the deductible, and an earlier claim brings that back, as far as the later terms would pay it.
 
@@ -19,4 +19,7 @@ A deductible that only falls never counts a loss twice. Each amended state keeps
 **Cost.** The refusal. If a template's `settle` counts unpaid losses and also reads the answer, the args or the clock, its deductible cannot be found without a claim, and every amendment of its limits is refused.
 On a template that counts unpaid losses, an amendment, and each question after one, is priced for 61 more runs of `settle.pay`. No shipped example is affected.
 
-**Left.** The totals were compared only under limits that were not reached. Where a limit is lowered, an earlier incident keeps its own whenever it is claimed, so the order can still change the total, as it is meant to.
+**Left.** The argument above takes the total in order as right, and holds for a template that counts every loss toward its deductible. One that counts only what was not paid counts nothing twice. Its raises are refused too,
+though no such argument has been made for it. A renewal is no full substitute, since it starts the limit and the deductible again.
+
+The totals were compared only under limits that were not reached. Where a limit is lowered, an earlier incident keeps its own whenever it is claimed, so the order can still change the total, as it is meant to.

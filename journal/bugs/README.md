@@ -55,6 +55,10 @@ and which test shows it. Those that are still open are in the README's [known is
 - [M27](M27-amendment-between-readings.md): an amendment between honest readings of a beginning voids a claim
 - [M28](M28-amended-and-not-renewed.md): after an amendment, a policy that pays once could not be renewed as it stood
 - [M29](M29-watches-that-hang.md): watches on sites that hang crowded out those that worked
+- [M30](M30-a-refused-claim-stalls-a-watch.md): one claim that could not be taken stopped a watch for every policy after it
+- [M31](M31-looks-behind-that-miss.md): a watch looked behind a shock, and still missed the covered one
+- [M32](M32-ended-policies-reviewed-for-ever.md): a watched policy was looked at every ten minutes for ever
+- [M33](M33-coinsurance-taken-for-a-deductible.md): a share of coinsurance was taken for a raised deductible
 
 ## Policies, watches and the ledger
 
