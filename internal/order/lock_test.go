@@ -93,6 +93,16 @@ func (s script) restart() {
 	s.victim = s.nodes[self]
 }
 
+// call has L call the victim at its address, as members do while the log stands still.
+func (s script) call() {
+	s.await("a call to get through", func() bool {
+		if link, err := s.mesh.Dial(s.t.Context(), s.victim.cfg.Self, newInquiries(s.victim).service()); err == nil {
+			link.Close()
+		}
+		return s.victim.mesh.Called()
+	})
+}
+
 // Of four members, A is a real node, and the test speaks for the rest. Only L lies.
 //
 //	round 0  L proposes X. A, B and L precommit it, so B decides X, and is then cut off. C got the block too late.

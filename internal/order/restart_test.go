@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 )
 
 // All these tests also fail if any key signs twice. See watchVotes.
@@ -163,6 +164,31 @@ func TestTheNewerTwinTakesOverAndTheOlderStops(t *testing.T) {
 			c.order(4)
 			c.agree(4, 2, 3)
 		})
+	}
+}
+
+// The log stands still for a while, as on a busy network, and every other member answers the twin's roll call.
+func TestATwinDoesNotVoteBesideTheOlderWhileTheLogStandsStill(t *testing.T) {
+	t.Parallel()
+	s := script{newLiar(t, func(cfg *Config) { cfg.Pace = time.Hour })}
+	for _, turn := range []int64{turnL, turnB, turnC} {
+		answerRollCalls(t, s.member(turn))
+	}
+	self := s.victim.cfg.Self
+	twin := s.configs[self]
+	twin.Listen, twin.Mark = freeAddr(t), s.copyMark(self)
+	s.configs, s.disks, s.nodes = append(s.configs, twin), append(s.disks, s.image(self)), append(s.nodes, nil)
+	s.start(4)
+	s.call()
+	s.propose(0, "x")
+	s.await("the older's prevote", func() bool { return s.hasSigned(self) })
+
+	s.victim = s.nodes[4]
+	s.propose(0, "y")
+	s.reach(0, cstypes.RoundStepPrevote)
+	s.standStill(4)
+	if s.hasSigned(4) {
+		t.Error("both twins have voted in one round")
 	}
 }
 

@@ -53,9 +53,12 @@ func (c *Comet) reviveHaltedLog() {
 }
 
 // voteInStep casts a round's votes, once every other member has said that it stands there.
+//
+// The mark may also be a copy, whose original still runs and votes. Then the members' calls go
+// to that one, so this node waits to be called. While the log stands still, they call all round.
 func (c *Comet) voteInStep(at position, since time.Time) {
 	stands := c.courier.rollCall(at.height, since, func(s stand) bool { return s.firm && s.position == at })
-	if 1+len(stands) < c.chain.at(at.height).size() {
+	if size := c.chain.at(at.height).size(); 1+len(stands) < size || size > 1 && !c.mesh.Called() {
 		return
 	}
 	rs := c.consensus.GetRoundState()

@@ -210,6 +210,7 @@ func (s *script) rollBackALock(withMemory bool) (types.BlockID, frame) {
 	s.cluster.votes.Clear() // Its callers judge what it signs.
 	s.start(self)
 	s.victim = s.nodes[self]
+	s.call()
 	s.hear(0, precommit, nothing, turnL, turnC)
 	s.hear(0, prevote, nothing, turnL, turnC)
 	return x, majorityFrame(kindPolka, polka)
@@ -281,6 +282,7 @@ func TestAnImageFromTheHeightOfAHaltKeepsItsLock(t *testing.T) {
 			say(1, lock{}, turnL, turnC)
 			waitsAt(slot{1, 0, precommit}, "B may yet precommit in round 0")
 			s.restart() // Having signed makes it no surer.
+			s.call()
 			say(1, onX, turnB)
 			if late {
 				waitsAt(slot{1, 0, precommit}, "B is locked by a polka that it has not seen")

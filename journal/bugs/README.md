@@ -141,6 +141,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [ST-25](ST-25-sound-clock-blamed.md): a sound node was told to check its clock
 - [ST-26](ST-26-witness-on-a-disk.md): a witness on a disk confirmed an old image
 - [ST-27](ST-27-panic-at-a-directory.md): a failed sync of the store's directory ended a node with a panic
+- [ST-28](ST-28-twin-votes-beside-the-older.md): a copy of a validator voted beside its original
 
 ## Keys, changes and recoveries
 

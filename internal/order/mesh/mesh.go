@@ -69,6 +69,7 @@ type Mesh struct {
 	links   map[*Link]bool // the open ones that lead to members
 	inbound map[caller][]*Link
 	banned  map[Key]time.Time // until when
+	called  bool              // by a member
 }
 
 type caller struct {
@@ -142,6 +143,13 @@ func (m *Mesh) Pardon() {
 
 func (m *Mesh) isBanned(key Key) bool { return time.Now().Before(m.banned[key]) }
 
+// Called reports whether any member has opened a link to this mesh, and so found it at its member's address.
+func (m *Mesh) Called() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.called
+}
+
 // Close stops listening. Links end with the contexts given to Serve and Dial.
 func (m *Mesh) Close() error { return m.listener.Close() }
 
@@ -183,6 +191,8 @@ func (m *Mesh) admit(link *Link) {
 	from, limit := caller{link.Key, link.service}, linksPerMember
 	if link.Member == Stranger {
 		from.key, limit = Key{}, strangersLinks
+	} else {
+		m.called = true
 	}
 	// Short calls that are over must not push out a long one.
 	links := append(slices.DeleteFunc(m.inbound[from], func(l *Link) bool { return l.Context().Err() != nil }), link)
