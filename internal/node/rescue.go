@@ -77,7 +77,7 @@ func (n *node) newAsker(members []order.Member) (*snapshot.Asker, error) {
 	verifier, err := seal.NewVerifier(h.Network, h.Genesis.Seal.Key)
 	return &snapshot.Asker{
 		Network: h.Network, Verifier: verifier, Store: n.store, CheckAnchor: n.log.CheckAnchor, Logger: n.logger,
-		Donors: donors, Liars: ballot.Liars(validators), Turn: snapshot.FirstTurn, KeepRecords: keepRecords, Recovered: n.log.Recovered,
+		Donors: donors, Liars: ballot.Liars(validators), Turn: snapshot.FirstTurn, Trickle: snapshot.Trickle, KeepRecords: keepRecords, Recovered: n.log.Recovered,
 		Call: func(ctx context.Context, donor int) (snapshot.Link, error) { return n.call(ctx, donor, callSnapshot) },
 	}, err
 }

@@ -142,6 +142,7 @@ and which test shows it. Those that are still open are in the README's [known is
 - [ST-26](ST-26-witness-on-a-disk.md): a witness on a disk confirmed an old image
 - [ST-27](ST-27-panic-at-a-directory.md): a failed sync of the store's directory ended a node with a panic
 - [ST-28](ST-28-twin-votes-beside-the-older.md): a copy of a validator voted beside its original
+- [ST-29](ST-29-liar-excused-beside-a-slow-donor.md): after a recovery, one liar could cost a restored node its vote records and events
 
 ## Keys, changes and recoveries
 

@@ -12,3 +12,4 @@ Otherwise the liars and one wiped validator could have cost an asker records tha
 **Cost.** A snapshot's heading has a new field.
 
 This rule let one liar cost a lagging node its records, and has been narrowed: see [ST-21](ST-21-false-alarm-loses-votes.md).
+It was narrowed again for [ST-29](ST-29-liar-excused-beside-a-slow-donor.md).

@@ -30,6 +30,8 @@ const (
 	// wanted this many times as fast, and half as fast after each donor that falls behind.
 	firstHaste = 8
 	rest       = 100 * time.Millisecond // between donors
+	// Trickle is far fewer heights and results than an honest donor gives in a turn.
+	Trickle = 1000
 )
 
 var (
@@ -53,6 +55,8 @@ type Asker struct {
 	// Call opens a link to a donor, which closes when ctx ends.
 	Call func(ctx context.Context, donor int) (Link, error)
 	Turn time.Duration
+	// Trickle is how many heights and results the donors may give in a round, and still be of no help.
+	Trickle int
 	// KeepRecords is how far back vote records are wanted.
 	KeepRecords time.Duration
 	// Recovered returns the height up to which a recovery may have left the history on one disk.
@@ -62,15 +66,19 @@ type Asker struct {
 	haste    uint64
 	recorded map[int]uint64 // for each donor that withheld vote records, the height from which it has them
 	empty    map[int]bool   // the donors that had no history to give, when last asked
+	given    int            // heights and results so far
+	givenBy  map[int]int    // and by the end of each donor's last turn
 }
 
 // Fetch returns a snapshot at or above the height that least reports, or nil as
 // soon as least reports 0. It fails only if ctx ends or the store fails.
 func (a *Asker) Fetch(ctx context.Context, least func() uint64) (*Snapshot, error) {
 	a.slow, a.recorded, a.empty, a.haste = map[int]bool{}, map[int]uint64{}, map[int]bool{}, firstHaste
+	a.givenBy = map[int]int{}
 	for turn := 0; least() > 0; turn++ {
 		donor := a.Donors[turn%len(a.Donors)]
 		snapshot, err := a.takeTurn(ctx, donor, least())
+		a.givenBy[donor] = a.given
 		if err == nil {
 			return snapshot, nil
 		}
@@ -96,6 +104,7 @@ type transfer struct {
 	last  record.Link // the highest sealed height in the store
 	ended uint64      // results up to there
 
+	helped               bool // by others, since this donor's last turn
 	pastHistory, atShelf bool
 }
 
@@ -104,6 +113,7 @@ func (a *Asker) takeTurn(ctx context.Context, donor int, least uint64) (*Snapsho
 	defer cancel(nil)
 	t := &transfer{Asker: a, donor: donor, alarm: time.AfterFunc(a.Turn, func() { cancel(errTurnEnd) })}
 	defer t.alarm.Stop()
+	t.helped = a.given-a.givenBy[donor] > a.Trickle
 	err := t.resume()
 	if err != nil {
 		return nil, err

@@ -64,6 +64,7 @@ func (t *transfer) readLevel(l *level) error {
 		})
 	}
 	t.last, t.ended = record.Link{Height: l.Height, Root: root}, l.Total.Ended
+	t.given += 1 + len(block.Results)
 	return t.Store.Write(block)
 }
 
@@ -131,7 +132,7 @@ func (t *transfer) checkLevel(l *level) (leaves []record.Digest, root record.Dig
 // What came before a recovery may have only one donor. There, those that have no history
 // to give count too, once this donor's turn has come round again, and no other has helped.
 func (t *transfer) excused(l *level) bool {
-	alone := l.Height <= t.Recovered() && t.recorded[t.donor] > l.Height
+	alone := l.Height <= t.Recovered() && t.recorded[t.donor] > l.Height && !t.helped
 	t.recorded[t.donor] = max(l.Recorded, l.Height+1)
 	lacking := 0
 	for _, donor := range t.Donors {

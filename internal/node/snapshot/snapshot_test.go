@@ -372,6 +372,32 @@ func TestDonorsWithNoNewCheckpointExcuseNoLiar(t *testing.T) {
 	}
 }
 
+// After a recovery, the one honest disk has every record, but needs several turns. Another validator is wiped, and a liar withholds the records.
+func TestALiarIsNotExcusedWhileAnotherDonorGivesTheRecords(t *testing.T) {
+	p := newPast(t)
+	stingy, empty := p.donor(), peer{Donor: NewDonor(p.open(vfs.NewMem()), anchor)}
+	last := p.blocks[heights-1].Level
+	p.must(stingy.store.ExpireRecords(time.UnixMilli(last.Total.Unix)))
+	const besidesHistory = framesPerHeight // A checkpoint takes no more.
+	slow := peer{Donor: p.donor(), edit: func(frames [][]byte) [][]byte {
+		if len(frames) > framesPerHeight+besidesHistory {
+			return frames[:framesPerHeight]
+		}
+		return frames
+	}}
+	a := p.asker(p.open(vfs.NewCrashableMem()), peer{Donor: stingy}, empty, slow)
+	p.rescue(a, 0)
+
+	// If it is the slow one that lies, a trickle does not keep the asker from the one honest disk.
+	turns := 0
+	trickler := peer{Donor: slow.Donor, edit: func(frames [][]byte) [][]byte { turns++; return slow.edit(frames) }}
+	a = p.asker(p.open(vfs.NewCrashableMem()), peer{Donor: stingy}, empty, trickler)
+	a.Trickle = Trickle
+	if _, err := a.Fetch(t.Context(), func() uint64 { return 1 }); err != nil || turns != 1 {
+		t.Errorf("the trickle had %d turns: %v", turns, err)
+	}
+}
+
 func TestATransferSurvivesAPowerLossAfterAnyFrame(t *testing.T) {
 	p := newPast(t)
 	donor := p.donor()
