@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 func TestEveryNodeReadsEachEntryOnce(t *testing.T) {
@@ -55,9 +57,13 @@ func TestALogOfOneGrowsWhenIdleAndSaysWhenItIsClosed(t *testing.T) {
 	}
 }
 
+// It runs alone, and on real disks. One in memory copies a whole file at each sync, and
+// the race detector makes such copies very slow, most of all beside other clusters.
 func TestABacklogIsBoundedAndDrains(t *testing.T) {
-	t.Parallel()
 	c := newCluster(t, 4)
+	for i := range c.disks {
+		c.disks[i] = vfs.Default
+	}
 	c.start(0)
 	var last []byte
 	for i := byte(0); ; i++ {

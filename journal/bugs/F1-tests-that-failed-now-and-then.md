@@ -13,3 +13,9 @@
 
 **What is left.** The review also saw `TestStatementsOutlastEveryDiskInTurn` and `TestANodeWithSilentNeighboursFindsOthers` run out of time once each, under extreme load.
 No cause but starvation was found, and their limits are as they were.
+
+## A backlog that drained too slowly
+
+`TestABacklogIsBoundedAndDrains`, in `internal/order`, twice ran out of its 90 s under the race detector on an overloaded machine. The log was still making blocks.
+Over three quarters of its processor time went to code outside Go, which is the detector. Its disks in memory copy a whole file at each sync, and it writes tens of megabytes.
+It now has real disks, which halved that time, and runs alone. It then took 11 to 13 s in six runs at a like load. Its entries, its assertions and its 90 s are as before.
